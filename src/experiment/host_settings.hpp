@@ -16,7 +16,7 @@ struct HostSettings {
   Duration call_cost = 10ns;  // of each system call or clock read
   uint32_t poll_backoff = 0;  // fruitless polling sleeps for this fraction of the time spent; 0: never
   Duration watchdog = 30s;    // CPU time that a host may use without its clock moving
-  uint32_t per_process = kAutomatic;  // the most hosts that share a real process
+  uint32_t per_process = kAutomatic;  // the most hosts that share a real process; automatically, none do
   uint32_t first_seq = 0;             // the number of a host's first packet, sent or received
   contract::NetSettings net;
   std::optional<LinuxSettings> kernel;  // if the stack is Linux's

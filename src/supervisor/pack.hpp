@@ -1,8 +1,8 @@
 // The hosts that share a real process, or one host with all its processes.
 //
-// A pack runs on one core at a time, so it should hold what one thread runs in one batch. The worker starts
-// with its best guess, and splits a pack for which threads wait. Packs never join, but a restore starts
-// afresh.
+// Hosts of a pack can reach each other's memory, so there are packs of several only if the experiment asks.
+// A pack runs on one core at a time, and the worker splits one for which threads wait. Packs never join, but
+// a restore starts afresh.
 #pragma once
 
 #include <atomic>
@@ -45,11 +45,10 @@ struct alignas(64) Pack {
 };
 
 // A change of process costs some 30 us with cold caches, as much as three activations. So where threads have
-// hosts to spare, packs have this many, twice the usual, and the engine's groups should match.
+// hosts to spare, the engine's groups have this many, twice the usual, and hold a large pack whole.
 std::optional<size_t> large_pack_hosts(const Topology& topology, size_t hosts, unsigned threads);
 
 // The packs in which `hosts` start, as ascending indices into it.
-std::vector<std::vector<size_t>> plan_packs(const Experiment& experiment, const Topology& topology,
-                                            std::span<const HostId> hosts, unsigned threads);
+std::vector<std::vector<size_t>> plan_packs(const Experiment& experiment, std::span<const HostId> hosts);
 
 }  // namespace slowlight::supervisor

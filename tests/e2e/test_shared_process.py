@@ -1,4 +1,4 @@
-"""Hosts share real processes, and no program can tell."""
+"""Hosts share real processes only if asked to, and then no correct program can tell."""
 import os
 import re
 import resource
@@ -57,7 +57,7 @@ def test_addresses_and_limits_are_the_same_whoever_shares(lab, case):
     apart = lab.run(packed(settings, 1))
     assert ("ENOMEM" in apart.text(1)) == (case == "cover_runtime")
     assert case != "many_mappings" or apart.text(7) == "0 refused\n"
-    for hosts, options in ("auto", ["--threads", 1]), (3, ["--local", 2]):
+    for hosts, options in (16, ["--threads", 1]), (3, ["--local", 2]):
         together = lab.run(packed(settings, hosts), *options)
         assert together.host_files() == apart.host_files() and together.digest == apart.digest
 
@@ -67,7 +67,7 @@ def test_only_hosts_that_need_a_process_get_one(lab):
     others = [program(20, f"{NEIGHBOURS}_static", "stay"), *[program(22, NEIGHBOURS, "stay")] * 2,
               program([0, 2, 24], NEIGHBOURS, "stay"), program(31, "sleep", "500")]
     settings = experiment(*leavers, *others, topology=fat_tree(1, 2, 16), dilation=1, stop="600s")
-    output = lab.start(settings, "--threads", 1)
+    output = lab.start(packed(settings, 16), "--threads", 1)
     wait_until(lambda: output.virtual_ns > 1_000_000)
     assert first_hosts_of_processes(output) == {0, 16, 20, 22, *range(1, 2 * len(LEAVERS), 2)}
 
@@ -93,7 +93,9 @@ def test_threads_that_wait_for_a_process_split_it(lab):
 
 def test_a_thousand_hosts_need_few_descriptors(lab):
     settings = experiment(program("all", NEIGHBOURS, "stay"), topology=fat_tree(5, 16, 16))
-    output = lab.run(settings, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256)))
+    few = {"preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))}
+    assert "host.per_process" in lab.run(settings, status=2, **few).process.stderr
+    output = lab.run(packed(settings, 16), **few)
     assert output.text(1279).count("\n7\n") == 2
 
 
@@ -126,6 +128,14 @@ def test_nor_for_damage_that_a_checkpoint_holds(lab):
     output = lab.run(packed(settings, 4), "--threads", 1, "--epoch", "50ms", "--checkpoint-every", "100ms",
                      status=1)
     assert output.summary["reason"].startswith("h0: ") and "SIGSEGV" in output.summary["reason"]
+
+
+@pytest.mark.parametrize("options", [["--threads", 1], ["--local", 2]])
+def test_by_default_no_pointer_reaches_another_host(lab, options):
+    settings = experiment(program(0, NEIGHBOURS, "break_neighbours_pointer"),
+                          program(1, NEIGHBOURS, "compute"))
+    reason = lab.run(settings, *options, status=1).summary["reason"]
+    assert reason.startswith("h0: ") and "SIGSEGV" in reason
 
 
 def test_an_endless_loop_names_the_right_host(lab):

@@ -20,6 +20,9 @@ namespace {
 constexpr uint64_t kHostBytesMin = 150 << 10;
 constexpr uint64_t kSpare = 64;  // descriptors and threads for the rest of the worker
 
+constexpr std::string_view kShareProcesses =
+    " Or raise host.per_process, to 16 say, if no program has a wild pointer: hosts then share processes.";
+
 void check_cpu() {
   constexpr uint64_t kUserFsGsBase = 2;
   constexpr unsigned kLevel3 = bit_FMA | bit_MOVBE | bit_F16C;
@@ -42,26 +45,27 @@ void check_cpu() {
 
 class Budget {
  public:
-  Budget(uint64_t hosts, uint64_t needed, std::string_view unit)
-      : hosts_(hosts), needed_(needed), unit_(unit) {}
+  Budget(uint64_t hosts, uint64_t needed, std::string_view unit, std::string_view other_remedy = {})
+      : hosts_(hosts), needed_(needed), unit_(unit), other_remedy_(other_remedy) {}
 
   void check(std::optional<uint64_t> limit, uint64_t used, std::string_view name) const {
     if (!limit) return;
     const uint64_t left = *limit - std::min(*limit, used);
     if (left >= needed_) return;
     throw InputError(
-        "{} hosts on this worker need {} {}, but {} leaves {}.\nRaise that, or use more machines.", hosts_,
-        needed_, unit_, name, left);
+        "{} hosts on this worker need {} {}, but {} leaves {}.\nRaise that, or use more machines.{}", hosts_,
+        needed_, unit_, name, left, other_remedy_);
   }
 
  private:
   uint64_t hosts_;
   uint64_t needed_;
   std::string_view unit_;
+  std::string_view other_remedy_;
 };
 
 void check_processes(const MachineNeeds& needs) {
-  const Budget budget(needs.hosts, needs.processes + 3 * needs.threads + 4, "process ids");
+  const Budget budget(needs.hosts, needs.processes + 3 * needs.threads + 4, "process ids", kShareProcesses);
   struct sysinfo system {};
   sysinfo(&system);
   const uint64_t user_limit = raise_soft_limit(RLIMIT_NPROC);
@@ -95,7 +99,8 @@ void check_memory(const MachineNeeds& needs) {
       .check(megabytes(raise_soft_limit(RLIMIT_AS)), 0, "the hard limit (ulimit -Hv)");
   Budget(needs.hosts, file_bytes / 1'000'000, "MB for a sparse file in memory")
       .check(megabytes(raise_soft_limit(RLIMIT_FSIZE)), 0, "the hard limit on file size (ulimit -Hf)");
-  Budget(needs.hosts, std::max<uint64_t>(3 * needs.packs + 1000, contract::kProcessMappingsMax), "mappings")
+  Budget(needs.hosts, std::max<uint64_t>(3 * needs.packs + 1000, contract::kProcessMappingsMax), "mappings",
+         kShareProcesses)
       .check(read_number("/proc/sys/vm/max_map_count"), 0, "the sysctl vm.max_map_count");
 }
 
@@ -107,7 +112,7 @@ void check_machine(const MachineNeeds& needs) {
     throw InputError("a worker has at most {} threads.\nLower --threads.", contract::staging::kThreadsMax);
   }
   // A pack has a file of blocks. A thread has a doorbell, a zygote, and files for a checkpoint.
-  Budget(needs.hosts, needs.packs + 5 * needs.threads + kSpare, "descriptors")
+  Budget(needs.hosts, needs.packs + 5 * needs.threads + kSpare, "descriptors", kShareProcesses)
       .check(raise_soft_limit(RLIMIT_NOFILE), 0, "the hard limit on open files (ulimit -Hn)");
   check_processes(needs);
   check_memory(needs);
@@ -153,7 +158,8 @@ void throw_exhausted(std::string_view action, int error) {
   std::string_view remedy;
   if (error == EAGAIN) {
     remedy =
-        "\nThis machine is out of process ids: raise ulimit -u, kernel.pid_max or the cgroup's pids.max.";
+        "\nThis machine is out of process ids: raise ulimit -u, kernel.pid_max or the cgroup's pids.max, or "
+        "host.per_process.";
   } else if (error == ENOMEM) {
     remedy =
         "\nThis machine is out of memory, or a process has reached ulimit -v, ulimit -d or vm.max_map_count.";
