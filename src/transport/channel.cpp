@@ -30,7 +30,7 @@ constexpr size_t kReadBytesMax = 256 << 10;
 
 Channel::Channel(Role role, const Token& token, Options options)
     : role_(role), options_(std::move(options)), shared_key_(token.derive(options_.context)) {
-  output_.append(kMagic).append(bytes_of(kWireVersion));
+  output_.append(kMagic).append(bytes_of(kWireVersion)).append(bytes_of(options_.build));
   if (role == Role::kDialer) shake_hands({});
 }
 
@@ -87,7 +87,15 @@ void Channel::read_hello() {
         "machine.",
         version, kWireVersion);
   }
-  input_begin_ += kMagic.size() + sizeof version;
+  const ByteView rest = bytes.substr(kMagic.size() + sizeof version);
+  if (rest.size() < sizeof(Build)) return;
+  if (const auto build = CompactReader(rest).fixed<Build>(); build != options_.build) {
+    throw WireError(
+        "the other end is build {:016x} of model {}, and this one build {:016x} of model {}. Use the same "
+        "slowlight file on every machine.",
+        build.hash, build.model, options_.build.hash, options_.build.model);
+  }
+  input_begin_ += kMagic.size() + sizeof version + sizeof(Build);
   has_read_hello_ = true;
 }
 

@@ -1,9 +1,9 @@
 // One end of an encrypted connection, as bytes in and bytes out. It performs no I/O, so the same code serves
 // Asio, epoll and simulated networks.
 //
-// Each end sends a magic and its version, and then frames: {length, length's check, content}. The first carry
-// the flights of the Handshake. The rest are sealed with its keys and followed by a tag, so they cannot be
-// read, replayed, reordered or cut. A stranger can make the listener hold one flight at most.
+// Each end sends a magic, its version and its build, and then frames: {length, length's check, content}. The
+// first carry the flights of the Handshake. The rest are sealed with its keys and followed by a tag, so they
+// cannot be read, replayed, reordered or cut. A stranger can make the listener hold one flight at most.
 #pragma once
 
 #include <cstdint>
@@ -20,10 +20,10 @@
 namespace slowlight::transport {
 
 // Covers this handshake and every message sent over a Channel.
-inline constexpr uint32_t kWireVersion = 5;
+inline constexpr uint32_t kWireVersion = 6;
 
-// The other end is a stranger, has another version or token, or sent damaged bytes. Close the connection,
-// after sending what take_output() still holds: that tells the other end why.
+// The other end is a stranger, has another version, build or token, or sent damaged bytes. Close the
+// connection, after sending what take_output() still holds: that tells the other end why.
 class WireError : public Error {
  public:
   using Error::Error;
@@ -32,9 +32,16 @@ class WireError : public Error {
 class Channel {
  public:
   using Role = Handshake::Role;
+  struct Build {
+    uint64_t model = 0;
+    uint64_t hash = 0;
+
+    bool operator==(const Build&) const = default;
+  };
   struct Options {
     size_t frame_bytes_max = 16 << 20;
     std::string context;  // Both ends must give the same: what the connection is for, its incarnation...
+    Build build;          // Likewise, if it matters; but a difference is named.
   };
 
   Channel(Role role, const Token& token, Options options);

@@ -2,6 +2,9 @@
 
 #include <asio/post.hpp>
 
+#include "base/build.hpp"
+#include "base/model.hpp"
+
 namespace slowlight::transport {
 namespace {
 
@@ -70,9 +73,12 @@ void Connection::stop_watching() {
 }
 
 void Connection::open_channel(Channel::Role role, const Token& token) {
+  // Peers have both joined, and `status` reads only clocks.
+  const auto build = service_ == Service::kJoin ? Channel::Build{kModel, build_hash()} : Channel::Build{};
   channel_.emplace(
       role, token,
-      Channel::Options{.frame_bytes_max = kFrameBytesMax, .context = {static_cast<char>(service_)}});
+      Channel::Options{
+          .frame_bytes_max = kFrameBytesMax, .context = {static_cast<char>(service_)}, .build = build});
   reassembler_.emplace(service_ == Service::kStatus ? kStatusBytesMax : kMessageBytesMax);
 }
 

@@ -119,7 +119,7 @@ TEST_F(ChannelTest, a_frame_sent_back_to_its_sender_is_refused) {
 }
 
 TEST_F(ChannelTest, a_stranger_cannot_make_the_listener_wait_for_a_long_flight) {
-  const Bytes hello = dialer.take_output().substr(0, 12);
+  const Bytes hello = dialer.take_output().substr(0, 12 + sizeof(Channel::Build));
   EXPECT_THAT([&] { feed(listener, Bytes(hello).append(bytes_of(2000U)).append(bytes_of(~2000U))); },
               ThrowsMessage<WireError>(HasSubstr("limit")));
 }

@@ -9,11 +9,6 @@ namespace {
 
 using Kind = message::Trouble::Kind;
 
-class BadCheckpoint : public Error {
- public:
-  using Error::Error;
-};
-
 // From the first holder whose copy is sound. If one could not be asked, the checkpoint may yet be good.
 void fetch(const RestoreSource& source, const PartName& name, FetchedCheckpoint& checkpoint, Disk& own_disk,
            const std::function<std::unique_ptr<ReadableDisk>(const std::string&)>& reach) {

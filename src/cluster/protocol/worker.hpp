@@ -24,6 +24,12 @@ class Unreachable : public Error {
   std::string address;
 };
 
+// No machine could restore it.
+class BadCheckpoint : public Error {
+ public:
+  using Error::Error;
+};
+
 // One partition in one incarnation. Callbacks come on the worker's thread, never from within the call.
 class Session {
  public:

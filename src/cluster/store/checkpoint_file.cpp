@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/build.hpp"
 #include "cluster/store/stored.hpp"
 
 namespace slowlight {
@@ -19,6 +20,10 @@ struct ElementRecord {
 
   void serialize(auto& archive) { archive(bundles, chunk); }
 };
+
+std::string label_of(const std::string& file) {
+  return fmt::format("{} of build {:016x}", file, build_hash());
+}
 
 Bytes head_of(const PartIndex& index) {
   const Bytes record = seal(encode(index));
@@ -66,7 +71,9 @@ struct PartReader {
     const auto content = unseal(file.read(sizeof size, size));
     if (!content) file.damaged();
     index = decode<PartIndex>(*content);
-    if (index.name != file.name) file.damaged();
+    if (index.label.substr(0, index.label.find(' ')) != file.name) file.damaged();
+    if (index.label != label_of(file.name))
+      throw Error("{} was made by another build of Slowlight", file.name);
     chunks_offset = sizeof size + size;
   }
 
@@ -96,7 +103,7 @@ void store_part(Disk& disk, const PartName& name, PartIndex index, const Chunks&
     const auto needed = bundles.find(element);
     return encode(ElementRecord{needed == bundles.end() ? std::vector<uint32_t>() : needed->second, chunk});
   };
-  index.name = name.file();
+  index.label = label_of(name.file());
   uint64_t offset = 0;
   for (const auto& [element, chunk] : chunks) {
     const Bytes record = record_of(element, chunk);
@@ -104,7 +111,7 @@ void store_part(Disk& disk, const PartName& name, PartIndex index, const Chunks&
     index.elements.push_back({element, static_cast<uint32_t>(record.size()), offset, checksum(record)});
     offset += record.size();
   }
-  NewFile file(disk, index.name);
+  NewFile file(disk, name.file());
   file.append(head_of(index));
   for (const auto& [element, chunk] : chunks) file.append(record_of(element, chunk));
   file.finish();

@@ -49,23 +49,24 @@ struct PartIndex {
     uint64_t checksum = 0;
   };
 
-  std::string name;  // so that no file can stand in for another
+  std::string label;  // its name and its build, so that no file can stand in for another
   std::vector<PageFile> files;
   std::vector<Bundle> bundles;  // by file and offset
   std::vector<Element> elements;
 
-  void serialize(auto& archive) { archive(name, files, bundles, elements); }
+  void serialize(auto& archive) { archive(label, files, bundles, elements); }
 };
 
 // Writes the part's own file, once its page files are durable. It is durable on return. `index` lacks only
-// the name and the elements, and `bundles` has the numbers of those that each element needs.
+// the label and the elements, and `bundles` has the numbers of those that each element needs.
 void store_part(Disk& disk, const PartName& name, PartIndex index, const Chunks& chunks,
                 const std::map<ElementId, std::vector<uint32_t>>& bundles);
 
 // Whether that file is there at its full length.
 bool has_page_file(ReadableDisk& disk, const PartName& name, const PartIndex::PageFile& file);
 
-// The calls below throw Error if a file is missing or damaged, and hold only a few megabytes of pages.
+// The calls below throw Error if a file is missing, damaged or of another build, and hold only a few
+// megabytes of pages.
 
 // The chunks of these elements, which ascend. `take` is shown each bundle that they need, with its place.
 using TakeBundle =

@@ -49,7 +49,15 @@ void PartitionSession::on_thread(std::function<void()> work, Done done) {
 }
 
 void PartitionSession::start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done done) {
-  on_thread([this, checkpoint = std::move(checkpoint)] { build(checkpoint.get()); }, std::move(done));
+  auto work = [this, checkpoint = std::move(checkpoint)] {
+    try {
+      build(checkpoint.get());
+    } catch (const DecodeError& error) {
+      if (checkpoint) throw BadCheckpoint("the checkpoint cannot be restored: {}", error.what());
+      throw;
+    }
+  };
+  on_thread(std::move(work), std::move(done));
 }
 
 void PartitionSession::build(FetchedCheckpoint* checkpoint) {
