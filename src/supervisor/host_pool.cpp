@@ -144,18 +144,23 @@ class ProcessPool final : public HostPool {
   uint64_t memory_bytes() const override {
     constexpr size_t kExact = 4, kRough = 32;
     if (ids_.empty()) return 0;
-    const auto sampled = [this](size_t most, uint64_t (*bytes_of)(int pid)) {
+    const auto sampled = [this](size_t most, const auto& bytes_of) {
       const size_t samples = std::min(ids_.size(), most);
       uint64_t bytes = 0;
-      for (size_t i = 0; i < samples; ++i) {
-        const Host& host = *hosts_[ids_[i * ids_.size() / samples]];
-        for (const auto& [slot, pid] : host.processes()) bytes += bytes_of(pid) / host.pack().size;
-      }
+      for (size_t i = 0; i < samples; ++i) bytes += bytes_of(*hosts_[ids_[i * ids_.size() / samples]]);
       return bytes * ids_.size() / samples;
     };
-    const uint64_t bytes = hosts_[ids_.front()]->block().file().resident_bytes_a_block() * ids_.size() +
-                           sampled(kExact, unshared_bytes_of) + sampled(kRough, anonymous_bytes_of);
-    return bytes - std::min(bytes, sampled(kExact, anonymous_bytes_of));
+    const auto in_block = [](const Host& host) { return host.block().file().resident_bytes_a_block(); };
+    const auto in_processes = [](uint64_t (*bytes_of)(int pid)) {
+      return [bytes_of](const Host& host) {
+        uint64_t bytes = 0;
+        for (const auto& [slot, pid] : host.processes()) bytes += bytes_of(pid) / host.pack().size;
+        return bytes;
+      };
+    };
+    const uint64_t bytes = sampled(kRough, in_block) + sampled(kExact, in_processes(unshared_bytes_of)) +
+                           sampled(kRough, in_processes(anonymous_bytes_of));
+    return bytes - std::min(bytes, sampled(kExact, in_processes(anonymous_bytes_of)));
   }
 
  private:
