@@ -1,8 +1,10 @@
 """Drives the built `slowlight` as a user would, and reads its output folder."""
 import csv
+import ctypes
 import io
 import json
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -18,6 +20,12 @@ TEST_GUESTS = BUILD / "tests" / "guests"
 
 # Only ends a hang: no test depends on how fast the machine is.
 PATIENCE_S = 600
+
+# A program keeps ignoring the signals that its parent ignored, as under nohup or in a script's background.
+# Python's own call works only on the main thread, where pytest-xdist does not always run the tests.
+for inherited in signal.SIGHUP, signal.SIGINT:
+    if signal.getsignal(inherited) == signal.SIG_IGN:
+        ctypes.CDLL(None).signal(inherited, None)
 
 
 def fat_tree(pods=2, racks=2, hosts=2, **topology):

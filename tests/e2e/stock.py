@@ -15,10 +15,14 @@ PACED_WALL_S = 4
 
 
 def agrees_with_linux(lab, *command, **settings):
-    """Runs a command natively and on one host, each time in an empty folder. Returns the common output."""
+    """Runs a command natively and on one host, each time in an empty folder. Returns the common output.
+
+    The native run has a loopback of its own, where no earlier test's connection holds a port.
+    """
     with tempfile.TemporaryDirectory(dir=lab.path) as folder:
-        native = subprocess.run(list(map(str, command)), cwd=folder, stdin=subprocess.DEVNULL,
-                                capture_output=True, text=True, timeout=PATIENCE_S, check=True).stdout
+        native = subprocess.run([ROOT / "tools" / "isolated", *map(str, command)], cwd=folder,
+                                stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=PATIENCE_S,
+                                check=True).stdout
     assert native, "the program printed nothing"
     emulated = lab.run(experiment(program(0, *command), **settings)).text(0)
     assert emulated == native, "".join(unified_diff(native.splitlines(True), emulated.splitlines(True), n=1))

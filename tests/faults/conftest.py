@@ -1,5 +1,6 @@
 import functools
 import signal
+import threading
 
 import pytest
 
@@ -19,7 +20,8 @@ def expected(expected_with):
 
 @pytest.fixture
 def stage(tmp_path):
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # or a frozen disk would stay so
+    if threading.current_thread() is threading.main_thread():  # which pytest-xdist does not ensure
+        signal.signal(signal.SIGTERM, signal.default_int_handler)  # or a frozen disk would stay so
     stage = Stage(tmp_path, networked=True)
     yield stage
     stage.close()

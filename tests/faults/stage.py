@@ -18,6 +18,7 @@ from disks import Disk
 from record import fingerprint, json_lines
 
 HERE = Path(__file__).resolve().parent
+HEEDING = "env", "--default-signal=HUP,INT"  # also if the tests were started under nohup
 BUILD = Path(os.environ.get("SLOWLIGHT_BUILD", HERE.parents[1] / "build"))
 SLOWLIGHT = BUILD / "slowlight"
 MS = 1_000_000
@@ -96,8 +97,8 @@ class Stage:
 
     def _spawn(self, name, log, *command, **env):
         with open(log, "a") as file:
-            self.processes.append(subprocess.Popen([*self._on(name), *map(str, command)], stdout=file,
-                                                   stderr=file, env={**self.env, **env}))
+            self.processes.append(subprocess.Popen([*self._on(name), *HEEDING, *map(str, command)],
+                                                   stdout=file, stderr=file, env={**self.env, **env}))
         return self.processes[-1]
 
     def disk(self, name):
