@@ -6,6 +6,6 @@
 
 namespace slowlight {
 
-inline constexpr uint32_t kModel = 2;
+inline constexpr uint32_t kModel = 3;
 
 }  // namespace slowlight

@@ -1,13 +1,10 @@
 """Folders that the release of model 1 wrote. model_1/make.sh says what each holds."""
-import io
-import shlex
 import shutil
-import tarfile
 
 import pytest
-import zstandard
 
-from harness import ROOT, Output, slowlight
+from harness import Output, slowlight
+from stored_folders import MODEL, afresh_command, contents, unpack
 
 COMPLETE = ["chat", "parent", "patterns", "listed"]
 CUT = ["chat-cut", "parent-cut", "listed-cut"]
@@ -15,26 +12,11 @@ CUT = ["chat-cut", "parent-cut", "listed-cut"]
 
 @pytest.fixture
 def old(lab):
-    packed = (ROOT / "tests/e2e/model_1/folders.tar.zst").read_bytes()
-    plain = zstandard.ZstdDecompressor().stream_reader(packed).read()
-    with tarfile.open(fileobj=io.BytesIO(plain)) as archive:
-        archive.extractall(lab.path / "old")
-    return lambda name: Output(lab.path / "old" / name)
-
-
-def contents(folder):
-    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+    return unpack(lab, "model_1")
 
 
 def columns(rows, names):
     return [[row[name] for name in names] for row in rows]
-
-
-def afresh_command(done):
-    assert "the model has changed" in done.stderr
-    program, *arguments = shlex.split(done.stderr.splitlines()[-1])
-    assert program == "slowlight"
-    return arguments
 
 
 @pytest.mark.parametrize("name", COMPLETE + CUT)
@@ -75,10 +57,10 @@ def test_resume_goes_on_where_the_results_are_the_same(old, workers):
     done = slowlight("resume", output.path, "--local", workers, "--threads", 1)
     assert "restoring time zero" in done.stderr, "its checkpoints are another model's"
     assert (output.digest, output.host_files()) == (old("chat").digest, old("chat").host_files())
-    assert output.summary["model"] == 2
+    assert output.summary["model"] == MODEL
     slowlight("verify", output.path)
     slowlight("resume", output.path)
-    assert (output.summary["model"], output.digest) == (2, old("chat").digest)
+    assert (output.summary["model"], output.digest) == (MODEL, old("chat").digest)
 
 
 def test_resume_under_a_changed_model_splices_nothing_and_says_how_to_run_afresh(old):
@@ -88,7 +70,7 @@ def test_resume_under_a_changed_model_splices_nothing_and_says_how_to_run_afresh
     assert contents(output.path) == before
     slowlight(*command, "--threads", 1)
     fresh = Output(output.path.with_name("parent-cut-afresh"))
-    assert fresh.summary["model"] == 2 and fresh.text(0) != old("parent").text(0)
+    assert fresh.summary["model"] == MODEL and fresh.text(0) != old("parent").text(0)
     assert fresh.text(0).splitlines()[-1] == old("parent").text(0).splitlines()[-1], "its uptime is 0"
     assert "uptime: 0s" in (fresh.path / "experiment.yaml").read_text()
 
