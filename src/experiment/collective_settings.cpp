@@ -18,6 +18,7 @@ FlowClass read_name(const Setting& name, FlowClass shape, size_t place, TrafficS
   const FlowClass kind =
       class_named(traffic.classes, text, [&](const std::string& problem) { name.fail("{}", problem); });
   if (std::ranges::count(traffic.collectives, kind, &CollectiveSettings::kind) != 0 ||
+      std::ranges::count(traffic.listed, kind, &Flow::kind) != 0 ||
       (kind <= FlowClass::kAllReduce && kind != shape))
     name.fail("is {}, which is the class of other flows.\nGive this collective a name of its own.", text);
   return kind;

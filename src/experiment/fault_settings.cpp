@@ -30,7 +30,8 @@ void read_target(const Setting& entry, const Topology& topology, Fault& fault) {
     entry["switch"].fail("names a host.\nName a switch, or the host's link.");
   for (const LinkId link : topology.links_of(fault.node)) {
     fault.links.push_back(link);
-    if (!entry["rate"]) fault.links.push_back(topology.link(link).reverse);
+    const LinkId inward = topology.link(link).reverse;
+    if (!entry["rate"] || inward >= topology.first_switch_port()) fault.links.push_back(inward);
   }
 }
 

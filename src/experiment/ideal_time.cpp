@@ -101,8 +101,8 @@ Duration EmptyNetwork::at_the_ends(HostId source, HostId destination, uint32_t i
          experiment_.host.net.rx_delay;
 }
 
-Duration EmptyNetwork::one_way(HostId source, HostId destination, uint64_t bytes) {
-  const Train train(bytes, topology_.mtu());
+Duration EmptyNetwork::one_way(HostId source, HostId destination, uint64_t bytes, uint32_t packet_bytes) {
+  const Train train(bytes, packet_bytes);
   const Rate host_rate = std::min(topology_.uplink(source).rate, topology_.uplink(destination).rate);
   Duration between = Duration::max();
   for (const PathSurvey& survey : surveys(source, destination))
@@ -182,10 +182,13 @@ VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
   return later_by(std::max({*last, in.all_done(), out.all_done()}), waits.delay);
 }
 
-IdealFlow IdealTimes::next(const Flow& flow, const Waits& waits) {
+IdealFlow IdealTimes::next(const Flow& flow, const Waits& waits, std::optional<uint32_t> packet_bytes) {
   const VirtualTime begins =
       waits.after.empty() ? flow.start : std::max(flow.start, end_of_waits(flow, waits));
-  const VirtualTime arrives = later_by(begins, network_.one_way(flow.src, flow.dst, flow.bytes));
+  Duration way = network_.one_way(flow.src, flow.dst, flow.bytes);
+  if (packet_bytes && *packet_bytes > kUdpHeaderBytes && *packet_bytes < topology_.mtu())
+    way = std::min(way, network_.one_way(flow.src, flow.dst, flow.bytes, *packet_bytes));
+  const VirtualTime arrives = later_by(begins, way);
   const Train train(flow.bytes, topology_.mtu());
   const uint64_t all_wire_bytes = wire_bytes(train.first_ip_bytes) + train.further_bytes;
   passages_.add(flow, {begins, arrives, all_wire_bytes, flow.src, flow.dst});

@@ -2,7 +2,8 @@
 //
 // The bytes travel as UDP datagrams of the full MTU, back to back, by the quickest way that routing could
 // give them. On one path the time is that of all of them on the slowest link, one packet on each other link,
-// and every latency and delay. With `completion: sender`, a minimal packet then comes back.
+// and every latency and delay. With `completion: sender`, a minimal packet then comes back. If the sender's
+// packets were smaller, and such packets would be quicker, the time is theirs.
 #pragma once
 
 #include <unordered_map>
@@ -21,7 +22,12 @@ class EmptyNetwork {
   EmptyNetwork(const Experiment& experiment, const Topology& topology);
 
   // From the send call until the last byte can be read.
-  Duration one_way(HostId source, HostId destination, uint64_t bytes);
+  Duration one_way(HostId source, HostId destination, uint64_t bytes) {
+    return one_way(source, destination, bytes, topology_.mtu());
+  }
+
+  // In packets of this IP length.
+  Duration one_way(HostId source, HostId destination, uint64_t bytes, uint32_t packet_bytes);
 
   // Of a full packet and a minimal reply, between the hosts that are farthest apart.
   Duration longest_round_trip();
@@ -71,8 +77,9 @@ class IdealTimes {
   // Only for an experiment with traffic.
   IdealTimes(const Experiment& experiment, const Topology& topology);
 
-  // Takes every flow of the experiment, in order.
-  IdealFlow next(const Flow& flow, const Waits& waits);
+  // Takes every flow of the experiment, in order. `packet_bytes` is the IP length of its largest packets, if
+  // that is known.
+  IdealFlow next(const Flow& flow, const Waits& waits, std::optional<uint32_t> packet_bytes = {});
 
   // For a SharedLink: until the flow would be reported.
   Duration latency(const Flow& flow);

@@ -6,6 +6,7 @@
 #include "experiment/formats/cdf.hpp"
 #include "experiment/formats/flow_list.hpp"
 #include "experiment/formats/flow_order.hpp"
+#include "experiment/ideal_time.hpp"
 #include "experiment/limits.hpp"
 #include "experiment/setting.hpp"
 #include "experiment/text.hpp"
@@ -38,7 +39,8 @@ void refuse_keys_of_other_formats(const Setting& section, std::optional<FlowForm
 }
 
 // `traffic.file`, and the keys that say how to read it. No flows if the section names no file.
-OrderedFlows read_flow_file(const Setting& section, const Experiment& experiment, FlowClasses& classes) {
+OrderedFlows read_flow_file(const Setting& section, const Experiment& experiment, const Topology& topology,
+                            FlowClasses& classes) {
   if (!section["file"]) {
     refuse_keys_of_other_formats(section, std::nullopt);
     return {};
@@ -50,7 +52,9 @@ OrderedFlows read_flow_file(const Setting& section, const Experiment& experiment
   for (const Setting& column : section["ignore_columns"].items()) ignored.insert(column_name(column.text()));
   FlowList flows(file, experiment.topology, std::move(ignored), classes, experiment.stop);
   if (format == FlowFormat::kHtsim) {
-    read_htsim_flows(flows, read_start_unit(section["start_unit"]));
+    EmptyNetwork network(experiment, topology);
+    read_htsim_flows(flows, read_start_unit(section["start_unit"]),
+                     [&](const Flow& flow) { return network.one_way(flow.dst, flow.src, 0); });
   } else if (format == FlowFormat::kHpcc) {
     read_hpcc_flows(flows, read_size_unit(section["packet_size"]));
   } else {
@@ -274,7 +278,7 @@ TrafficSettings read_traffic_section(const Setting& section, const Experiment& e
   traffic.background = read_background(section, experiment.folder);
   traffic.incast = read_incast(section["incast"], hosts);
   traffic.request_reply = read_request_reply(section["request_reply"], experiment.folder);
-  OrderedFlows listed = read_flow_file(section, experiment, traffic.classes);
+  OrderedFlows listed = read_flow_file(section, experiment, topology, traffic.classes);
   traffic.listed = std::move(listed.flows);
   traffic.listed_waits = std::move(listed.waits);
   traffic.start = read_start(section, experiment, traffic.incast.has_value());

@@ -32,14 +32,16 @@ FaultPlan::History FaultPlan::history_of(const std::vector<const Fault*>& faults
   History history;
   for (const VirtualTime time : times) {
     LinkState state{.from = time};
+    double loss = 0;
     for (const Fault* fault : faults) {
       if (!fault->covers(time)) continue;
       if (fault->kind == Fault::Kind::kSlow) state.rate_max = std::min(state.rate_max, fault->rate);
       if (state.down) continue;
       if (fault->kind == Fault::Kind::kLinkDown) state.down = DropReason::kLinkDown;
       if (fault->kind == Fault::Kind::kSwitchDown) state.down = DropReason::kSwitchDown;
-      state.loss_threshold += draws::threshold(fault->loss);
+      loss += (1 - loss) * fault->loss;  // each takes its share of what the others leave
     }
+    state.loss_threshold = draws::threshold(loss);
     history.push_back(state);
   }
   return history;

@@ -153,6 +153,7 @@ void GoodputMeter::count(std::span<const Piece> packet, Workspace& workspace) {
 }
 
 void GoodputMeter::credit(GoodputSample sample, const Piece& piece, uint32_t bytes, Workspace& workspace) {
+  (piece.protocol == contract::kProtocolTcp ? stream_bytes_ : opaque_bytes_) += bytes;
   if (!tabulates_ && load_inside_.covers(piece.time)) {
     load_bytes_ += bytes;
     return;
@@ -173,6 +174,8 @@ void GoodputMeter::credit(GoodputSample sample, const Piece& piece, uint32_t byt
 
 void GoodputMeter::close_epoch(Segment& segment) {
   if (network_.experiment.traffic) add_measurement(segment, LoadSample{host_, std::exchange(load_bytes_, 0)});
+  const uint64_t opaque = std::exchange(opaque_bytes_, 0), all = std::exchange(stream_bytes_, 0) + opaque;
+  if (network_.experiment.traffic && all != 0) add_measurement(segment, ReceiptSample{host_, all, opaque});
   if (!tabulates_ || !details_) return;
   for (const Fragments& fragments : details_->incomplete)
     add_measurement(segment, PendingGoodput{fragments.front().time});

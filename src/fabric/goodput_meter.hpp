@@ -46,9 +46,13 @@ class GoodputMeter {
     if (is_direct_ && (arrival.flags & Packet::kDatagram) != 0) {
       if (load_inside_.covers(arrival.time)) {
         load_bytes_ += arrival.bytes - kUdpHeadersBytes;
+        opaque_bytes_ += arrival.bytes - kUdpHeadersBytes;
         return;
       }
-      if (!load_touched().covers(arrival.time)) return;
+      if (!load_touched().covers(arrival.time)) {
+        opaque_bytes_ += arrival.bytes - kUdpHeadersBytes;
+        return;
+      }
     }
     set_aside(arrival);
   }
@@ -118,8 +122,9 @@ class GoodputMeter {
   bool is_direct_ = false;         // and it dropped none in the present activation
   bool has_work_ = false;          // for settle()
   HostId host_;
-  uint64_t load_bytes_ = 0;  // in this epoch
-  Period load_inside_;       // the arrival times of packets that surely lie wholly in the load's period
+  uint64_t stream_bytes_ = 0, opaque_bytes_ = 0;  // in this epoch
+  uint64_t load_bytes_ = 0;                       // of those, in the load's period
+  Period load_inside_;  // the arrival times of packets that surely lie wholly in the load's period
   Duration packet_time_max_;
   const Network& network_;
   std::unique_ptr<Details> details_;

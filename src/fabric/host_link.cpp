@@ -39,6 +39,10 @@ void HostLink::send(Packet& packet, VirtualTime start, VirtualTime end, Workspac
     packet.flags |= Packet::kTraced;
     trace_transmit(network_, workspace, packet, link_of(nic_of(host_)), start, end);
   }
+  if (packet.bytes > largest_bytes_) [[unlikely]] {
+    largest_bytes_ = packet.bytes;
+    if (network_.experiment.traffic) largest_.push_back({start, host_, largest_bytes_});
+  }
   transmitter_.send(packet, end, workspace.outbox);
 }
 
@@ -78,6 +82,8 @@ void HostLink::capture_arrival(const Packet& packet, ByteView body, Workspace& w
 void HostLink::close_epoch(Segment& segment) {
   transmitter_.close_epoch(link_of(nic_of(host_)), segment);
   goodput_.close_epoch(segment);
+  for (const LargestPacket& packet : std::exchange(largest_, {})) add_measurement(segment, packet);
+  largest_bytes_ = 0;
   if (received_.packets == 0) return;
   segment.links.push_back(
       {.link = network_.topology.uplink(host_).reverse, .received = std::exchange(received_, {})});

@@ -51,6 +51,7 @@ class HostLink {
   Tally received_;
   HostId host_;
   uint32_t returned_bytes_ = 0;  // the most of a packet that some switch may send back
+  uint32_t largest_bytes_ = 0;   // that it has sent in this epoch
   bool traced_ = false;          // all that it sends
   bool traces_by_destination_ = false;
   bool trims_ = false;      // some switch does
@@ -60,6 +61,7 @@ class HostLink {
   bool captured_ = false;
   uint64_t arrivals_;  // handed to the host, counted from host.first_seq
   GoodputMeter goodput_;
+  std::vector<LargestPacket> largest_;  // how largest_bytes_ grew
 };
 
 }  // namespace slowlight

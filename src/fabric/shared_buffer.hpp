@@ -16,7 +16,8 @@ namespace slowlight {
 class SharedBuffer {
  public:
   // Input i is the reverse of the node's link i.
-  SharedBuffer(const SwitchSettings& settings, const Topology& topology, NodeId node);
+  SharedBuffer(const SwitchSettings& settings, const Topology& topology, std::span<const Fault> faults,
+               NodeId node);
 
   // A bit for each priority.
   uint32_t lossless() const { return lossless_; }

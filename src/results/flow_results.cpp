@@ -23,8 +23,12 @@ FlowResults::FlowResults(const OutputContext& context)
     : context_(context),
       traffic_(context.experiment.traffic.value()),
       stream_(traffic_),
+      packet_sizes_(context.topology),
       ideal_times_(context.experiment, context.topology),
-      table_(context.files, "flows.csv", "flow,src,dst,bytes,class,start_ns,fct_ns,ideal_ns,slowdown"),
+      marks_waits_(traffic_.wait_columns() != WaitColumns::kNone && !traffic_.has_model_2_figures),
+      table_(context.files, "flows.csv",
+             fmt::format("flow,src,dst,bytes,class,start_ns,fct_ns,ideal_ns,slowdown{}",
+                         marks_waits_ ? ",waited" : "")),
       slowdowns_(traffic_.classes.names, context.files.folder()),
       loads_(context),
       measured_{measured_starts(traffic_), loads_.period().end, kNever},
@@ -45,7 +49,8 @@ void FlowResults::add_epoch(const CommittedEpoch& epoch) {
       throw Error("the records hold an unknown or repeated flow, {}", report.flow);
     ++summary_.finished;
   }
-  while (!done_.empty() && done_.front() != kNever) retire_oldest();
+  packet_sizes_.add_epoch(epoch.records);
+  while (!done_.empty() && (done_.front() != kNever || oldest().is_endless())) retire_oldest();
   loads_.add_epoch(epoch.records);
   flush();
   update_partial_table();
@@ -86,10 +91,14 @@ void FlowResults::finish(VirtualTime end) {
   loads_.write_table();
 }
 
-void FlowResults::retire_oldest() {
+const Flow& FlowResults::oldest() {
   while (drawn_.empty()) CHECK(stream_.advance([&](const Flow& flow) { drawn_.push_back(flow); }));
+  return drawn_.front();
+}
+
+void FlowResults::retire_oldest() {
   if (done_.empty()) done_.push_back(kNever);
-  const Flow flow = drawn_.front();
+  const Flow flow = oldest();
   const VirtualTime done = done_.front();
   if (traffic_.cool_down > 0ns && flow.start >= measured_.starts.to && flow.start >= measured_.run_end) {
     summary_.total = retired_;  // the rest of the cool-down was not needed
@@ -102,12 +111,13 @@ void FlowResults::retire_oldest() {
 
   const bool finished = done != kNever;
   const Waits waits = traffic_.waits_of(flow);
-  const IdealFlow ideal = ideal_times_.next(flow, waits);
+  const IdealFlow ideal = ideal_times_.next(
+      flow, waits, finished ? std::optional(packet_sizes_.largest_before(flow.src, done)) : std::nullopt);
   const VirtualTime due =
       flow.is_in_job() ? jobs_.value().add(flow, waits, done, ideal, ideal_times_.latency(flow)) : flow.start;
   const bool was_due = measured_.was_due(due, finished);
-  loads_.add(flow, done, was_due);
-  add_row(flow, done, ideal.time);
+  loads_.add(flow, flow.is_in_job() ? time_from_ns(to_ns(ideal.begins)) : flow.start, done, was_due);
+  add_row(flow, waits, done, ideal.time);
   if (flow.is_endless()) {
     ++summary_.endless;
     return;
@@ -129,9 +139,9 @@ void FlowResults::retire_oldest() {
                    measured_.outlived_load(done));
 }
 
-void FlowResults::add_row(const Flow& flow, VirtualTime done, Duration ideal) {
+void FlowResults::add_row(const Flow& flow, const Waits& waits, VirtualTime done, Duration ideal) {
   if (rows_.size() == kRowsHeldMax) flush();
-  Row& row = rows_.emplace_back(Row{.flow = flow, .slowdown = INFINITY});
+  Row& row = rows_.emplace_back(Row{.flow = flow, .slowdown = INFINITY, .waits = !waits.after.empty()});
   if (flow.is_endless()) {
     row.flow.bytes = 0;
     return;
@@ -150,7 +160,9 @@ std::optional<std::string> FlowResults::find_false_report(std::span<const HostTo
   for (HostId host = 0; host < receipts_.size(); ++host) {
     const auto& [bytes, last] = receipts_[host];
     const uint64_t delivered =
-        hosts[host].bytes_delivered - hosts[host].delivered * sizeof(contract::IpHeader);
+        traffic_.has_model_2_figures
+            ? hosts[host].bytes_delivered - hosts[host].delivered * sizeof(contract::IpHeader)
+            : loads_.goodput_of(host);
     if (bytes <= delivered) continue;
     return fmt::format("h{}: the row of flow {} in {} {}", reporter(last, traffic_.completion), last.id,
                        kCompletionsFile, undelivered_complaint(host, bytes, delivered));
@@ -164,8 +176,11 @@ void FlowResults::flush() {
     std::array<char, 32> digits{};  // std::to_chars is several times as fast as fmt at this
     char* end = digits.begin();
     if (row.fct_ns) end = std::to_chars(end, digits.end(), row.slowdown, std::chars_format::fixed, 4).ptr;
-    rows.add(flow.id, flow.src, flow.dst, flow.bytes, traffic_.classes.name_of(flow.kind), to_ns(flow.start),
-             row.fct_ns, row.ideal_ns, ByteView(digits.begin(), end));
+    const auto add = [&](auto... last) {
+      rows.add(flow.id, flow.src, flow.dst, flow.bytes, traffic_.classes.name_of(flow.kind),
+               to_ns(flow.start), row.fct_ns, row.ideal_ns, ByteView(digits.begin(), end), last...);
+    };
+    marks_waits_ ? add(int{row.waits}) : add();
   });
   rows_.clear();
   if (jobs_) jobs_->flush();

@@ -1,7 +1,7 @@
 // flows.csv, and what the summary says about flows.
 //
-// A flow's row is written once it and all before it are finished, or when the run ends. So all that is in
-// memory is a time for each flow from the oldest unfinished one on.
+// A flow's row is written once it and all before it are finished or endless, or when the run ends. So all
+// that is in memory is a time for each flow from the oldest unfinished one on.
 #pragma once
 
 #include <deque>
@@ -9,6 +9,7 @@
 #include "experiment/ideal_time.hpp"
 #include "results/flow_summary.hpp"
 #include "results/output.hpp"
+#include "results/packet_sizes.hpp"
 #include "results/slowdown.hpp"
 #include "results/table_file.hpp"
 #include "traffic/generator.hpp"
@@ -35,10 +36,12 @@ class FlowResults : public Output {
     std::optional<int64_t> fct_ns;
     std::optional<int64_t> ideal_ns;
     double slowdown = 0;
+    bool waits = false;
   };
 
+  const Flow& oldest();
   void retire_oldest();
-  void add_row(const Flow& flow, VirtualTime done, Duration ideal);
+  void add_row(const Flow& flow, const Waits& waits, VirtualTime done, Duration ideal);
   void flush();
   void update_partial_table();
   std::optional<std::string> blame_silence(const Flow& unfinished);
@@ -51,8 +54,10 @@ class FlowResults : public Output {
   uint64_t retired_ = 0;
   VirtualTime retired_to_;  // the last one's start
   uint64_t tabled_ = 0;     // as many were retired when the partial table was made
+  PacketSizes packet_sizes_;
   IdealTimes ideal_times_;
   std::optional<Jobs> jobs_;
+  const bool marks_waits_;  // so that the table is not played again without them
   TableFile table_;
   std::vector<Row> rows_;  // not yet written
   std::string hpcc_rows_;  // likewise

@@ -84,6 +84,26 @@ struct LoadSample {
   uint64_t bytes = 0;
 };
 
+// All of a host's goodput in the epoch.
+struct ReceiptSample {
+  using Plain = void;
+  static constexpr const char* kKind = "receipts";
+
+  uint64_t host = 0;
+  uint64_t bytes = 0;
+  uint64_t opaque_bytes = 0;  // of those, in protocols whose repeats the fabric cannot see
+};
+
+// A host began a packet that was larger than any that it had sent in the epoch.
+struct LargestPacket {
+  using Plain = void;
+  static constexpr const char* kKind = "largest";
+
+  VirtualTime start;
+  uint32_t host = 0;
+  uint32_t bytes = 0;  // IP length
+};
+
 // Followed by `captured` bytes of the packet.
 struct CaptureRecord {
   using Plain = void;

@@ -17,7 +17,7 @@ VirtualTime rounded_up(VirtualTime time) {
 
 Period span_of_list(const TrafficSettings& traffic, const Topology& topology) {
   if (traffic.withheld) return {traffic.withheld->from, traffic.withheld->to};
-  if (traffic.listed.empty()) return {traffic.first_pattern_start(), kNever};
+  if (traffic.has_model_2_figures && traffic.listed.empty()) return {traffic.first_pattern_start(), kNever};
   VirtualTime first = kNever, last = kNever;
   int64_t instants = 0;
   double bits = 0, senders_bps = 0;
@@ -32,7 +32,8 @@ Period span_of_list(const TrafficSettings& traffic, const Topology& topology) {
     sends[flow.src] = true;
   });
   if (has_endless) return {first, rounded_up(traffic.stop)};
-  if (instants < 2) return {first, kNever};
+  const bool has_waits = traffic.wait_columns() != WaitColumns::kNone && !traffic.has_model_2_figures;
+  if (instants < 2 || has_waits) return {first, kNever};
   const Period span{first, rounded_up(last + (last - first) / (instants - 1))};
   const double seconds = std::chrono::duration<double>(span.length()).count();
   return bits > kListLoadMax * senders_bps * seconds ? Period{first, kNever} : span;

@@ -35,12 +35,14 @@ uint64_t bytes_during(Period part, Period whole, uint64_t bytes);
 
 // When the traffic offers its load. It follows from the settings alone, and its times are whole nanoseconds.
 //
-// Patterns with a load go on for their duration. A list of flows lasts from its first start to its last, and
-// one mean gap more, or until `stop` if one has no end. Flows that come all at once are a *burst*, which has
-// no end: see Loads for its figures.
+// Patterns with a load go on for their duration. Other traffic lasts from its first start to its last, and
+// one mean gap more, or until `stop` if a flow has no end. Flows that come all at once, or wait for each
+// other, are a *burst*, whose end only the run tells: see Loads for its figures.
 struct LoadPeriod {
   Period measured;  // the part within traffic.measure; `to` is kNever for a burst that is measured to its end
   VirtualTime end;  // of all of it, with any cool-down; kNever for a burst
+
+  bool is_burst() const { return end == kNever; }
 };
 
 // When traffic without a duration offers its load.

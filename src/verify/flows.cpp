@@ -1,4 +1,4 @@
-// Works out all that the summary says about flows again, from flows.csv and loads.csv.
+// Works out all that the summary says about flows again, from flows.csv.
 #include <algorithm>
 #include <map>
 
@@ -6,6 +6,7 @@
 #include "verify/checks.hpp"
 #include "verify/claims.hpp"
 #include "verify/jobs.hpp"
+#include "verify/loads.hpp"
 #include "verify/record.hpp"
 #include "verify/settings.hpp"
 
@@ -30,47 +31,37 @@ struct Group {
   int64_t outlived = 0;
 };
 
-struct HostBytes {
-  int64_t offered_from = 0;
-  int64_t offered_to = 0;
-  int64_t under_way_to = 0;
-  int64_t finished_to = 0;
-};
-
 class Flows {
  public:
   explicit Flows(const Record& record)
       : record_(record),
         summary_(record.summary.json),
         has_periods_(!record.summary.is_first_model || summary_.at("flows").contains("load_from_ns")),
-        hosts_(record.hosts.size()) {}
+        loads_(record) {}
 
   std::string check() {
     const Settings settings(record_.folder);
     check_settings(settings);
     has_cool_down_ = settings.time_ps("traffic.cool_down") > 0;
     Jobs jobs(record_, settings);
-    if (jobs.has_any() || !take_in_parts())
+    const bool has_duration = settings.time_ps("traffic.duration").has_value();
+    if (jobs.has_any() || !has_duration || !take_in_parts())
       read_flows(record_, 0, 1, [&](const FlowRow& flow) { take(flow, jobs.take(flow)); });
     const size_t job_count = jobs.check();
     expect_claim(summary_, "/flows/total", total_ - not_awaited_ - endless_);
     expect_claim(summary_, "/flows/finished", finished_);
     check_table();
-    check_deliveries();
+    loads_.check_deliveries();
     if (!has_periods_) return fmt::format("and the percentiles of {} flows", total_);
     expect_claim(summary_, "/flows/never_due", never_due_);
     expect_claim(summary_, "/flows/not_awaited", not_awaited_);
     expect_claim(summary_, "/flows/endless", endless_);
-    check_loads();
+    if (!has_duration) loads_.check_span(settings);
+    loads_.check();
     return fmt::format("loads, {}and the percentiles of {} flows", job_count != 0 ? "jobs, " : "", total_);
   }
 
  private:
-  int64_t claimed_ns(const char* key) const {
-    const json value = summary_.at("flows").value(key, json());
-    return value.is_null() ? kNoEnd : value.get<int64_t>();
-  }
-
   void check_settings(const Settings& settings) const {
     expect_claim(summary_, "/flows/completion", settings.text("traffic.completion").value_or(""));
     if (!has_periods_) return;
@@ -99,7 +90,8 @@ class Flows {
     std::vector<std::optional<Flows>> parts(flow_parts(record_));
     side_by_side(parts.size(), [&](size_t index) {
       Flows part = *this;
-      read_flows(record_, index, parts.size(), [&](const FlowRow& flow) { part.take(flow, flow.start_ns); });
+      read_flows(record_, index, parts.size(),
+                 [&](const FlowRow& flow) { part.take(flow, Wait::none(flow)); });
       parts[index].emplace(std::move(part));
     });
     int64_t next_id = 0;
@@ -113,50 +105,29 @@ class Flows {
   }
 
   void add(Flows part) {
-    for (size_t host = 0; host < hosts_.size(); ++host) {
-      for (const auto field : {&HostBytes::offered_from, &HostBytes::offered_to, &HostBytes::under_way_to,
-                               &HostBytes::finished_to})
-        hosts_[host].*field += part.hosts_[host].*field;
-    }
+    loads_.add(part.loads_);
     for (auto& [kind, groups] : part.classes_) std::ranges::move(groups, std::back_inserter(classes_[kind]));
     for (const auto count :
          {&Flows::total_, &Flows::finished_, &Flows::never_due_, &Flows::not_awaited_, &Flows::endless_})
       this->*count += part.*count;
-    last_done_ns_ = std::max(last_done_ns_, part.last_done_ns_);
-    has_warm_up_ |= part.has_warm_up_;
   }
 
-  void add_to_loads(const FlowRow& flow, bool was_due) {
-    if (flow.start_ns >= load_to_ns_) return;
-    last_done_ns_ = std::max(last_done_ns_, flow.done_ns);
-    has_warm_up_ |= flow.start_ns < load_from_ns_;
-    int64_t offered = flow.start_ns >= load_from_ns_ ? flow.bytes : 0, size = flow.bytes;
-    if (flow.bytes == 0) {
-      if (load_to_ns_ == kNoEnd) throw BadRecord("a flow has no end, so the load should last until stop");
-      const int64_t span_ns = std::max<int64_t>(load_to_ns_ - std::max(flow.start_ns, load_from_ns_), 0);
-      offered = bytes_in(record_.links[flow.source].rate_bps, span_ns * 1000);
-      size = int64_t{1} << 40;
-    }
-    if (was_due && flow.done_ns > load_from_ns_) hosts_[flow.destination].under_way_to += size;
-    hosts_[flow.source].offered_from += offered;
-    hosts_[flow.destination].offered_to += offered;
-  }
-
-  void take(const FlowRow& flow, int64_t due_ns) {
+  void take(const FlowRow& flow, const Wait& wait) {
     ++total_;
     last_id_ = flow.id;
     const bool is_finished = flow.done_ns != kNoEnd;
-    const bool was_due = is_finished || due_ns < record_.summary.virtual_ns;
-    add_to_loads(flow, was_due);
+    const bool was_due = is_finished || wait.due_ns < record_.summary.virtual_ns;
+    loads_.take(flow, wait, was_due);
     if (flow.bytes == 0) {
       ++endless_;
       return;
     }
-    if (is_finished) hosts_[flow.destination].finished_to += flow.bytes;
     finished_ += is_finished ? 1 : 0;
     never_due_ += was_due ? 0 : 1;
     const bool is_measured = flow.start_ns >= measure_from_ns_ && flow.start_ns < measure_to_ns_;
-    not_awaited_ += has_cool_down_ && was_due && !is_measured && !is_finished ? 1 : 0;
+    const bool is_awaited =
+        !has_cool_down_ || is_measured || (wait.is_in_job && !record_.summary.has_model_2_figures);
+    not_awaited_ += was_due && !is_awaited && !is_finished ? 1 : 0;
     // The first release counted the flows that were never due as unfinished.
     if (!is_measured || (!was_due && has_periods_)) return;
     auto kind = classes_.find(flow.kind);
@@ -213,68 +184,15 @@ class Flows {
     }
   }
 
-  void check_deliveries() const {
-    for (size_t host = 0; host < hosts_.size(); ++host) {
-      if (hosts_[host].finished_to <= record_.hosts[host].payload_delivered()) continue;
-      throw BadRecord("the finished flows into h{} hold {} bytes, but it was delivered only {}", host,
-                      hosts_[host].finished_to, record_.hosts[host].payload_delivered());
-    }
-  }
-
-  void check_loads() const {
-    double capacity_bps = 0;
-    int64_t offered = 0, busiest_ns = 0;
-    for (size_t host = 0; host < hosts_.size(); ++host) {
-      const int64_t rate_bps = record_.links[host].rate_bps;
-      const __int128_t bytes = std::max(hosts_[host].offered_from, hosts_[host].offered_to);
-      busiest_ns =
-          std::max(busiest_ns, ns_rounded_up(static_cast<int64_t>(bytes * 8'000'000'000'000 / rate_bps)));
-      capacity_bps += static_cast<double>(rate_bps);
-      offered += hosts_[host].offered_to;
-    }
-    const auto load_of = [&](int64_t bytes, int64_t to_ns) {
-      if (to_ns <= load_from_ns_) return json();
-      return json(8e9 * static_cast<double>(bytes) / capacity_bps /
-                  static_cast<double>(to_ns - load_from_ns_));
-    };
-    const int64_t offered_to_ns = load_to_ns_ == kNoEnd ? load_from_ns_ + busiest_ns : load_to_ns_;
-    expect_claim(summary_, "/flows/offered_to_ns", offered_to_ns);
-    expect_claim(summary_, "/flows/offered_load", load_of(offered, offered_to_ns));
-
-    const int64_t end_ns = record_.summary.virtual_ns;
-    int64_t to_ns = last_done_ns_ == kNoEnd ? std::min(load_to_ns_, end_ns) : load_to_ns_;
-    if (to_ns == kNoEnd) to_ns = has_warm_up_ ? end_ns : last_done_ns_;
-    expect_claim(summary_, "/flows/carried_to_ns", std::max(to_ns, load_from_ns_));
-    const bool is_recorded = !record_.summary.is_first_model && end_ns > 0;
-    if (!is_recorded && !exists(record_.folder / "loads.csv"))
-      return expect_claim(summary_, "/flows/carried_load", {});
-    expect_claim(summary_, "/flows/carried_load", load_of(carried_bytes(), to_ns));
-  }
-
-  int64_t carried_bytes() const {
-    int64_t carried = 0;
-    const std::vector<LoadRow> rows = read_loads(record_);
-    for (size_t host = 0; host < rows.size(); ++host) {
-      const LoadRow& row = rows[host];
-      if (row.offered != hosts_[host].offered_to ||
-          row.carried != std::min(row.goodput, hosts_[host].under_way_to))
-        throw BadRecord("loads.csv and flows.csv disagree on the bytes for h{}", host);
-      carried += row.carried;
-    }
-    return carried;
-  }
-
   const Record& record_;
   const json& summary_;
   const bool
       has_periods_;  // the first release's summary names none for its loads, and counted them otherwise
-  const int64_t measure_from_ns_ = claimed_ns("measure_from_ns");
-  const int64_t measure_to_ns_ = claimed_ns("measure_to_ns");
-  const int64_t load_from_ns_ = claimed_ns("load_from_ns");
-  const int64_t load_end_ns_ = claimed_ns("load_end_ns");
-  const int64_t load_to_ns_ = load_to_ns(record_.summary);
+  const int64_t measure_from_ns_ = claimed_ns(record_.summary, "measure_from_ns");
+  const int64_t measure_to_ns_ = claimed_ns(record_.summary, "measure_to_ns");
+  const int64_t load_end_ns_ = claimed_ns(record_.summary, "load_end_ns");
 
-  std::vector<HostBytes> hosts_;
+  Loads loads_;
   std::map<std::string, std::vector<Group>, std::less<>> classes_;  // by decade, for each part in turn
   int64_t total_ = 0;
   int64_t last_id_ = 0;
@@ -282,9 +200,7 @@ class Flows {
   int64_t never_due_ = 0;
   int64_t not_awaited_ = 0;
   int64_t endless_ = 0;
-  int64_t last_done_ns_ = 0;  // of those that start before the load's period ends
   bool has_cool_down_ = false;
-  bool has_warm_up_ = false;
 };
 
 }  // namespace

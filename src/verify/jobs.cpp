@@ -67,11 +67,11 @@ void Jobs::add_to_backlog(Backlog& backlog, uint64_t way, const FlowRow& flow, c
   if (free_ps(way, joined.from_ns, joined.wire_bytes) > was_free_ps) backlog = joined;
 }
 
-int64_t Jobs::take(const FlowRow& flow) {
-  if (!row_ || row_->integer(0) != flow.id) return flow.start_ns;
+Wait Jobs::take(const FlowRow& flow) {
+  if (!row_ || row_->integer(0) != flow.id) return Wait::none(flow);
   const TableReader& row = *row_;
   row.expect(flow.bytes != 0, "a flow without an end is in no job");
-  const int64_t due = due_ns(flow, row);
+  const Wait wait{due_ns(flow, row), row.integer(4), true, !row.text(1).empty()};
   past_.push_back({flow.id, flow.done_ns, row.integer(4), static_cast<uint32_t>(flow.source),
                    static_cast<uint32_t>(flow.destination)});
   auto found = jobs_.find(flow.kind);
@@ -85,7 +85,7 @@ int64_t Jobs::take(const FlowRow& flow) {
   for (const uint64_t way : {2 * flow.source, 2 * flow.destination + 1})
     add_to_backlog(job.backlogs[way], way, flow, row);
   if (!row_->next()) row_.reset();
-  return due;
+  return wait;
 }
 
 size_t Jobs::check() const {

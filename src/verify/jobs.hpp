@@ -12,14 +12,23 @@
 
 namespace slowlight::verify {
 
+struct Wait {
+  int64_t due_ns = 0;       // when it was over, or kNoEnd
+  int64_t earliest_ns = 0;  // on an empty network
+  bool is_in_job = false;
+  bool is_for_flows = false;
+
+  static Wait none(const FlowRow& flow) { return {flow.start_ns, flow.start_ns}; }
+};
+
 class Jobs {
  public:
   Jobs(const Record& record, const Settings& settings);
 
   bool has_any() const { return row_.has_value(); }  // before the first take()
 
-  // Takes every flow, in order. Returns when its wait was over, or kNoEnd.
-  int64_t take(const FlowRow& flow);
+  // Takes every flow, in order.
+  Wait take(const FlowRow& flow);
 
   // Returns how many jobs there are.
   size_t check() const;

@@ -73,7 +73,7 @@ class Rates {
       if (loads_[host].goodput >
           bytes_in(host_rate_bps(host), std::max<int64_t>(load_.length_ps(), 0)) + kRoundingBytes)
         throw BadRecord("loads.csv gives h{} more goodput than its link's rate allows", host);
-      if (loads_[host].goodput > record_.hosts[host].payload_delivered())
+      if (std::max(loads_[host].goodput, loads_[host].run_goodput) > record_.hosts[host].payload_delivered())
         throw BadRecord("loads.csv gives h{} more goodput than it was delivered", host);
     }
   }

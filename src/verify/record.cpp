@@ -30,6 +30,7 @@ Summary read_summary(const Path& folder) try {
   const auto& trace = json.at("trace");
   return {.json = json,
           .is_first_model = json.value("model", 1) == 1,
+          .has_model_2_figures = json.value("model", 1) <= 2,
           .status = json.at("status"),
           .digest = json.at("digest"),
           .sync = json.at("sync"),
@@ -78,19 +79,28 @@ Record::Record(const Path& folder)
     row.expect(host < links.size() && links[host].from == host, "link {0} should be that of h{0}", host);
 }
 
+int64_t claimed_ns(const Summary& summary, const char* key) {
+  const nlohmann::json value = summary.json.at("flows").value(key, nlohmann::json());
+  return value.is_null() ? kNoEnd : value.get<int64_t>();
+}
+
 int64_t load_to_ns(const Summary& summary) {
-  const nlohmann::json& flows = summary.json.at("flows");
-  const bool is_burst =
-      flows.value("load_end_ns", nlohmann::json()).is_null() && flows.at("measure_to_ns").is_null();
-  return is_burst ? kNoEnd : flows.value("offered_to_ns", kNoEnd);
+  const int64_t measure_to_ns = claimed_ns(summary, "measure_to_ns");
+  const bool is_burst = claimed_ns(summary, "load_end_ns") == kNoEnd &&
+                        (measure_to_ns == kNoEnd || !summary.has_model_2_figures);
+  return is_burst ? measure_to_ns : claimed_ns(summary, "offered_to_ns");
 }
 
 std::vector<LoadRow> read_loads(const Record& record) {
   std::vector<LoadRow> rows;
-  TableReader row(record.folder / "loads.csv", "host,offered_bytes,goodput_bytes,carried_bytes");
+  const bool has_run = !record.summary.has_model_2_figures;
+  TableReader row(record.folder / "loads.csv",
+                  fmt::format("host,offered_bytes,goodput_bytes,carried_bytes{}",
+                              has_run ? ",run_goodput_bytes,run_opaque_bytes" : ""));
   while (row.next()) {
     row.expect(row.integer(0) == std::ssize(rows), "host {} should come next", rows.size());
-    rows.push_back({row.integer(1), row.integer(2), row.integer(3)});
+    rows.push_back({row.integer(1), row.integer(2), row.integer(3), has_run ? row.integer(4) : 0,
+                    has_run ? row.integer(5) : 0});
   }
   row.expect(rows.size() == record.hosts.size(), "the run has {} hosts", record.hosts.size());
   return rows;

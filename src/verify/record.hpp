@@ -39,8 +39,9 @@ struct HostRow {
 };
 
 struct Summary {
-  nlohmann::json json;          // all of it
-  bool is_first_model = false;  // whose records measure less, and less exactly
+  nlohmann::json json;               // all of it
+  bool is_first_model = false;       // whose records measure less, and less exactly
+  bool has_model_2_figures = false;  // or model 1's, whose loads and awaited flows went by other rules
   std::string status;
   std::string digest;
   std::string sync;
@@ -90,6 +91,9 @@ struct Record {
 
 inline constexpr int64_t kNoEnd = INT64_MAX;
 
+// A time among the summary's `flows`. kNoEnd for null.
+int64_t claimed_ns(const Summary& summary, const char* key);
+
 // Where the period of loads.csv ends, in a run with flows. It is kNoEnd for a burst that is measured to its
 // end.
 int64_t load_to_ns(const Summary& summary);
@@ -98,6 +102,7 @@ struct LoadRow {
   int64_t offered = 0;
   int64_t goodput = 0;
   int64_t carried = 0;
+  int64_t run_goodput = 0, run_opaque = 0;  // since model 3
 };
 
 // By host.

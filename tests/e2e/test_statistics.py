@@ -107,7 +107,12 @@ def test_an_overload_carries_what_arrived_within_the_period(lab, player):
     carried = verified(lab, settings).summary["flows"]["carried_load"]
     measured = verified(lab, {**settings, "measure": {"goodput": "all", "interval": "100us", "to": "1100us"}})
     assert 0.85 < carried < 0.98
-    assert carried == pytest.approx(sum(column(measured.table("goodput.csv"), "bytes")) / 25e6)
+    # Each of the two hosts got its flows, and beside them the player's own headers and answers.
+    own = sum(column(measured.table("flows.csv"), "bytes")) / sum(
+        column(measured.table("loads.csv"), "run_goodput_bytes"))
+    assert 0.98 < own < 1
+    assert carried == pytest.approx(
+        own * sum(column(measured.table("goodput.csv"), "bytes")) / 25e6, rel=1e-4)
 
 
 def test_a_transports_own_headers_are_not_carried_load(lab):
@@ -120,7 +125,8 @@ def test_a_transports_own_headers_are_not_carried_load(lab):
 def test_the_offered_load_leaves_out_the_time_to_drain(lab, player):
     output = verified(lab, rack(lab, player, 8, [(1 + i % 7, 0, 400_000, i * 10_000) for i in range(41)]))
     assert output.summary["flows"]["offered_load"] == pytest.approx(0.4)
-    assert output.summary["flows"]["carried_load"] < 1 / 8
+    assert 0 < sum(column(output.table("loads.csv"), "carried_bytes")) < 410_000 * 12.5
+    assert player == "transport" or output.summary["flows"]["carried_load"] < 1 / 8
 
 
 def test_the_loads_leave_out_the_time_before_the_first_flow(lab):
@@ -133,7 +139,7 @@ def test_the_loads_leave_out_the_time_before_the_first_flow(lab):
 def test_long_flows_that_start_almost_together_are_a_burst(lab):
     flows = [(0, 1, 10**7, 0), (2, 3, 10**7, 1000)]
     summary = verified(lab, rack(lab, "transport", 4, flows)).summary["flows"]
-    assert summary["offered_load"] == pytest.approx(0.5)
+    assert summary["offered_load"] == pytest.approx(0.5 * 800 / 801)
     assert summary["carried_load"] == pytest.approx(0.5 * 4096 / 4194, abs=0.005)  # payload over a frame
 
 

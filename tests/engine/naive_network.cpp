@@ -26,7 +26,7 @@ const PortSettings& NaiveNetwork::settings_of(LinkId link) const {
 }
 
 std::optional<DropReason> NaiveNetwork::loss(const NaivePacket& packet, VirtualTime arrival) const {
-  uint64_t chance = 0;
+  double chance = 0;
   for (const Fault& fault : experiment_.faults) {
     if (arrival < fault.from || arrival >= fault.until ||
         std::ranges::count(fault.links, packet.input) == 0) {
@@ -34,8 +34,9 @@ std::optional<DropReason> NaiveNetwork::loss(const NaivePacket& packet, VirtualT
     }
     if (fault.kind == Fault::Kind::kLinkDown) return DropReason::kLinkDown;
     if (fault.kind == Fault::Kind::kSwitchDown) return DropReason::kSwitchDown;
-    chance += draws::threshold(fault.loss);
-    if (draws::loss(experiment_.seed, packet.input, packet.id()) < chance) return DropReason::kLinkLoss;
+    chance += (1 - chance) * fault.loss;
+    if (draws::loss(experiment_.seed, packet.input, packet.id()) < draws::threshold(chance))
+      return DropReason::kLinkLoss;
   }
   return std::nullopt;
 }
@@ -122,7 +123,7 @@ uint32_t NaiveNetwork::lossy(LinkId link) const {
 
 uint64_t NaiveNetwork::free_bytes(NodeId node) const {
   uint64_t bytes = tier_of(node).shared_buffer.value_or(SharedBufferSettings{}).bytes -
-                   experiment_.switches.headroom_total(topology_, node);
+                   experiment_.switches.headroom_total(topology_, experiment_.faults, node);
   for (const LinkId link : topology_.links_of(node)) {
     bytes -= ports_[link].bytes(lossy(link));
     for (const uint64_t shared : ports_[link].shared) bytes -= shared;
@@ -152,7 +153,8 @@ bool NaiveNetwork::admit(const NaivePacket& packet, LinkId link) {
       account.shared[priority] += size;
       return true;
     }
-    if (account.headroom[priority] + size > experiment_.switches.headroom(topology_, packet.input))
+    if (account.headroom[priority] + size >
+        experiment_.switches.headroom(topology_, experiment_.faults, packet.input))
       return false;
     account.headroom[priority] += size;
     account.to_pause |= 1 << priority;

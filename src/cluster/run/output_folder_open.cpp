@@ -159,6 +159,7 @@ void OutputFolder::adopt(History& history, std::span<ReadableDisk* const> worker
       shown_.final_wall_s = summary.value("wall_s", 0.0);
   }
   if (history.is_complete() && job.repeats.empty()) {
+    if (auto& traffic = inputs_.experiment.traffic) traffic->has_model_2_figures = model_ <= 2;
     if (model_ == 1) list_flows_as_model_1(inputs_.experiment);
     return;
   }

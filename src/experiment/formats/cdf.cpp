@@ -16,7 +16,11 @@ constexpr std::string_view kDigits = "0123456789";
 char delimiter_of(std::string_view line) {
   if (const size_t mark = line.find_first_of(";|"); mark != line.npos) return line[mark];
   const size_t blank = line.find_first_of(" \t"), comma = line.find(',');
-  if (comma != line.npos && line.find('\t') != line.npos && line.find(",\t") == line.npos) return '\t';
+  const bool has_tab = line.find('\t') != line.npos;
+  if (comma != line.npos && has_tab && line.find(",\t") == line.npos) return '\t';
+  if (comma == line.npos && has_tab && line.find_first_not_of("0123456789.eE+-%\" \t") != line.npos &&
+      line.find("\t\t") == line.npos)
+    return '\t';
   const bool blank_separates = blank < comma && line.find_first_not_of("0123456789.,eE+-% ") == line.npos &&
                                line.find_first_of(kDigits, blank) < comma;
   return comma == line.npos || blank_separates ? ' ' : ',';
@@ -66,11 +70,23 @@ std::optional<NamedColumns> named_columns(const DataFile& file, const Row& headi
 
 CdfDialect dialect_under(std::string_view size_heading) {
   static const std::regex kUnit(
-      "(?:^|[^a-z])(?:[kmg]i?b(?:ytes?)?|(?:kilo|mega)bytes?|(p(?:ac)?ke?ts?))(?:$|[^a-z])");
-  const std::string heading = lower_case(size_heading.substr(0, 100));
+      "(?:^|[^a-z]|sizes?|length|num)(?:[kmg]i?b(?:ytes?|its?)?|(?:kilo|mega|giga)(?:bytes?|bits?)|bits|(p(?:"
+      "ac)?ke?ts?|mss|mtus?|segments))(?:$|[^a-z])");
+  const std::string heading = lower_case(size_heading.substr(0, 200));
   std::smatch unit;
   if (!std::regex_search(heading, unit, kUnit)) return CdfDialect::kPlain;
   return unit[1].matched ? CdfDialect::kPackets : CdfDialect::kOtherUnit;
+}
+
+// Any line above the points may name the sizes' unit: a heading, a title or a comment. One after a number,
+// as in "up to 30 MB", is only a remark, and so is "packet" before another word.
+std::optional<CdfDialect> dialect_named_in(std::string_view line) {
+  static const std::regex kRemark("(?:^|[^a-z0-9])[0-9]+[ -]?[a-z]+|packet[ _-](?!count)[a-z]+");
+  static const std::regex kBytes("(?:^|[^a-z]|size)bytes|[(\\[_]b(?:$|[^a-z])");
+  const std::string words = std::regex_replace(lower_case(line.substr(0, 200)), kRemark, " ");
+  const CdfDialect dialect = dialect_under(words);
+  if (dialect == CdfDialect::kPlain && !std::regex_search(words, kBytes)) return {};
+  return dialect;
 }
 
 CdfPoint read_point(const DataFile& file, std::string_view size, std::string_view probability,
@@ -112,16 +128,20 @@ void add_point(const DataFile& file, const Row& row, char delimiter, std::option
 CdfFile read_cdf(DataFile file) {
   CdfFile cdf;
   std::optional<NamedColumns> named;
+  std::optional<CdfDialect> stated;  // by the last line that names a unit
   while (const auto whole_line = file.next_line(true)) {
     const std::string_view line = trim(whole_line->substr(0, whole_line->find(" #")));
     const char delimiter = delimiter_of(line);
     const Row row = split_row(line, delimiter);
-    if (row.empty() || is_comment(line)) continue;
-    if (cdf.points.empty() && is_heading(row)) {
+    if (row.empty() || is_comment(line)) {
+      if (const auto dialect = cdf.points.empty() ? dialect_named_in(*whole_line) : std::nullopt)
+        stated = dialect;
+    } else if (cdf.points.empty() && is_heading(row)) {
       // Blanks also separate the words of a title, so only a delimited heading names columns.
-      if (delimiter == ' ' && row.size() != 2) continue;
-      named = named_columns(file, row);
-      if (named) cdf.dialect = dialect_under(row[named->size]);
+      if (delimiter != ' ' || row.size() == 2) named = named_columns(file, row);
+      if (const auto dialect = dialect_named_in(
+              named && named->size < row.size() && delimiter != ' ' ? row[named->size] : *whole_line))
+        stated = dialect;
     } else if (cdf.points.empty() && !named && cdf.dialect == CdfDialect::kPlain && parse_number(line)) {
       cdf.dialect = CdfDialect::kHoma;
     } else {
@@ -130,6 +150,7 @@ CdfFile read_cdf(DataFile file) {
   }
   if (cdf.points.empty())
     file.fail("there is no point in this file.\nWrite a size and a cumulative probability on each line.");
+  if (cdf.dialect == CdfDialect::kPlain) cdf.dialect = stated.value_or(CdfDialect::kPlain);
   const double last = cdf.points.back().probability;
   if (std::abs(last - 1) > 1e-6 && std::abs(last - 100) > 1e-4) {
     file.fail(

@@ -82,9 +82,11 @@ class TableReader {
         continue;
       if (name == "dst_address") {
         address_column_ = column;
+      } else if (name == "waited") {
+        if (header_.position[kAfter] == kAbsent) waited_column_ = column;
       } else if (std::ranges::count(kResults, name) == 0 || find("fct_ns") == kAbsent) {
         unknown_columns_.push_back(column);
-      } else if (name == "ideal_ns" && header_.position[kAfter] == kAbsent) {
+      } else if (name == "ideal_ns" && header_.position[kAfter] == kAbsent && find("waited") == kAbsent) {
         ideal_column_ = column;
       }
     }
@@ -101,7 +103,10 @@ class TableReader {
       check_columns(row);
       read_flow(row);
       check_address(cell(row, address_column_), flows_.added().back());
-      if (ideal_column_ != kAbsent) refuse_lost_wait(cell(row, ideal_column_), flows_.added().back());
+      if (const std::string_view waited = cell(row, waited_column_);
+          !waited.empty() && parse_number(waited) != 0)
+        refuse_lost_wait("waited");
+      if (ideal_column_ != kAbsent) look_for_lost_wait(cell(row, ideal_column_), flows_.added().back());
       if (header_.position[kAfter] != kAbsent) note_waits(row);
     }
     add_waits();
@@ -154,7 +159,11 @@ class TableReader {
     const HostId source = flows_.host(number(kSource), "src");
     const HostId destination = flows_.host(number(kDestination), "dst");
     const std::string size = lower_case(number(kBytes));
-    const uint64_t bytes = size == "endless" || size == "inf" ? kEndlessBytes : flows_.bytes(number(kBytes));
+    // A run's table gives a flow without an end 0 bytes, and no ideal time.
+    const bool was_endless =
+        parse_number(size) == 0 && find("ideal_ns") != kAbsent && cell(row, find("ideal_ns")).empty();
+    const uint64_t bytes =
+        size == "endless" || size == "inf" || was_endless ? kEndlessBytes : flows_.bytes(number(kBytes));
     VirtualTime start = flows_.start(number(kStart), 1ns);
     is_by_start_ &= std::exchange(last_start_, start) <= start;
     const bool has_delay = !cell(row, header_.position[kDelay]).empty();
@@ -172,14 +181,19 @@ class TableReader {
         quoted_text(address), flow.dst, address_text(flow.dst));
   }
 
-  // A run's table does not say what its flows waited for, but their ideal times include it.
-  void refuse_lost_wait(std::string_view ideal, const Flow& flow) {
+  [[noreturn]] void refuse_lost_wait(std::string_view column) const {
+    file_.fail(
+        "by its {0}, this flow's time includes a wait for other flows, which a run's flows.csv does not "
+        "list.\nAdd a "
+        "column after, or to begin every flow at its start_ns, set traffic.ignore_columns: [{0}].",
+        column);
+  }
+
+  // The tables of models 1 and 2 do not say which flows waited, but their ideal times include the waits.
+  void look_for_lost_wait(std::string_view ideal, const Flow& flow) {
     if (std::exchange(ideals_start_, flow.start) != flow.start) ideals_.clear();
     const auto twin = ideals_.emplace(std::tuple(flow.src, flow.dst, flow.bytes), ideal).first;
-    if (twin->second == ideal && flow.kind != FlowClass::kReply) return;
-    file_.fail(
-        "this flow's ideal_ns includes a wait for other flows, which a run's flows.csv does not list.\nAdd a "
-        "column after, or to begin every flow at its start_ns, set traffic.ignore_columns: [ideal_ns].");
+    if (twin->second != ideal || flow.kind == FlowClass::kReply) refuse_lost_wait("ideal_ns");
   }
 
   size_t find(std::string_view name) const {
@@ -223,7 +237,7 @@ class TableReader {
   FlowList& flows_;
   DataFile& file_;
   const Header header_;
-  size_t id_column_ = kAbsent, address_column_ = kAbsent, ideal_column_ = kAbsent;
+  size_t id_column_ = kAbsent, address_column_ = kAbsent, ideal_column_ = kAbsent, waited_column_ = kAbsent;
   VirtualTime last_start_;  // of the latest row, as it is written
   Duration delay_{};        // likewise
   bool is_by_start_ = true;

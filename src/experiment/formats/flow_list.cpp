@@ -135,7 +135,7 @@ FlowClass class_named(FlowClasses& classes, std::string_view name,
         fmt::format("is {}.\nWrite a name that begins with a letter, of up to 40 letters, digits, _, - and .",
                     quoted_text(name)));
   }
-  if (classes.names.size() == kFlowClassesMax)
+  if (classes.names.size() == FlowClasses{}.names.size() + kFlowClassesMax)
     complain(
         fmt::format("makes more classes than the limit of {}.\nLet more flows share one.", kFlowClassesMax));
   return classes.named(name);

@@ -96,7 +96,10 @@ struct SizeUnit {
 
 void read_hpcc_flows(FlowList& flows, SizeUnit unit);
 
+// How long the acknowledgement of a flow takes on an empty network.
+using AnswerTime = std::function<Duration(const Flow&)>;
+
 // The file does not say what its start times count. `start_unit` is needed unless they are all zero.
-void read_htsim_flows(FlowList& flows, std::optional<Duration> start_unit);
+void read_htsim_flows(FlowList& flows, std::optional<Duration> start_unit, const AnswerTime& answer_time);
 
 }  // namespace slowlight

@@ -56,16 +56,17 @@ void read_connection(FlowList& flows, HtsimTriggers& triggers, const Words& word
             parse_number(values["size"]) == 0 ? kEndlessBytes : flows.bytes(values["size"]),
             flows.start(values["start"], start_unit.value_or(1ns)), FlowClass::kBackground);
   if (values.contains("trigger")) triggers.add_target(values["trigger"]);
-  for (std::string_view key : {"send_done_trigger", "recv_done_trigger"}) {
-    if (values.contains(key)) triggers.add_activator(values[key]);
-  }
+  if (values.contains("send_done_trigger"))
+    triggers.add_activator(values["send_done_trigger"], CompletionRule::kSender);
+  if (values.contains("recv_done_trigger"))
+    triggers.add_activator(values["recv_done_trigger"], CompletionRule::kReceiver);
 }
 
 }  // namespace
 
-void read_htsim_flows(FlowList& flows, std::optional<Duration> start_unit) {
+void read_htsim_flows(FlowList& flows, std::optional<Duration> start_unit, const AnswerTime& answer_time) {
   DataFile& file = flows.file();
-  HtsimTriggers triggers(flows);
+  HtsimTriggers triggers(flows, answer_time);
   std::optional<uint64_t> declared;
   for (Words words; !(words = file.next_words()).empty();) {
     const std::string key = lower_case(words[0]);

@@ -38,11 +38,11 @@ void HtsimTriggers::declare(std::span<const std::string_view> words) {
   if (!count.empty()) declared.count = file_.integer(count, "count", 1, kFlowsMax);
 }
 
-void HtsimTriggers::add_activator(std::string_view id) {
-  std::vector<uint32_t>& activators = trigger(id).activators;
-  if (!activators.empty() && activators.back() == flows_.size() - 1)
+void HtsimTriggers::add_activator(std::string_view id, CompletionRule end) {
+  std::vector<Activator>& activators = trigger(id).activators;
+  if (!activators.empty() && activators.back().flow == flows_.size() - 1)
     file_.fail("both ends of this flow activate trigger {}, but a host sees only its own.\nRemove one.", id);
-  activators.push_back(flows_.size() - 1);
+  activators.push_back({static_cast<uint32_t>(flows_.size() - 1), end});
 }
 
 void HtsimTriggers::add_target(std::string_view id) {
@@ -64,9 +64,35 @@ void HtsimTriggers::add_waits() const {
                     "send_done_trigger or recv_done_trigger.\nCorrect those, or its kind or count.",
                     id, trigger.count, trigger.activators.size());
     }
-    for (const auto& [flow, line] : trigger.targets) {
-      for (const uint32_t activator : trigger.activators) flows_.add_wait({flow, activator, line});
-    }
+    for (const Target& target : trigger.targets) add_waits(target, trigger.activators, 0);
+  }
+}
+
+// A host goes by its own end of a flow, and htsim by the end that the trigger names.
+Duration HtsimTriggers::delay_after(const Activator& activator, const Target& target) const {
+  const Flow& before = flows_.added()[activator.flow];
+  const HostId waiter = flows_.added()[target.flow].src;
+  if (activator.end == CompletionRule::kSender)
+    return waiter == before.dst ? std::chrono::ceil<std::chrono::nanoseconds>(answer_time_(before)) : 0ns;
+  if (waiter == before.src) {
+    file_.fail_at(target.line,
+                  "this flow waits for the recv_done_trigger of one that its own sender sends, but h{} "
+                  "learns of that only from the acknowledgement.\nUse send_done_trigger.",
+                  waiter);
+  }
+  return 0ns;
+}
+
+void HtsimTriggers::add_waits(const Target& target, std::span<const Activator> activators,
+                              uint32_t enough) const {
+  const Duration delay = delay_after(activators.front(), target);
+  for (const Activator& activator : activators) {
+    flows_.add_wait({target.flow, activator.flow, target.line, delay, enough});
+    if (delay_after(activator, target) == delay) continue;
+    file_.fail_at(target.line,
+                  "this flow waits for the send_done_triggers of flows whose acknowledgements take different "
+                  "times, but a flow has one delay.\nUse recv_done_trigger for those that h{} receives.",
+                  flows_.added()[target.flow].src);
   }
 }
 
@@ -75,19 +101,18 @@ void HtsimTriggers::add_waits() const {
 void HtsimTriggers::add_multishot(uint64_t id, const Trigger& trigger) const {
   for (uint32_t rank = 1; rank <= trigger.targets.size(); ++rank) {
     const auto rest = std::span(trigger.targets).subspan(rank - 1);
-    std::vector<uint32_t> awaited = trigger.activators;
-    std::erase_if(awaited,
-                  [&](uint32_t flow) { return std::ranges::binary_search(rest, flow, {}, &Target::flow); });
-    const auto& [flow, line] = rest.front();
+    std::vector<Activator> awaited = trigger.activators;
+    std::erase_if(awaited, [&](const Activator& each) {
+      return std::ranges::binary_search(rest, each.flow, {}, &Target::flow);
+    });
     if (awaited.size() < rank) {
       file_.fail_at(
-          line,
+          rest.front().line,
           "this flow begins at activation {} of trigger {}, but only {} flows can activate it before "
           "that.\nCorrect their send_done_trigger or recv_done_trigger.",
           rank, id, awaited.size());
     }
-    for (const uint32_t activator : awaited)
-      flows_.add_wait({flow, activator, line, 0ns, rank < awaited.size() ? rank : 0});
+    add_waits(rest.front(), awaited, rank < awaited.size() ? rank : 0);
   }
 }
 

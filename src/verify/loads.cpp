@@ -1,0 +1,149 @@
+#include "verify/loads.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "verify/claims.hpp"
+
+namespace slowlight::verify {
+
+using nlohmann::json;
+
+Loads::Loads(const Record& record)
+    : record_(record), summary_(record.summary.json), hosts_(record.hosts.size()) {}
+
+int64_t Loads::ns_to_send(size_t host, int64_t bytes) const {
+  return ns_rounded_up(
+      static_cast<int64_t>(__int128_t{bytes} * 8'000'000'000'000 / record_.links[host].rate_bps));
+}
+
+void Loads::take(const FlowRow& flow, const Wait& wait, bool was_due) {
+  Host &sender = hosts_[flow.source], &receiver = hosts_[flow.destination];
+  const int64_t size = flow.bytes != 0 ? flow.bytes : int64_t{1} << 40;
+  const int64_t offered_ns = has_model_2_figures_ ? flow.start_ns : wait.earliest_ns;
+  first_start_ns_ = std::min(first_start_ns_, flow.start_ns);
+  instants_ += std::exchange(last_start_ns_, flow.start_ns) != flow.start_ns ? 1 : 0;
+  bits_ += 8 * static_cast<double>(size);
+  has_endless_ |= flow.bytes == 0;
+  has_waits_ |= wait.is_for_flows;
+  ++sender.sent;
+  if (was_due) receiver.due_to += size;
+  if (flow.done_ns != kNoEnd) receiver.finished_to += size;
+  if (is_open_ && !has_model_2_figures_) {
+    last_done_ns_ = std::max(last_done_ns_, flow.done_ns);
+    if (offered_ns >= from_ns_)
+      last_offer_ns_ =
+          std::max(last_offer_ns_, offered_ns < to_ns_ ? offered_ns + ns_to_send(flow.source, size) : to_ns_);
+  }
+  if (flow.start_ns >= to_ns_) return;
+  last_done_ns_ = std::max(last_done_ns_, flow.done_ns);
+  has_warm_up_ |= flow.start_ns < from_ns_;
+  int64_t offered = offered_ns >= from_ns_ && offered_ns < to_ns_ ? size : 0;
+  if (flow.bytes == 0) {
+    if (to_ns_ == kNoEnd) throw BadRecord("a flow has no end, so the load should last until stop");
+    const int64_t span_ns = std::max<int64_t>(to_ns_ - std::max(flow.start_ns, from_ns_), 0);
+    offered = bytes_in(record_.links[flow.source].rate_bps, span_ns * 1000);
+  }
+  if (was_due && flow.done_ns > from_ns_) receiver.under_way_to += size;
+  if (offered_ns >= from_ns_ && flow.done_ns < to_ns_) receiver.inside_to += size;
+  sender.offered_from += offered;
+  receiver.offered_to += offered;
+}
+
+void Loads::add(const Loads& part) {
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    for (const auto field : {&Host::offered_from, &Host::offered_to, &Host::under_way_to, &Host::inside_to,
+                             &Host::finished_to, &Host::due_to})
+      hosts_[host].*field += part.hosts_[host].*field;
+  }
+  last_offer_ns_ = std::max(last_offer_ns_, part.last_offer_ns_);
+  last_done_ns_ = std::max(last_done_ns_, part.last_done_ns_);
+  has_warm_up_ |= part.has_warm_up_;
+}
+
+void Loads::check_deliveries() const {
+  const bool has_goodput = !has_model_2_figures_ && exists(record_.folder / "loads.csv");
+  const std::vector<LoadRow> rows = has_goodput ? read_loads(record_) : std::vector<LoadRow>{};
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    const int64_t delivered = has_goodput ? rows[host].run_goodput : record_.hosts[host].payload_delivered();
+    if (hosts_[host].finished_to <= delivered) continue;
+    throw BadRecord("the finished flows into h{} hold {} bytes, but it was delivered only {}", host,
+                    hosts_[host].finished_to, delivered);
+  }
+}
+
+void Loads::check_span(const Settings& settings) const {
+  if (has_model_2_figures_ || instants_ == 0) return;
+  int64_t end_ns = kNoEnd;
+  if (has_endless_) {
+    end_ns = ns_rounded_up(settings.time_ps("stop").value_or(0));
+  } else if (instants_ > 1 && !has_waits_) {
+    end_ns = last_start_ns_ + ns_rounded_up((last_start_ns_ - first_start_ns_) * 1000 / (instants_ - 1));
+    double senders_bps = 0;
+    for (size_t host = 0; host < hosts_.size(); ++host)
+      senders_bps += hosts_[host].sent != 0 ? static_cast<double>(record_.links[host].rate_bps) : 0;
+    if (bits_ > 4 * senders_bps * (static_cast<double>(end_ns - first_start_ns_) / 1e9)) end_ns = kNoEnd;
+  }
+  const int64_t from_ns = std::max(first_start_ns_, claimed_ns(record_.summary, "measure_from_ns"));
+  expect_claim(summary_, "/flows/load_from_ns", from_ns);
+  expect_claim(summary_, "/flows/load_end_ns", end_ns == kNoEnd ? json() : json(end_ns));
+  if (end_ns != kNoEnd)
+    expect_claim(summary_, "/flows/offered_to_ns",
+                 std::max(from_ns, std::min(end_ns, claimed_ns(record_.summary, "measure_to_ns"))));
+}
+
+json Loads::load_of(int64_t bytes, int64_t to_ns) const {
+  if (to_ns <= from_ns_) return {};
+  double capacity_bps = 0;
+  for (size_t host = 0; host < hosts_.size(); ++host)
+    capacity_bps += static_cast<double>(record_.links[host].rate_bps);
+  return 8e9 * static_cast<double>(bytes) / capacity_bps / static_cast<double>(to_ns - from_ns_);
+}
+
+void Loads::check_offered() const {
+  int64_t offered = 0, busiest_ns = 0;
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    busiest_ns =
+        std::max(busiest_ns, ns_to_send(host, std::max(hosts_[host].offered_from, hosts_[host].offered_to)));
+    offered += hosts_[host].offered_to;
+  }
+  const int64_t to_ns = is_open_ ? std::max(from_ns_ + busiest_ns, last_offer_ns_) : to_ns_;
+  expect_claim(summary_, "/flows/offered_to_ns", std::min(to_ns, std::max(to_ns_, from_ns_)));
+  expect_claim(summary_, "/flows/offered_load", load_of(offered, to_ns));
+}
+
+void Loads::check_carried() const {
+  const int64_t end_ns = record_.summary.virtual_ns;
+  int64_t to_ns = to_ns_;
+  if (is_open_ || last_done_ns_ == kNoEnd)
+    to_ns = std::min(to_ns, last_done_ns_ == kNoEnd || has_warm_up_ ? end_ns : last_done_ns_);
+  expect_claim(summary_, "/flows/carried_to_ns", std::max(to_ns, from_ns_));
+  const bool is_recorded = !record_.summary.is_first_model && end_ns > 0;
+  if (!is_recorded && !exists(record_.folder / "loads.csv"))
+    return expect_claim(summary_, "/flows/carried_load", {});
+
+  int64_t carried = 0, doubt = 0;
+  const std::vector<LoadRow> rows = read_loads(record_);
+  for (size_t id = 0; id < rows.size(); ++id) {
+    const LoadRow& row = rows[id];
+    const Host& host = hosts_[id];
+    const int64_t most = std::min(row.goodput, host.under_way_to), least = std::min(host.inside_to, most);
+    const auto of_flows = host.due_to >= row.run_goodput
+                              ? most
+                              : static_cast<int64_t>(__int128_t{row.goodput} * host.due_to / row.run_goodput);
+    if (row.offered != host.offered_to || row.carried != std::clamp(of_flows, least, most))
+      throw BadRecord("loads.csv and flows.csv disagree on the bytes for h{}", id);
+    carried += row.carried;
+    doubt +=
+        std::min({most - least, std::max<int64_t>(row.run_goodput - host.finished_to, 0), row.run_opaque});
+  }
+  const bool is_known = std::min(doubt, record_.summary.dropped * 1'000'000) <= carried / 10;
+  expect_claim(summary_, "/flows/carried_load", is_known ? load_of(carried, to_ns) : json());
+}
+
+void Loads::check() const {
+  check_offered();
+  check_carried();
+}
+
+}  // namespace slowlight::verify

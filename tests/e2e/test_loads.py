@@ -1,0 +1,117 @@
+"""A load's period holds the traffic that it describes, and what was carried is the flows' own bytes.
+
+SLOWLIGHT_SEEDS=500 tries more of the random experiments.
+"""
+import json
+import os
+import random
+
+import pytest
+
+from harness import experiment, fat_tree, program, slowlight
+
+SEEDS = range(int(os.environ.get("SLOWLIGHT_SEEDS", 6)))
+PERIODS = "load_from_ns", "offered_to_ns", "carried_to_ns", "load_end_ns", "offered_load", "carried_load"
+
+
+def play(lab, traffic, player="transport", **settings):
+    settings = {"topology": fat_tree(1, 1, 4), "traffic": traffic, **settings}
+    output = lab.run(experiment(program("all", player, "{index}", "{flows}"), **settings))
+    slowlight("verify", output.path)
+    return output
+
+
+def listed(lab, *rows):
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n" + "".join(f"{row}\n" for row in rows))
+    return {"file": "flows.csv"}
+
+
+def loads(output):
+    return {key: output.summary["flows"][key] for key in PERIODS}
+
+
+def test_a_window_that_holds_a_burst_changes_nothing(lab):
+    burst = {"permutation": {"size": "1MB"}}
+    whole = loads(play(lab, burst))
+    assert whole["offered_load"] == pytest.approx(1) and whole["carried_load"] > 0.85
+    assert loads(play(lab, {**burst, "measure": {"to": "10ms"}})) == whole
+
+
+def test_a_window_that_cuts_a_burst_shows_its_rates(lab):
+    cut = loads(play(lab, {"permutation": {"size": "10MB"}, "measure": {"to": "500us"}}))
+    assert (cut["offered_to_ns"], cut["carried_to_ns"]) == (500_000, 500_000)
+    assert cut["offered_load"] == pytest.approx(1) and 0.93 < cut["carried_load"] < 0.98
+
+
+def test_jobs_that_start_apart_load_the_time_between_them(lab):
+    jobs = loads(play(lab, {"permutation": [{"size": "1MB"}, {"size": "1MB", "start": "10100us"}]}))
+    assert jobs["offered_load"] == pytest.approx(2 * 80 / 20_000)
+    assert jobs["carried_load"] == pytest.approx(jobs["offered_load"])
+
+
+def test_iterations_are_offered_when_they_could_begin(lab):
+    job = loads(play(lab, {"permutation": {"size": "1MB", "iterations": 3, "compute": "5ms"}}))
+    assert job["offered_load"] == pytest.approx(3 * 80 / 10_250, rel=0.01)
+    assert job["carried_load"] == pytest.approx(job["offered_load"], rel=0.01)
+
+
+@pytest.mark.parametrize("job", [{"iterations": 3}, {"start": "1500us"}])
+def test_a_cool_down_waits_for_every_job(lab, job):
+    output = play(lab, {"sizes": "20kB", "load": 0.1, "duration": "300us", "cool_down": "5ms",
+                        "measure": {"from": "200us", "to": "400us"},
+                        "ring_all_reduce": {"size": "4MB", **job}})
+    assert [row["finished"] == row["flows"] for row in output.summary["jobs"]] == [True]
+
+
+def test_repeats_are_not_carried_load(lab):
+    lossy = {"player": "minimal", "faults": [{"link": "tor0>h1", "loss": "3%"}]}
+    traffic = listed(lab, "0,1,10000000,0")
+    whole = play(lab, traffic, **lossy)
+    fct_ns = int(whole.table("flows.csv")[0]["fct_ns"])
+    assert int(whole.table("loads.csv")[1]["run_goodput_bytes"]) > 15_000_000
+    assert loads(whole)["carried_load"] == pytest.approx(8e7 / fct_ns / 400)
+    half = play(lab, {**traffic, "measure": {"to": f"{fct_ns // 2}ns"}}, **lossy)
+    assert loads(half)["carried_load"] is None, "the records do not tell when the repeats came"
+
+
+def test_verify_finds_a_lists_period_that_was_altered(lab):
+    output = play(lab, listed(lab, "0,1,1000,0", "2,3,1000,50000"))
+    summary = output.summary
+    summary["flows"]["load_end_ns"] += 1
+    (output.path / "summary.json").write_text(json.dumps(summary))
+    assert "load_end_ns" in slowlight("verify", output.path, status=1).stdout
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_loads_ideals_and_jobs_are_those_of_a_pencil(lab, seed):
+    """Permutations that never meet, in one rack. Each packet is stepped through the two links."""
+    dice = random.Random(seed)
+    gbps, mtu, gap_ns = dice.choice([10, 25, 100]), dice.choice([1500, 4200]), dice.choice([1, 3]) * 10**6
+    sizes = [int(10 ** dice.uniform(2, 5.5)) for _ in range(dice.randint(2, 4))]
+    jobs = [{"name": f"j{i}", "size": f"{size}B", "start": f"{500_000 + i * gap_ns}ns"}
+            for i, size in enumerate(sizes)]
+    network = {"topology": fat_tree(1, 1, 4, rate=f"{gbps}Gbps", mtu=mtu)}
+    output = play(lab, {"permutation": jobs}, **network)
+
+    def ideal_ns(left):
+        sent = forwarded = 0
+        while left > 0:
+            on_wire_ns = max(min(left, mtu - 28) + 66, 84) * 8 / gbps
+            sent += on_wire_ns
+            forwarded = max(forwarded, sent + 2000) + on_wire_ns
+            left -= mtu - 28
+        return forwarded + 2000
+
+    flows = output.table("flows.csv")
+    for size, job in zip(sizes, output.summary["jobs"], strict=True):
+        own = [flow for flow in flows if flow["class"] == job["class"]]
+        assert [int(flow["ideal_ns"]) for flow in own] == pytest.approx([ideal_ns(size)] * 4, abs=1)
+        assert job["ideal_ns"] == pytest.approx(ideal_ns(size), abs=1)
+        assert job["completion_ns"] == max(int(flow["fct_ns"]) for flow in own) >= job["ideal_ns"]
+    share = 8 * sum(sizes) / (len(sizes) * gap_ns) / gbps
+    assert [loads(output)["offered_load"], loads(output)["carried_load"]] == pytest.approx([share, share])
+
+    as_file = listed(lab, *(f"{f['src']},{f['dst']},{f['bytes']},{f['start_ns']}" for f in flows))
+    assert loads(play(lab, as_file, **network)) == loads(output)
+    window = {"from": f"{dice.randrange(500_000)}ns", "to": "1s"}
+    assert loads(play(lab, {"permutation": jobs, "measure": window}, **network)) == loads(output)
