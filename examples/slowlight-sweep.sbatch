@@ -39,7 +39,7 @@ SLOWLIGHT_TOKEN=$(head -c 32 /dev/urandom | base64)
 export SLOWLIGHT_TOKEN
 (umask 077 && echo "$(address_of "$SLURMD_NODENAME"):$port $SLOWLIGHT_TOKEN" >"$state/head")
 
-"$slowlight" sweep "$experiment" -o "$output" --listen "0.0.0.0:$port" --workers auto "$@" &
+"$slowlight" sweep "$experiment" -o "$output" --listen "[::]:$port" --workers auto "$@" &
 sweep=$!
 trap 'kill $sweep; wait $sweep' TERM
 status=0

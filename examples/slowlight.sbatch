@@ -27,7 +27,7 @@ srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none --whole bash -c '
   while "$@" --advertise "$(address_of "$SLURMD_NODENAME")"; [ $? -gt 128 ]; do sleep 0.2; done
 ' worker "$slowlight" worker --join "$head:$port" --state "$output.state" &
 
-placement=(--listen "0.0.0.0:$port" --workers "$SLURM_JOB_NUM_NODES")
+placement=(--listen "[::]:$port" --workers "$SLURM_JOB_NUM_NODES")
 if [ -e "$output" ]; then
   exec "$slowlight" resume "$output" "${placement[@]}"
 fi

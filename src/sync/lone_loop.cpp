@@ -4,14 +4,14 @@
 namespace slowlight {
 namespace {
 
-constexpr auto kWindowWall = 250ms;  // about how often it stops
+constexpr WallDuration kWindowWall = pacing::Stride::kWindowWall;
 
 // Windows that pass quickly run into each other, without a stop between them. Returns the last one's cap.
 VirtualTime advance(PartitionRun& run, const window::Window& window, const pacing::Pacer& pacer) {
   const auto start = transport::WallClock::now();
   auto last_start = start;
   VirtualTime cap = window.cap;
-  const bool may_slide = run.stride == run.skew_bound && !pacer.is_paced() && !run.experiment.trace.windows;
+  const bool may_slide = run.stride.is_longest() && !pacer.is_paced() && !run.experiment.trace.windows;
   run.engine->advance_alone(cap, window.floor, [&](VirtualTime floor) {
     const auto now = transport::WallClock::now();
     if (!may_slide || now - last_start > kWindowWall / 2 || now - start > 4 * kWindowWall ||
@@ -19,14 +19,12 @@ VirtualTime advance(PartitionRun& run, const window::Window& window, const pacin
       return cap;
     last_start = now;
     run.synchronizer->on_total(run.hosts_share(floor));
-    if (const auto next = run.synchronizer->next_window(run.stride)) cap = std::max(cap, next->cap);
+    if (const auto next = run.synchronizer->next_window(run.stride.get())) cap = std::max(cap, next->cap);
     run.times.next_ns = to_ns(floor);
     run.times.clock_ns = to_ns(cap);
     return cap;
   });
-  const bool was_slow = transport::WallClock::now() - last_start > kWindowWall;
-  run.stride =
-      std::clamp<Duration>(was_slow ? run.stride / 2 : run.stride * 2, run.skew_bound / 16, run.skew_bound);
+  run.stride.on_window(transport::WallClock::now() - last_start, pacer.is_paced());
   return cap;
 }
 

@@ -94,7 +94,9 @@ void PartitionRun::pace(transport::WallClock::time_point until, EpochCosts& cost
 }
 
 std::optional<window::Window> PartitionRun::open_window(const pacing::Pacer& pacer, EpochCosts& costs) {
-  const auto window = synchronizer->next_window(std::min(engine->in_whole_steps(stride), pacer.stride()));
+  const Duration gain =
+      alone() ? engine->in_whole_steps(stride.get()) : stride.get();  // steps differ by partition
+  const auto window = synchronizer->next_window(std::min(gain, pacer.stride()));
   if (!window) return std::nullopt;
   pace(pacer.window_start(window->floor), costs);
   times.clock_ns = to_ns(window->cap);

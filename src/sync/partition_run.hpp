@@ -10,6 +10,7 @@
 #include "results/skew_record.hpp"
 #include "sync/bodies/remote_bodies.hpp"
 #include "sync/pacing/pacer.hpp"
+#include "sync/pacing/stride.hpp"
 #include "sync/window/boundary.hpp"
 #include "sync/window/synchronizer.hpp"
 
@@ -85,7 +86,7 @@ struct PartitionRun {
   std::optional<window::Synchronizer> synchronizer;
   SkewRecord skew;  // of this epoch
 
-  Duration stride = skew_bound;
+  pacing::Stride stride{skew_bound};
   VirtualTime next = kNever;  // as published when the last window had ended
   std::vector<uint64_t> work_ns = std::vector<uint64_t>(elements.size());  // at the end of the last epoch
   std::chrono::nanoseconds busy_time{};                                    // likewise

@@ -63,6 +63,7 @@ void run_windows_together(PartitionRun& run, const pacing::Pacer& pacer, EpochRe
     run.next = share.next;
     if (run.boundary.has_imports()) run.times.next_ns = to_ns(total.next);
     run.synchronizer->on_total(total);
+    run.stride.on_window(total.compute_us * 1us, pacer.is_paced());
 
     result.costs.compute_s += to_seconds(computed - start);
     result.costs.critical_s += total.compute_us * 1e-6;

@@ -5,6 +5,9 @@
 
 #include <algorithm>
 #include <asio/io_context.hpp>
+#include <asio/ip/v6_only.hpp>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <charconv>
 #include <mutex>
 
@@ -31,9 +34,16 @@ std::string NetAddress::text() const {
                                              : fmt::format("[{}]:{}", host, port);
 }
 
-void use_built_in_name_services() {
-  static std::once_flag configured;
-  std::call_once(configured, [] { __nss_configure_lookup("hosts", "files dns"); });
+bool NetAddress::is_loopback() const {
+  asio::error_code error;
+  return host.starts_with("localhost") || host.ends_with("localhost") ||
+         unmapped({asio::ip::make_address(host, error), 0}).address().is_loopback();
+}
+
+Tcp::endpoint unmapped(const Tcp::endpoint& endpoint) {
+  const asio::ip::address address = endpoint.address();
+  if (!address.is_v6() || !address.to_v6().is_v4_mapped()) return endpoint;
+  return {asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6()), endpoint.port()};
 }
 
 std::vector<Tcp::endpoint> resolve(const NetAddress& address) {
@@ -41,7 +51,9 @@ std::vector<Tcp::endpoint> resolve(const NetAddress& address) {
   if (const auto numeric = asio::ip::make_address(address.host, error); !error)
     return {{numeric, address.port}};
 
-  use_built_in_name_services();
+  // A static program must not load the machine's name-service libraries.
+  static std::once_flag configured;
+  std::call_once(configured, [] { __nss_configure_lookup("hosts", "files dns"); });
   asio::io_context io;
   const auto found = Tcp::resolver(io).resolve(address.host, std::to_string(address.port),
                                                Tcp::resolver::numeric_service, error);
@@ -52,9 +64,43 @@ std::vector<Tcp::endpoint> resolve(const NetAddress& address) {
   return endpoints;
 }
 
+Lookup resolve_elsewhere(const NetAddress& address) {
+  static auto& thread = *new asio::thread_pool(1);  // never joined
+  const auto task = std::make_shared<std::packaged_task<std::vector<Tcp::endpoint>()>>(
+      [address] { return resolve(address); });
+  Lookup lookup = std::make_shared<Lookup::element_type>(task->get_future());
+  asio::post(thread, [task, wanted = std::weak_ptr(lookup)] {
+    if (!wanted.expired()) (*task)();
+  });
+  return lookup;
+}
+
+// Only such a listener keeps others from an address of loopback that nobody uses.
+bool is_served_widely(uint16_t port) {
+  asio::io_context io;
+  Tcp::acceptor probe(io, Tcp::v4());
+  probe.set_option(Tcp::acceptor::reuse_address(true));
+  asio::error_code error;
+  probe.bind({asio::ip::make_address("127.255.255.254"), port}, error);
+  return error == asio::error::address_in_use;
+}
+
 Tcp::acceptor listen_at(asio::io_context& io, const NetAddress& address) {
   try {
-    Tcp::acceptor acceptor(io, resolve(address).front());
+    Tcp::endpoint endpoint = resolve(address).front();
+    // Debian gives a machine's own name the address 127.0.1.1, and others reach it by that name all the same.
+    if (endpoint.address().is_loopback() && !address.is_loopback())
+      endpoint.address(asio::ip::address_v6::any());
+    Tcp::acceptor acceptor(io);
+    asio::error_code error;
+    if (endpoint.address() == asio::ip::address_v6::any()) {
+      acceptor.open(Tcp::v6(), error);
+      error ? endpoint.address(asio::ip::address_v4::any()) : acceptor.set_option(asio::ip::v6_only(false));
+    }
+    if (!acceptor.is_open()) acceptor.open(endpoint.protocol());
+    acceptor.set_option(Tcp::acceptor::reuse_address(true));
+    acceptor.bind(endpoint);
+    acceptor.listen();
     fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
     return acceptor;
   } catch (const std::exception& error) {

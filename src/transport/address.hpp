@@ -2,6 +2,8 @@
 #pragma once
 
 #include <asio/ip/tcp.hpp>
+#include <future>
+#include <memory>
 #include <string>
 
 namespace slowlight::transport {
@@ -17,14 +19,25 @@ struct NetAddress {
 
   std::string text() const;
   bool is_wildcard() const { return host == "0.0.0.0" || host == "::"; }
+  bool is_loopback() const;  // as written, with no lookup
 };
 
-// Call it before any name is looked up. A static program must not load the machine's name-service libraries,
-// so names come from /etc/hosts and DNS only.
-void use_built_in_name_services();
+// Every address of this machine: of both families, or of IPv4 where there is no IPv6.
+inline constexpr const char* kEveryAddress = "::";
+
+// An IPv4 address as such, though an IPv6 socket has reported it.
+Tcp::endpoint unmapped(const Tcp::endpoint& endpoint);
 
 // May block on a name server. IPv4 comes first. Throws Error if the name is unknown.
 std::vector<Tcp::endpoint> resolve(const NetAddress& address);
+
+// The same on a thread that nothing waits for, since a lookup cannot be cancelled. It is not begun if the
+// result has been dropped by then.
+using Lookup = std::shared_ptr<std::future<std::vector<Tcp::endpoint>>>;
+Lookup resolve_elsewhere(const NetAddress& address);
+
+// Whether a program of this machine listens at that port on all its addresses, and not on loopback alone.
+bool is_served_widely(uint16_t port);
 
 // Port 0 lets the kernel choose. Throws InputError.
 Tcp::acceptor listen_at(asio::io_context& io, const NetAddress& address);

@@ -23,12 +23,22 @@ void Connection::dial(const NetAddress& address, Service service, const Token& t
   if (const auto numeric = asio::ip::make_address(address.host, error); !error) {
     return connect({{numeric, address.port}});
   }
-  use_built_in_name_services();
-  resolver_.async_resolve(address.host, std::to_string(address.port), Tcp::resolver::numeric_service,
-                          [this, self = shared_from_this()](asio::error_code failed, const auto& found) {
-                            if (closed_) return;
-                            found.empty() ? fail(failed.message()) : connect({found.begin(), found.end()});
-                          });
+  lookup_ = resolve_elsewhere(address);
+  await_lookup();
+}
+
+// The lookup may outlast this executor, so it cannot post its result.
+void Connection::await_lookup() {
+  lookup_timer_.expires_after(2ms);
+  lookup_timer_.async_wait([this, self = shared_from_this()](asio::error_code) {
+    if (closed_) return;
+    if (lookup_->wait_for(0s) != std::future_status::ready) return await_lookup();
+    try {
+      connect(std::exchange(lookup_, nullptr)->get());
+    } catch (const Error& error) {
+      fail(error.what());
+    }
+  });
 }
 
 void Connection::connect(std::vector<Tcp::endpoint> endpoints) {
@@ -53,8 +63,8 @@ void Connection::begin(std::shared_ptr<Stream> stream) {
   stream_ = std::move(stream);
   stream_->watch([this](int socket) { watch(socket); });
   asio::error_code ignored;  // a connection that has already ended fails at its first read
-  local_ = socket_.local_endpoint(ignored);
-  remote_ = socket_.remote_endpoint(ignored);
+  local_ = unmapped(socket_.local_endpoint(ignored));
+  remote_ = unmapped(socket_.remote_endpoint(ignored));
   expire_after(kHandshakePatience, "it did not finish the handshake");
   await_input();
   write();
@@ -85,7 +95,8 @@ void Connection::open_channel(Channel::Role role, const Token& token) {
 void Connection::expire_after(WallDuration patience, const char* cause) {
   deadline_.expires_after(patience);
   deadline_.async_wait([this, self = shared_from_this(), cause](asio::error_code cancelled) {
-    if (!cancelled && !announced_ && deadline_.expiry() <= std::chrono::steady_clock::now()) fail(cause);
+    if (!cancelled && !announced_ && deadline_.expiry() <= std::chrono::steady_clock::now())
+      fail(lookup_ ? "the name server does not answer" : cause);
   });
 }
 
@@ -191,7 +202,7 @@ void Connection::shut() {
   stop_watching();
   if (stream_) stream_->close();
   if (const auto dialer = dialer_.lock()) dialer->cancel();
-  resolver_.cancel();
+  lookup_.reset();
   deadline_.cancel();
   messages_.clear();
   // Later, since one of them may be running.

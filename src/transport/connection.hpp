@@ -33,7 +33,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   using TokenFor = std::function<std::optional<Token>(Service)>;
 
   explicit Connection(const asio::any_io_executor& executor)
-      : socket_(executor), resolver_(executor), deadline_(executor) {}
+      : socket_(executor), lookup_timer_(executor), deadline_(executor) {}
   ~Connection() { stop_watching(); }
 
   // Set them right after dial() or accept(). They are dropped when the connection closes.
@@ -59,6 +59,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   static constexpr WallDuration kHandshakePatience = 30s;
 
  private:
+  void await_lookup();
   void connect(std::vector<Tcp::endpoint> endpoints);
   void begin(std::shared_ptr<Stream> stream);
   void watch(int socket);
@@ -77,7 +78,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::shared_ptr<Stream> stream_;
   std::weak_ptr<Dialer> dialer_;  // until there is a stream
   Tcp::socket socket_;            // the stream's newest, which it owns: only for waiting
-  Tcp::resolver resolver_;
+  Lookup lookup_;
+  asio::steady_timer lookup_timer_;
   asio::steady_timer deadline_;
   Tcp::endpoint local_;
   Tcp::endpoint remote_;

@@ -10,6 +10,8 @@ namespace {
 // Without losses, a stream sends a larger frame more cheaply.
 constexpr size_t kLosslessBytesMax = 24 << 10, kLossyBytesMax = 128 << 10;
 
+constexpr size_t kPaddingBytesMax = 9000;  // only loopback has longer packets
+
 constexpr size_t kAnswerEvery = 16;  // frames, from a peer that sends none of its own
 constexpr uint64_t kPauseMin = 4, kPauseMax = 1 << 14;
 
@@ -62,7 +64,7 @@ void DatagramLink::repair() {
 std::deque<Frame> DatagramLink::take_back(bool distrust) {
   oldest_ += unacknowledged_.size();
   if (distrust && !unacknowledged_.empty()) {
-    // A path that keeps failing soon, as one does that loses only large packets, is tried ever more rarely.
+    // A path that keeps failing soon is tried ever more rarely.
     if (oldest_ - std::exchange(distrusted_at_, oldest_) > kPauseMax / kPauseMin) pause_ = kPauseMin;
     pause_left_ = pause_;
     is_trusted_ = false;
@@ -103,8 +105,10 @@ void DatagramLink::send_frame(uint64_t number, uint16_t flags) {
   transmit_(std::span(batch_).first(std::exchange(batched_, 0)));
 }
 
+// Whatever the peer hears wins the path trust, so until then each datagram is as long as a frame's may be.
 void DatagramLink::send_header(uint16_t flags) {
-  add_datagram({.frame = oldest_ + unacknowledged_.size(), .flags = flags}, {});
+  const Bytes padding(is_trusted_ ? 0 : std::min(piece_bytes_max_, kPaddingBytesMax), '\0');
+  add_datagram({.frame = oldest_ + unacknowledged_.size(), .flags = flags}, padding);
   if (flags == kAnswer) trusted_from_ = std::min(trusted_from_, datagrams_sent_);
   transmit_(std::span(batch_).first(std::exchange(batched_, 0)));
 }

@@ -23,6 +23,8 @@ DatagramSocket::DatagramSocket(Fd socket)
 
 std::shared_ptr<DatagramSocket> DatagramSocket::open(const Address& address) {
   Fd fd(socket(address.protocol().family(), SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  const int no = 0;
+  if (address.address().is_v6()) setsockopt(fd.get(), IPPROTO_IPV6, IPV6_V6ONLY, &no, sizeof no);
   if (bind(fd.get(), address.data(), address.size()) != 0) return nullptr;
   return std::shared_ptr<DatagramSocket>(new DatagramSocket(std::move(fd)));
 }

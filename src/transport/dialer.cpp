@@ -70,11 +70,13 @@ void Dialer::look() {
 
 // The socket is made by hand, so that no guest can inherit it.
 void Dialer::attempt() {
-  const Tcp::endpoint& endpoint = endpoints_.front();
+  const Tcp::endpoint endpoint = endpoints_[turn_++ % endpoints_.size()];
   const auto socket = std::make_shared<Tcp::socket>(timer_.get_executor());
-  auto done = [this, self = shared_from_this(), socket](asio::error_code error) {
+  auto done = [this, self = shared_from_this(), socket, endpoint](asio::error_code error) {
     if (std::erase(attempts_, socket) == 0) return;
-    error ? on_failed(error) : on_connected(Fd(socket->release()));
+    if (error) return on_failed(endpoint, error);
+    endpoints_ = {endpoint};
+    on_connected(Fd(socket->release()));
   };
   if (attempts_.size() == kAttemptsMax) {
     asio::error_code ignored;
@@ -113,11 +115,11 @@ void Dialer::on_connected(Fd socket) {
 }
 
 // Once there is a stream, an error is only what an outage looks like from here.
-void Dialer::on_failed(const asio::error_code& error) {
-  if (!handlers_.on_stream) return;
+void Dialer::on_failed(const Tcp::endpoint& endpoint, const asio::error_code& error) {
+  if (!handlers_.on_stream || std::erase(endpoints_, endpoint) == 0) return;
+  if (!endpoints_.empty()) return attempt();
   end_attempts();
-  endpoints_.erase(endpoints_.begin());
-  endpoints_.empty() ? std::exchange(handlers_, {}).on_failure(error.message()) : attempt();
+  std::exchange(handlers_, {}).on_failure(error.message());
 }
 
 }  // namespace slowlight::transport

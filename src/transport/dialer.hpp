@@ -41,7 +41,8 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
 
   Dialer(const asio::any_io_executor& executor, Handlers handlers);
 
-  // Tries each in turn. There is at least one.
+  // Tries each in turn, without waiting for a silent one, and keeps to the first that answers. There is at
+  // least one.
   void dial(std::vector<Tcp::endpoint> endpoints);
   void cancel();
 
@@ -50,11 +51,12 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   void attempt();
   void end_attempts();
   void on_connected(Fd socket);
-  void on_failed(const asio::error_code& error);
+  void on_failed(const Tcp::endpoint& endpoint, const asio::error_code& error);
 
   asio::steady_timer timer_;
   Handlers handlers_;  // empty once there is a stream
   std::vector<Tcp::endpoint> endpoints_;
+  size_t turn_ = 0;
   std::deque<std::shared_ptr<Tcp::socket>> attempts_;
   std::weak_ptr<Stream> stream_;
   Greeting greeting_;

@@ -65,8 +65,9 @@ void Listener::admit(int fd) {
         if (newcomer->greeting.mark == Greeting::kMark) {
           return on_greeting(newcomer->greeting, Fd(newcomer->socket.release()), newcomer->connection);
         }
-        handlers_.on_refusal(fmt::format("refused {}: it is not this version of slowlight",
-                                         newcomer->socket.remote_endpoint(error).address().to_string()));
+        handlers_.on_refusal(
+            fmt::format("refused {}: it is not this version of slowlight",
+                        unmapped(newcomer->socket.remote_endpoint(error)).address().to_string()));
         newcomer->turn_away();
       });
   newcomers_.push_back(newcomer);

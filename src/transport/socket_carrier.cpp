@@ -4,14 +4,12 @@
 #include <sys/epoll.h>
 
 #include "base/time.hpp"
+#include "transport/long_wait.hpp"
 
 namespace slowlight::transport {
 namespace {
 
 constexpr int kEventsMax = 64;
-
-constexpr WallClock::duration kProbeAfterMin = 1ms;
-constexpr WallClock::duration kProbeAfterMax = 200ms;  // TCP's own timer has fired by then
 
 void watch(const Fd& epoll, int fd, uint32_t events, void* tag) {
   epoll_event event{.events = events, .data = {.ptr = tag}};
@@ -168,25 +166,15 @@ void SocketCarrier::transmit(Peer& peer) {
 void SocketCarrier::wait_until(const std::function<bool()>& done, Wait how) {
   const MeshDoor::Waiting waiting(door_);
   const auto start = WallClock::now();
-  const WallClock::duration usual = usual_wait_,
-                            unusual = std::min(kProbeAfterMin + 2 * usual, kProbeAfterMax / 2);
+  const WallClock::duration usual = usual_wait_;
+  LongWait wait(usual);
+  const WallClock::duration unusual = wait.due();
   WallClock::duration waited{};
-  for (auto probe_after = unusual; !done(); waited = WallClock::now() - start) {
-    if (waited >= probe_after && probe_after < kProbeAfterMax) {
-      probe_for_losses();
-      probe_after = waited + waited / 2;
-      probe_after < kProbeAfterMax ? paths_.repair() : paths_.fall_back();
-    }
-    int timeout_ms = -1;
-    if (spinner_.spin(start)) {
-      timeout_ms = 0;
-    } else if (how == Wait::kShared) {
-      timeout_ms = 1;
-    } else if (probe_after < kProbeAfterMax) {
-      timeout_ms =
-          static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(probe_after - waited).count());
-    }
-    handle_events(timeout_ms);
+  for (; !done(); waited = WallClock::now() - start) {
+    if (wait.tend(waited, paths_)) probe_for_losses();
+    const auto timeout =
+        how == Wait::kShared ? 1ms : std::chrono::ceil<std::chrono::milliseconds>(wait.due() - waited);
+    handle_events(spinner_.spin(start) ? 0 : static_cast<int>(timeout.count()));
   }
   if (how == Wait::kAlone) usual_wait_ = usual + (std::min(waited, unusual) - usual) / 8;
 }

@@ -10,8 +10,8 @@ import zstandard
 import harness
 import machines as machines_module
 from harness import SLOWLIGHT
-from machines import (MS, Machines, assert_whole, await_progress, events, free_port, loaded, status,
-                      while_alive)
+from machines import (MS, Machines, assert_whole, await_progress, events, free_port, loaded, results,
+                      status, while_alive)
 from relay import Relay
 
 pytest_plugins = ["machines"]
@@ -134,3 +134,11 @@ def test_a_cut_that_outlasts_the_kernels_last_timely_retry_is_ridden_out(expecte
     firewall()
     assert_whole(output, expected)
     assert output.summary["recoveries"] == 0
+
+
+def test_a_run_starts_and_goes_on_where_only_small_datagrams_get_through(lab, firewall):
+    """With so many workers a round has several steps."""
+    firewall("udp length > 576")
+    settings = harness.flow_experiment("100us", stop="400us")
+    output = lab.run(settings, "--local", 12, "--threads", 1, "--on-failure", "abort")
+    assert results(output) == results(lab.run(settings))

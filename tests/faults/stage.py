@@ -207,7 +207,8 @@ class Stage:
 
     def small_disk(self, path, megabytes):
         path.mkdir()
-        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs", path], check=True)
+        size = f"size={int(megabytes * 1024)}k"
+        subprocess.run(["mount", "-t", "tmpfs", "-o", size, "tmpfs", path], check=True)
         self.mounts.append(path)
 
     def real_disk(self, name):

@@ -4,13 +4,14 @@
 #include <thread>
 
 #include "base/time.hpp"
-#include "transport/dual_path.hpp"
+#include "transport/long_wait.hpp"
 
 namespace slowlight {
 namespace {
 
 constexpr size_t kSegmentBytes = 16 << 10;
 constexpr auto kLatencyMax = 200us, kResendAfter = 1000us, kOutageMax = 20'000us;
+constexpr auto kDeadlockAfter = 10s;  // without a frame being read anywhere
 
 // Unwinds the other machines after a failure.
 struct Stopped {};
@@ -53,6 +54,7 @@ class SimulatedNetwork::Machine final : public transport::Carrier {
     uint64_t& transcript = network_.record_.transcript;
     transcript =
         mix(mix(transcript, network_.now_.time_since_epoch().count()), std::hash<ByteView>()(content));
+    network_.last_delivery_ = network_.now_;
     on_frame(from, content);
   }
 
@@ -78,14 +80,13 @@ class SimulatedNetwork::Machine final : public transport::Carrier {
   void poll() override { sleep_until(network_.now_ + network_.up_to(20us)); }
 
   void wait_until(const std::function<bool()>& done, transport::Wait /*how*/) override {
-    // As the real one does: ever more rarely, and at last it falls back on the streams.
     const Time start = network_.now_;
-    Time repair_at = start;
-    for (auto patience = kResendAfter; !done(); wait()) {
-      if (network_.now_ < repair_at) continue;
-      if (repair_at > start) patience < kOutageMax ? paths.repair() : paths.fall_back();
-      repair_at = patience < kOutageMax ? network_.now_ + (patience *= 2) : Time::max();
-      if (repair_at < Time::max()) network_.wake(self_, repair_at);
+    transport::LongWait long_wait({});
+    for (transport::WallClock::duration alarm{}; !done(); wait()) {
+      if (network_.now_ - std::max(start, network_.last_delivery_) > kDeadlockAfter)
+        throw BrokenPromise("deadlock");
+      long_wait.tend(network_.now_ - start, paths);
+      if (std::exchange(alarm, long_wait.due()) != long_wait.due()) network_.wake(self_, start + alarm);
     }
   }
 
@@ -131,6 +132,11 @@ SimulatedNetwork::SimulatedNetwork(uint32_t machines, uint64_t seed, Bug bug)
                                                                                 : 8000 << random_.below(8)),
       datagram_bytes_(200 << random_.below(7)),
       connections_(machines, std::vector<Connection>(machines)) {
+  if (Random other(mix(seed, 1)); other.below(3) == 0) {
+    filter_.bytes_max = other.below(2) * datagram_bytes_ / 2;
+    filter_.from = other.below(2) * other.below(2000);
+    filter_.lasts = std::chrono::milliseconds(100 << other.below(10));
+  }
   for (PartitionId id = 0; id < machines; ++id)
     machines_.push_back(std::make_unique<Machine>(*this, id, machines));
 }
@@ -180,8 +186,10 @@ void SimulatedNetwork::send_datagrams(PartitionId from, PartitionId to, std::spa
   Connection& connection = connections_[from][to];
   if (random_.below(500) == 0) connection.cut_until = now_ + up_to(kOutageMax);
   const Time arrival = now_ + up_to(kLatencyMax);
+  if (filter_.from-- == 0) filter_.until = now_ + filter_.lasts;
   for (Bytes datagram : datagrams) {
-    if (now_ < connection.cut_until || random_.below(100) < loss_percent_) {
+    if ((now_ < filter_.until && datagram.size() > filter_.bytes_max) || now_ < connection.cut_until ||
+        random_.below(100) < loss_percent_) {
       ++record_.datagram_losses;
       continue;
     }

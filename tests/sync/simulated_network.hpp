@@ -4,7 +4,7 @@
 // passes only within a carrier's calls. Frames travel in segments that are delayed, overtaken, lost and sent
 // again. Links are cut for a while, and machines pause. As with TCP, a connection takes only so much, and the
 // rest stays with the sender until that polls. Beside that, the real DualPath sends datagrams, which are
-// lost, damaged, doubled and overtaken.
+// lost, damaged, doubled, overtaken and filtered by size, and the real LongWait repairs that.
 #pragma once
 
 #include <condition_variable>
@@ -67,6 +67,14 @@ class SimulatedNetwork {
     Time free_at, cut_until;
   };
 
+  // Loses all longer datagrams for a while.
+  struct Filter {
+    size_t bytes_max = 0;
+    uint64_t from = UINT64_MAX;  // so many sendings from now
+    std::chrono::milliseconds lasts{};
+    Time until;
+  };
+
   void fill(PartitionId from, PartitionId to);
   void transmit(PartitionId from, PartitionId to, uint64_t number, Segment segment);
   void send_datagrams(PartitionId from, PartitionId to, std::span<const Bytes> datagrams);
@@ -84,7 +92,8 @@ class SimulatedNetwork {
   std::vector<std::unique_ptr<Machine>> machines_;
   std::vector<std::vector<Connection>> connections_;  // by sender and receiver
   std::multimap<Time, std::function<void()>> events_;
-  Time now_;
+  Time now_, last_delivery_;
+  Filter filter_;
   Record record_;
 
   std::mutex mutex_;  // held by the machine that has the turn

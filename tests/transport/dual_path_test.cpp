@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.hpp"
+#include "transport/long_wait.hpp"
 
 namespace slowlight::transport {
 namespace {
@@ -131,6 +132,29 @@ TEST_F(DualPathTest, the_stream_takes_over_while_datagrams_are_blocked) {
   for (int frame = 0; frame < 5000 && !a.send(10); ++frame) settle();
   EXPECT_TRUE(a.send(10));
   settle();
+  EXPECT_EQ(b.read, a.sent);
+}
+
+TEST_F(DualPathTest, a_path_that_loses_long_datagrams_is_never_trusted) {
+  for (int frame = 0; frame < 100; ++frame) {
+    ASSERT_FALSE(a.send(10));
+    for (End* end : {&a, &b}) {
+      std::erase_if(end->datagrams, [](const Bytes& datagram) { return datagram.size() > 576; });
+      end->pass_to(end == &a ? b : a);
+    }
+  }
+  EXPECT_EQ(b.read, a.sent);
+}
+
+TEST_F(DualPathTest, what_is_sent_and_lost_late_in_a_wait_arrives_within_it) {
+  find_the_path();
+  LongWait wait({});
+  for (; wait.due() < std::chrono::seconds(5); settle()) wait.tend(wait.due(), a.paths);
+  ASSERT_TRUE(a.send(10));
+  for (const auto end = wait.due() + 2 * LongWait::kTurn; wait.due() < end; settle()) {
+    wait.tend(wait.due(), a.paths);
+    a.datagrams.clear();
+  }
   EXPECT_EQ(b.read, a.sent);
 }
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <asio/ip/address.hpp>
 #include <iterator>
 #include <map>
 #include <regex>
@@ -10,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "experiment/text.hpp"
+#include "transport/address.hpp"
 
 namespace slowlight {
 namespace {
@@ -89,8 +89,7 @@ bool ListedMachine::is_loopback() const {
   const std::string host = std::regex_match(destination, found, url)
                                ? found.str(1)
                                : destination.substr(destination.find('@') + 1);
-  asio::error_code error;
-  return host == "localhost" || asio::ip::make_address(host, error).is_loopback();
+  return transport::NetAddress{host}.is_loopback();
 }
 
 std::vector<ListedMachine> read_machines(const Path& file) {

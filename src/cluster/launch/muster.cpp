@@ -24,8 +24,12 @@ Muster::Muster(const ClusterOptions& options, const WorkerPool& pool) : options_
 }
 
 transport::NetAddress Muster::address() const {
-  if (!options_.listen.empty()) return transport::NetAddress::parse(options_.listen);
-  return {std::ranges::all_of(listed_, &ListedMachine::is_loopback) ? "127.0.0.1" : "0.0.0.0", 0};
+  const bool stays_here = std::ranges::all_of(listed_, &ListedMachine::is_loopback);
+  if (options_.listen.empty()) return {stays_here ? "127.0.0.1" : transport::kEveryAddress, 0};
+  transport::NetAddress address = transport::NetAddress::parse(options_.listen);
+  // The workers then join the address that ssh came from, which may be of either family.
+  if (address.is_wildcard() && !listed_.empty()) address.host = transport::kEveryAddress;
+  return address;
 }
 
 bool Muster::are_coming(WallDuration patience) const {

@@ -42,6 +42,15 @@ std::string worker_word(std::string word) {
   return quoted + shell_word(word);
 }
 
+// OpenSSH 9.2 takes no IPv6 address in a URL, and brackets nowhere else.
+std::vector<std::string> destination_words(const std::string& destination) {
+  static const std::regex bracketed(R"((?:ssh://)?(.*@)?\[(.*)\](?::(\d+))?)");
+  std::smatch found;
+  if (!std::regex_match(destination, found, bracketed)) return {destination};
+  if (!found[3].matched) return {found.str(1) + found.str(2)};
+  return {"-p" + found.str(3), found.str(1) + found.str(2)};
+}
+
 }  // namespace
 
 std::vector<Recipe> local_recipes(const ClusterOptions& options, const Path& state,
@@ -68,6 +77,9 @@ std::vector<Recipe> ssh_recipes(const ClusterOptions& options, const std::vector
   const std::string join = coordinator.is_wildcard()
                                ? fmt::format(R"("[${{SSH_CLIENT%% *}}]:{}")", coordinator.port)
                                : shell_word(coordinator.text());
+  // ssh hangs up after a few of these, and must not do so before the run has given the machine up.
+  const auto alive_interval = std::clamp<std::chrono::seconds>(
+      std::chrono::ceil<std::chrono::seconds>(options.policy.failure_timeout), 10s, 24h);
   std::vector<Recipe> recipes;
   for (const ListedMachine& machine : machines) {
     std::vector<std::string> words;
@@ -78,12 +90,15 @@ std::vector<Recipe> ssh_recipes(const ClusterOptions& options, const std::vector
                                            fmt::arg("bytes", program.size()), fmt::arg("join", join),
                                            fmt::arg("name", shell_word(machine.name)),
                                            fmt::arg("options", fmt::format("{}", fmt::join(words, " "))));
+    std::vector<std::string> argv = destination_words(machine.destination);
+    argv.insert(argv.begin(), {"sh", "-c", fmt::format(R"(exec {} "$@")", options.ssh), "ssh", "-T", "-o",
+                               "BatchMode=yes", "-o", "ConnectTimeout=20", "-o",
+                               fmt::format("ServerAliveInterval={}", alive_interval.count())});
+    argv.push_back("exec sh -c " + shell_word(script));
     recipes.push_back({.name = "the worker on " + machine.name,
                        .machine = machine.name,
                        .program = "/bin/sh",
-                       .argv = {"sh", "-c", fmt::format(R"(exec {} "$@")", options.ssh), "ssh", "-T", "-o",
-                                "BatchMode=yes", "-o", "ConnectTimeout=20", "-o", "ServerAliveInterval=10",
-                                machine.destination, "exec sh -c " + shell_word(script)},
+                       .argv = std::move(argv),
                        .input = input});
   }
   return recipes;

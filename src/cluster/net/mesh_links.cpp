@@ -33,7 +33,7 @@ void MeshLinks::attempt(Dial& dial) {
     dial.cause = cause;
     dial.connection.reset();
   };
-  dial.connection->dial(transport::NetAddress::parse(settings_.addresses.at(dial.peer)),
+  dial.connection->dial(locate(settings_.addresses.at(dial.peer), settings_.coordinator_host),
                         transport::Service::kPeer, token_,
                         std::max<WallDuration>(settings_.failure_timeout - dial.waited, 100ms));
   dial.connection->send(encode(PeerRequest{request::Link{settings_.incarnation, settings_.self, dial.peer}}));

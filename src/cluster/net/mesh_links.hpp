@@ -23,6 +23,7 @@ class MeshLinks : public std::enable_shared_from_this<MeshLinks> {
     WallDuration failure_timeout{};
     std::function<void(const std::exception_ptr&)> on_unreachable;
     std::shared_ptr<transport::DatagramSocket> datagrams;
+    std::string coordinator_host;
   };
 
   MeshLinks(asio::io_context& io, const transport::Token& token, Settings settings);

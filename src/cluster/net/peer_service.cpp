@@ -72,18 +72,24 @@ Bytes serve_disk(ReadableDisk& state, const PeerRequest& request) {
   return encode(answer);
 }
 
-void probe_peer(asio::io_context& io, const std::string& address, const transport::Token& token,
+transport::NetAddress locate(const std::string& address, const std::string& coordinator_host) {
+  transport::NetAddress place = transport::NetAddress::parse(address);
+  if (place.host == kCoordinatorsMachine) place.host = coordinator_host;
+  return place;
+}
+
+void probe_peer(asio::io_context& io, const transport::NetAddress& address, const transport::Token& token,
                 WallDuration patience, std::function<void()> reached) {
   const auto connection = std::make_shared<transport::Connection>(io.get_executor());
   connection->handlers.on_established = [&probe = *connection, reached = std::move(reached)] {
     probe.close();
     reached();
   };
-  connection->dial(transport::NetAddress::parse(address), transport::Service::kPeer, token, patience);
+  connection->dial(address, transport::Service::kPeer, token, patience);
 }
 
 RemoteDisk::RemoteDisk(std::string address, const transport::Token& token, WallDuration patience,
-                       const std::atomic<bool>& cancelled)
+                       const std::atomic<bool>& cancelled, const std::string& coordinator_host)
     : ServedDisk(std::move(address)),
       patience_(patience),
       cancelled_(cancelled),
@@ -91,7 +97,7 @@ RemoteDisk::RemoteDisk(std::string address, const transport::Token& token, WallD
   connection_->handlers.on_heard = [this] { silence_ = {}; };
   connection_->handlers.on_message = [this](Bytes message) { answer_ = std::move(message); };
   connection_->handlers.on_closed = [this](const std::string& cause, bool) { closed_ = cause; };
-  connection_->dial(transport::NetAddress::parse(address_), transport::Service::kPeer, token, patience);
+  connection_->dial(locate(address_, coordinator_host), transport::Service::kPeer, token, patience);
 }
 
 Bytes RemoteDisk::ask(const PeerRequest& request) {

@@ -42,8 +42,15 @@ using PeerRequest = std::variant<request::Link, request::Read, request::List>;
 // The encoded answer to a Read or a List. It reaches nothing but the runs' folders. May block.
 Bytes serve_disk(ReadableDisk& state, const PeerRequest& request);
 
+// In place of the host, in the address of a worker that has joined by loopback while others may come from
+// afar. On that machine it leads there as it stands.
+inline constexpr const char* kCoordinatorsMachine = "0.0.0.0";
+
+// Where a worker is, for one that knows the coordinator by that name.
+transport::NetAddress locate(const std::string& address, const std::string& coordinator_host);
+
 // Calls `reached` if that worker takes a connection within `patience`, and proves that it holds the token.
-void probe_peer(asio::io_context& io, const std::string& address, const transport::Token& token,
+void probe_peer(asio::io_context& io, const transport::NetAddress& address, const transport::Token& token,
                 WallDuration patience, std::function<void()> reached);
 
 // The same through a worker's connection to its coordinator, among its other questions.
@@ -68,7 +75,7 @@ std::unique_ptr<ReadableDisk> coordinators_disk(std::function<Bytes(ByteView que
 class RemoteDisk final : public ServedDisk {
  public:
   RemoteDisk(std::string address, const transport::Token& token, WallDuration patience,
-             const std::atomic<bool>& cancelled);
+             const std::atomic<bool>& cancelled, const std::string& coordinator_host = kCoordinatorsMachine);
 
  private:
   Bytes ask(const PeerRequest& request) override;

@@ -36,6 +36,7 @@ PartitionSession::PartitionSession(Surroundings surroundings, const Briefing& br
       incarnation_(links.incarnation),
       self_(links.self),
       patience_(links.failure_timeout),
+      coordinator_host_(links.coordinator_host),
       links_(std::make_shared<MeshLinks>(surroundings_.io, surroundings_.token, std::move(links))),
       cpu_reported_s_(process_cpu_seconds()),
       thread_(surroundings_.io) {}
@@ -147,7 +148,7 @@ std::unique_ptr<ReadableDisk> PartitionSession::reach_coordinator() {
 // A peer that fails is the mesh's to report, if it matters.
 std::optional<Bytes> PartitionSession::read_from_peer(const std::string& address, BlobId blob) try {
   constexpr size_t kReadBytes = 4 << 20;
-  RemoteDisk peer(address, surroundings_.token, patience_, closed_);
+  RemoteDisk peer(address, surroundings_.token, patience_, closed_, coordinator_host_);
   const std::string name = fmt::format("{}/{}", RunFolder(briefing_.run.id).blobs(), blob.name().data());
   Bytes bytes;
   for (size_t wanted = 0; bytes.size() == wanted; wanted += kReadBytes)
@@ -157,11 +158,16 @@ std::optional<Bytes> PartitionSession::read_from_peer(const std::string& address
   return std::nullopt;
 }
 
-// If `take` throws, the incarnation ends, and with it the others' wait.
+// Others wait for the report, so it is made even if `take` throws: its error need not end the incarnation.
 void PartitionSession::fetch_nearby(BlobId blob, const std::function<bool(std::optional<Bytes>)>& take) {
   const std::string holder = await_answer(message::WantFile{.blob = blob});
   const bool is_peer = holder != kOwnDisk && holder != kCoordinatorsDisk;
-  tell(message::FileFetched{blob, take(is_peer ? read_from_peer(holder, blob) : std::nullopt)});
+  try {
+    tell(message::FileFetched{blob, take(is_peer ? read_from_peer(holder, blob) : std::nullopt)});
+  } catch (const std::exception&) {
+    tell(message::FileFetched{blob, false});
+    throw;
+  }
 }
 
 void PartitionSession::on_answer(message::FileAnswer answer) {

@@ -56,6 +56,7 @@ class PartitionSession final : public Session {
   Incarnation incarnation_;
   PartitionId self_;
   WallDuration patience_;
+  std::string coordinator_host_;
   std::shared_ptr<MeshLinks> links_;
   std::atomic<bool> closed_ = false;
   bool resting_ = false;

@@ -50,7 +50,7 @@ class WorkerProcess final : private Worker::Machine {
     if (!options.listen.empty()) {
       listen(transport::NetAddress::parse(options.listen));
     } else if (!options.advertise.empty()) {
-      listen({"0.0.0.0", 0});
+      listen({transport::kEveryAddress, 0});
     }
     signals_.async_wait([this](asio::error_code, int) { die(); });
     join();
@@ -153,8 +153,12 @@ class WorkerProcess final : private Worker::Machine {
   }
 
   void on_joined() {
-    const std::string local = coordinator_->local().address().to_string();
-    if (!listener_) listen({local, 0});
+    // Other machines may join too, and then need to reach this one as they reach the coordinator.
+    const bool is_beside_it = coordinator_->local().address().is_loopback() &&
+                              transport::is_served_widely(coordinator_address_.port);
+    const std::string local =
+        is_beside_it ? kCoordinatorsMachine : coordinator_->local().address().to_string();
+    if (!listener_) listen({is_beside_it ? transport::kEveryAddress : local, 0});
     transport::NetAddress own{listen_host_, listener_->port()};
     if (own.is_wildcard()) own.host = local;
     if (const std::string& name = options_.advertise; !name.empty()) {
@@ -227,19 +231,20 @@ class WorkerProcess final : private Worker::Machine {
                                        [this](const Message& message) { send(message); }},
         briefing,
         MeshLinks::Settings{incarnation, partition, briefing.addresses, worker_.failure_timeout(),
-                            [this](const std::exception_ptr& error) { worker_.on_error(error); },
-                            datagrams_});
+                            [this](const std::exception_ptr& error) { worker_.on_error(error); }, datagrams_,
+                            coordinator_address_.host});
     links_ = session->links();
     return session;
   }
 
   void probe(const std::string& address, std::function<void()> reached) override {
-    probe_peer(io_, address, token_, worker_.failure_timeout(), std::move(reached));
+    probe_peer(io_, locate(address, coordinator_address_.host), token_, worker_.failure_timeout(),
+               std::move(reached));
   }
 
   std::unique_ptr<ReadableDisk> reach(const std::string& address,
                                       const std::atomic<bool>& cancelled) override {
-    return std::make_unique<RemoteDisk>(address, token_, patience_, cancelled);
+    return std::make_unique<RemoteDisk>(address, token_, patience_, cancelled, coordinator_address_.host);
   }
 
   void exit(bool success) override {

@@ -1,0 +1,125 @@
+"""Machines find each other with IPv6, with several addresses to a name, and by localhost."""
+import json
+import shlex
+import subprocess
+import sys
+import time
+
+import pytest
+
+from record import fingerprint
+from stage import EXPERIMENT, PACED, PATIENCE_S, SLOWLIGHT
+
+STRICT = "--on-failure", "abort", "--join-timeout", "30s"
+
+
+def start(stage, name, *words, **etc):
+    """Slowlight on a machine, which has these files in /etc."""
+    if name not in stage.namespaces:
+        stage._add_machine(name)
+    mounts = ""
+    for file, text in etc.items():
+        path = stage.path / f"{name}-{file}"
+        path.write_text(text)
+        mounts += f"mount --bind {path} /etc/{file.replace('_', '.')}; "
+    return stage._spawn(name, stage.path / f"{name}.log", "unshare", "--mount", "sh", "-ec",
+                        mounts + 'exec "$@"', "-", SLOWLIGHT, *words)
+
+
+def coordinate(stage, *options, **etc):
+    stage.running["head"] = start(stage, "head", "run", *EXPERIMENT, "-o", stage.output, *STRICT, *options,
+                                  **etc)
+
+
+def join(stage, name, address, *options, **etc):
+    start(stage, name, "worker", "--join", address, "--threads", 1, "--state", stage.path / f"state-{name}",
+          *options, **etc)
+
+
+def assert_ran_on(workers, stage, expected):
+    assert stage.exit_status() == 0, stage.log()
+    assert json.loads((stage.output / "summary.json").read_text())["partitions"] == workers
+    assert fingerprint(stage.output) == expected
+
+
+def add_ipv6(stage, *names):
+    for name in names:
+        if name not in stage.namespaces:
+            stage._add_machine(name)
+        stage.shell(name, f"ip address add 2001:db8::{stage.ip(name).split('.')[3]}/64 dev eth0 nodad")
+
+
+def by_ssh(stage, logins):
+    """Options for a stand-in for ssh. A destination leads to a machine, which sees the login's address."""
+    script = stage.path / "ssh"
+    cases = "".join(f"{shlex.quote(destination)}) SSH_CLIENT='{client} 1 22' "
+                    f"exec {shlex.join(stage._on(name))} sh -c \"$2\";;\n"
+                    for destination, (name, client) in logins.items())
+    script.write_text(f'echo "$@" >>{stage.path}/logins; shift $(($# - 2))\n'
+                      f'case $1 in\n{cases}esac; exit 255\n')
+    return ("--machines", stage.path / "machines", "--ssh", f"sh {script}", "--threads", 1,
+            "--workers", len(logins))
+
+
+@pytest.mark.parametrize("listen", [(), ("--listen", "0.0.0.0:7000")])
+def test_machines_that_ssh_reaches_over_ipv6_join(stage, expected, listen):
+    add_ipv6(stage, "head", 0, 1)
+    (stage.path / "machines").write_text(f"a --state {stage.path}/a\n"
+                                         f"[2001:db8::3]:22 --state {stage.path}/b\n")
+    coordinate(stage, *listen, *by_ssh(stage, {"a": (0, "2001:db8::1"), "2001:db8::3": (1, "2001:db8::1")}))
+    assert_ran_on(2, stage, expected)
+    assert "-p22 2001:db8::3" in (stage.path / "logins").read_text()
+
+
+def test_the_launching_machine_may_be_in_its_own_list(stage, expected):
+    stage._add_machine(0)
+    (stage.path / "machines").write_text(f"head --state {stage.path}/a\nnode --state {stage.path}/b\n")
+    coordinate(stage, *by_ssh(stage, {"head": ("head", "127.0.0.1"), "node": (0, stage.ip("head"))}))
+    assert_ran_on(2, stage, expected)
+
+
+def test_ssh_is_more_patient_than_the_run(stage, expected):
+    stage._add_machine(0)
+    (stage.path / "machines").write_text(f"node --state {stage.path}/a\n")
+    coordinate(stage, "--failure-timeout", "120s", *by_ssh(stage, {"node": (0, stage.ip("head"))}))
+    assert_ran_on(1, stage, expected)
+    words = (stage.path / "logins").read_text().split()
+    settings = subprocess.check_output(["ssh", "-F", "none", "-G", *words[:words.index("node") + 1]],
+                                       text=True)
+    values = dict(line.split(" ", 1) for line in settings.splitlines())
+    assert int(values["serveraliveinterval"]) * int(values["serveralivecountmax"]) > 120
+
+
+@pytest.mark.parametrize("listen, name", [("0.0.0.0", "localhost"), ("head", "head")])
+def test_a_worker_that_joins_by_loopback_is_reached_by_the_others(stage, expected, listen, name):
+    debian = "127.0.0.1 localhost\n127.0.1.1 head\n"
+    coordinate(stage, "--listen", f"{listen}:7000", "--workers", 2, hosts=debian)
+    join(stage, "head", f"{name}:7000", hosts=debian)
+    stage.wait_for(lambda: "joined" in stage.log())  # so it is the one that is dialed
+    join(stage, 0, stage.address)
+    assert_ran_on(2, stage, expected)
+
+
+@pytest.mark.parametrize("silent", ["192.168.0.1", "2001:db8::1"])
+def test_a_name_with_a_silent_address_is_reached_by_its_other(stage, expected, silent):
+    add_ipv6(stage, "head", 0)
+    rule = f"{'ip6' if ':' in silent else 'ip'} daddr {silent} tcp dport 7000 drop"
+    chain = f"chain in {{ type filter hook input priority 0; {rule}; }}"
+    stage.shell("head", f"nft 'table inet wall {{ {chain}; }}'")
+    coordinate(stage, "--listen", "[::]:7000", "--workers", 1)
+    join(stage, 0, "head:7000", hosts="192.168.0.1 head\n2001:db8::1 head\n")
+    assert_ran_on(1, stage, expected)
+
+
+def test_status_does_not_wait_for_a_silent_name_server(stage):
+    coordinate(stage, *PACED, "--set", "dilation=100000", "--listen", stage.address, "--workers", 1)
+    join(stage, 0, stage.address, "--advertise", "node.test")
+    stage.wait_for(lambda: any(each["partitions"] for each in stage.statuses()))
+    deaf = ("import socket, time; s = socket.socket(type=socket.SOCK_DGRAM); s.bind(('127.0.0.53', 53)); "
+            "print('deaf', flush=True); time.sleep(600)")
+    stage._spawn("head", stage.path / "head.log", sys.executable, "-c", deaf)
+    stage.wait_for(lambda: "deaf" in stage.log())
+    began = time.monotonic()
+    asker = start(stage, "head", "status", stage.output,
+                  resolv_conf="nameserver 127.0.0.53\noptions timeout:30 attempts:1\n")
+    assert asker.wait(PATIENCE_S) == 0 and time.monotonic() - began < 20
