@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/file.hpp"
@@ -19,6 +20,12 @@ class InputFiles {
 
   // `lookup` asks the machine, and may throw InputError. `question` says all that its answer depends on.
   virtual std::string answer(const std::string& /*question*/, const Lookup& lookup) { return lookup(); }
+
+  // Where the bytes of a program that an answer names can be read.
+  virtual Path copy_of(const Path& file) const { return file; }
+
+  // The file whose text a question asks for, if it does.
+  static std::optional<Path> file_read_by(const std::string& question);
 
   // Their answers are a path without links, "file" or "folder" or "neither", and the program's path.
   static std::string place_question(const Path& path) { return "place " + path.string(); }

@@ -127,9 +127,30 @@ LinuxSettings read_linux_settings(const Layers& section, const Path& folder) {
           .receive_offload = read_offload(section, "receive")};
 }
 
+std::string kernel_question(KernelRecipe recipe) {
+  recipe.parameters.clear();
+  return "kernel " + encode(recipe);
+}
+
+std::optional<KernelRecipe> recipe_in(const std::string& question) {
+  const std::string_view heading = "kernel ";
+  return question.starts_with(heading) ? std::optional(decode<KernelRecipe>(question.substr(heading.size())))
+                                       : std::nullopt;
+}
+
 void fill_in_kernel(LinuxSettings& settings, InputFiles& files) {
-  settings.built = decode<BuiltKernel>(files.answer("kernel " + encode(settings.recipe),
-                                                    [&] { return encode(build_kernel(settings.recipe)); }));
+  settings.built = decode<BuiltKernel>(
+      files.answer(kernel_question(settings.recipe), [&] { return encode(build_kernel(settings.recipe)); }));
+  for (const auto& entry : settings.recipe.parameters) {
+    for (const auto& parameter : entry.second) {
+      files.answer(
+          fmt::format("parameter {}.{} of {}", entry.first, parameter.first, encode(settings.built)), [&] {
+            require_parameter(settings.built, entry.first, parameter.first,
+                              [&](const std::string& file) { return read_file(files.copy_of(file)); });
+            return "";
+          });
+    }
+  }
 }
 
 }  // namespace slowlight

@@ -25,6 +25,10 @@ struct LinuxSettings {
 // Leaves `built` empty. Paths start from `folder`.
 LinuxSettings read_linux_settings(const Layers& section, const Path& folder);
 
+// For InputFiles, whose answer is a BuiltKernel. Parameters need no build, and are no part of it.
+std::string kernel_question(KernelRecipe recipe);
+std::optional<KernelRecipe> recipe_in(const std::string& question);
+
 // Takes a minute or more if the kernel is not in the cache, so it comes after all else has been checked.
 void fill_in_kernel(LinuxSettings& settings, InputFiles& files);
 

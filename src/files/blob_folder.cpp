@@ -1,6 +1,7 @@
 #include "files/blob_folder.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <random>
@@ -43,7 +44,11 @@ BlobId BlobFolder::put(ByteView bytes, mode_t mode) const {
 
 void BlobFolder::put_as(std::string_view name, ByteView bytes, mode_t mode) const {
   const Path place = folder_ / name;
-  if (access(place.c_str(), F_OK) == 0 && read_file(place) == bytes) return;
+  struct stat status {};
+  const bool is_there = stat(place.c_str(), &status) == 0;
+  // Another original may have the same bytes, and more readers.
+  const bool is_narrow = (status.st_mode & 0044) == 0 && (mode & 0044) != 0;
+  if (is_there && !is_narrow && read_file(place) == bytes) return;
   // Others may be writing the same file, on other machines too.
   thread_local std::mt19937_64 random(uint64_t{std::random_device()()} << 32 | std::random_device()());
   const std::string draft = fmt::format("{}.{:x}", place.string(), random());
@@ -53,7 +58,9 @@ void BlobFolder::put_as(std::string_view name, ByteView bytes, mode_t mode) cons
   const size_t piece = bytes.size() <= kPagedBytesMax ? kPageBytes : bytes.size();
   try {
     for (size_t at = 0; at < bytes.size(); at += piece) write_all(fd, bytes.substr(at, piece), draft);
-    or_throw(rename(draft.c_str(), place.c_str()), "rename " + draft);
+    // Of two who write it at once the first stays, since a worker takes another inode for damage.
+    const bool is_placed = !is_there && (link(draft.c_str(), place.c_str()) == 0 || errno == EEXIST);
+    or_throw(is_placed ? unlink(draft.c_str()) : rename(draft.c_str(), place.c_str()), "rename " + draft);
   } catch (const Error&) {
     unlink(draft.c_str());
     throw;

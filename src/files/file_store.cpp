@@ -7,11 +7,25 @@ namespace slowlight {
 // Every worker wants the same few blobs at start-up, so their pieces are compressed once.
 constexpr size_t kPieceCacheBytesMax = 256 << 20;
 
+namespace {
+
+std::shared_ptr<Originals> own_originals(const Path& blob_folder, int64_t launch_ns, const Pins& committed) {
+  auto originals = std::make_shared<Originals>(blob_folder, Survey(launch_ns, committed));
+  if (!committed.empty()) originals->end_launch();
+  return originals;
+}
+
+}  // namespace
+
 FileStore::FileStore(FilePolicy policy, const Path& blob_folder, const Pins& committed,
-                     std::shared_ptr<Originals> originals)
+                     const std::shared_ptr<Originals>& originals)
     : blobs_(blob_folder),
-      pinner_(std::move(policy), blobs_, committed,
-              originals ? std::move(originals) : std::make_shared<Originals>(blob_folder)) {}
+      originals_(originals ? originals : own_originals(blob_folder, policy.launch_ns, committed)),
+      owes_survey_(committed.empty()),
+      pinner_(std::move(policy), blobs_, committed, *originals_) {
+  if (committed.empty()) pinner_.pin_launch_files();
+  if (!originals) originals_->end_launch();
+}
 
 const Pin& FileStore::pin(FileQuestion question, const std::string& path) {
   return question == FileQuestion::kEntry ? pinner_.entry(path) : pinner_.content(path);
@@ -28,14 +42,29 @@ Bytes FileStore::piece(BlobId blob, uint32_t index) {
   return piece;
 }
 
-void FileStore::take_over(const Path& blob_folder) {
-  std::error_code ignored;  // what cannot be copied is looked for among the originals
+void FileStore::take_over(const Path& blob_folder, Survey earlier,
+                          std::function<void(const Path&)> on_fresh) {
+  const Path stored = fs::weakly_canonical(blob_folder);
   for (const auto& [path, pin] : pinner_.contents()) {
-    if (pin.blob) copy_file(blob_folder / pin.blob.name().data(), blobs_.path(pin.blob), ignored);
+    const Path copy = stored / pin.blob.name().data();
+    // What cannot be read is looked for among the originals.
+    if (pin.blob && !exists(blobs_.path(pin.blob)) && access(copy.c_str(), R_OK) == 0)
+      blobs_.put_as(pin.blob.name().data(), read_file(copy), mode_for_copy(copy, blobs_.folder()));
   }
   recover_blobs([](BlobId) { return std::nullopt; });
   const std::lock_guard lock(mutex_);
+  pinner_.stand_for(std::move(earlier), std::move(on_fresh));
   pinner_.pin_launch_files();
+  owes_survey_ = true;
+}
+
+Pins FileStore::contents() const {
+  const std::lock_guard lock(mutex_);
+  Pins pins;
+  for (const auto& [path, pin] : pinner_.contents()) {
+    if (is_file(pin)) pins.push_back(pin);
+  }
+  return pins;
 }
 
 Pin FileStore::ask(FileQuestion question, const std::string& path) {
@@ -71,6 +100,7 @@ Pins FileStore::take_new_pins() {
   for (Pin& pin : std::exchange(newly_asked_, {})) {
     if (!made.contains({pin.question, pin.path})) pins.push_back(std::move(pin));
   }
+  if (std::exchange(owes_survey_, false)) pins.push_back(originals_->survey());
   lock.unlock();
   blobs_.make_durable(blobs_of(pins));
   return pins;

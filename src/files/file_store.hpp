@@ -12,13 +12,17 @@ namespace slowlight {
 // Safe to call from any thread.
 class FileStore {
  public:
-  // `originals` may be shared with other runs.
+  // `originals` may be shared with other runs, and their launch is then the caller's to end.
   // `blob_folder` lies in the output folder. A new run has no `committed` pins, and pins its programs now.
   FileStore(FilePolicy policy, const Path& blob_folder, const Pins& committed = {},
-            std::shared_ptr<Originals> originals = nullptr);
+            const std::shared_ptr<Originals>& originals = nullptr);
 
-  // For a new run that was given an earlier one's pins: copies that run's blobs, and pins the programs.
-  void take_over(const Path& blob_folder);
+  // For a new run that was given an earlier one's pins: copies that run's blobs, and pins the programs. The
+  // rest is as for Pinner::stand_for.
+  void take_over(const Path& blob_folder, Survey earlier, std::function<void(const Path&)> on_fresh);
+
+  // The files' contents that are pinned so far.
+  Pins contents() const;
 
   // Pins the answer, without counting it as a guest's question.
   Pin ask(FileQuestion question, const std::string& path);
@@ -51,7 +55,9 @@ class FileStore {
   Bytes piece(BlobId blob, uint32_t index);
 
   const BlobFolder blobs_;
+  const std::shared_ptr<Originals> originals_;
   mutable std::mutex mutex_;  // guards all that follows
+  bool owes_survey_ = false;  // to the run's record
   Pinner pinner_;
   std::map<std::pair<BlobId, uint32_t>, Bytes> pieces_;
   size_t piece_bytes_ = 0;

@@ -1,48 +1,147 @@
 #include "files/originals.hpp"
 
-#include <unistd.h>
+#include <dirent.h>
+#include <fcntl.h>
 
-#include "base/error.hpp"
+#include <ctime>
 
 namespace slowlight {
+namespace {
 
-std::optional<Originals::Entry> Originals::entry(const Path& path) {
-  const std::lock_guard lock(mutex_);
-  const auto [known, is_new] = entries_.try_emplace(path);
-  if (Entry found; is_new && lstat(path.c_str(), &found.status) == 0) {
-    std::error_code gone;
-    if (S_ISLNK(found.status.st_mode)) found.link_target = fs::read_symlink(path, gone);
-    if (!gone) known->second = std::move(found);
+[[noreturn]] void fail(const char* action, const Path& path, int error) {
+  throw Error("cannot {} {}: {}", action, path.string(), std::generic_category().message(error));
+}
+
+// None if it is absent or closed to us.
+Fd open_original(const Path& path, int flags) {
+  Fd fd(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC | flags));
+  if (!fd && !is_absence(errno)) fail("open", path, errno);
+  return fd;
+}
+
+// False if it cannot be opened.
+bool for_each_in(const Path& folder, const auto& visit) {
+  Fd fd = open_original(folder, O_DIRECTORY);
+  if (!fd) return false;
+  const std::unique_ptr<DIR, int (*)(DIR*)> entries(fdopendir(fd.release()), closedir);
+  if (!entries) fail("list", folder, errno);
+  for (;;) {
+    errno = 0;
+    const dirent* entry = readdir(entries.get());
+    if (entry == nullptr && errno != 0 && errno != ENOENT) fail("list", folder, errno);
+    if (entry == nullptr) return true;
+    if (const std::string_view name = entry->d_name; name != "." && name != "..") visit(*entry);
   }
-  return known->second;
 }
 
-std::vector<std::string> Originals::names(const Path& folder) {
+}  // namespace
+
+void Originals::end_launch() {
   const std::lock_guard lock(mutex_);
-  const auto [known, is_new] = names_.try_emplace(folder);
-  if (!is_new) return known->second;
-  std::error_code error;
-  for (fs::directory_iterator at(folder, error), end; !error && at != end; at.increment(error))
-    known->second.push_back(at->path().filename());
-  return known->second;
+  is_launching_ = false;
 }
 
-std::optional<Bytes> Originals::content(const Path& file, const std::function<std::optional<Bytes>()>& read) {
+bool Originals::is_to_survey(const Path& folder) {
+  const std::lock_guard lock(mutex_);
+  return is_launching_ && surveyed_.insert(folder).second;
+}
+
+Pin Originals::survey() {
+  const std::lock_guard lock(mutex_);
+  return survey_.as_pin();
+}
+
+Originals::Entry Originals::look_at(const Path& path) const {
+  Entry found{.status = status_of(path)};
+  if (S_ISLNK(found.status.st_mode)) {
+    std::error_code error;
+    found.link_target = fs::read_symlink(path, error);
+    if (error && !is_absence(error.value()) && error.value() != EINVAL) fail("read", path, error.value());
+    if (error) found = {};
+  }
+  if (!is_launching_) found.change = survey_.change_of(path, found.status);
+  return found;
+}
+
+const Originals::Entry& Originals::entry(const Path& path) {
+  const std::lock_guard lock(mutex_);
+  if (const auto known = entries_.find(path); known != entries_.end()) return known->second;
+  const Entry& found = entries_.emplace(path, look_at(path)).first->second;
+  if (is_launching_) survey_.note_entry(path, found.status);
+  return found;
+}
+
+const Originals::Names& Originals::names(const Path& folder) {
+  const std::lock_guard lock(mutex_);
+  if (const auto known = names_.find(folder); known != names_.end()) return known->second;
+  Names found;
+  const bool is_open = for_each_in(folder, [&](const dirent& entry) {
+    found.names.emplace_back(entry.d_name);
+    if (is_launching_ && entry.d_type == DT_DIR) survey_.note_folder(folder / entry.d_name, entry.d_ino);
+  });
+  if (is_launching_ && is_open) survey_.note_names(folder, found.names);
+  if (!is_launching_) found.change = survey_.change_of_names(folder, found.names);
+  return names_.emplace(folder, std::move(found)).first->second;
+}
+
+Nature Originals::nature(const Path& file) {
+  const std::lock_guard lock(mutex_);
+  if (const auto known = natures_.find(file); known != natures_.end()) return known->second;
+  const Fd fd = open_original(file, 0);
+  if (!fd) return errno == ENOENT ? Nature::kGone : Nature::kOther;
+  return natures_[file] = nature_of([&](size_t bytes) {
+           Bytes start(bytes, '\0');
+           const ssize_t count = TEMP_FAILURE_RETRY(pread(fd.get(), start.data(), bytes, 0));
+           if (count < 0 && errno != EISDIR) fail("read", file, errno);
+           return start.substr(0, std::max<ssize_t>(count, 0));
+         });
+}
+
+std::optional<Bytes> Originals::content(const Path& file) {
   const std::lock_guard lock(mutex_);
   if (const auto known = contents_.find(file); known != contents_.end()) {
     if (auto bytes = blobs_.read(known->second)) return bytes;
     throw Error("the copy of {} in {} is damaged", file.string(), blobs_.folder().string());
   }
-  auto bytes = read();
-  if (bytes) contents_[file] = blobs_.put(*bytes, mode_for_copy(file));
+  auto bytes = read_unchanged(file);
+  if (bytes) contents_[file] = blobs_.put(*bytes, mode_for_copy(file, blobs_.folder()));
   return bytes;
 }
 
-// The copy belongs to this process's group, which need not be the original's.
-mode_t Originals::mode_for_copy(const Path& path) {
-  const struct stat status = entry(path).value_or(Entry{}).status;
-  if ((status.st_mode & S_IROTH) != 0) return 0644;
-  return status.st_gid == getegid() ? 0600 | (status.st_mode & S_IRGRP) : 0600;
+// A link put in its way since the lookup is a change too.
+std::optional<Bytes> Originals::read_unchanged(const Path& file) {
+  const auto require_unchanged = [&] {
+    Entry now = look_at(file);
+    std::error_code error;
+    if (now.change == Change::kNone && (!S_ISREG(now.status.st_mode) || fs::canonical(file, error) != file))
+      now.change = Change::kChanged;
+    if (error && !is_absence(error.value())) fail("look at", file, error.value());
+    if (now.change != Change::kNone) refuse(file, now);
+  };
+  require_unchanged();
+  std::optional<Bytes> bytes;
+  if (open_original(file, 0)) bytes = read_file(file);
+  require_unchanged();
+  if (bytes && std::ssize(*bytes) != entry(file).status.st_size) refuse(file, {});
+  return bytes;
+}
+
+void Originals::refuse(const Path& path, const Entry& entry) {
+  if (entry.change == Change::kUnsure) {
+    throw Error(
+        "{} may have changed since the run was launched, for a folder on the way to it has, and a guest "
+        "needs "
+        "it as it was. Start a new run. If that folder is always changing, list it under `show`.",
+        path.string());
+  }
+  if (entry.status.st_ctim.tv_sec > std::time(nullptr) + 1) {
+    throw Error(
+        "{} is dated in the future, so it may have changed since the run was launched. Set the clock of its "
+        "file server, or name the file in a program's arguments, which pins it at launch.",
+        path.string());
+  }
+  throw Error("{} has changed since the run was launched, and a guest needs it as it was. Start a new run.",
+              path.string());
 }
 
 }  // namespace slowlight

@@ -1,45 +1,68 @@
-// The launching machine's files as they were first seen. A sweep shares one among its runs, which so get the
-// same answers whatever changes meanwhile. What each run may see of them is its Pinner's business.
+// The launching machine's files as they were first seen, and whether that is as they were at launch. A sweep
+// shares one among its runs, which so get the same answers whatever changes meanwhile. What each run may see
+// of them is its Pinner's business.
 #pragma once
 
-#include <sys/stat.h>
-
-#include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "files/blob_folder.hpp"
+#include "files/secrets.hpp"
+#include "files/survey.hpp"
 
 namespace slowlight {
 
-// Paths are real, and lead through no link. Safe to call from any thread.
+// Paths are real, and lead through no link. Safe to call from any thread. An error of the disk is thrown as
+// Error, and is not remembered.
 class Originals {
  public:
   struct Entry {
     struct stat status {};
     std::string link_target;
+    Change change = Change::kNone;
+
+    bool exists() const { return status.st_mode != 0; }
   };
 
-  // Copies are kept in `blob_folder`.
-  explicit Originals(const Path& blob_folder) : blobs_(blob_folder) {}
+  struct Names {
+    std::vector<std::string> names;  // none, of a folder that cannot be listed
+    Change change = Change::kNone;
+  };
 
-  // Nothing if there is no such entry.
-  std::optional<Entry> entry(const Path& path);
+  // Copies are kept in `blob_folder`. Until end_launch(), whatever it sees is the truth, and is surveyed.
+  Originals(const Path& blob_folder, Survey survey) : blobs_(blob_folder), survey_(std::move(survey)) {}
 
-  // Those of a folder that cannot be listed are none.
-  std::vector<std::string> names(const Path& folder);
+  void end_launch();
 
-  // Calls `read` unless it has a copy. That gives nothing for an unreadable file.
-  std::optional<Bytes> content(const Path& file, const std::function<std::optional<Bytes>()>& read);
+  // Whether the launch is under way, and nobody has asked this about `folder` before.
+  bool is_to_survey(const Path& folder);
+  Pin survey();
 
-  // Who may read a copy of this entry: nobody who could not read the entry itself.
-  mode_t mode_for_copy(const Path& path);
+  const Entry& entry(const Path& path);
+  const Names& names(const Path& folder);
+
+  // Of a regular file.
+  Nature nature(const Path& file);
+
+  // Nothing for an unreadable file. Throws Error if it has changed, and there is no copy.
+  std::optional<Bytes> content(const Path& file);
+
+  // Throws the Error that names what a guest needs as it was.
+  [[noreturn]] static void refuse(const Path& path, const Entry& entry);
 
  private:
+  Entry look_at(const Path& path) const;
+  std::optional<Bytes> read_unchanged(const Path& file);
+
   const BlobFolder blobs_;
   std::recursive_mutex mutex_;  // guards all that follows
-  std::map<std::string, std::optional<Entry>> entries_;
-  std::map<std::string, std::vector<std::string>> names_;
+  Survey survey_;
+  bool is_launching_ = true;
+  std::set<std::string> surveyed_;
+  std::map<std::string, Entry> entries_;
+  std::map<std::string, Names> names_;
+  std::map<std::string, Nature> natures_;
   std::map<std::string, BlobId> contents_;
 };
 

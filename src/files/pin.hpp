@@ -15,7 +15,7 @@ using contract::EntryKind;
 using contract::FileQuestion;
 
 struct Pin {
-  FileQuestion question = FileQuestion::kEntry;  // or kContent
+  FileQuestion question = FileQuestion::kEntry;  // or kContent. The others mark notes of the launch.
   std::string path;                              // as guests name it
   EntryKind kind = EntryKind::kMissing;
   uint64_t size = 0;
@@ -30,6 +30,18 @@ struct Pin {
 inline bool is_file(const Pin& pin) {
   return pin.kind == EntryKind::kFile || pin.kind == EntryKind::kProgram;
 }
+
+// It is pinned at every launch, though a static program never reads it.
+inline constexpr const char* kLibraryCache = "/etc/ld.so.cache";
+
+// Of the launch's pins: a program, a library, a file that an argument names, or a step on the way to one.
+inline bool is_fixed_at_launch(const Pin& pin) {
+  const bool is_listing = pin.question == FileQuestion::kContent && pin.kind == EntryKind::kFolder;
+  return pin.kind != EntryKind::kMissing && !is_listing && pin.path != kLibraryCache;
+}
+
+// Whether it answers no guest's question, and only travels with the run's record.
+inline bool is_note(const Pin& pin) { return pin.question > FileQuestion::kContent; }
 
 using Pins = std::vector<Pin>;
 

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <ctime>
-
 namespace slowlight {
 namespace {
 
@@ -18,14 +16,37 @@ bool is_plain(const std::string& path) {
          Path(path).lexically_normal().native() == path;
 }
 
+[[noreturn]] void refuse_unstored(const Path& real) {
+  throw Error("{} is not on this machine, and the stored run has no copy, since it never read it.",
+              real.string());
+}
+
+std::map<std::string, Pin> by_path(const Pins& pins, FileQuestion question) {
+  std::map<std::string, Pin> found;
+  for (const Pin& pin : pins) {
+    if (pin.question == question) found[pin.path] = pin;
+  }
+  return found;
+}
+
 }  // namespace
 
-Pinner::Pinner(FilePolicy policy, const BlobFolder& blobs, const Pins& committed,
-               std::shared_ptr<Originals> originals)
-    : policy_(std::move(policy)), visibility_(policy_), blobs_(blobs), originals_(std::move(originals)) {
-  for (const Pin& pin : committed) remember(pin);
-  new_pins_.clear();
-  if (committed.empty()) pin_launch_files();
+Pinner::Pinner(FilePolicy policy, const BlobFolder& blobs, const Pins& committed, Originals& originals)
+    : policy_(std::move(policy)),
+      blobs_(blobs),
+      originals_(originals),
+      entries_(by_path(committed, FileQuestion::kEntry)),
+      contents_(by_path(committed, FileQuestion::kContent)),
+      visibility_(policy_, originals, [this](const std::string& path) {
+        const auto known = entries_.find(path);
+        return known != entries_.end() ? &known->second : nullptr;
+      }) {
+  for (const BlobId blob : blobs_of(committed)) pinned_blobs_.insert(blob);
+}
+
+void Pinner::stand_for(Survey earlier, std::function<void(const Path&)> on_fresh) {
+  earlier_ = std::move(earlier);
+  on_fresh_ = std::move(on_fresh);
 }
 
 const Pin& Pinner::remember(Pin pin) {
@@ -44,36 +65,45 @@ Pin Pinner::look_up(const std::string& path) {
   Pin pin{.path = path};
   if (path == "/" || path == kWorkingFolder) return {.path = path, .kind = EntryKind::kFolder};
   if (path == std::string(kWorkingFolder) + "/..") {
-    return {
-        .path = path, .kind = EntryKind::kLink, .link_target = visibility_.experiment_folder().parent_path()};
+    return {.path = path, .kind = EntryKind::kLink, .link_target = visibility_.launch_folder().parent_path()};
   }
   if (!is_plain(path) || entry(Path(path).parent_path()).kind != EntryKind::kFolder) return pin;
 
   const Path real = visibility_.real_path(path);
-  const auto original = originals_->entry(real);
-  if (!original) {
-    if (was_listed(path)) require_unchanged(real, nullptr);
+  const Originals::Entry& original = originals_.entry(real);
+  if (!original.exists()) {
+    require_never_there(path, real);
     return pin;
   }
-  const struct stat& status = original->status;
+  const struct stat& status = original.status;
   const Sight sight = visibility_.sight(real, status);
-  // What may be seen of a file depends on its bytes, and on the arguments that name it.
-  if (struct stat now{}; sight == Sight::kWithheld && lstat(real.c_str(), &now) != 0)
-    require_unchanged(real, nullptr);
   if (sight == Sight::kWithheld) pin.link_target = contract::kWithheldMark;
   if (sight == Sight::kWithheld || sight == Sight::kHidden) return pin;
 
+  if (S_ISDIR(status.st_mode) && original.change == Change::kAdded) return pin;
+  if (original.change != Change::kNone) Originals::refuse(real, original);
   pin.kind = kind_of(status);
   if (pin.kind == EntryKind::kFolder) return pin;
-  require_unchanged(real, &status);
   pin.size = status.st_size;
   // Python trusts a compiled module only while its source has the time that it had at installation.
   if (path.ends_with(".py") && path.find("/python") != std::string::npos &&
       !path.starts_with(kWorkingFolder)) {
     pin.modified_s = status.st_mtime;
   }
-  pin.link_target = original->link_target;
+  pin.link_target = original.link_target;
   return pin;
+}
+
+void Pinner::require_never_there(const std::string& path, const Path& real) const {
+  const Originals::Entry& original = originals_.entry(real);
+  const bool is_passage = visibility_.is_passage(real.parent_path());
+  const std::optional<bool> listed = was_listed(path);
+  if (listed == false && !is_passage) return;
+  if (earlier_ && (listed == true || (!is_passage && visibility_.is_data(real) &&
+                                      earlier_->had(real) == true && visibility_.could_show(real))))
+    refuse_unstored(real);
+  if (listed == true || (original.change != Change::kNone && visibility_.could_show(real)))
+    Originals::refuse(real, original);
 }
 
 const Pin& Pinner::content(const std::string& path) {
@@ -86,28 +116,18 @@ const Pin& Pinner::content(const std::string& path) {
     bytes = std::move(listing.bytes);
     if (listing.is_cut) pin.link_target = contract::kWithheldMark;
   } else if (is_file(pin)) {
-    auto original = originals_->content(real, [&] { return read_unchanged(real, entry(path).size); });
+    if (earlier_ && !originals_.entry(real).exists()) refuse_unstored(real);
+    auto original = originals_.content(real);
     if (!original) return remember(pin);
     bytes = std::move(*original);
-    if (bytes.size() != entry(path).size) require_unchanged(real, nullptr);
+    if (bytes.size() != entry(path).size) Originals::refuse(real, {});
   } else {
     return remember(pin);
   }
+  if (on_fresh_ && visibility_.is_data(real)) on_fresh_(real);
   pin.size = bytes.size();
   pin.blob = blobs_.put(bytes, mode_for_copy(pin));
   return remember(pin);
-}
-
-// Nothing if it is unreadable. A link put in its way since the lookup is a change too.
-std::optional<Bytes> Pinner::read_unchanged(const Path& real, uint64_t size) const {
-  std::error_code error;
-  if (fs::canonical(real, error) != real) require_unchanged(real, nullptr);
-  if (access(real.c_str(), R_OK) != 0) return std::nullopt;
-  Bytes bytes = read_file(real);
-  struct stat status {};
-  const bool same_size = lstat(real.c_str(), &status) == 0 && bytes.size() == size;
-  require_unchanged(real, same_size ? &status : nullptr);
-  return bytes;
 }
 
 bool Pinner::substitute(const std::string& path, ByteView bytes) {
@@ -150,21 +170,28 @@ void Pinner::write_tree(const Path& root) const {
 Pinner::Listing Pinner::list(const Path& folder) const {
   Listing listing;
   const bool is_passage = visibility_.is_passage(folder);
+  const Originals::Names& found = originals_.names(folder);
+  if (!is_passage && earlier_ && !originals_.entry(folder).exists()) refuse_unstored(folder);
+  if (!is_passage && found.change != Change::kNone) Originals::refuse(folder, {});
   std::map<std::string, EntryKind> names;
-  for (const std::string& name : originals_->names(folder)) {
-    const auto original = originals_->entry(folder / name);
-    if (!original) continue;
-    const Sight sight = visibility_.sight(folder / name, original->status);
-    if (sight == Sight::kListed) names.emplace(name, kind_of(original->status));
+  for (const std::string& name : found.names) {
+    const Originals::Entry& original = originals_.entry(folder / name);
+    if (!original.exists() && original.change != Change::kNone && !is_passage &&
+        visibility_.could_show(folder / name))
+      Originals::refuse(folder / name, original);
+    if (!original.exists()) continue;
+    const Sight sight = visibility_.sight(folder / name, original.status);
+    if (sight == Sight::kListed) names.emplace(name, kind_of(original.status));
     listing.is_cut |= is_passage && sight == Sight::kWithheld;
   }
   for (const auto& [name, kind] : names) listing.bytes += static_cast<char>(kind) + name + '\0';
   return listing;
 }
 
-bool Pinner::was_listed(const Path& path) const {
+// Nothing if its folder was not.
+std::optional<bool> Pinner::was_listed(const Path& path) const {
   const auto folder = contents_.find(path.parent_path());
-  if (folder == contents_.end()) return false;
+  if (folder == contents_.end()) return std::nullopt;
   bool found = false;
   contract::for_each_listed(
       blobs_.read(folder->second.blob).value_or(""),
@@ -172,25 +199,7 @@ bool Pinner::was_listed(const Path& path) const {
   return found;
 }
 
-bool Pinner::is_postdated(const struct stat& status) const {
-  return status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec > policy_.launch_ns;
-}
-
-// `status` is null if the file is known to have changed.
-void Pinner::require_unchanged(const Path& real, const struct stat* status) const {
-  if (status != nullptr && (launching_ || !is_postdated(*status))) return;
-  if (status != nullptr && status->st_ctim.tv_sec > std::time(nullptr) + 1) {
-    throw Error(
-        "{} is dated in the future, so it may have changed since the run was launched. Set the clock of its "
-        "file "
-        "server, or name the file in a program's arguments, which pins it at launch.",
-        real.string());
-  }
-  throw Error("{} has changed since the run was launched, and a guest needs it as it was. Start a new run.",
-              real.string());
-}
-
-std::optional<Bytes> Pinner::read_original(const Pin& pin) const {
+std::optional<Bytes> Pinner::read_original(const Pin& pin) const try {
   const Path real = visibility_.real_path(pin.path);
   Bytes bytes;
   std::error_code error;
@@ -201,6 +210,8 @@ std::optional<Bytes> Pinner::read_original(const Pin& pin) const {
   }
   if (blob_id(bytes) != pin.blob) return std::nullopt;
   return bytes;
+} catch (const Error&) {  // a copy may serve instead
+  return std::nullopt;
 }
 
 }  // namespace slowlight

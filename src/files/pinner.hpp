@@ -17,11 +17,16 @@ namespace slowlight {
 
 class Pinner {
  public:
-  Pinner(FilePolicy policy, const BlobFolder& blobs, const Pins& committed,
-         std::shared_ptr<Originals> originals);
+  // Of two `committed` pins for one question, the later holds. `blobs` and `originals` must outlive it.
+  Pinner(FilePolicy policy, const BlobFolder& blobs, const Pins& committed, Originals& originals);
+  Pinner(const Pinner&) = delete;
 
   // Afterwards every pin counts as new, those that it was given too.
   void pin_launch_files();
+
+  // Its pins are another run's, whose launch saw `earlier`. It calls `on_fresh` with each of the user's
+  // files and folders that it must take from this machine.
+  void stand_for(Survey earlier, std::function<void(const Path&)> on_fresh);
 
   // Any string is safe as `path`: one that is not plain, or passes through a link or anything hidden, is a
   // miss.
@@ -39,7 +44,7 @@ class Pinner {
   std::optional<Bytes> read_original(const Pin& pin) const;
 
   mode_t mode_for_copy(const Pin& pin) const {
-    return originals_->mode_for_copy(visibility_.real_path(pin.path));
+    return slowlight::mode_for_copy(visibility_.real_path(pin.path), blobs_.folder());
   }
 
   Pins take_new() { return std::exchange(new_pins_, {}); }
@@ -55,25 +60,26 @@ class Pinner {
   };
 
   Listing list(const Path& folder) const;
-  std::optional<Bytes> read_unchanged(const Path& real, uint64_t size) const;
-  bool was_listed(const Path& path) const;
-  bool is_postdated(const struct stat& status) const;
-  void require_unchanged(const Path& real, const struct stat* status) const;
+  std::optional<bool> was_listed(const Path& path) const;
+  void require_never_there(const std::string& path, const Path& real) const;
 
   void pin_dependencies(const Pin& file, const std::vector<std::string>& library_folders);
   void pin_listings();
-  void pin_if_postdated(const Path& path, uint64_t& bytes_left);
   void pin_program(const std::string& path, const std::vector<std::string>& library_folders);
+  void survey_below(const Path& top);
+  void survey_ways();
 
   FilePolicy policy_;
-  Visibility visibility_;
   const BlobFolder& blobs_;
-  std::shared_ptr<Originals> originals_;
-  bool launching_ = false;
+  Originals& originals_;
   std::map<std::string, Pin> entries_;
   std::map<std::string, Pin> contents_;
+  Visibility visibility_;  // reads the two above
   std::set<BlobId> pinned_blobs_;
+  std::set<std::string> programs_;  // whose libraries are pinned
   Pins new_pins_;
+  std::optional<Survey> earlier_;
+  std::function<void(const Path&)> on_fresh_;
 };
 
 }  // namespace slowlight

@@ -1,4 +1,5 @@
 // What the Pinner pins before any guest asks.
+#include <algorithm>
 #include <deque>
 
 #include "files/elf_file.hpp"
@@ -10,16 +11,16 @@ namespace {
 // A larger file that an argument names is copied only if a guest opens it.
 constexpr uint64_t kArgumentBytesMax = 64 << 20;
 
-// Listings tell a deleted file from one that never was. Bounded, since the experiment may lie in a home
-// folder.
+// These bound the work, since the experiment may lie in a home folder.
 constexpr size_t kListingsMax = 32;
-
-// For all the files that are dated after the launch.
-constexpr uint64_t kPostdatedBytesMax = 256 << 20;
+constexpr size_t kSurveyedEntriesMax = 10'000;  // below each folder that is shown
 
 constexpr int kLinksMax = 40;
 
 constexpr const char* kLibraryFolders[] = {"/lib/x86_64-linux-gnu", "/usr/local/lib", "/lib64", "/lib"};
+
+// Where shells look in vain.
+constexpr const char* kProgramFolders[] = {"/usr/local/sbin", "/usr/local/bin", "/usr/sbin", "/usr/bin"};
 
 // Another job may be changing the folder. That matters only to a guest that wants the file, which is told
 // then.
@@ -39,7 +40,6 @@ ElfFile::Dependencies dependencies_of(ByteView program) {
 }  // namespace
 
 void Pinner::pin_launch_files() {
-  launching_ = true;
   std::vector<std::string> programs = policy_.programs;
   std::vector<std::string> folders;  // any may be an LD_LIBRARY_PATH
   for (const std::string& word : policy_.words) {
@@ -59,9 +59,11 @@ void Pinner::pin_launch_files() {
     const Path relative = Path(program).lexically_relative(policy_.experiment_folder);
     if (!program.starts_with(kWorkingFolder)) pin_program(Path(kWorkingFolder) / relative, folders);
   }
-  pin_program("/etc/ld.so.cache", folders);
-  pin_listings();
-  launching_ = false;
+  pin_program(kLibraryCache, folders);
+  if (!earlier_) pin_listings();
+  survey_below(visibility_.experiment_folder());
+  for (const std::string& shown : policy_.shown) survey_below(shown);
+  survey_ways();
   new_pins_.clear();
   for (const auto* pins : {&entries_, &contents_}) {
     for (const auto& [path, pin] : *pins) new_pins_.push_back(pin);
@@ -70,7 +72,7 @@ void Pinner::pin_launch_files() {
 
 void Pinner::pin_program(const std::string& path, const std::vector<std::string>& library_folders) {
   const Pin& file = resolve(path);
-  if (is_file(file) && !contents_.contains(file.path)) pin_dependencies(file, library_folders);
+  if (is_file(file) && programs_.insert(file.path).second) pin_dependencies(file, library_folders);
 }
 
 void Pinner::pin_dependencies(const Pin& file, const std::vector<std::string>& library_folders) {
@@ -85,9 +87,10 @@ void Pinner::pin_dependencies(const Pin& file, const std::vector<std::string>& l
     visibility_.add_anchor(folder);
     folders.push_back(folder);
   }
-  folders.insert(folders.end(), library_folders.begin(), library_folders.end());
   folders.insert(folders.end(), std::begin(kLibraryFolders), std::end(kLibraryFolders));
   for (const std::string& library : needs.libraries) {
+    // Each program may be given another of these.
+    for (const Path folder : library_folders) pin_program(folder / library, library_folders);
     for (const Path folder : folders) {
       if (!is_file(resolve(folder / library))) continue;
       pin_program(folder / library, library_folders);
@@ -98,27 +101,46 @@ void Pinner::pin_dependencies(const Pin& file, const std::vector<std::string>& l
 
 void Pinner::pin_listings() {
   std::deque<Path> folders = {kWorkingFolder};
-  uint64_t postdated_bytes_left = kPostdatedBytesMax;
   for (size_t count = 0; count < kListingsMax && !folders.empty(); ++count, folders.pop_front()) {
     Bytes listing;
     as_precaution([&] { listing = blobs_.read(content(folders.front()).blob).value_or(""); });
     contract::for_each_listed(listing, [&](EntryKind kind, ByteView name) {
-      const Path path = folders.front() / name;
-      if (kind == EntryKind::kFolder) return folders.push_back(path);
-      as_precaution([&] { pin_if_postdated(path, postdated_bytes_left); });
+      if (kind == EntryKind::kFolder) folders.push_back(folders.front() / name);
     });
   }
 }
 
-// A file server whose clock runs ahead dates a recent edit after the launch. Later that would look like a
-// change.
-void Pinner::pin_if_postdated(const Path& path, uint64_t& bytes_left) {
-  const auto original = originals_->entry(visibility_.real_path(path));
-  if (!original || !is_postdated(original->status)) return;
-  const Pin& pin = entry(path);
-  if (!is_file(pin) || pin.size > bytes_left) return;
-  bytes_left -= pin.size;
-  content(path);
+void Pinner::survey_below(const Path& top) {
+  if (!originals_.is_to_survey(top)) return;
+  std::deque<Path> folders = {top};
+  for (size_t left = kSurveyedEntriesMax; left > 0 && !folders.empty(); folders.pop_front()) {
+    as_precaution([&] {
+      for (const std::string& name : originals_.names(folders.front()).names) {
+        if (left == 0) return;
+        --left;
+        const Path path = folders.front() / name;
+        const struct stat& status = originals_.entry(path).status;
+        if (S_ISDIR(status.st_mode) && visibility_.sight(path, status) == Sight::kListed)
+          folders.push_back(path);
+      }
+    });
+  }
+}
+
+// Guests miss files in the folders that lead to their own, and others write there.
+void Pinner::survey_ways() {
+  std::set<Path> folders(std::begin(kProgramFolders), std::end(kProgramFolders));
+  for (const auto& [path, pin] : entries_) {
+    if (pin.kind == EntryKind::kFolder) folders.insert(visibility_.real_path(path));
+  }
+  std::vector<std::string> places = policy_.shown;
+  places.push_back(visibility_.experiment_folder());
+  for (Path place : places) {
+    while (place.has_filename()) folders.insert(place = place.parent_path());
+  }
+  for (const Path& folder : folders) {
+    if (!Visibility::is_private(folder)) as_precaution([&] { originals_.names(folder); });
+  }
 }
 
 const Pin& Pinner::resolve(const Path& path) {

@@ -26,6 +26,9 @@ struct FilePolicy {
   std::vector<std::string> hidden;    // the output folder, state folders and the token file
   int64_t launch_ns = 0;              // CLOCK_REALTIME
 
+  // Where the experiment's folder lay when the run began, if that was elsewhere. It is not stored.
+  std::string launch_folder;
+
   void serialize(auto& archive) { archive(experiment_folder, programs, words, shown, hidden, launch_ns); }
 };
 

@@ -1,12 +1,10 @@
 #include "files/visibility.hpp"
 
-#include <elf.h>
-#include <fcntl.h>
 #include <fnmatch.h>
 
-#include <algorithm>
+#include <deque>
 
-#include "base/side_by_side.hpp"
+#include "files/paths.hpp"
 
 namespace slowlight {
 namespace {
@@ -33,12 +31,7 @@ constexpr const char* kMachineSettings[] = {"bash*",    "bindresvport.*", "envir
 constexpr const char* kMachineFolders[] = {"/dev", "/run"};
 constexpr const char* kScratchFolders[] = {"/dev/shm", "/tmp", "/var/tmp"};
 
-// Withheld even in the experiment's folder, which may well be a home folder.
-constexpr const char* kSecretNames[] = {
-    ".*_history",       ".aws",    ".azure", ".config",     ".docker", ".env",     ".git",
-    ".git-credentials", ".gnupg",  ".kube",  ".mozilla",    ".netrc",  ".npmrc",   ".password-store",
-    ".pgpass",          ".pypirc", ".ssh",   ".Xauthority", "*.token", "id_ecdsa", "id_ed25519",
-    "id_rsa",           "keyrings"};
+constexpr int kLinksMax = 40;
 
 // What a program in PREFIX/bin needs from PREFIX: a virtual environment, or an installation in a home folder.
 constexpr const char* kPrefixParts[] = {"lib", "lib64", "libexec", "pyvenv.cfg"};
@@ -48,35 +41,9 @@ bool matches(const Path& name, const auto& patterns) {
                              [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; });
 }
 
-bool is_within(const Path& path, const Path& folder) {
-  return std::mismatch(folder.begin(), folder.end(), path.begin(), path.end()).first == folder.end();
-}
-
-bool is_within_any(const Path& path, const auto& folders) {
-  return std::ranges::any_of(folders, [&](const auto& folder) { return is_within(path, folder); });
-}
-
-Path without_links(const Path& path) {
-  std::error_code error;
-  Path resolved = fs::weakly_canonical(path, error);
-  if (error) resolved = path.lexically_normal();
-  return resolved.has_filename() ? resolved : resolved.parent_path();
-}
-
 bool is_software(const Path& path) {
   if (is_within_any(path, kSoftware) || path == "/etc") return true;
   return is_within(path, "/etc") && matches(*std::next(path.begin(), 2), kSoftwareSettings);
-}
-
-// An ELF file other than a core dump, or an executable script.
-bool is_program_or_library(const Path& path, const struct stat& status) {
-  Elf64_Ehdr header{};
-  const Fd fd(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  if (!fd) return errno == ENOENT;  // it was there at launch: a guest gets the pinned copy, or the run aborts
-  if (read(fd.get(), &header, sizeof header) < 2) return false;
-  if (memcmp(header.e_ident, ELFMAG, SELFMAG) == 0)
-    return header.e_type == ET_EXEC || header.e_type == ET_DYN;
-  return (status.st_mode & S_IXUSR) != 0 && memcmp(header.e_ident, "#!", 2) == 0;
 }
 
 // Left by a native run in the experiment's folder. A guest that appended to it would report its rows again.
@@ -84,78 +51,113 @@ bool is_result(const std::string& name) {
   return name == "completions.csv" || contract::names_a_stream(name);
 }
 
-bool is_output_folder(const Path& path) {
-  const auto has = [&](const char* name) { return access((path / name).c_str(), F_OK) == 0; };
-  return has(kReplayMarker) || (has(kSweepTable) && has("lock")) ||
-         (has("summary.json") && (has("experiment.yaml") || has("epochs.csv")));
-}
-
-bool is_secret(const Path& path, const struct stat& status) {
-  if (matches(path.filename(), kSecretNames)) return true;
-  return S_ISDIR(status.st_mode) ? is_output_folder(path) : path.filename() == "token";
-}
+// As a worker names a run's folder and its clock.
+constexpr const char* kStateNames[] = {"run-????????????????", "clock-*-????"};
 
 }  // namespace
 
-Visibility::Visibility(const FilePolicy& policy)
-    : experiment_folder_(without_links(policy.experiment_folder)), shown_{experiment_folder_} {
+Visibility::Visibility(const FilePolicy& policy, Originals& originals, Pinned pinned)
+    : originals_(originals), pinned_(std::move(pinned)) {
+  experiment_folder_ = follow(policy.experiment_folder).path;
+  launch_folder_ = policy.launch_folder.empty() ? experiment_folder_ : Path(policy.launch_folder);
+  shown_ = {experiment_folder_};
   add_anchor(policy.experiment_folder);
   for (const Path path : policy.shown) {
-    shown_.push_back(without_links(path));
+    shown_.push_back(follow(path).path);
     add_anchor(path);
   }
   for (const Path program : policy.programs) {
-    shown_.push_back(without_links(program));
+    shown_.push_back(follow(program).path);
     add_anchor(program);
-    const Path folder = without_links(program.parent_path());
-    if (folder.filename() != "bin" || is_software(folder)) continue;
-    for (const char* part : kPrefixParts) shown_.push_back(folder.parent_path() / part);
+    for (const Path& part : installation_of(follow(program.parent_path()).path))
+      shown_.push_back(installed_.emplace_back(part));
   }
-  std::vector<std::string> names = policy.words;
   for (const std::string& word : policy.words) {
-    for (std::string& path : paths_in(word)) {
+    add_named(word, follow(word));
+    for (const std::string& path : paths_in(word)) {
       if (path.starts_with('/')) add_anchor(path);
-      if (path != word) names.push_back(std::move(path));
+      if (path != word) add_named(path, follow(path));
     }
   }
-  // Each host's arguments may differ, and few name a file.
-  constexpr size_t kNamesPerThread = 512;
-  std::vector<uint8_t> exists(names.size());
-  const auto look = [&](size_t i) {
-    struct stat status {};
-    exists[i] = stat((experiment_folder_ / names[i]).c_str(), &status) == 0;
-  };
-  side_by_side(names.size(), look, std::min(busy_threads(), names.size() / kNamesPerThread));
-  for (size_t i = 0; i < names.size(); ++i) {
-    if (exists[i]) add_named(experiment_folder_ / names[i]);
-  }
   for (const Path path : policy.hidden) {
-    hidden_.push_back(without_links(path));
-    struct stat status {};
-    if (stat(path.c_str(), &status) == 0) hidden_files_.emplace_back(status.st_dev, status.st_ino);
+    // One that is made within another, during a sweep, may take the inode of an input that was deleted.
+    if (is_within_any(path, hidden_)) continue;
+    const auto& entry = originals_.entry(hidden_.emplace_back(follow(path).path));
+    if (entry.exists()) hidden_files_.emplace_back(entry.status.st_dev, entry.status.st_ino);
   }
 }
 
+// Of a pin it has only the kind and a link's target.
+Originals::Entry Visibility::entry(const Path& path) const {
+  const bool is_working =
+      !experiment_folder_.empty() && path != experiment_folder_ && is_within(path, experiment_folder_);
+  const Pin* pin =
+      is_working ? pinned_(Path(kWorkingFolder) / path.lexically_relative(experiment_folder_)) : nullptr;
+  if (pin == nullptr) pin = pinned_(path);
+  if (pin == nullptr || pin->kind == EntryKind::kMissing) return originals_.entry(path);
+  Originals::Entry pinned{.link_target = pin->link_target};
+  pinned.status.st_mode = S_IROTH | (is_file(*pin)                   ? S_IFREG
+                                     : pin->kind == EntryKind::kLink ? S_IFLNK
+                                                                     : S_IFDIR);
+  return pinned;
+}
+
+// From the experiment's folder. What follows a part that is missing is taken as it is written.
+Visibility::Found Visibility::follow(const Path& path) const {
+  std::deque<Path> parts(path.begin(), path.end());
+  Found at{experiment_folder_, S_IFDIR};
+  for (int links = 0; !parts.empty();) {
+    const Path part = std::move(parts.front());
+    parts.pop_front();
+    if (part.empty() || part == ".") continue;
+    const Path next = part == ".." ? at.path.parent_path() : at.path / part;
+    const Originals::Entry found = S_ISDIR(at.mode) ? entry(next) : Originals::Entry{};
+    if (S_ISLNK(found.status.st_mode) && ++links <= kLinksMax) {
+      const Path target = found.link_target;
+      parts.insert(parts.begin(), target.begin(), target.end());
+    } else {
+      at = {next, found.status.st_mode};
+    }
+  }
+  return at;
+}
+
 // The system's own secrets, which only some users may read, need `show`.
-void Visibility::add_named(const Path& path) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return;
-  const Path real = without_links(path);
-  const bool is_systems = is_within(real, "/etc") || is_within(real, "/run");
-  if (is_systems && !(status.st_mode & S_IROTH)) return;
-  if (named_.insert(real).second && !is_within_any(real, shown_)) add_anchor(real);
-  if (real != path.lexically_normal()) add_anchor(path);
+void Visibility::add_named(const Path& path, const Found& file) {
+  if (!S_ISREG(file.mode)) return;
+  const bool is_systems = is_within(file.path, "/etc") || is_within(file.path, "/run");
+  if (is_systems && !(file.mode & S_IROTH)) return;
+  if (named_.insert(file.path).second && !is_within_any(file.path, shown_)) add_anchor(file.path);
+  if (file.path != (experiment_folder_ / path).lexically_normal()) add_anchor(experiment_folder_ / path);
 }
 
 void Visibility::add_anchor(const Path& path) {
   anchors_.push_back(path.lexically_normal());
-  anchors_.push_back(without_links(path));
+  anchors_.push_back(follow(path).path);
 }
 
 Path Visibility::real_path(const std::string& guest_path) const {
-  if (!is_within(guest_path, kWorkingFolder)) return guest_path;
+  if (!is_within(guest_path, kWorkingFolder)) return after_move(guest_path);
   if (guest_path == kWorkingFolder) return experiment_folder_;
   return experiment_folder_ / guest_path.substr(kWorkingFolder.size() + 1);
+}
+
+// Guests go on knowing a project by the place that it had at launch. What they reach by going up has moved
+// with it, but not what the experiment names outright.
+Path Visibility::after_move(const Path& path) const {
+  if (launch_folder_ == experiment_folder_) return path;
+  Path then = launch_folder_;
+  Path now = experiment_folder_;
+  for (; !is_within(path, then); then = then.parent_path()) now = now.parent_path();
+  if (!then.has_filename() || then == now) return path;
+  if (path == then) return now;
+  const bool is_named =
+      !is_within(path, launch_folder_) && (leads_to_any(path, anchors_) || is_within_any(path, shown_));
+  if (is_named) return path;
+  const Path below = path.lexically_relative(then);
+  const Path& first = *below.begin();
+  const bool has_stayed = then != launch_folder_ && !holds(now, first.c_str()) && holds(then, first.c_str());
+  return has_stayed ? path : now / below;
 }
 
 bool Visibility::is_own(const Path& path, const struct stat& status) const {
@@ -163,29 +165,89 @@ bool Visibility::is_own(const Path& path, const struct stat& status) const {
          std::ranges::count(hidden_files_, std::pair(status.st_dev, status.st_ino)) != 0;
 }
 
+// Of any worker, or of the Slurm script for sweeps. The user's other files may lie beside it.
+bool Visibility::is_state(const Path& path, const struct stat& status) const {
+  const auto is_workers = [&](const Path& folder) {
+    return S_ISREG(originals_.entry(folder / "id").status.st_mode) &&
+           originals_.nature(folder / "id") == Nature::kRecord;
+  };
+  if (leads_to_any(path, shown_) || (is_software(path) && !is_within_any(path, shown_))) return false;
+  if ((path.filename() == "id" || matches(path.filename(), kStateNames)) && is_workers(path.parent_path()))
+    return true;
+  if (!S_ISDIR(status.st_mode)) return false;
+  return (holds(path, "turn") && holds(path, "head") && path.extension() == ".state") ||
+         (is_within_any(path, shown_) && !leads_to_any(path, anchors_) && is_workers(path));
+}
+
+bool Visibility::is_secret(const Path& path, const struct stat& status) const {
+  if (has_secret_name(path)) return true;
+  if (S_ISDIR(status.st_mode)) {
+    return holds(path, kReplayMarker) || (holds(path, kSweepTable) && holds(path, "lock")) ||
+           (holds(path, "summary.json") && (holds(path, "experiment.yaml") || holds(path, "epochs.csv")));
+  }
+  if (path.filename() == "token") return true;
+  const bool is_offered = is_within_any(path, shown_) || named_.contains(path);
+  return S_ISREG(status.st_mode) && is_offered && originals_.nature(path) == Nature::kPrivateKey;
+}
+
+bool Visibility::is_data(const Path& path) const {
+  return is_within(path, experiment_folder_) || (!is_software(path) && !is_within_any(path, installed_));
+}
+
+bool Visibility::is_private(const Path& folder) {
+  return matches(folder, kMachineFolders) || matches(folder, kScratchFolders);
+}
+
 bool Visibility::is_passage(const Path& folder) const {
   return !is_within_any(folder, shown_) && !is_software(folder);
 }
 
-bool Visibility::leads_to(const Path& path, const std::vector<Path>& places) const {
-  return std::ranges::any_of(places, [&](const Path& place) { return is_within(place, path); });
+// Nothing where it depends on what lies there.
+std::optional<Sight> Visibility::sight_by_place(const Path& path) const {
+  if (is_within_any(path, hidden_) || is_within(path, "/proc") || is_within(path, "/sys"))
+    return Sight::kHidden;
+  if (path.parent_path() == experiment_folder_ && is_result(path.filename())) return Sight::kHidden;
+  if (is_within_any(path, shown_) || named_.contains(path) || is_software(path) ||
+      leads_to_any(path, shown_) || leads_to_any(path, anchors_))
+    return std::nullopt;
+  if (matches(path.parent_path(), kMachineFolders)) return Sight::kHidden;
+  if (matches(path.parent_path(), kScratchFolders)) return Sight::kWithheld;
+  if (path.parent_path() == "/etc")
+    return matches(path.filename(), kMachineSettings) ? Sight::kHidden : Sight::kWithheld;
+  return std::nullopt;
+}
+
+bool Visibility::could_show(const Path& path) const {
+  return !sight_by_place(path) && (leads_to_any(path, shown_) || !has_secret_name(path));
 }
 
 Sight Visibility::sight(const Path& path, const struct stat& status) const {
   const bool is_file = S_ISREG(status.st_mode);
   if (!is_file && !S_ISDIR(status.st_mode) && !S_ISLNK(status.st_mode)) return Sight::kHidden;
-  if (is_own(path, status) || is_within(path, "/proc") || is_within(path, "/sys")) return Sight::kHidden;
-  if (path.parent_path() == experiment_folder_ && is_result(path.filename())) return Sight::kHidden;
-  if (!leads_to(path, shown_) && is_secret(path, status)) return Sight::kWithheld;
+  if (is_own(path, status)) return Sight::kHidden;
+  if (const auto sight = sight_by_place(path)) return *sight;
+  if (is_state(path, status)) return Sight::kHidden;
+  if (!leads_to_any(path, shown_) && is_secret(path, status)) return Sight::kWithheld;
   if (is_within_any(path, shown_) || named_.contains(path)) return Sight::kListed;
-  const bool on_the_way = leads_to(path, shown_) || leads_to(path, anchors_);
   if (is_software(path))
-    return (status.st_mode & S_IROTH) != 0 || leads_to(path, shown_) ? Sight::kListed : Sight::kWithheld;
-  if (!on_the_way && matches(path.parent_path(), kMachineFolders)) return Sight::kHidden;
-  if (!on_the_way && matches(path.parent_path(), kScratchFolders)) return Sight::kWithheld;
-  if (!on_the_way && path.parent_path() == "/etc")
-    return matches(path.filename(), kMachineSettings) ? Sight::kHidden : Sight::kWithheld;
-  return !is_file || is_program_or_library(path, status) ? Sight::kReachable : Sight::kWithheld;
+    return (status.st_mode & S_IROTH) != 0 || leads_to_any(path, shown_) ? Sight::kListed : Sight::kWithheld;
+  if (!is_file) return Sight::kReachable;
+  // A program that is gone, or is being written, was one at launch for all that is known: the run aborts.
+  const Nature nature = originals_.nature(path);
+  const bool is_executable = (status.st_mode & S_IXUSR) != 0;
+  const bool may_be_unfinished =
+      is_executable || status.st_size == 0 || path.filename().native().find(".so") != std::string::npos;
+  const bool is_program = nature == Nature::kBinary || nature == Nature::kGone ||
+                          (nature == Nature::kScript && is_executable) ||
+                          (may_be_unfinished && originals_.entry(path).change == Change::kChanged);
+  return is_program ? Sight::kReachable : Sight::kWithheld;
+}
+
+std::vector<Path> installation_of(const Path& folder) {
+  std::vector<Path> parts;
+  if (folder.filename() != "bin" || is_software(folder)) return parts;
+  for (const char* part : kPrefixParts) parts.push_back(folder.parent_path() / part);
+  return parts;
 }
 
 std::vector<std::string> paths_in(const std::string& word) {

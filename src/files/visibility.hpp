@@ -8,11 +8,12 @@
 
 #include <sys/stat.h>
 
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
 
-#include "files/pin.hpp"
+#include "files/originals.hpp"
 #include "files/policy.hpp"
 
 namespace slowlight {
@@ -26,13 +27,26 @@ enum class Sight {
 
 class Visibility {
  public:
-  explicit Visibility(const FilePolicy& policy);
+  // The pin of what lies at a path, by guests' name for it. Null if there is none yet.
+  using Pinned = std::function<const Pin*(const std::string& path)>;
+
+  // It learns of the machine only from `pinned` and `originals`, so that it decides alike at any time.
+  Visibility(const FilePolicy& policy, Originals& originals, Pinned pinned);
 
   // Where a path that guests name really is.
   Path real_path(const std::string& guest_path) const;
 
   // `path` is real and holds no link, and its folder is visible.
   Sight sight(const Path& path, const struct stat& status) const;
+
+  // Whether guests might be given an entry there, for all that its name says.
+  bool could_show(const Path& path) const;
+
+  // Whether it is this user's file, and none of the system's software or of a program's installation.
+  bool is_data(const Path& path) const;
+
+  // Whether each host has its own in place of this real folder.
+  static bool is_private(const Path& folder);
 
   // Whether this real folder only leads to files, and does not list them.
   bool is_passage(const Path& folder) const;
@@ -42,18 +56,39 @@ class Visibility {
 
   const Path& experiment_folder() const { return experiment_folder_; }
 
- private:
-  void add_named(const Path& path);
-  bool is_own(const Path& path, const struct stat& status) const;
-  bool leads_to(const Path& path, const std::vector<Path>& places) const;
+  // Where guests find it, by going up from their working folder.
+  const Path& launch_folder() const { return launch_folder_; }
 
+ private:
+  struct Found {
+    Path path;
+    mode_t mode = 0;
+  };
+
+  Found follow(const Path& path) const;
+  Originals::Entry entry(const Path& path) const;
+  Path after_move(const Path& path) const;
+  void add_named(const Path& path, const Found& file);
+  bool is_own(const Path& path, const struct stat& status) const;
+  bool is_state(const Path& path, const struct stat& status) const;
+  bool is_secret(const Path& path, const struct stat& status) const;
+  bool holds(const Path& folder, const char* name) const { return originals_.entry(folder / name).exists(); }
+  std::optional<Sight> sight_by_place(const Path& path) const;
+
+  Originals& originals_;
+  Pinned pinned_;
   Path experiment_folder_;
-  std::vector<Path> shown_;  // all below these is visible
+  Path launch_folder_;
+  std::vector<Path> shown_;      // all below these is visible
+  std::vector<Path> installed_;  // those of them that hold a program's libraries
   std::vector<Path> anchors_;
   std::set<Path> named_;  // files that arguments name
   std::vector<Path> hidden_;
   std::vector<std::pair<dev_t, ino_t>> hidden_files_;  // under any other name too
 };
+
+// What a program in this real folder sees of the installation around it.
+std::vector<Path> installation_of(const Path& folder);
 
 // The parts of an argument that could be paths: "--key=a:b c" gives "--key", "a", "b" and "c".
 // What follows a shell's ">" is left out, since it will be written and not read.

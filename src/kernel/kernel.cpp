@@ -82,21 +82,6 @@ class ModuleChooser {
     for (const auto& [name, file] : modules) add_by_name(name);
   }
 
-  // Linux would only mention in its log that it ignores one.
-  void require_parameter(const std::string& module, const std::string& parameter) const {
-    const KernelModule* loaded = find(module);
-    if (loaded == nullptr && file_of(built_in_, module) == nullptr)
-      throw InputError(
-          "host.linux.parameters names {}, which is no module of this kernel.\nAdd it to host.linux.modules.",
-          module);
-    const std::string sign = loaded != nullptr ? "__param_str_" + parameter : module + '.' + parameter;
-    if (read_file(loaded != nullptr ? Path(loaded->file) : objects_of(tree_.folder) / "vmlinux")
-            .find(sign + '\0') == Bytes::npos)
-      throw InputError(
-          "host.linux.parameters sets {}, which the module {} does not have.\nCheck its spelling.", parameter,
-          module);
-  }
-
   const std::vector<KernelModule>& chosen() const { return chosen_; }
 
  private:
@@ -182,10 +167,25 @@ BuiltKernel build_kernel(const KernelRecipe& recipe) {
   ModuleChooser modules(tree);
   for (const std::string& module : recipe.modules)
     module.starts_with('/') ? modules.add_folder(module) : modules.add_by_name(module);
-  for (const auto& [module, parameters] : recipe.parameters) {
-    for (const auto& [parameter, value] : parameters) modules.require_parameter(module, parameter);
-  }
   return {keep_result(objects_of(tree.folder) / "vmlinux"), modules.chosen()};
+}
+
+// Linux would only mention in its log that it ignores one.
+void require_parameter(const BuiltKernel& kernel, const std::string& module, const std::string& parameter,
+                       const std::function<std::string(const std::string&)>& read) {
+  const auto loaded = std::ranges::find(kernel.modules, module, &KernelModule::name);
+  const bool is_loaded = loaded != kernel.modules.end();
+  const Bytes file = read(is_loaded ? loaded->file : kernel.image);
+  const std::string prefix = is_loaded ? "__param_str_" : module + '.';
+  if (file.find(prefix + parameter + '\0') != file.npos) return;
+  // A module that is built in leaves a note of its file.
+  if (!is_loaded && file.find(module + ".file=") == file.npos) {
+    throw InputError(
+        "host.linux.parameters names {}, which is no module of this kernel.\nAdd it to host.linux.modules.",
+        module);
+  }
+  throw InputError("host.linux.parameters sets {}, which the module {} does not have.\nCheck its spelling.",
+                   parameter, module);
 }
 
 }  // namespace slowlight

@@ -2,6 +2,7 @@
 // keeps the work, and names each result by its content.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -36,6 +37,10 @@ struct BuiltKernel {
 // Builds what the cache lacks, and shows its progress on stderr. Other threads and processes may do the same.
 // Throws InputError with the remedy, or with the compiler's words.
 BuiltKernel build_kernel(const KernelRecipe& recipe);
+
+// Throws InputError unless the module has it. `read` gives the bytes of one of the kernel's files.
+void require_parameter(const BuiltKernel& kernel, const std::string& module, const std::string& parameter,
+                       const std::function<std::string(const std::string&)>& read);
 
 // As Linux spells a module's name.
 std::string module_name(std::string name);

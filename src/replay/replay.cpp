@@ -93,7 +93,9 @@ bool replay_host(const Options& options) {
   claim_folder(output);
   FilePolicy policy = run.inputs().policy;
   policy.launch_ns = INT64_MAX;  // a rebuilt program, or gdb, may need files that are newer than the run
-  FileStore store(policy, output / kBlobFolder, run.pins());
+  Pins pins = run.pins();
+  std::erase_if(pins, is_note);
+  FileStore store(policy, output / kBlobFolder, pins);
   run.provide_blobs(store);
   if (!options.program.empty()) substitute_program(run, store, options);
   const StoredRun recording = [&] {

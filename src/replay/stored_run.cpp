@@ -4,6 +4,7 @@
 #include <random>
 
 #include "cluster/cluster.hpp"
+#include "cluster/inputs/stored_inputs.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
 #include "results/segment.hpp"
@@ -30,7 +31,7 @@ StoredRun::StoredRun(Path folder)
     : folder_(std::move(folder)),
       history_(history_in(folder_)),
       inputs_(decode_inputs(history_.run.inputs)),
-      pins_(history_.pins()) {
+      pins_(usable_pins(history_, folder_ / kLedgerFolder / kBlobFolder)) {
   if (history_.is_complete() || !fs::exists(folder_ / "crash/segment")) return;
   Segment crash = unpack_segment(read_file(folder_ / "crash/segment"));
   if (crash.start != history_.end()) return;

@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "cluster/store/stored.hpp"
+#include "experiment/overrides.hpp"
 
 namespace slowlight {
 namespace {
@@ -95,6 +96,8 @@ Combinations combine(const ExperimentSource& source, const std::vector<std::stri
     }
     check_count(all.count);
   }
+  for (size_t index = 0; index < all.count; ++index)
+    refuse_overlaps(all.at(index).overrides, overrides.size());
   return all;
 }
 

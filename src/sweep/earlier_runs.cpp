@@ -2,6 +2,7 @@
 
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
+#include "sweep/table.hpp"
 
 namespace slowlight {
 namespace {
@@ -11,6 +12,15 @@ namespace {
       "{} {}, and a sweep does not mix runs of different inputs. Move that folder away, or choose another "
       "with -o.",
       folder.string(), why);
+}
+
+// Their table could not be written again.
+void require_todays_model(const Path& folder, const Identity& identity) {
+  if (identity.model == kModel) return;
+  throw InputError(
+      "{} was run by model {}, where this Slowlight has model {}, and a sweep does not mix the two. Choose "
+      "another folder with -o.",
+      folder.string(), identity.model, kModel);
 }
 
 // A run that was killed while it pinned its programs leaves nothing else.
@@ -32,8 +42,13 @@ EarlierRuns::EarlierRuns(const Path& output, const Combinations& sweep, const Pi
   }
   for (size_t index = 0; index < sweep.count && !names.empty(); ++index) names.erase(sweep.at(index).name);
   for (const std::string& name : names) {
-    if (const auto identity = Identity::of_folder(output / name))
-      otherwise_named_.emplace(key_of(*identity), name);
+    if (name.starts_with('.')) continue;
+    const auto identity = Identity::of_folder(output / name);
+    if (identity) require_todays_model(output / name, *identity);
+    if (identity) otherwise_named_.emplace(key_of(*identity), name);
+    // Model 1 wrote no identity beside its results.
+    if (const auto summary = read_summary(output / name); !identity && !summary.empty())
+      require_todays_model(output / name, {.model = summary.value("model", 1U)});
   }
 }
 
@@ -57,8 +72,7 @@ std::optional<std::string> EarlierRuns::claim(const Combination& run, const Load
     return other.mapped();
   }
   if (!held) return std::nullopt;
-  if (held->model != kModel)
-    refuse(own, fmt::format("was run by model {}, where this Slowlight has model {}", held->model, kModel));
+  require_todays_model(own, *held);
   refuse(own, "was run with other settings, or another topology, size or flow file");
 }
 
@@ -66,6 +80,11 @@ void EarlierRuns::require_unchanged(const Path& folder, const Identity& identity
                                     const LoadedExperiment& loaded) const {
   if (const auto changed = files_.first_change(identity, loaded))
     refuse(folder, fmt::format("read {}, which has changed since", *changed));
+  if (!is_directory(folder / kLedgerFolder) || read_summary(folder).value("status", "") == "complete") return;
+  LocalDisk ledger(folder / kLedgerFolder);
+  const auto begun = load_run(ledger);
+  if (const auto changed = begun ? files_.first_launch_change(*begun, loaded) : std::nullopt)
+    refuse(folder, fmt::format("began with {}, which has changed since", *changed));
 }
 
 }  // namespace slowlight

@@ -6,7 +6,7 @@ PinnedFiles::PinnedFiles(const ExperimentSource& source, const Path& folder, std
     : source_(source),
       hidden_(std::move(hidden)),
       blobs_(folder),
-      originals_(std::make_shared<Originals>(folder)) {}
+      originals_(std::make_shared<Originals>(folder, Survey(source.launch_ns()))) {}
 
 PinnedFiles::~PinnedFiles() {
   std::error_code ignored;
@@ -43,6 +43,23 @@ void PinnedFiles::pin_launch_files(const LoadedExperiment& loaded) {
 std::optional<std::string> PinnedFiles::first_change(const Identity& done,
                                                      const LoadedExperiment& loaded) const {
   return done.first_change(loaded.experiment, *loaded.open_files(loaded.policy(hidden_), blobs_.folder()));
+}
+
+// Its guests may yet read any of them. A program that was found by its name may lie elsewhere today.
+std::optional<std::string> PinnedFiles::first_launch_change(const RunRecord& begun,
+                                                            const LoadedExperiment& loaded) const {
+  FilePolicy policy = loaded.policy(hidden_);
+  policy.launch_folder = decode_inputs(begun.inputs).policy.experiment_folder;
+  const auto files = loaded.open_files(policy, blobs_.folder());
+  const std::vector<BlobId> pinned = blobs_of(files->contents());
+  for (const Pin& pin : begun.pins) {
+    if (!is_fixed_at_launch(pin) || !(pin.blob || pin.kind == EntryKind::kLink)) continue;
+    const Pin now = files->ask(pin.question, pin.path);
+    const bool is_elsewhere =
+        now.kind == EntryKind::kMissing && (!pin.blob || std::ranges::count(pinned, pin.blob) > 0);
+    if (!is_elsewhere && (now.blob != pin.blob || now.link_target != pin.link_target)) return pin.path;
+  }
+  return std::nullopt;
 }
 
 }  // namespace slowlight

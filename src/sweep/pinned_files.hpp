@@ -22,6 +22,13 @@ class PinnedFiles final : private InputFiles {
   // Pins now what a run of it will pin at its start.
   void pin_launch_files(const LoadedExperiment& loaded);
 
+  // From now on, a file that is first seen must be as it was at launch.
+  void end_launch() { originals_->end_launch(); }
+
+  // The same as the next, among the files that an unfinished run pinned at its own launch.
+  std::optional<std::string> first_launch_change(const RunRecord& begun,
+                                                 const LoadedExperiment& loaded) const;
+
   // A file that the run `done` read, and that a run of `loaded` would see differently.
   std::optional<std::string> first_change(const Identity& done, const LoadedExperiment& loaded) const;
 

@@ -71,6 +71,7 @@ class Sweep {
       options_.hidden.push_back(output);
       files_.emplace(source, output / kPinnedFolder, hidden_paths(options_));
       plan();
+      files_->end_launch();
     } catch (const std::exception&) {
       files_.reset();
       for (const std::string& name : is_new ? folder_->list("") : std::vector<std::string>{})

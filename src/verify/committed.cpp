@@ -1,6 +1,7 @@
 // Reads committed/ far enough to tell that `resume` and `replay` would find all of it: the chain of
 // manifests, the segments that each lists, and the copies of the files that programs read. Its layout never
 // changes.
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <cereal/types/tuple.hpp>
@@ -70,7 +71,6 @@ class Committed {
     if (!is_directory(folder_))
       throw BadRecord("committed/ is missing, so the run can be neither mended nor replayed");
     const auto run = parse<StoredRun>(content_of("run"));
-    check_copies(run.pins);
     const std::map<int64_t, ChainedManifest> replaced = replacements();
     uint64_t previous = run.id;
     StoredManifest last;
@@ -85,6 +85,7 @@ class Committed {
       check_segments(last);
       check_copies(last.pins);
     }
+    check_copies(without_closed_precautions(run.pins));
     if (record_.summary.status == "complete" && !last.ending)
       throw BadRecord("the summary says complete, but the committed epochs do not");
     return fmt::format("{} epochs and {} stored files can be read back", epochs, copies_.size());
@@ -154,10 +155,26 @@ class Committed {
     expect_whole(rest.empty(), name);
   }
 
+  // The launch copies some of the experiment's folder in case a guest should ask, which an epoch then
+  // records. Whoever may not read those can do without them, and a copy of the folder that they make lacks
+  // its listings.
+  std::vector<StoredPin> without_closed_precautions(std::vector<StoredPin> pins) const {
+    constexpr uint8_t kFolder = 3;
+    std::erase_if(pins, [&](const StoredPin& pin) {
+      return pin.path.starts_with("/experiment") && access((folder_ / name_of(pin)).c_str(), R_OK) != 0 &&
+             (errno == EACCES || (pin.kind == kFolder && record_.summary.status == "complete"));
+    });
+    return pins;
+  }
+
+  static std::string name_of(const StoredPin& pin) {
+    return fmt::format("files/{:016x}{:016x}", pin.blob_high, pin.blob_low);
+  }
+
   // Each is named by its hash.
   void check_copies(const std::vector<StoredPin>& pins) {
     for (const StoredPin& pin : pins) {
-      const std::string name = fmt::format("files/{:016x}{:016x}", pin.blob_high, pin.blob_low);
+      const std::string name = name_of(pin);
       if ((pin.blob_high | pin.blob_low) == 0 || !copies_.insert(name).second) continue;
       const Bytes copy = read(name);
       const XXH128_hash_t hash = XXH3_128bits(copy.data(), copy.size());

@@ -5,67 +5,54 @@
 #include "base/guest_paths.hpp"
 #include "base/shell_word.hpp"
 #include "cluster/inputs/model_1_inputs.hpp"
-#include "cluster/store/ledger.hpp"
-#include "cluster/store/local_disk.hpp"
-#include "cluster/store/stored.hpp"
 #include "experiment/limits.hpp"
+#include "experiment/overrides.hpp"
 #include "experiment/text.hpp"
 
 namespace slowlight {
 namespace {
 
+constexpr size_t kFreshFilesNamedMax = 10;
+
 class RecordedFiles final : public InputFiles {
  public:
-  RecordedFiles(InputAnswers& record, const StoredInputs* stored, InputFiles& machine)
-      : record_(record), stored_(stored), machine_(machine) {}
+  RecordedFiles(LoadedExperiment& loaded, const StoredInputs* stored, InputFiles& machine)
+      : loaded_(loaded), stored_(stored), machine_(machine) {}
 
   std::string answer(const std::string& question, const Lookup& lookup) override {
-    if (const auto known = record_.find(question); known != record_.end()) return known->second;
-    const bool is_stored = stored_ != nullptr && stored_->answers.contains(question);
-    return record_[question] = is_stored ? stored_->answers.at(question) : machine_.answer(question, lookup);
+    InputAnswers& record = loaded_.answers;
+    if (const auto known = record.find(question); known != record.end()) return known->second;
+    if (stored_ != nullptr && stored_->answers.contains(question))
+      return record[question] = stored_->answers.at(question);
+    std::string answer = machine_.answer(question, lookup);
+    if (stored_ != nullptr) note_unstored(question, answer);
+    return record[question] = std::move(answer);
+  }
+
+  Path copy_of(const Path& file) const override {
+    if (stored_ == nullptr) return file;
+    const auto pin =
+        std::ranges::find_if(stored_->pins, [&](const Pin& each) { return each.blob && each.path == file; });
+    return pin != stored_->pins.end() ? stored_->blob_folder / pin->blob.name().data() : file;
   }
 
  private:
-  InputAnswers& record_;
+  void note_unstored(const std::string& question, std::string& answer) {
+    if (const auto file = file_read_by(question)) loaded_.unstored.push_back(*file);
+    if (const auto recipe = recipe_in(question))
+      answer = encode(stored_->with_stored_parts(*recipe, decode<BuiltKernel>(answer)));
+  }
+
+  LoadedExperiment& loaded_;
   const StoredInputs* stored_;
   InputFiles& machine_;
 };
 
-// For a run that has no record of them: model 1 made it, or it was rebuilt from the workers' copies.
-InputAnswers answers_implied_by(const Experiment& experiment) {
-  InputAnswers answers{{InputFiles::place_question(experiment.folder), experiment.folder},
-                       {InputFiles::kind_question(experiment.folder), "folder"}};
-  for (const ProgramSettings& program : experiment.programs) {
-    for (const Launch& launch : launch_for(experiment, program.hosts.at(0)))
-      answers[InputFiles::program_question(launch.argv[0], experiment.folder)] = launch.executable;
-  }
-  return answers;
-}
-
-std::shared_ptr<const StoredInputs> stored_in(const Path& folder) {
-  if (!is_directory(folder / kLedgerFolder)) return nullptr;
-  LocalDisk ledger(folder / kLedgerFolder);
-  const auto history = load_manifests(ledger);
-  if (!history) return nullptr;
-  RunInputs inputs = decode_inputs(history->run.inputs);
-  InputAnswers answers =
-      load_record<InputAnswers>(ledger, kAnswersFile).value_or(answers_implied_by(inputs.experiment));
-  return std::make_shared<StoredInputs>(StoredInputs{std::move(inputs), std::move(answers), history->pins(),
-                                                     folder / kLedgerFolder / kBlobFolder});
-}
-
-// Other programs, arguments or shown files may bring into sight what the stored run was refused.
-Pins pins_that_hold(const StoredInputs& stored, const FilePolicy& policy) {
-  const FilePolicy& old = stored.inputs.policy;
-  Pins pins = stored.pins;
-  if (std::tie(old.programs, old.words, old.shown) == std::tie(policy.programs, policy.words, policy.shown))
-    return pins;
-  std::erase_if(pins, [](const Pin& pin) {
-    const bool is_listing = pin.kind == EntryKind::kFolder && pin.question == FileQuestion::kContent;
-    return pin.link_target == contract::kWithheldMark ||
-           ((is_listing || pin.kind == EntryKind::kMissing) && !pin.path.starts_with(kWorkingFolder));
-  });
-  return pins;
+// All that flow, size and topology files give.
+Bytes what_files_gave(const Experiment& experiment) {
+  const TrafficSettings traffic = experiment.traffic.value_or(TrafficSettings{});
+  return encode(experiment.topology) + encode(traffic.listed) + encode(traffic.listed_waits) +
+         encode(traffic.background) + encode(traffic.request_reply);
 }
 
 }  // namespace
@@ -84,9 +71,15 @@ FilePolicy LoadedExperiment::policy(std::vector<std::string> hidden) const {
     for (const Launch& launch : launch_for(experiment, host)) {
       programs.insert(launch.executable);
       words.insert(launch.argv.begin() + 1, launch.argv.end());
+      for (const std::string& variable : launch.env) {
+        if (variable.starts_with("LD_LIBRARY_PATH=") || variable.starts_with("LD_PRELOAD="))
+          words.insert(variable.substr(variable.find('=') + 1));
+      }
     }
   }
   for (const std::string& file : kernel_files(experiment.host)) programs.insert(file);
+  // Where the Slurm scripts keep an output folder's state.
+  for (const std::string& path : std::vector(hidden)) hidden.push_back(path + ".state");
   return {.experiment_folder = experiment.folder,
           .programs = {programs.begin(), programs.end()},
           .words = {words.begin(), words.end()},
@@ -95,18 +88,42 @@ FilePolicy LoadedExperiment::policy(std::vector<std::string> hidden) const {
           .launch_ns = launch_ns != 0 ? launch_ns : realtime_ns()};
 }
 
-std::unique_ptr<FileStore> LoadedExperiment::open_files(const FilePolicy& policy,
-                                                        const Path& blob_folder) const {
-  auto files = std::make_unique<FileStore>(policy, blob_folder,
-                                           stored ? pins_that_hold(*stored, policy) : Pins{}, originals);
-  if (stored) files->take_over(stored->blob_folder);
+std::unique_ptr<FileStore> LoadedExperiment::open_files(
+    const FilePolicy& policy, const Path& blob_folder,
+    const std::function<void(const std::string&)>& notify) const {
+  if (!stored) return std::make_unique<FileStore>(policy, blob_folder, Pins{}, originals);
+  auto tell = [notify, told = size_t{0}](const Path& file) mutable {
+    if (notify && ++told <= kFreshFilesNamedMax) {
+      notify(fmt::format("warning: the stored run has no copy of {}, so this run reads today's{}",
+                         file.string(), told == kFreshFilesNamedMax ? ". No more such files are named" : ""));
+    }
+  };
+  for (const std::string& file : unstored) tell(file);
+  const auto machine =
+      originals ? originals : std::make_shared<Originals>(blob_folder, Survey(policy.launch_ns));
+  auto files = std::make_unique<FileStore>(policy, blob_folder, stored->pins_under(policy), machine);
+  files->take_over(stored->blob_folder, Survey(stored->inputs.policy.launch_ns, stored->pins),
+                   std::move(tell));
+  if (!originals) machine->end_launch();
   return files;
+}
+
+std::unique_ptr<FileStore> LoadedExperiment::reopen_files(const RunInputs& inputs, const History& history,
+                                                          std::vector<std::string> hidden,
+                                                          const Path& blob_folder) const {
+  FilePolicy today = policy(std::move(hidden));
+  today.launch_folder = inputs.policy.experiment_folder;
+  Pins pins = history.run.pins;
+  std::erase_if(pins, [&](const Pin& pin) { return !stored && !is_fixed_at_launch(pin); });
+  for (const Manifest& manifest : history.epochs)
+    pins.insert(pins.end(), manifest.pins.begin(), manifest.pins.end());
+  return std::make_unique<FileStore>(today, blob_folder, pins, originals);
 }
 
 ExperimentSource::ExperimentSource(const Path& file)
     : file_(file),
       text_(read_text(file, kExperimentFileBytesMax)),
-      stored_(stored_in(absolute(file).parent_path())) {}
+      stored_(StoredInputs::in(absolute(file).parent_path())) {}
 
 std::vector<std::string> ExperimentSource::variants() const {
   Document root = parse_document(text_, file_);
@@ -118,14 +135,46 @@ std::vector<std::string> ExperimentSource::variants() const {
 LoadedExperiment ExperimentSource::load(const std::vector<std::string>& overrides,
                                         InputFiles& machine) const {
   LoadedExperiment loaded{.stored = stored_, .launch_ns = launch_ns_};
+  refuse_overlaps(overrides, overrides.size());
   // As it was resolved then, since today's readers may be stricter.
   if (stored_ && overrides.empty() && text_ == stored_->inputs.description) {
     loaded.experiment = stored_->inputs.experiment;
     loaded.answers = stored_->answers;
     return loaded;
   }
-  Document document = parse_document(text_, file_);
-  RecordedFiles files(loaded.answers, stored_.get(), machine);
+  loaded.experiment = resolve(text_, overrides, machine, loaded);
+  if (stored_ && loaded.experiment.folder != stored_->inputs.experiment.folder) loaded.stored.reset();
+  if (loaded.stored && !stored_->has_texts && !loaded.unstored.empty()) compare_texts(machine, loaded);
+  return loaded;
+}
+
+// The folder lacks the texts of its flow, size and topology files, but has what they gave.
+void ExperimentSource::compare_texts(InputFiles& machine, LoadedExperiment& loaded) const {
+  LoadedExperiment again;
+  bool is_same = false;
+  try {
+    is_same = what_files_gave(resolve(stored_->inputs.description, {}, machine, again)) ==
+              what_files_gave(stored_->inputs.experiment);
+  } catch (const InputError&) {  // then they cannot be compared
+  }
+  for (const std::string& file : again.unstored) {
+    if (is_same) std::erase(loaded.unstored, file);
+    // Today's readers may make something else of the same file.
+    if (std::ranges::count(loaded.unstored, file) == 0 ||
+        Survey(stored_->inputs.policy.launch_ns).change_of(file, status_of(file)) == Change::kNone)
+      continue;
+    throw InputError(
+        "{} may have changed since the run in {} read it, and that folder has no copy that can be read.\nPut "
+        "the file back, or run the folder without --set. To use today's files, copy experiment.yaml out of "
+        "it.",
+        file, file_.parent_path().string());
+  }
+}
+
+Experiment ExperimentSource::resolve(const std::string& text, const std::vector<std::string>& overrides,
+                                     InputFiles& machine, LoadedExperiment& loaded) const {
+  Document document = parse_document(text, file_);
+  RecordedFiles files(loaded, stored_.get(), machine);
   document.files = &files;
   if (document.kind == Document::Kind::kMap) {
     if (const auto record = std::ranges::find(document.children, "program_hashes", &Document::key);
@@ -134,9 +183,7 @@ LoadedExperiment ExperimentSource::load(const std::vector<std::string>& override
       add_model_1_defaults(document);
     }
   }
-  loaded.experiment = resolve_experiment(document, file_, overrides);
-  if (stored_ && loaded.experiment.folder != stored_->inputs.experiment.folder) loaded.stored.reset();
-  return loaded;
+  return resolve_experiment(document, file_, overrides);
 }
 
 std::string explain_changed_model(const Path& folder, uint32_t model, const std::string& difference) {

@@ -7,24 +7,11 @@
 #include <map>
 #include <memory>
 
-#include "cluster/inputs/run_inputs.hpp"
+#include "cluster/inputs/stored_inputs.hpp"
 #include "experiment/input_files.hpp"
 #include "files/file_store.hpp"
 
 namespace slowlight {
-
-// To the questions of InputFiles.
-using InputAnswers = std::map<std::string, std::string>;
-
-// In the ledger.
-inline constexpr const char* kAnswersFile = "answers";
-
-struct StoredInputs {
-  RunInputs inputs;
-  InputAnswers answers;
-  Pins pins;
-  Path blob_folder;
-};
 
 // All that a new run starts from.
 struct LoadedExperiment {
@@ -33,13 +20,20 @@ struct LoadedExperiment {
   std::map<std::string, std::string> program_hashes;  // that its file records, by path
   std::shared_ptr<const StoredInputs> stored;         // if it stands for a run
   std::shared_ptr<Originals> originals;               // if it shares them with other runs
+  std::vector<std::string> unstored;                  // what it then takes from this machine
   int64_t launch_ns = 0;                              // CLOCK_REALTIME
 
   // `hidden` are paths that guests must not see.
   FilePolicy policy(std::vector<std::string> hidden) const;
 
-  // Pins the programs, and what their arguments name.
-  std::unique_ptr<FileStore> open_files(const FilePolicy& policy, const Path& blob_folder) const;
+  // Pins the programs, and what their arguments name. `notify` takes a line for the user, on any thread.
+  std::unique_ptr<FileStore> open_files(const FilePolicy& policy, const Path& blob_folder,
+                                        const std::function<void(const std::string&)>& notify = {}) const;
+
+  // The same for a run of it that has begun, with `inputs`. What no guest has asked for is found where it is
+  // today. Its programs stay.
+  std::unique_ptr<FileStore> reopen_files(const RunInputs& inputs, const History& history,
+                                          std::vector<std::string> hidden, const Path& blob_folder) const;
 };
 
 int64_t realtime_ns();
@@ -50,6 +44,7 @@ class ExperimentSource {
   explicit ExperimentSource(const Path& file);
 
   const Path& file() const { return file_; }
+  int64_t launch_ns() const { return launch_ns_; }
   std::vector<std::string> variants() const;
 
   // Any thread may call it, if `machine` allows that. Throws InputError.
@@ -57,6 +52,10 @@ class ExperimentSource {
                         InputFiles& machine = InputFiles::direct()) const;
 
  private:
+  Experiment resolve(const std::string& text, const std::vector<std::string>& overrides, InputFiles& machine,
+                     LoadedExperiment& loaded) const;
+  void compare_texts(InputFiles& machine, LoadedExperiment& loaded) const;
+
   int64_t launch_ns_ = realtime_ns();
   Path file_;
   std::string text_;

@@ -37,6 +37,7 @@ Briefing brief(const RunRecord& run, Bytes inputs, const placement::Placement& p
                     .placement = placement,
                     .start = start,
                     .isolated = std::move(isolated)};
+  std::erase_if(briefing.run.pins, is_note);
   for (const MachineInfo& machine : machines) {
     briefing.addresses.push_back(machine.address);
     briefing.threads.push_back(machine.threads);

@@ -84,12 +84,12 @@ History OutputFolder::create(LoadedExperiment loaded, std::vector<std::string> h
   lock();
   hidden.push_back(path_);
   inputs_.policy = loaded.policy(std::move(hidden));
-  files_ = loaded.open_files(inputs_.policy, path_ / kLedgerFolder / kBlobFolder);
+  files_ = loaded.open_files(inputs_.policy, path_ / kLedgerFolder / kBlobFolder, notify_);
   inputs_.experiment = std::move(loaded.experiment);
   inputs_.description = to_yaml(inputs_.experiment, hash_programs(loaded.program_hashes));
   History history{.run = {random_word(), path_, inputs_.policy.launch_ns, encode_inputs(inputs_),
                           files_->take_new_pins()}};
-  store_record(*ledger_, kAnswersFile, loaded.answers);
+  store_answers(ledger_->path(), loaded.answers, history.run.pins);
   store_run(*ledger_, history.run);
   return history;
 }
@@ -170,15 +170,16 @@ void OutputFolder::adopt(History& history, std::span<ReadableDisk* const> worker
 
   shown_.last_commit =
       job.repeats.empty() ? date_of_last_commit(*ledger_, history) : std::chrono::system_clock::now();
-  const auto today = job.load ? std::optional(job.load()) : std::nullopt;
-  FilePolicy policy = today ? today->policy({}) : inputs_.policy;
-  policy.hidden.insert(policy.hidden.end(), hidden.begin(), hidden.end());
-  policy.hidden.push_back(path_);
-  if (today)
-    policy.programs.insert(policy.programs.end(), inputs_.policy.programs.begin(),
-                           inputs_.policy.programs.end());
-  files_ = std::make_unique<FileStore>(policy, path_ / kLedgerFolder / kBlobFolder, history.pins(),
-                                       today ? today->originals : nullptr);
+  std::vector<std::string> all_hidden = hidden;
+  all_hidden.push_back(path_);
+  const Path blobs = path_ / kLedgerFolder / kBlobFolder;
+  if (job.load) {
+    files_ = job.load().reopen_files(inputs_, history, std::move(all_hidden), blobs);
+  } else {
+    FilePolicy policy = inputs_.policy;
+    policy.hidden.insert(policy.hidden.end(), all_hidden.begin(), all_hidden.end());
+    files_ = std::make_unique<FileStore>(policy, blobs, history.pins());
+  }
   files_->recover_blobs([&](BlobId blob) { return find_blob(workers, history.run.id, blob); });
 
   if (!history.unproven.empty()) {

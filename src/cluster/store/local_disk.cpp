@@ -47,8 +47,11 @@ class LocalDisk::Call {
   uint64_t number_;
 };
 
-LocalDisk::LocalDisk(const Path& folder, uint64_t spared_bytes)
-    : path_(folder), root_(open_file(folder, O_RDONLY | O_DIRECTORY)), spared_bytes_(spared_bytes) {}
+LocalDisk::LocalDisk(const Path& folder, uint64_t spared_bytes, mode_t mode)
+    : path_(folder),
+      root_(open_file(folder, O_RDONLY | O_DIRECTORY)),
+      spared_bytes_(spared_bytes),
+      mode_(mode) {}
 
 void LocalDisk::check_room(const std::string& name, uint64_t bytes) const {
   struct statvfs status {};
@@ -58,7 +61,7 @@ void LocalDisk::check_room(const std::string& name, uint64_t bytes) const {
 }
 
 Fd LocalDisk::open(const std::string& name, int flags) const {
-  return Fd(openat(root_.get(), name.empty() ? "." : name.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, 0666));
+  return Fd(openat(root_.get(), name.empty() ? "." : name.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, mode_));
 }
 
 void LocalDisk::fail(const char* action, const std::string& name) const {
@@ -100,7 +103,7 @@ std::vector<std::string> LocalDisk::list(const std::string& folder) {
 
 void LocalDisk::make_folder(const std::string& name) {
   const Call call(*this);
-  if (mkdirat(root_.get(), name.c_str(), 0777) < 0 && errno != EEXIST) fail("make the folder", name);
+  if (mkdirat(root_.get(), name.c_str(), 0700) < 0 && errno != EEXIST) fail("make the folder", name);
 }
 
 // The disk stays at most a piece behind, so neither the last sync nor anyone else's has much to wait for.

@@ -13,7 +13,8 @@ namespace slowlight {
 class LocalDisk final : public Disk {
  public:
   // The folder exists. Writes fail where they would leave less than `spared_bytes` free for others.
-  explicit LocalDisk(const Path& folder, uint64_t spared_bytes = 0);
+  // New files get `mode`, less the umask. New folders hold a run's state, and are their owner's alone.
+  explicit LocalDisk(const Path& folder, uint64_t spared_bytes = 0, mode_t mode = 0666);
 
   std::optional<Bytes> read(const std::string& name, uint64_t offset, uint64_t bytes_max) override;
   std::vector<std::string> list(const std::string& folder) override;
@@ -54,6 +55,7 @@ class LocalDisk final : public Disk {
   Path path_;
   Fd root_;
   uint64_t spared_bytes_;
+  mode_t mode_;
   Fd lock_;
 
   mutable std::mutex mutex_;  // guards the next two

@@ -1,0 +1,159 @@
+#include "cluster/inputs/stored_inputs.hpp"
+
+#include <unistd.h>
+
+#include <set>
+
+#include "cluster/store/ledger.hpp"
+#include "cluster/store/local_disk.hpp"
+#include "cluster/store/stored.hpp"
+#include "experiment/input_files.hpp"
+#include "files/paths.hpp"
+#include "files/visibility.hpp"
+
+namespace slowlight {
+namespace {
+
+constexpr const char* kAnswersFile = "answers";
+
+// The record must fit in a message.
+constexpr size_t kAnswersInRecordBytesMax = 256 << 20;
+
+std::vector<const LinuxSettings*> kernels_of(const HostSettings& host) {
+  std::vector<const LinuxSettings*> kernels;
+  if (host.kernel) kernels.push_back(&*host.kernel);
+  for (const HostSettings& other : host.others) {
+    if (other.kernel) kernels.push_back(&*other.kernel);
+  }
+  return kernels;
+}
+
+// Those that the resolved experiment itself tells, whichever release stored it.
+InputAnswers answers_implied_by(const Experiment& experiment) {
+  InputAnswers answers{{InputFiles::kind_question(experiment.folder), "folder"}};
+  std::vector<std::string> places = experiment.show;
+  places.push_back(experiment.folder);
+  for (const std::string& place : places) answers[InputFiles::place_question(place)] = place;
+  for (const ProgramSettings& program : experiment.programs) {
+    for (const Launch& launch : launch_for(experiment, program.hosts.at(0)))
+      answers[InputFiles::program_question(launch.argv[0], experiment.folder)] = launch.executable;
+  }
+  for (const LinuxSettings* kernel : kernels_of(experiment.host))
+    answers[kernel_question(kernel->recipe)] = encode(kernel->built);
+  return answers;
+}
+
+std::optional<InputAnswers> load_answers(LocalDisk& ledger, const Pins& record) {
+  if (access((ledger.path() / kAnswersFile).c_str(), R_OK) == 0) {
+    if (auto answers = load_record<InputAnswers>(ledger, kAnswersFile)) return answers;
+  }
+  const auto copy = std::ranges::find(record, FileQuestion::kBytes, &Pin::question);
+  const auto content = copy != record.end() ? unseal(copy->link_target) : std::nullopt;
+  return content ? std::optional(decode<InputAnswers>(*content)) : std::nullopt;
+}
+
+// Of `now`, those that `before` lacks.
+std::vector<std::string> added(const std::vector<std::string>& before, std::vector<std::string> now) {
+  const std::set<std::string> known(before.begin(), before.end());
+  std::erase_if(now, [&](const std::string& each) { return known.contains(each); });
+  return now;
+}
+
+}  // namespace
+
+void store_answers(const Path& ledger, const InputAnswers& answers, Pins& record) {
+  mode_t mode = 0644;
+  for (const auto& [question, answer] : answers) {
+    if (const auto file = InputFiles::file_read_by(question)) mode &= mode_for_copy(*file, ledger);
+  }
+  const Bytes sealed = seal(encode(answers));
+  LocalDisk disk(ledger, 0, mode);
+  store_file(disk, kAnswersFile, sealed);
+  if ((mode & S_IROTH) != 0 && sealed.size() <= kAnswersInRecordBytesMax)
+    record.push_back({.question = FileQuestion::kBytes, .path = kAnswersFile, .link_target = sealed});
+}
+
+Pins usable_pins(const History& history, const Path& blob_folder) {
+  Pins pins = history.run.pins;
+  std::erase_if(pins, [&](const Pin& pin) {
+    const bool is_precaution = pin.blob && pin.path.starts_with(kWorkingFolder);
+    return is_precaution && access((blob_folder / pin.blob.name().data()).c_str(), R_OK) != 0 &&
+           (errno == EACCES || pin.kind == EntryKind::kFolder);
+  });
+  for (const Manifest& manifest : history.epochs)
+    pins.insert(pins.end(), manifest.pins.begin(), manifest.pins.end());
+  return pins;
+}
+
+std::shared_ptr<const StoredInputs> StoredInputs::in(const Path& folder) {
+  if (!is_directory(folder / kLedgerFolder)) return nullptr;
+  LocalDisk ledger(folder / kLedgerFolder);
+  const auto history = load_manifests(ledger);
+  if (!history) return nullptr;
+  auto stored = std::make_shared<StoredInputs>();
+  stored->inputs = decode_inputs(history->run.inputs);
+  if (auto answers = load_answers(ledger, history->run.pins)) {
+    stored->answers = std::move(*answers);
+    stored->has_texts = true;
+  }
+  stored->answers.merge(answers_implied_by(stored->inputs.experiment));
+  stored->blob_folder = folder / kLedgerFolder / kBlobFolder;
+  stored->pins = usable_pins(*history, stored->blob_folder);
+  return stored;
+}
+
+Pins StoredInputs::pins_under(const FilePolicy& policy) const {
+  const FilePolicy& old = inputs.policy;
+  const Path folder = policy.experiment_folder;
+  std::error_code absent;
+  std::vector<Path> opened;  // with all below them
+  for (const Path shown : added(old.shown, policy.shown)) opened.push_back(shown);
+  for (const Path program : added(old.programs, policy.programs)) {
+    opened.insert(opened.end(), {program, fs::weakly_canonical(program, absent)});
+    for (Path& part : installation_of(fs::weakly_canonical(program.parent_path(), absent)))
+      opened.push_back(std::move(part));
+  }
+  std::vector<Path> named;
+  for (const std::string& word : added(old.words, policy.words)) {
+    std::vector<std::string> paths = paths_in(word);
+    paths.push_back(word);
+    for (const std::string& path : paths) {
+      if (exists(folder / path, absent))
+        named.insert(named.end(),
+                     {(folder / path).lexically_normal(), fs::weakly_canonical(folder / path, absent)});
+    }
+  }
+  Pins held = pins;
+  std::erase_if(held, [&](const Pin& pin) {
+    const bool is_working = is_within(pin.path, kWorkingFolder);
+    const Path real = is_working ? folder.string() + pin.path.substr(kWorkingFolder.size()) : pin.path;
+    const bool is_withheld = pin.kind != EntryKind::kLink && pin.link_target == contract::kWithheldMark;
+    if (pin.question == FileQuestion::kEntry) {
+      const bool is_opened = is_within_any(real, opened) || leads_to_any(real, opened);
+      return pin.kind == EntryKind::kMissing && (is_opened || (is_withheld && leads_to_any(real, named)));
+    }
+    if (pin.kind != EntryKind::kFolder || is_working || is_within_any(real, old.shown)) return false;
+    const auto is_in_it = [&](const Path& place) { return place.parent_path() == real; };
+    return is_within_any(real, opened) ||
+           (is_withheld && (std::ranges::any_of(opened, is_in_it) || std::ranges::any_of(named, is_in_it)));
+  });
+  return held;
+}
+
+BuiltKernel StoredInputs::with_stored_parts(const KernelRecipe& recipe, BuiltKernel built) const {
+  for (const LinuxSettings* kernel : kernels_of(inputs.experiment.host)) {
+    if (kernel->recipe.source != recipe.source || kernel->recipe.config != recipe.config) continue;
+    const auto is_dropped = [&](const std::string& module) {
+      return module.starts_with('/') && std::ranges::count(recipe.modules, module) == 0;
+    };
+    built.image = kernel->built.image;
+    if (std::ranges::any_of(kernel->recipe.modules, is_dropped)) continue;  // another may bear its name
+    for (KernelModule& module : built.modules) {
+      const auto stored = std::ranges::find(kernel->built.modules, module.name, &KernelModule::name);
+      if (stored != kernel->built.modules.end()) module = *stored;
+    }
+  }
+  return built;
+}
+
+}  // namespace slowlight

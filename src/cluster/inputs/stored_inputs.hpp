@@ -1,0 +1,40 @@
+// What a run's output folder holds of its inputs, for a new run that stands for it.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/inputs/run_inputs.hpp"
+#include "cluster/store/manifest.hpp"
+
+namespace slowlight {
+
+// To the questions of InputFiles.
+using InputAnswers = std::map<std::string, std::string>;
+
+// Beside the run's record in `ledger`, for no more readers than the files had. If anyone may read them they
+// go into `record` too, of which the workers keep copies.
+void store_answers(const Path& ledger, const InputAnswers& answers, Pins& record);
+
+// All of them, but for copies that the launch made in case, that no guest asked for, and that this user
+// cannot read.
+Pins usable_pins(const History& history, const Path& blob_folder);
+
+struct StoredInputs {
+  RunInputs inputs;
+  InputAnswers answers;
+  bool has_texts = false;  // of its flow, size and topology files, among those
+  Pins pins;
+  Path blob_folder;
+
+  // Null if the folder holds no run.
+  static std::shared_ptr<const StoredInputs> in(const Path& folder);
+
+  // Its pins, less those that say a file is not there or withheld which `policy` now brings into sight.
+  Pins pins_under(const FilePolicy& policy) const;
+
+  // `built` was made of today's sources. Gives it whatever this run had built from the same recipe.
+  BuiltKernel with_stored_parts(const KernelRecipe& recipe, BuiltKernel built) const;
+};
+
+}  // namespace slowlight

@@ -1,0 +1,23 @@
+// Comparing paths by their spelling alone.
+#pragma once
+
+#include <algorithm>
+
+#include "base/file.hpp"
+
+namespace slowlight {
+
+// A folder is within itself.
+inline bool is_within(const Path& path, const Path& folder) {
+  return std::mismatch(folder.begin(), folder.end(), path.begin(), path.end()).first == folder.end();
+}
+
+bool is_within_any(const Path& path, const auto& folders) {
+  return std::ranges::any_of(folders, [&](const auto& folder) { return is_within(path, folder); });
+}
+
+bool leads_to_any(const Path& path, const auto& places) {
+  return std::ranges::any_of(places, [&](const auto& place) { return is_within(place, path); });
+}
+
+}  // namespace slowlight

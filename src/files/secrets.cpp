@@ -1,0 +1,103 @@
+#include "files/secrets.hpp"
+
+#include <elf.h>
+#include <fnmatch.h>
+#include <sys/xattr.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "files/paths.hpp"
+#include "files/survey.hpp"
+
+namespace slowlight {
+namespace {
+
+constexpr const char* kSecretNames[] = {
+    // Programs' own folders, which hold their credentials.
+    ".aws", ".azure", ".config", ".docker", ".git", ".gnupg", ".kube", ".mozilla", ".password-store", ".pki",
+    ".ssh", ".terraform.d", ".thunderbird", "keyrings",
+    // What was typed.
+    ".*history", ".*_history[.-]*", ".histfile", ".*hst", ".*_sessions", ".viminfo", "fish_history",
+    // Environments.
+    ".env", ".env[._-]*", ".envrc",
+    // Keys, tokens and passwords.
+    "id_dsa*", "id_ecdsa*", "id_ed25519*", "id_rsa*", "*.keytab", "*.kdbx", "krb5cc_*", "*.token",
+    ".*[._-]token", ".*credentials*", "credentials.json", "credentials.toml", ".*passwd", ".*pass",
+    ".*secrets", ".?authority", ".ICEauthority", ".authinfo*", ".boto", ".dockercfg", ".my*.cnf", ".netrc",
+    ".npmrc", ".pypirc", ".s3cfg"};
+
+constexpr std::string_view kBackupEndings[] = {"~", "#", ".bak", ".old", ".orig", ".save", ".swp", ".swo"};
+
+// Enough for a chain of certificates before the key.
+constexpr size_t kKeyFileBytesMax = 64 << 10;
+
+bool is_listed(const std::string& name) {
+  return std::ranges::any_of(kSecretNames,
+                             [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; });
+}
+
+bool starts_with_any(ByteView text, std::initializer_list<ByteView> starts) {
+  return std::ranges::any_of(starts, [&](ByteView start) { return text.starts_with(start); });
+}
+
+// A program's source that holds a key starts otherwise, and stays a program.
+bool is_private_key(ByteView head, const std::function<Bytes(size_t)>& start) {
+  head.remove_prefix(std::min(head.find_first_not_of(" \t\r\n"), head.size()));
+  if (starts_with_any(head, {"PuTTY-User-Key-File-", "AGE-SECRET-KEY-", "---- BEGIN SSH2 ENCRYPTED PRIVATE"}))
+    return true;
+  if (!starts_with_any(head, {"-----BEGIN ", "Bag Attributes", "Certificate:", "# created: ", "{"}))
+    return false;
+  const Bytes text = start(kKeyFileBytesMax);
+  return std::ranges::any_of(
+      std::initializer_list<ByteView>{"PRIVATE KEY-----", "PRIVATE KEY BLOCK-----", "\nAGE-SECRET-KEY-"},
+      [&](ByteView mark) { return text.find(mark) != text.npos; });
+}
+
+// Takes from `mode` whoever lacks `right`, one of the others' bits. With an access list the group's bits are
+// only a mask.
+void restrict_to(mode_t& mode, const Path& path, mode_t right, gid_t group) {
+  const struct stat status = status_of(path);
+  const bool for_group = (status.st_mode & right << 3) != 0;
+  if ((status.st_mode & right) != 0 && for_group) return;
+  const bool has_list = lgetxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
+  mode &= for_group && status.st_gid == group && !has_list ? 0640 : 0600;
+}
+
+}  // namespace
+
+bool has_secret_name(const Path& path) {
+  const std::string name = path.filename();
+  if (is_listed(name)) return true;
+  return std::ranges::any_of(kBackupEndings, [&](std::string_view ending) {
+    if (name.size() <= ending.size() || !name.ends_with(ending)) return false;
+    const std::string stem = name.substr(0, name.size() - ending.size());
+    return is_listed(stem) || ((stem[0] == '#' || stem[0] == '.') && is_listed(stem.substr(1)));
+  });
+}
+
+Nature nature_of(const std::function<Bytes(size_t)>& start) {
+  Elf64_Ehdr header{};
+  const Bytes head = start(sizeof header);
+  if (head.starts_with(ELFMAG)) {
+    std::memcpy(&header, head.data(), head.size());
+    return header.e_type == ET_EXEC || header.e_type == ET_DYN ? Nature::kBinary : Nature::kOther;
+  }
+  if (head.starts_with("#!")) return Nature::kScript;
+  if (head.starts_with("Slow") && head.find('\0') == 5) return Nature::kRecord;
+  return is_private_key(head, start) ? Nature::kPrivateKey : Nature::kOther;
+}
+
+mode_t mode_for_copy(const Path& original, const Path& place) {
+  const Path folder = fs::weakly_canonical(fs::absolute(place));
+  const struct stat status = status_of(folder);
+  const gid_t group = (status.st_mode & S_ISGID) != 0 ? status.st_gid : getegid();
+  mode_t mode = 0644;
+  restrict_to(mode, original, S_IROTH, group);
+  for (Path above = original.parent_path(); above.has_filename() && !is_within(folder, above);
+       above = above.parent_path())
+    restrict_to(mode, above, S_IXOTH, group);
+  return mode;
+}
+
+}  // namespace slowlight

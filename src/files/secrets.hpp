@@ -1,0 +1,32 @@
+// What is private: the files that guests do not get unless `show` names them, and who may read a copy.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+
+#include "base/file.hpp"
+
+namespace slowlight {
+
+// By the usual families of names, with editors' backups of them.
+bool has_secret_name(const Path& path);
+
+// A file, by its first bytes.
+enum class Nature {
+  kOther,
+  kGone,
+  kBinary,  // an ELF file other than a core dump
+  kScript,
+  kPrivateKey,
+  kRecord,  // as Slowlight stores one
+};
+
+// `start` gives up to so many of them.
+Nature nature_of(const std::function<Bytes(size_t)>& start);
+
+// For a copy that is made in the folder `place`: nobody may read it who could not read the original, counting
+// the folders above each. The original's path holds no link.
+mode_t mode_for_copy(const Path& original, const Path& place);
+
+}  // namespace slowlight

@@ -1,0 +1,132 @@
+#include "files/survey.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace slowlight {
+namespace {
+
+constexpr const char* kPinName = "survey";
+
+// Every machine has its own, under another inode, and a run may be resumed on any.
+constexpr const char* kSystemFolders[] = {"/", "/etc", "/opt", "/tmp", "/usr", "/var"};
+
+uint64_t key_of(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+
+uint32_t short_key_of(std::string_view name) { return static_cast<uint32_t>(key_of(name)); }
+
+int64_t ns_of(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
+
+uint64_t mark_of(const struct stat& status) {
+  if (S_ISDIR(status.st_mode)) return status.st_ino;
+  const int64_t parts[] = {status.st_mode, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+  return XXH3_64bits(parts, sizeof parts);
+}
+
+}  // namespace
+
+bool is_absence(int error) {
+  return error == ENOENT || error == ENOTDIR || error == EACCES || error == EPERM || error == ELOOP ||
+         error == ENAMETOOLONG;
+}
+
+struct stat status_of(const Path& path) {
+  struct stat status {};
+  if (TEMP_FAILURE_RETRY(lstat(path.c_str(), &status)) == 0) return status;
+  const int error = errno;
+  if (is_absence(error)) return {};
+  throw Error("cannot look at {}: {}", path.string(), std::generic_category().message(error));
+}
+
+Survey::Survey(int64_t launch_ns, const Pins& pins) : launch_ns_(launch_ns) {
+  if (const auto pin = std::ranges::find_if(pins, is_one); pin != pins.end())
+    seen_ = decode<Seen>(pin->link_target);
+}
+
+Pin Survey::as_pin() const {
+  return {.question = FileQuestion::kBlob, .path = kPinName, .link_target = encode(seen_)};
+}
+
+bool Survey::is_one(const Pin& pin) { return pin.question == FileQuestion::kBlob; }
+
+void Survey::note_entry(const Path& path, const struct stat& status) {
+  if (status.st_mode != 0) seen_.stamps[key_of(path.native())] = {mark_of(status), ns_of(status.st_ctim)};
+}
+
+void Survey::note_folder(const Path& path, ino_t inode) {
+  seen_.stamps.try_emplace(key_of(path.native()), Stamp{.mark = inode});
+}
+
+void Survey::note_names(const Path& folder, const std::vector<std::string>& names) {
+  std::vector<uint32_t>& keys = seen_.names[key_of(folder.native())];
+  for (const std::string& name : names) keys.push_back(short_key_of(name));
+  std::ranges::sort(keys);
+}
+
+const Survey::Stamp* Survey::stamp_of(const Path& path) const {
+  const auto found = seen_.stamps.find(key_of(path.native()));
+  return found != seen_.stamps.end() ? &found->second : nullptr;
+}
+
+std::optional<bool> Survey::had(const Path& path) const {
+  if (stamp_of(path) != nullptr) return true;
+  const auto names = seen_.names.find(key_of(path.parent_path().native()));
+  if (names == seen_.names.end() || !path.has_filename()) return std::nullopt;
+  return std::ranges::binary_search(names->second, short_key_of(path.filename().native()));
+}
+
+bool Survey::is_postdated(const struct stat& status) const { return ns_of(status.st_ctim) > launch_ns_; }
+
+// A renaming dates both the folder and the one above. Another inode alone proves nothing, since some file
+// systems make them up.
+bool Survey::is_same_folder(const Path& folder, const struct stat& status) const {
+  if (!S_ISDIR(status.st_mode)) return false;
+  const Stamp* stamp = stamp_of(folder);
+  if ((stamp != nullptr && stamp->mark == status.st_ino) || std::ranges::count(kSystemFolders, folder) > 0)
+    return true;
+  const struct stat above = status_of(folder.parent_path());
+  return !(is_postdated(status) && is_postdated(above)) && is_same_folder(folder.parent_path(), above);
+}
+
+// Of a folder whose names the launch did not take.
+Change Survey::change_within(const Path& folder) const {
+  const struct stat status = status_of(folder);
+  const bool is_same = S_ISDIR(status.st_mode) ? !is_postdated(status) && is_same_folder(folder, status)
+                                               : change_of(folder, status) == Change::kNone;
+  return is_same ? Change::kNone : Change::kUnsure;
+}
+
+Change Survey::change_of(const Path& path, const struct stat& status) const {
+  const bool is_folder = S_ISDIR(status.st_mode);
+  if (seen_.stamps.empty()) return !is_folder && is_postdated(status) ? Change::kChanged : Change::kNone;
+  const std::optional<bool> existed = had(path);
+  if (status.st_mode == 0) {
+    if (existed) return *existed ? Change::kChanged : Change::kNone;
+    return change_within(path.parent_path());
+  }
+  if (existed == false) return Change::kAdded;
+  const Stamp* stamp = stamp_of(path);
+  if (is_folder) {
+    if (is_same_folder(path, status)) return Change::kNone;
+    return stamp != nullptr ? Change::kChanged : Change::kUnsure;
+  }
+  // A file server whose clock runs ahead dates a recent edit after the launch.
+  if (is_postdated(status) && (stamp == nullptr || stamp->changed_ns != ns_of(status.st_ctim)))
+    return Change::kChanged;
+  if (stamp != nullptr && stamp->mark != mark_of(status)) return Change::kChanged;
+  return is_same_folder(path.parent_path(), status_of(path.parent_path())) ? Change::kNone : Change::kUnsure;
+}
+
+Change Survey::change_of_names(const Path& folder, std::vector<std::string>& names) const {
+  if (seen_.stamps.empty()) return Change::kNone;
+  const auto known = seen_.names.find(key_of(folder.native()));
+  if (known == seen_.names.end())
+    return change_within(folder) == Change::kNone ? Change::kNone : Change::kChanged;
+  std::erase_if(names, [&](const std::string& name) {
+    return !std::ranges::binary_search(known->second, short_key_of(name));
+  });
+  return names.size() == known->second.size() ? Change::kNone : Change::kChanged;
+}
+
+}  // namespace slowlight

@@ -1,0 +1,82 @@
+// What a launch saw of the machine's folders without copying them: enough to tell later, after a resume too,
+// whether an entry is as it was. A status-change time alone does not show that a file was deleted, or that a
+// folder above it was exchanged.
+//
+// Paths and names are kept as hashes, so it gives away nothing of a private folder.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.hpp"
+#include "files/pin.hpp"
+
+namespace slowlight {
+
+// Since the launch.
+enum class Change {
+  kNone,
+  kAdded,
+  kChanged,  // or removed
+  kUnsure,   // its folder has changed, and the launch did not look into that
+};
+
+// A mode of zero if there is no such entry, or the way to it is closed. Throws Error for the disk's errors.
+struct stat status_of(const Path& path);
+
+// Whether this errno is an answer about a path, and not a failure to get one.
+bool is_absence(int error);
+
+// Paths are real. It asks the machine about the folders above the one in question.
+class Survey {
+ public:
+  explicit Survey(int64_t launch_ns) : launch_ns_(launch_ns) {}
+
+  // That which `pins` hold. Without one, as in an earlier release's run, only files' own times tell.
+  Survey(int64_t launch_ns, const Pins& pins);
+
+  // For the run's record. No guest's question gets it.
+  Pin as_pin() const;
+  static bool is_one(const Pin& pin);
+
+  void note_entry(const Path& path, const struct stat& status);
+  void note_folder(const Path& path, ino_t inode);
+  void note_names(const Path& folder, const std::vector<std::string>& names);
+
+  // Nothing if the launch did not look.
+  std::optional<bool> had(const Path& path) const;
+
+  // Given what was just found there.
+  Change change_of(const Path& path, const struct stat& status) const;
+
+  // The same for a folder's names, from which it takes those that were added.
+  Change change_of_names(const Path& folder, std::vector<std::string>& names) const;
+
+ private:
+  struct Stamp {
+    using Plain = void;
+    uint64_t mark = 0;  // a folder's inode, or a hash of a file's mode, size and time of modification
+    int64_t changed_ns = 0;
+  };
+
+  struct Seen {
+    std::map<uint64_t, Stamp> stamps;
+    std::map<uint64_t, std::vector<uint32_t>> names;  // sorted
+
+    void serialize(auto& archive) { archive(stamps, names); }
+  };
+
+  const Stamp* stamp_of(const Path& path) const;
+  bool is_postdated(const struct stat& status) const;
+  bool is_same_folder(const Path& folder, const struct stat& status) const;
+  Change change_within(const Path& folder) const;
+
+  int64_t launch_ns_;
+  Seen seen_;
+};
+
+}  // namespace slowlight
