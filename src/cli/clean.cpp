@@ -11,6 +11,7 @@
 #include "cluster/cluster.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/worker/state_place.hpp"
+#include "files/policy.hpp"
 
 namespace slowlight {
 namespace {
@@ -43,10 +44,16 @@ std::map<RunId, Leftover> by_run(const Cluster::States& states) {
   return runs;
 }
 
+bool is_locked(const Path& folder) {
+  return access(folder.c_str(), R_OK | X_OK) == 0 && LocalDisk(folder).is_locked();
+}
+
+// A run that waits in a sweep has no lock of its own.
 bool has_coordinator(const Path& output) {
   std::error_code error;
-  return !output.empty() && is_directory(output / kLedgerFolder, error) &&
-         LocalDisk(output / kLedgerFolder).is_locked();
+  return !output.empty() &&
+         ((is_directory(output / kLedgerFolder, error) && is_locked(output / kLedgerFolder)) ||
+          (exists(output.parent_path() / kSweepTable, error) && is_locked(output.parent_path())));
 }
 
 bool is_confirmed() {

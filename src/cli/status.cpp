@@ -58,8 +58,11 @@ void print_table(const RunStatus& status) {
 Json sweep_status(const Path& folder) {
   const bool is_going = LocalDisk(folder).is_locked();
   Json runs = Json::array();
-  for (const std::string& name : runs_of_sweep(folder)) {
-    const auto summary = read_summary(folder / name);
+  for (const auto& [name, listed_status, listed_reason] : table_of_sweep(folder)) {
+    auto summary = read_summary(folder / name);
+    // A run that was refused, or given up as it waited, has not said so in its own folder.
+    if (listed_status == "aborted" && summary.value("status", "") != "complete")
+      summary.update({{"status", listed_status}, {"reason", listed_reason}});
     std::string state = summary.value("status", "waiting");
     const Path ledger = folder / name / kLedgerFolder;
     if (state != "complete" && is_directory(ledger) && LocalDisk(ledger).is_locked()) {

@@ -13,7 +13,8 @@ namespace slowlight {
 // Many runs, as a command asks for them.
 struct Batch {
   std::vector<Demand> demands;
-  uint32_t workers_each = 0;  // zero: by its size
+  uint32_t workers_each = 0;    // zero: by its size
+  bool has_other_runs = false;  // that are unfinished, and whose state lies with that of these
   std::function<Job(JobId job)> job_for;
   std::function<void(JobId job)> on_queued_again;
   std::function<void(JobId job, const Outcome&)> on_end;            // once for each

@@ -21,13 +21,28 @@ BlobId blob_id(ByteView bytes) {
   return {.high = hash.high64, .low = hash.low64};
 }
 
+BlobId blob_id_of_file(const Path& path) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(), XXH3_freeState);
+  XXH3_128bits_reset(state.get());
+  const Fd fd = open_file(path, O_RDONLY);
+  const std::string action = "read " + path.string();
+  std::array<char, 65536> block;
+  while (const ssize_t size =
+             or_throw(TEMP_FAILURE_RETRY(::read(fd.get(), block.data(), block.size())), action))
+    XXH3_128bits_update(state.get(), block.data(), size);
+  const XXH128_hash_t hash = XXH3_128bits_digest(state.get());
+  return {.high = hash.high64, .low = hash.low64};
+}
+
 BlobFolder::BlobFolder(Path folder) : folder_(std::move(folder)) {
   std::error_code error;
   std::filesystem::create_directories(folder_, error);
   if (error) throw Error("cannot make the folder {}: {}", folder_.string(), error.message());
 }
 
-bool BlobFolder::holds(BlobId blob) const { return read(blob).has_value(); }
+bool BlobFolder::holds(BlobId blob) const {
+  return access(path(blob).c_str(), F_OK) == 0 && blob_id_of_file(path(blob)) == blob;
+}
 
 std::optional<Bytes> BlobFolder::read(BlobId blob) const {
   if (access(path(blob).c_str(), F_OK) != 0) return std::nullopt;
@@ -52,12 +67,13 @@ void BlobFolder::put_as(std::string_view name, ByteView bytes, mode_t mode) cons
   // Others may be writing the same file, on other machines too.
   thread_local std::mt19937_64 random(uint64_t{std::random_device()()} << 32 | std::random_device()());
   const std::string draft = fmt::format("{}.{:x}", place.string(), random());
-  const Fd fd(or_throw(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode),
-                       "make a file in " + folder_.string()));
+  Fd fd(or_throw(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode),
+                 "make a file in " + folder_.string()));
   // Linux caches a file in pieces as large as its writes, and locks a whole piece at each page fault.
   const size_t piece = bytes.size() <= kPagedBytesMax ? kPageBytes : bytes.size();
   try {
     for (size_t at = 0; at < bytes.size(); at += piece) write_all(fd, bytes.substr(at, piece), draft);
+    or_throw(close(fd.release()), "write " + draft);
     // Of two who write it at once the first stays, since a worker takes another inode for damage.
     const bool is_placed = !is_there && (link(draft.c_str(), place.c_str()) == 0 || errno == EEXIST);
     or_throw(is_placed ? unlink(draft.c_str()) : rename(draft.c_str(), place.c_str()), "rename " + draft);

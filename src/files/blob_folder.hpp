@@ -11,6 +11,9 @@ namespace slowlight {
 
 BlobId blob_id(ByteView bytes);
 
+// Holds a block at a time.
+BlobId blob_id_of_file(const Path& path);
+
 class BlobFolder {
  public:
   // Makes the folder if need be.

@@ -1,5 +1,6 @@
 #include "files/file_cache.hpp"
 
+#include "files/survey.hpp"
 #include "files/transfer.hpp"
 
 namespace slowlight {
@@ -39,11 +40,37 @@ bool FileCache::obtain(BlobId blob) {
 // `host` may want its flows file back, having been restored here.
 void FileCache::provide(BlobId blob, std::optional<HostId> host) {
   present_.get(blob, [&] {
-    if (blobs_.holds(blob) || obtain(blob)) return true;
-    if (host && flows_ && flows_file(*host).pin.blob == blob) return blobs_.put(flows_(*host)) == blob;
-    throw Error("the run's copy of a file ({}) is missing or damaged in the output folder",
-                blob.name().data());
+    if (!blobs_.holds(blob) && !obtain(blob)) {
+      if (!host || !flows_ || flows_file(*host).pin.blob != blob)
+        throw Error("the run's copy of a file ({}) is missing or damaged in the output folder",
+                    blob.name().data());
+      blobs_.put(flows_(*host));
+    }
+    watch(blob.name().data(), blob);
+    return true;
   });
+}
+
+void FileCache::put_as(std::string_view name, ByteView bytes) {
+  blobs_.put_as(name, bytes);
+  watch(name, blob_id(bytes));
+}
+
+void FileCache::watch(std::string_view name, BlobId hash) {
+  const struct stat status = status_of(blobs_.folder() / name);
+  const std::lock_guard lock(given_mutex_);
+  given_.emplace(name, Given{hash, status.st_ino, ns_of(status.st_mtim)});
+}
+
+void FileCache::check(bool reads_all) {
+  const std::lock_guard lock(given_mutex_);
+  for (const auto& [name, given] : given_) {
+    const Path path = blobs_.folder() / name;
+    const struct stat status = status_of(path);
+    if (status.st_ino != given.inode || ns_of(status.st_mtim) != given.modified_ns ||
+        (reads_all && blob_id_of_file(path) != given.hash))
+      throw Error("its copy of a file that guests read was damaged: {}", path.string());
+  }
 }
 
 // Derived from the experiment on the spot, and so never sent or committed.

@@ -2,6 +2,8 @@
 // guests put it, and keeps the blobs in a folder from which their runtimes open them by name.
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 #include <map>
 #include <mutex>
@@ -46,7 +48,20 @@ class FileCache {
   // lost.
   void keep(const Pins& pins);
 
+  // Adds a file that guests will map, whose name says in some other way what it holds.
+  void put_as(std::string_view name, ByteView bytes);
+
+  // Guests read the folder directly. This throws Error if a file that they were given has since been written
+  // to or replaced, or, with `reads_all`, has other bytes for whatever reason.
+  void check(bool reads_all);
+
  private:
+  struct Given {
+    BlobId hash;
+    ino_t inode = 0;
+    int64_t modified_ns = 0;
+  };
+
   // Computes each key's value once. Those who want the same key wait for it; others do not.
   template <class Key, class Value>
   class Memo {
@@ -90,6 +105,7 @@ class FileCache {
   const FlowsFile& flows_file(HostId host);
   const Bytes& small_blob(HostId host, BlobId blob);
   bool obtain(BlobId blob);
+  void watch(std::string_view name, BlobId hash);
   void provide(BlobId blob, std::optional<HostId> host);
 
   const BlobFolder blobs_;
@@ -100,6 +116,9 @@ class FileCache {
   Memo<HostId, FlowsFile> flows_files_;
   Memo<BlobId, Bytes> small_blobs_;
   Memo<BlobId, bool> present_;  // checked against its hash since this cache was made
+
+  std::mutex given_mutex_;  // guards the next
+  std::map<std::string, Given> given_;
 };
 
 }  // namespace slowlight

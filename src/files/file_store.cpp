@@ -58,6 +58,11 @@ void FileStore::take_over(const Path& blob_folder, Survey earlier,
   owes_survey_ = true;
 }
 
+void FileStore::forget(const Pins& pins) {
+  const std::lock_guard lock(mutex_);
+  for (const Pin& pin : pins) pinner_.forget(pin);
+}
+
 Pins FileStore::contents() const {
   const std::lock_guard lock(mutex_);
   Pins pins;

@@ -21,6 +21,9 @@ class FileStore {
   // rest is as for Pinner::stand_for.
   void take_over(const Path& blob_folder, Survey earlier, std::function<void(const Path&)> on_fresh);
 
+  // Their questions are answered afresh. Workers may still fetch their blobs.
+  void forget(const Pins& pins);
+
   // The files' contents that are pinned so far.
   Pins contents() const;
 

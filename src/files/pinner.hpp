@@ -47,6 +47,9 @@ class Pinner {
     return slowlight::mode_for_copy(visibility_.real_path(pin.path), blobs_.folder());
   }
 
+  void forget(const Pin& pin) {
+    (pin.question == FileQuestion::kEntry ? entries_ : contents_).erase(pin.path);
+  }
   Pins take_new() { return std::exchange(new_pins_, {}); }
   const auto& contents() const { return contents_; }
   bool has_blob(BlobId blob) const { return pinned_blobs_.contains(blob); }

@@ -16,8 +16,6 @@ uint64_t key_of(std::string_view text) { return XXH3_64bits(text.data(), text.si
 
 uint32_t short_key_of(std::string_view name) { return static_cast<uint32_t>(key_of(name)); }
 
-int64_t ns_of(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
-
 uint64_t mark_of(const struct stat& status) {
   if (S_ISDIR(status.st_mode)) return status.st_ino;
   const int64_t parts[] = {status.st_mode, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};

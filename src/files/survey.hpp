@@ -28,6 +28,10 @@ enum class Change {
 // A mode of zero if there is no such entry, or the way to it is closed. Throws Error for the disk's errors.
 struct stat status_of(const Path& path);
 
+inline int64_t ns_of(const timespec& time) {
+  return static_cast<int64_t>(static_cast<uint64_t>(time.tv_sec) * 1'000'000'000 + time.tv_nsec);
+}
+
 // Whether this errno is an answer about a path, and not a failure to get one.
 bool is_absence(int error);
 

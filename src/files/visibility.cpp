@@ -175,6 +175,8 @@ bool Visibility::is_state(const Path& path, const struct stat& status) const {
   if ((path.filename() == "id" || matches(path.filename(), kStateNames)) && is_workers(path.parent_path()))
     return true;
   if (!S_ISDIR(status.st_mode)) return false;
+  if (matches(path.filename(), kStateNames) && holds(path, "checkpoints") && holds(path, "pages"))
+    return true;
   return (holds(path, "turn") && holds(path, "head") && path.extension() == ".state") ||
          (is_within_any(path, shown_) && !leads_to_any(path, anchors_) && is_workers(path));
 }

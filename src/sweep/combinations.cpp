@@ -70,6 +70,7 @@ std::string folder_name(const std::vector<std::string>& assignments) {
   std::string name = whole.substr(0, kNameBytesMax);
   std::ranges::replace_if(
       name, [](unsigned char c) { return !std::isalnum(c) && !std::strchr("=,.-_", c); }, '_');
+  if (whole.size() > kNameBytesMax) return fmt::format("{}-{:016x}", name, checksum(whole));  // many share it
   return name == whole ? name : fmt::format("{}-{:08x}", name, checksum(whole) >> 32);
 }
 

@@ -1,33 +1,60 @@
 #include "sweep/listing.hpp"
 
 #include <algorithm>
+#include <span>
 
 #include "base/error.hpp"
 #include "files/policy.hpp"
 
 namespace slowlight {
 
+namespace {
+
+using Row = std::vector<std::string>;
+
+// Without the apostrophe that keeps a cell from being a formula.
+std::vector<Row> rows_in(const std::string& text) {
+  std::vector<Row> rows(1, Row(1));
+  bool is_quoted = false;
+  char last = '\n';
+  for (const char c : text) {
+    is_quoted ^= c == '"';
+    std::string& cell = rows.back().back();
+    if (!is_quoted && c == '\n') {
+      rows.emplace_back(1);
+    } else if (!is_quoted && c == ',') {
+      rows.back().emplace_back();
+    } else if (c == '"' ? is_quoted && last == '"' : c != '\'' || !cell.empty()) {
+      cell += c;
+    }
+    last = c;
+  }
+  return rows;
+}
+
+}  // namespace
+
 bool holds_sweep(const Path& folder) { return exists(folder / kSweepTable); }
 
-// A name is a row's first cell, and holds no quote or apostrophe of its own. Other cells may hold anything.
-std::vector<std::string> runs_of_sweep(const Path& folder) {
-  std::vector<std::string> names(1);
-  bool is_quoted = false;
-  bool is_first_cell = true;
-  for (const char c : read_file(folder / kSweepTable)) {
-    is_quoted ^= c == '"';
-    if (!is_quoted && (c == ',' || c == '\n')) {
-      is_first_cell = c == '\n';
-      if (is_first_cell) names.emplace_back();
-    } else if (is_first_cell && c != '"' && c != '\'') {
-      names.back() += c;
-    }
-  }
-  if (names.front().empty())
+std::vector<ListedRun> table_of_sweep(const Path& folder) {
+  const std::vector<Row> rows = rows_in(read_file(folder / kSweepTable));
+  if (rows[0][0].empty())
     throw Error("{} is damaged. Run the sweep again to write it afresh.", (folder / kSweepTable).string());
-  names.erase(names.begin());
-  std::erase(names, "");
-  names.erase(std::unique(names.begin(), names.end()), names.end());
+  const auto cell = [&](const Row& row, const char* column) {
+    const size_t index = std::ranges::find(rows[0], column) - rows[0].begin();
+    return index < row.size() ? row[index] : "";
+  };
+  std::vector<ListedRun> runs;
+  for (const Row& row : std::span(rows).subspan(1)) {
+    if (!row[0].empty() && (runs.empty() || runs.back().name != row[0]))
+      runs.push_back({row[0], cell(row, "status"), cell(row, "reason")});
+  }
+  return runs;
+}
+
+std::vector<std::string> runs_of_sweep(const Path& folder) {
+  std::vector<std::string> names;
+  for (ListedRun& run : table_of_sweep(folder)) names.push_back(std::move(run.name));
   return names;
 }
 

@@ -10,7 +10,16 @@ namespace slowlight {
 
 bool holds_sweep(const Path& folder);
 
-// The names of its runs, in the table's order. Those that have not begun have no folder.
+struct ListedRun {
+  std::string name;
+  std::string status;
+  std::string reason;
+};
+
+// In the table's order. Those that have not begun have no folder.
+std::vector<ListedRun> table_of_sweep(const Path& folder);
+
+// Only their names.
 std::vector<std::string> runs_of_sweep(const Path& folder);
 
 // What a sweep that is under way last said of itself.

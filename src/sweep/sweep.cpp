@@ -13,7 +13,9 @@
 #include "cluster/dispatcher.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
+#include "cluster/store/state_folder.hpp"
 #include "report/report.hpp"
+#include "results/result_writer.hpp"
 #include "sweep/earlier_runs.hpp"
 #include "sweep/listing.hpp"
 #include "sweep/live_table.hpp"
@@ -82,6 +84,7 @@ class Sweep {
   }
 
   bool run(uint32_t workers_each) {
+    keep_earlier_table();
     table_.emplace(output_ / kSweepTable, table_header(sweep_), std::move(first_rows_));
     asio::post(reader_, [] { setpriority(PRIO_PROCESS, gettid(), kReaderNiceness); });
     for (const auto& [index, run] : begun_) {
@@ -100,6 +103,7 @@ class Sweep {
     Cluster(options_, output_ / kLocalStateFolder)
         .run_all({.demands = std::move(demands_),
                   .workers_each = workers_each,
+                  .has_other_runs = has_other_runs(),
                   .job_for = [this](JobId job) { return job_for(pending_[job]); },
                   .on_queued_again = [this](JobId job) { show_status(pending_[job], ""); },
                   .on_end = [this](JobId job, const Outcome& outcome) { on_end(pending_[job], outcome); },
@@ -123,6 +127,7 @@ class Sweep {
   void write_report() try {
     std::vector<ReportedRun> runs;
     for (auto& [index, run] : reported_) runs.push_back(run.get());
+    remove(output_ / kReport);
     if (runs.empty()) return;
     replace_file_durably(output_ / kReport, render_report(std::move(runs)));
     fmt::print("The report is {}\n", (output_ / kReport).string());
@@ -143,6 +148,43 @@ class Sweep {
       if (name.ends_with(".tmp") && (target == kSweepTable || target == kMeansTable || target == kReport))
         folder_->remove(name);
     }
+  }
+
+  std::set<std::string> folders_in_use() const {
+    std::set<std::string> names;
+    for (const auto& [index, run] : begun_) names.insert(run.folder);
+    return names;
+  }
+
+  bool has_other_runs() {
+    const std::set<std::string> used = folders_in_use();
+    return std::ranges::any_of(folder_->list(""), [&](const std::string& name) {
+      const auto id = used.contains(name) ? std::nullopt : id_of_run(output_ / name);
+      return id && exists(output_ / kLocalStateFolder / RunFolder(*id).root()) &&
+             read_summary(output_ / name).value("status", "") != "complete";
+    });
+  }
+
+  // If it has results that the new one leaves out. Once their inputs have changed, no command could write it
+  // again.
+  void keep_earlier_table() const {
+    const std::set<std::string> used = folders_in_use();
+    const auto is_left_out = [&](const ListedRun& run) {
+      return run.status == "complete" && !used.contains(run.name) && exists(output_ / run.name);
+    };
+    if (!read_file(output_ / kSweepTable).starts_with("run,") ||
+        std::ranges::none_of(table_of_sweep(output_), is_left_out))
+      return;
+    const auto numbered = [&](const Path& name, int number) {
+      return output_ / fmt::format("{}.{}{}", name.stem().string(), number, name.extension().string());
+    };
+    int number = 1;
+    while (exists(numbered(kSweepTable, number))) ++number;
+    for (const char* name : {kReport, kMeansTable, kSweepTable}) {
+      if (exists(output_ / name)) replace_file_durably(numbered(name, number), read_file(output_ / name));
+    }
+    std::fprintf(stderr, "The table of the earlier sweep in this folder is kept as %s\n",
+                 numbered(kSweepTable, number).c_str());
   }
 
   // Loads every combination, so that a mistake in the last is found before the first is run.
@@ -223,7 +265,9 @@ class Sweep {
     const auto identity = Identity::of_folder(output_ / run.name);
     const auto changed = identity ? files_->first_change(*identity, loaded.mapped().get()) : std::nullopt;
     if (!changed) return outcome;
-    return {Outcome::Status::kFailed, fmt::format("it read {}, which has changed since it began", *changed)};
+    const std::string reason = fmt::format("it read {}, which has changed since it began", *changed);
+    restate_summary(output_ / run.name, RunState::Status::kAborted, reason);
+    return {Outcome::Status::kFailed, reason};
   }
 
   void on_end(size_t index, const Outcome& reported) {

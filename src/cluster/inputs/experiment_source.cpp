@@ -108,18 +108,6 @@ std::unique_ptr<FileStore> LoadedExperiment::open_files(
   return files;
 }
 
-std::unique_ptr<FileStore> LoadedExperiment::reopen_files(const RunInputs& inputs, const History& history,
-                                                          std::vector<std::string> hidden,
-                                                          const Path& blob_folder) const {
-  FilePolicy today = policy(std::move(hidden));
-  today.launch_folder = inputs.policy.experiment_folder;
-  Pins pins = history.run.pins;
-  std::erase_if(pins, [&](const Pin& pin) { return !stored && !is_fixed_at_launch(pin); });
-  for (const Manifest& manifest : history.epochs)
-    pins.insert(pins.end(), manifest.pins.begin(), manifest.pins.end());
-  return std::make_unique<FileStore>(today, blob_folder, pins, originals);
-}
-
 ExperimentSource::ExperimentSource(const Path& file)
     : file_(file),
       text_(read_text(file, kExperimentFileBytesMax)),

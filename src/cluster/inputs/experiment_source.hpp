@@ -29,11 +29,6 @@ struct LoadedExperiment {
   // Pins the programs, and what their arguments name. `notify` takes a line for the user, on any thread.
   std::unique_ptr<FileStore> open_files(const FilePolicy& policy, const Path& blob_folder,
                                         const std::function<void(const std::string&)>& notify = {}) const;
-
-  // The same for a run of it that has begun, with `inputs`. What no guest has asked for is found where it is
-  // today. Its programs stay.
-  std::unique_ptr<FileStore> reopen_files(const RunInputs& inputs, const History& history,
-                                          std::vector<std::string> hidden, const Path& blob_folder) const;
 };
 
 int64_t realtime_ns();

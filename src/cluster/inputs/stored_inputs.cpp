@@ -85,6 +85,18 @@ Pins usable_pins(const History& history, const Path& blob_folder) {
   return pins;
 }
 
+Pins unasked_precautions(const History& history) {
+  std::set<std::pair<FileQuestion, std::string_view>> asked;
+  for (const Manifest& manifest : history.epochs) {
+    for (const Pin& pin : manifest.pins) asked.emplace(pin.question, pin.path);
+  }
+  Pins pins = history.run.pins;
+  std::erase_if(pins, [&](const Pin& pin) {
+    return is_fixed_at_launch(pin) || asked.contains({pin.question, pin.path});
+  });
+  return pins;
+}
+
 std::shared_ptr<const StoredInputs> StoredInputs::in(const Path& folder) {
   if (!is_directory(folder / kLedgerFolder)) return nullptr;
   LocalDisk ledger(folder / kLedgerFolder);

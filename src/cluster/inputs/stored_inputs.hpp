@@ -20,6 +20,10 @@ void store_answers(const Path& ledger, const InputAnswers& answers, Pins& record
 // cannot read.
 Pins usable_pins(const History& history, const Path& blob_folder);
 
+// The launch's misses and listings that no guest has asked for. A sweep that goes on with the run has
+// today's.
+Pins unasked_precautions(const History& history);
+
 struct StoredInputs {
   RunInputs inputs;
   InputAnswers answers;

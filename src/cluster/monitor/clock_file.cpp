@@ -8,6 +8,14 @@
 #include "cluster/monitor/machine_facts.hpp"
 
 namespace slowlight {
+namespace {
+
+std::string name_of_clock(int pid, unsigned tag) { return fmt::format("clock-{}-{:04x}", pid, tag); }
+
+Path descriptors_of(int pid) { return fmt::format("/proc/{}/fd", pid); }
+
+}  // namespace
+
 struct ClockFile::Content {
   PublishedTimes times;
   std::atomic<Incarnation> incarnation;
@@ -26,12 +34,15 @@ struct ClockFile::Content {
   }
 };
 
-ClockFile::ClockFile(const Path& state)
-    : path_(state / fmt::format("clock-{}-{:04x}", getpid(), random_word() >> 48)) {
+ClockFile::ClockFile(const Path& state) : path_(state / name_of_clock(getpid(), random_word() >> 48)) {
   for (const auto& entry : std::filesystem::directory_iterator(state)) {
     int pid = 0;
-    if (std::sscanf(entry.path().filename().c_str(), "clock-%d-", &pid) == 1 && !process_state(pid))
-      unlink(entry.path().c_str());
+    unsigned tag = 0;
+    std::error_code no_link;
+    const bool is_clock = std::sscanf(entry.path().filename().c_str(), "clock-%d-%4x", &pid, &tag) == 2 &&
+                          entry.path().filename() == name_of_clock(pid, tag) &&
+                          read_symlink(entry.path(), no_link).parent_path() == descriptors_of(pid);
+    if (is_clock && !process_state(pid)) unlink(entry.path().c_str());
   }
   file_ = Fd(or_throw(memfd_create("slowlight-clock", MFD_CLOEXEC), "make the clock file"));
   // At a number of its own, so that a dead worker's link leads nowhere if its process id is used again.
@@ -40,7 +51,7 @@ ClockFile::ClockFile(const Path& state)
   write_all(file_, Bytes(sizeof(Content), '\0'), path_);
   content_ = Content::map(file_, PROT_READ | PROT_WRITE);
   if (!content_) or_throw(-1, "map " + path_.string());
-  create_symlink(Path(fmt::format("/proc/{}/fd/{}", getpid(), file_.get())), path_);
+  create_symlink(descriptors_of(getpid()) / std::to_string(file_.get()), path_);
 }
 
 ClockFile::~ClockFile() {

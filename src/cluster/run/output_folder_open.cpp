@@ -170,17 +170,15 @@ void OutputFolder::adopt(History& history, std::span<ReadableDisk* const> worker
 
   shown_.last_commit =
       job.repeats.empty() ? date_of_last_commit(*ledger_, history) : std::chrono::system_clock::now();
-  std::vector<std::string> all_hidden = hidden;
-  all_hidden.push_back(path_);
-  const Path blobs = path_ / kLedgerFolder / kBlobFolder;
-  if (job.load) {
-    files_ = job.load().reopen_files(inputs_, history, std::move(all_hidden), blobs);
-  } else {
-    FilePolicy policy = inputs_.policy;
-    policy.hidden.insert(policy.hidden.end(), all_hidden.begin(), all_hidden.end());
-    files_ = std::make_unique<FileStore>(policy, blobs, history.pins());
-  }
+  const auto today = job.load ? std::optional(job.load()) : std::nullopt;
+  FilePolicy policy = today ? today->policy(hidden) : inputs_.policy;
+  if (today) policy.launch_folder = inputs_.policy.experiment_folder;
+  policy.hidden.insert(policy.hidden.end(), hidden.begin(), hidden.end());
+  policy.hidden.push_back(path_);
+  files_ = std::make_unique<FileStore>(policy, path_ / kLedgerFolder / kBlobFolder, history.pins(),
+                                       today ? today->originals : nullptr);
   files_->recover_blobs([&](BlobId blob) { return find_blob(workers, history.run.id, blob); });
+  if (today && !today->stored) files_->forget(unasked_precautions(history));
 
   if (!history.unproven.empty()) {
     notify_(fmt::format(

@@ -40,8 +40,7 @@ void extend(std::vector<Stretch>& stretches, Stretch next) {
   stretches.back().end = std::max(stretches.back().end, next.end);
 }
 
-DiskId identify(Disk& state, DiskId proposal) {
-  const std::string name = "id";
+DiskId identify(Disk& state, DiskId proposal, const std::string& name) {
   // Absence is judged first: another worker may be making the file at this moment.
   if (state.read_whole(name)) {
     if (const auto id = load_record<DiskId>(state, name)) return *id;
@@ -56,7 +55,8 @@ RunFolder::RunFolder(RunId run) : root_(fmt::format("run-{:016x}", run)) {}
 std::vector<RunId> RunFolder::list(ReadableDisk& state) {
   std::vector<RunId> runs;
   for (const std::string& name : state.list("")) {
-    if (RunId run = 0; std::sscanf(name.c_str(), "run-%" SCNx64, &run) == 1) runs.push_back(run);
+    if (RunId run = 0; std::sscanf(name.c_str(), "run-%" SCNx64, &run) == 1 && RunFolder(run).root() == name)
+      runs.push_back(run);
   }
   return runs;
 }

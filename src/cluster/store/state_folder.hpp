@@ -39,8 +39,8 @@ struct Stretch {
 // Joins it to the last if it can. It begins no earlier.
 void extend(std::vector<Stretch>& stretches, Stretch next);
 
-// Takes `proposal` if the folder has no id yet.
-DiskId identify(Disk& state, DiskId proposal);
+// Takes `proposal` if the folder has no id yet. The file `name` is ours to replace.
+DiskId identify(Disk& state, DiskId proposal, const std::string& name = "id");
 
 // The names of one run's files.
 class RunFolder {

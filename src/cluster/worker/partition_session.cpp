@@ -102,6 +102,8 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
   on_thread(
       [this, order, pages, result = std::move(result)] {
         *result = slowlight::run_epoch(*run_, order, pages);
+        // What was committed since the last checkpoint is compared when a recovery runs it again.
+        files_->check(/*reads_all=*/order.checkpoint || result->ending != Ending::kNone);
         guest_cpu_s_ = run_->hosts->cpu_seconds();
         if (result->ending != Ending::kNone) run_->hosts->dismiss();  // beside the last commit
       },

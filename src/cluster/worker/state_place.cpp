@@ -7,13 +7,32 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "cluster/monitor/machine_facts.hpp"
 #include "cluster/store/stored.hpp"
 
 namespace slowlight {
 namespace {
 
+constexpr const char* kIdFile = "id";
+constexpr std::string_view kOwnIdPrefix = "slowlight-id-";
+
 // Over NFS an exclusive lock needs a file that is open for writing.
-Fd open_lock(const Path& state) { return Fd(open((state / "id").c_str(), O_RDWR | O_CLOEXEC)); }
+Fd open_lock(const Path& file) {
+  Fd fd(open(file.c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  return fd ? std::move(fd) : Fd(open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+}
+
+// Of all the workers whose runs this user could remove. Nothing if one of those is alive.
+std::optional<std::vector<Fd>> take_locks(LocalDisk& state) {
+  std::vector<Fd> locks;
+  for (const std::string& name : state.list("")) {
+    const Path file = state.path() / name;
+    if ((name != kIdFile && !name.starts_with(kOwnIdPrefix)) || access(file.c_str(), W_OK) != 0) continue;
+    const Fd& lock = locks.emplace_back(open_lock(file));
+    if (lock && flock(lock.get(), LOCK_EX | LOCK_NB) < 0) return std::nullopt;
+  }
+  return locks;
+}
 
 bool make_writable(const Path& folder) {
   return (mkdir(folder.c_str(), 0700) == 0 || errno == EEXIST) && access(folder.c_str(), W_OK) == 0;
@@ -54,10 +73,33 @@ Path prepare_state(const Path& given) {
   throw InputError("cannot keep state in {}: {}. Name another folder with --state.", state.string(), why);
 }
 
-StateUse::StateUse(const Path& state) : file_(open_lock(state)) {}
+std::string id_file(LocalDisk& state) {
+  const Path usual = state.path() / kIdFile;
+  const std::string own = fmt::format("{}{}", kOwnIdPrefix, getuid());
+  struct stat status {};
+  if (lstat((state.path() / own).c_str(), &status) == 0) return own;
+  if (lstat(usual.c_str(), &status) != 0) return kIdFile;
+  constexpr off_t kIdBytesMax = 4096;
+  const bool is_usable = S_ISREG(status.st_mode) && status.st_size <= kIdBytesMax &&
+                         access(usual.c_str(), R_OK | W_OK) == 0 && load_record<DiskId>(state, kIdFile);
+  return is_usable ? kIdFile : own;
+}
+
+StateUse::StateUse(LocalDisk& state) {
+  const std::string name = id_file(state);
+  identify(state, random_word(), name);  // two users' first workers may have raced for the usual name
+  file_ = open_lock(state.path() / name);
+  begin();
+}
 
 // It waits only while tidy() removes runs. A file system without locks has no way to be tidied either.
-void StateUse::begin() const { flock(file_.get(), LOCK_SH); }
+void StateUse::begin() {
+  if (!std::exchange(is_held_, true)) flock(file_.get(), LOCK_SH);
+}
+
+void StateUse::end() {
+  if (std::exchange(is_held_, false)) flock(file_.get(), LOCK_UN);
+}
 
 std::map<RunId, EpochNumber> runs_in(LocalDisk& state) {
   std::map<RunId, EpochNumber> runs;
@@ -72,8 +114,8 @@ std::map<RunId, EpochNumber> runs_in(LocalDisk& state) {
 message::Tidied tidy(LocalDisk& state, const message::Tidy& order) {
   message::Tidied answer{.folder = state.path()};
   try {
-    const Fd lock = open_lock(state.path());
-    answer.is_in_use = flock(lock.get(), LOCK_EX | LOCK_NB) < 0;
+    const auto locks = take_locks(state);
+    answer.is_in_use = !locks;
     for (const RunId run : RunFolder::list(state)) {
       const RunFolder folder(run);
       if (!answer.is_in_use && std::ranges::count(order.runs, run) > 0) {

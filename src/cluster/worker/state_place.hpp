@@ -13,14 +13,21 @@ Path default_state();
 // Throws InputError.
 Path prepare_state(const Path& given);
 
-// A lock that all the workers with runs in a state folder share, and that keeps tidy() out.
+// The name of the file that holds the folder's id and its lock. It is `id`, unless that is a file of the
+// user's own or another user's worker has made it.
+std::string id_file(LocalDisk& state);
+
+// A lock that all the live workers of a state folder share, and that keeps tidy() out.
 class StateUse {
  public:
-  explicit StateUse(const Path& state);
-  void begin() const;
+  // It begins at once, since a worker that waits may hold a run's only copy. The folder has its id.
+  explicit StateUse(LocalDisk& state);
+  void begin();
+  void end();
 
  private:
   Fd file_;
+  bool is_held_ = false;
 };
 
 // The next epoch after the last that each run had here.

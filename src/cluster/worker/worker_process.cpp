@@ -42,7 +42,7 @@ class WorkerProcess final : private Worker::Machine {
                   .memory_bytes = memory_bytes(),
                   .speed = measure_speed(),
                   .boot_id = boot_id(),
-                  .disk = identify(disk_, random_word()),
+                  .disk = identify(disk_, random_word(), id_file(disk_)),
                   .clock_file = clock_.path(),
                   .name = options.name},
                  options.threads == 0},
@@ -127,8 +127,6 @@ class WorkerProcess final : private Worker::Machine {
 
   void on_message(Message message) {
     const auto& body = message.body;
-    if (std::holds_alternative<message::RollCall>(body) || std::holds_alternative<message::Safekeep>(body))
-      use_.begin();
     if (std::holds_alternative<message::Survey>(body)) survey();
     if (std::holds_alternative<message::AddWorker>(body)) siblings_.add();
     if (const auto* wanted = std::get_if<message::Claim>(&body)) {
@@ -136,6 +134,7 @@ class WorkerProcess final : private Worker::Machine {
       if (wanted->cores > 0) send({.body = answer});
     }
     if (const auto* order = std::get_if<message::Tidy>(&body)) {
+      use_.end();  // a coordinator that tidies starts no run
       auto answer = std::make_shared<message::Tidied>();
       disk_server_.run([this, answer, order = *order] { *answer = tidy(disk_, order); },
                        [this, answer](const JobResult&) { send({.body = std::move(*answer)}); });
@@ -219,6 +218,7 @@ class WorkerProcess final : private Worker::Machine {
     }
     last_cause_ = cause;
     claim_.release();
+    use_.begin();
     std::exchange(coordinator_, nullptr)->close();
   }
 
@@ -268,7 +268,7 @@ class WorkerProcess final : private Worker::Machine {
       io_};  // apart from the job queues, in which this worker may be waiting for the asker's disk
   DiskWatch watch_{io_, disk_};
   Worker worker_;
-  StateUse use_{state_};
+  StateUse use_{disk_};
   MachineClaim claim_;
   Ticker ticker_{io_, kTick, [this](WallDuration elapsed) { tick(elapsed); }};
   std::optional<transport::Listener> listener_;

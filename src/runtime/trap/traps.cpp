@@ -8,6 +8,7 @@
 #include "runtime/link/link.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/memory/code_guard.hpp"
+#include "runtime/memory/real_memory.hpp"
 #include "runtime/network_stack.hpp"
 #include "runtime/sched/calls.hpp"
 #include "runtime/signal/signals.hpp"
@@ -74,6 +75,17 @@ void on_runtime_fault(int signal, const siginfo_t& info, greg_t* registers) {
   link::fail(text.hex(reinterpret_cast<uint64_t>(info.si_addr)).view(), registers);
 }
 
+// Only a page beyond a mapped file's end is the guest's own doing. Any other is one that the machine could
+// not read, be it of an input, of patched code or of the kernel.
+bool is_machines_fault(int signal, const siginfo_t& info) {
+  if (signal != SIGBUS || info.si_code < BUS_ADRERR || info.si_code == SI_KERNEL) return false;
+  const auto address = reinterpret_cast<uint64_t>(info.si_addr);
+  const Mapping* mapping = current.space ? current.space->find(address) : nullptr;
+  if (!mapping || !mapping->file) return true;
+  const Backing backing = backing_at(*mapping, address);
+  return !backing.blob || mapping->offset + (page_floor(address) - mapping->begin) < backing.blob_bytes;
+}
+
 bool is_in_kernel() { return current.host && current.host->in_kernel; }
 
 // A replayed host is never moved, so it may wait here, in the real kernel's frame. The registers must lie in
@@ -120,6 +132,7 @@ void on_trap(int signal, siginfo_t& info, ucontext_t& context) {
     if (link::is_overdue()) answer_watchdog(registers);
     return;
   }
+  if (is_machines_fault(signal, info)) link::exhausted("read a file in the worker's state folder", EIO);
   if (is_in_kernel() && !abi::is_in_runtime(registers[REG_RIP]))
     return on_kernel_fault(signal, info, registers);
   if (guard_code(signal, info, registers)) return;

@@ -51,7 +51,7 @@ contract::protocol::PatchReply CodeCache::patch(HostId host,
     patched.stubs.resize(reply.stub_bytes);
     const std::string name = name_for(request);
     name.copy(reply.file.data(), reply.file.size() - 1);
-    files_.blobs().put_as(name, patched.stubs + patched.code);
+    files_.put_as(name, patched.stubs + patched.code);
   }
   return entry.replies[request.stub_distance] = reply;
 }
