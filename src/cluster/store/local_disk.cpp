@@ -96,7 +96,10 @@ std::vector<std::string> LocalDisk::list(const std::string& folder) {
   std::vector<std::string> names;
   while (const dirent* entry = readdir(entries.get())) {
     const std::string_view name = entry->d_name;
-    if (name != "." && name != "..") names.emplace_back(name);
+    // Another user's run, in a state folder that both use.
+    const bool is_closed = folder.empty() && entry->d_type != DT_REG && name.starts_with("run-") &&
+                           faccessat(root_.get(), entry->d_name, R_OK, 0) < 0 && errno == EACCES;
+    if (name != "." && name != ".." && !is_closed) names.emplace_back(name);
   }
   return names;
 }
@@ -104,6 +107,8 @@ std::vector<std::string> LocalDisk::list(const std::string& folder) {
 void LocalDisk::make_folder(const std::string& name) {
   const Call call(*this);
   if (mkdirat(root_.get(), name.c_str(), 0700) < 0 && errno != EEXIST) fail("make the folder", name);
+  if (const Fd folder = open(name, O_RDONLY | O_DIRECTORY))
+    fchmod(folder.get(), 0700);  // an earlier release's
 }
 
 // The disk stays at most a piece behind, so neither the last sync nor anyone else's has much to wait for.
