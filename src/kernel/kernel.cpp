@@ -178,8 +178,7 @@ void require_parameter(const BuiltKernel& kernel, const std::string& module, con
   const Bytes file = read(is_loaded ? loaded->file : kernel.image);
   const std::string prefix = is_loaded ? "__param_str_" : module + '.';
   if (file.find(prefix + parameter + '\0') != file.npos) return;
-  // A module that is built in leaves a note of its file.
-  if (!is_loaded && file.find(module + ".file=") == file.npos) {
+  if (!is_loaded && file.find('\0' + prefix) == file.npos) {
     throw InputError(
         "host.linux.parameters names {}, which is no module of this kernel.\nAdd it to host.linux.modules.",
         module);

@@ -1,9 +1,13 @@
+import os
 import shlex
+import shutil
 import sys
+import tempfile
+from pathlib import Path
 
 import pytest
 
-from harness import ROOT, Lab
+from harness import ROOT, SLOWLIGHT, Lab
 
 
 def pytest_xdist_setupnodes(specs):
@@ -17,3 +21,14 @@ def lab(tmp_path):
     lab = Lab(tmp_path)
     yield lab
     lab.close()
+
+
+@pytest.fixture
+def shared():
+    """A folder in which every user may write, with a copy of the program."""
+    umask = os.umask(0o022)
+    with tempfile.TemporaryDirectory() as name:
+        Path(name).chmod(0o1777)
+        shutil.copy(SLOWLIGHT, name)
+        yield Path(name)
+    os.umask(umask)

@@ -6,8 +6,6 @@ import re
 import shutil
 import signal
 import subprocess
-import tempfile
-from pathlib import Path
 
 import pytest
 import yaml
@@ -146,16 +144,12 @@ def test_a_copied_folder_runs_again_from_its_stored_inputs(lab, make):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can be another user")
-def test_another_user_copies_a_folder_and_runs_it_without_access_to_the_originals(lab):
-    with tempfile.TemporaryDirectory() as name:
-        shared = Path(name)
-        shared.chmod(0o777)
-        shutil.copy(SLOWLIGHT, shared)
-        slowlight("run", library(lab.inputs, 1), "-o", shared / "theirs", *ONE, umask=0o022)
-        lab.inputs.chmod(0o700)
-        subprocess.run("cp -r theirs copy && ./slowlight run copy/experiment.yaml -o again --threads 1",
-                       shell=True, check=True, cwd=shared, user=65534, group=65534, extra_groups=[])
-        assert Output(shared / "again").summary["identity"] == Output(shared / "theirs").summary["identity"]
+def test_another_user_copies_a_folder_and_runs_it_without_access_to_the_originals(shared):
+    slowlight("run", library(shared / "project", 1), "-o", shared / "theirs", *ONE)
+    (shared / "project").chmod(0o700)
+    subprocess.run("cp -r theirs copy && ./slowlight run copy/experiment.yaml -o again --threads 1",
+                   shell=True, check=True, cwd=shared, user=65534, group=65534, extra_groups=[])
+    assert Output(shared / "again").summary["identity"] == Output(shared / "theirs").summary["identity"]
 
 
 def test_a_private_file_stays_private_in_the_folder(lab):

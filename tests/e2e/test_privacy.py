@@ -1,0 +1,157 @@
+"""Guests get no secrets, no copy has more readers than its original, and `clean` keeps to its own files."""
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from harness import PATIENCE_S, ROOT, SLOWLIGHT, Output, slowlight, wait_until
+from projects import NOBODY, ONE, as_user, interrupt, needs_root, project, put, run
+
+TOKEN = {**os.environ, "SLOWLIGHT_TOKEN": "a token for these tests alone"}
+SECRET_NAMES = ["id_ed25519_sk", "id_dsa", "id_rsa_cluster", ".histfile", ".history", ".zhistory",
+                ".local/share/fish/fish_history", ".env.local", ".envrc", ".vault-token", ".s3cfg", ".my.cnf",
+                "credentials.json", ".netrc~", "#.env#", "..netrc.swp", ".pgpass.bak"]
+PLAIN_NAMES = ["history.csv", "queue_history", "environment", "ids", "tokens.txt", "cert.pem", "map.key"]
+
+
+def pem(kind):
+    return f"-----BEGIN {kind}-----\nAAAA\n-----END {kind}-----\n"
+
+
+def test_secrets_are_hidden_by_their_families_of_names_and_keys_by_their_content(lab):
+    keys = {"cluster": pem("OPENSSH PRIVATE KEY"), "both.pem": pem("CERTIFICATE") + pem("RSA PRIVATE KEY"),
+            "account.json": '{"private_key": "' + pem("PRIVATE KEY") + '"}', "shown.key": pem("PRIVATE KEY")}
+    files = {**dict.fromkeys(SECRET_NAMES + PLAIN_NAMES, pem("CERTIFICATE")), **keys,
+             "source.py": f'KEY = """\n{pem("PRIVATE KEY")}"""'}
+    file = project(lab.path, "grep -rl AAA[A] .", show=["shown.key"],
+                   files={f"exp/{name}": text for name, text in files.items()})
+    seen = run(file, lab.path / "out").text(0).replace("./", "").split()
+    assert sorted(seen) == sorted([*PLAIN_NAMES, "shown.key", "source.py"])
+
+
+def test_any_workers_state_folder_is_hidden(lab):
+    file = project(lab.path, "ls")
+    slowlight("clean", "--state", lab.path / "exp/scratch")
+    assert run(file, lab.path / "out").text(0).split() == ["e.yaml", "job"]
+
+
+@pytest.mark.parametrize("script, options", [("slowlight-sweep.sbatch", ["--vary", "seed=1"]),
+                                             ("slowlight.sbatch", [])])
+def test_the_slurm_scripts_state_is_hidden(lab, script, options):
+    file = project(lab.path, "ls", files={
+        "bin/scontrol": '#!/bin/sh\necho "NodeName=$3 NodeAddr=127.0.0.1 "\n',
+        "bin/srun": '#!/bin/bash\nwhile [[ $1 == --* ]]; do shift; done\nexec "$@"\n',
+        "exp/out.state/left": "", "exp/other.state/turn": "", "exp/other.state/head": "another sweep's token"})
+    for tool in (lab.path / "bin").iterdir():
+        tool.chmod(0o755)
+    env = {**os.environ, "PATH": f"{lab.path}/bin:{os.environ['PATH']}", "SLOWLIGHT": str(SLOWLIGHT),
+           "SLURM_JOB_ID": str(os.getpid()), "SLURMD_NODENAME": "node", "SLURM_JOB_NUM_NODES": "1"}
+    job = subprocess.Popen(["bash", ROOT / "examples" / script, file, "out", *options], cwd=file.parent, env=env,
+                           start_new_session=True)
+    try:
+        assert job.wait(PATIENCE_S) == 0
+    finally:
+        subprocess.run(["bash", "-c", f"kill -KILL -- -{job.pid}"])  # as Slurm ends a job's steps
+    assert next(lab.path.glob("exp/out/**/h0/stdout")).read_text().split() == ["e.yaml", "job"]
+
+
+def readable_by_others(folder):
+    found = subprocess.run(["find", folder, "-type", "f", "-readable"], capture_output=True, text=True,
+                           **as_user(NOBODY))
+    return found.stdout.split()
+
+
+@needs_root
+def test_no_copy_of_a_private_file_can_be_read_by_others(lab, shared):
+    file = project(shared, "read a <closed/file; read b <open; sleep 9", dilation=1, traffic={"file": "flows"},
+                   files={"exp/closed/file": "closed\n", "exp/open": "open\n", "state/other": "",
+                          "exp/flows": "src,dst,bytes,start_ns\n0,1,1000,9000000000\n"})
+    (shared / "exp/closed").chmod(0o700)
+    (shared / "exp/flows").chmod(0o600)
+    process = lab.spawn("run", file, "-o", shared / "out", *ONE, "--state", shared / "state",
+                        "--checkpoint-every", "100ms")
+    wait_until(lambda: list(shared.glob("state/run-*/checkpoints/*-0")))
+    interrupt(process, shared / "out")
+    texts = {open(path, "rb").read() for path in readable_by_others(shared / "out/committed/files")}
+    assert b"open\n" in texts and b"closed\n" not in texts
+    assert not readable_by_others(shared / "out/committed/answers")
+    assert not readable_by_others(next(shared.glob("state/run-*")))
+
+    shared.joinpath("home").mkdir(0o700)
+    (shared / "out").rename(shared / "home/out")
+    run(shared / "home/out/experiment.yaml", shared / "again", "--set", "dilation=auto")
+    assert b"open\n" not in {open(path, "rb").read() for path in readable_by_others(shared / "again")}
+
+
+@needs_root
+def test_a_closed_folder_that_no_guest_looked_at_keeps_nobody_out(shared):
+    file = project(shared, "echo done", files={"exp/drafts/letter": ""})
+    (shared / "exp/drafts").chmod(0o700)
+    first = run(file, shared / "out")
+    subprocess.run(["cp", "-r", "out", "copy"], cwd=shared, **as_user(NOBODY))
+    for name in "out", "copy":
+        for command in f"verify {name}", f"replay {name} --host 0 -o {name}-replay --threads 1", \
+                f"run {name}/experiment.yaml -o {name}-again --threads 1":
+            subprocess.run(["./slowlight", *command.split()], cwd=shared, check=True, **as_user(NOBODY))
+        assert Output(shared / f"{name}-again").digest == first.digest
+
+
+def test_clean_leaves_the_users_files_in_a_state_folder(lab):
+    files = dict.fromkeys(["clock-2026-11-05.csv", "clock-99999999-abcd", "id", "run-1/a", "run-baseline/a"],
+                          "the user's")
+    put(lab.path / "scratch", files)
+    assert "of 0 runs" in slowlight("clean", "--state", lab.path / "scratch", "--yes").stdout
+    run(project(lab.path, ""), lab.path / "out", "--state", lab.path / "scratch")
+    assert {name: (lab.path / "scratch" / name).read_text() for name in files} == files
+
+
+def leave_state(lab, root, state, *command, run="out"):
+    file = project(root, "sleep 9", dilation=1)
+    interrupt(lab.spawn(*command, file, "-o", root / "out", *ONE, "--state", state), root / run)
+
+
+def test_clean_leaves_the_state_of_a_worker_that_waits(lab):
+    state = lab.path / "state"
+    leave_state(lab, lab.path, state, "run")
+    worker = lab.spawn("worker", "--join", "127.0.0.1:9", "--state", state, env=TOKEN)
+    wait_until(lambda: "waiting for a coordinator" in (lab.path / "process1.log").read_text())
+    assert "in use, and kept" in slowlight("clean", "--state", state, "--yes").stdout
+    worker.terminate()
+    worker.wait(PATIENCE_S)
+    assert "state of 1 of 1" in slowlight("clean", "--state", state, "--yes", "--local", 3).stdout
+
+
+def test_clean_leaves_the_state_of_a_run_that_waits_in_a_live_sweep(lab):
+    state = lab.path / "state"
+    leave_state(lab, lab.path, state, "sweep", "--vary=seed=1", run="out/seed=1")
+    lab.spawn("sweep", lab.path / "exp/e.yaml", "--vary=seed=1", "-o", lab.path / "out", "--listen",
+              "127.0.0.1:0", "--workers", 1, env=TOKEN)
+    wait_until(lambda: "listening" in (lab.path / "process1.log").read_text())
+    assert "in use, and kept" in slowlight("clean", "--state", state, "--yes").stdout
+
+
+@needs_root
+@pytest.mark.parametrize("umask", [0o022, 0o077])
+def test_each_user_of_a_state_folder_holds_a_lock_and_cleans_their_own(lab, shared, umask):
+    state = shared / "state"
+    state.mkdir()
+    state.chmod(0o1777)
+    file = project(shared, "sleep 9", dilation=1)
+
+    def start(user, *arguments):
+        lab.processes.append(subprocess.Popen([shared / "slowlight", *arguments, "--state", state], text=True,
+                                              stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=TOKEN,
+                                              umask=umask, **as_user(user)))
+        return lab.processes[-1]
+
+    for user in 61001, 61002:
+        interrupt(start(user, "run", file, "-o", shared / str(user), "--threads", "1"), shared / str(user))
+        shutil.rmtree(shared / str(user))
+    worker = start(61002, "worker", "--join", "127.0.0.1:9")
+    assert "waiting" in worker.stderr.readline()
+    assert "state of 0 of 2" in slowlight("clean", "--state", state, "--yes").stdout
+    worker.terminate()
+    worker.wait(PATIENCE_S)
+    assert "state of 1 of 1" in start(61002, "clean", "--yes").communicate(timeout=PATIENCE_S)[0]
+    assert [path.stat().st_uid for path in state.glob("run-*")] == [61001]

@@ -1,0 +1,93 @@
+"""An output folder runs from what it stored, under any --set."""
+import shutil
+
+import pytest
+import yaml
+
+from harness import Output, experiment, fat_tree, program, slowlight
+from linux_hosts import linux, on_linux, write_module
+from projects import OFTEN, ONE, interrupt, project, put, run
+from test_linux_modules import GREETS, IDLE
+
+FLOWS = "src,dst,bytes,start_ns\n0,1,{0},0\n0,1,{0},1000000000\n"
+
+
+def again(lab, first, *options, status=0):
+    lab.runs += 1
+    return run(first.path / "experiment.yaml", lab.path / f"again{lab.runs}", *options, status=status)
+
+
+def sizes(output):
+    return {row["bytes"] for row in output.table("flows.csv")}
+
+
+def flow_project(lab):
+    settings = experiment(program("all", "transport", "{index}", "{flows}"), topology=fat_tree(1, 1, 2),
+                          traffic={"file": "flows"}, dilation=2)
+    put(lab.inputs, {"e.yaml": yaml.safe_dump(settings), "flows": FLOWS.format(1000)})
+    return lab.inputs / "e.yaml"
+
+
+def test_another_argument_gets_the_stored_listings_and_misses(lab):
+    file = project(lab.path, "cat ../traces/* ../shown/local; true", "{word}", vars={"word": 1},
+                   show=["../traces", "../shown"], files={"traces/a": "stored", "shown/other": ""})
+    first = run(file, lab.path / "first")
+    put(lab.path, {"traces/b": " added", "shown/local": " added"})
+    assert again(lab, first, "--set", "vars.word=2").text(0) == "stored"
+    shutil.rmtree(lab.path / "traces")
+    assert again(lab, first, "--set", "vars.word=2").text(0) == "stored"
+
+
+def test_what_was_withheld_can_be_named_or_shown(lab):
+    file = project(lab.path, "cat ../data/a; ls ../data; true", "{word}", vars={"word": 1},
+                   files={"data/a": "text ", "data/b": ""})
+    first = run(file, lab.path / "first")
+    assert first.text(0) == ""
+    assert again(lab, first, "--set", "vars.word=../data/a").text(0) == "text a\n"
+    assert again(lab, first, "--set", "show=[../data]").text(0) == "text a\nb\n"
+
+
+@pytest.mark.parametrize("command", ["cat ../traces/$1/file", "ls ../traces/$1"])
+def test_what_was_never_stored_is_said_to_be_todays_or_is_refused(lab, command):
+    file = project(lab.path, f"{command}; true", "{word}", vars={"word": 1}, show=["../traces"],
+                   files={"traces/1/file": "one", "traces/2/file": "two"})
+    first = run(file, lab.path / "first")
+    assert "warning" not in again(lab, first, "--set", "seed=2").process.stderr
+    assert f"has no copy of {lab.path}/traces/2" in again(lab, first, "--set", "vars.word=2").process.stderr
+    shutil.rmtree(lab.path / "traces")
+    assert "traces/2 is not on this machine" in again(lab, first, "--set", "vars.word=2",
+                                                      status=1).process.stderr
+
+
+def test_a_rebuilt_folder_plays_its_stored_flows(lab):
+    first, state = Output(lab.path / "first"), ("--state", lab.path / "state")
+    interrupt(lab.spawn("run", flow_project(lab), "-o", first.path, *ONE, *OFTEN, *state, umask=0o022),
+              first.path)
+    shutil.rmtree(first.path)
+    slowlight("resume", first.path, *ONE, *state)
+    put(lab.inputs, {"flows": FLOWS.format(9000)})
+    assert sizes(again(lab, first, "--set", "dilation=auto")) == {"1000"}
+
+
+def test_a_folder_without_the_text_of_its_flows_takes_only_the_same_flows(lab):
+    (lab.inputs / "flows").touch(0o600)  # so the run's record has no second copy
+    first = run(flow_project(lab), lab.path / "first", "--set", "dilation=auto")
+    (first.path / "committed/answers").unlink()
+    put(lab.inputs, {"flows": FLOWS.format(1000)})
+    assert sizes(again(lab, first, "--set", "seed=2")) == {"1000"}
+    put(lab.inputs, {"flows": FLOWS.format(9000)})
+    assert "flows may have changed" in again(lab, first, "--set", "seed=2", status=2).process.stderr
+
+
+def test_another_parameter_or_module_keeps_the_stored_module(lab):
+    def host(word):
+        return linux(modules=[write_module(lab, "greets", GREETS.replace("WORD", word))],
+                     parameters={"greets": {"number": 7}})
+
+    first = lab.run(on_linux(IDLE, host=host("first")))
+    host("second")
+    assert "] first 7\n" in again(lab, first, "--set", "host.linux.modules=[./greets, sctp]").text(3, "dmesg")
+    shutil.rmtree(lab.inputs / "greets")
+    assert "] first 8\n" in again(lab, first, "--set", "host.linux.parameters.greets.number=8").text(3, "dmesg")
+    assert "does not have" in again(lab, first, "--set", "host.linux.parameters.greets.numbr=8",
+                                    status=2).process.stderr
