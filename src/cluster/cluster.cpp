@@ -130,16 +130,19 @@ class Cluster::Impl final : private WorkerNetwork {
     while (!stopped_ && pool_.size() < expected() && wall_now() < deadline) step_unless_hopeless();
     if (pool_.size() == 0) throw Error("no worker has joined");
 
-    // One at a time, or two that share a folder would each take the other for a run. Each keeps its folder
-    // locked until it is first asked.
-    for (const WorkerId worker : pool_.ids()) {
-      if (pool_.has(worker) && asked_to_tidy_.insert(worker).second) tidy_at(worker, {});
-    }
+    // Each keeps its folder locked until it is asked, so of those that share one the last has the answer.
     States states;
-    std::set<DiskId> disks;
+    std::map<DiskId, size_t> places;
     for (const WorkerId worker : pool_.ids()) {
-      if (pool_.has(worker) && disks.insert(pool_.machine(worker).disk).second)
-        states.push_back(tidy_at(worker, runs));
+      if (!pool_.has(worker)) continue;
+      const MachineInfo machine = pool_.machine(worker);
+      if (!stopped_) send(worker, {.body = message::Tidy{runs}});
+      while (!stopped_ && pool_.has(worker) && !tidied_.contains(worker)) io_.run_one();
+      if (stopped_) throw Error("{}", stopped_->reason);
+      const std::string name = machine.name.empty() && !is_local_ ? machine.address : machine.name;
+      if (!tidied_.contains(worker)) throw Error("lost the worker {}", name);
+      if (places.emplace(machine.disk, states.size()).second) states.emplace_back(name, message::Tidied{});
+      states[places[machine.disk]].second = std::move(tidied_.extract(worker).mapped());
     }
     return states;
   }
@@ -175,16 +178,6 @@ class Cluster::Impl final : private WorkerNetwork {
   }
 
  private:
-  States::value_type tidy_at(WorkerId worker, const std::vector<RunId>& runs) {
-    const MachineInfo machine = pool_.machine(worker);
-    if (!stopped_) send(worker, {.body = message::Tidy{runs}});
-    while (!stopped_ && pool_.has(worker) && !tidied_.contains(worker)) io_.run_one();
-    if (stopped_) throw Error("{}", stopped_->reason);
-    const std::string name = machine.name.empty() && !is_local_ ? machine.address : machine.name;
-    if (!tidied_.contains(worker)) throw Error("lost the worker {}", name);
-    return {name, std::move(tidied_.extract(worker).mapped())};
-  }
-
   // Workers whose state we remove ourselves have nothing to finish, and are not waited for.
   void dismiss_workers() {
     if (launcher_) launcher_->stop_restarting();
@@ -362,7 +355,6 @@ class Cluster::Impl final : private WorkerNetwork {
   WorkerId next_worker_ = 0;
   std::optional<Launcher> launcher_;
   std::map<WorkerId, message::Tidied> tidied_;
-  std::set<WorkerId> asked_to_tidy_;
   bool needs_all_ = true;  // of the machines that it asks for
   std::optional<Run> run_;
   std::optional<Dispatcher> dispatcher_;

@@ -188,7 +188,7 @@ def test_inputs_that_change_at_random_never_change_a_result(lab, seed):
     process = lab.spawn(*command, "-o", output, *ONE, *OFTEN)
     runs = [output / f"seed={number}" for number in (1, 2, 3)] if is_sweep else [output]
     moment_ns = choose.randrange(1, 300_000_000)
-    wait_until(lambda: process.poll() is not None or any(Output(each).virtual_ns > moment_ns for each in runs))
+    wait_until(lambda: process.poll() is not None or any(Output(one).virtual_ns > moment_ns for one in runs))
     if is_interrupted:
         process.terminate()
         process.wait(PATIENCE_S)

@@ -12,6 +12,7 @@ import yaml
 
 from harness import (GUESTS, PATIENCE_S, SLOWLIGHT, Output, experiment, fat_tree, program, slowlight,
                      wait_until)
+from stored_folders import MODEL
 
 SMALL = fat_tree(1, 1, 2)
 ONE = ("--local", 1, "--threads", 1)
@@ -178,7 +179,7 @@ def test_the_identity_does_not_depend_on_the_placement_or_on_where_slowlight_is_
     moved = shutil.copy(SLOWLIGHT, lab.path / "elsewhere")
     subprocess.run([moved, "run", file, "-o", lab.path / "out", "--local", "2", "--threads", "1"], check=True)
     summary = Output(lab.inputs / "s" / "seed=1").summary
-    assert (summary["identity"], summary["model"]) == (Output(lab.path / "out").summary["identity"], 2)
+    assert (summary["identity"], summary["model"]) == (Output(lab.path / "out").summary["identity"], MODEL)
     again = subprocess.run([moved, "sweep", file, "--vary", "seed=1", "-o", lab.inputs / "s"],
                            capture_output=True)
     assert b"1 are already complete" in again.stderr

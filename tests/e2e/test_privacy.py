@@ -42,13 +42,13 @@ def test_the_slurm_scripts_state_is_hidden(lab, script, options):
     file = project(lab.path, "ls", files={
         "bin/scontrol": '#!/bin/sh\necho "NodeName=$3 NodeAddr=127.0.0.1 "\n',
         "bin/srun": '#!/bin/bash\nwhile [[ $1 == --* ]]; do shift; done\nexec "$@"\n',
-        "exp/out.state/left": "", "exp/other.state/turn": "", "exp/other.state/head": "another sweep's token"})
+        "exp/out.state/left": "", "exp/other.state/turn": "", "exp/other.state/head": "their token"})
     for tool in (lab.path / "bin").iterdir():
         tool.chmod(0o755)
     env = {**os.environ, "PATH": f"{lab.path}/bin:{os.environ['PATH']}", "SLOWLIGHT": str(SLOWLIGHT),
            "SLURM_JOB_ID": str(os.getpid()), "SLURMD_NODENAME": "node", "SLURM_JOB_NUM_NODES": "1"}
-    job = subprocess.Popen(["bash", ROOT / "examples" / script, file, "out", *options], cwd=file.parent, env=env,
-                           start_new_session=True)
+    job = subprocess.Popen(["bash", ROOT / "examples" / script, file, "out", *options], cwd=file.parent,
+                           env=env, start_new_session=True)
     try:
         assert job.wait(PATIENCE_S) == 0
     finally:
@@ -64,7 +64,8 @@ def readable_by_others(folder):
 
 @needs_root
 def test_no_copy_of_a_private_file_can_be_read_by_others(lab, shared):
-    file = project(shared, "read a <closed/file; read b <open; sleep 9", dilation=1, traffic={"file": "flows"},
+    file = project(shared, "read a <closed/file; read b <open; sleep 9", dilation=1,
+                   traffic={"file": "flows"},
                    files={"exp/closed/file": "closed\n", "exp/open": "open\n", "state/other": "",
                           "exp/flows": "src,dst,bytes,start_ns\n0,1,1000,9000000000\n"})
     (shared / "exp/closed").chmod(0o700)

@@ -88,6 +88,7 @@ def test_another_parameter_or_module_keeps_the_stored_module(lab):
     host("second")
     assert "] first 7\n" in again(lab, first, "--set", "host.linux.modules=[./greets, sctp]").text(3, "dmesg")
     shutil.rmtree(lab.inputs / "greets")
-    assert "] first 8\n" in again(lab, first, "--set", "host.linux.parameters.greets.number=8").text(3, "dmesg")
+    other = again(lab, first, "--set", "host.linux.parameters.greets.number=8")
+    assert "] first 8\n" in other.text(3, "dmesg")
     assert "does not have" in again(lab, first, "--set", "host.linux.parameters.greets.numbr=8",
                                     status=2).process.stderr

@@ -28,8 +28,8 @@ def begin(lab, file, output, *options, first="seed=1"):
 @pytest.mark.parametrize("place, copies", [("moved", False), ("deeper/down/project", False), ("copy", True)])
 def test_a_resumed_run_finds_what_lies_above_the_experiment_at_its_new_place(lab, place, copies):
     before, after = lab.path / "project", lab.path / place
-    file = project(before, "cd -P ../traces; cat a; sleep 2; cat b ../traces/c", show=["../traces"], dilation=1,
-                   files={"traces/a": "a", "traces/b": "b", "traces/c": "c"})
+    file = project(before, "cd -P ../traces; cat a; sleep 2; cat b ../traces/c", show=["../traces"],
+                   dilation=1, files={"traces/a": "a", "traces/b": "b", "traces/c": "c"})
     interrupt(begin(lab, file, before / "s", "--vary", "seed=1"), before / "s/seed=1")
     after.parent.mkdir(parents=True, exist_ok=True)
     if copies:
@@ -60,7 +60,8 @@ def test_a_library_that_the_environment_leads_to_may_be_rebuilt(lab):
     build("a", 1)
     build("b", 2)
     compile_c('#include <stdio.h>\n#include <unistd.h>\nint version(void);\n'
-              'int main(void) { printf("%d", version()); sleep(1); }', lab.inputs / "p", f"-L{lab.path}/a", "-lv")
+              'int main(void) { printf("%d", version()); sleep(1); }', lab.inputs / "p",
+              f"-L{lab.path}/a", "-lv")
     file = lab.inputs / "e.yaml"
     file.write_text(yaml.safe_dump(experiment(program(0, "./p", env={"LD_LIBRARY_PATH": "../{lib}"}),
                                               topology=fat_tree(1, 1, 2), dilation=1, vars={"lib": "a"})))
@@ -183,9 +184,9 @@ def test_another_start_keeps_the_checkpoints_of_unfinished_runs(lab, shared, oth
 @needs_root
 def test_status_gives_the_reason_of_a_run_that_no_machine_took(lab):
     file = project(lab.path, "", files={"disk/empty": ""})
-    done = subprocess.run(["unshare", "-m", "sh", "-c", 'mount -t tmpfs -o noexec none disk && exec "$@"', "-",
-                           SLOWLIGHT, "sweep", file, "--vary", "seed=1", "-o", "s", "--state", "disk/state"],
-                          cwd=lab.path, timeout=PATIENCE_S)
+    done = subprocess.run(["unshare", "-m", "sh", "-c", 'mount -t tmpfs -o noexec none disk && exec "$@"',
+                           "-", SLOWLIGHT, "sweep", file, "--vary", "seed=1", "-o", "s", "--state",
+                           "disk/state"], cwd=lab.path, timeout=PATIENCE_S)
     row = rows(lab.path / "s")["seed=1"]
     assert (done.returncode, row["status"]) == (1, "aborted")
     told, = json.loads(slowlight("status", lab.path / "s", "--json").stdout)["runs"]
