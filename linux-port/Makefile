@@ -5,7 +5,14 @@ KBUILD_CFLAGS += -m64 -march=x86-64-v3 -mgeneral-regs-only -fcf-protection=none
 KBUILD_CFLAGS_KERNEL += -fasynchronous-unwind-tables
 KBUILD_CFLAGS_MODULE += -fno-asynchronous-unwind-tables
 KBUILD_CFLAGS += -fPIE -include $(srctree)/include/linux/hidden.h
+KBUILD_CFLAGS += -include $(srctree)/arch/library/include/asm/instructions.h
+# Each function of a module calls mcount once it has its frame: see kernel/switch.S.
+KBUILD_CFLAGS_MODULE += -pg
 KBUILD_CFLAGS += -mmemset-strategy=unrolled_loop:256:noalign,libcall:-1:noalign
 KBUILD_CFLAGS += -mmemcpy-strategy=unrolled_loop:256:noalign,libcall:-1:noalign
 LDFLAGS_vmlinux += -pie --no-dynamic-linker -z notext -z norelro -z max-page-size=4096
-LDFLAGS_vmlinux += --wrap=kernel_execve --wrap=__request_module
+LDFLAGS_vmlinux += --wrap=kernel_execve --wrap=__request_module --wrap=alloc_large_system_hash
+LDFLAGS_vmlinux += --wrap=sock_wake_async --wrap=sk_send_sigurg
+LDFLAGS_vmlinux += --wrap=skb_gro_receive --wrap=inet_frag_queue_insert --wrap=inet_frag_kill
+LDFLAGS_vmlinux += --wrap=inet_frag_reasm_finish --wrap=raw_local_deliver
+LDFLAGS_vmlinux += --wrap=__kmalloc_noprof --wrap=krealloc_noprof --wrap=ksize --wrap=kfree

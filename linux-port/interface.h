@@ -9,7 +9,7 @@
 #ifndef LIBRARY_INTERFACE_H
 #define LIBRARY_INTERFACE_H
 
-#define LIBRARY_VERSION 1 /* goes up with every change to this file's meaning */
+#define LIBRARY_VERSION 2 /* goes up with every change to this file's meaning */
 #define LIBRARY_NEVER (~0ULL)
 #define LIBRARY_BYTES (1ULL << 30) /* the image and the zeroed, executable memory after it */
 #define LIBRARY_QUEUES 8 /* a packet's is the top three bits of its TOS */
@@ -18,6 +18,7 @@
 enum {
 	LIBRARY_WATCH = 1000, /* (fd, cookie, library_watched *): notify() is called until the descriptor is closed */
 	LIBRARY_FILE_MODE, /* (path): gives st_mode */
+	LIBRARY_HAS_DEFAULT_QDISC, /* (): whether each of eth0's queues got it */
 };
 
 struct library_watched {
@@ -28,6 +29,7 @@ struct library_watched {
 struct library_call {
 	long number, arguments[6];
 	int nonblocking; /* what O_NONBLOCK becomes for the descriptor in arguments[0]; negative if that is none */
+	int tos; /* joins that of each packet which the call sends on eth0 with no more than ECN bits */
 	int awaited; /* the host may set it at any time, to have finish() called */
 
 	/* Set by the kernel. */
@@ -49,19 +51,37 @@ struct library_piece {
 struct library_frame {
 	const struct library_piece *pieces;
 	unsigned int bytes, queue;
-	unsigned int checksum_at; /* where the transport's checksum was left unfinished, or 0 */
+	unsigned int checksum_at; /* where a checksum was left unfinished, or 0 */
+	unsigned int checksum_from; /* where the bytes that it covers begin */
 	unsigned int segment_bytes; /* if not 0, it is to be cut up as TCP is, with so much after each `header_bytes` */
 	unsigned int header_bytes;
 };
 
 enum library_reach { LIBRARY_REACHED, LIBRARY_FAULT, LIBRARY_LATER };
 
-/* What the kernel asks of its host. None of these may call it back. */
+/* What becomes of a received packet. What is said of one holds for all that it has been joined with. */
+enum library_fate {
+	LIBRARY_JOINED, /* to the `other`, which alone is spoken of from now on */
+	LIBRARY_HELD, /* it is a fragment that waits for the rest, with the `other`, which may be itself */
+	LIBRARY_WHOLE, /* it is the first of fragments that have been put together; takes back LIBRARY_REASSEMBLY */
+
+	/* It is dropped. */
+	LIBRARY_SOCKET_FULL,
+	LIBRARY_PORT_CLOSED,
+	LIBRARY_BAD_PACKET,
+	LIBRARY_REASSEMBLY,
+	LIBRARY_DISCARDED,
+	LIBRARY_FREED, /* with no reason given, as some protocols also do with what they have used */
+};
+
+/* What the kernel asks of its host, on the stack that called run(). None of these may call it back. */
 struct library_host {
 	/* Whether the call's memory can be used now. After LIBRARY_LATER its task sleeps until resume(). */
 	enum library_reach (*reach)(struct library_call *call, const void *address, unsigned long bytes, int writes);
 	void (*finish)(struct library_call *call);
 	void (*notify)(void *cookie, unsigned int events); /* these POLL bits may have come on */
+	void (*signal)(void *cookie, int band); /* a POLL_ code for O_ASYNC; POLL_PRI stands for SIGURG too */
+	void (*judge)(unsigned int packet, enum library_fate fate, unsigned int other); /* as receive() counts from 0 */
 	int (*transmit)(const struct library_frame *frame); /* copies it, or refuses it with 0 */
 	void (*discard)(void *pages, unsigned long bytes); /* they become zeros, and take no memory */
 	void (*print)(const char *text, unsigned int bytes);
@@ -82,18 +102,24 @@ struct library_kernel {
 	/* Set by run(). */
 	int booted; /* calls may be made from now on */
 	unsigned long long deadline; /* when it must run again */
+	unsigned int judged; /* how many of the received packets have met their fate, or are held */
+	unsigned long long dropped_unsent; /* packets for eth0 that never reached transmit(), or that it refused */
+	int refused_parameters; /* the log says which */
 
 	void (*run)(void);
 	void (*submit)(struct library_call *call);
 	void (*resume)(struct library_call *call);
 	void (*interrupt)(struct library_call *call); /* as a signal does */
 	unsigned int (*poll)(void *file);
-	unsigned char *(*receive)(unsigned int bytes); /* room for an IPv4 packet, to be filled at once */
+	/* Room for an IPv4 packet, to be filled at once. Its TCP or UDP checksum is checked unless it is `sound`. */
+	unsigned char *(*receive)(unsigned int bytes, int sound);
+	int (*holds_unsent)(void); /* in a qdisc, or in a closed socket that still tries to deliver it */
 	/* A line for each frame, from these registers of a kernel that will not run again. */
 	const char *(*backtrace)(unsigned long ip, unsigned long sp, unsigned long bp);
 
 	/* Set before the first run(), which begins to boot. */
 	const struct library_host *host;
+	const char *parameters; /* of built-in modules, as on a command line */
 	unsigned long long seed;
 	unsigned long long realtime; /* ns since 1970, at the first `now` */
 	unsigned long long link_bits_per_second;

@@ -1,4 +1,6 @@
 # SPDX-License-Identifier: GPL-2.0-only
 ccflags-y += -Werror
 extra-y += vmlinux.lds
-obj-y += calls.o console.o cpu.o memory.o module.o nic.o setup.o string.o switch.o tasks.o time.o
+obj-y += calls.o console.o cpu.o drops.o instructions.o memory.o module.o nic.o setup.o string.o switch.o tasks.o time.o
+obj-y += tracepoints.o unsent.o vmalloc.o
+CFLAGS_tracepoints.o += -I$(srctree)/drivers/base

@@ -5,13 +5,18 @@
 #include <linux/poll.h>
 #include <linux/slab.h>
 #include <linux/syscalls.h>
+#include <net/sock.h>
 #include "library.h"
+
+WRAPPED(sock_wake_async);
+WRAPPED(sk_send_sigurg);
 
 /* An entry on a socket's wait queue, as epoll would add. */
 struct watch {
 	poll_table table;
 	wait_queue_entry_t entry;
 	wait_queue_head_t *queue;
+	struct socket *socket;
 	void *cookie;
 };
 
@@ -21,8 +26,27 @@ static int on_wake(wait_queue_entry_t *entry, unsigned int mode, int sync, void 
 {
 	__poll_t any = EPOLLIN | EPOLLPRI | EPOLLOUT | EPOLLERR | EPOLLHUP | EPOLLRDHUP;
 
-	library.host->notify(container_of(entry, struct watch, entry)->cookie, key ? key_to_poll(key) : any);
+	HOST(notify)(container_of(entry, struct watch, entry)->cookie, key ? key_to_poll(key) : any);
 	return 0;
+}
+
+/* Owners and their signals are the host's. When one is due is decided as Linux's own function does. */
+int __wrap_sock_wake_async(struct socket_wq *queue, int how, int band)
+{
+	wait_queue_entry_t *entry;
+
+	if (!queue || (how == SOCK_WAKE_WAITD && test_bit(SOCKWQ_ASYNC_WAITDATA, &queue->flags)) ||
+	    (how == SOCK_WAKE_SPACE && !test_and_clear_bit(SOCKWQ_ASYNC_NOSPACE, &queue->flags)))
+		return 0;
+	list_for_each_entry(entry, &queue->wait.head, entry) if (entry->func == on_wake)
+		HOST(signal)(container_of(entry, struct watch, entry)->cookie, band);
+	return 0;
+}
+
+void __wrap_sk_send_sigurg(struct sock *sk)
+{
+	if (sk->sk_socket)
+		__wrap_sock_wake_async(&sk->sk_socket->wq, SOCK_WAKE_URG, POLL_PRI);
 }
 
 static void enqueue(struct file *file, wait_queue_head_t *queue, poll_table *table)
@@ -45,6 +69,8 @@ static long watch_file(unsigned int fd, void *cookie, struct library_watched *wa
 	init_poll_funcptr(&watch->table, enqueue);
 	xa_store(&watches, fd, watch, GFP_KERNEL | __GFP_NOFAIL);
 	vfs_poll(file, &watch->table);
+	watch->socket = sock_from_file(file);
+	sock_set_flag(watch->socket->sk, SOCK_FASYNC);
 	*watched = (struct library_watched){ file, file_inode(file)->i_ino };
 	fput(file);
 	return 0;
@@ -56,6 +82,8 @@ static long close_file(unsigned int fd)
 
 	if (watch && watch->queue)
 		remove_wait_queue(watch->queue, &watch->entry);
+	if (watch)
+		library_note_closing(watch->socket->sk);
 	kfree(watch);
 	return sys_close(fd);
 }
@@ -112,6 +140,8 @@ long library_dispatch(const struct library_call *call)
 		return watch_file(words[0], (void *)words[1], (void *)words[2]);
 	if (call->number == LIBRARY_FILE_MODE)
 		return file_mode((void __user *)words[0]);
+	if (call->number == LIBRARY_HAS_DEFAULT_QDISC)
+		return library_has_default_qdisc();
 	if (call->nonblocking >= 0)
 		set_nonblocking(words[0], call->nonblocking);
 	handler = (unsigned long)call->number < ARRAY_SIZE(calls) ? calls[call->number] : NULL;

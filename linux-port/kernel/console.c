@@ -9,10 +9,7 @@
 
 #define FRAMES_MAX 32
 
-static void console_write(struct console *console, const char *text, unsigned int bytes)
-{
-	library.host->print(text, bytes);
-}
+static void console_write(struct console *console, const char *text, unsigned int bytes) { HOST(print)(text, bytes); }
 
 static struct console console = {
 	.name = "host",
@@ -54,7 +51,7 @@ void show_stack(struct task_struct *task, unsigned long *sp, const char *level)
 static int on_panic(struct notifier_block *block, unsigned long event, void *reason)
 {
 	console_flush_on_panic(CONSOLE_FLUSH_PENDING);
-	library.host->panic(reason, own_backtrace());
+	HOST(panic)(reason, own_backtrace());
 	return NOTIFY_DONE;
 }
 

@@ -13,6 +13,7 @@
 /* Looks at the clock with no progress before a task is taken to be spinning; and between its later stalls. */
 #define SPINS_FIRST 4096
 #define SPINS_LATER 16
+#define SPINS_ATOMIC (1 << 20) /* in an interrupt or with them off, where much honest work is done at a stretch */
 #define STALL_NS 1000
 #define LOCKUP_MS 20
 
@@ -22,9 +23,13 @@ EXPORT_SYMBOL(library_current);
 unsigned long library_irqs_enabled;
 EXPORT_SYMBOL(library_irqs_enabled);
 
-static void *host_sp, *kernel_sp;
+void *library_callee;
+void *library_host_sp, *library_stack_end; /* both null outside run() */
+
+static void *kernel_sp;
 static struct task_struct *switched_from;
 static unsigned long spins; /* since time last passed, or there was progress */
+static unsigned long atomic_spins; /* likewise */
 static u64 progress_at;
 
 /* A frame for library_switch() to pop: six registers, `start`, and a null return address. */
@@ -37,7 +42,18 @@ static void *first_frame(void *stack, void (*start)(void))
 	return top - 8;
 }
 
-static void run(void) { library_switch(&host_sp, kernel_sp); }
+static void run(void)
+{
+	library_stack_end = end_of_stack(current) + 1;
+	library_switch(&library_host_sp, kernel_sp);
+	library_host_sp = library_stack_end = NULL;
+}
+
+/* On the host's stack. */
+void library_stack_overflow(unsigned long ip, unsigned long bp)
+{
+	library.host->panic("stack overflow: a task's frames need more than its 16 KiB", library_backtrace(ip, 0, bp));
+}
 
 struct library_kernel *__init library_entry(void)
 {
@@ -50,6 +66,7 @@ struct library_kernel *__init library_entry(void)
 		.interrupt = library_interrupt,
 		.poll = library_poll,
 		.receive = library_receive,
+		.holds_unsent = library_holds_unsent,
 		.backtrace = library_backtrace,
 	};
 	return &library;
@@ -57,10 +74,13 @@ struct library_kernel *__init library_entry(void)
 
 static void leave(u64 deadline)
 {
+	if (task_stack_end_corrupted(current))
+		panic("stack overflow: corrupted stack end");
 	library_give_back_pages();
+	library_count_judged();
 	library.deadline = deadline;
-	library_switch(&kernel_sp, host_sp);
-	spins = 0;
+	library_switch(&kernel_sp, library_host_sp);
+	spins = atomic_spins = 0;
 }
 
 static void take_interrupts(void)
@@ -101,11 +121,37 @@ void arch_cpu_idle(void)
 /* A task, a call or a packet has begun. */
 void library_note_progress(void)
 {
-	spins = 0;
+	spins = atomic_spins = 0;
 	progress_at = library.now;
 }
 
+/* The loop that spins has a limit of its own. */
+void library_note_bounded_wait(void) { progress_at = library.now; }
+
 static void set_policy(int policy) { sched_setscheduler_nocheck(current, policy, &(struct sched_param){}); }
+
+static void stall(void)
+{
+	if (library.now - progress_at > LOCKUP_MS * NSEC_PER_MSEC)
+		panic("soft lockup: a task has spun for %d ms", LOCKUP_MS);
+	library_wait(library.now + STALL_NS);
+}
+
+/* Nothing else can run meanwhile, so there is nobody to give way to. */
+static void maybe_spinning_atomically(void)
+{
+	if (likely(++atomic_spins < SPINS_ATOMIC) || !library_host_sp || !library.booted)
+		return;
+	if (atomic_spins == SPINS_ATOMIC)
+		progress_at = library.now;
+	if (atomic_spins % SPINS_LATER == 0) {
+		unsigned long looks = atomic_spins;
+
+		atomic_spins = 0; /* the interrupts that are taken look at the clock too */
+		stall();
+		atomic_spins = looks;
+	}
+}
 
 /*
  * Computation takes no time, so a loop that waits for the clock must be stopped for time to pass. On a real
@@ -115,7 +161,9 @@ void library_maybe_spinning(void)
 {
 	bool known = current->policy == SCHED_IDLE;
 
-	if (irqs_disabled() || in_serving_softirq() || is_idle_task(current))
+	if (irqs_disabled() || in_serving_softirq())
+		return maybe_spinning_atomically();
+	if (is_idle_task(current) || !library_host_sp)
 		return;
 	if (likely(++spins < (known ? SPINS_LATER : SPINS_FIRST)) || !library.booted)
 		return;
@@ -123,9 +171,7 @@ void library_maybe_spinning(void)
 		set_policy(SCHED_IDLE);
 		progress_at = library.now;
 	}
-	if (library.now - progress_at > LOCKUP_MS * NSEC_PER_MSEC)
-		panic("soft lockup: a task has spun for %d ms", LOCKUP_MS);
-	library_wait(library.now + STALL_NS);
+	stall();
 }
 
 void library_stop_spinning(void)
@@ -156,6 +202,7 @@ struct task_struct *__switch_to(struct task_struct *from, struct task_struct *to
 	library_note_progress();
 	switched_from = from;
 	library_current = to;
+	library_stack_end = end_of_stack(to) + 1;
 	library_switch(&from->thread.sp, to->thread.sp);
 	return switched_from;
 }

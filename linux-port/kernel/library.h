@@ -3,15 +3,29 @@
 #include <linux/types.h>
 #include "../interface.h"
 
+struct net_device;
+struct sk_buff;
+struct sock;
+
 extern struct library_kernel library;
+
+/* For calling one of the host's functions, as in HOST(print)(text, bytes). */
+#define HOST(name) (library_callee = library.host->name, (typeof(library.host->name))(void *)library_call_host)
+extern void *library_callee;
+extern char library_call_host[];
+
+/* For a function of Linux's that the linker puts one of ours in front of. */
+#define WRAPPED(name) typeof(name) __real_##name, __wrap_##name
 
 /* cpu.c */
 struct library_kernel *library_entry(void);
 void library_switch(void **save_sp, void *sp);
 void library_wait(u64 deadline);
 void library_note_progress(void);
+void library_note_bounded_wait(void);
 void library_maybe_spinning(void);
 void library_stop_spinning(void);
+void library_stack_overflow(unsigned long ip, unsigned long bp);
 
 /* tasks.c */
 void library_submit(struct library_call *call);
@@ -28,13 +42,28 @@ extern u64 library_timer_due;
 void library_timer_interrupt(void);
 
 /* nic.c */
-unsigned char *library_receive(unsigned int bytes);
+extern struct net_device *library_nic;
+unsigned char *library_receive(unsigned int bytes, int sound);
 void library_nic_interrupt(void);
+void library_count_judged(void);
+bool library_has_default_qdisc(void);
+
+/* drops.c */
+void library_mark_received(struct sk_buff *skb);
+void library_mark_outgoing(struct sk_buff *skb);
+unsigned int library_number_of(const struct sk_buff *skb);
+
+/* unsent.c */
+void library_note_closing(struct sock *sk);
+int library_holds_unsent(void);
 
 /* memory.c */
 void library_init_memory(void);
 void library_promise_memory(void);
 void library_give_back_pages(void);
+void *library_take_blocks(unsigned long count);
+void library_return_blocks(const void *first);
+unsigned long library_blocks_at(const void *address);
 
 /* console.c */
 const char *library_backtrace(unsigned long ip, unsigned long sp, unsigned long bp);

@@ -30,6 +30,9 @@ static struct {
 } states[PAGES_MAX / BITS_PER_LONG];
 static u64 next_sweep;
 
+/* The largest blocks that were taken whole, in runs from the top. Each holds how many of its run are left. */
+static u8 runs[PAGES_MAX / MAX_ORDER_NR_PAGES];
+
 static struct zone *the_zone(void) { return &NODE_DATA(0)->node_zones[ZONE_NORMAL]; }
 
 static void __ref describe_pages(unsigned long first, unsigned long end)
@@ -41,15 +44,51 @@ static void __ref describe_pages(unsigned long first, unsigned long end)
 		__init_single_page(pfn_to_page(first), first, ZONE_NORMAL, 0);
 }
 
+static void __noreturn out_of_memory_for_good(void)
+{
+	panic("out of memory: its sockets and modules need more than the 1 GiB that a kernel has");
+}
+
 static void __ref grow(void)
 {
 	unsigned long first = max_pfn;
 
-	if (first == PAGES_MAX)
-		panic("out of memory: its sockets and modules need more than the 1 GiB that a kernel has");
+	if (first == PAGES_MAX || runs[first / MAX_ORDER_NR_PAGES])
+		out_of_memory_for_good();
 	describe_pages(first, first + MAX_ORDER_NR_PAGES);
 	atomic_long_sub(MAX_ORDER_NR_PAGES, &the_zone()->managed_pages);
 	__free_pages_core(pfn_to_page(first), MAX_PAGE_ORDER, MEMINIT_EARLY);
+}
+
+/* Zeroed and adjacent. They lie beyond all that the page allocator has been given. */
+void *__ref library_take_blocks(unsigned long count)
+{
+	unsigned long first = ARRAY_SIZE(runs), found = 0;
+
+	for (; found < count; found = runs[--first] ? 0 : found + 1)
+		if (first == max_pfn / MAX_ORDER_NR_PAGES)
+			return NULL;
+	for (unsigned long block = 0; block < count; block++)
+		runs[first + block] = count - block;
+	for (unsigned long pfn = first * MAX_ORDER_NR_PAGES; pfn < (first + count) * MAX_ORDER_NR_PAGES; pfn++)
+		__init_single_page(pfn_to_page(pfn), pfn, ZONE_NORMAL, 0);
+	return pfn_to_virt(first * MAX_ORDER_NR_PAGES);
+}
+
+/* 0 for any other memory. */
+unsigned long library_blocks_at(const void *address)
+{
+	unsigned long block = virt_to_pfn(address) / MAX_ORDER_NR_PAGES;
+
+	return block < ARRAY_SIZE(runs) ? runs[block] : 0;
+}
+
+void library_return_blocks(const void *first)
+{
+	unsigned long count = library_blocks_at(first);
+
+	memset(&runs[virt_to_pfn(first) / MAX_ORDER_NR_PAGES], 0, count);
+	HOST(discard)((void *)first, PFN_PHYS(count * MAX_ORDER_NR_PAGES));
 }
 
 void __init library_init_memory(void)
@@ -64,7 +103,7 @@ void __init library_init_memory(void)
 
 	/* These two move to where they can grow. */
 	memblock_free(mem_map, pages * sizeof(struct page));
-	library.host->discard(mem_map, pages * sizeof(struct page));
+	HOST(discard)(mem_map, pages * sizeof(struct page));
 	mem_map = NODE_DATA(0)->node_mem_map = __va(PFN_PHYS(PAGES_MAX));
 	the_zone()->pageblock_flags = block_flags;
 	describe_pages(0, pages);
@@ -87,6 +126,17 @@ static int __init keep_no_reserve(void)
 	return 0;
 }
 postcore_initcall_sync(keep_no_reserve);
+
+/* MPTCP falls back to TCP when a bucket of this table is full, so it has the size that 16 GB of memory give it. */
+WRAPPED(alloc_large_system_hash);
+void *__init __wrap_alloc_large_system_hash(const char *name, unsigned long bucket_bytes, unsigned long entries,
+					    int scale, int flags, unsigned int *shift, unsigned int *mask,
+					    unsigned long least, unsigned long most)
+{
+	if (!strcmp(name, "MPTCP token"))
+		entries = SZ_16K;
+	return __real_alloc_large_system_hash(name, bucket_bytes, entries, scale, flags, shift, mask, least, most);
+}
 
 void free_initmem(void) {}
 
@@ -127,6 +177,6 @@ void library_give_back_pages(void)
 		word->freed_earlier = word->freed_lately;
 		word->freed_lately = 0;
 		for_each_set_bitrange(first, end, &idle, BITS_PER_LONG)
-			library.host->discard(pfn_to_virt(index * BITS_PER_LONG + first), PFN_PHYS(end - first));
+			HOST(discard)(pfn_to_virt(index * BITS_PER_LONG + first), PFN_PHYS(end - first));
 	}
 }

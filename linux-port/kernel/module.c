@@ -7,7 +7,7 @@
 #include <linux/unaligned.h>
 #include "library.h"
 
-enum { R_NONE = 0, R_64 = 1, R_PC32 = 2, R_PLT32 = 4, R_PC64 = 24 };
+enum { R_NONE = 0, R_64 = 1, R_PC32 = 2, R_PLT32 = 4, R_GOTPCREL = 9, R_PC64 = 24, R_GOTPCRELX = 41 };
 
 /* Without an MMU these are ignored, but they may not be zero. */
 struct execmem_info *__init execmem_arch_setup(void)
@@ -36,11 +36,18 @@ int apply_relocate_add(Elf_Shdr *sections, const char *names, unsigned int symbo
 		case R_PC64:
 			put_unaligned(value - (u64)place, (u64 *)place);
 			break;
+		case R_GOTPCREL:
+		case R_GOTPCRELX: /* the call of mcount, which is made direct as a linker would */
+			if (memcmp(place - 2, "\xff\x15", 2))
+				goto unsupported;
+			memcpy(place - 2, "\x67\xe8", 2);
+			fallthrough;
 		case R_PC32:
 		case R_PLT32:
 			put_unaligned(value - (u64)place, (u32 *)place);
 			break;
 		default:
+		unsupported:
 			pr_err("%s: relocation %llu is not supported\n", module->name, ELF64_R_TYPE(entry->r_info));
 			return -ENOEXEC;
 		}
@@ -54,7 +61,7 @@ int module_finalize(const Elf_Ehdr *header, const Elf_Shdr *sections, struct mod
 
 	for (const Elf_Shdr *section = sections; section < sections + header->e_shnum; section++)
 		if (section->sh_size && within_module(section->sh_addr, module))
-			library.host->place_section(module->name, names + section->sh_name, section->sh_addr);
+			HOST(place_section)(module->name, names + section->sh_name, section->sh_addr);
 	return 0;
 }
 
@@ -67,6 +74,6 @@ int __wrap___request_module(bool wait, const char *format, ...)
 	va_start(arguments, format);
 	vsnprintf(name, sizeof(name), format, arguments);
 	va_end(arguments);
-	library.host->miss_module(name);
+	HOST(miss_module)(name);
 	return -ENOENT;
 }

@@ -1,20 +1,22 @@
 // SPDX-License-Identifier: GPL-2.0-only
 /*
  * The driver of eth0. The card is the host's: it cuts up and times packets, and decides when to interrupt. Its link
- * carries bare IPv4 packets, with no checksums. A sent buffer is freed only once it has left, so byte queue limits,
- * TCP small queues and the qdisc all feel the link's rate and its pauses.
+ * carries bare IPv4 packets. A sent buffer is freed only once it has left, so byte queue limits, TCP small queues and
+ * the qdisc all feel the link's rate and its pauses.
  */
 #include <linux/etherdevice.h>
 #include <linux/ethtool.h>
 #include <linux/ip.h>
 #include <linux/tcp.h>
+#include <net/inet_ecn.h>
 #include <net/ip.h>
+#include <net/sch_generic.h>
 #include "library.h"
 
 /* With every segment's headers, as real drivers count for byte queue limits. A qdisc may compare its own count. */
 #define SENT_BYTES(skb) (*(unsigned int *)(skb)->cb)
 
-static struct net_device *nic;
+struct net_device *library_nic;
 static struct napi_struct napi;
 static struct sk_buff_head arrived;
 static unsigned int taken; /* of library.received */
@@ -26,9 +28,16 @@ static struct {
 
 static u16 select_queue(struct net_device *device, struct sk_buff *skb, struct net_device *subordinate)
 {
+	const struct library_call *call = in_task() ? current->thread.call : NULL;
 	u8 room, *tos = skb_header_pointer(skb, ETH_HLEN + offsetof(struct iphdr, tos), 1, &room);
 
-	return tos ? *tos >> 5 : 0;
+	library_mark_outgoing(skb);
+	if (!tos)
+		return 0;
+	if (*tos > INET_ECN_MASK || !call || !call->tos || skb_ensure_writable(skb, ETH_HLEN + sizeof(struct iphdr)))
+		return *tos >> 5;
+	ipv4_change_dsfield((struct iphdr *)(skb->data + ETH_HLEN), INET_ECN_MASK, call->tos);
+	return call->tos >> 5;
 }
 
 static bool hand_over(struct sk_buff *skb, unsigned int queue)
@@ -44,18 +53,20 @@ static bool hand_over(struct sk_buff *skb, unsigned int queue)
 	for (int i = 0; i < shared->nr_frags; i++)
 		pieces[1 + i] =
 			(struct library_piece){ skb_frag_address(&shared->frags[i]), skb_frag_size(&shared->frags[i]) };
-	if (skb->ip_summed == CHECKSUM_PARTIAL)
-		frame.checksum_at = skb_checksum_start_offset(skb) + skb->csum_offset - ETH_HLEN;
+	if (skb->ip_summed == CHECKSUM_PARTIAL) {
+		frame.checksum_from = skb_checksum_start_offset(skb) - ETH_HLEN;
+		frame.checksum_at = frame.checksum_from + skb->csum_offset;
+	}
 	if (shared->gso_size) { /* Like hardware, this takes any transport header for TCP's. */
 		frame.segment_bytes = shared->gso_size;
 		frame.header_bytes = skb_tcp_all_headers(skb) - ETH_HLEN;
 	}
 	skb_tx_timestamp(skb);
-	if (!library.host->transmit(&frame))
+	if (!HOST(transmit)(&frame))
 		return false;
-	nic->stats.tx_packets += max_t(u16, shared->gso_segs, 1);
+	library_nic->stats.tx_packets += max_t(u16, shared->gso_segs, 1);
 	SENT_BYTES(skb) = skb->len + (max_t(u16, shared->gso_segs, 1) - 1) * (ETH_HLEN + frame.header_bytes);
-	nic->stats.tx_bytes += SENT_BYTES(skb);
+	library_nic->stats.tx_bytes += SENT_BYTES(skb);
 	return true;
 }
 
@@ -64,14 +75,14 @@ static netdev_tx_t transmit(struct sk_buff *skb, struct net_device *device)
 	unsigned int queue = skb_get_queue_mapping(skb);
 
 	if (!hand_over(skb, queue)) {
-		nic->stats.tx_dropped++;
+		library_nic->stats.tx_dropped++;
 		dev_kfree_skb_any(skb);
 		return NETDEV_TX_OK;
 	}
 	library_note_progress();
 	__skb_queue_tail(&queues[queue].leaving, skb);
 	__set_bit(queue, &busy_queues);
-	netdev_tx_sent_queue(netdev_get_tx_queue(nic, queue), SENT_BYTES(skb));
+	netdev_tx_sent_queue(netdev_get_tx_queue(library_nic, queue), SENT_BYTES(skb));
 	return NETDEV_TX_OK;
 }
 
@@ -87,17 +98,19 @@ static void free_sent(unsigned int queue, int budget)
 	}
 	if (skb_queue_empty(&queues[queue].leaving))
 		__clear_bit(queue, &busy_queues);
-	netdev_tx_completed_queue(netdev_get_tx_queue(nic, queue), packets, bytes);
+	netdev_tx_completed_queue(netdev_get_tx_queue(library_nic, queue), packets, bytes);
 }
 
 /* On the host's stack. A buffer that is a piece of a page is one that receive offload can join without copying. */
-unsigned char *library_receive(unsigned int bytes)
+unsigned char *library_receive(unsigned int bytes, int sound)
 {
 	unsigned int ahead = NET_SKB_PAD + NET_IP_ALIGN, room = SKB_HEAD_ALIGN(ahead + ETH_HLEN + bytes);
 	struct sk_buff *skb = room <= PAGE_FRAG_CACHE_MAX_SIZE ? build_skb(netdev_alloc_frag(room), room)
 							       : alloc_skb(ahead + ETH_HLEN + bytes, GFP_ATOMIC);
 
 	skb_reserve(skb, ahead);
+	skb->ip_summed = sound ? CHECKSUM_UNNECESSARY : CHECKSUM_COMPLETE;
+	library_mark_received(skb);
 	__skb_queue_tail(&arrived, skb);
 	return __skb_put(skb, ETH_HLEN + bytes) + ETH_HLEN;
 }
@@ -107,19 +120,21 @@ static void pass_up(struct sk_buff *skb)
 	struct ethhdr *ethernet = (void *)skb->data;
 	struct iphdr *ip = (void *)(ethernet + 1);
 
-	if (!netif_running(nic)) {
-		nic->stats.rx_dropped++;
-		return kfree_skb(skb);
+	if (!netif_running(library_nic)) {
+		library_nic->stats.rx_dropped++;
+		return kfree_skb_reason(skb, SKB_DROP_REASON_DEV_READY);
 	}
-	ether_addr_copy(ethernet->h_dest, nic->dev_addr);
-	ether_addr_copy(ethernet->h_source, nic->dev_addr);
+	ether_addr_copy(ethernet->h_dest, library_nic->dev_addr);
+	ether_addr_copy(ethernet->h_source, library_nic->dev_addr);
 	memcpy(ethernet->h_source + 2, &ip->saddr, sizeof(ip->saddr));
 	ethernet->h_proto = htons(ETH_P_IP);
-	ip_send_check(ip);
-	nic->stats.rx_packets++;
-	nic->stats.rx_bytes += skb->len;
-	skb->protocol = eth_type_trans(skb, nic);
-	skb->ip_summed = CHECKSUM_UNNECESSARY;
+	library_nic->stats.rx_packets++;
+	library_nic->stats.rx_bytes += skb->len;
+	skb->protocol = eth_type_trans(skb, library_nic);
+	if (skb->ip_summed == CHECKSUM_COMPLETE) { /* so UDP refuses a bad one now, and not when it is read */
+		skb->csum = csum_partial(ip, skb->len, 0);
+		skb->csum_complete_sw = 1;
+	}
 	napi_gro_receive(&napi, skb);
 }
 
@@ -128,6 +143,8 @@ static int poll(struct napi_struct *napi, int budget)
 	unsigned long busy = busy_queues, queue;
 	int count = 0;
 
+	if (test_bit(NAPI_STATE_IN_BUSY_POLL, &napi->state))
+		library_note_bounded_wait();
 	for_each_set_bit(queue, &busy, LIBRARY_QUEUES)
 		free_sent(queue, budget);
 	for (; count < budget && taken != library.received; count++, taken++)
@@ -135,6 +152,32 @@ static int poll(struct napi_struct *napi, int budget)
 	if (count < budget)
 		napi_complete_done(napi, count);
 	return count;
+}
+
+/* Receive offload may keep packets beyond a poll. */
+void library_count_judged(void)
+{
+	unsigned int waiting = 0;
+	unsigned long bucket;
+	struct sk_buff *skb;
+
+	if (library.judged == taken || in_serving_softirq() || local_softirq_pending() & BIT(NET_RX_SOFTIRQ))
+		return;
+	for_each_set_bit(bucket, &napi.gro_bitmask, GRO_HASH_BUCKETS)
+		list_for_each_entry(skb, &napi.gro_hash[bucket].list, list) waiting =
+			max(waiting, taken - library_number_of(skb));
+	if (!napi.rx_count && waiting < taken - library.judged)
+		library.judged = taken - waiting;
+}
+
+/* Linux falls back to another, if the default does not start. */
+bool library_has_default_qdisc(void)
+{
+	for (int queue = 0; queue < LIBRARY_QUEUES; queue++)
+		if (rcu_dereference_raw(netdev_get_tx_queue(library_nic, queue)->qdisc_sleeping)->ops !=
+		    default_qdisc_ops)
+			return false;
+	return true;
 }
 
 void library_nic_interrupt(void)
@@ -165,32 +208,32 @@ static int __init nic_init(void)
 {
 	netdev_features_t unwanted = library.receive_offload ? 0 : NETIF_F_GRO;
 
-	nic = alloc_etherdev_mqs(0, LIBRARY_QUEUES, 1);
+	library_nic = alloc_etherdev_mqs(0, LIBRARY_QUEUES, 1);
 	__skb_queue_head_init(&arrived);
-	nic->netdev_ops = &operations;
-	nic->ethtool_ops = &tool_operations;
-	nic->flags |= IFF_NOARP;
-	nic->mtu = nic->max_mtu = library.mtu;
-	nic->features = NETIF_F_SG | NETIF_F_HW_CSUM | NETIF_F_RXCSUM;
+	library_nic->netdev_ops = &operations;
+	library_nic->ethtool_ops = &tool_operations;
+	library_nic->flags |= IFF_NOARP;
+	library_nic->mtu = library_nic->max_mtu = library.mtu;
+	library_nic->features = NETIF_F_SG | NETIF_F_HW_CSUM | NETIF_F_RXCSUM;
 	if (library.segmentation_offload) {
-		nic->hw_features = NETIF_F_TSO | NETIF_F_TSO6 | NETIF_F_TSO_ECN;
-		nic->features |= nic->hw_features;
+		library_nic->hw_features = NETIF_F_TSO | NETIF_F_TSO6 | NETIF_F_TSO_ECN;
+		library_nic->features |= library_nic->hw_features;
 	} else {
-		netif_set_tso_max_segs(nic, 1);
+		netif_set_tso_max_segs(library_nic, 1);
 		unwanted |= NETIF_F_GSO;
 	}
-	netif_napi_add(nic, &napi, poll);
-	if (register_netdev(nic))
+	netif_napi_add(library_nic, &napi, poll);
+	if (register_netdev(library_nic))
 		panic("cannot register eth0");
-	nic->wanted_features &= ~unwanted;
-	nic->features &= ~unwanted;
+	library_nic->wanted_features &= ~unwanted;
+	library_nic->features &= ~unwanted;
 	for (int queue = 0; queue < LIBRARY_QUEUES; queue++) {
 		__skb_queue_head_init(&queues[queue].leaving);
-		netdev_get_tx_queue(nic, queue)->dql.max_limit = library.queue_bytes;
+		netdev_get_tx_queue(library_nic, queue)->dql.max_limit = library.queue_bytes;
 	}
 	napi_enable(&napi);
-	netif_carrier_off(nic); /* only a change makes the link's state known */
-	netif_carrier_on(nic);
+	netif_carrier_off(library_nic); /* only a change makes the link's state known */
+	netif_carrier_on(library_nic);
 	return 0;
 }
 device_initcall(nic_init);

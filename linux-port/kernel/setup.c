@@ -2,11 +2,13 @@
 /* Booting, randomness, and the hooks that every architecture must have. */
 #include <linux/delay.h>
 #include <linux/mm.h>
+#include <linux/moduleparam.h>
 #include <linux/ptrace.h>
 #include <linux/random.h>
 #include <linux/reboot.h>
 #include <linux/sched/debug.h>
 #include <linux/seq_file.h>
+#include <linux/slab.h>
 #include <asm/archrandom.h>
 #include <asm/sections.h>
 #include <asm/setup.h>
@@ -32,6 +34,18 @@ void __init setup_arch(char **command_line)
 	setup_initial_init_mm(_stext, _etext, _edata, _end);
 	library_init_memory();
 }
+
+/* Before any module starts. On the command line itself, a bad value would only be mentioned in the log. */
+static int __init set_parameters(void)
+{
+	char *words = kstrdup(library.parameters, GFP_KERNEL | __GFP_NOFAIL);
+
+	library.refused_parameters =
+		parse_args("host.linux.parameters", words, __start___param, __stop___param - __start___param, SHRT_MIN,
+			   SHRT_MAX, NULL, NULL) != NULL;
+	return 0;
+}
+early_initcall(set_parameters);
 
 /* This is the first hook after the kernel has counted its memory. */
 void __init init_IRQ(void) { library_promise_memory(); }

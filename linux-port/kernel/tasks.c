@@ -49,7 +49,7 @@ static bool reach(const void __user *address, unsigned long bytes, bool writes)
 	struct library_call *call = in_task() ? current->thread.call : NULL;
 
 	while (call) {
-		enum library_reach answer = library.host->reach(call, (const void __force *)address, bytes, writes);
+		enum library_reach answer = HOST(reach)(call, (const void __force *)address, bytes, writes);
 
 		if (likely(answer != LIBRARY_LATER) || pagefault_disabled())
 			return answer == LIBRARY_REACHED;
@@ -107,7 +107,7 @@ static void carry_out(struct library_call *call)
 	tasks_without_call++;
 	call->done = 1;
 	if (call->awaited)
-		library.host->finish(call);
+		HOST(finish)(call);
 }
 
 static void sleep_until_needed(void)

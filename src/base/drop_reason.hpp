@@ -19,12 +19,13 @@ enum class DropReason : uint8_t {
   kPortClosed,
   kBadPacket,
   kReassembly,
+  kDiscarded,
 };
 
 constexpr std::string_view name_of(DropReason reason) {
-  constexpr std::string_view kNames[] = {"queue_full",  "no_route",  "ttl_expired", "link_down",
-                                         "switch_down", "link_loss", "socket_full", "port_closed",
-                                         "bad_packet",  "reassembly"};
+  constexpr std::string_view kNames[] = {"queue_full",  "no_route",   "ttl_expired", "link_down",
+                                         "switch_down", "link_loss",  "socket_full", "port_closed",
+                                         "bad_packet",  "reassembly", "discarded"};
   return static_cast<size_t>(reason) < std::size(kNames) ? kNames[static_cast<size_t>(reason)] : "unknown";
 }
 

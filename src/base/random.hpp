@@ -26,6 +26,7 @@ class Random {
   constexpr explicit Random(uint64_t key) : state_(mix(key)) {}
 
   constexpr uint64_t next() { return mix(state_ += kGoldenRatio); }
+  constexpr void skip(uint64_t draws) { state_ += draws * kGoldenRatio; }
 
   // Uniform in [0, bound).
   constexpr uint64_t below(uint64_t bound) { return static_cast<__uint128_t>(next()) * bound >> 64; }

@@ -1,33 +1,55 @@
 #include "contract/headers.hpp"
 
 namespace slowlight::contract {
+namespace {
 
+uint16_t fold(uint64_t sum) {
+  while (sum >> 16) sum = (sum & 0xffff) + (sum >> 16);
+  return sum;
+}
+
+}  // namespace
+
+// The sum is the same in either byte order, so most of it is taken in the machine's.
 uint16_t internet_checksum(const uint8_t* bytes, uint32_t count, uint64_t sum) {
+  uint64_t low = 0, high = 0;
+  for (uint64_t word = 0; count >= sizeof word; count -= sizeof word, bytes += sizeof word) {
+    __builtin_memcpy(&word, bytes, sizeof word);
+    low += static_cast<uint32_t>(word);
+    high += word >> 32;
+  }
+  sum += __builtin_bswap16(fold(low + high));
   for (; count >= 2; count -= 2, bytes += 2) sum += header_at<Be16>(bytes);
   if (count == 1) sum += bytes[0] << 8;
-  while (sum >> 16) sum = (sum & 0xffff) + (sum >> 16);
-  return ~sum;
+  return ~fold(sum);
+}
+
+bool has_wrong_checksum(const uint8_t* packet, uint32_t bytes) {
+  if (!has_own_checksum(packet, bytes)) return false;
+  const auto& ip = header_at<IpHeader>(packet);
+  const uint8_t* body = packet + ip.header_bytes();
+  uint32_t covered = bytes - ip.header_bytes();
+  if (ip.protocol == kProtocolUdp && header_at<UdpHeader>(body).bytes < covered)
+    covered = header_at<UdpHeader>(body).bytes;
+  return internet_checksum(body, covered, pseudo_header_sum(ip, covered)) != 0;
+}
+
+void finish_transport_checksum(uint8_t* packet, uint32_t bytes) {
+  if (!leaves_checksum(packet, bytes)) return;
+  const auto& ip = header_at<IpHeader>(packet);
+  const uint32_t body_bytes = bytes - ip.header_bytes();
+  const uint16_t sum =
+      internet_checksum(packet + ip.header_bytes(), body_bytes, pseudo_header_sum(ip, body_bytes));
+  header_at<Be16>(packet + checksum_place(ip, bytes)) =
+      sum == 0 && ip.protocol == kProtocolUdp ? 0xffff : sum;  // to UDP, zero means "none"
 }
 
 void finish_checksums(uint8_t* packet, uint32_t bytes) {
+  finish_transport_checksum(packet, bytes);
   auto& ip = header_at<IpHeader>(packet);
-  const bool wants_udp_checksum = ip.checksum != IpHeader::kNoUdpChecksum;
+  const bool is_damaged = ip.checksum == IpHeader::kDamaged;
   ip.checksum = 0;
-  ip.checksum = internet_checksum(packet, ip.header_bytes());
-  if (ip.is_fragment()) return;
-
-  uint8_t* body = packet + ip.header_bytes();
-  const uint32_t body_bytes = bytes - ip.header_bytes();
-  Be16* checksum = nullptr;
-  if (ip.protocol == kProtocolUdp && wants_udp_checksum && body_bytes >= sizeof(UdpHeader))
-    checksum = &header_at<UdpHeader>(body).checksum;
-  if (ip.protocol == kProtocolTcp && body_bytes >= sizeof(TcpHeader))
-    checksum = &header_at<TcpHeader>(body).checksum;
-  if (!checksum || *checksum != 0) return;
-
-  const uint64_t pseudo_header = uint64_t{ip.source} + ip.destination + ip.protocol + body_bytes;
-  const uint16_t sum = internet_checksum(body, body_bytes, pseudo_header);
-  *checksum = sum == 0 && ip.protocol == kProtocolUdp ? 0xffff : sum;  // to UDP, zero means "none"
+  if (ip.header_bytes() <= bytes) ip.checksum = internet_checksum(packet, ip.header_bytes()) ^ is_damaged;
 }
 
 }  // namespace slowlight::contract

@@ -2,6 +2,7 @@
 // read or written, and have no alignment, so a header can be laid over any bytes.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 namespace slowlight::contract {
@@ -38,13 +39,22 @@ inline constexpr uint8_t kEcnCongested = 3;
 
 constexpr uint32_t tos_priority(uint8_t tos) { return tos >> 5; }
 
+// Of a socket's new TOS. QUIC libraries switch the ECN bits on and off by writing the whole byte, and mean no
+// priority by that.
+constexpr bool names_priority(uint8_t tos, uint8_t before) {
+  return tos > kEcnMask || (tos == 0 && (before & kEcnMask) == 0);
+}
+
 struct [[gnu::may_alias]] IpHeader {
   static constexpr uint8_t kPlain = 0x45;  // version 4, no options
   static constexpr uint16_t kDontFragment = 0x4000;
   static constexpr uint16_t kMoreFragments = 0x2000;
   static constexpr uint16_t kOffsetMask = 0x1fff;  // in units of 8 bytes
-  // On the link, where `checksum` has no other use: the sender wants no UDP checksum filled in.
-  static constexpr uint16_t kNoUdpChecksum = 0xffff;
+  // Switches change the header, so on the link `checksum` is one of these, or zero. Zero leaves it to the
+  // receiver to fill in a TCP or UDP checksum that is zero too.
+  static constexpr uint16_t kNoUdpChecksum = 0xffff;  // the sender wants none
+  static constexpr uint16_t kAsSent = 0xfffe;         // Linux has written all checksums, rightly or not
+  static constexpr uint16_t kDamaged = 0xfffd;        // likewise, and this header's was wrong
 
   uint8_t version_and_words;
   uint8_t tos;
@@ -115,8 +125,45 @@ const Header& header_at(const uint8_t* bytes) {
 // The Internet checksum of RFC 1071. It is zero over bytes that hold their own correct checksum.
 uint16_t internet_checksum(const uint8_t* bytes, uint32_t count, uint64_t sum = 0);
 
-// The stack leaves IP, UDP and TCP checksums zero, as it would for a NIC that offloads them. This fills them
-// in, for a reader of whole packets. A UDP or TCP checksum that the sender did set is left alone.
+// Where the checksum lies in a whole TCP segment or UDP datagram, from the IP header's start. Otherwise 0.
+inline uint32_t checksum_place(const IpHeader& ip, uint32_t bytes) {
+  const uint32_t body = ip.header_bytes();
+  if (ip.is_fragment() || body < sizeof ip) return 0;
+  if (ip.protocol == kProtocolUdp && bytes >= body + sizeof(UdpHeader))
+    return body + offsetof(UdpHeader, checksum);
+  if (ip.protocol == kProtocolTcp && bytes >= body + sizeof(TcpHeader))
+    return body + offsetof(TcpHeader, checksum);
+  return 0;
+}
+
+inline uint64_t pseudo_header_sum(const IpHeader& ip, uint32_t body_bytes) {
+  return uint64_t{ip.source} + ip.destination + ip.protocol + body_bytes;
+}
+
+// Of a packet in its form on the link, and by its headers alone: whether its TCP or UDP checksum...
+// ...was left to the NIC. Such a packet is sound.
+inline bool leaves_checksum(const uint8_t* packet, uint32_t bytes) {
+  const auto& ip = header_at<IpHeader>(packet);
+  const uint32_t place = checksum_place(ip, bytes);
+  return place != 0 && header_at<Be16>(packet + place) == 0 && ip.checksum != IpHeader::kAsSent &&
+         ip.checksum != IpHeader::kDamaged &&
+         (ip.checksum != IpHeader::kNoUdpChecksum || ip.protocol != kProtocolUdp);
+}
+
+// ...was written by its sender, and so must be checked.
+inline bool has_own_checksum(const uint8_t* packet, uint32_t bytes) {
+  const auto& ip = header_at<IpHeader>(packet);
+  const uint32_t place = checksum_place(ip, bytes);
+  return place != 0 && (header_at<Be16>(packet + place) != 0 ||
+                        (ip.checksum == IpHeader::kAsSent && ip.protocol == kProtocolTcp));
+}
+
+bool has_wrong_checksum(const uint8_t* packet, uint32_t bytes);
+
+// Fills in the TCP or UDP checksum, if it was left to the NIC.
+void finish_transport_checksum(uint8_t* packet, uint32_t bytes);
+
+// That and the IP header's, which turns a packet's form on the link into the one that a real link carries.
 void finish_checksums(uint8_t* packet, uint32_t bytes);
 
 }  // namespace slowlight::contract

@@ -26,7 +26,9 @@ struct KernelConfig {
 
   const char* image;
   std::span<const Module> modules;
-  std::span<const Write> writes;  // after the modules are loaded, and before the interfaces come up
+  const char* built_in_parameters;    // as on a command line
+  std::span<const Write> parameters;  // of all modules, only to be read back
+  std::span<const Write> writes;      // after the modules are loaded, and before the interfaces come up
   Duration interrupt_delay;
   bool segmentation_offload;
   bool receive_offload;

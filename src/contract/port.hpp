@@ -121,7 +121,8 @@ struct HostConfig {
   bool debugged;          // by `slowlight replay`: see runtime/debug/
   bool fast_path;         // false in some tests: every call traps, the vDSO's too
   bool has_traffic;
-  bool trims;  // some switch may
+  bool trims;   // some switch may
+  bool drains;  // after its last program, it counts as running until it has nothing left to send
   NetSettings net;
   TcpWatch tcp_watch;
   uint32_t program_count;  // may be 0
@@ -129,7 +130,7 @@ struct HostConfig {
   const KernelConfig* kernel;  // null if its stack is the model
 };
 
-// A whole IP packet, with TOS, TTL and total length as the fabric left them. Checksums are not kept up.
+// A whole IP packet, with TOS, TTL and total length as the fabric left them. For checksums see IpHeader.
 // Its bytes last until the activation ends.
 //
 // With no bytes it is a PFC pause frame: from `time` until the next one, the NIC starts no packet of a
@@ -260,6 +261,7 @@ struct Port {
   uint32_t programs_alive;  // processes that run, plus programs yet to start
   uint32_t pool_reach;      // above the index of every large buffer taken since the worker last cleared it
   PollingTotals polling;
+  VirtualTime unjudged_from;  // Linux's stack has yet to take or drop the arrivals from this time on
 
   // Between runtime/link/ and supervisor/.
   uint32_t last_slot;  // no process has ever had a higher one
@@ -280,7 +282,8 @@ struct Port {
   Departure departures[kDeparturesMax];
   Arrival arrivals[kArrivalsMax];
   HostDrop drops[kDropsMax];
-  VirtualTime last_exit;  // of a process; kept by the host
+  VirtualTime last_exit;    // of a process; kept by the host
+  uint64_t dropped_unsent;  // packets, by Linux's stack since time zero
   HostConfig config;
   ProcessSlot processes[kProcessesMax];
 

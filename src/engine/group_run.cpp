@@ -125,7 +125,7 @@ class GroupRun {
         meter.add(
             {packet.time, packet.body.head, packet.sequence, packet.source, packet.bytes, packet.flags});
     }
-    meter.end(horizon_, workspace_);
+    meter.end(horizon_, activation.unjudged_from, workspace_);
   }
 
   void end_deliveries() {

@@ -10,6 +10,8 @@ namespace {
 
 using Sysctls = decltype(LinuxSettings::sysctls);
 
+constexpr std::string_view kQdiscPath = "net/core/default_qdisc";
+
 bool is_name(std::string_view text, std::string_view punctuation) {
   return !text.empty() && std::ranges::all_of(text, [&](unsigned char letter) {
     return std::isalnum(letter) != 0 || punctuation.find(static_cast<char>(letter)) != punctuation.npos;
@@ -30,6 +32,17 @@ void set_sysctl(Sysctls& sysctls, const std::string& path, const std::string& va
   sysctls.emplace_back(path, value);
 }
 
+void check_qdisc(const Setting& qdisc) {
+  if (!is_name(qdisc.text(), "_")) {
+    qdisc.fail("is {}.\nWrite only a name, such as fq. To give it options, run tc as a program.",
+               quoted_text(qdisc.text()));
+  }
+  // These need options, without which they drop every packet or do not start.
+  for (const std::string_view name : {"htb", "netem", "prio", "red", "tbf"}) {
+    if (qdisc.text() == name) qdisc.fail("is {}, which needs options.\nRun tc as a program instead.", name);
+  }
+}
+
 // `--set` makes a map of each part of a name.
 void add_sysctls(const Setting& section, const std::string& prefix, Sysctls& sysctls) {
   for (const Setting& entry : section.entries()) {
@@ -45,29 +58,37 @@ void add_sysctls(const Setting& section, const std::string& prefix, Sysctls& sys
             "is not a setting of the network, which is all that this kernel runs.\nIts name must start with "
             "net.");
       if (joined(entry, " ").empty()) entry.fail("is empty.\nGive it a value.");
+      if (path == kQdiscPath) check_qdisc(entry);
+      if (path == "net/core/busy_poll" && entry.text() != "0") {
+        entry.fail(
+            "cannot be obeyed, since poll, select and epoll are not this kernel's.\nRemove it. "
+            "net.core.busy_read works.");
+      }
       set_sysctl(sysctls, path, joined(entry, " "));
     }
   }
 }
 
+// `qdisc` is another name for a sysctl, so a later layer's choice replaces an earlier one's in either form.
 Sysctls read_sysctls(const Layers& section) {
-  const std::string qdisc_path = "net/core/default_qdisc";
   Sysctls sysctls;
-  for (const Setting& layer : section.within("sysctl").maps) add_sysctls(layer, "", sysctls);
-  const Setting qdisc = section["qdisc"];
-  if (std::ranges::count(sysctls, qdisc_path, &Sysctls::value_type::first) != 0) {
-    if (qdisc) qdisc.fail("cannot be given beside the sysctl net.core.default_qdisc.\nRemove one of them.");
-    return sysctls;
+  const auto has_qdisc = [](const Sysctls& some) {
+    return std::ranges::count(some, kQdiscPath, &Sysctls::value_type::first) != 0;
+  };
+  for (const Setting& layer : section.maps) {
+    Sysctls own;
+    add_sysctls(layer["sysctl"], "", own);
+    if (const Setting qdisc = layer["qdisc"]) {
+      if (has_qdisc(own))
+        qdisc.fail("cannot be given beside the sysctl net.core.default_qdisc.\nRemove one of them.");
+      check_qdisc(qdisc);
+      own.emplace_back(kQdiscPath, qdisc.text());
+    }
+    for (const auto& [path, value] : own) set_sysctl(sysctls, path, value);
   }
-  if (!is_name(qdisc.or_default("fq_codel").text(), "_")) {
-    qdisc.fail("is {}.\nWrite only a name, such as fq. To give it options, run tc as a program.",
-               quoted_text(qdisc.text()));
-  }
-  // These need options, without which they drop every packet or do not start.
-  for (const std::string_view name : {"htb", "netem", "red", "tbf"}) {
-    if (qdisc.text() == name) qdisc.fail("is {}, which needs options.\nRun tc as a program instead.", name);
-  }
-  set_sysctl(sysctls, qdisc_path, qdisc.text());
+  if (!has_qdisc(sysctls)) sysctls.emplace_back(kQdiscPath, section["qdisc"].or_default("fq_codel").text());
+  // Last, wherever it was written: hosts with equal settings must get equal lists.
+  std::ranges::stable_partition(sysctls, [](const auto& sysctl) { return sysctl.first != kQdiscPath; });
   return sysctls;
 }
 

@@ -20,7 +20,8 @@ GoodputMeter::GoodputMeter(const Network& network, HostId host)
       packet_time_max_(network.topology.uplink(host).rate.serialization(network.topology.mtu())),
       network_(network) {
   is_on_ = tabulates_ || network.experiment.traffic;
-  needs_only_total_ = !tabulates_ && network.experiment.host.net.rx_delay == Duration{};
+  const HostSettings& settings = network.experiment.host.of(host);
+  needs_only_total_ = !tabulates_ && settings.net.rx_delay == Duration{} && !settings.kernel;
   load_inside_ = {network.load_period.from + packet_time_max_, network.load_period.to};
 }
 
@@ -81,7 +82,7 @@ std::optional<GoodputMeter::Piece> GoodputMeter::read(const Arrival& arrival) {
 }
 
 // In passes, so that the cache misses of each overlap.
-void GoodputMeter::settle(VirtualTime horizon, Workspace& workspace) {
+void GoodputMeter::settle(VirtualTime seen_before, Workspace& workspace) {
   auto& [waiting, incomplete, streams, dropped] = details();
   thread_local std::vector<Piece> pieces;
   pieces.clear();
@@ -91,7 +92,6 @@ void GoodputMeter::settle(VirtualTime horizon, Workspace& workspace) {
   unread.clear();
   for (const Piece& piece : pieces) streams.prefetch(piece.tcp_stream());
 
-  const VirtualTime seen_before = horizon - network_.experiment.host.net.rx_delay;
   for (; !waiting.empty() && waiting.front().time < seen_before; waiting.pop_front())
     take(waiting.front(), workspace);
   for (const Piece& piece : pieces)
@@ -177,6 +177,7 @@ void GoodputMeter::close_epoch(Segment& segment) {
   const uint64_t opaque = std::exchange(opaque_bytes_, 0), all = std::exchange(stream_bytes_, 0) + opaque;
   if (network_.experiment.traffic && all != 0) add_measurement(segment, ReceiptSample{host_, all, opaque});
   if (!tabulates_ || !details_) return;
+  if (!details_->waiting.empty()) add_measurement(segment, PendingGoodput{details_->waiting.front().time});
   for (const Fragments& fragments : details_->incomplete)
     add_measurement(segment, PendingGoodput{fragments.front().time});
 }

@@ -57,8 +57,10 @@ class GoodputMeter {
     set_aside(arrival);
   }
 
-  void end(VirtualTime horizon, Workspace& workspace) {
-    if (has_work_) settle(horizon, workspace);
+  // The host may yet drop the arrivals from `unjudged_from` on.
+  void end(VirtualTime horizon, VirtualTime unjudged_from, Workspace& workspace) {
+    if (has_work_)
+      settle(std::min(horizon - network_.experiment.host.net.rx_delay, unjudged_from), workspace);
   }
 
   void close_epoch(Segment& segment);
@@ -110,7 +112,7 @@ class GoodputMeter {
   void note(std::span<const Drop> drops);
   void set_aside(const Arrival& arrival);
   static std::optional<Piece> read(const Arrival& arrival);
-  void settle(VirtualTime horizon, Workspace& workspace);
+  void settle(VirtualTime seen_before, Workspace& workspace);
   void take(const Piece& piece, Workspace& workspace);
   void reassemble(const Piece& fragment, Workspace& workspace);
   void count(std::span<const Piece> packet, Workspace& workspace);

@@ -47,8 +47,17 @@ void add_telemetry(Extension& extension, uint32_t packet_bytes, const TelemetryH
   auto& header = *reinterpret_cast<TelemetryHeader*>(&extension.head[extension.telemetry]);
   const size_t offset = extension.telemetry + sizeof header + header.count * sizeof hop;
   if (header.count >= header.capacity || offset + sizeof hop > end) return;
+  auto& udp = *(reinterpret_cast<contract::UdpHeader*>(&header) - 1);
+  const auto sum_with = [&](uint16_t rest) {
+    return contract::internet_checksum(reinterpret_cast<const uint8_t*>(&header),
+                                       offset + sizeof hop - extension.telemetry, rest);
+  };
+  const uint16_t rest = udp.checksum != 0 ? sum_with(udp.checksum) : 0;  // the sum of all that stays
   std::memcpy(&extension.head[offset], &hop, sizeof hop);
   ++header.count;
+  if (udp.checksum == 0) return;
+  const uint16_t sum = sum_with(rest);
+  udp.checksum = sum != 0 ? sum : 0xffff;
 }
 
 void append_wire_form(Bytes& out, Network& network, const Packet& packet, ByteView original,

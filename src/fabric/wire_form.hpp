@@ -41,7 +41,7 @@ void swap_ends(Bytes& head);
 // Where a packet's telemetry block lies, or nothing.
 ByteView telemetry_block(ByteView packet);
 
-// Appends a hop, if the block has room for it within the first `packet_bytes`.
+// Appends a hop, if the block has room for it within the first `packet_bytes`. A checksum is kept up.
 void add_telemetry(Extension& extension, uint32_t packet_bytes, const TelemetryHop& hop);
 
 // Appends a packet's first bytes as they now are: `original` with all that switches have changed, cut to its

@@ -2,6 +2,8 @@
 #include "kernel/kernel.hpp"
 
 #include <algorithm>
+#include <regex>
+#include <set>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -38,6 +40,32 @@ std::string replaced(std::string text, const std::string& from, const std::strin
   for (size_t at = 0; (at = text.find(from, at)) != text.npos; at += to.size())
     text.replace(at, from.size(), to);
   return text;
+}
+
+// Linux's build lists the headers that it reads, but not what a Makefile or the assembler reads by itself.
+bool may_read_unlisted(const Path& file, const Bytes& bytes) {
+  static const std::regex kReads(R"((^|\n)[ \t]*[-s]?include[ \t]|[({](shell|wildcard|file)[ \t]|!=|\n\t)");
+  const std::string name = file.filename();
+  if (name == "Kbuild" || name == "Makefile") return std::regex_search(bytes, kReads);
+  return bytes.find(".incbin") != bytes.npos || bytes.find(".include") != bytes.npos;
+}
+
+// A line for each file outside the tree that the build in `copy` has read: its content's name, and its path.
+std::string outside_inputs(const Path& copy, const Path& tree) {
+  std::set<std::string> paths;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(copy)) {
+    if (!entry.path().native().ends_with(".o.cmd")) continue;
+    std::istringstream words(read_file(entry));
+    words.ignore(std::numeric_limits<std::streamsize>::max(), '\n');  // the command
+    for (std::string word; words >> word;) {
+      if (word.starts_with('/') && !Path(word).lexically_normal().native().starts_with(tree.native()))
+        paths.insert(word);
+    }
+  }
+  std::string lines;
+  for (const std::string& path : paths)
+    lines += fmt::format("{} {}\n", fs::is_regular_file(path) ? content_name(read_file(path)) : "none", path);
+  return lines;
 }
 
 class ModuleChooser {
@@ -113,13 +141,17 @@ class ModuleChooser {
           folder.string());
     }
     std::map<Path, Bytes> sources;
+    bool is_listed = true;
     std::string inputs = tree_.version + folder.string() + symbol_lists_;
     for (const Path& file : files_below(folder)) {
-      if (!is_build_product(file))
-        inputs += file.string() + content_name(sources[file] = read_file(folder / file));
+      if (is_build_product(file)) continue;
+      inputs += file.string() + content_name(sources[file] = read_file(folder / file));
+      if (file != "Makefile" || !exists(folder / "Kbuild"))
+        is_listed &= !may_read_unlisted(file, sources[file]);
     }
     Path copy = tree_.folder / "own-modules" / content_name(inputs);
-    if (!exists(copy / ".built")) {
+    if (!is_listed || !exists(copy / ".built") ||
+        read_file(copy / ".built") != outside_inputs(copy, tree_.folder)) {
       fs::remove_all(copy);
       for (const auto& [file, bytes] : sources) {
         fs::create_directories((copy / file).parent_path());
@@ -127,7 +159,9 @@ class ModuleChooser {
         fs::permissions(copy / file, fs::status(folder / file).permissions() | fs::perms::owner_write);
       }
       compile(copy, folder);
-      replace_file(copy / ".built", "");
+      for (const auto& [name, file] : listed_in(copy / "modules.order"))
+        refuse_real_instructions(file, folder);
+      replace_file(copy / ".built", outside_inputs(copy, tree_.folder));
     }
     symbol_lists_ += (copy / "Module.symvers").string() + ' ';
     return copy;

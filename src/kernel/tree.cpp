@@ -1,8 +1,9 @@
 #include "kernel/tree.hpp"
 
-#include <sys/stat.h>
+#include <optional>
 
 #include "base/error.hpp"
+#include "kernel/mirror.hpp"
 #include "kernel/workshop.hpp"
 
 namespace slowlight {
@@ -27,30 +28,16 @@ Path port_folder() {
 }
 
 void require_tools() {
-  for (const char* tool : {"make", "gcc", "objcopy", "flex", "bison", "bc", "xz"}) {
+  for (const char* tool : {"make", "gcc", "objcopy", "flex", "bison", "bc", "xz", "objdump"}) {
     if (!run_tool({"sh", "-c", "command -v $0", tool}).succeeded)
       throw InputError("host.stack: linux needs {}, to build Linux, and it is not installed.\n{}", tool,
                        kRemedy);
   }
 }
 
-// Reading all of a tree would take seconds at every launch.
-std::string stamp_of(const Path& file) {
-  struct stat status {};
-  stat(file.c_str(), &status);
-  return fmt::format("{} {} {}.{}\n", file.string(), status.st_size, status.st_mtim.tv_sec,
-                     status.st_mtim.tv_nsec);
-}
-
-std::string stamp_of_tree(const Path& tree) {
-  std::string stamps;
-  for (const Path& file : files_below(tree)) stamps += stamp_of(tree / file);
-  return content_name(stamps);
-}
-
 // Half of the source is left out, which no network stack can need.
 Path unpacked(const Path& archive) {
-  const Path place = kernel_cache("sources") / content_name(stamp_of(archive));
+  const Path place = kernel_cache("sources") / content_name(read_file(archive));
   const Fd lock = lock_folder(place);
   if (exists(place / "linux")) return place / "linux";
   fs::remove_all(place / "part");
@@ -72,6 +59,15 @@ void link_entries(const Path& from, const Path& to) {
     const Path name = entry.path().filename();
     if (!name.native().starts_with('.') && !exists(symlink_status(to / name)))
       fs::create_symlink(entry, to / name);
+  }
+}
+
+// What is there already keeps its date.
+void copy_port(const Path& port, const Path& to) {
+  for (const Path& file : files_below(port)) {
+    const Bytes bytes = read_file(port / file);
+    fs::create_directories((to / file).parent_path());
+    if (!exists(to / file) || read_file(to / file) != bytes) replace_file(to / file, bytes);
   }
 }
 
@@ -118,21 +114,27 @@ KernelTree build_tree(const KernelRecipe& recipe) {
   }
 
   const Path folder = kernel_cache("builds") / content_name(inputs);
-  KernelTree tree{folder, source == given ? stamp_of_tree(source) : "unpacked", lock_folder(folder)};
+  Fd lock = lock_folder(folder);
+  const std::optional<Mirror> mirror = source == given ? std::optional(Mirror(source)) : std::nullopt;
+  KernelTree tree{folder, mirror ? mirror->version() : "unpacked", std::move(lock)};
   const Path record = folder / "built";
   if (exists(record) && read_file(record) == tree.version) return tree;
 
   fs::remove(record);
   fs::create_directories(objects_of(folder));
-  fs::create_directories(folder / "arch");
-  fs::copy(port, folder / "arch/library", fs::copy_options::recursive | fs::copy_options::update_existing);
-  link_entries(source / "arch", folder / "arch");
-  link_entries(source, folder);
+  copy_port(port, folder / "arch/library");
+  if (mirror) {
+    mirror->update(folder);
+  } else {
+    link_entries(source / "arch", folder / "arch");
+    link_entries(source, folder);
+  }
   configure(folder, recipe, config);
   const ToolResult result = run_make(folder, {"vmlinux", "modules"}, "Building Linux");
   if (!result.succeeded)
     throw InputError("Linux does not build from {}. The port is for version 6.12.\n{}", given.string(),
                      result.output);
+  if (!recipe.source.empty()) refuse_real_instructions(objects_of(folder) / "vmlinux", given);
   replace_file(record, tree.version);
   return tree;
 }

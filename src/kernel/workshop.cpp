@@ -67,6 +67,25 @@ class ProgressLine {
   int steps_ = 0;
 };
 
+// `above` has the real paths of the folders that are being listed, to which a link may lead back.
+void add_files_below(const Path& folder, const Path& relative, std::vector<Path>& above,
+                     std::vector<Path>& files) {
+  const Path real = fs::canonical(folder);
+  if (std::ranges::count(above, real) != 0) return;
+  above.push_back(real);
+  for (const auto& entry : fs::directory_iterator(folder, fs::directory_options::skip_permission_denied)) {
+    const Path name = entry.path().filename();
+    std::error_code broken_link;
+    if (name.native().starts_with('.')) continue;
+    if (entry.is_regular_file(broken_link)) {
+      files.push_back(relative / name);
+    } else if (entry.is_directory(broken_link) && !exists(entry.path() / "committed", broken_link)) {
+      add_files_below(entry.path(), relative / name, above, files);
+    }
+  }
+  above.pop_back();
+}
+
 }  // namespace
 
 Path kernel_cache(std::string_view part) {
@@ -110,15 +129,8 @@ Fd lock_folder(const Path& folder) {
 
 std::vector<Path> files_below(const Path& folder) {
   std::vector<Path> files;
-  const auto options = fs::directory_options::skip_permission_denied;
-  for (auto entry = fs::recursive_directory_iterator(folder, options); entry != end(entry); ++entry) {
-    const Path& path = entry->path();
-    if (path.filename().native().starts_with('.') || (entry->is_directory() && exists(path / "committed"))) {
-      entry.disable_recursion_pending();
-    } else if (entry->is_regular_file()) {
-      files.emplace_back(path.native().substr(folder.native().size() + 1));
-    }
-  }
+  std::vector<Path> above;
+  add_files_below(folder, {}, above, files);
   std::ranges::sort(files, {}, &Path::native);
   return files;
 }
@@ -139,6 +151,24 @@ ToolResult run_tool(const std::vector<std::string>& words, std::string_view task
     }
   }
   return {pclose(pipe) == 0, output};
+}
+
+void refuse_real_instructions(const Path& code, const Path& source) {
+  const ToolResult found = run_tool(
+      {"sh", "-c",
+       R"(objdump -d --no-show-raw-insn "$0" | grep -m1 -oP ':\t\K(rdtscp?|rdpid|rdpmc|rdrand|rdseed|cpuid)\b')",
+       code});
+  if (!found.succeeded) return;
+  throw InputError(
+      "the code of {} has the instruction {}, which would show the real machine and differ from run to run.\n"
+      "Write it by its name, which Slowlight replaces, or use get_cycles() or get_random_u64().",
+      source.string(), found.output.substr(0, found.output.find('\n')));
+}
+
+bool is_kept_by_build(const Path& file) {
+  const std::string top = *file.begin();
+  return top == "objects" || top == "own-modules" || top == "built" || top == "wanted.config" ||
+         file.native().starts_with("arch/library/");
 }
 
 ToolResult run_make(const Path& tree, std::vector<std::string> arguments, std::string_view task) {

@@ -20,6 +20,7 @@ Path keep_result(const Path& file);
 Fd lock_folder(const Path& folder);
 
 // The regular files below a folder, sorted and relative to it, without hidden ones and runs' output folders.
+// Links are followed.
 std::vector<Path> files_below(const Path& folder);
 
 struct ToolResult {
@@ -32,6 +33,12 @@ ToolResult run_tool(const std::vector<std::string>& words, std::string_view task
 
 // Runs Linux's build for the port, on all the cores that this process may use.
 ToolResult run_make(const Path& tree, std::vector<std::string> arguments, std::string_view task = {});
+
+// Throws InputError if the code has one that the port could not replace, since it is written as bytes.
+void refuse_real_instructions(const Path& code, const Path& source);
+
+// Whether this relative path of a build's folder is the build's own, and so none of the source's.
+bool is_kept_by_build(const Path& file);
 
 // Where run_make leaves what it builds.
 inline Path objects_of(const Path& tree) { return tree / "objects"; }

@@ -102,9 +102,9 @@ void DatagramEndpoint::on_room() {
 
 [[gnu::noinline]] void DatagramEndpoint::send_with_extras(const Draft& draft, const Dispatch& dispatch) {
   SendOptions options{this, dispatch.not_before, dispatch.stamps.software || dispatch.stamps.hardware};
-  if (pacing_bytes_per_second != kUnpaced && !ip_.stays_local(draft)) {
+  if (is_paced() && !ip_.stays_local(draft)) {
     options.not_before = std::max(options.not_before, next_paced_);
-    const Duration gap(draft.bytes * 1'000'000'000'000 / std::max<uint64_t>(pacing_bytes_per_second, 1));
+    const Duration gap(draft.bytes * 1'000'000'000'000 / pacing_bytes_per_second);
     next_paced_ = std::min(std::max(options.not_before, ip_.now()) + gap, kNever);
   }
   if (dispatch.stamps.any()) stamp(draft, dispatch.stamps);

@@ -27,6 +27,8 @@ struct Address {
 struct SocketSettings {
   static constexpr uint64_t kUnpaced = ~0ULL;
 
+  bool is_paced() const { return pacing_bytes_per_second != kUnpaced && pacing_bytes_per_second != 0; }
+
   uint64_t pacing_bytes_per_second = kUnpaced;  // SO_MAX_PACING_RATE, in IP bytes
   uint32_t send_bytes_max = 0;                  // as SO_SNDBUF and SO_RCVBUF report them
   uint32_t receive_bytes_max = 0;

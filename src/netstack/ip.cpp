@@ -42,6 +42,7 @@ void Ip::send_fragments(const Draft& whole, SendOptions options) {
   const uint32_t body_bytes = whole.bytes - sizeof header;
   const uint32_t step = (mtu_ - sizeof header) / 8 * 8;
   const uint16_t id = ++last_fragmented_id_;
+  finish_transport_checksum(whole.packet, whole.bytes);  // no NIC can, and it tells a wrong join
   for (uint32_t offset = 0; offset < body_bytes; offset += step) {
     const uint32_t bytes = std::min(step, body_bytes - offset);
     const Draft piece = draft(header.destination, sizeof header + bytes);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace slowlight::netstack {
 namespace {
@@ -9,9 +10,13 @@ namespace {
 constexpr Duration kPatience = 30s;
 constexpr uint64_t kHeldBytesMax = 4 << 20;
 
-// At 100 Gb/s a 16-bit id recurs within milliseconds, and no checksum would catch a packet spliced from two.
+// At 100 Gb/s a 16-bit id recurs within milliseconds, and a checksum lets one in 65,536 wrong joins through.
 // So fragments belong together only if their sender sent at most this many packets between them.
 constexpr uint32_t kDistanceMax = 1 << 16;
+
+// Linux has a counter for each socket, so its ids recur at any distance. For them this is its own limit
+// (ipfrag_max_dist) on the fragments that arrive from one host between two of a packet.
+constexpr uint32_t kLinuxDistanceMax = 64;
 
 }  // namespace
 
@@ -56,18 +61,22 @@ Reassembly::Partial& Reassembly::partial_for(const Inbound& fragment, const Arri
   using enum Inbound::Origin;
   const IpHeader& header = fragment.ip();
   const Inbound::Origin origin = fragment.origin == kLoopback ? kLoopback : kLink;
+  if (arrival.source >= fragments_from_.size()) fragments_from_.resize(arrival.source + 1);
+  const uint32_t number = header.checksum == IpHeader::kAsSent ? ++fragments_from_[arrival.source] : 0;
   for (Partial* partial = partials_.back(); partial; partial = partials_.before(*partial)) {
     const auto& other = header_at<IpHeader>(partial->bytes_.data());
     if (other.id != header.id || other.source != header.source || other.protocol != header.protocol ||
         partial->origin_ != origin)
       continue;
     const uint32_t distance = arrival.sequence - partial->fragments_[0].arrival.sequence;
-    if (distance + kDistanceMax <= 2 * kDistanceMax) return *partial;
+    const uint32_t between = number - std::exchange(partial->last_number_, number);
+    if (distance + kDistanceMax <= 2 * kDistanceMax && between <= kLinuxDistanceMax) return *partial;
     finish(*partial, DropReason::kReassembly);
     break;
   }
   Partial& partial = *ip_.arena().create<Partial>(ip_.arena(), ip_.now(), origin);
   partials_.push_back(partial);
+  partial.last_number_ = number;
   partial.bytes_.resize(sizeof header);
   held_bytes_ += sizeof header;
   auto& whole = header_at<IpHeader>(partial.bytes_.data()) = header;

@@ -27,14 +27,15 @@ class Reassembly {
     };
 
     VirtualTime started_;
-    Inbound::Origin origin_;  // kLink or kLoopback
+    Inbound::Origin origin_;    // kLink or kLoopback
+    uint32_t last_number_ = 0;  // see fragments_from_
     uint32_t received_bytes_ = 0;
     uint32_t body_bytes_ = 0;  // known from the last fragment
     Vector<uint8_t> bytes_;    // a header without options, and the body so far
     Vector<Fragment> fragments_;
   };
 
-  explicit Reassembly(Ip& ip) : ip_(ip) {}
+  explicit Reassembly(Ip& ip) : ip_(ip), fragments_from_(ip.arena()) {}
 
   // Returns the packet if this fragment completes it. The caller delivers it and then calls finish().
   Partial* add(const Inbound& fragment, const Arrival& arrival);
@@ -49,6 +50,7 @@ class Reassembly {
   Ip& ip_;
   List<Partial> partials_;  // oldest first
   uint64_t held_bytes_ = 0;
+  Vector<uint32_t> fragments_from_;  // how many have come from each host whose stack is Linux's
 };
 
 }  // namespace slowlight::netstack

@@ -28,11 +28,12 @@ void Stack::take_delayed(void* stack, const DelayLine::Item& item) {
 
 [[gnu::hot]] void Stack::receive(Inbound packet, const Arrival& arrival) {
   const IpHeader& header = packet.ip();
-  if (packet.bytes < sizeof header || !header.fits(packet.bytes) ||
+  if (packet.bytes < sizeof header || !header.fits(packet.bytes) || header.checksum == IpHeader::kDamaged ||
       (!ip_.is_local(header.destination) && packet.origin != Origin::kLoopback)) [[unlikely]]
     return settle(packet, arrival, DropReason::kBadPacket);
   packet.bytes = header.total_bytes;
-  const bool is_unusual = header.is_fragment() || datagrams_.has_eavesdroppers();
+  const bool is_unusual =
+      header.is_fragment() || datagrams_.has_eavesdroppers() || has_own_checksum(packet.packet, packet.bytes);
   if (packet.tail && (is_unusual || header.protocol != kProtocolUdp)) [[unlikely]]
     return receive_joined(packet, arrival);
   if (is_unusual) [[unlikely]]
@@ -50,7 +51,10 @@ void Stack::take_delayed(void* stack, const DelayLine::Item& item) {
 [[gnu::noinline]] void Stack::receive_unusual(const Inbound& packet, const Arrival& arrival) {
   const Verdict as_frame = datagrams_.copy_to_packet_sockets(packet);
   const auto deliver_whole = [&](const Inbound& whole) {
-    const Verdict verdict = deliver(whole, datagrams_.copy_to_raw_sockets(whole));
+    const Verdict as_raw = datagrams_.copy_to_raw_sockets(whole);
+    if (has_wrong_checksum(whole.packet, whole.bytes))
+      return as_raw ? Verdict(DropReason::kBadPacket) : as_raw;
+    const Verdict verdict = deliver(whole, as_raw);
     return verdict == DropReason::kPortClosed ? as_frame : verdict;
   };
   if (!packet.ip().is_fragment()) return settle(packet, arrival, deliver_whole(packet));

@@ -113,6 +113,8 @@ class Nic {
   // For a sender that is going away. Its packets still leave.
   void forget(Sender& sender);
 
+  bool holds_unsent() const { return occupied_ != 0 || !held_.empty(); }
+
   // The next arrival or start of a packet; kNever if there is none. Any send may change it.
   VirtualTime next_event() const { return std::min(next_arrival_, next_start_); }
 

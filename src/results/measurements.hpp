@@ -67,12 +67,22 @@ struct GoodputSample {
   auto key() const { return std::tuple(start, source, destination, protocol, source_port, destination_port); }
 };
 
-// At an epoch's end, fragments wait for the rest of their packet. If it comes, they add to earlier intervals.
+// At an epoch's end, arrivals wait for their stack or for other fragments. They may add to earlier intervals.
 struct PendingGoodput {
   using Plain = void;
   static constexpr const char* kKind = "goodput.pending";
 
   VirtualTime first_arrival;
+};
+
+// Packets that Linux's stack has dropped on their way to the link, since time zero. Left out while there is
+// none.
+struct UnsentDrops {
+  using Plain = void;
+  static constexpr const char* kKind = "drops.unsent";
+
+  uint64_t host = 0;
+  uint64_t packets = 0;
 };
 
 // A host's goodput in the epoch, as far as it lies in the measured part of the LoadPeriod.

@@ -19,6 +19,7 @@ std::vector<std::unique_ptr<Output>> make_outputs(const OutputContext& context) 
   if (measure.snap_bytes != 0) outputs.push_back(std::make_unique<PcapFiles>(context));
   outputs.push_back(std::make_unique<DeadlockWatch>(context));
   outputs.push_back(std::make_unique<TtlWatch>(context));
+  outputs.push_back(std::make_unique<UnsentWatch>(context));
   return outputs;
 }
 

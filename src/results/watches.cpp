@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 #include "contract/headers.hpp"
+#include "results/table_file.hpp"
 
 namespace slowlight {
 namespace {
@@ -75,6 +76,28 @@ void TtlWatch::add_epoch(const CommittedEpoch& epoch) {
         int{contract::kDefaultTtl}, contract::kDefaultTtl - 1);
     return;
   }
+}
+
+void UnsentWatch::add_epoch(const CommittedEpoch& epoch) {
+  hosts_ = measurements_of<UnsentDrops>(epoch.records);
+  std::ranges::sort(hosts_, {}, &UnsentDrops::host);
+}
+
+void UnsentWatch::finish(VirtualTime /*end*/) {
+  if (hosts_.empty()) return;
+  TableFile table(context_.files, "unsent.csv", "host,dropped");
+  for (const UnsentDrops& drops : hosts_) table.add_row("{},{}\n", drops.host, drops.packets);
+  table.flush();
+}
+
+std::optional<std::string> UnsentWatch::warning() const {
+  if (hosts_.empty()) return std::nullopt;
+  uint64_t packets = 0;
+  for (const UnsentDrops& drops : hosts_) packets += drops.packets;
+  return fmt::format(
+      "Linux dropped {} packets before they reached a link, as a full qdisc does. They count as neither sent "
+      "nor dropped: unsent.csv has them by host",
+      packets);
 }
 
 }  // namespace slowlight

@@ -1,4 +1,4 @@
-// The outputs that write no file, and only warn.
+// The outputs that warn.
 #pragma once
 
 #include "results/measurements.hpp"
@@ -34,6 +34,19 @@ class TtlWatch : public Output {
   const Topology& topology_;
   bool has_long_detours_;  // a fault may make a path too long
   std::optional<std::string> warning_;
+};
+
+// Counts the packets that hosts dropped before they reached a link, and so are in no other count.
+class UnsentWatch : public Output {
+ public:
+  explicit UnsentWatch(const OutputContext& context) : context_(context) {}
+  void add_epoch(const CommittedEpoch& epoch) override;
+  void finish(VirtualTime end) override;
+  std::optional<std::string> warning() const override;
+
+ private:
+  const OutputContext& context_;
+  std::vector<UnsentDrops> hosts_;
 };
 
 }  // namespace slowlight

@@ -27,6 +27,9 @@ class NetworkStack {
   // Every arrival has been received, and their bytes are about to go.
   virtual void end_activation() = 0;
 
+  // Once no program is left: whether it may yet send something of theirs.
+  virtual bool holds_unsent() = 0;
+
   // For every family but AF_UNIX. `type` has no flags. Returns 0 and sets `made`, or returns an error.
   virtual long make_socket(int domain, int type, int protocol, File*& made) = 0;
 
@@ -40,6 +43,9 @@ class NetworkStack {
   virtual const Builtin* find_file(std::string_view /*path*/) { return nullptr; }
   virtual void list_files(std::string_view /*path*/, Vector<char>& /*storage*/, Vector<Listed>& /*entries*/) {
   }
+
+  // Ends the wait of a thread whose Thread::linux_call this is, as a signal does, and at once.
+  virtual void interrupt(void* /*call*/) {}
 
   // Fails the run, for a signal that came while HostCommon::in_kernel was set.
   virtual void fail_in_kernel(std::string_view /*what*/, const greg_t* /*registers*/) {}

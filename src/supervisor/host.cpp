@@ -96,6 +96,7 @@ void Host::configure() {
                     .fast_path = may_use("fast_path"),
                     .has_traffic = experiment.traffic.has_value(),
                     .trims = trims_anywhere(experiment.switches),
+                    .drains = !kernel_files(experiment.host).empty() && !programs.empty(),
                     .net = settings.net,
                     .tcp_watch = experiment.measure.tcp_watch_of(id_)},
                    programs, settings.kernel);
@@ -260,6 +261,8 @@ uint64_t Host::payload_delivered_by(VirtualTime time) const {
   return bytes;
 }
 
+VirtualTime Host::unjudged_from() const { return read_once(port_.unjudged_from); }
+
 void Host::end_activation() {
   const VirtualTime wake = read_once(port_.wake);
   const uint32_t programs_alive = read_once(port_.programs_alive);
@@ -366,6 +369,8 @@ void Host::close_epoch(Segment& segment) {
   const contract::PollingTotals totals = read_once(port_.polling);
   const PollingRecord polling{id_, totals.calls, totals.added};
   if (polling.matters(sent_ + delivered_)) add_measurement(segment, polling);
+  if (const uint64_t unsent = read_once(port_.dropped_unsent))
+    add_measurement(segment, UnsentDrops{id_, unsent});
   output_.close_epoch(segment);
 }
 

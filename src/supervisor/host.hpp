@@ -89,6 +89,8 @@ class Host {
     return fresh_drops_ == 0 ? std::span<const Drop>{} : output_.drops().last(std::exchange(fresh_drops_, 0));
   }
 
+  VirtualTime unjudged_from() const;
+
   // The host runs no more. `reason` names it. Damaged memory can bring a crash about, and hardly an exit.
   enum class Fault : uint8_t { kCrash, kOther };
   void fail(Fault fault, std::string reason, std::string backtrace = {});

@@ -90,9 +90,10 @@ struct Activation {
   std::span<const Delivery> arrivals;  // any number: all from its last horizon to this one, in order
 
   // Results.
-  std::span<const Sent> departures;  // in order; they last until this thread's next run()
-  std::span<const Drop> drops;       // by its stack; they last until the host runs again
-  VirtualTime wake;                  // its next work if nothing arrives: not before the horizon, or kNever
+  std::span<const Sent> departures;    // in order; they last until this thread's next run()
+  std::span<const Drop> drops;         // by its stack; they last until the host runs again
+  VirtualTime wake;                    // its next work if nothing arrives: not before the horizon, or kNever
+  VirtualTime unjudged_from = kNever;  // `drops` may yet gain the arrivals from this time on
 };
 
 struct HostFailure {

@@ -3,6 +3,13 @@ import textwrap
 
 from harness import experiment, program
 
+PAIRS = [(first, second) for first in ("model", "linux") for second in ("model", "linux")]
+
+
+def stacks(first, others):
+    """The first is h0's."""
+    return {"stack": others, "overrides": [{"hosts": 0, "stack": first}]}
+
 
 def linux(sysctl=None, **settings):
     return {"stack": "linux", "linux": {"sysctl": sysctl or {}, **settings}}

@@ -71,6 +71,8 @@ def test_a_missing_tool_is_named_with_its_remedy(lab):
     ("BUG()", "kernel panic: BUG"),
     ('panic("gave up")', "kernel panic: gave up"),
     ("for (;;) cpu_relax()", "soft lockup"),
+    ("local_irq_disable(); for (;;) cpu_relax()", "soft lockup"),
+    ("volatile char large[24000]; large[0] = 1", "stack overflow"),
     ("for (;;) barrier()", "The loop is in its kernel")])
 def test_a_broken_kernel_fails_the_run_with_a_backtrace(lab, deed, reason):
     host = {**linux(modules=[write_module(lab, "breaks", BREAKS.replace("DEED", deed))]), "watchdog": "2s"}
@@ -108,6 +110,58 @@ def test_a_delay_in_the_kernel_takes_virtual_time(lab):
     host = linux(modules=[write_module(lab, "breaks", BREAKS.replace("DEED", "mdelay(30)"))])
     output = lab.run(on_linux(shell(0, "echo 1 >/sys/module/breaks/parameters/now; date +%N"), host=host))
     assert 30_000_000 < int(output.text(0)) < 30_100_000
+
+
+def printed_by(lab, body, ahead="", **options):
+    """Runs a module's init function."""
+    code = f"{ahead}\nstatic int __init begin(void) {{ {body}; return 0; }}\nmodule_init(begin);"
+    host = linux(modules=[write_module(lab, "mine", code)])
+    output = lab.run(on_linux(program(0, "sleep", "0.1"), host=host), **options)
+    return re.findall(r"said (.*)", output.text(0, "dmesg")) or output.process.stderr
+
+
+def test_a_module_cannot_see_the_real_machine(lab):
+    body = r"""u32 low, high, leaf = 1; u64 random;
+        asm volatile("cpuid" : "+a"(leaf) : : "rbx", "rcx", "rdx");
+        asm volatile("rdtscp" : "=a"(low), "=d"(high) : : "rcx");
+        asm volatile("rdrand %0" : "=r"(random));
+        pr_info("said %d %d %u\n", ((u64)high << 32 | low) == get_cycles(),
+                __builtin_ia32_rdtsc() == get_cycles(), leaf);
+        pr_info("said %llu\n", random)"""
+    said = printed_by(lab, body)
+    assert said[0] == "1 1 0" and said[1] != "0" and said == printed_by(lab, body)
+    assert "has the instruction rdtsc" in printed_by(lab, 'asm(".byte 0x0f, 0x31")', status=2)
+
+
+def test_a_kernels_stack_holds_nothing_of_its_hosts(lab):
+    body = r"""volatile unsigned long unset, *below = __builtin_frame_address(0);
+        int foreign = 0;
+        pr_info("a call of the host\n");
+        for (int i = 0; i < 500; i++)
+            foreign += below[-i] >> 44 == 7;  // the runtime's addresses
+        pr_info("said %lu %d\n", unset, foreign)"""
+    assert printed_by(lab, body, '#pragma GCC diagnostic ignored "-Wuninitialized"') == ["0 0"]
+
+
+def test_large_allocations_work_and_come_back(lab):
+    body = r"""for (int i = 0; i < 10; i++) {
+            char *small = kvmalloc(100, GFP_KERNEL), *table = vzalloc(300 << 20), *large;
+            if (!table || table[200 << 20]++) return -ENOMEM;
+            strcpy(small, "kept");
+            large = kvrealloc(kvrealloc(small, 9 << 20, GFP_KERNEL), 30 << 20, GFP_KERNEL);
+            pr_info("said %s\n", large);
+            vfree(table), kvfree(large);
+        }"""
+    assert printed_by(lab, body, "#include <linux/slab.h>\n#include <linux/vmalloc.h>") == ["kept"] * 10
+
+
+def test_time_passes_for_a_softirq_that_waits_for_the_clock(lab):
+    ahead = r"""static void fire(struct timer_list *unused) {
+            for (u64 end = ktime_get_ns() + 5000; ktime_get_ns() < end;) cpu_relax();
+            pr_info("said waited\n");
+        }
+        static DEFINE_TIMER(timer, fire);"""
+    assert printed_by(lab, "mod_timer(&timer, jiffies + 1005)", ahead) == ["waited"]
 
 
 @pytest.mark.parametrize("host, words", [

@@ -7,14 +7,10 @@ namespace {
 constexpr Duration kTimestampPeriod = (int64_t{1} << 32) * tcp::kTimestampTick;  // 71.6 minutes
 constexpr Weather kRough{.loss = 30, .reorders = 100, .duplicates = 20, .marks = 50};
 
-// A connection draws its first sequence number and then its first timestamp. A client has drawn its port.
-void seed_near_the_end(TcpEnd& end, int draws_before, uint32_t distance_max, uint64_t& key) {
-  for (;; ++key) {
-    Random random(key);
-    for (int draw = 0; draw < draws_before; ++draw) random.next();
-    if (-static_cast<uint32_t>(random.next()) <= distance_max) break;
-  }
-  end.stack().ip().random() = Random(key++);
+// The low half of a secret is the first sequence number, and the high half the first timestamp.
+void start_near_the_end(TcpEnd& end, Address local, Address remote, int shift, uint32_t distance) {
+  tcp::Tcp& tcp = end.stack().tcp();
+  tcp.secret_offset = (uint64_t{-distance} << shift) - tcp.secret_for(local, remote);
 }
 
 void transfer_in_rough_weather(Pair& pair, uint64_t seed) {
@@ -27,16 +23,16 @@ void transfer_in_rough_weather(Pair& pair, uint64_t seed) {
 }
 
 // The same transfer, with the same timing, wherever the numbers start.
-void expect_the_wrap_to_change_nothing(int draws_before, uint32_t distance_max,
-                                       uint32_t tcp::Segment::*field) {
-  uint64_t key = 0;
+void expect_the_wrap_to_change_nothing(int shift, uint32_t distance_max, uint32_t tcp::Segment::*field) {
+  Random random(0);
   for (uint64_t seed = 0; seed < 12; ++seed) {
     const TcpSettings settings{.congestion = static_cast<CongestionControl>(seed % 3), .sack = seed % 4 != 0};
     Pair plain(settings);
     Pair wrapping(settings);
-    seed_near_the_end(wrapping.client, 1 + draws_before, distance_max, key);
-    seed_near_the_end(wrapping.server, draws_before, distance_max, key);
     transfer_in_rough_weather(plain, seed);
+    const tcp::Segment syn = segment_of(plain.log.front().bytes);
+    start_near_the_end(wrapping.client, syn.source, syn.destination, shift, 1 + random.below(distance_max));
+    start_near_the_end(wrapping.server, syn.destination, syn.source, shift, 1 + random.below(distance_max));
     transfer_in_rough_weather(wrapping, seed);
     EXPECT_GT(segment_of(wrapping.log.front().bytes).*field, segment_of(wrapping.log.back().bytes).*field);
     EXPECT_TRUE(std::ranges::equal(plain.log, wrapping.log, {}, &Sent::last_bit, &Sent::last_bit)) << seed;
@@ -45,7 +41,7 @@ void expect_the_wrap_to_change_nothing(int draws_before, uint32_t distance_max,
 
 TEST(TcpWrap, sequence_numbers) { expect_the_wrap_to_change_nothing(0, 250'000, &tcp::Segment::sequence); }
 
-TEST(TcpWrap, timestamps) { expect_the_wrap_to_change_nothing(1, 200, &tcp::Segment::timestamp); }
+TEST(TcpWrap, timestamps) { expect_the_wrap_to_change_nothing(32, 200, &tcp::Segment::timestamp); }
 
 TEST(TcpWrap, offsets_go_on_beyond_four_gigabytes) {
   const tcp::Numbering numbering{0xfffffff0};

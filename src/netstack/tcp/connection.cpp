@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint32_t kSendBufferBytesMin = 128 << 10;
 constexpr uint32_t kSegmentBytesMin = 88;
+constexpr auto kSequenceTick = 64ns;
 
 }  // namespace
 
@@ -17,8 +18,9 @@ Connection::Connection(Tcp& tcp, Address local, Address remote, const Options& o
     : Entry{nullptr, local, remote},
       ip_(tcp.ip()),
       buffers_(tcp.buffers()),
-      ours_{static_cast<uint32_t>(ip_.random().next())},
-      timestamp_base_(ip_.random().next()),
+      ours_{static_cast<uint32_t>(tcp.secret_for(local, remote) +
+                                  ip_.now().time_since_epoch() / kSequenceTick)},
+      timestamp_base_(tcp.secret_for(local, remote) >> 32),
       last_heard_(ip_.now()),
       options_(options),
       last_data_heard_(ip_.now()),
@@ -26,6 +28,7 @@ Connection::Connection(Tcp& tcp, Address local, Address remote, const Options& o
       last_progress_(ip_.now()),
       congestion_(options.congestion, settings().initial_window),
       tcp_(tcp) {
+  ip_.random().skip(2);  // so a seed gives the ports, and thereby the paths, that it gave in model 2
   terms_.mss = ip_.link_mtu() - sizeof(IpHeader) - sizeof(TcpHeader);
   if (options.segment_bytes_max != 0) terms_.mss = std::min(terms_.mss, options.segment_bytes_max);
   terms_.sack = settings().sack;
@@ -84,13 +87,17 @@ void Connection::agree_on_terms(const Segment& syn) {
 }
 
 void Connection::configure(const Options& options) {
-  const bool flushes = (options_.cork && !options.cork) || (options.no_delay && !options_.no_delay);
+  const uint32_t before = poll();
   options_ = options;
   congestion_.algorithm = options.congestion;
-  if (flushes) more_ = false;
   transmit();
-  notify(poll());
+  if (const uint32_t news = poll() & ~before) notify(news);
   settle();
+}
+
+void Connection::flush() {
+  flushed_end_ = board_.end();
+  push(false);
 }
 
 uint32_t Connection::send_buffer_bytes() const {
@@ -228,6 +235,7 @@ void Connection::close(bool by_reset) {
   abandoned_ = receive_shut_ = true;
   if (state_ != State::kClosed && (by_reset || is_opening() || received_.readable_bytes() != 0))
     abort(ECONNRESET);
+  if (state_ == State::kFinWait2) tcp_.await_fin(*this);
   shut_down_sending();
 }
 

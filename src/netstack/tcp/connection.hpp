@@ -125,6 +125,7 @@ class Connection final : public Endpoint,
 
   void adopt(Observer& observer) { observer_ = &observer; }
   void configure(const Options& options);
+  void flush();  // what has been written waits for no more
 
   // Writing: space() and commit() for each chunk, then push(). room() is the size of that space. It is 0 when
   // the buffer is full, and the observer then hears of POLLOUT. `more` holds a partial segment back.
@@ -177,6 +178,8 @@ class Connection final : public Endpoint,
   const RateMeter& rate_meter() const { return rate_meter_; }
 
  private:
+  friend class Tcp;
+
   void keep_borrowed() override { received_.keep_borrowed(buffers_); }
   void on_room() override;
 
@@ -307,6 +310,7 @@ class Connection final : public Endpoint,
   Offset window_heard_at_ = 0;  // the offset of the segment that told it
   Offset small_chunk_end_ = 0;  // for Nagle's algorithm
   Offset record_end_ = 0;
+  Offset flushed_end_ = 0;
   uint32_t largest_peer_window_ = 0;
   uint16_t duplicates_ = 0;  // acknowledgements, from a peer without SACK
   uint8_t backoff_ = 0;

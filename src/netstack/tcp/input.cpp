@@ -1,7 +1,7 @@
 // A segment arrives for a connection.
 #include <poll.h>
 
-#include "netstack/tcp/connection.hpp"
+#include "netstack/tcp/tcp.hpp"
 
 namespace slowlight::netstack::tcp {
 namespace {
@@ -110,6 +110,7 @@ void Connection::receive_reset() { finish(state_ == State::kCloseWait ? EPIPE : 
 [[gnu::noinline]] void Connection::advance_closing() {
   if (state_ == State::kFinWait1) {
     state_ = State::kFinWait2;
+    if (abandoned_) tcp_.await_fin(*this);
     notify(poll());
   }
   if (state_ == State::kClosing || state_ == State::kLastAck) finish(0, state_ == State::kClosing);

@@ -148,7 +148,7 @@ void Connection::resume_sending() {
   }
   if (chunk.end() < board_.end() || chunk.is_fin() || chunk.bytes >= chunk_bytes_max()) return true;
   // The rest that a writer promised cannot come while it waits for room.
-  if ((options_.cork || more_) && !awaits_room_) {
+  if ((options_.cork || more_) && !awaits_room_ && chunk.begin >= flushed_end_) {
     corked_since_ = std::min(corked_since_, ip_.now());
     if (ip_.now() >= corked_since_ + kCorkMax) return true;
     resume_at_ = corked_since_ + kCorkMax;
@@ -176,8 +176,8 @@ void Connection::resume_sending() {
   if (settings().pacing && chunk.bytes == terms_.mss &&
       board_.next() > Offset{settings().initial_window} * terms_.mss)
     gap = congestion_.pacing_gap(rtt_.smoothed);
-  if (const uint64_t rate = options_.pacing_bytes_per_second; rate != SocketSettings::kUnpaced)
-    gap = std::max(gap, Duration(chunk.bytes * 1'000'000'000'000 / std::max<uint64_t>(rate, 1)));
+  if (const uint64_t rate = options_.pacing_bytes_per_second; options_.is_paced())
+    gap = std::max(gap, Duration(chunk.bytes * 1'000'000'000'000 / rate));
   paced_until_ = std::max(paced_until_, ip_.now() - gap) + gap;
 }
 

@@ -6,6 +6,7 @@ namespace slowlight::netstack::tcp {
 namespace {
 
 constexpr Duration kTimeWait = 60s;
+constexpr Duration kFinTimeout = 60s;
 
 // After this long a new connection may take a remnant's addresses, as with Linux's tcp_tw_reuse. Nothing
 // lingers so long in a datacenter, and a host at 100 Gb/s could use up its ports in a fraction of a second.
@@ -67,6 +68,7 @@ void Tcp::stop_listening(Listener& listener) {
 
 int Tcp::connect(Address local, Address remote, const Options& options, Observer& observer,
                  Connection*& made) {
+  give_up_awaited_fins();
   if (remote.ip == 0) remote.ip = local.ip != 0 ? local.ip : kLoopbackAddress;
   if (const int error = ip_.check_route(local.ip, remote.ip)) return error;
   if (local.ip == 0) local.ip = ip_.source_for(remote.ip);
@@ -130,9 +132,15 @@ Entry* Tcp::find(const ChainTable<Entry>& table, Address local, Address remote) 
 [[gnu::hot, gnu::flatten, gnu::noinline]] Verdict Tcp::receive(const Inbound& packet) {
   Segment segment;
   if (!segment.parse(packet)) return DropReason::kBadPacket;
+  if (!half_closed_.empty()) [[unlikely]]
+    give_up_awaited_fins();
   auto* connection = static_cast<Connection*>(find(connections_, segment.destination, segment.source));
   if (!connection) [[unlikely]]
     return receive_stray(segment);
+  // The handshake's last step needs room too. Both ends will try again.
+  if (connection->listener_ && connection->listener_->is_full() &&
+      (segment.flags & (TcpHeader::kSyn | TcpHeader::kRst)) == 0) [[unlikely]]
+    return DropReason::kSocketFull;
   connection->receive(segment);
   return {};
 }
@@ -150,7 +158,7 @@ Verdict Tcp::open_passively(const Segment& syn) {
     send_reset(ip_, syn);
     return DropReason::kPortClosed;
   }
-  if (listener->waiting_count_ > listener->backlog_) return DropReason::kSocketFull;
+  if (listener->is_full()) return DropReason::kSocketFull;
   Connection& connection =
       *ip_.arena().create<Connection>(*this, syn.destination, syn.source, listener->options_);
   connection.hold = ports_.hold(ip_.arena(), connection.local, *listener);
@@ -200,7 +208,21 @@ void Tcp::forget(Remnant& remnant) {
   ip_.arena().destroy(&remnant);
 }
 
+void Tcp::await_fin(Connection& connection) {
+  connection.last_progress_ = ip_.now();
+  half_closed_.push_back(connection);
+}
+
+[[gnu::noinline]] void Tcp::give_up_awaited_fins() {
+  while (!half_closed_.empty() && ip_.now() - half_closed_.front()->last_progress_ >= kFinTimeout) {
+    Connection& connection = *half_closed_.pop_front();
+    connection.finish(ETIMEDOUT);
+    connection.settle();
+  }
+}
+
 void Tcp::forget_older_than(Duration age) {
+  give_up_awaited_fins();
   while (!remnants_.empty() && ip_.now() - remnants_.front()->since >= age) forget(*remnants_.front());
 }
 

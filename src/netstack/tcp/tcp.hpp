@@ -27,6 +27,7 @@ class Listener : public Binding {
   friend class Tcp;
   friend class Connection;
 
+  bool is_full() const { return waiting_count_ > backlog_; }
   void on_established(Connection& connection);
 
   Observer& observer_;
@@ -71,9 +72,20 @@ class Tcp {
 
   Verdict receive(const Inbound& packet);
 
+  // As in Linux (RFC 6528), sequence numbers and timestamps go on with the clock from one connection to the
+  // next between the same ports, since a peer in TIME-WAIT takes no other SYN (RFC 6191). These are both at
+  // time zero.
+  uint64_t secret_for(Address local, Address remote) const {
+    return mix(ip_.config().seed, local.ip, local.port, remote.ip, remote.port) + secret_offset;
+  }
+  uint64_t secret_offset = 0;  // for tests of the numbers' wrap
+
   void note_active(Connection& connection) {
     if (!active_.is_linked(connection)) active_.push_back(connection);
   }
+
+  // For Connection: its socket is gone, and all that it lacks is the peer's FIN.
+  void await_fin(Connection& connection);
 
   // For Connection: it takes no more segments. If `farewell` is given, that answers them for a while.
   void remove(Entry& entry, const Segment* farewell);
@@ -100,6 +112,7 @@ class Tcp {
   bool answer_for(Remnant& remnant, const Segment& segment);
   void forget(Remnant& remnant);
   void forget_older_than(Duration age);
+  void give_up_awaited_fins();
 
   ChainTable<Entry> connections_;
   Ip& ip_;
@@ -107,8 +120,9 @@ class Tcp {
   SegmentBuffers buffers_;
   Forecast forecast_;
   Bindings ports_{true};
-  ChainTable<Entry> remnant_table_;  // apart, so that the table of connections stays small
-  List<Remnant> remnants_;           // oldest first
+  ChainTable<Entry> remnant_table_;            // apart, so that the table of connections stays small
+  List<Connection, ListenerTag> half_closed_;  // oldest first; like remnants, they have no timer
+  List<Remnant> remnants_;                     // oldest first
 };
 
 }  // namespace slowlight::netstack::tcp

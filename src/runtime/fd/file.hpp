@@ -92,6 +92,9 @@ class File {
   // The close call has taken away the last descriptor, and may wait.
   virtual void linger() {}
 
+  // Whether this POLLOUT is worth a signal. Asked once for each.
+  virtual bool take_news_of_room() { return true; }
+
   // `status` is zeroed. The default suits sockets, pipes and anonymous files.
   virtual void stat(struct stat& status);
 

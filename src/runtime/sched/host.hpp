@@ -69,6 +69,8 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   PendingSignals pending;
   stack_t signal_stack{.ss_flags = SS_DISABLE};
 
+  void* linux_call = nullptr;  // which may hold its kernel's locks, and so must end before the thread stops
+
   ResidentState resident;  // stale while the thread runs
 };
 
@@ -167,6 +169,7 @@ struct Host : HostCommon {
   List<Thread, RunQueueTag> runnable;
   WaitQueue backing_off;
   uint32_t programs_alive = 0;
+  bool has_drained = false;  // see HostConfig::drains
   uint32_t activations = 0;  // so it depends on horizons
   uint64_t turns = 0;        // begun so far
   LoadAverage load;

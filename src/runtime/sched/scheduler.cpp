@@ -80,13 +80,24 @@ namespace {
   for (;;) {
     await_runnable(host);
     Thread& thread = *host.runnable.pop_front();
-    if (thread.process->state != Process::State::kStopped) {
+    if (thread.process->state != Process::State::kStopped || thread.linux_call) {
       host.turn_start = host.port->now;
       ++host.turns;
       return thread;
     }
     thread.process->parked.push_back(thread);
   }
+}
+
+// What its programs have left to send counts as one more, which ends once.
+void drain(Host& host) {
+  host.has_drained = true;
+  host.programs_alive = 1;
+  while (!host.terminated && (host.nic.holds_unsent() || host.stack->holds_unsent())) {
+    step(host, kNever);
+    host.port->last_exit = host.port->now;
+  }
+  host.programs_alive = 0;
 }
 
 bool is_local(const Thread& thread) { return thread.process->space->real_process() == link::this_process(); }
@@ -244,6 +255,7 @@ void dispatch_threads() {
   }
   for (;;) {
     AddressSpace::leave_if_abandoned();
+    if (host.programs_alive == 0 && host.port->config.drains && !host.has_drained) drain(host);
     if (!host.chosen) host.chosen = &choose_thread(host);
     if (is_local(*host.chosen)) break;
     link::switch_to(host.chosen->process->space->real_process());

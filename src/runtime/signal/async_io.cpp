@@ -19,8 +19,9 @@ struct FileOwner : Waiter, ListNode<> {
     auto& self = static_cast<FileOwner&>(waiter);
     if (events & kFileClosed) return arena().destroy(&self);
     if (!(self.file.flags & O_ASYNC) || self.file.kind == FileKind::kPipe ||
-        self.file.kind == FileKind::kUnixSocket)
+        self.file.kind == FileKind::kUnixSocket || self.file.kind == FileKind::kLinuxSocket)
       return;
+    if (events == POLLOUT && !self.file.take_news_of_room()) return;
     self.send(events & POLLIN    ? POLL_IN
               : events & POLLOUT ? POLL_OUT
               : events & POLLERR ? POLL_ERR
@@ -28,12 +29,16 @@ struct FileOwner : Waiter, ListNode<> {
   }
 
   void send(int code) const {
+    for_each_receiver([&](auto& receiver) { send_to(receiver, code); });
+  }
+
+  void for_each_receiver(const auto& visit) const {
     if (owner.type == F_OWNER_TID) {
-      if (Thread* thread = find_thread(owner.pid)) send_to(*thread, code);
+      if (Thread* thread = find_thread(owner.pid)) visit(*thread);
       return;
     }
     for (Process& process : this_host().processes) {
-      if (owner.pid == (owner.type == F_OWNER_PID ? process.pid : process.group)) send_to(process, code);
+      if (owner.pid == (owner.type == F_OWNER_PID ? process.pid : process.group)) visit(process);
     }
   }
 
@@ -44,6 +49,7 @@ struct FileOwner : Waiter, ListNode<> {
     info.si_band = code == POLL_IN    ? POLLIN | POLLRDNORM
                    : code == POLL_OUT ? POLLOUT | POLLWRNORM | POLLWRBAND
                    : code == POLL_ERR ? POLLERR
+                   : code == POLL_PRI ? POLLPRI | POLLRDBAND
                                       : POLLHUP | POLLERR;
     info.si_fd = fd;
     if (signal == 0 || !send_signal(receiver, info)) send_signal(receiver, make_signal(SIGIO, SI_KERNEL));
@@ -100,6 +106,12 @@ bool set_async(File& file, int fd, bool on) {
 
 void signal_owner(File& file, int code) {
   if (file.flags & O_ASYNC) owner_of(file).send(code);
+}
+
+void signal_urgent_data(File& file) {
+  const FileOwner& owner = owner_of(file);
+  owner.for_each_receiver([](auto& receiver) { send_signal(receiver, make_signal(SIGURG, SI_KERNEL)); });
+  if (owner.signal != 0) signal_owner(file, POLL_PRI);
 }
 
 std::optional<long> control_socket_owner(File& file, uint32_t request, uintptr_t argument) {

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "runtime/debug/report.hpp"
+#include "runtime/network_stack.hpp"
 #include "runtime/process/lifecycle.hpp"
 #include "runtime/sched/calls.hpp"
 #include "runtime/sched/scheduler.hpp"
@@ -35,11 +36,14 @@ void change_state(Process& process, State state, int status) {
   notify_parent(process, status);
 }
 
-// Its threads stay where they are, inside their calls, and are no longer chosen.
+// Its threads stay where they are, inside their calls, and are no longer chosen. Only Linux's calls are left.
 void stop(Process& process, int signal) {
   if (process.state != State::kRunning) return;
   for (Thread& thread : process.threads) thread.attention = true;
   change_state(process, State::kStopped, W_STOPCODE(signal));
+  for (Thread& thread : process.threads) {
+    if (thread.linux_call) this_host().stack->interrupt(thread.linux_call);
+  }
 }
 
 void resume(Process& process) {

@@ -52,7 +52,6 @@ class LaunchWriter {
   Bytes bytes_;
 };
 
-// A module that the image holds takes its parameters through /sys, which unlike its command line can refuse.
 const contract::KernelConfig* put_kernel(LaunchWriter& writer, const LinuxSettings& settings) {
   using contract::KernelConfig;
   auto parameters = settings.recipe.parameters;
@@ -63,16 +62,22 @@ const contract::KernelConfig* put_kernel(LaunchWriter& writer, const LinuxSettin
     parameters.erase(module.name);
     modules.push_back({writer.put(module.name), writer.put(module.file), writer.put(words)});
   }
-  std::vector<KernelConfig::Write> writes;
+  std::string built_in;
   for (const auto& [module, values] : parameters) {
+    for (const auto& [name, value] : values) built_in += fmt::format("{}.{}=\"{}\" ", module, name, value);
+  }
+  std::vector<KernelConfig::Write> shown, writes;
+  for (const auto& [module, values] : settings.recipe.parameters) {
     for (const auto& [name, value] : values)
-      writes.push_back(
+      shown.push_back(
           {writer.put(fmt::format("/sys/module/{}/parameters/{}", module, name)), writer.put(value)});
   }
   for (const auto& [path, value] : settings.sysctls)
     writes.push_back({writer.put("/proc/sys/" + path), writer.put(value)});
   const KernelConfig config{writer.put(settings.built.image),
                             {writer.put<KernelConfig::Module>(modules), modules.size()},
+                            writer.put(built_in),
+                            {writer.put<KernelConfig::Write>(shown), shown.size()},
                             {writer.put<KernelConfig::Write>(writes), writes.size()},
                             settings.interrupt_delay,
                             settings.segmentation_offload,
@@ -169,6 +174,7 @@ void Block::configure(contract::HostConfig config, std::span<const Launch> progr
     throw_exhausted("write hosts' shared memory", ENOMEM);
   port().config = config;
   port().programs_alive = configs.size();
+  port().unjudged_from = kNever;
 }
 
 }  // namespace slowlight::supervisor

@@ -41,10 +41,34 @@ void finish_segment(uint8_t* packet, uint32_t bytes, uint32_t index, uint32_t of
   if (!is_last) tcp.flags &= ~(TcpHeader::kFin | TcpHeader::kPsh);
 }
 
+bool has_sound_header(const library_piece& piece) {
+  const uint32_t bytes = header_at<IpHeader>(piece.data).header_bytes();
+  return bytes >= sizeof(IpHeader) && bytes <= piece.bytes && internet_checksum(piece.data, bytes) == 0;
+}
+
+// Gives the packet the checksums of the link: see IpHeader. One that would surely come out right is left to
+// the receiver, who may have no need of it.
+void offload_checksums(uint8_t* packet, uint32_t bytes, const library_frame& frame) {
+  auto& ip = header_at<IpHeader>(packet);
+  ip.checksum = has_sound_header(frame.pieces[0]) ? IpHeader::kAsSent : IpHeader::kDamaged;
+  if (frame.checksum_at == 0 || frame.checksum_at + sizeof(Be16) > bytes) return;
+  Be16& field = header_at<Be16>(packet + frame.checksum_at);
+  const bool is_usual = ip.checksum == IpHeader::kAsSent && frame.checksum_at == checksum_place(ip, bytes) &&
+                        frame.checksum_from == ip.header_bytes();
+  const uint16_t seed = ~internet_checksum(nullptr, 0, pseudo_header_sum(ip, bytes - ip.header_bytes()));
+  if (is_usual && (frame.segment_bytes != 0 || field == seed)) {
+    ip.checksum = field = 0;
+  } else {
+    const uint16_t sum = internet_checksum(packet + frame.checksum_from, bytes - frame.checksum_from);
+    field = sum != 0 ? sum : 0xffff;
+  }
+}
+
 }  // namespace
 
 Card::Card(nic::Nic& nic, Library& library, Duration interrupt_delay)
-    : nic_(nic),
+    : fates(nic),
+      nic_(nic),
       library_(library),
       interrupt_delay_(interrupt_delay),
       rx_delay_(link::port().config.net.rx_delay),
@@ -88,14 +112,11 @@ bool Card::transmit(const library_frame& frame) {
   return true;
 }
 
-// On a link, a checksum of zero is one that a reader of whole packets fills in.
 void Card::send(TransmitPool::Buffer buffer, uint32_t bytes, const library_frame& frame, bool is_last) {
   uint8_t* packet = nic_.pool().data(buffer);
-  auto& ip = header_at<IpHeader>(packet);
-  ip.checksum = ip.protocol == kProtocolUdp && frame.checksum_at == 0 ? IpHeader::kNoUdpChecksum : 0;
-  if (frame.checksum_at != 0) header_at<Be16>(packet + frame.checksum_at) = 0;
+  offload_checksums(packet, bytes, frame);
   nic_.send({&queues_[frame.queue], buffer, static_cast<uint16_t>(bytes),
-             static_cast<uint8_t>(tos_priority(ip.tos)), is_last});
+             static_cast<uint8_t>(tos_priority(header_at<IpHeader>(packet).tos)), is_last});
 }
 
 void Card::Queue::on_departure(TransmitPool::Buffer) {
@@ -105,22 +126,40 @@ void Card::Queue::on_departure(TransmitPool::Buffer) {
 
 void Card::receive(const Arrival& arrival) {
   const Port& port = nic_.context().port;
-  uint8_t* to = library_.enter([&](library_kernel& kernel) { return kernel.receive(arrival.bytes); });
+  const bool is_sound = leaves_checksum(port.bytes_of(arrival), arrival.bytes);
+  uint8_t* to =
+      library_.enter([&](library_kernel& kernel) { return kernel.receive(arrival.bytes, is_sound); });
   const uint8_t* tail = port.tail_of(arrival);
   memcpy(to, port.bytes_of(arrival), tail ? Arrival::kHeadBytes : arrival.bytes);
   if (tail) memcpy(to + Arrival::kHeadBytes, tail, arrival.bytes - Arrival::kHeadBytes);
-  arrived_.push_back(arena(), now() + rx_delay_);
-  interrupt_for(arrived_.front());
+  finish_checksums(to, arrival.bytes);
+  fates.add(arrival, header_at<IpHeader>(to));
+  link::port().unjudged_from = std::min(link::port().unjudged_from, arrival.time);
+  interrupt_for(arrival.time + rx_delay_);
+}
+
+void Card::before_run() {
+  unsigned& received = library_.kernel().received;
+  for (const Arrival* next; (next = fates.arrival(received)) && next->time + rx_delay_ <= now();) ++received;
+}
+
+void Card::after_run() {
+  const library_kernel& kernel = library_.kernel();
+  fates.settle(kernel.judged);
+  Port& port = link::port();
+  const Arrival* unjudged = fates.arrival(kernel.judged);
+  port.unjudged_from = unjudged ? unjudged->time : kNever;
+  if (now() < port.terminate) port.dropped_unsent = kernel.dropped_unsent;
 }
 
 void Card::interrupt_for(VirtualTime event) {
   if (event + interrupt_delay_ < timer_.when()) timers().arm(timer_, event + interrupt_delay_);
 }
 
-void Card::interrupt(VirtualTime now) {
+void Card::interrupt(VirtualTime) {
   library_kernel& kernel = library_.kernel();
-  for (; !arrived_.empty() && arrived_.front() <= now; arrived_.pop_front()) ++kernel.received;
-  if (!arrived_.empty()) interrupt_for(arrived_.front());
+  before_run();
+  if (const Arrival* next = fates.arrival(kernel.received)) interrupt_for(next->time + rx_delay_);
   kernel.nic_interrupt = 1;
   library_.run();
 }

@@ -1,12 +1,10 @@
-// What a real card does for Linux's driver, in front of the host's NIC: segmentation, completions and
-// moderated interrupts. Arrivals go straight into the kernel's buffers, as by DMA.
+// What a real card does for Linux's driver, in front of the host's NIC: segmentation, checksums,
+// completions and moderated interrupts. Arrivals go straight into the kernel's buffers, as by DMA.
 //
 // An interrupt comes `interrupt_delay` after the first packet that arrived, or left, since the last.
 #pragma once
 
-#include "freestanding/ring.hpp"
-#include "nic/nic.hpp"
-#include "runtime/socket/linux/library.hpp"
+#include "runtime/socket/linux/fates.hpp"
 
 namespace slowlight::runtime {
 
@@ -17,6 +15,12 @@ class Card {
   // False if the network cannot carry it.
   bool transmit(const library_frame& frame);
   void receive(const Arrival& arrival);
+
+  // Round each run of the kernel. A driver that polls sees packets without waiting for their interrupt.
+  void before_run();
+  void after_run();
+
+  Fates fates;
 
  private:
   // Hears of the last packet of each frame.
@@ -40,7 +44,6 @@ class Card {
   const uint32_t host_count_;
   const HostId host_;
   Timer timer_ = Timer::calling<&Card::interrupt>(this);
-  Ring<VirtualTime> arrived_;  // when the driver may see each packet that it has not been told of
   Queue queues_[LIBRARY_QUEUES];
 };
 

@@ -8,6 +8,8 @@
 #include "runtime/debug/report.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/sched/scheduler.hpp"
+#include "runtime/signal/async_io.hpp"
+#include "runtime/socket/linux/card.hpp"
 #include "runtime/text.hpp"
 
 namespace slowlight::runtime {
@@ -50,6 +52,11 @@ void notify(void* descriptor, unsigned events) {
   if (File* file = static_cast<KernelDescriptor*>(descriptor)->file) file->notify(events & 0xffff);
 }
 
+void send_to_owner(void* descriptor, int band) {
+  File* file = static_cast<KernelDescriptor*>(descriptor)->file;
+  if (file) band == POLL_PRI ? signal_urgent_data(*file) : signal_owner(*file, band);
+}
+
 void discard(void* pages, unsigned long bytes) {
   const auto begin = reinterpret_cast<uint64_t>(pages);
   if (page_ceil(begin) < page_floor(begin + bytes))
@@ -78,12 +85,16 @@ void place_section(const char* module, const char* section, unsigned long addres
 
 }  // namespace
 
-Library::Library(const KernelConfig& config, int (*transmit)(const library_frame*))
+Library::Library(const KernelConfig& config, Card& card)
     : kernel_(load_kernel(config.image)),
+      card_(card),
       host_{.reach = reach,
             .finish = finish,
             .notify = notify,
-            .transmit = transmit,
+            .signal = send_to_owner,
+            .judge = [](unsigned packet, library_fate fate,
+                        unsigned other) { library().card_.fates.judge(packet, fate, other); },
+            .transmit = [](const library_frame* frame) -> int { return library().card_.transmit(*frame); },
             .discard = discard,
             .print =
                 [](const char* text, unsigned bytes) {
@@ -98,6 +109,7 @@ Library::Library(const KernelConfig& config, int (*transmit)(const library_frame
                         const char* backtrace) { library().fail("kernel panic: ", reason, backtrace); }} {
   const HostConfig& host = link::port().config;
   kernel_.host = &host_;
+  kernel_.parameters = config.built_in_parameters;
   kernel_.now = to_ns(host.uptime - KernelConfig::kBootTime);
   kernel_.realtime = kRealtimeStartSeconds * 1'000'000'000 - to_ns(KernelConfig::kBootTime);
   kernel_.seed = mix(host.seed, host.id, kKernelRandomStream);
@@ -127,7 +139,9 @@ void Library::finish_booting() {
 }
 
 void Library::run() {
+  card_.before_run();
   enter([](library_kernel& kernel) { kernel.run(); });
+  card_.after_run();
   if (booting_) return;
   const uint64_t ahead = kernel_.deadline - std::min(kernel_.deadline, kernel_.now);
   const VirtualTime due = ahead < static_cast<uint64_t>(to_ns(kNever))
@@ -136,8 +150,8 @@ void Library::run() {
   if (due != timer_.when()) timers().arm(timer_, due);
 }
 
-long Library::call(long number, const CallWords& words, int nonblocking) {
-  ThreadCall call{{.number = number, .nonblocking = nonblocking}};
+long Library::call(long number, const CallWords& words, int nonblocking, uint8_t tos) {
+  ThreadCall call{{.number = number, .nonblocking = nonblocking, .tos = tos}};
   std::ranges::copy(words, call.arguments);
   const auto run_after = [&](void (*library_kernel::*function)(library_call*)) {
     enter([&](library_kernel& kernel) { (kernel.*function)(&call); });
@@ -145,18 +159,27 @@ long Library::call(long number, const CallWords& words, int nonblocking) {
   };
   for (run_after(&library_kernel::submit); !call.done;) {
     call.awaited = !booting_;
+    if (!booting_) call.thread->linux_call = static_cast<library_call*>(&call);
     if (booting_) {
       skip_to_deadline();
     } else if (std::exchange(call.wants_memory, false)) {
       run_after(&library_kernel::resume);
     } else if (call.interrupted) {  // it is in a wait that no signal ends
       sleep_with(call.thread->timeout, kNever);
-    } else if (block_thread() == Wake::kSignal && !call.done) {
-      run_after(&library_kernel::interrupt);
+    } else if (block_thread() == Wake::kSignal) {
+      interrupt(call);
     }
   }
+  if (call.awaited) call.thread->linux_call = nullptr;
   if (call.broke_pipe) raise_signal(SIGPIPE);
   return call.result == kRestartWithoutHandler || call.result == kRestartBlock ? -EINTR : call.result;
+}
+
+void Library::interrupt(library_call& call) {
+  if (call.done || call.interrupted) return;
+  if (current.host->in_kernel) return wake(*static_cast<ThreadCall&>(call).thread, Wake::kSignal);
+  enter([&](library_kernel& kernel) { kernel.interrupt(&call); });
+  run();
 }
 
 void Library::close_in_background(KernelDescriptor& descriptor) {

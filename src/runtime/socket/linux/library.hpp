@@ -35,12 +35,14 @@ struct KernelDescriptor : library_call {
   File* file;  // to be notified; may be null
 };
 
+class Card;
+
 class Library {
  public:
   static constexpr int kNoDescriptor = -1;
 
   // Loads the kernel. Nothing runs yet.
-  Library(const KernelConfig& config, int (*transmit)(const library_frame*));
+  Library(const KernelConfig& config, Card& card);
 
   // Between these two, calls are for setting up: the kernel's clock jumps ahead wherever they wait, and
   // reaches the host's at the end.
@@ -48,7 +50,9 @@ class Library {
   void finish_booting();
 
   // Blocks the calling thread as long as the kernel does, and passes signals on. Results are a handler's.
-  long call(long number, const CallWords& words, int nonblocking = kNoDescriptor);
+  long call(long number, const CallWords& words, int nonblocking = kNoDescriptor, uint8_t tos = 0);
+
+  void interrupt(library_call& call);
 
   // Never waits, and frees the descriptor when it is done.
   void close_in_background(KernelDescriptor& descriptor);
@@ -78,6 +82,7 @@ class Library {
   void skip_to_deadline();
 
   library_kernel& kernel_;
+  Card& card_;
   bool booting_ = true;
   Timer timer_ = Timer::calling<&Library::on_timer>(this);
   library_host host_;

@@ -32,7 +32,14 @@ class LinuxSocket final : public File {
   }
 
   long read(Buffers& buffers) override { return transfer(__NR_readv, buffers); }
-  long write(Buffers& buffers) override { return transfer(__NR_writev, buffers); }
+
+  // Of no bytes, write() reaches the socket and writev() does not.
+  long write(Buffers& buffers) override {
+    const Registers& registers = this_thread().registers;
+    if (registers.rax == __NR_write && registers.arguments[2] == 0)
+      return forward(__NR_write, words_of(0, registers.arguments[1], 0));
+    return transfer(__NR_writev, buffers);
+  }
 
   uint32_t poll() override {
     if (!descriptor_) return 0;
@@ -78,23 +85,26 @@ class LinuxSocket final : public File {
         return -EOPNOTSUPP;
       case __NR_recvmmsg:
         expire_if_short(GuestPtr<timespec>(words[4]));
-        break;
-      case __NR_sendmsg:
-        if (program_tos_ != 0) check_control(GuestPtr<const msghdr>(words[1]));
     }
     return forward(static_cast<long>(registers.rax), words);
   }
 
-  // A TOS with no more than ECN bits names no priority.
-  long set_tos(int tos) {
+  // With the program's priority, for as long as that holds.
+  long write_tos(int tos) {
     if (tos >= 0 && tos <= kEcnMask) tos |= program_tos_;
     return forward(__NR_setsockopt, words_of(0, SOL_IP, IP_TOS, &tos, sizeof tos));
   }
 
  private:
+  long set_tos(int tos) {
+    if (names_priority(tos, asked_tos_)) program_tos_ = 0;
+    asked_tos_ = tos;
+    return write_tos(tos);
+  }
+
   long forward(long number, CallWords words) {
     words[0] = descriptor_->fd;
-    return library().call(number, words, nonblocking());
+    return library().call(number, words, nonblocking(), program_tos_);
   }
 
   long transfer(long number, const Buffers& buffers) {
@@ -132,21 +142,10 @@ class LinuxSocket final : public File {
     if (passed && is_valid(*timeout) && to_duration(*timeout) <= kMessageTime) *timeout = {};
   }
 
-  static void check_control(GuestPtr<const msghdr> guest_header) {
-    msghdr header;
-    if (!read_guest(header, guest_header)) return;
-    const auto control = guest_readable(GuestPtr(header.msg_control), header.msg_controllen);
-    ControlReader reader(control.data, control ? header.msg_controllen : 0);
-    for (ControlReader::Item item{}; !reader.empty() && reader.next(item);) {
-      if (item.level == SOL_IP && item.type == IP_TOS && !item.data.empty() &&
-          static_cast<uint8_t>(item.data[0]) <= kEcnMask)
-        note_unsupported("a program's priority, for a message that sets IP_TOS itself");
-    }
-  }
-
   KernelDescriptor* descriptor_;  // null once the last close has begun
   library_watched watched_{};
-  const uint8_t program_tos_;
+  uint8_t program_tos_;
+  uint8_t asked_tos_ = 0;
 };
 
 }  // namespace
@@ -157,9 +156,10 @@ long LinuxStack::make_socket(int domain, int type, int protocol, File*& made) {
     return -EPERM;
   const long fd = library.call(__NR_socket, words_of(domain, type, protocol));
   if (fd < 0) return fd;
-  const uint8_t tos = is_inet ? link::port().config.programs[this_process().program].priority << 5 : 0;
+  const uint8_t tos =
+      is_inet || domain == AF_PACKET ? link::port().config.programs[this_process().program].priority << 5 : 0;
   auto* socket = new LinuxSocket(static_cast<int>(fd), tos);
-  if (tos != 0) socket->set_tos(0);
+  if (is_inet && tos != 0) socket->write_tos(0);
   made = socket;
   return 0;
 }

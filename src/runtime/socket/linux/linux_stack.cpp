@@ -6,7 +6,9 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/uio.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "runtime/fs/blobs.hpp"
@@ -27,7 +29,12 @@ constexpr KernelConfig::Write kServerSettings[] = {
     {"/proc/sys/net/ipv4/neigh/default/gc_thresh2", "131072"},
     {"/proc/sys/net/ipv4/neigh/default/gc_thresh3", "131072"},
     {"/proc/sys/net/ipv4/ping_group_range", "0 2147483647"},
+};
+
+// A kernel may lack these: for its options, its modules, or an MTU that is too small for IPv6.
+constexpr KernelConfig::Write kSettingsIfPresent[] = {
     {"/proc/sys/net/ipv6/conf/eth0/disable_ipv6", "1"},  // links carry IPv4 alone
+    {"/proc/sys/net/sctp/sctp_mem", "131072 163840 196608"},
 };
 
 LinuxStack& own_stack() { return static_cast<LinuxStack&>(*current.host->stack); }
@@ -59,6 +66,53 @@ void write_setting(const KernelConfig::Write& setting) {
                   .view());
   }
   set_up(__NR_close, fd);
+}
+
+std::string_view take_word(std::string_view& text) {
+  constexpr std::string_view kBetween = " \t\n,";
+  text.remove_prefix(std::min(text.find_first_not_of(kBetween), text.size()));
+  const std::string_view word(text.data(), std::min(text.find_first_of(kBetween), text.size()));
+  text.remove_prefix(word.size());
+  return word;
+}
+
+bool is_plain_number(std::string_view word) {
+  word.remove_prefix(word.starts_with('-'));
+  return word == "0" ||
+         (!word.empty() && word[0] != '0' && word.find_first_not_of("0123456789") == word.npos);
+}
+
+// Linux rounds and limits some numbers without a word, and one setting may change another. Anything but a
+// number it takes or refuses, and may spell differently.
+void read_back(const KernelConfig::Write& setting) {
+  const long fd = library().call(__NR_openat, words_of(AT_FDCWD, setting.path, O_RDONLY));
+  if (fd < 0) return;
+  char letters[128];
+  const iovec room{letters, sizeof letters};
+  const long bytes = library().call(__NR_readv, words_of(fd, &room, 1));
+  set_up(__NR_close, fd);
+  if (bytes <= 0 || bytes == sizeof letters) return;
+  const std::string_view shown(letters, bytes - (letters[bytes - 1] == '\n'));
+  for (std::string_view wanted = setting.value, rest = shown; !wanted.empty();) {
+    const std::string_view given = take_word(wanted), kept = take_word(rest);
+    if (!is_plain_number(given) || !is_plain_number(kept)) return;
+    if (given == kept) continue;
+    fail_host((Text() << "its kernel has \"" << shown << "\" for " << setting.path << ", and not \""
+                      << setting.value << "\". Correct it in host.linux")
+                  .view());
+  }
+}
+
+void check_settings(const KernelConfig& config) {
+  for (const KernelConfig::Write& setting : config.parameters) read_back(setting);
+  for (const KernelConfig::Write& setting : config.writes) read_back(setting);
+  if (library().call(LIBRARY_HAS_DEFAULT_QDISC, {}) != 0) return;
+  const auto named = std::ranges::find_if(config.writes, [](const KernelConfig::Write& setting) {
+    return std::string_view(setting.path).ends_with("/default_qdisc");
+  });
+  fail_host((Text() << "its kernel cannot start the qdisc " << named->value
+                    << " on eth0's queues. If it needs options, run tc as a program")
+                .view());
 }
 
 void load_module(const KernelConfig::Module& module) {
@@ -102,8 +156,11 @@ void bring_up_interfaces() {
 Library& library() { return own_stack().library; }
 
 LinuxStack::LinuxStack(nic::Nic& nic, const KernelConfig& config)
-    : library(config, [](const library_frame* frame) -> int { return own_stack().card.transmit(*frame); }),
-      card(nic, library, config.interrupt_delay) {}
+    : library(config, card), card(nic, library, config.interrupt_delay) {}
+
+bool LinuxStack::holds_unsent() {
+  return library.enter([](library_kernel& kernel) { return kernel.holds_unsent() != 0; });
+}
 
 void LinuxStack::fail_in_kernel(std::string_view what, const greg_t* registers) {
   library.fail(what, "",
@@ -113,12 +170,21 @@ void LinuxStack::fail_in_kernel(std::string_view what, const greg_t* registers) 
 void start_linux_stack(nic::Nic& nic, const KernelConfig& config) {
   current.host->stack = arena().create<LinuxStack>(nic, config);
   library().boot();
+  if (library().kernel().refused_parameters) {
+    fail_host((Text() << "its kernel refused one of " << config.built_in_parameters
+                      << "in host.linux.parameters. See its dmesg")
+                  .view());
+  }
   mount("proc", "/proc");
   mount("sysfs", "/sys");
   for (const KernelConfig::Write& setting : kServerSettings) write_setting(setting);
   for (const KernelConfig::Module& module : config.modules) load_module(module);
+  for (const KernelConfig::Write& setting : kSettingsIfPresent) {
+    if (library().call(LIBRARY_FILE_MODE, words_of(setting.path)) >= 0) write_setting(setting);
+  }
   for (const KernelConfig::Write& setting : config.writes) write_setting(setting);
   bring_up_interfaces();
+  check_settings(config);
   library().finish_booting();
 }
 

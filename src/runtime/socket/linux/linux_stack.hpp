@@ -13,11 +13,13 @@ struct LinuxStack final : NetworkStack {
   void begin_activation() override {}
   void receive(const Arrival& arrival) override { card.receive(arrival); }
   void end_activation() override {}
+  bool holds_unsent() override;
   long make_socket(int domain, int type, int protocol, File*& made) override;
   long ioctl(uint32_t request, uintptr_t argument) override;
   std::span<const Builtin> files() const override;
   const Builtin* find_file(std::string_view path) override;
   void list_files(std::string_view path, Vector<char>& names, Vector<Listed>& entries) override;
+  void interrupt(void* call) override { library.interrupt(*static_cast<library_call*>(call)); }
   void fail_in_kernel(std::string_view what, const greg_t* registers) override;
 
   Library library;

@@ -69,6 +69,7 @@ void DatagramSocket::options_changed() {
 
 [[gnu::hot, gnu::flatten]] uint32_t DatagramSocket::poll() {
   uint32_t events = endpoint_.writable() ? POLLOUT | POLLWRBAND : 0;
+  lacked_room_ |= events == 0;
   if (!endpoint_.queue().empty()) events |= POLLIN;
   if (endpoint_.has_trouble()) events |= POLLERR;
   if (receive_shut_) events |= POLLIN | POLLRDHUP | (send_shut_ ? POLLHUP : 0);
@@ -132,6 +133,7 @@ void DatagramSocket::defer_error(int error) { endpoint_.error = error; }
     if (endpoint_.error != 0 && send_meets_trouble()) return -take_error();
     if (send_shut_ && send_meets_trouble()) return -EPIPE;
     if (endpoint_.can_send(dispatch.envelope)) return 0;
+    lacked_room_ = true;
     if (flags & MSG_DONTWAIT) return -EAGAIN;
     if (const long error = await(POLLOUT, deadline)) return error;
     endpoint_.ip().distrust_tails();
@@ -157,6 +159,7 @@ long DatagramSocket::send_packet(IpHeader header, Outgoing& message, Dispatch& d
   if (const long error = await_room(dispatch, message.flags)) return error;
   charge_packets(1);
   const Draft draft = endpoint_.ip().draft(next_hop, bytes);
+  header.checksum = 0;  // see IpHeader
   header_at<IpHeader>(draft.packet) = header;
   if (!fill(draft, draft.body(), message, bytes - sizeof header)) return -EFAULT;
   endpoint_.send(draft, dispatch);

@@ -16,6 +16,7 @@ class DatagramSocket : public InetSocket {
   long set_option(int level, int name, OptionValue value) override;
   long get_option(int level, int name, OptionReply& reply) override;
   uint32_t poll() override;
+  bool take_news_of_room() override { return std::exchange(lacked_room_, false); }
   long ioctl(uint32_t request, uintptr_t argument) final;
   void defer_error(int error) final;
 
@@ -108,6 +109,7 @@ class DatagramSocket : public InetSocket {
   long receive_report(Incoming& message);
 
   bool send_shut_ = false;
+  bool lacked_room_ = false;  // a send or a poll has found none since the last signal
   bool receive_shut_ = false;
   // These two are UDP's. They lie here to share a cache line with the rest of what a call reads.
   bool coalesces_ = false;              // UDP_GRO

@@ -60,9 +60,8 @@ void InetSocket::take_program_priority() {
   settings().tos = program_tos_ = stack().ip().config().programs[this_process().program].priority << 5;
 }
 
-// QUIC libraries switch the ECN bits on and off by writing the whole byte, and mean no priority by that.
 void InetSocket::set_tos(uint8_t tos) {
-  if (tos > kEcnMask || (tos == 0 && (settings().tos & kEcnMask) == 0)) program_tos_ = 0;
+  if (names_priority(tos, settings().tos)) program_tos_ = 0;
   settings().tos = with_priority(type == SOCK_STREAM ? tos & ~kEcnMask : tos);
 }
 

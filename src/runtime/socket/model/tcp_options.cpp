@@ -141,6 +141,8 @@ long TcpSocket::set_option(int level, int name, OptionValue value) {
     result = set_tcp_number(name, number);
   }
   if (result == 0) options_changed();
+  const bool flushes = !is_low_water && (number != 0 ? name == TCP_NODELAY : name == TCP_CORK);
+  if (result == 0 && flushes && connection_) connection_->flush();
   return result == -ENOPROTOOPT ? refuse_option(level, name) : result;
 }
 

@@ -44,7 +44,7 @@ void TcpSocket::disconnect(bool by_reset) {
     last_port_ = connection_->local.port;
     std::exchange(connection_, nullptr)->close(by_reset);
   }
-  connect_reported_ = false;
+  connect_reported_ = receive_shut_ = false;
   port_.remote = {};
 }
 
@@ -134,7 +134,11 @@ long TcpSocket::shutdown(int how) {
     notify(poll());
     return 0;
   }
-  if (!connection_ || connection_->state() == tcp::State::kClosed) return -ENOTCONN;
+  if (!connection_ || connection_->state() == tcp::State::kClosed) {
+    receive_shut_ |= how != SHUT_WR;
+    notify(poll());
+    return -ENOTCONN;
+  }
   if (how != SHUT_WR) connection_->shut_down_receiving();
   if (how != SHUT_RD) connection_->shut_down_sending();
   return 0;
@@ -159,7 +163,8 @@ long TcpSocket::accepted_name(SocketAddress& name) {
 
 [[gnu::hot, gnu::flatten]] uint32_t TcpSocket::poll() {
   if (!connection_ && listening()) return port_.has_waiting() ? POLLIN : 0;
-  return (connection_ ? connection_->poll() : POLLOUT | POLLHUP) | (error_ != 0 ? POLLERR : 0);
+  const uint32_t unconnected = POLLOUT | POLLHUP | (receive_shut_ ? POLLIN | POLLRDHUP : 0);
+  return (connection_ ? connection_->poll() : unconnected) | (error_ != 0 ? POLLERR : 0);
 }
 
 long TcpSocket::ioctl(uint32_t request, uintptr_t argument) {
@@ -263,7 +268,8 @@ long TcpSocket::receive_data(Incoming& message) {
   const size_t enough =
       message.flags & MSG_WAITALL ? data.left() : std::min<size_t>(options_.readable_bytes_min, data.left());
   for (const VirtualTime deadline = receive_deadline();;) {
-    if (!connection_) return data.done() != 0 ? data.done() : error_ != 0 ? -take_error() : -ENOTCONN;
+    if (!connection_)
+      return data.done() != 0 ? data.done() : error_ != 0 ? -take_error() : receive_shut_ ? 0 : -ENOTCONN;
     if (const long error = read_what_came(message)) return data.done_or(error);
     if (data.done() >= enough) return data.done();
     const size_t peeked = message.flags & MSG_PEEK ? data.done() : 0;

@@ -54,6 +54,7 @@ class TcpSocket final : public InetSocket {
   tcp::Connection* connection_ = nullptr;  // another thread may replace it while a call blocks
   bool connect_reported_ = false;          // a connect() has returned success
   bool port_named_ = false;    // by bind(). Any other lasts only for one connection, or while it listens.
+  bool receive_shut_ = false;  // while it had no connection
   bool tells_unread_ = false;  // TCP_INQ
   uint8_t error_ = 0;          // pending, besides the connection's
   uint16_t last_port_ = 0;     // getsockname goes on showing it

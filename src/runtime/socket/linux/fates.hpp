@@ -1,0 +1,54 @@
+// Follows each arrival until the kernel has taken or dropped it, and enters the drops in the run's log.
+//
+// The kernel joins packets, and then speaks of one for all. Those form a circle here.
+#pragma once
+
+#include <optional>
+
+#include "freestanding/ring.hpp"
+#include "nic/nic.hpp"
+#include "runtime/socket/linux/library.hpp"
+
+namespace slowlight::runtime {
+
+class Fates {
+ public:
+  explicit Fates(nic::Nic& nic) : nic_(nic) {}
+
+  void add(const Arrival& arrival, const IpHeader& header);
+
+  // As library_host::judge.
+  void judge(uint32_t packet, library_fate fate, uint32_t other);
+
+  // After a run of the kernel, with library_kernel::judged.
+  void settle(uint32_t judged);
+
+  // Null unless so many have been added.
+  const Arrival* arrival(uint32_t packet);
+
+ private:
+  struct Packet {
+    Arrival arrival;
+    uint64_t number;
+    uint64_t next;  // in its circle
+    std::optional<DropReason> drop;
+    std::optional<DropReason> if_freed;  // with no reason
+    uint8_t protocol;
+    bool is_held = false;    // a fragment that waits
+    bool is_inside = false;  // another, which is spoken of in its place
+  };
+
+  uint64_t widened(uint32_t packet) const { return added_ - static_cast<uint32_t>(added_ - packet); }
+  uint32_t place_in_held(uint64_t number) const;
+  Packet* find(uint64_t number);
+  void for_each_in_circle(Packet& first, const auto& visit);
+  void end(const Packet& packet);
+
+  nic::Nic& nic_;
+  uint64_t added_ = 0;
+  Ring<Packet> fresh_;       // all from the first that has not been judged
+  Ring<Packet> held_;        // earlier ones, in order
+  Ring<uint64_t> released_;  // of those, the ones that have stopped waiting
+};
+
+}  // namespace slowlight::runtime

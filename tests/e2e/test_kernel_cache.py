@@ -1,0 +1,57 @@
+"""The kernel and the modules that run are those that the user's files describe."""
+import os
+from pathlib import Path
+
+import pytest
+import yaml
+
+from harness import program, slowlight
+from linux_hosts import linux, on_linux, write_module
+
+# Stands in for Linux's build, which takes minutes. It goes by dates in the same way.
+MAKEFILE = """
+allnoconfig: ; touch $(O)/.config
+modules: ;
+vmlinux: $(O)/vmlinux
+$(O)/vmlinux: net/ipv4/tcp.c ; cat $^ >$@
+"""
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_a_source_file_counts_whatever_its_date(lab, is_linked):
+    tree = lab.inputs / "linux"
+    for folder in "arch", "net":
+        (tree / folder).mkdir(parents=True)
+    (tree / "Kconfig").touch()
+    (tree / "Makefile").write_text(MAKEFILE)
+    folder = lab.inputs / "elsewhere" if is_linked else tree / "net/ipv4"
+    folder.mkdir()
+    if is_linked:
+        (tree / "net/ipv4").symlink_to(folder)
+    settings = on_linux(program(0, "true"), host=linux(source="linux"))
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump(settings))
+
+    def build():
+        return slowlight("kernel", lab.inputs / "e.yaml", env={**os.environ, "XDG_CACHE_HOME": str(lab.path)})
+
+    for text, date in ("first", 2e8), ("older", 1e8), ("equal", 1e8):
+        (folder / "tcp.c").write_text(text)
+        os.utime(folder / "tcp.c", (date, date))
+        assert Path(build().stdout.strip()).read_text() == text
+    assert "Building" not in build().stderr
+
+
+@pytest.mark.parametrize("name, text, rule", [
+    ("window.h", "#define WINDOW {}\n", "ccflags-y := -include {}"),
+    ("window.mk", "ccflags-y := -DWINDOW={}\n", "include {}")])
+def test_a_module_is_built_again_for_a_file_outside_its_folder(lab, name, text, rule):
+    module = write_module(lab, "mine", """
+        static int __init begin(void) { pr_info("window %d\\n", WINDOW); return 0; }
+        module_init(begin);""")
+    (lab.inputs / "mine/Kbuild").write_text(f"obj-m := mine.o\n{rule.format(lab.inputs / name)}\n")
+    settings = on_linux(program(0, "true"), host=linux(modules=[module]))
+    for window in 10, 20:
+        (lab.inputs / name).write_text(text.format(window))
+        assert f"] window {window}\n" in lab.run(settings).text(0, "dmesg")
+    if name.endswith(".h"):
+        assert "Building" not in lab.run(settings).process.stderr

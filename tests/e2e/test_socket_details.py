@@ -1,0 +1,203 @@
+"""Corners of sockets in which both stacks do as Linux does."""
+import textwrap
+
+import pytest
+
+from linux_hosts import on_linux, python, stacks
+from stock import agrees_with_linux
+
+BOTH = pytest.mark.parametrize("stack", ["model", "linux"])
+
+START = """
+import fcntl, os, select, signal, socket, struct, time
+def pair():
+    door = socket.create_server(("127.0.0.1", 0))
+    near = socket.create_connection(door.getsockname())
+    return near, door.accept()[0]
+def datagram_pair():
+    near, far = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
+    far.bind(("127.0.0.1", 0))
+    near.connect(far.getsockname())
+    return near, far
+"""
+
+
+def agrees(lab, stack, code):
+    return agrees_with_linux(lab, "/usr/bin/python3", "-c", START + textwrap.dedent(code),
+                             host={"stack": stack})
+
+
+def guest(host, code, **settings):
+    return python(host, START + textwrap.dedent(code), **settings)
+
+
+@BOTH
+def test_an_empty_write_sends_a_datagram(lab, stack):
+    assert agrees(lab, stack, """
+        near, far = datagram_pair()
+        os.write(near.fileno(), b""), os.write(near.fileno(), b"x")
+        print(far.recv(9))""") == "b''\n"
+
+
+@BOTH
+def test_shutdown_of_an_unconnected_socket_makes_it_readable(lab, stack):
+    agrees(lab, stack, """
+        for how in socket.SHUT_RD, socket.SHUT_WR, socket.SHUT_RDWR:
+            end, poll = socket.socket(), select.poll()
+            poll.register(end, select.POLLIN | select.POLLOUT | select.POLLRDHUP)
+            for call in lambda: end.shutdown(how), lambda: poll.poll(0)[0][1], lambda: end.recv(9):
+                try:
+                    print(call())
+                except OSError as error:
+                    print(error)""")
+
+
+def test_urgent_data_raises_its_signal(lab):
+    assert agrees(lab, "linux", """
+        near, far = pair()
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGURG])
+        fcntl.fcntl(far, fcntl.F_SETOWN, os.getpid())
+        near.send(b"!", socket.MSG_OOB)
+        print(signal.sigwait([signal.SIGURG]), far.recv(1, socket.MSG_OOB))""") == "23 b'!'\n"
+
+
+@BOTH
+def test_sigio_tells_of_room_only_after_a_lack_of_it(lab, stack):
+    code = """
+        def signals():
+            time.sleep(0.01)
+            print(signal.sigtimedwait([signal.SIGIO], 0) is not None)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+        door, (stream, _) = socket.socket(type=socket.SOCK_DGRAM), pair()
+        for end in door, stream:
+            fcntl.fcntl(end, fcntl.F_SETOWN, os.getpid())
+            fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
+            end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 20000)
+        door.sendto(b"x", ("h0", 9))
+        signals()
+        try:
+            while door.sendto(bytes(4000), ("198.18.0.1", 9)):
+                pass
+        except BlockingIOError:
+            signals()
+        door.sendto(b"x", door.getsockname())
+        signals()"""
+    assert lab.run(on_linux(guest(7, code), host={"stack": stack})).text(7) == "False\nTrue\nTrue\n"
+
+
+@BOTH
+def test_a_process_that_is_stopped_in_a_call_holds_no_socket(lab, stack):
+    assert agrees(lab, stack, """
+        near, far = pair()
+        if (child := os.fork()) == 0:
+            os._exit(far.recv(9) != b"second")
+        time.sleep(0.1)
+        os.kill(child, signal.SIGSTOP)
+        os.waitpid(child, os.WUNTRACED)
+        near.send(b"first")
+        time.sleep(0.1)
+        print(far.recv(9))
+        os.kill(child, signal.SIGCONT)
+        near.send(b"second")
+        print(os.wait()[1])""") == "b'first'\n0\n"
+
+
+@BOTH
+def test_a_programs_priority_holds_until_its_socket_names_one(lab, stack):
+    reader = """
+        door = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_UDP)
+        print(*[door.recv(99)[1] for _ in range(7)])"""
+    writer = """
+        def send(door, *arguments):
+            door.sendmsg([b"x"], arguments, 0, ("h0", 9))
+            time.sleep(0.001)
+        door = socket.socket(type=socket.SOCK_DGRAM)
+        send(door, (socket.SOL_IP, socket.IP_TOS, bytes([2])))
+        for tos in 2, 0, 0, 160, 2:
+            door.setsockopt(socket.SOL_IP, socket.IP_TOS, tos)
+            send(door)
+        packet = struct.pack("!BBHIBBHI4s4H", 0x45, 0, 0, 0, 64, 17, 0, 0, bytes([198, 18, 0, 1]), 9, 9, 8, 0)
+        socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW).sendto(packet, ("h0", 0))"""
+    output = lab.run(on_linux(guest(0, reader), guest(7, writer, start="1ms", priority=7),
+                              host={"stack": stack}))
+    assert output.text(0) == "226 226 224 0 160 2 224\n"
+
+
+def test_a_model_client_reuses_its_port_against_linuxs_time_wait(lab):
+    server = """
+        door = socket.create_server(("", 80))
+        for _ in range(30):
+            door.accept()[0].close()"""
+    client = """
+        for _ in range(30):
+            start, end = time.monotonic_ns(), socket.socket()
+            end.bind(("", 5000))
+            end.connect(("198.18.0.1", 80))
+            end.recv(1), end.close()
+            print(time.monotonic_ns() - start)
+            time.sleep(1e-4)"""
+    output = lab.run(on_linux(guest(0, server), guest(7, client, start="1ms"), host=stacks("linux", "model")))
+    assert max(map(int, output.text(7).split())) < 200_000
+
+
+@BOTH
+def test_a_closed_socket_does_not_wait_for_ever_for_its_peer(lab, stack):
+    code = """
+        near, far = pair()
+        name = near.getsockname()
+        near.close()
+        for wait in 50, 20:
+            time.sleep(wait)
+            try:
+                print(socket.socket().bind(name))
+            except OSError as error:
+                print(error.errno)"""
+    assert lab.run(on_linux(guest(0, code), host={"stack": stack}, stop="100s")).text(0) == "98\nNone\n"
+
+
+@BOTH
+def test_a_backlog_holds_against_clients_that_come_at_once(lab, stack):
+    server = """
+        door = socket.create_server(("", 80), backlog=5)
+        time.sleep(0.003)
+        print(struct.unpack_from("I", door.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 32), 24)[0])
+        print(sum(len(door.accept()[0].recv(9)) for _ in range(20)))"""
+    client = """
+        ends = [socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK) for _ in range(20)]
+        for end in ends:
+            end.connect_ex(("198.18.0.1", 80))
+        for end in ends:
+            end.setblocking(True)
+            end.send(b"x")
+        time.sleep(100)"""
+    output = lab.run(on_linux(guest(0, server), guest(7, client, start="1ms"),
+                              host={"stack": stack}, stop="60s"))
+    assert output.text(0) == "6\n20\n"
+    assert "socket_full" in {row["reason"] for row in output.table("drops.csv.zst")}
+
+
+@BOTH
+def test_options_that_flush_do_so_whatever_they_were(lab, stack):
+    code = """
+        for before, flags, flush in ((socket.TCP_CORK, 0, (socket.TCP_NODELAY, 1)),
+                                     (socket.TCP_NODELAY, socket.MSG_MORE, (socket.TCP_NODELAY, 1)),
+                                     (socket.TCP_QUICKACK, socket.MSG_MORE, (socket.TCP_CORK, 0))):
+            near, far = pair()
+            near.setsockopt(socket.SOL_TCP, before, 1)
+            near.send(b"x", flags)
+            held = not select.select([far], [], [], 0.001)[0]
+            near.setsockopt(socket.SOL_TCP, *flush)
+            print(held, bool(select.select([far], [], [], 0.001)[0]))"""
+    assert lab.run(on_linux(guest(0, code), host={"stack": stack})).text(0) == "True True\n" * 3
+
+
+@BOTH
+def test_a_pacing_rate_of_zero_is_no_limit(lab, stack):
+    code = """
+        start, (near, far) = time.monotonic(), pair()
+        near.setsockopt(socket.SOL_SOCKET, 47, 0)  # SO_MAX_PACING_RATE
+        for _ in range(30):
+            near.sendall(bytes(30000))
+            far.recv(30000, socket.MSG_WAITALL)
+        print(time.monotonic() - start < 1)"""
+    assert lab.run(on_linux(guest(0, code), host={"stack": stack})).text(0) == "True\n"
