@@ -149,7 +149,11 @@ bool has_content(const Document& document) {
 void emit(YAML::Emitter& out, const Document& document) {
   if (document.kind == Kind::kText) {
     // Other readers of YAML would take these for something other than text.
-    if (document.text.find_first_of("{}:") != std::string::npos) out << YAML::DoubleQuoted;
+    // A control character must be escaped, or the file's reader would make a line's end of a carriage return.
+    const auto is_special = [](unsigned char c) {
+      return c < ' ' || c == 0x7f || c == '{' || c == '}' || c == ':';
+    };
+    if (std::ranges::any_of(document.text, is_special)) out << YAML::DoubleQuoted;
     out << document.text;
   } else if (document.kind == Kind::kList) {
     const auto is_text = [](const Document& item) { return item.kind == Kind::kText; };

@@ -36,6 +36,9 @@ bool never_began(const Path& folder) {
 
 EarlierRuns::EarlierRuns(const Path& output, const Combinations& sweep, const PinnedFiles& files)
     : output_(output), files_(files) {
+  varies_places_ = std::ranges::any_of(sweep.keys, [](const std::string& key) {
+    return key == "folder" || key == "variant" || key.starts_with("show");
+  });
   std::set<std::string> names;
   for (const auto& entry : std::filesystem::directory_iterator(output)) {
     if (entry.is_directory()) names.insert(entry.path().filename());
@@ -63,28 +66,34 @@ std::optional<std::string> EarlierRuns::claim(const Combination& run, const Load
 
   const Key wanted = key_of(Identity::of(loaded.experiment));
   if (held && key_of(*held) == wanted) {
-    require_unchanged(own, *held, loaded);
+    if (const auto change = change_since(own, *held, loaded)) refuse(own, *change);
     return run.name;
   }
-  if (const auto other = otherwise_named_.extract(wanted)) {
-    require_unchanged(output_ / other.mapped(), Identity::of_folder(output_ / other.mapped()).value(),
-                      loaded);
-    return other.mapped();
+  // Runs of another `folder` or `show` have the same settings, and differ only in what they read.
+  std::optional<std::pair<Path, std::string>> differs;
+  for (auto [other, end] = otherwise_named_.equal_range(wanted); other != end; ++other) {
+    const Path folder = output_ / other->second;
+    const auto change = change_since(folder, Identity::of_folder(folder).value(), loaded);
+    if (!change) return otherwise_named_.extract(other).mapped();
+    differs = {folder, *change};
   }
+  if (differs && !varies_places_) refuse(differs->first, differs->second);
   if (!held) return std::nullopt;
   require_todays_model(own, *held);
   refuse(own, "was run with other settings, or another topology, size or flow file");
 }
 
-void EarlierRuns::require_unchanged(const Path& folder, const Identity& identity,
-                                    const LoadedExperiment& loaded) const {
+std::optional<std::string> EarlierRuns::change_since(const Path& folder, const Identity& identity,
+                                                     const LoadedExperiment& loaded) const {
   if (const auto changed = files_.first_change(identity, loaded))
-    refuse(folder, fmt::format("read {}, which has changed since", *changed));
-  if (!is_directory(folder / kLedgerFolder) || read_summary(folder).value("status", "") == "complete") return;
+    return fmt::format("read {}, which has changed since", *changed);
+  if (!is_directory(folder / kLedgerFolder) || read_summary(folder).value("status", "") == "complete")
+    return std::nullopt;
   LocalDisk ledger(folder / kLedgerFolder);
   const auto begun = load_run(ledger);
-  if (const auto changed = begun ? files_.first_launch_change(*begun, loaded) : std::nullopt)
-    refuse(folder, fmt::format("began with {}, which has changed since", *changed));
+  const auto changed = begun ? files_.first_launch_change(*begun, loaded) : std::nullopt;
+  if (changed) return fmt::format("began with {}, which has changed since", *changed);
+  return std::nullopt;
 }
 
 }  // namespace slowlight

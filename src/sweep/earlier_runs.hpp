@@ -20,10 +20,12 @@ class EarlierRuns {
   using Key = std::tuple<uint32_t, std::string, uint64_t>;  // the model, the settings and the seed
 
   static Key key_of(const Identity& identity) { return {identity.model, identity.settings, identity.seed}; }
-  void require_unchanged(const Path& folder, const Identity& identity, const LoadedExperiment& loaded) const;
+  std::optional<std::string> change_since(const Path& folder, const Identity& identity,
+                                          const LoadedExperiment& loaded) const;
 
   Path output_;
   const PinnedFiles& files_;
+  bool varies_places_ = false;
   std::multimap<Key, std::string> otherwise_named_;  // than any of the combinations
 };
 

@@ -36,6 +36,20 @@ std::vector<Row> rows_in(const std::string& text) {
 
 bool holds_sweep(const Path& folder) { return exists(folder / kSweepTable); }
 
+// Archives may leave out the empty lock, and a sweep that is killed at once has none yet.
+bool was_made_by_sweep(const Path& folder) {
+  if (!is_regular_file(folder / kSweepTable)) return false;
+  if (is_regular_file(folder / "lock") && is_empty(folder / "lock")) return true;
+  if (!read_file(folder / kSweepTable).starts_with("run,")) return false;
+  const auto runs = runs_of_sweep(folder);
+  std::error_code no_name;
+  const auto has_folder = [&](const std::string& run) {
+    return exists(folder / run / "summary.json", no_name);
+  };
+  return runs.empty() ? std::distance(fs::directory_iterator(folder), {}) == 1
+                      : std::ranges::any_of(runs, has_folder);
+}
+
 std::vector<ListedRun> table_of_sweep(const Path& folder) {
   const std::vector<Row> rows = rows_in(read_file(folder / kSweepTable));
   if (rows[0][0].empty())

@@ -10,6 +10,9 @@ namespace slowlight {
 
 bool holds_sweep(const Path& folder);
 
+// Whether its table may be written again: it is not another tool's, or a copy that lies apart from its runs.
+bool was_made_by_sweep(const Path& folder);
+
 struct ListedRun {
   std::string name;
   std::string status;

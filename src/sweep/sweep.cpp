@@ -60,7 +60,7 @@ class Sweep {
       : sweep_(sweep), output_(output), options_(std::move(options)) {
     const bool existed = exists(output);
     const bool is_new = !existed || (is_directory(output) && is_empty(output));
-    if (!is_new && !holds_sweep(output)) {
+    if (!is_new && !was_made_by_sweep(output)) {
       throw InputError("{} exists and holds no sweep, so it is left alone. Choose another with -o.",
                        output.string());
     }
@@ -85,6 +85,7 @@ class Sweep {
 
   bool run(uint32_t workers_each) {
     keep_earlier_table();
+    for (const char* name : {kMeansTable, kReport}) folder_->remove(name);  // they are of the earlier table
     table_.emplace(output_ / kSweepTable, table_header(sweep_), std::move(first_rows_));
     asio::post(reader_, [] { setpriority(PRIO_PROCESS, gettid(), kReaderNiceness); });
     for (const auto& [index, run] : begun_) {
@@ -116,10 +117,9 @@ class Sweep {
 
   void write_means() const {
     Means means(sweep_);
-    remove(output_ / kMeansTable);
     if (!means.has_seeds()) return;
     for (const auto& [index, run] : begun_) {
-      if (run.is_complete) means.add(sweep_.at(index), read_summary(output_ / run.folder));
+      if (run.is_complete) means.add(sweep_.at(index), complete_summary(run.folder));
     }
     replace_file_durably(output_ / kMeansTable, means.table());
   }
@@ -127,7 +127,6 @@ class Sweep {
   void write_report() try {
     std::vector<ReportedRun> runs;
     for (auto& [index, run] : reported_) runs.push_back(run.get());
-    remove(output_ / kReport);
     if (runs.empty()) return;
     replace_file_durably(output_ / kReport, render_report(std::move(runs)));
     fmt::print("The report is {}\n", (output_ / kReport).string());
@@ -150,6 +149,13 @@ class Sweep {
     }
   }
 
+  nlohmann::json complete_summary(const std::string& run) const {
+    nlohmann::json summary = read_summary(output_ / run);
+    if (summary.value("status", "") != "complete")
+      throw Error("{} is missing or damaged", (output_ / run / "summary.json").string());
+    return summary;
+  }
+
   std::set<std::string> folders_in_use() const {
     std::set<std::string> names;
     for (const auto& [index, run] : begun_) names.insert(run.folder);
@@ -170,7 +176,7 @@ class Sweep {
   void keep_earlier_table() const {
     const std::set<std::string> used = folders_in_use();
     const auto is_left_out = [&](const ListedRun& run) {
-      return run.status == "complete" && !used.contains(run.name) && exists(output_ / run.name);
+      return run.status == "complete" && !used.contains(run.name);
     };
     if (!read_file(output_ / kSweepTable).starts_with("run,") ||
         std::ranges::none_of(table_of_sweep(output_), is_left_out))
@@ -272,8 +278,15 @@ class Sweep {
 
   void on_end(size_t index, const Outcome& reported) {
     const Combination run = combination(index);
-    const Outcome outcome = checked(index, run, reported);
-    nlohmann::json summary = read_summary(output_ / run.name);
+    Outcome outcome = reported;
+    nlohmann::json summary = nlohmann::json::object();
+    try {
+      outcome = checked(index, run, reported);
+      summary = outcome.status == Outcome::Status::kComplete ? complete_summary(run.name)
+                                                             : read_summary(output_ / run.name);
+    } catch (const Error& error) {
+      if (outcome.status == Outcome::Status::kComplete) outcome = {Outcome::Status::kAborted, error.what()};
+    }
     const bool complete = outcome.status == Outcome::Status::kComplete;
     failures_ += !complete;
     const bool never_began = summary.empty() && outcome.status == Outcome::Status::kInterrupted;

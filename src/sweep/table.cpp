@@ -6,9 +6,9 @@
 #include <array>
 #include <charconv>
 #include <cmath>
-#include <fstream>
 #include <span>
 
+#include "files/survey.hpp"
 #include "report/mean.hpp"
 
 namespace slowlight {
@@ -100,7 +100,9 @@ Json flow_groups(const Json& summary) {
 }  // namespace
 
 Json read_summary(const Path& run) {
-  const Json summary = Json::parse(std::ifstream(run / "summary.json"), nullptr, false);
+  const Path file = run / "summary.json";
+  if (status_of(file).st_mode == 0) return Json::object();
+  const Json summary = Json::parse(read_file(file), nullptr, false);
   return summary.is_object() ? summary : Json::object();
 }
 

@@ -10,7 +10,7 @@
 
 namespace slowlight {
 
-// An empty object if the run has none.
+// An empty object if the run has none. Throws Error if it cannot be read.
 nlohmann::json read_summary(const Path& run);
 
 std::string table_header(const Combinations& sweep);

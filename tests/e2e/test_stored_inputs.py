@@ -92,3 +92,25 @@ def test_another_parameter_or_module_keeps_the_stored_module(lab):
     assert "] first 8\n" in other.text(3, "dmesg")
     assert "does not have" in again(lab, first, "--set", "host.linux.parameters.greets.numbr=8",
                                     status=2).process.stderr
+
+
+@pytest.mark.parametrize("lost", ["run", "000000.manifest", "*.manifest", ""])
+def test_a_folder_that_has_lost_some_of_its_record_is_refused(lab, lost):
+    first = run(project(lab.path, "cat in; sleep 0.1", files={"exp/in": "old"}, dilation=1),
+                lab.path / "first", *OFTEN)
+    for path in first.path.glob(f"committed/{lost}"):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    assert "its committed/ is" in again(lab, first, status=2).process.stderr
+
+
+def test_a_link_to_a_folders_file_stands_for_the_folder(lab):
+    first = run(project(lab.path, "cat in", files={"exp/in": "old"}), lab.path / "first")
+    put(lab.path, {"exp/in": "new"})
+    (lab.path / "figure.yaml").symlink_to(first.path / "experiment.yaml")
+    assert run(lab.path / "figure.yaml", lab.path / "linked").text(0) == "old"
+
+
+def test_control_characters_in_arguments_are_stored_as_they_are(lab):
+    words = ["\r", "a\rb", "a\r\nb", "\t", "\x1b[0m", "\x7f"]
+    first = run(project(lab.path, 'printf "%s," "$@"', *words), lab.path / "first")
+    assert again(lab, first, "--set", "seed=1").host_files()["h0/stdout"] == ",".join([*words, ""]).encode()

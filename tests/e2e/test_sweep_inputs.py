@@ -151,6 +151,44 @@ def test_a_table_with_results_that_the_next_leaves_out_is_kept(lab):
     assert not (output / "report.html").exists()
 
 
+def test_a_sweep_that_can_have_no_report_leaves_none(lab):
+    settings = experiment(program("all", "transport", "{index}", "{flows}"), topology=fat_tree(1, 1, 2),
+                          traffic={"sizes": "20kB", "load": 0.2, "duration": "20us"})
+    put(lab.inputs, {"e.yaml": yaml.safe_dump(settings)})
+    for values, has_report in ("receiver", True), ("receiver,sender", False):
+        sweep(lab.inputs / "e.yaml", lab.path / "s", "--vary", f"traffic.completion={values}")
+        assert (lab.path / "s/report.html").exists() == has_report
+
+
+@pytest.mark.parametrize("table", ["load,p99\n0.3,2.5\n", "run,seed,status\nseed=1,1,complete\n"])
+def test_a_folder_with_a_table_that_no_sweep_wrote_there_is_left_alone(lab, table):
+    put(lab.path / "paper", {"sweep.csv": table, "means.csv": "mine"})
+    before = contents(lab.path / "paper")
+    assert "holds no sweep" in sweep(project(lab.path, ""), lab.path / "paper", "--vary", "seed=1", status=2)
+    assert contents(lab.path / "paper") == before
+
+
+def test_a_sweep_over_folders_knows_its_runs_by_what_they_read(lab):
+    file = project(lab.path, "", files={f"exp/{name}/job": f"echo {name}" for name in "abc"})
+    sweep(file, lab.path / "s", "--vary", "folder=a,b")
+    assert "6 runs, of which 2 are" in sweep(file, lab.path / "s", "--vary", "folder=c,b,a", "--vary",
+                                             "seed=1,2")
+    for name, row in rows(lab.path / "s").items():
+        assert Output(lab.path / "s" / name).text(0) == row["folder"] + "\n"
+
+
+def test_a_summary_that_cannot_be_read_fails_the_sweep(lab):
+    output = lab.path / "s"
+    process = begin(lab, project(lab.path, "sleep 2", dilation=1), output, "--vary", "seed=1,2")
+    first = wait_until(lambda: [name for name, row in rows(output).items() if row["status"] == "complete"])[0]
+    (output / first / "summary.json").unlink()
+    (output / first / "summary.json").mkdir()  # reading it then fails
+    if process.wait(PATIENCE_S) == 0:  # it was quicker
+        assert (output / "means.csv").read_text().splitlines()[1].startswith(",,2,")
+    else:
+        assert "summary.json" in (lab.path / "process0.log").read_text().splitlines()[-1]
+
+
 def test_long_names_differ_by_64_bits(lab):
     file = project(lab.path, "", "{word}", vars={"word": ""})
     sweep(file, lab.path / "s", "--vary", f"vars.word={'x' * 120}", "--vary", "seed=1,2")

@@ -48,6 +48,13 @@ class RecordedFiles final : public InputFiles {
   InputFiles& machine_;
 };
 
+// A link to a stored run's file stands for that run too.
+Path folder_of(const Path& file) {
+  std::error_code no_place;  // as of a pipe
+  const Path real = canonical(file, no_place);
+  return (no_place ? absolute(file) : real).parent_path();
+}
+
 // All that flow, size and topology files give.
 Bytes what_files_gave(const Experiment& experiment) {
   const TrafficSettings traffic = experiment.traffic.value_or(TrafficSettings{});
@@ -111,7 +118,7 @@ std::unique_ptr<FileStore> LoadedExperiment::open_files(
 ExperimentSource::ExperimentSource(const Path& file)
     : file_(file),
       text_(read_text(file, kExperimentFileBytesMax)),
-      stored_(StoredInputs::in(absolute(file).parent_path())) {}
+      stored_(StoredInputs::in(folder_of(file), text_.starts_with("# Resolved by slowlight"))) {}
 
 std::vector<std::string> ExperimentSource::variants() const {
   Document root = parse_document(text_, file_);
@@ -155,7 +162,7 @@ void ExperimentSource::compare_texts(InputFiles& machine, LoadedExperiment& load
         "{} may have changed since the run in {} read it, and that folder has no copy that can be read.\nPut "
         "the file back, or run the folder without --set. To use today's files, copy experiment.yaml out of "
         "it.",
-        file, file_.parent_path().string());
+        file, folder_of(file_).string());
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <fstream>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "cluster/store/ledger.hpp"
@@ -97,11 +99,27 @@ Pins unasked_precautions(const History& history) {
   return pins;
 }
 
-std::shared_ptr<const StoredInputs> StoredInputs::in(const Path& folder) {
-  if (!is_directory(folder / kLedgerFolder)) return nullptr;
+std::shared_ptr<const StoredInputs> StoredInputs::in(const Path& folder, bool is_resolved) {
+  const auto summary = nlohmann::json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
+  const bool has_ledger = is_directory(folder / kLedgerFolder);
+  const auto refuse = [&] {
+    throw InputError(
+        "{0} is a run's output folder, and its {1}/ is {2}, so it does not say what files that run read.\n"
+        "Put it back, or mend it with `slowlight resume {0}`. To use today's files, copy experiment.yaml out "
+        "of it.",
+        folder.string(), kLedgerFolder, has_ledger ? "damaged" : "missing");
+  };
+  if (!has_ledger && is_resolved && summary.contains("digest")) refuse();
+  if (!has_ledger) return nullptr;
   LocalDisk ledger(folder / kLedgerFolder);
   const auto history = load_manifests(ledger);
-  if (!history) return nullptr;
+  if (!history && !is_resolved) return nullptr;
+  if (!history || !history->unproven.empty()) refuse();
+  // The newest manifests leave no gap when they are lost.
+  if (summary.is_object() &&
+      (summary.value("virtual_ns", nlohmann::json(0)) > to_ns(history->end()) ||
+       (summary.value("status", nlohmann::json()) == "complete" && !history->is_complete())))
+    refuse();
   auto stored = std::make_shared<StoredInputs>();
   stored->inputs = decode_inputs(history->run.inputs);
   if (auto answers = load_answers(ledger, history->run.pins)) {
