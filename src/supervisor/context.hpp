@@ -78,6 +78,7 @@ struct Context {
   CodeCache code;
   ProcessGroup processes;
   std::vector<Pack> packs;  // as many as hosts
+  const std::atomic<bool>* given_up;
   std::atomic<size_t> packs_used = 0;
   SpilledBodies spilled;
   alignas(64) Progress progress;

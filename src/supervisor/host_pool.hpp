@@ -9,6 +9,7 @@
 // good only to be destroyed.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -134,7 +135,8 @@ class HostPool {
     PageReader* pages = nullptr;    // and what they refer to
     std::vector<HostId> isolated;   // each gets a process of its own
     Debugger debugger;
-    std::vector<contract::BlobId> programs;  // that hosts will run: fetched and patched while they start
+    std::vector<contract::BlobId> programs;       // that hosts will run: fetched and patched while they start
+    const std::atomic<bool>* given_up = nullptr;  // once it is set, a call that waits for a host throws
   };
 
   // Kills the hosts' processes and waits for them. They also die if this process is killed.

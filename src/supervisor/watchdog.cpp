@@ -24,6 +24,12 @@ bool is_asleep(const Host& host) {
                              [](auto process) { return process_state(process.second).value_or('S') == 'S'; });
 }
 
+// A program cannot send a real signal. It can only fault, make a forbidden call, or bring on the watchdog.
+bool is_own_doing(int signal) {
+  return signal == SIGSEGV || signal == SIGBUS || signal == SIGILL || signal == SIGFPE || signal == SIGTRAP ||
+         signal == SIGSYS || signal == SIGXCPU;
+}
+
 void put_down(Host& host, std::string reason) {
   for (const auto& [slot, pid] : host.processes()) kill(pid, SIGKILL);
   host.fail(Host::Fault::kCrash, std::move(reason));
@@ -74,6 +80,7 @@ void examine(std::span<Host* const> hosts, Context& context) {
 }
 
 bool has_lost_process(const Host& host, const Context& context) {
+  if (context.given_up && *context.given_up) throw Error("h{} is no longer waited for", host.id());
   for (pid_t pid : host.claimed_pids()) {
     const std::optional<int> status = context.processes.death_of(pid);
     if (!status) continue;
@@ -81,8 +88,9 @@ bool has_lost_process(const Host& host, const Context& context) {
       throw Error("a process of h{} could not map its memory: this machine may have too little", host.id());
     }
     const int signal = WIFSIGNALED(*status) ? WTERMSIG(*status) : 0;
-    if (signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP) {
-      throw Error("a process of h{} was killed from outside, by SIG{}{}", host.id(), sigabbrev_np(signal),
+    if (signal != 0 && !is_own_doing(signal)) {
+      throw Error("a process of h{} was killed from outside, by SIG{}{}", host.id(),
+                  sigabbrev_np(signal) ?: "RT",
                   signal == SIGKILL ? ": this machine may have run out of memory" : "");
     }
     return true;

@@ -29,6 +29,10 @@ NetAddress NetAddress::parse(const std::string& text) {
   return address;
 }
 
+bool NetAddress::has_port(const std::string& text) {
+  return std::ranges::count(text, ':') == 1 || text.starts_with('[');
+}
+
 std::string NetAddress::text() const {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
                                              : fmt::format("[{}]:{}", host, port);

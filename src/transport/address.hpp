@@ -17,6 +17,8 @@ struct NetAddress {
   // Throws InputError.
   static NetAddress parse(const std::string& text);
 
+  static bool has_port(const std::string& text);  // or is only a name, or an address of either family
+
   std::string text() const;
   bool is_wildcard() const { return host == "0.0.0.0" || host == "::"; }
   bool is_loopback() const;  // as written, with no lookup

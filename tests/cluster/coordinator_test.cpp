@@ -15,14 +15,28 @@ class CoordinatorTest : public testing::Test, WorkerNetwork, Executor, RunServic
  protected:
   static constexpr CheckpointId kCheckpoint{1, {1}};
 
-  CoordinatorTest() {
-    for (const WorkerId id : {0, 1})
-      pool_.on_message(id, {.body = Hello{{.address = std::to_string(id), .disk = id}}});
-    History history{.epochs = {{.checkpoints = {{kCheckpoint, {0, 1}}}, .timing = {.wall_s = 100}}}};
-    coordinator_.emplace(Coordinator::Settings{.workers = 2, .resumed = true}, history, ledger_, pool_,
-                         static_cast<Executor&>(*this), static_cast<RunServices&>(*this));
+  CoordinatorTest() { start({.workers = 2, .resumed = true}, 2); }
+
+  // In place of the run that there was.
+  void start(const Coordinator::Settings& settings, WorkerId workers) {
+    for (const WorkerId id : pool_.ids()) {
+      pool_.give_back(id);
+      pool_.on_closed(id, "");
+    }
+    for (WorkerId id = 0; id < workers; ++id) join(id, id);
+    History history;
+    if (settings.resumed)
+      history.epochs = {{.checkpoints = {{kCheckpoint, {0, 1}}}, .timing = {.wall_s = 100}}};
+    coordinator_.emplace(settings, history, ledger_, pool_, static_cast<Executor&>(*this),
+                         static_cast<RunServices&>(*this));
     pass(0s);
   }
+
+  void join(WorkerId id, WorkerId machine) {
+    pool_.on_message(id, {.body = Hello{{.address = std::to_string(machine), .disk = machine}}});
+  }
+
+  const std::vector<WorkerId>& assigned() const { return coordinator_->workers().assigned(); }
 
   void say(WorkerId worker, auto body) { pool_.on_message(worker, {coordinator_->incarnation(), body}); }
 
@@ -30,12 +44,17 @@ class CoordinatorTest : public testing::Test, WorkerNetwork, Executor, RunServic
   void pass(WallDuration time) {
     for (WallDuration passed{}; passed <= time; passed += 100ms) {
       coordinator_->tick(100ms);
+      for (clock_ += 100ms; !listings_.empty() && listings_.begin()->first <= clock_;
+           listings_.erase(listings_.begin()))
+        pool_.on_message(1, {listings_.begin()->second, PartsListed{{{kCheckpoint, {0, 1}}}}});
       for (; !sent_.empty(); sent_.pop_front()) {
         const auto& [worker, message] = sent_.front();
-        if (std::holds_alternative<RollCall>(message.body))
+        if (std::holds_alternative<RollCall>(message.body) && worker != stuck_)
           say(worker, Idle{{{kCheckpoint, {static_cast<PartitionId>(worker)}}}});
+        if (std::holds_alternative<ListParts>(message.body))
+          listings_.emplace(clock_ + 2500ms, message.incarnation);
         if (const auto* assign = std::get_if<Assign>(&message.body)) restoring_ = assign->checkpoint;
-        if (const auto* probe = std::get_if<Probe>(&message.body); probe && !is_split_)
+        if (const auto* probe = std::get_if<Probe>(&message.body); probe && !is_split_ && worker < far_from_)
           say(worker, Reached{probe->peer});
       }
     }
@@ -44,6 +63,10 @@ class CoordinatorTest : public testing::Test, WorkerNetwork, Executor, RunServic
   void report_outage() { say(0, Trouble{Trouble::Kind::kUnreachable, "outage", "1"}); }
 
   bool is_split_ = false;
+  WorkerId far_from_ = 100;        // these reach nobody
+  std::optional<WorkerId> stuck_;  // it answers no roll call
+  WallDuration clock_{};
+  std::multimap<WallDuration, Incarnation> listings_;  // that worker 1 will give, slowly, if it is a keeper
   std::optional<CheckpointId> restoring_;
   std::deque<std::pair<WorkerId, Message>> sent_;
   SimulatedDisk ledger_;
@@ -91,6 +114,74 @@ TEST_F(CoordinatorTest, a_link_that_carries_probes_and_nothing_else_is_tried_eve
   }
   EXPECT_LT(coordinator_->phase(), Coordinator::Phase::kEnding);
   EXPECT_LE(coordinator_->recoveries(), 6);
+}
+
+TEST_F(CoordinatorTest, a_keeper_s_late_answer_starts_the_recovery_again_only_once) {
+  start({.borrows = false, .resumed = true}, 2);
+  coordinator_->take(0, 1);
+  pass(60s);
+  EXPECT_EQ(restoring_, kCheckpoint);
+  EXPECT_EQ(coordinator_->incarnation().number, 2);
+}
+
+TEST_F(CoordinatorTest, a_worker_that_answers_no_roll_call_is_named_and_then_left_out) {
+  stuck_ = 1;
+  say(0, Trouble{Trouble::Kind::kLinkBroken});
+  pass(15s);
+  EXPECT_THAT(coordinator_->hindrance(), testing::HasSubstr("worker 1"));
+  pass(50s);
+  EXPECT_EQ(coordinator_->phase(), Coordinator::Phase::kStarting);
+  EXPECT_THAT(assigned(), testing::ElementsAre(0));
+}
+
+TEST_F(CoordinatorTest, after_a_cut_only_a_spare_that_reaches_the_others_gets_work) {
+  start({.workers = 2}, 6);
+  far_from_ = 0;
+  report_outage();
+  pass(3s);
+  EXPECT_THAT(assigned(), testing::ElementsAre(0));
+  far_from_ = 100;
+  start({.workers = 2}, 3);
+  report_outage();
+  pass(1500ms);
+  EXPECT_THAT(assigned(), testing::ElementsAre(0, 2));
+}
+
+TEST_F(CoordinatorTest, failures_that_each_show_a_new_cut_do_not_abort_the_run) {
+  start({.workers = 20}, 20);
+  is_split_ = true;
+  while (assigned().size() > 2 && coordinator_->phase() < Coordinator::Phase::kEnding) {
+    say(assigned()[0], Trouble{Trouble::Kind::kUnreachable, "outage", std::to_string(assigned()[1])});
+    pass(3s);
+  }
+  EXPECT_EQ(assigned().size(), 2);
+}
+
+TEST_F(CoordinatorTest, a_worker_that_drops_out_whenever_it_has_work_is_left_out) {
+  for (WorkerId id = 1; assigned().size() == 2 && coordinator_->phase() < Coordinator::Phase::kEnding;
+       pass(2s)) {
+    pool_.on_closed(id, "it was silent");
+    join(++id, 1);
+  }
+  EXPECT_THAT(assigned(), testing::ElementsAre(0));
+}
+
+TEST_F(CoordinatorTest, a_worker_that_is_lost_in_a_roll_call_without_a_failure_is_one) {
+  start({.policy = {.recover = false}, .workers = 2}, 2);
+  for (const WorkerId id : {0, 1}) say(id, Ready{});
+  say(0, Trouble{Trouble::Kind::kBadCheckpoint});
+  ASSERT_EQ(coordinator_->phase(), Coordinator::Phase::kGathering);
+  pool_.on_closed(1, "killed");
+  EXPECT_GE(coordinator_->phase(), Coordinator::Phase::kEnding);
+}
+
+TEST_F(CoordinatorTest, a_sweep_s_run_that_loses_a_worker_before_it_starts_goes_on_with_the_rest) {
+  start({.workers = 2, .borrows = false}, 2);
+  for (const WorkerId id : {0, 1}) coordinator_->take(id, 1);
+  stuck_ = 1;
+  pool_.on_closed(1, "killed");
+  pass(2s);
+  EXPECT_THAT(assigned(), testing::ElementsAre(0));
 }
 
 }  // namespace

@@ -74,7 +74,10 @@ def test_machines_that_ssh_reaches_over_ipv6_join(stage, expected, listen):
 def test_the_launching_machine_may_be_in_its_own_list(stage, expected):
     stage._add_machine(0)
     (stage.path / "machines").write_text(f"head --state {stage.path}/a\nnode --state {stage.path}/b\n")
-    coordinate(stage, *by_ssh(stage, {"head": ("head", "127.0.0.1"), "node": (0, stage.ip("head"))}))
+    options = by_ssh(stage, {"head": ("head", "127.0.0.1"), "node": (0, stage.ip("head"))})
+    script = stage.path / "ssh"  # the one that joins first is the one that is dialed
+    script.write_text(script.read_text().replace("node) ", "node) sleep 1; "))
+    coordinate(stage, *options)
     assert_ran_on(2, stage, expected)
 
 
@@ -123,3 +126,23 @@ def test_status_does_not_wait_for_a_silent_name_server(stage):
     asker = start(stage, "head", "status", stage.output,
                   resolv_conf="nameserver 127.0.0.53\noptions timeout:30 attempts:1\n")
     assert asker.wait(PATIENCE_S) == 0 and time.monotonic() - began < 20
+
+
+@pytest.mark.parametrize("listens", [False, True])
+def test_workers_reach_each_other_over_ipv6_whatever_they_advertise(stage, expected, listens):
+    add_ipv6(stage, "head", 0, 1)
+    coordinate(stage, "--listen", "[::]:7000", "--workers", 2)
+    for name in 0, 1:
+        options = ("--listen", "0.0.0.0:7001") if listens else ("--advertise", f"2001:db8::{name + 2}")
+        join(stage, name, "[2001:db8::1]:7000", *options)
+    assert_ran_on(2, stage, expected)
+
+
+def test_a_machine_that_comes_back_with_another_address_announces_it(stage):
+    stage.run(1, "--failure-timeout", "2s")
+    stage.reach()
+    stage.shell(0, "ip address flush dev eth0")
+    stage.wait_for(lambda: "lost the coordinator" in stage.log(0))
+    stage.shell(0, "ip address add 192.168.0.99/24 dev eth0")
+    stage.wait_for(lambda: stage.log(0).count("joined") > 1)
+    assert "as 192.168.0.99:" in stage.log(0)

@@ -59,3 +59,13 @@ def test_a_link_that_keeps_flapping_does_not_end_the_run(stage, expected):
         stage.heal(1)
         time.sleep(2)
     assert stage.assert_promises_held(expected)["recoveries"] >= 1
+
+
+def test_a_path_that_loses_long_packets_is_not_taken_for_healed(stage, expected):
+    stage.run(3, *TIMEOUT)
+    stage.reach(1)
+    for hook, side in ("input", "saddr"), ("output", "daddr"):
+        stage.filter(1, hook, f"ip {side} {{ {stage.ip(0)}, {stage.ip(2)} }} meta length gt 1400 drop")
+    assert stage.exit_status() == 0, stage.log()
+    stage.assert_results_hold(expected, with_clocks=False)
+    assert "can reach each other again" not in stage.log()

@@ -191,6 +191,7 @@ RunStatus ask_status(const Path& output) {
   status.state = roster ? roster->state : "starting";
   status.reason = status.state == "running" ? hindrance(status.partitions) : "";
   if (status.state == "frozen") status.reason = "the workers are being called to take new shares";
+  if (roster && !roster->hindrance.empty()) status.reason = roster->hindrance;
   if (!has_coordinator)
     status.reason = fmt::format("the coordinator is gone; `slowlight resume {}` goes on", output.string());
   if (!status.reason.empty()) status.state = "frozen";

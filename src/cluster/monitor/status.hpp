@@ -30,8 +30,11 @@ struct Roster {
   uint32_t spares = 0;
   std::string secret;       // opens Service::kStatus only, for this run only; unrelated to the token
   Incarnation incarnation;  // in which the partitions were given out
+  std::string hindrance;    // that only the coordinator knows of
 
-  void serialize(auto& archive) { archive(state, lookahead, partitions, spares, secret, incarnation); }
+  void serialize(auto& archive) {
+    archive(state, lookahead, partitions, spares, secret, incarnation, hindrance);
+  }
 };
 
 inline constexpr const char* kRosterFile = ".roster";

@@ -8,6 +8,7 @@ namespace slowlight {
 namespace {
 
 constexpr WallDuration kPollInterval = 50ms;
+constexpr size_t kProbeBytes = 32 << 10;
 
 struct DiskAnswer {
   std::string problem;
@@ -81,11 +82,14 @@ transport::NetAddress locate(const std::string& address, const std::string& coor
 void probe_peer(asio::io_context& io, const transport::NetAddress& address, const transport::Token& token,
                 WallDuration patience, std::function<void()> reached) {
   const auto connection = std::make_shared<transport::Connection>(io.get_executor());
-  connection->handlers.on_established = [&probe = *connection, reached = std::move(reached)] {
-    probe.close();
+  const auto deadline = std::make_shared<asio::steady_timer>(io, patience);
+  deadline->async_wait([deadline, connection](asio::error_code) { connection->close(); });
+  connection->handlers.on_message = [deadline, reached = std::move(reached)](const Bytes&) {
+    deadline->cancel();
     reached();
   };
   connection->dial(address, transport::Service::kPeer, token, patience);
+  connection->send(encode(PeerRequest{request::Echo{Bytes(kProbeBytes, '\0')}}));
 }
 
 RemoteDisk::RemoteDisk(std::string address, const transport::Token& token, WallDuration patience,

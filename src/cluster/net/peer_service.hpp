@@ -35,9 +35,15 @@ struct List {
   void serialize(auto& archive) { archive(folder); }
 };
 
+// Answered with the same bytes.
+struct Echo {
+  Bytes bytes;
+  void serialize(auto& archive) { archive(bytes); }
+};
+
 }  // namespace request
 
-using PeerRequest = std::variant<request::Link, request::Read, request::List>;
+using PeerRequest = std::variant<request::Link, request::Read, request::List, request::Echo>;
 
 // The encoded answer to a Read or a List. It reaches nothing but the runs' folders. May block.
 Bytes serve_disk(ReadableDisk& state, const PeerRequest& request);
@@ -49,7 +55,8 @@ inline constexpr const char* kCoordinatorsMachine = "0.0.0.0";
 // Where a worker is, for one that knows the coordinator by that name.
 transport::NetAddress locate(const std::string& address, const std::string& coordinator_host);
 
-// Calls `reached` if that worker takes a connection within `patience`, and proves that it holds the token.
+// Calls `reached` if that worker returns some full packets within `patience`. A path may carry a handshake
+// and lose all that is larger.
 void probe_peer(asio::io_context& io, const transport::NetAddress& address, const transport::Token& token,
                 WallDuration patience, std::function<void()> reached);
 

@@ -125,6 +125,7 @@ bool Checkpoints::on_stored(const message::PartStored& stored, bool can_copy) {
   double& slowest_s = first ? making_->store_s : making_->copy_s;
   slowest_s = std::max(slowest_s, stored.cost_s);
   making_->failed |= !stored.problem.empty();
+  making_->lacks_part |= first && !stored.problem.empty();
   if (first && can_copy && stored.problem.empty()) return true;
   --making_->parts_left;
   return false;
@@ -141,6 +142,7 @@ std::optional<message::Prune> Checkpoints::conclude() {
   // A copy costs its sender as much as its receiver.
   cost_s_ = made.pause_s + kDelayPerWork * (made.store_s + 2 * made.copy_s);
   measured_ = true;
+  just_stored_ = made.lacks_part ? std::nullopt : std::optional(made.id);
   if (!made.failed) kept_.push_back(made.id);
   // After a failure, most likely of a full disk, make room for the next.
   const size_t kept = made.failed ? 1 : kKept;

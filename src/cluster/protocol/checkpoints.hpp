@@ -45,6 +45,9 @@ class Checkpoints {
   // Once the checkpoint under way has been made or has failed: what the workers may now remove.
   std::optional<message::Prune> conclude();
 
+  // The one that was concluded last, if each of its parts has at least one copy.
+  const std::optional<CheckpointId>& just_stored() const { return just_stored_; }
+
   double cost_s() const { return cost_s_; }
 
   // ---- Restoring one.
@@ -68,6 +71,7 @@ class Checkpoints {
     uint32_t parts_left = 0;
     bool valid = false;
     bool failed = false;
+    bool lacks_part = false;  // and not only a second copy
     double pause_s = 0;
     double store_s = 0;  // of the slowest worker
     double copy_s = 0;
@@ -78,6 +82,7 @@ class Checkpoints {
   std::map<CheckpointId, Checkpoint> valid_;
   std::vector<CheckpointId> kept_;  // the last two that were made in full, oldest first
   std::optional<Making> making_;
+  std::optional<CheckpointId> just_stored_;
   double cost_s_ = 0;
   bool measured_ = false;
   double work_s_ = 0;  // since the last one

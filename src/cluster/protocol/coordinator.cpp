@@ -69,6 +69,7 @@ void Coordinator::on_message(WorkerId worker, Message message) {
   RunWorkers::Member& member = workers_.members().at(worker);
   if (auto* idle = std::get_if<message::Idle>(&message.body)) {
     member.inventory = std::move(idle->inventory);
+    member.is_excused = false;
     if (phase_ == Phase::kGathering) return start_if_gathered();
     if (phase_ != Phase::kSuspecting) restart_if_shorter("a worker has come back with");
   } else if (const auto* reached = std::get_if<message::Reached>(&message.body)) {
@@ -116,13 +117,17 @@ void Coordinator::go_on() {
   if (const auto prune = checkpoints_.conclude()) {
     for (const WorkerId worker : workers_.one_for_each_disk()) pool_.send(worker, {incarnation_, *prune});
     keepers_.prune(*prune);
+    if (const auto stored = checkpoints_.just_stored()) attempts_.on_checkpoint_stored(stored->epoch);
   }
   if (awaited_ > 0 || course_ == Course::kOver) return;
-  if (course_ != Course::kMoving) {
-    if (!committer_.is_full()) order_epoch();
-  } else if (!checkpoints_.is_under_way()) {
-    call_roll();
+  if (course_ == Course::kMoving) {
+    if (checkpoints_.is_under_way()) return;
+    if (checkpoints_.just_stored()) return call_roll();
+    services_.notify("the move is put off until a checkpoint can be stored");
+    course_ = Course::kMovePutOff;
+    moved_.reset();
   }
+  if (!committer_.is_full()) order_epoch();
 }
 
 void Coordinator::order_epoch() {
@@ -134,9 +139,11 @@ void Coordinator::order_epoch() {
   } else {
     run.order.wall_budget_s = to_seconds(budget_);
     run.order.dilation = dilation_.target();
+    if (!first_full_ && budget_ >= settings_.policy.epoch) first_full_ = run.epoch;
     budget_ = std::min(2 * budget_, settings_.policy.epoch);
   }
   if (course_ == Course::kMoveWanted && !checkpoints_.is_under_way()) course_ = Course::kMoving;
+  if (course_ == Course::kMovePutOff && checkpoints_.is_due()) course_ = Course::kMoving;
   checkpointing_ = run.order.checkpoint = course_ == Course::kMoving || checkpoints_.is_due();
   run.order.checkpoint_s = checkpoints_.cost_s();
   run.base = checkpoints_.newest();
@@ -277,9 +284,9 @@ void Coordinator::answer(WorkerId worker, message::FileQuestion question) {
 
 void Coordinator::on_settled(bool replay, const std::optional<Checkpoint>& checkpoint) {
   if (checkpoint) checkpoints_.on_valid(*checkpoint);
-  if (checkpoint || !replay) setbacks_ = 0;
   if (!replay) {
-    workers_.forgive_strikes();
+    attempts_.on_commit();
+    workers_.on_commit(first_full_ && *first_full_ < history().epochs.size());
     if (const auto recovery = std::exchange(recovery_, std::nullopt)) report_recovery(*recovery);
   }
   if (history().is_complete()) return end({Status::kComplete, *history().epochs.back().ending});

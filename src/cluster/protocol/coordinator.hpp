@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/protocol/attempts.hpp"
 #include "cluster/protocol/checkpoints.hpp"
 #include "cluster/protocol/committer.hpp"
 #include "cluster/protocol/file_spreader.hpp"
@@ -78,8 +79,15 @@ class Coordinator final : public Borrower, private Committer::Listener {
   VirtualTime reached() const { return reached_; }
   uint32_t recoveries() const { return recoveries_; }
   Spent spent() const;
+  // What it has awaited for longer than the failure timeout, if no worker could tell. Otherwise empty.
+  std::string hindrance() const;
 
  private:
+  // Before going on short-handed: time for a launcher to restart a worker, or for workers to join again.
+  static constexpr WallDuration kPatience = 1s;
+
+  static std::string show_instant(VirtualTime time);
+
   // Instants. The last two are of the latest failure, if another came during the recovery.
   struct Recovery {
     WallDuration first_failed{};
@@ -87,23 +95,27 @@ class Coordinator final : public Borrower, private Committer::Listener {
     WallDuration noticed{};
   };
 
-  // coordinator_start.cpp: from a failure to the first order.
-  void call_roll();
+  // coordinator_start.cpp: from the roll call to the first order.
+  void call_roll(bool asks_keepers_afresh = true);
+  void await_answers(WallDuration elapsed);
   void borrow();
   void enrol(WorkerId worker);
   void start_if_gathered();
   void assign();
   void on_ready();
-  void on_trouble(WorkerId worker, const message::Trouble& trouble);
-  void suspect(const std::string& what, bool is_cause, WallDuration unnoticed);
   void abandon_incarnation();
+  void give_up_waiting();
+
+  // coordinator_failures.cpp: what has gone wrong, and whether to try again.
+  void on_trouble(WorkerId worker, const message::Trouble& trouble);
+  bool needs_in_move(WorkerId worker) const;
+  void suspect(const std::string& what, bool is_cause, WallDuration unnoticed);
   void note_failure(WallDuration unnoticed);
   void recover();
   void probe_outages(WallDuration elapsed);
   void on_reached(WorkerId worker, const std::string& peer);
   void restart_if_shorter(const char* news);
   void report_recovery(const Recovery& recovery);
-  void give_up_waiting();
 
   // coordinator_sizing.cpp. Each returns whether the number of workers is to change.
   bool plan_size(VirtualTime end, std::span<const EpochCosts> costs, double move_s);
@@ -157,9 +169,10 @@ class Coordinator final : public Borrower, private Committer::Listener {
   std::optional<Recovery> recovery_;
   std::string last_cause_;
   std::vector<HostId> isolated_;
-  uint32_t setbacks_ = 0;  // weighs the failures since the last progress
-  WallDuration waited_{};  // in this phase, since a worker last came or went
-  WallDuration budget_{};  // of the next epoch
+  Attempts attempts_;
+  std::optional<EpochNumber> first_full_;  // the first epoch since the last failure to get the whole budget
+  WallDuration waited_{};                  // in this phase, since a worker last came or went
+  WallDuration budget_{};                  // of the next epoch
 
   WallDuration probe_interval_{};
   WallDuration since_probe_{};
@@ -180,7 +193,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   bool checkpointing_ = false;
   std::vector<std::optional<message::Finished>> finished_;
 
-  enum class Course : uint8_t { kOn, kMoveWanted, kMoving, kOver };
+  enum class Course : uint8_t { kOn, kMoveWanted, kMoving, kMovePutOff, kOver };
   Course course_ = Course::kOn;
   std::optional<WallDuration> moved_;      // when the last epoch before a move ended
   std::optional<Division> next_division_;  // for the same workers, after the move

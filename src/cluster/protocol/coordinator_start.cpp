@@ -1,33 +1,21 @@
-// The coordinator between a failure, or its own start, and the first epoch that follows.
+// The coordinator from a roll call to the first epoch that follows.
 #include <algorithm>
 
 #include "cluster/protocol/coordinator.hpp"
 #include "cluster/store/stored.hpp"
-#include "experiment/units.hpp"
 
 namespace slowlight {
 namespace {
 
-using Kind = message::Trouble::Kind;
 using Status = Outcome::Status;
-
-// Before going on short-handed: time for a launcher to restart a worker, or for workers to join again.
-constexpr WallDuration kPatience = 1s;
 
 // After one worker says that another is out of reach: time for the rest to say which of the two it is.
 constexpr WallDuration kInquiry = 1s;
 
-// The run is aborted once the failures since its last progress weigh this much. One in new work weighs most:
-// epochs start short after a recovery, so if it recurs with nothing committed, it has the same cause.
-constexpr uint32_t kSetbacksMax = 12;
-constexpr uint32_t kSetbackInNewWork = 3;
-// A link may carry a probe and not a run. So probes grow rarer each time that an outage follows a healing.
-constexpr WallDuration kProbeIntervalMax = 1h;
+// As for a disk that hangs: a worker may have to finish a write before it can answer.
+constexpr int kTimeoutsToAnswer = 6;
 
-constexpr WallDuration kFirstBudget = 50ms;
 constexpr WallDuration kSizingBudget = 125ms;  // so that a poor size soon shows
-
-std::string show(VirtualTime time) { return format_duration(std::chrono::nanoseconds(to_ns(time))); }
 
 Briefing brief(const RunRecord& run, Bytes inputs, const placement::Placement& placement,
                const std::vector<MachineInfo>& machines, VirtualTime start, std::vector<HostId> isolated) {
@@ -56,6 +44,7 @@ void Coordinator::tick(WallDuration elapsed) {
   borrow();
   take_keepers_copies();
   probe_outages(elapsed);
+  await_answers(elapsed);
   if (phase_ == Phase::kGathering) start_if_gathered();
   if (phase_ == Phase::kSuspecting && waited_ >= std::min(kInquiry, settings_.policy.failure_timeout / 2))
     recover();
@@ -97,18 +86,44 @@ void Coordinator::abandon_incarnation() {
   holdups_.clear();
 }
 
-void Coordinator::call_roll() {
+void Coordinator::call_roll(bool asks_keepers_afresh) {
   phase_ = Phase::kGathering;
   waited_ = {};
   ++incarnation_.number;
   abandon_incarnation();
   for (auto& [worker, member] : workers_.members()) {
     member.inventory.reset();
+    member.probed.reset();
     member.activity = Activity::kWorking;
     pool_.send(worker, {incarnation_, message::RollCall{history().run.id, settings_.status_secret}});
   }
   borrow();
-  if (checkpoints_.has_any()) keepers_.ask_others(incarnation_);
+  workers_.choose_anchor();
+  if (checkpoints_.has_any()) keepers_.ask_others(incarnation_, asks_keepers_afresh);
+}
+
+// Its heartbeats go on, so it is not lost. It stays a member, and is welcome once it answers.
+void Coordinator::await_answers(WallDuration elapsed) {
+  const WallDuration patience = kTimeoutsToAnswer * settings_.policy.failure_timeout;
+  for (const WorkerId worker : workers_.tick(elapsed, patience)) {
+    last_cause_ = fmt::format("{} has not ended its earlier work and answered the roll call in {:g} s",
+                              workers_.name(worker), to_seconds(patience));
+    if (!needs_in_move(worker)) {
+      services_.notify(last_cause_);
+      continue;
+    }
+    suspect(last_cause_, true, patience);
+    recover();
+  }
+}
+
+std::string Coordinator::hindrance() const {
+  if (phase_ != Phase::kGathering) return "";
+  for (const auto& [worker, member] : workers_.members()) {
+    if (!member.inventory && member.unanswered > settings_.policy.failure_timeout)
+      return workers_.name(worker) + " has not answered the roll call";
+  }
+  return "";
 }
 
 void Coordinator::isolate(HostId host) {
@@ -122,9 +137,13 @@ void Coordinator::isolate(HostId host) {
 void Coordinator::start_if_gathered() {
   if (!workers_.all_answered() || (!keepers_.all_answered() && waited_ < kPatience)) return;
   const size_t usable = workers_.usable().size();
-  const bool patience_is_over = !workers_.assigned().empty() && waited_ >= kPatience;
+  // A run that does not borrow was given all its workers at once, and has since lost any that it lacks.
+  const bool has_had_all = !workers_.assigned().empty() || !settings_.borrows;
+  const bool patience_is_over = has_had_all && waited_ >= kPatience;
   if (usable >= settings_.workers || (usable > 0 && patience_is_over)) return assign();
-  const bool all_are_unfit = !workers_.members().empty() && usable == 0;
+  const bool may_yet_answer =
+      std::ranges::any_of(workers_.members(), [](const auto& entry) { return entry.second.is_excused; });
+  const bool all_are_unfit = !workers_.members().empty() && usable == 0 && !may_yet_answer;
   if (all_are_unfit && patience_is_over) return end({Status::kAborted, last_cause_});
   if (waited_ >= settings_.policy.join_timeout) give_up_waiting();
 }
@@ -177,10 +196,10 @@ void Coordinator::assign() {
   awaited_ = machines.size();
   assigned_in_ = incarnation_;
   assigned_ = executor_.now();
-  if (!recovery_) return;
+  if (!recovery_ && !is_replay(next_epoch_)) return;
   services_.notify(fmt::format("restoring {} on {} workers; committed up to {}",
-                               checkpoint ? "the checkpoint at " + show(reached_) : "time zero",
-                               machines.size(), show(history().end())));
+                               checkpoint ? "the checkpoint at " + show_instant(reached_) : "time zero",
+                               machines.size(), show_instant(history().end())));
 }
 
 void Coordinator::on_ready() {
@@ -194,139 +213,6 @@ void Coordinator::on_ready() {
   if (sizer_) budget_ = std::min(budget_, kSizingBudget);
   if (history().unproven.empty()) on_proven();
   go_on();
-}
-
-void Coordinator::on_lost(WorkerId worker, const std::string& cause, WallDuration silence) {
-  const std::string what = fmt::format("lost {}: {}", workers_.name(worker), cause);
-  const bool assigned = workers_.members().at(worker).partition.has_value();
-  workers_.remove(worker);
-  if (phase_ >= Phase::kEnding) return;
-  if (assigned && phase_ == Phase::kGathering && recovery_) note_failure(silence);
-  if (!assigned || phase_ == Phase::kGathering) return services_.notify(what);
-  retreat();
-  suspect(what, true, silence);
-  recover();
-}
-
-void Coordinator::on_trouble(WorkerId worker, const message::Trouble& trouble) {
-  const std::string what = fmt::format("{}: {}", workers_.name(worker), trouble.text);
-  RunWorkers::Member& member = workers_.members().at(worker);
-  if (trouble.kind == Kind::kUnreachable) {
-    workers_.note_unreachable(worker, trouble.peer);
-    keepers_.note_unreachable(trouble.peer);
-    if (std::exchange(has_healed_, false)) probe_interval_ = std::min(4 * probe_interval_, kProbeIntervalMax);
-  }
-  if ((trouble.kind == Kind::kMachine || trouble.kind == Kind::kUnfit) && phase_ != Phase::kGathering &&
-      retreat()) {
-    services_.notify(what);
-    return call_roll();
-  }
-  if (trouble.kind == Kind::kMachine) ++member.strikes;
-  if (trouble.kind == Kind::kUnfit) member.strikes = RunWorkers::kStrikesMax;
-  if (member.strikes >= RunWorkers::kStrikesMax || phase_ == Phase::kGathering)
-    member.complaint = trouble.text;
-  if (trouble.kind == Kind::kBadCheckpoint && restoring_) checkpoints_.condemn(*restoring_);
-
-  if (member.strikes >= RunWorkers::kStrikesMax && !has_run_ &&
-      workers_.usable().size() < (sizer_ ? 1 : settings_.workers)) {
-    return end({Status::kRefused, what});
-  }
-  if (phase_ == Phase::kGathering) {  // it cannot even look at its disk
-    member.strikes = RunWorkers::kStrikesMax;
-    member.inventory.emplace();
-    services_.notify(last_cause_ = what);
-  } else if (trouble.kind == Kind::kBadCheckpoint) {
-    services_.notify(what + "; falling back to an earlier state");
-    call_roll();
-  } else {
-    suspect(what, trouble.kind != Kind::kLinkBroken,
-            trouble.kind == Kind::kUnreachable ? settings_.policy.failure_timeout : 0s);
-    if (trouble.kind == Kind::kMachine || trouble.kind == Kind::kUnfit) recover();
-  }
-}
-
-// A broken link is often only the first sign of a lost worker, which is then the cause to name.
-void Coordinator::suspect(const std::string& what, bool is_cause, WallDuration unnoticed) {
-  if (phase_ != Phase::kSuspecting || is_cause) last_cause_ = what;
-  note_failure(unnoticed);
-  if (phase_ == Phase::kSuspecting) return;
-  setbacks_ += phase_ == Phase::kRunning && !is_replay(next_epoch_ - 1) ? kSetbackInNewWork : 1;
-  phase_ = Phase::kSuspecting;
-  waited_ = {};
-  abandon_incarnation();
-}
-
-void Coordinator::note_failure(WallDuration unnoticed) {
-  const WallDuration now = executor_.now();
-  const WallDuration failed = now - unnoticed;
-  if (!recovery_ || phase_ == Phase::kStarting || phase_ == Phase::kRunning) {
-    recovery_ = {recovery_ ? recovery_->first_failed : failed, failed, now};
-  } else if (failed < recovery_->failed) {  // what was seen first was only a sign of this
-    recovery_ = {std::min(recovery_->first_failed, failed), failed, now};
-  }
-}
-
-void Coordinator::report_recovery(const Recovery& recovery) {
-  const WallDuration now = executor_.now();
-  const double earlier_s = to_seconds(recovery.failed - recovery.first_failed);
-
-  // All the wall time between the last two commits' epochs, which counts work that had to be done again.
-  const std::vector<Manifest>& epochs = history().epochs;
-  const Manifest& last = epochs.back();
-  const double before_s = epochs.size() > 1 ? epochs[epochs.size() - 2].spent.wall_s : 0;
-  const double stopped_s = to_seconds(std::exchange(stopped_, {}));
-  services_.notify(fmt::format(
-      "new progress after {:.2f} s: {}{:.2f} s to detect, {:.2f} s to gather workers, {:.2f} s to restore, "
-      "{:.2f} s to replay. Since the last commit {:.2f} s were lost{}",
-      to_seconds(now - recovery.first_failed),
-      earlier_s > 0 ? fmt::format("{:.2f} s in earlier attempts, ", earlier_s) : "",
-      to_seconds(recovery.noticed - recovery.failed), to_seconds(assigned_ - recovery.noticed), setup_s_,
-      to_seconds(now - assigned_) - setup_s_,
-      stopped_s + std::max(0.0, last.spent.wall_s - last.timing.wall_s - before_s),
-      stopped_s > 0 ? fmt::format(", {:.2f} s of them before the resume", stopped_s) : ""));
-}
-
-void Coordinator::probe_outages(WallDuration elapsed) {
-  if (phase_ != Phase::kStarting && phase_ != Phase::kRunning) return;
-  if (workers_.outages().empty() || (since_probe_ += elapsed) < probe_interval_) return;
-  since_probe_ = {};
-  for (const auto& [from, to] : workers_.outages())
-    pool_.send(from, {incarnation_, message::Probe{workers_.machine(to).address}});
-}
-
-void Coordinator::on_reached(WorkerId worker, const std::string& peer) {
-  if (phase_ == Phase::kSuspecting || !workers_.note_reached(worker, peer)) return;
-  has_healed_ = true;
-  if (workers_.outages().empty()) services_.notify("all workers can reach each other again");
-  restart_if_shorter("the network has healed, and gives access to");
-}
-
-// A machine that comes back late may bring the missing part of a checkpoint far ahead of the replay.
-void Coordinator::restart_if_shorter(const char* news) {
-  if (!is_replay(next_epoch_)) return;
-  const auto checkpoint = checkpoints_.best(workers_, keepers_.holders(), division_.placement);
-  double saved_s = 0;
-  for (EpochNumber epoch = next_epoch_; checkpoint && epoch < checkpoint->id.epoch; ++epoch) {
-    saved_s += history().epochs[epoch].timing.wall_s;
-  }
-  if (saved_s <= setup_s_ + to_seconds(kPatience)) return;
-  services_.notify(fmt::format("{} a newer checkpoint", news));
-  if (recovery_) recovery_->failed = recovery_->noticed = executor_.now();
-  call_roll();
-}
-
-void Coordinator::recover() {
-  if (!settings_.policy.recover) return end({Status::kAborted, last_cause_});
-  if (setbacks_ >= kSetbacksMax) {
-    return end({Status::kAborted, fmt::format("the run fails again and again at {}; the last time, {}",
-                                              show(history().end()), last_cause_)});
-  }
-  services_.notify(last_cause_);
-  ++recoveries_;
-  budget_ = std::min(kFirstBudget, settings_.policy.epoch);
-  moved_.reset();
-  next_division_.reset();
-  call_roll();
 }
 
 }  // namespace slowlight

@@ -32,13 +32,13 @@ void Keepers::cancel_own() {
   if (own_) own_->cancel();
 }
 
-void Keepers::ask_others(Incarnation incarnation) {
+void Keepers::ask_others(Incarnation incarnation, bool afresh) {
   is_used_ = true;
-  awaited_.clear();
-  for (const WorkerId worker : pool_.ids()) {
-    if (is_other(worker)) awaited_.insert(worker);
+  if (afresh) {
+    for (const WorkerId worker : pool_.ids()) awaited_.insert(worker);
+    if (own_) awaited_.insert(kOwn);
   }
-  if (own_) awaited_.insert(kOwn);
+  std::erase_if(awaited_, [this](WorkerId worker) { return !is_other(worker); });
   for (const WorkerId worker : awaited_) tell(worker, {incarnation, message::ListParts{run_}});
 }
 

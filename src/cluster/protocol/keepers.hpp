@@ -31,7 +31,8 @@ class Keepers : private Safekeeping::Network {
 
   // ---- At a roll call, which reaches only the run's own workers.
 
-  void ask_others(Incarnation incarnation);
+  // Unless `afresh`, the answers to the last call stand, and only those that owe one are asked.
+  void ask_others(Incarnation incarnation, bool afresh);
   bool all_answered() const;
   void on_listed(WorkerId worker, Inventory inventory);
 

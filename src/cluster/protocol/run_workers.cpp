@@ -28,6 +28,7 @@ bool holds_part(const RunWorkers::Member& member, PartitionId part) {
 void RunWorkers::remove(WorkerId id) {
   members_.erase(id);
   std::erase_if(outages_, [&](const auto& outage) { return outage.first == id || outage.second == id; });
+  if (anchor_ == id) choose_anchor();
 }
 
 std::string RunWorkers::name(WorkerId id) const {
@@ -37,26 +38,69 @@ std::string RunWorkers::name(WorkerId id) const {
                      machine.name.empty() ? "" : " on " + machine.name, machine.address, machine.pid);
 }
 
-void RunWorkers::note_unreachable(WorkerId from, const std::string& address) {
-  for (const auto& [id, member] : members_) {
-    if (member.machine.address == address && id != from) outages_.emplace(from, id);
+bool RunWorkers::note_unreachable(WorkerId from, const std::string& address) {
+  bool is_news = false;
+  for (auto& [id, member] : members_) {
+    member.probed = member.reached = std::nullopt;
+    if (member.machine.address != address || id == from) continue;
+    outages_.emplace(from, id);
+    is_news |= known_cuts_.emplace(std::minmax(machine(from).address, address)).second;
   }
+  return is_news;
 }
 
 bool RunWorkers::note_reached(WorkerId from, const std::string& address) {
+  if (anchor_ && machine(*anchor_).address == address) members_.at(from).reached = anchor_;
   return std::erase_if(outages_, [&](const auto& outage) {
            return outage.first == from && machine(outage.second).address == address;
          }) > 0;
 }
 
-void RunWorkers::forgive_strikes() {
-  for (auto& [id, member] : members_) {
-    if (member.partition && is_fit(id)) member.strikes = 0;
+void RunWorkers::choose_anchor() {
+  anchor_.reset();
+  const std::set<WorkerId> left_out = cut_off();
+  for (const auto& [id, member] : members_) {
+    if (!anchor_ && !left_out.empty() && member.partition && is_fit(id) && !left_out.contains(id))
+      anchor_ = id;
   }
 }
 
+bool RunWorkers::is_untried(WorkerId id) const {
+  const auto member = members_.find(id);
+  return anchor_ && !outages_.empty() && member != members_.end() && !member->second.partition &&
+         member->second.reached != anchor_;
+}
+
+bool RunWorkers::note_dropout(WorkerId id, WallDuration rest) {
+  constexpr uint32_t kDoublingsMax = 10;
+  Dropouts& dropouts = dropouts_[process_of(id)];
+  if (++dropouts.count < kStrikesMax) return false;
+  dropouts.rests_until = now_ + rest * (1 << std::min(2 * (dropouts.count - kStrikesMax), kDoublingsMax));
+  return true;
+}
+
+void RunWorkers::on_commit(bool was_full_length) {
+  known_cuts_.clear();
+  for (auto& [id, member] : members_) {
+    if (!member.partition) continue;
+    dropouts_.erase(process_of(id));
+    if (was_full_length && is_fit(id)) member.strikes = 0;
+  }
+}
+
+std::vector<WorkerId> RunWorkers::tick(WallDuration elapsed, WallDuration patience) {
+  now_ += elapsed;
+  std::vector<WorkerId> overdue;
+  for (auto& [id, member] : members_) {
+    member.unanswered = member.inventory ? WallDuration{} : member.unanswered + elapsed;
+    if (member.unanswered > patience && !std::exchange(member.is_excused, true)) overdue.push_back(id);
+  }
+  return overdue;
+}
+
 bool RunWorkers::all_answered() const {
-  return std::ranges::all_of(members_, [](const auto& entry) { return entry.second.inventory.has_value(); });
+  return std::ranges::all_of(
+      members_, [](const auto& entry) { return entry.second.inventory || entry.second.is_excused; });
 }
 
 bool RunWorkers::is_deadlocked() const {
@@ -66,7 +110,7 @@ bool RunWorkers::is_deadlocked() const {
   return !any_is(Activity::kWorking) && any_is(Activity::kWaiting);
 }
 
-std::vector<WorkerId> RunWorkers::usable() const {
+std::set<WorkerId> RunWorkers::cut_off() const {
   std::set<WorkerId> left_out;
   for (auto outages = outages_; !outages.empty();) {
     std::map<WorkerId, std::tuple<bool, size_t, size_t>> blame;  // unfit anyway; in outages; at their far end
@@ -92,11 +136,18 @@ std::vector<WorkerId> RunWorkers::usable() const {
     };
     if (is_fit(id) && std::ranges::none_of(outages_, needs_it_out)) left_out.erase(id);
   }
-  std::vector<WorkerId> ids;
+  return left_out;
+}
+
+std::vector<WorkerId> RunWorkers::usable() const {
+  const std::set<WorkerId> left_out = cut_off();
+  std::vector<WorkerId> ids, resting;
   for (const auto& [id, member] : members_) {
-    if (is_fit(id) && !left_out.contains(id)) ids.push_back(id);
+    if (!is_fit(id) || left_out.contains(id) || is_untried(id)) continue;
+    const auto dropouts = dropouts_.find(process_of(id));
+    (dropouts != dropouts_.end() && now_ < dropouts->second.rests_until ? resting : ids).push_back(id);
   }
-  return ids;
+  return ids.empty() ? resting : ids;
 }
 
 std::vector<WorkerId> RunWorkers::ranked() const {

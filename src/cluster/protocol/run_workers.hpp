@@ -2,6 +2,7 @@
 //
 // Two workers that cannot reach each other can't both take part, though both still reach the coordinator.
 // Every such pair is remembered until it heals, and the fewest workers that explain them all are left out.
+// Meanwhile a spare may lie behind the same cut, so it gets no work until it has reached one that remains.
 #pragma once
 
 #include <map>
@@ -25,6 +26,10 @@ class RunWorkers {
     std::string complaint;                 // why it is unfit, if it is
     double merit = 0;                      // the best are given work first
     bool is_shunned = false;               // and these last
+    WallDuration unanswered{};             // since it was first called, if it has no inventory
+    bool is_excused = false;               // from the roll call, and from work, until it answers
+    std::optional<WorkerId> probed;        // the anchor that it was last told to reach
+    std::optional<WorkerId> reached;       // and that it has reached, since the last outage was found
   };
 
   // A machine with this many strikes gets no more work.
@@ -39,12 +44,30 @@ class RunWorkers {
   // "worker 3 (ADDRESS, pid 123)"
   std::string name(WorkerId id) const;
 
-  void note_unreachable(WorkerId from, const std::string& address);
-  bool has_outage(WorkerId from, WorkerId to) const { return outages_.contains({from, to}); }
+  // Returns whether that is news: those two have had no outage since the last commit.
+  bool note_unreachable(WorkerId from, const std::string& address);
+  // Known, or not yet ruled out.
+  bool has_outage(WorkerId from, WorkerId to) const {
+    return outages_.contains({from, to}) || is_untried(from) || is_untried(to);
+  }
   const std::set<std::pair<WorkerId, WorkerId>>& outages() const { return outages_; }
   // Returns whether that was an outage.
   bool note_reached(WorkerId from, const std::string& address);
-  void forgive_strikes();
+
+  // Once the outages of a failure are known: the worker that spares must reach, if there are any outages.
+  void choose_anchor();
+  std::optional<WorkerId> anchor() const { return anchor_; }
+  bool is_untried(WorkerId id) const;
+
+  // A worker that drops out whenever it has work, and is back at once, rests for ever longer as a spare.
+  // Returns whether it now does. `rest` is for the first time.
+  bool note_dropout(WorkerId id, WallDuration rest);
+
+  // A short epoch proves too little to forgive strikes: it needs less room and memory.
+  void on_commit(bool was_full_length);
+
+  // Returns those that have now owed their answer to the roll call for longer than `patience`.
+  std::vector<WorkerId> tick(WallDuration elapsed, WallDuration patience);
   bool all_answered() const;
 
   // No assigned worker has done anything for the failure timeout, and some wait for others: a connection
@@ -76,11 +99,25 @@ class RunWorkers {
   std::set<WorkerId> one_for_each_disk() const;
 
  private:
-  bool is_fit(WorkerId id) const { return members_.at(id).strikes < kStrikesMax; }
+  using Process = std::pair<std::string, int32_t>;  // an address and a pid, which outlast a connection
+  struct Dropouts {
+    uint32_t count = 0;  // since it last took part in a commit
+    WallDuration rests_until{};
+  };
+
+  bool is_fit(WorkerId id) const {
+    return members_.at(id).strikes < kStrikesMax && !members_.at(id).is_excused;
+  }
+  Process process_of(WorkerId id) const { return {machine(id).address, machine(id).pid}; }
+  std::set<WorkerId> cut_off() const;
 
   std::map<WorkerId, Member> members_;
-  std::set<std::pair<WorkerId, WorkerId>> outages_;  // who could not reach whom
-  std::vector<WorkerId> assigned_;                   // by partition
+  std::set<std::pair<WorkerId, WorkerId>> outages_;           // who could not reach whom
+  std::set<std::pair<std::string, std::string>> known_cuts_;  // their addresses, healed or not
+  std::optional<WorkerId> anchor_;
+  std::map<Process, Dropouts> dropouts_;
+  WallDuration now_{};
+  std::vector<WorkerId> assigned_;  // by partition
   std::vector<MachineInfo> assigned_machines_;
   std::vector<std::optional<PartitionId>> neighbours_;
 };

@@ -53,6 +53,8 @@ std::string describe_progress(const Coordinator& coordinator, const Experiment& 
   const RunWorkers& workers = coordinator.workers();
   const std::string committed = show_virtual(history.end());
   if (coordinator.phase() >= Phase::kEnding) return committed + ", writing the results";
+  if (const std::string hindrance = coordinator.hindrance(); !hindrance.empty())
+    return fmt::format("frozen at {}: {}", committed, hindrance);
   if (coordinator.phase() == Phase::kGathering) {
     if (workers.members().size() >= workers_wanted) return "waiting for the workers to be ready";
     return fmt::format("waiting for workers: {} of {}", workers.members().size(), workers_wanted);

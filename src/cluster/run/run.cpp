@@ -221,13 +221,14 @@ void Run::keep_roster() {
   if (phase >= Phase::kEnding) return;
   Roster roster{.state = "running",
                 .lookahead = coordinator_->division().placement.lookahead,
-                .secret = status_secret_};
+                .secret = status_secret_,
+                .hindrance = coordinator_->hindrance()};
   if (phase == Phase::kGathering) roster.state = "frozen";
   if (!coordinator_->has_run()) roster.state = "starting";
   if (coordinator_->is_recovering()) roster.state = "recovering";
-  if (auto key =
-          std::tuple(coordinator_->incarnation(),
-                     fmt::format("{}{}", roster.state, phase == Phase::kGathering), workers.members().size());
+  if (auto key = std::tuple(coordinator_->incarnation(),
+                            fmt::format("{}{}{}", roster.state, phase == Phase::kGathering, roster.hindrance),
+                            workers.members().size());
       std::exchange(roster_key_, key) == key) {
     return;
   }

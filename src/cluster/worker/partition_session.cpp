@@ -92,7 +92,8 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
        .images = saved.images,
        .pages = saved.pages,
        .isolated = briefing_.isolated,
-       .programs = programs_of(run_->host_ids, inputs_.experiment, briefing_.run.pins)});
+       .programs = programs_of(run_->host_ids, inputs_.experiment, briefing_.run.pins),
+       .given_up = &closed_});
   // On a crowded machine, a partition that waits for its own core keeps all the others waiting too.
   run_->begin(std::move(hosts), saved, /*pin_threads=*/briefing_.machine_threads.at(self_) <= usable_cores());
 }

@@ -35,7 +35,7 @@ Siblings::~Siblings() {
 }
 
 bool Siblings::are_possible() const {
-  return options_.advertise.find(':') == std::string::npos &&
+  return !transport::NetAddress::has_port(options_.advertise) &&
          (options_.listen.empty() || transport::NetAddress::parse(options_.listen).port == 0);
 }
 

@@ -18,6 +18,7 @@
 #include "cluster/worker/partition_session.hpp"
 #include "cluster/worker/siblings.hpp"
 #include "cluster/worker/state_place.hpp"
+#include "cluster/worker/thrifty_disk.hpp"
 #include "transport/listener.hpp"
 
 namespace slowlight {
@@ -46,7 +47,7 @@ class WorkerProcess final : private Worker::Machine {
                   .clock_file = clock_.path(),
                   .name = options.name},
                  options.threads == 0},
-                disk_, executor_, *this) {
+                thrifty_disk_, executor_, *this) {
     if (!options.listen.empty()) {
       listen(transport::NetAddress::parse(options.listen));
     } else if (!options.advertise.empty()) {
@@ -157,13 +158,21 @@ class WorkerProcess final : private Worker::Machine {
                               transport::is_served_widely(coordinator_address_.port);
     const std::string local =
         is_beside_it ? kCoordinatorsMachine : coordinator_->local().address().to_string();
-    if (!listener_) listen({is_beside_it ? transport::kEveryAddress : local, 0});
-    transport::NetAddress own{listen_host_, listener_->port()};
+    // The machine may have come back with another address.
+    if (const std::string host = is_beside_it ? transport::kEveryAddress : local;
+        options_.listen.empty() && options_.advertise.empty() && host != listen_host_)
+      listen({host, 0});
+    if (listen_host_ == "0.0.0.0" && !is_beside_it && coordinator_->local().address().is_v6()) {
+      const uint16_t port = listeners_.back().port();
+      listeners_.pop_back();
+      datagrams_.reset();
+      listen({transport::kEveryAddress, port});
+    }
+    transport::NetAddress own{listen_host_, listeners_.back().port()};
     if (own.is_wildcard()) own.host = local;
     if (const std::string& name = options_.advertise; !name.empty()) {
-      own = std::ranges::count(name, ':') == 1 || name.starts_with('[')
-                ? transport::NetAddress::parse(name)
-                : transport::NetAddress{name, own.port};
+      own = transport::NetAddress::has_port(name) ? transport::NetAddress::parse(name)
+                                                  : transport::NetAddress{name, own.port};
     }
     joined_ = has_joined_ = true;
     has_left_ = false;
@@ -173,7 +182,6 @@ class WorkerProcess final : private Worker::Machine {
   }
 
   void listen(const transport::NetAddress& address) {
-    listen_host_ = address.host;
     auto token_for = [this](transport::Service service) -> std::optional<transport::Token> {
       if (service == transport::Service::kPeer) return token_;
       if (service == transport::Service::kStatus && !worker_.status_secret().empty())
@@ -185,9 +193,10 @@ class WorkerProcess final : private Worker::Machine {
         serve(asker.shared_from_this(), bytes);
       };
     };
-    listener_.emplace(io_, address,
-                      transport::Listener::Handlers{std::move(token_for), std::move(on_connection)});
-    datagrams_ = transport::DatagramSocket::open({listener_->endpoint().address(), listener_->port()});
+    const transport::Listener& listener = listeners_.emplace_back(
+        io_, address, transport::Listener::Handlers{std::move(token_for), std::move(on_connection)});
+    listen_host_ = address.host;
+    datagrams_ = transport::DatagramSocket::open({listener.endpoint().address(), listener.port()});
   }
 
   void serve(const transport::ConnectionPtr& connection, ByteView bytes) {
@@ -201,6 +210,7 @@ class WorkerProcess final : private Worker::Machine {
     if (const auto* link = std::get_if<request::Link>(&request)) {
       return links ? links->offer(*link, *connection) : connection->close();
     }
+    if (const auto* echo = std::get_if<request::Echo>(&request)) return connection->send(echo->bytes);
     auto answer = std::make_shared<Bytes>();
     disk_server_.run([this, answer, request] { *answer = serve_disk(disk_, request); },
                      [answer, connection](const JobResult&) { connection->send(std::move(*answer)); });
@@ -258,6 +268,7 @@ class WorkerProcess final : private Worker::Machine {
   Siblings siblings_;
   Path state_;
   LocalDisk disk_;
+  ThriftyDisk thrifty_disk_{disk_};
   ClockFile clock_;
   std::atomic<WallDuration> patience_ = RunPolicy{}.failure_timeout;  // for background jobs
 
@@ -271,7 +282,7 @@ class WorkerProcess final : private Worker::Machine {
   StateUse use_{disk_};
   MachineClaim claim_;
   Ticker ticker_{io_, kTick, [this](WallDuration elapsed) { tick(elapsed); }};
-  std::optional<transport::Listener> listener_;
+  std::list<transport::Listener> listeners_;  // the last is announced
   std::shared_ptr<transport::DatagramSocket> datagrams_;
   std::string listen_host_;
   std::weak_ptr<MeshLinks> links_;
