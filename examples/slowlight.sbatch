@@ -13,6 +13,18 @@
 set -eu
 experiment=$1 output=$2
 shift 2
+
+# `resume` takes all options but --set, since the output folder holds the experiment.
+what=$(realpath -m "$experiment") options=() is_setting=
+for word in "$@"; do
+  case $word in --set | --set=*) is_setting=1 ;; -*) is_setting= ;; esac
+  if [ "$is_setting" ]; then what+=" $word"; else options+=("$word"); fi
+done
+if [ -n "$(ls -A "$output" 2>/dev/null)" ] && began=$(cat "$output.state/experiment" 2>/dev/null) && [ "$began" != "$what" ]; then
+  echo "$output holds a run of $began. Submit that line again, or give another OUTPUT." >&2
+  exit 2
+fi
+
 slowlight=$(command -v "${SLOWLIGHT:-slowlight}")
 address_of() { scontrol show node "$1" | grep -o 'NodeAddr=[^ ]*' | cut -d= -f2; }
 head=$(address_of "$SLURMD_NODENAME")
@@ -28,7 +40,9 @@ srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none --whole bash -c '
 ' worker "$slowlight" worker --join "$head:$port" --state "$output.state" &
 
 placement=(--listen "[::]:$port" --workers "$SLURM_JOB_NUM_NODES")
-if [ -e "$output" ]; then
-  exec "$slowlight" resume "$output" "${placement[@]}"
+if [ -n "$(ls -A "$output" 2>/dev/null)" ]; then
+  exec "$slowlight" resume "$output" "${placement[@]}" "${options[@]}"
 fi
+mkdir -p "$output.state"
+echo "$what" >"$output.state/experiment"
 exec "$slowlight" run "$experiment" -o "$output" "${placement[@]}" "$@"

@@ -9,6 +9,7 @@
 #include "cluster/dispatcher.hpp"
 #include "cluster/launch/launcher.hpp"
 #include "cluster/launch/muster.hpp"
+#include "cluster/net/console.hpp"
 #include "cluster/net/token_source.hpp"
 #include "cluster/run/run.hpp"
 #include "transport/listener.hpp"
@@ -336,6 +337,7 @@ class Cluster::Impl final : private WorkerNetwork {
     if (const auto closing = connections_.extract(worker)) closing.mapped()->close();
   }
 
+  Console console_;
   ClusterOptions options_;
   Muster muster_;
   bool is_local_;

@@ -43,6 +43,8 @@ void Dispatcher::tick(WallDuration elapsed) {
     return attempt.run->outcome().has_value();
   });
   scheduler_.tick(elapsed);
+  watch_.wait_or_exit(elapsed, surroundings_.policy, std::bind_front(&Dispatcher::notify, this),
+                      "give the same command again");
   if (surroundings_.progress.is_due()) surroundings_.progress.show(batch_.describe(scheduler_.progress()));
 }
 
@@ -58,8 +60,14 @@ void Dispatcher::observe(JobId job, const Coordinator& coordinator) {
   for (const auto& [worker, member] : coordinator.workers().members()) {
     if (!member.complaint.empty()) scheduler_.on_unfit(job, worker, member.complaint);
   }
+  const size_t epochs = coordinator.history().epochs.size();
+  if (std::exchange(attempts_.at(job).epochs, epochs).value_or(epochs) < epochs) scheduler_.on_commit(job);
   const auto before = std::exchange(attempts_.at(job).recoveries, coordinator.recoveries());
   if (before && coordinator.recoveries() > *before) scheduler_.on_setback(job);
+  // Also as it ends, since a run that may not recover has found a cut too.
+  if (before != coordinator.recoveries() || coordinator.phase() >= Coordinator::Phase::kEnding) {
+    for (const auto& [from, to] : coordinator.workers().outages()) scheduler_.on_cut(from, to);
+  }
   if (!coordinator.has_run() || coordinator.phase() < Coordinator::Phase::kRunning) return;
   const double reached_s = to_seconds(coordinator.reached() - kTimeZero);
   if (std::exchange(attempts_.at(job).incarnation, coordinator.incarnation()) != coordinator.incarnation())

@@ -19,6 +19,7 @@ struct Batch {
   std::function<void(JobId job)> on_queued_again;
   std::function<void(JobId job, const Outcome&)> on_end;            // once for each
   std::function<std::string(const Scheduler::Progress&)> describe;  // for the progress line
+  LocalDisk* folder = nullptr;  // of the outputs, which is watched also while no run is under way
 };
 
 class Dispatcher final : private Scheduler::Orders {
@@ -42,6 +43,7 @@ class Dispatcher final : private Scheduler::Orders {
     std::unique_ptr<Run> run;
     std::map<WorkerId, uint32_t> promised;   // with their threads, until the run can take them
     std::optional<uint32_t> recoveries;      // when it was last looked at
+    std::optional<size_t> epochs;            // likewise
     std::optional<Incarnation> incarnation;  // the last that has run
   };
 
@@ -67,6 +69,7 @@ class Dispatcher final : private Scheduler::Orders {
   std::map<WorkerId, MachineId> workers_;  // that the scheduler knows
   std::map<JobId, Attempt> attempts_;
   std::set<JobId> to_resume_;
+  DiskWatch watch_{surroundings_.io, *batch_.folder};
 };
 
 }  // namespace slowlight

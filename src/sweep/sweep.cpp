@@ -102,14 +102,16 @@ class Sweep {
       options_.local = each * runs_side_by_side(size_, Room::of_this_machine(), each * options_.threads);
     }
     Cluster(options_, output_ / kLocalStateFolder)
-        .run_all({.demands = std::move(demands_),
-                  .workers_each = workers_each,
-                  .has_other_runs = has_other_runs(),
-                  .job_for = [this](JobId job) { return job_for(pending_[job]); },
-                  .on_queued_again = [this](JobId job) { show_status(pending_[job], ""); },
-                  .on_end = [this](JobId job, const Outcome& outcome) { on_end(pending_[job], outcome); },
-                  .describe =
-                      [this](const Scheduler::Progress& progress) { return publish(describe(progress)); }});
+        .run_all(
+            {.demands = std::move(demands_),
+             .workers_each = workers_each,
+             .has_other_runs = has_other_runs(),
+             .job_for = [this](JobId job) { return job_for(pending_[job]); },
+             .on_queued_again = [this](JobId job) { show_status(pending_[job], ""); },
+             .on_end = [this](JobId job, const Outcome& outcome) { on_end(pending_[job], outcome); },
+             .describe = [this](const Scheduler::Progress& progress) { return publish(describe(progress)); },
+             .folder = &*folder_});
+    publisher_.join();
     table_->close();
     remove(output_ / kSweepProgress);
     return failures_ == 0;
@@ -260,7 +262,7 @@ class Sweep {
   // For `status`, which can do without it.
   const std::string& publish(std::string line) {
     if (std::exchange(progress_, std::move(line)) != progress_)
-      std::ofstream(output_ / kSweepProgress) << progress_;
+      asio::post(publisher_, [this, text = progress_] { std::ofstream(output_ / kSweepProgress) << text; });
     return progress_;
   }
 
@@ -316,6 +318,7 @@ class Sweep {
   size_t failures_ = 0;
   std::map<size_t, std::future<ReportedRun>> reported_;  // of the complete runs
   asio::thread_pool reader_{1};
+  asio::thread_pool publisher_{1};  // the event loop must not wait for the disk
 };
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "sync/partition_run.hpp"
 
 #include "base/codec.hpp"
-#include "engine/saved_bodies.hpp"
 
 namespace slowlight {
 namespace {
@@ -10,27 +9,23 @@ namespace {
 struct HostChunk {
   Bytes host;
   Bytes arrivals;
-  std::vector<std::pair<bodies::BodyKey, uint32_t>> keys;  // of the bodies that wait for it, with their sizes
-  SavedBodies bodies;
+  SavedPartition::Bodies waiting;  // for it
 
-  void save_bodies(const bodies::RemoteBodies::Saved& waiting, PageStore& pages, ElementId element) {
-    SavedBodies::Writer writer(pages, element);
-    for (const auto& [key, body] : waiting) {
-      keys.emplace_back(key, body.size());
-      writer.add({body.data()}, body.size());
-    }
-    bodies = writer.finish();
-  }
-
-  bodies::RemoteBodies::Saved load_bodies(PageReader& pages) const {
-    bodies::RemoteBodies::Saved waiting;
-    SavedBodies::Reader reader(bodies, pages);
-    for (const auto& [key, bytes] : keys) waiting.emplace_back(key, reader.next(bytes));
-    return waiting;
-  }
-
-  void serialize(auto& archive) { archive(host, arrivals, keys, bodies); }
+  void serialize(auto& archive) { archive(host, arrivals, waiting.keys, waiting.bytes); }
 };
+
+// One at a time, since most are only references.
+SavedPartition::Bodies save_bodies(const bodies::RemoteBodies::Waiting& waiting, PageStore& pages,
+                                   ElementId element) {
+  SavedPartition::Bodies saved;
+  SavedBodies::Writer writer(pages, element);
+  for (const auto& [key, body] : waiting) {
+    saved.keys.emplace_back(key, body->bytes());
+    writer.add({body->assembled().data()}, body->bytes());
+  }
+  saved.bytes = writer.finish();
+  return saved;
+}
 
 }  // namespace
 
@@ -39,8 +34,8 @@ std::map<ElementId, Bytes> save_partition(PartitionRun& run, PageStore& pages) {
   std::vector<Bytes> chunks = run.engine->save(run.elements, pages);
   for (const HostId host : run.host_ids) bodies.try_emplace(host);
   run.hosts->checkpoint(pages, [&](size_t i, Bytes image) {
-    HostChunk chunk{std::move(image), std::move(chunks[i])};
-    chunk.save_bodies(std::exchange(bodies.at(run.host_ids[i]), {}), pages, run.elements[i]);
+    const HostChunk chunk{std::move(image), std::move(chunks[i]),
+                          save_bodies(std::exchange(bodies.at(run.host_ids[i]), {}), pages, run.elements[i])};
     chunks[i] = encode(chunk);
     chunks[i].shrink_to_fit();
   });
@@ -56,7 +51,7 @@ SavedPartition decode_partition(const PartitionRun& run, std::map<ElementId, Byt
   for (Bytes& bytes : std::span(saved.elements).first(run.host_ids.size())) {
     auto chunk = decode<HostChunk>(bytes);
     saved.images.push_back(std::move(chunk.host));
-    saved.bodies.push_back(chunk.load_bodies(pages));
+    saved.bodies.push_back(std::move(chunk.waiting));
     bytes.swap(chunk.arrivals);  // frees the encoded copy
   }
   return saved;

@@ -52,7 +52,10 @@ void PartitionRun::begin(std::unique_ptr<supervisor::HostPool> pool, const Saved
                                .pin = pin_threads,
                                .window_max = is_strict ? skew_bound : Duration::max(),
                                .exporter = std::bind_front(&window::Boundary::send, &boundary)});
-  for (const auto& list : saved.bodies) bodies.restore(list);
+  for (const SavedPartition::Bodies& list : saved.bodies) {
+    SavedBodies::Reader reader(list.bytes, *saved.pages);
+    for (const auto& [key, bytes] : list.keys) bodies.restore(key, reader.next(bytes));
+  }
   for (size_t i = 0; i < saved.elements.size(); ++i)
     engine->restore(elements[i], saved.elements[i], *saved.pages);
   mesh.flush_due(kNever);

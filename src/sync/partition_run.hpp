@@ -6,6 +6,7 @@
 // destroyed. No call has a time limit: a paused peer is waited for, until the carrier gives up.
 #pragma once
 
+#include "engine/saved_bodies.hpp"
 #include "results/epoch.hpp"
 #include "results/skew_record.hpp"
 #include "sync/bodies/remote_bodies.hpp"
@@ -40,9 +41,14 @@ struct EpochResult {
 
 // A checkpoint's chunks taken apart, by who gets what. Empty for a run from time zero.
 struct SavedPartition {
+  struct Bodies {
+    std::vector<std::pair<bodies::BodyKey, uint32_t>> keys;  // with their sizes
+    SavedBodies bytes;
+  };
+
   PageReader* pages = nullptr;
   std::vector<Bytes> images;  // for the HostPool, by PartitionRun::host_ids
-  std::vector<bodies::RemoteBodies::Saved> bodies;
+  std::vector<Bodies> bodies;
   std::vector<Bytes> elements;  // for the Engine, by PartitionRun::elements
 };
 
@@ -101,7 +107,7 @@ void run_windows_together(PartitionRun& run, const pacing::Pacer& pacer, EpochRe
 void run_windows_alone(PartitionRun& run, const pacing::Pacer& pacer, EpochResult& result);
 
 // The state between two epochs, as a chunk for each element, so that any placement can take it up. All
-// partitions save at once, which may throw NoCheckpoint.
+// partitions save at once, which may throw NoCheckpoint. A round must follow.
 std::map<ElementId, Bytes> save_partition(PartitionRun& run, PageStore& pages);
 SavedPartition decode_partition(const PartitionRun& run, std::map<ElementId, Bytes> chunks,
                                 PageReader& pages);

@@ -184,5 +184,12 @@ TEST_F(CoordinatorTest, a_sweep_s_run_that_loses_a_worker_before_it_starts_goes_
   EXPECT_THAT(assigned(), testing::ElementsAre(0));
 }
 
+TEST_F(CoordinatorTest, a_cut_that_ends_a_second_before_the_timeout_is_no_failure_though_arp_is_late) {
+  pool_.tick(heartbeat_interval(10s) + 9s + 1s);
+  EXPECT_EQ(pool_.size(), 2);
+  pool_.tick(1s);
+  EXPECT_EQ(pool_.size(), 0);
+}
+
 }  // namespace
 }  // namespace slowlight

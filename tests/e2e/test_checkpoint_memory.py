@@ -38,3 +38,32 @@ def test_a_large_guest_is_saved_and_restored_in_little_memory(lab):
     assert peak_megabytes(worker) < MEGABYTES / 2
     await_progress(output, output.virtual_ns + 2_000_000_000, recoveries=1)
     assert len(set(output.text(0).split())) == 1 < len(output.text(0).split())
+
+
+FLOOD = """
+import random, socket, sys
+s = socket.socket(type=socket.SOCK_DGRAM)
+s.bind(("", 9))
+payload = random.Random(1).randbytes(8000)
+while sys.argv[1] == "0":
+    s.sendto(payload, ("h1", 9))
+for count in range(10**9):
+    assert s.recv(9000) == payload
+"""
+
+
+def test_packets_in_flight_between_workers_are_saved_and_restored_as_references(lab):
+    """500 MB are on a link."""
+    (lab.inputs / "flood.py").write_text(FLOOD)
+    links = [[0, "a"], [1, "b"], {"between": ["a", "b"], "latency": "40ms"}]
+    topology = {"graph": {"hosts": 2, "switches": ["a", "b"], "links": links}, "rate": "100Gbps", "mtu": 9000}
+    settings = experiment(program("all", "/usr/bin/python3", "flood.py", "{index}"), topology=topology)
+    output = lab.start(settings, "--local", 2, "--threads", 1, "--no-rebalance", "--epoch", "100ms",
+                       "--checkpoint-every", "100ms")
+    await_progress(output, 50_000_000)
+    workers = await_progress(output, output.virtual_ns + 100_000_000)
+    assert max(map(peak_megabytes, workers)) < 300
+    kill(workers[0])
+    workers = await_progress(output, output.virtual_ns + 50_000_000, recoveries=1)
+    assert "restoring the checkpoint" in events(output) and len(workers) == 2
+    assert max(map(peak_megabytes, workers)) < 300

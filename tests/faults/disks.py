@@ -55,8 +55,10 @@ class Disk:
         self._control(SHUTDOWN, WITHOUT_FLUSHING)
 
     def restart(self):
+        """While another mount namespace has a copy, a new mount would be of the file system that failed."""
         for _ in range(600):
-            if subprocess.run(["umount", self.path], capture_output=True).returncode == 0:
+            subprocess.run(["umount", self.path], capture_output=True)
+            if not subprocess.check_output(["losetup", "--associated", self.image]):
                 return self._mount()
             time.sleep(0.1)
         raise AssertionError(f"something outlived its worker, and still uses {self.path}")

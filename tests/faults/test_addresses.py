@@ -17,7 +17,10 @@ def start(stage, name, *words, **etc):
     """Slowlight on a machine, which has these files in /etc."""
     if name not in stage.namespaces:
         stage._add_machine(name)
-    mounts = ""
+    if not etc:
+        return stage._spawn(name, stage.path / f"{name}.log", SLOWLIGHT, *words)
+    # The copies of other tests' disks would keep those from being mounted afresh.
+    mounts = f"grep -o '{stage.path.parents[1]}/[^ ]*' /proc/mounts | xargs -r umount -c -l || :; "
     for file, text in etc.items():
         path = stage.path / f"{name}-{file}"
         path.write_text(text)

@@ -45,3 +45,15 @@ def test_a_long_pause_is_ridden_out(stage, expected, name):
     stage.signal(signal.SIGCONT, name)
     assert stage.assert_promises_held(expected)["recoveries"] == 0
     assert_moved_within_a_second_of([end], stage)
+
+
+def test_a_pulled_cable_is_ridden_out(stage, expected):
+    """Without a carrier the neighbours are forgotten, and ARP is tried only once a second."""
+    stage.run(3, "--on-failure", "abort")
+    for seconds in 8.2, 8.7:
+        stage.reach()
+        began = time.monotonic()
+        stage.shell("switch", "ip link set port1 down")
+        time.sleep(max(0, began + seconds - time.monotonic()))
+        stage.shell("switch", "ip link set port1 up")
+    assert stage.assert_promises_held(expected)["recoveries"] == 0

@@ -254,8 +254,12 @@ TEST_F(RemoteBodiesTest, a_checkpoint_finds_exactly_the_live_bodies) {
   drop_for_a_while();
   const Packet held = send();
   bodies[1].dropped(0, send());
-  std::array<std::map<HostId, bodies::RemoteBodies::Saved>, 3> saved;
-  machines.each([&](PartitionId id) { saved[id] = bodies[id].gather(machines.exchanges[id]); });
+  std::array<std::map<HostId, std::vector<std::pair<bodies::BodyKey, Bytes>>>, 3> saved;
+  machines.each([&](PartitionId id) {
+    for (const auto& [host, list] : bodies[id].gather(machines.exchanges[id])) {
+      for (const auto& [key, body] : list) saved[id][host].emplace_back(key, body->assembled());
+    }
+  });
   using testing::_, testing::ElementsAre, testing::Pair;
   EXPECT_THAT(saved[0], ElementsAre(Pair(0, ElementsAre(Pair(_, body_of(held.sequence))))));
   EXPECT_TRUE(saved[1].empty());

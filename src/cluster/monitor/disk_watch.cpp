@@ -1,6 +1,7 @@
 #include "cluster/monitor/disk_watch.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "base/seconds.hpp"
 
@@ -20,6 +21,18 @@ void DiskWatch::tick(WallDuration elapsed, WallDuration failure_timeout) {
   if (idle_ <= failure_timeout) return;
   idle_ = {};
   prober_.run([this] { disk_.touch(); }, [](const JobResult&) {});  // an error is an answer too
+}
+
+void DiskWatch::wait_or_exit(WallDuration elapsed, const RunPolicy& policy,
+                             const std::function<void(const std::string&)>& notify,
+                             const std::string& how_to_go_on) {
+  tick(elapsed, policy.failure_timeout);
+  const WallDuration before = std::exchange(hung_, hangs() ? hung_ + elapsed : 0s);
+  if (before == 0s && hung_ > 0s) notify(complaint() + ", and the run waits for it");
+  if (hung_ <= policy.join_timeout) return;
+  std::fprintf(stderr, "%sslowlight: aborted: %s\nWhat was committed is kept. To go on: %s\n",
+               isatty(STDERR_FILENO) == 1 ? "\r\033[K" : "", complaint().c_str(), how_to_go_on.c_str());
+  _exit(1);
 }
 
 std::string DiskWatch::complaint() const {

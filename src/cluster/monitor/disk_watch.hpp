@@ -17,6 +17,12 @@ class DiskWatch {
 
   void tick(WallDuration elapsed, WallDuration failure_timeout);
 
+  // In place of tick(), for an output disk. Nothing can stand in for that, so it is waited for as long as
+  // missing workers would be. The threads that it holds cannot be ended but with the process, which is as
+  // safe as a power cut.
+  void wait_or_exit(WallDuration elapsed, const RunPolicy& policy,
+                    const std::function<void(const std::string&)>& notify, const std::string& how_to_go_on);
+
   // For how long one call has been the oldest under way.
   WallDuration stalled() const { return stalled_; }
   bool hangs() const { return stalled_ > patience_; }
@@ -28,6 +34,7 @@ class DiskWatch {
   WallDuration patience_{};
   WallDuration stalled_{};
   WallDuration idle_{};
+  WallDuration hung_{};
   JobThread prober_;
 };
 

@@ -88,7 +88,7 @@ void MeshLinks::tick(WallDuration elapsed) {
     }
     watch.acknowledged = std::max(watch.acknowledged, health.acknowledged);
     stalled_ |= watch.unanswered >= 3 * kLookInterval;
-    if (watch.unanswered <= settings_.failure_timeout) return false;
+    if (watch.unanswered <= silence_max(settings_.failure_timeout)) return false;
     give_up(watch.peer, fmt::format("nothing got through for {:g} s", to_seconds(settings_.failure_timeout)));
     return true;
   });

@@ -337,6 +337,12 @@ struct Message {
   void serialize(auto& archive) { archive(incarnation, body); }
 };
 
+// A silence is longer than the cut that caused it: by the time since the last heartbeat, and by up to a
+// second until ARP is tried again. A cut that ends a second before the timeout must still be no failure.
+inline WallDuration silence_max(WallDuration failure_timeout) {
+  return failure_timeout + std::clamp<WallDuration>(failure_timeout - 1s, 0s, 600ms);
+}
+
 // How often each end speaks when it has nothing to say.
 inline WallDuration heartbeat_interval(WallDuration failure_timeout) {
   return std::min<WallDuration>(failure_timeout / 8, 250ms);

@@ -90,7 +90,7 @@ void Worker::tick(WallDuration elapsed) {
   const auto before =
       std::exchange(activity_, stage_ == Stage::kAssigned ? session_->activity() : decltype(activity_){});
   unchanged_ = activity_ == before ? unchanged_ + elapsed : WallDuration{};
-  if ((silence_ += elapsed) > failure_timeout_) {
+  if ((silence_ += elapsed) > silence_max(failure_timeout_)) {
     machine_.disconnect(fmt::format("it was silent for {:g} s", to_seconds(failure_timeout_)));
     on_disconnected();
   } else if ((since_heartbeat_ += elapsed) >= heartbeat_interval(failure_timeout_)) {

@@ -39,7 +39,7 @@ void WorkerPool::on_closed(WorkerId worker, const std::string& cause) {
 void WorkerPool::tick(WallDuration elapsed) {
   std::vector<WorkerId> silent;
   for (auto& [id, member] : workers_) {
-    if ((member.silence += elapsed) > failure_timeout_) silent.push_back(id);
+    if ((member.silence += elapsed) > silence_max(failure_timeout_)) silent.push_back(id);
   }
   for (const WorkerId id : silent) {
     network_.close(id);

@@ -55,7 +55,7 @@ class OutputFolder {
   const Path& path() const { return path_; }
   LocalDisk& ledger() { return *ledger_; }
   LocalDisk& copies() { return *copies_; }  // the same folder, for checkpoints, which must not fill its disk
-  FileStore& files() { return *files_; }    // unless the run was complete already
+  const std::shared_ptr<FileStore>& files() { return files_; }  // unless the run was complete already
   const Shown& shown() const { return shown_; }
   uint32_t model() const { return model_; }  // of the epochs that it held
   const RunInputs& inputs() const { return inputs_; }
@@ -106,7 +106,7 @@ class OutputFolder {
   uint32_t model_ = kModel;
   bool has_told_of_polling_ = false;
   Shown shown_;
-  std::unique_ptr<FileStore> files_;
+  std::shared_ptr<FileStore> files_;
 
   bool has_begun_ = false;  // to derive
   std::optional<ResultWriter> writer_;

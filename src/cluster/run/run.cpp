@@ -193,6 +193,7 @@ void Run::tick(WallDuration elapsed) {
   if (watch_) watch_disk(elapsed);
   if (stage_ != Stage::kRunning) return;
   coordinator_->tick(elapsed);
+  watch_files();
   begin_results_if_due();
   if (coordinator_->phase() == Phase::kEnded && !is_writing_) return conclude();
   keep_roster();
@@ -202,17 +203,16 @@ void Run::tick(WallDuration elapsed) {
   }
 }
 
-// Nothing can stand in for the output disk, so it is waited for as long as missing workers would be. The
-// threads that it holds cannot be ended but with the process, which is as safe as a power cut.
 void Run::watch_disk(WallDuration elapsed) {
-  watch_->tick(elapsed, surroundings_.policy.failure_timeout);
-  const WallDuration before = std::exchange(hung_, watch_->hangs() ? hung_ + elapsed : 0s);
-  if (before == 0s && hung_ > 0s) notify(watch_->complaint() + ", and the run waits for it");
-  if (hung_ <= surroundings_.policy.join_timeout) return;
-  surroundings_.progress.clear();
-  std::fprintf(stderr, "slowlight: aborted: %s\nWhat was committed is kept. To go on: slowlight resume %s\n",
-               watch_->complaint().c_str(), job_.output.c_str());
-  _exit(1);
+  watch_->wait_or_exit(elapsed, surroundings_.policy, std::bind_front(&Run::notify, this),
+                       "slowlight resume " + job_.output.string());
+}
+
+void Run::watch_files() {
+  if (coordinator_->phase() >= Phase::kEnding && coordinator_->outcome().status != Status::kComplete)
+    file_calls_.give_up();
+  const std::string awaited = file_calls_.hindrance(surroundings_.policy.failure_timeout);
+  if (std::exchange(awaited_file_, awaited) != awaited && !awaited.empty()) notify(awaited);
 }
 
 void Run::keep_roster() {
@@ -222,7 +222,7 @@ void Run::keep_roster() {
   Roster roster{.state = "running",
                 .lookahead = coordinator_->division().placement.lookahead,
                 .secret = status_secret_,
-                .hindrance = coordinator_->hindrance()};
+                .hindrance = awaited_file_.empty() ? coordinator_->hindrance() : awaited_file_};
   if (phase == Phase::kGathering) roster.state = "frozen";
   if (!coordinator_->has_run()) roster.state = "starting";
   if (coordinator_->is_recovering()) roster.state = "recovering";
@@ -244,7 +244,8 @@ void Run::keep_roster() {
 
 Bytes Run::answer(ByteView question) {
   if (is_about_disk(question)) return answer_about_disk(folder_.copies(), question);
-  return FlowShares::is_about_flows(question) ? flows_->answer(question) : folder_.files().answer(question);
+  return FlowShares::is_about_flows(question) ? flows_->answer(question)
+                                              : file_calls_.answer(folder_.files(), question);
 }
 
 std::unique_ptr<ReadableDisk> Run::reach(const std::string& address, const std::atomic<bool>& cancelled) {

@@ -11,6 +11,7 @@
 #include "cluster/net/event_loop.hpp"
 #include "cluster/protocol/coordinator.hpp"
 #include "cluster/run/divider.hpp"
+#include "cluster/run/file_calls.hpp"
 #include "cluster/run/job.hpp"
 #include "cluster/run/output_folder.hpp"
 #include "cluster/run/progress.hpp"
@@ -58,6 +59,7 @@ class Run final : private RunServices {
   void begin_results_if_due();
   void write_results(std::function<void()> first);
   void watch_disk(WallDuration elapsed);
+  void watch_files();
   void keep_roster();
   void log_event(const std::string& text);
   void log(std::string_view name, std::string_view header, std::string lines);
@@ -74,7 +76,7 @@ class Run final : private RunServices {
   void note_costs(EpochNumber epoch, VirtualTime start, VirtualTime end,
                   std::span<const EpochCosts> costs) override;
   void notify(const std::string& text) override;
-  Pins take_new_pins() override { return folder_.files().take_new_pins(); }
+  Pins take_new_pins() override { return file_calls_.take_new_pins(folder_.files()); }
   void publish(const Manifest& manifest, std::span<const Bytes> segments) override {
     folder_.publish(manifest, segments);
   }
@@ -96,11 +98,12 @@ class Run final : private RunServices {
   bool is_writing_ = false;  // the results of earlier epochs; an error in that must be known before the end
   std::optional<Outcome> early_end_;  // before there was a coordinator
   std::atomic<bool> cancelled_ = false;
+  FileCalls file_calls_;
+  std::string awaited_file_;  // as the user was last told
   std::optional<Outcome> outcome_;
 
   OutputFolder folder_;
   std::optional<DiskWatch> watch_;
-  WallDuration hung_{};  // since the disk counts as hanging
   std::optional<Divider> divider_;
   std::optional<FlowShares> flows_;
   std::string status_secret_ = transport::Token::generate_secret();

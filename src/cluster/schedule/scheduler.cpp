@@ -19,11 +19,12 @@ constexpr WallDuration kJoinGrace = 20s;
 // A disk may be cleared, or another's job end. So an unfit machine is tried again, ever more rarely.
 constexpr WallDuration kFirstBar = 1min;
 constexpr WallDuration kBarMax = 4h;
+constexpr WallDuration kCutMemory = 1h;
 
 // A run that has failed on this many machines says nothing against the next.
 constexpr size_t kWitnessesMax = 2;
 
-// Of a run that keeps losing its workers, which it may itself be killing.
+// Of a run that keeps losing its workers with no commit between, which it may itself be killing.
 constexpr uint32_t kRetriesMax = 2;
 
 // What killed a run cannot be told, and may have come before any measurement. So it then claims much more.
@@ -143,6 +144,18 @@ void Scheduler::on_unfit(JobId id, WorkerId worker, const std::string& why) {
   record.last_bar = std::clamp(4 * record.last_bar, kFirstBar, kBarMax);
   record.barred_until = now_ + record.last_bar;
   record.barred_by = id;
+}
+
+void Scheduler::on_cut(WorkerId one, WorkerId other) {
+  std::vector<std::string> names;
+  for (const auto& [id, machine] : machines_) {
+    if (machine.workers.contains(one) || machine.workers.contains(other)) names.push_back(machine.offer.name);
+  }
+  if (names.size() != 2) return;
+  if (!records_.at(names[0]).cut_until.contains(names[1]))
+    orders_.notify(
+        fmt::format("{} and {} cannot reach each other, so runs avoid that pair", names[0], names[1]));
+  records_.at(names[0]).cut_until[names[1]] = records_.at(names[1]).cut_until[names[0]] = now_ + kCutMemory;
 }
 
 // A first start is left out of the pace, since programs may take long to load.

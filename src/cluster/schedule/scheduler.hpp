@@ -92,11 +92,13 @@ class Scheduler {
   void on_claimed(WorkerId worker, const message::Claimed& answer);
   void on_lost(WorkerId worker);
   void on_unfit(JobId job, WorkerId worker, const std::string& why);
+  void on_cut(WorkerId one, WorkerId other);  // they cannot reach each other
   void expect(uint32_t machines) { settings_.machines = machines; }
 
   // Its hosts have started, or been restored, at that virtual time. Progress counts from there, replays too.
   void on_running(JobId job, double reached_s);
   void on_progress(JobId job, double reached_s);
+  void on_commit(JobId job) { jobs_[job].retries = 0; }
   void on_memory(WorkerId worker, uint64_t used_bytes);
 
   // It has had to recover, perhaps because it was killed for its memory.
@@ -176,7 +178,8 @@ class Scheduler {
     WallDuration barred_until{};
     WallDuration last_bar{};
     JobId barred_by = 0;
-    std::optional<double> pace;  // of its latest run
+    std::optional<double> pace;                     // of its latest run
+    std::map<std::string, WallDuration> cut_until;  // by the other machine
   };
 
   using Place = std::tuple<bool, double, JobId>;  // in the queue
@@ -208,6 +211,7 @@ class Scheduler {
   std::optional<MachineId> home_of(JobId job) const;
   uint64_t fit_cores() const;
   double seconds_for_queue() const;
+  void avoid_cuts(std::vector<MachineId>& found, uint32_t width) const;
   bool is_barred(const Machine& machine) const;
   double pace_of(const Machine& machine) const;
   std::set<MachineId> machines_at_work() const;

@@ -281,6 +281,7 @@ std::vector<MachineId> Scheduler::with_room(JobId job, uint32_t width, size_t ma
                       pace_of(machine) * kSpeedUpMin >= usual_pace_,
                       machine.offer.room.cores - machine.taken.cores, machine.has_worked);
   });
+  if (width > 1) avoid_cuts(found, width);
   const std::set<MachineId> at_work = machines_at_work();
   size_t may_wake =
       settings_.machines_max - std::min<size_t>(at_work.size() - machines_leaving, settings_.machines_max);
@@ -292,6 +293,25 @@ std::vector<MachineId> Scheduler::with_room(JobId job, uint32_t width, size_t ma
     allowed.push_back(id);
   }
   return allowed;
+}
+
+// Leaves machines that can all reach each other, unless those are too few and no others will come free.
+void Scheduler::avoid_cuts(std::vector<MachineId>& found, uint32_t width) const {
+  const auto is_cut = [this](MachineId one, MachineId other) {
+    const auto& cuts = records_.at(machines_.at(one).offer.name).cut_until;
+    const auto cut = cuts.find(machines_.at(other).offer.name);
+    return cut != cuts.end() && now_ < cut->second;
+  };
+  std::ranges::stable_sort(found, {}, [this](MachineId id) {
+    return std::ranges::count_if(records_.at(machines_.at(id).offer.name).cut_until,
+                                 [this](const auto& cut) { return now_ < cut.second; });
+  });
+  std::vector<MachineId> whole;
+  for (const MachineId id : found) {
+    const bool is_sound = records_.at(machines_.at(id).offer.name).cut_until.empty();
+    if (is_sound || std::ranges::none_of(whole, std::bind_front(is_cut, id))) whole.push_back(id);
+  }
+  if (whole.size() >= width || !machines_at_work().empty()) found = std::move(whole);
 }
 
 std::optional<MachineId> Scheduler::home_of(JobId job) const {

@@ -20,16 +20,18 @@ constexpr uint64_t kHostsPerWorkerMin = 256;
 
 uint64_t divide_up(uint64_t a, uint64_t b) { return (a + b - 1) / b; }
 
-// Linux does not enforce `ulimit -m`, but batch systems and people state a share by it.
 uint64_t free_memory_bytes() {
-  rlimit resident{RLIM_INFINITY, RLIM_INFINITY};
-  getrlimit(RLIMIT_RSS, &resident);
   const auto available_kib = read_number("/proc/meminfo", "MemAvailable:");
-  return std::min<uint64_t>(
-      {memory_bytes(), resident.rlim_cur, available_kib ? *available_kib << 10 : UINT64_MAX});
+  return std::min<uint64_t>(allowed_memory_bytes(), available_kib ? *available_kib << 10 : UINT64_MAX);
 }
 
 }  // namespace
+
+uint64_t allowed_memory_bytes() {
+  rlimit resident{RLIM_INFINITY, RLIM_INFINITY};
+  getrlimit(RLIMIT_RSS, &resident);
+  return std::min<uint64_t>(memory_bytes(), resident.rlim_cur);
+}
 
 Room Room::of_this_machine() {
   uint64_t process_ids = 32768;

@@ -7,6 +7,9 @@
 
 namespace slowlight {
 
+// Free or not. Linux does not enforce `ulimit -m`, but batch systems and people state a share by it.
+uint64_t allowed_memory_bytes();
+
 struct SweepSize {
   uint64_t runs = 0;
   uint64_t hosts = 0;  // of the largest

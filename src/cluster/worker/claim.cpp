@@ -12,6 +12,7 @@
 
 #include "base/system.hpp"
 #include "cluster/monitor/machine_facts.hpp"
+#include "cluster/schedule/sharing.hpp"
 #include "cluster/store/stored.hpp"
 
 namespace slowlight {
@@ -28,7 +29,7 @@ uint32_t own_core_set() {
                   own_group_if(read_cgroup_limits().cores != UINT64_MAX));
 }
 
-int64_t all_memory_bytes() { return static_cast<int64_t>(memory_bytes() / 8 * 7); }
+int64_t all_memory_bytes() { return static_cast<int64_t>(allowed_memory_bytes() / 8 * 7); }
 
 std::string own_user() {
   const char* const name = std::getenv("USER");
@@ -56,18 +57,22 @@ MachineClaim::MachineClaim()
 MachineClaim::Left MachineClaim::left_for(const message::Claim& own) const {
   Left left{cores_, memory_bytes_};
   std::set<std::string> users;
+  left.limit_bytes = memory_bytes_;
   std::ifstream sockets("/proc/net/unix");
   for (std::string line; std::getline(sockets, line);) {
     const size_t at = line.find(kPrefix);
     uint64_t owner = 0;
-    uint32_t run = 0, core_set = 0, cores = 0, memory_set = 0, mebibytes = 0;
+    uint32_t run = 0, core_set = 0, cores = 0, memory_set = 0, mebibytes = 0, limit_mebibytes = 0;
     std::array<char, 21> user{};
     if (at == line.npos ||
-        std::sscanf(line.c_str() + at + kPrefix.size(), "%" SCNx64 "/%x/%*x/%x/%x/%x/%x/%20[-.0-9A-Z_a-z]",
-                    &owner, &run, &core_set, &cores, &memory_set, &mebibytes, user.data()) < 6)
+        std::sscanf(line.c_str() + at + kPrefix.size(), "%" SCNx64 "/%x/%*x/%x/%x/%x/%x/%20[-.0-9A-Z_a-z]/%x",
+                    &owner, &run, &core_set, &cores, &memory_set, &mebibytes, user.data(),
+                    &limit_mebibytes) < 6)
       continue;
     if (core_set == core_set_) left.cores -= cores;
     if (memory_set == memory_set_) left.memory_bytes -= int64_t{mebibytes} << 20;
+    if (memory_set == memory_set_ && owner == own.sweep && limit_mebibytes > 0)
+      left.limit_bytes = std::min(left.limit_bytes, int64_t{limit_mebibytes} << 20);
     left.has_other_runs |= memory_set == memory_set_ && (owner != own.sweep || run != own.run);
     if (owner != own.sweep && (core_set == core_set_ || memory_set == memory_set_)) users.insert(user.data());
   }
@@ -88,14 +93,17 @@ message::Claimed MachineClaim::take(const message::Claim& wanted) {
   }
   const bool is_change = static_cast<bool>(socket_);
   const Left before = left_for(wanted);
+  // A worker that came late could not tell how much of the claims was in use, so an earlier one's limit
+  // holds.
+  memory_bytes_ = before.limit_bytes;
   const auto cores = static_cast<uint32_t>(
       is_change || before.others.empty() ? wanted.cores : std::clamp<int64_t>(before.cores, 1, wanted.cores));
   const uint64_t mebibytes = wanted.memory_bytes >> 20;
   const uint64_t mebibytes_before = std::exchange(mebibytes_, mebibytes);
   if (!is_change || mebibytes != mebibytes_before) {
-    socket_ =
-        bind_name(fmt::format("{}{:x}/{:x}/{:x}/{:x}/{:x}/{:x}/{:x}/{}", kPrefix, wanted.sweep, wanted.run,
-                              getpid(), core_set_, cores, memory_set_, mebibytes, own_user()));
+    socket_ = bind_name(fmt::format("{}{:x}/{:x}/{:x}/{:x}/{:x}/{:x}/{:x}/{}/{:x}", kPrefix, wanted.sweep,
+                                    wanted.run, getpid(), core_set_, cores, memory_set_, mebibytes,
+                                    own_user(), memory_bytes_ >> 20));
   }
   const Left after = left_for(wanted);
   const bool lacks_cores = !is_change && after.cores < 0 && !after.others.empty();

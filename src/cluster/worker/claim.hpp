@@ -30,6 +30,7 @@ class MachineClaim {
     int64_t memory_bytes = 0;
     std::string others;  // the other sweeps that have claims
     bool has_other_runs = false;
+    int64_t limit_bytes = 0;  // the least memory that any of this sweep's workers reckons with
   };
 
   Left left_for(const message::Claim& own) const;

@@ -11,6 +11,7 @@
 #include "cluster/monitor/disk_watch.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/monitor/status.hpp"
+#include "cluster/net/console.hpp"
 #include "cluster/net/token_source.hpp"
 #include "cluster/schedule/sharing.hpp"
 #include "cluster/store/local_disk.hpp"
@@ -19,6 +20,7 @@
 #include "cluster/worker/siblings.hpp"
 #include "cluster/worker/state_place.hpp"
 #include "cluster/worker/thrifty_disk.hpp"
+#include "transport/first_release.hpp"
 #include "transport/listener.hpp"
 
 namespace slowlight {
@@ -118,10 +120,16 @@ class WorkerProcess final : private Worker::Machine {
         .on_closed =
             [this](const std::string& cause, bool refused) {
               const bool was_joined = joined_;
+              const transport::Tcp::endpoint listener = coordinator_->remote();
               disconnect(cause);
               if (was_joined) worker_.on_disconnected();
               // One that was accepted before has state worth keeping at hand, so it keeps trying.
-              if (refused && !has_joined_) give_up(InputError("cannot join {}: {}", options_.join, cause));
+              const auto refuse = [this](const std::string& why) {
+                if (!has_joined_ && !error_) give_up(InputError("cannot join {}: {}", options_.join, why));
+              };
+              if (refused) return refuse(cause);
+              if (!has_joined_ && listener.port() != 0)
+                transport::ask_version(io_.get_executor(), listener, refuse);
             }};
     coordinator_->dial(coordinator_address_, transport::Service::kJoin, token_, kDialPatience);
   }
@@ -310,6 +318,8 @@ bool run_worker(WorkerOptions options) {
   // Left to itself, malloc raises both to tens of megabytes, which each of hundreds of arenas then keeps.
   mallopt(M_MMAP_THRESHOLD, 2 << 20);
   mallopt(M_TRIM_THRESHOLD, 2 << 20);
+  std::optional<Console> console;
+  if (!options.launched) console.emplace();
   return WorkerProcess(options, read_secret(options.token_file)).run();
 }
 

@@ -295,7 +295,7 @@ void RemoteBodies::release_fetched(unsigned thread) {
   mine.used = 0;
 }
 
-std::map<HostId, RemoteBodies::Saved> RemoteBodies::gather(window::Exchange& exchange) {
+std::map<HostId, RemoteBodies::Waiting> RemoteBodies::gather(window::Exchange& exchange) {
   // After one round the holders have heard of every drop and wish, and after two their answers have arrived.
   for (int round = 0; round < 2; ++round) {
     for (PartitionId peer = 0; peer < peers_.size(); ++peer) {
@@ -304,17 +304,16 @@ std::map<HostId, RemoteBodies::Saved> RemoteBodies::gather(window::Exchange& exc
     exchange.round();
   }
   for (PartitionId peer = 0; peer < peers_.size(); ++peer) inbound_.catch_up(peer);
-  std::map<HostId, Saved> saved;
+  std::map<HostId, Waiting> waiting;
   store_.for_each([&](BodyKey key, const StoredBody& body) {
-    Saved& list = saved[home_of(key) == mesh_.self() ? key.destination : key.source];
-    list.emplace_back(key, body.assembled());
+    waiting[home_of(key) == mesh_.self() ? key.destination : key.source].emplace_back(key, &body);
   });
-  exchange.round();  // Nobody sends a new body until all have made their lists.
-  return saved;
+  return waiting;
 }
 
-void RemoteBodies::restore(const Saved& bodies) {
-  for (const auto& [key, body] : bodies) store_.put(key, StoredBody::of(body));
+// One that is held back must be in one piece.
+void RemoteBodies::restore(BodyKey key, ByteView body) {
+  store_.put(key, home_of(key) == mesh_.self() ? restored_.share(body) : StoredBody::of(body));
 }
 
 }  // namespace slowlight::bodies

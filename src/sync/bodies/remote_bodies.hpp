@@ -17,6 +17,7 @@
 #include "placement/placement.hpp"
 #include "sync/bodies/body_codec.hpp"
 #include "sync/bodies/known_tails.hpp"
+#include "sync/bodies/restored_tails.hpp"
 #include "sync/bodies/retired_chunks.hpp"
 #include "sync/window/exchange.hpp"
 #include "sync/window/lanes.hpp"
@@ -54,11 +55,12 @@ class RemoteBodies : public ForeignBodies {
 
   // All partitions at once: lets the bodies on their way arrive, and lists the live ones here under a host of
   // this partition: their destination, or their source if they are held back.
-  using Saved = std::vector<std::pair<BodyKey, Bytes>>;
-  std::map<HostId, Saved> gather(window::Exchange& exchange);
+  // The lists last until the mesh is next read, and no partition may send a body before another round.
+  using Waiting = std::vector<std::pair<BodyKey, const StoredBody*>>;
+  std::map<HostId, Waiting> gather(window::Exchange& exchange);
 
-  // Takes a list that gather() gave for a host of this partition.
-  void restore(const Saved& bodies);
+  // Takes one that gather() listed for a host of this partition.
+  void restore(BodyKey key, ByteView body);
 
  private:
   enum class News : uint8_t {
@@ -121,6 +123,7 @@ class RemoteBodies : public ForeignBodies {
   KnownTails tails_;
   BodyStore store_;  // those for this partition's hosts, and those held back
   RetiredChunks retired_;
+  RestoredTails restored_;
   std::vector<Peer> peers_;
   std::vector<Congestion> congestion_;  // by host
   std::vector<Thread> threads_;
