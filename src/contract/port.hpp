@@ -169,14 +169,17 @@ struct HostDrop {
 
 // Followed by the path and then the data, and padded to 8 bytes.
 struct JournalRecord {
-  // The first five are FileOp's (results/records.hpp). The next two name a call or a file in `path`, once per
-  // host. The data of the last is a TcpSample.
+  // The first eight are FileOp's (results/records.hpp). The next two name a call or a file in `path`, once
+  // per host. The data of the last is a TcpSample.
   enum class Kind : uint8_t {
     kWrite,
     kAppend,
     kResize,
     kRemove,
     kRename,
+    kCreate,
+    kFolder,
+    kLink,
     kUnsupported,
     kWithheld,
     kTcpSample
@@ -284,6 +287,7 @@ struct Port {
   HostDrop drops[kDropsMax];
   VirtualTime last_exit;    // of a process; kept by the host
   uint64_t dropped_unsent;  // packets, by Linux's stack since time zero
+  uint32_t wide_features;   // all that any WideState of the host has had, and so its CPU must have
   HostConfig config;
   ProcessSlot processes[kProcessesMax];
 

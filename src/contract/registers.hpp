@@ -52,11 +52,36 @@ struct alignas(64) VectorState {
   void normalize();
 };
 
+// The registers that the fixed CPU lacks, and that a program built for the real one uses all the same. Makers
+// place them differently in XSAVE's area, so they have a layout of their own here.
+struct WideState {
+  struct Part {
+    uint32_t feature;  // its bit in XCR0
+    uint32_t first_word;
+    uint32_t words;
+  };
+  // AVX-512's masks, the upper halves of zmm0 to zmm15, and zmm16 to zmm31. Then APX's r16 to r31.
+  static constexpr Part kParts[] = {{5, 0, 8}, {6, 8, 64}, {7, 72, 128}, {19, 200, 16}};
+
+  uint64_t features = 0;  // of the parts that are not all zeros. With none, `words` means nothing.
+  uint64_t words[216];
+
+  void save();
+  void load() const;
+
+  // As load(), with zeros.
+  static void clear();
+
+  // As a VEX instruction does that writes to this register.
+  void clear_upper_half(unsigned number);
+};
+
 // What a thread keeps in the CPU across calls.
 struct ResidentState {
   uint64_t fs_base = 0;
   uint64_t gs_base = 0;
   VectorState vectors = VectorState::initial();
+  WideState wide;
 
   void save();
   void load() const;

@@ -112,7 +112,7 @@ bool replay_host(const Options& options) {
   try {
     for (size_t i = 0; i < recording.segment_count() && host.now() < until; ++i)
       host.play(recording.segment(i), until);
-    host.finish(is_whole);
+    host.finish(is_whole || (run.has_failed_at_end() && until == run.end()));
   } catch (const DebuggerLeft&) {
     return true;
   }

@@ -45,6 +45,10 @@ Segment StoredRun::segment(size_t index) const {
   return load_epoch(ledger, history_.epochs.at(index));
 }
 
+bool StoredRun::has_failed_at_end() const {
+  return crash_ && crash_->measurements.contains(Segment::kFailedAtEnd);
+}
+
 std::optional<HostTotals> StoredRun::totals(HostId host) const {
   for (size_t index = segment_count(); index-- > 0;) {
     for (const HostTotals& totals : segment(index).hosts) {

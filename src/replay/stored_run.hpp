@@ -23,6 +23,7 @@ class StoredRun {
   const Pins& pins() const { return pins_; }
   uint32_t model() const { return model_of(inputs_, history_); }
   bool is_complete() const { return history_.is_complete(); }
+  bool has_failed_at_end() const;  // after the final SIGTERM
   VirtualTime end() const { return crash_ ? crash_->end : history_.end(); }
 
   size_t segment_count() const { return history_.epochs.size() + (crash_ ? 1 : 0); }

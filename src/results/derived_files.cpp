@@ -102,10 +102,24 @@ void DerivedFiles::resize(const std::string& name, uint64_t bytes) {
   });
 }
 
+void DerivedFiles::make_folder(const std::string& name) {
+  make_parents(folder_ / name / "");
+  const std::lock_guard lock(mutex_);
+  unlisted_[name] = true;
+}
+
+void DerivedFiles::make_link(const std::string& name, const std::string& target) {
+  make_parents(folder_ / name);
+  expect_success(symlink(target.c_str(), (folder_ / name).c_str()), folder_ / name);
+  const std::lock_guard lock(mutex_);
+  unlisted_[name] = false;
+}
+
 void DerivedFiles::remove(const std::string& name) {
   {
     const std::lock_guard lock(mutex_);
     take_tree(entries_, name);
+    take_tree(unlisted_, name);
   }
   std::error_code error;
   fs::remove_all(folder_ / name, error);
@@ -118,8 +132,10 @@ void DerivedFiles::rename(const std::string& from, const std::string& to) {
     const std::lock_guard lock(mutex_);
     for (const auto& [name, entry] : take_tree(entries_, from))
       entries_[to + name.substr(from.size())] = entry;
+    for (const auto& [name, is_folder] : take_tree(unlisted_, from))
+      unlisted_[to + name.substr(from.size())] = is_folder;
   }
-  if (access((folder_ / from).c_str(), F_OK) < 0) return;
+  if (struct stat status{}; lstat((folder_ / from).c_str(), &status) < 0) return;
   make_parents(folder_ / to);
   expect_success(::rename((folder_ / from).c_str(), (folder_ / to).c_str()), folder_ / to);
 }
@@ -155,11 +171,12 @@ void DerivedFiles::make_durable() const {
   constexpr size_t kFilesPerThread = 4;
   std::set<std::string> folders{""};
   std::vector<std::string> names{kFileListName};
-  for (const auto& [name, entry] : entries_) {
-    names.push_back(name);
+  const auto add_folders_of = [&](const std::string& name) {
     for (size_t slash = 0; (slash = name.find('/', slash + 1)) != std::string::npos;)
       folders.insert(name.substr(0, slash));
-  }
+  };
+  for (const auto& [name, entry] : entries_) add_folders_of(names.emplace_back(name));
+  for (const auto& [name, is_folder] : unlisted_) add_folders_of(is_folder ? name + '/' : name);
   const auto for_each_name = [&](const auto& call, size_t threads) {
     const auto open_and_call = [&](size_t index) {
       const Path path = folder_ / names[index];

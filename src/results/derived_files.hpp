@@ -35,6 +35,10 @@ class DerivedFiles {
   void write(const std::string& name, std::optional<uint64_t> offset, ByteView bytes);
   void resize(const std::string& name, uint64_t bytes);
 
+  // These two are made durable with the files, but are not in their list.
+  void make_folder(const std::string& name);
+  void make_link(const std::string& name, const std::string& target);
+
   // A file, or a folder with all that it holds. It may be missing.
   void remove(const std::string& name);
   void rename(const std::string& from, const std::string& to);
@@ -71,7 +75,8 @@ class DerivedFiles {
   Path folder_;
   std::mutex mutex_;  // guards what follows while files change, but not what an entry holds
   Entries entries_;
-  std::optional<std::string> damaged_;  // the first that was met on the way
+  std::map<std::string, bool> unlisted_;  // true for a folder, false for a link
+  std::optional<std::string> damaged_;    // the first that was met on the way
 };
 
 }  // namespace slowlight

@@ -12,7 +12,7 @@ constexpr size_t kHostsPerShare = 256;
 constexpr size_t kEpochsMax = 16;
 constexpr size_t kWaitingBytesMax = 16 << 10;  // of one host
 
-// Guests write these paths, so nothing is taken on trust. No operation makes a symbolic link.
+// Guests write these paths, so nothing is taken on trust.
 std::string name_of(HostId host, const std::string& path) {
   const std::string name = fmt::format("h{}/{}/", host, path);
   for (const ByteView odd : {ByteView("//"), ByteView("/./"), ByteView("/../"), ByteView("\0", 1)}) {
@@ -20,6 +20,18 @@ std::string name_of(HostId host, const std::string& path) {
       throw Error("h{} wrote to '{}', which is outside its folder", host, path);
   }
   return name.substr(0, name.size() - 1);
+}
+
+// A guest's link may lead anywhere, and no honest operation goes through one.
+void refuse_links(const Path& root, const std::string& name, bool may_be_one) {
+  const std::string path = (root / name).native() + (may_be_one ? "" : "/");
+  for (size_t end = path.find('/', path.size() - name.size());
+       (end = path.find('/', end + 1)) != path.npos;) {
+    struct stat status {};
+    if (lstat(path.substr(0, end).c_str(), &status) < 0) return;
+    if (S_ISLNK(status.st_mode))
+      throw Error("'{}' leads through a link, and may be outside its host's folder", name);
+  }
 }
 
 void remove_empty_parents(const Path& root, const Path& name) {
@@ -52,17 +64,26 @@ void apply_below(DerivedFiles& files, const std::string& prefix, std::span<const
   const Path root = files.folder() / prefix;
   while (!ops.empty()) {
     const FileOp& op = ops.front();
-    const std::string name = name_of(op.host, op.path);
+    const bool is_whole = op.kind == FileOp::Kind::kFolder && op.path.empty();
+    const std::string name = is_whole ? fmt::format("h{}", op.host) : name_of(op.host, op.path);
+    refuse_links(root, name, op.kind == FileOp::Kind::kRemove || op.kind == FileOp::Kind::kRename);
     size_t count = 1;
     if (is_write(op)) {
       count = write_run(files, prefix + name, ops);
     } else if (op.kind == FileOp::Kind::kRename) {
       const std::string to = name_of(op.host, op.data);
+      refuse_links(root, to, true);
       if (to != name) files.rename(prefix + name, prefix + to);
       remove_empty_parents(root, name);
       remove_empty_parents(root, to);
     } else if (op.kind == FileOp::Kind::kResize && op.offset > 0) {
       files.resize(prefix + name, op.offset);
+    } else if (op.kind == FileOp::Kind::kCreate) {
+      files.create(prefix + name, {});
+    } else if (op.kind == FileOp::Kind::kFolder) {
+      files.make_folder(prefix + name);
+    } else if (op.kind == FileOp::Kind::kLink) {
+      files.make_link(prefix + name, op.data);
     } else {
       files.remove(prefix + name);
       remove_empty_parents(root, name);

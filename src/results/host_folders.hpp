@@ -1,4 +1,4 @@
-// hosts/h<i>/: replays the guests' changes to their folders. Empty files and folders are left out.
+// hosts/h<i>/: replays the guests' changes to their folders.
 //
 // Appending to a file costs as much as deriving fifty rows. So where thousands of hosts each write a little
 // in every epoch, they take turns, and a host's changes wait for up to 16 epochs.

@@ -117,9 +117,12 @@ struct FileOp {
   enum class Kind : uint8_t {
     kWrite,   // `data` at `offset`
     kAppend,  // `data` at the end
-    kResize,  // to `offset` bytes
+    kResize,  // to `offset` bytes; to none, it removes the file
     kRemove,  // a file, or a folder with all that it holds
     kRename,  // a file or a folder, to the path in `data`, replacing what is there
+    kCreate,  // an empty file, replacing what is there
+    kFolder,  // makes it, unless it is there; with no path, the host's own
+    kLink,    // a symbolic link to `data`
   };
 
   HostId host = 0;
@@ -154,6 +157,9 @@ struct Segment {
   // Records of optional measurements, by the name of their kind: Plain records laid end to end, or any
   // other form in which two values can be joined by appending.
   std::map<std::string, Bytes> measurements;
+
+  // A kind that marks an epoch, never committed, in which a host failed after the final SIGTERM.
+  static constexpr const char* kFailedAtEnd = "failed-at-end";
 
   // Moves in the records of another part of the same epoch: a thread's, or a partition's.
   void absorb(Segment&& part);

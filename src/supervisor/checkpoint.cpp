@@ -184,6 +184,7 @@ std::vector<RestoredProcess> restore_host(ByteView checkpoint, PageReader& pages
       write_all(file, bytes, "a host's shared memory");
     });
   }
+  check_wide_features(host.id(), host.block().port().wide_features);
   std::ranges::fill(host.block().port().processes, contract::ProcessSlot{});
   std::vector<RestoredProcess> processes;
   for (ProcessImage& process : image.processes) {

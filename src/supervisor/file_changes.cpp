@@ -40,13 +40,14 @@ void FileChanges::File::resize(uint64_t bytes) {
 }
 
 void FileChanges::add(Kind kind, std::string_view path, uint64_t offset, ByteView data) {
-  if (contract::names_a_stream(path)) return add_in_order(kind, path, data);
+  if (contract::names_a_stream(path) || kind == Kind::kFolder || kind == Kind::kLink)
+    return add_in_order(kind, path, data);
   if (kind == Kind::kRemove || kind == Kind::kRename) {
     if (!is_new(path)) {
       add_in_order(kind, path, data);
-    } else {
-      vanished_ = path;
+      kept_folders_.clear();
     }
+    keep_folder_of(path);
     Files taken = take_tree(files_, std::string(path));
     if (kind == Kind::kRemove) return;
     const std::string to(data);
@@ -55,19 +56,26 @@ void FileChanges::add(Kind kind, std::string_view path, uint64_t offset, ByteVie
     return;
   }
   auto found = files_.find(path);
-  if (found == files_.end())
-    found = files_.emplace(path, File{.is_new = kind == Kind::kAppend && offset == 0}).first;
+  if (found == files_.end()) found = files_.emplace(path, File{.is_new = kind == Kind::kCreate}).first;
   File& file = found->second;
+  if (kind == Kind::kCreate) return file.resize(0);
   if (kind == Kind::kResize) return file.resize(offset);
   file.write(kind == Kind::kAppend ? std::max(offset, file.known_end()) : offset, data);
 }
 
 void FileChanges::add_in_order(Kind kind, std::string_view path, ByteView data) {
-  if (kind == Kind::kRename || in_order_.empty() || in_order_.back().kind != kind ||
+  if (kind > Kind::kAppend || in_order_.empty() || in_order_.back().kind != kind ||
       in_order_.back().path != path) {
     in_order_.push_back({host_, kind, std::string(path)});
   }
   in_order_.back().data += data;
+}
+
+// A removal takes the folders with it that it leaves empty, and a file that was new has made none.
+void FileChanges::keep_folder_of(std::string_view path) {
+  const size_t slash = path.rfind('/');
+  const std::string_view folder = path.substr(0, slash == path.npos ? 0 : slash);
+  if (kept_folders_.emplace(folder).second) add_in_order(Kind::kFolder, folder, {});
 }
 
 bool FileChanges::is_new(std::string_view path) const {
@@ -76,11 +84,14 @@ bool FileChanges::is_new(std::string_view path) const {
 }
 
 void FileChanges::move_to(std::vector<FileOp>& ops) {
-  if (in_order_.empty() && files_.empty() && !vanished_.empty()) add_in_order(Kind::kRemove, vanished_, {});
-  vanished_.clear();
+  kept_folders_.clear();
   std::ranges::move(std::exchange(in_order_, {}), std::back_inserter(ops));
   for (auto& [path, file] : std::exchange(files_, {})) {
-    if (file.cut) ops.push_back({host_, Kind::kResize, path, *file.cut});
+    if (file.cut == 0U && file.known_end() == 0) {
+      ops.push_back({host_, Kind::kCreate, path});
+    } else if (file.cut && !file.is_new) {
+      ops.push_back({host_, Kind::kResize, path, *file.cut});
+    }
     if (file.cut && file.size != *file.cut) ops.push_back({host_, Kind::kResize, path, file.size});
     for (auto& [offset, data] : file.runs)
       ops.push_back({host_, Kind::kWrite, path, offset, std::move(data)});

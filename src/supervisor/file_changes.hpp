@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,7 @@ class FileChanges {
   explicit FileChanges(HostId host) : host_(host) {}
 
   // As a FileOp. An append's `offset` is the file's size, or less if it goes on from the last one.
-  // A rename follows the removal of what it replaces.
+  // A file is created before it is written. A rename follows the removal of what it replaces.
   void add(FileOp::Kind kind, std::string_view path, uint64_t offset, ByteView data);
 
   // Appends operations with the same effect, and starts afresh. There is at least one if any was added.
@@ -30,7 +31,7 @@ class FileChanges {
     void write(uint64_t offset, ByteView data);
     void resize(uint64_t bytes);
 
-    bool is_new = false;             // no earlier epoch has left bytes of it in the output
+    bool is_new = false;             // no earlier epoch has left it in the output
     std::optional<uint64_t> cut;     // the least size that it was given
     uint64_t size = 0;               // the last
     std::map<uint64_t, Bytes> runs;  // by offset; they do not overlap
@@ -38,12 +39,13 @@ class FileChanges {
   using Files = std::map<std::string, File, std::less<>>;
 
   void add_in_order(FileOp::Kind kind, std::string_view path, ByteView data);
+  void keep_folder_of(std::string_view path);
   bool is_new(std::string_view path) const;
 
   HostId host_;
-  std::vector<FileOp> in_order_;  // standard streams, and what removes or renames files of earlier epochs
-  Files files_;                   // by the names that they have after all of those
-  std::string vanished_;          // a new file that is gone again
+  std::vector<FileOp> in_order_;        // streams, folders, links, and what removes or renames earlier files
+  Files files_;                         // by the names that they have after all of those
+  std::set<std::string> kept_folders_;  // since the last of those that removes or renames
 };
 
 }  // namespace slowlight::supervisor

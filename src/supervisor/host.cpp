@@ -59,6 +59,12 @@ std::string describe_end(int status) {
               : fmt::format("was killed by signal {}", WTERMSIG(status));
 }
 
+// As opposed to an exit, or a death that a program's request or another's end brought about.
+bool is_crash(int status) {
+  constexpr int kCrashes[] = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS, SIGABRT, SIGXCPU, SIGXFSZ};
+  return WIFSIGNALED(status) && std::ranges::count(kCrashes, WTERMSIG(status)) != 0;
+}
+
 VirtualTime last_exit_of(const contract::Port& port, VirtualTime clock) {
   return std::clamp(read_once(port.last_exit), kTimeZero, clock);
 }
@@ -327,11 +333,12 @@ void Host::judge(contract::Pause pause, ByteView message) {
       throw DecodeError("no such program");
     const ExpectedEnd& expected = programs[ending.program].expect;
     const int status = ending.status;
-    if (end_ != kNever || (WIFSIGNALED(status) ? expected.allows_signal(WTERMSIG(status))
-                                               : expected.allows_exit(WEXITSTATUS(status)))) {
+    if (end_ != kNever && !is_crash(status)) return;
+    if (WIFSIGNALED(status) ? expected.allows_signal(WTERMSIG(status))
+                            : expected.allows_exit(WEXITSTATUS(status)))
       return;
-    }
-    reason = fmt::format("h{}: {} {}", id_, programs[ending.program].argv[0], describe_end(status));
+    reason = fmt::format("h{}: {} {}{}", id_, programs[ending.program].argv[0], describe_end(status),
+                         end_ != kNever ? " after the SIGTERM that ends the run" : "");
   }
   std::string frames(lines.substr(std::min(text.size() + 1, lines.size())));
   for (const auto& [slot, pid] : processes()) {
@@ -348,8 +355,7 @@ bool Host::fail_overwritten(std::string_view what) {
 }
 
 void Host::fail(Fault fault, std::string reason, std::string backtrace) {
-  if (end_ == kNever) fail_at(read_once(port_.now), fault, std::move(reason), std::move(backtrace));
-  failed_ = true;
+  fail_at(read_once(port_.now), fault, std::move(reason), std::move(backtrace));
 }
 
 void Host::abandon() {

@@ -5,11 +5,13 @@
 #include <algorithm>
 
 #include "base/guest_paths.hpp"
+#include "contract/file_request.hpp"
 
 namespace slowlight::supervisor {
 namespace {
 
-// Writing takes no virtual time, so a loop that only prints would otherwise fill the worker's memory.
+// Writing takes no virtual time, so a loop that only prints would otherwise fill the worker's memory. Other
+// files have a limit of their own, and only their last bytes are kept.
 constexpr uint64_t kBytesPerInstantMax = 1 << 30;
 
 // The host's folder is the only place that a path may lead to.
@@ -46,8 +48,9 @@ std::optional<HostOutput::Problem> HostOutput::read(ByteView journal, VirtualTim
     }
     if (!stays_inside(path) || (record.kind == Kind::kRename && !stays_inside(data))) return damaged();
 
-    bytes_at_last_write_ = record.bytes() + (record.time == last_write_ ? bytes_at_last_write_ : 0);
-    last_write_ = record.time;
+    if (std::exchange(last_write_, record.time) != record.time) bytes_at_last_write_ = 0;
+    if (contract::names_a_stream(path) || (context.traffic && path == kCompletionsFile))
+      bytes_at_last_write_ += record.bytes();
     if (bytes_at_last_write_ > kBytesPerInstantMax) {
       return Problem{record.time,
                      fmt::format("h{} wrote over 1 GiB, lastly to {}, while its clock stood still: "

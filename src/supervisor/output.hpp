@@ -59,7 +59,7 @@ class HostOutput {
   uint64_t files_hash_ = 0;
   uint64_t drops_hash_ = 0;
   VirtualTime last_write_;
-  uint64_t bytes_at_last_write_ = 0;  // journalled at that one instant
+  uint64_t bytes_at_last_write_ = 0;  // printed at that one instant
   VirtualTime last_report_;
   CompletionReader completions_;
 

@@ -47,7 +47,11 @@ void close_epoch(PartitionRun& run, EpochResult& result) {
     run.times.next_ns = to_ns(run.engine->next());
     run.times.clock_ns = to_ns(end);
     run.engine->close_epoch(result.segment);
-    if (result.ending == Ending::kStop || result.ending == Ending::kFlowsReported) run.hosts->finish(end);
+    if (result.ending == Ending::kStop || result.ending == Ending::kFlowsReported) {
+      run.hosts->finish(end);
+      result.failure = run.hosts->failure();
+      if (result.failure) result.segment.measurements[Segment::kFailedAtEnd] = "yes";
+    }
   }
   run.hosts->close_epoch(result.segment);
   add_measurement(result.segment, std::exchange(run.skew, {run.skew.partition, run.skew.partitions}));

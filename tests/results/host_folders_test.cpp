@@ -52,7 +52,7 @@ TEST_F(HostFoldersTest, many_hosts_take_turns_and_none_waits_long) {
   for (size_t host = 0; host < 600; ++host) EXPECT_EQ(bytes_of(host), 7);
 }
 
-TEST_F(HostFoldersTest, empty_files_are_left_out) {
+TEST_F(HostFoldersTest, as_in_earlier_models_a_file_that_is_cut_to_nothing_goes) {
   apply({{1, kAppend, "a/b", 0, "x"},
          {1, kResize, "a/b", 0},
          {1, kAppend, "c", 0, "x"},
@@ -64,6 +64,19 @@ TEST_F(HostFoldersTest, rename_moves_a_folder_with_its_files) {
   apply({{1, kAppend, "a/b", 0, "x"}, {1, kRename, "a", 0, "c/d"}});
   EXPECT_EQ(read_file(root_ / "h1/c/d/b"), "x");
   EXPECT_FALSE(exists(root_ / "h1/a"));
+}
+
+TEST_F(HostFoldersTest, no_operation_goes_through_a_link) {
+  const ScratchFolder outside;
+  replace_file(outside / "file", "kept");
+  apply({{1, kLink, "a/out", 0, outside.path()}, {1, kLink, "file", 0, outside / "file"}, {1, kCreate, "x"}});
+  for (const FileOp::Kind kind : {kWrite, kAppend, kResize, kRemove, kRename, kCreate, kFolder, kLink})
+    EXPECT_THROW(apply({{1, kind, "a/out/file", 1, "y"}}), Error);
+  for (const FileOp::Kind kind : {kWrite, kAppend, kResize, kCreate})
+    EXPECT_THROW(apply({{1, kind, "file", 1, "y"}}), Error);
+  EXPECT_THROW(apply({{1, kRename, "x", 0, "a/out/file"}}), Error);
+  apply({{1, kRename, "x", 0, "file"}, {1, kRemove, "a/out"}});
+  EXPECT_EQ(read_file(outside / "file"), "kept");
 }
 
 TEST_F(HostFoldersTest, paths_cannot_leave_the_folder) {

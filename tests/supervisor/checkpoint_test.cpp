@@ -56,6 +56,17 @@ class Checkpoint : public Rigged {
   }
 };
 
+TEST_F(Checkpoint, only_a_host_that_has_used_avx512_needs_it_again) {
+  if (!__builtin_cpu_supports("avx512bw")) GTEST_SKIP();
+  const auto plain = rig(kPrograms), wide = rig("[{hosts: 1, run: [./wide_registers, '1']}]");
+  plain->run_until(kTimeZero + 100us);
+  wide->run_until(kTimeZero + 100us);
+  go_without("wide_registers");
+  plain->move_hosts();
+  EXPECT_THAT([&] { wide->move_hosts(); },
+              testing::ThrowsMessage<Error>(HasSubstr("h1's program uses AVX-512")));
+}
+
 TEST_F(Checkpoint, hosts_go_on_as_if_nothing_had_happened) { expect_moves_change_nothing(17'013ns); }
 
 TEST_F(Checkpoint, payloads_that_repeat_or_nearly_do_arrive_whole_across_moves) {

@@ -8,9 +8,10 @@ namespace slowlight::supervisor {
 namespace {
 
 using Kind = FileOp::Kind;
-using Folder = std::map<std::string, Bytes>;  // without empty files, as in the output
+using Folder = std::map<std::string, Bytes>;  // its files
 
 void apply(const FileOp& op, Folder& folder) {
+  if (op.kind == Kind::kFolder) return;
   if (op.kind == Kind::kRemove || op.kind == Kind::kRename) {
     Folder after;
     for (const auto& [name, bytes] : folder) {
@@ -24,6 +25,7 @@ void apply(const FileOp& op, Folder& folder) {
     return;
   }
   Bytes& bytes = folder[op.path];
+  if (op.kind == Kind::kCreate) return bytes.clear();
   const size_t at = op.kind == Kind::kAppend ? bytes.size() : op.offset;
   bytes.resize(op.kind == Kind::kResize ? at : std::max(bytes.size(), at + op.data.size()));
   bytes.replace(at, op.data.size(), op.data);
@@ -44,13 +46,15 @@ TEST(FileChanges, the_files_are_the_same_wherever_epochs_end) {
   const auto name = [&] { return std::string(below(2) ? "a/" : "b/") + "xyz"[below(3)]; };
   const auto add = [&](const FileOp& op) {
     changes.add(op.kind, op.path, op.offset, op.data);
-    apply(op, expected);
+    const FileOp emptying{0, Kind::kCreate, op.path};
+    apply(op.kind == Kind::kResize && op.offset == 0 ? emptying : op, expected);
   };
   for (int step = 0; step < 50'000; ++step) {
     const std::string path = name(), other = name();
     const uint64_t size = expected.contains(path) ? expected[path].size() : 0;
     const Bytes data(1 + below(20), static_cast<char>('a' + step % 26));
     const uint64_t choice = below(20);
+    if (choice <= 12 && !expected.contains(path)) add({0, Kind::kCreate, path});
     if (choice < 5) add({0, Kind::kAppend, path, size, data});
     if (choice >= 5 && choice < 11) add({0, Kind::kWrite, path, below(80), data});
     if (choice == 11 || choice == 12) add({0, Kind::kResize, path, below(2) * below(80)});
@@ -74,9 +78,11 @@ TEST(FileChanges, what_is_replaced_is_forgotten) {
     changes.add(Kind::kResize, "truncated", 0, {});
     changes.add(Kind::kAppend, "truncated", 0, page);
     const std::string temporary = "temporary" + std::to_string(i);
+    changes.add(Kind::kCreate, temporary, 0, {});
     changes.add(Kind::kAppend, temporary, 0, page);
     changes.add(Kind::kRemove, "renamed", 0, {});
     changes.add(Kind::kRename, temporary, 0, "renamed");
+    changes.add(Kind::kCreate, temporary, 0, {});
     changes.add(Kind::kAppend, temporary, 0, page);
     changes.add(Kind::kRemove, temporary, 0, {});
   }
@@ -84,7 +90,7 @@ TEST(FileChanges, what_is_replaced_is_forgotten) {
   size_t bytes = 0;
   for (const FileOp& op : ops) bytes += op.data.size();
   EXPECT_EQ(bytes, 3 * page.size());
-  EXPECT_EQ(ops.size(), 5);
+  EXPECT_EQ(ops.size(), 6);
 }
 
 TEST(FileChanges, the_pieces_of_a_long_append_follow_each_other) {
@@ -96,6 +102,7 @@ TEST(FileChanges, the_pieces_of_a_long_append_follow_each_other) {
 
 TEST(FileChanges, an_epoch_whose_changes_cancel_still_shows_that_the_host_wrote) {
   FileChanges changes(0);
+  changes.add(Kind::kCreate, "brief", 0, {});
   changes.add(Kind::kAppend, "brief", 0, "x");
   changes.add(Kind::kRemove, "brief", 0, {});
   EXPECT_EQ(take_ops(changes).size(), 1);

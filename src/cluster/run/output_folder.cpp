@@ -166,7 +166,8 @@ void OutputFolder::record_crash(const supervisor::HostFailure& failure, const Se
   const std::string host = fmt::format("h{}", failure.host);
   fs::create_directories(crash);
   if (fs::exists(path_ / "hosts" / host))
-    fs::copy(path_ / "hosts" / host, crash / host, fs::copy_options::recursive);
+    fs::copy(path_ / "hosts" / host, crash / host,
+             fs::copy_options::recursive | fs::copy_options::copy_symlinks);
   std::vector<FileOp> ops = epoch.file_ops;
   std::erase_if(ops, [&](const FileOp& op) { return op.host != failure.host; });
   apply_file_ops(crash, ops);

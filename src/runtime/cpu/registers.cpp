@@ -76,11 +76,13 @@ void VectorState::normalize() {
 void ResidentState::save() {
   asm volatile("rdfsbase %0; rdgsbase %1" : "=r"(fs_base), "=r"(gs_base));
   vectors.save();
+  wide.save();
 }
 
 void ResidentState::load() const {
   asm volatile("wrfsbase %0; wrgsbase %1" : : "r"(fs_base), "r"(gs_base));
   vectors.load();
+  wide.load();
 }
 
 }  // namespace slowlight::contract

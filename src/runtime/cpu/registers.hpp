@@ -10,7 +10,7 @@
 
 namespace slowlight::runtime {
 
-using contract::Registers, contract::ResidentState, contract::VectorState;
+using contract::Registers, contract::ResidentState, contract::VectorState, contract::WideState;
 
 extern "C" {
 

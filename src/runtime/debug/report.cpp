@@ -38,8 +38,6 @@ bool ask(const DebugEvent& event, std::string_view text) {
   thread.resident.save();
   const bool handled = ask(event, text);
   thread.resident.load();
-  // Only the slow way back restores every register. Any earlier, the flag would stop a poll from backing off.
-  if (kind == DebugEvent::Kind::kReturn) thread.attention = true;
   return handled;
 }
 

@@ -19,10 +19,7 @@ inline constexpr uint64_t kFileBytesMax = 64ULL << 30;
 class FileData {
  public:
   FileData() = default;
-  ~FileData() {
-    mapped = false;
-    clear_from(0);
-  }
+  ~FileData() { clear_from(0); }
 
   // From `offset` to the end of its extent. In a hole the span has a size but no data.
   std::span<char> find(uint64_t offset) const;
@@ -30,14 +27,26 @@ class FileData {
   // The same, but fills a hole with zeros. Empty if the host has no room left.
   std::span<char> claim(uint64_t offset);
 
-  // Makes all from `offset` read as zeros.
+  // Makes all from `offset` read as zeros, and gives the memory of whole extents back to the machine.
   void clear_from(uint64_t offset);
 
+  // No call tells of a store through a mapping, so checksums do. This is true unless the `page` at `offset`
+  // is as it was at the last call, and nothing has been forgotten since. It must not be a hole.
+  bool note_page(uint64_t offset, std::span<const char> page);
+
+  // Of a range within one extent, whose bytes have reached the output in another way.
+  void forget_pages(uint64_t offset, uint64_t bytes);
+
   bool lacks_tail = false;  // see kKeptReportBytes in node_file.cpp
-  bool mapped = false;      // ever: a mapping may still show any extent, so all stay until the file goes
+  bool mapped = false;      // ever
 
  private:
-  Vector<char*> extents_{arena()};  // as allocated, which is before alignment
+  struct Extent {
+    char* memory;         // as allocated, which is before alignment; null for a hole
+    uint64_t* checksums;  // one for each page, or 0; null until one is noted
+  };
+
+  Vector<Extent> extents_{arena()};
 };
 
 }  // namespace slowlight::runtime

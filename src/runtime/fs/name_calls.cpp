@@ -48,6 +48,7 @@ long sys_symlinkat(GuestString target, int fd, GuestString path) {
   if (const long error = create(fd, path, NodeType::kLink, 0, node)) return error;
   node->permissions = ACCESSPERMS;
   node->target = keep_text(text);
+  node->record(Change::kLink, 0, node->target);
   return 0;
 }
 
@@ -78,9 +79,9 @@ long check_removable(const Place& place) {
   return !is_proper(place.name) || place.node == nullptr || place.node->builtin != nullptr ? -EBUSY : 0;
 }
 
-// Only written files with bytes, and the folders around them, are in the output.
 bool may_be_in_output(const Node& node) {
-  return node.type == NodeType::kFolder || (node.type == NodeType::kFile && !node.from_launcher);
+  return node.type == NodeType::kFolder ||
+         ((node.type == NodeType::kFile || node.type == NodeType::kLink) && !node.from_launcher);
 }
 
 long sys_unlinkat(int fd, GuestString path, int flags) {
@@ -123,6 +124,8 @@ long sys_renameat2(int from_fd, GuestString from_path, int to_fd, GuestString to
   if (from.node == to.node) return 0;
   Node& node = *from.entry;
   if (const long error = node.type == NodeType::kFile ? make_writable(node, node.size) : 0) return error;
+  if (node.type == NodeType::kLink && std::exchange(node.from_launcher, false))
+    node.record(Change::kLink, 0, node.target);
 
   if (to.exists() && may_be_in_output(*to.node)) to.node->record(Change::kRemove);
   char buffer[kPathBytesMax];

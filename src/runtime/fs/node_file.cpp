@@ -10,6 +10,7 @@
 #include "runtime/fs/blobs.hpp"
 #include "runtime/fs/builtin.hpp"
 #include "runtime/fs/file_system.hpp"
+#include "runtime/fs/mapped_files.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/link/link.hpp"
 
@@ -79,6 +80,7 @@ long write_data(Node& file, Buffers& buffers, uint64_t offset) {
     if (!from) return buffers.done_or(-EFAULT);
     const char* bytes = is_kept ? static_cast<char*>(std::memcpy(extent.data(), from.data, size)) : from.data;
     buffers.advance(size);
+    if (file.data->mapped) file.data->forget_pages(offset, size);
     file.record(offset == file.size ? Change::kAppend : Change::kWrite, offset, {bytes, size});
     offset += size;
     file.size = std::max(file.size, offset);
@@ -86,15 +88,6 @@ long write_data(Node& file, Buffers& buffers, uint64_t offset) {
     announce(file, IN_MODIFY);
   }
   return buffers.done_or(0);
-}
-
-void record_whole(const Node& file) {
-  for (uint64_t offset = 0; offset < file.size;) {
-    const std::span<char> extent = file.data->find(offset);
-    const size_t size = std::min(extent.size(), file.size - offset);
-    if (extent.data() != nullptr) file.record(Change::kWrite, offset, {extent.data(), size});
-    offset += size;
-  }
 }
 
 }  // namespace
@@ -105,7 +98,7 @@ NodeFile::NodeFile(Node& node, int flags) : File(FileKind::kNode, flags), node(n
 }
 
 NodeFile::~NodeFile() {
-  if (linked()) record_whole(node);
+  if (linked()) flush_stores(node);
   file_system().locks.release_all(node, LockOwner::of(*this));
   if (!(flags & O_PATH)) announce(node, writable() ? IN_CLOSE_WRITE : IN_CLOSE_NOWRITE);
   node.release();
@@ -136,7 +129,9 @@ long NodeFile::read_at(Buffers& buffers, uint64_t offset) {
 long NodeFile::write_at(Buffers& buffers, uint64_t offset) {
   if (node.type == NodeType::kDevice) return node.builtin->device == kFull ? -ENOSPC : buffers.left();
   if (const long error = make_writable(node, node.size)) return error;
-  return write_data(node, buffers, flags & O_APPEND ? node.size : offset);
+  const long count = write_data(node, buffers, flags & O_APPEND ? node.size : offset);
+  if (node.data->mapped) update_mappings(node, FileChange::kWritten);
+  return count;
 }
 
 long NodeFile::seek(int64_t offset, int whence) {
@@ -176,7 +171,7 @@ long NodeFile::backing(uint64_t offset, bool shared_write, Backing& backing) {
     file_system().mapped_for_writing.push_back(*this);
   if (offset >= node.size) return 0;
   const std::span<char> extent = node.data->find(offset);
-  backing = {.memory = extent.data(), .bytes = extent.size()};
+  backing = {.memory = extent.data(), .bytes = std::min(extent.size(), page_ceil(node.size) - offset)};
   return 0;
 }
 
@@ -203,6 +198,7 @@ long make_writable(Node& file, uint64_t kept_bytes) {
     arena().destroy(data);
     return -ENOSPC;
   }
+  file.record(Change::kCreate);
   for (uint64_t offset = 0; offset < kept_bytes;) {
     const std::span<char> extent = data->find(offset);
     const size_t size = std::min(extent.size(), kept_bytes - offset);
@@ -213,6 +209,7 @@ long make_writable(Node& file, uint64_t kept_bytes) {
   file.data = data;
   file.size = kept_bytes;
   file.from_launcher = false;
+  update_mappings(file, FileChange::kCopied);
   return 0;
 }
 
@@ -222,8 +219,10 @@ long resize_file(Node& file, uint64_t size) {
   file.touch();
   announce(file, IN_MODIFY);
   if (size == file.size) return 0;
-  if (size < file.size) file.data->clear_from(size);
-  file.size = size;
+  if (size < std::exchange(file.size, size)) {
+    file.data->clear_from(size);
+    if (file.data->mapped) update_mappings(file, FileChange::kShrunk);
+  }
   file.record(Change::kResize, size);
   return 0;
 }
@@ -235,10 +234,6 @@ long read_exactly(File& file, void* to, size_t size, uint64_t offset) {
   size = std::min(size, node->size - std::min(offset, node->size));
   copy_out(*node, to, size, offset);
   return size;
-}
-
-void flush_mapped_files() {
-  for (const NodeFile& file : file_system().mapped_for_writing) record_whole(file.node);
 }
 
 }  // namespace slowlight::runtime

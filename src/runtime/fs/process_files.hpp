@@ -44,8 +44,4 @@ long open_program(int folder_fd, const char* path, int at_flags, FileRef& progra
 // Reads into the runtime's own memory. Returns the count, which is short only at the end of the file.
 long read_exactly(File& file, void* to, size_t size, uint64_t offset);
 
-// Records what guests have stored through shared mappings of written files. No call tells of such a store, so
-// this is for msync, the end of a program, and the end of the run. A file also does it when it closes.
-void flush_mapped_files();
-
 }  // namespace slowlight::runtime

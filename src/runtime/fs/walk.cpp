@@ -129,6 +129,8 @@ Node& create_at(const Place& place, NodeType type, uint32_t mode) {
   Node& node = make_written_node(type, place.folder->zone, mode & ~current.process->files->umask);
   place.folder->adopt(node, place.name);
   place.folder->touch();
+  if (type == NodeType::kFile) node.record(JournalRecord::Kind::kCreate);
+  if (type == NodeType::kFolder) node.record(JournalRecord::Kind::kFolder);
   announce(node, IN_CREATE);
   return node;
 }

@@ -35,6 +35,7 @@ bool continues(const Mapping& first, const Mapping& second) {
   return first.end == second.begin && first.protection == second.protection &&
          first.shared == second.shared && first.is_view == second.is_view &&
          first.is_copy == second.is_copy && first.file == second.file &&
+         first.copied_end == second.copied_end &&
          (!first.file || first.offset + first.bytes() == second.offset);
 }
 
@@ -77,8 +78,7 @@ AddressSpace* AddressSpace::fork() {
   copy->has_run_shared_code = has_run_shared_code;
   copy->view_cuts_ = view_cuts_;
   copy->heap_end = heap_end;
-  copy->next_stubs_ = next_stubs_;
-  copy->next_low_stubs_ = next_low_stubs_;
+  copy->stubs_.copy_from(stubs_);
   return copy;
 }
 
@@ -160,8 +160,10 @@ void AddressSpace::forget(uint64_t begin, uint64_t end) {
 
 void AddressSpace::merge_around(size_t index) {
   for (const size_t upper : {index + 1, index}) {
-    if (upper == 0 || upper == mappings_.size() || !continues(mappings_[upper - 1], mappings_[upper]))
-      continue;
+    if (upper == 0 || upper == mappings_.size()) continue;
+    extend_copy(mappings_[upper - 1]);
+    extend_copy(mappings_[upper]);
+    if (!continues(mappings_[upper - 1], mappings_[upper])) continue;
     mappings_[upper - 1].end = mappings_[upper].end;
     if (File* file = mappings_[upper].file) file->release();
     mappings_.erase(upper);
@@ -192,37 +194,20 @@ bool AddressSpace::may_unmap(uint64_t begin, uint64_t end) const {
 bool AddressSpace::has_real_room() const { return mappings_.size() + view_cuts_ < kRealMappingsMax; }
 
 void AddressSpace::leave_if_crowding() const {
-  if (mappings_.size() + view_cuts_ >= kSharingMappingsMax) link::take_own_process();
+  if (std::max(mappings_.size() + view_cuts_, stubs_.count()) >= kSharingMappingsMax)
+    link::take_own_process();
 }
 
 void AddressSpace::make_real_room() {
   leave_if_crowding();
-  if (has_real_room()) return;
-  for (const Mapping& mapping : mappings_) {
-    if (mapping.is_view) hide_view(mapping);
-  }
-  view_cuts_ = 0;
-  last_restored_ = 0;
-}
-
-uint64_t AddressSpace::show_extent(const Mapping& view, uint64_t address) {
-  leave_if_crowding();
-  view_cuts_ += 2;
-  return map_extent(view, address);
-}
-
-void AddressSpace::show_extents(const Mapping& view) {
-  for (uint64_t address = view.begin; view.is_accessible_view() && address < view.end && has_real_room();)
-    address = show_extent(view, address);
+  if (!has_real_room()) hide_views();
 }
 
 long AddressSpace::map(Mapping mapping) {
   if (!may_add(mapping.begin, mapping.end)) return -ENOMEM;
   leave_if_outside(mapping.begin, mapping.end);
   make_real_room();
-  const bool low = mapping.begin < uint64_t{1} << 32;
-  const long error = map_real(
-      mapping, low ? StubRoom{next_low_stubs_, layout::kLowStubsTop} : StubRoom{next_stubs_, layout::heap()});
+  const long error = map_real(mapping, stubs_);
   if (error != 0) return error;
   detours.forget(mapping.begin, mapping.end);
   record(mapping);
@@ -258,32 +243,12 @@ long AddressSpace::protect(uint64_t begin, uint64_t end, int protection) {
   while (begin < end) {
     Mapping piece = find(begin)->part(begin, end, protection);
     if (piece.shared && (protection & PROT_WRITE) && !piece.file->writable()) return -EACCES;
-    piece.is_view = protect_real(piece);
+    protect_real(piece);
     record(piece);
     show_extents(piece);
     begin = piece.end;
   }
   return 0;
-}
-
-void AddressSpace::fill_holes(uint64_t begin, uint64_t last) {
-  make_real_room();
-  for (uint64_t address = page_floor(begin); address <= last;) {
-    const Mapping* mapping = find(address);
-    if (!mapping) return;
-    const bool filled = mapping->is_accessible_view() &&
-                        mapping->file->fill_hole(mapping->offset + (address - mapping->begin));
-    address = filled ? show_extent(*mapping, address) : mapping->end;
-  }
-}
-
-bool AddressSpace::restore_view(uint64_t address) {
-  const Mapping* mapping = find(address);
-  if (!mapping || !mapping->is_accessible_view() || !backing_at(*mapping, address).memory) return false;
-  if (std::exchange(last_restored_, address) == address) return false;  // the fault has another cause
-  view_cuts_ += 2;
-  map_extent(*mapping, page_floor(address));
-  return true;
 }
 
 void AddressSpace::move(uint64_t begin, uint64_t end, uint64_t destination) {
@@ -294,8 +259,10 @@ void AddressSpace::move(uint64_t begin, uint64_t end, uint64_t destination) {
   leave_if_outside(moved.begin, moved.end);
   leave_if_crowding();
   move_real(begin, end, destination);
-  record(moved);
+  if (moved.file) moved.file->retain();
   forget(begin, end);
+  record(moved);
+  if (moved.file) moved.file->release();
 }
 
 void AddressSpace::clear() {
@@ -306,8 +273,7 @@ void AddressSpace::clear() {
   has_run_shared_code = false;
   view_cuts_ = 0;
   heap_end = layout::heap();
-  next_stubs_ = layout::stubs();
-  next_low_stubs_ = layout::kLowStubs;
+  stubs_.clear();
 }
 
 }  // namespace slowlight::runtime

@@ -8,6 +8,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -15,8 +16,10 @@
 #include "freestanding/list.hpp"
 #include "freestanding/vector.hpp"
 #include "runtime/fd/file.hpp"
+#include "runtime/fs/mapped_files.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/memory/detours.hpp"
+#include "runtime/memory/stub_rooms.hpp"
 
 namespace slowlight::runtime {
 
@@ -61,14 +64,25 @@ struct Mapping {
   // It shows a written file's own pages in the block. A private one does so until it may be written or run.
   bool is_view = false;
   bool is_copy = false;  // of a blob, made when it was mapped
+  // Of a private copy of a written file: where the file ended. The pages from there on are really PROT_NONE.
+  uint64_t copied_end = kNoEnd;
+
+  static constexpr uint64_t kNoEnd = UINT64_MAX;
 
   uint64_t bytes() const { return end - begin; }
   // From `from`, which lies within it, to `to` at most.
   Mapping part(uint64_t from, uint64_t to, int new_protection) const {
-    return {from, to < end ? to : end,     new_protection, shared,
-            file, offset + (from - begin), is_view,        is_copy};
+    Mapping piece = *this;
+    piece.begin = from;
+    piece.end = std::min(to, end);
+    piece.protection = new_protection;
+    piece.offset += from - begin;
+    return piece;
   }
+  // The address at which `copied_end` lies, as far as the mapping goes.
+  uint64_t shown_end() const { return begin + std::min(bytes(), copied_end - std::min(copied_end, offset)); }
   bool is_accessible_view() const { return is_view && protection != PROT_NONE; }
+  bool may_have_holes() const { return (is_view || copied_end != kNoEnd) && protection != PROT_NONE; }
 };
 
 // Addresses and sizes are whole pages. Results are 0 or a negated errno. Methods that change memory are for
@@ -121,6 +135,11 @@ class AddressSpace : public ListNode<> {
   // For a fault of the runtime itself: brings back a page that was dropped after it had been checked.
   bool restore_view(uint64_t address);
 
+  // A process can change only its own real mappings. So a change of a file is noted in every space, and each
+  // catches up before its guest runs again.
+  void note_change(const Node& file, FileChange change);
+  void catch_up();
+
   void move(uint64_t begin, uint64_t end, uint64_t destination);  // part of one mapping, to a free range
   void clear();
 
@@ -140,14 +159,15 @@ class AddressSpace : public ListNode<> {
   void make_real_room();
   uint64_t show_extent(const Mapping& view, uint64_t address);
   void show_extents(const Mapping& view);
+  void hide_views();
 
   link::ProcessId real_process_;
   uint32_t users_ = 0;
   uint32_t view_cuts_ = 0;  // at most this many real mappings have been added by cutting views into extents
   uint64_t last_restored_ = 0;
+  bool is_behind_ = false;  // some file
   Vector<Mapping> mappings_;
-  uint64_t next_stubs_ = layout::stubs();
-  uint64_t next_low_stubs_ = layout::kLowStubs;
+  StubRooms stubs_{*this};
 };
 
 }  // namespace slowlight::runtime

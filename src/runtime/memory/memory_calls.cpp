@@ -4,6 +4,8 @@
 #include <cstring>
 
 #include "runtime/cpu/fixed_cpu.hpp"
+#include "runtime/fs/mapped_files.hpp"
+#include "runtime/fs/node_file.hpp"
 #include "runtime/memory/real_memory.hpp"
 #include "runtime/sched/host.hpp"
 
@@ -203,7 +205,12 @@ long sys_msync(uint64_t address, uint64_t bytes, int flags) {
   if ((flags & ~(MS_ASYNC | MS_SYNC | MS_INVALIDATE)) || ((flags & MS_ASYNC) && (flags & MS_SYNC)))
     return -EINVAL;
   if (const long error = check_mapped(address, bytes)) return error;
-  flush_mapped_files();
+  for (const uint64_t end = page_ceil(address + bytes); address < end;) {
+    const Mapping piece = space().find(address)->part(address, end, PROT_NONE);
+    if (const Node* file = node_of(piece.file); file && piece.shared && piece.file->writable())
+      flush_stores(*file, piece.offset, piece.bytes());
+    address = piece.end;
+  }
   return 0;
 }
 

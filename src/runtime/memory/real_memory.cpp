@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/fs/blobs.hpp"
+#include "runtime/fs/node_file.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/kernel.hpp"
 #include "runtime/memory/code_guard.hpp"
@@ -32,16 +33,14 @@ void map_zeros(uint64_t begin, uint64_t end, int protection, int flags = 0) {
                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE | flags, -1, 0));
 }
 
-void map_blob(const Mapping& mapping, BlobId blob, int protection, StubRoom stubs) {
+void map_blob(const Mapping& mapping, BlobId blob, int protection, StubRooms& stubs) {
   if (!(protection & PROT_EXEC)) {
     fetch_blob(blob);
     return require(link::map_blob(blob, mapping.begin, mapping.bytes(), protection, mapping.offset));
   }
   const link::Code code{blob, mapping.offset, mapping.bytes()};
-  const uint64_t stub_bytes = link::stub_bytes(code);
-  const bool fits = stub_bytes <= stubs.end - stubs.next;
-  require(link::map_code(code, mapping.begin, protection, fits ? stubs.next : 0));
-  if (fits) stubs.next += stub_bytes;
+  require(link::map_code(code, mapping.begin, protection,
+                         stubs.place(code, mapping.begin, link::stub_bytes(code))));
 }
 
 bool may_be_view(const Mapping& mapping) {
@@ -49,15 +48,28 @@ bool may_be_view(const Mapping& mapping) {
 }
 
 void set_protection(const Mapping& mapping) {
-  require(real_syscall(SYS_mprotect, mapping.begin, mapping.bytes(), real_protection(mapping.protection)));
+  require(real_syscall(SYS_mprotect, mapping.begin, mapping.shown_end() - mapping.begin,
+                       real_protection(mapping.protection)));
 }
 
+// Holes of the file are left untouched, and so take no memory.
 void map_copy(const Mapping& mapping) {
   constexpr int kWritable = PROT_READ | PROT_WRITE;
-  map_zeros(mapping.begin, mapping.end, kWritable, mapping.bytes() <= kCopiedBytesMax ? MAP_POPULATE : 0);
-  read_exactly(*mapping.file, reinterpret_cast<void*>(mapping.begin), mapping.bytes(), mapping.offset);
+  const uint64_t end = mapping.shown_end();
+  hide_beyond_copy(mapping);
+  if (end == mapping.begin) return;
+  map_zeros(mapping.begin, end, kWritable, mapping.bytes() <= kCopiedBytesMax ? MAP_POPULATE : 0);
+  for (uint64_t at = mapping.begin; at < end;) {
+    const Backing backing = backing_at(mapping, at);
+    const uint64_t bytes = backing.bytes == 0 ? end - at : std::min(backing.bytes, end - at);
+    if (backing.blob || backing.memory)
+      read_exactly(*mapping.file, reinterpret_cast<void*>(at), bytes, mapping.offset + (at - mapping.begin));
+    at += bytes;
+  }
   if (mapping.protection != kWritable) set_protection(mapping);
 }
+
+uint64_t end_of_file(const Mapping& mapping) { return page_ceil(node_of(mapping.file)->size); }
 
 // A program's data is copied at once: the kernel would copy it page by page, under a lock that all hosts
 // share. Pages beyond the file's end must fault, which only a mapping of it does.
@@ -98,7 +110,7 @@ class SharedMemory final : public File {
 
 }  // namespace
 
-long map_real(Mapping& mapping, StubRoom stubs) {
+long map_real(Mapping& mapping, StubRooms& stubs) {
   const int protection = real_protection(mapping.protection);
   Backing backing;
   if (mapping.file) {
@@ -109,6 +121,8 @@ long map_real(Mapping& mapping, StubRoom stubs) {
   if (!backing.blob && (mapping.protection & PROT_EXEC)) link::expect_unpatched_code();
   mapping.is_view = mapping.file && !backing.blob && may_be_view(mapping);
   mapping.is_copy = backing.blob && is_best_copied(mapping, backing.blob_bytes);
+  mapping.copied_end =
+      mapping.file && !backing.blob && !mapping.is_view ? end_of_file(mapping) : Mapping::kNoEnd;
   if (backing.blob && !mapping.is_copy) {
     map_blob(mapping, backing.blob, readable(mapping.protection), stubs);
   } else if (!mapping.file) {
@@ -140,19 +154,26 @@ void unmap_real(uint64_t begin, uint64_t end) { require(real_syscall(SYS_munmap,
 
 void hide_view(const Mapping& view) { map_zeros(view.begin, view.end, PROT_NONE); }
 
-bool protect_real(const Mapping& mapping) {
+void protect_real(Mapping& mapping) {
   const bool is_vdso = mapping.begin == layout::vdso() && mapping.protection == (PROT_READ | PROT_EXEC);
-  if (is_vdso) {
-    link::protect(mapping.begin, mapping.bytes(), mapping.protection);
-    return false;
-  }
+  if (is_vdso) return link::protect(mapping.begin, mapping.bytes(), mapping.protection);
   if (mapping.protection & PROT_EXEC) link::expect_unpatched_code();
-  if (!mapping.is_view) {
-    set_protection(mapping);
-    return false;
-  }
-  may_be_view(mapping) ? hide_view(mapping) : map_copy(mapping);
-  return may_be_view(mapping);
+  if (!mapping.is_view) return set_protection(mapping);
+  if (may_be_view(mapping)) return hide_view(mapping);
+  mapping.is_view = false;
+  mapping.copied_end = end_of_file(mapping);
+  map_copy(mapping);
+}
+
+void extend_copy(Mapping& mapping) {
+  if (mapping.copied_end == Mapping::kNoEnd || mapping.copied_end == end_of_file(mapping)) return;
+  const uint64_t from = mapping.shown_end();
+  mapping.copied_end = end_of_file(mapping);
+  if (from < mapping.shown_end()) map_copy(mapping.part(from, mapping.end, mapping.protection));
+}
+
+void hide_beyond_copy(const Mapping& mapping) {
+  if (mapping.shown_end() != mapping.end) map_zeros(mapping.shown_end(), mapping.end, PROT_NONE);
 }
 
 // The kernel moves one of its own mappings at a time, and may see several where our record has one.

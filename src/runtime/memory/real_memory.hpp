@@ -6,23 +6,20 @@
 
 namespace slowlight::runtime {
 
-// Where stubs for patched code can go, and how far that room has been used.
-struct StubRoom {
-  uint64_t& next;
-  uint64_t end;
-};
-
 // 0, or the file's negated errno if it cannot be mapped, in which case nothing has changed.
 // Decides whether it is a view, which starts with no extent shown.
-long map_real(Mapping& mapping, StubRoom stubs);
+long map_real(Mapping& mapping, StubRooms& stubs);
 // What lies behind the page of a file's mapping that holds `address`.
 Backing backing_at(const Mapping& mapping, uint64_t address);
 // Maps as much of a view from `address` on as lies together in the block. Returns where that ends.
 uint64_t map_extent(const Mapping& mapping, uint64_t address);
 void unmap_real(uint64_t begin, uint64_t end);
 void hide_view(const Mapping& view);
-// A view is left with no extent shown, or becomes a private copy. Returns whether it is a view now.
-bool protect_real(const Mapping& mapping);
+// A view is left with no extent shown, or becomes a private copy.
+void protect_real(Mapping& mapping);
+// These two do nothing unless it is a private copy of a written file, which may have grown, or has shrunk.
+void extend_copy(Mapping& mapping);
+void hide_beyond_copy(const Mapping& mapping);
 void move_real(uint64_t begin, uint64_t end, uint64_t destination);
 void discard_real(const Mapping& mapping);  // as MADV_DONTNEED
 

@@ -52,7 +52,8 @@ long sleep_on(const FutexKey& key, uint32_t bits, VirtualTime deadline) {
   waiter.bits = bits;
   waiter.thread = current.thread;
   bucket_of(key).push_back(waiter);
-  const Wake woken = block_thread(deadline);
+  Wake woken = Wake::kReady;
+  while (woken == Wake::kReady && waiter.linked()) woken = block_thread(deadline);
   if (!waiter.linked()) return 0;
   return woken == Wake::kTimeout ? -ETIMEDOUT : deadline == kNever ? kRestartable : -EINTR;
 }

@@ -5,6 +5,7 @@
 #include "runtime/cyclic_id.hpp"
 #include "runtime/debug/report.hpp"
 #include "runtime/fs/file_system.hpp"
+#include "runtime/fs/mapped_files.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/process/futex.hpp"

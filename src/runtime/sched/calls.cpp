@@ -84,7 +84,7 @@ void charge_fruitless_call(Intent intent) {
 }
 
 [[noreturn]] void return_to_stub(Thread& thread) {
-  if (!thread.attention) slowlight_resume(thread.registers);
+  if (!thread.attention && !this_host().debugged) slowlight_resume(thread.registers);
   thread.registers.rip = thread.process->space->detours.hide(thread.registers.rip);
   return_to_guest();
 }
@@ -106,7 +106,8 @@ void charge_fruitless_call(Intent intent) {
   thread.registers.rax = result;
   if (this_host().debugged) debug::report(DebugEvent::Kind::kReturn);
   if (result == kRestartable || result == kAlwaysRestart || result == -EINTR) return_to_guest(number);
-  if (thread.attention) return_to_guest();
+  // Only the slow way back restores every register that a debugger may have set.
+  if (thread.attention || this_host().debugged) return_to_guest();
 }
 
 [[gnu::hot, gnu::flatten, gnu::noinline]] void read_clock(Registers& registers) {
@@ -161,10 +162,11 @@ extern "C" [[noreturn]] void slowlight_handle_patched_cpuid(Thread& thread) {
 [[gnu::noinline]] void return_to_guest(long interrupted_call) {
   Thread& thread = this_thread();
   while (thread.attention || interrupted_call != kNoCall) {
-    if (std::exchange(thread.gives_way, false)) yield_thread();
+    // Not before the signal that has interrupted the call is taken, or another thread might take it.
+    if (interrupted_call == kNoCall && std::exchange(thread.gives_way, false)) yield_thread();
     while (thread.process->state == Process::State::kStopped) yield_thread();
     if (thread.killed) exit_thread();
-    thread.attention = false;
+    thread.attention = thread.gives_way;
     deliver_signals(std::exchange(interrupted_call, kNoCall));
   }
   thread.registers.rip = thread.process->space->detours.resolve(thread.registers.rip);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "runtime/fs/mapped_files.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/network_stack.hpp"
@@ -216,7 +217,9 @@ void make_runnable(Thread& thread) {
   if (deadline <= now()) return Wake::kTimeout;
   // Going to sleep is no news to a thread that backs off, but it does end this thread's own polling.
   if (host.backing_off.empty()) host.spin.calls = 0;
-  return sleep_with(self.timeout, deadline);
+  const Wake woken = sleep_with(self.timeout, deadline);
+  // Another thread may have taken the signal since. The call then goes on, with its deadline.
+  return woken == Wake::kSignal && !is_interrupted(self) ? Wake::kReady : woken;
 }
 
 [[gnu::noinline]] void yield_thread() {
@@ -260,6 +263,7 @@ void dispatch_threads() {
     if (is_local(*host.chosen)) break;
     link::switch_to(host.chosen->process->space->real_process());
   }
+  current.space->catch_up();
   void* never_resumed = nullptr;
   enter(*std::exchange(host.chosen, nullptr), &never_resumed);
   __builtin_unreachable();

@@ -32,6 +32,12 @@ constexpr greg_t kSegments = 0x2b'0000'0000'0033;  // cs and ss
 constexpr greg_t kPageFaultTrap = 14;
 constexpr size_t kSignalStackBytesMin = 2048;
 
+// A WideState lies above the frame's vectors, but only if it is in use: the frame's place must not depend on
+// the real CPU. Its address is kept among the bytes that XSAVE leaves to software.
+GuestPtr<WideState>& wide_state_of(VectorState& vectors) {
+  return reinterpret_cast<GuestPtr<WideState>*>(&vectors.legacy + 1)[-1];
+}
+
 // Tells a handler that AVX state follows the legacy area.
 void describe_extension(VectorState& vectors) {
   const _fpx_sw_bytes description{.magic1 = FP_XSTATE_MAGIC1,
@@ -79,11 +85,14 @@ long sys_rt_sigreturn() {
   Thread& thread = this_thread();
   Context context;
   VectorState vectors = VectorState::initial();
+  WideState wide;
   if (read_guest(context, GuestPtr<void>(thread.registers.rsp)) &&
-      (!context.machine.fpregs || read_guest(vectors, GuestPtr<void>(context.machine.fpregs)))) {
+      (!context.machine.fpregs || read_guest(vectors, GuestPtr<void>(context.machine.fpregs))) &&
+      (!wide_state_of(vectors) || read_guest(wide, wide_state_of(vectors)))) {
     thread.registers.load(context.machine.gregs);
     vectors.normalize();
     vectors.load();
+    wide.load();
     set_signal_mask(thread, context.mask);
     set_signal_stack(thread, context.stack);
   } else {
@@ -101,7 +110,10 @@ bool push_signal_frame(Thread& thread, const SignalAction& action, const siginfo
   const bool changes_stack = (action.flags & SA_ONSTACK) && stack.ss_size != 0 && !on_signal_stack(thread);
   const uint64_t top =
       changes_stack ? reinterpret_cast<uint64_t>(stack.ss_sp) + stack.ss_size : registers.rsp - kRedZoneBytes;
-  const GuestPtr<VectorState> guest_vectors((top - sizeof(VectorState) - FP_XSTATE_MAGIC2_SIZE) & -64);
+  WideState wide{};
+  wide.save();
+  const uint64_t below_wide = wide.features != 0 ? (top - sizeof wide) & -64 : top;
+  const GuestPtr<VectorState> guest_vectors((below_wide - sizeof(VectorState) - FP_XSTATE_MAGIC2_SIZE) & -64);
   const uint64_t address = ((guest_vectors.address() - sizeof(Frame)) & -16) - sizeof(void*);
   if (on_signal_stack(thread) && address < reinterpret_cast<uint64_t>(stack.ss_sp)) return false;
 
@@ -109,6 +121,10 @@ bool push_signal_frame(Thread& thread, const SignalAction& action, const siginfo
   vectors.save();
   vectors.normalize();
   describe_extension(vectors);
+  if (wide.features != 0) {
+    wide_state_of(vectors) = GuestPtr<WideState>(below_wide);
+    if (!write_guest(wide_state_of(vectors), wide)) return false;
+  }
 
   Frame frame;
   memset(&frame, 0, sizeof frame);
@@ -133,6 +149,7 @@ bool push_signal_frame(Thread& thread, const SignalAction& action, const siginfo
 
   if (stack.ss_flags & kAutoDisarm) thread.signal_stack = {.ss_flags = SS_DISABLE};
   VectorState::initial().load();
+  WideState::clear();
   registers.rip = action.handler;
   registers.rsp = address;
   registers.rax = 0;

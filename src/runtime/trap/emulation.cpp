@@ -144,6 +144,12 @@ void estimate_vector(const abi::Estimate& instruction, const Operands& operands,
   memcpy(result.data(), values.data(), bytes);
   memcpy(&state.legacy._xmm[target], &result[0], kHalfBytes);
   memcpy(&state.upper_halves[2 * target], &result[4], kHalfBytes);
+  if (!instruction.has_vex) return;
+  WideState wide;
+  wide.save();
+  if (wide.features == 0) return;
+  wide.clear_upper_half(target);
+  wide.load();
 }
 
 }  // namespace

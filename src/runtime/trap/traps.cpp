@@ -36,7 +36,7 @@ bool is_in_hole(const Fault& fault) {
   if (fault.signal != SIGSEGV || fault.code != SEGV_ACCERR) return false;
   const auto address = reinterpret_cast<uint64_t>(fault.address);
   const Mapping* mapping = current.space->find(address);
-  return mapping && mapping->is_accessible_view() && !probe_pages<false>(address, address);
+  return mapping && mapping->may_have_holes() && !probe_pages<false>(address, address);
 }
 
 // On the thread's runtime stack, once the kernel's frame is gone.

@@ -7,6 +7,7 @@
 #include "contract/protocol.hpp"
 #include "contract/suspects.hpp"
 #include "files/elf_file.hpp"
+#include "supervisor/patch/jump_targets.hpp"
 #include "supervisor/process/raw.hpp"
 
 namespace slowlight::supervisor {
@@ -15,7 +16,6 @@ namespace {
 using Kind = Instruction::Kind;
 using namespace std::string_view_literals;
 
-constexpr int64_t kJumpBytes = 5;
 constexpr size_t kMovedBeforeMax = 8;
 constexpr char kBreakpoint = '\xcc';
 
@@ -110,11 +110,6 @@ std::vector<contract::Region> pages_to_guard(const std::map<int64_t, uint32_t>& 
   return regions;
 }
 
-// Of the jump or call whose last opcode byte is at `at`.
-int64_t far_target(ByteView code, size_t at) {
-  return static_cast<int64_t>(at) + kJumpBytes + from_bytes<int32_t>(code.substr(at + 1, 4));
-}
-
 // Hand-written functions often have neither a symbol nor unwind information, but a known function calls them.
 Functions called_functions(ByteView code, const Functions& known) {
   constexpr int64_t kBytesMax = 4096;
@@ -138,19 +133,6 @@ Functions called_functions(ByteView code, const Functions& known) {
     }
   }
   return found;
-}
-
-// A function's cold part lies elsewhere and jumps back into it. This marks the target of everything that
-// looks like a 32-bit jump, which errs on the safe side.
-std::vector<bool> far_jump_targets(ByteView code) {
-  std::vector<bool> targets(code.size());
-  for (size_t at = 1; at + kJumpBytes <= code.size(); ++at) {
-    const auto opcode = static_cast<uint8_t>(code[at]);
-    if (opcode != 0xe9 && (opcode >> 4 != 8 || code[at - 1] != 0x0f)) continue;
-    const uint64_t target = far_target(code, at);
-    if (target < code.size()) targets[target] = true;
-  }
-  return targets;
 }
 
 bool can_move(const Instruction& instruction) {
@@ -243,7 +225,8 @@ std::vector<Instruction> movable_around(const FunctionCode& function, const Inst
 
 Patcher::Patcher(ByteView file, uint64_t offset, uint64_t bytes) {
   const ByteView code = file.substr(std::min<uint64_t>(offset, file.size()), bytes);
-  Functions functions = described_functions(ElfFile(file), offset, code.size());
+  const ElfFile elf(file);
+  Functions functions = described_functions(elf, offset, code.size());
   functions.merge(called_functions(code, functions));
   std::vector<bool> far_targets;
   std::map<int64_t, uint32_t> leaks = possible_leaks(code);
@@ -251,7 +234,7 @@ Patcher::Patcher(ByteView file, uint64_t offset, uint64_t bytes) {
   for (const auto& [begin, end] : functions) {
     const bool has_suspect = suspects.lower_bound(begin) != suspects.lower_bound(end);
     if (!has_suspect && !may_hold_site(code.substr(begin, end - begin))) continue;
-    if (far_targets.empty()) far_targets = far_jump_targets(code);
+    if (far_targets.empty()) far_targets = jump_targets(elf, code, offset);
     const FunctionCode function = decode_function(code, begin, end);
     plan_function(function, code, far_targets);
     const auto explain = [&](const Instruction& instruction) {
@@ -291,8 +274,7 @@ void Patcher::plan_function(const FunctionCode& function, ByteView code,
                                      [&](const Instruction& i) { return i.end() >= first->at + kJumpBytes; });
       if (last == run.end() || last->kind == Kind::kSyscall || is_entered(first->at + 1, last->end()))
         continue;
-      // A switch might enter anywhere, except at instructions that use the result of an rdtsc or cpuid.
-      if (function.has_indirect_jump && last != first && first != site_in_run) continue;
+      if (function.has_indirect_jump && last != first) continue;  // a computed jump might enter anywhere
       detours_.push_back({{first, std::max(last, site_in_run) + 1}, last->end()});
       planned_until_ = detours_.back().moved.back().end();
       break;

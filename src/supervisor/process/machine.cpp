@@ -118,6 +118,17 @@ void check_machine(const MachineNeeds& needs) {
   check_memory(needs);
 }
 
+void check_wide_features(HostId host, uint32_t features) {
+  uint32_t enabled = 0;
+  asm("xgetbv" : "=a"(enabled) : "c"(0) : "edx");
+  if ((features & ~(may_use("wide_registers") ? enabled : 0)) == 0) return;
+  throw Error(
+      "h{}'s program uses AVX-512 or APX, which this machine lacks. Use machines of one kind, or build the "
+      "program "
+      "with -march=x86-64-v3",
+      host);
+}
+
 void check_can_execute_from(const Path& folder) {
   struct statvfs file_system {};
   if (statvfs(folder.c_str(), &file_system) == 0 && (file_system.f_flag & ST_NOEXEC)) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/file.hpp"
+#include "base/ids.hpp"
 
 namespace slowlight::supervisor {
 
@@ -20,6 +21,9 @@ struct MachineNeeds {
 // the process ids, descriptors, mappings or memory that are left, will not do.
 void check_machine(const MachineNeeds& needs);
 
+// Throws Error if this CPU lacks registers that a restored host has used: see contract::WideState.
+void check_wide_features(HostId host, uint32_t features);
+
 // Throws InputError if programs cannot be run from this folder.
 void check_can_execute_from(const Path& folder);
 
@@ -33,7 +37,7 @@ uint64_t anonymous_bytes_of(int pid);
 bool gives_huge_pages_unasked();
 
 // False if a test has named the feature in SLOWLIGHT_TEST_WITHOUT, to try the path that other machines or
-// programs take: dispatch, cpuid_faulting, landlock, pagemap_scan, streaming or fast_path.
+// programs take: dispatch, cpuid_faulting, landlock, pagemap_scan, streaming, wide_registers or fast_path.
 bool may_use(std::string_view feature);
 
 // Throws Error: "cannot ACTION: REASON", with the limits that may be behind this errno.

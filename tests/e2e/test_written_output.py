@@ -1,0 +1,70 @@
+"""What a program wrote reaches the results as it would lie on Linux, or the run fails."""
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from harness import ROOT, TEST_GUESTS, experiment, program, slowlight
+
+LAST_WORDS = TEST_GUESTS / "last_words"
+MAPPING_CASES = re.findall(r"\bCASE\((\w+)\)", (ROOT / "tests/guests/changing_files.c").read_text())
+NAMES = """
+    touch DONE; echo x > emptied; echo x > old; mkdir -p hollow/within left moved/in; echo x > left/gone
+    ln -s DONE latest; ln -s /nowhere away; ln -s .. moved/up; ln -s old was_link; sleep 0.1
+    : > emptied; rm left/gone was_link; echo new > was_link; mv away dangling; mv moved there
+    touch brief; rm brief; : > new; mv new old; mkdir none; rmdir none; sleep 0.1
+"""
+
+
+def tree(folder):
+    return {str(path.relative_to(folder)): os.readlink(path) if path.is_symlink() else
+            path.is_dir() or path.read_bytes() for path in folder.rglob("*")}
+
+
+@pytest.mark.parametrize("options", [[], ["--set", "dilation=2", "--epoch", "20ms"]])
+def test_empty_files_folders_and_links_are_kept(lab, options):
+    native = lab.path / "native"
+    native.mkdir()
+    subprocess.run(["sh", "-ec", NAMES], cwd=native, check=True)
+    output = lab.run(experiment(program(0, "sh", "-ec", NAMES)), *options)
+    assert tree(output.path / "hosts/h0") == tree(native)
+    slowlight("verify", output.path)
+
+
+def test_a_crash_report_copies_links_as_links(lab):
+    script = "ln -s /nowhere away; ln -s . loop; sleep 0.3; exit 1"
+    output = lab.run(experiment(program(0, "sh", "-c", script), dilation=2), "--epoch", "20ms", status=1)
+    assert tree(output.path / "crash/h0") == {"away": "/nowhere", "loop": "."}
+
+
+@pytest.mark.parametrize("input_bytes", [3 * 4096, 300_000])
+@pytest.mark.parametrize("case", MAPPING_CASES)
+def test_mappings_follow_their_file_and_so_does_the_output(lab, case, input_bytes):
+    (lab.inputs / "input").write_bytes(b"o" * input_bytes)
+    native = shutil.copytree(lab.inputs, lab.path / "native")
+    command = [TEST_GUESTS / "changing_files", case]
+    printed = subprocess.check_output(command, cwd=native)
+    output = lab.run(experiment(program(0, *command), host={"call_cost": "0ns"}))
+    assert {"input": b"o" * input_bytes, **tree(output.path / "hosts/h0")} == {"stdout": printed, **tree(native)}
+
+
+@pytest.mark.parametrize("options", [[], ["--local", 2], ["--set", "host.per_process=8"]])
+def test_a_crash_at_the_end_fails_the_run(lab, options):
+    settings = experiment(program(0, LAST_WORDS, "give_up"), program(5, LAST_WORDS, "crash"), stop="1ms")
+    output = lab.run(settings, *options, status=1)
+    assert re.match("h5: .* SIGSEGV .* ends the run", output.summary["reason"])
+    assert (output.path / "crash/h5/stdout").read_text() == "half\n"
+    assert "SIGSEGV" in slowlight("replay", output.path, "--host", 5, status=1).stderr
+
+
+def test_so_does_an_endless_loop(lab):
+    settings = experiment(program(1, LAST_WORDS, "loop"), stop="1ms", host={"watchdog": "300ms"})
+    assert lab.run(settings, status=1).summary["reason"].startswith("h1 used 300ms")
+
+
+def test_large_mappings_cost_no_other_program_its_last_words(lab):
+    output = lab.run(experiment(program(0, LAST_WORDS, "trace"), program(0, LAST_WORDS, "give_up"), stop="1ms"))
+    assert output.text(0, "trace") == "t" * (16 << 20)
+    assert [text for name, text in output.host_files().items() if "stdout" in name] == [b"half\n"]
