@@ -67,5 +67,5 @@ for folder in range(30):
     while opened:
         os.close(opened.pop())
 files = {str(file.relative_to(top)): hashlib.sha256(file.read_bytes()).hexdigest()
-         for file in sorted(top.glob("tree/**/*")) if file.is_file() and file.stat().st_size > 0}
+         for file in sorted(top.glob("tree/**/*")) if file.is_file()}
 print(json.dumps({"results": results, "files": files}, indent=0))

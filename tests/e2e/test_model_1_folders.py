@@ -95,7 +95,8 @@ def test_they_run_again_with_that_releases_defaults(lab, old):
 def test_one_runs_again_though_its_flow_file_is_gone_and_would_now_be_refused(lab, old):
     slowlight("run", old("listed").path / "experiment.yaml", "-o", lab.path / "again", "--threads", 1)
     again = Output(lab.path / "again")
-    assert again.host_files().keys() == old("listed").host_files().keys()
+    written = {name for name, data in again.host_files().items() if data}  # that model left empty files out
+    assert written == old("listed").host_files().keys()
     assert again.summary["flows"]["finished"] == again.summary["flows"]["total"] == 2
 
 

@@ -6,14 +6,17 @@ import pytest
 from harness import TEST_GUESTS, experiment, program, slowlight
 from stock import agrees_with_linux, run_everywhere
 
-needs_avx512 = pytest.mark.skipif("avx512bw" not in Path("/proc/cpuinfo").read_text(), reason="this CPU has none")
+needs_avx512 = pytest.mark.skipif("avx512bw" not in Path("/proc/cpuinfo").read_text(),
+                                  reason="this CPU has none")
 
 
 @needs_avx512
 @pytest.mark.parametrize("per_process", [1, 8])
 def test_avx512_registers_survive_hosts_threads_signals_and_a_restore(lab, per_process):
-    settings = experiment(program("all", TEST_GUESTS / "wide_registers", "{index}"), host={"per_process": per_process})
-    assert set(run_everywhere(lab, settings).host_files().values()) == {b"alone 0\nwith a thread 0\nwith a signal 0\n"}
+    settings = experiment(program("all", TEST_GUESTS / "wide_registers", "{index}"),
+                          host={"per_process": per_process})
+    printed = set(run_everywhere(lab, settings).host_files().values())
+    assert printed == {b"alone 0\nwith a thread 0\nwith a signal 0\n"}
 
 
 @pytest.mark.parametrize("guest", ["labels", "labels_static"])

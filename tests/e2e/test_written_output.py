@@ -47,7 +47,8 @@ def test_mappings_follow_their_file_and_so_does_the_output(lab, case, input_byte
     command = [TEST_GUESTS / "changing_files", case]
     printed = subprocess.check_output(command, cwd=native)
     output = lab.run(experiment(program(0, *command), host={"call_cost": "0ns"}))
-    assert {"input": b"o" * input_bytes, **tree(output.path / "hosts/h0")} == {"stdout": printed, **tree(native)}
+    seen = {"input": b"o" * input_bytes, **tree(output.path / "hosts/h0")}
+    assert seen == {"stdout": printed, **tree(native)}
 
 
 @pytest.mark.parametrize("options", [[], ["--local", 2], ["--set", "host.per_process=8"]])
@@ -65,6 +66,7 @@ def test_so_does_an_endless_loop(lab):
 
 
 def test_large_mappings_cost_no_other_program_its_last_words(lab):
-    output = lab.run(experiment(program(0, LAST_WORDS, "trace"), program(0, LAST_WORDS, "give_up"), stop="1ms"))
+    programs = program(0, LAST_WORDS, "trace"), program(0, LAST_WORDS, "give_up")
+    output = lab.run(experiment(*programs, stop="1ms"))
     assert output.text(0, "trace") == "t" * (16 << 20)
     assert [text for name, text in output.host_files().items() if "stdout" in name] == [b"half\n"]
