@@ -95,6 +95,7 @@ std::optional<HostId> first_different_writer(const Segment& a, const Segment& b)
   const auto writers = [](const Segment& segment) {
     std::vector<HostId> hosts;
     for (const FileOp& op : segment.file_ops) {
+      if (op.kind == FileOp::Kind::kCreate) continue;  // earlier models have none
       if (hosts.empty() || hosts.back() != op.host) hosts.push_back(op.host);
     }
     hosts.emplace_back(kHostsMax);

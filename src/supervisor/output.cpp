@@ -73,9 +73,12 @@ std::optional<HostOutput::Problem> HostOutput::read(ByteView journal, VirtualTim
 }
 
 void HostOutput::add(FileOp::Kind kind, std::string_view path, uint64_t offset, ByteView data) {
+  file_changes_.add(kind, path, offset, data);
+  // A file counts once it is written, or closed empty. So a run that earlier models got right keeps its
+  // digest.
+  if (kind == FileOp::Kind::kCreate) return;
   files_hash_ = XXH3_64bits_withSeed(path.data(), path.size(), mix(files_hash_, offset, kind));
   files_hash_ = XXH3_64bits_withSeed(data.data(), data.size(), files_hash_);
-  file_changes_.add(kind, path, offset, data);
 }
 
 std::optional<std::string> HostOutput::read_completions(ByteView rows, VirtualTime now, VirtualTime end,

@@ -99,6 +99,7 @@ NodeFile::NodeFile(Node& node, int flags) : File(FileKind::kNode, flags), node(n
 
 NodeFile::~NodeFile() {
   if (linked()) flush_stores(node);
+  if (node.data != nullptr && node.size == 0) node.record(Change::kResize);  // for the digest
   file_system().locks.release_all(node, LockOwner::of(*this));
   if (!(flags & O_PATH)) announce(node, writable() ? IN_CLOSE_WRITE : IN_CLOSE_NOWRITE);
   node.release();
