@@ -10,7 +10,8 @@ FILE_LINES_MAX = 400
 NAMESPACES = {folder: folder.split("/")[-1] for folder in (
     "contract", "nic", "netstack", "verify", "runtime", "supervisor", "placement", "transport", "sync/window",
     "sync/bodies", "sync/pacing", "replay")}
-ELSEWHERE = {"registers.cpp": "contract"}  # the runtime's half of contract/registers.hpp
+# The runtime's half of contract/registers.hpp.
+ELSEWHERE = {"registers.cpp": "contract", "wide_state.cpp": "contract"}
 
 
 def sources(*folders):
