@@ -10,6 +10,7 @@
 #include "results/measurements.hpp"
 #include "results/polling.hpp"
 #include "supervisor/backtrace.hpp"
+#include "supervisor/process/ends.hpp"
 #include "supervisor/process/machine.hpp"
 #include "supervisor/process/raw.hpp"
 #include "supervisor/staged_tails.hpp"
@@ -50,19 +51,6 @@ bool is_datagram(const contract::IpHeader& header, uint32_t bytes) {
   return header.protocol == contract::kProtocolUdp && !header.is_fragment() &&
          header.version_and_words == contract::IpHeader::kPlain &&
          bytes >= sizeof(contract::IpHeader) + sizeof(contract::UdpHeader);
-}
-
-std::string describe_end(int status) {
-  if (!WIFSIGNALED(status)) return fmt::format("exited with status {}", WEXITSTATUS(status));
-  const char* name = sigabbrev_np(WTERMSIG(status));
-  return name ? fmt::format("was killed by SIG{} ({})", name, sigdescr_np(WTERMSIG(status)))
-              : fmt::format("was killed by signal {}", WTERMSIG(status));
-}
-
-// As opposed to an exit, or a death that a program's request or another's end brought about.
-bool is_crash(int status) {
-  constexpr int kCrashes[] = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS, SIGABRT, SIGXCPU, SIGXFSZ};
-  return WIFSIGNALED(status) && std::ranges::count(kCrashes, WTERMSIG(status)) != 0;
 }
 
 VirtualTime last_exit_of(const contract::Port& port, VirtualTime clock) {
