@@ -25,7 +25,7 @@ spec:
             - -c
             - >-
               set -- --listen 0.0.0.0:7000 --workers 16;
-              [ -e /results/out ] && exec slowlight resume /results/out "$@";
+              [ -e /results/out/committed/run ] && exec slowlight resume /results/out "$@";
               exec slowlight run /experiment/experiment.yaml -o /results/out "$@"
           envFrom: [{secretRef: {name: slowlight}}]
           volumeMounts: [{name: results, mountPath: /results}]

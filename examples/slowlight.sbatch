@@ -40,7 +40,7 @@ srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none --whole bash -c '
 ' worker "$slowlight" worker --join "$head:$port" --state "$output.state" &
 
 placement=(--listen "[::]:$port" --workers "$SLURM_JOB_NUM_NODES")
-if [ -n "$(ls -A "$output" 2>/dev/null)" ]; then
+if [ -e "$output/committed/run" ]; then
   exec "$slowlight" resume "$output" "${placement[@]}" "${options[@]}"
 fi
 mkdir -p "$output.state"

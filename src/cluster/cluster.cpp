@@ -12,6 +12,7 @@
 #include "cluster/net/console.hpp"
 #include "cluster/net/token_source.hpp"
 #include "cluster/run/run.hpp"
+#include "cluster/scratch_state.hpp"
 #include "transport/listener.hpp"
 
 namespace slowlight {
@@ -79,14 +80,12 @@ class Cluster::Impl final : private WorkerNetwork {
     } catch (const std::exception&) {  // They then find the connection closed.
     }
     if (launcher_) launcher_->kill_all();
-    const bool removes = !scratch_.empty() && (has_launched_ || any_complete_) && !state_is_needed_;
     // Beside the wait for the guests to die, and again for whatever a dying worker still wrote.
-    auto removal = std::async(std::launch::async | std::launch::deferred, [&] {
-      if (removes) remove_scratch();
-    });
+    auto removal =
+        std::async(std::launch::async | std::launch::deferred, [&] { scratch_.remove_if_unneeded(); });
     launcher_.reset();
     removal.wait();
-    if (removes) remove_scratch();
+    scratch_.remove_if_unneeded();
   }
 
   std::vector<MachineInfo> machines() {
@@ -150,7 +149,7 @@ class Cluster::Impl final : private WorkerNetwork {
 
   void run_all(const Batch& batch) try {
     needs_all_ = false;
-    state_is_needed_ |= batch.has_other_runs;
+    scratch_.keep_if(batch.has_other_runs);
     launch();
     if (muster_.takes_any()) machines();
     const uint64_t descriptors = raise_soft_limit(RLIMIT_NOFILE) - kOwnDescriptors;
@@ -174,7 +173,7 @@ class Cluster::Impl final : private WorkerNetwork {
     dispatcher_.reset();
     if (!stopped_) name_missing(0s);
   } catch (const std::exception&) {
-    state_is_needed_ |= scratch_existed_ || next_worker_ > 0;
+    scratch_.keep_if(scratch_.existed() || next_worker_ > 0);
     throw;
   }
 
@@ -190,7 +189,7 @@ class Cluster::Impl final : private WorkerNetwork {
       if (std::ranges::any_of(pool_.ids(), is_tidying)) return wall_now() < start + kTidyPatience;
       return launcher_ && launcher_->running() > 0 && wall_now() < start + kExitPatience;
     };
-    while (scratch_.empty() && is_worth_waiting()) io_.run_one();
+    while (scratch_.path().empty() && is_worth_waiting()) io_.run_one();
   }
 
   void step_unless_hopeless() {
@@ -200,33 +199,41 @@ class Cluster::Impl final : private WorkerNetwork {
     if (reasons.size() == launcher_->size()) throw InputError("{}", reasons.front());
   }
 
-  void remove_scratch() const try {
-    LocalDisk(scratch_.parent_path()).remove(scratch_.filename());
-  } catch (const Error&) {  // It only takes up room.
-  }
-
   uint32_t size() const { return muster_.size(); }
 
   Run::Surroundings surroundings(bool alone) {
     std::vector<std::string> hidden = hidden_paths(options_);
-    if (!scratch_.empty()) hidden.push_back(weakly_canonical(scratch_));
-    return {io_,      pool_, token_, progress_, options_.policy, std::move(hidden), alone, scratch_.empty(),
-            is_local_};
+    if (!scratch_.path().empty()) hidden.push_back(weakly_canonical(scratch_.path()));
+    return {io_,
+            pool_,
+            token_,
+            progress_,
+            options_.policy,
+            std::move(hidden),
+            alone,
+            scratch_.path().empty(),
+            is_local_,
+            [this] { return latecomers(); }};
+  }
+
+  Latecomers latecomers() const {
+    if (!muster_.starts_them()) return Latecomers::kPossible;
+    const bool are_all_here = launcher_ && pool_.size() + launcher_->hopeless().size() >= launcher_->size();
+    return are_all_here ? Latecomers::kNone : Latecomers::kExpected;
   }
 
   void note_end(bool resumed, const Outcome& outcome) {
     all_complete_ &= outcome.status == Status::kComplete;
-    any_complete_ |= outcome.status == Status::kComplete;
-    const bool never_began = outcome.status == Status::kRefused && (!resumed || !scratch_existed_);
-    state_is_needed_ |=
-        outcome.status != Status::kComplete && outcome.status != Status::kFailed && !never_began;
+    scratch_.note_end(resumed, outcome);
   }
 
   void launch() {
     if (std::exchange(has_launched_, true)) return;
+    scratch_.note_launch();
     if (is_local_) {
       launcher_.emplace(
-          io_, local_recipes(options_, scratch_.empty() ? options_.state : scratch_, address_, secret_));
+          io_, local_recipes(options_, scratch_.path().empty() ? options_.state : scratch_.path(), address_,
+                             secret_));
     } else if (!muster_.listed().empty()) {
       launcher_.emplace(io_, ssh_recipes(options_, muster_.listed(), address_, secret_));
     }
@@ -341,8 +348,7 @@ class Cluster::Impl final : private WorkerNetwork {
   ClusterOptions options_;
   Muster muster_;
   bool is_local_;
-  Path scratch_;  // empty unless the workers keep their state there
-  bool scratch_existed_ = exists(scratch_);
+  ScratchState scratch_;
   std::string secret_;
   transport::Token token_;
   transport::NetAddress address_;
@@ -367,8 +373,6 @@ class Cluster::Impl final : private WorkerNetwork {
   bool signalled_ = false;
   std::optional<Outcome> stopped_;  // what ends every run
   bool all_complete_ = true;
-  bool any_complete_ = false;
-  bool state_is_needed_ = false;
 };
 
 std::vector<std::string> hidden_paths(const ClusterOptions& options) {

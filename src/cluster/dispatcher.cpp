@@ -83,11 +83,6 @@ void Dispatcher::conclude(JobId job, Run& run) {
     if (outcome.status != Status::kRefused) to_resume_.insert(job);
     return batch_.on_queued_again(job);
   }
-  // It may have left state on machines that it no longer has.
-  if (run.resumes() && (outcome.status == Status::kComplete || outcome.status == Status::kFailed)) {
-    for (const auto& [worker, machine] : workers_)
-      surroundings_.pool.send(worker, {.body = message::Forget{run.coordinator()->history().run.id}});
-  }
   report_end(job, outcome);
 }
 
@@ -124,7 +119,7 @@ void Dispatcher::lend(JobId job, WorkerId worker, uint32_t threads) {
 }
 
 void Dispatcher::recall(JobId job, WorkerId worker) {
-  attempts_.at(job).run->coordinator()->move_off(worker);
+  if (Coordinator* coordinator = attempts_.at(job).run->coordinator()) coordinator->move_off(worker);
 }
 
 void Dispatcher::evict(JobId job, const std::string& why) {

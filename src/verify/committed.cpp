@@ -58,6 +58,7 @@ struct StoredManifest {
 
 // With the checksum by which the next manifest names it.
 using ChainedManifest = std::pair<StoredManifest, uint64_t>;
+using Replacements = std::map<std::pair<int64_t, uint64_t>, ChainedManifest>;  // by epoch and predecessor
 
 uint64_t checksum(ByteView bytes, uint64_t seed = 0) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
@@ -71,13 +72,15 @@ class Committed {
     if (!is_directory(folder_))
       throw BadRecord("committed/ is missing, so the run can be neither mended nor replayed");
     const auto run = parse<StoredRun>(content_of("run"));
-    const std::map<int64_t, ChainedManifest> replaced = replacements();
+    const Replacements replaced = replacements();
     uint64_t previous = run.id;
     StoredManifest last;
     int64_t epochs = 0;
     for (TableReader row(record_.folder / "epochs.csv", "epoch,start_ns,end_ns"); row.next(); ++epochs) {
       const std::string name = fmt::format("{:06}.manifest", epochs);
-      const ChainedManifest manifest = replaced.contains(epochs) ? replaced.at(epochs) : manifest_in(name);
+      const auto replacement = replaced.find({epochs, previous});
+      const ChainedManifest manifest =
+          replacement != replaced.end() ? replacement->second : manifest_in(name);
       last = manifest.first;
       expect_whole(last.previous == std::exchange(previous, manifest.second), name);
       row.expect(row.integer(2) == last.end_ps / 1000, "the committed epoch ends at {} ns",
@@ -127,18 +130,19 @@ class Committed {
     return {parse<StoredManifest>(content), checksum(content)};
   }
 
-  // By epoch. A `resume` that runs damaged epochs again lists their new manifests in INCARNATION.replaced.
-  std::map<int64_t, ChainedManifest> replacements() const {
+  // A `resume` that runs damaged epochs again lists their new manifests in INCARNATION.replaced.
+  Replacements replacements() const {
     std::map<int64_t, std::string> files;
     for (const Path& path : std::filesystem::directory_iterator(folder_)) {
       if (path.extension() == ".replaced")
         files[std::strtol(path.stem().c_str(), nullptr, 10)] = path.filename();
     }
-    std::map<int64_t, ChainedManifest> manifests;
+    Replacements manifests;
     for (const auto& [incarnation, name] : files) {
       const auto [model, listed] = parse<std::pair<uint32_t, std::vector<ChainedManifest>>>(content_of(name));
       for (const auto& [manifest, stands_for] : listed)
-        manifests[manifest.epoch] = {manifest, stands_for != 0 ? stands_for : checksum(encode(manifest))};
+        manifests[{manifest.epoch, manifest.previous}] = {
+            manifest, stands_for != 0 ? stands_for : checksum(encode(manifest))};
     }
     return manifests;
   }

@@ -48,7 +48,7 @@ class RefillerTest : public testing::Test, Executor {
       bytes += encode(message).size();
       if (const auto* hold = std::get_if<message::Hold>(&message.body)) {
         for (const auto& copy : hold->segments) segments_.emplace_back(copy.id.epoch, copy.bytes);
-        for (const Manifest& manifest : hold->manifests) manifests_.emplace_back(manifest.epoch, to);
+        for (const auto& [manifest, model] : hold->manifests) manifests_.emplace_back(manifest.epoch, to);
         refiller.on_held();
       } else {
         const message::Holdings holdings{folder_.list_segments(disks_[to]),

@@ -1,7 +1,7 @@
 #include "cluster/simulated_cluster.hpp"
 
+#include "cluster/protocol/rebuilder.hpp"
 #include "cluster/store/ledger.hpp"
-#include "cluster/store/salvage.hpp"
 
 namespace slowlight {
 namespace {
@@ -10,7 +10,6 @@ using Status = Outcome::Status;
 
 constexpr WallDuration kTick = 50ms;
 constexpr WallDuration kTimeToFinish = 120s;  // after the last fault
-const RunRecord kRun{.id = 7, .output = "/out", .inputs = "all"};
 
 void every_tick(World& world, const LifePtr& life, const std::function<void()>& action) {
   world.after(kTick, life, [&world, life, action] {
@@ -32,36 +31,43 @@ void SimulatedCluster::Wire::send(World& world, const std::shared_ptr<Wire>& wir
   });
 }
 
-class SimulatedCluster::CoordinatorLife final : WorkerNetwork, RunServices {
+class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
+                                                RunServices,
+                                                Rebuilder::Folder,
+                                                Rebuilder::Listener {
  public:
-  CoordinatorLife(SimulatedCluster& cluster, History history)
+  explicit CoordinatorLife(SimulatedCluster& cluster)
       : life(cluster.begin_life(kHead)),
         cluster_(cluster),
         world_(cluster.world_),
         executor_(world_, life, [&cluster] { cluster.die_if_stopped(kHead); }),
         pool_(*this, kTimeout),
-        coordinator({.policy = {kTimeout, 20s, true, 100ms, 1ms + world_.up_to(400ms)},
-                     .workers = cluster.workers_,
-                     .likely_left = cluster.chooses_workers ? +[](VirtualTime) -> Duration { return 100s; }
-                                                            : nullptr,
-                     .resumed = !cluster.coordinator_lives_.empty(),
-                     .nonce = static_cast<uint32_t>(world_.random.next()),
-                     .own_keeper = Keepers::Own{&cluster.machines_[kHead].disk, "head", !world_.one_in(4)}},
-                    std::move(history), cluster.machines_[kHead].disk, pool_, executor_, *this) {
-    every_tick(world_, life, [this] {
-      pool_.tick(kTick);
-      coordinator.tick(kTick);
-      check_shown_recoveries();
-      if (coordinator.phase() == Coordinator::Phase::kEnded) cluster_.on_ended(coordinator.outcome());
-    });
+        policy_{kTimeout, 20s, true, 100ms, 1ms + world_.up_to(400ms)},
+        rebuilder_(policy_, pool_, executor_, *this, *this) {
+    every_tick(world_, life, [this] { tick(); });
+  }
+
+  void tick() {
+    pool_.tick(kTick);
+    rebuilder_.tick(kTick);
+    if (life->is_over || !coordinator) return;
+    coordinator->tick(kTick);
+    check_shown_recoveries();
+    if (!std::exchange(had_all_answers_, rebuilder_.all_answered()) && had_all_answers_) {
+      std::vector<MachineId> joined;
+      for (const MachineInfo& machine : pool_.machines()) joined.push_back(std::stoul(machine.address));
+      cluster_.check_nothing_is_left_behind(coordinator->history(), joined);
+    }
+    if (coordinator->phase() == Coordinator::Phase::kEnded && rebuilder_.is_settled())
+      cluster_.on_ended(coordinator->outcome(), coordinator->recoveries());
   }
 
   // `status` takes the state from the coordinator, and the count from the folder.
   void check_shown_recoveries() {
-    if (coordinator.phase() != Coordinator::Phase::kRunning || coordinator.is_recovering()) return;
-    if (std::exchange(checked_recoveries_, coordinator.recoveries()) == coordinator.recoveries()) return;
-    const auto newest = load_newest_manifest(cluster_.machines_[kHead].disk);
-    require(!newest || newest->timing.recoveries >= coordinator.recoveries(),
+    if (coordinator->phase() != Coordinator::Phase::kRunning || coordinator->is_recovering()) return;
+    if (std::exchange(checked_recoveries_, coordinator->recoveries()) == coordinator->recoveries()) return;
+    const auto newest = load_newest_manifest(cluster_.machines_[kHead].disk, kNever);
+    require(!newest || newest->timing.recoveries >= coordinator->recoveries(),
             "a recovery is over, and the output folder does not count it");
   }
 
@@ -69,7 +75,8 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork, RunServices {
     const WorkerId id = wires_.size();
     wires_.push_back(wire);
     auto on_message = [this, id](Message message) {
-      if (cluster_.bug_ == PlantedBug::kFenceMissing) message.incarnation = coordinator.incarnation();
+      if (cluster_.bug_ == PlantedBug::kFenceMissing && coordinator)
+        message.incarnation = coordinator->incarnation();
       pool_.on_message(id, std::move(message));
     };
     wire->coordinator = {life, std::make_shared<Pipe>(world_, life, 4ms), on_message,
@@ -94,6 +101,42 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork, RunServices {
       Wire::send(world_, wires_[id], wire.coordinator, wire.worker, std::move(bytes));
   }
 
+  Disk& ledger_in_place() override { return cluster_.machines_[kHead].disk; }
+  RunRecord recognize(std::span<ReadableDisk* const> workers) override { return cluster_.recognize(workers); }
+  void open(History&, std::span<ReadableDisk* const>, bool) override {}
+  const History& begin(History history) override {
+    cluster_.on_begun(history);
+    pins_.clear();
+    checked_recoveries_ = 0;
+    coordinator.emplace(
+        Coordinator::Settings{
+            .policy = policy_,
+            .workers = cluster_.workers_,
+            .likely_left = cluster_.chooses_workers ? +[](VirtualTime) -> Duration { return 100s; }
+                                                    : nullptr,
+            .resumed = cluster_.coordinator_lives_.size() > 1,
+            .nonce = static_cast<uint32_t>(world_.random.next()),
+            .folder = "/out",
+            .may_start = [this] { return rebuilder_.may_start(); },
+            .may_forget = [this] { return rebuilder_.all_answered(); },
+            .own_keeper = Keepers::Own{&ledger_in_place(), "head", !world_.one_in(4)},
+            .calendar = std::chrono::system_clock::time_point(
+                1h + std::chrono::floor<std::chrono::seconds>(world_.now()))},
+        std::move(history), ledger_in_place(), pool_, executor_, static_cast<RunServices&>(*this));
+    return coordinator->history();
+  }
+  uint32_t nonce() const override { return coordinator->incarnation().nonce; }
+  bool halt() override {
+    coordinator->end({Status::kAborted, "halted"});
+    if (coordinator->phase() != Coordinator::Phase::kEnded) return false;
+    ++cluster_.report_.halts;
+    coordinator.reset();
+    return true;
+  }
+  void fail(Outcome outcome) override { cluster_.on_rebuild_failed(outcome); }
+  uint32_t workers_wanted() const override { return cluster_.workers_; }
+  Latecomers latecomers() const override { return Latecomers::kPossible; }
+
   Bytes inputs_for_workers() override { return "less"; }
   Division divide(std::span<const MachineInfo> machines) override { return any_division(machines.size()); }
   std::optional<Division> redivide(VirtualTime, VirtualTime, std::span<const EpochCosts> costs,
@@ -112,23 +155,26 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork, RunServices {
     cluster_.report_.restores += text.starts_with("restoring the checkpoint");
     cluster_.report_.resizes += text.starts_with("going on with");
     cluster_.report_.retreats += text.find("could not hold the run") != text.npos;
+    cluster_.report_.comparisons += text.find("the two agree") != text.npos;
     if (text.ends_with("second copy again")) is_refilled_ = true;
     if (text.starts_with("restoring")) is_refilled_ = cluster_.damaged_since_restore_ = false;
     cluster_.note(text);
   }
   Pins take_new_pins() override {
-    return {pins_[coordinator.history().epochs.size()].emplace_back(Pin{.size = world_.random.next()})};
+    return {pins_[coordinator->history().epochs.size()].emplace_back(
+        Pin{.path = std::to_string(world_.random.next())})};
   }
   void publish(const Manifest& manifest, std::span<const Bytes> segments) override {
     require(manifest.pins == pins_[manifest.epoch], "a pin was not committed with the next epoch");
-    require(coordinator.history().epochs.size() < manifest.epoch + 10, "the results lag without bound");
+    require(coordinator->history().epochs.size() < manifest.epoch + 10, "the results lag without bound");
     cluster_.on_published(manifest, merge_packed(segments));
-    const bool is_present = manifest.incarnation == coordinator.incarnation();
+    const bool is_present = manifest.incarnation == coordinator->incarnation();
     if (is_refilled_ && is_present && !cluster_.damaged_since_restore_) cluster_.copies_are_damaged_ = false;
   }
   void record_crash(const supervisor::HostFailure&, const Segment&, const Pins&) override {}
   Bytes answer(ByteView) override { return {}; }
   std::unique_ptr<ReadableDisk> reach(const std::string& address, const std::atomic<bool>&) override {
+    if (cluster_.machines_[std::stoul(address)].disk.fails_to_serve) throw Error("Input/output error");
     return std::make_unique<DiskView>(cluster_.toys_.disk_at(kHead, address));
   }
 
@@ -136,13 +182,16 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork, RunServices {
   World& world_;
   SimulatedExecutor executor_;
   WorkerPool pool_;
+  RunPolicy policy_;
+  Rebuilder rebuilder_;
+  bool had_all_answers_ = false;
   std::vector<std::shared_ptr<Wire>> wires_;  // by WorkerId
   std::map<size_t, Pins> pins_;               // by the epoch that was to be committed next
   bool is_refilled_ = false;
   uint32_t checked_recoveries_ = 0;
 
  public:
-  Coordinator coordinator;
+  std::optional<Coordinator> coordinator;
 };
 
 class SimulatedCluster::WorkerLife final : Worker::Machine {
@@ -257,82 +306,19 @@ void SimulatedCluster::start_worker(MachineId id) {
   machines_[id].disk.restart();
   machines_[id].disk.is_full = false;
   worker_lives_.push_back(
-      std::make_unique<WorkerLife>(*this, id, identify(machines_[id].disk, world_.random.next())));
+      std::make_unique<WorkerLife>(*this, id, mix(identify(machines_[id].disk, world_.random.next()), id)));
 }
 
 void SimulatedCluster::start_coordinator() {
   machines_[kHead].disk.restart();
   machines_[kHead].disk.is_full = false;
-  History history = recover_history();
+  check_ledger();
   report_.resumes += !coordinator_lives_.empty();
-  note(fmt::format("a coordinator starts from epoch {}", history.epochs.size()));
-  coordinator_lives_.push_back(std::make_unique<CoordinatorLife>(*this, std::move(history)));
-}
-
-History SimulatedCluster::recover_history() {
-  SimulatedDisk& ledger = machines_[kHead].disk;
-  const bool is_lost = !load_history(ledger);
-  if (is_lost) {
-    std::vector<ReadableDisk*> disks;
-    for (MachineId id = kHead + 1; id < machines_.size(); ++id) disks.push_back(&machines_[id].disk);
-    const auto run = find_run(disks, kRun.output, [](const History&) { return true; });
-    report_.salvages += run.has_value();
-    run ? void(salvage(disks, *run, ledger)) : store_run(ledger, kRun);
-  }
-  History history = load_history(ledger).value();
-  require(history.run.inputs == kRun.inputs, "the run's record has lost its inputs");
-  remove_strays(ledger, history);
-  // With both of its copies gone, an epoch is run again.
-  if (is_lost && copies_are_damaged_) published_.clear();
-  require(history.epochs.size() >= published_.size(), "a published epoch was lost");
-  for (const Manifest& manifest : history.epochs) on_published(manifest, load_epoch(ledger, manifest));
-  return history;
-}
-
-void SimulatedCluster::on_published(const Manifest& manifest, const Segment& epoch) {
-  require(manifest.epoch <= published_.size() && epoch.end == manifest.end, "the epochs have a gap");
-  if (manifest.epoch == published_.size()) published_.push_back(manifest.identity());
-  require(published_[manifest.epoch] == manifest.identity(), "a published epoch was changed");
-}
-
-void SimulatedCluster::on_ended(const Outcome& outcome) {
-  note("the run ended: " + outcome.reason);
-  // A resume is refused if a worker has no room for what it must restore.
-  if (outcome.status == Status::kAborted ||
-      (outcome.status == Status::kRefused && outcome.reason.ends_with("the disk is full"))) {
-    require(!is_gentle_, "the run was aborted without a failure");
-    require(world_.now() < calm_at_ || ++aborts_in_calm_ <= 2,
-            "the run keeps aborting after the faults have ended");
-    return crash(kHead, false);
-  }
-  report_.mismatches = outcome.status == Status::kFailed;
-  require(outcome.status == Status::kComplete || !toys_.is_deterministic, "a replay differed");
-  require(!is_gentle_ || coordinator_lives_.back()->coordinator.recoveries() == 0,
-          "slowness was taken for a failure");
-  check_results();
-  is_over_ = true;
-}
-
-void SimulatedCluster::check_results() {
-  machines_[kHead].disk.restart();
-  machines_[kHead].disk.lose_power(world_.random.next());
-  const History history = recover_history();
-  std::vector<uint64_t> hashes(kToyElements);
-  VirtualTime reached;
-  for (const Manifest& manifest : history.epochs) {
-    const Segment epoch = load_epoch(machines_[kHead].disk, manifest);
-    require(epoch.start == std::exchange(reached, epoch.end), "the epochs have a gap");
-    for (const FileOp& op : epoch.file_ops) {
-      const auto entry = decode<ToyLogEntry>(op.data);
-      require(entry.before == std::exchange(hashes.at(op.host), entry.after), "the results are spliced");
-    }
-  }
-  static const std::vector<uint64_t> expected = toy_result();
-  require(report_.mismatches > 0 || reached == kToyStop, "the run ended early");
-  require(!toys_.is_deterministic || hashes == expected, "the results differ from the undisturbed run's");
+  coordinator_lives_.push_back(std::make_unique<CoordinatorLife>(*this));
 }
 
 SimulationReport SimulatedCluster::run() {
+  launch();
   start_coordinator();
   for (MachineId id = kHead + 1; id < machines_.size(); ++id) {
     world_.after(world_.up_to(id > workers_ ? 3s : 200ms), nullptr, [this, id] { start_worker(id); });

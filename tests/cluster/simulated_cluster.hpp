@@ -1,9 +1,10 @@
-// The real Coordinator, Worker, ledger, checkpoint and salvage code, on simulated machines that a seed
-// crashes, pauses, cuts off and robs of their disks. An operator restarts what has died and resumes what has
-// stopped.
+// The real Coordinator, Rebuilder, Worker, ledger, checkpoint and salvage code, on simulated machines that a
+// seed crashes, pauses, cuts off and robs of their disks. An operator restarts what has died and resumes what
+// has stopped.
 //
-// It checks that what was published is never lost, changed, repeated or spliced; that the result equals the
-// undisturbed one; that the run ends once the faults do; and that mere slowness costs no recovery.
+// It checks that what was published is never lost while a disk that joins holds it, nor changed, repeated or
+// spliced; that the result equals the undisturbed one; that the run ends once the faults do; and that mere
+// slowness costs no recovery.
 #pragma once
 
 #include <list>
@@ -33,16 +34,22 @@ struct SimulationReport {
   uint32_t resizes = 0;
   uint32_t retreats = 0;  // from a size that failed
   uint32_t salvages = 0;
+  uint32_t halts = 0;  // for a latecomer that had more
+  uint32_t forks = 0;  // that were adopted
+  uint32_t comparisons = 0;
   uint32_t mismatches = 0;  // of a program that is not deterministic
 };
 
 class SimulatedCluster {
  public:
+  static constexpr RunId kRunId = 7;
+
   SimulatedCluster(uint64_t seed, PlantedBug bug);
   ~SimulatedCluster();
 
   SimulationReport run();
 
+  bool loses_sites = false;      // the output folder and all machines at once, which come back late
   bool chooses_workers = false;  // as with --workers auto
 
  private:
@@ -60,18 +67,30 @@ class SimulatedCluster {
   // simulated_cluster.cpp: the programs.
   void start_worker(MachineId id);
   void start_coordinator();
-  History recover_history();
-  void on_published(const Manifest& manifest, const Segment& epoch);
-  void on_ended(const Outcome& outcome);
-  void check_results();
   LifePtr begin_life(MachineId id);
   void die_if_stopped(MachineId id);
   void note(const std::string& text);
 
+  // simulated_history.cpp: what they must keep.
+  void launch();
+  RunRecord recognize(std::span<ReadableDisk* const> workers);
+  size_t epochs_held(const std::vector<Manifest>& shown, std::span<const MachineId> holders);
+  void on_folder_lost(bool is_restored);
+  void check_nothing_is_left_behind(const History& history, std::span<const MachineId> joined);
+  void check_ledger();
+  void on_begun(const History& history);
+  void on_published(const Manifest& manifest, const Segment& epoch);
+  void on_rebuild_failed(const Outcome& outcome);
+  void on_ended(const Outcome& outcome, uint32_t recoveries);
+  void check_results();
+
   // simulated_faults.cpp: what happens to them.
   void schedule_fault();
   void inject_fault();
-  void crash(MachineId id, bool by_power);
+  void crash(MachineId id, bool by_power, WallDuration late = {});
+  void lose_site();
+  void plan_stale_return();
+  void heal(std::set<MachineId>& machines);
   void tamper_with_disk(MachineId id);
   void cut(MachineId id);
   void end_wires(MachineId id);
@@ -90,7 +109,12 @@ class SimulatedCluster {
   std::vector<std::unique_ptr<WorkerLife>> worker_lives_;  // the dead too, which events may still name
   std::vector<std::unique_ptr<CoordinatorLife>> coordinator_lives_;
 
-  std::vector<uint64_t> published_;  // the identities of the manifests
+  std::vector<Manifest> published_;
+  std::vector<Manifest> unproven_;                      // the history, until it can be published
+  std::vector<std::vector<Manifest>> lost_histories_;   // that had been
+  std::map<size_t, std::function<void()>> milestones_;  // by the epochs published
+  std::map<MachineId, decltype(World::cuts)::iterator> stale_cuts_;
+  bool has_lost_folder_ = false;
   bool copies_are_damaged_ = false;  // and have not been made again
   bool damaged_since_restore_ = false;
   uint32_t aborts_in_calm_ = 0;

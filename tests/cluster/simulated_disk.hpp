@@ -33,7 +33,8 @@ class SimulatedDisk final : public Disk {
   void corrupt(std::string_view part, Random& random);
 
   bool is_full = false;
-  bool ignores_sync = false;  // as if the code had left it out
+  bool fails_to_serve = false;  // the coordinator
+  bool ignores_sync = false;    // as if the code had left it out
 
  private:
   struct Node {

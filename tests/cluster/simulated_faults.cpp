@@ -23,6 +23,19 @@ void SimulatedCluster::inject_fault() {
     note(fmt::format("* machine {} pauses until {:.3f}", id, to_seconds(machine.life->paused_until)));
   };
   if (is_gentle_) return pause(kTimeout / 3);
+  if (loses_sites && world_.one_in(3)) {
+    switch (world_.random.below(3)) {
+      case 0:
+        return lose_site();
+      case 1:
+        note("* the output folder is backed up");
+        return void(machines_[kHead].backup = machines_[kHead].disk.clone());
+      default:
+        note(fmt::format("* machine {}'s copies cannot be read", id));
+        machine.disk.fails_to_serve = true;
+        return world_.after(world_.up_to(3s), nullptr, [&machine] { machine.disk.fails_to_serve = false; });
+    }
+  }
   switch (world_.random.below(10)) {
     case 0:
     case 1:
@@ -73,7 +86,52 @@ void SimulatedCluster::end_wires(MachineId id) {
   }
 }
 
-void SimulatedCluster::crash(MachineId id, bool by_power) {
+// Those that are up may come back long after those that had left the run earlier, and after the spares.
+void SimulatedCluster::lose_site() {
+  const bool are_all_late = world_.one_in(2);
+  for (MachineId id = kHead; id < machines_.size(); ++id) {
+    if (!machines_[id].life || machines_[id].life->is_over) continue;
+    const bool is_late = id != kHead && (are_all_late || world_.one_in(2));
+    crash(id, id == kHead || world_.one_in(2), is_late ? world_.up_to(world_.one_in(5) ? 30s : 4s) : 0s);
+  }
+}
+
+// The run's workers are replaced. Some epochs later the output folder is lost, and the old ones are back
+// first.
+void SimulatedCluster::plan_stale_return() {
+  const auto await = [this](size_t epochs, std::function<void()> action) {
+    milestones_.emplace(epochs, std::move(action));
+  };
+  const size_t replaced_at = 1 + world_.random.below(2);
+  auto old = std::make_shared<std::set<MachineId>>();
+  await(replaced_at, [this, old] {
+    for (MachineId id = kHead + 1; id < machines_.size(); ++id) {
+      if (RunFolder(kRunId).segment_files(machines_[id].disk).empty()) continue;
+      old->insert(id);
+      stale_cuts_[id] = world_.cuts.insert({id, kHead});
+    }
+    world_.after(15s, nullptr, [this, old] { heal(*old); });
+  });
+  await(replaced_at + 2 + world_.random.below(6), [this, old] {
+    if (machines_[kHead].life->is_over) return;
+    note("* the output folder is lost, and the replaced workers return");
+    std::set<MachineId> late;
+    for (MachineId id = kHead + 1; id < machines_.size(); ++id) {
+      if (!old->contains(id) && late.insert(id).second) stale_cuts_[id] = world_.cuts.insert({id, kHead});
+    }
+    heal(*old);
+    world_.after(world_.up_to(4s), nullptr, [this, late]() mutable { heal(late); });
+    crash(kHead, false);
+    on_folder_lost(false);
+    machines_[kHead].disk = SimulatedDisk();
+  });
+}
+
+void SimulatedCluster::heal(std::set<MachineId>& machines) {
+  for (const MachineId id : std::exchange(machines, {})) world_.cuts.erase(stale_cuts_.extract(id).mapped());
+}
+
+void SimulatedCluster::crash(MachineId id, bool by_power, WallDuration late) {
   Machine& machine = machines_[id];
   note(fmt::format("* machine {} {}", id, by_power ? "loses power" : "is killed"));
   if (!by_power) end_wires(id);
@@ -82,7 +140,7 @@ void SimulatedCluster::crash(MachineId id, bool by_power) {
     machine.disk.lose_power(world_.random.next());
     tamper_with_disk(id);
   }
-  const WallDuration downtime = world_.up_to(world_.one_in(3) ? 4s : 300ms);
+  const WallDuration downtime = late + world_.up_to(world_.one_in(3) ? 4s : 300ms);
   world_.after(downtime, nullptr, [this, id] { id == kHead ? start_coordinator() : start_worker(id); });
 }
 
@@ -91,8 +149,17 @@ void SimulatedCluster::tamper_with_disk(MachineId id) {
   if (!world_.one_in(id == kHead ? 2 : 4)) return;
   const bool old = machine.backup && world_.one_in(2);
   note(fmt::format("* machine {} comes back with an {} disk", id, old ? "old" : "empty"));
-  machine.disk = old ? machine.backup->clone() : SimulatedDisk();
+  if (id == kHead) on_folder_lost(old);
   if (id != kHead) copies_are_damaged_ = damaged_since_restore_ = true;
+  if (id == kHead || !loses_sites || world_.one_in(3)) {
+    machine.disk = old ? machine.backup->clone() : SimulatedDisk();
+  } else if (world_.one_in(2)) {
+    note("* or rather with a damaged copy");
+    machine.disk.corrupt(world_.one_in(2) ? "manifests/" : "segments/", world_.random);
+  } else {
+    note("* or rather with a clone of another's");
+    machine.disk = machines_[1 + world_.random.below(machines_.size() - 1)].disk.clone();
+  }
 }
 
 }  // namespace slowlight

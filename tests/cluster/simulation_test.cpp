@@ -12,12 +12,16 @@ SimulationReport simulate(uint64_t seed, PlantedBug bug = PlantedBug::kNone) {
   return SimulatedCluster(seed, bug).run();
 }
 
-TEST(Simulation, every_schedule_keeps_the_promises) {
+std::pair<uint64_t, uint64_t> seeds(uint64_t count) {
   uint64_t first = 0;
-  uint64_t count = 500;
-  if (const char* seeds = std::getenv("SLOWLIGHT_SEEDS")) {
-    ASSERT_EQ(std::sscanf(seeds, "%" SCNu64 ":%" SCNu64, &first, &count), 2);
+  if (const char* chosen = std::getenv("SLOWLIGHT_SEEDS")) {
+    EXPECT_EQ(std::sscanf(chosen, "%" SCNu64 ":%" SCNu64, &first, &count), 2);
   }
+  return {first, count};
+}
+
+TEST(Simulation, every_schedule_keeps_the_promises) {
+  const auto [first, count] = seeds(500);
   SimulationReport total;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     const SimulationReport report = simulate(seed);
@@ -51,6 +55,25 @@ TEST(Simulation, so_does_a_run_that_chooses_its_number_of_workers) {
   }
   fmt::print("{} changes of size, {} of them taken back\n", resizes, retreats);
   EXPECT_GT(retreats, 0);
+}
+
+TEST(Simulation, so_does_a_run_whose_machines_return_late_to_a_lost_or_restored_folder) {
+  const auto [first, count] = seeds(400);
+  SimulationReport total;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    SimulatedCluster cluster(seed, PlantedBug::kNone);
+    cluster.loses_sites = true;
+    const SimulationReport report = cluster.run();
+    if (count == 1) fmt::print("{}", report.log);
+    EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
+    total.salvages += report.salvages;
+    total.halts += report.halts;
+    total.forks += report.forks;
+    total.comparisons += report.comparisons;
+  }
+  fmt::print("{} salvages, {} halts for a latecomer, {} forks adopted, {} compared\n", total.salvages,
+             total.halts, total.forks, total.comparisons);
+  EXPECT_TRUE(count < 400 || (total.halts > 0 && total.forks > 0 && total.comparisons > 0));
 }
 
 TEST(Simulation, a_seed_replays_exactly) {

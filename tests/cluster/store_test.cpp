@@ -6,6 +6,7 @@
 #include "cluster/store/local_disk.hpp"
 #include "cluster/store/state_folder.hpp"
 #include "cluster/store/stored.hpp"
+#include "results/segment.hpp"
 
 namespace slowlight {
 namespace {
@@ -84,6 +85,24 @@ TEST(Ledger, any_flipped_bit_ends_the_history_there) {
     disk.corrupt("000001", random);
     EXPECT_EQ(load_history(disk)->epochs.size(), 1);
   }
+}
+
+TEST(Ledger, stand_ins_end_at_whole_nanoseconds) {
+  SimulatedDisk disk;
+  History history{.run = {.id = 3}};
+  store_run(disk, history.run);
+  for (const Duration end : {Duration(10ns), Duration(21ns), Duration(30ns)}) {
+    const std::vector<Bytes> segments{pack_segment({history.end(), kTimeZero + end})};
+    Manifest manifest{
+        static_cast<EpochNumber>(history.epochs.size()), {1, 0}, history.head(), kTimeZero + end};
+    manifest.segments = {{segments[0].size(), checksum(segments[0])}};
+    commit_epoch(disk, history.epochs.emplace_back(manifest), segments);
+  }
+  disk.remove(manifest_file(0));
+  disk.remove(manifest_file(1));
+  const History found = survey_history(disk).value();
+  EXPECT_EQ(found.epochs.at(0).end, kTimeZero + 10ns);
+  EXPECT_EQ(found.epochs.at(1).end, kTimeZero + 21ns);
 }
 
 TEST(LocalDisk, one_holder_has_the_lock_and_a_replaced_folder_is_out_of_reach) {

@@ -174,7 +174,7 @@ def test_a_folder_and_a_disk_that_are_lost_together_cost_a_replay(lab, expected)
     output.process.wait()
     machines.crash(0)
     shutil.rmtree(output.path)
-    machines.resume(output, 2)
+    machines.resume(output, 2, "--join-timeout", "5s")
     assert_whole(output, expected)
     assert "lack some worker's part" in events(output)
 

@@ -94,7 +94,7 @@ def test_a_resume_that_refuses_changes_nothing(stage, expected):
     shutil.rmtree(stage.output / "committed/files")
     shutil.copy("/bin/false", copy)
     before = contents(stage.output)
-    stage.resume(3)
+    stage.resume(3, "--join-timeout", "5s")
     assert stage.exit_status() == 2, stage.log()
     assert contents(stage.output) == before
     shutil.copy(witness, copy)

@@ -16,8 +16,6 @@
 namespace slowlight {
 namespace {
 
-constexpr const char* kAnswersFile = "answers";
-
 // The record must fit in a message.
 constexpr size_t kAnswersInRecordBytesMax = 256 << 20;
 

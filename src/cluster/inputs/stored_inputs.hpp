@@ -9,6 +9,8 @@
 
 namespace slowlight {
 
+inline constexpr const char* kAnswersFile = "answers";  // in the ledger
+
 // To the questions of InputFiles.
 using InputAnswers = std::map<std::string, std::string>;
 

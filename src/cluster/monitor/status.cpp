@@ -163,7 +163,7 @@ void read_summary(const Path& output, RunStatus& status) {
 
 // The summary is behind the ledger for a moment after each commit, and for as long as `resume` rebuilds it.
 void catch_up(Disk& ledger, RunStatus& status) {
-  const auto newest = load_newest_manifest(ledger);
+  const auto newest = load_newest_manifest(ledger, kTimeZero + std::chrono::nanoseconds(status.committed_ns));
   if (!newest || to_ns(newest->end) <= status.committed_ns) return;
   ledger.sync("");  // in case its writer has not yet
   status.committed_ns = to_ns(newest->end);

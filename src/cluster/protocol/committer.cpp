@@ -9,7 +9,6 @@
 namespace slowlight {
 namespace {
 
-constexpr size_t kUnsettledMax = 3;
 constexpr size_t kUnpublishedMax = 3;
 
 std::optional<std::string> reason_for(Ending ending) {
@@ -171,7 +170,8 @@ void Committer::compare(const std::shared_ptr<Epoch>& epoch) {
            fmt::format("the replay of epoch {} differs from what was committed: {}. A program "
                        "is not deterministic (a bare rdrand, say), so this run cannot be "
                        "continued after a failure.",
-                       first_, **difference)});
+                       first_, **difference),
+           /*keeps_state=*/true});
     }
     if (proves_all) {
       history_.take_replacements(epoch->replacements);
@@ -233,9 +233,11 @@ void Committer::commit(const std::shared_ptr<Epoch>& epoch) {
   history_.epochs.push_back(epoch->manifest);
   checkpoints_.clear();
   jobs_.push_back(pacing::Holdup::kOutputDisk);
-  const auto store = [this, epoch] {
+  const auto store = [this, epoch, run = history_.run.id] {
     commit_epoch(ledger_, epoch->manifest, epoch->segments);
     pins_.clear();
+    store_spare(ledger_, run, epoch->manifest);
+    if (epoch->manifest.ending) require_whole(ledger_);  // before the workers' copies go
   };
   in_queue(JobQueue::kCommit, store, [this, epoch] {
     jobs_.pop_front();

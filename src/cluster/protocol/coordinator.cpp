@@ -311,9 +311,9 @@ void Coordinator::end(Outcome outcome) {
 // The workers' copies go only when the last commit is known to be durable.
 void Coordinator::release_if_quiet() {
   if (phase_ != Phase::kEnding || !executor_.is_quiet()) return;
-  const Status status = outcome_.status;
-  if (status == Status::kComplete || status == Status::kFailed ||
-      (status == Status::kRefused && !settings_.resumed)) {
+  const bool never_began =
+      outcome_.status == Status::kRefused && !settings_.resumed && history().epochs.empty();
+  if ((outcome_.ends_for_good() || never_began) && settings_.may_forget()) {
     for (const WorkerId worker : workers_.one_for_each_disk()) {
       pool_.send(worker, {incarnation_, message::Release{history().run.id, true}});
     }

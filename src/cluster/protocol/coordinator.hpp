@@ -36,6 +36,10 @@ class Coordinator final : public Borrower, private Committer::Listener {
     std::optional<double> dilation;
     uint32_t nonce = 0;  // random
     std::string status_secret;
+    std::string folder;  // the output folder's path
+    // While the workers' copies are being looked through (rebuilder.hpp).
+    std::function<bool()> may_start = [] { return true; };
+    std::function<bool()> may_forget = [] { return true; };
     std::optional<Keepers::Own> own_keeper;
     WallDuration launched{};                         // by the executor's clock
     std::chrono::system_clock::time_point calendar;  // as the coordinator is made

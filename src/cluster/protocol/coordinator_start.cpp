@@ -135,6 +135,7 @@ void Coordinator::isolate(HostId host) {
 }
 
 void Coordinator::start_if_gathered() {
+  if (!has_run_ && !settings_.may_start()) return;
   if (!workers_.all_answered() || (!keepers_.all_answered() && waited_ < kPatience)) return;
   const size_t usable = workers_.usable().size();
   // A run that does not borrow was given all its workers at once, and has since lost any that it lacks.
@@ -182,6 +183,8 @@ void Coordinator::assign() {
   Briefing briefing = brief(history().run, services_.inputs_for_workers(), division_.placement, machines,
                             reached_, isolated_);
   briefing.origin = origin_;
+  briefing.tenancy = {history().run.id, settings_.folder,
+                      std::chrono::nanoseconds(settings_.calendar.time_since_epoch()).count()};
   const Bytes sealed = seal(encode(briefing));
   for (PartitionId partition = 0; partition < machines.size(); ++partition) {
     send_to(partition,

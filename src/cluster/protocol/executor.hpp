@@ -19,6 +19,7 @@ enum class JobQueue : uint8_t {
   kFiles,        // what guests read
   kResults,      // what is derived from committed epochs
   kSafekeeping,  // other runs' checkpoints
+  kCopies,       // reading through the workers' copies of what was committed
 };
 
 struct JobResult {

@@ -24,7 +24,8 @@
 #include "base/seconds.hpp"
 #include "cluster/protocol/machine_messages.hpp"
 #include "cluster/protocol/options.hpp"
-#include "cluster/store/state_folder.hpp"
+#include "cluster/store/lost_run.hpp"
+#include "cluster/store/second_copy.hpp"
 #include "placement/placement.hpp"
 #include "results/epoch.hpp"
 #include "supervisor/host_pool.hpp"
@@ -58,9 +59,10 @@ struct Briefing {
   VirtualTime start;
   std::vector<HostId> isolated;  // hosts that must share no process
   WallOrigin origin;             // for the segments of partition 0
+  Tenancy tenancy;
 
   void serialize(auto& archive) {
-    archive(run, placement, addresses, threads, machine_threads, start, isolated, origin);
+    archive(run, placement, addresses, threads, machine_threads, start, isolated, origin, tenancy);
   }
 };
 
@@ -127,10 +129,11 @@ struct Keep {
 
 // Answered by Holdings.
 struct ListHoldings {
-  void serialize(auto&) {}
+  bool checks = false;  // each file's content
+  void serialize(auto& archive) { archive(checks); }
 };
 
-// Store these committed records, whose worker's disk is gone. Answered by Held.
+// Store these committed records, whose copies are gone or damaged. Answered by Held.
 struct Hold {
   struct Copy {
     EpochId id;
@@ -139,8 +142,10 @@ struct Hold {
     void serialize(auto& archive) { archive(id, partition, bytes); }
   };
   std::vector<Copy> segments;
-  std::vector<Manifest> manifests;  // ascending
-  void serialize(auto& archive) { archive(segments, manifests); }
+  std::vector<ManifestCopy> manifests;  // ascending
+  Bytes record;                         // as in Keep
+  Pins pins;
+  void serialize(auto& archive) { archive(segments, manifests, record, pins); }
 };
 
 struct CopyPart {
@@ -243,11 +248,7 @@ struct Kept {
   void serialize(auto& archive) { archive(epoch); }
 };
 
-struct Holdings {
-  std::map<PartitionId, std::vector<Stretch>> segments;
-  std::vector<Stretch> manifests;
-  void serialize(auto& archive) { archive(segments, manifests); }
-};
+using Holdings = slowlight::Holdings;
 
 struct Held {
   void serialize(auto&) {}

@@ -17,6 +17,11 @@ struct Outcome {
 
   Status status = Status::kAborted;
   std::string reason;
+  bool keeps_state = false;  // although it has failed, since no program did that
+
+  bool ends_for_good() const {
+    return status == Status::kComplete || (status == Status::kFailed && !keeps_state);
+  }
 };
 
 }  // namespace slowlight

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/model.hpp"
 #include "cluster/store/ledger.hpp"
+#include "cluster/store/stored.hpp"
 
 namespace slowlight {
 namespace {
@@ -52,6 +54,8 @@ void Refiller::start(Incarnation incarnation, const RunWorkers& workers) {
   awaited_ = refilled_ = 0;
   segments_.clear();
   manifests_.clear();
+  keepers_without_record_.clear();
+  checking_.clear();
   if (history_.epochs.empty()) return;
   std::vector<Stretch> committed;
   for (const Manifest& manifest : history_.epochs)
@@ -65,21 +69,42 @@ void Refiller::start(Incarnation incarnation, const RunWorkers& workers) {
   for (PartitionId partition = 0; partition < partitions_; ++partition) {
     if (!disks.insert(workers.assigned_machines()[partition].disk).second && !manifests_.contains(partition))
       continue;
-    send_(partition, {incarnation_, message::ListHoldings{}});
+    const WorkerId worker = workers.assigned()[partition];
+    if (!checked_.contains(worker)) checking_.insert(worker);
+    send_(partition, {incarnation_, message::ListHoldings{checking_.contains(worker)}});
     ++awaited_;
   }
 }
 
 void Refiller::on_holdings(PartitionId partition, const message::Holdings& holdings) {
-  for (const auto& [part, stretches] : holdings.segments) {
+  auto segments = holdings.segments;
+  for (const auto& [id, part, sum] : holdings.sums) {
+    if (id.epoch >= history_.epochs.size()) continue;
+    const Manifest& manifest = history_.epochs[id.epoch];
+    if (part < manifest.segments.size() && manifest.segments[part].checksum == sum)
+      extend(segments[part], {id.incarnation, id.epoch, id.epoch + 1});
+  }
+  for (const auto& [part, stretches] : segments) {
     for (const Stretch& held : stretches) subtract(segments_[part], held);
   }
-  for (const Stretch& held : holdings.manifests) subtract(manifests_[partition], held);
+  if (const auto keeper = manifests_.find(partition); keeper != manifests_.end()) {
+    for (const Stretch& held : holdings.manifests) subtract(keeper->second, held);
+    if (!holdings.has_record || !keeper->second.empty() || !holdings.sums.empty())
+      keepers_without_record_.insert(partition);
+  }
   on_held();
 }
 
 void Refiller::on_held() {
-  if (awaited_ > 0 && --awaited_ == 0) send_batch();
+  if (awaited_ > 0 && --awaited_ == 0) keepers_without_record_.empty() ? send_batch() : send_records();
+}
+
+// First, since the other copies are of no use without.
+void Refiller::send_records() {
+  const Message message{incarnation_,
+                        message::Hold{.record = seal(encode(history_.run)), .pins = history_.pins()}};
+  awaited_ = keepers_without_record_.size();
+  for (const PartitionId keeper : std::exchange(keepers_without_record_, {})) send_(keeper, message);
 }
 
 void Refiller::send_batch() {
@@ -92,9 +117,10 @@ void Refiller::send_batch() {
         batch.emplace_back(history_.epochs[epoch], take_missing(segments_, epoch));
     for (const PartitionId part : parts) bytes += manifest.segments.at(part).bytes;
     for (const PartitionId keeper : take_missing(manifests_, epoch))
-      (*holds)[keeper].manifests.push_back(manifest);
+      (*holds)[keeper].manifests.push_back({manifest, kModel});
   }
   if (batch.empty()) {
+    checked_.merge(checking_);
     if (refilled_ > 0) on_done_(refilled_);
     return;
   }

@@ -1,9 +1,10 @@
-// Puts what was committed back in a second place after the disk that held it was lost, so that a later loss
-// of the output folder takes back no commit: each segment on some worker, and each manifest on both keepers.
+// Puts what was committed back in a second place after the disk that held it was lost or damaged, so that a
+// later loss of the output folder takes back no commit: each segment on some worker, and on both keepers each
+// manifest, the run's record and the files that it pins.
 //
 // It asks the assigned workers which stretches of epochs they hold, and sends them the rest from the output
-// folder, a batch at a time. No commit waits for that, and nothing that they hold is read or sent. So a
-// recovery takes no longer late in a run than early.
+// folder, a batch at a time. Each worker reads all its copies through once, and from then on goes by their
+// names. No commit waits for any of that. So a recovery takes no longer late in a run than early.
 #pragma once
 
 #include <functional>
@@ -38,6 +39,7 @@ class Refiller {
   // Stretches of epochs, by the partition whose segments they are or the keeper that lacks their manifests.
   using Missing = std::map<PartitionId, std::vector<Stretch>>;
 
+  void send_records();
   void send_batch();
 
   const History& history_;
@@ -51,7 +53,10 @@ class Refiller {
   size_t awaited_ = 0;  // answers
   Missing segments_;
   Missing manifests_;
+  std::set<PartitionId> keepers_without_record_;
   size_t refilled_ = 0;
+  std::set<WorkerId> checking_;
+  std::set<WorkerId> checked_;  // and made good
 };
 
 }  // namespace slowlight

@@ -1,5 +1,6 @@
 #include "cluster/protocol/worker.hpp"
 
+#include "base/model.hpp"
 #include "cluster/store/stored.hpp"
 #include "results/measurements.hpp"
 #include "results/segment.hpp"
@@ -27,16 +28,6 @@ void fetch(const RestoreSource& source, const PartName& name, FetchedCheckpoint&
   }
   if (unreachable) std::rethrow_exception(unreachable);
   throw BadCheckpoint("the checkpoint {}", problem);
-}
-
-void store_manifests(Disk& state, const RunFolder& folder, std::span<const Manifest> manifests) {
-  std::vector<Stretch> batches;
-  for (const Manifest& each : manifests) extend(batches, {each.incarnation, each.epoch, each.epoch + 1});
-  for (const Stretch& batch : batches) {
-    const auto some = manifests.first(batch.end - batch.first);
-    store_record(state, folder.manifests(batch), std::vector(some.begin(), some.end()));
-    manifests = manifests.subspan(some.size());
-  }
 }
 
 message::Trouble classify(const std::exception_ptr& error) {
@@ -197,8 +188,9 @@ void Worker::on(message::Assign& assign) {
   // No checkpoint ends epoch 0, so the name is free, and the incarnation's first prune covers it.
   auto restore = [this, fetched, held_bytes, folder = folder_,
                   scratch = folder_.pages({0, incarnation_}, partition_), id = assign.checkpoint,
-                  sources = assign.sources] {
+                  sources = assign.sources, tenancy = briefing_->tenancy] {
     folder.make(state_);
+    note_tenancy(state_, tenancy);
     if (!id) return;
     auto checkpoint = std::make_shared<FetchedCheckpoint>(state_, scratch, held_bytes);
     const auto reach = [this](const std::string& holder) {
@@ -268,29 +260,31 @@ void Worker::on(message::Keep& keep) {
   auto store = [this, keep = std::move(keep), folder = folder_] {
     session_->keep_files(keep.earlier);
     session_->keep_files(keep.manifest.pins);
-    if (!keep.record.empty()) store_file(state_, folder.record(), keep.record);
-    store_manifests(state_, folder, {&keep.manifest, 1});
+    if (!keep.record.empty()) keep_record(state_, folder, keep.record);
+    keep_manifests(state_, folder, std::array{ManifestCopy{keep.manifest, kModel}});
   };
   in_background(JobQueue::kFiles, std::move(store), [this, epoch] { reply(message::Kept{epoch}); });
 }
 
-void Worker::on(message::ListHoldings&) {
+void Worker::on(message::ListHoldings& list) {
   auto holdings = std::make_shared<message::Holdings>();
   in_background(
-      JobQueue::kBulk,
-      [this, holdings, folder = folder_] {
-        *holdings = {folder.list_segments(state_), folder.list_manifests(state_)};
+      JobQueue::kCopies,
+      [this, holdings, list, folder = folder_] {
+        *holdings = list.checks ? check_holdings(state_, folder, stopping_) : list_holdings(state_, folder);
       },
       [this, holdings] { reply(std::move(*holdings)); });
 }
 
 void Worker::on(message::Hold& hold) {
   auto store = [this, hold = std::move(hold), folder = folder_] {
+    session_->keep_files(hold.pins);
+    if (!hold.record.empty()) keep_record(state_, folder, hold.record);
     for (const auto& [id, partition, bytes] : hold.segments)
-      store_file(state_, folder.segment(id.epoch, id.incarnation, partition), bytes);
-    store_manifests(state_, folder, hold.manifests);
+      mend_file(state_, folder.segment(id.epoch, id.incarnation, partition), bytes);
+    keep_manifests(state_, folder, hold.manifests);
   };
-  in_background(JobQueue::kBulk, std::move(store), [this] { reply(message::Held{}); });
+  in_background(JobQueue::kCopies, std::move(store), [this] { reply(message::Held{}); });
 }
 
 // What cannot be removed now is tried again at the next checkpoint.

@@ -1,36 +1,62 @@
-// What an output folder held when a coordinator opened it, so that a run that is refused can leave it so.
+// What a coordinator has added to an output folder, so that a run that is refused can take that away again.
+//
+// It goes by what this process wrote, and by the folders that it holds open. If anything else has been at
+// work in the ledger, such as a backup that is being put back, it takes away nothing.
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <vector>
 
-#include "base/file.hpp"
+#include "cluster/store/local_disk.hpp"
 
 namespace slowlight {
 
+// In an output folder.
+inline constexpr const char* kLockPath = "committed/lock";
+inline constexpr const char* kStartingFile = ".starting";  // until a new run's record is stored
+
+// Any thread may use it.
 class FolderMark {
  public:
-  // Before anything is made. `logs` are the files in the folder that may be appended to.
-  FolderMark(Path folder, std::vector<std::string> logs);
+  // Once the ledger is locked. `made` are the paths in the folder that locking it made, with "" for the
+  // folder. `logs` are the files that may be appended to.
+  FolderMark(const Path& folder, LocalDisk& ledger, std::set<std::string> made,
+             const std::vector<std::string>& logs);
 
-  // Once the ledger is locked, and whenever what it holds is to stay.
-  void note_ledger();
+  // A file or folder in the ledger.
+  void note_written(const std::string& name);
+  // From now on, new stored files are this process's.
+  void note_storing_files();
+  // What appears in the folder itself during `action` is this process's.
+  void note_results_of(const std::function<void()>& action);
 
-  // Takes away what has been added. Does nothing if the ledger was never noted.
-  void restore() const;
+  // Something has been committed, so all stays.
+  void keep_all();
+
+  void restore();
 
  private:
-  std::set<Path> ledger_entries() const;
+  using Stamp = std::tuple<ino_t, off_t, time_t, long>;
+  using Made = std::map<std::string, Stamp>;
 
-  Path folder_;
-  bool existed_;
-  bool was_empty_;
-  bool had_ledger_;
-  bool is_noted_ = false;
-  std::set<Path> ledger_;
-  std::map<std::string, std::optional<uint64_t>> log_bytes_;
+  static std::optional<Stamp> stamp_of(const LocalDisk& disk, const std::string& name);
+  bool is_ours_alone();
+
+  LocalDisk folder_;
+  LocalDisk& ledger_;
+  std::set<std::string> made_by_lock_;
+  std::set<std::string> ledger_before_;
+  bool had_summary_;
+  std::map<std::string, std::optional<off_t>> log_bytes_;
+
+  std::mutex mutex_;  // guards the rest
+  bool keeps_all_ = false;
+  Made in_ledger_;
+  Made results_;
+  std::optional<std::vector<std::string>> files_before_;
 };
 
 }  // namespace slowlight

@@ -17,9 +17,23 @@ constexpr size_t kReserveBytes = 64 << 10;
 
 constexpr int kMendingsMax = 3;
 
+// A full disk or a power cut may have left half a line. Returns the new size.
+off_t cut_to_whole_lines(const Fd& file) {
+  const off_t bytes = or_throw(lseek(file.get(), 0, SEEK_END), "read a log");
+  off_t whole = bytes;
+  for (char last = 0; whole > 0; --whole) {
+    or_throw(pread(file.get(), &last, 1, whole - 1), "read a log");
+    if (last == '\n') break;
+  }
+  if (whole < bytes) or_throw(ftruncate(file.get(), whole), "shorten a log");
+  return whole;
+}
+
 }  // namespace
 
 void OutputFolder::undo() {
+  std::error_code ignored;
+  if (has_roster_ && ledger_->is_in_place()) fs::remove(path_ / kRosterFile, ignored);
   if (mark_) mark_->restore();
 }
 
@@ -28,8 +42,10 @@ bool OutputFolder::can_derive(const History& history) const {
 }
 
 History OutputFolder::tidy_ledger() {
+  check_in_place();
   auto history = load_manifests(*ledger_);
-  if (!history) throw Error("{}/{} was damaged during the run", path_.string(), kLedgerFolder);
+  if (!history || history->run.id != run_)
+    throw Error("{}/{} was damaged during the run", path_.string(), kLedgerFolder);
   // A run that was rebuilt from the workers' copies may since have read other files than the one whose
   // results these are.
   if (const auto shown = Identity::of_folder(path_)) {
@@ -41,21 +57,35 @@ History OutputFolder::tidy_ledger() {
   return std::move(*history);
 }
 
-void OutputFolder::derive(const History& history) {
+void OutputFolder::derive(const History& history, uint32_t recoveries) {
+  check_in_place();
   if (std::exchange(has_begun_, true)) return;
+  recoveries_ = std::max(recoveries, shown_.recoveries);
+  fs::remove(path_ / kStartingFile);
   fs::remove_all(path_ / "crash");
   ledger_->remove(kReserveFile);
   ledger_->append(kReserveFile, Bytes(kReserveBytes, '\0'));
-  start_afresh(history);
-  if (backlog_.empty()) publish_summary(state_);
+  if (!history.epochs.empty()) mark_->keep_all();
+  mark_->note_results_of([&] {
+    start_afresh(history);
+    if (backlog_.empty()) publish_summary(state_);
+  });
+}
+
+void OutputFolder::close() {
+  has_begun_ = is_torn_ = false;
+  writer_.reset();
+  backlog_.clear();
 }
 
 void OutputFolder::publish_summary(RunState state) {
+  check_in_place();
   if (std::exchange(identity_is_stale_, false)) {
     const Identity identity = Identity::of(inputs_, history_);
     replace_file_durably(path_ / kIdentityFile, identity.json());
     identity_ = identity.hash();
   }
+  state.recoveries = std::max(state.recoveries, recoveries_);
   state.identity = identity_;
   state.model = model_of(inputs_, history_);
   writer_->publish(state);
@@ -67,7 +97,9 @@ void OutputFolder::start_afresh(const History& history) {
   identity_is_stale_ = true;
   epochs_written_ = 0;
   backlog_.assign(history.epochs.begin(), history.epochs.end());
+  is_torn_ = true;
   writer_.emplace(path_, inputs_.experiment, inputs_.description);
+  is_torn_ = false;
 }
 
 bool OutputFolder::catch_up() {
@@ -137,7 +169,9 @@ void OutputFolder::check_in_place() const {
 
 void OutputFolder::add_epoch(const Manifest& manifest, const Segment& epoch) {
   check_in_place();
+  is_torn_ = true;
   writer_->add_epoch(epoch, manifest.timing);
+  is_torn_ = false;
   ++epochs_written_;
   state_ = {.wall_s = manifest.spent.wall_s,
             .setup_s = manifest.spent.setup_s,
@@ -149,6 +183,7 @@ void OutputFolder::add_epoch(const Manifest& manifest, const Segment& epoch) {
 }
 
 void OutputFolder::publish(const Manifest& manifest, std::span<const Bytes> segments) {
+  mark_->keep_all();
   if (!has_begun_) return;
   if (!writer_) throw Error("the results could not be started");
   check_in_place();
@@ -160,7 +195,7 @@ void OutputFolder::publish(const Manifest& manifest, std::span<const Bytes> segm
 
 void OutputFolder::record_crash(const supervisor::HostFailure& failure, const Segment& epoch,
                                 const Pins& pins) {
-  if (!has_begun_) derive(tidy_ledger());
+  if (!has_begun_) derive(tidy_ledger(), 0);
   make_whole();
   const Path crash = path_ / "crash";
   const std::string host = fmt::format("h{}", failure.host);
@@ -186,13 +221,14 @@ void OutputFolder::record_crash(const supervisor::HostFailure& failure, const Se
   sync_tree(crash);
 }
 
-void OutputFolder::write_roster(const Roster& roster) const {
+void OutputFolder::write_roster(const Roster& roster) {
   check_in_place();
   const Path passing = path_ / (std::string(kRosterFile) + ".part");
   const Fd file(
-      or_throw(open(passing.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "write the roster"));
+      or_throw(::open(passing.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "write the roster"));
   write_all(file, seal(encode(roster)), passing);
   fs::rename(passing, path_ / kRosterFile);
+  has_roster_ = true;
 }
 
 void OutputFolder::remove_roster() const {
@@ -202,40 +238,76 @@ void OutputFolder::remove_roster() const {
 
 void OutputFolder::log(std::string_view name, std::string_view header, std::string_view lines) const {
   check_in_place();
-  const bool is_new = !fs::exists(path_ / name);
-  const Fd file = open_file(path_ / name, O_WRONLY | O_CREAT | O_APPEND);
-  write_all(file, std::string(is_new ? header : "").append(lines), path_ / name);
+  const Fd file = open_file(path_ / name, O_RDWR | O_CREAT | O_APPEND);
+  const off_t bytes = cut_to_whole_lines(file);
+  try {
+    write_all(file, std::string(bytes == 0 ? header : "").append(lines), path_ / name);
+  } catch (const Error&) {
+    or_throw(ftruncate(file.get(), bytes), "shorten a log");
+    throw;
+  }
   fdatasync(file.get());
+}
+
+void OutputFolder::finish() {
+  if (is_torn_) throw Error("the results could not be written");
+  make_whole();
+  writer_->finish();
+}
+
+// A write has failed half-way, most likely for lack of room. Starting afresh frees all that the results took,
+// and what fitted before is tried first.
+void OutputFolder::finish_with_fewer_epochs() {
+  History history = history_;
+  for (size_t epochs = epochs_written_, step = 1;;
+       epochs -= std::min(epochs, std::exchange(step, 2 * step))) {
+    check_in_place();
+    history.epochs.resize(epochs);
+    try {
+      start_afresh(history);
+      for (const Manifest& manifest : std::exchange(backlog_, {}))
+        add_epoch(manifest, load_epoch(*ledger_, manifest));
+      return writer_->finish();
+    } catch (const std::exception&) {
+      if (epochs == 0) throw;
+      epochs = std::min(epochs, epochs_written_ + step);
+    }
+  }
 }
 
 std::string OutputFolder::conclude(RunState state) {
   const WallDuration start = wall_now();
   check_in_place();
-  if (!has_begun_) {
-    if (shown_.is_running) restate_summary(path_, RunState::Status::kAborted, state.reason);
-    return "";
-  }
+  if (!has_begun_) return "";  // and the summary is as true as it was
   ledger_->remove(kReserveFile);
+  if (state.partitions == 0) {  // no workers were needed, or none came
+    state.partitions = state_.partitions;
+    state.lookahead = state_.lookahead;
+    state.skew_bound = state_.skew_bound;
+  }
+  std::exception_ptr failure;
   try {
-    if (!writer_) throw Error("{}", state.reason);
-    make_whole();
-    if (state.status == RunState::Status::kComplete && epochs_written_ != history_.epochs.size())
-      throw Error("the results could not be written");
-    if (state.partitions == 0) {  // no workers were needed, or none came
-      state.partitions = state_.partitions;
-      state.lookahead = state_.lookahead;
-      state.skew_bound = state_.skew_bound;
+    try {
+      finish();
+      if (state.status == RunState::Status::kComplete && epochs_written_ != history_.epochs.size())
+        throw Error("the results could not be written");
+      remove_strays(*ledger_, history_);
+    } catch (const std::exception& error) {
+      failure = std::current_exception();
+      if (std::exchange(state.status, RunState::Status::kAborted) == RunState::Status::kComplete)
+        state.reason = error.what();
+      finish_with_fewer_epochs();
     }
-    writer_->finish();
-    remove_strays(*ledger_, history_);
     state.wall_s = shown_.final_wall_s.value_or(state.wall_s + to_seconds(wall_now() - start));
     publish_summary(state);
-    return state.status == RunState::Status::kComplete ? writer_->closing_table() : writer_->remarks();
   } catch (const std::exception& error) {
+    check_in_place();
     restate_summary(path_, RunState::Status::kAborted,
                     state.status == RunState::Status::kAborted ? state.reason : error.what());
     throw;
   }
+  if (failure) std::rethrow_exception(failure);
+  return state.status == RunState::Status::kComplete ? writer_->closing_table() : writer_->remarks();
 }
 
 }  // namespace slowlight

@@ -40,12 +40,15 @@ class OutputFolder {
 
   History create(LoadedExperiment loaded, std::vector<std::string> hidden);
 
-  // Nothing if the folder is gone, or its record of the run is.
-  std::optional<History> reopen(const Job& job, const std::vector<std::string>& hidden);
+  // Only takes the lock. Returns whether the folder has the run's record.
+  bool reopen();
 
-  // Then: rebuilds it from the workers' state folders. Nothing if they lack a part, and `more_may_come`.
-  std::optional<History> salvage_from(std::span<ReadableDisk* const> workers, bool more_may_come,
-                                      const Job& job, const std::vector<std::string>& hidden);
+  // Then, as for Rebuilder::Folder. A history may be opened again after close().
+  Disk& ledger_in_place();
+  RunRecord recognize(std::span<ReadableDisk* const> workers);
+  void open(History& history, std::span<ReadableDisk* const> workers, bool may_wait, const Job& job,
+            const std::vector<std::string>& hidden);
+  void close();
 
   // Takes away what was added, after a run was refused.
   void undo();
@@ -55,9 +58,13 @@ class OutputFolder {
   const Path& path() const { return path_; }
   LocalDisk& ledger() { return *ledger_; }
   LocalDisk& copies() { return *copies_; }  // the same folder, for checkpoints, which must not fill its disk
-  const std::shared_ptr<FileStore>& files() { return files_; }  // unless the run was complete already
+  const std::shared_ptr<FileStore>& files() { return files_; }
   const Shown& shown() const { return shown_; }
   uint32_t model() const { return model_; }  // of the epochs that it held
+  // Whether the folder in which the run was launched is another, and still needs the workers' state.
+  bool shares_state() const { return shares_state_; }
+  // Of a complete run: a stored file that could not be mended. Its results can do without.
+  const std::string& beyond_repair() const { return beyond_repair_; }
   const RunInputs& inputs() const { return inputs_; }
   const Experiment& experiment() const { return inputs_.experiment; }
 
@@ -68,7 +75,7 @@ class OutputFolder {
   History tidy_ledger();
   // Starts the derived files afresh from that, once. They then lag behind the commits, which need not wait
   // for them. Until then the folder's results are left alone.
-  void derive(const History& history);
+  void derive(const History& history, uint32_t recoveries);
   // Writes the oldest epoch that they lack. Returns whether there are more.
   bool catch_up();
 
@@ -76,7 +83,7 @@ class OutputFolder {
   void record_crash(const supervisor::HostFailure& failure, const Segment& epoch, const Pins& pins);
 
   // These may be called beside the others.
-  void write_roster(const Roster& roster) const;
+  void write_roster(const Roster& roster);
   void remove_roster() const;
   void log(std::string_view name, std::string_view header, std::string_view lines) const;
 
@@ -84,14 +91,14 @@ class OutputFolder {
   std::string conclude(RunState state);
 
  private:
-  void lock();
+  void lock(bool for_new_run);
   std::map<std::string, std::string> hash_programs(const std::map<std::string, std::string>& recorded);
-  void adopt(History& history, std::span<ReadableDisk* const> workers, const Job& job,
-             const std::vector<std::string>& hidden);
   void publish_summary(RunState state);
   void start_afresh(const History& history);
   void write(const Manifest& manifest, const Segment& epoch);
   void make_whole();
+  void finish();
+  void finish_with_fewer_epochs();
   // Derives all files again if something else has changed one. Returns whether it did.
   bool mend();
   void add_epoch(const Manifest& manifest, const Segment& epoch);
@@ -99,9 +106,13 @@ class OutputFolder {
 
   Path path_;
   std::function<void(const std::string&)> notify_;
-  std::optional<FolderMark> mark_;
   std::optional<LocalDisk> ledger_;
   std::optional<LocalDisk> copies_;
+  std::optional<FolderMark> mark_;
+  std::atomic<bool> has_roster_ = false;
+  RunId run_ = 0;
+  std::string beyond_repair_;
+  bool shares_state_ = false;
   RunInputs inputs_;
   uint32_t model_ = kModel;
   bool has_told_of_polling_ = false;
@@ -110,7 +121,9 @@ class OutputFolder {
 
   bool has_begun_ = false;  // to derive
   std::optional<ResultWriter> writer_;
-  History history_;  // as committed, without the record's inputs
+  bool is_torn_ = false;     // it failed half-way through something
+  uint32_t recoveries_ = 0;  // when it began
+  History history_;          // as committed, without the record's inputs
   std::string identity_;
   bool identity_is_stale_ = true;
   size_t epochs_written_ = 0;

@@ -4,9 +4,10 @@
 
 #include "cluster/inputs/model_1_inputs.hpp"
 #include "cluster/monitor/machine_facts.hpp"
+#include "cluster/protocol/rebuilder.hpp"
 #include "cluster/run/output_folder.hpp"
 #include "cluster/store/ledger.hpp"
-#include "cluster/store/salvage.hpp"
+#include "cluster/store/lost_run.hpp"
 #include "cluster/store/stored.hpp"
 #include "sync/pacing/cost_table.hpp"
 
@@ -23,10 +24,8 @@ std::optional<Bytes> find_blob(std::span<ReadableDisk* const> workers, RunId run
   return std::nullopt;
 }
 
-// Tells the run that a folder without a record held, by the best evidence that is left in it.
-std::function<bool(const History&)> recognizer(const Path& folder, ReadableDisk& ledger) {
-  if (const auto first = load_manifest(ledger, 0))
-    return [id = first->previous](const History& copy) { return copy.run.id == id; };
+// Tells the run whose results a folder has. Empty if it has none.
+std::function<bool(const History&)> recognizer(const Path& folder) {
   if (const auto held = Identity::of_folder(folder)) {
     return [held = *held](const History& copy) {
       const Identity identity = Identity::of(decode_inputs(copy.run.inputs), copy);
@@ -41,7 +40,34 @@ std::function<bool(const History&)> recognizer(const Path& folder, ReadableDisk&
              read_file(folder / "experiment.yaml") == inputs.description;
     };
   }
-  return [name = folder.filename()](const History& copy) { return Path(copy.run.output).filename() == name; };
+  return {};
+}
+
+// What cannot be looked into is not known to hold it.
+bool holds_run(RunId run, const std::string& folder) try {
+  LocalDisk ledger(Path(folder) / kLedgerFolder);
+  const auto record = load_run(ledger);
+  return record && record->id == run;
+} catch (const Error&) {
+  return false;
+}
+
+bool is_complete_in(const Path& folder) {
+  const auto summary = nlohmann::json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
+  return summary.is_object() && summary.value("status", "") == "complete";
+}
+
+// All that a coordinator leaves which is killed before it has a run's record.
+bool holds_nothing(const Path& folder) {
+  if (!fs::is_directory(folder)) return false;
+  LocalDisk disk(folder);
+  const std::vector<std::string> names = disk.list("");
+  const bool was_starting = std::ranges::count(names, kStartingFile) > 0;
+  const auto is_left = [](const std::string& name) { return name == kLedgerFolder || name == kStartingFile; };
+  return std::ranges::all_of(names, is_left) &&
+         std::ranges::all_of(disk.list(kLedgerFolder), [&](const std::string& name) {
+           return name == "lock" || (was_starting && name != kRunFile && !std::isdigit(name[0]));
+         });
 }
 
 // Both dates can only be too late: a file's once it is copied or rebuilt, an epoch's once it is run again.
@@ -57,31 +83,45 @@ std::chrono::system_clock::time_point date_of_last_commit(LocalDisk& ledger, con
 
 }  // namespace
 
-void OutputFolder::lock() {
-  const bool is_new = !fs::exists(path_);
-  mark_.emplace(path_, std::vector<std::string>{kEventLog, std::string(pacing::kCostTableName)});
+void OutputFolder::lock(bool for_new_run) {
+  std::set<std::string> made;
   std::error_code error;
-  fs::create_directories(path_ / kLedgerFolder, error);
+  if (fs::create_directories(path_, error)) made.insert("");
+  if (!error && for_new_run && !fs::exists(path_ / kStartingFile)) {
+    if (std::ofstream(path_ / kStartingFile)) made.insert(kStartingFile);
+  }
+  if (!error && fs::create_directory(path_ / kLedgerFolder, error)) made.insert(kLedgerFolder);
   if (error) throw InputError("cannot make the folder {}: {}", path_.string(), error.message());
+  if (!fs::exists(path_ / kLockPath)) made.insert(kLockPath);
   if (!ledger_.emplace(path_ / kLedgerFolder).try_lock()) {
     ledger_.reset();
+    if (made.contains(kStartingFile) && !made.contains(kLedgerFolder)) fs::remove(path_ / kStartingFile);
     throw InputError("another coordinator is working on {}. Stop it first; `slowlight status` shows its run.",
                      path_.string());
   }
   copies_.emplace(ledger_->path(), kRoomForResults);
-  mark_->note_ledger();
+  mark_.emplace(path_, *ledger_, made,
+                std::vector<std::string>{kEventLog, std::string(pacing::kCostTableName)});
+  ledger_->on_written = copies_->on_written = [this](const std::string& name) { mark_->note_written(name); };
   LocalDisk(path_).sync("");
-  if (is_new) LocalDisk(path_.parent_path()).sync("");
+  if (made.contains("")) LocalDisk(path_.parent_path()).sync("");
 }
 
 History OutputFolder::create(LoadedExperiment loaded, std::vector<std::string> hidden) {
-  if (fs::exists(path_) && !(fs::is_directory(path_) && fs::is_empty(path_))) {
+  const auto require_room = [this] {
+    if (!fs::exists(path_) || holds_nothing(path_)) return;
     throw InputError(
         "{0} exists, and is never overwritten. Choose another with -o, remove it, or go on with "
         "`slowlight resume {0}`.",
         path_.string());
+  };
+  require_room();
+  lock(true);
+  require_room();  // another may have come and gone before the lock
+  for (const std::string& name : ledger_->list("")) {
+    if (name != "lock") ledger_->remove(name);
   }
-  lock();
+  mark_->note_storing_files();
   hidden.push_back(path_);
   inputs_.policy = loaded.policy(std::move(hidden));
   files_ = loaded.open_files(inputs_.policy, path_ / kLedgerFolder / kBlobFolder, notify_);
@@ -90,7 +130,10 @@ History OutputFolder::create(LoadedExperiment loaded, std::vector<std::string> h
   History history{.run = {random_word(), path_, inputs_.policy.launch_ns, encode_inputs(inputs_),
                           files_->take_new_pins()}};
   store_answers(ledger_->path(), loaded.answers, history.run.pins);
+  mark_->note_written(kAnswersFile);
   store_run(*ledger_, history.run);
+  run_ = history.run.id;
+  fs::remove(path_ / kStartingFile);
   return history;
 }
 
@@ -110,45 +153,50 @@ std::map<std::string, std::string> OutputFolder::hash_programs(
   return hashes;
 }
 
-std::optional<History> OutputFolder::reopen(const Job& job, const std::vector<std::string>& hidden) {
+bool OutputFolder::reopen() {
+  if (fs::exists(path_ / kStartingFile) && holds_nothing(path_)) {
+    throw InputError(
+        "{} holds no run, since its `slowlight run` has not got as far as storing one. If that was killed, "
+        "repeat it.",
+        path_.string());
+  }
   if (fs::exists(path_) && !fs::exists(path_ / kLedgerFolder) && !fs::is_empty(path_) &&
       !fs::exists(path_ / "summary.json")) {
     throw InputError("{} holds no run. Give the folder that `slowlight run -o` was given.", path_.string());
   }
-  lock();
-  auto history = survey_history(*ledger_);
-  if (history) adopt(*history, {}, job, hidden);
-  return history;
+  lock(false);
+  return load_run(*ledger_).has_value();
 }
 
-std::optional<History> OutputFolder::salvage_from(std::span<ReadableDisk* const> workers, bool more_may_come,
-                                                  const Job& job, const std::vector<std::string>& hidden) {
-  const auto run = find_run(workers, path_, recognizer(path_, *ledger_));
-  if (!run && fs::exists(path_ / "summary.json")) {
-    throw InputError(
+Disk& OutputFolder::ledger_in_place() {
+  check_in_place();
+  return *ledger_;
+}
+
+RunRecord OutputFolder::recognize(std::span<ReadableDisk* const> workers) {
+  const auto first = load_manifest(*ledger_, 0);
+  auto found = find_run(
+      workers, {path_, first ? std::optional(first->previous) : std::nullopt, recognizer(path_), holds_run});
+  if (found.record) return std::move(*found.record);
+  if (fs::exists(path_ / "summary.json")) {
+    throw Rebuilder::Lacking(
         "{0}/{1} is lost or damaged, and no worker holds a copy of that same run, so its results are left as "
-        "they "
-        "are. Start the workers with the --state folders that they had, or run {0}/experiment.yaml into a "
+        "they are.{2} Start the workers with the --state folders that they had, or run {0}/experiment.yaml "
+        "into a "
         "new folder.",
-        path_.string(), kLedgerFolder);
+        path_.string(), kLedgerFolder, found.passed_over);
   }
-  if (!run) {
-    throw InputError(
-        "neither {} nor any worker holds that run. Start the workers with the --state folders that "
-        "they had, and give the output folder the name that it had.",
-        path_.string());
-  }
-  const size_t lost = salvage(workers, *run, *ledger_, more_may_come);
-  if (lost > 0 && more_may_come) return std::nullopt;
-  History history = survey_history(*ledger_).value();
-  notify_(fmt::format("took {} epochs from the workers' copies of {}", history.epochs.size(), run->output));
-  if (lost > 0) notify_(fmt::format("{} more lack some worker's part, and are run again", lost));
-  adopt(history, workers, job, hidden);
-  return history;
+  throw Rebuilder::Lacking(
+      "neither {} nor any worker holds that run.{} Start the workers with the --state folders that "
+      "they had, and give the output folder the name that it had.",
+      path_.string(), found.passed_over);
 }
 
-void OutputFolder::adopt(History& history, std::span<ReadableDisk* const> workers, const Job& job,
-                         const std::vector<std::string>& hidden) {
+void OutputFolder::open(History& history, std::span<ReadableDisk* const> workers, bool may_wait,
+                        const Job& job, const std::vector<std::string>& hidden) {
+  run_ = history.run.id;
+  shares_state_ = history.run.output != path_ && holds_run(run_, history.run.output) &&
+                  !is_complete_in(history.run.output);
   inputs_ = decode_inputs(history.run.inputs);
   model_ = model_of(inputs_, history);
   const auto summary = nlohmann::json::parse(std::ifstream(path_ / "summary.json"), nullptr, false);
@@ -158,16 +206,12 @@ void OutputFolder::adopt(History& history, std::span<ReadableDisk* const> worker
     if (history.is_complete() && summary.value("status", "") == "complete")
       shown_.final_wall_s = summary.value("wall_s", 0.0);
   }
-  if (history.is_complete() && job.repeats.empty()) {
-    if (auto& traffic = inputs_.experiment.traffic) traffic->has_model_2_figures = model_ <= 2;
-    if (model_ == 1) list_flows_as_model_1(inputs_.experiment);
-    return;
-  }
-
-  if (model_ != kModel && !can_derive(history))
+  const bool is_over = history.is_complete() && job.repeats.empty();
+  if (!is_over && model_ != kModel && !can_derive(history))
     throw InputError("{}", explain_changed_model(job.output, model_,
                                                  "an epoch is damaged, so the two cannot be compared"));
 
+  mark_->note_storing_files();
   shown_.last_commit =
       job.repeats.empty() ? date_of_last_commit(*ledger_, history) : std::chrono::system_clock::now();
   const auto today = job.load ? std::optional(job.load()) : std::nullopt;
@@ -177,15 +221,35 @@ void OutputFolder::adopt(History& history, std::span<ReadableDisk* const> worker
   policy.hidden.push_back(path_);
   files_ = std::make_unique<FileStore>(policy, path_ / kLedgerFolder / kBlobFolder, history.pins(),
                                        today ? today->originals : nullptr);
-  files_->recover_blobs([&](BlobId blob) { return find_blob(workers, history.run.id, blob); });
+  bool is_lacking = false;
+  try {
+    files_->recover_blobs([&](BlobId blob) {
+      auto copy = find_blob(workers, run_, blob);
+      is_lacking = !copy;
+      return copy;
+    });
+  } catch (const Error& error) {
+    if (is_lacking && (may_wait || !is_over)) throw Rebuilder::Lacking("{}", error.what());
+    if (!is_over) throw;
+    beyond_repair_ = error.what();
+  }
+  if (is_over) {
+    if (auto& traffic = inputs_.experiment.traffic) traffic->has_model_2_figures = model_ <= 2;
+    if (model_ == 1) list_flows_as_model_1(inputs_.experiment);
+    return;
+  }
   if (today && !today->stored) files_->forget(unasked_precautions(history));
 
   if (!history.unproven.empty()) {
     notify_(fmt::format(
-        "epoch {} is damaged on disk, and is run again{}. The sound epochs after it are kept, and compared",
+        "epoch {} is damaged on disk, and is run again{} unless a worker has a copy. The sound epochs after "
+        "it are kept, and compared",
         *history.unproven.begin(),
         history.unproven.size() > 1 ? fmt::format(" with {} more", history.unproven.size() - 1) : ""));
   }
+  if (to_ns(history.end()) < shown_.virtual_ns)
+    notify_(fmt::format("{}/ has lost its last epochs, which are run again unless a worker has a copy",
+                        kLedgerFolder));
   if (model_ == kModel) return;
   if (history.epochs.empty()) return commit_replacements(*ledger_, 0, {});
   notify_(

@@ -3,8 +3,6 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
-#include <set>
-
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/monitor/status.hpp"
 #include "cluster/net/peer_service.hpp"
@@ -16,20 +14,6 @@ namespace {
 using Phase = Coordinator::Phase;
 using Status = Outcome::Status;
 
-// Those that join first may be spares, or have left the run early, and nothing in the shorter history of such
-// a worker shows that there is a longer one. So all get time to join before a lost output folder is rebuilt,
-// and more if the copies lack a part.
-constexpr WallDuration kJoiningPatience = 3s, kLatecomerPatience = kJoiningPatience + 10s;
-
-std::vector<std::string> one_address_for_each_disk(const std::vector<MachineInfo>& machines) {
-  std::set<DiskId> disks;
-  std::vector<std::string> addresses;
-  for (const MachineInfo& machine : machines) {
-    if (disks.insert(machine.disk).second) addresses.push_back(machine.address);
-  }
-  return addresses;
-}
-
 }  // namespace
 
 Run::Run(Surroundings surroundings, Job job)
@@ -40,38 +24,40 @@ Run::Run(Surroundings surroundings, Job job)
           job_.output,
           [this](const std::string& text) { asio::post(surroundings_.io, [this, text] { notify(text); }); }),
       executor_(surroundings_.io) {
-  open([this]() -> std::optional<History> {
-    if (!job_.resumes) return folder_.create(job_.load(), surroundings_.hidden);
-    auto history = folder_.reopen(job_, surroundings_.hidden);
-    if (history || surroundings_.state_outlasts_output) return history;
+  auto history = std::make_shared<History>();
+  auto has_record = std::make_shared<bool>();
+  auto work = [this, history, has_record] {
+    if (!job_.resumes) {
+      *history = folder_.create(job_.load(), surroundings_.hidden);
+      return prepare();
+    }
+    if ((*has_record = folder_.reopen()) || surroundings_.state_outlasts_output) return;
     throw InputError(
         "{} holds no run. If it was lost, name the workers' state folders with --state, --machines or "
         "--listen, and it is rebuilt from their copies.",
         job_.output.string());
+  };
+  executor_.run(JobQueue::kCommit, std::move(work), [this, history, has_record](const JobResult& result) {
+    if (result.error) return refuse(early_end_.value_or(Outcome{Status::kRefused, describe(result.error)}));
+    if (!job_.resumes) return void(begin(std::move(*history)));
+    if (early_end_) return refuse(*early_end_);
+    stage_ = Stage::kAwaitingCopies;
+    if (!*has_record)
+      notify(fmt::format("{} holds no run; looking for the workers' copies", job_.output.string()));
+    rebuilder_.emplace(surroundings_.policy, surroundings_.pool, executor_,
+                       static_cast<Rebuilder::Folder&>(*this), static_cast<Rebuilder::Listener&>(*this));
   });
 }
 
-void Run::open(std::function<std::optional<History>()> work) {
-  stage_ = Stage::kOpening;
-  auto history = std::make_shared<std::optional<History>>();
-  auto prepare = [this, history, work = std::move(work)] {
-    if (!(*history = work())) return;
-    divider_.emplace(folder_.experiment());
-    flows_.emplace(folder_.inputs(), folder_.path());
-    folder_.write_roster({.state = job_.resumes ? "recovering" : "starting"});
-  };
-  executor_.run(JobQueue::kCommit, std::move(prepare), [this, history](const JobResult& result) {
-    if (result.error) return refuse(early_end_.value_or(Outcome{Status::kRefused, describe(result.error)}));
-    if (*history) return begin(std::move(**history));
-    stage_ = Stage::kAwaitingCopies;
-    if (workers_asked_ == 0) {
-      std::fprintf(stderr, "slowlight: %s holds no run; looking for the workers' copies\n",
-                   job_.output.c_str());
-    } else {
-      std::fprintf(stderr, "slowlight: the copies of %zu workers lack a part; waiting for more to join\n",
-                   workers_asked_);
-    }
-  });
+void Run::prepare() {
+  divider_.emplace(folder_.experiment());
+  flows_.emplace(folder_.inputs(), folder_.path());
+  folder_.write_roster({.state = job_.resumes ? "recovering" : "starting"});
+}
+
+void Run::open(History& history, std::span<ReadableDisk* const> workers, bool may_wait) {
+  folder_.open(history, workers, may_wait, job_, surroundings_.hidden);
+  prepare();
 }
 
 void Run::refuse(Outcome outcome) {
@@ -79,38 +65,41 @@ void Run::refuse(Outcome outcome) {
   outcome_ = std::move(outcome);
 }
 
-void Run::salvage_if_gathered(WallDuration elapsed) {
-  if (early_end_) return refuse(*early_end_);
-  if (surroundings_.pool.size() < job_.workers) {
-    if ((waited_ += elapsed) < surroundings_.policy.join_timeout) return;
-    return refuse({Status::kRefused,
-                   fmt::format("only {} of {} workers joined", surroundings_.pool.size(), job_.workers)});
+bool Run::halt() {
+  if (std::exchange(stage_, Stage::kHalting) != Stage::kHalting) {
+    if (coordinator_->has_run())
+      notify("a worker has joined with more of the run than the output folder has");
+    for (const auto& [worker, member] : coordinator_->workers().members())
+      lent_[worker] = member.machine.threads;
+    coordinator_->end({Status::kAborted, "the workers hold more of the run"});
   }
-  if ((awaited_latecomers_ += elapsed) < kJoiningPatience) return;
-  const bool more_may_come = awaited_latecomers_ < kLatecomerPatience;
-  if (more_may_come && surroundings_.pool.size() == workers_asked_) return;
-  workers_asked_ = surroundings_.pool.size();
-  open([this, more_may_come, addresses = one_address_for_each_disk(surroundings_.pool.machines())] {
-    std::deque<RemoteDisk> disks;
-    std::vector<ReadableDisk*> workers;
-    workers.reserve(addresses.size());
-    for (const std::string& address : addresses) {
-      workers.push_back(&disks.emplace_back(address, surroundings_.token,
-                                            surroundings_.policy.failure_timeout, cancelled_));
-    }
-    return folder_.salvage_from(workers, more_may_come, job_, surroundings_.hidden);
-  });
+  if (coordinator_->phase() != Phase::kEnded || is_writing_) return false;
+  if (coordinator_->has_run()) launched_ = wall_now();
+  coordinator_.reset();
+  folder_.close();
+  has_begun_results_ = false;
+  has_halted_ = true;
+  roster_key_ = {};
+  stage_ = Stage::kAwaitingCopies;
+  return true;
 }
 
-void Run::begin(History history) {
+void Run::fail(Outcome outcome) {
+  verdict_ = outcome;
+  end(std::move(outcome));
+}
+
+const History& Run::begin(History history) {
   stage_ = Stage::kRunning;
-  watch_.emplace(surroundings_.io, folder_.ledger());
+  was_complete_ = history.is_complete();
+  if (!watch_) watch_.emplace(surroundings_.io, folder_.ledger());
 
   if (!job_.resumes) begin_results();
-  if (job_.resumes && !history.is_complete())
+  if (job_.resumes && !was_complete_ && !has_halted_)
     log_event(folder_.shown().is_running
                   ? "resumed; the last coordinator was lost while the run was under way"
                   : "resumed");
+  for (const std::string& text : std::exchange(unlogged_, {})) log_event(text);
   coordinator_.emplace(
       Coordinator::Settings{
           .policy = surroundings_.policy,
@@ -124,11 +113,19 @@ void Run::begin(History history) {
           .dilation = folder_.experiment().dilation,
           .nonce = static_cast<uint32_t>(random_word()),
           .status_secret = status_secret_,
+          .folder = folder_.path(),
+          .may_start = [this] { return !rebuilder_ || rebuilder_->may_start(); },
+          .may_forget =
+              [this] { return !rebuilder_ || (rebuilder_->all_answered() && !folder_.shares_state()); },
           .own_keeper = Keepers::Own{&folder_.copies(), boot_id(), !surroundings_.workers_are_local},
           .launched = launched_,
           .calendar = std::chrono::system_clock::now()},
       std::move(history), folder_.ledger(), surroundings_.pool, executor_, static_cast<RunServices&>(*this));
   if (early_end_) coordinator_->end(*early_end_);
+  for (const auto& [worker, threads] : std::exchange(lent_, {})) {
+    if (!surroundings_.alone && surroundings_.pool.has(worker)) coordinator_->take(worker, threads);
+  }
+  return coordinator_->history();
 }
 
 // The history is read between two commits. So its epochs are published before the results begin, to no
@@ -139,9 +136,10 @@ void Run::begin_results() {
   executor_.run(
       JobQueue::kCommit, [this, history] { *history = folder_.tidy_ledger(); },
       [this, history](const JobResult& result) {
-        write_results([this, history, error = result.error] {
+        write_results([this, history, error = result.error,
+                       recoveries = coordinator_ ? coordinator_->recoveries() : 0] {
           if (error) std::rethrow_exception(error);
-          folder_.derive(*history);
+          folder_.derive(*history, recoveries);
         });
       });
 }
@@ -172,8 +170,18 @@ void Run::write_results(std::function<void()> first) {
 }
 
 bool Run::wants_workers() const {
-  return stage_ == Stage::kAwaitingCopies ||
-         (stage_ == Stage::kRunning && coordinator_->phase() < Phase::kEnding);
+  if (stage_ == Stage::kAwaitingCopies) return rebuilder_->has_looked_at_folder();
+  return stage_ == Stage::kRunning && (coordinator_->phase() < Phase::kEnding || awaits_copies());
+}
+
+// The state of a run that has ended is compared and removed. Workers that are still waiting for its last
+// coordinator dial within the failure timeout, and any others keep theirs for the next `resume`, or `clean`.
+bool Run::awaits_copies() const {
+  if (!rebuilder_ || rebuilder_->is_stopped() || !coordinator_->outcome().ends_for_good()) return false;
+  return !rebuilder_->is_settled() ||
+         (was_complete_ && surroundings_.state_outlasts_output && latecomers() != Latecomers::kNone &&
+          surroundings_.pool.size() < job_.workers &&
+          complete_for_ < std::min(surroundings_.policy.failure_timeout, surroundings_.policy.join_timeout));
 }
 
 void Run::expect(uint32_t workers) {
@@ -182,20 +190,32 @@ void Run::expect(uint32_t workers) {
 }
 
 void Run::end(Outcome outcome) {
-  cancelled_ = true;
+  if (rebuilder_) rebuilder_->stop();
+  if (stage_ == Stage::kHalting) {
+    stage_ = Stage::kRunning;
+    verdict_ = outcome;
+  }
   if (coordinator_) return coordinator_->end(std::move(outcome));
   if (!early_end_) early_end_ = std::move(outcome);
 }
 
 void Run::tick(WallDuration elapsed) {
   if (outcome_) return;
-  if (stage_ == Stage::kAwaitingCopies) salvage_if_gathered(elapsed);
+  if (rebuilder_) rebuilder_->tick(elapsed);
+  if (stage_ == Stage::kAwaitingCopies && early_end_ && rebuilder_->is_quiet()) {
+    stage_ = Stage::kConcluding;
+    return leave(*early_end_);
+  }
   if (watch_) watch_disk(elapsed);
   if (stage_ != Stage::kRunning) return;
   coordinator_->tick(elapsed);
   watch_files();
   begin_results_if_due();
-  if (coordinator_->phase() == Phase::kEnded && !is_writing_) return conclude();
+  complete_for_ += elapsed;
+  if (coordinator_->phase() == Phase::kEnded && !awaits_copies()) {
+    if (rebuilder_) rebuilder_->stop();
+    if (!is_writing_ && (!rebuilder_ || rebuilder_->is_quiet())) return conclude();
+  }
   keep_roster();
   if (!job_.quiet && surroundings_.progress.is_due()) {
     surroundings_.progress.show(
@@ -260,7 +280,8 @@ void Run::notify(const std::string& text) {
   } else {
     std::fprintf(stderr, "slowlight: %s: %s\n", job_.output.c_str(), text.c_str());
   }
-  log_event(text);
+  // Until it has begun, the folder may not be ours.
+  stage_ == Stage::kAwaitingCopies && !has_halted_ ? unlogged_.push_back(text) : log_event(text);
 }
 
 void Run::log_event(const std::string& text) {
@@ -280,9 +301,17 @@ void Run::log(std::string_view name, std::string_view header, std::string lines)
 }
 
 void Run::leave(const Outcome& outcome) {
-  const auto tidy = [this, status = outcome.status, copies = RunFolder(coordinator_->history().run.id)] {
+  if (!coordinator_ && !has_halted_) return refuse(outcome);
+  const RunId run = coordinator_ ? coordinator_->history().run.id : 0;
+  const bool forgets = coordinator_ && outcome.ends_for_good();
+  // A resumed run may have left state on machines that it no longer has.
+  if (forgets && rebuilder_ && !folder_.shares_state()) {
+    for (const WorkerId worker : rebuilder_->answered())
+      surroundings_.pool.send(worker, {.body = message::Forget{run}});
+  }
+  const auto tidy = [this, forgets, run] {
     folder_.remove_roster();
-    if (status == Status::kComplete || status == Status::kFailed) folder_.copies().remove(copies.root());
+    if (forgets) folder_.copies().remove(RunFolder(run).root());
   };
   executor_.run(JobQueue::kBulk, tidy, [this, outcome](const JobResult&) {
     if (outcome.status == Status::kRefused) return refuse(outcome);
@@ -292,7 +321,10 @@ void Run::leave(const Outcome& outcome) {
 
 void Run::conclude() {
   stage_ = Stage::kConcluding;
-  Outcome outcome = coordinator_->outcome();
+  Outcome outcome = verdict_.value_or(coordinator_->outcome());
+  if (outcome.status == Status::kComplete && !folder_.beyond_repair().empty())
+    outcome = {Status::kFailed, folder_.beyond_repair() + " The results are whole, but cannot be replayed.",
+               true};
   if (outcome.status == Status::kRefused && coordinator_->history().is_of_another_model &&
       coordinator_->has_run())
     outcome.reason = explain_changed_model(job_.repeats.empty() ? job_.output : job_.repeats, folder_.model(),
@@ -302,9 +334,11 @@ void Run::conclude() {
   if (outcome.status != Status::kComplete) log_event("aborted: " + outcome.reason);
   const Spent spent = coordinator_->spent();
   const Division& division = coordinator_->division();
-  const bool complete = outcome.status == Status::kComplete;
+  // The results of a run that had ended stand, whatever else is amiss.
+  const bool complete =
+      outcome.status == Status::kComplete || (was_complete_ && outcome.status == Status::kFailed);
   const RunState state{.status = complete ? RunState::Status::kComplete : RunState::Status::kAborted,
-                       .reason = outcome.reason,
+                       .reason = complete ? *coordinator_->history().epochs.back().ending : outcome.reason,
                        .wall_s = spent.wall_s,
                        .setup_s = spent.setup_s,
                        .cpu_s = spent.cpu_s,

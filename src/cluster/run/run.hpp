@@ -10,6 +10,7 @@
 #include "cluster/monitor/disk_watch.hpp"
 #include "cluster/net/event_loop.hpp"
 #include "cluster/protocol/coordinator.hpp"
+#include "cluster/protocol/rebuilder.hpp"
 #include "cluster/run/divider.hpp"
 #include "cluster/run/file_calls.hpp"
 #include "cluster/run/job.hpp"
@@ -19,7 +20,7 @@
 
 namespace slowlight {
 
-class Run final : private RunServices {
+class Run final : private RunServices, private Rebuilder::Folder, private Rebuilder::Listener {
  public:
   // What the cluster lends to each of its runs.
   struct Surroundings {
@@ -32,6 +33,7 @@ class Run final : private RunServices {
     bool alone = true;                // no other run shares the pool
     bool state_outlasts_output = true;
     bool workers_are_local = false;
+    std::function<Latecomers()> latecomers;
   };
 
   Run(Surroundings surroundings, Job job);
@@ -42,19 +44,18 @@ class Run final : private RunServices {
 
   // The output folder is ours, and the run is not yet over.
   bool wants_workers() const;
-  bool has_run() const { return coordinator_ && coordinator_->has_run(); }
-  bool resumes() const { return job_.resumes; }
-  Coordinator* coordinator() { return coordinator_ ? &*coordinator_ : nullptr; }  // once the folder is open
+  bool has_run() const { return coordinator_ && stage_ != Stage::kHalting && coordinator_->has_run(); }
+  // Once the folder is open. There is none while it takes a longer history from the workers.
+  Coordinator* coordinator() { return coordinator_ && stage_ != Stage::kHalting ? &*coordinator_ : nullptr; }
 
   // Once it is set, the run may be destroyed.
   const std::optional<Outcome>& outcome() const { return outcome_; }
 
  private:
-  enum class Stage : uint8_t { kOpening, kAwaitingCopies, kRunning, kConcluding };
+  enum class Stage : uint8_t { kOpening, kAwaitingCopies, kRunning, kHalting, kConcluding };
 
-  void open(std::function<std::optional<History>()> work);
-  void salvage_if_gathered(WallDuration elapsed);
-  void begin(History history);
+  void prepare();
+  bool awaits_copies() const;
   void begin_results();
   void begin_results_if_due();
   void write_results(std::function<void()> first);
@@ -66,6 +67,16 @@ class Run final : private RunServices {
   void conclude();
   void leave(const Outcome& outcome);
   void refuse(Outcome outcome);
+
+  Disk& ledger_in_place() override { return folder_.ledger_in_place(); }
+  RunRecord recognize(std::span<ReadableDisk* const> workers) override { return folder_.recognize(workers); }
+  void open(History& history, std::span<ReadableDisk* const> workers, bool may_wait) override;
+  const History& begin(History history) override;
+  uint32_t nonce() const override { return coordinator_->incarnation().nonce; }
+  bool halt() override;
+  void fail(Outcome outcome) override;
+  uint32_t workers_wanted() const override { return job_.workers; }
+  Latecomers latecomers() const override { return surroundings_.latecomers(); }
 
   Bytes inputs_for_workers() override { return flows_->inputs_for_workers(); }
   Division divide(std::span<const MachineInfo> machines) override { return divider_->divide(machines); }
@@ -91,13 +102,15 @@ class Run final : private RunServices {
   Job job_;
   WallDuration launched_;
   Stage stage_ = Stage::kOpening;
-  WallDuration waited_{};
-  size_t workers_asked_ = 0;  // for their copies, the last time
-  WallDuration awaited_latecomers_{};
+  WallDuration complete_for_{};  // if it was when it was opened
+  bool was_complete_ = false;
+  bool has_halted_ = false;
+  std::vector<std::string> unlogged_;
+  std::map<WorkerId, uint32_t> lent_;  // to the coordinator that was halted, with their threads
   bool has_begun_results_ = false;
   bool is_writing_ = false;  // the results of earlier epochs; an error in that must be known before the end
-  std::optional<Outcome> early_end_;  // before there was a coordinator
-  std::atomic<bool> cancelled_ = false;
+  std::optional<Outcome> early_end_;  // while there was no coordinator
+  std::optional<Outcome> verdict_;    // of the rebuilder, which overrules the coordinator's
   FileCalls file_calls_;
   std::string awaited_file_;  // as the user was last told
   std::optional<Outcome> outcome_;
@@ -109,6 +122,7 @@ class Run final : private RunServices {
   std::string status_secret_ = transport::Token::generate_secret();
   std::tuple<Incarnation, std::string, size_t> roster_key_;
   std::optional<Coordinator> coordinator_;
+  std::optional<Rebuilder> rebuilder_;  // if it resumes
   ThreadExecutor executor_;
 };
 

@@ -10,8 +10,15 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/error.hpp"
 
 namespace slowlight {
+
+// The device cannot give back a file's bytes.
+class Unreadable : public Error {
+ public:
+  using Error::Error;
+};
 
 class ReadableDisk {
  public:
@@ -26,6 +33,13 @@ class ReadableDisk {
   virtual std::vector<std::string> list(const std::string& folder) = 0;
 
   std::optional<Bytes> read_whole(const std::string& name) { return read(name, 0, kWholeFile); }
+
+  // For a caller that checks what it gets: no bytes if the file is missing or Unreadable.
+  Bytes read_or_none(const std::string& name, uint64_t offset = 0, uint64_t bytes_max = kWholeFile) try {
+    return read(name, offset, bytes_max).value_or("");
+  } catch (const Unreadable&) {
+    return {};
+  }
 };
 
 class Disk : public ReadableDisk {

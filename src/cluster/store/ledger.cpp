@@ -1,5 +1,6 @@
 #include "cluster/store/ledger.hpp"
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -7,14 +8,15 @@
 #include "base/seconds.hpp"
 #include "base/side_by_side.hpp"
 #include "cluster/store/stored.hpp"
+#include "files/blob_folder.hpp"
 #include "results/measurements.hpp"
 #include "results/segment.hpp"
 
 namespace slowlight {
 namespace {
 
-const std::string kRunFile = "run";
 const std::string kReplacedSuffix = ".replaced";
+const std::string kSparesFile = "spare-manifests";
 
 struct ReplacedRecord {
   uint32_t model = kModel;
@@ -23,11 +25,12 @@ struct ReplacedRecord {
   void serialize(auto& archive) { archive(model, manifests); }
 };
 
-std::string manifest_file(EpochNumber epoch) { return fmt::format("{:06}.manifest", epoch); }
+struct Spare {
+  RunId run = 0;
+  Manifest manifest;
 
-std::string segments_file(const Manifest& manifest) {
-  return name_of(manifest.epoch, manifest.incarnation) + ".segments";
-}
+  void serialize(auto& archive) { archive(run, manifest); }
+};
 
 // The numbers that begin these files' names, with the names.
 std::map<uint32_t, std::string> numbered(ReadableDisk& ledger, std::string_view suffix) {
@@ -38,46 +41,65 @@ std::map<uint32_t, std::string> numbered(ReadableDisk& ledger, std::string_view 
   return files;
 }
 
-// Every readable manifest, or its latest replacement. A damaged record of replacements puts all in doubt.
-std::map<EpochNumber, Manifest> readable_manifests(ReadableDisk& ledger, History& history) {
-  std::map<EpochNumber, Manifest> manifests;
+struct Candidate {
+  Manifest manifest;
+  std::optional<uint32_t> model;  // of the record of replacements that lists it
+  uint32_t record = 0;
+};
+
+// Every readable manifest of each epoch, with its latest replacement first. Returns the number of the latest
+// record of replacements that is damaged, which puts all before it in doubt.
+std::optional<uint32_t> read_candidates(ReadableDisk& ledger, History& history,
+                                        std::map<EpochNumber, std::vector<Candidate>>& candidates) {
   for (const auto& [epoch, name] : numbered(ledger, ".manifest")) {
-    if (auto manifest = load_manifest(ledger, epoch)) manifests[epoch] = std::move(*manifest);
+    if (auto manifest = load_manifest(ledger, epoch)) candidates[epoch].push_back({std::move(*manifest)});
   }
-  for (const auto& [incarnation, name] : numbered(ledger, kReplacedSuffix)) {
-    auto replacements = load_record<ReplacedRecord>(ledger, name);
-    if (!replacements) {
-      for (const auto& [epoch, manifest] : manifests) history.unproven.insert(epoch);
+  std::optional<uint32_t> damaged;
+  for (const auto& [number, name] : numbered(ledger, kReplacedSuffix)) {
+    history.incarnations = std::max(history.incarnations, number);
+    auto record = load_record<ReplacedRecord>(ledger, name);
+    if (!record) {
+      damaged = number;
       continue;
     }
-    history.model = replacements->model;
-    for (auto& [manifest, stands_for] : replacements->manifests) {
+    if (record->manifests.empty()) history.model = record->model;
+    for (auto& [manifest, stands_for] : record->manifests) {
       manifest.stands_for = stands_for;
-      history.unproven.erase(manifest.epoch);
-      manifests[manifest.epoch] = manifest;
+      auto& rivals = candidates[manifest.epoch];
+      rivals.insert(rivals.begin(), {std::move(manifest), record->model, number});
     }
   }
-  return manifests;
+  return damaged;
 }
 
-std::optional<VirtualTime> start_of(ReadableDisk& ledger, const Manifest& manifest) try {
-  return load_epoch(ledger, manifest).start;
-} catch (const Error&) {
-  return std::nullopt;
+// Whether lost manifests may lie between the history and `next`. If not, it is another run's, which a backup
+// has mixed in: such a one has passed through the history's own epochs under its own name.
+bool may_follow_gap(ReadableDisk& ledger, const History& history, const Manifest& next) {
+  const auto lost = static_cast<int64_t>(next.epoch - history.epochs.size());
+  const auto start = start_of(ledger, next);
+  if (start.value_or(next.end - 1ns) < history.end() + lost * 1ns) return false;
+  const auto nonce = [](const Manifest& manifest) { return manifest.incarnation.nonce; };
+  if (std::ranges::count(history.epochs, nonce(next), nonce) > 0) return true;
+  const std::string suffix = fmt::format("-{:08x}.segments", nonce(next));
+  const auto passed = numbered(ledger, suffix);
+  return passed.empty() || passed.begin()->first >= history.epochs.size() ||
+         history.epochs[passed.begin()->first].is_stand_in();
 }
 
-// Stands in for the lost manifests before `next`. Only the last of them need end where it did.
+// Stands in for the lost manifests before `next`. Only the last of them need end where it did, and each ends
+// at a whole nanosecond, as a real epoch does.
 void bridge_gap(ReadableDisk& ledger, History& history, const Manifest& next) {
   const auto start = start_of(ledger, next);
   const VirtualTime known = start.value_or(next.end);
   while (history.epochs.size() < next.epoch) {
     const auto epoch = static_cast<EpochNumber>(history.epochs.size());
     const int64_t steps = next.epoch - epoch + (start ? 0 : 1);
-    history.epochs.push_back({.epoch = epoch,
-                              .previous = history.head(),
-                              .end = history.end() + (known - history.end()) / steps,
-                              .timing = next.timing,
-                              .spent = next.spent});
+    history.epochs.push_back(
+        {.epoch = epoch,
+         .previous = history.head(),
+         .end = history.end() + std::chrono::floor<std::chrono::nanoseconds>((known - history.end()) / steps),
+         .timing = next.timing,
+         .spent = next.spent});
     history.unproven.insert(epoch);
   }
   history.epochs.back().stands_for = next.previous;
@@ -85,15 +107,29 @@ void bridge_gap(ReadableDisk& ledger, History& history, const Manifest& next) {
 
 }  // namespace
 
+std::string manifest_file(EpochNumber epoch) { return fmt::format("{:06}.manifest", epoch); }
+
+std::string segments_file(const Manifest& manifest) {
+  return name_of(manifest.epoch, manifest.incarnation) + ".segments";
+}
+
+std::optional<VirtualTime> start_of(ReadableDisk& ledger, const Manifest& manifest) try {
+  const auto segments = load_segments(ledger, manifest);
+  return segments ? std::optional(unpack_segment(segments->front()).start) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 std::optional<std::vector<Bytes>> load_segments(ReadableDisk& ledger, const Manifest& manifest) {
-  if (manifest.segments.empty()) return std::nullopt;
-  const Bytes file = ledger.read_whole(segments_file(manifest)).value_or("");
+  if (manifest.is_stand_in()) return std::nullopt;
+  const Bytes file = ledger.read_or_none(segments_file(manifest));
   ByteView rest = file;
   std::vector<Bytes> segments;
   for (const SegmentRef& reference : manifest.segments) {
     if (!matches(reference, segments.emplace_back(rest.substr(0, reference.bytes)))) return std::nullopt;
     rest.remove_prefix(reference.bytes);
   }
+  if (!rest.empty()) return std::nullopt;
   return segments;
 }
 
@@ -104,7 +140,7 @@ std::map<PartitionId, Bytes> load_some_segments(ReadableDisk& ledger, const Mani
   for (PartitionId part = 0; part < manifest.segments.size();
        offset += manifest.segments[part].bytes, ++part) {
     if (!parts.contains(part)) continue;
-    Bytes segment = ledger.read(segments_file(manifest), offset, manifest.segments[part].bytes).value_or("");
+    Bytes segment = ledger.read_or_none(segments_file(manifest), offset, manifest.segments[part].bytes);
     if (matches(manifest.segments[part], segment)) segments[part] = std::move(segment);
   }
   return segments;
@@ -131,8 +167,7 @@ void store_segments(Disk& ledger, const Manifest& manifest, std::span<const Byte
   file.finish();
 }
 
-void commit_epoch(Disk& ledger, const Manifest& manifest, std::span<const Bytes> segments) {
-  store_segments(ledger, manifest, segments);
+void commit_manifest(Disk& ledger, const Manifest& manifest) {
   const std::string name = manifest_file(manifest.epoch);
   if (store_record(ledger, name, manifest)) return;
   const auto rival = load_manifest(ledger, manifest.epoch);
@@ -141,37 +176,103 @@ void commit_epoch(Disk& ledger, const Manifest& manifest, std::span<const Bytes>
     throw Error("another coordinator has committed epoch {} to this folder", manifest.epoch);
 }
 
+void commit_epoch(Disk& ledger, const Manifest& manifest, std::span<const Bytes> segments) {
+  store_segments(ledger, manifest, segments);
+  commit_manifest(ledger, manifest);
+}
+
+void store_spare(Disk& ledger, RunId run, const Manifest& manifest) {
+  const Bytes record = seal(encode(Spare{run, manifest}));
+  ledger.append_in_haste(kSparesFile, encode(static_cast<uint32_t>(record.size())) + record);
+}
+
+// A record that was cut short or damaged is passed over byte by byte.
+std::vector<Manifest> load_spares(ReadableDisk& ledger, RunId run) {
+  const Bytes file = ledger.read_or_none(kSparesFile);
+  std::vector<Manifest> manifests;
+  for (ByteView rest = file; rest.size() > sizeof(uint32_t);) {
+    const auto bytes = decode<uint32_t>(rest.substr(0, sizeof(uint32_t)));
+    const auto content = unseal(rest.substr(sizeof bytes, bytes));
+    rest.remove_prefix(content ? std::min(rest.size(), sizeof bytes + bytes) : 1);
+    if (!content) continue;
+    if (auto spare = decode<Spare>(*content); spare.run == run)
+      manifests.push_back(std::move(spare.manifest));
+  }
+  return manifests;
+}
+
+void store_replacements(Disk& ledger, uint32_t number, std::span<const Manifest> manifests, uint32_t model) {
+  ReplacedRecord record{model};
+  for (const Manifest& manifest : manifests) record.manifests.emplace_back(manifest, manifest.stands_for);
+  mend_file(ledger, fmt::format("{}{}", number, kReplacedSuffix), seal(encode(record)));
+}
+
 void commit_replacements(Disk& ledger, uint32_t incarnation, std::span<const Manifest> replacements) {
-  ReplacedRecord record;
-  for (const Manifest& manifest : replacements) record.manifests.emplace_back(manifest, manifest.stands_for);
-  store_record(ledger, fmt::format("{}{}", incarnation, kReplacedSuffix), record);
+  store_replacements(ledger, incarnation, replacements, kModel);
   for (const auto& [number, name] : numbered(ledger, kReplacedSuffix)) {
     if (!load_record<ReplacedRecord>(ledger, name)) ledger.remove(name);
   }
   ledger.sync("");
 }
 
+History load_manifests(ReadableDisk& ledger, RunRecord run) {
+  History history{.run = std::move(run)};
+  std::map<EpochNumber, std::vector<Candidate>> candidates;
+  const auto damaged_record = read_candidates(ledger, history, candidates);
+  std::set<uint64_t> strays;  // by identity
+  uint32_t latest_record = 0;
+  for (auto& [epoch, rivals] : candidates) {
+    if (!history.epochs.empty() && history.epochs.back().ending) break;
+    const bool after_gap = epoch > history.epochs.size();
+    const auto next = std::ranges::find_if(rivals, [&](const Candidate& each) {
+      if (!after_gap) return each.manifest.previous == history.head();
+      return !strays.contains(each.manifest.previous) && may_follow_gap(ledger, history, each.manifest);
+    });
+    for (auto other = rivals.begin(); other != rivals.end(); ++other) {
+      if (other != next) strays.insert(other->manifest.identity());
+    }
+    if (next == rivals.end()) continue;
+    if (after_gap) bridge_gap(ledger, history, next->manifest);
+    if (damaged_record && next->record <= *damaged_record) history.unproven.insert(epoch);
+    if (next->model && next->record >= latest_record) {
+      latest_record = next->record;
+      history.model = *next->model;
+    }
+    history.incarnations = std::max(history.incarnations, next->manifest.incarnation.number);
+    strays.erase(history.epochs.emplace_back(std::move(next->manifest)).identity());
+  }
+  if (const auto used = numbered(ledger, ".incarnation"); !used.empty())
+    history.incarnations = std::max(history.incarnations, used.rbegin()->first);
+  return history;
+}
+
 std::optional<History> load_manifests(ReadableDisk& ledger) {
   auto run = load_run(ledger);
-  if (!run) return std::nullopt;
-  History history{.run = std::move(*run)};
-  for (auto& [epoch, manifest] : readable_manifests(ledger, history)) {
-    if (epoch > history.epochs.size()) bridge_gap(ledger, history, manifest);
-    if (manifest.previous == history.head()) history.epochs.push_back(std::move(manifest));
+  return run ? std::optional(load_manifests(ledger, std::move(*run))) : std::nullopt;
+}
+
+History survey_history(ReadableDisk& ledger, RunRecord run) {
+  History history = load_manifests(ledger, std::move(run));
+  for (const Manifest& manifest : history.epochs) {
+    if (!load_segments(ledger, manifest)) history.unproven.insert(manifest.epoch);
   }
-  history.unproven.erase(history.unproven.lower_bound(history.epochs.size()), history.unproven.end());
-  if (const auto used = numbered(ledger, ".incarnation"); !used.empty())
-    history.incarnations = used.rbegin()->first;
   return history;
 }
 
 std::optional<History> survey_history(ReadableDisk& ledger) {
-  auto history = load_manifests(ledger);
-  if (!history) return std::nullopt;
-  for (const Manifest& manifest : history->epochs) {
-    if (!load_segments(ledger, manifest)) history->unproven.insert(manifest.epoch);
+  auto run = load_run(ledger);
+  return run ? std::optional(survey_history(ledger, std::move(*run))) : std::nullopt;
+}
+
+void require_whole(ReadableDisk& ledger) {
+  const auto history = survey_history(ledger);
+  if (!history || !history->is_complete()) throw Error("{}/ was damaged during the run", kLedgerFolder);
+  std::set<BlobId> seen;
+  for (const Pin& pin : history->pins()) {
+    if (!pin.blob || !seen.insert(pin.blob).second) continue;
+    if (blob_id(ledger.read_or_none(fmt::format("{}/{}", kBlobFolder, pin.blob.name().data()))) != pin.blob)
+      throw Error("the copy of {} in {}/ was damaged during the run", pin.path, kLedgerFolder);
   }
-  return history;
 }
 
 std::optional<History> load_history(ReadableDisk& ledger) {
@@ -198,9 +299,22 @@ std::optional<Manifest> load_manifest(ReadableDisk& ledger, EpochNumber epoch) {
   return manifest && manifest->epoch == epoch ? manifest : std::nullopt;
 }
 
-std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger) {
-  const auto manifests = numbered(ledger, ".manifest");
-  return manifests.empty() ? std::nullopt : load_manifest(ledger, manifests.rbegin()->first);
+std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger, VirtualTime known) {
+  if (!numbered(ledger, kReplacedSuffix).empty()) {
+    const auto history = load_manifests(ledger);
+    return history && !history->epochs.empty() ? std::optional(history->epochs.back()) : std::nullopt;
+  }
+  const auto names = numbered(ledger, ".manifest");
+  std::optional<Manifest> newest;
+  std::optional<Manifest> later;
+  for (auto name = names.rbegin(); name != names.rend() && (!later || later->end > known); ++name) {
+    auto manifest = load_manifest(ledger, name->first);
+    if (!manifest) continue;
+    if (!later || (later->epoch == manifest->epoch + 1 && later->previous != manifest->identity()))
+      newest = manifest;
+    later = std::move(manifest);
+  }
+  return newest;
 }
 
 void remove_strays(Disk& ledger, const History& history) {

@@ -3,7 +3,9 @@
 // Segments share a file so that an epoch costs four syncs, however many workers there are.
 //
 // No sound epoch is ever changed or removed. Epochs that are run again, because they were damaged or because
-// an earlier model made them, get new segment files, and one record then puts all of those in their place.
+// an earlier model made them, get new segment files, and one record then puts all of those in their place. So
+// does a longer history that the workers held (salvage.hpp). A manifest that does not continue the chain is
+// ignored.
 #pragma once
 
 #include <map>
@@ -20,6 +22,7 @@ namespace slowlight {
 // In the output folder.
 inline constexpr const char* kLedgerFolder = "committed";
 inline constexpr const char* kBlobFolder = "files";  // in the ledger, and in a worker's folder for a run
+inline constexpr const char* kRunFile = "run";       // in the ledger
 
 void store_run(Disk& ledger, const RunRecord& run);
 std::optional<RunRecord> load_run(ReadableDisk& ledger);
@@ -30,19 +33,37 @@ void store_incarnation(Disk& ledger, uint32_t number);
 // The segments are durable before the manifest is. Throws Error if the epoch has a sound manifest already.
 void commit_epoch(Disk& ledger, const Manifest& manifest, std::span<const Bytes> segments);
 
-// They count for nothing until commit_replacements() names their manifest.
+// The second step of that.
+void commit_manifest(Disk& ledger, const Manifest& manifest);
+
+// A second copy of each committed manifest, which alone names the files that its epoch read. Not durable.
+void store_spare(Disk& ledger, RunId run, const Manifest& manifest);
+std::vector<Manifest> load_spares(ReadableDisk& ledger, RunId run);
+
+std::string manifest_file(EpochNumber epoch);
+std::string segments_file(const Manifest& manifest);
+
+// They count for nothing until a manifest names them.
 void store_segments(Disk& ledger, const Manifest& manifest, std::span<const Bytes> segments);
 
 // All or none, and from then on the history is today's model's. `incarnation` is later than any that replaced
 // before.
 void commit_replacements(Disk& ledger, uint32_t incarnation, std::span<const Manifest> replacements);
 
+// The same for manifests from elsewhere, which leave the history `model`'s and prove nothing else.
+void store_replacements(Disk& ledger, uint32_t number, std::span<const Manifest> manifests, uint32_t model);
+
 // Up to the last sound manifest. Damaged epochs are among the unproven, and a lost manifest has a stand-in
 // without segments. Nothing if the run's own record is missing or damaged.
 std::optional<History> survey_history(ReadableDisk& ledger);
+History survey_history(ReadableDisk& ledger, RunRecord run);
+
+// Reads all of it, with the stored files. Throws Error unless that is a complete run with no damage.
+void require_whole(ReadableDisk& ledger);
 
 // The same without checking the segments, which is quick.
 std::optional<History> load_manifests(ReadableDisk& ledger);
+History load_manifests(ReadableDisk& ledger, RunRecord run);
 
 // Up to the first epoch that is missing or damaged. Nothing if the run's own record is.
 std::optional<History> load_history(ReadableDisk& ledger);
@@ -56,8 +77,11 @@ std::string newest_file(const History& history);
 // As it was first committed. Nothing if it is missing or damaged.
 std::optional<Manifest> load_manifest(ReadableDisk& ledger, EpochNumber epoch);
 
-// Without looking at any other. Nothing if there is none, or it is damaged.
-std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger);
+// Of the chain. It seldom reads any that end before `known`. Nothing if there is none.
+std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger, VirtualTime known);
+
+// Nothing if its segments are damaged.
+std::optional<VirtualTime> start_of(ReadableDisk& ledger, const Manifest& manifest);
 
 // Removes files that a crash left half written and, once the run is complete, uncommitted segments.
 void remove_strays(Disk& ledger, const History& history);

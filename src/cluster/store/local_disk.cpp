@@ -11,6 +11,7 @@
 
 #include "base/error.hpp"
 #include "base/side_by_side.hpp"
+#include "cluster/store/stored.hpp"
 
 namespace slowlight {
 
@@ -65,7 +66,11 @@ Fd LocalDisk::open(const std::string& name, int flags) const {
 }
 
 void LocalDisk::fail(const char* action, const std::string& name) const {
-  throw Error("cannot {} {}: {}", action, (path_ / name).string(), std::generic_category().message(errno));
+  const int code = errno;
+  const std::string text =
+      fmt::format("cannot {} {}: {}", action, (path_ / name).string(), std::generic_category().message(code));
+  if (code == EIO || code == EBADMSG || code == EUCLEAN) throw Unreadable("{}", text);
+  throw Error("{}", text);
 }
 
 std::optional<Bytes> LocalDisk::read(const std::string& name, uint64_t offset, uint64_t bytes_max) {
@@ -94,14 +99,17 @@ std::vector<std::string> LocalDisk::list(const std::string& folder) {
   const std::unique_ptr<DIR, int (*)(DIR*)> entries(fdopendir(fd.release()), closedir);
   if (!entries) fail("list", folder);
   std::vector<std::string> names;
-  while (const dirent* entry = readdir(entries.get())) {
+  for (;;) {
+    errno = 0;
+    const dirent* entry = readdir(entries.get());
+    if (!entry && errno != 0) fail("list", folder);
+    if (!entry) return names;
     const std::string_view name = entry->d_name;
     // Another user's run, in a state folder that both use.
     const bool is_closed = folder.empty() && entry->d_type != DT_REG && name.starts_with("run-") &&
                            faccessat(root_.get(), entry->d_name, R_OK, 0) < 0 && errno == EACCES;
     if (name != "." && name != ".." && !is_closed) names.emplace_back(name);
   }
-  return names;
 }
 
 void LocalDisk::make_folder(const std::string& name) {
@@ -109,6 +117,7 @@ void LocalDisk::make_folder(const std::string& name) {
   if (mkdirat(root_.get(), name.c_str(), 0700) < 0 && errno != EEXIST) fail("make the folder", name);
   if (const Fd folder = open(name, O_RDONLY | O_DIRECTORY))
     fchmod(folder.get(), 0700);  // an earlier release's
+  if (on_written) on_written(name);
 }
 
 // The disk stays at most a piece behind, so neither the last sync nor anyone else's has much to wait for.
@@ -121,6 +130,7 @@ void LocalDisk::write(const std::string& name, ByteView bytes, bool keeps_pace) 
   if (spared_bytes_ > 0) check_room(name, bytes.size());
   const Fd file = open(name, O_WRONLY | O_CREAT | O_APPEND);
   if (!file) fail("write", name);
+  if (on_written) on_written(name);
   for (; !bytes.empty(); call.note_progress()) {
     const ByteView piece = bytes.substr(0, kPieceBytes);
     write_all(file, piece, path_ / name);
@@ -130,6 +140,7 @@ void LocalDisk::write(const std::string& name, ByteView bytes, bool keeps_pace) 
       fail("write", name);
     }
     bytes.remove_prefix(piece.size());
+    if (on_written) on_written(name);
   }
 }
 
@@ -158,6 +169,7 @@ bool LocalDisk::rename(const std::string& from, const std::string& to) {
     if (result == 0) unlinkat(root, from.c_str(), 0);
   }
   if (result < 0 && errno != EEXIST) fail("save", to);
+  if (result == 0 && on_written) on_written(to);
   return result == 0;
 }
 
@@ -203,6 +215,19 @@ bool LocalDisk::is_locked() const {
     .l_type = F_RDLCK
   };
   return file && fcntl(file.get(), F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK;
+}
+
+std::optional<struct stat> LocalDisk::status_of(const std::string& name) const {
+  struct stat status {};
+  if (fstatat(root_.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH) < 0)
+    return std::nullopt;
+  return status;
+}
+
+uint64_t LocalDisk::fingerprint(uint64_t id, const std::string& boot_id) const {
+  const auto status = status_of("");
+  if (!status) fail("read", "");
+  return checksum(fmt::format("{} {} {} {}", id, boot_id, status->st_dev, status->st_ino));
 }
 
 bool LocalDisk::is_in_place() const {

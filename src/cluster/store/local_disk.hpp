@@ -2,6 +2,9 @@
 // write into a new one of the same name. Any thread may use it.
 #pragma once
 
+#include <sys/stat.h>
+
+#include <functional>
 #include <mutex>
 #include <set>
 
@@ -32,6 +35,14 @@ class LocalDisk final : public Disk {
   // Whether its path still leads to this folder.
   bool is_in_place() const;
   const Path& path() const { return path_; }
+  std::optional<struct stat> status_of(const std::string& name) const;
+
+  // Equal only for this very folder on this machine, although all that it holds, `id` too, may be copied. So
+  // one that two machines share counts as two, which costs only a copy that is there already.
+  uint64_t fingerprint(uint64_t id, const std::string& boot_id) const;
+
+  // Told of each file or folder that is made or written, on the thread that did so.
+  std::function<void(const std::string& name)> on_written;
 
   // ---- For a DiskWatch. Calls are numbered from 0, and a long read or write counts as several.
 

@@ -20,6 +20,9 @@ namespace slowlight {
 using RunId = uint64_t;
 using EpochNumber = uint32_t;  // from 0
 
+// An epoch is ordered only once the one this far before it is committed.
+inline constexpr EpochNumber kUnsettledMax = 3;
+
 // One attempt to go on with a run, on one set of workers. Later ones compare greater.
 struct Incarnation {
   using Plain = void;
@@ -99,9 +102,18 @@ struct Manifest {
   uint64_t stands_for = 0;
 
   uint64_t identity() const;
+  bool is_stand_in() const { return segments.empty(); }  // for one that was lost
   void serialize(auto& archive) {
     archive(epoch, incarnation, previous, end, ending, segments, checkpoints, pins, timing, spent);
   }
+};
+
+// A manifest as it is kept anywhere but under its own name in the output folder.
+struct ManifestCopy {
+  Manifest manifest;
+  uint32_t model = 0;  // that ran its epoch; 0 if it may be an earlier one
+
+  void serialize(auto& archive) { archive(manifest, manifest.stands_for, model); }
 };
 
 // A run, as far as it is committed.

@@ -15,7 +15,9 @@ void Replacements::add(Disk& ledger, const Manifest& original, Incarnation incar
   manifest.timing.lookahead = timing.lookahead;  // these three describe the new partitions
   manifest.timing.skew_bound = timing.skew_bound;
   manifest.timing.slowest_partition = timing.slowest_partition;
-  if (original.segments.empty()) manifest.timing.dilation_target = 0;  // a stand-in's wall time is a guess
+  // A stand-in's wall time is a guess, and so may be its end, at which the next epoch starts.
+  if (original.is_stand_in() || after_stand_in_.contains(original.epoch)) manifest.timing.dilation_target = 0;
+  if (original.is_stand_in()) after_stand_in_.insert(original.epoch + 1);
   manifest.segments.clear();
   for (const Bytes& segment : segments) manifest.segments.push_back({segment.size(), checksum(segment)});
   store_segments(ledger, manifest, segments);

@@ -21,6 +21,7 @@ class Replacements {
 
  private:
   std::map<EpochNumber, Manifest> manifests_;
+  std::set<EpochNumber> after_stand_in_;
 };
 
 }  // namespace slowlight

@@ -1,107 +1,309 @@
 #include "cluster/store/salvage.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
-#include <map>
 
 #include "cluster/store/ledger.hpp"
-#include "cluster/store/state_folder.hpp"
+#include "cluster/store/lost_run.hpp"
 #include "cluster/store/stored.hpp"
+#include "experiment/units.hpp"
+#include "results/branches.hpp"
 
 namespace slowlight {
 namespace {
 
-using Disks = std::span<ReadableDisk* const>;
-using Holders = std::multimap<std::string, ReadableDisk*>;  // by the file's name
+using Attempt = EpochTree::Attempt;
+using Chain = EpochTree::Chain;
+using Manifests = std::vector<const Manifest*>;
 
-Holders find_files(Disks workers, const std::string& folder) {
-  Holders holders;
-  for (ReadableDisk* disk : workers) {
-    for (const std::string& name : disk->list(folder)) {
-      if (!NewFile::is_unfinished(name)) holders.emplace(fmt::format("{}/{}", folder, name), disk);
+std::string show(VirtualTime time) { return format_duration(std::chrono::nanoseconds(to_ns(time))); }
+
+// An empty file, which says that the history that ends so has been compared with the ledger's.
+std::string mark_of(const Manifest& tip) { return "compared-" + name_of(tip.epoch, tip.incarnation); }
+
+std::optional<std::string> first_other_input(const Manifests& a, const Manifests& b) {
+  std::map<std::pair<FileQuestion, std::string>, const Pin*> read;
+  for (const Manifest* manifest : a) {
+    for (const Pin& pin : manifest->pins) read.emplace(std::pair(pin.question, pin.path), &pin);
+  }
+  for (const Manifest* manifest : b) {
+    for (const Pin& pin : manifest->pins) {
+      const auto other = read.find({pin.question, pin.path});
+      if (other != read.end() && *other->second != pin) return "a program read another " + pin.path;
     }
   }
-  return holders;
+  return std::nullopt;
 }
 
-// The newest history that reaches back to the run's start.
-std::vector<Manifest> newest_chain(Disks workers, RunId run) {
-  std::map<uint64_t, Manifest> known;
-  for (const auto& [name, disk] : find_files(workers, RunFolder(run).manifests())) {
-    auto batch = load_record<std::vector<Manifest>>(*disk, name).value_or(std::vector<Manifest>{});
-    for (Manifest& manifest : batch) known.try_emplace(manifest.identity(), std::move(manifest));
-  }
-  std::multimap<uint64_t, uint64_t> successors;
-  for (const auto& [identity, manifest] : known) successors.emplace(manifest.previous, identity);
+class Salvage {
+ public:
+  Salvage(std::span<const Holder> holders, Disk& ledger, const History& history,
+          std::optional<uint32_t> running)
+      : ledger_(ledger), history_(history), tree_(holders, ledger, history, running) {}
 
-  const auto age = [](const Manifest* manifest) { return std::pair(manifest->incarnation, manifest->epoch); };
-  const Manifest* newest = nullptr;
-  for (std::vector<uint64_t> reached{run}; !reached.empty();) {
-    const auto [first, last] = successors.equal_range(reached.back());
-    reached.pop_back();
-    for (auto each = first; each != last; ++each) {
-      reached.push_back(each->second);
-      if (const Manifest* found = &known.at(each->second); !newest || age(found) > age(newest))
-        newest = found;
+  Findings look() {
+    choose(false);
+    std::set<std::string> used;
+    for (const Attempt* attempt : best_) {
+      if (attempt && !attempt->is_sound && !findings_.can_gain)
+        findings_.can_gain = !attempt->is_own || tree_.segments(attempt->manifest, used);
+    }
+    if (!findings_.can_gain) compare_others();
+    return findings_;
+  }
+
+  Findings take(bool is_lost, bool may_wait) {
+    choose(is_lost);
+    fetch_segments();
+    name_missing(is_lost);
+    if (may_wait && !findings_.missing.empty()) return findings_;
+    compare_others();
+    if (!findings_.conflict.empty()) return findings_;
+    store_manifests(is_lost);
+    if (is_lost) store_run(ledger_, history_.run);
+    findings_.can_gain =
+        std::ranges::any_of(best_, [](const Attempt* each) { return each && !each->is_sound; });
+    if (is_lost || taken_ > 0 || !findings_.missing.empty()) report();
+    return findings_;
+  }
+
+ private:
+  // The first epoch in which the ledger has another manifest. There is none in a gap that it could fill.
+  size_t fork_of(const Chain& chain) const {
+    const size_t common = std::min(chain.size(), history_.epochs.size());
+    for (size_t epoch = 0; epoch < common; ++epoch) {
+      const Manifest& own = history_.epochs[epoch];
+      if (!own.is_stand_in() && (!chain[epoch] || chain[epoch]->manifest.identity() != own.identity()))
+        return epoch;
+    }
+    return history_.epochs.size();
+  }
+
+  // Takes the furthest chain that the ledger can hold. Only a lost folder needs a last manifest that lacks a
+  // part: any other would have had it, if it had been committed.
+  void choose(bool is_lost) {
+    for (const Attempt* tip : tree_.tips()) {
+      Chain chain = tree_.chain_to(*tip);
+      const bool is_next = chain.size() == 1 || (chain.rbegin()[1] && chain.rbegin()[1]->is_own);
+      std::set<std::string> used;
+      if (!is_lost && tip->holder && is_next && !tree_.segments(tip->manifest, used)) continue;
+      if (is_next && !tip->is_own && fork_of(chain) < history_.epochs.size())
+        continue;  // see compare_others()
+      bool can_hold = true;
+      for (size_t epoch = 0; epoch < std::min(chain.size(), history_.epochs.size()); ++epoch)
+        can_hold &= chain[epoch] || history_.epochs[epoch].is_stand_in();
+      if (!can_hold) {
+        beyond_reach_ = std::max(beyond_reach_, tip->manifest.end);
+        continue;
+      }
+      best_ = std::move(chain);
+      return;
     }
   }
-  std::vector<Manifest> chain;
-  for (; newest; newest = newest->previous == run ? nullptr : &known.at(newest->previous)) {
-    chain.push_back(*newest);
-  }
-  std::ranges::reverse(chain);
-  return chain;
-}
 
-std::optional<std::vector<Bytes>> find_segments(const Holders& holders, RunId run, const Manifest& manifest) {
-  std::vector<Bytes> segments;
-  for (PartitionId partition = 0; partition < manifest.segments.size(); ++partition) {
-    auto [copy, last] =
-        holders.equal_range(RunFolder(run).segment(manifest.epoch, manifest.incarnation, partition));
-    for (; copy != last && segments.size() == partition; ++copy) {
-      auto bytes = copy->second->read_whole(copy->first);
-      if (bytes && matches(manifest.segments[partition], *bytes)) segments.push_back(std::move(*bytes));
+  void fetch_segments() {
+    for (const Attempt* attempt : best_) {
+      if (!attempt || attempt->is_sound) continue;
+      const Manifest& manifest = attempt->manifest;
+      if (attempt->holder) used_.insert(attempt->holder->name);
+      const auto segments = tree_.segments(manifest, used_);
+      if (!segments) {
+        lacking_.push_back(attempt);
+        continue;
+      }
+      ++taken_;
+      if (load_segments(ledger_, manifest)) continue;
+      if (tree_.is_in_ledger(segments_file(manifest))) ledger_.remove(segments_file(manifest));
+      store_segments(ledger_, manifest, *segments);
     }
-    if (segments.size() == partition) return std::nullopt;
   }
-  return segments;
-}
+
+  // What the folder itself has lost of its history is run again, and not waited for.
+  void name_missing(bool is_lost) {
+    const auto lacking = std::ranges::find_if(
+        lacking_, [&](const Attempt* each) { return each->holder && each->manifest.end > history_.end(); });
+    const auto gap =
+        std::find(best_.begin() + std::min(best_.size(), history_.epochs.size()), best_.end(), nullptr);
+    if (lacking != lacking_.end()) {
+      const Manifest& manifest = (*lacking)->manifest;
+      const auto parts = tree_.lacking_parts(manifest);
+      findings_.missing = fmt::format(
+          "{} epochs from epoch {} on lack some worker's part: {}", lacking_.end() - lacking, manifest.epoch,
+          parts.empty() ? "a copy is damaged" : fmt::format("that of worker {}", fmt::join(parts, ", ")));
+    } else if (gap != best_.end() && best_.back()->holder) {
+      findings_.missing = fmt::format("the copies lack the manifest of epoch {}", gap - best_.begin());
+    } else if (is_lost && tree_.lacks_manifests()) {
+      findings_.missing = "the copies lack the manifests of the last epochs";
+    }
+  }
+
+  // Each that can stands under its own name. The rest take the place of others, all at once.
+  void store_manifests(bool is_lost) {
+    const size_t fork = fork_of(best_);
+    std::vector<const Manifest*> plain;
+    std::vector<Manifest> replacements;
+    uint32_t model = UINT32_MAX;
+    for (const Attempt* attempt : best_) {
+      if (!attempt) continue;
+      model = std::min(model, attempt->model);
+      if (attempt->is_own) continue;
+      const Manifest& manifest = attempt->manifest;
+      const bool is_taken =
+          manifest.epoch < history_.epochs.size() && !history_.epochs[manifest.epoch].is_stand_in();
+      if (manifest.stands_for != 0 || is_taken || fork < history_.epochs.size()) {
+        replacements.push_back(manifest);
+      } else {
+        plain.push_back(&manifest);
+      }
+    }
+    if (plain.empty() && replacements.empty() && !is_lost) return;
+    const uint32_t number = tree_.highest_incarnation() + 1;
+    store_incarnation(ledger_, number);
+    if (!replacements.empty()) store_replacements(ledger_, number, replacements, model);
+    for (const Manifest* manifest : plain) {
+      if (load_manifest(ledger_, manifest->epoch)) ledger_.remove(manifest_file(manifest->epoch));  // a stray
+      commit_manifest(ledger_, *manifest);
+    }
+    for (const Manifest* manifest : plain) store_spare(ledger_, history_.run.id, *manifest);
+  }
+
+  void report() {
+    findings_.notes.push_back(
+        fmt::format("took {} epochs from {}. The history reaches {}", taken_,
+                    used_.empty() ? "what the folder still had"
+                                  : fmt::format("the workers' copies of {}, on {}",
+                                                describe_run(history_.run), fmt::join(used_, ", ")),
+                    show(best_.empty() ? kTimeZero : best_.back()->manifest.end)));
+    if (!findings_.missing.empty()) findings_.notes.push_back(findings_.missing + ". They are run again");
+  }
+
+  // Every history that loses to the best one, the ledger's own too.
+  void compare_others() {
+    if (beyond_reach_ > (best_.empty() ? kTimeZero : best_.back()->manifest.end)) {
+      findings_.notes.push_back(
+          fmt::format("the workers hold a history up to {} that lacks manifests, so it is run again",
+                      show(beyond_reach_)));
+    }
+    for (const Attempt* tip : tree_.tips()) {
+      if (!tip->is_own || tip->manifest.epoch + 1 == history_.epochs.size()) compare(tree_.chain_to(*tip));
+    }
+    // Epochs that were run again while their segments were out of reach.
+    Chain originals = best_;
+    for (const Attempt*& attempt : originals) {
+      const Attempt* original =
+          attempt && attempt->manifest.stands_for != 0 ? tree_.original_of(attempt->manifest) : nullptr;
+      if (original && original->holder && !tree_.is_in_ledger(segments_file(original->manifest)))
+        attempt = original;
+    }
+    while (!originals.empty() && originals.back() == best_[originals.size() - 1]) originals.pop_back();
+    if (!originals.empty()) compare(originals);
+  }
+
+  // From `first`, as far as there are segments.
+  Manifests whole_from(const Chain& chain, size_t first, VirtualTime until,
+                       std::set<std::string>& used) const {
+    Manifests whole;
+    for (size_t epoch = first; epoch < chain.size() && (whole.empty() || whole.back()->end < until);
+         ++epoch) {
+      if (!chain[epoch] || !tree_.segments(chain[epoch]->manifest, used)) break;
+      whole.push_back(&chain[epoch]->manifest);
+    }
+    return whole;
+  }
+
+  Branch branch_of(const Manifests& manifests) const {
+    return [this, &manifests, next = size_t{0}]() mutable -> std::optional<Segment> {
+      if (next == manifests.size()) return std::nullopt;
+      std::set<std::string> used;
+      const auto segments = tree_.segments(*manifests[next++], used);
+      if (!segments)
+        throw Error("a copy of epoch {} was lost while it was being compared", manifests[next - 1]->epoch);
+      return merge_packed(*segments);
+    };
+  }
+
+  static Manifests known_from(const Chain& chain, size_t first) {
+    Manifests known;
+    for (size_t epoch = first; epoch < chain.size(); ++epoch) {
+      if (chain[epoch]) known.push_back(&chain[epoch]->manifest);
+    }
+    return known;
+  }
+
+  void compare(const Chain& other) {
+    const Manifest& tip = other.back()->manifest;
+    const auto fork = static_cast<size_t>(std::ranges::mismatch(other, best_).in1 - other.begin());
+    if (fork == other.size() || !findings_.conflict.empty() || tree_.is_in_ledger(mark_of(tip))) return;
+    std::set<std::string> used;
+    std::set<std::string> used_for_best;
+    Manifests theirs = whole_from(other, fork, kNever, used);
+    const Manifests ours =
+        theirs.empty() ? Manifests() : whole_from(best_, fork, theirs.back()->end, used_for_best);
+    auto difference = first_other_input(known_from(other, fork), known_from(best_, fork));
+    if (!difference && !ours.empty()) {
+      const bool ours_is_shorter = ours.back()->end < theirs.back()->end;
+      difference = first_difference(branch_of(ours_is_shorter ? ours : theirs),
+                                    branch_of(ours_is_shorter ? theirs : ours));
+    }
+    if (!difference && tip.ending && !best_.empty() && tip.end != best_.back()->manifest.end)
+      difference = "the run ends at another time";
+    const VirtualTime until = ours.empty() ? kTimeZero : std::min(ours.back()->end, theirs.back()->end);
+    // A single manifest of a worker's need not have been committed, and so decides nothing.
+    const bool is_lone = fork + 1 == other.size() && other.back()->holder;
+    if (difference && !is_lone) {
+      findings_.conflict = fmt::format(
+          "the run was committed twice from epoch {} on, and the two differ: {}. A program is not "
+          "deterministic, or "
+          "an input has changed. Both are kept: the output folder has one, and the workers' state folders "
+          "the other",
+          fork, *difference);
+      return;
+    }
+    if (until == tip.end) ledger_.append(mark_of(tip), "");
+    if (difference) {
+      findings_.notes.push_back(
+          fmt::format("a worker holds another attempt at epoch {}, in which {}", fork, *difference));
+    } else if (!other.back()->holder) {
+      if (other.back()->is_own)
+        findings_.notes.push_back(fmt::format("a longer history takes the place of the last {} epochs, {}",
+                                              other.size() - fork, verdict(until, tip.end)));
+    } else if (!is_lone || until == tip.end) {
+      used.insert(other.back()->holder->name);
+      findings_.notes.push_back(fmt::format(
+          "took {} epochs, up to {}, from the workers' copies on {} to compare. The run keeps its own, {}",
+          other.size(), show(tip.end), fmt::join(used, ", "), verdict(until, tip.end)));
+    }
+  }
+
+  static std::string verdict(VirtualTime until, VirtualTime end) {
+    if (until == end) return "and the two agree";
+    return fmt::format(
+        "and the two agree in their inputs, and in their records up to {}; the rest is not to be had",
+        show(until));
+  }
+
+  Disk& ledger_;
+  const History& history_;
+  EpochTree tree_;
+  Chain best_;
+  VirtualTime beyond_reach_;  // the end of a chain whose gap the ledger has filled otherwise
+  Findings findings_;
+  std::vector<const Attempt*> lacking_;
+  std::set<std::string> used_;
+  size_t taken_ = 0;
+};
 
 }  // namespace
 
-std::optional<RunRecord> find_run(Disks workers, const std::string& output,
-                                  const std::function<bool(const History&)>& fits) {
-  const auto fit = [&](const RunRecord& run) { return std::pair(run.output == output, run.launch_ns); };
-  std::optional<RunRecord> best;
-  for (ReadableDisk* disk : workers) {
-    for (const RunId id : RunFolder::list(*disk)) {
-      auto run = load_record<RunRecord>(*disk, RunFolder(id).record());
-      if (run && (!best || fit(*run) > fit(*best)) && fits({*run, newest_chain(workers, id)}))
-        best = std::move(run);
-    }
-  }
-  return best;
+Findings look_through(std::span<const Holder> holders, Disk& ledger, const History& history,
+                      uint32_t running) {
+  return Salvage(holders, ledger, history, running).look();
 }
 
-size_t salvage(Disks workers, RunRecord run, Disk& ledger, bool more_may_come) {
-  const Holders holders = find_files(workers, RunFolder(run.id).segments());
-  size_t lost = 0;
-  const std::vector<Manifest> chain = newest_chain(workers, run.id);
-  if (!chain.empty()) store_incarnation(ledger, chain.back().incarnation.number);
-  for (const Manifest& manifest : chain) {
-    if (const auto kept = load_manifest(ledger, manifest.epoch)) {
-      if (kept->identity() != manifest.identity()) break;
-      continue;
-    }
-    const auto segments = lost == 0 ? find_segments(holders, run.id, manifest) : std::nullopt;
-    if (segments) {
-      commit_epoch(ledger, manifest, *segments);
-    } else {
-      run.pins.insert(run.pins.end(), manifest.pins.begin(), manifest.pins.end());
-      ++lost;
-    }
-  }
-  if (lost == 0 || !more_may_come) store_run(ledger, run);
-  return lost;
+Findings salvage(std::span<const Holder> holders, Disk& ledger, const History& history, bool is_lost,
+                 bool may_wait) {
+  return Salvage(holders, ledger, history, std::nullopt).take(is_lost, may_wait);
 }
 
 }  // namespace slowlight

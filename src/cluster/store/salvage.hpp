@@ -1,28 +1,30 @@
-// Rebuilds a lost ledger from the copies on the workers' disks.
+// Gives a ledger whatever it lacks of the best history that the workers' disks hold (epoch_tree.hpp): all of
+// it if the folder was lost, the rest if it is a backup, or a damaged epoch.
 //
-// It follows the newest manifest back to the start, and takes epochs for as long as all their segments are
-// found. The rest are run again, with the files that the run had pinned. The newest manifest may be one whose
-// commit was cut short. That is harmless: it was complete, and any later attempt at its epoch would be newer.
+// An epoch whose manifest is found, but not all its segments, is taken as unproven, and so run again. Where
+// the history forks, both branches are compared, whichever wins. The newest manifest may be one whose commit
+// was cut short. That is harmless, since it was complete.
 #pragma once
 
-#include <functional>
-#include <optional>
-#include <span>
-#include <string>
-
-#include "cluster/store/disk.hpp"
-#include "cluster/store/manifest.hpp"
+#include "cluster/store/epoch_tree.hpp"
 
 namespace slowlight {
 
-// Of the runs that `fits`, the latest that was launched with this output path or, failing that, with any.
-std::optional<RunRecord> find_run(std::span<ReadableDisk* const> workers, const std::string& output,
-                                  const std::function<bool(const History&)>& fits);
+struct Findings {
+  bool can_gain = false;           // by salvage(); from that, it has gained
+  std::string missing;             // what was committed, and is not to be had from these disks
+  std::string conflict;            // between two committed histories; neither has been changed
+  std::vector<std::string> notes;  // for the user
+};
 
-// Epochs that the ledger still has are kept. The run's record is written last, so a salvage that is cut short
-// starts again. Returns how many epochs have a manifest and could not be recovered. If there are any, and
-// `more_may_come`, it stops short too, so that other workers can be asked.
-size_t salvage(std::span<ReadableDisk* const> workers, RunRecord run, Disk& ledger,
-               bool more_may_come = false);
+// Beside the coordinator with the nonce `running`, whose history this was. It changes no epoch.
+Findings look_through(std::span<const Holder> holders, Disk& ledger, const History& history,
+                      uint32_t running);
+
+// `history` is the ledger's, which need not have the run's record. That is written last, and any step may be
+// the last before a crash. If something is missing and `may_wait`, it only stores segments, which count for
+// nothing.
+Findings salvage(std::span<const Holder> holders, Disk& ledger, const History& history, bool is_lost,
+                 bool may_wait);
 
 }  // namespace slowlight

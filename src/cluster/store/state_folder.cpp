@@ -82,7 +82,7 @@ std::string RunFolder::pages(CheckpointId checkpoint, PartitionId part) const {
 
 void RunFolder::make(Disk& state) const {
   make_durable_folder(state, root_);
-  for (const std::string& name : {blobs(), manifests(), segments(), checkpoints(), pages()})
+  for (const std::string& name : {blobs(), manifests(), places(), segments(), checkpoints(), pages()})
     state.make_folder(name);
   state.sync(root_);
 }
@@ -109,6 +109,14 @@ std::vector<Stretch> RunFolder::list_manifests(ReadableDisk& state) const {
 
 std::vector<RunFolder::Listed> RunFolder::part_files(ReadableDisk& state) const {
   return files_in(state, checkpoints());
+}
+
+std::vector<RunFolder::Listed> RunFolder::segment_files(ReadableDisk& state) const {
+  return finished_files_in(state, segments());
+}
+
+std::vector<RunFolder::Listed> RunFolder::manifest_files(ReadableDisk& state) const {
+  return finished_files_in(state, manifests());
 }
 
 std::vector<RunFolder::Listed> RunFolder::page_files(ReadableDisk& state) const {

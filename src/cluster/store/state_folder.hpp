@@ -3,6 +3,7 @@
 //   id                              tells disks apart, so that copies go to different ones
 //   run-ID/run                      the run's record         } on the two workers that keep them
 //   run-ID/manifests/EPOCH-...-N    N manifests from there   }
+//   run-ID/places/                  the output folders that it has had, and those that others have taken
 //   run-ID/segments/EPOCH-...-N     what partition N did in an epoch
 //   run-ID/checkpoints/EPOCH-...-N  part N of a checkpoint: its own, or a neighbour's
 //   run-ID/pages/EPOCH-...-N        the pages that were new in that part
@@ -56,6 +57,7 @@ class RunFolder {
   std::string flows() const { return root_ + "/flows"; }
   std::string manifests() const { return root_ + "/manifests"; }
   std::string manifests(Stretch batch) const;
+  std::string places() const { return root_ + "/places"; }
   std::string segments() const { return root_ + "/segments"; }
   std::string segment(EpochNumber epoch, Incarnation incarnation, PartitionId partition) const;
   std::string part(CheckpointId checkpoint, PartitionId part) const;
@@ -74,6 +76,10 @@ class RunFolder {
   };
   std::vector<Listed> part_files(ReadableDisk& state) const;
   std::vector<Listed> page_files(ReadableDisk& state) const;
+
+  // Without them, by incarnation and epoch. A batch of manifests has its length for `part`.
+  std::vector<Listed> segment_files(ReadableDisk& state) const;
+  std::vector<Listed> manifest_files(ReadableDisk& state) const;
 
  private:
   std::string checkpoints() const { return root_ + "/checkpoints"; }

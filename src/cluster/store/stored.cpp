@@ -107,6 +107,12 @@ bool store_file(Disk& disk, const std::string& name, ByteView bytes) {
   return file.finish();
 }
 
+void mend_file(Disk& disk, const std::string& name, ByteView bytes) {
+  if (store_file(disk, name, bytes) || disk.read_or_none(name) == bytes) return;
+  disk.remove(name);
+  store_file(disk, name, bytes);
+}
+
 void make_durable_folder(Disk& disk, const std::string& name) {
   disk.make_folder(name);
   disk.sync(folder_of(name));

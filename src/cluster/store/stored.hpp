@@ -43,8 +43,7 @@ std::optional<Bytes> unseal(ByteView record);
 // Nothing if the file is missing or damaged.
 template <class T>
 std::optional<T> load_record(ReadableDisk& disk, const std::string& name) {
-  const auto record = disk.read_whole(name);
-  const auto content = record ? unseal(*record) : std::nullopt;
+  const auto content = unseal(disk.read_or_none(name));
   if (!content) return std::nullopt;
   try {
     return decode<T>(*content);
@@ -85,6 +84,9 @@ template <class T>
 bool store_record(Disk& disk, const std::string& name, const T& value) {
   return store_file(disk, name, seal(encode(value)));
 }
+
+// The same, but a file of that name with other bytes is taken to be damaged, and gives way.
+void mend_file(Disk& disk, const std::string& name, ByteView bytes);
 
 void make_durable_folder(Disk& disk, const std::string& name);
 

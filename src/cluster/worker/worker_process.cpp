@@ -45,7 +45,7 @@ class WorkerProcess final : private Worker::Machine {
                   .memory_bytes = memory_bytes(),
                   .speed = measure_speed(),
                   .boot_id = boot_id(),
-                  .disk = identify(disk_, random_word(), id_file(disk_)),
+                  .disk = disk_.fingerprint(identify(disk_, random_word(), id_file(disk_)), boot_id()),
                   .clock_file = clock_.path(),
                   .name = options.name},
                  options.threads == 0},

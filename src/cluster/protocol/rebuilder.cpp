@@ -1,0 +1,247 @@
+#include "cluster/protocol/rebuilder.hpp"
+
+#include <algorithm>
+#include <list>
+
+#include "cluster/protocol/worker.hpp"
+#include "cluster/store/ledger.hpp"
+
+namespace slowlight {
+namespace {
+
+using Status = Outcome::Status;
+
+// One disk in one round. What it fails to give is left out, and `problem` says that its answer is incomplete.
+class AskedDisk final : public ReadableDisk {
+ public:
+  AskedDisk(Rebuilder::Folder& folder, const MachineInfo& machine)
+      : name(machine.name.empty() ? machine.address : machine.name),
+        folder_(folder),
+        address_(machine.address) {}
+
+  std::optional<Bytes> read(const std::string& file, uint64_t offset, uint64_t bytes_max) override {
+    return ask([&] { return disk_->read(file, offset, bytes_max); });
+  }
+  std::vector<std::string> list(const std::string& folder) override {
+    return ask([&] { return disk_->list(folder); });
+  }
+
+  const std::string name;
+  std::vector<WorkerId> workers;  // that share it; the first serves it
+  std::atomic<bool> cancelled = false;
+  std::string problem;
+  bool is_out_of_reach = false;
+
+ private:
+  template <class Call>
+  std::invoke_result_t<Call> ask(const Call& call) try {
+    if (is_out_of_reach) return {};
+    if (!disk_) disk_ = folder_.reach(address_, cancelled);
+    return call();
+  } catch (const Error& error) {
+    if (problem.empty()) problem = error.what();
+    is_out_of_reach = dynamic_cast<const Unreachable*>(&error) != nullptr;
+    return {};
+  }
+
+  Rebuilder::Folder& folder_;
+  std::string address_;
+  std::unique_ptr<ReadableDisk> disk_;
+};
+
+}  // namespace
+
+struct Rebuilder::Round {
+  std::list<AskedDisk> asked;
+  std::vector<Holder> holders;
+  std::vector<ReadableDisk*> disks;
+  bool may_wait = true;
+  Findings findings;
+  std::optional<History> history;  // to begin from
+};
+
+Rebuilder::Rebuilder(RunPolicy policy, WorkerPool& pool, Executor& executor, Folder& folder,
+                     Listener& listener)
+    : policy_(policy), pool_(pool), executor_(executor), folder_(folder), listener_(listener) {
+  take(false);
+}
+
+void Rebuilder::stop() {
+  stage_ = Stage::kStopped;
+  if (!round_) return;
+  for (AskedDisk& disk : round_->asked) disk.cancelled = true;
+}
+
+void Rebuilder::fail(Outcome outcome) {
+  stop();
+  if (has_halted_ && outcome.status == Status::kRefused) outcome.status = Status::kAborted;
+  listener_.fail(std::move(outcome));
+}
+
+void Rebuilder::tell_once(const std::string& text) {
+  if (told_.insert(text).second) listener_.notify(text);
+}
+
+bool Rebuilder::has_news() const {
+  return std::ranges::any_of(pool_.ids(), [this](WorkerId worker) {
+    return !answered_.contains(worker) && !failed_.contains(worker);
+  });
+}
+
+bool Rebuilder::is_settled() const { return stage_ == Stage::kWatching && !round_ && !has_news(); }
+
+bool Rebuilder::may_start() const {
+  return stage_ == Stage::kWatching && (is_settled() || (round_ && since_round_ > policy_.failure_timeout) ||
+                                        (!has_news() && !failed_.empty()));
+}
+
+void Rebuilder::tick(WallDuration elapsed) {
+  since_round_ += elapsed;
+  if (stage_ == Stage::kWaiting) waited_ += elapsed;
+  if (round_) {
+    for (AskedDisk& disk : round_->asked) {
+      if (!pool_.has(disk.workers.front())) disk.cancelled = true;
+    }
+    return;
+  }
+  std::erase_if(answered_, [this](WorkerId worker) { return !pool_.has(worker); });
+  std::erase_if(failed_, [this](WorkerId worker) { return !pool_.has(worker); });
+  const bool is_due = has_news() || (!failed_.empty() && since_round_ > policy_.failure_timeout);
+  if (stage_ == Stage::kWatching && is_due) look();
+  if (stage_ == Stage::kHalting && listener_.halt()) {
+    stage_ = Stage::kWaiting;
+    waited_ = {};
+    take(true);
+  } else if (stage_ == Stage::kWaiting) {
+    wait(is_due);
+  }
+}
+
+void Rebuilder::wait(bool is_due) {
+  const Latecomers latecomers = listener_.latecomers();
+  const bool is_over = waited_ >= policy_.join_timeout || latecomers == Latecomers::kNone;
+  const uint32_t wanted = listener_.workers_wanted();
+  if (pool_.size() < wanted && !has_halted_) {
+    if (waited_ >= policy_.join_timeout)
+      fail({Status::kRefused, fmt::format("only {} of {} workers joined", pool_.size(), wanted)});
+  } else if (is_over || is_due) {
+    take(true);
+  }
+}
+
+std::shared_ptr<Rebuilder::Round> Rebuilder::begin_round(bool with_workers) {
+  round_ = std::make_shared<Round>();
+  since_round_ = {};
+  std::map<DiskId, AskedDisk*> known;
+  for (const WorkerId worker : with_workers ? pool_.ids() : std::vector<WorkerId>()) {
+    AskedDisk*& disk = known[pool_.machine(worker).disk];
+    if (!disk) {
+      disk = &round_->asked.emplace_back(folder_, pool_.machine(worker));
+      round_->holders.push_back({disk->name, disk});
+      round_->disks.push_back(disk);
+    }
+    disk->workers.push_back(worker);
+  }
+  return round_;
+}
+
+void Rebuilder::end_round(const Round& round) {
+  round_.reset();
+  since_round_ = {};
+  for (const AskedDisk& disk : round.asked) {
+    for (const WorkerId worker : disk.workers) {
+      (disk.problem.empty() ? failed_ : answered_).erase(worker);
+      (disk.problem.empty() ? answered_ : failed_).insert(worker);
+    }
+    if (!disk.problem.empty() && stage_ != Stage::kStopped)
+      tell_once(fmt::format("the copies on {} are left out for now: {}", disk.name, disk.problem));
+  }
+}
+
+void Rebuilder::take(bool with_workers) {
+  const auto round = begin_round(with_workers);
+  const Latecomers latecomers = listener_.latecomers();
+  round->may_wait = !with_workers || (waited_ < policy_.join_timeout && latecomers != Latecomers::kNone);
+  auto work = [this, round, awaits_listed = round->may_wait && latecomers == Latecomers::kExpected] {
+    Disk& ledger = folder_.ledger_in_place();
+    auto run = load_run(ledger);
+    const bool is_lost = !run;
+    if (is_lost) run = folder_.recognize(round->disks);
+    if (is_lost && awaits_listed) throw Lacking("some of the machines may hold more, and have not joined");
+    const History own = survey_history(ledger, std::move(*run));
+    round->findings = salvage(round->holders, ledger, own, is_lost, round->may_wait);
+    if (!round->findings.conflict.empty() || (round->may_wait && !round->findings.missing.empty())) return;
+    History history = round->findings.can_gain ? survey_history(ledger, own.run) : own;
+    folder_.open(history, round->disks, round->may_wait);
+    round->history = std::move(history);
+  };
+  executor_.run(JobQueue::kCopies, std::move(work),
+                [this, round](const JobResult& result) { on_taken(*round, result); });
+}
+
+void Rebuilder::on_taken(Round& round, const JobResult& result) {
+  end_round(round);
+  if (stage_ == Stage::kStopped) return;
+  std::string missing = round.findings.missing;
+  try {
+    if (result.error) std::rethrow_exception(result.error);
+  } catch (const Lacking& lacking) {
+    missing = lacking.what();
+    if (!round.may_wait) return fail({Status::kRefused, missing});
+  } catch (const std::exception& error) {
+    return fail({Status::kRefused, error.what()});
+  }
+  if (!round.findings.conflict.empty()) return fail({Status::kFailed, round.findings.conflict, true});
+  if (round.history) {
+    stage_ = Stage::kWatching;
+    running_ = &listener_.begin(std::move(*round.history));
+  }
+  for (const std::string& note : round.findings.notes) tell_once(note);
+  has_looked_ = true;
+  if (round.history) return;
+
+  const auto has_failed = [](const AskedDisk& disk) {
+    return !disk.problem.empty() && !disk.is_out_of_reach;
+  };
+  if (!round.asked.empty() && std::ranges::all_of(round.asked, has_failed))
+    return fail(
+        {Status::kRefused, fmt::format("no worker's copies can be read: {}", round.asked.front().problem)});
+  if (!round.asked.empty()) {
+    tell_once(fmt::format("{}{} Waiting up to {:g} s for more workers, as --join-timeout says", missing,
+                          missing.ends_with('.') ? "" : ".", to_seconds(policy_.join_timeout)));
+  }
+}
+
+// By way of the commits' queue, after which all of that history is in the ledger.
+void Rebuilder::look() {
+  const auto round = begin_round(true);
+  auto history = std::make_shared<History>(History{{.id = running_->run.id},
+                                                   running_->epochs,
+                                                   running_->incarnations,
+                                                   running_->model,
+                                                   running_->unproven});
+  auto work = [this, round, history, nonce = listener_.nonce()] {
+    round->findings = look_through(round->holders, folder_.ledger_in_place(), *history, nonce);
+  };
+  executor_.run(
+      JobQueue::kCommit, [] {},
+      [this, round, work = std::move(work)](const JobResult&) {
+        executor_.run(JobQueue::kCopies, work,
+                      [this, round](const JobResult& result) { on_looked(*round, result); });
+      });
+}
+
+void Rebuilder::on_looked(Round& round, const JobResult& result) {
+  for (AskedDisk& disk : round.asked) {
+    if (result.error && disk.problem.empty()) disk.problem = describe(result.error);
+  }
+  end_round(round);
+  if (stage_ == Stage::kStopped) return;
+  for (const std::string& note : round.findings.notes) tell_once(note);
+  if (!round.findings.conflict.empty()) return fail({Status::kFailed, round.findings.conflict, true});
+  if (!round.findings.can_gain) return;
+  stage_ = Stage::kHalting;
+  has_halted_ = true;
+}
+
+}  // namespace slowlight

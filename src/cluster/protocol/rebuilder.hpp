@@ -1,0 +1,114 @@
+// Decides when a resumed run begins, and from which history. It asks each worker that joins for what the
+// output folder lacks (store/salvage.hpp), for as long as the run lasts.
+//
+// No wait can prove that there is no longer history on a disk that has yet to join. So it waits only while
+// something is known to be missing, and then for the user's --join-timeout. Otherwise the run begins at once,
+// and the choice stays open: if a latecomer has more, the coordinator is halted, and another begins from
+// that. What the run has passed by then is compared with it. A disk that fails is left out, and asked again
+// later.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "cluster/protocol/executor.hpp"
+#include "cluster/protocol/outcome.hpp"
+#include "cluster/protocol/worker_pool.hpp"
+#include "cluster/store/lost_run.hpp"
+#include "cluster/store/salvage.hpp"
+
+namespace slowlight {
+
+// Workers that have not joined.
+enum class Latecomers : uint8_t { kNone, kPossible, kExpected };
+
+class Rebuilder {
+ public:
+  // Another disk may have it.
+  class Lacking : public InputError {
+   public:
+    using InputError::InputError;
+  };
+
+  // In JobQueue::kCopies.
+  class Folder {
+   public:
+    virtual ~Folder() = default;
+    virtual Disk& ledger_in_place() = 0;
+    // The run that it held, if it has no record. Throws Lacking.
+    virtual RunRecord recognize(std::span<ReadableDisk* const> workers) = 0;
+    // Makes it ready for that history. Throws Lacking for a stored file.
+    virtual void open(History& history, std::span<ReadableDisk* const> workers, bool may_wait) = 0;
+    virtual std::unique_ptr<ReadableDisk> reach(const std::string& address,
+                                                const std::atomic<bool>& cancelled) = 0;
+  };
+
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Makes a coordinator. The history that it returns lasts until that is halted.
+    virtual const History& begin(History history) = 0;
+    virtual uint32_t nonce() const = 0;
+    // Ends the coordinator. It is called until it returns true, when nothing uses the folder any more.
+    virtual bool halt() = 0;
+    virtual void fail(Outcome outcome) = 0;
+    virtual void notify(const std::string& text) = 0;
+    virtual uint32_t workers_wanted() const = 0;
+    virtual Latecomers latecomers() const = 0;
+  };
+
+  // The references outlive it, and it may be destroyed when it is quiet.
+  Rebuilder(RunPolicy policy, WorkerPool& pool, Executor& executor, Folder& folder, Listener& listener);
+
+  void tick(WallDuration elapsed);
+  // It asks no more, and calls nothing of the listener but notify().
+  void stop();
+
+  bool is_quiet() const { return !round_; }
+  bool is_stopped() const { return stage_ == Stage::kStopped; }
+  // Until then, it does not know whether it needs any workers.
+  bool has_looked_at_folder() const { return has_looked_; }
+
+  // Every worker that is here has been asked, and nothing more came of it.
+  bool is_settled() const;
+  // Not for safety, since the choice stays open: a start before the answers may only be wasted.
+  bool may_start() const;
+
+  // Those whose copies it has read, so that they may be told to forget the run.
+  const std::set<WorkerId>& answered() const { return answered_; }
+  bool all_answered() const { return is_settled() && failed_.empty(); }
+
+ private:
+  enum class Stage : uint8_t { kWaiting, kWatching, kHalting, kStopped };
+  struct Round;
+
+  bool has_news() const;
+  void wait(bool is_due);
+  std::shared_ptr<Round> begin_round(bool with_workers);
+  void take(bool with_workers);
+  void on_taken(Round& round, const JobResult& result);
+  void look();
+  void on_looked(Round& round, const JobResult& result);
+  void end_round(const Round& round);
+  void fail(Outcome outcome);
+  void tell_once(const std::string& text);
+
+  RunPolicy policy_;
+  WorkerPool& pool_;
+  Executor& executor_;
+  Folder& folder_;
+  Listener& listener_;
+
+  Stage stage_ = Stage::kWaiting;
+  const History* running_ = nullptr;  // in kWatching
+  bool has_looked_ = false;
+  bool has_halted_ = false;  // a coordinator
+  std::shared_ptr<Round> round_;
+  WallDuration waited_{};       // for what is missing
+  WallDuration since_round_{};  // began or ended
+  std::set<WorkerId> answered_;
+  std::set<WorkerId> failed_;
+  std::set<std::string> told_;
+};
+
+}  // namespace slowlight

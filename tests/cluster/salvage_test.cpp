@@ -1,0 +1,95 @@
+// Two committed histories of one run, whose epochs end at different times.
+#include "cluster/store/salvage.hpp"
+
+#include <gmock/gmock.h>
+
+#include "cluster/simulated_disk.hpp"
+#include "cluster/store/ledger.hpp"
+#include "cluster/store/second_copy.hpp"
+#include "cluster/store/stored.hpp"
+#include "results/segment.hpp"
+
+namespace slowlight {
+namespace {
+
+using testing::HasSubstr;
+
+const RunRecord kRun{.id = 3};
+
+// A program prints a letter of `text` in each nanosecond.
+void commit(Disk& ledger, Disk& worker, uint32_t nonce, const std::string& text, size_t epoch_ns,
+            uint64_t input = 1) {
+  const RunFolder folder(kRun.id);
+  folder.make(worker);
+  store_run(ledger, kRun);
+  for (History history{kRun}; history.epochs.size() * epoch_ns < text.size();) {
+    const auto epoch = static_cast<EpochNumber>(history.epochs.size());
+    Segment segment{history.end(), history.end() + static_cast<int64_t>(epoch_ns) * 1ns};
+    segment.file_ops = {
+        {HostId(0), FileOp::Kind::kAppend, "stdout", 0, text.substr(epoch * epoch_ns, epoch_ns)}};
+    const std::vector<Bytes> segments{pack_segment(segment)};
+    Manifest manifest{epoch, {1, nonce}, history.head(), segment.end};
+    manifest.segments = {{segments[0].size(), checksum(segments[0])}};
+    manifest.pins = {{.path = "in", .size = input}};
+    store_file(worker, folder.segment(epoch, manifest.incarnation, 0), segments[0]);
+    keep_manifests(worker, folder, std::array{ManifestCopy{manifest}});
+    commit_epoch(ledger, history.epochs.emplace_back(manifest), segments);
+  }
+}
+
+class Fork : public testing::Test {
+ protected:
+  Fork() { commit(ledger, other_worker, 1, "abcdefgh", 1); }
+  Findings meet(const std::string& text, uint64_t input = 1) {
+    commit(other_ledger, worker, 2, text, 3, input);
+    return take();
+  }
+  Findings take() {
+    return salvage(std::array{Holder{"w", &worker}}, ledger, survey_history(ledger).value(), false, false);
+  }
+  int64_t reach_ns() { return to_ns(load_history(ledger)->end()); }
+
+  SimulatedDisk ledger, worker, other_ledger, other_worker;
+};
+
+TEST_F(Fork, a_longer_history_with_fewer_epochs_is_adopted) {
+  EXPECT_EQ(meet("abcdefghijkl").conflict, "");
+  EXPECT_EQ(reach_ns(), 12);
+}
+
+TEST_F(Fork, a_shorter_one_is_compared_once) {
+  EXPECT_THAT(meet("abcdef").notes, testing::ElementsAre(HasSubstr("the two agree")));
+  EXPECT_EQ(reach_ns(), 8);
+  EXPECT_TRUE(take().notes.empty());
+}
+
+TEST_F(Fork, a_shorter_one_that_printed_something_else_is_a_conflict) {
+  EXPECT_THAT(meet("abcdeX").conflict, HasSubstr("h0 printed something else"));
+}
+
+TEST_F(Fork, a_longer_one_that_read_another_file_is_not_adopted) {
+  EXPECT_THAT(meet("abcdefghijkl", 2).conflict, HasSubstr("read another in"));
+  EXPECT_EQ(reach_ns(), 8);
+}
+
+TEST_F(Fork, a_power_cut_at_any_step_leaves_one_history_or_the_other) {
+  commit(other_ledger, worker, 2, "abcdefghijkl", 3);
+  const SimulatedDisk before = ledger.clone();
+  for (uint32_t step = 1; step < 60; ++step) {
+    ledger = before.clone();
+    ledger.stop_after(step);
+    try {
+      take();
+    } catch (const Error&) {
+      ASSERT_TRUE(ledger.has_stopped());
+    }
+    ledger.restart();
+    ledger.lose_power(step);
+    EXPECT_THAT(reach_ns(), testing::AnyOf(8, 12));
+    take();
+    EXPECT_EQ(reach_ns(), 12);
+  }
+}
+
+}  // namespace
+}  // namespace slowlight

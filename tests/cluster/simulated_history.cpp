@@ -1,0 +1,197 @@
+// What the operator has been shown, and what must become of it.
+#include "cluster/protocol/rebuilder.hpp"
+#include "cluster/simulated_cluster.hpp"
+#include "cluster/store/ledger.hpp"
+#include "cluster/store/stored.hpp"
+
+namespace slowlight {
+namespace {
+
+using Status = Outcome::Status;
+
+const RunRecord kRun{.id = SimulatedCluster::kRunId, .output = "/out", .launch_ns = 2, .inputs = "all"};
+const RunRecord kAbandoned{.id = 3, .output = "/out", .launch_ns = 1, .inputs = "other"};
+
+bool have_one_identity(const Manifest& a, const Manifest& b) { return a.identity() == b.identity(); }
+
+}  // namespace
+
+void SimulatedCluster::launch() {
+  if (loses_sites) {
+    workers_ = 2 - workers_ % 2;
+    calm_at_ += 20s;
+    machines_.resize(std::max<size_t>(machines_.size(), 1 + 2 * workers_));
+    if (!is_gentle_ && !world_.one_in(3)) plan_stale_return();
+  }
+  store_run(machines_[kHead].disk, kRun);
+  for (MachineId id = kHead + 1; id < machines_.size(); ++id) {
+    if (!world_.one_in(3)) continue;
+    RunFolder(kAbandoned.id).make(machines_[id].disk);
+    store_record(machines_[id].disk, RunFolder(kAbandoned.id).record(), kAbandoned);
+  }
+}
+
+// If no disk has heard of the run, the operator sees from the message that it is the abandoned one.
+RunRecord SimulatedCluster::recognize(std::span<ReadableDisk* const> workers) {
+  const auto run =
+      find_run(workers, {.path = kRun.output, .is_still_in = [](RunId, const std::string&) { return false; }})
+          .record;
+  if (run && run->id == kRun.id) return *run;
+  for (ReadableDisk* disk : run ? workers : workers.first(0)) {
+    for (const std::string& name : disk->list(RunFolder(kRun.id).places())) {
+      require(!load_record<Tenancy>(*disk, RunFolder(kRun.id).places() + '/' + name) ||
+                  NewFile::is_unfinished(name),
+              "an abandoned run was taken for the one that had its name afterwards");
+    }
+  }
+  throw Rebuilder::Lacking("no run");
+}
+
+// Read straight from the disks, apart from the code that rebuilds.
+size_t SimulatedCluster::epochs_held(const std::vector<Manifest>& shown, std::span<const MachineId> holders) {
+  const RunFolder folder(kRun.id);
+  std::multimap<uint64_t, Manifest> manifests;
+  std::map<std::string, std::set<uint64_t>> segments;
+  bool has_record = false;
+  for (const MachineId id : holders) {
+    SimulatedDisk disk = machines_[id].disk.clone();
+    has_record |= load_record<RunRecord>(disk, folder.record()).has_value();
+    for (const RunFolder::Listed& file : folder.manifest_files(disk)) {
+      for (const auto& [manifest, model] : load_kept_manifests(disk, file))
+        manifests.emplace(manifest.identity(), manifest);
+    }
+    for (const RunFolder::Listed& file : folder.segment_files(disk))
+      segments[file.name].insert(checksum(disk.read_or_none(file.name)));
+  }
+  const auto is_whole = [&](const auto& entry) {
+    const Manifest& manifest = entry.second;
+    for (PartitionId part = 0; part < manifest.segments.size(); ++part) {
+      if (!segments[folder.segment(manifest.epoch, manifest.incarnation, part)].contains(
+              manifest.segments[part].checksum))
+        return false;
+    }
+    return true;
+  };
+  size_t held = 0;
+  for (; has_record && held < shown.size(); ++held) {
+    const auto [first, last] = manifests.equal_range(shown[held].identity());
+    if (std::none_of(first, last, is_whole)) break;
+  }
+  return held;
+}
+
+void SimulatedCluster::on_folder_lost(bool is_restored) {
+  std::vector<MachineId> all;
+  for (MachineId id = kHead + 1; id < machines_.size(); ++id) all.push_back(id);
+  require(copies_are_damaged_ || epochs_held(published_, all) == published_.size(),
+          "a published epoch was lost");
+  if (!published_.empty()) lost_histories_.push_back(std::exchange(published_, {}));
+  has_lost_folder_ = true;
+  copies_are_damaged_ |= is_restored;
+}
+
+// A single epoch that forks from the run's own history is compared with it, and not adopted.
+void SimulatedCluster::check_nothing_is_left_behind(const History& history,
+                                                    std::span<const MachineId> joined) {
+  for (const std::vector<Manifest>& shown : lost_histories_) {
+    const size_t held = epochs_held(shown, joined);
+    const size_t fork = std::ranges::mismatch(shown, history.epochs, have_one_identity).in1 - shown.begin();
+    require(held == 0 || shown[held - 1].end <= history.end() ||
+                (held == fork + 1 && fork < history.epochs.size()),
+            "a commit that was shown is lost, although disks that have joined hold it");
+  }
+}
+
+void SimulatedCluster::check_ledger() {
+  const auto history =
+      has_lost_folder_ ? load_manifests(machines_[kHead].disk) : load_history(machines_[kHead].disk);
+  require(published_.empty() || (history && history->end() >= published_.back().end),
+          "a published epoch was lost");
+}
+
+// Only a longer history that a lost folder had held may take the place of what was published.
+void SimulatedCluster::on_begun(const History& history) {
+  SimulatedDisk& ledger = machines_[kHead].disk;
+  note(fmt::format("a coordinator starts from epoch {}, with {} unproven", history.epochs.size(),
+                   history.unproven.size()));
+  require(history.run.inputs == kRun.inputs, "the run's record has lost its inputs");
+  require(published_.empty() || history.end() >= published_.back().end, "a published epoch was lost");
+  const bool is_continued =
+      std::ranges::mismatch(published_, history.epochs, have_one_identity).in1 == published_.end();
+  require(is_continued || has_lost_folder_, "a published epoch was changed");
+  require(history.unproven.empty() || has_lost_folder_, "a committed epoch is damaged");
+  report_.salvages += has_lost_folder_ && published_.empty() && !history.epochs.empty();
+  report_.forks += !is_continued;
+  if (!is_continued) lost_histories_.push_back(std::exchange(published_, {}));
+  if (!history.unproven.empty() || !is_continued) copies_are_damaged_ = true;
+  for (const Manifest& manifest : history.epochs) {
+    if (history.unproven.contains(manifest.epoch)) break;
+    on_published(manifest, load_epoch(ledger, manifest));
+  }
+  unproven_ = history.unproven.empty() ? std::vector<Manifest>() : history.epochs;
+}
+
+void SimulatedCluster::on_published(const Manifest& manifest, const Segment& epoch) {
+  if (manifest.epoch == unproven_.size() && manifest.epoch > published_.size())
+    published_ = std::exchange(unproven_, {});
+  require(manifest.epoch <= published_.size() && epoch.end == manifest.end, "the epochs have a gap");
+  if (manifest.epoch == published_.size()) published_.push_back(manifest);
+  if (auto reached = milestones_.extract(published_.size()))
+    world_.after({}, nullptr, std::move(reached.mapped()));
+  require(have_one_identity(published_[manifest.epoch], manifest), "a published epoch was changed");
+}
+
+// With no copy left, the operator runs it afresh.
+void SimulatedCluster::on_rebuild_failed(const Outcome& outcome) {
+  note("the rebuild failed: " + outcome.reason);
+  require(outcome.status != Status::kFailed || !toys_.is_deterministic, "two histories differed");
+  require(!is_gentle_, "the run was aborted without a failure");
+  is_over_ = outcome.status == Status::kFailed;
+  SimulatedDisk& ledger = machines_[kHead].disk;
+  if (outcome.reason == "no run") {
+    ledger = SimulatedDisk();
+    store_run(ledger, kRun);
+  }
+  crash(kHead, false);
+}
+
+void SimulatedCluster::on_ended(const Outcome& outcome, uint32_t recoveries) {
+  note("the run ended: " + outcome.reason);
+  // A resume is refused if a worker has no room for what it must restore.
+  if (outcome.status == Status::kAborted ||
+      (outcome.status == Status::kRefused && outcome.reason.ends_with("the disk is full"))) {
+    require(!is_gentle_, "the run was aborted without a failure");
+    require(world_.now() < calm_at_ || ++aborts_in_calm_ <= 2,
+            "the run keeps aborting after the faults have ended");
+    return crash(kHead, false);
+  }
+  report_.mismatches = outcome.status == Status::kFailed;
+  require(outcome.status == Status::kComplete || !toys_.is_deterministic, "a replay differed");
+  require(!is_gentle_ || recoveries == 0, "slowness was taken for a failure");
+  check_results();
+  is_over_ = true;
+}
+
+void SimulatedCluster::check_results() {
+  SimulatedDisk& ledger = machines_[kHead].disk;
+  ledger.restart();
+  ledger.lose_power(world_.random.next());
+  check_ledger();
+  const History history = load_history(ledger).value();
+  std::vector<uint64_t> hashes(kToyElements);
+  VirtualTime reached;
+  for (const Manifest& manifest : history.epochs) {
+    const Segment epoch = load_epoch(ledger, manifest);
+    on_published(manifest, epoch);
+    require(epoch.start == std::exchange(reached, epoch.end), "the epochs have a gap");
+    for (const FileOp& op : epoch.file_ops) {
+      const auto entry = decode<ToyLogEntry>(op.data);
+      require(entry.before == std::exchange(hashes.at(op.host), entry.after), "the results are spliced");
+    }
+  }
+  static const std::vector<uint64_t> expected = toy_result();
+  require(report_.mismatches > 0 || reached == kToyStop, "the run ended early");
+  require(!toys_.is_deterministic || hashes == expected, "the results differ from the undisturbed run's");
+}
+
+}  // namespace slowlight

@@ -1,0 +1,70 @@
+"""A run that never ends, on workers with their own disks, for tests of what outlasts its output folder."""
+import re
+import shutil
+
+from harness import PATIENCE_S, experiment, fat_tree, program
+from machines import Machines, while_alive
+
+
+def endless(script="", **settings):
+    loop = "i=0; while :; do sleep 0.02; i=$((i + 1)); echo $i; done"
+    return experiment(program("all", "sh", "-c", f"{script}\n{loop}"),
+                      **{"topology": fat_tree(2, 2, 1), "stop": "3600s", "dilation": 1, **settings})
+
+
+def manifests(output):
+    return {path.name: path.read_bytes() for path in output.path.glob("committed/*.manifest")}
+
+
+def flip(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+class Site(Machines):
+    """Each step starts a coordinator and workers anew."""
+
+    def launch(self, names, epochs, settings=None):
+        for name in names:
+            self.add(name)
+        self.output = self.start(settings or endless(), len(names), alone=True)
+        self.log = self.lab.path / f"process{len(self.lab.processes) - 1}.log"
+        self.stop_after(epochs)
+        return self.output
+
+    def go_on(self, names, *options, workers=None):
+        for name in names:
+            self.add(name)
+        self.log = self.lab.path / f"process{len(self.lab.processes)}.log"
+        self.resume(self.output, workers or len(names), *options)
+
+    def hear(self, pattern):
+        return while_alive(self.output, lambda: re.search(pattern, self.log.read_text()))
+
+    def stop_after(self, epochs):
+        goal = len(manifests(self.output)) + epochs
+        while_alive(self.output, lambda: len(manifests(self.output)) >= goal)
+        self.stop()
+
+    def stop(self):
+        self.output.process.terminate()
+        self.output.process.wait(PATIENCE_S)
+        self.crash(*self.workers)
+
+    def lose_folder(self):
+        """Returns the ends of the epochs that it showed."""
+        ends = [row["end_ns"] for row in self.output.table("epochs.csv")]
+        shutil.rmtree(self.output.path)
+        return ends
+
+    def assert_goes_on_from(self, ends):
+        self.hear("new progress")
+        self.stop()
+        assert [row["end_ns"] for row in self.output.table("epochs.csv")][:len(ends)] == ends
+
+    def assert_can_be_rebuilt(self, names):
+        ends = self.lose_folder()
+        self.go_on(names)
+        self.assert_goes_on_from(ends)
+        assert "Waiting" not in self.log.read_text() and "run again" not in self.log.read_text()

@@ -1,0 +1,179 @@
+"""A coordinator removes only what it made, and takes no other run for its own."""
+import resource
+import shutil
+import signal
+import subprocess
+
+import pytest
+import yaml
+
+from harness import PATIENCE_S, SLOWLIGHT, Output, experiment, program, slowlight, wait_until
+from machines import WITH_TOKEN, status
+from rebuilding import Site, endless, flip, manifests
+
+ONE = ("--threads", 1)
+
+
+def contents(folder):
+    return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def saying(word):
+    return experiment(program(0, "echo", word))
+
+
+def interrupted(lab, path, *options, epochs=3, settings=None):
+    (lab.inputs / "endless.yaml").write_text(yaml.safe_dump(settings or endless()))
+    output = Output(path)
+    output.process = lab.spawn("run", lab.inputs / "endless.yaml", "-o", path, "--epoch", "30ms", *ONE,
+                               *options)
+    wait_until(lambda: len(manifests(output)) >= epochs)
+    output.process.terminate()
+    output.process.wait(PATIENCE_S)
+    return output
+
+
+@pytest.mark.parametrize("how", ["moved", "copied in"])
+def test_a_resume_that_gives_up_leaves_a_backup_that_was_put_back(lab, how):
+    site = Site(lab)
+    site.output = lab.run(saying("done"))
+    backup = site.output.path.rename(lab.path / "backup")
+    before = contents(backup)
+    site.go_on("", workers=1)
+    site.hear("looking for the workers' copies")
+    if how == "moved":
+        shutil.rmtree(site.output.path)
+    shutil.copytree(backup, site.output.path, dirs_exist_ok=True)
+    site.stop()
+    assert contents(site.output.path) == before
+
+
+def test_a_resume_that_gives_up_takes_away_what_it_made(lab):
+    site = Site(lab)
+    site.output = Output(lab.path / "out")
+    site.go_on("", workers=1)
+    site.hear("looking for the workers' copies")
+    site.stop()
+    assert not site.output.path.exists()
+
+
+def test_a_resume_that_is_stopped_leaves_the_run_that_has_taken_its_path(lab):
+    site = Site(lab)
+    output = site.launch("a", 3)
+    site.go_on("", workers=1)
+    wait_until(lambda: status(output)["state"] == "recovering")
+    output.path.rename(lab.path / "aside")
+    lab.run(saying("other")).path.rename(output.path)
+    before = contents(output.path)
+    site.stop()
+    assert contents(output.path) == before
+
+
+def test_a_run_that_is_still_in_its_own_folder_is_not_taken_for_a_namesake(lab):
+    state = "--state", lab.path / "state"
+    other = interrupted(lab, lab.path / "b/out", *state)
+    before = contents(lab.path / "state")
+    refusal = slowlight("resume", lab.path / "a/out", *state, status=2).stderr
+    assert f"The run in {other.path} is still there" in refusal and contents(lab.path / "state") == before
+
+
+def test_a_copy_that_completes_leaves_the_state_to_the_original(lab):
+    state = "--state", lab.path / "state"
+    output = interrupted(lab, lab.path / "out", *state, settings=endless(stop="2s"), epochs=1)
+    slowlight("resume", shutil.copytree(output.path, lab.path / "copy"), *state)
+    assert list(lab.path.glob("state/run-*/run"))
+
+
+def test_an_abandoned_run_whose_name_was_used_again_is_not_rebuilt(lab):
+    state = "--state", lab.path / "state"
+    shutil.rmtree(interrupted(lab, lab.path / "out1", *state).path)
+    shutil.rmtree(lab.run(saying("the real one"), *state).path)
+    for path in "out1", "moved/out1":
+        assert "A later run has had the name" in slowlight("resume", lab.path / path, *state, status=2).stderr
+
+
+def test_a_start_that_was_killed_can_be_repeated_and_is_no_lost_run(lab):
+    state = "--state", lab.path / "state"
+    shutil.rmtree(interrupted(lab, lab.path / "out1", *state).path)
+    (lab.inputs / "new.yaml").write_text(yaml.safe_dump(saying("new")))
+    run = "run", lab.inputs / "new.yaml", "-o", lab.path / "out1", *state
+    killed = subprocess.run(["strace", "-f", "-o", "/dev/null", "-e", "inject=renameat2:signal=KILL",
+                             SLOWLIGHT, *run])
+    assert killed.returncode == -signal.SIGKILL and (lab.path / "out1/committed").exists()
+    assert "repeat it" in slowlight("resume", lab.path / "out1", *state, status=2).stderr
+    slowlight(*run)
+    assert Output(lab.path / "out1").text(0) == "new\n"
+
+
+def test_manifests_of_another_run_in_a_backup_are_ignored(lab):
+    earlier = interrupted(lab, lab.path / "backup", epochs=40)
+    later = interrupted(lab, lab.path / "out", settings=endless(stop="3s", seed=2), epochs=2)
+    assert len(manifests(later)) + 2 < len(manifests(earlier))
+    restored = Output(shutil.copytree(later.path, earlier.path, dirs_exist_ok=True,
+                                      ignore=shutil.ignore_patterns(".state")))
+    assert status(restored)["committed_ns"] == later.virtual_ns
+    slowlight("resume", restored.path)
+    slowlight("verify", restored.path)
+    assert restored.digest == lab.run(endless(stop="3s", seed=2, dilation="auto")).digest
+
+
+@pytest.mark.parametrize("victim", ["files/*", "000000-*.segments"])
+def test_resume_mends_what_a_complete_run_has_stored(lab, victim):
+    output = lab.run(saying("done"))
+    stored = max(output.path.glob(f"committed/{victim}"), key=lambda path: path.stat().st_size)
+    stored.chmod(0o700)
+    stored.write_bytes(stored.read_bytes() + b"x")
+    slowlight("verify", output.path, status=1)
+    slowlight("resume", output.path)
+    slowlight("verify", output.path)
+
+
+def test_damage_during_the_run_is_found_before_the_workers_forget_it(lab):
+    output = lab.start(endless(stop="2s"), "--epoch", "30ms", *ONE)
+    wait_until(lambda: output.virtual_ns > 0)
+    flip(next(output.path.glob("committed/000000-*.segments")))
+    assert output.process.wait(PATIENCE_S) == 1 and "damaged during the run" in output.summary["reason"]
+    assert "from the workers' copies" in slowlight("resume", output.path).stderr
+    slowlight("verify", output.path)
+
+
+def test_an_unreadable_epoch_is_run_again(lab):
+    output = lab.run(endless(stop="300ms"), "--epoch", "30ms", *ONE)
+    digest = output.digest
+    subprocess.run(["strace", "-f", "-b", "execve", "-o", "/dev/null", "-P",
+                    next(output.path.glob("committed/000001-*.segments")), "-e", "inject=pread64:error=EIO",
+                    SLOWLIGHT, "resume", output.path], check=True, timeout=PATIENCE_S)
+    assert output.digest == digest and list(output.path.glob("committed/*.replaced"))
+
+
+def test_a_torn_row_of_a_log_is_cut_off(lab):
+    output = interrupted(lab, lab.path / "out", settings=endless(stop="2s"))
+    with open(output.path / "partitions.csv", "a") as table:
+        table.write("7,1000,20")
+    slowlight("resume", output.path)
+    assert len({line.count(",") for line in (output.path / "partitions.csv").read_text().splitlines()}) == 1
+
+
+def test_results_that_cannot_be_written_end_at_a_whole_epoch(lab):
+    """Only the coordinator has the limit, which a host's file meets first."""
+    site = Site(lab)
+    site.add(0)
+    lines = program("all", "sh", "-c", "while :; do yes | head -c 1000000; sleep 0.02; done")
+    output = lab.start(endless(programs=[lines]), *site.placement(1), env=WITH_TOKEN,
+                       preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (10_000_000,) * 2))
+    assert output.process.wait(PATIENCE_S) == 1
+    assert output.summary["status"] == "aborted" and "stdout" in output.summary["reason"]
+    slowlight("verify", output.path)
+
+
+def test_the_count_of_recoveries_never_falls(lab):
+    site = Site(lab)
+    output = site.launch("a", 3)
+    for count in 1, 2:
+        site.go_on("", workers=1)
+        wait_until(lambda: status(output)["state"] == "recovering")
+        site.stop()
+        assert output.summary["recoveries"] == count
+    site.go_on("b")
+    while "new progress" not in site.log.read_text():
+        assert output.summary["recoveries"] >= 2 and output.process.poll() is None
