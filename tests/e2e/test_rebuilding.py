@@ -208,3 +208,11 @@ def test_the_state_of_a_complete_run_mends_its_folder_and_then_goes(lab, lost):
     slowlight("resume", output.path, "--state", lab.path / "kept")
     slowlight("verify", output.path)
     assert output.summary["status"] == "complete" and not list(lab.path.glob("kept/run-*"))
+
+
+def test_a_worker_that_cannot_store_the_run_is_left_out_of_a_resume(site):
+    site.launch("ab", 3)
+    site.disk("c").mkdir()
+    (site.disk("c") / next(site.disk("a").glob("run-*")).name).touch()
+    site.go_on("abc")
+    site.hear("new progress")

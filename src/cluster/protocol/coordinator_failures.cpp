@@ -63,10 +63,10 @@ void Coordinator::on_trouble(WorkerId worker, const message::Trouble& trouble) {
     member.complaint = trouble.text;
   if (trouble.kind == Kind::kBadCheckpoint && restoring_) checkpoints_.condemn(*restoring_);
 
-  if (member.strikes >= RunWorkers::kStrikesMax && !has_run_ &&
-      workers_.usable().size() < (sizer_ ? 1 : settings_.workers)) {
+  // A run that is resumed goes on without it, as it would have done.
+  const size_t needed = sizer_ || (settings_.resumed && settings_.borrows) ? 1 : settings_.workers;
+  if (member.strikes >= RunWorkers::kStrikesMax && !has_run_ && workers_.usable().size() < needed)
     return end({Status::kRefused, what});
-  }
   if (phase_ == Phase::kGathering) {  // it cannot even look at its disk
     member.strikes = RunWorkers::kStrikesMax;
     member.inventory.emplace();
