@@ -204,16 +204,9 @@ class Cluster::Impl final : private WorkerNetwork {
   Run::Surroundings surroundings(bool alone) {
     std::vector<std::string> hidden = hidden_paths(options_);
     if (!scratch_.path().empty()) hidden.push_back(weakly_canonical(scratch_.path()));
-    return {io_,
-            pool_,
-            token_,
-            progress_,
-            options_.policy,
-            std::move(hidden),
-            alone,
-            scratch_.path().empty(),
-            is_local_,
-            [this] { return latecomers(); }};
+    const bool outlasts = scratch_.path().empty();
+    const auto others = [this] { return latecomers(); };
+    return {io_, pool_, token_, progress_, options_.policy, hidden, alone, outlasts, is_local_, others};
   }
 
   Latecomers latecomers() const {
