@@ -88,7 +88,8 @@ Sysctls read_sysctls(const Layers& section) {
   }
   if (!has_qdisc(sysctls)) sysctls.emplace_back(kQdiscPath, section["qdisc"].or_default("fq_codel").text());
   // Last, wherever it was written: hosts with equal settings must get equal lists.
-  std::ranges::stable_partition(sysctls, [](const auto& sysctl) { return sysctl.first != kQdiscPath; });
+  std::stable_partition(sysctls.begin(), sysctls.end(),
+                        [](const auto& sysctl) { return sysctl.first != kQdiscPath; });
   return sysctls;
 }
 

@@ -135,6 +135,8 @@ LoadedExperiment ExperimentSource::load(const std::vector<std::string>& override
   if (stored_ && overrides.empty() && text_ == stored_->inputs.description) {
     loaded.experiment = stored_->inputs.experiment;
     loaded.answers = stored_->answers;
+    RecordedFiles files(loaded, stored_.get(), machine);
+    if (!stored_->has_usable_kernels()) fill_in_kernels(loaded.experiment.host, files);
     return loaded;
   }
   loaded.experiment = resolve(text_, overrides, machine, loaded);

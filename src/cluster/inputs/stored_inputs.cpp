@@ -125,6 +125,8 @@ std::shared_ptr<const StoredInputs> StoredInputs::in(const Path& folder, bool is
     stored->has_texts = true;
   }
   stored->answers.merge(answers_implied_by(stored->inputs.experiment));
+  if (!stored->has_usable_kernels())
+    std::erase_if(stored->answers, [](const auto& answer) { return recipe_in(answer.first).has_value(); });
   stored->blob_folder = folder / kLedgerFolder / kBlobFolder;
   stored->pins = usable_pins(*history, stored->blob_folder);
   return stored;
@@ -169,6 +171,7 @@ Pins StoredInputs::pins_under(const FilePolicy& policy) const {
 }
 
 BuiltKernel StoredInputs::with_stored_parts(const KernelRecipe& recipe, BuiltKernel built) const {
+  if (!has_usable_kernels()) return built;
   for (const LinuxSettings* kernel : kernels_of(inputs.experiment.host)) {
     if (kernel->recipe.source != recipe.source || kernel->recipe.config != recipe.config) continue;
     const auto is_dropped = [&](const std::string& module) {

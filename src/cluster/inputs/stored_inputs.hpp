@@ -40,6 +40,10 @@ struct StoredInputs {
   // Its pins, less those that say a file is not there or withheld which `policy` now brings into sight.
   Pins pins_under(const FilePolicy& policy) const;
 
+  // Those of an earlier model lack what today's hosts ask of a kernel, and are built again from their
+  // sources.
+  bool has_usable_kernels() const { return inputs.model >= 3; }
+
   // `built` was made of today's sources. Gives it whatever this run had built from the same recipe.
   BuiltKernel with_stored_parts(const KernelRecipe& recipe, BuiltKernel built) const;
 };
