@@ -34,7 +34,7 @@ LOADS = {
     # A library with threads and timers of its own.
     "sctp": sets(player("sctp"), "traffic.sizes=hadoop", "traffic.load=0.1"),
     # Linux's own stack. With no delay of interrupts, a receive timestamp is the packet's own.
-    "linux": sets(player("tcp"), "host.tcp=null", "host.stack=linux",
+    "linux": sets(player("tcp"), "host.tcp=null", "host.stack=linux", "stop=12ms",
                   "host.linux={interrupt_delay: 0us, sysctl: {net.ipv4.tcp_rto_min_us: 200}}"),
     # Lists of flows that do not fit in memory, and more completions than a host keeps.
     "many-flows": sets("traffic.sizes=2kB", "traffic.load=0.15",
