@@ -75,14 +75,15 @@ Path prepare_state(const Path& given) {
 
 std::string id_file(LocalDisk& state) {
   const Path usual = state.path() / kIdFile;
-  const std::string own = fmt::format("{}{}", kOwnIdPrefix, getuid());
+  std::string own = fmt::format("{}{}", kOwnIdPrefix, getuid());
   struct stat status {};
   if (lstat((state.path() / own).c_str(), &status) == 0) return own;
   if (lstat(usual.c_str(), &status) != 0) return kIdFile;
   constexpr off_t kIdBytesMax = 4096;
   const bool is_usable = S_ISREG(status.st_mode) && status.st_size <= kIdBytesMax &&
                          access(usual.c_str(), R_OK | W_OK) == 0 && load_record<DiskId>(state, kIdFile);
-  return is_usable ? kIdFile : own;
+  if (is_usable) return kIdFile;
+  return own;
 }
 
 StateUse::StateUse(LocalDisk& state) {
