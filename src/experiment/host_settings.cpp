@@ -194,6 +194,12 @@ void fill_in_kernels(HostSettings& settings, InputFiles& files) {
   for_each_kernel(settings, [&](LinuxSettings& kernel) { fill_in_kernel(kernel, files); });
 }
 
+std::vector<const LinuxSettings*> kernels_of(const HostSettings& settings) {
+  std::vector<const LinuxSettings*> kernels;
+  for_each_kernel(settings, [&](const LinuxSettings& kernel) { kernels.push_back(&kernel); });
+  return kernels;
+}
+
 std::vector<std::string> kernel_files(const HostSettings& settings) {
   std::vector<std::string> files;
   for_each_kernel(settings, [&](const LinuxSettings& kernel) {

@@ -37,6 +37,8 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
 
 // As fill_in_kernel and LinuxSettings::files, for all hosts.
 void fill_in_kernels(HostSettings& settings, InputFiles& files);
+
+std::vector<const LinuxSettings*> kernels_of(const HostSettings& settings);
 std::vector<std::string> kernel_files(const HostSettings& settings);
 
 // Leaves what does not depend on where the kernels' sources and files lie.

@@ -130,6 +130,15 @@ const Pin& Pinner::content(const std::string& path) {
   return remember(pin);
 }
 
+mode_t Pinner::mode_for_copy(const Pin& pin) const {
+  const auto built = policy_.sources.find(pin.path);
+  if (built == policy_.sources.end())
+    return slowlight::mode_for_copy(visibility_.real_path(pin.path), blobs_.folder());
+  mode_t mode = 0644;
+  for (const std::string& source : built->second) mode &= slowlight::mode_for_copy(source, blobs_.folder());
+  return mode;
+}
+
 bool Pinner::substitute(const std::string& path, ByteView bytes) {
   const Pin& file = resolve(path);
   if (!is_file(file)) return false;

@@ -43,9 +43,7 @@ class Pinner {
   // Reads a pinned file or listing from the launching machine again. Nothing if it differs now.
   std::optional<Bytes> read_original(const Pin& pin) const;
 
-  mode_t mode_for_copy(const Pin& pin) const {
-    return slowlight::mode_for_copy(visibility_.real_path(pin.path), blobs_.folder());
-  }
+  mode_t mode_for_copy(const Pin& pin) const;
 
   void forget(const Pin& pin) {
     (pin.question == FileQuestion::kEntry ? entries_ : contents_).erase(pin.path);

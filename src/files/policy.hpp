@@ -2,6 +2,7 @@
 // The rules are in docs/files.md.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -26,8 +27,10 @@ struct FilePolicy {
   std::vector<std::string> hidden;    // the output folder, state folders and the token file
   int64_t launch_ns = 0;              // CLOCK_REALTIME
 
-  // Where the experiment's folder lay when the run began, if that was elsewhere. It is not stored.
+  // These two are not stored. The first is where the experiment's folder lay when the run began.
   std::string launch_folder;
+  // A file that Slowlight built lies in a private cache. Its copy is for whoever can read its sources.
+  std::map<std::string, std::vector<std::string>> sources;
 
   void serialize(auto& archive) { archive(experiment_folder, programs, words, shown, hidden, launch_ns); }
 };

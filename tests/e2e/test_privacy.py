@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from harness import PATIENCE_S, ROOT, SLOWLIGHT, Output, slowlight, wait_until
+from linux_hosts import linux, write_module
 from projects import NOBODY, ONE, as_user, interrupt, needs_root, project, put, run
 
 TOKEN = {**os.environ, "SLOWLIGHT_TOKEN": "a token for these tests alone"}
@@ -96,6 +97,16 @@ def test_a_closed_folder_that_no_guest_looked_at_keeps_nobody_out(shared):
                 f"run {name}/experiment.yaml -o {name}-again --threads 1":
             subprocess.run(["./slowlight", *command.split()], cwd=shared, check=True, **as_user(NOBODY))
         assert Output(shared / f"{name}-again").digest == first.digest
+
+
+def test_a_built_kernel_is_as_readable_as_its_sources_wherever_the_cache_lies(lab, shared):
+    module = write_module(lab, "greets", "")
+    shutil.copytree(lab.inputs / "greets", shared / "exp/greets")
+    (shared / "exp/greets/greets.c").chmod(0o600)
+    file = project(shared, "", host=linux(modules=[module]))
+    copies = run(file, shared / "out").path.glob("committed/files/*")
+    private = [copy.read_bytes() for copy in copies if copy.stat().st_mode & 0o004 == 0]
+    assert len(private) == 2 and all(b"name=greets" in copy for copy in private)
 
 
 def test_clean_leaves_the_users_files_in_a_state_folder(lab):

@@ -8,7 +8,7 @@ import threading
 import pytest
 import yaml
 
-from harness import PATIENCE_S, SLOWLIGHT, Output, experiment, fat_tree, program, slowlight, wait_until
+from harness import PATIENCE_S, Output, experiment, fat_tree, program, slowlight, wait_until
 from projects import OFTEN, ONE, as_user, interrupt, needs_root, project, put, rows
 from stored_folders import contents, unpack
 from test_changing_inputs import relink
@@ -221,11 +221,13 @@ def test_another_start_keeps_the_checkpoints_of_unfinished_runs(lab, shared, oth
 
 @needs_root
 def test_status_gives_the_reason_of_a_run_that_no_machine_took(lab):
-    file = project(lab.path, "", files={"disk/empty": ""})
-    done = subprocess.run(["unshare", "-m", "sh", "-c", 'mount -t tmpfs -o noexec none disk && exec "$@"',
-                           "-", SLOWLIGHT, "sweep", file, "--vary", "seed=1", "-o", "s", "--state",
-                           "disk/state"], cwd=lab.path, timeout=PATIENCE_S)
+    file, disk = project(lab.path, "", files={"disk/empty": ""}), lab.path / "disk"
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "noexec", "none", disk], check=True)
+    try:
+        sweep(file, lab.path / "s", "--vary", "seed=1", "--state", disk / "state", status=1)
+    finally:
+        subprocess.run(["umount", "-l", disk], check=True)
     row = rows(lab.path / "s")["seed=1"]
-    assert (done.returncode, row["status"]) == (1, "aborted")
+    assert row["status"] == "aborted"
     told, = json.loads(slowlight("status", lab.path / "s", "--json").stdout)["runs"]
     assert (told["state"], told["reason"]) == ("aborted", row["reason"])

@@ -48,6 +48,25 @@ class RecordedFiles final : public InputFiles {
   InputFiles& machine_;
 };
 
+// By each built file. Debian's source is no secret, and is left out.
+std::map<std::string, std::vector<std::string>> sources_of_kernels(const HostSettings& host) {
+  std::map<std::string, std::vector<std::string>> sources;
+  for (const LinuxSettings* kernel : kernels_of(host)) {
+    std::vector<std::string> own;
+    if (!kernel->recipe.source.empty()) own.push_back(kernel->recipe.source);
+    sources[kernel->built.image] = own;
+    for (const std::string& module : kernel->recipe.modules) {
+      if (!module.starts_with('/')) continue;
+      std::error_code gone;
+      own.push_back(module);
+      for (const auto& entry : fs::directory_iterator(module, gone)) own.push_back(entry.path());
+    }
+    for (const KernelModule& module : kernel->built.modules)
+      sources[module.file] = sources[module.debug_file] = own;
+  }
+  return sources;
+}
+
 // A link to a stored run's file stands for that run too.
 Path folder_of(const Path& file) {
   std::error_code no_place;  // as of a pipe
@@ -92,7 +111,8 @@ FilePolicy LoadedExperiment::policy(std::vector<std::string> hidden) const {
           .words = {words.begin(), words.end()},
           .shown = experiment.show,
           .hidden = std::move(hidden),
-          .launch_ns = launch_ns != 0 ? launch_ns : realtime_ns()};
+          .launch_ns = launch_ns != 0 ? launch_ns : realtime_ns(),
+          .sources = sources_of_kernels(experiment.host)};
 }
 
 std::unique_ptr<FileStore> LoadedExperiment::open_files(

@@ -19,15 +19,6 @@ namespace {
 // The record must fit in a message.
 constexpr size_t kAnswersInRecordBytesMax = 256 << 20;
 
-std::vector<const LinuxSettings*> kernels_of(const HostSettings& host) {
-  std::vector<const LinuxSettings*> kernels;
-  if (host.kernel) kernels.push_back(&*host.kernel);
-  for (const HostSettings& other : host.others) {
-    if (other.kernel) kernels.push_back(&*other.kernel);
-  }
-  return kernels;
-}
-
 // Those that the resolved experiment itself tells, whichever release stored it.
 InputAnswers answers_implied_by(const Experiment& experiment) {
   InputAnswers answers{{InputFiles::kind_question(experiment.folder), "folder"}};

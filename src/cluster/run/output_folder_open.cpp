@@ -217,6 +217,10 @@ void OutputFolder::open(History& history, std::span<ReadableDisk* const> workers
   const auto today = job.load ? std::optional(job.load()) : std::nullopt;
   FilePolicy policy = today ? today->policy(hidden) : inputs_.policy;
   if (today) policy.launch_folder = inputs_.policy.experiment_folder;
+  if (policy.launch_folder ==
+      policy.experiment_folder)  // a program that is found by name may lie elsewhere today
+    policy.programs.insert(policy.programs.end(), inputs_.policy.programs.begin(),
+                           inputs_.policy.programs.end());
   policy.hidden.insert(policy.hidden.end(), hidden.begin(), hidden.end());
   policy.hidden.push_back(path_);
   files_ = std::make_unique<FileStore>(policy, path_ / kLedgerFolder / kBlobFolder, history.pins(),
