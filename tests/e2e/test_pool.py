@@ -248,7 +248,7 @@ def test_a_list_may_hold_ranges_ports_and_variables(pool):
                "[::1]:22 --state s/;x")
     pool.clean()
     assert set((pool.path / "logins").read_text().split()) == {
-        "n08", "n09", "n10", "n12", "a", "ssh://me@b1:2222", "ssh://me@b2:2222", "ssh://[::1]:22"}
+        "n08", "n09", "n10", "n12", "a", "ssh://me@b1:2222", "ssh://me@b2:2222", "::1"}
     assert {path.name for path in (pool.path / "s").iterdir()} == {"alice", "alice.2", ";x"}
 
 
