@@ -3,25 +3,27 @@ import os
 import signal
 
 from disks import fill
-from stage import EXPERIMENT, TIMEOUT
+from stage import EXPERIMENT, SLOWLIGHT, TIMEOUT
 
-# It prints 20 kB that do not compress in every millisecond.
+# It prints 200 kB that do not compress in every millisecond.
 TALKER = """
 import os, random, time
 held = random.randbytes({held})
 while True:
-    os.write(1, random.randbytes(20_000))
+    os.write(1, random.randbytes(200_000))
     time.sleep(0.001)
 """
 
 
-def talk(stage, held, workers, *options):
+def talk(stage, held, *options):
     (stage.path / "in").mkdir()
     (stage.path / "in" / "talk.py").write_text(TALKER.format(held=held))
     (stage.path / "in" / "e.yaml").write_text(
-        "{stop: 100s, dilation: 20, topology: {fat_tree: {racks_per_pod: 1, hosts_per_rack: 2}},"
+        "{stop: 100s, dilation: 100, topology: {fat_tree: {racks_per_pod: 1, hosts_per_rack: 2}},"
         " programs: [{hosts: 0, run: [/usr/bin/python3, talk.py]}]}")
-    stage._coordinate(workers, "run", stage.path / "in" / "e.yaml", "-o", stage.output, *options)
+    stage.running["head"] = stage._spawn(
+        "head", stage.path / "head.log", SLOWLIGHT, "run", stage.path / "in" / "e.yaml", "-o", stage.output,
+        "--listen", stage.address, "--workers", 1, *options)
 
 
 def test_a_worker_with_no_room_for_the_program_is_named(stage):
@@ -34,7 +36,7 @@ def test_a_worker_with_no_room_for_the_program_is_named(stage):
 def test_a_checkpoint_that_does_not_fit_leaves_room_for_the_records(stage):
     stage.small_disk(stage.disk(0), 150)
     stage.boot(0)
-    talk(stage, 200_000_000, 1, "--on-failure", "abort")
+    talk(stage, 200_000_000, "--on-failure", "abort", "--epoch", "100ms", "--checkpoint-every", "400ms")
     least = []
 
     def has_skipped_three():
@@ -48,7 +50,7 @@ def test_a_checkpoint_that_does_not_fit_leaves_room_for_the_records(stage):
 def test_short_epochs_do_not_clear_a_worker_whose_disk_is_too_full_for_long_ones(stage):
     stage.small_disk(stage.disk(0), 150)
     stage.boot(0)
-    talk(stage, 0, 1, "--epoch", "4s", "--checkpoint-every", "1h")
+    talk(stage, 0, "--epoch", "2s", "--checkpoint-every", "1h")
     stage.reach()
     stage.boot(1)
     stage.signal(signal.SIGSTOP, 0)
