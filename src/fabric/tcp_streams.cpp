@@ -6,9 +6,15 @@
 #include "contract/headers.hpp"
 
 namespace slowlight {
+namespace {
+
+constexpr size_t kEndedMax = 1024;
+
+}  // namespace
 
 uint32_t TcpStreams::add(uint64_t key, uint32_t sequence, uint8_t flags, uint32_t bytes) {
   if ((flags & contract::TcpHeader::kSyn) != 0) {
+    if (std::ranges::count(ended_, mix(key, sequence + 1)) != 0) return 0;
     Stream& stream = streams_[key];
     if (stream.first_sequence != ++sequence) stream = {.first_sequence = sequence};
   }
@@ -30,7 +36,10 @@ uint32_t TcpStreams::add(uint64_t key, uint32_t sequence, uint8_t flags, uint32_
 
 void TcpStreams::forget(uint64_t stream) {
   recent(stream) = {};
-  streams_.erase(stream);
+  const auto node = streams_.extract(stream);
+  if (!node || node.mapped().next == 0) return;  // with no data yet, its sender may still be trying that SYN
+  if (ended_.size() < kEndedMax) ended_.emplace_back();
+  ended_[ended_count_++ % ended_.size()] = mix(stream, node.mapped().first_sequence);
 }
 
 uint32_t TcpStreams::Stream::add(int64_t from, int64_t to) {

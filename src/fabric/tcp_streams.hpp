@@ -1,11 +1,13 @@
 // Which bytes of the TCP streams into one host have arrived, so that each counts once: the first time.
 //
-// A stream is known from its SYN until all of it is there, so what is held follows the open connections.
+// A stream is known from its SYN until all of it is there, so what is held follows the open connections. Only
+// a mark is kept of the latest that have ended, since late copies of their segments may come, the SYN's too.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "base/random.hpp"
 
@@ -25,7 +27,7 @@ class TcpStreams {
 
   void forget(uint64_t stream);
 
-  void serialize(auto& archive) { archive(streams_); }
+  void serialize(auto& archive) { archive(streams_, ended_, ended_count_); }
 
  private:
   // Positions count from the stream's first byte, and so do not wrap as sequence numbers do.
@@ -49,6 +51,8 @@ class TcpStreams {
 
   std::array<Recent, 16> recent_;
   std::map<uint64_t, Stream> streams_;
+  std::vector<uint64_t> ended_;  // a ring
+  uint64_t ended_count_ = 0;
 };
 
 }  // namespace slowlight

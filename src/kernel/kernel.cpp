@@ -44,7 +44,8 @@ std::string replaced(std::string text, const std::string& from, const std::strin
 
 // Linux's build lists the headers that it reads, but not what a Makefile or the assembler reads by itself.
 bool may_read_unlisted(const Path& file, const Bytes& bytes) {
-  static const std::regex kReads(R"((^|\n)[ \t]*[-s]?include[ \t]|[({](shell|wildcard|file)[ \t]|!=|\n\t)");
+  static const std::regex kReads(
+      R"((^|\n)[ \t]*[-s]?include[ \t]|!=|:[^=\n]*[ \t]/|[({](file |shell (?!uname|pwd)|wildcard [^)]*[$/]))");
   const std::string name = file.filename();
   if (name == "Kbuild" || name == "Makefile") return std::regex_search(bytes, kReads);
   return bytes.find(".incbin") != bytes.npos || bytes.find(".include") != bytes.npos;

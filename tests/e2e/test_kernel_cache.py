@@ -48,7 +48,8 @@ def test_a_module_is_built_again_for_a_file_outside_its_folder(lab, name, text, 
     module = write_module(lab, "mine", """
         static int __init begin(void) { pr_info("window %d\\n", WINDOW); return 0; }
         module_init(begin);""")
-    (lab.inputs / "mine/Kbuild").write_text(f"obj-m := mine.o\n{rule.format(lab.inputs / name)}\n")
+    usual = "all:\n\tmake -C /lib/modules/$(shell uname -r)/build M=$(shell pwd)\n"
+    (lab.inputs / "mine/Kbuild").write_text(f"obj-m := mine.o\n{rule.format(lab.inputs / name)}\n{usual}")
     settings = on_linux(program(0, "true"), host=linux(modules=[module]))
     for window in 10, 20:
         (lab.inputs / name).write_text(text.format(window))

@@ -25,6 +25,12 @@ def test_what_would_not_be_obeyed_is_named(lab, host, status, words):
     assert words in lab.run(on_linux(IDLE, host=host), status=status).process.stderr
 
 
+def test_a_set_that_linux_sorts_is_no_difference(lab):
+    host = linux({"net.ipv4.ip_local_reserved_ports": "2000,1000"})
+    output = lab.run(on_linux(shell(0, "cat /proc/sys/net/ipv4/ip_local_reserved_ports"), host=host))
+    assert output.text(0) == "1000,2000\n"
+
+
 def test_a_qdisc_that_does_not_start_fails_the_run(lab):
     module = write_module(lab, "picky", """
         #include <net/pkt_sched.h>

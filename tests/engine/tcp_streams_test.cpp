@@ -40,8 +40,22 @@ TEST(TcpStreams, a_stream_is_forgotten_once_all_of_it_has_come) {
   EXPECT_EQ(streams.add(7, 101, contract::TcpHeader::kFin, 100), 100);
   EXPECT_EQ(streams.add(7, 0, contract::TcpHeader::kSyn, 0), 0);
   EXPECT_EQ(streams.add(7, 1, 0, 150), 100);
-  EXPECT_EQ(encode(streams), encode(TcpStreams()));
+  EXPECT_EQ(encode(streams).size(), encode(TcpStreams()).size() + sizeof(uint64_t));  // its mark
   EXPECT_EQ(streams.add(7, 1, 0, 100), 0);
+}
+
+TEST(TcpStreams, a_late_copy_of_its_syn_does_not_begin_a_stream_again) {
+  TcpStreams streams;
+  const auto play = [&](uint32_t syn) {
+    streams.add(7, syn, contract::TcpHeader::kSyn, 0);
+    return streams.add(7, syn + 1, contract::TcpHeader::kFin, 100);
+  };
+  for (uint32_t syn = 1000; syn < 5000; ++syn) {
+    ASSERT_EQ(play(syn), 100);
+    ASSERT_EQ(play(syn), 0);
+    ASSERT_EQ(play(std::max(syn - 500, 1000U)), 0);
+  }
+  EXPECT_LT(encode(streams).size(), 9000);
 }
 
 }  // namespace

@@ -68,10 +68,9 @@ void write_setting(const KernelConfig::Write& setting) {
   set_up(__NR_close, fd);
 }
 
-std::string_view take_word(std::string_view& text) {
-  constexpr std::string_view kBetween = " \t\n,";
-  text.remove_prefix(std::min(text.find_first_not_of(kBetween), text.size()));
-  const std::string_view word(text.data(), std::min(text.find_first_of(kBetween), text.size()));
+std::string_view take_word(std::string_view& text, std::string_view between) {
+  text.remove_prefix(std::min(text.find_first_not_of(between), text.size()));
+  const std::string_view word(text.data(), std::min(text.find_first_of(between), text.size()));
   text.remove_prefix(word.size());
   return word;
 }
@@ -84,7 +83,7 @@ bool is_plain_number(std::string_view word) {
 
 // Linux rounds and limits some numbers without a word, and one setting may change another. Anything but a
 // number it takes or refuses, and may spell differently.
-void read_back(const KernelConfig::Write& setting) {
+void read_back(const KernelConfig::Write& setting, std::string_view between) {
   const long fd = library().call(__NR_openat, words_of(AT_FDCWD, setting.path, O_RDONLY));
   if (fd < 0) return;
   char letters[128];
@@ -94,7 +93,7 @@ void read_back(const KernelConfig::Write& setting) {
   if (bytes <= 0 || bytes == sizeof letters) return;
   const std::string_view shown(letters, bytes - (letters[bytes - 1] == '\n'));
   for (std::string_view wanted = setting.value, rest = shown; !wanted.empty();) {
-    const std::string_view given = take_word(wanted), kept = take_word(rest);
+    const std::string_view given = take_word(wanted, between), kept = take_word(rest, between);
     if (!is_plain_number(given) || !is_plain_number(kept)) return;
     if (given == kept) continue;
     fail_host((Text() << "its kernel has \"" << shown << "\" for " << setting.path << ", and not \""
@@ -104,8 +103,8 @@ void read_back(const KernelConfig::Write& setting) {
 }
 
 void check_settings(const KernelConfig& config) {
-  for (const KernelConfig::Write& setting : config.parameters) read_back(setting);
-  for (const KernelConfig::Write& setting : config.writes) read_back(setting);
+  for (const KernelConfig::Write& setting : config.parameters) read_back(setting, ",");
+  for (const KernelConfig::Write& setting : config.writes) read_back(setting, " \t");
   if (library().call(LIBRARY_HAS_DEFAULT_QDISC, {}) != 0) return;
   const auto named = std::ranges::find_if(config.writes, [](const KernelConfig::Write& setting) {
     return std::string_view(setting.path).ends_with("/default_qdisc");
