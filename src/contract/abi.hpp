@@ -22,6 +22,13 @@ inline constexpr uint64_t kSyscallEntry = kCodeAddress;
 inline constexpr uint64_t kRdtscEntry = kCodeAddress + 8;
 inline constexpr uint64_t kCpuidEntry = kCodeAddress + 16;
 
+// For an instruction that leaves no register free. The stub first stores rax, and then the address to resume
+// at, in two words of the runtime. Before that address lie kCopiedBytes with the instruction, and the way
+// back.
+inline constexpr uint64_t kEmulationEntry = kCodeAddress + 24;
+inline constexpr uint64_t kStubWords = kRuntimeAddress;
+inline constexpr uint8_t kCopiedBytes = 8;
+
 // A stub and its site reach each other by 32-bit jumps.
 inline constexpr int64_t kStubDistanceMax = 3LL << 29;
 

@@ -1,5 +1,6 @@
 // Instructions that only estimate a function, so that their last bits differ between makers of CPUs: rcpps,
-// rsqrtps and their kind, and the x87's transcendental functions. The runtime computes them instead.
+// rsqrtps and their kind, and the x87's transcendental functions. The runtime computes them instead. It also
+// carries out fnstenv, whose pointers tell the maker, and when the real kernel last interrupted.
 //
 // The patcher replaces the byte after the prefixes with a privileged instruction, which raises SIGSEGV and
 // tells what was there. Usable without libc.
@@ -16,7 +17,11 @@ struct Escape {
 inline constexpr Escape kSse{0x0f, kHalt}, kShortVex{0xc5, 0xfa}, kLongVex{0xc4, 0xfb}, kX87{0xd9, 0xec};
 inline constexpr Escape kEscapes[] = {kSse, kShortVex, kLongVex, kX87};
 
+// A thread's turn may end at this instruction, which is patched likewise.
+inline constexpr std::string_view kPause = "\xf3\x90", kPatchedPause = "\xf3\xed";
+
 constexpr uint8_t patched_escape(uint8_t original) {
+  if (static_cast<char>(original) == kPause[1]) return kPatchedPause[1];
   for (const Escape& escape : kEscapes) {
     if (escape.original == original) return escape.patched;
   }
@@ -27,6 +32,7 @@ struct Estimate {
   // By their last opcode byte.
   enum class Function : uint8_t {
     kNone = 0,
+    kFnstenv = 6,  // but this by its ModRM byte
     kReciprocalRoot = 0x52,
     kReciprocal = 0x53,
     kF2xm1 = 0xf0,
@@ -43,13 +49,19 @@ struct Estimate {
   uint8_t length = 0;
   Prefixes prefixes;  // with the REX that a VEX stands for
 
+  uint8_t modrm_at = 0;  // 0 if it has none
+
   // Of those that work on vectors.
-  uint8_t modrm_at = 0;
   uint8_t floats = 0;  // 1, 4 or 8
   bool has_vex = false;
   uint8_t vex_register = 0;  // gives the other three floats, where one is computed
 
   explicit constexpr operator bool() const { return function != Function::kNone; }
+
+  constexpr std::string_view name() const {
+    if (floats == 0) return "fsin or its kind";
+    return function == Function::kReciprocal ? "rcpps" : "rsqrtps";
+  }
 };
 
 // `escape` is the original of the byte after the prefixes, whatever that is now.
@@ -57,6 +69,12 @@ constexpr Estimate decode_estimate(CodeBytes code, Prefixes prefixes, uint8_t es
   const CodeBytes rest = code.from(prefixes.bytes);
   Estimate found{.prefixes = prefixes};
   size_t opcode_at = 1;
+  if (escape == kX87.original && rest[1] < 0xc0 && (rest[1] >> 3 & 7) == 6 && !prefixes.short_operand) {
+    found.function = Estimate::Function::kFnstenv;
+    found.modrm_at = prefixes.bytes + 1;
+    found.length = found.modrm_at + operand_length(rest.from(1));
+    return found.length <= code.bytes.size() ? found : Estimate{};
+  }
   if (escape == kX87.original) {
     constexpr uint16_t kTranscendental = 0b1100'1010'0000'1111;  // of F0 to FF
     if (rest[1] < 0xf0 || (kTranscendental >> (rest[1] & 15) & 1) == 0) return {};

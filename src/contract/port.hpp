@@ -287,7 +287,8 @@ struct Port {
   HostDrop drops[kDropsMax];
   VirtualTime last_exit;    // of a process; kept by the host
   uint64_t dropped_unsent;  // packets, by Linux's stack since time zero
-  uint32_t wide_features;   // all that any WideState of the host has had, and so its CPU must have
+  uint64_t traps;  // the faults and instructions that the runtime has handled, for the watchdog to allow for
+  uint32_t wide_features;  // all that any WideState of the host has had, and so its CPU must have
   HostConfig config;
   ProcessSlot processes[kProcessesMax];
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "experiment/units.hpp"
 #include "results/measurements.hpp"
@@ -12,6 +13,9 @@ namespace {
 
 // A few tenths of a second of CPU time. The count decides, and not a clock, so every run says the same.
 constexpr uint64_t kSlowCalls = 10'000'000;
+
+constexpr double kSlowWallSeconds = 5;
+constexpr Duration kBusyCallSpacingMax = 2us;
 
 constexpr size_t kNamedHostsMax = 8;
 
@@ -38,30 +42,42 @@ std::string in_whole_nanoseconds(Duration time) {
 
 }  // namespace
 
-void PollingWatch::add_epoch(const Segment& epoch) {
+void PollingWatch::add_epoch(const Segment& epoch, double wall_s) {
   hosts_.clear();
+  const uint64_t before = std::exchange(calls_, 0);
   for (const PollingRecord& record : measurements_of<PollingRecord>(epoch)) hosts_[record.host] = record;
+  for (const auto& [host, record] : hosts_) calls_ += record.calls;
+  if (calls_ > before + (epoch.end - epoch.start) / kBusyCallSpacingMax) polling_wall_s_ += wall_s;
+}
+
+std::optional<std::string> PollingWatch::notice() const {
+  if (const std::optional<std::string> line = warning(); line || polling_wall_s_ < kSlowWallSeconds)
+    return line;
+  return fmt::format(
+      "Polling may be making this run slow, on {}. Computing takes no virtual time, so each round of a loop "
+      "that "
+      "watches the clock is worth one call. The results are exact. For speed, raise host.call_cost, or "
+      "accept "
+      "approximate times with host.poll_backoff: 128",
+      name_hosts(hosts_, &PollingRecord::calls,
+                 [](uint64_t calls) { return fmt::format("{} calls", calls); }));
 }
 
 std::optional<std::string> PollingWatch::warning() const {
-  uint64_t calls = 0;
-  bool any_added = false;
-  for (const auto& [host, record] : hosts_) {
-    calls += record.calls;
-    any_added |= record.added != Duration{};
-  }
+  const bool any_added =
+      std::ranges::any_of(hosts_, [](const auto& host) { return host.second.added != Duration{}; });
   if (any_added) {
     return fmt::format(
         "host.poll_backoff added virtual time to calls that it took for waiting, on {}. A program that was "
         "working instead has lost that time. For exact times, remove the key",
         name_hosts(hosts_, &PollingRecord::added, in_whole_nanoseconds));
   }
-  if (calls < kSlowCalls) return std::nullopt;
+  if (calls_ < kSlowCalls) return std::nullopt;
   return fmt::format(
       "Polling makes this run slow: {} calls found nothing to do, on {}. The results are exact. For speed, "
       "let "
       "the programs block, raise host.call_cost, or accept approximate times with host.poll_backoff: 128",
-      calls, name_hosts(hosts_, &PollingRecord::calls, std::identity{}));
+      calls_, name_hosts(hosts_, &PollingRecord::calls, std::identity{}));
 }
 
 }  // namespace slowlight

@@ -24,14 +24,20 @@ struct PollingRecord {
 
 class PollingWatch {
  public:
-  void add_epoch(const Segment& epoch);
+  void add_epoch(const Segment& epoch, double wall_s);
   std::optional<std::string> warning() const;
+
+  // For the terminal alone, since it goes by wall time too: a loop that computes between its calls is slow
+  // long before it has made enough of them for the warning.
+  std::optional<std::string> notice() const;
 
   // By host.
   const std::map<uint64_t, PollingRecord>& hosts() const { return hosts_; }
 
  private:
   std::map<uint64_t, PollingRecord> hosts_;
+  uint64_t calls_ = 0;         // of them all
+  double polling_wall_s_ = 0;  // of the epochs in which some were made all the time
 };
 
 }  // namespace slowlight

@@ -140,7 +140,7 @@ void ResultWriter::add_epoch(const Segment& epoch, const EpochTiming& timing) {
       all_.size(), [&](size_t output) { all_[output]->add_epoch(committed); },
       records < kRecordsWorthThreads ? 1 : kLongOutputs);
   epoch_table_.add_epoch(committed);  // last: whoever sees its row finds the rest of that epoch too
-  polling_.add_epoch(epoch);
+  polling_.add_epoch(epoch, timing.wall_s);
 
   while (recovered_in_epochs_.size() < timing.recoveries) recovered_in_epochs_.push_back(epochs_);
   refusals_.add_epoch(epoch);
@@ -178,7 +178,7 @@ void ResultWriter::add_failed_epoch(const Segment& epoch, VirtualTime failure) {
   refusals_.add_failed_epoch(epoch, failure);
 }
 
-std::optional<std::string> ResultWriter::polling_warning() const { return polling_.warning(); }
+std::optional<std::string> ResultWriter::polling_warning() const { return polling_.notice(); }
 
 std::string ResultWriter::remarks() const {
   std::string text;

@@ -33,7 +33,8 @@ class Host {
   // What the watchdog has seen of this host.
   struct Watch {
     VirtualTime clock = kNever;
-    double cpu_s = 0;  // used since the clock first showed that
+    uint64_t traps = 0;
+    double cpu_s = 0;  // used by its programs since the clock first showed that
     double fired_cpu_s = 0;
     unsigned looks_asleep = 0;
     bool fired = false;

@@ -19,6 +19,14 @@ constexpr unsigned kLooksAsleepMax = 20;
 // CPU time in which the runtime must answer SIGXCPU.
 constexpr double kAnswerSeconds = 1;
 
+// A trap takes less than this, and the time is not the program's. But an endless loop of traps must end too.
+constexpr double kTrapSecondsMax = 20e-6;
+constexpr double kOwnShareMin = 0.05;
+
+double programs_share(double used_s, uint64_t traps) {
+  return std::max(used_s - static_cast<double>(traps) * kTrapSecondsMax, used_s * kOwnShareMin);
+}
+
 bool is_asleep(const Host& host) {
   return std::ranges::all_of(host.processes(),
                              [](auto process) { return process_state(process.second).value_or('S') == 'S'; });
@@ -41,14 +49,16 @@ void examine(Host& host, Context& context) {
 
   Host::Watch& watch = host.watch;
   const VirtualTime clock = host.block().port().now;
+  const uint64_t traps = host.block().port().traps;
   // The process's time is the pack's. A look vouches for who has used it only since the one before.
   const double cpu_s = cpu_seconds_of(host);
   const double used_s = cpu_s - std::exchange(host.pack().cpu_s, cpu_s);
   if (clock != watch.clock) {
-    watch = {clock};
+    watch = {clock, traps};
     return;
   }
-  watch.cpu_s += std::clamp(used_s, 0.0, to_seconds(kWatchdogPeriod));
+  watch.cpu_s += programs_share(std::clamp(used_s, 0.0, to_seconds(kWatchdogPeriod)),
+                                traps - std::exchange(watch.traps, traps));
   const bool asleep = used_s == 0 && is_asleep(host) && host.is_running();
   watch.looks_asleep = asleep ? watch.looks_asleep + 1 : 0;
   if (watch.looks_asleep == kLooksAsleepMax) return put_down(host, overwritten(host.id(), "runtime"));

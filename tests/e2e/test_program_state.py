@@ -3,8 +3,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import TEST_GUESTS, experiment, program, slowlight
+from harness import TEST_GUESTS, experiment, program, slowlight, wait_until
 from stock import agrees_with_linux, run_everywhere
+
+SPIN_LOCKS = TEST_GUESTS / "spin_locks"
+GENERATED = TEST_GUESTS / "generated_code"
 
 needs_avx512 = pytest.mark.skipif("avx512bw" not in Path("/proc/cpuinfo").read_text(),
                                   reason="this CPU has none")
@@ -33,3 +36,50 @@ def test_a_log_of_calls_moves_no_signal(lab):
     output = lab.run(experiment(program(0, TEST_GUESTS / "stolen_signals", "tick")))
     assert output.text(0) == "taken by 1\n"
     assert "taken by 1\n" in slowlight("replay", output.path, "--host", 0, "--strace").stdout
+
+
+def test_a_handler_learns_the_kind_of_access(lab):
+    assert "error 7" in agrees_with_linux(lab, TEST_GUESTS / "fault_codes")
+
+
+@pytest.mark.parametrize("case", ["pausing", "trapping"])
+def test_a_thread_that_spins_lets_the_other_run(lab, case):
+    agrees_with_linux(lab, SPIN_LOCKS, case, host={"watchdog": "2s"})
+
+
+@pytest.mark.parametrize("per_process", [1, 8])
+def test_a_spin_lock_changes_hands_at_the_same_times_in_every_run(lab, monkeypatch, per_process):
+    settings = experiment(program("0-2", SPIN_LOCKS, "yielding"), program(3, SPIN_LOCKS, "pausing"),
+                          stop="50ms", host={"per_process": per_process})
+    output = run_everywhere(lab, settings)
+    assert [len(output.text(host).split()) for host in range(3)] == [20] * 3
+    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "dispatch cpuid_faulting")
+    assert lab.run(settings).digest == output.digest
+    slowlight("replay", output.path, "--host", 1, "--strace")
+
+
+@pytest.mark.parametrize("case", ["after_a_jump", "after_a_call", "by_pointer", "written_later",
+                                  "stored_by_a_child"])
+def test_an_rdrand_among_data_or_added_later_is_seeded(lab, case):
+    first, again = (lab.run(experiment(program(0, GENERATED, case))).text(0) for _ in range(2))
+    assert first == again != ""
+
+
+@pytest.mark.parametrize("case, printed", [("estimates", "0.333333343 0.500000000\n" * 2),
+                                           ("environment", "37f 0 0 0\n")])
+def test_nothing_shows_the_maker_of_the_cpu(lab, case, printed):
+    assert lab.run(experiment(program(0, GENERATED, case))).text(0) == printed
+
+
+@pytest.mark.parametrize("case", ["constant", "trampoline", "logarithms"])
+def test_the_runtimes_own_work_does_not_meet_the_watchdog(lab, case):
+    agrees_with_linux(lab, GENERATED, case, host={"watchdog": "700ms"})
+
+
+def test_a_loop_that_computes_between_looks_at_the_clock_is_soon_named(lab):
+    script = "import time\nwhile time.monotonic() < 2000: sum(range(3000))"
+    output = lab.start(experiment(program(3, "/usr/bin/python3", "-c", script)), "--epoch", "200ms")
+    log = lab.path / "process0.log"
+    wait_until(lambda: "host.poll_backoff" in log.read_text())
+    assert "Polling may be making this run slow, on h3" in log.read_text()
+    assert output.summary["warnings"] == []

@@ -109,8 +109,9 @@ static void generated_rdtsc(void) {
 // instruction, where the runtime cannot find it.
 static void gamble(void) {
   static const char kHidden[] =
-      "PXPXPXPXPXPXPXPXPXPXPXPXPXPX"  // push %rax; pop %rax
-      "\xeb\x01\xb8\x0f\xc7\xf0\xc3";
+      "PXPXPXPXPXPXPXPXPXPXPXPXPXPX"                          // push %rax; pop %rax
+      "\x48\x8d\x05\xf9\xff\xff\xff\x48\x83\xc0\x0e\xff\xd0"  // call a computed address, within...
+      "\xb9\x0f\xc7\xf0\xc3\xc3";                             // ...this constant
   for (;; usleep(1000)) {
     printf("%x\n", run_generated(kHidden));
     fflush(stdout);

@@ -96,6 +96,19 @@ function slowlight_cpuid_entry
         mov     %r11, R11(%rsp)
         call    slowlight_handle_patched_cpuid
 
+// See abi::kEmulationEntry.
+function slowlight_emulation_entry
+        enter_runtime %rax
+        save_all_flags
+        mov     %rdx, RDX(%rsp)
+        mov     %rcx, RCX(%rsp)
+        mov     %r11, R11(%rsp)
+        mov     stub_words(%rip), %rax
+        mov     %rax, RAX(%rsp)
+        mov     stub_words + 8(%rip), %rax
+        mov     %rax, RIP(%rsp)
+        call    slowlight_handle_patched_copy
+
 function slowlight_resume
         mov     RIP(%rdi), %rax
         mov     %rax, resume_address(%rip)
@@ -138,6 +151,11 @@ function slowlight_switch_stack
         pop     %\register
         .endr
         ret
+
+        .section .data.stub_words, "aw"
+        .balign 8
+stub_words:
+        .skip   16
 
         .section .data.hot, "aw"
         .balign 8

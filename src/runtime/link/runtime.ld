@@ -24,7 +24,7 @@ SECTIONS {
   .eh_frame : { KEEP(*(.eh_frame)) } :text
   ASSERT(. <= 0x700038400000, "the code must fit one huge page")
 
-  .data 0x700038080000 : { *(.data.hot) *(.data .data.*) } :data
+  .data 0x700038080000 : { KEEP(*(.data.stub_words)) *(.data.hot) *(.data .data.*) } :data
   .bss : { *(.bss .bss.* COMMON) . = ALIGN(4096); } :data
 
   /* The stacks of the process itself, and of signal handlers. */

@@ -53,27 +53,56 @@ void for_each_view(uint64_t page, auto visit) {
 }
 
 // The name of the first instruction that may reach into the page; or empty.
-std::string_view find_suspect_in(uint64_t page) {
+std::string_view find_suspect_in(uint64_t page, uint64_t rip) {
   constexpr uint64_t kContextBytes = 128;
   const uint64_t before = allows(page - 1, PROT_EXEC) ? kContextBytes : 0;
   const uint64_t after = allows(page + kPageBytes, PROT_EXEC) ? kContextBytes : 0;
   const abi::CodeBytes code{{bytes_at(page - before), before + kPageBytes + after}};
   for (size_t from = before - std::min<size_t>(before, abi::kInstructionBytesMax);;) {
-    const abi::Suspect suspect = abi::find_suspect(code, from);
+    const abi::Suspect suspect = abi::find_suspect(code, from, rip - (page - before));
     if (suspect.at >= before + kPageBytes) return {};
-    const bool faults = suspect.instruction.kind == abi::Trapped::Kind::kCpuid && link::cpuid_faults();
-    if (!faults && suspect.at + suspect.instruction.length > before) return suspect.instruction.name();
+    const bool faults = suspect.name == "cpuid" && link::cpuid_faults();
+    if (!faults && suspect.at + suspect.length > before) return suspect.name;
     from = suspect.at + 1;
   }
 }
 
-// cpuid stays: whether it gets here depends on the machine, and a guest can read its own code.
-void patch(uint64_t address, const abi::Trapped& instruction) {
-  const uint64_t opcode = address + instruction.prefixes.bytes;
-  if (current.space->find(opcode)->shared || instruction.kind <= abi::Trapped::Kind::kRdtscp) return;
+void patch(uint64_t address) {
+  const uint64_t opcode = address + abi::decode_prefixes(code_at(address)).bytes;
+  if (current.space->find(opcode)->shared) return;
   link::protect(page_floor(opcode), kPageBytes, PROT_READ | PROT_WRITE);
-  *reinterpret_cast<uint8_t*>(opcode) = abi::kHalt;
+  auto& byte = *reinterpret_cast<uint8_t*>(opcode);
+  byte = abi::patched_escape(byte);
   protect_page(page_floor(opcode), PROT_EXEC);
+}
+
+bool is_unpatched_estimate(abi::CodeBytes code) {
+  const abi::Estimate estimate = abi::decode_estimate(code, &abi::Escape::original);
+  return estimate && estimate.function != abi::Estimate::Function::kFnstenv;
+}
+
+// GCC's trampolines lie on the stack, whose page each call would have to open and close. They load two
+// registers and jump, which is soon done for them.
+bool run_trampoline(greg_t* registers) {
+  constexpr std::string_view kLandingPad = "\xf3\x0f\x1e\xfa", kJumpByR11 = "\x49\xff\xe3";
+  constexpr uint64_t kBytesMax = kLandingPad.size() + 20 + kJumpByR11.size();
+  const uint64_t rip = registers[REG_RIP];
+  if ((registers[REG_EFL] & kTrapFlag) || !allows(rip + kBytesMax - 1, PROT_EXEC) || !allows(rip, PROT_EXEC))
+    return false;
+  std::string_view code(bytes_at(rip), kBytesMax);
+  if (code.starts_with(kLandingPad)) code.remove_prefix(kLandingPad.size());
+  const auto load = [&](char opcode, greg_t& value) {
+    if ((code[0] != '\x49' && code[0] != '\x41') || code[1] != opcode) return false;
+    const size_t bytes = code[0] == '\x49' ? 8 : 4;
+    __builtin_memcpy(&value, &code[2], bytes);
+    code.remove_prefix(2 + bytes);
+    return true;
+  };
+  greg_t r11 = 0, r10 = 0;
+  if (!load('\xbb', r11) || !load('\xba', r10) || !code.starts_with(kJumpByR11)) return false;
+  registers[REG_R10] = r10;
+  registers[REG_RIP] = registers[REG_R11] = r11;
+  return true;
 }
 
 // The pages of the instruction that is next.
@@ -103,7 +132,7 @@ bool finish_step(bool has_stepped, greg_t* registers) {
   const bool is_ours = has_stepped && !stepping.for_debugger;
   const bool goes_on = is_ours && !stepping.suspect.empty() && rip >= stepping.begin && rip < stepping.end;
   if (has_stepped && stepping.pushes_flags) *reinterpret_cast<uint16_t*>(registers[REG_RSP]) &= ~kTrapFlag;
-  if (goes_on && abi::decode_unpatched(code_at(rip)).length == 0) {
+  if (goes_on && abi::decode_unpatched(code_at(rip)).length == 0 && !is_unpatched_estimate(code_at(rip))) {
     take_step(registers);
     return true;
   }
@@ -115,12 +144,15 @@ bool finish_step(bool has_stepped, greg_t* registers) {
 
 bool allow_fetch(uint64_t page, siginfo_t& info, greg_t* registers) {
   const uint64_t rip = registers[REG_RIP];
-  if (const abi::Trapped instruction = abi::decode_trapped(code_at(rip)); instruction.length != 0) {
-    patch(rip, instruction);
+  if (run_trampoline(registers)) return true;
+  const abi::Trapped instruction = abi::decode_trapped(code_at(rip));
+  if (instruction.length != 0 || is_unpatched_estimate(code_at(rip))) {
+    // cpuid stays: whether it gets here depends on the machine, and a guest can read its own code.
+    if (instruction.length == 0 || instruction.kind > abi::Trapped::Kind::kRdtscp) patch(rip);
     info.si_code = SI_KERNEL;
     return false;
   }
-  if (const std::string_view suspect = find_suspect_in(page); !suspect.empty()) {
+  if (const std::string_view suspect = find_suspect_in(page, rip); !suspect.empty()) {
     start_stepping(registers, suspect);
   } else {
     current.space->has_run_shared_code |= current.space->find(page)->is_view;

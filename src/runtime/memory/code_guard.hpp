@@ -1,5 +1,6 @@
-// Keeps Trapped instructions from the real CPU in code that the patcher could not vouch for: what a guest
-// generates, and pages of a file with suspect bytes (contract/suspects.hpp) outside its known functions.
+// Keeps Trapped instructions and Estimates from the real CPU in code that the patcher could not vouch for:
+// what a guest generates, and pages of a file with suspect bytes (contract/suspects.hpp) outside its known
+// functions.
 //
 // Such a page is *guarded*: whatever its guest asked for, it cannot really be executed. At the first try it
 // is searched. If nothing in it is suspect it becomes executable, and read-only until the next write guards

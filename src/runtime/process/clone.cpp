@@ -73,6 +73,7 @@ void copy_thread(Thread& thread, const clone_args& request) {
   thread.registers.rax = 0;
   if (request.stack != 0) thread.registers.rsp = request.stack + request.stack_size;
   thread.resident.save();
+  if (!(request.flags & CLONE_VM)) thread.restartable_sequence = this_thread().restartable_sequence;
   if (request.flags & CLONE_SETTLS) thread.resident.fs_base = request.tls;
   if (request.flags & CLONE_CHILD_SETTID) thread.set_tid = GuestPtr<int>(request.child_tid);
   if (request.flags & CLONE_CHILD_CLEARTID) thread.clear_tid = GuestPtr<int>(request.child_tid);

@@ -84,6 +84,7 @@ void forget_old_program(Thread& thread, std::string_view path) {
     if (child.parent == &process) child.parent_thread = thread.tid;
   }
   thread.signal_stack = {.ss_flags = SS_DISABLE};
+  thread.restartable_sequence = nullptr;
   path.remove_prefix(path.rfind('/') + 1);
   std::ranges::fill(thread.name, '\0');
   std::copy_n(path.data(), std::min(path.size(), kNameBytes - 1), thread.name);

@@ -57,10 +57,12 @@ long sys_getcpu(GuestPtr<uint32_t> cpu, GuestPtr<uint32_t> node) {
   return (!cpu || write_guest(cpu, 0U)) && (!node || write_guest(node, 0U)) ? 0 : -EFAULT;
 }
 
-// A thread is never preempted between two calls, so no restartable sequence ever has to be aborted.
+// No turn ends within a restartable sequence, so none ever has to be aborted.
 long sys_rseq(GuestPtr<struct rseq> area, uint32_t bytes, int flags) {
   if (bytes < sizeof(struct rseq) || area.address() % alignof(struct rseq) != 0) return -EINVAL;
   if (flags & ~RSEQ_FLAG_UNREGISTER) return -EINVAL;
+  this_thread().restartable_sequence =
+      flags != 0 ? nullptr : area.as<const uint64_t>(offsetof(struct rseq, rseq_cs));
   const int32_t start_and_cpu[] = {0, flags != 0 ? RSEQ_CPU_ID_UNINITIALIZED : 0};
   return write_guest(area.as<int32_t>(), start_and_cpu) ? 0 : -EFAULT;
 }

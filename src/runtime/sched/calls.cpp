@@ -9,6 +9,7 @@
 #include "runtime/memory/address_space.hpp"
 #include "runtime/process/lifecycle.hpp"
 #include "runtime/sched/scheduler.hpp"
+#include "runtime/sched/starving.hpp"
 #include "runtime/signal/signals.hpp"
 #include "runtime/time/clocks.hpp"
 
@@ -75,18 +76,13 @@ void charge_fruitless_call(Intent intent) {
   } else if (entry.kind == CallKind::kOrdinary || now() != start) {
     is_fruitless = false;
     note_useful_call();
+    thread.vain_yields = 0;
     if (number != __NR_futex) thread.woke_in_vain = false;  // waking others is a part of waiting for a lock
   } else {
     return result;  // a write to a file, which is always free
   }
   if (calls_are_nearly_free()) keep_time_moving(start, is_fruitless);
   return result;
-}
-
-[[noreturn]] void return_to_stub(Thread& thread) {
-  if (!thread.attention && !this_host().debugged) slowlight_resume(thread.registers);
-  thread.registers.rip = thread.process->space->detours.hide(thread.registers.rip);
-  return_to_guest();
 }
 
 // See Repeats::calm_until.
@@ -131,6 +127,24 @@ extern "C" [[gnu::hot, gnu::flatten]] void slowlight_handle_syscall(Thread& thre
   thread.registers.rax = *result;
 }
 
+void return_to_stub(Thread& thread) {
+  if (!thread.attention && !this_host().debugged) slowlight_resume(thread.registers);
+  thread.registers.rip = thread.process->space->detours.hide(thread.registers.rip);
+  return_to_guest();
+}
+
+void pause_in_loop(Thread& thread) {
+  constexpr uint32_t kPausesFree = 256;
+  if (thread.last_pause != now()) thread.pauses = 0;
+  if (thread.pauses < kPausesFree) {
+    ++thread.pauses;
+  } else {
+    charge_fruitless_call(Intent::kWaiting);
+    yield_while_waiting();
+  }
+  thread.last_pause = now();
+}
+
 void read_tsc(Thread& thread) {
   charge_fruitless_call(Intent::kUnknown);
   const uint64_t ticks = tsc_at(since_boot());
@@ -161,6 +175,7 @@ extern "C" [[noreturn]] void slowlight_handle_patched_cpuid(Thread& thread) {
 
 [[gnu::noinline]] void return_to_guest(long interrupted_call) {
   Thread& thread = this_thread();
+  if (thread.steps.left != 0 && interrupted_call == kNoCall && count_step(thread)) yield_thread();
   while (thread.attention || interrupted_call != kNoCall) {
     // Not before the signal that has interrupted the call is taken, or another thread might take it.
     if (interrupted_call == kNoCall && std::exchange(thread.gives_way, false)) yield_thread();
@@ -170,7 +185,9 @@ extern "C" [[noreturn]] void slowlight_handle_patched_cpuid(Thread& thread) {
     deliver_signals(std::exchange(interrupted_call, kNoCall));
   }
   thread.registers.rip = thread.process->space->detours.resolve(thread.registers.rip);
-  if (thread.registers.flags & kTrapFlag) debug::resume_one_step(thread.registers);
+  thread.steps.for_debugger = thread.registers.flags & kTrapFlag;
+  if (thread.steps.left != 0 && !may_step(thread)) thread.steps.left = 0;
+  if (thread.steps.left != 0 || thread.steps.for_debugger) debug::resume_one_step(thread.registers);
   slowlight_resume(thread.registers);
 }
 

@@ -12,6 +12,13 @@ inline constexpr long kNoCall = -1;
 // that returned kRestartable or -EINTR.
 [[noreturn]] void return_to_guest(long interrupted_call = kNoCall);
 
+// The same, for a thread that a stub has brought here from any instruction but a system call.
+[[noreturn]] void return_to_stub(Thread& thread);
+
+// A pause takes no time, unless so many have come since the last call that the thread must be spinning. Each
+// is then a sched_yield.
+void pause_in_loop(Thread& thread);
+
 // Reads the time-stamp counter into the thread's registers, at the cost of a call.
 void read_tsc(Thread& thread);
 

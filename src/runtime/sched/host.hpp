@@ -56,17 +56,30 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   void* stack_pointer = nullptr;  // while another thread runs; null before its first turn
   void (*start)();                // what it does on its first turn; never returns
 
+  uint32_t vain_yields = 0;  // to other threads, since its last useful call
+  uint32_t pauses = 0;       // since its last call of any kind
+  VirtualTime last_pause = kNever;
+  struct {
+    uint32_t left = 0;
+    uint64_t counted = 0;  // the last instruction that was
+    bool for_debugger = false;
+  } steps;  // see starving.hpp
+
   int tid;
   Duration born = since_boot();
   GuestPtr<int> set_tid;    // the guest's word to store `tid` in at the start
   GuestPtr<int> clear_tid;  // the guest's word to clear and wake at exit
   GuestPtr<void> robust_list;
+  GuestPtr<const uint64_t> restartable_sequence;  // the word that names the current one
   char name[kNameBytes] = {};
 
   SignalSet signal_mask = 0;
   SignalSet mask_before_call = 0;  // see use_signal_mask_during_call
   bool has_call_mask = false;
   PendingSignals pending;
+  struct {
+    uint32_t trap = 0, error = 0;
+  } last_fault;  // as the CPU describes it
   stack_t signal_stack{.ss_flags = SS_DISABLE};
 
   void* linux_call = nullptr;  // which may hold its kernel's locks, and so must end before the thread stops
@@ -176,6 +189,7 @@ struct Host : HostCommon {
   nic::Nic nic;
 
   Thread* chosen = nullptr;  // to run next, in the real process that is being given the turn
+  VirtualTime next_rescue;   // see starving.hpp
   Timer launch_timer;
   uint32_t programs_waiting = 0;
   List<AddressSpace> spaces;  // one for each real process

@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "runtime/sched/scheduler.hpp"
+#include "runtime/sched/starving.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -17,7 +18,7 @@ bool is_ordinary(int policy) {
 }
 
 long sys_sched_yield() {
-  if (!this_host().runnable.empty()) yield_thread();
+  yield_while_waiting();
   return 0;
 }
 

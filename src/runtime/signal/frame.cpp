@@ -136,7 +136,11 @@ bool push_signal_frame(Thread& thread, const SignalAction& action, const siginfo
   mcontext_t& machine = frame.context.machine;
   registers.store(machine.gregs);
   machine.gregs[REG_CSGSFS] = kSegments;
-  if (info.si_signo == SIGSEGV && (info.si_code == SEGV_MAPERR || info.si_code == SEGV_ACCERR)) {
+  const auto [trap, error] = std::exchange(thread.last_fault, {});
+  machine.gregs[REG_TRAPNO] = trap;
+  machine.gregs[REG_ERR] = error;
+  if (trap == kPageFaultTrap ||
+      (info.si_signo == SIGSEGV && (info.si_code == SEGV_MAPERR || info.si_code == SEGV_ACCERR))) {
     machine.gregs[REG_TRAPNO] = kPageFaultTrap;
     machine.gregs[REG_CR2] = reinterpret_cast<greg_t>(info.si_addr);
   }

@@ -116,6 +116,21 @@ void load_segment_limit(const Operands& operands, Registers& registers) {
   operands.set(operands.second(), selector == kCpuNumber ? 0 : UINT32_MAX);
 }
 
+void store_environment(const Operands& operands) {
+  struct {
+    uint32_t control, status, tags, pointers[4];
+  } environment;
+  if (!may_write(GuestPtr(operands.address()), sizeof environment))
+    return operands.fault(SIGSEGV, SEGV_MAPERR, operands.address());
+  asm volatile("fnstenv %0" : "=m"(environment));
+  constexpr uint32_t kUnused = 0xffff'0000;
+  environment = {environment.control | kUnused,
+                 environment.status | kUnused,
+                 environment.tags | kUnused,
+                 {0, 0, 0, kUnused}};
+  operands.store(&environment, sizeof environment);
+}
+
 using Floats = std::array<uint32_t, 8>;
 constexpr size_t kHalfBytes = sizeof(Floats) / 2;
 
@@ -156,14 +171,14 @@ void estimate_vector(const abi::Estimate& instruction, const Operands& operands,
 
 void emulate(const abi::Estimate& instruction, Thread& thread) {
   thread.registers.rip += instruction.length;
+  const Operands operands(instruction.prefixes, instruction.modrm_at, instruction.length, thread.registers);
+  if (instruction.function == abi::Estimate::Function::kFnstenv) return store_environment(operands);
   VectorState state{};
   state.save();
   if (instruction.floats == 0) {
     estimate_on_stack(instruction.function, state);
   } else {
-    estimate_vector(instruction,
-                    {instruction.prefixes, instruction.modrm_at, instruction.length, thread.registers},
-                    state);
+    estimate_vector(instruction, operands, state);
   }
   state.normalize();
   state.load();

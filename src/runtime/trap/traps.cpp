@@ -23,6 +23,7 @@ struct Fault {
   int signal;
   int code;
   void* address;
+  uint32_t trap, error;  // the CPU's
 };
 Fault last_fault;
 
@@ -39,6 +40,27 @@ bool is_in_hole(const Fault& fault) {
   return mapping && mapping->may_have_holes() && !probe_pages<false>(address, address);
 }
 
+// Whether a page was really present depends on the machine, so one counts as that if it is accessible at all.
+uint32_t error_code_of(const Fault& fault) {
+  constexpr uint32_t kPageFault = 14, kPresent = 1, kWriteUserOrFetch = 0x16;
+  if (fault.trap != kPageFault) return 0;
+  const Mapping* mapping = current.space->find(reinterpret_cast<uint64_t>(fault.address));
+  const bool is_present =
+      mapping && mapping->protection != PROT_NONE && fault.signal == SIGSEGV && !is_in_hole(fault);
+  return (fault.error & kWriteUserOrFetch) | (is_present ? kPresent : 0);
+}
+
+// The guard cannot patch shared code.
+abi::Estimate estimate_at(abi::CodeBytes code) {
+  const abi::Estimate patched = abi::decode_estimate(code, &abi::Escape::patched);
+  return patched ? patched : abi::decode_estimate(code, &abi::Escape::original);
+}
+
+void pass_on(const Fault& fault, int signal, int code) {
+  this_thread().last_fault = {fault.trap, error_code_of(fault)};
+  force_signal(signal, code, fault.address);
+}
+
 // On the thread's runtime stack, once the kernel's frame is gone.
 [[noreturn]] void handle_fault() {
   const Fault fault = last_fault;
@@ -46,16 +68,22 @@ bool is_in_hole(const Fault& fault) {
   const abi::CodeBytes code = trapping_code(fault, thread.registers.rip);
   if (const abi::Trapped instruction = abi::decode_trapped(code); instruction.length != 0) {
     emulate(instruction, thread);
-  } else if (const abi::Estimate estimate = abi::decode_estimate(code, &abi::Escape::patched)) {
+  } else if (const abi::Estimate estimate = estimate_at(code)) {
     emulate(estimate, thread);
+  } else if (code.bytes.starts_with(abi::kPatchedPause)) {
+    thread.registers.rip += abi::kPatchedPause.size();
+    pause_in_loop(thread);
+  } else if (fault.signal == SIGTRAP && fault.code == TRAP_TRACE && thread.steps.left != 0 &&
+             !thread.steps.for_debugger) {
+    // return_to_guest counts the step
   } else if (fault.signal == SIGSYS) {
     note_unsupported("32-bit call (int 0x80)");
     thread.registers.rax = -ENOSYS;
   } else if (is_in_hole(fault)) {
-    if (!may_read(GuestPtr(fault.address), 1)) force_signal(SIGBUS, BUS_ADRERR, fault.address);
+    if (!may_read(GuestPtr(fault.address), 1)) pass_on(fault, SIGBUS, BUS_ADRERR);
   } else if (fault.signal != SIGTRAP || !this_host().debugged ||
              !debug::report(DebugEvent::Kind::kTrap, fault.code)) {
-    force_signal(fault.signal, fault.code, fault.address);
+    pass_on(fault, fault.signal, fault.code);
   }
   return_to_guest();
 }
@@ -126,6 +154,22 @@ void on_kernel_fault(int signal, const siginfo_t& info, greg_t* registers) {
 
 }  // namespace
 
+extern "C" [[noreturn]] void slowlight_handle_patched_copy(Thread& thread) {
+  ++this_host().port->traps;
+  const uint64_t resumption = thread.registers.rip;
+  const uint64_t copy = resumption - sizeof(int32_t) - abi::kCopiedBytes;
+  if (const abi::Estimate estimate =
+          estimate_at({{reinterpret_cast<const char*>(copy), abi::kCopiedBytes}})) {
+    thread.registers.rip = copy;
+    emulate(estimate, thread);
+    thread.registers.rip = resumption;
+  } else {
+    pause_in_loop(thread);
+  }
+  if (this_host().debugged) debug::report(DebugEvent::Kind::kReturn);
+  return_to_stub(thread);
+}
+
 void on_trap(int signal, siginfo_t& info, ucontext_t& context) {
   greg_t* registers = context.uc_mcontext.gregs;
   if (signal == SIGXCPU) {
@@ -135,9 +179,11 @@ void on_trap(int signal, siginfo_t& info, ucontext_t& context) {
   if (is_machines_fault(signal, info)) link::exhausted("read a file in the worker's state folder", EIO);
   if (is_in_kernel() && !abi::is_in_runtime(registers[REG_RIP]))
     return on_kernel_fault(signal, info, registers);
+  if (current.host && signal != SIGSYS) ++current.host->port->traps;
   if (guard_code(signal, info, registers)) return;
   if (signal == SIGTRAP && info.si_code == TRAP_TRACE && abi::is_in_runtime(registers[REG_RIP])) {
     registers[REG_EFL] &= ~kTrapFlag;  // a single step into a call ends when the call does
+    if (current.thread) current.thread->steps.left = 0;
     return;
   }
   if (abi::is_in_runtime(registers[REG_RIP]) || !current.thread)
@@ -149,7 +195,8 @@ void on_trap(int signal, siginfo_t& info, ucontext_t& context) {
     return;
   }
   this_thread().registers.load(registers);
-  last_fault = {signal, info.si_code, info.si_addr};
+  last_fault = {signal, info.si_code, info.si_addr, static_cast<uint32_t>(registers[REG_TRAPNO]),
+                static_cast<uint32_t>(registers[REG_ERR])};
   registers[REG_RIP] = reinterpret_cast<greg_t>(handle_fault);
   registers[REG_RSP] = reinterpret_cast<greg_t>(current.thread) - sizeof(void*);  // as after a call
   registers[REG_EFL] = kInitialFlags;

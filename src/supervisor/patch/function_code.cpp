@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "contract/abi.hpp"
 #include "contract/estimates.hpp"
 #include "contract/trapped.hpp"
 
@@ -128,8 +129,13 @@ class FunctionDecoder {
 
   std::optional<Instruction> decode_trapped(int64_t at) const {
     const contract::abi::CodeBytes code{bytes_.substr(at, end_ - at)};
-    if (const auto estimate = contract::abi::decode_estimate(code, &contract::abi::Escape::original))
-      return Instruction{at, estimate.length, Kind::kUnstable};
+    if (code.bytes.starts_with(contract::abi::kPause)) return Instruction{at, 2, Kind::kPause};
+    if (const auto estimate = contract::abi::decode_estimate(code, &contract::abi::Escape::original)) {
+      const bool uses_memory = estimate.modrm_at != 0 && code[estimate.modrm_at] < 0xc0;
+      return Instruction{
+          at, estimate.length,
+          uses_memory || estimate.length > contract::abi::kCopiedBytes ? Kind::kUnstable : Kind::kEstimate};
+    }
     const contract::abi::Trapped trapped = contract::abi::decode_unpatched(code);
     if (trapped.length == 0) return std::nullopt;
     const Kind kind = trapped.kind == contract::abi::Trapped::Kind::kRdtsc    ? Kind::kRdtsc

@@ -25,7 +25,9 @@ struct Instruction {
     kRdtsc,
     kRdtscp,
     kCpuid,
-    kUnstable,  // any other abi::Trapped, or an abi::Estimate
+    kPause,
+    kEstimate,  // one that cannot fault, and that a stub can hold
+    kUnstable,  // any other abi::Trapped or abi::Estimate
   };
 
   int64_t at = 0;

@@ -54,7 +54,7 @@ bool may_hold_site(ByteView code) {
         (kind != contract::abi::Trapped::Kind::kNone && kind <= contract::abi::Trapped::Kind::kFxsave))
       return true;
   }
-  return may_hold_estimate({code});
+  return code.find(contract::abi::kPause) != ByteView::npos || may_hold_estimate({code});
 }
 
 // The length of each, by its position.
@@ -62,7 +62,7 @@ std::map<int64_t, uint32_t> find_suspects(ByteView code) {
   std::map<int64_t, uint32_t> suspects;
   for (contract::abi::Suspect found = contract::abi::find_suspect({code}, 0); found;
        found = contract::abi::find_suspect({code}, found.at + 1))
-    suspects[static_cast<int64_t>(found.at)] = found.instruction.length;
+    suspects[static_cast<int64_t>(found.at)] = found.length;
   return suspects;
 }
 
@@ -137,8 +137,9 @@ Functions called_functions(ByteView code, const Functions& known) {
 
 bool can_move(const Instruction& instruction) {
   constexpr int64_t kReach = INT32_MAX - contract::abi::kStubDistanceMax - (64 << 20);
-  return (instruction.kind == Kind::kPlain || instruction.kind == Kind::kBranch) &&
-         std::abs(instruction.target) < kReach && instruction.at < kReach;
+  constexpr Kind kMovable[] = {Kind::kPlain, Kind::kBranch, Kind::kPause, Kind::kEstimate};
+  return std::ranges::count(kMovable, instruction.kind) != 0 && std::abs(instruction.target) < kReach &&
+         instruction.at < kReach;
 }
 
 // Writes stubs. Positions count from the start of the code, as those of Instructions do.
@@ -167,6 +168,10 @@ class Assembler {
       case Kind::kCpuid:
         emulate(instruction, contract::abi::kCpuidEntry, kRbx);
         break;
+      case Kind::kPause:
+      case Kind::kEstimate:
+        emulate_copy(instruction, original);
+        break;
       case Kind::kBranch: {
         const char condition = static_cast<char>(original[original[0] == 0x0f] & 15);
         relative(Bytes{0x0f, static_cast<char>(0x80 | condition)}, instruction.target);
@@ -189,6 +194,16 @@ class Assembler {
     absolute(Bytes{'\x48', static_cast<char>(0xb8 | free)}, entry);  // movabs $entry, %free
     // jmp *%free, and a word that leads back to the site
     relative(Bytes{'\xff', static_cast<char>(0xe0 | free)}, instruction.end());
+  }
+
+  // For one that leaves no register free: see abi::kEmulationEntry.
+  void emulate_copy(const Instruction& instruction, ByteView original) {
+    absolute("\x48\xa3", contract::abi::kStubWords);                      // movabs %rax, word
+    relative("\x48\x8d\x05", here() + 33 + contract::abi::kCopiedBytes);  // lea after_the_word(%rip), %rax
+    absolute("\x48\xa3", contract::abi::kStubWords + 8);
+    absolute("\x48\xb8", contract::abi::kEmulationEntry);  // movabs $entry, %rax
+    stubs_.append("\xff\xe0").append(original);            // jmp *%rax
+    relative(Bytes(contract::abi::kCopiedBytes - original.size(), kBreakpoint), instruction.end());
   }
 
   void relative(ByteView opcode, int64_t target) {
@@ -219,6 +234,16 @@ std::vector<Instruction> movable_around(const FunctionCode& function, const Inst
     run.push_back(next->second);
   }
   return run;
+}
+
+// A pause just before a call or an rdtsc is no part of a pure spin, and its jump would take the other's
+// place.
+bool leads_to_call(const FunctionCode& function, const Instruction& pause) {
+  auto next = function.instructions.find(pause.end());
+  while (next != function.instructions.end() && next->second.kind == Kind::kPlain)
+    next = function.instructions.find(next->second.end());
+  return next != function.instructions.end() && next->second.kind >= Kind::kSyscall &&
+         next->second.kind <= Kind::kRdtscp;
 }
 
 }  // namespace
@@ -259,7 +284,7 @@ void Patcher::plan_function(const FunctionCode& function, ByteView code,
     return false;
   };
   for (const auto& [at, site] : function.instructions) {
-    if (site.kind < Kind::kSyscall) continue;
+    if (site.kind < Kind::kSyscall || (site.kind == Kind::kPause && leads_to_call(function, site))) continue;
     if (site.kind != Kind::kSyscall)
       halts_.push_back(at + contract::abi::decode_prefixes({code.substr(at)}).bytes);
     if (site.kind == Kind::kUnstable || at < planned_until_) continue;

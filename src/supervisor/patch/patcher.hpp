@@ -1,5 +1,6 @@
-// Rewrites a range of an executable file, so that system calls, rdtsc and cpuid reach the runtime without a
-// trap, and so that every other abi::Trapped and abi::Estimate traps, whatever the CPU can be told to do.
+// Rewrites a range of an executable file, so that system calls, rdtsc, cpuid, pause and most abi::Estimates
+// reach the runtime without a trap, and so that every other abi::Trapped and abi::Estimate traps, whatever
+// the CPU can be told to do.
 //
 // A site is too short to hold a jump. So the jump replaces five bytes shortly before it, and leads to a stub
 // that repeats the instructions from there to the site and then enters the runtime. A system call itself
@@ -28,7 +29,7 @@ class Patcher {
 
   bool has_work() const { return !detours_.empty() || !halts_.empty(); }
   size_t detour_count() const { return detours_.size(); }
-  size_t site_count() const { return sites_; }  // of system calls, rdtsc and cpuid
+  size_t site_count() const { return sites_; }  // that may get a detour
 
   // The abi::Faulting for what may be left: bytes that spell such an instruction and are in no known one.
   uint32_t faulting() const { return faulting_; }

@@ -1,0 +1,83 @@
+#include "runtime/sched/starving.hpp"
+
+#include <linux/rseq.h>
+
+#include <bit>
+
+#include "runtime/memory/address_space.hpp"
+#include "runtime/memory/code_guard.hpp"
+#include "runtime/sched/scheduler.hpp"
+
+namespace slowlight::runtime {
+namespace {
+
+constexpr uint32_t kVainYieldsMin = 16;
+
+// A step costs as much as a hundred calls, so this many pass between two tries.
+constexpr int kCallsBetweenRescues = 4096;
+
+// Each doubling of the range is half as likely, which keeps the mean low and leaves no distance out of reach.
+uint32_t draw_steps(Host& host) {
+  constexpr uint32_t kRangeMin = 32, kDoublingsMax = 14;
+  return 1 + host.luck.below(kRangeMin << std::countr_zero(host.luck.next() | 1 << kDoublingsMax));
+}
+
+void rescue(Host& host) {
+  host.next_rescue = now() + kCallsBetweenRescues * std::max(host.call_cost, kFruitlessCostMin);
+  uint64_t drawn = host.luck.below(host.runnable.count());
+  for (Thread& rival : host.runnable) {
+    if (drawn-- != 0) continue;
+    rival.steps.left = draw_steps(host);
+    rival.steps.counted = 0;
+    rival.attention = true;
+  }
+}
+
+bool is_atomic(abi::CodeBytes code) {
+  constexpr char kLock = '\xf0';
+  const uint8_t prefixes = abi::decode_prefixes(code).bytes;
+  const bool exchanges_memory = (code[prefixes] & 0xfe) == 0x86 && code[prefixes + 1] < 0xc0;
+  return exchanges_memory || code.bytes.substr(0, prefixes).find(kLock) != std::string_view::npos;
+}
+
+bool is_in_restartable_sequence(const Thread& thread) {
+  uint64_t address = 0;
+  rseq_cs sequence;
+  return thread.restartable_sequence && read_guest(address, thread.restartable_sequence) && address != 0 &&
+         read_guest(sequence, GuestPtr<const rseq_cs>(address)) &&
+         thread.registers.rip - sequence.start_ip < sequence.post_commit_offset;
+}
+
+}  // namespace
+
+void yield_while_waiting() {
+  Host& host = this_host();
+  if (host.runnable.empty()) return;
+  if (++this_thread().vain_yields >= kVainYieldsMin && now() >= host.next_rescue) rescue(host);
+  yield_thread();
+}
+
+bool count_step(Thread& thread) {
+  constexpr uint8_t kBreakpoint = 0xcc;
+  const uint64_t rip = thread.registers.rip;
+  const abi::CodeBytes code = code_at(rip);
+  // A stub is no mapping, and has no code here. A debugger will put back what its breakpoint hides.
+  if (code.bytes.empty() || code[0] == kBreakpoint || is_in_restartable_sequence(thread)) return false;
+  // An instruction that is repeated, or tried again after a fault, traps more often on some machines.
+  if (std::exchange(thread.steps.counted, rip) == rip) return false;
+  thread.steps.left = is_atomic(code) && this_host().luck.below(2) == 0 ? 0 : thread.steps.left - 1;
+  return thread.steps.left == 0;
+}
+
+bool may_step(const Thread& thread) {
+  constexpr uint64_t kRepeatsMax = 4096;
+  const abi::CodeBytes code = code_at(thread.registers.rip);
+  const abi::Prefixes prefixes = abi::decode_prefixes(code);
+  const uint8_t opcode = code[prefixes.bytes];
+  const bool moves_flags = (opcode & 0xfe) == 0x9c,
+             calls = opcode == 0x0f && code[prefixes.bytes + 1] == 0x05;
+  const bool repeats = prefixes.bytes != 0 && opcode >= 0xa4 && opcode <= 0xaf && (opcode & 0xfe) != 0xa8;
+  return !moves_flags && !calls && !(repeats && thread.registers.rcx > kRepeatsMax);
+}
+
+}  // namespace slowlight::runtime

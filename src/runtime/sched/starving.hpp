@@ -1,0 +1,23 @@
+// A turn ends at a call. So if the holder of a spin lock makes all its calls under the lock, a waiter would
+// never find it free.
+//
+// Once a thread has yielded often in vain, another is therefore now and then made to take single steps after
+// its call, and its turn ends after a drawn number of them. A lock is free just before it is taken, so each
+// atomic instruction on the way may end the turn too. Only instructions are counted, so it is the same on any
+// machine.
+#pragma once
+
+#include "runtime/sched/host.hpp"
+
+namespace slowlight::runtime {
+
+// For sched_yield, and a pause that spins.
+void yield_while_waiting();
+
+// For a thread with steps left, before each of them. True if its turn ends here.
+bool count_step(Thread& thread);
+
+// False if the next instruction would show the trap flag, or take too long under it.
+bool may_step(const Thread& thread);
+
+}  // namespace slowlight::runtime

@@ -1,0 +1,100 @@
+// Code that the guard must neither let through to the real CPU, nor slow to a halt.
+#include <fenv.h>
+#include <immintrin.h>
+#include <stdint.h>
+#include <sys/mman.h>
+
+#include "cases.h"
+
+#define RUN_UP "PXPXPXPXPXPXPXPXPXPXPXPXPXPX"  // push %rax; pop %rax
+#define DRAW "\x48\x0f\xc7\xf0\xc3"            // rdrand %rax; ret
+#define GENERATE(bytes) generate(bytes, sizeof bytes - 1)
+
+typedef long (*function)(long);
+
+static char* generate(const char* bytes, size_t count) {
+  char* code = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  memcpy(code, bytes, count);
+  mprotect(code, 4096, PROT_READ | PROT_EXEC);
+  return code;
+}
+
+static void draw(const char* code) { printf("%lx\n", ((function)code)(0)); }
+
+// Each of these prints the host's first seeded number.
+static void plain(void) { draw(GENERATE(DRAW)); }
+static void after_a_jump(void) { draw(GENERATE(RUN_UP "\xeb\x01\xb8" DRAW)); }
+static void after_a_call(void) { draw(GENERATE(RUN_UP "\xe8\x02\0\0\0\xc3\xe8" DRAW)); }
+static void by_pointer(void) {
+  const char* code = GENERATE(RUN_UP "\xc3\xb8" DRAW);
+  ((function)code)(0);
+  draw(code + sizeof RUN_UP + 1);
+}
+
+static int file;
+
+static void write_draw(void) { (void)!pwrite(file, DRAW, sizeof DRAW, 64); }
+static void store_draw(void) { strcpy((char*)mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, file, 0) + 64, DRAW); }
+
+static void added_later(int by_child) {
+  file = memfd_create("code", 0);
+  if (write(file, "\xc3", 1) != 1 || ftruncate(file, 4096) != 0) return;
+  const char* code = mmap(NULL, 4096, PROT_READ | PROT_EXEC, MAP_SHARED, file, 0);
+  ((function)code)(0);
+  by_child ? (void)waitpid(start_child(store_draw), NULL, 0) : write_draw();
+  draw(code + 64);
+}
+
+static void written_later(void) { added_later(0); }
+static void stored_by_a_child(void) { added_later(1); }
+
+static void estimates(void) {
+  typedef __m128 (*vector_function)(__m128);
+  const char* code = GENERATE(RUN_UP "\x0f\x53\xc0\xc3" RUN_UP "\xc5\xf8\x52\xc0\xc3");  // rcpps, vrsqrtps
+  for (int round = 0; round < 2; ++round) {
+    printf("%.9f %.9f\n", ((vector_function)code)(_mm_set1_ps(3))[0],
+           ((vector_function)(code + sizeof RUN_UP + 3))(_mm_set1_ps(4))[0]);
+  }
+}
+
+// Adds a constant that spells rdrand.
+static void constant(void) {
+  printf("%x\n",
+         (unsigned)((function)GENERATE("\x31\xc0\x05\x0f\xc7\xf0\x50\xff\xcf\x75\xf7\xc3"))(30000000));
+}
+
+// As GCC's for a nested function, in a page that is written between all calls. Its target returns r10.
+static void trampoline(void) {
+  char* page = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const char* target = GENERATE("\x4c\x89\xd0\xc3");
+  memcpy(page, "\x49\xbb--------\x49\xba--------\x49\xff\xe3", 23);
+  memcpy(page + 2, &target, sizeof target);
+  long sum = 0;
+  for (long i = 0; i < 200000; ++i) {
+    memcpy(page + 12, &i, sizeof i);
+    sum += ((function)page)(0);
+  }
+  printf("%ld\n", sum);
+}
+
+static void logarithms(void) {
+  long double sum = 0;
+  for (int i = 0; i < 300000; ++i) {
+    long double result;
+    asm volatile("fyl2x" : "=t"(result) : "0"((long double)(1 << i % 8)), "u"(1.0L) : "st(1)");
+    sum += result;
+  }
+  printf("%.1Lf\n", sum);
+}
+
+static void environment(void) {
+  volatile long double value = 3;
+  value = value + 1;
+  fenv_t seen;
+  fegetenv(&seen);
+  printf("%x %x %x %x\n", seen.__control_word, seen.__eip, seen.__opcode, seen.__data_offset);
+}
+
+MAIN_WITH_CASES(CASE(plain), CASE(after_a_jump), CASE(after_a_call), CASE(by_pointer), CASE(written_later),
+                CASE(stored_by_a_child), CASE(estimates), CASE(constant), CASE(trampoline), CASE(logarithms),
+                CASE(environment))
