@@ -1,14 +1,40 @@
 #include "freestanding/arena.hpp"
 
+#include <algorithm>
+#include <bit>
+#include <iterator>
+
 #include "base/check.hpp"
 
 namespace slowlight {
+namespace {
+
+constexpr size_t kGrowthBytesMin = 16 << 20;
+
+size_t padding_for(const void* memory, size_t bytes) {
+  return bytes % 64 == 0 ? -reinterpret_cast<uintptr_t>(memory) % 64 : 0;
+}
+
+template <class Node>
+Node* merge_by_address(Node* first, Node* second) {
+  Node* head = nullptr;
+  Node** tail = &head;
+  for (; first && second; tail = &(*tail)->next) {
+    Node*& lower = first < second ? first : second;
+    *tail = std::exchange(lower, lower->next);
+  }
+  *tail = first ? first : second;
+  return head;
+}
+
+}  // namespace
 
 Arena::Arena(void* memory, size_t bytes, ExhaustionHandler on_exhaustion)
     : begin_(static_cast<std::byte*>(memory)),
       next_(begin_),
       end_(begin_ + bytes),
-      on_exhaustion_(on_exhaustion) {}
+      on_exhaustion_(on_exhaustion),
+      merge_at_(std::min(bytes, kGrowthBytesMin)) {}
 
 size_t Arena::bytes_of(unsigned size_class) {
   if (size_class < kSmallClasses) return size_class == 0 ? 16 : 16 * size_class;
@@ -18,7 +44,16 @@ size_t Arena::bytes_of(unsigned size_class) {
 
 [[gnu::noinline]] void* Arena::carve(unsigned size_class) {
   const size_t bytes = bytes_of(size_class);
-  const size_t padding = bytes % 64 == 0 ? -reinterpret_cast<uintptr_t>(next_) % 64 : 0;
+  if (void* chunk = cut_from_span(bytes, 1)) return chunk;
+  const size_t padding = padding_for(next_, bytes);
+  if (const size_t reach = high_water_bytes() + padding + bytes; reach > merge_at_) {
+    merge_all_free();
+    if (void* chunk = cut_from_span(bytes, SIZE_MAX)) {
+      merge_at_ = std::min<size_t>(merge_at_ + kGrowthBytesMin, end_ - begin_);  // or each chunk might merge
+      return chunk;
+    }
+    merge_at_ = std::min<size_t>(reach + std::max(reach / 4, kGrowthBytesMin), end_ - begin_);
+  }
   const bool fits = size_class < kClasses - 1 && padding + bytes <= static_cast<size_t>(end_ - next_);
   if (!fits && on_exhaustion_) on_exhaustion_();
   CHECK(fits);
@@ -26,6 +61,63 @@ size_t Arena::bytes_of(unsigned size_class) {
   std::byte* chunk = next_ + padding;
   next_ = chunk + bytes;
   return chunk;
+}
+
+void Arena::add_span(void* memory, size_t bytes) {
+  if (bytes == 0) return;
+  Span*& list = spans_[std::min<size_t>(std::bit_width(bytes), std::size(spans_) - 1)];
+  list = new (memory) Span{list, bytes};
+}
+
+// Looks at so many of each width.
+void* Arena::cut_from_span(size_t bytes, size_t tries) {
+  for (size_t width = std::bit_width(bytes); width < std::size(spans_); ++width) {
+    Span** link = &spans_[width];
+    for (size_t tried = 0; *link && tried < tries; ++tried, link = &(*link)->next) {
+      const Span span = **link;
+      auto* memory = reinterpret_cast<std::byte*>(*link);
+      const size_t padding = padding_for(memory, bytes);
+      if (padding + bytes > span.bytes) continue;
+      *link = span.next;
+      add_span(memory, padding);
+      add_span(memory + padding + bytes, span.bytes - padding - bytes);
+      return memory + padding;
+    }
+  }
+  return nullptr;
+}
+
+// Empties all lists.
+Arena::Span* Arena::sort_all_free() {
+  Span* runs[32] = {};  // each is sorted, and twice as long as the one before
+  const auto add = [&](void* memory, size_t bytes) {
+    Span* run = new (memory) Span{nullptr, bytes};
+    Span** place = runs;
+    for (; *place; ++place) run = merge_by_address(std::exchange(*place, nullptr), run);
+    *place = run;
+  };
+  for (unsigned size_class = 0; size_class < kClasses; ++size_class) {
+    for (FreeChunk*& list = free_[size_class]; list;)
+      add(std::exchange(list, list->next), bytes_of(size_class));
+  }
+  for (Span*& list : spans_) {
+    while (Span* span = list) {
+      list = span->next;
+      add(span, span->bytes);
+    }
+  }
+  Span* sorted = nullptr;
+  for (Span* run : runs) sorted = merge_by_address(sorted, run);
+  return sorted;
+}
+
+void Arena::merge_all_free() {
+  for (Span* span = sort_all_free(); span;) {
+    auto* memory = reinterpret_cast<std::byte*>(span);
+    size_t bytes = 0;
+    for (; reinterpret_cast<std::byte*>(span) == memory + bytes; span = span->next) bytes += span->bytes;
+    add_span(memory, bytes);
+  }
 }
 
 }  // namespace slowlight

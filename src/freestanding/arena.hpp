@@ -1,6 +1,7 @@
 // The allocator for everything in a host's block: size classes with free lists, over a bump pointer.
 // Callers pass the size back when they free, so an object has no header. Freed memory is reused for its own
-// class only, most recent first, while it is still in the cache.
+// class first, most recent first, while it is still in the cache. Each time that the arena has grown by a
+// quarter, and before it gives up, all that is free is merged into *spans*, which serve any class.
 //
 // What is allocated here, and so where, depends on horizons. Never order by address or show a guest an
 // address or unwritten bytes. For the same reason exhaustion fails the run rather than the call.
@@ -57,6 +58,11 @@ class Arena {
     FreeChunk* next;
   };
 
+  struct Span {
+    Span* next;
+    size_t bytes;
+  };
+
   // Steps of 16 bytes up to 256, then four steps to each doubling, up to 4 GiB.
   static constexpr unsigned kSmallClasses = 17;
   static constexpr unsigned kClasses = kSmallClasses + 4 * 24 + 1;
@@ -68,12 +74,18 @@ class Arena {
   }
   static size_t bytes_of(unsigned size_class);
   void* carve(unsigned size_class);
+  void add_span(void* memory, size_t bytes);
+  void* cut_from_span(size_t bytes, size_t tries);
+  Span* sort_all_free();
+  void merge_all_free();
 
   std::byte* begin_;
   std::byte* next_;
   std::byte* end_;
   ExhaustionHandler on_exhaustion_;
   FreeChunk* free_[kClasses] = {};
+  size_t merge_at_;       // a high water
+  Span* spans_[34] = {};  // by the width of their size
 };
 
 }  // namespace slowlight

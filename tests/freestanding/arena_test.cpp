@@ -51,6 +51,21 @@ TEST_F(ArenaTest, freed_memory_is_reused_most_recent_first) {
   EXPECT_EQ(arena_.high_water_bytes(), used);
 }
 
+TEST_F(ArenaTest, what_one_size_has_freed_serves_any_other) {
+  for (size_t round = 0; round < 40; ++round) {
+    const size_t bytes = 48 + random_.below(64 << random_.below(15));
+    std::vector<std::span<char>> live(kBytes * 7 / 10 / bytes);
+    for (size_t i = 0; i < live.size(); ++i) {
+      live[i] = {static_cast<char*>(arena_.allocate(bytes)), bytes};
+      std::ranges::fill(live[i], static_cast<char>(i));
+    }
+    for (size_t i = 0; i < live.size(); ++i) {
+      ASSERT_EQ(std::ranges::count(live[i], static_cast<char>(i)), bytes);
+      arena_.free(live[i].data(), bytes);
+    }
+  }
+}
+
 TEST_F(ArenaTest, exhaustion_calls_the_handler) {
   EXPECT_EXIT(arena_.allocate(kBytes + 1), testing::ExitedWithCode(9), "");
   EXPECT_EXIT(arena_.allocate(SIZE_MAX), testing::ExitedWithCode(9), "");

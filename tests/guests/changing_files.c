@@ -3,6 +3,7 @@
 #include <setjmp.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "cases.h"
 #include "transcript.h"
@@ -92,5 +93,24 @@ static void many_map_one_file(void) {
   }
 }
 
+static int has_old_time(const char* name) {
+  struct stat status;
+  return stat(name, &status) == 0 && status.st_mtime == 1000;
+}
+
+static void a_store_changes_the_time(void) {
+  const int file = open("input", O_RDWR);
+  const struct timespec old[] = {{1000, 0}, {1000, 0}};
+  SHOW(pwrite(file, "w", 1, 5));
+  char* view = mmap(NULL, kBytes, kWritable, MAP_SHARED, file, 0);
+  SHOW(futimens(file, old) + msync(view, kBytes, MS_SYNC) + has_old_time("input"));
+  view[kPage] = 's';
+  SHOW(msync(view, kBytes, MS_SYNC) + has_old_time("input"));
+  view[2 * kPage] = 's';
+  SHOW(futimens(file, old) + munmap(view, kBytes) + close(file));
+  SHOW(has_old_time("input"));
+}
+
 MAIN_WITH_CASES(CASE(an_input_is_written), CASE(an_input_is_changed_by_a_child), CASE(a_file_shrinks),
-                CASE(a_child_shrinks_a_file), CASE(stores_and_writes_alternate), CASE(many_map_one_file))
+                CASE(a_child_shrinks_a_file), CASE(stores_and_writes_alternate), CASE(many_map_one_file),
+                CASE(a_store_changes_the_time))

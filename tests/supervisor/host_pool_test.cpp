@@ -98,6 +98,15 @@ TEST_F(Pool, the_buffers_of_a_past_burst_are_given_back) {
   EXPECT_GT(running->records().drops.size(), 3000);  // it is still sending
 }
 
+TEST_F(Pool, neither_a_removed_file_nor_a_hole_takes_memory) {
+  for (const char* name : {"write_and_remove", "map_sparse_file"}) {
+    const auto running = rig(fmt::format("[{{hosts: 0, run: [./long_lives, {}]}}]", name));
+    running->run_until(kTimeZero + 1ms);
+    EXPECT_EQ(failure_of(*running), "");
+    EXPECT_LT(running->pool().memory_bytes(), 20'000'000) << name;
+  }
+}
+
 TEST_F(Pool, no_process_outlives_it) {
   auto running = rig("[{hosts: all, run: [./stateful, '{index}', '{hosts}']}]");
   running->run_until(kTimeZero + 50us);

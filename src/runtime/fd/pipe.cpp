@@ -92,7 +92,9 @@ class PipeEnd final : public File, public ListNode<Pipe> {
     while (pipe_.room() < PIPE_BUF && pipe_.readers != 0) {
       if (const long error = may_wait ? await_unless_nonblocking(POLLOUT) : -EAGAIN) return error;
     }
-    return std::max(pipe_.room(), 1U);  // with no reader, the write says so
+    if (pipe_.readers != 0) return pipe_.room();
+    raise_signal(SIGPIPE);
+    return -EPIPE;
   }
 
   long write(Buffers& buffers) override {

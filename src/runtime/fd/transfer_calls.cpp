@@ -108,6 +108,8 @@ long sys_splice(int from_fd, GuestPtr<int64_t> from_pointer, int to_fd, GuestPtr
   if (const long error = check(from, to, size)) return error;
   const int pipes = (from.file->kind == FileKind::kPipe) + (to.file->kind == FileKind::kPipe);
   if (pipes == 0 || appends(*to.file) || (pipes == 2 && is_same_file(*from.file, *to.file))) return -EINVAL;
+  if ((flags & SPLICE_F_MORE) && to.file->is_socket())
+    note_unsupported("splice SPLICE_F_MORE (holds nothing back)");
   const bool is_nonblocking = pipes == 2 && (from.file->nonblocking() || to.file->nonblocking());
   return splice(from, to, size, !(flags & SPLICE_F_NONBLOCK) && !is_nonblocking);
 }

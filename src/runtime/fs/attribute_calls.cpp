@@ -3,6 +3,7 @@
 #include <sys/time.h>
 
 #include "runtime/fd/descriptors.hpp"
+#include "runtime/fs/mapped_files.hpp"
 #include "runtime/fs/node_file.hpp"
 #include "runtime/fs/walk.hpp"
 #include "runtime/fs/watches.hpp"
@@ -57,9 +58,7 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes) {
   }
   const uint64_t end = static_cast<uint64_t>(offset) + bytes;
   if (const long error = make_writable(*node, node->size)) return error;
-  for (uint64_t at = offset; at < end; at += node->data->find(at).size()) {
-    if (node->data->claim(at).empty()) return -ENOSPC;
-  }
+  if (!node->data->claim_all(offset, end)) return -ENOSPC;
   return mode == 0 && end > node->size ? resize_file(*node, end) : 0;
 }
 
@@ -103,6 +102,7 @@ long sys_utimensat(int fd, GuestString path, GuestPtr<const timespec> guest_time
     if (time.tv_nsec != UTIME_OMIT && !is_valid({0, time.tv_nsec})) return -EINVAL;
   }
   return change_attribute(fd, path, flags | (path == nullptr ? AT_EMPTY_PATH : 0), [&](Node& node) {
+    flush_stores(node);
     node.accessed = times[0].tv_nsec != UTIME_OMIT ? times[0] : node.accessed.value_or(node.modified);
     if (times[1].tv_nsec != UTIME_OMIT) node.modified = times[1];
   });

@@ -51,36 +51,49 @@ std::span<char> FileData::find(uint64_t offset) const {
           start_of(extent + 1) - offset};
 }
 
-std::span<char> FileData::claim(uint64_t offset) {
+std::span<char> FileData::claim(uint64_t offset, uint64_t bytes) {
   if (offset >= kFileBytesMax) return {};
   const size_t extent = extent_at(offset);
   if (extent >= extents_.size()) extents_.resize(extent + 1);
-  if (char*& memory = extents_[extent].memory; memory == nullptr) {
-    uint64_t& written_bytes = current.host->files->written_bytes;
-    if (written_bytes + bytes_of(extent) > kWrittenBytesMax) return {};
-    written_bytes += bytes_of(extent);
+  auto& [memory, checksums, charged] = extents_[extent];
+  uint64_t& written_bytes = current.host->files->written_bytes;
+  const uint64_t within = offset - start_of(extent);
+  const uint64_t end = std::min({within + std::min(bytes, kExtentBytesMax), bytes_of(extent),
+                                 charged + kWrittenBytesMax - written_bytes});
+  if (end <= within) {
+    note_unsupported("written files beyond a host's 1 GiB");
+    return {};
+  }
+  if (end > charged) written_bytes += page_ceil(end) - std::exchange(charged, page_ceil(end));
+  if (memory == nullptr) {
     const size_t high_water = arena().high_water_bytes();
     memory = static_cast<char*>(arena().allocate(bytes_of(extent) + kPageBytes));
     // Memory that was never handed out is zero, and takes no room until it is written.
     if (arena().high_water_bytes() == high_water) punch(aligned(memory), bytes_of(extent));
   }
-  return find(offset);
+  return find(offset).first(end - within);
+}
+
+bool FileData::claim_all(uint64_t offset, uint64_t end) {
+  for (size_t claimed = 0; offset < end; offset += claimed) {
+    if ((claimed = claim(offset, end - offset).size()) == 0) return false;
+  }
+  return true;
 }
 
 void FileData::clear_from(uint64_t offset) {
   for (size_t extent = extent_at(offset); extent < extents_.size(); ++extent) {
-    auto& [memory, checksums] = extents_[extent];
+    auto& [memory, checksums, charged] = extents_[extent];
     if (memory == nullptr) continue;
-    if (start_of(extent) < offset) {
-      const std::span<char> rest = find(offset);
-      std::memset(rest.data(), 0, rest.size());
-      forget_pages(offset, rest.size());
-    } else {
-      punch(aligned(memory), bytes_of(extent));
-      arena().free(std::exchange(memory, nullptr), bytes_of(extent) + kPageBytes);
-      arena().free(std::exchange(checksums, nullptr), checksum_bytes_of(extent));
-      current.host->files->written_bytes -= bytes_of(extent);
-    }
+    const uint64_t within = offset - std::min(offset, start_of(extent)), kept = page_ceil(within);
+    std::memset(aligned(memory) + within, 0, kept - within);
+    punch(aligned(memory) + kept, bytes_of(extent) - kept);
+    if (checksums != nullptr)
+      std::fill(checksums + kept / kPageBytes, checksums + bytes_of(extent) / kPageBytes, 0);
+    if (charged > kept) current.host->files->written_bytes -= std::exchange(charged, kept) - kept;
+    if (kept != 0) continue;
+    arena().free(std::exchange(memory, nullptr), bytes_of(extent) + kPageBytes);
+    arena().free(std::exchange(checksums, nullptr), checksum_bytes_of(extent));
   }
 }
 
@@ -91,16 +104,10 @@ bool FileData::note_page(uint64_t offset, std::span<const char> page) {
     checksums = static_cast<uint64_t*>(arena().allocate(checksum_bytes_of(extent)));
     std::memset(checksums, 0, checksum_bytes_of(extent));
   }
-  const uint64_t checksum = XXH64(page.data(), page.size(), 0) | 1;
+  while (!page.empty() && page.back() == 0)
+    page = page.first(page.size() - 1);  // so that growth changes none
+  const uint64_t checksum = page.empty() ? 0 : XXH64(page.data(), page.size(), 0) | 1;
   return std::exchange(checksums[(offset - start_of(extent)) / kPageBytes], checksum) != checksum;
-}
-
-void FileData::forget_pages(uint64_t offset, uint64_t bytes) {
-  const size_t extent = extent_at(offset);
-  if (extent >= extents_.size() || extents_[extent].checksums == nullptr) return;
-  const uint64_t within = offset - start_of(extent);
-  std::fill(extents_[extent].checksums + within / kPageBytes,
-            extents_[extent].checksums + page_ceil(within + bytes) / kPageBytes, 0);
 }
 
 }  // namespace slowlight::runtime

@@ -24,26 +24,26 @@ class FileData {
   // From `offset` to the end of its extent. In a hole the span has a size but no data.
   std::span<char> find(uint64_t offset) const;
 
-  // The same, but fills a hole with zeros. Empty if the host has no room left.
-  std::span<char> claim(uint64_t offset);
+  // The same, but fills a hole with zeros, and ends with the last of the `bytes` that the host has room for.
+  std::span<char> claim(uint64_t offset, uint64_t bytes);
+  bool claim_all(uint64_t offset, uint64_t end);
 
   // Makes all from `offset` read as zeros, and gives the memory of whole extents back to the machine.
   void clear_from(uint64_t offset);
 
-  // No call tells of a store through a mapping, so checksums do. This is true unless the `page` at `offset`
-  // is as it was at the last call, and nothing has been forgotten since. It must not be a hole.
+  // No call tells of a store through a mapping, so checksums do. This is true if the `page` at `offset` is
+  // not as it was at the last call, or before the first, not all zeros. It must not be a hole.
   bool note_page(uint64_t offset, std::span<const char> page);
 
-  // Of a range within one extent, whose bytes have reached the output in another way.
-  void forget_pages(uint64_t offset, uint64_t bytes);
-
   bool lacks_tail = false;  // see kKeptReportBytes in node_file.cpp
+  bool is_watched = false;  // see watch_stores
   bool mapped = false;      // ever
 
  private:
   struct Extent {
     char* memory;         // as allocated, which is before alignment; null for a hole
-    uint64_t* checksums;  // one for each page, or 0; null until one is noted
+    uint64_t* checksums;  // one for each page, 0 for zeros; null until one is noted
+    uint64_t charged;     // the pages from its start that count toward kWrittenBytesMax, in bytes
   };
 
   Vector<Extent> extents_{arena()};

@@ -5,10 +5,18 @@
 
 namespace slowlight::runtime {
 
-// Records in the output what guests have stored through shared mappings, in the pages of this range.
-void flush_stores(const Node& file, uint64_t offset = 0, uint64_t bytes = kFileBytesMax);
+// Before a file is first mapped so that stores reach it.
+void watch_stores(Node& file);
 
-// The same for all files: at the end of a program, and of the run. A file also does it when it closes.
+// Looks for what guests have stored through shared mappings, in the pages of this range. It goes to the
+// output, and changes the file's time.
+void flush_stores(Node& file, uint64_t offset = 0, uint64_t bytes = kFileBytesMax);
+
+// After a call has changed this range, so that the change is not taken for a store. Flush the range before.
+void accept_change(Node& file, uint64_t offset, uint64_t bytes);
+
+// Flushes all files of the working folder: at the end of a program, and of the run. A file also does it when
+// it closes.
 void flush_mapped_files();
 
 enum class FileChange {

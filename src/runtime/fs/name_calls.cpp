@@ -87,7 +87,7 @@ bool may_be_in_output(const Node& node) {
 long sys_unlinkat(int fd, GuestString path, int flags) {
   if ((flags & ~AT_REMOVEDIR) != 0) return -EINVAL;
   Place place;
-  if (const long error = find_existing(fd, path, AT_SYMLINK_NOFOLLOW, place)) return error;
+  if (const long error = find_existing(fd, path, kNameItself, place)) return error;
   if (is_folder(place.node) != (flags != 0)) return flags != 0 ? -ENOTDIR : -EISDIR;
   if (place.name == ".") return -EINVAL;
   if (const long error = check_removable(place)) return error;
@@ -117,8 +117,8 @@ long sys_renameat2(int from_fd, GuestString from_path, int to_fd, GuestString to
   if ((flags & ~RENAME_NOREPLACE) != 0) return -EINVAL;
   Place from;
   Place to;
-  if (const long error = find_existing(from_fd, from_path, AT_SYMLINK_NOFOLLOW, from)) return error;
-  if (const long error = find_place(to_fd, to_path, AT_SYMLINK_NOFOLLOW, to)) return error;
+  if (const long error = find_existing(from_fd, from_path, kNameItself, from)) return error;
+  if (const long error = find_place(to_fd, to_path, kNameItself, to)) return error;
   if (flags != 0 && to.exists()) return -EEXIST;
   if (const long error = check_rename(from, to)) return error;
   if (from.node == to.node) return 0;

@@ -73,17 +73,19 @@ long write_data(Node& file, Buffers& buffers, uint64_t offset) {
   while (buffers.left() != 0) {
     if (offset >= kFileBytesMax) return buffers.done_or(-EFBIG);
     const bool is_kept = offset < kKeptReportBytes || !(file.data->lacks_tail |= is_report(file));
-    const std::span<char> extent = is_kept ? file.data->claim(offset) : file.data->find(offset);
+    const std::span<char> extent =
+        is_kept ? file.data->claim(offset, buffers.left()) : file.data->find(offset);
     if (extent.empty()) return buffers.done_or(-ENOSPC);
     const size_t size = std::min(extent.size(), buffers.piece().bytes);
     const auto from = guest_readable(buffers.piece().base.as<char>(), size);
     if (!from) return buffers.done_or(-EFAULT);
+    flush_stores(file, offset, size);
     const char* bytes = is_kept ? static_cast<char*>(std::memcpy(extent.data(), from.data, size)) : from.data;
     buffers.advance(size);
-    if (file.data->mapped) file.data->forget_pages(offset, size);
     file.record(offset == file.size ? Change::kAppend : Change::kWrite, offset, {bytes, size});
+    file.size = std::max(file.size, offset + size);
+    accept_change(file, offset, size);
     offset += size;
-    file.size = std::max(file.size, offset);
     file.touch();
     announce(file, IN_MODIFY);
   }
@@ -168,8 +170,10 @@ long NodeFile::backing(uint64_t offset, bool shared_write, Backing& backing) {
     return 0;
   }
   node.data->mapped = true;
-  if (shared_write && node.zone == Zone::kWorking && !linked())
+  if (shared_write && !linked()) {
+    watch_stores(node);
     file_system().mapped_for_writing.push_back(*this);
+  }
   if (offset >= node.size) return 0;
   const std::span<char> extent = node.data->find(offset);
   backing = {.memory = extent.data(), .bytes = std::min(extent.size(), page_ceil(node.size) - offset)};
@@ -177,7 +181,7 @@ long NodeFile::backing(uint64_t offset, bool shared_write, Backing& backing) {
 }
 
 bool NodeFile::fill_hole(uint64_t offset) {
-  return node.data != nullptr && offset < node.size && !node.data->claim(offset).empty();
+  return node.data != nullptr && offset < node.size && !node.data->claim(offset, node.size - offset).empty();
 }
 
 Node& make_written_node(NodeType type, Zone zone, uint32_t mode) {
@@ -194,8 +198,7 @@ long make_writable(Node& file, uint64_t kept_bytes) {
   if (!file.from_launcher) return 0;
   if (kept_bytes != 0 && !file.find_blob()) return -EACCES;
   auto* data = arena().create<FileData>();
-  for (uint64_t offset = 0; offset < kept_bytes; offset += data->find(offset).size()) {
-    if (!data->claim(offset).empty()) continue;
+  if (!data->claim_all(0, kept_bytes)) {
     arena().destroy(data);
     return -ENOSPC;
   }
@@ -220,8 +223,10 @@ long resize_file(Node& file, uint64_t size) {
   file.touch();
   announce(file, IN_MODIFY);
   if (size == file.size) return 0;
+  if (size < file.size) flush_stores(file, size, size % kPageBytes != 0);
   if (size < std::exchange(file.size, size)) {
     file.data->clear_from(size);
+    accept_change(file, size, 1);
     if (file.data->mapped) update_mappings(file, FileChange::kShrunk);
   }
   file.record(Change::kResize, size);

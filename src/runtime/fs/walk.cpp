@@ -16,6 +16,8 @@ constexpr int kLinksMax = 40;
 
 class Walk {
  public:
+  explicit Walk(bool keeps_last) : keeps_last_(keeps_last) {}
+
   long walk(Node& start, std::string_view path, bool follow_last, Place& place) {
     Node* root = current.process->files->root;
     Node* first = path.starts_with('/') ? root : &start;
@@ -26,7 +28,9 @@ class Walk {
       const std::string_view name(path.data(), std::min(path.find('/'), path.size()));
       path.remove_prefix(name.size());
       const bool slash_follows = skip_slashes(path);
-      if (const long error = step(*place.node, name, follow_last || slash_follows, place)) return error;
+      if (const long error = step(*place.node, name,
+                                  follow_last || (slash_follows && !(path.empty() && keeps_last_)), place))
+        return error;
       place.must_be_folder |= slash_follows;
     }
     const bool is_folder = place.node != nullptr && place.node->type == NodeType::kFolder;
@@ -78,6 +82,7 @@ class Walk {
     return error != 0 || place.exists() ? error : -ENOENT;
   }
 
+  bool keeps_last_;
   int links_ = 0;
 };
 
@@ -95,7 +100,8 @@ long find_place(int folder_fd, std::string_view path, int at_flags, Place& place
       return path.empty() ? 0 : -ENOTDIR;
     }
   }
-  return Walk().walk(*start, path, !(at_flags & AT_SYMLINK_NOFOLLOW), place);
+  return Walk((at_flags & kNameItself) == kNameItself)
+      .walk(*start, path, !(at_flags & AT_SYMLINK_NOFOLLOW), place);
 }
 
 long find_place(int folder_fd, GuestString guest_path, int at_flags, Place& place) {

@@ -18,7 +18,10 @@ struct Place {
   bool exists() const { return node != nullptr || file != nullptr; }
 };
 
-// `at_flags`: AT_SYMLINK_NOFOLLOW and AT_EMPTY_PATH count. A missing last name is no error.
+// For a call that acts on the last name itself, which is then not followed even if a slash comes after it.
+inline constexpr int kNameItself = AT_SYMLINK_NOFOLLOW | 1 << 30;
+
+// `at_flags`: AT_SYMLINK_NOFOLLOW, kNameItself and AT_EMPTY_PATH count. A missing last name is no error.
 long find_place(int folder_fd, std::string_view path, int at_flags, Place& place);
 long find_place(int folder_fd, GuestString guest_path, int at_flags, Place& place);
 

@@ -35,7 +35,7 @@ bool continues(const Mapping& first, const Mapping& second) {
   return first.end == second.begin && first.protection == second.protection &&
          first.shared == second.shared && first.is_view == second.is_view &&
          first.is_copy == second.is_copy && first.file == second.file &&
-         first.copied_end == second.copied_end &&
+         first.copied_end == second.copied_end && first.move_number == second.move_number &&
          (!first.file || first.offset + first.bytes() == second.offset);
 }
 
@@ -78,6 +78,8 @@ AddressSpace* AddressSpace::fork() {
   copy->has_run_shared_code = has_run_shared_code;
   copy->view_cuts_ = view_cuts_;
   copy->heap_end = heap_end;
+  copy->stack_bottom = stack_bottom;
+  copy->moves_ = moves_;
   copy->stubs_.copy_from(stubs_);
   return copy;
 }
@@ -175,7 +177,9 @@ void AddressSpace::record(const Mapping& mapping) {
   forget(mapping.begin, mapping.end);
   const size_t index = first_ending_after(mapping.begin);
   mappings_.insert(index, mapping);
+  const size_t unmerged = mappings_.size();
   merge_around(index);
+  seams_ += mappings_.size() + 2 == unmerged && seams_ < kSharingMappingsMax;
 }
 
 bool AddressSpace::cuts_at(uint64_t address) const {
@@ -194,7 +198,7 @@ bool AddressSpace::may_unmap(uint64_t begin, uint64_t end) const {
 bool AddressSpace::has_real_room() const { return mappings_.size() + view_cuts_ < kRealMappingsMax; }
 
 void AddressSpace::leave_if_crowding() const {
-  if (std::max(mappings_.size() + view_cuts_, stubs_.count()) >= kSharingMappingsMax)
+  if (std::max(mappings_.size() + view_cuts_ + seams_, stubs_.count()) >= kSharingMappingsMax)
     link::take_own_process();
 }
 
@@ -260,9 +264,19 @@ void AddressSpace::move(uint64_t begin, uint64_t end, uint64_t destination) {
   leave_if_crowding();
   move_real(begin, end, destination);
   if (moved.file) moved.file->retain();
+  if (!moved.file && !(moved.protection & PROT_EXEC)) moved.move_number = ++moves_;
   forget(begin, end);
   record(moved);
   if (moved.file) moved.file->release();
+}
+
+void AddressSpace::stretch(uint64_t end, uint64_t new_end) {
+  leave_if_outside(end, new_end);
+  Mapping growth = *find(end - 1);
+  growth.begin = end;
+  growth.end = new_end;
+  stretch_real(end, new_end);
+  record(growth);
 }
 
 void AddressSpace::clear() {
@@ -271,7 +285,7 @@ void AddressSpace::clear() {
   forget(0, layout::kTop);
   detours.forget(0, layout::kTop);
   has_run_shared_code = false;
-  view_cuts_ = 0;
+  view_cuts_ = seams_ = 0;
   heap_end = layout::heap();
   stubs_.clear();
 }

@@ -66,6 +66,8 @@ struct Mapping {
   bool is_copy = false;  // of a blob, made when it was mapped
   // Of a private copy of a written file: where the file ended. The pages from there on are really PROT_NONE.
   uint64_t copied_end = kNoEnd;
+  // Of anonymous memory that mremap has moved: Linux joins it to no neighbour, here as in the real process.
+  uint32_t move_number = 0;
 
   static constexpr uint64_t kNoEnd = UINT64_MAX;
 
@@ -141,9 +143,11 @@ class AddressSpace : public ListNode<> {
   void catch_up();
 
   void move(uint64_t begin, uint64_t end, uint64_t destination);  // part of one mapping, to a free range
+  void stretch(uint64_t end, uint64_t new_end);                   // anonymous memory, over a free range
   void clear();
 
   uint64_t heap_end = layout::heap();  // brk's; any byte
+  uint64_t stack_bottom = 0;           // of the main stack
   Detours detours;
   bool has_run_shared_code = false;  // see code_guard.hpp
 
@@ -164,6 +168,9 @@ class AddressSpace : public ListNode<> {
   link::ProcessId real_process_;
   uint32_t users_ = 0;
   uint32_t view_cuts_ = 0;  // at most this many real mappings have been added by cutting views into extents
+  uint32_t moves_ = 0;
+  uint32_t seams_ =
+      0;  // at most this many more, where a mapping has joined two that the real kernel keeps apart
   uint64_t last_restored_ = 0;
   bool is_behind_ = false;  // some file
   Vector<Mapping> mappings_;

@@ -44,7 +44,11 @@ long place(uint64_t hint, uint64_t bytes, int flags) {
   if (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) {
     if (hint % kPageBytes != 0) return -EINVAL;
     if (hint < layout::kBottom) return -EPERM;
-    if (!is_range(hint, bytes) || !layout::is_open(hint, hint + bytes)) return -ENOMEM;
+    if (!is_range(hint, bytes)) return -ENOMEM;
+    if (!layout::is_open(hint, hint + bytes))
+      return refuse(
+          "mmap at a fixed address over a host's state (each lies between 0x1f0000000000 and 0x4f0000000000)",
+          -ENOMEM);
     return (flags & MAP_FIXED_NOREPLACE) && !space().is_free(hint, hint + bytes) ? -EEXIST : hint;
   }
   hint = page_floor(hint);
@@ -134,7 +138,8 @@ long sys_mremap(uint64_t address, uint64_t old_bytes, uint64_t bytes, int flags,
     destination = flags & MREMAP_MAYMOVE ? space().find_room(bytes) : 0;
     if (destination == 0) return -ENOMEM;
   }
-  if (bytes > kept) {
+  const bool stretches = !growth.file && !(growth.protection & PROT_EXEC);
+  if (bytes > kept && !stretches) {
     growth.offset += address + kept - growth.begin;
     growth.begin = destination + kept;
     growth.end = destination + bytes;
@@ -142,6 +147,7 @@ long sys_mremap(uint64_t address, uint64_t old_bytes, uint64_t bytes, int flags,
   }
   if (old_bytes > kept) space().unmap(address + kept, address + old_bytes);
   if (destination != address) space().move(address, address + kept, destination);
+  if (bytes > kept && stretches) space().stretch(destination + kept, destination + bytes);
   return destination;
 }
 
@@ -207,7 +213,7 @@ long sys_msync(uint64_t address, uint64_t bytes, int flags) {
   if (const long error = check_mapped(address, bytes)) return error;
   for (const uint64_t end = page_ceil(address + bytes); address < end;) {
     const Mapping piece = space().find(address)->part(address, end, PROT_NONE);
-    if (const Node* file = node_of(piece.file); file && piece.shared && piece.file->writable())
+    if (Node* file = node_of(piece.file); file && piece.shared && piece.file->writable())
       flush_stores(*file, piece.offset, piece.bytes());
     address = piece.end;
   }

@@ -187,6 +187,11 @@ void move_real(uint64_t begin, uint64_t end, uint64_t destination) {
   move_real(begin + half, end, destination + half);
 }
 
+// A mapping of its own would stay apart from one that has been moved.
+void stretch_real(uint64_t end, uint64_t new_end) {
+  require(real_syscall(SYS_mremap, end - kPageBytes, kPageBytes, kPageBytes + (new_end - end), 0));
+}
+
 void discard_real(const Mapping& mapping) {
   if (mapping.is_view) return;
   if (mapping.is_copy || (mapping.file && !backing_at(mapping, mapping.begin).blob)) return map_copy(mapping);

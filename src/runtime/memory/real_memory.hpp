@@ -21,6 +21,7 @@ void protect_real(Mapping& mapping);
 void extend_copy(Mapping& mapping);
 void hide_beyond_copy(const Mapping& mapping);
 void move_real(uint64_t begin, uint64_t end, uint64_t destination);
+void stretch_real(uint64_t end, uint64_t new_end);
 void discard_real(const Mapping& mapping);  // as MADV_DONTNEED
 
 // Zeroed pages in the block, for an anonymous mapping that is shared with children.

@@ -8,6 +8,7 @@
 #include "runtime/process/arguments.hpp"
 #include "runtime/process/futex.hpp"
 #include "runtime/process/lifecycle.hpp"
+#include "runtime/process/limits.hpp"
 #include "runtime/process/vdso.hpp"
 #include "runtime/sched/calls.hpp"
 #include "runtime/sched/scheduler.hpp"
@@ -20,7 +21,6 @@ namespace {
 // Linux's limits.
 constexpr size_t kFirstLineBytesMax = 256;
 constexpr int kScriptDepthMax = 5;
-constexpr uint64_t kStackBytesMin = 512 << 10;
 
 constexpr std::string_view kBlanks = " \t";
 
@@ -53,11 +53,6 @@ long open_loader(const ElfImage& program, ElfImage& loader) {
   FileRef file;
   if (const long error = open_program(AT_FDCWD, path, 0, file)) return error;
   return loader.open(std::move(file)) == 0 ? 0 : -ELIBBAD;
-}
-
-uint64_t stack_bytes(const Process& process) {
-  return page_floor(
-      std::clamp<uint64_t>(process.limits[RLIMIT_STACK].rlim_cur, kStackBytesMin, layout::kStackBytesMax));
 }
 
 // After vfork the memory is the parent's: the thread moves to a real process of its own.
@@ -98,7 +93,8 @@ bool load(const Arguments& arguments, ElfImage& program, ElfImage& loader) {
   process.files->exec(*program.file(), arguments.argv.bytes());
   map_vdso(space);
   const int stack_protection = PROT_READ | PROT_WRITE | (program.wants_executable_stack() ? PROT_EXEC : 0);
-  space.map({layout::stack_top() - stack_bytes(process), layout::stack_top(), stack_protection});
+  space.stack_bottom = layout::stack_top() - stack_bytes(process);
+  space.map({space.stack_bottom, layout::stack_top(), stack_protection});
   if (!program.map(space) || (loader.file() && !loader.map(space))) return false;
   thread.registers = {.rip = (loader.file() ? loader : program).entry(),
                       .rsp = build_initial_stack(arguments, program, loader.bias()),

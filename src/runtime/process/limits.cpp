@@ -3,8 +3,12 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "runtime/memory/address_space.hpp"
+
 namespace slowlight::runtime {
 namespace {
+
+constexpr uint64_t kStackBytesMin = 512 << 10;
 
 // Null unless Linux would hold root to this limit, and the runtime does not.
 const char* name_if_ignored(uint32_t resource) {
@@ -26,6 +30,32 @@ const char* name_if_ignored(uint32_t resource) {
   }
 }
 
+bool looks_unused(const Process& process, uint64_t page) {
+  const auto words = guest_readable(GuestPtr<const uint64_t>(page), kPageBytes / sizeof(uint64_t));
+  if (!words || std::any_of(words.data, words.data + kPageBytes / sizeof(uint64_t), std::identity()))
+    return false;
+  for (const Thread& thread : process.threads) {
+    if (thread.registers.rsp - page < 2 * kPageBytes) return false;
+  }
+  return true;
+}
+
+// Linux's stack grows as far as the limit of the moment, and keeps what it has. Ours is mapped whole.
+void fit_stack(Process& process) {
+  if (&process != &this_process())
+    return note_unsupported("RLIMIT_STACK of another process (holds from its next exec)");
+  AddressSpace& space = *process.space;
+  const Mapping* stack = space.find(space.stack_bottom);
+  if (!stack || space.has_other_users()) return;
+  const uint64_t wanted = layout::stack_top() - stack_bytes(process), old = space.stack_bottom;
+  uint64_t bottom = old;
+  while (bottom > wanted && space.is_free(bottom - kPageBytes, old)) bottom -= kPageBytes;
+  while (bottom < wanted && looks_unused(process, bottom)) bottom += kPageBytes;
+  if (bottom < old && space.map({bottom, old, stack->protection}) != 0) return;
+  if (bottom > old) space.unmap(old, bottom);
+  space.stack_bottom = bottom;
+}
+
 long sys_prlimit64(int pid, uint32_t resource, GuestPtr<const rlimit> guest_new, GuestPtr<rlimit> guest_old) {
   Process* process = pid == 0 ? &this_process() : find_process(pid);
   if (!process) return -ESRCH;
@@ -42,6 +72,7 @@ long sys_prlimit64(int pid, uint32_t resource, GuestPtr<const rlimit> guest_new,
     if (const char* name = name_if_ignored(resource); name && wanted.rlim_cur < old.rlim_cur)
       note_unsupported(name);
     process->limits[resource] = wanted;
+    if (resource == RLIMIT_STACK && wanted.rlim_cur != old.rlim_cur) fit_stack(*process);
   }
   return !guest_old || write_guest(guest_old, old) ? 0 : -EFAULT;
 }
@@ -55,6 +86,11 @@ long sys_setrlimit(uint32_t resource, GuestPtr<const rlimit> limit) {
 }
 
 }  // namespace
+
+uint64_t stack_bytes(const Process& process) {
+  return page_floor(
+      std::clamp<uint64_t>(process.limits[RLIMIT_STACK].rlim_cur, kStackBytesMin, layout::kStackBytesMax));
+}
 
 void set_initial_limits(Process& process) {
   std::ranges::fill(process.limits, rlimit{RLIM_INFINITY, RLIM_INFINITY});

@@ -11,4 +11,7 @@ inline constexpr uint32_t kThreadsMax = 16384;
 
 void set_initial_limits(Process& process);
 
+// What its limit allows of the main stack.
+uint64_t stack_bytes(const Process& process);
+
 }  // namespace slowlight::runtime

@@ -41,10 +41,33 @@ struct Version {
   Elf64_Verdaux name;
 };
 
+// .eh_frame_hdr and .eh_frame, with one entry for all the code: none of it moves the stack pointer.
+struct [[gnu::packed]] Unwinding {
+  uint8_t version_and_encodings[4] = {1, 0x1b, 0x03, 0x3b};  // relative, a count, and from the header
+  int32_t frames = 16;
+  uint32_t count = 1;
+  int32_t first_code = 0;
+  int32_t first_entry = 44;
+
+  uint32_t common_bytes = 20;
+  uint32_t common_id = 0;
+  // Version, "zR", the factors 1 and -8, rip's column, relative addresses; then CFA = rsp + 8, rip at CFA
+  // - 8.
+  uint8_t common[16] = {1, 'z', 'R', 0, 1, 0x78, 16, 1, 0x1b, 0x0c, 7, 8, 0x90, 1};
+
+  uint32_t entry_bytes = 16;
+  uint32_t back_to_common = 28;
+  int32_t code = 0;
+  uint32_t code_bytes = std::size(kFunctions) * sizeof(Code);
+  uint8_t no_instructions[4] = {};
+
+  uint32_t end = 0;
+};
+
 // glibc needs it all in one segment, and Go needs the versions.
 struct Image {
   Elf64_Ehdr header;
-  Elf64_Phdr segments[2];
+  Elf64_Phdr segments[3];
   Elf64_Dyn dynamic[10];
   Elf64_Sym symbols[kSymbols];
   struct {
@@ -53,6 +76,7 @@ struct Image {
   Version versions[2];  // the library's own, and the one that its symbols have
   Elf64_Versym symbol_versions[kSymbols];
   char names[160];
+  alignas(4) Unwinding unwinding;
   alignas(64) Code code[kSymbols - 1];
 };
 
@@ -75,12 +99,18 @@ constexpr Image build_image() {
                   .e_phoff = offsetof(Image, segments),
                   .e_ehsize = sizeof(Elf64_Ehdr),
                   .e_phentsize = sizeof(Elf64_Phdr),
-                  .e_phnum = 2,
+                  .e_phnum = 3,
                   .e_shentsize = sizeof(Elf64_Shdr)};
   constexpr uint64_t kDynamic = offsetof(Image, dynamic);
   image.segments[0] = {PT_LOAD, PF_R | PF_X, 0, 0, 0, sizeof image, sizeof image, kPageBytes};
   image.segments[1] = {PT_DYNAMIC,           PF_R, kDynamic, kDynamic, kDynamic, sizeof image.dynamic,
                        sizeof image.dynamic, 8};
+  constexpr uint64_t kUnwinding = offsetof(Image, unwinding),
+                     kHeaderBytes = offsetof(Unwinding, common_bytes);
+  image.segments[2] = {PT_GNU_EH_FRAME, PF_R,         kUnwinding,   kUnwinding,
+                       kUnwinding,      kHeaderBytes, kHeaderBytes, 4};
+  image.unwinding.first_code = offsetof(Image, code) - kUnwinding;
+  image.unwinding.code = offsetof(Image, code) - kUnwinding - offsetof(Unwinding, code);
   uint32_t names_end = 1;
   const auto add_name = [&](std::string_view name) {
     std::ranges::copy(name, image.names + names_end);

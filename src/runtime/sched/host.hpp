@@ -87,7 +87,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   ResidentState resident;  // stale while the thread runs
 };
 
-// Kept for the programs that change and check them. Otherwise only CAP_NET_RAW has an effect.
+// Kept for the programs that change and check them. Otherwise they bear only on signals and on some sockets.
 struct Credentials {
   struct Ids {
     uint32_t real, effective, saved;

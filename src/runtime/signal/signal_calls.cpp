@@ -73,10 +73,22 @@ long sys_rt_sigtimedwait(GuestPtr<const SignalSet> guest_set, GuestPtr<siginfo_t
   return !guest_info || write_guest(guest_info, info) ? info.si_signo : -EFAULT;
 }
 
+bool may_signal(const Process& target, int signal) {
+  const Process& caller = this_process();
+  const Credentials::Ids &from = caller.credentials.user, &to = target.credentials.user;
+  const auto owns = [&](uint32_t user) { return user == to.real || user == to.saved; };
+  return &target == &caller || owns(from.real) || owns(from.effective) ||
+         (caller.credentials.capabilities[0].effective >> CAP_KILL & 1) ||
+         (signal == SIGCONT && caller.session == target.session);
+}
+
+bool may_signal(const Thread& target, int signal) { return may_signal(*target.process, signal); }
+
 // Signal 0 only asks whether the receiver exists.
 long send_to(auto* receiver, const siginfo_t& info) {
   if (info.si_signo != 0 && !is_signal(info.si_signo)) return -EINVAL;
   if (!receiver) return -ESRCH;
+  if (!may_signal(*receiver, info.si_signo)) return -EPERM;
   return info.si_signo == 0 || send_signal(*receiver, info) ? 0 : -EAGAIN;
 }
 
@@ -100,7 +112,9 @@ long sys_kill(int pid, int signal) {
   const int group = pid == 0 ? this_process().group : -pid;
   long result = -ESRCH;
   for (Process& process : this_host().processes) {
-    if (pid == -1 ? &process != &this_process() : process.group == group) result = send_to(&process, info);
+    if (pid == -1 ? &process == &this_process() : process.group != group) continue;
+    const long sent = send_to(&process, info);
+    if (result != 0) result = pid == -1 && sent == -EPERM ? 0 : sent;
   }
   return result;
 }

@@ -17,7 +17,7 @@ using Kind = Instruction::Kind;
 using namespace std::string_view_literals;
 
 constexpr size_t kMovedBeforeMax = 8;
-constexpr char kBreakpoint = '\xcc';
+constexpr char kBreakpoint = '\xcc', kReturn = '\xc3';
 
 // Unwinders and debuggers know a signal frame by exactly these bytes: mov $SYS_rt_sigreturn, %rax; syscall.
 constexpr ByteView kSignalReturn = "\x48\xc7\xc0\x0f\0\0\0\x0f\x05"sv;
@@ -218,7 +218,7 @@ class Assembler {
 };
 
 // The instructions around a site that may run in a stub: adjacent, and in order.
-std::vector<Instruction> movable_around(const FunctionCode& function, const Instruction& site,
+std::vector<Instruction> movable_around(const FunctionCode& function, const Instruction& site, ByteView code,
                                         int64_t not_before) {
   std::vector<Instruction> run = {site};
   auto before = function.instructions.find(site.at);
@@ -230,8 +230,10 @@ std::vector<Instruction> movable_around(const FunctionCode& function, const Inst
   // A system call returns to just after its true instruction, which a restarted call runs again.
   while (site.kind != Kind::kSyscall && run.back().end() < site.at + kJumpBytes) {
     const auto next = function.instructions.find(run.back().end());
-    if (next == function.instructions.end() || !can_move(next->second)) break;
-    run.push_back(next->second);
+    if (next == function.instructions.end()) break;
+    const bool returns = code[next->first] == kReturn;
+    if (returns || can_move(next->second)) run.push_back(next->second);
+    if (!can_move(next->second)) break;
   }
   return run;
 }
@@ -292,7 +294,7 @@ void Patcher::plan_function(const FunctionCode& function, ByteView code,
     ++sites_;
 
     // The nearest place for the jump, such that nothing enters between the instructions that it overwrites.
-    const std::vector<Instruction> run = movable_around(function, site, planned_until_);
+    const std::vector<Instruction> run = movable_around(function, site, code, planned_until_);
     const auto site_in_run = std::ranges::find(run, at, &Instruction::at);
     for (auto first = site_in_run + 1; first-- != run.begin();) {
       const auto last = std::find_if(first, run.end(),
