@@ -51,6 +51,14 @@ constexpr Prefixes decode_prefixes(CodeBytes code) {
   return found;
 }
 
+constexpr bool is_atomic(CodeBytes code) {
+  constexpr char kLock = '\xf0';
+  const uint8_t prefixes = decode_prefixes(code).bytes;
+  const bool exchanges_memory = (code[prefixes] & 0xfe) == 0x86 && code[prefixes + 1] < 0xc0;
+  return exchanges_memory ||
+         std::string_view(code.bytes.data(), prefixes).find(kLock) != std::string_view::npos;
+}
+
 // The length of an operand, from its ModRM byte on.
 constexpr uint8_t operand_length(CodeBytes modrm) {
   const uint8_t mode = modrm[0] >> 6;

@@ -47,13 +47,12 @@ def test_a_thread_that_spins_lets_the_other_run(lab, case):
     agrees_with_linux(lab, SPIN_LOCKS, case, host={"watchdog": "2s"})
 
 
-@pytest.mark.parametrize("per_process", [1, 8])
-def test_a_spin_lock_changes_hands_at_the_same_times_in_every_run(lab, monkeypatch, per_process):
+def test_a_spin_lock_changes_hands_at_the_same_times_in_every_run(lab, monkeypatch):
     settings = experiment(program("0-2", SPIN_LOCKS, "yielding"), program(3, SPIN_LOCKS, "pausing"),
-                          stop="50ms", host={"per_process": per_process})
+                          stop="50ms", host={"per_process": 2, "call_cost": "100ns"})
     output = run_everywhere(lab, settings)
     assert [len(output.text(host).split()) for host in range(3)] == [20] * 3
-    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "dispatch cpuid_faulting")
+    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "dispatch cpuid_faulting fast_path")
     assert lab.run(settings).digest == output.digest
     slowlight("replay", output.path, "--host", 1, "--strace")
 

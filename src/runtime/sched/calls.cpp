@@ -186,7 +186,7 @@ extern "C" [[noreturn]] void slowlight_handle_patched_cpuid(Thread& thread) {
   }
   thread.registers.rip = thread.process->space->detours.resolve(thread.registers.rip);
   thread.steps.for_debugger = thread.registers.flags & kTrapFlag;
-  if (thread.steps.left != 0 && !may_step(thread)) thread.steps.left = 0;
+  if (thread.steps.left != 0 && !prepare_step(thread)) thread.steps.left = 0;
   if (thread.steps.left != 0 || thread.steps.for_debugger) debug::resume_one_step(thread.registers);
   slowlight_resume(thread.registers);
 }

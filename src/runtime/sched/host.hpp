@@ -61,7 +61,8 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   VirtualTime last_pause = kNever;
   struct {
     uint32_t left = 0;
-    uint64_t counted = 0;  // the last instruction that was
+    uint64_t last = 0;  // the instruction that was stepped, if any
+    uint64_t next = 0;  // where that leads unless it branches
     bool for_debugger = false;
   } steps;  // see starving.hpp
 

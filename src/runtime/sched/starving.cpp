@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "contract/suspects.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/memory/code_guard.hpp"
 #include "runtime/sched/scheduler.hpp"
@@ -12,13 +13,14 @@ namespace slowlight::runtime {
 namespace {
 
 constexpr uint32_t kVainYieldsMin = 16;
+constexpr uint8_t kBreakpoint = 0xcc;  // a debugger will put back what it hides
 
 // A step costs as much as a hundred calls, so this many pass between two tries.
 constexpr int kCallsBetweenRescues = 4096;
 
 // Each doubling of the range is half as likely, which keeps the mean low and leaves no distance out of reach.
 uint32_t draw_steps(Host& host) {
-  constexpr uint32_t kRangeMin = 32, kDoublingsMax = 14;
+  constexpr uint32_t kRangeMin = 8, kDoublingsMax = 14;
   return 1 + host.luck.below(kRangeMin << std::countr_zero(host.luck.next() | 1 << kDoublingsMax));
 }
 
@@ -28,16 +30,9 @@ void rescue(Host& host) {
   for (Thread& rival : host.runnable) {
     if (drawn-- != 0) continue;
     rival.steps.left = draw_steps(host);
-    rival.steps.counted = 0;
+    rival.steps.last = 0;
     rival.attention = true;
   }
-}
-
-bool is_atomic(abi::CodeBytes code) {
-  constexpr char kLock = '\xf0';
-  const uint8_t prefixes = abi::decode_prefixes(code).bytes;
-  const bool exchanges_memory = (code[prefixes] & 0xfe) == 0x86 && code[prefixes + 1] < 0xc0;
-  return exchanges_memory || code.bytes.substr(0, prefixes).find(kLock) != std::string_view::npos;
 }
 
 bool is_in_restartable_sequence(const Thread& thread) {
@@ -58,20 +53,31 @@ void yield_while_waiting() {
 }
 
 bool count_step(Thread& thread) {
-  constexpr uint8_t kBreakpoint = 0xcc;
   const uint64_t rip = thread.registers.rip;
-  const abi::CodeBytes code = code_at(rip);
-  // A stub is no mapping, and has no code here. A debugger will put back what its breakpoint hides.
-  if (code.bytes.empty() || code[0] == kBreakpoint || is_in_restartable_sequence(thread)) return false;
+  const abi::CodeBytes code = code_at(rip);  // a stub is no mapping, and has none
   // An instruction that is repeated, or tried again after a fault, traps more often on some machines.
-  if (std::exchange(thread.steps.counted, rip) == rip) return false;
-  thread.steps.left = is_atomic(code) && this_host().luck.below(2) == 0 ? 0 : thread.steps.left - 1;
+  if (thread.steps.last == 0 || thread.steps.last == rip || code.bytes.empty() || code[0] == kBreakpoint ||
+      page_floor(rip) == layout::vdso() || is_in_restartable_sequence(thread))
+    return false;
+  thread.steps.left -= rip != thread.steps.next;
+  if (abi::is_atomic(code) && this_host().luck.below(2) == 0) thread.steps.left = 0;
   return thread.steps.left == 0;
 }
 
-bool may_step(const Thread& thread) {
+bool prepare_step(Thread& thread) {
   constexpr uint64_t kRepeatsMax = 4096;
-  const abi::CodeBytes code = code_at(thread.registers.rip);
+  constexpr uint8_t kJump = 0xe9;
+  const uint64_t rip = thread.registers.rip;
+  const bool is_in_stub = !current.space->find(rip) && probe_pages<false>(rip, rip);
+  const size_t stub_bytes = is_in_stub && probe_pages<false>(rip, rip + abi::kInstructionBytesMax)
+                                ? abi::kInstructionBytesMax
+                                : kPageBytes - rip % kPageBytes;
+  const abi::CodeBytes code =
+      is_in_stub ? abi::CodeBytes{{reinterpret_cast<const char*>(rip), stub_bytes}} : code_at(rip);
+  if (code[0] == kBreakpoint) return true;
+  thread.steps.last = rip;
+  thread.steps.next =
+      rip + (is_in_stub && code[0] == kJump ? abi::target_of(code, 0, false) : abi::instruction_length(code));
   const abi::Prefixes prefixes = abi::decode_prefixes(code);
   const uint8_t opcode = code[prefixes.bytes];
   const bool moves_flags = (opcode & 0xfe) == 0x9c,

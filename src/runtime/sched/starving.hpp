@@ -2,9 +2,9 @@
 // never find it free.
 //
 // Once a thread has yielded often in vain, another is therefore now and then made to take single steps after
-// its call, and its turn ends after a drawn number of them. A lock is free just before it is taken, so each
-// atomic instruction on the way may end the turn too. Only instructions are counted, so it is the same on any
-// machine.
+// its call, and its turn ends after a drawn number of branches. A lock is free just before it is taken, so
+// each atomic instruction on the way may end the turn too. The patcher moves none of those and a stub's own
+// jumps do not count, so the turn ends at the same place on any machine, whether or not the code is patched.
 #pragma once
 
 #include "runtime/sched/host.hpp"
@@ -18,6 +18,6 @@ void yield_while_waiting();
 bool count_step(Thread& thread);
 
 // False if the next instruction would show the trap flag, or take too long under it.
-bool may_step(const Thread& thread);
+bool prepare_step(Thread& thread);
 
 }  // namespace slowlight::runtime

@@ -66,6 +66,7 @@ void pass_on(const Fault& fault, int signal, int code) {
   const Fault fault = last_fault;
   Thread& thread = this_thread();
   const abi::CodeBytes code = trapping_code(fault, thread.registers.rip);
+  if (!code.bytes.empty()) thread.steps.left = 0;  // as when a stub enters the runtime
   if (const abi::Trapped instruction = abi::decode_trapped(code); instruction.length != 0) {
     emulate(instruction, thread);
   } else if (const abi::Estimate estimate = estimate_at(code)) {

@@ -161,6 +161,9 @@ class FunctionDecoder {
     if (in_group(X86_GRP_RET) || in_group(X86_GRP_IRET)) return Kind::kLast;
     const uint8_t* bytes = decoded_->bytes;
     if (bytes[0] >> 4 == 7 || (bytes[0] == 0x0f && bytes[1] >> 4 == 8)) return Kind::kBranch;
+    // A turn may end at one: see runtime/sched/starving.hpp.
+    if (contract::abi::is_atomic({{reinterpret_cast<const char*>(bytes), decoded_->size}}))
+      return Kind::kFixed;
     const bool transfers = in_group(X86_GRP_JUMP) || in_group(X86_GRP_CALL) || in_group(X86_GRP_INT) ||
                            in_group(X86_GRP_BRANCH_RELATIVE);
     return transfers ? Kind::kFixed : Kind::kPlain;
