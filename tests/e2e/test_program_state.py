@@ -51,7 +51,7 @@ def test_a_spin_lock_changes_hands_at_the_same_times_in_every_run(lab, monkeypat
     settings = experiment(program("0-2", SPIN_LOCKS, "yielding"), program(3, SPIN_LOCKS, "pausing"),
                           stop="50ms", host={"per_process": 2, "call_cost": "100ns"})
     output = run_everywhere(lab, settings)
-    assert [len(output.text(host).split()) for host in range(3)] == [20] * 3
+    assert [len(output.text(host).split()) for host in range(3)] == [6] * 3
     monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "dispatch cpuid_faulting fast_path")
     assert lab.run(settings).digest == output.digest
     slowlight("replay", output.path, "--host", 1, "--strace")

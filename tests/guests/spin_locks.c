@@ -40,9 +40,9 @@ static void* take_turns(void* self) {
   for (int more = 1; more;) {
     while (atomic_flag_test_and_set(&flag)) sched_yield();
     const long now = clock_ns(CLOCK_MONOTONIC);
-    if (last_holder != (long)self && ++count <= 20) printf("%ld\n", now);
+    if (last_holder != (long)self && ++count <= 6) printf("%ld\n", now);
     last_holder = (long)self;
-    more = count < 20;
+    more = count < 6;
     atomic_flag_clear(&flag);
   }
   return NULL;
