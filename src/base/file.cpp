@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "base/short_path.hpp"
 
 namespace slowlight {
 namespace {
@@ -15,7 +16,9 @@ namespace {
 void replace_by_draft(const Path& path, ByteView bytes, int flags) {
   const Path draft = fmt::format("{}.{}.tmp", path.string(), gettid());
   try {
-    write_all(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC | flags), bytes, draft);
+    Fd file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC | flags);
+    write_all(file, bytes, draft);
+    close_written(std::move(file), draft);
     const std::string action = "replace " + path.string();
     or_throw(std::rename(draft.c_str(), path.c_str()), action);
   } catch (const Error&) {
@@ -36,6 +39,12 @@ void write_all(const Fd& fd, ByteView bytes, const Path& path) {
   while (!bytes.empty()) {
     bytes.remove_prefix(or_throw(TEMP_FAILURE_RETRY(write(fd.get(), bytes.data(), bytes.size())), action));
   }
+}
+
+void close_written(Fd fd, const Path& path) {
+  const int error = close(fd.release()) < 0 ? errno : 0;
+  if (error != 0 && error != EINTR)
+    throw Error("cannot write {}: {}", path.string(), std::generic_category().message(error));
 }
 
 Bytes read_file(const Path& path) {
@@ -59,10 +68,25 @@ void replace_file_durably(const Path& path, ByteView bytes) {
   or_throw(fsync(open_file(absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).get()), action);
 }
 
+void walk_tree(const Path& folder, const std::function<void(const Path&, fs::file_type)>& visit) {
+  std::vector<Path> entries;
+  for (const auto& entry : fs::directory_iterator(ShortPath(folder).path()))
+    entries.push_back(folder / entry.path().filename());
+  for (const Path& path : entries) {
+    const fs::file_type type = fs::symlink_status(ShortPath(path).path()).type();
+    visit(path, type);
+    if (type == fs::file_type::directory) walk_tree(path, visit);
+  }
+}
+
 void sync_tree(const Path& folder) {
-  std::vector<Path> paths{folder, folder / ".."};
-  for (const auto& entry : fs::recursive_directory_iterator(folder)) paths.push_back(entry.path());
-  for (const Path& path : paths) or_throw(fsync(open_file(path, O_RDONLY).get()), "write " + path.string());
+  const auto sync = [](const Path& path, fs::file_type type = fs::file_type::directory) {
+    if (type != fs::file_type::symlink)
+      or_throw(fsync(open_file(ShortPath(path).path(), O_RDONLY).get()), "write " + path.string());
+  };
+  sync(folder);
+  sync(folder / "..");
+  walk_tree(folder, sync);
 }
 
 }  // namespace slowlight

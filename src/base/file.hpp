@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/bytes.hpp"
 #include "base/fd.hpp"
@@ -17,6 +18,9 @@ Fd open_file(const Path& path, int flags);
 // `path` names the descriptor in an error.
 void write_all(const Fd& fd, ByteView bytes, const Path& path);
 
+// A file system that caches writes, such as NFS, may report their failure only here.
+void close_written(Fd fd, const Path& path);
+
 Bytes read_file(const Path& path);
 
 // Readers see the old content or the new, never a part. Not durable across a power cut.
@@ -24,6 +28,9 @@ void replace_file(const Path& path, ByteView bytes);
 
 // The same, and once it returns the new content survives a power cut.
 void replace_file_durably(const Path& path, ByteView bytes);
+
+// All below a folder, at any depth, with folders before what they hold. It follows no link.
+void walk_tree(const Path& folder, const std::function<void(const Path&, fs::file_type)>& visit);
 
 // Makes a folder, all that it holds and its own name survive a power cut.
 void sync_tree(const Path& folder);

@@ -13,7 +13,9 @@ namespace {
 // What the failed host's programs last said is usually the cause.
 void print_last_errors(const Path& crash) {
   constexpr size_t kShownBytesMax = 600;
-  for (const Path& file : std::set<Path>(fs::recursive_directory_iterator(crash), {})) {
+  std::set<Path> files;
+  walk_tree(crash, [&](const Path& file, fs::file_type) { files.insert(file); });
+  for (const Path& file : files) {
     if (file.stem() != "stderr" || file.parent_path().parent_path() != crash || !is_regular_file(file))
       continue;
     const Bytes all = read_file(file);
@@ -36,7 +38,7 @@ int run_job(const ClusterOptions& options, Job job) {
   std::fprintf(stderr, "slowlight: aborted: %s\n", outcome.reason.c_str());
   if (outcome.status != Status::kFailed) {
     std::fprintf(stderr, "What was committed is kept. To go on: slowlight resume %s\n", output.c_str());
-  } else if (exists(output / "crash")) {
+  } else if (exists(output / "crash/report.txt")) {
     print_last_errors(output / "crash");
     std::fprintf(stderr, "That host's output and the details are in %s\n", (output / "crash").c_str());
   }

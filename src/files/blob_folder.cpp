@@ -73,7 +73,7 @@ void BlobFolder::put_as(std::string_view name, ByteView bytes, mode_t mode) cons
   const size_t piece = bytes.size() <= kPagedBytesMax ? kPageBytes : bytes.size();
   try {
     for (size_t at = 0; at < bytes.size(); at += piece) write_all(fd, bytes.substr(at, piece), draft);
-    or_throw(close(fd.release()), "write " + draft);
+    close_written(std::move(fd), draft);
     // Of two who write it at once the first stays, since a worker takes another inode for damage.
     const bool is_placed = !is_there && (link(draft.c_str(), place.c_str()) == 0 || errno == EEXIST);
     or_throw(is_placed ? unlink(draft.c_str()) : rename(draft.c_str(), place.c_str()), "rename " + draft);

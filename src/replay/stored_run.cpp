@@ -1,6 +1,8 @@
 #include "replay/stored_run.hpp"
 
 #include <algorithm>
+#include <fstream>
+#include <nlohmann/json.hpp>
 #include <random>
 
 #include "cluster/cluster.hpp"
@@ -13,14 +15,23 @@ namespace slowlight::replay {
 namespace {
 
 History history_in(const Path& folder) {
+  // First, since a run that is under way commits before it shows.
+  const auto summary = nlohmann::json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
   std::optional<History> history;
   if (fs::is_directory(folder / kLedgerFolder)) {
     LocalDisk ledger(folder / kLedgerFolder);
-    history = load_history(ledger);
+    history = survey_history(ledger);
   }
   if (!history) {
     throw InputError("{} holds no run. Name an output folder of `slowlight run`, with its {}/ folder.",
                      folder.string(), kLedgerFolder);
+  }
+  const bool is_cut_short =
+      summary.is_object() && summary.value("virtual_ns", int64_t{0}) > to_ns(history->end());
+  if (!history->unproven.empty() || is_cut_short) {
+    throw InputError(
+        "epoch {1} in {0}/{2} is missing or damaged. `slowlight resume {0}` mends it.", folder.string(),
+        history->unproven.empty() ? history->epochs.size() : *history->unproven.begin(), kLedgerFolder);
   }
   return *history;
 }

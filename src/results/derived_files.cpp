@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/file_checksum.hpp"
 #include "base/percent_escape.hpp"
+#include "base/short_path.hpp"
 #include "base/side_by_side.hpp"
 #include "base/take_tree.hpp"
 
@@ -30,7 +31,7 @@ void expect_success(int64_t result, const std::string& path) {
 
 void make_parents(const Path& path) {
   std::error_code error;
-  fs::create_directories(path.parent_path(), error);
+  fs::create_directories(ShortPath(path.parent_path(), true).path(), error);
   expect_success(error, path);
 }
 
@@ -41,10 +42,10 @@ DerivedFiles::Stamp::Stamp(const struct stat& status)
 
 void DerivedFiles::change(const std::string& name, const auto& action) {
   const std::string path = folder_.native() + '/' + name;  // a Path would be cut into its parts
-  Fd file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  Fd file(open(ShortPath(path).c_str(), O_WRONLY | O_CLOEXEC));
   if (!file) {
     make_parents(path);
-    file = open_file(path, O_WRONLY | O_CREAT);
+    file = open_file(ShortPath(path).path(), O_WRONLY | O_CREAT);
   }
   struct stat status {};
   expect_success(fstat(file.get(), &status), path);
@@ -67,6 +68,7 @@ void DerivedFiles::change(const std::string& name, const auto& action) {
     stamp();
     throw;
   }
+  close_written(std::move(file), path);
 }
 
 void DerivedFiles::note_damage(const std::string& name) {
@@ -110,7 +112,7 @@ void DerivedFiles::make_folder(const std::string& name) {
 
 void DerivedFiles::make_link(const std::string& name, const std::string& target) {
   make_parents(folder_ / name);
-  expect_success(symlink(target.c_str(), (folder_ / name).c_str()), folder_ / name);
+  expect_success(symlink(target.c_str(), ShortPath(folder_ / name).c_str()), folder_ / name);
   const std::lock_guard lock(mutex_);
   unlisted_[name] = false;
 }
@@ -122,7 +124,7 @@ void DerivedFiles::remove(const std::string& name) {
     take_tree(unlisted_, name);
   }
   std::error_code error;
-  fs::remove_all(folder_ / name, error);
+  fs::remove_all(ShortPath(folder_ / name).path(), error);
   expect_success(error, folder_ / name);
 }
 
@@ -135,25 +137,27 @@ void DerivedFiles::rename(const std::string& from, const std::string& to) {
     for (const auto& [name, is_folder] : take_tree(unlisted_, from))
       unlisted_[to + name.substr(from.size())] = is_folder;
   }
-  if (struct stat status{}; lstat((folder_ / from).c_str(), &status) < 0) return;
+  if (struct stat status{}; lstat(ShortPath(folder_ / from).c_str(), &status) < 0) return;
   make_parents(folder_ / to);
-  expect_success(::rename((folder_ / from).c_str(), (folder_ / to).c_str()), folder_ / to);
+  expect_success(::rename(ShortPath(folder_ / from).c_str(), ShortPath(folder_ / to).c_str()), folder_ / to);
 }
 
 std::optional<std::string> DerivedFiles::find_damaged(bool if_in_doubt) const {
   if (damaged_) return damaged_;
   for (const auto& [name, entry] : entries_) {
     struct stat status {};
-    if (stat((folder_ / name).c_str(), &status) < 0 || Stamp(status).bytes != entry.stamp.bytes) return name;
+    if (stat(ShortPath(folder_ / name).c_str(), &status) < 0 || Stamp(status).bytes != entry.stamp.bytes)
+      return name;
     if (!entry.was_touched && Stamp(status).modified_ns == entry.stamp.modified_ns) continue;
-    if (entry.hash ? XXH64_digest(&*entry.hash) != checksum_of_file(folder_ / name) : if_in_doubt)
+    if (entry.hash ? XXH64_digest(&*entry.hash) != checksum_of_file(ShortPath(folder_ / name).path())
+                   : if_in_doubt)
       return name;
   }
   return std::nullopt;
 }
 
 uint64_t DerivedFiles::checksum_of(const std::string& name, const Entry& entry) const {
-  return entry.hash ? XXH64_digest(&*entry.hash) : checksum_of_file(folder_ / name);
+  return entry.hash ? XXH64_digest(&*entry.hash) : checksum_of_file(ShortPath(folder_ / name).path());
 }
 
 void DerivedFiles::write_list() const {
@@ -180,7 +184,7 @@ void DerivedFiles::make_durable() const {
   const auto for_each_name = [&](const auto& call, size_t threads) {
     const auto open_and_call = [&](size_t index) {
       const Path path = folder_ / names[index];
-      expect_success(call(open_file(path, O_RDONLY).get()), path);
+      expect_success(call(open_file(ShortPath(path).path(), O_RDONLY).get()), path);
     };
     side_by_side(names.size(), open_and_call, std::min(threads, names.size() / kFilesPerThread));
   };

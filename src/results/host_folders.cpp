@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/short_path.hpp"
 #include "base/side_by_side.hpp"
 
 namespace slowlight {
@@ -28,7 +29,7 @@ void refuse_links(const Path& root, const std::string& name, bool may_be_one) {
   for (size_t end = path.find('/', path.size() - name.size());
        (end = path.find('/', end + 1)) != path.npos;) {
     struct stat status {};
-    if (lstat(path.substr(0, end).c_str(), &status) < 0) return;
+    if (lstat(ShortPath(path.substr(0, end)).c_str(), &status) < 0) return;
     if (S_ISLNK(status.st_mode))
       throw Error("'{}' leads through a link, and may be outside its host's folder", name);
   }
@@ -36,7 +37,7 @@ void refuse_links(const Path& root, const std::string& name, bool may_be_one) {
 
 void remove_empty_parents(const Path& root, const Path& name) {
   Path folder = name.parent_path();
-  while (!folder.empty() && rmdir((root / folder).c_str()) == 0) folder = folder.parent_path();
+  while (!folder.empty() && rmdir(ShortPath(root / folder).c_str()) == 0) folder = folder.parent_path();
 }
 
 bool is_write(const FileOp& op) {
@@ -100,8 +101,36 @@ void apply_file_ops(const Path& root, std::span<const FileOp> ops) {
 }
 
 HostFolders::HostFolders(DerivedFiles& files, size_t hosts) : files_(files), hosts_(hosts) {
-  files_.remove("hosts");
-  create_directory(files_.folder() / "hosts");
+  const Path root = files_.folder() / "hosts";
+  if (!is_directory(symlink_status(root))) files_.remove("hosts");
+  create_directory(root);
+}
+
+void WrittenNames::add(const Segment& epoch) {
+  for (const FileOp& op : epoch.file_ops) {
+    const bool is_folder = op.kind == FileOp::Kind::kFolder;
+    names_[is_folder && op.path.empty() ? fmt::format("h{}", op.host) : name_of(op.host, op.path)] |=
+        !is_folder;
+    if (op.kind == FileOp::Kind::kRename) names_[name_of(op.host, op.data)] = true;
+  }
+}
+
+// Backwards, so that a folder comes after what it holds. What stands in a folder's place goes too.
+void WrittenNames::remove_from(const Path& folder) const {
+  const Path root = folder / "hosts";
+  if (!is_directory(symlink_status(root))) return;
+  for (auto entry = names_.rbegin(); entry != names_.rend(); ++entry) {
+    const auto& [name, with_contents] = *entry;
+    const auto is_folder = [&](const std::string& part) {
+      return is_directory(symlink_status(ShortPath(root / part).path()));
+    };
+    size_t end = name.find('/');
+    while (end != std::string::npos && is_folder(name.substr(0, end))) end = name.find('/', end + 1);
+    const std::string found = name.substr(0, end);
+    if (with_contents || !is_folder(found)) fs::remove_all(ShortPath(root / found).path());
+    rmdir(ShortPath(root / found).c_str());
+    remove_empty_parents(root, found);
+  }
 }
 
 void HostFolders::add_epoch(const CommittedEpoch& epoch) {

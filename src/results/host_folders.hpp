@@ -36,4 +36,14 @@ class HostFolders : public Output {
 // Applies the operations in order, below `root`. Throws Error for a path that leaves its host's folder.
 void apply_file_ops(const Path& root, std::span<const FileOp> ops);
 
+// What epochs have written below hosts/, which must go before they are written again. The user's files stay.
+class WrittenNames {
+ public:
+  void add(const Segment& epoch);
+  void remove_from(const Path& output_folder) const;
+
+ private:
+  std::map<std::string, bool> names_;  // and whether all that a folder of that name holds is the run's
+};
+
 }  // namespace slowlight

@@ -18,7 +18,8 @@ namespace slowlight {
 class ResultWriter {
  public:
   // `experiment` must outlive the writer, and `description` is its experiment.yaml. An earlier summary keeps
-  // its counts until the next is published, but says "running". The caller writes crash/.
+  // its counts until the next is published, but says "running". The caller writes crash/, and clears hosts/
+  // by WrittenNames.
   ResultWriter(const Path& folder, const Experiment& experiment, ByteView description);
   ResultWriter(const ResultWriter&) = delete;
 

@@ -2,6 +2,7 @@
 #include <charconv>
 
 #include "base/file_checksum.hpp"
+#include "base/short_path.hpp"
 #include "base/side_by_side.hpp"
 #include "base/table_reader.hpp"
 #include "verify/checks.hpp"
@@ -36,7 +37,8 @@ std::string check_files(const Record& record) {
   side_by_side(lines.size(), [&](size_t index) {
     TableReader row("files.csv", lines[index], columns, index + 1);
     row.next();
-    const Path path = record.folder / unescaped(row.text(0));
+    const ShortPath place(record.folder / unescaped(row.text(0)));
+    const Path path = place.path();
     std::error_code error;
     const auto size = static_cast<int64_t>(file_size(path, error));
     row.expect(!error, "{} is missing", row.text(0));

@@ -55,7 +55,11 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     check_shown_recoveries();
     if (!std::exchange(had_all_answers_, rebuilder_.all_answered()) && had_all_answers_) {
       std::vector<MachineId> joined;
-      for (const MachineInfo& machine : pool_.machines()) joined.push_back(std::stoul(machine.address));
+      for (const MachineInfo& machine : pool_.machines()) {  // but not one that has since died, or come back
+        const MachineId id = std::stoul(machine.address);
+        const Machine& now = cluster_.machines_[id];
+        if (!now.life->is_over && now.starts == machine.pid) joined.push_back(id);
+      }
       cluster_.check_nothing_is_left_behind(coordinator->history(), joined);
     }
     if (coordinator->phase() == Coordinator::Phase::kEnded && rebuilder_.is_settled())
@@ -103,6 +107,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
 
   Disk& ledger_in_place() override { return cluster_.machines_[kHead].disk; }
   RunRecord recognize(std::span<ReadableDisk* const> workers) override { return cluster_.recognize(workers); }
+  std::string live_twin(RunId, std::span<ReadableDisk* const>) override { return ""; }
   void open(History&, std::span<ReadableDisk* const>, bool) override {}
   const History& begin(History history) override {
     cluster_.on_begun(history);
@@ -201,7 +206,11 @@ class SimulatedCluster::WorkerLife final : Worker::Machine {
         world_(cluster.world_),
         life_(cluster.begin_life(id)),
         executor_(world_, life_, [&cluster, id] { cluster.die_if_stopped(id); }),
-        worker_(std::in_place, message::Hello{{.threads = 1, .boot_id = std::to_string(id), .disk = disk}},
+        worker_(std::in_place,
+                message::Hello{{.pid = ++cluster.machines_[id].starts,
+                                .threads = 1,
+                                .boot_id = std::to_string(id),
+                                .disk = disk}},
                 cluster.machines_[id].disk, executor_, static_cast<Worker::Machine&>(*this)) {
     every_tick(world_, life_, [this] {
       worker_->tick(kTick);

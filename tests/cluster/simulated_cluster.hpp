@@ -61,6 +61,7 @@ class SimulatedCluster {
     SimulatedDisk disk;
     std::optional<SimulatedDisk> backup;
     LifePtr life;
+    int32_t starts = 0;          // of its worker
     bool dies_by_power = false;  // when its disk stops
   };
 

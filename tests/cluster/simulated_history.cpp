@@ -120,6 +120,8 @@ void SimulatedCluster::on_begun(const History& history) {
       std::ranges::mismatch(published_, history.epochs, have_one_identity).in1 == published_.end();
   require(is_continued || has_lost_folder_, "a published epoch was changed");
   require(history.unproven.empty() || has_lost_folder_, "a committed epoch is damaged");
+  ledger.restart();
+  ledger.sync("");  // as the coordinator does before it shows anything
   report_.salvages += has_lost_folder_ && published_.empty() && !history.epochs.empty();
   report_.forks += !is_continued;
   if (!is_continued) lost_histories_.push_back(std::exchange(published_, {}));

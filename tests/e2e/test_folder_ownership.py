@@ -177,3 +177,68 @@ def test_the_count_of_recoveries_never_falls(lab):
     site.go_on("b")
     while "new progress" not in site.log.read_text():
         assert output.summary["recoveries"] >= 2 and output.process.poll() is None
+
+
+def test_the_users_files_among_the_results_are_kept(lab):
+    output = lab.run(experiment(program(0, "sh", "-c", "mkdir d; echo 1 > d/f; echo 2")))
+    (output.path / "crash").mkdir()
+    for name in "hosts/notes", "hosts/h0/parsed", "hosts/h0/d/mine", "crash/notes":
+        (output.path / name).write_text("mine")
+    before = contents(output.path / "hosts")
+    slowlight("resume", output.path)
+    assert contents(output.path / "hosts") == before and (output.path / "crash/notes").exists()
+
+
+@pytest.mark.parametrize("victim", ["committed/spare-manifests", "epochs.csv"])
+def test_an_error_at_close_aborts_the_run(lab, victim):
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump(saying("done")))
+    done = subprocess.run(["strace", "-f", "-b", "execve", "-o", "/dev/null", "-P", lab.path / "out" / victim,
+                           "-e", "inject=close:error=EDQUOT", SLOWLIGHT, "run", lab.inputs / "e.yaml", "-o",
+                           lab.path / "out"], capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 1 and f"{victim}: Disk quota exceeded" in done.stderr
+    slowlight("resume", lab.path / "out")
+    slowlight("verify", lab.path / "out")
+
+
+@pytest.mark.parametrize("status", [0, 1])
+def test_a_guests_longest_paths_are_written(lab, status):
+    script = f"for i in $(seq 20); do mkdir {'d' * 200} && cd {'d' * 200}; done; echo data > {'f' * 48}"
+    output = lab.run(experiment(program(0, "sh", "-c", f"{script}; sleep 0.2; exit {status}"), dilation=1),
+                     "--epoch", "30ms", status=status)
+    folder = output.path / ("crash" if status else "hosts")
+    assert subprocess.check_output(["find", folder, "-name", "f*", "-execdir", "cat", "{}", ";"],
+                                   env={"PATH": "/usr/bin:/bin"}) == b"data\n"
+    again = slowlight("resume", output.path, status=status)
+    assert "To go on" not in again.stderr
+    slowlight("verify", output.path)
+    subprocess.run(["rm", "-rf", output.path], check=True)
+
+
+def test_a_copy_is_refused_the_state_of_a_run_that_is_under_way(lab):
+    state = "--state", lab.path / "state"
+    output = interrupted(lab, lab.path / "out", *state)
+    copy = shutil.copytree(output.path, lab.path / "copy")
+    lab.spawn("resume", output.path, *state, *ONE)
+    wait_until(lambda: status(output)["state"] == "running")
+    before = contents(copy)
+    assert "another --state" in slowlight("resume", copy, *state, *ONE, status=2).stderr
+    assert contents(copy) == before
+
+
+def test_a_damaged_folder_is_not_replayed_in_part(lab):
+    output = lab.run(endless(stop="300ms"), "--epoch", "30ms", *ONE)
+    next(output.path.glob("committed/000001-*.segments")).unlink()
+    assert "epoch 1 in" in slowlight("replay", output.path, "--host", 0, status=2).stderr
+
+
+@pytest.mark.parametrize("spares", ["kept", "lost"])
+def test_a_mended_epoch_has_no_other_epochs_wall_time(lab, spares):
+    output = lab.run(endless(stop="500ms"), "--epoch", "30ms", *ONE)
+    (output.path / "committed/000001.manifest").unlink()
+    if spares == "lost":
+        (output.path / "committed/spare-manifests").unlink()
+    before = output.table("epochs.csv")
+    slowlight("resume", output.path)
+    after = output.table("epochs.csv")
+    assert after == before if spares == "kept" else after[1]["wall_s"] != after[2]["wall_s"]
+    slowlight("verify", output.path)

@@ -47,6 +47,7 @@ def test_a_spare_joins_before_a_worker_that_holds_the_lost_output_folder(stage, 
     stage.boot(0, "spare")
     stage.resume(2)
     stage.wait_for(lambda: "lack" in stage.log())
+    time.sleep(15)  # about as long as a machine takes to boot
     stage.boot(1)
     stage.assert_promises_held(expected)
 
@@ -59,10 +60,32 @@ def test_a_replaced_worker_joins_before_the_one_that_holds_the_lost_output_folde
     stage.reach(3)
     stage.destroy("head")
     stage.kill(1)
+    shown = {status["committed_ns"] for status in stage.statuses()} - {0}
     stage.boot(0)
+    before = len(stage.log())
     stage.resume(1)
+    stage.wait_for(lambda: "new progress" in stage.log()[before:])
+    stage.kill(0)
+    stage.boot(1)
+    assert stage.exit_status() == 0, stage.log()
+    # Nothing told of the holder, so `status` has shown the shorter history meanwhile.
+    stage.assert_results_hold(expected, with_clocks=False)
+    ends = {int(row.split(",")[2]) for row in (stage.output / "epochs.csv").read_text().splitlines()[1:]}
+    assert shown <= ends and "took" in events(stage).split("more of the run")[1]
+
+
+def test_a_replaced_worker_waits_for_the_one_that_holds_the_lost_output_folder(stage, expected):
+    stage.run(1)
+    stage.reach(1)
+    stage.kill(0)
+    stage.boot(1)
+    stage.reach(3)
+    stage.destroy("head")
+    stage.kill(1)
+    stage.boot(0)
+    stage.resume(2)
     stage.wait_for(lambda: "looking for the workers' copies" in stage.log())
-    time.sleep(0.5)
+    time.sleep(4)
     stage.boot(1)
     stage.assert_promises_held(expected)
 

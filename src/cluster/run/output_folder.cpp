@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "base/short_path.hpp"
 #include "cluster/net/event_loop.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/stored.hpp"
@@ -16,6 +17,26 @@ const std::string kReserveFile = "reserve";
 constexpr size_t kReserveBytes = 64 << 10;
 
 constexpr int kMendingsMax = 3;
+
+void remove_crash_report(const Path& crash) {
+  if (!fs::is_directory(crash)) return;
+  LocalDisk folder(crash);
+  for (const std::string& name : folder.list("")) {
+    const bool is_host =
+        name.size() > 1 && name[0] == 'h' && name.find_first_not_of("0123456789", 1) == std::string::npos;
+    if (is_host || name == "report.txt" || name == "segment" || name == "pins") fs::remove_all(crash / name);
+  }
+  rmdir(crash.c_str());
+}
+
+void copy_tree(const Path& from, const Path& to) {
+  fs::create_directory(to);
+  walk_tree(from, [&](const Path& path, fs::file_type type) {
+    const ShortPath copy(to / path.lexically_relative(from));
+    if (type == fs::file_type::directory) return void(fs::create_directory(copy.path()));
+    fs::copy(ShortPath(path).path(), copy.path(), fs::copy_options::copy_symlinks);
+  });
+}
 
 // A full disk or a power cut may have left half a line. Returns the new size.
 off_t cut_to_whole_lines(const Fd& file) {
@@ -62,7 +83,7 @@ void OutputFolder::derive(const History& history, uint32_t recoveries) {
   if (std::exchange(has_begun_, true)) return;
   recoveries_ = std::max(recoveries, shown_.recoveries);
   fs::remove(path_ / kStartingFile);
-  fs::remove_all(path_ / "crash");
+  remove_crash_report(path_ / "crash");
   ledger_->remove(kReserveFile);
   ledger_->append(kReserveFile, Bytes(kReserveBytes, '\0'));
   if (!history.epochs.empty()) mark_->keep_all();
@@ -91,13 +112,31 @@ void OutputFolder::publish_summary(RunState state) {
   writer_->publish(state);
 }
 
+// Of the history that they were last written from, and of the next.
+void OutputFolder::clear_host_folders(const History& next) {
+  if (!fs::exists(path_ / "hosts")) return;
+  WrittenNames written;
+  std::set<std::string> seen;
+  for (const History* history : {&std::as_const(history_), &next}) {
+    for (const Manifest& manifest : history->epochs) {
+      const auto segments =
+          seen.insert(segments_file(manifest)).second ? load_segments(*ledger_, manifest) : std::nullopt;
+      if (segments) written.add(merge_packed(*segments));
+    }
+  }
+  check_in_place();
+  if (fs::exists(path_ / "summary.json")) restate_summary(path_, RunState::Status::kRunning, "");
+  written.remove_from(path_);
+}
+
 void OutputFolder::start_afresh(const History& history) {
+  is_torn_ = true;
+  clear_host_folders(history);
   history_ = history;
   history_.run.inputs.clear();
   identity_is_stale_ = true;
   epochs_written_ = 0;
   backlog_.assign(history.epochs.begin(), history.epochs.end());
-  is_torn_ = true;
   writer_.emplace(path_, inputs_.experiment, inputs_.description);
   is_torn_ = false;
 }
@@ -200,9 +239,7 @@ void OutputFolder::record_crash(const supervisor::HostFailure& failure, const Se
   const Path crash = path_ / "crash";
   const std::string host = fmt::format("h{}", failure.host);
   fs::create_directories(crash);
-  if (fs::exists(path_ / "hosts" / host))
-    fs::copy(path_ / "hosts" / host, crash / host,
-             fs::copy_options::recursive | fs::copy_options::copy_symlinks);
+  if (fs::exists(path_ / "hosts" / host)) copy_tree(path_ / "hosts" / host, crash / host);
   std::vector<FileOp> ops = epoch.file_ops;
   std::erase_if(ops, [&](const FileOp& op) { return op.host != failure.host; });
   apply_file_ops(crash, ops);

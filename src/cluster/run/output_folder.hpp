@@ -48,6 +48,7 @@ class OutputFolder {
   RunRecord recognize(std::span<ReadableDisk* const> workers);
   void open(History& history, std::span<ReadableDisk* const> workers, bool may_wait, const Job& job,
             const std::vector<std::string>& hidden);
+  std::string live_twin(RunId run, std::span<ReadableDisk* const> workers) const;
   void close();
 
   // Takes away what was added, after a run was refused.
@@ -94,6 +95,7 @@ class OutputFolder {
   void lock(bool for_new_run);
   std::map<std::string, std::string> hash_programs(const std::map<std::string, std::string>& recorded);
   void publish_summary(RunState state);
+  void clear_host_folders(const History& next);
   void start_afresh(const History& history);
   void write(const Manifest& manifest, const Segment& epoch);
   void make_whole();

@@ -173,6 +173,15 @@ Disk& OutputFolder::ledger_in_place() {
   return *ledger_;
 }
 
+std::string OutputFolder::live_twin(RunId run, std::span<ReadableDisk* const> workers) const {
+  for (const std::string& path : paths_of(workers, run)) {
+    if (holds_run(run, path) && !fs::equivalent(path, path_) &&
+        LocalDisk(Path(path) / kLedgerFolder).is_locked())
+      return path;
+  }
+  return "";
+}
+
 RunRecord OutputFolder::recognize(std::span<ReadableDisk* const> workers) {
   const auto first = load_manifest(*ledger_, 0);
   auto found = find_run(

@@ -85,6 +85,7 @@ bool Run::halt() {
 }
 
 void Run::fail(Outcome outcome) {
+  if (outcome.status == Status::kRefused && has_run()) outcome.status = Status::kAborted;
   verdict_ = outcome;
   end(std::move(outcome));
 }
@@ -147,7 +148,8 @@ void Run::begin_results() {
 // A resumed run keeps the results that it has until it is known to go on, and can replace them.
 void Run::begin_results_if_due() {
   const bool has_ended = coordinator_->phase() == Phase::kEnded;
-  if (has_begun_results_ ||
+  const bool is_refused = verdict_ && verdict_->status == Status::kRefused;
+  if (has_begun_results_ || is_refused ||
       (has_ended ? coordinator_->outcome().status == Status::kRefused : !coordinator_->has_run()))
     return;
   if (folder_.can_derive(coordinator_->history())) begin_results();

@@ -128,7 +128,7 @@ void LocalDisk::append_in_haste(const std::string& name, ByteView bytes) { write
 void LocalDisk::write(const std::string& name, ByteView bytes, bool keeps_pace) {
   Call call(*this);
   if (spared_bytes_ > 0) check_room(name, bytes.size());
-  const Fd file = open(name, O_WRONLY | O_CREAT | O_APPEND);
+  Fd file = open(name, O_WRONLY | O_CREAT | O_APPEND);
   if (!file) fail("write", name);
   if (on_written) on_written(name);
   for (; !bytes.empty(); call.note_progress()) {
@@ -142,6 +142,8 @@ void LocalDisk::write(const std::string& name, ByteView bytes, bool keeps_pace) 
     bytes.remove_prefix(piece.size());
     if (on_written) on_written(name);
   }
+  close_written(std::move(file), path_ / name);
+  if (on_written) on_written(name);
 }
 
 // A piece at a time, so that a long file on a slow disk is no hang.

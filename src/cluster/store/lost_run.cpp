@@ -92,6 +92,16 @@ void note_tenancy(Disk& state, const Tenancy& tenancy) {
   }
 }
 
+std::set<std::string> paths_of(Disks workers, RunId run) {
+  std::set<std::string> paths;
+  for (ReadableDisk* disk : workers) {
+    for (const Tenancy& tenancy : tenancies_in(*disk, RunFolder(run))) {
+      if (tenancy.run == run) paths.insert(tenancy.path);
+    }
+  }
+  return paths;
+}
+
 std::string describe_run(const RunRecord& run) {
   return fmt::format("{}, launched on {:%F %T}", run.output, fmt::localtime(run.launch_ns / 1'000'000'000));
 }

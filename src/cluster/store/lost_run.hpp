@@ -23,6 +23,9 @@ struct Tenancy {
 // The run's folder has been made.
 void note_tenancy(Disk& state, const Tenancy& tenancy);
 
+// The output folders that the run has had on these disks.
+std::set<std::string> paths_of(std::span<ReadableDisk* const> workers, RunId run);
+
 struct LostRun {
   std::string path;
   std::optional<RunId> id;  // if the folder still tells

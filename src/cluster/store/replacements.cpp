@@ -15,9 +15,13 @@ void Replacements::add(Disk& ledger, const Manifest& original, Incarnation incar
   manifest.timing.lookahead = timing.lookahead;  // these three describe the new partitions
   manifest.timing.skew_bound = timing.skew_bound;
   manifest.timing.slowest_partition = timing.slowest_partition;
-  // A stand-in's wall time is a guess, and so may be its end, at which the next epoch starts.
+  // A stand-in is timed by its replay, which is not paced. Its end, where the next starts, may be a guess.
   if (original.is_stand_in() || after_stand_in_.contains(original.epoch)) manifest.timing.dilation_target = 0;
-  if (original.is_stand_in()) after_stand_in_.insert(original.epoch + 1);
+  if (original.is_stand_in()) {
+    after_stand_in_.insert(original.epoch + 1);
+    manifest.timing.wall_s = timing.wall_s;
+    manifest.timing.limited_by = timing.limited_by;
+  }
   manifest.segments.clear();
   for (const Bytes& segment : segments) manifest.segments.push_back({segment.size(), checksum(segment)});
   store_segments(ledger, manifest, segments);
