@@ -1,4 +1,5 @@
 """Sweeps on a list of machines. A script stands in for ssh, so each machine is a folder of this one."""
+import glob
 import csv
 import json
 import os
@@ -90,7 +91,7 @@ class Pool:
             return [row["status"] for row in csv.DictReader(table)]
 
     def at_work(self):
-        return {path.parts[-4] for path in self.path.glob("state-*/run-*/segments/*")}
+        return {name.split("/")[0] for name in glob.glob("state-*/run-*/segments/*", root_dir=self.path)}
 
     def left(self):
         return [path for each in ("state-*/run-*", "state-*/clock-*", "tmp/*")
