@@ -1,6 +1,6 @@
 """Sweeps on a list of machines. A script stands in for ssh, so each machine is a folder of this one."""
-import glob
 import csv
+import glob
 import json
 import os
 import re
