@@ -130,11 +130,12 @@ def test_the_run_goes_on_until_a_closed_stream_is_delivered(lab):
     server = """
         import socket, time
         door = socket.create_server(("", 80))
-        peer = door.accept()[0]
-        time.sleep(0.001)"""
+        time.sleep(0.01)"""
     client = """
-        import socket
-        socket.create_connection(("h0", 80)).send(bytes(1000))"""
-    cut = {"link": "tor0>h0", "down": True, "at": "1030us", "until": "100ms", "reroute": "never"}
+        import socket, time
+        peer = socket.create_connection(("h0", 80))
+        time.sleep(0.005)
+        peer.send(bytes(1000))"""
+    cut = {"link": "tor0<>h0", "down": True, "at": "4ms", "until": "100ms", "reroute": "never"}
     output = run_everywhere(lab, on_linux(python(0, server), python(7, client, start="1ms"), faults=[cut]))
     assert 200e6 < output.summary["virtual_ns"] < 1e9
