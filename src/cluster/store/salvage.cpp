@@ -64,7 +64,7 @@ class Salvage {
     if (is_lost) store_run(ledger_, history_.run);
     findings_.can_gain =
         std::ranges::any_of(best_, [](const Attempt* each) { return each && !each->is_sound; });
-    if (is_lost || taken_ > 0 || !findings_.missing.empty()) report();
+    if (is_lost || taken_ > 0 || !findings_.missing.empty()) report(is_lost);
     return findings_;
   }
 
@@ -168,13 +168,20 @@ class Salvage {
     for (const Manifest* manifest : plain) store_spare(ledger_, history_.run.id, *manifest);
   }
 
-  void report() {
-    findings_.notes.push_back(
-        fmt::format("took {} epochs from {}. The history reaches {}", taken_,
-                    used_.empty() ? "what the folder still had"
-                                  : fmt::format("the workers' copies of {}, on {}",
-                                                describe_run(history_.run), fmt::join(used_, ", ")),
-                    show(best_.empty() ? kTimeZero : best_.back()->manifest.end)));
+  void report(bool is_lost) {
+    const VirtualTime end = best_.empty() ? kTimeZero : best_.back()->manifest.end;
+    const size_t whole = best_.size() - std::ranges::count(best_, nullptr) - lacking_.size();
+    const std::string source = used_.empty()
+                                   ? "what the folder still had"
+                                   : fmt::format("the workers' copies of {}, on {}",
+                                                 describe_run(history_.run), fmt::join(used_, ", "));
+    std::string what = fmt::format("took {} epochs", whole);
+    if (!is_lost && (used_.empty() || end <= history_.end())) {
+      what = fmt::format("mended {} epochs", taken_);
+    } else if (taken_ < whole) {
+      what += fmt::format(", {} of them new to the folder,", taken_);
+    }
+    findings_.notes.push_back(fmt::format("{} from {}. The history reaches {}", what, source, show(end)));
     if (!findings_.missing.empty()) findings_.notes.push_back(findings_.missing + ". They are run again");
   }
 
@@ -268,7 +275,11 @@ class Salvage {
       if (other.back()->is_own)
         findings_.notes.push_back(fmt::format("a longer history takes the place of the last {} epochs, {}",
                                               other.size() - fork, verdict(until, tip.end)));
-    } else if (!is_lone || until == tip.end) {
+    } else if (is_lone) {
+      if (until == tip.end)
+        findings_.notes.push_back(
+            fmt::format("a worker holds another attempt at epoch {}, and the two agree", fork));
+    } else {
       used.insert(other.back()->holder->name);
       findings_.notes.push_back(fmt::format(
           "took {} epochs, up to {}, from the workers' copies on {} to compare. The run keeps its own, {}",
