@@ -16,6 +16,10 @@ def manifests(output):
     return {path.name: path.read_bytes() for path in output.path.glob("committed/*.manifest")}
 
 
+def count_epochs(output):
+    return len(list(output.path.glob("committed/*.manifest")))
+
+
 def flip(path):
     content = bytearray(path.read_bytes())
     content[len(content) // 2] ^= 1
@@ -43,8 +47,8 @@ class Site(Machines):
         return while_alive(self.output, lambda: re.search(pattern, self.log.read_text()))
 
     def stop_after(self, epochs):
-        goal = len(manifests(self.output)) + epochs
-        while_alive(self.output, lambda: len(manifests(self.output)) >= goal)
+        goal = count_epochs(self.output) + epochs
+        while_alive(self.output, lambda: count_epochs(self.output) >= goal)
         self.stop()
 
     def stop(self):

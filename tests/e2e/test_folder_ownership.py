@@ -106,7 +106,7 @@ def test_a_start_that_was_killed_can_be_repeated_and_is_no_lost_run(lab):
 
 
 def test_manifests_of_another_run_in_a_backup_are_ignored(lab):
-    earlier = interrupted(lab, lab.path / "backup", epochs=40)
+    earlier = interrupted(lab, lab.path / "backup", epochs=70)
     later = interrupted(lab, lab.path / "out", settings=endless(stop="3s", seed=2), epochs=2)
     assert len(manifests(later)) + 2 < len(manifests(earlier))
     restored = Output(shutil.copytree(later.path, earlier.path, dirs_exist_ok=True,

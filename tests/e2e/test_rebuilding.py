@@ -129,7 +129,7 @@ def test_a_damaged_second_copy_is_replaced(site, victim):
     sound = copy.read_bytes()
     flip(copy)
     site.go_on("a")
-    while_alive(site.output, lambda: copy.exists() and copy.read_bytes() == sound)
+    while_alive(site.output, lambda: subprocess.run(["cat", copy], capture_output=True).stdout == sound)
     site.stop()
     site.assert_can_be_rebuilt("a")
 
