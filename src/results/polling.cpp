@@ -51,8 +51,7 @@ void PollingWatch::add_epoch(const Segment& epoch, double wall_s) {
 }
 
 std::optional<std::string> PollingWatch::notice() const {
-  if (const std::optional<std::string> line = warning(); line || polling_wall_s_ < kSlowWallSeconds)
-    return line;
+  if (std::optional<std::string> line = warning(); line || polling_wall_s_ < kSlowWallSeconds) return line;
   return fmt::format(
       "Polling may be making this run slow, on {}. Computing takes no virtual time, so each round of a loop "
       "that "

@@ -33,9 +33,9 @@ def test_a_wait_keeps_its_deadline_when_another_thread_takes_its_signal(lab):
 
 
 def test_a_log_of_calls_moves_no_signal(lab):
-    output = lab.run(experiment(program(0, TEST_GUESTS / "stolen_signals", "tick")))
-    assert output.text(0) == "taken by 1\n"
-    assert "taken by 1\n" in slowlight("replay", output.path, "--host", 0, "--strace").stdout
+    output = lab.run(experiment(program(0, TEST_GUESTS / "stolen_signals", "ticks")))
+    assert output.text(0) == "taken by 1\n" * 20
+    assert output.text(0) in slowlight("replay", output.path, "--host", 0, "--strace").stdout
 
 
 def test_a_handler_learns_the_kind_of_access(lab):

@@ -89,8 +89,9 @@ static void logarithms(void) {
 
 static void environment(void) {
   volatile long double value = 3;
-  value = value + 1;
   fenv_t seen;
+  fegetenv(&seen);  // binds the symbol, which clears the pointers
+  value = value + 1;
   fegetenv(&seen);
   printf("%x %x %x %x\n", seen.__control_word, seen.__eip, seen.__opcode, seen.__data_offset);
 }

@@ -49,6 +49,7 @@ static void* read_clock(void* unused) {
 }
 
 static void tick(void) {
+  taker = 0;
   signal(SIGALRM, note_taker);
   pthread_t thread;
   pthread_create(&thread, NULL, read_clock, NULL);
@@ -58,4 +59,8 @@ static void tick(void) {
   printf("taken by %d\n", taker);
 }
 
-MAIN_WITH_CASES(CASE(timeouts), CASE(tick))
+static void ticks(void) {
+  for (int i = 0; i < 20; ++i) tick();
+}
+
+MAIN_WITH_CASES(CASE(timeouts), CASE(ticks))
