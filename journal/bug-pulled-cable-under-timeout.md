@@ -13,3 +13,6 @@ after the cable is back. The silence also begins up to a quarter of a second bef
 `test_a_pulled_cable_is_ridden_out`.
 
 **Cost.** A silent machine is given up 0.6 s later.
+
+**Measured.** In three cuts of 8.3 to 8.9 s, `ip monitor neigh` showed the workers reachable 0.47, 0.06 and 0.92 s after the
+carrier was back. With the fix, 97 cuts of 8.6 to 9 s on an overloaded machine caused no recovery.
