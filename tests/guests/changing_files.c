@@ -3,6 +3,7 @@
 #include <setjmp.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include "cases.h"
@@ -111,6 +112,15 @@ static void a_store_changes_the_time(void) {
   SHOW(has_old_time("input"));
 }
 
+static void store_beyond_the_end(void) {
+  *(volatile char*)mmap(NULL, kPage, PROT_READ, MAP_SHARED, open("data", O_RDWR | O_CREAT, 0644), 0) = 1;
+}
+
+static void protection_comes_before_the_end(void) {
+  setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});
+  in_child(store_beyond_the_end);
+}
+
 MAIN_WITH_CASES(CASE(an_input_is_written), CASE(an_input_is_changed_by_a_child), CASE(a_file_shrinks),
                 CASE(a_child_shrinks_a_file), CASE(stores_and_writes_alternate), CASE(many_map_one_file),
-                CASE(a_store_changes_the_time))
+                CASE(a_store_changes_the_time), CASE(protection_comes_before_the_end))

@@ -8,7 +8,7 @@
 
 #define RUN_UP "PXPXPXPXPXPXPXPXPXPXPXPXPXPX"  // push %rax; pop %rax
 #define DRAW "\x48\x0f\xc7\xf0\xc3"            // rdrand %rax; ret
-#define GENERATE(bytes) generate(bytes, sizeof bytes - 1)
+#define GENERATE(bytes) generate(bytes, sizeof(bytes) - 1)
 
 typedef long (*function)(long);
 
@@ -67,7 +67,7 @@ static void constant(void) {
 static void trampoline(void) {
   char* page = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   const char* target = GENERATE("\x4c\x89\xd0\xc3");
-  memcpy(page, "\x49\xbb--------\x49\xba--------\x49\xff\xe3", 23);
+  memcpy(page, "\x49\xbb--------\x49\xba--------\x49\xff\xe3", 24);
   memcpy(page + 2, &target, sizeof target);
   long sum = 0;
   for (long i = 0; i < 200000; ++i) {

@@ -70,7 +70,7 @@ static void count_frames(int signal) { frames = signal ? backtrace((void* [32]){
 static void unwind_from_clock(void) {
   count_frames(1);
   frames = 0;
-  signal(SIGALRM, count_frames);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count_frames}, NULL);
   setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 100}, NULL);
   while (frames == 0) clock_ns(CLOCK_MONOTONIC);
   SHOW(frames >= 6);

@@ -24,7 +24,7 @@ static void* signal_and_take(void* unused) {
 
 // Prints how long each wait of 100 ms took.
 static void timeouts(void) {
-  signal(SIGUSR1, note_taker);
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = note_taker}, NULL);
   const struct timespec limit = timespec_of(100000000);
   sigset_t other;
   sigemptyset(&other);
@@ -50,7 +50,7 @@ static void* read_clock(void* unused) {
 
 static void tick(void) {
   taker = 0;
-  signal(SIGALRM, note_taker);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = note_taker}, NULL);
   pthread_t thread;
   pthread_create(&thread, NULL, read_clock, NULL);
   setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 5}, NULL);

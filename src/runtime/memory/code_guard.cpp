@@ -9,9 +9,6 @@
 namespace slowlight::runtime {
 namespace {
 
-// Bits of a page fault's error code.
-constexpr greg_t kWriteFault = 2, kFetchFault = 16;
-
 // The pages that are open while the guest takes single steps. No wait comes in between.
 struct Stepping {
   uint64_t begin, end;

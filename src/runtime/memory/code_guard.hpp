@@ -19,6 +19,9 @@
 
 namespace slowlight::runtime {
 
+// Bits of a page fault's error code.
+inline constexpr uint32_t kWriteFault = 2, kFetchFault = 16;
+
 // For on_trap, before anything else. True if the trap was the guard's and the code can go on. If the guard
 // has stopped a Trapped instruction, `info` is made to say so, as if the CPU had.
 bool guard_code(int signal, siginfo_t& info, greg_t* registers);

@@ -37,17 +37,19 @@ bool is_in_hole(const Fault& fault) {
   if (fault.signal != SIGSEGV || fault.code != SEGV_ACCERR) return false;
   const auto address = reinterpret_cast<uint64_t>(fault.address);
   const Mapping* mapping = current.space->find(address);
-  return mapping && mapping->may_have_holes() && !probe_pages<false>(address, address);
+  const int needed = fault.error & kWriteFault ? PROT_WRITE : fault.error & kFetchFault ? PROT_EXEC : 0;
+  return mapping && mapping->may_have_holes() && (mapping->protection & needed) == needed &&
+         !probe_pages<false>(address, address);
 }
 
 // Whether a page was really present depends on the machine, so one counts as that if it is accessible at all.
 uint32_t error_code_of(const Fault& fault) {
-  constexpr uint32_t kPageFault = 14, kPresent = 1, kWriteUserOrFetch = 0x16;
+  constexpr uint32_t kPageFault = 14, kPresent = 1, kUser = 4;
   if (fault.trap != kPageFault) return 0;
   const Mapping* mapping = current.space->find(reinterpret_cast<uint64_t>(fault.address));
   const bool is_present =
       mapping && mapping->protection != PROT_NONE && fault.signal == SIGSEGV && !is_in_hole(fault);
-  return (fault.error & kWriteUserOrFetch) | (is_present ? kPresent : 0);
+  return (fault.error & (kWriteFault | kUser | kFetchFault)) | (is_present ? kPresent : 0);
 }
 
 // The guard cannot patch shared code.
