@@ -121,9 +121,9 @@ Experiment resolve_experiment(Document& document, const Path& file,
   read_run_settings(root, file, experiment);
   experiment.topology = read_topology_section(root, experiment.folder);
   const Topology topology(experiment.topology);
-  experiment.faults = read_faults(root["faults"], topology, experiment.stop);
-  experiment.switches = read_switch_settings(root["switch"], topology, experiment.faults);
+  experiment.switches = read_switch_settings(root["switch"], topology);
   experiment.host = read_host_settings(root["host"], topology, experiment.folder);
+  experiment.faults = read_faults(root["faults"], topology, experiment.stop);
   add_cable_losses(topology, experiment);
   experiment.measure = read_measure_settings(root["measure"], topology, experiment.host);
   experiment.trace = read_trace_settings(root["trace"], topology);

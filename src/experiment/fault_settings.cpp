@@ -1,5 +1,7 @@
 #include "experiment/fault_settings.hpp"
 
+#include <algorithm>
+
 #include "experiment/text.hpp"
 #include "experiment/units.hpp"
 
@@ -121,6 +123,18 @@ std::vector<Fault> read_faults(const Setting& section, const Topology& topology,
   faults.reserve(entries.size());
   for (const Setting& entry : entries) faults.push_back(read_fault(entry, topology, stop));
   return faults;
+}
+
+uint64_t late_pause_bytes(const std::vector<Fault>& faults, const Topology& topology, LinkId input) {
+  const Link& link = topology.link(input);
+  Rate back = link.rate;
+  for (const Fault& fault : faults) {
+    if (fault.kind == Fault::Kind::kSlow && fault.rate < back &&
+        std::ranges::count(fault.links, link.reverse) != 0)
+      back = fault.rate;
+  }
+  const uint64_t ahead = wire_bytes(topology.mtu()) + wire_bytes(0);
+  return static_cast<uint64_t>(__uint128_t{ahead} * link.rate.bits_per_second / back.bits_per_second) - ahead;
 }
 
 }  // namespace slowlight

@@ -31,4 +31,7 @@ std::vector<Fault> read_faults(const Setting& section, const Topology& topology,
 // "A>B" is every link from A to B, "A<>B" those both ways, and "A>B#2" the second of several parallel ones.
 std::vector<LinkId> read_links(const Setting& name, const Topology& topology);
 
+// How much more can arrive on `input` because a fault slows its pause frame, and the packet ahead of that.
+uint64_t late_pause_bytes(const std::vector<Fault>& faults, const Topology& topology, LinkId input);
+
 }  // namespace slowlight

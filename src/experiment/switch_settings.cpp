@@ -212,20 +212,18 @@ void check_all_used(const Setting& layer, std::span<const TierSettings> tiers) {
   }
 }
 
-void check_buffer(const Layers& keys, const SwitchSettings& settings, const Topology& topology,
-                  std::span<const Fault> faults, NodeId node) {
+void check_buffer(const Layers& keys, const SwitchSettings& settings, const Topology& topology, NodeId node) {
   const TierSettings& tier = settings.of(topology.node(node).tier);
   for (const LinkId port : topology.links_of(node)) {
     const LinkId input = topology.link(port).reverse;
-    const uint64_t needed = settings.headroom_needed(topology, faults, input);
-    if (tier.pfc && settings.headroom(topology, faults, input) < needed) {
+    const uint64_t needed = settings.headroom_needed(topology, input);
+    if (tier.pfc && settings.headroom(topology, input) < needed) {
       keys["pfc"]["headroom"].fail(
           "is {}, but the link {} needs at least {}.\nRaise it, or remove the key to use the computed value.",
-          format_bytes(settings.headroom(topology, faults, input)), topology.link_name(input),
-          format_bytes(needed));
+          format_bytes(settings.headroom(topology, input)), topology.link_name(input), format_bytes(needed));
     }
   }
-  const uint64_t headroom = settings.headroom_total(topology, faults, node);
+  const uint64_t headroom = settings.headroom_total(topology, node);
   const auto packet = static_cast<uint64_t>(topology.mtu() / std::min(1.0, tier.shared_buffer->alpha)) + 1;
   if (tier.shared_buffer->bytes < headroom + packet) {
     keys["shared_buffer"]["size"].fail(
@@ -249,45 +247,29 @@ bool SwitchSettings::returns_headers() const {
       tiers, [&](const TierSettings& tier) { return std::ranges::any_of(tier.ports, returns); });
 }
 
-uint64_t SwitchSettings::headroom_needed(const Topology& topology, std::span<const Fault> faults,
-                                         LinkId input) const {
+uint64_t SwitchSettings::headroom_needed(const Topology& topology, LinkId input) const {
   const Link& link = topology.link(input);
   const Duration round_trip =
       2 * link.latency + latency_of(topology.node(link.from).tier) + latency_of(topology.node(link.to).tier);
   const auto on_the_way = __uint128_t{link.rate.bits_per_second} * to_ps(round_trip) / 8'000'000'000'000;
-  Rate back = link.rate;
-  for (const Fault& fault : faults) {
-    if (fault.kind == Fault::Kind::kSlow && fault.rate < back &&
-        std::ranges::count(fault.links, link.reverse) != 0)
-      back = fault.rate;
-  }
-  const auto during_frame =
-      __uint128_t{wire_bytes(topology.mtu()) + wire_bytes(0)} * link.rate.bits_per_second;
-  // What comes while the pause frame and the packet ahead of it are sent, the packet that crosses the
-  // threshold, and the one that the frame finds begun.
-  return static_cast<uint64_t>(on_the_way +
-                               (during_frame + back.bits_per_second - 1) / back.bits_per_second) +
-         2 * wire_bytes(topology.mtu());
+  // The packet that crosses the threshold, the one ahead of the pause frame, and the one that it finds begun.
+  return static_cast<uint64_t>(on_the_way) + 3 * wire_bytes(topology.mtu()) + wire_bytes(0);
 }
 
-uint64_t SwitchSettings::headroom(const Topology& topology, std::span<const Fault> faults,
-                                  LinkId input) const {
+uint64_t SwitchSettings::headroom(const Topology& topology, LinkId input) const {
   const std::optional<PfcSettings>& pfc = of(topology.node(topology.link(input).to).tier).pfc;
-  return pfc ? pfc->headroom_bytes.value_or(headroom_needed(topology, faults, input)) : 0;
+  return pfc ? pfc->headroom_bytes.value_or(headroom_needed(topology, input)) : 0;
 }
 
-uint64_t SwitchSettings::headroom_total(const Topology& topology, std::span<const Fault> faults,
-                                        NodeId node) const {
+uint64_t SwitchSettings::headroom_total(const Topology& topology, NodeId node) const {
   const std::optional<PfcSettings>& pfc = of(topology.node(node).tier).pfc;
   if (!pfc) return 0;
   uint64_t bytes = 0;
-  for (const LinkId port : topology.links_of(node))
-    bytes += headroom(topology, faults, topology.link(port).reverse);
+  for (const LinkId port : topology.links_of(node)) bytes += headroom(topology, topology.link(port).reverse);
   return bytes * std::popcount(pfc->priorities);
 }
 
-SwitchSettings read_switch_settings(const Setting& section, const Topology& topology,
-                                    std::span<const Fault> faults) {
+SwitchSettings read_switch_settings(const Setting& section, const Topology& topology) {
   check_keys(section, topology);
   SwitchSettings settings;
   for (const Tier tier : kSwitchTiers) {
@@ -299,7 +281,7 @@ SwitchSettings read_switch_settings(const Setting& section, const Topology& topo
   for (NodeId node{topology.hosts()}; node < topology.nodes().size(); ++node) {
     const Tier tier = topology.node(node).tier;
     if (settings.of(tier).shared_buffer)
-      check_buffer({section, tier, std::nullopt}, settings, topology, faults, node);
+      check_buffer({section, tier, std::nullopt}, settings, topology, node);
   }
   return settings;
 }

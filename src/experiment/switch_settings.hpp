@@ -5,7 +5,6 @@
 #include <optional>
 #include <vector>
 
-#include "experiment/fault_settings.hpp"
 #include "experiment/setting.hpp"
 #include "topology/topology.hpp"
 
@@ -93,18 +92,17 @@ struct SwitchSettings {
   bool returns_headers() const;
 
   // The most that can arrive on a link at one priority once its receiver has decided to pause that priority.
-  uint64_t headroom_needed(const Topology& topology, std::span<const Fault> faults, LinkId input) const;
+  uint64_t headroom_needed(const Topology& topology, LinkId input) const;
 
   // What the link's receiver, which has PFC, sets aside for each lossless priority of it.
-  uint64_t headroom(const Topology& topology, std::span<const Fault> faults, LinkId input) const;
+  uint64_t headroom(const Topology& topology, LinkId input) const;
 
   // All of that, over a switch's links and lossless priorities. 0 without PFC.
-  uint64_t headroom_total(const Topology& topology, std::span<const Fault> faults, NodeId node) const;
+  uint64_t headroom_total(const Topology& topology, NodeId node) const;
 
   void serialize(auto& archive) { archive(tiers); }
 };
 
-SwitchSettings read_switch_settings(const Setting& section, const Topology& topology,
-                                    std::span<const Fault> faults);
+SwitchSettings read_switch_settings(const Setting& section, const Topology& topology);
 
 }  // namespace slowlight

@@ -14,7 +14,7 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
       links_(network.topology.links_of(node_).subspan(first_port_ - network.topology.node(node_).first_link,
                                                       ports_.size())),
       extras_(ports_.size()),
-      buffer_(network.experiment.switches, network.topology, network.experiment.faults, node_),
+      buffer_(network.experiment.switches, network.experiment.faults, network.topology, node_),
       returns_headers_(network.experiment.switches.returns_headers()),
       paused_since_(ports_.size()) {
   const MeasureSettings& measure = network.experiment.measure;

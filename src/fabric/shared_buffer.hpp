@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "experiment/fault_settings.hpp"
 #include "experiment/switch_settings.hpp"
 #include "fabric/prefetch.hpp"
 
@@ -16,7 +17,7 @@ namespace slowlight {
 class SharedBuffer {
  public:
   // Input i is the reverse of the node's link i.
-  SharedBuffer(const SwitchSettings& settings, const Topology& topology, std::span<const Fault> faults,
+  SharedBuffer(const SwitchSettings& settings, const std::vector<Fault>& faults, const Topology& topology,
                NodeId node);
 
   // A bit for each priority.

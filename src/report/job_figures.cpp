@@ -36,8 +36,10 @@ json job_figures(const std::vector<RunGroup>& groups) {
         Times& times = jobs[job["class"]][group];
         const json& completion = job.at("completion_ns");
         times.completion_us.push_back(completion.is_null() ? INFINITY : completion.get<double>() / 1000);
-        times.ideal_us.push_back(job.at("ideal_ns").get<double>() / 1000);
-        times.over_ideal.push_back(times.completion_us.back() / times.ideal_us.back());
+        times.ideal_us.push_back(job.at("ideal_ns").is_null() ? INFINITY
+                                                              : job["ideal_ns"].get<double>() / 1000);
+        times.over_ideal.push_back(completion.is_null() ? INFINITY
+                                                        : times.completion_us.back() / times.ideal_us.back());
       }
     }
   }

@@ -31,7 +31,7 @@ FlowResults::FlowResults(const OutputContext& context)
                          marks_waits_ ? ",waited" : "")),
       slowdowns_(traffic_.classes.names, context.files.folder()),
       loads_(context),
-      measured_{measured_starts(traffic_), loads_.period().end, kNever},
+      measured_{measured_starts(traffic_), loads_.period().end, kNever, kNever},
       receipts_(traffic_.hosts),
       examined_(traffic_.hosts) {
   for_each_flow(traffic_, [&](const Flow&) { ++summary_.total; });
@@ -66,12 +66,16 @@ void FlowResults::update_partial_table() {
 }
 
 void FlowResults::finish(VirtualTime end) {
-  measured_.run_end = time_from_ns(to_ns(end));
+  measured_.run_end = measured_.due_by = time_from_ns(to_ns(end));
   while (retired_ < summary_.total) retire_oldest();
+  summary_.measured = measured_;
   summary_.total -= summary_.not_awaited + summary_.endless;
   flush();
-  if (warning_ && end >= context_.experiment.stop)
-    warning_ = "Flows were unfinished at `stop`: raise it if they need longer. Otherwise, " + *warning_;
+  if (end >= context_.experiment.stop && (warning_ || has_unfinished_))
+    warning_ = "Flows were unfinished at `stop`: raise it if they need longer." +
+               (warning_ ? " Otherwise, " + *warning_ : "");
+  if (!warning_ && summary_.finished != 0 && measured_.due_by != measured_.run_end)
+    warning_ = fmt::format("Every program had exited by {} ns, and left flows unfinished.", to_ns(end));
   if (!warning_ && summary_.finished == 0 && summary_.total != 0)
     warning_ = fmt::format("No flow was reported before the run ended, at {} ns.", to_ns(end));
   summary_.slowdown = slowdowns_.rows();
@@ -81,13 +85,14 @@ void FlowResults::finish(VirtualTime end) {
     warning_ = "No flow starts within traffic.measure, so there is no table. Lower traffic.measure.from.";
   if (!warning_ && summary_.slowdown.empty() && summary_.total != 0)
     warning_ = "The run ended before any flow within traffic.measure was due, so there is no table.";
-  if (traffic_.last_start() > traffic_.stop || (has_cut_waits_ && end >= traffic_.stop)) {
+  const bool lists_late = !traffic_.listed.empty() && traffic_.listed.back().start >= traffic_.stop;
+  if (traffic_.last_start() > traffic_.stop || lists_late || (has_cut_waits_ && end >= traffic_.stop)) {
     warning_ = warning_.value_or("") + (warning_ ? " " : "") +
                "The traffic goes on beyond `stop`, and its later flows are left out of the statistics. Raise "
                "stop, or shorten the traffic.";
   }
   summary_.offered = loads_.offered();
-  summary_.carried = loads_.carried(measured_.run_end);
+  summary_.carried = loads_.carried(measured_.due_by);
   loads_.write_table();
 }
 
@@ -100,7 +105,10 @@ void FlowResults::retire_oldest() {
   if (done_.empty()) done_.push_back(kNever);
   const Flow flow = oldest();
   const VirtualTime done = done_.front();
-  if (traffic_.cool_down > 0ns && flow.start >= measured_.starts.to && flow.start >= measured_.run_end) {
+  if (is_complete_ && done == kNever && !flow.is_endless() && traffic_.awaits(flow) &&
+      !traffic_.has_model_2_figures)
+    measured_.due_by = std::max(measured_.run_end, time_from_ns(to_ns(context_.experiment.stop)));
+  if (traffic_.cool_down > 0ns && flow.start >= measured_.starts.to && flow.start >= measured_.due_by) {
     summary_.total = retired_;  // the rest of the cool-down was not needed
     return;
   }
@@ -122,6 +130,8 @@ void FlowResults::retire_oldest() {
     ++summary_.endless;
     return;
   }
+  if (flow.origin == FlowOrigin::kArrival && flow.kind == FlowClass::kRequest) request_bytes_ = flow.bytes;
+  if (flow.origin == FlowOrigin::kArrival && flow.kind == FlowClass::kReply) check_reply(flow, done);
   if (finished) receipts_[flow.dst] = {receipts_[flow.dst].bytes + flow.bytes, flow};
   has_measured_ |= measured_.starts.covers(flow.start);
   if (!was_due) {
@@ -132,11 +142,25 @@ void FlowResults::retire_oldest() {
   if (!finished && !traffic_.awaits(flow)) {
     ++summary_.not_awaited;
   } else if (!finished && !warning_) {
+    has_unfinished_ |= !traffic_.has_model_2_figures;
     warning_ = blame_silence(flow);
   }
   if (measured_.starts.covers(flow.start))
     slowdowns_.add(static_cast<size_t>(flow.kind), flow.bytes, rows_.back().slowdown,
                    measured_.outlived_load(done));
+}
+
+// By the links alone, since a server may note its request's time after it has answered.
+void FlowResults::check_reply(const Flow& reply, VirtualTime done) {
+  const Topology& topology = context_.topology;
+  const int64_t earliest_ns =
+      to_ns(reply.start + topology.transfer_time_min(reply.dst, reply.src, request_bytes_) +
+            topology.transfer_time_min(reply.src, reply.dst, reply.bytes));
+  if (to_ns(done) >= earliest_ns || early_reply_ || traffic_.has_model_2_figures) return;
+  early_reply_ = fmt::format(
+      "h{} did not wait: flow {} is reported done at {} ns, but it is the reply to flow {}, and the two "
+      "cannot be done before {} ns. Follow the flow list's column after",
+      reply.src, reply.id, to_ns(done), reply.after, earliest_ns);
 }
 
 void FlowResults::add_row(const Flow& flow, const Waits& waits, VirtualTime done, Duration ideal) {
@@ -156,6 +180,7 @@ void FlowResults::add_row(const Flow& flow, const Waits& waits, VirtualTime done
 
 std::optional<std::string> FlowResults::find_false_report(std::span<const HostTotals> hosts) const {
   if (!loads_.has_goodput()) return std::nullopt;  // what the first release called complete stays so
+  if (early_reply_) return early_reply_;
   if (jobs_ && jobs_->broken_wait()) return jobs_->broken_wait();
   for (HostId host = 0; host < receipts_.size(); ++host) {
     const auto& [bytes, last] = receipts_[host];
@@ -190,7 +215,11 @@ void FlowResults::flush() {
 // A program that forgets to flush would otherwise look like a transport that never finishes.
 std::optional<std::string> FlowResults::blame_silence(const Flow& unfinished) {
   const HostId host = reporter(unfinished, traffic_.completion);
-  if (examined_[host]) return std::nullopt;
+  const bool has_arrived =
+      loads_.goodput_of(unfinished.dst) >= receipts_[unfinished.dst].bytes + unfinished.bytes;
+  // A run that ended with its programs was not cut short, so their reports are all there is to look at.
+  const bool is_left = measured_.due_by != measured_.run_end;
+  if (examined_[host] || (!has_arrived && !is_left && !traffic_.has_model_2_figures)) return std::nullopt;
   examined_[host] = true;
   const Path file = context_.files.folder() / "hosts" / fmt::format("h{}", host) / kCompletionsFile;
   const Bytes rows = is_regular_file(file) ? read_file(file) : "";

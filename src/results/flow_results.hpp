@@ -21,6 +21,7 @@ class FlowResults : public Output {
  public:
   explicit FlowResults(const OutputContext& context);
   void add_epoch(const CommittedEpoch& epoch) override;
+  void note_complete() { is_complete_ = true; }  // before finish()
   void finish(VirtualTime end) override;
   std::optional<std::string> warning() const override { return warning_; }
 
@@ -41,6 +42,7 @@ class FlowResults : public Output {
 
   const Flow& oldest();
   void retire_oldest();
+  void check_reply(const Flow& reply, VirtualTime done);
   void add_row(const Flow& flow, const Waits& waits, VirtualTime done, Duration ideal);
   void flush();
   void update_partial_table();
@@ -63,8 +65,12 @@ class FlowResults : public Output {
   std::string hpcc_rows_;  // likewise
   Slowdowns slowdowns_;
   Loads loads_;
-  MeasuredFlows measured_;      // its run has no end until finish()
-  bool has_measured_ = false;   // some flow starts within traffic.measure
+  MeasuredFlows measured_;     // its run has no end until finish()
+  bool has_measured_ = false;  // some flow starts within traffic.measure
+  bool is_complete_ = false;
+  bool has_unfinished_ = false;  // that was due and awaited
+  uint64_t request_bytes_ = 0;   // of the latest, whose reply comes next
+  std::optional<std::string> early_reply_;
   bool has_cut_waits_ = false;  // some flow was still waiting at the end
 
   struct Receipts {

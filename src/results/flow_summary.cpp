@@ -20,23 +20,25 @@ std::string percent(const Load& load) {
 }  // namespace
 
 Json flows_json(const FlowSummary& flows) {
-  return {{"total", flows.total},
-          {"finished", flows.finished},
-          {"never_due", flows.never_due},
-          {"not_awaited", flows.not_awaited},
-          {"endless", flows.endless},
-          {"completion", flows.completion == CompletionRule::kReceiver ? "receiver" : "sender"},
-          {"measure_from_ns", to_ns(flows.measured.starts.from)},
-          {"measure_to_ns", ns_or_null(flows.measured.starts.to)},
-          {"load_from_ns", to_ns(flows.offered.period.from)},
-          {"offered_to_ns", ns_or_null(flows.offered.period.to)},
-          {"carried_to_ns", ns_or_null(flows.carried.period.to)},
-          {"load_end_ns", ns_or_null(flows.measured.load_end)},
-          {"offered_load", share_or_null(flows.offered)},
-          {"carried_load", share_or_null(flows.carried)},
-          {"partial", flows.partial_to.has_value()},
-          {"partial_to_ns", ns_or_null(flows.partial_to.value_or(kNever))},
-          {"slowdown", slowdown_json(flows.slowdown)}};
+  Json all = {{"total", flows.total},
+              {"finished", flows.finished},
+              {"never_due", flows.never_due},
+              {"not_awaited", flows.not_awaited},
+              {"endless", flows.endless},
+              {"completion", flows.completion == CompletionRule::kReceiver ? "receiver" : "sender"},
+              {"measure_from_ns", to_ns(flows.measured.starts.from)},
+              {"measure_to_ns", ns_or_null(flows.measured.starts.to)},
+              {"load_from_ns", to_ns(flows.offered.period.from)},
+              {"offered_to_ns", ns_or_null(flows.offered.period.to)},
+              {"carried_to_ns", ns_or_null(flows.carried.period.to)},
+              {"load_end_ns", ns_or_null(flows.measured.load_end)},
+              {"offered_load", share_or_null(flows.offered)},
+              {"carried_load", share_or_null(flows.carried)},
+              {"partial", flows.partial_to.has_value()},
+              {"partial_to_ns", ns_or_null(flows.partial_to.value_or(kNever))},
+              {"slowdown", slowdown_json(flows.slowdown)}};
+  if (flows.measured.due_by != flows.measured.run_end) all["due_by_ns"] = to_ns(flows.measured.due_by);
+  return all;
 }
 
 MeasuredFlows measured_flows_of(const nlohmann::json& summary) {
@@ -46,7 +48,8 @@ MeasuredFlows measured_flows_of(const nlohmann::json& summary) {
   };
   return {{time_of("measure_from_ns"), time_of("measure_to_ns")},
           time_of("load_end_ns"),
-          time_from_ns(summary.at("virtual_ns"))};
+          time_from_ns(summary.at("virtual_ns")),
+          time_from_ns(summary.at("flows").value("due_by_ns", summary.at("virtual_ns")))};
 }
 
 std::string format_partial_table(const nlohmann::json& summary) {

@@ -19,7 +19,12 @@ Jobs::Jobs(const OutputContext& context)
       topology_(context.topology),
       endings_(traffic_),
       table_(context.files, kJobFlowsName, "flow,after,delay_ns,due_ns,earliest_ns,latency_ns") {
-  for (const Flow& flow : traffic_.listed) jobs_[flow.kind].flows += flow.is_endless() ? 0 : 1;
+  for (const Flow& flow : traffic_.listed) {
+    if (flow.is_endless()) continue;
+    Job& job = jobs_[flow.kind];
+    ++job.flows;
+    job.listed_start = std::min(job.listed_start, flow.start);
+  }
   for (const CollectiveSettings& collective : traffic_.collectives)
     jobs_[collective.kind].flows += collective.flows();
 }
@@ -88,7 +93,13 @@ void Jobs::flush() {
 std::vector<JobSummary> Jobs::summaries() const {
   std::vector<JobSummary> summaries;
   for (const auto& [kind, job] : jobs_) {
-    if (job.start == kNever) continue;
+    if (job.start == kNever) {
+      if (job.listed_start != kNever && job.listed_start >= traffic_.stop && !traffic_.has_model_2_figures)
+        summaries.push_back({.kind = std::string(traffic_.classes.name_of(kind)),
+                             .start = job.listed_start,
+                             .flows = job.flows});
+      continue;
+    }
     VirtualTime ideal_done = job.ideal_done;
     for (const auto& [way, link] : job.links) ideal_done = std::max(ideal_done, link.all_done());
     summaries.push_back({std::string(traffic_.classes.name_of(kind)), job.start,
@@ -106,7 +117,7 @@ nlohmann::ordered_json jobs_json(std::span<const JobSummary> jobs) {
     rows.push_back({{"class", job.kind},
                     {"start_ns", to_ns(job.start)},
                     {"completion_ns", job.completion ? Json(to_ns(*job.completion)) : Json()},
-                    {"ideal_ns", to_ns(job.ideal)},
+                    {"ideal_ns", job.ideal ? Json(to_ns(*job.ideal)) : Json()},
                     {"flows", job.flows},
                     {"finished", job.finished}});
   }
@@ -121,10 +132,10 @@ std::string format_job_table(std::span<const JobSummary> jobs) {
                                   "ideal, us", "over ideal");
   for (const JobSummary& job : jobs) {
     const double ratio =
-        job.completion ? std::chrono::duration<double>(*job.completion) / job.ideal : INFINITY;
+        job.completion && job.ideal ? std::chrono::duration<double>(*job.completion) / *job.ideal : INFINITY;
     table += fmt::format(kRow, job.kind, width, microseconds(job.start - kTimeZero), job.flows, job.finished,
                          job.completion ? microseconds(*job.completion) : "unfinished",
-                         microseconds(job.ideal), fmt::format("{:.2f}", ratio));
+                         job.ideal ? microseconds(*job.ideal) : "", fmt::format("{:.2f}", ratio));
   }
   return table;
 }

@@ -21,8 +21,8 @@ struct JobSummary {
   std::string kind;
   VirtualTime start;
   std::optional<Duration> completion;  // from the start; none unless all its flows are finished
-  Duration ideal{};
-  uint64_t flows = 0;  // with those that would start after `stop`
+  std::optional<Duration> ideal;       // none if it would start after `stop`
+  uint64_t flows = 0;                  // with those that would start after `stop`
   uint64_t finished = 0;
 };
 
@@ -48,6 +48,7 @@ class Jobs {
   struct Job {
     uint64_t flows = 0, finished = 0;
     VirtualTime start = kNever, done, ideal_done;
+    VirtualTime listed_start = kNever;
     std::unordered_map<uint32_t, SharedLink> links;  // by host and direction
   };
 

@@ -43,7 +43,8 @@ PcapFiles::PcapFiles(const OutputContext& context) : context_(context) {
   for (const LinkId port : settings.pcap_ports) context.files.create(file_of(port), header);
 }
 
-// "h3.pcap", "tor0-agg0.1.pcap", or "left-right-2.pcap" for the second of parallel links.
+// "h3.pcap", "tor0-agg0.1.pcap", or "left-right-2.pcap" for the second of parallel links. A name that is too
+// long for a file is cut, and ends in the link's number.
 std::string PcapFiles::file_of(LinkId port) const {
   const Topology& topology = context_.topology;
   if (port >= topology.links().size()) throw Error("a segment has a capture at an unknown port");
@@ -51,6 +52,8 @@ std::string PcapFiles::file_of(LinkId port) const {
                                                          : topology.link_name(port);
   std::ranges::replace_if(
       name, [](char c) { return c == '>' || c == '#'; }, '-');
+  constexpr size_t kNameBytesMax = 250, kCutBytes = 200;
+  if (name.size() > kNameBytesMax) name = fmt::format("{}-link{}", name.substr(0, kCutBytes), port);
   return "pcap/" + name + ".pcap";
 }
 

@@ -54,7 +54,13 @@ LoadPeriod load_period(const Experiment& experiment, const Topology& topology) {
     return {span.within(measured_starts(traffic)), span.to};
   }
   const VirtualTime end = traffic.start + traffic.duration;
-  const Period span{traffic.start, rounded_up(std::min(end, experiment.stop))};
+  VirtualTime first = traffic.start;
+  if (!traffic.has_model_2_figures) {
+    first = std::min(first, traffic.first_pattern_start());
+    if (!traffic.listed.empty()) first = std::min(first, traffic.listed.front().start);
+    if (traffic.withheld) first = std::min(first, traffic.withheld->from);
+  }
+  const Period span{first, rounded_up(std::min(end, experiment.stop))};
   return {span.within(measured_starts(traffic)), rounded_up(end + traffic.cool_down)};
 }
 

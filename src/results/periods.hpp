@@ -35,9 +35,10 @@ uint64_t bytes_during(Period part, Period whole, uint64_t bytes);
 
 // When the traffic offers its load. It follows from the settings alone, and its times are whole nanoseconds.
 //
-// Patterns with a load go on for their duration. Other traffic lasts from its first start to its last, and
-// one mean gap more, or until `stop` if a flow has no end. Flows that come all at once, or wait for each
-// other, are a *burst*, whose end only the run tells: see Loads for its figures.
+// Patterns with a load go on for their duration, and any job that starts sooner adds to that. Other traffic
+// lasts from its first start to its last, and one mean gap more, or until `stop` if a flow has no end. Flows
+// that come all at once, or wait for each other, are a *burst*, whose end only the run tells: see Loads for
+// its figures.
 struct LoadPeriod {
   Period measured;  // the part within traffic.measure; `to` is kNever for a burst that is measured to its end
   VirtualTime end;  // of all of it, with any cool-down; kNever for a burst
@@ -56,13 +57,15 @@ struct MeasuredFlows {
   Period starts;         // traffic.measure
   VirtualTime load_end;  // LoadPeriod::end
   VirtualTime run_end;   // rounded down to a nanosecond
+  // The same, or `stop` if the programs exited with flows unfinished: nothing would have changed until then.
+  VirtualTime due_by;
 
   // A flow that was to begin after the run had ended says nothing about the network. For a job's flow, `due`
   // is when its wait was over. For any other it is the start: a client waits for its reply from then on.
-  bool was_due(VirtualTime due, bool is_finished) const { return is_finished || due < run_end; }
+  bool was_due(VirtualTime due, bool is_finished) const { return is_finished || due < due_by; }
 
   // Such a flow met less competition than the others. `done` is kNever for an unfinished one.
-  bool outlived_load(VirtualTime done) const { return std::min(done, run_end) > load_end; }
+  bool outlived_load(VirtualTime done) const { return std::min(done, due_by) > load_end; }
 };
 
 // traffic.measure, in whole nanoseconds as flows' starts are.

@@ -149,8 +149,9 @@ void ResultWriter::add_epoch(const Segment& epoch, const EpochTiming& timing) {
   ++epochs_;
 }
 
-void ResultWriter::finish() {
+void ResultWriter::finish(RunState::Status status) {
   if (std::exchange(is_finished_, true)) return;
+  if (flows_ && status == RunState::Status::kComplete) flows_->note_complete();
   complete_host_folders();  // first, since the flows' table looks at them
   side_by_side(
       all_.size(), [&](size_t output) { all_[output]->finish(end_); }, kLongOutputs);
@@ -159,7 +160,7 @@ void ResultWriter::finish() {
 }
 
 void ResultWriter::publish(const RunState& state) {
-  if (state.status != RunState::Status::kRunning) finish();
+  if (state.status != RunState::Status::kRunning) finish(state.status);
   std::optional<std::string> false_report;
   if (state.status == RunState::Status::kComplete && flows_)
     false_report = flows_->find_false_report(audit_.hosts());

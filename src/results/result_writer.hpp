@@ -35,7 +35,7 @@ class ResultWriter {
   void complete_host_folders() { host_folders_.catch_up(); }
 
   // Completes the tables and makes all of it durable, once.
-  void finish();
+  void finish(RunState::Status status);
 
   // Replaces summary.json. When the run has ended, first finishes.
   void publish(const RunState& state);

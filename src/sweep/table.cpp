@@ -129,15 +129,17 @@ Means::Means(const Combinations& sweep)
 void Means::add(const Combination& run, const Json& summary) {
   std::string start;
   for (size_t key = 0; key < keys_.size(); ++key) start += key == seed_ ? "" : field(run.values[key]);
+  Setting& setting = settings_[start];
+  ++setting.seeds;
+  for (const Column& column : kRunFigures) {
+    const Json::json_pointer pointer(column.pointer);
+    if (summary.contains(pointer) && summary[pointer].is_number())
+      setting.figures[column.name].push_back(summary[pointer]);
+  }
   for (const Json& group : flow_groups(summary)) {
     const auto [place, is_new] = places_.emplace(start + fields(group, kFlowKeys, ""), rows_.size());
-    Row& row = is_new ? rows_.emplace_back(Row{place->first}) : rows_[place->second];
+    Row& row = is_new ? rows_.emplace_back(Row{place->first, &setting}) : rows_[place->second];
     ++row.seeds;
-    for (const Column& column : kRunFigures) {
-      const Json::json_pointer pointer(column.pointer);
-      if (summary.contains(pointer) && summary[pointer].is_number())
-        row.figures[column.name].push_back(summary[pointer]);
-    }
     for (const Column& column : kFlowFigures) {
       const Json::json_pointer pointer(column.pointer);
       if (group.contains(pointer))
@@ -156,9 +158,17 @@ std::string Means::table() const {
   for (const Column& column : columns) text += fmt::format(",{0},{0}_ci95", column.name);
   for (const Row& row : rows_) {
     text += fmt::format("\n{},{}", row.start.substr(1), row.seeds);
+    Figures figures = row.figures;
+    for (const char* count : {"flows", "unfinished", "outlived"}) {
+      if (figures.contains(count)) figures[count].resize(row.setting->seeds);
+    }
+    // A load that some seeds could not tell has no mean: the others are no fair sample.
+    for (const auto& [name, values] : row.setting->figures) {
+      if (values.size() == row.setting->seeds) figures[name] = values;
+    }
     for (const Column& column : columns) {
-      const auto found = row.figures.find(column.name);
-      const auto mean = found != row.figures.end() ? std::optional(mean_of(found->second)) : std::nullopt;
+      const auto found = figures.find(column.name);
+      const auto mean = found != figures.end() ? std::optional(mean_of(found->second)) : std::nullopt;
       text += mean ? fmt::format(",{}", mean->value) : ",";
       text += mean && mean->margin ? fmt::format(",{}", *mean->margin) : ",";
     }

@@ -26,14 +26,23 @@ class Means {
   std::string table() const;
 
  private:
+  using Figures = std::map<std::string, std::vector<double>>;  // by column
+
+  struct Setting {
+    size_t seeds = 0;
+    Figures figures;  // of whole runs
+  };
+
   struct Row {
     std::string start;
-    size_t seeds = 0;
-    std::map<std::string, std::vector<double>> figures;  // by column
+    const Setting* setting;
+    size_t seeds = 0;  // that have such flows
+    Figures figures;
   };
 
   std::vector<std::string> keys_;
-  size_t seed_;  // its place among them
+  size_t seed_;                              // its place among them
+  std::map<std::string, Setting> settings_;  // by the values but for the seed
   std::vector<Row> rows_;
   std::map<std::string, size_t> places_;  // of the rows, by their starts
 };

@@ -56,12 +56,23 @@ class Flows {
     expect_claim(summary_, "/flows/never_due", never_due_);
     expect_claim(summary_, "/flows/not_awaited", not_awaited_);
     expect_claim(summary_, "/flows/endless", endless_);
-    if (!has_duration) loads_.check_span(settings);
+    check_due_by(settings);
+    loads_.check_span(settings);
     loads_.check();
     return fmt::format("loads, {}and the percentiles of {} flows", job_count != 0 ? "jobs, " : "", total_);
   }
 
  private:
+  void check_due_by(const Settings& settings) const {
+    const Summary& summary = record_.summary;
+    const bool was_left = left_ != 0 && summary.status == "complete" && !summary.has_model_2_figures;
+    const int64_t due_by_ns =
+        std::max(summary.virtual_ns, was_left ? settings.time_ps("stop").value_or(0) / 1000 : 0);
+    if (summary.due_by_ns != due_by_ns)
+      throw BadRecord("the summary counts the flows that were due by {} ns, and not by {}", summary.due_by_ns,
+                      due_by_ns);
+  }
+
   void check_settings(const Settings& settings) const {
     expect_claim(summary_, "/flows/completion", settings.text("traffic.completion").value_or(""));
     if (!has_periods_) return;
@@ -73,16 +84,6 @@ class Flows {
     // A cool-down ends the measuring by itself.
     if (const int64_t to_ns = ns_of("traffic.measure.to", kNoEnd); ns_of("traffic.cool_down", 0) == 0)
       expect_claim(summary_, "/flows/measure_to_ns", to_ns == kNoEnd ? json() : json(to_ns));
-    const std::optional<int64_t> duration_ps = settings.time_ps("traffic.duration");
-    if (!duration_ps) return;
-    const int64_t start_ns = settings.time_ps("traffic.start").value_or(0) / 1000;
-    const int64_t from_ns = std::max(start_ns, measure_from_ns_);
-    const int64_t to_ns =
-        std::min({start_ns + ns_rounded_up(*duration_ps), measure_to_ns_, ns_of("stop", kNoEnd)});
-    expect_claim(summary_, "/flows/load_from_ns", from_ns);
-    expect_claim(summary_, "/flows/offered_to_ns", std::max(from_ns, to_ns));
-    expect_claim(summary_, "/flows/load_end_ns",
-                 start_ns + ns_rounded_up(*duration_ps + settings.time_ps("traffic.cool_down").value_or(0)));
   }
 
   // Does nothing, and returns false, if anything is amiss. Reading the table in order then tells where.
@@ -107,8 +108,8 @@ class Flows {
   void add(Flows part) {
     loads_.add(part.loads_);
     for (auto& [kind, groups] : part.classes_) std::ranges::move(groups, std::back_inserter(classes_[kind]));
-    for (const auto count :
-         {&Flows::total_, &Flows::finished_, &Flows::never_due_, &Flows::not_awaited_, &Flows::endless_})
+    for (const auto count : {&Flows::total_, &Flows::finished_, &Flows::never_due_, &Flows::not_awaited_,
+                             &Flows::endless_, &Flows::left_})
       this->*count += part.*count;
   }
 
@@ -116,7 +117,7 @@ class Flows {
     ++total_;
     last_id_ = flow.id;
     const bool is_finished = flow.done_ns != kNoEnd;
-    const bool was_due = is_finished || wait.due_ns < record_.summary.virtual_ns;
+    const bool was_due = is_finished || wait.due_ns < record_.summary.due_by_ns;
     loads_.take(flow, wait, was_due);
     if (flow.bytes == 0) {
       ++endless_;
@@ -127,6 +128,7 @@ class Flows {
     const bool is_measured = flow.start_ns >= measure_from_ns_ && flow.start_ns < measure_to_ns_;
     const bool is_awaited =
         !has_cool_down_ || is_measured || (wait.is_in_job && !record_.summary.has_model_2_figures);
+    left_ += is_awaited && !is_finished ? 1 : 0;
     not_awaited_ += was_due && !is_awaited && !is_finished ? 1 : 0;
     // The first release counted the flows that were never due as unfinished.
     if (!is_measured || (!was_due && has_periods_)) return;
@@ -134,7 +136,7 @@ class Flows {
     if (kind == classes_.end()) kind = classes_.try_emplace(std::string(flow.kind), kDecades).first;
     Group& group = kind->second[decade_of(flow.bytes)];
     group.slowdowns.push_back(flow.slowdown());
-    group.outlived += std::min(flow.done_ns, record_.summary.virtual_ns) > load_end_ns_ ? 1 : 0;
+    group.outlived += std::min(flow.done_ns, record_.summary.due_by_ns) > load_end_ns_ ? 1 : 0;
   }
 
   void check_table() const {
@@ -200,6 +202,7 @@ class Flows {
   int64_t never_due_ = 0;
   int64_t not_awaited_ = 0;
   int64_t endless_ = 0;
+  int64_t left_ = 0;  // awaited, and unfinished
   bool has_cool_down_ = false;
 };
 

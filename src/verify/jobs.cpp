@@ -21,6 +21,7 @@ int64_t wire_bytes_of(int64_t bytes, int64_t mtu) {
 Jobs::Jobs(const Record& record, const Settings& settings)
     : record_(record),
       mtu_(quantity(settings.at("topology.mtu"))),
+      stop_ps_(settings.time_ps("stop").value_or(INT64_MAX)),
       has_file_(settings.text("traffic.file").has_value()) {
   if (record.summary.is_first_model && !record.summary.json.contains("jobs")) return;
   bool has_jobs = has_file_;
@@ -93,8 +94,13 @@ size_t Jobs::check() const {
   const json& summary = record_.summary.json;
   const json claimed =
       record_.summary.is_first_model ? summary.value("jobs", json::array()) : summary.at("jobs");
-  if (claimed.size() != jobs_.size())
-    throw BadRecord("the summary has {} jobs, but the tables show {}", claimed.size(), jobs_.size());
+  // A file's job that would start after `stop` is in no table.
+  const size_t late = std::count_if(claimed.begin(), claimed.end(), [&](const json& row) {
+    return has_file_ && row.at("start_ns").get<int64_t>() * 1000 >= stop_ps_ && row.at("finished") == 0 &&
+           row.at("completion_ns").is_null();
+  });
+  if (claimed.size() - late != jobs_.size())
+    throw BadRecord("the summary has {} jobs, but the tables show {}", claimed.size() - late, jobs_.size());
   for (const auto& [kind, job] : jobs_) {
     const auto found = std::find_if(claimed.begin(), claimed.end(),
                                     [&, &kind = kind](const json& row) { return row.at("class") == kind; });

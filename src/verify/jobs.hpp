@@ -56,6 +56,7 @@ class Jobs {
 
   const Record& record_;
   const int64_t mtu_;
+  const int64_t stop_ps_;
   const bool has_file_;
   std::optional<TableReader> row_;  // at the next flow that is in a job; none after the last
   std::vector<Past> past_;          // of those before it

@@ -58,6 +58,7 @@ void Loads::add(const Loads& part) {
   }
   last_offer_ns_ = std::max(last_offer_ns_, part.last_offer_ns_);
   last_done_ns_ = std::max(last_done_ns_, part.last_done_ns_);
+  first_start_ns_ = std::min(first_start_ns_, part.first_start_ns_);
   has_warm_up_ |= part.has_warm_up_;
 }
 
@@ -72,24 +73,36 @@ void Loads::check_deliveries() const {
   }
 }
 
+int64_t Loads::end_of_list_ns(const Settings& settings) const {
+  if (has_endless_) return ns_rounded_up(settings.time_ps("stop").value_or(0));
+  if (instants_ < 2 || has_waits_) return kNoEnd;
+  const int64_t end_ns =
+      last_start_ns_ + ns_rounded_up((last_start_ns_ - first_start_ns_) * 1000 / (instants_ - 1));
+  double senders_bps = 0;
+  for (size_t host = 0; host < hosts_.size(); ++host)
+    senders_bps += hosts_[host].sent != 0 ? static_cast<double>(record_.links[host].rate_bps) : 0;
+  return bits_ > 4 * senders_bps * (static_cast<double>(end_ns - first_start_ns_) / 1e9) ? kNoEnd : end_ns;
+}
+
 void Loads::check_span(const Settings& settings) const {
-  if (has_model_2_figures_ || instants_ == 0) return;
-  int64_t end_ns = kNoEnd;
-  if (has_endless_) {
-    end_ns = ns_rounded_up(settings.time_ps("stop").value_or(0));
-  } else if (instants_ > 1 && !has_waits_) {
-    end_ns = last_start_ns_ + ns_rounded_up((last_start_ns_ - first_start_ns_) * 1000 / (instants_ - 1));
-    double senders_bps = 0;
-    for (size_t host = 0; host < hosts_.size(); ++host)
-      senders_bps += hosts_[host].sent != 0 ? static_cast<double>(record_.links[host].rate_bps) : 0;
-    if (bits_ > 4 * senders_bps * (static_cast<double>(end_ns - first_start_ns_) / 1e9)) end_ns = kNoEnd;
+  int64_t first_ns = first_start_ns_, to_ns = kNoEnd, end_ns = kNoEnd;
+  if (const std::optional<int64_t> duration_ps = settings.time_ps("traffic.duration")) {
+    const int64_t start_ns = settings.time_ps("traffic.start").value_or(0) / 1000;
+    first_ns = has_model_2_figures_ ? start_ns : std::min(first_ns, start_ns);
+    to_ns = std::min(start_ns + ns_rounded_up(*duration_ps),
+                     ns_rounded_up(settings.time_ps("stop").value_or(kNoEnd)));
+    end_ns = start_ns + ns_rounded_up(*duration_ps + settings.time_ps("traffic.cool_down").value_or(0));
+  } else if (has_model_2_figures_ || instants_ == 0) {
+    return;
+  } else {
+    to_ns = end_ns = end_of_list_ns(settings);
   }
-  const int64_t from_ns = std::max(first_start_ns_, claimed_ns(record_.summary, "measure_from_ns"));
+  const int64_t from_ns = std::max(first_ns, claimed_ns(record_.summary, "measure_from_ns"));
   expect_claim(summary_, "/flows/load_from_ns", from_ns);
   expect_claim(summary_, "/flows/load_end_ns", end_ns == kNoEnd ? json() : json(end_ns));
-  if (end_ns != kNoEnd)
+  if (to_ns != kNoEnd)
     expect_claim(summary_, "/flows/offered_to_ns",
-                 std::max(from_ns, std::min(end_ns, claimed_ns(record_.summary, "measure_to_ns"))));
+                 std::max(from_ns, std::min(to_ns, claimed_ns(record_.summary, "measure_to_ns"))));
 }
 
 json Loads::load_of(int64_t bytes, int64_t to_ns) const {
@@ -113,12 +126,12 @@ void Loads::check_offered() const {
 }
 
 void Loads::check_carried() const {
-  const int64_t end_ns = record_.summary.virtual_ns;
+  const int64_t end_ns = record_.summary.due_by_ns;
   int64_t to_ns = to_ns_;
   if (is_open_ || last_done_ns_ == kNoEnd)
     to_ns = std::min(to_ns, last_done_ns_ == kNoEnd || has_warm_up_ ? end_ns : last_done_ns_);
   expect_claim(summary_, "/flows/carried_to_ns", std::max(to_ns, from_ns_));
-  const bool is_recorded = !record_.summary.is_first_model && end_ns > 0;
+  const bool is_recorded = !record_.summary.is_first_model && record_.summary.virtual_ns > 0;
   if (!is_recorded && !exists(record_.folder / "loads.csv"))
     return expect_claim(summary_, "/flows/carried_load", {});
 

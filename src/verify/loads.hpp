@@ -19,7 +19,7 @@ class Loads {
   // That hosts got the bytes of their finished flows.
   void check_deliveries() const;
 
-  // For traffic without a duration, whose flows it must have taken itself, in order.
+  // Without a duration, it must have taken all the flows itself, in order.
   void check_span(const Settings& settings) const;
 
   void check() const;
@@ -33,6 +33,7 @@ class Loads {
 
   int64_t ns_to_send(size_t host, int64_t bytes) const;
   nlohmann::json load_of(int64_t bytes, int64_t to_ns) const;
+  int64_t end_of_list_ns(const Settings& settings) const;
   void check_offered() const;
   void check_carried() const;
 

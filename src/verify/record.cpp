@@ -35,6 +35,8 @@ Summary read_summary(const Path& folder) try {
           .digest = json.at("digest"),
           .sync = json.at("sync"),
           .virtual_ns = json.at("virtual_ns"),
+          .due_by_ns = json.contains("/flows/due_by_ns"_json_pointer) ? json["flows"]["due_by_ns"]
+                                                                      : json["virtual_ns"],
           .files = json.at("files"),
           .sent = packets.at("sent"),
           .delivered = packets.at("delivered"),

@@ -46,6 +46,7 @@ struct Summary {
   std::string digest;
   std::string sync;
   int64_t virtual_ns = 0;
+  int64_t due_by_ns = 0;  // a flow that was to begin later says nothing
   int64_t files = 0;
   int64_t sent = 0;
   int64_t delivered = 0;

@@ -3,7 +3,7 @@ import shutil
 
 import pytest
 
-from harness import experiment, fat_tree, program, slowlight, wait_until
+from harness import GUESTS, experiment, fat_tree, program, slowlight, wait_until
 
 
 def playing(traffic, player="transport", **settings):
@@ -142,5 +142,67 @@ def test_pfc_loses_nothing_where_a_fault_slows_its_frames(lab):
     settings = playing(traffic, "tcp", stop="3ms", faults=[{"link": "tor0>h1", "rate": "1Gbps"}],
                        switch={"shared_buffer": {"size": "8MB", "alpha": 0.02}, "pfc": {}})
     assert lab.run(settings).summary["packets"]["dropped"] == 0
-    refused = lab.run(settings, "--set", "switch.pfc.headroom=63kB", status=2)
-    assert "h1>tor0 needs at least" in refused.process.stderr
+
+
+@pytest.mark.parametrize("text, complaint", [
+    (",src,dst,bytes,start_ns,after\n1,0,1,9000,0,\n2,0,2,10,0,\n3,0,3,10,0,1\n", "own numbers"),
+    ("name,src,dst,bytes,start_ns\nfirst,0,1,10,0\n#2,0,1,10,0\n", "could be a comment"),
+    ('src,dst,bytes,start_ns,note\n0,1,10,0,x\n0,1,10,0,"\n0,1,10,0,"\n', "a quote opens")])
+def test_a_table_that_could_mean_two_things_is_refused(lab, text, complaint):
+    assert complaint in lab.run(playing(listed(lab, text)), status=2).process.stderr
+
+
+@pytest.mark.parametrize("empty", ['""', ""])
+def test_an_empty_cell_between_blanks_keeps_its_column(lab, empty):
+    text = f"src dst bytes start_ns delay_ns after\n0 1 9000 0 {empty} {empty}\n0 2 1000 0 {empty} 0\n"
+    assert [flow["waited"] for flow in lab.run(playing(listed(lab, text))).table("flows.csv")] == ["0", "1"]
+
+
+def test_a_point_that_is_wider_than_its_heading_is_refused(lab):
+    (lab.inputs / "sizes.csv").write_text("size,cdf\n1000,0\n2000,0,9\n9000,1\n")
+    refused = lab.run(playing({"sizes": "sizes.csv", "load": 0.01, "duration": "20us"}), status=2)
+    assert "sizes.csv:3" in refused.process.stderr
+
+
+def test_a_job_that_would_start_at_stop_is_unfinished(lab):
+    traffic = listed(lab, "src,dst,bytes,start_ns,class\n0,1,10,0,a\n0,1,10,1000000,b\n")
+    output = lab.run(playing(traffic, stop="1ms"))
+    assert [(job["class"], job["finished"]) for job in output.summary["jobs"]] == [("a", 1), ("b", 0)]
+    assert "beyond `stop`" in output.summary["warnings"][0]
+    slowlight("verify", output.path)
+    slowlight("report", output.path, "-o", lab.path / "report.html")
+
+
+def test_flows_that_the_programs_left_by_exiting_are_unfinished(lab):
+    def run(*others):
+        player = program("all", "timeout", "0.01", GUESTS / "transport", "{index}", "{flows}", expect=124)
+        output = lab.run({**playing({"sizes": "10kB", "load": 0.001, "duration": "50ms"}, stop="1s"),
+                          "programs": [player, *others]})
+        slowlight("verify", output.path)
+        return output.summary["flows"]
+    left, outstayed = run(), run(program(0, "sleep", 10))
+    assert left.pop("due_by_ns") == 10**9 and left["slowdown"][0]["unfinished"] > 100
+    assert left == outstayed
+
+
+def test_a_reply_that_did_not_wait_for_its_request_fails_the_run(lab):
+    (lab.inputs / "hasty.sh").write_text(f'cut -d, -f1-7 "$2" >own.csv; exec {GUESTS}/transport "$1" own.csv')
+    traffic = {"request_reply": {"request": "1kB", "reply": "1kB", "load": 0.001}, "start": "100ms",
+               "duration": "200us"}
+    hasty = program("all", "sh", "hasty.sh", "{index}", "{flows}")
+    output = lab.run({**playing(traffic), "programs": [hasty], "show": [str(GUESTS)]}, status=1)
+    assert "did not wait" in output.summary["reason"]
+
+
+def test_a_flow_that_never_arrived_is_not_blamed_on_a_flush(lab):
+    output = lab.run(playing(listed(lab, "src,dst,bytes,start_ns\n0,1,1000,0\n"), stop="1ms",
+                             faults=[{"link": "tor0>h1", "loss": "100%"}]))
+    assert output.summary["warnings"] == ["Flows were unfinished at `stop`: raise it if they need longer."]
+
+
+def test_a_capture_between_switches_with_long_names_is_written(lab):
+    left, right = "l" * 131, "r" * 131
+    graph = {"hosts": 2, "switches": [left, right], "links": [[0, left], [1, right], [left, right]]}
+    output = lab.run(playing({"permutation": {"size": "1kB"}}, topology={"graph": graph},
+                             measure={"pcap": {"ports": f"{left}>{right}"}}))
+    assert [path.stat().st_size > 100 for path in output.path.glob("pcap/*")] == [True]

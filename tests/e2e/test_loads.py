@@ -63,6 +63,16 @@ def test_a_cool_down_waits_for_every_job(lab, job):
     assert [row["finished"] == row["flows"] for row in output.summary["jobs"]] == [True]
 
 
+@pytest.mark.parametrize("placement", [[], ["--local", 2, "--threads", 1]])
+def test_a_file_that_starts_before_the_load_is_offered(lab, placement):
+    traffic = {**listed(lab, "0,1,1000000,0"), "sizes": "1kB", "load": 0.001, "duration": "900us"}
+    output = lab.run(experiment(program("all", "transport", "{index}", "{flows}"), topology=fat_tree(1, 2, 2),
+                                traffic=traffic), *placement)
+    slowlight("verify", output.path)
+    for load in "offered_load", "carried_load":
+        assert loads(output)[load] == pytest.approx(0.021, rel=0.02)
+
+
 def test_repeats_are_not_carried_load(lab):
     lossy = {"player": "minimal", "faults": [{"link": "tor0>h1", "loss": "3%"}]}
     traffic = listed(lab, "0,1,10000000,0")

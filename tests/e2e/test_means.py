@@ -38,3 +38,14 @@ def test_a_bad_range_is_refused(lab, values, named):
     (lab.inputs / "e.yaml").write_text(yaml.safe_dump(flow_experiment()))
     assert named in slowlight("sweep", lab.inputs / "e.yaml", "--vary", f"seed={values}", "-o",
                               lab.path / "sweep", status=2).stderr
+
+
+def test_a_seed_without_flows_of_some_size_counts_in_that_rows_means(lab):
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump(flow_experiment("200us", topology=fat_tree(1, 1, 4))))
+    out = lab.path / "sweep"
+    slowlight("sweep", lab.inputs / "e.yaml", "--vary", "seed=1..6", "-o", out, "--local", 2, "--threads", 1)
+    runs, means = pandas.read_csv(out / "sweep.csv"), pandas.read_csv(out / "means.csv").dropna(subset="size")
+    assert means.seeds.min() < means.seeds.max()
+    assert list(means.offered_load) == pytest.approx(
+        [runs.groupby("seed").offered_load.first().mean()] * len(means))
+    assert dict(zip(means["size"], means.flows)) == pytest.approx(dict(runs.groupby("size").flows.sum() / 6))

@@ -119,8 +119,7 @@ TEST(ClosedForm, computed_headroom_suffices_and_is_nearly_all_needed) {
                                {.destination = 1, .bytes = 1500, .tos = 0xe0});  // delays the pause frame
     SwitchSettings& switches = scenario.experiment.switches;
     switches.tiers[1].pfc = {
-        .priorities = 1,
-        .headroom_bytes = switches.headroom_needed(scenario.topology, {}, 1) * percent / 100};
+        .priorities = 1, .headroom_bytes = switches.headroom_needed(scenario.topology, 1) * percent / 100};
     EXPECT_EQ(run_on_engines(scenario).drops.empty(), percent == 100);
   }
 }

@@ -123,7 +123,7 @@ uint32_t NaiveNetwork::lossy(LinkId link) const {
 
 uint64_t NaiveNetwork::free_bytes(NodeId node) const {
   uint64_t bytes = tier_of(node).shared_buffer.value_or(SharedBufferSettings{}).bytes -
-                   experiment_.switches.headroom_total(topology_, experiment_.faults, node);
+                   experiment_.switches.headroom_total(topology_, node);
   for (const LinkId link : topology_.links_of(node)) {
     bytes -= ports_[link].bytes(lossy(link));
     for (const uint64_t shared : ports_[link].shared) bytes -= shared;
@@ -153,8 +153,8 @@ bool NaiveNetwork::admit(const NaivePacket& packet, LinkId link) {
       account.shared[priority] += size;
       return true;
     }
-    if (account.headroom[priority] + size >
-        experiment_.switches.headroom(topology_, experiment_.faults, packet.input))
+    if (account.headroom[priority] + size > experiment_.switches.headroom(topology_, packet.input) +
+                                                late_pause_bytes(experiment_.faults, topology_, packet.input))
       return false;
     account.headroom[priority] += size;
     account.to_pause |= 1 << priority;

@@ -162,8 +162,7 @@ void tighten_lossless_buffers(Scenario& scenario) {
     TierSettings& tier = switches.tiers[static_cast<size_t>(scenario.topology.node(node).tier)];
     if (!tier.pfc || !tier.shared_buffer) continue;
     tier.shared_buffer->bytes =
-        std::max(tier.shared_buffer->bytes,
-                 switches.headroom_total(scenario.topology, scenario.experiment.faults, node) + 40'000);
+        std::max(tier.shared_buffer->bytes, switches.headroom_total(scenario.topology, node) + 40'000);
   }
 }
 

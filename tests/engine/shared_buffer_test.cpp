@@ -24,8 +24,7 @@ void share_roomy_buffers(Scenario& scenario, uint64_t seed) {
   for (NodeId node{scenario.topology.hosts()}; node < scenario.topology.nodes().size(); ++node) {
     auto& buffer = switches.tiers[static_cast<size_t>(scenario.topology.node(node).tier)].shared_buffer;
     if (buffer)
-      buffer->bytes = std::max(
-          buffer->bytes, switches.headroom_total(scenario.topology, scenario.experiment.faults, node) + room);
+      buffer->bytes = std::max(buffer->bytes, switches.headroom_total(scenario.topology, node) + room);
   }
 }
 

@@ -286,10 +286,10 @@ void OutputFolder::log(std::string_view name, std::string_view header, std::stri
   fdatasync(file.get());
 }
 
-void OutputFolder::finish() {
+void OutputFolder::finish(RunState::Status status) {
   if (is_torn_) throw Error("the results could not be written");
   make_whole();
-  writer_->finish();
+  writer_->finish(status);
 }
 
 // A write has failed half-way, most likely for lack of room. Starting afresh frees all that the results took,
@@ -304,7 +304,7 @@ void OutputFolder::finish_with_fewer_epochs() {
       start_afresh(history);
       for (const Manifest& manifest : std::exchange(backlog_, {}))
         add_epoch(manifest, load_epoch(*ledger_, manifest));
-      return writer_->finish();
+      return writer_->finish(RunState::Status::kAborted);
     } catch (const std::exception&) {
       if (epochs == 0) throw;
       epochs = std::min(epochs, epochs_written_ + step);
@@ -325,7 +325,7 @@ std::string OutputFolder::conclude(RunState state) {
   std::exception_ptr failure;
   try {
     try {
-      finish();
+      finish(state.status);
       if (state.status == RunState::Status::kComplete && epochs_written_ != history_.epochs.size())
         throw Error("the results could not be written");
       remove_strays(*ledger_, history_);

@@ -99,7 +99,7 @@ class OutputFolder {
   void start_afresh(const History& history);
   void write(const Manifest& manifest, const Segment& epoch);
   void make_whole();
-  void finish();
+  void finish(RunState::Status status);
   void finish_with_fewer_epochs();
   // Derives all files again if something else has changed one. Returns whether it did.
   bool mend();

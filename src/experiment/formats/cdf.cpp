@@ -36,6 +36,7 @@ bool is_heading(const Row& row) {
 
 struct NamedColumns {
   size_t size, probability;
+  size_t width;  // of the heading
 };
 
 using Parts = std::initializer_list<std::string_view>;
@@ -65,7 +66,7 @@ std::optional<NamedColumns> named_columns(const DataFile& file, const Row& headi
     file.fail("either {} or {} could be the column to read.\nRemove one of them, or rename it.",
               quoted_text(heading[columns[0]]), quoted_text(heading[columns[1]]));
   }
-  return NamedColumns{sizes[0], shares[0]};
+  return NamedColumns{sizes[0], shares[0], heading.size()};
 }
 
 CdfDialect dialect_under(std::string_view size_heading) {
@@ -107,9 +108,9 @@ void add_point(const DataFile& file, const Row& row, char delimiter, std::option
                CdfFile& cdf) {
   if (!named && cdf.points.empty() && row.size() == 3 && row[1] == "1") cdf.dialect = CdfDialect::kPias;
   const bool is_pias = cdf.dialect == CdfDialect::kPias;
-  const NamedColumns columns = named.value_or(NamedColumns{0, is_pias ? 2U : 1U});
+  const NamedColumns columns = named.value_or(NamedColumns{0, is_pias ? 2U : 1U, is_pias ? 3U : 2U});
   const size_t width = std::max(columns.size, columns.probability) + 1;
-  if (row.size() < width || (!named && row.size() > width) || (is_pias && row[1] != "1")) {
+  if (row.size() < width || row.size() > columns.width || (is_pias && row[1] != "1")) {
     file.fail("this row is not \"{}\".\nWrite each point so, with cumulative probabilities.",
               is_pias ? "size 1 probability" : "size probability");
   }

@@ -29,6 +29,7 @@ constexpr size_t kAbsent = SIZE_MAX;
 
 struct Header {
   char delimiter = ',';
+  bool is_aligned = false;  // by runs of blanks
   std::vector<std::string> names;
   std::array<size_t, kColumnNames.size()> position{};
 
@@ -37,7 +38,7 @@ struct Header {
 
 Header match_header(const DataFile& file, std::string_view line, char delimiter) {
   const Row row = split_row(line, delimiter);
-  Header header{delimiter};
+  Header header{delimiter, line.find("  ") != line.npos || line.find('\t') != line.npos};
   header.position.fill(kAbsent);
   std::string repeated;
   for (size_t i = 0; i < row.size(); ++i) {
@@ -78,6 +79,7 @@ class TableReader {
       const std::string& name = header_.names[column];
       const bool is_read = std::ranges::count(header_.position, column) != 0;
       const bool is_row_number = column == 0 && name.empty();
+      if (is_row_number || name == "index" || name == "row" || name == "unnamed:_0") number_column_ = column;
       if (is_read || flows.may_ignore(name) || is_row_number || std::ranges::count(kRemarks, name) != 0)
         continue;
       if (name == "dst_address") {
@@ -94,8 +96,14 @@ class TableReader {
 
   void read() {
     while (const auto line = file_.next_line(true)) {
-      const Row row = split_row(*line, header_.delimiter);
+      const Row row = cells_of(*line);
+      if (is_comment(*line) && starts_with_remark() && is_flow(row)) {
+        file_.fail(
+            "this row could be a comment, or a flow whose {} begins with #.\nRemove the row, or the #.",
+            quoted_text(header_.names[0]));
+      }
       if (row.empty() || is_comment(*line)) continue;
+      refuse_quoted_flows(*line);
       // Files that were joined end to end repeat their header.
       if (line->find_first_of("0123456789") == line->npos &&
           match_header(file_, *line, header_.delimiter).position == header_.position)
@@ -131,6 +139,33 @@ class TableReader {
     const size_t point = word.find('.');
     const bool is_whole = word.find_first_not_of("0123456789") == point && parse_scaled(word, 1);
     return is_whole ? std::to_string(parse_scaled(word, 1).value_or(0)) : std::string(word);
+  }
+
+  // A program that separates by one blank writes an empty cell as nothing.
+  Row cells_of(std::string_view line) const {
+    const bool has_all = header_.delimiter == ' ' && !header_.is_aligned && line.find('"') == line.npos &&
+                         std::ranges::count(line, ' ') + size_t{1} == header_.names.size();
+    return has_all ? split_at(line, ' ') : split_row(line, header_.delimiter);
+  }
+
+  bool starts_with_remark() const {
+    return std::find(header_.position.begin(), &header_.position[kClass], 0) == &header_.position[kClass];
+  }
+
+  bool is_flow(const Row& row) const {
+    return parse_host(cell(row, header_.position[kSource])) &&
+           parse_host(cell(row, header_.position[kDestination])) &&
+           !cell(row, header_.position[kBytes]).empty() && !cell(row, header_.position[kStart]).empty();
+  }
+
+  // Two ditto marks look like the ends of a quoted text.
+  void refuse_quoted_flows(std::string_view line) const {
+    for (size_t end = line.find('\n'); end != line.npos; end = line.find('\n', end + 1)) {
+      if (is_flow(cells_of(line.substr(end + 1, line.find('\n', end + 1) - end - 1))))
+        file_.fail(
+            "a quote opens here, and takes in the flow on a later line.\nRemove it, or close it on this "
+            "line.");
+    }
   }
 
   void check_columns(const Row& row) const {
@@ -208,11 +243,17 @@ class TableReader {
     const auto [named, is_new] =
         flow_by_id_.emplace(has_ids() ? id_of(cell(row, id_column_)) : std::to_string(flow), flow);
     if (!is_new) named->second = kRepeated;
+    is_renumbered_ |= number_column_ != kAbsent && id_of(cell(row, number_column_)) != std::to_string(flow);
     for (const std::string_view word : split(cell(row, header_.position[kAfter]), " \t\n"))
       waits_.push_back({flow, id_of(word), file_.line(), delay_});
   }
 
   void add_waits() {
+    if (!waits_.empty() && !has_ids() && is_renumbered_) {
+      file_.fail_at(waits_.front().line,
+                    "after could count the rows from 0, or go by the file's own numbers, and here the two "
+                    "differ.\nCall the column of those numbers flow.");
+    }
     if (!waits_.empty() && !has_ids() && !is_by_start_) {
       file_.fail_at(
           waits_.front().line,
@@ -237,9 +278,11 @@ class TableReader {
   FlowList& flows_;
   DataFile& file_;
   const Header header_;
-  size_t id_column_ = kAbsent, address_column_ = kAbsent, ideal_column_ = kAbsent, waited_column_ = kAbsent;
-  VirtualTime last_start_;  // of the latest row, as it is written
-  Duration delay_{};        // likewise
+  size_t id_column_ = kAbsent, address_column_ = kAbsent, ideal_column_ = kAbsent, waited_column_ = kAbsent,
+         number_column_ = kAbsent;
+  bool is_renumbered_ = false;  // that column does not count from 0
+  VirtualTime last_start_;      // of the latest row, as it is written
+  Duration delay_{};            // likewise
   bool is_by_start_ = true;
   VirtualTime ideals_start_;
   std::map<std::tuple<uint16_t, uint16_t, uint64_t>, std::string_view>

@@ -6,12 +6,34 @@
 #include "experiment/text.hpp"
 
 namespace slowlight {
+namespace {
+
+// Quotes keep a cell together, even an empty one. But a spreadsheet that took the row for one cell quotes all
+// of it.
+Row split_at_blanks(std::string_view line) {
+  Row row;
+  for (size_t start = 0; (start = line.find_first_not_of(" \t", start)) != line.npos;) {
+    const bool is_quoted = line[start] == '"';
+    start += is_quoted ? 1 : 0;
+    const size_t end = std::min(line.find_first_of(is_quoted ? "\"" : " \t", start), line.size());
+    row.push_back(trim(line.substr(start, end - start)));
+    start = end + 1;
+  }
+  while (!row.empty() && row.back().empty()) row.pop_back();
+  return row.size() == 1 ? split(row[0], " \t") : row;
+}
+
+}  // namespace
 
 Row split_row(std::string_view line, char delimiter) {
-  if (delimiter == ' ') return split(line, " \t\"");
+  if (delimiter == ' ') return split_at_blanks(line);
+  return split_at(line, delimiter);
+}
+
+Row split_at(std::string_view line, char delimiter) {
   Row row;
   for (size_t start = 0; start <= line.size();) {
-    size_t end = line.find_first_not_of(' ', start);
+    size_t end = delimiter == ' ' ? start : line.find_first_not_of(' ', start);
     while (end < line.size() && line[end] == '"')
       end = std::min(line.find('"', end + 1), line.size() - 1) + 1;
     end = std::min(line.find(delimiter, end), line.size());
