@@ -17,6 +17,7 @@ class FlowSharesTest : public testing::Test {
     std::string list = "flow,src,dst,bytes,start_ns,after\n0,0,1,100,0,\n1,1,2,100,0,0\n";
     for (int flow = 2; flow < 80'000; ++flow)
       list += fmt::format("{},{},5,{},{},\n", flow, 6 + flow % 594, flow, flow * 100);
+    list += "80000,700,701,endless,8000000,\n";  // or flows that wait would be a burst, which has no period
     replace_file(folder_ / "list.csv", list);
     inputs_.experiment = parse_experiment(R"(
 stop: 1s

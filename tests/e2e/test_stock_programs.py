@@ -29,7 +29,7 @@ def test_quic_downloads_a_file_of_the_experiment_byte_for_byte(lab):
     output = lab.run(experiment(
         program(0, "gtlsserver", "-q", "-d", "www", "{address}", 4433, "key.pem", "cert.pem"),
         program(7, "gtlsclient", "-q", "--exit-on-all-streams-close", "--download", ".", "198.18.0.1", 4433,
-                "https://h0/file", start="1ms")), "--local", 2)
+                "https://h0/file", start="1ms"), show=["key.pem"]), "--local", 2)
     assert received(output, 7, "file") == content
 
 
