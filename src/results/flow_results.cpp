@@ -218,7 +218,7 @@ std::optional<std::string> FlowResults::blame_silence(const Flow& unfinished) {
   const bool has_arrived =
       loads_.goodput_of(unfinished.dst) >= receipts_[unfinished.dst].bytes + unfinished.bytes;
   // A run that ended with its programs was not cut short, so their reports are all there is to look at.
-  const bool is_left = measured_.due_by != measured_.run_end;
+  const bool is_left = measured_.due_by != measured_.run_end && unfinished.start < measured_.run_end;
   if (examined_[host] || (!has_arrived && !is_left && !traffic_.has_model_2_figures)) return std::nullopt;
   examined_[host] = true;
   const Path file = context_.files.folder() / "hosts" / fmt::format("h{}", host) / kCompletionsFile;

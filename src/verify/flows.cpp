@@ -99,13 +99,13 @@ class Flows {
     for (const std::optional<Flows>& part : parts) {
       if (part->total_ != 0 && part->last_id_ + 1 != (next_id += part->total_)) return false;
     }
-    for (std::optional<Flows>& part : parts) add(std::move(*part));
+    for (std::optional<Flows>& part : parts) add(*part);
     return true;
   } catch (const BadRecord&) {
     return false;
   }
 
-  void add(Flows part) {
+  void add(Flows& part) {
     loads_.add(part.loads_);
     for (auto& [kind, groups] : part.classes_) std::ranges::move(groups, std::back_inserter(classes_[kind]));
     for (const auto count : {&Flows::total_, &Flows::finished_, &Flows::never_due_, &Flows::not_awaited_,

@@ -7,6 +7,8 @@ import signal
 import subprocess
 import time
 
+import pytest
+
 from stage import BUILD, EXPERIMENT, PATIENT, SLOWLIGHT
 
 
@@ -74,7 +76,8 @@ def test_a_replaced_worker_joins_before_the_one_that_holds_the_lost_output_folde
     assert shown <= ends and "took" in events(stage).split("more of the run")[1]
 
 
-def test_a_replaced_worker_waits_for_the_one_that_holds_the_lost_output_folder(stage, expected):
+@pytest.mark.parametrize("workers, late_s", [(2, 4), (1, 0.5)])
+def test_a_replaced_worker_waits_for_the_holder_of_the_lost_output_folder(stage, expected, workers, late_s):
     stage.run(1)
     stage.reach(1)
     stage.kill(0)
@@ -83,9 +86,9 @@ def test_a_replaced_worker_waits_for_the_one_that_holds_the_lost_output_folder(s
     stage.destroy("head")
     stage.kill(1)
     stage.boot(0)
-    stage.resume(2)
+    stage.resume(workers)
     stage.wait_for(lambda: "looking for the workers' copies" in stage.log())
-    time.sleep(4)
+    time.sleep(late_s)
     stage.boot(1)
     stage.assert_promises_held(expected)
 

@@ -69,6 +69,9 @@ bool Run::halt() {
   if (std::exchange(stage_, Stage::kHalting) != Stage::kHalting) {
     if (coordinator_->has_run())
       notify("a worker has joined with more of the run than the output folder has");
+    recoveries_before_.reset();
+    if (coordinator_->is_recovering() && coordinator_->recoveries() > 0)
+      recoveries_before_ = coordinator_->recoveries() - 1;
     for (const auto& [worker, member] : coordinator_->workers().members())
       lent_[worker] = member.machine.threads;
     coordinator_->end({Status::kAborted, "the workers hold more of the run"});
@@ -110,7 +113,7 @@ const History& Run::begin(History history) {
           .borrows = surroundings_.alone,
           .resumed = job_.resumes,
           .last_commit = folder_.shown().last_commit,
-          .recoveries = folder_.shown().recoveries,
+          .recoveries = recoveries_before_.value_or(folder_.shown().recoveries),
           .dilation = folder_.experiment().dilation,
           .nonce = static_cast<uint32_t>(random_word()),
           .status_secret = status_secret_,

@@ -108,6 +108,8 @@ class Run final : private RunServices, private Rebuilder::Folder, private Rebuil
   WallDuration complete_for_{};  // if it was when it was opened
   bool was_complete_ = false;
   bool has_halted_ = false;
+  std::optional<uint32_t>
+      recoveries_before_;  // the one that a halt cut short, which then goes on as the same
   std::vector<std::string> unlogged_;
   std::map<WorkerId, uint32_t> lent_;  // to the coordinator that was halted, with their threads
   bool has_begun_results_ = false;
