@@ -151,7 +151,12 @@ std::optional<Roster> survey(ReadableDisk& folder, std::vector<RunStatus::Partit
 }
 
 void read_summary(const Path& output, RunStatus& status) {
-  const auto summary = nlohmann::json::parse(std::ifstream(output / "summary.json"), nullptr, false);
+  std::ifstream file(output / "summary.json");
+  // A disk that fails, or goes away, while the workers are asked does not say that nothing is committed.
+  if (!file && (errno != ENOENT || !is_directory(output / kLedgerFolder)))
+    throw Error("cannot read {}: {}", (output / "summary.json").string(),
+                std::generic_category().message(errno));
+  const auto summary = nlohmann::json::parse(file, nullptr, false);
   if (!summary.is_object()) return;
   status.state = summary.value("status", "");
   if (summary.contains("reason") && summary["reason"].is_string()) status.reason = summary["reason"];

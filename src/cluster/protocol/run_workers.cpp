@@ -110,14 +110,21 @@ bool RunWorkers::is_deadlocked() const {
   return !any_is(Activity::kWorking) && any_is(Activity::kWaiting);
 }
 
+// Of two choices that are as small, the one that keeps those at work is safer: a spare may be behind a cut
+// too.
 std::set<WorkerId> RunWorkers::cut_off() const {
+  const std::set<WorkerId> by_blame = cover_outages(false), spares_first = cover_outages(true);
+  return spares_first.size() <= by_blame.size() ? spares_first : by_blame;
+}
+
+std::set<WorkerId> RunWorkers::cover_outages(bool spares_first) const {
   std::set<WorkerId> left_out;
   for (auto outages = outages_; !outages.empty();) {
     std::map<WorkerId, std::tuple<bool, size_t, size_t>> blame;  // unfit anyway; in outages; at their far end
     for (const auto& [from, to] : outages) {
       for (const WorkerId end : {from, to}) {
         auto& [unfit, involved, accused] = blame[end];
-        unfit = !is_fit(end);
+        unfit = !is_fit(end) || (spares_first && !members_.at(end).partition);
         ++involved;
         accused += end == to;
       }

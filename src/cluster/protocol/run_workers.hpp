@@ -99,6 +99,7 @@ class RunWorkers {
   std::set<WorkerId> one_for_each_disk() const;
 
  private:
+  std::set<WorkerId> cover_outages(bool spares_first) const;
   using Process = std::pair<std::string, int32_t>;  // an address and a pid, which outlast a connection
   struct Dropouts {
     uint32_t count = 0;  // since it last took part in a commit
