@@ -6,6 +6,6 @@
 
 namespace slowlight {
 
-inline constexpr uint32_t kModel = 3;
+inline constexpr uint32_t kModel = 4;
 
 }  // namespace slowlight
