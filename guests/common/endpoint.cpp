@@ -13,13 +13,23 @@ constexpr uint32_t kIpAndUdpBytes = 28;
 constexpr Nanos kFirstProbeTrips = 2;
 constexpr Nanos kLongestProbeTrips = 64;
 
+// Counts of packets have 32 bits, and must hold the repeats too. A longer flow is played this far.
+constexpr uint32_t kPacketsMax = INT32_MAX;
+
+uint32_t payload_that_fits(const Settings& settings, uint32_t head_bytes) {
+  const uint32_t headers = kIpAndUdpBytes + head_bytes;
+  if (headers >= settings.mtu)
+    die("the headers take %u bytes and leave no room for data; raise the MTU", headers);
+  return std::min(settings.payload_bytes, settings.mtu - headers);
+}
+
 }  // namespace
 
 Endpoint::Endpoint(const Settings& settings, WireForm form)
     : settings_(settings),
       trimmable_(form.trimmable),
       head_bytes_(form.prefix_bytes + sizeof(Header)),
-      payload_bytes_(std::min<uint32_t>(settings.payload_bytes, settings.mtu - kIpAndUdpBytes - head_bytes_)),
+      payload_bytes_(payload_that_fits(settings, head_bytes_)),
       player_(settings),
       socket_(own_address(settings, player_), form.prefix_bytes, payload_bytes_, settings.fresh_payload),
       reused_payload_(settings.fresh_payload ? 0 : payload_bytes_) {
@@ -27,9 +37,7 @@ Endpoint::Endpoint(const Settings& settings, WireForm form)
 }
 
 uint32_t Endpoint::packets_in(const Flow& flow) const {
-  const uint64_t packets = (flow.bytes + payload_bytes_ - 1) / payload_bytes_;
-  if (packets > INT32_MAX) die("flow %u needs more than 2^31 packets; raise --payload and the MTU", flow.id);
-  return packets;
+  return std::min<uint64_t>((flow.bytes + payload_bytes_ - 1) / payload_bytes_, kPacketsMax);
 }
 
 Outbound Endpoint::open_outbound(Flow& flow) const {
@@ -43,6 +51,8 @@ void Endpoint::send_data(Outbound& out, uint32_t count, Nanos now) {
   double wire_time = 0;
   for (; count > 0 && out.can_send(); --count) {
     header.packet = out.board.take_next(header.time);
+    if (header.packet == kPacketsMax - 1)
+      die("flow %u has used up its 2^31 packets; raise --payload and the MTU", header.flow);
     header.sent = out.board.sent();
     header.demand = header.sent + out.board.unsent();
     const uint32_t bytes = bytes_in(*out.flow, header.packet);

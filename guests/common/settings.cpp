@@ -52,7 +52,8 @@ Settings::Settings(int argc, char** argv, std::initializer_list<Option> own_opti
       fresh_payload(hint_is("SLOWLIGHT_PAYLOAD", "fresh")),
       mtu(hint("SLOWLIGHT_MTU", 1500, 256)),
       ns_per_byte(8e9 / static_cast<double>(hint("SLOWLIGHT_RATE_BPS", 10'000'000'000, 1))),
-      round_trip(static_cast<Nanos>(hint("SLOWLIGHT_RTT_NS", 100'000, 0)) + 1) {
+      round_trip(static_cast<Nanos>(hint("SLOWLIGHT_RTT_NS", 100'000, 0)) + 1),
+      switches(hint("SLOWLIGHT_SWITCHES", 0, 0)) {
   std::vector<Option> options = {
       {"--payload", "bytes of a flow in each packet (4096, or what the MTU allows)", &payload_bytes},
       {"--port", "host 0's port; the others count up from it (10000)", &first_port}};

@@ -61,6 +61,7 @@ struct Settings {
   uint32_t mtu;
   double ns_per_byte;  // on this host's link
   Nanos round_trip;    // the longest, on an empty network
+  uint32_t switches;   // on the longest path, or 0 if that is not known
 };
 
 }  // namespace guest

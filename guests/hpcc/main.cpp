@@ -2,7 +2,8 @@
 //
 // Every switch adds its port's load and queue to each packet, and the receiver echoes them. From two such
 // readings the sender works out how full the busiest link is, and scales its window to hold that a little
-// below capacity. So queues stay empty, at the price of the headroom. A flow must keep to one path: use ECMP.
+// below capacity. So queues stay empty, at the price of the headroom. It is meant for ECMP: a flow that is
+// sprayed hears less often of each path, and slows down for any of them.
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -12,7 +13,7 @@
 #include <cstring>
 
 #include "common/transport.hpp"
-#include "hpcc/telemetry.hpp"
+#include "hpcc/readings.hpp"
 
 namespace guest {
 namespace {
@@ -30,20 +31,14 @@ struct Windowed : Outbound {
   uint32_t round_ends_at = 0;  // a count of packets sent
   uint32_t arrived = 0;        // likewise
   FineTime last_send;          // when the last packet was due
-  Telemetry previous;
+  Readings readings;
 };
-
-Telemetry telemetry_of(const Datagram& datagram) {
-  Telemetry telemetry;
-  memcpy(&telemetry, datagram.prefix.data(), sizeof telemetry);
-  telemetry.count = std::min(telemetry.count, Telemetry::kHopsMax);
-  return telemetry;
-}
 
 class Hpcc : public Transport<Windowed, Inbound> {
  public:
   Hpcc(const Settings& settings, uint32_t target_percent, uint32_t increase_bytes, bool logs)
-      : Transport(settings, {.prefix_bytes = sizeof(Telemetry)}),
+      : Transport(settings, {.prefix_bytes = Telemetry::bytes_for(settings.switches)}),
+        request_{.capacity = Telemetry::capacity_for(settings.switches)},
         round_trip_(static_cast<double>(settings.round_trip)),
         target_(target_percent / 100.0),
         window_max_(round_trip_ / endpoint_.packet_time()),
@@ -60,8 +55,15 @@ class Hpcc : public Transport<Windowed, Inbound> {
     set_window(out, window_max_);
   }
 
+  // It lasts until the next call.
+  Telemetry& telemetry_of(const Datagram& datagram) {
+    memcpy(&heard_, datagram.prefix.data(), datagram.prefix.size());
+    heard_.count = std::min(heard_.count, request_.capacity);
+    return heard_;
+  }
+
   void on_arrival(Inbound& in, const Datagram& datagram, Nanos /*now*/) override {
-    Telemetry echo = telemetry_of(datagram);
+    Telemetry& echo = telemetry_of(datagram);
     echo.capacity = echo.count;  // full, so that the way back adds nothing
     endpoint_.socket().set_prefix(&echo);
     endpoint_.send_ack(in, 0, kDataPriority);
@@ -70,29 +72,29 @@ class Hpcc : public Transport<Windowed, Inbound> {
 
   void on_feedback(Windowed& out, const Datagram& datagram, Nanos now) override {
     out.arrived = std::max(out.arrived, datagram.header.sent);
-    const Telemetry telemetry = telemetry_of(datagram);
-    if (telemetry.count != 0 && telemetry.count == out.previous.count) {
-      measure(out, telemetry);
-      react(out, now);
-    } else {
-      out.round_ends_at = out.board.sent();
-      set_window(out, out.window);
-    }
-    out.previous = telemetry;
+    if (out.readings.empty()) out.round_ends_at = out.board.sent();
+    const Telemetry& telemetry = telemetry_of(datagram);
+    out.readings.exchange(telemetry, before_);
+    measure(out, telemetry, before_) ? react(out, now) : set_window(out, out.window);
   }
 
-  void measure(Windowed& out, const Telemetry& telemetry) const {
+  // False if there are no `earlier` hops of the same ports.
+  bool measure(Windowed& out, const Telemetry& telemetry, std::span<const Hop> earlier) const {
+    if (earlier.empty()) return false;
     double busiest = 0, interval = 0;
     for (size_t i = 0; i < telemetry.count; ++i) {
-      const Hop &hop = telemetry.hops[i], &before = out.previous.hops[i];
+      const Hop &hop = telemetry.hops[i], &before = earlier[i];
       const auto elapsed = static_cast<int32_t>(hop.time_ns() - before.time_ns());
       if (elapsed <= 0) continue;
       const double rate = static_cast<double>(hop.bytes_sent() - before.bytes_sent()) / elapsed;
+      // No port sends so fast. Two paths in 65,536 have one name.
+      if (rate > 2 * std::max(hop.bytes_per_ns(), before.bytes_per_ns())) return false;
       const double standing_queue = std::min(hop.queue_bytes(), before.queue_bytes());
       const double load = (rate + standing_queue / round_trip_) / hop.bytes_per_ns();
       if (load > busiest) std::tie(busiest, interval) = std::pair(load, elapsed);
     }
     out.utilization += std::min(interval / round_trip_, 1.0) * (busiest - out.utilization);
+    return true;
   }
 
   void react(Windowed& out, Nanos now) const {
@@ -129,6 +131,8 @@ class Hpcc : public Transport<Windowed, Inbound> {
   }
 
   const Telemetry request_;
+  Telemetry heard_;
+  std::vector<Hop> before_;
   double round_trip_;
   double target_;      // of utilization
   double window_max_;  // fills this host's link

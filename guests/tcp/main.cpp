@@ -12,6 +12,7 @@
 #include <cerrno>
 #include <cstring>
 #include <deque>
+#include <utility>
 
 #include "common/addresses.hpp"
 #include "tcp/stream.hpp"
@@ -24,6 +25,13 @@ constexpr int kUnsentBytesMax = 12 << 10;
 
 // A refused connection is tried again after this many round trips: the peer may not have started yet.
 constexpr Nanos kRetryTrips = 4;
+
+// Nobody knows when flows that wait for others will start, so some connections are kept ready for them: to a
+// peer at least and at most, and to all together. It takes a handshake to replace one.
+constexpr uint32_t kReserveMin = 2, kReserveMax = 16, kReserveOfHost = 64;
+
+// Beyond that, for the flows of which the list tells more.
+constexpr uint32_t kForetoldMax = 1024;
 
 int must(int result, const char* call) {
   if (result < 0) die("%s: %s", call, strerror(errno));
@@ -50,7 +58,7 @@ class TcpPlayer {
     must(listen(listener_, SOMAXCONN), "listen");
     watch(listener_, EPOLLIN);
     for (FlowList::Cursor flows = later_; const std::optional<Flow> flow = flows.next_from(settings.index);)
-      ++peers_[flow->dst].unstarted;
+      count(*flow, peers_[flow->dst]);
     if (!per_flow) foreseen_ = later_.next_from(settings.index);
   }
 
@@ -73,8 +81,36 @@ class TcpPlayer {
   struct Peer {
     uint32_t unstarted = 0;  // flows to it
     uint32_t expected = 0;   // those of them that start soon
-    std::list<int> spare;    // connections without a flow, the last used last
+    uint32_t waiting = 0;    // and those that may, but wait for others
+    uint32_t foretold =
+        0;  // waiting flows so far with a start of their own, or with the same wait as the last
+    Nanos last_start = 0;  // of the last waiting flow to be foreseen
+    std::string_view last_after;
+    bool has_waits = false;
+    std::list<int> spare;  // connections without a flow, the last used last
   };
+
+  void count(const Flow& flow, Peer& peer) {
+    ++peer.unstarted;
+    if (!flow.after.empty() && !std::exchange(peer.has_waits, true)) ++peers_with_waits_;
+  }
+
+  void foresee(const Flow& flow, Peer& peer) {
+    ++(flow.after.empty() ? peer.expected : peer.waiting);
+    if (!flow.after.empty()) {
+      peer.foretold += flow.start != peer.last_start || flow.after == peer.last_after;
+      peer.last_start = flow.start;
+      peer.last_after = flow.after;
+    }
+    top_up(flow, peer);
+  }
+
+  void top_up(const Flow& flow, Peer& peer) {
+    const uint32_t share =
+        std::clamp(kReserveOfHost / std::max(peers_with_waits_, 1U), kReserveMin, kReserveMax);
+    const uint32_t reserve = std::max(share, std::min(peer.foretold, kForetoldMax));
+    if (peer.spare.size() < peer.expected + std::min(peer.waiting, reserve)) connect_to(flow, peer);
+  }
 
   void watch(int fd, uint32_t events) {
     epoll_event event{events | EPOLLET, {.fd = fd}};
@@ -91,8 +127,10 @@ class TcpPlayer {
     while (Flow* flow = player_.take_due(now)) {
       Peer& peer = peers_[flow->dst];
       --peer.unstarted;
-      if (flow->after.empty() && peer.expected != 0) --peer.expected;
       start(*flow, peer);
+      if (per_flow_) continue;
+      --(flow->after.empty() ? peer.expected : peer.waiting);
+      top_up(*flow, peer);
     }
   }
 
@@ -116,11 +154,7 @@ class TcpPlayer {
         connect_at_ = std::min(connect_at_, flow.start - ahead_);
         break;
       }
-      // Nobody knows when a flow that waits for another will start, so all such share one connection at
-      // first.
-      Peer& peer = peers_[flow.dst];
-      peer.expected += flow.after.empty();
-      if (peer.spare.size() < std::max(peer.expected, 1U) && peer.unstarted != 0) connect_to(flow, peer);
+      foresee(flow, peers_[flow.dst]);
     }
   }
 
@@ -186,6 +220,7 @@ class TcpPlayer {
   std::optional<Flow> foreseen_;  // the first whose connection is not opened yet
   FlowList::Cursor later_ = player_.list().begin();
   std::unordered_map<uint16_t, Peer> peers_;
+  uint32_t peers_with_waits_ = 0;
   std::deque<std::pair<Nanos, Flow*>> refused_;
   StreamIo io_;
 };

@@ -100,6 +100,17 @@ void add_cable_losses(const Topology& topology, Experiment& experiment) {
     experiment.faults.push_back({.kind = Fault::Kind::kLoss, .links = links, .loss = loss});
 }
 
+// Unlike the other hints it takes a search of the network, so it is made once, and only where it is of use.
+void add_telemetry_hint(const Topology& topology, Experiment& experiment) {
+  const auto has_telemetry = [](const TierSettings& tier) {
+    return std::ranges::any_of(tier.ports, &PortSettings::telemetry);
+  };
+  if (!experiment.traffic || std::ranges::none_of(experiment.switches.tiers, has_telemetry)) return;
+  const std::string switches = std::to_string(most_switches_ever(experiment.faults, topology));
+  for (ProgramSettings& program : experiment.programs)
+    program.env.try_emplace("SLOWLIGHT_SWITCHES", switches);
+}
+
 }  // namespace
 
 void require_before_stop(const Setting& setting, VirtualTime time, const Experiment& experiment) {
@@ -134,6 +145,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   if (experiment.traffic) experiment.traffic->uptime = experiment.host.uptime;
   experiment.vars = read_vars(root["vars"]);
   experiment.programs = read_programs(root["programs"], experiment);
+  add_telemetry_hint(topology, experiment);
   for (const std::string& name : added_vars) {
     if (!uses_placeholder(experiment.programs, name))
       root["vars"][name].fail("is set, but no program uses {{{}}}.\nCheck its spelling.", name);

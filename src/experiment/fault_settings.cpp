@@ -1,6 +1,9 @@
 #include "experiment/fault_settings.hpp"
 
 #include <algorithm>
+#include <set>
+
+#include "topology/longest_path.hpp"
 
 #include "experiment/text.hpp"
 #include "experiment/units.hpp"
@@ -123,6 +126,40 @@ std::vector<Fault> read_faults(const Setting& section, const Topology& topology,
   faults.reserve(entries.size());
   for (const Setting& entry : entries) faults.push_back(read_fault(entry, topology, stop));
   return faults;
+}
+
+std::vector<VirtualTime> routing_changes(const std::vector<Fault>& faults) {
+  std::set<VirtualTime> changes;
+  for (const Fault& fault : faults) {
+    if (fault.reroutes()) changes.insert({fault.from + fault.reroute, fault.until + fault.reroute});
+  }
+  return {changes.begin(), changes.end()};
+}
+
+std::vector<LinkId> links_avoided(const std::vector<Fault>& faults, const Topology& topology,
+                                  VirtualTime time) {
+  const auto joins_switches = [&](LinkId link) {
+    return std::min(topology.link(link).from, topology.link(link).to) >= topology.hosts();
+  };
+  std::vector<LinkId> links;
+  for (const Fault& fault : faults) {
+    if (fault.reroutes() && fault.covers(time - fault.reroute)) {
+      std::ranges::copy_if(fault.links, std::back_inserter(links), joins_switches);
+    }
+  }
+  std::ranges::sort(links);
+  links.erase(std::unique(links.begin(), links.end()), links.end());
+  return links;
+}
+
+uint32_t most_switches_ever(const std::vector<Fault>& faults, const Topology& topology) {
+  uint32_t most = most_switches_on_a_path(topology, {});
+  for (const VirtualTime time : routing_changes(faults)) {
+    if (time >= kNever) break;
+    if (const std::vector<LinkId> down = links_avoided(faults, topology, time); !down.empty())
+      most = std::max(most, most_switches_on_a_path(topology, down));
+  }
+  return most;
 }
 
 uint64_t late_pause_bytes(const std::vector<Fault>& faults, const Topology& topology, LinkId input) {

@@ -31,6 +31,16 @@ std::vector<Fault> read_faults(const Setting& section, const Topology& topology,
 // "A>B" is every link from A to B, "A<>B" those both ways, and "A>B#2" the second of several parallel ones.
 std::vector<LinkId> read_links(const Setting& name, const Topology& topology);
 
+// When the routes change, ascending.
+std::vector<VirtualTime> routing_changes(const std::vector<Fault>& faults);
+
+// The links between switches that routes avoid at a time, ascending.
+std::vector<LinkId> links_avoided(const std::vector<Fault>& faults, const Topology& topology,
+                                  VirtualTime time);
+
+// The most switches on a path between two hosts, on any detour too.
+uint32_t most_switches_ever(const std::vector<Fault>& faults, const Topology& topology);
+
 // How much more can arrive on `input` because a fault slows its pause frame, and the packet ahead of that.
 uint64_t late_pause_bytes(const std::vector<Fault>& faults, const Topology& topology, LinkId input);
 

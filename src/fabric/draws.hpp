@@ -26,6 +26,9 @@ constexpr uint64_t salt(uint64_t seed, NodeId node) { return mix(seed, kSalt, no
 // `key` is a flow or a packet's identity.
 constexpr uint32_t path(uint64_t salt, uint64_t key) { return mix(salt + key) >> 32; }
 
+// What telemetry calls a path that has gone on through one more port.
+constexpr uint16_t path_through(uint16_t path, LinkId port) { return mix(path, port) >> 48; }
+
 // Scales 32 bits to a number below `count`.
 constexpr uint32_t pick(uint32_t draw, uint32_t count) { return uint64_t{draw} * count >> 32; }
 

@@ -11,14 +11,12 @@ FaultPlan::FaultPlan(const std::vector<Fault>& faults, const Topology& topology,
     : faults_(faults),
       topology_(topology),
       seed_(seed),
-      by_link_(faults.empty() ? 0 : topology.links().size()) {
+      by_link_(faults.empty() ? 0 : topology.links().size()),
+      changes_(routing_changes(faults)) {
   std::map<LinkId, std::vector<const Fault*>> faults_by_link;
-  std::set<VirtualTime> changes;
   for (const Fault& fault : faults) {
     for (const LinkId link : fault.links) faults_by_link[link].push_back(&fault);
-    if (fault.reroutes()) changes.insert({fault.from + fault.reroute, fault.until + fault.reroute});
   }
-  changes_.assign(changes.begin(), changes.end());
   for (const auto& [link, its_faults] : faults_by_link) {
     History& history = histories_[its_faults];
     if (history.empty()) history = history_of(its_faults);
@@ -68,18 +66,7 @@ FaultPlan::Period FaultPlan::period_at(VirtualTime time) const {
 }
 
 std::vector<LinkId> FaultPlan::avoided_in(uint32_t period) const {
-  const auto joins_switches = [&](LinkId link) {
-    return std::min(topology_.link(link).from, topology_.link(link).to) >= topology_.hosts();
-  };
-  std::vector<LinkId> links;
-  for (const Fault& fault : faults_) {
-    if (period != 0 && fault.reroutes() && fault.covers(changes_[period - 1] - fault.reroute)) {
-      std::ranges::copy_if(fault.links, std::back_inserter(links), joins_switches);
-    }
-  }
-  std::ranges::sort(links);
-  links.erase(std::unique(links.begin(), links.end()), links.end());
-  return links;
+  return period == 0 ? std::vector<LinkId>{} : links_avoided(faults_, topology_, changes_[period - 1]);
 }
 
 }  // namespace slowlight

@@ -317,7 +317,7 @@ void FullSwitch::observe(const Packet& packet, uint32_t port, VirtualTime now, W
   Extension& extension = network_.extensions.of(packet);
   if (extras.rules.settings->telemetry) {
     add_telemetry(
-        extension, packet.bytes,
+        extension, packet.bytes, link,
         {.time_ns = static_cast<uint32_t>(to_ns(now)),
          .wire_bytes_sent = sent_before,
          .queue_bytes = static_cast<uint32_t>(extras.rules.queue_bytes(ports_[port], packet.priority())),

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "fabric/draws.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -41,7 +43,7 @@ ByteView telemetry_block(ByteView packet) {
   return payload.substr(0, sizeof header + header.capacity * sizeof(TelemetryHop));
 }
 
-void add_telemetry(Extension& extension, uint32_t packet_bytes, const TelemetryHop& hop) {
+void add_telemetry(Extension& extension, uint32_t packet_bytes, LinkId port, const TelemetryHop& hop) {
   const size_t end = std::min<size_t>(packet_bytes, extension.head.size());
   if (extension.telemetry == 0 || extension.telemetry + sizeof(TelemetryHeader) > end) return;
   auto& header = *reinterpret_cast<TelemetryHeader*>(&extension.head[extension.telemetry]);
@@ -55,6 +57,7 @@ void add_telemetry(Extension& extension, uint32_t packet_bytes, const TelemetryH
   const uint16_t rest = udp.checksum != 0 ? sum_with(udp.checksum) : 0;  // the sum of all that stays
   std::memcpy(&extension.head[offset], &hop, sizeof hop);
   ++header.count;
+  header.path = draws::path_through(header.path, port);
   if (udp.checksum == 0) return;
   const uint16_t sum = sum_with(rest);
   udp.checksum = sum != 0 ? sum : 0xffff;

@@ -21,7 +21,7 @@ struct [[gnu::may_alias]] TelemetryHeader {
   contract::Be32 magic;
   uint8_t capacity;
   uint8_t count;
-  contract::Be16 reserved;
+  contract::Be16 path;  // stands for the ports that have added a hop
 };
 
 // A port at the moment that it begins to send the packet. Counters wrap.
@@ -42,7 +42,7 @@ void swap_ends(Bytes& head);
 ByteView telemetry_block(ByteView packet);
 
 // Appends a hop, if the block has room for it within the first `packet_bytes`. A checksum is kept up.
-void add_telemetry(Extension& extension, uint32_t packet_bytes, const TelemetryHop& hop);
+void add_telemetry(Extension& extension, uint32_t packet_bytes, LinkId port, const TelemetryHop& hop);
 
 // Appends a packet's first bytes as they now are: `original` with all that switches have changed, cut to its
 // present length or to `bytes_max`.

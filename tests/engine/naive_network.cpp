@@ -346,6 +346,10 @@ void NaiveNetwork::stamp(NaivePacket& packet, LinkId link) {
   size_t at = 36 + 16 * bytes[33];
   if (at + 16 > bytes.size()) return;
   ++bytes[33];
+  const uint16_t path =
+      draws::path_through(static_cast<uint8_t>(bytes[34]) << 8 | static_cast<uint8_t>(bytes[35]), link);
+  bytes[34] = static_cast<char>(path >> 8);
+  bytes[35] = static_cast<char>(path);
   for (const uint64_t field :
        {static_cast<uint64_t>(to_ns(now_)), uint64_t{sent_before}, visible_queue(packet, link, 255),
         rate_now(link).bits_per_second / 1'000'000}) {

@@ -1,0 +1,42 @@
+// A flow's last telemetry from each path that it has lately taken. Only readings of one path can be compared.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "hpcc/telemetry.hpp"
+
+namespace guest {
+
+class Readings {
+ public:
+  bool empty() const { return latest_.empty(); }
+
+  // Keeps `telemetry`. Leaves in `before` the hops of the reading that it replaces, or none.
+  void exchange(const Telemetry& telemetry, std::vector<Hop>& before) {
+    ++count_;
+    std::erase_if(latest_, [&](const Reading& reading) { return count_ - reading.number > kRecent; });
+    auto same = std::ranges::find_if(latest_, [&](const Reading& reading) {
+      return reading.path == telemetry.path && reading.hops.size() == telemetry.count;
+    });
+    if (same == latest_.end()) same = latest_.insert(same, {.path = telemetry.path});
+    same->number = count_;
+    before.swap(same->hops);
+    same->hops.assign(telemetry.hops.begin(), telemetry.hops.begin() + telemetry.count);
+  }
+
+ private:
+  // A path is forgotten after so many readings of others. It bounds the search where packets are sprayed.
+  static constexpr uint32_t kRecent = 256;
+
+  struct Reading {
+    uint16_t path = 0;
+    uint32_t number = 0;
+    std::vector<Hop> hops;
+  };
+
+  uint32_t count_ = 0;
+  std::vector<Reading> latest_;
+};
+
+}  // namespace guest
