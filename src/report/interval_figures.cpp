@@ -124,7 +124,8 @@ bool is_struck(const std::string& port, const json& faults) {
 }
 
 // Reads the table twice, so as to hold the rows of only the ports that are drawn.
-void add_ports(const Path& folder, const verify::Settings& settings, json& figures) {
+void add_ports(const Path& folder, const verify::Settings& settings, const std::vector<std::string>& measured,
+               int64_t end_ns, json& figures) {
   Timeline time(settings);
   std::unordered_map<std::string, std::array<int64_t, 3>>
       depths;  // the highest peak, the sum of all, and bytes
@@ -135,7 +136,13 @@ void add_ports(const Path& folder, const verify::Settings& settings, json& figur
     bytes += row.integer(3);
     time.cover(row.integer(0));
   }
-  if (depths.empty()) return;
+  if (depths.empty()) {
+    const int64_t from_ns = settings.time_ps("measure.from").value_or(0) / 1000;
+    if (measured.empty() || from_ns >= end_ns) return;
+    time.cover(from_ns);
+    time.cover(end_ns - 1);
+  }
+  for (const std::string& port : measured) depths.try_emplace(port);
   PortCurves all(time);
   std::map<std::string, PortCurves, std::less<>> drawn;
   for (const std::string& port : greatest(depths, depths.size())) {
@@ -204,7 +211,7 @@ void add_goodput(const Path& folder, const verify::Settings& settings, int64_t e
     time.cover(row.integer(0));
   });
   if (bytes.empty()) return;
-  time.extend_towards(std::min(end_ns, settings.time_ps("measure.to").value_or(INT64_MAX) / 1000));
+  time.extend_towards(end_ns);
   std::vector<double> total(time.points());
   std::map<Conversation, std::vector<double>> drawn;
   std::multiset<std::pair<int64_t, int64_t>> drawn_pairs;
@@ -247,11 +254,13 @@ json faults_of(const verify::Settings& settings) {
 }  // namespace
 
 void add_interval_figures(const Path& folder, const verify::Settings& settings, const json& summary,
-                          json& figures) {
+                          const std::vector<std::string>& measured_ports, json& figures) {
+  const int64_t end_ns = std::min(summary.at("virtual_ns").get<int64_t>(),
+                                  settings.time_ps("measure.to").value_or(INT64_MAX) / 1000);
   figures["faults"] = faults_of(settings);
   figures["queues"] = json::array();
-  if (exists(folder / "ports.csv")) add_ports(folder, settings, figures);
-  if (exists(folder / "goodput.csv")) add_goodput(folder, settings, summary.at("virtual_ns"), figures);
+  if (exists(folder / "ports.csv")) add_ports(folder, settings, measured_ports, end_ns, figures);
+  if (exists(folder / "goodput.csv")) add_goodput(folder, settings, end_ns, figures);
 }
 
 }  // namespace slowlight

@@ -11,6 +11,6 @@ namespace slowlight {
 
 // Adds `faults`, and whichever of `queues`, `all_ports` and `goodput` the run has measured.
 void add_interval_figures(const Path& folder, const verify::Settings& settings, const nlohmann::json& summary,
-                          nlohmann::json& figures);
+                          const std::vector<std::string>& measured_ports, nlohmann::json& figures);
 
 }  // namespace slowlight

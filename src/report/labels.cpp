@@ -6,6 +6,8 @@
 #include <regex>
 #include <set>
 
+#include "experiment/units.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -42,6 +44,15 @@ std::string text_of(const std::string& key, const std::string& value) {
   if (is_fault(key) && value.empty()) return key == "faults.0" ? "no fault" : "no further fault";
   const bool speaks_for_itself = key == "variant" || key == kRunKey || is_fault(key) || is_command(key);
   return speaks_for_itself && !value.empty() ? value : key + '=' + (value.empty() ? "none" : value);
+}
+
+std::optional<double> amount_of(std::string_view value) {
+  if (const auto number = parse_number(value)) return number;
+  if (const auto bytes = parse_bytes(value)) return *bytes;
+  if (const auto time = parse_duration(value)) return to_ps(*time);
+  if (const auto rate = parse_rate(value)) return rate->bits_per_second;
+  const auto percent = value.ends_with('%') ? parse_number(value.substr(0, value.size() - 1)) : std::nullopt;
+  return percent ? std::optional(*percent / 100) : std::nullopt;
 }
 
 // Which groups are alike: for each, the first that has the same mark.
@@ -123,7 +134,7 @@ std::vector<std::vector<LabelPart>> labels_of(std::vector<RunSettings> groups) {
         const std::string& value = groups[group][each];
         if (each == key || !value.empty()) texts.push_back(text_of(each, value));
       }
-      labels[group].push_back({key, fmt::to_string(fmt::join(texts, ", "))});
+      labels[group].push_back({key, fmt::to_string(fmt::join(texts, ", ")), amount_of(groups[group][key])});
     }
   }
   return labels;

@@ -4,6 +4,7 @@
 #include <yaml-cpp/yaml.h>
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,8 @@ std::string describe_fault(const YAML::Node& fault);
 
 struct LabelPart {
   std::string key;
-  std::string text;  // as in "traffic.load=0.5", or a variant's name
+  std::string text;              // as in "traffic.load=0.5", or a variant's name
+  std::optional<double> amount;  // of a setting that is a number, a size, a time or a rate
 };
 
 // For each group, in the same order of keys.

@@ -53,8 +53,8 @@ std::string render_report(std::vector<ReportedRun> all) {
     for (const ReportedRun& run : group.runs) runs.push_back(run.figures);
     json parts = json::array();
     std::string label;
-    for (const auto& [key, text] : group.label) {
-      parts.push_back({{"key", key}, {"text", text}});
+    for (const auto& [key, text, amount] : group.label) {
+      parts.push_back({{"key", key}, {"text", text}, {"amount", amount ? json(*amount) : json()}});
       label += (label.empty() ? "" : ", ") + text;
     }
     data["groups"].push_back(

@@ -6,6 +6,9 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "cluster/inputs/run_inputs.hpp"
+#include "cluster/store/ledger.hpp"
+#include "cluster/store/local_disk.hpp"
 #include "report/run_figures.hpp"
 #include "report/snapshot.hpp"
 #include "verify/record.hpp"
@@ -39,6 +42,21 @@ void identify(ReportedRun& run) {
                      .value_or(Identity{.seed = description["seed"].as<uint64_t>(1), .settings = known});
 }
 
+// An idle port has no row in ports.csv, so only the run's record knows of it.
+std::vector<std::string> measured_ports(const Path& folder) try {
+  if (!exists(folder / "ports.csv") || !is_directory(folder / kLedgerFolder)) return {};
+  LocalDisk ledger(folder / kLedgerFolder);
+  const std::optional<RunRecord> run = load_run(ledger);
+  if (!run) return {};
+  const Experiment experiment = decode_inputs(run->inputs).experiment;
+  const Topology topology(experiment.topology);
+  std::vector<std::string> names;
+  for (const LinkId port : experiment.measure.ports) names.push_back(topology.link_name(port));
+  return names;
+} catch (const Error&) {
+  return {};  // the tables can be drawn without a record that is closed to this user, or of a later release
+}
+
 }  // namespace
 
 ReportedRun read_run(const Path& folder) {
@@ -50,9 +68,10 @@ ReportedRun read_run(const Path& folder) {
     verify::read_summary(folder);  // refuses a damaged one
   }
   const Path& tables = snapshot ? snapshot->folder() : folder;
-  auto figures = std::async(std::launch::async, [&] { return run_figures(tables, run.summary); });
+  auto figures = std::async(std::launch::async,
+                            [&] { return run_figures(tables, run.summary, measured_ports(folder)); });
   identify(run);
-  if (run.summary.at("status") != "aborted") run.flows = read_flow_samples(tables, run.summary);
+  if (!run.is_aborted()) run.flows = read_flow_samples(tables, run.summary);
   run.figures = figures.get();
   run.figures["folder"] = folder.string();
   return run;

@@ -23,6 +23,7 @@ struct ReportedRun {
       flows;  // by class. An aborted run has none: they were cut short by chance
 
   bool is_partial() const { return summary.at("status") == "running"; }
+  bool is_aborted() const { return summary.at("status") == "aborted"; }
 };
 
 // Of a run that is still going, what is committed. Throws Error.

@@ -117,7 +117,7 @@ json audit(const Path& folder, bool has_ended) {
 
 }  // namespace
 
-json run_figures(const Path& folder, const json& summary) {
+json run_figures(const Path& folder, const json& summary, const std::vector<std::string>& measured_ports) {
   auto audited = std::async(std::launch::async, audit, folder, summary.at("status") != "running");
   const verify::Settings settings(folder);
   json figures = {{"seed", settings.text("seed").value_or("1")},
@@ -125,7 +125,7 @@ json run_figures(const Path& folder, const json& summary) {
                   {"drops", drops(folder)},
                   {"marks", marks(folder)},
                   {"epochs", epochs(folder)}};
-  add_interval_figures(folder, settings, summary, figures);
+  add_interval_figures(folder, settings, summary, measured_ports, figures);
   add_series_figures(folder, settings, summary, figures);
   figures["audit"] = audited.get();
   return figures;

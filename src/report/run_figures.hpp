@@ -8,6 +8,7 @@
 
 namespace slowlight {
 
-nlohmann::json run_figures(const Path& folder, const nlohmann::json& summary);
+nlohmann::json run_figures(const Path& folder, const nlohmann::json& summary,
+                           const std::vector<std::string>& measured_ports);
 
 }  // namespace slowlight

@@ -17,11 +17,13 @@ struct Pool {
   std::set<uint64_t> seeds;
   RunSettings settings;  // the first's
   Path folder;           // likewise
+  bool is_aborted;       // it is then one run
 
   // The same seed twice is one sample, not two: such a run stands apart.
   bool takes(const Pool& run) const {
-    return identity.has_settings_of(run.identity) && !identity.first_conflict(run.identity) &&
-           !seeds.contains(run.identity.seed) && settings.at("variant") == run.settings.at("variant") &&
+    return !is_aborted && !run.is_aborted && identity.has_settings_of(run.identity) &&
+           !identity.first_conflict(run.identity) && !seeds.contains(run.identity.seed) &&
+           settings.at("variant") == run.settings.at("variant") &&
            settings.at(kStatusKey) == run.settings.at(kStatusKey);
   }
 
@@ -31,6 +33,8 @@ struct Pool {
   }
 };
 
+std::string name_of(const Path& folder) { return canonical(folder).filename().string(); }
+
 // Where the written settings are the same, what was read differs, or the run was made twice. Such pools go by
 // their folders' names, or by their paths if the names are the same too.
 std::vector<RunSettings> settings_that_tell(const std::vector<Pool>& pools) {
@@ -38,19 +42,19 @@ std::vector<RunSettings> settings_that_tell(const std::vector<Pool>& pools) {
     std::erase_if(settings, [](const auto& entry) { return entry.first.starts_with("program_hashes."); });
     return settings;
   };
-  const auto name_of = [](const Pool& pool) { return canonical(pool.folder).filename().string(); };
   std::vector<RunSettings> all, each_written;
   for (const Pool& pool : pools) each_written.push_back(written(pool.settings));
   for (const Pool& pool : pools) {
     RunSettings& settings = all.emplace_back(pool.settings);
     for (const Pool& other : pools) {
+      if (pool.is_aborted || other.is_aborted) continue;
       if (&other == &pool || each_written[&other - pools.data()] != each_written[all.size() - 1]) continue;
-      if (name_of(other) == name_of(pool)) settings[kRunKey] = pool.folder;
-      settings.emplace(kRunKey, name_of(pool));
+      if (name_of(other.folder) == name_of(pool.folder)) settings[kRunKey] = pool.folder;
+      settings.emplace(kRunKey, name_of(pool.folder));
       if (other.identity.settings != pool.identity.settings) {
-        settings["inputs"] = "the flow, size or topology file of " + name_of(pool);
+        settings["inputs"] = "the flow, size or topology file of " + name_of(pool.folder);
       } else if (const auto file = pool.identity.first_conflict(other.identity)) {
-        settings["inputs"] = fmt::format("{} as in {}", *file, name_of(pool));
+        settings["inputs"] = fmt::format("{} as in {}", *file, name_of(pool.folder));
       }
     }
   }
@@ -61,7 +65,7 @@ void check_one_completion_rule(const std::vector<RunGroup>& groups) {
   std::map<std::string, std::string> examples;  // by rule
   for (const RunGroup& group : groups) {
     const ReportedRun& run = group.runs.front();
-    if (!run.summary.at("flows").is_null())
+    if (!run.is_aborted() && !run.summary.at("flows").is_null())
       examples.emplace(run.summary["flows"].at("completion"), run.folder);
   }
   if (examples.size() < 2) return;
@@ -76,9 +80,14 @@ void label(std::vector<RunGroup>& groups, const std::vector<RunSettings>& settin
   for (size_t i = 0; i < groups.size(); ++i) {
     groups[i].label = labels[i];
     groups[i].settings = settings[i];
-    if (groups[i].runs.front().is_partial() &&
-        std::ranges::count(labels[i], kStatusKey, &LabelPart::key) == 0)
+    const ReportedRun& run = groups[i].runs.front();
+    if (run.is_aborted()) {
+      std::erase_if(groups[i].label,
+                    [](const LabelPart& part) { return part.key == kStatusKey || part.key == kRunKey; });
+      groups[i].label.push_back({kStatusKey, name_of(run.folder) + " (aborted)"});
+    } else if (run.is_partial() && std::ranges::count(labels[i], kStatusKey, &LabelPart::key) == 0) {
       groups[i].label.push_back({kStatusKey, "partial"});
+    }
   }
 }
 
@@ -87,8 +96,9 @@ void label(std::vector<RunGroup>& groups, const std::vector<RunSettings>& settin
 std::vector<RunGroup> group_runs(std::vector<ReportedRun> runs) {
   std::vector<RunGroup> groups;
   std::vector<Pool> pools;
+  std::ranges::stable_partition(runs, std::not_fn(&ReportedRun::is_aborted));
   for (ReportedRun& run : runs) {
-    const Pool own{run.identity, {run.identity.seed}, run.settings, run.folder};
+    const Pool own{run.identity, {run.identity.seed}, run.settings, run.folder, run.is_aborted()};
     const auto pool = std::ranges::find_if(pools, [&](const Pool& each) { return each.takes(own); });
     if (pool == pools.end()) {
       groups.emplace_back().runs.push_back(std::move(run));

@@ -13,7 +13,8 @@ struct RunGroup {
   std::vector<ReportedRun> runs;
 };
 
-// Throws InputError if the runs define completion differently.
+// Each aborted run is a group of its own, and these come last. Throws InputError if the runs define
+// completion differently.
 std::vector<RunGroup> group_runs(std::vector<ReportedRun> runs);
 
 }  // namespace slowlight

@@ -49,15 +49,17 @@ class SeriesSet {
       if (figures_.size() == kFiguresMax) return;
       found = figures_.try_emplace(std::string(figure)).first;
     }
-    auto& [places, lines, more_lines] = found->second;
+    auto& [places, lines, more_lines, column] = found->second;
     const auto [place, is_new] = places.try_emplace(line, places.size());
     if (place->second >= kLinesMax) return;
     if (is_new) lines.push_back({line});
     lines[place->second].points.push_back(point);
   }
 
-  void note_more_lines(const std::string& figure, size_t lines) {
-    if (lines != 0) figures_.at(figure).more_lines = lines;
+  // `column` names its values where they are saved.
+  void describe(const std::string& figure, const char* column, size_t more_lines) {
+    figures_.at(figure).column = column;
+    figures_.at(figure).more_lines = more_lines;
   }
 
   bool has_more() const { return has_more_; }
@@ -65,7 +67,8 @@ class SeriesSet {
   json figures() const {
     json all = json::array();
     for (const auto& [name, figure] : figures_) {
-      all.push_back({{"name", name}, {"count", figure.places.size() + figure.more_lines}});
+      all.push_back(
+          {{"name", name}, {"column", figure.column}, {"count", figure.places.size() + figure.more_lines}});
       for (const auto& [label, points] : figure.lines) {
         json line = {{"name", label}, {"is_thinned", points.size() > kPointsMax}};
         for (const Point& point : thinned(points)) {
@@ -88,6 +91,7 @@ class SeriesSet {
     std::map<std::string, size_t> places;  // of all its lines
     std::vector<Line> lines;
     size_t more_lines = 0;  // that were never added
+    const char* column = "value";
   };
 
   std::map<std::string, Figure, std::less<>> figures_;
@@ -151,6 +155,7 @@ void read_tcp(const Path& folder, SeriesSet& series) {
   };
   std::map<Connection, int64_t> rows;
   for_each_row([&](const Connection& connection, const TableReader&) { ++rows[connection]; });
+  if (rows.empty()) return;
   const std::vector<Connection> drawn = greatest(rows, kLinesMax);
   std::map<Connection, std::string> names;
   for (const Connection& own : drawn) {
@@ -166,7 +171,8 @@ void read_tcp(const Path& folder, SeriesSet& series) {
     series.add(kFigures[0], name->second, {row.real(0), row.real(5)});
     series.add(kFigures[1], name->second, {row.real(0), row.real(8) / 1000});
   });
-  for (const char* figure : kFigures) series.note_more_lines(figure, rows.size() - drawn.size());
+  series.describe(kFigures[0], "cwnd_bytes", rows.size() - drawn.size());
+  series.describe(kFigures[1], "rtt_us", rows.size() - drawn.size());
 }
 
 }  // namespace

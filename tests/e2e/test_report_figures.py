@@ -27,9 +27,9 @@ def during(numbers, from_ms, length_ms):
     return numbers[numbers.start_ns.between(from_ms * 1e6, (from_ms + length_ms) * 1e6)]
 
 
-def saved_numbers(page, title, folder):
+def saved_numbers(page, title, folder, name="*.csv"):
     figure(page, title).find_element(By.XPATH, "..//button[text()='Save as CSV']").click()
-    file = wait_until(lambda: [path for path in folder.glob("*.csv") if path.stat().st_size])[0]
+    file = wait_until(lambda: [path for path in folder.glob(name) if path.stat().st_size])[0]
     numbers = pandas.read_csv(file)
     file.unlink()
     return numbers
@@ -53,7 +53,7 @@ def test_each_load_has_a_panel_and_each_transport_a_colour(lab):
     with report_in_browser(runs, lab.path) as page:
         traces, layout = part_of(page, title, "data"), part_of(page, title, "layout")
         assert [note["text"] for note in layout["annotations"]] == ["traffic.load=0.15", "traffic.load=0.7"]
-        assert [(trace["xaxis"], trace["name"], trace["showlegend"]) for trace in traces] == [
+        assert [(trace["xaxis"], trace["name"].split(" (")[0], trace["showlegend"]) for trace in traces] == [
             ("x", "tcp", True), ("x", "transport", True), ("x2", "tcp", False), ("x2", "transport", False)]
         assert traces[0]["line"] == traces[2]["line"] != traces[1]["line"] == traces[3]["line"]
         numbers = saved_numbers(page, title, lab.path)

@@ -11,7 +11,7 @@ const spreadOf = (y, least, most, seeds) => ({
 });
 
 // A bar for each job and group, with a line at its ideal. A job that some seed left unfinished has no bar.
-function jobPanels(which, idealOf) {
+function jobPanels(which, suffix, idealOf) {
   const bars = data.jobs.flatMap(({name, series}, place) => series.map(one => ({...one, name, place})));
   const colours = distinct(bars.map(bar => colourOf(bar.group))).sort((a, b) => a - b),
         width = 0.8 / colours.length;
@@ -40,8 +40,8 @@ function jobPanels(which, idealOf) {
               numbers: {
                 job: own.map(bar => bar.name),
                 [which]: column('value').map(orInfinity),
-                least: column('least').map(orInfinity),
-                most: column('most').map(orInfinity),
+                ['least' + suffix]: column('least').map(orInfinity),
+                ['most' + suffix]: column('most').map(orInfinity),
                 ideal_us: own.map(bar => bar.ideal_us),
                 seeds: own.map(bar => bar.seeds)
               },
@@ -63,10 +63,10 @@ async function addJobs(parent) {
       {tickvals: names.map((_, i) => i), ticktext: names, range: [-0.6, names.length - 0.4], showgrid: false};
   const caption =
       'From a job’s start until its last flow is done. A bar is the mean of the seeds, and its line spans them.';
-  for (const [title, which, idealOf, unit] of [
-           ['Job completion time', 'completion_us', bar => bar.ideal_us, 'Completion time, µs'],
-           ['Job completion time over its ideal', 'over_ideal', () => 1, 'Times the ideal']]) {
-    const panels = jobPanels(which, idealOf);
+  for (const [title, which, suffix, idealOf, unit] of [
+           ['Job completion time', 'completion_us', '_us', bar => bar.ideal_us, 'Completion time, µs'],
+           ['Job completion time over its ideal', 'over_ideal', '', () => 1, 'Times the ideal']]) {
+    const panels = jobPanels(which, suffix, idealOf);
     const tops = tracesIn(panels).flatMap(({y, error_y}) => y.map((at, i) => at + (error_y?.array[i] ?? 0)));
     await addFigure(
         grid, title, caption, panels,
@@ -79,11 +79,19 @@ async function addJobs(parent) {
           ({name, series}) => series.map(
               one =>
                   [name, data.groups[one.group].label, count(one.seeds), count(one.unfinished),
-                   withMargin(one.completion_us, 1), one.ideal_us.toFixed(1), withMargin(one.over_ideal)])));
+                   withMargin(one.completion_us, 1), one.ideal_us?.toFixed(1) ?? '', withMargin(one.over_ideal)])));
 }
 
 // Then the groups stand side by side.
 const hasOneBin = series => new Set(series.flatMap(one => one.slowdown.map(bin => bin.bytes))).size === 1;
+
+// For the legend, whose entry stands for a line in each panel: their numbers of flows and of seeds, in turn.
+function countsOf(series, name) {
+  const lines = panelsOf(series, shown => shown.find(one => nameOf(one.group) === name)).map(panel => panel.traces);
+  const flows = lines.map(one => count(one?.slowdown.reduce((sum, bin) => sum + bin.flows, 0) ?? 0)).join(' / ');
+  const each = lines.map(one => one?.seeds ?? 0), seeds = (distinct(each).length > 1 ? each : [each[0]]).join(' / ');
+  return ` (${flows} flow${flows === '1' ? '' : 's'}${extent(each)[1] > 1 ? `, ${seeds} seeds` : ''})`;
+}
 
 // A percentile that falls on an unfinished flow is infinite, and is drawn as an arrow above all the others.
 function slowdownPanels(series, which) {
@@ -93,13 +101,10 @@ function slowdownPanels(series, which) {
   return panelsOf(series, shown => shown.map(({group, seeds, slowdown}) => {
     const values = key => slowdown.map(bin => orInfinity(bin[which][key]));
     const heights = key => values(key).map(value => Math.min(value, top));
-    const y = heights('value'), flows = slowdown.reduce((sum, bin) => sum + bin.flows, 0);
-    const counts = panelKey ?
-        '' :
-        ` (${count(flows)} flow${flows === 1 ? '' : 's'}${seeds > 1 ? `, ${seeds} seeds` : ''})`;
+    const y = heights('value');
     return {
       label: nameOf(group),
-      name: plain(nameOf(group) + counts),
+      name: plain(nameOf(group) + countsOf(series, nameOf(group))),
       x: hasOneBin(series) ? [colourOf(group)] : slowdown.map(bin => bin.bytes),
       y,
       mode: 'lines+markers',

@@ -1,7 +1,7 @@
 // What every figure and table is made with. Text goes in through textContent or plain() only.
 const data = JSON.parse(document.getElementById('data').textContent);
 const COLOURS = ['#0072b2', '#d55e00', '#009e73', '#cc79a7', '#e69f00', '#56b4e9', '#000000', '#999999'];
-const FAULTS_NAMED = 3;
+const FAULTS_NAMED = 8;
 const DASHES = ['solid', 'dash', 'dot', 'dashdot', 'longdash'];
 
 async function loadPlotly() {
@@ -35,7 +35,8 @@ const jaggedLineOf = i => ({...lineOf(i), dash: lineOf(Math.floor(i / COLOURS.le
 // One key of the groups' labels may give each of its values a panel. The rest of a label decides the colour.
 const panelKeys = data.groups[0].parts.length > 1 ? data.groups[0].parts.map(part => part.key) : [];
 let panelKey = panelKeys.find(key => key.endsWith('.load'));
-const panelOf = group => data.groups[group].parts.find(part => part.key === panelKey)?.text ?? '';
+const panelPartOf = group => data.groups[group].parts.find(part => part.key === panelKey);
+const panelOf = group => panelPartOf(group)?.text ?? '';
 const nameOf = group =>
     data.groups[group].parts.filter(part => part.key !== panelKey).map(part => part.text).join(', ') ||
     data.groups[group].label;
@@ -43,26 +44,27 @@ const colourOf = group => distinct(data.groups.map((_, other) => nameOf(other)))
 
 // Sorts things that each have a `group` into panels, and gives `tracesOf` those of one.
 function panelsOf(things, tracesOf) {
-  const number = title => parseFloat(title.split('=')[1]);
-  const titles =
-      distinct(things.map(thing => panelOf(thing.group))).sort((a, b) => number(a) - number(b) || 0);
+  const amount = group => panelPartOf(group)?.amount ?? Number.MAX_VALUE;
+  const titles = distinct(things.map(thing => thing.group).sort((a, b) => amount(a) - amount(b)).map(panelOf));
   return titles.map(title => {
     const own = things.filter(thing => panelOf(thing.group) === title);
     return {title, traces: tracesOf(own), faults: own.flatMap(thing => thing.faults ?? [])};
   });
 }
 
-// A lone panel too must say whose it is, where the page has other groups.
-const hasTitles = panels => data.groups.length > 1 && panels.some(panel => panel.title);
+// A lone panel too must say whose it is, where the page has other groups or its run has not completed.
+const hasTitles = panels => data.groups.some(group => group.parts.length) && panels.some(panel => panel.title);
 
 const tracesIn = panels => panels.flatMap(panel => panel.traces);
 
-// It covers `values`. Round ticks could miss a narrow span altogether, so there Plotly chooses them.
+// Round ticks could miss a narrow span altogether, so there Plotly chooses them.
+const logStepOf = decades => decades > 2.4 ? 1 : decades > 1.2 ? 'D2' : null;
+
+// It covers `values`.
 function logAxis(title, values, tickformat = '~s') {
   const [least, most] = extent(values).map(Math.log10);
-  const decades = most - least, margin = 0.05 * decades + 0.01;
-  const ticks = decades > 2.2 ? {dtick: 1} : decades > 1.1 ? {dtick: 'D2'} : {nticks: 7, tickformat: ',~r'};
-  return {title, type: 'log', tickformat, range: [least - margin, most + margin], ...ticks};
+  const margin = 0.05 * (most - least) + 0.01, dtick = logStepOf(most - least + 2 * margin);
+  return {title, type: 'log', tickformat, range: [least - margin, most + margin], nticks: 7, dtick};
 }
 
 // From zero. Plotly finds no range by itself for panels that share an axis. Faults' names get room at the
@@ -110,55 +112,73 @@ function csvCell(value) {
   return /[",\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
 }
 
-// A row for each point. A trace's `numbers` are its columns, by name.
-function csvOf(panels) {
+// Whether a trace's point, as it is drawn, lies within the axes. A bar does while some of it shows.
+function isInView(plot, trace, i) {
+  const placeOn = (id, value) => {
+    const axis = plot._fullLayout[id.replace(/^./, '$&axis')], [from, to] = axis.range.map(end => axis.r2l(end));
+    return (axis.d2l(value) - from) / (to - from);
+  };
+  const across = placeOn(trace.xaxis, trace.x[i]), up = placeOn(trace.yaxis, trace.y[i]);
+  if (across < 0 || across > 1) return false;
+  if (trace.type === 'bar') return plot.layout.barmode === 'stack' || !(up < 0);
+  return !(up < 0 || up > 1);
+}
+
+// A row for each point that is shown. A trace's `numbers` are its columns, by name.
+function csvOf(plot, panels) {
   const names = distinct(tracesIn(panels).flatMap(trace => Object.keys(trace.numbers ?? {})));
   const rows = [['panel', 'series', ...names]];
-  for (const {title, traces} of panels) {
-    for (const {label, numbers} of traces.filter(trace => trace.numbers))
-      Object.values(numbers)[0].forEach(
-          (_, i) => rows.push([title, label, ...names.map(name => numbers[name]?.[i])]));
-  }
+  panels.flatMap(({title, traces}) => traces.map(trace => ({title, ...trace}))).forEach(({title, label, numbers}, index) => {
+    const drawn = plot.data[index];
+    if (!numbers || drawn.visible === 'legendonly') return;
+    drawn.x.forEach((_, i) => {
+      if (isInView(plot, drawn, i)) rows.push([title, label, ...names.map(name => numbers[name]?.[i])]);
+    });
+  });
   return rows.map(row => row.slice(hasTitles(panels) ? 0 : 1).map(csvCell).join(',') + '\n').join('');
 }
 
-// A band for each, clipped to the axis. One that lasts throughout would only tint the whole figure.
-function markFaults(layout, faults, id) {
-  const [first, last] = layout['xaxis' + id].range;
-  const shown =
-      [
-        ...new Map(faults.map(fault => [fault.text, fault])).values()
-      ].map(({text, from_ns, until_ns}) => ({text, from: from_ns / 1e6, until: (until_ns ?? Infinity) / 1e6}))
-          .filter(({from, until}) => from < last && until > first);
+// A band and a name for each that is in view. One that lasts throughout would only tint the whole figure.
+function markFaults(marks, faults, id, [first, last]) {
+  const shown = [...new Map(faults.map(fault => [fault.text, fault])).values()]
+      .map(({text, from_ns, until_ns}) => ({text, from: from_ns / 1e6, until: (until_ns ?? Infinity) / 1e6}))
+      .filter(({from, until}) => from < last && until > first);
   shown.forEach(({text, from, until}, i) => {
-    const at = {xref: 'x' + id, yref: `y${id} domain`},
-          [x0, x1] = [Math.max(from, first), Math.min(until, last)];
+    const at = {xref: 'x' + id, yref: `y${id} domain`}, [x0, x1] = [Math.max(from, first), Math.min(until, last)];
     if (x0 > first || x1 < last)
-      layout.shapes.push({
-        ...at,
-        type: 'rect',
-        x0,
-        x1,
-        y0: 0,
-        y1: 1,
-        layer: 'below',
-        fillcolor: '#b3261e1c',
-        line: {width: 0}
-      });
-    const isLate = x0 > (first + last) / 2;
-    if (i < FAULTS_NAMED) {
-      layout.annotations.push({
-        ...at,
-        x: isLate ? x1 : x0,
-        xanchor: isLate ? 'right' : 'left',
-        y: 1,
-        yanchor: 'top',
-        yshift: -14 * i,
-        text: plain(text),
-        showarrow: false,
-        font: {size: 11, color: '#b3261e'}
-      });
+      marks.shapes.push({...at, type: 'rect', x0, x1, y0: 0, y1: 1, layer: 'below', fillcolor: '#b3261e1c', line: {width: 0}});
+    if (i >= FAULTS_NAMED) return;
+    const isLate = x0 > (first + last) / 2, more = i === FAULTS_NAMED - 1 ? shown.length - FAULTS_NAMED : 0;
+    marks.annotations.push({
+      ...at, x: isLate ? x1 : x0, xanchor: isLate ? 'right' : 'left', y: 1, yanchor: 'top', yshift: -14 * i,
+      text: plain(text) + (more ? `, and ${more} more: zoom in` : ''), showarrow: false, font: {size: 11, color: '#b3261e'},
+    });
+  });
+}
+
+// The panels' titles and faults, while the x axis shows `range`.
+function marksOf(panels, range, notes) {
+  const marks = {shapes: [], annotations: [...notes]};
+  panels.forEach(({title, faults}, i) => {
+    const id = idOf(i), above = {xref: `x${id} domain`, yref: `y${id} domain`, x: 0.5, y: 1, yanchor: 'bottom'};
+    if (hasTitles(panels)) marks.annotations.push({...above, text: plain(title), showarrow: false});
+    if (faults?.length) markFaults(marks, faults, id, range);
+  });
+  return marks;
+}
+
+// Fits the ticks of logarithmic axes, and the faults' marks, to what a zoom has left in view.
+function followZoom(plot, panels, notes) {
+  plot.on('plotly_relayout', changes => {
+    if (!Object.keys(changes).some(key => key.includes('range'))) return;
+    const update = marksOf(panels, plot._fullLayout.xaxis.range, notes);
+    for (const name of panels.flatMap((_, i) => ['xaxis' + idOf(i), 'yaxis' + idOf(i)])) {
+      const {type, range} = plot._fullLayout[name];
+      if (type !== 'log') continue;
+      const dtick = logStepOf(range[1] - range[0]);
+      Object.assign(update, {[name + '.dtick']: dtick, [name + '.tickmode']: dtick ? 'linear' : 'auto'});
     }
+    Plotly.relayout(plot, update);
   });
 }
 
@@ -177,8 +197,8 @@ function layoutOf(panels, columns, legendRows, xaxis, yaxis) {
   const width = (1 + sideGap) / columns - sideGap;
   const margin = {t: hasTitles(panels) ? 70 : 45, r: 20, l: 70, b: 62 + 21 * legendRows};
   const legend = {orientation: 'h', x: 0.5, xanchor: 'center', y: -54 / height, yanchor: 'top'};
-  const layout = {height: height + margin.t + margin.b, margin, legend, shapes: [], annotations: []};
-  panels.forEach(({title, faults}, i) => {
+  const layout = {height: height + margin.t + margin.b, margin, legend};
+  panels.forEach((_, i) => {
     const id = idOf(i), left = i % columns * (width + sideGap);
     const top = 1 - Math.floor(i / columns) * (panelHeight + gap) / height;
     const across = [left, Math.min(left + width, 1)], up = [Math.max(top - panelHeight / height, 0), top];
@@ -186,25 +206,22 @@ function layoutOf(panels, columns, legendRows, xaxis, yaxis) {
     layout['xaxis' + id] = styledAxis({...xaxis, domain: across, anchor: 'y' + id, matches: i ? 'x' : null});
     layout['yaxis' + id] =
         styledAxis({...yaxis, ...inner, domain: up, anchor: 'x' + id, matches: i ? 'y' : null});
-    const above = {xref: `x${id} domain`, yref: `y${id} domain`, x: 0.5, y: 1, yanchor: 'bottom'};
-    if (hasTitles(panels)) layout.annotations.push({...above, text: plain(title), showarrow: false});
-    if (faults?.length) markFaults(layout, faults, id);
   });
   return layout;
 }
 
 function addSaveButtons(parent, title, plot, panels) {
-  const filename = title.toLowerCase().replace(/[^a-z0-9]+/g, '-');
+  const filename = title.toLowerCase().replaceAll('µ', 'u').replace(/[^a-z0-9]+/g, '-');
   add(parent, 'button', 'Save as SVG').onclick = () => Plotly.downloadImage(
       plot, {format: 'svg', filename, width: plot.clientWidth, height: plot.layout.height});
   add(parent, 'button', 'Save as CSV').onclick = () => {
-    const href = URL.createObjectURL(new Blob([csvOf(panels)], {type: 'text/csv'}));
+    const href = URL.createObjectURL(new Blob([csvOf(plot, panels)], {type: 'text/csv'}));
     Object.assign(document.createElement('a'), {download: filename + '.csv', href}).click();
   };
 }
 
 // Each panel has a `title`, `traces` that have a `label`, and perhaps `faults`. A label is in the legend once.
-function addFigure(parent, title, caption, panels, {xaxis, yaxis, ...more}) {
+async function addFigure(parent, title, caption, panels, {xaxis, yaxis, notes = [], ...more}) {
   const columns = panels.length === 4 ? 2 : Math.min(panels.length, 3);
   const figure = add(parent, 'figure', '', {className: columns > 1 ? 'wide' : ''});
   const plot = add(figure, 'div');
@@ -221,8 +238,9 @@ function addFigure(parent, title, caption, panels, {xaxis, yaxis, ...more}) {
     title: {text: plain(title), font: {size: 15}, y: 1, yanchor: 'top', pad: {t: 14}},
     font: {family: 'Helvetica, Arial, sans-serif', size: 13, color: '#1c2430'},
     colorway: COLOURS, hovermode: 'closest', showlegend: true,
-    ...layoutOf(panels, columns, legendRows, xaxis, yaxis), ...more,
+    ...layoutOf(panels, columns, legendRows, xaxis, yaxis), ...marksOf(panels, xaxis.range, notes), ...more,
   };
   layout.legend.traceorder = 'normal';
-  return Plotly.newPlot(plot, traces, layout, {responsive: true, displayModeBar: false});
+  await Plotly.newPlot(plot, traces, layout, {responsive: true, displayModeBar: false});
+  followZoom(plot, panels, notes);
 }

@@ -35,14 +35,14 @@ function addRuns() {
       const flows = summary.flows?.partial ? `, and the flows that started up to ${rounded(summary.flows.partial_to_ns / 1e6)} ms` : '';
       add(main, 'p', `Partial: ${folder} has not ended. Its figures show the first ${rounded(summary.virtual_ns / 1e6)} ms${flows}.`);
     }
-    if (summary.flows && summary.status === 'aborted') add(main, 'p', `${folder} is ${summary.status}, so its flows are in no figure.`);
+    if (summary.status === 'aborted')
+      add(main, 'p', `${folder} is aborted, so it is in no figure of flows’ or jobs’ times. The other figures mark it.`);
     [...summary.warnings, ...series_warnings].forEach(warning => add(main, 'p', `Warning for ${folder}: ${warning}`));
   }
 }
 
 async function addTimeSection(parent) {
-  const firsts = data.groups.map((_, group) => runs.find(run => run.group === group && run.summary.status === 'complete') ??
-                                               runs.find(run => run.group === group)).filter(hasTimeFigures);
+  const firsts = data.groups.map((_, group) => runs.find(run => run.group === group)).filter(hasTimeFigures);
   if (!firsts.length) return;
   add(parent, 'h2', 'Over time');
   const shown = firsts.slice(0, GROUPS_OVER_TIME);
@@ -68,17 +68,17 @@ async function addComparisons(parent) {
   if (!isAboutTime) await addTimeSection(parent);
 }
 
-function addPlaces(grid, title, places) {
+function addPlaces(grid, title, {group}, places) {
   if (places.length === 0) return null;
   const traces = distinct(places.flatMap(place => Object.keys(place.counts))).map(label => {
     const place = places.map(({name}) => name), y = places.map(({counts}) => counts[label] ?? 0);
     return {type: 'bar', label, x: place.map(plain), y, numbers: {place, packets: y}};
   });
-  return addFigure(grid, title, 'The places with the most.', [{traces}],
+  return addFigure(grid, title, 'The places with the most.', [{title: data.groups[group].label, traces}],
                    {barmode: 'stack', xaxis: {type: 'category'}, yaxis: {title: 'Packets'}, legend: {}});
 }
 
-function addDilation(grid, {epochs, summary}) {
+function addDilation(grid, {group, epochs, summary}) {
   const trace = (label, rows, key, style) => {
     const x = rows.map(row => row.epoch), y = rows.map(row => row[key]);
     const text = rows.map(row => `until ${rounded(row.end_ns / 1e6)} ms; slowest partition ${row.slowest_partition}`);
@@ -89,9 +89,9 @@ function addDilation(grid, {epochs, summary}) {
                      {type: 'bar', textposition: 'none'}));
   if (epochs.some(row => row.target)) traces.push(trace('target', epochs, 'target', {mode: 'lines', line: {shape: 'hvh'}}));
   if (traces.length === 0) return null;
-  const annotations = summary.recovered_in_epochs.map(x => ({x, y: 1, yref: 'paper', text: 'recovery', ax: 0, ay: -14}));
-  return addFigure(grid, 'Dilation by epoch', 'Wall time over virtual time.', [{traces}], {
-    barmode: 'overlay', annotations, xaxis: {title: 'Epoch', dtick: Math.ceil(epochs.length / 10)}, yaxis: {title: 'Dilation'},
+  const notes = summary.recovered_in_epochs.map(x => ({x, y: 1, yref: 'paper', text: 'recovery', ax: 0, ay: -14}));
+  return addFigure(grid, 'Dilation by epoch', 'Wall time over virtual time.', [{title: data.groups[group].label, traces}], {
+    barmode: 'overlay', notes, xaxis: {title: 'Epoch', dtick: Math.ceil(epochs.length / 10)}, yaxis: {title: 'Dilation'},
   });
 }
 
@@ -99,8 +99,8 @@ async function addRun(section, index) {
   const run = runs[index];
   if (runs.length > 1) await addOverTime(section, [run]);
   const grid = addGrid(section);
-  await addPlaces(grid, 'Where packets were dropped', run.drops);
-  await addPlaces(grid, 'Where packets were marked or trimmed', run.marks);
+  await addPlaces(grid, 'Where packets were dropped', run, run.drops);
+  await addPlaces(grid, 'Where packets were marked or trimmed', run, run.marks);
   await addDilation(grid, run);
   if (run.drops.length === 0) add(section, 'p', 'No packet was dropped.');
   if (run.queues.length === 0) add(section, 'p', 'No port was measured: the experiment\'s "measure" section adds queues and marks.');

@@ -1,6 +1,10 @@
 // The figures over virtual time. Each function takes some runs, which have their `group`: one, or one of
 // each.
 
+// The only group has no name that would fit one of its runs.
+const nameOfRun = ({group, folder}) =>
+    data.groups[group].parts.length ? nameOf(group) : folder.split('/').filter(Boolean).at(-1);
+
 // A value that stands for a stretch of time is drawn at its middle, and saved with its start.
 function steadyTrace(label, colour, {first_ns, step_ns}, column, y) {
   const start_ns = y.map((_, i) => first_ns + i * step_ns);
@@ -56,15 +60,15 @@ async function addGoodput(grid, runs) {
   const totals = panelsOf(
       runs,
       shown => shown.map(
-          ({group, goodput}) => steadyTrace(nameOf(group), colourOf(group), goodput, 'gbps', goodput.total)));
+          run => steadyTrace(nameOfRun(run), colourOf(run.group), run.goodput, 'gbps', run.goodput.total)));
   await addTimeFigure(
       grid, 'Total goodput', `${each} Of all the measured receivers together.`, totals, yaxis);
 }
 
-// Each of `lines` has a `label`, a `colour`, a `group`, `faults` and a port's `curves`.
-async function addPortFigures(grid, lines, [queues, distribution]) {
-  const panels = (key, traceOf) =>
-      panelsOf(lines.filter(line => line.curves[key]), shown => shown.map(traceOf));
+// Each of `lines` has a `label`, a `colour`, a `group`, `faults` and a port's `curves`. Those of one run get its `title`.
+async function addPortFigures(grid, lines, [queues, distribution], title) {
+  const panels = (key, traceOf) => panelsOf(lines.filter(line => line.curves[key]), shown => shown.map(traceOf))
+                                       .map(panel => ({...panel, title: title ?? panel.title}));
   const step = stepOf(lines.map(line => line.curves));
   const peaks = panels(
       'bytes',
@@ -111,7 +115,7 @@ function addPortsOfRun(grid, {group, faults, queues, all_ports}) {
   const lines = queues.map((curves, colour) => ({label: curves.name, colour, group, faults, curves}));
   if (!queues[0].gaps_are_empty)
     lines.unshift({label: 'the deepest at each moment', colour: 7, group, faults, curves: all_ports});
-  return addPortFigures(grid, lines, ['Queues over time', 'Distribution of the queues']);
+  return addPortFigures(grid, lines, ['Queues over time', 'Distribution of the queues'], data.groups[group].label);
 }
 
 // Runs are overlaid at one port, of those that are drawn for all of them, or else at all their ports
@@ -147,7 +151,7 @@ async function addSeries(grid, runs) {
       y: values,
       mode: ns.length < 50 ? 'lines+markers' : 'lines',
       line: jaggedLineOf(colour),
-      numbers: {time_ns: ns, value: values},
+      numbers: {time_ns: ns, [most.column]: values},
     });
     const panels = most.count === 1 && having.length > 1 ?
         panelsOf(
