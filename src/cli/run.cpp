@@ -11,13 +11,13 @@ namespace slowlight {
 namespace {
 
 // What the failed host's programs last said is usually the cause.
-void print_last_errors(const Path& crash) {
+void print_last_errors(const Path& crash, std::string_view reason) {
+  const Path host = crash / reason.substr(0, reason.find_first_not_of("h0123456789"));
   constexpr size_t kShownBytesMax = 600;
   std::set<Path> files;
   walk_tree(crash, [&](const Path& file, fs::file_type) { files.insert(file); });
   for (const Path& file : files) {
-    if (file.stem() != "stderr" || file.parent_path().parent_path() != crash || !is_regular_file(file))
-      continue;
+    if (file.stem() != "stderr" || file.parent_path() != host || !is_regular_file(file)) continue;
     const Bytes all = read_file(file);
     ByteView tail = ByteView(all).substr(all.size() - std::min(all.size(), kShownBytesMax));
     if (tail.size() < all.size()) tail.remove_prefix(tail.substr(0, tail.size() - 1).find('\n') + 1);
@@ -39,7 +39,7 @@ int run_job(const ClusterOptions& options, Job job) {
   if (outcome.status != Status::kFailed) {
     std::fprintf(stderr, "What was committed is kept. To go on: slowlight resume %s\n", output.c_str());
   } else if (exists(output / "crash/report.txt")) {
-    print_last_errors(output / "crash");
+    print_last_errors(output / "crash", outcome.reason);
     std::fprintf(stderr, "That host's output and the details are in %s\n", (output / "crash").c_str());
   }
   return kExitFailed;

@@ -97,12 +97,12 @@ def test_waiting_for_the_other_side_has_a_limit(lab):
     assert "no coordinator answered" in done.stderr
 
 
-def test_a_guest_failure_keeps_its_uncommitted_output(lab):
+def test_a_guest_failure_keeps_all_its_output(lab):
     script = "echo early; sleep 1; echo late; echo the cause >&2; exit 3"
     settings = experiment(program(5, "/bin/sh", "-c", script), dilation=1)
     output = lab.run(settings, "--local", 2, *BRISK, status=1)
     assert "h5" in output.summary["reason"] and output.summary["recoveries"] == 0
-    assert output.text(5) == "early\n"
+    assert output.text(5) == "early\nlate\n"
     assert "h5/stderr ends with:\n  the cause\n" in output.process.stderr
     assert (output.path / "crash" / "h5" / "stdout").read_text() == "early\nlate\n"
     assert "uncommitted" in (output.path / "crash" / "report.txt").read_text()

@@ -134,7 +134,7 @@ void Committer::advance() {
              failure->reason, to_ns(failure->time))});
   }
   if (first_ < history_.epochs.size()) return compare(epoch);
-  if (failure) return record_crash(epoch);
+  if (failure) return on_failure(epoch);
   prepare(epoch);
 }
 
@@ -164,6 +164,11 @@ void Committer::compare(const std::shared_ptr<Epoch>& epoch) {
   in_background(pacing::Holdup::kResults, std::move(work), [this, epoch, difference, proves_all] {
     if (*difference && history_.is_of_another_model)
       return listener_.end({Outcome::Status::kRefused, fmt::format("in epoch {}, {}", first_, **difference)});
+    if (*difference && failed_) {
+      services_.notify(fmt::format("a program is not deterministic, so the results end at {} ns: {}",
+                                   to_ns(history_.end()), **difference));
+      return record_crash(failed_);
+    }
     if (*difference) {
       return listener_.end(
           {Outcome::Status::kFailed,
@@ -180,6 +185,16 @@ void Committer::compare(const std::shared_ptr<Epoch>& epoch) {
     if (epoch->report->checkpoint) checkpoints_.push_back(*epoch->report->checkpoint);
     settle(true);
   });
+}
+
+// A failure that comes at another time in each attempt must not send the run back for ever.
+void Committer::on_failure(const std::shared_ptr<Epoch>& epoch) {
+  const VirtualTime before = std::chrono::floor<std::chrono::nanoseconds>(epoch->report->end - Duration{1});
+  const bool has_gone_back = before_failure_ && history_.end() <= *before_failure_;
+  if (before <= history_.end() || has_gone_back) return record_crash(epoch);
+  before_failure_ = before;
+  failed_ = epoch;
+  listener_.go_back(*epoch->report->failure);
 }
 
 void Committer::record_crash(const std::shared_ptr<Epoch>& epoch) {
@@ -232,6 +247,7 @@ void Committer::on_kept(PartitionId partition, EpochNumber number) {
 void Committer::commit(const std::shared_ptr<Epoch>& epoch) {
   history_.epochs.push_back(epoch->manifest);
   checkpoints_.clear();
+  failed_.reset();
   jobs_.push_back(pacing::Holdup::kOutputDisk);
   const auto store = [this, epoch, run = history_.run.id] {
     commit_epoch(ledger_, epoch->manifest, epoch->segments);

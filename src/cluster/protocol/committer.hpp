@@ -12,6 +12,10 @@
 // An epoch that is replayed is compared with what was committed instead. Nothing new is committed until every
 // replayed epoch has matched, so a result is never spliced from two runs that differ. Unproven epochs are
 // replaced by their replay, all at once, when the last has matched.
+//
+// An epoch in which a program fails is never committed, since each other host has run beyond the failure as
+// far as its placement let it. The run goes back, commits all up to the failure's nanosecond, and fails
+// again.
 #pragma once
 
 #include <deque>
@@ -40,6 +44,8 @@ class Committer {
     virtual void on_proven() = 0;
     // The host has crashed, perhaps by a neighbour's fault. Abandons the incarnation, to try it alone.
     virtual void isolate(HostId host) = 0;
+    // Abandons the incarnation, so that another commits what came before the failure: see latest_end().
+    virtual void go_back(const supervisor::HostFailure& failure) = 0;
     virtual void end(Outcome outcome) = 0;
   };
 
@@ -65,6 +71,11 @@ class Committer {
 
   // The epochs from `first` on will be run by `partitions` workers, of which `keepers` hold the manifests.
   void start(Incarnation incarnation, EpochNumber first, uint32_t partitions, std::set<PartitionId> keepers);
+
+  // Of a new epoch that begins at `start`.
+  VirtualTime latest_end(VirtualTime start) const {
+    return before_failure_ && start < *before_failure_ ? *before_failure_ : kNever;
+  }
 
   // The next epoch has been ordered.
   void expect();
@@ -96,6 +107,7 @@ class Committer {
   void advance();
   std::optional<std::string> difference_from(const Manifest& manifest, bool is_unproven, const Epoch& epoch);
   void compare(const std::shared_ptr<Epoch>& epoch);
+  void on_failure(const std::shared_ptr<Epoch>& epoch);
   void record_crash(const std::shared_ptr<Epoch>& epoch);
   void prepare(const std::shared_ptr<Epoch>& epoch);
   void commit(const std::shared_ptr<Epoch>& epoch);
@@ -137,6 +149,10 @@ class Committer {
   EpochNumber first_ = 0;  // the number of epochs_.front()
   std::deque<std::shared_ptr<Epoch>> epochs_;
   bool has_isolated_ = false;  // some host, to see whether its crash is its own
+
+  // Once the run has gone back: how far it is to commit, and the epoch that failed, until the next commit.
+  std::optional<VirtualTime> before_failure_;
+  std::shared_ptr<Epoch> failed_;
 };
 
 }  // namespace slowlight

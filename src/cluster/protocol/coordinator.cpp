@@ -137,6 +137,7 @@ void Coordinator::order_epoch() {
     const Manifest& manifest = history().epochs[run.epoch];
     run.order.latest_end = manifest.end + (manifest.ending ? 1ms : 0ms);
   } else {
+    run.order.latest_end = committer_.latest_end(reached_);
     run.order.wall_budget_s = to_seconds(budget_);
     run.order.dilation = dilation_.target();
     if (!first_full_ && budget_ >= settings_.policy.epoch) first_full_ = run.epoch;

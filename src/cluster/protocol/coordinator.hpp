@@ -140,6 +140,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void on_published() override { go_on(); }
   void on_proven() override { refiller_.start(incarnation_, workers_); }
   void isolate(HostId host) override;
+  void go_back(const supervisor::HostFailure& failure) override;
   void send_to(PartitionId partition, Message message) override;
   void release_if_quiet();
   bool is_replay(EpochNumber epoch) const { return epoch < replay_until_; }

@@ -134,6 +134,12 @@ void Coordinator::isolate(HostId host) {
   call_roll();
 }
 
+void Coordinator::go_back(const supervisor::HostFailure& failure) {
+  services_.notify(fmt::format("at {}, {}. Going back to keep all that came before",
+                               show_instant(failure.time), failure.reason));
+  call_roll();
+}
+
 void Coordinator::start_if_gathered() {
   if (!has_run_ && !settings_.may_start()) return;
   if (!workers_.all_answered() || (!keepers_.all_answered() && waited_ < kPatience)) return;

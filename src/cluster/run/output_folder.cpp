@@ -239,9 +239,15 @@ void OutputFolder::record_crash(const supervisor::HostFailure& failure, const Se
   const Path crash = path_ / "crash";
   const std::string host = fmt::format("h{}", failure.host);
   fs::create_directories(crash);
-  if (fs::exists(path_ / "hosts" / host)) copy_tree(path_ / "hosts" / host, crash / host);
+  // After the SIGTERM that ends a run, the others have run to their ends on any placement.
+  const bool is_at_end = epoch.measurements.contains(Segment::kFailedAtEnd);
   std::vector<FileOp> ops = epoch.file_ops;
-  std::erase_if(ops, [&](const FileOp& op) { return op.host != failure.host; });
+  std::erase_if(ops, [&](const FileOp& op) { return !is_at_end && op.host != failure.host; });
+  std::set<std::string> kept = {host};
+  for (const FileOp& op : ops) kept.insert(fmt::format("h{}", op.host));
+  for (const std::string& name : kept) {
+    if (fs::exists(path_ / "hosts" / name)) copy_tree(path_ / "hosts" / name, crash / name);
+  }
   apply_file_ops(crash, ops);
   replace_file(crash / "segment", pack_segment(epoch));  // these two are for `replay`
   replace_file(crash / "pins", encode(pins));
@@ -251,6 +257,7 @@ void OutputFolder::record_crash(const supervisor::HostFailure& failure, const Se
       "failure. "
       "What follows committed_ns is uncommitted, and is in none of the results.\n",
       failure.reason, host, to_ns(failure.time), to_ns(epoch.start), host);
+  if (kept.size() > 1) report += "The other folders are of the hosts that wrote at the end of the run.\n";
   writer_->add_failed_epoch(epoch, failure.time);
   if (const std::string remarks = writer_->remarks(); !remarks.empty()) report += '\n' + remarks;
   if (!failure.backtrace.empty()) report += "\nbacktrace:\n" + failure.backtrace;
