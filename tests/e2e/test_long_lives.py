@@ -20,7 +20,7 @@ def test_a_signal_to_another_user_is_refused(lab):
 
 
 @pytest.mark.parametrize("guest, case, listed", [
-    (GUEST, "splice_more", "SPLICE_F_MORE"), (TEST_GUESTS / "neighbours", "cover_runtime", "fixed address")])
+    (GUEST, "splice_more", "MSG_MORE"), (TEST_GUESTS / "neighbours", "cover_runtime", "fixed address")])
 def test_what_is_not_obeyed_is_listed(lab, guest, case, listed):
     assert listed in str(lab.run(experiment(program(0, guest, case))).summary["unsupported_calls"])
 

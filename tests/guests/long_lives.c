@@ -56,10 +56,9 @@ static void failed_splice(void) {
 }
 
 static void splice_more(void) {
-  int sockets[2], ends[2];
-  SHOW(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) + pipe(ends));
-  SHOW(write(ends[1], "abc", 3));
-  SHOW(splice(ends[0], NULL, sockets[0], NULL, 3, SPLICE_F_MORE));
+  int ends[2];
+  SHOW(pipe(ends) + write(ends[1], "abc", 3));
+  SHOW(splice(ends[0], NULL, socket(AF_INET, SOCK_DGRAM, 0), NULL, 3, SPLICE_F_MORE));
 }
 
 static volatile int frames;

@@ -78,6 +78,13 @@ long Descriptors::close(int fd) {
   return 0;
 }
 
+long Descriptors::close_and_linger(int fd) {
+  const FileRef file(find(fd));
+  if (const long error = close(fd)) return error;
+  file.linger_if_last();
+  return 0;
+}
+
 void Descriptors::set_close_on_exec(int fd, bool close) {
   slots_[fd] = (slots_[fd] & ~kCloseOnExec) | (close ? kCloseOnExec : 0);
 }
@@ -93,7 +100,7 @@ void Descriptors::copy_from(const Descriptors& parent) {
 
 void Descriptors::close_for_exec() {
   for (int fd = 0; fd < static_cast<int>(capacity_); ++fd) {
-    if (closes_on_exec(fd)) close(fd);
+    if (closes_on_exec(fd)) close_and_linger(fd);
   }
 }
 

@@ -22,6 +22,7 @@ class Descriptors {
   long install(File* file, bool close_on_exec, uint32_t lowest = 0);
   long install_at(File* file, bool close_on_exec, uint32_t fd);
   long close(int fd);
+  long close_and_linger(int fd);  // may wait
 
   // For a call that waits before it has a file: keeps the lowest free number from other threads. Returns
   // that, or -EMFILE. The call ends with one of the other two.
@@ -36,7 +37,7 @@ class Descriptors {
   void set_close_on_exec(int fd, bool close);
 
   void copy_from(const Descriptors& parent);
-  void close_for_exec();
+  void close_for_exec();  // may wait
   void close_all();
 
   uint32_t capacity() const { return capacity_; }  // above every open descriptor

@@ -65,6 +65,9 @@ class File {
   virtual long write_at(Buffers&, uint64_t /*offset*/) { return -ESPIPE; }
   virtual long seek(int64_t /*offset*/, int /*whence*/) { return -ESPIPE; }
 
+  // For splice and sendfile: as with MSG_MORE, if the file knows that.
+  virtual long write_before_more(Buffers& buffers) { return write(buffers); }
+
   // For splice, on a pipe. The first reads without consuming; the second gives the bytes that fit, once a
   // page does.
   virtual long peek(Buffers&) { return -EINVAL; }
@@ -89,7 +92,7 @@ class File {
   // The calling process is closing one of its descriptors for this file.
   virtual void on_descriptor_closed() {}
 
-  // The close call has taken away the last descriptor, and may wait.
+  // A call other than exit has taken away the last descriptor, and may wait.
   virtual void linger() {}
 
   // Whether this POLLOUT is worth a signal. Asked once for each.
@@ -175,6 +178,10 @@ class FileRef {
   File* operator->() const { return file_; }
   File& operator*() const { return *file_; }
   explicit operator bool() const { return file_ != nullptr; }
+
+  void linger_if_last() const {
+    if (file_ != nullptr && file_->has_one_holder()) file_->linger();
+  }
 
  private:
   File* file_ = nullptr;

@@ -29,9 +29,16 @@ struct End {
   int64_t start() const { return pointer != nullptr ? offset : file->seek(0, SEEK_CUR); }
   bool write_offset(long done) const { return pointer == nullptr || write_guest(pointer, offset + done); }
 
+  long write(GuestVector chunk, long done, bool is_last) const {
+    if (!file->is_socket() || (is_last && !awaits_more)) return write_file(*file, {&chunk, 1}, after(done));
+    Buffers buffers({&chunk, 1});
+    return file->write_before_more(buffers);
+  }
+
   FileRef file;
   GuestPtr<int64_t> pointer;
   int64_t offset = kOwnPosition;
+  bool awaits_more = false;  // after this call
 };
 
 long check(End& from, End& to, size_t size) {
@@ -43,7 +50,8 @@ long check(End& from, End& to, size_t size) {
 // Reads at an offset, so that whatever `to` does not take is not lost. Returns the bytes moved.
 long copy_range(const End& from, const End& to, size_t size) {
   const int64_t start = from.start();
-  if (start < 0 || node_of(from.file.get())->type == NodeType::kFolder) return -EINVAL;
+  const Node& source = *node_of(from.file.get());
+  if (start < 0 || source.type == NodeType::kFolder) return -EINVAL;
   void* chunk = arena().allocate(kChunkBytes);
   size = std::min(size, kTransferBytesMax);
   long done = 0;
@@ -52,7 +60,8 @@ long copy_range(const End& from, const End& to, size_t size) {
     GuestVector vector{GuestPtr(chunk), std::min(size - done, kChunkBytes)};
     if ((result = read_file(*from.file, {&vector, 1}, start + done)) <= 0) break;
     vector.bytes = result;
-    if ((result = write_file(*to.file, {&vector, 1}, to.after(done))) <= 0) break;
+    const size_t end = done + result;
+    if ((result = to.write(vector, done, end == size || start + end >= source.size)) <= 0) break;
     done += result;
     if (static_cast<size_t>(result) < vector.bytes) break;
   }
@@ -70,7 +79,7 @@ long splice_chunk(File& from, const End& to, GuestVector chunk) {
   long bytes = peeks ? from.peek(buffers) : from.read(buffers);
   if (bytes <= 0) return bytes;
   chunk.bytes = bytes;
-  if ((bytes = write_file(*to.file, {&chunk, 1}, to.offset)) <= 0 || !peeks) return bytes;
+  if ((bytes = to.write(chunk, 0, true)) <= 0 || !peeks) return bytes;
   chunk.bytes = bytes;
   return read_file(from, {&chunk, 1}, kOwnPosition);
 }
@@ -108,8 +117,7 @@ long sys_splice(int from_fd, GuestPtr<int64_t> from_pointer, int to_fd, GuestPtr
   if (const long error = check(from, to, size)) return error;
   const int pipes = (from.file->kind == FileKind::kPipe) + (to.file->kind == FileKind::kPipe);
   if (pipes == 0 || appends(*to.file) || (pipes == 2 && is_same_file(*from.file, *to.file))) return -EINVAL;
-  if ((flags & SPLICE_F_MORE) && to.file->is_socket())
-    note_unsupported("splice SPLICE_F_MORE (holds nothing back)");
+  to.awaits_more = flags & SPLICE_F_MORE;
   const bool is_nonblocking = pipes == 2 && (from.file->nonblocking() || to.file->nonblocking());
   return splice(from, to, size, !(flags & SPLICE_F_NONBLOCK) && !is_nonblocking);
 }

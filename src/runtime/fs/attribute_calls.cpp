@@ -37,7 +37,8 @@ long resize(Node& node, int64_t size) {
 }
 
 long sys_truncate(GuestString path, int64_t size) {
-  return change_node(AT_FDCWD, path, 0, [&](Node& node) { return resize(node, size); });
+  return change_node(AT_FDCWD, path, 0,
+                     [&](Node& node) { return node.runners != 0 ? -ETXTBSY : resize(node, size); });
 }
 
 long sys_ftruncate(int fd, int64_t size) {

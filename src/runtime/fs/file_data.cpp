@@ -81,6 +81,12 @@ bool FileData::claim_all(uint64_t offset, uint64_t end) {
   return true;
 }
 
+uint64_t FileData::charged_bytes() const {
+  uint64_t bytes = 0;
+  for (const Extent& extent : extents_) bytes += extent.charged;
+  return bytes;
+}
+
 void FileData::clear_from(uint64_t offset) {
   for (size_t extent = extent_at(offset); extent < extents_.size(); ++extent) {
     auto& [memory, checksums, charged] = extents_[extent];

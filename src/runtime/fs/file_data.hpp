@@ -28,6 +28,8 @@ class FileData {
   std::span<char> claim(uint64_t offset, uint64_t bytes);
   bool claim_all(uint64_t offset, uint64_t end);
 
+  uint64_t charged_bytes() const;  // toward kWrittenBytesMax
+
   // Makes all from `offset` read as zeros, and gives the memory of whole extents back to the machine.
   void clear_from(uint64_t offset);
 

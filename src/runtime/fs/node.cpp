@@ -32,6 +32,16 @@ auto with_path_buffer(const Node& node, std::string_view name, const auto& use) 
   return use(std::span(static_cast<char*>(__builtin_alloca(bytes)), bytes));
 }
 
+void lose_place(Node& node) {
+  if (node.references > 1 && node.type != NodeType::kLink) {
+    with_path_buffer(node, {}, [&](std::span<char> buffer) {
+      drop_text(std::exchange(node.target, keep_text(node.path(buffer))));
+    });
+  }
+  node.parent = nullptr;
+  node.release();
+}
+
 Node* from_answer(const FileAnswer& answer, Zone zone) {
   if (answer.kind == EntryKind::kMissing) {
     if (answer.link_target != kWithheldMark) return nullptr;
@@ -105,15 +115,13 @@ void Node::adopt(Node& added, std::string_view added_name) {
   if (known_child(added.name) == nullptr) return children.insert(place, &added);
   Node* replaced = std::exchange(children[place], &added);
   added.covers = replaced->covers;
-  replaced->parent = nullptr;
-  replaced->release();
+  lose_place(*replaced);
 }
 
 void Node::detach() {
   if (covers) return parent->adopt(make(NodeType::kRemoved, zone, 0), name);
   parent->children.erase(place_of(*parent, name));
-  parent = nullptr;
-  release();
+  lose_place(*this);
 }
 
 void Node::release() {
@@ -141,6 +149,10 @@ std::string_view Node::path(std::span<char> buffer, std::string_view last) const
   if (!last.empty()) prepend(last);
   for (const Node* at = this; at->parent != nullptr && at->parent != at; at = at->parent) prepend(at->name);
   return {buffer.data(), bytes};
+}
+
+std::string_view Node::last_path(std::span<char> buffer) const {
+  return parent == nullptr && type != NodeType::kLink && !target.empty() ? target : path(buffer);
 }
 
 std::string_view output_path(const Node& node, std::span<char> buffer, std::string_view name) {
@@ -176,7 +188,8 @@ void Node::stat(struct stat& status) const {
   status.st_rdev = type == NodeType::kDevice ? builtin->device : 0;
   status.st_size = type == NodeType::kFolder ? kPageBytes : type == NodeType::kLink ? target.size() : size;
   status.st_blksize = kPageBytes;
-  status.st_blocks = page_ceil(status.st_size) / 512;
+  const bool may_have_holes = data != nullptr && !data->lacks_tail;
+  status.st_blocks = (may_have_holes ? data->charged_bytes() : page_ceil(status.st_size)) / 512;
   status.st_mtim = status.st_ctim = modified;
   status.st_atim = accessed.value_or(modified);
 }

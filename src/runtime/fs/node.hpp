@@ -62,6 +62,9 @@ struct Node {
   // Writes the absolute path, with `/name` added unless that is empty, and no zero. Empty if it does not fit.
   std::string_view path(std::span<char> buffer, std::string_view name = {}) const;
 
+  // As /proc shows it, without the " (deleted)" of a removed one.
+  std::string_view last_path(std::span<char> buffer) const;
+
   bool is_within(const Node& folder) const;  // or is that folder
   void stat(struct stat& status) const;
   void touch() { modified = realtime_at(now()); }
@@ -87,6 +90,8 @@ struct Node {
   bool covers = false;         // a layer below has this name, so its removal must leave a marker
   uint16_t permissions;
   uint32_t references = 0;  // its folder's, and each open file's
+  uint32_t runners = 0;     // processes whose program it is...
+  uint32_t writers = 0;     // ...exclude files that were opened by name for writing
   uint32_t user = 0;
   uint32_t group = 0;
   uint64_t inode = 0;
@@ -95,7 +100,7 @@ struct Node {
   std::optional<timespec> accessed;  // once a guest has set it. Reading leaves it, as under noatime.
   BlobId blob;
   Vector<Node*> children{arena()};  // by name
-  std::string_view target;          // of a link
+  std::string_view target;          // of a link; of any other node, its path when it last lost its place
   Node* original = nullptr;         // if this is only a further name for that file: a hard link
   uint32_t further_names = 0;
   const Builtin* builtin = nullptr;

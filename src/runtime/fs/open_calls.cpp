@@ -48,6 +48,12 @@ class GeneratedFile final : public NodeFile {
   Vector<char> text_{arena()};
 };
 
+class WritableFile final : public NodeFile {
+ public:
+  WritableFile(Node& node, int flags) : NodeFile(node, flags) { ++node.writers; }
+  ~WritableFile() override { --node.writers; }
+};
+
 long open_node(Node& node, int flags, FileRef& file) {
   const bool changes = (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC);
   if (node.type == NodeType::kFolder) {
@@ -71,10 +77,12 @@ long open_node(Node& node, int flags, FileRef& file) {
   }
   if (node.type != NodeType::kDevice) {
     if (changes && node.zone == Zone::kReadOnly) return -EROFS;
+    if (changes && node.runners != 0) return -ETXTBSY;
     if (const long error = flags & O_TRUNC ? resize_file(node, 0) : 0) return error;
     if (node.from_launcher && !node.find_blob()) return -EACCES;
   }
-  file = FileRef(new NodeFile(node, flags & kKeptFlags));
+  flags &= kKeptFlags;
+  file = FileRef((flags & O_ACCMODE) != O_RDONLY ? new WritableFile(node, flags) : new NodeFile(node, flags));
   return 0;
 }
 
@@ -171,7 +179,8 @@ long open_program(int folder_fd, const char* path, int at_flags, FileRef& progra
   if (place.node != nullptr && place.node->type == NodeType::kLink) return -ELOOP;
   const bool runs =
       place.node != nullptr && place.node->type == NodeType::kFile && (place.node->permissions & 0111);
-  return runs ? open_node(*place.node, O_RDONLY, program) : -EACCES;
+  if (!runs) return -EACCES;
+  return place.node->writers != 0 ? -ETXTBSY : open_node(*place.node, O_RDONLY, program);
 }
 
 SYSCALL(open, sys_open);

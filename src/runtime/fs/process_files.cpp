@@ -67,6 +67,12 @@ void replace(Node*& held, Node* node) {
   held = node;
 }
 
+void replace_program(Node*& held, Node* node) {
+  if (node != nullptr) ++node->runners;
+  if (held != nullptr) --held->runners;
+  replace(held, node);
+}
+
 void replace(std::string_view& held, std::string_view text) {
   drop_text(std::exchange(held, keep_text(text)));
 }
@@ -89,16 +95,15 @@ void ProcessFiles::start(uint32_t index) {
 void ProcessFiles::fork_from(const ProcessFiles& parent) {
   replace(root, parent.root);
   replace(folder, parent.folder);
-  replace(program, parent.program);
+  replace_program(program, parent.program);
   replace(command_line, parent.command_line);
   umask = parent.umask;
   descriptors.copy_from(parent.descriptors);
 }
 
 void ProcessFiles::exec(File& new_program, std::string_view arguments) {
-  replace(command_line, {arguments.data(), std::min<size_t>(arguments.size(), kPageBytes)});
-  replace(program, node_of(&new_program));
-  descriptors.close_for_exec();
+  replace(command_line, arguments);
+  replace_program(program, node_of(&new_program));
 }
 
 void ProcessFiles::exit() {
@@ -106,7 +111,7 @@ void ProcessFiles::exit() {
   descriptors.close_all();
   replace(root, nullptr);
   replace(folder, nullptr);
-  replace(program, nullptr);
+  replace_program(program, nullptr);
 }
 
 }  // namespace slowlight::runtime

@@ -106,7 +106,7 @@ void print_destination(const Destination& destination, Printer& text) {
   if (destination.node != nullptr) {
     char buffer[kPathBytesMax];
     const Node& node = *destination.node;
-    node.parent != nullptr ? text << node.path(buffer) : text << "/" << node.name << " (deleted)";
+    text << node.last_path(buffer) << (node.parent == nullptr ? " (deleted)" : "");
     return;
   }
   if (destination.file == nullptr) return;

@@ -9,12 +9,7 @@
 namespace slowlight::runtime {
 namespace {
 
-long sys_close(int fd) {
-  const FileRef file = file_at(fd);
-  if (const long error = descriptors().close(fd)) return error;
-  if (file->has_one_holder()) file->linger();
-  return 0;
-}
+long sys_close(int fd) { return descriptors().close_and_linger(fd); }
 
 long sys_close_range(uint32_t first, uint32_t last, uint32_t flags) {
   if (first > last || (flags & ~(CLOSE_RANGE_CLOEXEC | CLOSE_RANGE_UNSHARE)) != 0) return -EINVAL;
@@ -28,7 +23,7 @@ long sys_close_range(uint32_t first, uint32_t last, uint32_t flags) {
     if (flags & CLOSE_RANGE_CLOEXEC) {
       table.set_close_on_exec(fd, true);
     } else {
-      table.close(fd);
+      table.close_and_linger(fd);
     }
   }
   return 0;
@@ -43,7 +38,10 @@ long sys_dup3(int fd, int new_fd, int flags) {
   if (fd == new_fd || (flags & ~O_CLOEXEC) != 0) return -EINVAL;
   File* file = descriptors().find(fd);
   if (file == nullptr || static_cast<uint32_t>(new_fd) >= descriptors().limit) return -EBADF;
-  return descriptors().install_at(file, flags != 0, new_fd);
+  const FileRef replaced = file_at(new_fd);
+  const long result = descriptors().install_at(file, flags != 0, new_fd);
+  replaced.linger_if_last();
+  return result;
 }
 
 long sys_dup2(int fd, int new_fd) {

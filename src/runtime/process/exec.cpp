@@ -140,6 +140,7 @@ long exec(int folder_fd, GuestString path, GuestStrings argv, GuestStrings envir
   release_vfork_parent(this_process());
   forget_old_program(this_thread(), arguments.path.bytes().data());
   if (!load(arguments, program, loader)) end_process(this_process(), SIGSEGV);
+  descriptors().close_for_exec();
   return 0;
 }
 

@@ -62,14 +62,34 @@ void hand_over_children(Process& parent, int gone_tid) {
   }
 }
 
+// Whether its parent could continue its group, as a shell does.
+bool is_under_job_control(const Process& process) {
+  if (!process.parent) return process.is_program && process.session == kInitPid;
+  return process.parent->group != process.group && process.parent->session == process.session;
+}
+
+void hang_up_if_stranded(int group) {
+  bool is_stopped = false;
+  for (const Process& member : this_host().processes)
+    is_stopped |= member.group == group && member.state == State::kStopped;
+  if (!is_stopped || !is_orphaned(group)) return;
+  for (const int signal : {SIGHUP, SIGCONT}) {
+    for (Process& member : this_host().processes) {
+      if (member.group == group) send_signal(member, make_signal(signal, SI_KERNEL));
+    }
+  }
+}
+
 void orphan_children(Process& parent) {
   for (Process& child : this_host().processes) {
     if (child.parent != &parent) continue;
+    const bool was_controlled = is_under_job_control(child);
     child.parent = nullptr;
     if (child.state == State::kZombie) {
       reap(child);
     } else {
       signal_parents_death(child);
+      if (was_controlled) hang_up_if_stranded(child.group);
     }
   }
 }
@@ -86,6 +106,7 @@ void release_process(Process& process) {
   release_vfork_parent(process);
   orphan_children(process);
   process.state = State::kZombie;
+  if (is_under_job_control(process)) hang_up_if_stranded(process.group);
   --this_host().programs_alive;
   this_host().port->last_exit = now();
   notify_parent(process, process.status);
@@ -108,6 +129,13 @@ long sys_exit(int code) {
 int allocate_pid() {
   Host& host = this_host();
   return host.last_pid = next_cyclic_id(host.last_pid, kPidAfterWrap, kPidsMax - 1, is_pid_taken);
+}
+
+bool is_orphaned(int group) {
+  for (const Process& member : this_host().processes) {
+    if (member.group == group && member.state != State::kZombie && is_under_job_control(member)) return false;
+  }
+  return true;
 }
 
 Process::Process(int pid) : ProcessCommon{pid, &own_files}, group(pid) {}

@@ -13,6 +13,9 @@ inline constexpr int kPidsMax = 4 << 20;  // above every id
 // Shared by processes and threads.
 int allocate_pid();
 
+// Whether no member of the process group has a parent in another group of its session.
+bool is_orphaned(int group);
+
 // With no threads yet, as the leader of its own group. Takes over one use of `space`.
 Process& create_process(AddressSpace& space);
 

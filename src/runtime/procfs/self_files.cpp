@@ -88,7 +88,8 @@ void print_mappings(Printer& out, const Thread& thread) {
     const Node* node = node_of(mapping.file);
     out << Hex{mapping.offset, 8} << " 00:00 " << (node != nullptr ? node->inode : 0) << " ";
     char path[kPathBytesMax];
-    if (node != nullptr && node->parent != nullptr) out << node->path(path);
+    if (node != nullptr && !node->name.empty())
+      out << node->last_path(path) << (node->parent == nullptr ? " (deleted)" : "");
     if (mapping.end == layout::stack_top()) out << "[stack]";
     if (mapping.begin == layout::heap()) out << "[heap]";
     if (mapping.begin == layout::vdso()) out << "[vdso]";

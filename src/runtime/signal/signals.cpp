@@ -54,8 +54,11 @@ void resume(Process& process) {
 }
 
 void take_default_action(Process& process, int signal) {
-  if (set_of(signal) & kStopping) return stop(process, signal);
-  if (!(set_of(signal) & kHarmless)) end_process(process, signal);
+  if (set_of(signal) & kStopping) {
+    if (signal == SIGSTOP || !is_orphaned(process.group)) stop(process, signal);
+  } else if (!(set_of(signal) & kHarmless)) {
+    end_process(process, signal);
+  }
 }
 
 // The oldest thread that does not block the signal, or null.

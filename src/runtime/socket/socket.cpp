@@ -104,6 +104,11 @@ long Socket::write(Buffers& buffers) {
   return send(message);
 }
 
+long Socket::write_before_more(Buffers& buffers) {
+  Outgoing message{buffers, call_flags(MSG_MORE)};
+  return send(message);
+}
+
 long Socket::ioctl(uint32_t request, uintptr_t argument) {
   return current.host->stack->ioctl(request, argument);
 }

@@ -57,6 +57,7 @@ class Socket : public File {
 
   long read(Buffers& buffers) final;
   long write(Buffers& buffers) final;
+  long write_before_more(Buffers& buffers) final;
 
   // Asks the host's stack. An override handles FIONREAD and the like, and passes the rest here.
   long ioctl(uint32_t request, uintptr_t argument) override;

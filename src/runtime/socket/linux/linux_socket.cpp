@@ -41,6 +41,13 @@ class LinuxSocket final : public File {
     return transfer(__NR_writev, buffers);
   }
 
+  long write_before_more(Buffers& buffers) override {
+    const msghdr message{
+        .msg_iov = reinterpret_cast<iovec*>(const_cast<GuestVector*>(buffers.vectors().data())),
+        .msg_iovlen = buffers.vectors().size()};
+    return forward(__NR_sendmsg, words_of(0, &message, MSG_MORE));
+  }
+
   uint32_t poll() override {
     if (!descriptor_) return 0;
     return library().enter([&](library_kernel& kernel) { return kernel.poll(watched_.file); });

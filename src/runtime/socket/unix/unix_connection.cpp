@@ -47,6 +47,7 @@ ucred UnixSocket::caller() {
 }
 
 UnixSocket::~UnixSocket() {
+  disown_unread();
   while (UnixMessage* queued = first_message()) discard(*queued);
   while (UnixSocket* waiting = pending_.pop_front()) {
     if (waiting->peer_ != nullptr) waiting->peer_->error_ = ECONNRESET;
@@ -149,7 +150,7 @@ void UnixSocket::bind_if_passing_credentials() {
 long UnixSocket::await_room(UnixSocket& target, bool may_wait, VirtualTime deadline) {
   lacked_room_ = true;
   if (!may_wait) return -EAGAIN;
-  ThreadWaiter own_change(kRoom);  // a shutdown, or a larger buffer
+  ThreadWaiter own_change(kRoom | kOwnRoom);  // or a shutdown, or a larger buffer
   waiters.add(own_change);
   return await_on(target.waiters, kRoom | kFileClosed, deadline);
 }

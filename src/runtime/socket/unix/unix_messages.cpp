@@ -27,12 +27,13 @@ struct UnixEnclosures {
 };
 
 // Followed by its bytes.
-struct UnixMessage : ListNode<>, UnixEnclosures {
+struct UnixMessage : ListNode<>, ListNode<UnixMessage>, UnixEnclosures {
   char* data() { return reinterpret_cast<char*>(this + 1); }
   size_t cost() const { return sizeof *this + bytes; }
 
   size_t bytes = 0;
   size_t taken = 0;
+  UnixSocket* owner = nullptr;  // its sender, until that is closed
   UnixName from;
 };
 
@@ -95,7 +96,8 @@ void deliver_name(const UnixMessage& queued, Incoming& message) {
 
 void free_message(UnixMessage& message) {
   const size_t bytes = message.cost();
-  message.unlink();  // first, since closing the files that it carries may come back to this queue
+  List<UnixMessage>::remove(
+      message);  // first, since closing the files that it carries may come back to this queue
   message.~UnixMessage();
   arena().free(&message, bytes);
 }
@@ -105,8 +107,18 @@ void free_message(UnixMessage& message) {
 UnixMessage* UnixSocket::first_message() const { return queue_.front(); }
 
 void UnixSocket::discard(UnixMessage& queued) {
-  queued_bytes_ -= queued.cost();
+  --queued_count_;
+  if (UnixSocket* owner = queued.owner) {
+    owner->unread_.remove(queued);
+    owner->unread_bytes_ -= queued.cost();
+    if (type == SOCK_DGRAM && owner->peer_ != this) owner->note_room();  // or it watches this socket
+    if (type == SOCK_DGRAM) owner->notify(kOwnRoom);
+  }
   free_message(queued);
+}
+
+void UnixSocket::disown_unread() {
+  while (UnixMessage* sent = unread_.pop_front()) sent->owner = nullptr;
 }
 
 long UnixSocket::choose_target(const Outgoing& message, UnixSocket*& target) {
@@ -129,7 +141,7 @@ long UnixSocket::choose_target(const Outgoing& message, UnixSocket*& target) {
 }
 
 // A whole record, or the next piece of a stream. The files go with the first. Returns 0 or -EFAULT.
-long UnixSocket::enqueue(UnixSocket& target, Buffers& data, UnixEnclosures& enclosures) const {
+long UnixSocket::enqueue(UnixSocket& target, Buffers& data, UnixEnclosures& enclosures) {
   const size_t bytes = type == SOCK_STREAM ? std::min(data.left(), kStreamPieceBytesMax) : data.left();
   auto& queued = *new (arena().allocate(sizeof(UnixMessage) + bytes)) UnixMessage;
   queued.bytes = bytes;
@@ -146,7 +158,10 @@ long UnixSocket::enqueue(UnixSocket& target, Buffers& data, UnixEnclosures& encl
   for (File* file : enclosures.files) queued.files.push_back(file);
   enclosures.files.clear();
   target.queue_.push_back(queued);
-  target.queued_bytes_ += queued.cost();
+  ++target.queued_count_;
+  queued.owner = this;
+  unread_.push_back(queued);
+  unread_bytes_ += queued.cost();
   target.notify(POLLIN);
   if (target.readers_ == 0) signal_owner(target, POLL_IN);
   return 0;
@@ -163,7 +178,7 @@ long UnixSocket::send(Outgoing& message) {
     UnixSocket* target = nullptr;
     if (const long error = choose_target(message, target)) return data.done_or(error);
     if (type == SOCK_STREAM && data.left() == 0) return 0;
-    if (target->queued_bytes_ >= static_cast<size_t>(send_buffer_bytes_)) {
+    if (unread_bytes_ >= static_cast<size_t>(send_buffer_bytes_) || target->is_full_for(*this)) {
       if (const long error = await_room(*target, !(message.flags & MSG_DONTWAIT), deadline))
         return data.done_or(error);
       continue;
@@ -261,8 +276,8 @@ long UnixSocket::receive(Incoming& message) {
 
 uint32_t UnixSocket::poll() {
   const bool hung_up = (read_shut_ && write_shut_) || (type != SOCK_DGRAM && !connected_ && !listening());
-  const bool has_room =
-      peer_ != nullptr ? peer_->queued_bytes_ <= static_cast<size_t>(send_buffer_bytes_) / 4 : !listening();
+  const bool has_room = unread_bytes_ <= static_cast<size_t>(send_buffer_bytes_) / 4 && !listening() &&
+                        !(peer_ != nullptr && peer_->is_full_for(*this));
   return (queue_.empty() && pending_.empty() ? 0 : POLLIN) | (read_shut_ ? POLLIN | POLLRDHUP : 0) |
          (has_room ? POLLOUT : 0) | (hung_up ? POLLHUP : 0) | (error_ != 0 ? POLLERR : 0);
 }
@@ -272,7 +287,7 @@ long UnixSocket::ioctl(uint32_t request, uintptr_t argument) {
   if (request == FIONREAD && listening()) return -EINVAL;
   size_t bytes = 0;
   if (request == TIOCOUTQ) {
-    bytes = peer_ != nullptr ? peer_->queued_bytes_ : 0;
+    bytes = unread_bytes_;
   } else {
     for (const UnixMessage& queued : queue_) {
       bytes += queued.bytes - queued.taken;

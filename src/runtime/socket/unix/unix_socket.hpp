@@ -1,5 +1,5 @@
 // Unix sockets: stream, datagram and sequenced. A send is copied straight into the receiver's queue, and
-// waits while that queue holds more than the sender's SO_SNDBUF. They never touch the network stack.
+// waits while more than its SO_SNDBUF of the sender's own is unread. They never touch the network stack.
 #pragma once
 
 #include <sys/un.h>
@@ -45,7 +45,9 @@ class UnixSocket final : public Socket, public ListNode<FileSystem>, public List
   long ioctl(uint32_t request, uintptr_t argument) override;
 
  private:
-  static constexpr uint32_t kRoom = 1 << 26;  // an event for senders: the queue or the backlog has shrunk
+  static constexpr uint32_t kRoom = 1 << 26;      // an event for senders: the queue or the backlog has shrunk
+  static constexpr uint32_t kOwnRoom = 1 << 25;   // and for one sender: something of its own has been read
+  static constexpr uint32_t kDatagramsMax = 512;  // net.unix.max_dgram_qlen, as systemd sets it
 
   struct PeerWatch : Waiter {
     explicit PeerWatch(UnixSocket* owner) : Waiter(on_peer_events, kRoom | kFileClosed), owner(owner) {}
@@ -62,20 +64,26 @@ class UnixSocket final : public Socket, public ListNode<FileSystem>, public List
   long await_room(UnixSocket& target, bool may_wait, VirtualTime deadline);
   long choose_target(const Outgoing& message, UnixSocket*& target);
   long await_message(int flags, VirtualTime deadline);
-  long enqueue(UnixSocket& target, Buffers& data, UnixEnclosures& enclosures) const;
+  long enqueue(UnixSocket& target, Buffers& data, UnixEnclosures& enclosures);
   void deliver_credentials(const ucred& sender, Incoming& message) const;
   static void deliver_files(UnixMessage& queued, Incoming& message);
   long receive_record(Incoming& message);
   long receive_bytes(Incoming& message);
   UnixMessage* first_message() const;
   void discard(UnixMessage& queued);
+  void disown_unread();
 
+  bool is_full_for(const UnixSocket& sender) const {
+    return type == SOCK_DGRAM && peer_ != &sender && queued_count_ > kDatagramsMax;
+  }
   bool accepts(const UnixSocket& sender) const { return peer_ == nullptr || peer_ == &sender; }
   bool listening() const override { return backlog_ >= 0; }
   int take_error() override { return std::exchange(error_, 0); }
 
   List<UnixMessage> queue_;
-  size_t queued_bytes_ = 0;  // with an overhead for each message
+  uint32_t queued_count_ = 0;
+  List<UnixMessage, UnixMessage> unread_;  // of those that this socket has sent
+  size_t unread_bytes_ = 0;                // with an overhead for each message
   UnixSocket* peer_ = nullptr;
   PeerWatch peer_watch_{this};
   bool connected_ = false;  // stays true when the peer has gone

@@ -1,0 +1,21 @@
+"""Corners of Linux's behaviour that few programs meet."""
+import pytest
+
+from harness import TEST_GUESTS, experiment, program
+from stock import agrees_with_linux
+
+GUEST = TEST_GUESTS / "corners"
+
+
+@pytest.mark.parametrize("case", ["busy_text", "deleted_program", "long_command_line", "sparse_file",
+                                  "orphaned_group", "lingering", "datagram_senders"])
+def test_corners_agree_with_linux(lab, case):
+    agrees_with_linux(lab, GUEST, case)
+
+
+# Not natively, where a busy machine's timers would decide.
+@pytest.mark.parametrize("stack", ["model", "linux"])
+@pytest.mark.parametrize("case", ["splice_more", "sendfile_ends"])
+def test_a_splice_holds_back_only_what_more_is_to_follow(lab, stack, case):
+    output = lab.run(experiment(program(0, GUEST, case), host={"stack": stack}))
+    assert output.text(0).splitlines()[-1].endswith(" = 1") and not output.summary["unsupported_calls"]
