@@ -1,7 +1,6 @@
 #include "cluster/cluster.hpp"
 
 #include <algorithm>
-#include <asio/signal_set.hpp>
 #include <future>
 #include <set>
 
@@ -10,6 +9,7 @@
 #include "cluster/launch/launcher.hpp"
 #include "cluster/launch/muster.hpp"
 #include "cluster/net/console.hpp"
+#include "cluster/net/stop_signals.hpp"
 #include "cluster/net/token_source.hpp"
 #include "cluster/run/run.hpp"
 #include "cluster/scratch_state.hpp"
@@ -29,12 +29,6 @@ constexpr uint64_t kDescriptorsPerRun = 32;
 
 // A machine that takes longer to join is named.
 constexpr WallDuration kJoinPatience = 15s;
-
-// As nohup leaves SIGHUP.
-bool is_ignored(int signal) {
-  struct sigaction action {};
-  return sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
-}
 
 }  // namespace
 
@@ -69,8 +63,7 @@ class Cluster::Impl final : private WorkerNetwork {
     const std::string count = muster_.takes_any() ? "any number of" : std::to_string(size());
     if (!muster_.starts_them())
       warn_once(fmt::format("listening at {} for {} workers", address_.text(), count));
-    if (!is_ignored(SIGHUP)) signals_.add(SIGHUP);
-    await_signal();
+    signals_.await([this](const std::string& reason) { stop({Status::kInterrupted, reason}); });
   }
 
   ~Impl() override {
@@ -276,20 +269,6 @@ class Cluster::Impl final : private WorkerNetwork {
     if (dispatcher_) dispatcher_->stop(outcome);
   }
 
-  // A second signal ends the process at once, which is as safe, but leaves the summary saying "running".
-  // A closing terminal may hang up twice, and means no such haste.
-  void await_signal() {
-    signals_.async_wait([this](asio::error_code cancelled, int signal) {
-      if (cancelled) return;
-      if (!std::exchange(signalled_, true)) {
-        stop({Status::kInterrupted, fmt::format("interrupted by SIG{}", sigabbrev_np(signal))});
-      } else if (signal != SIGHUP) {
-        _exit(1);
-      }
-      await_signal();
-    });
-  }
-
   void admit(const transport::ConnectionPtr& connection) {
     const WorkerId id = next_worker_++;
     connections_[id] = connection;
@@ -347,7 +326,7 @@ class Cluster::Impl final : private WorkerNetwork {
   transport::NetAddress address_;
 
   asio::io_context io_{1};
-  asio::signal_set signals_{io_, SIGINT, SIGTERM};
+  StopSignals signals_{io_};
   ProgressLine progress_;
   std::set<std::string> warnings_;
   WorkerPool pool_;
@@ -363,7 +342,6 @@ class Cluster::Impl final : private WorkerNetwork {
 
   bool has_launched_ = false;
   bool all_have_joined_ = false;
-  bool signalled_ = false;
   std::optional<Outcome> stopped_;  // what ends every run
   bool all_complete_ = true;
 };

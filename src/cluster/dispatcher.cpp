@@ -93,6 +93,7 @@ void Dispatcher::report_end(JobId job, const Outcome& outcome) {
 
 void Dispatcher::stop(const Outcome& outcome) {
   scheduler_.stop(outcome);
+  if (outcome.status == Outcome::Status::kInterrupted) watch_.stop_waiting();
   for (auto& [job, attempt] : attempts_) attempt.run->end(outcome);
 }
 

@@ -41,6 +41,18 @@ def test_resume_after_a_signal_on_any_number_of_workers(lab, expected, signum, w
     assert output.summary["partitions"] == workers and "restoring the checkpoint" in events(output)
 
 
+@pytest.mark.parametrize("signum", [signal.SIGTERM, signal.SIGINT])
+def test_a_signal_that_is_repeated_still_marks_the_run(lab, signum):
+    """`timeout` sends each twice."""
+    output = lab.start(loaded(), "--local", 3, "--threads", 1, *BRISK)
+    await_progress(output, MS)
+    for _ in range(2000):
+        output.process.send_signal(signum)
+        os.sched_yield()
+    output.process.wait(PATIENCE_S)
+    assert (output.summary["status"], output.summary["reason"]) == ("aborted", f"interrupted by {signum.name}")
+
+
 def test_resume_uses_the_programs_that_the_run_started_with(lab, expected):
     transport = shutil.copy(GUESTS / "transport", lab.inputs)
     output = interrupted(lab, signal.SIGINT, loaded(transport))

@@ -98,6 +98,22 @@ def test_the_output_disk_hangs_and_a_worker_dies_meanwhile(stage, expected, last
     stage.assert_promises_held(expected)
 
 
+def test_a_signal_ends_the_wait_for_an_output_disk_that_hangs(stage, expected):
+    disk = stage.real_disk("head")
+    stage.run(3, *TIMEOUT, "--join-timeout", "1h")
+    stage.reach(1)
+    disk.freeze()
+    stage.wait_for(lambda: "has not answered" in stage.log())
+    stage.signal(signal.SIGTERM, "head")
+    stage.wait_for(lambda: "aborted: the disk" in stage.log())
+    disk.thaw()
+    assert stage.exit_status() == 1
+    stage.kill(0, 1, 2)
+    stage.boot(0, 1, 2)
+    stage.resume(3)
+    stage.assert_promises_held(expected)
+
+
 def test_a_worker_s_disk_gives_errors(stage, expected):
     disk = stage.real_disk(1)
     stage.run(3)

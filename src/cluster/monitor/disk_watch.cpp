@@ -29,7 +29,7 @@ void DiskWatch::wait_or_exit(WallDuration elapsed, const RunPolicy& policy,
   tick(elapsed, policy.failure_timeout);
   const WallDuration before = std::exchange(hung_, hangs() ? hung_ + elapsed : 0s);
   if (before == 0s && hung_ > 0s) notify(complaint() + ", and the run waits for it");
-  if (hung_ <= policy.join_timeout) return;
+  if (hung_ <= (is_unwanted_ ? 0s : policy.join_timeout)) return;
   std::fprintf(stderr, "%sslowlight: aborted: %s\nWhat was committed is kept. To go on: %s\n",
                isatty(STDERR_FILENO) == 1 ? "\r\033[K" : "", complaint().c_str(), how_to_go_on.c_str());
   _exit(1);

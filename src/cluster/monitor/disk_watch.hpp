@@ -22,6 +22,8 @@ class DiskWatch {
   // safe as a power cut.
   void wait_or_exit(WallDuration elapsed, const RunPolicy& policy,
                     const std::function<void(const std::string&)>& notify, const std::string& how_to_go_on);
+  // The user has asked for an end, so wait_or_exit() exits as soon as the disk hangs.
+  void stop_waiting() { is_unwanted_ = true; }
 
   // For how long one call has been the oldest under way.
   WallDuration stalled() const { return stalled_; }
@@ -35,6 +37,7 @@ class DiskWatch {
   WallDuration stalled_{};
   WallDuration idle_{};
   WallDuration hung_{};
+  bool is_unwanted_ = false;
   JobThread prober_;
 };
 

@@ -196,6 +196,7 @@ void Run::expect(uint32_t workers) {
 
 void Run::end(Outcome outcome) {
   if (rebuilder_) rebuilder_->stop();
+  if (watch_ && outcome.status == Status::kInterrupted) watch_->stop_waiting();
   if (stage_ == Stage::kHalting) {
     stage_ = Stage::kRunning;
     verdict_ = outcome;
