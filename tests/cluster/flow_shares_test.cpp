@@ -13,11 +13,13 @@ namespace {
 // host 1 has one that waits.
 class FlowSharesTest : public testing::Test {
  protected:
-  FlowSharesTest() {
-    std::string list = "flow,src,dst,bytes,start_ns,after\n0,0,1,100,0,\n1,1,2,100,0,0\n";
+  FlowSharesTest() { make_list("0"); }
+
+  void make_list(std::string_view awaited) {
+    std::string list =
+        fmt::format("flow,src,dst,bytes,start_ns,after\n0,0,1,100,0,\n1,1,2,100,0,{}\n", awaited);
     for (int flow = 2; flow < 80'000; ++flow)
       list += fmt::format("{},{},5,{},{},\n", flow, 6 + flow % 594, flow, flow * 100);
-    list += "80000,700,701,endless,8000000,\n";  // or flows that wait would be a burst, which has no period
     replace_file(folder_ / "list.csv", list);
     inputs_.experiment = parse_experiment(R"(
 stop: 1s
@@ -63,13 +65,17 @@ TEST_F(FlowSharesTest, a_worker_gets_what_it_would_find_in_the_whole_list) {
 }
 
 TEST_F(FlowSharesTest, the_inputs_are_short_and_give_the_same_period_of_load) {
-  EXPECT_LT(shares_->inputs_for_workers().size(), 50'000);
-  const Topology topology(inputs_.experiment.topology);
-  const Period whole = load_period(inputs_.experiment, topology).measured;
-  const Period lean =
-      load_period(decode_inputs_for_workers(shares_->inputs_for_workers()).experiment, topology).measured;
-  EXPECT_NE(whole.to, kNever);
-  EXPECT_EQ(std::pair(lean.from, lean.to), std::pair(whole.from, whole.to));
+  for (const std::string_view awaited : {"0", ""}) {
+    shares_.reset();
+    make_list(awaited);
+    EXPECT_LT(shares_->inputs_for_workers().size(), 50'000);
+    const Topology topology(inputs_.experiment.topology);
+    const Period whole = load_period(inputs_.experiment, topology).measured;
+    const Period lean =
+        load_period(decode_inputs_for_workers(shares_->inputs_for_workers()).experiment, topology).measured;
+    EXPECT_EQ(whole.to == kNever, !awaited.empty());  // flows that wait are a burst
+    EXPECT_EQ(std::pair(lean.from, lean.to), std::pair(whole.from, whole.to));
+  }
 }
 
 TEST_F(FlowSharesTest, only_what_was_damaged_is_asked_for_again) {

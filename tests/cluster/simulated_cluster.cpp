@@ -128,6 +128,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
             .calendar = std::chrono::system_clock::time_point(
                 1h + std::chrono::floor<std::chrono::seconds>(world_.now()))},
         std::move(history), ledger_in_place(), pool_, executor_, static_cast<RunServices&>(*this));
+    cluster_.nonces_.insert(nonce());
     return coordinator->history();
   }
   uint32_t nonce() const override { return coordinator->incarnation().nonce; }

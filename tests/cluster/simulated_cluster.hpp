@@ -115,7 +115,9 @@ class SimulatedCluster {
   std::vector<std::vector<Manifest>> lost_histories_;   // that had been
   std::map<size_t, std::function<void()>> milestones_;  // by the epochs published
   std::map<MachineId, decltype(World::cuts)::iterator> stale_cuts_;
-  bool has_lost_folder_ = false;
+  std::set<uint32_t> nonces_;       // of all coordinators
+  std::set<uint32_t> lost_nonces_;  // of those whose history was lost or displaced afterwards
+  bool awaits_rebuild_ = false;
   bool copies_are_damaged_ = false;  // and have not been made again
   bool damaged_since_restore_ = false;
   uint32_t aborts_in_calm_ = 0;

@@ -86,7 +86,8 @@ void SimulatedCluster::on_folder_lost(bool is_restored) {
   require(copies_are_damaged_ || epochs_held(published_, all) == published_.size(),
           "a published epoch was lost");
   if (!published_.empty()) lost_histories_.push_back(std::exchange(published_, {}));
-  has_lost_folder_ = true;
+  lost_nonces_ = nonces_;
+  awaits_rebuild_ = true;
   copies_are_damaged_ |= is_restored;
 }
 
@@ -103,8 +104,8 @@ void SimulatedCluster::check_nothing_is_left_behind(const History& history,
 }
 
 void SimulatedCluster::check_ledger() {
-  const auto history =
-      has_lost_folder_ ? load_manifests(machines_[kHead].disk) : load_history(machines_[kHead].disk);
+  const auto history = awaits_rebuild_ || !unproven_.empty() ? load_manifests(machines_[kHead].disk)
+                                                             : load_history(machines_[kHead].disk);
   require(published_.empty() || (history && history->end() >= published_.back().end),
           "a published epoch was lost");
 }
@@ -116,15 +117,25 @@ void SimulatedCluster::on_begun(const History& history) {
                    history.unproven.size()));
   require(history.run.inputs == kRun.inputs, "the run's record has lost its inputs");
   require(published_.empty() || history.end() >= published_.back().end, "a published epoch was lost");
-  const bool is_continued =
-      std::ranges::mismatch(published_, history.epochs, have_one_identity).in1 == published_.end();
-  require(is_continued || has_lost_folder_, "a published epoch was changed");
-  require(history.unproven.empty() || has_lost_folder_, "a committed epoch is damaged");
+  const auto was_lost = [this](const Manifest& epoch) {
+    return lost_nonces_.contains(epoch.incarnation.nonce);
+  };
+  const auto [own, other] = std::ranges::mismatch(published_, history.epochs, have_one_identity);
+  const bool is_continued = own == published_.end();
+  require(is_continued || (other != history.epochs.end() && was_lost(*other)),
+          "a published epoch was changed");
+  for (const EpochNumber epoch : history.unproven) {
+    require(history.epochs[epoch].is_stand_in() || was_lost(history.epochs[epoch]),
+            "a committed epoch is damaged");
+  }
   ledger.restart();
   ledger.sync("");  // as the coordinator does before it shows anything
-  report_.salvages += has_lost_folder_ && published_.empty() && !history.epochs.empty();
+  report_.salvages += std::exchange(awaits_rebuild_, false) && !history.epochs.empty();
   report_.forks += !is_continued;
-  if (!is_continued) lost_histories_.push_back(std::exchange(published_, {}));
+  if (!is_continued) {
+    lost_histories_.push_back(std::exchange(published_, {}));
+    lost_nonces_ = nonces_;
+  }
   if (!history.unproven.empty() || !is_continued) copies_are_damaged_ = true;
   for (const Manifest& manifest : history.epochs) {
     if (history.unproven.contains(manifest.epoch)) break;
@@ -150,6 +161,10 @@ void SimulatedCluster::on_rebuild_failed(const Outcome& outcome) {
   require(!is_gentle_, "the run was aborted without a failure");
   is_over_ = outcome.status == Status::kFailed;
   SimulatedDisk& ledger = machines_[kHead].disk;
+  if (is_over_) {
+    report_.mismatches = 1;
+    check_results();
+  }
   if (outcome.reason == "no run") {
     ledger = SimulatedDisk();
     store_run(ledger, kRun);

@@ -91,8 +91,8 @@ DOCTORED_TIMELINES = [
     ("time_freezes_in_an_outage", move_in_an_outage),
     ("epochs_have_no_gap", lambda timeline: timeline.epochs.pop(3)),
     ("epochs_have_no_gap", lambda timeline: timeline.epochs.pop()),
-    ("epochs_have_no_gap", lambda timeline: timeline.statuses[-1].update(committed_ns=1)),
-    ("epochs_have_no_gap", lambda timeline: timeline.statuses[-1].update(committed_ns=0)),
+    ("commits_stay", lambda timeline: timeline.statuses[-1].update(committed_ns=1)),
+    ("commits_stay", lambda timeline: timeline.statuses[-1].update(committed_ns=0)),
     ("dilation_is_reported", lambda timeline: timeline.epochs[3].update(dilation=1)),
     ("dilation_is_reported", hide_the_pause),
 ]

@@ -116,6 +116,9 @@ def test_results_are_not_replaced_by_a_run_that_goes_on_to_read_other_files(lab)
     wait_until(lambda: other.virtual_ns > 0)
     other.process.terminate()
     other.process.wait(PATIENCE_S)
+    before = contents(mine.path), contents(other.path)
+    slowlight("resume", mine.path, *state, *ONE, status=2)  # that run still has its own folder
+    assert (contents(mine.path), contents(other.path)) == before
     shutil.rmtree(other.path)
     assert "read another /experiment/late" in slowlight("resume", mine.path, *state, *ONE, status=1).stderr
     assert (mine.summary["status"], mine.text(0)) == ("complete", "first")

@@ -105,14 +105,17 @@ def test_flows_that_are_under_way_are_carried(lab):
 def test_an_overload_carries_what_arrived_within_the_period(lab, player):
     settings = rack(lab, player, 2, traffic={"sizes": "10kB", "load": 2, "duration": "1ms"})
     carried = verified(lab, settings).summary["flows"]["carried_load"]
-    measured = verified(lab, {**settings, "measure": {"goodput": "all", "interval": "100us", "to": "1100us"}})
+    measured = verified(lab, {**settings, "measure": {"goodput": "all", "interval": "100us"}})
     assert 0.85 < carried < 0.98
     # Each of the two hosts got its flows, and beside them the player's own headers and answers.
-    own = sum(column(measured.table("flows.csv"), "bytes")) / sum(
-        column(measured.table("loads.csv"), "run_goodput_bytes"))
-    assert 0.98 < own < 1
-    assert carried == pytest.approx(
-        own * sum(column(measured.table("goodput.csv"), "bytes")) / 25e6, rel=1e-4)
+    expected = 0
+    for host in range(2):
+        flows = [row for row in measured.table("flows.csv") if row["dst"] == str(host)]
+        goodput = [row for row in measured.table("goodput.csv") if row["dst"] == str(host)]
+        own = sum(column(flows, "bytes")) / sum(column(goodput, "bytes"))
+        assert 0.98 < own < 1
+        expected += own * sum(column([row for row in goodput if int(row["start_ns"]) < 1_100_000], "bytes"))
+    assert carried == pytest.approx(expected / 25e6)
 
 
 def test_a_transports_own_headers_are_not_carried_load(lab):
@@ -125,8 +128,11 @@ def test_a_transports_own_headers_are_not_carried_load(lab):
 def test_the_offered_load_leaves_out_the_time_to_drain(lab, player):
     output = verified(lab, rack(lab, player, 8, [(1 + i % 7, 0, 400_000, i * 10_000) for i in range(41)]))
     assert output.summary["flows"]["offered_load"] == pytest.approx(0.4)
-    assert 0 < sum(column(output.table("loads.csv"), "carried_bytes")) < 410_000 * 12.5
-    assert player == "transport" or output.summary["flows"]["carried_load"] < 1 / 8
+    assert 0.85 < sum(column(output.table("loads.csv"), "carried_bytes")) / (410_000 * 12.5) < 1
+    if player == "tcp":
+        assert output.summary["flows"]["carried_load"] < 1 / 8
+    else:  # its repeats look like data
+        assert output.summary["packets"]["dropped"] > 0 and output.summary["flows"]["carried_load"] is None
 
 
 def test_the_loads_leave_out_the_time_before_the_first_flow(lab):

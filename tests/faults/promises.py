@@ -194,13 +194,16 @@ def time_freezes_in_an_outage(timeline):
 
 
 def epochs_have_no_gap(timeline):
-    """And what was once said to be committed stays so."""
     ends = [0] + [int(epoch["end_ns"]) for epoch in timeline.epochs]
     for number, epoch in enumerate(timeline.epochs):
         if int(epoch["epoch"]) != number or not int(epoch["start_ns"]) == ends[number] <= ends[number + 1]:
             yield f"epoch {number} does not follow the one before: {epoch}"
     if ends[-1] != timeline.summary["virtual_ns"]:
         yield f"the epochs end at {ends[-1]} ns, and the run at {timeline.summary['virtual_ns']}"
+
+
+def commits_stay(timeline):
+    ends = [0] + [int(epoch["end_ns"]) for epoch in timeline.epochs]
     for committed in sorted({status.get("committed_ns", 0) for status in timeline.statuses} - set(ends)):
         yield f"the commit at {committed} ns was taken back"
     started = [status["committed_ns"] for status in timeline.statuses if status["state"] != "starting"]
@@ -231,7 +234,7 @@ OF_THE_RECORD = [(1, nothing_arrives_early), (1, arrivals_are_in_order), (3, pay
                  (3, totals_add_up), (4, logs_have_no_gap)]
 OF_THE_FOLDER = [(4, flows_are_what_the_guests_reported), (4, files_are_as_listed)]
 OF_THE_TIMELINE = [(2, clocks_lie_within_a_window), (4, time_freezes_in_an_outage), (4, epochs_have_no_gap),
-                   (5, dilation_is_reported)]
+                   (4, commits_stay), (5, dilation_is_reported)]
 
 
 def broken(checks, subject):

@@ -230,9 +230,12 @@ class Stage:
     def verify(self):
         return subprocess.run([SLOWLIGHT, "verify", self.output], timeout=PATIENCE_S).returncode
 
-    def assert_results_hold(self, expected, with_clocks=True):
-        held = [check.report(*check.check_results(self.output, expected)),
-                not with_clocks or check.report(*check.check_clocks(self.output, self.watched))]
+    def assert_results_hold(self, expected, with_clocks=True, but=None):
+        """`but` names a check of the timeline that the caller makes in its own way."""
+        held = [check.report(*check.check_results(self.output, expected))]
+        if with_clocks:
+            checked, broken = check.check_clocks(self.output, self.watched)
+            held.append(check.report(checked, {key: found for key, found in broken.items() if key[1] != but}))
         assert all(held) and self.verify() == 0, self.log()
         # On a whole network that is a deadlock, which the recovery has hidden.
         assert self.was_filtered or "all wait for each other" not in self.log(), self.log()

@@ -71,7 +71,7 @@ def test_a_replaced_worker_joins_before_the_one_that_holds_the_lost_output_folde
     stage.boot(1)
     assert stage.exit_status() == 0, stage.log()
     # Nothing told of the holder, so `status` has shown the shorter history meanwhile.
-    stage.assert_results_hold(expected, with_clocks=False)
+    stage.assert_results_hold(expected, but="commits_stay")
     ends = {int(row.split(",")[2]) for row in (stage.output / "epochs.csv").read_text().splitlines()[1:]}
     assert shown <= ends and "took" in events(stage).split("more of the run")[1]
 
@@ -93,7 +93,8 @@ def test_a_replaced_worker_waits_for_the_holder_of_the_lost_output_folder(stage,
     assert stage.exit_status() == 0, stage.log()
     shown = [status["committed_ns"] for status in stage.statuses()]
     if workers == 1 and shown != sorted(shown):
-        stage.assert_results_hold(expected, with_clocks=False)
+        stage.assert_results_hold(expected, but="commits_stay")
+        assert re.search(r"took \d+ epochs(.*\n)+.*took \d+ epochs", events(stage)), "the holder was not heard"
         pytest.xfail("status-shows-stale-history")
     stage.assert_promises_held(expected)
 
