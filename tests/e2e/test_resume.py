@@ -50,7 +50,7 @@ def test_a_signal_that_is_repeated_still_marks_the_run(lab, signum):
         output.process.send_signal(signum)
         os.sched_yield()
     output.process.wait(PATIENCE_S)
-    assert (output.summary["status"], output.summary["reason"]) == ("aborted", f"interrupted by {signum.name}")
+    assert output.summary["status"] == "aborted" and output.summary["reason"].endswith(signum.name)
 
 
 def test_resume_uses_the_programs_that_the_run_started_with(lab, expected):

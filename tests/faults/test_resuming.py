@@ -94,7 +94,7 @@ def test_a_replaced_worker_waits_for_the_holder_of_the_lost_output_folder(stage,
     shown = [status["committed_ns"] for status in stage.statuses()]
     if workers == 1 and shown != sorted(shown):
         stage.assert_results_hold(expected, but="commits_stay")
-        assert re.search(r"took \d+ epochs(.*\n)+.*took \d+ epochs", events(stage)), "the holder was not heard"
+        assert re.search(r"took \d+ epochs(.*\n)+.*took \d+ epochs", events(stage)), "the holder is unheard"
         pytest.xfail("status-shows-stale-history")
     stage.assert_promises_held(expected)
 
