@@ -115,9 +115,11 @@ Json ResultWriter::summary_json(const RunState& state) const {
 void restate_summary(const Path& folder, RunState::Status status, const std::string& reason) {
   Json summary = Json::parse(std::ifstream(folder / kSummaryName), nullptr, false);
   if (!summary.is_object()) summary = {{"format", kFormat}};
+  const Json before = summary;
   summary["status"] = name_of(status);
   summary["reason"] = reason;
-  replace_file_durably(folder / kSummaryName, text_of(summary));
+  // On a full disk, the results must go before there is room to write anything.
+  if (summary != before) replace_file_durably(folder / kSummaryName, text_of(summary));
 }
 
 ResultWriter::ResultWriter(const Path& folder, const Experiment& experiment, ByteView description)

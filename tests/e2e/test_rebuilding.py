@@ -8,7 +8,7 @@ import pytest
 
 from harness import PATIENCE_S, SLOWLIGHT, experiment, program, slowlight, wait_until
 from machines import WITH_TOKEN, events, while_alive
-from rebuilding import Site, endless, flip, manifests
+from rebuilding import Site, count_epochs, endless, flip, manifests
 
 
 @pytest.fixture
@@ -134,17 +134,34 @@ def test_a_damaged_second_copy_is_replaced(site, victim):
     site.assert_can_be_rebuilt("a")
 
 
+def add_failing_worker(site, calls, file):
+    site.lab.processes.append(subprocess.Popen(
+        ["strace", "-D", "-f", "-o", "/dev/null", "-P", next(site.disk("a").glob(f"run-*/{file}")), "-e",
+         f"inject={calls}:error=EIO", SLOWLIGHT, "worker", "--join", site.address, "--state",
+         site.disk("a")], env=WITH_TOKEN))
+    return site.lab.processes[-1]
+
+
 def test_a_listing_that_fails_is_no_empty_folder(lab, site):
     site.launch("a", 5)
     ends = site.lose_folder()
-    lab.processes.append(subprocess.Popen(
-        ["strace", "-D", "-f", "-o", "/dev/null", "-P", next(site.disk("a").glob("run-*/manifests")), "-e",
-         "inject=getdents64:error=EIO", SLOWLIGHT, "worker", "--join", site.address, "--state",
-         site.disk("a")], env=WITH_TOKEN))
+    failing = add_failing_worker(site, "getdents64", "manifests")
     site.go_on("", workers=1)
-    assert site.output.process.wait(PATIENCE_S) == 2 and "Input/output error" in site.log.read_text()
-    site.go_on("a")
+    site.hear("(?s)Input/output error.*Waiting up to")
+    assert "took" not in site.log.read_text() and count_epochs(site.output) == 0
+    failing.terminate()
+    failing.wait(PATIENCE_S)
+    site.add("a")
     site.assert_goes_on_from(ends)
+
+
+def test_an_epoch_that_the_only_worker_cannot_read_is_run_again(site):
+    site.launch("a", 5)
+    ends = site.lose_folder()
+    add_failing_worker(site, "read,pread64", "segments/000002-*")
+    site.go_on("", "--join-timeout", "3s", workers=1)
+    site.assert_goes_on_from(ends)
+    assert "Input/output error" in site.log.read_text() and "run again" in site.log.read_text()
 
 
 def test_a_worker_that_falls_silent_is_left_out_of_the_rebuild(lab, site):

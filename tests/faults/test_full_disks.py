@@ -1,8 +1,11 @@
-"""A worker's disk that is too full for the program, for a checkpoint, or for an epoch's records."""
+"""A disk that is too full for the program, for a checkpoint, for an epoch's records, or for the results."""
+import json
 import os
 import signal
+import subprocess
 
 from disks import fill
+from record import rows
 from stage import EXPERIMENT, SLOWLIGHT, TIMEOUT
 
 # It prints 200 kB that do not compress in every millisecond.
@@ -61,3 +64,52 @@ def test_short_epochs_do_not_clear_a_worker_whose_disk_is_too_full_for_long_ones
     stage.wait_for_status(lambda now: [each["pid"] for each in now["partitions"]] == [stage.running[1].pid])
     stage.reach()
     assert stage.log().count("restoring") == 2, stage.log()
+
+
+def leave_room(folder, kilobytes):
+    (folder / "hole").write_bytes(bytes(kilobytes << 10))
+    fill(folder)
+    (folder / "hole").unlink()
+
+
+def play_flows(stage, *command):
+    """Their table needs far more at the end than a full disk has."""
+    (stage.path / "in").mkdir(exist_ok=True)
+    (stage.path / "in" / "e.yaml").write_text(
+        "{dilation: 1500, topology: {fat_tree: {pods: 2, racks_per_pod: 2, hosts_per_rack: 2}},"
+        " programs: [{run: [transport, '{index}', '{flows}']}],"
+        " traffic: {sizes: 20kB, load: 0.2, duration: 10ms}}")
+    stage.running["head"] = stage._spawn("head", stage.path / "head.log", SLOWLIGHT, *command,
+                                         "--epoch", "50ms", "--threads", 1, "--state", stage.path / "state")
+
+
+def start_on_a_small_disk(stage):
+    stage.small_disk(stage.output, 30)
+    out = stage.output / "out"
+    play_flows(stage, "run", stage.path / "in" / "e.yaml", "-o", out)
+    stage.wait_for(lambda: (out / "committed/000005.manifest").exists())
+    return out
+
+
+def test_a_run_with_no_room_for_its_closing_tables_is_marked_aborted(stage):
+    out = start_on_a_small_disk(stage)
+    stage.signal(signal.SIGSTOP, "head")
+    fill(stage.output)
+    stage.signal(signal.SIGCONT, "head")
+    assert stage.exit_status() == 1
+    summary = json.loads((out / "summary.json").read_text())
+    assert summary["status"] == "aborted" and "No space left" in summary["reason"]
+    ends = [0] + [int(row["end_ns"]) for row in rows(out / "epochs.csv")]
+    assert summary["virtual_ns"] == ends[-1] and (out / "flows.csv").read_text().endswith("\n")
+
+
+def test_a_resume_with_no_room_to_begin_leaves_the_results_alone(stage):
+    out = start_on_a_small_disk(stage)
+    stage.signal(signal.SIGTERM, "head")
+    stage.exit_status()
+    leave_room(stage.output, 48)
+    before = (out / "summary.json").read_text()
+    play_flows(stage, "resume", out)
+    assert stage.exit_status() == 1 and "No space left" in stage.log()
+    assert (out / "summary.json").read_text() == before
+    subprocess.run([SLOWLIGHT, "verify", out], check=True)

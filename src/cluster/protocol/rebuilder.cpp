@@ -209,13 +209,6 @@ void Rebuilder::on_taken(Round& round, const JobResult& result) {
   for (const std::string& note : round.findings.notes) tell_once(note);
   has_looked_ = true;
   if (round.history) return;
-
-  const auto has_failed = [](const AskedDisk& disk) {
-    return !disk.problem.empty() && !disk.is_out_of_reach;
-  };
-  if (!round.asked.empty() && std::ranges::all_of(round.asked, has_failed))
-    return fail(
-        {Status::kRefused, fmt::format("no worker's copies can be read: {}", round.asked.front().problem)});
   if (!round.asked.empty()) {
     tell_once(fmt::format("{}{} Waiting up to {:g} s for more workers, as --join-timeout says", missing,
                           missing.ends_with('.') ? "" : ".", to_seconds(policy_.join_timeout)));

@@ -12,9 +12,10 @@
 namespace slowlight {
 namespace {
 
-// Given up at the end, so that a full disk still has room for the summary.
+// Given up at the end, so that a full disk still has room: one share for the closing tables, and only then
+// another for the summary.
 const std::string kReserveFile = "reserve";
-constexpr size_t kReserveBytes = 64 << 10;
+constexpr size_t kReserveShareBytes = 64 << 10;
 
 constexpr int kMendingsMax = 3;
 
@@ -80,13 +81,20 @@ History OutputFolder::tidy_ledger() {
 
 void OutputFolder::derive(const History& history, uint32_t recoveries) {
   check_in_place();
-  if (std::exchange(has_begun_, true)) return;
+  if (has_begun_) return;
   recoveries_ = std::max(recoveries, shown_.recoveries);
+  try {  // What fails here leaves the results as they were.
+    ledger_->remove(kReserveFile);
+    ledger_->append(kReserveFile, Bytes(2 * kReserveShareBytes, '\0'));
+    if (!history.epochs.empty()) mark_->keep_all();
+    if (fs::exists(path_ / "summary.json")) restate_summary(path_, RunState::Status::kRunning, "");
+  } catch (const std::exception&) {
+    ledger_->remove(kReserveFile);
+    throw;
+  }
+  has_begun_ = is_torn_ = true;
   fs::remove(path_ / kStartingFile);
   remove_crash_report(path_ / "crash");
-  ledger_->remove(kReserveFile);
-  ledger_->append(kReserveFile, Bytes(kReserveBytes, '\0'));
-  if (!history.epochs.empty()) mark_->keep_all();
   mark_->note_results_of([&] {
     start_afresh(history);
     if (backlog_.empty()) publish_summary(state_);
@@ -319,11 +327,22 @@ void OutputFolder::finish_with_fewer_epochs() {
   }
 }
 
+// Not even the closing tables of an empty run fit, so the summary must not speak of any epoch.
+void OutputFolder::withdraw_results() try {
+  History none = history_;
+  none.epochs.clear();
+  start_afresh(none);
+  publish_summary({});
+} catch (const std::exception& error) {
+  notify_(error.what());
+}
+
 std::string OutputFolder::conclude(RunState state) {
   const WallDuration start = wall_now();
   check_in_place();
   if (!has_begun_) return "";  // and the summary is as true as it was
-  ledger_->remove(kReserveFile);
+  std::error_code is_gone;
+  fs::resize_file(ledger_->path() / kReserveFile, kReserveShareBytes, is_gone);
   if (state.partitions == 0) {  // no workers were needed, or none came
     state.partitions = state_.partitions;
     state.lookahead = state_.lookahead;
@@ -343,9 +362,12 @@ std::string OutputFolder::conclude(RunState state) {
       finish_with_fewer_epochs();
     }
     state.wall_s = shown_.final_wall_s.value_or(state.wall_s + to_seconds(wall_now() - start));
+    ledger_->remove(kReserveFile);
     publish_summary(state);
   } catch (const std::exception& error) {
     check_in_place();
+    ledger_->remove(kReserveFile);
+    if (failure) withdraw_results();
     restate_summary(path_, RunState::Status::kAborted,
                     state.status == RunState::Status::kAborted ? state.reason : error.what());
     throw;

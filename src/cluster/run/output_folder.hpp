@@ -101,6 +101,7 @@ class OutputFolder {
   void make_whole();
   void finish(RunState::Status status);
   void finish_with_fewer_epochs();
+  void withdraw_results();
   // Derives all files again if something else has changed one. Returns whether it did.
   bool mend();
   void add_epoch(const Manifest& manifest, const Segment& epoch);
