@@ -34,6 +34,7 @@ inline constexpr uint64_t kArithmeticFlags = 0x8d5;
 inline constexpr uint64_t kCarryFlag = 0x1;
 inline constexpr uint64_t kTrapFlag = 0x100;
 inline constexpr uint64_t kDirectionFlag = 0x400;
+inline constexpr uint64_t kAlignmentCheckFlag = 0x4'0000;
 
 // The x87, SSE and AVX registers, in XSAVE's standard format.
 struct alignas(64) VectorState {

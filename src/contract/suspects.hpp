@@ -2,7 +2,7 @@
 // program, or code that a guest has made. Usable without libc, so it has a decoder of its own, which knows
 // only lengths.
 //
-// The answer never changes a byte, but a false alarm makes a page slow, and the bytes of some of these
+// A suspicion changes no byte, but a false alarm makes a page slow, and the bytes of some of these
 // instructions abound in tables and in the distances of jumps. So what surrounds them must look like code.
 // Decoding falls into step within a few instructions, wherever it starts.
 #pragma once
@@ -236,6 +236,26 @@ constexpr bool is_suspect(CodeBytes code, const Suspect& spelled, size_t entry) 
   if (!goes_on(code.from(at + spelled.length), 8, usual_length)) return false;
   const RunUp before = run_up(code, at);
   return (before.arrives || before.is_jumped_to) && (before.is_long || before.is_from_padding);
+}
+
+// Whether the bytes are so surely an instruction that they may be changed before control has reached them:
+// decoding arrives there from wherever it starts, and all is usual code for a long way on both sides.
+constexpr bool is_surely_code(CodeBytes code, const Suspect& suspect) {
+  constexpr size_t kBeforeBytes = 64, kAfterBytes = 32;
+  if (suspect.at < kBeforeBytes + kInstructionBytesMax) return false;
+  bool has_arrived = false;
+  for (size_t start = 0; start < kInstructionBytesMax; ++start) {
+    size_t at = suspect.at - kBeforeBytes - start, length = 1;
+    while (length != 0 && at + decode_prefixes(code.from(at)).bytes < suspect.at)
+      at += length = usual_length(code.from(at));
+    if (length == 0) continue;
+    if (at + decode_prefixes(code.from(at)).bytes != suspect.at) return false;
+    has_arrived = true;
+  }
+  for (size_t at = suspect.at, length = 0; at < suspect.at + kAfterBytes; at += length) {
+    if ((length = usual_length(code.from(at))) == 0) return false;
+  }
+  return has_arrived;
 }
 
 // It leaves out rdtsc and rdtscp, on which every CPU can fault. And fxsave and fnstenv, which differ only in

@@ -65,14 +65,19 @@ def test_an_rdrand_among_data_or_added_later_is_seeded(lab, case):
 
 
 @pytest.mark.parametrize("case, printed", [("estimates", "0.333333343 0.500000000\n" * 2),
+                                           ("rare_estimate", "30000000\n0.333333343\n"),
                                            ("environment", "37f 0 0 0\n")])
 def test_nothing_shows_the_maker_of_the_cpu(lab, case, printed):
-    assert lab.run(experiment(program(0, GENERATED, case))).text(0) == printed
+    assert lab.run(experiment(program(0, GENERATED, case), host={"watchdog": "2s"})).text(0) == printed
 
 
 @pytest.mark.parametrize("case", ["constant", "trampoline", "logarithms"])
 def test_the_runtimes_own_work_does_not_meet_the_watchdog(lab, case):
     agrees_with_linux(lab, GENERATED, case, host={"watchdog": "700ms"})
+
+
+def test_a_program_may_turn_the_alignment_check_on(lab):
+    assert agrees_with_linux(lab, GENERATED, "alignment_check", host={"watchdog": "2s"}) == "40000\n" * 3
 
 
 def test_a_loop_that_computes_between_looks_at_the_clock_is_soon_named(lab):

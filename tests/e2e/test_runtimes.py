@@ -93,3 +93,18 @@ def test_sanitizer_builds_run_and_report(lab, sanitizer, finding):
     assert run_everywhere(lab, experiment(correct, program(7, "sleep", 1))).text(0) == "finished\n"
     failed = lab.run(experiment(wrong), status=1)
     assert re.search(finding, (failed.path / "crash" / "h0" / "stderr").read_text())
+
+
+JDK = Path("/usr/lib/jvm/java-17-openjdk-amd64")
+GAPS = """public class Gaps { public static void main(String[] words) {
+  double sum = 0;
+  for (int i = 1; i <= 100000; i++) sum += Math.log(i) + Math.sin(i) + Math.exp(1.0 / i);
+  System.out.println((long) sum); } }"""
+
+
+def test_java_starts_and_computes(lab):
+    (lab.inputs / "Gaps.java").write_text(GAPS)
+    subprocess.run([JDK / "bin/javac", "Gaps.java"], cwd=lab.inputs, check=True)
+    command = [JDK / "bin/java", "-XX:-UsePerfData", "-cp", ".", "Gaps"]
+    native = subprocess.check_output(command, cwd=lab.inputs, text=True)
+    assert lab.run(experiment(program(0, *command))).text(0) == native

@@ -33,6 +33,26 @@ def test_empty_files_folders_and_links_are_kept(lab, options):
     slowlight("verify", output.path)
 
 
+DEEP = """
+import errno, os
+def attempt(call, *names):
+    try: call(*names)
+    except OSError as error: print(errno.errorcode[error.errno])
+os.makedirs("a/b"); os.mkdir("a/c"); open("a/c/" + "f" * 100, "w").write("moved")
+for level in range(20): os.mkdir("d" * 200); os.chdir("d" * 200)
+open("f" * 63, "w").write("longest")
+attempt(open, "f" * 64, "w"); attempt(os.mkdir, "f" * 64); attempt(os.rename, "f" * 63, "f" * 64)
+attempt(os.rename, "/experiment/a", "a"); attempt(os.rename, "/experiment/a/b", "b")
+"""
+
+
+def test_a_file_that_is_too_deep_for_the_output_is_refused(lab):
+    output = lab.run(experiment(program(0, "/usr/bin/python3", "-c", DEEP)))
+    assert output.text(0) == "ENAMETOOLONG\n" * 4 and "4095 bytes" in str(output.summary["unsupported_calls"])
+    find = ["find", "a", "d" * 200, "-type", "f", "-printf", "%s "]
+    assert subprocess.check_output(find, cwd=output.path / "hosts/h0") == b"5 7 "
+
+
 def test_a_crash_report_copies_links_as_links(lab):
     script = "ln -s /nowhere away; ln -s . loop; sleep 0.3; exit 1"
     output = lab.run(experiment(program(0, "sh", "-c", script), dilation=2), "--epoch", "20ms", status=1)

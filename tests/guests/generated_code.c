@@ -87,6 +87,26 @@ static void logarithms(void) {
   printf("%.1Lf\n", sum);
 }
 
+// As in Java's logarithm: a hot loop, and after its return an estimate that is not reached until later.
+static void rare_estimate(void) {
+  const char* code = GENERATE("\x31\xc0\xff\xc0\xff\xcf\x75\xfa\xc3" RUN_UP RUN_UP RUN_UP
+                              "\x0f\x53\xc0" RUN_UP RUN_UP "\xc3");
+  printf("%d\n", (int)((function)code)(30000000));
+  printf("%.9f\n", ((__m128(*)(__m128))(code + 9))(_mm_set1_ps(3))[0]);
+}
+
+#define FLIP_CHECK "\x9c\x81\x34\x24\0\0\4\0\x9d"  // pushf; xorl $0x40000, (%rsp); popf
+#define GET_FLAGS "\x9c\x58"                       // pushf; pop %rax
+
+// As Java's test for a 386, in a page that runs by steps. Then with a trap, and with a call.
+static void alignment_check(void) {
+  const char* ways[] = {GENERATE(FLIP_CHECK GET_FLAGS FLIP_CHECK "\xc3" RUN_UP DRAW),
+                        GENERATE(FLIP_CHECK "\x0f\x31" GET_FLAGS FLIP_CHECK "\xc3"),
+                        GENERATE(FLIP_CHECK "\x6a\x3f\x58\x0f\x05" GET_FLAGS FLIP_CHECK "\xc3")};  // uname
+  static char names[512];
+  for (int way = 0; way < 3; ++way) printf("%lx\n", ((function)ways[way])((long)names + 1) & 0x40000);
+}
+
 static void environment(void) {
   volatile long double value = 3;
   fenv_t seen;
@@ -98,4 +118,4 @@ static void environment(void) {
 
 MAIN_WITH_CASES(CASE(plain), CASE(after_a_jump), CASE(after_a_call), CASE(by_pointer), CASE(written_later),
                 CASE(stored_by_a_child), CASE(estimates), CASE(constant), CASE(trampoline), CASE(logarithms),
-                CASE(environment))
+                CASE(environment), CASE(rare_estimate), CASE(alignment_check))

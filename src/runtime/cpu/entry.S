@@ -7,6 +7,7 @@
         .set    RAX, 48;  .set RIP, 56;  .set RSP, 64;  .set FLAGS, 72
         .set    RBX, 80;  .set RBP, 88;  .set R12, 96;  .set R13, 104; .set R14, 112; .set R15, 120
         .set    RCX, 128; .set R11, 136
+        .set    ALIGNMENT_CHECK, 0x40000        // a guest may set this flag, and the runtime cannot run under it
 
         .macro  function name
         .globl  \name
@@ -33,10 +34,19 @@
         mov     %rsp, %rdi
         .endm
 
+        .macro  clear_flags
+        pushq   $0
+        popfq
+        .endm
+
         .macro  save_all_flags
         pushfq
         popq    FLAGS(%rsp)
         cld
+        testl   $ALIGNMENT_CHECK, FLAGS(%rsp)
+        jz      1f
+        clear_flags
+1:
         .endm
 
         .section .text.hot, "ax"
@@ -57,6 +67,10 @@ function slowlight_syscall_entry
         mov     %rax, FLAGS(%rsp)
         mov     %rax, R11(%rsp)
         cld
+        pushfq
+        pop     %rax
+        and     $ALIGNMENT_CHECK, %eax
+        jnz     call_under_alignment_check
         call    slowlight_handle_syscall
 
         // The common return. C++ kept rbx, rbp and r12 to r15, and SAHF is much faster than POPFQ.
@@ -77,6 +91,14 @@ function slowlight_syscall_entry
         mov     RIP(%rsp), %rcx
         mov     RSP(%rsp), %rsp
         jmp     *%rcx
+
+call_under_alignment_check:
+        or      %rax, FLAGS(%rsp)
+        or      %rax, R11(%rsp)
+        clear_flags
+        call    slowlight_handle_syscall
+        mov     %rsp, %rdi
+        jmp     slowlight_resume
 
 // Patched rdtsc and rdtscp jump here, with the address to resume at in rdx.
 function slowlight_rdtsc_entry

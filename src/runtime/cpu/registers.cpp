@@ -48,7 +48,7 @@ void Registers::store(greg_t* kernel) {
 void Registers::load(const greg_t* kernel) {
   for (unsigned number = 0; number < 16; ++number) encoded(number) = kernel[kKernelIndexOfEncoded[number]];
   rip = kernel[REG_RIP];
-  flags = kInitialFlags | (kernel[REG_EFL] & (kArithmeticFlags | kDirectionFlag));
+  flags = kInitialFlags | (kernel[REG_EFL] & (kArithmeticFlags | kDirectionFlag | kAlignmentCheckFlag));
 }
 
 VectorState VectorState::initial() {

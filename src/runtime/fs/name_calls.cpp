@@ -108,7 +108,8 @@ long check_rename(const Place& from, const Place& to) {
   if (to.folder->is_within(*from.node)) return -EINVAL;
   if (to.exists() && !is_folder(to.node)) return -ENOTDIR;
   if (to.exists() && to.node != from.node && !is_empty_folder(*to.node)) return -ENOTEMPTY;
-  return from.node->from_launcher ? -EXDEV : 0;  // as on an overlay mount: mv then copies it
+  if (from.node->from_launcher) return -EXDEV;  // as on an overlay mount: mv then copies it
+  return check_depth(to, from.node);
 }
 
 long sys_renameat2(int from_fd, GuestString from_path, int to_fd, GuestString to_path, uint32_t flags) {
@@ -130,7 +131,7 @@ long sys_renameat2(int from_fd, GuestString from_path, int to_fd, GuestString to
   if (to.exists() && may_be_in_output(*to.node)) to.node->record(Change::kRemove);
   char buffer[kPathBytesMax];
   const std::string_view new_path = output_path(*to.folder, buffer, to.name);
-  if (may_be_in_output(node) && !new_path.empty()) node.record(Change::kRename, 0, new_path);
+  if (may_be_in_output(node)) node.record(Change::kRename, 0, new_path);
   node.parent->touch();
   to.folder->touch();
   const uint32_t cookie = file_system().moves =

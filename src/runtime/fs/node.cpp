@@ -124,6 +124,25 @@ void Node::detach() {
   lose_place(*this);
 }
 
+// Without recursion, for which the stack is too small.
+bool Node::has_room_for(std::string_view added_name, const Node* moved) const {
+  size_t bytes = path_bytes(*this, added_name), next = 0;
+  if (moved != nullptr && bytes <= path_bytes(*moved, {})) return true;
+  for (const Node* at = moved; at != nullptr && bytes < kPathBytesMax;) {
+    if (next < at->children.size()) {
+      at = at->children[std::exchange(next, 0)];
+      bytes += 1 + at->name.size();
+    } else if (at == moved) {
+      break;
+    } else {
+      bytes -= 1 + at->name.size();
+      next = place_of(*at->parent, at->name) + 1;
+      at = at->parent;
+    }
+  }
+  return bytes < kPathBytesMax;
+}
+
 void Node::release() {
   if (--references != 0) return;
   for (Node* marker : children) marker->release();  // only an empty folder can be removed

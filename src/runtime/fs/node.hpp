@@ -57,6 +57,9 @@ struct Node {
   // Takes the node out of its folder. It lasts while it is open.
   void detach();
 
+  // Whether this name in it, and all that `moved` holds below that, would have paths of a legal length.
+  bool has_room_for(std::string_view name, const Node* moved = nullptr) const;
+
   // ---- Any node
 
   // Writes the absolute path, with `/name` added unless that is empty, and no zero. Empty if it does not fit.

@@ -125,10 +125,17 @@ long miss(const Place& place) {
   return -ENOENT;
 }
 
+long check_depth(const Place& place, const Node* moved) {
+  if (place.folder->zone != Zone::kWorking || place.folder->has_room_for(place.name, moved)) return 0;
+  note_unsupported("a path of over 4095 bytes in the working folder");
+  return -ENAMETOOLONG;
+}
+
 long check_creatable(const Place& place) {
   if (place.folder->parent == nullptr) return -ENOENT;
   if (place.folder->zone == Zone::kReadOnly) return -EROFS;
-  return place.folder == file_system().working_folder && names_a_stream(place.name) ? -EACCES : 0;
+  return place.folder == file_system().working_folder && names_a_stream(place.name) ? -EACCES
+                                                                                    : check_depth(place);
 }
 
 Node& create_at(const Place& place, NodeType type, uint32_t mode) {

@@ -35,6 +35,9 @@ long miss(const Place& place);
 // Whether a guest may put something under this name. Returns 0 or the error.
 long check_creatable(const Place& place);
 
+// A part of that: the output knows a file by its whole path. `moved` is a folder that is to get the name.
+long check_depth(const Place& place, const Node* moved = nullptr);
+
 // Makes a node at a place that is free and creatable. The umask applies.
 Node& create_at(const Place& place, NodeType type, uint32_t mode);
 

@@ -11,6 +11,7 @@
 
 #include <cstring>
 
+#include "contract/registers.hpp"
 #include "runtime/link/self.hpp"
 
 extern "C" {
@@ -77,6 +78,8 @@ void map_code_as_huge_page() {
 }
 
 void handle_signal(int signal, siginfo_t* info, void* context) {
+  // Linux leaves the guest's alignment check on. Other flags must stay, as it does not restore them all.
+  __builtin_ia32_writeeflags_u64(__builtin_ia32_readeflags_u64() & ~kAlignmentCheckFlag);
   on_trap(signal, *info, *static_cast<ucontext_t*>(context));
 }
 

@@ -49,33 +49,39 @@ void for_each_view(uint64_t page, auto visit) {
   }
 }
 
-// The name of the first instruction that may reach into the page; or empty.
-std::string_view find_suspect_in(uint64_t page, uint64_t rip) {
-  constexpr uint64_t kContextBytes = 128;
-  const uint64_t before = allows(page - 1, PROT_EXEC) ? kContextBytes : 0;
-  const uint64_t after = allows(page + kPageBytes, PROT_EXEC) ? kContextBytes : 0;
-  const abi::CodeBytes code{{bytes_at(page - before), before + kPageBytes + after}};
-  for (size_t from = before - std::min<size_t>(before, abi::kInstructionBytesMax);;) {
-    const abi::Suspect suspect = abi::find_suspect(code, from, rip - (page - before));
-    if (suspect.at >= before + kPageBytes) return {};
-    const bool faults = suspect.name == "cpuid" && link::cpuid_faults();
-    if (!faults && suspect.at + suspect.length > before) return suspect.name;
-    from = suspect.at + 1;
-  }
-}
-
-void patch(uint64_t address) {
+// False if the code is shared.
+bool patch(uint64_t address) {
   const uint64_t opcode = address + abi::decode_prefixes(code_at(address)).bytes;
-  if (current.space->find(opcode)->shared) return;
+  if (current.space->find(opcode)->shared) return false;
   link::protect(page_floor(opcode), kPageBytes, PROT_READ | PROT_WRITE);
   auto& byte = *reinterpret_cast<uint8_t*>(opcode);
   byte = abi::patched_escape(byte);
   protect_page(page_floor(opcode), PROT_EXEC);
+  return true;
 }
 
 bool is_unpatched_estimate(abi::CodeBytes code) {
   const abi::Estimate estimate = abi::decode_estimate(code, &abi::Escape::original);
   return estimate && estimate.function != abi::Estimate::Function::kFnstenv;
+}
+
+// The name of the first instruction that may reach into the page; or empty. A compiler that runs in a guest
+// leaves estimates on paths that are never taken, beside its hottest code. So those are patched at sight.
+std::string_view find_suspect_in(uint64_t page, uint64_t rip) {
+  constexpr uint64_t kContextBytes = 128;
+  const uint64_t before = allows(page - 1, PROT_EXEC) ? kContextBytes : 0;
+  const uint64_t after = allows(page + kPageBytes, PROT_EXEC) ? kContextBytes : 0;
+  const abi::CodeBytes code{{bytes_at(page - before), before + kPageBytes + after}};
+  std::string_view first;
+  for (size_t from = before - std::min<size_t>(before, abi::kInstructionBytesMax);;) {
+    const abi::Suspect suspect = abi::find_suspect(code, from, rip - (page - before));
+    if (suspect.at >= before + kPageBytes) return first;
+    from = suspect.at + 1;
+    if (suspect.at + suspect.length <= before || (suspect.name == "cpuid" && link::cpuid_faults())) continue;
+    const bool is_patched = is_unpatched_estimate(code.from(suspect.at)) &&
+                            abi::is_surely_code(code, suspect) && patch(page - before + suspect.at);
+    if (!is_patched && first.empty()) first = suspect.name;
+  }
 }
 
 // GCC's trampolines lie on the stack, whose page each call would have to open and close. They load two
