@@ -117,9 +117,10 @@ void FileStore::recover_blobs(const std::function<std::optional<Bytes>(BlobId)>&
   for (const auto& [path, pin] : pinner_.contents()) {
     if (!pin.blob || blobs_.holds(pin.blob)) continue;
     std::optional<Bytes> bytes = pinner_.read_original(pin);
+    const mode_t mode = bytes ? pinner_.mode_for_copy(pin) : 0600;  // another file's mode says nothing
     if (!bytes) bytes = copies(pin.blob);
     if (!bytes) throw Error("{} has changed since the run was launched, and no copy of it is left.", path);
-    recovered.push_back(blobs_.put(*bytes, pinner_.mode_for_copy(pin)));
+    recovered.push_back(blobs_.put(*bytes, mode));
   }
   blobs_.make_durable(recovered);
 }

@@ -133,6 +133,25 @@ void WrittenNames::remove_from(const Path& folder) const {
   }
 }
 
+bool is_host_folder_name(const std::string& name) {
+  return name.size() > 1 && name[0] == 'h' && name.find_first_not_of("0123456789", 1) == std::string::npos;
+}
+
+Path set_aside_leftovers(const Path& folder) {
+  if (!is_directory(symlink_status(folder / "hosts"))) return {};
+  const std::vector<Path> entries(fs::directory_iterator(folder / "hosts"), {});
+  Path aside;
+  for (const Path& entry : entries) {
+    if (!is_host_folder_name(entry.filename()) || rmdir(entry.c_str()) == 0) continue;
+    for (int number = 1; aside.empty(); ++number) {
+      const Path candidate = folder / fmt::format("set-aside-{}", number);
+      if (!exists(symlink_status(candidate)) && create_directory(candidate)) aside = candidate;
+    }
+    fs::rename(entry, aside / entry.filename());
+  }
+  return aside;
+}
+
 void HostFolders::add_epoch(const CommittedEpoch& epoch) {
   std::vector<HostId> due;
   for (std::span<const FileOp> rest = epoch.records.file_ops; !rest.empty();) {

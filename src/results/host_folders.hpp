@@ -46,4 +46,10 @@ class WrittenNames {
   std::map<std::string, bool> names_;  // and whether all that a folder of that name holds is the run's
 };
 
+// Once the written names are gone, what is left in the hosts' folders is the user's, or came from epochs that
+// were lost. It is moved into a new folder, which is returned. Empty if there was nothing.
+Path set_aside_leftovers(const Path& output_folder);
+
+bool is_host_folder_name(const std::string& name);
+
 }  // namespace slowlight

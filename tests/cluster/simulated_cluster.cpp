@@ -107,7 +107,9 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
 
   Disk& ledger_in_place() override { return cluster_.machines_[kHead].disk; }
   RunRecord recognize(std::span<ReadableDisk* const> workers) override { return cluster_.recognize(workers); }
-  std::string live_twin(RunId, std::span<ReadableDisk* const>) override { return ""; }
+  std::string objection(RunId, std::span<ReadableDisk* const>, const std::set<DiskId>&) override {
+    return "";
+  }
   void open(History&, std::span<ReadableDisk* const>, bool) override {}
   const History& begin(History history) override {
     cluster_.on_begun(history);

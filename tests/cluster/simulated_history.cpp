@@ -34,7 +34,8 @@ void SimulatedCluster::launch() {
 // If no disk has heard of the run, the operator sees from the message that it is the abandoned one.
 RunRecord SimulatedCluster::recognize(std::span<ReadableDisk* const> workers) {
   const auto run =
-      find_run(workers, {.path = kRun.output, .is_still_in = [](RunId, const std::string&) { return false; }})
+      RunFinder({.path = kRun.output, .is_still_in = [](RunId, const std::string&) { return false; }})
+          .ask(workers)
           .record;
   if (run && run->id == kRun.id) return *run;
   for (ReadableDisk* disk : run ? workers : workers.first(0)) {

@@ -3,12 +3,13 @@ import resource
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 import yaml
 
 from harness import PATIENCE_S, SLOWLIGHT, Output, experiment, program, slowlight, wait_until
-from machines import WITH_TOKEN, status
+from machines import WITH_TOKEN, status, while_alive
 from rebuilding import Site, endless, flip, manifests
 
 ONE = ("--threads", 1)
@@ -90,6 +91,47 @@ def test_an_abandoned_run_whose_name_was_used_again_is_not_rebuilt(lab):
     shutil.rmtree(lab.run(saying("the real one"), *state).path)
     for path in "out1", "moved/out1":
         assert "A later run has had the name" in slowlight("resume", lab.path / path, *state, status=2).stderr
+
+
+def lose_the_second_of_two_runs(site, spare):
+    """The first was on disk a, and the second on b, in the same folder. Returns the ends of its epochs."""
+    site.launch("a", 3, endless("echo first"))
+    path = site.output.path
+    site.lose_folder()
+    site.add("b")
+    (site.lab.inputs / "second.yaml").write_text(yaml.safe_dump(endless("echo second")))
+    site.output.process = site.lab.spawn("run", site.lab.inputs / "second.yaml", "-o", path, *site.placement(1),
+                                         env=WITH_TOKEN)
+    wait_until(lambda: manifests(site.output))
+    if spare:
+        site.add("a")
+        wait_until(lambda: len(list(site.disk("a").glob("run-*/places/????????????????"))) > 1)
+    site.stop_after(3)
+    return site.lose_folder()
+
+
+def test_a_spare_knows_that_its_old_run_has_lost_the_name(lab):
+    site = Site(lab)
+    ends = lose_the_second_of_two_runs(site, spare=True)
+    site.go_on("a")
+    site.hear("A later run has had the name.*Waiting")
+    site.add("b")
+    site.assert_goes_on_from(ends)
+    assert site.output.text(0).startswith("second")
+
+
+def test_a_late_worker_that_knows_a_later_run_ends_the_rebuild_of_an_earlier_one(lab):
+    site = Site(lab)
+    ends = lose_the_second_of_two_runs(site, spare=False)
+    site.go_on("a")
+    site.hear("new progress")
+    site.add("b")
+    assert site.output.process.wait(PATIENCE_S) == 1 and "the wrong one" in site.log.read_text()
+    site.crash(*site.workers)
+    site.lose_folder()
+    site.go_on("ab")
+    site.assert_goes_on_from(ends)
+    assert site.output.text(0).startswith("second")
 
 
 def test_a_start_that_was_killed_can_be_repeated_and_is_no_lost_run(lab):
@@ -223,6 +265,25 @@ def test_a_copy_is_refused_the_state_of_a_run_that_is_under_way(lab):
     before = contents(copy)
     assert "another --state" in slowlight("resume", copy, *state, *ONE, status=2).stderr
     assert contents(copy) == before
+
+
+def test_a_copy_may_run_beside_its_original_with_a_copy_of_the_state(lab):
+    output = interrupted(lab, lab.path / "out", "--state", lab.path / "state")
+    copy = Output(shutil.copytree(output.path, lab.path / "copy"))
+    shutil.copytree(lab.path / "state", lab.path / "own")
+    for each, state in (output, "state"), (copy, "own"):
+        each.process = lab.spawn("resume", each.path, "--state", lab.path / state, *ONE)
+        while_alive(each, lambda: status(each)["state"] == "running")
+
+
+def test_files_that_lost_epochs_left_are_set_aside(lab):
+    """As in a backup whose hosts/ was copied later than its committed/."""
+    output = interrupted(lab, lab.path / "out", settings=endless(stop="2s"), epochs=1)
+    (output.path / "hosts/h0").mkdir(exist_ok=True)
+    (output.path / "hosts/h0/half-written").write_text("kept")
+    assert "set-aside-1" in slowlight("resume", output.path, *ONE).stderr
+    assert list(contents(output.path / "hosts/h0")) == [Path("stdout")]
+    assert contents(output.path / "set-aside-1") == {Path("h0/half-written"): b"kept"}
 
 
 def test_a_damaged_folder_is_not_replayed_in_part(lab):

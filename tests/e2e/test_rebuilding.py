@@ -233,3 +233,15 @@ def test_a_worker_that_cannot_store_the_run_is_left_out_of_a_resume(site):
     (site.disk("c") / next(site.disk("a").glob("run-*")).name).touch()
     site.go_on("abc")
     site.hear("new progress")
+
+
+def test_a_rebuilt_copy_of_a_private_input_stays_private(lab, site):
+    (secret := lab.inputs / "settings").write_text("the real password")
+    secret.chmod(0o600)
+    site.launch("a", 3, endless("wc settings"))
+    secret.write_text("put yours here")
+    secret.chmod(0o644)
+    site.assert_can_be_rebuilt("a")
+    copies = site.output.path.glob("committed/files/*")
+    copy, = (file for file in copies if file.read_bytes() == b"the real password")
+    assert copy.stat().st_mode & 0o077 == 0

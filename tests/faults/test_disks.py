@@ -114,6 +114,21 @@ def test_a_signal_ends_the_wait_for_an_output_disk_that_hangs(stage, expected):
     stage.assert_promises_held(expected)
 
 
+def test_an_output_disk_that_hangs_before_a_rebuild_is_named(stage, expected):
+    disk = stage.real_disk("head")
+    stage.run(3)
+    stage.reach(1)
+    stage.kill("head", 0, 1, 2)
+    shutil.rmtree(stage.output)
+    stage.resume(3, *TIMEOUT, "--join-timeout", "1h")
+    stage.wait_for(lambda: "looking for the workers' copies" in stage.log())
+    disk.freeze()
+    stage.boot(0, 1, 2)
+    stage.wait_for(lambda: "has not answered" in stage.log())
+    disk.thaw()
+    stage.assert_promises_held(expected)
+
+
 def test_a_worker_s_disk_gives_errors(stage, expected):
     disk = stage.real_disk(1)
     stage.run(3)

@@ -36,7 +36,8 @@ class Coordinator final : public Borrower, private Committer::Listener {
     std::optional<double> dilation;
     uint32_t nonce = 0;  // random
     std::string status_secret;
-    std::string folder;  // the output folder's path
+    std::string folder;           // the output folder's path
+    bool run_is_guessed = false;  // from that path alone, since the folder was lost
     // While the workers' copies are being looked through (rebuilder.hpp).
     std::function<bool()> may_start = [] { return true; };
     std::function<bool()> may_forget = [] { return true; };
@@ -104,6 +105,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void await_answers(WallDuration elapsed);
   void borrow();
   void enrol(WorkerId worker);
+  Tenancy tenancy() const;
   void start_if_gathered();
   void assign();
   void on_ready();

@@ -66,7 +66,15 @@ void Coordinator::enrol(WorkerId worker) {
   if (sizer_)
     workers_.members().at(worker).merit = pool_.machine(worker).threads * pool_.machine(worker).speed;
   pool_.send(worker, {incarnation_, message::RollCall{history().run.id, settings_.status_secret}});
+  if (!workers_.assigned().empty()) pool_.send(worker, {incarnation_, message::StandBy{tenancy()}});
   if (phase_ == Phase::kGathering) waited_ = {};
+}
+
+// A guess must not outrank the run that a disk which has yet to join knows to have had the path.
+Tenancy Coordinator::tenancy() const {
+  const std::chrono::nanoseconds now = settings_.calendar.time_since_epoch();
+  return {history().run.id, settings_.folder,
+          settings_.run_is_guessed ? history().run.launch_ns : now.count()};
 }
 
 // It stays a member, so that its checkpoint can be fetched.
@@ -189,8 +197,10 @@ void Coordinator::assign() {
   Briefing briefing = brief(history().run, services_.inputs_for_workers(), division_.placement, machines,
                             reached_, isolated_);
   briefing.origin = origin_;
-  briefing.tenancy = {history().run.id, settings_.folder,
-                      std::chrono::nanoseconds(settings_.calendar.time_since_epoch()).count()};
+  briefing.tenancy = tenancy();
+  for (const auto& [worker, member] : workers_.members()) {
+    if (!member.partition && before.empty()) pool_.send(worker, {incarnation_, message::StandBy{tenancy()}});
+  }
   const Bytes sealed = seal(encode(briefing));
   for (PartitionId partition = 0; partition < machines.size(); ++partition) {
     send_to(partition,

@@ -103,6 +103,12 @@ struct RollCall {
   void serialize(auto& archive) { archive(run, status_secret); }
 };
 
+// To a spare, once the run has been given to others.
+struct StandBy {
+  Tenancy tenancy;
+  void serialize(auto& archive) { archive(tenancy); }
+};
+
 struct Assign {
   Bytes briefing;  // sealed once for all workers
   PartitionId partition = 0;
@@ -332,7 +338,7 @@ struct Message {
                message::Hold, message::Held, message::Probe, message::Reached, message::Leave,
                message::Safekeep, message::Safekept, message::ListParts, message::PartsListed,
                message::Forget, message::Survey, message::Surveyed, message::AddWorker, message::Claim,
-               message::Claimed, message::Tidy, message::Tidied>
+               message::Claimed, message::Tidy, message::Tidied, message::StandBy>
       body;
 
   void serialize(auto& archive) { archive(incarnation, body); }

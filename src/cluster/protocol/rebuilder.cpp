@@ -11,13 +11,6 @@ namespace {
 
 using Status = Outcome::Status;
 
-std::string refusal_for(const std::string& twin) {
-  return fmt::format(
-      "{} is running this same run with these workers' state folders, and each would remove the other's "
-      "checkpoints. Give this one another --state.",
-      twin);
-}
-
 // One disk in one round. What it fails to give is left out, and `problem` says that its answer is incomplete.
 class AskedDisk final : public ReadableDisk {
  public:
@@ -63,7 +56,8 @@ struct Rebuilder::Round {
   std::vector<Holder> holders;
   std::vector<ReadableDisk*> disks;
   bool may_wait = true;
-  std::string twin;
+  std::set<DiskId> ids;
+  std::string objection;
   Findings findings;
   std::optional<History> history;  // to begin from
 };
@@ -147,6 +141,7 @@ std::shared_ptr<Rebuilder::Round> Rebuilder::begin_round(bool with_workers) {
       disk = &round_->asked.emplace_back(folder_, pool_.machine(worker));
       round_->holders.push_back({disk->name, disk});
       round_->disks.push_back(disk);
+      round_->ids.insert(pool_.machine(worker).disk);
     }
     disk->workers.push_back(worker);
   }
@@ -176,8 +171,9 @@ void Rebuilder::take(bool with_workers) {
     const bool is_lost = !run;
     if (is_lost) run = folder_.recognize(round->disks);
     if (is_lost && awaits_listed) throw Lacking("some of the machines may hold more, and have not joined");
-    if (const std::string twin = folder_.live_twin(run->id, round->disks); !twin.empty())
-      throw InputError("{}", refusal_for(twin));
+    if (const std::string objection = folder_.objection(run->id, round->disks, round->ids);
+        !objection.empty())
+      throw InputError("{}", objection);
     const History own = survey_history(ledger, std::move(*run));
     round->findings = salvage(round->holders, ledger, own, is_lost, round->may_wait);
     if (!round->findings.conflict.empty() || (round->may_wait && !round->findings.missing.empty())) return;
@@ -224,7 +220,7 @@ void Rebuilder::look() {
                                                    running_->model,
                                                    running_->unproven});
   auto work = [this, round, history, nonce = listener_.nonce()] {
-    if (!(round->twin = folder_.live_twin(history->run.id, round->disks)).empty()) return;
+    if (!(round->objection = folder_.objection(history->run.id, round->disks, round->ids)).empty()) return;
     round->findings = look_through(round->holders, folder_.ledger_in_place(), *history, nonce);
   };
   executor_.run(
@@ -243,7 +239,7 @@ void Rebuilder::on_looked(Round& round, const JobResult& result) {
   if (stage_ == Stage::kStopped) return;
   for (const std::string& note : round.findings.notes) tell_once(note);
   if (!round.findings.conflict.empty()) return fail({Status::kFailed, round.findings.conflict, true});
-  if (!round.twin.empty()) return fail({Status::kRefused, refusal_for(round.twin)});
+  if (!round.objection.empty()) return fail({Status::kRefused, round.objection});
   if (!round.findings.can_gain) return;
   stage_ = Stage::kHalting;
   has_halted_ = true;

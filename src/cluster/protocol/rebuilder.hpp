@@ -37,9 +37,9 @@ class Rebuilder {
     virtual Disk& ledger_in_place() = 0;
     // The run that it held, if it has no record. Throws Lacking.
     virtual RunRecord recognize(std::span<ReadableDisk* const> workers) = 0;
-    // A copy of it, which another coordinator is running with these same state folders. Empty if there is
-    // none.
-    virtual std::string live_twin(RunId run, std::span<ReadableDisk* const> workers) = 0;
+    // What these disks show that forbids going on with the run. Empty if there is nothing.
+    virtual std::string objection(RunId run, std::span<ReadableDisk* const> workers,
+                                  const std::set<DiskId>& disks) = 0;
     // Makes it ready for that history. Throws Lacking for a stored file.
     virtual void open(History& history, std::span<ReadableDisk* const> workers, bool may_wait) = 0;
     virtual std::unique_ptr<ReadableDisk> reach(const std::string& address,

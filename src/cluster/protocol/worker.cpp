@@ -97,7 +97,7 @@ void Worker::on_message(Message message) {
   const auto is = [&]<class... Body>(Body...) { return (std::holds_alternative<Body>(message.body) || ...); };
   if (is(message::RollCall{})) incarnation_ = message.incarnation;
   const bool at_any_time = is(message::Heartbeat{}, message::RollCall{}, message::Release{},
-                              message::Dismiss{}, message::Prune{}, message::Probe{});
+                              message::Dismiss{}, message::Prune{}, message::Probe{}, message::StandBy{});
   const Stage needed = is(message::Assign{}) ? Stage::kIdle : Stage::kAssigned;
   if (!at_any_time && (message.incarnation != incarnation_ || stage_ != needed)) return;
   try {
@@ -173,6 +173,12 @@ void Worker::on(message::RollCall& call) {
           reply(message::Idle{std::move(*inventory)});
         });
   });
+}
+
+void Worker::on(message::StandBy& stand_by) {
+  executor_.run(
+      JobQueue::kBulk, [this, tenancy = stand_by.tenancy] { tell_namesakes(state_, tenancy); },
+      [](const JobResult&) {});
 }
 
 void Worker::on(message::Assign& assign) {

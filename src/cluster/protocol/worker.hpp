@@ -105,6 +105,7 @@ class Worker {
  private:
   void on(message::Heartbeat& heartbeat);
   void on(message::RollCall& call);
+  void on(message::StandBy& stand_by);
   void on(message::Assign& assign);
   void on(message::RunEpoch& run);
   void on(message::Keep& keep);

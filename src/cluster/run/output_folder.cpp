@@ -23,9 +23,8 @@ void remove_crash_report(const Path& crash) {
   if (!fs::is_directory(crash)) return;
   LocalDisk folder(crash);
   for (const std::string& name : folder.list("")) {
-    const bool is_host =
-        name.size() > 1 && name[0] == 'h' && name.find_first_not_of("0123456789", 1) == std::string::npos;
-    if (is_host || name == "report.txt" || name == "segment" || name == "pins") fs::remove_all(crash / name);
+    if (is_host_folder_name(name) || name == "report.txt" || name == "segment" || name == "pins")
+      fs::remove_all(crash / name);
   }
   rmdir(crash.c_str());
 }
@@ -135,6 +134,11 @@ void OutputFolder::clear_host_folders(const History& next) {
   check_in_place();
   if (fs::exists(path_ / "summary.json")) restate_summary(path_, RunState::Status::kRunning, "");
   written.remove_from(path_);
+  // A complete run's hosts/ holds what every history of it ends with. Any other may be ahead of committed/.
+  if (std::exchange(has_cleared_hosts_, true) || shown_.is_complete) return;
+  if (const Path aside = set_aside_leftovers(path_); !aside.empty())
+    notify_(
+        fmt::format("hosts/ held files that no committed epoch wrote. They are now in {}", aside.string()));
 }
 
 void OutputFolder::start_afresh(const History& history) {

@@ -14,6 +14,7 @@
 #include "cluster/run/folder_mark.hpp"
 #include "cluster/run/job.hpp"
 #include "cluster/store/local_disk.hpp"
+#include "cluster/store/lost_run.hpp"
 #include "files/file_store.hpp"
 #include "results/result_writer.hpp"
 
@@ -27,6 +28,7 @@ class OutputFolder {
   struct Shown {
     int64_t virtual_ns = 0;
     bool is_running = false;
+    bool is_complete = false;
     uint32_t recoveries = 0;
     std::optional<double> final_wall_s;                 // of a complete run
     std::chrono::system_clock::time_point last_commit;  // of a run that is to go on
@@ -48,7 +50,7 @@ class OutputFolder {
   RunRecord recognize(std::span<ReadableDisk* const> workers);
   void open(History& history, std::span<ReadableDisk* const> workers, bool may_wait, const Job& job,
             const std::vector<std::string>& hidden);
-  std::string live_twin(RunId run, std::span<ReadableDisk* const> workers) const;
+  std::string objection(RunId run, std::span<ReadableDisk* const> workers, const std::set<DiskId>& disks);
   void close();
 
   // Takes away what was added, after a run was refused.
@@ -57,6 +59,8 @@ class OutputFolder {
   // ---- Once it is open.
 
   const Path& path() const { return path_; }
+  bool is_locked() const { return is_locked_; }  // so it has a ledger. Any thread may ask, at any time.
+  bool run_is_guessed() const { return guess_.has_value(); }
   LocalDisk& ledger() { return *ledger_; }
   LocalDisk& copies() { return *copies_; }  // the same folder, for checkpoints, which must not fill its disk
   const std::shared_ptr<FileStore>& files() { return files_; }
@@ -112,6 +116,8 @@ class OutputFolder {
   std::optional<LocalDisk> ledger_;
   std::optional<LocalDisk> copies_;
   std::optional<FolderMark> mark_;
+  std::atomic<bool> is_locked_ = false;
+  std::optional<RunFinder> guess_;  // if only its path told which run it held
   std::atomic<bool> has_roster_ = false;
   RunId run_ = 0;
   std::string beyond_repair_;
@@ -123,6 +129,7 @@ class OutputFolder {
   std::shared_ptr<FileStore> files_;
 
   bool has_begun_ = false;  // to derive
+  bool has_cleared_hosts_ = false;
   std::optional<ResultWriter> writer_;
   bool is_torn_ = false;     // it failed half-way through something
   uint32_t recoveries_ = 0;  // when it began

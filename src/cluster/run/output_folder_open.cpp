@@ -52,6 +52,16 @@ bool holds_run(RunId run, const std::string& folder) try {
   return false;
 }
 
+// Until it has workers, it is taken to want the disks that it was the last to have.
+bool is_running_on(const Path& folder, const std::set<DiskId>& disks, bool had_them_last) {
+  if (!LocalDisk(folder / kLedgerFolder).is_locked()) return false;
+  LocalDisk output(folder);
+  const auto roster = load_record<Roster>(output, kRosterFile);
+  if (!roster || roster->partitions.empty()) return had_them_last;
+  return std::ranges::any_of(roster->partitions,
+                             [&](const MachineInfo& each) { return disks.contains(each.disk); });
+}
+
 bool is_complete_in(const Path& folder) {
   const auto summary = nlohmann::json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
   return summary.is_object() && summary.value("status", "") == "complete";
@@ -103,6 +113,7 @@ void OutputFolder::lock(bool for_new_run) {
   mark_.emplace(path_, *ledger_, made,
                 std::vector<std::string>{kEventLog, std::string(pacing::kCostTableName)});
   ledger_->on_written = copies_->on_written = [this](const std::string& name) { mark_->note_written(name); };
+  is_locked_ = true;
   LocalDisk(path_).sync("");
   if (made.contains("")) LocalDisk(path_.parent_path()).sync("");
 }
@@ -173,19 +184,37 @@ Disk& OutputFolder::ledger_in_place() {
   return *ledger_;
 }
 
-std::string OutputFolder::live_twin(RunId run, std::span<ReadableDisk* const> workers) const {
-  for (const std::string& path : paths_of(workers, run)) {
+std::string OutputFolder::objection(RunId run, std::span<ReadableDisk* const> workers,
+                                    const std::set<DiskId>& disks) {
+  if (const FoundRun found = guess_ ? guess_->ask(workers) : FoundRun();
+      guess_ && (!found.record || found.record->id != run)) {
+    return fmt::format(
+        "a worker has joined that shows another run to have been in {0}, so it was rebuilt from the wrong "
+        "one.{1} "
+        "Remove it, and resume with that worker counted in --workers.",
+        path_.string(),
+        found.record ? fmt::format(" The right one is {}.", describe_run(*found.record)) : found.passed_over);
+  }
+  const std::vector<std::string> paths = paths_of(workers, run);
+  for (const std::string& path : paths) {
     if (holds_run(run, path) && !fs::equivalent(path, path_) &&
-        LocalDisk(Path(path) / kLedgerFolder).is_locked())
-      return path;
+        is_running_on(path, disks, path == paths.front())) {
+      return fmt::format(
+          "{} is running this same run with these workers' state folders, and each would remove the other's "
+          "checkpoints. Give this one another --state.",
+          path);
+    }
   }
   return "";
 }
 
 RunRecord OutputFolder::recognize(std::span<ReadableDisk* const> workers) {
   const auto first = load_manifest(*ledger_, 0);
-  auto found = find_run(
-      workers, {path_, first ? std::optional(first->previous) : std::nullopt, recognizer(path_), holds_run});
+  const LostRun lost{path_, first ? std::optional(first->previous) : std::nullopt, recognizer(path_),
+                     holds_run};
+  RunFinder finder(lost);
+  auto found = finder.ask(workers);
+  if (found.record && !lost.id && !lost.fits) guess_ = std::move(finder);
   if (found.record) return std::move(*found.record);
   if (fs::exists(path_ / "summary.json")) {
     throw Rebuilder::Lacking(
@@ -211,9 +240,8 @@ void OutputFolder::open(History& history, std::span<ReadableDisk* const> workers
   const auto summary = nlohmann::json::parse(std::ifstream(path_ / "summary.json"), nullptr, false);
   if (summary.is_object()) {
     shown_ = {summary.value("virtual_ns", int64_t{0}), summary.value("status", "") == "running",
-              summary.value("recoveries", 0U)};
-    if (history.is_complete() && summary.value("status", "") == "complete")
-      shown_.final_wall_s = summary.value("wall_s", 0.0);
+              summary.value("status", "") == "complete", summary.value("recoveries", 0U)};
+    if (history.is_complete() && shown_.is_complete) shown_.final_wall_s = summary.value("wall_s", 0.0);
   }
   const bool is_over = history.is_complete() && job.repeats.empty();
   if (!is_over && model_ != kModel && !can_derive(history))

@@ -96,7 +96,6 @@ void Run::fail(Outcome outcome) {
 const History& Run::begin(History history) {
   stage_ = Stage::kRunning;
   was_complete_ = history.is_complete();
-  if (!watch_) watch_.emplace(surroundings_.io, folder_.ledger());
 
   if (!job_.resumes) begin_results();
   if (job_.resumes && !was_complete_ && !has_halted_)
@@ -118,6 +117,7 @@ const History& Run::begin(History history) {
           .nonce = static_cast<uint32_t>(random_word()),
           .status_secret = status_secret_,
           .folder = folder_.path(),
+          .run_is_guessed = folder_.run_is_guessed(),
           .may_start = [this] { return !rebuilder_ || rebuilder_->may_start(); },
           .may_forget =
               [this] { return !rebuilder_ || (rebuilder_->all_answered() && !folder_.shares_state()); },
@@ -212,7 +212,7 @@ void Run::tick(WallDuration elapsed) {
     stage_ = Stage::kConcluding;
     return leave(*early_end_);
   }
-  if (watch_) watch_disk(elapsed);
+  if (folder_.is_locked()) watch_disk(elapsed);
   if (stage_ != Stage::kRunning) return;
   coordinator_->tick(elapsed);
   watch_files();
@@ -230,6 +230,7 @@ void Run::tick(WallDuration elapsed) {
 }
 
 void Run::watch_disk(WallDuration elapsed) {
+  if (!watch_) watch_.emplace(surroundings_.io, folder_.ledger());
   watch_->wait_or_exit(elapsed, surroundings_.policy, std::bind_front(&Run::notify, this),
                        "slowlight resume " + job_.output.string());
 }
@@ -287,7 +288,8 @@ void Run::notify(const std::string& text) {
     std::fprintf(stderr, "slowlight: %s: %s\n", job_.output.c_str(), text.c_str());
   }
   // Until it has begun, the folder may not be ours.
-  stage_ == Stage::kAwaitingCopies && !has_halted_ ? unlogged_.push_back(text) : log_event(text);
+  stage_ <= Stage::kAwaitingCopies && !has_halted_ && job_.resumes ? unlogged_.push_back(text)
+                                                                   : log_event(text);
 }
 
 void Run::log_event(const std::string& text) {

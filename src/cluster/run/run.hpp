@@ -71,8 +71,9 @@ class Run final : private RunServices, private Rebuilder::Folder, private Rebuil
   Disk& ledger_in_place() override { return folder_.ledger_in_place(); }
   RunRecord recognize(std::span<ReadableDisk* const> workers) override { return folder_.recognize(workers); }
   void open(History& history, std::span<ReadableDisk* const> workers, bool may_wait) override;
-  std::string live_twin(RunId run, std::span<ReadableDisk* const> workers) override {
-    return surroundings_.state_outlasts_output ? folder_.live_twin(run, workers) : "";
+  std::string objection(RunId run, std::span<ReadableDisk* const> workers,
+                        const std::set<DiskId>& disks) override {
+    return surroundings_.state_outlasts_output ? folder_.objection(run, workers, disks) : "";
   }
   const History& begin(History history) override;
   uint32_t nonce() const override { return coordinator_->incarnation().nonce; }

@@ -53,36 +53,14 @@ History all_attempts(Disks workers, const RunRecord& run) {
   return history;
 }
 
-// All that the disks say about runs and paths.
-struct Register {
-  explicit Register(Disks workers) {
-    for (ReadableDisk* disk : workers) {
-      for (const RunId id : RunFolder::list(*disk)) {
-        for (const Tenancy& tenancy : tenancies_in(*disk, RunFolder(id))) add(tenancy);
-        if (records.contains(id)) continue;
-        auto record = load_record<RunRecord>(*disk, RunFolder(id).record());
-        if (!record || record->id != id) continue;
-        add({id, record->output, record->launch_ns});
-        records[id] = std::move(*record);
-      }
-    }
-  }
-
-  void add(const Tenancy& tenancy) {
-    paths[tenancy.run].insert(tenancy.path);
-    Tenancy& known = latest.try_emplace(tenancy.path, tenancy).first->second;
-    if (tenancy.since_ns > known.since_ns) known = tenancy;
-  }
-
-  std::map<RunId, RunRecord> records;
-  std::map<RunId, std::set<std::string>> paths;
-  std::map<std::string, Tenancy> latest;  // by path
-};
-
 }  // namespace
 
 void note_tenancy(Disk& state, const Tenancy& tenancy) {
   add_tenancy(state, RunFolder(tenancy.run), tenancy);
+  tell_namesakes(state, tenancy);
+}
+
+void tell_namesakes(Disk& state, const Tenancy& tenancy) {
   for (const RunId other : RunFolder::list(state)) {
     try {
       if (other != tenancy.run && is_namesake(state, RunFolder(other), tenancy.path))
@@ -92,12 +70,16 @@ void note_tenancy(Disk& state, const Tenancy& tenancy) {
   }
 }
 
-std::set<std::string> paths_of(Disks workers, RunId run) {
-  std::set<std::string> paths;
+std::vector<std::string> paths_of(Disks workers, RunId run) {
+  std::set<std::pair<int64_t, std::string>, std::greater<>> all;
   for (ReadableDisk* disk : workers) {
     for (const Tenancy& tenancy : tenancies_in(*disk, RunFolder(run))) {
-      if (tenancy.run == run) paths.insert(tenancy.path);
+      if (tenancy.run == run) all.emplace(tenancy.since_ns, tenancy.path);
     }
+  }
+  std::vector<std::string> paths;
+  for (const auto& [since_ns, path] : all) {
+    if (std::ranges::count(paths, path) == 0) paths.push_back(path);
   }
   return paths;
 }
@@ -106,35 +88,60 @@ std::string describe_run(const RunRecord& run) {
   return fmt::format("{}, launched on {:%F %T}", run.output, fmt::localtime(run.launch_ns / 1'000'000'000));
 }
 
-FoundRun find_run(Disks workers, const LostRun& lost) {
-  Register known(workers);
-  if (lost.id)
-    return {known.records.contains(*lost.id) ? std::optional(known.records[*lost.id]) : std::nullopt};
+// That the chosen run has taken the path since is no evidence for the choice.
+void RunFinder::add(const Tenancy& tenancy) {
+  if (tenancy.run == chosen_ && tenancy.path == lost_.path && !paths_[tenancy.run].contains(tenancy.path))
+    return;
+  paths_[tenancy.run].insert(tenancy.path);
+  Tenancy& known = latest_.try_emplace(tenancy.path, tenancy).first->second;
+  if (tenancy.since_ns > known.since_ns) known = tenancy;
+}
 
-  const auto tenant = known.latest.find(lost.path);
-  const auto is_tenant = [&](RunId id) { return tenant != known.latest.end() && tenant->second.run == id; };
+FoundRun RunFinder::ask(Disks workers) {
+  for (ReadableDisk* disk : workers) {
+    for (const RunId id : RunFolder::list(*disk)) {
+      for (const Tenancy& tenancy : tenancies_in(*disk, RunFolder(id))) add(tenancy);
+      if (records_.contains(id)) continue;
+      auto record = load_record<RunRecord>(*disk, RunFolder(id).record());
+      if (!record || record->id != id) continue;
+      add({id, record->output, record->launch_ns});
+      records_[id] = std::move(*record);
+    }
+  }
+  FoundRun found = choose(workers);
+  if (!chosen_ && found.record) chosen_ = found.record->id;
+  return found;
+}
+
+FoundRun RunFinder::choose(Disks workers) {
+  if (lost_.id) return {records_.contains(*lost_.id) ? std::optional(records_[*lost_.id]) : std::nullopt};
+
+  const auto tenant = latest_.find(lost_.path);
+  const auto is_tenant = [&](RunId id) { return tenant != latest_.end() && tenant->second.run == id; };
   FoundRun found;
   std::vector<const RunRecord*> fitting;
-  for (const auto& entry : known.records) {
+  for (const auto& entry : records_) {
     const RunRecord& run = entry.second;
-    std::vector<std::string> paths(known.paths[run.id].begin(), known.paths[run.id].end());
-    const auto has_name = [&](const std::string& path) { return have_one_name(path, lost.path); };
+    std::vector<std::string> paths(paths_[run.id].begin(), paths_[run.id].end());
+    const auto has_name = [&](const std::string& path) { return have_one_name(path, lost_.path); };
     const auto has_kept = [&](const std::string& path) {
-      return has_name(path) && known.latest[path].run == run.id;
+      return has_name(path) && latest_[path].run == run.id;
     };
-    const auto home = std::ranges::find_if(
-        paths, [&](const std::string& path) { return path != lost.path && lost.is_still_in(run.id, path); });
-    if (lost.fits ? !lost.fits(all_attempts(workers, run)) : std::ranges::none_of(paths, has_name)) continue;
+    const auto home = std::ranges::find_if(paths, [&](const std::string& path) {
+      return path != lost_.path && lost_.is_still_in(run.id, path);
+    });
+    if (lost_.fits ? !lost_.fits(all_attempts(workers, run)) : std::ranges::none_of(paths, has_name))
+      continue;
     if (home != paths.end() && !is_tenant(run.id)) {
       found.passed_over += fmt::format(" The run in {} is still there.", *home);
-    } else if (lost.fits || is_tenant(run.id) ||
-               (tenant == known.latest.end() && std::ranges::any_of(paths, has_kept))) {
+    } else if (lost_.fits || is_tenant(run.id) ||
+               (tenant == latest_.end() && std::ranges::any_of(paths, has_kept))) {
       fitting.push_back(&run);
     } else {
       found.passed_over += fmt::format(" A later run has had the name since that of {}.", describe_run(run));
     }
   }
-  if (fitting.size() > 1 && !lost.fits) {
+  if (fitting.size() > 1 && !lost_.fits) {
     for (const RunRecord* run : fitting)
       found.passed_over += fmt::format(" For the run of {}, give that path.", describe_run(*run));
   } else if (!fitting.empty()) {

@@ -5,6 +5,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <set>
 #include <span>
 
 #include "cluster/store/state_folder.hpp"
@@ -22,9 +24,11 @@ struct Tenancy {
 
 // The run's folder has been made.
 void note_tenancy(Disk& state, const Tenancy& tenancy);
+// The part of that which a spare does too.
+void tell_namesakes(Disk& state, const Tenancy& tenancy);
 
-// The output folders that the run has had on these disks.
-std::set<std::string> paths_of(std::span<ReadableDisk* const> workers, RunId run);
+// The output folders that the run has had on these disks, the latest first.
+std::vector<std::string> paths_of(std::span<ReadableDisk* const> workers, RunId run);
 
 struct LostRun {
   std::string path;
@@ -39,7 +43,23 @@ struct FoundRun {
   std::string passed_over;  // if none: sentences about those that came close
 };
 
-FoundRun find_run(std::span<ReadableDisk* const> workers, const LostRun& lost);
+// It remembers all that disks have told it, so one that joins late can overturn its answer.
+class RunFinder {
+ public:
+  explicit RunFinder(LostRun lost) : lost_(std::move(lost)) {}
+
+  FoundRun ask(std::span<ReadableDisk* const> workers);
+
+ private:
+  void add(const Tenancy& tenancy);
+  FoundRun choose(std::span<ReadableDisk* const> workers);
+
+  LostRun lost_;
+  std::optional<RunId> chosen_;  // first
+  std::map<RunId, RunRecord> records_;
+  std::map<RunId, std::set<std::string>> paths_;
+  std::map<std::string, Tenancy> latest_;  // by path
+};
 
 // "PATH, launched on DATE"
 std::string describe_run(const RunRecord& run);
