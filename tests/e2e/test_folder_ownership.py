@@ -100,8 +100,8 @@ def lose_the_second_of_two_runs(site, spare):
     site.lose_folder()
     site.add("b")
     (site.lab.inputs / "second.yaml").write_text(yaml.safe_dump(endless("echo second")))
-    site.output.process = site.lab.spawn("run", site.lab.inputs / "second.yaml", "-o", path, *site.placement(1),
-                                         env=WITH_TOKEN)
+    site.output.process = site.lab.spawn("run", site.lab.inputs / "second.yaml", "-o", path,
+                                         *site.placement(1), env=WITH_TOKEN)
     wait_until(lambda: manifests(site.output))
     if spare:
         site.add("a")

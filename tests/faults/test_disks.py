@@ -119,7 +119,7 @@ def test_an_output_disk_that_hangs_before_a_rebuild_is_named(stage, expected):
     stage.run(3)
     stage.reach(1)
     stage.kill("head", 0, 1, 2)
-    shutil.rmtree(stage.output)
+    shutil.rmtree(stage.output / "committed")
     stage.resume(3, *TIMEOUT, "--join-timeout", "1h")
     stage.wait_for(lambda: "looking for the workers' copies" in stage.log())
     disk.freeze()
