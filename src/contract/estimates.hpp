@@ -1,6 +1,6 @@
 // Instructions that only estimate a function, so that their last bits differ between makers of CPUs: rcpps,
 // rsqrtps and their kind, and the x87's transcendental functions. The runtime computes them instead. It also
-// carries out fnstenv, whose pointers tell the maker, and when the real kernel last interrupted.
+// carries out fnstenv and fnsave, whose pointers tell the maker, and when the real kernel last interrupted.
 //
 // The patcher replaces the byte after the prefixes with a privileged instruction, which raises SIGSEGV and
 // tells what was there. Usable without libc.
@@ -15,7 +15,8 @@ struct Escape {
   uint8_t patched;
 };
 inline constexpr Escape kSse{0x0f, kHalt}, kShortVex{0xc5, 0xfa}, kLongVex{0xc4, 0xfb}, kX87{0xd9, 0xec};
-inline constexpr Escape kEscapes[] = {kSse, kShortVex, kLongVex, kX87};
+inline constexpr Escape kX87Save{0xdd, 0xee};
+inline constexpr Escape kEscapes[] = {kSse, kShortVex, kLongVex, kX87, kX87Save};
 
 // A thread's turn may end at this instruction, which is patched likewise.
 inline constexpr std::string_view kPause = "\xf3\x90", kPatchedPause = "\xf3\xed";
@@ -32,7 +33,8 @@ struct Estimate {
   // By their last opcode byte.
   enum class Function : uint8_t {
     kNone = 0,
-    kFnstenv = 6,  // but this by its ModRM byte
+    kFnstenv,  // but not these two
+    kFnsave,
     kReciprocalRoot = 0x52,
     kReciprocal = 0x53,
     kF2xm1 = 0xf0,
@@ -57,6 +59,9 @@ struct Estimate {
   uint8_t vex_register = 0;  // gives the other three floats, where one is computed
 
   explicit constexpr operator bool() const { return function != Function::kNone; }
+  constexpr bool stores_pointers() const {
+    return function == Function::kFnstenv || function == Function::kFnsave;
+  }
 
   constexpr std::string_view name() const {
     if (floats == 0) return "fsin or its kind";
@@ -69,13 +74,15 @@ constexpr Estimate decode_estimate(CodeBytes code, Prefixes prefixes, uint8_t es
   const CodeBytes rest = code.from(prefixes.bytes);
   Estimate found{.prefixes = prefixes};
   size_t opcode_at = 1;
-  if (escape == kX87.original && rest[1] < 0xc0 && (rest[1] >> 3 & 7) == 6 && !prefixes.short_operand) {
-    found.function = Estimate::Function::kFnstenv;
+  const bool is_x87 = escape == kX87.original || escape == kX87Save.original;
+  if (is_x87 && rest[1] < 0xc0 && (rest[1] >> 3 & 7) == 6 && !prefixes.short_operand) {
+    found.function = escape == kX87.original ? Estimate::Function::kFnstenv : Estimate::Function::kFnsave;
     found.modrm_at = prefixes.bytes + 1;
     found.length = found.modrm_at + operand_length(rest.from(1));
     return found.length <= code.bytes.size() ? found : Estimate{};
   }
-  if (escape == kX87.original) {
+  if (escape == kX87Save.original) return {};
+  if (is_x87) {
     constexpr uint16_t kTranscendental = 0b1100'1010'0000'1111;  // of F0 to FF
     if (rest[1] < 0xf0 || (kTranscendental >> (rest[1] & 15) & 1) == 0) return {};
     found.length = prefixes.bytes + 2;

@@ -70,6 +70,9 @@ struct WideState {
   void save();
   void load() const;
 
+  // Where the real CPU's XSAVE puts one of kParts, in bytes.
+  static uint64_t real_offset(uint64_t part);
+
   // As load(), with zeros.
   static void clear();
 

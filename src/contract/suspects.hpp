@@ -258,19 +258,18 @@ constexpr bool is_surely_code(CodeBytes code, const Suspect& suspect) {
   return has_arrived;
 }
 
-// It leaves out rdtsc and rdtscp, on which every CPU can fault. And fxsave and fnstenv, which differ only in
-// a few bits that nothing uses: Java's rarely run uses of them lie among its hottest code.
+// It leaves out rdtsc and rdtscp, on which every CPU can fault. And those that save registers, which differ
+// only in a few bits that nothing uses: the unreached ones of Java and of glibc lie among their hottest code.
 constexpr Suspect spelled_at(CodeBytes code, size_t at) {
   const uint8_t first = code[at];
   if (first != kSse.original && first != kX87.original && first != kShortVex.original &&
       first != kLongVex.original)
     return {};
   if (const Estimate found = decode_estimate(code.from(at), {}, first))
-    return found.function == Estimate::Function::kFnstenv ? Suspect{}
-                                                          : Suspect{at, found.length, found.name()};
+    return found.stores_pointers() ? Suspect{} : Suspect{at, found.length, found.name()};
   const Trapped found = decode_trapped(code.from(at));
   if (found.length == 0 || found.kind == Trapped::Kind::kRdtsc || found.kind == Trapped::Kind::kRdtscp ||
-      found.kind == Trapped::Kind::kFxsave)
+      found.kind == Trapped::Kind::kFxsave || found.kind == Trapped::Kind::kXsave)
     return {};
   return {at, found.length, found.name(), found.has_rare_bytes()};
 }

@@ -80,7 +80,8 @@ struct Trapped {
     kXgetbv,
     kRdpru,
     kRdpkru,
-    kFxsave,  // and often these
+    kXsave,  // and often these
+    kFxsave,
     kLsl,
     kSldt,
     kStr,
@@ -97,9 +98,9 @@ struct Trapped {
   constexpr bool has_rare_bytes() const { return kind >= Kind::kRdrand && kind <= Kind::kRdpkru; }
 
   constexpr std::string_view name() const {
-    constexpr std::string_view kNames[] = {"",      "cpuid",  "rdtsc", "rdtscp", "rdrand", "rdseed",
-                                           "rdpid", "xgetbv", "rdpru", "rdpkru", "fxsave", "lsl",
-                                           "sldt",  "str",    "sgdt",  "sidt",   "smsw",   "rdpmc"};
+    constexpr std::string_view kNames[] = {"",       "cpuid", "rdtsc",  "rdtscp", "rdrand", "rdseed", "rdpid",
+                                           "xgetbv", "rdpru", "rdpkru", "xsave",  "fxsave", "lsl",    "sldt",
+                                           "str",    "sgdt",  "sidt",   "smsw",   "rdpmc"};
     return kNames[static_cast<size_t>(kind)];
   }
 };
@@ -123,8 +124,10 @@ constexpr Trapped::Kind kind_with_operand(const Prefixes& prefixes, uint8_t opco
     case 0x03:
       return Kind::kLsl;
     case 0xae:
-      return variant == 0 && !in_register && !prefixes.repeat && !prefixes.short_operand ? Kind::kFxsave
-                                                                                         : Kind::kNone;
+      if (in_register || prefixes.repeat || prefixes.short_operand) return Kind::kNone;
+      return variant == 0                   ? Kind::kFxsave
+             : variant == 4 || variant == 6 ? Kind::kXsave
+                                            : Kind::kNone;  // or xsaveopt
     case 0xc7:
       return modrm < 0xf0      ? Kind::kNone
              : variant == 6    ? Kind::kRdrand

@@ -65,12 +65,12 @@ void examine(Host& host, Context& context) {
 
   if (watch.fired && watch.cpu_s > watch.fired_cpu_s + kAnswerSeconds)
     return put_down(host, spinning(host.id(), context.experiment));
-  if (watch.cpu_s <= to_seconds(context.experiment.host.of(host.id()).watchdog)) return;
-  // At every look, since the signal is ignored if it finds another host running.
+  const bool is_overdue = watch.cpu_s > to_seconds(context.experiment.host.of(host.id()).watchdog);
+  // At every look. Unless the signal finds an overdue host running, it only has the runtime look for a spin.
   for (const auto& [slot, pid] : host.processes()) {
     if (process_state(pid) != 'R') continue;
-    if (!std::exchange(watch.fired, true)) watch.fired_cpu_s = watch.cpu_s;
-    host.block().port().overdue = true;
+    if (is_overdue && !std::exchange(watch.fired, true)) watch.fired_cpu_s = watch.cpu_s;
+    host.block().port().overdue = is_overdue;
     kill(pid, SIGXCPU);
     break;
   }

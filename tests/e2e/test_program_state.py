@@ -47,11 +47,28 @@ def test_a_thread_that_spins_lets_the_other_run(lab, case):
     agrees_with_linux(lab, SPIN_LOCKS, case, host={"watchdog": "2s"})
 
 
+def test_a_bare_spin_ends_at_the_same_times_in_every_run(lab):
+    output = run_everywhere(lab, experiment(program([0, 5], SPIN_LOCKS, "bare"), host={"per_process": 8}))
+    times = [int(ns) for ns in output.text(5).split()]
+    assert [round((ns - times[0]) / 1e6) for ns in times] == [0, 300, 600, 900, 1900]
+    assert output.text(5) in slowlight("replay", output.path, "--host", 5, "--strace").stdout
+
+
+def test_a_loop_that_changes_memory_keeps_its_turn(lab):
+    assert lab.run(experiment(program(0, SPIN_LOCKS, "counting"))).text(0) == "0\n"
+
+
+def test_a_spin_that_nothing_can_end_meets_the_watchdog(lab):
+    output = lab.run(experiment(program(0, SPIN_LOCKS, "alone"), host={"watchdog": "500ms"}), status=1)
+    assert "host.watchdog" in output.summary["reason"]
+
+
 def test_a_spin_lock_changes_hands_at_the_same_times_in_every_run(lab, monkeypatch):
     settings = experiment(program("0-2", SPIN_LOCKS, "yielding"), program(3, SPIN_LOCKS, "pausing"),
-                          stop="50ms", host={"per_process": 2, "call_cost": "100ns"})
+                          program(4, SPIN_LOCKS, "sleeping"), stop="50ms",
+                          host={"per_process": 2, "call_cost": "100ns"})
     output = run_everywhere(lab, settings)
-    assert [len(output.text(host).split()) for host in range(3)] == [6] * 3
+    assert [len(output.text(host).split()) for host in (0, 1, 2, 4)] == [6] * 4
     monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "dispatch cpuid_faulting fast_path")
     assert lab.run(settings).digest == output.digest
     slowlight("replay", output.path, "--host", 1, "--strace")
@@ -66,6 +83,7 @@ def test_an_rdrand_among_data_or_added_later_is_seeded(lab, case):
 
 @pytest.mark.parametrize("case, printed", [("estimates", "0.333333343 0.500000000\n" * 2),
                                            ("rare_estimate", "30000000\n0.333333343\n"),
+                                           ("saved_state", "0 0 0 0\n" * 3 + "ffff 3 aa 4.0 0\n"),
                                            ("environment", "37f 0 0 0\n")])
 def test_nothing_shows_the_maker_of_the_cpu(lab, case, printed):
     assert lab.run(experiment(program(0, GENERATED, case), host={"watchdog": "2s"})).text(0) == printed

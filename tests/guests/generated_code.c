@@ -116,6 +116,27 @@ static void environment(void) {
   printf("%x %x %x %x\n", seen.__control_word, seen.__eip, seen.__opcode, seen.__data_offset);
 }
 
+// Prints the x87's pointers from each form, and then what else differs between CPUs, and a restored value.
+static void saved_state(void) {
+  static _Alignas(64) uint32_t area[1024];
+  volatile long double value = 3;
+  value = value + 1;
+  asm volatile("fnsave %0; frstor %0" : "+m"(area));
+  printf("%x %x %x %x\n", area[3], area[4], area[5], area[6] & 0xffff);
+  area[832 / 4] = 0xaa;
+  double restored = 4;
+  for (int form = 0; form < 2; ++form) {
+    value = value + 1;
+    if (form == 0) asm volatile("vzeroupper; xsave64 %0" : "+m"(area) : "a"(-1), "d"(-1));
+    if (form == 1)
+      asm volatile("vzeroupper; xsaveopt %0; xorps %1, %1; xrstor %0"
+                   : "+m"(area), "+x"(restored)
+                   : "a"(-1), "d"(-1));
+    printf("%x %x %x %x\n", area[2], area[3], area[4], area[5]);
+  }
+  printf("%x %x %x %.1f %x\n", area[7], area[512 / 4], area[832 / 4], restored, area[520 / 4]);
+}
+
 MAIN_WITH_CASES(CASE(plain), CASE(after_a_jump), CASE(after_a_call), CASE(by_pointer), CASE(written_later),
                 CASE(stored_by_a_child), CASE(estimates), CASE(constant), CASE(trampoline), CASE(logarithms),
-                CASE(environment), CASE(rare_estimate), CASE(alignment_check))
+                CASE(environment), CASE(saved_state), CASE(rare_estimate), CASE(alignment_check))

@@ -1,6 +1,7 @@
 // Threads that wait for each other without blocking.
 #include <pthread.h>
 #include <sched.h>
+#include <signal.h>
 #include <stdatomic.h>
 
 #include "cases.h"
@@ -35,10 +36,12 @@ static void pausing(void) {
 static atomic_flag flag = ATOMIC_FLAG_INIT;
 static long last_holder;
 
-// Ends only once the lock has changed hands so often. All calls but sched_yield are made under it.
+static int sleeps;
+
+// Ends only once the lock has changed hands so often. All calls but the waiter's are made under it.
 static void* take_turns(void* self) {
   for (int more = 1; more;) {
-    while (atomic_flag_test_and_set(&flag)) sched_yield();
+    while (atomic_flag_test_and_set(&flag)) sleeps ? usleep(3) : sched_yield();
     const long now = clock_ns(CLOCK_MONOTONIC);
     if (last_holder != (long)self && ++count <= 6) printf("%ld\n", now);
     last_holder = (long)self;
@@ -49,6 +52,54 @@ static void* take_turns(void* self) {
 }
 
 static void yielding(void) { in_two_threads(take_turns); }
+
+static void sleeping(void) {
+  sleeps = 1;
+  yielding();
+}
+
+static volatile long turn, rung;
+
+__attribute__((noipa)) static long read_turn(void) { return turn; }
+static void ring(int signal) { rung = signal; }
+
+// One waits by a call of a function, and the other by an exchange that changes nothing.
+static void* pass_turn(void* self) {
+  for (int round = 0; round < 2; ++round) {
+    if (self) {
+      while (read_turn() == 0) continue;
+      turn = 0;
+    } else {
+      while (atomic_flag_test_and_set(&flag)) continue;
+    }
+    usleep(300000);
+    printf("%ld\n", clock_ns(CLOCK_MONOTONIC));
+    self ? atomic_flag_clear(&flag) : (void)(turn = 1);
+  }
+  return NULL;
+}
+
+static void bare(void) {
+  in_two_threads(pass_turn);
+  signal(SIGALRM, ring);
+  alarm(1);
+  while (!rung) continue;
+  printf("%ld\n", clock_ns(CLOCK_MONOTONIC));
+}
+
+// Its registers are the same in each round, but its memory is not.
+static void* count_down(void* self) {
+  static volatile long left = 300000000;
+  if (self) printf("%ld\n", left);
+  if (!self) asm volatile("1: decq %0; jz 2f; xor %%eax, %%eax; jmp 1b; 2:" : "+m"(left) : : "rax", "cc");
+  return NULL;
+}
+
+static void counting(void) { in_two_threads(count_down); }
+
+static void alone(void) {
+  while (!rung) continue;
+}
 
 // The jump to its stub has no room, so this pause traps.
 static void* await_count(void* self) {
@@ -63,4 +114,5 @@ static void trapping(void) {
   puts("seen");
 }
 
-MAIN_WITH_CASES(CASE(pausing), CASE(yielding), CASE(trapping))
+MAIN_WITH_CASES(CASE(pausing), CASE(yielding), CASE(trapping), CASE(sleeping), CASE(bare), CASE(counting),
+                CASE(alone))

@@ -90,6 +90,8 @@ void load_area(uint32_t features) {
   if (maybe_in_use() != 0) load_area(0);
 }
 
+uint64_t WideState::real_offset(uint64_t part) { return real_cpu.first_words[part] * sizeof(uint64_t); }
+
 void WideState::clear_upper_half(unsigned number) {
   constexpr size_t kWords = 4;
   std::fill_n(words + kParts[1].first_word + kWords * number, kWords, 0);

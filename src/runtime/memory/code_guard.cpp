@@ -62,7 +62,7 @@ bool patch(uint64_t address) {
 
 bool is_unpatched_estimate(abi::CodeBytes code) {
   const abi::Estimate estimate = abi::decode_estimate(code, &abi::Escape::original);
-  return estimate && estimate.function != abi::Estimate::Function::kFnstenv;
+  return estimate && !estimate.stores_pointers();
 }
 
 // The name of the first instruction that may reach into the page; or empty. A compiler that runs in a guest

@@ -8,6 +8,7 @@
 #include "runtime/debug/report.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/process/lifecycle.hpp"
+#include "runtime/sched/pure_spin.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/sched/starving.hpp"
 #include "runtime/signal/signals.hpp"
@@ -37,14 +38,6 @@ std::string_view name_of_call(uint64_t number) {
 
 [[gnu::always_inline]] inline bool calls_are_nearly_free() {
   return this_host().call_cost < kFruitlessCostMin;
-}
-
-// For what has no handler, and so cannot block.
-void charge_fruitless_call(Intent intent) {
-  const VirtualTime start = now();
-  charge_call();
-  note_fruitless_call(intent);
-  if (calls_are_nearly_free()) keep_time_moving(start, true);
 }
 
 [[gnu::noinline]] long unknown_call(uint64_t number) {
@@ -112,6 +105,13 @@ void charge_fruitless_call(Intent intent) {
 }
 
 }  // namespace
+
+void charge_fruitless_call(Intent intent) {
+  const VirtualTime start = now();
+  charge_call();
+  note_fruitless_call(intent);
+  if (calls_are_nearly_free()) keep_time_moving(start, true);
+}
 
 // The calls that a loop makes in the calm between two events end here, where no register is yet saved.
 extern "C" [[gnu::hot, gnu::flatten]] void slowlight_handle_syscall(Thread& thread) {
@@ -187,7 +187,9 @@ extern "C" [[noreturn]] void slowlight_handle_patched_cpuid(Thread& thread) {
   thread.registers.rip = thread.process->space->detours.resolve(thread.registers.rip);
   thread.steps.for_debugger = thread.registers.flags & kTrapFlag;
   if (thread.steps.left != 0 && !prepare_step(thread)) thread.steps.left = 0;
-  if (thread.steps.left != 0 || thread.steps.for_debugger) debug::resume_one_step(thread.registers);
+  if (thread.steps.left != 0 || thread.steps.for_debugger ||
+      (std::exchange(thread.may_spin, false) && watch_for_spin(thread.registers)))
+    debug::resume_one_step(thread.registers);
   slowlight_resume(thread.registers);
 }
 

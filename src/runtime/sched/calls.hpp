@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/sched/host.hpp"
+#include "runtime/sched/polling.hpp"
 
 namespace slowlight::runtime {
 
@@ -24,5 +25,8 @@ void read_tsc(Thread& thread);
 
 // Carries out cpuid on the thread's registers. It takes no time.
 void identify_cpu(Thread& thread);
+
+// For what has no handler, and so cannot block.
+void charge_fruitless_call(Intent intent);
 
 }  // namespace slowlight::runtime

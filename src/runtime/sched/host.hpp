@@ -57,6 +57,8 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   void (*start)();                // what it does on its first turn; never returns
 
   uint32_t vain_yields = 0;  // to other threads, since its last useful call
+  uint32_t bare_sleeps = 0;  // in a row, each to its timeout and with no other call between
+  bool may_spin = false;     // see pure_spin.hpp; no result depends on this
   uint32_t pauses = 0;       // since its last call of any kind
   VirtualTime last_pause = kNever;
   struct {

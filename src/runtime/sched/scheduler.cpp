@@ -10,6 +10,7 @@
 #include "runtime/network_stack.hpp"
 #include "runtime/process/programs.hpp"
 #include "runtime/sched/footprint.hpp"
+#include "runtime/sched/starving.hpp"
 #include "runtime/signal/signals.hpp"
 
 namespace slowlight::runtime {
@@ -138,7 +139,10 @@ void leave_for_dispatch(void** saved) {
 }
 
 [[gnu::hot]] void on_timeout(void* thread, VirtualTime) {
-  wake(*static_cast<Thread*>(thread), Wake::kTimeout);
+  Thread& sleeper = *static_cast<Thread*>(thread);
+  if (sleeper.bare_sleeps != 0) [[unlikely]]
+    note_waking_waiter(sleeper);
+  wake(sleeper, Wake::kTimeout);
 }
 
 bool toss(Host& host) { return host.luck.below(2) != 0; }
@@ -217,6 +221,9 @@ void make_runnable(Thread& thread) {
   if (deadline <= now()) return Wake::kTimeout;
   // Going to sleep is no news to a thread that backs off, but it does end this thread's own polling.
   if (host.backing_off.empty()) host.spin.calls = 0;
+  const bool is_bare =
+      self.woken_by == Wake::kTimeout && cpu_time_of(self) - self.turn_from <= host.call_cost;
+  self.bare_sleeps = is_bare ? self.bare_sleeps + 1 : 0;
   const Wake woken = sleep_with(self.timeout, deadline);
   // Another thread may have taken the signal since. The call then goes on, with its deadline.
   return woken == Wake::kSignal && !is_interrupted(self) ? Wake::kReady : woken;
@@ -225,6 +232,15 @@ void make_runnable(Thread& thread) {
 [[gnu::noinline]] void yield_thread() {
   make_runnable(this_thread());
   end_turn(this_host(), this_thread());
+}
+
+void await_event() {
+  Host& host = this_host();
+  host.repeats.forget();
+  for (bool has_run = false; !has_run && host.runnable.empty() && !this_thread().attention;) {
+    has_run = host.next_event() < host.limit;
+    step(host, kNever);
+  }
 }
 
 void move_to_own_process() { switch_to(this_thread(), this_thread()); }

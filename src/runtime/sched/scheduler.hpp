@@ -14,7 +14,8 @@
 //   - A thread that was woken in vain, and is woken again, may run as soon as the waker's call is over.
 //     Otherwise a loop that unlocks and locks again without a call between would never let go.
 //
-// polling.hpp has the rules for calls that achieve nothing, and starving.hpp for threads that spin.
+// polling.hpp has the rules for calls that achieve nothing, and starving.hpp and pure_spin.hpp for threads
+// that spin.
 #pragma once
 
 #include "runtime/sched/host.hpp"
@@ -33,6 +34,9 @@ void wake(Thread& thread, Wake reason);
 
 // Lets every other runnable thread go first. Also how a thread stops.
 void yield_thread();
+
+// Keeps the CPU until the next event has run, unless another thread or a signal is waiting already.
+void await_event();
 
 // Continues the calling thread in the real process of its new address space.
 void move_to_own_process();

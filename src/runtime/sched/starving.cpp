@@ -24,14 +24,17 @@ uint32_t draw_steps(Host& host) {
   return 1 + host.luck.below(kRangeMin << std::countr_zero(host.luck.next() | 1 << kDoublingsMax));
 }
 
-void rescue(Host& host) {
+void cut_short(Host& host, Thread& rival) {
   host.next_rescue = now() + kCallsBetweenRescues * std::max(host.call_cost, kFruitlessCostMin);
+  rival.steps.left = draw_steps(host);
+  rival.steps.last = 0;
+  rival.attention = true;
+}
+
+void rescue(Host& host) {
   uint64_t drawn = host.luck.below(host.runnable.count());
   for (Thread& rival : host.runnable) {
-    if (drawn-- != 0) continue;
-    rival.steps.left = draw_steps(host);
-    rival.steps.last = 0;
-    rival.attention = true;
+    if (drawn-- == 0) cut_short(host, rival);
   }
 }
 
@@ -50,6 +53,13 @@ void yield_while_waiting() {
   if (host.runnable.empty()) return;
   if (++this_thread().vain_yields >= kVainYieldsMin && now() >= host.next_rescue) rescue(host);
   yield_thread();
+}
+
+void note_waking_waiter(const Thread& waiter) {
+  Host& host = this_host();
+  Thread* rival = current.thread;
+  if (waiter.bare_sleeps >= kVainYieldsMin && rival && !rival->blocked && now() >= host.next_rescue)
+    cut_short(host, *rival);
 }
 
 bool count_step(Thread& thread) {

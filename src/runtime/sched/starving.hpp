@@ -1,10 +1,11 @@
 // A turn ends at a call. So if the holder of a spin lock makes all its calls under the lock, a waiter would
 // never find it free.
 //
-// Once a thread has yielded often in vain, another is therefore now and then made to take single steps after
-// its call, and its turn ends after a drawn number of branches. A lock is free just before it is taken, so
-// each atomic instruction on the way may end the turn too. The patcher moves none of those and a stub's own
-// jumps do not count, so the turn ends at the same place on any machine, whether or not the code is patched.
+// Once a thread has often yielded or slept in vain, another is therefore now and then made to take single
+// steps after its call, and its turn ends after a drawn number of branches. A lock is free just before it is
+// taken, so each atomic instruction on the way may end the turn too. The patcher moves none of those and a
+// stub's own jumps do not count, so the turn ends at the same place on any machine, whether or not the code
+// is patched.
 #pragma once
 
 #include "runtime/sched/host.hpp"
@@ -13,6 +14,9 @@ namespace slowlight::runtime {
 
 // For sched_yield, and a pause that spins.
 void yield_while_waiting();
+
+// At the timeout of a thread that has done nothing but sleep, and so may be trying a lock in between.
+void note_waking_waiter(const Thread& waiter);
 
 // For a thread with steps left, before each of them. True if its turn ends here.
 bool count_step(Thread& thread);

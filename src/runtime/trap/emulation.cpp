@@ -2,9 +2,11 @@
 
 #include <array>
 #include <cstring>
+#include <optional>
 
 #include "runtime/cpu/estimates.hpp"
 #include "runtime/cpu/fixed_cpu.hpp"
+#include "runtime/cpu/operand_address.hpp"
 #include "runtime/sched/calls.hpp"
 #include "runtime/signal/signals.hpp"
 #include "runtime/text.hpp"
@@ -40,21 +42,22 @@ class Operands {
                                : destination >> 16 << 16 | (value & 0xffff);
   }
 
-  void* address() const {
-    const uint64_t offset =
-        prefixes_.short_address ? static_cast<uint32_t>(effective_address()) : effective_address();
-    uint64_t base = 0;
-    if (prefixes_.segment == abi::Prefixes::kFs) asm volatile("rdfsbase %0" : "=r"(base));
-    if (prefixes_.segment == abi::Prefixes::kGs) asm volatile("rdgsbase %0" : "=r"(base));
-    return reinterpret_cast<void*>(base + offset);
+  void* address(size_t offset = 0) const {
+    return reinterpret_cast<void*>(offset + operand_address(prefixes_, modrm_, registers_.rip, registers_));
   }
 
-  void store(const void* bytes, size_t count) const {
-    if (!copy_to_guest(GuestPtr(address()), bytes, count)) fault(SIGSEGV, SEGV_MAPERR, address());
+  // False if it has faulted.
+  bool store(const void* bytes, size_t count, size_t offset = 0) const {
+    if (copy_to_guest(GuestPtr(address(offset)), bytes, count)) return true;
+    fault(SIGSEGV, SEGV_MAPERR, address(offset));
+    return false;
   }
 
   // In memory it takes two bytes, whatever the prefixes say.
-  void store_word(uint64_t value) const { is_register() ? set(first(), value) : store(&value, 2); }
+  void store_word(uint64_t value) const {
+    if (is_register()) return set(first(), value);
+    store(&value, 2);
+  }
 
   void store_table(uint64_t base) const {
     uint8_t limit_and_base[10] = {};
@@ -68,24 +71,6 @@ class Operands {
   }
 
  private:
-  uint64_t effective_address() const {
-    const auto* end = reinterpret_cast<const uint8_t*>(registers_.rip);
-    const bool has_sib = (modrm_[0] & 7) == 4;
-    const uint8_t* displacement = modrm_ + 1 + has_sib;
-    int32_t offset = end - displacement == 1 ? displacement[0] - (displacement[0] >> 7 << 8) : 0;
-    if (end - displacement == sizeof offset) memcpy(&offset, displacement, sizeof offset);
-
-    uint64_t address = int64_t{offset};
-    const unsigned base = modrm_[has_sib] & 7;
-    if (modrm_[0] >> 6 != 0 || base != 5) {
-      address += registers_.encoded(base | (prefixes_.rex & 1) << 3);
-    } else if (!has_sib) {
-      address += registers_.rip;
-    }
-    const unsigned index = has_sib ? (modrm_[1] >> 3 & 7) | (prefixes_.rex & 2) << 2 : 4;
-    return index == 4 ? address : address + (registers_.encoded(index) << (modrm_[1] >> 6));
-  }
-
   const abi::Prefixes& prefixes_;
   uint8_t length_;
   Registers& registers_;
@@ -103,6 +88,51 @@ void save_legacy_state(const Operands& operands) {
   operands.store(&state.legacy, offsetof(_libc_fpstate, _xmm) + sizeof state.legacy._xmm);
 }
 
+// The fixed CPU lacks these registers, so they have no place but the real one's. Returns their features.
+std::optional<uint64_t> save_wide_state(const Operands& operands, uint64_t wanted) {
+  WideState wide;
+  wide.save();
+  for (size_t index = 0; index < std::size(WideState::kParts); ++index) {
+    const WideState::Part& part = WideState::kParts[index];
+    if (!((wide.features & wanted) >> part.feature & 1)) continue;
+    note_unsupported("xsave of AVX-512 or APX registers (has the real CPU's layout)");
+    if (!operands.store(wide.words + part.first_word, part.words * sizeof(uint64_t),
+                        WideState::real_offset(index)))
+      return std::nullopt;
+  }
+  return wide.features & wanted;
+}
+
+void save_chosen_state(const Operands& operands, uint64_t wanted) {
+  struct Part {
+    size_t begin, end;
+    uint64_t features;
+  };
+  constexpr size_t kStatus = offsetof(_libc_fpstate, mxcsr), kX87 = offsetof(_libc_fpstate, _st),
+                   kSse = offsetof(_libc_fpstate, _xmm), kHeader = offsetof(VectorState, features_in_use);
+  constexpr Part kParts[] = {{0, kStatus, 1},
+                             {kStatus, kX87, 6},
+                             {kX87, kSse, 1},
+                             {kSse, kSse + sizeof(_libc_fpstate::_xmm), 2},
+                             {offsetof(VectorState, upper_halves), sizeof(VectorState), 4}};
+  if (reinterpret_cast<uint64_t>(operands.address()) % alignof(VectorState) != 0)
+    return operands.fault(SIGSEGV, SI_KERNEL, nullptr);
+  uint64_t in_use = 0;
+  if (!read_guest(in_use, GuestPtr(operands.address(kHeader))))
+    return operands.fault(SIGSEGV, SEGV_MAPERR, operands.address(kHeader));
+  VectorState state{};
+  state.save();
+  state.normalize();
+  for (const auto& [begin, end, features] : kParts) {
+    if ((wanted & features) && !operands.store(reinterpret_cast<char*>(&state) + begin, end - begin, begin))
+      return;
+  }
+  const std::optional<uint64_t> wide = save_wide_state(operands, wanted);
+  if (!wide) return;
+  in_use = (in_use & ~wanted) | (state.features_in_use & wanted) | *wide;
+  operands.store(&in_use, sizeof in_use, kHeader);
+}
+
 // Linux keeps the number of the CPU in the limit of one segment. A program can see three others.
 void load_segment_limit(const Operands& operands, Registers& registers) {
   constexpr uint16_t kCode32 = 0x23, kData = 0x2b, kCode = 0x33, kCpuNumber = 0x7b, kPrivilege = 3;
@@ -116,19 +146,29 @@ void load_segment_limit(const Operands& operands, Registers& registers) {
   operands.set(operands.second(), selector == kCpuNumber ? 0 : UINT32_MAX);
 }
 
-void store_environment(const Operands& operands) {
+// For fnstenv, or with the registers fnsave.
+void store_environment(const Operands& operands, bool has_registers) {
   struct {
-    uint32_t control, status, tags, pointers[4];
-  } environment;
-  if (!may_write(GuestPtr(operands.address()), sizeof environment))
+    struct {
+      uint32_t control, status, tags, pointers[4];
+    } environment;
+    uint8_t registers[8][10];
+  } saved;
+  auto& environment = saved.environment;
+  const size_t bytes = has_registers ? sizeof saved : sizeof environment;
+  if (!may_write(GuestPtr(operands.address()), bytes))
     return operands.fault(SIGSEGV, SEGV_MAPERR, operands.address());
-  asm volatile("fnstenv %0" : "=m"(environment));
+  if (has_registers) {
+    asm volatile("fnsave %0" : "=m"(saved));
+  } else {
+    asm volatile("fnstenv %0" : "=m"(environment));
+  }
   constexpr uint32_t kUnused = 0xffff'0000;
   environment = {environment.control | kUnused,
                  environment.status | kUnused,
                  environment.tags | kUnused,
                  {0, 0, 0, kUnused}};
-  operands.store(&environment, sizeof environment);
+  operands.store(&saved, bytes);
 }
 
 using Floats = std::array<uint32_t, 8>;
@@ -172,7 +212,8 @@ void estimate_vector(const abi::Estimate& instruction, const Operands& operands,
 void emulate(const abi::Estimate& instruction, Thread& thread) {
   thread.registers.rip += instruction.length;
   const Operands operands(instruction.prefixes, instruction.modrm_at, instruction.length, thread.registers);
-  if (instruction.function == abi::Estimate::Function::kFnstenv) return store_environment(operands);
+  if (instruction.stores_pointers())
+    return store_environment(operands, instruction.function == abi::Estimate::Function::kFnsave);
   VectorState state{};
   state.save();
   if (instruction.floats == 0) {
@@ -211,6 +252,8 @@ void emulate(const abi::Trapped& instruction, Thread& thread) {
     case Kind::kRdpid:
       operands.first() = 0;
       return;
+    case Kind::kXsave:
+      return save_chosen_state(operands, registers.rdx() << 32 | static_cast<uint32_t>(registers.rax));
     case Kind::kFxsave:
       return save_legacy_state(operands);
     case Kind::kLsl:

@@ -11,6 +11,7 @@
 #include "runtime/memory/real_memory.hpp"
 #include "runtime/network_stack.hpp"
 #include "runtime/sched/calls.hpp"
+#include "runtime/sched/pure_spin.hpp"
 #include "runtime/signal/signals.hpp"
 #include "runtime/text.hpp"
 #include "runtime/trap/emulation.hpp"
@@ -106,6 +107,19 @@ void on_runtime_fault(int signal, const siginfo_t& info, greg_t* registers) {
   link::fail(text.hex(reinterpret_cast<uint64_t>(info.si_addr)).view(), registers);
 }
 
+[[noreturn]] void handle_spin() {
+  yield_in_spin();
+  return_to_guest();
+}
+
+// Once the kernel's frame is gone, goes on there, on the thread's runtime stack.
+void leave_for(void (*handler)(), greg_t* registers) {
+  this_thread().registers.load(registers);
+  registers[REG_RIP] = reinterpret_cast<greg_t>(handler);
+  registers[REG_RSP] = reinterpret_cast<greg_t>(current.thread) - sizeof(void*);  // as after a call
+  registers[REG_EFL] = kInitialFlags;
+}
+
 // Only a page beyond a mapped file's end is the guest's own doing. Any other is one that the machine could
 // not read, be it of an input, of patched code or of the kernel.
 bool is_machines_fault(int signal, const siginfo_t& info) {
@@ -155,6 +169,15 @@ void on_kernel_fault(int signal, const siginfo_t& info, greg_t* registers) {
   link::fail(text.view(), registers);
 }
 
+void look_for_spin(greg_t* registers) {
+  if (abi::is_in_runtime(registers[REG_RIP]) || is_in_kernel() || !current.thread ||
+      (registers[REG_EFL] & kTrapFlag))
+    return;
+  Registers found{};
+  found.load(registers);
+  if (watch_for_spin(found)) registers[REG_EFL] |= kTrapFlag;
+}
+
 }  // namespace
 
 extern "C" [[noreturn]] void slowlight_handle_patched_copy(Thread& thread) {
@@ -175,8 +198,9 @@ extern "C" [[noreturn]] void slowlight_handle_patched_copy(Thread& thread) {
 
 void on_trap(int signal, siginfo_t& info, ucontext_t& context) {
   greg_t* registers = context.uc_mcontext.gregs;
-  if (signal == SIGXCPU) {
-    if (link::is_overdue()) answer_watchdog(registers);
+  if (signal == SIGXCPU) return link::is_overdue() ? answer_watchdog(registers) : look_for_spin(registers);
+  if (const Spinning spinning = follow_spin(signal, info, registers); spinning != Spinning::kUnwatched) {
+    if (spinning == Spinning::kProven) leave_for(handle_spin, registers);
     return;
   }
   if (is_machines_fault(signal, info)) link::exhausted("read a file in the worker's state folder", EIO);
@@ -197,12 +221,9 @@ void on_trap(int signal, siginfo_t& info, ucontext_t& context) {
     registers[REG_RIP] = reinterpret_cast<greg_t>(slowlight_syscall_entry);
     return;
   }
-  this_thread().registers.load(registers);
   last_fault = {signal, info.si_code, info.si_addr, static_cast<uint32_t>(registers[REG_TRAPNO]),
                 static_cast<uint32_t>(registers[REG_ERR])};
-  registers[REG_RIP] = reinterpret_cast<greg_t>(handle_fault);
-  registers[REG_RSP] = reinterpret_cast<greg_t>(current.thread) - sizeof(void*);  // as after a call
-  registers[REG_EFL] = kInitialFlags;
+  leave_for(handle_fault, registers);
 }
 
 }  // namespace slowlight::runtime

@@ -1,0 +1,8 @@
+# A fixed mapping over a host's own state is refused
+
+- **Found by:** a model's test of programs.
+- **How it shows:** 1 TiB at one fixed address gets `ENOMEM` on 22 hosts of 32. [The refusal is listed](bug-fixed-address-fails-on-some-hosts.md) with the range to avoid.
+- **Cause:** a host's block lies at an address that follows from its id, among the guest's own.
+- **Why it is open:** the block must lie somewhere in the guest's process, and it cannot move when a program asks for its place: it holds the stacks of waiting
+  threads and Linux's own memory, whose pointers nobody can list. One address for all hosts would only fail other programs, and hosts that share a process need different
+  ones, with the same results. So no change was tried.
