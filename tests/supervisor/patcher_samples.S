@@ -85,6 +85,29 @@ function sample_unstable
         ret
 end sample_unstable
 
+// Capstone 4 knows none of the first four. Neither of these two is run.
+function sample_newer_instructions
+        kshiftrq $1, %k1, %k2
+        vpopcntq number(%rip), %zmm0
+        gf2p8affineqb $3, %xmm1, %xmm2
+        vaddph 64(%rax), %zmm1, %zmm2
+        rsqrtps %xmm0, %xmm0
+        mov $1, %eax
+        pause
+1:      inc %rax
+        vpopcntq %zmm0, %zmm0
+        jmp 1b
+end sample_newer_instructions
+
+// No decoder here knows the first two bytes after the label, and what follows them hides the jump.
+function sample_lost_track
+        pause
+1:      inc %rax
+        .byte 0xd5, 0xb8
+        jmp 1b
+        .fill 4, 1, 0x90
+end sample_lost_track
+
 // Calls a function that has no symbol and no unwind information.
 function sample_calls_unknown
         call 1f

@@ -14,7 +14,7 @@
 
 extern "C" const char sample_plain[], sample_short_instructions[], sample_relative[], sample_entered_midway[],
     sample_rdtsc[], sample_rdtscp[], sample_cpuid[], sample_unstable[], sample_calls_unknown[],
-    sample_with_table[], samples_end[];
+    sample_newer_instructions[], sample_lost_track[], sample_with_table[], samples_end[];
 
 namespace slowlight::supervisor {
 namespace {
@@ -99,6 +99,21 @@ TEST_F(PatchedSamples, unstable_instructions_trap_and_can_still_be_decoded) {
     EXPECT_NE(memchr(at, contract::abi::kHalt, found.length), nullptr);
     at += found.length;
   }
+}
+
+TEST_F(PatchedSamples, a_label_whose_jump_follows_an_unknown_instruction_is_untouched) {
+  for (const char* sample : {sample_newer_instructions, sample_lost_track}) {
+    const size_t label = original_.find("\x48\xff\xc0", sample - sample_plain);  // inc %rax
+    EXPECT_EQ(patched_.code.substr(label, 3), original_.substr(label, 3));
+  }
+}
+
+TEST(Patcher, finds_the_sites_behind_instructions_that_capstone_does_not_know) {
+  const Bytes file = read_file("/proc/self/exe");
+  const Patcher patcher(file, offset_of(file, sample_newer_instructions),
+                        sample_lost_track - sample_newer_instructions);
+  EXPECT_EQ(patcher.site_count(), 2);
+  EXPECT_TRUE(patcher.guarded().empty());
 }
 
 TEST_F(PatchedSamples, data_in_text_and_signal_returns_are_untouched) {

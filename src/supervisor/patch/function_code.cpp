@@ -11,7 +11,9 @@
 #include "base/check.hpp"
 #include "contract/abi.hpp"
 #include "contract/estimates.hpp"
+#include "contract/suspects.hpp"
 #include "contract/trapped.hpp"
+#include "supervisor/process/raw.hpp"
 
 namespace slowlight::supervisor {
 namespace {
@@ -35,6 +37,26 @@ struct Capstone {
   csh handle = 0;
   cs_insn* decoded = nullptr;
 };
+
+constexpr uint8_t kEvex = 0x62;
+
+// Within an instruction of the opcode maps that extensions use, or else 0.
+size_t newer_modrm_at(contract::abi::CodeBytes code) {
+  const size_t at = contract::abi::decode_prefixes(code).bytes;
+  const int map = code[at + 1] & (code[at] == kEvex ? 7 : 31);
+  switch (code[at]) {
+    case 0x0f:
+      return at + 2 + (code[at + 1] == 0x38 || code[at + 1] == 0x3a);
+    case contract::abi::kShortVex.original:
+      return at + 3;
+    case contract::abi::kLongVex.original:
+      return map >= 1 && map <= 3 ? at + 4 : 0;
+    case kEvex:
+      return map != 0 && map != 4 && map != 7 ? at + 5 : 0;
+    default:
+      return 0;
+  }
+}
 
 class FunctionDecoder {
  public:
@@ -82,6 +104,7 @@ class FunctionDecoder {
       flawless &= next.has_value();
       at = next ? found.emplace_back(*next).end() : at + 1;
     }
+    if (!flawless) enter_at_any_short_jump(begin, end);
     const bool believed = flawless && at == end && code_.has_indirect_jump && !is_data(begin, end);
     for (const Instruction& instruction : found) {
       if (believed) {
@@ -89,6 +112,15 @@ class FunctionDecoder {
       } else {
         code_.doubtful.push_back(instruction);
       }
+    }
+  }
+
+  // Decoding that is out of step passes over jumps. The far ones are left to jump_targets.
+  void enter_at_any_short_jump(int64_t begin, int64_t end) {
+    for (int64_t at = begin; at + 1 < end; ++at) {
+      const auto opcode = static_cast<uint8_t>(bytes_[at]);
+      if (opcode == 0xeb || opcode >> 4 == 7 || (opcode & 0xfc) == 0xe0)
+        code_.entries.insert(at + 2 + static_cast<int8_t>(bytes_[at + 1]));
     }
   }
 
@@ -102,7 +134,8 @@ class FunctionDecoder {
     size_t left = end_ - at;
     if (const std::optional<Instruction> trapped = decode_trapped(at)) return trapped;
     auto address = static_cast<uint64_t>(at);
-    if (!cs_disasm_iter(capstone_, &next, &left, &address, decoded_)) return std::nullopt;
+    if (*next == kEvex || !cs_disasm_iter(capstone_, &next, &left, &address, decoded_))
+      return decode_newer(at);
 
     Instruction instruction{at, static_cast<uint8_t>(decoded_->size), classify()};
     const cs_x86& x86 = decoded_->detail->x86;
@@ -110,8 +143,7 @@ class FunctionDecoder {
       if (operand.type == X86_OP_MEM && operand.mem.base == X86_REG_RIP) {
         instruction.displacement_at = x86.encoding.modrm_offset + 1;
         instruction.target = instruction.end() + operand.mem.disp;
-        code_.entries.insert(instruction.target);
-        addresses_taken_.insert(instruction.target);
+        take_address(instruction.target);
         if (!holds_displacement(instruction, operand.mem.disp) && instruction.kind == Kind::kPlain) {
           instruction.kind = Kind::kFixed;
         }
@@ -125,6 +157,27 @@ class FunctionDecoder {
     saw_indirect_jump_ |=
         decoded_->id == X86_INS_JMP && x86.operands[0].type != X86_OP_IMM && instruction.displacement_at == 0;
     return instruction;
+  }
+
+  // Capstone does not know much of AVX-512 and of later extensions, none of which transfers control.
+  std::optional<Instruction> decode_newer(int64_t at) {
+    const contract::abi::CodeBytes code{bytes_.substr(at, end_ - at)};
+    const size_t length = contract::abi::instruction_length(code);
+    const size_t modrm_at = newer_modrm_at(code);
+    if (modrm_at == 0 || length == 0 || length > code.bytes.size()) return std::nullopt;
+    const bool is_vector = code[contract::abi::decode_prefixes(code).bytes] != 0x0f;
+    Instruction instruction{at, static_cast<uint8_t>(length), is_vector ? Kind::kPlain : Kind::kFixed};
+    if (modrm_at + 5 <= length && (code[modrm_at] & 0xc7) == 5) {
+      instruction.displacement_at = modrm_at + 1;
+      instruction.target = instruction.end() + from_bytes<int32_t>(code.bytes.substr(modrm_at + 1, 4));
+      take_address(instruction.target);
+    }
+    return instruction;
+  }
+
+  void take_address(int64_t target) {
+    code_.entries.insert(target);
+    addresses_taken_.insert(target);
   }
 
   std::optional<Instruction> decode_trapped(int64_t at) const {
