@@ -2,6 +2,7 @@
 import collections
 import json
 import random
+import statistics
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -47,13 +48,13 @@ def test_neither_of_two_tcp_flows_is_shut_out_in_40_placements(tmp_path, mtu, sw
     assert shares[0] > 0.25 and shares[20] > 0.35
 
 
-def share_of_the_farther_dctcp_flow(lab, farther_ns, coalescing):
+def share_of_the_farther_dctcp_flow(lab, farther_ns, coalescing, seed=1):
     (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n1,0,400000000,0\n2,0,400000000,37013\n")
     links = [[0, "s"], [1, "s"], {"between": [2, "s"], "latency": f"{2000 + farther_ns}ns"}]
     topology = {"graph": {"hosts": 3, "switches": ["s"], "links": links}, "rate": "100Gbps", "latency": "2us",
                 "mtu": 4200}
     settings = experiment(program("all", GUESTS / "tcp", "{index}", "{flows}"), topology=topology,
-                          switch={"ecn": {"min": "100kB"}}, traffic={"file": "flows.csv"}, stop="30ms",
+                          switch={"ecn": {"min": "100kB"}}, traffic={"file": "flows.csv"}, stop="30ms", seed=seed,
                           host={"tcp": {"congestion": "dctcp", "ack_coalescing": coalescing}},
                           measure={"goodput": 0, "interval": "10ms"})
     got = bytes_by_source(lab.run(settings, "--threads", 1))
@@ -64,6 +65,14 @@ def share_of_the_farther_dctcp_flow(lab, farther_ns, coalescing):
 def test_a_few_metres_of_cable_do_not_decide_between_two_dctcp_flows(lab, coalescing):
     shares = [share_of_the_farther_dctcp_flow(lab, ns, coalescing) for ns in (1000, 1040, 1120, 1200)]
     assert 0.42 < min(shares) and max(shares) < 0.53, shares
+
+
+@pytest.mark.parametrize("coalescing", ["4us", "0us"])
+@pytest.mark.parametrize("cables_ns", [(80, 120), (160, 200), (320, 360)])
+def test_40_ns_of_cable_move_no_dctcp_flow_s_share_under_every_seed(lab, coalescing, cables_ns):
+    nearer, farther = (statistics.mean(share_of_the_farther_dctcp_flow(lab, ns, coalescing, seed)
+                                       for seed in range(1, 7)) for ns in cables_ns)
+    assert abs(farther - nearer) < 0.02
 
 
 @pytest.mark.parametrize("switch", [{}, {"port_buffer": "33600B"}, SHARED], ids=["default", "8", "shared"])

@@ -232,6 +232,7 @@ class Connection final : public Endpoint,
   bool may_send_new(const Chunk& chunk);
   bool nic_is_ready();
   void pace(const Chunk& chunk);
+  void hesitate();
   Draft draft_for(Chunk& chunk, bool is_new);
   void send_chunk(Chunk& chunk);
   void send_into_small_window();
@@ -313,6 +314,7 @@ class Connection final : public Endpoint,
   Offset flushed_end_ = 0;
   uint32_t largest_peer_window_ = 0;
   uint16_t duplicates_ = 0;  // acknowledgements, from a peer without SACK
+  bool contends_ = false;    // it has heard of a mark since it last had nothing to send
   uint8_t backoff_ = 0;
   uint8_t keep_alives_sent_ = 0;
   VirtualTime last_sent_;

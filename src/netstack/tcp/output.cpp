@@ -181,6 +181,17 @@ void Connection::resume_sending() {
   paced_until_ = std::max(paced_until_, ip_.now() - gap) + gap;
 }
 
+// Acknowledgements are timed by a bottleneck's departures. What they let go at once would come back to it in
+// one phase for ever, and the same flow would always join the queue first. So a burst waits for a drawn part
+// of the time that the flow has for a segment, which is at least the bottleneck's. See
+// journal/bug-ecn-share-follows-phase.md.
+[[gnu::noinline]] void Connection::hesitate() {
+  constexpr uint32_t kPartsOfRoundTripMin = 16;
+  if (unsent_bytes != 0 || paced_until_ > ip_.now() || settings().pacing || options_.is_paced()) return;
+  const Duration longest = rtt_.smoothed / std::max(congestion_.window(), kPartsOfRoundTripMin);
+  paced_until_ = ip_.now() + Duration(ip_.random().below(to_ps(longest) + 1));
+}
+
 // A packet that lacks only its headers.
 [[gnu::always_inline]] inline Draft Connection::draft_for(Chunk& chunk, bool is_new) {
   const uint32_t bytes = payload_offset() + chunk.bytes;

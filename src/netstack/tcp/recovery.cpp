@@ -79,6 +79,8 @@ void Connection::process_acknowledgement(const Segment& segment, Offset begin, O
                                   .ecn_echo = ecn_echo,
                                   .may_grow = advanced || board_.has_seen_reordering()},
                                  board_, now);
+  contends_ = (contends_ || ecn_echo) && board_.acknowledged() != board_.end();
+  if (contends_) hesitate();
   if (delivery.chunks != 0) schedule_probe();
 }
 
