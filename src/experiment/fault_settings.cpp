@@ -162,14 +162,18 @@ uint32_t most_switches_ever(const std::vector<Fault>& faults, const Topology& to
   return most;
 }
 
+Rate slowest_rate(const std::vector<Fault>& faults, const Topology& topology, LinkId link) {
+  Rate rate = topology.link(link).rate;
+  for (const Fault& fault : faults) {
+    if (fault.kind == Fault::Kind::kSlow && fault.rate < rate && std::ranges::count(fault.links, link) != 0)
+      rate = fault.rate;
+  }
+  return rate;
+}
+
 uint64_t late_pause_bytes(const std::vector<Fault>& faults, const Topology& topology, LinkId input) {
   const Link& link = topology.link(input);
-  Rate back = link.rate;
-  for (const Fault& fault : faults) {
-    if (fault.kind == Fault::Kind::kSlow && fault.rate < back &&
-        std::ranges::count(fault.links, link.reverse) != 0)
-      back = fault.rate;
-  }
+  const Rate back = slowest_rate(faults, topology, link.reverse);
   const uint64_t ahead = wire_bytes(topology.mtu()) + wire_bytes(0);
   return static_cast<uint64_t>(__uint128_t{ahead} * link.rate.bits_per_second / back.bits_per_second) - ahead;
 }

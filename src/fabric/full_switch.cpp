@@ -15,6 +15,7 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
                                                       ports_.size())),
       extras_(ports_.size()),
       buffer_(network.experiment.switches, network.experiment.faults, network.topology, node_),
+      outage_steps_(outage_steps(network.experiment, network.topology, node_)),
       returns_headers_(network.experiment.switches.returns_headers()),
       paused_since_(ports_.size()) {
   const MeasureSettings& measure = network.experiment.measure;
@@ -47,7 +48,13 @@ VirtualTime FullSwitch::run(std::span<Packet> arrivals, VirtualTime horizon, Wor
     run_together(arrivals, horizon, workspace);
   }
   queues_.tidy(ports_);
-  return turns_.empty() ? kNever : turns_.front().time;
+  return next_work();
+}
+
+VirtualTime FullSwitch::next_work() const {
+  const VirtualTime turn = turns_.empty() ? kNever : turns_.front().time;
+  if (outage_steps_taken_ == outage_steps_.size() || !buffer_.pauses_any()) return turn;
+  return std::min(turn, outage_steps_[outage_steps_taken_].time);
 }
 
 // And whether the batch is worth a visit to each. If so, `during` covers the arrivals.
@@ -83,14 +90,14 @@ bool FullSwitch::are_ports_independent(std::span<const Packet> arrivals, Period&
 [[gnu::flatten]] void FullSwitch::run_together(std::span<Packet> arrivals, VirtualTime horizon,
                                                Workspace& workspace) {
   for (Packet& packet : workspace.sorter.sort(arrivals, Precedes(network_))) {
-    take_turns(packet.time + Duration{1}, workspace);
+    advance(packet.time + Duration{1}, workspace);
     if (packet.time >= period_.until) follow_faults(packet.time);
     if (const uint32_t port = find_port(packet, workspace); port != kNoPort) {
       --packet.ttl;
       arrive(packet, port, workspace);
     }
   }
-  take_turns(horizon, workspace);
+  advance(horizon, workspace);
 }
 
 void FullSwitch::run_apart(std::span<const Packet> arrivals, Period during, VirtualTime horizon,
@@ -257,6 +264,21 @@ inline void FullSwitch::take_turns(VirtualTime horizon, Workspace& workspace) {
   }
 }
 
+// Within a picosecond, the steps of outages come before the turns.
+inline void FullSwitch::advance(VirtualTime horizon, Workspace& workspace) {
+  while (outage_steps_taken_ < outage_steps_.size() && outage_steps_[outage_steps_taken_].time < horizon)
+    take_outage_step(workspace);
+  take_turns(horizon, workspace);
+}
+
+[[gnu::noinline]] void FullSwitch::take_outage_step(Workspace& workspace) {
+  const OutageStep& step = outage_steps_[outage_steps_taken_++];
+  take_turns(step.time, workspace);
+  if (step.kind == OutageStep::Kind::kWitness) return witness_stalls(step.time, workspace.records);
+  extras_[step.port].is_cut = step.kind == OutageStep::Kind::kRelease;
+  if (owes_pause(step.port)) give_turn(step.port, step.time);
+}
+
 void FullSwitch::serve(uint32_t port, VirtualTime now, Workspace& workspace) {
   if (owes_pause(port)) [[unlikely]] {
     send_pause(port, now, workspace);
@@ -273,7 +295,7 @@ inline Duration FullSwitch::serialization(uint32_t port, uint32_t bytes, Virtual
 
 void FullSwitch::send_pause(uint32_t port, VirtualTime now, Workspace& workspace) {
   measure(port, now, workspace);
-  extras_[port].advertised = buffer_.to_pause(port);
+  extras_[port].advertised = to_pause(port);
   ports_[port].busy_until = now + serialization(port, 0, now);
   const Packet frame{.tos = extras_[port].advertised, .flags = Packet::kPause};
   ports_[port].transmitter.send_uncounted(frame, ports_[port].busy_until, workspace.outbox);

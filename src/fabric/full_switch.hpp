@@ -5,8 +5,10 @@
 // of a batch queued and nothing sent, the order among ports cannot matter, and each runs the batch by itself.
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
+#include "fabric/outages.hpp"
 #include "fabric/port_meter.hpp"
 #include "fabric/shared_buffer.hpp"
 #include "fabric/switch_element.hpp"
@@ -36,6 +38,7 @@ class FullSwitch final : public SwitchElement {
     bool is_plain = false;  // none of these, and no meter
 
     bool has_turn = false;   // it is in turns_
+    bool is_cut = false;     // what the far end sends is lost, so it is not held
     uint8_t paused = 0;      // the priorities that the far end holds
     uint8_t advertised = 0;  // the priorities that the far end was last told to hold
     uint8_t robin = 0;       // the priority that the round robin is at
@@ -89,6 +92,9 @@ class FullSwitch final : public SwitchElement {
   void release(const Packet& packet, uint32_t port);
   void give_turn(uint32_t port, VirtualTime now);
   void take_turns(VirtualTime horizon, Workspace& workspace);
+  void advance(VirtualTime horizon, Workspace& workspace);
+  void take_outage_step(Workspace& workspace);
+  VirtualTime next_work() const;
   void serve(uint32_t port, VirtualTime now, Workspace& workspace);
   void send_pause(uint32_t port, VirtualTime now, Workspace& workspace);
   void send_packet(uint32_t port, uint32_t eligible, VirtualTime now, Workspace& workspace);
@@ -111,8 +117,9 @@ class FullSwitch final : public SwitchElement {
     return extras_[port].header_queue >> packet.priority() & 1;
   }
   uint32_t eligible(uint32_t port) const { return ports_[port].occupied & ~uint32_t{extras_[port].paused}; }
+  uint8_t to_pause(uint32_t port) const { return extras_[port].is_cut ? 0 : buffer_.to_pause(port); }
   bool owes_pause(uint32_t port) const {
-    return buffer_.lossless() != 0 && buffer_.to_pause(port) != extras_[port].advertised;
+    return buffer_.lossless() != 0 && to_pause(port) != extras_[port].advertised;
   }
 
   // Whether a packet's way depends on nothing that other packets change.
@@ -156,7 +163,8 @@ class FullSwitch final : public SwitchElement {
   LinkId any_short(const Packet& packet, std::span<const LinkId> links) const;
 
   // full_switch_state.cpp
-  void record_stalls(uint32_t port, Segment& segment);
+  std::set<Stall> stalls();
+  void witness_stalls(VirtualTime now, Segment& segment);
   template <class Self>
   static void serialize_state(Self& self, auto& archive);
 
@@ -166,6 +174,8 @@ class FullSwitch final : public SwitchElement {
   std::vector<Turn> turns_;        // a heap, with the earliest first
   std::vector<Loser> losers_;      // empty between arrivals
   SharedBuffer buffer_;
+  std::vector<OutageStep> outage_steps_;
+  uint32_t outage_steps_taken_ = 0;  // they may be taken late while the switch pauses nobody
   bool has_faulty_input_ = false;
   bool returns_headers_;
   bool routes_by_tree_ = false;  // in this period

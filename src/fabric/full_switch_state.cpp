@@ -1,7 +1,6 @@
 // The end of an epoch, and checkpoints.
 #include <algorithm>
 #include <cereal/types/unordered_map.hpp>
-#include <set>
 
 #include "fabric/full_switch.hpp"
 
@@ -15,30 +14,39 @@ void FullSwitch::close_epoch(VirtualTime end, Workspace& workspace) {
       extras.meter->advance(end, ports_[port], extras.paused != 0, workspace);
       extras.meter->record_open(workspace.records);
     }
-    if (extras.paused != 0) record_stalls(port, workspace.records);
   }
+  for (const Stall& stall : stalls()) add_measurement(workspace.records, stall);
   std::erase_if(flowlets_, [&](const auto& entry) { return end - entry.second.last >= tier_.flowlet_gap; });
 }
 
-void FullSwitch::record_stalls(uint32_t port, Segment& segment) {
-  std::set<Stall> stalls;
-  queues_.visit(ports_[port], [&](const Packet& packet) {
-    if ((extras_[port].paused >> packet.priority() & 1) == 0) return;
-    stalls.insert({.since = paused_since_[port][packet.priority()],
-                   .input = network_.layout.input(packet.to).link,
-                   .output = first_port_ + port,
-                   .priority = packet.priority()});
-  });
-  for (const Stall& stall : stalls) add_measurement(segment, stall);
+std::set<Stall> FullSwitch::stalls() {
+  std::set<Stall> found;
+  for (uint32_t port = 0; port < ports_.size(); ++port) {
+    if (extras_[port].paused == 0) continue;
+    queues_.visit(ports_[port], [&](const Packet& packet) {
+      if ((extras_[port].paused >> packet.priority() & 1) == 0) return;
+      found.insert({.since = paused_since_[port][packet.priority()],
+                    .input = network_.layout.input(packet.to).link,
+                    .output = first_port_ + port,
+                    .priority = packet.priority()});
+    });
+  }
+  return found;
+}
+
+// A switch that pauses nobody is in no deadlock.
+void FullSwitch::witness_stalls(VirtualTime now, Segment& segment) {
+  if (!buffer_.pauses_any()) return;
+  for (const Stall& stall : stalls()) add_measurement(segment, StallAtOutage{now, stall});
 }
 
 template <class Self>
 void FullSwitch::serialize_state(Self& self, auto& archive) {
-  archive(self.turns_, self.buffer_, self.flowlets_);
+  archive(self.turns_, self.buffer_, self.flowlets_, self.outage_steps_taken_);
   for (size_t port = 0; port < self.ports_.size(); ++port) {
     auto& extras = self.extras_[port];
     archive(self.ports_[port].busy_until, extras.paused, extras.advertised, extras.robin, extras.robin_left,
-            extras.wire_bytes_sent);
+            extras.wire_bytes_sent, extras.is_cut);
     if (extras.paused != 0) archive(self.paused_since_[port]);
     if (extras.meter) archive(*extras.meter);
   }
@@ -65,7 +73,8 @@ VirtualTime FullSwitch::load(ByteView state) {
     require_fit(!extras.meter || extras.meter->is_sound());
   }
   for (const auto& [flow, flowlet] : flowlets_) require_fit(is_time(flowlet.last));
-  return turns_.empty() ? kNever : turns_.front().time;
+  require_fit(outage_steps_taken_ <= outage_steps_.size());
+  return next_work();
 }
 
 }  // namespace slowlight

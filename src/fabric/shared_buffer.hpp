@@ -5,6 +5,7 @@
 // headroom, and the sender is paused until the headroom is empty and the rest is well below the threshold.
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -75,6 +76,10 @@ class SharedBuffer {
 
   // The priorities that the sender on this input should hold.
   uint8_t to_pause(uint32_t input) const { return inputs_[input].to_pause; }
+
+  bool pauses_any() const {
+    return std::ranges::any_of(inputs_, [](const InputState& input) { return input.to_pause != 0; });
+  }
 
   void prefetch() const { prefetch_all(inputs_); }
 

@@ -141,6 +141,15 @@ struct Stall {
   auto operator<=>(const Stall&) const = default;
 };
 
+// The same at a time when a link goes down, which may end a deadlock.
+struct StallAtOutage {
+  using Plain = void;
+  static constexpr const char* kKind = "pfc.outages";
+
+  VirtualTime time;
+  Stall stall;
+};
+
 template <class Record>
 void add_measurement(Segment& segment, const Record& record, const char* kind = Record::kKind) {
   static_assert(std::has_unique_object_representations_v<Record>);

@@ -41,6 +41,9 @@ struct NaivePort {
   // PFC's account of the link that comes in where this port goes out.
   std::array<uint64_t, 8> shared{}, headroom{};
   uint8_t to_pause = 0, advertised = 0;
+  bool is_cut = false;
+
+  uint8_t to_advertise() const { return is_cut ? 0 : to_pause; }
 
   std::vector<State> history;
   std::map<VirtualTime, PortSample> samples;

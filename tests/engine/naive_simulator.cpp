@@ -5,6 +5,7 @@
 #include <map>
 
 #include "engine/naive_network.hpp"
+#include "fabric/outages.hpp"
 
 namespace slowlight {
 namespace {
@@ -15,6 +16,7 @@ class Simulator : NaiveNetwork {
 
   Observed run() && {
     for (HostId host = 0; host < hosts_.size(); ++host) wake(host);
+    for (NodeId node{topology_.hosts()}; node < topology_.nodes().size(); ++node) schedule_outages(node);
     while (!events_.empty() && std::get<VirtualTime>(events_.begin()->first) < experiment_.stop) {
       auto event = events_.extract(events_.begin());
       now_ = std::get<VirtualTime>(event.key());
@@ -26,11 +28,22 @@ class Simulator : NaiveNetwork {
   }
 
  private:
-  enum Kind { kPortFree, kArrival, kHostWork };
+  enum Kind { kOutage, kPortFree, kArrival, kHostWork };
 
   void schedule(VirtualTime time, Kind kind, LinkId link, std::function<void()> action) {
     const uint64_t tie = kind == kArrival ? draws::tie(experiment_.seed, time, link) : 0;
     events_.emplace(std::tuple(time, kind, tie, link), std::move(action));
+  }
+
+  void schedule_outages(NodeId node) {
+    for (const OutageStep& step : outage_steps(experiment_, topology_, node)) {
+      if (step.kind == OutageStep::Kind::kWitness) continue;
+      const LinkId link = topology_.links_of(node)[step.port];
+      schedule(step.time, kOutage, link, [this, link, step] {
+        ports_[link].is_cut = step.kind == OutageStep::Kind::kRelease;
+        if (ports_[link].to_advertise() != ports_[link].advertised) kick(link);
+      });
+    }
   }
 
   void wake(HostId host) {
@@ -119,7 +132,7 @@ class Simulator : NaiveNetwork {
 
   void kick_if_pause_is_owed(const NaivePacket& packet) {
     const LinkId back = topology_.link(packet.input).reverse;
-    if (ports_[back].to_pause != ports_[back].advertised) kick(back);
+    if (ports_[back].to_advertise() != ports_[back].advertised) kick(back);
   }
 
   void kick(LinkId link) {
@@ -130,8 +143,8 @@ class Simulator : NaiveNetwork {
   void serve(LinkId link) {
     NaivePort& port = ports_[link];
     NaivePacket packet;
-    if (port.to_pause != port.advertised) {
-      packet.pause = port.advertised = port.to_pause;
+    if (port.to_advertise() != port.advertised) {
+      packet.pause = port.advertised = port.to_advertise();
     } else if (const std::optional<int> priority = choose_priority(link)) {
       packet = port.queues[*priority].front();
       port.queues[*priority].pop_front();
