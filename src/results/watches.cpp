@@ -34,10 +34,27 @@ void DeadlockWatch::add_epoch(const CommittedEpoch& epoch) {
     std::erase_if(stalls_, [&](const Stall& stall) { return records.end - stall.since < kAgeMin; });
   }
   std::ranges::sort(stalls_);
+  for (const auto& [time, stall] : measurements_of<StallAtOutage>(records)) {
+    if (time - stall.since >= kAgeMin) at_outages_[time].insert(stall);
+  }
 }
 
+// What stood at an outage is left out if all of it still stands later.
 std::optional<std::string> DeadlockWatch::warning() const {
-  const std::vector<Stall> stalls = without_dead_ends(stalls_);
+  std::optional<std::string> text = name_cycles(stalls_);
+  std::vector<Stall> later = stalls_;
+  for (auto outage = at_outages_.rbegin(); outage != at_outages_.rend(); ++outage) {
+    std::vector<Stall> stalls = without_dead_ends({outage->second.begin(), outage->second.end()});
+    if (std::ranges::includes(later, stalls)) continue;
+    text = fmt::format("When a link went down at {} ns: {}{}", to_ns(outage->first),
+                       name_cycles(stalls).value_or(""), text ? ". Later: " + *text : "");
+    later = std::move(stalls);
+  }
+  return text;
+}
+
+std::optional<std::string> DeadlockWatch::name_cycles(const std::vector<Stall>& standing) const {
+  const std::vector<Stall> stalls = without_dead_ends(standing);
   if (stalls.empty()) return std::nullopt;
 
   std::vector<Stall> path;

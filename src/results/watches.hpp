@@ -1,6 +1,9 @@
 // The outputs that warn.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "results/measurements.hpp"
 #include "results/output.hpp"
 
@@ -8,9 +11,9 @@ namespace slowlight {
 
 // Reports a PFC deadlock: a cycle of paused ports, each holding packets that came in by the one before it.
 //
-// A deadlock is an outcome of the experiment and no failure of the run. Nothing breaks one, so it is enough
-// to look at the last epoch. A cycle can also form for a moment and then clear, so while packets still move
-// only old pauses count.
+// A deadlock is an outcome of the experiment and no failure of the run. Only a link that goes down breaks
+// one, so it is enough to look at those times and at the last epoch. A cycle can also form for a moment and
+// then clear, so while packets still move only old pauses count.
 class DeadlockWatch : public Output {
  public:
   explicit DeadlockWatch(const OutputContext& context) : context_(context) {}
@@ -18,8 +21,11 @@ class DeadlockWatch : public Output {
   std::optional<std::string> warning() const override;
 
  private:
+  std::optional<std::string> name_cycles(const std::vector<Stall>& standing) const;
+
   const OutputContext& context_;
   std::vector<Stall> stalls_;
+  std::map<VirtualTime, std::set<Stall>> at_outages_;
 };
 
 // Warns of packets that ran out of TTL because their path is too long for any that a host sends by default.
