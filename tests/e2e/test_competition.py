@@ -54,8 +54,8 @@ def share_of_the_farther_dctcp_flow(lab, farther_ns, coalescing, seed=1):
     topology = {"graph": {"hosts": 3, "switches": ["s"], "links": links}, "rate": "100Gbps", "latency": "2us",
                 "mtu": 4200}
     settings = experiment(program("all", GUESTS / "tcp", "{index}", "{flows}"), topology=topology,
-                          switch={"ecn": {"min": "100kB"}}, traffic={"file": "flows.csv"}, stop="30ms", seed=seed,
-                          host={"tcp": {"congestion": "dctcp", "ack_coalescing": coalescing}},
+                          switch={"ecn": {"min": "100kB"}}, traffic={"file": "flows.csv"}, stop="30ms",
+                          seed=seed, host={"tcp": {"congestion": "dctcp", "ack_coalescing": coalescing}},
                           measure={"goodput": 0, "interval": "10ms"})
     got = bytes_by_source(lab.run(settings, "--threads", 1))
     return got[2] / (got[1] + got[2])
