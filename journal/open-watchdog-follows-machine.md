@@ -4,4 +4,7 @@
 - **How it shows:** a program that computes for about `host.watchdog` without a call completes on one machine, and fails the run by name on a slower one.
 - **Cause:** the watchdog counts real CPU time.
 - **Why it is open:** only a count of all instructions is the same everywhere. That needs performance counters, which many virtual machines lack, or a
-  rewrite of all code. Neither was tried. The time in the runtime's own traps, which differs most between machines, now counts little.
+  rewrite of all code. The machine of these tests has no such counter. The run fails by name, and gives no wrong result.
+- **What was done:** the time in the runtime's own traps, which differs most between machines, counts little. And what is committed may take twenty times the limit,
+  so that a recovery or a `resume` on a slower machine does not fail a stretch that had passed (`a_slower_machine_has_longer_for_what_another_has_passed`
+  in `tests/supervisor/host_pool_test.cpp`). It has a limit still, since a program that is not deterministic may loop in the replay alone.

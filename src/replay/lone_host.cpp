@@ -24,9 +24,10 @@ void speed_up_logging() {
 
 }  // namespace
 
-LoneHost::LoneHost(const Experiment& experiment, FileStore& store, const Path& folder, const Options& options)
+LoneHost::LoneHost(const Experiment& experiment, FileStore& store, const Path& folder, const Options& options,
+                   VirtualTime passed_until)
     : host_(options.host), hosts_folder_(folder / "hosts"), topology_(experiment.topology) {
-  supervisor::HostPool::Options pool_options{{host_}};
+  supervisor::HostPool::Options pool_options{.hosts = {host_}, .passed_until = passed_until};
   FlowsSource flows;
   if (experiment.traffic) {
     traffic_.emplace(*experiment.traffic, pool_options.hosts, folder);

@@ -17,7 +17,8 @@ namespace slowlight::replay {
 class LoneHost {
  public:
   // What the host writes goes to `folder`/hosts/h<i>, and its standard streams to ours too.
-  LoneHost(const Experiment& experiment, FileStore& store, const Path& folder, const Options& options);
+  LoneHost(const Experiment& experiment, FileStore& store, const Path& folder, const Options& options,
+           VirtualTime passed_until);
 
   // Plays the next recorded epoch, but nothing from `until` on.
   void play(const Segment& epoch, VirtualTime until);

@@ -107,7 +107,8 @@ bool replay_host(const Options& options) {
     }
   }();
 
-  LoneHost host(experiment, store, output, options);
+  // A failure lies in the last nanosecond.
+  LoneHost host(experiment, store, output, options, options.program.empty() ? run.end() - 1ns : kTimeZero);
   const bool is_whole = run.is_complete() && until == run.end();
   try {
     for (size_t i = 0; i < recording.segment_count() && host.now() < until; ++i)

@@ -79,6 +79,7 @@ struct Context {
   ProcessGroup processes;
   std::vector<Pack> packs;  // as many as hosts
   const std::atomic<bool>* given_up;
+  const VirtualTime passed_until;
   std::atomic<size_t> packs_used = 0;
   SpilledBodies spilled;
   alignas(64) Progress progress;

@@ -40,12 +40,15 @@ void FileChanges::File::resize(uint64_t bytes) {
 }
 
 void FileChanges::add(Kind kind, std::string_view path, uint64_t offset, ByteView data) {
-  if (contract::names_a_stream(path) || kind == Kind::kFolder || kind == Kind::kLink)
-    return add_in_order(kind, path, data);
+  if (contract::names_a_stream(path)) return add_in_order(kind, path, data);
+  if (kind == Kind::kFolder || kind == Kind::kLink) {
+    files_[std::string(path)] = {.is_new = true, .made_by = kind, .target = Bytes(data)};
+    return;
+  }
   if (kind == Kind::kRemove || kind == Kind::kRename) {
     if (!is_new(path)) {
       add_in_order(kind, path, data);
-      kept_folders_.clear();
+      if (kind == Kind::kRename) note_folders_made_for(data);
     }
     keep_folder_of(path);
     Files taken = take_tree(files_, std::string(path));
@@ -75,7 +78,14 @@ void FileChanges::add_in_order(Kind kind, std::string_view path, ByteView data) 
 void FileChanges::keep_folder_of(std::string_view path) {
   const size_t slash = path.rfind('/');
   const std::string_view folder = path.substr(0, slash == path.npos ? 0 : slash);
-  if (kept_folders_.emplace(folder).second) add_in_order(Kind::kFolder, folder, {});
+  if (!files_.contains(folder)) files_.emplace(folder, File{.made_by = Kind::kFolder});
+}
+
+void FileChanges::note_folders_made_for(std::string_view path) {
+  for (size_t slash = path.find('/'); slash != path.npos; slash = path.find('/', slash + 1)) {
+    if (const auto found = files_.find(path.substr(0, slash)); found != files_.end())
+      found->second.is_new = false;
+  }
 }
 
 bool FileChanges::is_new(std::string_view path) const {
@@ -84,10 +94,11 @@ bool FileChanges::is_new(std::string_view path) const {
 }
 
 void FileChanges::move_to(std::vector<FileOp>& ops) {
-  kept_folders_.clear();
   std::ranges::move(std::exchange(in_order_, {}), std::back_inserter(ops));
   for (auto& [path, file] : std::exchange(files_, {})) {
-    if (file.cut == 0U && file.known_end() == 0) {
+    if (file.made_by != Kind::kCreate) {
+      ops.push_back({host_, file.made_by, path, 0, std::move(file.target)});
+    } else if (file.cut == 0U && file.known_end() == 0) {
       ops.push_back({host_, Kind::kCreate, path});
     } else if (file.cut && !file.is_new) {
       ops.push_back({host_, Kind::kResize, path, *file.cut});

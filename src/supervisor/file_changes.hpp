@@ -6,7 +6,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -26,12 +25,14 @@ class FileChanges {
   void move_to(std::vector<FileOp>& ops);
 
  private:
-  struct File {
+  struct File {  // or a folder, or a link
     uint64_t known_end() const;
     void write(uint64_t offset, ByteView data);
     void resize(uint64_t bytes);
 
-    bool is_new = false;             // no earlier epoch has left it in the output
+    bool is_new = false;  // no earlier epoch or operation in order has left it in the output
+    FileOp::Kind made_by = FileOp::Kind::kCreate;
+    Bytes target;                    // of a link
     std::optional<uint64_t> cut;     // the least size that it was given
     uint64_t size = 0;               // the last
     std::map<uint64_t, Bytes> runs;  // by offset; they do not overlap
@@ -40,12 +41,12 @@ class FileChanges {
 
   void add_in_order(FileOp::Kind kind, std::string_view path, ByteView data);
   void keep_folder_of(std::string_view path);
+  void note_folders_made_for(std::string_view path);
   bool is_new(std::string_view path) const;
 
   HostId host_;
-  std::vector<FileOp> in_order_;        // streams, folders, links, and what removes or renames earlier files
-  Files files_;                         // by the names that they have after all of those
-  std::set<std::string> kept_folders_;  // since the last of those that removes or renames
+  std::vector<FileOp> in_order_;  // streams, and what removes or renames earlier files
+  Files files_;                   // by the names that they have after all of those
 };
 
 }  // namespace slowlight::supervisor

@@ -137,6 +137,7 @@ class HostPool {
     Debugger debugger;
     std::vector<contract::BlobId> programs;       // that hosts will run: fetched and patched while they start
     const std::atomic<bool>* given_up = nullptr;  // once it is set, a call that waits for a host throws
+    VirtualTime passed_until;  // some machine has got this far, so the watchdog is more patient before it
   };
 
   // Kills the hosts' processes and waits for them. They also die if this process is killed.

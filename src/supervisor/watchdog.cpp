@@ -23,6 +23,9 @@ constexpr double kAnswerSeconds = 1;
 constexpr double kTrapSecondsMax = 20e-6;
 constexpr double kOwnShareMin = 0.05;
 
+// What has been passed once is no endless loop, unless the program is not deterministic.
+constexpr double kSlowerMax = 20;
+
 double programs_share(double used_s, uint64_t traps) {
   return std::max(used_s - static_cast<double>(traps) * kTrapSecondsMax, used_s * kOwnShareMin);
 }
@@ -65,7 +68,8 @@ void examine(Host& host, Context& context) {
 
   if (watch.fired && watch.cpu_s > watch.fired_cpu_s + kAnswerSeconds)
     return put_down(host, spinning(host.id(), context.experiment));
-  const bool is_overdue = watch.cpu_s > to_seconds(context.experiment.host.of(host.id()).watchdog);
+  const double limit_s = to_seconds(context.experiment.host.of(host.id()).watchdog);
+  const bool is_overdue = watch.cpu_s > limit_s * (clock < context.passed_until ? kSlowerMax : 1);
   // At every look. Unless the signal finds an overdue host running, it only has the runtime look for a spin.
   for (const auto& [slot, pid] : host.processes()) {
     if (process_state(pid) != 'R') continue;

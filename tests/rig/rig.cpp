@@ -29,7 +29,7 @@ Rig::Rig(Experiment experiment, const Path& folder)
   start({});
 }
 
-void Rig::start(const std::vector<Bytes>& checkpoints) {
+void Rig::start(const std::vector<Bytes>& checkpoints, VirtualTime passed_until) {
   pool_.reset();
   FlowsSource flows;
   if (traffic_) flows = [this](HostId host) { return traffic_->flows_csv(host); };
@@ -37,7 +37,7 @@ void Rig::start(const std::vector<Bytes>& checkpoints) {
       folder_ / fmt::format("cache{}", starts_++),
       [this](ByteView question) { return store_.answer(question); }, flows);
   const supervisor::HostPool::Options options{
-      .hosts = hosts_, .images = checkpoints, .pages = &pages_.reader};
+      .hosts = hosts_, .images = checkpoints, .pages = &pages_.reader, .passed_until = passed_until};
   pool_ = supervisor::start_hosts(experiment_, topology_, traffic_ ? &*traffic_ : nullptr, *cache_, options);
 }
 
@@ -104,7 +104,7 @@ std::vector<Bytes> Rig::checkpoint() {
   return images;
 }
 
-std::vector<Bytes> Rig::move_hosts() {
+std::vector<Bytes> Rig::move_hosts(VirtualTime passed_until) {
   records();
   for (auto& queue : in_flight_) {
     for (auto& [time, packet] : queue) {
@@ -113,7 +113,7 @@ std::vector<Bytes> Rig::move_hosts() {
     }
   }
   std::vector<Bytes> checkpoints = checkpoint();
-  start(checkpoints);
+  start(checkpoints, passed_until);
   return checkpoints;
 }
 

@@ -31,7 +31,7 @@ class Rig {
 
   // Replaces the hosts by ones restored from their checkpoints, in a new blob folder. Returns the
   // checkpoints.
-  std::vector<Bytes> move_hosts();
+  std::vector<Bytes> move_hosts(VirtualTime passed_until = kTimeZero);
 
   supervisor::HostPool& pool() { return *pool_; }
   HeldPages& pages() { return pages_; }
@@ -51,7 +51,7 @@ class Rig {
     std::shared_ptr<Bytes> copy;  // if its sender's pool has gone
   };
 
-  void start(const std::vector<Bytes>& checkpoints);
+  void start(const std::vector<Bytes>& checkpoints, VirtualTime passed_until = kTimeZero);
   VirtualTime next_work(HostId host) const;
   void step(std::span<const HostId> hosts, VirtualTime horizon);
 

@@ -1,8 +1,13 @@
 #include "supervisor/file_changes.hpp"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <map>
+
+#include "base/scratch_folder.hpp"
+#include "results/host_folders.hpp"
 
 namespace slowlight::supervisor {
 namespace {
@@ -91,6 +96,61 @@ TEST(FileChanges, what_is_replaced_is_forgotten) {
   for (const FileOp& op : ops) bytes += op.data.size();
   EXPECT_EQ(bytes, 3 * page.size());
   EXPECT_EQ(ops.size(), 6);
+}
+
+TEST(FileChanges, so_are_folders_and_links) {
+  FileChanges changes(0);
+  for (int i = 0; i < 1000; ++i) {
+    changes.add(Kind::kFolder, "temporary", 0, {});
+    changes.add(Kind::kLink, "temporary/lock", 0, "owner");
+    changes.add(Kind::kRename, "temporary", 0, "done");
+    changes.add(Kind::kRemove, "done/lock", 0, {});
+    changes.add(Kind::kRemove, "done", 0, {});
+  }
+  EXPECT_EQ(take_ops(changes).size(), 1);
+}
+
+std::map<Path, fs::file_type> names_in(const Path& folder) {
+  std::map<Path, fs::file_type> names;
+  for (const auto& entry : fs::recursive_directory_iterator(folder))
+    names[entry.path().lexically_relative(folder)] = entry.symlink_status().type();
+  return names;
+}
+
+// Does it as a guest's call would. False if that fails.
+bool try_natively(const FileOp& op, const Path& folder) {
+  const Path path = folder / op.path;
+  if (op.kind == Kind::kFolder) return mkdir(path.c_str(), 0755) == 0;
+  if (op.kind == Kind::kLink) return symlink(op.data.c_str(), path.c_str()) == 0;
+  if (op.kind == Kind::kCreate) return mknod(path.c_str(), S_IFREG | 0644, 0) == 0;
+  if (op.kind == Kind::kRemove) return remove(path.c_str()) == 0;
+  return renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, (folder / op.data).c_str(), RENAME_NOREPLACE) == 0;
+}
+
+TEST(FileChanges, the_names_are_the_same_wherever_epochs_end) {
+  const ScratchFolder scratch;
+  const Path native = scratch / "native", output = scratch / "h0";
+  Random random(1);
+  FileChanges changes(0);
+  const auto name = [&] {
+    std::string path(1, "ab"[random.below(2)]);
+    for (uint64_t depth = random.below(3); depth-- > 0;) path += {'/', "ab"[random.below(2)]};
+    return path;
+  };
+  constexpr Kind kKinds[] = {Kind::kFolder, Kind::kFolder, Kind::kLink,   Kind::kCreate, Kind::kRemove,
+                             Kind::kRemove, Kind::kRemove, Kind::kRename, Kind::kRename, Kind::kRename};
+  for (int epoch = 0; epoch < 600; ++epoch) {
+    if (epoch % 10 == 0) {  // or it would clog
+      for (const Path& folder : {native, output}) fs::remove_all(folder), fs::create_directory(folder);
+    }
+    for (uint64_t step = random.below(100); step-- > 0;) {
+      FileOp op{0, kKinds[random.below(std::size(kKinds))], name()};
+      op.data = op.kind == Kind::kRename ? name() : op.kind == Kind::kLink ? "nowhere" : "";
+      if (try_natively(op, native)) changes.add(op.kind, op.path, 0, op.data);
+    }
+    apply_file_ops(output.parent_path(), take_ops(changes));
+    ASSERT_EQ(names_in(output), names_in(native)) << epoch;
+  }
 }
 
 TEST(FileChanges, the_pieces_of_a_long_append_follow_each_other) {

@@ -54,6 +54,16 @@ TEST_F(Pool, a_loop_without_calls_is_stopped_and_shown) {
               AllOf(StartsWith("h2 used 200ms of CPU time"), HasSubstr("host.watchdog"), HasSubstr("spin")));
 }
 
+TEST_F(Pool, a_slower_machine_has_longer_for_what_another_has_passed) {
+  const auto running = rig("[{hosts: 2, run: [./misbehave, spin], start: 1ms}]", {"host.watchdog=100ms"});
+  running->run_until(kTimeZero + 500us);
+  running->move_hosts(/*passed_until=*/kTimeZero + 2ms);
+  const auto start = std::chrono::steady_clock::now();
+  running->run();
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 1900ms);
+  EXPECT_THAT(failure_of(*running), HasSubstr("host.watchdog"));
+}
+
 TEST_F(Pool, a_loop_that_only_prints_is_stopped) {
   EXPECT_THAT(failure_of(*run_on_h2("babble", {"host.watchdog=200ms"})), StartsWith("h2 "));
 }

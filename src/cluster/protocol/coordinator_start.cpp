@@ -196,6 +196,7 @@ void Coordinator::assign() {
   if (checkpoint) sources = std::move(checkpoint->sources);
   Briefing briefing = brief(history().run, services_.inputs_for_workers(), division_.placement, machines,
                             reached_, isolated_);
+  briefing.committed = history().end();
   briefing.origin = origin_;
   briefing.tenancy = tenancy();
   for (const auto& [worker, member] : workers_.members()) {

@@ -93,7 +93,8 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
        .pages = saved.pages,
        .isolated = briefing_.isolated,
        .programs = programs_of(run_->host_ids, inputs_.experiment, briefing_.run.pins),
-       .given_up = &closed_});
+       .given_up = &closed_,
+       .passed_until = briefing_.committed});
   // On a crowded machine, a partition that waits for its own core keeps all the others waiting too.
   run_->begin(std::move(hosts), saved, /*pin_threads=*/briefing_.machine_threads.at(self_) <= usable_cores());
 }
