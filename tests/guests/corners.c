@@ -96,13 +96,15 @@ static void sparse_file(void) {
   SHOW(status.st_blocks > 0 && status.st_blocks * 512 < 8 << 20);
 }
 
-static void tell(int signal) { puts(sigabbrev_np(signal)); }
+static volatile int received;
+
+static void tell(int signal) { received = signal; }
 
 static void stop_twice(void) {
   signal(SIGHUP, tell);
   raise(SIGSTOP);
   raise(SIGTSTP);  // which does not stop an orphaned group
-  puts("went on");
+  SHOW(received);
 }
 
 static void leave_stopped_child(void) {
