@@ -42,7 +42,7 @@ def test_a_handler_learns_the_kind_of_access(lab):
     assert "error 7" in agrees_with_linux(lab, TEST_GUESTS / "fault_codes")
 
 
-@pytest.mark.parametrize("case", ["pausing", "trapping"])
+@pytest.mark.parametrize("case", ["pausing", "trapping", "sequence_lock"])
 def test_a_thread_that_spins_lets_the_other_run(lab, case):
     agrees_with_linux(lab, SPIN_LOCKS, case, host={"watchdog": "2s"})
 
@@ -52,6 +52,13 @@ def test_a_bare_spin_ends_at_the_same_times_in_every_run(lab):
     times = [int(ns) for ns in output.text(5).split()]
     assert [round((ns - times[0]) / 1e6) for ns in times] == [0, 300, 600, 900, 1900]
     assert output.text(5) in slowlight("replay", output.path, "--host", 5, "--strace").stdout
+
+
+def test_so_does_one_that_undoes_what_it_changes(lab):
+    settings = experiment(program("all", SPIN_LOCKS, "undoing"), host={"watchdog": "2s"})
+    output = lab.run(settings)
+    assert set(output.host_files().values()) == {b"0\n", b"1\n"}  # whether it yielded under its lock
+    assert lab.run(settings, "--local", 2).digest == output.digest
 
 
 def test_a_loop_that_changes_memory_keeps_its_turn(lab):

@@ -97,6 +97,60 @@ static void* count_down(void* self) {
 
 static void counting(void) { in_two_threads(count_down); }
 
+static atomic_long sequence, spins;
+static atomic_int is_written;
+
+static void* await_writer(void* unused) {
+  while (!is_written) sched_yield();
+  return unused;
+}
+
+// The writer makes no call while the sequence is odd. Each reader's spin counts, so nothing else could end
+// it.
+static void* write_or_read(void* self) {
+  for (int i = 0; !self && i < 100000; ++i) {
+    ++sequence;
+    ++count;
+    ++sequence;
+    clock_ns(CLOCK_MONOTONIC);
+  }
+  is_written |= !self;
+  for (int i = 0; !is_written; ++i) {
+    while (sequence % 2 != 0) ++spins;
+    i < 2000 ? sched_yield() : clock_ns(CLOCK_MONOTONIC);
+  }
+  return NULL;
+}
+
+static void sequence_lock(void) {
+  pthread_t bystander;
+  pthread_create(&bystander, NULL, await_writer, NULL);
+  in_two_threads(write_or_read);
+  pthread_join(bystander, NULL);
+  printf("%ld\n", count);
+}
+
+__attribute__((noipa)) static long read_under_lock(void) {
+  while (atomic_flag_test_and_set(&flag)) continue;
+  const long seen = turn;
+  atomic_flag_clear(&flag);
+  return seen;
+}
+
+// As Go's sweeper does: a long round, which changes memory and changes it back.
+static void* look_under_lock(void* self) {
+  if (self) usleep(10);
+  if (self) printf("%d\n", atomic_flag_test_and_set(&flag));
+  if (self) atomic_flag_clear(&flag);
+  if (self) turn = 1;
+  for (long seen = 0; !seen;) {
+    for (int i = 0; i < 20; ++i) seen |= read_under_lock();
+  }
+  return NULL;
+}
+
+static void undoing(void) { in_two_threads(look_under_lock); }
+
 static void alone(void) {
   while (!rung) continue;
 }
@@ -115,4 +169,4 @@ static void trapping(void) {
 }
 
 MAIN_WITH_CASES(CASE(pausing), CASE(yielding), CASE(trapping), CASE(sleeping), CASE(bare), CASE(counting),
-                CASE(alone))
+                CASE(sequence_lock), CASE(undoing), CASE(alone))

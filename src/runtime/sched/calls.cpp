@@ -175,7 +175,7 @@ extern "C" [[noreturn]] void slowlight_handle_patched_cpuid(Thread& thread) {
 
 [[gnu::noinline]] void return_to_guest(long interrupted_call) {
   Thread& thread = this_thread();
-  if (thread.steps.left != 0 && interrupted_call == kNoCall && count_step(thread)) yield_thread();
+  if (interrupted_call == kNoCall) end_turn_if_due(thread);
   while (thread.attention || interrupted_call != kNoCall) {
     // Not before the signal that has interrupted the call is taken, or another thread might take it.
     if (interrupted_call == kNoCall && std::exchange(thread.gives_way, false)) yield_thread();
@@ -186,6 +186,7 @@ extern "C" [[noreturn]] void slowlight_handle_patched_cpuid(Thread& thread) {
   }
   thread.registers.rip = thread.process->space->detours.resolve(thread.registers.rip);
   thread.steps.for_debugger = thread.registers.flags & kTrapFlag;
+  step_if_turn_is_lent(thread);
   if (thread.steps.left != 0 && !prepare_step(thread)) thread.steps.left = 0;
   if (thread.steps.left != 0 || thread.steps.for_debugger ||
       (std::exchange(thread.may_spin, false) && watch_for_spin(thread.registers)))

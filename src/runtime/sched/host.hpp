@@ -193,6 +193,10 @@ struct Host : HostCommon {
 
   Thread* chosen = nullptr;  // to run next, in the real process that is being given the turn
   VirtualTime next_rescue;   // see starving.hpp
+  struct {
+    uint64_t turn = 0;
+    int calls_left = 0;
+  } lent;  // likewise
   Timer launch_timer;
   uint32_t programs_waiting = 0;
   List<AddressSpace> spaces;  // one for each real process

@@ -1,10 +1,10 @@
 #include "runtime/sched/pure_spin.hpp"
 
-#include <algorithm>
 #include <array>
 #include <bit>
 #include <optional>
 
+#include "base/random.hpp"
 #include "contract/suspects.hpp"
 #include "runtime/cpu/operand_address.hpp"
 #include "runtime/memory/code_guard.hpp"
@@ -15,35 +15,58 @@
 namespace slowlight::runtime {
 namespace {
 
-constexpr uint32_t kRoundStepsMax = 48;
-constexpr uint32_t kStepsMax = 4 * kRoundStepsMax;  // to get into a round, to make it, and to reach its point
+constexpr uint32_t kRoundStepsMax = 512;
+constexpr uint32_t kStepsMax = 3 * kRoundStepsMax;  // to get into a round, to make it, and to reach its point
 
-using State = std::array<uint64_t, sizeof(Registers) / sizeof(uint64_t)>;
+struct State {
+  uint64_t lot;      // drawn from the time and the registers, but for the flags, which CPUs set differently
+  uint64_t changes;  // a hash of how memory differs from what it was when the watch began
+  std::array<uint64_t, sizeof(Registers) / sizeof(uint64_t)> registers;
+
+  bool operator==(const State&) const = default;
+};
 
 // What an instruction may write.
 struct Word {
   uint64_t address = 0;
-  uint64_t value = 0;
+  uint8_t bytes[8] = {};
 
   static Word at(uint64_t address) {
     Word word{address};
-    code_at(address).bytes.copy(reinterpret_cast<char*>(&word.value), sizeof word.value);
+    code_at(address).bytes.copy(reinterpret_cast<char*>(word.bytes), sizeof word.bytes);
     return word;
   }
-  bool has_changed() const { return at(address).value != value; }
+
+  // For State::changes. It leaves out the bytes that `counted` has too.
+  uint64_t changes(const Word* counted = nullptr) const {
+    const Word now = at(address);
+    uint64_t hash = 0;
+    for (size_t i = 0; i < sizeof bytes; ++i) {
+      if (!counted || address + i - counted->address >= sizeof bytes)
+        hash ^= mix(address + i, bytes[i]) ^ mix(address + i, now.bytes[i]);
+    }
+    return hash;
+  }
 };
 
 // No wait comes between its steps.
 struct Watch {
   bool is_on;
   uint32_t steps;
-  uint32_t unchanged_since;  // memory, in steps
-  uint32_t looked_until;     // the steps up to the last that had an operand in memory
+  uint32_t looked_until;  // the steps up to the last that had an operand in memory
+  uint64_t changes;
   Word operand, pushed;
   std::optional<State> point;  // once the round is known
 };
 Watch watch;
 State recent[kRoundStepsMax];
+
+State state_of(Registers registers) {
+  State state{mix(now().time_since_epoch().count(), registers.rip), watch.changes,
+              std::bit_cast<decltype(State::registers)>(registers)};
+  for (unsigned i = 0; i < 16; ++i) state.lot = mix(state.lot, registers.encoded(i));
+  return state;
+}
 
 // By opcode. m: it has a ModRM byte; .: it has none; blank: it may do more than Watch can see.
 constexpr std::string_view kPlainOpcodes =
@@ -74,7 +97,7 @@ bool prepare(Registers registers) {
   const size_t length = abi::instruction_length(code);
   const char form = form_of(code.from(prefixes.bytes));
   if (length == 0 || length > code.bytes.size() || form == ' ') return false;
-  recent[watch.steps++ % kRoundStepsMax] = std::bit_cast<State>(registers);
+  recent[watch.steps++ % kRoundStepsMax] = state_of(registers);
   watch.operand = watch.pushed = Word::at(registers.rsp - sizeof(uint64_t));
   const size_t modrm_at = prefixes.bytes + 1 + (code[prefixes.bytes] == 0x0f);
   if (form == 'm' && code[modrm_at] < 0xc0) {
@@ -85,13 +108,25 @@ bool prepare(Registers registers) {
   return true;
 }
 
-// The least state of the round that this one closes, if that round looks at memory.
+// Of the states from that step on, the one with the least lot that no other shares. A fixed point might be
+// one at which the thread holds a lock.
+std::optional<State> draw_point(uint32_t first) {
+  const State* point = nullptr;
+  for (uint32_t step = first; step < watch.steps; ++step) {
+    const State& state = recent[step % kRoundStepsMax];
+    bool wins = !point || state.lot < point->lot;
+    for (uint32_t other = first; wins && other < watch.steps; ++other)
+      wins = other == step || recent[other % kRoundStepsMax].lot != state.lot;
+    if (wins) point = &state;
+  }
+  return point ? std::optional(*point) : std::nullopt;
+}
+
+// In the round that this state closes, if that round looks at memory.
 std::optional<State> find_point(const State& state) {
-  State least = state;
-  for (uint32_t step = watch.steps; step-- > watch.unchanged_since && watch.steps - step <= kRoundStepsMax;) {
-    const State& earlier = recent[step % kRoundStepsMax];
-    if (earlier == state) return watch.looked_until > step ? std::optional(least) : std::nullopt;
-    least = std::min(least, earlier);
+  for (uint32_t step = watch.steps; step-- > 0 && watch.steps - step <= kRoundStepsMax;) {
+    if (recent[step % kRoundStepsMax] == state)
+      return watch.looked_until > step ? draw_point(step) : std::nullopt;
   }
   return std::nullopt;
 }
@@ -119,8 +154,8 @@ Spinning follow_spin(int signal, const siginfo_t& info, greg_t* context) {
 
   Registers registers{};
   registers.load(context);
-  const auto state = std::bit_cast<State>(registers);
-  if (watch.operand.has_changed() || watch.pushed.has_changed()) watch.unchanged_since = watch.steps;
+  watch.changes ^= watch.operand.changes() ^ watch.pushed.changes(&watch.operand);
+  const State state = state_of(registers);
   if (!watch.point) watch.point = find_point(state);
   if (watch.point == state) return Spinning::kProven;
   watch.is_on = watch.steps < kStepsMax && prepare(registers);

@@ -1,8 +1,8 @@
 // A thread that waits by `while (!flag);` makes no call, so its turn would never end.
 //
 // When a host's clock has stood still for a while, the worker has the running thread watched for some single
-// steps. If its registers come back to what they were and it has changed no memory, it would go round for
-// ever. It then yields, always at the same point of its round. So wall time decides only how many rounds it
+// steps. If its registers and its memory come back to what they were, it would go round for ever. It then
+// yields, at a point of its round that the virtual time chooses. So wall time decides only how many rounds it
 // has made, which nothing can tell. A loop that counts, or that has other than plain integer instructions,
 // is left to the watchdog, and so is one that nothing could end.
 #pragma once

@@ -234,6 +234,16 @@ void make_runnable(Thread& thread) {
   end_turn(this_host(), this_thread());
 }
 
+void yield_to(Thread& next) {
+  Host& host = this_host();
+  Thread& self = this_thread();
+  self.woken_at = kNever;
+  host.runnable.insert_before(*host.runnable.front(), self);
+  host.runnable.remove(next);
+  host.runnable.insert_before(self, next);
+  end_turn(host, self);
+}
+
 void await_event() {
   Host& host = this_host();
   host.repeats.forget();

@@ -35,6 +35,9 @@ void wake(Thread& thread, Wake reason);
 // Lets every other runnable thread go first. Also how a thread stops.
 void yield_thread();
 
+// Lets that runnable thread go first, and no other.
+void yield_to(Thread& next);
+
 // Keeps the CPU until the next event has run, unless another thread or a signal is waiting already.
 void await_event();
 

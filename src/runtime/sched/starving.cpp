@@ -18,6 +18,39 @@ constexpr uint8_t kBreakpoint = 0xcc;  // a debugger will put back what it hides
 // A step costs as much as a hundred calls, so this many pass between two tries.
 constexpr int kCallsBetweenRescues = 4096;
 
+// What a waiter may do in a turn that is lent to it.
+constexpr uint32_t kLentCalls = 8, kLentStepsAfterCall = 256;
+
+bool is_turn_lent() { return this_host().turns == this_host().lent.turn; }
+
+bool is_starved(const Thread& thread) {
+  return std::max(thread.vain_yields, thread.bare_sleeps) >= kVainYieldsMin &&
+         thread.process->state == Process::State::kRunning;
+}
+
+Thread* draw_waiter(Host& host) {
+  Thread* drawn = nullptr;
+  uint64_t waiters = 0;
+  for (Thread& thread : host.runnable) {
+    if (is_starved(thread) && host.luck.below(++waiters) == 0) drawn = &thread;
+  }
+  return drawn;
+}
+
+void lend_turn(Host& host) {
+  Thread* waiter = draw_waiter(host);
+  if (!waiter) return;
+  waiter->steps.left = 0;
+  waiter->attention = true;
+  host.lent = {host.turns + 1, kLentCalls};
+  yield_to(*waiter);
+}
+
+// The lender is first in line.
+void give_turn_back(Host& host) {
+  if (!host.runnable.empty()) yield_to(*host.runnable.front());
+}
+
 // Each doubling of the range is half as likely, which keeps the mean low and leaves no distance out of reach.
 uint32_t draw_steps(Host& host) {
   constexpr uint32_t kRangeMin = 8, kDoublingsMax = 14;
@@ -46,6 +79,19 @@ bool is_in_restartable_sequence(const Thread& thread) {
          thread.registers.rip - sequence.start_ip < sequence.post_commit_offset;
 }
 
+// True if the turn ends here.
+bool count_step(Thread& thread) {
+  const uint64_t rip = thread.registers.rip;
+  const abi::CodeBytes code = code_at(rip);  // a stub is no mapping, and has none
+  // An instruction that is repeated, or tried again after a fault, traps more often on some machines.
+  if (thread.steps.last == 0 || thread.steps.last == rip || code.bytes.empty() || code[0] == kBreakpoint ||
+      page_floor(rip) == layout::vdso() || is_in_restartable_sequence(thread))
+    return false;
+  thread.steps.left -= rip != thread.steps.next;
+  if (!is_turn_lent() && abi::is_atomic(code) && this_host().luck.below(2) == 0) thread.steps.left = 0;
+  return thread.steps.left == 0;
+}
+
 }  // namespace
 
 void yield_while_waiting() {
@@ -62,16 +108,16 @@ void note_waking_waiter(const Thread& waiter) {
     cut_short(host, *rival);
 }
 
-bool count_step(Thread& thread) {
-  const uint64_t rip = thread.registers.rip;
-  const abi::CodeBytes code = code_at(rip);  // a stub is no mapping, and has none
-  // An instruction that is repeated, or tried again after a fault, traps more often on some machines.
-  if (thread.steps.last == 0 || thread.steps.last == rip || code.bytes.empty() || code[0] == kBreakpoint ||
-      page_floor(rip) == layout::vdso() || is_in_restartable_sequence(thread))
-    return false;
-  thread.steps.left -= rip != thread.steps.next;
-  if (abi::is_atomic(code) && this_host().luck.below(2) == 0) thread.steps.left = 0;
-  return thread.steps.left == 0;
+void end_turn_if_due(Thread& thread) {
+  Host& host = this_host();
+  if (thread.steps.left != 0 && count_step(thread)) is_turn_lent() ? give_turn_back(host) : lend_turn(host);
+  if (thread.steps.left == 0 && is_turn_lent() && host.lent.calls_left-- == 0) give_turn_back(host);
+}
+
+void step_if_turn_is_lent(Thread& thread) {
+  if (!is_turn_lent()) return;
+  if (thread.steps.left == 0) thread.steps.left = kLentStepsAfterCall;
+  thread.attention = true;
 }
 
 bool prepare_step(Thread& thread) {
@@ -93,7 +139,9 @@ bool prepare_step(Thread& thread) {
   const bool moves_flags = (opcode & 0xfe) == 0x9c,
              calls = opcode == 0x0f && code[prefixes.bytes + 1] == 0x05;
   const bool repeats = prefixes.bytes != 0 && opcode >= 0xa4 && opcode <= 0xaf && (opcode & 0xfe) != 0xa8;
-  return !moves_flags && !calls && !(repeats && thread.registers.rcx > kRepeatsMax);
+  const bool runs_free = moves_flags || (repeats && thread.registers.rcx > kRepeatsMax);
+  if (runs_free) this_host().lent = {};  // or a fault of this machine's would start the steps again
+  return !runs_free && !calls;
 }
 
 }  // namespace slowlight::runtime
