@@ -115,3 +115,16 @@ def test_tcp_times_no_handshake_in_flows_that_wait(lab, rows):
     output = lab.run(experiment(player("tcp"), topology=fat_tree(8, 1, 1), traffic=traffic))
     assert max(int(row["fct_ns"]) - int(row["ideal_ns"])
                for row in output.table("flows.csv")) < HALF_A_HANDSHAKE_NS
+
+
+@pytest.mark.parametrize("faults, switches", [
+    ([], 71), ([{"link": "s99<>s100", "down": True, "at": "1ms"}], 140),
+    ([{"link": "s0<>s1", "down": True, "reroute": "never"}], 71)])
+def test_programs_are_told_the_longest_path_of_a_ring_of_140_racks(lab, faults, switches):
+    names = [f"s{i}" for i in range(140)]
+    links = [[i, name] for i, name in enumerate(names)] + [[name, names[i - 1]]
+                                                           for i, name in enumerate(names)]
+    output = lab.run(experiment(program(0, "/usr/bin/env"), switch={"telemetry": True}, faults=faults,
+                                topology={"graph": {"hosts": 140, "switches": names, "links": links}},
+                                traffic=write_flows(lab, ["0,1,1000,0"])))
+    assert f"SLOWLIGHT_SWITCHES={switches}" in output.text(0).split()
