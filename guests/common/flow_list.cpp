@@ -52,7 +52,7 @@ bool take_address(std::string_view& row, uint32_t& address) {
 }
 
 std::optional<Flow> parse(std::string_view row) {
-  Flow flow;
+  Flow flow{.row = row.data()};
   if (!take_number(row, flow.id) || !take_number(row, flow.src) || !take_number(row, flow.dst) ||
       !take_address(row, flow.dst_address) || !take_number(row, flow.bytes) ||
       !take_number(row, flow.start) || flow.bytes == 0) {
@@ -76,7 +76,6 @@ std::optional<uint32_t> take_id(std::string_view& ids) {
 std::optional<Flow> FlowList::Cursor::next() {
   std::optional<Flow> flow;
   while (!flow && !rows_.empty()) flow = parse(take_row(rows_));
-  if (flow) last_id_ = flow->id;
   return flow;
 }
 
@@ -89,7 +88,7 @@ std::optional<Flow> FlowList::Cursor::next_from(uint32_t host) {
 FlowList::FlowList(const char* path, uint32_t host) : rows_(map_file(path)) {
   take_row(rows_);
   std::optional<Flow> last;
-  bool by_start = true;
+  bool by_start = true, ids_rise = true;
   std::string_view rest = rows_;
   for (size_t number = 2; !rest.empty(); ++number) {
     const std::string_view row = take_row(rest);
@@ -98,13 +97,16 @@ FlowList::FlowList(const char* path, uint32_t host) : rows_(map_file(path)) {
     if (!flow || !std::ranges::all_of(flow->after, [](char c) { return c == ' ' || (c >= '0' && c <= '9'); }))
       die("%s:%zu is not flow,src,dst,dst_address,bytes,start_ns,class[,after[,delay_ns[,after_count]]]",
           path, number);
-    has_delays_ |= flow->delay != 0;
+    longest_delay_ = std::max(longest_delay_, flow->delay);
     own_count_ += flow->src == host || flow->dst == host;
     by_start &= !last || last->start <= flow->start;
-    ids_rise_ &= by_start && (!last || last->id < flow->id);
+    ids_rise &= by_start && (!last || last->id < flow->id);
     last = flow;
   }
   if (!by_start) sort_by_start();
+  if (ids_rise) return;
+  for (Cursor at = begin(), next = at; const std::optional<Flow> flow = next.next(); at = next)
+    by_id_.emplace(flow->id, at);
 }
 
 void FlowList::sort_by_start() {
@@ -117,15 +119,15 @@ void FlowList::sort_by_start() {
   rows_ = sorted_;
 }
 
-// Halves the text if the ids rise, as they do in the emulator's lists. Otherwise it takes row after row.
-std::optional<Flow> FlowList::find_before(const Cursor& cursor, uint32_t id) const {
-  if (ids_rise_ && id > cursor.last_id_) return {};
-  for (std::string_view rows = rows_.substr(0, rows_.size() - cursor.rows_.size()); !rows.empty();) {
-    const size_t middle = ids_rise_ ? rows.substr(0, rows.size() / 2).rfind('\n') + 1 : 0;
+// Halves the text if the ids rise.
+std::optional<Flow> FlowList::find(uint32_t id) const {
+  if (!by_id_.empty()) return by_id_.contains(id) ? Cursor(by_id_.at(id)).next() : std::nullopt;
+  for (std::string_view rows = rows_; !rows.empty();) {
+    const size_t middle = rows.substr(0, rows.size() / 2).rfind('\n') + 1;
     Cursor probe(rows.substr(middle));
     const std::optional<Flow> flow = probe.next();
     if (flow && flow->id == id) return flow;
-    rows = flow && (!ids_rise_ || flow->id < id) ? probe.rows_ : rows.substr(0, middle);
+    rows = flow && flow->id < id ? probe.rows_ : rows.substr(0, middle);
   }
   return {};
 }

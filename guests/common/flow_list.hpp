@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 
 #include "common/settings.hpp"
 
@@ -17,8 +18,9 @@ struct Flow {
   uint32_t awaited = 0;  // how many of `after` must be done, or 0 for all; FlowPlayer then counts it down
   uint64_t bytes = 0;
   Nanos start = 0;
-  std::string_view after;  // the ids of the flows that must be done at `src` before this one begins
-  Nanos delay = 0;         // a further wait after those
+  std::string_view after;     // the ids of the flows that must be done at `src` before this one begins
+  Nanos delay = 0;            // a further wait after those
+  const char* row = nullptr;  // in the list's text
 };
 
 // Takes the first of some ids that blanks separate.
@@ -39,7 +41,6 @@ class FlowList {
     explicit Cursor(std::string_view rows) : rows_(rows) {}
 
     std::string_view rows_;  // the rest
-    uint32_t last_id_ = 0;
   };
 
   // Checks every row, and ends the program at a bad one.
@@ -48,22 +49,28 @@ class FlowList {
 
   Cursor begin() const { return Cursor(rows_); }
 
-  // Among the flows that `cursor` has passed.
-  std::optional<Flow> find_before(const Cursor& cursor, uint32_t id) const;
+  std::optional<Flow> find(uint32_t id) const;
+
+  // Each flow has a place of its own below places(), of which there are a few for each.
+  size_t place_of(const Flow& flow) const { return (flow.row - rows_.data()) / kRowBytesMin; }
+  size_t places() const { return rows_.size() / kRowBytesMin + 1; }
 
   // How many the host sends or receives.
   size_t own_count() const { return own_count_; }
 
-  bool has_delays() const { return has_delays_; }
+  Nanos longest_delay() const { return longest_delay_; }
 
  private:
+  static constexpr size_t kRowBytesMin = sizeof "0,0,0,0.0.0.0,1,0";  // with its line end
+
   void sort_by_start();
 
   std::string_view rows_;
   std::string sorted_;  // holds the rows if the file had them in another order
   size_t own_count_ = 0;
-  bool ids_rise_ = true;
-  bool has_delays_ = false;
+  std::unordered_map<uint32_t, Cursor>
+      by_id_;  // only if the ids do not rise, as they do in the emulator's lists
+  Nanos longest_delay_ = 0;
 };
 
 }  // namespace guest

@@ -10,6 +10,18 @@
 #include <cstring>
 
 namespace guest {
+namespace {
+
+constexpr uint32_t kNoId = UINT32_MAX;
+
+// Every finished flow looks at each backlog, so there are few, and only where they save much.
+constexpr size_t kBacklogRowsMin = 64, kBacklogsMax = 256;
+
+void delay_from(Nanos done, Flow& waiter) {
+  if (waiter.delay != 0) waiter.start = std::max(waiter.start, done + waiter.delay);
+}
+
+}  // namespace
 
 FlowPlayer::FlowPlayer(const Settings& settings)
     : host_(settings.index),
@@ -17,57 +29,94 @@ FlowPlayer::FlowPlayer(const Settings& settings)
       completions_(open("completions.csv", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666)),
       list_(settings.flows_path, host_) {
   if (completions_ < 0) die("cannot open completions.csv: %s", strerror(errno));
-  std::optional<Flow> row;
-  for (FlowList::Cursor rows = list_.begin(); list_.has_delays() && (row = rows.next_from(host_));) {
-    while (const std::optional<uint32_t> id = row->delay != 0 ? take_id(row->after) : std::nullopt)
-      done_at_.try_emplace(*id);
-  }
   look_ahead();
 }
 
 Flow* FlowPlayer::find_incoming(uint32_t id) {
   if (const auto held = held_.find(id); held != held_.end())
     return held->second.dst == host_ ? &held->second : nullptr;
-  if (list_.find_before(receiving_, id)) return nullptr;
-  while (const std::optional<Flow> flow = receiving_.next()) {
-    Flow* incoming = flow->dst == host_ ? &hold(*flow) : nullptr;
-    if (flow->id == id) return incoming;
-  }
-  return nullptr;
+  const std::optional<Flow> flow = list_.find(id);
+  return flow && flow->dst == host_ && !is_finished_[list_.place_of(*flow)] ? &hold(*flow) : nullptr;
 }
 
-// Whether this host is that `end` of the flow, and is done with it.
-bool FlowPlayer::has_finished(const FlowList::Cursor& cursor, uint16_t Flow::*end, uint32_t id) const {
-  const std::optional<Flow> flow = list_.find_before(cursor, id);
-  return flow && *flow.*end == host_ && !held_.contains(id);
+std::optional<Flow> FlowPlayer::find_finished(uint32_t id) const {
+  const std::optional<Flow> flow = id <= last_finished_ ? list_.find(id) : std::nullopt;
+  return flow && is_finished_[list_.place_of(*flow)] ? flow : std::nullopt;
+}
+
+bool FlowPlayer::has_received(uint32_t id) const {
+  const std::optional<Flow> flow = find_finished(id);
+  return flow && flow->dst == host_;
 }
 
 // A delay can put a flow behind later rows, so the list is read until the next to start is certain.
 void FlowPlayer::look_ahead() {
-  for (std::optional<Flow> row;
-       (ready_.empty() || ready_.top()->start > read_until_) && (row = sending_.next_from(host_));) {
-    Flow& flow = hold(*row);
-    read_until_ = flow.start;
-    uint32_t listed = 0, done = 0;
-    for (; const std::optional<uint32_t> id = take_id(row->after); ++listed) {
-      if (!waiters_.contains(*id) && (has_received(*id) || has_finished(sending_, &Flow::src, *id))) {
-        ++done;
-      } else {
-        waiters_[*id].push_back(flow.id);
-      }
-    }
-    const uint32_t needed = flow.awaited != 0 ? flow.awaited : listed;
-    flow.awaited = needed - std::min(done, needed);
-    if (flow.awaited == 0) make_ready(flow);
+  while (read_until_ != kNever && (ready_.empty() || ready_.top()->start > read_until_)) {
+    const std::optional<Flow> row = sending_.next_from(host_);
+    read_until_ = row ? row->start : kNever;
+    if (row && !admit(*row)) put_off_next_rows();
   }
   next_start_ = ready_.empty() ? kNever : ready_.top()->start;
 }
 
-void FlowPlayer::make_ready(Flow& flow) {
-  for (std::string_view ids = flow.delay != 0 ? flow.after : "";
-       const std::optional<uint32_t> id = take_id(ids);)
-    flow.start = std::max(flow.start, done_at_.at(*id) + flow.delay);
-  ready_.push(&flow);
+// Returns whether it waits for no more flows.
+bool FlowPlayer::admit(const Flow& row) {
+  Flow& flow = hold(row);
+  uint32_t listed = 0, done = 0;
+  for (std::string_view ids = flow.after; const std::optional<uint32_t> id = take_id(ids); ++listed) {
+    if (!has_finished(*id)) {
+      waiters_[*id].push_back(flow.id);
+      continue;
+    }
+    ++done;
+    if (const auto timed = done_at_.find(*id); timed != done_at_.end()) delay_from(timed->second, flow);
+  }
+  const uint32_t needed = flow.awaited != 0 ? flow.awaited : listed;
+  flow.awaited = needed - std::min(done, needed);
+  if (flow.awaited == 0) ready_.push(&flow);
+  return flow.awaited == 0;
+}
+
+void FlowPlayer::put_off_next_rows() {
+  Backlog backlog{sending_};
+  uint32_t least_before = 0;
+  for (FlowList::Cursor ahead = sending_; const std::optional<Flow> row = ahead.next_from(host_);
+       sending_ = ahead) {
+    bool fits = row->start == read_until_;
+    uint32_t least = kNoId, most = 0;
+    for (std::string_view ids = fits ? row->after : ""; const std::optional<uint32_t> id = take_id(ids);) {
+      least = std::min(least, *id);
+      most = std::max(most, *id);
+      fits = fits && !has_finished(*id);
+    }
+    if (!fits || least == kNoId || least < least_before) break;
+    least_before = least;
+    backlog.last_awaited = std::max(backlog.last_awaited, most);
+    ++backlog.count;
+  }
+  if (backlog.count >= kBacklogRowsMin && backlogs_.size() < kBacklogsMax)
+    return backlogs_.push_back(backlog);
+  admit_from(backlog, kNoId);
+}
+
+// Takes the rows that may wait for this flow.
+void FlowPlayer::admit_from(Backlog& backlog, uint32_t id) {
+  for (FlowList::Cursor ahead = backlog.rows; backlog.count != 0; backlog.rows = ahead, --backlog.count) {
+    const Flow row = ahead.next_from(host_).value();
+    backlog.next_awaited = kNoId;
+    for (std::string_view ids = row.after; const std::optional<uint32_t> awaited = take_id(ids);)
+      backlog.next_awaited = std::min(backlog.next_awaited, *awaited);
+    if (backlog.next_awaited > id) return;
+    admit(row);
+  }
+}
+
+void FlowPlayer::keep_time(uint32_t id, Nanos now) {
+  done_at_.emplace(id, now);
+  timed_.push_back(id);
+  for (; !timed_.empty() && done_at_[timed_.front()] + list_.longest_delay() <= read_until_;
+       timed_.pop_front())
+    done_at_.erase(timed_.front());
 }
 
 Flow* FlowPlayer::take_next() {
@@ -89,13 +138,20 @@ void FlowPlayer::finish(const Flow& flow, Nanos now) {
     if (write(completions_, row.data(), end - row.data()) != end - row.data())
       die("cannot write completions.csv: %s", strerror(errno));
   }
-  if (const auto timed = done_at_.find(id); timed != done_at_.end()) timed->second = now;
+  for (Backlog& backlog : backlogs_) {
+    if (backlog.next_awaited <= id && id <= backlog.last_awaited) admit_from(backlog, id);
+  }
+  std::erase_if(backlogs_, [](const Backlog& backlog) { return backlog.count == 0; });
+  is_finished_[list_.place_of(flow)] = true;
+  last_finished_ = std::max(last_finished_, id);
+  if (list_.longest_delay() != 0) keep_time(id, now);
   if (const auto waiters = waiters_.extract(id)) {
     for (const uint32_t waiter : waiters.mapped()) {
       // One that needed only some of its flows may have begun, or even ended.
       const auto held = held_.find(waiter);
-      if (held != held_.end() && held->second.awaited != 0 && --held->second.awaited == 0)
-        make_ready(held->second);
+      if (held == held_.end() || held->second.awaited == 0) continue;
+      delay_from(now, held->second);
+      if (--held->second.awaited == 0) ready_.push(&held->second);
     }
   }
   held_.erase(id);

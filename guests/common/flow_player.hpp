@@ -1,7 +1,9 @@
 // One host's side of the flow contract: says when each flow of its list is due, and reports completions. It
-// knows nothing of how the bytes travel, and holds only the flows that are under way or next.
+// knows nothing of how the bytes travel, and holds only the flows that are under way or next, and a few bits
+// for each other.
 #pragma once
 
+#include <deque>
 #include <queue>
 #include <unordered_map>
 #include <vector>
@@ -18,7 +20,7 @@ class FlowPlayer {
 
   // Null unless this host has yet to receive all of that flow.
   Flow* find_incoming(uint32_t id);
-  bool has_received(uint32_t id) const { return has_finished(receiving_, &Flow::dst, id); }
+  bool has_received(uint32_t id) const;
 
   // When take_due() next has something.
   Nanos next_start() const { return next_start_; }
@@ -39,22 +41,37 @@ class FlowPlayer {
     }
   };
 
+  // Rows that start together and wait for ever later flows, as a collective's do. None of those is finished.
+  // A row is read once a flow as late as the first that it waits for is.
+  struct Backlog {
+    FlowList::Cursor rows;
+    size_t count = 0;
+    uint32_t next_awaited = 0, last_awaited = 0;  // the least id and the greatest that they wait for
+  };
+
   Flow& hold(const Flow& flow) { return held_.emplace(flow.id, flow).first->second; }
-  bool has_finished(const FlowList::Cursor& cursor, uint16_t Flow::*end, uint32_t id) const;
+  std::optional<Flow> find_finished(uint32_t id) const;
+  bool has_finished(uint32_t id) const { return !waiters_.contains(id) && find_finished(id); }
   Flow* take_next();
   void look_ahead();
-  void make_ready(Flow& flow);
+  bool admit(const Flow& row);
+  void put_off_next_rows();
+  void admit_from(Backlog& backlog, uint32_t id);
+  void keep_time(uint32_t id, Nanos now);
 
   uint32_t host_;
   bool sender_reports_;
   int completions_;
   FlowList list_;
-  FlowList::Cursor sending_ =
-      list_.begin();  // each has passed the flows of its direction that were ever held
-  FlowList::Cursor receiving_ = list_.begin();
+  FlowList::Cursor sending_ = list_.begin();  // has passed the flows that were held or put off
+  std::vector<Backlog> backlogs_;
+  std::vector<bool> is_finished_ = std::vector<bool>(list_.places());
+  uint32_t last_finished_ = 0;  // no greater id is
   std::unordered_map<uint32_t, Flow> held_;
   std::unordered_map<uint32_t, std::vector<uint32_t>> waiters_;  // by the id that they wait for
-  std::unordered_map<uint32_t, Nanos> done_at_;                  // of the flows from which a delay counts
+  std::unordered_map<uint32_t, Nanos>
+      done_at_;                 // while a delay from then could put off a row that is not yet read
+  std::deque<uint32_t> timed_;  // those, the oldest first
   std::priority_queue<Flow*, std::vector<Flow*>, StartsLater> ready_;  // these wait only for their start
   Nanos next_start_ = kNever;
   Nanos read_until_ = 0;  // no row that `sending_` has left starts earlier

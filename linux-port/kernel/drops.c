@@ -6,6 +6,7 @@
  * dropped buffer past a tracepoint. But one buffer may hold many packets by then, so joins are watched too.
  */
 #include <linux/errqueue.h>
+#include <linux/sctp.h>
 #include <net/gro.h>
 #include <net/inet_frag.h>
 #include <net/ip.h>
@@ -115,6 +116,13 @@ int __wrap_raw_local_deliver(struct sk_buff *skb, int protocol)
 	return matched;
 }
 
+/* SCTP hands each chunk to its socket as a clone that begins after the headers, and frees that once it is read. */
+static bool is_sctp_chunk(const struct sk_buff *skb)
+{
+	return skb->cloned && skb->protocol == htons(ETH_P_IP) && ip_hdr(skb)->protocol == IPPROTO_SCTP &&
+	       skb->data > skb_network_header(skb) + ip_hdrlen(skb) + sizeof(struct sctphdr);
+}
+
 static void judge_dropped(const struct sk_buff *skb, enum skb_drop_reason reason)
 {
 	switch (reason) {
@@ -140,7 +148,9 @@ static void judge_dropped(const struct sk_buff *skb, enum skb_drop_reason reason
 	case SKB_DROP_REASON_FRAG_TOO_FAR:
 		return judge(skb, LIBRARY_REASSEMBLY);
 	case SKB_DROP_REASON_NOT_SPECIFIED:
-		return judge(skb, LIBRARY_FREED);
+		if (!is_sctp_chunk(skb))
+			judge(skb, LIBRARY_FREED);
+		return;
 	/* A socket had taken it, or a connection has answered it and has all that it brought. */
 	case SKB_DROP_REASON_QUEUE_PURGE:
 	case SKB_DROP_REASON_TCP_OFO_QUEUE_PRUNE:

@@ -122,8 +122,8 @@ class GroupRun {
     meter.begin(activation.drops);
     for (const supervisor::Delivery& packet : activation.arrivals) {
       if (packet.bytes != 0)
-        meter.add(
-            {packet.time, packet.body.head, packet.sequence, packet.source, packet.bytes, packet.flags});
+        meter.add({packet.time, packet.body.head, packet.body.tail, packet.sequence, packet.source,
+                   packet.bytes, supervisor::Body::kHeadBytes, packet.flags});
     }
     meter.end(horizon_, activation.unjudged_from, workspace_);
   }

@@ -43,6 +43,10 @@ struct Experiment {
   std::string folder;          // absolute: where the file lies, which programs see as their working folder
   std::string resolved_yaml;   // with defaults, variant and --set applied; loads again as it is
 
+  // Never stored. A run that model 3 or an earlier one completed keeps its figures when its tables are
+  // rebuilt.
+  bool has_model_3_figures = false;
+
   void serialize(auto& archive) {
     archive(seed, stop, dilation, sync, topology, switches, host, programs, vars, traffic, trace);
     archive(faults, measure, show, base_round_trip, folder, resolved_yaml);

@@ -111,18 +111,17 @@ Duration EmptyNetwork::one_way(HostId source, HostId destination, uint64_t bytes
 }
 
 Duration EmptyNetwork::longest_round_trip() {
-  const auto longest_way = [&](HostId source, HostId destination, uint32_t ip_bytes) {
-    return at_the_ends(source, destination, ip_bytes) +
-           surveys(source, destination).front().longest.crossing(ip_bytes);
-  };
   // Sweeps to the farthest host, twice. That is exact in a tree, and close in any other graph.
   Duration longest{};
   HostId farthest = 0;
   for (int sweep = 0; sweep < 2; ++sweep) {
     const HostId from = farthest;
+    const auto paths = survey_longest(topology_, experiment_.switches, from, kUdpHeaderBytes);
     for (HostId to = 0; to < topology_.hosts(); ++to) {
       if (to == from) continue;
-      const Duration trip = longest_way(from, to, topology_.mtu()) + longest_way(to, from, kUdpHeaderBytes);
+      const LongestPaths& between = paths[topology_.uplink(to).to];
+      const Duration trip = at_the_ends(from, to, topology_.mtu()) + between.out +
+                            at_the_ends(to, from, kUdpHeaderBytes) + between.short_back;
       if (trip > longest) std::tie(longest, farthest) = std::pair(trip, to);
     }
   }

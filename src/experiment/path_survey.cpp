@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <numeric>
 #include <unordered_map>
 
 namespace slowlight {
@@ -56,16 +55,10 @@ class FlowNetwork {
   std::vector<std::vector<size_t>> arcs_of_;
 };
 
-double seconds_per_bit(const PathCost& path) {
-  return std::accumulate(path.rates.begin(), path.rates.end(), 0.0, [](double sum, Rate rate) {
-    return sum + 1 / static_cast<double>(rate.bits_per_second);
-  });
-}
-
 // Of paths with the same slowest link, keeps those that no other beats at every size of packet.
 void keep_quickest(std::vector<PathCost>& paths, PathCost path) {
   const auto beats = [](const PathCost& a, const PathCost& b) {
-    return a.slowest == b.slowest && a.latency <= b.latency && seconds_per_bit(a) <= seconds_per_bit(b);
+    return a.slowest == b.slowest && a.latency <= b.latency && a.seconds_per_bit <= b.seconds_per_bit;
   };
   if (std::ranges::any_of(paths, [&](const PathCost& other) { return beats(other, path); })) return;
   std::erase_if(paths, [&](const PathCost& other) { return beats(path, other); });
@@ -119,7 +112,9 @@ class Surveyor {
 
   PathCost after(const Link& link, PathCost path) const {
     path.latency += link.latency + switches_.latency_of(topology_.node(link.to).tier);
-    path.rates.push_back(link.rate);
+    const auto known = std::ranges::find(path.rates, link.rate, &std::pair<Rate, uint32_t>::first);
+    ++(known != path.rates.end() ? *known : path.rates.emplace_back(link.rate, 0)).second;
+    path.seconds_per_bit += 1 / static_cast<double>(link.rate.bits_per_second);
     path.slowest = std::min(path.slowest, link.rate);
     return path;
   }
@@ -130,9 +125,6 @@ class Surveyor {
       const Stop& next = stops_[place_.at(link.to)];
       for (const PathCost& path : next.onward.quickest)
         keep_quickest(stop.onward.quickest, after(link, path));
-      PathCost longest = after(link, next.onward.longest);
-      if (longest.crossing(topology_.mtu()) > stop.onward.longest.crossing(topology_.mtu()))
-        stop.onward.longest = std::move(longest);
       const uint64_t rate = std::min(link.rate.bits_per_second, next.rate_max);
       stop.rate_max = spreads(stop) ? std::min(stop.rate_max + rate, kEnough) : std::max(stop.rate_max, rate);
     }
@@ -159,7 +151,7 @@ class Surveyor {
 
 Duration PathCost::crossing(uint32_t ip_bytes) const {
   Duration time = latency;
-  for (const Rate rate : rates) time += rate.serialization(ip_bytes);
+  for (const auto& [rate, links] : rates) time += links * rate.serialization(ip_bytes);
   return time;
 }
 
@@ -171,6 +163,29 @@ PathSurvey survey_paths(const Topology& topology, const SwitchSettings& switches
   };
   return Surveyor(topology, switches, topology.uplink(source).to, topology.uplink(destination).to, next_links)
       .survey();
+}
+
+IdTable<NodeId, LongestPaths> survey_longest(const Topology& topology, const SwitchSettings& switches,
+                                             HostId host, uint32_t short_ip_bytes) {
+  const auto crossing = [&](const Link& link, uint32_t ip_bytes) {
+    return link.latency + switches.latency_of(topology.node(link.to).tier) +
+           link.rate.serialization(ip_bytes);
+  };
+  IdTable<NodeId, LongestPaths> paths(topology.nodes().size());
+  for (const auto& [at, hops] : topology.switches_around(topology.uplink(host).to)) {
+    if (hops == 0) continue;
+    LongestPaths& own = paths[at];
+    for (const LinkId id : topology.next_links(at, host)) {
+      const Link& link = topology.link(id);
+      const LongestPaths& next = paths[link.to];
+      own.out = std::max(own.out, next.out + crossing(topology.link(link.reverse), topology.mtu()));
+      const Duration back = next.back + crossing(link, topology.mtu());
+      if (back <= own.back) continue;
+      own.back = back;
+      own.short_back = next.short_back + crossing(link, short_ip_bytes);
+    }
+  }
+  return paths;
 }
 
 std::optional<PathSurvey> survey_detours(const Topology& topology, const SwitchSettings& switches,

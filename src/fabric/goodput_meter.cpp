@@ -1,5 +1,7 @@
 #include "fabric/goodput_meter.hpp"
 
+#include <netinet/in.h>
+
 #include <algorithm>
 #include <cereal/types/deque.hpp>
 #include <utility>
@@ -35,7 +37,9 @@ void GoodputMeter::note(std::span<const Drop> drops) {
   auto& dropped = details().dropped;
   for (const Drop& drop : drops) dropped.emplace(packet_id(drop.source, drop.sequence), drop.reason);
   std::erase_if(details_->incomplete, [&](const Fragments& fragments) {
-    return dropped.contains(packet_id(fragments.front().source, fragments.front().sequence));
+    const bool is_dropped = dropped.contains(packet_id(fragments.front().source, fragments.front().sequence));
+    if (is_dropped) take_bodies(fragments);
+    return is_dropped;
   });
   has_work_ = true;
 }
@@ -60,12 +64,13 @@ std::optional<GoodputMeter::Piece> GoodputMeter::read(const Arrival& arrival) {
               .fragment = ip.fragment,
               .protocol = ip.protocol};
   const char* transport = arrival.head + ip.header_bytes();
-  if (piece.offset() == 0 && ip.protocol == contract::kProtocolUdp &&
-      piece.body_bytes >= sizeof(contract::UdpHeader)) {
+  const bool is_udp = ip.protocol == contract::kProtocolUdp || ip.protocol == IPPROTO_UDPLITE;
+  const uint16_t fixed_bytes = is_udp ? sizeof(contract::UdpHeader) : SctpAssociations::kHeaderBytes;
+  if (piece.offset() == 0 && (is_udp || ip.protocol == IPPROTO_SCTP) && piece.body_bytes >= fixed_bytes) {
     const auto& udp = *reinterpret_cast<const contract::UdpHeader*>(transport);
     piece.source_port = udp.source_port;
     piece.destination_port = udp.destination_port;
-    piece.header_bytes = sizeof udp;
+    piece.header_bytes = fixed_bytes;
   } else if (piece.offset() == 0 && ip.protocol == contract::kProtocolTcp &&
              piece.body_bytes >= sizeof(contract::TcpHeader)) {
     const auto& tcp = *reinterpret_cast<const contract::TcpHeader*>(transport);
@@ -81,13 +86,33 @@ std::optional<GoodputMeter::Piece> GoodputMeter::read(const Arrival& arrival) {
   return piece;
 }
 
+// SCTP's chunks, each with a header, lie all over a packet and across its fragments.
+void GoodputMeter::keep_body(const Arrival& arrival, const Piece& piece) {
+  const size_t in_head = arrival.tail ? std::min(arrival.bytes, arrival.head_bytes) : arrival.bytes;
+  Bytes& body = details_->sctp_bodies[packet_id(piece.source, piece.sequence)];
+  body.assign(arrival.head + (piece.bytes - piece.body_bytes), arrival.head + in_head);
+  if (arrival.tail) body.append(arrival.tail, arrival.bytes - in_head);
+}
+
+Bytes GoodputMeter::take_bodies(std::span<const Piece> pieces) {
+  Bytes joined;
+  for (const Piece& piece : pieces) {
+    if (const auto body = details_->sctp_bodies.extract(packet_id(piece.source, piece.sequence)))
+      joined += body.mapped();
+  }
+  return joined;
+}
+
 // In passes, so that the cache misses of each overlap.
 void GoodputMeter::settle(VirtualTime seen_before, Workspace& workspace) {
-  auto& [waiting, incomplete, streams, dropped] = details();
+  auto& [waiting, incomplete, streams, associations, sctp_bodies, dropped] = details();
   thread_local std::vector<Piece> pieces;
   pieces.clear();
   for (const Arrival& arrival : unread) {
-    if (const std::optional<Piece> piece = read(arrival)) pieces.push_back(*piece);
+    const std::optional<Piece> piece = read(arrival);
+    if (!piece) continue;
+    pieces.push_back(*piece);
+    if (piece->protocol == IPPROTO_SCTP) keep_body(arrival, *piece);
   }
   unread.clear();
   for (const Piece& piece : pieces) streams.prefetch(piece.tcp_stream());
@@ -106,6 +131,7 @@ void GoodputMeter::take(const Piece& piece, Workspace& workspace) {
   if (const auto drop = dropped.find(packet_id(piece.source, piece.sequence)); drop != dropped.end()) {
     if (piece.protocol == contract::kProtocolTcp && drop->second == DropReason::kPortClosed)
       details_->streams.forget(piece.tcp_stream());
+    take_bodies({&piece, 1});
   } else if (piece.offset() == 0 && piece.is_last()) {
     count({&piece, 1}, workspace);
   } else {
@@ -140,6 +166,7 @@ void GoodputMeter::count(std::span<const Piece> packet, Workspace& workspace) {
   uint32_t bytes = packet.back().offset() + packet.back().body_bytes - first.header_bytes;
   if (first.protocol == contract::kProtocolTcp)
     bytes = details_->streams.add(first.tcp_stream(), first.tcp_sequence, first.tcp_flags, bytes);
+  if (first.protocol == IPPROTO_SCTP) bytes = details_->associations.add(first.source, take_bodies(packet));
   const GoodputSample sample{.source = first.source,
                              .destination = static_cast<uint16_t>(host_),
                              .source_port = first.source_port,
@@ -153,14 +180,16 @@ void GoodputMeter::count(std::span<const Piece> packet, Workspace& workspace) {
 }
 
 void GoodputMeter::credit(GoodputSample sample, const Piece& piece, uint32_t bytes, Workspace& workspace) {
-  (piece.protocol == contract::kProtocolTcp ? stream_bytes_ : opaque_bytes_) += bytes;
+  const uint32_t flow_bytes = piece.protocol == contract::kProtocolIcmp ? 0 : bytes;
+  const bool is_stream = piece.protocol == contract::kProtocolTcp || piece.protocol == IPPROTO_SCTP;
+  (is_stream ? stream_bytes_ : opaque_bytes_) += flow_bytes;
   if (!tabulates_ && load_inside_.covers(piece.time)) {
-    load_bytes_ += bytes;
+    load_bytes_ += flow_bytes;
     return;
   }
   const Period coming_in{piece.time - network_.topology.uplink(host_).rate.serialization(piece.bytes),
                          piece.time};
-  load_bytes_ += bytes_during(network_.load_period, coming_in, bytes);
+  load_bytes_ += bytes_during(network_.load_period, coming_in, flow_bytes);
   if (!tabulates_) return;
   const MeasureSettings& measure = network_.experiment.measure;
   for (Period rest = coming_in.within(window_of(measure)); !rest.is_empty();) {

@@ -1,6 +1,6 @@
 // Measures one host's goodput, for goodput.csv and for the carried load: the payload that its programs could
-// read. So a TCP byte counts once, a fragment only if its packet becomes whole, and nothing that the host
-// drops.
+// read. So a TCP or SCTP byte counts once, a fragment only if its packet becomes whole, and nothing that the
+// host drops. ICMP carries no flow, and is in no load.
 //
 // Bytes count while their packet comes in, from its first bit to its last. No interval, however short, can
 // then show more than the link carries.
@@ -13,6 +13,7 @@
 
 #include "contract/headers.hpp"
 #include "fabric/network.hpp"
+#include "fabric/sctp_associations.hpp"
 #include "fabric/tcp_streams.hpp"
 #include "fabric/workspace.hpp"
 
@@ -23,9 +24,11 @@ class GoodputMeter {
   struct Arrival {
     VirtualTime time;
     const char* head;  // holds its IP and transport headers, until end()
+    const char* tail;  // if not null, it has the bytes from `head_bytes` on
     uint32_t sequence;
     uint16_t source;
     uint16_t bytes;
+    uint16_t head_bytes;
     uint8_t flags;  // the Packet's
   };
 
@@ -98,9 +101,11 @@ class GoodputMeter {
     std::deque<Piece> waiting;  // until the host's stack has seen them
     std::vector<Fragments> incomplete;
     TcpStreams streams;
+    SctpAssociations associations;
+    std::map<uint64_t, Bytes> sctp_bodies;   // by packet, of the pieces that are not yet counted
     std::map<uint64_t, DropReason> dropped;  // by packet, in the present activation
 
-    void serialize(auto& archive) { archive(waiting, incomplete, streams); }
+    void serialize(auto& archive) { archive(waiting, incomplete, streams, associations, sctp_bodies); }
   };
 
   // The arrival times of packets that may lie partly in the load's period.
@@ -112,6 +117,8 @@ class GoodputMeter {
   void note(std::span<const Drop> drops);
   void set_aside(const Arrival& arrival);
   static std::optional<Piece> read(const Arrival& arrival);
+  void keep_body(const Arrival& arrival, const Piece& piece);
+  Bytes take_bodies(std::span<const Piece> pieces);
   void settle(VirtualTime seen_before, Workspace& workspace);
   void take(const Piece& piece, Workspace& workspace);
   void reassemble(const Piece& fragment, Workspace& workspace);

@@ -174,10 +174,12 @@ void add_ports(const Path& folder, const verify::Settings& settings, const std::
   figures["all_ports"] = all.figure("", true, false);
 }
 
-// A TCP connection, or else all that one host sends another: a transport may spray over its ports.
+// A TCP connection or SCTP association, or else all that one host sends another: a transport may spray over
+// its ports.
 struct Conversation {
   explicit Conversation(const TableReader& row) : source(row.integer(1)), destination(row.integer(2)) {
-    if (row.integer(3) == IPPROTO_TCP) ports = {row.integer(4), row.integer(5)};
+    if (row.integer(3) == IPPROTO_TCP || row.integer(3) == IPPROTO_SCTP)
+      ports = {row.integer(4), row.integer(5)};
   }
 
   auto operator<=>(const Conversation&) const = default;

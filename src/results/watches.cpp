@@ -1,7 +1,9 @@
 #include "results/watches.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
+
 #include "contract/headers.hpp"
 #include "results/table_file.hpp"
 
@@ -13,16 +15,44 @@ constexpr Duration kAgeMin = 1ms;
 
 using Queue = std::pair<LinkId, uint64_t>;  // a link and a priority
 
+Queue waiter_of(const Stall& stall) { return {stall.input, stall.priority}; }
+Queue holder_of(const Stall& stall) { return {stall.output, stall.priority}; }
+
 // Those that lead into a cycle: what is left when stalls whose port waits for no other are taken away.
 std::vector<Stall> without_dead_ends(std::vector<Stall> stalls) {
   for (size_t before = 0; std::exchange(before, stalls.size()) != stalls.size();) {
     std::set<Queue> waiting;
-    for (const Stall& stall : stalls) waiting.emplace(stall.input, stall.priority);
-    std::erase_if(stalls, [&](const Stall& stall) {
-      return !waiting.contains({stall.output, stall.priority});
-    });
+    for (const Stall& stall : stalls) waiting.insert(waiter_of(stall));
+    std::erase_if(stalls, [&](const Stall& stall) { return !waiting.contains(holder_of(stall)); });
   }
   return stalls;
+}
+
+// The one that the oldest stall leads into. There are no dead ends.
+std::vector<Stall> first_cycle(const std::vector<Stall>& stalls) {
+  std::vector<Stall> path;
+  for (Stall stall = stalls.front(); std::ranges::count(path, stall) == 0;) {
+    path.push_back(stall);
+    stall = *std::ranges::find(stalls, holder_of(stall), waiter_of);
+  }
+  return {std::ranges::find(path, path.back().output, &Stall::input), path.end()};
+}
+
+// Empty if no cycle goes through that queue.
+std::vector<Stall> shortest_cycle(const std::multimap<Queue, Stall>& by_waiter, Queue through) {
+  std::map<Queue, Stall> reached_by;
+  std::vector<Queue> reached{through};
+  for (size_t i = 0; i < reached.size() && !reached_by.contains(through); ++i) {
+    for (auto [entry, end] = by_waiter.equal_range(reached[i]); entry != end; ++entry) {
+      const Stall& stall = entry->second;
+      if (reached_by.emplace(holder_of(stall), stall).second) reached.push_back(holder_of(stall));
+    }
+  }
+  if (!reached_by.contains(through)) return {};
+  std::vector<Stall> cycle{reached_by.at(through)};
+  while (waiter_of(cycle.back()) != through) cycle.push_back(reached_by.at(waiter_of(cycle.back())));
+  std::ranges::reverse(cycle);
+  return cycle;
 }
 
 }  // namespace
@@ -57,21 +87,31 @@ std::optional<std::string> DeadlockWatch::name_cycles(const std::vector<Stall>& 
   const std::vector<Stall> stalls = without_dead_ends(standing);
   if (stalls.empty()) return std::nullopt;
 
-  std::vector<Stall> path;
-  for (Stall stall = stalls.front(); std::ranges::count(path, stall) == 0;) {
-    path.push_back(stall);
-    stall = *std::ranges::find(stalls, Queue(stall.output, stall.priority),
-                               [](const Stall& next) { return Queue(next.input, next.priority); });
+  std::vector<Stall> cycle = first_cycle(stalls);
+  std::string text = describe(cycle);
+  if (context_.experiment.has_model_3_figures) return text;
+  std::multimap<Queue, Stall> by_waiter;
+  for (const Stall& stall : stalls) by_waiter.emplace(waiter_of(stall), stall);
+  std::set<Queue> named;  // or found to be in no cycle
+  for (const Stall& stall : cycle) named.insert(holder_of(stall));
+  for (const Stall& stall : stalls) {
+    if (!named.insert(waiter_of(stall)).second) continue;
+    cycle = shortest_cycle(by_waiter, waiter_of(stall));
+    if (!cycle.empty()) text += ". " + describe(cycle);
+    for (const Stall& each : cycle) named.insert(holder_of(each));
   }
+  return text;
+}
+
+std::string DeadlockWatch::describe(std::span<const Stall> cycle) const {
   std::string ports;
   VirtualTime since;
-  for (auto stall = std::ranges::find(path, path.back().output, &Stall::input); stall != path.end();
-       ++stall) {
-    ports += (ports.empty() ? "" : ", ") + context_.topology.link_name(stall->output);
-    since = std::max(since, stall->since);
+  for (const Stall& stall : cycle) {
+    ports += (ports.empty() ? "" : ", ") + context_.topology.link_name(stall.output);
+    since = std::max(since, stall.since);
   }
   return fmt::format("PFC deadlock at priority {} since {} ns: the ports {} wait for each other",
-                     path.front().priority, to_ns(since), ports);
+                     cycle.front().priority, to_ns(since), ports);
 }
 
 TtlWatch::TtlWatch(const OutputContext& context)

@@ -9,7 +9,8 @@
 
 namespace slowlight {
 
-// Reports a PFC deadlock: a cycle of paused ports, each holding packets that came in by the one before it.
+// Reports PFC deadlocks: cycles of paused ports, each holding packets that came in by the one before it. It
+// names cycles until every port that is in one has been named.
 //
 // A deadlock is an outcome of the experiment and no failure of the run. Only a link that goes down breaks
 // one, so it is enough to look at those times and at the last epoch. A cycle can also form for a moment and
@@ -22,6 +23,7 @@ class DeadlockWatch : public Output {
 
  private:
   std::optional<std::string> name_cycles(const std::vector<Stall>& standing) const;
+  std::string describe(std::span<const Stall> cycle) const;
 
   const OutputContext& context_;
   std::vector<Stall> stalls_;

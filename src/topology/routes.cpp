@@ -1,52 +1,45 @@
 #include "topology/routes.hpp"
 
 #include <algorithm>
-#include <map>
 
 #include "topology/topology.hpp"
 
 namespace slowlight {
-namespace {
 
-// Fills `hops`, by NodeId, with each switch's distance to `target`; kNowhere if it has no path.
-void measure_hops(const Topology& topology, NodeId target, std::vector<uint32_t>& hops) {
-  std::fill(hops.begin() + topology.hosts(), hops.end(), kNowhere);
-  hops[target] = 0;
-  std::vector<NodeId> reached{target};
-  for (size_t next = 0; next < reached.size(); ++next) {
-    for (LinkId id : topology.links_of(reached[next])) {
-      const Link& outward = topology.link(id);
-      if (outward.to < topology.hosts() || hops[outward.to] != kNowhere) continue;
-      hops[outward.to] = hops[outward.from] + 1;
-      reached.push_back(outward.to);
+const Routes::Set* Routes::search(const Topology& topology, uint32_t rack) {
+  const size_t nodes = topology.nodes().size();
+  std::vector<uint32_t> hops(nodes, kNowhere);
+  for (const auto& [node, distance] : topology.switches_around(topology.tor(rack))) hops[node] = distance;
+  std::vector<LinkId> found;  // each switch's set
+  for (NodeId at{topology.hosts()}; at < nodes; ++at) {
+    const size_t size_at = found.size();
+    found.emplace_back(0);
+    for (const LinkId id : topology.links_of(at)) {
+      const uint32_t onward = hops[topology.link(id).to];
+      if (onward < hops[at] && onward + 1 == hops[at]) found.push_back(id);
     }
+    found[size_at] = LinkId(found.size() - size_at - 1);
   }
+
+  const std::lock_guard lock(mutex_);
+  if (const Set* known = by_rack_[rack].load()) return known;
+  Set* sets = std::pmr::polymorphic_allocator<Set>(&arena_).allocate(nodes - topology.hosts());
+  for (size_t from = 0, at = 0; from < found.size(); from += 1 + found[from])
+    sets[at++] = share(std::span(found).subspan(from, 1 + found[from]));
+  by_rack_[rack].store(sets, std::memory_order_release);
+  return sets;
 }
 
-}  // namespace
-
-Routes::Routes(const Topology& topology) : hosts_(topology.hosts()), racks_(topology.racks()) {
-  const size_t nodes = topology.nodes().size();
-  entries_.resize((nodes - hosts_) * racks_);
-  std::vector<uint32_t> hops(nodes, kNowhere);
-  std::vector<std::map<std::vector<LinkId>, uint32_t>> known_sets(nodes - hosts_);
-  std::vector<LinkId> set;
-  for (uint32_t rack = 0; rack < racks_; ++rack) {
-    measure_hops(topology, topology.tor(rack), hops);
-    for (NodeId at{hosts_}; at < nodes; ++at) {
-      set.clear();
-      for (LinkId id : topology.links_of(at)) {
-        const uint32_t onward = hops[topology.link(id).to];
-        if (onward < hops[at] && onward + 1 == hops[at]) set.push_back(id);
-      }
-      const auto [known, is_new] = known_sets[at - hosts_].try_emplace(set, sets_.size());
-      if (is_new) {
-        sets_.emplace_back(set.size());
-        sets_.insert(sets_.end(), set.begin(), set.end());
-      }
-      entries_[size_t{at - hosts_} * racks_ + rack] = known->second;
-    }
-  }
+Routes::Set Routes::share(std::span<const LinkId> set) {
+  const auto bytes_at = [&](Set links) {
+    return std::string_view(reinterpret_cast<const char*>(links), set.size_bytes());
+  };
+  if (const auto known = sets_.find(bytes_at(set.data())); known != sets_.end())
+    return reinterpret_cast<Set>(known->data());
+  LinkId* kept = std::pmr::polymorphic_allocator<LinkId>(&arena_).allocate(set.size());
+  std::ranges::copy(set, kept);
+  sets_.insert(bytes_at(kept));
+  return kept;
 }
 
 }  // namespace slowlight

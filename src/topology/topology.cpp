@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <numeric>
+#include <utility>
 
 #include "base/check.hpp"
 
@@ -17,7 +18,7 @@ Topology::Topology(const TopologySettings& settings)
   if (fat_tree_) {
     place_in_tree(*fat_tree_);
   } else {
-    routes_ = Routes(*this);
+    routes_ = std::make_shared<Routes>(racks());
   }
 }
 
@@ -115,6 +116,20 @@ std::vector<LinkId> Topology::links_between(NodeId from, NodeId to) const {
     if (links_[id].to == to) found.push_back(id);
   }
   return found;
+}
+
+std::vector<std::pair<NodeId, uint32_t>> Topology::switches_around(NodeId centre) const {
+  std::vector<std::pair<NodeId, uint32_t>> reached{{centre, 0}};
+  std::vector<char> is_reached(nodes_.size());
+  is_reached[centre] = 1;
+  for (size_t next = 0; next < reached.size(); ++next) {
+    const auto [at, hops] = reached[next];
+    for (const LinkId id : links_of(at)) {
+      const NodeId to = links_[id].to;
+      if (to >= hosts_ && std::exchange(is_reached[to], 1) == 0) reached.emplace_back(to, hops + 1);
+    }
+  }
+  return reached;
 }
 
 Duration Topology::transfer_time_min(HostId source, HostId destination, uint64_t bytes) const {

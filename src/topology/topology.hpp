@@ -6,6 +6,7 @@
 // cores; each lists its down links first, in order. A fat tree routes by arithmetic and needs no table.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -82,6 +83,9 @@ class Topology {
   // Every link from one node to the other.
   std::vector<LinkId> links_between(NodeId from, NodeId to) const;
 
+  // All switches that can be reached from this one, each with its hops, the nearest first.
+  std::vector<std::pair<NodeId, uint32_t>> switches_around(NodeId centre) const;
+
   // The links out of `at` that lie on a path of fewest hops to `destination`, ascending; in a fat tree they
   // are consecutive. `at` is not the destination. For a network with links down, see Detour.
   std::span<const LinkId> next_links(NodeId at, HostId destination) const {
@@ -89,7 +93,7 @@ class Topology {
     const Node& there = nodes_[node_of(destination)];
     if (here.tier == Tier::kHost) return run(link_of(nic_of(host_of_node(at))), 1);
     if (here.rack == there.rack) return run(uplink(destination).reverse, 1);
-    if (!fat_tree_) return routes_.toward_rack(at, there.rack);
+    if (!fat_tree_) return routes_->toward_rack(*this, at - hosts_, there.rack);
     if (here.tier == Tier::kCore) return run(here.first_link + there.pod, 1);
     if (here.tier == Tier::kAggregation && here.pod == there.pod) {
       return run(here.first_link + (there.rack - there.pod * here.down_links), 1);
@@ -135,7 +139,7 @@ class Topology {
   std::vector<std::string> switch_names_;
   std::unordered_map<std::string, NodeId> switch_by_name_;
   Duration switch_link_latency_min_ = Duration::max();
-  Routes routes_;  // of a graph
+  std::shared_ptr<Routes> routes_;  // of a graph
 };
 
 // Like Rate::time_for, for any number of bytes. Rounded down, and never beyond kNever.

@@ -1,8 +1,8 @@
 // Keeps a value for each flow that a later one may wait for, and for few others.
 #pragma once
 
+#include <deque>
 #include <unordered_map>
-#include <utility>
 #include <vector>
 
 #include "traffic/settings.hpp"
@@ -12,7 +12,9 @@ namespace slowlight {
 template <class Value>
 class Awaited {
  public:
-  explicit Awaited(const TrafficSettings& traffic) {
+  explicit Awaited(const TrafficSettings& traffic) : reaches_(traffic.classes.names.size(), 1) {
+    for (const CollectiveSettings& collective : traffic.collectives)
+      reaches_[static_cast<size_t>(collective.kind)] = collective.wait_reach();
     for (const auto& [flow, waits] : traffic.listed_waits) {
       for (const FlowId id : waits.after) listed_.try_emplace(id);
     }
@@ -24,11 +26,12 @@ class Awaited {
       if (const auto awaited = listed_.find(flow.id); awaited != listed_.end()) awaited->second = value;
       return;
     }
-    if (std::exchange(start_, flow.start) != flow.start || flow.id != first_ + latest_.size()) {
+    if (flow.id != first_ + latest_.size()) {
       first_ = flow.id;
       latest_.clear();
     }
     latest_.push_back(value);
+    for (; latest_.size() > reaches_[static_cast<size_t>(flow.kind)]; ++first_) latest_.pop_front();
   }
 
   // `waiter` is the next to be added.
@@ -39,10 +42,10 @@ class Awaited {
  private:
   std::unordered_map<FlowId, Value> listed_;
 
-  // A pattern's chain has one start, and no gap in its ids.
-  VirtualTime start_;
+  // A pattern's chain has no gap in its ids.
+  std::vector<uint64_t> reaches_;  // by class: how far back a flow may wait. A reply follows its request
   FlowId first_ = 0;
-  std::vector<Value> latest_;
+  std::deque<Value> latest_;
 };
 
 }  // namespace slowlight

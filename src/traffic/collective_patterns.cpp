@@ -15,19 +15,24 @@ class Collective : public Pattern {
     next_start_ = settings.start;
   }
 
+  // One step at a time, so that nobody need hold them all.
   void emit(const FlowSink& sink) override {
-    Random random = own_stream();
-    hosts_ = settings_.hosts;
-    if (settings_.is_shuffled) shuffle_front(hosts_, count_, random);
-    if (settings_.shape == FlowClass::kPermutation) draw_targets(random);
-    received_.assign(count_, kNoFlow);
-    for (uint32_t iteration = 0; iteration < settings_.iterations; ++iteration) emit_iteration(sink);
-    next_start_ = kNever;
+    if (steps_done_ == 0) begin();
+    emit_step(steps_done_ % settings_.steps(), sink);
+    if (++steps_done_ == settings_.iterations * settings_.steps()) next_start_ = kNever;
   }
 
   double expected_flows() const override { return static_cast<double>(settings_.flows()); }
 
  private:
+  void begin() {
+    Random random = own_stream();
+    hosts_ = settings_.hosts;
+    if (settings_.is_shuffled) shuffle_front(hosts_, count_, random);
+    if (settings_.shape == FlowClass::kPermutation) draw_targets(random);
+    received_.assign(count_, kNoFlow);
+  }
+
   // Keyed by its name, so that another collective changes nothing in it.
   Random own_stream() const {
     Random random = stream_of(traffic_, settings_.shape);
@@ -56,19 +61,16 @@ class Collective : public Pattern {
 
   // An all-reduce is a reduce-scatter and an all-gather: in each step, every host passes on the chunk that it
   // just got. The other shapes send all at once.
-  void emit_iteration(const FlowSink& sink) {
+  void emit_step(size_t step, const FlowSink& sink) {
     const bool is_ring = settings_.shape == FlowClass::kAllReduce;
     const uint64_t bytes = is_ring ? (settings_.bytes + count_ - 1) / count_ : settings_.bytes;
-    std::vector<FlowId> awaited = received_;
-    for (size_t step = 0; step < settings_.steps(); ++step) {
-      for (size_t place = 0; place < count_; ++place) {
-        const size_t target = target_of(place, step);
-        Flow flow = make_flow(hosts_[place], hosts_[target], bytes, settings_.kind, awaited[place]);
-        flow.origin = is_ring && step > 0 ? FlowOrigin::kLaterStep : FlowOrigin::kFirstStep;
-        const FlowId id = sink(flow);
-        if (is_ring || step == 0) received_[target] = id;
-      }
-      if (is_ring) awaited = received_;
+    if (is_ring || step == 0) awaited_ = received_;
+    for (size_t place = 0; place < count_; ++place) {
+      const size_t target = target_of(place, step);
+      Flow flow = make_flow(hosts_[place], hosts_[target], bytes, settings_.kind, awaited_[place]);
+      flow.origin = is_ring && step > 0 ? FlowOrigin::kLaterStep : FlowOrigin::kFirstStep;
+      const FlowId id = sink(flow);
+      if (is_ring || step == 0) received_[target] = id;
     }
   }
 
@@ -78,6 +80,8 @@ class Collective : public Pattern {
   std::vector<HostId> hosts_;
   std::vector<HostId> targets_;   // of a permutation, as places among the hosts
   std::vector<FlowId> received_;  // by place: what the next step or iteration has as its Flow::after
+  std::vector<FlowId> awaited_;   // and what the present one has
+  uint64_t steps_done_ = 0;       // over all iterations
 };
 
 }  // namespace

@@ -63,6 +63,11 @@ struct CollectiveSettings {
   }
   uint64_t flows() const { return iterations * steps() * hosts.size(); }
 
+  // No flow waits for one that is more than so many before it.
+  uint64_t wait_reach() const {
+    return 2 * hosts.size() * (shape == FlowClass::kAllToAll && iterations > 1 ? steps() : 1);
+  }
+
   void serialize(auto& archive) {
     archive(shape, kind, hosts, bytes, start, is_shuffled, iterations, compute);
   }

@@ -113,6 +113,8 @@ class Rates {
       int64_t within_load = 0;  // in the intervals that lie wholly in the load's period
       int64_t touching_load = 0;
     };
+    constexpr int64_t kProtocolIcmp = 1;
+    const bool counts_icmp = record_.summary.json.value("model", 1) <= 3;  // in its loads
     std::vector<Host> hosts(record_.hosts.size());
     TableReader row(record_.folder / "goodput.csv", "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps");
     for (; row.next(); ++rows_) {
@@ -133,6 +135,7 @@ class Rates {
       host.total += bytes;
       row.expect(host.total <= record_.hosts[id].payload_delivered(),
                  "h{} has more goodput than it was delivered", id);
+      if (row.integer(3) == kProtocolIcmp && !counts_icmp) continue;
       if (part.from_ps >= load_.from_ps && part.to_ps <= load_.to_ps) host.within_load += bytes;
       if (part.to_ps > load_.from_ps && part.from_ps < load_.to_ps) host.touching_load += bytes;
     }

@@ -1,6 +1,7 @@
 """Switch features, modeled faults and measurement, as real programs and the output folder show them."""
 import json
 import os
+import re
 import signal
 import subprocess
 
@@ -155,6 +156,22 @@ def test_a_pfc_deadlock_is_reported(lab):
     assert warning in output.process.stdout + output.process.stderr
     assert all(f"s{i}>s{(i + 1) % 5}" in warning for i in range(5))
     assert heard(output)["unsent"] > 0 and output.summary["packets"]["in_flight"] > 0
+
+
+def test_every_pfc_deadlock_is_named(lab):
+    rings = {name: 5 * place for place, name in enumerate("abcdef")}
+    links = [link for name, first in rings.items() for i in range(5)
+             for link in ([first + i, f"{name}{i}"], [f"{name}{i}", f"{name}{(i + 1) % 5}"])]
+    graph = {"hosts": 30, "switches": [f"{name}{i}" for name in rings for i in range(5)],
+             "links": links + [[f"{one}0", f"{other}1"] for one, other in zip("abcde", "bcdef")]}
+    floods = [flood(first + i, first + (i + 2) % 5, 5000, tos=0x20 * (1 - i % 2))
+              for first in rings.values() for i in range(5)]
+    output = lab.run({**deadlock(), "programs": floods, "topology": {**ring(), "graph": graph}})
+    stuck = [name for name, first in rings.items() if json.loads(output.text(first))["unsent"]]
+    (warning,) = output.summary["warnings"]
+    cycles = [sorted(ports.split(", ")) for ports in re.findall("the ports (.*?) wait", warning)]
+    assert sorted(cycles) == [[f"{name}{i}>{name}{(i + 1) % 5}" for i in range(5)] for name in stuck]
+    assert len(stuck) > 1
 
 
 def test_the_rows_of_a_deadlocked_port_end_a_millisecond_after_it_stopped(lab):

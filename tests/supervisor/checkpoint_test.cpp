@@ -127,6 +127,20 @@ TEST_F(Checkpoint, of_a_flow_player_does_not_grow_with_its_list_of_flows) {
   EXPECT_LT(bytes_with("200ms"), bytes_with("1ms") + 50'000);  // 50,000 flows against 250
 }
 
+TEST_F(Checkpoint, of_a_flow_player_does_not_grow_with_the_length_of_its_collectives) {
+  const auto bytes_with = [&](int iterations) {
+    const auto playing = rig(
+        R"([{hosts: all, run: [../../guests/transport, "{index}", "{flows}"]}])",
+        {fmt::format("traffic={{ring_all_reduce: {{size: 8kB, iterations: {0}}}, permutation: {{size: 1kB, "
+                     "iterations: {0}, compute: 1us}}, sizes: 10kB, load: 0.1, duration: 1ms}}",
+                     iterations)});
+    playing->run_until(kTimeZero + 200us);
+    EXPECT_FALSE(playing->records().completions.empty());
+    return bytes_in(playing->checkpoint()[0]);
+  };
+  EXPECT_LT(bytes_with(5000), bytes_with(100) + 50'000);
+}
+
 TEST_F(Checkpoint, stores_only_the_pages_that_have_changed) {
   const auto running = rig(kPrograms);
   const auto stored_at = [&](Duration time) {

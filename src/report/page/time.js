@@ -53,7 +53,7 @@ async function addGoodput(grid, runs) {
       (flow, colour, run) => steadyTrace(flow.name, colour, run.goodput, 'gbps', flow.gbps));
   await addTimeFigure(
       grid, 'Goodput of each flow',
-      `${each} A line is a TCP connection, or else a pair of hosts.` +
+      `${each} A line is a TCP or SCTP connection, or else a pair of hosts.` +
           someOf(most.flows.length, most.count, 'such') +
           (most.count > most.flows.length ? ' They are the largest.' : ''),
       flows, yaxis);

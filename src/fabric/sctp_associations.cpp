@@ -1,0 +1,89 @@
+#include "fabric/sctp_associations.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace slowlight {
+namespace {
+
+constexpr size_t kEndedMax = 1024;
+constexpr size_t kChunkHeaderBytes = 4;
+
+// RFC 9260, 3758 and 8260.
+enum Chunk : uint8_t {
+  kData = 0,
+  kAbort = 6,
+  kShutdownAck = 8,
+  kShutdownComplete = 14,
+  kInterleavedData = 64,
+  kForward = 192,
+  kInterleavedForward = 194
+};
+
+uint64_t big_endian(ByteView bytes) {
+  uint64_t value = 0;
+  for (const char byte : bytes) value = value << 8 | static_cast<uint8_t>(byte);
+  return value;
+}
+
+}  // namespace
+
+uint32_t SctpAssociations::add(uint16_t source, ByteView packet) {
+  const Key key{source, big_endian(packet.substr(0, 8))};
+  uint32_t bytes = 0;
+  for (size_t at = kHeaderBytes; at + kChunkHeaderBytes <= packet.size();) {
+    const auto type = static_cast<uint8_t>(packet[at]);
+    const size_t length = big_endian(packet.substr(at + 2, 2));
+    if (length < kChunkHeaderBytes || at + length > packet.size()) break;
+    const auto number = static_cast<uint32_t>(big_endian(packet.substr(at + kChunkHeaderBytes, 4)));
+    if (type == kData || type == kInterleavedData) {
+      const size_t header_bytes = type == kData ? 16 : 20;
+      if (length > header_bytes && associations_[key].add(number)) bytes += length - header_bytes;
+    } else if (type == kForward || type == kInterleavedForward) {
+      if (length >= kChunkHeaderBytes + sizeof number) associations_[key].skip_through(number);
+    } else if (type == kAbort || type == kShutdownAck || type == kShutdownComplete) {
+      end(key);
+    }
+    at += (length + 3) / 4 * 4;
+  }
+  return bytes;
+}
+
+void SctpAssociations::end(const Key& key) {
+  const auto found = associations_.find(key);
+  if (found == associations_.end() || std::exchange(found->second.has_ended, true)) return;
+  ended_.push_back(key);
+  if (ended_.size() <= kEndedMax) return;
+  associations_.erase(ended_.front());
+  ended_.pop_front();
+}
+
+int64_t SctpAssociations::Association::unwrapped(uint32_t number) const {
+  const int64_t latest = runs.empty() ? number : runs.rbegin()->second;
+  return latest + static_cast<int32_t>(number - static_cast<uint32_t>(latest));
+}
+
+// False if it had come before.
+bool SctpAssociations::Association::add(uint32_t number) {
+  const int64_t at = unwrapped(number);
+  const auto next = runs.upper_bound(at);
+  const auto own = next != runs.begin() && std::prev(next)->second >= at ? std::prev(next)
+                                                                         : runs.emplace_hint(next, at, at);
+  if (own->second != at) return false;
+  ++own->second;
+  if (next != runs.end() && next->first == own->second) {
+    own->second = next->second;
+    runs.erase(next);
+  }
+  return true;
+}
+
+// The sender has given those up, and the receiver takes them no more.
+void SctpAssociations::Association::skip_through(uint32_t number) {
+  int64_t end = unwrapped(number) + 1;
+  for (; !runs.empty() && runs.begin()->first <= end; runs.erase(runs.begin()))
+    end = std::max(end, runs.begin()->second);
+  runs.emplace(INT64_MIN, end);
+}
+
+}  // namespace slowlight

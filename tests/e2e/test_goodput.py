@@ -1,0 +1,87 @@
+"""Goodput is what programs could read, and the carried load is what flows brought."""
+from collections import Counter
+
+import pytest
+
+from harness import experiment, fat_tree, program, slowlight
+from linux_hosts import linux, on_linux, python
+from report_data import data_of_report
+
+RECEIVER = """
+    import socket
+    door = socket.socket(proto=socket.IPPROTO_SCTP)
+    door.bind(("", 80))
+    door.listen()
+    for _ in range(3):
+        print(len(door.accept()[0].makefile("rb").read()))"""
+SENDER = """
+    import socket, time
+    for size, count in (1, 3000), (101, 2000), (30000, 20):
+        with socket.socket(proto=socket.IPPROTO_SCTP) as end:
+            end.connect(("h0", 80))
+            for _ in range(count):
+                end.sendall(bytes(size))
+    time.sleep(200)"""
+
+
+@pytest.mark.parametrize("faults", [[], [{"link": "h0<>tor0", "loss": "5%"}]])
+def test_each_sctp_association_has_the_bytes_that_were_read(lab, faults):
+    output = lab.run(on_linux(python(0, RECEIVER), python(1, SENDER, start="1ms"), stop="500s", faults=faults,
+                              topology=fat_tree(1, 1, 2, mtu=1500), host=linux(modules=["sctp"]),
+                              measure={"goodput": "all", "interval": "1s"}))
+    slowlight("verify", output.path)
+    assert {row["reason"] for row in output.table("drops.csv.zst")} == ({"link_loss"} if faults else set())
+    counted = Counter()
+    for row in output.table("goodput.csv"):
+        counted[row["dst"], row["dst_port"], row["src_port"]] += int(row["bytes"])
+    assert {key[:2] for key in counted} == {("0", "80")}
+    assert sorted(counted.values()) == sorted(map(int, output.text(0).split())) == [3000, 202_000, 600_000]
+    assert len(data_of_report(lab, output.path)["groups"][0]["runs"][0]["goodput"]["flows"]) == 3
+
+
+def test_an_sctp_packet_that_linux_refuses_is_a_drop(lab):
+    code = """
+        import socket
+        socket.socket(type=socket.SOCK_RAW, proto=132).sendto(bytes(range(40)), ("198.18.0.1", 0))"""
+    output = lab.run(on_linux(python(0, "import time; time.sleep(1)"), python(1, code, start="1ms"),
+                              host=linux(modules=["sctp"]), topology=fat_tree(1, 1, 2)))
+    assert [(row["place"], row["reason"]) for row in output.table("drops.csv.zst")] == [("h0", "discarded")]
+
+
+CHUNKS = """
+    import socket, struct
+    def data(number, size, kind=0):
+        length = (20 if kind else 16) + size
+        return struct.pack("!BBHI", kind, 3, length, number % 2**32) + bytes(length - 8 + -length % 4)
+    out = socket.socket(type=socket.SOCK_RAW, proto=132)
+    for tag, *chunks in [
+            (7, data(-1, 1), struct.pack("!BBH12x", 3, 0, 16), data(1, 2)),
+            (7, data(1, 2), data(0, 4, 64), data(-1, 1)),
+            (7, data(2, 1000), data(3, 3000), data(4, 8)),
+            (7, struct.pack("!BBHI", 192, 0, 8, 6), data(5, 99), data(7, 16)),
+            (7, struct.pack("!BBH", 14, 0, 4)), (7, data(7, 16)), (8, data(7, 32)),
+            (7, data(9, 99)[:50]), (7, bytes(8))]:
+        out.sendto(struct.pack("!HHI4x", 5, 6, tag) + b"".join(chunks), ("198.18.0.1", 0))"""
+
+
+@pytest.mark.parametrize("options", [[], ["--local", 2]])
+def test_an_sctp_chunk_counts_once_wherever_it_lies(lab, options):
+    """Numbers that wrap, repeats, fragments, chunks that were given up or cut short, and a second tag."""
+    listener = "import socket, time; held = socket.socket(type=socket.SOCK_RAW, proto=132); time.sleep(1)"
+    output = lab.run(experiment(python(0, listener), python(7, CHUNKS, start="1ms"), host={"rx_delay": "1us"},
+                                topology=fat_tree(mtu=1500), measure={"goodput": 0}), *options)
+    rows = output.table("goodput.csv")
+    assert {(row["src_port"], row["dst_port"]) for row in rows} == {("5", "6")}
+    assert sum(int(row["bytes"]) for row in rows) == 1 + 2 + 4 + 1000 + 3000 + 8 + 16 + 32
+
+
+@pytest.mark.parametrize("measure", [{}, {"measure": {"goodput": "all"}}])
+def test_pings_are_no_load(lab, measure):
+    (lab.inputs / "f.csv").write_text("src,dst,bytes,start_ns\n0,1,100000000,0\n")
+    output = lab.run(experiment(
+        program(1, "transport", "{index}", "{flows}"),
+        program(0, "ping", "-q", "-s", 9000, "-l", 20, "-f", "-i", 0, "h1", expect="any"),
+        topology=fat_tree(1, 1, 4), traffic={"file": "f.csv"}, stop="1ms", **measure))
+    slowlight("verify", output.path)
+    assert int(output.table("hosts.csv")[1]["delivered"]) > 100
+    assert output.summary["flows"]["carried_load"] == 0
