@@ -47,6 +47,7 @@ void Topology::connect(const Graph& graph) {
     if (std::min(a, b) >= hosts_)
       switch_link_latency_min_ = std::min(switch_link_latency_min_, medium.latency);
   }
+  for (const Link& link : links_) link_ends_.push_back(link.to);
   link_ids_.resize(links);
   std::iota(link_ids_.begin(), link_ids_.end(), 0);
 }
@@ -121,12 +122,12 @@ std::vector<LinkId> Topology::links_between(NodeId from, NodeId to) const {
 std::vector<std::pair<NodeId, uint32_t>> Topology::switches_around(NodeId centre) const {
   std::vector<std::pair<NodeId, uint32_t>> reached{{centre, 0}};
   std::vector<char> is_reached(nodes_.size());
+  std::fill_n(is_reached.begin(), hosts_, 1);
   is_reached[centre] = 1;
   for (size_t next = 0; next < reached.size(); ++next) {
     const auto [at, hops] = reached[next];
-    for (const LinkId id : links_of(at)) {
-      const NodeId to = links_[id].to;
-      if (to >= hosts_ && std::exchange(is_reached[to], 1) == 0) reached.emplace_back(to, hops + 1);
+    for (const NodeId to : std::span(link_ends_).subspan(nodes_[at].first_link, nodes_[at].link_count)) {
+      if (std::exchange(is_reached[to], 1) == 0) reached.emplace_back(to, hops + 1);
     }
   }
   return reached;

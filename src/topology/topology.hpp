@@ -133,7 +133,8 @@ class Topology {
   std::optional<FatTree> fat_tree_;
   IdTable<NodeId, Node> nodes_;
   IdTable<LinkId, Link> links_;
-  std::vector<LinkId> link_ids_;  // 0, 1, 2...: a run of links is a span of it
+  std::vector<LinkId> link_ids_;   // 0, 1, 2...: a run of links is a span of it
+  std::vector<NodeId> link_ends_;  // each Link::to, close together for searches
   std::vector<LinkId> cable_links_;
   std::vector<NodeId> tors_;
   std::vector<std::string> switch_names_;
