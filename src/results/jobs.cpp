@@ -16,6 +16,8 @@ std::string microseconds(Duration time) {
 
 Jobs::Jobs(const OutputContext& context)
     : traffic_(context.experiment.traffic.value()),
+      checks_chains_(traffic_.wait_columns() != WaitColumns::kNone &&
+                     !context.experiment.has_model_3_figures),
       topology_(context.topology),
       endings_(traffic_),
       table_(context.files, kJobFlowsName, "flow,after,delay_ns,due_ns,earliest_ns,latency_ns") {
@@ -55,6 +57,30 @@ void Jobs::check_wait(const Flow& flow, const Waits& waits, VirtualTime done) {
   }
 }
 
+// Another host's report may be late, so it shows nothing. But the links set a bound for each flow of a chain.
+// Returns this one's.
+VirtualTime Jobs::check_chain(const Flow& flow, const Waits& waits, VirtualTime done) {
+  const auto later = [](VirtualTime time, Duration span) { return time + std::min(span, kNever - time); };
+  VirtualTime begins = flow.start;
+  if (!waits.after.empty()) {
+    std::vector<VirtualTime> ends;
+    ends.reserve(waits.after.size());
+    for (const FlowId id : waits.after) ends.push_back(endings_.of(id, flow).earliest);
+    const auto last = ends.begin() + static_cast<ptrdiff_t>(waits.needed() - 1);
+    std::ranges::nth_element(ends, last);
+    begins = std::max(begins, later(*last, waits.delay));
+  }
+  const VirtualTime earliest = later(begins, topology_.transfer_time_min(flow.src, flow.dst, flow.bytes));
+  if (to_ns(done) < to_ns(earliest) && !broken_wait_) {
+    broken_wait_ = fmt::format(
+        "h{} did not wait: flow {} is reported done at {} ns, but the links cannot carry it after the flows "
+        "that "
+        "it waits for before {} ns. Follow the flow list's columns after, delay_ns and after_count",
+        flow.src, flow.id, to_ns(done), to_ns(earliest));
+  }
+  return earliest;
+}
+
 VirtualTime Jobs::add(const Flow& flow, const Waits& waits, VirtualTime done, const IdealFlow& ideal,
                       Duration latency) {
   Row& row = rows_.emplace_back(Row{.flow = flow.id,
@@ -69,7 +95,8 @@ VirtualTime Jobs::add(const Flow& flow, const Waits& waits, VirtualTime done, co
     if (!broken_wait_) check_wait(flow, waits, done);
   }
   if (due != kNever) row.due_ns = to_ns(due);
-  endings_.add(flow, {done, reporter(flow, traffic_.completion)});
+  const VirtualTime earliest = checks_chains_ ? check_chain(flow, waits, done) : flow.start;
+  endings_.add(flow, {done, earliest, reporter(flow, traffic_.completion)});
 
   Job& job = jobs_.at(flow.kind);
   job.start = std::min(job.start, flow.start);

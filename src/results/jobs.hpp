@@ -54,6 +54,7 @@ class Jobs {
 
   struct Ending {
     VirtualTime done;
+    VirtualTime earliest;  // that the links and its waits allow
     HostId reporter = 0;
   };
 
@@ -65,8 +66,10 @@ class Jobs {
 
   FlowId last_awaited(const Flow& flow, const Waits& waits) const;
   void check_wait(const Flow& flow, const Waits& waits, VirtualTime done);
+  VirtualTime check_chain(const Flow& flow, const Waits& waits, VirtualTime done);
 
   const TrafficSettings& traffic_;
+  const bool checks_chains_;
   const Topology& topology_;
   std::map<FlowClass, Job> jobs_;
   Awaited<Ending> endings_;
