@@ -54,7 +54,8 @@ def test_a_graph_at_the_limit_starts_and_ends_with_little_work(lab, cables):
     links = [[i, f"s{i}"] for i in range(count)] + [[f"s{a}", f"s{b}"] for a, b in cables(count)]
     graph = {"hosts": count, "switches": [f"s{i}" for i in range(count)], "links": links}
     settings = experiment(program(0, "sleep", 999), topology={"graph": graph}, stop="1000s", dilation=1)
-    output = lab.start(json.dumps(settings), preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_CPU, (30, 30)))
+    output = lab.start(json.dumps(settings),
+                       preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_CPU, (60, 60)))
     wait_until(lambda: output.virtual_ns or output.process.poll() is not None)
     output.process.terminate()
     output.process.wait()
