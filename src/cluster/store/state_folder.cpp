@@ -61,6 +61,18 @@ std::vector<RunId> RunFolder::list(ReadableDisk& state) {
   return runs;
 }
 
+// Making or removing it may have been cut short.
+bool RunFolder::is_ours(ReadableDisk& state) const {
+  const std::vector<std::string> names = state.list(root_);
+  const std::vector<std::string> own = {record(), blobs(),    flows(),       manifests(),
+                                        places(), segments(), checkpoints(), pages()};
+  const auto is_own = [&](const std::string& name) {
+    return std::ranges::count(own, root_ + '/' + name) > 0 ||
+           (name.starts_with("run") && NewFile::is_unfinished(name));
+  };
+  return std::ranges::all_of(names, is_own) || load_record<RunRecord>(state, record());
+}
+
 std::string RunFolder::blobs() const { return fmt::format("{}/{}", root_, kBlobFolder); }
 
 std::string RunFolder::manifests(Stretch batch) const {

@@ -51,6 +51,9 @@ class RunFolder {
   // Every run that has a folder here.
   static std::vector<RunId> list(ReadableDisk& state);
 
+  // A folder of the user's may have a name of the same form.
+  bool is_ours(ReadableDisk& state) const;
+
   const std::string& root() const { return root_; }
   std::string record() const { return root_ + "/run"; }
   std::string blobs() const;

@@ -119,6 +119,7 @@ message::Tidied tidy(LocalDisk& state, const message::Tidy& order) {
     answer.is_in_use = !locks;
     for (const RunId run : RunFolder::list(state)) {
       const RunFolder folder(run);
+      if (!is_directory(state.path() / folder.root()) || !folder.is_ours(state)) continue;
       if (!answer.is_in_use && std::ranges::count(order.runs, run) > 0) {
         state.remove(folder.root());
         continue;
