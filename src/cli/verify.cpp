@@ -16,7 +16,7 @@ int print_findings(const Path& folder) {
   int status = kExitComplete;
   for (const verify::Finding& finding : verify::verify_folder(folder)) {
     fmt::print("{:<41}{}: {}\n", finding.promise, name_of(finding.verdict), finding.detail);
-    if (finding.verdict == verify::Finding::Verdict::kBroken) status = kExitFailed;
+    if (finding.fails()) status = kExitFailed;
   }
   return status;
 }
@@ -30,7 +30,7 @@ int check_sweep(const Path& folder) {
     try {
       if (read_summary(folder / run).value("status", "") != "complete") throw Error("it is not complete");
       for (const verify::Finding& finding : verify::verify_folder(folder / run)) {
-        if (finding.verdict == verify::Finding::Verdict::kBroken)
+        if (finding.fails())
           faults +=
               fmt::format("{}: {}: {}: {}\n", run, finding.promise, name_of(finding.verdict), finding.detail);
       }

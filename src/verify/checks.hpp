@@ -11,6 +11,12 @@
 
 namespace slowlight::verify {
 
+// All else is whole, but this user may not read a file.
+class Closed : public Error {
+ public:
+  using Error::Error;
+};
+
 // The links' ends, rates and latencies, and the switches' delays, are those of experiment.yaml.
 std::string check_network(const Record& record);
 

@@ -91,6 +91,7 @@ class Committed {
     check_copies(without_closed_precautions(run.pins));
     if (record_.summary.status == "complete" && !last.ending)
       throw BadRecord("the summary says complete, but the committed epochs do not");
+    if (!closed_.empty()) throw Closed("this user may not read the copy of {}", closed_);
     return fmt::format("{} epochs and {} stored files can be read back", epochs, copies_.size());
   }
 
@@ -180,6 +181,10 @@ class Committed {
     for (const StoredPin& pin : pins) {
       const std::string name = name_of(pin);
       if ((pin.blob_high | pin.blob_low) == 0 || !copies_.insert(name).second) continue;
+      if (access((folder_ / name).c_str(), R_OK) != 0 && errno == EACCES) {
+        closed_ = pin.path;
+        continue;
+      }
       const Bytes copy = read(name);
       const XXH128_hash_t hash = XXH3_128bits(copy.data(), copy.size());
       expect_whole(hash.high64 == pin.blob_high && hash.low64 == pin.blob_low,
@@ -190,6 +195,7 @@ class Committed {
   const Record& record_;
   const Path folder_;
   std::set<std::string> copies_;
+  std::string closed_;  // one of their originals
 };
 
 }  // namespace

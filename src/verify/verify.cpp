@@ -14,6 +14,8 @@ Finding judge(const char* promise, const auto& check, auto&... arguments) try {
   std::string detail = check(arguments...);
   if (detail.empty()) return {promise, Finding::Verdict::kNotChecked, "the folder has no record of it"};
   return {promise, Finding::Verdict::kHolds, std::move(detail)};
+} catch (const Closed& closed) {
+  return {promise, Finding::Verdict::kNotChecked, closed.what(), true};
 } catch (const BadRecord& bad) {
   return {promise, Finding::Verdict::kBroken, bad.what()};
 } catch (const nlohmann::json::exception& error) {

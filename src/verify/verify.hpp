@@ -13,7 +13,10 @@ struct Finding {
 
   std::string promise;
   Verdict verdict{};
-  std::string detail;  // what was checked, what is missing to check it, or what is wrong
+  std::string detail;      // what was checked, what is missing to check it, or what is wrong
+  bool is_closed = false;  // it could be checked, but not by this user
+
+  bool fails() const { return verdict == Verdict::kBroken || is_closed; }
 };
 
 constexpr const char* name_of(Finding::Verdict verdict) {
