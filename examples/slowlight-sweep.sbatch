@@ -7,6 +7,7 @@
 # When that job ends, another takes over from the checkpoints. All end when the sweep is complete.
 # OUTPUT and the program (`slowlight` on the PATH, or $SLOWLIGHT) must lie where all nodes see them.
 #SBATCH --job-name=slowlight-sweep
+#SBATCH --output=slowlight-job-%j.out
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
 #SBATCH --no-kill

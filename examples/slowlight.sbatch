@@ -6,6 +6,7 @@
 # Submit the same line again after the time limit, on any number of nodes, and the run goes on.
 # OUTPUT and the program (`slowlight` on the PATH, or $SLOWLIGHT) must lie where all nodes see them.
 #SBATCH --job-name=slowlight
+#SBATCH --output=slowlight-job-%j.out
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
 #SBATCH --no-kill

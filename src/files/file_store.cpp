@@ -42,20 +42,37 @@ Bytes FileStore::piece(BlobId blob, uint32_t index) {
   return piece;
 }
 
-void FileStore::take_over(const Path& blob_folder, Survey earlier,
-                          std::function<void(const Path&)> on_fresh) {
+void FileStore::take_over(const Path& blob_folder, Survey earlier) {
   const Path stored = fs::weakly_canonical(blob_folder);
   for (const auto& [path, pin] : pinner_.contents()) {
     const Path copy = stored / pin.blob.name().data();
+    if (!pin.blob || exists(blobs_.path(pin.blob))) continue;
     // What cannot be read is looked for among the originals.
-    if (pin.blob && !exists(blobs_.path(pin.blob)) && access(copy.c_str(), R_OK) == 0)
+    if (access(copy.c_str(), R_OK) == 0) {
       blobs_.put_as(pin.blob.name().data(), read_file(copy), mode_for_copy(copy, blobs_.folder()));
+    } else if (errno == EACCES && !pinner_.read_original(pin)) {
+      throw InputError(
+          "this user may not read {}, the stored run's copy of {}, and has no original that is the same. Ask "
+          "the "
+          "folder's owner to open it with chmod.",
+          copy.string(), pinner_.real_path(path).string());
+    }
   }
   recover_blobs([](BlobId) { return std::nullopt; });
   const std::lock_guard lock(mutex_);
-  pinner_.stand_for(std::move(earlier), std::move(on_fresh));
+  pinner_.stand_for(std::move(earlier));
   pinner_.pin_launch_files();
   owes_survey_ = true;
+}
+
+void FileStore::on_fresh(std::function<void(const Path&)> tell) {
+  const std::lock_guard lock(mutex_);
+  pinner_.on_fresh(std::move(tell));
+}
+
+Path FileStore::real_path(const std::string& path) const {
+  const std::lock_guard lock(mutex_);
+  return pinner_.real_path(path);
 }
 
 void FileStore::forget(const Pins& pins) {
@@ -105,7 +122,10 @@ Pins FileStore::take_new_pins() {
   for (Pin& pin : std::exchange(newly_asked_, {})) {
     if (!made.contains({pin.question, pin.path})) pins.push_back(std::move(pin));
   }
-  if (std::exchange(owes_survey_, false)) pins.push_back(originals_->survey());
+  if (std::exchange(owes_survey_, false)) {
+    pins.push_back(originals_->survey());
+    for (const Survey& earlier : pinner_.earlier()) pins.push_back(earlier.as_earlier_pin());
+  }
   lock.unlock();
   blobs_.make_durable(blobs_of(pins));
   return pins;

@@ -19,7 +19,11 @@ class FileStore {
 
   // For a new run that was given an earlier one's pins: copies that run's blobs, and pins the programs. The
   // rest is as for Pinner::stand_for.
-  void take_over(const Path& blob_folder, Survey earlier, std::function<void(const Path&)> on_fresh);
+  void take_over(const Path& blob_folder, Survey earlier);
+
+  // As Pinner's.
+  void on_fresh(std::function<void(const Path&)> tell);
+  Path real_path(const std::string& path) const;
 
   // Their questions are answered afresh. Workers may still fetch their blobs.
   void forget(const Pins& pins);

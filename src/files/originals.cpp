@@ -20,8 +20,8 @@ Fd open_original(const Path& path, int flags) {
 }
 
 // False if it cannot be opened.
-bool for_each_in(const Path& folder, const auto& visit) {
-  Fd fd = open_original(folder, O_DIRECTORY);
+bool for_each_in(const Path& folder, bool is_link, const auto& visit) {
+  Fd fd = open_original(is_link ? folder / "." : folder, O_DIRECTORY);
   if (!fd) return false;
   const std::unique_ptr<DIR, int (*)(DIR*)> entries(fdopendir(fd.release()), closedir);
   if (!entries) fail("list", folder, errno);
@@ -51,8 +51,18 @@ Pin Originals::survey() {
   return survey_.as_pin();
 }
 
+void Originals::note_unlisted(const Path& path) {
+  const std::lock_guard lock(mutex_);
+  survey_.note_unlisted(path);
+}
+
+bool Originals::had_name(const Path& path) {
+  const std::lock_guard lock(mutex_);
+  return survey_.has_name(path);
+}
+
 Originals::Entry Originals::look_at(const Path& path) const {
-  Entry found{.status = status_of(path)};
+  Entry found{.status = survey_.look_at(path)};
   if (S_ISLNK(found.status.st_mode)) {
     std::error_code error;
     found.link_target = fs::read_symlink(path, error);
@@ -75,9 +85,12 @@ const Originals::Names& Originals::names(const Path& folder) {
   const std::lock_guard lock(mutex_);
   if (const auto known = names_.find(folder); known != names_.end()) return known->second;
   Names found;
-  const bool is_open = for_each_in(folder, [&](const dirent& entry) {
+  const bool was_moved = S_ISLNK(status_of(folder).st_mode) && S_ISDIR(survey_.look_at(folder).st_mode);
+  const bool is_open = for_each_in(folder, was_moved, [&](const dirent& entry) {
     found.names.emplace_back(entry.d_name);
-    if (is_launching_ && entry.d_type == DT_DIR) survey_.note_folder(folder / entry.d_name, entry.d_ino);
+    if (entry.d_type != DT_DIR) return;
+    found.folders.emplace(entry.d_name);
+    if (is_launching_) survey_.note_folder(folder / entry.d_name, entry.d_ino);
   });
   if (is_launching_ && is_open) survey_.note_names(folder, found.names);
   if (!is_launching_) found.change = survey_.change_of_names(folder, found.names);
@@ -108,14 +121,17 @@ std::optional<Bytes> Originals::content(const Path& file) {
   return bytes;
 }
 
+bool Originals::has_link_on_way(const Path& path) const {
+  const Path folder = path.parent_path();
+  return folder.has_filename() && (!S_ISDIR(survey_.look_at(folder).st_mode) || has_link_on_way(folder));
+}
+
 // A link put in its way since the lookup is a change too.
 std::optional<Bytes> Originals::read_unchanged(const Path& file) {
   const auto require_unchanged = [&] {
     Entry now = look_at(file);
-    std::error_code error;
-    if (now.change == Change::kNone && (!S_ISREG(now.status.st_mode) || fs::canonical(file, error) != file))
+    if (now.change == Change::kNone && (!S_ISREG(now.status.st_mode) || has_link_on_way(file)))
       now.change = Change::kChanged;
-    if (error && !is_absence(error.value())) fail("look at", file, error.value());
     if (now.change != Change::kNone) refuse(file, now);
   };
   require_unchanged();

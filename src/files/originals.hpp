@@ -27,6 +27,7 @@ class Originals {
 
   struct Names {
     std::vector<std::string> names;  // none, of a folder that cannot be listed
+    std::set<std::string> folders;   // those that the folder itself says are folders
     Change change = Change::kNone;
   };
 
@@ -38,6 +39,10 @@ class Originals {
   // Whether the launch is under way, and nobody has asked this about `folder` before.
   bool is_to_survey(const Path& folder);
   Pin survey();
+
+  // As Survey's.
+  void note_unlisted(const Path& path);
+  bool had_name(const Path& path);
 
   const Entry& entry(const Path& path);
   const Names& names(const Path& folder);
@@ -53,6 +58,7 @@ class Originals {
 
  private:
   Entry look_at(const Path& path) const;
+  bool has_link_on_way(const Path& path) const;
   std::optional<Bytes> read_unchanged(const Path& file);
 
   const BlobFolder blobs_;

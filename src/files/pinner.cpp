@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "files/paths.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -21,6 +23,9 @@ bool is_plain(const std::string& path) {
               real.string());
 }
 
+// Where /bin and the like lead.
+constexpr const char* kMergedFolders[] = {"/usr/bin", "/usr/lib", "/usr/lib64", "/usr/sbin"};
+
 std::map<std::string, Pin> by_path(const Pins& pins, FileQuestion question) {
   std::map<std::string, Pin> found;
   for (const Pin& pin : pins) {
@@ -37,16 +42,25 @@ Pinner::Pinner(FilePolicy policy, const BlobFolder& blobs, const Pins& committed
       originals_(originals),
       entries_(by_path(committed, FileQuestion::kEntry)),
       contents_(by_path(committed, FileQuestion::kContent)),
-      visibility_(policy_, originals, [this](const std::string& path) {
-        const auto known = entries_.find(path);
-        return known != entries_.end() ? &known->second : nullptr;
-      }) {
+      visibility_(policy_, originals,
+                  [this](const std::string& path) {
+                    const auto known = entries_.find(path);
+                    return known != entries_.end() ? &known->second : nullptr;
+                  }),
+      earlier_(Survey::earlier_in(committed)) {
   for (const BlobId blob : blobs_of(committed)) pinned_blobs_.insert(blob);
 }
 
-void Pinner::stand_for(Survey earlier, std::function<void(const Path&)> on_fresh) {
-  earlier_ = std::move(earlier);
-  on_fresh_ = std::move(on_fresh);
+// Nothing if none of their launches looked.
+std::optional<bool> Pinner::had_earlier(const Path& real) const {
+  std::optional<bool> had;
+  for (const Survey& survey : earlier_) had = std::max(had, survey.had(real));
+  return had;
+}
+
+void Pinner::note_fresh(const Path& real) {
+  if (!earlier_.empty() && on_fresh_ && visibility_.is_data(real) && fresh_.insert(real).second)
+    on_fresh_(real);
 }
 
 const Pin& Pinner::remember(Pin pin) {
@@ -62,13 +76,63 @@ const Pin& Pinner::entry(const std::string& path) {
 }
 
 Pin Pinner::look_up(const std::string& path) {
-  Pin pin{.path = path};
   if (path == "/" || path == kWorkingFolder) return {.path = path, .kind = EntryKind::kFolder};
   if (path == std::string(kWorkingFolder) + "/..") {
     return {.path = path, .kind = EntryKind::kLink, .link_target = visibility_.launch_folder().parent_path()};
   }
-  if (!is_plain(path) || entry(Path(path).parent_path()).kind != EntryKind::kFolder) return pin;
+  if (!is_plain(path) || entry(Path(path).parent_path()).kind != EntryKind::kFolder) return {.path = path};
+  if (const auto target = link_upward(path))
+    return {.path = path, .kind = EntryKind::kLink, .size = target->native().size(), .link_target = *target};
+  Pin pin = look_at(path);
+  if (!earlier_.empty() && may_differ_from_stored(pin)) note_fresh(visibility_.real_path(path));
+  return pin;
+}
 
+bool Pinner::may_differ_from_stored(const Pin& pin) const {
+  const Path real = visibility_.real_path(pin.path);
+  std::optional<bool> had = visibility_.is_passage(real.parent_path()) ? std::nullopt : was_listed(pin.path);
+  if (!had.has_value()) had = had_earlier(real);
+  if (pin.kind == EntryKind::kMissing)
+    return had != false && !originals_.entry(real).exists() && visibility_.is_asked_for(real) &&
+           visibility_.could_show(real);
+  return pin.kind != EntryKind::kFolder || (had != true && visibility_.is_asked_for(real));
+}
+
+// A program that takes ".." out of /experiment/../NAME by its spelling, as Python and shells do, is left with
+// /NAME. These are what it may have meant, the nearest first.
+std::vector<Path> Pinner::places_meant_by(const Path& path) const {
+  std::vector<Path> places;
+  if (is_within(path, kWorkingFolder) || Visibility::is_hosts_own(path)) return places;
+  const bool is_merged = is_within_any(path, kMergedFolders);
+  if (!is_merged && !visibility_.is_passage(visibility_.real_path(path))) return places;
+  const Path below = is_merged ? path.lexically_relative("/usr") : path.relative_path();
+  const Path& own = visibility_.launch_folder();
+  for (Path above = own.parent_path(); above.has_filename(); above = above.parent_path()) {
+    const Path place = below.empty() ? above : above / below;
+    const bool is_neighbour = place.parent_path() == own.parent_path() && path.parent_path() == "/";
+    // The way to the experiment's own folder is always offered, but where that lies must change no result.
+    const bool is_offered = is_within(own, place) || is_within(place, own)
+                                ? visibility_.is_asked_for(visibility_.real_path(above))
+                                : visibility_.is_offered(visibility_.real_path(place));
+    if (below.empty() || is_neighbour || is_offered) places.push_back(place);
+  }
+  return places;
+}
+
+// Where a link leads that stands in for a path which the machine lacks.
+std::optional<Path> Pinner::link_upward(const Path& path) const {
+  const std::vector<Path> places = places_meant_by(path);
+  if (places.empty() || originals_.entry(visibility_.real_path(path)).exists()) return std::nullopt;
+  for (const Path& place : places) {
+    const auto known = entries_.find(place);
+    const Pin pin = known != entries_.end() ? known->second : look_at(place);
+    if (pin.kind != EntryKind::kMissing || pin.link_target == contract::kWithheldMark) return place;
+  }
+  return std::nullopt;
+}
+
+Pin Pinner::look_at(const std::string& path) const {
+  Pin pin{.path = path};
   const Path real = visibility_.real_path(path);
   const Originals::Entry& original = originals_.entry(real);
   if (!original.exists()) {
@@ -78,10 +142,14 @@ Pin Pinner::look_up(const std::string& path) {
   const struct stat& status = original.status;
   const Sight sight = visibility_.sight(real, status);
   if (sight == Sight::kWithheld) pin.link_target = contract::kWithheldMark;
-  if (sight == Sight::kWithheld || sight == Sight::kHidden) return pin;
+  if (sight == Sight::kWithheld || sight == Sight::kHidden) {
+    require_hidden_at_launch(path, real);
+    return pin;
+  }
 
   if (S_ISDIR(status.st_mode) && original.change == Change::kAdded) return pin;
-  if (original.change != Change::kNone) Originals::refuse(real, original);
+  if (original.change != Change::kNone && (S_ISREG(status.st_mode) || !visibility_.is_machines_state(real)))
+    Originals::refuse(real, original);
   pin.kind = kind_of(status);
   if (pin.kind == EntryKind::kFolder) return pin;
   pin.size = status.st_size;
@@ -94,13 +162,22 @@ Pin Pinner::look_up(const std::string& path) {
   return pin;
 }
 
+void Pinner::require_hidden_at_launch(const std::string& path, const Path& real) const {
+  const Originals::Entry& original = originals_.entry(real);
+  if (original.change == Change::kNone || original.change == Change::kAdded ||
+      !visibility_.is_asked_for(real))
+    return;
+  if (was_listed(path).value_or(originals_.had_name(real) && visibility_.could_show(real)))
+    Originals::refuse(real, original);
+}
+
 void Pinner::require_never_there(const std::string& path, const Path& real) const {
   const Originals::Entry& original = originals_.entry(real);
   const bool is_passage = visibility_.is_passage(real.parent_path());
   const std::optional<bool> listed = was_listed(path);
   if (listed == false && !is_passage) return;
-  if (earlier_ && (listed == true || (!is_passage && visibility_.is_data(real) &&
-                                      earlier_->had(real) == true && visibility_.could_show(real))))
+  if (!earlier_.empty() && (listed == true || (visibility_.is_data(real) && had_earlier(real) == true &&
+                                               visibility_.could_show(real))))
     refuse_unstored(real);
   if (listed == true || (original.change != Change::kNone && visibility_.could_show(real)))
     Originals::refuse(real, original);
@@ -112,11 +189,11 @@ const Pin& Pinner::content(const std::string& path) {
   const Path real = visibility_.real_path(path);
   Bytes bytes;
   if (pin.kind == EntryKind::kFolder) {
-    Listing listing = list(real);
+    Listing listing = list(path);
     bytes = std::move(listing.bytes);
     if (listing.is_cut) pin.link_target = contract::kWithheldMark;
   } else if (is_file(pin)) {
-    if (earlier_ && !originals_.entry(real).exists()) refuse_unstored(real);
+    if (!earlier_.empty() && !originals_.entry(real).exists()) refuse_unstored(real);
     auto original = originals_.content(real);
     if (!original) return remember(pin);
     bytes = std::move(*original);
@@ -124,7 +201,7 @@ const Pin& Pinner::content(const std::string& path) {
   } else {
     return remember(pin);
   }
-  if (on_fresh_ && visibility_.is_data(real)) on_fresh_(real);
+  note_fresh(real);
   pin.size = bytes.size();
   pin.blob = blobs_.put(bytes, mode_for_copy(pin));
   return remember(pin);
@@ -176,22 +253,55 @@ void Pinner::write_tree(const Path& root) const {
   }
 }
 
-Pinner::Listing Pinner::list(const Path& folder) const {
-  Listing listing;
+// Returns whether it is a passage that holds withheld files.
+bool Pinner::add_names(const Path& path, std::map<std::string, EntryKind>& names) const {
+  const Path folder = visibility_.real_path(path);
   const bool is_passage = visibility_.is_passage(folder);
   const Originals::Names& found = originals_.names(folder);
-  if (!is_passage && earlier_ && !originals_.entry(folder).exists()) refuse_unstored(folder);
+  if (!is_passage && !earlier_.empty() && !originals_.entry(folder).exists()) refuse_unstored(folder);
   if (!is_passage && found.change != Change::kNone) Originals::refuse(folder, {});
+  std::set<std::string> all = visibility_.offered_in(folder);
+  all.insert(found.names.begin(), found.names.end());
+  bool is_cut = false;
+  for (const std::string& name : all) try {
+      const Path real = folder / name;
+      const bool is_wanted = is_passage ? visibility_.is_asked_for(real) : visibility_.could_list(real);
+      if (const auto pin = entries_.find(path / name); is_passage && is_wanted && pin != entries_.end()) {
+        if (pin->second.kind != EntryKind::kMissing) names.emplace(name, pin->second.kind);
+        is_cut |= pin->second.link_target == contract::kWithheldMark;
+        continue;
+      }
+      const Originals::Entry& original = originals_.entry(real);
+      if (!original.exists() && is_wanted) require_never_there(path / name, real);
+      if (!original.exists() || original.change == Change::kAdded) continue;
+      const Sight sight = visibility_.sight(real, original.status);
+      if (sight == Sight::kListed) names.emplace(name, kind_of(original.status));
+      if (sight != Sight::kListed && is_wanted) require_hidden_at_launch(path / name, real);
+      is_cut |= is_passage && sight == Sight::kWithheld;
+    } catch (const DeadMount&) {  // that is for a guest that goes into it
+      if (!found.folders.contains(name)) throw;
+      if (is_passage ? visibility_.is_asked_for(folder / name) : visibility_.could_list(folder / name))
+        names.emplace(name, EntryKind::kFolder);
+    }
+  return is_cut;
+}
+
+Pinner::Listing Pinner::list(const Path& path) const {
   std::map<std::string, EntryKind> names;
-  for (const std::string& name : found.names) {
-    const Originals::Entry& original = originals_.entry(folder / name);
-    if (!original.exists() && original.change != Change::kNone && !is_passage &&
-        visibility_.could_show(folder / name))
-      Originals::refuse(folder / name, original);
-    if (!original.exists()) continue;
-    const Sight sight = visibility_.sight(folder / name, original.status);
-    if (sight == Sight::kListed) names.emplace(name, kind_of(original.status));
-    listing.is_cut |= is_passage && sight == Sight::kWithheld;
+  Listing listing{.is_cut = add_names(path, names)};
+  for (const Path& place : places_meant_by(path)) {
+    const Path real = visibility_.real_path(place);
+    std::set<std::string> meant = visibility_.offered_in(real);
+    if (visibility_.is_asked_for(real) && !is_within(place, visibility_.launch_folder())) {
+      std::map<std::string, EntryKind> shown;
+      add_names(place, shown);
+      for (const auto& [name, kind] : shown) meant.insert(name);
+    }
+    for (const std::string& name : meant) {
+      if (visibility_.is_asked_for(real / name) && !is_within(visibility_.launch_folder(), place / name) &&
+          link_upward(path / name))
+        names.emplace(name, EntryKind::kLink);
+    }
   }
   for (const auto& [name, kind] : names) listing.bytes += static_cast<char>(kind) + name + '\0';
   return listing;
@@ -213,7 +323,7 @@ std::optional<Bytes> Pinner::read_original(const Pin& pin) const try {
   Bytes bytes;
   std::error_code error;
   if (pin.kind == EntryKind::kFolder) {
-    bytes = list(real).bytes;
+    bytes = list(pin.path).bytes;
   } else if (fs::is_regular_file(real, error) && access(real.c_str(), R_OK) == 0) {
     bytes = read_file(real);
   }

@@ -24,9 +24,14 @@ class Pinner {
   // Afterwards every pin counts as new, those that it was given too.
   void pin_launch_files();
 
-  // Its pins are another run's, whose launch saw `earlier`. It calls `on_fresh` with each of the user's
-  // files and folders that it must take from this machine.
-  void stand_for(Survey earlier, std::function<void(const Path&)> on_fresh);
+  // Its pins are another run's, whose launch saw `earlier`. That run may itself have stood for others.
+  void stand_for(Survey earlier) { earlier_.push_back(std::move(earlier)); }
+  const std::vector<Survey>& earlier() const { return earlier_; }
+
+  // If it stands for a run: gets each of the user's files and folders that it must take from this machine.
+  void on_fresh(std::function<void(const Path&)> tell) { on_fresh_ = std::move(tell); }
+
+  Path real_path(const std::string& path) const { return visibility_.real_path(path); }
 
   // Any string is safe as `path`: one that is not plain, or passes through a link or anything hidden, is a
   // miss.
@@ -55,13 +60,22 @@ class Pinner {
  private:
   const Pin& remember(Pin pin);
   Pin look_up(const std::string& path);
+  Pin look_at(const std::string& path) const;
+  std::vector<Path> places_meant_by(const Path& path) const;
+  std::optional<Path> link_upward(const Path& path) const;
+
   struct Listing {
     Bytes bytes;
     bool is_cut = false;  // the folder is only a passage, and holds withheld files
   };
 
-  Listing list(const Path& folder) const;
+  Listing list(const Path& path) const;
+  bool add_names(const Path& path, std::map<std::string, EntryKind>& names) const;
   std::optional<bool> was_listed(const Path& path) const;
+  std::optional<bool> had_earlier(const Path& real) const;
+  bool may_differ_from_stored(const Pin& pin) const;
+  void note_fresh(const Path& real);
+  void require_hidden_at_launch(const std::string& path, const Path& real) const;
   void require_never_there(const std::string& path, const Path& real) const;
 
   void pin_dependencies(const Pin& file, const std::vector<std::string>& library_folders);
@@ -69,6 +83,7 @@ class Pinner {
   void pin_program(const std::string& path, const std::vector<std::string>& library_folders);
   void survey_below(const Path& top);
   void survey_ways();
+  void survey_packages(const Path& library_folder);
 
   FilePolicy policy_;
   const BlobFolder& blobs_;
@@ -79,7 +94,8 @@ class Pinner {
   std::set<BlobId> pinned_blobs_;
   std::set<std::string> programs_;  // whose libraries are pinned
   Pins new_pins_;
-  std::optional<Survey> earlier_;
+  std::vector<Survey> earlier_;
+  std::set<Path> fresh_;
   std::function<void(const Path&)> on_fresh_;
 };
 

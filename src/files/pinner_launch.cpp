@@ -19,8 +19,11 @@ constexpr int kLinksMax = 40;
 
 constexpr const char* kLibraryFolders[] = {"/lib/x86_64-linux-gnu", "/usr/local/lib", "/lib64", "/lib"};
 
-// Where shells look in vain.
-constexpr const char* kProgramFolders[] = {"/usr/local/sbin", "/usr/local/bin", "/usr/sbin", "/usr/bin"};
+// Where shells and interpreters look in vain, and where installing a package adds names.
+constexpr const char* kBusyFolders[] = {"/usr/local/sbin", "/usr/local/bin",  "/usr/local/share",
+                                        "/usr/sbin",       "/usr/bin",        "/usr/libexec",
+                                        "/usr/share",      "/usr/share/perl5"};
+constexpr const char* kPackageFolders[] = {"/usr/lib", "/usr/lib64", "/usr/local/lib", "/usr/local/lib64"};
 
 // Another job may be changing the folder. That matters only to a guest that wants the file, which is told
 // then.
@@ -60,10 +63,12 @@ void Pinner::pin_launch_files() {
     if (!program.starts_with(kWorkingFolder)) pin_program(Path(kWorkingFolder) / relative, folders);
   }
   pin_program(kLibraryCache, folders);
-  if (!earlier_) pin_listings();
+  if (earlier_.empty()) pin_listings();
   survey_below(visibility_.experiment_folder());
   for (const std::string& shown : policy_.shown) survey_below(shown);
   survey_ways();
+  for (const char* folder : kPackageFolders) survey_packages(folder);
+  for (const Path& folder : visibility_.installed()) survey_packages(folder);
   new_pins_.clear();
   for (const auto* pins : {&entries_, &contents_}) {
     for (const auto& [path, pin] : *pins) new_pins_.push_back(pin);
@@ -119,9 +124,14 @@ void Pinner::survey_below(const Path& top) {
         if (left == 0) return;
         --left;
         const Path path = folders.front() / name;
-        const struct stat& status = originals_.entry(path).status;
-        if (S_ISDIR(status.st_mode) && visibility_.sight(path, status) == Sight::kListed)
-          folders.push_back(path);
+        as_precaution([&] {
+          const struct stat& status = originals_.entry(path).status;
+          // What a file holds is not read for this.
+          if (S_ISREG(status.st_mode) ? !visibility_.could_list(path)
+                                      : visibility_.sight(path, status) != Sight::kListed)
+            return originals_.note_unlisted(path);
+          if (S_ISDIR(status.st_mode)) folders.push_back(path);
+        });
       }
     });
   }
@@ -129,7 +139,7 @@ void Pinner::survey_below(const Path& top) {
 
 // Guests miss files in the folders that lead to their own, and others write there.
 void Pinner::survey_ways() {
-  std::set<Path> folders(std::begin(kProgramFolders), std::end(kProgramFolders));
+  std::set<Path> folders(std::begin(kBusyFolders), std::end(kBusyFolders));
   for (const auto& [path, pin] : entries_) {
     if (pin.kind == EntryKind::kFolder) folders.insert(visibility_.real_path(path));
   }
@@ -141,6 +151,18 @@ void Pinner::survey_ways() {
   for (const Path& folder : folders) {
     if (!Visibility::is_private(folder)) as_precaution([&] { originals_.names(folder); });
   }
+}
+
+// Python lists the folders of its packages at every start.
+void Pinner::survey_packages(const Path& folder) {
+  as_precaution([&] {
+    if (!S_ISDIR(originals_.entry(folder).status.st_mode)) return;
+    for (const std::string& name : originals_.names(folder).names) {
+      if (name.starts_with("python") || name == "site-packages" || name == "dist-packages" ||
+          name == "__pycache__")
+        survey_packages(folder / name);
+    }
+  });
 }
 
 const Pin& Pinner::resolve(const Path& path) {

@@ -41,14 +41,41 @@ bool starts_with_any(ByteView text, std::initializer_list<ByteView> starts) {
   return std::ranges::any_of(starts, [&](ByteView start) { return text.starts_with(start); });
 }
 
-// A program's source that holds a key starts otherwise, and stays a program.
+// One sequence that fills the file, and starts with the version of PKCS 1, 8 or 12, or of SEC 1.
+bool is_der_key(ByteView head, const std::function<Bytes(size_t)>& start) {
+  using namespace std::string_view_literals;
+  if (head.size() < 8 || head[0] != 0x30) return false;
+  const auto byte = [&](size_t at) -> size_t { return static_cast<uint8_t>(head[at]); };
+  const size_t length_bytes = byte(1) == 0x82 ? 2 : byte(1) == 0x81 ? 1 : 0;
+  const size_t bytes =
+      2 + length_bytes + (length_bytes == 2 ? byte(2) << 8 | byte(3) : byte(1 + length_bytes));
+  return starts_with_any(head.substr(2 + length_bytes),
+                         {"\2\1\0\2"sv, "\2\1\0\x30"sv, "\2\1\3\x30"sv, "\2\1\1\4\x20"sv, "\2\1\1\4\x30"sv,
+                          "\2\1\1\4\x42"sv}) &&
+         start(bytes + 1).size() == bytes;
+}
+
+// But for empty lines and comments.
+bool ends_with_pem_block(ByteView text) {
+  for (;;) {
+    text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
+    const ByteView line = text.substr(text.rfind('\n') + 1);
+    if (!line.starts_with('#')) return line.starts_with("-----END ") && line.ends_with("-----");
+    text.remove_suffix(line.size());
+  }
+}
+
+// A program's source that holds a key neither starts nor ends as a key's file does, and stays a program.
 bool is_private_key(ByteView head, const std::function<Bytes(size_t)>& start) {
+  if (is_der_key(head, start)) return true;
+  if (head.find('\0') != head.npos) return false;
   head.remove_prefix(std::min(head.find_first_not_of(" \t\r\n"), head.size()));
   if (starts_with_any(head, {"PuTTY-User-Key-File-", "AGE-SECRET-KEY-", "---- BEGIN SSH2 ENCRYPTED PRIVATE"}))
     return true;
-  if (!starts_with_any(head, {"-----BEGIN ", "Bag Attributes", "Certificate:", "# created: ", "{"}))
-    return false;
   const Bytes text = start(kKeyFileBytesMax);
+  if (!starts_with_any(head, {"-----BEGIN ", "Bag Attributes", "Certificate:", "# created: ", "{"}) &&
+      !ends_with_pem_block(text))
+    return false;
   return std::ranges::any_of(
       std::initializer_list<ByteView>{"PRIVATE KEY-----", "PRIVATE KEY BLOCK-----", "\nAGE-SECRET-KEY-"},
       [&](ByteView mark) { return text.find(mark) != text.npos; });
@@ -94,8 +121,10 @@ mode_t mode_for_copy(const Path& original, const Path& place) {
   const gid_t group = (status.st_mode & S_ISGID) != 0 ? status.st_gid : getegid();
   mode_t mode = 0644;
   restrict_to(mode, original, S_IROTH, group);
-  for (Path above = original.parent_path(); above.has_filename() && !is_within(folder, above);
-       above = above.parent_path())
+  std::error_code closed;
+  const Path parent = fs::weakly_canonical(original.parent_path(), closed);
+  for (Path above = closed ? original.parent_path() : parent;
+       above.has_filename() && !is_within(folder, above); above = above.parent_path())
     restrict_to(mode, above, S_IXOTH, group);
   return mode;
 }

@@ -26,7 +26,7 @@ enum class Nature {
 Nature nature_of(const std::function<Bytes(size_t)>& start);
 
 // For a copy that is made in the folder `place`: nobody may read it who could not read the original, counting
-// the folders above each. The original's path holds no link.
+// the folders above each.
 mode_t mode_for_copy(const Path& original, const Path& place);
 
 }  // namespace slowlight

@@ -8,6 +8,7 @@ namespace slowlight {
 namespace {
 
 constexpr const char* kPinName = "survey";
+constexpr const char* kEarlierPinName = "earlier survey";
 
 // Every machine has its own, under another inode, and a run may be resumed on any.
 constexpr const char* kSystemFolders[] = {"/", "/etc", "/opt", "/tmp", "/usr", "/var"};
@@ -34,19 +35,36 @@ struct stat status_of(const Path& path) {
   if (TEMP_FAILURE_RETRY(lstat(path.c_str(), &status)) == 0) return status;
   const int error = errno;
   if (is_absence(error)) return {};
-  throw Error("cannot look at {}: {}", path.string(), std::generic_category().message(error));
+  const auto why =
+      fmt::format("cannot look at {}: {}", path.string(), std::generic_category().message(error));
+  if (error == ENOTCONN || error == ESTALE || error == EHOSTDOWN) throw DeadMount("{}", why);
+  throw Error("{}", why);
 }
 
 Survey::Survey(int64_t launch_ns, const Pins& pins) : launch_ns_(launch_ns) {
-  if (const auto pin = std::ranges::find_if(pins, is_one); pin != pins.end())
-    seen_ = decode<Seen>(pin->link_target);
+  for (const Pin& pin : pins) {
+    if (is_note(pin) && pin.path == kPinName) seen_ = decode<Seen>(pin.link_target);
+  }
 }
 
 Pin Survey::as_pin() const {
   return {.question = FileQuestion::kBlob, .path = kPinName, .link_target = encode(seen_)};
 }
 
-bool Survey::is_one(const Pin& pin) { return pin.question == FileQuestion::kBlob; }
+Pin Survey::as_earlier_pin() const {
+  Pin pin = as_pin();
+  pin.path = kEarlierPinName;
+  return pin;
+}
+
+std::vector<Survey> Survey::earlier_in(const Pins& pins) {
+  std::vector<Survey> surveys;
+  for (const Pin& pin : pins) {
+    if (is_note(pin) && pin.path == kEarlierPinName)
+      surveys.emplace_back(0).seen_ = decode<Seen>(pin.link_target);
+  }
+  return surveys;
+}
 
 void Survey::note_entry(const Path& path, const struct stat& status) {
   if (status.st_mode != 0) seen_.stamps[key_of(path.native())] = {mark_of(status), ns_of(status.st_ctim)};
@@ -62,16 +80,37 @@ void Survey::note_names(const Path& folder, const std::vector<std::string>& name
   std::ranges::sort(keys);
 }
 
+void Survey::note_unlisted(const Path& path) {
+  const auto names = seen_.names.find(key_of(path.parent_path().native()));
+  if (names == seen_.names.end()) return;
+  const auto name = std::ranges::find(names->second, short_key_of(path.filename().native()));
+  if (name != names->second.end()) names->second.erase(name);
+}
+
+struct stat Survey::look_at(const Path& path) const {
+  const struct stat status = status_of(path);
+  const Stamp* stamp = S_ISLNK(status.st_mode) ? stamp_of(path) : nullptr;
+  struct stat target {};
+  const bool was_moved = stamp != nullptr && stat(path.c_str(), &target) == 0 && S_ISDIR(target.st_mode) &&
+                         target.st_ino == stamp->mark;
+  return was_moved ? target : status;
+}
+
 const Survey::Stamp* Survey::stamp_of(const Path& path) const {
   const auto found = seen_.stamps.find(key_of(path.native()));
   return found != seen_.stamps.end() ? &found->second : nullptr;
 }
 
+bool Survey::has_name(const Path& path) const {
+  const auto names = seen_.names.find(key_of(path.parent_path().native()));
+  return names != seen_.names.end() &&
+         std::ranges::binary_search(names->second, short_key_of(path.filename().native()));
+}
+
 std::optional<bool> Survey::had(const Path& path) const {
   if (stamp_of(path) != nullptr) return true;
-  const auto names = seen_.names.find(key_of(path.parent_path().native()));
-  if (names == seen_.names.end() || !path.has_filename()) return std::nullopt;
-  return std::ranges::binary_search(names->second, short_key_of(path.filename().native()));
+  if (!seen_.names.contains(key_of(path.parent_path().native())) || !path.has_filename()) return std::nullopt;
+  return has_name(path);
 }
 
 bool Survey::is_postdated(const struct stat& status) const { return ns_of(status.st_ctim) > launch_ns_; }
@@ -83,13 +122,13 @@ bool Survey::is_same_folder(const Path& folder, const struct stat& status) const
   const Stamp* stamp = stamp_of(folder);
   if ((stamp != nullptr && stamp->mark == status.st_ino) || std::ranges::count(kSystemFolders, folder) > 0)
     return true;
-  const struct stat above = status_of(folder.parent_path());
+  const struct stat above = look_at(folder.parent_path());
   return !(is_postdated(status) && is_postdated(above)) && is_same_folder(folder.parent_path(), above);
 }
 
 // Of a folder whose names the launch did not take.
 Change Survey::change_within(const Path& folder) const {
-  const struct stat status = status_of(folder);
+  const struct stat status = look_at(folder);
   const bool is_same = S_ISDIR(status.st_mode) ? !is_postdated(status) && is_same_folder(folder, status)
                                                : change_of(folder, status) == Change::kNone;
   return is_same ? Change::kNone : Change::kUnsure;
@@ -113,7 +152,7 @@ Change Survey::change_of(const Path& path, const struct stat& status) const {
   if (is_postdated(status) && (stamp == nullptr || stamp->changed_ns != ns_of(status.st_ctim)))
     return Change::kChanged;
   if (stamp != nullptr && stamp->mark != mark_of(status)) return Change::kChanged;
-  return is_same_folder(path.parent_path(), status_of(path.parent_path())) ? Change::kNone : Change::kUnsure;
+  return is_same_folder(path.parent_path(), look_at(path.parent_path())) ? Change::kNone : Change::kUnsure;
 }
 
 Change Survey::change_of_names(const Path& folder, std::vector<std::string>& names) const {

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.hpp"
 #include "base/file.hpp"
 #include "files/pin.hpp"
 
@@ -23,6 +24,12 @@ enum class Change {
   kAdded,
   kChanged,  // or removed
   kUnsure,   // its folder has changed, and the launch did not look into that
+};
+
+// A mount whose server is gone.
+class DeadMount : public Error {
+ public:
+  using Error::Error;
 };
 
 // A mode of zero if there is no such entry, or the way to it is closed. Throws Error for the disk's errors.
@@ -45,11 +52,24 @@ class Survey {
 
   // For the run's record. No guest's question gets it.
   Pin as_pin() const;
-  static bool is_one(const Pin& pin);
+
+  // The same for those of the stored runs that a run stands for. They tell only what there was.
+  Pin as_earlier_pin() const;
+  static std::vector<Survey> earlier_in(const Pins& pins);
 
   void note_entry(const Path& path, const struct stat& status);
   void note_folder(const Path& path, ino_t inode);
+  void note_presence(const Path& path) { note_folder(path, 0); }
   void note_names(const Path& folder, const std::vector<std::string>& names);
+
+  // Guests' listings lack this entry, so its removal changes none. Its status has been noted.
+  void note_unlisted(const Path& path);
+
+  // As status_of, but a link that was left in the place of a moved folder stands for that folder.
+  struct stat look_at(const Path& path) const;
+
+  // Whether its folder's names hold it, as one that guests may have been meant to see.
+  bool has_name(const Path& path) const;
 
   // Nothing if the launch did not look.
   std::optional<bool> had(const Path& path) const;

@@ -31,6 +31,15 @@ constexpr const char* kMachineSettings[] = {"bash*",    "bindresvport.*", "envir
 constexpr const char* kMachineFolders[] = {"/dev", "/run"};
 constexpr const char* kScratchFolders[] = {"/dev/shm", "/tmp", "/var/tmp"};
 
+constexpr const char* kHostsOwnFolders[] = {"/dev",       "/etc", "/proc", "/run",
+                                            "/slowlight", "/sys", "/tmp",  "/var"};
+
+// Vim's and Emacs's, and what NFS leaves of a removed file. They come and go, and would change a listing.
+constexpr const char* kPassingNames[] = {".*.sw[a-p]", ".#*", "#*#", ".nfs0*"};
+
+// As the Slurm scripts name a job's log.
+constexpr const char* kJobLogs[] = {"slowlight-job-[0-9]*.out"};
+
 constexpr int kLinksMax = 40;
 
 // What a program in PREFIX/bin needs from PREFIX: a virtual environment, or an installation in a home folder.
@@ -181,15 +190,48 @@ bool Visibility::is_state(const Path& path, const struct stat& status) const {
          (is_within_any(path, shown_) && !leads_to_any(path, anchors_) && is_workers(path));
 }
 
+bool Visibility::held_at_launch(const Path& folder, const char* name) const {
+  const Originals::Entry& entry = originals_.entry(folder / name);
+  return entry.exists() ? entry.change != Change::kAdded : entry.change == Change::kChanged;
+}
+
 bool Visibility::is_secret(const Path& path, const struct stat& status) const {
   if (has_secret_name(path)) return true;
   if (S_ISDIR(status.st_mode)) {
-    return holds(path, kReplayMarker) || (holds(path, kSweepTable) && holds(path, "lock")) ||
-           (holds(path, "summary.json") && (holds(path, "experiment.yaml") || holds(path, "epochs.csv")));
+    const auto held = [&](const char* name) { return held_at_launch(path, name); };
+    return held(kReplayMarker) || (held(kSweepTable) && held("lock")) ||
+           (held("summary.json") && (held("experiment.yaml") || held("epochs.csv")));
   }
   if (path.filename() == "token") return true;
-  const bool is_offered = is_within_any(path, shown_) || named_.contains(path);
-  return S_ISREG(status.st_mode) && is_offered && originals_.nature(path) == Nature::kPrivateKey;
+  return S_ISREG(status.st_mode) && is_asked_for(path) && originals_.nature(path) == Nature::kPrivateKey;
+}
+
+bool Visibility::is_asked_for(const Path& path) const {
+  return is_within_any(path, shown_) || named_.contains(path);
+}
+
+bool Visibility::is_offered(const Path& path) const {
+  const auto named = named_.lower_bound(path);
+  return is_within_any(path, shown_) || leads_to_any(path, shown_) ||
+         (named != named_.end() && is_within(*named, path));
+}
+
+std::set<std::string> Visibility::offered_in(const Path& folder) const {
+  std::set<std::string> names;
+  const auto add = [&](const Path& place) {
+    if (place != folder && is_within(place, folder)) names.insert(*place.lexically_relative(folder).begin());
+  };
+  std::ranges::for_each(shown_, add);
+  std::ranges::for_each(named_, add);
+  return names;
+}
+
+// A project may lie in /var/lib/NAME, say.
+bool Visibility::is_machines_state(const Path& path) const {
+  if (!is_within(path, "/var") || is_offered(path)) return false;
+  Path area = path;
+  while (std::distance(area.begin(), area.end()) > 4) area = area.parent_path();
+  return !leads_to_any(area, anchors_);
 }
 
 bool Visibility::is_data(const Path& path) const {
@@ -200,6 +242,8 @@ bool Visibility::is_private(const Path& folder) {
   return matches(folder, kMachineFolders) || matches(folder, kScratchFolders);
 }
 
+bool Visibility::is_hosts_own(const Path& path) { return is_within_any(path, kHostsOwnFolders); }
+
 bool Visibility::is_passage(const Path& folder) const {
   return !is_within_any(folder, shown_) && !is_software(folder);
 }
@@ -209,8 +253,8 @@ std::optional<Sight> Visibility::sight_by_place(const Path& path) const {
   if (is_within_any(path, hidden_) || is_within(path, "/proc") || is_within(path, "/sys"))
     return Sight::kHidden;
   if (path.parent_path() == experiment_folder_ && is_result(path.filename())) return Sight::kHidden;
-  if (is_within_any(path, shown_) || named_.contains(path) || is_software(path) ||
-      leads_to_any(path, shown_) || leads_to_any(path, anchors_))
+  if (matches(path.filename(), kJobLogs) && !named_.contains(path)) return Sight::kHidden;
+  if (is_asked_for(path) || is_software(path) || leads_to_any(path, shown_) || leads_to_any(path, anchors_))
     return std::nullopt;
   if (matches(path.parent_path(), kMachineFolders)) return Sight::kHidden;
   if (matches(path.parent_path(), kScratchFolders)) return Sight::kWithheld;
@@ -220,7 +264,14 @@ std::optional<Sight> Visibility::sight_by_place(const Path& path) const {
 }
 
 bool Visibility::could_show(const Path& path) const {
-  return !sight_by_place(path) && (leads_to_any(path, shown_) || !has_secret_name(path));
+  return !sight_by_place(path) && !is_machines_state(path) &&
+         (leads_to_any(path, shown_) || !has_secret_name(path));
+}
+
+bool Visibility::could_list(const Path& path) const { return could_show(path) && !is_passing(path); }
+
+bool Visibility::is_passing(const Path& path) const {
+  return matches(path.filename(), kPassingNames) && !named_.contains(path) && !leads_to_any(path, shown_);
 }
 
 Sight Visibility::sight(const Path& path, const struct stat& status) const {
@@ -230,7 +281,7 @@ Sight Visibility::sight(const Path& path, const struct stat& status) const {
   if (const auto sight = sight_by_place(path)) return *sight;
   if (is_state(path, status)) return Sight::kHidden;
   if (!leads_to_any(path, shown_) && is_secret(path, status)) return Sight::kWithheld;
-  if (is_within_any(path, shown_) || named_.contains(path)) return Sight::kListed;
+  if (is_asked_for(path)) return is_passing(path) ? Sight::kReachable : Sight::kListed;
   if (is_software(path))
     return (status.st_mode & S_IROTH) != 0 || leads_to_any(path, shown_) ? Sight::kListed : Sight::kWithheld;
   if (!is_file) return Sight::kReachable;
@@ -239,9 +290,10 @@ Sight Visibility::sight(const Path& path, const struct stat& status) const {
   const bool is_executable = (status.st_mode & S_IXUSR) != 0;
   const bool may_be_unfinished =
       is_executable || status.st_size == 0 || path.filename().native().find(".so") != std::string::npos;
-  const bool is_program = nature == Nature::kBinary || nature == Nature::kGone ||
-                          (nature == Nature::kScript && is_executable) ||
-                          (may_be_unfinished && originals_.entry(path).change == Change::kChanged);
+  const bool may_have_been =
+      nature == Nature::kGone || (may_be_unfinished && originals_.entry(path).change == Change::kChanged);
+  const bool is_program = nature == Nature::kBinary || (nature == Nature::kScript && is_executable) ||
+                          (may_have_been && !is_machines_state(path));
   return is_program ? Sight::kReachable : Sight::kWithheld;
 }
 

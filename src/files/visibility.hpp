@@ -42,11 +42,29 @@ class Visibility {
   // Whether guests might be given an entry there, for all that its name says.
   bool could_show(const Path& path) const;
 
+  // Whether listings hold an entry there, for all that its name says.
+  bool could_list(const Path& path) const;
+
+  // Whether it is shown, or an argument names it.
+  bool is_asked_for(const Path& path) const;
+
+  // Whether it is such a place, or leads to one.
+  bool is_offered(const Path& path) const;
+
+  // The names in this real folder that lead to such places.
+  std::set<std::string> offered_in(const Path& folder) const;
+
+  // Whether it is among this machine's logs and other state, where each host has a scratch folder.
+  bool is_machines_state(const Path& path) const;
+
   // Whether it is this user's file, and none of the system's software or of a program's installation.
   bool is_data(const Path& path) const;
 
   // Whether each host has its own in place of this real folder.
   static bool is_private(const Path& folder);
+
+  // Whether it is, or lies in, a folder whose files each host makes for itself.
+  static bool is_hosts_own(const Path& path);
 
   // Whether this real folder only leads to files, and does not list them.
   bool is_passage(const Path& folder) const;
@@ -54,6 +72,7 @@ class Visibility {
   // Lets guests through the private folders, such as /tmp, that lie on the way to `path`.
   void add_anchor(const Path& path);
 
+  const std::vector<Path>& installed() const { return installed_; }
   const Path& experiment_folder() const { return experiment_folder_; }
 
   // Where guests find it, by going up from their working folder.
@@ -71,8 +90,10 @@ class Visibility {
   void add_named(const Path& path, const Found& file);
   bool is_own(const Path& path, const struct stat& status) const;
   bool is_state(const Path& path, const struct stat& status) const;
+  bool is_passing(const Path& path) const;
   bool is_secret(const Path& path, const struct stat& status) const;
   bool holds(const Path& folder, const char* name) const { return originals_.entry(folder / name).exists(); }
+  bool held_at_launch(const Path& folder, const char* name) const;
   std::optional<Sight> sight_by_place(const Path& path) const;
 
   Originals& originals_;

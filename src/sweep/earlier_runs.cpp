@@ -1,5 +1,6 @@
 #include "sweep/earlier_runs.hpp"
 
+#include "cluster/run/folder_mark.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
 #include "sweep/table.hpp"
@@ -25,7 +26,9 @@ void require_todays_model(const Path& folder, const Identity& identity) {
 
 // A run that was killed while it pinned its programs leaves nothing else.
 bool never_began(const Path& folder) {
-  if (is_empty(folder)) return true;
+  if (!is_directory(folder)) return is_empty(folder);
+  const std::vector<std::string> names = LocalDisk(folder).list("");
+  if (names.empty() || names == std::vector<std::string>{kStartingFile}) return true;
   if (!is_directory(folder / kLedgerFolder) || exists(folder / "summary.json")) return false;
   return std::ranges::none_of(LocalDisk(folder / kLedgerFolder).list(""), [](const std::string& name) {
     return name.ends_with(".manifest") || name.ends_with(".segments");
@@ -85,7 +88,7 @@ std::optional<std::string> EarlierRuns::claim(const Combination& run, const Load
 
 std::optional<std::string> EarlierRuns::change_since(const Path& folder, const Identity& identity,
                                                      const LoadedExperiment& loaded) const {
-  if (const auto changed = files_.first_change(identity, loaded))
+  if (const auto changed = files_.first_change(identity, folder, loaded))
     return fmt::format("read {}, which has changed since", *changed);
   if (!is_directory(folder / kLedgerFolder) || read_summary(folder).value("status", "") == "complete")
     return std::nullopt;

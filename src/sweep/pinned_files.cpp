@@ -1,6 +1,20 @@
 #include "sweep/pinned_files.hpp"
 
+#include "experiment/document.hpp"
+
 namespace slowlight {
+namespace {
+
+// Where the experiment's folder lay when the run in `output` began.
+std::optional<std::string> launch_folder_of(const Path& output) try {
+  const Path file = output / "experiment.yaml";
+  const std::string folder = parse_document(read_file(file), file).entry("folder").text;
+  return folder.starts_with('/') ? std::optional(folder) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+}  // namespace
 
 PinnedFiles::PinnedFiles(const ExperimentSource& source, const Path& folder, std::vector<std::string> hidden)
     : source_(source),
@@ -30,19 +44,38 @@ LoadedExperiment PinnedFiles::load(const std::vector<std::string>& overrides) {
   return loaded;
 }
 
-// Most combinations name nothing that an earlier one did not.
-void PinnedFiles::pin_launch_files(const LoadedExperiment& loaded) {
-  const FilePolicy policy = loaded.policy(hidden_);
-  const size_t before = words_pinned_.size();
-  words_pinned_.insert(policy.experiment_folder);
-  for (const auto* words : {&policy.programs, &policy.words, &policy.shown})
-    words_pinned_.insert(words->begin(), words->end());
-  if (words_pinned_.size() > before) loaded.open_files(policy, blobs_.folder());
+bool PinnedFiles::names_anything(const Path& folder, const std::string& word) {
+  const auto [known, is_new] = naming_words_.try_emplace(folder.native() + '\0' + word);
+  if (!is_new) return known->second;
+  std::vector<std::string> paths = paths_in(word);
+  paths.push_back(word);
+  return known->second = std::ranges::any_of(
+             paths, [&](const std::string& path) { return status_of(folder / path).st_mode != 0; });
 }
 
-std::optional<std::string> PinnedFiles::first_change(const Identity& done,
+// Most combinations differ from an earlier one only in words that name nothing. Those that do count together,
+// since a program's libraries depend on the folders that are named with it.
+void PinnedFiles::pin_launch_files(const LoadedExperiment& loaded) {
+  const FilePolicy policy = loaded.policy(hidden_);
+  FilePolicy telling = policy;
+  const size_t words_before = naming_words_.size();
+  std::erase_if(telling.words,
+                [&](const std::string& word) { return !names_anything(policy.experiment_folder, word); });
+  if (launches_pinned_.insert(blob_id(encode(telling))).second || naming_words_.size() > words_before)
+    loaded.open_files(policy, blobs_.folder());
+}
+
+std::optional<std::string> PinnedFiles::first_change(const Identity& done, const Path& folder,
                                                      const LoadedExperiment& loaded) const {
-  return done.first_change(loaded.experiment, *loaded.open_files(loaded.policy(hidden_), blobs_.folder()));
+  FilePolicy policy = loaded.policy(hidden_);
+  const auto files = loaded.open_files(policy, blobs_.folder());
+  const bool went_up = std::ranges::any_of(
+      done.read, [](const auto& read) { return read.first.find(" ./") != std::string::npos; });
+  const Path then =
+      went_up ? launch_folder_of(folder).value_or(policy.experiment_folder) : policy.experiment_folder;
+  if (then == policy.experiment_folder) return done.first_change(loaded.experiment, *files, then, *files);
+  policy.launch_folder = then;
+  return done.first_change(loaded.experiment, *files, then, *loaded.open_files(policy, blobs_.folder()));
 }
 
 // Its guests may yet read any of them. A program that was found by its name may lie elsewhere today.

@@ -29,17 +29,20 @@ class PinnedFiles final : private InputFiles {
   std::optional<std::string> first_launch_change(const RunRecord& begun,
                                                  const LoadedExperiment& loaded) const;
 
-  // A file that the run `done` read, and that a run of `loaded` would see differently.
-  std::optional<std::string> first_change(const Identity& done, const LoadedExperiment& loaded) const;
+  // A file that the run `done`, in `folder`, read, and that a run of `loaded` would see differently.
+  std::optional<std::string> first_change(const Identity& done, const Path& folder,
+                                          const LoadedExperiment& loaded) const;
 
  private:
   std::string answer(const std::string& question, const Lookup& lookup) override;
+  bool names_anything(const Path& folder, const std::string& word);
 
   const ExperimentSource& source_;
   std::vector<std::string> hidden_;
   BlobFolder blobs_;
   std::shared_ptr<Originals> originals_;
-  std::set<std::string> words_pinned_;
+  std::map<std::string, bool> naming_words_;  // whether each names anything, by folder and word
+  std::set<BlobId> launches_pinned_;
 
   std::mutex mutex_;  // guards the next
   std::map<std::string, BlobId> answers_;

@@ -198,9 +198,18 @@ class Sweep {
   // Loads every combination, so that a mistake in the last is found before the first is run.
   void plan() {
     EarlierRuns earlier(output_, sweep_, *files_);
+    std::map<uint64_t, std::string> seeds;  // as each is written
+    const size_t seed_key = std::ranges::find(sweep_.keys, "seed") - sweep_.keys.begin();
     for (size_t index = 0; index < sweep_.count; ++index) {
       Combination run = sweep_.at(index);
       const LoadedExperiment loaded = files_->load(run.overrides);
+      if (seed_key < run.values.size()) {
+        const std::string& written = run.values[seed_key];
+        if (const std::string& first = seeds.emplace(loaded.experiment.seed, written).first->second;
+            first != written)
+          throw InputError("--vary seed: {} and {} are the same seed, which would count twice. Give it once.",
+                           first, written);
+      }
       const auto folder = earlier.claim(run, loaded);
       if (folder) run.name = *folder;
       nlohmann::json summary = read_summary(output_ / run.name);
@@ -270,11 +279,18 @@ class Sweep {
   Outcome checked(size_t index, const Combination& run, const Outcome& outcome) {
     const auto loaded = resumed_.extract(index);
     if (outcome.status != Outcome::Status::kComplete || !loaded) return outcome;
-    const auto identity = Identity::of_folder(output_ / run.name);
-    const auto changed = identity ? files_->first_change(*identity, loaded.mapped().get()) : std::nullopt;
-    if (!changed) return outcome;
-    const std::string reason = fmt::format("it read {}, which has changed since it began", *changed);
-    restate_summary(output_ / run.name, RunState::Status::kAborted, reason);
+    const Path folder = output_ / run.name;
+    const auto identity = Identity::of_folder(folder);
+    std::string reason;
+    try {
+      const auto changed =
+          identity ? files_->first_change(*identity, folder, loaded.mapped().get()) : std::nullopt;
+      if (!changed) return outcome;
+      reason = fmt::format("it read {}, which has changed since it began", *changed);
+    } catch (const Error& error) {
+      reason = error.what();
+    }
+    restate_summary(folder, RunState::Status::kAborted, reason);
     return {Outcome::Status::kFailed, reason};
   }
 

@@ -22,7 +22,7 @@ def put(folder, files):
 
 def project(root, script, *words, files={}, **settings):
     """Returns ROOT/exp/e.yaml. The script's own words name no file, so the launch copies none of those."""
-    settings = experiment(program(0, "sh", "job", *words), **{"topology": fat_tree(1, 1, 2), **settings})
+    settings = {**experiment(program(0, "sh", "job", *words), topology=fat_tree(1, 1, 2)), **settings}
     put(root, {"exp/e.yaml": yaml.safe_dump(settings), "exp/job": script, **files})
     return root / "exp/e.yaml"
 

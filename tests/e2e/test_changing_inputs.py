@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from harness import PATIENCE_S, Output, slowlight, wait_until
+from harness import PATIENCE_S, SLOWLIGHT, Output, program, slowlight, wait_until
 from projects import OFTEN, ONE, attempt, interrupt, needs_root, project, put, rows, run
 from test_identity import compile_c
 
@@ -29,9 +29,14 @@ def relink(link, target):
     link.with_name("new-link").rename(link)
 
 
-def interrupted(lab, script, **settings):
+def make_pipe(file):
+    file.unlink()
+    os.mkfifo(file)
+
+
+def interrupted(lab, script, *words, **settings):
     """A run that has committed what precedes the script's sleep."""
-    file = project(lab.path, script, files=DATA, show=["../traces"], dilation=1, **settings)
+    file = project(lab.path, script, *words, files=DATA, show=["../traces"], dilation=1, **settings)
     interrupt(lab.spawn("run", file, "-o", lab.path / "out", *ONE, *OFTEN), lab.path / "out")
     return Output(lab.path / "out")
 
@@ -43,6 +48,8 @@ CHANGES = {
     "a folder is exchanged": ("cat data/b", "data/b", lambda at: exchange(at / "exp/data", at / "spare")),
     "a shown folder is exchanged": ("cat ../traces/b", "traces/b",
                                     lambda at: exchange(at / "traces", at / "spare")),
+    "a file becomes a pipe": ("cat ../traces/b", "traces/b", lambda at: make_pipe(at / "traces/b")),
+    "a listed file becomes a pipe": ("ls ../traces", "traces/b", lambda at: make_pipe(at / "traces/b")),
     "the project is moved": ("cat data/b", "data/b", lambda at: (at / "exp").rename(at / "moved")),
 }
 
@@ -63,6 +70,81 @@ def test_what_is_added_or_removed_beside_the_inputs_changes_nothing(lab):
     (lab.path / "exp/data/c").unlink()
     slowlight("resume", output.path, *ONE)
     assert output.text(0).split() == "a b c d old b old b none".split()
+
+
+def test_a_folder_of_inputs_that_gains_the_files_of_a_result_stays_visible(lab):
+    output = interrupted(lab, "sleep 3; cat ../traces/deep/b")
+    put(lab.path / "traces/deep", {"summary.json": "", "epochs.csv": ""})
+    slowlight("resume", output.path, *ONE)
+    assert output.text(0) == "old b\n"
+
+
+def test_removing_what_no_listing_holds_changes_nothing(lab):
+    unlisted = [".a.swp", ".#b", ".env", "old/summary.json", "old/epochs.csv"]
+    put(lab.path / "traces", dict.fromkeys(unlisted, ""))
+    output = interrupted(lab, "sleep 3; ls -A ../traces")
+    subprocess.run(["rm", "-r", ".a.swp", ".#b", ".env", "old"], cwd=lab.path / "traces", check=True)
+    slowlight("resume", output.path, *ONE)
+    assert output.text(0).split() == "a b c d deep".split()
+
+
+@pytest.mark.parametrize("remove", [lambda at: (at / "b").unlink(), shutil.rmtree])
+def test_a_file_that_an_argument_names_stays_in_its_folders_listing(lab, remove):
+    output = interrupted(lab, "sleep 3; cat ../spare/*", "../spare/a", "../spare/b")
+    remove(lab.path / "spare")
+    slowlight("resume", output.path, *ONE)
+    assert output.text(0) == "new a\nnew b\n"
+
+
+def test_a_moved_project_goes_on_through_a_link_in_its_place(lab):
+    root = lab.path / "project"
+    file = project(root, "sleep 3; cat data/b ../traces/deep/b; ls .. ../traces; test ! -e ../none",
+                   files=DATA, show=["../traces"], dilation=1)
+    expected = run(file, lab.path / "calm", "--set", "dilation=auto")
+    interrupt(lab.spawn("run", file, "-o", root / "out", *ONE, *OFTEN), root / "out")
+    root.rename(lab.path / "moved")
+    root.symlink_to("moved")
+    slowlight("resume", root / "out", *ONE)
+    assert Output(root / "out").text(0) == expected.text(0)
+
+
+def test_a_package_that_is_installed_beside_a_programs_own_changes_nothing(lab):
+    subprocess.run(["/usr/bin/python3", "-m", "venv", "--without-pip", lab.path / "venv"], check=True)
+    packages = next(lab.path.glob("venv/lib/*/site-packages"))
+    put(packages, {"mine.py": "print(5)"})
+    output = interrupted(lab, "", programs=[program(0, lab.path / "venv/bin/python", "-c", "import mine",
+                                                    start="3s")])
+    put(packages, {"other/__init__.py": "", "other.pth": "import os; print('other')"})
+    slowlight("resume", output.path, *ONE)
+    assert output.text(0) == "5\n"
+
+
+def with_mounts(lab, script, **settings):
+    """Runs a shell script in a mount namespace of its own. `stop` starts the experiment and interrupts it."""
+    file = project(lab.path, settings.pop("job"), dilation=1, **settings)
+    stop = (f'stop() {{ {SLOWLIGHT} run {file} -o out --threads 1 --epoch 20ms & '
+            'until [ -e out/committed/000000.manifest ] || ! kill -0 $!; do sleep 0.01; done; '
+            'kill $! || true; wait; }')
+    subprocess.run(["unshare", "-m", "bash", "-ec", f"{stop}; {script}; {SLOWLIGHT} resume out --threads 1"],
+                   cwd=lab.path, check=True, timeout=PATIENCE_S)
+    return Output(lab.path / "out")
+
+
+@needs_root
+def test_the_machines_own_logs_are_no_inputs(lab):
+    output = with_mounts(lab, "mount -t tmpfs none /var/log; echo old | tee /var/log/{a,b}; stop; "
+                              "mv /var/log/a /var/log/a.1; : >/var/log/b; mkdir /var/log/new",
+                         job="sleep 3; mkdir -p /var/log/new; for name in a b mine new/mine; do "
+                             "echo $name >>/var/log/$name; cat /var/log/$name; done")
+    assert output.text(0).split() == ["a", "b", "mine", "new/mine"]
+
+
+@needs_root
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="there is no FUSE")
+def test_a_dead_mount_that_no_guest_enters_is_only_a_name(lab):
+    output = with_mounts(lab, "mkdir exp/dead; mount -i -t fuse -o fd=7,rootmode=40000,user_id=0,group_id=0 "
+                              "dead exp/dead 7<>/dev/fuse; stop", job="echo *; sleep 1")
+    assert output.text(0).split() == ["dead", "e.yaml", "job"]
 
 
 def set_limit(device, limit):

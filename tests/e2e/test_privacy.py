@@ -1,5 +1,6 @@
 """Guests get no secrets, no copy has more readers than its original, and `clean` keeps to its own files."""
 import os
+import re
 import shutil
 import subprocess
 
@@ -29,6 +30,18 @@ def test_secrets_are_hidden_by_their_families_of_names_and_keys_by_their_content
                    files={f"exp/{name}": text for name, text in files.items()})
     seen = run(file, lab.path / "out").text(0).replace("./", "").split()
     assert sorted(seen) == sorted([*PLAIN_NAMES, "shown.key", "source.py"])
+
+
+def test_a_key_is_known_after_a_heading_and_in_binary(lab):
+    file = project(lab.path, "ls; ls keys", files={
+        "exp/keys/commented": f"# for the cluster\n{pem('PRIVATE KEY')}# until May\n",
+        "exp/keys/text": f"Private-Key: (2048 bit, 2 primes)\nmodulus:\n    00:c1\n{pem('PRIVATE KEY')}",
+        "exp/keys/public": f"Public-Key: (2048 bit)\n{pem('PUBLIC KEY')}"})
+    ed25519 = bytes.fromhex("302e020100300506032b657004220420") + bytes(32)
+    (lab.path / "exp/keys/der").write_bytes(ed25519)
+    (lab.path / "exp/keys/rsa").write_bytes(bytes.fromhex("308204a302010002") + bytes(0x4a3 - 4))
+    (lab.path / "exp/keys/samples").write_bytes(ed25519 * 2)
+    assert run(file, lab.path / "out").text(0).split()[3:] == ["public", "samples"]
 
 
 def test_any_workers_state_folder_is_hidden(lab):
@@ -99,6 +112,22 @@ def test_a_closed_folder_that_no_guest_looked_at_keeps_nobody_out(shared):
         assert Output(shared / f"{name}-again").digest == first.digest
 
 
+@needs_root
+def test_a_colleague_reports_a_run_whose_input_is_closed_and_is_told_why_it_does_not_run(shared):
+    file = project(shared, "cat secret", files={"exp/secret": "text"})
+    (shared / "exp/secret").chmod(0o600)
+    run(file, shared / "out")
+
+    def colleague(command):
+        return subprocess.run(["./slowlight", *command.split()], cwd=shared, capture_output=True, text=True,
+                              **as_user(NOBODY))
+
+    assert colleague("report out -o report.html").returncode == 0
+    assert re.search("not checked.*may not read.*/experiment/secret", colleague("verify out").stdout, re.S)
+    refused = colleague("run out/experiment.yaml -o again --threads 1")
+    assert refused.returncode == 2 and re.search("may not read.*exp/secret", refused.stderr)
+
+
 def test_a_built_kernel_is_as_readable_as_its_sources_wherever_the_cache_lies(lab, shared):
     module = write_module(lab, "greets", "")
     shutil.copytree(lab.inputs / "greets", shared / "exp/greets")
@@ -110,8 +139,8 @@ def test_a_built_kernel_is_as_readable_as_its_sources_wherever_the_cache_lies(la
 
 
 def test_clean_leaves_the_users_files_in_a_state_folder(lab):
-    files = dict.fromkeys(["clock-2026-11-05.csv", "clock-99999999-abcd", "id", "run-1/a", "run-baseline/a"],
-                          "the user's")
+    files = dict.fromkeys(["clock-2026-11-05.csv", "clock-99999999-abcd", "id", "run-1/a", "run-baseline/a",
+                           "run-2026010112300000/a", "run-2026010112300001"], "the user's")
     put(lab.path / "scratch", files)
     assert "of 0 runs" in slowlight("clean", "--state", lab.path / "scratch", "--yes").stdout
     run(project(lab.path, ""), lab.path / "out", "--state", lab.path / "scratch")

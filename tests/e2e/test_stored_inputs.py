@@ -114,3 +114,42 @@ def test_control_characters_in_arguments_are_stored_as_they_are(lab):
     words = ["\r", "a\rb", "a\r\nb", "\t", "\x1b[0m", "\x7f"]
     first = run(project(lab.path, 'printf "%s," "$@"', *words), lab.path / "first")
     assert again(lab, first, "--set", "seed=1").host_files()["h0/stdout"] == ",".join([*words, ""]).encode()
+
+
+def stored_without_originals(lab, script, *words, **settings):
+    """The stored run read ../data/a, and ../data/b lay beside that."""
+    file = project(lab.path / "p", script, *words, vars={"f": "a"}, files={"data/a": "A", "data/b": "B"},
+                   **settings)
+    first = run(file, lab.path / "first")
+    shutil.rmtree(lab.path / "p")
+    return first
+
+
+@pytest.mark.parametrize("script", ["cat $1; true", "cat $1 ../data/b; true"])
+def test_a_file_that_only_the_new_argument_names_and_that_is_gone_is_refused(lab, script):
+    first = stored_without_originals(lab, script, "../data/{f}")
+    assert "data/b is not on this machine" in again(lab, first, "--set", "vars.f=b", status=2).process.stderr
+
+
+def test_a_file_that_was_never_stored_is_missed_by_every_later_run(lab):
+    first = stored_without_originals(lab, "cat ../data/$1; true", "{f}", show=["../data"])
+    gone = "data/b is not on this machine"
+    assert gone in again(lab, again(lab, first), "--set", "vars.f=b", status=1).process.stderr
+    for _ in range(2):
+        slowlight("sweep", first.path / "experiment.yaml", "--vary", "vars.f=b", "-o", lab.path / "s", *ONE,
+                  status=1)
+        assert gone in Output(lab.path / "s/vars.f=b").summary["reason"]
+    aborted = again(lab, first, "--set", "vars.f=b", status=1)
+    assert gone in slowlight("resume", aborted.path, *ONE, status=1).stderr
+
+
+def test_a_link_or_an_entry_that_comes_from_this_machine_is_named(lab):
+    file = project(lab.path, "cat data/1 data/2 data/$1; test -e data/$1.fast; true", "{f}", vars={"f": "x"},
+                   files={"exp/data/1": "1", "exp/data/2": "2"})
+    (lab.path / "exp/data/x").symlink_to("1")
+    first = run(file, lab.path / "first")
+    assert "warning" not in again(lab, first, "--set", "vars.f=y").process.stderr
+    (lab.path / "exp/data/y").symlink_to("2")
+    put(lab.path, {"exp/data/y.fast": ""})
+    said = again(lab, first, "--set", "vars.f=y").process.stderr
+    assert all(f"has no copy of {lab.path}/exp/data/{name}," in said for name in ("y", "y.fast"))

@@ -1,5 +1,6 @@
 """A sweep's row says what ran, and no start of a sweep destroys what an earlier one left."""
 import json
+import re
 import resource
 import shutil
 import subprocess
@@ -8,7 +9,7 @@ import threading
 import pytest
 import yaml
 
-from harness import PATIENCE_S, Output, experiment, fat_tree, program, slowlight, wait_until
+from harness import PATIENCE_S, ROOT, Output, experiment, fat_tree, program, slowlight, wait_until
 from projects import OFTEN, ONE, as_user, interrupt, needs_root, project, put, rows
 from stored_folders import contents, unpack
 from test_changing_inputs import relink
@@ -231,3 +232,61 @@ def test_status_gives_the_reason_of_a_run_that_no_machine_took(lab):
     assert row["status"] == "aborted"
     told, = json.loads(slowlight("status", lab.path / "s", "--json").stdout)["runs"]
     assert (told["state"], told["reason"]) == ("aborted", row["reason"])
+
+
+def test_a_moved_sweep_tells_what_moved_with_it_from_what_it_reads_by_an_absolute_path(lab):
+    before, after = lab.path / "project", lab.path / "archive/project"
+    file = project(before, f"cat ../data/a {lab.path}/sets/x", show=["../data", f"{lab.path}/sets"],
+                   files={"data/a": "a", "../sets/x": "x"})
+    sweep(file, before / "s", "--vary", "seed=1")
+    after.parent.mkdir()
+    before.rename(after)
+    assert "1 are already complete" in sweep(after / "exp/e.yaml", after / "s", "--vary", "seed=1,2")
+    for changed in lab.path / "sets/x", after / "data/a":
+        text = changed.read_text()
+        changed.write_text("y")
+        assert f"read {changed}," in sweep(after / "exp/e.yaml", after / "s", "--vary", "seed=1", status=2)
+        changed.write_text(text)
+
+
+def test_a_run_that_was_killed_as_its_folder_was_made_blocks_nothing(lab):
+    file = project(lab.path, "true")
+    sweep(file, lab.path / "s", "--vary", "seed=1")
+    put(lab.path, {"s/seed=2/.starting": ""})
+    sweep(file, lab.path / "s", "--vary", "seed=1,2")
+    assert [row["status"] for row in rows(lab.path / "s").values()] == ["complete"] * 2
+
+
+def test_one_seed_in_two_spellings_is_refused(lab):
+    said = sweep(project(lab.path, "true"), lab.path / "s", "--vary", "seed=1,2,01", status=2)
+    assert "1 and 01 are the same seed" in said and not (lab.path / "s").exists()
+
+
+def test_each_programs_libraries_are_pinned_in_each_folder_that_it_is_given(lab):
+    def build_libraries(number):
+        for library in ["1/liba", "1/libb", "2/liba", "2/libb"]:
+            (lab.path / library).parent.mkdir(exist_ok=True)
+            subprocess.run(["gcc", "-xc", "-", "-shared", "-fPIC", "-o", f"{library}.so"], cwd=lab.path,
+                           input=f"int f(void) {{ return {number}; }}", text=True, check=True)
+
+    build_libraries(1)
+    for name in "ab":
+        subprocess.run(["gcc", "-w", "-xc", "-", "-o", name, "-L1", f"-l{name}"], cwd=lab.path, text=True,
+                       input='#include <stdio.h>\n#include <unistd.h>\nint f(void);\n'
+                             'int main(void) { usleep(500000); printf("%d", f()); }', check=True)
+    file = project(lab.path, "", vars={"p": "a", "l": 1}, dilation=1,
+                   programs=[program(0, "../{p}", env={"LD_LIBRARY_PATH": "../{l}"})])
+    process = begin(lab, file, lab.path / "s", "--vary", "vars.p=a,b", "--vary", "vars.l=1,2",
+                    first="vars.p=a,vars.l=1")
+    build_libraries(2)
+    assert process.wait(PATIENCE_S) == 0
+    assert [Output(lab.path / "s" / name).text(0) for name in rows(lab.path / "s")] == ["1"] * 4
+
+
+@pytest.mark.parametrize("script", ["slowlight-sweep.sbatch", "slowlight.sbatch"])
+def test_a_slurm_jobs_log_blocks_nothing(lab, script):
+    option = re.search(r"^#SBATCH --output=(.*)", (ROOT / "examples" / script).read_text(), re.M)
+    file = project(lab.path, "ls")
+    for job in "12":
+        put(file.parent, {(option[1] if option else "slurm-%j.out").replace("%j", job): ""})
+        sweep(file, lab.path / "s", "--vary", f"seed=1..{job}")

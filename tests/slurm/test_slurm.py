@@ -82,7 +82,7 @@ class Slurm:
         self.ask("scancel", "--batch", "--signal", "TERM", job)
 
     def log(self, job):
-        path = self.lab.path / f"slurm-{job}.out"
+        path = self.lab.path / f"slowlight-job-{job}.out"
         return path.read_text() if path.exists() else ""
 
 

@@ -87,6 +87,15 @@ int64_t realtime_ns() {
   return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
+std::function<void(const Path&)> warner_of_fresh_files(std::function<void(const std::string&)> notify) {
+  return [notify = std::move(notify), told = size_t{0}](const Path& file) mutable {
+    if (notify && ++told <= kFreshFilesNamedMax) {
+      notify(fmt::format("warning: the stored run has no copy of {}, so this run reads today's{}",
+                         file.string(), told == kFreshFilesNamedMax ? ". No more such files are named" : ""));
+    }
+  };
+}
+
 FilePolicy LoadedExperiment::policy(std::vector<std::string> hidden) const {
   std::set<HostId> hosts;
   for (const ProgramSettings& program : experiment.programs)
@@ -119,18 +128,13 @@ std::unique_ptr<FileStore> LoadedExperiment::open_files(
     const FilePolicy& policy, const Path& blob_folder,
     const std::function<void(const std::string&)>& notify) const {
   if (!stored) return std::make_unique<FileStore>(policy, blob_folder, Pins{}, originals);
-  auto tell = [notify, told = size_t{0}](const Path& file) mutable {
-    if (notify && ++told <= kFreshFilesNamedMax) {
-      notify(fmt::format("warning: the stored run has no copy of {}, so this run reads today's{}",
-                         file.string(), told == kFreshFilesNamedMax ? ". No more such files are named" : ""));
-    }
-  };
+  auto tell = warner_of_fresh_files(notify);
   for (const std::string& file : unstored) tell(file);
   const auto machine =
       originals ? originals : std::make_shared<Originals>(blob_folder, Survey(policy.launch_ns));
   auto files = std::make_unique<FileStore>(policy, blob_folder, stored->pins_under(policy), machine);
-  files->take_over(stored->blob_folder, Survey(stored->inputs.policy.launch_ns, stored->pins),
-                   std::move(tell));
+  files->on_fresh(std::move(tell));
+  files->take_over(stored->blob_folder, stored->survey());
   if (!originals) machine->end_launch();
   return files;
 }

@@ -33,6 +33,9 @@ struct LoadedExperiment {
 
 int64_t realtime_ns();
 
+// For FileStore::on_fresh.
+std::function<void(const Path&)> warner_of_fresh_files(std::function<void(const std::string&)> notify);
+
 class ExperimentSource {
  public:
   // Reads the file, once. Throws InputError.

@@ -49,6 +49,18 @@ class Places {
 
   void note(const Pin& pin) { went_up_ |= pin.path == kWayUp; }
 
+  // A link that stands for a place above the experiment's folder is a way up too. Returns whether it is one.
+  bool note_link_upward(const Pin& pin) {
+    if (pin.kind != EntryKind::kLink || is_below(pin.path, std::string(kWorkingFolder))) return false;
+    for (Path above = Path(folder_).parent_path(); above.has_filename(); above = above.parent_path()) {
+      const std::string below =
+          pin.link_target.substr(std::min(above.native().size(), pin.link_target.size()));
+      if (is_below(pin.link_target, above) && (pin.path == below || pin.path == "/usr" + below))
+        return went_up_ = true;
+    }
+    return false;
+  }
+
   bool is_found_program(const std::string& path) const {
     return std::ranges::count(found_, path, &Found::second) > 0;
   }
@@ -75,10 +87,10 @@ class Places {
     }
   }
 
-  std::string path_of(const std::string& name) const {
+  std::string path_of(const std::string& name, const Path& folder) const {
     if (const auto found = std::ranges::find(found_, name, &Found::first); found != found_.end())
       return found->second;
-    const Path path = (Path(folder_) / name).lexically_normal();
+    const Path path = (folder / name).lexically_normal();
     return path.has_filename() ? path : path.parent_path();
   }
 
@@ -141,7 +153,8 @@ Identity Identity::of(const RunInputs& inputs, const History& history) {
   Identity identity = of(inputs.experiment);
   identity.model = model_of(inputs, history);
   Places places(inputs.experiment);
-  const Pins pins = pins_read(inputs, history, places);
+  Pins pins = pins_read(inputs, history, places);
+  if (identity.model >= 4) std::erase_if(pins, [&](const Pin& pin) { return places.note_link_upward(pin); });
   for (const Pin& pin : pins) places.note(pin);
   for (const Pin& pin : pins) {
     places.add_places_behind(pin, identity.read);
@@ -176,19 +189,22 @@ std::optional<std::string> Identity::first_conflict(const Identity& other) const
   return std::nullopt;
 }
 
-std::optional<std::string> Identity::first_change(const Experiment& experiment, FileStore& files) const {
+std::optional<std::string> Identity::first_change(const Experiment& experiment, FileStore& files,
+                                                  const Path& then, FileStore& moved) const {
   const Places places(experiment);
   for (const auto& [question, answer] : read) {
-    const std::string path = places.path_of(percent_unescaped(path_in(question)));
+    const std::string name = percent_unescaped(path_in(question));
+    const std::string path = places.path_of(name, then);
     if (question.starts_with(kPlace)) {
       if (percent_escaped(path) != answer) return percent_unescaped(answer);
       continue;
     }
+    // The name does not tell what moved with the project from what guests found by its absolute path.
+    FileStore& store = name.starts_with("./") ? moved : files;
     const Pin now =
-        files.ask(question.starts_with(kEntry) ? FileQuestion::kEntry : FileQuestion::kContent, path);
+        store.ask(question.starts_with(kEntry) ? FileQuestion::kEntry : FileQuestion::kContent, path);
     if (answer_in(now) == answer) continue;
-    const std::string real =
-        path.starts_with(kWorkingFolder) ? experiment.folder + path.substr(kWorkingFolder.size()) : path;
+    const std::string real = store.real_path(path);
     return now.kind == EntryKind::kFolder ? "the list of files in " + real : real;
   }
   return std::nullopt;

@@ -43,8 +43,10 @@ struct Identity {
   // A file that both read, and saw differently. Runs with other seeds need not read the same files.
   std::optional<std::string> first_conflict(const Identity& other) const;
 
-  // A file that it read and that is no longer the same, if `experiment` were run with `files`.
-  std::optional<std::string> first_change(const Experiment& experiment, FileStore& files) const;
+  // A file that it read and that is no longer the same, if `experiment` were run with `files`. The
+  // experiment's folder lay at `then`, and guests of `moved` know it by that place.
+  std::optional<std::string> first_change(const Experiment& experiment, FileStore& files, const Path& then,
+                                          FileStore& moved) const;
 };
 
 // Of the committed epochs.

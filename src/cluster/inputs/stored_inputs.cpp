@@ -50,6 +50,10 @@ std::vector<std::string> added(const std::vector<std::string>& before, std::vect
   return now;
 }
 
+Path real_path(const Pin& pin, const std::string& folder) {
+  return is_within(pin.path, kWorkingFolder) ? folder + pin.path.substr(kWorkingFolder.size()) : pin.path;
+}
+
 }  // namespace
 
 void store_answers(const Path& ledger, const InputAnswers& answers, Pins& record) {
@@ -139,15 +143,14 @@ Pins StoredInputs::pins_under(const FilePolicy& policy) const {
     std::vector<std::string> paths = paths_in(word);
     paths.push_back(word);
     for (const std::string& path : paths) {
-      if (exists(folder / path, absent))
-        named.insert(named.end(),
-                     {(folder / path).lexically_normal(), fs::weakly_canonical(folder / path, absent)});
+      named.push_back((folder / path).lexically_normal());
+      if (exists(folder / path, absent)) named.push_back(fs::weakly_canonical(folder / path, absent));
     }
   }
   Pins held = pins;
   std::erase_if(held, [&](const Pin& pin) {
     const bool is_working = is_within(pin.path, kWorkingFolder);
-    const Path real = is_working ? folder.string() + pin.path.substr(kWorkingFolder.size()) : pin.path;
+    const Path real = real_path(pin, folder);
     const bool is_withheld = pin.kind != EntryKind::kLink && pin.link_target == contract::kWithheldMark;
     if (pin.question == FileQuestion::kEntry) {
       const bool is_opened = is_within_any(real, opened) || leads_to_any(real, opened);
@@ -159,6 +162,15 @@ Pins StoredInputs::pins_under(const FilePolicy& policy) const {
            (is_withheld && (std::ranges::any_of(opened, is_in_it) || std::ranges::any_of(named, is_in_it)));
   });
   return held;
+}
+
+Survey StoredInputs::survey() const {
+  Survey survey(inputs.policy.launch_ns, pins);
+  for (const Pin& pin : pins) {
+    if (pin.kind == EntryKind::kMissing && pin.link_target == contract::kWithheldMark)
+      survey.note_presence(real_path(pin, inputs.policy.experiment_folder));
+  }
+  return survey;
 }
 
 BuiltKernel StoredInputs::with_stored_parts(const KernelRecipe& recipe, BuiltKernel built) const {

@@ -6,6 +6,7 @@
 
 #include "cluster/inputs/run_inputs.hpp"
 #include "cluster/store/manifest.hpp"
+#include "files/survey.hpp"
 
 namespace slowlight {
 
@@ -39,6 +40,9 @@ struct StoredInputs {
 
   // Its pins, less those that say a file is not there or withheld which `policy` now brings into sight.
   Pins pins_under(const FilePolicy& policy) const;
+
+  // What its launch saw, and the files that were withheld from its guests.
+  Survey survey() const;
 
   // Those of an earlier model lack what today's hosts ask of a kernel, and are built again from their
   // sources.
