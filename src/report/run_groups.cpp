@@ -96,7 +96,7 @@ void label(std::vector<RunGroup>& groups, const std::vector<RunSettings>& settin
 std::vector<RunGroup> group_runs(std::vector<ReportedRun> runs) {
   std::vector<RunGroup> groups;
   std::vector<Pool> pools;
-  std::ranges::stable_partition(runs, std::not_fn(&ReportedRun::is_aborted));
+  std::stable_partition(runs.begin(), runs.end(), std::not_fn(&ReportedRun::is_aborted));
   for (ReportedRun& run : runs) {
     const Pool own{run.identity, {run.identity.seed}, run.settings, run.folder, run.is_aborted()};
     const auto pool = std::ranges::find_if(pools, [&](const Pool& each) { return each.takes(own); });
