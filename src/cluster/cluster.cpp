@@ -199,7 +199,8 @@ class Cluster::Impl final : private WorkerNetwork {
     if (!scratch_.path().empty()) hidden.push_back(weakly_canonical(scratch_.path()));
     const bool outlasts = scratch_.path().empty();
     const auto others = [this] { return latecomers(); };
-    return {io_, pool_, token_, progress_, options_.policy, hidden, alone, outlasts, is_local_, others};
+    return {io_,       pool_, token_, progress_, options_.policy, hidden, alone, outlasts, scratch_.existed(),
+            is_local_, others};
   }
 
   Latecomers latecomers() const {

@@ -46,6 +46,7 @@ struct Experiment {
   // Never stored. A run that model 3 or an earlier one completed keeps its figures when its tables are
   // rebuilt.
   bool has_model_3_figures = false;
+  bool has_model_1_figures = false;  // likewise
 
   void serialize(auto& archive) {
     archive(seed, stop, dilation, sync, topology, switches, host, programs, vars, traffic, trace);

@@ -47,6 +47,7 @@ void PortTable::write(std::vector<PortSample> samples, VirtualTime end) {
 
 GoodputTable::GoodputTable(const OutputContext& context)
     : settings_(context.experiment.measure),
+      has_whole_intervals_(context.experiment.has_model_1_figures),
       table_(context.files, "goodput.csv", "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps") {
   for (const HostId host : settings_.goodput_hosts)
     lag_ = std::max(lag_, context.topology.uplink(host).rate.serialization(context.topology.mtu()));
@@ -75,7 +76,8 @@ void GoodputTable::write_intervals_before(VirtualTime limit, VirtualTime run_end
     if (start >= limit) break;
     const Period part = interval_at(settings_, start).within(window_of(settings_)).within({.to = run_end});
     table_.add_row("{},{},{},{},{},{},{},{:.6g}\n", to_ns(start), source, destination, protocol, source_port,
-                   destination_port, entry->second, 8000.0 * entry->second / to_ps(part.length()));
+                   destination_port, entry->second,
+                   8000.0 * entry->second / to_ps(has_whole_intervals_ ? settings_.interval : part.length()));
   }
   table_.flush();
 }

@@ -37,6 +37,7 @@ class GoodputTable : public Output {
   void write_intervals_before(VirtualTime limit, VirtualTime run_end);
 
   const MeasureSettings& settings_;
+  bool has_whole_intervals_;  // as under model 1, even where the run or the window ends in one
   TableFile table_;
   Duration lag_{};  // from a packet's first bit until its bytes are counted, at most
   std::map<decltype(GoodputSample{}.key()), uint64_t> bytes_;  // of intervals that may still grow

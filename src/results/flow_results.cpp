@@ -35,7 +35,9 @@ FlowResults::FlowResults(const OutputContext& context)
       receipts_(traffic_.hosts),
       examined_(traffic_.hosts) {
   for_each_flow(traffic_, [&](const Flow&) { ++summary_.total; });
-  if (traffic_.has_jobs()) jobs_.emplace(context);
+  summary_.is_of_model_1 = context.experiment.has_model_1_figures;
+  if (summary_.is_of_model_1) model_1_.emplace(context);
+  if (traffic_.has_jobs() && !model_1_) jobs_.emplace(context);
   summary_.completion = traffic_.completion;
   summary_.measured = measured_;
   if (traffic_.export_hpcc) context.files.create(std::string(kHpccExportFile), "");
@@ -91,8 +93,8 @@ void FlowResults::finish(VirtualTime end) {
                "The traffic goes on beyond `stop`, and its later flows are left out of the statistics. Raise "
                "stop, or shorten the traffic.";
   }
-  summary_.offered = loads_.offered();
-  summary_.carried = loads_.carried(measured_.due_by);
+  summary_.offered = model_1_ ? model_1_->offered(end) : loads_.offered();
+  summary_.carried = model_1_ ? model_1_->carried(end) : loads_.carried(measured_.due_by);
   loads_.write_table();
 }
 
@@ -116,6 +118,7 @@ void FlowResults::retire_oldest() {
   done_.pop_front();
   ++retired_;
   retired_to_ = flow.start;
+  if (model_1_) return retire_as_model_1(flow, done);
 
   const bool finished = done != kNever;
   const Waits waits = traffic_.waits_of(flow);
@@ -148,6 +151,15 @@ void FlowResults::retire_oldest() {
   if (measured_.starts.covers(flow.start))
     slowdowns_.add(static_cast<size_t>(flow.kind), flow.bytes, rows_.back().slowdown,
                    measured_.outlived_load(done));
+}
+
+// Every flow was due, and none was in a job.
+void FlowResults::retire_as_model_1(const Flow& flow, VirtualTime done) {
+  add_row(flow, {}, done, model_1_.value().add(flow, done, measured_.run_end));
+  if (done == kNever && !warning_ && flow.start < measured_.run_end) warning_ = blame_silence(flow);
+  if (!traffic_.measures(flow)) return;
+  has_measured_ = true;
+  slowdowns_.add(static_cast<size_t>(flow.kind), flow.bytes, rows_.back().slowdown, false);
 }
 
 // By the links alone, since a server may note its request's time after it has answered.

@@ -8,6 +8,7 @@
 
 #include "experiment/ideal_time.hpp"
 #include "results/flow_summary.hpp"
+#include "results/model_1_figures.hpp"
 #include "results/output.hpp"
 #include "results/packet_sizes.hpp"
 #include "results/slowdown.hpp"
@@ -42,6 +43,7 @@ class FlowResults : public Output {
 
   const Flow& oldest();
   void retire_oldest();
+  void retire_as_model_1(const Flow& flow, VirtualTime done);
   void check_reply(const Flow& reply, VirtualTime done);
   void add_row(const Flow& flow, const Waits& waits, VirtualTime done, Duration ideal);
   void flush();
@@ -59,6 +61,7 @@ class FlowResults : public Output {
   PacketSizes packet_sizes_;
   IdealTimes ideal_times_;
   std::optional<Jobs> jobs_;
+  std::optional<Model1Figures> model_1_;
   const bool marks_waits_;  // so that the table is not played again without them
   TableFile table_;
   std::vector<Row> rows_;  // not yet written

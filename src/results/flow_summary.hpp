@@ -10,6 +10,7 @@
 namespace slowlight {
 
 struct FlowSummary {
+  bool is_of_model_1 = false;  // which knew no periods and no jobs
   CompletionRule completion{};
   MeasuredFlows measured;
   uint64_t total = 0;

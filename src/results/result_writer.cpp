@@ -167,6 +167,7 @@ void ResultWriter::publish(const RunState& state) {
   if (state.status == RunState::Status::kComplete && flows_)
     false_report = flows_->find_false_report(audit_.hosts());
   Json summary = summary_json(state);
+  if (context_.experiment.has_model_1_figures) summary.erase("jobs");
   if (false_report)
     summary.update({{"status", name_of(RunState::Status::kAborted)}, {"reason", *false_report}});
   replace_file_durably(files_.folder() / kSummaryName, text_of(summary));

@@ -303,3 +303,13 @@ def test_a_mended_epoch_has_no_other_epochs_wall_time(lab, spares):
     after = output.table("epochs.csv")
     assert after == before if spares == "kept" else after[1]["wall_s"] != after[2]["wall_s"]
     slowlight("verify", output.path)
+
+
+@pytest.mark.parametrize("lost", [["committed/run"], ["committed", "summary.json"]])
+def test_a_local_run_is_mended_from_the_state_in_its_own_folder(lab, lost):
+    output = interrupted(lab, lab.path / "out", settings=endless(stop="2s"), epochs=2)
+    ends = [row["end_ns"] for row in output.table("epochs.csv")]
+    subprocess.run(["rm", "-r", *lost], cwd=output.path, check=True)
+    slowlight("resume", output.path, *ONE)
+    assert [row["end_ns"] for row in output.table("epochs.csv")][:len(ends)] == ends
+    slowlight("verify", output.path)

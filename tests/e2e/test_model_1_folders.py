@@ -45,9 +45,23 @@ def test_they_rebuild_their_tables(lab, old, name):
     for table in tables:
         rows = original.table(table)
         assert bool(output.table(table)) == bool(rows), table
-        if rows and table != "goodput.csv":  # which has been corrected, as have ideal times
-            kept = set(rows[0]) - {"ideal_ns", "slowdown"}
-            assert columns(output.table(table), kept) == columns(rows, kept), table
+        if rows:
+            assert columns(output.table(table), rows[0]) == columns(rows, rows[0]), table
+    for key, figure in (original.summary["flows"] or {}).items():
+        rebuilt = output.summary["flows"][key]
+        if key == "slowdown":
+            rebuilt = [{name: row[name] for name in figure[0]} for row in rebuilt]
+        assert rebuilt == figure, key
+
+
+def test_a_lost_one_is_rebuilt_from_that_releases_copies(lab, old):
+    output = old("chat-cut")
+    epochs = len(output.table("epochs.csv"))
+    shutil.move(output.path / ".state", lab.path / "state")
+    for file in output.path.glob("committed/0*"):
+        file.unlink()
+    assert f"took {epochs} epochs" in slowlight("resume", output.path, "--state", lab.path / "state").stderr
+    slowlight("verify", output.path)
 
 
 @pytest.mark.parametrize("workers", [1, 2])

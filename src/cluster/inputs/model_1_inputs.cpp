@@ -143,7 +143,8 @@ void add_model_1_defaults(Document& root) {
   host["tcp"]["hystart"].or_default("false");
 }
 
-void list_flows_as_model_1(Experiment& experiment) {
+void derive_as_model_1(Experiment& experiment) {
+  experiment.has_model_1_figures = true;
   if (experiment.traffic) experiment.traffic->stop = kNever;
 }
 

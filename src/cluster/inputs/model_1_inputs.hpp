@@ -15,7 +15,7 @@ RunInputs decode_model_1_inputs(ByteView stored);
 // Adds to a run's experiment.yaml the settings that model 1 left unsaid. Later models write them all out.
 void add_model_1_defaults(Document& root);
 
-// For rebuilding its tables: its guests were given flows that start after the stop, too.
-void list_flows_as_model_1(Experiment& experiment);
+// For rebuilding its tables, by its rules. Its guests were given flows that start after the stop, too.
+void derive_as_model_1(Experiment& experiment);
 
 }  // namespace slowlight

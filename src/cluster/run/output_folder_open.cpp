@@ -172,7 +172,7 @@ bool OutputFolder::reopen() {
         path_.string());
   }
   if (fs::exists(path_) && !fs::exists(path_ / kLedgerFolder) && !fs::is_empty(path_) &&
-      !fs::exists(path_ / "summary.json")) {
+      !fs::exists(path_ / "summary.json") && !fs::exists(path_ / kIdentityFile)) {
     throw InputError("{} holds no run. Give the folder that `slowlight run -o` was given.", path_.string());
   }
   lock(false);
@@ -245,8 +245,9 @@ void OutputFolder::open(History& history, std::span<ReadableDisk* const> workers
   }
   const bool is_over = history.is_complete() && job.repeats.empty();
   if (!is_over && model_ != kModel && !can_derive(history))
-    throw InputError("{}", explain_changed_model(job.output, model_,
-                                                 "an epoch is damaged, so the two cannot be compared"));
+    throw Rebuilder::Lacking(
+        "{}",
+        explain_changed_model(job.output, model_, "an epoch is damaged, so the two cannot be compared"));
 
   mark_->note_storing_files();
   shown_.last_commit =
@@ -277,7 +278,7 @@ void OutputFolder::open(History& history, std::span<ReadableDisk* const> workers
   if (is_over) {
     if (auto& traffic = inputs_.experiment.traffic) traffic->has_model_2_figures = model_ <= 2;
     inputs_.experiment.has_model_3_figures = model_ <= 3;
-    if (model_ == 1) list_flows_as_model_1(inputs_.experiment);
+    if (model_ == 1) derive_as_model_1(inputs_.experiment);
     return;
   }
   if (today && !today->stored) files_->forget(unasked_precautions(history));

@@ -31,7 +31,9 @@ Run::Run(Surroundings surroundings, Job job)
       *history = folder_.create(job_.load(), surroundings_.hidden);
       return prepare();
     }
-    if ((*has_record = folder_.reopen()) || surroundings_.state_outlasts_output) return;
+    if ((*has_record = folder_.reopen()) || surroundings_.state_outlasts_output ||
+        surroundings_.output_holds_state)
+      return;
     throw InputError(
         "{} holds no run. If it was lost, name the workers' state folders with --state, --machines or "
         "--listen, and it is rebuilt from their copies.",

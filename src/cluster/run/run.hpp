@@ -32,6 +32,7 @@ class Run final : private RunServices, private Rebuilder::Folder, private Rebuil
     std::vector<std::string> hidden;  // from guests
     bool alone = true;                // no other run shares the pool
     bool state_outlasts_output = true;
+    bool output_holds_state = false;  // of an earlier local run
     bool workers_are_local = false;
     std::function<Latecomers()> latecomers;
   };

@@ -37,7 +37,7 @@ void EpochTree::read(const Holder& holder) {
   for (const RunFolder::Listed& file : folder.manifest_files(*holder.disk)) {
     EpochId first_unknown = file.id;
     while (first_unknown.epoch - file.id.epoch < file.part && is_known(first_unknown)) ++first_unknown.epoch;
-    if (first_unknown.epoch - file.id.epoch == file.part) continue;
+    if (file.part != 0 && first_unknown.epoch - file.id.epoch == file.part) continue;
     for (auto& [manifest, model] : load_kept_manifests(*holder.disk, file)) {
       if (!is_known({manifest.epoch, manifest.incarnation})) add({std::move(manifest), model, &holder});
     }

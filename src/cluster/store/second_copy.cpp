@@ -5,9 +5,11 @@
 namespace slowlight {
 namespace {
 
+// Model 1 named a file for its last manifest, with no count.
 bool is_as_named(const std::vector<ManifestCopy>& copies, const RunFolder::Listed& file) {
-  return !copies.empty() && copies.size() == file.part &&
-         EpochId{copies[0].manifest.epoch, copies[0].manifest.incarnation} == file.id;
+  if (copies.empty() || (file.part != 0 && copies.size() != file.part)) return false;
+  const Manifest& named = (file.part != 0 ? copies.front() : copies.back()).manifest;
+  return EpochId{named.epoch, named.incarnation} == file.id;
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ std::vector<RunFolder::Listed> files_in(ReadableDisk& state, const std::string& 
     RunFolder::Listed file{fmt::format("{}/{}", folder, name)};
     EpochId& id = file.id;
     if (std::sscanf(name.c_str(), "%u-%u-%x-%u", &id.epoch, &id.incarnation.number, &id.incarnation.nonce,
-                    &file.part.number) == 4)
+                    &file.part.number) >= 3)
       files.push_back(std::move(file));
   }
   return files;
@@ -114,8 +114,9 @@ std::map<PartitionId, std::vector<Stretch>> RunFolder::list_segments(ReadableDis
 
 std::vector<Stretch> RunFolder::list_manifests(ReadableDisk& state) const {
   std::vector<Stretch> held;
-  for (const auto& [name, id, count] : finished_files_in(state, manifests()))
-    extend(held, {id.incarnation, id.epoch, id.epoch + count});
+  for (const auto& [name, id, count] : finished_files_in(state, manifests())) {
+    if (count != 0) extend(held, {id.incarnation, id.epoch, id.epoch + count});
+  }
   return held;
 }
 
