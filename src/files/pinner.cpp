@@ -124,11 +124,16 @@ std::optional<Path> Pinner::link_upward(const Path& path) const {
   const std::vector<Path> places = places_meant_by(path);
   if (places.empty() || originals_.entry(visibility_.real_path(path)).exists()) return std::nullopt;
   for (const Path& place : places) {
-    const auto known = entries_.find(place);
-    const Pin pin = known != entries_.end() ? known->second : look_at(place);
+    const Pin pin = peek(place);
     if (pin.kind != EntryKind::kMissing || pin.link_target == contract::kWithheldMark) return place;
   }
   return std::nullopt;
+}
+
+// Pins nothing, since a real place would enter the run's identity.
+Pin Pinner::peek(const std::string& path) const {
+  const auto known = entries_.find(path);
+  return known != entries_.end() ? known->second : look_at(path);
 }
 
 Pin Pinner::look_at(const std::string& path) const {
@@ -286,23 +291,29 @@ bool Pinner::add_names(const Path& path, std::map<std::string, EntryKind>& names
   return is_cut;
 }
 
+// What the experiment asks for in `place`, for which the folder `path` may stand.
+void Pinner::add_links_upward(const Path& path, const Path& place,
+                              std::map<std::string, EntryKind>& names) const {
+  const Path real = visibility_.real_path(place);
+  const auto is_wanted = [&](const std::string& name) {
+    return visibility_.is_asked_for(real / name) && !is_within(visibility_.launch_folder(), place / name);
+  };
+  if (!visibility_.is_asked_for(real) && std::ranges::none_of(visibility_.offered_in(real), is_wanted))
+    return;
+  if (peek(place).kind != EntryKind::kFolder) return;
+  std::map<std::string, EntryKind> meant;
+  add_names(place, meant);
+  for (const auto& [name, kind] : meant) {
+    if (is_wanted(name) && !places_meant_by(path / name).empty() &&
+        !originals_.entry(visibility_.real_path(path / name)).exists())
+      names.emplace(name, EntryKind::kLink);
+  }
+}
+
 Pinner::Listing Pinner::list(const Path& path) const {
   std::map<std::string, EntryKind> names;
   Listing listing{.is_cut = add_names(path, names)};
-  for (const Path& place : places_meant_by(path)) {
-    const Path real = visibility_.real_path(place);
-    std::set<std::string> meant = visibility_.offered_in(real);
-    if (visibility_.is_asked_for(real) && !is_within(place, visibility_.launch_folder())) {
-      std::map<std::string, EntryKind> shown;
-      add_names(place, shown);
-      for (const auto& [name, kind] : shown) meant.insert(name);
-    }
-    for (const std::string& name : meant) {
-      if (visibility_.is_asked_for(real / name) && !is_within(visibility_.launch_folder(), place / name) &&
-          link_upward(path / name))
-        names.emplace(name, EntryKind::kLink);
-    }
-  }
+  for (const Path& place : places_meant_by(path)) add_links_upward(path, place, names);
   for (const auto& [name, kind] : names) listing.bytes += static_cast<char>(kind) + name + '\0';
   return listing;
 }

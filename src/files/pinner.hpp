@@ -61,6 +61,7 @@ class Pinner {
   const Pin& remember(Pin pin);
   Pin look_up(const std::string& path);
   Pin look_at(const std::string& path) const;
+  Pin peek(const std::string& path) const;
   std::vector<Path> places_meant_by(const Path& path) const;
   std::optional<Path> link_upward(const Path& path) const;
 
@@ -71,6 +72,7 @@ class Pinner {
 
   Listing list(const Path& path) const;
   bool add_names(const Path& path, std::map<std::string, EntryKind>& names) const;
+  void add_links_upward(const Path& path, const Path& place, std::map<std::string, EntryKind>& names) const;
   std::optional<bool> was_listed(const Path& path) const;
   std::optional<bool> had_earlier(const Path& real) const;
   bool may_differ_from_stored(const Pin& pin) const;
