@@ -109,7 +109,10 @@ std::vector<Path> Pinner::places_meant_by(const Path& path) const {
   const Path& own = visibility_.launch_folder();
   for (Path above = own.parent_path(); above.has_filename(); above = above.parent_path()) {
     const Path place = below.empty() ? above : above / below;
-    const bool is_neighbour = place.parent_path() == own.parent_path() && path.parent_path() == "/";
+    // The machine may have a folder of the neighbour's name, such as /data.
+    const bool is_neighbour =
+        above == own.parent_path() && !is_merged &&
+        (path.parent_path() == "/" || originals_.entry(visibility_.real_path(place)).exists());
     // The way to the experiment's own folder is always offered, but where that lies must change no result.
     const bool is_offered = is_within(own, place) || is_within(place, own)
                                 ? visibility_.is_asked_for(visibility_.real_path(above))
@@ -121,9 +124,8 @@ std::vector<Path> Pinner::places_meant_by(const Path& path) const {
 
 // Where a link leads that stands in for a path which the machine lacks.
 std::optional<Path> Pinner::link_upward(const Path& path) const {
-  const std::vector<Path> places = places_meant_by(path);
-  if (places.empty() || originals_.entry(visibility_.real_path(path)).exists()) return std::nullopt;
-  for (const Path& place : places) {
+  if (originals_.entry(visibility_.real_path(path)).exists()) return std::nullopt;
+  for (const Path& place : places_meant_by(path)) {
     const Pin pin = peek(place);
     if (pin.kind != EntryKind::kMissing || pin.link_target == contract::kWithheldMark) return place;
   }

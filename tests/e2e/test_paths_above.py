@@ -1,6 +1,8 @@
 """What lies above the experiment's folder is found by programs that take ".." out of a path's text."""
 import subprocess
 
+import pytest
+
 from harness import program
 from projects import project, put, run
 
@@ -34,8 +36,9 @@ def test_shown_files_are_found_as_natively_wherever_the_project_lies(lab):
     assert outputs[0].summary["identity"] == outputs[1].summary["identity"]
 
 
-def test_what_is_not_shown_stays_hidden_and_is_named(lab):
-    file = project(lab.path, "ls /; cd ../data && cat a; true", files={"data/a": "private"})
+@pytest.mark.parametrize("folder", ["neighbour", "home"])  # the machine has one of the second name
+def test_what_is_not_shown_stays_hidden_and_is_named(lab, folder):
+    file = project(lab.path, f"ls /; cd ../{folder} && cat a; true", files={f"{folder}/a": "private"})
     output = run(file, lab.path / "out")
-    assert not {"private", "data", "exp"} & set(output.text(0).split())
-    assert "data/a" in output.process.stderr
+    assert not {"private", folder, "exp"} & set(output.text(0).split())
+    assert f"{lab.path}/{folder}/a" in output.summary["warnings"][0]

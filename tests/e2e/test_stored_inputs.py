@@ -153,3 +153,13 @@ def test_a_link_or_an_entry_that_comes_from_this_machine_is_named(lab):
     put(lab.path, {"exp/data/y.fast": ""})
     said = again(lab, first, "--set", "vars.f=y").process.stderr
     assert all(f"has no copy of {lab.path}/exp/data/{name}," in said for name in ("y", "y.fast"))
+
+
+def test_a_resumed_run_names_what_it_takes_from_this_machine(lab):
+    file = project(lab.path, "sleep 2; cat ../data/$1", "{f}", vars={"f": "a"}, show=["../data"],
+                   files={"data/a": "A", "data/b": "B"})
+    first = run(file, lab.path / "first")
+    interrupt(lab.spawn("run", first.path / "experiment.yaml", "--set", "vars.f=b", "--set", "dilation=1",
+                        "-o", lab.path / "out", *ONE, *OFTEN), lab.path / "out")
+    resumed = slowlight("resume", lab.path / "out", *ONE).stderr
+    assert f"has no copy of {lab.path}/data/b" in resumed + (lab.path / "process0.log").read_text()

@@ -263,6 +263,7 @@ void OutputFolder::open(History& history, std::span<ReadableDisk* const> workers
   policy.hidden.push_back(path_);
   files_ = std::make_unique<FileStore>(policy, path_ / kLedgerFolder / kBlobFolder, history.pins(),
                                        today ? today->originals : nullptr);
+  files_->on_fresh(warner_of_fresh_files(notify_));
   bool is_lacking = false;
   try {
     files_->recover_blobs([&](BlobId blob) {
