@@ -10,8 +10,20 @@ namespace {
 // What a sender may repeat for one lost packet: a few round trips' worth at 100 Gb/s.
 constexpr uint64_t kRepeatBytesMax = 1'000'000;
 
-// The carried load is given only if repeats cannot be more than this part of it.
+// The carried load is given only if what is not the flows' cannot be more than this part of it.
 constexpr uint64_t kDoubtDivisor = 10;
+
+bool may_reorder(const Experiment& experiment) {
+  return std::ranges::any_of(experiment.switches.tiers,
+                             [](const TierSettings& tier) { return tier.routing != Routing::kEcmp; });
+}
+
+// Beside those that are given the flows.
+bool has_other_programs(const Experiment& experiment) {
+  return !std::ranges::all_of(experiment.programs, [](const ProgramSettings& program) {
+    return uses_placeholder({program}, "flows");
+  });
+}
 
 }  // namespace
 
@@ -22,8 +34,8 @@ uint64_t Loads::Host::carried() const {
 }
 
 uint64_t Loads::Host::doubt() const {
-  return std::min({carried_max() - std::min(inside_to, carried_max()),
-                   run_goodput - std::min(finished_to, run_goodput), run_opaque});
+  return std::min(carried_max() - std::min(inside_to, carried_max()),
+                  run_goodput - std::min(finished_to, run_goodput));
 }
 
 Loads::Loads(const OutputContext& context)
@@ -103,17 +115,21 @@ Load Loads::offered() const {
 }
 
 bool Loads::is_in_doubt() const {
-  uint64_t carried = 0, doubt = 0;
+  uint64_t carried = 0, doubt = 0, repeats = 0;
   for (const Host& host : hosts_) {
     carried += host.carried();
     doubt += host.doubt();
+    repeats += std::min(host.doubt(), host.run_opaque);
   }
-  return std::min(doubt, drops_ * kRepeatBytesMax) > carried / kDoubtDivisor;
+  const Experiment& experiment = context_.experiment;
+  const bool is_current = !experiment.has_model_3_figures;
+  if (!is_current || !may_reorder(experiment)) repeats = std::min(repeats, drops_ * kRepeatBytesMax);
+  return (is_current && has_other_programs(experiment) ? doubt : repeats) > carried / kDoubtDivisor;
 }
 
 Load Loads::carried(VirtualTime run_end) const {
   Period period = period_.measured;
-  if (last_done_ == kNever || (is_open_ && has_warm_up_)) {
+  if (last_done_ == kNever || (is_open_ && has_warm_up_ && context_.experiment.has_model_3_figures)) {
     period.to = std::min(period.to, run_end);
   } else if (is_open_) {
     period.to = std::min(period.to, last_done_);

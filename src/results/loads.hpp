@@ -4,8 +4,8 @@
 // A flow is offered at its start or, in a job, when it could begin on an empty network. One without an end
 // offers all that its sender's link could carry. What was carried is each host's goodput. But the fabric
 // cannot tell a program's own headers, acknowledgements and repeats from its data, so they are taken out by
-// the share that they had in the whole run, within what the flows under way allow. Where losses leave too
-// much doubt, there is no figure.
+// the share that they had in the whole run, within what the flows under way allow. Where losses, reordering
+// or other programs leave too much doubt, there is no figure.
 #pragma once
 
 #include <optional>
@@ -59,7 +59,7 @@ class Loads {
 
     uint64_t carried_max() const { return std::min(goodput, under_way_to); }
     uint64_t carried() const;
-    uint64_t doubt() const;
+    uint64_t doubt() const;  // how much of carried_max() may not be the flows'
   };
 
   Load load_of(Period period, const auto& bytes_of_host) const;

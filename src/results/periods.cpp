@@ -5,17 +5,41 @@
 namespace slowlight {
 namespace {
 
-// A list that asks more than this many times what its senders' links carry is no load, but a burst whose
-// starts are staggered. It is the highest `load` that a pattern may have.
-constexpr double kListLoadMax = 4;
-
 VirtualTime rounded_up(VirtualTime time) {
   return time >= kNever ? kNever : VirtualTime(std::chrono::ceil<std::chrono::nanoseconds>(time));
 }
 
+// A list that asks more than this many times what its senders' links carry is no load, but a burst whose
+// starts are staggered. It is the highest `load` that a pattern may have.
+constexpr double kListLoadMax = 4;
+
+// Tells whether some sender gets a flow before its link could have sent those that started earlier.
+class Backlogs {
+ public:
+  explicit Backlogs(size_t hosts) : senders_(hosts) {}
+
+  void add(const Flow& flow, Rate rate) {
+    Sender& sender = senders_[flow.src];
+    const bool is_later = std::exchange(sender.last_start, flow.start) != flow.start;
+    has_any_ |= is_later && flow.start < sender.free;
+    sender.free = rounded_up(std::max(sender.free, flow.start) + transfer_time(rate, flow.bytes));
+  }
+
+  bool has_any() const { return has_any_; }
+
+ private:
+  struct Sender {
+    VirtualTime last_start = kNever;
+    VirtualTime free;
+  };
+  std::vector<Sender> senders_;
+  bool has_any_ = false;
+};
+
 }  // namespace
 
-Period span_of_list(const TrafficSettings& traffic, const Topology& topology) {
+Period span_of_list(const Experiment& experiment, const Topology& topology) {
+  const TrafficSettings& traffic = experiment.traffic.value();
   if (traffic.withheld) return {traffic.withheld->from, traffic.withheld->to};
   if (traffic.has_model_2_figures && traffic.listed.empty()) return {traffic.first_pattern_start(), kNever};
   VirtualTime first = kNever, last = kNever;
@@ -23,7 +47,9 @@ Period span_of_list(const TrafficSettings& traffic, const Topology& topology) {
   double bits = 0, senders_bps = 0;
   bool has_endless = false;
   std::vector<bool> sends(traffic.hosts);
+  Backlogs backlogs(traffic.hosts);
   for_each_flow(traffic, [&](const Flow& flow) {
+    if (!backlogs.has_any()) backlogs.add(flow, topology.uplink(flow.src).rate);
     first = std::min(first, flow.start);
     has_endless |= flow.is_endless();
     instants += std::exchange(last, flow.start) != flow.start ? 1 : 0;
@@ -36,7 +62,9 @@ Period span_of_list(const TrafficSettings& traffic, const Topology& topology) {
   if (instants < 2 || has_waits) return {first, kNever};
   const Period span{first, rounded_up(last + (last - first) / (instants - 1))};
   const double seconds = std::chrono::duration<double>(span.length()).count();
-  return bits > kListLoadMax * senders_bps * seconds ? Period{first, kNever} : span;
+  // Without a backlog nothing is overloaded, and a load above 1 only shows that the flows outlast the span.
+  const double load_max = backlogs.has_any() || experiment.has_model_3_figures ? kListLoadMax : 1;
+  return bits > load_max * senders_bps * seconds ? Period{first, kNever} : span;
 }
 
 uint64_t bytes_during(Period part, Period whole, uint64_t bytes) {
@@ -50,7 +78,7 @@ uint64_t bytes_during(Period part, Period whole, uint64_t bytes) {
 LoadPeriod load_period(const Experiment& experiment, const Topology& topology) {
   const TrafficSettings& traffic = experiment.traffic.value();
   if (traffic.duration == Duration{}) {
-    const Period span = span_of_list(traffic, topology);
+    const Period span = span_of_list(experiment, topology);
     return {span.within(measured_starts(traffic)), span.to};
   }
   const VirtualTime end = traffic.start + traffic.duration;

@@ -47,7 +47,7 @@ struct LoadPeriod {
 };
 
 // When traffic without a duration offers its load.
-Period span_of_list(const TrafficSettings& traffic, const Topology& topology);
+Period span_of_list(const Experiment& experiment, const Topology& topology);
 
 // Only for an experiment with traffic.
 LoadPeriod load_period(const Experiment& experiment, const Topology& topology);

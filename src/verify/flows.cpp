@@ -58,7 +58,7 @@ class Flows {
     expect_claim(summary_, "/flows/endless", endless_);
     check_due_by(settings);
     loads_.check_span(settings);
-    loads_.check();
+    loads_.check(settings);
     return fmt::format("loads, {}and the percentiles of {} flows", job_count != 0 ? "jobs, " : "", total_);
   }
 

@@ -27,6 +27,9 @@ void Loads::take(const FlowRow& flow, const Wait& wait, bool was_due) {
   has_endless_ |= flow.bytes == 0;
   has_waits_ |= wait.is_for_flows;
   ++sender.sent;
+  has_backlog_ |= sender.last_start_ns != flow.start_ns && flow.start_ns < sender.free_ns;
+  sender.last_start_ns = flow.start_ns;
+  if (!has_backlog_) sender.free_ns = std::max(sender.free_ns, flow.start_ns) + ns_to_send(flow.source, size);
   if (was_due) receiver.due_to += size;
   if (flow.done_ns != kNoEnd) receiver.finished_to += size;
   if (is_open_ && !has_model_2_figures_) {
@@ -81,7 +84,9 @@ int64_t Loads::end_of_list_ns(const Settings& settings) const {
   double senders_bps = 0;
   for (size_t host = 0; host < hosts_.size(); ++host)
     senders_bps += hosts_[host].sent != 0 ? static_cast<double>(record_.links[host].rate_bps) : 0;
-  return bits_ > 4 * senders_bps * (static_cast<double>(end_ns - first_start_ns_) / 1e9) ? kNoEnd : end_ns;
+  const int times = has_backlog_ || record_.summary.has_model_3_figures ? 4 : 1;
+  return bits_ > times * senders_bps * (static_cast<double>(end_ns - first_start_ns_) / 1e9) ? kNoEnd
+                                                                                             : end_ns;
 }
 
 void Loads::check_span(const Settings& settings) const {
@@ -125,17 +130,18 @@ void Loads::check_offered() const {
   expect_claim(summary_, "/flows/offered_load", load_of(offered, to_ns));
 }
 
-void Loads::check_carried() const {
+void Loads::check_carried(const Settings& settings) const {
+  const bool is_old = record_.summary.has_model_3_figures;
   const int64_t end_ns = record_.summary.due_by_ns;
   int64_t to_ns = to_ns_;
   if (is_open_ || last_done_ns_ == kNoEnd)
-    to_ns = std::min(to_ns, last_done_ns_ == kNoEnd || has_warm_up_ ? end_ns : last_done_ns_);
+    to_ns = std::min(to_ns, last_done_ns_ == kNoEnd || (has_warm_up_ && is_old) ? end_ns : last_done_ns_);
   expect_claim(summary_, "/flows/carried_to_ns", std::max(to_ns, from_ns_));
   const bool is_recorded = !record_.summary.is_first_model && record_.summary.virtual_ns > 0;
   if (!is_recorded && !exists(record_.folder / "loads.csv"))
     return expect_claim(summary_, "/flows/carried_load", {});
 
-  int64_t carried = 0, doubt = 0;
+  int64_t carried = 0, doubt = 0, opaque_doubt = 0;
   const std::vector<LoadRow> rows = read_loads(record_);
   for (size_t id = 0; id < rows.size(); ++id) {
     const LoadRow& row = rows[id];
@@ -147,16 +153,23 @@ void Loads::check_carried() const {
     if (row.offered != host.offered_to || row.carried != std::clamp(of_flows, least, most))
       throw BadRecord("loads.csv and flows.csv disagree on the bytes for h{}", id);
     carried += row.carried;
-    doubt +=
-        std::min({most - least, std::max<int64_t>(row.run_goodput - host.finished_to, 0), row.run_opaque});
+    const int64_t unexplained = std::clamp<int64_t>(row.run_goodput - host.finished_to, 0, most - least);
+    doubt += unexplained;
+    opaque_doubt += std::min(unexplained, row.run_opaque);
   }
-  const bool is_known = std::min(doubt, record_.summary.dropped * 1'000'000) <= carried / 10;
+  bool keeps_order = true, all_play = true;
+  for (const std::string tier : {"", "tor.", "aggregation.", "core."})
+    keeps_order &= settings.text("switch." + tier + "routing").value_or("ecmp") == "ecmp";
+  for (const YAML::Node& program : settings.at("programs"))
+    all_play &= YAML::Dump(program).find("{flows}") != std::string::npos;
+  if (is_old || keeps_order) opaque_doubt = std::min(opaque_doubt, record_.summary.dropped * 1'000'000);
+  const bool is_known = (is_old || all_play ? opaque_doubt : doubt) <= carried / 10;
   expect_claim(summary_, "/flows/carried_load", is_known ? load_of(carried, to_ns) : json());
 }
 
-void Loads::check() const {
+void Loads::check(const Settings& settings) const {
   check_offered();
-  check_carried();
+  check_carried(settings);
 }
 
 }  // namespace slowlight::verify

@@ -22,20 +22,21 @@ class Loads {
   // Without a duration, it must have taken all the flows itself, in order.
   void check_span(const Settings& settings) const;
 
-  void check() const;
+  void check(const Settings& settings) const;
 
  private:
   struct Host {
     int64_t offered_from = 0, offered_to = 0;
     int64_t under_way_to = 0, inside_to = 0, finished_to = 0, due_to = 0;
-    int64_t sent = 0;  // flows
+    int64_t sent = 0;                         // flows
+    int64_t last_start_ns = -1, free_ns = 0;  // as a sender
   };
 
   int64_t ns_to_send(size_t host, int64_t bytes) const;
   nlohmann::json load_of(int64_t bytes, int64_t to_ns) const;
   int64_t end_of_list_ns(const Settings& settings) const;
   void check_offered() const;
-  void check_carried() const;
+  void check_carried(const Settings& settings) const;
 
   const Record& record_;
   const nlohmann::json& summary_;
@@ -51,7 +52,7 @@ class Loads {
 
   int64_t first_start_ns_ = kNoEnd, last_start_ns_ = -1, instants_ = 0;
   double bits_ = 0;
-  bool has_endless_ = false, has_waits_ = false;
+  bool has_endless_ = false, has_waits_ = false, has_backlog_ = false;
 };
 
 }  // namespace slowlight::verify

@@ -84,6 +84,38 @@ def test_repeats_are_not_carried_load(lab):
     assert loads(half)["carried_load"] is None, "the records do not tell when the repeats came"
 
 
+def test_repeats_that_reordering_causes_are_not_carried_load(lab):
+    links = [[0, "a"], [1, "b"], ["a", "b"], {"between": ["a", "b"], "latency": "2500ns"}]
+    settings = {"topology": {"graph": {"hosts": 2, "switches": ["a", "b"], "links": links}}, "stop": "1ms"}
+    sprayed = play(lab, listed(lab, "0,1,endless,0"), "minimal", switch={"routing": "spray"}, **settings)
+    assert sprayed.summary["packets"]["dropped"] == 0 and loads(sprayed)["carried_load"] is None
+    assert loads(play(lab, listed(lab, "0,1,endless,0"), "minimal", **settings))["carried_load"] > 0.1
+
+
+@pytest.mark.parametrize("start, measure", [("10us", {}), ("3ms", {"to": "1ms"})])
+def test_another_programs_data_is_not_carried_load(lab, start, measure):
+    """It comes beside a flow that never arrives, or long after the period that cuts a flow."""
+    traffic = {**listed(lab, "0,1,20000000,0", "0,1,1000,5000000"), "measure": measure}
+    programs = [program([0, 1] if measure else 1, "tcp", "{index}", "{flows}"),
+                program(1, "socat", "-u", "TCP-LISTEN:5000", "OPEN:/dev/null"),
+                program(2, "socat", "-u", "OPEN:/dev/zero,readbytes=10000000", "TCP:h1:5000", start=start)]
+    output = lab.run(experiment(*programs, topology=fat_tree(1, 1, 3), traffic=traffic, stop="6ms"))
+    slowlight("verify", output.path)
+    assert loads(output)["carried_load"] is None
+
+
+def test_long_flows_that_start_apart_overload_nothing(lab):
+    jobs = [{"hosts": "0-1", "size": "10MB"}, {"hosts": "2-3", "size": "10MB", "start": "210us"}]
+    apart = loads(play(lab, {"permutation": jobs}))
+    assert apart["offered_load"] == pytest.approx(800 / 910) and 0.83 < apart["carried_load"] < 800 / 910
+
+
+def test_a_burst_with_a_warm_up_is_carried_until_its_last_flow_is_done(lab):
+    output = play(lab, {"ring_all_reduce": {"size": "1MB"}, "measure": {"from": "150us"}})
+    done_ns = max(int(flow["start_ns"]) + int(flow["fct_ns"]) for flow in output.table("flows.csv"))
+    assert loads(output)["carried_to_ns"] == done_ns < output.summary["virtual_ns"]
+
+
 def test_verify_finds_a_lists_period_that_was_altered(lab):
     output = play(lab, listed(lab, "0,1,1000,0", "2,3,1000,50000"))
     summary = output.summary

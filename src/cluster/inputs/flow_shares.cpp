@@ -56,7 +56,7 @@ FlowPiece fetch_piece(const FlowQuestion& asked, Disk& disk, const std::string& 
 FlowShares::FlowShares(const RunInputs& inputs, Path folder) : inputs_(inputs), folder_(std::move(folder)) {
   InputsForWorkers lean{inputs};
   if (auto& traffic = lean.inputs.experiment.traffic; traffic && !traffic->listed.empty()) {
-    const Period span = span_of_list(*traffic, Topology(inputs.experiment.topology));
+    const Period span = span_of_list(inputs.experiment, Topology(inputs.experiment.topology));
     lean.list = {span.from, span.to, traffic->wait_columns()};
     traffic->listed.clear();
     traffic->listed_waits.clear();
