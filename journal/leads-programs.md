@@ -16,3 +16,11 @@ A model that read the runtime named these. Each showed when a case of `tests/gue
 The earlier leads on programs all showed, and have entries of their own: [the watchdog](open-watchdog-follows-machine.md),
 [the CPU's maker](bug-real-cpu-shows.md), [a private mapping](bug-private-map-copies-file.md), [a failed run's end](bug-failed-run-ends-by-wall-time.md) and
 [a page suspected in error](bug-constant-makes-page-suspect.md). None was refuted.
+
+Three stressors of stress-ng 0.15.06 were suspected too, and were run for 20 operations each:
+
+| Stressor | Outcome |
+|---|---|
+| `mremap` | Refuted: it completes, in 18 s against 10 s natively. |
+| `sigpipe` | It retries a `clone` with `CLONE_SIGHAND` and no `CLONE_THREAD` for ever. That is not supported, gets `EINVAL`, and is listed. |
+| `fsize` | It fails the run, since `RLIMIT_FSIZE` is not enforced, as the manual says. That is listed too. |

@@ -248,7 +248,9 @@ struct Port {
   // Set by the worker for each activation.
   VirtualTime horizon;
   // kNever until the run ends. At this time, which is before the horizon, every program that still runs gets
-  // SIGTERM, those that have not started never do, and no more packets arrive.
+  // SIGTERM, those that have not started never do, and no more packets arrive. The host then runs for
+  // kGraceMin, and for twice as long each time that it sets a `wake`, up to kGraceMax.
+  static constexpr Duration kGraceMin = 10ms, kGraceMax = 1024 * kGraceMin;
   VirtualTime terminate;
   const uint8_t* staging;
   uint32_t arrival_count;

@@ -325,7 +325,9 @@ void Host::judge(contract::Pause pause, ByteView message) {
     if (WIFSIGNALED(status) ? expected.allows_signal(WTERMSIG(status))
                             : expected.allows_exit(WEXITSTATUS(status)))
       return;
-    reason = fmt::format("h{}: {} {}{}", id_, programs[ending.program].argv[0], describe_end(status),
+    const std::string& program = programs[ending.program].argv[0];
+    const std::string who = text.empty() ? program : fmt::format("{}, which {} started,", text, program);
+    reason = fmt::format("h{}: {} {}{}", id_, who, describe_end(status),
                          end_ != kNever ? " after the SIGTERM that ends the run" : "");
   }
   std::string frames(lines.substr(std::min(text.size() + 1, lines.size())));

@@ -107,13 +107,17 @@ class ProcessPool final : public HostPool {
     for (size_t i = 0; i < context_.packs_used; ++i)
       shares[context_.packs[i].hosts.front()->runner].push_back(i);
     const auto finish_pack = [&](HostRunner& runner, size_t i) {
-      std::vector<Activation> batch;
-      for (Host* host : context_.packs[i].hosts) {
-        if (!host->has_programs()) continue;
-        host->terminate_at(end);
-        batch.push_back({host->id(), std::max(end + kGrace, host->horizon())});
+      using contract::Port;
+      for (Duration grace = Port::kGraceMin; grace <= Port::kGraceMax; grace *= 2) {
+        std::vector<Activation> batch;
+        for (Host* host : context_.packs[i].hosts) {
+          if (!host->has_programs() || (grace != Port::kGraceMin && host->wake() == kNever)) continue;
+          host->terminate_at(end);
+          batch.push_back({host->id(), std::max(end + grace, host->horizon())});
+        }
+        if (batch.empty()) return;
+        runner.run(batch);
       }
-      runner.run(batch);
     };
     on_each_runner(shares, finish_pack, Sharing::kHelpOthers);
   }

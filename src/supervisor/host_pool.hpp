@@ -169,8 +169,8 @@ class HostPool {
   // ---- While no run() is in progress. These use all threads' cores by themselves.
 
   // Ends the run at `end`, which no horizon has passed: programs get SIGTERM, and each host runs alone for
-  // kGrace. Their output counts. What they send goes nowhere and is not counted, and no exit is a failure.
-  static constexpr Duration kGrace = 10ms;
+  // its grace (contract::Port). Their output counts. What they send goes nowhere and is not counted, and no
+  // exit is a failure.
   virtual void finish(VirtualTime end) = 0;
 
   // Adds the epoch's host totals, drops, file operations, completions, unsupported calls.

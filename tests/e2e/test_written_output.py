@@ -80,9 +80,55 @@ def test_a_crash_at_the_end_fails_the_run(lab, options):
     assert "SIGSEGV" in slowlight("replay", output.path, "--host", 5, status=1).stderr
 
 
+@pytest.mark.parametrize("script", ["$0 crash; true", "trap : TERM; $0 crash; true"])
+def test_so_does_that_of_a_scripts_child_which_is_named(lab, script):
+    settings = experiment(program(0, "sh", "-c", script, "./last_words"), stop="1ms")
+    shutil.copy(LAST_WORDS, lab.inputs)
+    reason = lab.run(settings, status=1).summary["reason"]
+    assert reason.startswith("h0: last_words, which sh started, was killed by SIGSEGV")
+
+
 def test_so_does_an_endless_loop(lab):
     settings = experiment(program(1, LAST_WORDS, "loop"), stop="1ms", host={"watchdog": "300ms"})
     assert lab.run(settings, status=1).summary["reason"].startswith("h1 used 300ms")
+
+
+@pytest.mark.parametrize("options", [[], ["--local", 2], ["--set", "host.per_process=8"]])
+def test_a_slow_handler_of_the_final_signal_is_awaited(lab, options):
+    programs = program(0, LAST_WORDS, "give_up"), program(5, LAST_WORDS, "linger")
+    output = lab.run(experiment(*programs, stop="1ms"), *options)
+    assert output.text(5) == "half\nwhole\n"
+    assert output.summary["unsupported_calls"] == {}
+    slowlight("verify", output.path)
+
+
+@pytest.mark.parametrize("case, printed", [("stay", "half\n"), ("poll_on", "half\non\non\n"),
+                                           ("ignore", "on\n" * 3)])
+def test_a_program_that_outlasts_the_final_signal_is_named(lab, case, printed):
+    output = lab.run(experiment(program(0, LAST_WORDS, case), stop="1ms", host={"call_cost": "1us"}))
+    assert output.text(0) == printed
+    assert list(output.summary["unsupported_calls"]) == [
+                "last_words outlasting the final SIGTERM (is cut off)"]
+
+
+PAST_THE_END = """
+import ctypes, os, sys
+mmap = ctypes.CDLL(None).mmap
+mmap.restype = ctypes.c_void_p
+growths = ("resized", lambda: os.ftruncate(file, 9)), ("written", lambda: os.pwrite(file, bytes(1), 8))
+for name, grow in growths:
+    file = os.open(name, os.O_RDWR | os.O_CREAT)
+    os.write(file, b"abc")
+    ctypes.memset(mmap(None, 4096, 3, 1, file, 0) + 5, 88, 1)
+    grow()
+    sys.stdout.buffer.write(os.pread(file, 99, 0))
+"""
+
+
+def test_a_store_past_a_files_end_is_gone_when_the_file_grows(lab):
+    files = lab.run(experiment(program(0, "python3", "-c", PAST_THE_END))).host_files()
+    grown = b"abc" + bytes(6)
+    assert files == {"h0/resized": grown, "h0/written": grown, "h0/stdout": 2 * grown}
 
 
 def test_large_mappings_cost_no_other_program_its_last_words(lab):

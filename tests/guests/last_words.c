@@ -1,5 +1,6 @@
 // What programs do at the SIGTERM that ends a run.
 #include <fcntl.h>
+#include <sched.h>
 #include <signal.h>
 #include <sys/mman.h>
 
@@ -24,6 +25,31 @@ static void give_up(void) {
   exit(3);
 }
 
+static void linger(void) {
+  await_end();
+  sleep(3);
+  puts("whole");
+}
+
+static void stay(void) {
+  await_end();
+  sleep_forever();
+}
+
+static void poll_on(void) {
+  await_end();
+  for (;;) {
+    const long start = clock_ns(CLOCK_MONOTONIC);
+    while (clock_ns(CLOCK_MONOTONIC) < start + 500000000) sched_yield();
+    puts("on");
+  }
+}
+
+static void ignore(void) {
+  signal(SIGTERM, SIG_IGN);
+  for (;; usleep(4000)) puts("on");
+}
+
 static void loop(void) {
   await_end();
   for (;;) asm volatile("");
@@ -40,4 +66,5 @@ static void trace(void) {
   sleep_forever();
 }
 
-MAIN_WITH_CASES(CASE(crash), CASE(give_up), CASE(loop), CASE(trace))
+MAIN_WITH_CASES(CASE(crash), CASE(give_up), CASE(linger), CASE(stay), CASE(poll_on), CASE(ignore), CASE(loop),
+                CASE(trace))

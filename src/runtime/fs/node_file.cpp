@@ -69,6 +69,13 @@ long read_device(uint32_t device, Buffers& buffers) {
   });
 }
 
+// A mapping shows the whole of the last page, but what was stored beyond the end is no part of the file.
+void clear_gap(Node& file, uint64_t end) {
+  if (!file.data->mapped || end <= file.size) return;
+  if (char* gap = file.data->find(file.size).data())
+    std::memset(gap, 0, std::min(end, page_ceil(file.size)) - file.size);
+}
+
 long write_data(Node& file, Buffers& buffers, uint64_t offset) {
   while (buffers.left() != 0) {
     if (offset >= kFileBytesMax) return buffers.done_or(-EFBIG);
@@ -79,6 +86,7 @@ long write_data(Node& file, Buffers& buffers, uint64_t offset) {
     const size_t size = std::min(extent.size(), buffers.piece().bytes);
     const auto from = guest_readable(buffers.piece().base.as<char>(), size);
     if (!from) return buffers.done_or(-EFAULT);
+    clear_gap(file, offset);
     flush_stores(file, offset, size);
     const char* bytes = is_kept ? static_cast<char*>(std::memcpy(extent.data(), from.data, size)) : from.data;
     buffers.advance(size);
@@ -223,6 +231,7 @@ long resize_file(Node& file, uint64_t size) {
   file.touch();
   announce(file, IN_MODIFY);
   if (size == file.size) return 0;
+  clear_gap(file, size);
   if (size < file.size) flush_stores(file, size, size % kPageBytes != 0);
   if (size < std::exchange(file.size, size)) {
     file.data->clear_from(size);

@@ -68,8 +68,8 @@ std::string_view ask_files(std::string_view request) { return pause(Pause::kFile
 
 std::string_view ask_debugger(std::string_view event) { return pause(Pause::kDebug, event); }
 
-void program_ended(uint32_t program, int status, const greg_t* registers) {
-  pause(Pause::kProgramEnded, bytes_of(ending(program, status, registers)));
+void program_ended(uint32_t program, int status, const greg_t* registers, std::string_view descendant) {
+  pause(Pause::kProgramEnded, bytes_of(ending(program, status, registers)), descendant);
 }
 
 void fail(std::string_view reason, const greg_t* registers) {

@@ -29,15 +29,17 @@ void kill(Thread& thread) {
 }
 
 // Called in the process itself, while its memory can still give a backtrace. A child's end is its parent's
-// business, but the crash of a daemon, which has no parent, must not pass in silence.
+// business, but the crash of a daemon, which has no parent, must not pass in silence. Nor must one after the
+// final SIGTERM, when a parent's exit status no longer counts.
 void report_end(Process& process) {
   const bool crashed = WIFSIGNALED(process.status) && is_crash(WTERMSIG(process.status));
-  if (std::exchange(process.end_reported, true) || !(process.is_program || (crashed && !process.parent)))
-    return;
+  const bool is_unheeded = !process.parent || this_host().terminated;
+  if (std::exchange(process.end_reported, true) || !(process.is_program || (crashed && is_unheeded))) return;
   flush_mapped_files();
   gregset_t registers = {};
   this_thread().registers.store(registers);
-  link::program_ended(process.program, process.status, registers);
+  link::program_ended(process.program, process.status, registers,
+                      process.is_program ? "" : process.threads.front()->name);
 }
 
 // A group or a session keeps its number after its leader has gone.

@@ -121,6 +121,7 @@ struct Process : ProcessCommon, ListNode<> {
   WaitQueue thread_exited;
   Duration cpu_time{};  // of threads that have exited
   Duration children_cpu_time{};
+  Duration cpu_time_at_end{};  // at the final SIGTERM
   Duration born = since_boot();
 
   uint32_t program = 0;     // the experiment's entry that it descends from
@@ -131,10 +132,11 @@ struct Process : ProcessCommon, ListNode<> {
   int session = kInitPid;
   int exit_signal = SIGCHLD;  // for the parent
   int parent_death_signal = 0;
-  int status = 0;             // as from wait(), once exiting
-  int unreported_change = 0;  // the status of a stop or continuation that no wait() has seen
-  bool end_reported = false;  // to the worker
-  bool holds_parent = false;  // the parent waits in vfork
+  int status = 0;                // as from wait(), once exiting
+  int unreported_change = 0;     // the status of a stop or continuation that no wait() has seen
+  bool end_reported = false;     // to the worker
+  bool ignored_the_end = false;  // the final SIGTERM, or its parent did
+  bool holds_parent = false;     // the parent waits in vfork
   WaitQueue children_changed;
 
   uint64_t arguments_begin = 0;  // argv's strings, in the guest's memory
@@ -199,6 +201,7 @@ struct Host : HostCommon {
   } lent;  // likewise
   Timer launch_timer;
   uint32_t programs_waiting = 0;
+  uint64_t turns_at_end = 0;  // at the final SIGTERM
   List<AddressSpace> spaces;  // one for each real process
   List<Process> processes;    // oldest first, zombies included
   List<Process> ancestors;    // see process/lifecycle.hpp

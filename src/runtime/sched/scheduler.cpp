@@ -27,7 +27,10 @@ namespace {
     note_useful_call();
     return;
   }
-  if (host.terminated) flush_mapped_files();
+  if (host.terminated) {
+    flush_mapped_files();
+    next_work = needs_more_grace() ? port.horizon : kNever;
+  }
   host.stack->end_activation();
   port.wake = std::min(next_work, kNever);
   port.programs_alive = host.programs_alive;
