@@ -9,7 +9,7 @@
 #ifndef LIBRARY_INTERFACE_H
 #define LIBRARY_INTERFACE_H
 
-#define LIBRARY_VERSION 2 /* goes up with every change to this file's meaning */
+#define LIBRARY_VERSION 3 /* goes up with every change to this file's meaning */
 #define LIBRARY_NEVER (~0ULL)
 #define LIBRARY_BYTES (1ULL << 30) /* the image and the zeroed, executable memory after it */
 #define LIBRARY_QUEUES 8 /* a packet's is the top three bits of its TOS */
@@ -64,6 +64,8 @@ enum library_fate {
 	LIBRARY_JOINED, /* to the `other`, which alone is spoken of from now on */
 	LIBRARY_HELD, /* it is a fragment that waits for the rest, with the `other`, which may be itself */
 	LIBRARY_WHOLE, /* it is the first of fragments that have been put together; takes back LIBRARY_REASSEMBLY */
+	LIBRARY_KEPT, /* a qdisc or a module has it, and may yet drop it, though it counts among the `judged` */
+	LIBRARY_RELEASED, /* it was kept, and has now met its fate or is held */
 
 	/* It is dropped. */
 	LIBRARY_SOCKET_FULL,
@@ -71,7 +73,6 @@ enum library_fate {
 	LIBRARY_BAD_PACKET,
 	LIBRARY_REASSEMBLY,
 	LIBRARY_DISCARDED,
-	LIBRARY_FREED, /* with no reason given, as some protocols also do with what they have used */
 };
 
 /* What the kernel asks of its host, on the stack that called run(). None of these may call it back. */
@@ -82,6 +83,8 @@ struct library_host {
 	void (*notify)(void *cookie, unsigned int events); /* these POLL bits may have come on */
 	void (*signal)(void *cookie, int band); /* a POLL_ code for O_ASYNC; POLL_PRI stands for SIGURG too */
 	void (*judge)(unsigned int packet, enum library_fate fate, unsigned int other); /* as receive() counts from 0 */
+	/* Parts it from those that it was joined with. Gives the one that is spoken of for them, or itself if none. */
+	unsigned int (*split)(unsigned int packet);
 	int (*transmit)(const struct library_frame *frame); /* copies it, or refuses it with 0 */
 	void (*discard)(void *pages, unsigned long bytes); /* they become zeros, and take no memory */
 	void (*print)(const char *text, unsigned int bytes);
@@ -102,8 +105,8 @@ struct library_kernel {
 	/* Set by run(). */
 	int booted; /* calls may be made from now on */
 	unsigned long long deadline; /* when it must run again */
-	unsigned int judged; /* how many of the received packets have met their fate, or are held */
-	unsigned long long dropped_unsent; /* packets for eth0 that never reached transmit(), or that it refused */
+	unsigned int judged; /* how many of the received packets have met their fate, or are held or kept */
+	unsigned long long dropped_unsent; /* packets that a device or its qdisc dropped, or that transmit() refused */
 	int refused_parameters; /* the log says which */
 
 	void (*run)(void);

@@ -1,12 +1,11 @@
 // SPDX-License-Identifier: GPL-2.0-only
 /*
- * Tells the host what becomes of each packet that eth0 receives, and counts those that are dropped on their way out.
+ * Tells the host why a packet that eth0 received is dropped.
  *
- * A received buffer carries its number in a field that only sent ones use, and that clones share. Linux frees every
- * dropped buffer past a tracepoint. But one buffer may hold many packets by then, so joins are watched too.
+ * Linux frees every dropped buffer past a tracepoint. But one buffer may hold many packets by then, so joins are
+ * watched too.
  */
-#include <linux/errqueue.h>
-#include <linux/sctp.h>
+#include <linux/module.h>
 #include <net/gro.h>
 #include <net/inet_frag.h>
 #include <net/ip.h>
@@ -23,40 +22,20 @@ WRAPPED(raw_local_deliver);
 void __real_inet_frag_kill(struct inet_frag_queue *queue, int *references);
 void __wrap_inet_frag_kill(struct inet_frag_queue *queue, int *references);
 
-static unsigned int marked;
 static unsigned int refused_copy = ~0U; /* the last packet that a raw or packet socket may have had no room for */
 static unsigned long listen_drops;
 
-void library_mark_received(struct sk_buff *skb)
-{
-	skb->skb_iif = library_nic->ifindex;
-	skb_shinfo(skb)->tskey = marked++;
-}
-
-/* Only a driver reads this flag. A qdisc may have overwritten skb->dev. */
-void library_mark_outgoing(struct sk_buff *skb) { skb->no_fcs = 1; }
-
-unsigned int library_number_of(const struct sk_buff *skb) { return skb_shinfo(skb)->tskey; }
-
-static bool is_received(const struct sk_buff *skb) { return skb && skb->skb_iif == library_nic->ifindex; }
-
-/* Not the copy for a packet socket, nor the one that carries a timestamp back. */
-static bool is_outgoing(const struct sk_buff *skb)
-{
-	const struct sock_extended_err *error = &SKB_EXT_ERR(skb)->ee;
-
-	return skb->no_fcs && skb->pkt_type != PACKET_OUTGOING &&
-	       !(error->ee_errno == ENOMSG && error->ee_origin == SO_EE_ORIGIN_TIMESTAMPING);
-}
-
-static void judge(const struct sk_buff *skb, enum library_fate fate) { HOST(judge)(library_number_of(skb), fate, 0); }
+void library_judge(const struct sk_buff *skb, enum library_fate fate) { HOST(judge)(library_number_of(skb), fate, 0); }
 
 int __wrap_skb_gro_receive(struct sk_buff *head, struct sk_buff *skb)
 {
 	int error = __real_skb_gro_receive(head, skb);
 
-	if (!error && is_received(head) && is_received(skb))
+	if (!error && library_is_received(head) && library_is_received(skb)) {
 		HOST(judge)(library_number_of(skb), LIBRARY_JOINED, library_number_of(head));
+		library_unfollow(skb);
+		library_follow(head);
+	}
 	return error;
 }
 
@@ -65,8 +44,11 @@ int __wrap_inet_frag_queue_insert(struct inet_frag_queue *queue, struct sk_buff 
 	struct sk_buff *other = skb_rb_first(&queue->rb_fragments);
 	int error = __real_inet_frag_queue_insert(queue, skb, offset, end);
 
-	if (!error && is_received(skb))
-		HOST(judge)(library_number_of(skb), LIBRARY_HELD, library_number_of(is_received(other) ? other : skb));
+	if (!error && library_is_received(skb)) {
+		HOST(judge)
+		(library_number_of(skb), LIBRARY_HELD, library_number_of(library_is_received(other) ? other : skb));
+		library_unfollow(skb);
+	}
 	return error;
 }
 
@@ -75,15 +57,17 @@ void __wrap_inet_frag_kill(struct inet_frag_queue *queue, int *references)
 {
 	struct sk_buff *first = skb_rb_first(&queue->rb_fragments);
 
-	if (is_received(first))
-		judge(first, LIBRARY_REASSEMBLY);
+	if (library_is_received(first))
+		library_judge(first, LIBRARY_REASSEMBLY);
 	__real_inet_frag_kill(queue, references);
 }
 
 void __wrap_inet_frag_reasm_finish(struct inet_frag_queue *queue, struct sk_buff *head, void *data, bool coalesce)
 {
-	if (is_received(head))
-		judge(head, LIBRARY_WHOLE);
+	if (library_is_received(head)) {
+		library_judge(head, LIBRARY_WHOLE);
+		library_follow(head);
+	}
 	__real_inet_frag_reasm_finish(queue, head, data, coalesce);
 }
 
@@ -97,10 +81,10 @@ static bool listener_was_full(void)
 }
 
 /* As on the model's hosts, a packet that a raw or packet socket has a copy of was taken. */
-static void judge_unclaimed(const struct sk_buff *skb)
+void library_judge_unclaimed(const struct sk_buff *skb)
 {
 	if (!skb_cloned(skb))
-		judge(skb, refused_copy == library_number_of(skb) ? LIBRARY_SOCKET_FULL : LIBRARY_PORT_CLOSED);
+		library_judge(skb, refused_copy == library_number_of(skb) ? LIBRARY_SOCKET_FULL : LIBRARY_PORT_CLOSED);
 }
 
 /* This says that a socket matched, even if none had room. */
@@ -108,19 +92,29 @@ int __wrap_raw_local_deliver(struct sk_buff *skb, int protocol)
 {
 	int matched = __real_raw_local_deliver(skb, protocol);
 
-	if (matched && is_received(skb)) {
+	if (protocol == IPPROTO_TCP) /* which frees without a reason some that it has used */
+		library_unfollow(skb);
+	if (matched && library_is_received(skb)) {
 		refused_copy = library_number_of(skb);
 		if (!rcu_access_pointer(inet_protos[protocol]))
-			judge_unclaimed(skb);
+			library_judge_unclaimed(skb);
 	}
 	return matched;
 }
 
-/* SCTP hands each chunk to its socket as a clone that begins after the headers, and frees that once it is read. */
-static bool is_sctp_chunk(const struct sk_buff *skb)
+/* Such as Homa, which frees without a reason what it has used. */
+static bool is_in_users_module(void *place)
 {
-	return skb->cloned && skb->protocol == htons(ETH_P_IP) && ip_hdr(skb)->protocol == IPPROTO_SCTP &&
-	       skb->data > skb_network_header(skb) + ip_hdrlen(skb) + sizeof(struct sctphdr);
+	struct module *module;
+
+	guard(preempt)();
+	module = __module_text_address((unsigned long)place);
+	return module && test_bit(TAINT_OOT_MODULE, &module->taints);
+}
+
+static bool is_fragment(const struct sk_buff *skb)
+{
+	return skb->protocol == htons(ETH_P_IP) && ip_is_fragment(ip_hdr(skb));
 }
 
 static void judge_dropped(const struct sk_buff *skb, enum skb_drop_reason reason)
@@ -128,13 +122,13 @@ static void judge_dropped(const struct sk_buff *skb, enum skb_drop_reason reason
 	switch (reason) {
 	case SKB_DROP_REASON_NO_SOCKET:
 	case SKB_DROP_REASON_IP_NOPROTO:
-		return judge_unclaimed(skb);
+		return library_judge_unclaimed(skb);
 	case SKB_DROP_REASON_SOCKET_RCVBUFF:
 	case SKB_DROP_REASON_SOCKET_BACKLOG:
 	case SKB_DROP_REASON_PROTO_MEM:
 	case SKB_DROP_REASON_TCP_ZEROWINDOW:
 	case SKB_DROP_REASON_TCP_OVERWINDOW:
-		return judge(skb, LIBRARY_SOCKET_FULL);
+		return library_judge(skb, LIBRARY_SOCKET_FULL);
 	case SKB_DROP_REASON_PKT_TOO_SMALL:
 	case SKB_DROP_REASON_IP_INHDR:
 	case SKB_DROP_REASON_IP_INADDRERRORS:
@@ -142,15 +136,13 @@ static void judge_dropped(const struct sk_buff *skb, enum skb_drop_reason reason
 	case SKB_DROP_REASON_TCP_CSUM:
 	case SKB_DROP_REASON_UDP_CSUM:
 	case SKB_DROP_REASON_ICMP_CSUM:
-		return judge(skb, LIBRARY_BAD_PACKET);
+		return library_judge(skb, LIBRARY_BAD_PACKET);
 	case SKB_DROP_REASON_DUP_FRAG:
 	case SKB_DROP_REASON_FRAG_REASM_TIMEOUT:
 	case SKB_DROP_REASON_FRAG_TOO_FAR:
-		return judge(skb, LIBRARY_REASSEMBLY);
+		return library_judge(skb, LIBRARY_REASSEMBLY);
 	case SKB_DROP_REASON_NOT_SPECIFIED:
-		if (!is_sctp_chunk(skb))
-			judge(skb, LIBRARY_FREED);
-		return;
+		return library_judge(skb, is_fragment(skb) ? LIBRARY_REASSEMBLY : LIBRARY_DISCARDED);
 	/* A socket had taken it, or a connection has answered it and has all that it brought. */
 	case SKB_DROP_REASON_QUEUE_PURGE:
 	case SKB_DROP_REASON_TCP_OFO_QUEUE_PRUNE:
@@ -161,30 +153,32 @@ static void judge_dropped(const struct sk_buff *skb, enum skb_drop_reason reason
 	case SKB_DROP_REASON_TCP_RESET:
 		return;
 	default:
-		return judge(skb, LIBRARY_DISCARDED);
+		return library_judge(skb, LIBRARY_DISCARDED);
 	}
 }
 
 static void on_drop(void *unused, struct sk_buff *skb, void *place, enum skb_drop_reason reason, struct sock *sk)
 {
-	bool was_full = listener_was_full();
+	bool was_full = listener_was_full(), was_on_its_way = library_unfollow(skb) == LIBRARY_ON_ITS_WAY;
 
-	if (is_outgoing(skb))
-		library.dropped_unsent += max_t(u16, skb_shinfo(skb)->gso_segs, 1);
-	else if (!is_received(skb))
+	if (!library_is_received(skb))
 		return;
-	else if (sk && sk_fullsock(sk) && (sk->sk_type == SOCK_RAW || sk->sk_family == AF_PACKET))
+	if (sk && sk_fullsock(sk) && (sk->sk_type == SOCK_RAW || sk->sk_family == AF_PACKET))
 		refused_copy = library_number_of(skb);
 	else if (was_full)
-		judge(skb, LIBRARY_SOCKET_FULL);
-	else
+		library_judge(skb, LIBRARY_SOCKET_FULL);
+	else if (reason != SKB_DROP_REASON_NOT_SPECIFIED || (was_on_its_way && !is_in_users_module(place)))
 		judge_dropped(skb, reason);
 }
 
 static void on_consume(void *unused, struct sk_buff *skb, void *place)
 {
-	if (listener_was_full() && is_received(skb))
-		judge(skb, LIBRARY_SOCKET_FULL);
+	enum library_stage stage = library_unfollow(skb);
+
+	if (listener_was_full() && library_is_received(skb))
+		library_judge(skb, LIBRARY_SOCKET_FULL);
+	else if (IS_ENABLED(CONFIG_IP_SCTP) && stage == LIBRARY_IN_SCTP)
+		library_judge_sctp(skb);
 }
 
 static int __init watch_drops(void)

@@ -48,10 +48,24 @@ void library_nic_interrupt(void);
 void library_count_judged(void);
 bool library_has_default_qdisc(void);
 
-/* drops.c */
+/* arrivals.c */
+enum library_stage { LIBRARY_UNFOLLOWED, LIBRARY_ON_ITS_WAY, LIBRARY_IN_SCTP };
 void library_mark_received(struct sk_buff *skb);
-void library_mark_outgoing(struct sk_buff *skb);
+bool library_is_received(const struct sk_buff *skb);
 unsigned int library_number_of(const struct sk_buff *skb);
+void library_follow(struct sk_buff *skb);
+enum library_stage library_unfollow(const struct sk_buff *skb);
+void library_tell_of_kept(unsigned int judged);
+
+/* sctp_drops.c */
+void library_judge_sctp(const struct sk_buff *skb);
+
+/* drops.c */
+void library_judge(const struct sk_buff *skb, enum library_fate fate);
+void library_judge_unclaimed(const struct sk_buff *skb);
+
+/* unqueued.c */
+void library_mark_outgoing(struct sk_buff *skb);
 
 /* unsent.c */
 void library_note_closing(struct sock *sk);

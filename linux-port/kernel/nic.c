@@ -135,6 +135,7 @@ static void pass_up(struct sk_buff *skb)
 		skb->csum = csum_partial(ip, skb->len, 0);
 		skb->csum_complete_sw = 1;
 	}
+	library_follow(skb);
 	napi_gro_receive(&napi, skb);
 }
 
@@ -161,13 +162,14 @@ void library_count_judged(void)
 	unsigned long bucket;
 	struct sk_buff *skb;
 
-	if (library.judged == taken || in_serving_softirq() || local_softirq_pending() & BIT(NET_RX_SOFTIRQ))
+	if (in_serving_softirq() || local_softirq_pending() & BIT(NET_RX_SOFTIRQ))
 		return;
 	for_each_set_bit(bucket, &napi.gro_bitmask, GRO_HASH_BUCKETS)
 		list_for_each_entry(skb, &napi.gro_hash[bucket].list, list) waiting =
 			max(waiting, taken - library_number_of(skb));
 	if (!napi.rx_count && waiting < taken - library.judged)
 		library.judged = taken - waiting;
+	library_tell_of_kept(library.judged);
 }
 
 /* Linux falls back to another, if the default does not start. */

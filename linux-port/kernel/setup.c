@@ -12,6 +12,7 @@
 #include <asm/archrandom.h>
 #include <asm/sections.h>
 #include <asm/setup.h>
+#include <trace/events/initcall.h>
 #include "library.h"
 
 /* SplitMix64. The kernel takes it for a hardware generator, so its own pool is ready at once. */
@@ -35,6 +36,15 @@ void __init setup_arch(char **command_line)
 	library_init_memory();
 }
 
+/* A built-in module that dislikes a parameter stays out, and Linux boots without it. */
+static void on_initcall(void *unused, initcall_t start, int result)
+{
+	if (result != -EINVAL && result != -ERANGE)
+		return;
+	pr_err("%ps failed with errno %d\n", start, -result);
+	library.refused_parameters = 1;
+}
+
 /* Before any module starts. On the command line itself, a bad value would only be mentioned in the log. */
 static int __init set_parameters(void)
 {
@@ -43,6 +53,8 @@ static int __init set_parameters(void)
 	library.refused_parameters =
 		parse_args("host.linux.parameters", words, __start___param, __stop___param - __start___param, SHRT_MIN,
 			   SHRT_MAX, NULL, NULL) != NULL;
+	if (*library.parameters && register_trace_initcall_finish(on_initcall, NULL))
+		panic("cannot watch modules start");
 	return 0;
 }
 early_initcall(set_parameters);

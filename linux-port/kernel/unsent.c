@@ -49,11 +49,15 @@ void library_note_closing(struct sock *sk)
 /* On the host's stack. */
 int library_holds_unsent(void)
 {
+	struct net_device *device;
 	struct orphan *orphan;
 
-	for (int queue = 0; queue < LIBRARY_QUEUES; queue++)
-		if (qdisc_qlen_sum(rcu_dereference_raw(netdev_get_tx_queue(library_nic, queue)->qdisc)))
-			return 1;
+	for_each_netdev(&init_net, device)
+	{
+		for (int queue = 0; queue < device->num_tx_queues; queue++)
+			if (qdisc_qlen_sum(rcu_dereference_raw(netdev_get_tx_queue(device, queue)->qdisc)))
+				return 1;
+	}
 	list_for_each_entry(orphan, &orphans, node)
 	{
 		if (is_delivering(orphan)) {

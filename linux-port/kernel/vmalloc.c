@@ -5,12 +5,19 @@
  */
 #include <linux/mm.h>
 #include <linux/slab.h>
+#include <linux/vmalloc.h>
 #include "library.h"
 
 WRAPPED(__kmalloc_noprof);
 WRAPPED(krealloc_noprof);
 WRAPPED(ksize);
 WRAPPED(kfree);
+WRAPPED(vmalloc_user_noprof);
+WRAPPED(vmalloc_32_user_noprof);
+
+/* Linux's own look at the caller's address space, and no task here has one. */
+void *__wrap_vmalloc_user_noprof(unsigned long bytes) { return vzalloc_noprof(bytes); }
+void *__wrap_vmalloc_32_user_noprof(unsigned long bytes) { return vzalloc_noprof(bytes); }
 
 static bool needs_blocks(size_t bytes, gfp_t flags) { return bytes > KMALLOC_MAX_SIZE && flags & __GFP_COMP; }
 

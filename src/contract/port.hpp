@@ -157,14 +157,17 @@ struct Departure {
   uint32_t bytes;
 };
 
-// An arrival that the stack dropped.
+// An arrival that the stack dropped. Or one that Linux keeps, or has released: see base/kept_arrival.hpp.
 struct HostDrop {
+  enum class Kind : uint8_t { kDropped, kKept, kReleased };
+
   VirtualTime time;
   uint32_t sequence;  // these four as in its Arrival
   uint16_t source;
   uint16_t bytes;
   uint8_t tos;
   DropReason reason;
+  Kind kind = Kind::kDropped;
 };
 
 // Followed by the path and then the data, and padded to 8 bytes.

@@ -119,7 +119,7 @@ class GroupRun {
   void measure_goodput(const supervisor::Activation& activation) {
     GoodputMeter& meter = partition_.host_links[activation.host]->goodput();
     if (!meter.is_on()) return;
-    meter.begin(activation.drops);
+    meter.begin(activation.drops, activation.kept);
     for (const supervisor::Delivery& packet : activation.arrivals) {
       if (packet.bytes != 0)
         meter.add({packet.time, packet.body.head, packet.body.tail, packet.sequence, packet.source,

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cereal/types/deque.hpp>
+#include <cereal/types/optional.hpp>
 #include <utility>
 
 #include "base/codec.hpp"
@@ -44,6 +45,17 @@ void GoodputMeter::note(std::span<const Drop> drops) {
   has_work_ = true;
 }
 
+void GoodputMeter::note(std::span<const KeptArrival> news) {
+  for (const KeptArrival& each : news) {
+    if (each.is_released) {
+      details().releases.push_back(each);
+    } else {
+      details().kept.try_emplace(packet_id(each.source, each.sequence));
+    }
+  }
+  has_work_ = true;
+}
+
 void GoodputMeter::set_aside(const Arrival& arrival) {
   __builtin_prefetch(arrival.head);
   if (unread.empty() && details_) prefetch_bytes(details_.get(), sizeof(Details));
@@ -54,12 +66,13 @@ void GoodputMeter::set_aside(const Arrival& arrival) {
 // Nothing for a packet that can add nothing.
 std::optional<GoodputMeter::Piece> GoodputMeter::read(const Arrival& arrival) {
   const auto& ip = *reinterpret_cast<const contract::IpHeader*>(arrival.head);
-  if (ip.header_bytes() > arrival.bytes) return std::nullopt;
+  const uint32_t unpadded = std::min<uint32_t>(ip.total_bytes, arrival.bytes);
+  if (ip.header_bytes() > unpadded) return std::nullopt;
   Piece piece{.time = arrival.time,
               .sequence = arrival.sequence,
               .source = arrival.source,
               .bytes = arrival.bytes,
-              .body_bytes = static_cast<uint16_t>(arrival.bytes - ip.header_bytes()),
+              .body_bytes = static_cast<uint16_t>(unpadded - ip.header_bytes()),
               .ip_id = ip.id,
               .fragment = ip.fragment,
               .protocol = ip.protocol};
@@ -90,8 +103,10 @@ std::optional<GoodputMeter::Piece> GoodputMeter::read(const Arrival& arrival) {
 void GoodputMeter::keep_body(const Arrival& arrival, const Piece& piece) {
   const size_t in_head = arrival.tail ? std::min(arrival.bytes, arrival.head_bytes) : arrival.bytes;
   Bytes& body = details_->sctp_bodies[packet_id(piece.source, piece.sequence)];
-  body.assign(arrival.head + (piece.bytes - piece.body_bytes), arrival.head + in_head);
+  body.assign(arrival.head + reinterpret_cast<const contract::IpHeader*>(arrival.head)->header_bytes(),
+              arrival.head + in_head);
   if (arrival.tail) body.append(arrival.tail, arrival.bytes - in_head);
+  body.resize(piece.body_bytes);
 }
 
 Bytes GoodputMeter::take_bodies(std::span<const Piece> pieces) {
@@ -105,7 +120,7 @@ Bytes GoodputMeter::take_bodies(std::span<const Piece> pieces) {
 
 // In passes, so that the cache misses of each overlap.
 void GoodputMeter::settle(VirtualTime seen_before, Workspace& workspace) {
-  auto& [waiting, incomplete, streams, associations, sctp_bodies, dropped] = details();
+  auto& [waiting, incomplete, streams, associations, sctp_bodies, dropped, kept, releases] = details();
   thread_local std::vector<Piece> pieces;
   pieces.clear();
   for (const Arrival& arrival : unread) {
@@ -117,12 +132,28 @@ void GoodputMeter::settle(VirtualTime seen_before, Workspace& workspace) {
   unread.clear();
   for (const Piece& piece : pieces) streams.prefetch(piece.tcp_stream());
 
-  for (; !waiting.empty() && waiting.front().time < seen_before; waiting.pop_front())
-    take(waiting.front(), workspace);
-  for (const Piece& piece : pieces)
-    piece.time < seen_before ? take(piece, workspace) : waiting.push_back(piece);
+  const auto pass = [&](const Piece& piece) {
+    if (!details_->kept.empty()) [[unlikely]] {
+      release_before(piece.time, workspace);
+      const auto place = details_->kept.find(packet_id(piece.source, piece.sequence));
+      if (place != details_->kept.end()) return void(place->second = piece);
+    }
+    take(piece, workspace);
+  };
+  for (; !waiting.empty() && waiting.front().time < seen_before; waiting.pop_front()) pass(waiting.front());
+  for (const Piece& piece : pieces) piece.time < seen_before ? pass(piece) : waiting.push_back(piece);
+  release_before(kNever, workspace);
   dropped.clear();
   has_work_ = !waiting.empty();
+}
+
+// Each in its place among the arrivals, so that the bounds of activations do not show.
+void GoodputMeter::release_before(VirtualTime time, Workspace& workspace) {
+  for (auto& releases = details_->releases; !releases.empty() && releases.front().after < time;
+       releases.pop_front()) {
+    const auto kept = details_->kept.extract(packet_id(releases.front().source, releases.front().sequence));
+    if (kept && kept.mapped()) take(*kept.mapped(), workspace);
+  }
 }
 
 // The host's stack has seen it.
@@ -207,8 +238,12 @@ void GoodputMeter::close_epoch(Segment& segment) {
   if (network_.experiment.traffic && all != 0) add_measurement(segment, ReceiptSample{host_, all, opaque});
   if (!tabulates_ || !details_) return;
   if (!details_->waiting.empty()) add_measurement(segment, PendingGoodput{details_->waiting.front().time});
+  VirtualTime first_kept = kNever;
+  for (const auto& [packet, piece] : details_->kept)
+    first_kept = std::min(first_kept, piece ? piece->time : kNever);
+  if (first_kept != kNever) add_measurement(segment, PendingGoodput{first_kept});
   for (const Fragments& fragments : details_->incomplete)
-    add_measurement(segment, PendingGoodput{fragments.front().time});
+    add_measurement(segment, PendingGoodput{std::ranges::min(fragments, {}, &Piece::time).time});
 }
 
 Bytes GoodputMeter::save() const { return details_ ? encode(*details_) : Bytes{}; }

@@ -11,6 +11,7 @@
 #include <optional>
 #include <span>
 
+#include "base/kept_arrival.hpp"
 #include "contract/headers.hpp"
 #include "fabric/network.hpp"
 #include "fabric/sctp_associations.hpp"
@@ -36,10 +37,12 @@ class GoodputMeter {
 
   bool is_on() const { return is_on_; }
 
-  // After each activation: begin() with what the host dropped in it, add() for each arrival, and end().
-  void begin(std::span<const Drop> drops) {
+  // After each activation: begin() with what the host dropped and kept in it, add() for each arrival, and
+  // end().
+  void begin(std::span<const Drop> drops, std::span<const KeptArrival> kept = {}) {
     is_direct_ = needs_only_total_ && drops.empty();
     if (!drops.empty()) note(drops);
+    if (!kept.empty()) note(kept);
   }
 
   // The usual packet is counted without a look at its bytes, which would miss the cache.
@@ -104,8 +107,11 @@ class GoodputMeter {
     SctpAssociations associations;
     std::map<uint64_t, Bytes> sctp_bodies;   // by packet, of the pieces that are not yet counted
     std::map<uint64_t, DropReason> dropped;  // by packet, in the present activation
+    std::map<uint64_t, std::optional<Piece>>
+        kept;                          // by packet. It has its piece once that has stopped waiting
+    std::deque<KeptArrival> releases;  // of the present activation
 
-    void serialize(auto& archive) { archive(waiting, incomplete, streams, associations, sctp_bodies); }
+    void serialize(auto& archive) { archive(waiting, kept, incomplete, streams, associations, sctp_bodies); }
   };
 
   // The arrival times of packets that may lie partly in the load's period.
@@ -115,11 +121,13 @@ class GoodputMeter {
 
   Details& details();
   void note(std::span<const Drop> drops);
+  void note(std::span<const KeptArrival> news);
   void set_aside(const Arrival& arrival);
   static std::optional<Piece> read(const Arrival& arrival);
   void keep_body(const Arrival& arrival, const Piece& piece);
   Bytes take_bodies(std::span<const Piece> pieces);
   void settle(VirtualTime seen_before, Workspace& workspace);
+  void release_before(VirtualTime time, Workspace& workspace);
   void take(const Piece& piece, Workspace& workspace);
   void reassemble(const Piece& fragment, Workspace& workspace);
   void count(std::span<const Piece> packet, Workspace& workspace);

@@ -74,7 +74,7 @@ void append_wire_form(Bytes& out, Network& network, const Packet& packet, ByteVi
   auto& ip = *reinterpret_cast<contract::IpHeader*>(&out[start]);
   ip.tos = packet.tos;
   ip.ttl = packet.ttl;
-  ip.total_bytes = packet.bytes;
+  if (packet.has(Packet::kTrimmed)) ip.total_bytes = packet.bytes;
   if (packet.has(Packet::kTrimmed) && ip.header_bytes() + sizeof(contract::UdpHeader) <= bytes) {
     auto& udp = *reinterpret_cast<contract::UdpHeader*>(&out[start + ip.header_bytes()]);
     udp.bytes = packet.bytes - ip.header_bytes();

@@ -2,11 +2,11 @@
 #include "kernel/kernel.hpp"
 
 #include <algorithm>
-#include <regex>
-#include <set>
+#include <map>
 #include <sstream>
 
 #include "base/error.hpp"
+#include "kernel/module_inputs.hpp"
 #include "kernel/tree.hpp"
 #include "kernel/workshop.hpp"
 
@@ -40,33 +40,6 @@ std::string replaced(std::string text, const std::string& from, const std::strin
   for (size_t at = 0; (at = text.find(from, at)) != text.npos; at += to.size())
     text.replace(at, from.size(), to);
   return text;
-}
-
-// Linux's build lists the headers that it reads, but not what a Makefile or the assembler reads by itself.
-bool may_read_unlisted(const Path& file, const Bytes& bytes) {
-  static const std::regex kReads(
-      R"((^|\n)[ \t]*[-s]?include[ \t]|!=|:[^=\n]*[ \t]/|[({](file |shell (?!uname|pwd)|wildcard [^)]*[$/]))");
-  const std::string name = file.filename();
-  if (name == "Kbuild" || name == "Makefile") return std::regex_search(bytes, kReads);
-  return bytes.find(".incbin") != bytes.npos || bytes.find(".include") != bytes.npos;
-}
-
-// A line for each file outside the tree that the build in `copy` has read: its content's name, and its path.
-std::string outside_inputs(const Path& copy, const Path& tree) {
-  std::set<std::string> paths;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(copy)) {
-    if (!entry.path().native().ends_with(".o.cmd")) continue;
-    std::istringstream words(read_file(entry));
-    words.ignore(std::numeric_limits<std::streamsize>::max(), '\n');  // the command
-    for (std::string word; words >> word;) {
-      if (word.starts_with('/') && !Path(word).lexically_normal().native().starts_with(tree.native()))
-        paths.insert(word);
-    }
-  }
-  std::string lines;
-  for (const std::string& path : paths)
-    lines += fmt::format("{} {}\n", fs::is_regular_file(path) ? content_name(read_file(path)) : "none", path);
-  return lines;
 }
 
 class ModuleChooser {
@@ -150,33 +123,36 @@ class ModuleChooser {
       if (file != "Makefile" || !exists(folder / "Kbuild"))
         is_listed &= !may_read_unlisted(file, sources[file]);
     }
-    Path copy = tree_.folder / "own-modules" / content_name(inputs);
-    if (!is_listed || !exists(copy / ".built") ||
-        read_file(copy / ".built") != outside_inputs(copy, tree_.folder)) {
-      fs::remove_all(copy);
+    const Path top = tree_.folder / "own-modules" / content_name(inputs);
+    Path copy = place_of_copy(top, folder);
+    if (!is_listed || !exists(top / ".built") || read_file(top / ".built") != outside_inputs(copy, top)) {
+      fs::remove_all(top);
       for (const auto& [file, bytes] : sources) {
+        refuse_outside_objects(folder, file, bytes);
         fs::create_directories((copy / file).parent_path());
         replace_file(copy / file, bytes);
         fs::permissions(copy / file, fs::status(folder / file).permissions() | fs::perms::owner_write);
       }
-      compile(copy, folder);
+      compile(copy, folder, top);
       for (const auto& [name, file] : listed_in(copy / "modules.order"))
         refuse_real_instructions(file, folder);
-      replace_file(copy / ".built", outside_inputs(copy, tree_.folder));
+      if (const auto outside = outside_inputs(copy, top)) replace_file(top / ".built", *outside);
     }
     symbol_lists_ += (copy / "Module.symvers").string() + ' ';
     return copy;
   }
 
-  void compile(const Path& copy, const Path& folder) const {
+  void compile(const Path& copy, const Path& folder, const Path& top) const {
+    const std::vector<Path> links = link_surroundings(copy, folder);
     const ToolResult result =
         run_make(tree_.folder,
                  {"M=" + copy.string(), "KBUILD_EXTRA_SYMBOLS=" + symbol_lists_,
                   fmt::format("KCFLAGS=-g -fmacro-prefix-map={}/=", copy.string()), "modules"},
                  "Building " + folder.string());
+    for (const Path& link : links) fs::remove(link);
     const std::string said = replaced(result.output, copy, folder);
     if (!result.succeeded) {
-      fs::remove_all(copy);
+      fs::remove_all(top);
       throw InputError("the module in {} does not build. Correct it, and run again.\n{}", folder.string(),
                        said);
     }

@@ -51,10 +51,24 @@ Nic::Nic(NicId id, const HostContext& context, HostHooks hooks)
 }
 
 [[gnu::noinline]] void Nic::report_drop(const Arrival& arrival, DropReason reason) {
+  report({context_.now(), arrival.sequence, arrival.source, arrival.bytes, arrival.tos, reason});
+}
+
+void Nic::report_kept(const Arrival& arrival) {
+  report({.sequence = arrival.sequence, .source = arrival.source, .kind = contract::HostDrop::Kind::kKept});
+}
+
+void Nic::report_release(const Arrival& arrival, VirtualTime after) {
+  report({.time = after,
+          .sequence = arrival.sequence,
+          .source = arrival.source,
+          .kind = contract::HostDrop::Kind::kReleased});
+}
+
+void Nic::report(const contract::HostDrop& drop) {
   Port& port = context_.port;
   if (port.drop_count == Port::kDropsMax) hooks_.flush_port();
-  port.drops[port.drop_count++] = {context_.now(), arrival.sequence, arrival.source,
-                                   arrival.bytes,  arrival.tos,      reason};
+  port.drops[port.drop_count++] = drop;
 }
 
 // A closed socket's packets become common. Without a limit on those, a program that opens a socket for each

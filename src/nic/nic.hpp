@@ -134,6 +134,8 @@ class Nic {
 
   // Enters a packet from the link that no one took in the run's log of drops.
   void report_drop(const Arrival& arrival, DropReason reason);
+  void report_kept(const Arrival& arrival);
+  void report_release(const Arrival& arrival, VirtualTime after);
 
   // What the link carries during tx_delay. A sender needs this much more outstanding to keep it busy.
   uint32_t pipeline_bytes() const { return pipeline_bytes_; }
@@ -143,6 +145,8 @@ class Nic {
   const PacketTotals& received() const { return received_; }
 
  private:
+  void report(const contract::HostDrop& drop);
+
   // All priorities link their packets through one array, whose slots are reused latest first. A ring for each
   // would spread the few packets that usually wait over many cache lines and pages.
   static constexpr uint32_t kNoSlot = Backlog::kNoSlot;

@@ -32,6 +32,9 @@ inline constexpr long kRestartable = -512;
 // The same, for a call that restarts even without SA_RESTART.
 inline constexpr long kAlwaysRestart = -513;
 
+// The guest sees EINTR even if no handler runs.
+inline constexpr long kNeverRestart = -517;
+
 // Every handler is called with six words, with no adapter between. The x86-64 ABI passes each in a register,
 // so a handler that declares fewer, or narrower ones, just reads less.
 using SyscallHandler = long (*)(uint64_t, uint64_t, uint64_t, uint64_t, uint64_t, uint64_t);

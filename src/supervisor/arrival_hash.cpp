@@ -12,12 +12,12 @@
 namespace slowlight::supervisor {
 namespace {
 
-// The bytes of an IP header that the fabric may change: TOS, total length and TTL.
-constexpr uint64_t kRewrittenBytes = 0b1'0000'1110;
+// The bytes of an IP header that the fabric may change: TOS and TTL. A trimmed packet comes with its new
+// length.
+constexpr uint64_t kRewrittenBytes = 0b1'0000'0010;
 
 __m128i rewritten_fields(const Delivery& packet) {
-  return _mm_set_epi64x(packet.ttl,
-                        uint64_t{packet.tos} << 8 | uint64_t{__builtin_bswap16(packet.bytes)} << 16);
+  return _mm_set_epi64x(packet.ttl, uint64_t{packet.tos} << 8);
 }
 
 // Where a packet's bytes from Body::kHeadBytes on are, counted from its start.
@@ -100,7 +100,7 @@ __m128i envelope(const Delivery& packet) {
                                           StagingHints hints) {
   __m128i lanes[4];
   memcpy(lanes, state, sizeof lanes);
-  const __m128i rewritten = _mm_set_epi64x(0xff, 0xffff'ff00);
+  const __m128i rewritten = _mm_set_epi64x(0xff, 0xff00);
   Lookahead lookahead(packets, hints.upcoming);
   for (const Delivery& packet : packets) {
 #pragma GCC unroll 4

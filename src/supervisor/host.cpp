@@ -49,7 +49,7 @@ bool has_ports(const contract::IpHeader& header) {
 
 bool is_datagram(const contract::IpHeader& header, uint32_t bytes) {
   return header.protocol == contract::kProtocolUdp && !header.is_fragment() &&
-         header.version_and_words == contract::IpHeader::kPlain &&
+         header.version_and_words == contract::IpHeader::kPlain && header.total_bytes == bytes &&
          bytes >= sizeof(contract::IpHeader) + sizeof(contract::UdpHeader);
 }
 
@@ -224,6 +224,11 @@ bool Host::take(const contract::Departure& departure, std::vector<Sent>& departu
 
 bool Host::take(const contract::HostDrop& drop) {
   if (end_ != kNever) return true;
+  if (drop.kind != contract::HostDrop::Kind::kDropped) {
+    kept_.push_back(
+        {drop.time, drop.sequence, drop.source, drop.kind == contract::HostDrop::Kind::kReleased});
+    return true;
+  }
   if (drop.time < start_ || drop.time >= horizon_ || drop.source >= context_.topology.hosts() ||
       delivered_ == 0 || drop.bytes > bytes_delivered_) {
     return false;

@@ -90,6 +90,7 @@ class Host {
     return fresh_drops_ == 0 ? std::span<const Drop>{} : output_.drops().last(std::exchange(fresh_drops_, 0));
   }
 
+  std::vector<KeptArrival> take_kept() { return std::exchange(kept_, {}); }
   VirtualTime unjudged_from() const;
 
   // The host runs no more. `reason` names it. Damaged memory can bring a crash about, and hardly an exit.
@@ -160,6 +161,7 @@ class Host {
   PoolTrimmer trimmer_;
   uint32_t programs_alive_ = 0;
   uint32_t fresh_drops_ = 0;
+  std::vector<KeptArrival> kept_;  // in the present activation
   uint32_t first_seq_;
   bool failed_ = false;
   bool has_shared_ = false;  // a process, at any time since zero

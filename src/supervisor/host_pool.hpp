@@ -20,6 +20,7 @@
 #include "base/bytes.hpp"
 #include "base/error.hpp"
 #include "base/ids.hpp"
+#include "base/kept_arrival.hpp"
 #include "base/pages.hpp"
 #include "base/time.hpp"
 #include "contract/file_request.hpp"
@@ -95,6 +96,7 @@ struct Activation {
   std::span<const Drop> drops;         // by its stack; they last until the host runs again
   VirtualTime wake;                    // its next work if nothing arrives: not before the horizon, or kNever
   VirtualTime unjudged_from = kNever;  // `drops` may yet gain the arrivals from this time on
+  std::vector<KeptArrival> kept = {};  // and these, until they are released
 };
 
 struct HostFailure {

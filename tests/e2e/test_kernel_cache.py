@@ -56,3 +56,45 @@ def test_a_module_is_built_again_for_a_file_outside_its_folder(lab, name, text, 
         assert f"] window {window}\n" in lab.run(settings).text(0, "dmesg")
     if name.endswith(".h"):
         assert "Building" not in lab.run(settings).process.stderr
+
+
+TELLS = """
+    #ifndef WINDOW
+    #define WINDOW 0
+    #endif
+    static int __init begin(void) { pr_info("window %d\\n", WINDOW); return 0; }
+    module_init(begin);"""
+
+
+@pytest.mark.parametrize("code, rule, name, text", [
+    ("", "-include $(src)/../window.mk", "window.mk", "ccflags-y := -DWINDOW={}\n"),
+    ("", "-include $(src)/.config", "mine/.config", "ccflags-y := -DWINDOW={}\n"),
+    ('#include "../window.h"', "", "window.h", "#define WINDOW {}\n")])
+def test_a_module_is_built_with_what_lies_around_it(lab, code, rule, name, text):
+    module = write_module(lab, "mine", f"    {code}{TELLS}")
+    (lab.inputs / "mine/Kbuild").write_text(f"obj-m := mine.o\n{rule}\n")
+    settings = on_linux(program(0, "true"), host=linux(modules=[module]))
+    for window in 10, 20:
+        (lab.inputs / name).write_text(text.format(window))
+        assert f"] window {window}\n" in lab.run(settings).text(0, "dmesg")
+
+
+def test_a_modules_build_writes_nothing_beside_its_folder(lab):
+    module = write_module(lab, "mine", TELLS)
+    (lab.inputs / "other.c").write_text("int other;\n")
+    (lab.inputs / "mine/Kbuild").write_text("obj-m := both.o\nboth-y := mine.o ../other.o\n")
+    output = lab.run(on_linux(program(0, "true"), host=linux(modules=[module])), status=2)
+    assert "../other.o" in output.process.stderr and not (lab.inputs / "other.o").exists()
+
+
+@pytest.mark.parametrize("code, rule", [
+    ('#include "window.h"', "ccflags-y := -I{0}/local -I{0}/common"),
+    ('#if __has_include("{0}/local/window.h")\n    #include "{0}/local/window.h"\n    #endif', "")])
+def test_a_module_is_built_again_for_a_header_that_appears(lab, code, rule):
+    module = write_module(lab, "mine", f"    {code.format(lab.inputs)}{TELLS}")
+    (lab.inputs / "mine/Kbuild").write_text(f"obj-m := mine.o\n{rule.format(lab.inputs)}\n")
+    settings = on_linux(program(0, "true"), host=linux(modules=[module]))
+    for folder, window in ("common", 0), ("local", 20):
+        (lab.inputs / folder).mkdir()
+        (lab.inputs / folder / "window.h").write_text(f"#define WINDOW {window}\n")
+        assert f"] window {window}\n" in lab.run(settings).text(0, "dmesg")

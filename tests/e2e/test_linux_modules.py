@@ -155,6 +155,11 @@ def test_large_allocations_work_and_come_back(lab):
     assert printed_by(lab, body, "#include <linux/slab.h>\n#include <linux/vmalloc.h>") == ["kept"] * 10
 
 
+def test_memory_for_mapping_is_given_as_zeros(lab):
+    body = r"""pr_info("said %d %d\n", *(int *)vmalloc_user(9 << 20), *(int *)vmalloc_32_user(4));"""
+    assert printed_by(lab, body, "#include <linux/vmalloc.h>") == ["0 0"]
+
+
 def test_time_passes_for_a_softirq_that_waits_for_the_clock(lab):
     ahead = r"""static void fire(struct timer_list *unused) {
             for (u64 end = ktime_get_ns() + 5000; ktime_get_ns() < end;) cpu_relax();

@@ -8,10 +8,12 @@ IDLE = program(0, "true")
 
 
 def test_a_built_in_module_has_its_parameters_when_it_starts(lab):
-    host = linux(parameters={"tcp_cubic": {"bic_scale": 50}, "tcp_cdg": {"backoff_beta": 2000}})
-    script = "cat /sys/module/tcp_cubic/*/bic_scale /proc/sys/net/ipv4/tcp_available_congestion_control"
-    scale, *available = lab.run(on_linux(shell(0, script), host=host)).text(0).split()
-    assert scale == "50" and "cubic" in available and "cdg" not in available  # which checks its beta
+    host = linux(parameters={"tcp_cubic": {"bic_scale": 50}})
+    assert lab.run(on_linux(shell(0, "cat /sys/module/tcp_cubic/*/bic_scale"), host=host)).text(0) == "50\n"
+    host = linux(parameters={"tcp_cdg": {"backoff_beta": 2000}})  # which it checks only as it starts
+    output = lab.run(on_linux(IDLE, host=host), status=1)
+    assert "tcp_cdg.backoff_beta" in output.process.stderr
+    assert "tcp_cdg_register failed" in next(output.path.rglob("dmesg")).read_text()
 
 
 @pytest.mark.parametrize("host, status, words", [
@@ -19,6 +21,7 @@ def test_a_built_in_module_has_its_parameters_when_it_starts(lab):
     (linux({"net.core.default_qdisc": "red"}), 2, "is red, which needs options"),
     (linux({"net.core.busy_poll": 50}), 2, "cannot be obeyed"),
     (linux(parameters={"tcp_cubic": {"beta": "half"}}), 1, 'refused one of tcp_cubic.beta="half"'),
+    (linux(parameters={"tcp_cubic": {"beta": 1024}}), 1, 'refused one of tcp_cubic.beta="1024"'),
     (linux({"net.core.rps_sock_flow_entries": 1000}), 1, 'has "1024" for /proc/sys/net/core/rps_sock'),
     (linux({"net.ipv4.conf.eth0.forwarding": 0, "net.ipv4.ip_forward": 1}), 1, 'has "1" for /proc/sys/net')])
 def test_what_would_not_be_obeyed_is_named(lab, host, status, words):

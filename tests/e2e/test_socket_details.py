@@ -102,6 +102,25 @@ def test_a_process_that_is_stopped_in_a_call_holds_no_socket(lab, stack):
         print(os.wait()[1])""") == "b'first'\n0\n"
 
 
+def test_a_stop_ends_a_call_that_has_a_timeout(lab):
+    assert agrees(lab, "linux", """
+        import ctypes
+        near, far = pair()
+        far.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("2q", 60, 0))
+        libc = ctypes.CDLL(None, use_errno=True)
+        if (child := os.fork()) == 0:
+            libc.recv(far.fileno(), bytes(9), 9, 0)
+            os._exit(ctypes.get_errno())
+        for _ in range(100):  # until it has been in the call
+            time.sleep(0.1)
+            os.kill(child, signal.SIGSTOP)
+            os.waitid(os.P_PID, child, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            os.kill(child, signal.SIGCONT)
+            if (ended := os.waitpid(child, os.WNOHANG))[0]:
+                break
+        print(os.WEXITSTATUS(ended[1]))""") == "4\n"
+
+
 @BOTH
 def test_a_programs_priority_holds_until_its_socket_names_one(lab, stack):
     reader = """

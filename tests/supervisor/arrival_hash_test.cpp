@@ -37,7 +37,7 @@ TEST(ArrivalHash, copies_every_length_with_its_header_rewritten_and_zeros_after)
   for (size_t size = 20; size < 700; ++size) {
     const Bytes body = random_bytes(random, size);
     Bytes expected = body;
-    expected.replace(1, 3, {'\xa3', static_cast<char>(size >> 8), static_cast<char>(size)});
+    expected[1] = '\xa3';
     expected[8] = 61;
     expected.resize(staged_bytes(size));
     const Delivery packets[] = {delivery_of(body), Delivery{}, delivery_of(body)};

@@ -94,7 +94,8 @@ std::string_view name_of_call(uint64_t number) {
   this_host().repeats.end_call(find_calm(this_host(), thread));
   thread.registers.rax = result;
   if (this_host().debugged) debug::report(DebugEvent::Kind::kReturn);
-  if (result == kRestartable || result == kAlwaysRestart || result == -EINTR) return_to_guest(number);
+  if (result == kRestartable || result == kAlwaysRestart || result == kNeverRestart || result == -EINTR)
+    return_to_guest(number);
   // Only the slow way back restores every register that a debugger may have set.
   if (thread.attention || this_host().debugged) return_to_guest();
 }

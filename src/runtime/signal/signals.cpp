@@ -213,7 +213,11 @@ void deliver_signals(long interrupted_call) {
     run_handler(thread, info);
   }
   // No handler ran, so the guest must not notice the interruption.
-  if (interrupted_call != kNoCall) restart(thread.registers, interrupted_call);
+  if (interrupted_call != kNoCall && static_cast<long>(thread.registers.rax) == kNeverRestart) {
+    thread.registers.rax = -EINTR;
+  } else if (interrupted_call != kNoCall) {
+    restart(thread.registers, interrupted_call);
+  }
   restore_mask();
 }
 

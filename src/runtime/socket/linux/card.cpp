@@ -133,7 +133,7 @@ void Card::receive(const Arrival& arrival) {
   memcpy(to, port.bytes_of(arrival), tail ? Arrival::kHeadBytes : arrival.bytes);
   if (tail) memcpy(to + Arrival::kHeadBytes, tail, arrival.bytes - Arrival::kHeadBytes);
   finish_checksums(to, arrival.bytes);
-  fates.add(arrival, header_at<IpHeader>(to));
+  fates.add(arrival);
   link::port().unjudged_from = std::min(link::port().unjudged_from, arrival.time);
   interrupt_for(arrival.time + rx_delay_);
 }

@@ -1,18 +1,9 @@
 #include "runtime/socket/linux/fates.hpp"
 
-#include <netinet/in.h>
-
 namespace slowlight::runtime {
 namespace {
 
-// TCP, and modules such as Homa, also free in this way what they have used.
-std::optional<DropReason> drop_if_freed(uint8_t protocol) {
-  if (protocol == kProtocolUdp || protocol == kProtocolIcmp || protocol == IPPROTO_SCTP)
-    return DropReason::kDiscarded;
-  return std::nullopt;
-}
-
-std::optional<DropReason> drop_for(library_fate fate, std::optional<DropReason> if_freed) {
+DropReason drop_for(library_fate fate) {
   switch (fate) {
     case LIBRARY_SOCKET_FULL:
       return DropReason::kSocketFull;
@@ -22,8 +13,6 @@ std::optional<DropReason> drop_for(library_fate fate, std::optional<DropReason> 
       return DropReason::kBadPacket;
     case LIBRARY_REASSEMBLY:
       return DropReason::kReassembly;
-    case LIBRARY_FREED:
-      return if_freed;
     default:
       return DropReason::kDiscarded;
   }
@@ -31,13 +20,8 @@ std::optional<DropReason> drop_for(library_fate fate, std::optional<DropReason> 
 
 }  // namespace
 
-void Fates::add(const Arrival& arrival, const IpHeader& header) {
-  fresh_.push_back(
-      arena(), {.arrival = arrival,
-                .number = added_,
-                .next = added_,
-                .if_freed = header.is_fragment() ? DropReason::kReassembly : drop_if_freed(header.protocol),
-                .protocol = header.protocol});
+void Fates::add(const Arrival& arrival) {
+  fresh_.push_back(arena(), {.arrival = arrival, .number = added_, .next = added_});
   ++added_;
 }
 
@@ -65,34 +49,60 @@ void Fates::for_each_in_circle(Packet& first, const auto& visit) {
 
 void Fates::judge(uint32_t number, library_fate fate, uint32_t other_number) {
   Packet* packet = find(widened(number));
-  if (!packet || packet->is_inside) return;
-  if (fate == LIBRARY_JOINED || fate == LIBRARY_HELD) {
+  if (!packet || (packet->is_inside && fate != LIBRARY_RELEASED)) return;
+  if (fate == LIBRARY_KEPT || fate == LIBRARY_RELEASED) {
+    for_each_in_circle(*packet, [&](Packet& each) {
+      if (std::exchange(each.is_kept, fate == LIBRARY_KEPT)) review(each);
+    });
+  } else if (fate == LIBRARY_JOINED || fate == LIBRARY_HELD) {
     (fate == LIBRARY_HELD ? packet->is_held : packet->is_inside) = true;
     if (Packet* other = find(widened(other_number))) std::swap(packet->next, other->next);
   } else if (fate == LIBRARY_WHOLE) {
-    packet->if_freed = drop_if_freed(packet->protocol);
     for_each_in_circle(*packet, [&](Packet& each) {
       each.drop.reset();
       each.is_inside = &each != packet;
     });
-  } else if (const std::optional<DropReason> drop = drop_for(fate, packet->if_freed); drop && !packet->drop) {
+  } else if (!packet->drop) {
     for_each_in_circle(*packet, [&](Packet& each) {
-      each.drop = drop;
-      if (std::exchange(each.is_held, false) && each.number < added_ - fresh_.size())
-        released_.push_back(arena(), each.number);
+      each.drop = drop_for(fate);
+      if (std::exchange(each.is_held, false)) review(each);
     });
   }
 }
 
+uint32_t Fates::split(uint32_t number) {
+  Packet* packet = find(widened(number));
+  if (!packet) return number;
+  Packet* first = packet;  // of the rest
+  for_each_in_circle(*packet, [&](Packet& each) {
+    if (&each != packet && (first == packet || each.number < first->number)) first = &each;
+  });
+  Packet* before = packet;
+  for_each_in_circle(*packet, [&](Packet& each) { before = &each; });
+  std::swap(before->next, packet->next);
+  first->is_inside = false;
+  return static_cast<uint32_t>(first->number);
+}
+
+void Fates::review(const Packet& packet) {
+  if (packet.number < added_ - fresh_.size()) released_.push_back(arena(), packet.number);
+}
+
 void Fates::settle(uint32_t judged) {
   while (!released_.empty()) {
-    const uint32_t place = place_in_held(released_.pop_front());
-    end(held_[place]);
-    held_.erase(place);
+    Packet* packet = find(released_.pop_front());
+    if (!packet || packet->is_kept) continue;
+    if (std::exchange(packet->was_kept, false)) nic_.report_release(packet->arrival, last_judged_);
+    if (packet->is_held) continue;
+    end(*packet);
+    held_.erase(place_in_held(packet->number));
   }
   for (const uint64_t left = added_ - widened(judged); fresh_.size() > left;) {
-    const Packet packet = fresh_.pop_front();
-    packet.is_held ? held_.push_back(arena(), packet) : end(packet);
+    Packet packet = fresh_.pop_front();
+    last_judged_ = packet.arrival.time;
+    packet.was_kept = packet.is_kept;
+    if (packet.is_kept) nic_.report_kept(packet.arrival);
+    packet.is_held || packet.is_kept ? held_.push_back(arena(), packet) : end(packet);
   }
 }
 

@@ -15,10 +15,11 @@ class Fates {
  public:
   explicit Fates(nic::Nic& nic) : nic_(nic) {}
 
-  void add(const Arrival& arrival, const IpHeader& header);
+  void add(const Arrival& arrival);
 
-  // As library_host::judge.
+  // As those of library_host.
   void judge(uint32_t packet, library_fate fate, uint32_t other);
+  uint32_t split(uint32_t packet);
 
   // After a run of the kernel, with library_kernel::judged.
   void settle(uint32_t judged);
@@ -32,9 +33,9 @@ class Fates {
     uint64_t number;
     uint64_t next;  // in its circle
     std::optional<DropReason> drop;
-    std::optional<DropReason> if_freed;  // with no reason
-    uint8_t protocol;
     bool is_held = false;    // a fragment that waits
+    bool is_kept = false;    // see LIBRARY_KEPT
+    bool was_kept = false;   // as the worker was last told
     bool is_inside = false;  // another, which is spoken of in its place
   };
 
@@ -42,13 +43,15 @@ class Fates {
   uint32_t place_in_held(uint64_t number) const;
   Packet* find(uint64_t number);
   void for_each_in_circle(Packet& first, const auto& visit);
+  void review(const Packet& packet);
   void end(const Packet& packet);
 
   nic::Nic& nic_;
   uint64_t added_ = 0;
+  VirtualTime last_judged_;  // the arrival time of the last to leave fresh_
   Ring<Packet> fresh_;       // all from the first that has not been judged
   Ring<Packet> held_;        // earlier ones, in order
-  Ring<uint64_t> released_;  // of those, the ones that have stopped waiting
+  Ring<uint64_t> released_;  // of those, the ones that may have stopped waiting
 };
 
 }  // namespace slowlight::runtime

@@ -10,6 +10,7 @@
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/signal/async_io.hpp"
 #include "runtime/socket/linux/card.hpp"
+#include "runtime/syscall_table.hpp"
 #include "runtime/text.hpp"
 
 namespace slowlight::runtime {
@@ -25,6 +26,7 @@ struct ThreadCall : library_call {
   Thread* thread = current.thread;  // null while booting
   AddressSpace* space = current.space;
   bool wants_memory = false;
+  bool was_stopped = false;
 };
 
 // The task of a blocked call may be woken while another of the host's processes runs.
@@ -94,6 +96,7 @@ Library::Library(const KernelConfig& config, Card& card)
             .signal = send_to_owner,
             .judge = [](unsigned packet, library_fate fate,
                         unsigned other) { library().card_.fates.judge(packet, fate, other); },
+            .split = [](unsigned packet) { return library().card_.fates.split(packet); },
             .transmit = [](const library_frame* frame) -> int { return library().card_.transmit(*frame); },
             .discard = discard,
             .print =
@@ -172,12 +175,15 @@ long Library::call(long number, const CallWords& words, int nonblocking, uint8_t
   }
   if (call.awaited) call.thread->linux_call = nullptr;
   if (call.broke_pipe) raise_signal(SIGPIPE);
+  if (call.result == -EINTR && call.was_stopped) return kNeverRestart;
   return call.result == kRestartWithoutHandler || call.result == kRestartBlock ? -EINTR : call.result;
 }
 
 void Library::interrupt(library_call& call) {
   if (call.done || call.interrupted) return;
-  if (current.host->in_kernel) return wake(*static_cast<ThreadCall&>(call).thread, Wake::kSignal);
+  auto& own = static_cast<ThreadCall&>(call);
+  own.was_stopped |= own.thread->process->state == Process::State::kStopped;
+  if (current.host->in_kernel) return wake(*own.thread, Wake::kSignal);
   enter([&](library_kernel& kernel) { kernel.interrupt(&call); });
   run();
 }

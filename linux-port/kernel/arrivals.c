@@ -1,0 +1,171 @@
+// SPDX-License-Identifier: GPL-2.0-only
+/*
+ * Numbers each packet that eth0 receives, and follows its buffer until a socket has it or it is freed. One that is
+ * still on its way when the kernel rests is kept, by a qdisc or a module, and the host waits for its fate.
+ *
+ * The number is in the security mark, which nothing here uses, and which every copy and tunnel preserves.
+ */
+#include <linux/filter.h>
+#include <linux/hashtable.h>
+#include <net/gso.h>
+#include <net/sock.h>
+#include "library.h"
+
+#define RECEIVED (1U << 31)
+
+WRAPPED(sk_filter_trim_cap);
+WRAPPED(__kfree_skb);
+WRAPPED(kfree_skb_partial);
+WRAPPED(skb_attempt_defer_free);
+WRAPPED(__skb_gso_segment);
+
+struct followed {
+	struct hlist_node by_mark;
+	struct list_head changed;
+	struct sk_buff *skb;
+	u32 mark;
+	enum library_stage stage;
+	bool is_kept; /* as far as the host knows */
+};
+
+static unsigned int marked;
+static DEFINE_HASHTABLE(followed, 10);
+static LIST_HEAD(changed);
+
+void library_mark_received(struct sk_buff *skb) { skb->secmark = RECEIVED | marked++; }
+
+bool library_is_received(const struct sk_buff *skb) { return skb && skb->secmark & RECEIVED; }
+
+static unsigned int number_in(u32 mark) { return marked - ((marked - mark) & ~RECEIVED); }
+
+unsigned int library_number_of(const struct sk_buff *skb) { return number_in(skb->secmark); }
+
+static struct followed *find(const struct sk_buff *skb)
+{
+	struct followed *each;
+
+	if (!library_is_received(skb))
+		return NULL;
+	hash_for_each_possible(followed, each, by_mark, skb->secmark) if (each->mark == skb->secmark) return each;
+	return NULL;
+}
+
+static struct followed *follow(struct sk_buff *skb)
+{
+	struct followed *packet = find(skb);
+
+	if (!packet) {
+		packet = kzalloc(sizeof(*packet), GFP_ATOMIC);
+		if (!packet)
+			panic("out of memory");
+		packet->mark = skb->secmark;
+		hash_add(followed, &packet->by_mark, packet->mark);
+		INIT_LIST_HEAD(&packet->changed);
+	}
+	packet->skb = skb;
+	packet->stage = LIBRARY_ON_ITS_WAY;
+	list_move_tail(&packet->changed, &changed);
+	return packet;
+}
+
+void library_follow(struct sk_buff *skb) { follow(skb); }
+
+static enum library_stage advance(const struct sk_buff *skb, enum library_stage stage)
+{
+	struct followed *packet = find(skb);
+
+	if (!packet || packet->skb != skb || packet->stage == LIBRARY_UNFOLLOWED)
+		return LIBRARY_UNFOLLOWED;
+	list_move_tail(&packet->changed, &changed);
+	swap(packet->stage, stage);
+	return stage;
+}
+
+/* Gives the stage that it was at. A copy has none. */
+enum library_stage library_unfollow(const struct sk_buff *skb) { return advance(skb, LIBRARY_UNFOLLOWED); }
+
+/* Linux's protocols run a socket's filter just before they queue a buffer, or drop it with a reason. */
+int __wrap_sk_filter_trim_cap(struct sock *sk, struct sk_buff *skb, unsigned int cap)
+{
+	int error = __real_sk_filter_trim_cap(sk, skb, cap);
+	bool is_sctp = sk_fullsock(sk) && sk->sk_protocol == IPPROTO_SCTP && sk->sk_type != SOCK_RAW;
+
+	if (!error)
+		advance(skb, is_sctp ? LIBRARY_IN_SCTP : LIBRARY_UNFOLLOWED);
+	return error;
+}
+
+/* These three pass no tracepoint. */
+void __wrap___kfree_skb(struct sk_buff *skb)
+{
+	library_unfollow(skb);
+	__real___kfree_skb(skb);
+}
+
+void __wrap_kfree_skb_partial(struct sk_buff *skb, bool head_stolen)
+{
+	library_unfollow(skb);
+	__real_kfree_skb_partial(skb, head_stolen);
+}
+
+void __wrap_skb_attempt_defer_free(struct sk_buff *skb)
+{
+	library_unfollow(skb);
+	__real_skb_attempt_defer_free(skb);
+}
+
+/* A shaper cuts up again what receive offload has joined, and may drop any part. */
+struct sk_buff *__wrap___skb_gso_segment(struct sk_buff *skb, netdev_features_t features, bool tx_path)
+{
+	struct sk_buff *segments = __real___skb_gso_segment(skb, features, tx_path);
+	unsigned int number = library_number_of(skb);
+	bool is_kept;
+
+	if (IS_ERR_OR_NULL(segments) || library_unfollow(skb) == LIBRARY_UNFOLLOWED)
+		return segments;
+	is_kept = find(skb)->is_kept;
+	for (struct sk_buff *segment = segments; segment; segment = segment->next) {
+		segment->secmark = RECEIVED | number;
+		follow(segment)->is_kept = is_kept;
+		if (segment->next)
+			number = HOST(split)(number);
+	}
+	return segments;
+}
+
+static bool is_on_its_way(const struct followed *packet)
+{
+	const struct sk_buff *skb = packet->skb;
+
+	return packet->stage == LIBRARY_ON_ITS_WAY && skb->secmark == packet->mark && !(skb->sk && skb->destructor);
+}
+
+static bool is_among(const struct followed *packet, unsigned int count)
+{
+	return (int)(number_in(packet->mark) - count) < 0;
+}
+
+/* Releases come first, since a packet may have been joined to one that is kept. */
+void library_tell_of_kept(unsigned int judged)
+{
+	struct followed *packet, *next;
+
+	list_for_each_entry_safe(packet, next, &changed, changed)
+	{
+		if (!is_among(packet, judged) || is_on_its_way(packet))
+			continue;
+		if (packet->is_kept)
+			HOST(judge)(number_in(packet->mark), LIBRARY_RELEASED, 0);
+		list_del(&packet->changed);
+		hash_del(&packet->by_mark);
+		kfree(packet);
+	}
+	list_for_each_entry_safe(packet, next, &changed, changed)
+	{
+		if (!is_among(packet, judged))
+			continue;
+		HOST(judge)(number_in(packet->mark), LIBRARY_KEPT, 0);
+		packet->is_kept = true;
+		list_del_init(&packet->changed);
+	}
+}
