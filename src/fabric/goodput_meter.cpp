@@ -95,6 +95,8 @@ std::optional<GoodputMeter::Piece> GoodputMeter::read(const Arrival& arrival) {
         tcp.flags & (contract::TcpHeader::kSyn | contract::TcpHeader::kFin | contract::TcpHeader::kRst);
     if (piece.header_bytes == piece.body_bytes && piece.tcp_flags == 0 && piece.is_last())
       return std::nullopt;
+    if (piece.header_bytes > sizeof tcp)
+      piece.mapping = MptcpMapping::in({transport + sizeof tcp, piece.header_bytes - sizeof tcp});
   }
   return piece;
 }
@@ -196,7 +198,8 @@ void GoodputMeter::count(std::span<const Piece> packet, Workspace& workspace) {
   const Piece& first = packet.front();
   uint32_t bytes = packet.back().offset() + packet.back().body_bytes - first.header_bytes;
   if (first.protocol == contract::kProtocolTcp)
-    bytes = details_->streams.add(first.tcp_stream(), first.tcp_sequence, first.tcp_flags, bytes);
+    bytes =
+        details_->streams.add(first.tcp_stream(), first.tcp_sequence, first.tcp_flags, bytes, first.mapping);
   if (first.protocol == IPPROTO_SCTP) bytes = details_->associations.add(first.source, take_bodies(packet));
   const GoodputSample sample{.source = first.source,
                              .destination = static_cast<uint16_t>(host_),

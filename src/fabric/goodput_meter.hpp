@@ -90,6 +90,7 @@ class GoodputMeter {
     uint16_t fragment = 0;  // as in the IP header
     uint32_t protocol = 0;
     uint32_t tcp_flags = 0;
+    MptcpMapping mapping = {};
 
     uint32_t offset() const { return (fragment & contract::IpHeader::kOffsetMask) * 8; }
     bool is_last() const { return (fragment & contract::IpHeader::kMoreFragments) == 0; }

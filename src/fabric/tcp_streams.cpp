@@ -9,10 +9,12 @@ namespace slowlight {
 namespace {
 
 constexpr size_t kEndedMax = 1024;
+constexpr uint64_t kPositionMask = (uint64_t{1} << 62) - 1;  // so that sums do not overflow
 
 }  // namespace
 
-uint32_t TcpStreams::add(uint64_t key, uint32_t sequence, uint8_t flags, uint32_t bytes) {
+uint32_t TcpStreams::add(uint64_t key, uint32_t sequence, uint8_t flags, uint32_t bytes,
+                         MptcpMapping mapping) {
   if ((flags & contract::TcpHeader::kSyn) != 0) {
     if (std::ranges::count(ended_, mix(key, sequence + 1)) != 0) return 0;
     Stream& stream = streams_[key];
@@ -28,7 +30,12 @@ uint32_t TcpStreams::add(uint64_t key, uint32_t sequence, uint8_t flags, uint32_
   const int64_t from = stream.next + static_cast<int32_t>(sequence - stream.first_sequence -
                                                           static_cast<uint32_t>(stream.next));
   const bool resets = (flags & contract::TcpHeader::kRst) != 0;
-  const uint32_t new_bytes = resets ? 0 : stream.add(from, from + bytes);
+  uint32_t new_bytes = resets ? 0 : stream.add(from, from + bytes);
+  if (mapping.data_sequence != 0 && new_bytes != 0) {
+    const auto start = static_cast<int64_t>(mapping.data_sequence & kPositionMask) +
+                       static_cast<int32_t>(from + 1 - static_cast<int64_t>(mapping.subflow_sequence));
+    new_bytes = std::min(new_bytes, mptcp_data_.add(start, start + bytes));
+  }
   if ((flags & contract::TcpHeader::kFin) != 0 && from + bytes >= stream.next) stream.end = from + bytes;
   if (stream.next >= stream.end || (resets && from == stream.next)) forget(key);
   return new_bytes;

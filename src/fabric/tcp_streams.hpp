@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/random.hpp"
+#include "fabric/mptcp_mapping.hpp"
 
 namespace slowlight {
 
@@ -20,14 +21,14 @@ class TcpStreams {
   TcpStreams& operator=(TcpStreams&&) = default;
 
   // `stream` stands for the source and both ports. Returns how many of the segment's `bytes` are new.
-  uint32_t add(uint64_t stream, uint32_t sequence, uint8_t flags, uint32_t bytes);
+  uint32_t add(uint64_t stream, uint32_t sequence, uint8_t flags, uint32_t bytes, MptcpMapping mapping = {});
 
   // Starts to load what add() will probably need.
   void prefetch(uint64_t stream) { __builtin_prefetch(recent(stream).stream, 1); }
 
   void forget(uint64_t stream);
 
-  void serialize(auto& archive) { archive(streams_, ended_, ended_count_); }
+  void serialize(auto& archive) { archive(streams_, mptcp_data_, ended_, ended_count_); }
 
  private:
   // Positions count from the stream's first byte, and so do not wrap as sequence numbers do.
@@ -51,6 +52,7 @@ class TcpStreams {
 
   std::array<Recent, 16> recent_;
   std::map<uint64_t, Stream> streams_;
+  Stream mptcp_data_;  // of all connections, whose random numbers keep them apart. Each leaves one island
   std::vector<uint64_t> ended_;  // a ring
   uint64_t ended_count_ = 0;
 };

@@ -150,9 +150,10 @@ def test_each_fragment_is_sent_or_counted(lab, setup):
         {setup}
         for size in [20000, 2000, 2952 - 16 * {bool(setup)}] * 20:
             door.sendto(bytes(size), ("198.18.0.2", 9))""", start="1ms")
-    output = lab.run(on_linux(shell(0, "tc qdisc add dev eth0 root tbf rate 100mbit burst 10k limit 50k"), sender,
-                              topology=fat_tree(mtu=1500)))
-    assert int(output.table("hosts.csv")[0]["sent"]) + int(output.table("unsent.csv")[0]["dropped"]) == 20 * 18
+    shaper = shell(0, "tc qdisc add dev eth0 root tbf rate 100mbit burst 10k limit 50k")
+    output = lab.run(on_linux(shaper, sender, topology=fat_tree(mtu=1500)))
+    unsent = int(output.table("unsent.csv")[0]["dropped"])
+    assert int(output.table("hosts.csv")[0]["sent"]) + unsent == 20 * 18
 
 
 def on_sctp(*programs):
@@ -202,3 +203,23 @@ def test_a_frame_has_the_length_that_its_header_says(lab, receiver):
                     start="1ms")
     output = lab.run(on_linux(reader(), sender, host=stacks(receiver, "linux"), measure={"goodput": 0}))
     assert int(output.text(0)) == goodput(output) == 200 and drops_at_h0(output) == {"bad_packet": 1}
+
+
+def test_what_mptcp_sends_again_counts_once(lab):
+    """It probes a closed window with a byte that it has sent before."""
+    server = python(0, """
+        import socket, time
+        door = socket.socket(proto=socket.IPPROTO_MPTCP)
+        door.bind(("", 9))
+        door.listen()
+        peer = door.accept()[0]
+        time.sleep(1)
+        print(len(peer.makefile("rb").read()))""")
+    client = python(7, """
+        import socket, time
+        end = socket.socket(proto=socket.IPPROTO_MPTCP)
+        end.connect(("198.18.0.1", 9))
+        end.sendall(bytes(3_000_000))
+        time.sleep(5)""", start="1ms")
+    output = lab.run(on_linux(server, client, measure={"goodput": 0, "interval": "1s"}, stop="20s"))
+    assert sum(int(row["bytes"]) for row in output.table("goodput.csv")) == int(output.text(0)) == 3_000_000
