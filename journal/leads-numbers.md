@@ -7,3 +7,7 @@
 | The manual's TCP incast with 4 servers fell from 921 to 561 Mb/s | `bench/tcp_papers.py incast` on 682950d | The figure was already stale there: 561, 632 and 918 under three seeds. |
 
 A link that goes down while it is paused [did show](bug-dead-link-stays-paused.md).
+
+A ring that `stop` cuts is offered over the whole job, beyond `stop`, while it is carried up to `stop`. That is as the manual says: the offered load
+follows from the traffic alone, the summary gives both periods, and a warning says that the traffic goes on. An endless flow that waits
+[did show](bug-waiting-endless-flow-offered.md).

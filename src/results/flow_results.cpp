@@ -127,7 +127,8 @@ void FlowResults::retire_oldest() {
   const VirtualTime due =
       flow.is_in_job() ? jobs_.value().add(flow, waits, done, ideal, ideal_times_.latency(flow)) : flow.start;
   const bool was_due = measured_.was_due(due, finished);
-  loads_.add(flow, flow.is_in_job() ? time_from_ns(to_ns(ideal.begins)) : flow.start, done, was_due);
+  const bool may_wait = flow.is_in_job() || (flow.is_endless() && !context_.experiment.has_model_3_figures);
+  loads_.add(flow, may_wait ? time_from_ns(to_ns(ideal.begins)) : flow.start, done, was_due);
   add_row(flow, waits, done, ideal.time);
   if (flow.is_endless()) {
     ++summary_.endless;

@@ -82,7 +82,7 @@ void Loads::add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool
   has_warm_up_ |= flow.start < period.from;
   uint64_t bytes = period.covers(offered_at) ? flow.bytes : 0;
   if (flow.is_endless()) {
-    const __uint128_t ns = to_ns(period.within({flow.start}).length());
+    const __uint128_t ns = to_ns(period.within({offered_at}).length());
     bytes = ns * rate.bits_per_second / 8'000'000'000;
   }
   hosts_[flow.src].offered_from += bytes;

@@ -13,7 +13,7 @@ namespace {
 constexpr const char* kName = "flows.csv";
 constexpr size_t kBlockBytes = 256 << 10;  // it stays in a core's cache
 
-FlowRow parse_row(const Record& record, const TableReader& row, int64_t id) {
+FlowRow parse_row(const Record& record, const TableReader& row, int64_t id, size_t columns) {
   row.expect(row.integer(0) == id, "flow {} should come next", id);
   FlowRow flow{id,
                static_cast<uint64_t>(row.integer(1)),
@@ -24,6 +24,7 @@ FlowRow parse_row(const Record& record, const TableReader& row, int64_t id) {
   row.expect(flow.source < record.hosts.size() && flow.destination < record.hosts.size(),
              "there is no such host");
   if (flow.bytes != 0) flow.ideal_ns = row.integer(7);
+  flow.is_endless_and_waited = flow.bytes == 0 && columns > 9 && row.integer(9) == 1;
   if (row.text(6).empty()) {
     row.expect(row.text(8).empty(), "an unfinished flow has no slowdown");
     return flow;
@@ -77,7 +78,8 @@ void read_flows(const Record& record, size_t part, size_t parts,
     const ByteView text = read_block(file, block, buffer);
     if (text.empty()) continue;
     if (!id) id = std::clamp<int64_t>(std::strtoll(text.data(), nullptr, 10), 0, kNoEnd / 2);
-    for (TableReader row(kName, text, columns, *id + 1); row.next();) take(parse_row(record, row, (*id)++));
+    for (TableReader row(kName, text, columns, *id + 1); row.next();)
+      take(parse_row(record, row, (*id)++, columns));
   }
 }
 

@@ -15,6 +15,7 @@ struct FlowRow {
   std::string_view kind;
   int64_t start_ns = 0, ideal_ns = 0;
   int64_t done_ns = kNoEnd;
+  bool is_endless_and_waited = false;  // no table says for how long
 
   double slowdown() const {
     return done_ns == kNoEnd ? INFINITY

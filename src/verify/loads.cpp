@@ -46,6 +46,7 @@ void Loads::take(const FlowRow& flow, const Wait& wait, bool was_due) {
     if (to_ns_ == kNoEnd) throw BadRecord("a flow has no end, so the load should last until stop");
     const int64_t span_ns = std::max<int64_t>(to_ns_ - std::max(flow.start_ns, from_ns_), 0);
     offered = bytes_in(record_.links[flow.source].rate_bps, span_ns * 1000);
+    if (flow.is_endless_and_waited) receiver.spent_waiting_max += offered;
   }
   if (was_due && flow.done_ns > from_ns_) receiver.under_way_to += size;
   if (offered_ns >= from_ns_ && flow.done_ns < to_ns_) receiver.inside_to += size;
@@ -56,7 +57,7 @@ void Loads::take(const FlowRow& flow, const Wait& wait, bool was_due) {
 void Loads::add(const Loads& part) {
   for (size_t host = 0; host < hosts_.size(); ++host) {
     for (const auto field : {&Host::offered_from, &Host::offered_to, &Host::under_way_to, &Host::inside_to,
-                             &Host::finished_to, &Host::due_to})
+                             &Host::finished_to, &Host::due_to, &Host::spent_waiting_max})
       hosts_[host].*field += part.hosts_[host].*field;
   }
   last_offer_ns_ = std::max(last_offer_ns_, part.last_offer_ns_);
@@ -118,12 +119,25 @@ json Loads::load_of(int64_t bytes, int64_t to_ns) const {
   return 8e9 * static_cast<double>(bytes) / capacity_bps / static_cast<double>(to_ns - from_ns_);
 }
 
+std::vector<int64_t> Loads::offered_by_host() const {
+  const bool is_in_doubt =
+      std::ranges::any_of(hosts_, &Host::spent_waiting_max) && exists(record_.folder / "loads.csv");
+  const std::vector<LoadRow> rows = is_in_doubt ? read_loads(record_) : std::vector<LoadRow>{};
+  std::vector<int64_t> offered;
+  for (const Host& host : hosts_) {
+    const int64_t claimed = is_in_doubt ? rows[offered.size()].offered : host.offered_to;
+    offered.push_back(std::clamp(claimed, host.offered_to - host.spent_waiting_max, host.offered_to));
+  }
+  return offered;
+}
+
 void Loads::check_offered() const {
+  const std::vector<int64_t> by_host = offered_by_host();
   int64_t offered = 0, busiest_ns = 0;
   for (size_t host = 0; host < hosts_.size(); ++host) {
     busiest_ns =
         std::max(busiest_ns, ns_to_send(host, std::max(hosts_[host].offered_from, hosts_[host].offered_to)));
-    offered += hosts_[host].offered_to;
+    offered += by_host[host];
   }
   const int64_t to_ns = is_open_ ? std::max(from_ns_ + busiest_ns, last_offer_ns_) : to_ns_;
   expect_claim(summary_, "/flows/offered_to_ns", std::min(to_ns, std::max(to_ns_, from_ns_)));
@@ -143,6 +157,7 @@ void Loads::check_carried(const Settings& settings) const {
 
   int64_t carried = 0, doubt = 0, opaque_doubt = 0;
   const std::vector<LoadRow> rows = read_loads(record_);
+  const std::vector<int64_t> offered = offered_by_host();
   for (size_t id = 0; id < rows.size(); ++id) {
     const LoadRow& row = rows[id];
     const Host& host = hosts_[id];
@@ -150,7 +165,7 @@ void Loads::check_carried(const Settings& settings) const {
     const auto of_flows = host.due_to >= row.run_goodput
                               ? most
                               : static_cast<int64_t>(__int128_t{row.goodput} * host.due_to / row.run_goodput);
-    if (row.offered != host.offered_to || row.carried != std::clamp(of_flows, least, most))
+    if (row.offered != offered[id] || row.carried != std::clamp(of_flows, least, most))
       throw BadRecord("loads.csv and flows.csv disagree on the bytes for h{}", id);
     carried += row.carried;
     const int64_t unexplained = std::clamp<int64_t>(row.run_goodput - host.finished_to, 0, most - least);

@@ -27,6 +27,7 @@ class Loads {
  private:
   struct Host {
     int64_t offered_from = 0, offered_to = 0;
+    int64_t spent_waiting_max = 0;  // of offered_to
     int64_t under_way_to = 0, inside_to = 0, finished_to = 0, due_to = 0;
     int64_t sent = 0;                         // flows
     int64_t last_start_ns = -1, free_ns = 0;  // as a sender
@@ -35,6 +36,7 @@ class Loads {
   int64_t ns_to_send(size_t host, int64_t bytes) const;
   nlohmann::json load_of(int64_t bytes, int64_t to_ns) const;
   int64_t end_of_list_ns(const Settings& settings) const;
+  std::vector<int64_t> offered_by_host() const;
   void check_offered() const;
   void check_carried(const Settings& settings) const;
 

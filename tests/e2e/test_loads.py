@@ -110,6 +110,14 @@ def test_long_flows_that_start_apart_overload_nothing(lab):
     assert apart["offered_load"] == pytest.approx(800 / 910) and 0.83 < apart["carried_load"] < 800 / 910
 
 
+def test_an_endless_flow_offers_nothing_while_it_waits(lab):
+    (lab.inputs / "flows.csv").write_text(
+        "flow,src,dst,bytes,start_ns,after,delay_ns\n0,0,1,100,0,,\n1,1,2,endless,0,0,746000\n")
+    waiting = loads(play(lab, {"file": "flows.csv"}, stop="1ms"))
+    assert waiting["offered_load"] == pytest.approx(1 / 16, rel=0.001)
+    assert waiting["carried_load"] == pytest.approx(1 / 16, rel=0.08)
+
+
 def test_a_burst_with_a_warm_up_is_carried_until_its_last_flow_is_done(lab):
     output = play(lab, {"ring_all_reduce": {"size": "1MB"}, "measure": {"from": "150us"}})
     done_ns = max(int(flow["start_ns"]) + int(flow["fct_ns"]) for flow in output.table("flows.csv"))
