@@ -15,4 +15,4 @@ only once it has probed that one. `Attempts` takes a failure back if it showed a
 
 **Cost.** One probe for each spare in a recovery from a cut.
 
-**Also.** The run stays on the side of its workers, even if the spares on the other side are more.
+**Also.** The run stays on the side of its workers, unless it would be [short-handed there](bug-cut-keeps-the-isolated-worker.md).

@@ -11,6 +11,9 @@
 
 namespace slowlight {
 
+// In place of what a std::bad_alloc says.
+inline constexpr const char* kOutOfMemory = "out of memory";
+
 // Something failed while running. Exit status 1.
 class Error : public std::runtime_error {
  public:

@@ -9,6 +9,7 @@
 #include "cluster/launch/launcher.hpp"
 #include "cluster/launch/muster.hpp"
 #include "cluster/net/console.hpp"
+#include "cluster/net/peer_service.hpp"
 #include "cluster/net/stop_signals.hpp"
 #include "cluster/net/token_source.hpp"
 #include "cluster/run/run.hpp"
@@ -236,9 +237,17 @@ class Cluster::Impl final : private WorkerNetwork {
   void tick(WallDuration elapsed) {
     pool_.tick(elapsed);
     if (run_) tick_run(elapsed);
+    if (run_ && stopped_ && !run_->coordinator()) abandon_launch_if_stuck(elapsed);
     if (dispatcher_) dispatcher_->tick(elapsed);
     if (launcher_) launcher_->tick();
     if (launcher_ && !stopped_) watch_launch();
+  }
+
+  // Its thread may hang on a mount, and can be ended only with the process. That is as safe as a power cut.
+  void abandon_launch_if_stuck(WallDuration elapsed) {
+    if ((stuck_ += elapsed) <= std::max(options_.policy.failure_timeout, kExitPatience)) return;
+    warn_once(fmt::format("aborted: {}, while the run's files were still being read", stopped_->reason));
+    _exit(1);
   }
 
   void watch_launch() {
@@ -274,24 +283,31 @@ class Cluster::Impl final : private WorkerNetwork {
     const WorkerId id = next_worker_++;
     connections_[id] = connection;
     connection->handlers.on_heard = [this, id] { pool_.on_heard(id); };
-    connection->handlers.on_message = [this, id](const Bytes& bytes) {
+    connection->handlers.on_message = [this, id, here = connection->local().address()](const Bytes& bytes) {
       auto message = decode<Message>(bytes);
       auto* hello = std::get_if<message::Hello>(&message.body);
+      if (hello && launcher_) {
+        if (launcher_->is_orphan(hello->family)) return send(id, {.body = message::Dismiss{}});
+        launcher_->on_joined(families_[id] = hello->family);
+      }
       if (hello && hello->threads_are_default && options_.threads > 0)
         hello->machine.threads = options_.threads;
+      if (hello) hello->machine.address = on_link_of(here, hello->machine.address);
       if (hello) muster_.on_joined(hello->machine.name);
       if (pool_.has(id)) overhear(id, message);
       pool_.on_message(id, std::move(message));
       if (hello && dispatcher_) dispatcher_->on_joined(id);
     };
+    connection->handlers.on_out_of_memory = [this] { stop({Status::kAborted, kCoordinatorOutOfMemory}); };
     connection->handlers.on_closed = [this, id](const std::string& cause, bool) {
-      connections_.erase(id);
+      forget(id);
       pool_.on_closed(id, cause);
     };
   }
 
   void overhear(WorkerId worker, const Message& message) {
     if (const auto* tidied = std::get_if<message::Tidied>(&message.body)) tidied_[worker] = *tidied;
+    if (std::holds_alternative<message::Leave>(message.body)) families_.erase(worker);  // it is not cut off
     if (!dispatcher_) return;
     if (const auto* survey = std::get_if<message::Surveyed>(&message.body))
       dispatcher_->on_surveyed(worker, *survey);
@@ -314,7 +330,13 @@ class Cluster::Impl final : private WorkerNetwork {
   }
 
   void close(WorkerId worker) override {
-    if (const auto closing = connections_.extract(worker)) closing.mapped()->close();
+    if (const auto found = connections_.find(worker); found != connections_.end()) found->second->close();
+    forget(worker);
+  }
+
+  void forget(WorkerId worker) {
+    connections_.erase(worker);
+    if (const auto family = families_.extract(worker)) launcher_->on_left(family.mapped());
   }
 
   Console console_;
@@ -333,6 +355,7 @@ class Cluster::Impl final : private WorkerNetwork {
   WorkerPool pool_;
   transport::Listener listener_;
   std::map<WorkerId, transport::ConnectionPtr> connections_;
+  std::map<WorkerId, uint64_t> families_;  // of those that the launcher counts
   WorkerId next_worker_ = 0;
   std::optional<Launcher> launcher_;
   std::map<WorkerId, message::Tidied> tidied_;
@@ -344,6 +367,7 @@ class Cluster::Impl final : private WorkerNetwork {
   bool has_launched_ = false;
   bool all_have_joined_ = false;
   std::optional<Outcome> stopped_;  // what ends every run
+  WallDuration stuck_{};
   bool all_complete_ = true;
 };
 

@@ -125,7 +125,7 @@ void Dispatcher::recall(JobId job, WorkerId worker) {
 
 void Dispatcher::evict(JobId job, const std::string& why) {
   Run& run = *attempts_.at(job).run;
-  if (!run.wants_workers()) return;
+  if (run.is_ending()) return;
   notify(fmt::format("{} is put back in the queue: {}", attempts_.at(job).name, why));
   run.end({Status::kAborted, why});
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "files/elf_file.hpp"
+#include "files/mounts.hpp"
 #include "files/pinner.hpp"
 
 namespace slowlight {
@@ -105,8 +106,10 @@ void Pinner::pin_dependencies(const Pin& file, const std::vector<std::string>& l
 }
 
 void Pinner::pin_listings() {
+  const Mounts mounts;
   std::deque<Path> folders = {kWorkingFolder};
   for (size_t count = 0; count < kListingsMax && !folders.empty(); ++count, folders.pop_front()) {
+    if (mounts.holds_silent(visibility_.real_path(folders.front()))) continue;
     Bytes listing;
     as_precaution([&] { listing = blobs_.read(content(folders.front()).blob).value_or(""); });
     contract::for_each_listed(listing, [&](EntryKind kind, ByteView name) {
@@ -117,6 +120,7 @@ void Pinner::pin_listings() {
 
 void Pinner::survey_below(const Path& top) {
   if (!originals_.is_to_survey(top)) return;
+  const Mounts mounts;
   std::deque<Path> folders = {top};
   for (size_t left = kSurveyedEntriesMax; left > 0 && !folders.empty(); folders.pop_front()) {
     as_precaution([&] {
@@ -124,6 +128,7 @@ void Pinner::survey_below(const Path& top) {
         if (left == 0) return;
         --left;
         const Path path = folders.front() / name;
+        if (mounts.is_silent(path)) continue;
         as_precaution([&] {
           const struct stat& status = originals_.entry(path).status;
           // What a file holds is not read for this.

@@ -1,14 +1,14 @@
 #include "transport/address.hpp"
 
 #include <fcntl.h>
+#include <ifaddrs.h>
 #include <nss.h>
 
 #include <algorithm>
 #include <asio/io_context.hpp>
 #include <asio/ip/v6_only.hpp>
-#include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
 #include <charconv>
+#include <cstring>
 #include <mutex>
 
 #include "base/error.hpp"
@@ -68,15 +68,22 @@ std::vector<Tcp::endpoint> resolve(const NetAddress& address) {
   return endpoints;
 }
 
-Lookup resolve_elsewhere(const NetAddress& address) {
-  static auto& thread = *new asio::thread_pool(1);  // never joined
-  const auto task = std::make_shared<std::packaged_task<std::vector<Tcp::endpoint>()>>(
-      [address] { return resolve(address); });
-  Lookup lookup = std::make_shared<Lookup::element_type>(task->get_future());
-  asio::post(thread, [task, wanted = std::weak_ptr(lookup)] {
-    if (!wanted.expired()) (*task)();
-  });
-  return lookup;
+std::vector<std::string> own_addresses() {
+  std::vector<std::string> found;
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) < 0) return found;
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
+  for (const ifaddrs* each = first; each; each = each->ifa_next) {
+    const int family = each->ifa_addr ? each->ifa_addr->sa_family : AF_UNSPEC;
+    if (family != AF_INET && family != AF_INET6) continue;
+    Tcp::endpoint endpoint;
+    std::memcpy(endpoint.data(), each->ifa_addr,
+                family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+    const asio::ip::address address = endpoint.address();
+    if (!address.is_loopback() && !(address.is_v6() && address.to_v6().is_link_local()))
+      found.push_back(address.to_string());
+  }
+  return found;
 }
 
 // Only such a listener keeps others from an address of loopback that nobody uses.

@@ -2,9 +2,8 @@
 #pragma once
 
 #include <asio/ip/tcp.hpp>
-#include <future>
-#include <memory>
 #include <string>
+#include <vector>
 
 namespace slowlight::transport {
 
@@ -33,10 +32,8 @@ Tcp::endpoint unmapped(const Tcp::endpoint& endpoint);
 // May block on a name server. IPv4 comes first. Throws Error if the name is unknown.
 std::vector<Tcp::endpoint> resolve(const NetAddress& address);
 
-// The same on a thread that nothing waits for, since a lookup cannot be cancelled. It is not begun if the
-// result has been dropped by then.
-using Lookup = std::shared_ptr<std::future<std::vector<Tcp::endpoint>>>;
-Lookup resolve_elsewhere(const NetAddress& address);
+// Of this machine, as far as others could use them: none of loopback, and none that is link-local.
+std::vector<std::string> own_addresses();
 
 // Whether a program of this machine listens at that port on all its addresses, and not on loopback alone.
 bool is_served_widely(uint16_t port);

@@ -23,7 +23,7 @@ void Connection::dial(const NetAddress& address, Service service, const Token& t
   if (const auto numeric = asio::ip::make_address(address.host, error); !error) {
     return connect({{numeric, address.port}});
   }
-  lookup_ = resolve_elsewhere(address);
+  lookup_.emplace(address);
   await_lookup();
 }
 
@@ -32,9 +32,11 @@ void Connection::await_lookup() {
   lookup_timer_.expires_after(2ms);
   lookup_timer_.async_wait([this, self = shared_from_this()](asio::error_code) {
     if (closed_) return;
-    if (lookup_->wait_for(0s) != std::future_status::ready) return await_lookup();
     try {
-      connect(std::exchange(lookup_, nullptr)->get());
+      auto endpoints = lookup_->poll();
+      if (!endpoints) return await_lookup();
+      lookup_.reset();
+      connect(std::move(*endpoints));
     } catch (const Error& error) {
       fail(error.what());
     }
@@ -110,6 +112,10 @@ void Connection::take_turn() try {
 } catch (const WireError& error) {
   if (!closed_) write();  // the refusal tells the other end why
   fail(error.what(), !announced_);
+} catch (const std::bad_alloc&) {
+  reassembler_.reset();
+  if (!closed_) handlers.on_out_of_memory();
+  fail(kOutOfMemory);
 } catch (const std::exception& error) {
   fail(error.what());
 }

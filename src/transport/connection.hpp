@@ -12,6 +12,7 @@
 #include "base/time.hpp"
 #include "transport/dialer.hpp"
 #include "transport/framing.hpp"
+#include "transport/lookup.hpp"
 
 namespace slowlight::transport {
 
@@ -29,6 +30,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::function<void(Bytes)> on_message = [](const Bytes&) {};  // may throw Error, to close the connection
     // `refused`: the two ends have different tokens or versions, so trying again is of no use.
     std::function<void(const std::string& cause, bool refused)> on_closed = [](const std::string&, bool) {};
+    // This process's own fault, and no news of the other end. The connection is closed after it.
+    std::function<void()> on_out_of_memory = [] {};
   };
   using TokenFor = std::function<std::optional<Token>(Service)>;
 
@@ -78,7 +81,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::shared_ptr<Stream> stream_;
   std::weak_ptr<Dialer> dialer_;  // until there is a stream
   Tcp::socket socket_;            // the stream's newest, which it owns: only for waiting
-  Lookup lookup_;
+  std::optional<Lookup> lookup_;
   asio::steady_timer lookup_timer_;
   asio::steady_timer deadline_;
   Tcp::endpoint local_;

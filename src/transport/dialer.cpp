@@ -34,11 +34,45 @@ void keep_probing(const Fd& socket) {
 }
 
 bool is_stalled(const Stream::Health& health) {
-  return (health.resending && health.quiet >= kResendingQuietMax) ||
+  return health.backing_off || (health.resending && health.quiet >= kResendingQuietMax) ||
          (health.probing && health.quiet >= kProbingQuietMax);
 }
 
+// All of a machine's streams are looked at in the same instants, which wakes it once.
+void set_for_next_look(asio::steady_timer& timer) {
+  const auto now = std::chrono::steady_clock::now();
+  timer.expires_at(now - now.time_since_epoch() % kLookInterval + kLookInterval);
+}
+
+struct Accepted {
+  // Enough for two probes. If no leg has come by then, the dialer is paused, or behind a proxy. So this leg
+  // gets its chance again, until it has made headway.
+  static constexpr int kDeafLooksMax = 10;
+
+  asio::steady_timer timer;
+  std::weak_ptr<Stream> stream;
+  int deaf_looks = 0;
+};
+
+void look_at(const std::shared_ptr<Accepted>& accepted) {
+  const auto stream = accepted->stream.lock();
+  if (!stream || stream->is_closed()) return;
+  if (stream->is_deaf()) {
+    if (++accepted->deaf_looks == Accepted::kDeafLooksMax) stream->set_deaf(false);
+  } else if (const bool is_stuck = stream->health().backing_off;
+             !is_stuck || accepted->deaf_looks < Accepted::kDeafLooksMax) {
+    accepted->deaf_looks = 0;
+    if (is_stuck) stream->set_deaf(true);
+  }
+  set_for_next_look(accepted->timer);
+  accepted->timer.async_wait([accepted](asio::error_code) { look_at(accepted); });
+}
+
 }  // namespace
+
+void watch_accepted(const asio::any_io_executor& executor, const std::shared_ptr<Stream>& stream) {
+  look_at(std::make_shared<Accepted>(Accepted{asio::steady_timer(executor), stream}));
+}
 
 Dialer::Dialer(const asio::any_io_executor& executor, Handlers handlers)
     : timer_(executor), handlers_(std::move(handlers)) {
@@ -62,9 +96,7 @@ void Dialer::look() {
   if (!handlers_.on_stream && (!stream || stream->is_closed())) return end_attempts();
   wants_leg_ = wants_leg_ || is_stalled(stream->health());
   if (wants_leg_) attempt();
-  // All of a machine's dialers look at the same instants, which wakes it once.
-  const auto now = std::chrono::steady_clock::now();
-  timer_.expires_at(now - now.time_since_epoch() % kLookInterval + kLookInterval);
+  set_for_next_look(timer_);
   timer_.async_wait([self = shared_from_this()](asio::error_code) { self->look(); });
 }
 

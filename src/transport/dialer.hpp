@@ -2,7 +2,8 @@
 // kernel has begun to back off. So traffic flows again a quarter of a second after an outage of any length.
 //
 // The other end cannot always dial back, so this one watches for both. If it has nothing to send, its
-// kernel's probes show the outage in which the other's bytes may be stuck.
+// kernel's probes show the outage in which the other's bytes may be stuck. A path may lose long packets
+// and carry those probes, so the other end stops answering them when its own kernel backs off.
 //
 // It never gives up by itself: how long a silence may last is for the stream's users to say.
 #pragma once
@@ -62,5 +63,8 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   Greeting greeting_;
   bool wants_leg_ = true;
 };
+
+// The accepting end's part, for as long as the stream is open.
+void watch_accepted(const asio::any_io_executor& executor, const std::shared_ptr<Stream>& stream);
 
 }  // namespace slowlight::transport

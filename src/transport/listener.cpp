@@ -94,6 +94,7 @@ void Listener::on_greeting(const Greeting& greeting, Fd socket, std::weak_ptr<Co
   }
   auto stream = std::make_shared<Stream>(std::move(socket));
   streams_[greeting.stream] = {stream, greeting.leg};
+  watch_accepted(acceptor_.get_executor(), stream);
 
   const auto connection = std::make_shared<Connection>(acceptor_.get_executor());
   Connection* const raw = connection.get();

@@ -1,5 +1,6 @@
 #include "transport/stream.hpp"
 
+#include <linux/filter.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -7,6 +8,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 
 namespace slowlight::transport {
 namespace {
@@ -38,6 +40,7 @@ void Stream::add_leg(Fd socket, ByteView greeting) {
   {
     const std::scoped_lock lock(receiving_, sending_);
     if (closed_) return;
+    hear_again();
     socket_ = legs_.emplace_back(Leg{std::move(socket)}).socket.get();
     answered_ = false;
     written_ = writing_from_ = kept_from_;
@@ -169,8 +172,25 @@ Stream::Health Stream::health() {
   if (closed_ || getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &info, &size) < 0 ||
       info.tcpi_state != TCP_ESTABLISHED)
     return {};
-  return {acknowledged(), std::chrono::milliseconds(info.tcpi_last_ack_recv), info.tcpi_unacked > 0,
-          info.tcpi_retransmits > 0, info.tcpi_probes > 0};
+  return {acknowledged(),        std::chrono::milliseconds(info.tcpi_last_ack_recv),
+          info.tcpi_unacked > 0, info.tcpi_retransmits > 0,
+          info.tcpi_probes > 0,  info.tcpi_retransmits > 1 || info.tcpi_probes > 1};
+}
+
+void Stream::set_deaf(bool is_deaf) {
+  const std::lock_guard lock(sending_);
+  if (!is_deaf || closed_) return hear_again();
+  constexpr uint32_t kFlagsOffset = 13;
+  std::array<sock_filter, 4> code{{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kFlagsOffset),
+                                   BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, TH_FIN | TH_RST, 0, 1),
+                                   BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}};
+  const sock_fprog filter{code.size(), code.data()};
+  is_deaf_ = setsockopt(socket_, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0;
+}
+
+void Stream::hear_again() {
+  const int unused = 0;
+  if (is_deaf_.exchange(false)) setsockopt(socket_, SOL_SOCKET, SO_DETACH_FILTER, &unused, sizeof unused);
 }
 
 std::pair<asio::ip::udp::endpoint, size_t> Stream::path() {
@@ -186,6 +206,7 @@ std::pair<asio::ip::udp::endpoint, size_t> Stream::path() {
 
 void Stream::close() {
   const std::scoped_lock lock(receiving_, sending_);
+  hear_again();
   closed_ = true;
   watcher_ = nullptr;
   legs_.clear();

@@ -41,6 +41,7 @@ class Stream {
     bool in_flight = false;             // it has sent bytes that are not acknowledged
     bool resending = false;             // and has timed out on them
     bool probing = false;               // it has sent a probe that is not answered
+    bool backing_off = false;           // it has timed out twice in a row, whatever else has come
   };
 
   explicit Stream(Fd socket, ByteView greeting = {}) { add_leg(std::move(socket), greeting); }
@@ -71,6 +72,10 @@ class Stream {
   bool has_received() const { return has_received_; }
   Health health();
 
+  // While deaf, the newest leg takes no packet but those that end it. A new leg hears.
+  void set_deaf(bool is_deaf);
+  bool is_deaf() const { return is_deaf_; }
+
   // Where the newest leg leads, and how many bytes fit in each of its packets.
   std::pair<asio::ip::udp::endpoint, size_t> path();
 
@@ -86,6 +91,7 @@ class Stream {
     bool has_offset() const { return offset_read == sizeof offset; }
   };
 
+  void hear_again();
   bool write_until(uint64_t end);
   uint64_t acknowledged() const;
   void forget_acknowledged(std::vector<Bytes>* spares);
@@ -109,6 +115,7 @@ class Stream {
 
   std::atomic<uint64_t> queued_ = 0, taken_ = 0;
   std::atomic<bool> answered_ = false;  // the other end has been seen to use the newest leg
+  std::atomic<bool> is_deaf_ = false;
   std::atomic<bool> has_received_ = false;
   std::atomic<bool> closed_ = false;
 };

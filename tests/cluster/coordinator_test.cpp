@@ -54,16 +54,22 @@ class CoordinatorTest : public testing::Test, WorkerNetwork, Executor, RunServic
         if (std::holds_alternative<ListParts>(message.body))
           listings_.emplace(clock_ + 2500ms, message.incarnation);
         if (const auto* assign = std::get_if<Assign>(&message.body)) restoring_ = assign->checkpoint;
-        if (const auto* probe = std::get_if<Probe>(&message.body); probe && !is_split_ && worker < far_from_)
+        if (const auto* probe = std::get_if<Probe>(&message.body); probe && reaches(worker, probe->peer))
           say(worker, Reached{probe->peer});
       }
     }
+  }
+
+  bool reaches(WorkerId worker, const std::string& peer) const {
+    return !is_split_ && worker < far_from_ && !isolated_.contains(worker) &&
+           !isolated_.contains(std::stoul(peer));
   }
 
   void report_outage() { say(0, Trouble{Trouble::Kind::kUnreachable, "outage", "1"}); }
 
   bool is_split_ = false;
   WorkerId far_from_ = 100;        // these reach nobody
+  std::set<WorkerId> isolated_;    // nor do these, and nobody reaches them
   std::optional<WorkerId> stuck_;  // it answers no roll call
   WallDuration clock_{};
   std::multimap<WallDuration, Incarnation> listings_;  // that worker 1 will give, slowly, if it is a keeper
@@ -145,6 +151,20 @@ TEST_F(CoordinatorTest, after_a_cut_only_a_spare_that_reaches_the_others_gets_wo
   report_outage();
   pass(1500ms);
   EXPECT_THAT(assigned(), testing::ElementsAre(0, 2));
+}
+
+TEST_F(CoordinatorTest, after_a_cut_the_run_goes_on_where_it_has_enough_workers) {
+  for (const auto& isolated : {std::set<WorkerId>{0}, {1}, {0, 1}}) {
+    start({.workers = 2}, 6);
+    isolated_ = isolated;
+    report_outage();
+    for (const bool fails_again : {false, true}) {
+      if (fails_again) say(assigned()[0], Trouble{Trouble::Kind::kLinkBroken});
+      pass(30s);
+      ASSERT_EQ(assigned().size(), 2);
+      for (const WorkerId id : assigned()) EXPECT_FALSE(isolated.contains(id));
+    }
+  }
 }
 
 TEST_F(CoordinatorTest, failures_that_each_show_a_new_cut_do_not_abort_the_run) {

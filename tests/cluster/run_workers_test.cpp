@@ -36,6 +36,15 @@ TEST(RunWorkers, keeps_a_worker_whose_outages_are_all_with_others_that_are_left_
   EXPECT_THAT(workers.usable(), ElementsAre(0, 4, 5, 6));
 }
 
+// 0 and 1 are cut off from 2 and 3. The last of the four outages has not been found.
+TEST(RunWorkers, of_two_equal_choices_leaves_out_the_spares) {
+  RunWorkers workers = workers_on("abcd");
+  workers.assign(2);
+  for (const auto& [from, to] : {std::pair(2, "0"), {3, "0"}, {1, "2"}}) workers.note_unreachable(from, to);
+  workers.choose_anchor();
+  EXPECT_THAT(workers.usable(), ElementsAre(0, 1));
+}
+
 TEST(RunWorkers, a_spare_takes_the_free_partition_and_the_others_keep_theirs) {
   RunWorkers workers = workers_on("abcd");
   workers.assign(3);

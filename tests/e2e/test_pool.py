@@ -11,6 +11,7 @@ import pytest
 import yaml
 
 from harness import PATIENCE_S, SLOWLIGHT, Output, experiment, fat_tree, program, slowlight, wait_until
+from machines import await_progress, events
 
 SSH = """shift $(($# - 2))
 echo "$1" >> logins
@@ -210,20 +211,25 @@ def test_a_second_sweep_waits_its_turn_and_says_for_whom(pool):
 def test_runs_that_each_need_most_of_the_memory_take_turns(pool):
     """The machine has so little that two would not fit, though their estimates do."""
     pool.list("small", threads=2)
-    script = "import time; held = b'x' * 400_000_000; print('held', flush=True); time.sleep(1000)"
+    script = "import time; held = b'x' * 400_000_000; time.sleep(2)"
     settings = experiment(program(0, "/usr/bin/python3", "-Sc", script), topology=fat_tree(1, 1, 2),
-                          stop="1000s", dilation=1)
-    sweep = pool.start(settings, 2, "--epoch", "200ms", "--checkpoint-every", "1000s")
+                          dilation=1)
+    sweep = pool.start(settings, 3, "--epoch", "200ms", "--checkpoint-every", "1000s")
+    seen = []
 
-    def lone_holder():
-        for seed, statuses in (1, ["running", ""]), (2, ["", "running"]):
-            if pool.run(seed).text(0) and pool.statuses() == statuses:
-                return seed
+    def has_ended():
+        if (pool.path / "sweep/sweep.csv").exists():
+            seen.append(pool.statuses())
+        return sweep.poll() is not None
 
-    seed = wait_until(lone_holder)
-    before_ns = pool.run(seed).virtual_ns
-    wait_until(lambda: pool.run(seed).virtual_ns > before_ns + 2e9)
-    assert lone_holder() == seed and sweep.poll() is None, pool.log(sweep)
+    wait_until(has_ended)
+    assert sweep.returncode == 0 and pool.statuses() == ["complete"] * 3, pool.log(sweep)
+    assert [pool.run(seed).summary["recoveries"] for seed in (1, 2, 3)] == [0] * 3, pool.log(sweep)
+    assert any(sorted(statuses) == ["", "complete", "running"] for statuses in seen)
+    # A run gives up its seat at its last commit, and says `running` until its tables are written.
+    commits = sorted(sorted(path.stat().st_mtime_ns for path in folder.glob("*.manifest"))
+                     for folder in pool.path.glob("sweep/*/committed"))
+    assert len(commits) == 3 and sum(commits, []) == sorted(sum(commits, [])), pool.log(sweep)
 
 
 def test_clean_removes_what_is_given_up_and_nothing_that_is_alive(pool):
@@ -281,3 +287,26 @@ def test_a_state_folder_that_another_user_has_taken_gives_way(pool):
     subprocess.run(["setpriv", "--bounding-set=-dac_override,-dac_read_search", SLOWLIGHT, "clean", "--state",
                     scratch / "slowlight"], check=True, timeout=PATIENCE_S)
     assert (scratch / "slowlight-0" / "id").exists()
+
+
+def test_a_worker_that_has_outlived_its_ssh_is_not_taken_back(pool):
+    """As after a long cut: ssh has gone, and the far end has not heard of it. No second login is answered."""
+    (pool.path / "ssh.sh").write_text('shift $(($# - 2)); mkdir first || { touch second; exec sleep 600; }\n'
+                                      'echo $$ > ssh.pid; exec 3<&0\n'
+                                      '{ cat <&3; while [ ! -e over ]; do sleep 0.1; done; } | '
+                                      '{ sh -c "$2"; touch over; } & wait\n')
+    pool.list("a")
+    output = pool.lab.start(paced("1000s"), *pool.placement, "--failure-timeout", "2s", "--epoch", "50ms",
+                            **pool.popen)
+    try:
+        worker, = await_progress(output, 1)
+        os.kill(worker, signal.SIGSTOP)
+        wait_until(lambda: "lost worker" in events(output))
+        os.kill(int((pool.path / "ssh.pid").read_text()), signal.SIGKILL)
+        wait_until((pool.path / "second").exists)
+        restores = events(output).count("restoring")
+        os.kill(worker, signal.SIGCONT)
+        wait_until(lambda: (pool.path / "over").exists() or events(output).count("restoring") > restores)
+        assert events(output).count("restoring") == restores
+    finally:
+        (pool.path / "over").touch()

@@ -1,4 +1,5 @@
 """A lost or damaged output folder gets back all that the workers hold, whenever they join."""
+import os
 import re
 import shutil
 import signal
@@ -70,6 +71,28 @@ def test_a_longer_history_that_joins_after_new_commits_is_adopted(site):
     site.assert_goes_on_from(ends)
     slowlight("verify", site.output.path)
     site.assert_can_be_rebuilt("ab")
+
+
+def test_a_resume_that_takes_more_history_on_the_way_is_one_recovery(lab, site):
+    """It starts from a backup, with an epoch that does not end, and so is still recovering when 0 joins."""
+    site.output = output = site.start(endless(), 1)
+    while_alive(output, lambda: count_epochs(output) >= 2)
+    output.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, output.process.pid, os.WSTOPPED)
+    backup = shutil.copytree(output.path, lab.path / "backup")
+    output.process.send_signal(signal.SIGCONT)
+    site.stop_after(5)
+    site.lose_folder()
+    backup.rename(output.path)
+    site.add("x")
+    site.log = lab.path / f"process{len(lab.processes)}.log"
+    output.process = lab.spawn("resume", output.path, "--listen", site.address, "--workers", 1,
+                               "--epoch", "1000s", "--checkpoint-every", "1000s", env=WITH_TOKEN)
+    while_alive(output, lambda: output.summary["recoveries"] == 1)
+    site.add(0)
+    site.hear("(?s)joined with more of the run.*restoring")
+    site.stop()
+    assert output.summary["recoveries"] == 1
 
 
 def test_a_history_that_the_run_has_passed_is_compared(site):

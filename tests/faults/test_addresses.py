@@ -11,6 +11,20 @@ from record import fingerprint
 from stage import EXPERIMENT, PACED, PATIENCE_S, SLOWLIGHT
 
 STRICT = "--on-failure", "abort", "--join-timeout", "30s"
+NAME_SERVER = r"""
+import socket, sys, threading
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(("127.0.0.53", 53))
+def answer(query, asker):
+    end = query.index(0, 12) + 5
+    count = int(query[end - 3] == 1)
+    record = bytes.fromhex("c00c 0001 0001 0000003c 0004") + socket.inet_aton("192.168.0.1")
+    head = query[:2] + bytes([0x81, 0x80, 0, 1, 0, count, 0, 0, 0, 0])
+    server.sendto(head + query[12:end] + count * record, asker)
+print("ready", flush=True)
+while True:
+    threading.Timer(float(sys.argv[1]), answer, server.recvfrom(999)).start()
+"""
 
 
 def start(stage, name, *words, **etc):
@@ -129,6 +143,57 @@ def test_status_does_not_wait_for_a_silent_name_server(stage):
     asker = start(stage, "head", "status", stage.output,
                   resolv_conf="nameserver 127.0.0.53\noptions timeout:30 attempts:1\n")
     assert asker.wait(PATIENCE_S) == 0 and time.monotonic() - began < 20
+
+
+def serve_names_slowly(stage, name, seconds):
+    """Every name is the head's. Returns the resolv.conf for that machine."""
+    stage._spawn(name, stage.path / "dns.log", sys.executable, "-c", NAME_SERVER, seconds)
+    stage.wait_for(lambda: stage.log("dns"))
+    return "nameserver 127.0.0.53\noptions timeout:30\n"
+
+
+def test_a_worker_joins_by_a_name_that_takes_seconds_to_find(stage, expected):
+    coordinate(stage, "--listen", stage.address, "--workers", 1)
+    stage._add_machine(0)
+    join(stage, 0, "head.test:7000", resolv_conf=serve_names_slowly(stage, 0, 3.5))
+    assert_ran_on(1, stage, expected)
+
+
+@pytest.mark.parametrize("place", ["by name", "beside the head"])
+def test_status_on_another_machine_reaches_a_worker(stage, place):
+    coordinate(stage, "--set", "dilation=100000", "--listen", "0.0.0.0:7000", "--workers", 1)
+    if place == "by name":
+        join(stage, 0, stage.address, "--advertise", "node.test")
+    else:
+        join(stage, "head", "127.0.0.1:7000")
+    stage._add_machine("login")
+    slow = serve_names_slowly(stage, "login", 5)
+    stage.wait_for(lambda: any(each["partitions"] for each in stage.statuses()))
+    for _ in range(10):  # on a busy machine an answer may come too late
+        assert start(stage, "login", "status", stage.output, "--json", resolv_conf=slow).wait(PATIENCE_S) == 0
+        if '"running"' in stage.log("login"):
+            return
+    pytest.fail(stage.log("login"))
+
+
+def test_a_worker_beside_the_head_is_reached_over_ipv6_at_its_fixed_port(stage, expected):
+    add_ipv6(stage, "head", 0)
+    coordinate(stage, "--listen", "[::]:7000", "--workers", 2)
+    join(stage, "head", "127.0.0.1:7000", "--listen", "0.0.0.0:7001")
+    stage.wait_for(lambda: "joined 127" in stage.log())  # so it is the one that is dialed
+    join(stage, 0, "[2001:db8::1]:7000")
+    assert_ran_on(2, stage, expected)
+
+
+def test_link_local_addresses_serve_whatever_each_machine_calls_its_interface(stage, expected):
+    for number, name in enumerate(["head", 0, 1], 1):
+        add_ipv6(stage, name)
+        stage.shell(name, f"ip link set eth0 down; ip link set eth0 name lan{number} up; "
+                          f"ip address add fe80::{number}/64 dev lan{number} nodad")
+    coordinate(stage, "--listen", "[::]:7000", "--workers", 2)
+    for name in 0, 1:
+        join(stage, name, f"[fe80::1%lan{name + 2}]:7000")
+    assert_ran_on(2, stage, expected)
 
 
 @pytest.mark.parametrize("listens", [False, True])

@@ -1,4 +1,5 @@
 """A file system that hangs under a guest's lookup, or under a sweep, is named."""
+import contextlib
 import json
 import os
 import signal
@@ -6,6 +7,44 @@ import subprocess
 
 from disks import Disk
 from stage import EXPERIMENT, SLOWLIGHT
+
+
+@contextlib.contextmanager
+def hung(path):
+    """A file system whose server never answers."""
+    device = os.open("/dev/fuse", os.O_RDWR)
+    try:
+        subprocess.run(["mount", "-i", "-c", "-t", "fuse", "none", path, "-o",
+                        f"fd={device},rootmode=40000,user_id=0,group_id=0"], pass_fds=[device], check=True)
+        yield
+    finally:
+        os.close(device)
+        subprocess.run(["umount", "-i", "-c", "--lazy", path])
+
+
+def launch_beside(stage, mount, script):
+    inputs = mount.parents[1]
+    (inputs / "e.yaml").write_text(f"{{programs: [{{run: [sh, -c, '{script}']}}],"
+                                   " topology: {fat_tree: {racks_per_pod: 1, hosts_per_rack: 2}}}")
+    stage.running["head"] = stage._spawn("head", stage.path / "head.log", SLOWLIGHT, "run", inputs / "e.yaml",
+                                         "-o", stage.output, "--threads", 1, "--failure-timeout", "3s")
+
+
+def test_a_mount_that_hangs_and_that_nothing_needs_does_not_hold_the_launch(stage):
+    (mount := stage.path / "in/data/far away").mkdir(parents=True)
+    (mount.parent / "near").write_text("42")
+    with hung(mount):
+        launch_beside(stage, mount, "cd data; cat near")
+        assert stage.running["head"].wait(60) == 0, stage.log()
+
+
+def test_a_signal_ends_a_launch_that_needs_a_mount_that_hangs(stage):
+    (mount := stage.path / "in/data/far").mkdir(parents=True)
+    with hung(mount):
+        launch_beside(stage, mount, "cat data/far/file")
+        stage.wait_for((stage.output / "committed").exists)
+        stage.signal(signal.SIGTERM, "head")
+        assert stage.running["head"].wait(60) == 1 and "still being read" in stage.log()
 
 
 def test_a_lookup_on_a_mount_that_hangs_is_named_and_a_signal_ends_the_run(stage):
@@ -19,16 +58,10 @@ def test_a_lookup_on_a_mount_that_hangs_is_named_and_a_signal_ends_the_run(stage
     stage.boot(0)
     stage._coordinate(1, "run", inputs / "e.yaml", "-o", stage.output, "--failure-timeout", "3s")
     stage.reach()
-    device = os.open("/dev/fuse", os.O_RDWR)  # a file system whose server never answers
-    try:
-        subprocess.run(["mount", "-i", "-c", "-t", "fuse", "none", traces, "-o",
-                        f"fd={device},rootmode=40000,user_id=0,group_id=0"], pass_fds=[device], check=True)
+    with hung(traces):
         stage.wait_for_status(lambda now: now["state"] == "frozen" and str(traces) in now["reason"])
         stage.signal(signal.SIGTERM, "head")
         assert stage.exit_status() == 1
-    finally:
-        os.close(device)
-        subprocess.run(["umount", "-i", "-c", "--lazy", traces])
     assert json.loads((stage.output / "summary.json").read_text())["status"] == "aborted"
 
 

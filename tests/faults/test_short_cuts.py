@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 
 from record import Timeline
-from stage import SETTLE_S
+from stage import EXPERIMENT, PACED, SETTLE_S
 
 BOTH_WAYS = "input", "output"
 
@@ -33,6 +33,21 @@ def test_cuts_of_a_worker_are_ridden_out(stage, expected, hooks, peers):
         stage.heal(1)
     assert stage.assert_promises_held(expected)["recoveries"] == 0
     assert_moved_within_a_second_of(ends, stage)
+
+
+@pytest.mark.parametrize("name", [0, "head"])
+def test_losing_only_long_packets_is_ridden_out(stage, name):
+    """Those to this machine, for 7 s from the first, while heartbeats are still acknowledged. Left alone,
+    the kernel tries again after 6 and 13 s. It ends the cut itself."""
+    stage.boot(0)
+    long = "iif eth0 meta length gt 600"
+    stage.shell(name, "nft 'table ip t { set now { type ipv4_addr; flags timeout, dynamic; }; "
+                      "set ever { type ipv4_addr; flags dynamic; }; "
+                      "chain c { type filter hook input priority 0; "
+                      f"{long} ip saddr != @ever add @ever {{ ip saddr }} "
+                      f"add @now {{ ip saddr timeout 7s }}; {long} ip saddr @now drop; }}; }}'")
+    stage._coordinate(1, "run", *EXPERIMENT, "-o", stage.output, "--on-failure", "abort")
+    assert stage.exit_status() == 0, stage.log()
 
 
 @pytest.mark.parametrize("name", [1, "head"])

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "cluster/monitor/machine_facts.hpp"
 #include "cluster/net/event_loop.hpp"
 
 namespace slowlight {
@@ -93,6 +94,7 @@ void Launcher::tick() {
   for (const Child& child : children_) {
     logins += child.is_logging_in() && now - child.started < kLoginPatience;
     uploads += child.is_receiving() && !child.is_logging_in();
+    if (child.pid != 0 && child.left && now - *child.left > child.recipe.patience) kill(-child.pid, SIGKILL);
   }
   for (Child& child : children_) {
     if (!restarts_ || logins >= kLoginsMax || logins + uploads >= kUploadsMax) return;
@@ -103,15 +105,33 @@ void Launcher::tick() {
   }
 }
 
+void Launcher::on_joined(uint64_t family) {
+  const auto child = std::ranges::find(children_, family, &Child::family);
+  if (child == children_.end()) return;
+  ++child->joined;
+  child->left.reset();
+}
+
+void Launcher::on_left(uint64_t family) {
+  const auto child = std::ranges::find(children_, family, &Child::family);
+  if (child != children_.end() && --child->joined == 0) child->left = wall_now();
+}
+
 bool Launcher::Child::is_logging_in() const { return is_receiving() && *sent < kLoggedInBytes; }
 
 void Launcher::start(Child& child) {
   child.started = wall_now();
+  child.family = random_word();
+  child.joined = 0;
+  child.left.reset();
+  Recipe recipe = child.recipe;
+  if (std::string& script = recipe.argv.back(); recipe.input)
+    script.replace(script.find(kFamilyMark), kFamilyMark.size(), fmt::format("--family {}", child.family));
   std::array<int, 2> ends{-1, -1};
   const bool piped = pipe2(ends.data(), O_CLOEXEC) == 0;
   const Fd read_end(ends[0]);
   Fd write_end(ends[1]);
-  const pid_t pid = piped ? spawn(child.recipe, read_end) : -1;
+  const pid_t pid = piped ? spawn(recipe, read_end) : -1;
   if (pid < 0) {
     return note_failure(child,
                         fmt::format("{}. Check `ulimit -u`, `ulimit -n` and kernel.pid_max",
@@ -145,6 +165,7 @@ void Launcher::reap() {
     const auto child = std::ranges::find(children_, pid, &Child::pid);
     if (child == children_.end()) continue;
     child->pid = 0;
+    if (child->recipe.input) ended_.insert(child->family);
     std::exchange(child->input, nullptr)->close();
     if (WIFEXITED(status)) {
       note_failure(*child, fmt::format("it exited with status {}", WEXITSTATUS(status)),

@@ -6,6 +6,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
+#include <optional>
 #include <set>
 
 #include "cluster/launch/recipes.hpp"
@@ -25,6 +26,12 @@ class Launcher {
   void tick();
   void kill_all();
   void stop_restarting() { restarts_ = false; }
+
+  // Of the workers that come from one start. on_left() is for one that may be cut off.
+  void on_joined(uint64_t family);
+  void on_left(uint64_t family);
+  // Its ssh has ended, so it dies as soon as its machine hears of that, and another has been started.
+  bool is_orphan(uint64_t family) const { return ended_.contains(family); }
 
   // A line for each worker that has failed at once, several times in a row, or has said that it cannot start.
   std::vector<std::string> hopeless() const;
@@ -48,6 +55,9 @@ class Launcher {
     uint32_t failures = 0;
     std::string end;               // how it last ended
     std::shared_ptr<size_t> sent;  // of its input
+    uint64_t family = 0;
+    uint32_t joined = 0;               // its workers
+    std::optional<WallDuration> left;  // when the last of them did
 
     bool is_logging_in() const;
     bool is_receiving() const { return pid != 0 && recipe.input && *sent < recipe.input->size(); }
@@ -59,6 +69,7 @@ class Launcher {
 
   asio::io_context& io_;
   std::vector<Child> children_;
+  std::set<uint64_t> ended_;
   bool restarts_ = true;
 };
 

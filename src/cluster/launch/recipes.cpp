@@ -27,7 +27,7 @@ constexpr const char* kRemoteScript =
     R"([ "$folder" ] || {{ echo "slowlight:" {name} "has no folder for the program: ${{TMPDIR:-/tmp}}, /var/tmp )"
     R"(and the home folder are all full, closed or mounted noexec. Set TMPDIR there to another." >&2; exit 2; }}; )"
     R"(head -c {bytes} >"$program" && )"
-    R"("$program" worker --launched --shipped "$program" --name {name} --join {join} {options})";
+    R"("$program" worker {family} --launched --shipped "$program" --name {name} --join {join} {options})";
 
 // A ~ that begins a path, $NAME and ${NAME} mean what they do on that machine. Nothing else is the shell's.
 std::string worker_word(std::string word) {
@@ -77,7 +77,8 @@ std::vector<Recipe> ssh_recipes(const ClusterOptions& options, const std::vector
   const std::string join = coordinator.is_wildcard()
                                ? fmt::format(R"("[${{SSH_CLIENT%% *}}]:{}")", coordinator.port)
                                : shell_word(coordinator.text());
-  // ssh hangs up after a few of these, and must not do so before the run has given the machine up.
+  // The launcher ends a login after three of these without its worker. ssh is far more patient, or it might
+  // hang up just after the worker has come back, while its own connection still backs off.
   const auto alive_interval = std::clamp<std::chrono::seconds>(
       std::chrono::ceil<std::chrono::seconds>(options.policy.failure_timeout), 10s, 24h);
   std::vector<Recipe> recipes;
@@ -86,20 +87,21 @@ std::vector<Recipe> ssh_recipes(const ClusterOptions& options, const std::vector
     if (!options.state.empty()) words = {"--state", options.state};
     words.insert(words.end(), machine.options.begin(), machine.options.end());
     for (std::string& word : words) word = worker_word(word);
-    const std::string script = fmt::format(fmt::runtime(kRemoteScript), fmt::arg("variable", kTokenVariable),
-                                           fmt::arg("bytes", program.size()), fmt::arg("join", join),
-                                           fmt::arg("name", shell_word(machine.name)),
-                                           fmt::arg("options", fmt::format("{}", fmt::join(words, " "))));
+    const std::string script = fmt::format(
+        fmt::runtime(kRemoteScript), fmt::arg("variable", kTokenVariable), fmt::arg("bytes", program.size()),
+        fmt::arg("join", join), fmt::arg("family", kFamilyMark), fmt::arg("name", shell_word(machine.name)),
+        fmt::arg("options", fmt::format("{}", fmt::join(words, " "))));
     std::vector<std::string> argv = destination_words(machine.destination);
     argv.insert(argv.begin(), {"sh", "-c", fmt::format(R"(exec {} "$@")", options.ssh), "ssh", "-T", "-o",
-                               "BatchMode=yes", "-o", "ConnectTimeout=20", "-o",
-                               fmt::format("ServerAliveInterval={}", alive_interval.count())});
+                               "BatchMode=yes", "-o", "ConnectTimeout=20", "-o", "ServerAliveCountMax=120",
+                               "-o", fmt::format("ServerAliveInterval={}", alive_interval.count())});
     argv.push_back("exec sh -c " + shell_word(script));
     recipes.push_back({.name = "the worker on " + machine.name,
                        .machine = machine.name,
                        .program = "/bin/sh",
                        .argv = std::move(argv),
-                       .input = input});
+                       .input = input,
+                       .patience = 3 * alive_interval});
   }
   return recipes;
 }

@@ -66,34 +66,50 @@ class Survey {
  private:
   bool is_local(size_t id) const { return partitions_[id].machine.boot_id == here_; }
 
+  // By all its addresses at once.
   void dial(size_t id, const transport::Token& token) {
-    connections_[id] = std::make_shared<transport::Connection>(io_.get_executor());
-    connections_[id]->handlers.on_message = [this, id](const Bytes& bytes) {
-      const auto status = decode<WorkerStatus>(bytes);
-      answers_[id] = status.times;
-      partitions_[id].answer = status;
-      --awaited_;
-    };
-    connections_[id]->handlers.on_closed = [this, id](const std::string&, bool) {
-      awaited_ -= !answers_[id];
-    };
-    connections_[id]->dial(transport::NetAddress::parse(partitions_[id].machine.address),
-                           transport::Service::kStatus, token, kFirstPatience);
+    const MachineInfo& machine = partitions_[id].machine;
+    std::vector<std::string> addresses = machine.aliases;
+    addresses.push_back(machine.address);
+    for (const std::string& address : addresses) {
+      const auto connection = std::make_shared<transport::Connection>(io_.get_executor());
+      connections_[id].push_back(connection);
+      connection->handlers.on_message = [this, id, way = connection.get()](const Bytes& bytes) {
+        const auto status = decode<WorkerStatus>(bytes);
+        if (status.clock_file != partitions_[id].machine.clock_file) throw Error("it is another worker");
+        answers_[id] = status.times;
+        partitions_[id].answer = status;
+        --awaited_;
+        hang_up(id, way);
+      };
+      connection->handlers.on_closed = [this, id, way = connection.get()](const std::string&, bool) {
+        std::erase_if(connections_[id], [way](const auto& each) { return each.get() == way; });
+        awaited_ -= connections_[id].empty() && !answers_[id];
+      };
+      connection->dial(transport::NetAddress::parse(address), transport::Service::kStatus, token,
+                       kFirstPatience);
+    }
+  }
+
+  void hang_up(size_t id, const transport::Connection* but = nullptr) {
+    std::erase_if(connections_[id], [but](const auto& each) {
+      if (each.get() != but) each->close();
+      return each.get() != but;
+    });
   }
 
   void ask(WallDuration patience) {
     awaited_ = 0;
     for (size_t id = 0; id < connections_.size(); ++id) {
       answers_[id].reset();
-      if (!connections_[id]) continue;
-      connections_[id]->send("");
-      ++awaited_;
+      for (const auto& connection : connections_[id]) connection->send("");
+      awaited_ += !connections_[id].empty();
     }
     const auto deadline = std::chrono::steady_clock::now() + patience;
     while (awaited_ > 0 && io_.run_one_until(deadline) > 0) {
     }
     for (size_t id = 0; id < connections_.size(); ++id) {
-      if (connections_[id] && !answers_[id]) std::exchange(connections_[id], nullptr)->close();
+      if (!answers_[id]) hang_up(id);
     }
   }
 
@@ -106,7 +122,7 @@ class Survey {
   std::vector<RunStatus::Partition>& partitions_;
   std::string here_ = boot_id();
   asio::io_context io_{1};
-  std::vector<transport::ConnectionPtr> connections_;
+  std::vector<std::vector<transport::ConnectionPtr>> connections_;
   std::vector<std::optional<ClockReading>> answers_;
   int64_t awaited_ = 0;
   bool is_mixed_ = false;
@@ -169,7 +185,10 @@ void read_summary(const Path& output, RunStatus& status) {
 // The summary is behind the ledger for a moment after each commit, and for as long as `resume` rebuilds it.
 void catch_up(Disk& ledger, RunStatus& status) {
   const auto newest = load_newest_manifest(ledger, kTimeZero + std::chrono::nanoseconds(status.committed_ns));
-  if (!newest || to_ns(newest->end) <= status.committed_ns) return;
+  // An epoch may have no length.
+  if (!newest || std::pair(to_ns(newest->end), newest->timing.recoveries) <=
+                     std::pair(status.committed_ns, status.recoveries))
+    return;
   ledger.sync("");  // in case its writer has not yet
   status.committed_ns = to_ns(newest->end);
   status.recoveries = std::max(status.recoveries, newest->timing.recoveries);

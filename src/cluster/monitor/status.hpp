@@ -14,12 +14,13 @@ namespace slowlight {
 // A worker's answer to any message on a Service::kStatus connection.
 struct WorkerStatus {
   ClockReading times;
-  bool cut_off = false;  // from the coordinator, or from a peer
+  std::string clock_file;  // tells it from another worker, to which an address may lead from elsewhere
+  bool cut_off = false;    // from the coordinator, or from a peer
 
   // For the failure timeout or longer:
   bool disk_is_stalled = false;
   bool is_held_up = false;  // it has had no order
-  void serialize(auto& archive) { archive(times, cut_off, disk_is_stalled, is_held_up); }
+  void serialize(auto& archive) { archive(times, clock_file, cut_off, disk_is_stalled, is_held_up); }
 };
 
 // Readable by its owner only, and removed when the run ends.

@@ -73,8 +73,18 @@ Bytes serve_disk(ReadableDisk& state, const PeerRequest& request) {
   return encode(answer);
 }
 
+std::string on_link_of(const asio::ip::address& known, const std::string& address) {
+  const size_t start = address.find('%'), end = address.find(']');
+  if (start == address.npos || end == address.npos || !known.is_v6() || known.to_v6().scope_id() == 0)
+    return address;
+  const std::string text = known.to_string();
+  return address.substr(0, start) + text.substr(text.find('%')) + address.substr(end);
+}
+
 transport::NetAddress locate(const std::string& address, const std::string& coordinator_host) {
-  transport::NetAddress place = transport::NetAddress::parse(address);
+  asio::error_code is_name;
+  auto place =
+      transport::NetAddress::parse(on_link_of(asio::ip::make_address(coordinator_host, is_name), address));
   if (place.host == kCoordinatorsMachine) place.host = coordinator_host;
   return place;
 }

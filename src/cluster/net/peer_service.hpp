@@ -52,6 +52,10 @@ Bytes serve_disk(ReadableDisk& state, const PeerRequest& request);
 // afar. On that machine it leads there as it stands.
 inline constexpr const char* kCoordinatorsMachine = "0.0.0.0";
 
+// A link-local address names an interface, as its own machine does. This puts the interface of `known` in its
+// place, if that is link-local too.
+std::string on_link_of(const asio::ip::address& known, const std::string& address);
+
 // Where a worker is, for one that knows the coordinator by that name.
 transport::NetAddress locate(const std::string& address, const std::string& coordinator_host);
 

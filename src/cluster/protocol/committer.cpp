@@ -42,7 +42,7 @@ void Committer::in_queue(JobQueue queue, std::function<void()> work, std::functi
     is_broken = false;
   };
   executor_.run(queue, std::move(guarded), [this, then = std::move(then)](const JobResult& result) {
-    result.error ? listener_.end({Outcome::Status::kAborted, describe(result.error)}) : then();
+    result.error ? listener_.end({Outcome::Status::kAborted, describe_own(result.error)}) : then();
   });
 }
 

@@ -278,7 +278,7 @@ void Coordinator::answer(WorkerId worker, message::FileQuestion question) {
       JobQueue::kFiles,
       [this, reply, asked = std::move(question.question)] { reply->answer = services_.answer(asked); },
       [this, reply, worker, incarnation = incarnation_](const JobResult& result) {
-        if (result.error) return end({Status::kAborted, describe(result.error)});
+        if (result.error) return end({Status::kAborted, describe_own(result.error)});
         if (workers_.members().contains(worker)) pool_.send(worker, {incarnation, std::move(*reply)});
       });
 }

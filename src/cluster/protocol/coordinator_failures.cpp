@@ -136,6 +136,12 @@ void Coordinator::probe_outages(WallDuration elapsed) {
     member.probed = workers_.anchor();
     probe(worker, *member.probed);
   }
+  // Only in a recovery: the other side may be unable to fetch the checkpoint of a move.
+  if (phase_ == Phase::kGathering && recovery_) {
+    for (const auto& [from, to] : workers_.choose_rivals()) probe(from, to);
+    if (waited_ >= kPatience && workers_.usable().size() < settings_.workers && workers_.change_sides())
+      services_.notify("more workers are on the other side of the cut, so the run goes on there");
+  }
   if (!is_due) return;
   since_probe_ = {};
   for (const auto& [from, to] : workers_.outages()) probe(from, to);

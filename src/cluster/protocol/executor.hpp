@@ -8,6 +8,7 @@
 #include <functional>
 #include <string>
 
+#include "base/error.hpp"
 #include "cluster/protocol/options.hpp"
 
 namespace slowlight {
@@ -67,12 +68,23 @@ class CountingExecutor final : public Executor {
   double cpu_s_ = 0;
 };
 
+inline constexpr const char* kCoordinatorOutOfMemory =
+    "the coordinator is out of memory. Raise its limit, or run it on a larger machine.";
+
 inline std::string describe(const std::exception_ptr& error) {
   try {
     std::rethrow_exception(error);
+  } catch (const std::bad_alloc&) {
+    return kOutOfMemory;
   } catch (const std::exception& exception) {
     return exception.what();
   }
+}
+
+// The same for the coordinator's own jobs.
+inline std::string describe_own(const std::exception_ptr& error) {
+  std::string text = describe(error);
+  return text == kOutOfMemory ? kCoordinatorOutOfMemory : text;
 }
 
 }  // namespace slowlight

@@ -43,9 +43,11 @@ struct MachineInfo {
   DiskId disk = 0;         // the same for workers that share a state folder
   std::string clock_file;  // where it publishes its times
   std::string name;        // its line in the list of machines, if any
+  // ADDR:PORT, for `status`, which may know neither the name in `address` nor the coordinator's machine.
+  std::vector<std::string> aliases;
 
   void serialize(auto& archive) {
-    archive(address, pid, threads, memory_bytes, speed, boot_id, disk, clock_file, name);
+    archive(address, pid, threads, memory_bytes, speed, boot_id, disk, clock_file, name, aliases);
   }
 };
 
@@ -221,7 +223,8 @@ struct Dismiss {
 struct Hello {
   MachineInfo machine;
   bool threads_are_default = false;  // so the coordinator's --threads may replace them
-  void serialize(auto& archive) { archive(machine, threads_are_default); }
+  uint64_t family = 0;               // which start of a worker it comes from
+  void serialize(auto& archive) { archive(machine, threads_are_default, family); }
 };
 
 struct Idle {

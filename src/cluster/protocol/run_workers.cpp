@@ -28,6 +28,7 @@ bool holds_part(const RunWorkers::Member& member, PartitionId part) {
 void RunWorkers::remove(WorkerId id) {
   members_.erase(id);
   std::erase_if(outages_, [&](const auto& outage) { return outage.first == id || outage.second == id; });
+  if (rivals_) rivals_->erase(id);
   if (anchor_ == id) choose_anchor();
 }
 
@@ -40,8 +41,10 @@ std::string RunWorkers::name(WorkerId id) const {
 
 bool RunWorkers::note_unreachable(WorkerId from, const std::string& address) {
   bool is_news = false;
+  has_changed_sides_ = false;
   for (auto& [id, member] : members_) {
-    member.probed = member.reached = std::nullopt;
+    member.probed.reset();
+    member.reached.clear();
     if (member.machine.address != address || id == from) continue;
     outages_.emplace(from, id);
     is_news |= known_cuts_.emplace(std::minmax(machine(from).address, address)).second;
@@ -50,13 +53,20 @@ bool RunWorkers::note_unreachable(WorkerId from, const std::string& address) {
 }
 
 bool RunWorkers::note_reached(WorkerId from, const std::string& address) {
-  if (anchor_ && machine(*anchor_).address == address) members_.at(from).reached = anchor_;
+  std::set<WorkerId> candidates = rivals_.value_or(std::set<WorkerId>());
+  if (anchor_) candidates.insert(*anchor_);
+  for (const WorkerId id : candidates) {
+    if (machine(id).address == address) members_.at(from).reached.insert(id);
+  }
   return std::erase_if(outages_, [&](const auto& outage) {
            return outage.first == from && machine(outage.second).address == address;
          }) > 0;
 }
 
 void RunWorkers::choose_anchor() {
+  rivals_.reset();
+  if (has_changed_sides_ && !outages_.empty() && members_.contains(*anchor_) && is_fit(*anchor_)) return;
+  has_changed_sides_ = false;
   anchor_.reset();
   const std::set<WorkerId> left_out = cut_off();
   for (const auto& [id, member] : members_) {
@@ -67,8 +77,42 @@ void RunWorkers::choose_anchor() {
 
 bool RunWorkers::is_untried(WorkerId id) const {
   const auto member = members_.find(id);
-  return anchor_ && !outages_.empty() && member != members_.end() && !member->second.partition &&
-         member->second.reached != anchor_;
+  return anchor_ && anchor_ != id && !outages_.empty() && member != members_.end() &&
+         (has_changed_sides_ || !member->second.partition) && !member->second.reached.contains(*anchor_);
+}
+
+// One that was left out, and a spare, since all that had work may be behind cuts.
+std::vector<std::pair<WorkerId, WorkerId>> RunWorkers::choose_rivals() {
+  if (rivals_ || !anchor_) return {};
+  const std::set<WorkerId> left_out = cut_off();
+  std::map<bool, WorkerId> by_kind;
+  for (const auto& [id, member] : members_) {
+    if (is_fit(id) && (left_out.contains(id) || is_untried(id))) by_kind[member.partition.has_value()] = id;
+  }
+  rivals_.emplace();
+  std::vector<std::pair<WorkerId, WorkerId>> probes;
+  for (const auto& [had_work, rival] : by_kind) {
+    rivals_->insert(rival);
+    for (const auto& [id, member] : members_) {
+      if (id != rival && !outages_.contains({id, rival}) && !outages_.contains({rival, id}))
+        probes.emplace_back(id, rival);
+    }
+  }
+  return probes;
+}
+
+bool RunWorkers::change_sides() {
+  bool has_changed = false;
+  for (const WorkerId rival : rivals_.value_or(std::set<WorkerId>())) {
+    const size_t before = usable().size();
+    const auto side = std::pair(std::exchange(anchor_, rival), std::exchange(has_changed_sides_, true));
+    if (usable().size() > before) {
+      has_changed = true;
+    } else {
+      std::tie(anchor_, has_changed_sides_) = side;
+    }
+  }
+  return has_changed;
 }
 
 bool RunWorkers::note_dropout(WorkerId id, WallDuration rest) {
@@ -124,7 +168,7 @@ std::set<WorkerId> RunWorkers::cover_outages(bool spares_first) const {
     for (const auto& [from, to] : outages) {
       for (const WorkerId end : {from, to}) {
         auto& [unfit, involved, accused] = blame[end];
-        unfit = !is_fit(end) || (spares_first && !members_.at(end).partition);
+        unfit = is_ruled_out(end) || (spares_first && !members_.at(end).partition);
         ++involved;
         accused += end == to;
       }
@@ -141,7 +185,7 @@ std::set<WorkerId> RunWorkers::cover_outages(bool spares_first) const {
       return (outage.first == id && !left_out.contains(outage.second)) ||
              (outage.second == id && !left_out.contains(outage.first));
     };
-    if (is_fit(id) && std::ranges::none_of(outages_, needs_it_out)) left_out.erase(id);
+    if (!is_ruled_out(id) && std::ranges::none_of(outages_, needs_it_out)) left_out.erase(id);
   }
   return left_out;
 }

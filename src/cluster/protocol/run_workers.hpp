@@ -3,6 +3,7 @@
 // Two workers that cannot reach each other can't both take part, though both still reach the coordinator.
 // Every such pair is remembered until it heals, and the fewest workers that explain them all are left out.
 // Meanwhile a spare may lie behind the same cut, so it gets no work until it has reached one that remains.
+// If that leaves the run short-handed, the wrong side may have remained, so all try to reach the other too.
 #pragma once
 
 #include <map>
@@ -29,7 +30,7 @@ class RunWorkers {
     WallDuration unanswered{};             // since it was first called, if it has no inventory
     bool is_excused = false;               // from the roll call, and from work, until it answers
     std::optional<WorkerId> probed;        // the anchor that it was last told to reach
-    std::optional<WorkerId> reached;       // and that it has reached, since the last outage was found
+    std::set<WorkerId> reached;            // anchors and rivals, since the last outage was found
   };
 
   // A machine with this many strikes gets no more work.
@@ -58,6 +59,11 @@ class RunWorkers {
   void choose_anchor();
   std::optional<WorkerId> anchor() const { return anchor_; }
   bool is_untried(WorkerId id) const;
+
+  // Who is to try to reach whom, once after each choice of the anchor, in case another would be better.
+  std::vector<std::pair<WorkerId, WorkerId>> choose_rivals();
+  // Makes the anchor that rival which more workers have reached than are usable now. Returns whether any was.
+  bool change_sides();
 
   // A worker that drops out whenever it has work, and is back at once, rests for ever longer as a spare.
   // Returns whether it now does. `rest` is for the first time.
@@ -109,6 +115,7 @@ class RunWorkers {
   bool is_fit(WorkerId id) const {
     return members_.at(id).strikes < kStrikesMax && !members_.at(id).is_excused;
   }
+  bool is_ruled_out(WorkerId id) const { return !is_fit(id) || (has_changed_sides_ && is_untried(id)); }
   Process process_of(WorkerId id) const { return {machine(id).address, machine(id).pid}; }
   std::set<WorkerId> cut_off() const;
 
@@ -116,6 +123,8 @@ class RunWorkers {
   std::set<std::pair<WorkerId, WorkerId>> outages_;           // who could not reach whom
   std::set<std::pair<std::string, std::string>> known_cuts_;  // their addresses, healed or not
   std::optional<WorkerId> anchor_;
+  std::optional<std::set<WorkerId>> rivals_;
+  bool has_changed_sides_ = false;  // so having work says nothing of being on the anchor's side
   std::map<Process, Dropouts> dropouts_;
   WallDuration now_{};
   std::vector<WorkerId> assigned_;  // by partition

@@ -59,10 +59,11 @@ Worker::Worker(message::Hello hello, Disk& state, Executor& executor, Machine& m
         if (exit_with_) machine_.exit(*exit_with_);
       }) {}
 
-void Worker::on_connected(const std::string& own_address) {
+void Worker::on_connected(const std::string& own_address, std::vector<std::string> aliases) {
   connected_ = true;
   silence_ = {};
   hello_.machine.address = own_address;
+  hello_.machine.aliases = std::move(aliases);
   machine_.send({.body = hello_});
 }
 

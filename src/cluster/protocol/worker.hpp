@@ -81,7 +81,7 @@ class Worker {
 
   // ---- From the connection to the coordinator.
 
-  void on_connected(const std::string& own_address);
+  void on_connected(const std::string& own_address, std::vector<std::string> aliases = {});
   void on_heard() { silence_ = {}; }
   void on_message(Message message);
   void on_disconnected();

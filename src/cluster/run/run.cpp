@@ -40,7 +40,8 @@ Run::Run(Surroundings surroundings, Job job)
         job_.output.string());
   };
   executor_.run(JobQueue::kCommit, std::move(work), [this, history, has_record](const JobResult& result) {
-    if (result.error) return refuse(early_end_.value_or(Outcome{Status::kRefused, describe(result.error)}));
+    if (result.error)
+      return refuse(early_end_.value_or(Outcome{Status::kRefused, describe_own(result.error)}));
     if (!job_.resumes) return void(begin(std::move(*history)));
     if (early_end_) return refuse(*early_end_);
     stage_ = Stage::kAwaitingCopies;
@@ -171,9 +172,14 @@ void Run::write_results(std::function<void()> first) {
       },
       [this, has_more](const JobResult& result) {
         is_writing_ = *has_more;
-        if (result.error) coordinator_->end({Status::kAborted, describe(result.error)});
+        if (result.error) coordinator_->end({Status::kAborted, describe_own(result.error)});
         if (*has_more) write_results([] {});
       });
+}
+
+bool Run::is_ending() const {
+  if (stage_ == Stage::kRunning) return coordinator_->phase() >= Phase::kEnding;
+  return stage_ == Stage::kConcluding || early_end_ || outcome_;
 }
 
 bool Run::wants_workers() const {
@@ -360,7 +366,7 @@ void Run::conclude() {
   executor_.run(
       JobQueue::kResults, [this, state, table] { *table = folder_.conclude(state); },
       [this, outcome, complete, table](const JobResult& result) mutable {
-        if (result.error && complete) outcome = {Status::kAborted, describe(result.error)};
+        if (result.error && complete) outcome = {Status::kAborted, describe_own(result.error)};
         surroundings_.progress.clear();
         if (!job_.quiet || !complete) std::fputs(table->c_str(), complete ? stdout : stderr);
         leave(outcome);

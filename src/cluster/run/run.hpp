@@ -45,6 +45,7 @@ class Run final : private RunServices, private Rebuilder::Folder, private Rebuil
 
   // The output folder is ours, and the run is not yet over.
   bool wants_workers() const;
+  bool is_ending() const;
   bool has_run() const { return coordinator_ && stage_ != Stage::kHalting && coordinator_->has_run(); }
   // Once the folder is open. There is none while it takes a longer history from the workers.
   Coordinator* coordinator() { return coordinator_ && stage_ != Stage::kHalting ? &*coordinator_ : nullptr; }

@@ -48,7 +48,8 @@ class WorkerProcess final : private Worker::Machine {
                   .disk = disk_.fingerprint(identify(disk_, random_word(), id_file(disk_)), boot_id()),
                   .clock_file = clock_.path(),
                   .name = options.name},
-                 options.threads == 0},
+                 options.threads == 0,
+                 options.family},
                 thrifty_disk_, executor_, *this) {
     if (!options.listen.empty()) {
       listen(transport::NetAddress::parse(options.listen));
@@ -170,7 +171,7 @@ class WorkerProcess final : private Worker::Machine {
     if (const std::string host = is_beside_it ? transport::kEveryAddress : local;
         options_.listen.empty() && options_.advertise.empty() && host != listen_host_)
       listen({host, 0});
-    if (listen_host_ == "0.0.0.0" && !is_beside_it && coordinator_->local().address().is_v6()) {
+    if (listen_host_ == "0.0.0.0" && (is_beside_it || coordinator_->local().address().is_v6())) {
       const uint16_t port = listeners_.back().port();
       listeners_.pop_back();
       datagrams_.reset();
@@ -178,6 +179,10 @@ class WorkerProcess final : private Worker::Machine {
     }
     transport::NetAddress own{listen_host_, listeners_.back().port()};
     if (own.is_wildcard()) own.host = local;
+    std::vector<std::string> aliases;
+    for (const std::string& host :
+         own.host == kCoordinatorsMachine ? transport::own_addresses() : std::vector{own.host})
+      aliases.push_back(transport::NetAddress{host, own.port}.text());
     if (const std::string& name = options_.advertise; !name.empty()) {
       own = transport::NetAddress::has_port(name) ? transport::NetAddress::parse(name)
                                                   : transport::NetAddress{name, own.port};
@@ -186,7 +191,8 @@ class WorkerProcess final : private Worker::Machine {
     has_left_ = false;
     alone_ = {};
     log(fmt::format("joined {} as {}, with its state in {}", options_.join, own.text(), state_.string()));
-    worker_.on_connected(own.text());
+    std::erase(aliases, own.text());
+    worker_.on_connected(own.text(), std::move(aliases));
   }
 
   void listen(const transport::NetAddress& address) {
@@ -211,8 +217,9 @@ class WorkerProcess final : private Worker::Machine {
     const auto links = links_.lock();
     if (connection->service() == transport::Service::kStatus) {
       const bool cut_off = !worker_.hears_coordinator() || (links && links->is_stalled());
-      return connection->send(encode(WorkerStatus{
-          clock_.read(), cut_off, watch_.stalled() > worker_.failure_timeout(), worker_.is_held_up()}));
+      return connection->send(
+          encode(WorkerStatus{clock_.read(), clock_.path(), cut_off,
+                              watch_.stalled() > worker_.failure_timeout(), worker_.is_held_up()}));
     }
     const auto request = decode<PeerRequest>(bytes);
     if (const auto* link = std::get_if<request::Link>(&request)) {
