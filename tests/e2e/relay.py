@@ -44,9 +44,10 @@ class Relay:
             except OSError:
                 near.close()
                 continue
+            for each in near, far:  # before either pump can close one
+                each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.sockets += near, far
             for source, sink, direction in (near, far, "in"), (far, near, "out"):
-                source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                self.sockets.append(source)
                 threading.Thread(target=self._pump, args=(source, sink, direction), daemon=True).start()
 
     def _pump(self, source, sink, direction):
