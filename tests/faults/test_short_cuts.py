@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 
 from record import Timeline
-from stage import EXPERIMENT, PACED, SETTLE_S
+from stage import EXPERIMENT, SETTLE_S
 
 BOTH_WAYS = "input", "output"
 
