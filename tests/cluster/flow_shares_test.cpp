@@ -15,12 +15,12 @@ class FlowSharesTest : public testing::Test {
  protected:
   FlowSharesTest() { make_list("0"); }
 
-  void make_list(std::string_view awaited) {
+  void make_list(std::string_view awaited, std::string_view last_row = "") {
     std::string list =
         fmt::format("flow,src,dst,bytes,start_ns,after\n0,0,1,100,0,\n1,1,2,100,0,{}\n", awaited);
     for (int flow = 2; flow < 80'000; ++flow)
       list += fmt::format("{},{},5,{},{},\n", flow, 6 + flow % 594, flow, flow * 100);
-    replace_file(folder_ / "list.csv", list);
+    replace_file(folder_ / "list.csv", list.append(last_row));
     inputs_.experiment = parse_experiment(R"(
 stop: 1s
 topology: {fat_tree: {pods: 1, racks_per_pod: 32, hosts_per_rack: 32, rack_uplinks: 1}}
@@ -65,15 +65,17 @@ TEST_F(FlowSharesTest, a_worker_gets_what_it_would_find_in_the_whole_list) {
 }
 
 TEST_F(FlowSharesTest, the_inputs_are_short_and_give_the_same_period_of_load) {
-  for (const std::string_view awaited : {"0", ""}) {
+  using List = std::pair<std::string_view, std::string_view>;
+  for (const auto& [awaited, last_row] :
+       {List("0", ""), List("", ""), List("0", "80000,700,701,endless,8000000,\n")}) {
     shares_.reset();
-    make_list(awaited);
+    make_list(awaited, last_row);
     EXPECT_LT(shares_->inputs_for_workers().size(), 50'000);
     const Topology topology(inputs_.experiment.topology);
     const Period whole = load_period(inputs_.experiment, topology).measured;
     const Period lean =
         load_period(decode_inputs_for_workers(shares_->inputs_for_workers()).experiment, topology).measured;
-    EXPECT_EQ(whole.to == kNever, !awaited.empty());  // flows that wait are a burst
+    EXPECT_EQ(whole.to == kNever, !awaited.empty() && last_row.empty());  // flows that wait are a burst
     EXPECT_EQ(std::pair(lean.from, lean.to), std::pair(whole.from, whole.to));
   }
 }

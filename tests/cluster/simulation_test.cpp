@@ -23,7 +23,12 @@ std::pair<uint64_t, uint64_t> seeds(uint64_t count) {
 TEST(Simulation, every_schedule_keeps_the_promises) {
   const auto [first, count] = seeds(500);
   SimulationReport total;
-  for (uint64_t seed = first; seed < first + count; ++seed) {
+  // About one schedule in 200 reads the coordinator's copy, and any new message deals them all anew.
+  const auto lacks_rarest = [&total, count = count] {
+    return count >= 500 && total.reads_of_coordinator == 0;
+  };
+  uint64_t seed = first;
+  for (; seed < first + count * (lacks_rarest() ? 6 : 1); ++seed) {
     const SimulationReport report = simulate(seed);
     if (count == 1) fmt::print("{}", report.log);
     EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
@@ -36,7 +41,7 @@ TEST(Simulation, every_schedule_keeps_the_promises) {
     total.mismatches += report.mismatches;
   }
   fmt::print("{} schedules: {} faults, {} restores, {} resumes, {} salvages, {} replays that differed\n",
-             count, total.faults, total.restores, total.resumes, total.salvages, total.mismatches);
+             seed - first, total.faults, total.restores, total.resumes, total.salvages, total.mismatches);
   fmt::print("{} reads of the coordinator's copy, {} files from peers\n", total.reads_of_coordinator,
              total.files_from_peers);
   EXPECT_TRUE(count < 500 || (total.reads_of_coordinator > 0 && total.files_from_peers > 0));

@@ -52,8 +52,8 @@ def test_the_progress_line_is_redrawn_on_a_terminal(lab):
                             stderr=theirs, cwd=lab.path)
     assert slow.wait(PATIENCE_S) == 0
     shown = os.read(ours, 65536).decode()
-    log = lab.path / "paced.out" / "events.log"  # a slow disk, say, gets a line there and on the terminal
-    notices = log.read_text().count("\n") if log.exists() else 0
+    log = lab.path / "paced.out" / "events.log"  # a slow disk gets a line there and on the terminal
+    notices = log.read_text().count("waiting for a slow disk") if log.exists() else 0
     assert shown.replace("\r\n", "").count("\r") >= 2 and shown.count("\n") == notices
     assert (lab.path / "paced.out" / "summary.json").exists()
 

@@ -1,4 +1,5 @@
 """A coordinator removes only what it made, and takes no other run for its own."""
+import json
 import resource
 import shutil
 import signal
@@ -127,6 +128,9 @@ def test_a_late_worker_that_knows_a_later_run_ends_the_rebuild_of_an_earlier_one
     site.hear("new progress")
     site.add("b")
     assert site.output.process.wait(PATIENCE_S) == 1 and "the wrong one" in site.log.read_text()
+    site.crash(*site.workers)
+    site.go_on("a")
+    assert site.output.process.wait(PATIENCE_S) == 2 and "the wrong one" in site.log.read_text()
     site.crash(*site.workers)
     site.lose_folder()
     site.go_on("ab")
@@ -276,9 +280,11 @@ def test_a_copy_may_run_beside_its_original_with_a_copy_of_the_state(lab):
         while_alive(each, lambda: status(each)["state"] == "running")
 
 
-def test_files_that_lost_epochs_left_are_set_aside(lab):
-    """As in a backup whose hosts/ was copied later than its committed/."""
+@pytest.mark.parametrize("summary", ["aborted", "complete"])
+def test_files_that_lost_epochs_left_are_set_aside(lab, summary):
+    """As in a backup whose hosts/ was copied later than its committed/, and perhaps its summary later yet."""
     output = interrupted(lab, lab.path / "out", settings=endless(stop="2s"), epochs=1)
+    (output.path / "summary.json").write_text(json.dumps({**output.summary, "status": summary}))
     (output.path / "hosts/h0").mkdir(exist_ok=True)
     (output.path / "hosts/h0/half-written").write_text("kept")
     assert "set-aside-1" in slowlight("resume", output.path, *ONE).stderr

@@ -178,6 +178,16 @@ def test_a_listing_that_fails_is_no_empty_folder(lab, site):
     site.assert_goes_on_from(ends)
 
 
+def test_a_disk_whose_listing_never_works_is_named_and_keeps_its_copies(site):
+    site.launch("a", 5)
+    site.lose_folder()
+    copies = sorted(site.disk("a").glob("run-*/manifests/*"))
+    add_failing_worker(site, "getdents64", "manifests")
+    site.go_on("", "--join-timeout", "3s", workers=1)
+    site.hear("(?s)Input/output error.*took 0 epochs.*run again")
+    assert copies and all(copy.exists() for copy in copies)
+
+
 def test_an_epoch_that_the_only_worker_cannot_read_is_run_again(site):
     site.launch("a", 5)
     ends = site.lose_folder()

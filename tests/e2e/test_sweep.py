@@ -1,5 +1,6 @@
 import csv
 import signal
+import time
 
 import pytest
 import yaml
@@ -47,6 +48,16 @@ def test_a_failed_run_stops_no_other_and_finished_runs_are_skipped(lab):
 
     changed = slowlight(*command(lab, SCRIPT, "--vary", "vars.code=0", "--set", "seed=9"), status=2)
     assert "other settings" in changed.stderr
+
+
+def test_a_sweep_writes_its_tables_however_often_it_is_signalled(lab):
+    sweep = lab.spawn(*command(lab, SCRIPT, "--vary", "vars.nap=200,0", "--vary", "seed=1,2", "--local", 4,
+                               "--threads", 1, "--epoch", "50ms"))
+    wait_until(lambda: list(lab.path.glob("sweep/*/committed/000001.manifest")))
+    while sweep.poll() is None:
+        sweep.terminate()
+        time.sleep(0.0005)
+    assert sweep.returncode == 1 and (lab.path / "sweep/means.csv").exists()
 
 
 def test_an_interrupted_sweep_resumes_its_runs(lab):

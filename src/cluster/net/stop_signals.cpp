@@ -1,13 +1,29 @@
 #include "cluster/net/stop_signals.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <cstring>
 
+#include "base/error.hpp"
+
 namespace slowlight {
 namespace {
+
+// asio's signal_set does not say who sent a signal, and gives up its handlers when it goes.
+std::atomic<int> first_signal = 0;
+int bell = -1;  // readable from then on
+pid_t owner = 0;
+
+void on_signal(int signal, siginfo_t* info, void* /*context*/) {
+  if (getpid() != owner) _exit(1);  // a child, before its exec
+  if (int none = 0; first_signal.compare_exchange_strong(none, signal)) return void(eventfd_write(bell, 1));
+  if (signal == SIGINT && info->si_code == SI_KERNEL) _exit(1);
+}
 
 // As nohup leaves SIGHUP.
 bool is_ignored(int signal) {
@@ -15,28 +31,29 @@ bool is_ignored(int signal) {
   return sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
 }
 
-void heed_only_ctrl_c() {
-  struct sigaction action {};
-  action.sa_flags = SA_SIGINFO | SA_RESTART;
-  action.sa_sigaction = [](int, siginfo_t* info, void*) {
-    if (info->si_code == SI_KERNEL) _exit(1);
-  };
-  sigaction(SIGINT, &action, nullptr);
-  for (const int signal : {SIGTERM, SIGHUP}) std::signal(signal, SIG_IGN);
-}
-
 }  // namespace
 
-StopSignals::StopSignals(asio::io_context& io) : signals_(io, SIGINT, SIGTERM) {
-  if (!is_ignored(SIGHUP)) signals_.add(SIGHUP);
+StopSignals::StopSignals(asio::io_context& io) : bell_(io), caught_{SIGINT, SIGTERM} {
+  owner = getpid();
+  if (bell < 0) bell = or_throw(eventfd(0, EFD_CLOEXEC), "wait for signals");
+  bell_.assign(or_throw(fcntl(bell, F_DUPFD_CLOEXEC, 0), "wait for signals"));
+  if (!is_ignored(SIGHUP)) caught_.push_back(SIGHUP);
+  struct sigaction action {};
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  action.sa_sigaction = on_signal;
+  for (const int signal : caught_) sigaction(signal, &action, nullptr);
+}
+
+StopSignals::~StopSignals() {
+  if (first_signal != 0) return;
+  for (const int signal : caught_) std::signal(signal, SIG_DFL);
 }
 
 void StopSignals::await(std::function<void(const std::string& reason)> on_stop) {
-  signals_.async_wait([on_stop = std::move(on_stop)](asio::error_code cancelled, int signal) {
-    if (cancelled) return;
-    heed_only_ctrl_c();
-    on_stop(fmt::format("interrupted by SIG{}", sigabbrev_np(signal)));
-  });
+  bell_.async_wait(asio::posix::stream_descriptor::wait_read,
+                   [on_stop = std::move(on_stop)](asio::error_code cancelled) {
+                     if (!cancelled) on_stop(fmt::format("interrupted by SIG{}", sigabbrev_np(first_signal)));
+                   });
 }
 
 }  // namespace slowlight

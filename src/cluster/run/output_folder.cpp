@@ -134,8 +134,7 @@ void OutputFolder::clear_host_folders(const History& next) {
   check_in_place();
   if (fs::exists(path_ / "summary.json")) restate_summary(path_, RunState::Status::kRunning, "");
   written.remove_from(path_);
-  // A complete run's hosts/ holds what every history of it ends with. Any other may be ahead of committed/.
-  if (std::exchange(has_cleared_hosts_, true) || shown_.is_complete) return;
+  if (!std::exchange(may_hold_leftovers_, false)) return;
   if (const Path aside = set_aside_leftovers(path_); !aside.empty())
     notify_(
         fmt::format("hosts/ held files that no committed epoch wrote. They are now in {}", aside.string()));

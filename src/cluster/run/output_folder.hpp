@@ -28,7 +28,6 @@ class OutputFolder {
   struct Shown {
     int64_t virtual_ns = 0;
     bool is_running = false;
-    bool is_complete = false;
     uint32_t recoveries = 0;
     std::optional<double> final_wall_s;                 // of a complete run
     std::chrono::system_clock::time_point last_commit;  // of a run that is to go on
@@ -128,8 +127,8 @@ class OutputFolder {
   Shown shown_;
   std::shared_ptr<FileStore> files_;
 
-  bool has_begun_ = false;  // to derive
-  bool has_cleared_hosts_ = false;
+  bool has_begun_ = false;           // to derive
+  bool may_hold_leftovers_ = false;  // in hosts/, of epochs that committed/ lacks
   std::optional<ResultWriter> writer_;
   bool is_torn_ = false;     // it failed half-way through something
   uint32_t recoveries_ = 0;  // when it began

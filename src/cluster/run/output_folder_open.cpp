@@ -176,7 +176,9 @@ bool OutputFolder::reopen() {
     throw InputError("{} holds no run. Give the folder that `slowlight run -o` was given.", path_.string());
   }
   lock(false);
-  return load_run(*ledger_).has_value();
+  const auto run = load_run(*ledger_);
+  if (run) guess_ = RunFinder::load(*ledger_, {.path = path_, .is_still_in = holds_run}, run->id);
+  return run.has_value();
 }
 
 Disk& OutputFolder::ledger_in_place() {
@@ -188,6 +190,7 @@ std::string OutputFolder::objection(RunId run, std::span<ReadableDisk* const> wo
                                     const std::set<DiskId>& disks) {
   if (const FoundRun found = guess_ ? guess_->ask(workers) : FoundRun();
       guess_ && (!found.record || found.record->id != run)) {
+    guess_->store(*ledger_);
     return fmt::format(
         "a worker has joined that shows another run to have been in {0}, so it was rebuilt from the wrong "
         "one.{1} "
@@ -214,7 +217,7 @@ RunRecord OutputFolder::recognize(std::span<ReadableDisk* const> workers) {
                      holds_run};
   RunFinder finder(lost);
   auto found = finder.ask(workers);
-  if (found.record && !lost.id && !lost.fits) guess_ = std::move(finder);
+  if (found.record && !lost.id && !lost.fits) guess_.emplace(std::move(finder)).store(*ledger_);
   if (found.record) return std::move(*found.record);
   if (fs::exists(path_ / "summary.json")) {
     throw Rebuilder::Lacking(
@@ -240,9 +243,11 @@ void OutputFolder::open(History& history, std::span<ReadableDisk* const> workers
   const auto summary = nlohmann::json::parse(std::ifstream(path_ / "summary.json"), nullptr, false);
   if (summary.is_object()) {
     shown_ = {summary.value("virtual_ns", int64_t{0}), summary.value("status", "") == "running",
-              summary.value("status", "") == "complete", summary.value("recoveries", 0U)};
-    if (history.is_complete() && shown_.is_complete) shown_.final_wall_s = summary.value("wall_s", 0.0);
+              summary.value("recoveries", 0U)};
+    if (history.is_complete() && summary.value("status", "") == "complete")
+      shown_.final_wall_s = summary.value("wall_s", 0.0);
   }
+  may_hold_leftovers_ |= !history.is_complete() || !shown_.final_wall_s;
   const bool is_over = history.is_complete() && job.repeats.empty();
   if (!is_over && model_ != kModel && !can_derive(history))
     throw Rebuilder::Lacking(

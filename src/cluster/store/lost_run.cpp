@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <cereal/types/map.hpp>
+#include <cereal/types/set.hpp>
 
 #include "base/file.hpp"
 #include "cluster/store/second_copy.hpp"
@@ -12,6 +14,19 @@ namespace slowlight {
 namespace {
 
 using Disks = std::span<ReadableDisk* const>;
+
+const std::string kEvidenceFile = "guessed";
+
+struct Evidence {
+  std::string path;
+  RunId chosen = 0;
+  int64_t chosen_ns = 0;
+  std::map<RunId, RunRecord> records;  // without their inputs
+  std::map<RunId, std::set<std::string>> paths;
+  std::map<std::string, Tenancy> latest;
+
+  void serialize(auto& archive) { archive(path, chosen, chosen_ns, records, paths, latest); }
+};
 
 bool have_one_name(const Path& a, const Path& b) { return a.filename() == b.filename(); }
 
@@ -88,8 +103,27 @@ std::string describe_run(const RunRecord& run) {
   return fmt::format("{}, launched on {:%F %T}", run.output, fmt::localtime(run.launch_ns / 1'000'000'000));
 }
 
-// That the chosen run has taken the path since is no evidence for the choice.
+void RunFinder::store(Disk& ledger) const {
+  Evidence evidence{lost_.path, chosen_.value(), chosen_ns_, {}, paths_, latest_};
+  for (const auto& [id, record] : records_) evidence.records[id] = {id, record.output, record.launch_ns};
+  mend_file(ledger, kEvidenceFile, seal(encode(evidence)));
+}
+
+std::optional<RunFinder> RunFinder::load(ReadableDisk& ledger, LostRun lost, RunId run) {
+  auto evidence = load_record<Evidence>(ledger, kEvidenceFile);
+  if (!evidence || evidence->path != lost.path || evidence->chosen != run) return std::nullopt;
+  RunFinder finder(std::move(lost));
+  finder.chosen_ = run;
+  finder.chosen_ns_ = evidence->chosen_ns;
+  finder.records_ = std::move(evidence->records);
+  finder.paths_ = std::move(evidence->paths);
+  finder.latest_ = std::move(evidence->latest);
+  return finder;
+}
+
+// What has taken the path since the choice, the chosen run included, says nothing about it.
 void RunFinder::add(const Tenancy& tenancy) {
+  if (tenancy.since_ns > chosen_ns_) return;
   if (tenancy.run == chosen_ && tenancy.path == lost_.path && !paths_[tenancy.run].contains(tenancy.path))
     return;
   paths_[tenancy.run].insert(tenancy.path);
@@ -109,7 +143,10 @@ FoundRun RunFinder::ask(Disks workers) {
     }
   }
   FoundRun found = choose(workers);
-  if (!chosen_ && found.record) chosen_ = found.record->id;
+  if (!chosen_ && found.record) {
+    chosen_ = found.record->id;
+    chosen_ns_ = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  }
   return found;
 }
 
@@ -132,7 +169,7 @@ FoundRun RunFinder::choose(Disks workers) {
     });
     if (lost_.fits ? !lost_.fits(all_attempts(workers, run)) : std::ranges::none_of(paths, has_name))
       continue;
-    if (home != paths.end() && !is_tenant(run.id)) {
+    if (home != paths.end() && !is_tenant(run.id) && run.id != chosen_) {
       found.passed_over += fmt::format(" The run in {} is still there.", *home);
     } else if (lost_.fits || is_tenant(run.id) ||
                (tenant == latest_.end() && std::ranges::any_of(paths, has_kept))) {

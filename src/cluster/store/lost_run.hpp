@@ -50,12 +50,18 @@ class RunFinder {
 
   FoundRun ask(std::span<ReadableDisk* const> workers);
 
+  // A choice by path alone stays in doubt, so its evidence is kept in the ledger.
+  void store(Disk& ledger) const;
+  // Nothing if no such choice was made for this run at this path.
+  static std::optional<RunFinder> load(ReadableDisk& ledger, LostRun lost, RunId run);
+
  private:
   void add(const Tenancy& tenancy);
   FoundRun choose(std::span<ReadableDisk* const> workers);
 
   LostRun lost_;
-  std::optional<RunId> chosen_;  // first
+  std::optional<RunId> chosen_;    // first
+  int64_t chosen_ns_ = INT64_MAX;  // CLOCK_REALTIME
   std::map<RunId, RunRecord> records_;
   std::map<RunId, std::set<std::string>> paths_;
   std::map<std::string, Tenancy> latest_;  // by path
