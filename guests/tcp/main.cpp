@@ -79,6 +79,8 @@ class TcpPlayer {
 
  private:
   struct Peer {
+    uint16_t host = 0;
+    decltype(Flow::dst_address) address{};
     uint32_t unstarted = 0;  // flows to it
     uint32_t expected = 0;   // those of them that start soon
     uint32_t waiting = 0;    // and those that may, but wait for others
@@ -90,7 +92,15 @@ class TcpPlayer {
     std::list<int> spare;  // connections without a flow, the last used last
   };
 
+  struct Refusal {
+    Nanos retry_at;
+    Peer* peer;
+    Flow* flow;  // null if the connection was opened ahead
+  };
+
   void count(const Flow& flow, Peer& peer) {
+    peer.host = flow.dst;
+    peer.address = flow.dst_address;
     ++peer.unstarted;
     if (!flow.after.empty() && !std::exchange(peer.has_waits, true)) ++peers_with_waits_;
   }
@@ -102,14 +112,14 @@ class TcpPlayer {
       peer.last_start = flow.start;
       peer.last_after = flow.after;
     }
-    top_up(flow, peer);
+    top_up(peer);
   }
 
-  void top_up(const Flow& flow, Peer& peer) {
+  void top_up(Peer& peer) {
     const uint32_t share =
         std::clamp(kReserveOfHost / std::max(peers_with_waits_, 1U), kReserveMin, kReserveMax);
     const uint32_t reserve = std::max(share, std::min(peer.foretold, kForetoldMax));
-    if (peer.spare.size() < peer.expected + std::min(peer.waiting, reserve)) connect_to(flow, peer);
+    if (peer.spare.size() < peer.expected + std::min(peer.waiting, reserve)) connect_to(peer);
   }
 
   void watch(int fd, uint32_t events) {
@@ -130,12 +140,12 @@ class TcpPlayer {
       start(*flow, peer);
       if (per_flow_) continue;
       --(flow->after.empty() ? peer.expected : peer.waiting);
-      top_up(*flow, peer);
+      top_up(peer);
     }
   }
 
   void start(Flow& flow, Peer& peer) {
-    if (peer.spare.empty()) connect_to(flow, peer);
+    if (peer.spare.empty()) connect_to(peer);
     Stream& stream = streams_[peer.spare.back()];
     peer.spare.pop_back();
     stream.flow = &flow;
@@ -143,11 +153,12 @@ class TcpPlayer {
   }
 
   void connect_ahead(Nanos now) {
-    for (; !refused_.empty() && refused_.front().first <= now; refused_.pop_front()) {
-      Flow& flow = *refused_.front().second;
-      start(flow, peers_[flow.dst]);
+    for (; !refused_.empty() && refused_.front().retry_at <= now; refused_.pop_front()) {
+      const Refusal& refusal = refused_.front();
+      if (refusal.flow != nullptr) start(*refusal.flow, *refusal.peer);
+      top_up(*refusal.peer);
     }
-    connect_at_ = refused_.empty() ? kNever : refused_.front().first;
+    connect_at_ = refused_.empty() ? kNever : refused_.front().retry_at;
     for (; foreseen_; foreseen_ = later_.next_from(settings_.index)) {
       const Flow& flow = *foreseen_;
       if (flow.start - ahead_ > now) {
@@ -158,15 +169,15 @@ class TcpPlayer {
     }
   }
 
-  void connect_to(const Flow& flow, Peer& peer) {
+  void connect_to(Peer& peer) {
     Stream& stream = add_stream(open_socket());
     stream.sends = true;
-    stream.peer = flow.dst;
+    stream.peer = peer.host;
     set_option(stream.fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytesMax);
-    const sockaddr_in address = socket_address(flow.dst_address, settings_.port_of(flow.dst));
+    const sockaddr_in address = socket_address(peer.address, settings_.port_of(peer.host));
     if (connect(stream.fd, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
         errno != EINPROGRESS)
-      die("cannot connect to host %u: %s", flow.dst, strerror(errno));
+      die("cannot connect to host %u: %s", peer.host, strerror(errno));
     watch(stream.fd, EPOLLIN | EPOLLOUT);
     stream.spare_place = peer.spare.insert(peer.spare.begin(), stream.fd);
   }
@@ -176,7 +187,9 @@ class TcpPlayer {
       while ((fd = accept4(listener_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)) >= 0)
         watch(add_stream(fd).fd, EPOLLIN | EPOLLRDHUP);
       if (errno != EAGAIN) must(fd, "accept");
-    } else if (Stream& stream = streams_[fd]; stream.sends) {
+    } else if (Stream& stream = streams_[fd]; stream.fd < 0) {
+      return;  // closed since the event was fetched
+    } else if (stream.sends) {
       handle_sender(stream, events);
     } else if (!io_.read_flows(stream, events & EPOLLRDHUP)) {
       if (stream.moved != 0) die("the connection broke in flow %u", stream.id);
@@ -191,22 +204,20 @@ class TcpPlayer {
     if (stream.flow != nullptr) return io_.write(stream);
     if (!was_busy) return;
     Peer& peer = peers_[stream.peer];
-    if (!per_flow_ && peer.spare.size() < peer.unstarted) {
-      stream.spare_place = peer.spare.insert(peer.spare.end(), stream.fd);
-    } else {
-      close(stream.fd);
-    }
+    stream.spare_place = peer.spare.insert(peer.spare.end(), stream.fd);
+    if (!per_flow_ && peer.spare.size() <= peer.unstarted) return;
+    // The coldest goes, so that later flows find an open window.
+    close(std::exchange(streams_[peer.spare.front()].fd, -1));
+    peer.spare.pop_front();
   }
 
   void on_broken(Stream& stream) {
     if (stream.moved != 0) die("the connection to host %u broke in flow %u", stream.peer, stream.flow->id);
     close(stream.fd);
-    if (stream.flow == nullptr) {
-      peers_[stream.peer].spare.erase(stream.spare_place);
-      return;
-    }
-    refused_.emplace_back(clock_now() + kRetryTrips * settings_.round_trip, stream.flow);
-    connect_at_ = std::min(connect_at_, refused_.front().first);
+    Peer& peer = peers_[stream.peer];
+    if (stream.flow == nullptr) peer.spare.erase(stream.spare_place);
+    refused_.push_back({clock_now() + kRetryTrips * settings_.round_trip, &peer, stream.flow});
+    connect_at_ = std::min(connect_at_, refused_.front().retry_at);
   }
 
   const Settings& settings_;
@@ -221,7 +232,7 @@ class TcpPlayer {
   FlowList::Cursor later_ = player_.list().begin();
   std::unordered_map<uint16_t, Peer> peers_;
   uint32_t peers_with_waits_ = 0;
-  std::deque<std::pair<Nanos, Flow*>> refused_;
+  std::deque<Refusal> refused_;
   StreamIo io_;
 };
 

@@ -117,6 +117,26 @@ def test_tcp_times_no_handshake_in_flows_that_wait(lab, rows):
                for row in output.table("flows.csv")) < HALF_A_HANDSHAKE_NS
 
 
+def test_tcp_keeps_its_warm_connections_to_the_end_of_a_ring(lab):
+    output = lab.run(experiment(player("tcp"), topology=fat_tree(1, 1, 8, latency="5us"),
+                                traffic={"ring_all_reduce": {"size": "4MB"}}))
+    job = output.summary["jobs"][0]
+    assert job["completion_ns"] < 1.3 * job["ideal_ns"]
+
+
+def test_tcp_keeps_its_warm_connection_to_the_end_of_a_list(lab):
+    traffic = write_flows(lab, [f"0,1,300000,{2_000_000 + 200_000 * i}" for i in range(15)])
+    output = lab.run(experiment(player("tcp"), topology=fat_tree(1, 1, 2, latency="5us"), traffic=traffic))
+    first, *later = (float(row["slowdown"]) for row in output.table("flows.csv"))
+    assert max(later) < 1.2 < first
+
+
+def test_tcp_connects_ahead_to_a_program_that_starts_later(lab):
+    output = lab.run(experiment({**player("tcp"), "start": "0us..50us"}, topology=fat_tree(1, 2, 4),
+                                traffic={"start": "900us", "permutation": {"size": "1kB"}}))
+    assert max(float(row["slowdown"]) for row in output.table("flows.csv")) < 1.2
+
+
 @pytest.mark.parametrize("faults, switches", [
     ([], 71), ([{"link": "s99<>s100", "down": True, "at": "1ms"}], 140),
     ([{"link": "s0<>s1", "down": True, "reroute": "never"}], 71)])
