@@ -6,8 +6,6 @@
 namespace guest {
 namespace {
 
-constexpr uint32_t kIpAndUdpBytes = 28;
-
 // A probe's first wait and its longest, in round trips. Each wait doubles the last. With more open flows
 // than that, the longest is a round trip for each, so that a host's probes do not grow with its backlog.
 constexpr Nanos kFirstProbeTrips = 2;

@@ -8,6 +8,8 @@
 
 namespace guest {
 
+constexpr uint32_t kIpAndUdpBytes = 28;
+
 enum class Kind : uint8_t {
   kData,   // then the payload
   kProbe,  // the sender has heard nothing for a while, and asks for a kAck

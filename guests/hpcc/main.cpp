@@ -34,11 +34,21 @@ struct Windowed : Outbound {
   Readings readings;
 };
 
+// For the network's longest path, or as many as the MTU has room for beside a byte of data.
+uint8_t records_in_packet(const Settings& settings) {
+  uint8_t records = Telemetry::capacity_for(settings.switches);
+  while (records > Telemetry::kHopsMin &&
+         kIpAndUdpBytes + Telemetry::bytes_for(records) + sizeof(Header) >= settings.mtu)
+    --records;
+  return records;
+}
+
 class Hpcc : public Transport<Windowed, Inbound> {
  public:
   Hpcc(const Settings& settings, uint32_t target_percent, uint32_t increase_bytes, bool logs)
-      : Transport(settings, {.prefix_bytes = Telemetry::bytes_for(settings.switches)}),
-        request_{.capacity = Telemetry::capacity_for(settings.switches)},
+      : Transport(settings, {.prefix_bytes = Telemetry::bytes_for(records_in_packet(settings))}),
+        request_{.capacity = records_in_packet(settings)},
+        lacks_room_(request_.capacity < Telemetry::capacity_for(settings.switches)),
         round_trip_(static_cast<double>(settings.round_trip)),
         target_(target_percent / 100.0),
         window_max_(round_trip_ / endpoint_.packet_time()),
@@ -64,6 +74,9 @@ class Hpcc : public Transport<Windowed, Inbound> {
 
   void on_arrival(Inbound& in, const Datagram& datagram, Nanos /*now*/) override {
     Telemetry& echo = telemetry_of(datagram);
+    if (lacks_room_ && echo.count == request_.capacity)
+      die("a packet has room for the telemetry of only %u switches, and a path fills it; raise the MTU",
+          echo.count);
     echo.capacity = echo.count;  // full, so that the way back adds nothing
     endpoint_.socket().set_prefix(&echo);
     endpoint_.send_ack(in, 0, kDataPriority);
@@ -131,6 +144,7 @@ class Hpcc : public Transport<Windowed, Inbound> {
   }
 
   const Telemetry request_;
+  const bool lacks_room_;  // for the longest path
   Telemetry heard_;
   std::vector<Hop> before_;
   double round_trip_;

@@ -77,6 +77,12 @@ def test_hpcc_names_an_mtu_that_its_telemetry_would_fill(lab):
     assert "raise the MTU" in output.process.stdout + output.process.stderr
 
 
+def test_hpcc_plays_a_short_path_where_the_longest_would_fill_the_mtu(lab):
+    output = lab.run(experiment(player("hpcc"), topology=chain(12, mtu=256), switch={"telemetry": True},
+                                traffic=write_flows(lab, ["1,2,1000,0"])))
+    assert output.summary["flows"]["finished"] == 1
+
+
 @pytest.mark.parametrize("name, mtu, payload", [("hpcc", 576, 4096), ("transport", 256, 4096),
                                                 ("ndp", 4200, 512)])
 @pytest.mark.parametrize("size", ["endless", 10**12])
