@@ -108,8 +108,8 @@ SizeDistribution read_sizes(const Setting& sizes, const Path& folder) {
     if (cdf.dialect != CdfDialect::kPlain && cdf.dialect != CdfDialect::kOtherUnit) packet_bytes = unit_bytes;
   } else if (cdf.dialect == CdfDialect::kOtherUnit || cdf.dialect == CdfDialect::kPackets) {
     sizes.fail(
-        "names a file whose heading says that its sizes are not in bytes.\n"
-        "Set {}.unit, as in \"{}: {{cdf: {}, unit: {}}}\".",
+        "names a file whose heading or comment suggests that its sizes are not in bytes.\n"
+        "Set {}.unit, as in \"{}: {{cdf: {}, unit: {}}}\"; for bytes it is 1B.",
         sizes.path(), sizes.key(), source.text(), cdf.dialect == CdfDialect::kPackets ? "1460B" : "1kB");
   } else if (cdf.dialect != CdfDialect::kPlain) {
     sizes.fail(

@@ -108,6 +108,38 @@ TEST_F(FlowFile, a_result_or_an_address_that_would_mislead_is_refused) {
               Says("flows.txt:3:", "dst_address", "h1"));
 }
 
+TEST_F(FlowFile, two_blanks_are_padding_or_an_empty_cell_as_the_other_rows_show) {
+  EXPECT_THAT(refusal_with(file("flow src dst bytes start_ns after delay_ns\n9 0 1 10 0\n10 1 2 20 0  9\n")),
+              Says("flows.txt:3:", "padding"));
+  EXPECT_THAT(flows(file("src dst bytes start_ns class\n0 2  10 0\n 0 1 20 0\n")),
+              ElementsAre("0>2 10 @0 []", "0>1 20 @0 []"));
+  EXPECT_THAT(refusal_with(file("src dst bytes start_ns delay_ns\n0 1 10 0 5\n0 2  7 5\n")),
+              Says("bytes is empty"));
+  EXPECT_THAT(flows(file("flow note src dst bytes start_ns delay_ns after\n7 first 0 1 10 0  \n"
+                         "8 \"second step\" 1 2 20 0  7\n")),
+              ElementsAre("0>1 10 @0 []", "1>2 20 @0 [0]"));
+}
+
+TEST_F(FlowFile, a_row_can_be_commented_out) {
+  for (const char* text : {"flow,src,dst,bytes,start_ns\n0,0,1,10,0\n# 1,0,2,10,0\n#2,0,2,10,0\n",
+                           "class,src,dst,bytes,start_ns\na,0,1,10,0\n#b,0,2,10,0\n",
+                           "name src dst bytes start_ns\n# 0 1 are senders, 2 receives\na 0 1 10 0\n"})
+    EXPECT_THAT(flows(file(text)), ElementsAre("0>1 10 @0 []")) << text;
+}
+
+TEST_F(FlowFile, a_note_may_have_two_lines_but_may_hide_no_flow) {
+  const std::string head = "note,src,dst,bytes,start_ns\n";
+  EXPECT_THAT(flows(file(head + "\"big,\nsee fig. 3\",0,1,10,0\n")), ElementsAre("0>1 10 @0 []"));
+  for (const char* rows : {"\",0,1,10,0\n\",0,2,10,0\n", "\"big\nb,0,1,10,0\nc\",0,2,10,0\n"})
+    EXPECT_THAT(refusal_with(file(head + rows)), Says("flows.txt:2:", "a quote opens")) << rows;
+}
+
+TEST_F(FlowFile, an_unfinished_twin_has_waited_only_if_its_ideal_is_doubled) {
+  const std::string head = "src,dst,bytes,start_ns,fct_ns,ideal_ns\n0,5,100000,0,24000,17138\n";
+  EXPECT_THAT(flows(file(head + "0,5,100000,0,,18232\n")), testing::SizeIs(2));
+  EXPECT_THAT(refusal_with(file(head + "0,5,100000,0,,34276\n")), Says("includes a wait"));
+}
+
 TEST_F(FlowFile, a_delay_follows_the_wait_or_else_the_start) {
   const TrafficSettings settings =
       load_with(file("src,dst,bytes,start_ns,after,Delay "

@@ -79,6 +79,31 @@ TEST_F(TrafficSection, sizes_under_a_heading_with_another_unit_are_not_taken_for
   EXPECT_DOUBLE_EQ(mean(cdf(under("number of bytes"))), 2);
 }
 
+TEST_F(TrafficSection, no_number_or_comment_hides_the_unit_of_sizes) {
+  for (const std::string heading :
+       {"Flow size (1 KB units),cdf", "Size (1 KB),cdf", "size in packet units,cdf",
+        "Size (KB),cdf\n# total_bytes 100", "Size (KB),cdf\n# sizes in bytes", "Flow size (1000 bytes),cdf",
+        "Size (x1000 B),cdf", "Flow size (K),cdf", "flowSizeInKB,cdf", "sizeInPackets,cdf", "npackets,cdf",
+        "nPkts,cdf", "# unit: 1 KB", "Size (1 KB) CDF", "# KB cdf\n# in total 1e9 bytes",
+        "# sizes in kB\n# mean size in bytes: 2000", "size,cdf # in kB"})
+    EXPECT_THAT(refusal_with(cdf(heading + "\n0,0\n4,1\n")), Says("not in bytes")) << heading;
+}
+
+TEST_F(TrafficSection, a_comment_on_the_network_is_no_unit_of_sizes) {
+  for (const std::string heading :
+       {"# sizes in bytes, MTU 1500", "size (bytes),cdf\n# MTU 1500", "# MSS = 1460",
+        "# web search (Mb/s links)", "# 1500 B MTU", "# max size 30 MB",
+        "# sizes in bytes\n# converted from KB", "size (bytes),cdf\n# jumbo MTU"})
+    EXPECT_DOUBLE_EQ(mean(cdf(heading + "\n0,0\n4,1\n")), 2) << heading;
+  for (const std::string heading : {"size_kB,cdf\n# measured with MTU 1500", "# captured packets at a rack"})
+    EXPECT_DOUBLE_EQ(mean(cdf(heading + "\n0.1,0\n0.3,1\n", "{cdf: cdf.txt, unit: 1kB}")), 200) << heading;
+}
+
+TEST_F(TrafficSection, a_point_may_end_in_a_remark_without_a_heading) {
+  EXPECT_DOUBLE_EQ(mean(cdf("size,cdf\n0,0\n4,1,the tail\n")), 2);
+  EXPECT_THAT(refusal_with(cdf("size,cdf\n0,0\n2,0,9%,the tail\n4,100%\n")), Says("cdf.txt:3:"));
+}
+
 TEST_F(TrafficSection, broken_cdfs_are_refused) {
   EXPECT_THAT(refusal_with(cdf("1 0\n5 0.7\n9 0.6\n10 1\n")), Says("cdf.txt:3:", "below the one before"));
   EXPECT_THAT(refusal_with(cdf("1 0\n5 0.7\n")), Says("cdf.txt:2:", "ends at 1"));

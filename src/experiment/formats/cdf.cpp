@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <regex>
 
+#include "experiment/formats/cdf_unit.hpp"
 #include "experiment/formats/table.hpp"
 #include "experiment/text.hpp"
 
@@ -69,25 +69,8 @@ std::optional<NamedColumns> named_columns(const DataFile& file, const Row& headi
   return NamedColumns{sizes[0], shares[0], heading.size()};
 }
 
-CdfDialect dialect_under(std::string_view size_heading) {
-  static const std::regex kUnit(
-      "(?:^|[^a-z]|sizes?|length|num)(?:[kmg]i?b(?:ytes?|its?)?|(?:kilo|mega|giga)(?:bytes?|bits?)|bits|(p(?:"
-      "ac)?ke?ts?|mss|mtus?|segments))(?:$|[^a-z])");
-  const std::string heading = lower_case(size_heading.substr(0, 200));
-  std::smatch unit;
-  if (!std::regex_search(heading, unit, kUnit)) return CdfDialect::kPlain;
-  return unit[1].matched ? CdfDialect::kPackets : CdfDialect::kOtherUnit;
-}
-
-// Any line above the points may name the sizes' unit: a heading, a title or a comment. One after a number,
-// as in "up to 30 MB", is only a remark, and so is "packet" before another word.
-std::optional<CdfDialect> dialect_named_in(std::string_view line) {
-  static const std::regex kRemark("(?:^|[^a-z0-9])[0-9]+[ -]?[a-z]+|packet[ _-](?!count)[a-z]+");
-  static const std::regex kBytes("(?:^|[^a-z]|size)bytes|[(\\[_]b(?:$|[^a-z])");
-  const std::string words = std::regex_replace(lower_case(line.substr(0, 200)), kRemark, " ");
-  const CdfDialect dialect = dialect_under(words);
-  if (dialect == CdfDialect::kPlain && !std::regex_search(words, kBytes)) return {};
-  return dialect;
+std::string_view without_percent(std::string_view cell) {
+  return trim(cell.substr(0, cell.size() - cell.ends_with('%')));
 }
 
 CdfPoint read_point(const DataFile& file, std::string_view size, std::string_view probability,
@@ -95,7 +78,7 @@ CdfPoint read_point(const DataFile& file, std::string_view size, std::string_vie
   const auto bytes = parse_number(plain_number(file, size, delimiter));
   if (!bytes || *bytes < 0)
     file.fail("the size is {}.\nWrite a plain number, without a unit.", quoted_text(size));
-  std::string share(trim(probability.substr(0, probability.size() - probability.ends_with('%'))));
+  std::string share(without_percent(probability));
   std::ranges::replace(share, ',', '.');
   const auto value = parse_number(share);
   if (!value || *value < 0)
@@ -110,7 +93,11 @@ void add_point(const DataFile& file, const Row& row, char delimiter, std::option
   const bool is_pias = cdf.dialect == CdfDialect::kPias;
   const NamedColumns columns = named.value_or(NamedColumns{0, is_pias ? 2U : 1U, is_pias ? 3U : 2U});
   const size_t width = std::max(columns.size, columns.probability) + 1;
-  if (row.size() < width || row.size() > columns.width || (is_pias && row[1] != "1")) {
+  // A remark needs no heading. But a further number may be the rest of one that the delimiter cut.
+  const bool is_too_wide =
+      row.size() > columns.width && (!named || ((delimiter == ',' || delimiter == ' ') &&
+                                                parse_number(without_percent(row[columns.width]))));
+  if (row.size() < width || is_too_wide || (is_pias && row[1] != "1")) {
     file.fail("this row is not \"{}\".\nWrite each point so, with cumulative probabilities.",
               is_pias ? "size 1 probability" : "size probability");
   }
@@ -129,20 +116,20 @@ void add_point(const DataFile& file, const Row& row, char delimiter, std::option
 CdfFile read_cdf(DataFile file) {
   CdfFile cdf;
   std::optional<NamedColumns> named;
-  std::optional<CdfDialect> stated;  // by the last line that names a unit
+  CdfUnit unit;
   while (const auto whole_line = file.next_line(true)) {
     const std::string_view line = trim(whole_line->substr(0, whole_line->find(" #")));
     const char delimiter = delimiter_of(line);
     const Row row = split_row(line, delimiter);
     if (row.empty() || is_comment(line)) {
-      if (const auto dialect = cdf.points.empty() ? dialect_named_in(*whole_line) : std::nullopt)
-        stated = dialect;
+      if (cdf.points.empty()) unit.hear_text(*whole_line);
     } else if (cdf.points.empty() && is_heading(row)) {
       // Blanks also separate the words of a title, so only a delimited heading names columns.
       if (delimiter != ' ' || row.size() == 2) named = named_columns(file, row);
-      if (const auto dialect = dialect_named_in(
-              named && named->size < row.size() && delimiter != ' ' ? row[named->size] : *whole_line))
-        stated = dialect;
+      const bool names_size = named && (delimiter != ' ' || row.size() == 2);
+      if (names_size) unit.hear_column_name(row[named->size]);
+      unit.hear_text(names_size ? whole_line->substr(line.data() + line.size() - whole_line->data())
+                                : *whole_line);
     } else if (cdf.points.empty() && !named && cdf.dialect == CdfDialect::kPlain && parse_number(line)) {
       cdf.dialect = CdfDialect::kHoma;
     } else {
@@ -151,7 +138,7 @@ CdfFile read_cdf(DataFile file) {
   }
   if (cdf.points.empty())
     file.fail("there is no point in this file.\nWrite a size and a cumulative probability on each line.");
-  if (cdf.dialect == CdfDialect::kPlain) cdf.dialect = stated.value_or(CdfDialect::kPlain);
+  if (cdf.dialect == CdfDialect::kPlain) cdf.dialect = unit.dialect();
   const double last = cdf.points.back().probability;
   if (std::abs(last - 1) > 1e-6 && std::abs(last - 100) > 1e-4) {
     file.fail(

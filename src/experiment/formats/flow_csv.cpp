@@ -95,6 +95,7 @@ class TableReader {
   }
 
   void read() {
+    if (has_single_blanks()) survey_blanks();
     while (const auto line = file_.next_line(true)) {
       const Row row = cells_of(*line);
       if (is_comment(*line) && starts_with_remark() && is_flow(row)) {
@@ -114,7 +115,7 @@ class TableReader {
       if (const std::string_view waited = cell(row, waited_column_);
           !waited.empty() && parse_number(waited) != 0)
         refuse_lost_wait("waited");
-      if (ideal_column_ != kAbsent) look_for_lost_wait(cell(row, ideal_column_), flows_.added().back());
+      if (ideal_column_ != kAbsent) look_for_lost_wait(row, flows_.added().back());
       if (header_.position[kAfter] != kAbsent) note_waits(row);
     }
     add_waits();
@@ -141,27 +142,73 @@ class TableReader {
     return is_whole ? std::to_string(parse_scaled(word, 1).value_or(0)) : std::string(word);
   }
 
-  // A program that separates by one blank writes an empty cell as nothing.
+  bool has_single_blanks() const { return header_.delimiter == ' ' && !header_.is_aligned; }
+
+  bool has_required_cells(const Row& row) const {
+    return std::none_of(header_.position.begin(), &header_.position[kClass],
+                        [&](size_t column) { return cell(row, column).empty(); });
+  }
+
+  // Two blanks are padding, or an empty cell. A program that writes empty cells gives every row all of them.
+  void survey_blanks() {
+    while (const auto line = file_.next_line(true)) {
+      if (trim(*line).empty() || is_comment(*line)) continue;
+      const Row row = split_at(*line, ' ');
+      has_ragged_rows_ |= row.size() != header_.names.size();
+      has_full_rows_ |= row.size() == header_.names.size() && has_required_cells(row);
+    }
+    file_.rewind();
+    find_header(file_);
+  }
+
   Row cells_of(std::string_view line) const {
-    const bool has_all = header_.delimiter == ' ' && !header_.is_aligned && line.find('"') == line.npos &&
-                         std::ranges::count(line, ' ') + size_t{1} == header_.names.size();
-    return has_all ? split_at(line, ' ') : split_row(line, header_.delimiter);
+    Row padded = split_row(line, header_.delimiter);
+    if (!has_single_blanks() || !has_full_rows_) return padded;
+    Row exact = split_at(line, ' ');
+    if (exact.size() != header_.names.size()) return padded;
+    exact = without_empty_end(std::move(exact));
+    if (!has_ragged_rows_) return exact;
+    if (exact != padded && has_required_cells(exact) && !is_comment(line)) {
+      file_.fail(
+          "two blanks in this row could be padding, or an empty cell.\n"
+          "Leave one blank between cells, and write an empty one as \"\".");
+    }
+    return padded;
   }
 
   bool starts_with_remark() const {
-    return std::find(header_.position.begin(), &header_.position[kClass], 0) == &header_.position[kClass];
+    return std::ranges::count(header_.position, 0) == 0 && number_column_ != 0;
   }
 
   bool is_flow(const Row& row) const {
+    const auto has_number = [&](Column column) {
+      const std::string_view field = cell(row, header_.position[column]);
+      return parse_number(field.substr(0, 1)) || is_endless(field);
+    };
     return parse_host(cell(row, header_.position[kSource])) &&
-           parse_host(cell(row, header_.position[kDestination])) &&
-           !cell(row, header_.position[kBytes]).empty() && !cell(row, header_.position[kStart]).empty();
+           parse_host(cell(row, header_.position[kDestination])) && has_number(kBytes) && has_number(kStart);
   }
 
-  // Two ditto marks look like the ends of a quoted text.
-  void refuse_quoted_flows(std::string_view line) const {
-    for (size_t end = line.find('\n'); end != line.npos; end = line.find('\n', end + 1)) {
-      if (is_flow(cells_of(line.substr(end + 1, line.find('\n', end + 1) - end - 1))))
+  static bool is_endless(std::string_view size) {
+    const std::string word = lower_case(size);
+    return word == "endless" || word == "inf";
+  }
+
+  // Also if its first or last quote is a ditto mark.
+  bool is_flow_alone(std::string_view line) const {
+    return std::ranges::any_of(std::array{line.npos, line.find('"'), line.rfind('"')}, [&](size_t quote) {
+      std::string text(line);
+      if (quote != line.npos) text[quote] = '=';
+      return is_flow(cells_of(text));
+    });
+  }
+
+  // Two ditto marks look like the ends of a quoted text. The row's own cells are on its first or last line.
+  void refuse_quoted_flows(std::string_view row) const {
+    if (row.find('\n') == row.npos) return;
+    const Row lines = split(row, "\n");
+    for (size_t i = 1; i < lines.size(); ++i) {
+      if (is_flow_alone(lines[i]) && (i + 1 < lines.size() || is_flow_alone(lines[0])))
         file_.fail(
             "a quote opens here, and takes in the flow on a later line.\nRemove it, or close it on this "
             "line.");
@@ -193,12 +240,11 @@ class TableReader {
     };
     const HostId source = flows_.host(number(kSource), "src");
     const HostId destination = flows_.host(number(kDestination), "dst");
-    const std::string size = lower_case(number(kBytes));
+    const std::string size = number(kBytes);
     // A run's table gives a flow without an end 0 bytes, and no ideal time.
     const bool was_endless =
         parse_number(size) == 0 && find("ideal_ns") != kAbsent && cell(row, find("ideal_ns")).empty();
-    const uint64_t bytes =
-        size == "endless" || size == "inf" || was_endless ? kEndlessBytes : flows_.bytes(number(kBytes));
+    const uint64_t bytes = is_endless(size) || was_endless ? kEndlessBytes : flows_.bytes(size);
     VirtualTime start = flows_.start(number(kStart), 1ns);
     is_by_start_ &= std::exchange(last_start_, start) <= start;
     const bool has_delay = !cell(row, header_.position[kDelay]).empty();
@@ -225,10 +271,16 @@ class TableReader {
   }
 
   // The tables of models 1 and 2 do not say which flows waited, but their ideal times include the waits.
-  void look_for_lost_wait(std::string_view ideal, const Flow& flow) {
+  void look_for_lost_wait(const Row& row, const Flow& flow) {
     if (std::exchange(ideals_start_, flow.start) != flow.start) ideals_.clear();
-    const auto twin = ideals_.emplace(std::tuple(flow.src, flow.dst, flow.bytes), ideal).first;
-    if (twin->second != ideal || flow.kind == FlowClass::kReply) refuse_lost_wait("ideal_ns");
+    const double ideal = parse_number(cell(row, ideal_column_)).value_or(0);
+    const bool is_finished = !cell(row, find("fct_ns")).empty();
+    const auto twin = ideals_.emplace(std::tuple(flow.src, flow.dst, flow.bytes, is_finished), ideal).first;
+    // Only a finished flow's ideal follows its sender's packets. Waiting for one's twin doubles the time.
+    const auto unlike = ideals_.find({flow.src, flow.dst, flow.bytes, !is_finished});
+    if (twin->second != ideal || flow.kind == FlowClass::kReply ||
+        (unlike != ideals_.end() && ideal + 1 >= 2 * unlike->second && ideal != 0))
+      refuse_lost_wait("ideal_ns");
   }
 
   size_t find(std::string_view name) const {
@@ -284,9 +336,9 @@ class TableReader {
   VirtualTime last_start_;      // of the latest row, as it is written
   Duration delay_{};            // likewise
   bool is_by_start_ = true;
+  bool has_full_rows_ = false, has_ragged_rows_ = false;  // if each blank ends a cell
   VirtualTime ideals_start_;
-  std::map<std::tuple<uint16_t, uint16_t, uint64_t>, std::string_view>
-      ideals_;  // of the rows with that start
+  std::map<std::tuple<uint16_t, uint16_t, uint64_t, bool>, double> ideals_;  // of the rows with that start
   std::vector<size_t> unknown_columns_;
   std::unordered_map<std::string, uint32_t> flow_by_id_;  // only if there is a column after
   std::vector<NamedWait> waits_;

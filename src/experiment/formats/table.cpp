@@ -19,15 +19,19 @@ Row split_at_blanks(std::string_view line) {
     row.push_back(trim(line.substr(start, end - start)));
     start = end + 1;
   }
-  while (!row.empty() && row.back().empty()) row.pop_back();
+  row = without_empty_end(std::move(row));
   return row.size() == 1 ? split(row[0], " \t") : row;
 }
 
 }  // namespace
 
+Row without_empty_end(Row row) {
+  while (!row.empty() && row.back().empty()) row.pop_back();
+  return row;
+}
+
 Row split_row(std::string_view line, char delimiter) {
-  if (delimiter == ' ') return split_at_blanks(line);
-  return split_at(line, delimiter);
+  return delimiter == ' ' ? split_at_blanks(line) : without_empty_end(split_at(line, delimiter));
 }
 
 Row split_at(std::string_view line, char delimiter) {
@@ -43,7 +47,6 @@ Row split_at(std::string_view line, char delimiter) {
     row.push_back(field);
     start = end + 1;
   }
-  while (!row.empty() && row.back().empty()) row.pop_back();
   return row;
 }
 

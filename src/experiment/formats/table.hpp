@@ -14,8 +14,10 @@ using Row = std::vector<std::string_view>;
 // Without quotes, padding, or empty fields at the end. The delimiter ' ' stands for any run of blanks.
 Row split_row(std::string_view line, char delimiter);
 
-// Each single delimiter ends a cell, even a blank.
+// Each single delimiter ends a cell, even a blank. Empty cells at the end are kept.
 Row split_at(std::string_view line, char delimiter);
+
+Row without_empty_end(Row row);
 
 // Whether the line is a # comment, rather than a row that begins with a spreadsheet's #N/A or #REF!.
 bool is_comment(std::string_view line);
