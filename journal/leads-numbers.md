@@ -6,6 +6,9 @@
 | The drawn delay of marked TCP flows moved the model away from ns-3 | The flows of `examples/dctcp-128.yaml` under six choices of paths, without and with it | Refuted for the medians: 140 and 139 µs for flows up to 1 MB, and 796 and 786 for larger ones. The 99th percentiles' ranges overlap. |
 | The manual's TCP incast with 4 servers fell from 921 to 561 Mb/s | `bench/tcp_papers.py incast` on 682950d | The figure was already stale there: 561, 632 and 918 under three seeds. |
 
+`verify` cannot notice a raised `flows` of an unfinished job in an experiment with a flow file: the file's flows from `stop` on are in no table, so any higher count
+passes. This was read in `src/verify/jobs.cpp`, and is not fixed. The count that a run writes is not affected.
+
 A link that goes down while it is paused [did show](bug-dead-link-stays-paused.md).
 
 A ring that `stop` cuts is offered over the whole job, beyond `stop`, while it is carried up to `stop`. That is as the manual says: the offered load
