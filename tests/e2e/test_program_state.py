@@ -47,6 +47,14 @@ def test_a_thread_that_spins_lets_the_other_run(lab, case):
     agrees_with_linux(lab, SPIN_LOCKS, case, host={"watchdog": "2s"})
 
 
+def test_single_steps_get_past_the_end_of_a_stub(lab, monkeypatch):
+    settings = experiment(program(0, SPIN_LOCKS, "stub_ends"), host={"watchdog": "2s"})
+    output = lab.run(settings)
+    assert output.text(0) == "60000\n"
+    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "fast_path")
+    assert lab.run(settings).digest == output.digest
+
+
 def test_a_bare_spin_ends_at_the_same_times_in_every_run(lab):
     output = run_everywhere(lab, experiment(program([0, 5], SPIN_LOCKS, "bare"), host={"per_process": 8}))
     times = [int(ns) for ns in output.text(5).split()]

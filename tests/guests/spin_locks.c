@@ -168,5 +168,36 @@ static void trapping(void) {
   puts("seen");
 }
 
+static atomic_int is_held;
+
+// The label leaves the jump to the stub no room but before the instruction, which is so the last to be moved.
+#define AT_END_OF_STUB(instruction)                                           \
+  asm volatile("test %%rsp, %%rsp; jz 1f; mov $0, %%eax; " instruction "; 1:" \
+               :                                                              \
+               :                                                              \
+               : "rax", "rbx", "rcx", "rdx", "xmm0", "memory")
+
+static void* count_past_stubs(void* unused) {
+  for (int i = 0; i < 20000; ++i) {
+    while (atomic_exchange(&is_held, 1)) {
+      AT_END_OF_STUB("pause");
+      AT_END_OF_STUB("cpuid");
+      AT_END_OF_STUB("rcpss %%xmm0, %%xmm0");
+    }
+    AT_END_OF_STUB("rdtsc");
+    ++count;
+    is_held = 0;
+  }
+  return unused;
+}
+
+static void stub_ends(void) {
+  pthread_t third;
+  pthread_create(&third, NULL, count_past_stubs, NULL);
+  in_two_threads(count_past_stubs);
+  pthread_join(third, NULL);
+  printf("%ld\n", count);
+}
+
 MAIN_WITH_CASES(CASE(pausing), CASE(yielding), CASE(trapping), CASE(sleeping), CASE(bare), CASE(counting),
-                CASE(sequence_lock), CASE(undoing), CASE(alone))
+                CASE(sequence_lock), CASE(undoing), CASE(alone), CASE(stub_ends))

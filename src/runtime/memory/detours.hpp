@@ -16,10 +16,13 @@ class Detours {
  public:
   // The original address for a stub's resumption point. The word before that point holds the distance.
   uint64_t hide(uint64_t stub) {
+    constexpr uint8_t kJump = 0xe9;
+    const auto* code = reinterpret_cast<const uint8_t*>(stub);
     int32_t distance;
-    __builtin_memcpy(&distance, reinterpret_cast<char*>(stub) - sizeof distance, sizeof distance);
+    __builtin_memcpy(&distance, code - sizeof distance, sizeof distance);
     const uint64_t original = stub + distance;
-    if (resolve(original) == original) known_.push_back({original, stub});
+    // The only jump that can follow is the stub's last, to `original`. A single step would never get past it.
+    if (*code != kJump && resolve(original) == original) known_.push_back({original, stub});
     return original;
   }
 
