@@ -12,10 +12,3 @@ A model that attacked the fixes could not show these. That does not refute them.
   waiting while another runs, and no two runs' commits interleave.
 - The scheduler's simulated pool let any claim that grows exceed its machine. Such a claim may ask for what other runs hold, since the worker's refusal is what
   evicts it. Now no claim may exceed the machine's memory, and a refused one must be given up within three steps.
-
-## Seen once, and not traced
-
-`test_cuts_of_a_worker_are_ridden_out[input]` failed once, at a load of 110 on 32 cores, after the fix of
-[large-packets-lost-under-timeout](bug-large-packets-lost-under-timeout.md). A cut of 7 s began 0.6 s after one of 4 s had healed. The workers' links came back at once,
-but the worker heard nothing from the coordinator in the next 3.5 s, and left. It is not known whether that fix has a part in it. Thirty such cuts of one worker, and
-the test's next run, were all ridden out.

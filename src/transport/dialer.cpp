@@ -33,9 +33,11 @@ void keep_probing(const Fd& socket) {
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, INT_MAX / 2);
 }
 
+// Bytes in flight count as a probe, since none is sent beside them. The kernel may not time out on them for
+// many seconds: a leg whose SYN was answered after an outage takes that outage for its round trip.
 bool is_stalled(const Stream::Health& health) {
   return health.backing_off || (health.resending && health.quiet >= kResendingQuietMax) ||
-         (health.probing && health.quiet >= kProbingQuietMax);
+         ((health.probing || health.in_flight) && health.quiet >= kProbingQuietMax);
 }
 
 // All of a machine's streams are looked at in the same instants, which wakes it once.

@@ -35,6 +35,24 @@ def test_cuts_of_a_worker_are_ridden_out(stage, expected, hooks, peers):
     assert_moved_within_a_second_of(ends, stage)
 
 
+def test_a_cut_is_ridden_out_after_one_that_made_a_handshake_slow(stage):
+    """The first ends with the answer to the worker's oldest SYN. The kernel ends both."""
+    stage.run(1, "--on-failure", "abort")
+    stage.reach()
+    stage.shell(0, "nft 'table ip t { set ender { type inet_service; }; "
+                   "set healed { type ipv4_addr; flags dynamic; }; "
+                   "set cut { type ifname; flags timeout; }; "
+                   "chain c { type filter hook input priority 0; iifname @cut drop; "
+                   "tcp dport @ender add @healed { ip daddr }; iif eth0 ip daddr != @healed drop; }; }'")
+    found = stage.path / "dialing"
+    stage.shell(0, f"until ss -Htn state syn-sent | grep . >{found}; do sleep 0.02; done")
+    time.sleep(2.5)
+    stage.shell(0, f"nft add element ip t ender {{ {found.read_text().split()[2].rpartition(':')[2]} }}; "
+                   "until nft list set ip t healed | grep -q elements; do sleep 0.02; done; sleep 0.2; "
+                   "nft add element ip t cut { eth0 timeout 7s }")
+    assert stage.exit_status() == 0, stage.log()
+
+
 @pytest.mark.parametrize("name", [0, "head"])
 def test_losing_only_long_packets_is_ridden_out(stage, name):
     """Those to this machine, for 7 s from the first, while heartbeats are still acknowledged. Left alone,
