@@ -19,6 +19,7 @@ uint32_t TcpStreams::add(uint64_t key, uint32_t sequence, uint8_t flags, uint32_
     if (std::ranges::count(ended_, mix(key, sequence + 1)) != 0) return 0;
     Stream& stream = streams_[key];
     if (stream.first_sequence != ++sequence) stream = {.first_sequence = sequence};
+    stream.syn_bytes = std::max(stream.syn_bytes, bytes);
   }
   Recent& known = recent(key);
   if (known.key != key || known.stream == nullptr) {
@@ -32,8 +33,9 @@ uint32_t TcpStreams::add(uint64_t key, uint32_t sequence, uint8_t flags, uint32_
   const bool resets = (flags & contract::TcpHeader::kRst) != 0;
   uint32_t new_bytes = resets ? 0 : stream.add(from, from + bytes);
   if (mapping.data_sequence != 0 && new_bytes != 0) {
-    const auto start = static_cast<int64_t>(mapping.data_sequence & kPositionMask) +
-                       static_cast<int32_t>(from + 1 - static_cast<int64_t>(mapping.subflow_sequence));
+    const auto start =
+        static_cast<int64_t>(mapping.data_sequence & kPositionMask) +
+        static_cast<int32_t>(from - stream.syn_bytes + 1 - static_cast<int64_t>(mapping.subflow_sequence));
     new_bytes = std::min(new_bytes, mptcp_data_.add(start, start + bytes));
   }
   if ((flags & contract::TcpHeader::kFin) != 0 && from + bytes >= stream.next) stream.end = from + bytes;

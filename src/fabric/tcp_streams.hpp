@@ -34,12 +34,13 @@ class TcpStreams {
   // Positions count from the stream's first byte, and so do not wrap as sequence numbers do.
   struct Stream {
     uint32_t first_sequence = 0;
+    uint32_t syn_bytes = 0;              // Fast Open's, which MPTCP does not number
     int64_t next = 0;                    // all before it has arrived
     int64_t end = INT64_MAX;             // once a FIN has told
     std::map<int64_t, int64_t> islands;  // what has arrived beyond `next`: the end of each run, by its start
 
     uint32_t add(int64_t from, int64_t to);
-    void serialize(auto& archive) { archive(first_sequence, next, end, islands); }
+    void serialize(auto& archive) { archive(first_sequence, syn_bytes, next, end, islands); }
   };
 
   // Few of a host's streams are busy at one time, and each step down the tree would miss the cache.

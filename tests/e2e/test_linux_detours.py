@@ -223,3 +223,27 @@ def test_what_mptcp_sends_again_counts_once(lab):
         time.sleep(5)""", start="1ms")
     output = lab.run(on_linux(server, client, measure={"goodput": 0, "interval": "1s"}, stop="20s"))
     assert sum(int(row["bytes"]) for row in output.table("goodput.csv")) == int(output.text(0)) == 3_000_000
+
+
+def test_data_in_a_syn_is_no_part_of_what_mptcp_numbers(lab):
+    """The first connection fetches a Fast Open cookie. Each has two subflows."""
+    limits = "/sbin/ip mptcp limits set subflows 4 add_addr_accepted 4"
+    server = python(0, f"""
+        import os, socket
+        assert os.system("{limits} && /sbin/ip mptcp endpoint add 198.18.0.1 port 10 signal") == 0
+        door = socket.socket(proto=socket.IPPROTO_MPTCP)
+        door.setsockopt(socket.IPPROTO_TCP, socket.TCP_FASTOPEN, 5)
+        door.bind(("", 9))
+        door.listen()
+        print(sum(len(door.accept()[0].makefile("rb").read()) for _ in range(2)))""")
+    client = python(7, f"""
+        import os, socket, time
+        assert os.system("{limits}") == 0
+        for _ in range(2):
+            time.sleep(0.01)
+            with socket.socket(proto=socket.IPPROTO_MPTCP) as end:
+                end.sendto(bytes(3000), socket.MSG_FASTOPEN, ("198.18.0.1", 9))
+                end.sendall(bytes(10_000_000))""")
+    output = lab.run(on_linux(server, client, host=linux({"net.ipv4.tcp_fastopen": 3}),
+                              measure={"goodput": 0, "interval": "1s"}))
+    assert sum(int(row["bytes"]) for row in output.table("goodput.csv")) == int(output.text(0)) == 20_006_000
