@@ -68,7 +68,7 @@ inline constexpr uint32_t kGuestGid = 0;
 
 // ---- Blocking ----
 
-enum class Wake { kReady, kTimeout, kSignal };
+enum class Wake { kReady, kTimeout, kSignal, kStop };
 
 // Wakes the thread that made it. Put any number on queues, then block_thread().
 struct ThreadWaiter : Waiter {
@@ -85,6 +85,9 @@ inline Wake wait(WaitQueue& queue, VirtualTime deadline = kNever, uint32_t inter
   queue.add(waiter);
   return block_thread(deadline);
 }
+
+// For the calls that Linux ends with EINTR when their process is stopped. After kStop, return kNeverRestart.
+Wake wait_unless_stopped(WaitQueue& queue, VirtualTime deadline, uint32_t interest = ~0u);
 
 // Advances the clock by host.call_cost. Events, and other threads, may run meanwhile.
 void charge_call();

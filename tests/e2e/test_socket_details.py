@@ -102,14 +102,18 @@ def test_a_process_that_is_stopped_in_a_call_holds_no_socket(lab, stack):
         print(os.wait()[1])""") == "b'first'\n0\n"
 
 
-def test_a_stop_ends_a_call_that_has_a_timeout(lab):
-    assert agrees(lab, "linux", """
+@BOTH
+@pytest.mark.parametrize("call", [
+    "recv(far.fileno(), bytes(9), 9, 0)", "epoll_wait(libc.epoll_create(1), bytes(12), 1, 60000)",
+    "sigtimedwait(bytes(128), None, struct.pack('2q', 60, 0))"])
+def test_a_stop_ends_a_call_that_has_a_timeout(lab, stack, call):
+    assert agrees(lab, stack, f"""
         import ctypes
         near, far = pair()
         far.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("2q", 60, 0))
         libc = ctypes.CDLL(None, use_errno=True)
         if (child := os.fork()) == 0:
-            libc.recv(far.fileno(), bytes(9), 9, 0)
+            libc.{call}
             os._exit(ctypes.get_errno())
         for _ in range(100):  # until it has been in the call
             time.sleep(0.1)

@@ -37,11 +37,14 @@ long File::await(uint32_t events, VirtualTime deadline) {
 }
 
 long File::await_on(WaitQueue& queue, uint32_t interest, VirtualTime deadline) {
-  switch (wait(queue, deadline, interest)) {
+  switch (deadline < kNever ? wait_unless_stopped(queue, deadline, interest)
+                            : wait(queue, deadline, interest)) {
     case Wake::kReady:
       return 0;
     case Wake::kTimeout:
       return -EAGAIN;
+    case Wake::kStop:
+      return kNeverRestart;
     case Wake::kSignal:
       break;
   }

@@ -104,7 +104,7 @@ class Epoll final : public File {
   Wake sleep(VirtualTime deadline) {
     Sleeper sleeper;
     sleepers_.push_back(sleeper);
-    return wait(waiters, deadline, POLLIN);
+    return wait_unless_stopped(waiters, deadline, POLLIN);
   }
 
   bool has_candidates() const { return !candidates_.empty(); }
@@ -224,7 +224,9 @@ long wait_until(int fd, GuestPtr<epoll_event> events, int capacity, VirtualTime 
     const long count = static_cast<Epoll&>(*file).collect(events, capacity);
     if (count != 0 || now() >= deadline) return count;
     if (interrupted) return -EINTR;
-    interrupted = static_cast<Epoll&>(*file).sleep(deadline) == Wake::kSignal;
+    const Wake woken = static_cast<Epoll&>(*file).sleep(deadline);
+    if (woken == Wake::kStop) return kNeverRestart;
+    interrupted = woken == Wake::kSignal;
   }
 }
 

@@ -46,8 +46,9 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   bool attention = false;  // something must be done before the guest continues: see return_to_guest
   bool killed = false;     // its process is exiting, or another thread is replacing the program
   bool blocked = false;
-  bool woke_in_vain = false;  // it has done nothing useful since it was last woken by anything but a timeout
-  bool gives_way = false;     // at the end of this call, to a thread that it has woken
+  bool woke_in_vain = false;   // it has done nothing useful since it was last woken by anything but a timeout
+  bool gives_way = false;      // at the end of this call, to a thread that it has woken
+  bool wakes_at_stop = false;  // see wait_unless_stopped
   Wake woken_by = Wake::kReady;
   Timer timeout;
   VirtualTime woken_at = kNever;  // while that is why it is runnable

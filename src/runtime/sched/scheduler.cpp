@@ -232,6 +232,14 @@ void make_runnable(Thread& thread) {
   return woken == Wake::kSignal && !is_interrupted(self) ? Wake::kReady : woken;
 }
 
+[[gnu::hot]] Wake wait_unless_stopped(WaitQueue& queue, VirtualTime deadline, uint32_t interest) {
+  Thread& self = this_thread();
+  self.wakes_at_stop = true;
+  const Wake woken = wait(queue, deadline, interest);
+  self.wakes_at_stop = false;
+  return woken;
+}
+
 [[gnu::noinline]] void yield_thread() {
   make_runnable(this_thread());
   end_turn(this_host(), this_thread());

@@ -68,7 +68,8 @@ long sys_rt_sigtimedwait(GuestPtr<const SignalSet> guest_set, GuestPtr<siginfo_t
   siginfo_t info;
   for (Wake woken = Wake::kReady; !take_signal(this_thread(), wanted & ~kUnblockable, info);) {
     if (woken != Wake::kReady) return woken == Wake::kTimeout ? -EAGAIN : -EINTR;
-    woken = wait(this_host().signal_arrived, deadline);
+    woken = wait_unless_stopped(this_host().signal_arrived, deadline);
+    if (woken == Wake::kStop) return kNeverRestart;
   }
   return !guest_info || write_guest(guest_info, info) ? info.si_signo : -EFAULT;
 }

@@ -36,13 +36,15 @@ void change_state(Process& process, State state, int status) {
   notify_parent(process, status);
 }
 
-// Its threads stay where they are, inside their calls, and are no longer chosen. Only Linux's calls are left.
+// Its threads stay where they are, inside their calls, and are no longer chosen. Only Linux's calls are left,
+// and the waits that a stop ends.
 void stop(Process& process, int signal) {
   if (process.state != State::kRunning) return;
   for (Thread& thread : process.threads) thread.attention = true;
   change_state(process, State::kStopped, W_STOPCODE(signal));
   for (Thread& thread : process.threads) {
     if (thread.linux_call) this_host().stack->interrupt(thread.linux_call);
+    if (thread.wakes_at_stop) wake(thread, Wake::kStop);
   }
 }
 

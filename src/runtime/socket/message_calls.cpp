@@ -151,7 +151,8 @@ constexpr uint32_t kPrefetchedMessages = 16;
       return socket->found_nothing(result, flags) && !guest_timeout ? note_repeatable(result, 5, header)
                                                                     : result;
     if (result < 0) {
-      if (result != -EAGAIN && result != -EINTR && result != kRestartable) socket->defer_error(-result);
+      if (result != -EAGAIN && result != -EINTR && result != kRestartable && result != kNeverRestart)
+        socket->defer_error(-result);
       break;
     }
     ++received;
