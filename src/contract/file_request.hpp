@@ -73,6 +73,14 @@ constexpr void for_each_listed(std::string_view listing, const auto& visit) {
 // name them.
 inline constexpr std::string_view kWithheldMark = "withheld";
 
+// An absolute path in that mark's stead is a place that the guest may have meant, and went without.
+inline bool tells_of_a_miss(std::string_view link_target) {
+  return link_target == kWithheldMark || link_target.starts_with('/');
+}
+
+// The size of a link that guests do not see as one: it is always followed.
+inline constexpr uint64_t kStandInSize = UINT64_MAX;
+
 // For a link, followed by its target; for kBytes, by those.
 struct FileReply {
   EntryKind kind;

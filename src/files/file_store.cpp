@@ -75,6 +75,11 @@ Path FileStore::real_path(const std::string& path) const {
   return pinner_.real_path(path);
 }
 
+bool FileStore::has_stayed(const Path& then, const Path& now) const {
+  const std::lock_guard lock(mutex_);
+  return pinner_.has_stayed(then, now);
+}
+
 void FileStore::forget(const Pins& pins) {
   const std::lock_guard lock(mutex_);
   for (const Pin& pin : pins) pinner_.forget(pin);

@@ -24,6 +24,7 @@ class FileStore {
   // As Pinner's.
   void on_fresh(std::function<void(const Path&)> tell);
   Path real_path(const std::string& path) const;
+  bool has_stayed(const Path& then, const Path& now) const;
 
   // Their questions are answered afresh. Workers may still fetch their blobs.
   void forget(const Pins& pins);

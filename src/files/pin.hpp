@@ -21,7 +21,7 @@ struct Pin {
   uint64_t size = 0;
   BlobId blob;
   int64_t modified_s = 0;
-  std::string link_target;  // or kWithheldMark
+  std::string link_target;  // or what tells of a miss
 
   bool operator==(const Pin&) const = default;
   void serialize(auto& archive) { archive(question, path, kind, size, blob, modified_s, link_target); }
@@ -29,6 +29,11 @@ struct Pin {
 
 inline bool is_file(const Pin& pin) {
   return pin.kind == EntryKind::kFile || pin.kind == EntryKind::kProgram;
+}
+
+// Whether it is a name in the root that stands for a place above the experiment's folder.
+inline bool is_stand_in(const Pin& pin) {
+  return pin.kind == EntryKind::kLink && pin.size == contract::kStandInSize;
 }
 
 // It is pinned at every launch, though a static program never reads it.

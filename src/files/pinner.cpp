@@ -23,9 +23,6 @@ bool is_plain(const std::string& path) {
               real.string());
 }
 
-// Where /bin and the like lead.
-constexpr const char* kMergedFolders[] = {"/usr/bin", "/usr/lib", "/usr/lib64", "/usr/sbin"};
-
 std::map<std::string, Pin> by_path(const Pins& pins, FileQuestion question) {
   std::map<std::string, Pin> found;
   for (const Pin& pin : pins) {
@@ -81,8 +78,7 @@ Pin Pinner::look_up(const std::string& path) {
     return {.path = path, .kind = EntryKind::kLink, .link_target = visibility_.launch_folder().parent_path()};
   }
   if (!is_plain(path) || entry(Path(path).parent_path()).kind != EntryKind::kFolder) return {.path = path};
-  if (const auto target = link_upward(path))
-    return {.path = path, .kind = EntryKind::kLink, .size = target->native().size(), .link_target = *target};
+  if (auto pin = look_above(path)) return *pin;
   Pin pin = look_at(path);
   if (!earlier_.empty() && may_differ_from_stored(pin)) note_fresh(visibility_.real_path(path));
   return pin;
@@ -96,40 +92,6 @@ bool Pinner::may_differ_from_stored(const Pin& pin) const {
     return had != false && !originals_.entry(real).exists() && visibility_.is_asked_for(real) &&
            visibility_.could_show(real);
   return pin.kind != EntryKind::kFolder || (had != true && visibility_.is_asked_for(real));
-}
-
-// A program that takes ".." out of /experiment/../NAME by its spelling, as Python and shells do, is left with
-// /NAME. These are what it may have meant, the nearest first.
-std::vector<Path> Pinner::places_meant_by(const Path& path) const {
-  std::vector<Path> places;
-  if (is_within(path, kWorkingFolder) || Visibility::is_hosts_own(path)) return places;
-  const bool is_merged = is_within_any(path, kMergedFolders);
-  if (!is_merged && !visibility_.is_passage(visibility_.real_path(path))) return places;
-  const Path below = is_merged ? path.lexically_relative("/usr") : path.relative_path();
-  const Path& own = visibility_.launch_folder();
-  for (Path above = own.parent_path(); above.has_filename(); above = above.parent_path()) {
-    const Path place = below.empty() ? above : above / below;
-    // The machine may have a folder of the neighbour's name, such as /data.
-    const bool is_neighbour =
-        above == own.parent_path() && !is_merged &&
-        (path.parent_path() == "/" || originals_.entry(visibility_.real_path(place)).exists());
-    // The way to the experiment's own folder is always offered, but where that lies must change no result.
-    const bool is_offered = is_within(own, place) || is_within(place, own)
-                                ? visibility_.is_asked_for(visibility_.real_path(above))
-                                : visibility_.is_offered(visibility_.real_path(place));
-    if (below.empty() || is_neighbour || is_offered) places.push_back(place);
-  }
-  return places;
-}
-
-// Where a link leads that stands in for a path which the machine lacks.
-std::optional<Path> Pinner::link_upward(const Path& path) const {
-  if (originals_.entry(visibility_.real_path(path)).exists()) return std::nullopt;
-  for (const Path& place : places_meant_by(path)) {
-    const Pin pin = peek(place);
-    if (pin.kind != EntryKind::kMissing || pin.link_target == contract::kWithheldMark) return place;
-  }
-  return std::nullopt;
 }
 
 // Pins nothing, since a real place would enter the run's identity.
@@ -198,7 +160,7 @@ const Pin& Pinner::content(const std::string& path) {
   if (pin.kind == EntryKind::kFolder) {
     Listing listing = list(path);
     bytes = std::move(listing.bytes);
-    if (listing.is_cut) pin.link_target = contract::kWithheldMark;
+    pin.link_target = listing.missed;
   } else if (is_file(pin)) {
     if (!earlier_.empty() && !originals_.entry(real).exists()) refuse_unstored(real);
     auto original = originals_.content(real);
@@ -293,29 +255,15 @@ bool Pinner::add_names(const Path& path, std::map<std::string, EntryKind>& names
   return is_cut;
 }
 
-// What the experiment asks for in `place`, for which the folder `path` may stand.
-void Pinner::add_links_upward(const Path& path, const Path& place,
-                              std::map<std::string, EntryKind>& names) const {
-  const Path real = visibility_.real_path(place);
-  const auto is_wanted = [&](const std::string& name) {
-    return visibility_.is_asked_for(real / name) && !is_within(visibility_.launch_folder(), place / name);
-  };
-  if (!visibility_.is_asked_for(real) && std::ranges::none_of(visibility_.offered_in(real), is_wanted))
-    return;
-  if (peek(place).kind != EntryKind::kFolder) return;
-  std::map<std::string, EntryKind> meant;
-  add_names(place, meant);
-  for (const auto& [name, kind] : meant) {
-    if (is_wanted(name) && !places_meant_by(path / name).empty() &&
-        !originals_.entry(visibility_.real_path(path / name)).exists())
-      names.emplace(name, EntryKind::kLink);
-  }
-}
-
 Pinner::Listing Pinner::list(const Path& path) const {
   std::map<std::string, EntryKind> names;
-  Listing listing{.is_cut = add_names(path, names)};
-  for (const Path& place : places_meant_by(path)) add_links_upward(path, place, names);
+  Listing listing;
+  if (add_names(path, names)) listing.missed = contract::kWithheldMark;
+  if (path == "/") {
+    add_stand_ins(names);
+  } else if (const auto place = missed_in_listing(path)) {
+    listing.missed = *place;
+  }
   for (const auto& [name, kind] : names) listing.bytes += static_cast<char>(kind) + name + '\0';
   return listing;
 }

@@ -33,6 +33,8 @@ class Pinner {
 
   Path real_path(const std::string& path) const { return visibility_.real_path(path); }
 
+  bool has_stayed(const Path& then, const Path& now) const { return visibility_.has_stayed(then, now); }
+
   // Any string is safe as `path`: one that is not plain, or passes through a link or anything hidden, is a
   // miss.
   const Pin& entry(const std::string& path);
@@ -62,17 +64,25 @@ class Pinner {
   Pin look_up(const std::string& path);
   Pin look_at(const std::string& path) const;
   Pin peek(const std::string& path) const;
-  std::vector<Path> places_meant_by(const Path& path) const;
-  std::optional<Path> link_upward(const Path& path) const;
+
+  struct Meant {
+    Path place;
+    bool is_offered = false;
+  };
+
+  std::vector<Meant> places_meant_by(const Path& path) const;
+  std::optional<Pin> look_above(const Path& path) const;
+  std::optional<Path> missed_in_listing(const Path& path) const;
+  void add_stand_ins(std::map<std::string, EntryKind>& names) const;
 
   struct Listing {
     Bytes bytes;
-    bool is_cut = false;  // the folder is only a passage, and holds withheld files
+    std::string
+        missed;  // kWithheldMark for a passage that holds withheld files, or a place that may be meant
   };
 
   Listing list(const Path& path) const;
   bool add_names(const Path& path, std::map<std::string, EntryKind>& names) const;
-  void add_links_upward(const Path& path, const Path& place, std::map<std::string, EntryKind>& names) const;
   std::optional<bool> was_listed(const Path& path) const;
   std::optional<bool> had_earlier(const Path& real) const;
   bool may_differ_from_stored(const Pin& pin) const;

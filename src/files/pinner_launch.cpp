@@ -14,7 +14,8 @@ constexpr uint64_t kArgumentBytesMax = 64 << 20;
 
 // These bound the work, since the experiment may lie in a home folder.
 constexpr size_t kListingsMax = 32;
-constexpr size_t kSurveyedEntriesMax = 10'000;  // below each folder that is shown
+constexpr size_t kSurveyedEntriesMax = 10'000;     // below each folder that is shown
+constexpr off_t kSurveyedFileBytesMax = 16 << 10;  // a larger one is not read to see whether it is a key
 
 constexpr int kLinksMax = 40;
 
@@ -131,9 +132,8 @@ void Pinner::survey_below(const Path& top) {
         if (mounts.is_silent(path)) continue;
         as_precaution([&] {
           const struct stat& status = originals_.entry(path).status;
-          // What a file holds is not read for this.
-          if (S_ISREG(status.st_mode) ? !visibility_.could_list(path)
-                                      : visibility_.sight(path, status) != Sight::kListed)
+          const bool is_large = S_ISREG(status.st_mode) && status.st_size > kSurveyedFileBytesMax;
+          if (is_large ? !visibility_.could_list(path) : visibility_.sight(path, status) != Sight::kListed)
             return originals_.note_unlisted(path);
           if (S_ISDIR(status.st_mode)) folders.push_back(path);
         });

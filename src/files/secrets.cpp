@@ -49,10 +49,27 @@ bool is_der_key(ByteView head, const std::function<Bytes(size_t)>& start) {
   const size_t length_bytes = byte(1) == 0x82 ? 2 : byte(1) == 0x81 ? 1 : 0;
   const size_t bytes =
       2 + length_bytes + (length_bytes == 2 ? byte(2) << 8 | byte(3) : byte(1 + length_bytes));
-  return starts_with_any(head.substr(2 + length_bytes),
-                         {"\2\1\0\2"sv, "\2\1\0\x30"sv, "\2\1\3\x30"sv, "\2\1\1\4\x20"sv, "\2\1\1\4\x30"sv,
-                          "\2\1\1\4\x42"sv}) &&
-         start(bytes + 1).size() == bytes;
+  const ByteView body = head.substr(2 + length_bytes);
+  // An SNMPv3 message starts as PKCS 12 does, but lacks the identifier of PKCS 7.
+  const bool is_pkcs_12 =
+      body.starts_with("\2\1\3\x30") && body.find("\x2a\x86\x48\x86\xf7\x0d\1\7") != body.npos;
+  const bool is_key =
+      is_pkcs_12 || starts_with_any(body, {"\2\1\0\2"sv, "\2\1\0\x30"sv, "\2\1\1\4\x18"sv, "\2\1\1\4\x1c"sv,
+                                           "\2\1\1\4\x20"sv, "\2\1\1\4\x30"sv, "\2\1\1\4\x42"sv});
+  return is_key && start(bytes + 1).size() == bytes;
+}
+
+ByteView after_comments(ByteView text) {
+  for (;;) {
+    text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+    if (!text.starts_with('#')) return text;
+    text.remove_prefix(std::min(text.find('\n'), text.size()));
+  }
+}
+
+// As OpenVPN's profiles hold a key.
+bool has_inline_key(ByteView text) {
+  return text.find("\n<key>") != text.npos && text.find("\n</key>") != text.npos;
 }
 
 // But for empty lines and comments.
@@ -73,8 +90,11 @@ bool is_private_key(ByteView head, const std::function<Bytes(size_t)>& start) {
   if (starts_with_any(head, {"PuTTY-User-Key-File-", "AGE-SECRET-KEY-", "---- BEGIN SSH2 ENCRYPTED PRIVATE"}))
     return true;
   const Bytes text = start(kKeyFileBytesMax);
-  if (!starts_with_any(head, {"-----BEGIN ", "Bag Attributes", "Certificate:", "# created: ", "{"}) &&
-      !ends_with_pem_block(text))
+  const ByteView first = after_comments(text);
+  if (starts_with_any(first, {"Private-Key: (", "RSA Private-Key: (", "ED25519 Private-Key:"})) return true;
+  if (!starts_with_any(head, {"# created: ", "{"}) &&
+      !starts_with_any(first, {"-----BEGIN ", "Bag Attributes", "Certificate:"}) &&
+      !ends_with_pem_block(text) && !has_inline_key(text))
     return false;
   return std::ranges::any_of(
       std::initializer_list<ByteView>{"PRIVATE KEY-----", "PRIVATE KEY BLOCK-----", "\nAGE-SECRET-KEY-"},

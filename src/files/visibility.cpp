@@ -160,13 +160,19 @@ Path Visibility::after_move(const Path& path) const {
   for (; !is_within(path, then); then = then.parent_path()) now = now.parent_path();
   if (!then.has_filename() || then == now) return path;
   if (path == then) return now;
-  const bool is_named =
-      !is_within(path, launch_folder_) && (leads_to_any(path, anchors_) || is_within_any(path, shown_));
-  if (is_named) return path;
+  if (!is_within(path, launch_folder_) && is_named_outright(path)) return path;
   const Path below = path.lexically_relative(then);
   const Path& first = *below.begin();
-  const bool has_stayed = then != launch_folder_ && !holds(now, first.c_str()) && holds(then, first.c_str());
-  return has_stayed ? path : now / below;
+  const bool is_left = then != launch_folder_ && !holds(now, first.c_str()) && holds(then, first.c_str());
+  return is_left ? path : now / below;
+}
+
+bool Visibility::is_named_outright(const Path& path) const {
+  return leads_to_any(path, anchors_) || is_within_any(path, shown_);
+}
+
+bool Visibility::has_stayed(const Path& then, const Path& now) const {
+  return is_named_outright(then) && !is_asked_for(now) && !originals_.entry(now).exists();
 }
 
 bool Visibility::is_own(const Path& path, const struct stat& status) const {

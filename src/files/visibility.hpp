@@ -51,6 +51,12 @@ class Visibility {
   // Whether it is such a place, or leads to one.
   bool is_offered(const Path& path) const;
 
+  // The same, by way of links too.
+  bool leads_to_offered(const Path& path) const { return is_offered(path) || is_offered(follow(path).path); }
+
+  // Whether guests of a moved project can only have meant `then`, which would lie at `now` had it moved too.
+  bool has_stayed(const Path& then, const Path& now) const;
+
   // The names in this real folder that lead to such places.
   std::set<std::string> offered_in(const Path& folder) const;
 
@@ -87,6 +93,7 @@ class Visibility {
   Found follow(const Path& path) const;
   Originals::Entry entry(const Path& path) const;
   Path after_move(const Path& path) const;
+  bool is_named_outright(const Path& path) const;
   void add_named(const Path& path, const Found& file);
   bool is_own(const Path& path, const struct stat& status) const;
   bool is_state(const Path& path, const struct stat& status) const;

@@ -79,6 +79,14 @@ def test_a_folder_of_inputs_that_gains_the_files_of_a_result_stays_visible(lab):
     assert output.text(0) == "old b\n"
 
 
+def test_a_change_to_a_hidden_key_changes_nothing(lab):
+    put(lab.path, {"traces/k.pem": "-----BEGIN PRIVATE KEY-----\nAAAA\n-----END PRIVATE KEY-----\n"})
+    output = interrupted(lab, "sleep 3; ls ../traces")
+    (lab.path / "traces/k.pem").chmod(0o400)
+    slowlight("resume", output.path, *ONE)
+    assert output.text(0).split() == "a b c d deep".split()
+
+
 def test_removing_what_no_listing_holds_changes_nothing(lab):
     unlisted = [".a.swp", ".#b", ".env", "old/summary.json", "old/epochs.csv"]
     put(lab.path / "traces", dict.fromkeys(unlisted, ""))

@@ -44,6 +44,17 @@ def test_a_key_is_known_after_a_heading_and_in_binary(lab):
     assert run(file, lab.path / "out").text(0).split()[3:] == ["public", "samples"]
 
 
+def test_a_key_is_known_between_texts_and_a_packet_is_none(lab):
+    file = project(lab.path, "ls keys", files={
+        "exp/keys/profile": f"client\n<key>\n{pem('PRIVATE KEY')}</key>\nverb 3\n",
+        "exp/keys/pair": f"# mine\n{pem('OPENSSH PRIVATE KEY')}ssh-ed25519 AAAA\n",
+        "exp/keys/numbers": "Private-Key: (2048 bit, 2 primes)\nmodulus:\n    00:c1\n"})
+    for name, start in {"p224": "303e020101041c", "p12": "303e020103303906092a864886f70d010701",
+                        "snmp": "303e0201033011020430f6f3d4"}.items():
+        (lab.path / "exp/keys" / name).write_bytes(bytes.fromhex(start).ljust(64, b"\0"))
+    assert run(file, lab.path / "out").text(0).split() == ["snmp"]
+
+
 def test_any_workers_state_folder_is_hidden(lab):
     file = project(lab.path, "ls")
     slowlight("clean", "--state", lab.path / "exp/scratch")
@@ -140,7 +151,8 @@ def test_a_built_kernel_is_as_readable_as_its_sources_wherever_the_cache_lies(la
 
 def test_clean_leaves_the_users_files_in_a_state_folder(lab):
     files = dict.fromkeys(["clock-2026-11-05.csv", "clock-99999999-abcd", "id", "run-1/a", "run-baseline/a",
-                           "run-2026010112300000/a", "run-2026010112300001"], "the user's")
+                           "run-2026010112300000/a", "run-2026010112300001",
+                           "run-2026010112300002/checkpoints/model.pt"], "the user's")
     put(lab.path / "scratch", files)
     assert "of 0 runs" in slowlight("clean", "--state", lab.path / "scratch", "--yes").stdout
     run(project(lab.path, ""), lab.path / "out", "--state", lab.path / "scratch")

@@ -249,6 +249,18 @@ def test_a_moved_sweep_tells_what_moved_with_it_from_what_it_reads_by_an_absolut
         changed.write_text(text)
 
 
+@pytest.mark.parametrize("show, script, change", [
+    ("../..", "cat ../data/a", "echo b >data/a"), ("../..", "cat ../data/a || true", "rm -r data"),
+    ("{}/data", "cat ../data/a || true", "true"), (".", "../tools/a || true", "rm -r tools")])
+def test_a_copied_sweep_is_held_to_the_copys_files(lab, show, script, change):
+    before, after = lab.path / "project", lab.path / "copy"
+    file = project(before, script, show=[show.format(before)], files={"data/a": "a", "tools/a": "#!/bin/sh"})
+    (before / "tools/a").chmod(0o755)
+    sweep(file, before / "s", "--vary", "seed=1")
+    subprocess.run(f"cp -a project copy && cd copy && {change}", shell=True, check=True, cwd=lab.path)
+    assert f"read {after}/" in sweep(after / "exp/e.yaml", after / "s", "--vary", "seed=1,2", status=2)
+
+
 def test_a_run_that_was_killed_as_its_folder_was_made_blocks_nothing(lab):
     file = project(lab.path, "true")
     sweep(file, lab.path / "s", "--vary", "seed=1")

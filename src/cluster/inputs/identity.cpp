@@ -25,8 +25,9 @@ std::string path_in(const std::string& question) { return question.substr(questi
 
 bool is_below(const std::string& path, const std::string& folder) { return path.starts_with(folder + '/'); }
 
-std::string answer_in(const Pin& pin) {
+std::string answer_in(const Pin& pin, const Path& folder) {
   if (pin.question == FileQuestion::kContent) return pin.blob ? pin.blob.name().data() : "unreadable";
+  if (is_stand_in(pin)) return percent_escaped(Path(pin.link_target).lexically_relative(folder).string());
   if (pin.kind == EntryKind::kLink) return "a link to " + percent_escaped(pin.link_target);
   if (!is_file(pin)) return pin.kind == EntryKind::kFolder ? "a folder" : "missing";
   return fmt::format("a {} of {} bytes{}", pin.kind == EntryKind::kProgram ? "program" : "file", pin.size,
@@ -47,19 +48,7 @@ class Places {
       found_.emplace_back(fmt::format("kernel.{}", found_.size()), file);
   }
 
-  void note(const Pin& pin) { went_up_ |= pin.path == kWayUp; }
-
-  // A link that stands for a place above the experiment's folder is a way up too. Returns whether it is one.
-  bool note_link_upward(const Pin& pin) {
-    if (pin.kind != EntryKind::kLink || is_below(pin.path, std::string(kWorkingFolder))) return false;
-    for (Path above = Path(folder_).parent_path(); above.has_filename(); above = above.parent_path()) {
-      const std::string below =
-          pin.link_target.substr(std::min(above.native().size(), pin.link_target.size()));
-      if (is_below(pin.link_target, above) && (pin.path == below || pin.path == "/usr" + below))
-        return went_up_ = true;
-    }
-    return false;
-  }
+  void note(const Pin& pin) { went_up_ |= pin.path == kWayUp || is_stand_in(pin); }
 
   bool is_found_program(const std::string& path) const {
     return std::ranges::count(found_, path, &Found::second) > 0;
@@ -153,15 +142,14 @@ Identity Identity::of(const RunInputs& inputs, const History& history) {
   Identity identity = of(inputs.experiment);
   identity.model = model_of(inputs, history);
   Places places(inputs.experiment);
-  Pins pins = pins_read(inputs, history, places);
-  if (identity.model >= 4) std::erase_if(pins, [&](const Pin& pin) { return places.note_link_upward(pin); });
+  const Pins pins = pins_read(inputs, history, places);
   for (const Pin& pin : pins) places.note(pin);
   for (const Pin& pin : pins) {
     places.add_places_behind(pin, identity.read);
     if (const auto name = places.name_of(pin))
       identity.read.emplace(
           (pin.question == FileQuestion::kEntry ? kEntry : kContent) + percent_escaped(*name),
-          answer_in(pin));
+          answer_in(pin, inputs.experiment.folder));
   }
   return identity;
 }
@@ -199,13 +187,21 @@ std::optional<std::string> Identity::first_change(const Experiment& experiment, 
       if (percent_escaped(path) != answer) return percent_unescaped(answer);
       continue;
     }
-    // The name does not tell what moved with the project from what guests found by its absolute path.
-    FileStore& store = name.starts_with("./") ? moved : files;
-    const Pin now =
-        store.ask(question.starts_with(kEntry) ? FileQuestion::kEntry : FileQuestion::kContent, path);
-    if (answer_in(now) == answer) continue;
-    const std::string real = store.real_path(path);
-    return now.kind == EntryKind::kFolder ? "the list of files in " + real : real;
+    const FileQuestion asked = question.starts_with(kEntry) ? FileQuestion::kEntry : FileQuestion::kContent;
+    const auto change_in = [&, &held = answer](FileStore& store,
+                                               const std::string& at) -> std::optional<std::string> {
+      const Pin now = store.ask(asked, at);
+      if (answer_in(now, experiment.folder) == held) return std::nullopt;
+      const std::string real = store.real_path(at);
+      return now.kind == EntryKind::kFolder ? "the list of files in " + real : real;
+    };
+    // The name does not tell what moved with the project from what guests found by its absolute path. So
+    // where a new run may read either, both count.
+    const bool went_up = name.starts_with("./");
+    if (auto change = change_in(went_up ? moved : files, path)) return change;
+    const std::string here = went_up ? places.path_of(name, experiment.folder) : path;
+    if (here == path || moved.real_path(path) != path || files.has_stayed(path, here)) continue;
+    if (auto change = change_in(files, here)) return change;
   }
   return std::nullopt;
 }

@@ -151,7 +151,12 @@ Pins StoredInputs::pins_under(const FilePolicy& policy) const {
   std::erase_if(held, [&](const Pin& pin) {
     const bool is_working = is_within(pin.path, kWorkingFolder);
     const Path real = real_path(pin, folder);
-    const bool is_withheld = pin.kind != EntryKind::kLink && pin.link_target == contract::kWithheldMark;
+    const bool is_withheld = pin.kind != EntryKind::kLink && contract::tells_of_a_miss(pin.link_target);
+    if (is_withheld && pin.link_target.starts_with('/')) {
+      const Path meant = fs::weakly_canonical(pin.link_target, absent);
+      if (is_within_any(meant, opened) || leads_to_any(meant, opened) || leads_to_any(meant, named))
+        return true;
+    }
     if (pin.question == FileQuestion::kEntry) {
       const bool is_opened = is_within_any(real, opened) || leads_to_any(real, opened);
       return pin.kind == EntryKind::kMissing && (is_opened || (is_withheld && leads_to_any(real, named)));

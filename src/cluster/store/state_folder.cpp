@@ -70,7 +70,20 @@ bool RunFolder::is_ours(ReadableDisk& state) const {
     return std::ranges::count(own, root_ + '/' + name) > 0 ||
            (name.starts_with("run") && NewFile::is_unfinished(name));
   };
-  return std::ranges::all_of(names, is_own) || load_record<RunRecord>(state, record());
+  // The names alone are common words. A user's folder has only some of them, and other files in those.
+  const auto is_there = [&](const std::string& path) {
+    return std::ranges::count(names, path.substr(root_.size() + 1)) > 0;
+  };
+  const auto holds_only_ours = [&](const std::string& folder) {
+    return !is_there(folder) || std::ranges::all_of(state.list(folder), [](const std::string& name) {
+      return name.find_first_not_of("0123456789abcdef-") == name.npos || NewFile::is_unfinished(name);
+    });
+  };
+  const std::vector<std::string> made = {blobs(), manifests(), places(), segments(), checkpoints(), pages()};
+  const bool looks_ours = std::ranges::all_of(names, is_own) &&
+                          (std::ranges::all_of(made, is_there) ||
+                           (holds_only_ours(flows()) && std::ranges::all_of(made, holds_only_ours)));
+  return looks_ours || load_record<RunRecord>(state, record());
 }
 
 std::string RunFolder::blobs() const { return fmt::format("{}/{}", root_, kBlobFolder); }

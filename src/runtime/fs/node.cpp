@@ -44,9 +44,10 @@ void lose_place(Node& node) {
 
 Node* from_answer(const FileAnswer& answer, Zone zone) {
   if (answer.kind == EntryKind::kMissing) {
-    if (answer.link_target != kWithheldMark) return nullptr;
+    if (!contract::tells_of_a_miss(answer.link_target)) return nullptr;
     Node& marker = Node::make(NodeType::kRemoved, zone, 0);
     marker.withheld = true;
+    if (answer.link_target != kWithheldMark) marker.target = keep_text(answer.link_target);
     return &marker;
   }
   const uint32_t permissions = answer.kind == EntryKind::kLink   ? 0777
@@ -219,11 +220,16 @@ bool Node::find_blob() {
       *this, {}, [&](std::span<char> buffer) { return ask_about(FileQuestion::kContent, path(buffer)); });
   blob = answer.blob;
   size = answer.size;
-  if (answer.link_target == kWithheldMark && builtin == nullptr) report_withheld();
+  if (contract::tells_of_a_miss(answer.link_target) && builtin == nullptr)
+    report_withheld(answer.link_target);
   return static_cast<bool>(blob);
 }
 
-void Node::report_withheld() const {
+void Node::report_withheld(std::string_view meant) const {
+  if (meant.starts_with('/')) {
+    link::journal(JournalRecord::Kind::kWithheld, meant, 0, {});
+    return;
+  }
   with_path_buffer(*this, {}, [&](std::span<char> buffer) {
     link::journal(JournalRecord::Kind::kWithheld, path(buffer), 0, {});
   });

@@ -78,8 +78,9 @@ struct Node {
   // Adds a change to the output, if this node is in the working folder.
   void record(JournalRecord::Kind kind, uint64_t offset = 0, std::string_view data = {}) const;
 
-  // Tells the user that a guest went without this file, or without part of this folder.
-  void report_withheld() const;
+  // Tells the user that a guest went without this file, or without part of this folder, or else without
+  // `meant`, if that is a path.
+  void report_withheld(std::string_view meant) const;
 
   void retain() { ++references; }
   void release();

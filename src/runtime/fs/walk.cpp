@@ -60,8 +60,9 @@ class Walk {
       }
       return 0;
     }
-    if (node->type != NodeType::kLink || !follow) return 0;
-    return ++links_ > kLinksMax ? -ELOOP : walk(folder, node->target, true, place);
+    if (node->type != NodeType::kLink) return 0;
+    if (!follow && node->size != contract::kStandInSize) return 0;
+    return ++links_ > kLinksMax ? -ELOOP : walk(folder, node->target, follow, place);
   }
 
   // A process's own number stands for "self" in /proc.
@@ -118,7 +119,7 @@ long find_existing(int folder_fd, GuestString guest_path, int at_flags, Place& p
 
 long miss(const Place& place) {
   Node* marker = place.folder->known_child(place.name);
-  if (marker != nullptr && std::exchange(marker->withheld, false)) marker->report_withheld();
+  if (marker != nullptr && std::exchange(marker->withheld, false)) marker->report_withheld(marker->target);
   // On Linux too, a process may have gone, and there may be no terminal or syslog.
   if (parse_number(place.name) < 0 && place.name != "tty" && place.name != "log")
     note_kernel_file("file ", *place.folder, place.name);
