@@ -69,7 +69,8 @@ def test_a_shown_bin_is_no_part_of_the_systems(lab):
 
 @pytest.mark.parametrize("script, show", [("cd ../../traces; cat a", ["../traces", "../../traces"]),
                                           ("cd ../../traces; cat a", ["../traces"]),
-                                          ("cd ../home; cat a", ["../home"]), ("cd ../home; ls", ["../home"])])
+                                          ("cd ../home; cat a", ["../home"]),
+                                          ("cd ../home; ls", ["../home"])])
 def test_a_path_with_two_meanings_stops_the_run(lab, script, show):
     file = project(lab.path / "project", script, show=show,
                    files={"traces/a": "near", "../traces/a": "far", "home/a": "mine"})
@@ -79,7 +80,8 @@ def test_a_path_with_two_meanings_stops_the_run(lab, script, show):
 
 @needs_root
 def test_a_project_at_the_top_may_hold_its_namesake(lab):
-    project(lab.path / "project", "ls ..; test -e ../a || cat ../mnt/a", show=["../mnt"], files={"mnt/a": "1"})
+    project(lab.path / "project", "ls ..; test -e ../a || cat ../mnt/a", show=["../mnt"],
+            files={"mnt/a": "1"})
     script = f"mount --bind project /mnt && {SLOWLIGHT} run /mnt/exp/e.yaml -o out --threads 1"
     subprocess.run(["unshare", "-m", "sh", "-c", script], cwd=lab.path, check=True, timeout=PATIENCE_S)
     assert Output(lab.path / "out").text(0).split() == ["exp", "mnt", "1"]
@@ -101,11 +103,13 @@ def test_a_miss_further_up_is_named_and_show_mends_the_stored_run(lab):
     file = project(lab.path / "project", "cd ../../far && cat a; true", files={"../far/a": "a"})
     first = run(file, lab.path / "first")
     assert f"{lab.path}/far" in first.summary["warnings"][0]
-    assert run(first.path / "experiment.yaml", lab.path / "out", "--set", f"show=[{lab.path}/far]").text(0) == "a"
+    again = run(first.path / "experiment.yaml", lab.path / "out", "--set", f"show=[{lab.path}/far]")
+    assert again.text(0) == "a"
 
 
 def test_a_sweep_is_refused_once_a_path_means_another_place(lab):
-    file = project(lab.path / "top/project", "cd ../../traces; cat a", show=["../.."], files={"../traces/a": "a"})
+    file = project(lab.path / "top/project", "cd ../../traces; cat a", show=["../.."],
+                   files={"../traces/a": "a"})
     sweep = ["sweep", file, "-o", lab.path / "s", *ONE, "--vary"]
     assert attempt(*sweep, "seed=1").returncode == 0
     (lab.path / "top/traces").rename(lab.path / "top/project/traces")
