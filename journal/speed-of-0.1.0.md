@@ -1,6 +1,6 @@
 # The speed of 0.1.0, run by run
 
-These figures are of commit e2f4857, by `bench/run.py`; today's are in [docs/performance.md](../docs/performance.md). Wall time is from launch
+These figures are of commit e2f4857, by `bench/run.py`; later ones are in [docs/performance.md](../docs/performance.md). Wall time is from launch
 to exit, without `verify`, and memory is in GB, as `bench/memory.py` counts it. The machines were KVM guests with 32 virtual cores of an AMD EPYC:
 **A** of family 25 and **B** of family 26. Runs are with seed 7 on A unless it says otherwise; tuning used seed 1. How the speed was won is in [host-path.md](host-path.md),
 [threads.md](threads.md) and [memory.md](memory.md).
