@@ -107,11 +107,10 @@ def test_a_miss_further_up_is_named_and_show_mends_the_stored_run(lab):
     assert again.text(0) == "a"
 
 
-def test_a_sweep_is_refused_once_a_path_means_another_place(lab):
+def test_a_sweep_is_refused_once_a_path_may_mean_another_place(lab):
     file = project(lab.path / "top/project", "cd ../../traces; cat a", show=["../.."],
                    files={"../traces/a": "a"})
     sweep = ["sweep", file, "-o", lab.path / "s", *ONE, "--vary"]
     assert attempt(*sweep, "seed=1").returncode == 0
-    (lab.path / "top/traces").rename(lab.path / "top/project/traces")
     put(lab.path, {"top/project/traces/a": "b"})
-    assert "has changed" in attempt(*sweep, "seed=1,2").stderr and not (lab.path / "s/seed=2").exists()
+    assert "may mean" in attempt(*sweep, "seed=1,2").stderr and not (lab.path / "s/seed=2").exists()
