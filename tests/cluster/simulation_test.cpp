@@ -23,11 +23,12 @@ std::pair<uint64_t, uint64_t> seeds(uint64_t count) {
 TEST(Simulation, every_schedule_keeps_the_promises) {
   const auto [first, count] = seeds(500);
   SimulationReport total;
-  // About one schedule in 200 reads the coordinator's copy, and any new message deals them all anew.
-  const auto lacks_rarest = [&total, count = count] {
-    return count >= 500 && total.reads_of_coordinator == 0;
-  };
+  // About one schedule in 200 reads the coordinator's copy, and any new message deals them all anew. So more
+  // are run while it is under one in 500.
   uint64_t seed = first;
+  const auto lacks_rarest = [&, first = first, count = count] {
+    return count >= 500 && total.reads_of_coordinator * uint64_t{500} < seed - first;
+  };
   for (; seed < first + count * (lacks_rarest() ? 6 : 1); ++seed) {
     const SimulationReport report = simulate(seed);
     if (count == 1) fmt::print("{}", report.log);
@@ -44,7 +45,7 @@ TEST(Simulation, every_schedule_keeps_the_promises) {
              seed - first, total.faults, total.restores, total.resumes, total.salvages, total.mismatches);
   fmt::print("{} reads of the coordinator's copy, {} files from peers\n", total.reads_of_coordinator,
              total.files_from_peers);
-  EXPECT_TRUE(count < 500 || (total.reads_of_coordinator > 0 && total.files_from_peers > 0));
+  EXPECT_TRUE(count < 500 || (!lacks_rarest() && total.files_from_peers > 0));
   EXPECT_TRUE(count < 500 || (total.restores > 0 && total.salvages > 0 && total.mismatches > 0));
 }
 

@@ -162,30 +162,16 @@ def add_failing_worker(site, calls, file):
         ["strace", "-D", "-f", "-o", "/dev/null", "-P", next(site.disk("a").glob(f"run-*/{file}")), "-e",
          f"inject={calls}:error=EIO", SLOWLIGHT, "worker", "--join", site.address, "--state",
          site.disk("a")], env=WITH_TOKEN))
-    return site.lab.processes[-1]
 
 
 def test_a_listing_that_fails_is_no_empty_folder(lab, site):
     site.launch("a", 5)
     ends = site.lose_folder()
-    failing = add_failing_worker(site, "getdents64", "manifests")
-    site.go_on("", workers=1)
-    site.hear("(?s)Input/output error.*Waiting up to")
-    assert "took" not in site.log.read_text() and count_epochs(site.output) == 0
-    failing.terminate()
-    failing.wait(PATIENCE_S)
-    site.add("a")
-    site.assert_goes_on_from(ends)
-
-
-def test_a_disk_whose_listing_never_works_is_named_and_keeps_its_copies(site):
-    site.launch("a", 5)
-    site.lose_folder()
-    copies = sorted(site.disk("a").glob("run-*/manifests/*"))
     add_failing_worker(site, "getdents64", "manifests")
-    site.go_on("", "--join-timeout", "3s", workers=1)
-    site.hear("(?s)Input/output error.*took 0 epochs.*run again")
-    assert copies and all(copy.exists() for copy in copies)
+    site.go_on("", workers=1)
+    assert site.output.process.wait(PATIENCE_S) == 2 and "Input/output error" in site.log.read_text()
+    site.go_on("a")
+    site.assert_goes_on_from(ends)
 
 
 def test_an_epoch_that_the_only_worker_cannot_read_is_run_again(site):

@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 
 from record import Timeline
-from stage import EXPERIMENT, SETTLE_S
+from stage import EXPERIMENT, SETTLE_S, TIMEOUT
 
 BOTH_WAYS = "input", "output"
 
@@ -66,6 +66,15 @@ def test_losing_only_long_packets_is_ridden_out(stage, name):
                       f"add @now {{ ip saddr timeout 7s }}; {long} ip saddr @now drop; }}; }}'")
     stage._coordinate(1, "run", *EXPERIMENT, "-o", stage.output, "--on-failure", "abort")
     assert stage.exit_status() == 0, stage.log()
+
+
+@pytest.mark.parametrize("name", [0, 1])
+def test_a_worker_whose_own_firewall_drops_its_long_packets_for_good_is_left_out(stage, expected, name):
+    stage.run(2, *TIMEOUT)
+    stage.reach()
+    stage.filter(name, "output", f"ip daddr {stage.ip(1 - name)} meta length gt 600 drop")
+    stage.wait_for(lambda: "new progress" in stage.log())
+    stage.assert_promises_held(expected)
 
 
 @pytest.mark.parametrize("name", [1, "head"])

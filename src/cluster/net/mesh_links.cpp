@@ -81,9 +81,12 @@ void MeshLinks::tick(WallDuration elapsed) {
     // A new leg alone proves nothing: a path may carry a handshake and lose all that is larger.
     const transport::Stream::Health health = watch.stream->health();
     const bool asking = health.resending || health.probing;
-    if (health.acknowledged > watch.acknowledged || (!asking && !health.in_flight)) {
+    // Nor does one idle look: the kernel asks about bytes that its own firewall dropped only after 200 ms.
+    const bool is_idle = !asking && !health.in_flight;
+    const bool was_idle = std::exchange(watch.was_idle, is_idle);
+    if (health.acknowledged > watch.acknowledged || (is_idle && was_idle)) {
       watch.unanswered = {};
-    } else if (asking || watch.unanswered > 0s) {
+    } else if (asking || (!is_idle && watch.unanswered > 0s)) {
       watch.unanswered += looked;
     }
     watch.acknowledged = std::max(watch.acknowledged, health.acknowledged);

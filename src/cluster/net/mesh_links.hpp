@@ -55,6 +55,7 @@ class MeshLinks : public std::enable_shared_from_this<MeshLinks> {
     std::shared_ptr<transport::Stream> stream;
     uint64_t acknowledged = 0;
     WallDuration unanswered{};
+    bool was_idle = false;
   };
 
   void attempt(Dial& dial);

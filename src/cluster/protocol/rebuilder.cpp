@@ -23,7 +23,12 @@ class AskedDisk final : public ReadableDisk {
     return ask([&] { return disk_->read(file, offset, bytes_max); });
   }
   std::vector<std::string> list(const std::string& folder) override {
-    return ask([&] { return disk_->list(folder); });
+    return ask([&] {
+      const bool could_not = std::exchange(cannot_list, true);
+      std::vector<std::string> names = disk_->list(folder);
+      cannot_list = could_not;
+      return names;
+    });
   }
 
   const std::string name;
@@ -31,6 +36,7 @@ class AskedDisk final : public ReadableDisk {
   std::atomic<bool> cancelled = false;
   std::string problem;
   bool is_out_of_reach = false;
+  bool cannot_list = false;  // so it is not even known what it has
 
  private:
   template <class Call>
@@ -205,6 +211,11 @@ void Rebuilder::on_taken(Round& round, const JobResult& result) {
   for (const std::string& note : round.findings.notes) tell_once(note);
   has_looked_ = true;
   if (round.history) return;
+
+  const auto has_failed = [](const AskedDisk& disk) { return disk.cannot_list && !disk.is_out_of_reach; };
+  if (!round.asked.empty() && std::ranges::all_of(round.asked, has_failed))
+    return fail(
+        {Status::kRefused, fmt::format("no worker's copies can be listed: {}", round.asked.front().problem)});
   if (!round.asked.empty()) {
     tell_once(fmt::format("{}{} Waiting up to {:g} s for more workers, as --join-timeout says", missing,
                           missing.ends_with('.') ? "" : ".", to_seconds(policy_.join_timeout)));
