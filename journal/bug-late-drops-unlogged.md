@@ -7,4 +7,4 @@
 - **Test:** `tests/e2e/test_linux_detours.py`, `test_a_drop_behind_another_device_is_logged_however_late`, `test_goodput_waits_only_for_the_packet_that_is_kept`, `test_a_stream_that_is_shaped_on_arrival_has_the_bytes_that_were_read`
 - **Cost:** A small allocation and a few hash look-ups for each arrival; not measured.
 
-Holding back all later arrivals would have been simpler, but one packet that a module keeps for good would then end a host's goodput. A buffer in a socket's backlog counts as taken, and so does one that a module copies before it frees the original.
+Holding back all later arrivals would have been simpler, but one packet that a module keeps for good would then end a host's goodput. A buffer that a module copies before it frees the original counts as taken.

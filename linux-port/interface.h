@@ -9,7 +9,7 @@
 #ifndef LIBRARY_INTERFACE_H
 #define LIBRARY_INTERFACE_H
 
-#define LIBRARY_VERSION 3 /* goes up with every change to this file's meaning */
+#define LIBRARY_VERSION 4 /* goes up with every change to this file's meaning */
 #define LIBRARY_NEVER (~0ULL)
 #define LIBRARY_BYTES (1ULL << 30) /* the image and the zeroed, executable memory after it */
 #define LIBRARY_QUEUES 8 /* a packet's is the top three bits of its TOS */
@@ -64,8 +64,11 @@ enum library_fate {
 	LIBRARY_JOINED, /* to the `other`, which alone is spoken of from now on */
 	LIBRARY_HELD, /* it is a fragment that waits for the rest, with the `other`, which may be itself */
 	LIBRARY_WHOLE, /* it is the first of fragments that have been put together; takes back LIBRARY_REASSEMBLY */
-	LIBRARY_KEPT, /* a qdisc or a module has it, and may yet drop it, though it counts among the `judged` */
+	LIBRARY_KEPT, /* a qdisc, a module or a backlog has it, and may yet drop it, though it counts among the `judged`
+		       */
 	LIBRARY_RELEASED, /* it was kept, and has now met its fate or is held */
+	LIBRARY_CHUNK_TAKEN, /* SCTP has taken its chunk of data with the number `other`. Only those are delivered */
+	LIBRARY_NO_CHUNK_TAKEN, /* SCTP has had it, and has taken no data */
 
 	/* It is dropped. */
 	LIBRARY_SOCKET_FULL,

@@ -1,7 +1,8 @@
 // SPDX-License-Identifier: GPL-2.0-only
 /*
  * Numbers each packet that eth0 receives, and follows its buffer until a socket has it or it is freed. One that is
- * still on its way when the kernel rests is kept, by a qdisc or a module, and the host waits for its fate.
+ * still on its way when the kernel rests is kept, by a qdisc, a module or a locked socket's backlog, and the host waits
+ * for its fate.
  *
  * The number is in the security mark, which nothing here uses, and which every copy and tunnel preserves.
  */
@@ -18,6 +19,8 @@ WRAPPED(__kfree_skb);
 WRAPPED(kfree_skb_partial);
 WRAPPED(skb_attempt_defer_free);
 WRAPPED(__skb_gso_segment);
+WRAPPED(skb_try_coalesce);
+WRAPPED(skb_clone);
 
 struct followed {
 	struct hlist_node by_mark;
@@ -25,6 +28,7 @@ struct followed {
 	struct sk_buff *skb;
 	u32 mark;
 	enum library_stage stage;
+	bool met_lock; /* its socket was locked, so it went to the backlog */
 	bool is_kept; /* as far as the host knows */
 };
 
@@ -70,6 +74,13 @@ static struct followed *follow(struct sk_buff *skb)
 
 void library_follow(struct sk_buff *skb) { follow(skb); }
 
+static enum library_stage stage_of(const struct sk_buff *skb)
+{
+	struct followed *packet = find(skb);
+
+	return packet && packet->skb == skb ? packet->stage : LIBRARY_UNFOLLOWED;
+}
+
 static enum library_stage advance(const struct sk_buff *skb, enum library_stage stage)
 {
 	struct followed *packet = find(skb);
@@ -89,10 +100,45 @@ int __wrap_sk_filter_trim_cap(struct sock *sk, struct sk_buff *skb, unsigned int
 {
 	int error = __real_sk_filter_trim_cap(sk, skb, cap);
 	bool is_sctp = sk_fullsock(sk) && sk->sk_protocol == IPPROTO_SCTP && sk->sk_type != SOCK_RAW;
+	bool is_tcp = sk_fullsock(sk) && sk_is_tcp(sk) && sk->sk_state != TCP_LISTEN;
 
-	if (!error)
-		advance(skb, is_sctp ? LIBRARY_IN_SCTP : LIBRARY_UNFOLLOWED);
-	return error;
+	if (error || !library_is_received(skb))
+		return error;
+	if (is_tcp)
+		library_judge_mptcp(sk, skb);
+	if (is_sctp || (is_tcp && sock_owned_by_user(sk))) {
+		struct followed *packet = follow(skb);
+
+		packet->stage = is_sctp ? LIBRARY_IN_SCTP : LIBRARY_IN_TCP;
+		packet->met_lock = sock_owned_by_user(sk);
+	} else {
+		library_unfollow(skb);
+	}
+	return 0;
+}
+
+static bool has_owner(const struct sk_buff *skb) { return skb->sk && skb->destructor; }
+
+/* TCP joins the segments in a backlog, and may then drop them as one. */
+bool __wrap_skb_try_coalesce(struct sk_buff *to, struct sk_buff *from, bool *stolen, int *delta)
+{
+	bool is_joined = __real_skb_try_coalesce(to, from, stolen, delta);
+
+	if (is_joined && !has_owner(to) && stage_of(to) == LIBRARY_IN_TCP && stage_of(from) == LIBRARY_IN_TCP)
+		HOST(judge)(library_number_of(from), LIBRARY_JOINED, library_number_of(to));
+	return is_joined;
+}
+
+/* SCTP makes a copy for each chunk of data that it takes. */
+struct sk_buff *__wrap_skb_clone(struct sk_buff *skb, gfp_t flags)
+{
+	struct sk_buff *copy = __real_skb_clone(skb, flags);
+	enum library_stage stage = stage_of(skb);
+
+	if (IS_ENABLED(CONFIG_IP_SCTP) && copy && (stage == LIBRARY_IN_SCTP || stage == LIBRARY_USED_BY_SCTP) &&
+	    library_tell_of_chunk(skb))
+		advance(skb, LIBRARY_USED_BY_SCTP);
+	return copy;
 }
 
 /* These three pass no tracepoint. */
@@ -121,6 +167,8 @@ struct sk_buff *__wrap___skb_gso_segment(struct sk_buff *skb, netdev_features_t 
 	unsigned int number = library_number_of(skb);
 	bool is_kept;
 
+	if (!IS_ERR_OR_NULL(segments) && segments != skb)
+		library_unmark_outgoing(skb); /* its parts count in its place */
 	if (IS_ERR_OR_NULL(segments) || library_unfollow(skb) == LIBRARY_UNFOLLOWED)
 		return segments;
 	is_kept = find(skb)->is_kept;
@@ -133,11 +181,17 @@ struct sk_buff *__wrap___skb_gso_segment(struct sk_buff *skb, netdev_features_t 
 	return segments;
 }
 
+static bool is_backlogged(const struct followed *packet)
+{
+	return packet->met_lock && (packet->stage == LIBRARY_IN_TCP || packet->stage == LIBRARY_IN_SCTP);
+}
+
 static bool is_on_its_way(const struct followed *packet)
 {
 	const struct sk_buff *skb = packet->skb;
 
-	return packet->stage == LIBRARY_ON_ITS_WAY && skb->secmark == packet->mark && !(skb->sk && skb->destructor);
+	return (packet->stage == LIBRARY_ON_ITS_WAY || is_backlogged(packet)) && skb->secmark == packet->mark &&
+	       !has_owner(skb);
 }
 
 static bool is_among(const struct followed *packet, unsigned int count)
@@ -166,6 +220,7 @@ void library_tell_of_kept(unsigned int judged)
 			continue;
 		HOST(judge)(number_in(packet->mark), LIBRARY_KEPT, 0);
 		packet->is_kept = true;
-		list_del_init(&packet->changed);
+		if (!is_backlogged(packet)) /* which nothing tells of leaving the backlog */
+			list_del_init(&packet->changed);
 	}
 }

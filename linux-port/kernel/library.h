@@ -49,7 +49,7 @@ void library_count_judged(void);
 bool library_has_default_qdisc(void);
 
 /* arrivals.c */
-enum library_stage { LIBRARY_UNFOLLOWED, LIBRARY_ON_ITS_WAY, LIBRARY_IN_SCTP };
+enum library_stage { LIBRARY_UNFOLLOWED, LIBRARY_ON_ITS_WAY, LIBRARY_IN_TCP, LIBRARY_IN_SCTP, LIBRARY_USED_BY_SCTP };
 void library_mark_received(struct sk_buff *skb);
 bool library_is_received(const struct sk_buff *skb);
 unsigned int library_number_of(const struct sk_buff *skb);
@@ -57,7 +57,11 @@ void library_follow(struct sk_buff *skb);
 enum library_stage library_unfollow(const struct sk_buff *skb);
 void library_tell_of_kept(unsigned int judged);
 
+/* closed_drops.c */
+void library_judge_mptcp(struct sock *sk, const struct sk_buff *skb);
+
 /* sctp_drops.c */
+bool library_tell_of_chunk(const struct sk_buff *skb);
 void library_judge_sctp(const struct sk_buff *skb);
 
 /* drops.c */
@@ -66,6 +70,7 @@ void library_judge_unclaimed(const struct sk_buff *skb);
 
 /* unqueued.c */
 void library_mark_outgoing(struct sk_buff *skb);
+void library_unmark_outgoing(struct sk_buff *skb);
 
 /* unsent.c */
 void library_note_closing(struct sock *sk);

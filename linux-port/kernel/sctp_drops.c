@@ -11,12 +11,27 @@ static bool has_come(const struct sctp_tsnmap *map, u32 number)
 	return TSN_lte(number, map->cumulative_tsn_ack_point) || (gap < map->len && test_bit(gap, map->tsn_map));
 }
 
-/* As it is freed. The record is then at the last chunk that was read, and data comes last. */
+/* As it is copied. False if that is not for a chunk of data. */
+bool library_tell_of_chunk(const struct sk_buff *skb)
+{
+	const struct sctp_chunk *chunk = SCTP_INPUT_CB(skb)->chunk;
+
+	if (!chunk->chunk_hdr || !sctp_chunk_is_data(chunk) || !chunk->subh.data_hdr)
+		return false;
+	if (chunk->rcvr->sk->sk_shutdown & RCV_SHUTDOWN) /* it is acknowledged, and thrown away */
+		library_judge(skb, LIBRARY_PORT_CLOSED);
+	else
+		HOST(judge)(library_number_of(skb), LIBRARY_CHUNK_TAKEN, ntohl(chunk->subh.data_hdr->tsn));
+	return true;
+}
+
+/* As it is freed with no data taken. The record is then at the last chunk that was read, and data comes last. */
 void library_judge_sctp(const struct sk_buff *skb)
 {
 	const struct sctp_chunk *chunk = SCTP_INPUT_CB(skb)->chunk;
 
-	if (chunk->data_accepted || (chunk->asoc && sctp_state(chunk->asoc, CLOSED))) /* or it ended the association */
+	library_judge(skb, LIBRARY_NO_CHUNK_TAKEN);
+	if (chunk->asoc && sctp_state(chunk->asoc, CLOSED)) /* it ended the association */
 		return;
 	if (!chunk->chunk_hdr) /* the socket's backlog had no room */
 		return library_judge(skb, LIBRARY_SOCKET_FULL);

@@ -20,6 +20,8 @@ void library_mark_outgoing(struct sk_buff *skb)
 	skb->no_fcs = 1;
 }
 
+void library_unmark_outgoing(struct sk_buff *skb) { skb->no_fcs = 0; }
+
 /* Not the copy for a packet socket, nor the one that carries a timestamp back. */
 static bool is_outgoing(const struct sk_buff *skb)
 {
@@ -48,7 +50,7 @@ int __wrap___dev_queue_xmit(struct sk_buff *skb, struct net_device *subordinate)
 static void on_transmit(void *unused, const struct sk_buff *skb, const struct net_device *device)
 {
 	if (device != library_nic)
-		((struct sk_buff *)skb)->no_fcs = 0;
+		library_unmark_outgoing((struct sk_buff *)skb);
 }
 
 /* After a refusal Linux frees each of the later fragments, or else the datagram that it was cutting them from. */

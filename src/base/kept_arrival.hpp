@@ -1,5 +1,6 @@
 // Linux's stack may keep an arrival for any time before it takes or drops it: in a qdisc, say. The host tells
-// of that, and later of its release, so that goodput waits for this packet alone.
+// of that, and later of its release, so that goodput waits for this packet alone. It also tells which
+// chunks of a packet SCTP takes, since it may refuse the others.
 #pragma once
 
 #include <cstdint>
@@ -9,10 +10,13 @@
 namespace slowlight {
 
 struct KeptArrival {
+  enum class News : uint8_t { kKept, kReleased, kChunkTaken, kNoChunkTaken };
+
   VirtualTime after;  // a release takes its place behind the arrivals up to this time
   uint32_t sequence;
   uint16_t source;
-  bool is_released;
+  News news;
+  uint32_t chunk;  // its sequence number
 };
 
 }  // namespace slowlight

@@ -14,6 +14,7 @@
 
 #include "base/drop_reason.hpp"
 #include "base/ids.hpp"
+#include "base/kept_arrival.hpp"
 #include "base/rate.hpp"
 #include "base/time.hpp"
 #include "contract/footprint.hpp"
@@ -157,17 +158,17 @@ struct Departure {
   uint32_t bytes;
 };
 
-// An arrival that the stack dropped. Or one that Linux keeps, or has released: see base/kept_arrival.hpp.
+// An arrival that the stack dropped. Or other news of it from Linux: see base/kept_arrival.hpp.
 struct HostDrop {
-  enum class Kind : uint8_t { kDropped, kKept, kReleased };
-
   VirtualTime time;
   uint32_t sequence;  // these four as in its Arrival
   uint16_t source;
   uint16_t bytes;
   uint8_t tos;
   DropReason reason;
-  Kind kind = Kind::kDropped;
+  bool is_news = false;
+  KeptArrival::News news = {};
+  uint32_t chunk = 0;
 };
 
 // Followed by the path and then the data, and padded to 8 bytes.

@@ -47,10 +47,14 @@ void GoodputMeter::note(std::span<const Drop> drops) {
 
 void GoodputMeter::note(std::span<const KeptArrival> news) {
   for (const KeptArrival& each : news) {
-    if (each.is_released) {
+    const uint64_t packet = packet_id(each.source, each.sequence);
+    if (each.news == KeptArrival::News::kReleased) {
       details().releases.push_back(each);
+    } else if (each.news == KeptArrival::News::kKept) {
+      details().kept.try_emplace(packet);
     } else {
-      details().kept.try_emplace(packet_id(each.source, each.sequence));
+      std::vector<uint32_t>& taken = details().taken_chunks[packet];
+      if (each.news == KeptArrival::News::kChunkTaken) taken.push_back(each.chunk);
     }
   }
   has_work_ = true;
@@ -111,18 +115,21 @@ void GoodputMeter::keep_body(const Arrival& arrival, const Piece& piece) {
   body.resize(piece.body_bytes);
 }
 
-Bytes GoodputMeter::take_bodies(std::span<const Piece> pieces) {
-  Bytes joined;
+SctpAssociations::Packet GoodputMeter::take_bodies(std::span<const Piece> pieces) {
+  SctpAssociations::Packet joined;
   for (const Piece& piece : pieces) {
     if (const auto body = details_->sctp_bodies.extract(packet_id(piece.source, piece.sequence)))
-      joined += body.mapped();
+      joined.body += body.mapped();
+    if (auto chunks = details_->taken_chunks.extract(packet_id(piece.source, piece.sequence)))
+      joined.taken = std::move(chunks.mapped());
   }
   return joined;
 }
 
 // In passes, so that the cache misses of each overlap.
 void GoodputMeter::settle(VirtualTime seen_before, Workspace& workspace) {
-  auto& [waiting, incomplete, streams, associations, sctp_bodies, dropped, kept, releases] = details();
+  auto& [waiting, incomplete, streams, associations, sctp_bodies, taken_chunks, dropped, kept, releases] =
+      details();
   thread_local std::vector<Piece> pieces;
   pieces.clear();
   for (const Arrival& arrival : unread) {
@@ -200,7 +207,11 @@ void GoodputMeter::count(std::span<const Piece> packet, Workspace& workspace) {
   if (first.protocol == contract::kProtocolTcp)
     bytes =
         details_->streams.add(first.tcp_stream(), first.tcp_sequence, first.tcp_flags, bytes, first.mapping);
-  if (first.protocol == IPPROTO_SCTP) bytes = details_->associations.add(first.source, take_bodies(packet));
+  if (first.protocol == IPPROTO_SCTP) {
+    bytes = details_->associations.add(first.source, take_bodies(packet));
+  } else if (!details_->taken_chunks.empty()) {
+    take_bodies(packet);  // SCTP may have been inside it
+  }
   const GoodputSample sample{.source = first.source,
                              .destination = static_cast<uint16_t>(host_),
                              .source_port = first.source_port,

@@ -106,13 +106,16 @@ class GoodputMeter {
     std::vector<Fragments> incomplete;
     TcpStreams streams;
     SctpAssociations associations;
-    std::map<uint64_t, Bytes> sctp_bodies;   // by packet, of the pieces that are not yet counted
-    std::map<uint64_t, DropReason> dropped;  // by packet, in the present activation
+    std::map<uint64_t, Bytes> sctp_bodies;  // by packet, of the pieces that are not yet counted
+    std::map<uint64_t, std::vector<uint32_t>> taken_chunks;  // likewise
+    std::map<uint64_t, DropReason> dropped;                  // by packet, in the present activation
     std::map<uint64_t, std::optional<Piece>>
         kept;                          // by packet. It has its piece once that has stopped waiting
     std::deque<KeptArrival> releases;  // of the present activation
 
-    void serialize(auto& archive) { archive(waiting, kept, incomplete, streams, associations, sctp_bodies); }
+    void serialize(auto& archive) {
+      archive(waiting, kept, incomplete, streams, associations, sctp_bodies, taken_chunks);
+    }
   };
 
   // The arrival times of packets that may lie partly in the load's period.
@@ -126,7 +129,7 @@ class GoodputMeter {
   void set_aside(const Arrival& arrival);
   static std::optional<Piece> read(const Arrival& arrival);
   void keep_body(const Arrival& arrival, const Piece& piece);
-  Bytes take_bodies(std::span<const Piece> pieces);
+  SctpAssociations::Packet take_bodies(std::span<const Piece> pieces);
   void settle(VirtualTime seen_before, Workspace& workspace);
   void release_before(VirtualTime time, Workspace& workspace);
   void take(const Piece& piece, Workspace& workspace);

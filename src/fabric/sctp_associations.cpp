@@ -28,7 +28,8 @@ uint64_t big_endian(ByteView bytes) {
 
 }  // namespace
 
-uint32_t SctpAssociations::add(uint16_t source, ByteView packet) {
+uint32_t SctpAssociations::add(uint16_t source, const Packet& arrived) {
+  const ByteView packet = arrived.body;
   const Key key{source, big_endian(packet.substr(0, 8))};
   uint32_t bytes = 0;
   for (size_t at = kHeaderBytes; at + kChunkHeaderBytes <= packet.size();) {
@@ -38,7 +39,8 @@ uint32_t SctpAssociations::add(uint16_t source, ByteView packet) {
     const auto number = static_cast<uint32_t>(big_endian(packet.substr(at + kChunkHeaderBytes, 4)));
     if (type == kData || type == kInterleavedData) {
       const size_t header_bytes = type == kData ? 16 : 20;
-      if (length > header_bytes && associations_[key].add(number)) bytes += length - header_bytes;
+      const bool is_taken = !arrived.taken || std::ranges::count(*arrived.taken, number) != 0;
+      if (length > header_bytes && is_taken && associations_[key].add(number)) bytes += length - header_bytes;
     } else if (type == kForward || type == kInterleavedForward) {
       if (length >= kChunkHeaderBytes + sizeof number) associations_[key].skip_through(number);
     } else if (type == kAbort || type == kShutdownAck || type == kShutdownComplete) {

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
+#include <vector>
 
 #include "base/bytes.hpp"
 
@@ -14,8 +16,13 @@ class SctpAssociations {
  public:
   static constexpr uint32_t kHeaderBytes = 12;  // before the chunks. It begins with the ports, as UDP's does
 
-  // `packet` is all that follows the IP header. Returns how many of its bytes are a user's, and new.
-  uint32_t add(uint16_t source, ByteView packet);
+  struct Packet {
+    Bytes body;                                  // all that follows the IP header
+    std::optional<std::vector<uint32_t>> taken;  // which chunks of data, if Linux's SCTP has had it
+  };
+
+  // Returns how many of its bytes are a user's, and new.
+  uint32_t add(uint16_t source, const Packet& arrived);
 
   void serialize(auto& archive) { archive(associations_, ended_); }
 

@@ -54,15 +54,13 @@ Nic::Nic(NicId id, const HostContext& context, HostHooks hooks)
   report({context_.now(), arrival.sequence, arrival.source, arrival.bytes, arrival.tos, reason});
 }
 
-void Nic::report_kept(const Arrival& arrival) {
-  report({.sequence = arrival.sequence, .source = arrival.source, .kind = contract::HostDrop::Kind::kKept});
-}
-
-void Nic::report_release(const Arrival& arrival, VirtualTime after) {
-  report({.time = after,
-          .sequence = arrival.sequence,
-          .source = arrival.source,
-          .kind = contract::HostDrop::Kind::kReleased});
+void Nic::report_news(const KeptArrival& news) {
+  report({.time = news.after,
+          .sequence = news.sequence,
+          .source = news.source,
+          .is_news = true,
+          .news = news.news,
+          .chunk = news.chunk});
 }
 
 void Nic::report(const contract::HostDrop& drop) {

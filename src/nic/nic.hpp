@@ -134,8 +134,7 @@ class Nic {
 
   // Enters a packet from the link that no one took in the run's log of drops.
   void report_drop(const Arrival& arrival, DropReason reason);
-  void report_kept(const Arrival& arrival);
-  void report_release(const Arrival& arrival, VirtualTime after);
+  void report_news(const KeptArrival& news);
 
   // What the link carries during tx_delay. A sender needs this much more outstanding to keep it busy.
   uint32_t pipeline_bytes() const { return pipeline_bytes_; }

@@ -224,9 +224,8 @@ bool Host::take(const contract::Departure& departure, std::vector<Sent>& departu
 
 bool Host::take(const contract::HostDrop& drop) {
   if (end_ != kNever) return true;
-  if (drop.kind != contract::HostDrop::Kind::kDropped) {
-    kept_.push_back(
-        {drop.time, drop.sequence, drop.source, drop.kind == contract::HostDrop::Kind::kReleased});
+  if (drop.is_news) {
+    kept_.push_back({drop.time, drop.sequence, drop.source, drop.news, drop.chunk});
     return true;
   }
   if (drop.time < start_ || drop.time >= horizon_ || drop.source >= context_.topology.hosts() ||

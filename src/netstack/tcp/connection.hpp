@@ -112,7 +112,7 @@ class Connection final : public Endpoint,
 
   void open_actively(Observer& observer);
   void open_passively(Listener& listener, const Segment& syn);
-  void receive(const Segment& segment);
+  Verdict receive(const Segment& segment);
 
   // A segment touches nearly all of the connection, and these besides.
   void foresee(Forecast& forecast) const {
@@ -202,14 +202,14 @@ class Connection final : public Endpoint,
 
   // input.cpp
   void receive_while_connecting(const Segment& segment);
-  void receive_synchronized(const Segment& segment);
+  void receive_synchronized(const Segment& segment, Verdict& verdict);
   bool screen(const Segment& segment, Range range);
   bool timestamp_is_current() const;
   void challenge(const Segment& segment);
   void receive_reset();
   void advance_closing();
   void note_marks(const Segment& segment);
-  void receive_data(const Segment& segment, Offset begin);
+  Verdict receive_data(const Segment& segment, Offset begin);
   void note_pace_of_data(const Segment& segment);
   void sample_receiver_rtt(const Segment& segment);
   void quicken_acknowledgements(uint32_t count);

@@ -13,11 +13,13 @@ constexpr Duration kTimestampLife = 30min;
 
 }  // namespace
 
-void Connection::receive(const Segment& segment) {
+Verdict Connection::receive(const Segment& segment) {
+  Verdict verdict;
   board_.prefetch_unsent(buffers_);
   ++counters_.segments_in;
-  state_ == State::kSynSent ? receive_while_connecting(segment) : receive_synchronized(segment);
+  state_ == State::kSynSent ? receive_while_connecting(segment) : receive_synchronized(segment, verdict);
   settle();
+  return verdict;
 }
 
 [[gnu::noinline]] void Connection::receive_while_connecting(const Segment& segment) {
@@ -36,7 +38,7 @@ void Connection::receive(const Segment& segment) {
   send_acknowledgement();
 }
 
-void Connection::receive_synchronized(const Segment& segment) {
+void Connection::receive_synchronized(const Segment& segment, Verdict& verdict) {
   const Offset begin = theirs_.offset(segment.sequence, received_.next());
   if (!screen(segment, {begin, begin + segment.length()})) return;
   const Offset acknowledged = ours_.offset(segment.acknowledged, board_.acknowledged());
@@ -56,7 +58,7 @@ void Connection::receive_synchronized(const Segment& segment) {
 
   process_acknowledgement(segment, begin, acknowledged);
   if (send_shut_ && board_.acknowledged() == board_.end()) advance_closing();
-  if (state_ != State::kClosed && segment.length() != 0) receive_data(segment, begin);
+  if (state_ != State::kClosed && segment.length() != 0) verdict = receive_data(segment, begin);
   transmit();
   if (acknowledge_at_ <= ip_.now()) send_acknowledgement();
 }
@@ -138,11 +140,13 @@ void Connection::note_marks(const Segment& segment) {
   acknowledge_at_ = ip_.now();
 }
 
-void Connection::receive_data(const Segment& segment, Offset begin) {
+Verdict Connection::receive_data(const Segment& segment, Offset begin) {
   const Offset next = received_.next();
   const Offset end = begin + segment.payload_bytes;
-  if (receive_shut_ && send_shut_ && !received_.ended() && segment.payload_bytes != 0 && end > next)
-    return abort(ECONNRESET);
+  if (receive_shut_ && send_shut_ && !received_.ended() && segment.payload_bytes != 0 && end > next) {
+    abort(ECONNRESET);
+    return DropReason::kPortClosed;
+  }
   if (received_.may_hide_island(begin)) send_acknowledgement();
   if (terms_.ecn) note_marks(segment);
   counters_.data_segments_in += segment.payload_bytes != 0;
@@ -156,9 +160,13 @@ void Connection::receive_data(const Segment& segment, Offset begin) {
                 segment.has(TcpHeader::kFin) && fitting_end == end);
   if (received_.borrows()) ip_.lend_to(*this);
   schedule_acknowledgement(segment, begin != next || had_gaps || fitting_end != end);
-  if (received_.next() == next) return;
-  if (received_.ended() && !had_ended) return receive_fin();
-  if (readable()) notify(POLLIN);
+  if (received_.next() == next) return {};
+  if (received_.ended() && !had_ended) {
+    receive_fin();
+  } else if (readable()) {
+    notify(POLLIN);
+  }
+  return {};
 }
 
 [[gnu::always_inline]] inline void Connection::note_pace_of_data(const Segment& segment) {

@@ -141,8 +141,7 @@ Entry* Tcp::find(const ChainTable<Entry>& table, Address local, Address remote) 
   if (connection->listener_ && connection->listener_->is_full() &&
       (segment.flags & (TcpHeader::kSyn | TcpHeader::kRst)) == 0) [[unlikely]]
     return DropReason::kSocketFull;
-  connection->receive(segment);
-  return {};
+  return connection->receive(segment);
 }
 
 [[gnu::noinline]] Verdict Tcp::receive_stray(const Segment& segment) {

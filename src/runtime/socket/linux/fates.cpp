@@ -18,6 +18,12 @@ DropReason drop_for(library_fate fate) {
   }
 }
 
+using News = KeptArrival::News;
+
+KeptArrival news_of(const Arrival& arrival, News news, VirtualTime after = {}, uint32_t chunk = 0) {
+  return {after, arrival.sequence, arrival.source, news, chunk};
+}
+
 }  // namespace
 
 void Fates::add(const Arrival& arrival) {
@@ -57,6 +63,9 @@ void Fates::judge(uint32_t number, library_fate fate, uint32_t other_number) {
   } else if (fate == LIBRARY_JOINED || fate == LIBRARY_HELD) {
     (fate == LIBRARY_HELD ? packet->is_held : packet->is_inside) = true;
     if (Packet* other = find(widened(other_number))) std::swap(packet->next, other->next);
+  } else if (fate == LIBRARY_CHUNK_TAKEN || fate == LIBRARY_NO_CHUNK_TAKEN) {
+    const News news = fate == LIBRARY_CHUNK_TAKEN ? News::kChunkTaken : News::kNoChunkTaken;
+    chunks_.push_back(arena(), news_of(packet->arrival, news, {}, other_number));
   } else if (fate == LIBRARY_WHOLE) {
     for_each_in_circle(*packet, [&](Packet& each) {
       each.drop.reset();
@@ -89,10 +98,12 @@ void Fates::review(const Packet& packet) {
 }
 
 void Fates::settle(uint32_t judged) {
+  while (!chunks_.empty()) nic_.report_news(chunks_.pop_front());
   while (!released_.empty()) {
     Packet* packet = find(released_.pop_front());
     if (!packet || packet->is_kept) continue;
-    if (std::exchange(packet->was_kept, false)) nic_.report_release(packet->arrival, last_judged_);
+    if (std::exchange(packet->was_kept, false))
+      nic_.report_news(news_of(packet->arrival, News::kReleased, last_judged_));
     if (packet->is_held) continue;
     end(*packet);
     held_.erase(place_in_held(packet->number));
@@ -101,7 +112,7 @@ void Fates::settle(uint32_t judged) {
     Packet packet = fresh_.pop_front();
     last_judged_ = packet.arrival.time;
     packet.was_kept = packet.is_kept;
-    if (packet.is_kept) nic_.report_kept(packet.arrival);
+    if (packet.is_kept) nic_.report_news(news_of(packet.arrival, News::kKept));
     packet.is_held || packet.is_kept ? held_.push_back(arena(), packet) : end(packet);
   }
 }

@@ -48,10 +48,11 @@ class Fates {
 
   nic::Nic& nic_;
   uint64_t added_ = 0;
-  VirtualTime last_judged_;  // the arrival time of the last to leave fresh_
-  Ring<Packet> fresh_;       // all from the first that has not been judged
-  Ring<Packet> held_;        // earlier ones, in order
-  Ring<uint64_t> released_;  // of those, the ones that may have stopped waiting
+  VirtualTime last_judged_;   // the arrival time of the last to leave fresh_
+  Ring<Packet> fresh_;        // all from the first that has not been judged
+  Ring<Packet> held_;         // earlier ones, in order
+  Ring<uint64_t> released_;   // of those, the ones that may have stopped waiting
+  Ring<KeptArrival> chunks_;  // news that is yet to be reported
 };
 
 }  // namespace slowlight::runtime
