@@ -2,6 +2,8 @@
 # A machine is cut off while it is sent the program. It takes up to two minutes. CONTROL=1 makes the same cut once the worker has joined. Needs root.
 S=$(realpath "$1") || exit 2
 [ -n "$INSIDE" ] || INSIDE=1 exec unshare -nm bash "$0" "$S"
+# Copies of the disks of other tests would keep those from being unmounted for as long as this lasts.
+findmnt -rno TARGET | grep /pytest- | xargs -r umount -i -c --lazy 2>/dev/null
 PATH=$PATH:/usr/sbin:/sbin
 work=$(mktemp -d) pids=
 trap 'kill $pids 2>/dev/null; for n in 1 2; do kill -9 $(ip netns pids node$n) 2>/dev/null; done; rm -rf "$work"' EXIT

@@ -2,7 +2,7 @@
 # One worker's long packets to the other are lost for 1 s, again and again. CONTROL=1 loses all its packets to it instead. Needs root.
 CASE=$(realpath "$0")
 S=$(realpath "$1") || exit 2
-if [ -z "$IN_NS" ]; then unshare -nm true || exit 2; IN_NS=1 exec unshare -nm bash "$0" "$S"; fi
+if [ -z "$IN_NS" ]; then unshare -n true || exit 2; IN_NS=1 exec unshare -n bash "$0" "$S"; fi
 PATH=$PATH:/usr/sbin; D=$(mktemp -d); cd "$D" || exit 2
 trap 'exec 2>/dev/null; kill -9 $(jobs -p); wait; cd /; rm -rf "$D"' EXIT
 export SLOWLIGHT_TOKEN=$(head -c 24 /dev/urandom | base64)

@@ -3,8 +3,8 @@
 # Usage: bash case.sh PATH/TO/slowlight. Exits with 1 if the fault shows, 0 if not, 2 if the set-up failed.
 set -u
 S=$(realpath "${1:?usage: case.sh PATH/TO/slowlight}") || exit 2
-if [ -z "${ISOLATED:-}" ] && unshare -nm true 2>/dev/null; then
-  ISOLATED=1 exec unshare -nm bash -c 'ip link set lo up && exec bash "$@"' -- "$0" "$S"
+if [ -z "${ISOLATED:-}" ] && unshare -n true 2>/dev/null; then
+  ISOLATED=1 exec unshare -n bash -c 'ip link set lo up && exec bash "$@"' -- "$0" "$S"
 fi
 T=$(mktemp -d) && cd "$T" || exit 2
 trap 'exec 2>/dev/null; kill -9 $(jobs -p); wait; cd /; rm -rf "$T"' EXIT
