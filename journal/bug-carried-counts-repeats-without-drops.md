@@ -7,5 +7,5 @@
   over a tenth of it makes the figure null.
 - **Test:** `tests/e2e/test_loads.py`, `test_repeats_that_reordering_causes_are_not_carried_load`.
 - **Cost:** A sprayed UDP run whose flows are mostly unfinished has no carried load.
-- **Notes:** A transport that repeats by spurious timeouts, on a fabric that neither drops nor reorders, is still believed. Doubting
-  those too would leave no UDP run with unfinished flows a figure.
+- **Notes:** A transport that repeats by spurious timeouts, on a fabric that neither drops nor reorders, was still believed, which
+  [was wrong too](bug-carried-counts-timeouts.md).

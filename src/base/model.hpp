@@ -6,6 +6,6 @@
 
 namespace slowlight {
 
-inline constexpr uint32_t kModel = 4;
+inline constexpr uint32_t kModel = 5;
 
 }  // namespace slowlight

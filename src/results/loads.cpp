@@ -18,6 +18,17 @@ bool may_reorder(const Experiment& experiment) {
                              [](const TierSettings& tier) { return tier.routing != Routing::kEcmp; });
 }
 
+// Any other program may repeat by a timeout what is only late.
+bool repeat_only_losses(const Experiment& experiment) {
+  return std::ranges::all_of(experiment.programs, [&](const ProgramSettings& program) {
+    std::string name = program.argv.front();
+    for (const auto& [var, value] : experiment.vars) {
+      if (program.argv.front() == "{" + var + "}") name = value;
+    }
+    return name == "transport" || name == "ndp" || name == "hpcc" || name == "tcp";
+  });
+}
+
 // Beside those that are given the flows.
 bool has_other_programs(const Experiment& experiment) {
   return !std::ranges::all_of(experiment.programs, [](const ProgramSettings& program) {
@@ -123,7 +134,9 @@ bool Loads::is_in_doubt() const {
   }
   const Experiment& experiment = context_.experiment;
   const bool is_current = !experiment.has_model_3_figures;
-  if (!is_current || !may_reorder(experiment)) repeats = std::min(repeats, drops_ * kRepeatBytesMax);
+  const bool has_known_senders = experiment.has_model_4_figures || repeat_only_losses(experiment);
+  if (!is_current || (has_known_senders && !may_reorder(experiment)))
+    repeats = std::min(repeats, drops_ * kRepeatBytesMax);
   return (is_current && has_other_programs(experiment) ? doubt : repeats) > carried / kDoubtDivisor;
 }
 

@@ -1,6 +1,7 @@
 #include "verify/loads.hpp"
 
 #include <algorithm>
+#include <sstream>
 #include <utility>
 
 #include "verify/claims.hpp"
@@ -172,12 +173,21 @@ void Loads::check_carried(const Settings& settings) const {
     doubt += unexplained;
     opaque_doubt += std::min(unexplained, row.run_opaque);
   }
-  bool keeps_order = true, all_play = true;
+  bool keeps_order = true, all_play = true, may_time_out = false;
   for (const std::string tier : {"", "tor.", "aggregation.", "core."})
     keeps_order &= settings.text("switch." + tier + "routing").value_or("ecmp") == "ecmp";
-  for (const YAML::Node& program : settings.at("programs"))
+  for (const YAML::Node& program : items_of(settings.at("programs"))) {
     all_play &= YAML::Dump(program).find("{flows}") != std::string::npos;
-  if (is_old || keeps_order) opaque_doubt = std::min(opaque_doubt, record_.summary.dropped * 1'000'000);
+    if (record_.summary.has_model_4_figures) continue;
+    const YAML::Node run = program["run"];
+    auto name = (run.IsSequence() ? run[0] : run).as<std::string>();
+    if (!run.IsSequence()) std::istringstream(name) >> name;
+    if (name.starts_with('{') && name.ends_with('}'))
+      name = settings.text("vars." + name.substr(1, name.size() - 2)).value_or(name);
+    may_time_out |= name != "transport" && name != "ndp" && name != "hpcc" && name != "tcp";
+  }
+  if (is_old || (keeps_order && !may_time_out))
+    opaque_doubt = std::min(opaque_doubt, record_.summary.dropped * 1'000'000);
   const bool is_known = (is_old || all_play ? opaque_doubt : doubt) <= carried / 10;
   expect_claim(summary_, "/flows/carried_load", is_known ? load_of(carried, to_ns) : json());
 }

@@ -68,10 +68,6 @@ Links fat_tree_links(const Settings& settings) {
   return links;
 }
 
-std::vector<YAML::Node> items_of(const YAML::Node& node) {
-  return node.IsSequence() ? std::vector<YAML::Node>(node.begin(), node.end()) : std::vector{node};
-}
-
 // Switches, and hosts such as "h3", "0-7,9" or "all".
 std::vector<std::string> nodes_of(const YAML::Node& end, const Record& record) {
   const auto host_number = [](std::string_view text) {
@@ -101,7 +97,7 @@ std::vector<std::string> nodes_of(const YAML::Node& end, const Record& record) {
 
 Links graph_links(const Settings& settings, const Record& record) {
   Links links;
-  for (const YAML::Node& link : settings.at("topology.graph.links")) {
+  for (const YAML::Node& link : items_of(settings.at("topology.graph.links"))) {
     const auto own_or = [&](const char* key, const YAML::Node& common) {
       return quantity(link.IsMap() && link[key] && !link[key].IsNull() ? link[key] : common);
     };

@@ -30,6 +30,7 @@ Summary read_summary(const Path& folder) try {
   const auto& trace = json.at("trace");
   return {.json = json,
           .is_first_model = json.value("model", 1) == 1,
+          .has_model_4_figures = json.value("model", 1) <= 4,
           .has_model_3_figures = json.value("model", 1) <= 3,
           .has_model_2_figures = json.value("model", 1) <= 2,
           .status = json.at("status"),

@@ -41,7 +41,8 @@ struct HostRow {
 struct Summary {
   nlohmann::json json;               // all of it
   bool is_first_model = false;       // whose records measure less, and less exactly
-  bool has_model_3_figures = false;  // or an earlier one's
+  bool has_model_4_figures = false;  // or an earlier one's
+  bool has_model_3_figures = false;  // likewise
   bool has_model_2_figures = false;  // or model 1's, whose loads and awaited flows went by other rules
   std::string status;
   std::string digest;

@@ -51,6 +51,11 @@ std::optional<int64_t> Settings::time_ps(std::string_view key) const {
   return node.IsNull() ? std::nullopt : std::optional(quantity(node));
 }
 
+std::vector<YAML::Node> items_of(const YAML::Node& node) {
+  if (node.IsNull()) return {};
+  return node.IsSequence() ? std::vector<YAML::Node>(node.begin(), node.end()) : std::vector{node};
+}
+
 int64_t quantity(const YAML::Node& node) {
   auto text = node.as<std::string>();
   std::erase(text, '_');

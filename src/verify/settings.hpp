@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/file.hpp"
 
@@ -26,6 +27,9 @@ class Settings {
  private:
   YAML::Node root_;
 };
+
+// A list of one may be written as its item.
+std::vector<YAML::Node> items_of(const YAML::Node& node);
 
 // A time in picoseconds, a rate in bits a second, a size in bytes, or a count.
 int64_t quantity(const YAML::Node& node);

@@ -11,7 +11,7 @@ from test_verify import doctored
 
 
 def run(lab, traffic, *options, player="transport", hosts=4, **settings):
-    settings = experiment(program("all", GUESTS / player, "{index}", "{flows}"),
+    settings = experiment(program("all", player, "{index}", "{flows}"),
                           **{"topology": fat_tree(1, 1, hosts), "traffic": traffic, **settings})
     output = lab.run(settings, *options)
     slowlight("verify", output.path)
@@ -175,7 +175,9 @@ def test_flows_without_an_end_fill_their_link_until_stop(lab):
 def test_every_player_keeps_up_a_flow_without_an_end(lab, player):
     output = run(lab, listed(lab, "src,dst,bytes,start_ns", "1,0,endless,0"), "--local", 2, player=player,
                  stop="2ms", topology=fat_tree(1, 2, 1))
-    assert output.summary["flows"]["carried_load"] > 0.05 and output.summary["warnings"] == []
+    carried_bytes = sum(int(row["carried_bytes"]) for row in output.table("loads.csv"))
+    assert carried_bytes > 0.05 * 50e6 and output.summary["warnings"] == []
+    assert (output.summary["flows"]["carried_load"] is None) == (player in ("sctp", "minimal"))
 
 
 def test_verify_checks_every_number_of_a_job(lab, tmp_path):

@@ -87,9 +87,35 @@ def test_repeats_are_not_carried_load(lab):
 def test_repeats_that_reordering_causes_are_not_carried_load(lab):
     links = [[0, "a"], [1, "b"], ["a", "b"], {"between": ["a", "b"], "latency": "2500ns"}]
     settings = {"topology": {"graph": {"hosts": 2, "switches": ["a", "b"], "links": links}}, "stop": "1ms"}
-    sprayed = play(lab, listed(lab, "0,1,endless,0"), "minimal", switch={"routing": "spray"}, **settings)
+    sprayed = play(lab, listed(lab, "0,1,endless,0"), switch={"routing": "spray"}, **settings)
     assert sprayed.summary["packets"]["dropped"] == 0 and loads(sprayed)["carried_load"] is None
-    assert loads(play(lab, listed(lab, "0,1,endless,0"), "minimal", **settings))["carried_load"] > 0.1
+    assert loads(play(lab, listed(lab, "0,1,endless,0"), **settings))["carried_load"] > 0.1
+
+
+def test_repeats_that_timeouts_cause_are_not_carried_load(lab):
+    """The round trip is longer than the sender's timeout, so it sends everything several times."""
+    far = {**fat_tree(1, 1, 2), "latency": "100us"}
+    cut = play(lab, listed(lab, "0,1,5000000,0"), "minimal", topology=far, stop="30ms")
+    assert cut.summary["packets"]["dropped"] == 0 and cut.summary["flows"]["finished"] == 0
+    assert loads(cut)["carried_load"] is None
+    whole = loads(play(lab, listed(lab, "0,1,5000000,0"), "minimal", topology=far, stop="1s"))
+    assert whole["carried_load"] == pytest.approx(5_000_000 * 8 / 200 / whole["carried_to_ns"])
+
+
+@pytest.mark.parametrize("run", [["{guest}", "{index}", "{flows}"], " {guest} {index} {flows}"])
+@pytest.mark.parametrize("guest, is_known", [("ndp", True), ("minimal", False)])
+def test_a_bundled_transport_is_known_however_it_is_named(lab, run, guest, is_known):
+    output = lab.run(experiment({"run": run}, topology=fat_tree(1, 1, 2), vars={"guest": guest}, stop="1ms",
+                                traffic=listed(lab, "0,1,endless,0")))
+    slowlight("verify", output.path)
+    assert (loads(output)["carried_load"] is not None) == is_known
+
+
+def test_one_program_without_a_list_verifies(lab):
+    settings = experiment(topology=fat_tree(1, 1, 2), traffic=listed(lab, "0,1,endless,0"), stop="1ms")
+    output = lab.run({**settings, "programs": {"run": ["tcp", "{index}", "{flows}"]}})
+    assert loads(output)["carried_load"] > 0.1
+    slowlight("verify", output.path)
 
 
 @pytest.mark.parametrize("start, measure", [("10us", {}), ("3ms", {"to": "1ms"})])

@@ -283,6 +283,7 @@ void OutputFolder::open(History& history, std::span<ReadableDisk* const> workers
   }
   if (is_over) {
     if (auto& traffic = inputs_.experiment.traffic) traffic->has_model_2_figures = model_ <= 2;
+    inputs_.experiment.has_model_4_figures = model_ <= 4;
     inputs_.experiment.has_model_3_figures = model_ <= 3;
     if (model_ == 1) derive_as_model_1(inputs_.experiment);
     return;
