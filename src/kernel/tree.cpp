@@ -11,8 +11,8 @@ namespace {
 
 constexpr const char* kDebianSource = "/usr/src/linux-source-6.12.tar.xz";
 constexpr const char* kRemedy =
-    "On Debian: sudo apt-get install --no-install-recommends linux-source-6.12 make gcc flex bison bc "
-    "xz-utils";
+    "On Debian: sudo apt-get install --no-install-recommends linux-source-6.12 make gcc libc6-dev flex "
+    "bison bc xz-utils";
 
 // In the build tree, or installed.
 Path port_folder() {

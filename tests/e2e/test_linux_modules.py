@@ -63,6 +63,10 @@ def test_a_missing_tool_is_named_with_its_remedy(lab):
         (lab.path / "bin" / tool).symlink_to(shutil.which(tool))
     output = lab.run(on_linux(IDLE), status=2, env={**os.environ, "PATH": str(lab.path / "bin")})
     assert re.search(r"needs flex.*\n.*apt-get install .*flex", output.process.stderr)
+    remedy = re.search(r"sudo apt-get install .*", output.process.stderr)[0]
+    assert remedy in (ROOT / "docs/linux.md").read_text().splitlines()
+    # Linux's build tools include the C library's headers, which Debian's gcc only recommends.
+    assert "libc6-dev" in remedy.split()
 
 
 @pytest.mark.parametrize("deed, reason", [

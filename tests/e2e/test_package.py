@@ -52,5 +52,7 @@ def test_it_runs_and_verifies_a_cut_of_the_reference(put_in_place):
         flows = json.loads((folder / "out/summary.json").read_text())["flows"]
         assert flows["finished"] == flows["total"] > 0
         assert str(ROOT) not in (folder / "out/experiment.yaml").read_text()
+        for script in "echo.py", "neighbours.sh":
+            call("test", "-x", prefix / "share/doc/slowlight/examples/programs" / script, **user)
         assert "--threads" in (prefix / "share/bash-completion/completions/slowlight").read_text()
         assert "Copyright" in (prefix / "share/doc/slowlight/third-party/libssl-dev").read_text()
