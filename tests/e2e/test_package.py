@@ -24,7 +24,8 @@ def install(folder):
 
 
 def pack(folder, generator, pattern):
-    call("cpack", "--config", BUILD / "CPackConfig.cmake", "-G", generator, "-B", folder / "packages")
+    call("cpack", "--config", BUILD / "CPackConfig.cmake", "-G", generator, "-B", folder / "packages",
+         umask=0o077)
     return next((folder / "packages").glob(pattern))
 
 
