@@ -218,11 +218,24 @@ enum class Command : uint8_t {
 };
 
 struct ProgramEnd {
+  // The status of one whose handler of the final SIGTERM has not ended in time. It reads as SIGKILL.
+  static constexpr int32_t kCutOff = 1 << 16 | 9;
+
   uint32_t program;
   int32_t status;    // as from wait()
   uint32_t process;  // the slot of the one that tells
   uint32_t has_registers;
   uint64_t registers[17];  // r8 to rip, in the order of gregset_t
+};
+
+// Follows the name of a process that is cut off, among the unsupported calls.
+inline constexpr std::string_view kOutlasting = " outlasting the final SIGTERM (is cut off)";
+
+// What the worker does with the journal after the run's end. See runtime/process/ending.hpp.
+enum class Trial : uint8_t {
+  kNone,     // it counts, and any that was held back never will
+  kRunning,  // it is held back
+  kPassed,   // it counts, after those that were held back
 };
 
 // Since time zero. See runtime/sched/polling.hpp.
@@ -253,8 +266,10 @@ struct Port {
   VirtualTime horizon;
   // kNever until the run ends. At this time, which is before the horizon, every program that still runs gets
   // SIGTERM, those that have not started never do, and no more packets arrive. The host then runs for
-  // kGraceMin, and for twice as long each time that it sets a `wake`, up to kGraceMax.
+  // kGraceMin, and each time that it sets a `wake` for twice as long, up to kGraceMax, and then for
+  // kOvertimeStep more, up to kOvertimeMax. See runtime/process/ending.hpp.
   static constexpr Duration kGraceMin = 10ms, kGraceMax = 1024 * kGraceMin;
+  static constexpr Duration kOvertimeStep = kGraceMax / 8, kOvertimeMax = 16 * kGraceMax;
   VirtualTime terminate;
   const uint8_t* staging;
   uint32_t arrival_count;
@@ -295,6 +310,7 @@ struct Port {
   uint64_t dropped_unsent;  // packets, by Linux's stack since time zero
   uint64_t traps;  // the faults and instructions that the runtime has handled, for the watchdog to allow for
   uint32_t wide_features;  // all that any WideState of the host has had, and so its CPU must have
+  Trial trial;
   HostConfig config;
   ProcessSlot processes[kProcessesMax];
 

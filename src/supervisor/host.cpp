@@ -1,7 +1,5 @@
 #include "supervisor/host.hpp"
 
-#include <sys/wait.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -9,12 +7,9 @@
 #include "contract/headers.hpp"
 #include "results/measurements.hpp"
 #include "results/polling.hpp"
-#include "supervisor/backtrace.hpp"
-#include "supervisor/process/ends.hpp"
 #include "supervisor/process/machine.hpp"
 #include "supervisor/process/raw.hpp"
 #include "supervisor/staged_tails.hpp"
-#include "supervisor/watchdog.hpp"
 
 namespace slowlight::supervisor {
 namespace {
@@ -185,7 +180,9 @@ bool Host::take_lists(std::vector<Sent>& departures) {
   for (uint32_t i = 0; i < drop_count; ++i) {
     if (!take(read_once(port_.drops[i]))) return fail_overwritten("list of drops");
   }
-  return journal_bytes == 0 || take_journal(journal_bytes);
+  if (journal_bytes == 0 && end_ == kNever) return true;
+  const Bytes journal(block_.at(contract::block::kJournal.offset), journal_bytes);
+  return end_ == kNever ? take_journal(journal) : take_last_journal(read_once(port_.trial), journal);
 }
 
 bool Host::take(const contract::Departure& departure, std::vector<Sent>& departures) {
@@ -240,10 +237,9 @@ bool Host::take(const contract::HostDrop& drop) {
   return true;
 }
 
-bool Host::take_journal(uint32_t bytes) {
+bool Host::take_journal(ByteView journal) {
   const auto delivered = [&](VirtualTime time) { return payload_delivered_by(time); };
-  const auto problem =
-      output_.read(Bytes(block_.at(contract::block::kJournal.offset), bytes), end_, delivered, context_);
+  const auto problem = output_.read(journal, end_, delivered, context_);
   if (problem) fail_at(problem->time, Fault::kOther, problem->reason, {});
   return !problem;
 }
@@ -305,42 +301,6 @@ bool Host::serve(contract::Pause pause) {
 
 Bytes Host::serve_patch(ByteView request) {
   return Bytes(bytes_of(context_.code.patch(id_, from_bytes<contract::protocol::PatchRequest>(request))));
-}
-
-void Host::judge(contract::Pause pause, ByteView message) {
-  const auto ending = from_bytes<contract::ProgramEnd>(message.substr(0, sizeof(contract::ProgramEnd)));
-  const std::string_view lines = message.substr(sizeof ending, 4000);
-  const std::string_view text = lines.substr(0, lines.find('\n'));  // a kernel adds its own backtrace
-  if (pause == contract::Pause::kExhausted)
-    throw_exhausted(fmt::format("{} for h{}", text, id_), ending.status);
-
-  std::string reason;
-  if (pause == contract::Pause::kFailed && watch.fired) {
-    reason = spinning(id_, context_.experiment) + (text.empty() ? "" : fmt::format(". {}", text));
-  } else if (pause == contract::Pause::kFailed) {
-    reason = fmt::format("h{}: {}", id_, text);
-  } else {
-    const std::vector<Launch> programs = launch_for(context_.experiment, id_);
-    if (pause != contract::Pause::kProgramEnded || ending.program >= programs.size())
-      throw DecodeError("no such program");
-    const ExpectedEnd& expected = programs[ending.program].expect;
-    const int status = ending.status;
-    if (end_ != kNever && !is_crash(status)) return;
-    if (WIFSIGNALED(status) ? expected.allows_signal(WTERMSIG(status))
-                            : expected.allows_exit(WEXITSTATUS(status)))
-      return;
-    const std::string& program = programs[ending.program].argv[0];
-    const std::string who = text.empty() ? program : fmt::format("{}, which {} started,", text, program);
-    reason = fmt::format("h{}: {} {}{}", id_, who, describe_end(status),
-                         end_ != kNever ? " after the SIGTERM that ends the run" : "");
-  }
-  std::string frames(lines.substr(std::min(text.size() + 1, lines.size())));
-  for (const auto& [slot, pid] : processes()) {
-    if (slot == ending.process && ending.has_registers) frames = backtrace(pid, ending, id_, context_);
-  }
-  const bool has_crashed =
-      pause == contract::Pause::kFailed ? ending.has_registers && !watch.fired : WIFSIGNALED(ending.status);
-  fail(has_crashed ? Fault::kCrash : Fault::kOther, std::move(reason), std::move(frames));
 }
 
 bool Host::fail_overwritten(std::string_view what) {

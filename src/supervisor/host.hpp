@@ -132,7 +132,8 @@ class Host {
   bool take_lists(std::vector<Sent>& departures);
   bool take(const contract::Departure& departure, std::vector<Sent>& departures);
   bool take(const contract::HostDrop& drop);
-  bool take_journal(uint32_t bytes);
+  bool take_journal(ByteView journal);
+  bool take_last_journal(contract::Trial trial, ByteView journal);  // one after the run's end
   uint64_t payload_delivered_by(VirtualTime time) const;
   void end_activation();
   bool serve(contract::Pause pause);
@@ -167,6 +168,9 @@ class Host {
   bool has_shared_ = false;  // a process, at any time since zero
   pid_t first_pid_ = 0;
   HostOutput output_;
+  bool on_trial_ = false;  // see contract::Trial
+  uint64_t bytes_on_trial_ = 0;
+  Bytes held_journal_;
 };
 
 }  // namespace slowlight::supervisor

@@ -108,7 +108,8 @@ class ProcessPool final : public HostPool {
       shares[context_.packs[i].hosts.front()->runner].push_back(i);
     const auto finish_pack = [&](HostRunner& runner, size_t i) {
       using contract::Port;
-      for (Duration grace = Port::kGraceMin; grace <= Port::kGraceMax; grace *= 2) {
+      for (Duration grace = Port::kGraceMin; grace <= Port::kOvertimeMax;
+           grace += grace < Port::kGraceMax ? grace : Port::kOvertimeStep) {
         std::vector<Activation> batch;
         for (Host* host : context_.packs[i].hosts) {
           if (!host->has_programs() || (grace != Port::kGraceMin && host->wake() == kNever)) continue;

@@ -34,6 +34,7 @@ class HostOutput {
   std::optional<Problem> read(ByteView journal, VirtualTime end, const Delivered& delivered,
                               Context& context);
 
+  void add(Refusal refusal) { refusals_.push_back(std::move(refusal)); }
   void add(const Drop& drop);
   std::span<const Drop> drops() const { return drops_; }
 

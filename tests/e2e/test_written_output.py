@@ -102,8 +102,38 @@ def test_a_slow_handler_of_the_final_signal_is_awaited(lab, options):
     slowlight("verify", output.path)
 
 
-@pytest.mark.parametrize("case, printed", [("stay", "half\n"), ("poll_on", "half\non\non\n"),
-                                           ("ignore", "on\n" * 3)])
+@pytest.mark.parametrize("command", [
+    [LAST_WORDS, "dawdle"], [LAST_WORDS, "beside_poller"],
+    ["sh", "-c", "trap 'echo half; sleep 60; echo whole; exit' TERM; sleep 9 & wait"]])
+def test_so_is_a_program_that_needs_more_than_its_grace(lab, command):
+    output = lab.run(experiment(program(0, *command), stop="10ms", host={"call_cost": "1us"}))
+    assert output.text(0) == "half\nwhole\n"
+    assert not any("SIGTERM" in call for call in output.summary["unsupported_calls"])
+    assert output.summary["warnings"] == []
+    slowlight("verify", output.path)
+
+
+def test_one_that_serves_on_costs_no_other_its_last_words(lab):
+    programs = [program(0, LAST_WORDS, case) for case in ("serve_on", "dawdle")]
+    programs += [program(1, LAST_WORDS, "late_handler"), program(2, LAST_WORDS, "time_out")]
+    output = lab.run(experiment(*programs, stop="1ms", host={"per_process": 8}))
+    assert b"half\nwhole\n" in output.host_files().values()
+    assert output.text(1) == "half\nwhole\non\n"
+    assert output.text(2) == "half\n"
+    assert len(output.summary["unsupported_calls"]) == 2
+
+
+def test_a_handler_that_is_cut_off_fails_the_run_unless_that_is_expected(lab):
+    endless = program(1, LAST_WORDS, "endless_handler")
+    output = lab.run(experiment(endless, stop="1ms"), status=1)
+    assert re.match("h1: .*last_words did not finish its handler", output.summary["reason"])
+    assert "did not finish" in slowlight("replay", output.path, "--host", 1, status=1).stderr
+    assert lab.run(experiment({**endless, "expect": "SIGKILL"}, stop="1ms")).text(1) == "half\n"
+
+
+@pytest.mark.parametrize("case, printed", [
+    ("stay", "half\n"), ("poll_on", "half\non\non\n"), ("ignore", "on\n" * 3), ("serve_on", "on\n" * 3),
+    ("jump_out", "on\n" * 3), ("resting_handler", "half\n")])
 def test_a_program_that_outlasts_the_final_signal_is_named(lab, case, printed):
     output = lab.run(experiment(program(0, LAST_WORDS, case), stop="1ms", host={"call_cost": "1us"}))
     assert output.text(0) == printed

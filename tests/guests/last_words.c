@@ -1,6 +1,8 @@
 // What programs do at the SIGTERM that ends a run.
 #include <fcntl.h>
+#include <pthread.h>
 #include <sched.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <sys/mman.h>
 
@@ -29,6 +31,72 @@ static void linger(void) {
   await_end();
   sleep(3);
   puts("whole");
+}
+
+static void dawdle(void) {
+  await_end();
+  sleep(100);
+  puts("whole");
+}
+
+static void* yield_on(void* unused) {
+  for (;;) sched_yield();
+  return unused;
+}
+
+static void beside_poller(void) {
+  sigset_t all;
+  sigfillset(&all);
+  sigprocmask(SIG_BLOCK, &all, NULL);
+  pthread_t poller;
+  pthread_create(&poller, NULL, yield_on, NULL);
+  linger();
+}
+
+static void time_out(void) {
+  await_end();
+  sleep(20);
+  puts("nobody answers");
+  abort();
+}
+
+static void serve(void) {
+  for (;; sleep(4)) puts("on");
+}
+
+static void serve_after(void (*handler)(int)) {
+  signal(SIGTERM, handler);
+  pause();
+  serve();
+}
+
+static void write_for(unsigned seconds) {
+  puts("half");
+  sleep(seconds);
+  puts("whole");
+}
+
+static void write_late(int) { write_for(100); }
+static void write_too_late(int) { write_for(1000); }
+static void late_handler(void) { serve_after(write_late); }
+static void endless_handler(void) { serve_after(write_too_late); }
+
+static void write_and_rest(int) {
+  puts("half");
+  for (;;) pause();
+}
+
+static void resting_handler(void) { serve_after(write_and_rest); }
+
+static void do_nothing(int) {}
+static void serve_on(void) { serve_after(do_nothing); }
+
+static jmp_buf way_out;
+static void jump(int) { longjmp(way_out, 1); }
+
+static void jump_out(void) {
+  if (setjmp(way_out) == 0) serve_after(jump);
+  serve();
 }
 
 static void stay(void) {
@@ -67,4 +135,5 @@ static void trace(void) {
 }
 
 MAIN_WITH_CASES(CASE(crash), CASE(give_up), CASE(linger), CASE(stay), CASE(poll_on), CASE(ignore), CASE(loop),
-                CASE(trace))
+                CASE(trace), CASE(dawdle), CASE(beside_poller), CASE(time_out), CASE(late_handler),
+                CASE(endless_handler), CASE(resting_handler), CASE(serve_on), CASE(jump_out))

@@ -10,7 +10,6 @@
 #include "runtime/process/limits.hpp"
 #include "runtime/sched/calls.hpp"
 #include "runtime/sched/scheduler.hpp"
-#include "runtime/signal/signals.hpp"
 #include "runtime/text.hpp"
 
 namespace slowlight::runtime {
@@ -92,37 +91,10 @@ void launch_due_programs() {
   arm_for_programs_after(now());
 }
 
-void terminate_programs() {
+void cancel_launches() {
   Host& host = this_host();
   host.timers.cancel(host.launch_timer);
   host.programs_alive -= std::exchange(host.programs_waiting, 0);
-  host.turns_at_end = host.turns;
-  for (Process& process : host.processes) {
-    process.cpu_time_at_end = cpu_time_of(process);
-    process.ignored_the_end = process.action(SIGTERM).ignores();
-    send_signal(process, make_signal(SIGTERM, SI_USER));
-    if (process.state == Process::State::kStopped) send_signal(process, make_signal(SIGCONT, SI_USER));
-  }
-}
-
-bool needs_more_grace() {
-  // For a program that works on regardless, so that the run ends in reasonable wall time.
-  constexpr uint64_t kTurnsMax = 100'000;
-  constexpr Duration kCpuTimeMax = 1s;
-  Host& host = this_host();
-  const Port& port = *host.port;
-  const bool may_go_on =
-      port.horizon - port.terminate < Port::kGraceMax && host.turns - host.turns_at_end < kTurnsMax;
-  for (const Process& process : host.processes) {
-    if (may_go_on && !process.threads.empty() && !process.ignored_the_end &&
-        cpu_time_of(process) - process.cpu_time_at_end < kCpuTimeMax)
-      return true;
-  }
-  for (const Process& process : host.processes) {
-    if (const Thread* first = process.threads.front())
-      note_unsupported((Text() << first->name << " outlasting the final SIGTERM (is cut off)").view());
-  }
-  return false;
 }
 
 }  // namespace slowlight::runtime

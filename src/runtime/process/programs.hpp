@@ -1,14 +1,10 @@
-// The programs that the experiment gives this host: started at their times, and sent SIGTERM when the run
-// ends.
+// The programs that the experiment gives this host, which are started at their times.
 #pragma once
 
 namespace slowlight::runtime {
 
 void schedule_programs();
 void launch_due_programs();
-void terminate_programs();
-
-// At a horizon after that. If not, it names the processes that are cut off.
-bool needs_more_grace();
+void cancel_launches();
 
 }  // namespace slowlight::runtime

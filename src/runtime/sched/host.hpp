@@ -85,6 +85,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
     uint32_t trap = 0, error = 0;
   } last_fault;  // as the CPU describes it
   stack_t signal_stack{.ss_flags = SS_DISABLE};
+  uint64_t final_frame = 0;  // of its handler of a SIGTERM after the run's end, until it has left that
 
   void* linux_call = nullptr;  // which may hold its kernel's locks, and so must end before the thread stops
 
@@ -136,7 +137,8 @@ struct Process : ProcessCommon, ListNode<> {
   int status = 0;                // as from wait(), once exiting
   int unreported_change = 0;     // the status of a stop or continuation that no wait() has seen
   bool end_reported = false;     // to the worker
-  bool ignored_the_end = false;  // the final SIGTERM, or its parent did
+  bool got_the_end = false;      // the final SIGTERM
+  bool ignored_the_end = false;  // or its parent did
   bool holds_parent = false;     // the parent waits in vfork
   WaitQueue children_changed;
 
@@ -202,7 +204,14 @@ struct Host : HostCommon {
   } lent;  // likewise
   Timer launch_timer;
   uint32_t programs_waiting = 0;
-  uint64_t turns_at_end = 0;  // at the final SIGTERM
+  struct {
+    uint64_t turns = 0;        // when the grace or the overtime began
+    int64_t useful_calls = 0;  // at the signal
+    bool is_in_overtime = false;
+    Duration busy_time{};     // when that began
+    Duration backed_off{};    // by polling since
+    uint32_t signalled = 0;   // awaited processes that are older than the signal, at the last horizon
+  } ending;                   // see process/ending.hpp
   List<AddressSpace> spaces;  // one for each real process
   List<Process> processes;    // oldest first, zombies included
   List<Process> ancestors;    // see process/lifecycle.hpp

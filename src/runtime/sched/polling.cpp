@@ -75,7 +75,8 @@ bool reports_events(uint64_t number) {
   // Threads that back off together add that time once.
   const VirtualTime from = std::max(start, host.spin.added_until);
   host.spin.added_until = std::max(from, std::min(now(), end));
-  host.port->polling.added += host.spin.added_until - from;
+  (host.ending.is_in_overtime ? host.ending.backed_off : host.port->polling.added) +=
+      host.spin.added_until - from;
 }
 
 [[gnu::noinline]] void keep_time_moving(VirtualTime start, bool was_fruitless) {

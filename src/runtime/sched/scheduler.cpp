@@ -8,7 +8,7 @@
 #include "runtime/link/link.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/network_stack.hpp"
-#include "runtime/process/programs.hpp"
+#include "runtime/process/ending.hpp"
 #include "runtime/sched/footprint.hpp"
 #include "runtime/sched/starving.hpp"
 #include "runtime/signal/signals.hpp"
@@ -29,7 +29,7 @@ namespace {
   }
   if (host.terminated) {
     flush_mapped_files();
-    next_work = needs_more_grace() ? port.horizon : kNever;
+    next_work = needs_more_time(next_work) ? port.horizon : kNever;
   }
   host.stack->end_activation();
   port.wake = std::min(next_work, kNever);

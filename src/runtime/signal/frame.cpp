@@ -47,10 +47,12 @@ void describe_extension(VectorState& vectors) {
   memcpy(reinterpret_cast<char*>(&vectors.legacy + 1) - sizeof description, &description, sizeof description);
 }
 
-bool on_signal_stack(const Thread& thread) {
+bool on_signal_stack(const Thread& thread, uint64_t address) {
   const stack_t& stack = thread.signal_stack;
-  return thread.registers.rsp - reinterpret_cast<uint64_t>(stack.ss_sp) - 1 < stack.ss_size;
+  return address - reinterpret_cast<uint64_t>(stack.ss_sp) - 1 < stack.ss_size;
 }
+
+bool on_signal_stack(const Thread& thread) { return on_signal_stack(thread, thread.registers.rsp); }
 
 // Field by field, because the structure has padding.
 void describe_signal_stack(const Thread& thread, stack_t& zeroed) {
@@ -86,6 +88,7 @@ long sys_rt_sigreturn() {
   Context context;
   VectorState vectors = VectorState::initial();
   WideState wide;
+  forget_left_handler(thread);
   if (read_guest(context, GuestPtr<void>(thread.registers.rsp)) &&
       (!context.machine.fpregs || read_guest(vectors, GuestPtr<void>(context.machine.fpregs))) &&
       (!wide_state_of(vectors) || read_guest(wide, wide_state_of(vectors)))) {
@@ -151,6 +154,8 @@ bool push_signal_frame(Thread& thread, const SignalAction& action, const siginfo
     return false;
   }
 
+  if (info.si_signo == SIGTERM && this_host().terminated && thread.final_frame == 0)
+    thread.final_frame = address;
   if (stack.ss_flags & kAutoDisarm) thread.signal_stack = {.ss_flags = SS_DISABLE};
   VectorState::initial().load();
   WideState::clear();
@@ -162,6 +167,12 @@ bool push_signal_frame(Thread& thread, const SignalAction& action, const siginfo
   registers.arguments[1] = address + offsetof(Frame, info);
   registers.arguments[2] = address + offsetof(Frame, context);
   return true;
+}
+
+void forget_left_handler(Thread& thread) {
+  if (!(thread.signal_mask & set_of(SIGTERM)) || thread.registers.rsp > thread.final_frame ||
+      on_signal_stack(thread) != on_signal_stack(thread, thread.final_frame))
+    thread.final_frame = 0;
 }
 
 SYSCALL(sigaltstack, sys_sigaltstack);

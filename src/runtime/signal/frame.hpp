@@ -10,6 +10,9 @@ namespace slowlight::runtime {
 bool push_signal_frame(Thread& thread, const SignalAction& action, const siginfo_t& info,
                        SignalSet mask_after);
 
+// Clears Thread::final_frame if the stack or the mask shows that the handler has returned or jumped out.
+void forget_left_handler(Thread& thread);
+
 // What AT_MINSIGSTKSZ tells programs that a frame takes.
 inline constexpr uint64_t kSignalFrameBytesMax = 2048;
 
