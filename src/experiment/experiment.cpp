@@ -83,7 +83,10 @@ void read_run_settings(const Setting& root, const Path& file, Experiment& experi
   experiment.folder = folder.file(std::filesystem::absolute(file).parent_path());
   if (!folder.files().is_folder(folder.rewrite(experiment.folder).file("/")))
     folder.fail("is a file.\nName a folder.");
-  for (const Setting& shown : root["show"].items()) experiment.show.push_back(shown.file(experiment.folder));
+  for (const Setting& shown : root["show"].items()) {
+    experiment.show.push_back(shown.file(experiment.folder));
+    experiment.shows_far_above |= (Path(shown.text()) / "").lexically_normal().native().starts_with("../..");
+  }
 }
 
 // Cables that lose the same share of packets make one fault.

@@ -49,6 +49,9 @@ struct Experiment {
   bool has_model_3_figures = false;  // likewise
   bool has_model_1_figures = false;  // likewise
 
+  // Nor is this: whether an entry of `show`, as it is written, goes up more than once.
+  bool shows_far_above = false;
+
   void serialize(auto& archive) {
     archive(seed, stop, dilation, sync, topology, switches, host, programs, vars, traffic, trace);
     archive(faults, measure, show, base_round_trip, folder, resolved_yaml);

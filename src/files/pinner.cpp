@@ -77,6 +77,8 @@ Pin Pinner::look_up(const std::string& path) {
   if (path == std::string(kWorkingFolder) + "/..") {
     return {.path = path, .kind = EntryKind::kLink, .link_target = visibility_.launch_folder().parent_path()};
   }
+  if (path == kDeepTop)
+    return {.path = path, .kind = needs_depth() ? EntryKind::kFolder : EntryKind::kMissing};
   if (!is_plain(path) || entry(Path(path).parent_path()).kind != EntryKind::kFolder) return {.path = path};
   if (auto pin = look_above(path)) return *pin;
   Pin pin = look_at(path);
@@ -209,6 +211,15 @@ void Pinner::write_tree(const Path& root) const {
   fs::create_directories(below_root(visibility_.experiment_folder()));
   fs::create_symlink(below_root(visibility_.experiment_folder()), below_root(kWorkingFolder), ignored);
   for (const auto& [path, pin] : entries_) {
+    if (path == kDeepTop) {
+      Path above = visibility_.experiment_folder();
+      for (int level = 0; level <= kDeepLevels && pin.kind == EntryKind::kFolder; ++level) {
+        const Path holder = level == kDeepLevels ? "/" : above.parent_path();
+        fs::create_symlink(below_root(above), below_root(holder) / fmt::format("_{}", level), ignored);
+        above = holder;
+      }
+      continue;
+    }
     const Path place = below_root(visibility_.real_path(path));
     const Path target = pin.link_target;
     const auto content = contents_.find(path);

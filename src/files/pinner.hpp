@@ -70,6 +70,7 @@ class Pinner {
     bool is_offered = false;
   };
 
+  bool needs_depth() const;
   std::vector<Meant> places_meant_by(const Path& path) const;
   std::optional<Pin> look_above(const Path& path) const;
   std::optional<Path> missed_in_listing(const Path& path) const;

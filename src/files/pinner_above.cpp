@@ -1,6 +1,7 @@
 // A program that takes ".." out of /experiment/../NAME by its spelling, as Python and shells do, is left with
 // /NAME. That stands for a place above the experiment's folder if the machine lacks it, the experiment offers
 // the place, and no other can be meant. Otherwise the run stops, or the miss names the place.
+// Where the experiment foretells that this will not do, programs start from kDeepWorkingFolder instead.
 #include "files/paths.hpp"
 #include "files/pinner.hpp"
 
@@ -11,10 +12,11 @@ namespace {
 constexpr const char* kMergedFolders[] = {"/usr/bin", "/usr/lib", "/usr/lib64", "/usr/sbin"};
 
 // Whether programs come to `path` in the ordinary way too, so that a miss must stop no run: they search the
-// merged folders unasked, and a project that is /app may hold an /app/app.
+// merged folders and their host's own unasked, and a project that is /app may hold an /app/app.
 bool is_ordinary(const Path& path, const Path& place) {
   const Path top = *path.relative_path().begin();
-  return is_within_any(path, kMergedFolders) || is_within(place, "/" / top / top);
+  return is_within_any(path, kMergedFolders) || Visibility::is_hosts_own(path) ||
+         is_within(place, "/" / top / top);
 }
 
 [[noreturn]] void refuse_unclear(const Path& path, const Path& one, const Path& other) {
@@ -26,10 +28,20 @@ bool is_ordinary(const Path& path, const Path& place) {
 
 }  // namespace
 
+// An earlier release's run may have stored nothing of the folders above, which may be gone.
+bool Pinner::needs_depth() const {
+  const Path outer = visibility_.launch_folder().parent_path();
+  if (!earlier_.empty() && !entries_.contains(outer) &&
+      !originals_.entry(visibility_.real_path(outer)).exists())
+    return false;
+  return policy_.needs_depth || visibility_.shows_system_name(policy_);
+}
+
 // Those that exist, the nearest first.
 std::vector<Pinner::Meant> Pinner::places_meant_by(const Path& path) const {
   std::vector<Meant> meant;
-  if (is_within(path, kWorkingFolder) || Visibility::is_hosts_own(path)) return meant;
+  if (is_within(path, kWorkingFolder) || (Visibility::is_hosts_own(path) && path.parent_path() == "/"))
+    return meant;
   const bool is_merged = is_within_any(path, kMergedFolders);
   if (!is_merged && !visibility_.is_passage(visibility_.real_path(path))) return meant;
   const Path below = is_merged ? path.lexically_relative("/usr") : path.relative_path();

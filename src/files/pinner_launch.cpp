@@ -14,8 +14,8 @@ constexpr uint64_t kArgumentBytesMax = 64 << 20;
 
 // These bound the work, since the experiment may lie in a home folder.
 constexpr size_t kListingsMax = 32;
-constexpr size_t kSurveyedEntriesMax = 10'000;     // below each folder that is shown
-constexpr off_t kSurveyedFileBytesMax = 16 << 10;  // a larger one is not read to see whether it is a key
+constexpr size_t kSurveyedEntriesMax = 10'000;    // below each folder that is shown
+constexpr off_t kSurveyedFileBytesMax = 1 << 20;  // a larger one is not read to see whether it is a key
 
 constexpr int kLinksMax = 40;
 
@@ -65,6 +65,7 @@ void Pinner::pin_launch_files() {
     if (!program.starts_with(kWorkingFolder)) pin_program(Path(kWorkingFolder) / relative, folders);
   }
   pin_program(kLibraryCache, folders);
+  if (entry(std::string(kDeepTop)).kind == EntryKind::kFolder) resolve("..");
   if (earlier_.empty()) pin_listings();
   survey_below(visibility_.experiment_folder());
   for (const std::string& shown : policy_.shown) survey_below(shown);

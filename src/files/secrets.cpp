@@ -32,6 +32,13 @@ constexpr std::string_view kBackupEndings[] = {"~", "#", ".bak", ".old", ".orig"
 // Enough for a chain of certificates before the key.
 constexpr size_t kKeyFileBytesMax = 64 << 10;
 
+// A line of PEM has 64.
+constexpr size_t kKeyLineBytesMin = 40;
+
+// What interpreters load without an argument's naming it.
+constexpr std::string_view kSourceEndings[] = {".py",  ".js",  ".mjs", ".cjs", ".ts", ".rb", ".pl", ".pm",
+                                               ".lua", ".php", ".tcl", ".sh",  ".R",  ".jl", ".exs"};
+
 bool is_listed(const std::string& name) {
   return std::ranges::any_of(kSecretNames,
                              [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; });
@@ -83,13 +90,10 @@ bool ends_with_pem_block(ByteView text) {
 }
 
 // A program's source that holds a key neither starts nor ends as a key's file does, and stays a program.
-bool is_private_key(ByteView head, const std::function<Bytes(size_t)>& start) {
-  if (is_der_key(head, start)) return true;
-  if (head.find('\0') != head.npos) return false;
+bool is_key_text(ByteView head, ByteView text) {
   head.remove_prefix(std::min(head.find_first_not_of(" \t\r\n"), head.size()));
   if (starts_with_any(head, {"PuTTY-User-Key-File-", "AGE-SECRET-KEY-", "---- BEGIN SSH2 ENCRYPTED PRIVATE"}))
     return true;
-  const Bytes text = start(kKeyFileBytesMax);
   const ByteView first = after_comments(text);
   if (starts_with_any(first, {"Private-Key: (", "RSA Private-Key: (", "ED25519 Private-Key:"})) return true;
   if (!starts_with_any(head, {"# created: ", "{"}) &&
@@ -99,6 +103,24 @@ bool is_private_key(ByteView head, const std::function<Bytes(size_t)>& start) {
   return std::ranges::any_of(
       std::initializer_list<ByteView>{"PRIVATE KEY-----", "PRIVATE KEY BLOCK-----", "\nAGE-SECRET-KEY-"},
       [&](ByteView mark) { return text.find(mark) != text.npos; });
+}
+
+// A PEM block of a key, indented or quoted in any way. Text that only speaks of one lacks its body.
+bool holds_pem_key(ByteView text) {
+  constexpr ByteView kBase64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+  for (const ByteView mark : {"PRIVATE KEY-----", "PRIVATE KEY BLOCK-----"}) {
+    for (size_t at = text.find(mark); at != text.npos; at = text.find(mark, at + 1)) {
+      const size_t dashes = text.rfind("-----", at);
+      if (dashes == text.npos || !text.substr(dashes).starts_with("-----BEGIN ")) continue;
+      ByteView body = text.substr(at + mark.size());
+      body = body.substr(0, body.find("-----"));
+      for (size_t run = 0; const char letter : body) {
+        run = kBase64.find(letter) != kBase64.npos ? run + 1 : 0;
+        if (run == kKeyLineBytesMin) return true;
+      }
+    }
+  }
+  return false;
 }
 
 // Takes from `mode` whoever lacks `right`, one of the others' bits. With an access list the group's bits are
@@ -123,6 +145,10 @@ bool has_secret_name(const Path& path) {
   });
 }
 
+bool has_source_name(const Path& path) {
+  return std::ranges::count(kSourceEndings, path.extension().native()) != 0;
+}
+
 Nature nature_of(const std::function<Bytes(size_t)>& start) {
   Elf64_Ehdr header{};
   const Bytes head = start(sizeof header);
@@ -132,7 +158,11 @@ Nature nature_of(const std::function<Bytes(size_t)>& start) {
   }
   if (head.starts_with("#!")) return Nature::kScript;
   if (head.starts_with("Slow") && head.find('\0') == 5) return Nature::kRecord;
-  return is_private_key(head, start) ? Nature::kPrivateKey : Nature::kOther;
+  if (is_der_key(head, start)) return Nature::kPrivateKey;
+  if (head.find('\0') != head.npos) return Nature::kOther;
+  const Bytes text = start(kKeyFileBytesMax);
+  if (is_key_text(head, text)) return Nature::kPrivateKey;
+  return holds_pem_key(text) ? Nature::kTextWithKey : Nature::kOther;
 }
 
 mode_t mode_for_copy(const Path& original, const Path& place) {

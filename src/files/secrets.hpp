@@ -12,6 +12,9 @@ namespace slowlight {
 // By the usual families of names, with editors' backups of them.
 bool has_secret_name(const Path& path);
 
+// Whether it is named as a script or a module of one is.
+bool has_source_name(const Path& path);
+
 // A file, by its first bytes.
 enum class Nature {
   kOther,
@@ -19,7 +22,8 @@ enum class Nature {
   kBinary,  // an ELF file other than a core dump
   kScript,
   kPrivateKey,
-  kRecord,  // as Slowlight stores one
+  kTextWithKey,  // such as settings, notes or a program's source
+  kRecord,       // as Slowlight stores one
 };
 
 // `start` gives up to so many of them.

@@ -34,6 +34,10 @@ constexpr const char* kScratchFolders[] = {"/dev/shm", "/tmp", "/var/tmp"};
 constexpr const char* kHostsOwnFolders[] = {"/dev",       "/etc", "/proc", "/run",
                                             "/slowlight", "/sys", "/tmp",  "/var"};
 
+// Every host's root has these, so they cannot stand for a place above the experiment's folder.
+constexpr const char* kSystemNames[] = {"bin", "dev",  "etc",       "lib", "lib32", "lib64", "opt", "proc",
+                                        "run", "sbin", "slowlight", "sys", "tmp",   "usr",   "var"};
+
 // Vim's and Emacs's, and what NFS leaves of a removed file. They come and go, and would change a listing.
 constexpr const char* kPassingNames[] = {".*.sw[a-p]", ".#*", "#*#", ".nfs0*"};
 
@@ -209,7 +213,10 @@ bool Visibility::is_secret(const Path& path, const struct stat& status) const {
            (held("summary.json") && (held("experiment.yaml") || held("epochs.csv")));
   }
   if (path.filename() == "token") return true;
-  return S_ISREG(status.st_mode) && is_asked_for(path) && originals_.nature(path) == Nature::kPrivateKey;
+  if (!S_ISREG(status.st_mode) || !is_asked_for(path)) return false;
+  const Nature nature = originals_.nature(path);
+  return nature == Nature::kPrivateKey ||
+         (nature == Nature::kTextWithKey && !named_.contains(path) && !has_source_name(path));
 }
 
 bool Visibility::is_asked_for(const Path& path) const {
@@ -230,6 +237,27 @@ std::set<std::string> Visibility::offered_in(const Path& folder) const {
   std::ranges::for_each(shown_, add);
   std::ranges::for_each(named_, add);
   return names;
+}
+
+// The way to the experiment's own folder does not count, since where that lies must change no result.
+bool Visibility::shows_system_name(const FilePolicy& policy) const {
+  for (const Path written : policy.shown) {
+    const Path shown = follow(written).path;
+    if (is_within(shown, experiment_folder_)) continue;
+    for (Path above = experiment_folder_.parent_path(); above.has_filename(); above = above.parent_path()) {
+      for (const char* name : kSystemNames) {
+        const Path place = above / name;
+        if (is_within(experiment_folder_, place)) continue;
+        if (is_within(shown, place)) return true;
+        if (is_private(above) || (above != experiment_folder_.parent_path() && !is_within(above, shown)))
+          continue;
+        const Found found = follow(place);
+        if (!S_ISDIR(found.mode) || is_within_any(place, hidden_)) continue;
+        if (is_within(above, shown) || is_within(shown, found.path)) return true;
+      }
+    }
+  }
+  return false;
 }
 
 // A project may lie in /var/lib/NAME, say.
@@ -308,6 +336,15 @@ std::vector<Path> installation_of(const Path& folder) {
   if (folder.filename() != "bin" || is_software(folder)) return parts;
   for (const char* part : kPrefixParts) parts.push_back(folder.parent_path() / part);
   return parts;
+}
+
+bool goes_up_to_system_name(const std::string& word) {
+  if (word.find("../") == word.npos) return false;
+  return std::ranges::any_of(paths_in(word), [](const Path& written) {
+    const Path path = written.lexically_normal();
+    const auto first = std::find_if(path.begin(), path.end(), [](const Path& part) { return part != ".."; });
+    return first != path.begin() && first != path.end() && matches(*first, kSystemNames);
+  });
 }
 
 std::vector<std::string> paths_in(const std::string& word) {

@@ -60,6 +60,9 @@ class Visibility {
   // The names in this real folder that lead to such places.
   std::set<std::string> offered_in(const Path& folder) const;
 
+  // Whether `show` offers something in a ../lib, a ../../etc or the like.
+  bool shows_system_name(const FilePolicy& policy) const;
+
   // Whether it is among this machine's logs and other state, where each host has a scratch folder.
   bool is_machines_state(const Path& path) const;
 
@@ -117,6 +120,9 @@ class Visibility {
 
 // What a program in this real folder sees of the installation around it.
 std::vector<Path> installation_of(const Path& folder);
+
+// Whether an argument holds a path such as ../bin/tool, which without its ".." is one of the system's.
+bool goes_up_to_system_name(const std::string& word);
 
 // The parts of an argument that could be paths: "--key=a:b c" gives "--key", "a", "b" and "c".
 // What follows a shell's ">" is left out, since it will be written and not read.

@@ -79,8 +79,10 @@ def test_a_folder_of_inputs_that_gains_the_files_of_a_result_stays_visible(lab):
     assert output.text(0) == "old b\n"
 
 
-def test_a_change_to_a_hidden_key_changes_nothing(lab):
-    put(lab.path, {"traces/k.pem": "-----BEGIN PRIVATE KEY-----\nAAAA\n-----END PRIVATE KEY-----\n"})
+@pytest.mark.parametrize("lines", [1, 50_000])
+def test_a_change_to_a_hidden_key_changes_nothing(lab, lines):
+    body = "AAAA\n" * lines
+    put(lab.path, {"traces/k.pem": f"-----BEGIN PRIVATE KEY-----\n{body}-----END PRIVATE KEY-----\n"})
     output = interrupted(lab, "sleep 3; ls ../traces")
     (lab.path / "traces/k.pem").chmod(0o400)
     slowlight("resume", output.path, *ONE)

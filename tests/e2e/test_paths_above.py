@@ -1,4 +1,5 @@
 """What lies above the experiment's folder is found by programs that take ".." out of a path's text."""
+import shutil
 import subprocess
 
 import pytest
@@ -67,7 +68,7 @@ def test_a_shown_bin_is_no_part_of_the_systems(lab):
     assert run(file, lab.path / "out").text(0) == "exp/build\n"
 
 
-@pytest.mark.parametrize("script, show", [("cd ../../traces; cat a", ["../traces", "../../traces"]),
+@pytest.mark.parametrize("script, show", [("cd ~/../../traces; cat a", ["../traces", "../../traces"]),
                                           ("cd ../../traces; cat a", ["../traces"]),
                                           ("cd ../home; cat a", ["../home"]),
                                           ("cd ../home; ls", ["../home"])])
@@ -93,10 +94,12 @@ def test_a_probe_finds_nothing_that_is_not_shown(lab):
     assert run(file, lab.path / "out").text(0) == "none\n"
 
 
-@pytest.mark.parametrize("script", ["cd ../lib; cat a", "cd ../lib; ls"])
+@pytest.mark.parametrize("script", ["cd ../lib; cat a", "cd ../lib; ls", "cd ../etc; cat a",
+                                    "cd ../var; cat a"])
 def test_a_miss_in_a_neighbour_with_a_system_folders_name_is_named(lab, script):
-    file = project(lab.path, f"{script}; true", files={"lib/a": ""})
-    assert f"{lab.path}/lib" in run(file, lab.path / "out").summary["warnings"][0]
+    name = script[6:9]
+    file = project(lab.path, f"{script}; true", files={f"{name}/a": ""})
+    assert f"{lab.path}/{name}" in run(file, lab.path / "out").summary["warnings"][0]
 
 
 def test_a_miss_further_up_is_named_and_show_mends_the_stored_run(lab):
@@ -108,9 +111,70 @@ def test_a_miss_further_up_is_named_and_show_mends_the_stored_run(lab):
 
 
 def test_a_sweep_is_refused_once_a_path_may_mean_another_place(lab):
-    file = project(lab.path / "top/project", "cd ../../traces; cat a", show=["../.."],
+    file = project(lab.path / "top/project", "cd ~/../../traces; cat a", show=["../.."],
                    files={"../traces/a": "a"})
     sweep = ["sweep", file, "-o", lab.path / "s", *ONE, "--vary"]
     assert attempt(*sweep, "seed=1").returncode == 0
     put(lab.path, {"top/project/traces/a": "b"})
     assert "may mean" in attempt(*sweep, "seed=1,2").stderr and not (lab.path / "s/seed=2").exists()
+
+
+def natively(file):
+    return subprocess.check_output(["sh", "job"], cwd=file.parent, text=True)
+
+
+@pytest.mark.parametrize("name", ["lib", "bin", "etc", "tmp"])
+@pytest.mark.parametrize("show", ["../{}", "..", "../{}/hosts"])
+def test_a_neighbour_with_a_system_folders_name_is_reached(lab, name, show):
+    file = project(lab.path, f"cd ../{name} && cat hosts && ls; test -e /{name}/../exp || echo apart",
+                   show=[show.format(name)], files={f"{name}/hosts": "mine"})
+    assert run(file, lab.path / "out").text(0) == natively(file) == "minehosts\napart\n"
+
+
+def test_a_program_in_a_bin_beside_the_experiment_finds_its_lib(lab):
+    tool = ("#!/usr/bin/python3 -B\nimport os, sys\n"
+            "sys.path.insert(0, os.path.abspath(__file__ + '/../../lib'))\nimport mine")
+    file = project(lab.path, "", files={"bin/tool": tool, "lib/mine.py": "print(7)"},
+                   programs=[program(0, "../bin/tool")])
+    (lab.path / "bin/tool").chmod(0o755)
+    assert run(file, lab.path / "out").text(0) == "7\n"
+
+
+def test_each_count_of_steps_up_means_its_own_folder(lab):
+    file = project(lab.path / "top/project", "for up in .. ../.. ../../..; do for name in far both; do "
+                                             "(cd $up/$name && cat a) || echo none; done; done",
+                   show=["../../far", "../../both", "../both"],
+                   files={"../far/a": "far\n", "../both/a": "outer\n", "both/a": "inner\n"})
+    assert run(file, lab.path / "out").text(0) == natively(file) == "none\ninner\nfar\nouter\nnone\nnone\n"
+
+
+DEEP = """
+pwd; readlink /proc/self/cwd; echo $HOME; test . -ef /experiment && test "$PWD" -ef ~ && echo same
+mkdir -p "$PWD/a/b" _0 && echo 1 >"$PWD/a/b/c" && echo 2 >/experiment/_0/d && realpath a/b/c _0/d
+find "$PWD/../lib" "$(dirname "$PWD")/lib" -type f; cat /experiment/../lib/rate
+/usr/bin/python3 -B -c "import pathlib; print((pathlib.Path('job').resolve().parents[1] / 'lib/rate').read_text())"
+"""
+
+
+def test_the_deep_name_is_the_working_folder_wherever_the_project_lies_and_once_it_is_gone(lab):
+    outputs = [run(project(lab.path / at, DEEP, show=["../lib"], files={"lib/rate": "42"}), lab.path / out)
+               for at, out in [("a", "first"), ("b/tmp/deeper", "second")]]
+    shutil.rmtree(lab.path / "a")
+    outputs.append(run(lab.path / "first/experiment.yaml", lab.path / "again"))
+    up = "/_9/_8/_7/_6/_5/_4/_3/_2/_1"
+    for output in outputs:
+        assert output.text(0).split() == [
+            f"{up}/_0", f"{up}/_0", "/experiment", "same", f"{up}/_0/a/b/c", f"{up}/_0/_0/d",
+            f"{up}/_0/../lib/rate", f"{up}/lib/rate", "4242"]
+        assert (output.path / "hosts/h0/a/b/c").read_text() == "1\n"
+        assert output.summary["identity"] == outputs[0].summary["identity"]
+
+
+def test_show_mends_a_miss_in_a_lib_for_a_stored_run_and_a_sweep_notices(lab):
+    file = project(lab.path, "cd ../lib; cat a || pwd", files={"lib/a": "a"})
+    first, shown = run(file, lab.path / "first"), ["--set", f"show=[{lab.path}/lib]"]
+    assert first.text(0) == "/lib\n"
+    assert run(first.path / "experiment.yaml", lab.path / "out", *shown).text(0) == "a"
+    sweep = ["sweep", file, "-o", lab.path / "s", *ONE, "--vary"]
+    assert attempt(*sweep, "seed=1").returncode == 0
+    assert "shows above its folder" in attempt(*sweep, "seed=1,2", *shown).stderr

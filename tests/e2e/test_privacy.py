@@ -55,6 +55,16 @@ def test_a_key_is_known_between_texts_and_a_packet_is_none(lab):
     assert run(file, lab.path / "out").text(0).split() == ["snmp"]
 
 
+def test_a_key_within_other_text_is_hidden_unless_that_is_a_source_or_an_argument(lab):
+    key = pem("EC PRIVATE KEY").replace("AAAA", "MHcCAQEE" * 8)
+    within = f"tls:\n  key: |\n    {key.replace(chr(10), chr(10) + '    ')}\nport: 1\n"
+    file = project(lab.path, "ls keys", "keys/named.yaml", files={
+        **{f"exp/keys/{name}": within for name in ["notes", "settings.yaml", "named.yaml", "module.py"]},
+        "exp/keys/quoted": f"export KEY={key!r}\nexport PORT=1\n",
+        "exp/keys/manual": f"Paste it as\n{pem('PRIVATE KEY')}{'A' * 64}\n"})
+    assert run(file, lab.path / "out").text(0).split() == ["manual", "module.py", "named.yaml"]
+
+
 def test_any_workers_state_folder_is_hidden(lab):
     file = project(lab.path, "ls")
     slowlight("clean", "--state", lab.path / "exp/scratch")

@@ -192,6 +192,7 @@ std::optional<std::string> Identity::first_change(const Experiment& experiment, 
                                                const std::string& at) -> std::optional<std::string> {
       const Pin now = store.ask(asked, at);
       if (answer_in(now, experiment.folder) == held) return std::nullopt;
+      if (at == kDeepTop) return "what the experiment shows above its folder";
       const std::string real = store.real_path(at);
       return now.kind == EntryKind::kFolder ? "the list of files in " + real : real;
     };

@@ -149,6 +149,8 @@ Pins StoredInputs::pins_under(const FilePolicy& policy) const {
   }
   Pins held = pins;
   std::erase_if(held, [&](const Pin& pin) {
+    if (pin.path == kDeepTop)
+      return pin.kind == EntryKind::kMissing && (policy.needs_depth || !opened.empty());
     const bool is_working = is_within(pin.path, kWorkingFolder);
     const Path real = real_path(pin, folder);
     const bool is_withheld = pin.kind != EntryKind::kLink && contract::tells_of_a_miss(pin.link_target);

@@ -13,6 +13,7 @@ struct FileSystem {
   Node* root = nullptr;
   Node* working_folder = nullptr;
   std::string_view outer_folder;  // where ".." leads from the working folder; empty until first asked
+  std::optional<bool> is_deep;    // whether kDeepWorkingFolder is in use; likewise
   List<NodeFile, FileSystem> mapped_for_writing;  // a mapping keeps its file open
   Vector<Watch> watches{arena()};
   int moves = 0;  // numbers the renames, for watchers

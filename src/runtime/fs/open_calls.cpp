@@ -160,7 +160,8 @@ long sys_getcwd(GuestPtr<char> guest, size_t capacity) {
   char buffer[kPathBytesMax];
   const Node* root = current.process->files->root;
   const size_t root_bytes = root != root->parent ? root->path(buffer).size() : 0;
-  std::string_view path = folder.path({buffer, sizeof buffer - 1});
+  const std::span<char> room(buffer, sizeof buffer - 1);
+  std::string_view path = as_told(folder, folder.path(room), room);
   if (path.empty()) return -ENAMETOOLONG;
   buffer[path.size()] = '\0';
   if (folder.is_within(*root)) path = &folder == root ? "/" : path.substr(root_bytes);

@@ -106,7 +106,8 @@ void print_destination(const Destination& destination, Printer& text) {
   if (destination.node != nullptr) {
     char buffer[kPathBytesMax];
     const Node& node = *destination.node;
-    text << node.last_path(buffer) << (node.parent == nullptr ? " (deleted)" : "");
+    text << as_told(node, node.last_path(buffer), {buffer, sizeof buffer - 1})
+         << (node.parent == nullptr ? " (deleted)" : "");
     return;
   }
   if (destination.file == nullptr) return;

@@ -1,6 +1,7 @@
 #include "runtime/fs/walk.hpp"
 
 #include <climits>
+#include <cstring>
 
 #include "runtime/fs/blobs.hpp"
 #include "runtime/fs/builtin.hpp"
@@ -13,6 +14,12 @@ namespace slowlight::runtime {
 namespace {
 
 constexpr int kLinksMax = 40;
+
+bool is_deep() {
+  FileSystem& system = file_system();
+  if (!system.is_deep) system.is_deep = ask_about(FileQuestion::kEntry, kDeepTop).kind == EntryKind::kFolder;
+  return *system.is_deep;
+}
 
 class Walk {
  public:
@@ -48,6 +55,10 @@ class Walk {
     if (name.size() > NAME_MAX) return -ENAMETOOLONG;
     if (name == ".." && &folder == current.process->files->root) name = ".";
     if (name == ".." && &folder == file_system().working_folder) return leave_working_folder(place);
+    if (Node* level = deep_level(folder, name)) {
+      place = {.folder = &folder, .name = ".", .node = level, .entry = level};
+      return 0;
+    }
     Node* node = name == "." ? &folder : name == ".." ? folder.parent : find_entry(folder, name);
     place = {.folder = &folder, .name = name, .node = node, .entry = node};
     if (node == nullptr) return 0;
@@ -83,6 +94,25 @@ class Walk {
     return error != 0 || place.exists() ? error : -ENOENT;
   }
 
+  // Null unless this is a step of kDeepWorkingFolder.
+  static Node* deep_level(Node& folder, std::string_view name) {
+    static_assert(kDeepLevels == 9);
+    if (name.size() != 2 || name[0] != '_' || name[1] < '0' || name[1] > '9') return nullptr;
+    if (current.process->files->root != file_system().root || !is_deep()) return nullptr;
+    const int level = name[1] - '0';
+    const Node* holder = level == kDeepLevels ? file_system().root : folder_above(level + 1);
+    return &folder == holder ? folder_above(level) : nullptr;
+  }
+
+  static Node* folder_above(int levels) {
+    if (levels == 0) return file_system().working_folder;
+    Place outer;
+    if (Walk(false).leave_working_folder(outer) != 0) return nullptr;
+    Node* folder = outer.node;
+    while (--levels > 0 && folder != nullptr) folder = folder->parent;
+    return folder;
+  }
+
   bool keeps_last_;
   int links_ = 0;
 };
@@ -115,6 +145,17 @@ long find_place(int folder_fd, GuestString guest_path, int at_flags, Place& plac
 long find_existing(int folder_fd, GuestString guest_path, int at_flags, Place& place) {
   if (const long error = find_place(folder_fd, guest_path, at_flags, place)) return error;
   return place.exists() ? 0 : miss(place);
+}
+
+std::string_view as_told(const Node& node, std::string_view path, std::span<char> buffer) {
+  const size_t bytes = path.size() + kDeepWorkingFolder.size() - kWorkingFolder.size();
+  if (node.zone != Zone::kWorking || !path.starts_with(kWorkingFolder) || bytes > buffer.size() ||
+      current.process->files->root != file_system().root || !is_deep())
+    return path;
+  std::memmove(buffer.data() + kDeepWorkingFolder.size(), path.data() + kWorkingFolder.size(),
+               path.size() - kWorkingFolder.size());
+  std::memcpy(buffer.data(), kDeepWorkingFolder.data(), kDeepWorkingFolder.size());
+  return {buffer.data(), bytes};
 }
 
 long miss(const Place& place) {
