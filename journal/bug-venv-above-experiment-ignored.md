@@ -7,4 +7,4 @@
 - **Test:** `tests/e2e/test_paths_above.py`
 - **Cost:** For a miss in `/`, an `lstat` in each folder above the experiment's.
 - **What failed:** Plain links to the nearest place, within `/usr/bin` and `/usr/lib` too. `find` did not follow them, `PATH` found the wrong program, and `../../data` read `../data`.
-- **What is left:** [A neighbour with a system folder's name](open-neighbour-with-system-name.md), and [a wrong count of `..`](open-wrong-way-up-is-found.md).
+- **What is left:** [Too many `..`](open-wrong-way-up-is-found.md). A neighbour with a system folder's name has [its own fix](bug-neighbour-with-system-name.md).

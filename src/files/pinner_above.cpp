@@ -53,6 +53,7 @@ std::vector<Pinner::Meant> Pinner::places_meant_by(const Path& path) const {
     const bool is_on_own_way = place != own && (is_within(own, place) || is_within(place, own));
     if (is_on_own_way ? visibility_.is_asked_for(visibility_.real_path(above))
                       : visibility_.leads_to_offered(real)) {
+      if (Visibility::is_hosts_own(path)) continue;  // programs reach it by the deep name
       const Pin pin = peek(place);
       if (pin.kind != EntryKind::kMissing || pin.link_target == contract::kWithheldMark)
         meant.push_back({place, pin.kind != EntryKind::kMissing});

@@ -126,7 +126,7 @@ def natively(file):
 @pytest.mark.parametrize("name", ["lib", "bin", "etc", "tmp"])
 @pytest.mark.parametrize("show", ["../{}", "..", "../{}/hosts"])
 def test_a_neighbour_with_a_system_folders_name_is_reached(lab, name, show):
-    file = project(lab.path, f"cd ../{name} && cat hosts && ls; test -e /{name}/../exp || echo apart",
+    file = project(lab.path, f"cd ../{name} && cat hosts && ls; cmp -s hosts /{name}/hosts || echo apart",
                    show=[show.format(name)], files={f"{name}/hosts": "mine"})
     assert run(file, lab.path / "out").text(0) == natively(file) == "minehosts\napart\n"
 
@@ -152,7 +152,7 @@ DEEP = """
 pwd; readlink /proc/self/cwd; echo $HOME; test . -ef /experiment && test "$PWD" -ef ~ && echo same
 mkdir -p "$PWD/a/b" _0 && echo 1 >"$PWD/a/b/c" && echo 2 >/experiment/_0/d && realpath a/b/c _0/d
 find "$PWD/../lib" "$(dirname "$PWD")/lib" -type f; cat /experiment/../lib/rate
-/usr/bin/python3 -B -c "import pathlib; print((pathlib.Path('job').resolve().parents[1] / 'lib/rate').read_text())"
+python3 -B -c "import os; print(open(os.path.normpath(os.path.realpath('.') + '/../lib/rate')).read())"
 """
 
 
