@@ -59,10 +59,10 @@ struct Accepted {
 void look_at(const std::shared_ptr<Accepted>& accepted) {
   const auto stream = accepted->stream.lock();
   if (!stream || stream->is_closed()) return;
+  const bool is_stuck = stream->health().backing_off;
   if (stream->is_deaf()) {
-    if (++accepted->deaf_looks == Accepted::kDeafLooksMax) stream->set_deaf(false);
-  } else if (const bool is_stuck = stream->health().backing_off;
-             !is_stuck || accepted->deaf_looks < Accepted::kDeafLooksMax) {
+    if (!is_stuck || ++accepted->deaf_looks == Accepted::kDeafLooksMax) stream->set_deaf(false);
+  } else if (!is_stuck || accepted->deaf_looks < Accepted::kDeafLooksMax) {
     accepted->deaf_looks = 0;
     if (is_stuck) stream->set_deaf(true);
   }

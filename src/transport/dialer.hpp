@@ -3,7 +3,8 @@
 //
 // The other end cannot always dial back, so this one watches for both. If it has nothing to send, its
 // kernel's probes show the outage in which the other's bytes may be stuck. A path may lose long packets
-// and carry those probes, so the other end stops answering them when its own kernel backs off.
+// and carry those probes, so the other end stops answering them when its own kernel backs off, until one of
+// that kernel's tries gets through.
 //
 // It never gives up by itself: how long a silence may last is for the stream's users to say.
 #pragma once

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 namespace slowlight::transport {
 namespace {
@@ -30,6 +31,21 @@ size_t write_some(int socket, ByteView bytes) {
 
 size_t read_some(const Fd& socket, std::span<char> space) {
   return moved(recv(socket.get(), space.data(), space.size(), MSG_DONTWAIT));
+}
+
+// Passes a segment that ends the connection, or that echoes a TCP timestamp of ours from after `now`.
+std::array<sock_filter, 9> deaf_filter(std::optional<uint32_t> now) {
+  constexpr uint32_t kFlagsOffset = 13, kOptionsOffset = 20, kEchoOffset = 28;
+  constexpr uint32_t kRounding = 2;  // the kernel puts a flag in the lowest bit of `now`
+  const uint8_t to_echo = now ? 0 : 4;
+  return {{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kFlagsOffset),
+           BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, TH_FIN | TH_RST, 5, 0),
+           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kOptionsOffset),
+           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, TCPOPT_TSTAMP_HDR, to_echo, 4),
+           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kEchoOffset),
+           BPF_STMT(BPF_ALU | BPF_SUB | BPF_K, now.value_or(0) + kRounding),
+           BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, 1U << 31, 1, 0),  // it is earlier
+           BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}};
 }
 
 }  // namespace
@@ -180,10 +196,10 @@ Stream::Health Stream::health() {
 void Stream::set_deaf(bool is_deaf) {
   const std::lock_guard lock(sending_);
   if (!is_deaf || closed_) return hear_again();
-  constexpr uint32_t kFlagsOffset = 13;
-  std::array<sock_filter, 4> code{{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kFlagsOffset),
-                                   BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, TH_FIN | TH_RST, 0, 1),
-                                   BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}};
+  uint32_t now = 0;
+  socklen_t size = sizeof now;
+  const bool has_clock = getsockopt(socket_, IPPROTO_TCP, TCP_TIMESTAMP, &now, &size) == 0;
+  auto code = deaf_filter(has_clock ? std::optional(now) : std::nullopt);
   const sock_fprog filter{code.size(), code.data()};
   is_deaf_ = setsockopt(socket_, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0;
 }

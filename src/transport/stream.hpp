@@ -72,7 +72,8 @@ class Stream {
   bool has_received() const { return has_received_; }
   Health health();
 
-  // While deaf, the newest leg takes no packet but those that end it. A new leg hears.
+  // While deaf, the newest leg takes no packet but those that end it, and those which show that something
+  // that it has sent since has arrived. A new leg hears.
   void set_deaf(bool is_deaf);
   bool is_deaf() const { return is_deaf_; }
 

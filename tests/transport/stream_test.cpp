@@ -4,8 +4,12 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <thread>
 
 #include "base/random.hpp"
+#include "base/time.hpp"
 
 namespace slowlight::transport {
 namespace {
@@ -93,6 +97,31 @@ TEST(Stream, gives_what_an_earlier_leg_holds_before_it_ends) {
   Bytes space(100, '\0');
   EXPECT_EQ(space.substr(0, near.receive(space)), "last words");
   EXPECT_THROW(near.receive(space), StreamEnded);
+}
+
+TEST(Stream, a_deaf_leg_hears_once_something_that_it_has_sent_since_has_arrived) {
+  using Tcp = asio::ip::tcp;
+  asio::io_context io;
+  Tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
+  Tcp::socket dialed(io);
+  dialed.connect(acceptor.local_endpoint());
+  Stream dialer{Fd(dialed.release())}, accepted{Fd(acceptor.accept().release())};
+  Bytes space(100, '\0');
+  const auto soon = [&](const auto& holds) {
+    for (int tries = 0; tries < 2000 && !holds(); ++tries) std::this_thread::sleep_for(10ms);
+    return holds();
+  };
+  ASSERT_TRUE(soon([&] { return !dialer.health().in_flight && !accepted.health().in_flight; }));
+
+  accepted.set_deaf(true);
+  dialer.queue("unheard");
+  dialer.flush();
+  ASSERT_TRUE(soon([&] { return dialer.health().resending; }));
+  EXPECT_EQ(accepted.receive(space), 0);
+
+  accepted.queue("through");
+  accepted.flush();
+  EXPECT_TRUE(soon([&] { return accepted.health().acknowledged > 0; }));
 }
 
 }  // namespace
