@@ -307,7 +307,8 @@ class Cluster::Impl final : private WorkerNetwork {
 
   void overhear(WorkerId worker, const Message& message) {
     if (const auto* tidied = std::get_if<message::Tidied>(&message.body)) tidied_[worker] = *tidied;
-    if (std::holds_alternative<message::Leave>(message.body)) families_.erase(worker);  // it is not cut off
+    if (std::holds_alternative<message::Leave>(message.body) && families_.contains(worker))
+      launcher_->on_left(families_.extract(worker).mapped(), /*may_be_cut_off=*/false);
     if (!dispatcher_) return;
     if (const auto* survey = std::get_if<message::Surveyed>(&message.body))
       dispatcher_->on_surveyed(worker, *survey);
@@ -336,7 +337,8 @@ class Cluster::Impl final : private WorkerNetwork {
 
   void forget(WorkerId worker) {
     connections_.erase(worker);
-    if (const auto family = families_.extract(worker)) launcher_->on_left(family.mapped());
+    if (const auto family = families_.extract(worker))
+      launcher_->on_left(family.mapped(), /*may_be_cut_off=*/true);
   }
 
   Console console_;

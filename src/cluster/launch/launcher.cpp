@@ -16,6 +16,7 @@ namespace slowlight {
 namespace {
 
 constexpr uint32_t kFailuresMax = 3;
+constexpr uint32_t kDoublingsMax = 10;
 constexpr WallDuration kHealthyLife = 30s;
 constexpr WallDuration kPauseMax = 10s;
 constexpr WallDuration kOrphanPatience = 10s;
@@ -91,10 +92,15 @@ void Launcher::tick() {
   const WallDuration now = wall_now();
   size_t logins = 0;
   size_t uploads = 0;
-  for (const Child& child : children_) {
+  for (Child& child : children_) {
     logins += child.is_logging_in() && now - child.started < kLoginPatience;
     uploads += child.is_receiving() && !child.is_logging_in();
     if (child.pid != 0 && child.left && now - *child.left > child.recipe.patience) kill(-child.pid, SIGKILL);
+    if (child.stands_still(now)) {
+      kill(-child.pid, SIGKILL);
+      child.upload->is_over = true;
+      ++child.stalls;
+    }
   }
   for (Child& child : children_) {
     if (!restarts_ || logins >= kLoginsMax || logins + uploads >= kUploadsMax) return;
@@ -110,14 +116,25 @@ void Launcher::on_joined(uint64_t family) {
   if (child == children_.end()) return;
   ++child->joined;
   child->left.reset();
+  child->stalls = 0;
+  if (child->upload) child->upload->is_over = true;
 }
 
-void Launcher::on_left(uint64_t family) {
+void Launcher::on_left(uint64_t family, bool may_be_cut_off) {
   const auto child = std::ranges::find(children_, family, &Child::family);
-  if (child != children_.end() && --child->joined == 0) child->left = wall_now();
+  if (child != children_.end() && --child->joined == 0 && may_be_cut_off) child->left = wall_now();
 }
 
-bool Launcher::Child::is_logging_in() const { return is_receiving() && *sent < kLoggedInBytes; }
+bool Launcher::Child::is_logging_in() const { return is_receiving() && upload->sent < kLoggedInBytes; }
+
+// After a cut, its connection would back off for up to two minutes, where a new one starts at once. A machine
+// that is only slow gets twice as long each time.
+bool Launcher::Child::stands_still(WallDuration now) const {
+  if (pid == 0 || !upload || upload->is_over || is_logging_in()) return false;
+  // ssh still holds the last megabytes, which take less time than all before them.
+  const WallDuration rest = is_receiving() ? WallDuration{} : upload->moved - started;
+  return now - upload->moved > rest + recipe.patience * (1 << std::min(stalls, kDoublingsMax));
+}
 
 void Launcher::start(Child& child) {
   child.started = wall_now();
@@ -141,15 +158,17 @@ void Launcher::start(Child& child) {
   child.pid = pid;
   child.input = std::make_shared<asio::posix::stream_descriptor>(io_, write_end.release());
   if (!child.recipe.input) return;
-  child.sent = std::make_shared<size_t>();
+  child.upload = std::make_shared<Upload>(Upload{.moved = child.started});
+  const auto note = [upload = child.upload](size_t sent) {
+    if (std::exchange(upload->sent, sent) < sent) upload->moved = wall_now();
+  };
   asio::async_write(
       *child.input, asio::buffer(*child.recipe.input),
-      [sent = child.sent](asio::error_code error, size_t so_far) {
-        return asio::transfer_all()(error, *sent = so_far);
+      [note](asio::error_code error, size_t so_far) {
+        note(so_far);
+        return asio::transfer_all()(error, so_far);
       },
-      [sent = child.sent, stream = child.input, bytes = child.recipe.input](asio::error_code, size_t all) {
-        *sent = all;
-      });
+      [note, stream = child.input, bytes = child.recipe.input](asio::error_code, size_t all) { note(all); });
 }
 
 void Launcher::drop_unstarted() {
@@ -183,6 +202,8 @@ void Launcher::note_failure(Child& child, std::string end, bool is_final) {
   if (wall_now() - child.started > kHealthyLife) child.failures = 0;
   child.next_start = wall_now() + std::min<WallDuration>(child.failures * child.failures * 250ms, kPauseMax);
   child.failures += is_final ? kFailuresMax : 1;
+  // It has been reached, and the cut may still last.
+  if (child.stalls > 0 && !is_final) child.failures = std::min(child.failures, kFailuresMax - 1);
   child.end = std::move(end);
 }
 

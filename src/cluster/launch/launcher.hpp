@@ -27,9 +27,9 @@ class Launcher {
   void kill_all();
   void stop_restarting() { restarts_ = false; }
 
-  // Of the workers that come from one start. on_left() is for one that may be cut off.
+  // Of the workers that come from one start. One that has said why it leaves is not cut off.
   void on_joined(uint64_t family);
-  void on_left(uint64_t family);
+  void on_left(uint64_t family, bool may_be_cut_off);
   // Its ssh has ended, so it dies as soon as its machine hears of that, and another has been started.
   bool is_orphan(uint64_t family) const { return ended_.contains(family); }
 
@@ -46,6 +46,12 @@ class Launcher {
   size_t running() const;
 
  private:
+  struct Upload {
+    size_t sent = 0;
+    WallDuration moved{};  // when that last rose
+    bool is_over = false;  // a worker has joined, or it has been given up
+  };
+
   struct Child {
     Recipe recipe;
     pid_t pid = 0;
@@ -53,14 +59,16 @@ class Launcher {
     WallDuration started{};
     WallDuration next_start{};
     uint32_t failures = 0;
-    std::string end;               // how it last ended
-    std::shared_ptr<size_t> sent;  // of its input
+    std::string end;  // how it last ended
+    std::shared_ptr<Upload> upload;
+    uint32_t stalls = 0;  // starts that were ended for standing still, since a worker last joined
     uint64_t family = 0;
     uint32_t joined = 0;               // its workers
     std::optional<WallDuration> left;  // when the last of them did
 
     bool is_logging_in() const;
-    bool is_receiving() const { return pid != 0 && recipe.input && *sent < recipe.input->size(); }
+    bool is_receiving() const { return pid != 0 && recipe.input && upload->sent < recipe.input->size(); }
+    bool stands_still(WallDuration now) const;
   };
 
   void start(Child& child);

@@ -18,7 +18,7 @@ struct Recipe {
   std::vector<std::string> argv;
   std::vector<std::string> environment;  // besides this process's own
   std::shared_ptr<const Bytes> input;    // written to its standard input, which then stays open
-  WallDuration patience{};  // for its worker to come back, once that is lost; if it is started by ssh
+  WallDuration patience{};  // for a lost worker, or an upload that stands still; if it is started by ssh
 };
 
 // In the last word of such a recipe, in place of a number that differs with each start.

@@ -1,0 +1,110 @@
+#include "cluster/launch/launcher.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <fstream>
+#include <iterator>
+
+#include "base/scratch_folder.hpp"
+#include "cluster/net/event_loop.hpp"
+
+namespace slowlight {
+namespace {
+
+constexpr size_t kInputBytes = 4 << 20;
+constexpr WallDuration kPatience = 100ms;
+
+// A script stands in for ssh. It first notes its family.
+class Logins {
+ public:
+  explicit Logins(const std::string& script)
+      : launcher(io_, {{.name = "the worker",
+                        .program = "/bin/sh",
+                        .argv = {"sh", "-c",
+                                 fmt::format("cd {}; set -- {}; echo $2 >> families; {}",
+                                             folder_.path().string(), kFamilyMark, script)},
+                        .input = std::make_shared<Bytes>(kInputBytes, 'x'),
+                        .patience = kPatience}}) {
+    std::signal(SIGPIPE, SIG_IGN);
+  }
+
+  std::vector<uint64_t> families() const {
+    std::ifstream file(folder_.path() / "families");
+    return {std::istream_iterator<uint64_t>(file), {}};
+  }
+
+  bool reach(size_t count, WallDuration within = 30s) {
+    return run_until([&] { return families().size() >= count; }, within);
+  }
+
+  bool make(const char* file) {
+    return run_until([&] { return exists(folder_.path() / file); }, 30s);
+  }
+
+  void touch(const char* file) const { std::ofstream{folder_.path() / file}; }
+
+ private:
+  bool run_until(const std::function<bool()>& holds, WallDuration within) {
+    const auto work = asio::make_work_guard(io_);
+    for (const WallDuration end = wall_now() + within; !holds() && wall_now() < end; launcher.tick()) {
+      io_.restart();
+      io_.run_for(5ms);
+    }
+    return holds();
+  }
+
+  ScratchFolder folder_;
+  asio::io_context io_;
+
+ public:
+  Launcher launcher;
+};
+
+TEST(Launcher, starts_again_where_the_upload_stands_still) {
+  for (const size_t taken : {kInputBytes * 3 / 4, kInputBytes}) {
+    Logins logins(fmt::format("head -c {} > /dev/null; exec sleep 600", taken));
+    EXPECT_TRUE(logins.reach(2)) << taken;
+  }
+}
+
+TEST(Launcher, waits_for_a_login_that_is_not_yet_answered) {
+  Logins logins("exec sleep 600");
+  ASSERT_TRUE(logins.reach(1));
+  EXPECT_FALSE(logins.reach(2, 5 * kPatience));
+}
+
+TEST(Launcher, gives_a_machine_that_is_only_slow_the_time_that_it_needs) {
+  Logins logins("head -c 3000000 > /dev/null; sleep 0.3; touch done; exec sleep 600");
+  EXPECT_TRUE(logins.make("done"));
+}
+
+TEST(Launcher, does_not_give_a_machine_up_while_the_cut_of_its_upload_lasts) {
+  Logins logins("[ -e cut ] && exit 255; head -c 3000000 > /dev/null; touch cut; exec sleep 600");
+  ASSERT_TRUE(logins.reach(5));
+  EXPECT_TRUE(logins.launcher.hopeless().empty());
+}
+
+TEST(Launcher, ends_the_login_of_a_lost_worker_that_had_left_and_come_back) {
+  Logins logins("exec sleep 600");
+  ASSERT_TRUE(logins.reach(1));
+  const uint64_t family = logins.families().front();
+  logins.launcher.on_joined(family);
+  logins.launcher.on_left(family, /*may_be_cut_off=*/false);
+  EXPECT_FALSE(logins.reach(2, 5 * kPatience));
+  logins.launcher.on_joined(family);
+  logins.launcher.on_left(family, /*may_be_cut_off=*/true);
+  EXPECT_TRUE(logins.reach(2));
+}
+
+TEST(Launcher, keeps_the_login_of_a_worker_that_has_joined) {
+  Logins logins("until [ -e go ]; do sleep 0.01; done; exec cat > /dev/null");
+  ASSERT_TRUE(logins.reach(1));
+  logins.launcher.on_joined(logins.families().front());
+  logins.touch("go");
+  EXPECT_FALSE(logins.reach(2, 10 * kPatience));
+}
+
+}  // namespace
+}  // namespace slowlight
