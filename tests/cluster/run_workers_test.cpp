@@ -45,6 +45,45 @@ TEST(RunWorkers, of_two_equal_choices_leaves_out_the_spares) {
   EXPECT_THAT(workers.usable(), ElementsAre(0, 1));
 }
 
+// 1 and 2 are cut off from the others, and 0 alone has said so before it is lost.
+RunWorkers workers_that_lost_a_witness(std::string_view machines) {
+  RunWorkers workers = workers_on(machines);
+  workers.assign(machines.size());
+  workers.note_unreachable(0, "1");
+  workers.choose_anchor();
+  workers.assign(machines.size());
+  workers.note_unreachable(3, "2");
+  workers.note_unreachable(0, "2");
+  workers.choose_anchor();
+  workers.assign(machines.size());
+  workers.note_reached(3, "2");
+  workers.remove(0);
+  workers.choose_anchor();
+  return workers;
+}
+
+TEST(RunWorkers, one_that_was_left_out_must_reach_the_rest_though_its_accuser_is_lost) {
+  RunWorkers workers = workers_that_lost_a_witness("abcde");
+  EXPECT_THAT(workers.usable(), ElementsAre(3, 4));
+  workers.assign(5);
+  workers.note_reached(1, "3");
+  EXPECT_THAT(workers.usable(), ElementsAre(1, 3, 4));
+  workers.note_reached(2, "3");
+  EXPECT_THAT(workers.usable(), ElementsAre(1, 2, 3, 4));
+}
+
+TEST(RunWorkers, takes_the_larger_side_of_a_cut_whose_witness_is_lost) {
+  RunWorkers workers = workers_that_lost_a_witness("abcd");
+  workers.choose_rivals();
+  workers.note_reached(1, "2");
+  EXPECT_TRUE(workers.change_sides());
+  workers.assign(4);
+  workers.choose_anchor();
+  EXPECT_THAT(workers.usable(), ElementsAre(1, 2));
+  workers.note_reached(3, "2");
+  EXPECT_THAT(workers.usable(), ElementsAre(1, 2, 3));
+}
+
 TEST(RunWorkers, a_spare_takes_the_free_partition_and_the_others_keep_theirs) {
   RunWorkers workers = workers_on("abcd");
   workers.assign(3);

@@ -126,7 +126,7 @@ void Coordinator::report_recovery(const Recovery& recovery) {
 }
 
 void Coordinator::probe_outages(WallDuration elapsed) {
-  if (phase_ == Phase::kSuspecting || workers_.outages().empty()) return;
+  if (phase_ == Phase::kSuspecting || !workers_.may_be_cut()) return;
   const auto probe = [this](WorkerId from, WorkerId to) {
     pool_.send(from, {incarnation_, message::Probe{workers_.machine(to).address}});
   };
@@ -151,7 +151,7 @@ void Coordinator::on_reached(WorkerId worker, const std::string& peer) {
   if (phase_ == Phase::kSuspecting) return;
   if (workers_.note_reached(worker, peer)) {
     has_healed_ = true;
-    if (workers_.outages().empty()) services_.notify("all workers can reach each other again");
+    if (!workers_.may_be_cut()) services_.notify("all workers can reach each other again");
   }
   if (phase_ != Phase::kGathering) restart_if_shorter("the network has healed, and gives access to");
 }

@@ -26,6 +26,12 @@ bool holds_part(const RunWorkers::Member& member, PartitionId part) {
 }  // namespace
 
 void RunWorkers::remove(WorkerId id) {
+  for (const auto& [from, to] : outages_) {
+    const WorkerId other = from == id ? to : from;
+    if ((from == id || to == id) && members_.at(id).partition && !members_.at(other).partition)
+      doubted_.insert(other);
+  }
+  doubted_.erase(id);
   members_.erase(id);
   std::erase_if(outages_, [&](const auto& outage) { return outage.first == id || outage.second == id; });
   if (rivals_) rivals_->erase(id);
@@ -58,6 +64,7 @@ bool RunWorkers::note_reached(WorkerId from, const std::string& address) {
   for (const WorkerId id : candidates) {
     if (machine(id).address == address) members_.at(from).reached.insert(id);
   }
+  if (anchor_ && machine(*anchor_).address == address) doubted_.erase(from);
   return std::erase_if(outages_, [&](const auto& outage) {
            return outage.first == from && machine(outage.second).address == address;
          }) > 0;
@@ -65,19 +72,18 @@ bool RunWorkers::note_reached(WorkerId from, const std::string& address) {
 
 void RunWorkers::choose_anchor() {
   rivals_.reset();
-  if (has_changed_sides_ && !outages_.empty() && members_.contains(*anchor_) && is_fit(*anchor_)) return;
+  if (has_changed_sides_ && may_be_cut() && members_.contains(*anchor_) && is_fit(*anchor_)) return;
   has_changed_sides_ = false;
   anchor_.reset();
   const std::set<WorkerId> left_out = cut_off();
   for (const auto& [id, member] : members_) {
-    if (!anchor_ && !left_out.empty() && member.partition && is_fit(id) && !left_out.contains(id))
-      anchor_ = id;
+    if (!anchor_ && may_be_cut() && member.partition && is_fit(id) && !left_out.contains(id)) anchor_ = id;
   }
 }
 
 bool RunWorkers::is_untried(WorkerId id) const {
   const auto member = members_.find(id);
-  return anchor_ && anchor_ != id && !outages_.empty() && member != members_.end() &&
+  return anchor_ && anchor_ != id && may_be_cut() && member != members_.end() &&
          (has_changed_sides_ || !member->second.partition) && !member->second.reached.contains(*anchor_);
 }
 
@@ -212,6 +218,13 @@ std::vector<WorkerId> RunWorkers::ranked() const {
 
 void RunWorkers::assign(uint32_t wanted) {
   std::vector<WorkerId> left = ranked();
+  if (!doubted_.empty()) {  // The run may have changed sides.
+    std::set<WorkerId> untried;
+    for (const auto& [id, member] : members_) {
+      if (is_untried(id)) untried.insert(id);
+    }
+    doubted_ = std::move(untried);
+  }
   left.resize(std::min<size_t>(left.size(), wanted));
   std::vector<std::optional<WorkerId>> chosen(left.size());
   const auto fill = [&](const auto& suits) {

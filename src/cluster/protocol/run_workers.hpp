@@ -4,6 +4,7 @@
 // Every such pair is remembered until it heals, and the fewest workers that explain them all are left out.
 // Meanwhile a spare may lie behind the same cut, so it gets no work until it has reached one that remains.
 // If that leaves the run short-handed, the wrong side may have remained, so all try to reach the other too.
+// A cut may outlast all its pairs, if one end of each is lost. The spares at their other ends stay in doubt.
 #pragma once
 
 #include <map>
@@ -52,6 +53,7 @@ class RunWorkers {
     return outages_.contains({from, to}) || is_untried(from) || is_untried(to);
   }
   const std::set<std::pair<WorkerId, WorkerId>>& outages() const { return outages_; }
+  bool may_be_cut() const { return !outages_.empty() || !doubted_.empty(); }
   // Returns whether that was an outage.
   bool note_reached(WorkerId from, const std::string& address);
 
@@ -122,6 +124,7 @@ class RunWorkers {
   std::map<WorkerId, Member> members_;
   std::set<std::pair<WorkerId, WorkerId>> outages_;           // who could not reach whom
   std::set<std::pair<std::string, std::string>> known_cuts_;  // their addresses, healed or not
+  std::set<WorkerId> doubted_;                                // until they have reached the anchor
   std::optional<WorkerId> anchor_;
   std::optional<std::set<WorkerId>> rivals_;
   bool has_changed_sides_ = false;  // so having work says nothing of being on the anchor's side
