@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "cli/options.hpp"
 #include "cluster/cluster.hpp"
+#include "cluster/monitor/launch_watch.hpp"
 #include "cluster/net/event_loop.hpp"
 #include "experiment/text.hpp"
 
@@ -58,7 +59,10 @@ Action define_run(CLI::App& parser) {
   add_placement_options(parser, options->cluster);
   return [options] {
     Job job{.output = options->output, .launched = wall_now()};
-    LoadedExperiment loaded = ExperimentSource(options->experiment.file).load(options->experiment.overrides);
+    LoadedExperiment loaded = [&] {
+      const LaunchWatch watch(options->cluster.policy.failure_timeout);
+      return ExperimentSource(options->experiment.file).load(options->experiment.overrides);
+    }();
     if (loaded.stored)
       fmt::print(stderr, "Using the programs and files that are stored in {}\n",
                  loaded.stored->blob_folder.parent_path().string());

@@ -11,6 +11,7 @@
 
 #include "cluster/cluster.hpp"
 #include "cluster/dispatcher.hpp"
+#include "cluster/monitor/launch_watch.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
 #include "cluster/store/state_folder.hpp"
@@ -69,6 +70,7 @@ class Sweep {
     if (!folder_.emplace(output).try_lock())
       throw InputError("another sweep is working on {}.", output.string());
     try {
+      const LaunchWatch watch(options_.policy.failure_timeout);
       remove_drafts();
       options_.hidden.push_back(output);
       files_.emplace(source, output / kPinnedFolder, hidden_paths(options_));

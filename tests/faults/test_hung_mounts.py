@@ -1,9 +1,11 @@
-"""A file system that hangs under a guest's lookup, or under a sweep, is named."""
+"""A file system that hangs under a launch, a guest's lookup or under a sweep, is named."""
 import contextlib
 import json
 import os
 import signal
 import subprocess
+
+import pytest
 
 from disks import Disk
 from stage import EXPERIMENT, SLOWLIGHT
@@ -38,13 +40,32 @@ def test_a_mount_that_hangs_and_that_nothing_needs_does_not_hold_the_launch(stag
         assert stage.running["head"].wait(60) == 0, stage.log()
 
 
-def test_a_signal_ends_a_launch_that_needs_a_mount_that_hangs(stage):
+def test_a_launch_that_needs_a_mount_that_hangs_names_it_and_a_signal_ends_it(stage):
     (mount := stage.path / "in/data/far").mkdir(parents=True)
     with hung(mount):
         launch_beside(stage, mount, "cat data/far/file")
-        stage.wait_for((stage.output / "committed").exists)
+        stage.wait_for_status(lambda now: now["state"] == "frozen" and str(mount) in now["reason"])
+        assert f"the launch waits for {mount}" in stage.log()
         stage.signal(signal.SIGTERM, "head")
         assert stage.running["head"].wait(60) == 1 and "still being read" in stage.log()
+    (mount / "file").write_text("42")
+    launch_beside(stage, mount, "cat data/far/file")
+    assert stage.exit_status() == 0, stage.log()
+
+
+@pytest.mark.parametrize("command", [["run"], ["sweep", "--vary", "seed=1,2"]], ids=["run", "sweep"])
+def test_a_flow_list_on_a_mount_that_hangs_is_named_and_a_signal_ends_the_command(stage, command):
+    (mount := stage.path / "far").mkdir()
+    (stage.path / "e.yaml").write_text(
+        "{programs: [{run: [transport, '{index}', '{flows}']}], traffic: {file: far/flows.csv},"
+        " topology: {fat_tree: {racks_per_pod: 1, hosts_per_rack: 2}}}")
+    with hung(mount):
+        stage.running["head"] = stage._spawn("head", stage.path / "head.log", SLOWLIGHT, *command,
+                                             stage.path / "e.yaml", "-o", stage.output,
+                                             "--failure-timeout", "2s")
+        stage.wait_for(lambda: f"the launch waits for {mount}/flows.csv" in stage.log())
+        stage.signal(signal.SIGTERM, "head")
+        assert stage.running["head"].wait(60) == -signal.SIGTERM
 
 
 def test_a_lookup_on_a_mount_that_hangs_is_named_and_a_signal_ends_the_run(stage):

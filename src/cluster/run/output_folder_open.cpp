@@ -73,7 +73,9 @@ bool holds_nothing(const Path& folder) {
   LocalDisk disk(folder);
   const std::vector<std::string> names = disk.list("");
   const bool was_starting = std::ranges::count(names, kStartingFile) > 0;
-  const auto is_left = [](const std::string& name) { return name == kLedgerFolder || name == kStartingFile; };
+  const auto is_left = [&](const std::string& name) {
+    return name == kLedgerFolder || name == kStartingFile || (was_starting && name == kRosterFile);
+  };
   return std::ranges::all_of(names, is_left) &&
          std::ranges::all_of(disk.list(kLedgerFolder), [&](const std::string& name) {
            return name == "lock" || (was_starting && name != kRunFile && !std::isdigit(name[0]));

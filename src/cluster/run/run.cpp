@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "cluster/monitor/launch_watch.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/monitor/status.hpp"
 #include "cluster/net/peer_service.hpp"
@@ -28,7 +29,7 @@ Run::Run(Surroundings surroundings, Job job)
   auto has_record = std::make_shared<bool>();
   auto work = [this, history, has_record] {
     if (!job_.resumes) {
-      *history = folder_.create(job_.load(), surroundings_.hidden);
+      *history = create();
       return prepare();
     }
     if ((*has_record = folder_.reopen()) || surroundings_.state_outlasts_output ||
@@ -50,6 +51,18 @@ Run::Run(Surroundings surroundings, Job job)
     rebuilder_.emplace(surroundings_.policy, surroundings_.pool, executor_,
                        static_cast<Rebuilder::Folder&>(*this), static_cast<Rebuilder::Listener&>(*this));
   });
+}
+
+// Nothing is logged, since a folder with a log is not taken for that of a start that was killed.
+History Run::create() {
+  const LaunchWatch watch(surroundings_.policy.failure_timeout, [this](const std::string& text) {
+    LaunchWatch::print(text);
+    try {
+      if (folder_.is_locked()) folder_.write_roster({.state = "starting", .hindrance = text});
+    } catch (const std::runtime_error&) {  // The launch finds that out too.
+    }
+  });
+  return folder_.create(job_.load(), surroundings_.hidden);
 }
 
 void Run::prepare() {

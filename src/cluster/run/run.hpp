@@ -56,6 +56,7 @@ class Run final : private RunServices, private Rebuilder::Folder, private Rebuil
  private:
   enum class Stage : uint8_t { kOpening, kAwaitingCopies, kRunning, kHalting, kConcluding };
 
+  History create();
   void prepare();
   bool awaits_copies() const;
   void begin_results();
