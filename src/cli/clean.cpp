@@ -9,6 +9,7 @@
 #include "cli/command.hpp"
 #include "cli/options.hpp"
 #include "cluster/cluster.hpp"
+#include "cluster/net/stop_signals.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/worker/state_place.hpp"
 #include "files/policy.hpp"
@@ -59,6 +60,7 @@ bool has_coordinator(const Path& output) {
 bool is_confirmed() {
   fmt::print("  Remove it? [y/N] ");
   std::fflush(stdout);
+  StopSignals::await_input(STDIN_FILENO);
   std::string answer;
   return std::getline(std::cin, answer) && (answer == "y" || answer == "yes");
 }

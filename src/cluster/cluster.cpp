@@ -115,6 +115,7 @@ class Cluster::Impl final : private WorkerNetwork {
 
   States tidy(const std::vector<RunId>& runs) {
     needs_all_ = false;
+    io_.poll();  // a signal may have come since the last call
     const WallDuration deadline =
         wall_now() + (has_launched_ ? 0s : std::min(options_.policy.join_timeout, 2 * kJoinPatience));
     launch();

@@ -48,6 +48,7 @@ std::map<std::string, FlowSamples> read_flow_samples(const Path& folder, const j
          .outlived = measured.outlived_load(finished ? start + row.integer(6) * 1ns : kNever)});
   }
   for (auto& [kind, samples] : classes) {
+    samples.knows_load_end = summary["flows"].contains("load_end_ns");
     samples.table = slowdown_table(kind, std::array{&std::as_const(samples)});
     std::ranges::sort(samples.by_slowdown, {}, &FlowSamples::Sample::slowdown);
     std::ranges::sort(samples.sizes);
@@ -62,7 +63,11 @@ json slowdown_table(const std::string& kind, std::span<const FlowSamples* const>
     for (const auto& sample : run->by_slowdown)
       slowdowns.add(0, sample.bytes, sample.slowdown, sample.outlived);
   }
-  return slowdown_json(slowdowns.rows());
+  std::vector<SlowdownRow> rows = slowdowns.rows();
+  for (SlowdownRow& row : rows) {
+    if (!std::ranges::all_of(runs, &FlowSamples::knows_load_end)) row.outlived.reset();
+  }
+  return slowdown_json(rows);
 }
 
 }  // namespace slowlight

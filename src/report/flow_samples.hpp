@@ -22,6 +22,7 @@ struct FlowSamples {
   std::vector<uint64_t> sizes;    // ascending
   std::vector<double> times_us;   // likewise
   nlohmann::json::array_t table;  // the closing table's rows
+  bool knows_load_end = true;     // model 1 did not
 };
 
 // By class.

@@ -198,8 +198,9 @@ std::optional<std::set<std::pair<int64_t, int64_t>>> pairs_with_flows(const Path
   return pairs;
 }
 
-void add_goodput(const Path& folder, const verify::Settings& settings, int64_t end_ns, json& figures) {
-  const auto pairs = pairs_with_flows(folder);
+void add_goodput(const Path& folder, const verify::Settings& settings, int64_t end_ns, bool is_running,
+                 json& figures) {
+  const auto pairs = is_running ? std::nullopt : pairs_with_flows(folder);  // flows.csv is behind then
   const auto for_each_row = [&](const auto& visit) {
     for (TableReader row(folder / "goodput.csv", "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps");
          row.next();) {
@@ -227,7 +228,7 @@ void add_goodput(const Path& folder, const verify::Settings& settings, int64_t e
     if (const auto own = drawn.find(which); own != drawn.end()) own->second[point] += row.real(7);
   });
   json& goodput = figures["goodput"] = time.axis();
-  goodput.update({{"total", time.means(total)}, {"count", bytes.size()}});
+  goodput.update({{"total", time.means(total)}, {"count", bytes.size()}, {"is_unfiltered", is_running}});
   for (const auto& [which, sums] : drawn) {
     std::string name = fmt::format("h{} to h{}", which.source, which.destination);
     if (drawn_pairs.count(which.hosts()) > 1 && which.ports.first != 0)
@@ -262,7 +263,8 @@ void add_interval_figures(const Path& folder, const verify::Settings& settings, 
   figures["faults"] = faults_of(settings);
   figures["queues"] = json::array();
   if (exists(folder / "ports.csv")) add_ports(folder, settings, measured_ports, end_ns, figures);
-  if (exists(folder / "goodput.csv")) add_goodput(folder, settings, end_ns, figures);
+  if (exists(folder / "goodput.csv"))
+    add_goodput(folder, settings, end_ns, summary.at("status") == "running", figures);
 }
 
 }  // namespace slowlight

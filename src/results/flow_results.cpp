@@ -81,6 +81,9 @@ void FlowResults::finish(VirtualTime end) {
   if (!warning_ && summary_.finished == 0 && summary_.total != 0)
     warning_ = fmt::format("No flow was reported before the run ended, at {} ns.", to_ns(end));
   summary_.slowdown = slowdowns_.rows();
+  for (SlowdownRow& row : summary_.slowdown) {
+    if (summary_.is_of_model_1) row.outlived.reset();
+  }
   summary_.partial_to.reset();
   if (jobs_) summary_.jobs = jobs_->summaries();
   if (!has_measured_ && summary_.total != 0)

@@ -59,8 +59,8 @@ std::string format_partial_table(const nlohmann::json& summary) {
   if (!summary.contains("/flows/partial"_json_pointer) || summary["flows"]["partial"] != true) return "";
   std::vector<SlowdownRow> rows;
   for (const auto& each : summary["flows"].at("slowdown")) {
-    SlowdownRow& row = rows.emplace_back(
-        SlowdownRow{each.at("class"), each.at("size"), each.at("flows"), 0, each.at("outlived")});
+    SlowdownRow& row = rows.emplace_back(SlowdownRow{each.at("class"), each.at("size"), each.at("flows"), 0,
+                                                     each.value("outlived", uint64_t{0})});
     for (size_t i = 0; i < row.percentiles.size(); ++i)
       row.percentiles[i] = each.at(fmt::format("p{}", kSlowdownPercentiles[i]));
   }

@@ -109,45 +109,74 @@ HostFolders::HostFolders(DerivedFiles& files, size_t hosts) : files_(files), hos
 void WrittenNames::add(const Segment& epoch) {
   for (const FileOp& op : epoch.file_ops) {
     const bool is_folder = op.kind == FileOp::Kind::kFolder;
-    names_[is_folder && op.path.empty() ? fmt::format("h{}", op.host) : name_of(op.host, op.path)] |=
-        !is_folder;
-    if (op.kind == FileOp::Kind::kRename) names_[name_of(op.host, op.data)] = true;
+    const std::string name =
+        is_folder && op.path.empty() ? fmt::format("h{}", op.host) : name_of(op.host, op.path);
+    names_[name] |= !is_folder;
+    if (op.kind != FileOp::Kind::kRename && op.kind != FileOp::Kind::kRemove) {
+      present_.insert(name);
+      continue;
+    }
+    const auto first = present_.lower_bound(name + '/'), last = present_.lower_bound(name + char{'/' + 1});
+    const std::vector<std::string> below(first, last);
+    present_.erase(first, last);
+    present_.erase(name);
+    if (op.kind == FileOp::Kind::kRemove) continue;
+    const std::string to = name_of(op.host, op.data);
+    names_[*present_.insert(to).first] = true;
+    for (const std::string& old : below)
+      names_[*present_.insert(to + old.substr(name.size())).first] |= names_[old];
   }
 }
 
 // Backwards, so that a folder comes after what it holds. What stands in a folder's place goes too.
-void WrittenNames::remove_from(const Path& folder) const {
+std::vector<std::string> WrittenNames::remove_from(const Path& folder) const {
   const Path root = folder / "hosts";
-  if (!is_directory(symlink_status(root))) return;
+  std::vector<std::string> in_the_way;
+  if (!is_directory(symlink_status(root))) return in_the_way;
   for (auto entry = names_.rbegin(); entry != names_.rend(); ++entry) {
-    const auto& [name, with_contents] = *entry;
+    const auto& [name, is_taken] = *entry;
     const auto is_folder = [&](const std::string& part) {
       return is_directory(symlink_status(ShortPath(root / part).path()));
     };
     size_t end = name.find('/');
     while (end != std::string::npos && is_folder(name.substr(0, end))) end = name.find('/', end + 1);
     const std::string found = name.substr(0, end);
-    if (with_contents || !is_folder(found)) fs::remove_all(ShortPath(root / found).path());
-    rmdir(ShortPath(root / found).c_str());
+    if (!is_folder(found)) {
+      fs::remove(ShortPath(root / found).path());
+    } else if (rmdir(ShortPath(root / found).c_str()) < 0 && is_taken) {
+      in_the_way.push_back(found);
+    }
     remove_empty_parents(root, found);
   }
+  std::ranges::reverse(in_the_way);
+  return in_the_way;
 }
 
 bool is_host_folder_name(const std::string& name) {
   return name.size() > 1 && name[0] == 'h' && name.find_first_not_of("0123456789", 1) == std::string::npos;
 }
 
-Path set_aside_leftovers(const Path& folder) {
-  if (!is_directory(symlink_status(folder / "hosts"))) return {};
-  const std::vector<Path> entries(fs::directory_iterator(folder / "hosts"), {});
+std::vector<std::string> host_folders_in(const Path& folder) {
+  std::vector<std::string> names;
+  if (!is_directory(symlink_status(folder / "hosts"))) return names;
+  for (const Path& entry : fs::directory_iterator(folder / "hosts")) {
+    if (is_host_folder_name(entry.filename())) names.push_back(entry.filename());
+  }
+  return names;
+}
+
+Path set_aside(const Path& folder, const std::vector<std::string>& names) {
   Path aside;
-  for (const Path& entry : entries) {
-    if (!is_host_folder_name(entry.filename()) || rmdir(entry.c_str()) == 0) continue;
+  for (const std::string& name : names) {
+    const Path entry = folder / "hosts" / name;
+    if (rmdir(entry.c_str()) == 0 || errno == ENOENT) continue;
     for (int number = 1; aside.empty(); ++number) {
       const Path candidate = folder / fmt::format("set-aside-{}", number);
       if (!exists(symlink_status(candidate)) && create_directory(candidate)) aside = candidate;
     }
-    fs::rename(entry, aside / entry.filename());
+    create_directories((aside / name).parent_path());
+    fs::rename(entry, aside / name);
+    remove_empty_parents(folder / "hosts", name);
   }
   return aside;
 }

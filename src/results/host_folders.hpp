@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "results/output.hpp"
@@ -40,15 +41,19 @@ void apply_file_ops(const Path& root, std::span<const FileOp> ops);
 class WrittenNames {
  public:
   void add(const Segment& epoch);
-  void remove_from(const Path& output_folder) const;
+  // Returns the folders that hold other files, and that writing the epochs again would remove or move.
+  std::vector<std::string> remove_from(const Path& output_folder) const;
 
  private:
-  std::map<std::string, bool> names_;  // and whether all that a folder of that name holds is the run's
+  std::map<std::string, bool> names_;  // and whether an epoch takes or clears that name for itself
+  std::set<std::string> present_;      // of those, after the last epoch
 };
 
 // Once the written names are gone, what is left in the hosts' folders is the user's, or came from epochs that
-// were lost. It is moved into a new folder, which is returned. Empty if there was nothing.
-Path set_aside_leftovers(const Path& output_folder);
+// were lost.
+std::vector<std::string> host_folders_in(const Path& output_folder);
+// Moves these folders of hosts/ into a new one, which is returned. Empty if they held nothing.
+Path set_aside(const Path& output_folder, const std::vector<std::string>& names);
 
 bool is_host_folder_name(const std::string& name);
 

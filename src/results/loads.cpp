@@ -44,6 +44,13 @@ uint64_t Loads::Host::carried() const {
   return std::min(carried_max(), std::max(of_flows, inside_to));
 }
 
+uint64_t Loads::Host::carried_if_answers() const {
+  if (due_to >= run_goodput || due_from == 0) return carried();
+  const auto answers =
+      static_cast<uint64_t>(__uint128_t{run_goodput - due_to} * std::min(offered_from, due_from) / due_from);
+  return std::min(carried_max(), std::max(goodput - std::min(answers, goodput), inside_to));
+}
+
 uint64_t Loads::Host::doubt() const {
   return std::min(carried_max() - std::min(inside_to, carried_max()),
                   run_goodput - std::min(finished_to, run_goodput));
@@ -77,6 +84,7 @@ void Loads::add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool
   const Rate rate = context_.topology.uplink(flow.src).rate;
   Host& receiver = hosts_[flow.dst];
   if (was_due) receiver.due_to += flow.bytes;
+  if (was_due) hosts_[flow.src].due_from += flow.bytes;
   if (done != kNever) receiver.finished_to += flow.bytes;
   if (has_model_2_figures_) {
     offered_at = flow.start;
@@ -126,13 +134,16 @@ Load Loads::offered() const {
 }
 
 bool Loads::is_in_doubt() const {
-  uint64_t carried = 0, doubt = 0, repeats = 0;
+  uint64_t carried = 0, if_answers = 0, doubt = 0, repeats = 0;
   for (const Host& host : hosts_) {
     carried += host.carried();
+    if_answers += host.carried_if_answers();
     doubt += host.doubt();
     repeats += std::min(host.doubt(), host.run_opaque);
   }
   const Experiment& experiment = context_.experiment;
+  const uint64_t apart = std::max(carried, if_answers) - std::min(carried, if_answers);
+  if (!experiment.has_model_4_figures && apart > carried / kDoubtDivisor) return true;
   const bool is_current = !experiment.has_model_3_figures;
   const bool has_known_senders = experiment.has_model_4_figures || repeat_only_losses(experiment);
   if (!is_current || (has_known_senders && !may_reorder(experiment)))

@@ -51,15 +51,16 @@ class Loads {
   struct Host {
     uint64_t offered_from = 0;  // bytes of the flows that start in the period
     uint64_t offered_to = 0;
-    uint64_t under_way_to = 0;             // and of those that started earlier and were not yet done
-    uint64_t inside_to = 0;                // of those that began and were done in the period
-    uint64_t finished_to = 0, due_to = 0;  // of all flows
-    uint64_t goodput = 0;                  // in the period
+    uint64_t under_way_to = 0;  // and of those that started earlier and were not yet done
+    uint64_t inside_to = 0;     // of those that began and were done in the period
+    uint64_t finished_to = 0, due_to = 0, due_from = 0;  // of all flows
+    uint64_t goodput = 0;                                // in the period
     uint64_t run_goodput = 0, run_opaque = 0;
 
     uint64_t carried_max() const { return std::min(goodput, under_way_to); }
     uint64_t carried() const;
-    uint64_t doubt() const;  // how much of carried_max() may not be the flows'
+    uint64_t carried_if_answers() const;  // if all that is not the flows' answered what this host sent
+    uint64_t doubt() const;               // how much of carried_max() may not be the flows'
   };
 
   Load load_of(Period period, const auto& bytes_of_host) const;

@@ -89,11 +89,9 @@ std::vector<SlowdownRow> Slowdowns::rows() {
 nlohmann::ordered_json slowdown_json(std::span<const SlowdownRow> rows) {
   auto table = nlohmann::ordered_json::array();
   for (const SlowdownRow& row : rows) {
-    table.push_back({{"class", row.kind},
-                     {"size", row.sizes},
-                     {"flows", row.flows},
-                     {"unfinished", row.unfinished},
-                     {"outlived", row.outlived}});
+    table.push_back(
+        {{"class", row.kind}, {"size", row.sizes}, {"flows", row.flows}, {"unfinished", row.unfinished}});
+    if (row.outlived) table.back()["outlived"] = *row.outlived;
     for (size_t i = 0; i < row.percentiles.size(); ++i)
       table.back()[fmt::format("p{}", kSlowdownPercentiles[i])] = row.percentiles[i];
   }
@@ -110,7 +108,8 @@ std::string format_slowdown_table(std::span<const SlowdownRow> rows) {
   table += "  outlived the load";
   for (const SlowdownRow& row : rows) {
     table += fmt::format("\n{:<{}} {:<12}{:>9}{:>12}{:>9.2f}{:>19}", row.kind, width, row.sizes, row.flows,
-                         row.unfinished, fmt::join(row.percentiles, ""), row.outlived);
+                         row.unfinished, fmt::join(row.percentiles, ""),
+                         row.outlived ? std::to_string(*row.outlived) : "");
   }
   return table + '\n';
 }

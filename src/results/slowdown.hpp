@@ -3,6 +3,7 @@
 
 #include <array>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,7 +19,7 @@ struct SlowdownRow {
   std::string sizes;  // such as "10kB-100kB" (above the first, up to the second), or "all"
   uint64_t flows = 0;
   uint64_t unfinished = 0;
-  uint64_t outlived = 0;  // see MeasuredFlows::outlived_load()
+  std::optional<uint64_t> outlived = 0;  // see MeasuredFlows::outlived_load(); model 1 had no such figure
   std::array<double, kSlowdownPercentiles.size()> percentiles{};
 };
 

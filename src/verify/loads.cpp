@@ -32,6 +32,7 @@ void Loads::take(const FlowRow& flow, const Wait& wait, bool was_due) {
   sender.last_start_ns = flow.start_ns;
   if (!has_backlog_) sender.free_ns = std::max(sender.free_ns, flow.start_ns) + ns_to_send(flow.source, size);
   if (was_due) receiver.due_to += size;
+  if (was_due) sender.due_from += size;
   if (flow.done_ns != kNoEnd) receiver.finished_to += size;
   if (is_open_ && !has_model_2_figures_) {
     last_done_ns_ = std::max(last_done_ns_, flow.done_ns);
@@ -58,7 +59,7 @@ void Loads::take(const FlowRow& flow, const Wait& wait, bool was_due) {
 void Loads::add(const Loads& part) {
   for (size_t host = 0; host < hosts_.size(); ++host) {
     for (const auto field : {&Host::offered_from, &Host::offered_to, &Host::under_way_to, &Host::inside_to,
-                             &Host::finished_to, &Host::due_to, &Host::spent_waiting_max})
+                             &Host::finished_to, &Host::due_to, &Host::due_from, &Host::spent_waiting_max})
       hosts_[host].*field += part.hosts_[host].*field;
   }
   last_offer_ns_ = std::max(last_offer_ns_, part.last_offer_ns_);
@@ -156,7 +157,7 @@ void Loads::check_carried(const Settings& settings) const {
   if (!is_recorded && !exists(record_.folder / "loads.csv"))
     return expect_claim(summary_, "/flows/carried_load", {});
 
-  int64_t carried = 0, doubt = 0, opaque_doubt = 0;
+  int64_t carried = 0, moved_by_answers = 0, doubt = 0, opaque_doubt = 0;
   const std::vector<LoadRow> rows = read_loads(record_);
   const std::vector<int64_t> offered = offered_by_host();
   for (size_t id = 0; id < rows.size(); ++id) {
@@ -169,6 +170,11 @@ void Loads::check_carried(const Settings& settings) const {
     if (row.offered != offered[id] || row.carried != std::clamp(of_flows, least, most))
       throw BadRecord("loads.csv and flows.csv disagree on the bytes for h{}", id);
     carried += row.carried;
+    if (const __int128_t extra = row.run_goodput - host.due_to; extra > 0 && host.due_from > 0) {
+      const auto answers =
+          static_cast<int64_t>(extra * std::min(host.offered_from, host.due_from) / host.due_from);
+      moved_by_answers += std::clamp(row.goodput - answers, least, most) - row.carried;
+    }
     const int64_t unexplained = std::clamp<int64_t>(row.run_goodput - host.finished_to, 0, most - least);
     doubt += unexplained;
     opaque_doubt += std::min(unexplained, row.run_opaque);
@@ -188,7 +194,8 @@ void Loads::check_carried(const Settings& settings) const {
   }
   if (is_old || (keeps_order && !may_time_out))
     opaque_doubt = std::min(opaque_doubt, record_.summary.dropped * 1'000'000);
-  const bool is_known = (is_old || all_play ? opaque_doubt : doubt) <= carried / 10;
+  const bool is_known = (is_old || all_play ? opaque_doubt : doubt) <= carried / 10 &&
+                        (record_.summary.has_model_4_figures || std::abs(moved_by_answers) <= carried / 10);
   expect_claim(summary_, "/flows/carried_load", is_known ? load_of(carried, to_ns) : json());
 }
 

@@ -132,10 +132,57 @@ def test_a_late_worker_that_knows_a_later_run_ends_the_rebuild_of_an_earlier_one
     site.go_on("a")
     assert site.output.process.wait(PATIENCE_S) == 2 and "the wrong one" in site.log.read_text()
     site.crash(*site.workers)
+    moved = shutil.copytree(site.output.path, lab.path / "moved")
+    for folder in site.output.path, moved:
+        assert "the wrong one" in slowlight("resume", folder, *ONE, status=2).stderr
+    shutil.rmtree(moved)
     site.lose_folder()
     site.go_on("ab")
     site.assert_goes_on_from(ends)
     assert site.output.text(0).startswith("second")
+
+
+def test_a_rebuild_of_the_wrong_run_ends_though_its_evidence_cannot_be_stored(lab):
+    site = Site(lab)
+    lose_the_second_of_two_runs(site, spare=False)
+    site.go_on("a")
+    site.hear("new progress")
+    (site.output.path / "committed/guessed").unlink()
+    subprocess.run(["mkdir", "-p", site.output.path / "committed/guessed/in-the-way"], check=True)
+    site.add("b")
+    assert site.output.process.wait(PATIENCE_S) == 1 and "the wrong one" in site.log.read_text()
+
+
+def resume_for_a_while(lab, path, *options):
+    """Until it has committed more. Returns the first word that h0 printed."""
+    output = Output(path)
+    before = len(manifests(output))
+    output.process = lab.spawn("resume", path, "--epoch", "30ms", *ONE, *options)
+    log = max(lab.path.glob("process*.log"), key=lambda log: int(log.stem[7:]))
+    while_alive(output, lambda: "new progress" in log.read_text() and len(manifests(output)) > before)
+    output.process.terminate()
+    output.process.wait(PATIENCE_S)
+    return output.text(0).split()[0]
+
+
+def test_a_rebuilt_run_takes_its_path_back_from_a_later_one(lab):
+    state, path = ("--state", lab.path / "state"), lab.path / "out"
+    shutil.rmtree(interrupted(lab, path, *state, settings=endless("echo real")).path)
+    assert resume_for_a_while(lab, path, *state) == "real"
+    kept = path.rename(lab.path / "kept")
+    shutil.rmtree(interrupted(lab, path, *state, settings=endless("echo try")).path)
+    assert resume_for_a_while(lab, kept.rename(path), *state) == "real"
+    shutil.rmtree(path)
+    assert resume_for_a_while(lab, path, *state) == "real"
+
+
+def test_a_rebuilt_run_goes_on_though_a_namesake_has_moved(lab):
+    state = "--state", lab.path / "state"
+    interrupted(lab, lab.path / "other/out", *state, settings=endless("echo other"))
+    shutil.rmtree(interrupted(lab, lab.path / "old/out", *state, settings=endless("echo real")).path)
+    assert resume_for_a_while(lab, lab.path / "new/out", *state) == "real"
+    (lab.path / "other").rename(lab.path / "elsewhere")
+    assert resume_for_a_while(lab, lab.path / "new/out", *state) == "real"
 
 
 def test_a_start_that_was_killed_can_be_repeated_and_is_no_lost_run(lab):
@@ -235,6 +282,19 @@ def test_the_users_files_among_the_results_are_kept(lab):
     assert contents(output.path / "hosts") == before and (output.path / "crash/notes").exists()
 
 
+def test_the_users_files_in_a_folder_that_the_program_renamed_are_set_aside(lab):
+    script = "mkdir -p new/d; echo 1 > new/d/f; sleep 0.3; mv new next; sleep 0.3; mv next done; echo 2 > g"
+    output = lab.run(experiment(program(0, "sh", "-c", script), dilation=1), "--epoch", "30ms")
+    (output.path / "hosts/h0/stays").write_text("mine")
+    before = contents(output.path / "hosts")
+    slowlight("resume", output.path)
+    assert contents(output.path / "hosts") == before and not list(output.path.glob("set-aside-*"))
+    (output.path / "hosts/h0/done/d/mine").write_text("mine")
+    assert "set-aside-1" in slowlight("resume", output.path).stderr
+    assert contents(output.path / "hosts") == before
+    assert contents(output.path / "set-aside-1") == {Path("h0/done/d/mine"): b"mine"}
+
+
 @pytest.mark.parametrize("victim", ["committed/spare-manifests", "epochs.csv"])
 def test_an_error_at_close_aborts_the_run(lab, victim):
     (lab.inputs / "e.yaml").write_text(yaml.safe_dump(saying("done")))
@@ -244,6 +304,15 @@ def test_an_error_at_close_aborts_the_run(lab, victim):
     assert done.returncode == 1 and f"{victim}: Disk quota exceeded" in done.stderr
     slowlight("resume", lab.path / "out")
     slowlight("verify", lab.path / "out")
+
+
+def test_a_start_that_met_a_full_disk_can_be_repeated(lab):
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump(saying("done")))
+    run = "run", lab.inputs / "e.yaml", "-o", lab.path / "out"
+    done = subprocess.run(["strace", "-f", "-o", "/dev/null", "-P", lab.path / "out/.roster.part", "-e",
+                           "inject=write:error=ENOSPC", SLOWLIGHT, *run], timeout=PATIENCE_S)
+    assert done.returncode == 2
+    slowlight(*run)
 
 
 @pytest.mark.parametrize("status", [0, 1])

@@ -111,6 +111,13 @@ def test_a_bundled_transport_is_known_however_it_is_named(lab, run, guest, is_kn
     assert (loads(output)["carried_load"] is not None) == is_known
 
 
+@pytest.mark.parametrize("later, is_known", [("0,1", True), ("1,0", False)])
+def test_the_answers_to_a_later_flow_do_not_shrink_the_carried_load(lab, later, is_known):
+    traffic = {**listed(lab, "0,1,5000000,100000", f"{later},100000000,1000000"), "measure": {"to": "400us"}}
+    output = play(lab, traffic, "hpcc", topology=fat_tree(1, 1, 2), switch={"telemetry": True})
+    assert loads(output)["carried_load"] == (pytest.approx(0.45, rel=0.06) if is_known else None)
+
+
 def test_one_program_without_a_list_verifies(lab):
     settings = experiment(topology=fat_tree(1, 1, 2), traffic=listed(lab, "0,1,endless,0"), stop="1ms")
     output = lab.run({**settings, "programs": {"run": ["tcp", "{index}", "{flows}"]}})

@@ -50,6 +50,7 @@ def test_they_rebuild_their_tables(lab, old, name):
     for key, figure in (original.summary["flows"] or {}).items():
         rebuilt = output.summary["flows"][key]
         if key == "slowdown":
+            assert all("outlived" not in row for row in rebuilt), "that model had no such figure"
             rebuilt = [{name: row[name] for name in figure[0]} for row in rebuilt]
         assert rebuilt == figure, key
 

@@ -174,6 +174,19 @@ def leave_state(lab, root, state, *command, run="out"):
     interrupt(lab.spawn(*command, file, "-o", root / "out", *ONE, "--state", state), root / run)
 
 
+def test_clean_ends_at_a_signal_while_it_asks_and_removes_nothing(lab):
+    state = lab.path / "state"
+    for name in "one", "two":
+        (lab.path / name).mkdir()
+        leave_state(lab, lab.path / name, state, "run")
+    keyboard, terminal = os.openpty()
+    clean = lab.spawn("clean", "--state", state, stdin=terminal)
+    os.write(keyboard, b"y\n")
+    wait_until(lambda: (lab.path / "process2.log").read_text().count("[y/N]") == 2)
+    clean.terminate()
+    assert clean.wait(PATIENCE_S) == 1 and len(list(state.glob("run-*"))) == 2
+
+
 def test_clean_leaves_the_state_of_a_worker_that_waits(lab):
     state = lab.path / "state"
     leave_state(lab, lab.path, state, "run")

@@ -58,6 +58,7 @@ void Console::write_all() {
     const auto& [to, text] = unwritten_.front();
     lock.unlock();
     std::fwrite(text.data(), 1, text.size(), to);
+    std::fflush(to);
     lock.lock();
     unwritten_bytes_ -= text.size();
     unwritten_.pop_front();

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <cstring>
@@ -24,6 +26,8 @@ void on_signal(int signal, siginfo_t* info, void* /*context*/) {
   if (int none = 0; first_signal.compare_exchange_strong(none, signal)) return void(eventfd_write(bell, 1));
   if (signal == SIGINT && info->si_code == SI_KERNEL) _exit(1);
 }
+
+std::string reason() { return fmt::format("interrupted by SIG{}", sigabbrev_np(first_signal)); }
 
 // As nohup leaves SIGHUP.
 bool is_ignored(int signal) {
@@ -52,8 +56,14 @@ StopSignals::~StopSignals() {
 void StopSignals::await(std::function<void(const std::string& reason)> on_stop) {
   bell_.async_wait(asio::posix::stream_descriptor::wait_read,
                    [on_stop = std::move(on_stop)](asio::error_code cancelled) {
-                     if (!cancelled) on_stop(fmt::format("interrupted by SIG{}", sigabbrev_np(first_signal)));
+                     if (!cancelled) on_stop(reason());
                    });
+}
+
+void StopSignals::await_input(int fd) {
+  std::array<pollfd, 2> either{{{fd, POLLIN, 0}, {bell, POLLIN, 0}}};
+  while (poll(either.data(), either.size(), -1) < 0 && errno == EINTR) continue;
+  if (first_signal != 0) throw Error("{}", reason());
 }
 
 }  // namespace slowlight

@@ -21,6 +21,9 @@ class StopSignals {
   // Called once, in the thread of `io`.
   void await(std::function<void(const std::string& reason)> on_stop);
 
+  // Blocks until `fd` can be read. Throws Error if a signal has asked for the end.
+  static void await_input(int fd);
+
  private:
   asio::posix::stream_descriptor bell_;
   std::vector<int> caught_;

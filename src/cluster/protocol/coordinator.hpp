@@ -36,8 +36,8 @@ class Coordinator final : public Borrower, private Committer::Listener {
     std::optional<double> dilation;
     uint32_t nonce = 0;  // random
     std::string status_secret;
-    std::string folder;           // the output folder's path
-    bool run_is_guessed = false;  // from that path alone, since the folder was lost
+    std::string folder;      // the output folder's path
+    int64_t guessed_ns = 0;  // for its Tenancy
     // While the workers' copies are being looked through (rebuilder.hpp).
     std::function<bool()> may_start = [] { return true; };
     std::function<bool()> may_forget = [] { return true; };

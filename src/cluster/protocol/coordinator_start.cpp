@@ -70,11 +70,9 @@ void Coordinator::enrol(WorkerId worker) {
   if (phase_ == Phase::kGathering) waited_ = {};
 }
 
-// A guess must not outrank the run that a disk which has yet to join knows to have had the path.
 Tenancy Coordinator::tenancy() const {
   const std::chrono::nanoseconds now = settings_.calendar.time_since_epoch();
-  return {history().run.id, settings_.folder,
-          settings_.run_is_guessed ? history().run.launch_ns : now.count()};
+  return {history().run.id, settings_.folder, now.count(), settings_.guessed_ns};
 }
 
 // It stays a member, so that its checkpoint can be fetched.

@@ -19,6 +19,8 @@ constexpr size_t kReserveShareBytes = 64 << 10;
 
 constexpr int kMendingsMax = 3;
 
+const std::string kPassingRosterFile = std::string(kRosterFile) + ".part";
+
 void remove_crash_report(const Path& crash) {
   if (!fs::is_directory(crash)) return;
   LocalDisk folder(crash);
@@ -54,7 +56,10 @@ off_t cut_to_whole_lines(const Fd& file) {
 
 void OutputFolder::undo() {
   std::error_code ignored;
-  if (has_roster_ && ledger_->is_in_place()) fs::remove(path_ / kRosterFile, ignored);
+  if (has_roster_ && ledger_->is_in_place()) {
+    fs::remove(path_ / kRosterFile, ignored);
+    fs::remove(path_ / kPassingRosterFile, ignored);
+  }
   if (mark_) mark_->restore();
 }
 
@@ -74,6 +79,7 @@ History OutputFolder::tidy_ledger() {
       throw Error("the results in {} come from a run that read another {}, so they are left as they are",
                   path_.string(), *file);
   }
+  const std::lock_guard lock(strays_mutex_);
   remove_strays(*ledger_, *history);
   return std::move(*history);
 }
@@ -133,9 +139,9 @@ void OutputFolder::clear_host_folders(const History& next) {
   }
   check_in_place();
   if (fs::exists(path_ / "summary.json")) restate_summary(path_, RunState::Status::kRunning, "");
-  written.remove_from(path_);
-  if (!std::exchange(may_hold_leftovers_, false)) return;
-  if (const Path aside = set_aside_leftovers(path_); !aside.empty())
+  std::vector<std::string> foreign = written.remove_from(path_);
+  if (std::exchange(may_hold_leftovers_, false)) foreign = host_folders_in(path_);
+  if (const Path aside = set_aside(path_, foreign); !aside.empty())
     notify_(
         fmt::format("hosts/ held files that no committed epoch wrote. They are now in {}", aside.string()));
 }
@@ -278,12 +284,12 @@ void OutputFolder::record_crash(const supervisor::HostFailure& failure, const Se
 
 void OutputFolder::write_roster(const Roster& roster) {
   check_in_place();
-  const Path passing = path_ / (std::string(kRosterFile) + ".part");
+  const Path passing = path_ / kPassingRosterFile;
+  has_roster_ = true;
   const Fd file(
       or_throw(::open(passing.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "write the roster"));
   write_all(file, seal(encode(roster)), passing);
   fs::rename(passing, path_ / kRosterFile);
-  has_roster_ = true;
 }
 
 void OutputFolder::remove_roster() const {
@@ -357,6 +363,7 @@ std::string OutputFolder::conclude(RunState state) {
       finish(state.status);
       if (state.status == RunState::Status::kComplete && epochs_written_ != history_.epochs.size())
         throw Error("the results could not be written");
+      const std::lock_guard lock(strays_mutex_);
       remove_strays(*ledger_, history_);
     } catch (const std::exception& error) {
       failure = std::current_exception();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 
@@ -59,7 +60,7 @@ class OutputFolder {
 
   const Path& path() const { return path_; }
   bool is_locked() const { return is_locked_; }  // so it has a ledger. Any thread may ask, at any time.
-  bool run_is_guessed() const { return guess_.has_value(); }
+  int64_t guessed_ns() const { return guess_ ? guess_->guessed_ns(path_) : 0; }
   LocalDisk& ledger() { return *ledger_; }
   LocalDisk& copies() { return *copies_; }  // the same folder, for checkpoints, which must not fill its disk
   const std::shared_ptr<FileStore>& files() { return files_; }
@@ -117,6 +118,7 @@ class OutputFolder {
   std::optional<FolderMark> mark_;
   std::atomic<bool> is_locked_ = false;
   std::optional<RunFinder> guess_;  // if only its path told which run it held
+  std::mutex strays_mutex_;         // a file that is being stored looks like one
   std::atomic<bool> has_roster_ = false;
   RunId run_ = 0;
   std::string beyond_repair_;

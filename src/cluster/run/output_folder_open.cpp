@@ -190,9 +190,13 @@ Disk& OutputFolder::ledger_in_place() {
 
 std::string OutputFolder::objection(RunId run, std::span<ReadableDisk* const> workers,
                                     const std::set<DiskId>& disks) {
-  if (const FoundRun found = guess_ ? guess_->ask(workers) : FoundRun();
-      guess_ && (!found.record || found.record->id != run)) {
-    guess_->store(*ledger_);
+  const FoundRun found = guess_ ? guess_->ask(workers) : FoundRun();
+  try {
+    const std::lock_guard lock(strays_mutex_);
+    if (guess_) guess_->store(*ledger_);
+  } catch (const Error&) {  // The answer stands, and the same workers would give it again.
+  }
+  if (guess_ && (!found.record || found.record->id != run)) {
     return fmt::format(
         "a worker has joined that shows another run to have been in {0}, so it was rebuilt from the wrong "
         "one.{1} "

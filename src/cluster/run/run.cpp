@@ -133,7 +133,7 @@ const History& Run::begin(History history) {
           .nonce = static_cast<uint32_t>(random_word()),
           .status_secret = status_secret_,
           .folder = folder_.path(),
-          .run_is_guessed = folder_.run_is_guessed(),
+          .guessed_ns = folder_.guessed_ns(),
           .may_start = [this] { return !rebuilder_ || rebuilder_->may_start(); },
           .may_forget =
               [this] { return !rebuilder_ || (rebuilder_->all_answered() && !folder_.shares_state()); },

@@ -76,7 +76,7 @@ class Run final : private RunServices, private Rebuilder::Folder, private Rebuil
   void open(History& history, std::span<ReadableDisk* const> workers, bool may_wait) override;
   std::string objection(RunId run, std::span<ReadableDisk* const> workers,
                         const std::set<DiskId>& disks) override {
-    return surroundings_.state_outlasts_output ? folder_.objection(run, workers, disks) : "";
+    return folder_.objection(run, surroundings_.state_outlasts_output ? workers : workers.first(0), disks);
   }
   const History& begin(History history) override;
   uint32_t nonce() const override { return coordinator_->incarnation().nonce; }

@@ -16,16 +16,17 @@ namespace {
 using Disks = std::span<ReadableDisk* const>;
 
 const std::string kEvidenceFile = "guessed";
+const std::string kNextEvidenceFile = "guessed-next";  // while that is being replaced
 
 struct Evidence {
   std::string path;
   RunId chosen = 0;
   int64_t chosen_ns = 0;
   std::map<RunId, RunRecord> records;  // without their inputs
-  std::map<RunId, std::set<std::string>> paths;
-  std::map<std::string, Tenancy> latest;
+  std::set<Tenancy> tenancies;
+  std::set<RunId> at_home;
 
-  void serialize(auto& archive) { archive(path, chosen, chosen_ns, records, paths, latest); }
+  void serialize(auto& archive) { archive(path, chosen, chosen_ns, records, tenancies, at_home); }
 };
 
 bool have_one_name(const Path& a, const Path& b) { return a.filename() == b.filename(); }
@@ -104,31 +105,48 @@ std::string describe_run(const RunRecord& run) {
 }
 
 void RunFinder::store(Disk& ledger) const {
-  Evidence evidence{lost_.path, chosen_.value(), chosen_ns_, {}, paths_, latest_};
+  Evidence evidence{lost_.path, chosen_.value(), chosen_ns_, {}, tenancies_, at_home_};
   for (const auto& [id, record] : records_) evidence.records[id] = {id, record.output, record.launch_ns};
-  mend_file(ledger, kEvidenceFile, seal(encode(evidence)));
+  const Bytes bytes = seal(encode(evidence));
+  const Bytes before = ledger.read_or_none(kEvidenceFile);
+  if (before == bytes) return;
+  if (!before.empty()) mend_file(ledger, kNextEvidenceFile, bytes);
+  mend_file(ledger, kEvidenceFile, bytes);
+  ledger.remove(kNextEvidenceFile);
 }
 
 std::optional<RunFinder> RunFinder::load(ReadableDisk& ledger, LostRun lost, RunId run) {
-  auto evidence = load_record<Evidence>(ledger, kEvidenceFile);
-  if (!evidence || evidence->path != lost.path || evidence->chosen != run) return std::nullopt;
+  auto evidence = load_record<Evidence>(ledger, kNextEvidenceFile);
+  if (!evidence) evidence = load_record<Evidence>(ledger, kEvidenceFile);
+  if (!evidence || evidence->chosen != run) return std::nullopt;
+  lost.path = evidence->path;
   RunFinder finder(std::move(lost));
   finder.chosen_ = run;
   finder.chosen_ns_ = evidence->chosen_ns;
   finder.records_ = std::move(evidence->records);
-  finder.paths_ = std::move(evidence->paths);
-  finder.latest_ = std::move(evidence->latest);
+  finder.tenancies_ = std::move(evidence->tenancies);
+  finder.at_home_ = std::move(evidence->at_home);
   return finder;
 }
 
 // What has taken the path since the choice, the chosen run included, says nothing about it.
 void RunFinder::add(const Tenancy& tenancy) {
-  if (tenancy.since_ns > chosen_ns_) return;
-  if (tenancy.run == chosen_ && tenancy.path == lost_.path && !paths_[tenancy.run].contains(tenancy.path))
-    return;
-  paths_[tenancy.run].insert(tenancy.path);
-  Tenancy& known = latest_.try_emplace(tenancy.path, tenancy).first->second;
-  if (tenancy.since_ns > known.since_ns) known = tenancy;
+  if (tenancy.since_ns <= chosen_ns_ && tenancy.guessed_ns != chosen_ns_) tenancies_.insert(tenancy);
+}
+
+// A guess must not outrank a run that had the path before it. It does outrank one that came in between.
+std::optional<RunId> RunFinder::tenant_of(const std::string& path) const {
+  std::optional<std::pair<int64_t, RunId>> latest;
+  for (const Tenancy& claim : tenancies_) {
+    if (claim.path != path) continue;
+    const auto came_between = [&](const Tenancy& other) {
+      return other.path == path && other.run != claim.run && other.since_ns > claim.guessed_ns &&
+             other.since_ns < claim.since_ns;
+    };
+    const bool counts = claim.guessed_ns == 0 || std::ranges::any_of(tenancies_, came_between);
+    latest = std::max(latest, std::optional(std::pair(counts ? claim.since_ns : 0, claim.run)));
+  }
+  return latest ? std::optional(latest->second) : std::nullopt;
 }
 
 FoundRun RunFinder::ask(Disks workers) {
@@ -153,26 +171,29 @@ FoundRun RunFinder::ask(Disks workers) {
 FoundRun RunFinder::choose(Disks workers) {
   if (lost_.id) return {records_.contains(*lost_.id) ? std::optional(records_[*lost_.id]) : std::nullopt};
 
-  const auto tenant = latest_.find(lost_.path);
-  const auto is_tenant = [&](RunId id) { return tenant != latest_.end() && tenant->second.run == id; };
+  const std::optional<RunId> tenant = tenant_of(lost_.path);
+  const auto is_tenant = [&](RunId id) { return tenant == id; };
   FoundRun found;
   std::vector<const RunRecord*> fitting;
   for (const auto& entry : records_) {
     const RunRecord& run = entry.second;
-    std::vector<std::string> paths(paths_[run.id].begin(), paths_[run.id].end());
+    std::set<std::string> paths;
+    for (const Tenancy& tenancy : tenancies_) {
+      if (tenancy.run == run.id) paths.insert(tenancy.path);
+    }
     const auto has_name = [&](const std::string& path) { return have_one_name(path, lost_.path); };
     const auto has_kept = [&](const std::string& path) {
-      return has_name(path) && latest_[path].run == run.id;
+      return has_name(path) && tenant_of(path) == run.id;
     };
     const auto home = std::ranges::find_if(paths, [&](const std::string& path) {
       return path != lost_.path && lost_.is_still_in(run.id, path);
     });
     if (lost_.fits ? !lost_.fits(all_attempts(workers, run)) : std::ranges::none_of(paths, has_name))
       continue;
-    if (home != paths.end() && !is_tenant(run.id) && run.id != chosen_) {
-      found.passed_over += fmt::format(" The run in {} is still there.", *home);
-    } else if (lost_.fits || is_tenant(run.id) ||
-               (tenant == latest_.end() && std::ranges::any_of(paths, has_kept))) {
+    if (home != paths.end()) at_home_.insert(run.id);
+    if (at_home_.contains(run.id) && !is_tenant(run.id) && run.id != chosen_) {
+      if (home != paths.end()) found.passed_over += fmt::format(" The run in {} is still there.", *home);
+    } else if (lost_.fits || is_tenant(run.id) || (!tenant && std::ranges::any_of(paths, has_kept))) {
       fitting.push_back(&run);
     } else {
       found.passed_over += fmt::format(" A later run has had the name since that of {}.", describe_run(run));

@@ -17,9 +17,11 @@ namespace slowlight {
 struct Tenancy {
   RunId run = 0;
   std::string path;
-  int64_t since_ns = 0;  // CLOCK_REALTIME
+  int64_t since_ns = 0;    // CLOCK_REALTIME
+  int64_t guessed_ns = 0;  // when it was rebuilt there by the path alone, if it was
 
-  void serialize(auto& archive) { archive(run, path, since_ns); }
+  auto operator<=>(const Tenancy&) const = default;
+  void serialize(auto& archive) { archive(run, path, since_ns, guessed_ns); }
 };
 
 // The run's folder has been made.
@@ -52,19 +54,23 @@ class RunFinder {
 
   // A choice by path alone stays in doubt, so its evidence is kept in the ledger.
   void store(Disk& ledger) const;
-  // Nothing if no such choice was made for this run at this path.
+  // Nothing if no such choice was made for this run. It goes on about the path that was lost then.
   static std::optional<RunFinder> load(ReadableDisk& ledger, LostRun lost, RunId run);
+
+  // For the tenancy of the chosen run in this folder.
+  int64_t guessed_ns(const std::string& path) const { return path == lost_.path ? chosen_ns_ : 0; }
 
  private:
   void add(const Tenancy& tenancy);
+  std::optional<RunId> tenant_of(const std::string& path) const;
   FoundRun choose(std::span<ReadableDisk* const> workers);
 
   LostRun lost_;
   std::optional<RunId> chosen_;    // first
   int64_t chosen_ns_ = INT64_MAX;  // CLOCK_REALTIME
   std::map<RunId, RunRecord> records_;
-  std::map<RunId, std::set<std::string>> paths_;
-  std::map<std::string, Tenancy> latest_;  // by path
+  std::set<Tenancy> tenancies_;
+  std::set<RunId> at_home_;  // seen in a folder of their own, so not the lost one wherever that goes later
 };
 
 // "PATH, launched on DATE"

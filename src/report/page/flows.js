@@ -142,7 +142,8 @@ function addSlowdownTables(parent, series) {
           ({group, table}) => table.map(
               row =>
                   [data.groups[group].label, row.size, count(row.flows), count(row.unfinished),
-                   ...percentiles.map(key => row[key]?.toFixed(2) ?? 'infinite'), count(row.outlived)])));
+                   ...percentiles.map(key => row[key]?.toFixed(2) ?? 'infinite'),
+                   row.outlived === undefined ? '' : count(row.outlived)])));
   const seeded = series.filter(one => one.means);
   if (!seeded.length) return;
   add(parent, 'p', 'The mean of the seeds’ own percentiles, with its 95% interval:');

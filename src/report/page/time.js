@@ -45,7 +45,8 @@ const stepOf = axes => distinct(axes.map(axis => `${rounded(axis.step_ns / 1e3)}
 const someOf = (shown, all, what) => all > shown ? ` Of ${count(all)} ${what}, ${shown} are drawn.` : '';
 
 async function addGoodput(grid, runs) {
-  const each = `The mean over each ${stepOf(runs.map(run => run.goodput))}.`,
+  const answers = runs.some(run => run.goodput.is_unfiltered) ? ' A run under way includes acknowledgements.' : '';
+  const each = `The mean over each ${stepOf(runs.map(run => run.goodput))}.${answers}`,
         yaxis = {title: 'Goodput, Gb/s'};
   const most = runs.map(run => run.goodput).reduce((a, b) => b.count > a.count ? b : a);
   const flows = panelsByRun(
