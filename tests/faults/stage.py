@@ -50,6 +50,7 @@ class Stage:
         self.running = {}  # the slowlight process of each machine
         self.watchers, self.namespaces, self.real_disks = {}, {}, {}
         self.was_filtered = False
+        self.rhythm = BRISK
         self.threads, self.cores = {}, {}  # of the workers that have not one thread, on any core
         if networked:
             self._add_namespace("switch")
@@ -115,7 +116,7 @@ class Stage:
 
     def _coordinate(self, workers, *words):
         self.running["head"] = self._spawn("head", self.path / "head.log", SLOWLIGHT, *words, "--listen",
-                                           self.address, "--workers", workers, *BRISK)
+                                           self.address, "--workers", workers, *self.rhythm)
 
     def run(self, workers, *options):
         self.boot(*range(workers))

@@ -1,4 +1,5 @@
 """Each transport and kind of switch through one series of faults, and machines that are slow or unequal."""
+import contextlib
 import json
 import os
 import random
@@ -12,12 +13,19 @@ import check
 import promises
 from loads import LOADS, WIDE_LOADS, sets
 from record import fingerprint, rows
-from stage import PATIENT
+from stage import BRISK, PATIENT
 
 
 def guests_of(worker):
     children = (path.read_text().split() for path in Path(f"/proc/{worker.pid}/task").glob("*/children"))
     return sorted(int(pid) for pids in children for pid in pids)
+
+
+def renice(worker, niceness):
+    for pid in worker.pid, *guests_of(worker):
+        for thread in Path(f"/proc/{pid}").glob("task/*"):
+            with contextlib.suppress(ProcessLookupError):
+                os.setpriority(os.PRIO_PROCESS, int(thread.name), niceness)
 
 
 def targets(stage):
@@ -135,19 +143,25 @@ def test_a_pause_is_no_overload(stage, expected):
 
 @pytest.mark.parametrize("victims", [[1], ["head", 0]], ids=["worker", "head"])
 def test_a_fault_strikes_while_work_moves_off_a_slow_machine(stage, expected_with, victims):
-    """Worker 0 gets a share for six threads, and has part of one core."""
+    """Worker 0 gets a share for six threads, and has part of one core. On a busy machine the others have only
+    parts too, so it also yields to all. Its epochs must then be long, or their costs are mere noise."""
     longer = sets("traffic.duration=40ms")
     core = max(os.sched_getaffinity(0))
     stage.threads, stage.cores = {0: 6}, {0: [core]}
+    stage.rhythm = "--epoch", "1s", "--checkpoint-every", "400ms"
     stage.run(3, *longer, *PATIENT, "--set", "dilation=auto")
     stage.reach()
     hog = stage.hog(core)
+    renice(stage.running[0], 10)
     stage.wait_for(lambda: "elements move" in stage.log())
     stage.kill(*victims)
     hog.kill()
+    if 0 not in victims:
+        renice(stage.running[0], os.nice(0))
     stage.threads, stage.cores = {}, {}
     stage.boot(victims[-1])
     if "head" in victims:
+        stage.rhythm = BRISK
         stage.resume(3)
     stage.assert_promises_held(expected_with(*longer))
 
