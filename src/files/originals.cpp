@@ -110,14 +110,14 @@ Nature Originals::nature(const Path& file) {
          });
 }
 
-std::optional<Bytes> Originals::content(const Path& file) {
+std::optional<Bytes> Originals::content(const Path& file, mode_t mode_max) {
   const std::lock_guard lock(mutex_);
   if (const auto known = contents_.find(file); known != contents_.end()) {
     if (auto bytes = blobs_.read(known->second)) return bytes;
     throw Error("the copy of {} in {} is damaged", file.string(), blobs_.folder().string());
   }
   auto bytes = read_unchanged(file);
-  if (bytes) contents_[file] = blobs_.put(*bytes, mode_for_copy(file, blobs_.folder()));
+  if (bytes) contents_[file] = blobs_.put(*bytes, mode_for_copy(file, blobs_.folder()) & mode_max);
   return bytes;
 }
 

@@ -51,7 +51,8 @@ class Originals {
   Nature nature(const Path& file);
 
   // Nothing for an unreadable file. Throws Error if it has changed, and there is no copy.
-  std::optional<Bytes> content(const Path& file);
+  // The copy gets no rights beyond `mode_max`.
+  std::optional<Bytes> content(const Path& file, mode_t mode_max);
 
   // Throws the Error that names what a guest needs as it was.
   [[noreturn]] static void refuse(const Path& path, const Entry& entry);

@@ -165,7 +165,7 @@ const Pin& Pinner::content(const std::string& path) {
     pin.link_target = listing.missed;
   } else if (is_file(pin)) {
     if (!earlier_.empty() && !originals_.entry(real).exists()) refuse_unstored(real);
-    auto original = originals_.content(real);
+    auto original = originals_.content(real, policy_.sources.contains(path) ? mode_for_copy(pin) : 0644);
     if (!original) return remember(pin);
     bytes = std::move(*original);
     if (bytes.size() != entry(path).size) Originals::refuse(real, {});

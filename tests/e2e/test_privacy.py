@@ -3,6 +3,8 @@ import os
 import re
 import shutil
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -157,6 +159,22 @@ def test_a_built_kernel_is_as_readable_as_its_sources_wherever_the_cache_lies(la
     copies = run(file, shared / "out").path.glob("committed/files/*")
     private = [copy.read_bytes() for copy in copies if copy.stat().st_mode & 0o004 == 0]
     assert len(private) == 2 and all(b"name=greets" in copy for copy in private)
+
+
+@pytest.mark.parametrize("command", [["run"], ["sweep", "--vary=seed=1"]])
+def test_a_private_module_stays_so_though_the_cache_is_open(lab, shared, command):
+    module = write_module(lab, "greets", "")
+    shutil.copytree(lab.inputs / "greets", shared / "exp/greets")
+    (shared / "exp/greets/greets.c").chmod(0o600)
+    file = project(shared, "", host=linux(modules=[module]))
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+    cache.mkdir(exist_ok=True)
+    # A closed home folder does not count if it lies above the copies too.
+    with tempfile.TemporaryDirectory(dir=cache) as folder:
+        slowlight(*command, file, "-o", f"{folder}/out", *ONE)
+        modes = {path.stat().st_mode & 0o777 for path in Path(folder).rglob("*")
+                 if path.is_file() and b"name=greets" in path.read_bytes()}
+    assert modes == {0o600}
 
 
 def test_clean_leaves_the_users_files_in_a_state_folder(lab):
