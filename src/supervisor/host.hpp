@@ -36,6 +36,7 @@ class Host {
     uint64_t traps = 0;
     double cpu_s = 0;  // used by its programs since the clock first showed that
     double fired_cpu_s = 0;
+    double search_in_s = 0;  // the CPU time that is left until the next search for a spin
     unsigned looks_asleep = 0;
     bool fired = false;
   };

@@ -23,6 +23,9 @@ constexpr double kAnswerSeconds = 1;
 constexpr double kTrapSecondsMax = 20e-6;
 constexpr double kOwnShareMin = 0.05;
 
+// CPU time between two searches for a spin, whose single steps would else be all that a busy machine gets to.
+constexpr double kSearchPeriodSeconds = 0.05;
+
 // What has been passed once is no endless loop, unless the program is not deterministic.
 constexpr double kSlowerMax = 20;
 
@@ -70,11 +73,14 @@ void examine(Host& host, Context& context) {
     return put_down(host, spinning(host.id(), context.experiment));
   const double limit_s = to_seconds(context.experiment.host.of(host.id()).watchdog);
   const bool is_overdue = watch.cpu_s > limit_s * (clock < context.passed_until ? kSlowerMax : 1);
-  // At every look. Unless the signal finds an overdue host running, it only has the runtime look for a spin.
+  watch.search_in_s -= used_s;
+  if (!is_overdue && watch.search_in_s > 0) return;
+  // Unless the signal finds an overdue host running, it only has the runtime look for a spin.
   for (const auto& [slot, pid] : host.processes()) {
     if (process_state(pid) != 'R') continue;
     if (is_overdue && !std::exchange(watch.fired, true)) watch.fired_cpu_s = watch.cpu_s;
     host.block().port().overdue = is_overdue;
+    watch.search_in_s = kSearchPeriodSeconds;
     kill(pid, SIGXCPU);
     break;
   }

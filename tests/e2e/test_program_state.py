@@ -42,7 +42,7 @@ def test_a_handler_learns_the_kind_of_access(lab):
     assert "error 7" in agrees_with_linux(lab, TEST_GUESTS / "fault_codes")
 
 
-@pytest.mark.parametrize("case", ["pausing", "trapping", "sequence_lock"])
+@pytest.mark.parametrize("case", ["pausing", "trapping", "sequence_lock", "parked", "copying"])
 def test_a_thread_that_spins_lets_the_other_run(lab, case):
     agrees_with_linux(lab, SPIN_LOCKS, case, host={"watchdog": "2s"})
 
@@ -71,6 +71,16 @@ def test_so_does_one_that_undoes_what_it_changes(lab):
 
 def test_a_loop_that_changes_memory_keeps_its_turn(lab):
     assert lab.run(experiment(program(0, SPIN_LOCKS, "counting"))).text(0) == "0\n"
+
+
+def test_so_does_one_that_counts_in_the_last_word_of_a_vector(lab):
+    assert lab.run(experiment(program(0, SPIN_LOCKS, "counting_in_vectors"))).text(0) == "1\n"
+
+
+def test_a_packets_signal_ends_a_spin(lab):
+    sender = program(1, "bash", "-c", "echo > /dev/udp/h0/9", start="1ms")
+    settings = experiment(program(0, SPIN_LOCKS, "signalled_by_packet"), sender, host={"watchdog": "2s"})
+    assert lab.run(settings).text(0) == "arrived\n"
 
 
 def test_a_spin_that_nothing_can_end_meets_the_watchdog(lab):

@@ -1,4 +1,6 @@
 // Threads that wait for each other without blocking.
+#include <arpa/inet.h>
+#include <fcntl.h>
 #include <pthread.h>
 #include <sched.h>
 #include <signal.h>
@@ -155,6 +157,80 @@ static void alone(void) {
   while (!rung) continue;
 }
 
+static void* park_or_exit(void* self) {
+  while (!self) continue;
+  usleep(1000);
+  puts("done");
+  exit(0);
+}
+
+static void parked(void) { in_two_threads(park_or_exit); }
+
+static void signalled_by_packet(void) {
+  const int socket_fd = socket(AF_INET, SOCK_DGRAM, 0);
+  const struct sockaddr_in address = {AF_INET, htons(9)};
+  if (bind(socket_fd, (const void*)&address, sizeof address) != 0) return;
+  signal(SIGIO, ring);
+  fcntl(socket_fd, F_SETOWN, getpid());
+  fcntl(socket_fd, F_SETFL, O_ASYNC);
+  alone();
+  puts("arrived");
+}
+
+// Loops in which the registers but for the vectors stay as they are. The first thread's end only by
+// themselves, and the other would find them unfinished if they lost their turn.
+static long numbers[8];
+
+#define VECTOR_LOOP(step, test)                                                                          \
+  asm volatile(                                                                                          \
+      "vpxor %%xmm0, %%xmm0, %%xmm0; vmovdqu %%ymm0, (%0); vmovdqu 32(%0), %%ymm1; vpslld $28, %%ymm1, " \
+      "%%ymm2; 1:" step "; " test "; vzeroall"                                                           \
+      :                                                                                                  \
+      : "D"(numbers)                                                                                     \
+      : "xmm0", "xmm1", "xmm2", "memory", "cc")
+
+static void* count_in_vectors(void* self) {
+  if (self) printf("%ld\n", count);
+  if (self) return NULL;
+  numbers[7] = 1;
+  VECTOR_LOOP("vpaddq %%ymm1, %%ymm0, %%ymm0", "vptest %%ymm2, %%ymm0; jz 1b");
+  VECTOR_LOOP("vpaddq (%0), %%ymm1, %%ymm0; vmovdqu %%ymm0, (%0)",
+              "vptest %%ymm2, %%ymm0; vpxor %%xmm0, %%xmm0, %%xmm0; jz 1b");
+  count = 1;
+  return NULL;
+}
+
+static void counting_in_vectors(void) { in_two_threads(count_in_vectors); }
+
+// As the reader of a sequence lock copies a struct, with SSE and with AVX.
+static void* copy_until_set(void* self) {
+  for (int i = 0; self && i < 2; ++i) {
+    usleep(10);
+    ++turn;
+  }
+  while (turn < 1)
+    asm volatile("movups (%0), %%xmm0; movups %%xmm0, 32(%0)" : : "r"(numbers) : "xmm0", "memory");
+  while (turn < 2)
+    asm volatile("vmovdqu (%0), %%ymm9; vpshufb %%ymm9, %%ymm9, %%ymm9; vmovdqu %%ymm9, 32(%0); vzeroupper"
+                 :
+                 : "r"(numbers)
+                 : "xmm9", "memory");
+  return NULL;
+}
+
+static void copying(void) {
+  in_two_threads(copy_until_set);
+  puts("copied");
+}
+
+// With a handler, so that it is searched for spins.
+static void computing(void) {
+  signal(SIGTERM, ring);
+  unsigned long hash = 1;
+  for (long i = 0; i < 100000000; ++i) hash = (hash ^ hash >> 7) * 6364136223846793005 + 1;
+  printf("%lx\n", hash);
+}
+
 // The jump to its stub has no room, so this pause traps.
 static void* await_count(void* self) {
   if (self) usleep(10);
@@ -200,4 +276,5 @@ static void stub_ends(void) {
 }
 
 MAIN_WITH_CASES(CASE(pausing), CASE(yielding), CASE(trapping), CASE(sleeping), CASE(bare), CASE(counting),
-                CASE(sequence_lock), CASE(undoing), CASE(alone), CASE(stub_ends))
+                CASE(sequence_lock), CASE(undoing), CASE(alone), CASE(stub_ends), CASE(parked),
+                CASE(signalled_by_packet), CASE(counting_in_vectors), CASE(copying), CASE(computing))

@@ -3,7 +3,7 @@
 // When a host's clock has stood still for a while, the worker has the running thread watched for some single
 // steps. If its registers and its memory come back to what they were, it would go round for ever. It then
 // yields, at a point of its round that the virtual time chooses. So wall time decides only how many rounds it
-// has made, which nothing can tell. A loop that counts, or that has other than plain integer instructions,
+// has made, which nothing can tell. A loop that counts, or that has x87, string or AVX-512 instructions,
 // is left to the watchdog, and so is one that nothing could end.
 #pragma once
 
@@ -24,7 +24,7 @@ enum class Spinning : uint8_t {
 };
 
 // For on_trap.
-Spinning follow_spin(int signal, const siginfo_t& info, greg_t* registers);
+Spinning follow_spin(int signal, const siginfo_t& info, mcontext_t& machine);
 
 void yield_in_spin();
 

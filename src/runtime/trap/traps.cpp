@@ -199,7 +199,9 @@ extern "C" [[noreturn]] void slowlight_handle_patched_copy(Thread& thread) {
 void on_trap(int signal, siginfo_t& info, ucontext_t& context) {
   greg_t* registers = context.uc_mcontext.gregs;
   if (signal == SIGXCPU) return link::is_overdue() ? answer_watchdog(registers) : look_for_spin(registers);
-  if (const Spinning spinning = follow_spin(signal, info, registers); spinning != Spinning::kUnwatched) {
+  if (const Spinning spinning = follow_spin(signal, info, context.uc_mcontext);
+      spinning != Spinning::kUnwatched) {
+    ++this_host().port->traps;
     if (spinning == Spinning::kProven) leave_for(handle_spin, registers);
     return;
   }
