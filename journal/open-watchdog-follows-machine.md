@@ -8,3 +8,7 @@
 - **What was done:** the time in the runtime's own traps, which differs most between machines, counts little. And what is committed may take twenty times the limit,
   so that a recovery or a `resume` on a slower machine does not fail a stretch that had passed (`a_slower_machine_has_longer_for_what_another_has_passed`
   in `tests/supervisor/host_pool_test.cpp`). It has a limit still, since a program that is not deterministic may loop in the replay alone.
+  [The search for spins](bug-busy-machine-steps-into-watchdog.md) counts little too, and no longer grows with the machine's load.
+- **Why no other rule will do:** between two calls, all that can be seen of a program without counting is the time that it takes. An endless loop must fail the run,
+  and cannot be told from a long one. So some finite computation fails too, and which one follows the machine. Single steps count exactly, but are thousands of
+  times slower, and a count that begins when a timer fires follows the machine again. Nothing else reads the watchdog's clock, so a complete run does not depend on it.

@@ -258,26 +258,32 @@ constexpr bool is_surely_code(CodeBytes code, const Suspect& suspect) {
   return has_arrived;
 }
 
-// It leaves out rdtsc and rdtscp, on which every CPU can fault. And those that save registers, which differ
-// only in a few bits that nothing uses: the unreached ones of Java and of glibc lie among their hottest code.
-constexpr Suspect spelled_at(CodeBytes code, size_t at) {
+// Instructions that save registers differ only in a few bits that nothing uses, and the unreached ones of
+// glibc lie among its hottest code. So they are sought only where they can be patched at sight.
+enum class Savers : bool { kIgnored, kSought };
+
+// It leaves out rdtsc and rdtscp, on which every CPU can fault.
+constexpr Suspect spelled_at(CodeBytes code, size_t at, Savers savers) {
   const uint8_t first = code[at];
+  const bool seeks_savers = savers == Savers::kSought;
   if (first != kSse.original && first != kX87.original && first != kShortVex.original &&
-      first != kLongVex.original)
+      first != kLongVex.original && (first != kX87Save.original || !seeks_savers))
     return {};
   if (const Estimate found = decode_estimate(code.from(at), {}, first))
-    return found.stores_pointers() ? Suspect{} : Suspect{at, found.length, found.name()};
+    return found.stores_pointers() && !seeks_savers ? Suspect{} : Suspect{at, found.length, found.name()};
   const Trapped found = decode_trapped(code.from(at));
   if (found.length == 0 || found.kind == Trapped::Kind::kRdtsc || found.kind == Trapped::Kind::kRdtscp ||
-      found.kind == Trapped::Kind::kFxsave || found.kind == Trapped::Kind::kXsave)
+      (found.saves_registers() && !seeks_savers))
     return {};
   return {at, found.length, found.name(), found.has_rare_bytes()};
 }
 
 // The first at or after `from`. Control is known to enter at `entry`.
-constexpr Suspect find_suspect(CodeBytes code, size_t from, size_t entry = kNowhere) {
+constexpr Suspect find_suspect(CodeBytes code, size_t from, size_t entry = kNowhere,
+                               Savers savers = Savers::kIgnored) {
   for (size_t at = from; at < code.bytes.size(); ++at) {
-    if (const Suspect found = spelled_at(code, at); found && is_suspect(code, found, entry)) return found;
+    if (const Suspect found = spelled_at(code, at, savers); found && is_suspect(code, found, entry))
+      return found;
   }
   return {};
 }

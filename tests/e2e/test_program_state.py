@@ -109,6 +109,7 @@ def test_an_rdrand_among_data_or_added_later_is_seeded(lab, case):
 @pytest.mark.parametrize("case, printed", [("estimates", "0.333333343 0.500000000\n" * 2),
                                            ("rare_estimate", "30000000\n0.333333343\n"),
                                            ("saved_state", "0 0 0 0\n" * 3 + "ffff 3 aa 4.0 0\n"),
+                                           ("generated_savers", "0 ffff\n" * 10),
                                            ("environment", "37f 0 0 0\n")])
 def test_nothing_shows_the_maker_of_the_cpu(lab, case, printed):
     assert lab.run(experiment(program(0, GENERATED, case), host={"watchdog": "2s"})).text(0) == printed

@@ -137,6 +137,24 @@ static void saved_state(void) {
   printf("%x %x %x %.1f %x\n", area[7], area[512 / 4], area[832 / 4], restored, area[520 / 4]);
 }
 
+// Prints the x87's pointers from each form: first where it is stepped to, and then after a hot loop, in a
+// page that must not be.
+static void generated_savers(void) {
+#define SAVER(opcode)                                                  \
+  GENERATE("\xd9\xe8\xdd\xd8\x6a\x07\x58\x31\xd2" opcode "\xc3"),      \
+      GENERATE("\x31\xc0\xff\xc0\xff\xce\x75\xfa" RUN_UP RUN_UP RUN_UP \
+               "\xd9\xe8\xdd\xd8\x6a\x07\x58\x31\xd2" opcode RUN_UP RUN_UP "\xc3")
+  // After fld1; fstp; eax = 7; edx = 0: fxsave, xsave, xsaveopt, fnstenv and fnsave
+  const char* ways[] = {SAVER("\x48\x0f\xae\x07"), SAVER("\x0f\xae\x27"), SAVER("\x0f\xae\x37"),
+                        SAVER("\xd9\x37"), SAVER("\xdd\x37")};
+  for (int way = 0; way < 10; ++way) {
+    _Alignas(64) uint32_t area[1024] = {0};
+    ((void (*)(void*, int))ways[way])(area, 30000000);
+    printf("%x %x\n", way < 6 ? area[2] : area[3], way < 6 ? area[7] : 0xffff);
+  }
+}
+
 MAIN_WITH_CASES(CASE(plain), CASE(after_a_jump), CASE(after_a_call), CASE(by_pointer), CASE(written_later),
                 CASE(stored_by_a_child), CASE(estimates), CASE(constant), CASE(trampoline), CASE(logarithms),
-                CASE(environment), CASE(saved_state), CASE(rare_estimate), CASE(alignment_check))
+                CASE(environment), CASE(saved_state), CASE(rare_estimate), CASE(alignment_check),
+                CASE(generated_savers))

@@ -61,24 +61,27 @@ bool patch(uint64_t address) {
 }
 
 bool is_unpatched_estimate(abi::CodeBytes code) {
-  const abi::Estimate estimate = abi::decode_estimate(code, &abi::Escape::original);
-  return estimate && !estimate.stores_pointers();
+  return static_cast<bool>(abi::decode_estimate(code, &abi::Escape::original));
 }
 
 // The name of the first instruction that may reach into the page; or empty. A compiler that runs in a guest
-// leaves estimates on paths that are never taken, beside its hottest code. So those are patched at sight.
+// leaves estimates, and saves registers, on paths that are never taken, beside its hottest code. So those are
+// patched at sight.
 std::string_view find_suspect_in(uint64_t page, uint64_t rip) {
   constexpr uint64_t kContextBytes = 128;
   const uint64_t before = allows(page - 1, PROT_EXEC) ? kContextBytes : 0;
   const uint64_t after = allows(page + kPageBytes, PROT_EXEC) ? kContextBytes : 0;
   const abi::CodeBytes code{{bytes_at(page - before), before + kPageBytes + after}};
+  const Mapping& mapping = *current.space->find(page);
+  const abi::Savers savers = mapping.file || mapping.shared ? abi::Savers::kIgnored : abi::Savers::kSought;
   std::string_view first;
   for (size_t from = before - std::min<size_t>(before, abi::kInstructionBytesMax);;) {
-    const abi::Suspect suspect = abi::find_suspect(code, from, rip - (page - before));
+    const abi::Suspect suspect = abi::find_suspect(code, from, rip - (page - before), savers);
     if (suspect.at >= before + kPageBytes) return first;
     from = suspect.at + 1;
     if (suspect.at + suspect.length <= before || (suspect.name == "cpuid" && link::cpuid_faults())) continue;
-    const bool is_patched = is_unpatched_estimate(code.from(suspect.at)) &&
+    const abi::CodeBytes found = code.from(suspect.at);
+    const bool is_patched = (is_unpatched_estimate(found) || abi::decode_trapped(found).saves_registers()) &&
                             abi::is_surely_code(code, suspect) && patch(page - before + suspect.at);
     if (!is_patched && first.empty()) first = suspect.name;
   }

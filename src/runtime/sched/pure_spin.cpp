@@ -63,7 +63,7 @@ struct Watch {
   std::optional<State> point;  // once the round is known
 };
 Watch watch;
-State recent[kRoundStepsMax];
+constinit State recent[kRoundStepsMax]{};
 
 // Of what XSAVE has stored in a real signal's frame.
 uint64_t hash_of(const VectorState& state) {
