@@ -45,7 +45,7 @@ Outbound Endpoint::open_outbound(Flow& flow) const {
 
 void Endpoint::send_data(Outbound& out, uint32_t count, Nanos now) {
   link_free_at_ = link_free_at_.at_least(now);
-  Header header{.kind = Kind::kData, .flow = out.flow->id, .time = link_free_at()};
+  Header header{.kind = Kind::kData, .flow = out.flow->id, .credit = out.credit, .time = link_free_at()};
   double wire_time = 0;
   for (; count > 0 && out.can_send(); --count) {
     header.packet = out.board.take_next(header.time);
@@ -67,7 +67,12 @@ void Endpoint::send_data(Outbound& out, uint32_t count, Nanos now) {
 
 void Endpoint::send_probe(Outbound& out, size_t open_flows, Nanos now) {
   link_free_at_ = link_free_at_.at_least(now);
-  send(out.peer, out.tos, {.kind = Kind::kProbe, .flow = out.flow->id, .sent = out.board.sent(), .time = now},
+  send(out.peer, out.tos,
+       {.kind = Kind::kProbe,
+        .flow = out.flow->id,
+        .sent = out.board.sent(),
+        .credit = out.credit,
+        .time = now},
        {});
   const Nanos longest = std::max(kLongestProbeTrips, static_cast<Nanos>(open_flows)) * settings_.round_trip;
   out.probe_interval = std::min(2 * out.probe_interval, longest);

@@ -31,7 +31,7 @@ struct Header {
   // These count data packets of the flow, repeats included, so that a loss gives back its credit by itself.
   uint32_t sent = 0;    // from the sender: how many it has sent, this one included
   uint32_t demand = 0;  // from the sender: how many it expects to have sent in the end
-  uint32_t credit = 0;  // from the receiver: how many it may have sent
+  uint32_t credit = 0;  // from either: how many the sender may have sent
 
   Nanos time = 0;  // from the sender: its clock; from the receiver: the latest of those that it has seen
 };

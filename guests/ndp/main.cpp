@@ -38,7 +38,7 @@ class Ndp : public Transport<Outbound, Pulled> {
 
   void on_arrival(Pulled& in, const Datagram& datagram, Nanos now) override {
     const Header& header = datagram.header;
-    in.credit = std::max(in.credit, std::min(in.packets, window_));
+    in.credit = std::max(in.credit, header.credit);
     if (endpoint_.is_trimmed(in, datagram)) {
       ++in.trimmed;
       endpoint_.send_control(

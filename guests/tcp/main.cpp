@@ -23,8 +23,9 @@ namespace {
 // Enough to keep the link busy. More would only go cold in memory before it is sent.
 constexpr int kUnsentBytesMax = 12 << 10;
 
-// A refused connection is tried again after this many round trips: the peer may not have started yet.
-constexpr Nanos kRetryTrips = 4;
+// A handshake or a small flow is expected to end within this many round trips. A refused connection is tried
+// again after as many: the peer may not have started yet.
+constexpr Nanos kBriefTrips = 4;
 
 // Nobody knows when flows that wait for others will start, so some connections are kept ready for them: to a
 // peer at least and at most, and to all together. It takes a handshake to replace one.
@@ -32,6 +33,11 @@ constexpr uint32_t kReserveMin = 2, kReserveMax = 16, kReserveOfHost = 64;
 
 // Beyond that, for the flows of which the list tells more.
 constexpr uint32_t kForetoldMax = 1024;
+
+// Flows that follow each other share connections, unless congestion holds them up. The extra ones for that
+// case are opened gradually, lest their handshakes be the congestion: some at once, then one for so many
+// flows.
+constexpr uint32_t kExtrasAtOnce = 64, kFlowsPerExtra = 8;
 
 int must(int result, const char* call) {
   if (result < 0) die("%s: %s", call, strerror(errno));
@@ -66,8 +72,11 @@ class TcpPlayer {
     std::array<epoll_event, 16> events;
     Nanos now = clock_now();
     while (!player_.all_finished()) {
-      if (now >= std::min(player_.next_start(), connect_at_)) start_what_is_due(now);
-      const Nanos wait = std::max<Nanos>(std::min(player_.next_start(), connect_at_) - now, 0);
+      if (now >= look_at_) look_ahead(now);
+      while (Flow* flow = player_.take_due(now)) start(*flow, now);
+      top_up_one(now);
+      const Nanos next = to_top_up_.empty() ? std::min(player_.next_start(), look_at_) : now;
+      const Nanos wait = std::max<Nanos>(next - now, 0);
       const timespec timeout{wait / 1'000'000'000, wait % 1'000'000'000};
       const int count =
           epoll_pwait2(epoll_, events.data(), events.size(), wait < kNever / 2 ? &timeout : nullptr, nullptr);
@@ -84,18 +93,25 @@ class TcpPlayer {
     uint32_t unstarted = 0;  // flows to it
     uint32_t expected = 0;   // those of them that start soon
     uint32_t waiting = 0;    // and those that may, but wait for others
-    uint32_t foretold =
-        0;  // waiting flows so far with a start of their own, or with the same wait as the last
-    Nanos last_start = 0;  // of the last waiting flow to be foreseen
+    uint32_t twins = 0;      // waiting flows so far with the same wait as the last
+    uint32_t timed = 0;      // and the other ones with a start of their own
+    uint32_t recent = 0;     // its entries in recent_
+    uint32_t crowd = 0;      // the most of those so far
+    uint32_t asked = 0;      // its entries in to_top_up_
+    Nanos last_start = 0;    // of the last waiting flow to be foreseen
     std::string_view last_after;
     bool has_waits = false;
-    std::list<int> spare;  // connections without a flow, the last used last
+    std::list<int> opening;   // connections in their handshake, the oldest last
+    std::list<int> spare;     // open ones without a flow, the last used last
+    std::list<Flow*> queued;  // flows that found none spare
+
+    size_t unused() const { return opening.size() + spare.size(); }
   };
 
   struct Refusal {
     Nanos retry_at;
     Peer* peer;
-    Flow* flow;  // null if the connection was opened ahead
+    Flow* flow;  // null if the connection had none
   };
 
   void count(const Flow& flow, Peer& peer) {
@@ -108,18 +124,53 @@ class TcpPlayer {
   void foresee(const Flow& flow, Peer& peer) {
     ++(flow.after.empty() ? peer.expected : peer.waiting);
     if (!flow.after.empty()) {
-      peer.foretold += flow.start != peer.last_start || flow.after == peer.last_after;
-      peer.last_start = flow.start;
-      peer.last_after = flow.after;
+      const bool is_twin = std::exchange(peer.last_after, flow.after) == flow.after;
+      const bool is_timed = std::exchange(peer.last_start, flow.start) != flow.start && !is_twin;
+      peer.twins += is_twin;
+      peer.timed += is_timed;
+      if (!is_timed) return;
     }
-    top_up(peer);
+    for (; !recent_.empty() && recent_.front().first + brief_ < flow.start; recent_.pop_front())
+      --recent_.front().second->recent;
+    recent_.emplace_back(flow.start, &peer);
+    peer.crowd = std::max(peer.crowd, ++peer.recent);
   }
 
-  void top_up(Peer& peer) {
+  uint32_t reserve(const Peer& peer, uint32_t foretold) const {
     const uint32_t share =
         std::clamp(kReserveOfHost / std::max(peers_with_waits_, 1U), kReserveMin, kReserveMax);
-    const uint32_t reserve = std::max(share, std::min(peer.foretold, kForetoldMax));
-    if (peer.spare.size() < peer.expected + std::min(peer.waiting, reserve)) connect_to(peer);
+    return std::min(peer.waiting, std::clamp(foretold, share, kForetoldMax));
+  }
+
+  // Of unused connections: how many might be of use, and how many of those are no extras.
+  size_t wanted(const Peer& peer) const {
+    return peer.queued.size() + peer.expected + reserve(peer, peer.twins + peer.timed);
+  }
+  size_t needed(const Peer& peer) const {
+    return peer.queued.size() + peer.crowd + reserve(peer, peer.twins);
+  }
+
+  void ask_to_top_up(Peer& peer) {
+    if (peer.unused() + peer.asked >= wanted(peer)) return;
+    ++peer.asked;
+    to_top_up_.push_back(&peer);
+  }
+
+  // Only one, so that flows and arrivals never wait for a long row of them.
+  void top_up_one(Nanos now) {
+    while (!to_top_up_.empty()) {
+      Peer& peer = *to_top_up_.front();
+      to_top_up_.pop_front();
+      --peer.asked;
+      if (peer.unused() < wanted(peer) && (peer.unused() < needed(peer) || take_extra()))
+        return connect_to(peer, now);
+    }
+  }
+
+  bool take_extra() {
+    if (extra_credit_ < kFlowsPerExtra) return false;
+    extra_credit_ -= kFlowsPerExtra;
+    return true;
   }
 
   void watch(int fd, uint32_t events) {
@@ -132,54 +183,72 @@ class TcpPlayer {
     return streams_[fd] = {fd};
   }
 
-  void start_what_is_due(Nanos now) {
-    if (now >= connect_at_) connect_ahead(now);
-    while (Flow* flow = player_.take_due(now)) {
-      Peer& peer = peers_[flow->dst];
-      --peer.unstarted;
-      start(*flow, peer);
-      if (per_flow_) continue;
-      --(flow->after.empty() ? peer.expected : peer.waiting);
-      top_up(peer);
+  void start(Flow& flow, Nanos now) {
+    Peer& peer = peers_[flow.dst];
+    --peer.unstarted;
+    find_connection(flow, peer, now);
+    if (per_flow_) return;
+    --(flow.after.empty() ? peer.expected : peer.waiting);
+    extra_credit_ = std::min(extra_credit_ + 1, kExtrasAtOnce * kFlowsPerExtra);
+    ask_to_top_up(peer);
+  }
+
+  void find_connection(Flow& flow, Peer& peer, Nanos now) {
+    if (per_flow_) {
+      connect_to(peer, now);
+      take_last(peer.opening).flow = &flow;
+    } else if (!peer.spare.empty()) {
+      play(flow, take_last(peer.spare));
+    } else {
+      peer.queued.push_back(&flow);
+      // If all handshakes are overdue, they may have lost a packet.
+      if (peer.opening.size() < peer.queued.size() || streams_[peer.opening.front()].opened_at + brief_ < now)
+        connect_to(peer, now);
     }
   }
 
-  void start(Flow& flow, Peer& peer) {
-    if (peer.spare.empty()) connect_to(peer);
-    Stream& stream = streams_[peer.spare.back()];
-    peer.spare.pop_back();
-    stream.flow = &flow;
-    if (stream.connected) io_.write(stream);
+  Stream& take_last(std::list<int>& connections) {
+    Stream& stream = streams_[connections.back()];
+    connections.pop_back();
+    return stream;
   }
 
-  void connect_ahead(Nanos now) {
+  void play(Flow& flow, Stream& stream) {
+    stream.flow = &flow;
+    io_.write(stream);
+  }
+
+  void look_ahead(Nanos now) {
     for (; !refused_.empty() && refused_.front().retry_at <= now; refused_.pop_front()) {
       const Refusal& refusal = refused_.front();
-      if (refusal.flow != nullptr) start(*refusal.flow, *refusal.peer);
-      top_up(*refusal.peer);
+      if (refusal.flow != nullptr) find_connection(*refusal.flow, *refusal.peer, now);
+      ask_to_top_up(*refusal.peer);
     }
-    connect_at_ = refused_.empty() ? kNever : refused_.front().retry_at;
+    look_at_ = refused_.empty() ? kNever : refused_.front().retry_at;
     for (; foreseen_; foreseen_ = later_.next_from(settings_.index)) {
       const Flow& flow = *foreseen_;
       if (flow.start - ahead_ > now) {
-        connect_at_ = std::min(connect_at_, flow.start - ahead_);
+        look_at_ = std::min(look_at_, flow.start - ahead_);
         break;
       }
-      foresee(flow, peers_[flow.dst]);
+      Peer& peer = peers_[flow.dst];
+      foresee(flow, peer);
+      ask_to_top_up(peer);
     }
   }
 
-  void connect_to(Peer& peer) {
+  void connect_to(Peer& peer, Nanos now) {
     Stream& stream = add_stream(open_socket());
     stream.sends = true;
     stream.peer = peer.host;
+    stream.opened_at = now;
     set_option(stream.fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytesMax);
     const sockaddr_in address = socket_address(peer.address, settings_.port_of(peer.host));
     if (connect(stream.fd, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
         errno != EINPROGRESS)
       die("cannot connect to host %u: %s", peer.host, strerror(errno));
     watch(stream.fd, EPOLLIN | EPOLLOUT);
-    stream.spare_place = peer.spare.insert(peer.spare.begin(), stream.fd);
+    stream.place = peer.opening.insert(peer.opening.begin(), stream.fd);
   }
 
   void handle(int fd, uint32_t events) {
@@ -200,12 +269,17 @@ class TcpPlayer {
   void handle_sender(Stream& stream, uint32_t events) {
     const bool was_busy = stream.flow != nullptr;
     if (events & (EPOLLIN | EPOLLERR) && !io_.read_answer(stream)) return on_broken(stream);
-    stream.connected = true;
+    const bool is_new = !std::exchange(stream.connected, true);
     if (stream.flow != nullptr) return io_.write(stream);
-    if (!was_busy) return;
+    if (!was_busy && !is_new) return;
     Peer& peer = peers_[stream.peer];
-    stream.spare_place = peer.spare.insert(peer.spare.end(), stream.fd);
-    if (!per_flow_ && peer.spare.size() <= peer.unstarted) return;
+    if (!was_busy) peer.opening.erase(stream.place);
+    if (!peer.queued.empty()) {
+      play(*peer.queued.front(), stream);
+      return peer.queued.pop_front();
+    }
+    stream.place = peer.spare.insert(was_busy ? peer.spare.end() : peer.spare.begin(), stream.fd);
+    if (!was_busy || (!per_flow_ && peer.spare.size() <= peer.unstarted)) return;
     // The coldest goes, so that later flows find an open window.
     close(std::exchange(streams_[peer.spare.front()].fd, -1));
     peer.spare.pop_front();
@@ -215,23 +289,27 @@ class TcpPlayer {
     if (stream.moved != 0) die("the connection to host %u broke in flow %u", stream.peer, stream.flow->id);
     close(stream.fd);
     Peer& peer = peers_[stream.peer];
-    if (stream.flow == nullptr) peer.spare.erase(stream.spare_place);
-    refused_.push_back({clock_now() + kRetryTrips * settings_.round_trip, &peer, stream.flow});
-    connect_at_ = std::min(connect_at_, refused_.front().retry_at);
+    if (stream.flow == nullptr) (stream.connected ? peer.spare : peer.opening).erase(stream.place);
+    refused_.push_back({clock_now() + brief_, &peer, stream.flow});
+    look_at_ = std::min(look_at_, refused_.front().retry_at);
   }
 
   const Settings& settings_;
   const bool per_flow_;
   const Nanos ahead_;
+  const Nanos brief_ = kBriefTrips * settings_.round_trip;
   const int epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
   const int listener_ = open_socket();
-  Nanos connect_at_ = 0;         // when connect_ahead() next has work
+  Nanos look_at_ = 0;            // when look_ahead() next has work
   std::vector<Stream> streams_;  // by descriptor
   FlowPlayer player_;
-  std::optional<Flow> foreseen_;  // the first whose connection is not opened yet
+  std::optional<Flow> foreseen_;  // the first that is too far off to be counted
   FlowList::Cursor later_ = player_.list().begin();
   std::unordered_map<uint16_t, Peer> peers_;
   uint32_t peers_with_waits_ = 0;
+  std::deque<std::pair<Nanos, Peer*>> recent_;              // the starts within brief_ of the last foreseen
+  std::deque<Peer*> to_top_up_;                             // each entry may earn one connection
+  uint32_t extra_credit_ = kExtrasAtOnce * kFlowsPerExtra;  // in flows
   std::deque<Refusal> refused_;
   StreamIo io_;
 };

@@ -15,11 +15,12 @@ struct Stream {
   int fd = -1;
   bool sends = false;
   bool connected = false;
-  uint16_t peer = 0;                     // of a sending end
-  Flow* flow = nullptr;                  // null between flows
-  uint64_t moved = 0;                    // of this flow's bytes on the wire, the id included
-  uint32_t id = 0;                       // at a receiving end, as far as it has come
-  std::list<int>::iterator spare_place;  // of a sending end without a flow, among its peer's
+  uint16_t peer = 0;               // of a sending end
+  Flow* flow = nullptr;            // null between flows
+  uint64_t moved = 0;              // of this flow's bytes on the wire, the id included
+  uint32_t id = 0;                 // at a receiving end, as far as it has come
+  Nanos opened_at = 0;             // of a sending end
+  std::list<int>::iterator place;  // of a sending end without a flow, in one of its peer's lists
 };
 
 class StreamIo {

@@ -57,7 +57,7 @@ class ReceiverDriven : public Transport<Outbound, Granted> {
   void on_arrival(Granted& in, const Datagram& datagram, Nanos now) override {
     const bool is_new = in.credit == 0;
     const bool is_probe = datagram.header.kind == Kind::kProbe;
-    in.credit = std::max({in.credit, in.sent, std::min(in.packets, unscheduled_)});
+    in.credit = std::max(in.credit, datagram.header.credit);
     // A probe comes behind all the data, so whatever is still missing is yet to be sent.
     in.demand = std::max(in.demand, is_probe ? in.sent + in.missing() : datagram.header.demand);
     in.owes_ack |= is_probe;

@@ -143,6 +143,38 @@ def test_tcp_connects_ahead_to_a_program_that_starts_later(lab):
     assert max(float(row["slowdown"]) for row in output.table("flows.csv")) < 1.2
 
 
+def slowdowns(output):
+    return sorted(float(row["slowdown"]) for row in output.table("flows.csv"))
+
+
+@pytest.mark.parametrize("traffic", [{"sizes": "1kB", "load": 0.2},
+                                     {"request_reply": {"request": "100B", "reply": "2kB", "load": 0.3}}],
+                         ids=["small flows", "replies"])
+def test_tcp_plays_no_flow_late_for_the_connections_of_later_ones(lab, traffic):
+    output = lab.run(experiment(player("tcp"), topology=fat_tree(1, 1, 4, latency="1us"),
+                                traffic={**traffic, "duration": "1ms"}))
+    assert slowdowns(output)[-1] < 2 and output.summary["packets"]["dropped"] == 0
+
+
+@pytest.mark.parametrize("starts_us", [[1200, 1400, 1410], [1200]], ids=["others are open", "none is"])
+def test_tcp_lets_no_flow_wait_for_a_syn_that_was_lost_ahead_of_it(lab, starts_us):
+    faults = [{"link": "tor0<>h1", "down": True, "at": "150us", "until": "250us"}]
+    output = lab.run(experiment(player("tcp"), topology=fat_tree(1, 1, 2, latency="1us"), faults=faults,
+                                traffic=write_flows(lab, [f"0,1,1000,{us}000" for us in starts_us])))
+    assert output.summary["packets"]["dropped"] >= 1
+    assert slowdowns(output)[-1] < (1.2 if len(starts_us) > 1 else 3.2)
+
+
+@pytest.mark.parametrize("name", ["transport", "ndp"])
+@pytest.mark.parametrize("rates", [("25Gbps", "100Gbps"), ("100Gbps", "25Gbps")])
+def test_a_lone_flow_does_not_stall_between_hosts_of_different_rates(lab, name, rates):
+    links = [{"between": [host, "s"], "rate": rate} for host, rate in enumerate(rates)]
+    rows = [f"0,1,{kb}000,{i + 1}000000" for i, kb in enumerate([10, 40, 50, 70, 100, 200, 1000])]
+    output = lab.run(experiment(player(name), traffic=write_flows(lab, rows),
+                                topology={"graph": {"hosts": 2, "switches": ["s"], "links": links}}))
+    assert slowdowns(output)[-1] < 1.2
+
+
 @pytest.mark.parametrize("faults, switches", [
     ([], 71), ([{"link": "s99<>s100", "down": True, "at": "1ms"}], 140),
     ([{"link": "s0<>s1", "down": True, "reroute": "never"}], 71)])
