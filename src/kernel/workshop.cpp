@@ -89,9 +89,12 @@ void add_files_below(const Path& folder, const Path& relative, std::vector<Path>
 }  // namespace
 
 Path kernel_cache(std::string_view part) {
-  const Path folder = cache_root() / "slowlight/kernel" / part;
+  const Path all = cache_root() / "slowlight/kernel", folder = all / part;
   std::error_code error;
   fs::create_directories(folder, error);
+  // It holds copies of the user's sources.
+  if (!error && fs::status(all).permissions() != fs::perms::owner_all)
+    fs::permissions(all, fs::perms::owner_all, error);
   if (error) {
     throw InputError("cannot make {}, in which to build Linux: {}.\nSet XDG_CACHE_HOME to another folder.",
                      folder.string(), error.message());

@@ -39,6 +39,7 @@ def test_a_source_file_counts_whatever_its_date(lab, is_linked):
         os.utime(folder / "tcp.c", (date, date))
         assert Path(build().stdout.strip()).read_text() == text
     assert "Building" not in build().stderr
+    assert (lab.path / "slowlight/kernel").stat().st_mode & 0o777 == 0o700, "it holds the user's sources"
 
 
 @pytest.mark.parametrize("name, text, rule", [
