@@ -11,6 +11,7 @@
 #include <net/ip.h>
 #include <net/protocol.h>
 #include <net/raw.h>
+#include <net/tcp.h>
 #include <trace/events/skb.h>
 #include "library.h"
 
@@ -117,12 +118,23 @@ static bool is_fragment(const struct sk_buff *skb)
 	return skb->protocol == htons(ETH_P_IP) && ip_is_fragment(ip_hdr(skb));
 }
 
-static void judge_dropped(const struct sk_buff *skb, enum skb_drop_reason reason)
+/* A listener gets what comes for a connection that is gone, and answers with a reset. */
+static bool is_for_no_connection(const struct sk_buff *skb, const struct sock *sk)
+{
+	return sk && sk->sk_state == TCP_LISTEN && tcp_hdr(skb)->ack;
+}
+
+static void judge_dropped(const struct sk_buff *skb, enum skb_drop_reason reason, const struct sock *sk)
 {
 	switch (reason) {
 	case SKB_DROP_REASON_NO_SOCKET:
 	case SKB_DROP_REASON_IP_NOPROTO:
 		return library_judge_unclaimed(skb);
+	case SKB_DROP_REASON_TCP_ABORT_ON_DATA:
+	case SKB_DROP_REASON_TCP_CLOSE:
+		return library_judge(skb, LIBRARY_PORT_CLOSED);
+	case SKB_DROP_REASON_TCP_FLAGS:
+		return library_judge(skb, is_for_no_connection(skb, sk) ? LIBRARY_PORT_CLOSED : LIBRARY_DISCARDED);
 	case SKB_DROP_REASON_SOCKET_RCVBUFF:
 	case SKB_DROP_REASON_SOCKET_BACKLOG:
 	case SKB_DROP_REASON_PROTO_MEM:
@@ -168,7 +180,7 @@ static void on_drop(void *unused, struct sk_buff *skb, void *place, enum skb_dro
 	else if (was_full)
 		library_judge(skb, LIBRARY_SOCKET_FULL);
 	else if (reason != SKB_DROP_REASON_NOT_SPECIFIED || (was_on_its_way && !is_in_users_module(place)))
-		judge_dropped(skb, reason);
+		judge_dropped(skb, reason, sk);
 }
 
 static void on_consume(void *unused, struct sk_buff *skb, void *place)

@@ -11,6 +11,15 @@ static bool has_come(const struct sctp_tsnmap *map, u32 number)
 	return TSN_lte(number, map->cumulative_tsn_ack_point) || (gap < map->len && test_bit(gap, map->tsn_map));
 }
 
+/* SCTP answers it as if the port were closed. */
+static bool meets_full_listener(const struct sctp_chunk *chunk)
+{
+	const struct sock *sk = chunk->rcvr->sk;
+
+	return chunk->chunk_hdr->type == SCTP_CID_COOKIE_ECHO && sctp_sstate(sk, LISTENING) && sctp_style(sk, TCP) &&
+	       sk_acceptq_is_full(sk);
+}
+
 /* As it is copied. False if that is not for a chunk of data. */
 bool library_tell_of_chunk(const struct sk_buff *skb)
 {
@@ -34,6 +43,8 @@ void library_judge_sctp(const struct sk_buff *skb)
 	if (chunk->asoc && sctp_state(chunk->asoc, CLOSED)) /* it ended the association */
 		return;
 	if (!chunk->chunk_hdr) /* the socket's backlog had no room */
+		return library_judge(skb, LIBRARY_SOCKET_FULL);
+	if (chunk->pdiscard && !chunk->asoc && meets_full_listener(chunk))
 		return library_judge(skb, LIBRARY_SOCKET_FULL);
 	if (chunk->pdiscard)
 		return chunk->asoc ? library_judge(skb, LIBRARY_DISCARDED) : library_judge_unclaimed(skb);

@@ -210,6 +210,13 @@ std::vector<std::string> kernel_files(const HostSettings& settings) {
   return files;
 }
 
+Duration receive_lag(const HostSettings& settings) {
+  Duration longest{};
+  for_each_kernel(settings,
+                  [&](const LinuxSettings& kernel) { longest = std::max(longest, kernel.interrupt_delay); });
+  return settings.net.rx_delay + longest;
+}
+
 void forget_kernels_places(HostSettings& settings) {
   const std::vector<std::string> files = kernel_files(settings);
   const auto number = [&](std::string& file) {

@@ -41,6 +41,9 @@ void fill_in_kernels(HostSettings& settings, InputFiles& files);
 std::vector<const LinuxSettings*> kernels_of(const HostSettings& settings);
 std::vector<std::string> kernel_files(const HostSettings& settings);
 
+// The longest from a packet's last bit until a host's stack sees it.
+Duration receive_lag(const HostSettings& settings);
+
 // Leaves what does not depend on where the kernels' sources and files lie.
 void forget_kernels_places(HostSettings& settings);
 

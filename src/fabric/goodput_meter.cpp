@@ -170,7 +170,7 @@ void GoodputMeter::take(const Piece& piece, Workspace& workspace) {
   const auto& dropped = details_->dropped;
   if (const auto drop = dropped.find(packet_id(piece.source, piece.sequence)); drop != dropped.end()) {
     if (piece.protocol == contract::kProtocolTcp && drop->second == DropReason::kPortClosed)
-      details_->streams.forget(piece.tcp_stream());
+      details_->streams.note_refusal(piece.tcp_stream());
     take_bodies({&piece, 1});
   } else if (piece.offset() == 0 && piece.is_last()) {
     count({&piece, 1}, workspace);

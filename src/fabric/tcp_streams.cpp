@@ -43,6 +43,12 @@ uint32_t TcpStreams::add(uint64_t key, uint32_t sequence, uint8_t flags, uint32_
   return new_bytes;
 }
 
+// A listener also refuses what it cannot match to a handshake, which may yet succeed.
+void TcpStreams::note_refusal(uint64_t stream) {
+  if (const auto found = streams_.find(stream); found != streams_.end() && found->second.next != 0)
+    forget(stream);
+}
+
 void TcpStreams::forget(uint64_t stream) {
   recent(stream) = {};
   const auto node = streams_.extract(stream);

@@ -26,7 +26,8 @@ class TcpStreams {
   // Starts to load what add() will probably need.
   void prefetch(uint64_t stream) { __builtin_prefetch(recent(stream).stream, 1); }
 
-  void forget(uint64_t stream);
+  // The host had no socket for one of its segments.
+  void note_refusal(uint64_t stream);
 
   void serialize(auto& archive) { archive(streams_, mptcp_data_, ended_, ended_count_); }
 
@@ -49,6 +50,7 @@ class TcpStreams {
     Stream* stream = nullptr;
   };
 
+  void forget(uint64_t stream);
   Recent& recent(uint64_t key) { return recent_[key * kGoldenRatio >> 60]; }
 
   std::array<Recent, 16> recent_;

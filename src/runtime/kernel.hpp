@@ -89,6 +89,9 @@ inline Wake wait(WaitQueue& queue, VirtualTime deadline = kNever, uint32_t inter
 // For the calls that Linux ends with EINTR when their process is stopped. After kStop, return kNeverRestart.
 Wake wait_unless_stopped(WaitQueue& queue, VirtualTime deadline, uint32_t interest = ~0u);
 
+// Either of those: see File::await.
+Wake wait_for_file(WaitQueue& queue, VirtualTime deadline, uint32_t interest, bool is_partly_done);
+
 // Advances the clock by host.call_cost. Events, and other threads, may run meanwhile.
 void charge_call();
 

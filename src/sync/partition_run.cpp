@@ -62,9 +62,12 @@ void PartitionRun::begin(std::unique_ptr<supervisor::HostPool> pool, const Saved
 
   const window::Share share = local_share();
   times.next_ns = to_ns(next = share.next);
-  const window::Synchronizer::Rules rules{experiment.stop, skew_bound, placement::settle_time(topology),
+  const window::Synchronizer::Rules rules{experiment.stop,
+                                          skew_bound,
+                                          placement::settle_time(topology),
                                           experiment.traffic.has_value(),
-                                          !kernel_files(experiment.host).empty()};
+                                          !kernel_files(experiment.host).empty(),
+                                          receive_lag(experiment.host)};
   synchronizer.emplace(rules, start_time, exchange.round(share));
   if (!alone()) {
     const uint32_t row = placement::grid_row(topology, placement.partitions);

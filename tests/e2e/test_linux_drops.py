@@ -126,6 +126,13 @@ def test_the_run_goes_on_until_datagrams_have_left(lab, sender):
     assert output.summary["reason"] == "every program exited" and output.summary["virtual_ns"] < 3e6
 
 
+@pytest.mark.parametrize("host", [
+    {**stacks("linux", "model"), "rx_delay": "200us"}, {**stacks("model", "linux"), "rx_delay": "200us"},
+    {"overrides": [{"hosts": "0-1", **linux(interrupt_delay="1ms")}]}])
+def test_the_run_goes_on_until_a_stack_has_seen_the_last_arrivals(lab, host):
+    assert drops_at_h0(lab.run(on_linux(writer(80, 1400, ""), host=host))) == {"port_closed": 80}
+
+
 def test_the_run_goes_on_until_a_closed_stream_is_delivered(lab):
     server = """
         import socket, time

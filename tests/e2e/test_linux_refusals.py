@@ -49,8 +49,52 @@ def test_only_the_chunks_that_sctp_takes_are_goodput(lab):
 def test_data_for_a_closed_connection_is_dropped(lab, stack, protocol):
     output = lab.run(on_linux(server(protocol, "peer.close()"), client(protocol, "end.send(bytes(30000))"),
                               host=stacks(stack, "linux"), measure={"goodput": 0}))
-    drops = drops_at_h0(output)  # Linux's listener discards those that come after the reset
-    assert goodput(output) == 0 and drops["port_closed"] > 0 and drops.total() == 8
+    assert goodput(output) == 0 and drops_at_h0(output) == {"port_closed": 8}
+
+
+def test_data_for_a_connection_that_is_shut_both_ways_is_dropped(lab):
+    output = lab.run(on_linux(server(6, "peer.shutdown(socket.SHUT_RDWR)"),
+                              client(6, "end.send(bytes(30000))"), measure={"goodput": 0}))
+    assert goodput(output) == 0 and drops_at_h0(output) == {"port_closed": 8}
+
+
+def test_a_handshake_that_outlives_a_refusal_has_its_goodput(lab):
+    """Under a SYN cookie a listener resets the second segment if it comes first, and then takes the first."""
+    sender = python(7, """
+        import ctypes, socket, struct, time
+        raw = socket.socket(type=socket.SOCK_RAW, proto=6)
+        deaf = socket.create_server(("", 777))  # so that its own TCP resets nothing
+        nothing = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+        deaf.setsockopt(socket.SOL_SOCKET, 26, struct.pack("HP", 1, ctypes.addressof(nothing)))  # a filter
+        def send(sequence, ack, flags, data=b""):
+            segment = struct.pack("!HHIIBBH4x", 777, 9, sequence, ack, 0x50, flags, 9999) + data
+            words = struct.unpack(f"!{len(segment) // 2}H", segment)
+            total = 2 * 0xc612 + 8 + 1 + 6 + len(segment) + sum(words)
+            raw.sendto(segment[:16] + struct.pack("!H", -total % 0xffff) + segment[18:], ("198.18.0.1", 0))
+        send(0, 0, 2)
+        cookie = struct.unpack_from("!I", raw.recv(99), 24)[0]
+        for sequence in 1001, 1:
+            time.sleep(0.001)
+            send(sequence, (cookie + 1) % 2**32, 16, bytes(1000))""", start="1ms")
+    output = lab.run(on_linux(server(6, "print(len(peer.recv(9999)))"), sender, measure={"goodput": 0},
+                              host=linux({"net.ipv4.tcp_syncookies": 2})))
+    assert goodput(output) == int(output.text(0)) == 1000 and drops_at_h0(output)["port_closed"] == 1
+
+
+def test_a_full_sctp_listener_has_no_room(lab):
+    door = python(0, """
+        import socket, time
+        door = socket.socket(proto=132)
+        door.bind(("", 9))
+        door.listen(1)
+        time.sleep(0.1)""")
+    callers = python(7, """
+        import socket
+        ends = [socket.socket(proto=132) for _ in range(6)]
+        print(sum(end.connect_ex(("198.18.0.1", port)) != 0 for end, port in zip(ends, [9] * 5 + [10])))""",
+                     start="1ms")
+    output = lab.run(on_sctp(door, callers))
+    assert output.text(7) == "4\n" and drops_at_h0(output) == {"socket_full": 3, "port_closed": 1}
 
 
 def test_data_for_an_association_that_is_shut_is_dropped(lab):

@@ -21,6 +21,27 @@ def datagram_pair():
     return near, far
 """
 
+STOP_AND_WAIT = """
+        os.kill(child, signal.SIGSTOP)
+        os.waitpid(child, os.WUNTRACED)
+        os.kill(child, signal.SIGCONT)
+        signal.alarm(60)
+        print(os.WEXITSTATUS(os.wait()[1]))"""
+
+UNIX_PEERS = """
+import ctypes, errno, threading
+def tried(call, *arguments):
+    try:
+        return call(*arguments)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+def part(end):
+    assert ctypes.CDLL(None).connect(end.fileno(), bytes(16), 16) == 0  # AF_UNSPEC
+near, far, other = (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in range(3))
+near.bind(""), far.bind(""), other.bind("")
+near.connect(far.getsockname()), far.connect(near.getsockname())
+"""
+
 
 def agrees(lab, stack, code):
     return agrees_with_linux(lab, "/usr/bin/python3", "-c", START + textwrap.dedent(code),
@@ -224,3 +245,66 @@ def test_a_pacing_rate_of_zero_is_no_limit(lab, stack):
             far.recv(30000, socket.MSG_WAITALL)
         print(time.monotonic() - start < 1)"""
     assert lab.run(on_linux(guest(0, code), host={"stack": stack})).text(0) == "True\n"
+
+
+@pytest.mark.parametrize("stack, ends", [
+    ("model", "pair()"), ("linux", "pair()"), ("model", "socket.socketpair()")])
+@pytest.mark.parametrize("call", ["send(bytes(SIZE))", "recv(SIZE, socket.MSG_WAITALL)"])
+def test_a_stop_ends_a_call_that_is_partly_done(lab, stack, ends, call):
+    assert agrees(lab, stack, f"""
+        SIZE = 64 << 20
+        near, far = {ends}
+        near.send(b"x")
+        select.select([far], [], [])
+        if (child := os.fork()) == 0:
+            done = far.{call}
+            os._exit(0 < (done if type(done) is int else len(done)) < SIZE)
+        while select.select([far], [], [], 0)[0] and not select.select([near], [], [], 0.01)[0]:
+            pass
+        {STOP_AND_WAIT}""") == "1\n"
+
+
+def test_a_stop_before_the_first_byte_does_not_shorten_a_call(lab):
+    assert agrees(lab, "model", """
+        near, far = pair()
+        if (child := os.fork()) == 0:
+            os._exit(len(far.recv(2, socket.MSG_WAITALL)))
+        time.sleep(0.1)
+        os.kill(child, signal.SIGSTOP)
+        os.waitpid(child, os.WUNTRACED)
+        os.kill(child, signal.SIGCONT)
+        for _ in range(2):
+            time.sleep(0.1)
+            near.send(b"x")
+        print(os.WEXITSTATUS(os.wait()[1]))""") == "2\n"
+
+
+def test_a_stop_ends_a_write_to_a_pipe_that_is_partly_done(lab):
+    assert agrees(lab, "model", f"""
+        near, far = os.pipe()
+        if (child := os.fork()) == 0:
+            os._exit(0 < os.write(far, bytes(8 << 20)) < 8 << 20)
+        select.select([near], [], [])
+        {STOP_AND_WAIT}""") == "1\n"
+
+
+@pytest.mark.parametrize("change", [
+    "far.connect(other.getsockname())", "far.connect(near.getsockname())", "part(far)",
+    "part(near), part(far)", "near.close(), part(far)", "near.close(), print(tried(far.send, b'x'))"])
+def test_a_unix_datagram_socket_that_leaves_its_peer_loses_what_is_unread(lab, change):
+    assert agrees(lab, "model", UNIX_PEERS + textwrap.dedent(f"""
+        near.send(b"old"), far.send(b"reply")
+        {change}
+        print(tried(far.recv, 9, socket.MSG_DONTWAIT))
+        print(*[tried(near.recv, 9, socket.MSG_DONTWAIT) for _ in range(3)])"""))
+
+
+def test_a_unix_datagram_socket_that_leaves_its_peer_wakes_it(lab):
+    assert agrees(lab, "model", UNIX_PEERS + textwrap.dedent("""
+        while tried(near.send, b"old", socket.MSG_DONTWAIT) == 3:
+            pass
+        sender = threading.Thread(target=lambda: print(tried(near.send, b"old") != 3), daemon=True)
+        sender.start()
+        time.sleep(0.1)
+        far.connect(other.getsockname())
+        sender.join(60)""")) == "True\n"

@@ -32,13 +32,12 @@ uint32_t File::ready() {
   return events | (events & POLLIN ? POLLRDNORM : 0) | (events & POLLOUT ? POLLWRNORM : 0);
 }
 
-long File::await(uint32_t events, VirtualTime deadline) {
-  return await_on(waiters, interest_in(events), deadline);
+long File::await(uint32_t events, VirtualTime deadline, bool is_partly_done) {
+  return await_on(waiters, interest_in(events), deadline, is_partly_done);
 }
 
-long File::await_on(WaitQueue& queue, uint32_t interest, VirtualTime deadline) {
-  switch (deadline < kNever ? wait_unless_stopped(queue, deadline, interest)
-                            : wait(queue, deadline, interest)) {
+long File::await_on(WaitQueue& queue, uint32_t interest, VirtualTime deadline, bool is_partly_done) {
+  switch (wait_for_file(queue, deadline, interest, is_partly_done)) {
     case Wake::kReady:
       return 0;
     case Wake::kTimeout:

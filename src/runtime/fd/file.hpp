@@ -116,8 +116,10 @@ class File {
 
   // Blocks until the next notify() of one of `events`, POLLERR or POLLHUP, and returns 0: try again then.
   // Returns -EAGAIN at the deadline, or a signal's error, which restarts the call if there is no deadline.
-  long await(uint32_t events, VirtualTime deadline = kNever);
-  static long await_on(WaitQueue& queue, uint32_t interest, VirtualTime deadline);  // the same, on any queue
+  // A stop ends the wait too, if it has a deadline or its call is partly done.
+  long await(uint32_t events, VirtualTime deadline = kNever, bool is_partly_done = false);
+  // The same, on any queue.
+  static long await_on(WaitQueue& queue, uint32_t interest, VirtualTime deadline, bool is_partly_done);
 
   bool is_socket() const { return kind >= FileKind::kSocket; }
   bool is_stream() const { return is_socket() || kind == FileKind::kPipe; }  // has no offsets
@@ -128,7 +130,9 @@ class File {
   bool writable() const { return (flags & O_ACCMODE) == O_WRONLY || (flags & O_ACCMODE) == O_RDWR; }
 
   // The error of a call that would have to wait for `events`, or 0 after waiting.
-  long await_unless_nonblocking(uint32_t events) { return nonblocking() ? -EAGAIN : await(events); }
+  long await_unless_nonblocking(uint32_t events, bool is_partly_done = false) {
+    return nonblocking() ? -EAGAIN : await(events, kNever, is_partly_done);
+  }
 
   bool has_one_holder() const { return references_ == 1; }
   void retain() { ++references_; }

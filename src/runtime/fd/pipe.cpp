@@ -104,7 +104,8 @@ class PipeEnd final : public File, public ListNode<Pipe> {
         raise_signal(SIGPIPE);
         return buffers.done_or(-EPIPE);
       }
-      const long error = pipe_.room() >= room_needed ? fill(buffers) : await_unless_nonblocking(POLLOUT);
+      const long error = pipe_.room() >= room_needed ? fill(buffers)
+                                                     : await_unless_nonblocking(POLLOUT, buffers.done() != 0);
       if (error != 0) return buffers.done_or(error);
     }
     return buffers.done_or(0);

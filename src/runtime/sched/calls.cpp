@@ -183,6 +183,7 @@ extern "C" [[noreturn]] void slowlight_handle_patched_cpuid(Thread& thread) {
     while (thread.process->state == Process::State::kStopped) yield_thread();
     if (thread.killed) exit_thread();
     thread.attention = thread.gives_way;
+    thread.was_stopped = false;
     deliver_signals(std::exchange(interrupted_call, kNoCall));
   }
   thread.registers.rip = thread.process->space->detours.resolve(thread.registers.rip);

@@ -49,6 +49,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   bool woke_in_vain = false;   // it has done nothing useful since it was last woken by anything but a timeout
   bool gives_way = false;      // at the end of this call, to a thread that it has woken
   bool wakes_at_stop = false;  // see wait_unless_stopped
+  bool was_stopped = false;    // in its present call; see File::await
   Wake woken_by = Wake::kReady;
   Timer timeout;
   VirtualTime woken_at = kNever;  // while that is why it is runnable

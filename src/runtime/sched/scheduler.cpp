@@ -240,6 +240,16 @@ void make_runnable(Thread& thread) {
   return woken;
 }
 
+[[gnu::hot]] Wake wait_for_file(WaitQueue& queue, VirtualTime deadline, uint32_t interest,
+                                bool is_partly_done) {
+  Thread& self = this_thread();
+  if (is_partly_done) return self.was_stopped ? Wake::kStop : wait_unless_stopped(queue, deadline, interest);
+  const Wake woken =
+      deadline < kNever ? wait_unless_stopped(queue, deadline, interest) : wait(queue, deadline, interest);
+  self.was_stopped = false;  // Linux would have begun the call again
+  return woken;
+}
+
 [[gnu::noinline]] void yield_thread() {
   make_runnable(this_thread());
   end_turn(this_host(), this_thread());

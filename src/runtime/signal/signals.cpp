@@ -40,7 +40,7 @@ void change_state(Process& process, State state, int status) {
 // and the waits that a stop ends.
 void stop(Process& process, int signal) {
   if (process.state != State::kRunning) return;
-  for (Thread& thread : process.threads) thread.attention = true;
+  for (Thread& thread : process.threads) thread.attention = thread.was_stopped = true;
   change_state(process, State::kStopped, W_STOPCODE(signal));
   for (Thread& thread : process.threads) {
     if (thread.linux_call) this_host().stack->interrupt(thread.linux_call);

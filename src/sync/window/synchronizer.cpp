@@ -31,7 +31,7 @@ Synchronizer::End Synchronizer::run_end() const {
   };
   consider(total_.first_failure + Duration{1}, Ending::kGuestFailed);
   if (rules_.never_rests && !total_.has(Share::kProgramsAlive)) {
-    consider(round_up(total_.last_exit + rules_.settle), Ending::kProgramsExited);
+    consider(round_up(total_.last_exit + rules_.settle + rules_.receive_lag), Ending::kProgramsExited);
   } else if (total_.next == kNever && !total_.has(Share::kProgramsAlive)) {
     consider(std::max(epoch_start_, round_up(total_.last_activity + Duration{1})), Ending::kProgramsExited);
   }

@@ -32,6 +32,7 @@ class Synchronizer {
     Duration settle{};      // see settle_time()
     bool has_traffic = false;
     bool never_rests = false;  // some host has a kernel, whose timers go on for ever
+    Duration receive_lag{};    // the longest that an arrival waits in a host for its stack
   };
 
   // `total` is the merged share of all partitions at `start`.

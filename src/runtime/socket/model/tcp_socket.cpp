@@ -202,7 +202,8 @@ long TcpSocket::check_send(Outgoing& message) {
       if (error == 0) continue;
     }
     if (message.flags & MSG_DONTWAIT) return message.data.done_or(-EAGAIN);
-    if (const long error = await(POLLOUT, deadline)) return message.data.done_or(error);
+    if (const long error = await(POLLOUT, deadline, message.data.done() != 0))
+      return message.data.done_or(error);
   }
 }
 
@@ -278,7 +279,7 @@ long TcpSocket::receive_data(Incoming& message) {
       return data.done() != 0 || connection_->received().ended() ? data.done() : -take_error();
     if (error_ != 0 && data.done() == 0) return -take_error();
     if (message.flags & MSG_DONTWAIT) return data.done_or(-EAGAIN);
-    if (const long error = await(POLLIN, deadline)) return data.done_or(error);
+    if (const long error = await(POLLIN, deadline, data.done() != 0)) return data.done_or(error);
   }
 }
 

@@ -67,6 +67,24 @@ void UnixSocket::attach(UnixSocket& peer) {
   peer_credentials_ = peer.credentials_;
 }
 
+// Of a datagram socket. What it has not read is lost, and a peer that was connected to it is told so.
+void UnixSocket::change_peer(UnixSocket* peer) {
+  UnixSocket* const former = std::exchange(peer_, nullptr);
+  const bool was_connected = std::exchange(connected_, false);
+  peer_watch_.unlink();
+  if (peer != nullptr) attach(*peer);
+  if (!was_connected || (peer != nullptr && peer == former)) return;
+  notify(POLLOUT);
+  if (queue_.empty()) return;
+  if (former != nullptr && former->peer_ == this) {
+    former->error_ = ECONNRESET;
+    former->notify(POLLERR);
+    signal_owner(*former, POLL_ERR);
+  }
+  while (UnixMessage* queued = first_message()) discard(*queued);
+  notify(kRoom);
+}
+
 void UnixSocket::on_peer_events(Waiter& waiter, uint32_t events) {
   UnixSocket& socket = *static_cast<PeerWatch&>(waiter).owner;
   if (events != kFileClosed) return socket.note_room();
@@ -147,19 +165,17 @@ void UnixSocket::bind_if_passing_credentials() {
 }
 
 // `target` may be gone afterwards.
-long UnixSocket::await_room(UnixSocket& target, bool may_wait, VirtualTime deadline) {
+long UnixSocket::await_room(UnixSocket& target, bool may_wait, VirtualTime deadline, bool is_partly_done) {
   lacked_room_ = true;
   if (!may_wait) return -EAGAIN;
   ThreadWaiter own_change(kRoom | kOwnRoom);  // or a shutdown, or a larger buffer
   waiters.add(own_change);
-  return await_on(target.waiters, kRoom | kFileClosed, deadline);
+  return await_on(target.waiters, kRoom | kFileClosed, deadline, is_partly_done);
 }
 
 long UnixSocket::connect(const SocketAddress& address) {
   if (type == SOCK_DGRAM && address.family() == AF_UNSPEC) {
-    peer_watch_.unlink();
-    peer_ = nullptr;
-    connected_ = false;
+    change_peer(nullptr);
     return 0;
   }
   bind_if_passing_credentials();
@@ -168,7 +184,7 @@ long UnixSocket::connect(const SocketAddress& address) {
     if (const long error = find_target(address, target)) return error;
     if (type == SOCK_DGRAM) {
       if (!target->accepts(*this)) return -EPERM;
-      attach(*target);
+      change_peer(target);
       return 0;
     }
     if (!target->listening() || target->read_shut_) return -ECONNREFUSED;

@@ -129,7 +129,7 @@ long UnixSocket::choose_target(const Outgoing& message, UnixSocket*& target) {
   } else if (!connected_) {
     return -ENOTCONN;
   } else if ((target = peer_) == nullptr && type == SOCK_DGRAM) {
-    connected_ = false;
+    change_peer(nullptr);
     return -ECONNREFUSED;
   }
   if (write_shut_ || target->read_shut_) {
@@ -179,7 +179,7 @@ long UnixSocket::send(Outgoing& message) {
     if (const long error = choose_target(message, target)) return data.done_or(error);
     if (type == SOCK_STREAM && data.left() == 0) return 0;
     if (unread_bytes_ >= static_cast<size_t>(send_buffer_bytes_) || target->is_full_for(*this)) {
-      if (const long error = await_room(*target, !(message.flags & MSG_DONTWAIT), deadline))
+      if (const long error = await_room(*target, !(message.flags & MSG_DONTWAIT), deadline, data.done() != 0))
         return data.done_or(error);
       continue;
     }
@@ -190,13 +190,14 @@ long UnixSocket::send(Outgoing& message) {
 }
 
 // Returns 0 once there is a message or none will come.
-long UnixSocket::await_message(int flags, VirtualTime deadline) {
-  while (queue_.empty()) {
+long UnixSocket::await_message(const Incoming& message, VirtualTime deadline) {
+  const int flags = message.flags;
+  while (queue_.empty() || (type == SOCK_DGRAM && error_ != 0)) {
     if (error_ != 0) return -take_error();
     if (read_shut_ && !(type == SOCK_DGRAM && (flags & MSG_DONTWAIT))) return 0;
     if (flags & MSG_DONTWAIT) return -EAGAIN;
     readers_ += type == SOCK_STREAM;
-    const long error = await(POLLIN, deadline);
+    const long error = await(POLLIN, deadline, message.data.done() != 0);
     readers_ -= type == SOCK_STREAM;
     if (error != 0) return error;
   }
@@ -221,7 +222,7 @@ void UnixSocket::deliver_files(UnixMessage& queued, Incoming& message) {
 }
 
 long UnixSocket::receive_record(Incoming& message) {
-  if (const long error = await_message(message.flags, receive_deadline())) return error;
+  if (const long error = await_message(message, receive_deadline())) return error;
   if (queue_.empty()) return 0;
   UnixMessage& queued = *queue_.front();
   const size_t bytes = queued.bytes;
@@ -249,7 +250,7 @@ long UnixSocket::receive_bytes(Incoming& message) {
       message.flags & MSG_WAITALL ? data.left() : std::min<size_t>(low_water_bytes_, data.left());
   std::optional<ucred> sender;
   for (bool more = true; more; more = more && !peeks && data.done() < enough) {
-    if (const long error = await_message(message.flags, deadline)) return data.done_or(error);
+    if (const long error = await_message(message, deadline)) return data.done_or(error);
     if (queue_.empty()) break;
     for (UnixMessage& queued : queue_) {
       more = !sender || !passes_credentials_ || is_same(*sender, queued.sender);

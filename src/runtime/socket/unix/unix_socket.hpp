@@ -58,12 +58,13 @@ class UnixSocket final : public Socket, public ListNode<FileSystem>, public List
   static ucred caller();
   UnixSocket* find_abstract(const UnixName& name) const;
   void bind_if_passing_credentials();
+  void change_peer(UnixSocket* peer);
   void note_room();
   void note_shutdown();
   long find_target(const SocketAddress& address, UnixSocket*& target) const;
-  long await_room(UnixSocket& target, bool may_wait, VirtualTime deadline);
+  long await_room(UnixSocket& target, bool may_wait, VirtualTime deadline, bool is_partly_done = false);
   long choose_target(const Outgoing& message, UnixSocket*& target);
-  long await_message(int flags, VirtualTime deadline);
+  long await_message(const Incoming& message, VirtualTime deadline);
   long enqueue(UnixSocket& target, Buffers& data, UnixEnclosures& enclosures);
   void deliver_credentials(const ucred& sender, Incoming& message) const;
   static void deliver_files(UnixMessage& queued, Incoming& message);
