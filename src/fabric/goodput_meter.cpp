@@ -13,6 +13,8 @@
 namespace slowlight {
 namespace {
 
+constexpr Duration kTakeBackMax = 25s;  // goodput.csv waits 30 s for what is pending
+
 thread_local std::vector<GoodputMeter::Arrival> unread;  // between one meter's begin() and end()
 
 }  // namespace
@@ -128,8 +130,8 @@ SctpAssociations::Packet GoodputMeter::take_bodies(std::span<const Piece> pieces
 
 // In passes, so that the cache misses of each overlap.
 void GoodputMeter::settle(VirtualTime seen_before, Workspace& workspace) {
-  auto& [waiting, incomplete, streams, associations, sctp_bodies, taken_chunks, dropped, kept, releases] =
-      details();
+  auto& [waiting, incomplete, streams, associations, sctp_bodies, taken_chunks, dropped, kept, releases,
+         unsure, sctp_packets] = details();
   thread_local std::vector<Piece> pieces;
   pieces.clear();
   for (const Arrival& arrival : unread) {
@@ -203,15 +205,32 @@ void GoodputMeter::reassemble(const Piece& fragment, Workspace& workspace) {
 // Takes a whole packet, its pieces in their order.
 void GoodputMeter::count(std::span<const Piece> packet, Workspace& workspace) {
   const Piece& first = packet.front();
+  if (first.protocol == IPPROTO_SCTP) return count_sctp(packet, workspace);
   uint32_t bytes = packet.back().offset() + packet.back().body_bytes - first.header_bytes;
   if (first.protocol == contract::kProtocolTcp)
     bytes =
         details_->streams.add(first.tcp_stream(), first.tcp_sequence, first.tcp_flags, bytes, first.mapping);
-  if (first.protocol == IPPROTO_SCTP) {
-    bytes = details_->associations.add(first.source, take_bodies(packet));
-  } else if (!details_->taken_chunks.empty()) {
-    take_bodies(packet);  // SCTP may have been inside it
+  if (!details_->taken_chunks.empty()) take_bodies(packet);  // SCTP may have been inside it
+  spread(packet, bytes, 1, workspace);
+}
+
+void GoodputMeter::count_sctp(std::span<const Piece> packet, Workspace& workspace) {
+  const uint64_t name = details_->sctp_packets++;
+  const auto news = details_->associations.add(packet.front().source, take_bodies(packet), name);
+  spread(packet, news.bytes, 1, workspace);
+  if (news.parts != 0) details_->unsure[name] = {{packet.begin(), packet.end()}, news.bytes, news.parts};
+  for (const SctpMessages::Verdict& verdict : news.verdicts) {
+    Unsure& earlier = details_->unsure.at(verdict.packet);
+    if (verdict.abandoned_bytes != 0 && packet.front().time < earlier.pieces.front().time + kTakeBackMax) {
+      spread(earlier.pieces, earlier.bytes, -1, workspace);
+      spread(earlier.pieces, earlier.bytes -= verdict.abandoned_bytes, 1, workspace);
+    }
+    if (--earlier.parts == 0) details_->unsure.erase(verdict.packet);
   }
+}
+
+void GoodputMeter::spread(std::span<const Piece> packet, uint32_t bytes, int sign, Workspace& workspace) {
+  const Piece& first = packet.front();
   const GoodputSample sample{.source = first.source,
                              .destination = static_cast<uint16_t>(host_),
                              .source_port = first.source_port,
@@ -219,29 +238,31 @@ void GoodputMeter::count(std::span<const Piece> packet, Workspace& workspace) {
                              .protocol = first.protocol};
   for (const Piece& piece : packet) {
     const uint32_t share = std::min<uint32_t>(bytes, piece.body_bytes - piece.header_bytes);
-    credit(sample, piece, share, workspace);
+    credit(sample, piece, share, sign, workspace);
     bytes -= share;
   }
 }
 
-void GoodputMeter::credit(GoodputSample sample, const Piece& piece, uint32_t bytes, Workspace& workspace) {
+void GoodputMeter::credit(GoodputSample sample, const Piece& piece, uint32_t bytes, int sign,
+                          Workspace& workspace) {
+  const auto factor = static_cast<uint64_t>(sign);
   const uint32_t flow_bytes = piece.protocol == contract::kProtocolIcmp ? 0 : bytes;
   const bool is_stream = piece.protocol == contract::kProtocolTcp || piece.protocol == IPPROTO_SCTP;
-  (is_stream ? stream_bytes_ : opaque_bytes_) += flow_bytes;
+  (is_stream ? stream_bytes_ : opaque_bytes_) += factor * flow_bytes;
   if (!tabulates_ && load_inside_.covers(piece.time)) {
-    load_bytes_ += flow_bytes;
+    load_bytes_ += factor * flow_bytes;
     return;
   }
   const Period coming_in{piece.time - network_.topology.uplink(host_).rate.serialization(piece.bytes),
                          piece.time};
-  load_bytes_ += bytes_during(network_.load_period, coming_in, flow_bytes);
+  load_bytes_ += factor * bytes_during(network_.load_period, coming_in, flow_bytes);
   if (!tabulates_) return;
   const MeasureSettings& measure = network_.experiment.measure;
   for (Period rest = coming_in.within(window_of(measure)); !rest.is_empty();) {
     const Period interval = interval_at(measure, rest.from);
     sample.start = interval.from;
     if (const uint64_t share = bytes_during(interval.within(rest), coming_in, bytes); share != 0)
-      workspace.goodput.try_emplace(sample.key(), sample).first->second.bytes += share;
+      workspace.goodput.try_emplace(sample.key(), sample).first->second.bytes += factor * share;
     rest.from = interval.to;
   }
 }
@@ -258,6 +279,12 @@ void GoodputMeter::close_epoch(Segment& segment) {
   if (first_kept != kNever) add_measurement(segment, PendingGoodput{first_kept});
   for (const Fragments& fragments : details_->incomplete)
     add_measurement(segment, PendingGoodput{std::ranges::min(fragments, {}, &Piece::time).time});
+  // One for each second, since the table stops waiting for the oldest.
+  VirtualTime from = kNever;
+  for (const auto& [name, packet] : details_->unsure) {
+    const VirtualTime time = std::ranges::min(packet.pieces, {}, &Piece::time).time;
+    if (time < from || time - from >= 1s) add_measurement(segment, PendingGoodput{from = time});
+  }
 }
 
 Bytes GoodputMeter::save() const { return details_ ? encode(*details_) : Bytes{}; }

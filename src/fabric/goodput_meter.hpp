@@ -1,6 +1,7 @@
 // Measures one host's goodput, for goodput.csv and for the carried load: the payload that its programs could
 // read. So a TCP or SCTP byte counts once, a fragment only if its packet becomes whole, and nothing that the
-// host drops. ICMP carries no flow, and is in no load.
+// host drops. What has come of an SCTP message is taken back if its sender abandons it. ICMP carries no flow,
+// and is in no load.
 //
 // Bytes count while their packet comes in, from its first bit to its last. No interval, however short, can
 // then show more than the link carries.
@@ -100,6 +101,15 @@ class GoodputMeter {
   };
   using Fragments = std::vector<Piece>;  // of one packet, in order of arrival
 
+  // A packet that has counted, and has parts of SCTP messages that may yet be abandoned.
+  struct Unsure {
+    Fragments pieces;
+    uint32_t bytes = 0;
+    uint32_t parts = 0;
+
+    void serialize(auto& archive) { archive(pieces, bytes, parts); }
+  };
+
   // All that whole UDP datagrams have no need of, apart so that it stays out of the cache.
   struct Details {
     std::deque<Piece> waiting;  // until the host's stack has seen them
@@ -110,11 +120,14 @@ class GoodputMeter {
     std::map<uint64_t, std::vector<uint32_t>> taken_chunks;  // likewise
     std::map<uint64_t, DropReason> dropped;                  // by packet, in the present activation
     std::map<uint64_t, std::optional<Piece>>
-        kept;                          // by packet. It has its piece once that has stopped waiting
-    std::deque<KeptArrival> releases;  // of the present activation
+        kept;                           // by packet. It has its piece once that has stopped waiting
+    std::deque<KeptArrival> releases;   // of the present activation
+    std::map<uint64_t, Unsure> unsure;  // by `sctp_packets` as they came
+    uint64_t sctp_packets = 0;
 
     void serialize(auto& archive) {
-      archive(waiting, kept, incomplete, streams, associations, sctp_bodies, taken_chunks);
+      archive(waiting, kept, incomplete, streams, associations, sctp_bodies, taken_chunks, unsure,
+              sctp_packets);
     }
   };
 
@@ -135,7 +148,10 @@ class GoodputMeter {
   void take(const Piece& piece, Workspace& workspace);
   void reassemble(const Piece& fragment, Workspace& workspace);
   void count(std::span<const Piece> packet, Workspace& workspace);
-  void credit(GoodputSample sample, const Piece& piece, uint32_t bytes, Workspace& workspace);
+  void count_sctp(std::span<const Piece> packet, Workspace& workspace);
+  // A `sign` of -1 takes the bytes back. An epoch's sums may then wrap, but not those of the run.
+  void spread(std::span<const Piece> packet, uint32_t bytes, int sign, Workspace& workspace);
+  void credit(GoodputSample sample, const Piece& piece, uint32_t bytes, int sign, Workspace& workspace);
 
   bool is_on_ = false;
   bool tabulates_ = false;         // for goodput.csv

@@ -28,10 +28,10 @@ uint64_t big_endian(ByteView bytes) {
 
 }  // namespace
 
-uint32_t SctpAssociations::add(uint16_t source, const Packet& arrived) {
+SctpAssociations::News SctpAssociations::add(uint16_t source, const Packet& arrived, uint64_t name) {
   const ByteView packet = arrived.body;
   const Key key{source, big_endian(packet.substr(0, 8))};
-  uint32_t bytes = 0;
+  News news;
   for (size_t at = kHeaderBytes; at + kChunkHeaderBytes <= packet.size();) {
     const auto type = static_cast<uint8_t>(packet[at]);
     const size_t length = big_endian(packet.substr(at + 2, 2));
@@ -40,20 +40,23 @@ uint32_t SctpAssociations::add(uint16_t source, const Packet& arrived) {
     if (type == kData || type == kInterleavedData) {
       const size_t header_bytes = type == kData ? 16 : 20;
       const bool is_taken = !arrived.taken || std::ranges::count(*arrived.taken, number) != 0;
-      if (length > header_bytes && is_taken && associations_[key].add(number)) bytes += length - header_bytes;
+      if (length > header_bytes && is_taken && associations_[key].add(number))
+        associations_[key].note_data(packet.substr(at, length), length - header_bytes, name,
+                                     arrived.taken.has_value(), news);
     } else if (type == kForward || type == kInterleavedForward) {
-      if (length >= kChunkHeaderBytes + sizeof number) associations_[key].skip_through(number);
+      if (length >= kChunkHeaderBytes + sizeof number) associations_[key].skip_through(number, news);
     } else if (type == kAbort || type == kShutdownAck || type == kShutdownComplete) {
-      end(key);
+      end(key, news);
     }
     at += (length + 3) / 4 * 4;
   }
-  return bytes;
+  return news;
 }
 
-void SctpAssociations::end(const Key& key) {
+void SctpAssociations::end(const Key& key, News& news) {
   const auto found = associations_.find(key);
   if (found == associations_.end() || std::exchange(found->second.has_ended, true)) return;
+  found->second.messages.end(news.verdicts);
   ended_.push_back(key);
   if (ended_.size() <= kEndedMax) return;
   associations_.erase(ended_.front());
@@ -80,8 +83,28 @@ bool SctpAssociations::Association::add(uint32_t number) {
   return true;
 }
 
+void SctpAssociations::Association::note_data(ByteView chunk, uint32_t bytes, uint64_t packet,
+                                              bool is_for_linux, News& news) {
+  constexpr uint32_t kWhole = SctpMessages::kFirst | SctpMessages::kLast, kUnordered = 4;
+  const uint32_t flags = static_cast<uint8_t>(chunk[1]);
+  news.bytes += bytes;
+  if ((flags & kWhole) == kWhole || has_ended) return;
+  const int64_t number = unwrapped(big_endian(chunk.substr(kChunkHeaderBytes, 4)));
+  SctpMessages::Place place{0, number};
+  if (static_cast<uint8_t>(chunk[0]) == kInterleavedData) {
+    const uint64_t stream = big_endian(chunk.substr(8, 2)), message = big_endian(chunk.substr(12, 4));
+    place.first = uint64_t{flags & kUnordered} << 48 | stream << 32 | message;
+    const int64_t first = is_for_linux ? -1 : 0;  // Linux gives the second part 0, and the RFC 1
+    place.second =
+        (flags & SctpMessages::kFirst) != 0 ? first : static_cast<int64_t>(big_endian(chunk.substr(16, 4)));
+  }
+  ++news.parts;
+  messages.add(place, {number, packet, bytes, flags}, news.verdicts);
+}
+
 // The sender has given those up, and the receiver takes them no more.
-void SctpAssociations::Association::skip_through(uint32_t number) {
+void SctpAssociations::Association::skip_through(uint32_t number, News& news) {
+  messages.abandon_through(unwrapped(number), news.verdicts);
   int64_t end = unwrapped(number) + 1;
   for (; !runs.empty() && runs.begin()->first <= end; runs.erase(runs.begin()))
     end = std::max(end, runs.begin()->second);

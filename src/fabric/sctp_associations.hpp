@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "fabric/sctp_messages.hpp"
 
 namespace slowlight {
 
@@ -21,8 +22,14 @@ class SctpAssociations {
     std::optional<std::vector<uint32_t>> taken;  // which chunks of data, if Linux's SCTP has had it
   };
 
-  // Returns how many of its bytes are a user's, and new.
-  uint32_t add(uint16_t source, const Packet& arrived);
+  struct News {
+    uint32_t bytes = 0;  // that are a user's, and new
+    uint32_t parts = 0;  // how many of its chunks get a verdict, now or later
+    SctpMessages::Verdicts verdicts;
+  };
+
+  // Verdicts know the packet by its `name`.
+  News add(uint16_t source, const Packet& arrived, uint64_t name);
 
   void serialize(auto& archive) { archive(associations_, ended_); }
 
@@ -33,14 +40,16 @@ class SctpAssociations {
     // The sequence numbers that have come, unwrapped: the end of each run, by its start.
     std::map<int64_t, int64_t> runs;
     bool has_ended = false;
+    SctpMessages messages;
 
     int64_t unwrapped(uint32_t number) const;
     bool add(uint32_t number);
-    void skip_through(uint32_t number);
-    void serialize(auto& archive) { archive(runs, has_ended); }
+    void note_data(ByteView chunk, uint32_t bytes, uint64_t packet, bool is_for_linux, News& news);
+    void skip_through(uint32_t number, News& news);
+    void serialize(auto& archive) { archive(runs, has_ended, messages); }
   };
 
-  void end(const Key& key);
+  void end(const Key& key, News& news);
 
   std::map<Key, Association> associations_;
   std::deque<Key> ended_;

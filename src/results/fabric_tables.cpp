@@ -74,6 +74,7 @@ void GoodputTable::write_intervals_before(VirtualTime limit, VirtualTime run_end
   for (auto entry = bytes_.begin(); entry != bytes_.end(); entry = bytes_.erase(entry)) {
     const auto& [start, source, destination, protocol, source_port, destination_port] = entry->first;
     if (start >= limit) break;
+    if (static_cast<int64_t>(entry->second) <= 0) continue;  // all was taken back
     const Period part = interval_at(settings_, start).within(window_of(settings_)).within({.to = run_end});
     table_.add_row("{},{},{},{},{},{},{},{:.6g}\n", to_ns(start), source, destination, protocol, source_port,
                    destination_port, entry->second,

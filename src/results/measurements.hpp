@@ -54,7 +54,7 @@ struct UncutPortSample {
 // Keeps the named samples and, of the rest, each interval's `busiest`: by longest queue, then by busy time.
 void keep_busiest(std::vector<PortSample>& samples, uint32_t busiest);
 
-// Transport payload that reached a host in one interval. Records with the same key add up.
+// Transport payload that reached a host in one interval. Records with the same key add up, modulo 2^64.
 struct GoodputSample {
   using Plain = void;
   static constexpr const char* kKind = "goodput";

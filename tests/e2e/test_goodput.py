@@ -85,3 +85,31 @@ def test_pings_are_no_load(lab, measure):
     slowlight("verify", output.path)
     assert int(output.table("hosts.csv")[1]["delivered"]) > 100
     assert output.summary["flows"]["carried_load"] == 0
+
+
+@pytest.mark.parametrize("size, interleaved, interval", [(20000, 0, "1s"), (2000, 0, "1us"), (5000, 1, "1s")])
+def test_an_abandoned_sctp_message_is_no_goodput(lab, size, interleaved, interval):
+    """The sender repeats nothing. The short messages at the end flush out the last loss."""
+    start = f"""
+        import select, socket, struct, time
+        end = socket.socket(type=socket.SOCK_SEQPACKET, proto=132)
+        if {interleaved}:
+            end.setsockopt(132, 18, 2), end.setsockopt(132, 125, struct.pack("II", 0, 1))"""
+    receiver = python(0, start + """
+        end.bind(("", 9)), end.listen()
+        total = 0
+        while select.select([end], [], [], 30)[0]:
+            total += len(end.recv(70000))
+        print(total)""")
+    sender = python(1, start + f"""
+        end.setsockopt(132, 114, struct.pack("iIH2x", 0, 0, 0x20))
+        for size in [{size}] * 100 + [1000] * 20:
+            end.sendto(bytes(size), ("h0", 9))
+        time.sleep(30)""", start="1ms")
+    host = linux({"net.sctp.intl_enable": interleaved}, modules=["sctp"])
+    output = lab.run(on_linux(receiver, sender, stop="500s", faults=[{"link": "tor0>h0", "loss": "3%"}],
+                              topology=fat_tree(1, 1, 2, mtu=1500), host=host,
+                              measure={"goodput": 0, "interval": interval}))
+    slowlight("verify", output.path)
+    counted = sum(int(row["bytes"]) for row in output.table("goodput.csv"))
+    assert 0 < counted == int(output.text(0)) < 100 * size + 20000
