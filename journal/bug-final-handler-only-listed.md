@@ -5,6 +5,7 @@
 - **Cause:** the limits that end a program that goes on serving were all that a program that is finishing had.
 - **A wrong guess:** that the limit of 1 s of CPU time let the machine's speed into the output. It is virtual time, as are all the limits.
 - **Fix:** overtime (`runtime/process/ending.hpp`). A thread that is still in its handler after that fails the run by name.
+- **A mistake on the way:** a wait that was still going on counted as CPU time up to its last event, so that Linux's timers used up the overtime.
 - **What was rejected:** longer limits alone make a server log for minutes without a network, and fail the run when it gives up on its peers. Failing every cut
   refuses correct programs that never exit.
 - **What no fix can do:** tell whether a program that has left its handler will ever end. One that has not by the end of overtime is listed, with the output of its grace.

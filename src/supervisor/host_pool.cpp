@@ -108,10 +108,11 @@ class ProcessPool final : public HostPool {
       shares[context_.packs[i].hosts.front()->runner].push_back(i);
     const auto finish_pack = [&](HostRunner& runner, size_t i) {
       using contract::Port;
+      const std::vector<Host*> hosts = context_.packs[i].hosts;  // a copy, since the pack may be split
       for (Duration grace = Port::kGraceMin; grace <= Port::kOvertimeMax;
            grace += grace < Port::kGraceMax ? grace : Port::kOvertimeStep) {
         std::vector<Activation> batch;
-        for (Host* host : context_.packs[i].hosts) {
+        for (Host* host : hosts) {
           if (!host->has_programs() || (grace != Port::kGraceMin && host->wake() == kNever)) continue;
           host->terminate_at(end);
           batch.push_back({host->id(), std::max(end + grace, host->horizon())});

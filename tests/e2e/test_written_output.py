@@ -102,8 +102,14 @@ def test_a_slow_handler_of_the_final_signal_is_awaited(lab, options):
     slowlight("verify", output.path)
 
 
+def test_so_is_a_host_that_leaves_a_shared_process_meanwhile(lab):
+    programs = program("0-3", LAST_WORDS, "linger"), program("4-7", LAST_WORDS, "fork_and_linger")
+    output = lab.run(experiment(*programs, stop="1ms", host={"per_process": 8}), "--threads", 1)
+    assert list(output.host_files().values()) == [b"half\nwhole\n"] * 8
+
+
 @pytest.mark.parametrize("command", [
-    [LAST_WORDS, "dawdle"], [LAST_WORDS, "beside_poller"],
+    [LAST_WORDS, "dawdle"], [LAST_WORDS, "beside_poller"], [LAST_WORDS, "beside_timer"],
     ["sh", "-c", "trap 'echo half; sleep 60; echo whole; exit' TERM; sleep 9 & wait"]])
 def test_so_is_a_program_that_needs_more_than_its_grace(lab, command):
     output = lab.run(experiment(program(0, *command), stop="10ms", host={"call_cost": "1us"}))

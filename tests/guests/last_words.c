@@ -5,6 +5,7 @@
 #include <setjmp.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/timerfd.h>
 
 #include "cases.h"
 
@@ -33,10 +34,23 @@ static void linger(void) {
   puts("whole");
 }
 
+static void fork_and_linger(void) {
+  await_end();
+  if (fork() == 0) _exit(0);
+  sleep(3);
+  puts("whole");
+}
+
 static void dawdle(void) {
   await_end();
   sleep(100);
   puts("whole");
+}
+
+// Its host has an event that wakes no thread.
+static void beside_timer(void) {
+  timerfd_settime(timerfd_create(CLOCK_MONOTONIC, 0), 0, &(struct itimerspec){.it_value = {50, 0}}, NULL);
+  dawdle();
 }
 
 static void* yield_on(void* unused) {
@@ -135,5 +149,6 @@ static void trace(void) {
 }
 
 MAIN_WITH_CASES(CASE(crash), CASE(give_up), CASE(linger), CASE(stay), CASE(poll_on), CASE(ignore), CASE(loop),
-                CASE(trace), CASE(dawdle), CASE(beside_poller), CASE(time_out), CASE(late_handler),
-                CASE(endless_handler), CASE(resting_handler), CASE(serve_on), CASE(jump_out))
+                CASE(trace), CASE(dawdle), CASE(fork_and_linger), CASE(beside_timer), CASE(beside_poller),
+                CASE(time_out), CASE(late_handler), CASE(endless_handler), CASE(resting_handler),
+                CASE(serve_on), CASE(jump_out))

@@ -29,7 +29,7 @@ bool has_grace_left(Host& host) {
   return false;
 }
 
-Duration busy_time(const Host& host) { return now() - kTimeZero - host.idle_time - host.ending.backed_off; }
+Duration busy_time(const Host& host) { return host.pauses.busy_time(now()); }
 
 // Judged by the time that they took.
 int64_t useful_calls(const Host& host) {

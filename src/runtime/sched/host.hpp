@@ -172,6 +172,20 @@ struct Spin {
   uint32_t free_calls = 0;     // in a row, with nothing else to move the clock
 };
 
+// The time in which no thread has run: the host was idle, or backed off, or waited in a spin.
+class Pauses {
+ public:
+  void begin(VirtualTime now) { since_ = now; }
+  void end(VirtualTime now) { total_ += now - std::exchange(since_, kNever); }
+
+  // All other time since zero.
+  Duration busy_time(VirtualTime now) const { return std::min(now, since_) - kTimeZero - total_; }
+
+ private:
+  VirtualTime since_ = kNever;
+  Duration total_{};
+};
+
 struct Host : HostCommon {
   Host(Port& port, void* arena_memory, size_t arena_bytes);
 
@@ -182,6 +196,7 @@ struct Host : HostCommon {
   Duration call_cost;
   VirtualTime turn_start;  // of the running thread
   Duration idle_time{};    // since time zero
+  Pauses pauses;
   uint32_t poll_backoff = port->config.poll_backoff;
   Spin spin;
   Repeats repeats;
@@ -210,7 +225,6 @@ struct Host : HostCommon {
     int64_t useful_calls = 0;  // at the signal
     bool is_in_overtime = false;
     Duration busy_time{};     // when that began
-    Duration backed_off{};    // by polling since
     uint32_t signalled = 0;   // awaited processes that are older than the signal, at the last horizon
   } ending;                   // see process/ending.hpp
   List<AddressSpace> spaces;  // one for each real process

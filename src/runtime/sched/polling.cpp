@@ -75,8 +75,7 @@ bool reports_events(uint64_t number) {
   // Threads that back off together add that time once.
   const VirtualTime from = std::max(start, host.spin.added_until);
   host.spin.added_until = std::max(from, std::min(now(), end));
-  (host.ending.is_in_overtime ? host.ending.backed_off : host.port->polling.added) +=
-      host.spin.added_until - from;
+  if (!host.ending.is_in_overtime) host.port->polling.added += host.spin.added_until - from;
 }
 
 [[gnu::noinline]] void keep_time_moving(VirtualTime start, bool was_fruitless) {

@@ -71,7 +71,9 @@ namespace {
 [[gnu::always_inline]] inline void await_runnable(Host& host) {
   const VirtualTime start = host.port->now;
   const Waiter* poller = host.backing_off.first();
+  host.pauses.begin(start);
   while (host.runnable.empty()) step(host, kNever);
+  host.pauses.end(host.port->now);
   (poller ? static_cast<const ThreadWaiter*>(poller)->thread->cpu_time : host.idle_time) +=
       host.port->now - start;
   if (host.load.is_due(host.port->now)) [[unlikely]] {
@@ -268,10 +270,12 @@ void yield_to(Thread& next) {
 void await_event() {
   Host& host = this_host();
   host.repeats.forget();
+  host.pauses.begin(now());
   for (bool has_run = false; !has_run && host.runnable.empty() && !this_thread().attention;) {
     has_run = host.next_event() < host.limit;
     step(host, kNever);
   }
+  host.pauses.end(now());
 }
 
 void move_to_own_process() { switch_to(this_thread(), this_thread()); }
