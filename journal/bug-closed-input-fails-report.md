@@ -1,6 +1,6 @@
 # A colleague's `report` failed on a stored input that they may not read
 
-- **Found by:** a tester's lead, then shown by a test
+- **Found by:** a model's lead, then shown by a test
 - **How it showed:** `report` ended with "Permission denied", and `run` said that the file "has changed".
 - **Cause:** Neither told a closed copy from a failure or a lost one.
 - **Fix:** The audit has "not checked" for it, with which `verify` still exits with 1. `run` names the copy and the remedy.

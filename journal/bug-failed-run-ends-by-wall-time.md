@@ -1,6 +1,6 @@
 # A failed run's results ended at a commit that wall time chose
 
-- **Found by:** a model's test of clients, in the last round.
+- **Found by:** a model's test of clients.
 - **How it showed:** when a program failed the run, what the other hosts wrote since the last commit was in neither `hosts/` nor `crash/`.
 - **Cause:** the epoch of the failure is never committed, because other hosts may have run beyond it, each as far as its placement let it.
 - **Fix:** the coordinator restores the last checkpoint, commits up to the nanosecond of the failure, and lets the program fail again. A failure after

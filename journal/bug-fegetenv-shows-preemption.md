@@ -1,6 +1,6 @@
 # `fegetenv` showed when the real kernel had interrupted
 
-- **Found by:** a model's test of clients, in the last round.
+- **Found by:** a model's test of clients.
 - **How it showed:** another digest in each run on AMD.
 - **Cause:** `fnstenv` stores the x87's pointers, which that CPU loses at a context switch.
 - **Fix:** in known functions the runtime carries it out, with zeros for the pointers.

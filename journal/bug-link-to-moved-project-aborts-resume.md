@@ -1,6 +1,6 @@
 # `resume` aborted after a project was moved and a link left in its place
 
-- **Found by:** a tester's lead, then shown by a test
+- **Found by:** a model's lead, then shown by a test
 - **How it showed:** The first file that guests had not yet read "may have changed".
 - **Cause:** The link was taken for a change of the folder.
 - **Fix:** A link that leads to the inode which the launch saw at its place stands for that folder (`Survey::look_at`).

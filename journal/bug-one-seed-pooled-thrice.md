@@ -1,6 +1,6 @@
 # `--vary seed=1,01,+1` was pooled as three seeds
 
-- **Found by:** a tester's lead, then shown by a test
+- **Found by:** a model's lead, then shown by a test
 - **How it showed:** The sweep ran one run three times.
 - **Cause:** Values were compared as text.
 - **Fix:** The sweep compares the seeds that they resolve to, and refuses a repeated one.

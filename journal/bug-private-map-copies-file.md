@@ -1,6 +1,6 @@
 # A private mapping of a sparse file took memory for all of it
 
-- **Found by:** a model's test of clients, in the last round.
+- **Found by:** a model's test of clients.
 - **How it showed:** 2,003 MiB for two touched pages.
 - **Cause:** the copy wrote zeros for holes.
 - **Fix:** it skips them.

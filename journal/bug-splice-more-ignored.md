@@ -1,6 +1,6 @@
 # `SPLICE_F_MORE` was ignored in silence
 
-- **Found by:** a model's test of clients, in the last round.
+- **Found by:** a model's test of clients.
 - **How it showed:** one datagram arrived as two, and on TCP each piece left in a segment of its own.
 - **Cause:** the flag was accepted and not passed on. `sendfile` likewise pushed after each 64 KiB.
 - **Fix:** both send with `MSG_MORE`, on either stack. The model refuses that by name on a datagram socket, as it does for `send`.

@@ -1,6 +1,6 @@
 # Where the documents disagreed
 
-A reading of the manual at 682950d found nineteen places where it promised less than the brief, or disagreed with itself.
+A reading of the manual at 682950d found nineteen places where it promised less than the project set out to do, or disagreed with itself.
 
 | | About | Settled by |
 |---|---|---|

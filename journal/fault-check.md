@@ -245,7 +245,7 @@ this build has all three:
 | A sweep ended. After a power cut a second or so later its runs were whole, but `sweep.csv` was empty, and `means.csv` and `report.html` were gone. `status` said `complete`, and `verify` passed "0 of 0 runs". Starting the sweep again mended it | 11, 21 | The sweep's own files are never flushed, and an empty table is read as a sweep of no runs |
 | After an output folder was rebuilt from the workers, `events.log` said that 3.54 s were lost. It was about 8 | 20 | The time of the last commit is read from its file, which had just been written again |
 
-The first two were then fixed, and each has a scenario in `test_resuming.py`. The third is open. Those fixes, and two that the
+The first two were then fixed, and each has a scenario in `test_resuming.py`. The third was [mended later](#what-it-left-open). The first two fixes, and two that the
 sanitizers asked for, were checked on separate machines in a short repeat on c910a35, at the end of this section.
 
 **Four loads** ran at once, paced, on the same coordinator and four workers, with `--checkpoint-every 4s`. Each was compared with an undisturbed run
@@ -376,7 +376,7 @@ workers through a cut of 7.05 s under `--on-failure abort`. That stopped the clo
 
 ## Earlier results
 
-All of these are of e2f4857. Promises 1 to 16 held. So did 17 as it is worded, but see [what is open](#still-open).
+All of these are of e2f4857. Promises 1 to 16 held. So did 17 as it is worded, but see [what it left open](#what-it-left-open).
 
 **One machine.** All 95 tests passed at the first try, seven at a time on 16 cores, at a load average of 206 to 279. They saw
 over 250 recoveries, 78 outages and 21,226 answers of `status`, the slowest in 1.18 s. So did 10,000 schedules of the simulation,
@@ -440,13 +440,15 @@ the 100 ms of TCP went through two kills, two power cuts, two pauses and two cut
 151,936 datagrams, 38,016 TCP records, 1,981 answers of `status` and 4 outages, and every file equalled that of an undisturbed
 run of the same binary on one machine.
 
-## Still open
+## What it left open
 
 - After an output folder is rebuilt from the workers, `events.log` leaves the time before the resume out of what was lost. Since mended: an epoch's
   first segment carries the coordinator's calendar time, and a file's date counts only if it is earlier.
 - Checkpoints have no longest interval. On small machines the reference's was over 30 s, and three failures went back to one checkpoint.
+  That is a limit which [the manual states](../docs/failures.md#commits-and-checkpoints).
 - A worker with a full disk is left out only after two failures with no commit between them. A recovery can leave room for an
   epoch or two, and one disk cost three recoveries in 14 s without being left out. The two that stayed full cost three and two.
+  [Since mended](bug-full-disk-keeps-coming-back.md).
 
 ## Not checked
 
