@@ -99,6 +99,57 @@ TEST_F(TrafficSection, a_comment_on_the_network_is_no_unit_of_sizes) {
     EXPECT_DOUBLE_EQ(mean(cdf(heading + "\n0.1,0\n0.3,1\n", "{cdf: cdf.txt, unit: 1kB}")), 200) << heading;
 }
 
+TEST_F(TrafficSection, an_amount_or_an_unknown_word_may_be_the_unit_of_sizes) {
+  for (const std::string heading :
+       {"# sizes in 1460-byte packets", "# flow size in 1500B packets, CDF", "# sizes in units of 1KB",
+        "# size in 1KB units", "# sizes in 1000 bytes", "# sizes are multiples of 1460 bytes",
+        "# sizes in bytes, divided by 1000", "size (K bytes),cdf", "size (10^3 bytes),cdf",
+        "size (quanta),cdf", "size (Ko) cdf", "flowKB,cdf", "flowPkts cdf", "# unit: 1 MTU",
+        "# sizes in MSS 1460", "log10(size),cdf"})
+    EXPECT_THAT(refusal_with(cdf(heading + "\n0,0\n4,1\n")), Says("not in bytes")) << heading;
+  for (const std::string heading :
+       {"rpc_size,cdf", "Size of object,cdf", "size on the wire (bytes),cdf", "Sizes at night, CDF\nsize,cdf",
+        "# Flow size distribution (DCTCP)", "# flow sizes in Hadoop, k=8", "# flow sizes: 100B to 30MB"})
+    EXPECT_DOUBLE_EQ(mean(cdf(heading + "\n0,0\n4,1\n")), 2) << heading;
+}
+
+TEST_F(TrafficSection, the_bytes_of_something_else_are_no_unit_of_sizes) {
+  for (const std::string heading :
+       {"# column 1: number of packets\n# payload size (bytes): 1460",
+        "# flow size, measured in KB\n# mean size (bytes): 1711250",
+        "# web search, KB\n# header size in bytes", "# sizes in kB\nsize_bytes,cdf"})
+    EXPECT_THAT(refusal_with(cdf(heading + "\n0,0\n4,1\n")), Says("not in bytes")) << heading;
+}
+
+TEST_F(TrafficSection, a_comment_that_may_swap_the_columns_of_sizes_is_not_ignored) {
+  EXPECT_THAT(refusal_with(cdf("# cdf size\n0 10\n90 20\n100 100\n")), Says("cdf.txt:1:", "comes first"));
+  EXPECT_DOUBLE_EQ(mean(cdf("# cdf size\ncdf,size\n0,10\n100,100\n")), 55);
+  EXPECT_DOUBLE_EQ(mean(cdf("# CDF, sizes\n0 0\n4 1\n")), 2);
+}
+
+TEST_F(TrafficSection, a_header_in_a_comment_shifts_no_column) {
+  for (std::string_view text :
+       {"# src dst bytes start_ns\n0 1 4 5\n2 3 6 7\n",
+        "# src dst bytes start_ns delay_ns\n0 1 4 5 0\n2 3 6 7 0\n",
+        "#\tsrc\tdst\tbytes\tstart_ns\n0\t1\t4\t5\n2\t3\t6\t7\n",
+        "# src dst bytes start_ns note\n1 0 1 4 5\n2 2 3 6 7 last\n",
+        "# flow, src, dst, bytes, start_ns\nsrc,dst,bytes,start_ns\n0,1,4,5\n2,3,6,7\n",
+        "# columns are src dst bytes start_ns\n# src dst bytes start_ns\n0 1 4 5\n2 3 6 7\n",
+        "#src,dst,bytes,start_ns\n# src sends bytes to dst at start_ns if src is up\n0,1,4,5\n2,3,6,7\n"})
+    EXPECT_THAT(flows(file(text)), ElementsAre("0>1 4 @5", "2>3 6 @7")) << text;
+  EXPECT_THAT(refusal_with(file("# src dst bytes start_ns delay_ns\n1 2 3 4 5\n2 3 4 5 6\n")),
+              Says("flows.txt:1:", "row numbers"));
+}
+
+TEST_F(TrafficSection, a_spare_column_does_not_hide_a_cut_number) {
+  for (const std::string last : {"note", "delay_ns", "id"}) {
+    EXPECT_THAT(refusal_with(file("src,dst,bytes,start_ns," + last + "\n0,1,64,000,700\n")),
+                Says("flows.txt:2:", "64,000"));
+  }
+  EXPECT_THAT(flows(file("src,dst,bytes,start_ns,id\n0,1,64,700,001\n")), ElementsAre("0>1 64 @700"));
+  EXPECT_THAT(flows(file("src,dst,bytes,start_ns,class\n0,1,64,050,web\n")), ElementsAre("0>1 64 @50"));
+}
+
 TEST_F(TrafficSection, a_point_may_end_in_a_remark_without_a_heading) {
   EXPECT_DOUBLE_EQ(mean(cdf("size,cdf\n0,0\n4,1,the tail\n")), 2);
   EXPECT_THAT(refusal_with(cdf("size,cdf\n0,0\n2,0,9%,the tail\n4,100%\n")), Says("cdf.txt:3:"));

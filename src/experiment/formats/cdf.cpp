@@ -69,6 +69,17 @@ std::optional<NamedColumns> named_columns(const DataFile& file, const Row& headi
   return NamedColumns{sizes[0], shares[0], heading.size()};
 }
 
+// As "# cdf size" does, which may also be a title.
+bool puts_probability_first(const DataFile& file, std::string_view line) {
+  line = trim(line.substr(std::min(line.find_first_not_of("# \t"), line.size())));
+  Row names = split_row(line, delimiter_of(line));
+  names.resize(2);
+  const auto named = named_columns(file, names);
+  return named && named->probability == 0;
+}
+
+bool ends_a_cdf(double last) { return std::abs(last - 1) <= 1e-6 || std::abs(last - 100) <= 1e-4; }
+
 std::string_view without_percent(std::string_view cell) {
   return trim(cell.substr(0, cell.size() - cell.ends_with('%')));
 }
@@ -117,10 +128,12 @@ CdfFile read_cdf(DataFile file) {
   CdfFile cdf;
   std::optional<NamedColumns> named;
   CdfUnit unit;
+  uint64_t swapping_line = 0;
   while (const auto whole_line = file.next_line(true)) {
     const std::string_view line = trim(whole_line->substr(0, whole_line->find(" #")));
     const char delimiter = delimiter_of(line);
     const Row row = split_row(line, delimiter);
+    if (cdf.points.empty() && puts_probability_first(file, *whole_line)) swapping_line = file.line();
     if (row.empty() || is_comment(line)) {
       if (cdf.points.empty()) unit.hear_text(*whole_line);
     } else if (cdf.points.empty() && is_heading(row)) {
@@ -138,9 +151,15 @@ CdfFile read_cdf(DataFile file) {
   }
   if (cdf.points.empty())
     file.fail("there is no point in this file.\nWrite a size and a cumulative probability on each line.");
+  if (swapping_line != 0 && !named && cdf.dialect == CdfDialect::kPlain &&
+      ends_a_cdf(cdf.points.back().bytes)) {
+    file.fail_at(swapping_line,
+                 "this line could be a remark, or say that the probability comes first.\n"
+                 "Put the heading cdf,size or size,cdf right above the points, without a #.");
+  }
   if (cdf.dialect == CdfDialect::kPlain) cdf.dialect = unit.dialect();
   const double last = cdf.points.back().probability;
-  if (std::abs(last - 1) > 1e-6 && std::abs(last - 100) > 1e-4) {
+  if (!ends_a_cdf(last)) {
     file.fail(
         "the last probability is {}.\nA CDF ends at 1, or at 100 in percent: check that the file is whole.",
         last);

@@ -1,10 +1,10 @@
-// What the lines above a size file's points say of their unit. Where they disagree, the sizes are not taken
-// for bytes, so that the experiment must give the unit.
+// What the lines above a size file's points say of their unit. Sizes are taken for bytes only if nothing
+// suggests otherwise, or if bytes are plainly stated and nothing else is. A wrong doubt costs the user a
+// setting, and a wrong trust the results.
 #pragma once
 
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "experiment/formats/cdf.hpp"
 
@@ -12,19 +12,17 @@ namespace slowlight {
 
 class CdfUnit {
  public:
+  // An earlier one was then a title.
   void hear_column_name(std::string_view name);
   // A comment, a title, or a heading whose columns are not known.
   void hear_text(std::string_view line);
 
   // kPlain, kPackets or kOtherUnit.
-  CdfDialect dialect() const { return best_.second; }
+  CdfDialect dialect() const;
 
  private:
-  enum class Weight : uint8_t { kNone, kMention, kStatement, kColumnName };
-
-  void weigh(Weight weight, const std::string& name);
-
-  std::pair<Weight, CdfDialect> best_{Weight::kNone, CdfDialect::kPlain};
+  std::string column_name_;
+  bool states_bytes_ = false, states_packets_ = false, states_other_ = false, mentions_other_ = false;
 };
 
 }  // namespace slowlight

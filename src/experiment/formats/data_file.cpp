@@ -21,6 +21,11 @@ void DataFile::rewind() {
   line_ = next_line_ = 1;
 }
 
+void DataFile::go_past(uint64_t line) {
+  rewind();
+  for (uint64_t i = 0; i < line; ++i) next_line();
+}
+
 std::optional<std::string_view> DataFile::next_line(bool quoted_newlines) {
   if (position_ >= text_.size()) return {};
   const std::string_view rest = std::string_view(text_).substr(position_);

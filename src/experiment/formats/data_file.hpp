@@ -26,6 +26,9 @@ class DataFile {
 
   void rewind();
 
+  // So that the next line read is the one after `line`.
+  void go_past(uint64_t line);
+
   // On which the line last read began.
   uint64_t line() const { return line_; }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "experiment/formats/flow_header.hpp"
 #include "experiment/formats/flow_list.hpp"
 #include "experiment/formats/table.hpp"
 #include "experiment/text.hpp"
@@ -13,66 +14,21 @@
 namespace slowlight {
 namespace {
 
-enum Column : uint8_t { kSource, kDestination, kBytes, kStart, kClass, kFlow, kAfter, kDelay };
-constexpr std::array<std::string_view, 8> kColumnNames = {"src",   "dst",  "bytes", "start_ns",
-                                                          "class", "flow", "after", "delay_ns"};
+using enum FlowHeader::Column;
+constexpr size_t kAbsent = FlowHeader::kAbsent;
 
 // What people write beside their flows, which asks for nothing.
-constexpr std::string_view kRemarks[] = {"id",       "flow_id", "index",   "row",        "unnamed:_0",
-                                         "name",     "label",   "note",    "notes",      "comment",
-                                         "comments", "remark",  "remarks", "description"};
+constexpr std::string_view kLabels[] = {"id", "flow_id", "index", "row", "unnamed:_0", "name", "label"};
+constexpr std::string_view kRemarks[] = {"note",   "notes",   "comment",    "comments",
+                                         "remark", "remarks", "description"};
 
 // Beside fct_ns, these are what a run wrote about its flows. Alone, ideal_ns would seem to set the yardstick.
 constexpr std::string_view kResults[] = {"fct_ns", "ideal_ns", "slowdown"};
 
-constexpr size_t kAbsent = SIZE_MAX;
-
-struct Header {
-  char delimiter = ',';
-  bool is_aligned = false;  // by runs of blanks
-  std::vector<std::string> names;
-  std::array<size_t, kColumnNames.size()> position{};
-
-  size_t required_found() const { return kClass - std::count(position.begin(), &position[kClass], kAbsent); }
-};
-
-Header match_header(const DataFile& file, std::string_view line, char delimiter) {
-  const Row row = split_row(line, delimiter);
-  Header header{delimiter, line.find("  ") != line.npos || line.find('\t') != line.npos};
-  header.position.fill(kAbsent);
-  std::string repeated;
-  for (size_t i = 0; i < row.size(); ++i) {
-    const auto* known = std::ranges::find(kColumnNames, header.names.emplace_back(column_name(row[i])));
-    if (known != kColumnNames.end() &&
-        std::exchange(header.position[known - kColumnNames.begin()], i) != kAbsent)
-      repeated = *known;
-  }
-  if (header.required_found() == kClass && !repeated.empty())
-    file.fail("two columns are called {}.\nRename or remove one.", repeated);
-  return header;
-}
-
-Header find_header(DataFile& file) {
-  constexpr int kTitleLinesMax = 100;
-  Header best = match_header(file, "", ',');
-  for (int i = 0; i < kTitleLinesMax; ++i) {
-    const auto line = file.next_line();
-    if (!line) break;
-    for (char delimiter : {',', ';', '\t', '|', ' '}) {
-      Header header = match_header(file, *line, delimiter);
-      if (header.required_found() == kClass) return header;
-      if (header.required_found() > best.required_found()) best = header;
-    }
-  }
-  file.rewind();
-  const auto missing = std::ranges::find(best.position, kAbsent) - best.position.begin();
-  file.fail("there is no column {}.\nBegin the file with the header src,dst,bytes,start_ns.",
-            kColumnNames[missing]);
-}
-
 class TableReader {
  public:
-  explicit TableReader(FlowList& flows) : flows_(flows), file_(flows.file()), header_(find_header(file_)) {
+  explicit TableReader(FlowList& flows)
+      : flows_(flows), file_(flows.file()), header_(find_flow_header(file_)) {
     id_column_ = std::min(find("flow_id"), find("id"));
     if (header_.position[kFlow] != kAbsent) id_column_ = header_.position[kFlow];
     for (size_t column = 0; column < header_.names.size(); ++column) {
@@ -80,7 +36,8 @@ class TableReader {
       const bool is_read = std::ranges::count(header_.position, column) != 0;
       const bool is_row_number = column == 0 && name.empty();
       if (is_row_number || name == "index" || name == "row" || name == "unnamed:_0") number_column_ = column;
-      if (is_read || flows.may_ignore(name) || is_row_number || std::ranges::count(kRemarks, name) != 0)
+      if (is_read || flows.may_ignore(name) || is_row_number || std::ranges::count(kLabels, name) != 0 ||
+          std::ranges::count(kRemarks, name) != 0)
         continue;
       if (name == "dst_address") {
         address_column_ = column;
@@ -107,9 +64,10 @@ class TableReader {
       refuse_quoted_flows(*line);
       // Files that were joined end to end repeat their header.
       if (line->find_first_of("0123456789") == line->npos &&
-          match_header(file_, *line, header_.delimiter).position == header_.position)
+          match_flow_header(*line, header_.delimiter).position == header_.position)
         continue;
       check_columns(row);
+      refuse_cut_number(row);
       read_flow(row);
       check_address(cell(row, address_column_), flows_.added().back());
       if (const std::string_view waited = cell(row, waited_column_);
@@ -157,8 +115,7 @@ class TableReader {
       has_ragged_rows_ |= row.size() != header_.names.size();
       has_full_rows_ |= row.size() == header_.names.size() && has_required_cells(row);
     }
-    file_.rewind();
-    find_header(file_);
+    file_.go_past(header_.line);
   }
 
   Row cells_of(std::string_view line) const {
@@ -181,7 +138,7 @@ class TableReader {
   }
 
   bool is_flow(const Row& row) const {
-    const auto has_number = [&](Column column) {
+    const auto has_number = [&](FlowHeader::Column column) {
       const std::string_view field = cell(row, header_.position[column]);
       return parse_number(field.substr(0, 1)) || is_endless(field);
     };
@@ -228,14 +185,40 @@ class TableReader {
           "the column {0} holds {1}, which would have no effect: a flow has only {2}.\nCorrect its name, or "
           "to "
           "play the flows without it, set traffic.ignore_columns: [{0}].",
-          quoted_text(header_.names[column]), quoted_text(row[column]), fmt::join(kColumnNames, ", "));
+          quoted_text(header_.names[column]), quoted_text(row[column]), fmt::join(FlowHeader::kNames, ", "));
+    }
+  }
+
+  // In 0,1,64,000,700 a spare column takes up the cell that the thousands' separator made.
+  void refuse_cut_number(const Row& row) const {
+    if (header_.delimiter != ',' && header_.delimiter != ' ') return;
+    const auto is_amount = [&](size_t column) {
+      return column == header_.position[kBytes] || column == header_.position[kStart] ||
+             column == header_.position[kDelay];
+    };
+    const auto is_group = [](std::string_view text) {
+      return !text.empty() && text.size() <= 3 && text.find_first_not_of("0123456789") == text.npos;
+    };
+    for (size_t i = 1; i < row.size(); ++i) {
+      if (row[i].size() != 3 || row[i][0] != '0' || !is_group(row[i]) || !is_group(row[i - 1]) ||
+          row[i - 1][0] == '0' || !is_amount(i - 1) ||
+          (!is_amount(i) && std::ranges::count(kRemarks, header_.names[i]) == 0))
+        continue;
+      Row joined = row;
+      joined.erase(joined.begin() + static_cast<ptrdiff_t>(i));
+      if (is_flow(joined)) {
+        file_.fail(
+            "{}{}{} could be one number, or two cells.\nWrite numbers without separators or leading zeros.",
+            row[i - 1], header_.delimiter, row[i]);
+      }
     }
   }
 
   void read_flow(const Row& row) {
-    const auto number = [&](Column column) {
+    const auto number = [&](FlowHeader::Column column) {
       const std::string_view field = cell(row, header_.position[column]);
-      if (field.empty()) file_.fail("{} is empty.\nFill it in, or remove the row.", kColumnNames[column]);
+      if (field.empty())
+        file_.fail("{} is empty.\nFill it in, or remove the row.", FlowHeader::kNames[column]);
       return plain_number(file_, field, header_.delimiter);
     };
     const HostId source = flows_.host(number(kSource), "src");
@@ -329,7 +312,7 @@ class TableReader {
 
   FlowList& flows_;
   DataFile& file_;
-  const Header header_;
+  const FlowHeader header_;
   size_t id_column_ = kAbsent, address_column_ = kAbsent, ideal_column_ = kAbsent, waited_column_ = kAbsent,
          number_column_ = kAbsent;
   bool is_renumbered_ = false;  // that column does not count from 0

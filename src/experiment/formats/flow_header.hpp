@@ -1,0 +1,32 @@
+// Which line of a flow table is its header, and which column is which.
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "experiment/formats/data_file.hpp"
+
+namespace slowlight {
+
+struct FlowHeader {
+  // Those before kClass are required.
+  enum Column : uint8_t { kSource, kDestination, kBytes, kStart, kClass, kFlow, kAfter, kDelay };
+  static constexpr std::array<std::string_view, 8> kNames = {"src",   "dst",  "bytes", "start_ns",
+                                                             "class", "flow", "after", "delay_ns"};
+  static constexpr size_t kAbsent = SIZE_MAX;
+
+  char delimiter = ',';
+  bool is_aligned = false;  // by runs of blanks
+  std::vector<std::string> names;
+  std::array<size_t, kNames.size()> position{};
+  uint64_t line = 0;
+};
+
+FlowHeader match_flow_header(std::string_view line, char delimiter);
+
+// Leaves the file at the line after it.
+FlowHeader find_flow_header(DataFile& file);
+
+}  // namespace slowlight
