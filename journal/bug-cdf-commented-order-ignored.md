@@ -1,6 +1,6 @@
 # `# cdf size` above swapped columns was ignored
 
-- **Found by:** a tester's lead
+- **Found by:** a model's lead
 - **How it showed:** If the largest size was 100, the percentages were played as sizes. Most other such files were refused for their last probability.
 - **Cause:** Comments name no columns.
 - **Fix:** The file is refused if such a line stands above points that could be read in its order. To obey the line would break files with the title `# CDF, sizes`.
