@@ -39,6 +39,9 @@ constexpr uint32_t kForetoldMax = 1024;
 // flows.
 constexpr uint32_t kExtrasAtOnce = 64, kFlowsPerExtra = 8;
 
+// Before a host's first flow, so many are opened between two looks for events.
+constexpr int kIdleRow = 16;
+
 int must(int result, const char* call) {
   if (result < 0) die("%s: %s", call, strerror(errno));
   return result;
@@ -65,16 +68,17 @@ class TcpPlayer {
     watch(listener_, EPOLLIN);
     for (FlowList::Cursor flows = later_; const std::optional<Flow> flow = flows.next_from(settings.index);)
       count(*flow, peers_[flow->dst]);
+    if (const std::optional<Flow> first = FlowList::Cursor(later_).next()) first_start_ = first->start;
     if (!per_flow) foreseen_ = later_.next_from(settings.index);
   }
 
   void run() {
     std::array<epoll_event, 16> events;
-    Nanos now = clock_now();
+    Nanos now = clock_now(), turn = 0;
     while (!player_.all_finished()) {
       if (now >= look_at_) look_ahead(now);
       while (Flow* flow = player_.take_due(now)) start(*flow, now);
-      top_up_one(now);
+      for (int row = now + 2 * turn < first_start_ ? kIdleRow : 1; row > 0; --row) top_up_one(now);
       const Nanos next = to_top_up_.empty() ? std::min(player_.next_start(), look_at_) : now;
       const Nanos wait = std::max<Nanos>(next - now, 0);
       const timespec timeout{wait / 1'000'000'000, wait % 1'000'000'000};
@@ -82,7 +86,8 @@ class TcpPlayer {
           epoll_pwait2(epoll_, events.data(), events.size(), wait < kNever / 2 ? &timeout : nullptr, nullptr);
       if (count < 0 && errno != EINTR) must(count, "epoll_pwait2");
       for (int i = 0; i < count; ++i) handle(events[i].data.fd, events[i].events);
-      now = clock_now();
+      const Nanos before = std::exchange(now, clock_now());
+      turn = wait == 0 ? now - before : 0;
     }
   }
 
@@ -300,6 +305,7 @@ class TcpPlayer {
   const Nanos brief_ = kBriefTrips * settings_.round_trip;
   const int epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
   const int listener_ = open_socket();
+  Nanos first_start_ = 0;        // of any flow from or to this host
   Nanos look_at_ = 0;            // when look_ahead() next has work
   std::vector<Stream> streams_;  // by descriptor
   FlowPlayer player_;

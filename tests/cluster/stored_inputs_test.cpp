@@ -5,12 +5,12 @@
 namespace slowlight {
 namespace {
 
-TEST(StoredInputs, a_kernel_of_model_2_gives_way_to_todays) {
+TEST(StoredInputs, a_kernel_of_an_earlier_model_gives_way_to_todays) {
   StoredInputs stored;
   stored.inputs.experiment.host.kernel.emplace().built.image = "stored";
   EXPECT_EQ(stored.with_stored_parts({}, {.image = "today's"}).image, "stored");
-  stored.inputs.model = 2;
-  EXPECT_EQ(stored.with_stored_parts({}, {.image = "today's"}).image, "today's");
+  for (stored.inputs.model = 2; stored.inputs.model < kModel; ++stored.inputs.model)
+    EXPECT_EQ(stored.with_stored_parts({}, {.image = "today's"}).image, "today's");
 }
 
 }  // namespace

@@ -123,6 +123,13 @@ def test_tcp_times_no_handshake_in_flows_that_wait(lab, rows):
                for row in output.table("flows.csv")) < HALF_A_HANDSHAKE_NS
 
 
+def test_tcp_has_its_connections_open_by_the_default_start_on_a_slow_host(lab):
+    early, late = (lab.run(experiment(player("tcp"), topology=fat_tree(1, 4, 32), host={"call_cost": "100ns"},
+                                      traffic={"all_to_all": {"size": "1kB"}, "start": start}))
+                   .summary["jobs"][0]["completion_ns"] for start in ("100us", "500us"))
+    assert early < 1.15 * late
+
+
 def test_tcp_keeps_its_warm_connections_to_the_end_of_a_ring(lab):
     output = lab.run(experiment(player("tcp"), topology=fat_tree(1, 1, 8, latency="5us"),
                                 traffic={"ring_all_reduce": {"size": "4MB"}}))

@@ -46,7 +46,7 @@ struct StoredInputs {
 
   // Those of an earlier model lack what today's hosts ask of a kernel, and are built again from their
   // sources.
-  bool has_usable_kernels() const { return inputs.model >= 3; }
+  bool has_usable_kernels() const { return inputs.model >= kModel; }
 
   // `built` was made of today's sources. Gives it whatever this run had built from the same recipe.
   BuiltKernel with_stored_parts(const KernelRecipe& recipe, BuiltKernel built) const;
