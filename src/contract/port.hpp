@@ -311,6 +311,7 @@ struct Port {
   uint64_t traps;  // the faults and instructions that the runtime has handled, for the watchdog to allow for
   uint32_t wide_features;  // all that any WideState of the host has had, and so its CPU must have
   Trial trial;
+  uint64_t journal_total;  // bytes since the run's end
   HostConfig config;
   ProcessSlot processes[kProcessesMax];
 

@@ -170,7 +170,6 @@ class Host {
   pid_t first_pid_ = 0;
   HostOutput output_;
   bool on_trial_ = false;  // see contract::Trial
-  uint64_t bytes_on_trial_ = 0;
   Bytes held_journal_;
 };
 

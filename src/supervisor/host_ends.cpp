@@ -13,13 +13,10 @@
 namespace slowlight::supervisor {
 
 bool Host::take_last_journal(contract::Trial trial, ByteView journal) {
-  constexpr size_t kHeldBytesMax = 64
-                                   << 20;  // a host that writes more keeps all, rather than fill the memory
   on_trial_ = trial == contract::Trial::kRunning;
   if (trial == contract::Trial::kNone) held_journal_.clear();
-  bytes_on_trial_ = on_trial_ ? bytes_on_trial_ + journal.size() : 0;
   held_journal_ += journal;
-  return (on_trial_ && bytes_on_trial_ <= kHeldBytesMax) || take_journal(std::exchange(held_journal_, {}));
+  return on_trial_ || take_journal(std::exchange(held_journal_, {}));
 }
 
 void Host::judge(contract::Pause pause, ByteView message) {

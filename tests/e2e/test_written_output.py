@@ -137,7 +137,31 @@ def test_a_handler_that_is_cut_off_fails_the_run_unless_that_is_expected(lab):
     assert lab.run(experiment({**endless, "expect": "SIGKILL"}, stop="1ms")).text(1) == "half\n"
 
 
+@pytest.mark.parametrize("kind", ["undeferred", "ticking", "joining", "forking"])
+def test_so_does_any_handler_that_could_go_on(lab, kind):
+    output = lab.run(experiment(program(0, LAST_WORDS, f"{kind}_handler"), stop="1ms"), status=1)
+    assert "did not finish its handler" in output.summary["reason"]
+
+
+@pytest.mark.parametrize("case, printed", [("resting_handler", b"half\n"), ("rest_late", b"half\nwhole\n")])
+def test_a_program_comes_to_rest_whatever_else_its_host_does(lab, case, printed):
+    sleeper = program(0, "sh", "-c", "trap '' TERM; while :; do sleep 9; done")
+    output = lab.run(experiment(program(0, LAST_WORDS, case), sleeper, stop="1ms"))
+    assert printed in output.host_files().values()
+
+
+def test_overtime_does_not_slow_a_program_that_stamps_its_lines(lab):
+    output = lab.run(experiment(program(0, LAST_WORDS, "stamp_lines"), stop="1ms"))
+    assert output.text(0) == "half\n" + "on\n" * 1000
+
+
+def test_one_that_serves_on_leaves_its_grace_however_much_it_writes(lab):
+    output = lab.run(experiment(program(0, LAST_WORDS, "write_much"), stop="1ms"))
+    assert (output.path / "hosts/h0/log").read_bytes()[0] == 10
+
+
 @pytest.mark.parametrize("case, printed", [
+    ("jump_deep", "on\n" * 3), ("tick_on", "half\n"),
     ("stay", "half\n"), ("poll_on", "half\non\non\n"), ("ignore", "on\n" * 3), ("serve_on", "on\n" * 3),
     ("jump_out", "on\n" * 3), ("resting_handler", "half\n")])
 def test_a_program_that_outlasts_the_final_signal_is_named(lab, case, printed):

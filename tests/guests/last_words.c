@@ -6,6 +6,7 @@
 #include <signal.h>
 #include <sys/mman.h>
 #include <sys/timerfd.h>
+#include <sys/wait.h>
 
 #include "cases.h"
 
@@ -113,6 +114,82 @@ static void jump_out(void) {
   serve();
 }
 
+static void serve_from_below(void) {
+  char buffer[16384];
+  memset(buffer, 0, sizeof buffer);
+  asm volatile("" : : "r"(buffer) : "memory");
+  serve();
+}
+
+static void jump_deep(void) {
+  void (*volatile go_on)(void) = serve_from_below;
+  if (setjmp(way_out) == 0) serve_after(jump);
+  go_on();
+}
+
+static void undeferred_handler(void) {
+  sigaction(SIGTERM, &(struct sigaction){.sa_handler = write_too_late, .sa_flags = SA_NODEFER}, NULL);
+  sleep_forever();
+}
+
+static void tick_every(int seconds) {
+  const int timer = timerfd_create(CLOCK_MONOTONIC, 0);
+  timerfd_settime(timer, 0, &(struct itimerspec){{seconds, 0}, {seconds, 0}}, NULL);
+  for (long ticks; read(timer, &ticks, sizeof ticks) > 0;) puts("on");
+}
+
+static void tick_in_handler(int) { tick_every(1); }
+static void ticking_handler(void) { serve_after(tick_in_handler); }
+
+static void tick_on(void) {
+  await_end();
+  tick_every(60);
+}
+
+static void* work_long(void* unused) {
+  sleep(1000);
+  return unused;
+}
+
+static void join_worker(int) {
+  pthread_t worker;
+  pthread_create(&worker, NULL, work_long, NULL);
+  pthread_join(worker, NULL);
+}
+
+static void await_child(int) {
+  if (fork() == 0) sleep(1000);
+  wait(NULL);
+}
+
+static void joining_handler(void) { serve_after(join_worker); }
+static void forking_handler(void) { serve_after(await_child); }
+
+static void rest_late(void) {
+  await_end();
+  sleep(12);
+  puts("whole");
+  for (;;) pause();
+}
+
+static void stamp_lines(void) {
+  await_end();
+  sleep(12);
+  for (int i = 1; i <= 1000000; ++i) {
+    clock_ns(CLOCK_MONOTONIC);
+    if (i % 1000 == 0) puts("on");
+  }
+}
+
+static void write_much(void) {
+  static char block[1 << 20];
+  await_end();
+  const int file = open("log", O_WRONLY | O_CREAT, 0644);
+  for (int i = 0; i < 5; ++i) sleep(2);
+  for (char second = 10; pwrite(file, memset(block, second, sizeof block), sizeof block, 0) > 0; ++second)
+    sleep(1);
+}
+
 static void stay(void) {
   await_end();
   sleep_forever();
@@ -151,4 +228,6 @@ static void trace(void) {
 MAIN_WITH_CASES(CASE(crash), CASE(give_up), CASE(linger), CASE(stay), CASE(poll_on), CASE(ignore), CASE(loop),
                 CASE(trace), CASE(dawdle), CASE(fork_and_linger), CASE(beside_timer), CASE(beside_poller),
                 CASE(time_out), CASE(late_handler), CASE(endless_handler), CASE(resting_handler),
-                CASE(serve_on), CASE(jump_out))
+                CASE(serve_on), CASE(jump_out), CASE(jump_deep), CASE(undeferred_handler),
+                CASE(ticking_handler), CASE(tick_on), CASE(joining_handler), CASE(forking_handler),
+                CASE(rest_late), CASE(stamp_lines), CASE(write_much))

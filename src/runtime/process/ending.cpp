@@ -1,5 +1,7 @@
 #include "runtime/process/ending.hpp"
 
+#include <sys/syscall.h>
+
 #include "runtime/link/link.hpp"
 #include "runtime/process/programs.hpp"
 #include "runtime/sched/polling.hpp"
@@ -16,6 +18,7 @@ constexpr uint64_t kGraceTurnsMax = 100'000, kOvertimeTurnsMax = 1'000'000;
 constexpr int64_t kUsefulCallsMax = 10'000'000;
 constexpr Duration kCpuTimeMax = 1s;
 constexpr uint32_t kOvertimeBackoff = 128;
+constexpr uint64_t kTrialBytesMax = 256 << 20;  // the worker holds them in memory
 
 bool is_awaited(const Process& process) { return !process.threads.empty() && !process.ignored_the_end; }
 
@@ -41,6 +44,7 @@ void begin_overtime(Host& host) {
   host.ending.is_in_overtime = true;
   host.ending.turns = host.turns;
   host.ending.busy_time = busy_time(host);
+  host.ending.written_at_poll = host.port->journal_total;
   if (host.poll_backoff == 0) host.poll_backoff = kOvertimeBackoff;
   host.repeats.forget();
 }
@@ -49,28 +53,83 @@ bool has_overtime_left(const Host& host) {
   return host.port->horizon - host.port->terminate < Port::kOvertimeMax &&
          host.turns - host.ending.turns < kOvertimeTurnsMax &&
          useful_calls(host) - host.ending.useful_calls < kUsefulCallsMax &&
-         busy_time(host) - host.ending.busy_time < kCpuTimeMax;
+         busy_time(host) - host.ending.busy_time < kCpuTimeMax &&
+         (host.port->trial != Trial::kRunning ||
+          host.port->journal_total - host.ending.written_before_trial < kTrialBytesMax);
 }
 
 struct Survivors {
   bool are_awaited = false;
   uint32_t signalled = 0;  // of the awaited, those that are older than the signal
   bool are_in_handler = false;
-  bool are_active = false;  // a thread runs, polls or sleeps for a time
 };
 
 Survivors look_at_survivors(Host& host) {
-  Survivors found{.are_active = !host.backing_off.empty()};
+  Survivors found;
   for (Process& process : host.processes) {
     found.are_awaited |= is_awaited(process);
     found.signalled += is_awaited(process) && process.got_the_end;
     for (Thread& thread : process.threads) {
       forget_left_handler(thread);
-      found.are_in_handler |= is_awaited(process) && thread.final_frame != 0;
-      found.are_active |= !thread.blocked || thread.timeout.armed();
+      found.are_in_handler |= is_awaited(process) && thread.ending.frame != 0;
     }
   }
   return found;
+}
+
+// It runs, polls or sleeps for a time.
+bool is_active(const Thread& thread) { return !thread.blocked || thread.backs_off || thread.timeout.armed(); }
+
+Duration silence_of(const Thread& thread) { return this_host().port->horizon - thread.ending.last_call; }
+
+// One that a timer or another program keeps waking is never silent for much longer than before.
+bool rests(const Thread& thread) {
+  return !is_active(thread) &&
+         silence_of(thread) > thread.ending.longest_wait + thread.ending.longest_wait / 8;
+}
+
+bool program_rests(const Host& host, uint32_t program) {
+  for (const Process& process : host.processes) {
+    if (process.program != program || !is_awaited(process)) continue;
+    for (const Thread& thread : process.threads) {
+      if (!rests(thread)) return false;
+    }
+  }
+  return true;
+}
+
+// One that has run in this trial.
+bool one_has_come_to_rest(const Host& host) {
+  for (const Process& process : host.processes) {
+    bool has_run = false;
+    for (const Thread& thread : process.threads)
+      has_run |= thread.ending.last_call >= host.ending.trial_start;
+    if (has_run && is_awaited(process) && program_rests(host, process.program)) return true;
+  }
+  return false;
+}
+
+// Whether the call that blocks the one waits for the other's end.
+bool awaits_end_of(const Thread& waiter, const Thread& other) {
+  const uint64_t target = waiter.registers.arguments[0];
+  if (waiter.registers.rax == SYS_futex)
+    return other.process == waiter.process && target == other.clear_tid.address();
+  const int pid = static_cast<int>(target);
+  return waiter.registers.rax == SYS_wait4 && other.process->parent == waiter.process &&
+         (pid == -1 || pid == other.process->pid);
+}
+
+// In doubt it could not, since this fails the run. Threads may join each other in a ring, hence the depth.
+bool could_go_on(const Thread& thread, int depth = 4) {
+  if (is_active(thread)) return true;
+  if (thread.woken_by != Wake::kSignal && !rests(thread) && silence_of(thread) < Port::kGraceMax) return true;
+  if (depth == 0) return false;
+  for (const Process& process : this_host().processes) {
+    for (const Thread& other : process.threads) {
+      if (awaits_end_of(thread, other) && could_go_on(other, depth - 1)) return true;
+    }
+  }
+  return false;
 }
 
 void end_trial(Port& port, bool has_passed) {
@@ -80,11 +139,11 @@ void end_trial(Port& port, bool has_passed) {
   port.trial = Trial::kNone;
 }
 
-// A handler on a host where all wait for ever has written all that it would on Linux.
-void cut_off(Host& host, bool could_go_on) {
+// A handler that waits for ever has written all that it would on Linux.
+void cut_off(Host& host) {
   for (const Process& process : host.processes) {
     for (const Thread& thread : process.threads) {
-      if (could_go_on && is_awaited(process) && thread.final_frame != 0)
+      if (is_awaited(process) && thread.ending.frame != 0 && could_go_on(thread))
         link::program_ended(process.program, ProgramEnd::kCutOff, nullptr,
                             process.is_program ? "" : process.threads.front()->name);
     }
@@ -103,10 +162,21 @@ void terminate_programs() {
   for (Process& process : host.processes) {
     process.cpu_time_at_end = cpu_time_of(process);
     process.got_the_end = true;
+    for (Thread& thread : process.threads) thread.ending.last_call = now();
     process.ignored_the_end = process.action(SIGTERM).ignores();
     send_signal(process, make_signal(SIGTERM, SI_USER));
     if (process.state == Process::State::kStopped) send_signal(process, make_signal(SIGCONT, SI_USER));
   }
+}
+
+void note_call_after_end(Thread& thread) {
+  auto& ending = thread.ending;
+  if (thread.woken_by != Wake::kTimeout && ending.last_call != kNever)
+    ending.longest_wait = std::max(ending.longest_wait, now() - ending.last_call);
+  ending.last_call = now();
+  forget_left_handler(thread);
+  forget_overwritten_handler();
+  ending.is_masked |= thread.registers.rax == SYS_rt_sigprocmask;  // as in siglongjmp and swapcontext
 }
 
 bool needs_more_time(VirtualTime next_work) {
@@ -121,13 +191,15 @@ bool needs_more_time(VirtualTime next_work) {
   const bool one_has_ended = survivors.signalled < std::exchange(host.ending.signalled, survivors.signalled);
   if (is_over || one_has_ended || survivors.are_in_handler) end_trial(port, true);
   if (is_over || !has_overtime_left(host)) {
-    end_trial(port, false);
-    cut_off(host, survivors.are_active);
+    end_trial(port, one_has_come_to_rest(host));
+    cut_off(host);
     return false;
   }
   if (port.trial == Trial::kNone && !survivors.are_in_handler) {
     link::flush();
     port.trial = Trial::kRunning;
+    host.ending.trial_start = port.horizon;
+    host.ending.written_before_trial = port.journal_total;
   }
   return true;
 }

@@ -7,6 +7,7 @@
 #include "runtime/cpu/fixed_cpu.hpp"
 #include "runtime/debug/report.hpp"
 #include "runtime/memory/address_space.hpp"
+#include "runtime/process/ending.hpp"
 #include "runtime/process/lifecycle.hpp"
 #include "runtime/sched/pure_spin.hpp"
 #include "runtime/sched/scheduler.hpp"
@@ -89,6 +90,8 @@ std::string_view name_of_call(uint64_t number) {
   const uint64_t number = thread.registers.rax;
   const SyscallEntry* entry = number < kSyscallNumbers ? slowlight_syscall_table[number] : nullptr;
   if (this_host().debugged) debug::report(DebugEvent::Kind::kCall, number, name_of_call(number));
+  if (this_host().terminated) [[unlikely]]
+    note_call_after_end(thread);
   this_host().repeats.begin_call();
   const long result = entry ? run_call(thread, number, *entry) : unknown_call(number);
   this_host().repeats.end_call(find_calm(this_host(), thread));

@@ -46,6 +46,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   bool attention = false;  // something must be done before the guest continues: see return_to_guest
   bool killed = false;     // its process is exiting, or another thread is replacing the program
   bool blocked = false;
+  bool backs_off = false;
   bool woke_in_vain = false;   // it has done nothing useful since it was last woken by anything but a timeout
   bool gives_way = false;      // at the end of this call, to a thread that it has woken
   bool wakes_at_stop = false;  // see wait_unless_stopped
@@ -86,7 +87,12 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
     uint32_t trap = 0, error = 0;
   } last_fault;  // as the CPU describes it
   stack_t signal_stack{.ss_flags = SS_DISABLE};
-  uint64_t final_frame = 0;  // of its handler of a SIGTERM after the run's end, until it has left that
+  struct {
+    uint64_t frame = 0;     // of its handler of a SIGTERM after the run's end, until it has left that
+    bool is_masked = true;  // so an unblocked SIGTERM shows that it has
+    VirtualTime last_call = kNever;
+    Duration longest_wait{};  // between two calls, of those that no timeout ended
+  } ending;                   // see process/ending.hpp
 
   void* linux_call = nullptr;  // which may hold its kernel's locks, and so must end before the thread stops
 
@@ -224,8 +230,12 @@ struct Host : HostCommon {
     uint64_t turns = 0;        // when the grace or the overtime began
     int64_t useful_calls = 0;  // at the signal
     bool is_in_overtime = false;
-    Duration busy_time{};     // when that began
-    uint32_t signalled = 0;   // awaited processes that are older than the signal, at the last horizon
+    Duration busy_time{};    // when that began
+    uint32_t signalled = 0;  // awaited processes that are older than the signal, at the last horizon
+    VirtualTime trial_start;
+    uint64_t written_before_trial = 0;
+    uint64_t written_at_poll = 0;
+    uint32_t polls_left = 0;  // without backing off, since then
   } ending;                   // see process/ending.hpp
   List<AddressSpace> spaces;  // one for each real process
   List<Process> processes;    // oldest first, zombies included

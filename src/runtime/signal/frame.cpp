@@ -88,7 +88,6 @@ long sys_rt_sigreturn() {
   Context context;
   VectorState vectors = VectorState::initial();
   WideState wide;
-  forget_left_handler(thread);
   if (read_guest(context, GuestPtr<void>(thread.registers.rsp)) &&
       (!context.machine.fpregs || read_guest(vectors, GuestPtr<void>(context.machine.fpregs))) &&
       (!wide_state_of(vectors) || read_guest(wide, wide_state_of(vectors)))) {
@@ -154,8 +153,10 @@ bool push_signal_frame(Thread& thread, const SignalAction& action, const siginfo
     return false;
   }
 
-  if (info.si_signo == SIGTERM && this_host().terminated && thread.final_frame == 0)
-    thread.final_frame = address;
+  if (info.si_signo == SIGTERM && this_host().terminated && thread.ending.frame == 0) {
+    thread.ending.frame = address;
+    thread.ending.is_masked = !(action.flags & SA_NODEFER);
+  }
   if (stack.ss_flags & kAutoDisarm) thread.signal_stack = {.ss_flags = SS_DISABLE};
   VectorState::initial().load();
   WideState::clear();
@@ -170,9 +171,18 @@ bool push_signal_frame(Thread& thread, const SignalAction& action, const siginfo
 }
 
 void forget_left_handler(Thread& thread) {
-  if (!(thread.signal_mask & set_of(SIGTERM)) || thread.registers.rsp > thread.final_frame ||
-      on_signal_stack(thread) != on_signal_stack(thread, thread.final_frame))
-    thread.final_frame = 0;
+  uint64_t& frame = thread.ending.frame;
+  if ((thread.ending.is_masked && !(thread.signal_mask & set_of(SIGTERM))) || thread.registers.rsp > frame ||
+      on_signal_stack(thread) != on_signal_stack(thread, frame))
+    frame = 0;
+}
+
+void forget_overwritten_handler() {
+  uint64_t& address = this_thread().ending.frame;
+  Frame frame;
+  if (address != 0 && (!read_guest(frame, GuestPtr<void>(address)) || frame.context.flags != kContextFlags ||
+                       frame.context.link != 0 || frame.info.si_signo != SIGTERM))
+    address = 0;
 }
 
 SYSCALL(sigaltstack, sys_sigaltstack);
