@@ -60,7 +60,7 @@ bool has_coordinator(const Path& output) {
 bool is_confirmed() {
   fmt::print("  Remove it? [y/N] ");
   std::fflush(stdout);
-  StopSignals::await_input(STDIN_FILENO);
+  if (std::cin) StopSignals::await_input(STDIN_FILENO);  // Ctrl-D declines all the rest.
   std::string answer;
   return std::getline(std::cin, answer) && (answer == "y" || answer == "yes");
 }

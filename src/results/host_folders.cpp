@@ -129,7 +129,7 @@ void WrittenNames::add(const Segment& epoch) {
 }
 
 // Backwards, so that a folder comes after what it holds. What stands in a folder's place goes too.
-std::vector<std::string> WrittenNames::remove_from(const Path& folder) const {
+std::vector<std::string> WrittenNames::remove_from(const Path& folder, bool is_at_end) const {
   const Path root = folder / "hosts";
   std::vector<std::string> in_the_way;
   if (!is_directory(symlink_status(root))) return in_the_way;
@@ -142,7 +142,11 @@ std::vector<std::string> WrittenNames::remove_from(const Path& folder) const {
     while (end != std::string::npos && is_folder(name.substr(0, end))) end = name.find('/', end + 1);
     const std::string found = name.substr(0, end);
     if (!is_folder(found)) {
-      fs::remove(ShortPath(root / found).path());
+      if (is_at_end && names_.contains(found) && !present_.contains(found)) {
+        in_the_way.push_back(found);
+      } else {
+        fs::remove(ShortPath(root / found).path());
+      }
     } else if (rmdir(ShortPath(root / found).c_str()) < 0 && is_taken) {
       in_the_way.push_back(found);
     }
@@ -169,7 +173,7 @@ Path set_aside(const Path& folder, const std::vector<std::string>& names) {
   Path aside;
   for (const std::string& name : names) {
     const Path entry = folder / "hosts" / name;
-    if (rmdir(entry.c_str()) == 0 || errno == ENOENT) continue;
+    if (rmdir(ShortPath(entry).c_str()) == 0 || !exists(symlink_status(ShortPath(entry).path()))) continue;
     for (int number = 1; aside.empty(); ++number) {
       const Path candidate = folder / fmt::format("set-aside-{}", number);
       if (!exists(symlink_status(candidate)) && create_directory(candidate)) aside = candidate;

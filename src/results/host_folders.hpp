@@ -41,8 +41,9 @@ void apply_file_ops(const Path& root, std::span<const FileOp> ops);
 class WrittenNames {
  public:
   void add(const Segment& epoch);
-  // Returns the folders that hold other files, and that writing the epochs again would remove or move.
-  std::vector<std::string> remove_from(const Path& output_folder) const;
+  // Returns what else is there that writing the epochs again would remove or move. If the folder is known to
+  // be as the last epoch left it, that includes a file whose name the epochs have given up.
+  std::vector<std::string> remove_from(const Path& output_folder, bool is_at_end) const;
 
  private:
   std::map<std::string, bool> names_;  // and whether an epoch takes or clears that name for itself

@@ -47,7 +47,7 @@ uint64_t Loads::Host::carried() const {
 uint64_t Loads::Host::carried_if_answers() const {
   if (due_to >= run_goodput || due_from == 0) return carried();
   const auto answers =
-      static_cast<uint64_t>(__uint128_t{run_goodput - due_to} * std::min(offered_from, due_from) / due_from);
+      static_cast<uint64_t>(__uint128_t{run_goodput - due_to} * std::min(sendable, due_from) / due_from);
   return std::min(carried_max(), std::max(goodput - std::min(answers, goodput), inside_to));
 }
 
@@ -100,9 +100,13 @@ void Loads::add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool
   if (offered_at >= period.from && done < period.to) receiver.inside_to += flow.bytes;
   has_warm_up_ |= flow.start < period.from;
   uint64_t bytes = period.covers(offered_at) ? flow.bytes : 0;
-  if (flow.is_endless()) {
+  if (period.to == kNever && !flow.is_endless()) {
+    hosts_[flow.src].sendable += bytes;
+  } else {
     const __uint128_t ns = to_ns(period.within({offered_at}).length());
-    bytes = ns * rate.bits_per_second / 8'000'000'000;
+    const __uint128_t bytes_max = ns * rate.bits_per_second / 8'000'000'000;
+    if (flow.is_endless()) bytes = bytes_max;
+    hosts_[flow.src].sendable += std::min<__uint128_t>(bytes, bytes_max);
   }
   hosts_[flow.src].offered_from += bytes;
   receiver.offered_to += bytes;

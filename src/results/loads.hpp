@@ -51,6 +51,7 @@ class Loads {
   struct Host {
     uint64_t offered_from = 0;  // bytes of the flows that start in the period
     uint64_t offered_to = 0;
+    uint64_t sendable = 0;      // of offered_from, before the period ends
     uint64_t under_way_to = 0;  // and of those that started earlier and were not yet done
     uint64_t inside_to = 0;     // of those that began and were done in the period
     uint64_t finished_to = 0, due_to = 0, due_from = 0;  // of all flows

@@ -53,13 +53,19 @@ void Loads::take(const FlowRow& flow, const Wait& wait, bool was_due) {
   if (was_due && flow.done_ns > from_ns_) receiver.under_way_to += size;
   if (offered_ns >= from_ns_ && flow.done_ns < to_ns_) receiver.inside_to += size;
   sender.offered_from += offered;
+  const bool is_cut =
+      offered != 0 && to_ns_ != kNoEnd && offered_ns + ns_to_send(flow.source, offered) > to_ns_;
+  sender.sendable +=
+      is_cut ? bytes_in(record_.links[flow.source].rate_bps, std::max<int64_t>(to_ns_ - offered_ns, 0) * 1000)
+             : offered;
   receiver.offered_to += offered;
 }
 
 void Loads::add(const Loads& part) {
   for (size_t host = 0; host < hosts_.size(); ++host) {
-    for (const auto field : {&Host::offered_from, &Host::offered_to, &Host::under_way_to, &Host::inside_to,
-                             &Host::finished_to, &Host::due_to, &Host::due_from, &Host::spent_waiting_max})
+    for (const auto field :
+         {&Host::offered_from, &Host::offered_to, &Host::under_way_to, &Host::inside_to, &Host::finished_to,
+          &Host::due_to, &Host::due_from, &Host::sendable, &Host::spent_waiting_max})
       hosts_[host].*field += part.hosts_[host].*field;
   }
   last_offer_ns_ = std::max(last_offer_ns_, part.last_offer_ns_);
@@ -172,7 +178,7 @@ void Loads::check_carried(const Settings& settings) const {
     carried += row.carried;
     if (const __int128_t extra = row.run_goodput - host.due_to; extra > 0 && host.due_from > 0) {
       const auto answers =
-          static_cast<int64_t>(extra * std::min(host.offered_from, host.due_from) / host.due_from);
+          static_cast<int64_t>(extra * std::min(host.sendable, host.due_from) / host.due_from);
       moved_by_answers += std::clamp(row.goodput - answers, least, most) - row.carried;
     }
     const int64_t unexplained = std::clamp<int64_t>(row.run_goodput - host.finished_to, 0, most - least);

@@ -289,10 +289,11 @@ def test_the_users_files_in_a_folder_that_the_program_renamed_are_set_aside(lab)
     before = contents(output.path / "hosts")
     slowlight("resume", output.path)
     assert contents(output.path / "hosts") == before and not list(output.path.glob("set-aside-*"))
-    (output.path / "hosts/h0/done/d/mine").write_text("mine")
+    for name in "done/d/mine", "next":
+        (output.path / "hosts/h0" / name).write_text("mine")
     assert "set-aside-1" in slowlight("resume", output.path).stderr
     assert contents(output.path / "hosts") == before
-    assert contents(output.path / "set-aside-1") == {Path("h0/done/d/mine"): b"mine"}
+    assert contents(output.path / "set-aside-1/h0") == {Path("done/d/mine"): b"mine", Path("next"): b"mine"}
 
 
 @pytest.mark.parametrize("victim", ["committed/spare-manifests", "epochs.csv"])

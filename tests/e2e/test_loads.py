@@ -118,6 +118,14 @@ def test_the_answers_to_a_later_flow_do_not_shrink_the_carried_load(lab, later, 
     assert loads(output)["carried_load"] == (pytest.approx(0.45, rel=0.06) if is_known else None)
 
 
+def test_nor_do_those_to_a_long_flow_that_begins_just_before_the_periods_end(lab):
+    flows = listed(lab, "0,1,2000000,100000", "0,1,3000000,270000", "1,0,200000000,390000",
+                   "0,1,1000,1000000")
+    output = play(lab, {**flows, "measure": {"to": "400us"}}, "hpcc", topology=fat_tree(1, 1, 2),
+                  switch={"telemetry": True})
+    assert loads(output)["carried_load"] is None
+
+
 def test_one_program_without_a_list_verifies(lab):
     settings = experiment(topology=fat_tree(1, 1, 2), traffic=listed(lab, "0,1,endless,0"), stop="1ms")
     output = lab.run({**settings, "programs": {"run": ["tcp", "{index}", "{flows}"]}})

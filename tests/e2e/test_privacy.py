@@ -203,6 +203,9 @@ def test_clean_ends_at_a_signal_while_it_asks_and_removes_nothing(lab):
     wait_until(lambda: (lab.path / "process2.log").read_text().count("[y/N]") == 2)
     clean.terminate()
     assert clean.wait(PATIENCE_S) == 1 and len(list(state.glob("run-*"))) == 2
+    clean = lab.spawn("clean", "--state", state, stdin=terminal)
+    os.write(keyboard, b"\x04")
+    assert clean.wait(PATIENCE_S) == 0 and len(list(state.glob("run-*"))) == 2, "Ctrl-D declines all"
 
 
 def test_clean_leaves_the_state_of_a_worker_that_waits(lab):

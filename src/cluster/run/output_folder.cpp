@@ -139,7 +139,9 @@ void OutputFolder::clear_host_folders(const History& next) {
   }
   check_in_place();
   if (fs::exists(path_ / "summary.json")) restate_summary(path_, RunState::Status::kRunning, "");
-  std::vector<std::string> foreign = written.remove_from(path_);
+  const bool is_at_end =
+      history_.epochs.empty() && !shown_.is_running && shown_.virtual_ns == to_ns(next.end());
+  std::vector<std::string> foreign = written.remove_from(path_, is_at_end);
   if (std::exchange(may_hold_leftovers_, false)) foreign = host_folders_in(path_);
   if (const Path aside = set_aside(path_, foreign); !aside.empty())
     notify_(
