@@ -12,3 +12,5 @@
 - **Why no other rule will do:** between two calls, all that can be seen of a program without counting is the time that it takes. An endless loop must fail the run,
   and cannot be told from a long one. So some finite computation fails too, and which one follows the machine. Single steps count exactly, but are thousands of
   times slower, and a count that begins when a timer fires follows the machine again. Nothing else reads the watchdog's clock, so a complete run does not depend on it.
+- **In overtime too:** taking the watchdog there for a cut-off was rejected. A long computation would leave its output on a fast machine and none on a slow one,
+  both in complete runs. Only [a loop that changes nothing](bug-idle-loop-in-overtime.md) is cut off.

@@ -150,6 +150,11 @@ def test_a_program_comes_to_rest_whatever_else_its_host_does(lab, case, printed)
     assert printed in output.host_files().values()
 
 
+def test_a_loop_that_changes_nothing_in_overtime_is_only_cut_off(lab):
+    output = lab.run(experiment(program(0, LAST_WORDS, "loop_late"), stop="1ms", host={"watchdog": "5s"}))
+    assert output.text(0) == "half\n"
+
+
 def test_overtime_does_not_slow_a_program_that_stamps_its_lines(lab):
     output = lab.run(experiment(program(0, LAST_WORDS, "stamp_lines"), stop="1ms"))
     assert output.text(0) == "half\n" + "on\n" * 1000

@@ -214,6 +214,12 @@ static void loop(void) {
   for (;;) asm volatile("");
 }
 
+static void loop_late(void) {
+  await_end();
+  sleep(12);
+  for (;;) asm volatile("");
+}
+
 // Dies of the signal, with stores in many mappings of one file.
 static void trace(void) {
   enum { kBytes = 16 << 20 };
@@ -230,4 +236,4 @@ MAIN_WITH_CASES(CASE(crash), CASE(give_up), CASE(linger), CASE(stay), CASE(poll_
                 CASE(time_out), CASE(late_handler), CASE(endless_handler), CASE(resting_handler),
                 CASE(serve_on), CASE(jump_out), CASE(jump_deep), CASE(undeferred_handler),
                 CASE(ticking_handler), CASE(tick_on), CASE(joining_handler), CASE(forking_handler),
-                CASE(rest_late), CASE(stamp_lines), CASE(write_much))
+                CASE(rest_late), CASE(stamp_lines), CASE(write_much), CASE(loop_late))
