@@ -7,4 +7,4 @@
 - **Test:** `tests/e2e/test_folder_ownership.py`, `test_the_users_files_among_the_results_are_kept`.
 - **Cost:** The epochs are read once more before the results are written again. Not measured.
 - **Notes:** `files.csv` would be quicker, but a killed run has none. A file inside a folder that the guest itself renamed or
-  removed [was still lost](bug-resume-empties-renamed-folder.md). One inside `crash/h<i>` counts as the run's.
+  removed [was still lost](bug-resume-empties-renamed-folder.md). So [was one in `crash/h<i>`](bug-resume-deletes-notes-in-crash.md).

@@ -153,6 +153,9 @@ std::optional<std::string> DerivedFiles::find_damaged(bool if_in_doubt) const {
                    : if_in_doubt)
       return name;
   }
+  for (const auto& [name, is_folder] : unlisted_) {
+    if (!is_folder && !is_symlink(symlink_status(ShortPath(folder_ / name).path()))) return name;
+  }
   return std::nullopt;
 }
 

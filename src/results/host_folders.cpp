@@ -40,6 +40,10 @@ void remove_empty_parents(const Path& root, const Path& name) {
   while (!folder.empty() && rmdir(ShortPath(root / folder).c_str()) == 0) folder = folder.parent_path();
 }
 
+bool is_host_folder_name(const std::string& name) {
+  return name.size() > 1 && name[0] == 'h' && name.find_first_not_of("0123456789", 1) == std::string::npos;
+}
+
 bool is_write(const FileOp& op) {
   return op.kind == FileOp::Kind::kWrite || op.kind == FileOp::Kind::kAppend;
 }
@@ -129,8 +133,7 @@ void WrittenNames::add(const Segment& epoch) {
 }
 
 // Backwards, so that a folder comes after what it holds. What stands in a folder's place goes too.
-std::vector<std::string> WrittenNames::remove_from(const Path& folder, bool is_at_end) const {
-  const Path root = folder / "hosts";
+std::vector<std::string> WrittenNames::remove_from(const Path& root, bool is_at_end) const {
   std::vector<std::string> in_the_way;
   if (!is_directory(symlink_status(root))) return in_the_way;
   for (auto entry = names_.rbegin(); entry != names_.rend(); ++entry) {
@@ -156,31 +159,27 @@ std::vector<std::string> WrittenNames::remove_from(const Path& folder, bool is_a
   return in_the_way;
 }
 
-bool is_host_folder_name(const std::string& name) {
-  return name.size() > 1 && name[0] == 'h' && name.find_first_not_of("0123456789", 1) == std::string::npos;
-}
-
-std::vector<std::string> host_folders_in(const Path& folder) {
+std::vector<std::string> host_folders_in(const Path& root) {
   std::vector<std::string> names;
-  if (!is_directory(symlink_status(folder / "hosts"))) return names;
-  for (const Path& entry : fs::directory_iterator(folder / "hosts")) {
+  if (!is_directory(symlink_status(root))) return names;
+  for (const Path& entry : fs::directory_iterator(root)) {
     if (is_host_folder_name(entry.filename())) names.push_back(entry.filename());
   }
   return names;
 }
 
-Path set_aside(const Path& folder, const std::vector<std::string>& names) {
+Path set_aside(const Path& root, const std::vector<std::string>& names) {
   Path aside;
   for (const std::string& name : names) {
-    const Path entry = folder / "hosts" / name;
+    const Path entry = root / name;
     if (rmdir(ShortPath(entry).c_str()) == 0 || !exists(symlink_status(ShortPath(entry).path()))) continue;
     for (int number = 1; aside.empty(); ++number) {
-      const Path candidate = folder / fmt::format("set-aside-{}", number);
+      const Path candidate = root.parent_path() / fmt::format("set-aside-{}", number);
       if (!exists(symlink_status(candidate)) && create_directory(candidate)) aside = candidate;
     }
     create_directories((aside / name).parent_path());
     fs::rename(entry, aside / name);
-    remove_empty_parents(folder / "hosts", name);
+    remove_empty_parents(root, name);
   }
   return aside;
 }

@@ -43,7 +43,7 @@ class WrittenNames {
   void add(const Segment& epoch);
   // Returns what else is there that writing the epochs again would remove or move. If the folder is known to
   // be as the last epoch left it, that includes a file whose name the epochs have given up.
-  std::vector<std::string> remove_from(const Path& output_folder, bool is_at_end) const;
+  std::vector<std::string> remove_from(const Path& root, bool is_at_end) const;
 
  private:
   std::map<std::string, bool> names_;  // and whether an epoch takes or clears that name for itself
@@ -52,10 +52,8 @@ class WrittenNames {
 
 // Once the written names are gone, what is left in the hosts' folders is the user's, or came from epochs that
 // were lost.
-std::vector<std::string> host_folders_in(const Path& output_folder);
-// Moves these folders of hosts/ into a new one, which is returned. Empty if they held nothing.
-Path set_aside(const Path& output_folder, const std::vector<std::string>& names);
-
-bool is_host_folder_name(const std::string& name);
+std::vector<std::string> host_folders_in(const Path& root);
+// Moves these from `root` into a new folder beside it, which is returned. Empty if they held nothing.
+Path set_aside(const Path& root, const std::vector<std::string>& names);
 
 }  // namespace slowlight

@@ -4,9 +4,9 @@
 
 #include "base/short_path.hpp"
 #include "cluster/net/event_loop.hpp"
+#include "cluster/run/old_results.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/stored.hpp"
-#include "results/host_folders.hpp"
 #include "results/segment.hpp"
 
 namespace slowlight {
@@ -20,16 +20,6 @@ constexpr size_t kReserveShareBytes = 64 << 10;
 constexpr int kMendingsMax = 3;
 
 const std::string kPassingRosterFile = std::string(kRosterFile) + ".part";
-
-void remove_crash_report(const Path& crash) {
-  if (!fs::is_directory(crash)) return;
-  LocalDisk folder(crash);
-  for (const std::string& name : folder.list("")) {
-    if (is_host_folder_name(name) || name == "report.txt" || name == "segment" || name == "pins")
-      fs::remove_all(crash / name);
-  }
-  rmdir(crash.c_str());
-}
 
 void copy_tree(const Path& from, const Path& to) {
   fs::create_directory(to);
@@ -99,7 +89,8 @@ void OutputFolder::derive(const History& history, uint32_t recoveries) {
   }
   has_begun_ = is_torn_ = true;
   fs::remove(path_ / kStartingFile);
-  remove_crash_report(path_ / "crash");
+  if (const Path aside = remove_crash_report(path_ / "crash", *ledger_, history); !aside.empty())
+    notify_(fmt::format("crash/ held files that the run did not write. They are now in {}", aside.string()));
   mark_->note_results_of([&] {
     start_afresh(history);
     if (backlog_.empty()) publish_summary(state_);
@@ -128,22 +119,14 @@ void OutputFolder::publish_summary(RunState state) {
 // Of the history that they were last written from, and of the next.
 void OutputFolder::clear_host_folders(const History& next) {
   if (!fs::exists(path_ / "hosts")) return;
-  WrittenNames written;
-  std::set<std::string> seen;
-  for (const History* history : {&std::as_const(history_), &next}) {
-    for (const Manifest& manifest : history->epochs) {
-      const auto segments =
-          seen.insert(segments_file(manifest)).second ? load_segments(*ledger_, manifest) : std::nullopt;
-      if (segments) written.add(merge_packed(*segments));
-    }
-  }
+  const WrittenNames written = names_written_by(*ledger_, {&history_, &next});
   check_in_place();
   if (fs::exists(path_ / "summary.json")) restate_summary(path_, RunState::Status::kRunning, "");
   const bool is_at_end =
       history_.epochs.empty() && !shown_.is_running && shown_.virtual_ns == to_ns(next.end());
-  std::vector<std::string> foreign = written.remove_from(path_, is_at_end);
-  if (std::exchange(may_hold_leftovers_, false)) foreign = host_folders_in(path_);
-  if (const Path aside = set_aside(path_, foreign); !aside.empty())
+  std::vector<std::string> foreign = written.remove_from(path_ / "hosts", is_at_end);
+  if (std::exchange(may_hold_leftovers_, false)) foreign = host_folders_in(path_ / "hosts");
+  if (const Path aside = set_aside(path_ / "hosts", foreign); !aside.empty())
     notify_(
         fmt::format("hosts/ held files that no committed epoch wrote. They are now in {}", aside.string()));
 }

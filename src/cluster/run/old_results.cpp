@@ -1,0 +1,36 @@
+#include "cluster/run/old_results.hpp"
+
+#include <unistd.h>
+
+#include "results/segment.hpp"
+
+namespace slowlight {
+
+WrittenNames names_written_by(ReadableDisk& ledger, std::initializer_list<const History*> histories) {
+  WrittenNames written;
+  std::set<std::string> seen;
+  for (const History* history : histories) {
+    for (const Manifest& manifest : history->epochs) {
+      const auto segments =
+          seen.insert(segments_file(manifest)).second ? load_segments(ledger, manifest) : std::nullopt;
+      if (segments) written.add(merge_packed(*segments));
+    }
+  }
+  return written;
+}
+
+Path remove_crash_report(const Path& crash, ReadableDisk& ledger, const History& history) {
+  if (!fs::is_directory(crash)) return {};
+  WrittenNames written = names_written_by(ledger, {&history});
+  try {
+    written.add(unpack_segment(read_file(crash / "segment")));
+  } catch (const std::exception&) {  // What that epoch wrote is then set aside too.
+  }
+  written.remove_from(crash, false);
+  Path aside = set_aside(crash, host_folders_in(crash));
+  for (const char* name : {"report.txt", "segment", "pins"}) fs::remove(crash / name);
+  rmdir(crash.c_str());
+  return aside;
+}
+
+}  // namespace slowlight

@@ -1,0 +1,17 @@
+// Telling what an earlier attempt left in an output folder from what the user has put there.
+#pragma once
+
+#include <initializer_list>
+
+#include "cluster/store/ledger.hpp"
+#include "results/host_folders.hpp"
+
+namespace slowlight {
+
+// As far as their epochs are sound.
+WrittenNames names_written_by(ReadableDisk& ledger, std::initializer_list<const History*> histories);
+
+// Returns where the other files of its hosts' folders were set aside. Empty if there were none.
+Path remove_crash_report(const Path& crash, ReadableDisk& ledger, const History& history);
+
+}  // namespace slowlight
