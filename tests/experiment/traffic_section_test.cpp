@@ -130,7 +130,7 @@ TEST_F(TrafficSection, a_comment_that_may_swap_the_columns_of_sizes_is_not_ignor
 TEST_F(TrafficSection, a_header_in_a_comment_shifts_no_column) {
   for (std::string_view text :
        {"# src dst bytes start_ns\n0 1 4 5\n2 3 6 7\n",
-        "# src dst bytes start_ns delay_ns\n0 1 4 5 0\n2 3 6 7 0\n",
+        "# src dst bytes start_ns delay_ns\n0 1 4 5 0\n2 3 6 7\n",
         "#\tsrc\tdst\tbytes\tstart_ns\n0\t1\t4\t5\n2\t3\t6\t7\n",
         "# src dst bytes start_ns note\n1 0 1 4 5\n2 2 3 6 7 last\n",
         "# flow, src, dst, bytes, start_ns\nsrc,dst,bytes,start_ns\n0,1,4,5\n2,3,6,7\n",
@@ -139,6 +139,47 @@ TEST_F(TrafficSection, a_header_in_a_comment_shifts_no_column) {
     EXPECT_THAT(flows(file(text)), ElementsAre("0>1 4 @5", "2>3 6 @7")) << text;
   EXPECT_THAT(refusal_with(file("# src dst bytes start_ns delay_ns\n1 2 3 4 5\n2 3 4 5 6\n")),
               Says("flows.txt:1:", "row numbers"));
+}
+
+TEST_F(TrafficSection, rows_that_may_begin_with_their_numbers_are_refused) {
+  for (std::string_view text : {"# src dst bytes start_ns note\n1 3 4 1000 0\n#2 1 2 500 0\n3 5 6 2000 100\n",
+                                "# src dst bytes start_ns note\n1 3 4 1000 0 \n0 5 6 2000 100 \n",
+                                "# src dst bytes start_ns delay_ns\n0 1 4 5 0\n2 3 6 7 0\n",
+                                " src dst bytes start_ns delay_ns\n0 3 4 1000 0 \n1 5 6 2000 100 \n",
+                                "src,dst,bytes,start_ns,note\n\"1\",3,4,1000,0,\n\"2\",5,6,2000,100,\n"})
+    EXPECT_THAT(refusal_with(file(text)), Says("flows.txt:1:", "row numbers")) << text;
+  for (std::string_view text :
+       {"src,dst,bytes,start_ns\n0,1,4,5,\n", "src dst bytes start_ns\n 0 1 4 5\n",
+        "src,dst,bytes,start_ns,delay_ns,\n0,1,4,5,0,\n", "row src dst bytes start_ns note\n7 0 1 4 5 \n"})
+    EXPECT_THAT(flows(file(text)), ElementsAre("0>1 4 @5")) << text;
+}
+
+TEST_F(TrafficSection, commented_headers_that_disagree_are_refused) {
+  for (std::string_view text : {"# src dst bytes start_ns\n# dst src bytes start_ns\n0 1 4 5\n",
+                                "#src dst bytes start_ns note\n# dst src bytes start_ns\n0 1 4 5\n",
+                                "# src dst bytes start_ns\n0 1 4 5\n# dst src bytes start_ns\n0 1 4 5\n"})
+    EXPECT_THAT(refusal_with(file(text)), Says("order the columns differently")) << text;
+}
+
+TEST_F(TrafficSection, no_label_hides_a_unit_or_factor_of_sizes) {
+  for (const std::string heading : {"# column 1: KB", "# Column 1 is kilobytes", "# 1:pkts 2:cdf", "W4_KB,F",
+                                    "# numkb cdf", "pkt fraction", "# size (MSS 1460)", "# size in 1500B MTU",
+                                    "# size x100", "# sizes in bytes, scaled down by 1000"})
+    EXPECT_THAT(refusal_with(cdf(heading + "\n0,0\n4,1\n")), Says("not in bytes")) << heading;
+}
+
+TEST_F(TrafficSection, sizes_that_plainly_count_packets_are_rounded) {
+  const auto under = [&](const std::string& heading) {
+    return mean(cdf(heading + "\n0 0\n4 1\n", "{cdf: cdf.txt, unit: 1460B}"));
+  };
+  const double rounded = under("# sizes in packets");
+  EXPECT_GT(rounded, 2 * 1460);
+  for (const std::string heading : {"packets fraction", "pkts F", "# size (packets) 1 cdf",
+                                    "# sizes in packets\n# size in bytes = packets * 1460"})
+    EXPECT_DOUBLE_EQ(under(heading), rounded) << heading;
+  for (const std::string heading :
+       {"# sizes in packets\n# x1000", "# in KB\n# size (packets): 12 on average"})
+    EXPECT_DOUBLE_EQ(under(heading), 2 * 1460) << heading;
 }
 
 TEST_F(TrafficSection, a_spare_column_does_not_hide_a_cut_number) {

@@ -53,6 +53,40 @@ std::string shape_of(std::string_view text) {
   return shape;
 }
 
+// A unit's name anywhere but in a rate, an amount that stands alone, "a packet trace" or "MSS = 1460".
+// The shape misses those after a label, as in "column 1: KB", and those that are joined to a word.
+bool mentions_unit(const std::string& text) {
+  static const std::regex kOfNetwork(
+      "(?:[kmg]i?|kilo|mega|giga)?b(?:its?|ytes?)?(?:/| per )s|packet[ _-]?(?:size|length)|"
+      "mtu[ =:]*(?:of |is )?[0-9]+");
+  static const std::regex kRemark(
+      "(?:^|[^a-z0-9])[0-9]+[ -]?[a-z]+(?: mtu| mss| packets)?|packet[ _-](?!count)[a-z]+|"
+      "mss[ =:]*(?:of |is )?[0-9]+");
+  static const std::regex kUnit(
+      "(?:^|[^a-z]|(?:sizes?|length)(?:in)?|num)(?:[kmg]i?b(?:ytes?|its?)?|(?:kilo|mega|giga)(?:bytes?|bits?)"
+      "|bits|n?p(?:ac)?ke?ts?|mss|mtus?|segments)(?:$|[^a-z])");
+  return std::regex_search(std::regex_replace(std::regex_replace(text, kOfNetwork, " "), kRemark, " "),
+                           kUnit);
+}
+
+// "size x100", "scaled down by 1000", "size in 1500B MTU", "size (MSS 1460)".
+bool hints_at_factor(const std::string& text) {
+  static const std::regex kFactor(
+      "(?:size|length|byte)s?[ ,:(\\[]*(?:x|\\*|\u00d7) ?[0-9]|scaled[ -]?(?:down|up)|"
+      "sizes? ?[(\\[][0-9]+ ?gb[)\\]]|"
+      "(?:size|length|unit)s?(?: are| is)?(?: in| of| ?[(\\[:=]) ?(?:[0-9]+[ -]?(?:b|bytes?)? )?(?:mtu|mss)");
+  return std::regex_search(text, kFactor);
+}
+
+// "# sizes in packets" at a line's start, or the heading "packets fraction".
+bool opens_with_packets(const std::string& text) {
+  static const std::regex kOpening(
+      "^[#\" ]*(?:(?:flow|message|msg)[ _]?)?(?:size|length|unit)s?(?:[ _:=(\\[]|are|is|in)*"
+      "(?:packets|pkts|segments|mss|mtus?)(?:$|[^a-z])|"
+      "^[\" ]*(?:n|num)?_?(?:packets|pkts?|segments|mss|mtus?)\"? +(?:cum[a-z.]* )?[^ ]+ *$");
+  return std::regex_search(text, kOpening);
+}
+
 }  // namespace
 
 void CdfUnit::hear_column_name(std::string_view name) {
@@ -76,12 +110,19 @@ void CdfUnit::hear_text(std::string_view line) {
   static const std::regex kBytes("I*[SU][SUI]*B(?:(?:,|Iw).*)?");
   // With a number after it, it is the unit of that number.
   static const std::regex kOther("[SU]I*K*([KPp])(?![KPpNM])|(?:^|,)I*([KPp])[SU]*(?:$|,)");
+  // Unlike the 1460 in "bytes = packets * 1460".
+  static const std::regex kRoundFactor("(?:^|[^0-9])(?:1,?0|1e|2\\^)");
+  const std::string text = lower_case(line.substr(0, 500));
   std::string shape = shape_of(line);
+  const bool has_scale = shape.find_first_of("KkL") != shape.npos || std::regex_search(text, kRoundFactor);
   for (const auto& [from, to] : kRewrites) shape = std::regex_replace(shape, from, to);
   if (std::smatch unit; std::regex_search(shape, unit, kOther))
     (unit.str(1) + unit.str(2) == "K" ? states_other_ : states_packets_) = true;
   states_bytes_ |= std::regex_match(shape, kBytes);
-  mentions_other_ |= shape.find_first_of("KPp") != shape.npos;
+  mentions_other_ |= shape.find_first_of("KPp") != shape.npos || mentions_unit(text);
+  hints_at_factor_ |= hints_at_factor(text);
+  opens_with_packets_ |= opens_with_packets(text);
+  mentions_scale_ |= has_scale && shape.find('K') != shape.npos;
 }
 
 CdfDialect CdfUnit::dialect() const {
@@ -92,10 +133,11 @@ CdfDialect CdfUnit::dialect() const {
   if (const size_t unit = column.find_first_of("KPp"); unit != column.npos)
     return column[unit] == 'K' ? CdfDialect::kOtherUnit : CdfDialect::kPackets;
   const bool names_bytes = std::regex_match(column, kBytes), has_bytes = names_bytes || states_bytes_;
+  if (opens_with_packets_ && !mentions_scale_ && !names_bytes) return CdfDialect::kPackets;
   if (states_other_) return CdfDialect::kOtherUnit;
   if (states_packets_) return has_bytes ? CdfDialect::kOtherUnit : CdfDialect::kPackets;
-  const bool is_in_doubt =
-      (!names_bytes && !std::regex_match(column, kBare)) || (mentions_other_ && !has_bytes);
+  const bool is_in_doubt = hints_at_factor_ || (!names_bytes && !std::regex_match(column, kBare)) ||
+                           (mentions_other_ && !has_bytes);
   return is_in_doubt ? CdfDialect::kOtherUnit : CdfDialect::kPlain;
 }
 

@@ -23,6 +23,7 @@ class CdfUnit {
  private:
   std::string column_name_;
   bool states_bytes_ = false, states_packets_ = false, states_other_ = false, mentions_other_ = false;
+  bool hints_at_factor_ = false, opens_with_packets_ = false, mentions_scale_ = false;
 };
 
 }  // namespace slowlight

@@ -146,11 +146,6 @@ class TableReader {
            parse_host(cell(row, header_.position[kDestination])) && has_number(kBytes) && has_number(kStart);
   }
 
-  static bool is_endless(std::string_view size) {
-    const std::string word = lower_case(size);
-    return word == "endless" || word == "inf";
-  }
-
   // Also if its first or last quote is a ditto mark.
   bool is_flow_alone(std::string_view line) const {
     return std::ranges::any_of(std::array{line.npos, line.find('"'), line.rfind('"')}, [&](size_t quote) {

@@ -24,6 +24,9 @@ struct FlowHeader {
   uint64_t line = 0;
 };
 
+// Whether a cell under bytes asks for a flow without an end.
+bool is_endless(std::string_view size);
+
 FlowHeader match_flow_header(std::string_view line, char delimiter);
 
 // Leaves the file at the line after it.
