@@ -64,7 +64,6 @@ struct Estimate {
   }
 
   constexpr std::string_view name() const {
-    if (stores_pointers()) return function == Function::kFnsave ? "fnsave" : "fnstenv";
     if (floats == 0) return "fsin or its kind";
     return function == Function::kReciprocal ? "rcpps" : "rsqrtps";
   }

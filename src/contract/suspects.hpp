@@ -238,52 +238,26 @@ constexpr bool is_suspect(CodeBytes code, const Suspect& spelled, size_t entry) 
   return (before.arrives || before.is_jumped_to) && (before.is_long || before.is_from_padding);
 }
 
-// Whether the bytes are so surely an instruction that they may be changed before control has reached them:
-// decoding arrives there from wherever it starts, and all is usual code for a long way on both sides.
-constexpr bool is_surely_code(CodeBytes code, const Suspect& suspect) {
-  constexpr size_t kBeforeBytes = 64, kAfterBytes = 32;
-  if (suspect.at < kBeforeBytes + kInstructionBytesMax) return false;
-  bool has_arrived = false;
-  for (size_t start = 0; start < kInstructionBytesMax; ++start) {
-    size_t at = suspect.at - kBeforeBytes - start, length = 1;
-    while (length != 0 && at + decode_prefixes(code.from(at)).bytes < suspect.at)
-      at += length = usual_length(code.from(at));
-    if (length == 0) continue;
-    if (at + decode_prefixes(code.from(at)).bytes != suspect.at) return false;
-    has_arrived = true;
-  }
-  for (size_t at = suspect.at, length = 0; at < suspect.at + kAfterBytes; at += length) {
-    if ((length = usual_length(code.from(at))) == 0) return false;
-  }
-  return has_arrived;
-}
-
-// Instructions that save registers differ only in a few bits that nothing uses, and the unreached ones of
-// glibc lie among its hottest code. So they are sought only where they can be patched at sight.
-enum class Savers : bool { kIgnored, kSought };
-
-// It leaves out rdtsc and rdtscp, on which every CPU can fault.
-constexpr Suspect spelled_at(CodeBytes code, size_t at, Savers savers) {
+// It leaves out rdtsc and rdtscp, on which every CPU can fault. And those that save registers, which differ
+// only in a few bits that nothing uses: the unreached ones of Java and of glibc lie among their hottest code.
+constexpr Suspect spelled_at(CodeBytes code, size_t at) {
   const uint8_t first = code[at];
-  const bool seeks_savers = savers == Savers::kSought;
   if (first != kSse.original && first != kX87.original && first != kShortVex.original &&
-      first != kLongVex.original && (first != kX87Save.original || !seeks_savers))
+      first != kLongVex.original)
     return {};
   if (const Estimate found = decode_estimate(code.from(at), {}, first))
-    return found.stores_pointers() && !seeks_savers ? Suspect{} : Suspect{at, found.length, found.name()};
+    return found.stores_pointers() ? Suspect{} : Suspect{at, found.length, found.name()};
   const Trapped found = decode_trapped(code.from(at));
   if (found.length == 0 || found.kind == Trapped::Kind::kRdtsc || found.kind == Trapped::Kind::kRdtscp ||
-      (found.saves_registers() && !seeks_savers))
+      found.kind == Trapped::Kind::kFxsave || found.kind == Trapped::Kind::kXsave)
     return {};
   return {at, found.length, found.name(), found.has_rare_bytes()};
 }
 
 // The first at or after `from`. Control is known to enter at `entry`.
-constexpr Suspect find_suspect(CodeBytes code, size_t from, size_t entry = kNowhere,
-                               Savers savers = Savers::kIgnored) {
+constexpr Suspect find_suspect(CodeBytes code, size_t from, size_t entry = kNowhere) {
   for (size_t at = from; at < code.bytes.size(); ++at) {
-    if (const Suspect found = spelled_at(code, at, savers); found && is_suspect(code, found, entry))
-      return found;
+    if (const Suspect found = spelled_at(code, at); found && is_suspect(code, found, entry)) return found;
   }
   return {};
 }

@@ -95,7 +95,6 @@ struct Trapped {
   uint8_t length = 0;
   Prefixes prefixes;  // the 0F byte follows them, and after one more byte any ModRM
 
-  constexpr bool saves_registers() const { return kind == Kind::kFxsave || kind == Kind::kXsave; }
   constexpr bool has_rare_bytes() const { return kind >= Kind::kRdrand && kind <= Kind::kRdpkru; }
 
   constexpr std::string_view name() const {

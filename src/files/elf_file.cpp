@@ -134,6 +134,17 @@ std::vector<ElfFile::Function> ElfFile::functions() const {
   return functions;
 }
 
+std::vector<Elf64_Shdr> ElfFile::data_sections() const {
+  std::vector<Elf64_Shdr> sections;
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(handle(), section));) {
+    GElf_Shdr header;
+    if (gelf_getshdr(section, &header) && header.sh_type != SHT_NOBITS &&
+        (header.sh_flags & (SHF_ALLOC | SHF_EXECINSTR)) == SHF_ALLOC)
+      sections.push_back(header);
+  }
+  return sections;
+}
+
 std::optional<uint64_t> ElfFile::offset_of(uint64_t address, uint64_t bytes, uint32_t flag) const {
   for (const Elf64_Phdr& segment : segments_) {
     if (segment.p_type != PT_LOAD || !(segment.p_flags & flag)) continue;

@@ -1,4 +1,5 @@
 """A program's registers, code and waits are its own, whatever goes on around it."""
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -109,7 +110,6 @@ def test_an_rdrand_among_data_or_added_later_is_seeded(lab, case):
 @pytest.mark.parametrize("case, printed", [("estimates", "0.333333343 0.500000000\n" * 2),
                                            ("rare_estimate", "30000000\n0.333333343\n"),
                                            ("saved_state", "0 0 0 0\n" * 3 + "ffff 3 aa 4.0 0\n"),
-                                           ("generated_savers", "0 ffff\n" * 10),
                                            ("environment", "37f 0 0 0\n")])
 def test_nothing_shows_the_maker_of_the_cpu(lab, case, printed):
     assert lab.run(experiment(program(0, GENERATED, case), host={"watchdog": "2s"})).text(0) == printed
@@ -118,6 +118,32 @@ def test_nothing_shows_the_maker_of_the_cpu(lab, case, printed):
 @pytest.mark.parametrize("case", ["constant", "trampoline", "logarithms"])
 def test_the_runtimes_own_work_does_not_meet_the_watchdog(lab, case):
     agrees_with_linux(lab, GENERATED, case, host={"watchdog": "700ms"})
+
+
+def test_a_table_beside_generated_code_is_not_changed(lab):
+    assert agrees_with_linux(lab, GENERATED, "tables") == "0\n" * 8
+
+
+# Each entry spells fcos, as those of a `switch` do whose cases lie 9.8 KB before.
+SUM_OF_A_TABLE = """#include <stdio.h>
+const int table[64] = {[0 ... 63] = -9792};
+int main(void) {
+  long sum = 0;
+  for (int i = 0; i < ROUNDS; i++) sum += ((const volatile int*)table)[i % 64];
+  printf("%ld\\n", sum);
+}"""
+
+
+@pytest.mark.parametrize("has_sections, rounds", [(True, 30_000_000), (False, 64)])
+def test_a_table_in_the_segment_of_the_code_is_not_changed_or_stepped_for(lab, has_sections, rounds):
+    built = lab.inputs / "sum"
+    subprocess.run(["gcc", "-O1", "-Wl,-z,noseparate-code", f"-DROUNDS={rounds}", "-xc", "-", "-o", built],
+                   input=SUM_OF_A_TABLE, text=True, check=True)
+    if not has_sections:
+        image = bytearray(built.read_bytes())
+        image[40:48], image[60:64] = bytes(8), bytes(4)  # e_shoff, e_shnum and e_shstrndx
+        built.write_bytes(image)
+    assert agrees_with_linux(lab, built, host={"watchdog": "2s"}) == f"{-9792 * rounds}\n"
 
 
 def test_a_program_may_turn_the_alignment_check_on(lab):

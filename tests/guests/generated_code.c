@@ -87,12 +87,31 @@ static void logarithms(void) {
   printf("%.1Lf\n", sum);
 }
 
-// As in Java's logarithm: a hot loop, and after its return an estimate that is not reached until later.
+#define COUNT "\x31\xc0\xff\xc0\xff\xcf\x75\xfa\xc3"  // a loop that returns its argument
+#define OPEN_FRAME "\x55\x48\x8b\xec"
+
+// As in Java's power: beside a hot loop, a function that is not reached until later, in which only a jump
+// backwards leads to an estimate.
 static void rare_estimate(void) {
-  const char* code = GENERATE("\x31\xc0\xff\xc0\xff\xcf\x75\xfa\xc3" RUN_UP RUN_UP RUN_UP
-                              "\x0f\x53\xc0" RUN_UP RUN_UP "\xc3");
+  const char* code = GENERATE(COUNT OPEN_FRAME "\xeb\x21" RUN_UP "\x0f\x53\xc0\xeb\x02\xeb\xdd\xc9\xc3");
   printf("%d\n", (int)((function)code)(30000000));
   printf("%.9f\n", ((__m128(*)(__m128))(code + 9))(_mm_set1_ps(3))[0]);
+}
+
+// Counts the bytes that change in data beside code. They spell fcos, fnstenv, fxsave and rcpps amid flawless
+// instructions, and the last ones lie in a function, which jumps over them.
+static void tables(void) {
+  const char* entries[] = {"\xc0\xd9\xff\xff", "\xd9\x37PX", "\x0f\xae\x07P", "\x0f\x53\xc0P"};
+  for (int way = 0; way < 8; ++way) {
+    char bytes[512] = COUNT;
+    if (way >= 4) memcpy(bytes + 55, OPEN_FRAME "\xe9\0\1\0\0", 9);
+    for (int at = 64; at < 320; at += 4) memcpy(bytes + at, entries[way % 4], 4);
+    memcpy(bytes + 320, "\xc9\xc3", 2);
+    const char* code = generate(bytes, sizeof bytes);
+    long changed = ((function)code)(1) - 1;
+    for (size_t at = 0; at < sizeof bytes; ++at) changed += code[at] != bytes[at];
+    printf("%ld\n", changed);
+  }
 }
 
 #define FLIP_CHECK "\x9c\x81\x34\x24\0\0\4\0\x9d"  // pushf; xorl $0x40000, (%rsp); popf
@@ -137,24 +156,7 @@ static void saved_state(void) {
   printf("%x %x %x %.1f %x\n", area[7], area[512 / 4], area[832 / 4], restored, area[520 / 4]);
 }
 
-// Prints the x87's pointers from each form: first where it is stepped to, and then after a hot loop, in a
-// page that must not be.
-static void generated_savers(void) {
-#define SAVER(opcode)                                                  \
-  GENERATE("\xd9\xe8\xdd\xd8\x6a\x07\x58\x31\xd2" opcode "\xc3"),      \
-      GENERATE("\x31\xc0\xff\xc0\xff\xce\x75\xfa" RUN_UP RUN_UP RUN_UP \
-               "\xd9\xe8\xdd\xd8\x6a\x07\x58\x31\xd2" opcode RUN_UP RUN_UP "\xc3")
-  // After fld1; fstp; eax = 7; edx = 0: fxsave, xsave, xsaveopt, fnstenv and fnsave
-  const char* ways[] = {SAVER("\x48\x0f\xae\x07"), SAVER("\x0f\xae\x27"), SAVER("\x0f\xae\x37"),
-                        SAVER("\xd9\x37"), SAVER("\xdd\x37")};
-  for (int way = 0; way < 10; ++way) {
-    _Alignas(64) uint32_t area[1024] = {0};
-    ((void (*)(void*, int))ways[way])(area, 30000000);
-    printf("%x %x\n", way < 6 ? area[2] : area[3], way < 6 ? area[7] : 0xffff);
-  }
-}
-
 MAIN_WITH_CASES(CASE(plain), CASE(after_a_jump), CASE(after_a_call), CASE(by_pointer), CASE(written_later),
                 CASE(stored_by_a_child), CASE(estimates), CASE(constant), CASE(trampoline), CASE(logarithms),
                 CASE(environment), CASE(saved_state), CASE(rare_estimate), CASE(alignment_check),
-                CASE(generated_savers))
+                CASE(tables))

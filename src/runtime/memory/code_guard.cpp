@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "contract/framed_function.hpp"
 #include "contract/suspects.hpp"
 #include "runtime/cpu/registers.hpp"
 #include "runtime/memory/real_memory.hpp"
@@ -49,41 +50,49 @@ void for_each_view(uint64_t page, auto visit) {
   }
 }
 
-// False if the code is shared.
-bool patch(uint64_t address) {
+void patch(uint64_t address) {
   const uint64_t opcode = address + abi::decode_prefixes(code_at(address)).bytes;
-  if (current.space->find(opcode)->shared) return false;
+  if (current.space->find(opcode)->shared) return;
   link::protect(page_floor(opcode), kPageBytes, PROT_READ | PROT_WRITE);
   auto& byte = *reinterpret_cast<uint8_t*>(opcode);
   byte = abi::patched_escape(byte);
   protect_page(page_floor(opcode), PROT_EXEC);
-  return true;
 }
 
 bool is_unpatched_estimate(abi::CodeBytes code) {
-  return static_cast<bool>(abi::decode_estimate(code, &abi::Escape::original));
+  const abi::Estimate estimate = abi::decode_estimate(code, &abi::Escape::original);
+  return estimate && !estimate.stores_pointers();
 }
 
-// The name of the first instruction that may reach into the page; or empty. A compiler that runs in a guest
-// leaves estimates, and saves registers, on paths that are never taken, beside its hottest code. So those are
-// patched at sight.
+bool is_generated(uint64_t page) {
+  const Mapping* mapping = current.space->find(page);
+  return allows(page, PROT_EXEC) && !mapping->file && !mapping->shared;
+}
+
+// Java leaves estimates that it never runs beside its hottest code. False if this is not known to be one.
+bool patch_known_estimate(uint64_t address) {
+  uint64_t begin = page_floor(address), end = begin + kPageBytes;
+  if (!is_generated(begin) || !is_unpatched_estimate(code_at(address))) return false;
+  while (address - begin < abi::kFramedBytesMax && is_generated(begin - kPageBytes)) begin -= kPageBytes;
+  while (end - address < abi::kFramedBytesMax && is_generated(end)) end += kPageBytes;
+  if (!abi::is_in_framed_function({{bytes_at(begin), end - begin}}, address - begin)) return false;
+  patch(address);
+  return true;
+}
+
+// The name of the first instruction that may reach into the page; or empty.
 std::string_view find_suspect_in(uint64_t page, uint64_t rip) {
   constexpr uint64_t kContextBytes = 128;
   const uint64_t before = allows(page - 1, PROT_EXEC) ? kContextBytes : 0;
   const uint64_t after = allows(page + kPageBytes, PROT_EXEC) ? kContextBytes : 0;
   const abi::CodeBytes code{{bytes_at(page - before), before + kPageBytes + after}};
-  const Mapping& mapping = *current.space->find(page);
-  const abi::Savers savers = mapping.file || mapping.shared ? abi::Savers::kIgnored : abi::Savers::kSought;
-  std::string_view first;
   for (size_t from = before - std::min<size_t>(before, abi::kInstructionBytesMax);;) {
-    const abi::Suspect suspect = abi::find_suspect(code, from, rip - (page - before), savers);
-    if (suspect.at >= before + kPageBytes) return first;
+    const abi::Suspect suspect = abi::find_suspect(code, from, rip - (page - before));
+    if (suspect.at >= before + kPageBytes) return {};
+    const bool faults = suspect.name == "cpuid" && link::cpuid_faults();
+    if (!faults && suspect.at + suspect.length > before && !patch_known_estimate(page - before + suspect.at))
+      return suspect.name;
     from = suspect.at + 1;
-    if (suspect.at + suspect.length <= before || (suspect.name == "cpuid" && link::cpuid_faults())) continue;
-    const abi::CodeBytes found = code.from(suspect.at);
-    const bool is_patched = (is_unpatched_estimate(found) || abi::decode_trapped(found).saves_registers()) &&
-                            abi::is_surely_code(code, suspect) && patch(page - before + suspect.at);
-    if (!is_patched && first.empty()) first = suspect.name;
   }
 }
 

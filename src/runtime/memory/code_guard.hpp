@@ -6,7 +6,7 @@
 // is searched. If nothing in it is suspect it becomes executable, and read-only until the next write guards
 // it again. Otherwise it runs one instruction at a time, and each is looked at first. That is thousands of
 // times slower, so a suspect that turns out to be an instruction is patched, which usually frees its page.
-// So is an Estimate that is surely one, before it is reached.
+// Only an Estimate in a whole function (contract/framed_function.hpp) is patched before it is reached.
 //
 // None of this takes virtual time, and a page's state is its real protection.
 #pragma once

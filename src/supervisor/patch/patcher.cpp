@@ -57,12 +57,17 @@ bool may_hold_site(ByteView code) {
   return code.find(contract::abi::kPause) != ByteView::npos || may_hold_estimate({code});
 }
 
-// The length of each, by its position.
-std::map<int64_t, uint32_t> find_suspects(ByteView code) {
+// The length of each, by its position. Tables are full of the common spellings, so in a section of data only
+// the rare ones count.
+std::map<int64_t, uint32_t> find_suspects(const ElfFile& elf, ByteView code, uint64_t offset) {
+  const std::vector<Elf64_Shdr> data = elf.data_sections();
   std::map<int64_t, uint32_t> suspects;
   for (contract::abi::Suspect found = contract::abi::find_suspect({code}, 0); found;
-       found = contract::abi::find_suspect({code}, found.at + 1))
-    suspects[static_cast<int64_t>(found.at)] = found.length;
+       found = contract::abi::find_suspect({code}, found.at + 1)) {
+    const auto holds_it = [&](const Elf64_Shdr& in) { return offset + found.at - in.sh_offset < in.sh_size; };
+    if (found.has_rare_bytes || std::ranges::none_of(data, holds_it))
+      suspects[static_cast<int64_t>(found.at)] = found.length;
+  }
   return suspects;
 }
 
@@ -257,7 +262,7 @@ Patcher::Patcher(ByteView file, uint64_t offset, uint64_t bytes) {
   functions.merge(called_functions(code, functions));
   std::vector<bool> far_targets;
   std::map<int64_t, uint32_t> leaks = possible_leaks(code);
-  std::map<int64_t, uint32_t> suspects = find_suspects(code);
+  std::map<int64_t, uint32_t> suspects = find_suspects(elf, code, offset);
   for (const auto& [begin, end] : functions) {
     const bool has_suspect = suspects.lower_bound(begin) != suspects.lower_bound(end);
     if (!has_suspect && !may_hold_site(code.substr(begin, end - begin))) continue;
