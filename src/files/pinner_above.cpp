@@ -28,13 +28,17 @@ bool is_ordinary(const Path& path, const Path& place) {
 
 }  // namespace
 
+// The pin names the neighbour that decided it, if one did.
 // An earlier release's run may have stored nothing of the folders above, which may be gone.
-bool Pinner::needs_depth() const {
+Pin Pinner::choose_depth() const {
+  Pin pin{.path = std::string(kDeepTop)};
   const Path outer = visibility_.launch_folder().parent_path();
   if (!earlier_.empty() && !entries_.contains(outer) &&
       !originals_.entry(visibility_.real_path(outer)).exists())
-    return false;
-  return policy_.needs_depth || visibility_.shows_system_name(policy_);
+    return pin;
+  if (!policy_.needs_depth) pin.link_target = visibility_.shown_with_system_name(policy_);
+  if (policy_.needs_depth || !pin.link_target.empty()) pin.kind = EntryKind::kFolder;
+  return pin;
 }
 
 // Those that exist, the nearest first.

@@ -240,24 +240,31 @@ std::set<std::string> Visibility::offered_in(const Path& folder) const {
 }
 
 // The way to the experiment's own folder does not count, since where that lies must change no result.
-bool Visibility::shows_system_name(const FilePolicy& policy) const {
+Path Visibility::shown_with_system_name(const FilePolicy& policy) const {
   for (const Path written : policy.shown) {
     const Path shown = follow(written).path;
     if (is_within(shown, experiment_folder_)) continue;
     for (Path above = experiment_folder_.parent_path(); above.has_filename(); above = above.parent_path()) {
       for (const char* name : kSystemNames) {
-        const Path place = above / name;
+        Path place = above / name;
         if (is_within(experiment_folder_, place)) continue;
-        if (is_within(shown, place)) return true;
+        if (is_within(shown, place)) return place;
         if (is_private(above) || (above != experiment_folder_.parent_path() && !is_within(above, shown)))
           continue;
         const Found found = follow(place);
         if (!S_ISDIR(found.mode) || is_within_any(place, hidden_)) continue;
-        if (is_within(above, shown) || is_within(shown, found.path)) return true;
+        if (is_within(shown, found.path)) return place;
+        if (is_within(above, shown) && !originals_.names(found.path).names.empty()) return place;
       }
     }
   }
-  return false;
+  return {};
+}
+
+// An experiment may lie right in /tmp or /opt, say, which programs use without meaning it.
+bool Visibility::names_working_folder(const Path& path) const {
+  if (is_within(path, kWorkingFolder) || real_path(path) != experiment_folder_) return false;
+  return !is_private(path) && !(path.parent_path() == "/" && matches(path.filename(), kSystemNames));
 }
 
 // A project may lie in /var/lib/NAME, say.

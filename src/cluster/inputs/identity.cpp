@@ -48,7 +48,10 @@ class Places {
       found_.emplace_back(fmt::format("kernel.{}", found_.size()), file);
   }
 
-  void note(const Pin& pin) { went_up_ |= pin.path == kWayUp || is_stand_in(pin); }
+  void note(const Pin& pin) {
+    went_up_ |= pin.path == kWayUp || is_stand_in(pin);
+    came_back_ |= is_way_back(pin);
+  }
 
   bool is_found_program(const std::string& path) const {
     return std::ranges::count(found_, path, &Found::second) > 0;
@@ -59,7 +62,7 @@ class Places {
     const bool is_step = pin.kind == EntryKind::kFolder && pin.question == FileQuestion::kEntry;
     if (pin.path == kWayUp || (is_step && is_below(folder_ + '/', pin.path))) return std::nullopt;
     for (const auto& [name, path] : found_) {
-      if (pin.path == path) return name;
+      if (pin.path == path || pin.path == as_reached(path)) return name;
       if (is_step && is_below(path, pin.path)) return std::nullopt;
     }
     const std::string top = folder_.substr(0, folder_.find('/', 1));
@@ -71,7 +74,8 @@ class Places {
   // Behind a link a program is read under another path, so the way to it counts too.
   void add_places_behind(const Pin& link, std::map<std::string, std::string>& read) const {
     for (const auto& [name, path] : found_) {
-      if (link.kind == EntryKind::kLink && is_below(path + '/', link.path))
+      if (link.kind == EntryKind::kLink &&
+          (is_below(path + '/', link.path) || is_below(as_reached(path) + '/', link.path)))
         read.emplace(kPlace + name, percent_escaped(path));
     }
   }
@@ -86,9 +90,16 @@ class Places {
  private:
   using Found = std::pair<std::string, std::string>;  // its name here, and its path
 
+  // Guests that go into the experiment's real folder read on in their working folder.
+  std::string as_reached(const std::string& path) const {
+    if (!came_back_ || !is_below(path, folder_)) return path;
+    return std::string(kWorkingFolder) + path.substr(folder_.size());
+  }
+
   std::string folder_;
   std::vector<Found> found_;
   bool went_up_ = false;
+  bool came_back_ = false;
 };
 
 // What the launch pinned only in case counts once a guest has asked, which puts it in a manifest too. But an
@@ -192,7 +203,9 @@ std::optional<std::string> Identity::first_change(const Experiment& experiment, 
                                                const std::string& at) -> std::optional<std::string> {
       const Pin now = store.ask(asked, at);
       if (answer_in(now, experiment.folder) == held) return std::nullopt;
-      if (at == kDeepTop) return "what the experiment shows above its folder";
+      if (at == kDeepTop)
+        return "what the experiment shows above its folder" +
+               (now.link_target.empty() ? "" : " (now " + now.link_target + " too)");
       const std::string real = store.real_path(at);
       return now.kind == EntryKind::kFolder ? "the list of files in " + real : real;
     };

@@ -55,13 +55,18 @@ class Walk {
     if (name.size() > NAME_MAX) return -ENAMETOOLONG;
     if (name == ".." && &folder == current.process->files->root) name = ".";
     if (name == ".." && &folder == file_system().working_folder) return leave_working_folder(place);
-    if (Node* level = deep_level(folder, name)) {
+    if (Node* level = is_real_path_ ? nullptr : deep_level(folder, name)) {
       place = {.folder = &folder, .name = ".", .node = level, .entry = level};
       return 0;
     }
     Node* node = name == "." ? &folder : name == ".." ? folder.parent : find_entry(folder, name);
     place = {.folder = &folder, .name = name, .node = node, .entry = node};
     if (node == nullptr) return 0;
+    if (node->type == NodeType::kFolder && node->size == contract::kStandInSize) {
+      Node* working = file_system().working_folder;
+      place = {.folder = &folder, .name = ".", .node = working, .entry = working};
+      return 0;
+    }
     if (node->original != nullptr) place.node = node->original;
     if (node->type == NodeType::kShortcut) {
       const Destination destination = follow_shortcut(*node);
@@ -89,7 +94,9 @@ class Walk {
       static_assert(kWorkingFolder == "/experiment");
       system.outer_folder = keep_text(ask_about(FileQuestion::kEntry, "/experiment/..").link_target);
     }
+    const bool was_real_path = std::exchange(is_real_path_, true);
     const long error = ++links_ > kLinksMax ? -ELOOP : walk(*system.root, system.outer_folder, true, place);
+    is_real_path_ = was_real_path;
     place.name = "..";
     return error != 0 || place.exists() ? error : -ENOENT;
   }
@@ -114,6 +121,7 @@ class Walk {
   }
 
   bool keeps_last_;
+  bool is_real_path_ = false;  // in which _1 is a name like any other
   int links_ = 0;
 };
 
