@@ -38,12 +38,12 @@ def test_shown_files_are_found_as_natively_wherever_the_project_lies(lab):
     assert outputs[0].summary["identity"] == outputs[1].summary["identity"]
 
 
-@pytest.mark.parametrize("folder", ["neighbour", "home"])  # the machine has one of the second name
-def test_what_is_not_shown_stays_hidden_and_is_named(lab, folder):
+@pytest.mark.parametrize("folder, named", [("neighbour", ""), ("home", "/a")])  # the machine has a /home
+def test_what_is_not_shown_stays_hidden_and_is_named(lab, folder, named):
     file = project(lab.path, f"ls /; cd ../{folder} && cat a; true", files={f"{folder}/a": "private"})
     output = run(file, lab.path / "out")
     assert not {"private", folder, "exp"} & set(output.text(0).split())
-    assert f"{lab.path}/{folder}" in output.summary["warnings"][0]
+    assert f"{lab.path}/{folder}{named}" in output.summary["warnings"][0]
 
 
 def test_a_neighbour_is_seen_as_what_it_is(lab):
@@ -118,6 +118,18 @@ def test_a_sweep_is_refused_once_a_path_may_mean_another_place(lab):
     assert attempt(*sweep, "seed=1").returncode == 0
     put(lab.path, {"top/project/traces/a": "b"})
     assert "may mean" in attempt(*sweep, "seed=1,2").stderr and not (lab.path / "s/seed=2").exists()
+
+
+def test_a_sweep_is_refused_once_a_path_means_another_place(lab):
+    file = project(lab.path / "top/project", "cd ~/../../traces; cat a", show=["../.."],
+                   files={"../traces/a": "a"})
+    sweep = ["sweep", file, "-o", lab.path / "s", *ONE, "--vary"]
+    assert attempt(*sweep, "seed=1").returncode == 0
+    (lab.path / "top/traces").rename(lab.path / "top/project/traces")
+    put(lab.path, {"top/project/traces/a": "b"})
+    refusal = attempt(*sweep, "seed=1,2")
+    assert refusal.returncode == 2 and "has changed" in refusal.stderr
+    assert not (lab.path / "s/seed=2").exists()
 
 
 def natively(file):
