@@ -308,3 +308,14 @@ def test_a_unix_datagram_socket_that_leaves_its_peer_wakes_it(lab):
         time.sleep(0.1)
         far.connect(other.getsockname())
         sender.join(60)""")) == "True\n"
+
+
+@pytest.mark.parametrize("change", ["part(far)", "tried(far.send, b'x')", "far.connect(other.getsockname())"])
+def test_a_unix_datagram_socket_refuses_strangers_until_it_leaves_its_closed_peer(lab, change):
+    assert agrees(lab, "model", UNIX_PEERS + textwrap.dedent(f"""
+        def knock():
+            print(tried(other.sendto, b"x", far.getsockname()), tried(other.connect, far.getsockname()))
+        near.close()
+        knock()
+        {change}
+        knock()""")) == "EPERM EPERM\n1 None\n"

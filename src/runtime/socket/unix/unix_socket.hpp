@@ -77,7 +77,7 @@ class UnixSocket final : public Socket, public ListNode<FileSystem>, public List
   bool is_full_for(const UnixSocket& sender) const {
     return type == SOCK_DGRAM && peer_ != &sender && queued_count_ > kDatagramsMax;
   }
-  bool accepts(const UnixSocket& sender) const { return peer_ == nullptr || peer_ == &sender; }
+  bool accepts(const UnixSocket& sender) const { return !connected_ || peer_ == &sender; }
   bool listening() const override { return backlog_ >= 0; }
   int take_error() override { return std::exchange(error_, 0); }
 
