@@ -19,14 +19,15 @@ constexpr WallDuration kPatience = 100ms;
 // A script stands in for ssh. It first notes its family.
 class Logins {
  public:
-  explicit Logins(const std::string& script)
+  explicit Logins(const std::string& script, WallDuration login_patience = 1min)
       : launcher(io_, {{.name = "the worker",
                         .program = "/bin/sh",
                         .argv = {"sh", "-c",
                                  fmt::format("cd {}; set -- {}; echo $2 >> families; {}",
                                              folder_.path().string(), kFamilyMark, script)},
                         .input = std::make_shared<Bytes>(kInputBytes, 'x'),
-                        .patience = kPatience}}) {
+                        .patience = kPatience,
+                        .login_patience = login_patience}}) {
     std::signal(SIGPIPE, SIG_IGN);
   }
 
@@ -73,6 +74,17 @@ TEST(Launcher, waits_for_a_login_that_is_not_yet_answered) {
   Logins logins("exec sleep 600");
   ASSERT_TRUE(logins.reach(1));
   EXPECT_FALSE(logins.reach(2, 5 * kPatience));
+}
+
+TEST(Launcher, starts_again_where_the_login_is_never_answered) {
+  Logins logins("[ -e off ] && exit 255; touch off; exec sleep 600", kPatience);
+  ASSERT_TRUE(logins.reach(5));
+  EXPECT_TRUE(logins.launcher.hopeless().empty());
+}
+
+TEST(Launcher, gives_a_login_that_is_only_slow_the_time_that_it_needs) {
+  Logins logins("sleep 0.3; touch done; exec sleep 600", kPatience);
+  EXPECT_TRUE(logins.make("done"));
 }
 
 TEST(Launcher, gives_a_machine_that_is_only_slow_the_time_that_it_needs) {

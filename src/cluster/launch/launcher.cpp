@@ -127,13 +127,15 @@ void Launcher::on_left(uint64_t family, bool may_be_cut_off) {
 
 bool Launcher::Child::is_logging_in() const { return is_receiving() && upload->sent < kLoggedInBytes; }
 
-// After a cut, its connection would back off for up to two minutes, where a new one starts at once. A machine
-// that is only slow gets twice as long each time.
+// After a cut, its connection would back off for up to two minutes, where a new one starts at once. And ssh
+// sends nothing while it awaits the answer to a login, so it would not notice a machine that has restarted.
+// A machine that is only slow gets twice as long each time.
 bool Launcher::Child::stands_still(WallDuration now) const {
-  if (pid == 0 || !upload || upload->is_over || is_logging_in()) return false;
+  if (pid == 0 || !upload || upload->is_over) return false;
   // ssh still holds the last megabytes, which take less time than all before them.
   const WallDuration rest = is_receiving() ? WallDuration{} : upload->moved - started;
-  return now - upload->moved > rest + recipe.patience * (1 << std::min(stalls, kDoublingsMax));
+  const WallDuration patience = is_logging_in() ? recipe.login_patience : recipe.patience;
+  return now - upload->moved > rest + patience * (1 << std::min(stalls, kDoublingsMax));
 }
 
 void Launcher::start(Child& child) {

@@ -19,6 +19,7 @@ struct Recipe {
   std::vector<std::string> environment;  // besides this process's own
   std::shared_ptr<const Bytes> input;    // written to its standard input, which then stays open
   WallDuration patience{};  // for a lost worker, or an upload that stands still; if it is started by ssh
+  WallDuration login_patience = 30s;  // for a login that is not answered
 };
 
 // In the last word of such a recipe, in place of a number that differs with each start.
