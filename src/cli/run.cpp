@@ -29,6 +29,11 @@ void print_last_errors(const Path& crash, std::string_view reason) {
 
 int run_job(const ClusterOptions& options, Job job) {
   const Path output = job.output;
+  {
+    // The Cluster looks these up on the thread that handles its signals, so a mount that hangs is met here.
+    const LaunchWatch watch(options.policy.failure_timeout);
+    hidden_paths(options);
+  }
   const Outcome outcome = Cluster(options, output / kLocalStateFolder).run(std::move(job));
   using Status = Outcome::Status;
   if (outcome.status == Status::kRefused) throw InputError("{}", outcome.reason);

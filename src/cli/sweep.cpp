@@ -5,6 +5,7 @@
 
 #include "cli/command.hpp"
 #include "cli/options.hpp"
+#include "cluster/monitor/launch_watch.hpp"
 
 namespace slowlight {
 namespace {
@@ -39,9 +40,11 @@ Action define(CLI::App& parser) {
   return [options] {
     const auto& [file, overrides] = options->experiment;
     const Path output = options->output.empty() ? Path(file.stem().concat(".sweep")) : options->output;
+    std::optional<LaunchWatch> watch(options->cluster.policy.failure_timeout);
     const ExperimentSource source(file);
-    const bool complete = run_sweep(source, combine(source, overrides, options->varied), output,
-                                    options->cluster, options->workers_each);
+    const Combinations combinations = combine(source, overrides, options->varied);
+    watch.reset();
+    const bool complete = run_sweep(source, combinations, output, options->cluster, options->workers_each);
     fmt::print("{} The table is {}\n",
                complete ? "Complete." : "Some runs are not complete; the same command tries them again.",
                (output / "sweep.csv").string());

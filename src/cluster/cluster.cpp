@@ -8,6 +8,7 @@
 #include "cluster/dispatcher.hpp"
 #include "cluster/launch/launcher.hpp"
 #include "cluster/launch/muster.hpp"
+#include "cluster/monitor/launch_watch.hpp"
 #include "cluster/net/console.hpp"
 #include "cluster/net/peer_service.hpp"
 #include "cluster/net/stop_signals.hpp"
@@ -21,15 +22,12 @@ namespace {
 
 using Status = Outcome::Status;
 
-// Short, since the start and end of a sweep's run each wait for a few ticks.
-constexpr WallDuration kTick = 10ms;
+constexpr WallDuration kTick = 10ms;  // short, since the start and end of a sweep's run each wait for a few
 constexpr WallDuration kExitPatience = 3s;
 constexpr WallDuration kTidyPatience = 30s;  // for a worker that is still heard from
+constexpr WallDuration kJoinPatience = 15s;  // a machine that takes longer to join is named
 constexpr uint64_t kOwnDescriptors = 24;
 constexpr uint64_t kDescriptorsPerRun = 32;
-
-// A machine that takes longer to join is named.
-constexpr WallDuration kJoinPatience = 15s;
 
 }  // namespace
 
@@ -384,8 +382,10 @@ std::vector<std::string> hidden_paths(const ClusterOptions& options) {
   return hidden;
 }
 
-Cluster::Cluster(const ClusterOptions& options, const Path& scratch)
-    : impl_(std::make_unique<Impl>(options, scratch)) {}
+Cluster::Cluster(const ClusterOptions& options, const Path& scratch) {
+  const LaunchWatch watch(options.policy.failure_timeout);
+  impl_ = std::make_unique<Impl>(options, scratch);
+}
 
 Cluster::~Cluster() = default;
 

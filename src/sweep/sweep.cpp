@@ -59,6 +59,7 @@ class Sweep {
  public:
   Sweep(const ExperimentSource& source, const Combinations& sweep, const Path& output, ClusterOptions options)
       : sweep_(sweep), output_(output), options_(std::move(options)) {
+    const LaunchWatch watch(options_.policy.failure_timeout);
     const bool existed = exists(output);
     const bool is_new = !existed || (is_directory(output) && is_empty(output));
     if (!is_new && !was_made_by_sweep(output)) {
@@ -70,7 +71,6 @@ class Sweep {
     if (!folder_.emplace(output).try_lock())
       throw InputError("another sweep is working on {}.", output.string());
     try {
-      const LaunchWatch watch(options_.policy.failure_timeout);
       remove_drafts();
       options_.hidden.push_back(output);
       files_.emplace(source, output / kPinnedFolder, hidden_paths(options_));

@@ -68,6 +68,28 @@ def test_a_flow_list_on_a_mount_that_hangs_is_named_and_a_signal_ends_the_comman
         assert stage.running["head"].wait(60) == -signal.SIGTERM
 
 
+@pytest.mark.parametrize("words", [
+    "run e.yaml --state far/x", "run e.yaml -o far/x", "run e.yaml --machines far/x", "resume far/x",
+    "sweep far/x", "sweep e.yaml -o far/x", "sweep e.yaml --machines far/x"])
+def test_a_path_of_the_command_line_on_a_mount_that_hangs_is_named_and_a_signal_ends_it(stage, words):
+    (mount := stage.path / "far").mkdir()
+    (inputs := stage.path / "in").mkdir()
+    (inputs / "e.yaml").write_text("{programs: [{run: [echo]}],"
+                                   " topology: {fat_tree: {racks_per_pod: 1, hosts_per_rack: 2}}}")
+    if "sweep" in words:
+        words += " --vary seed=1,2"
+    if "-o" not in words and "resume" not in words:
+        words += " -o out"
+    paths = {"e.yaml": inputs / "e.yaml", "far/x": mount / "x", "out": stage.output}
+    with hung(mount):
+        stage.running["head"] = stage._spawn("head", stage.path / "head.log", SLOWLIGHT,
+                                             *(paths.get(word, word) for word in words.split()),
+                                             "--failure-timeout", "2s")
+        stage.wait_for(lambda: f"the launch waits for {mount}" in stage.log())
+        stage.signal(signal.SIGTERM, "head")
+        assert stage.running["head"].wait(60) == -signal.SIGTERM
+
+
 def test_a_lookup_on_a_mount_that_hangs_is_named_and_a_signal_ends_the_run(stage):
     inputs, traces = stage.path / "in", stage.path / "traces"
     for folder in inputs, traces:
