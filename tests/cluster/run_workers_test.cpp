@@ -84,6 +84,32 @@ TEST(RunWorkers, takes_the_larger_side_of_a_cut_whose_witness_is_lost) {
   EXPECT_THAT(workers.usable(), ElementsAre(1, 2, 3));
 }
 
+TEST(RunWorkers, one_that_joins_during_the_roll_call_counts_for_the_other_side) {
+  RunWorkers workers = workers_that_lost_a_witness("abcd");
+  workers.remove(1);
+  workers.choose_rivals();
+  workers.add(4, {.address = "1"});
+  EXPECT_THAT(workers.choose_rivals(), ElementsAre(testing::Pair(4, 2)));
+  EXPECT_THAT(workers.choose_rivals(), ElementsAre());
+  workers.note_reached(4, "2");
+  EXPECT_TRUE(workers.change_sides());
+  EXPECT_THAT(workers.usable(), ElementsAre(2, 4));
+}
+
+TEST(RunWorkers, the_other_side_keeps_the_one_that_the_first_has_accused) {
+  RunWorkers workers = workers_on("abc");
+  workers.assign(3);
+  workers.note_unreachable(2, "1");
+  workers.assign(3);
+  workers.remove(0);
+  workers.choose_anchor();
+  workers.choose_rivals();
+  workers.add(3, {.address = "0"});
+  workers.note_reached(3, "1");
+  EXPECT_TRUE(workers.change_sides());
+  EXPECT_THAT(workers.usable(), ElementsAre(1, 3));
+}
+
 TEST(RunWorkers, a_spare_takes_the_free_partition_and_the_others_keep_theirs) {
   RunWorkers workers = workers_on("abcd");
   workers.assign(3);

@@ -89,17 +89,21 @@ bool RunWorkers::is_untried(WorkerId id) const {
 
 // One that was left out, and a spare, since all that had work may be behind cuts.
 std::vector<std::pair<WorkerId, WorkerId>> RunWorkers::choose_rivals() {
-  if (rivals_ || !anchor_) return {};
-  const std::set<WorkerId> left_out = cut_off();
-  std::map<bool, WorkerId> by_kind;
-  for (const auto& [id, member] : members_) {
-    if (is_fit(id) && (left_out.contains(id) || is_untried(id))) by_kind[member.partition.has_value()] = id;
-  }
-  rivals_.emplace();
-  std::vector<std::pair<WorkerId, WorkerId>> probes;
-  for (const auto& [had_work, rival] : by_kind) {
-    rivals_->insert(rival);
+  if (!anchor_) return {};
+  if (!rivals_) {
+    const std::set<WorkerId> left_out = cut_off();
+    std::map<bool, WorkerId> by_kind;
     for (const auto& [id, member] : members_) {
+      if (is_fit(id) && (left_out.contains(id) || is_untried(id))) by_kind[member.partition.has_value()] = id;
+    }
+    rivals_.emplace();
+    for (const auto& [had_work, rival] : by_kind) rivals_->insert(rival);
+    told_of_rivals_.clear();
+  }
+  std::vector<std::pair<WorkerId, WorkerId>> probes;
+  for (const auto& [id, member] : members_) {
+    if (!told_of_rivals_.insert(id).second) continue;
+    for (const WorkerId rival : *rivals_) {
       if (id != rival && !outages_.contains({id, rival}) && !outages_.contains({rival, id}))
         probes.emplace_back(id, rival);
     }
@@ -170,10 +174,12 @@ std::set<WorkerId> RunWorkers::cut_off() const {
 std::set<WorkerId> RunWorkers::cover_outages(bool spares_first) const {
   std::set<WorkerId> left_out;
   for (auto outages = outages_; !outages.empty();) {
-    std::map<WorkerId, std::tuple<bool, size_t, size_t>> blame;  // unfit anyway; in outages; at their far end
+    // On the side that the run has left; unfit anyway; in outages; at their far end.
+    std::map<WorkerId, std::tuple<bool, bool, size_t, size_t>> blame;
     for (const auto& [from, to] : outages) {
       for (const WorkerId end : {from, to}) {
-        auto& [unfit, involved, accused] = blame[end];
+        auto& [left_behind, unfit, involved, accused] = blame[end];
+        left_behind = has_changed_sides_ && is_untried(end);
         unfit = is_ruled_out(end) || (spares_first && !members_.at(end).partition);
         ++involved;
         accused += end == to;

@@ -63,6 +63,7 @@ class RunWorkers {
   bool is_untried(WorkerId id) const;
 
   // Who is to try to reach whom, once after each choice of the anchor, in case another would be better.
+  // One that joins later is named at the next call.
   std::vector<std::pair<WorkerId, WorkerId>> choose_rivals();
   // Makes the anchor that rival which more workers have reached than are usable now. Returns whether any was.
   bool change_sides();
@@ -127,6 +128,7 @@ class RunWorkers {
   std::set<WorkerId> doubted_;                                // until they have reached the anchor
   std::optional<WorkerId> anchor_;
   std::optional<std::set<WorkerId>> rivals_;
+  std::set<WorkerId> told_of_rivals_;
   bool has_changed_sides_ = false;  // so having work says nothing of being on the anchor's side
   std::map<Process, Dropouts> dropouts_;
   WallDuration now_{};
