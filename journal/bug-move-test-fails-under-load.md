@@ -4,7 +4,7 @@
 - **How it showed:** `test_a_fault_strikes_while_work_moves_off_a_slow_machine` waited for a move that never came. With three busy loops on each of two cores, there was none in 145 s in two of two runs.
 - **Cause:** The test's premise, not the product. Worker 0 is to be far slower than its six threads claim. On a busy machine the others lose their cores too: it computed for 53 s with six shares, and they for 15 s with one each.
   Its compute was then only a third of the wall time, and the rebalancer found no move that would pay. Its estimate of the gain was not recorded.
-- **Fix:** The test also lowers that worker's priority, which slows it against the others at any load, and uses epochs of 1 s until the fault. What it asserts is unchanged.
+- **Fix:** The test also lowers that worker's priority, which slows it against the others at any load, and uses epochs of 1 s. The `worker` form keeps them to the end, and the `head` form until it resumes. What it asserts is unchanged.
 - **Test:** The same one, which passed under that load in both its forms.
 - **Cost:** None to the product.
 
