@@ -74,12 +74,14 @@ class TcpPlayer {
 
   void run() {
     std::array<epoll_event, 16> events;
-    Nanos now = clock_now(), turn = 0;
+    Nanos now = clock_now(), each = 0;  // what it takes to open one, once that is known
     while (!player_.all_finished()) {
       if (now >= look_at_) look_ahead(now);
       while (Flow* flow = player_.take_due(now)) start(*flow, now);
-      for (int row = now + 2 * turn < first_start_ ? kIdleRow : 1; row > 0; --row) top_up_one(now);
-      const Nanos next = to_top_up_.empty() ? std::min(player_.next_start(), look_at_) : now;
+      const int row = each != 0 && now + 2 * each * kIdleRow < first_start_ ? kIdleRow : 1;
+      for (int i = 0; i < row; ++i) top_up_one(now);
+      const bool is_full_row = !to_top_up_.empty();
+      const Nanos next = is_full_row ? now : std::min(player_.next_start(), look_at_);
       const Nanos wait = std::max<Nanos>(next - now, 0);
       const timespec timeout{wait / 1'000'000'000, wait % 1'000'000'000};
       const int count =
@@ -87,7 +89,7 @@ class TcpPlayer {
       if (count < 0 && errno != EINTR) must(count, "epoll_pwait2");
       for (int i = 0; i < count; ++i) handle(events[i].data.fd, events[i].events);
       const Nanos before = std::exchange(now, clock_now());
-      turn = wait == 0 ? now - before : 0;
+      if (is_full_row) each = (now - before) / row;
     }
   }
 

@@ -130,6 +130,13 @@ def test_tcp_has_its_connections_open_by_the_default_start_on_a_slow_host(lab):
     assert early < 1.15 * late
 
 
+def test_tcp_begins_no_row_of_connections_just_before_its_first_flow(lab):
+    traffic = write_flows(lab, ["0,1,1000,2000000", *(f"0,{host},1000,2999000" for host in range(2, 20))])
+    output = lab.run(experiment(player("tcp"), topology=fat_tree(1, 1, 20), host={"call_cost": "100ns"},
+                                traffic=traffic))
+    assert int(output.table("flows.csv")[0]["fct_ns"]) < 6000
+
+
 def test_tcp_keeps_its_warm_connections_to_the_end_of_a_ring(lab):
     output = lab.run(experiment(player("tcp"), topology=fat_tree(1, 1, 8, latency="5us"),
                                 traffic={"ring_all_reduce": {"size": "4MB"}}))

@@ -5,7 +5,7 @@ from harness import PATIENCE_S, experiment, program, slowlight, wait_until
 
 
 def test_the_users_notes_on_a_crash_are_set_aside(lab):
-    script = "mkdir d; echo 1 > d/early; sleep 0.2; echo 2 > late; exit 3"
+    script = "mkdir d; echo 1 > notes; sleep 0.2; mv notes d/early; echo 2 > late; exit 3"
     output = lab.run(experiment(program(0, "sh", "-c", script), dilation=1), "--epoch", "30ms", status=1)
     slowlight("resume", output.path, status=1)
     assert not list(output.path.glob("set-aside-*"))

@@ -137,7 +137,7 @@ def test_a_handler_that_is_cut_off_fails_the_run_unless_that_is_expected(lab):
     assert lab.run(experiment({**endless, "expect": "SIGKILL"}, stop="1ms")).text(1) == "half\n"
 
 
-@pytest.mark.parametrize("kind", ["undeferred", "ticking", "joining", "forking"])
+@pytest.mark.parametrize("kind", ["undeferred", "ticking", "joining", "forking", "group"])
 def test_so_does_any_handler_that_could_go_on(lab, kind):
     output = lab.run(experiment(program(0, LAST_WORDS, f"{kind}_handler"), stop="1ms"), status=1)
     assert "did not finish its handler" in output.summary["reason"]

@@ -162,6 +162,14 @@ static void await_child(int) {
   wait(NULL);
 }
 
+static void await_any_child(int) {
+  siginfo_t info;
+  if (fork() == 0)
+    for (;;) sleep(1);
+  waitid(P_PGID, 0, &info, WEXITED);
+}
+
+static void group_handler(void) { serve_after(await_any_child); }
 static void joining_handler(void) { serve_after(join_worker); }
 static void forking_handler(void) { serve_after(await_child); }
 
@@ -236,4 +244,4 @@ MAIN_WITH_CASES(CASE(crash), CASE(give_up), CASE(linger), CASE(stay), CASE(poll_
                 CASE(time_out), CASE(late_handler), CASE(endless_handler), CASE(resting_handler),
                 CASE(serve_on), CASE(jump_out), CASE(jump_deep), CASE(undeferred_handler),
                 CASE(ticking_handler), CASE(tick_on), CASE(joining_handler), CASE(forking_handler),
-                CASE(rest_late), CASE(stamp_lines), CASE(write_much), CASE(loop_late))
+                CASE(group_handler), CASE(rest_late), CASE(stamp_lines), CASE(write_much), CASE(loop_late))

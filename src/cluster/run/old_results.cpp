@@ -26,7 +26,7 @@ Path remove_crash_report(const Path& crash, ReadableDisk& ledger, const History&
     written.add(unpack_segment(read_file(crash / "segment")));
   } catch (const std::exception&) {  // What that epoch wrote is then set aside too.
   }
-  written.remove_from(crash, false);
+  written.remove_from(crash, fs::exists(crash / "report.txt"));  // That is written last.
   Path aside = set_aside(crash, host_folders_in(crash));
   for (const char* name : {"report.txt", "segment", "pins"}) fs::remove(crash / name);
   rmdir(crash.c_str());

@@ -1,6 +1,7 @@
 #include "runtime/process/ending.hpp"
 
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include "runtime/link/link.hpp"
 #include "runtime/process/programs.hpp"
@@ -115,8 +116,14 @@ bool awaits_end_of(const Thread& waiter, const Thread& other) {
   if (waiter.registers.rax == SYS_futex)
     return other.process == waiter.process && target == other.clear_tid.address();
   const int pid = static_cast<int>(target);
-  return waiter.registers.rax == SYS_wait4 && other.process->parent == waiter.process &&
-         (pid == -1 || pid == other.process->pid);
+  const Process& child = *other.process;
+  if (child.parent != waiter.process) return false;
+  const auto has_group = [&](int id) { return child.group == (id == 0 ? waiter.process->group : id); };
+  if (waiter.registers.rax == SYS_wait4) return pid == -1 || (pid > 0 ? pid == child.pid : has_group(-pid));
+  const auto type = static_cast<idtype_t>(target);
+  const int id = static_cast<int>(waiter.registers.arguments[1]);
+  return waiter.registers.rax == SYS_waitid &&
+         (type == P_ALL || (type == P_PID ? id == child.pid : has_group(id)));
 }
 
 // In doubt it could not, since this fails the run. Threads may join each other in a ring, hence the depth.
