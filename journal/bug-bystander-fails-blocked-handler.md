@@ -1,6 +1,6 @@
 # An unrelated sleeper failed a run whose handler waited for a peer
 
-- **Found by:** a tester's ways to end a program, against the releases before [overtime](bug-final-handler-only-listed.md).
+- **Found by:** ways to end a program, by a model, against the releases before [overtime](bug-final-handler-only-listed.md).
 - **How it showed:** a handler printed its results and blocked for good. The run failed if anything else on the host slept now and then. A handler that read a `timerfd` was only listed.
 - **Cause:** whether a handler could go on was judged by the timeouts of all the host's threads.
 - **Fix:** it is judged by its own thread, and by a thread that it joins or a child that it waits for.

@@ -1,6 +1,6 @@
 # A timer of the network stack made overtime drop the results of a program at rest
 
-- **Found by:** a tester's ways to end a program, against the releases before [overtime](bug-final-handler-only-listed.md).
+- **Found by:** ways to end a program, by a model, against the releases before [overtime](bug-final-handler-only-listed.md).
 - **How it showed:** a program printed its result 12 s after the signal and blocked for good. The line was lost if TCP was retransmitting, and always on Linux's stack.
 - **Cause:** rest meant that the host had no timer at all.
 - **Fix:** when overtime ends, its writes are kept if a program that ran in it rests: each of its threads is blocked with no timeout, and has been silent for longer than in
