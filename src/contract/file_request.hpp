@@ -79,7 +79,6 @@ inline bool tells_of_a_miss(std::string_view link_target) {
 }
 
 // The size of a link that guests do not see as one: it is always followed.
-// A folder of this size is the experiment's own, by its real path: guests enter their working folder instead.
 inline constexpr uint64_t kStandInSize = UINT64_MAX;
 
 // For a link, followed by its target; for kBytes, by those.

@@ -36,12 +36,6 @@ inline bool is_stand_in(const Pin& pin) {
   return pin.kind == EntryKind::kLink && pin.size == contract::kStandInSize;
 }
 
-// Whether guests that go into it come to their working folder. Never so in an earlier release's run, which
-// stored what lies below by its real path.
-inline bool is_way_back(const Pin& pin) {
-  return pin.kind == EntryKind::kFolder && pin.size == contract::kStandInSize;
-}
-
 // It is pinned at every launch, though a static program never reads it.
 inline constexpr const char* kLibraryCache = "/etc/ld.so.cache";
 

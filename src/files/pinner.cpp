@@ -81,8 +81,6 @@ Pin Pinner::look_up(const std::string& path) {
   if (!is_plain(path) || entry(Path(path).parent_path()).kind != EntryKind::kFolder) return {.path = path};
   if (auto pin = look_above(path)) return *pin;
   Pin pin = look_at(path);
-  if (pin.kind == EntryKind::kFolder && visibility_.names_working_folder(path))
-    pin.size = contract::kStandInSize;
   if (!earlier_.empty() && may_differ_from_stored(pin)) note_fresh(visibility_.real_path(path));
   return pin;
 }
@@ -126,8 +124,10 @@ Pin Pinner::look_at(const std::string& path) const {
   if (pin.kind == EntryKind::kFolder) return pin;
   pin.size = status.st_size;
   // Python trusts a compiled module only while its source has the time that it had at installation.
-  const char* installed = path.starts_with(kWorkingFolder) ? "/lib/python3" : "/python";
-  if (path.ends_with(".py") && path.find(installed) != std::string::npos) pin.modified_s = status.st_mtime;
+  if (path.ends_with(".py") && path.find("/python") != std::string::npos &&
+      !path.starts_with(kWorkingFolder)) {
+    pin.modified_s = status.st_mtime;
+  }
   pin.link_target = original.link_target;
   return pin;
 }

@@ -41,7 +41,7 @@ class Pinner {
   const Pin& content(const std::string& path);
 
   // Follows links as a guest's runtime would, pinning each step. The result is never a link.
-  const Pin& resolve(const Path& path) { return resolve(path, true); }
+  const Pin& resolve(const Path& path);
 
   // As FileStore's.
   bool substitute(const std::string& path, ByteView bytes);
@@ -61,7 +61,6 @@ class Pinner {
 
  private:
   const Pin& remember(Pin pin);
-  const Pin& resolve(const Path& path, bool takes_way_back);
   Pin look_up(const std::string& path);
   Pin look_at(const std::string& path) const;
   Pin peek(const std::string& path) const;

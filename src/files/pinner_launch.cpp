@@ -79,11 +79,8 @@ void Pinner::pin_launch_files() {
 }
 
 void Pinner::pin_program(const std::string& path, const std::vector<std::string>& library_folders) {
-  // Slowlight itself asks for some files, such as a kernel's modules, by their real paths.
-  for (const bool takes_way_back : {false, true}) {
-    const Pin& file = resolve(path, takes_way_back);
-    if (is_file(file) && programs_.insert(file.path).second) pin_dependencies(file, library_folders);
-  }
+  const Pin& file = resolve(path);
+  if (is_file(file) && programs_.insert(file.path).second) pin_dependencies(file, library_folders);
 }
 
 void Pinner::pin_dependencies(const Pin& file, const std::vector<std::string>& library_folders) {
@@ -174,7 +171,7 @@ void Pinner::survey_packages(const Path& folder) {
   });
 }
 
-const Pin& Pinner::resolve(const Path& path, bool takes_way_back) {
+const Pin& Pinner::resolve(const Path& path) {
   static const Pin kMiss;
   std::deque<Path> parts(path.begin(), path.end());
   Path at = kWorkingFolder;
@@ -185,7 +182,7 @@ const Pin& Pinner::resolve(const Path& path, bool takes_way_back) {
     const Pin& next = entry(part == ".." && at != kWorkingFolder ? at.parent_path() : at / part);
     if (next.kind == EntryKind::kMissing) return kMiss;
     if (next.kind != EntryKind::kLink) {
-      at = takes_way_back && is_way_back(next) ? Path(kWorkingFolder) : Path(next.path);
+      at = next.path;
       continue;
     }
     if (++links > kLinksMax) return kMiss;

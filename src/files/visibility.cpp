@@ -261,12 +261,6 @@ Path Visibility::shown_with_system_name(const FilePolicy& policy) const {
   return {};
 }
 
-// An experiment may lie right in /tmp or /opt, say, which programs use without meaning it.
-bool Visibility::names_working_folder(const Path& path) const {
-  if (is_within(path, kWorkingFolder) || real_path(path) != experiment_folder_) return false;
-  return !is_private(path) && !(path.parent_path() == "/" && matches(path.filename(), kSystemNames));
-}
-
 // A project may lie in /var/lib/NAME, say.
 bool Visibility::is_machines_state(const Path& path) const {
   if (!is_within(path, "/var") || is_offered(path)) return false;

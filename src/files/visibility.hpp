@@ -63,9 +63,6 @@ class Visibility {
   // A ../lib, a ../../etc or the like in which `show` offers something. Empty if there is none.
   Path shown_with_system_name(const FilePolicy& policy) const;
 
-  // Whether guests mean their working folder by this real path of theirs.
-  bool names_working_folder(const Path& path) const;
-
   // Whether it is among this machine's logs and other state, where each host has a scratch folder.
   bool is_machines_state(const Path& path) const;
 

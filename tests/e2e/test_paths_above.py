@@ -193,49 +193,6 @@ def test_show_mends_a_miss_in_a_lib_for_a_stored_run_and_a_sweep_notices(lab):
     assert "shows above its folder" in attempt(*sweep, "seed=1,2", *shown).stderr
 
 
-BACK_IN = """
-echo fresh >state; rm gone; cat ../exp/state; (cd ../exp && cat state && echo more >>state && echo new >made)
-(cd -P ..; cat "$PWD/exp/state"); cat made ../exp/../lib/a; test -e ../exp/gone || echo gone
-test . -ef ../exp && test ! -L ../exp && echo same; ls ../exp
-"""
-
-
-@pytest.mark.parametrize("show", ["../lib", "../lib/a", ".."])
-def test_the_way_back_into_the_experiments_folder_leads_to_the_working_folder(lab, show):
-    files = {"exp/state": "stale\n", "exp/gone": "", "lib/a": "a\n"}
-    outputs = [run(project(lab.path / at, BACK_IN, show=[show], files=files), lab.path / out)
-               for at, out in [("a", "first"), ("b/deeper", "second")]]
-    expected = natively(lab.path / "a/exp/e.yaml")
-    shutil.rmtree(lab.path / "a")
-    outputs.append(run(lab.path / "first/experiment.yaml", lab.path / "again"))
-    for output in outputs:
-        assert output.text(0) == expected
-        assert (output.path / "hosts/h0/state").read_text() == "fresh\nmore\n"
-        assert output.summary["identity"] == outputs[0].summary["identity"]
-
-
-@pytest.mark.parametrize("way", ["../exp", "{}/exp", "../link"])
-def test_the_real_folder_is_the_working_folder_without_the_deep_name_too(lab, way):
-    way = way.format(lab.path)
-    file = project(lab.path, f"echo fresh >state; cat {way}/state; echo more >>{way}/state; pwd",
-                   files={"exp/state": "stale\n"})
-    (lab.path / "link").symlink_to("exp")
-    output = run(file, lab.path / "out")
-    assert output.text(0) == "fresh\n/experiment\n"
-    assert (output.path / "hosts/h0/state").read_text() == "fresh\nmore\n"
-
-
-def test_a_virtual_environment_in_the_experiments_folder_keeps_its_compiled_modules(lab):
-    python = lab.path / "exp/venv/bin/python"
-    file = project(lab.path, f"{python} -c 'import tuning'")
-    subprocess.run(["/usr/bin/python3", "-m", "venv", "--without-pip", python.parents[1]], check=True)
-    packages = next(lab.path.glob("exp/venv/lib/*/site-packages"))
-    put(packages, {"tuning.py": "print(64)"})
-    subprocess.run([python, "-m", "compileall", "-q", packages], check=True)
-    output = run(file, lab.path / "out")
-    assert output.text(0) == "64\n" and not (output.path / "hosts/h0/venv").exists()
-
-
 def test_a_sweep_notices_that_path_now_finds_another_program_in_the_experiments_folder(lab):
     file = project(lab.path, "", programs=[program(0, "tool")],
                    files={f"exp/{name}/tool": f"#!/bin/sh\necho {name}" for name in "ab"})
@@ -247,6 +204,16 @@ def test_a_sweep_notices_that_path_now_finds_another_program_in_the_experiments_
                        env={**os.environ, "PATH": f"{lab.path}/exp/{name}:{os.environ['PATH']}"})
     assert sweep("a", "1").returncode == 0 and sweep("a", "1,2").returncode == 0
     assert "has changed since" in sweep("b", "1,2,3").stderr
+
+
+def test_a_copied_sweep_notices_a_change_to_what_it_read_by_an_absolute_path(lab):
+    rate = lab.path / "a/exp/rate"
+    project(lab.path / "a", f"cat {rate}", show=[str(rate)], files={"exp/rate": "10"})
+    sweep = ["-o", lab.path / "s", *ONE, "--vary"]
+    assert attempt("sweep", lab.path / "a/exp/e.yaml", *sweep, "seed=1").returncode == 0
+    shutil.copytree(lab.path / "a", lab.path / "b")
+    rate.write_text("99")
+    assert attempt("sweep", lab.path / "b/exp/e.yaml", *sweep, "seed=1,2").returncode == 2
 
 
 @pytest.mark.parametrize("place", ["_1", "_0/_2/p", "_3/_1"])

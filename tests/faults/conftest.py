@@ -1,10 +1,21 @@
+import ctypes
 import functools
 import signal
+import subprocess
 import threading
 
 import pytest
 
 from stage import Stage, undisturbed
+
+CLONE_NEWNS = 0x20000
+
+
+@pytest.fixture(scope="session", autouse=True)
+def own_mounts():
+    """A test that makes a mount namespace would otherwise hold the disks of those that run beside it."""
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0, "these tests need root"
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
 
 
 @pytest.fixture(scope="session")

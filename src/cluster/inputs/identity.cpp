@@ -48,10 +48,7 @@ class Places {
       found_.emplace_back(fmt::format("kernel.{}", found_.size()), file);
   }
 
-  void note(const Pin& pin) {
-    went_up_ |= pin.path == kWayUp || is_stand_in(pin);
-    came_back_ |= is_way_back(pin);
-  }
+  void note(const Pin& pin) { went_up_ |= pin.path == kWayUp || is_stand_in(pin); }
 
   bool is_found_program(const std::string& path) const {
     return std::ranges::count(found_, path, &Found::second) > 0;
@@ -62,7 +59,7 @@ class Places {
     const bool is_step = pin.kind == EntryKind::kFolder && pin.question == FileQuestion::kEntry;
     if (pin.path == kWayUp || (is_step && is_below(folder_ + '/', pin.path))) return std::nullopt;
     for (const auto& [name, path] : found_) {
-      if (pin.path == path || pin.path == as_reached(path)) return name;
+      if (pin.path == path) return name;
       if (is_step && is_below(path, pin.path)) return std::nullopt;
     }
     const std::string top = folder_.substr(0, folder_.find('/', 1));
@@ -74,8 +71,7 @@ class Places {
   // Behind a link a program is read under another path, so the way to it counts too.
   void add_places_behind(const Pin& link, std::map<std::string, std::string>& read) const {
     for (const auto& [name, path] : found_) {
-      if (link.kind == EntryKind::kLink &&
-          (is_below(path + '/', link.path) || is_below(as_reached(path) + '/', link.path)))
+      if (link.kind == EntryKind::kLink && is_below(path + '/', link.path))
         read.emplace(kPlace + name, percent_escaped(path));
     }
   }
@@ -90,16 +86,9 @@ class Places {
  private:
   using Found = std::pair<std::string, std::string>;  // its name here, and its path
 
-  // Guests that go into the experiment's real folder read on in their working folder.
-  std::string as_reached(const std::string& path) const {
-    if (!came_back_ || !is_below(path, folder_)) return path;
-    return std::string(kWorkingFolder) + path.substr(folder_.size());
-  }
-
   std::string folder_;
   std::vector<Found> found_;
   bool went_up_ = false;
-  bool came_back_ = false;
 };
 
 // What the launch pinned only in case counts once a guest has asked, which puts it in a manifest too. But an

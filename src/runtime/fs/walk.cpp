@@ -62,11 +62,6 @@ class Walk {
     Node* node = name == "." ? &folder : name == ".." ? folder.parent : find_entry(folder, name);
     place = {.folder = &folder, .name = name, .node = node, .entry = node};
     if (node == nullptr) return 0;
-    if (node->type == NodeType::kFolder && node->size == contract::kStandInSize) {
-      Node* working = file_system().working_folder;
-      place = {.folder = &folder, .name = ".", .node = working, .entry = working};
-      return 0;
-    }
     if (node->original != nullptr) place.node = node->original;
     if (node->type == NodeType::kShortcut) {
       const Destination destination = follow_shortcut(*node);
