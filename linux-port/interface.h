@@ -9,7 +9,7 @@
 #ifndef LIBRARY_INTERFACE_H
 #define LIBRARY_INTERFACE_H
 
-#define LIBRARY_VERSION 4 /* goes up with every change to this file's meaning */
+#define LIBRARY_VERSION 5 /* goes up with every change to this file's meaning */
 #define LIBRARY_NEVER (~0ULL)
 #define LIBRARY_BYTES (1ULL << 30) /* the image and the zeroed, executable memory after it */
 #define LIBRARY_QUEUES 8 /* a packet's is the top three bits of its TOS */
@@ -69,6 +69,7 @@ enum library_fate {
 	LIBRARY_RELEASED, /* it was kept, and has now met its fate or is held */
 	LIBRARY_CHUNK_TAKEN, /* SCTP has taken its chunk of data with the number `other`. Only those are delivered */
 	LIBRARY_NO_CHUNK_TAKEN, /* SCTP has had it, and has taken no data */
+	LIBRARY_CHUNK_ABANDONED, /* it is a FORWARD-TSN, and so no socket will get the chunk with the number `other` */
 
 	/* It is dropped. */
 	LIBRARY_SOCKET_FULL,

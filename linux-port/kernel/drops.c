@@ -175,6 +175,8 @@ static void on_drop(void *unused, struct sk_buff *skb, void *place, enum skb_dro
 
 	if (!library_is_received(skb))
 		return;
+	if (IS_ENABLED(CONFIG_IP_SCTP))
+		library_tell_if_abandoned(skb);
 	if (sk && sk_fullsock(sk) && (sk->sk_type == SOCK_RAW || sk->sk_family == AF_PACKET))
 		refused_copy = library_number_of(skb);
 	else if (was_full)

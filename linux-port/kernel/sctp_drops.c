@@ -4,7 +4,7 @@
 #include <net/sctp/sm.h>
 #include "library.h"
 
-static bool has_come(const struct sctp_tsnmap *map, u32 number)
+bool library_chunk_has_come(const struct sctp_tsnmap *map, u32 number)
 {
 	u32 gap = number - map->base_tsn;
 
@@ -27,6 +27,8 @@ bool library_tell_of_chunk(const struct sk_buff *skb)
 
 	if (!chunk->chunk_hdr || !sctp_chunk_is_data(chunk) || !chunk->subh.data_hdr)
 		return false;
+	if (chunk->asoc)
+		library_watch_abandoning(chunk->asoc);
 	if (chunk->rcvr->sk->sk_shutdown & RCV_SHUTDOWN) /* it is acknowledged, and thrown away */
 		library_judge(skb, LIBRARY_PORT_CLOSED);
 	else
@@ -49,6 +51,6 @@ void library_judge_sctp(const struct sk_buff *skb)
 	if (chunk->pdiscard)
 		return chunk->asoc ? library_judge(skb, LIBRARY_DISCARDED) : library_judge_unclaimed(skb);
 	if (chunk->asoc && sctp_chunk_is_data(chunk) && chunk->subh.data_hdr &&
-	    !has_come(&chunk->asoc->peer.tsn_map, ntohl(chunk->subh.data_hdr->tsn)))
+	    !library_chunk_has_come(&chunk->asoc->peer.tsn_map, ntohl(chunk->subh.data_hdr->tsn)))
 		library_judge(skb, LIBRARY_SOCKET_FULL);
 }

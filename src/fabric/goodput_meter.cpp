@@ -55,8 +55,9 @@ void GoodputMeter::note(std::span<const KeptArrival> news) {
     } else if (each.news == KeptArrival::News::kKept) {
       details().kept.try_emplace(packet);
     } else {
-      std::vector<uint32_t>& taken = details().taken_chunks[packet];
-      if (each.news == KeptArrival::News::kChunkTaken) taken.push_back(each.chunk);
+      SctpAssociations::Chunks& chunks = details().told_chunks[packet];
+      if (each.news == KeptArrival::News::kChunkTaken) chunks.taken.push_back(each.chunk);
+      if (each.news == KeptArrival::News::kChunkAbandoned) chunks.abandoned.push_back(each.chunk);
     }
   }
   has_work_ = true;
@@ -122,15 +123,15 @@ SctpAssociations::Packet GoodputMeter::take_bodies(std::span<const Piece> pieces
   for (const Piece& piece : pieces) {
     if (const auto body = details_->sctp_bodies.extract(packet_id(piece.source, piece.sequence)))
       joined.body += body.mapped();
-    if (auto chunks = details_->taken_chunks.extract(packet_id(piece.source, piece.sequence)))
-      joined.taken = std::move(chunks.mapped());
+    if (auto chunks = details_->told_chunks.extract(packet_id(piece.source, piece.sequence)))
+      joined.told = std::move(chunks.mapped());
   }
   return joined;
 }
 
 // In passes, so that the cache misses of each overlap.
 void GoodputMeter::settle(VirtualTime seen_before, Workspace& workspace) {
-  auto& [waiting, incomplete, streams, associations, sctp_bodies, taken_chunks, dropped, kept, releases,
+  auto& [waiting, incomplete, streams, associations, sctp_bodies, told_chunks, dropped, kept, releases,
          unsure, sctp_packets] = details();
   thread_local std::vector<Piece> pieces;
   pieces.clear();
@@ -210,7 +211,7 @@ void GoodputMeter::count(std::span<const Piece> packet, Workspace& workspace) {
   if (first.protocol == contract::kProtocolTcp)
     bytes =
         details_->streams.add(first.tcp_stream(), first.tcp_sequence, first.tcp_flags, bytes, first.mapping);
-  if (!details_->taken_chunks.empty()) take_bodies(packet);  // SCTP may have been inside it
+  if (!details_->told_chunks.empty()) take_bodies(packet);  // SCTP may have been inside it
   spread(packet, bytes, 1, workspace);
 }
 

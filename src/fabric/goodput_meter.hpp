@@ -1,6 +1,6 @@
 // Measures one host's goodput, for goodput.csv and for the carried load: the payload that its programs could
 // read. So a TCP or SCTP byte counts once, a fragment only if its packet becomes whole, and nothing that the
-// host drops. What has come of an SCTP message is taken back if its sender abandons it. ICMP carries no flow,
+// host drops. What a receiver throws away of an abandoned SCTP message is taken back. ICMP carries no flow,
 // and is in no load.
 //
 // Bytes count while their packet comes in, from its first bit to its last. No interval, however short, can
@@ -117,8 +117,8 @@ class GoodputMeter {
     TcpStreams streams;
     SctpAssociations associations;
     std::map<uint64_t, Bytes> sctp_bodies;  // by packet, of the pieces that are not yet counted
-    std::map<uint64_t, std::vector<uint32_t>> taken_chunks;  // likewise
-    std::map<uint64_t, DropReason> dropped;                  // by packet, in the present activation
+    std::map<uint64_t, SctpAssociations::Chunks> told_chunks;  // likewise
+    std::map<uint64_t, DropReason> dropped;                    // by packet, in the present activation
     std::map<uint64_t, std::optional<Piece>>
         kept;                           // by packet. It has its piece once that has stopped waiting
     std::deque<KeptArrival> releases;   // of the present activation
@@ -126,7 +126,7 @@ class GoodputMeter {
     uint64_t sctp_packets = 0;
 
     void serialize(auto& archive) {
-      archive(waiting, kept, incomplete, streams, associations, sctp_bodies, taken_chunks, unsure,
+      archive(waiting, kept, incomplete, streams, associations, sctp_bodies, told_chunks, unsure,
               sctp_packets);
     }
   };

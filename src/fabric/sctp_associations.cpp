@@ -39,12 +39,13 @@ SctpAssociations::News SctpAssociations::add(uint16_t source, const Packet& arri
     const auto number = static_cast<uint32_t>(big_endian(packet.substr(at + kChunkHeaderBytes, 4)));
     if (type == kData || type == kInterleavedData) {
       const size_t header_bytes = type == kData ? 16 : 20;
-      const bool is_taken = !arrived.taken || std::ranges::count(*arrived.taken, number) != 0;
+      const bool is_taken = !arrived.told || std::ranges::count(arrived.told->taken, number) != 0;
       if (length > header_bytes && is_taken && associations_[key].add(number))
         associations_[key].note_data(packet.substr(at, length), length - header_bytes, name,
-                                     arrived.taken.has_value(), news);
+                                     arrived.told.has_value(), news);
     } else if (type == kForward || type == kInterleavedForward) {
-      if (length >= kChunkHeaderBytes + sizeof number) associations_[key].skip_through(number, news);
+      if (length >= kChunkHeaderBytes + sizeof number)
+        associations_[key].skip_through(number, arrived.told, news);
     } else if (type == kAbort || type == kShutdownAck || type == kShutdownComplete) {
       end(key, news);
     }
@@ -103,8 +104,15 @@ void SctpAssociations::Association::note_data(ByteView chunk, uint32_t bytes, ui
 }
 
 // The sender has given those up, and the receiver takes them no more.
-void SctpAssociations::Association::skip_through(uint32_t number, News& news) {
-  messages.abandon_through(unwrapped(number), news.verdicts);
+void SctpAssociations::Association::skip_through(uint32_t number, const std::optional<Chunks>& told,
+                                                 News& news) {
+  if (told) {
+    std::set<int64_t> abandoned;
+    for (const uint32_t each : told->abandoned) abandoned.insert(unwrapped(each));
+    messages.abandon_only(abandoned, unwrapped(number), news.verdicts);
+  } else {
+    messages.abandon_through(unwrapped(number), news.verdicts);
+  }
   int64_t end = unwrapped(number) + 1;
   for (; !runs.empty() && runs.begin()->first <= end; runs.erase(runs.begin()))
     end = std::max(end, runs.begin()->second);

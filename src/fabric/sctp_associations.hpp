@@ -17,9 +17,17 @@ class SctpAssociations {
  public:
   static constexpr uint32_t kHeaderBytes = 12;  // before the chunks. It begins with the ports, as UDP's does
 
+  // What Linux's SCTP did with a packet, by the numbers of chunks of data.
+  struct Chunks {
+    std::vector<uint32_t> taken;
+    std::vector<uint32_t> abandoned;  // of earlier packets
+
+    void serialize(auto& archive) { archive(taken, abandoned); }
+  };
+
   struct Packet {
-    Bytes body;                                  // all that follows the IP header
-    std::optional<std::vector<uint32_t>> taken;  // which chunks of data, if Linux's SCTP has had it
+    Bytes body;                  // all that follows the IP header
+    std::optional<Chunks> told;  // if Linux's SCTP has had it
   };
 
   struct News {
@@ -45,7 +53,7 @@ class SctpAssociations {
     int64_t unwrapped(uint32_t number) const;
     bool add(uint32_t number);
     void note_data(ByteView chunk, uint32_t bytes, uint64_t packet, bool is_for_linux, News& news);
-    void skip_through(uint32_t number, News& news);
+    void skip_through(uint32_t number, const std::optional<Chunks>& told, News& news);
     void serialize(auto& archive) { archive(runs, has_ended, messages); }
   };
 

@@ -26,6 +26,17 @@ void SctpMessages::abandon_through(int64_t number, Verdicts& verdicts) {
   });
 }
 
+// The parts that were read stay behind, and must not crowd out later ones.
+void SctpMessages::abandon_only(const std::set<int64_t>& numbers, int64_t latest, Verdicts& verdicts) {
+  std::erase_if(parts_, [&](const auto& entry) {
+    const Part& part = entry.second;
+    const bool is_abandoned = numbers.contains(part.number);
+    if (!is_abandoned && latest - part.number < int64_t{kPartsMax / 2}) return false;
+    verdicts.push_back({part.packet, is_abandoned ? part.bytes : 0});
+    return true;
+  });
+}
+
 bool SctpMessages::is_continued(Parts::iterator part) {
   const auto next = std::next(part);
   return (part->second.flags & kLast) == 0 && next != parts_.end() && (next->second.flags & kFirst) == 0 &&

@@ -1,10 +1,11 @@
 // The parts of one SCTP association's messages that are not yet whole. With partial reliability a sender may
-// abandon such a message, and its receiver then throws away the parts that have come.
+// abandon such a message, and its receiver then throws away the parts that it has not yet handed over.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 namespace slowlight {
@@ -33,6 +34,8 @@ class SctpMessages {
 
   void add(Place place, const Part& part, Verdicts& verdicts);
   void abandon_through(int64_t number, Verdicts& verdicts);
+  // For a receiver that tells what it throws away as it skips to `latest`.
+  void abandon_only(const std::set<int64_t>& numbers, int64_t latest, Verdicts& verdicts);
   void end(Verdicts& verdicts) { keep(parts_.begin(), parts_.end(), verdicts); }
 
   void serialize(auto& archive) { archive(parts_); }

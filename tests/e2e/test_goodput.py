@@ -87,29 +87,56 @@ def test_pings_are_no_load(lab, measure):
     assert output.summary["flows"]["carried_load"] == 0
 
 
-@pytest.mark.parametrize("size, interleaved, interval", [(20000, 0, "1s"), (2000, 0, "1us"), (5000, 1, "1s")])
-def test_an_abandoned_sctp_message_is_no_goodput(lab, size, interleaved, interval):
-    """The sender repeats nothing. The short messages at the end flush out the last loss."""
-    start = f"""
+def sctp_end(interleaved):
+    return f"""
         import select, socket, struct, time
         end = socket.socket(type=socket.SOCK_SEQPACKET, proto=132)
         if {interleaved}:
             end.setsockopt(132, 18, 2), end.setsockopt(132, 125, struct.pack("II", 0, 1))"""
-    receiver = python(0, start + """
+
+
+SCTP_READER = """
         end.bind(("", 9)), end.listen()
         total = 0
         while select.select([end], [], [], 30)[0]:
             total += len(end.recv(70000))
-        print(total)""")
-    sender = python(1, start + f"""
+        print(total)"""
+
+
+def counted_and_read(lab, receiver, sender, interleaved, fault, interval):
+    host = linux({"net.sctp.intl_enable": interleaved}, modules=["sctp"])
+    output = lab.run(on_linux(receiver, sender, stop="500s", faults=[fault],
+                              topology=fat_tree(1, 1, 2, mtu=1500), host=host,
+                              measure={"goodput": 0, "interval": interval}))
+    slowlight("verify", output.path)
+    return sum(int(row["bytes"]) for row in output.table("goodput.csv")), int(output.text(0))
+
+
+@pytest.mark.parametrize("size, interleaved, interval", [(20000, 0, "1s"), (2000, 0, "1us"), (5000, 1, "1s")])
+def test_an_abandoned_sctp_message_is_no_goodput(lab, size, interleaved, interval):
+    """The sender repeats nothing. The short messages at the end flush out the last loss."""
+    receiver = python(0, sctp_end(interleaved) + SCTP_READER)
+    sender = python(1, sctp_end(interleaved) + f"""
         end.setsockopt(132, 114, struct.pack("iIH2x", 0, 0, 0x20))
         for size in [{size}] * 100 + [1000] * 20:
             end.sendto(bytes(size), ("h0", 9))
         time.sleep(30)""", start="1ms")
-    host = linux({"net.sctp.intl_enable": interleaved}, modules=["sctp"])
-    output = lab.run(on_linux(receiver, sender, stop="500s", faults=[{"link": "tor0>h0", "loss": "3%"}],
-                              topology=fat_tree(1, 1, 2, mtu=1500), host=host,
-                              measure={"goodput": 0, "interval": interval}))
-    slowlight("verify", output.path)
-    counted = sum(int(row["bytes"]) for row in output.table("goodput.csv"))
-    assert 0 < counted == int(output.text(0)) < 100 * size + 20000
+    fault = {"link": "tor0>h0", "loss": "3%"}
+    counted, read = counted_and_read(lab, receiver, sender, interleaved, fault, interval)
+    assert 0 < counted == read < 100 * size + 20000
+
+
+@pytest.mark.parametrize("interleaved, unordered", [(0, 0), (1, 0), (1, 1)])
+def test_what_was_read_of_an_abandoned_sctp_message_is_goodput(lab, interleaved, unordered):
+    """The message outgrows the window, so it is read in pieces. Its life ends while the link is down."""
+    receiver = python(0, sctp_end(interleaved) + SCTP_READER)
+    sender = python(1, sctp_end(interleaved) + f"""
+        end.setsockopt(socket.SOL_SOCKET, 32, 1 << 23)  # SO_SNDBUFFORCE
+        end.connect(("h0", 9))
+        for size, flags in (2000000, 0x10 | {unordered}), (1000, 0):  # 0x10 gives it a life, of 100 ms
+            info = struct.pack("HHH2x5Ii", 0, 0, flags, 0, 0, 100, 0, 0, 0)
+            end.sendmsg([bytes(size)], [(132, 1, info)], 0, ("h0", 9))
+            time.sleep(10)""", start="1ms")
+    fault = {"link": "tor0>h0", "down": True, "at": "1.5ms", "until": "2s"}
+    counted, read = counted_and_read(lab, receiver, sender, interleaved, fault, "1s")
+    assert 200000 < read == counted < 2000000

@@ -66,6 +66,8 @@ void Fates::judge(uint32_t number, library_fate fate, uint32_t other_number) {
   } else if (fate == LIBRARY_CHUNK_TAKEN || fate == LIBRARY_NO_CHUNK_TAKEN) {
     const News news = fate == LIBRARY_CHUNK_TAKEN ? News::kChunkTaken : News::kNoChunkTaken;
     chunks_.push_back(arena(), news_of(packet->arrival, news, {}, other_number));
+  } else if (fate == LIBRARY_CHUNK_ABANDONED) {
+    chunks_.push_back(arena(), news_of(packet->arrival, News::kChunkAbandoned, {}, other_number));
   } else if (fate == LIBRARY_WHOLE) {
     for_each_in_circle(*packet, [&](Packet& each) {
       each.drop.reset();
