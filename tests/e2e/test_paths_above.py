@@ -208,7 +208,7 @@ def test_a_sweep_notices_that_path_now_finds_another_program_in_the_experiments_
 
 def test_a_copied_sweep_notices_a_change_to_what_it_read_by_an_absolute_path(lab):
     rate = lab.path / "a/exp/rate"
-    project(lab.path / "a", f"cat {rate}", show=[str(rate)], files={"exp/rate": "10"})
+    project(lab.path / "a", "", programs=[program(0, "cat", rate)], files={"exp/rate": "10"})
     sweep = ["-o", lab.path / "s", *ONE, "--vary"]
     assert attempt("sweep", lab.path / "a/exp/e.yaml", *sweep, "seed=1").returncode == 0
     shutil.copytree(lab.path / "a", lab.path / "b")

@@ -3,12 +3,11 @@
 # Usage: bash case.sh PATH/TO/slowlight. Exits with 1 if the fault shows, 0 if not, 2 if the set-up failed. CONTROL=1 leaves the trigger out.
 set -u
 S=$(realpath "${1:?usage: case.sh PATH/TO/slowlight}") || exit 2
-if [ -z "${ISOLATED:-}" ] && unshare -nm true 2>/dev/null; then
-  ISOLATED=1 exec unshare -nm bash -c 'ip link set lo up && exec bash "$@"' -- "$0" "$S"
+if [ -z "${ISOLATED:-}" ] && unshare -n true 2>/dev/null; then
+  ISOLATED=1 exec unshare -n bash -c 'ip link set lo up && exec bash "$@"' -- "$0" "$S"
 fi
 T=$(mktemp -d) && cd "$T" || exit 2
-undo() { :; }
-trap 'exec 2>/dev/null; kill -9 $(jobs -p); undo; wait; cd /; rm -rf "$T"' EXIT
+trap 'exec 2>/dev/null; kill -9 $(jobs -p); wait; cd /; rm -rf "$T"' EXIT
 bad_setup() { echo "set-up failed: $*"; tail -n 5 "$T"/*.log 2>/dev/null; exit 2; }
 CONTROL=${CONTROL:-}
 field() { sed -n "s/^  \"$2\": \"\?\([^\",]*\).*/\1/p" "$1/summary.json" 2>/dev/null; }
