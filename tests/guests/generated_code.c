@@ -104,9 +104,9 @@ static void tables(void) {
   const char* entries[] = {"\xc0\xd9\xff\xff", "\xd9\x37PX", "\x0f\xae\x07P", "\x0f\x53\xc0P"};
   for (int way = 0; way < 8; ++way) {
     char bytes[512] = COUNT;
-    if (way >= 4) memcpy(bytes + 55, OPEN_FRAME "\xe9\0\1\0\0", 9);
+    if (way >= 4) memcpy(bytes + 55, OPEN_FRAME "\xe9\0\1\0\0", 10);
     for (int at = 64; at < 320; at += 4) memcpy(bytes + at, entries[way % 4], 4);
-    memcpy(bytes + 320, "\xc9\xc3", 2);
+    memcpy(bytes + 320, "\xc9\xc3", 3);
     const char* code = generate(bytes, sizeof bytes);
     long changed = ((function)code)(1) - 1;
     for (size_t at = 0; at < sizeof bytes; ++at) changed += code[at] != bytes[at];
