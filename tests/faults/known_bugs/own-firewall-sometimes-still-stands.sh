@@ -30,7 +30,7 @@ topology: {fat_tree: {pods: 4, racks_per_pod: 2, hosts_per_rack: 2}}
 programs: [{run: [transport, "{index}", "{flows}"]}]
 traffic: {sizes: websearch, load: 0.2, duration: 58ms}
 Y
-"$S" run e.yaml -o out --listen 192.168.0.100:7000 --workers 2 --set traffic.load=0.7 --epoch 200ms --failure-timeout ${T:-4}s 2> head.log &
+"$S" run e.yaml -o out --listen 192.168.0.100:7000 --workers 2 --set traffic.load=0.7 --epoch 200ms --failure-timeout 4s 2> head.log &
 for n in 1 2; do
   machine $n; nsenter -n -t ${NS[$n]} "$S" worker --join 192.168.0.100:7000 --threads 1 --state s$n 2> w$n.log &
   within 10 "grep -qs joined w$n.log" || exit 2
@@ -41,4 +41,4 @@ nsenter -n -t ${NS[$ONE]} nft "table ip t { chain o { type filter hook output pr
 began=$SECONDS; sleep 2; before=$(committed)
 within ${WAIT:-14} '[ $(committed) -gt $before ] && [ "$(field recoveries)" != 0 ]'; verdict=$?
 grep -v listening head.log | tail -n 4 | cut -c1-170; "$S" status out | head -3
-echo "$((SECONDS - began)) s into the cut, at a timeout of ${T:-4} s: $(field recoveries) recoveries, $(($(committed) - before)) ns more committed"; exit $verdict
+echo "$((SECONDS - began)) s into the cut, at a timeout of 4 s: $(field recoveries) recoveries, $(($(committed) - before)) ns more committed"; exit $verdict
