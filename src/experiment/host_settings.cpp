@@ -83,7 +83,7 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   settings.poll_backoff = read_poll_backoff(section["poll_backoff"]);
   settings.watchdog = section["watchdog"].or_default("30s").positive_duration();
   settings.translated = section["execution"]
-                            .or_default(getenv("SLOWLIGHT_TEST_EXECUTION") ?: "patched")
+                            .or_default(getenv("SLOWLIGHT_TEST_EXECUTION") ?: "translated")
                             .choice<int>({"patched", "translated"}) == 1;
   if (section["per_process"].or_default("auto").text() != "auto")
     settings.per_process = section["per_process"].integer(1, contract::kPackHostsMax);
