@@ -88,6 +88,7 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   if (section["per_process"].or_default("auto").text() != "auto")
     settings.per_process = section["per_process"].integer(1, contract::kPackHostsMax);
   if (section["first_seq"]) settings.first_seq = section["first_seq"].integer(0, UINT32_MAX);
+  settings.rdma = read_rdma_settings(section["rdma"], folder);
 
   contract::NetSettings& net = settings.net;
   net.tx_delay = read_cost(section["tx_delay"], "0ns");
@@ -146,7 +147,7 @@ void refuse_linuxs_settings(const Setting& layer) {
 
 // The keys that hold for a whole run are those that results, ideal times or the workers rest on.
 void check_override(const Setting& entry) {
-  for (const char* key : {"uptime", "tx_delay", "rx_delay", "execution", "per_process", "first_seq"}) {
+  for (const char* key : {"uptime", "tx_delay", "rx_delay", "execution", "per_process", "first_seq", "rdma"}) {
     if (entry.is_map() && std::ranges::count(entry.entries(), key, &Setting::key) != 0)
       entry[key].fail("cannot differ between hosts.\nSet it for all, as host.{}.", key);
   }
@@ -188,7 +189,7 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
                                 const Path& folder) {
   section.allow_keys({"uptime", "call_cost", "packet_cost", "tx_delay", "rx_delay", "nic_queue",
                       "socket_buffer", "poll_backoff", "watchdog", "execution", "per_process", "first_seq",
-                      "tcp", "stack", "linux", "overrides"});
+                      "tcp", "stack", "linux", "rdma", "overrides"});
   std::vector<Setting> layers = section["overrides"].items();
   layers.insert(layers.begin(), section);
 

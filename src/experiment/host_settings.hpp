@@ -5,6 +5,7 @@
 
 #include "contract/net_settings.hpp"
 #include "experiment/linux_settings.hpp"
+#include "experiment/rdma_settings.hpp"
 #include "topology/topology.hpp"
 
 namespace slowlight {
@@ -24,6 +25,7 @@ struct HostSettings {
   uint32_t first_seq = 0;             // the number of a host's first packet, sent or received
   contract::NetSettings net;
   std::optional<LinuxSettings> kernel;  // if the stack is Linux's
+  std::optional<RdmaSettings> rdma;     // the same for all hosts
 
   // All the above are h0's. The hosts to which other overrides apply than to h0 are listed here.
   std::vector<HostSettings> others;
@@ -36,7 +38,7 @@ struct HostSettings {
 
   void serialize(auto& archive) {
     archive(uptime, call_cost, poll_backoff, watchdog, translated, per_process, first_seq, net, kernel,
-            others, hosts);
+            rdma, others, hosts);
   }
 };
 

@@ -38,7 +38,7 @@ measure: {pcap: {hosts: 0}}
                                          R"(
 topology: {graph: {hosts: 2, switches: s, links: [{between: [all, s]}]}}
 programs: [{run: /bin/true}]
-host: {overrides: [{hosts: 0, stack: linux, linux: {offloads: {receive: false}}}]}
+host: {rdma: {}, overrides: [{hosts: 0, stack: linux, linux: {offloads: {receive: false}}}]}
 traffic: {file: flows.cm, start_unit: us, export: hpcc}
 )"};
 

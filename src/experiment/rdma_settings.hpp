@@ -1,0 +1,25 @@
+// The `host.rdma` section.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "experiment/setting.hpp"
+
+namespace slowlight {
+
+struct RdmaSettings {
+  std::string transport = "dcqcn";  // a built-in one's name, or the absolute path of a C file
+  // The transport's own, as far as they were given. Times are in picoseconds, sizes in bytes, and rates in
+  // bits a second.
+  std::map<std::string, double> parameters;
+  Duration pcie_delay = 500ns;  // from the host to its NIC, and back again
+  Duration poll_cost = 100ns;   // of each ibv_poll_cq, in place of host.call_cost
+
+  void serialize(auto& archive) { archive(transport, parameters, pcie_delay, poll_cost); }
+};
+
+// Nothing if the section is absent. Paths start from `folder`.
+std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Path& folder);
+
+}  // namespace slowlight
