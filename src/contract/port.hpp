@@ -51,7 +51,8 @@ inline constexpr Region kArena{kNearPool.end(),
 inline constexpr Region kJournal{kFar.offset, 256 << 10};       // JournalRecords
 inline constexpr Region kMessage{kJournal.end(), 1792 << 10};   // a pause's text or request, then the reply
 inline constexpr Region kLaunch{kMessage.end(), 2 << 20};       // what HostConfig points to
-inline constexpr Region kFarPool{kLaunch.end(), kBytes - kLaunch.end()};
+inline constexpr Region kRdma{kLaunch.end(), 256 << 10};        // see rdma.hpp
+inline constexpr Region kFarPool{kRdma.end(), kBytes - kRdma.end()};
 
 }  // namespace block
 
