@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""The CPU time of programs that only compute, translated and patched, each as a whole run of one host.
+"""The CPU time of programs that only compute, each as a whole run of one host.
 
-It needs Go, a JDK, Node.js, SQLite and xz. It prints the patched run's seconds, and the translated run's
-ratio to those. Both include pinning the program's files.
+It needs Go, a JDK, Node.js, SQLite and xz. It prints the first build's seconds, and each other build's ratio
+to those. All include pinning the program's files.
 """
 import argparse
 import json
@@ -32,12 +32,12 @@ CASES = {
 }
 
 
-def run(slowlight: Path, folder: Path, command: list[str], execution: str) -> tuple[float, str]:
+def run(slowlight: Path, folder: Path, command: list[str]) -> tuple[float, str]:
     """Its CPU seconds, and what it printed."""
     tree = {"pods": 1, "racks_per_pod": 1, "hosts_per_rack": 2}
     (folder / "run.yaml").write_text(json.dumps({
         "stop": "100s", "topology": {"fat_tree": tree, "rate": "100Gbps", "latency": "2us"},
-        "host": {"execution": execution}, "programs": [{"hosts": 0, "run": command}]}))
+        "programs": [{"hosts": 0, "run": command}]}))
     with tempfile.TemporaryDirectory() as output:
         before = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
         ended = subprocess.run([slowlight, "run", folder / "run.yaml", "-o", f"{output}/run", "--threads=1"],
@@ -59,13 +59,11 @@ def main() -> None:
         subprocess.run(["javac", "Work.java"], cwd=folder, check=True)
         subprocess.run(["go", "build", "work.go"], cwd=folder, check=True)
         for case in options.cases:
-            ways = [(builds[0], "patched"), *((build, "translated") for build in builds)]
-            rounds = [[run(build, folder, CASES[case], execution) for build, execution in ways]
-                      for _ in range(options.rounds)]
+            rounds = [[run(build, folder, CASES[case]) for build in builds] for _ in range(options.rounds)]
             texts = {text for results in rounds for _, text in results}
             assert len(texts) == 1, f"{case} printed {texts}"
             print(f"{case:18}{statistics.median(results[0][0] for results in rounds):6.2f} s", end="")
-            for index in range(1, len(ways)):
+            for index in range(1, len(builds)):
                 ratios = [results[index][0] / results[0][0] for results in rounds]
                 print(f"   x{statistics.median(ratios):.2f} ({min(ratios):.2f}-{max(ratios):.2f})", end="")
             print(flush=True)

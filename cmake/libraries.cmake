@@ -1,7 +1,6 @@
 # Third-party libraries, as lib::NAME. All are static or header-only, so that a worker machine needs
 # the one `slowlight` file. The packages that supply them are listed in tools/packages.txt.
 foreach(name IN ITEMS
-    capstone
     crypto
     dw
     elf

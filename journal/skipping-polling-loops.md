@@ -8,7 +8,7 @@ The proof for bare spins needs a state that recurs, and a loop that counts its r
 ## The proof
 
 If each round adds a constant to every value, the state after any number of rounds is known. One round by single steps
-gives a guess at those constants, and the next is followed to check it (`runtime/exec/translated/slopes.hpp`).
+gives a guess at those constants, and the next is followed to check it (`runtime/exec/slopes.hpp`).
 The worker describes each instruction with Zydis, so the runtime decodes nothing.
 
 - **Memory is tracked by aligned words.** A stack slot is reused at several widths. Any field of a word has a slope of its own for as long as no carry

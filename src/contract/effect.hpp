@@ -1,5 +1,5 @@
 // What one instruction does to general registers and memory, as the worker describes it for the runtime's
-// proofs about loops (runtime/exec/translated/slopes.hpp). Usable without libc.
+// proofs about loops (runtime/exec/slopes.hpp). Usable without libc.
 #pragma once
 
 #include <cstdint>

@@ -26,8 +26,6 @@ class alignas(64) Footprint {
     kCode,
     kStack,
     kCallersStack,
-    kVdso,
-    kStubs,
     kCallVariable,   // what libc reads before the call in which the thread waits
     kClockVariable,  // and before it reads the clock
     kLastRead,       // the last large buffers of its calls

@@ -122,8 +122,7 @@ struct HostConfig {
   Duration watchdog;
   uint32_t poll_backoff;  // a divisor; 0 for none
   bool debugged;          // by `slowlight replay`: see runtime/debug/
-  bool fast_path;         // false in some tests: every call traps, the vDSO's too
-  bool translated;        // its programs run so: see runtime/exec/
+  bool skips_polling;     // false in tests that compare with every round being made
   bool has_traffic;
   bool trims;   // some switch may
   bool drains;  // after its last program, it counts as running until it has nothing left to send
@@ -210,7 +209,6 @@ enum class Pause : uint8_t {
   kDone,          // the activation is over
   kFlush,         // a list is full
   kFiles,         // the message is for the FileCache
-  kPatch,         // the message is a PatchRequest
   kTranslate,     // the message is a translation::Request
   kLeave,         // it needs a process of its own
   kDebug,         // the message is a DebugEvent

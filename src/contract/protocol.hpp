@@ -36,8 +36,7 @@ struct Setup {
   uint32_t threads;
   bool streams;  // see link::copy_for_sending
   bool refuse_huge_pages;
-  bool use_dispatch;        // Syscall User Dispatch, if the kernel has it
-  bool use_cpuid_faulting;  // likewise
+  bool use_dispatch;  // Syscall User Dispatch, if the kernel has it
   Filter fence;
 };
 
@@ -86,7 +85,7 @@ struct Split {
 // A process that exits with this status could not map its memory or be restored.
 inline constexpr int kCannotStart = 90;
 
-// A file in the blob folder: a blob, or patched code. Ends with a zero.
+// A file in the blob folder. Ends with a zero.
 using FileName = std::array<char, 96>;
 
 // A restore plan is a list of these, up to kEnd.
@@ -114,26 +113,6 @@ struct CopyRequest {
   int32_t protection;
   uint64_t address;  // whole pages of one mapping
   uint64_t bytes;
-};
-
-// Asks for a range of a blob with its call sites patched.
-struct PatchRequest {
-  BlobId blob;
-  uint64_t offset;
-  uint64_t bytes;
-  int64_t stub_distance;  // from the start of the range to the stubs; 0 for no stubs
-};
-
-// `file` holds the stubs and then the range, as far as the blob reaches. It is empty if nothing was patched.
-struct PatchReply {
-  static constexpr size_t kGuardedRegionsMax = 64;
-
-  uint64_t stub_bytes;         // in this file
-  uint64_t stub_bytes_wanted;  // if there is a place for them
-  uint32_t faulting;           // the abi::Faulting that the code needs
-  FileName file;
-  uint32_t guarded_count;
-  std::array<Region, kGuardedRegionsMax> guarded;  // whole pages of the code: see exec/patched/code_guard.hpp
 };
 
 }  // namespace slowlight::contract::protocol

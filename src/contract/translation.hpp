@@ -158,7 +158,7 @@ struct State {
   uint64_t on_stop;     // with all of the guest's registers and flags
   Stop stop;
 };
-inline constexpr uint64_t kStateAddress = abi::kRuntimeAddress + 64;
+inline constexpr uint64_t kStateAddress = abi::kRuntimeAddress;
 
 inline State& state() { return *reinterpret_cast<State*>(kStateAddress); }
 

@@ -1,6 +1,5 @@
 // Instructions whose results would differ between machines, cores or runs. The runtime carries them out
-// instead. Each raises SIGSEGV: because the CPU was told to fault on it, because its 0F byte was replaced
-// with HLT, or because its page is guarded (runtime/exec/patched/code_guard.hpp). Usable without libc.
+// instead. Usable without libc.
 #pragma once
 
 #include <cstdint>

@@ -82,9 +82,6 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   settings.call_cost = read_cost(section["call_cost"], "10ns");
   settings.poll_backoff = read_poll_backoff(section["poll_backoff"]);
   settings.watchdog = section["watchdog"].or_default("30s").positive_duration();
-  settings.translated = section["execution"]
-                            .or_default(getenv("SLOWLIGHT_TEST_EXECUTION") ?: "translated")
-                            .choice<int>({"patched", "translated"}) == 1;
   if (section["per_process"].or_default("auto").text() != "auto")
     settings.per_process = section["per_process"].integer(1, contract::kPackHostsMax);
   if (section["first_seq"]) settings.first_seq = section["first_seq"].integer(0, UINT32_MAX);
@@ -147,7 +144,7 @@ void refuse_linuxs_settings(const Setting& layer) {
 
 // The keys that hold for a whole run are those that results, ideal times or the workers rest on.
 void check_override(const Setting& entry) {
-  for (const char* key : {"uptime", "tx_delay", "rx_delay", "execution", "per_process", "first_seq", "rdma"}) {
+  for (const char* key : {"uptime", "tx_delay", "rx_delay", "per_process", "first_seq", "rdma"}) {
     if (entry.is_map() && std::ranges::count(entry.entries(), key, &Setting::key) != 0)
       entry[key].fail("cannot differ between hosts.\nSet it for all, as host.{}.", key);
   }
@@ -188,8 +185,8 @@ const HostSettings& HostSettings::of(HostId host) const {
 HostSettings read_host_settings(const Setting& section, const Topology& topology, Duration round_trip,
                                 const Path& folder) {
   section.allow_keys({"uptime", "call_cost", "packet_cost", "tx_delay", "rx_delay", "nic_queue",
-                      "socket_buffer", "poll_backoff", "watchdog", "execution", "per_process", "first_seq",
-                      "tcp", "stack", "linux", "rdma", "overrides"});
+                      "socket_buffer", "poll_backoff", "watchdog", "per_process", "first_seq", "tcp", "stack",
+                      "linux", "rdma", "overrides"});
   std::vector<Setting> layers = section["overrides"].items();
   layers.insert(layers.begin(), section);
 

@@ -17,10 +17,6 @@ struct HostSettings {
   Duration call_cost = 10ns;  // of each system call or clock read
   uint32_t poll_backoff = 0;  // fruitless polling sleeps for this fraction of the time spent; 0: never
   Duration watchdog = 30s;    // CPU time that a host may use without its clock moving
-  // Programs run through the translator, so that nothing of the real CPU shows, and turns and the watchdog go
-  // by counted instructions. It is off because code that computes runs more slowly. Turn it on for programs
-  // that spin or generate code. See journal/running-translated-code.md.
-  bool translated = false;
   uint32_t per_process = kAutomatic;  // the most hosts that share a real process
   uint32_t first_seq = 0;             // the number of a host's first packet, sent or received
   contract::NetSettings net;
@@ -33,12 +29,9 @@ struct HostSettings {
 
   const HostSettings& of(HostId host) const;
 
-  // Whether all its code is kept from other hosts' memory. Linux's stack and its modules are not.
-  bool is_confined() const { return translated && !kernel; }
-
   void serialize(auto& archive) {
-    archive(uptime, call_cost, poll_backoff, watchdog, translated, per_process, first_seq, net, kernel,
-            rdma, others, hosts);
+    archive(uptime, call_cost, poll_backoff, watchdog, per_process, first_seq, net, kernel, rdma, others,
+            hosts);
   }
 };
 

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <cinttypes>
 #include <random>
 
 #include "base/error.hpp"
@@ -19,6 +20,12 @@ constexpr size_t kPagedBytesMax = 64 << 20;  // a larger file is hardly a progra
 BlobId blob_id(ByteView bytes) {
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {.high = hash.high64, .low = hash.low64};
+}
+
+std::optional<BlobId> blob_named(const std::string& name) {
+  BlobId blob;
+  sscanf(name.c_str(), "%16" SCNx64 "%16" SCNx64, &blob.high, &blob.low);
+  return name == blob.name().data() ? std::optional(blob) : std::nullopt;
 }
 
 BlobId blob_id_of_file(const Path& path) {

@@ -14,6 +14,9 @@ BlobId blob_id(ByteView bytes);
 // Holds a block at a time.
 BlobId blob_id_of_file(const Path& path);
 
+// The reverse of BlobId::name.
+std::optional<BlobId> blob_named(const std::string& name);
+
 class BlobFolder {
  public:
   // Makes the folder if need be.

@@ -1,7 +1,5 @@
 #include "files/elf_file.hpp"
 
-#include <dwarf.h>
-#include <elfutils/libdw.h>
 #include <gelf.h>
 
 #include <algorithm>
@@ -38,25 +36,7 @@ void add_symbols(Elf* elf, Elf_Data* table, size_t names, std::vector<ElfFile::F
   }
 }
 
-// Only entries with the usual 32-bit relative addresses are read.
-void add_unwind_entries(Elf* elf, Elf_Data* table, uint64_t address,
-                        std::vector<ElfFile::Function>& functions) {
-  const auto* ident = reinterpret_cast<const unsigned char*>(elf_getident(elf, nullptr));
-  Dwarf_CFI_Entry entry, common;
-  for (Dwarf_Off at = 0, unused = 0; dwarf_next_cfi(ident, table, true, at, &at, &entry) == 0;) {
-    if (dwarf_cfi_cie_p(&entry) || entry.fde.CIE_pointer >= at) continue;
-    if (dwarf_next_cfi(ident, table, true, entry.fde.CIE_pointer, &unused, &common) != 0) continue;
-    // The entry for a signal's return code ("S") starts a byte early, inside some other instruction.
-    if (!dwarf_cfi_cie_p(&common) || ByteView(common.cie.augmentation).find('S') != ByteView::npos) continue;
-    const ByteView encodings = view(common.cie.augmentation_data, common.cie.augmentation_data_size);
-    if (encodings.find(DW_EH_PE_pcrel | DW_EH_PE_sdata4) == ByteView::npos) continue;
-    const ByteView range = view(entry.fde.start, entry.fde.end - entry.fde.start);
-    const uint64_t base = address + (entry.fde.start - static_cast<const uint8_t*>(table->d_buf));
-    functions.push_back({base + read_at<int32_t>(range, 0), read_at<uint32_t>(range, 4)});
-  }
-}
-
-// Go has no .eh_frame, and its programs are often stripped. This is the layout since Go 1.18.
+// Go's programs are often stripped. This is the layout since Go 1.18.
 void add_go_functions(ByteView table, uint64_t text_address, std::vector<ElfFile::Function>& functions) {
   if ((read_at<uint32_t>(table, 0) | 1) != 0xffff'fff1) return;
   const auto stated_text = read_at<uint64_t>(table, 24);
@@ -125,24 +105,12 @@ std::vector<ElfFile::Function> ElfFile::functions() const {
     const std::string_view name = string_at(handle(), names, header->sh_name);
     if (data->d_type == ELF_T_SYM) add_symbols(handle(), data, header->sh_link, functions);
     if (name == ".text") text_address = header->sh_addr;
-    if (name == ".eh_frame") add_unwind_entries(handle(), data, header->sh_addr, functions);
     if (name.ends_with(".gopclntab"))
       add_go_functions(view(data->d_buf, data->d_size), text_address, functions);
   }
   std::erase_if(functions, [&](const Function& f) { return f.bytes == 0 || !offset_of(f.address, f.bytes); });
   std::ranges::stable_sort(functions, {}, [](const Function& f) { return std::pair(f.address, f.bytes); });
   return functions;
-}
-
-std::vector<Elf64_Shdr> ElfFile::data_sections() const {
-  std::vector<Elf64_Shdr> sections;
-  for (Elf_Scn* section = nullptr; (section = elf_nextscn(handle(), section));) {
-    GElf_Shdr header;
-    if (gelf_getshdr(section, &header) && header.sh_type != SHT_NOBITS &&
-        (header.sh_flags & (SHF_ALLOC | SHF_EXECINSTR)) == SHF_ALLOC)
-      sections.push_back(header);
-  }
-  return sections;
 }
 
 std::optional<uint64_t> ElfFile::offset_of(uint64_t address, uint64_t bytes, uint32_t flag) const {

@@ -37,11 +37,8 @@ class ElfFile {
   ByteView content(const Elf64_Phdr& segment) const;
   Dependencies dependencies() const;
 
-  // From the symbol tables, the unwind tables and Go's table, by address. They may overlap or repeat.
+  // From the symbol tables and Go's table, by address. They may overlap or repeat.
   std::vector<Function> functions() const;
-
-  // The sections that are loaded and not meant to be executed. Some linkers put them in the code's segment.
-  std::vector<Elf64_Shdr> data_sections() const;
 
   // Between linked addresses and offsets in the file, within the loaded segments that have the flag.
   std::optional<uint64_t> offset_of(uint64_t address, uint64_t bytes, uint32_t flag = PF_X) const;

@@ -60,11 +60,6 @@ void FileCache::provide(BlobId blob, std::optional<HostId> host) {
   });
 }
 
-void FileCache::put_as(std::string_view name, ByteView bytes) {
-  blobs_.put_as(name, bytes);
-  watch(name, blob_id(bytes));
-}
-
 void FileCache::watch(std::string_view name, BlobId hash) {
   const struct stat status = status_of(blobs_.folder() / name);
   const std::lock_guard lock(given_mutex_);

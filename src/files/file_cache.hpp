@@ -48,9 +48,6 @@ class FileCache {
   // lost.
   void keep(const Pins& pins);
 
-  // Adds a file that guests will map, whose name says in some other way what it holds.
-  void put_as(std::string_view name, ByteView bytes);
-
   // Guests read the folder directly. This throws Error if a file that they were given has since been written
   // to or replaced, or, with `reads_all`, has other bytes for whatever reason.
   void check(bool reads_all);

@@ -18,7 +18,7 @@ using namespace contract;
 bool may_read(GuestPtr<const void> guest, size_t bytes);
 bool may_write(GuestPtr<void> guest, size_t bytes);  // dirties the pages: check only what will be written
 
-// A translated guest's pointers cannot reach its host's block or the runtime's stacks. While one of these
+// A guest's pointers cannot reach its host's block or the runtime's stacks. While one of these
 // lives, the running thread's can, so that the runtime's own memory may stand in for a guest's.
 class StandIns {
  public:

@@ -55,7 +55,6 @@ struct Current {
   AddressSpace* space;
   Thread* retired;       // has exited, and is yet to be freed
   void* dispatch_stack;  // its top: see dispatch_threads
-  bool is_translated;
 };
 extern Current current asm("slowlight_current");  // cpu/thread.inc reads it
 

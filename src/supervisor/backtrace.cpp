@@ -106,13 +106,11 @@ class Unwinder {
     }
     for (const ProcessMemory::Area& area : areas_) {
       if (!area.range.contains(pc)) continue;
-      const auto origin = CodeCache::origin_of(Path(area.path).filename().string());
-      if (!origin) break;
-      uint64_t offset = area.offset + (pc - area.range.begin);
-      if (origin->bytes != 0) offset += origin->offset - context_.code.patch(host_, *origin).stub_bytes;
-      if (!modules_.contains(origin->blob))
-        modules_.emplace(origin->blob, read_file(context_.files.fetch(host_, origin->blob)));
-      const Module& module = modules_.at(origin->blob);
+      const std::optional<BlobId> blob = blob_named(Path(area.path).filename().string());
+      if (!blob) break;
+      const uint64_t offset = area.offset + (pc - area.range.begin);
+      if (!modules_.contains(*blob)) modules_.emplace(*blob, read_file(context_.files.fetch(host_, *blob)));
+      const Module& module = modules_.at(*blob);
       if (const auto address = module.address_of(offset)) return {&module, *address};
     }
     return {};

@@ -188,7 +188,8 @@ std::vector<RestoredProcess> restore_host(ByteView checkpoint, PageReader& pages
   std::vector<RestoredProcess> processes;
   for (ProcessImage& process : image.processes) {
     for (const MappingImage& mapping : process.mappings) {
-      if (mapping.kind == MappingImage::Kind::kFile) context.code.provide(host.id(), mapping.file);
+      if (mapping.kind == MappingImage::Kind::kFile)
+        context.files.fetch(host.id(), blob_named(mapping.file).value());
     }
     processes.push_back({process.slot});
     processes.back().steps.emplace_back(

@@ -5,7 +5,7 @@
 #include "base/codec.hpp"
 #include "base/compress.hpp"
 #include "contract/port.hpp"
-#include "supervisor/patch/code_cache.hpp"
+#include "files/blob_folder.hpp"
 #include "supervisor/process/raw.hpp"
 
 namespace slowlight::supervisor {
@@ -37,7 +37,7 @@ void check(const MappingImage& mapping) {
   require((mapping.protection & ~(PROT_READ | PROT_WRITE | PROT_EXEC)) == 0, "an unknown protection");
   require(mapping.kind != Kind::kBlock || mapping.offset < contract::block::kBytes,
           "a mapping beyond its block");
-  require(mapping.kind == Kind::kFile ? CodeCache::origin_of(mapping.file).has_value() : mapping.file.empty(),
+  require(mapping.kind == Kind::kFile ? blob_named(mapping.file).has_value() : mapping.file.empty(),
           "a file that is no blob");
   check(mapping.changes, mapping.range);
 }

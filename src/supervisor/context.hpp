@@ -11,7 +11,6 @@
 #include "results/periods.hpp"
 #include "supervisor/host_pool.hpp"
 #include "supervisor/pack.hpp"
-#include "supervisor/patch/code_cache.hpp"
 #include "supervisor/process/process_group.hpp"
 #include "supervisor/spilled_bodies.hpp"
 #include "supervisor/translation_cache.hpp"
@@ -78,7 +77,6 @@ struct Context {
   FileCache& files;
   const Debugger debugger;
   const contract::PoolLayout pool;
-  CodeCache code;
   TranslationCache& translations;
   ProcessGroup processes;
   std::vector<Pack> packs;  // as many as hosts

@@ -58,8 +58,7 @@ void Host::configure() {
                     .watchdog = settings.watchdog,
                     .poll_backoff = settings.poll_backoff,
                     .debugged = static_cast<bool>(context_.debugger),
-                    .fast_path = may_use("fast_path"),
-                    .translated = settings.translated,
+                    .skips_polling = may_use("skipping"),
                     .has_traffic = experiment.traffic.has_value(),
                     .trims = trims_anywhere(experiment.switches),
                     .drains = !kernel_files(experiment.host).empty() && !programs.empty(),
@@ -122,7 +121,7 @@ bool Host::take_lists(std::vector<Sent>& departures) {
 bool Host::take_journal(ByteView journal) {
   const auto delivered = [&](VirtualTime time) { return packets_.payload_delivered_by(time); };
   const auto problem = output_.read(journal, interval_.end, delivered, context_);
-  if (problem) fail_at(problem->time, Fault::kOther, problem->reason, {});
+  if (problem) fail_at(problem->time, problem->reason, {});
   return !problem;
 }
 
@@ -170,16 +169,16 @@ void Host::judge(contract::Pause pause, ByteView message) {
     if (slot == bad->told.process && bad->told.has_registers)
       bad->frames = backtrace(pid, bad->told, id_, context_);
   }
-  fail(bad->is_crash ? Fault::kCrash : Fault::kOther, std::move(bad->reason), std::move(bad->frames));
+  fail(std::move(bad->reason), std::move(bad->frames));
 }
 
 bool Host::fail_overwritten(std::string_view what) {
-  fail(Fault::kCrash, overwritten(id_, what));
+  fail(overwritten(id_, what));
   return false;
 }
 
-void Host::fail(Fault fault, std::string reason, std::string backtrace) {
-  fail_at(read_once(port_.now), fault, std::move(reason), std::move(backtrace));
+void Host::fail(std::string reason, std::string backtrace) {
+  fail_at(read_once(port_.now), std::move(reason), std::move(backtrace));
 }
 
 void Host::abandon() {
@@ -187,10 +186,10 @@ void Host::abandon() {
   wake_ = kNever;
 }
 
-void Host::fail_at(VirtualTime time, Fault fault, std::string reason, std::string backtrace) {
+void Host::fail_at(VirtualTime time, std::string reason, std::string backtrace) {
   abandon();
-  context_.progress.fail({std::clamp(time, interval_.start, interval_.horizon), id_, std::move(reason),
-                          std::move(backtrace), fault == Fault::kCrash && has_shared_});
+  context_.progress.fail(
+      {std::clamp(time, interval_.start, interval_.horizon), id_, std::move(reason), std::move(backtrace)});
 }
 
 void Host::close_epoch(Segment& segment) {

@@ -28,7 +28,6 @@ class Host {
     uint64_t traps = 0;
     double cpu_s = 0;  // used by its programs since the clock first showed that
     double fired_cpu_s = 0;
-    double search_in_s = 0;  // the CPU time that is left until the next search for a spin
     unsigned looks_asleep = 0;
     bool fired = false;
   };
@@ -39,12 +38,7 @@ class Host {
   void configure();
   void report_to(Progress& progress) const;
 
-  void join(Pack& pack) {
-    pack_ = &pack;
-    has_shared_ |= std::ranges::any_of(pack.hosts, [&](const Host* other) {
-      return other != this && !context_.experiment.host.of(other->id()).is_confined();
-    });
-  }
+  void join(Pack& pack) { pack_ = &pack; }
   void note_process(uint32_t slot, pid_t pid) { port_.processes[slot].pid = first_pid_ = pid; }
 
   // Nearly all that a batch touches is cold. These start the misses of each step for all its hosts at once.
@@ -80,9 +74,8 @@ class Host {
   // After a pause: empties the lists, and answers. True if the activation is over.
   bool collect(std::vector<Sent>& departures);
 
-  // The host runs no more. `reason` names it. Damaged memory can bring a crash about, and hardly an exit.
-  enum class Fault : uint8_t { kCrash, kOther };
-  void fail(Fault fault, std::string reason, std::string backtrace = {});
+  // The host runs no more. `reason` names it.
+  void fail(std::string reason, std::string backtrace = {});
 
   // It runs no more, through the fault of another in its pack.
   void abandon();
@@ -108,7 +101,7 @@ class Host {
   bool has_programs() const { return programs_alive_ != 0; }
 
   void serialize(auto& archive) {
-    archive(packets_, interval_.horizon, wake_, clock_, programs_alive_, output_, has_shared_);
+    archive(packets_, interval_.horizon, wake_, clock_, programs_alive_, output_);
   }
 
   unsigned runner = 0;  // where it last ran, or should first run
@@ -121,7 +114,7 @@ class Host {
   bool serve(contract::Pause pause);
   void judge(contract::Pause pause, ByteView message);
   bool fail_overwritten(std::string_view what);
-  void fail_at(VirtualTime time, Fault fault, std::string reason, std::string backtrace);
+  void fail_at(VirtualTime time, std::string reason, std::string backtrace);
 
   Context& context_;
   Block block_;
@@ -134,7 +127,6 @@ class Host {
   PoolTrimmer trimmer_;
   uint32_t programs_alive_ = 0;
   bool failed_ = false;
-  bool has_shared_ = false;  // a process with a host that is not confined, at any time since zero
   pid_t first_pid_ = 0;
   HostPackets packets_;
   HostGoodput goodput_;

@@ -46,10 +46,7 @@ std::optional<BadEnd> judge_end(const Experiment& experiment, HostId host, contr
                  : fmt::format("h{}: {} {}{}", host, who, describe_end(status),
                                circumstances.is_after_end ? " after the SIGTERM that ends the run" : "");
   }
-  const bool has_crashed = pause == contract::Pause::kFailed
-                               ? ending.has_registers && !circumstances.is_overdue
-                               : WIFSIGNALED(ending.status) && ending.status != contract::ProgramEnd::kCutOff;
-  return BadEnd{ending, has_crashed, std::move(reason),
+  return BadEnd{ending, std::move(reason),
                 std::string(lines.substr(std::min(text.size() + 1, lines.size())))};
 }
 

@@ -17,7 +17,6 @@ struct EndCircumstances {
 
 struct BadEnd {
   contract::ProgramEnd told;
-  bool is_crash;
   std::string reason;
   std::string frames;  // a kernel's own backtrace
 };

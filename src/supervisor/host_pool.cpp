@@ -31,7 +31,6 @@ class ProcessPool final : public HostPool {
                  files,
                  options.debugger,
                  contract::PoolLayout(topology.mtu()),
-                 CodeCache(files),
                  translations_,
                  ProcessGroup(files.blobs().folder(), {staging_file_, translations_.file()}, options.threads,
                               options.hosts.size(), packs.size()),
@@ -47,11 +46,7 @@ class ProcessPool final : public HostPool {
     nudger_ = std::jthread([this](const std::stop_token& stop) { nudge_runners(stop); });
     // What goes wrong here goes wrong again, and is reported, when a host asks.
     preparing_ = std::async(std::launch::async | std::launch::deferred, [this, programs = options.programs] {
-      for (const BlobId program : programs) {
-        const HostId host = ids_.at(0);
-        context_.files.fetch(host, program);
-        if (!context_.experiment.host.of(host).translated) context_.code.prepare(host, program);
-      }
+      for (const BlobId program : programs) context_.files.fetch(ids_.at(0), program);
     });
     // On one thread: several would only queue for the kernel's lock on this process's mappings.
     for (const std::vector<size_t>& pack : packs) make_hosts(pack);
@@ -196,7 +191,7 @@ class ProcessPool final : public HostPool {
         processes = restore_host(options.images[i], *options.pages, host, context_);
       }
       host.report_to(context_.progress);
-      if (host.block().port().solitary || std::ranges::count(options.isolated, host.id()) != 0) {
+      if (host.block().port().solitary) {
         Pack& own = context_.new_pack();
         own.assign({&host});
         for (const RestoredProcess& process : processes) runner.spawn(own, process.slot, process.steps);

@@ -96,11 +96,10 @@ struct Activation {
 struct HostFailure {
   VirtualTime time;
   HostId host = 0;
-  std::string reason;        // one line, which names the host
-  std::string backtrace;     // may be empty
-  bool is_doubtful = false;  // a crash in a shared process, which a neighbour's wild pointer may have caused
+  std::string reason;     // one line, which names the host
+  std::string backtrace;  // may be empty
 
-  void serialize(auto& archive) { archive(time, host, reason, backtrace, is_doubtful); }
+  void serialize(auto& archive) { archive(time, host, reason, backtrace); }
 };
 
 // What decides the end of a run, over this pool's hosts. No part depends on horizons.
@@ -129,9 +128,8 @@ class HostPool {
     unsigned threads = 1;           // how many will call run()
     std::span<const Bytes> images;  // to go on from a checkpoint: one for each of `hosts`
     PageReader* pages = nullptr;    // and what they refer to
-    std::vector<HostId> isolated;   // each gets a process of its own
     Debugger debugger;
-    std::vector<contract::BlobId> programs;       // that hosts will run: fetched and patched while they start
+    std::vector<contract::BlobId> programs;       // that hosts will run: fetched while they start
     const std::atomic<bool>* given_up = nullptr;  // once it is set, a call that waits for a host throws
     VirtualTime passed_until;  // some machine has got this far, so the watchdog is more patient before it
   };

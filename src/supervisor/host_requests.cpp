@@ -26,8 +26,6 @@ std::optional<Bytes> answer_request(Context& context, HostId host, const contrac
   using contract::Pause;
   if (pause == Pause::kFlush || pause == Pause::kLeave) return Bytes();
   if (pause == Pause::kFiles) return serve_file(context, host, read_once(port.now), message);
-  if (pause == Pause::kPatch)
-    return Bytes(bytes_of(context.code.patch(host, from_bytes<contract::protocol::PatchRequest>(message))));
   if (pause == Pause::kTranslate) return context.translations.serve({host, read_once(port.holder)}, message);
   if (pause == Pause::kDebug && context.debugger) return ask_debugger(context, port, message);
   return std::nullopt;

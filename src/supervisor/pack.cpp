@@ -27,6 +27,12 @@ bool are_enough(size_t hosts, size_t hosts_each, unsigned threads) {
   return static_cast<double>(hosts) >= kRacksPerThreadMin * static_cast<double>(hosts_each * threads);
 }
 
+// Linux's stack is not translated, so nothing checks its pointers. An experiment may vouch for Linux's own.
+bool may_share(const HostSettings& host) {
+  return !host.kernel ||
+         (host.per_process != HostSettings::kAutomatic && host.kernel->recipe.modules.empty());
+}
+
 // Hosts with the same number start together. `rank` is the host's place among this worker's `count`.
 size_t pack_number(const Experiment& experiment, const Topology& topology, HostId host, size_t rank,
                    size_t count, unsigned threads) {
@@ -68,7 +74,7 @@ std::vector<std::vector<size_t>> plan_packs(const Experiment& experiment, const 
   std::vector<std::vector<size_t>> packs;
   for (size_t rank = 0, open = 0, last_number = SIZE_MAX; rank < order.size(); ++rank) {
     const HostId host = hosts[order[rank]];
-    if (experiment.host.per_process == HostSettings::kAutomatic && !experiment.host.of(host).is_confined()) {
+    if (!may_share(experiment.host.of(host))) {
       packs.push_back({order[rank]});
       continue;
     }

@@ -23,9 +23,6 @@ constexpr double kAnswerSeconds = 1;
 constexpr double kTrapSecondsMax = 20e-6;
 constexpr double kOwnShareMin = 0.05;
 
-// CPU time between two searches for a spin, whose single steps would else be all that a busy machine gets to.
-constexpr double kSearchPeriodSeconds = 0.05;
-
 // What has been passed once is no endless loop, unless the program is not deterministic.
 constexpr double kSlowerMax = 20;
 
@@ -46,7 +43,7 @@ bool is_own_doing(int signal) {
 
 void put_down(Host& host, std::string reason) {
   for (const auto& [slot, pid] : host.processes()) kill(pid, SIGKILL);
-  host.fail(Host::Fault::kCrash, std::move(reason));
+  host.fail(std::move(reason));
   for (Host* neighbour : host.pack().hosts) neighbour->abandon();
 }
 
@@ -72,15 +69,11 @@ void examine(Host& host, Context& context) {
   if (watch.fired && watch.cpu_s > watch.fired_cpu_s + kAnswerSeconds)
     return put_down(host, spinning(host.id(), context.experiment));
   const double limit_s = to_seconds(context.experiment.host.of(host.id()).watchdog);
-  const bool is_overdue = watch.cpu_s > limit_s * (clock < context.passed_until ? kSlowerMax : 1);
-  watch.search_in_s -= used_s;
-  if (!is_overdue && watch.search_in_s > 0) return;
-  // Unless the signal finds an overdue host running, it only has the runtime look for a spin.
+  if (watch.cpu_s <= limit_s * (clock < context.passed_until ? kSlowerMax : 1)) return;
   for (const auto& [slot, pid] : host.processes()) {
     if (process_state(pid) != 'R') continue;
-    if (is_overdue && !std::exchange(watch.fired, true)) watch.fired_cpu_s = watch.cpu_s;
-    host.block().port().overdue = is_overdue;
-    watch.search_in_s = kSearchPeriodSeconds;
+    if (!std::exchange(watch.fired, true)) watch.fired_cpu_s = watch.cpu_s;
+    host.block().port().overdue = true;
     kill(pid, SIGXCPU);
     break;
   }

@@ -24,9 +24,9 @@ def lab(tmp_path):
 
 
 @pytest.fixture
-def patched(monkeypatch):
-    """For a test of what only patched code does, when SLOWLIGHT_TEST_EXECUTION has the others translated."""
-    monkeypatch.setenv("SLOWLIGHT_TEST_EXECUTION", "patched")
+def every_round(monkeypatch):
+    """No round of a polling loop is skipped."""
+    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "skipping")
 
 
 @pytest.fixture

@@ -9,7 +9,7 @@ from stage import SLOWLIGHT
 ROOT = Path(__file__).resolve().parents[2]
 SCRIPTS = sorted(Path(__file__).with_name("known_bugs").glob("*.sh"))
 # Their set-ups depend on the machine's speed.
-TIMED = {"watchdog-follows-machine", "own-firewall-sometimes-still-stands"}
+TIMED = {"own-firewall-sometimes-still-stands"}
 
 
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)

@@ -105,8 +105,16 @@ static void generated_rdtsc(void) {
   for (int i = 0; i < 10; ++i, usleep(20)) printf("%u\n", run_generated("\x0f\x31\xc3"));
 }
 
-// Prints a true random number every millisecond. It jumps to an rdrand that is hidden inside another
-// instruction, where the runtime cannot find it.
+// Prints a word's address and value every millisecond, so that a test can change it from outside.
+static void show_word(void) {
+  static volatile long word;
+  for (;; usleep(1000)) {
+    printf("%p %ld\n", (void*)&word, word);
+    fflush(stdout);
+  }
+}
+
+// Prints a random number every millisecond, from an rdrand that is hidden inside another instruction.
 static void gamble(void) {
   static const char kHidden[] =
       "PXPXPXPXPXPXPXPXPXPXPXPXPXPX"                          // push %rax; pop %rax
@@ -168,6 +176,7 @@ int main(int words, char** word) {
                {"unstable", unstable},
                {"saved_vectors", saved_vectors},
                {"gamble", gamble},
+               {"show_word", show_word},
                {"generated_rdtsc", generated_rdtsc},
                {"multiply", multiply}};
   argument = word[words - 1];

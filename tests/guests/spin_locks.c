@@ -231,7 +231,6 @@ static void computing(void) {
   printf("%lx\n", hash);
 }
 
-// The jump to its stub has no room, so this pause traps.
 static void* await_count(void* self) {
   if (self) usleep(10);
   if (self) count = 1;
@@ -246,31 +245,27 @@ static void trapping(void) {
 
 static atomic_int is_held;
 
-// The label leaves the jump to the stub no room but before the instruction, which is so the last to be moved.
-#define AT_END_OF_STUB(instruction)                                           \
-  asm volatile("test %%rsp, %%rsp; jz 1f; mov $0, %%eax; " instruction "; 1:" \
-               :                                                              \
-               :                                                              \
-               : "rax", "rbx", "rcx", "rdx", "xmm0", "memory")
+#define RUN(instruction) \
+  asm volatile("mov $0, %%eax; " instruction : : : "rax", "rbx", "rcx", "rdx", "xmm0", "memory")
 
-static void* count_past_stubs(void* unused) {
+static void* count_among_emulated(void* unused) {
   for (int i = 0; i < 20000; ++i) {
     while (atomic_exchange(&is_held, 1)) {
-      AT_END_OF_STUB("pause");
-      AT_END_OF_STUB("cpuid");
-      AT_END_OF_STUB("rcpss %%xmm0, %%xmm0");
+      RUN("pause");
+      RUN("cpuid");
+      RUN("rcpss %%xmm0, %%xmm0");
     }
-    AT_END_OF_STUB("rdtsc");
+    RUN("rdtsc");
     ++count;
     is_held = 0;
   }
   return unused;
 }
 
-static void stub_ends(void) {
+static void emulated(void) {
   pthread_t third;
-  pthread_create(&third, NULL, count_past_stubs, NULL);
-  in_two_threads(count_past_stubs);
+  pthread_create(&third, NULL, count_among_emulated, NULL);
+  in_two_threads(count_among_emulated);
   pthread_join(third, NULL);
   printf("%ld\n", count);
 }
@@ -296,6 +291,6 @@ static void reporting(void) {
 }
 
 MAIN_WITH_CASES(CASE(pausing), CASE(yielding), CASE(trapping), CASE(sleeping), CASE(bare), CASE(counting),
-                CASE(sequence_lock), CASE(undoing), CASE(alone), CASE(stub_ends), CASE(parked),
+                CASE(sequence_lock), CASE(undoing), CASE(alone), CASE(emulated), CASE(parked),
                 CASE(signalled_by_packet), CASE(counting_in_vectors), CASE(copying), CASE(computing),
                 CASE(counting_rounds), CASE(reporting))

@@ -77,7 +77,7 @@ TEST_F(Checkpoint, payloads_that_repeat_or_nearly_do_arrive_whole_across_moves) 
 }
 
 TEST_F(Checkpoint, works_on_an_older_kernel_and_cpu) {
-  go_without("dispatch cpuid_faulting landlock pagemap_scan");
+  go_without("dispatch landlock pagemap_scan");
   expect_moves_change_nothing(91us);
 }
 

@@ -140,10 +140,10 @@ TEST_F(Pool, a_scribbling_guest_fails_by_name_or_does_no_harm) {
   EXPECT_GT(detected, 20);
 }
 
-TEST_F(Pool, unstable_instructions_give_one_answer_with_or_without_help_from_the_cpu) {
+TEST_F(Pool, unstable_instructions_follow_the_seed) {
   const std::string first = run_on_h2("unstable")->text(2);
   EXPECT_THAT(first, HasSubstr("rdrand"));
-  go_without("cpuid_faulting dispatch");
+  go_without("dispatch");
   EXPECT_EQ(run_on_h2("unstable")->text(2), first);
   EXPECT_NE(run_on_h2("unstable", {"seed=2"})->text(2), first);
 }

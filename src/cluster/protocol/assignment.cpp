@@ -16,7 +16,6 @@ Briefing Assignment::brief() const {
                     .placement = division_.placement,
                     .start = start_,
                     .committed = history_.end(),
-                    .isolated = isolated_,
                     .origin = origin_,
                     .tenancy = tenancy_};
   std::erase_if(briefing.run.pins, is_note);

@@ -19,7 +19,6 @@ class Assignment {
   // ---- For every later briefing.
 
   void set_origin(WallOrigin origin, Tenancy tenancy);
-  void isolate(HostId host) { isolated_.push_back(host); }
 
   // From time zero, without a checkpoint.
   void give_out(Incarnation incarnation, Division division, std::optional<Checkpoints::Restore> checkpoint);
@@ -48,7 +47,6 @@ class Assignment {
   SendToPartition send_;
   WallOrigin origin_;
   Tenancy tenancy_;
-  std::vector<HostId> isolated_;
 
   Incarnation incarnation_;
   Division division_;

@@ -72,7 +72,6 @@ class Checkpoints {
                               const placement::Placement& placement) const;
   bool has_any() const { return !valid_.empty(); }
   void condemn(CheckpointId id) { valid_.erase(id); }
-  void condemn_all() { valid_.clear(); }
 
  private:
   struct Making {

@@ -126,21 +126,6 @@ void Committer::advance() {
   const std::shared_ptr<Epoch> epoch = epochs_.front();
   if (epoch->missing > 0 || !epoch->report || std::exchange(epoch->begun, true)) return;
   const auto& failure = epoch->report->failure;
-  if (failure && failure->is_doubtful) {
-    has_isolated_ = true;
-    services_.log.notify(fmt::format(
-        "h{} crashed in a shared process. Checking from time zero that it does so alone too", failure->host));
-    return listener_.isolate(failure->host);
-  }
-  if (failure && has_isolated_ && first_ < history_.epochs.size()) {
-    return listener_.end(
-        {Outcome::Status::kFailed,
-         fmt::format(
-             "{} at {} ns, in a process of its own. In a shared one its wild pointer had landed in a "
-             "neighbour, so "
-             "the results from then on are void. For a crash report, run again with --set host.per_process=1",
-             failure->reason, to_ns(failure->time))});
-  }
   if (first_ < history_.epochs.size()) return compare(epoch);
   if (failure) return on_failure(epoch);
   prepare(epoch);

@@ -42,8 +42,6 @@ class Committer {
     virtual void on_published() = 0;
     // The last of the unproven epochs has matched, and all have been replaced.
     virtual void on_proven() = 0;
-    // The host has crashed, perhaps by a neighbour's fault. Abandons the incarnation, to try it alone.
-    virtual void isolate(HostId host) = 0;
     // Abandons the incarnation, so that another commits what came before the failure: see latest_end().
     virtual void go_back() = 0;
     virtual void end(Outcome outcome) = 0;
@@ -149,7 +147,6 @@ class Committer {
 
   EpochNumber first_ = 0;  // the number of epochs_.front()
   std::deque<std::shared_ptr<Epoch>> epochs_;
-  bool has_isolated_ = false;  // some host, to see whether its crash is its own
 
   // Once the run has gone back: how far it is to commit, and the epoch that failed, until the next commit.
   std::optional<VirtualTime> before_failure_;

@@ -128,7 +128,6 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void recover();
   void recover_after_inquiry();
   void restart_if_shorter(const char* news);
-  void isolate(HostId host) override;
   void go_back() override { call_roll(); }
 
   Settings settings_;

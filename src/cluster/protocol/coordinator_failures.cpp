@@ -120,10 +120,4 @@ void Coordinator::restart_if_shorter(const char* news) {
   call_roll(/*asks_depots_afresh=*/false);  // or the slow answer that led here would be late again
 }
 
-void Coordinator::isolate(HostId host) {
-  assignment_.isolate(host);
-  checkpoints_.condemn_all();  // a neighbour may have done the damage before any of them
-  call_roll();
-}
-
 }  // namespace slowlight

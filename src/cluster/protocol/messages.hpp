@@ -60,13 +60,12 @@ struct Briefing {
   std::vector<uint32_t> threads;          // likewise
   std::vector<uint32_t> machine_threads;  // likewise: of all the workers on its machine
   VirtualTime start;
-  VirtualTime committed;         // the end of the history
-  std::vector<HostId> isolated;  // hosts that must share no process
-  WallOrigin origin;             // for the segments of partition 0
+  VirtualTime committed;  // the end of the history
+  WallOrigin origin;      // for the segments of partition 0
   Tenancy tenancy;
 
   void serialize(auto& archive) {
-    archive(run, placement, addresses, threads, machine_threads, start, committed, isolated, origin, tenancy);
+    archive(run, placement, addresses, threads, machine_threads, start, committed, origin, tenancy);
   }
 };
 

@@ -93,7 +93,6 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
        .threads = threads,
        .images = saved.images,
        .pages = saved.pages,
-       .isolated = briefing_.isolated,
        .programs = programs_of(run_->plan().hosts, inputs_.experiment, briefing_.run.pins),
        .given_up = &closed_,
        .passed_until = briefing_.committed});

@@ -7,16 +7,9 @@
 #include "runtime/cpu/fixed_cpu.hpp"
 #include "runtime/kernel.hpp"
 
-uint64_t slowlight::runtime::guest_gs_base() {
-  uint64_t base = translation::state().gs_base;
-  if (!current.is_translated) asm volatile("rdgsbase %0" : "=r"(base));
-  return base;
-}
+uint64_t slowlight::runtime::guest_gs_base() { return translation::state().gs_base; }
 
-void slowlight::runtime::set_guest_gs_base(uint64_t base) {
-  translation::state().gs_base = base;
-  if (!current.is_translated) asm volatile("wrgsbase %0" : : "r"(base));
-}
+void slowlight::runtime::set_guest_gs_base(uint64_t base) { translation::state().gs_base = base; }
 
 namespace slowlight::contract {
 namespace {

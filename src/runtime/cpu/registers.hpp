@@ -1,8 +1,8 @@
 // A guest's registers, and the routines of switches.S.
 //
 // The runtime is compiled without vector instructions, so a call saves general registers only. The rest stays
-// in the CPU until another thread needs it. Nothing here touches the guest's stack: it holds the same bytes
-// whether a call was patched or trapped, and Go's small stacks are safe.
+// in the CPU until another thread needs it. Nothing here touches the guest's stack,
+// so Go's small stacks are safe.
 #pragma once
 
 #include "contract/registers.hpp"

@@ -156,7 +156,9 @@ bool SpinWatch::begin(const Registers& registers) {
   return is_on_ = could_be_ended() && prepare(registers, state_of(registers, std::nullopt));
 }
 
-bool SpinWatch::proves_spin(const Registers& registers, const VectorState& vectors) {
+bool SpinWatch::proves_spin(const Registers& registers) {
+  VectorState vectors{};
+  vectors.save();
   changes_ ^= operand_.changes() ^ pushed_.changes(&operand_);
   const State state = state_of(registers, hash_of(vectors));
   if (!point_) point_ = find_point(state);

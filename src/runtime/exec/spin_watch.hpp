@@ -25,7 +25,7 @@ class SpinWatch {
   void end() { is_on_ = false; }
 
   // After each step. If true, call yield_in_spin.
-  bool proves_spin(const Registers& registers, const VectorState& vectors);
+  bool proves_spin(const Registers& registers);
 
  private:
   static constexpr uint32_t kRoundStepsMax = 512;

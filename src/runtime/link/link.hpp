@@ -119,29 +119,6 @@ long map_blob(BlobId blob, uint64_t address, uint64_t bytes, int protection, uin
 // Gives up if the machine refuses.
 void protect(uint64_t address, uint64_t bytes, int protection);
 
-// Whether cpuid raises SIGSEGV in this process. Not every CPU can be told to.
-bool cpuid_faults();
-
-// Call this before the guest can execute any bytes that did not come from map_code, or can change those that
-// did. May pause.
-void expect_unpatched_code();
-
-// A range of a blob that is to be mapped executable. It is patched once per worker, and shared.
-struct Code {
-  BlobId blob;
-  uint64_t offset;
-  uint64_t bytes;
-};
-
-// How much room the code's stubs need: whole pages, and often none. Pauses.
-uint64_t stub_bytes(const Code& code);
-
-// Maps the patched code at `address` and its stubs at `stubs`, where the caller has found stub_bytes() of
-// room. If that is null or over abi::kStubDistanceMax away, there are no stubs, and each call traps. Pages
-// that the patcher cannot vouch for are left guarded (exec/patched/code_guard.hpp), as all are if they can be
-// written. Pauses.
-long map_code(const Code& code, uint64_t address, int protection, uint64_t stubs);
-
 // ---- Translated code. See contract/translation.hpp.
 
 // The running host's private memory for what it knows of the worker's cache, which begins with its Directory.

@@ -1,11 +1,8 @@
-// Mappings of the block, of blobs and of patched code, and their restoration from a checkpoint.
-#include <asm/prctl.h>
+// Mappings of the block and of blobs, and their restoration from a checkpoint.
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 
 #include <cerrno>
-#include <cstdlib>
 #include <cstring>
 
 #include "runtime/link/self.hpp"
@@ -13,7 +10,6 @@
 namespace slowlight::runtime::link {
 namespace {
 
-using protocol::PatchReply;
 using protocol::RestoreStep;
 
 constexpr int kPrivate = MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE;
@@ -58,13 +54,6 @@ long read_fully(int fd, void* to, uint64_t bytes, uint64_t offset) {
     done += got;
   }
   return static_cast<long>(done);
-}
-
-PatchReply ask_patched(const Code& code, int64_t stub_distance) {
-  const protocol::PatchRequest request{code.blob, code.offset, code.bytes, stub_distance};
-  PatchReply reply;
-  memcpy(&reply, pause(Pause::kPatch, bytes_of(request)).data(), sizeof reply);
-  return reply;
 }
 
 bool receive(int plan_fd, void* to, uint64_t bytes) {
@@ -129,21 +118,6 @@ long map_blob(BlobId blob, uint64_t address, uint64_t bytes, int protection, uin
   return map_file(blob.name().data(), address, bytes, protection, offset);
 }
 
-[[gnu::section(".data.hot")]] constinit uint32_t faulting = 0;
-
-void fault_on(uint32_t instructions) {
-  const uint32_t added = instructions & ~faulting;
-  faulting |= added;
-  if (added & abi::kFaultOnRdtsc) {
-    const long result = real_syscall(SYS_prctl, PR_SET_TSC, PR_TSC_SIGSEGV);
-    if (result < 0) exhausted("make rdtsc fault", static_cast<int>(-result));
-  }
-  if ((added & abi::kFaultOnCpuid) && self.use_cpuid_faulting)
-    self.use_cpuid_faulting = real_syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0) == 0;
-}
-
-bool cpuid_faults() { return (faulting & abi::kFaultOnCpuid) && self.use_cpuid_faulting; }
-
 void protect(uint64_t address, uint64_t bytes, int protection) {
   const long result = real_syscall(SYS_mprotect, address, bytes, protection);
   if (result < 0) exhausted("protect a guest's code", static_cast<int>(-result));
@@ -160,36 +134,6 @@ Port& attach_host(const protocol::Spawn::Member& member, int blocks_fd) {
     map({address + region.offset, region.bytes}, kShared, blocks_fd, place);
   map(plot::runtime_stack(member.host), kPrivate | MAP_ANONYMOUS, -1, 0);
   return *reinterpret_cast<Port*>(address);
-}
-
-// The guard cuts such code into any number of real mappings, and takes single steps through it.
-void expect_unpatched_code() {
-  take_own_process();
-  fault_on(abi::kFaultOnBoth);
-}
-
-uint64_t stub_bytes(const Code& code) { return ask_patched(code, 0).stub_bytes_wanted; }
-
-long map_code(const Code& code, uint64_t address, int protection, uint64_t stubs) {
-  const auto distance = static_cast<int64_t>(stubs - address);
-  const PatchReply reply =
-      ask_patched(code, stubs != 0 && std::abs(distance) <= abi::kStubDistanceMax ? distance : 0);
-  if (protection & PROT_WRITE) expect_unpatched_code();
-  if (reply.guarded_count != 0) take_own_process();
-  fault_on(reply.faulting);
-  if (reply.stub_bytes != 0) {
-    const long result = map_file(reply.file.data(), stubs, reply.stub_bytes, PROT_READ | PROT_EXEC, 0);
-    if (result < 0) return result;
-  }
-  const int guarded = protection & ~PROT_EXEC;
-  const int first = protection & PROT_WRITE ? guarded : protection;
-  const long result = reply.file[0] == 0
-                          ? map_blob(code.blob, address, code.bytes, first, code.offset)
-                          : map_file(reply.file.data(), address, code.bytes, first, reply.stub_bytes);
-  if (result < 0) return result;
-  for (const Region& part : std::span(reply.guarded).first(reply.guarded_count))
-    protect(address + part.offset, part.bytes, guarded);
-  return result;
 }
 
 void copy_requested_memory() {

@@ -23,7 +23,7 @@ constexpr uint64_t kNoLookup = UINT64_MAX;
 struct Member {
   Port* port;
   HostId id;
-  bool is_translated, has_kernel;
+  bool has_kernel;
   uint64_t generation = kNoLookup;  // of the cache that its lookup() knows
 };
 
@@ -55,22 +55,18 @@ void select(Member& member) {
   self.port = member.port;
   pack.running = &member;
   own_addresses = pack.count == 1 ? kGuestAddresses : plot::of(member.id);
-  if (member.is_translated) window::open(member.id, member.has_kernel);
+  window::open(member.id, member.has_kernel);
 }
 
 [[gnu::always_inline]] inline void switch_to_pack(void** saved) {
   const Current running = current;
-  const uint32_t faults = faulting;
   const int64_t count = translation::state().count;
   pack.is_in_host = false;
   slowlight_switch_stack(saved, pack.stack_pointer);
-  if (faults & ~faulting) fault_on(faults);  // the host has been restored in another process
   current = running;
-  if (current.is_translated) {
-    translation::state().count = count;
-    translation::state().directory = static_cast<const translation::Directory*>(lookup());
-    if (pack.running->generation != translation::cache_header().generation) clear_lookup();
-  }
+  translation::state().count = count;
+  translation::state().directory = static_cast<const translation::Directory*>(lookup());
+  if (pack.running->generation != translation::cache_header().generation) clear_lookup();
   pack.is_in_host = true;
 }
 
@@ -205,7 +201,7 @@ void take_own_process() {
 [[gnu::hot]] void serve_pack(const protocol::Spawn& spawn, std::span<const int> fds) {
   for (const protocol::Spawn::Member& member : std::span(spawn.members).first(spawn.count)) {
     Port& port = attach_host(member, fds[0]);
-    pack.members[pack.count++] = {&port, member.host, port.config.translated, port.config.kernel != nullptr};
+    pack.members[pack.count++] = {&port, member.host, port.config.kernel != nullptr};
   }
   name_process();
   if (fds.size() > 1) carry_out_plan(fds[1]);

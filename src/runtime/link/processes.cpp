@@ -29,7 +29,7 @@ void run_child(ProcessId slot) {
   const Birth own = birth;
   self.process = slot;
   adopt_process();
-  if (self.port->config.translated) clear_lookup();  // the parent may revise its pieces
+  clear_lookup();  // the parent may revise its pieces
   switch_to(own.parent);
   own.entry(own.argument);
 }

@@ -11,7 +11,7 @@ PHDRS {
 }
 
 SECTIONS {
-  .text 0x700038200000 : { KEEP(*(.text.entries)) *(.text.hot .text.hot.*) *(.text .text.*) } :text
+  .text 0x700038200000 : { *(.text.hot .text.hot.*) *(.text .text.*) } :text
   .rodata : { *(.rodata .rodata.* .data.rel.ro .data.rel.ro.* .got .got.plt) } :text
   .probes : {
     runtime_probes_begin = .;
@@ -27,8 +27,6 @@ SECTIONS {
   ASSERT(. <= 0x700038400000, "the code must fit one huge page")
 
   .data 0x700038080000 : {
-    KEEP(*(.data.stub_words))
-    . = 64;
     KEEP(*(.data.translation_state))
     *(.data.hot)
     *(.data .data.*)

@@ -15,7 +15,6 @@ struct Self {
   int worker_pid;
   bool streams;
   bool use_dispatch;
-  bool use_cpuid_faulting;  // until it turns out not to work
 };
 extern constinit Self self;
 
@@ -24,10 +23,6 @@ void adopt_process();
 
 // Maps a host's block and its runtime's stack.
 Port& attach_host(const protocol::Spawn::Member& member, int blocks_fd);
-
-// The abi::Faulting that this process has asked the CPU for; a fork inherits both.
-extern constinit uint32_t faulting;
-void fault_on(uint32_t instructions);
 
 // Tells the port why the host pauses, and wakes the worker if it is waiting for that.
 void announce(Pause why);

@@ -24,7 +24,7 @@ long map_probes();
 // Whenever the running host has changed.
 void open(HostId host, bool has_kernel);
 
-// From the end of the running host's narrow window to that of its block. Empty unless it is translated.
+// From the end of the running host's narrow window to that of its block.
 extern constinit contract::Region own_state;
 
 // False if it is wide already. May pause.

@@ -150,7 +150,6 @@ void set_up() {
   catch_traps();
   self.threads = setup.threads;
   self.streams = setup.streams;
-  self.use_cpuid_faulting = setup.use_cpuid_faulting;
   self.use_dispatch = setup.use_dispatch && start_dispatch() == 0;
   if (!self.use_dispatch) trap_calls_by_seccomp();
   install_filter(setup.fence.instructions, setup.fence.length);

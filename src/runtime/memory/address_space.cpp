@@ -2,20 +2,22 @@
 
 #include <algorithm>
 
+#include "runtime/exec/pieces.hpp"
+#include "runtime/exec/slices.hpp"
 #include "runtime/memory/real_memory.hpp"
 #include "runtime/sched/scheduler.hpp"
 
 namespace slowlight::runtime {
 namespace {
 
-// For one real process. The rest of kProcessMappingsMax is the runtime's and the stubs'.
+// For one real process. The rest of kProcessMappingsMax is the runtime's.
 constexpr size_t kMappingsMax = 60000;
 constexpr size_t kRealMappingsMax = 62000;
 static_assert(kRealMappingsMax < kProcessMappingsMax);
 
-// While a host shares its process. Each may bring another for its stubs.
+// While a host shares its process.
 constexpr size_t kSharingMappingsMax = 480;
-static_assert(kPackHostsMax * (2 * kSharingMappingsMax + 32) < kProcessMappingsMax);
+static_assert(kPackHostsMax * (kSharingMappingsMax + 32) < kProcessMappingsMax);
 
 void leave_if_outside(uint64_t begin, uint64_t end) {
   if (begin < layout::bottom() || end > layout::top()) link::take_own_process();
@@ -25,10 +27,6 @@ bool is_within_limit(size_t mappings) {
   if (mappings <= kMappingsMax) return true;
   note_unsupported("mappings beyond a process's limit of", static_cast<long>(kMappingsMax));
   return false;
-}
-
-bool overlap(uint64_t begin, uint64_t end, uint64_t other_begin, uint64_t other_end) {
-  return begin < other_end && other_begin < end;
 }
 
 bool continues(const Mapping& first, const Mapping& second) {
@@ -46,7 +44,7 @@ AddressSpace::AddressSpace(link::ProcessId real_process) : real_process_(real_pr
 }
 
 void AddressSpace::adopt_first_process() {
-  if (current.is_translated) link::clear_lookup();
+  link::clear_lookup();
   current.space = arena().create<AddressSpace>(link::this_process());
 }
 
@@ -75,7 +73,6 @@ AddressSpace* AddressSpace::fork() {
   for (const Mapping& mapping : mappings_) {
     if (mapping.file) mapping.file->retain();
   }
-  copy->executor_.copy_from(executor_);
   copy->has_run_shared_code = has_run_shared_code;
   copy->view_cuts_ = view_cuts_;
   copy->heap_end = heap_end;
@@ -117,10 +114,6 @@ bool AddressSpace::is_mapped(uint64_t begin, uint64_t end) const {
 
 bool AddressSpace::is_free(uint64_t begin, uint64_t end) const {
   if (!layout::is_open(begin, end)) return false;
-  if (overlap(begin, end, layout::stubs(), layout::heap()) ||
-      overlap(begin, end, layout::kLowStubs, layout::kLowStubsTop)) {
-    return false;
-  }
   const size_t index = first_ending_after(begin);
   return index == mappings_.size() || mappings_[index].begin >= end;
 }
@@ -135,7 +128,7 @@ uint64_t AddressSpace::find_room(uint64_t bytes, uint64_t floor, uint64_t ceilin
 }
 
 uint64_t AddressSpace::find_room(uint64_t bytes) const {
-  const uint64_t below = find_room(bytes, layout::kLowStubsTop, layout::mappings_top());
+  const uint64_t below = find_room(bytes, layout::kMappingsBottom, layout::mappings_top());
   return below != 0 ? below : find_room(bytes, layout::runtime_top(), layout::kTop);
 }
 
@@ -200,8 +193,7 @@ bool AddressSpace::may_unmap(uint64_t begin, uint64_t end) const {
 bool AddressSpace::has_real_room() const { return mappings_.size() + view_cuts_ < kRealMappingsMax; }
 
 void AddressSpace::leave_if_crowding() const {
-  if (std::max(mappings_.size() + view_cuts_ + seams_, executor_.own_mappings()) >= kSharingMappingsMax)
-    link::take_own_process();
+  if (mappings_.size() + view_cuts_ + seams_ >= kSharingMappingsMax) link::take_own_process();
 }
 
 void AddressSpace::make_real_room() {
@@ -213,18 +205,17 @@ long AddressSpace::map(Mapping mapping) {
   if (!may_add(mapping.begin, mapping.end)) return -ENOMEM;
   leave_if_outside(mapping.begin, mapping.end);
   make_real_room();
-  const long error = map_real(mapping, executor_);
+  const long error = map_real(mapping);
   if (error != 0) return error;
-  executor_.forget(mapping.begin, mapping.end, Executor::Change::kContent);
+  pieces::forget(mapping.begin, mapping.end);
   record(mapping);
   show_extents(mapping);
   return 0;
 }
 
-// Only what the guest has mapped: the range may span stubs.
 void AddressSpace::unmap(uint64_t begin, uint64_t end) {
   make_real_room();
-  executor_.forget(begin, end, Executor::Change::kContent);
+  pieces::forget(begin, end);
   for (const Mapping& mapping : mappings().subspan(first_ending_after(begin))) {
     if (mapping.begin >= end) break;
     unmap_real(std::max(begin, mapping.begin), std::min(end, mapping.end));
@@ -233,7 +224,7 @@ void AddressSpace::unmap(uint64_t begin, uint64_t end) {
 }
 
 void AddressSpace::discard(uint64_t begin, uint64_t end) {
-  executor_.forget(begin, end, Executor::Change::kAccess);
+  pieces::forget(begin, end);
   while (begin < end) {
     const Mapping& whole = *find(begin);
     const Mapping piece = whole.part(begin, end, whole.protection);
@@ -247,11 +238,11 @@ long AddressSpace::protect(uint64_t begin, uint64_t end, int protection) {
   const size_t cuts = cuts_at(begin) + cuts_at(end);
   if (cuts != 0 && !is_within_limit(mappings_.size() + cuts)) return -ENOMEM;
   make_real_room();
-  executor_.forget(begin, end, Executor::Change::kAccess);
+  pieces::forget(begin, end);
   while (begin < end) {
     Mapping piece = find(begin)->part(begin, end, protection);
     if (piece.shared && (protection & PROT_WRITE) && !piece.file->writable()) return -EACCES;
-    protect_real(piece, executor_);
+    protect_real(piece);
     record(piece);
     show_extents(piece);
     begin = piece.end;
@@ -266,8 +257,8 @@ void AddressSpace::move(uint64_t begin, uint64_t end, uint64_t destination) {
   moved.end = destination + (end - begin);
   leave_if_outside(moved.begin, moved.end);
   leave_if_crowding();
-  executor_.forget(begin, end, Executor::Change::kAccess);
-  executor_.forget(moved.begin, moved.end, Executor::Change::kAccess);
+  pieces::forget(begin, end);
+  pieces::forget(moved.begin, moved.end);
   move_real(begin, end, destination);
   if (moved.file) moved.file->retain();
   if (!moved.file && !(moved.protection & PROT_EXEC)) moved.move_number = ++moves_;
@@ -289,7 +280,8 @@ void AddressSpace::clear() {
   unmap_real(link::own_addresses.offset, layout::top());
   if (link::port().solitary) unmap_real(layout::runtime_top(), layout::kTop);
   forget(0, layout::kTop);
-  executor_.clear();
+  link::clear_lookup();
+  translation::state().count = -kSliceInstructions;
   has_run_shared_code = false;
   view_cuts_ = seams_ = 0;
   heap_end = layout::heap();

@@ -1,9 +1,8 @@
 // The memory of one real process, as its guest knows it. The runtime chooses every address, from this record
-// alone, so a guest's layout is the same on every machine, whether or not its code is patched, and
-// whoever shares its process.
+// alone, so a guest's layout is the same on every machine, whoever shares its process.
 //
-// From the top: the vDSO, the main stack, the heap of brk, room for the stubs of patched code, and then
-// everything else, downwards. They lie close together because each distant region costs three page tables.
+// From the top: the vDSO, the main stack, the heap of brk, and then everything else, downwards.
+// They lie close together because each distant region costs three page tables.
 #pragma once
 
 #include <sys/mman.h>
@@ -43,12 +42,8 @@ inline uint64_t vdso() { return top() - kPageBytes; }
 inline uint64_t stack_top() { return vdso() - kPageBytes; }
 inline uint64_t heap_top() { return top() - (256 << 20); }  // beyond it, malloc turns to mmap
 inline uint64_t heap() { return heap_top() - (512 << 20); }
-inline uint64_t stubs() { return heap() - (32 << 20) - (256 << 10); }
-inline uint64_t mappings_top() { return stubs(); }
-
-// Stubs for programs that are not position-independent, which are linked at 2 or 4 MiB.
-inline constexpr uint64_t kLowStubs = 0x10'0000;
-inline constexpr uint64_t kLowStubsTop = 0x20'0000;
+inline uint64_t mappings_top() { return heap() - (32 << 20) - (256 << 10); }
+inline constexpr uint64_t kMappingsBottom = 2 << 20;
 
 // Whether a guest may have memory there.
 inline bool is_open(uint64_t begin, uint64_t end) {
@@ -96,7 +91,6 @@ struct Mapping {
 class AddressSpace : public ListNode<> {
  public:
   explicit AddressSpace(link::ProcessId real_process);
-  ~AddressSpace() { executor_.destroy(); }
 
   // Gives the host's first real process its record.
   static void adopt_first_process();
@@ -115,7 +109,7 @@ class AddressSpace : public ListNode<> {
   static void leave_if_abandoned();
 
   link::ProcessId real_process() const { return real_process_; }
-  Executor& executor() const { return executor_; }
+  Executor& executor() { return executor_; }
   std::span<const Mapping> mappings() const { return {mappings_.data(), mappings_.size()}; }  // ascending
   const Mapping* find(uint64_t address) const;
   bool is_mapped(uint64_t begin, uint64_t end) const;  // all of it
@@ -180,7 +174,7 @@ class AddressSpace : public ListNode<> {
   uint64_t last_restored_ = 0;
   bool is_behind_ = false;  // some file
   Vector<Mapping> mappings_;
-  Executor& executor_ = current.is_translated ? make_translated_executor() : make_patched_executor(*this);
+  Executor executor_;
 };
 
 }  // namespace slowlight::runtime

@@ -1,4 +1,5 @@
 // The part of AddressSpace that keeps the real mappings of written files in line with those files.
+#include "runtime/exec/pieces.hpp"
 #include "runtime/fs/node_file.hpp"
 #include "runtime/memory/real_memory.hpp"
 #include "runtime/sched/host.hpp"
@@ -17,7 +18,7 @@ void AddressSpace::show_extents(const Mapping& view) {
 }
 
 void AddressSpace::hide(const Mapping& view) {
-  executor_.forget(view.begin, view.end, Executor::Change::kAccess);
+  pieces::forget(view.begin, view.end);
   hide_view(view);
 }
 
@@ -73,10 +74,8 @@ void AddressSpace::note_change(const Node& file, FileChange change) {
 void AddressSpace::catch_up() {
   if (std::exchange(is_behind_, false)) {
     for (Mapping& mapping : mappings_) {
-      if (mapping.shared || mapping.copied_end != Mapping::kNoEnd)
-        executor_.forget(mapping.begin, mapping.end, Executor::Change::kAccess);
-      if (mapping.shared && !mapping.is_view && !backing_at(mapping, mapping.begin).blob)
-        map_real(mapping, executor_);
+      if (mapping.shared || mapping.copied_end != Mapping::kNoEnd) pieces::forget(mapping.begin, mapping.end);
+      if (mapping.shared && !mapping.is_view && !backing_at(mapping, mapping.begin).blob) map_real(mapping);
       hide_beyond_copy(mapping);
     }
     return hide_views();

@@ -54,7 +54,7 @@ long place(uint64_t hint, uint64_t bytes, int flags) {
   hint = page_floor(hint);
   if (space().is_free(hint, hint + bytes)) return hint;
   const uint64_t address = flags & MAP_32BIT
-                               ? space().find_room(bytes, layout::kLowStubsTop, uint64_t{1} << 31)
+                               ? space().find_room(bytes, layout::kMappingsBottom, uint64_t{1} << 31)
                                : space().find_room(bytes);
   return address != 0 ? address : -ENOMEM;
 }

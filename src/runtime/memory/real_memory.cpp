@@ -21,21 +21,24 @@ void require(long result) {
   if (result < 0) link::exhausted("map a guest's memory", -result);
 }
 
-// Only some CPUs can execute what they cannot read.
-int readable(int protection) { return protection == PROT_NONE ? PROT_NONE : protection | PROT_READ; }
-
-// Only the executor lets the real CPU execute a page.
-int real_protection(int protection) { return readable(protection) & ~PROT_EXEC; }
+// A guest's own code never runs, but must be read.
+int real_protection(int protection) {
+  return protection == PROT_NONE ? PROT_NONE : (protection | PROT_READ) & ~PROT_EXEC;
+}
 
 void map_zeros(uint64_t begin, uint64_t end, int protection, int flags = 0) {
   require(real_syscall(SYS_mmap, begin, end - begin, protection,
                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE | flags, -1, 0));
 }
 
-void map_blob(const Mapping& mapping, BlobId blob, Executor& executor) {
-  if (mapping.protection & PROT_EXEC) return require(executor.map_code(mapping, blob));
+// Watching it for writes cuts it into any number of real mappings.
+void expect_generated_code() { link::take_own_process(); }
+
+void map_blob(const Mapping& mapping, BlobId blob) {
+  if ((mapping.protection & PROT_EXEC) && (mapping.protection & PROT_WRITE)) expect_generated_code();
   fetch_blob(blob);
-  require(link::map_blob(blob, mapping.begin, mapping.bytes(), readable(mapping.protection), mapping.offset));
+  require(link::map_blob(blob, mapping.begin, mapping.bytes(), real_protection(mapping.protection),
+                         mapping.offset));
 }
 
 bool may_be_view(const Mapping& mapping) {
@@ -105,7 +108,7 @@ class SharedMemory final : public File {
 
 }  // namespace
 
-long map_real(Mapping& mapping, Executor& executor) {
+long map_real(Mapping& mapping) {
   const int protection = real_protection(mapping.protection);
   Backing backing;
   if (mapping.file) {
@@ -113,13 +116,13 @@ long map_real(Mapping& mapping, Executor& executor) {
         mapping.file->backing(mapping.offset, mapping.shared && mapping.file->writable(), backing);
     if (error != 0) return error;
   }
-  if (!backing.blob && (mapping.protection & PROT_EXEC)) executor.expect_generated_code();
+  if (!backing.blob && (mapping.protection & PROT_EXEC)) expect_generated_code();
   mapping.is_view = mapping.file && !backing.blob && may_be_view(mapping);
   mapping.is_copy = backing.blob && is_best_copied(mapping, backing.blob_bytes);
   mapping.copied_end =
       mapping.file && !backing.blob && !mapping.is_view ? end_of_file(mapping) : Mapping::kNoEnd;
   if (backing.blob && !mapping.is_copy) {
-    map_blob(mapping, backing.blob, executor);
+    map_blob(mapping, backing.blob);
   } else if (!mapping.file) {
     map_zeros(mapping.begin, mapping.end, protection);
   } else if (mapping.is_view) {
@@ -150,10 +153,9 @@ void unmap_real(uint64_t begin, uint64_t end) { require(real_syscall(SYS_munmap,
 
 void hide_view(const Mapping& view) { map_zeros(view.begin, view.end, PROT_NONE); }
 
-void protect_real(Mapping& mapping, Executor& executor) {
+void protect_real(Mapping& mapping) {
   const bool is_vdso = mapping.begin == layout::vdso() && mapping.protection == (PROT_READ | PROT_EXEC);
-  if (is_vdso) return link::protect(mapping.begin, mapping.bytes(), mapping.protection);
-  if (mapping.protection & PROT_EXEC) executor.expect_generated_code();
+  if ((mapping.protection & PROT_EXEC) && !is_vdso) expect_generated_code();
   if (!mapping.is_view) return set_protection(mapping);
   if (may_be_view(mapping)) return hide_view(mapping);
   mapping.is_view = false;
@@ -192,7 +194,6 @@ void discard_real(const Mapping& mapping) {
   if (mapping.is_view) return;
   if (mapping.is_copy || (mapping.file && !backing_at(mapping, mapping.begin).blob)) return map_copy(mapping);
   require(real_syscall(SYS_madvise, mapping.begin, mapping.bytes(), MADV_DONTNEED));
-  if (mapping.protection & PROT_EXEC) set_protection(mapping);  // the guard's patches are gone
 }
 
 FileRef make_shared_memory(uint64_t bytes) { return FileRef(new SharedMemory(bytes)); }

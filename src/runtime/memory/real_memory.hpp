@@ -8,7 +8,7 @@ namespace slowlight::runtime {
 
 // 0, or the file's negated errno if it cannot be mapped, in which case nothing has changed.
 // Decides whether it is a view, which starts with no extent shown.
-long map_real(Mapping& mapping, Executor& executor);
+long map_real(Mapping& mapping);
 // What lies behind the page of a file's mapping that holds `address`.
 Backing backing_at(const Mapping& mapping, uint64_t address);
 // Maps as much of a view from `address` on as lies together in the block. Returns where that ends.
@@ -16,7 +16,7 @@ uint64_t map_extent(const Mapping& mapping, uint64_t address);
 void unmap_real(uint64_t begin, uint64_t end);
 void hide_view(const Mapping& view);
 // A view is left with no extent shown, or becomes a private copy.
-void protect_real(Mapping& mapping, Executor& executor);
+void protect_real(Mapping& mapping);
 // These two do nothing unless it is a private copy of a written file, which may have grown, or has shrunk.
 void extend_copy(Mapping& mapping);
 void hide_beyond_copy(const Mapping& mapping);

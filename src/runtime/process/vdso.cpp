@@ -27,13 +27,9 @@ constexpr std::string_view kVersionName = "LINUX_2.6";
 struct [[gnu::packed]] Code {
   uint8_t mov_eax = 0xb8;
   uint32_t call = 0;
-  uint8_t lea_rcx_return[7] = {0x48, 0x8d, 0x0d, 15, 0, 0, 0};
-  uint8_t mov_r11[2] = {0x49, 0xbb};
-  uint64_t entry = 0;
-  uint8_t jmp_r11[3] = {0x41, 0xff, 0xe3};
   uint8_t syscall[2] = {0x0f, 0x05};
   uint8_t ret = 0xc3;
-  uint8_t padding[4] = {};
+  uint8_t padding[8] = {};
 };
 
 struct Version {
@@ -151,17 +147,9 @@ static_assert(sizeof kImage <= kPageBytes);
 
 }  // namespace
 
-uint64_t vdso_code() { return layout::vdso() + offsetof(Image, code); }
-
 void map_vdso(AddressSpace& space) {
   space.map({layout::vdso(), layout::vdso() + kPageBytes, PROT_READ | PROT_WRITE});
-  Image& image = *new (reinterpret_cast<void*>(layout::vdso())) Image(kImage);
-  const uint64_t entry = space.executor().call_entry();
-  for (Code& code : image.code) {
-    constexpr uint8_t kJumpToSyscall[] = {0xeb, offsetof(Code, syscall) - offsetof(Code, lea_rcx_return) - 2};
-    code.entry = entry;
-    if (entry == 0) std::ranges::copy(kJumpToSyscall, code.lea_rcx_return);
-  }
+  new (reinterpret_cast<void*>(layout::vdso())) Image(kImage);
   space.protect(layout::vdso(), layout::vdso() + kPageBytes, PROT_READ | PROT_EXEC);
 }
 

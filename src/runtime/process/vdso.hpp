@@ -1,5 +1,5 @@
-// The vDSO: the small shared library in which libc and Go look for their clock functions. Each of ours is a
-// patched call of the same name, so a clock read is fast even in a program whose code we could not patch.
+// The vDSO: the small shared library in which libc and Go look for their clock functions. Each of ours
+// makes the call of the same name.
 #pragma once
 
 #include "runtime/memory/address_space.hpp"
@@ -8,8 +8,5 @@ namespace slowlight::runtime {
 
 // At layout::vdso().
 void map_vdso(AddressSpace& space);
-
-// Where its functions begin.
-uint64_t vdso_code();
 
 }  // namespace slowlight::runtime

@@ -1,6 +1,6 @@
 #include "runtime/sched/footprint.hpp"
 
-#include "runtime/process/vdso.hpp"
+#include "runtime/memory/address_space.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -54,8 +54,6 @@ uint64_t variable_read_before(uint64_t site) {
   footprint.set(Footprint::kCode, registers.rip, 128);
   footprint.set(Footprint::kStack, registers.rsp, 512);
   footprint.set(Footprint::kCallersStack, registers.rsp + kPageBytes);
-  footprint.set(Footprint::kVdso, vdso_code());
-  footprint.set(Footprint::kStubs, layout::stubs());
   if (const uint64_t variable = variable_read_before(registers.rip))
     footprint.set(Footprint::kCallVariable, variable);
 }

@@ -54,7 +54,7 @@ void host_main(Port& port) {
   constexpr size_t kHostOffset = kRuntimeStackBytes;
   constexpr size_t kRestOffset = kHostOffset + (sizeof(Host) + 63) / 64 * 64;
   uint8_t* memory = port.at(block::kArena.offset);
-  current = {.dispatch_stack = link::own_stack_top(), .is_translated = port.config.translated};
+  current = {.dispatch_stack = link::own_stack_top()};
   current.host = reinterpret_cast<Host*>(memory + kHostOffset);
   const KernelConfig* kernel = port.config.kernel;
   const size_t arena_bytes = block::kArena.bytes - kRestOffset - (kernel ? block::kKernel.bytes : 0);

@@ -170,7 +170,7 @@ struct Spin {
   uint32_t free_calls = 0;     // in a row, with nothing else to move the clock
 };
 
-// How long the host has computed at one instant. See exec/translated/slices.hpp.
+// How long the host has computed at one instant. See exec/slices.hpp.
 struct Stall {
   VirtualTime time = kNever;
   uint64_t slices = 0;

@@ -69,7 +69,7 @@ void rescue(Host& host) {
 // True if the turn ends here.
 bool count_step(Thread& thread) {
   const uint64_t rip = thread.registers.rip;
-  const abi::CodeBytes code = code_at(rip);  // a stub is no mapping, and has none
+  const abi::CodeBytes code = code_at(rip);
   // An instruction that is repeated, or tried again after a fault, traps more often on some machines.
   if (thread.steps.last == 0 || thread.steps.last == rip || code.bytes.empty() || code[0] == kBreakpoint ||
       page_floor(rip) == layout::vdso() || is_in_restartable_sequence(thread))

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "contract/translation_faults.hpp"
 #include "runtime/debug/report.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/memory/address_space.hpp"
@@ -54,7 +55,7 @@ void on_runtime_fault(int signal, const siginfo_t& info, greg_t* registers) {
 }
 
 // Only a page beyond a mapped file's end is the guest's own doing. Any other is one that the machine could
-// not read, be it of an input, of patched code or of the kernel.
+// not read, be it of an input or of the kernel.
 bool is_machines_fault(int signal, const siginfo_t& info) {
   if (signal != SIGBUS || info.si_code < BUS_ADRERR || info.si_code == SI_KERNEL) return false;
   const auto address = reinterpret_cast<uint64_t>(info.si_addr);
@@ -95,9 +96,8 @@ void on_kernel_fault(int signal, const siginfo_t& info, greg_t* registers) {
 // The worker says what the watchdog found. This only adds to that.
 [[noreturn]] void answer_watchdog(greg_t* registers) {
   if (is_in_kernel()) current.host->stack->fail_in_kernel("The loop is in its kernel", registers);
-  Text text;
-  current.space->executor().explain_stall(text, registers);
-  link::fail(text.view(), registers);
+  if (translation::is_translated_code(registers[REG_RIP])) translation::recover(registers);
+  link::fail({}, registers);
 }
 
 }  // namespace
@@ -128,18 +128,16 @@ void on_trap(int signal, siginfo_t& info, ucontext_t& context) {
   const bool is_in_runtime = abi::is_in_runtime(registers[REG_RIP]);
   if (signal == SIGXCPU) {
     if (link::is_overdue()) answer_watchdog(registers);
-    if (!is_in_runtime && !is_in_kernel() && current.thread) current.space->executor().on_stall(registers);
     return;
   }
   if (is_machines_fault(signal, info)) link::exhausted("read a file in the worker's state folder", EIO);
   if (is_in_kernel() && !is_in_runtime) return on_kernel_fault(signal, info, registers);
   if (current.host && signal != SIGSYS) ++current.host->port->traps;
-  if (current.space && current.space->executor().absorb_signal(signal, info, context.uc_mcontext)) return;
+  if (current.space && Executor::absorb_signal(signal, info, registers)) return;
   if (is_in_runtime || !current.thread) return on_runtime_fault(signal, info, registers);
-  current.space->executor().stop_at_fault(
-      {signal, info.si_code, info.si_addr, static_cast<uint32_t>(registers[REG_TRAPNO]),
-       static_cast<uint32_t>(registers[REG_ERR])},
-      registers);
+  Executor::stop_at_fault({signal, info.si_code, info.si_addr, static_cast<uint32_t>(registers[REG_TRAPNO]),
+                           static_cast<uint32_t>(registers[REG_ERR])},
+                          registers);
 }
 
 }  // namespace slowlight::runtime

@@ -22,7 +22,7 @@ constexpr uint64_t kHostBytesMin = 150 << 10;
 constexpr uint64_t kSpare = 64;  // descriptors and threads for the rest of the worker
 
 constexpr std::string_view kShareProcesses =
-    " Or raise host.per_process, to 16 say, if no program has a wild pointer: hosts then share processes.";
+    " Or raise host.per_process, so that more hosts share a process.";
 
 void check_cpu() {
   constexpr uint64_t kUserFsGsBase = 2;

@@ -1,6 +1,5 @@
 #include "supervisor/process/sandbox.hpp"
 
-#include <asm/prctl.h>
 #include <fcntl.h>
 #include <linux/landlock.h>
 #include <seccomp.h>
@@ -44,8 +43,6 @@ contract::protocol::Filter make_fence() {
   allow(SYS_prctl, {equal(0, PR_SET_PDEATHSIG), equal(1, SIGKILL)});
   allow(SYS_prctl, {equal(0, PR_SET_SYSCALL_USER_DISPATCH), equal(1, PR_SYS_DISPATCH_ON)});
   allow(SYS_prctl, {equal(0, PR_SET_NAME)});
-  allow(SYS_prctl, {equal(0, PR_SET_TSC), equal(1, PR_TSC_SIGSEGV)});
-  allow(SYS_arch_prctl, {equal(0, ARCH_SET_CPUID), equal(1, 0)});
 
   const Fd file(or_throw(memfd_create("fence", MFD_CLOEXEC), "make the seccomp filter"));
   CHECK(seccomp_export_bpf(rules.get(), file.get()) == 0);

@@ -76,7 +76,6 @@ ZygoteKit::ZygoteKit(const Path& blob_folder, CommonMemory common, uint32_t thre
             hosts >= kStreamingHostsMin && may_use("streaming"),
             gives_huge_pages_unasked(),
             may_use("dispatch"),
-            may_use("cpuid_faulting"),
             make_fence()} {}
 
 Zygote::Zygote(const ZygoteKit& kit, pid_t group) {

@@ -30,15 +30,13 @@ def test_known_code_sees_the_fixed_cpu(lab):
                                                    for name in ("rdpmc", "rdpru", "rdpkru")}
 
 
-@pytest.mark.parametrize("without", ["", "cpuid_faulting"])
 @pytest.mark.parametrize("place", PLACES)
-def test_other_code_sees_the_same_seeded_numbers_and_fixed_values(lab, monkeypatch, place, without):
+def test_other_code_sees_the_same_seeded_numbers_and_fixed_values(lab, place):
     expected = lab.run(experiment(program(0, GUEST, "known"))).text(0)
-    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", without)
     assert run_on_last_core(lab, experiment(program(0, GUEST, place))).text(0) == expected
 
 
-def test_guarded_pages_survive_a_restore_and_a_shared_process(lab):
+def test_generated_pages_survive_a_restore_and_a_shared_process(lab):
     settings = experiment(*(program(host, GUEST, place) for host, place in enumerate(PLACES)),
                           host={"call_cost": "1us"})
     alone = run_everywhere(lab, settings)
@@ -61,8 +59,3 @@ def test_a_stripped_program_draws_seeded_numbers_and_then_runs_at_full_speed(lab
                    check=True)
     first, again, other = (lab.run(experiment(program(0, "./draw"), seed=seed)) for seed in (1, 1, 2))
     assert first.digest == again.digest and first.text(0) != other.text(0)
-
-
-def test_a_loop_that_cannot_be_stepped_in_time_is_refused_by_name(lab, patched):
-    output = lab.run(experiment(program(0, GUEST, "endless"), host={"watchdog": "300ms"}), status=1)
-    assert "may hold the instruction rdrand" in output.summary["reason"]

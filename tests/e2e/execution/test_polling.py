@@ -53,7 +53,7 @@ def test_useful_calls_stay_free(lab):
     assert figures(run(lab, RIVALS, "useful_calls", host={"call_cost": "0ns"})) == {"elapsed": 1}
 
 
-def test_a_run_that_polling_makes_slow_names_its_hosts(lab, patched):
+def test_a_run_that_polling_makes_slow_names_its_hosts(lab, every_round):
     settings = experiment(program(3, RIVALS, "spin_for_120_ms"), program(5, RIVALS, "scan"),
                           program(6, "sleep", 0.01))
     output = lab.run(settings)
@@ -64,7 +64,7 @@ def test_a_run_that_polling_makes_slow_names_its_hosts(lab, patched):
     assert lab.run(settings, "--local", 2).summary["warnings"] == [warning]
 
 
-def test_slow_polling_is_named_while_the_run_goes_on(lab, patched):
+def test_slow_polling_is_named_while_the_run_goes_on(lab, every_round):
     lab.start(experiment(program(2, TIMER, "poll_for_an_hour"), stop="4000s"))
     log = lab.path / "process0.log"
     assert "on h2 (" in wait_until(lambda: re.search(r"Polling makes this run slow.*\n", log.read_text()))[0]

@@ -63,12 +63,8 @@ def test_a_thread_that_spins_lets_the_other_run(lab, case):
     agrees_with_linux(lab, SPIN_LOCKS, case, host={"watchdog": "2s"})
 
 
-def test_single_steps_get_past_the_end_of_a_stub(lab, monkeypatch):
-    settings = experiment(program(0, SPIN_LOCKS, "stub_ends"), host={"watchdog": "2s"})
-    output = lab.run(settings)
-    assert output.text(0) == "60000\n"
-    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "fast_path")
-    assert lab.run(settings).digest == output.digest
+def test_a_turn_may_end_at_any_emulated_instruction(lab):
+    assert lab.run(experiment(program(0, SPIN_LOCKS, "emulated"), host={"watchdog": "2s"})).text(0) == "60000\n"
 
 
 def test_a_bare_spin_ends_at_the_same_times_in_every_run(lab):
@@ -83,14 +79,6 @@ def test_so_does_one_that_undoes_what_it_changes(lab):
     output = lab.run(settings)
     assert set(output.host_files().values()) == {b"0\n", b"1\n"}  # whether it yielded under its lock
     assert lab.run(settings, "--local", 2).digest == output.digest
-
-
-def test_a_loop_that_changes_memory_keeps_its_turn(lab, patched):
-    assert lab.run(experiment(program(0, SPIN_LOCKS, "counting"))).text(0) == "0\n"
-
-
-def test_so_does_one_that_counts_in_the_last_word_of_a_vector(lab, patched):
-    assert lab.run(experiment(program(0, SPIN_LOCKS, "counting_in_vectors"))).text(0) == "1\n"
 
 
 def test_a_packets_signal_ends_a_spin(lab):
@@ -110,7 +98,7 @@ def test_a_spin_lock_changes_hands_at_the_same_times_in_every_run(lab, monkeypat
                           host={"per_process": 2, "call_cost": "100ns"})
     output = run_everywhere(lab, settings)
     assert [len(output.text(host).split()) for host in (0, 1, 2, 4)] == [6] * 4
-    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "dispatch cpuid_faulting fast_path")
+    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "dispatch skipping")
     assert lab.run(settings).digest == output.digest
     slowlight("replay", output.path, "--host", 1, "--strace")
 

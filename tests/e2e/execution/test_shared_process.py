@@ -1,4 +1,4 @@
-"""Hosts share real processes only if asked to, and then no correct program can tell."""
+"""Hosts share real processes, and no correct program can tell."""
 import os
 import re
 import resource
@@ -91,10 +91,10 @@ def test_threads_that_wait_for_a_process_split_it(lab):
     wait_until(lambda: first_hosts_of_processes(output) - {0, 1})
 
 
-def test_a_thousand_hosts_need_few_descriptors(lab, patched):
+def test_a_thousand_hosts_need_few_descriptors(lab):
     settings = experiment(program("all", NEIGHBOURS, "stay"), topology=fat_tree(5, 16, 16))
     few = {"preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))}
-    assert "host.per_process" in lab.run(settings, status=2, **few).process.stderr
+    assert "host.per_process" in lab.run(packed(settings, 1), status=2, **few).process.stderr
     output = lab.run(packed(settings, 16), **few)
     assert output.text(1279).count("\n7\n") == 2
 
@@ -120,14 +120,6 @@ def test_a_host_is_not_blamed_for_its_neighbours_wild_pointer(lab, options):
     assert output.summary["reason"].startswith("h0: ") and "SIGSEGV" in output.summary["reason"]
     assert "break_neighbours_pointer" in (output.path / "crash" / "report.txt").read_text()
     assert output.summary["recoveries"] == 0
-
-
-def test_nor_for_damage_that_a_checkpoint_holds(lab):
-    settings = experiment(program(0, NEIGHBOURS, "break_neighbours_pointer"),
-                          program(1, NEIGHBOURS, "trust_pointer_later"), dilation=1, stop="2s")
-    output = lab.run(packed(settings, 4), "--threads", 1, "--epoch", "50ms", "--checkpoint-every", "100ms",
-                     status=1)
-    assert output.summary["reason"].startswith("h0: ") and "SIGSEGV" in output.summary["reason"]
 
 
 @pytest.mark.parametrize("options", [["--threads", 1], ["--local", 2]])

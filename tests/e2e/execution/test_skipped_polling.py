@@ -1,4 +1,5 @@
-"""Translated code skips the rounds of a polling loop that it can prove. Patched code makes them all."""
+"""The rounds of a polling loop that can be proven are skipped, and no result shows it."""
+import os
 import random
 import subprocess
 
@@ -46,6 +47,7 @@ STEADY = ["++{a};", "{a} += {small};", "{a} -= {limit};", "{a} = {b} * {small};"
           "if ((unsigned){a} < {limit}) ++{b};", "{a} = {b} << {small};", "memory.byte = {small};"]
 UNSTEADY = ["{a} += {b};", "{a} ^= {b};", "++table[{a}++ & 63];", "{a} = {b} / 1000;", "{a} |= {b};",
             "if (++{a} >> 13 & 1) ++{b};", "{b} += __builtin_parity(++{a});", "++memory.byte;"]
+EVERY_ROUND = {**os.environ, "SLOWLIGHT_TEST_WITHOUT": "skipping"}
 SENDER = "for i in $(seq 30); do sleep 0.00037; echo > /dev/udp/h0/9; done"
 
 
@@ -79,9 +81,8 @@ def test_random_loops_end_as_if_every_round_were_made(lab, seed):
     draw = random.Random(seed)
     build(lab, "".join(random_loop(draw) for _ in range(40)), ["-O2", "-O0", "-Os"][seed % 3])
     host = {"uptime": "1995ms", "call_cost": draw.choice(["10ns", "10ns", "12500ps"])}
-    plain, skipped = (lab.run(experiment(program(0, "./poll"), program(7, "bash", "-c", SENDER),
-                                         host={**host, "execution": execution}))
-                      for execution in ("patched", "translated"))
+    settings = experiment(program(0, "./poll"), program(7, "bash", "-c", SENDER), host=host)
+    plain, skipped = lab.run(settings, env=EVERY_ROUND), lab.run(settings)
     assert skipped.text(0).splitlines() == plain.text(0).splitlines() and skipped.digest == plain.digest
     assert calls_made(skipped) < 0.9 * calls_made(plain)
 
@@ -91,7 +92,7 @@ def test_a_wait_of_seconds_takes_few_calls(lab, poll):
     build(lab, f"""alarm(3);
                    while (!rang && !({poll.format(a="own", limit=10**14)})) ++wide;
                    printf("%ld", wide);""")
-    output = lab.run(experiment(program(0, "./poll"), host={"execution": "translated"}))
+    output = lab.run(experiment(program(0, "./poll")))
     assert int(output.text(0)) == pytest.approx(300_000_000, abs=300) and calls_made(output) < 1_000_000
 
 
@@ -102,7 +103,7 @@ def test_skipping_is_the_same_everywhere_and_counts_its_instructions(lab):
                   while (!rang) ++memory.wide;
                   printf("%ld %ld\\n", wide, memory.wide);""")
     programs = program(0, "./poll"), program(7, "bash", "-c", SENDER, start="1ms")
-    output = run_everywhere(lab, experiment(*programs, host={"execution": "translated"}), kill_ns=500_000)
+    output = run_everywhere(lab, experiment(*programs), kill_ns=500_000)
     assert calls_made(output) < int(output.text(0).split()[0])
     assert output.text(0) in slowlight("replay", output.path, "--host", 0, "--strace").stdout
 
@@ -114,11 +115,8 @@ def test_a_skip_ends_with_a_run_whose_end_was_not_known(lab, sync):
                   printf("%ld rounds\\n", wide);""")
     (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n0,1,100000,20000000\n")
     programs = program("0-1", GUESTS / "transport", "{index}", "{flows}"), program(7, "./poll")
-
-    def run(execution, *options):
-        host = {"execution": execution}
-        return lab.run(experiment(*programs, sync=sync, traffic={"file": "flows.csv"}, host=host), *options)
-
-    plain, alone, spread = run("patched"), run("translated"), run("translated", "--local", 3)
+    settings = experiment(*programs, sync=sync, traffic={"file": "flows.csv"})
+    plain = lab.run(settings, env=EVERY_ROUND)
+    alone, spread = lab.run(settings), lab.run(settings, "--local", 3)
     assert plain.text(7).endswith(" rounds\n") and plain.digest == alone.digest == spread.digest
     assert calls_made(alone) == calls_made(spread) < calls_made(plain) / 10

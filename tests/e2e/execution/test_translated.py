@@ -1,39 +1,16 @@
-"""Programs under `host.execution: translated`.
-
-SLOWLIGHT_TEST_EXECUTION=translated makes that the default, and so runs any other test that way. Those that
-are imported here run both ways every time.
-"""
+"""No program can tell that it is translated, and turns and the watchdog go by its instructions."""
 import subprocess
 
 import pytest
 
-from execution.test_instructions import (  # noqa: F401
-    test_guarded_pages_survive_a_restore_and_a_shared_process, test_known_code_sees_the_fixed_cpu)
-from execution.test_program_state import (  # noqa: F401
-    GENERATED, SPIN_LOCKS, test_a_bare_spin_ends_at_the_same_times_in_every_run,
-    test_a_handler_learns_the_kind_of_access, test_a_thread_that_spins_lets_the_other_run,
-    test_nothing_shows_the_maker_of_the_cpu, test_the_runtimes_own_work_does_not_meet_the_watchdog)
-from execution.test_runtimes import (  # noqa: F401
-    JDK, test_curl_with_nginx, test_java_starts_and_computes, test_python_multiprocessing,
-    test_redis_benchmark_with_redis_server, test_sanitizer_builds_run_and_report,
-    test_shell_script_starts_a_server_and_a_client, test_static_go_program)
-from harness import TEST_GUESTS, experiment, flow_experiment, program
+from execution.test_program_state import GENERATED, SPIN_LOCKS
+from execution.test_runtimes import JDK
+from harness import TEST_GUESTS, experiment, program
 from stock import agrees_with_linux
 
 CHANGING = TEST_GUESTS / "changing_code"
 CHANGES = ["next_instruction", "at_random", "own_text", "moved", "forked", "faults", "segments",
            "interrupt_return"]
-
-
-@pytest.fixture(autouse=True)
-def translated(monkeypatch):
-    monkeypatch.setenv("SLOWLIGHT_TEST_EXECUTION", "translated")
-
-
-def test_the_bundled_transport_gives_the_digest_of_patched_code(lab):
-    patched, translated = (lab.run(flow_experiment("200us", host={"execution": execution}))
-                           for execution in ("patched", "translated"))
-    assert translated.digest == patched.digest
 
 
 @pytest.mark.parametrize("case", CHANGES)

@@ -1,7 +1,7 @@
 """Calls on Linux's own stack: they agree with the real kernel's, and the NIC beneath them is the model's."""
 import pytest
 
-from execution.test_confinement import CHECKED, STRAYS, TRANSLATED
+from execution.test_confinement import CHECKED, STRAYS
 from harness import GUESTS, TEST_GUESTS, fat_tree, flow_experiment, program
 from linux_hosts import congestion, linux, on_linux, python, shell
 from stock import agrees_with_linux
@@ -14,9 +14,9 @@ def test_calls_agree_with_the_real_kernel(lab, command):
 
 
 @pytest.mark.parametrize("target", ["kernel", "block", "block_end"])
-def test_no_stray_pointer_of_translated_code_reaches_the_kernel_or_the_block(lab, target):
+def test_no_stray_pointer_reaches_the_kernel_or_the_block(lab, target):
     programs = [program(0, STRAYS, way, env={"TARGET": target}) for way in CHECKED]
-    files = lab.run(on_linux(*programs, host={**linux(), **TRANSLATED})).host_files()
+    files = lab.run(on_linux(*programs, host=linux())).host_files()
     assert [text for name, text in files.items() if "stdout" in name] == [b"unmapped\n"] * len(CHECKED)
 
 

@@ -31,7 +31,7 @@ def test_moved_buffers_do_not_use_up_a_shared_process(lab):
     assert set(lab.run(settings, "--threads", 1).host_files().values()) == {b"sum = 4200\n"}
 
 
-def test_a_library_that_is_loaded_again_is_not_patched_again(lab):
+def test_a_library_that_is_loaded_again_leaves_no_files(lab):
     (lab.inputs / "plugin.c").write_text("long now(void) { return __builtin_ia32_rdtsc(); }")
     subprocess.run("cc -O2 -shared plugin.c -o plugin.so".split(), cwd=lab.inputs, check=True)
     state = lab.path / "state"

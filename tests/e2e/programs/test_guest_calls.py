@@ -16,11 +16,10 @@ CASES = cases_of("thread_calls", "signal_calls", "process_calls", "memory_calls"
 
 
 @pytest.mark.parametrize("name, case", CASES)
-def test_dynamic_and_patched(lab, name, case):
+def test_dynamic(lab, name, case):
     agrees_with_linux(lab, TEST_GUESTS / name, case)
 
 
 @pytest.mark.parametrize("name, case", CASES)
-def test_static_and_trapped(lab, monkeypatch, name, case):
-    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "fast_path")
+def test_static(lab, name, case):
     agrees_with_linux(lab, TEST_GUESTS / f"{name}_static", case)

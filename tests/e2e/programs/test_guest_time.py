@@ -40,9 +40,7 @@ def test_spinning_sender_holds_its_rate_and_polling_receiver_is_prompt(lab, gbps
     assert seen["delay_max"] <= 30
 
 
-@pytest.mark.parametrize("without", ["", "cpuid_faulting"])
-def test_the_cpu_is_fixed(lab, monkeypatch, without):
-    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", without)
+def test_the_cpu_is_fixed(lab):
     assert measure(lab, "machine") == {"avx2": 1, "aes": 1, "avx512": 0, "rdrand": 0, "vdso": 1,
                                        "rdseed_or_rdpid": 0, "xcr0": 7, "cpu": 0, "cpus": 1}
 
@@ -61,9 +59,7 @@ def fingerprints():
                       program([0, 7], f"{GUEST}_static", "fingerprint", start="333ns"))
 
 
-@pytest.mark.parametrize("variable, value", [("SLOWLIGHT_TEST_WITHOUT", "fast_path"),
-                                             ("SLOWLIGHT_TEST_WITHOUT", "dispatch"),
-                                             ("SLOWLIGHT_TEST_WITHOUT", "cpuid_faulting"),
+@pytest.mark.parametrize("variable, value", [("SLOWLIGHT_TEST_WITHOUT", "dispatch"),
                                              ("SLOWLIGHT_JITTER", "1")])
 def test_times_addresses_and_garbage_do_not_show_how_guests_are_run(lab, variable, value):
     plain = lab.run(fingerprints())

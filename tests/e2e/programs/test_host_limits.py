@@ -144,11 +144,13 @@ def test_a_guest_that_the_machine_kills_is_recovered(lab):
     assert output.digest == expected.digest
 
 
-@pytest.mark.skipif("rdrand" not in Path("/proc/cpuinfo").read_text(), reason="this CPU has no rdrand")
-def test_a_guest_with_true_randomness_is_never_spliced(lab, patched):
-    settings = experiment(program(3, MISBEHAVE, "gamble"), stop="60s", dilation=1, host={"per_process": 1})
-    output = lab.start(settings, "--local", 2)
-    wait_until(lambda: output.text(3))
+def test_a_guest_that_does_not_repeat_itself_is_never_spliced(lab):
+    settings = experiment(program(3, MISBEHAVE, "show_word"), stop="60s", dilation=1, host={"per_process": 1})
+    output = lab.start(settings, "--local", 2, "--checkpoint-every", "1000s")
+    address = int(wait_until(lambda: output.text(3)).split()[0], 16)
+    with open(f"/proc/{processes_of(3, output.process.pid)[0]}/mem", "wb") as memory:
+        os.pwrite(memory.fileno(), b"\7", address)
+    wait_until(lambda: " 7\n" in output.text(3))
     os.kill(processes_of(3, output.process.pid)[0], signal.SIGKILL)
     assert output.process.wait(PATIENCE_S) == 1
     assert "h3" in output.summary["reason"]

@@ -1,8 +1,8 @@
-#include "runtime/exec/translated/poll_skipper.hpp"
+#include "runtime/exec/poll_skipper.hpp"
 
 #include "contract/translation.hpp"
 #include "runtime/cpu/fixed_cpu.hpp"
-#include "runtime/exec/translated/slices.hpp"
+#include "runtime/exec/slices.hpp"
 #include "runtime/sched/calls.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/time/clocks.hpp"
@@ -29,7 +29,8 @@ constexpr unsigned kNumberRegister = 0, kArgumentRegisters[] = {7, 6, 2, 10, 8, 
 
 bool PollSkipper::is_polling() {
   const Host& host = this_host();
-  return host.spin.calls >= kPollsBeforeProof && polls_plainly(this_thread()) && !host.terminated;
+  return host.spin.calls >= kPollsBeforeProof && polls_plainly(this_thread()) && !host.terminated &&
+         host.port->config.skips_polling;
 }
 
 void PollSkipper::consider(Thread& thread) {

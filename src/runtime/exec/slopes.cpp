@@ -1,4 +1,4 @@
-#include "runtime/exec/translated/slopes.hpp"
+#include "runtime/exec/slopes.hpp"
 
 #include <algorithm>
 #include <bit>

@@ -1,4 +1,4 @@
-#include "runtime/exec/translated/pieces.hpp"
+#include "runtime/exec/pieces.hpp"
 
 #include <algorithm>
 

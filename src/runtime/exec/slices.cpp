@@ -1,4 +1,4 @@
-#include "runtime/exec/translated/slices.hpp"
+#include "runtime/exec/slices.hpp"
 
 #include <bit>
 

@@ -6,7 +6,7 @@
 // program alone. journal/skipping-polling-loops.md has what it gains.
 #pragma once
 
-#include "runtime/exec/translated/slopes.hpp"
+#include "runtime/exec/slopes.hpp"
 #include "runtime/sched/host.hpp"
 
 namespace slowlight::runtime {

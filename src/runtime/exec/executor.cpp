@@ -1,0 +1,267 @@
+#include "runtime/exec/executor.hpp"
+
+#include "contract/translation_faults.hpp"
+#include "runtime/debug/report.hpp"
+#include "runtime/exec/code_pages.hpp"
+#include "runtime/exec/pieces.hpp"
+#include "runtime/exec/poll_skipper.hpp"
+#include "runtime/exec/slices.hpp"
+#include "runtime/exec/spin_watch.hpp"
+#include "runtime/fs/blobs.hpp"
+#include "runtime/link/window.hpp"
+#include "runtime/sched/calls.hpp"
+#include "runtime/sched/scheduler.hpp"
+#include "runtime/trap/emulation.hpp"
+#include "runtime/trap/traps.hpp"
+
+namespace slowlight::runtime {
+
+extern "C" void slowlight_translated_syscall();
+extern "C" void slowlight_translated_stop();
+
+namespace {
+
+using translation::Cause, translation::state, translation::Stop;
+
+static_assert(translation::kEnterAtRcx == 0x7000'8000'0000 + 512, "as in entry.S and link/runtime.ld");
+[[gnu::section(".data.translation_state"), gnu::used]] constinit translation::State room_for_state{};
+
+// The CPU's numbers for its exceptions.
+constexpr uint32_t kDebugTrap = 1, kBreakpointTrap = 3, kOpcodeTrap = 6, kProtectionTrap = 13, kPageTrap = 14;
+constexpr uint32_t kUserFault = 4;
+
+// Left by stop_at_fault for handle_fault, with nothing in between.
+Fault last_fault;
+translation::Fault last_cause;
+
+void* pointer_to(uint64_t address) { return reinterpret_cast<void*>(address); }
+
+bool is_traced(const Thread& thread) { return thread.steps.for_debugger; }
+
+[[noreturn]] void stop_with(const Fault& fault) {
+  raise_fault(fault);
+  return_to_guest();
+}
+
+[[noreturn]] void fail_to_fetch(uint64_t address) {
+  const Mapping* mapping = current.space->find(address);
+  Fault fault{SIGSEGV, mapping ? SEGV_ACCERR : SEGV_MAPERR, pointer_to(address), kPageTrap,
+              kUserFault | kFetchFault};
+  if (mapping && (mapping->protection & PROT_EXEC)) {  // beyond the end of its file
+    fault.signal = SIGBUS;
+    fault.code = BUS_ADRERR;
+  }
+  stop_with(fault);
+}
+
+pieces::Step fetch_step(uint64_t rip) {
+  if (!pieces::is_executable(rip)) fail_to_fetch(rip);
+  const pieces::Step step = pieces::step_at(rip);
+  if (step.length == 0) fail_to_fetch(page_floor(rip) + kPageBytes);
+  return step;
+}
+
+[[noreturn]] void take_step(Thread& thread, const pieces::Step& step) {
+  const uint64_t rip = thread.registers.rip;
+  const abi::CodeBytes code{{bytes_at(rip), step.length}};
+  if (code[0] != kBreakpoint) {
+    thread.steps.last = rip;
+    thread.steps.next = rip + step.length;
+  }
+  if (code.from(abi::decode_prefixes(code).bytes).bytes == "\x0f\x05") thread.budget = 0;
+  state().rip = rip;
+  state().step = translation::kCacheAddress + step.entry;
+  slowlight_resume(thread.registers, translation::kEnterStep);
+}
+
+[[noreturn]] void take_step(Thread& thread) { take_step(thread, fetch_step(thread.registers.rip)); }
+
+// As if nothing were mapped there.
+Fault fault_of_stray(const translation::Fault& stray) {
+  const int64_t top = static_cast<int64_t>(stray.address) >> 47;
+  if (top != 0 && top != -1) return {SIGSEGV, SI_KERNEL, nullptr, kProtectionTrap};
+  return {SIGSEGV, SEGV_MAPERR, pointer_to(stray.address), kPageTrap,
+          kUserFault | (stray.cause == Cause::kStrayWrite ? kWriteFault : 0)};
+}
+
+// Some runtimes use iretq to set rip, rsp and the flags at once. False if this is no such instruction.
+bool return_as_from_interrupt(Registers& registers) {
+  constexpr uint16_t kCodeSelector = 0x33, kStackSelector = 0x2b;
+  struct {
+    uint64_t rip, code, flags, rsp, stack;
+  } frame;
+  if (!code_at(registers.rip).bytes.starts_with("\x48\xcf") ||
+      !read_guest(frame, GuestPtr<const void>(registers.rsp)) ||
+      static_cast<uint16_t>(frame.code) != kCodeSelector ||
+      static_cast<uint16_t>(frame.stack) != kStackSelector)
+    return false;
+  registers.rip = frame.rip;
+  registers.rsp = frame.rsp;
+  registers.flags =
+      kInitialFlags | (frame.flags & (kArithmeticFlags | kDirectionFlag | kAlignmentCheckFlag | kTrapFlag));
+  ++state().count;
+  return true;
+}
+
+void emulate_instruction(Thread& thread) {
+  const abi::CodeBytes code = code_at(thread.registers.rip);
+  if (const abi::Trapped instruction = abi::decode_unpatched(code); instruction.length != 0)
+    return emulate(instruction, thread);
+  emulate(abi::decode_estimate(code, &abi::Escape::original), thread);
+}
+
+}  // namespace
+
+Executor::~Executor() {
+  if (watch_) arena().destroy(watch_);
+  if (skipper_) arena().destroy(skipper_);
+}
+
+bool Executor::is_watching() const { return watch_ && watch_->is_on(); }
+
+bool Executor::is_proving() const { return skipper_ && skipper_->is_on(); }
+
+void Executor::begin_watch() {
+  if (!watch_) watch_ = arena().create<SpinWatch>();
+  watch_->begin(this_thread().registers);
+}
+
+void Executor::run(Thread& thread) {
+  if (std::exchange(debug::has_changed_code, false)) pieces::distrust_files();
+  thread.steps.for_debugger = thread.registers.flags & kTrapFlag;
+  thread.registers.flags &= ~kTrapFlag;
+  if (watch_) watch_->end();
+  if (skipper_) skipper_->end();
+  if (std::exchange(thread.may_spin, false)) begin_watch();
+  go_on(thread);
+}
+
+void Executor::go_on(Thread& thread) {
+  while (is_proving()) step_for_proof(thread);
+  if (thread.budget != 0 || is_traced(thread) || is_watching()) take_step(thread);
+  state().rip = thread.registers.rip;
+  slowlight_resume(thread.registers, translation::kEnter);
+}
+
+// Returns after a call.
+void Executor::step_for_proof(Thread& thread) {
+  const pieces::Step step = fetch_step(thread.registers.rip);
+  const uint64_t next_rip = thread.registers.rip + step.length;
+  if (step.effect.kind != Effect::Kind::kCall) {
+    skipper_->before_step(step.effect, next_rip);
+    take_step(thread, step);
+  }
+  skipper_->make_call(thread, next_rip);
+  if (is_proving()) skipper_->after_step(thread);
+}
+
+// An instruction is complete, which was a step or has ended a slice.
+void Executor::after_instruction(Thread& thread, bool ends_slice) {
+  const AfterSlice next = ends_slice ? end_slice(thread) : AfterSlice::kGoOn;
+  if (is_proving()) skipper_->after_step(thread);
+  if (ends_slice && next == AfterSlice::kGoOn && thread.budget == 0 && !is_watching() &&
+      PollSkipper::is_polling()) {
+    if (!skipper_) skipper_ = arena().create<PollSkipper>();
+    skipper_->consider(thread);
+  }
+  const bool spins = is_watching() && watch_->proves_spin(thread.registers);
+  const bool yields = next == AfterSlice::kYield && !is_watching() && thread.budget == 0;
+  if (spins) {
+    yield_in_spin();
+  } else if (yields) {
+    yield_thread();
+  } else if (next == AfterSlice::kWatch && !is_watching() && !is_proving() && thread.budget == 0) {
+    begin_watch();
+  }
+  if (is_traced(thread)) stop_with({SIGTRAP, TRAP_TRACE, pointer_to(thread.registers.rip), kDebugTrap});
+  if (spins || yields || thread.budget != 0) return_to_guest();
+  go_on(thread);
+}
+
+// Returns unless the thread goes on with a proof.
+void Executor::emulate(Thread& thread, void (*instruction)(Thread&)) {
+  if (!is_proving()) return instruction(thread);
+  skipper_->emulate(thread, instruction);
+  if (is_proving()) after_instruction(thread, false);
+}
+
+bool Executor::absorb_signal(int signal, const siginfo_t& info, greg_t* registers) {
+  const auto address = reinterpret_cast<uint64_t>(info.si_addr);
+  if (signal != SIGSEGV || info.si_code != SEGV_ACCERR || !(registers[REG_ERR] & kWriteFault) ||
+      !allows(address, PROT_WRITE))
+    return false;
+  if (pieces::allow_write(page_floor(address), state().origin) &&
+      translation::is_translated_code(registers[REG_RIP])) {
+    translation::recover(registers);
+    leave_for([] { take_step(this_thread()); }, registers);
+  }
+  return true;
+}
+
+void Executor::stop_at_fault(const Fault& fault, greg_t* registers) {
+  if (!translation::is_translated_code(registers[REG_RIP]))
+    link::fail("its state is damaged, by a stray write of a guest or by a bug in Slowlight", registers);
+  const bool is_of_code = fault.address == pointer_to(registers[REG_RIP]);
+  last_cause = translation::recover(registers);
+  last_fault = fault;
+  if (is_of_code) last_fault.address = pointer_to(registers[REG_RIP]);
+  leave_for([] { current.space->executor().handle_fault(this_thread()); }, registers);
+}
+
+void Executor::handle_fault(Thread& thread) {
+  const Fault fault = last_fault;
+  const translation::Fault found = last_cause;
+  if (found.cause == Cause::kInstruction) {
+    if (!fill_hole(fault)) stop_with(fault);
+  } else if (found.cause == Cause::kTrapFlag) {
+    thread.steps.for_debugger = true;
+  } else if (found.cause != Cause::kReturn && !link::window::widen()) {
+    stop_with(fault_of_stray(found));
+  }
+  if (is_proving()) take_step(thread);  // the proof has followed the instruction already
+  go_on(thread);
+}
+
+void Executor::handle_stop(Thread& thread) {
+  const uint64_t rip = thread.registers.rip = state().rip;
+  switch (const Stop stop = state().stop) {
+    case Stop::kMiss:
+      if (pieces::is_executable(rip) && pieces::provide(rip)) go_on(thread);
+      [[fallthrough]];
+    case Stop::kCutOff:
+      take_step(thread);
+    case Stop::kBudget:
+    case Stop::kStepped:
+      after_instruction(thread, stop == Stop::kBudget);
+    case Stop::kPause:
+    case Stop::kEmulate:
+      thread.budget = 0;
+      ++this_host().port->traps;
+      emulate(thread, stop == Stop::kPause ? pause_in_loop : emulate_instruction);
+      if (is_traced(thread) && this_host().debugged && !(thread.registers.flags & kTrapFlag))
+        debug::report(DebugEvent::Kind::kReturn);
+      return_to_guest();
+    case Stop::kBreakpoint:
+      --state().count;  // or a debugger's would move the ends of slices
+      stop_with({SIGTRAP, SI_KERNEL, nullptr, kBreakpointTrap});
+    case Stop::kLegacyCall:
+      stop_with({SIGSYS});
+    case Stop::kUnsupported:
+      if (return_as_from_interrupt(thread.registers)) return_to_guest();
+      note_unsupported("a far jump, a selector in FS or GS, or a transaction");
+      stop_with({SIGILL, ILL_ILLOPN, pointer_to(rip), kOpcodeTrap});
+  }
+  __builtin_trap();
+}
+
+extern "C" [[noreturn]] void slowlight_handle_stop(Thread& thread) {
+  current.space->executor().handle_stop(thread);
+}
+
+// In the zygote, and so for a process that is restored too.
+[[gnu::constructor]] void lead_translated_code_here() {
+  state().on_syscall = reinterpret_cast<uint64_t>(slowlight_translated_syscall);
+  state().on_stop = reinterpret_cast<uint64_t>(slowlight_translated_stop);
+}
+
+}  // namespace slowlight::runtime
