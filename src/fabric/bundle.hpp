@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "fabric/packet.hpp"
-#include "fabric/prefetch.hpp"
 
 namespace slowlight {
 

@@ -13,9 +13,9 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "experiment/fault_settings.hpp"
 #include "experiment/switch_settings.hpp"
-#include "fabric/prefetch.hpp"
 
 namespace slowlight {
 

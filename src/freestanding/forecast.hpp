@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <iterator>
 
+#include "base/prefetch.hpp"
+
 namespace slowlight {
 
 class Forecast {
@@ -20,7 +22,7 @@ class Forecast {
 
   // And forgets them.
   void prefetch() {
-    for (uint32_t i = 0; i < count_; ++i) __builtin_prefetch(lines_[i], 1);
+    for (uint32_t i = 0; i < count_; ++i) prefetch_line_to_write(lines_[i]);
     count_ = 0;
   }
 

@@ -3,6 +3,8 @@
 #include <bit>
 #include <tuple>
 
+#include "base/prefetch.hpp"
+
 namespace slowlight::nic {
 namespace {
 
@@ -45,7 +47,7 @@ Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
 [[gnu::hot]] void Nic::begin_activation() {
   pool_.begin_activation();
   for (size_t i = 0; i < std::min<size_t>(slots_.size(), kSlotsAtStart / 2); i += 2)
-    __builtin_prefetch(&slots_[i], 1);
+    prefetch_line_to_write(&slots_[i]);
   arrival_ = cable_.arrivals;
   arrivals_end_ = arrival_ + cable_.arrival_count;
   next_arrival_ = arrival_ != arrivals_end_ ? arrival_->time : kNever;

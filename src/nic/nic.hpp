@@ -16,6 +16,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/prefetch.hpp"
 #include "contract/headers.hpp"
 #include "freestanding/timers.hpp"
 #include "freestanding/vector.hpp"
@@ -85,7 +86,7 @@ class Nic {
     if (buffer == TransmitPool::kNone) [[unlikely]]
       hooks_.fail("a program overwrote its transmit buffers");
     // The next one is likely to be the next packet's. Its page is cold, and this hides the walk to it.
-    __builtin_prefetch(pool_.data(buffer + 2), 1);
+    prefetch_bytes_to_write(pool_.data(buffer + 4), PoolLayout::kSmallBytes);
     return buffer;
   }
 

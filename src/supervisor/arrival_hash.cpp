@@ -7,6 +7,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/prefetch.hpp"
 #include "base/random.hpp"
 
 namespace slowlight::supervisor {
@@ -43,7 +44,7 @@ class Lookahead {
 
  private:
   ByteView prefetch_head(const Delivery& packet) const {
-    for (uint32_t at = 0; at < Body::kHeadBytes; at += 64) __builtin_prefetch(packet.body.head + at);
+    for (uint32_t at = 0; at < Body::kHeadBytes; at += 64) prefetch_line(packet.body.head + at);
     return {last_, packet.bytes};
   }
 
@@ -62,7 +63,7 @@ class Lines {
 
   const char* operator[](uint32_t at) const { return at < Body::kHeadBytes ? head_ + at : far(at); }
   const char* far(uint32_t at) const {
-    if (at < next_.size()) __builtin_prefetch(next_.data() + at);
+    if (at < next_.size()) prefetch_line(next_.data() + at);
     return far_ + at;
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/prefetch.hpp"
 #include "results/measurements.hpp"
 #include "results/polling.hpp"
 #include "supervisor/backtrace.hpp"
@@ -75,10 +76,8 @@ void Host::report_to(Progress& progress) const {
 }
 
 void Host::prefetch() const {
-  for (const char* line = reinterpret_cast<const char*>(this); line < reinterpret_cast<const char*>(&output_);
-       line += 64) {
-    __builtin_prefetch(line, 1);
-  }
+  prefetch_bytes_to_write(this,
+                          reinterpret_cast<const char*>(&output_) - reinterpret_cast<const char*>(this));
 }
 
 bool Host::stage(std::span<const Delivery>& arrivals, VirtualTime horizon, Staging& staging) {

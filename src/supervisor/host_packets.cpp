@@ -5,6 +5,7 @@
 
 #include "base/addresses.hpp"
 #include "base/check.hpp"
+#include "base/prefetch.hpp"
 #include "contract/headers.hpp"
 #include "supervisor/process/raw.hpp"
 #include "supervisor/staged_tails.hpp"
@@ -44,22 +45,22 @@ HostPackets::HostPackets(Context& context, HostId id, const Block& block, HostOu
       link_rate_(context.topology.uplink(nic_of(id)).rate) {}
 
 void HostPackets::prefetch_arrivals(std::span<const Delivery> arrivals) const {
-  __builtin_prefetch(&port_, 1);
-  __builtin_prefetch(port_.buffer_states, 1);
-  __builtin_prefetch(port_.nics[0].departures, 1);
+  prefetch_line_to_write(&port_);
+  prefetch_line_to_write(port_.buffer_states);
+  prefetch_line_to_write(port_.nics[0].departures);
   for (size_t i = 0; i < std::min<size_t>(arrivals.size(), contract::NicPort::kArrivalsMax); ++i) {
-    if (i % 2 == 0) __builtin_prefetch(&port_.nics[0].arrivals[i], 1);
-    __builtin_prefetch(arrivals[i].body.head);
+    if (i % 2 == 0) prefetch_line_to_write(&port_.nics[0].arrivals[i]);
+    prefetch_line(arrivals[i].body.head);
     if (arrivals[i].body.tail == nullptr) continue;
-    for (uint32_t at = 64; at < Body::kHeadBytes; at += 64) __builtin_prefetch(arrivals[i].body.head + at);
-    __builtin_prefetch(arrivals[i].body.tail);
+    for (uint32_t at = 64; at < Body::kHeadBytes; at += 64) prefetch_line(arrivals[i].body.head + at);
+    prefetch_line(arrivals[i].body.tail);
   }
 }
 
 void HostPackets::prefetch_departures() const {
   for (uint32_t i = 0;
        i < std::min(read_once(port_.nics[0].departure_count), contract::NicPort::kDeparturesMax); ++i) {
-    __builtin_prefetch(block_.at(context_.pool.data_offset(port_.nics[0].departures[i].buffer)));
+    prefetch_line(block_.at(context_.pool.data_offset(port_.nics[0].departures[i].buffer)));
   }
 }
 

@@ -9,6 +9,7 @@
 
 #include <span>
 
+#include "base/prefetch.hpp"
 #include "netstack/tcp/round_trip.hpp"
 #include "netstack/tcp/segment.hpp"
 #include "netstack/tcp/segment_buffers.hpp"
@@ -61,7 +62,7 @@ class Scoreboard {
   // The headers that will be written next.
   void prefetch_unsent(SegmentBuffers& buffers) const {
     for (uint32_t index = sent_; index < std::min(chunks_.size(), sent_ + 3); ++index)
-      if (chunks_[index].has_buffer()) __builtin_prefetch(buffers.data(chunks_[index].buffer), 1);
+      if (chunks_[index].has_buffer()) prefetch_line_to_write(buffers.data(chunks_[index].buffer));
   }
 
   // Those, and both ends of the queue.

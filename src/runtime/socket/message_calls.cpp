@@ -1,4 +1,5 @@
 // The calls that send and receive on sockets.
+#include "base/prefetch.hpp"
 #include "runtime/fd/timeout.hpp"
 #include "runtime/sched/polling.hpp"
 #include "runtime/socket/socket.hpp"
@@ -115,6 +116,12 @@ constexpr uint32_t kPrefetchedMessages = 16;
   return socket->found_nothing(result, flags) ? note_repeatable(result, 3, guest_header) : result;
 }
 
+// By bytes. The check has just written the first, and a wider load would wait for every store before that.
+bool holds_already(const uint32_t* checked, uint32_t value) {
+  const auto* bytes = reinterpret_cast<const volatile uint8_t*>(checked);
+  return (bytes[0] | bytes[1] << 8 | bytes[2] << 16 | uint32_t{bytes[3]} << 24) == value;
+}
+
 [[gnu::hot, gnu::flatten]] long sys_sendmmsg(int fd, GuestPtr<mmsghdr> guest_headers, uint32_t count,
                                              int flags) {
   SocketRef socket;
@@ -122,7 +129,7 @@ constexpr uint32_t kPrefetchedMessages = 16;
   count = std::min<uint32_t>(count, UIO_MAXIOV);
   flags = socket->call_flags(flags);
   for (uint32_t i = 0; i < std::min(count, kPrefetchedMessages); ++i)
-    __builtin_prefetch(reinterpret_cast<void*>((guest_headers + i).address()), 1);
+    prefetch_line_to_write(reinterpret_cast<void*>((guest_headers + i).address()));
   long sent = 0;
   for (bool whole = true, is_unchanged = false; sent < count && whole; ++sent) {
     const GuestPtr<mmsghdr> header = guest_headers + sent;
@@ -130,7 +137,8 @@ constexpr uint32_t kPrefetchedMessages = 16;
     if (result < 0) return sent != 0 ? sent : result;
     const auto length = guest_writable(header.as<uint32_t>(offsetof(mmsghdr, msg_len)));
     if (!length) return sent != 0 ? sent : -EFAULT;
-    is_unchanged = std::exchange(*length.data, result) == result;  // it could lie within a payload
+    is_unchanged = holds_already(length.data, result);  // it could lie within a payload
+    *length.data = result;
   }
   return sent;
 }

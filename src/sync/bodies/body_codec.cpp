@@ -7,8 +7,8 @@
 #include <bit>
 #include <utility>
 
+#include "base/prefetch.hpp"
 #include "base/random.hpp"
-#include "fabric/prefetch.hpp"
 
 // A record is: a 16-bit lead; new chunks; the hosts and the length, if they differ from the history's; the
 // sequence; the matches, likewise; the head; and each literal that is left, before, between and after the

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/prefetch.hpp"
 #include "base/random.hpp"
-#include "fabric/prefetch.hpp"
 
 namespace slowlight::bodies {
 namespace {

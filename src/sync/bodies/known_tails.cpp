@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "fabric/prefetch.hpp"
+#include "base/prefetch.hpp"
 
 namespace slowlight::bodies {
 
