@@ -1,7 +1,8 @@
 // The IP addresses of NICs, in host byte order. Usable without libc.
 //
-// NIC i has address i + 1 of the first subnet that is large enough for it, so its address does not depend on
-// the size of the run. The Internet routes neither subnet. All of a run's subnets are on one link.
+// The NICs of one index have a subnet of their own, in which host i has address i + 1. For first NICs that is
+// the first of two which is large enough. So an address does not depend on the size of the run. The Internet
+// routes none of the subnets.
 #pragma once
 
 #include <span>
@@ -19,26 +20,32 @@ struct Subnet {
   constexpr bool contains(uint32_t ip) const { return (ip & mask()) == address; }
 };
 
-// 198.18.0.0/15 is reserved for benchmarks, and 240.0.0.0/13 is a part of what is reserved for the future.
+// 198.18.0.0/15 is reserved for benchmarks, and 240.0.0.0/9 is a part of what is reserved for the future.
+// These are the first NICs', and those of the others follow the second: 240.8.0.0/13, 240.16.0.0/13...
 inline constexpr Subnet kSubnets[] = {{0xc612'0000, 15}, {0xf000'0000, 13}};
 inline constexpr uint32_t kFirstSubnetNics = ~kSubnets[0].mask() - 1;
-static_assert(kNicsMax < ~kSubnets[1].mask());
+inline constexpr uint32_t kSubnetAddresses = ~kSubnets[1].mask() + 1;
+static_assert(kHostsMax < ~kSubnets[1].mask());
 
-// Those that a run of so many NICs uses.
-constexpr std::span<const Subnet> subnets_of_run(uint32_t nics) {
-  return {kSubnets, nics <= kFirstSubnetNics ? 1U : 2U};
+// Those that the first NICs of so many hosts use.
+constexpr std::span<const Subnet> subnets_of_run(uint32_t hosts) {
+  return {kSubnets, hosts <= kFirstSubnetNics ? 1U : 2U};
 }
 
-constexpr Subnet subnet_of(NicId nic) { return nic < kFirstSubnetNics ? kSubnets[0] : kSubnets[1]; }
-constexpr uint32_t nic_address(NicId nic) { return subnet_of(nic).address + nic + 1; }
+constexpr Subnet subnet_of(NicId nic) {
+  if (nic < kFirstSubnetNics) return kSubnets[0];
+  return {kSubnets[1].address + index_of(nic) * kSubnetAddresses, kSubnets[1].prefix_bits};
+}
+constexpr uint32_t nic_address(NicId nic) { return subnet_of(nic).address + host_of(nic) + 1; }
 
-// Not below the number of NICs if none has this address.
+// kNicsMax, whose index no host has, if no run has this address.
 constexpr NicId nic_of_address(uint32_t address) {
   if (const NicId nic{address - kSubnets[0].address - 1}; nic < kFirstSubnetNics) [[likely]] {
     return nic;
   }
-  const NicId nic{address - kSubnets[1].address - 1};
-  return nic >= kFirstSubnetNics ? nic : NicId{kNicsMax};
+  const uint32_t offset = address - kSubnets[1].address - 1;
+  const NicId nic = nic_of(HostId{offset % kHostsMax}, offset / kSubnetAddresses % kHostNicsMax);
+  return nic_address(nic) == address ? nic : NicId{kNicsMax};
 }
 
 }  // namespace slowlight

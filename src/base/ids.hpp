@@ -36,26 +36,32 @@ struct Id {
 };
 
 using HostId = Id<struct HostKind>;            // from 0, rack by rack
-using NicId = Id<struct NicKind>;              // host by host; the ends of a packet or a flow
+using NicId = Id<struct NicKind>;              // the ends of a packet or a flow; see nic_of()
 using NodeId = Id<struct NodeKind>;            // the hosts and then the switches
 using LinkId = Id<struct LinkKind>;            // one direction of a cable, and the port that sends on it
 using ElementId = Id<struct ElementKind>;      // the hosts and then groups of switch ports
 using PartitionId = Id<struct PartitionKind>;  // one worker's share of a run
 
 // Twice the largest run that we design for.
-inline constexpr int kNicBits = 18;
-inline constexpr uint32_t kNicsMax = 1 << kNicBits;
-inline constexpr uint32_t kHostsMax = kNicsMax;
+inline constexpr int kHostBits = 18;
+inline constexpr uint32_t kHostsMax = 1 << kHostBits;
+inline constexpr uint32_t kHostNicsMax = 16;
 
-// A host has one NIC, and the two share a number with their node, their element and the link that leaves it.
-// Code that relies on this says so with these.
-constexpr NicId nic_of(HostId host) { return NicId{uint32_t{host}}; }
-constexpr HostId host_of(NicId nic) { return HostId{uint32_t{nic}}; }
+// A NIC's id is its index on its host, above the host's number. So neither it nor its address depends on the
+// size of the run, but the ids have gaps: Topology::link_of() numbers the NICs without any.
+inline constexpr int kNicBits = kHostBits + 4;
+inline constexpr uint32_t kNicsMax = 1 << kNicBits;  // above every id
+static_assert(kNicsMax == kHostsMax * kHostNicsMax);
+
+constexpr NicId nic_of(HostId host, uint32_t index = 0) { return NicId{index << kHostBits | host}; }
+constexpr HostId host_of(NicId nic) { return HostId{nic % kHostsMax}; }
+constexpr uint32_t index_of(NicId nic) { return nic >> kHostBits; }
+
+// A host shares its number with its node and its element.
 constexpr NodeId node_of(HostId host) { return NodeId{uint32_t{host}}; }
 constexpr HostId host_of_node(NodeId node) { return HostId{uint32_t{node}}; }  // of a node that is no switch
 constexpr ElementId element_of(HostId host) { return ElementId{uint32_t{host}}; }
 constexpr HostId host_of_element(ElementId element) { return HostId{uint32_t{element}}; }  // likewise
-constexpr LinkId link_of(NicId nic) { return LinkId{uint32_t{nic}}; }
 
 // A packet's identity: the NIC that sent it, and how many packets that sent before it.
 constexpr uint64_t packet_id(NicId source, uint32_t sequence) { return uint64_t{source} << 32 | sequence; }

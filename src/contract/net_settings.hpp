@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "base/rate.hpp"
 #include "base/time.hpp"
 
 namespace slowlight::contract {
@@ -57,9 +58,11 @@ struct NetSettings {
   // socket_buffer: a datagram socket's send buffer and receive buffer, unless it sets its own.
   uint32_t socket_buffer_bytes = 4'000'000;
   TcpSettings tcp;
+  // internal_rate: at which each NIC sends to the other NICs of its own host.
+  Rate internal_rate{3'600'000'000'000};
 
   void serialize(auto& archive) {
-    archive(packet_cost, tx_delay, rx_delay, nic_queue_bytes, socket_buffer_bytes, tcp);
+    archive(packet_cost, tx_delay, rx_delay, nic_queue_bytes, socket_buffer_bytes, tcp, internal_rate);
   }
 };
 

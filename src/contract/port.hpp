@@ -132,8 +132,9 @@ struct HostConfig {
   uint32_t program_count;  // may be 0
   const ProgramConfig* programs;
   const KernelConfig* kernel;  // null if its stack is the model
+  uint32_t nics = 1;           // of each host
 
-  uint32_t nic_count() const { return host_count; }  // in the experiment
+  bool has(NicId nic) const { return host_of(nic) < host_count && index_of(nic) < nics; }
 };
 
 // A whole IP packet, with TOS, TTL and total length as the fabric left them. For checksums see IpHeader.

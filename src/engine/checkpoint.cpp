@@ -44,7 +44,7 @@ void save_group(Partition& partition, GroupId group, std::span<Bytes* const> out
     Chunk chunk;
     SavedBodies::Writer writer(pages, id);
     if (partition.is_host(id)) {
-      chunk.state = partition.host_links[host_of_element(id)]->save();
+      chunk.state = HostLink::save(partition.links_of(host_of_element(id)));
     } else {
       chunk.state = partition.switches[id]->save(partition.epoch_start);
       partition.switches[id]->visit_queued([&](uint32_t port, const Packet& packet) {
@@ -117,7 +117,7 @@ void Engine::restore(ElementId id, ByteView bytes, PageReader& pages) {
   });
   partition.post_sent();
   if (partition.is_host(id)) {
-    partition.host_links[host_of_element(id)]->load(chunk.state);
+    HostLink::load(partition.links_of(host_of_element(id)), chunk.state);
   } else {
     partition.set_wake(id, partition.switches[id]->load(chunk.state));
   }

@@ -23,7 +23,7 @@ void close_group(Partition& partition, GroupId group, VirtualTime end, Workspace
   CHECK(partition.nexts[group] >= end);
   for (const ElementId id : (*partition.grouping)[group].elements) {
     if (partition.is_host(id)) {
-      partition.host_links[host_of_element(id)]->close_epoch(workspace.records);
+      for (const auto& link : partition.links_of(host_of_element(id))) link->close_epoch(workspace.records);
     } else {
       partition.switches[id]->close_epoch(end, workspace);
     }

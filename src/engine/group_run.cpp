@@ -47,7 +47,7 @@ class GroupRun {
       const std::span<const uint32_t> slots = rest.first(std::min(rest.size(), kHostBatchMax));
       rest = rest.subspan(slots.size());
       for (const uint32_t slot : slots) {
-        prefetch_bytes(partition_.host_links[host_of_element(elements_[slot])].get(), sizeof(HostLink));
+        prefetch_bytes(&partition_.link_of(nic_of(host_of_element(elements_[slot]))), sizeof(HostLink));
         if (!partition_.owns_all()) partition_.bodies.foreign().expect(thread_.agenda.arrivals(slot));
       }
       for (const uint32_t slot : slots) prepare(slot);
@@ -58,8 +58,7 @@ class GroupRun {
         const supervisor::Activation& activation = thread_.activations[i];
         state_.wakes.set(slots[i], activation.wake);
         if (i + 1 < slots.size() && !partition_.owns_all()) prefetch_leaving(thread_.activations[i + 1]);
-        HostLink& link = *partition_.host_links[activation.host];
-        for (const supervisor::Sent& sent : activation.departures) send(activation.host, link, sent);
+        for (const supervisor::Sent& sent : activation.departures) send(activation.host, sent);
       }
       thread_.activations.clear();
     }
@@ -77,12 +76,14 @@ class GroupRun {
 
   void prepare(uint32_t slot) {
     const HostId host = host_of_element(elements_[slot]);
-    HostLink& link = *partition_.host_links[host];
+    const auto links = partition_.links_of(host);
     const size_t first = thread_.deliveries.size();
     const std::span<const Packet> arrivals = sorted_arrivals(slot);
     for (const Packet& packet : arrivals) {
+      HostLink& link = *links[packet.to.input()];
       if (packet.has(Packet::kPause)) [[unlikely]] {
-        thread_.deliveries.push_back({.time = packet.time, .tos = packet.tos});
+        thread_.deliveries.push_back(
+            {.time = packet.time, .tos = packet.tos, .nic = static_cast<uint8_t>(packet.to.input())});
         link.count_pause(packet);
         workspace_.note_end(packet.time);
       } else if (link.receive(packet, workspace_)) {
@@ -112,6 +113,7 @@ class GroupRun {
     delivery.bytes = packet.bytes;
     delivery.tos = packet.tos;
     delivery.ttl = packet.ttl;
+    delivery.nic = packet.to.input();
   }
 
   void end_deliveries() {
@@ -132,8 +134,9 @@ class GroupRun {
     }
   }
 
-  void send(HostId host, HostLink& link, const supervisor::Sent& sent) {
-    const NicId source = nic_of(host);
+  void send(HostId host, const supervisor::Sent& sent) {
+    const NicId source = nic_of(host, sent.nic);
+    HostLink& link = partition_.link_of(source);
     Packet packet{
         .bytes = sent.bytes,
         .sequence = sent.sequence,

@@ -25,7 +25,7 @@ constexpr size_t index_of(Stage stage) { return static_cast<size_t>(stage); }
 
 // Whether the local hosts and the local ports of ToRs are those of the same racks.
 bool has_whole_racks(const Layout& layout, std::span<const std::vector<ElementId>> stages) {
-  if (layout.whole_switches()) return false;
+  if (layout.whole_switches() || layout.topology().fat_tree().value().rack_switches() > 1) return false;
   const size_t rack_hosts = layout.topology().fat_tree().value().hosts_per_rack;
   const std::span<const ElementId> hosts = stages[index_of(Stage::kHost)];
   return !hosts.empty() && std::ranges::all_of(std::array{Stage::kTorUp, Stage::kTorDown}, [&](Stage stage) {
@@ -182,7 +182,7 @@ void Grouping::add_rack_switches(const Layout& layout, const Stages& stages) {
       return static_cast<GroupId>(groups_.size() - 1);
     };
     units_[id].groups = {add(Stage::kTorDown, -layout.delay(layout.topology().uplink(nic_of(host)).reverse)),
-                         id, add(Stage::kTorUp, layout.delay(link_of(nic_of(host))))};
+                         id, add(Stage::kTorUp, layout.delay(layout.topology().link_of(nic_of(host))))};
     units_[id].size = WorkUnit::kMembersMax;
     first += racks;
   }

@@ -13,7 +13,7 @@ Partition::Partition(const Experiment& experiment, const Layout& layout, supervi
       network(experiment, layout),
       hosts(hosts),
       bodies(hosts, foreign, network.extensions),
-      host_links(layout.topology().hosts()),
+      host_links(layout.topology().nics()),
       switches(layout.elements().size()),
       threads(options.threads),
       work_ns(layout.elements().size()),
@@ -28,7 +28,8 @@ Partition::Partition(const Experiment& experiment, const Layout& layout, supervi
       if (layout.delay(input.link) < options.window_max) coupling = Coupling::kByHorizons;
     }
     if (is_host(id)) {
-      host_links[host_of_element(id)] = std::make_unique<HostLink>(network, host_of_element(id));
+      for (const LinkId link : network.topology.links_of(layout.element(id).node))
+        host_links[link] = std::make_unique<HostLink>(network, network.topology.nic_on(link));
     } else {
       switches[id] = make_switch_element(network, id);
     }
@@ -104,17 +105,18 @@ void Partition::collect_mail(GroupId group) {
 
 void Partition::validate(const Packet& packet) const {
   const ElementId id = packet.to.element();
-  const uint32_t nics = network.topology.nics();
+  const Topology& topology = network.topology;
   const bool has_place = id < switches.size() && is_local(id) &&
                          packet.to.input() < network.layout.element(id).input_count &&
                          packet.time >= kTimeZero && packet.time < kNever;
   const bool is_frame = packet.flags == Packet::kPause && network.layout.whole_switches();
-  const bool is_packet = !packet.has(Packet::kPause) && packet.source < nics && packet.destination < nics &&
+  const bool is_packet = !packet.has(Packet::kPause) && topology.has(packet.source) &&
+                         topology.has(packet.destination) &&
                          (!is_host(id) || element_of(host_of(packet.destination)) == id) &&
                          packet.bytes >= sizeof(contract::IpHeader) && packet.bytes <= network.topology.mtu();
   if (!has_place || !(is_frame || is_packet)) {
     throw DecodeError("packet {} of h{} is malformed, or not for this partition", packet.sequence,
-                      packet.source);
+                      host_of(packet.source));
   }
 }
 

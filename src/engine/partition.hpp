@@ -66,6 +66,10 @@ struct Partition {
   bool owns_all() const { return options.owners.empty(); }
   bool is_local(ElementId id) const { return owns_all() || options.owners[id] == options.self; }
   bool is_host(ElementId id) const { return id < network.topology.hosts(); }
+  HostLink& link_of(NicId nic) const { return *host_links[network.topology.link_of(nic)]; }
+  std::span<const std::unique_ptr<HostLink>> links_of(HostId host) const {
+    return {&host_links[network.topology.link_of(nic_of(host))], network.topology.host_nics()};
+  }
   Position position(ElementId id) const { return grouping->positions()[id]; }
 
   // At rest, for an element that has had no wake time here.
@@ -112,8 +116,8 @@ struct Partition {
   supervisor::HostPool& hosts;
   Bodies bodies;
 
-  // By element, and null unless it is local.
-  IdTable<HostId, std::unique_ptr<HostLink>> host_links;
+  // Null unless local.
+  IdTable<LinkId, std::unique_ptr<HostLink>> host_links;
   IdTable<ElementId, std::unique_ptr<SwitchElement>> switches;
 
   Coupling coupling = Coupling::kNone;

@@ -90,6 +90,8 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   contract::NetSettings& net = settings.net;
   net.tx_delay = read_cost(section["tx_delay"], "0ns");
   net.rx_delay = read_cost(section["rx_delay"], "0ns");
+  if (topology.host_nics() > 1 || section["internal_rate"])
+    net.internal_rate = section["internal_rate"].or_default("3600Gbps").rate();
   demand.round_trip += 2 * (net.tx_delay + net.rx_delay);
   if (uses_linux(section)) {
     if (settings.uptime < contract::KernelConfig::kBootTime)
@@ -144,7 +146,8 @@ void refuse_linuxs_settings(const Setting& layer) {
 
 // The keys that hold for a whole run are those that results, ideal times or the workers rest on.
 void check_override(const Setting& entry) {
-  for (const char* key : {"uptime", "tx_delay", "rx_delay", "per_process", "first_seq", "rdma"}) {
+  for (const char* key :
+       {"uptime", "tx_delay", "rx_delay", "per_process", "first_seq", "rdma", "nics", "internal_rate"}) {
     if (entry.is_map() && std::ranges::count(entry.entries(), key, &Setting::key) != 0)
       entry[key].fail("cannot differ between hosts.\nSet it for all, as host.{}.", key);
   }
@@ -186,7 +189,7 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
                                 const Path& folder) {
   section.allow_keys({"uptime", "call_cost", "packet_cost", "tx_delay", "rx_delay", "nic_queue",
                       "socket_buffer", "poll_backoff", "watchdog", "per_process", "first_seq", "tcp", "stack",
-                      "linux", "rdma", "overrides"});
+                      "linux", "rdma", "nics", "internal_rate", "overrides"});
   std::vector<Setting> layers = section["overrides"].items();
   layers.insert(layers.begin(), section);
 
@@ -197,7 +200,10 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
     Layers applying;
     for (const size_t number : numbers) applying.maps.push_back(layers[number]);
     LinkDemand demand{.round_trip = round_trip};
-    for (const HostId host : hosts) demand.rate = std::max(demand.rate, topology.uplink(nic_of(host)).rate);
+    for (const HostId host : hosts) {
+      for (const LinkId link : topology.links_of(node_of(host)))
+        demand.rate = std::max(demand.rate, topology.link(link).rate);
+    }
     HostSettings kind = read_one_kind(applying, topology, demand, folder);
     for (const size_t number : numbers) (kind.kernel ? has_linux : has_model)[number] = true;
     if (hosts.front() != 0) kind.hosts = hosts;

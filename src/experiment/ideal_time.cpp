@@ -98,8 +98,8 @@ EmptyNetwork::EmptyNetwork(const Experiment& experiment, const Topology& topolog
 }
 
 const std::vector<PathSurvey>& EmptyNetwork::surveys(NicId source, NicId destination) {
-  const Node &from = topology_.node(node_of(host_of(source))),
-             &to = topology_.node(node_of(host_of(destination)));
+  const Node &from = topology_.node(topology_.uplink(source).to),
+             &to = topology_.node(topology_.uplink(destination).to);
   // In a tree, all that matters is how far up the paths go.
   const uint64_t key = topology_.fat_tree() ? (from.rack != to.rack) + (from.pod != to.pod)
                                             : uint64_t{from.rack} << 32 | to.rack;
@@ -129,16 +129,19 @@ Duration EmptyNetwork::one_way(NicId source, NicId destination, uint64_t bytes, 
 }
 
 Duration EmptyNetwork::longest_round_trip() {
-  // Sweeps to the farthest host, twice. That is exact in a tree, and close in any other graph.
+  // Sweeps to the farthest NIC, twice. That is exact in a tree, and close in any other graph.
   Duration longest{};
-  NicId farthest = 0;
-  for (int sweep = 0; sweep < 2; ++sweep) {
-    const NicId from = farthest;
-    const auto paths = survey_longest(topology_, experiment_.switches, from, kUdpHeaderBytes);
-    for (NicId to = 0; to < topology_.nics(); ++to) {
-      if (to == from) continue;
-      const Duration trip = round_trip(experiment_, topology_, from, to, paths[topology_.uplink(to).to]);
-      if (trip > longest) std::tie(longest, farthest) = std::pair(trip, to);
+  for (uint32_t index = 0; index < (topology_.fat_tree() ? 1 : topology_.host_nics()); ++index) {
+    NicId farthest = nic_of(0, index);
+    for (int sweep = 0; sweep < 2; ++sweep) {
+      const NicId from = farthest;
+      const auto paths = survey_longest(topology_, experiment_.switches, from, kUdpHeaderBytes);
+      for (LinkId link = 0; link < topology_.first_switch_port(); ++link) {
+        const NicId to = topology_.nic_on(link);
+        if (host_of(to) == host_of(from) || !topology_.connects(from, to)) continue;
+        const Duration trip = round_trip(experiment_, topology_, from, to, paths[topology_.uplink(to).to]);
+        if (trip > longest) std::tie(longest, farthest) = std::pair(trip, to);
+      }
     }
   }
   return longest;

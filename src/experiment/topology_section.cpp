@@ -29,20 +29,23 @@ std::array<Setting, 3> by_tier(const Setting& setting) {
   return {setting["host"], aggregation, setting["core"].or_default(aggregation.text())};
 }
 
-FatTree read_fat_tree(const Setting& shape, const Setting& rate, const Setting& latency) {
-  shape.allow_keys({"pods", "racks_per_pod", "hosts_per_rack", "rack_uplinks", "pod_uplinks"});
-  FatTree tree;
+FatTree read_fat_tree(const Setting& shape, const Setting& rate, const Setting& latency, uint32_t host_nics) {
+  shape.allow_keys({"pods", "racks_per_pod", "hosts_per_rack", "rack_uplinks", "pod_uplinks", "wiring"});
+  FatTree tree{.host_nics = host_nics};
+  if (shape["wiring"] || host_nics > 1)
+    tree.wiring = shape["wiring"].or_default("rack").choice<Wiring>({"rack", "rails", "planes"});
   tree.pods = shape["pods"].or_default("1").integer(1, kSwitchPortsMax);
   tree.racks_per_pod = shape["racks_per_pod"].integer(1, kSwitchPortsMax);
   tree.hosts_per_rack = shape["hosts_per_rack"].integer(1, kSwitchPortsMax);
 
   // By default the tree is non-blocking, and has only the tiers that it needs.
   const bool lone_rack = tree.pods == 1 && tree.racks_per_pod == 1;
-  const Setting rack_uplinks =
-      shape["rack_uplinks"].or_default(std::to_string(lone_rack ? 0 : tree.hosts_per_rack));
+  const Setting rack_uplinks = shape["rack_uplinks"].or_default(
+      std::to_string(lone_rack && tree.aggregation_down_links() == 1 ? 0 : tree.tor_down_links()));
   tree.rack_uplinks = rack_uplinks.integer(lone_rack ? 0 : 1, kSwitchPortsMax);
+  if (tree.wiring == Wiring::kRails && tree.rack_uplinks == 0) tree.wiring = Wiring::kPlanes;
   const Setting pod_uplinks = shape["pod_uplinks"].or_default(
-      std::to_string(tree.pods == 1 ? 0 : tree.racks_per_pod * tree.rack_uplinks));
+      std::to_string(tree.pods == 1 ? 0 : tree.aggregation_down_links() * tree.rack_uplinks));
   tree.pod_uplinks = pod_uplinks.integer(tree.pods == 1 ? 0 : 1, UINT32_MAX);
   if (tree.pod_uplinks != 0 && (tree.rack_uplinks == 0 || tree.pod_uplinks % tree.rack_uplinks != 0)) {
     pod_uplinks.fail(
@@ -67,10 +70,11 @@ FatTree read_fat_tree(const Setting& shape, const Setting& rate, const Setting& 
 void check_size(const Setting& setting, const FatTree& tree) {
   const uint64_t pods = tree.pods, racks = pods * tree.racks_per_pod;
   require_at_most(setting, racks * tree.hosts_per_rack, kHostsMax, "hosts");
-  require_at_most(setting, racks + pods * tree.rack_uplinks + tree.pod_uplinks, kSwitchesMax, "switches");
-  require_at_most(setting, racks * (tree.hosts_per_rack + tree.rack_uplinks) + pods * tree.pod_uplinks,
-                  kCablesMax, "links");
-  require_at_most(setting, tree.hosts_per_rack + tree.rack_uplinks, kSwitchPortsMax, "ports on a switch");
+  const uint64_t tors = racks * tree.rack_switches(), cores = uint64_t{tree.pod_uplinks} * tree.trees();
+  const uint64_t tor_ports = tree.tor_down_links() + tree.rack_uplinks;
+  require_at_most(setting, tors + pods * tree.planes() + cores, kSwitchesMax, "switches");
+  require_at_most(setting, tors * tor_ports + pods * cores, kCablesMax, "links");
+  require_at_most(setting, tor_ports, kSwitchPortsMax, "ports on a switch");
 }
 
 class GraphReader {
@@ -168,8 +172,28 @@ void check_connected(const Setting& setting, const Graph& graph) {
   }
 }
 
+// The links say how many NICs a host has, and `nics` can only confirm it.
+uint32_t count_nics(const Setting& setting, const Graph& graph, std::span<const uint32_t> ports,
+                    const Setting& nics) {
+  for (NodeId host = 0; host < graph.hosts; ++host) {
+    if (ports[host] == 0) setting.fail("gives {} 0 links.\nLink it to a switch.", name_in(graph, host));
+    if (ports[host] != ports[0])
+      setting.fail(
+          "gives {} {} links and {} {}, but all hosts have the same number of NICs.\nLink each as often.",
+          name_in(graph, 0), ports[0], name_in(graph, host), ports[host]);
+  }
+  require_at_most(setting, ports[0], kHostNicsMax, "links on a host");
+  if (nics && nics.integer(1, kHostNicsMax) != ports[0])
+    nics.fail(
+        "is {}, but the topology has links for {} on each host.\nLink each NIC to a switch, or remove the "
+        "key.",
+        nics.text(), ports[0]);
+  if (ports[0] > 1) nics.or_default(std::to_string(ports[0])).text();
+  return ports[0];
+}
+
 // Also puts the hosts' cables first, as Graph promises.
-void check_graph(const Setting& setting, Graph& graph) {
+void check_graph(const Setting& setting, const Setting& nics, Graph& graph) {
   require_at_most(setting, graph.switches.size(), kSwitchesMax, "switches");
   std::vector<uint32_t> ports(graph.hosts + graph.switches.size());
   std::vector<bool> is_tor(ports.size());
@@ -183,11 +207,7 @@ void check_graph(const Setting& setting, Graph& graph) {
     ++ports[cable.b];
     if (cable.a < graph.hosts) is_tor[cable.b] = true;
   }
-  for (HostId host = 0; host < graph.hosts; ++host) {
-    if (ports[node_of(host)] != 1)
-      setting.fail("gives {} {} links, but a host has one NIC.\nLink it to exactly one switch.",
-                   name_in(graph, node_of(host)), ports[node_of(host)]);
-  }
+  graph.host_nics = count_nics(setting, graph, ports, nics);
   require_at_most(setting, std::ranges::max(ports), kSwitchPortsMax, "ports on a switch");
   require_at_most(setting, std::count(is_tor.begin(), is_tor.end(), true) * graph.switches.size(),
                   kGraphRoutesMax, "routes (switches times racks)");
@@ -229,6 +249,7 @@ TopologySettings read_topology_section(const Setting& root, const Path& folder) 
     section.fail(
         "needs one of fat_tree, graph or file.\nWrite, for example, \"topology: {{fat_tree: {{racks_per_pod: "
         "2, hosts_per_rack: 4}}}}\".");
+  const Setting nics = root["host"]["nics"];
   TopologySettings settings;
   if (shape.key() == "file") {
     settings = read_topology_file(root, folder);
@@ -238,13 +259,13 @@ TopologySettings read_topology_section(const Setting& root, const Path& folder) 
     if (shape.key() == "graph") {
       settings.graph = GraphReader(shape, rate, latency).take();
     } else {
-      settings.fat_tree = read_fat_tree(shape, rate, latency);
+      settings.fat_tree = read_fat_tree(shape, rate, latency, nics ? nics.integer(1, kHostNicsMax) : 1);
     }
   }
   if (settings.fat_tree) {
     check_size(shape, *settings.fat_tree);
   } else {
-    check_graph(shape, settings.graph);
+    check_graph(shape, nics, settings.graph);
   }
   // An MTU is by custom a bare number.
   const Setting mtu = section["mtu"].or_default("4200");

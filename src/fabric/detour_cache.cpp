@@ -15,7 +15,7 @@ constexpr size_t kOutageSizeMax = 1 << 22;
 
 std::span<const LinkId> DetourCache::next_links(const Topology& topology, const FaultPlan& faults,
                                                 uint32_t period, NodeId at, NicId destination) {
-  const uint32_t rack = topology.node(node_of(host_of(destination))).rack;
+  const uint32_t rack = topology.rack_of(destination);
   if (rack == topology.node(at).rack) return topology.next_links(at, destination);
   while (size_ > (outages_.empty() || outages_.begin()->first < period ? kSizeMax : kOutageSizeMax)) {
     size_ -= outages_.extract(outages_.begin()).mapped().size;

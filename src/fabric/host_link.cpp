@@ -8,12 +8,13 @@
 
 namespace slowlight {
 
-HostLink::HostLink(Network& network, HostId host)
+HostLink::HostLink(Network& network, NicId nic)
     : network_(network),
-      transmitter_(network.layout, link_of(nic_of(host))),
-      host_(host),
+      transmitter_(network.layout, network.topology.link_of(nic)),
+      nic_(nic),
       arrivals_(network.experiment.host.first_seq) {
   const Experiment& experiment = network.experiment;
+  const HostId host = host_of(nic);
   traces_by_destination_ = experiment.trace.packets == PacketTrace::kHosts;
   traced_ = experiment.trace.packets == PacketTrace::kAll ||
             (traces_by_destination_ && std::ranges::binary_search(experiment.trace.hosts, host));
@@ -27,7 +28,7 @@ HostLink::HostLink(Network& network, HostId host)
     }
   }
   extends_ = telemetry_ || returned_bytes_ != 0 || !experiment.measure.pcap_ports.empty();
-  faulty_ = network.faults.touches(network.topology.uplink(nic_of(host)).reverse);
+  faulty_ = network.faults.touches(network.topology.uplink(nic).reverse) || network.topology.islands() > 1;
   captured_ = std::ranges::binary_search(experiment.measure.pcap_hosts, host);
 }
 
@@ -36,11 +37,11 @@ void HostLink::send(Packet& packet, VirtualTime start, VirtualTime end, Workspac
       (traces_by_destination_ &&
        std::ranges::binary_search(network_.experiment.trace.hosts, host_of(packet.destination)))) {
     packet.flags |= Packet::kTraced;
-    trace_transmit(network_, workspace, packet, link_of(nic_of(host_)), start, end);
+    trace_transmit(network_, workspace, packet, network_.topology.link_of(nic_), start, end);
   }
   if (packet.bytes > largest_bytes_) [[unlikely]] {
     largest_bytes_ = packet.bytes;
-    if (network_.experiment.traffic) largest_.push_back({start, host_, largest_bytes_});
+    if (network_.experiment.traffic) largest_.push_back({start, host_of(nic_), largest_bytes_});
   }
   transmitter_.send(packet, end, workspace.outbox);
 }
@@ -49,7 +50,8 @@ void HostLink::inspect(Packet& packet, ByteView body, VirtualTime start, Workspa
   if (trims_ && (packet.tos & (kTosMayTrim | kTosTrimmed)) == kTosMayTrim && udp_header(body) != nullptr) {
     packet.flags |= Packet::kTrimmable;
   }
-  if (captured_) capture(network_, workspace, packet, body, {.time = start, .port = link_of(nic_of(host_))});
+  if (captured_)
+    capture(network_, workspace, packet, body, {.time = start, .port = network_.topology.link_of(nic_)});
   if (extends_) extend(packet, body, start);
 }
 
@@ -68,36 +70,42 @@ void HostLink::extend(Packet& packet, ByteView body, VirtualTime start) const {
 
 bool HostLink::is_lost(const Packet& packet, Workspace& workspace) const {
   const auto reason =
-      network_.faults.loses(network_.topology.uplink(nic_of(host_)).reverse, packet.id(), packet.time);
-  if (reason) workspace.drop(packet, node_of(host_), *reason);
+      packet.destination != nic_
+          ? DropReason::kNoRoute
+          : network_.faults.loses(network_.topology.uplink(nic_).reverse, packet.id(), packet.time);
+  if (reason) workspace.drop(packet, node_of(host_of(nic_)), *reason);
   return reason.has_value();
 }
 
 void HostLink::capture_arrival(const Packet& packet, ByteView body, Workspace& workspace) {
   capture(network_, workspace, packet, body,
-          {.time = packet.time, .port = link_of(nic_of(host_)), .inbound = 1});
+          {.time = packet.time, .port = network_.topology.link_of(nic_), .inbound = 1});
 }
 
 void HostLink::close_epoch(Segment& segment) {
-  transmitter_.close_epoch(link_of(nic_of(host_)), segment);
+  transmitter_.close_epoch(network_.topology.link_of(nic_), segment);
   for (const LargestPacket& packet : std::exchange(largest_, {})) add_measurement(segment, packet);
   largest_bytes_ = 0;
-  counts_.close_epoch(node_of(host_), segment);
+  counts_.close_epoch(node_of(host_of(nic_)), segment);
   if (received_.packets == 0) return;
   segment.links.push_back(
-      {.link = network_.topology.uplink(nic_of(host_)).reverse, .received = std::exchange(received_, {})});
+      {.link = network_.topology.uplink(nic_).reverse, .received = std::exchange(received_, {})});
 }
 
-Bytes HostLink::save() const {
+Bytes HostLink::save(std::span<const std::unique_ptr<HostLink>> links) {
+  const auto is_fresh = [](const auto& link) {
+    return link->arrivals_ == link->network_.experiment.host.first_seq && link->paused_ == 0;
+  };
   Bytes state;
-  if (arrivals_ != network_.experiment.host.first_seq || paused_ != 0) Encoder{state}(arrivals_, paused_);
+  if (std::ranges::all_of(links, is_fresh)) return state;
+  for (const auto& link : links) Encoder{state}(link->arrivals_, link->paused_);
   return state;
 }
 
-void HostLink::load(ByteView state) {
+void HostLink::load(std::span<const std::unique_ptr<HostLink>> links, ByteView state) {
   if (state.empty()) return;
   Decoder decoder(state);
-  decoder(arrivals_, paused_);
+  for (const auto& link : links) decoder(link->arrivals_, link->paused_);
   if (decoder.remaining() != 0) throw DecodeError("a link's checkpoint does not fit the link");
 }
 

@@ -1,6 +1,8 @@
-// The fabric's side of one host's cable. The host's NIC does the queueing and the timing; this makes packets
+// The fabric's side of one NIC's cable. The NIC does the queueing and the timing; this makes packets
 // into descriptors and back, and audits and measures them.
 #pragma once
+
+#include <memory>
 
 #include "fabric/link_ends.hpp"
 #include "fabric/network.hpp"
@@ -10,7 +12,7 @@ namespace slowlight {
 
 class HostLink {
  public:
-  HostLink(Network& network, HostId host);
+  HostLink(Network& network, NicId nic);
 
   // If this is true, a packet goes through inspect() before send().
   bool reads_body() const { return trims_ || extends_ || captured_; }
@@ -20,7 +22,8 @@ class HostLink {
   void inspect(Packet& packet, ByteView body, VirtualTime start, Workspace& workspace);
   void send(Packet& packet, VirtualTime start, VirtualTime end, Workspace& workspace);
 
-  // Counts an arrival, which is no pause frame. False if a fault lost it, and it is dropped.
+  // Counts an arrival, which is no pause frame. False if it is dropped: a fault lost it, or it is for
+  // a NIC in another plane.
   bool receive(const Packet& packet, Workspace& workspace) {
     received_.add(packet.id(), packet.time);
     if (packet.has(Packet::kTraced)) [[unlikely]] {
@@ -41,9 +44,9 @@ class HostLink {
 
   void close_epoch(Segment& segment);
 
-  // As for a SwitchElement.
-  Bytes save() const;
-  void load(ByteView state);
+  // As for a SwitchElement, with all the links of one host.
+  static Bytes save(std::span<const std::unique_ptr<HostLink>> links);
+  static void load(std::span<const std::unique_ptr<HostLink>> links, ByteView state);
 
  private:
   void extend(Packet& packet, ByteView body, VirtualTime start) const;
@@ -52,7 +55,7 @@ class HostLink {
   Network& network_;
   Transmitter transmitter_;
   Tally received_;
-  HostId host_;
+  NicId nic_;
   uint32_t returned_bytes_ = 0;  // the most of a packet that some switch may send back
   uint32_t largest_bytes_ = 0;   // that it has sent in this epoch
   bool traced_ = false;          // all that it sends
@@ -60,7 +63,7 @@ class HostLink {
   bool trims_ = false;      // some switch does
   bool extends_ = false;    // some switch needs extensions
   bool telemetry_ = false;  // some switch adds it
-  bool faulty_ = false;
+  bool faulty_ = false;     // or in one of several planes
   bool captured_ = false;
   uint8_t paused_ = 0;                  // the priorities that the switch holds
   uint64_t arrivals_;                   // handed to the host, counted from host.first_seq

@@ -43,9 +43,13 @@ Layout::NicRange Layout::nics_below(NodeId id) const {
   const FatTree& tree = topology_.fat_tree().value();
   const Node& node = topology_.node(id);
   const uint32_t pod_hosts = tree.racks_per_pod * tree.hosts_per_rack;
-  if (node.tier == Tier::kTor) return {NicId{node.rack * tree.hosts_per_rack}, tree.hosts_per_rack};
+  if (node.tier == Tier::kTor) {
+    const HostId first{node.rack / tree.rack_switches() * tree.hosts_per_rack};
+    if (tree.wiring != Wiring::kRails) return {nic_of(first), tree.hosts_per_rack};
+    return {nic_of(first, node.rack % tree.rack_switches()), tree.hosts_per_rack, UINT32_MAX};
+  }
   if (node.tier == Tier::kAggregation) return {NicId{node.pod * pod_hosts}, pod_hosts};
-  return {0, topology_.nics()};
+  return {0, topology_.hosts()};
 }
 
 void Layout::add_elements() {
@@ -67,7 +71,7 @@ void Layout::add_elements() {
     });
   };
 
-  each(Tier::kHost, [&](NodeId id, const Node&) { add_element(id, Stage::kHost, 0, 1); });
+  each(Tier::kHost, [&](NodeId id, const Node& node) { add_element(id, Stage::kHost, 0, node.link_count); });
   if (whole_switches_) {
     add_down(Tier::kCore, Stage::kCoreDown);
   } else {
@@ -87,13 +91,14 @@ void Layout::add_elements() {
 void Layout::add_element(NodeId id, Stage stage, uint32_t port_offset, uint32_t port_count) {
   const Node& node = topology_.node(id);
   const LinkId first_port = node.first_link + port_offset;
+  const uint32_t rack_switches = topology_.fat_tree() ? topology_.fat_tree()->rack_switches() : 1;
   std::fill_n(senders_.begin() + first_port, port_count, ElementId(elements_.size()));
   elements_.push_back({.node = id,
                        .stage = stage,
                        .first_port = first_port,
                        .port_count = port_count,
                        .pod = node.pod,
-                       .rack = node.rack,
+                       .rack = node.rack == kNowhere ? kNowhere : node.rack / rack_switches,
                        .plane = node.plane});
 }
 
@@ -122,12 +127,13 @@ Layout::Exit Layout::exit_into(NodeId id, uint32_t input) const {
   if (whole_switches_ || node.tier == Tier::kHost) return exit;
   if (node.tier == Tier::kCore && node.link_count > 1) {
     exit.stride = element(1) - element(0);
-    exit.pod_nics = NicDivisor(topology_.nics() / node.link_count);
+    exit.pod_hosts = NicDivisor(topology_.hosts() / node.link_count).packed();
   } else if (input < node.down_links && node.link_count > node.down_links) {
     exit.stride = element(node.down_links) - element(0);
     const NicRange below = nics_below(id);
     exit.first_below = below.first;
-    exit.nics_below = below.count;
+    exit.hosts_below = below.count;
+    exit.rail = below.mask == UINT32_MAX ? -1 : 0;
   }
   return exit;
 }

@@ -72,12 +72,14 @@ class Layout {
   // Above zero: the shortest frame's serialization, the link's latency, and the latency of the far switch.
   Duration delay(LinkId link) const { return delays_[link]; }
 
-  // The NICs under a switch of a fat tree.
+  // The NICs under a switch of a fat tree: all those of `count` hosts, or on a rail one of each.
   struct NicRange {
     NicId first = 0;
     uint32_t count = 0;
+    uint32_t mask = kHostsMax - 1;  // all ones on a rail
 
-    bool contains(NicId nic) const { return nic - first < count; }
+    uint32_t place_of(NicId nic) const { return (nic & mask) - first; }
+    bool contains(NicId nic) const { return place_of(nic) < count; }
   };
   NicRange nics_below(NodeId id) const;
 
@@ -86,15 +88,18 @@ class Layout {
     static constexpr int kElementBits = 21;
 
     int64_t element : kElementBits + 1 = 0;
-    int64_t stride : kElementBits + 1 = 0;          // in a split switch: from one element to the next
-    uint64_t nics_below : kNicBits + 1 = kNicsMax;  // if that is no core
-    uint32_t first_below : kNicBits = 0;
-    uint32_t input : 32 - kNicBits = 0;
-    NicDivisor pod_nics;  // if it is a core
+    int64_t stride : kElementBits + 1 = 0;             // in a split switch: from one element to the next
+    uint64_t hosts_below : kHostBits + 1 = kHostsMax;  // if that is no core
+    int64_t rail : 1 = 0;                              // -1 if it is a rail's ToR
+    uint64_t first_below : kNicBits = 0;
+    uint64_t input : 16 = 0;
+    uint64_t pod_hosts : NicDivisor::kBits = 0;  // if it is a core
 
     Inlet toward(NicId destination) const {
-      const NicRange below{NicId(first_below), static_cast<uint32_t>(nics_below)};
-      const uint32_t steps = pod_nics.divide(destination) + !below.contains(destination);
+      const NicRange below{NicId(first_below), static_cast<uint32_t>(hosts_below),
+                           static_cast<uint32_t>(rail) | (kHostsMax - 1)};
+      const uint32_t steps =
+          NicDivisor::unpack(pod_hosts).divide(host_of(destination)) + !below.contains(destination);
       return Inlet::of(ElementId(element + steps * stride), input);
     }
   };

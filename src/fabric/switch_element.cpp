@@ -39,10 +39,17 @@ SwitchElement::SwitchElement(Network& network, ElementId id)
   const uint32_t ports_before = first_port_ - node.first_link;
   if (ports_before < node.down_links) {
     const Layout::NicRange below = network.layout.nics_below(node_);
-    const uint32_t port_nics = below.count / node.down_links;
+    const FatTree& tree = *network.topology.fat_tree();
+    if ((node.tier == Tier::kTor && tree.wiring == Wiring::kRack) ||
+        (node.tier == Tier::kAggregation && tree.wiring == Wiring::kRails)) {
+      tree_.host_ports = tree.host_nics;
+      tree_.index_mask = UINT16_MAX;
+    }
+    const uint32_t port_hosts = below.count * tree_.host_ports / node.down_links;
     tree_.first_up = std::min(node.down_links, element.port_count);
-    tree_.below = {below.first + ports_before * port_nics, tree_.first_up * port_nics};
-    tree_.port_nics = NicDivisor(port_nics);
+    tree_.below = {below.first + ports_before * port_hosts, tree_.first_up / tree_.host_ports * port_hosts,
+                   below.mask};
+    tree_.port_hosts = NicDivisor(port_hosts);
   }
   tree_.up_ports = element.port_count - tree_.first_up;
 }

@@ -44,12 +44,16 @@ class SwitchElement {
  protected:
   // Where a fat tree's switch sends a packet: down to the one port that leads to the host, or up to any.
   struct TreeRoute {
-    Layout::NicRange below;  // none in an element of up ports
-    NicDivisor port_nics;    // those behind each down port
+    Layout::NicRange below;   // none in an element of up ports
+    NicDivisor port_hosts;    // those behind each down port
+    uint16_t host_ports = 1;  // the down ports that lead to one host: one, or one for each NIC
+    uint16_t index_mask = 0;  // all ones in the second case
     uint32_t first_up = 0, up_ports = 0;
 
     bool is_below(NicId nic) const { return below.contains(nic); }
-    uint32_t down_port(NicId nic) const { return port_nics.divide(nic - below.first); }
+    uint32_t down_port(NicId nic) const {
+      return port_hosts.divide(below.place_of(nic)) * host_ports + (index_of(nic) & index_mask);
+    }
   };
 
   // PortSettings in the form that is quickest to use.

@@ -13,7 +13,7 @@ constexpr uint64_t kRandomStream = 0x6e6574;  // "net"
 Ip::Ip(nic::Nic& nic, DelayLine& loopback)
     : context_(nic.context()),
       address_(nic_address(nic_of(config().id))),
-      nic_count_(config().nic_count()),
+      nic_count_(config().host_count),
       mtu_(config().mtu),
       nic_(nic),
       loopback_(loopback),

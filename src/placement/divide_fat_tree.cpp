@@ -21,7 +21,7 @@ HostId companion(const Layout& layout, ElementId id, bool by_plane) {
   const double position = position_of(element.stage);
   if (element.rack != kNowhere)
     return HostId{element.rack * tree.hosts_per_rack + static_cast<uint32_t>(position * tree.hosts_per_rack)};
-  const double across = (element.plane + position) / tree.rack_uplinks;
+  const double across = (element.plane + position) / tree.planes();
   if (by_plane) return HostId{static_cast<uint32_t>(across * layout.topology().hosts())};
   const uint32_t pod = element.pod != kNowhere ? element.pod : element.node % tree.pods;
   const uint32_t pod_hosts = tree.racks_per_pod * tree.hosts_per_rack;

@@ -39,7 +39,10 @@ Bytes with_checksums(ByteView captured, uint32_t packet_bytes) {
 PcapFiles::PcapFiles(const OutputContext& context) : context_(context) {
   const MeasureSettings& settings = context.experiment.measure;
   const Bytes header = encode(FileHeader{.snap_bytes = settings.snap_bytes});
-  for (const HostId host : settings.pcap_hosts) context.files.create(file_of(link_of(nic_of(host))), header);
+  for (const HostId host : settings.pcap_hosts) {
+    for (const LinkId link : context.topology.links_of(node_of(host)))
+      context.files.create(file_of(link), header);
+  }
   for (const LinkId port : settings.pcap_ports) context.files.create(file_of(port), header);
 }
 
@@ -48,7 +51,7 @@ PcapFiles::PcapFiles(const OutputContext& context) : context_(context) {
 std::string PcapFiles::file_of(LinkId port) const {
   const Topology& topology = context_.topology;
   if (port >= topology.links().size()) throw Error("a segment has a capture at an unknown port");
-  std::string name = port < topology.first_switch_port() ? topology.name(topology.link(port).from)
+  std::string name = port < topology.first_switch_port() ? topology.nic_name(topology.nic_on(port))
                                                          : topology.link_name(port);
   std::ranges::replace_if(
       name, [](char c) { return c == '>' || c == '#'; }, '-');

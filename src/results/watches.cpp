@@ -125,7 +125,7 @@ void TtlWatch::add_epoch(const CommittedEpoch& epoch) {
   if (warning_ || topology_.fat_tree()) return;
   for (const Drop& drop : epoch.records.drops) {
     if (drop.reason != DropReason::kTtlExpired) continue;
-    const uint32_t switches = topology_.hops(node_of(host_of(drop.source)), drop.destination) - 1;
+    const uint32_t switches = topology_.hops(topology_.uplink(drop.source).to, drop.destination);
     if (switches < contract::kDefaultTtl && !has_long_detours_) continue;
     warning_ = fmt::format(
         "packets ran out of TTL, first from h{} to h{}. Their path crosses {} switches{}, and a TTL of {} "

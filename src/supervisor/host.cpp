@@ -65,7 +65,8 @@ void Host::configure() {
                     .drains = !kernel_files(experiment.host).empty() && !programs.empty(),
                     .net = settings.net,
                     .tcp_watch = experiment.measure.tcp_watch_of(id_),
-                    .goodput_watch = experiment.measure.goodput_watch_of(id_, context_.load_period)},
+                    .goodput_watch = experiment.measure.goodput_watch_of(id_, context_.load_period),
+                    .nics = context_.topology.host_nics()},
                    programs, settings.kernel);
   programs_alive_ = programs.size();
 }

@@ -15,7 +15,7 @@ bool HostGoodput::take(contract::Port& port, const Context& context, HostId host
   if (count > contract::Port::kReceiptsMax) return false;
   for (uint32_t i = 0; i < count; ++i) {
     const auto [start, bytes, flow] = read_once(port.receipts[i]);
-    if (flow.source >= context.topology.nics()) return false;
+    if (!context.topology.has(flow.source)) return false;
     const GoodputSample sample{
         start, flow.source, nic_of(host), flow.source_port, flow.destination_port, flow.protocol};
     samples_.try_emplace(sample.key(), sample).first->second.bytes += bytes;

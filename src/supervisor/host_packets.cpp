@@ -132,7 +132,7 @@ bool HostPackets::take(const contract::Departure& departure, const Interval& int
   const NicId destination = nic_of_address(header.destination);
   const VirtualTime start = departure.time - link_rate_.serialization(departure.bytes);
   if (start < std::max(interval.start, nic_free_) || start >= interval.horizon) return false;
-  if (destination >= context_.topology.nics() || host_of(destination) == id_) return false;
+  if (!context_.topology.has(destination) || host_of(destination) == id_) return false;
   contract::Be16 ports[2] = {0, 0};
   if (has_ports(header) && header.header_bytes() + sizeof ports <= departure.bytes) {
     memcpy(ports, packet + header.header_bytes(), sizeof ports);
@@ -146,8 +146,8 @@ bool HostPackets::take(const contract::Departure& departure, const Interval& int
 
 bool HostPackets::take(const contract::HostDrop& drop, const Interval& interval) {
   if (interval.is_after_end()) return true;
-  if (drop.time < interval.start || drop.time >= interval.horizon ||
-      drop.source >= context_.topology.nics() || delivered_ == 0 || drop.bytes > bytes_delivered_) {
+  if (drop.time < interval.start || drop.time >= interval.horizon || !context_.topology.has(drop.source) ||
+      delivered_ == 0 || drop.bytes > bytes_delivered_) {
     return false;
   }
   --delivered_;

@@ -65,10 +65,11 @@ struct Delivery {
   uint16_t bytes;  // at least 20
   uint8_t tos;
   uint8_t ttl;
+  uint8_t nic = 0;  // the index of the one that it arrives at
 };
 
 // A packet that a host's NIC has begun to send. Checked: it is bound for another host, within the MTU, and
-// began after the last one ended, within the activation that reports it.
+// began after that NIC's last one ended, within the activation that reports it.
 struct Sent {
   VirtualTime start;  // the first bit leaves
   VirtualTime end;    // the last bit leaves; may lie beyond the horizon
@@ -81,6 +82,7 @@ struct Sent {
   uint8_t protocol;
   uint8_t tos;
   uint8_t ttl;
+  uint8_t nic = 0;  // the index of the one that sends it
 };
 
 struct Activation {

@@ -72,6 +72,7 @@ std::span<const LinkId> Detour::next_links(NodeId at, std::vector<LinkId>& room)
     return room;
   }
   const std::span<const LinkId> ways = topology_.next_links(at, destination_);
+  if (ways.empty()) return ways;
   const auto failed = std::ranges::lower_bound(down_, ways.front());
   if (farther_.empty() && (failed == down_.end() || *failed > ways.back())) return ways;
   std::ranges::copy_if(ways, std::back_inserter(room), [&](LinkId way) { return leads_on(way); });

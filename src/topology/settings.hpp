@@ -19,17 +19,33 @@ struct Medium {
   void serialize(auto& archive) { archive(rate, latency); }
 };
 
+// Where the NICs of a host go, if it has several.
+enum class Wiring : uint8_t {
+  kRack,    // all to its rack's switch
+  kRails,   // a rack has a switch for each NIC, and all of those go to the same aggregation switches
+  kPlanes,  // each NIC has a tree of its own, and nothing joins the trees
+};
+
 // A Clos of two or three tiers. Aggregation switch i of every pod, and the cores above them, form plane i.
 struct FatTree {
   uint32_t pods = 1;
   uint32_t racks_per_pod = 1;
   uint32_t hosts_per_rack = 1;
-  uint32_t rack_uplinks = 0;  // also the aggregation switches of a pod; 0 only for a lone rack
-  uint32_t pod_uplinks = 0;   // also the cores; a multiple of rack_uplinks, and 0 only for a lone pod
+  uint32_t rack_uplinks = 0;  // of a ToR; also a tree's aggregation switches in a pod; 0 only for a lone rack
+  uint32_t pod_uplinks = 0;   // also a tree's cores; a multiple of rack_uplinks, and 0 only for a lone pod
   Medium host, aggregation, core;
+  uint32_t host_nics = 1;
+  Wiring wiring = Wiring::kRack;
+
+  uint32_t trees() const { return wiring == Wiring::kPlanes ? host_nics : 1; }
+  uint32_t planes() const { return trees() * rack_uplinks; }
+  uint32_t rack_switches() const { return wiring == Wiring::kRack ? 1 : host_nics; }
+  uint32_t tor_down_links() const { return hosts_per_rack * host_nics / rack_switches(); }
+  uint32_t aggregation_down_links() const { return racks_per_pod * rack_switches() / trees(); }
 
   void serialize(auto& archive) {
     archive(pods, racks_per_pod, hosts_per_rack, rack_uplinks, pod_uplinks, host, aggregation, core);
+    archive(host_nics, wiring);
   }
 };
 
@@ -41,14 +57,16 @@ struct Cable {
   void serialize(auto& archive) { archive(a, b, medium, loss); }
 };
 
-// Any connected network in which each host has one cable, to a switch. Cables may be parallel.
+// Any network in which each host has a cable to a switch for each of its NICs. Cables may be parallel. Hosts
+// forward nothing, so the switches may form several islands that only hosts join.
 struct Graph {
   uint32_t hosts = 0;
   std::vector<std::string> switches;  // switch i is node hosts + i
-  std::vector<Cable> cables;          // cable h is host h's; then come those between switches
+  std::vector<Cable> cables;          // the NICs', host by host; then those between switches
   std::vector<uint32_t> host_labels;  // each host's number in the file it was imported from; or empty
+  uint32_t host_nics = 1;
 
-  void serialize(auto& archive) { archive(hosts, switches, cables, host_labels); }
+  void serialize(auto& archive) { archive(hosts, switches, cables, host_labels, host_nics); }
 };
 
 // The same tree, spelled out.
@@ -63,7 +81,12 @@ struct TopologySettings {
     return fat_tree ? fat_tree->pods * fat_tree->racks_per_pod * fat_tree->hosts_per_rack : graph.hosts;
   }
 
-  Rate host_rate(HostId host) const { return (fat_tree ? fat_tree->host : graph.cables[host].medium).rate; }
+  uint32_t host_nics() const { return fat_tree ? fat_tree->host_nics : graph.host_nics; }
+
+  Rate nic_rate(NicId nic) const {
+    return (fat_tree ? fat_tree->host : graph.cables[host_of(nic) * host_nics() + index_of(nic)].medium).rate;
+  }
+  Rate host_rate(HostId host) const { return nic_rate(nic_of(host)); }  // of its first NIC
 
   void serialize(auto& archive) { archive(fat_tree, graph, mtu); }
 };

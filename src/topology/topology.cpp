@@ -13,9 +13,13 @@
 namespace slowlight {
 
 Topology::Topology(const TopologySettings& settings)
-    : hosts_(settings.hosts()), mtu_(settings.mtu), fat_tree_(settings.fat_tree) {
+    : hosts_(settings.hosts()),
+      host_nics_(settings.host_nics()),
+      mtu_(settings.mtu),
+      fat_tree_(settings.fat_tree) {
   connect(fat_tree_ ? graph_of(*fat_tree_) : settings.graph);
   assign_tiers();
+  find_islands();
   if (fat_tree_) {
     place_in_tree(*fat_tree_);
   } else {
@@ -55,15 +59,16 @@ void Topology::connect(const Graph& graph) {
 
 void Topology::assign_tiers() {
   for (NodeId id{hosts_}; id < nodes_.size(); ++id) nodes_[id].tier = Tier::kCore;
-  for (HostId host = 0; host < hosts_; ++host) {
-    CHECK(nodes_[node_of(host)].link_count == 1 && uplink(nic_of(host)).to >= hosts_);
-    Node& tor = nodes_[uplink(nic_of(host)).to];
+  for (LinkId id = 0; id < first_switch_port(); ++id) {
+    const Link& link = links_[id];
+    CHECK(nodes_[link.from].link_count == host_nics_ && link.to >= hosts_);
+    Node& tor = nodes_[link.to];
     if (tor.tier != Tier::kTor) {
       tor.tier = Tier::kTor;
       tor.rack = racks();
-      tors_.push_back(uplink(nic_of(host)).to);
+      tors_.push_back(link.to);
     }
-    nodes_[node_of(host)].rack = tor.rack;
+    if (id % host_nics_ == 0) nodes_[link.from].rack = tor.rack;
   }
   for (const Link& link : links_) {
     Tier& tier = nodes_[link.to].tier;
@@ -71,18 +76,34 @@ void Topology::assign_tiers() {
   }
 }
 
+void Topology::find_islands() {
+  for (NodeId first{hosts_}; first < nodes_.size(); ++first) {
+    if (nodes_[first].island != kNowhere) continue;
+    nodes_[first].island = islands_;
+    for (std::vector<NodeId> open{first}; !open.empty();) {
+      const NodeId at = open.back();
+      open.pop_back();
+      for (const LinkId link : links_of(at)) {
+        const NodeId to = link_ends_[link];
+        if (to >= hosts_ && std::exchange(nodes_[to].island, islands_) == kNowhere) open.push_back(to);
+      }
+    }
+    ++islands_;
+  }
+}
+
 void Topology::place_in_tree(const FatTree& tree) {
   const NodeId first_aggregation{hosts_ + racks()};
-  const NodeId first_core = first_aggregation + tree.pods * tree.rack_uplinks;
+  const NodeId first_core = first_aggregation + tree.pods * tree.planes();
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     Node& node = nodes_[id];
     if (id < first_aggregation) {
-      node.pod = node.rack / tree.racks_per_pod;
-      node.down_links = id < hosts_ ? 0 : tree.hosts_per_rack;
+      node.pod = node.rack / (tree.racks_per_pod * tree.rack_switches());
+      node.down_links = id < hosts_ ? 0 : tree.tor_down_links();
     } else if (id < first_core) {
-      node.pod = (id - first_aggregation) / tree.rack_uplinks;
-      node.plane = (id - first_aggregation) % tree.rack_uplinks;
-      node.down_links = tree.racks_per_pod;
+      node.pod = (id - first_aggregation) / tree.planes();
+      node.plane = (id - first_aggregation) % tree.planes();
+      node.down_links = tree.aggregation_down_links();
     } else {
       node.plane = (id - first_core) / (tree.pod_uplinks / tree.rack_uplinks);
       node.down_links = tree.pods;
@@ -92,6 +113,10 @@ void Topology::place_in_tree(const FatTree& tree) {
 
 std::string Topology::name(NodeId id) const {
   return id < hosts_ ? fmt::format("h{}", id) : switch_names_.at(id - hosts_);
+}
+
+std::string Topology::nic_name(NicId nic) const {
+  return host_nics_ == 1 ? fmt::format("h{}", nic) : fmt::format("h{}.eth{}", host_of(nic), index_of(nic));
 }
 
 std::optional<NodeId> Topology::find(std::string_view name) const {
@@ -138,8 +163,8 @@ Duration Topology::transfer_time_min(NicId source, NicId destination, uint64_t b
   const Link& first = uplink(source);
   const Link& last = uplink(destination);
   Duration latency = first.latency + last.latency;
-  walk(first.from, destination, [&](const Link& link) {
-    if (link.from < hosts_ || link.to < hosts_) return;
+  walk(first.to, destination, [&](const Link& link) {
+    if (link.to < hosts_) return;
     // Any detour in a tree crosses the same tiers and more. In a graph it may take shorter links.
     latency += fat_tree_ ? link.latency : switch_link_latency_min_;
   });

@@ -1,7 +1,7 @@
 // The network as nodes and directed links, with shortest-path multipath routing. Immutable, so threads share
 // it.
 //
-// Nodes are the hosts and then the switches. A node's links are contiguous, and a host has exactly one.
+// Nodes are the hosts and then the switches. A node's links are contiguous, and a host has one for each NIC.
 // In a fat tree the switches are the ToRs, the aggregation switches pod by pod, and the
 // cores; each lists its down links first, in order. A fat tree routes by arithmetic and needs no table.
 #pragma once
@@ -28,7 +28,8 @@ inline constexpr uint32_t kNowhere = UINT32_MAX;
 struct Node {
   LinkId first_link = 0;
   uint32_t link_count = 0;
-  uint32_t rack = kNowhere;  // of a host or a ToR, counted over the whole network
+  uint32_t rack = kNowhere;    // of a ToR or of a host's first NIC; see Topology::tor()
+  uint32_t island = kNowhere;  // of a switch: the same for all that links between switches join
   Tier tier = Tier::kHost;
 
   // These are set in a fat tree only.
@@ -49,7 +50,9 @@ class Topology {
   explicit Topology(const TopologySettings& settings);
 
   uint32_t hosts() const { return hosts_; }
-  uint32_t nics() const { return hosts_; }
+  uint32_t host_nics() const { return host_nics_; }
+  uint32_t nics() const { return hosts_ * host_nics_; }
+  bool has(NicId nic) const { return host_of(nic) < hosts_ && index_of(nic) < host_nics_; }
   uint32_t racks() const { return static_cast<uint32_t>(tors_.size()); }
   uint32_t mtu() const { return mtu_; }
   const std::optional<FatTree>& fat_tree() const { return fat_tree_; }
@@ -60,20 +63,29 @@ class Topology {
   const Link& link(LinkId id) const { return links_[id]; }
   const Link& uplink(NicId nic) const { return links_[link_of(nic)]; }
 
-  // The links below this one leave hosts.
-  LinkId first_switch_port() const { return link_of(NicId{nics()}); }
+  // The links below this one leave hosts, and so number the NICs.
+  LinkId first_switch_port() const { return LinkId{nics()}; }
+  LinkId link_of(NicId nic) const { return LinkId{host_of(nic) * host_nics_ + index_of(nic)}; }
+  NicId nic_on(LinkId link) const { return nic_of(HostId{link / host_nics_}, link % host_nics_); }
+
+  // Whether the switches have a path between two NICs.
+  bool connects(NicId a, NicId b) const { return island_of(a) == island_of(b); }
+  uint32_t island_of(NicId nic) const { return nodes_[uplink(nic).to].island; }
+  uint32_t islands() const { return islands_; }
 
   // The ids of the links that leave a node, ascending.
   std::span<const LinkId> links_of(NodeId id) const {
     return run(nodes_[id].first_link, nodes_[id].link_count);
   }
 
-  // A rack is a switch with hosts. In a graph, a rack's hosts need not have consecutive numbers.
+  // Here a rack is a switch with hosts, so each rail of a tree's rack counts as one. In a graph, a rack's
+  // hosts need not have consecutive numbers.
   NodeId tor(uint32_t rack) const { return tors_[rack]; }
   uint32_t rack_of(NicId nic) const { return nodes_[uplink(nic).to].rack; }
 
   // "h7", "tor0", "agg1.3", "core2", or the name that a graph gave.
   std::string name(NodeId id) const;
+  std::string nic_name(NicId nic) const;  // "h7.eth1", or "h7" if hosts have one
   std::optional<NodeId> find(std::string_view name) const;
 
   // "tor0>agg0.1". The second of several parallel links is "tor0>agg0.1#2".
@@ -89,24 +101,29 @@ class Topology {
   std::vector<std::pair<NodeId, uint32_t>> switches_around(NodeId centre) const;
 
   // The links out of `at` that lie on a path of fewest hops to `destination`, ascending; in a fat tree they
-  // are consecutive. `at` is not the destination. For a network with links down, see Detour.
+  // are consecutive. `at` is not the destination, and a host sends on the NIC of the destination's index.
+  // There are none if no path leads there. For a network with links down, see Detour.
   std::span<const LinkId> next_links(NodeId at, NicId destination) const {
     const Node& here = nodes_[at];
-    const Node& there = nodes_[node_of(host_of(destination))];
-    if (here.tier == Tier::kHost) return run(link_of(nic_of(host_of_node(at))), 1);
-    if (here.rack == there.rack) return run(uplink(destination).reverse, 1);
+    if (here.tier == Tier::kHost) return run(here.first_link + index_of(destination), 1);
+    const Link& last = uplink(destination);
+    if (at == last.to) return run(last.reverse, 1);
+    const Node& there = nodes_[last.to];
+    if (here.island != there.island) return {};
     if (!fat_tree_) return routes_->toward_rack(*this, at - hosts_, there.rack);
     if (here.tier == Tier::kCore) return run(here.first_link + there.pod, 1);
     if (here.tier == Tier::kAggregation && here.pod == there.pod) {
-      return run(here.first_link + (there.rack - there.pod * here.down_links), 1);
+      return run(here.first_link + (there.rack / fat_tree_->trees() - there.pod * here.down_links), 1);
     }
     return run(here.first_link + here.down_links, here.link_count - here.down_links);
   }
 
-  // Visits each Link of the first shortest path from a node to a NIC.
+  // Visits each Link of the first shortest path from a node to a NIC, as far as there is one.
   void walk(NodeId source, NicId destination, auto visit) const {
     for (NodeId at = source; at != node_of(host_of(destination));) {
-      const Link& next = links_[next_links(at, destination).front()];
+      const std::span<const LinkId> ways = next_links(at, destination);
+      if (ways.empty()) return;
+      const Link& next = links_[ways.front()];
       visit(next);
       at = next.to;
     }
@@ -129,8 +146,11 @@ class Topology {
   void connect(const Graph& graph);
   void place_in_tree(const FatTree& tree);
   void assign_tiers();
+  void find_islands();
 
   uint32_t hosts_;
+  uint32_t host_nics_;
+  uint32_t islands_ = 0;
   uint32_t mtu_;
   std::optional<FatTree> fat_tree_;
   IdTable<NodeId, Node> nodes_;

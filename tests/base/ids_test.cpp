@@ -54,16 +54,18 @@ TEST(Addresses, FillTheFirstSubnetAndGoOnInTheSecond) {
   EXPECT_EQ(nic_address(0), 0xc612'0001);
   EXPECT_EQ(nic_address(131'069), 0xc613'fffe);
   EXPECT_EQ(nic_address(131'070), 0xf001'ffff);
+  EXPECT_EQ(nic_address(nic_of(4, 2)), 0xf010'0005);
   EXPECT_EQ(subnets_of_run(131'070).size(), 1);
   EXPECT_EQ(subnets_of_run(131'071).size(), 2);
 }
 
 TEST(Addresses, BelongToOneNicEach) {
   uint32_t found = 0;
-  for (const Subnet& subnet : kSubnets) {
-    for (uint32_t address = subnet.address - 5; address < subnet.broadcast() + kNicsMax; ++address) {
+  for (const Subnet& first : kSubnets) {
+    for (uint32_t address = first.address - 5; address < first.address + 5 * kNicsMax; ++address) {
       const NicId nic = nic_of_address(address);
       if (nic >= kNicsMax) continue;
+      const Subnet subnet = subnet_of(nic);
       ASSERT_EQ(nic_address(nic), address);
       ASSERT_TRUE(subnet.contains(address) && address != subnet.address && address != subnet.broadcast());
       ++found;

@@ -49,13 +49,13 @@ class Simulator : NaiveNetwork {
   }
 
   void wake(HostId host) {
-    schedule(hosts_[host].next(), kHostWork, link_of(nic_of(host)), [this, host] {
+    schedule(hosts_[host].next(), kHostWork, topology_.link_of(nic_of(host)), [this, host] {
       if (hosts_[host].next() != now_) return;
       if (auto sent = hosts_[host].step()) {
         NaivePacket packet{.source = host, .sequence = sent->sequence, .bytes = sent->packet};
         if (std::ranges::count(experiment_.measure.pcap_hosts, host) != 0)
-          capture(packet, link_of(nic_of(host)), false);
-        put_on_wire(packet, link_of(nic_of(host)), sent->end);
+          capture(packet, topology_.link_of(nic_of(host)), false);
+        put_on_wire(packet, topology_.link_of(nic_of(host)), sent->end);
       }
       wake(host);
     });

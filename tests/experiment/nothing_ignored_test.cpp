@@ -190,13 +190,12 @@ TEST_F(Input, ns3_topologies_may_count_tors_and_leave_out_units) {
   }
 }
 
-TEST_F(Input, hosts_with_two_links_are_refused_for_that_cause) {
+TEST_F(Input, hosts_with_two_links_have_two_nics) {
   const std::string_view links =
       "\n2 3\n0 2 1600Gbps 0.00005ms 0\n1 2 1600Gbps 0.00005ms 0\n0 3 200Gbps 0.001ms 0\n1 3 200Gbps 0.001ms "
       "0\n";
   for (std::string_view counts : {"4 2 4", "4 2 1 1 4 H100"})
-    EXPECT_THAT(refusal_with(network(fmt::format("{}{}", counts, links))), Says("2 links", "one NIC"))
-        << counts;
+    EXPECT_THAT(refusal_with(network(fmt::format("{}{}", counts, links))), "accepted") << counts;
 }
 
 TEST_F(Input, an_htsim_key_that_contradicts_the_radixes_is_refused) {

@@ -57,7 +57,7 @@ RemoteBodies::RemoteBodies(transport::Mesh& mesh, const Topology& topology,
   mesh.on_record(transport::RecordKind::kBodyNews, [this](PartitionId peer, transport::CompactReader& in) {
     const auto news = static_cast<News>(in.number_below(static_cast<size_t>(News::kCount)));
     const auto key = in.fixed<BodyKey>();
-    transport::CompactReader::require(key.source < topology_.nics() && key.destination < topology_.nics());
+    transport::CompactReader::require(topology_.has(key.source) && topology_.has(key.destination));
     if (news == News::kUseless) {
       if (store_.take(key)) return;
       inbound_.catch_up(peer);  // the body is still in its lane
@@ -73,7 +73,7 @@ void RemoteBodies::Reader::read(transport::CompactReader& in) {
   size_t count = 0;
   for (; count < keys.size() && !in.empty(); ++count) {
     std::tie(keys[count], decoded[count]) = decoder.decode(in);
-    transport::CompactReader::require(keys[count].destination < bodies.topology_.nics() &&
+    transport::CompactReader::require(bodies.topology_.has(keys[count].destination) &&
                                       bodies.home_of(keys[count]) == bodies.mesh_.self() &&
                                       keys[count].source != keys[count].destination);
     bodies.store_.prefetch(keys[count]);
@@ -97,8 +97,8 @@ bool RemoteBodies::write(PartitionId peer, transport::RecordKind kind, const aut
 // Walking every body's path would cost too much. So it is done for the first to each peer, and for each that
 // a host had to ask for.
 void RemoteBodies::note_path(BodyKey key) {
-  Duration latency{};
-  topology_.walk(node_of(host_of(key.source)), key.destination,
+  Duration latency = topology_.uplink(key.source).latency;
+  topology_.walk(topology_.uplink(key.source).to, key.destination,
                  [&](const Link& link) { latency += link.latency; });
   std::atomic<Duration>& least = peers_[home_of(key)].latency_min;
   if (latency < least.load()) least = latency;
@@ -142,7 +142,7 @@ void RemoteBodies::expect_departures(std::span<const supervisor::Activation> bat
     if (activation.departures.empty() || &lanes_[lane_by_host_[activation.host]] != &lane) continue;
     tails_.prefetch(activation.host);
     for (const supervisor::Sent& sent : activation.departures) {
-      const BodyKey key{sent.sequence, nic_of(activation.host), sent.destination};
+      const BodyKey key{sent.sequence, nic_of(activation.host, sent.nic), sent.destination};
       if (const auto& stream = lane.streams[home_of(key)]) stream->encoder.prefetch(key, sent.bytes);
     }
   }
@@ -228,15 +228,15 @@ void RemoteBodies::hear(News news, BodyKey key, uint16_t bytes) {
 }
 
 void RemoteBodies::note_congestion(NicId nic) {
-  Congestion& spell = congestion_[nic];
+  Congestion& spell = congestion_[topology_.link_of(nic)];
   if (now_ >= spell.until.load()) spell.since = now_;
   spell.until = now_ + spell_;
 }
 
 // A short burst is over before the news of its drops arrives, and holding back would only make hosts wait.
 bool RemoteBodies::congested(NicId nic) const {
-  const VirtualTime until = congestion_[nic].until;
-  return now_ < until && until - congestion_[nic].since.load() >= 2 * spell_;
+  const VirtualTime until = congestion_[topology_.link_of(nic)].until;
+  return now_ < until && until - congestion_[topology_.link_of(nic)].since.load() >= 2 * spell_;
 }
 
 void RemoteBodies::dropped(unsigned, const Packet& packet) {

@@ -17,10 +17,15 @@ constexpr uint16_t kNewInlet = 1 << 15;
 
 constexpr size_t kPacketBytesMax = 56;
 
-static_assert(2 * kNicBits + 24 <= 64);
+static_assert(kHostBits + kNicBits + 24 <= 64);
 
 uint64_t flow_of(const Packet& packet) {
-  return (uint64_t{packet.flow} << kNicBits | packet.destination) << kNicBits | packet.source;
+  return (uint64_t{packet.flow} << kHostBits | host_of(packet.destination)) << kNicBits | packet.source;
+}
+
+// Most packets go between NICs of one index, and then the destination's takes no room.
+uint64_t body_and_index_of(const Packet& packet) {
+  return uint64_t{index_of(packet.source) ^ index_of(packet.destination)} << 32 | packet.body;
 }
 
 uint64_t shape_of(const Packet& packet) {
@@ -46,14 +51,15 @@ uint16_t PacketCodec::encode(const Packet& packet, Bytes& record) {
   const uint64_t flow = flow_of(packet);
   const size_t slot = slot_of(packet);
   Packet& last = table_[slot];
-  const bool is_new_flow = flow != flow_of(last) || packet.ttl != last.ttl || packet.body != last.body;
+  const bool is_new_flow = flow != flow_of(last) || packet.ttl != last.ttl || packet.body != last.body ||
+                           packet.destination != last.destination;
   const uint16_t lead = slot | (is_new_flow ? kNewFlow : 0) |
                         (shape_of(packet) != shape_of(last) ? kNewShape : 0) |
                         (packet.to != last.to ? kNewInlet : 0);
   transport::Fields<kPacketBytesMax> out;
   if (lead & kNewFlow)
     transport::put_number(out.append(transport::bytes_of(flow)).append(transport::bytes_of(packet.ttl)),
-                          packet.body);
+                          body_and_index_of(packet));
   if (lead & kNewShape)
     out.append(transport::bytes_of(packet.bytes))
         .append(transport::bytes_of(packet.tos))
@@ -75,10 +81,12 @@ Packet PacketCodec::decode(uint16_t lead, transport::CompactReader& in) {
   if (lead & kNewFlow) {
     const auto flow = in.fixed<uint64_t>();
     packet.source = NicId(flow % kNicsMax);
-    packet.destination = NicId((flow >> kNicBits) % kNicsMax);
-    packet.flow = flow >> 2 * kNicBits;
+    packet.flow = flow >> (kHostBits + kNicBits);
     packet.ttl = in.fixed<uint8_t>();
-    packet.body = in.number();
+    const uint64_t body_and_index = in.number();
+    packet.body = body_and_index;
+    packet.destination =
+        nic_of(HostId((flow >> kNicBits) % kHostsMax), index_of(packet.source) ^ body_and_index >> 32);
   }
   if (lead & kNewShape) {
     packet.bytes = in.fixed<uint16_t>();

@@ -74,7 +74,7 @@ Card::Card(nic::Nic& nic, Library& library, Duration interrupt_delay)
       interrupt_delay_(interrupt_delay),
       rx_delay_(link::port().config.net.rx_delay),
       mtu_(link::port().config.mtu),
-      nic_count_(link::port().config.nic_count()),
+      nic_count_(link::port().config.host_count),
       host_(link::port().config.id) {
   for (Queue& queue : queues_) queue.card = this;
 }

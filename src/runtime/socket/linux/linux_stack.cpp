@@ -159,7 +159,7 @@ void bring_up_interfaces() {
   set_address(SIOCSIFNETMASK, subnet_of(nic).mask());
   request.ifr_flags = IFF_UP | IFF_NOARP;
   set_up(__NR_ioctl, fd, SIOCSIFFLAGS, &request);
-  for (const Subnet& subnet : subnets_of_run(link::port().config.nic_count())) {
+  for (const Subnet& subnet : subnets_of_run(link::port().config.host_count)) {
     if (!subnet.contains(nic_address(nic))) add_route(fd, subnet, request.ifr_name);
   }
   request = {.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
