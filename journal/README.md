@@ -14,6 +14,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [A window's own state, and the exchange's own driver](window-state.md)
 - [The roofline of a window on separate machines](window-roofline.md)
 - [Overlapping causal rounds: built, and dropped](overlapping-rounds.md)
+- [Causal sync with shared buffers, PFC and rerouting](promises-of-switches.md)
 - [Relaying frames, and spinning](relaying-frames.md)
 - [What splitting a run costs inside a worker](lanes.md)
 - [Shipping packets between machines](shipping-bodies.md)

@@ -13,6 +13,8 @@
 #include <vector>
 
 #include "engine/foreign_bodies.hpp"
+#include "engine/handover.hpp"
+#include "fabric/census.hpp"
 #include "fabric/layout.hpp"
 #include "results/records.hpp"
 #include "supervisor/host_pool.hpp"
@@ -92,6 +94,20 @@ class Engine {
   // That promise for a local element, as the last advance() left it, given that the exports are sent first.
   // It goes beyond the cap where the element's inputs allow.
   VirtualTime progress(ElementId local) const;
+
+  // For a layout with two forms, under causal sync. An engine starts joined, and must be so for save().
+  const Layout& form() const;
+
+  // After each advance() of the split form.
+  Census census();
+
+  // In either form, while no element anywhere is beyond `floor`, and every export has been accepted.
+  Census survey(VirtualTime floor);
+
+  // Likewise, and on all partitions at once: each hands over something to each, itself too, and then takes
+  // over what it was handed. Remote progress is forgotten.
+  std::vector<Handover> hand_over(const Layout& next, uint32_t partitions);
+  void take_over(const Layout& next, std::span<const Handover> handovers);
 
   // Adds the fabric's records of the epoch, not the hosts'. Everything before `segment.end` is done and
   // nothing else, and every packet that was exported anywhere has been accepted.

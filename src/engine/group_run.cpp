@@ -180,6 +180,8 @@ void export_from(Bundles& bundles, Partition& partition, ThreadState& thread) {
   std::erase(bundles, nullptr);
   bodies.foreign().end_adoptions(thread.number);
   for (const PartitionId peer : thread.exported_to) {
+    if (partition.network.is_promising())
+      partition.census_taker->note_exports(thread.number, thread.exports[peer]);
     partition.options.exporter(thread.number, peer, thread.exports[peer]);
     thread.exports[peer].clear();
   }

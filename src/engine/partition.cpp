@@ -43,7 +43,7 @@ void Partition::regroup(const GroupCounts& counts) {
   for (ElementId id = 0; id < local.size(); ++id) local[id] = is_local(id);
   const auto old_grouping = std::exchange(
       grouping,
-      std::make_unique<Grouping>(network.layout, local, options.threads, counts, recent_ns, coupling));
+      std::make_unique<Grouping>(*network.form, local, options.threads, counts, recent_ns, coupling));
   auto old_groups = std::exchange(groups, std::vector<GroupState>(grouping->size()));
   const auto old_posted = std::exchange(posted, std::vector<Posted>(grouping->size()));
   nexts.assign(grouping->size(), kNever);
@@ -107,9 +107,9 @@ void Partition::validate(const Packet& packet) const {
   const ElementId id = packet.to.element();
   const Topology& topology = network.topology;
   const bool has_place = id < switches.size() && is_local(id) &&
-                         packet.to.input() < network.layout.element(id).input_count &&
+                         packet.to.input() < network.form->element(id).input_count &&
                          packet.time >= kTimeZero && packet.time < kNever;
-  const bool is_frame = packet.flags == Packet::kPause && network.layout.whole_switches();
+  const bool is_frame = packet.flags == Packet::kPause && network.layout.whole_tors();
   const bool is_packet = !packet.has(Packet::kPause) && topology.has(packet.source) &&
                          topology.has(packet.destination) &&
                          (!is_host(id) || element_of(host_of(packet.destination)) == id) &&

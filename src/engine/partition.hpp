@@ -7,6 +7,7 @@
 
 #include "engine/agenda.hpp"
 #include "engine/bodies.hpp"
+#include "engine/census_taker.hpp"
 #include "engine/engine.hpp"
 #include "engine/horizon_tracker.hpp"
 #include "engine/inbox.hpp"
@@ -119,6 +120,8 @@ struct Partition {
   // Null unless local.
   IdTable<LinkId, std::unique_ptr<HostLink>> host_links;
   IdTable<ElementId, std::unique_ptr<SwitchElement>> switches;
+
+  std::unique_ptr<CensusTaker> census_taker;  // null until the first survey
 
   Coupling coupling = Coupling::kNone;
   std::unique_ptr<Grouping> grouping;

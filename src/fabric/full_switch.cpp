@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "fabric/promiser.hpp"
 #include "fabric/wire_form.hpp"
 
 namespace slowlight {
@@ -15,9 +16,11 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
                                                       ports_.size())),
       extras_(ports_.size()),
       buffer_(network.experiment.switches, network.experiment.faults, network.topology, node_),
-      outage_steps_(outage_steps(network.experiment, network.topology, node_)),
       returns_headers_(network.experiment.switches.returns_headers()),
+      is_promising_(network.is_promising() && is_upper(network.layout.element(id).stage)),
+      may_pause_(buffer_.lossless() != 0 && !is_promising_),
       paused_since_(ports_.size()) {
+  if (may_pause_) outage_steps_ = outage_steps(network.experiment, network.topology, node_);
   const MeasureSettings& measure = network.experiment.measure;
   for (uint32_t port = 0; port < ports_.size(); ++port) {
     const LinkId link = first_port_ + port;
@@ -37,7 +40,7 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
     extras.is_plain =
         extras.weighted == 0 && !settings.trim && !extras.faulty && !extras.observed && !extras.meter;
   }
-  for (const Input& input : network.layout.inputs_of(id))
+  for (const Input& input : network.form->inputs_of(id))
     has_faulty_input_ |= network.faults.touches(input.link);
 }
 
@@ -47,6 +50,8 @@ VirtualTime FullSwitch::run(std::span<Packet> arrivals, VirtualTime horizon, Wor
   } else {
     run_together(arrivals, horizon, workspace);
   }
+  if (is_promising_ && buffer_.has_refused())
+    throw BrokenSwitchPromise(network_.topology, node_, horizon, "filled its buffer");
   queues_.tidy(ports_);
   return next_work();
 }
@@ -124,6 +129,10 @@ void FullSwitch::run_apart(std::span<const Packet> arrivals, Period during, Virt
   }
   for (const Turn& turn : turns_) extras_[turn.port].has_turn = false;
   turns_.clear();
+  give_all_turns();
+}
+
+void FullSwitch::give_all_turns() {
   for (uint32_t port = 0; port < ports_.size(); ++port) {
     if (eligible(port) != 0) give_turn(port, kTimeZero);
   }
@@ -157,7 +166,7 @@ void FullSwitch::obey_pause(const Packet& frame, uint32_t port, Workspace& works
 
 // Counts an arrival, and returns the port that it is for. kNoPort if it has been dropped.
 [[gnu::always_inline]] inline uint32_t FullSwitch::find_port(const Packet& packet, Workspace& workspace) {
-  // With PFC the element is a whole switch, whose input i and port i share a cable.
+  // It comes to a whole switch or to down ports, whose input i and port i share a cable.
   if (packet.has(Packet::kPause)) [[unlikely]] {
     return packet.to.input();
   }
@@ -232,6 +241,18 @@ void FullSwitch::requeue(uint32_t port, const Packet& packet) {
   enqueue(packet, port);
 }
 
+void FullSwitch::adopt_queued(uint32_t port, const Packet& packet) {
+  requeue(port, packet);
+  if (is_lossless(packet)) return buffer_.take_lossless(packet.to.input(), packet.priority(), packet.bytes);
+  if (has_pfc_priority(packet)) buffer_.unpausable_bytes(port, packet.priority()) += packet.bytes;
+  if (tier_.shared_buffer && !is_header(packet, port)) buffer_.take(packet.bytes);
+}
+
+VirtualTime FullSwitch::end_adoptions() {
+  give_all_turns();
+  return next_work();
+}
+
 // Accounts for a packet that book() has queued, and that is sure to have room.
 inline void FullSwitch::hold(const Packet& packet, uint32_t port) {
   if (is_lossless(packet)) return buffer_.take_lossless(packet.to.input(), packet.priority(), packet.bytes);
@@ -302,7 +323,7 @@ void FullSwitch::send_pause(uint32_t port, VirtualTime now, Workspace& workspace
   extras_[port].advertised = to_pause(port);
   ports_[port].busy_until = now + serialization(port, 0, now);
   const Packet frame{.tos = extras_[port].advertised, .flags = Packet::kPause};
-  ports_[port].transmitter.send_uncounted(frame, ports_[port].busy_until, workspace.outbox);
+  ports_[port].transmitter.send_pause(frame, ports_[port].busy_until, workspace.outbox);
 }
 
 // Strict priorities go first. The others take turns from high to low, each for its weight in packets.

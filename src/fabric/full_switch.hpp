@@ -23,6 +23,11 @@ class FullSwitch final : public SwitchElement {
   Bytes save(VirtualTime now) const override;
   void requeue(uint32_t port, const Packet& packet) override;
   VirtualTime load(ByteView state) override;
+  bool pauses_anybody() const override;
+  Bytes save_port(uint32_t port) const override;
+  void adopt_port(uint32_t port, ByteView state) override;
+  void adopt_queued(uint32_t port, const Packet& packet) override;
+  VirtualTime end_adoptions() override;
 
  private:
   // What a port has beyond a SwitchPort.
@@ -75,6 +80,8 @@ class FullSwitch final : public SwitchElement {
 
   static constexpr uint32_t kNoPort = UINT32_MAX;
 
+  uint64_t held_of_input_max() const override { return buffer_.held_max(); }
+
   // full_switch.cpp
   bool are_ports_independent(std::span<const Packet> arrivals, Period& during, Workspace& workspace);
   void run_together(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
@@ -90,6 +97,7 @@ class FullSwitch final : public SwitchElement {
   void hold(const Packet& packet, uint32_t port);
   void release(const Packet& packet, uint32_t port);
   void give_turn(uint32_t port, VirtualTime now);
+  void give_all_turns();
   void take_turns(VirtualTime horizon, Workspace& workspace);
   void advance(VirtualTime horizon, Workspace& workspace);
   void take_outage_step(Workspace& workspace);
@@ -120,9 +128,7 @@ class FullSwitch final : public SwitchElement {
   }
   uint32_t eligible(uint32_t port) const { return ports_[port].occupied & ~uint32_t{extras_[port].paused}; }
   uint8_t to_pause(uint32_t port) const { return extras_[port].is_cut ? 0 : buffer_.to_pause(port); }
-  bool owes_pause(uint32_t port) const {
-    return buffer_.lossless() != 0 && to_pause(port) != extras_[port].advertised;
-  }
+  bool owes_pause(uint32_t port) const { return may_pause_ && to_pause(port) != extras_[port].advertised; }
 
   // Whether a packet's way depends on nothing that other packets change.
   bool routes_by_hash() const {
@@ -171,6 +177,10 @@ class FullSwitch final : public SwitchElement {
   void witness_stalls(VirtualTime now, Segment& segment);
   template <class Self>
   static void serialize_state(Self& self, auto& archive);
+  template <class Self>
+  static void serialize_port(Self& self, uint32_t port, auto& archive);
+  bool is_sound(uint32_t port) const;
+  bool keeps_flowlets(uint32_t port) const;
 
   const TierSettings& tier_;
   std::span<const LinkId> links_;  // by port
@@ -182,6 +192,8 @@ class FullSwitch final : public SwitchElement {
   uint32_t outage_steps_taken_ = 0;  // they may be taken late while the switch pauses nobody
   bool has_faulty_input_ = false;
   bool returns_headers_;
+  bool is_promising_;  // it is a part of a switch, and sees only its own share of the buffer
+  bool may_pause_;
   bool routes_by_tree_ = false;  // in this period
   FaultPlan::Period period_;
   std::unordered_map<uint32_t, Flowlet> flowlets_;                  // by flow

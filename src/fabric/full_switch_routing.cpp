@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "fabric/full_switch.hpp"
+#include "fabric/promiser.hpp"
 
 namespace slowlight {
 
@@ -13,6 +14,10 @@ void FullSwitch::follow_faults(VirtualTime now) {
 
 uint32_t FullSwitch::route_by_list(const Packet& packet, Workspace& workspace) {
   const std::span<const LinkId> links = candidates(packet, workspace);
+  const auto is_own = [&](LinkId link) { return network_.form->sender(link) == id_; };
+  if (is_promising_ && period_.number != 0 && !std::ranges::all_of(links, is_own))
+    throw BrokenSwitchPromise(network_.topology, node_, packet.time + Duration{1},
+                              "got a packet on a detour");
   if (links.size() <= 1) return links.empty() ? kNoPort : links.front() - first_port_;
   if (tier_.flowlet_gap == Duration{}) return choose(packet, links) - first_port_;
 

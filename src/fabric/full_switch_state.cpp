@@ -48,13 +48,53 @@ void FullSwitch::witness_stalls(VirtualTime now, Segment& segment) {
 template <class Self>
 void FullSwitch::serialize_state(Self& self, auto& archive) {
   archive(self.turns_, self.buffer_, self.flowlets_, self.outage_steps_taken_);
-  for (size_t port = 0; port < self.ports_.size(); ++port) {
-    auto& extras = self.extras_[port];
-    archive(self.ports_[port].busy_until, extras.paused, extras.advertised, extras.robin, extras.robin_left,
-            extras.wire_bytes_sent, extras.is_cut);
-    if (extras.paused != 0) archive(self.paused_since_[port]);
-    if (extras.meter) archive(*extras.meter);
-  }
+  for (uint32_t port = 0; port < self.ports_.size(); ++port) serialize_port(self, port, archive);
+}
+
+template <class Self>
+void FullSwitch::serialize_port(Self& self, uint32_t port, auto& archive) {
+  auto& extras = self.extras_[port];
+  archive(self.ports_[port].busy_until, extras.paused, extras.advertised, extras.robin, extras.robin_left,
+          extras.wire_bytes_sent, extras.is_cut);
+  if (extras.paused != 0) archive(self.paused_since_[port]);
+  if (extras.meter) archive(*extras.meter);
+}
+
+bool FullSwitch::pauses_anybody() const {
+  return may_pause_ && (buffer_.pauses_any() || std::ranges::any_of(extras_, [](const Extras& each) {
+                          return each.advertised != 0;
+                        }));
+}
+
+// They go with the switch's last port to its highest neighbours, since only up ports have a choice.
+bool FullSwitch::keeps_flowlets(uint32_t port) const {
+  if (tier_.flowlet_gap == Duration{}) return false;
+  const Topology& topology = network_.topology;
+  return first_port_ + port == std::ranges::max(topology.links_of(node_), {}, [&](LinkId link) {
+           return std::pair(topology.node(topology.link(link).to).tier, link);
+         });
+}
+
+Bytes FullSwitch::save_port(uint32_t port) const {
+  Bytes state;
+  Encoder encoder(state);
+  serialize_port(*this, port, encoder);
+  if (keeps_flowlets(port)) encoder(flowlets_);
+  return state;
+}
+
+// A joined switch takes the steps of past outages again, and so finds out which ports are cut.
+void FullSwitch::adopt_port(uint32_t port, ByteView state) {
+  Decoder decoder(state);
+  serialize_port(*this, port, decoder);
+  if (keeps_flowlets(port)) decoder(flowlets_);
+  require_fit(decoder.remaining() == 0 && is_sound(port));
+}
+
+bool FullSwitch::is_sound(uint32_t port) const {
+  const Extras& extras = extras_[port];
+  return is_time(ports_[port].busy_until) && extras.robin < kPriorities &&
+         (!extras.meter || extras.meter->is_sound());
 }
 
 Bytes FullSwitch::save(VirtualTime /*now*/) const {
@@ -72,11 +112,7 @@ VirtualTime FullSwitch::load(ByteView state) {
     require_fit(turn.port < ports_.size() && is_time(turn.time) && !extras_[turn.port].has_turn);
     extras_[turn.port].has_turn = true;
   }
-  for (size_t port = 0; port < ports_.size(); ++port) {
-    const Extras& extras = extras_[port];
-    require_fit(is_time(ports_[port].busy_until) && extras.robin < kPriorities);
-    require_fit(!extras.meter || extras.meter->is_sound());
-  }
+  for (uint32_t port = 0; port < ports_.size(); ++port) require_fit(is_sound(port));
   for (const auto& [flow, flowlet] : flowlets_) require_fit(is_time(flowlet.last));
   require_fit(outage_steps_taken_ <= outage_steps_.size());
   return next_work();

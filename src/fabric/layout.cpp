@@ -21,11 +21,18 @@ bool needs_whole_switches(const Experiment& experiment, const Topology& topology
          std::ranges::any_of(experiment.switches.tiers, shares) || experiment.switches.returns_headers();
 }
 
+// A header turns back whenever one port's queue is full, and no switch promises anything about that.
+bool can_promise(const Experiment& experiment, const Topology& topology) {
+  return experiment.sync == SyncMode::kCausal && topology.fat_tree() && topology.fat_tree()->pods > 1 &&
+         !experiment.switches.returns_headers();
+}
+
 }  // namespace
 
 Layout::Layout(const Experiment& experiment, const Topology& topology)
     : topology_(topology),
-      whole_switches_(needs_whole_switches(experiment, topology)),
+      whole_tors_(needs_whole_switches(experiment, topology)),
+      whole_switches_(whole_tors_ && !can_promise(experiment, topology)),
       senders_(topology.links().size()),
       exits_(topology.links().size()) {
   for (size_t tier = 0; tier < latencies_.size(); ++tier) {
@@ -37,6 +44,31 @@ Layout::Layout(const Experiment& experiment, const Topology& topology)
   }
   add_elements();
   for (ElementId id = 0; id < elements_.size(); ++id) connect(id);
+  if (whole_tors_ == whole_switches_) return;
+  auto joined = std::make_shared<Layout>(*this);
+  joined->join();
+  joined_ = std::move(joined);
+}
+
+// An aggregation switch goes to its down ports. The cores are spread over the pods.
+void Layout::join() {
+  whole_switches_ = true;
+  const uint32_t pods = topology_.fat_tree().value().pods;
+  std::vector<ElementId> occupied;
+  for (ElementId id = 0; id < elements_.size(); ++id) {
+    Element& element = elements_[id];
+    element.first_input = element.input_count = 0;
+    if (element.stage == Stage::kAggregationUp ||
+        (element.stage == Stage::kCoreDown && element.pod != element.node % pods))
+      continue;
+    element.first_port = topology_.node(element.node).first_link;
+    element.port_count = topology_.node(element.node).link_count;
+    std::fill_n(senders_.begin() + element.first_port, element.port_count, id);
+    occupied.push_back(id);
+  }
+  inputs_ = {};
+  inputs_.shrink_to_fit();
+  for (const ElementId id : occupied) connect(id);
 }
 
 Layout::NicRange Layout::nics_below(NodeId id) const {
@@ -67,7 +99,7 @@ void Layout::add_elements() {
   };
   const auto add_down = [&](Tier tier, Stage stage) {
     each(tier, [&](NodeId id, const Node& node) {
-      add_element(id, stage, 0, whole_switches_ ? node.link_count : node.down_links);
+      add_element(id, stage, 0, is_whole(tier) ? node.link_count : node.down_links);
     });
   };
 
@@ -75,7 +107,7 @@ void Layout::add_elements() {
   if (whole_switches_) {
     add_down(Tier::kCore, Stage::kCoreDown);
   } else {
-    add_up(Tier::kTor, Stage::kTorUp);
+    if (!whole_tors_) add_up(Tier::kTor, Stage::kTorUp);
     add_up(Tier::kAggregation, Stage::kAggregationUp);
     for (uint32_t pod = 0; pod < topology_.fat_tree().value().pods; ++pod) {
       each(Tier::kCore, [&](NodeId id, const Node&) {
@@ -124,7 +156,7 @@ Layout::Exit Layout::exit_into(NodeId id, uint32_t input) const {
   const Node& node = topology_.node(id);
   const auto element = [&](uint32_t port) -> int64_t { return senders_[node.first_link + port]; };
   Exit exit{.element = element(0), .input = input};
-  if (whole_switches_ || node.tier == Tier::kHost) return exit;
+  if (is_whole(node.tier) || node.tier == Tier::kHost) return exit;
   if (node.tier == Tier::kCore && node.link_count > 1) {
     exit.stride = element(1) - element(0);
     exit.pod_hosts = NicDivisor(topology_.hosts() / node.link_count).packed();

@@ -5,10 +5,15 @@
 // Packets then flow through the stages in one direction, and change pods once. Otherwise (a shared buffer,
 // PFC, rerouting, returned headers, any other graph) each switch is one element.
 //
+// Under causal sync a shared buffer, PFC or rerouting keeps only the ToRs whole for good. The switches above
+// them then have two forms, with the same elements: this layout, and joined(), in which one part of each has
+// all its ports. They run split while they can promise that it makes no difference (promiser.hpp).
+//
 // The sender of a packet decides which element of the next switch gets it.
 #pragma once
 
 #include <array>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -23,7 +28,13 @@ struct Experiment;
 // A whole switch has the `Down` stage of its tier.
 enum class Stage : uint8_t { kHost, kTorUp, kAggregationUp, kCoreDown, kAggregationDown, kTorDown };
 
+// Whether it is above the ToRs.
+constexpr bool is_upper(Stage stage) { return stage > Stage::kTorUp && stage < Stage::kTorDown; }
+
 struct Element {
+  // Another part of its switch has its ports for now.
+  bool is_vacant() const { return input_count == 0; }
+
   NodeId node = 0;
   Stage stage = Stage::kHost;
   LinkId first_port = 0;  // it sends on these links
@@ -48,6 +59,11 @@ class Layout {
 
   const Topology& topology() const { return topology_; }
   bool whole_switches() const { return whole_switches_; }
+  bool whole_tors() const { return whole_tors_; }
+
+  // The form in which engines start and are saved. It is this layout itself if there is only one.
+  bool has_two_forms() const { return joined_ != nullptr; }
+  const Layout& joined() const { return joined_ ? *joined_ : *this; }
 
   // Ordered by stage, and within a stage by pod.
   const IdTable<ElementId, Element>& elements() const { return elements_; }
@@ -95,6 +111,9 @@ class Layout {
     uint64_t input : 16 = 0;
     uint64_t pod_hosts : NicDivisor::kBits = 0;  // if it is a core
 
+    // The whole switch, or its down ports.
+    Inlet first() const { return Inlet::of(ElementId(element), input); }
+
     Inlet toward(NicId destination) const {
       const NicRange below{NicId(first_below), static_cast<uint32_t>(hosts_below),
                            static_cast<uint32_t>(rail) | (kHostsMax - 1)};
@@ -105,14 +124,23 @@ class Layout {
   };
   const Exit& exit(LinkId link) const { return exits_[link]; }
 
+  // Where a packet or a pause frame on this link arrives.
+  Inlet inlet(LinkId link, const Packet& packet) const {
+    return packet.has(Packet::kPause) ? exits_[link].first() : exits_[link].toward(packet.destination);
+  }
+
  private:
+  bool is_whole(Tier tier) const { return tier == Tier::kTor ? whole_tors_ : whole_switches_; }
+  void join();
   void add_elements();
   void add_element(NodeId id, Stage stage, uint32_t port_offset, uint32_t port_count);
   void connect(ElementId id);
   Exit exit_into(NodeId id, uint32_t input) const;
 
   const Topology& topology_;
+  bool whole_tors_;
   bool whole_switches_;
+  std::shared_ptr<const Layout> joined_;
   std::array<Duration, 4> latencies_{};  // by tier
   IdTable<ElementId, Element> elements_;
   std::vector<Input> inputs_;

@@ -30,12 +30,15 @@ class Transmitter {
   // `end` is when the last bit leaves.
   void send(const Packet& packet, VirtualTime end, Outbox& outbox) {
     sent_.add(packet.id(), end + latency_);
-    send_uncounted(packet, end, outbox);
-  }
-
-  void send_uncounted(const Packet& packet, VirtualTime end, Outbox& outbox) const {
     outbox.push(packet, end + latency_ + far_latency_, exit_.toward(packet.destination));
   }
+
+  void send_pause(const Packet& frame, VirtualTime end, Outbox& outbox) const {
+    outbox.push(frame, end + latency_ + far_latency_, exit_.first());
+  }
+
+  // The switch at the far end has changed its form.
+  void aim(const Layout::Exit& exit) { exit_ = exit; }
 
   // Hands the tally over, and starts a new one.
   void close_epoch(LinkId link, Segment& segment);

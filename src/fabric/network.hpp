@@ -13,11 +13,16 @@ struct Network {
   Network(const Experiment& experiment, const Layout& layout)
       : experiment(experiment),
         layout(layout),
+        form(&layout.joined()),
         topology(layout.topology()),
         faults(experiment.faults, topology, experiment.seed) {}
 
+  // Whether the upper switches rely on their promise.
+  bool is_promising() const { return form->has_two_forms(); }
+
   const Experiment& experiment;
   const Layout& layout;
+  const Layout* form;  // the present one of the layout's. It changes only while all elements rest.
   const Topology& topology;
   const FaultPlan faults;
   Extensions extensions;

@@ -5,13 +5,17 @@
 
 namespace slowlight {
 
+BufferRule::BufferRule(const SwitchSettings& settings, const Topology& topology, NodeId node) {
+  const auto& shared = settings.of(topology.node(node).tier).shared_buffer;
+  if (!shared) return;
+  all_bytes = shared->bytes - settings.headroom_total(topology, node);
+  alpha = static_cast<uint64_t>(shared->alpha * (1 << kAlphaBits));
+}
+
 SharedBuffer::SharedBuffer(const SwitchSettings& settings, const std::vector<Fault>& faults,
-                           const Topology& topology, NodeId node) {
+                           const Topology& topology, NodeId node)
+    : rule_(settings, topology, node), free_bytes_(rule_.all_bytes) {
   const TierSettings& tier = settings.of(topology.node(node).tier);
-  if (tier.shared_buffer) {
-    all_bytes_ = free_bytes_ = tier.shared_buffer->bytes - settings.headroom_total(topology, node);
-    alpha_ = static_cast<uint64_t>(tier.shared_buffer->alpha * (1 << kAlphaBits));
-  }
   if (tier.pfc) {
     resume_offset_bytes_ = tier.pfc->resume_offset_bytes;
     lossless_ = tier.pfc->priorities;
@@ -35,15 +39,24 @@ bool SharedBuffer::surely_admits(std::span<const uint64_t> bytes_by_input, uint6
     bytes_max = std::max(bytes_max, held + bytes_by_input[index++]);
   }
   const uint64_t total = std::reduce(bytes_by_input.begin(), bytes_by_input.end());
-  return total <= free_bytes_ && bytes_max <= threshold_with(free_bytes_ - total);
+  return total <= free_bytes_ && bytes_max <= rule_.threshold_with(free_bytes_ - total);
+}
+
+uint32_t SharedBuffer::held_max() const {
+  uint32_t held = 0;
+  for (const InputState& input : inputs_) {
+    for (const Account& account : input.accounts) held = std::max(held, account.shared_bytes);
+  }
+  return held;
 }
 
 // Only a packet that leaves can release it, and what leaves is taken out of the headroom first.
 uint64_t SharedBuffer::bytes_to_hold(uint32_t input, uint32_t priority) const {
   const Account& account = inputs_[input].accounts[priority];
-  const uint64_t spare =
-      threshold_with(all_bytes_) + 1 - std::min(threshold_with(all_bytes_), resume_offset_bytes_);
-  const uint64_t released_max = (spare << kAlphaBits) / (alpha_ + (1 << kAlphaBits));
+  const uint64_t spare = rule_.threshold_with(rule_.all_bytes) + 1 -
+                         std::min(rule_.threshold_with(rule_.all_bytes), resume_offset_bytes_);
+  const uint64_t released_max =
+      (spare << BufferRule::kAlphaBits) / (rule_.alpha + (1 << BufferRule::kAlphaBits));
   return std::min<uint64_t>(account.shared_bytes + (account.headroom_bytes != 0), released_max + 1);
 }
 

@@ -19,6 +19,18 @@
 
 namespace slowlight {
 
+// What follows from a switch's settings alone. All zeros if it shares no buffer.
+struct BufferRule {
+  static constexpr uint32_t kAlphaBits = 16;
+
+  BufferRule(const SwitchSettings& settings, const Topology& topology, NodeId node);
+
+  uint64_t threshold_with(uint64_t free_bytes) const { return free_bytes * alpha >> kAlphaBits; }
+
+  uint64_t alpha = 0;
+  uint64_t all_bytes = 0;  // outside the headroom
+};
+
 class SharedBuffer {
  public:
   // Input i is the reverse of the node's link i.
@@ -36,10 +48,19 @@ class SharedBuffer {
 
   // False if there is no room.
   bool admit(uint64_t queue_bytes, uint32_t bytes) {
-    if (queue_bytes + bytes > threshold() || bytes > free_bytes_) return false;
+    if (queue_bytes + bytes > threshold() || bytes > free_bytes_) [[unlikely]] {
+      has_refused_ = true;
+      return false;
+    }
     take(bytes);
     return true;
   }
+
+  // Since it was made. That is not saved.
+  bool has_refused() const { return has_refused_; }
+
+  // Of one input at one priority.
+  uint32_t held_max() const;
 
   void take(uint32_t bytes) { free_bytes_ -= bytes; }
   void release(uint32_t bytes) { free_bytes_ += bytes; }
@@ -101,8 +122,6 @@ class SharedBuffer {
   }
 
  private:
-  static constexpr uint32_t kAlphaBits = 16;
-
   struct Account {
     using Plain = void;
     uint32_t shared_bytes = 0;
@@ -115,14 +134,13 @@ class SharedBuffer {
     std::array<Account, kPriorities> accounts;
   };
 
-  uint64_t threshold_with(uint64_t free_bytes) const { return free_bytes * alpha_ >> kAlphaBits; }
-  uint64_t threshold() const { return threshold_with(free_bytes_); }
+  uint64_t threshold() const { return rule_.threshold_with(free_bytes_); }
 
-  uint64_t free_bytes_ = 0;  // outside the headroom
-  uint64_t alpha_ = 0;
-  uint64_t all_bytes_ = 0;  // free_bytes_ when it is empty
+  BufferRule rule_;
+  uint64_t free_bytes_;  // outside the headroom
   uint64_t resume_offset_bytes_ = 0;
   uint32_t lossless_ = 0;
+  bool has_refused_ = false;
   std::vector<InputState> inputs_;
   std::vector<std::array<uint32_t, kPriorities>> unpausable_bytes_;  // by port; empty if there can be none
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.hpp"
 #include "fabric/full_switch.hpp"
 #include "fabric/plain_switch.hpp"
 
@@ -18,19 +19,36 @@ bool can_take_mark(const Packet& packet) {
   return codepoint != 0 && codepoint != contract::kEcnCongested;
 }
 
+// Nothing is sent to it, and it has no ports.
+class VacantElement final : public SwitchElement {
+ public:
+  VacantElement(Network& network, ElementId id) : SwitchElement(network, id) {}
+
+  VirtualTime run(std::span<Packet> arrivals, VirtualTime /*horizon*/, Workspace& /*workspace*/) override {
+    CHECK(arrivals.empty());
+    return kNever;
+  }
+  Bytes save(VirtualTime /*now*/) const override { return {}; }
+  VirtualTime load(ByteView state) override {
+    require_fit(state.empty());
+    return kNever;
+  }
+};
+
 }  // namespace
 
 SwitchElement::SwitchElement(Network& network, ElementId id)
     : network_(network),
       id_(id),
       node_(network.layout.element(id).node),
-      first_port_(network.layout.element(id).first_port) {
-  const Element& element = network.layout.element(id);
+      first_port_(network.form->element(id).first_port) {
+  const Element& element = network.form->element(id);
   latency_ = network.layout.latency_at(node_);
   salt_ = draws::salt(network.experiment.seed, node_);
+  if (element.is_vacant()) return;
   ports_.reserve(element.port_count);
   for (uint32_t port = 0; port < element.port_count; ++port) {
-    ports_.emplace_back(network.layout, first_port_ + port);
+    ports_.emplace_back(*network.form, first_port_ + port);
   }
   received_.resize(element.input_count);
   if (!network.topology.fat_tree()) return;
@@ -116,17 +134,39 @@ Packet SwitchElement::take_back(SwitchPort& port, uint32_t place, VirtualTime no
 }
 
 void SwitchElement::close_epoch(VirtualTime /*end*/, Workspace& workspace) {
-  Segment& records = workspace.records;
+  record_tallies(workspace.records);
+  workspace.records.packets_queued += queues_.size();
+}
+
+void SwitchElement::record_tallies(Segment& records) {
   counts_.close_epoch(node_, records);
-  for (SwitchPort& port : ports_) {
-    port.transmitter.close_epoch(link_of(port), records);
-    queues_.visit(port, [&](const Packet&) { ++records.packets_queued; });
-  }
-  const std::span<const Input> inputs = network_.layout.inputs_of(id_);
+  for (SwitchPort& port : ports_) port.transmitter.close_epoch(link_of(port), records);
+  const std::span<const Input> inputs = network_.form->inputs_of(id_);
   for (size_t input = 0; input < inputs.size(); ++input) {
     if (received_[input].packets == 0) continue;
     records.links.push_back({.link = inputs[input].link, .received = std::exchange(received_[input], {})});
   }
+}
+
+Stock SwitchElement::take_stock(uint8_t lossless, uint64_t& lossy_bytes) const {
+  // So little might as well be one input's, which spares a look at every account.
+  constexpr uint64_t kFewBytes = 10'000;
+  Stock stock;
+  if (queues_.size() == 0) return stock;
+  for (const SwitchPort& port : ports_) {
+    uint64_t lossy = 0;
+    for (uint32_t left = port.occupied & ~uint32_t{lossless}; left != 0; left &= left - 1)
+      lossy += port.bytes_at[std::countr_zero(left)];
+    stock.bytes += port.queued_bytes;
+    stock.lossy_queue_max = std::max(stock.lossy_queue_max, lossy);
+    lossy_bytes += lossy;
+  }
+  stock.held_of_input_max = stock.bytes <= kFewBytes ? stock.bytes : held_of_input_max();
+  return stock;
+}
+
+void SwitchElement::aim_ports() {
+  for (SwitchPort& port : ports_) port.transmitter.aim(network_.form->exit(link_of(port)));
 }
 
 void SwitchElement::visit_queued(const std::function<void(uint32_t, Packet&)>& visitor) {
@@ -151,6 +191,7 @@ void SwitchElement::require_fit(bool fits) {
 }
 
 std::unique_ptr<SwitchElement> make_switch_element(Network& network, ElementId id) {
+  if (network.form->element(id).is_vacant()) return std::make_unique<VacantElement>(network, id);
   if (PlainSwitch::suffices(network, id)) return std::make_unique<PlainSwitch>(network, id);
   return std::make_unique<FullSwitch>(network, id);
 }

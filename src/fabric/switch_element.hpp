@@ -11,6 +11,7 @@
 
 #include "base/codec.hpp"
 #include "contract/headers.hpp"
+#include "fabric/census.hpp"
 #include "fabric/draws.hpp"
 #include "fabric/switch_port.hpp"
 
@@ -40,6 +41,26 @@ class SwitchElement {
 
   // Starts to bring the state into the cache, some time before run().
   void prefetch() const;
+
+  // ---- At rest, in a layout with two forms.
+
+  // Of its queues. Adds the packets of all but the `lossless` priorities to `lossy_bytes`.
+  Stock take_stock(uint8_t lossless, uint64_t& lossy_bytes) const;
+
+  // Whether it holds a sender back, or has yet to tell one that it no longer does.
+  virtual bool pauses_anybody() const { return false; }
+
+  // For an element that stays, after its neighbours have changed their form.
+  void aim_ports();
+
+  // An element that goes leaves its tallies, each port's state, and what visit_queued() gives.
+  void record_tallies(Segment& records);
+  virtual Bytes save_port(uint32_t /*port*/) const { return {}; }
+
+  // A new one takes those up. end_adoptions() returns what run() would.
+  virtual void adopt_port(uint32_t /*port*/, ByteView /*state*/) { require_fit(false); }
+  virtual void adopt_queued(uint32_t /*port*/, const Packet& /*packet*/) { require_fit(false); }
+  virtual VirtualTime end_adoptions() { return kNever; }
 
  protected:
   // Where a fat tree's switch sends a packet: down to the one port that leads to the host, or up to any.
@@ -80,6 +101,9 @@ class SwitchElement {
   };
 
   SwitchElement(Network& network, ElementId id);
+
+  // Of the queued bytes of one input at one lossless priority.
+  virtual uint64_t held_of_input_max() const { return 0; }
 
   PortRules rules_for(LinkId link) const;
   LinkId link_of(const SwitchPort& port) const {

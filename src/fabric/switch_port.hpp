@@ -87,6 +87,8 @@ class QueueStore {
     return packet;
   }
 
+  uint32_t size() const { return used_; }
+
   // A queue can be walked backwards, from its place in SwitchPort::tails to its first.
   const Packet& at(uint32_t place) const { return slots_[place].packet; }
   Packet& at(uint32_t place) { return slots_[place].packet; }

@@ -32,13 +32,15 @@ Duration causal_bound(const Topology& topology, Duration lookahead) {
   return std::min(settle_time(topology), std::max(kCausalBoundMin, kCausalWindows * lookahead));
 }
 
-// The least latency from one core port, by way of a host, to the next.
+// The least latency from one core port, by way of a host or a whole ToR, to the next.
 Duration way_through_pod(const Layout& layout) {
   std::map<Stage, Duration> least;
-  for (const Element& element : layout.elements()) {
-    const Duration latency = layout.topology().link(element.first_port).latency;
-    Duration& known = least.try_emplace(element.stage, latency).first->second;
-    known = std::min(known, latency);
+  const Topology& topology = layout.topology();
+  for (LinkId id = 0; id < topology.links().size(); ++id) {
+    const Link& link = topology.link(id);
+    if (layout.whole_tors() && std::min(link.from, link.to) < topology.hosts()) continue;
+    Duration& known = least.try_emplace(layout.element(layout.sender(id)).stage, link.latency).first->second;
+    known = std::min(known, link.latency);
   }
   Duration way{};
   for (const auto& entry : least) way += entry.second;
@@ -46,8 +48,8 @@ Duration way_through_pod(const Layout& layout) {
 }
 
 // Under causal sync, a packet's whole way through a partition is gained in one exchange: six links if only
-// pods are apart, and two if racks are. Whole switches feed each other both ways, as do a host and its
-// switch, and gain nothing.
+// pods are apart, and two if racks are. Whole ToRs make that four and one. Whole switches feed each other
+// both ways, as do a host and its switch, and gain nothing.
 Placement judge(const Layout& layout, uint32_t partitions, Owners owners, SyncMode sync) {
   const Topology& topology = layout.topology();
   Duration least = settle_time(topology);
@@ -63,7 +65,7 @@ Placement judge(const Layout& layout, uint32_t partitions, Owners owners, SyncMo
   }
   Placement placement{partitions, std::move(owners), least, sync, least};
   if (sync == SyncMode::kStrict || layout.whole_switches() || !whole_racks) return placement;
-  placement.stride = 2 * least;
+  if (!layout.whole_tors()) placement.stride = 2 * least;
   if (!whole_pods) return placement;
   // The stages lie a stride apart, and each gains another within the bound.
   placement.stride = std::max(least, std::min(way_through_pod(layout), causal_bound(topology, least) / 2));

@@ -18,7 +18,7 @@ ExchangeDriver::ExchangeDriver(const PartitionPlan& plan, transport::Carrier& ca
   const uint32_t partitions = plan.placement.partitions;
   bodies_.begin_window(start);
   std::vector<PartitionId> peers = boundary_.neighbours();
-  if (partitions <= kFullMeshUpTo) {
+  if (partitions <= kFullMeshUpTo || plan.changes_form()) {
     peers.resize(partitions);
     std::iota(peers.begin(), peers.end(), 0);
     std::erase(peers, plan.self);
@@ -75,7 +75,7 @@ void ExchangeDriver::hold_round(RunningWindow& window, Engine& engine) {
 
 void ExchangeDriver::end_windows(Engine& engine) {
   mesh_.carrier().keeps_polling(false);  // A round follows.
-  engine.take(boundary_.imports(engine));
+  take_imports(engine);
 }
 
 // Only after the round's last message, which would otherwise queue behind them. They then keep the links busy

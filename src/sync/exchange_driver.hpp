@@ -7,6 +7,7 @@
 #include "sync/partition_plan.hpp"
 #include "sync/running_window.hpp"
 #include "sync/window/boundary.hpp"
+#include "sync/window/letters.hpp"
 
 namespace slowlight {
 
@@ -28,6 +29,11 @@ class ExchangeDriver {
   const window::Exchange& exchange() const { return exchange_; }
 
   std::map<HostId, bodies::RemoteBodies::Waiting> gather_bodies() { return bodies_.gather(exchange_); }
+
+  // For the FormKeeper.
+  window::Letters& letters() { return letters_; }
+  void take_imports(Engine& engine) { engine.take(boundary_.imports(engine)); }
+  void follow(const Layout& form) { boundary_.follow(form); }
 
   // ---- A spell of windows. Each goes through the middle three, in order.
 
@@ -57,6 +63,7 @@ class ExchangeDriver {
   const PartitionPlan& plan_;
   transport::Mesh mesh_;
   window::Exchange exchange_;
+  window::Letters letters_{mesh_, exchange_};
   window::Boundary boundary_;
   bodies::RemoteBodies bodies_;
 };

@@ -24,6 +24,11 @@ struct PartitionPlan {
   bool alone() const { return placement.partitions == 1; }
   bool is_causal() const { return experiment.sync == SyncMode::kCausal; }
 
+  // Splitting the upper switches gains nothing unless the placement keeps pods whole.
+  bool changes_form() const {
+    return layout.has_two_forms() && !alone() && placement.stride > placement.lookahead;
+  }
+
   const Experiment& experiment;
   const PartitionId self;
   const placement::Placement placement;

@@ -63,6 +63,7 @@ EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages) {
   result.segment.start = windows_->synchronizer().epoch_end();
   const pacing::Pacer pacer(order, result.segment.start, costs_->epoch_start(), transport::WallClock::now());
   windows_->run_epoch(pacer, result);
+  if (order.checkpoint && windows_->synchronizer().ending() == Ending::kNone) windows_->join_switches();
   close_epoch(result);
   if (order.checkpoint && result.ending == Ending::kNone) {
     const auto start = transport::WallClock::now();

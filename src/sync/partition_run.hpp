@@ -48,6 +48,7 @@ class PartitionRun {
 
   supervisor::HostPool& hosts() { return *hosts_; }
   const window::Exchange& exchange() const { return driver_.exchange(); }
+  const FormKeeper* forms() const { return windows_->forms(); }
 
  private:
   void close_epoch(EpochResult& result);

@@ -29,7 +29,8 @@ WindowLoop::WindowLoop(const PartitionPlan& plan, transport::Carrier& carrier, E
       hosts_(hosts),
       times_(times),
       stride_(plan.skew_bound),
-      synchronizer_(rules_of(plan), start, first_total()) {}
+      synchronizer_(rules_of(plan), start, first_total()),
+      forms_(plan.changes_form() ? std::make_unique<FormKeeper>(plan, driver, engine) : nullptr) {}
 
 window::Share WindowLoop::hosts_share(VirtualTime earliest) const {
   const supervisor::HostsStatus status = hosts_.status();
@@ -59,10 +60,24 @@ void WindowLoop::pace(transport::WallClock::time_point until, EpochCosts& costs)
   costs.pacing_s += to_seconds(transport::WallClock::now() - start);
 }
 
+// A change of form may bring packets here, none of them earlier than the floor.
+VirtualTime WindowLoop::limit_of_form() {
+  const std::optional<VirtualTime> floor = synchronizer_.next_floor();
+  if (!forms_ || !floor) return kNever;
+  times_.next_ns = to_ns(*floor);
+  return forms_->limit(*floor);
+}
+
+void WindowLoop::join_switches() {
+  if (!forms_) return;
+  times_.next_ns = to_ns(synchronizer_.epoch_end());
+  forms_->join();
+}
+
 std::optional<RunningWindow> WindowLoop::open(const pacing::Pacer& pacer, EpochCosts& costs) {
   // Steps differ by partition.
   const Duration gain = plan_.alone() ? engine_.in_whole_steps(stride_.get()) : stride_.get();
-  const auto window = synchronizer_.next_window(std::min(gain, pacer.stride()));
+  const auto window = synchronizer_.next_window(std::min(gain, pacer.stride()), limit_of_form());
   if (!window) return std::nullopt;
   pace(pacer.window_start(window->floor), costs);
   times_.clock_ns = to_ns(window->cap);
@@ -99,7 +114,9 @@ void WindowLoop::run_together(const pacing::Pacer& pacer, SkewRecord& skew, Epoc
     skew.add_window(window.floor, window.cap, std::min(next_, window.earliest_imported));
     times_.next_ns = to_ns(next_ = window.own.next);
 
+    if (forms_) forms_->send_census();
     driver_.hold_round(window, engine_);
+    if (forms_) forms_->hear_census(window.total.next);
     // None of what has come is earlier than the next window's floor.
     if (driver_.has_imports()) times_.next_ns = to_ns(window.total.next);
     stride_.on_window(window.total.compute_us * 1us, pacer.is_paced());

@@ -5,6 +5,7 @@
 #include "results/skew_record.hpp"
 #include "sync/epoch_result.hpp"
 #include "sync/exchange_driver.hpp"
+#include "sync/form_keeper.hpp"
 #include "sync/pacing/pacer.hpp"
 #include "sync/pacing/stride.hpp"
 
@@ -20,6 +21,10 @@ class WindowLoop {
   void run_epoch(const pacing::Pacer& pacer, EpochResult& result);
   const window::Synchronizer& synchronizer() const { return synchronizer_; }
 
+  // Likewise, after an epoch that ends in a checkpoint.
+  void join_switches();
+  const FormKeeper* forms() const { return forms_.get(); }
+
   // Likewise: waits out what is left of the epoch's wall time, which holds the dilation.
   void wait_out(const pacing::Pacer& pacer, EpochCosts& costs);
 
@@ -28,6 +33,8 @@ class WindowLoop {
   window::Share local_share() const;
   window::Share first_total();
   void pace(transport::WallClock::time_point until, EpochCosts& costs);
+
+  VirtualTime limit_of_form();
 
   // The steps of a window. The first waits for its wall time, and publishes its cap.
   std::optional<RunningWindow> open(const pacing::Pacer& pacer, EpochCosts& costs);
@@ -48,6 +55,7 @@ class WindowLoop {
   pacing::Stride stride_;
   VirtualTime next_ = kNever;  // as published when the last window had ended
   window::Synchronizer synchronizer_;
+  std::unique_ptr<FormKeeper> forms_;  // null unless the plan changes_form()
 };
 
 }  // namespace slowlight

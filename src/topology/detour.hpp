@@ -22,6 +22,9 @@ class Detour {
   // not the rack's ToR. They may lie in `room`.
   std::span<const LinkId> next_links(NodeId at, std::vector<LinkId>& room);
 
+  // Whether the switch has lost all its shortest paths.
+  bool is_farther(NodeId at) const { return farther_.contains(at); }
+
   // How many switches it keeps an entry for.
   size_t size() const { return farther_.size(); }
 

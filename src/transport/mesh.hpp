@@ -24,7 +24,17 @@
 namespace slowlight::transport {
 
 // The first byte of each record. Its reader knows where it ends.
-enum class RecordKind : uint8_t { kNotice, kRelayed, kFiller, kPackets, kProgress, kBody, kBodyNews, kCount };
+enum class RecordKind : uint8_t {
+  kNotice,
+  kRelayed,
+  kFiller,
+  kPackets,
+  kProgress,
+  kLetter,
+  kBody,
+  kBodyNews,
+  kCount
+};
 
 class Mesh {
  public:

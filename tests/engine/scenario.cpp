@@ -166,6 +166,63 @@ void tighten_lossless_buffers(Scenario& scenario) {
   }
 }
 
+std::string random_flaps(Dice& dice, const Topology& topology) {
+  std::string faults;
+  for (uint32_t links = dice.one_in(2) ? 0 : dice.from(1, 3); links > 0; --links) {
+    const std::string link =
+        topology.link_name(LinkId{dice.from(topology.first_switch_port(), topology.links().size() - 1)});
+    for (uint32_t at = dice.from(0, 40); at < 400; at += dice.from(1, 80)) {
+      const uint32_t from = std::exchange(at, at + dice.from(1, 40));
+      faults += fill("{at: $us, until: $us, link: '$', down: true, reroute: $}, ",
+                     {to_string(from), to_string(at), link, dice.among({"0ns", "700ns"})});
+    }
+  }
+  return faults;
+}
+
+Scenario promising_scenario(uint64_t seed) {
+  Dice dice(seed);
+  const uint32_t uplinks = dice.from(1, 3);
+  const auto latency = [&] { return dice.among({"1us", "1us", "500ns", "1.301us"}); };
+  std::string yaml = fill(
+      "seed: $\nsync: causal\ntrace: {packets: all}\n"
+      "topology: {fat_tree: {pods: $, racks_per_pod: $, hosts_per_rack: $, rack_uplinks: $, pod_uplinks: $}, "
+      "mtu: 1500, rate: {host: $, aggregation: $, core: $}, latency: {host: $, aggregation: $, core: $}}\n",
+      {to_string(seed), to_string(dice.from(2, 4)), to_string(dice.from(1, 3)), to_string(dice.from(1, 3)),
+       to_string(uplinks), to_string(uplinks * dice.from(1, 2)), dice.rate(), dice.rate(), dice.rate(),
+       latency(), latency(), latency()});
+  const Topology topology = Scenario(yaml).topology;
+  std::string faults = random_faults(dice, topology);
+  yaml += faults.insert(faults.find('[') + 1, random_flaps(dice, topology));
+  yaml += "switch: {" + random_switch_keys(dice, Features::kAll);
+  yaml += dice.one_in(6) ? "port_buffer: 30kB}\n"
+                         : fill("shared_buffer: {size: 100MB, alpha: 0.001}$}\n",
+                                {dice.among({"", ", pfc: {priorities: all}", ", pfc: {priorities: all}",
+                                             ", pfc: {priorities: [0, 4]}"})});
+  Scenario scenario(yaml, 1ms);
+  tighten_lossless_buffers(scenario);
+  auto& tiers = scenario.experiment.switches.tiers;
+  for (TierSettings& tier : tiers) {
+    for (PortSettings& port : tier.ports) {
+      if (port.ecn) port.ecn->bytes_min *= 1000;
+      if (port.trim) port.trim->returns = false;
+    }
+    if (!tier.shared_buffer) continue;
+    if (dice.one_in(10)) tier.pfc.reset();
+    tier.shared_buffer = {(tier.pfc ? tier.shared_buffer->bytes : 0) +
+                              ((&tier == &tiers[1] ? 20'000U : 100'000U) << dice.from(0, 4)),
+                          0.125 * (1 << dice.from(0, 4))};
+  }
+  for (int wave = 0; wave < 3; ++wave) {
+    const Duration gap = 1us * dice.from(10, 200);
+    for (std::vector<ToySend>& script : scenario.scripts) {
+      for (ToySend& send : script) send.time += gap;
+    }
+    add_random_traffic(dice, scenario);
+  }
+  return scenario;
+}
+
 template <class Record>
 void expect_same_records(const char* what, std::vector<Record>& expected, std::vector<Record>& actual,
                          auto key) {
@@ -199,6 +256,7 @@ LinkId Scenario::link(std::string_view from, std::string_view to) const {
 }
 
 Scenario random_scenario(uint64_t seed, Features features) {
+  if (features == Features::kPromising) return promising_scenario(seed);
   Dice dice(seed);
   std::string yaml = "seed: " + to_string(seed) + "\ntrace: {packets: all}\n";
   yaml += features == Features::kAll && dice.one_in(3) ? random_graph(dice)

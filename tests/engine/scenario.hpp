@@ -24,8 +24,9 @@ struct Scenario {
 };
 
 // kRoomy is kPlain with buffers and thresholds that most queues stay within. kWide is that on many small
-// racks.
-enum class Features : uint8_t { kPlain, kRoomy, kWide, kAll };
+// racks. kPromising is kAll on a Clos under causal sync, with buffers that are tight only now and then, links
+// that flap, and waves of traffic.
+enum class Features : uint8_t { kPlain, kRoomy, kWide, kAll, kPromising };
 
 // A small network and a burst of traffic that congests it, traced in full.
 Scenario random_scenario(uint64_t seed, Features features);

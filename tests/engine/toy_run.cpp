@@ -6,8 +6,9 @@
 
 #include "base/codec.hpp"
 #include "engine/engine.hpp"
+#include "engine/observer.hpp"
 #include "engine/toy_pool.hpp"
-#include "results/segment.hpp"
+#include "fabric/form_rule.hpp"
 
 namespace slowlight {
 namespace {
@@ -20,7 +21,7 @@ class ToyRun {
         layout_(experiment_, scenario.topology),
         hosts_(scenario.make_hosts()),
         random_(placement.seed),
-        unreceived_(scenario.topology.links().size()) {
+        observer_(scenario, hosts_) {
     choose_owners();
     start_engines();
   }
@@ -33,6 +34,10 @@ class ToyRun {
       now = std::min(experiment_.stop,
                      placement_.epochs ? now + Duration(1 + random_.below(to_ps(length))) : kNever);
       run_until(now);
+      if (placement_.restores && rule_) {
+        rule_->join();
+        follow_rule();
+      }
       close_epoch(start, now);
       if (placement_.restores) restore();
     }
@@ -41,14 +46,14 @@ class ToyRun {
       bodies_held += pool->bodies_held();
       result_.activations += pool->activations();
     }
-    EXPECT_EQ(bodies_held, in_flight_);
-    for (const ToyHost& host : hosts_) result_.arrivals.push_back(host.arrivals());
-    result_.port_samples.insert(result_.port_samples.end(), open_samples_.begin(), open_samples_.end());
-    keep_busiest(result_.port_samples, experiment_.measure.busiest);
+    EXPECT_EQ(bodies_held, observer_.in_flight());
+    static_cast<Observed&>(result_) = std::move(observer_).finish();
     return std::move(result_);
   }
 
  private:
+  static constexpr Duration kSkewBound = 50us;
+
   void choose_owners() {
     owners_.resize(layout_.elements().size());
     for (PartitionId& owner : owners_) owner = PartitionId(random_.below(placement_.partitions));
@@ -57,6 +62,8 @@ class ToyRun {
       if (layout_.element(id).rack != kNowhere)
         owners_[id] = owners_[element_of(HostId{layout_.element(id).rack * rack_hosts})];
     }
+    for (ElementId id = 0; placement_.whole_pods && id < owners_.size(); ++id)
+      owners_[id] = PartitionId{layout_.element(id).pod % placement_.partitions};
     window_ = 1s;
     for (ElementId id = 0; id < owners_.size(); ++id) {
       for (const Input& input : layout_.inputs_of(id)) {
@@ -69,6 +76,9 @@ class ToyRun {
   void start_engines() {
     engines_.clear();
     pools_.clear();
+    if (placement_.causal && layout_.has_two_forms())
+      rule_.emplace(placement_.promised_for != nullptr ? *placement_.promised_for : experiment_, layout_,
+                    kSkewBound);
     for (PartitionId id = 0; id < placement_.partitions; ++id) {
       pools_.push_back(std::make_unique<ToyPool>(hosts_));
       const EngineOptions options{.owners = owners_,
@@ -93,19 +103,53 @@ class ToyRun {
       for (const auto& [peer, bytes] : sent_parcels_) {
         for (const Packet& packet : decode<Parcel>(bytes).packets) floor = std::min(floor, packet.time);
       }
+      if (census_) rule_->on_census(*std::exchange(census_, std::nullopt), floor);
       if (floor >= end) break;
-      const VirtualTime cap = std::min(end, floor + (placement_.causal ? 50us : window_));
+      const VirtualTime cap =
+          std::min({end, floor + (placement_.causal ? kSkewBound : window_), limit_of_form(floor)});
       for (PartitionId id = 0; id < engines_.size(); ++id) {
         engines_[id]->advance(cap, floor, imports(id));
         EXPECT_LE(engines_[id]->clock(), end);
       }
       exchange();
     }
+    take_imports();
+  }
+
+  void take_imports() {
     for (PartitionId id = 0; id < engines_.size(); ++id) engines_[id]->take(imports(id));
     sent_parcels_.clear();
   }
 
+  VirtualTime limit_of_form(VirtualTime floor) {
+    if (!rule_) return kNever;
+    if (rule_->wants_survey(floor)) {
+      take_imports();
+      Census all;
+      for (const auto& engine : engines_) all.add(engine->survey(floor));
+      rule_->on_survey(all, floor);
+      ++result_.surveys;
+      follow_rule();
+    }
+    return rule_->open_window(floor);
+  }
+
+  void follow_rule() {
+    if (&rule_->form() == &engines_.front()->form()) return;
+    std::vector<std::vector<Handover>> by_heir(engines_.size());
+    for (const auto& engine : engines_) {
+      for (size_t heir = 0; Handover & handover : engine->hand_over(rule_->form(), engines_.size()))
+        by_heir[heir++].push_back(std::move(handover));
+    }
+    for (size_t id = 0; id < engines_.size(); ++id) engines_[id]->take_over(rule_->form(), by_heir[id]);
+    ++result_.changes_of_form;
+  }
+
   void exchange() {
+    if (rule_ && rule_->is_split()) {
+      census_.emplace();
+      for (const auto& engine : engines_) census_->add(engine->census());
+    }
     for (ElementId id = 0; placement_.causal && id < owners_.size(); ++id) {
       for (const auto& engine : engines_)
         engine->set_remote_progress(id, engines_[owners_[id]]->progress(id));
@@ -124,37 +168,7 @@ class ToyRun {
     std::vector<Segment> parts;
     for (const auto& engine : engines_)
       engine->close_epoch(parts.emplace_back(Segment{.start = start, .end = end}));
-    const Segment epoch = merge_segments(std::move(parts));
-    audit(epoch);
-    const auto append = [](auto& to, const auto& from) { to.insert(to.end(), from.begin(), from.end()); };
-    append(result_.trace, epoch.trace);
-    append(result_.drops, epoch.drops);
-    append(result_.port_samples, measurements_of<PortSample>(epoch));
-    open_samples_ = measurements_of<PortSample>(epoch, PortSample::kOpenKind);
-    result_.stalls = measurements_of<Stall>(epoch);
-    for (const NodeCounts& counts : measurements_of<NodeCounts>(epoch)) counts_[counts.node].add(counts);
-    result_.totals.clear();
-    for (const NodeCounts& all : counts_)
-      result_.totals.push_back({all.marks, all.trims, all.pauses, all.paused_ps_by(end)});
-    for (const auto& [record, bytes] : captures_of(epoch)) {
-      result_.captures.push_back({record.time, record.port, record.inbound != 0, Bytes(bytes)});
-    }
-  }
-
-  void audit(const Segment& epoch) {
-    std::vector<Tally> on_wire(unreceived_.size());
-    in_flight_ = epoch.packets_queued;
-    for (const LinkAudit& link : epoch.links) {
-      unreceived_[link.link] +=
-          {link.sent.packets - link.received.packets, link.sent.checksum - link.received.checksum};
-      on_wire[link.link] = link.on_wire;
-      in_flight_ += link.on_wire.packets;
-      if (link.link < hosts_.size()) sent_ += link.sent.packets;
-    }
-    EXPECT_TRUE(on_wire == unreceived_);
-    size_t delivered = 0;
-    for (const ToyHost& host : hosts_) delivered += host.arrivals().size();
-    EXPECT_EQ(sent_, delivered + result_.drops.size() + epoch.drops.size() + in_flight_);
+    observer_.add(std::move(parts));
   }
 
   void restore() {
@@ -181,17 +195,15 @@ class ToyRun {
   Random random_;
   Owners owners_;
   Duration window_{};
+  std::optional<FormRule> rule_;
+  std::optional<Census> census_;  // of the last window
   ToyBodies bodies_;
   std::vector<std::unique_ptr<ToyPool>> pools_;
   std::vector<std::unique_ptr<Engine>> engines_;
   std::mutex exports_mutex_;
   std::vector<std::pair<PartitionId, Bytes>> exports_, sent_parcels_;  // in this window, and in the last
 
-  std::vector<Tally> unreceived_;  // by link
-  uint64_t sent_ = 0;
-  uint64_t in_flight_ = 0;
-  std::vector<PortSample> open_samples_;
-  std::vector<NodeCounts> counts_ = std::vector<NodeCounts>(layout_.topology().nodes().size());
+  Observer observer_;
   ToyResult result_;
 };
 

@@ -15,11 +15,15 @@ struct ToyPlacement {
   bool epochs = true;
   bool whole_racks = false;    // have one owner each
   bool short_windows = false;  // than any link, so that the engines run shards; not with `causal`
+  bool whole_pods = false;
+  const Experiment* promised_for = nullptr;  // the switches promise as if they had this one's settings
 };
 
 struct ToyResult : Observed {
   uint64_t activations = 0;
   uint64_t advances = 0;  // by each engine
+  uint64_t surveys = 0;
+  uint64_t changes_of_form = 0;
 };
 
 ToyResult run_on_engines(const Scenario& scenario, const ToyPlacement& placement = {});

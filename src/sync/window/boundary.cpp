@@ -19,22 +19,32 @@ Boundary::Boundary(transport::Mesh& mesh, Exchange& exchange, const Layout& layo
         require_source(peer);
         return Reader{PacketCodec(placement_.partitions)};
       }) {
-  std::set<std::pair<PartitionId, ElementId>> feeders;
-  for (ElementId element = 0; element < placement.owners.size(); ++element) {
-    const PartitionId to = placement.owners[element];
-    for (const Input& input : layout.inputs_of(element)) {
-      const PartitionId from = placement.owners[input.from];
-      if (from == to) continue;
-      if (from == mesh.self()) feeders.emplace(to, input.from);
-      if (to == mesh.self()) sources_.insert(from);
-    }
-  }
-  for (const auto& [peer, element] : feeders) {
-    Target& target = targets_[peer];
-    if (with_promises) target.promised.push_back({element, kTimeZero});
-  }
+  if (layout.has_two_forms()) add_neighbours(layout);
+  add_neighbours(layout.joined());
+  if (with_promises) follow(layout.joined());
   mesh.on_record(transport::RecordKind::kProgress,
                  [this](PartitionId peer, transport::CompactReader& in) { read_promises(peer, in); });
+}
+
+void Boundary::add_neighbours(const Layout& form) {
+  std::set<std::pair<PartitionId, ElementId>> feeders;
+  for (ElementId element = 0; element < placement_.owners.size(); ++element) {
+    const PartitionId to = placement_.owners[element];
+    for (const Input& input : form.inputs_of(element)) {
+      const PartitionId from = placement_.owners[input.from];
+      if (from == to) continue;
+      if (from == mesh_.self()) feeders.emplace(to, input.from);
+      if (to == mesh_.self()) sources_.insert(from);
+    }
+  }
+  for (const auto& [peer, element] : feeders) targets_.try_emplace(peer);
+  feeders_[&form].assign(feeders.begin(), feeders.end());
+}
+
+void Boundary::follow(const Layout& form) {
+  for (auto& [peer, target] : targets_) target.promised.clear();
+  for (const auto& [peer, element] : feeders_.at(&form))
+    targets_[peer].promised.push_back({element, kTimeZero});
 }
 
 std::vector<PartitionId> Boundary::targets() const {

@@ -21,6 +21,9 @@ class Boundary {
   Boundary(transport::Mesh& mesh, Exchange& exchange, const Layout& layout,
            const placement::Placement& placement, bool with_promises, unsigned threads);
 
+  // Under causal sync, when the engine has taken this form of the layout: starts the promises anew.
+  void follow(const Layout& form);
+
   // The partitions that this one's elements send to, and those together with the ones that they receive from.
   std::vector<PartitionId> targets() const;
   std::vector<PartitionId> neighbours() const;
@@ -65,6 +68,7 @@ class Boundary {
     Bytes block;
   };
 
+  void add_neighbours(const Layout& form);
   void require_source(PartitionId peer) const;
   bool send_promises(PartitionId peer, Target& target, const Engine& engine);
   void read_promises(PartitionId peer, transport::CompactReader& in);
@@ -74,6 +78,8 @@ class Boundary {
   const placement::Placement& placement_;
   std::map<PartitionId, Target> targets_;
   std::set<PartitionId> sources_;
+  std::map<const Layout*, std::vector<std::pair<PartitionId, ElementId>>>
+      feeders_;                  // of each target, by form
   std::vector<Sender> senders_;  // by thread
   InboundLanes<Reader> lanes_;
 

@@ -49,12 +49,12 @@ Ending Synchronizer::ending() const {
   return end.time <= epoch_limit_ ? end.why : Ending::kNone;
 }
 
-std::optional<Window> Synchronizer::next_window(Duration stride) {
+std::optional<Window> Synchronizer::next_window(Duration stride, VirtualTime limit) {
   const VirtualTime floor = total_.next;
   const VirtualTime end = epoch_end();
   if (floor >= end) return std::nullopt;
   stride = std::min(stride, rules_.skew_bound);
-  VirtualTime cap = std::min(floor + rules_.skew_bound, std::max(floor, cap_) + stride);
+  VirtualTime cap = std::min({floor + rules_.skew_bound, std::max(floor, cap_) + stride, limit});
   if (const VirtualTime whole = std::chrono::floor<std::chrono::nanoseconds>(cap); whole > floor) cap = whole;
   cap_ = std::max(cap_, cap);
   return Window{floor, cap_ = std::min(cap_, end)};

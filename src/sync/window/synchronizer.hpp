@@ -41,8 +41,14 @@ class Synchronizer {
   // The next epoch starts where the last ended.
   void begin_epoch(VirtualTime latest_end);
 
-  // Nothing once the epoch's work is done. All partitions give the same `stride`, the most to gain.
-  std::optional<Window> next_window(Duration stride = Duration::max());
+  // Nothing once the epoch's work is done. All partitions give the same `stride`, the most to gain, and the
+  // same `limit` on the cap, which is beyond the floor and no earlier than any cap so far.
+  std::optional<Window> next_window(Duration stride = Duration::max(), VirtualTime limit = kNever);
+
+  // That of the next window, if there is one.
+  std::optional<VirtualTime> next_floor() const {
+    return total_.next < epoch_end() ? std::optional(total_.next) : std::nullopt;
+  }
 
   // A partition's share after a window: `local`, and the packets that it sent in the window, which their
   // receivers' shares may lack. `earliest_sent` is the least of their times, or kNever.

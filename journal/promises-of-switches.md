@@ -1,0 +1,69 @@
+# Causal sync with shared buffers, PFC and rerouting
+
+## The problem
+
+Causal sync gains a packet's whole way through a pod in one exchange, because split switches make the stages a ring with one cut in it. A shared buffer couples all
+ports of a switch with no delay, a pause frame runs against the ring, and a detour may turn up again after coming down. So with any of them every switch was one
+element, neighbours fed each other both ways, and an exchange gained one link.
+
+## Options
+
+| | Links for each exchange | Why not |
+|---|---|---|
+| Whole cores that promise not to pause | 2: four links, two cuts | Too little |
+| Whole cores, and a copy of each port in its pod that predicts it | 4 | Every descriptor crosses twice, and the promise is an exchange older |
+| Split switches with fixed shares of the buffer | 4 | ECMP uses five times a share harmlessly, and there is no way on when a share runs out |
+| Run ahead, and roll back on a pause | 4 to 6 | Synchronization is conservative here |
+| **Two forms: split while a promise holds, and joined otherwise** | 4 | Chosen |
+
+ToRs pause in most windows of a loaded run, so they stay whole. The switches above them are *split* or *joined*, all at once: every pod feeds every core, so one whole core
+would hold all pods to its pace anyway. Both forms have the same elements. A joined switch lives in one of its parts, and the others are vacant. Joined is the old
+model, so it needs no argument. Engines start joined and are saved joined, so a checkpoint knows nothing of all this.
+
+## The promise
+
+After each window every partition tells every other its *census*:
+
+- for each stage, a time before which none of its elements will do anything more;
+- for each upper switch, the bytes that are queued in it, wait in its inboxes, or were exported to it in this window, with bounds on one input's and one lossy queue's part of them;
+- the bytes of all lossy packets anywhere.
+
+All partitions then compute the same time P, and no cap exceeds the highest P so far. Let `carry(l, t)` be the most IP bytes that link l can begin at or after t and have handled
+before P. For a switch with F bytes to share, and with `t(l)` the time of the stage that sends on l:
+
+    total   = known bytes + sum of carry(l, t(l))
+    account = the most known from one input + the greatest carry(l, t(l))
+    queue   = the less of: the longest lossy queue + lossy bytes on their way + sum of carry(l, t(l))
+                           all lossy bytes anywhere + sum of carry(l, the hosts' time + the least delay from a host to l)
+
+P is the latest time at which, for every upper switch, `total <= F` and `max(account, queue) <= alpha * (F - total)`. `queue` counts only if some priority is lossy.
+Its second line is what makes 400 Gb/s work. With PFC on one priority, any host may begin to send on another, and all inputs at line rate would fill one queue in 2 µs.
+But such packets must be in some queue already, or still have to come all the way from a host.
+
+### Proof
+
+Call the run with whole switches the true one. Claim: if no upper switch pauses anybody when they are split, none refuses a packet in the true run before the highest P, and
+the split run equals the true one until then. (A pause begins only with a refusal by the shared part of the buffer.)
+
+1. Until the true run's first refusal at an upper switch, the ports of such a switch do not affect each other, but for adaptive routing and flowlets, which look only at ports
+   of one part. No upper switch sends a pause frame. A ToR's frame concerns one down port, and goes to the part that has it. So up to that time the runs are equal.
+2. Suppose that the first refusal is at time x, below some P. Take the first census whose P exceeds x. All caps before it were at most x, so everything that it describes happened before x,
+   and is true by 1. Its stages' times assume only that no upper switch pauses, which holds before x.
+3. Take a packet that is in the switch at x, or is the one refused. Either its sender had begun it at the census or not. If so, it was queued, in an inbox or among the exports, since no part had
+   passed x and sent it on. (Exports of earlier windows were taken in when this one opened.) If not, it began at or after `t(l)` and is handled before P, so it is within `carry`. Faults only slow links down.
+4. So at x the buffer holds at most `total`, and the packet's account or queue at most `account` or `queue`, itself included. The threshold falls as the buffer fills. So the packet is admitted, which contradicts 2.
+
+The parts of a switch are at different times when they are counted, so a census says nothing of times before the last cap. Step 2 needs only later ones.
+A packet's priority changes only by trimming, and no switch trims a priority that is lossless on every link. Only those count as lossless.
+
+### Detours
+
+A packet is a *stray* if it is bound for an upper switch that has lost all its shortest paths to the destination but has a longer one, or comes down to a switch that is not above the destination.
+Any other packet's next links are among those that it would have without faults, and lead to switches that still have a shortest path. So it goes up and then down, and never becomes a stray
+while routing stays the same. New packets are no strays unless some ToR itself needs a longer path. Hence P ends at each change of routing. There all partitions look through their queues, and the
+switches are joined only if there is a stray or such a ToR, and only until there is none.
+
+### Changing form
+
+When the floor reaches P, everything before P is done and nothing after it, so all parts are at one time. A census at rest then decides. If it gives no promise, each port's state, queue and arrivals
+go to the element that has the port in the other form, in one more round. Joined switches are counted again after a number of windows that doubles while the attempts fail.

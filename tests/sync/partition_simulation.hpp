@@ -1,0 +1,208 @@
+// Whole partitions on the simulated network: the real loops, engine, exchange, boundary, bodies, mesh and
+// checkpoints, with toy hosts.
+//
+// Promises 1 and 3 hold if every arrival, byte and drop is that of the naive simulator, which has one queue
+// of events and no partitions. Promise 2 is checked whenever the turn passes, against the published times and
+// against the hosts themselves.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "base/held_pages.hpp"
+#include "engine/naive_simulator.hpp"
+#include "engine/observer.hpp"
+#include "engine/toy_pool.hpp"
+#include "sync/partition_run.hpp"
+#include "sync/simulated_network.hpp"
+
+namespace slowlight::simulated {
+
+using Bug = SimulatedNetwork::Bug;
+
+// The toy hosts outlive it, so their images can be empty.
+class Pool : public ToyPool {
+ public:
+  Pool(std::vector<ToyHost>& hosts, size_t own) : ToyPool(hosts), own_(own) {}
+
+  supervisor::HostsStatus status() const override { return {.programs_alive = 1}; }
+  void checkpoint(PageStore& /*pages*/, const TakeImage& take) override {
+    for (size_t i = 0; i < own_; ++i) take(i, {});
+  }
+
+ private:
+  size_t own_;
+};
+
+struct Outcome {
+  Observed observed;
+  uint64_t transcript = 0;
+  std::set<std::string> seen;
+};
+
+// `seed` fixes all that must not matter: the sync mode, placements, epochs, pacing, restores and the network.
+class Simulation {
+ public:
+  Simulation(const Scenario& scenario, uint64_t seed, Bug bug)
+      : random_(seed),
+        experiment_(with_any_sync(scenario.experiment)),
+        layout_(experiment_, scenario.topology),
+        hosts_(scenario.make_hosts()),
+        observer_(scenario, hosts_),
+        bug_(bug) {}
+
+  Outcome run() && {
+    while (now_ < experiment_.stop) run_incarnation();
+    outcome_.observed = std::move(observer_).finish();
+    return std::move(outcome_);
+  }
+
+ private:
+  Experiment with_any_sync(Experiment experiment) {
+    if (random_.below(3) == 0) experiment.sync = SyncMode::kCausal;
+    return experiment;
+  }
+
+  // Every element anywhere, so that descriptors cross many boundaries. Short links stay whole, to save
+  // windows.
+  placement::Placement place() {
+    placement::Placement placement{
+        static_cast<uint32_t>(random_.below(4) == 0 ? 8 + random_.below(2) : 1 + random_.below(4))};
+    for (size_t i = 0; i < layout_.elements().size(); ++i)
+      placement.owners.emplace_back(random_.below(placement.partitions));
+    if (placement.partitions == 1) return placement;
+    for (bool moved = true; std::exchange(moved, false);) {
+      placement.lookahead = placement::settle_time(layout_.topology());
+      for (ElementId id = 0; id < placement.owners.size(); ++id) {
+        for (const Input& input : layout_.inputs_of(id)) {
+          PartitionId &from = placement.owners[input.from], &to = placement.owners[id];
+          if (from == to) continue;
+          placement.lookahead = std::min(*placement.lookahead, layout_.delay(input.link));
+          if (layout_.delay(input.link) >= 1us) continue;
+          from = to = std::min(from, to);
+          moved = true;
+        }
+      }
+    }
+    placement.stride = 2 * placement.lookahead.value();  // so that switches are split wherever they lie
+    return placement;
+  }
+
+  // Short epochs while the traffic is dense. Some end by their budget, and some are paced.
+  EpochOrder next_order() {
+    EpochOrder order{.checkpoint = random_.below(2) == 0};
+    if (now_ > kTimeZero + 60us) return order;
+    order.latest_end = now_ + 1ns * (1 + random_.below(30'000));
+    if (random_.below(3) == 0) order.wall_budget_s = 0.005;
+    if (random_.below(3) == 0) order.dilation = 1000;
+    return order;
+  }
+
+  // From the last checkpoint to a later one, or to the end.
+  void run_incarnation() {
+    const placement::Placement placement = place();
+    SimulatedNetwork network(placement.partitions, random_.next(), bug_);
+    std::vector<PublishedTimes> times(placement.partitions);
+    std::vector<std::optional<PartitionRun>> runs(placement.partitions);
+    std::vector<PageStore*> stores(placement.partitions);
+    for (PageStore*& store : stores) store = &pages_.new_store();
+    for (PublishedTimes& each : times) each.clock_ns = each.next_ns = to_ns(now_);
+    const Duration bound = placement::skew_bound(experiment_, layout_.topology(), placement);
+    const auto check = [&] {
+      if (placement.partitions > 1) check_skew(times, bound);
+    };
+    network.run(
+        [&](PartitionId id) {
+          PartitionRun& run =
+              runs[id].emplace(experiment_, network.carrier(id), times[id], placement, id, 1 + id % 3, now_);
+          const auto saved = checkpoint_.empty() ? SavedPartition{}
+                                                 : decode_partition(run.plan(), checkpoint_, pages_.reader);
+          // Only one thread can have the turn, but it uses the lanes as several would.
+          run.begin(std::make_unique<Pool>(hosts_, run.plan().hosts.size()), saved, 1, false);
+        },
+        check);
+    outcome_.seen.insert({runs[0]->plan().alone()              ? "alone"
+                          : runs[0]->exchange().parks_bodies() ? "parking"
+                                                               : "no parking",
+                          checkpoint_.empty() ? "start" : "restore",
+                          runs[0]->exchange().has_one_step() ? "one step" : "several steps"});
+    do {
+      const EpochOrder order = next_order();
+      std::vector<EpochResult> results(runs.size());
+      network.run([&](PartitionId id) { results[id] = runs[id]->run_epoch(order, stores[id]); }, check);
+      commit(results);
+    } while (now_ < experiment_.stop && (checkpoint_.empty() || random_.below(2) == 0));
+    if (const FormKeeper* forms = runs[0]->forms(); forms != nullptr && forms->changes() > 2)
+      outcome_.seen.insert("joined again");
+    add(network.record());
+  }
+
+  void check_skew(const std::vector<PublishedTimes>& times, Duration bound) const {
+    int64_t clock_ns = 0, next_ns = INT64_MAX;
+    for (const PublishedTimes& each : times) {
+      clock_ns = std::max<int64_t>(clock_ns, each.clock_ns);
+      next_ns = std::min<int64_t>(next_ns, each.next_ns);
+    }
+    for (const ToyHost& host : hosts_) {
+      if (!host.arrivals().empty()) clock_ns = std::max(clock_ns, to_ns(host.arrivals().back().time));
+      next_ns = std::min(next_ns, to_ns(host.next()));
+    }
+    if (clock_ns - next_ns > std::chrono::ceil<std::chrono::nanoseconds>(bound).count())
+      throw BrokenPromise("clocks differ by more than a window");
+  }
+
+  void commit(std::vector<EpochResult>& results) {
+    now_ = results[0].segment.end;
+    checkpoint_.clear();
+    std::vector<Segment> parts;
+    for (EpochResult& result : results) {
+      if (result.segment.end != now_) throw BrokenPromise("partitions disagree on an epoch's end");
+      parts.push_back(std::move(result.segment));
+      checkpoint_.merge(result.checkpoint);
+    }
+    observer_.add(std::move(parts));
+  }
+
+  void add(const SimulatedNetwork::Record& record) {
+    outcome_.transcript = mix(outcome_.transcript, record.transcript);
+    if (record.losses > 0) outcome_.seen.insert("loss");
+    if (record.overtakings > 0) outcome_.seen.insert("reordering");
+    if (record.datagram_frames > 0 && record.datagram_losses > 0) outcome_.seen.insert("lost datagrams");
+    if (record.pauses > 0) outcome_.seen.insert("pause");
+    if (record.full_connections > 0) outcome_.seen.insert("full connection");
+  }
+
+  Random random_;
+  Experiment experiment_;
+  Layout layout_;
+  std::vector<ToyHost> hosts_;
+  Observer observer_;
+  Bug bug_;
+  VirtualTime now_;
+  std::map<ElementId, Bytes> checkpoint_;  // at now_, if there is one
+  HeldPages pages_;
+  Outcome outcome_;
+};
+
+// Returns what the schedules went through. A failure names its seed, which replays it.
+inline std::set<std::string> expect_promises_kept(const Scenario& scenario, uint64_t first_seed,
+                                                  uint64_t seeds) {
+  const Observed expected = simulate_naively(scenario);
+  std::set<std::string> seen;
+  for (uint64_t seed = first_seed; seed < first_seed + seeds && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {} of\n{}", seed, scenario.text));
+    EXPECT_NO_THROW({
+      Outcome outcome = Simulation(scenario, seed, Bug::kNone).run();
+      expect_same(expected, std::move(outcome.observed));
+      seen.merge(outcome.seen);
+    });
+  }
+  return seen;
+}
+
+// SLOWLIGHT_SEEDS asks for more.
+inline uint64_t seeds_or(uint64_t usual) {
+  const char* wanted = getenv("SLOWLIGHT_SEEDS");
+  return wanted != nullptr ? std::stoull(wanted) : usual;
+}
+
+}  // namespace slowlight::simulated
