@@ -8,10 +8,30 @@
 
 namespace slowlight::contract {
 
+// The share of a packet's `bytes` that falls in `part`, if they pass evenly during `whole`. Adjoining parts
+// add up exactly.
+inline uint64_t share_during(Period part, Period whole, uint32_t bytes) {
+  const auto passed_by = [&](VirtualTime time) {
+    return static_cast<uint64_t>(__uint128_t{bytes} * to_ps(time - whole.from) / to_ps(whole.length()));
+  };
+  part = part.within(whole);
+  return part.is_empty() ? 0 : passed_by(part.to) - passed_by(part.from);
+}
+
 struct GoodputWatch {
   Period load;          // the measured part of the LoadPeriod
   Period window;        // of goodput.csv
   Duration interval{};  // zero if the host is not in that table
+
+  // Shows `visit` the start of each of the table's intervals that has some of a packet's bytes, and how many.
+  void for_each_share(Period whole, uint32_t bytes, const auto& visit) const {
+    if (interval == Duration{}) return;
+    for (Period rest = whole.within(window); !rest.is_empty();) {
+      const VirtualTime start = rest.from - (rest.from - kTimeZero) % interval, end = start + interval;
+      if (const uint64_t share = share_during(rest.within({start, end}), whole, bytes)) visit(start, share);
+      rest.from = end;
+    }
+  }
 };
 
 // Since the last pause, and so no more than a host can hold.

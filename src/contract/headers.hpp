@@ -55,6 +55,7 @@ struct [[gnu::may_alias]] IpHeader {
   static constexpr uint16_t kNoUdpChecksum = 0xffff;  // the sender wants none
   static constexpr uint16_t kAsSent = 0xfffe;         // Linux has written all checksums, rightly or not
   static constexpr uint16_t kDamaged = 0xfffd;        // likewise, and this header's was wrong
+  static constexpr uint16_t kOfRdmaNic = 0xfffc;      // it is for another such NIC, and has no UDP checksum
 
   uint8_t version_and_words;
   uint8_t tos;

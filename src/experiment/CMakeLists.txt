@@ -1,1 +1,1 @@
-slowlight_module(experiment contract kernel traffic lib::yaml-cpp)
+slowlight_module(experiment contract kernel rdma traffic lib::yaml-cpp)

@@ -163,6 +163,8 @@ Experiment resolve_experiment(Document& document, const Path& file,
   experiment.switches = read_switch_settings(root["switch"], topology);
   const Duration wire_round_trip = EmptyNetwork(experiment, topology).longest_round_trip();
   experiment.host = read_host_settings(root["host"], topology, wire_round_trip, experiment.folder);
+  if (experiment.host.rdma)
+    check_rdma_settings(root["host"]["rdma"], *experiment.host.rdma, topology, wire_round_trip);
   const contract::NetSettings& net = experiment.host.net;
   experiment.base_round_trip = wire_round_trip + 2 * (net.tx_delay + net.rx_delay);
   experiment.faults = read_faults(root["faults"], topology, experiment.stop);

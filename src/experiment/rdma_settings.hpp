@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "experiment/setting.hpp"
+#include "topology/topology.hpp"
 
 namespace slowlight {
 
@@ -21,5 +22,10 @@ struct RdmaSettings {
 
 // Nothing if the section is absent. Paths start from `folder`.
 std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Path& folder);
+
+// Starts the transport as h0's would be, to refuse parameters that it does not take. `round_trip` is the
+// network's longest.
+void check_rdma_settings(const Setting& section, const RdmaSettings& settings, const Topology& topology,
+                         Duration round_trip);
 
 }  // namespace slowlight

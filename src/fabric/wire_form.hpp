@@ -1,36 +1,16 @@
 // What trimming and telemetry look like in a packet's bytes. See docs/fabric.md.
 #pragma once
 
-#include "contract/headers.hpp"
+#include "contract/telemetry.hpp"
 #include "fabric/network.hpp"
 #include "fabric/workspace.hpp"
 
 namespace slowlight {
 
-// Bits of the TOS byte, between the priority and ECN.
-inline constexpr uint8_t kTosMayTrim = 0x04;
-inline constexpr uint8_t kTosTrimmed = 0x08;
+using contract::kTosMayTrim, contract::kTosTrimmed, contract::TelemetryHeader, contract::TelemetryHop;
 
 // IP's header with all options, and UDP's.
 inline constexpr uint32_t kUdpHeadersBytesMax = 68;
-
-// The start of a UDP payload that asks for telemetry. Room for `capacity` TelemetryHops follows.
-struct [[gnu::may_alias]] TelemetryHeader {
-  static constexpr uint32_t kMagic = 0x494e5431;  // "INT1"
-
-  contract::Be32 magic;
-  uint8_t capacity;
-  uint8_t count;
-  contract::Be16 path;  // stands for the ports that have added a hop
-};
-
-// A port at the moment that it begins to send the packet. Counters wrap.
-struct [[gnu::may_alias]] TelemetryHop {
-  contract::Be32 time_ns;
-  contract::Be32 wire_bytes_sent;  // before this packet, with framing
-  contract::Be32 queue_bytes;      // left behind it
-  contract::Be32 rate_mbps;
-};
 
 // Null unless the packet is a whole UDP datagram.
 const contract::UdpHeader* udp_header(ByteView packet);

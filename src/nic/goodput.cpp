@@ -1,19 +1,6 @@
 #include "nic/goodput.hpp"
 
 namespace slowlight::nic {
-namespace {
-
-// The share of a packet's `bytes` that falls in `part`, if they pass evenly during `whole`. Adjoining parts
-// add up exactly.
-uint64_t share_during(Period part, Period whole, uint32_t bytes) {
-  const auto passed_by = [&](VirtualTime time) {
-    return static_cast<uint64_t>(__uint128_t{bytes} * to_ps(time - whole.from) / to_ps(whole.length()));
-  };
-  part = part.within(whole);
-  return part.is_empty() ? 0 : passed_by(part.to) - passed_by(part.from);
-}
-
-}  // namespace
 
 GoodputMeter::GoodputMeter(contract::Port& port, Arena& arena, void (*flush_port)())
     : watch_(port.config.goodput_watch),
@@ -31,19 +18,14 @@ Period GoodputMeter::coming_in(const Bearer& bearer) const {
 }
 
 [[gnu::noinline]] void GoodputMeter::place_exactly(Bearer bearer, uint32_t bytes) {
-  port_.goodput.load_bytes += share_during(watch_.load, coming_in(bearer), bytes);
+  port_.goodput.load_bytes += contract::share_during(watch_.load, coming_in(bearer), bytes);
   tabulate(bearer, bytes);
 }
 
 [[gnu::noinline]] void GoodputMeter::tabulate(Bearer bearer, uint32_t bytes) {
-  if (!tabulates()) return;
-  const Period whole = coming_in(bearer);
-  for (Period rest = whole.within(watch_.window); !rest.is_empty();) {
-    const VirtualTime start = interval_start(rest.from), end = start + watch_.interval;
-    if (const uint64_t share = share_during(rest.within({start, end}), whole, bytes); share != 0)
-      list({start, share, bearer.flow});
-    rest.from = end;
-  }
+  watch_.for_each_share(coming_in(bearer), bytes, [&](VirtualTime start, uint64_t share) {
+    list({start, share, bearer.flow});
+  });
 }
 
 void GoodputMeter::list(const contract::Receipt& receipt) {

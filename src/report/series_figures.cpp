@@ -119,9 +119,9 @@ std::optional<std::string> read_row(const Row& row, const std::string& host, Clo
 }
 
 // Returns a warning if rows were left out.
-std::optional<std::string> read_log(const Path& folder, const std::string& host, Clock clock,
-                                    SeriesSet& series) try {
-  const Path path = Path("hosts") / host / "series.csv";
+std::optional<std::string> read_log(const Path& folder, const std::string& host, const char* file,
+                                    Clock clock, SeriesSet& series) try {
+  const Path path = Path("hosts") / host / file;
   if (!is_regular_file(folder / path)) return std::nullopt;
   const std::string text = read_text(folder / path, kDataFileBytesMax);
   // The end of a run can cut a number short, where a program did not flush its last buffer.
@@ -187,8 +187,10 @@ void add_series_figures(const Path& folder, const verify::Settings& settings, co
   read_tcp(folder, series);
   std::vector<std::string> warnings;
   for (int host = 0; host < summary.at("hosts"); ++host) {
-    if (auto warning = read_log(folder, fmt::format("h{}", host), clock, series))
-      warnings.push_back(std::move(*warning));
+    for (const char* file : kSeriesFiles) {
+      if (auto warning = read_log(folder, fmt::format("h{}", host), file, clock, series))
+        warnings.push_back(std::move(*warning));
+    }
   }
   if (const size_t hosts = warnings.size(); hosts > kWarningsMax) {
     warnings.resize(kWarningsMax);

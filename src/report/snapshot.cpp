@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "base/error.hpp"
+#include "report/series_figures.hpp"
 
 namespace slowlight {
 namespace {
@@ -40,8 +41,10 @@ Snapshot::Snapshot(const Path& run) : Snapshot() {
       copy_whole(entry, folder_ / name);
   }
   if (!is_directory(run / "hosts")) return;
-  for (const auto& host : fs::directory_iterator(run / "hosts"))
-    copy_whole(host.path() / "series.csv", folder_ / "hosts" / host.path().filename() / "series.csv");
+  for (const auto& host : fs::directory_iterator(run / "hosts")) {
+    for (const char* file : kSeriesFiles)
+      copy_whole(host.path() / file, folder_ / "hosts" / host.path().filename() / file);
+  }
 }
 
 Snapshot::~Snapshot() {

@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "contract/headers.hpp"
+#include "rdma/wire.hpp"
 #include "results/measurements.hpp"
 
 namespace slowlight {
@@ -29,8 +30,10 @@ Bytes with_checksums(ByteView captured, uint32_t packet_bytes) {
   auto* bytes = reinterpret_cast<uint8_t*>(packet.data());
   if (packet.size() < sizeof(contract::IpHeader)) return packet;
   const uint32_t header_bytes = contract::header_at<contract::IpHeader>(bytes).header_bytes();
+  const bool is_whole = packet.size() == packet_bytes, is_rdma = rdma::is_from_rdma_nic(packet.data());
+  if (is_whole && is_rdma) rdma::finish_icrc(packet);
   if (header_bytes <= packet.size())
-    contract::finish_checksums(bytes, packet.size() == packet_bytes ? packet_bytes : header_bytes);
+    contract::finish_checksums(bytes, is_whole && !is_rdma ? packet_bytes : header_bytes);
   return packet;
 }
 

@@ -7,6 +7,7 @@
 #include "contract/transmit_pool.hpp"
 #include "experiment/experiment.hpp"
 #include "files/file_cache.hpp"
+#include "rdma/common.hpp"
 #include "results/file_asks.hpp"
 #include "results/periods.hpp"
 #include "supervisor/host_pool.hpp"
@@ -70,6 +71,9 @@ class Progress {
   std::optional<HostFailure> failure_;
 };
 
+// Null if the experiment's hosts have no RDMA.
+std::unique_ptr<rdma::Common> make_rdma_common(const Experiment& experiment, const Topology& topology);
+
 struct Context {
   const Experiment& experiment;
   const Topology& topology;
@@ -84,6 +88,7 @@ struct Context {
   const VirtualTime passed_until;
   const Period load_period =
       traffic ? slowlight::load_period(experiment, topology).measured : Period{kNever, kNever};
+  const std::unique_ptr<rdma::Common> rdma = make_rdma_common(experiment, topology);
   std::atomic<size_t> packs_used = 0;
   SpilledBodies spilled;
   FileAsks file_asks;

@@ -42,7 +42,9 @@ Host::Host(Context& context, HostId id, Block block)
       port_(block_.port()),
       id_(id),
       packets_(context, id, block_, output_),
-      output_(id) {}
+      output_(id) {
+  if (context.rdma) rdma_ = std::make_unique<HostRdma>(context, id, block_, goodput_);
+}
 
 void Host::configure() {
   const Experiment& experiment = context_.experiment;
@@ -86,10 +88,11 @@ bool Host::stage(std::span<const Delivery>& arrivals, VirtualTime horizon, Stagi
   const bool has_arrivals = packets_.choose(arrivals);
   interval_.start = interval_.horizon;
   interval_.horizon = arrivals.empty() ? horizon : arrivals.front().time;
-  if (!has_arrivals && wake_ >= interval_.horizon && !interval_.is_after_end()) return false;
+  if (!has_arrivals && wake_ >= interval_.horizon && !interval_.is_after_end() && !rdma_) return false;
 
   const uint32_t offset = packets_.stage(interval_, staging);
   if (!failed_) staging.offset = offset;
+  if (!failed_ && rdma_) rdma_->stage(interval_, staging);
   port_.horizon = interval_.horizon;
   port_.terminate = interval_.end;
   return !failed_;
@@ -108,6 +111,7 @@ bool Host::take_lists(std::vector<Sent>& departures) {
   port_.journal_bytes = 0;
   if (journal_bytes > contract::block::kJournal.bytes) return fail_overwritten("port");
   if (const char* damaged = packets_.take_lists(interval_, departures)) return fail_overwritten(damaged);
+  if (rdma_ && !rdma_->take_lists(interval_, departures)) return fail_overwritten("list of RDMA commands");
   if (interval_.is_after_end()) {
     port_.receipt_count = 0;
   } else if (!goodput_.take(port_, context_, id_)) {
@@ -119,7 +123,9 @@ bool Host::take_lists(std::vector<Sent>& departures) {
 }
 
 bool Host::take_journal(ByteView journal) {
-  const auto delivered = [&](VirtualTime time) { return packets_.payload_delivered_by(time); };
+  const auto delivered = [&](VirtualTime time) {
+    return packets_.payload_delivered_by(time) + (rdma_ ? rdma_->payload_placed_by(time) : 0);
+  };
   const auto problem = output_.read(journal, interval_.end, delivered, context_);
   if (problem) fail_at(problem->time, problem->reason, {});
   return !problem;
@@ -136,6 +142,7 @@ void Host::end_activation() {
     return;
   }
   watch.fired = port_.overdue = false;
+  if (rdma_) rdma_->end_activation();
   wake_ = std::min(wake, kNever);
   clock_ = std::clamp(now, clock_, interval_.horizon);
   if (programs_alive != programs_alive_)
@@ -195,6 +202,7 @@ void Host::fail_at(VirtualTime time, std::string reason, std::string backtrace) 
 void Host::close_epoch(Segment& segment) {
   segment.hosts.push_back({id_, mix(packets_.digest(), output_.digest()), packets_.sent(),
                            packets_.delivered(), packets_.bytes_delivered()});
+  if (rdma_) rdma_->close_epoch(segment.hosts.back(), segment);
   const contract::PollingTotals totals = read_once(port_.polling);
   const PollingRecord polling{id_, totals.calls, totals.added};
   if (polling.matters(packets_.handled())) add_measurement(segment, polling);
@@ -202,7 +210,8 @@ void Host::close_epoch(Segment& segment) {
     add_measurement(segment, UnsentDrops{id_, unsent});
   const bool is_opaque = context_.experiment.host.of(id_).kernel ? packets_.sent() != 0
                                                                  : read_once(port_.has_sent_datagram) != 0;
-  if (const uint64_t again = is_opaque ? Retransmissions::kUnknown : read_once(port_.retransmissions))
+  const uint64_t repeats = read_once(port_.retransmissions) + (rdma_ ? rdma_->retransmissions() : 0);
+  if (const uint64_t again = is_opaque ? Retransmissions::kUnknown : repeats)
     add_measurement(segment, Retransmissions{id_, again});
   goodput_.close_epoch(port_, context_, id_, segment);
   output_.close_epoch(segment);

@@ -13,6 +13,7 @@
 #include "supervisor/context.hpp"
 #include "supervisor/host_goodput.hpp"
 #include "supervisor/host_packets.hpp"
+#include "supervisor/host_rdma.hpp"
 #include "supervisor/output.hpp"
 #include "supervisor/pool_trimmer.hpp"
 #include "supervisor/process/block.hpp"
@@ -95,13 +96,16 @@ class Host {
   Pack& pack() const { return *pack_; }  // changes only while that is locked
   const Block& block() const { return block_; }
   VirtualTime wake() const { return wake_; }
-  VirtualTime clock() const { return clock_; }
+  VirtualTime wake_with_nics() const { return rdma_ ? std::min(wake_, rdma_->wake()) : wake_; }
+  VirtualTime clock() const { return rdma_ ? std::max(clock_, rdma_->last_activity()) : clock_; }
+  HostRdma* rdma() const { return rdma_.get(); }  // may be null
   VirtualTime horizon() const { return interval_.horizon; }
   bool has_failed() const { return failed_; }
   bool has_programs() const { return programs_alive_ != 0; }
 
   void serialize(auto& archive) {
     archive(packets_, interval_.horizon, wake_, clock_, programs_alive_, output_);
+    if (rdma_) archive(*rdma_);
   }
 
   unsigned runner = 0;  // where it last ran, or should first run
@@ -128,6 +132,7 @@ class Host {
   uint32_t programs_alive_ = 0;
   bool failed_ = false;
   pid_t first_pid_ = 0;
+  std::unique_ptr<HostRdma> rdma_;
   HostPackets packets_;
   HostGoodput goodput_;
   HostOutput output_;

@@ -23,6 +23,18 @@ bool HostGoodput::take(contract::Port& port, const Context& context, HostId host
   return true;
 }
 
+void HostGoodput::count(const contract::GoodputWatch& watch, GoodputSample packet, VirtualTime end,
+                        bool is_opaque) {
+  const Period whole{packet.start, end};
+  const uint32_t bytes = std::exchange(packet.bytes, 0);
+  (is_opaque ? totals_.opaque_bytes : totals_.stream_bytes) += bytes;
+  totals_.load_bytes += contract::share_during(watch.load, whole, bytes);
+  watch.for_each_share(whole, bytes, [&](VirtualTime start, uint64_t share) {
+    packet.start = start;
+    samples_.try_emplace(packet.key(), packet).first->second.bytes += share;
+  });
+}
+
 void HostGoodput::close_epoch(const contract::Port& port, const Context& context, HostId host,
                               Segment& segment) {
   const auto [stream_bytes, opaque_bytes, load_bytes] = std::exchange(totals_, {});

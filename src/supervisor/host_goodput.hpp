@@ -14,6 +14,9 @@ class HostGoodput {
   // Empties the port's totals and list. False if they make no sense.
   bool take(contract::Port& port, const Context& context, HostId host);
 
+  // The payload of a packet that an RDMA NIC has accepted. It came in from the sample's start to `end`.
+  void count(const contract::GoodputWatch& watch, GoodputSample packet, VirtualTime end, bool is_opaque);
+
   // After this it holds nothing.
   void close_epoch(const contract::Port& port, const Context& context, HostId host, Segment& segment);
 

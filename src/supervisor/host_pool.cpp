@@ -10,6 +10,7 @@
 #include "supervisor/checkpoint.hpp"
 #include "supervisor/host_runner.hpp"
 #include "supervisor/process/machine.hpp"
+#include "supervisor/rdma_runner.hpp"
 #include "supervisor/recorder.hpp"
 #include "supervisor/watchdog.hpp"
 
@@ -40,7 +41,8 @@ class ProcessPool final : public HostPool {
         recorder_(experiment.trace.arrivals),
         ids_(options.hosts),
         hosts_(topology.hosts()),
-        blocks_(topology.hosts()) {
+        blocks_(topology.hosts()),
+        rdma_runners_(options.threads) {
     for (unsigned number = 0; number < options.threads; ++number)
       runners_.emplace_back(context_, hosts_, number, staging_.data());
     nudger_ = std::jthread([this](const std::stop_token& stop) { nudge_runners(stop); });
@@ -66,7 +68,7 @@ class ProcessPool final : public HostPool {
   }
 
   void run(unsigned thread, std::span<Activation> batch) override {
-    runners_[thread].run(batch);
+    context_.rdma ? rdma_runners_[thread].run(batch, hosts_, runners_[thread]) : runners_[thread].run(batch);
     recorder_.add(batch, *this);
   }
 
@@ -74,18 +76,16 @@ class ProcessPool final : public HostPool {
     if (hosts_[host]->is_running()) place(*hosts_[host]);
   }
 
-  VirtualTime wake(HostId host) const override { return hosts_[host]->wake(); }
+  VirtualTime wake(HostId host) const override { return hosts_[host]->wake_with_nics(); }
 
   Body body(HostId sender, BodyHandle handle) const override {
-    if (SpilledBodies::holds(handle)) [[unlikely]]
-      return context_.spilled.get(handle);
-    return pooled_body(blocks_[sender], context_.pool, handle);
+    if (!context_.rdma) return context_.spilled.find(blocks_[sender], context_.pool, handle);
+    const rdma::Parts parts = context_.rdma->frames.parts(handle);
+    return {parts.head, parts.tail};
   }
 
   void release(HostId sender, BodyHandle handle) override {
-    if (SpilledBodies::holds(handle)) [[unlikely]]
-      return context_.spilled.remove(handle);
-    free_buffer(blocks_[sender], handle);
+    context_.rdma ? context_.rdma->frames.release(handle) : context_.spilled.release(blocks_[sender], handle);
   }
 
   HostsStatus status() const override {
@@ -253,6 +253,7 @@ class ProcessPool final : public HostPool {
   IdTable<HostId, std::unique_ptr<Host>> hosts_;
   std::vector<BlockView> blocks_;  // likewise: finding a body must not touch another core's Host
   std::deque<HostRunner> runners_;
+  std::vector<RdmaRunner> rdma_runners_;
   std::jthread nudger_;
   std::future<void> preparing_;
   std::future<void> freeing_;  // the blocks' memory

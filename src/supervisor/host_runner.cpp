@@ -14,7 +14,8 @@ namespace {
 
 // Staged packets should still be in the second-level cache when their host reads them.
 constexpr uint32_t kWaveBytes = 640 << 10;
-static_assert(kWaveBytes + Staging::kHostBytesMax <= contract::staging::kThreadBytes);
+static_assert(kWaveBytes + Staging::kHostBytesMax + rdma::Events::kListBytesMax <=
+              contract::staging::kThreadBytes);
 
 // A pack is split when threads have waited this long for it within one period, which is several times what a
 // split costs. Waits as the engine changes its groups add up to less.

@@ -41,6 +41,7 @@ class alignas(64) HostRunner {
   unsigned number() const { return number_; }
   void nudge();
   VirtualTime last_activity() const { return last_activity_.load(std::memory_order_relaxed); }
+  void note_activity(const Host& host);
 
  private:
   struct Job {
@@ -59,7 +60,6 @@ class alignas(64) HostRunner {
   void run_to_pauses(contract::Command command);
   bool await_pause(Host& host);
   bool await_doorbell();
-  void note_activity(const Host& host);
 
   Context& context_;
   std::span<const std::unique_ptr<Host>> hosts_;

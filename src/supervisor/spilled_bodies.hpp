@@ -44,6 +44,14 @@ class SpilledBodies {
   Body get(BodyHandle handle) const;
   void remove(BodyHandle handle);
 
+  // For a packet of the host with this block, whether it is here or still there.
+  Body find(const BlockView& block, const contract::PoolLayout& pool, BodyHandle handle) const {
+    return holds(handle) ? get(handle) : pooled_body(block, pool, handle);
+  }
+  void release(const BlockView& block, BodyHandle handle) {
+    holds(handle) ? remove(handle) : free_buffer(block, handle);
+  }
+
  private:
   static constexpr BodyHandle kFirst = 1U << 31;  // above every buffer's name
 

@@ -9,7 +9,7 @@ from harness import ROOT
 FILE_LINES_MAX = 400
 NAMESPACES = {folder: folder.split("/")[-1] for folder in (
     "contract", "nic", "netstack", "verify", "runtime", "supervisor", "placement", "transport", "sync/window",
-    "sync/bodies", "sync/pacing", "replay", "translate")}
+    "sync/bodies", "sync/pacing", "replay", "translate", "rdma")}
 # The runtime's half of contract/registers.hpp.
 ELSEWHERE = {"registers.cpp": "contract", "wide_state.cpp": "contract"}
 

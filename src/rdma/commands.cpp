@@ -1,0 +1,66 @@
+#include "rdma/commands.hpp"
+
+namespace slowlight::rdma {
+namespace {
+
+// 0 unless it is one of these.
+template <class... T>
+uint32_t size_among(Kind kind) {
+  return ((T::kKind == kind ? sizeof(T) : 0) + ...);
+}
+
+}  // namespace
+
+uint64_t length_of(const std::vector<Piece>& pieces) {
+  uint64_t length = 0;
+  for (const Piece& piece : pieces) length += piece.bytes;
+  return length;
+}
+
+bool Commands::take(ByteView list, Period period, uint32_t nics) {
+  while (!list.empty()) {
+    Record head{};
+    list.copy(reinterpret_cast<char*>(&head), sizeof head);
+    if (head.bytes > list.size() || head.padded_bytes() > list.size() || head.nic >= nics) return false;
+    if (!period.covers(head.time) || head.time < last_) return false;
+    last_ = head.time;
+    const ByteView record = list.substr(0, head.bytes);
+    const bool is_data = head.kind == Kind::kCarried || head.kind == Kind::kFetched;
+    if (!(is_data ? take_data(record, head.kind == Kind::kCarried ? carrying_ : awaited_)
+                  : take_other(head, record))) {
+      return false;
+    }
+    list.remove_prefix(head.padded_bytes());
+  }
+  return true;
+}
+
+bool Commands::take_data(ByteView record, Queue<Command>& waiting) {
+  Data data{};
+  if (record.copy(reinterpret_cast<char*>(&data), sizeof data) != sizeof data || waiting.empty())
+    return false;
+  const ByteView spelled = record.substr(sizeof data);
+  Content& content = waiting.front().content;
+  if (data.length > content.missing() || (!spelled.empty() && spelled.size() != data.length)) return false;
+  spelled.empty() ? content.append_zeros(data.length) : content.append(spelled);
+  if (content.missing() == 0) whole_.push(waiting.pop()).time = last_;
+  return true;
+}
+
+bool Commands::take_other(const Record& head, ByteView record) {
+  const uint32_t bytes =
+      size_among<Register, Deregister, SetPair, DestroyPair, SetShared, DestroyShared, PostReceive, PostSend>(
+          head.kind);
+  if (bytes == 0 || record.size() < bytes || record.size() > bytes + kPiecesMax * sizeof(Piece)) return false;
+  if (!carrying_.empty()) return false;
+  Command command{head.time, head.kind, head.nic, Bytes(record)};
+  if (head.kind == Kind::kPostSend && command.as<PostSend>().flags & PostSend::kIsCarried) {
+    const uint64_t length = length_of(command.pieces_after<PostSend>());
+    if (length > kMessageBytesMax) return false;
+    command.content = Content(length);
+  }
+  (command.content.missing() != 0 ? carrying_ : whole_).push(std::move(command));
+  return true;
+}
+
+}  // namespace slowlight::rdma

@@ -1,0 +1,74 @@
+// A host's commands on their way to its NICs. It believes nothing in them, and joins each with its bytes.
+#pragma once
+
+#include <cstring>
+#include <optional>
+
+#include "contract/rdma.hpp"
+#include "rdma/content.hpp"
+
+namespace slowlight::rdma {
+
+using namespace contract::rdma;
+
+// What a NIC wants some bytes for. The pair may be gone, or reset, by the time that they come.
+struct Purpose {
+  uint64_t life = 0;   // of the pair
+  int64_t number = 0;  // of the message in its stream, or of an atomic's packet
+  uint32_t pair = 0;
+  enum : uint32_t { kRequest, kResponse, kAtomic } kind = kRequest;
+};
+
+struct Command {
+  VirtualTime time;  // on the host's clock
+  Kind kind{};       // Kind::kFetched stands for a whole answer
+  uint8_t nic = 0;
+  Bytes record;
+  Purpose purpose;
+  Content content;
+
+  template <class T>
+  T as() const {
+    T fields;
+    std::memcpy(static_cast<void*>(&fields), record.data(), sizeof fields);
+    return fields;
+  }
+
+  template <class T>
+  std::vector<Piece> pieces_after() const {
+    std::vector<Piece> pieces((record.size() - sizeof(T)) / sizeof(Piece));
+    record.copy(reinterpret_cast<char*>(pieces.data()), pieces.size() * sizeof(Piece), sizeof(T));
+    return pieces;
+  }
+
+  void serialize(auto& archive) { archive(time, kind, nic, record, as_bytes(purpose), content); }
+};
+
+uint64_t length_of(const std::vector<Piece>& pieces);
+
+class Commands {
+ public:
+  // Reads a list that a guest may be changing. False if it makes no sense, or has a time outside `period`.
+  bool take(ByteView list, Period period, uint32_t nics);
+
+  // The host's next so many Fetched bytes, after those that are awaited already, are one answer.
+  void await(uint8_t nic, const Purpose& purpose, uint32_t bytes) {
+    awaited_.push({.kind = Kind::kFetched, .nic = nic, .purpose = purpose, .content = Content(bytes)});
+  }
+
+  VirtualTime next() const { return whole_.empty() ? kNever : whole_.front().time; }
+  Command pop() { return whole_.pop(); }
+
+  void serialize(auto& archive) { archive(whole_, carrying_, awaited_, last_); }
+
+ private:
+  bool take_data(ByteView record, Queue<Command>& waiting);
+  bool take_other(const Record& head, ByteView record);
+
+  Queue<Command> whole_;
+  Queue<Command> carrying_;  // a send whose bytes have not all come
+  Queue<Command> awaited_;
+  VirtualTime last_;
+};
+
+}  // namespace slowlight::rdma

@@ -1,0 +1,39 @@
+// What all the RDMA NICs of a worker share.
+#pragma once
+
+#include <functional>
+
+#include "base/addresses.hpp"
+#include "base/random.hpp"
+#include "base/rate.hpp"
+#include "rdma/frames.hpp"
+#include "rdma/transport.hpp"
+
+namespace slowlight::rdma {
+
+// Room for the least path MTU, behind the longest headers.
+inline constexpr uint32_t kMtuMin = 512;
+
+struct Common {
+  std::unique_ptr<Transport> transport;
+  Parameters parameters;
+  Duration bus_delay{};
+  Duration round_trip{};
+  Rate internal_rate;
+  uint32_t mtu = 0;
+  uint64_t seed = 0;
+  std::function<bool(NicId from, NicId to)> reaches;  // `to` may be any number
+  Frames frames;
+
+  TransportInstance start_transport(NicId nic, Rate rate) const {
+    return {*transport,
+            parameters,
+            {.rate = static_cast<int64_t>(rate.bits_per_second),
+             .round_trip = to_ps(round_trip),
+             .seed = mix(seed, nic_address(nic)),
+             .address = nic_address(nic),
+             .mtu = mtu}};
+  }
+};
+
+}  // namespace slowlight::rdma

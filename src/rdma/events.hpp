@@ -1,0 +1,70 @@
+// What a host's NICs have to tell it and it has not been given yet, as the records of contract/rdma.hpp.
+#pragma once
+
+#include <new>
+
+#include "contract/rdma.hpp"
+#include "rdma/wire.hpp"
+
+namespace slowlight::rdma {
+
+using namespace contract::rdma;
+
+class Events {
+ public:
+  // The most that one activation is given.
+  static constexpr uint32_t kListBytesMax = 1 << 20;
+
+  template <class T>
+  void add(VirtualTime time, uint8_t nic, T event, ByteView more = {}) {
+    char* place = append(event, {time, static_cast<uint32_t>(sizeof event + more.size()), T::kKind, nic});
+    more.copy(reinterpret_cast<char*>(new (place) T(event) + 1), more.size());
+    first_waking_ = std::min(first_waking_, event.time);
+  }
+
+  // Of the payload's bytes from `offset` on.
+  void place(VirtualTime time, uint8_t nic, const Piece& to, const Payload& payload, uint32_t offset);
+
+  // The time of the first that wakes the host, or kNever.
+  VirtualTime first_waking() const { return first_waking_; }
+  void watch(const Watch& watch);
+
+  // The host does not run before this time. So placements of zeros up to there can be joined.
+  void join_before(VirtualTime time);
+
+  // Whether so much lies before that time that the host should take it, though nothing wakes it.
+  bool is_crowded() const { return joined_ >= kCrowdBytes; }
+
+  // The latest horizon, up to this one, whose events fit one list.
+  VirtualTime fit(VirtualTime horizon) const;
+
+  // Copies those before a horizon that fits, and forgets them. Returns their length.
+  uint32_t take(VirtualTime horizon, char* to);
+
+  // The payload in the placements up to a time of the last list's activation.
+  uint64_t placed_by(VirtualTime time, ByteView last_list) const;
+
+  void serialize(auto& archive) {
+    records_.resize(used_);
+    archive(records_, used_, joined_, zero_run_, instant_bytes_, last_, first_waking_, watch_, placed_);
+  }
+
+ private:
+  static constexpr size_t kCrowdBytes = 128 << 10;
+
+  // Makes room, and fills in `record`.
+  char* append(Record& record, Record wanted);
+  void find_first_waking();
+
+  std::vector<char> records_;
+  uint64_t used_ = 0;
+  uint64_t joined_ = 0;         // the bytes that join_before() has been through
+  uint32_t zero_run_ = 0;       // how many placements of zeros those end in
+  uint32_t instant_bytes_ = 0;  // listed at the time `last_`
+  VirtualTime last_;
+  VirtualTime first_waking_ = kNever;
+  Watch watch_;
+  uint64_t placed_ = 0;  // by all that were taken
+};
+
+}  // namespace slowlight::rdma

@@ -1,0 +1,78 @@
+// The bodies of the packets that have left a worker's RDMA NICs. Any thread may use it.
+//
+// A thread reuses the frame that it freed last, which is still in its cache. A packet whose payload is zeros
+// touches one cache line of its frame.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "base/prefetch.hpp"
+#include "rdma/content.hpp"
+
+namespace slowlight::rdma {
+
+inline constexpr uint32_t kHeadBytes = 192;
+
+// A packet's bytes. If `tail` is not null, it has those from kHeadBytes on.
+struct Parts {
+  const char* head = nullptr;
+  const char* tail = nullptr;
+
+  Bytes joined(size_t bytes) const {
+    return tail ? Bytes(head, kHeadBytes).append(tail, bytes - kHeadBytes) : Bytes(head, bytes);
+  }
+};
+
+class Frames {
+ public:
+  using Handle = uint32_t;
+
+  // Bits of a handle. A packet with the first has zeros() for its tail, and nothing else in its payload.
+  static constexpr Handle kZeroTail = 1 << 29, kOwnTail = 1 << 30;
+
+  Frames();
+
+  // A packet is made in three steps: take a frame, write its headers, and finish it, which gives its handle.
+  Handle take();
+  char* head(Handle handle) const { return frame(handle).head; }
+  Handle finish(Handle handle, uint32_t header_bytes, const SharedBytes& rest, uint32_t packet_bytes) const;
+
+  Handle copy(ByteView packet) { return finish(take(), 0, copy_of(packet), packet.size()); }
+
+  Parts parts(Handle handle) const {
+    return {head(handle), handle & kZeroTail  ? zeros()
+                          : handle & kOwnTail ? frame(handle).tail.get()
+                                              : nullptr};
+  }
+  void release(Handle handle);
+
+ private:
+  static constexpr uint32_t kChunkFrames = 4096, kBatch = 256;
+
+  struct alignas(64) Frame {
+    SharedBytes tail;
+    uint64_t written = 0;  // the head has only zeros from here on
+    char head[kHeadBytes] = {};
+  };
+
+  // One thread's.
+  struct alignas(64) Shard {
+    std::vector<Handle> spare;
+  };
+
+  Frame& frame(Handle handle) const {
+    return chunks_[handle % kZeroTail / kChunkFrames][handle % kChunkFrames];
+  }
+  Shard& own_shard();
+  void refill(std::vector<Handle>& spare);
+
+  std::vector<std::unique_ptr<Frame[]>> chunks_;  // reserved once, so that reading needs no lock
+  uint64_t name_;                                 // that no other in this process has had
+  alignas(64) std::mutex mutex_;                  // guards the rest, and new chunks
+  std::map<std::thread::id, Shard> shards_;
+  std::vector<Handle> stock_;
+};
+
+}  // namespace slowlight::rdma

@@ -1,0 +1,105 @@
+#include "rdma/host_nics.hpp"
+
+namespace slowlight::rdma {
+
+HostNics::HostNics(Common& common, Observer& observer, HostId host, std::span<const Rate> rates)
+    : host_(host), bus_{common, observer} {
+  nics_.reserve(rates.size());
+  for (const Rate rate : rates) nics_.emplace_back(bus_, nic_of(host, nics_.size()), rate);
+}
+
+VirtualTime HostNics::host_due(VirtualTime host_wake) const {
+  return std::min(
+      {host_wake, bus_.events.first_waking(), bus_.pauses.empty() ? kNever : bus_.pauses.front().time});
+}
+
+// Within a picosecond: arrivals, commands, sockets' packets, and then each NIC's own work.
+std::optional<VirtualTime> HostNics::advance(std::span<const Arrival>& arrivals, VirtualTime horizon,
+                                             VirtualTime host_wake) {
+  const Duration delay = bus_.common.bus_delay;
+  for (;;) {
+    Nic& nic = *std::ranges::min_element(nics_, {}, &Nic::next);
+    const VirtualTime arrival = arrivals.empty() ? kNever : arrivals.front().time;
+    const VirtualTime command = bus_.commands.next() + delay, packet = next_of_sockets() + delay;
+    const VirtualTime time = std::min({arrival, command, packet, nic.next()});
+    if (time >= std::min(horizon, host_due(host_wake) + delay)) break;
+    if (arrival == time) {
+      const Arrival& first = std::exchange(arrivals, arrivals.subspan(1)).front();
+      nics_[first.nic].receive(first);
+    } else if (command == time) {
+      Command first = bus_.commands.pop();
+      Nic& addressed = nics_[first.nic];
+      addressed.obey(time, std::move(first));
+    } else if (packet == time) {
+      const Outgoing first = of_sockets_.pop().second;
+      nics_[first.nic].send_for_socket(time, first);
+    } else if (const std::optional<Outgoing> inner = nic.step()) {
+      pass_inside(time, *inner);
+    }
+  }
+  const VirtualTime due = std::min(host_due(host_wake), horizon);
+  bus_.events.join_before(due);
+  if (due == horizon && !bus_.events.is_crowded()) return std::nullopt;
+  host_turn_ = {due, bus_.events.fit(std::min(horizon, due + 2 * delay))};
+  return host_turn_.to;
+}
+
+void HostNics::pass_inside(VirtualTime time, const Outgoing& packet) {
+  Frames& frames = bus_.common.frames;
+  if (const uint32_t index = index_of(packet.destination);
+      host_of(packet.destination) == host_ && index < nics_.size()) {
+    nics_[index].receive({time, frames.parts(packet.frame), 0, nic_of(host_, packet.nic), packet.bytes,
+                          packet.tos, packet.ttl, static_cast<uint8_t>(index)});
+  }
+  frames.release(packet.frame);
+}
+
+VirtualTime HostNics::wake() {
+  VirtualTime next = host_due(std::min(bus_.commands.next(), next_of_sockets()) + bus_.common.bus_delay);
+  for (Nic& nic : nics_) {
+    nic.drop_idle_timers();
+    next = std::min(next, nic.next());
+  }
+  return next;
+}
+
+VirtualTime HostNics::last_activity() const {
+  return std::ranges::max_element(nics_, {}, &Nic::last_activity)->last_activity();
+}
+
+bool HostNics::take_packet(VirtualTime start, Outgoing packet, ByteView bytes) {
+  if (!host_turn_.covers(start) || (!of_sockets_.empty() && start < of_sockets_.back().first)) return false;
+  packet.frame = bus_.common.frames.copy(bytes);
+  of_sockets_.push({start, packet});
+  return true;
+}
+
+void HostNics::serialize(auto& archive, const std::function<void(Outgoing&)>& serialize_body) {
+  archive(bus_.events, bus_.commands, bus_.pauses, bus_.digest, bus_.retransmissions, of_sockets_);
+  for (auto& [start, packet] : of_sockets_) serialize_body(packet);
+  for (Nic& nic : nics_) {
+    nic.serialize(archive);
+    nic.for_each_waiting(serialize_body);
+  }
+}
+
+void HostNics::serialize(Encoder& archive) {
+  serialize(archive, [&](const Outgoing& packet) {
+    archive(bus_.common.frames.parts(packet.frame).joined(packet.bytes));
+  });
+}
+
+void HostNics::serialize(Decoder& archive) {
+  serialize(archive, [&](Outgoing& packet) {
+    Bytes body;
+    archive(body);
+    packet.frame = bus_.common.frames.copy(body);
+  });
+}
+
+void HostNics::prefetch(int step) const {
+  if (step == 0) return prefetch_bytes(this, sizeof *this);
+  for (const Nic& nic : nics_) nic.prefetch(step);
+}
+
+}  // namespace slowlight::rdma

@@ -1,0 +1,64 @@
+// A host's RDMA NICs, and the rule by which they and the host take turns. See journal/rdma-nic.md.
+//
+// Whatever one side does reaches the other a bus delay later. So the NICs can run until a delay after the
+// host is next due, and the host until a delay after where the NICs have got. Neither passes the horizon, and
+// the host runs only if it is due.
+#pragma once
+
+#include "rdma/nic.hpp"
+
+namespace slowlight::rdma {
+
+class HostNics {
+ public:
+  // One NIC for each rate.
+  HostNics(Common& common, Observer& observer, HostId host, std::span<const Rate> rates);
+
+  // Runs the NICs as far as they can go, taking arrivals off the front. `host_wake` is when the host is due
+  // for other reasons than theirs. Returns the horizon to which the host must run before the next call, or
+  // nothing if both have reached this one. Throws TransportError, and is then good only to be destroyed.
+  std::optional<VirtualTime> advance(std::span<const Arrival>& arrivals, VirtualTime horizon,
+                                     VirtualTime host_wake);
+
+  // The next work of theirs, or that they have for the host.
+  VirtualTime wake();
+  VirtualTime last_activity() const;
+
+  // ---- For the host's run.
+
+  Events& events() { return bus_.events; }
+  const Events& events() const { return bus_.events; }
+  Queue<Pause>& pauses() { return bus_.pauses; }
+
+  // False if they make no sense.
+  bool take_commands(ByteView list) { return bus_.commands.take(list, host_turn_, nics_.size()); }
+
+  // A packet of its sockets, which it began to send at `start`. False if that lies outside its turn.
+  bool take_packet(VirtualTime start, Outgoing packet, ByteView bytes);
+
+  Rate rate(uint32_t nic) const { return nics_[nic].rate(); }
+  uint64_t digest() const { return bus_.digest; }
+  uint64_t retransmissions() const { return bus_.retransmissions; }
+
+  // Nearly all that a run touches is cold. Each step starts the misses that the one before has shown the way
+  // to.
+  static constexpr int kPrefetchSteps = 4;
+  void prefetch(int step) const;
+
+  void serialize(Encoder& archive);
+  void serialize(Decoder& archive);
+
+ private:
+  VirtualTime host_due(VirtualTime host_wake) const;
+  VirtualTime next_of_sockets() const { return of_sockets_.empty() ? kNever : of_sockets_.front().first; }
+  void serialize(auto& archive, const std::function<void(Outgoing&)>& serialize_body);
+  void pass_inside(VirtualTime time, const Outgoing& packet);
+
+  std::vector<Nic> nics_;
+  Queue<std::pair<VirtualTime, Outgoing>> of_sockets_;  // on the bus since these times
+  Period host_turn_;
+  HostId host_;
+  Bus bus_;
+};
+
+}  // namespace slowlight::rdma

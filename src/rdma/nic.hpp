@@ -1,0 +1,277 @@
+// One RDMA NIC. It does no I/O, and knows neither horizons nor threads.
+//
+// Its parts have a file each: nic_link.cpp gives out the cable, nic_pairs.cpp obeys the host, nic_sending.cpp
+// turns messages into packets, nic_receiving.cpp takes arrivals, nic_responding.cpp carries requests out, and
+// nic_transport.cpp keeps the transport informed.
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+
+#include "rdma/commands.hpp"
+#include "rdma/common.hpp"
+#include "rdma/events.hpp"
+#include "rdma/pair.hpp"
+
+namespace slowlight::rdma {
+
+// With no bytes it is a pause frame, whose `tos` has a bit for each priority to hold.
+struct Arrival {
+  VirtualTime time;
+  Parts parts;
+  uint32_t sequence = 0;
+  NicId source = 0;
+  uint16_t bytes = 0;
+  uint8_t tos = 0, ttl = 0;
+  uint8_t nic = 0;  // among the host's
+};
+
+// A packet that is ready to leave.
+struct Outgoing {
+  Frames::Handle frame = 0;
+  NicId destination = 0;
+  uint16_t bytes = 0, source_port = 0, destination_port = 0;
+  uint8_t protocol = contract::kProtocolUdp, tos = 0, ttl = contract::kDefaultTtl;
+  uint8_t nic = 0;
+  bool is_stamped = false;
+
+  void serialize(auto& archive) { archive(as_bytes(*this)); }
+};
+
+// Hears of all that a host's NICs do towards the rest of the run.
+class Observer {
+ public:
+  virtual void depart(const Outgoing& packet, VirtualTime start, VirtualTime end) = 0;
+  virtual void drop(const Arrival& arrival, DropReason reason) = 0;
+  virtual void count_goodput(const Arrival& arrival, uint32_t bytes, bool is_datagram) = 0;
+  virtual void log(VirtualTime time, uint8_t nic, std::string_view name, double value) = 0;
+
+ protected:
+  ~Observer() = default;
+};
+
+// A pause frame from a NIC to its own host, too many of whose sockets' packets wait there.
+struct Pause {
+  VirtualTime time;
+  uint8_t nic = 0;
+  uint8_t priorities = 0;
+
+  void serialize(auto& archive) { archive(time, nic, priorities); }
+};
+
+// What a host's NICs share.
+struct Bus {
+  Common& common;
+  Observer& observer;
+  Events events;
+  Commands commands;
+  Queue<Pause> pauses;
+  uint64_t digest = 0;  // of all arrivals
+  uint64_t retransmissions = 0;
+};
+
+class Nic final : private Services {
+ public:
+  Nic(Bus& bus, NicId id, Rate rate);
+
+  // Its next work, or a timer that may have been put off since.
+  VirtualTime next() const { return next_; }
+  void drop_idle_timers();
+  VirtualTime last_activity() const { return now_; }
+
+  // Does that work. Returns a packet that has reached another NIC of its host, or this one, or nothing.
+  std::optional<Outgoing> step();
+
+  // These come in the order of their times, and before any step at the same time.
+  void obey(VirtualTime time, Command command);
+  void receive(const Arrival& arrival);
+  void send_for_socket(VirtualTime time, const Outgoing& packet);
+
+  Rate rate() const { return rate_; }
+  void prefetch(int step) const;
+
+  // The bodies of the packets that wait are not saved with it.
+  void for_each_waiting(const std::function<void(Outgoing&)>& visit);
+  void serialize(Encoder& archive);
+  void serialize(Decoder& archive);
+
+ private:
+  // What waits at one priority. One more lane has all that stays inside the host, or can reach nobody.
+  static constexpr uint32_t kInnerLane = 8;
+  static constexpr uint32_t kSockets = StreamFields::kClosed;
+  struct Lane {
+    Queue<Outgoing> replies;
+    Queue<uint32_t> line;  // streams, and kSockets, which take turns of a packet
+    Queue<Outgoing> of_sockets;
+    uint64_t socket_bytes = 0;
+
+    void serialize(auto& archive) { archive(replies, line, of_sockets, socket_bytes); }
+  };
+
+  struct Timer {
+    VirtualTime time;
+    uint32_t stream = 0;
+
+    auto operator<=>(const Timer&) const = default;
+    void serialize(auto& archive) { archive(time, stream); }
+  };
+
+  struct Region {
+    uint64_t address = 0, length = 0;
+    uint32_t domain = 0;
+    uint8_t access = 0;
+
+    void serialize(auto& archive) { archive(address, length, domain, access); }
+  };
+
+  struct SharedReceives {
+    Queue<Receive> receives;
+    uint32_t limit = 0;
+
+    void serialize(auto& archive) { archive(receives, limit); }
+  };
+
+  // A packet that is being received.
+  struct Incoming {
+    const Arrival& arrival;
+    Header header;
+    Payload payload;
+    int64_t number = 0;
+  };
+
+  bool is_extended() const { return transport_.format().is_extended; }
+  void tell_host(const auto& event, ByteView more = {}) {
+    bus_.events.add(now_ + bus_.common.bus_delay, index_of(id_), event, more);
+  }
+  void serialize_all_but_pairs(auto& archive);
+
+  // nic_link.cpp
+  uint8_t lane_for(NicId destination, uint8_t tos) const;
+  VirtualTime next_start() const;
+  VirtualTime next_inside() const;
+  void find_next();
+  void schedule(Stream& stream);
+  void join_line(uint32_t lane, uint32_t who);
+  Stream* pop_timer();
+  void serve(uint32_t lane);
+  void start(uint32_t lane, const Outgoing& packet);
+  void push_back_on_sockets(uint32_t lane);
+
+  // nic_transport.cpp
+  void open(Stream& stream);
+  void close(Stream& stream);
+  void call(Hook hook, Stream& stream);
+  void describe(const Stream& stream);
+  void introduce(Stream& stream);
+  void settle(Stream& stream);
+  void read_times(Stream& stream);
+  void touch(Stream& stream) { touched_.push_back(stream.id); }
+  void settle();
+  void take_turn(Stream& stream);
+  void fire(Stream& stream);
+  void fire_device_timer();
+  Stream& connection(uint32_t id);
+  uint32_t send(nic_packet& packet) override;
+  void reply(uint32_t id, const nic_packet& packet) override;
+  uint32_t accept() override;
+  uint64_t accepted(uint32_t id, int64_t first) override;
+  int64_t bytes_before(uint32_t id, int64_t number) override;
+  void timed_out(uint32_t id) override;
+  void visit(uint32_t id) override { touch(connection(id)); }
+  void log(std::string_view name, double value) override;
+
+  // nic_pairs.cpp
+  Pair* find_pair(uint32_t number);
+  void set_pair(uint32_t number, PairSettings settings);
+  void connect(Pair& pair);
+  void destroy_pair(uint32_t number);
+  void post(const PostReceive& post, std::vector<Piece> pieces);
+  void post(Pair& pair, const PostSend& post, std::vector<Piece> pieces, Content carried);
+  void take_answer(const Purpose& purpose, Content content);
+  bool allows(const Pair& pair, const Piece& piece, uint8_t access) const;
+  void doom(Pair& pair, const Failure& failure);
+  void fail(Pair& pair, const Failure& failure);
+  void complete(Pair& pair, const Message& request, Status status);
+  void complete_receive(Pair& pair, Status status, const Header& last = {}, uint8_t tos = 0);
+
+  // nic_sending.cpp
+  int64_t packets_for(const Pair& pair, uint32_t bytes) const;
+  void admit(Stream& stream);
+  void fetch(Stream& stream);
+  void note_loaded(Stream& stream);
+  Outgoing build(Envelope envelope, const Header& header, const SharedBytes& payload);
+  Envelope envelope_for(const Pair& pair, const nic_packet& packet) const;
+  uint32_t send_data(Stream& stream, nic_packet& packet);
+  void send_datagram(Stream& stream);
+  void send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome);
+  void acknowledge(Pair& pair, uint8_t syndrome);
+  Message* oldest_read(Pair& pair);
+  void note_acked(Stream& stream, int64_t number);
+  void retire(Stream& stream);
+
+  // nic_receiving.cpp
+  std::optional<DropReason> take(const Arrival& arrival);
+  Pair* sender_of_returned(const Incoming& packet);
+  void show(Stream& stream, uint16_t kind, int64_t number);
+  void take_reply(Pair& pair, const Header& header);
+  void take_refusal(Pair& pair, uint8_t syndrome);
+  void take_roce_response(Pair& pair, const Incoming& packet);
+  bool take_response(Pair& pair, const Header& header, const Payload& payload);
+  std::optional<DropReason> take_datagram(Pair& pair, const Incoming& packet);
+  uint32_t accept(Stream& stream, const Incoming& packet);
+  void count_goodput(const Incoming& packet);
+  void place(std::span<const Piece> pieces, uint32_t offset, const Payload& payload);
+
+  // nic_responding.cpp
+  Stream& responses_of(Pair& pair);
+  bool carry_out(Stream& stream, const Header& header, const Payload& payload);
+  bool refuse(Pair& pair, uint8_t syndrome, Status of_receive = Status::kFlushed);
+  bool claim_receive(Pair& pair);
+  Status check_receive(const Pair& pair, uint32_t bytes) const;
+  bool store(Pair& pair, const Header& header, const Payload& payload);
+  bool may_answer(Pair& pair, const Header& header);
+  void begin_atomic(Pair& pair, const Header& header);
+  void respond(Pair& pair, const Header& header, int64_t request);
+  void respond_again(Pair& pair, const Header& header, int64_t request);
+
+  Bus& bus_;
+  VirtualTime now_, next_ = kNever;
+  VirtualTime free_at_;  // when the packet on the cable ends
+  VirtualTime device_timer_at_ = kNever;
+  const Rate rate_;
+  const NicId id_;
+  uint16_t occupied_ = 0;  // these three have a bit for each lane
+  uint8_t paused_ = 0;
+  uint8_t pushing_back_ = 0;
+  Stream* calling_ = nullptr;          // whose hook runs
+  const Incoming* offered_ = nullptr;  // the data that it may accept
+  bool may_send_ = false;
+  uint32_t connections_ = 0;  // that the transport knows
+  std::optional<Outgoing> inside_;
+  VirtualTime inside_until_;
+  std::vector<Timer> timers_;      // a heap, earliest first
+  std::vector<uint32_t> touched_;  // streams that settle() has to look at
+  std::vector<Stream*> streams_;   // by id
+  TransportInstance transport_;
+  std::array<Pair*, 16> recent_pairs_ = {};  // by their numbers' low bits
+  std::array<Lane, kInnerLane + 1> lanes_;
+
+  std::vector<uint32_t> free_ids_;
+  std::unordered_map<uint32_t, Pair> pairs_;
+  std::map<uint32_t, Region> regions_;
+  std::map<uint32_t, SharedReceives> shared_;
+  uint64_t lives_ = 0;
+};
+
+// Shows `visit(part, offset)` each part of `pieces` that holds some of the `bytes` from `start` on.
+void for_each_part(std::span<const Piece> pieces, uint32_t start, uint32_t bytes, const auto& visit) {
+  for (uint32_t offset = 0; const Piece& piece : pieces) {
+    const uint32_t skipped = std::min(start, piece.bytes);
+    const uint32_t part = std::min(piece.bytes - skipped, bytes - offset);
+    start -= skipped;
+    if (part != 0) visit(Piece{piece.address + skipped, part, piece.key}, offset);
+    offset += part;
+  }
+}
+
+}  // namespace slowlight::rdma

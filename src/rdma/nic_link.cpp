@@ -1,0 +1,146 @@
+// Priorities are strict. Within one, replies go first, and then connections take turns of a packet, with all
+// of the host's sockets as one more. Each packet is chosen at the moment that it starts.
+#include <bit>
+
+#include "base/addresses.hpp"
+#include "rdma/nic.hpp"
+
+namespace slowlight::rdma {
+
+uint8_t Nic::lane_for(NicId destination, uint8_t tos) const {
+  const bool leaves = host_of(destination) != host_of(id_) && bus_.common.reaches(id_, destination);
+  return leaves ? contract::tos_priority(tos) : kInnerLane;
+}
+
+VirtualTime Nic::next_start() const {
+  return uint8_t(occupied_ & ~paused_) != 0 ? std::max(now_, free_at_) : kNever;
+}
+
+VirtualTime Nic::next_inside() const {
+  return inside_ ? inside_until_ : occupied_ >> kInnerLane ? now_ : kNever;
+}
+
+void Nic::find_next() {
+  next_ =
+      std::min({next_start(), next_inside(), device_timer_at_, timers_.empty() ? kNever : timers_[0].time});
+}
+
+void Nic::join_line(uint32_t lane, uint32_t who) {
+  lanes_[lane].line.push(who);
+  occupied_ |= 1 << lane;
+}
+
+// A deadline that only moves later costs nothing: its old entry comes up, and is put back.
+void Nic::schedule(Stream& stream) {
+  if (!stream.is_in_line && stream.send_at <= now_ && stream.resume_at == kNever) {
+    stream.is_in_line = true;
+    join_line(stream.pair.lane, stream.id);
+  }
+  if (stream.next_timer() >= stream.armed_at) return;
+  stream.armed_at = stream.next_timer();
+  timers_.push_back({stream.armed_at, stream.id});
+  std::ranges::push_heap(timers_, std::greater());
+}
+
+// Null unless it is that stream's time.
+Stream* Nic::pop_timer() {
+  std::ranges::pop_heap(timers_, std::greater());
+  const Timer timer = timers_.back();
+  timers_.pop_back();
+  Stream* stream = streams_[timer.stream];
+  if (!stream || stream->armed_at != timer.time) return nullptr;
+  stream->armed_at = kNever;
+  if (stream->next_timer() == timer.time) return stream;
+  schedule(*stream);
+  return nullptr;
+}
+
+// Or a run would not be seen to have ended until its last timeout would have passed.
+void Nic::drop_idle_timers() {
+  while (!timers_.empty() && timers_[0].time == next_) {
+    const Stream* stream = streams_[timers_[0].stream];
+    if (stream && stream->next_timer() == next_) return;
+    pop_timer();
+    find_next();
+  }
+}
+
+std::optional<Outgoing> Nic::step() {
+  const VirtualTime time = next_;
+  std::optional<Outgoing> arrived;
+  if (!timers_.empty() && timers_[0].time == time) {
+    if (Stream* stream = pop_timer()) {
+      now_ = time;
+      fire(*stream);
+    }
+  } else if (now_ = time; device_timer_at_ == time) {
+    fire_device_timer();
+  } else if (next_start() == time) {
+    serve(std::bit_width(uint8_t(occupied_ & ~paused_)) - 1);
+  } else if (inside_) {
+    arrived = std::exchange(inside_, {});
+  } else {
+    serve(kInnerLane);
+  }
+  settle();
+  return arrived;
+}
+
+void Nic::serve(uint32_t lane) {
+  Lane& waiting = lanes_[lane];
+  if (!waiting.replies.empty()) {
+    const Outgoing reply = waiting.replies.pop();
+    if (reply.is_stamped) add_to_first_word(bus_.common.frames.head(reply.frame), to_ps(now_));
+    start(lane, reply);
+  } else if (const uint32_t who = waiting.line.pop(); who != kSockets) {
+    streams_[who]->is_in_line = false;
+    take_turn(*streams_[who]);
+  } else {
+    waiting.socket_bytes -= wire_bytes(waiting.of_sockets.front().bytes);
+    start(lane, waiting.of_sockets.pop());
+    if (!waiting.of_sockets.empty()) join_line(lane, kSockets);
+    push_back_on_sockets(lane);
+  }
+  if (waiting.replies.empty() && waiting.line.empty()) occupied_ &= ~(1 << lane);
+}
+
+void Nic::start(uint32_t lane, const Outgoing& packet) {
+  if (lane == kInnerLane) {
+    inside_ = packet;
+    inside_until_ = now_ + bus_.common.internal_rate.serialization(packet.bytes);
+  } else {
+    free_at_ = now_ + rate_.serialization(packet.bytes);
+    bus_.observer.depart(packet, now_, free_at_);
+  }
+}
+
+void Nic::send_for_socket(VirtualTime time, const Outgoing& packet) {
+  now_ = time;
+  const uint32_t lane = contract::tos_priority(packet.tos);
+  if (lanes_[lane].of_sockets.empty()) join_line(lane, kSockets);
+  lanes_[lane].of_sockets.push(packet);
+  lanes_[lane].socket_bytes += wire_bytes(packet.bytes);
+  push_back_on_sockets(lane);
+  find_next();
+}
+
+void Nic::for_each_waiting(const std::function<void(Outgoing&)>& visit) {
+  if (inside_) visit(*inside_);
+  for (Lane& lane : lanes_) {
+    std::ranges::for_each(lane.replies, visit);
+    std::ranges::for_each(lane.of_sockets, visit);
+  }
+}
+
+// The host sends at the link's rate until it is paused. It is released while enough waits here to keep the
+// cable busy until its next packet comes.
+void Nic::push_back_on_sockets(uint32_t lane) {
+  const uint32_t full = wire_bytes(bus_.common.mtu);
+  const uint64_t enough = (2 * bus_.common.bus_delay / rate_.time_for(full) + 2) * full;
+  const bool was = pushing_back_ >> lane & 1;
+  if (was == (lanes_[lane].socket_bytes > (was ? enough : 2 * enough))) return;
+  pushing_back_ ^= 1 << lane;
+  bus_.pauses.push({now_ + bus_.common.bus_delay, static_cast<uint8_t>(index_of(id_)), pushing_back_});
+}
+
+}  // namespace slowlight::rdma

@@ -1,0 +1,239 @@
+#include <xxhash.h>
+
+#include "base/addresses.hpp"
+#include "base/random.hpp"
+#include "contract/telemetry.hpp"
+#include "rdma/nic.hpp"
+
+namespace slowlight::rdma {
+namespace {
+
+// The number nearest to `near` that has these low 24 bits.
+int64_t unwrap(uint32_t low_bits, int64_t near) {
+  return near + (static_cast<int32_t>((low_bits - static_cast<uint32_t>(near)) << 8) >> 8);
+}
+
+// InfiniBand's codes: 10, 20, 30, 40, 60, 80, 120 us and so on, with 0 for the longest.
+Duration not_ready_time(uint32_t code) {
+  if (code == 0) code = 32;
+  return (code % 2 == 0 || code == 1 ? 10us : 15us) * (1 << code / 2);
+}
+
+const contract::IpHeader& ip_of(const Arrival& arrival) {
+  return *reinterpret_cast<const contract::IpHeader*>(arrival.parts.head);
+}
+
+// A payload's hash must not depend on whether its packet came in one part or two.
+uint64_t hash_of(const Arrival& arrival, uint32_t header_bytes, const Payload& payload, uint64_t before) {
+  constexpr uint32_t kFrom = offsetof(contract::IpHeader, source);
+  uint64_t hash = mix(before + to_ps(arrival.time)) + (arrival.bytes << 16 | arrival.tos << 8 | arrival.ttl);
+  hash = XXH3_64bits_withSeed(arrival.parts.head + kFrom, header_bytes - kFrom, hash);
+  if (payload.is_zeros()) return hash;
+  const ByteView in_head = payload.first.substr(0, kHeadBytes - header_bytes);
+  const ByteView rest = payload.second.empty() ? payload.first.substr(in_head.size()) : payload.second;
+  return XXH3_64bits_withSeed(in_head.data(), in_head.size(), hash) + XXH3_64bits(rest.data(), rest.size());
+}
+
+}  // namespace
+
+void Nic::receive(const Arrival& arrival) {
+  now_ = arrival.time;
+  if (arrival.bytes == 0) {
+    paused_ = arrival.tos;
+  } else if (const auto reason = take(arrival); reason && host_of(arrival.source) != host_of(id_)) {
+    bus_.observer.drop(arrival, *reason);
+  }
+  settle();
+}
+
+std::optional<DropReason> Nic::take(const Arrival& arrival) {
+  const auto& udp = *reinterpret_cast<const contract::UdpHeader*>(&ip_of(arrival) + 1);
+  const bool is_trimmed = arrival.tos & contract::kTosTrimmed &&
+                          arrival.bytes >= sizeof(contract::IpHeader) + sizeof udp &&
+                          udp.destination_port == kExtendedPort;
+  const bool is_returned = is_trimmed && !(arrival.tos & contract::kTosMayTrim);
+  nic_device& device = transport_.device();
+  Incoming packet{arrival};
+  const Header& header = packet.header;
+  const uint32_t header_bytes =
+      read_packet(arrival.parts, arrival.bytes, is_trimmed, packet.header, packet.payload, device);
+  if (header_bytes == 0) return DropReason::kBadPacket;
+  bus_.digest = hash_of(arrival, header_bytes, packet.payload, bus_.digest);
+
+  Pair* pair = is_returned ? sender_of_returned(packet) : find_pair(header.pair);
+  if (!pair || pair->requests.id == Stream::kClosed) return DropReason::kPortClosed;
+  if (pair->settings.is_datagram != (header.operation == Operation::kDatagram))
+    return DropReason::kPortClosed;
+  if (pair->settings.is_datagram) return take_datagram(*pair, packet);
+  if (pair->settings.peer_address != ip_of(arrival).source) return DropReason::kPortClosed;
+
+  const bool is_marked = (arrival.tos & contract::kEcnMask) == contract::kEcnCongested;
+  device.in.flags = header.wants_ack * NIC_WANTS_ACK | is_marked * NIC_MARKED | is_trimmed * NIC_TRIMMED |
+                    is_returned * NIC_RETURNED;
+  device.payload_bytes = header.payload_bytes;
+  if (header.operation >= Operation::kAcknowledge) {
+    take_reply(*pair, header);
+  } else if (is_response(header.operation) && !is_extended()) {
+    take_roce_response(*pair, packet);
+  } else {
+    Stream& stream = is_response(header.operation) ? responses_of(*pair) : pair->requests;
+    if (!stream.is_known) introduce(stream);
+    const uint32_t first_psn = is_returned ? pair->settings.send_psn : pair->settings.receive_psn;
+    packet.number = unwrap(header.psn - (&stream == &pair->requests ? first_psn : 0),
+                           is_returned ? stream.acked : stream.delivered);
+    offered_ = is_trimmed ? nullptr : &packet;
+    show(stream, NIC_DATA, packet.number);
+    offered_ = nullptr;
+  }
+  return std::nullopt;
+}
+
+Pair* Nic::sender_of_returned(const Incoming& packet) {
+  const auto found = std::ranges::find_if(streams_, [&](const Stream* stream) {
+    return stream && stream->is_known && stream->pair.settings.peer_pair == packet.header.pair &&
+           stream->pair.settings.peer_address == ip_of(packet.arrival).source;
+  });
+  return found != streams_.end() ? &(*found)->pair : nullptr;
+}
+
+void Nic::show(Stream& stream, uint16_t kind, int64_t number) {
+  transport_.device().in.kind = kind;
+  transport_.device().in.number = number;
+  call(Hook::kReceive, stream);
+}
+
+void Nic::take_reply(Pair& pair, const Header& header) {
+  if (header.is_about_responses && !pair.responses) return;
+  Stream& stream = header.is_about_responses ? *pair.responses : pair.requests;
+  if (header.operation == Operation::kCongestion) {
+    if (pair.responses && !is_extended())
+      show(*pair.responses, NIC_CNP, 0);  // RoCE's is about the whole pair
+    return show(stream, NIC_CNP, 0);
+  }
+  const bool is_own = header.operation == Operation::kOwn, is_ack = is_own || header.syndrome < kNotReady;
+  const uint32_t first_psn = header.is_about_responses ? 0 : pair.settings.send_psn;
+  const int64_t number = unwrap(header.psn + is_ack - first_psn, stream.acked);
+  if (number > stream.sent) return;
+  note_acked(stream, number);
+  const bool is_gap = !is_ack && header.syndrome == kOutOfSequence;
+  if (!is_ack && !is_gap && number == stream.acked && number < stream.sent)
+    take_refusal(pair, header.syndrome);
+  show(stream, is_own ? NIC_OWN + header.syndrome : is_gap ? NIC_NACK : NIC_ACK, number);
+}
+
+void Nic::take_refusal(Pair& pair, uint8_t syndrome) {
+  constexpr uint8_t kForEver = 7;
+  Stream& stream = pair.requests;
+  if (syndrome > kOutOfSequence) {
+    doom(pair, {syndrome == kInvalidRequest ? Status::kRemoteInvalidRequest
+                : syndrome == kNoAccess     ? Status::kRemoteAccess
+                                            : Status::kRemoteOperation});
+  } else if (stream.resume_at == kNever) {
+    if (pair.settings.not_ready_retries != kForEver && stream.refusals++ >= pair.settings.not_ready_retries)
+      doom(pair, {Status::kNotReadyRetriesExceeded});
+    stream.resume_at = now_ + not_ready_time(syndrome % 32);
+  }
+}
+
+void Nic::take_roce_response(Pair& pair, const Incoming& packet) {
+  Stream& stream = pair.requests;
+  const int64_t number = unwrap(packet.header.psn - pair.settings.send_psn, stream.acked);
+  if (number >= stream.sent) return;
+  const Message* read = oldest_read(pair);
+  const bool is_next = read && number == read->first + read->received / pair.payload_bytes;
+  if (is_next && take_response(pair, packet.header, packet.payload)) count_goodput(packet);
+  note_acked(stream, number + 1);
+  show(stream, NIC_RESPONSE, number + 1);
+}
+
+// The next part of the oldest read's or atomic's.
+bool Nic::take_response(Pair& pair, const Header& header, const Payload& payload) {
+  Message* read = oldest_read(pair);
+  const ByteView found(reinterpret_cast<const char*>(&header.operand), sizeof header.operand);
+  const Payload answer =
+      header.operation == Operation::kAtomicResponse ? Payload{sizeof header.operand, found} : payload;
+  if (!read || answer.bytes != std::min(read->length - read->received, pair.payload_bytes)) {
+    doom(pair, {Status::kLocalLength});
+    return false;
+  }
+  place(read->pieces, read->received, answer);
+  if ((read->received += answer.bytes) != read->length) return true;
+  read->is_answered = true;
+  --pair.reads;
+  retire(pair.requests);
+  admit(pair.requests);
+  return true;
+}
+
+std::optional<DropReason> Nic::take_datagram(Pair& pair, const Incoming& packet) {
+  const auto& [arrival, header, payload, number] = packet;
+  if (header.key != pair.settings.queue_key) return DropReason::kPortClosed;
+  if (pair.number == kManagerPair) {
+    Bytes bytes(payload.bytes, '\0');
+    if (!payload.is_zeros()) payload.copy(0, payload.bytes, bytes.data());
+    tell_host(ManagerDatagram{{}, ip_of(arrival).source, header.source_pair}, bytes);
+    return std::nullopt;
+  }
+  if (!claim_receive(pair)) return DropReason::kSocketFull;
+  pair.arrived = 0;
+  if (const Status status = check_receive(pair, kRoutingHeaderBytes + payload.bytes);
+      status != Status::kSuccess) {
+    doom(pair, {.of_receive = status});
+    return std::nullopt;
+  }
+  char routing[kRoutingHeaderBytes] = {};
+  auto& ip = *(reinterpret_cast<contract::IpHeader*>(std::end(routing)) - 1) = ip_of(arrival);
+  ip.tos = arrival.tos;
+  ip.ttl = arrival.ttl;
+  contract::finish_checksums(reinterpret_cast<uint8_t*>(&ip), sizeof ip);
+  place(pair.receive->pieces, 0, {sizeof routing, {routing, sizeof routing}});
+  place(pair.receive->pieces, sizeof routing, payload);
+  pair.arrived = sizeof routing + payload.bytes;
+  complete_receive(pair, Status::kSuccess, header, arrival.tos);
+  count_goodput(packet);
+  return std::nullopt;
+}
+
+uint32_t Nic::accept(Stream& stream, const Incoming& packet) {
+  const auto& [arrival, header, payload, number] = packet;
+  const int64_t ahead = number - stream.delivered;
+  if (ahead < 0) {
+    if (wants_response(header.operation) && !is_extended()) respond_again(stream.pair, header, number);
+    return NIC_DUPLICATE;
+  }
+  if (ahead >= NIC_WINDOW) return NIC_TOO_FAR;
+  const bool is_new =
+      ahead >= std::ssize(stream.early) || stream.early[ahead].header.operation == Operation::kNone;
+  if (ahead > 0) {
+    if (!is_new) return NIC_DUPLICATE;
+    const size_t word = number / 64 - stream.delivered / 64;
+    stream.early_bits.grow_to(word + 1);
+    stream.early_bits[word] |= uint64_t{1} << number % 64;
+    stream.early.grow_to(ahead + 1);
+    stream.early[ahead].header = header;
+    stream.early[ahead].payload.append(payload.first).append(payload.second);
+    count_goodput(packet);
+    return NIC_ACCEPTED;
+  }
+  if (!carry_out(stream, header, payload)) return NIC_REFUSED;
+  if (is_new) count_goodput(packet);
+  while (!stream.early.empty() && stream.early.front().header.operation != Operation::kNone) {
+    const Early& next = stream.early.front();
+    if (!carry_out(stream, next.header, {next.header.payload_bytes, next.payload})) return NIC_REFUSED;
+  }
+  return NIC_ACCEPTED;
+}
+
+void Nic::count_goodput(const Incoming& packet) {
+  if (packet.payload.bytes != 0 && host_of(packet.arrival.source) != host_of(id_))
+    bus_.observer.count_goodput(packet.arrival, packet.payload.bytes,
+                                packet.header.operation == Operation::kDatagram);
+}
+
+void Nic::place(std::span<const Piece> pieces, uint32_t offset, const Payload& payload) {
+  for_each_part(pieces, offset, payload.bytes, [&](const Piece& part, uint32_t from) {
+    bus_.events.place(now_ + bus_.common.bus_delay, index_of(id_), part, payload, from);
+  });
+}
+
+}  // namespace slowlight::rdma

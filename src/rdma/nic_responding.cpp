@@ -1,0 +1,158 @@
+#include "rdma/nic.hpp"
+
+namespace slowlight::rdma {
+namespace {
+
+Piece memory_of(const Header& request) {
+  const bool is_atomic =
+      request.operation == Operation::kCompareSwap || request.operation == Operation::kFetchAdd;
+  return {request.address, is_atomic ? uint32_t{sizeof(uint64_t)} : request.length, request.key};
+}
+
+}  // namespace
+
+Stream& Nic::responses_of(Pair& pair) {
+  if (!pair.responses) open(*(pair.responses = std::make_unique<Stream>(pair)));
+  return *pair.responses;
+}
+
+// For packet `delivered`. False if it is refused, for now or for good.
+bool Nic::carry_out(Stream& stream, const Header& header, const Payload& payload) {
+  Pair& pair = stream.pair;
+  int64_t packets = 1;
+  if (is_response(header.operation)) {
+    if (!take_response(pair, header, payload)) return false;
+  } else if (pair.failure) {
+    return false;
+  } else if (pair.arriving != (header.is_first ? Operation::kNone : header.operation)) {
+    return refuse(pair, kInvalidRequest);
+  } else if (!wants_response(header.operation)) {
+    if (!store(pair, header, payload)) return false;
+  } else {
+    if (!may_answer(pair, header)) return false;
+    ++pair.messages_done;
+    if (header.operation != Operation::kRead) begin_atomic(pair, header);
+    respond(pair, header, stream.delivered);
+    if (!is_extended()) packets = packets_for(pair, memory_of(header).bytes);
+  }
+  for (; packets != 0 && !stream.early.empty(); --packets) {
+    stream.early.pop();
+    if (++stream.delivered % 64 == 0 || stream.early.empty()) stream.early_bits.pop();
+  }
+  stream.delivered += packets;
+  return true;
+}
+
+bool Nic::refuse(Pair& pair, uint8_t syndrome, Status of_receive) {
+  doom(pair, {.of_receive = of_receive, .syndrome = syndrome});
+  return false;
+}
+
+bool Nic::claim_receive(Pair& pair) {
+  SharedReceives* shared = pair.settings.shared != 0 ? &shared_[pair.settings.shared] : nullptr;
+  Queue<Receive>& receives = shared ? shared->receives : pair.receives;
+  if (receives.empty()) return false;
+  pair.receive = receives.pop();
+  if (shared && receives.size() < shared->limit) {
+    shared->limit = 0;
+    tell_host(Notice{{}, pair.settings.shared, 0, Alarm::kSharedLimit});
+  }
+  return true;
+}
+
+// Whether the receive in use can take so many more.
+Status Nic::check_receive(const Pair& pair, uint32_t bytes) const {
+  if (uint64_t{pair.arrived} + bytes > pair.receive->length) return Status::kLocalLength;
+  const auto is_writable = [&](const Piece& piece) { return allows(pair, piece, kLocalWrite); };
+  return pair.arrived != 0 || std::ranges::all_of(pair.receive->pieces, is_writable)
+             ? Status::kSuccess
+             : Status::kLocalProtection;
+}
+
+// A packet of a send or a write.
+bool Nic::store(Pair& pair, const Header& header, const Payload& payload) {
+  const bool writes = header.operation == Operation::kWrite;
+  if (header.is_last ? payload.bytes > pair.payload_bytes : payload.bytes != pair.payload_bytes)
+    return refuse(pair, kInvalidRequest);
+  if (header.is_first) {
+    pair.arrived = 0;
+    pair.target = memory_of(header);
+    if (writes && !(pair.settings.access & kRemoteWrite && allows(pair, pair.target, kRemoteWrite)))
+      return refuse(pair, kNoAccess);
+  }
+  if ((writes ? header.has_immediate : header.is_first) && !claim_receive(pair)) {
+    acknowledge(pair, kNotReady + pair.settings.not_ready_timer % 32);
+    return false;
+  }
+  if (writes) {
+    const uint32_t left = pair.target.bytes - pair.arrived;
+    if (header.is_last ? payload.bytes != left : payload.bytes >= left) return refuse(pair, kInvalidRequest);
+  } else if (const Status status = check_receive(pair, payload.bytes); status != Status::kSuccess) {
+    return refuse(pair, status == Status::kLocalLength ? kInvalidRequest : kOperationFailed, status);
+  }
+  place(writes ? std::span(&pair.target, 1) : pair.receive->pieces, pair.arrived, payload);
+  pair.arrived += payload.bytes;
+  pair.arriving = header.is_last ? Operation::kNone : header.operation;
+  pair.messages_done += header.is_last;
+  if (header.is_last && pair.receive) complete_receive(pair, Status::kSuccess, header);
+  return true;
+}
+
+// A read or an atomic.
+bool Nic::may_answer(Pair& pair, const Header& header) {
+  const bool reads = header.operation == Operation::kRead;
+  if (reads ? header.length > kMessageBytesMax : header.address % sizeof(uint64_t) != 0)
+    return refuse(pair, kInvalidRequest);
+  const uint8_t access = reads ? kRemoteRead : kRemoteAtomic;
+  return (pair.settings.access & access && allows(pair, memory_of(header), access)) ||
+         refuse(pair, kNoAccess);
+}
+
+void Nic::begin_atomic(Pair& pair, const Header& header) {
+  const int64_t request = pair.requests.delivered;
+  tell_host(header.operation == Operation::kCompareSwap
+                ? Atomic{{}, memory_of(header), header.compare, header.operand, Verb::kCompareSwap}
+                : Atomic{{}, memory_of(header), header.operand, 0, Verb::kFetchAdd});
+  bus_.commands.await(index_of(id_), {pair.life, request, pair.number, Purpose::kAtomic}, sizeof(uint64_t));
+  if (pair.atomics.size() == kReadsMax) pair.atomics.pop();
+  pair.atomics.push({request});
+}
+
+void Nic::respond(Pair& pair, const Header& header, int64_t request) {
+  Message response{{.operation = Operation::kReadResponse,
+                    .is_repeated = request < pair.requests.delivered,
+                    .messages_done = pair.messages_done,
+                    .request = request}};
+  if (header.operation == Operation::kRead) {
+    response.length = header.length;
+    response.content = Content(header.length);
+    response.pieces = {memory_of(header)};
+  } else {
+    const AtomicResult* result = std::ranges::lower_bound(pair.atomics, request, {}, &AtomicResult::request);
+    if (result == pair.atomics.end() || result->request != request) return;
+    response.operation = Operation::kAtomicResponse;
+    response.is_answered = result->value.has_value();
+    response.operand = result->value.value_or(0);
+  }
+  Stream& stream = responses_of(pair);
+  stream.messages.push(std::move(response));
+  admit(stream);
+}
+
+// RoCE repairs a lost response by repeating its request and all later ones. A read is then done again, and an
+// atomic only answered again. What was still to be sent of the first answers is of no use.
+void Nic::respond_again(Pair& pair, const Header& header, int64_t request) {
+  if (!may_answer(pair, header)) return;
+  Stream& stream = responses_of(pair);
+  if (!stream.messages.empty()) {
+    if (const Message& last = stream.messages.back(); last.request + last.end - last.first > request) {
+      stream.messages = {};
+      stream.done = stream.loaded = stream.asked = stream.admitted;
+      stream.posted = stream.numbered = stream.acked;
+    }
+  }
+  touch(stream);
+  respond(pair, header, request);
+}
+
+}  // namespace slowlight::rdma

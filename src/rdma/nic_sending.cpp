@@ -1,0 +1,236 @@
+// A message is *admitted*, which numbers its packets, when no fence or limit on reads holds it. It is
+// *loaded* when its bytes are here, and *retired* when it is acknowledged and has any response that it wants.
+#include "base/addresses.hpp"
+#include "contract/telemetry.hpp"
+#include "rdma/nic.hpp"
+
+namespace slowlight::rdma {
+namespace {
+
+// One wake of the host brings this much, when less than this is left to send.
+constexpr uint32_t kFetchBytes = 1 << 20;
+
+constexpr uint32_t kNumberMask = 0xff'ffff;
+
+uint16_t port_for(uint32_t path) { return 0xc000 | path % NIC_PATHS; }
+
+// RoCE keeps its DSCP, unless a switch would take that for leave to trim.
+uint8_t untrimmable(uint8_t tos) {
+  return tos & ~contract::kEcnMask & (tos & contract::kTosTrimmed ? 0xff : ~contract::kTosMayTrim);
+}
+
+}  // namespace
+
+int64_t Nic::packets_for(const Pair& pair, uint32_t bytes) const {
+  return std::max<int64_t>((int64_t{bytes} + pair.payload_bytes - 1) / pair.payload_bytes, 1);
+}
+
+// In RoCE a read takes a number for each packet of its response.
+void Nic::admit(Stream& stream) {
+  Pair& pair = stream.pair;
+  for (; stream.admitted < stream.done + std::ssize(stream.messages); ++stream.admitted) {
+    Message& message = stream.message(stream.admitted);
+    if (message.status != Status::kSuccess) {
+      if (stream.admitted == stream.done) doom(pair, {.of_request = message.status});
+      break;
+    }
+    const bool reads = wants_response(message.operation);
+    if (pair.reads != 0 &&
+        (message.flags & PostSend::kFence || (reads && pair.reads >= pair.settings.reads_max)))
+      break;
+    pair.reads += reads;
+    message.first = stream.numbered;
+    message.end = stream.numbered +=
+        packets_for(pair, is_extended() ? message.payload_bytes() : message.length);
+    message.bytes_before = stream.bytes_admitted;
+    stream.bytes_admitted += message.payload_bytes();
+  }
+  fetch(stream);
+  note_loaded(stream);
+}
+
+void Nic::fetch(Stream& stream) {
+  const Pair& pair = stream.pair;
+  for (; stream.asked < stream.admitted; ++stream.asked) {
+    Message& message = stream.message(stream.asked);
+    while (message.asked < message.payload_bytes()) {
+      stream.fetch_at = message.first + (int64_t{message.asked} - kFetchBytes) / pair.payload_bytes + 1;
+      if (stream.sent < stream.fetch_at) return;
+      const uint32_t bytes = std::min(message.length - message.asked, kFetchBytes);
+      for_each_part(message.pieces, message.asked, bytes, [this](const Piece& part, uint32_t) {
+        tell_host(Fetch{{}, part});
+      });
+      const auto kind = &stream == &pair.requests ? Purpose::kRequest : Purpose::kResponse;
+      bus_.commands.await(index_of(id_), {pair.life, stream.asked, pair.number, kind}, bytes);
+      message.asked += bytes;
+    }
+  }
+  stream.fetch_at = INT64_MAX;
+}
+
+void Nic::note_loaded(Stream& stream) {
+  for (; stream.loaded < stream.admitted; ++stream.loaded) {
+    const Message& message = stream.message(stream.loaded);
+    stream.posted = message.first + message.content.filled() / stream.pair.payload_bytes;
+    if (message.content.missing() != 0) break;
+    if (message.operation == Operation::kAtomicResponse && !message.is_answered) break;
+    stream.posted = message.end;
+  }
+  touch(stream);
+}
+
+Outgoing Nic::build(Envelope envelope, const Header& header, const SharedBytes& payload) {
+  Frames& frames = bus_.common.frames;
+  const Frames::Handle frame = frames.take();
+  envelope.source = nic_address(id_);
+  const auto [header_bytes, bytes] = write_headers(envelope, header, frames.head(frame));
+  return {.frame = frames.finish(frame, header_bytes, payload, bytes),
+          .destination = nic_of_address(envelope.destination),
+          .bytes = static_cast<uint16_t>(bytes),
+          .source_port = envelope.source_port,
+          .destination_port = envelope.is_extended ? kExtendedPort : kRocePort,
+          .tos = envelope.tos,
+          .nic = static_cast<uint8_t>(index_of(id_))};
+}
+
+Envelope Nic::envelope_for(const Pair& pair, const nic_packet& packet) const {
+  const uint8_t tos = untrimmable(pair.settings.tos & (is_extended() ? ~contract::kTosTrimmed : 0xff));
+  return {.destination = pair.settings.peer_address,
+          .source_port = port_for(pair.first_path + packet.path),
+          .tos = static_cast<uint8_t>(tos | (packet.flags & NIC_ECN_CAPABLE ? contract::kEcnCapable : 0)),
+          .is_extended = is_extended(),
+          .words = {packet.words, packet.word_count}};
+}
+
+uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
+  Pair& pair = stream.pair;
+  const int64_t number = packet.number;
+  const Message& message = stream.message_with(number);
+  const uint32_t offset = (number - message.first) * pair.payload_bytes;
+  const bool reads = wants_response(message.operation), responds = is_response(message.operation);
+  const int64_t next = reads ? message.end : number + 1;
+  const bool is_last = next == message.end, is_roce_response = responds && !is_extended();
+  const Header header{
+      .operation = message.operation,
+      .is_first = reads || number == message.first,
+      .is_last = is_last,
+      .has_immediate = is_last && message.has_immediate(),
+      .is_solicited = is_last && message.flags & PostSend::kSolicited,
+      .wants_ack = !is_roce_response && (is_last || packet.flags & NIC_WANTS_ACK),
+      .pair = pair.settings.peer_pair & kNumberMask,
+      .psn = static_cast<uint32_t>(number + (is_roce_response
+                                                 ? pair.settings.receive_psn + message.request - message.first
+                                             : responds ? 0
+                                                        : pair.settings.send_psn)),
+      .payload_bytes = reads ? 0 : std::min(message.length - offset, pair.payload_bytes),
+      .key = message.remote_key,
+      .length = message.length - offset,
+      .immediate = message.immediate,
+      .messages_done = message.messages_done,
+      .address = message.remote_address + offset,
+      .compare = message.compare,
+      .operand = message.operand};
+  Envelope envelope = envelope_for(pair, packet);
+  envelope.telemetry_hops = transport_.format().telemetry_hops;
+  if (is_extended() && packet.flags & NIC_MAY_TRIM) envelope.tos |= contract::kTosMayTrim;
+  const Outgoing built = build(envelope, header, message.content.read(offset, header.payload_bytes));
+  start(pair.lane, built);
+
+  bus_.retransmissions += is_roce_response ? message.is_repeated : number < stream.sent;
+  stream.sent = std::max(stream.sent, packet.number = next);
+  if (stream.sent >= stream.fetch_at) fetch(stream);
+  if (is_roce_response) note_acked(stream, next);
+  return wire_bytes(built.bytes);
+}
+
+void Nic::send_datagram(Stream& stream) {
+  const Pair& pair = stream.pair;
+  const Message& message = stream.messages.front();
+  const bool has_own_key = message.remote_key >> 31 == 0;
+  const Header header{.operation = Operation::kDatagram,
+                      .has_immediate = message.has_immediate(),
+                      .is_solicited = (message.flags & PostSend::kSolicited) != 0,
+                      .pair = message.peer_pair & kNumberMask,
+                      .psn = static_cast<uint32_t>(pair.settings.send_psn + message.first),
+                      .payload_bytes = message.length,
+                      .key = has_own_key ? message.remote_key : pair.settings.queue_key,
+                      .immediate = message.immediate,
+                      .source_pair = pair.number & kNumberMask};
+  const Envelope envelope{.destination = message.peer_address,
+                          .source_port = port_for(pair.first_path),
+                          .tos = untrimmable(message.tos)};
+  start(pair.lane, build(envelope, header, message.content.read(0, message.length)));
+  note_acked(stream, stream.sent = message.end);
+}
+
+// An ACK names the last packet that came, and a NAK the first that is wanted.
+void Nic::send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome) {
+  Pair& pair = stream.pair;
+  Header header{.operation = Operation::kAcknowledge,
+                .is_about_responses = &stream != &pair.requests,
+                .syndrome = syndrome,
+                .pair = pair.settings.peer_pair & kNumberMask,
+                .messages_done = pair.messages_done};
+  header.psn = (header.is_about_responses ? 0 : pair.settings.receive_psn) + stream.delivered -
+               (syndrome == kAccepted);
+  if (packet.kind == NIC_CNP) {
+    header.operation = Operation::kCongestion;
+    header.psn = 0;
+  } else if (packet.kind >= NIC_OWN) {
+    header.operation = Operation::kOwn;
+    header.syndrome = packet.kind - NIC_OWN;
+  } else if (!is_extended() && pair.responses && !pair.responses->messages.empty()) {
+    const bool is_news =
+        syndrome != kAccepted || !pair.held_reply || pair.held_reply->second != stream.delivered;
+    if (is_news) pair.held_reply = {syndrome, stream.delivered};
+    return;
+  }
+  Envelope envelope = envelope_for(pair, packet);
+  if (packet.priority != contract::tos_priority(envelope.tos))
+    envelope.tos = packet.priority << 5 | (envelope.tos & contract::kEcnMask);
+  const uint32_t lane = pair.lane == kInnerLane ? kInnerLane : packet.priority;
+  lanes_[lane].replies.push(build(envelope, header, nullptr)).is_stamped = packet.flags & NIC_STAMPED;
+  occupied_ |= 1 << lane;
+}
+
+void Nic::acknowledge(Pair& pair, uint8_t syndrome) {
+  const auto priority = static_cast<uint8_t>(contract::tos_priority(pair.settings.tos));
+  send_reply(pair.requests, {.kind = NIC_ACK, .priority = priority}, syndrome);
+}
+
+// Or atomic, that is not answered.
+Message* Nic::oldest_read(Pair& pair) {
+  if (pair.reads == 0) return nullptr;
+  return std::ranges::find_if(pair.requests.messages, [](const Message& message) {
+    return wants_response(message.operation) && !message.is_answered;
+  });
+}
+
+// In RoCE only its response acknowledges a read.
+void Nic::note_acked(Stream& stream, int64_t number) {
+  Pair& pair = stream.pair;
+  if (const Message* read = &stream == &pair.requests && !is_extended() ? oldest_read(pair) : nullptr)
+    number = std::min(number, read->first + read->received / pair.payload_bytes);
+  if (number <= stream.acked) return;
+  stream.acked = number;
+  stream.timeouts = stream.refusals = 0;
+  if (stream.is_known) transport_.connection(stream.id).acked = number;
+  retire(stream);
+}
+
+void Nic::retire(Stream& stream) {
+  const int64_t before = stream.done;
+  for (; stream.done < stream.loaded; ++stream.done) {
+    const Message& message = stream.messages.front();
+    if (message.end > stream.acked || (wants_response(message.operation) && !message.is_answered)) break;
+    if (!is_response(message.operation)) complete(stream.pair, message, Status::kSuccess);
+    stream.messages.pop();
+  }
+  if (stream.done < stream.admitted) {
+    Message& oldest = stream.messages.front();
+    oldest.content.forget_before((stream.acked - oldest.first) * stream.pair.payload_bytes);
+  }
+  if (stream.done != before) admit(stream);
+}
+
+}  // namespace slowlight::rdma

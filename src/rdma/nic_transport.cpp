@@ -1,0 +1,215 @@
+// No hook is called from within another. What a hook's calls bring about for the transport waits for
+// settle().
+#include <cmath>
+
+#include "base/addresses.hpp"
+#include "rdma/nic.hpp"
+
+namespace slowlight::rdma {
+
+void Nic::open(Stream& stream) {
+  if (free_ids_.empty()) {
+    free_ids_.push_back(streams_.size());
+    streams_.emplace_back();
+  }
+  stream.id = free_ids_.back();
+  free_ids_.pop_back();
+  streams_[stream.id] = &stream;
+  touch(stream);
+}
+
+void Nic::close(Stream& stream) {
+  if (stream.id == Stream::kClosed) return;
+  if (stream.is_known) {
+    --connections_;
+    call(Hook::kClose, stream);
+  }
+  if (Lane& lane = lanes_[stream.pair.lane]; stream.is_in_line) {
+    lane.line.remove(stream.id);
+    if (lane.replies.empty() && lane.line.empty()) occupied_ &= ~(1 << stream.pair.lane);
+  }
+  streams_[stream.id] = nullptr;
+  free_ids_.push_back(stream.id);
+  static_cast<StreamFields&>(stream) = {};
+  stream.messages = {};
+  stream.early = {};
+  stream.early_bits = {};
+}
+
+void Nic::describe(const Stream& stream) {
+  const Pair& pair = stream.pair;
+  nic_connection& seen = transport_.connection(stream.id);
+  constexpr uint8_t kUsualTimeout = 14;  // for a pair that only responds, and so has been given none
+  const uint8_t timeout = pair.settings.state == State::kReadyToSend ? pair.settings.timeout : kUsualTimeout;
+  seen.timeout = timeout == 0 ? NIC_NEVER : to_ps(4096ns) << timeout % 32;
+  seen.rate = (pair.lane == kInnerLane ? bus_.common.internal_rate : rate_).bits_per_second;
+  seen.id = stream.id;
+  seen.peer_address = pair.settings.peer_address;
+  seen.payload_bytes = pair.payload_bytes;
+  seen.priority = contract::tos_priority(pair.settings.tos);
+}
+
+void Nic::read_times(Stream& stream) {
+  const nic_connection& seen = transport_.connection(stream.id);
+  stream.send_at = std::clamp(time_from_ps(seen.send_at), now_, kNever);
+  stream.timer_at = std::clamp(time_from_ps(seen.timer_at), now_, kNever);
+  schedule(stream);
+}
+
+void Nic::call(Hook hook, Stream& stream) {
+  transport_.device().now = to_ps(now_);
+  calling_ = &stream;
+  transport_.call(this, hook, stream.id);
+  read_times(stream);
+  device_timer_at_ =
+      connections_ == 0 ? kNever : std::clamp(time_from_ps(transport_.device().timer_at), now_, kNever);
+}
+
+void Nic::introduce(Stream& stream) {
+  stream.is_known = true;
+  ++connections_;
+  transport_.clear_connection(stream.id);
+  transport_.connection(stream.id).send_at = transport_.connection(stream.id).timer_at = NIC_NEVER;
+  describe(stream);
+  call(Hook::kOpen, stream);
+}
+
+void Nic::settle(Stream& stream) {
+  Pair& pair = stream.pair;
+  const bool is_responding = pair.responses && !pair.responses->messages.empty();
+  if (pair.held_reply && !is_responding) {
+    const auto [syndrome, number] = *std::exchange(pair.held_reply, {});
+    acknowledge(pair, number == pair.requests.delivered ? syndrome : uint8_t{kAccepted});
+  }
+  if (pair.failure && (pair.failure->syndrome == 0 || !is_responding)) {
+    fail(pair, *pair.failure);
+  } else if (!pair.settings.is_datagram) {
+    if (!stream.is_known) introduce(stream);
+    if (stream.told == stream.posted) return read_times(stream);
+    transport_.connection(stream.id).posted = stream.told = stream.posted;
+    call(Hook::kPosted, stream);
+  } else if (!stream.is_in_line && stream.acked < stream.posted) {
+    const Message& next = stream.messages.front();
+    pair.lane = lane_for(nic_of_address(next.peer_address), next.tos);
+    stream.is_in_line = true;
+    join_line(pair.lane, stream.id);
+  }
+}
+
+void Nic::settle() {
+  for (size_t i = 0; i < touched_.size(); ++i) {
+    if (Stream* stream = streams_[touched_[i]]) settle(*stream);
+  }
+  touched_.clear();
+  find_next();
+}
+
+void Nic::take_turn(Stream& stream) {
+  if (stream.pair.settings.is_datagram) return send_datagram(stream);
+  if (stream.send_at > now_ || stream.resume_at != kNever) return schedule(stream);
+  may_send_ = true;
+  call(Hook::kTransmit, stream);
+  if (std::exchange(may_send_, false) && stream.send_at <= now_)
+    throw TransportError("neither sent a packet in `transmit` nor put `send_at` off");
+}
+
+void Nic::fire(Stream& stream) {
+  if (std::exchange(stream.resume_at, kNever) != kNever) {
+    transport_.device().in = {};
+    return show(stream, NIC_RESEND, stream.acked);
+  }
+  if (stream.timer_at > now_) return schedule(stream);
+  transport_.connection(stream.id).timer_at = NIC_NEVER;
+  call(Hook::kTimer, stream);
+  if (stream.timer_at <= now_) throw TransportError("set `timer_at` in `timer` to a time that has come");
+}
+
+void Nic::fire_device_timer() {
+  transport_.device().now = to_ps(now_);
+  transport_.device().timer_at = NIC_NEVER;
+  transport_.call(this, Hook::kDeviceTimer);
+  device_timer_at_ = std::min(time_from_ps(transport_.device().timer_at), kNever);
+  if (device_timer_at_ <= now_)
+    throw TransportError("set `timer_at` in `device_timer` to a time that has come");
+}
+
+Stream& Nic::connection(uint32_t id) {
+  if (id >= streams_.size() || !streams_[id] || !streams_[id]->is_known)
+    throw TransportError("named connection {}, which is not open", id);
+  return *streams_[id];
+}
+
+uint32_t Nic::send(nic_packet& packet) {
+  if (!std::exchange(may_send_, false)) throw TransportError("called nic_send outside `transmit`, or twice");
+  Stream& stream = *calling_;
+  if (packet.number < stream.acked || packet.number >= stream.posted) {
+    throw TransportError("sent packet {} while `acked` was {} and `posted` {}", packet.number, stream.acked,
+                         stream.posted);
+  }
+  if (packet.word_count > transport_.format().data_words)
+    throw TransportError("sent data with {} words, more than its `data_words`", packet.word_count);
+  return send_data(stream, packet);
+}
+
+void Nic::reply(uint32_t id, const nic_packet& packet) {
+  Stream& stream = connection(id);
+  if (packet.kind < NIC_ACK || packet.kind >= (is_extended() ? NIC_KINDS : NIC_OWN))
+    throw TransportError("replied with kind {}, which its format does not have", packet.kind);
+  if (packet.word_count > (is_extended() ? NIC_WORDS_MAX : 0) || packet.priority >= kInnerLane)
+    throw TransportError("replied with {} words at priority {}", packet.word_count, packet.priority);
+  if (packet.flags & NIC_STAMPED && packet.word_count == 0)
+    throw TransportError("stamped a reply with no word");
+  send_reply(is_extended() ? stream : stream.pair.requests, packet,
+             packet.kind == NIC_NACK ? kOutOfSequence : kAccepted);
+}
+
+uint32_t Nic::accept() {
+  if (!offered_) throw TransportError("called nic_accept with no whole data packet to accept");
+  const uint32_t result = accept(*calling_, *std::exchange(offered_, nullptr));
+  transport_.connection(calling_->id).delivered = calling_->delivered;
+  return result;
+}
+
+uint64_t Nic::accepted(uint32_t id, int64_t first) {
+  const Stream& stream = connection(id);
+  const auto word = [&](int64_t number) {
+    const int64_t index = number - stream.delivered / 64;
+    if (index < 0) return ~uint64_t{0};
+    const uint64_t in_order = index == 0 ? (uint64_t{1} << stream.delivered % 64) - 1 : 0;
+    return in_order | (index < std::ssize(stream.early_bits) ? stream.early_bits[index] : 0);
+  };
+  return (__uint128_t{word((first >> 6) + 1)} << 64 | word(first >> 6)) >> (first & 63);
+}
+
+int64_t Nic::bytes_before(uint32_t id, int64_t number) {
+  Stream& stream = connection(id);
+  if (number < stream.acked || number > stream.posted)
+    throw TransportError("asked for the bytes before packet {}, which is not from `acked` to `posted`",
+                         number);
+  if (number == stream.numbered) return stream.bytes_admitted;
+  const Message& message = stream.message_with(number);
+  return message.bytes_before +
+         std::min<int64_t>((number - message.first) * stream.pair.payload_bytes, message.payload_bytes());
+}
+
+void Nic::timed_out(uint32_t id) {
+  Stream& stream = connection(id);
+  Pair& pair = stream.pair;
+  if (&stream == &pair.requests) {
+    if (stream.timeouts++ >= pair.settings.retries) doom(pair, {.of_request = Status::kRetriesExceeded});
+  } else if (constexpr int kRetriesMax = 7; stream.timeouts++ == kRetriesMax) {
+    tell_host(Notice{{}, pair.number, pair.settings.epoch, Alarm::kPairFatal});
+    pair.failure.reset();
+    doom(pair, {});
+  }
+}
+
+void Nic::log(std::string_view name, double value) {
+  const auto is_plain = [](unsigned char c) { return std::isalnum(c) || std::strchr("_:. ", c); };
+  if (name.empty() || name.size() > 64 || !std::ranges::all_of(name, is_plain))
+    throw TransportError("logged under a name that is not 1 to 64 letters, digits, spaces and any of _:.");
+  if (!std::isfinite(value)) throw TransportError("logged {} as {}", name, value);
+  bus_.observer.log(now_, index_of(id_), name, value);
+}
+
+}  // namespace slowlight::rdma

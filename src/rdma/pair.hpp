@@ -1,0 +1,166 @@
+// A queue pair, as its NIC keeps it. Each struct has its plain fields in a base, which is saved whole.
+#pragma once
+
+#include <optional>
+
+#include "contract/rdma.hpp"
+#include "rdma/wire.hpp"
+
+namespace slowlight::rdma {
+
+using namespace contract::rdma;
+
+struct MessageFields {
+  int64_t first = 0, end = 0;  // its packets, once it is numbered
+  uint32_t length = 0;
+  Operation operation{};
+  uint8_t flags = 0;  // PostSend's
+  Verb verb{};
+  Status status{};           // a request that cannot be sent fails with this when its turn comes
+  uint32_t asked = 0;        // of its bytes: fetched, or being fetched
+  uint32_t received = 0;     // of its response's bytes
+  bool is_answered = false;  // by the peer; or for an atomic's response, by the host
+  bool is_repeated = false;  // a response
+  uint8_t tos = 0;           // this and the next two are a datagram's
+  uint32_t peer_address = 0, peer_pair = 0;
+  uint32_t remote_key = 0, immediate = 0;
+  uint32_t messages_done = 0;  // this and the next are a response's
+  int64_t request = 0;         // the number of the packet that asked for it
+  int64_t bytes_before = 0;    // the payload of all earlier messages of its stream
+  uint64_t id = 0, remote_address = 0, compare = 0, operand = 0;
+};
+
+// A request, or a response to one.
+struct Message : MessageFields {
+  Content content;  // what its packets carry
+  std::vector<Piece> pieces;
+
+  uint32_t payload_bytes() const { return wants_response(operation) ? 0 : length; }
+  bool has_immediate() const { return verb == Verb::kSendImmediate || verb == Verb::kWriteImmediate; }
+  void serialize(auto& archive) { archive(as_bytes<MessageFields>(*this), content, pieces); }
+};
+
+// A packet that was accepted before its turn.
+struct Early {
+  Header header;
+  Bytes payload;  // empty for zeros
+
+  void serialize(auto& archive) { archive(as_bytes(header), payload); }
+};
+
+struct StreamFields {
+  static constexpr uint32_t kClosed = UINT32_MAX;
+
+  VirtualTime send_at = kNever, timer_at = kNever;  // as its transport last set them
+  VirtualTime resume_at = kNever;                   // while the peer is not ready
+  VirtualTime armed_at = kNever;                    // of its one live entry among the NIC's timers
+  uint32_t id = kClosed;
+  bool is_in_line = false;
+  bool is_known = false;               // to the transport
+  uint8_t timeouts = 0, refusals = 0;  // since the last progress
+
+  // Numbers of packets.
+  int64_t delivered = 0;
+  int64_t acked = 0;
+  int64_t sent = 0;    // above all that have been
+  int64_t posted = 0;  // those before it have their bytes
+  int64_t told = 0;    // what the transport knows of that
+  int64_t numbered = 0;
+  int64_t fetch_at = INT64_MAX;  // more is fetched when `sent` gets here
+
+  // Counts of messages.
+  int64_t done = 0, loaded = 0, asked = 0, admitted = 0;
+
+  int64_t bytes_admitted = 0;
+};
+
+struct Pair;
+
+// What a transport sees as a connection.
+struct Stream : StreamFields {
+  explicit Stream(Pair& pair) : pair(pair) {}
+
+  Pair& pair;
+  Queue<Message> messages;     // from number `done` on
+  Queue<Early> early;          // from packet `delivered` on; a gap has no operation
+  Queue<uint64_t> early_bits;  // the same, from the word that has that packet
+
+  Message& message(int64_t number) { return messages[number - done]; }
+  Message& message_with(int64_t packet) {
+    if (packet < messages.front().end) return messages.front();
+    return *std::ranges::upper_bound(messages.begin(), messages.begin() + (admitted - done), packet, {},
+                                     &Message::end);
+  }
+  VirtualTime next_timer() const {
+    return resume_at != kNever ? resume_at : std::min(timer_at, is_in_line ? kNever : send_at);
+  }
+  void serialize(auto& archive) { archive(as_bytes<StreamFields>(*this), messages, early, early_bits); }
+};
+
+struct Receive {
+  uint64_t id = 0;
+  uint64_t length = 0;
+  std::vector<Piece> pieces;
+
+  void serialize(auto& archive) { archive(id, length, pieces); }
+};
+
+// What an atomic found. It is kept in case the request comes again.
+struct AtomicResult {
+  int64_t request = 0;
+  std::optional<uint64_t> value;
+
+  void serialize(auto& archive) { archive(request, value); }
+};
+
+// Why a pair is about to fail.
+struct Failure {
+  Status of_request = Status::kFlushed;  // the oldest
+  Status of_receive = Status::kFlushed;  // the one in use
+  uint8_t syndrome = 0;                  // if not 0, the peer is told this once it has its responses
+};
+
+struct PairFields {
+  uint32_t number = 0;
+  uint32_t payload_bytes = 0;  // of a full packet
+  NicId peer = 0;
+  uint16_t first_path = 0;
+  uint8_t lane = 0;
+
+  // The send or write that is arriving.
+  Operation arriving = Operation::kNone;
+  uint32_t arrived = 0;
+  uint32_t messages_done = 0;
+  Piece target{};
+
+  PairSettings settings{};
+  std::optional<Failure> failure;
+
+  uint32_t reads = 0;  // and atomics, that are numbered and not answered
+  uint32_t sends_done = 0;
+  uint64_t life = 0;  // no two pairs of a NIC have the same, nor one before and after a reset
+};
+
+struct Pair : PairFields {
+  Pair() = default;
+  Pair(const Pair&) = delete;
+  Pair& operator=(const Pair&) = delete;
+
+  Stream requests{*this};
+  std::unique_ptr<Stream> responses;  // made for the first read or atomic
+  Queue<Receive> receives;
+  std::optional<Receive> receive;  // the one in use
+  Queue<AtomicResult> atomics;
+
+  // RoCE's acknowledgements must not overtake responses. The last that has to wait: its syndrome, and packet.
+  std::optional<std::pair<uint8_t, int64_t>> held_reply;
+
+  void serialize(auto& archive) {
+    bool responds = responses != nullptr;
+    archive(as_bytes<PairFields>(*this), requests, receives, receive, atomics, held_reply, responds);
+    if (responds && !responses) responses = std::make_unique<Stream>(*this);
+    if (responds) archive(*responses);
+  }
+};
+
+}  // namespace slowlight::rdma

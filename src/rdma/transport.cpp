@@ -1,0 +1,167 @@
+#include "rdma/transport.hpp"
+
+#include <fmt/ranges.h>
+
+#include "rdma/wire.hpp"
+
+extern "C" const nic_transport dcqcn_transport;
+
+namespace slowlight::rdma {
+namespace {
+
+constexpr uint32_t kStateBytesMax = 1 << 20;
+
+class NativeTransport final : public Transport {
+ public:
+  explicit NativeTransport(const nic_transport& hooks)
+      : of_device_{hooks.setup, hooks.start, hooks.device_timer},
+        of_connection_{hooks.open, hooks.close, hooks.posted, hooks.transmit, hooks.receive, hooks.timer} {}
+
+  void call(Hook hook, std::span<char> memory, uint32_t device, uint32_t connection) const override {
+    auto* its_device = reinterpret_cast<nic_device*>(&memory[device]);
+    if (const auto index = static_cast<size_t>(hook); index < std::size(of_device_)) {
+      if (of_device_[index]) of_device_[index](its_device);
+    } else if (const auto function = of_connection_[index - std::size(of_device_)]) {
+      function(its_device, reinterpret_cast<nic_connection*>(&memory[connection]));
+    }
+  }
+
+ private:
+  void (*of_device_[3])(nic_device*);
+  void (*of_connection_[6])(nic_device*, nic_connection*);
+};
+
+struct Starting {
+  const Parameters& parameters;
+  std::set<std::string> asked;
+};
+
+// The hook that this thread is in.
+struct Running {
+  TransportInstance& instance;
+  Services* services;
+  std::exception_ptr error;
+};
+constinit thread_local Running* running = nullptr;
+constinit thread_local Starting* starting = nullptr;  // if that has no services
+
+// No exception may pass through a transport's frames. The first is kept until the hook returns.
+template <class Call>
+auto guarded(const Call& call) -> decltype(call()) {
+  try {
+    return call();
+  } catch (...) {
+    if (!running->error) running->error = std::current_exception();
+    return decltype(call())();
+  }
+}
+
+Services& services() {
+  if (!running->services) throw TransportError("called the NIC in `setup` or `start`");
+  return *running->services;
+}
+
+double parameter(const char* name, double fallback, double least, double most) {
+  if (running->services) throw TransportError("asked for the parameter {} after `start`", name);
+  const auto found = starting->parameters.find(*starting->asked.emplace(name).first);
+  if (found == starting->parameters.end()) return fallback;
+  if (found->second >= least && found->second <= most) return found->second;
+  throw TransportError(
+      "needs {} to be from {} to {}, and it is {}. Times count in picoseconds, and rates in bits a second",
+      name, least, most, found->second);
+}
+
+}  // namespace
+
+std::unique_ptr<Transport> native_transport(const nic_transport& hooks) {
+  return std::make_unique<NativeTransport>(hooks);
+}
+
+std::unique_ptr<Transport> load_transport(const std::string& name) {
+  if (name == "dcqcn") return native_transport(dcqcn_transport);
+  throw InputError("this build has no RDMA transport {}", name);
+}
+
+TransportInstance::TransportInstance(const Transport& transport, const Parameters& parameters,
+                                     const nic_device& facts)
+    : transport_(transport),
+      memory_(transport.image().begin(), transport.image().end()),
+      device_(memory_.size()) {
+  Starting start{parameters};
+  starting = &start;
+  memory_.resize(device_ + sizeof facts);
+  device() = facts;
+  device().timer_at = NIC_NEVER;
+  call(nullptr, Hook::kSetup);
+
+  const nic_device& chosen = device();
+  if (std::max(chosen.device_bytes, chosen.connection_bytes) > kStateBytesMax)
+    throw TransportError("asked for a state of over {} bytes", kStateBytesMax);
+  if (!chosen.extended && (chosen.data_words != 0 || chosen.telemetry_hops != 0))
+    throw TransportError("asked for words or telemetry without the extended format");
+  if (chosen.data_words > NIC_WORDS_MAX || chosen.telemetry_hops > NIC_HOPS_MAX ||
+      extended_header_bytes(chosen.data_words, chosen.telemetry_hops) > kHeadBytes) {
+    throw TransportError("asked for more words and telemetry than a packet has room for");
+  }
+  format_ = {chosen.extended != 0, uint8_t(chosen.data_words), uint8_t(chosen.telemetry_hops)};
+  connection_bytes_ = sizeof(nic_connection) + (chosen.connection_bytes + 7) / 8 * 8;
+  connections_ = memory_.size() + (chosen.device_bytes + 7) / 8 * 8;
+  memory_.resize(connections_);
+  call(nullptr, Hook::kStart);
+  starting = nullptr;
+  for (const auto& [name, value] : parameters) {
+    if (start.asked.contains(name)) continue;
+    throw TransportError("has no parameter {}. It has {}", name,
+                         start.asked.empty() ? "none" : fmt::to_string(fmt::join(start.asked, ", ")));
+  }
+}
+
+void TransportInstance::clear_connection(uint32_t id) {
+  if (offset_of(id + 1) > UINT32_MAX) throw TransportError("needs over 4 GiB for its connections");
+  memory_.resize(std::max(memory_.size(), offset_of(id + 1)));
+  std::fill_n(&memory_[offset_of(id)], connection_bytes_, 0);
+}
+
+void TransportInstance::call(Services* services, Hook hook, uint32_t id) {
+  Running call{*this, services};
+  running = &call;
+  transport_.call(hook, memory_, device_, offset_of(id));
+  running = nullptr;
+  if (call.error) std::rethrow_exception(call.error);
+}
+
+extern "C" {
+
+double nic_parameter(const char* name, double fallback, double least, double most) {
+  return guarded([&] { return std::optional(parameter(name, fallback, least, most)); }).value_or(fallback);
+}
+uint32_t nic_send(nic_packet* packet) {
+  return guarded([&] { return services().send(*packet); });
+}
+void nic_reply(uint32_t connection, const nic_packet* packet) {
+  guarded([&] { services().reply(connection, *packet); });
+}
+uint32_t nic_accept() {
+  return guarded([] { return services().accept(); });
+}
+uint64_t nic_accepted(uint32_t connection, int64_t first) {
+  return guarded([&] { return services().accepted(connection, first); });
+}
+int64_t nic_bytes_before(uint32_t connection, int64_t number) {
+  return guarded([&] { return services().bytes_before(connection, number); });
+}
+void nic_timed_out(uint32_t connection) {
+  guarded([&] { services().timed_out(connection); });
+}
+nic_connection* nic_find(uint32_t connection) {
+  return guarded([&] {
+    services().visit(connection);
+    return &running->instance.connection(connection);
+  });
+}
+void nic_log(const char* name, double value) {
+  guarded([&] { services().log(name, value); });
+}
+}
+
+}  // namespace slowlight::rdma

@@ -1,0 +1,107 @@
+// How a NIC runs a transport (slowlight_nic.h), and the memory that it gives it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "rdma/slowlight_nic.h"
+
+namespace slowlight::rdma {
+
+// A transport has broken a rule. The text says what it did, and follows "its transport".
+class TransportError : public Error {
+ public:
+  using Error::Error;
+};
+
+// Times are in picoseconds, sizes in bytes, and rates in bits a second.
+using Parameters = std::map<std::string, double>;
+
+enum class Hook : uint8_t {
+  kSetup,
+  kStart,
+  kDeviceTimer,
+  kOpen,
+  kClose,
+  kPosted,
+  kTransmit,
+  kReceive,
+  kTimer
+};
+
+// A transport's code. All NICs and threads share it, so it has no state.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // How each NIC's memory begins, in a multiple of 8 bytes. The device and the connections follow.
+  virtual ByteView image() const { return {}; }
+
+  // `device` and `connection` are offsets in `memory`. May throw TransportError.
+  virtual void call(Hook hook, std::span<char> memory, uint32_t device, uint32_t connection) const = 0;
+};
+
+// One that is compiled into this program.
+std::unique_ptr<Transport> native_transport(const nic_transport& hooks);
+
+// Throws InputError if there is none of this name.
+std::unique_ptr<Transport> load_transport(const std::string& name);
+
+// The calls of slowlight_nic.h that only a NIC can answer. They throw TransportError.
+class Services {
+ public:
+  virtual uint32_t send(nic_packet& packet) = 0;
+  virtual void reply(uint32_t connection, const nic_packet& packet) = 0;
+  virtual uint32_t accept() = 0;
+  virtual uint64_t accepted(uint32_t connection, int64_t first) = 0;
+  virtual int64_t bytes_before(uint32_t connection, int64_t number) = 0;
+  virtual void timed_out(uint32_t connection) = 0;
+  virtual void visit(uint32_t connection) = 0;
+  virtual void log(std::string_view name, double value) = 0;
+
+ protected:
+  ~Services() = default;
+};
+
+// A transport at work in one NIC. The transport can write all of its memory, so believe none of it.
+class TransportInstance {
+ public:
+  // What `setup` has chosen.
+  struct Format {
+    bool is_extended = false;
+    uint8_t data_words = 0, telemetry_hops = 0;
+  };
+
+  // Calls `setup` and `start`. Throws TransportError, also for a parameter that is unknown or out of range.
+  TransportInstance(const Transport& transport, const Parameters& parameters, const nic_device& facts);
+
+  const Format& format() const { return format_; }
+  nic_device& device() { return *reinterpret_cast<nic_device*>(&memory_[device_]); }
+  nic_connection& connection(uint32_t id) {
+    return *reinterpret_cast<nic_connection*>(&memory_[offset_of(id)]);
+  }
+
+  // Makes it all zeros. The memory may move, so not during a hook.
+  void clear_connection(uint32_t id);
+
+  void call(Services* services, Hook hook, uint32_t id = 0);
+
+  void serialize(auto& archive) { archive(memory_); }
+
+ private:
+  size_t offset_of(uint32_t id) const { return connections_ + size_t{id} * connection_bytes_; }
+
+  const Transport& transport_;
+  std::vector<char> memory_;
+  uint32_t device_ = 0, connections_ = 0;  // offsets
+  uint32_t connection_bytes_ = 0;
+  Format format_;
+};
+
+}  // namespace slowlight::rdma

@@ -1,0 +1,107 @@
+// An RDMA packet's bytes: RoCEv2, or the extended format that slowlight_nic.h offers.
+//
+// The extended format is RoCEv2 to another UDP port, with room for telemetry before the base header and the
+// transport's words after it. Two reserved fields of that header count the words and name the connection.
+// On the link a packet's ICRC is zero, as other checksums are, and a capture fills it in.
+#pragma once
+
+#include <span>
+
+#include "contract/headers.hpp"
+#include "rdma/frames.hpp"
+#include "rdma/slowlight_nic.h"
+
+namespace slowlight::rdma {
+
+inline constexpr uint16_t kRocePort = 4791, kExtendedPort = 4792;
+
+enum class Operation : uint8_t {
+  kNone,
+  kSend,
+  kWrite,
+  kRead,
+  kCompareSwap,
+  kFetchAdd,
+  kReadResponse,
+  kAtomicResponse,
+  kDatagram,
+  kAcknowledge,
+  kCongestion,
+  kOwn,
+};
+
+constexpr bool wants_response(Operation operation) {
+  return operation >= Operation::kRead && operation <= Operation::kFetchAdd;
+}
+constexpr bool is_response(Operation operation) {
+  return operation == Operation::kReadResponse || operation == Operation::kAtomicResponse;
+}
+
+// What an acknowledgement says. kNotReady has a timer's code added.
+enum Syndrome : uint8_t {
+  kAccepted = 0x1f,
+  kNotReady = 0x20,
+  kOutOfSequence = 0x60,
+  kInvalidRequest,
+  kNoAccess,
+  kOperationFailed,
+};
+
+// The transport headers. A packet has only the fields that its operation and its place in the message need.
+struct Header {
+  Operation operation = Operation::kNone;
+  bool is_first = true, is_last = true, has_immediate = false;
+  bool is_solicited = false, wants_ack = false;
+  bool is_about_responses = false;  // an extended reply
+  uint8_t syndrome = kAccepted;     // or which of the transport's own kinds it is
+  uint32_t pair = 0, psn = 0;
+  uint32_t payload_bytes = 0;
+  uint32_t key = 0;  // of memory, or a datagram's queue
+  uint32_t length = 0, immediate = 0, source_pair = 0, messages_done = 0;
+  uint64_t address = 0, compare = 0;
+  uint64_t operand = 0;  // to swap in or add, or what was there before
+};
+
+// All that surrounds them.
+struct Envelope {
+  uint32_t source = 0, destination = 0;
+  uint16_t source_port = 0;
+  uint8_t tos = 0;
+  bool is_extended = false;
+  uint32_t telemetry_hops = 0;
+  std::span<const uint64_t> words;
+};
+
+// Of an arrival. Both parts are empty if it is zeros.
+struct Payload {
+  uint32_t bytes = 0;
+  ByteView first, second;
+
+  bool is_zeros() const { return first.empty() && second.empty(); }
+  void copy(uint32_t offset, uint32_t count, char* to) const;
+};
+
+inline bool is_from_rdma_nic(const char* packet) {
+  return reinterpret_cast<const contract::IpHeader*>(packet)->checksum == contract::IpHeader::kOfRdmaNic;
+}
+
+// The most that an extended data packet has before its payload.
+uint32_t extended_header_bytes(uint32_t words, uint32_t telemetry_hops);
+
+struct Written {
+  uint32_t header_bytes, packet_bytes;
+};
+Written write_headers(const Envelope& envelope, const Header& header, char* to);
+
+// For NIC_STAMPED.
+void add_to_first_word(char* reply, uint64_t amount);
+
+// Returns the headers' length, or 0 if they make no sense. Words and telemetry go to `device`. Of a trimmed
+// packet only those and the base header are read.
+uint32_t read_packet(Parts parts, uint32_t bytes, bool is_trimmed, Header& header, Payload& payload,
+                     nic_device& device);
+
+// Fills in the ICRC of a whole packet.
+void finish_icrc(Bytes& packet);
+
+}  // namespace slowlight::rdma

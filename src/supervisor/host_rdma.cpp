@@ -1,0 +1,178 @@
+#include "supervisor/host_rdma.hpp"
+
+#include "supervisor/process/raw.hpp"
+
+namespace slowlight::supervisor {
+
+// The engine looks for no name before a slice's tail. That of zeros() is always the same, as its bytes are.
+static_assert(rdma::kHeadBytes == Body::kHeadBytes && contract::PoolLayout::is_slice(rdma::Frames::kOwnTail));
+
+std::unique_ptr<rdma::Common> make_rdma_common(const Experiment& experiment, const Topology& topology) {
+  const std::optional<RdmaSettings>& settings = experiment.host.rdma;
+  if (!settings) return nullptr;
+  const contract::NetSettings& net = experiment.host.net;
+  return std::unique_ptr<rdma::Common>(
+      new rdma::Common{.transport = rdma::load_transport(settings->transport),
+                       .parameters = settings->parameters,
+                       .bus_delay = settings->pcie_delay,
+                       .round_trip = experiment.base_round_trip - 2 * (net.tx_delay + net.rx_delay),
+                       .internal_rate = net.internal_rate,
+                       .mtu = topology.mtu(),
+                       .seed = experiment.seed,
+                       .reaches = [&topology](NicId from, NicId to) {
+                         return topology.has(to) && topology.connects(from, to);
+                       }});
+}
+
+namespace {
+
+std::vector<Rate> link_rates_of(HostId host, const Topology& topology) {
+  std::vector<Rate> rates(topology.host_nics());
+  for (uint32_t index = 0; Rate & rate : rates) rate = topology.uplink(nic_of(host, index++)).rate;
+  return rates;
+}
+
+}  // namespace
+
+HostRdma::HostRdma(Context& context, HostId id, const Block& block, HostGoodput& goodput)
+    : context_(context),
+      goodput_(goodput),
+      id_(id),
+      first_seq_(context.experiment.host.first_seq),
+      goodput_watch_(context.experiment.measure.goodput_watch_of(id, context.load_period)),
+      nics_(*context.rdma, *this, id, link_rates_of(id, context.topology)),
+      block_(block),
+      port_(*reinterpret_cast<contract::rdma::RdmaPort*>(block.at(contract::block::kRdma.offset))) {}
+
+void HostRdma::begin(const Activation& activation, Run& run) {
+  run_ = &run;
+  run.horizon = activation.horizon;
+  run.for_nics.clear();
+  run.for_sockets.clear();
+  run.departures.clear();
+  for (const Delivery& packet : activation.arrivals) {
+    if (packet.bytes != 0 && !rdma::is_from_rdma_nic(packet.body.head)) {
+      run.for_sockets.push_back(packet);
+      continue;
+    }
+    run.for_nics.emplace_back(packet.time, rdma::Parts{packet.body.head, packet.body.tail}, packet.sequence,
+                              packet.source, packet.bytes, packet.tos, packet.ttl, packet.nic);
+    delivered_ += packet.bytes != 0;
+    bytes_delivered_ += packet.bytes;
+  }
+  run.nics_left = run.for_nics;
+  run.sockets_left = run.for_sockets;
+}
+
+// A host that has failed, or whose NICs have, only takes its arrivals.
+std::optional<Activation> HostRdma::advance(VirtualTime host_wake, bool host_has_failed) {
+  Run& run = *run_;
+  const VirtualTime due =
+      std::min(host_wake, run.sockets_left.empty() ? kNever : run.sockets_left.front().time);
+  try {
+    if (!is_broken_) {
+      const std::optional<VirtualTime> horizon = nics_.advance(run.nics_left, run.horizon, due);
+      if (!horizon) return std::nullopt;
+      if (host_has_failed) nics_.events().take(*horizon, Bytes(rdma::Events::kListBytesMax, '\0').data());
+      choose_for_host(*horizon);
+      return Activation{id_, *horizon, run.for_host};
+    }
+  } catch (const rdma::TransportError& error) {
+    is_broken_ = true;
+    context_.progress.fail({nics_.last_activity(), id_,
+                            fmt::format("h{}'s RDMA transport {} {}", id_,
+                                        context_.experiment.host.rdma->transport, error.what())});
+  }
+  if (due >= run.horizon) return std::nullopt;
+  return Activation{id_, run.horizon, std::exchange(run.sockets_left, {})};
+}
+
+void HostRdma::choose_for_host(VirtualTime horizon) {
+  std::span<const Delivery>& packets = run_->sockets_left;
+  rdma::Queue<rdma::Pause>& pauses = nics_.pauses();
+  run_->for_host.clear();
+  for (;;) {
+    const VirtualTime pause = pauses.empty() ? kNever : pauses.front().time;
+    if (!packets.empty() && packets.front().time < std::min(horizon, pause)) {
+      run_->for_host.push_back(std::exchange(packets, packets.subspan(1)).front());
+    } else if (pause < horizon) {
+      const rdma::Pause frame = pauses.pop();
+      run_->for_host.push_back({.time = frame.time, .tos = frame.priorities, .nic = frame.nic});
+    } else {
+      return;
+    }
+  }
+}
+
+void HostRdma::stage(const Interval& interval, Staging& staging) {
+  char* list = staging.all + staging.offset;
+  staged_ = {list, is_broken_ ? 0 : nics_.events().take(std::min(interval.horizon, interval.end), list)};
+  port_.events = reinterpret_cast<const uint8_t*>(contract::staging::kAddress + staging.offset);
+  port_.event_bytes = staged_.size();
+  staging.offset += staged_bytes(staged_.size());
+}
+
+bool HostRdma::take_lists(const Interval& interval, std::vector<Sent>& departures) {
+  const uint32_t bytes = read_once(port_.command_bytes);
+  port_.command_bytes = 0;
+  if (interval.is_after_end() || is_broken_) return true;
+  if (bytes > sizeof port_.commands ||
+      !nics_.take_commands({reinterpret_cast<const char*>(port_.commands), bytes}))
+    return false;
+  for (const Sent& sent : departures) {
+    const rdma::Outgoing packet{
+        0,        sent.destination, sent.bytes, sent.source_port, sent.destination_port, sent.protocol,
+        sent.tos, sent.ttl,         sent.nic};
+    const Body body = context_.spilled.find(block_.view(), context_.pool, sent.body);
+    if (!nics_.take_packet(sent.start, packet, body.joined(sent.bytes))) return false;
+    context_.spilled.release(block_.view(), sent.body);
+  }
+  departures.clear();
+  return true;
+}
+
+void HostRdma::end_activation() { nics_.events().watch(read_once(port_.watch)); }
+
+void HostRdma::depart(const rdma::Outgoing& packet, VirtualTime start, VirtualTime end) {
+  run_->departures.emplace_back(start, end, static_cast<uint32_t>(first_seq_ + sent_++), packet.frame,
+                                packet.destination, packet.bytes, packet.source_port, packet.destination_port,
+                                packet.protocol, packet.tos, packet.ttl, packet.nic);
+}
+
+void HostRdma::drop(const rdma::Arrival& arrival, DropReason reason) {
+  --delivered_;
+  bytes_delivered_ -= arrival.bytes;
+  drops_.push_back({arrival.time, arrival.sequence, node_of(id_), arrival.source, nic_of(id_, arrival.nic),
+                    arrival.bytes, arrival.tos, reason});
+}
+
+void HostRdma::count_goodput(const rdma::Arrival& arrival, uint32_t bytes, bool is_datagram) {
+  const NicId nic = nic_of(id_, arrival.nic);
+  const auto& udp =
+      *reinterpret_cast<const contract::UdpHeader*>(arrival.parts.head + sizeof(contract::IpHeader));
+  const VirtualTime first_bit = arrival.time - nics_.rate(arrival.nic).serialization(arrival.bytes);
+  goodput_.count(
+      goodput_watch_,
+      {first_bit, arrival.source, nic, udp.source_port, udp.destination_port, contract::kProtocolUdp, bytes},
+      arrival.time, is_datagram);
+}
+
+void HostRdma::log(VirtualTime time, uint8_t nic, std::string_view name, double value) {
+  const std::string label = context_.topology.host_nics() == 1
+                                ? ""
+                                : fmt::format("{}nic {}", name.find(':') == name.npos ? ':' : ' ', nic);
+  fmt::format_to(back_inserter(series_), "{},{}{},{}\n", to_ns(time + context_.experiment.host.uptime), name,
+                 label, value);
+}
+
+void HostRdma::close_epoch(HostTotals& totals, Segment& segment) {
+  totals.digest = mix(totals.digest, nics_.digest());
+  totals.sent = sent_;
+  totals.delivered += delivered_;
+  totals.bytes_delivered += bytes_delivered_;
+  std::ranges::copy(std::exchange(drops_, {}), back_inserter(segment.drops));
+  if (!series_.empty())
+    segment.file_ops.push_back({id_, FileOp::Kind::kAppend, "nic-series.csv", 0, std::exchange(series_, {})});
+}
+
+}  // namespace slowlight::supervisor

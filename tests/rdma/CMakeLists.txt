@@ -1,0 +1,1 @@
+slowlight_test(rdma rdma)
