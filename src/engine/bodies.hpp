@@ -18,9 +18,6 @@ class Bodies {
     return !packet.has(Packet::kForeignBody | Packet::kPause | Packet::kReturned);
   }
 
-  // The bytes last until this thread's next call.
-  ByteView pooled(const Packet& packet) { return in_pool(packet).joined(packet.bytes); }
-
   // For delivery. The bytes last until forget() and end_deliveries().
   supervisor::Body fetch(unsigned thread, const Packet& packet) {
     if (is_pooled(packet)) return in_pool(packet);

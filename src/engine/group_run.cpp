@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/prefetch.hpp"
 #include "fabric/plain_switch.hpp"
 #include "fabric/wire_form.hpp"
 
@@ -11,12 +12,16 @@ namespace {
 // Enough to spread the cost of waking the thread, while the batch's bodies stay in the cache.
 constexpr size_t kHostBatchMax = 32;
 
+// A packet with one of these does not arrive with the bytes of its body.
+constexpr uint32_t kChanged = Packet::kTrimmed | Packet::kExtended;
+
 class GroupRun {
  public:
   GroupRun(Partition& partition, GroupId group, VirtualTime horizon, ThreadState& thread)
       : partition_(partition),
         elements_((*partition.grouping)[group].elements),
         state_(partition.groups[group]),
+        extensions_(partition.network.extensions),
         horizon_(horizon),
         thread_(thread),
         workspace_(thread.workspace) {}
@@ -32,11 +37,23 @@ class GroupRun {
     elements.clear();
     // In a quiet network each lies in no cache, and these misses overlap.
     for (const uint32_t slot : slots)
-      __builtin_prefetch(elements.emplace_back(partition_.switches[elements_[slot]].get()));
-    if (!slots.empty()) elements[0]->prefetch();
+      prefetch_line(elements.emplace_back(partition_.switches[elements_[slot]].get()));
+    const auto prefetch_first = [&](size_t i) {
+      if (i >= slots.size()) return;
+      prefetch_bytes(elements[i], sizeof(PlainSwitch));
+      extensions_.prefetch_slots(thread_.agenda.arrivals(slots[i]));
+    };
+    const auto prefetch_rest = [&](size_t i) {
+      if (i >= slots.size()) return;
+      elements[i]->prefetch();
+      extensions_.prefetch_heads(thread_.agenda.arrivals(slots[i]));
+    };
+    prefetch_first(0);
+    prefetch_first(1);
+    prefetch_rest(0);
     for (size_t i = 0; i < slots.size(); ++i) {
-      if (i + 2 < slots.size()) prefetch_bytes(elements[i + 2], sizeof(PlainSwitch));
-      if (i + 1 < slots.size()) elements[i + 1]->prefetch();
+      prefetch_first(i + 2);
+      prefetch_rest(i + 1);
       state_.wakes.set(slots[i], elements[i]->run(thread_.agenda.arrivals(slots[i]), horizon_, workspace_));
     }
   }
@@ -49,7 +66,9 @@ class GroupRun {
       for (const uint32_t slot : slots) {
         prefetch_bytes(&partition_.link_of(nic_of(host_of_element(elements_[slot]))), sizeof(HostLink));
         if (!partition_.owns_all()) partition_.bodies.foreign().expect(thread_.agenda.arrivals(slot));
+        extensions_.prefetch_slots(thread_.agenda.arrivals(slot));
       }
+      for (const uint32_t slot : slots) prefetch_changed(thread_.agenda.arrivals(slot));
       for (const uint32_t slot : slots) prepare(slot);
       partition_.hosts.run(thread_.number, thread_.activations);
       if (!partition_.owns_all()) partition_.bodies.foreign().expect_departures(thread_.activations);
@@ -96,11 +115,8 @@ class GroupRun {
 
   void deliver(const Packet& packet, HostLink& link) {
     supervisor::Body body = partition_.bodies.fetch(thread_.number, packet);
-    if (packet.has(Packet::kTrimmed | Packet::kExtended)) [[unlikely]] {
-      append_wire_form(thread_.rewritten.emplace_back(), partition_.network, packet,
-                       body.joined(packet.bytes), packet.bytes);
-      body = {thread_.rewritten.back().data()};
-    }
+    if (packet.has(kChanged)) [[unlikely]]
+      body = rewrite(packet, body);
     if (link.captures()) link.capture_arrival(packet, body.joined(packet.bytes), workspace_);
     thread_.delivered.push_back(packet);
     // Field by field: a temporary would be built on the stack and read back before its stores have landed.
@@ -116,12 +132,34 @@ class GroupRun {
     delivery.nic = packet.to.input();
   }
 
+  void prefetch_changed(std::span<const Packet> arrivals) {
+    extensions_.prefetch_heads(arrivals);
+    for (const Packet& packet : arrivals) {
+      if (packet.has(kChanged) && Bodies::is_pooled(packet))
+        prefetch_bytes(partition_.bodies.in_pool(packet).head, supervisor::Body::kHeadBytes);
+    }
+  }
+
+  // Usually only the head has changed, and the rest stays where it is.
+  supervisor::Body rewrite(const Packet& packet, supervisor::Body body) {
+    constexpr size_t kHeadBytes = supervisor::Body::kHeadBytes;
+    const bool keeps_tail = packet.bytes > kHeadBytes && (!packet.has(Packet::kExtended) ||
+                                                          extensions_.of(packet).head.size() <= kHeadBytes);
+    const size_t bytes = keeps_tail ? kHeadBytes : packet.bytes;
+    if (rewritten_count_ == thread_.rewritten.size()) thread_.rewritten.emplace_back();
+    Bytes& changed = thread_.rewritten[rewritten_count_++];
+    changed.clear();
+    append_wire_form(changed, partition_.network, packet, body.joined(bytes), bytes);
+    if (!keeps_tail) return {changed.data()};
+    return {changed.data(), body.tail != nullptr ? body.tail : body.head + kHeadBytes};
+  }
+
   void end_deliveries() {
     for (Packet& packet : thread_.delivered) partition_.bodies.forget(packet);
     partition_.bodies.end_deliveries(thread_.number);
     thread_.delivered.clear();
     thread_.deliveries.clear();
-    thread_.rewritten.clear();
+    rewritten_count_ = 0;
   }
 
   // The bodies for other partitions are read as they are sent, and lie in no cache.
@@ -130,7 +168,7 @@ class GroupRun {
       if (partition_.is_local(element_of(host_of(sent.destination)))) continue;
       const supervisor::Body body = partition_.hosts.body(activation.host, sent.body);
       prefetch_bytes(body.head, body.tail != nullptr ? supervisor::Body::kHeadBytes : sent.bytes);
-      if (body.tail != nullptr) __builtin_prefetch(body.tail_name());
+      if (body.tail != nullptr) prefetch_line(body.tail_name());
     }
   }
 
@@ -146,7 +184,12 @@ class GroupRun {
         .flow = draws::flow(source, sent.destination, sent.protocol, sent.source_port, sent.destination_port),
         .tos = sent.tos,
         .ttl = sent.ttl};
-    if (link.reads_body()) link.inspect(packet, partition_.bodies.pooled(packet), sent.start, workspace_);
+    if (link.reads_body()) {
+      const supervisor::Body body = partition_.bodies.in_pool(packet);
+      const ByteView head(body.head, std::min<size_t>(packet.bytes, supervisor::Body::kHeadBytes));
+      link.inspect(packet, link.reads_beyond(head) ? body.joined(packet.bytes) : head, sent.start,
+                   workspace_);
+    }
     if (!partition_.is_local(element_of(host_of(sent.destination))))
       partition_.bodies.make_foreign(thread_.number, packet);
     link.send(packet, sent.start, sent.end, workspace_);
@@ -155,9 +198,11 @@ class GroupRun {
   Partition& partition_;
   std::span<const ElementId> elements_;
   GroupState& state_;
+  Extensions& extensions_;
   VirtualTime horizon_;
   ThreadState& thread_;
   Workspace& workspace_;
+  size_t rewritten_count_ = 0;  // of ThreadState::rewritten, which keeps its memory
 };
 
 Parcel& parcel_for(ThreadState& thread, PartitionId peer) {

@@ -5,8 +5,10 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "fabric/packet.hpp"
@@ -34,27 +36,35 @@ class Extensions {
     return packet;
   }
 
- private:
-  static constexpr uint32_t kShards = 16;
-  static constexpr uint32_t kPageSlots = 4096;
-  static constexpr uint32_t kPagesMax = 1 << 16;  // as many as an index can name
+  // An extension was last touched by another core. Its bytes can be prefetched only once its slot has come.
+  void prefetch_slots(std::span<const Packet> packets);
+  void prefetch_heads(std::span<const Packet> packets);
 
-  struct Slot {
+ private:
+  static constexpr uint32_t kShards = 64;
+  static constexpr uint32_t kPageSlots = 4096;
+  static constexpr uint32_t kPagesMax = 1 << 20;  // as many as an index can name
+  static constexpr uint32_t kBatchSlots = 1024;
+
+  struct alignas(64) Slot {
     Extension extension;
     uint32_t body = 0;
   };
 
-  struct Shard {
+  // Free slots. A thread keeps to one shard, so it seldom waits, and reuses what is in its cache.
+  struct alignas(64) Shard {
     std::mutex mutex;
     std::vector<uint32_t> free;
-    std::vector<std::unique_ptr<Slot[]>> pages;  // reserved once, so that reading needs no lock
   };
 
-  Slot& slot(uint32_t index) {
-    return shards_[index % kShards].pages[index / kShards / kPageSlots][index / kShards % kPageSlots];
-  }
+  Slot& slot(uint32_t index) { return pages_[index / kPageSlots][index % kPageSlots]; }
+  Shard& own_shard();
+  void refill(Shard& shard);
 
+  std::vector<std::unique_ptr<Slot[]>> pages_;  // reserved once, so that reading needs no lock
+  std::atomic<bool> has_pages_ = false;
   std::array<Shard, kShards> shards_;
+  Shard surplus_;  // of the others, which is locked after them and also guards pages_
 };
 
 }  // namespace slowlight

@@ -46,6 +46,13 @@ void HostLink::send(Packet& packet, VirtualTime start, VirtualTime end, Workspac
   transmitter_.send(packet, end, workspace.outbox);
 }
 
+bool HostLink::reads_beyond(ByteView head) const {
+  if (captured_ || returned_bytes_ > head.size() || !network_.experiment.measure.pcap_ports.empty())
+    return true;
+  const ByteView block = telemetry_ ? telemetry_block(head) : ByteView{};
+  return block.data() + block.size() == head.data() + head.size();
+}
+
 void HostLink::inspect(Packet& packet, ByteView body, VirtualTime start, Workspace& workspace) {
   if (trims_ && (packet.tos & (kTosMayTrim | kTosTrimmed)) == kTosMayTrim && udp_header(body) != nullptr) {
     packet.flags |= Packet::kTrimmable;

@@ -17,6 +17,9 @@ class HostLink {
   // If this is true, a packet goes through inspect() before send().
   bool reads_body() const { return trims_ || extends_ || captured_; }
 
+  // If this is false of a packet's first bytes, which hold its headers, inspect() needs no more.
+  bool reads_beyond(ByteView head) const;
+
   // The NIC began the packet at `start`, and its last bit leaves at `end`. The caller has filled in its
   // addresses, identity, length, TOS, TTL, flow and body.
   void inspect(Packet& packet, ByteView body, VirtualTime start, Workspace& workspace);
