@@ -22,3 +22,4 @@ foreach(main IN LISTS mains)
 endforeach()
 
 target_link_libraries(bundled_sctp PRIVATE usrsctp)
+target_link_libraries(bundled_rdma PRIVATE hfi1verbs-rdmav34 ibverbs nl-route-3 nl-3)

@@ -119,6 +119,7 @@ struct HostConfig {
   uint32_t mtu;
   Duration uptime;  // what CLOCK_MONOTONIC shows at time zero
   Duration call_cost;
+  Duration rdma_poll_cost;  // 0 if it has no RDMA devices
   Duration watchdog;
   uint32_t poll_backoff;  // a divisor; 0 for none
   bool debugged;          // by `slowlight replay`: see runtime/debug/

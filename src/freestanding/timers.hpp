@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "base/time.hpp"
 
@@ -46,6 +47,13 @@ class Timers {
   // Replaces an earlier setting; kNever or later only cancels. A time in the past fires as soon as possible.
   void arm(Timer& timer, VirtualTime when);
 
+  // Likewise, but it comes before the others of its time. For one timer only.
+  void arm_first(Timer& timer, VirtualTime when) {
+    const uint64_t armings = std::exchange(armings_, 0);
+    arm(timer, when);
+    armings_ = armings;
+  }
+
   // Harmless on a timer that is not armed.
   void cancel(Timer& timer) {
     if (timer.armed()) remove(timer);
@@ -64,7 +72,7 @@ class Timers {
 
   VirtualTime next_time_ = kNever;  // the root's, kept here to spare a cache miss
   Timer* root_ = nullptr;
-  uint64_t armings_ = 0;
+  uint64_t armings_ = 1;
 };
 
 }  // namespace slowlight

@@ -24,6 +24,7 @@ namespace slowlight::runtime {
 
 class AddressSpace;
 class NetworkStack;
+class Rdma;
 struct Thread;
 struct HostFiles;
 struct ProcessFiles;
@@ -36,6 +37,7 @@ struct HostCommon {
   Port* port;       // holds the clock
   Duration uptime;  // at time zero
   NetworkStack* stack;
+  Rdma* rdma;
   bool in_kernel;  // the code that runs is Linux's, or was called by it
   HostFiles* files;
   Arena arena;

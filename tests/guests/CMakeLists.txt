@@ -11,3 +11,11 @@ foreach(source IN LISTS sources)
   endforeach()
   target_link_options(guest_${name}_static PRIVATE -static)
 endforeach()
+
+# These use the machine's own RDMA libraries.
+foreach(name IN ITEMS rdma_bytes rdma_cases)
+  add_executable(guest_${name} rdma/${name}.c)
+  target_compile_definitions(guest_${name} PRIVATE _GNU_SOURCE)
+  target_link_libraries(guest_${name} rdmacm ibverbs)
+  set_target_properties(guest_${name} PROPERTIES OUTPUT_NAME ${name})
+endforeach()

@@ -126,6 +126,13 @@ void Executor::begin_watch() {
   watch_->begin(this_thread().registers);
 }
 
+void Executor::consider_skipping(Thread& thread, const void* polled_queue) {
+  if (thread.budget != 0 || is_watching() || is_traced(thread) || !PollSkipper::is_polling(polled_queue))
+    return;
+  if (!skipper_) skipper_ = arena().create<PollSkipper>();
+  skipper_->consider(thread, polled_queue);
+}
+
 void Executor::run(Thread& thread) {
   if (std::exchange(debug::has_changed_code, false)) pieces::distrust_files();
   thread.steps.for_debugger = thread.registers.flags & kTrapFlag;
@@ -133,6 +140,7 @@ void Executor::run(Thread& thread) {
   if (watch_) watch_->end();
   if (skipper_) skipper_->end();
   if (std::exchange(thread.may_spin, false)) begin_watch();
+  if (const void* queue = std::exchange(thread.polled_queue, nullptr)) consider_skipping(thread, queue);
   go_on(thread);
 }
 
@@ -159,11 +167,7 @@ void Executor::step_for_proof(Thread& thread) {
 void Executor::after_instruction(Thread& thread, bool ends_slice) {
   const AfterSlice next = ends_slice ? end_slice(thread) : AfterSlice::kGoOn;
   if (is_proving()) skipper_->after_step(thread);
-  if (ends_slice && next == AfterSlice::kGoOn && thread.budget == 0 && !is_watching() &&
-      PollSkipper::is_polling()) {
-    if (!skipper_) skipper_ = arena().create<PollSkipper>();
-    skipper_->consider(thread);
-  }
+  if (ends_slice && next == AfterSlice::kGoOn) consider_skipping(thread, nullptr);
   const bool spins = is_watching() && watch_->proves_spin(thread.registers);
   const bool yields = next == AfterSlice::kYield && !is_watching() && thread.budget == 0;
   if (spins) {

@@ -57,6 +57,7 @@ class Executor {
   [[noreturn]] void handle_fault(Thread& thread);
   void emulate(Thread& thread, void (*instruction)(Thread&));
   void step_for_proof(Thread& thread);
+  void consider_skipping(Thread& thread, const void* polled_queue);
   void begin_watch();
   bool is_watching() const;
   bool is_proving() const;

@@ -25,27 +25,31 @@ constexpr Duration kSkipMax = 3600s;
 // By their numbers in instructions.
 constexpr unsigned kNumberRegister = 0, kArgumentRegisters[] = {7, 6, 2, 10, 8, 9};
 
-}  // namespace
-
-bool PollSkipper::is_polling() {
+bool has_polled(int64_t calls) {
   const Host& host = this_host();
-  return host.spin.calls >= kPollsBeforeProof && polls_plainly(this_thread()) && !host.terminated &&
-         host.port->config.skips_polling;
+  return host.spin.calls >= calls && polls_plainly(this_thread()) && !host.terminated;
 }
 
-void PollSkipper::consider(Thread& thread) {
+}  // namespace
+
+bool PollSkipper::is_polling(const void* queue) {
+  return has_polled(queue ? 1 : kPollsBeforeProof) && this_host().port->config.skips_polling;
+}
+
+void PollSkipper::consider(Thread& thread, const void* queue) {
   if (is_on() || slices_to_pass_-- != 0) return;
   slices_to_pass_ = 1 << std::min(++failures_ / 2, kDoublingsMax);  // unless it succeeds
   phase_ = Phase::kFirstRound;
   period_ = {};
   rip_ = thread.registers.rip;
   rsp_ = thread.registers.rsp;
+  queue_ = last_queue_ = queue;
   slopes_.begin(thread.registers);
   begin_round(thread);
 }
 
 void PollSkipper::begin_round(const Thread& thread) {
-  visits_left_ = (failures_ - 1) % kVisitsMax + 1;
+  visits_left_ = queue_ ? 1 : (failures_ - 1) % kVisitsMax + 1;
   steps_ = 0;
   start_ = {now(), this_host().spin.calls, thread.pauses};
 }
@@ -55,7 +59,7 @@ void PollSkipper::unless_disturbed(const auto& action) {
   const Phase phase = std::exchange(phase_, Phase::kOff);
   const uint64_t turn = this_core().turns();
   action();
-  if (this_core().turns() == turn && is_polling()) phase_ = phase;
+  if (this_core().turns() == turn && has_polled(start_.fruitless_calls)) phase_ = phase;
 }
 
 void PollSkipper::before_clock_read(const Registers& registers) {
@@ -70,6 +74,18 @@ void PollSkipper::before_clock_read(const Registers& registers) {
   slopes_.will_store(registers.arguments[1] + offsetof(timespec, tv_sec), 0, 0, 1);
   slopes_.will_store(registers.arguments[1] + offsetof(timespec, tv_nsec), to_ns(shown) % kSecondNs,
                      to_ns(period_), kSecondNs);
+}
+
+// Returns whether the call polls a completion queue. If it finds something, it is useful and ends the proof.
+bool PollSkipper::before_poll(const Registers& registers) {
+  Rdma* rdma = this_host().rdma;
+  const std::optional<Rdma::Poll> poll = rdma ? rdma->poll_in(registers) : std::nullopt;
+  if (!poll) return false;
+  for (const unsigned number : std::span(kArgumentRegisters).first(3)) slopes_.require_steady(number);
+  slopes_.require_steady(registers.arguments[1], registers.arguments[2]);
+  slopes_.will_store(poll->answer, 0, 0, 1);
+  if (queue_) last_queue_ = poll->queue;
+  return true;
 }
 
 void PollSkipper::after_other_call(const Registers& before) {
@@ -94,9 +110,10 @@ void PollSkipper::make_call(Thread& thread, uint64_t next_rip) {
   slopes_.require_steady(kNumberRegister);
   slopes_.after_call();
   if (reads_clock) before_clock_read(registers);
+  const bool polls = before_poll(registers);
   this_host().repeats.forget();  // what it has noted depends on horizons
   unless_disturbed([&] { slowlight_handle_syscall(thread); });
-  if (is_on() && !reads_clock) after_other_call(before);
+  if (is_on() && !reads_clock && !polls) after_other_call(before);
 }
 
 void PollSkipper::emulate(Thread& thread, void (*instruction)(Thread&)) {
@@ -108,7 +125,9 @@ void PollSkipper::emulate(Thread& thread, void (*instruction)(Thread&)) {
 
 void PollSkipper::after_step(Thread& thread) {
   if (slopes_.has_failed() || ++steps_ > kRoundStepsMax) return end();
-  if (thread.registers.rip != rip_ || thread.registers.rsp != rsp_ || --visits_left_ != 0) return;
+  if (thread.registers.rip != rip_ || thread.registers.rsp != rsp_ || last_queue_ != queue_ ||
+      --visits_left_ != 0)
+    return;
   if (phase_ == Phase::kSecondRound) return skip(thread);
   phase_ = Phase::kSecondRound;
   period_ = now() - start_.time;
@@ -121,6 +140,7 @@ void PollSkipper::skip(Thread& thread) {
   end();
   slopes_.require(now() - start_.time == period_ && thread.pauses == start_.pauses);
   const int64_t proven = std::min<uint64_t>(slopes_.conclude(), kSkipMax / period_);
+  const OnlyWatchedAccesses only_watched;
   const int64_t rounds = (look_ahead(now() + proven * period_) - now()) / period_ - int64_t{kRealRounds} - 1;
   if (rounds <= 0) return;
 

@@ -13,11 +13,12 @@ namespace slowlight::runtime {
 
 class PollSkipper {
  public:
-  // Whether the running thread has done nothing but poll for a good while.
-  static bool is_polling();
+  // Whether the running thread has done nothing but poll for a good while. `queue` is the completion queue
+  // that it has just found empty, if that is why it has stopped (see note_empty_poll).
+  static bool is_polling(const void* queue);
 
-  // At the end of a slice, if it has. After a failure, it lets more and more of those pass.
-  void consider(Thread& thread);
+  // At such a stop or the end of a slice, if it has. After a failure, it lets more and more of those pass.
+  void consider(Thread& thread, const void* queue);
 
   // Whether the next instruction is to be a single step.
   bool is_on() const { return phase_ != Phase::kOff; }
@@ -47,6 +48,7 @@ class PollSkipper {
   void begin_round(const Thread& thread);
   void unless_disturbed(const auto& action);
   void before_clock_read(const Registers& registers);
+  bool before_poll(const Registers& registers);
   void after_other_call(const Registers& before);
   void skip(Thread& thread);
 
@@ -55,8 +57,10 @@ class PollSkipper {
   uint32_t failures_ = 0;  // in a row
   uint32_t slices_to_pass_ = 0;
 
-  uint64_t rip_ = 0, rsp_ = 0;  // where rounds begin
-  uint32_t visits_left_ = 0;    // to that place, in this round
+  uint64_t rip_ = 0, rsp_ = 0;   // where rounds begin
+  const void* queue_ = nullptr;  // if any: the one that they have just polled there
+  const void* last_queue_ = nullptr;
+  uint32_t visits_left_ = 0;  // to that place, in this round
   uint32_t steps_ = 0;
   Totals start_{};
   Duration period_{};  // of the first round, once that is over

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "runtime/memory/address_space.hpp"
+#include "runtime/rdma.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -36,6 +37,7 @@ VectorState present_vectors() {
 }  // namespace
 
 void Slopes::begin(Registers& registers) {
+  if (Rdma* rdma = current.host->rdma) rdma->begin_watch();
   registers_ = &registers;
   rounds_ = UINT64_MAX;
   r11_has_flags_ = false;
@@ -52,6 +54,7 @@ void Slopes::assume() {
 }
 
 uint64_t Slopes::conclude() {
+  require(!current.host->rdma || !current.host->rdma->has_touched_watched());
   if (r11_has_flags_) cells_[kR11].start = registers_->r11;
   for (const Cell& cell : cells())
     require(cell.slope == cell.assumed && *cell.place == cell.start + cell.slope);
@@ -72,6 +75,7 @@ Slopes::Cell& Slopes::register_cell(unsigned number) {
 
 // Shared memory may have a second address, and a round that changes code is not the same as the next.
 Slopes::Cell* Slopes::word_cell(uint64_t address, bool is_written) {
+  if (Rdma* rdma = current.host->rdma) rdma->watch(address & -kWordBytes, kWordBytes);
   auto* place = reinterpret_cast<uint64_t*>(address & -kWordBytes);
   const std::span<Cell> words = cells().subspan(kRegisters);
   if (const auto known = std::ranges::find(words, place, &Cell::place); known != words.end()) return &*known;

@@ -86,6 +86,8 @@ bool could_be_ended() {
          !(at_end.is_default() || at_end.ignores()) || this_host().terminated;
 }
 
+bool watches_device() { return this_host().rdma && this_host().rdma->watches_any(); }
+
 }  // namespace
 
 SpinWatch::Word SpinWatch::Word::at(uint64_t address, size_t size) {
@@ -124,6 +126,7 @@ bool SpinWatch::prepare(Registers registers, const State& state) {
     operand_ = Word::at(operand_address(prefixes, modrm, registers.rip + length, registers),
                         form == 'v' ? Word::kVectorBytes : Word::kPlainBytes);
   }
+  if (Rdma* rdma = this_host().rdma) rdma->watch(operand_.address, operand_.size);
   return true;
 }
 
@@ -153,7 +156,9 @@ bool SpinWatch::begin(const Registers& registers) {
   steps_ = 0;
   changes_ = 0;
   point_.reset();
-  return is_on_ = could_be_ended() && prepare(registers, state_of(registers, std::nullopt));
+  Rdma* rdma = this_host().rdma;
+  if (rdma) rdma->begin_watch();
+  return is_on_ = (rdma || could_be_ended()) && prepare(registers, state_of(registers, std::nullopt));
 }
 
 bool SpinWatch::proves_spin(const Registers& registers) {
@@ -163,7 +168,7 @@ bool SpinWatch::proves_spin(const Registers& registers) {
   const State state = state_of(registers, hash_of(vectors));
   if (!point_) point_ = find_point(state);
   is_on_ = point_ != state && steps_ < kStepsMax && prepare(registers, state);
-  return point_ == state;
+  return point_ == state && (watches_device() || could_be_ended());
 }
 
 uint64_t lot_of(Registers registers) {
@@ -173,8 +178,11 @@ uint64_t lot_of(Registers registers) {
 }
 
 void yield_in_spin() {
-  note_unsupported("a loop that waits with no call and no pause (is exact, but slow)");
-  await_event();
+  if (!watches_device()) note_unsupported("a loop that waits with no call and no pause (is exact, but slow)");
+  {
+    const OnlyWatchedAccesses only_watched;
+    await_event();
+  }
   charge_fruitless_call(Intent::kWaiting);
   yield_while_waiting();
   this_thread().may_spin = true;

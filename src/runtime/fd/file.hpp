@@ -42,6 +42,8 @@ enum class FileKind : uint8_t {
   kTimer,
   kSignals,
   kNotifier,
+  kVerbs,
+  kVerbsEvents,
   kSocket,
   kUnixSocket,
   kLinuxSocket

@@ -2,6 +2,7 @@
 
 #include "runtime/fs/proc_folders.hpp"
 #include "runtime/network_stack.hpp"
+#include "runtime/rdma.hpp"
 #include "runtime/text.hpp"
 
 namespace slowlight::runtime {
@@ -51,7 +52,9 @@ constexpr Builtin kFolderOnTheWay{.type = NodeType::kFolder};
 constexpr Builtin kDescriptor{.type = NodeType::kShortcut};
 
 void for_each_builtin(const auto& visit) {
-  for (const auto table : {layout_files(), machine_files(), current.host->stack->files(), self_files()}) {
+  const auto of_rdma = current.host->rdma ? current.host->rdma->files() : std::span<const Builtin>();
+  for (const auto table :
+       {layout_files(), machine_files(), current.host->stack->files(), self_files(), of_rdma}) {
     for (const Builtin& entry : table) visit(entry);
   }
 }

@@ -22,7 +22,7 @@ struct Builtin {
   Zone zone = Zone::kReadOnly;
   bool from_launcher = false;
   uint32_t device = 0;
-  long (*open)(Node&, int flags, FileRef&) = nullptr;  // a file that the host's stack reads and writes itself
+  long (*open)(Node&, int flags, FileRef&) = nullptr;  // a file or device with a File of its own
   bool is_writable = change != nullptr;
 };
 

@@ -68,8 +68,9 @@ long open_node(Node& node, int flags, FileRef& file) {
   if (node.type == NodeType::kFifo && (flags & O_DIRECT)) return -EINVAL;
   if (node.type == NodeType::kFifo)
     return open_named_pipe(node.pipe, FileRef(new NodeFile(node, O_PATH)), flags & kKeptFlags, file);
+  if (node.builtin != nullptr && node.builtin->open != nullptr)
+    return node.builtin->open(node, flags & kKeptFlags, file);
   if (node.type == NodeType::kGenerated) {
-    if (node.builtin->open != nullptr) return node.builtin->open(node, flags & kKeptFlags, file);
     if (changes && !node.builtin->is_writable) {
       note_kernel_file("writing ", *node.parent, node.name);
       return -EROFS;

@@ -23,6 +23,14 @@ void leave_if_outside(uint64_t begin, uint64_t end) {
   if (begin < layout::bottom() || end > layout::top()) link::take_own_process();
 }
 
+void before_losing_pages(uint64_t begin, uint64_t end) {
+  if (Rdma* rdma = current.host->rdma) rdma->keep_pages(begin, end);
+}
+
+void before_losing_all() {
+  if (Rdma* rdma = current.host->rdma) rdma->forget_space();
+}
+
 bool is_within_limit(size_t mappings) {
   if (mappings <= kMappingsMax) return true;
   note_unsupported("mappings beyond a process's limit of", static_cast<long>(kMappingsMax));
@@ -83,6 +91,7 @@ AddressSpace* AddressSpace::fork() {
 
 void AddressSpace::remove_user() {
   if (--users_ != 0) return;
+  before_losing_all();
   // At the run's end the real process is about to die, which frees its memory far more cheaply.
   now() < link::port().terminate ? clear() : forget(0, layout::kTop);
 }
@@ -205,6 +214,7 @@ long AddressSpace::map(Mapping mapping) {
   if (!may_add(mapping.begin, mapping.end)) return -ENOMEM;
   leave_if_outside(mapping.begin, mapping.end);
   make_real_room();
+  before_losing_pages(mapping.begin, mapping.end);
   const long error = map_real(mapping);
   if (error != 0) return error;
   pieces::forget(mapping.begin, mapping.end);
@@ -214,6 +224,7 @@ long AddressSpace::map(Mapping mapping) {
 }
 
 void AddressSpace::unmap(uint64_t begin, uint64_t end) {
+  before_losing_pages(begin, end);
   make_real_room();
   pieces::forget(begin, end);
   for (const Mapping& mapping : mappings().subspan(first_ending_after(begin))) {
@@ -224,6 +235,7 @@ void AddressSpace::unmap(uint64_t begin, uint64_t end) {
 }
 
 void AddressSpace::discard(uint64_t begin, uint64_t end) {
+  before_losing_pages(begin, end);
   pieces::forget(begin, end);
   while (begin < end) {
     const Mapping& whole = *find(begin);
@@ -251,6 +263,7 @@ long AddressSpace::protect(uint64_t begin, uint64_t end, int protection) {
 }
 
 void AddressSpace::move(uint64_t begin, uint64_t end, uint64_t destination) {
+  before_losing_pages(begin, end);
   Mapping moved = *find(begin);
   moved.offset += begin - moved.begin;
   moved.begin = destination;
@@ -277,6 +290,7 @@ void AddressSpace::stretch(uint64_t end, uint64_t new_end) {
 }
 
 void AddressSpace::clear() {
+  before_losing_all();
   unmap_real(link::own_addresses.offset, layout::top());
   if (link::port().solitary) unmap_real(layout::runtime_top(), layout::kTop);
   forget(0, layout::kTop);

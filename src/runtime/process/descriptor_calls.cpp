@@ -88,6 +88,7 @@ long sys_fcntl(int fd, int command, uintptr_t argument) {
 // No file is a terminal, and programs ask in order to find that out. Sockets list their own omissions.
 long ask_file(File& file, uint32_t request, uintptr_t argument) {
   const long result = file.ioctl(request, argument);
+  if (file.kind == FileKind::kVerbs) return result;  // libibverbs asks, and does without
   if (result == -ENOTTY && _IOC_TYPE(request) != 'T' && !file.is_socket()) note_unsupported("ioctl", request);
   return result;
 }

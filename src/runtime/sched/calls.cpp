@@ -66,6 +66,9 @@ std::string_view name_of_call(uint64_t number) {
     is_fruitless = result <= 0 || !reports_events(number);
   } else if (result < 0 || (result == 0 && only_asks(number))) {
     note_fruitless_call(result == -EAGAIN ? Intent::kWaiting : Intent::kWorking);
+  } else if (thread.polled_in_vain) {
+    thread.polled_in_vain = false;
+    note_fruitless_call(Intent::kWaiting);
   } else if (entry.kind == CallKind::kOrdinary || now() != start) {
     is_fruitless = false;
     note_useful_call();

@@ -67,6 +67,10 @@ void host_main(Port& port) {
   if (kernel) start_linux_stack(device.nic, *kernel);
   device.receiver = host.stack;
   host.stack->begin_activation();
+  if (port.config.rdma_poll_cost != 0ns) {
+    host.rdma = &start_rdma();
+    host.rdma->begin_activation();
+  }
   schedule_programs();
   dispatch_threads();
 }

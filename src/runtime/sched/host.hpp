@@ -15,6 +15,7 @@
 #include "runtime/device.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/kernel.hpp"
+#include "runtime/rdma.hpp"
 #include "runtime/sched/core.hpp"
 #include "runtime/sched/load_average.hpp"
 #include "runtime/sched/repeats.hpp"
@@ -50,6 +51,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   bool gives_way = false;      // at the end of this call, to a thread that it has woken
   bool wakes_at_stop = false;  // see wait_unless_stopped
   bool was_stopped = false;    // in its present call; see File::await
+  bool polled_in_vain = false;  // likewise; see note_empty_poll
   Wake woken_by = Wake::kReady;
   Timer timeout;
   VirtualTime woken_at = kNever;  // while that is why it is runnable
@@ -58,10 +60,11 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   void* stack_pointer = nullptr;  // while another thread runs; null before its first turn
   void (*start)();                // what it does on its first turn; never returns
 
-  uint32_t vain_yields = 0;  // to other threads, since its last useful call
-  uint32_t bare_sleeps = 0;  // in a row, each to its timeout and with no other call between
-  bool may_spin = false;     // see exec/spin_watch.hpp; no result depends on this
-  uint32_t pauses = 0;       // since its last call of any kind
+  uint32_t vain_yields = 0;            // to other threads, since its last useful call
+  uint32_t bare_sleeps = 0;            // in a row, each to its timeout and with no other call between
+  bool may_spin = false;               // see exec/spin_watch.hpp; no result depends on this
+  const void* polled_queue = nullptr;  // if a loop that polls it is worth a proof now; likewise
+  uint32_t pauses = 0;                 // since its last call of any kind
   VirtualTime last_pause = kNever;
   uint32_t budget = 0;  // of branches, or 0 for no limit: see starving.hpp
   struct {
@@ -168,6 +171,7 @@ struct Spin {
   VirtualTime added_until;     // by backing off
   VirtualTime last_free_call;  // its end
   uint32_t free_calls = 0;     // in a row, with nothing else to move the clock
+  uint32_t empty_polls = 0;    // of completion queues, in long spells
 };
 
 // How long the host has computed at one instant. See exec/slices.hpp.
@@ -213,6 +217,11 @@ struct Host : HostCommon {
     int calls_left = 0;
   } lent;  // likewise
   Stall stall;
+  struct {
+    void (*run)(const void*) = nullptr;
+    const void* action = nullptr;
+    uint32_t sender = 0;
+  } errand;  // see run_in
   Timer launch_timer;
   uint32_t programs_waiting = 0;
   struct {

@@ -62,6 +62,18 @@ inline long note_repeatable(long result, uint32_t arguments, GuestPtr<const msgh
   return result;
 }
 
+// For the write() that has found an RDMA completion queue empty. So many such cost about as much as a proof
+// that their loop can be skipped (exec/poll_skipper.hpp).
+inline void note_empty_poll(const void* queue) {
+  constexpr uint32_t kPollsForProof = 32;
+  Spin& spin = this_host().spin;
+  Thread& thread = this_thread();
+  thread.polled_in_vain = true;
+  if (spin.calls < kPollsForProof || ++spin.empty_polls % kPollsForProof != 0) return;
+  thread.polled_queue = queue;
+  thread.attention = true;
+}
+
 inline void note_useful_call() {
   Host& host = this_host();
   if (host.spin.calls > kPollsFree) host.backing_off.notify();

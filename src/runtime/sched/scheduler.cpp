@@ -32,12 +32,14 @@ namespace {
     next_work = needs_more_time(next_work) ? port.horizon : kNever;
   }
   for (const Device& device : host.devices) device.end_activation();
+  if (host.rdma) host.rdma->end_activation();
   port.wake = std::min(next_work, kNever);
   port.programs_alive = host.programs_alive;
   list_footprint(host);
   link::end_activation();
   host.limit = host.terminated ? port.horizon : std::min(port.horizon, port.terminate);
   for (Device& device : host.devices) device.begin_activation();
+  if (host.rdma) host.rdma->begin_activation();
 }
 
 // Runs the next event, or suspends. False if all is done up to and including `until`, which may then be
@@ -86,6 +88,7 @@ namespace {
     await_runnable(host);
     Thread& thread = *host.core.runnable.pop_front();
     if (thread.process->state != Process::State::kStopped || thread.linux_call) {
+      if (host.rdma) host.rdma->make_due_accesses();
       host.core.begin_turn();
       return thread;
     }
@@ -299,6 +302,11 @@ void move_to_own_process() { switch_to(this_thread(), this_thread()); }
   if (!host.core.runnable.empty()) maybe_preempt(host, this_thread());
 }
 
+void send_errand(AddressSpace& space, void (*run)(const void*), const void* action) {
+  this_host().errand = {run, action, link::this_process()};
+  link::switch_to(space.real_process());
+}
+
 void retire_thread() {
   current.retired = current.thread;
   leave_for_dispatch(&current.retired->stack_pointer);
@@ -314,6 +322,10 @@ void dispatch_threads() {
     arena().free(stack_of(*thread), kRuntimeStackBytes);
   }
   for (;;) {
+    while (const auto run = std::exchange(host.errand.run, nullptr)) {
+      run(host.errand.action);
+      link::switch_to(host.errand.sender);
+    }
     AddressSpace::leave_if_abandoned();
     if (host.programs_alive == 0 && host.port->config.drains && !host.has_drained) drain(host);
     if (!host.chosen) host.chosen = &choose_thread(host);
@@ -321,6 +333,7 @@ void dispatch_threads() {
     link::switch_to(host.chosen->process->space->real_process());
   }
   current.space->catch_up();
+  if (host.rdma) host.rdma->catch_up();
   void* never_resumed = nullptr;
   enter(*std::exchange(host.chosen, nullptr), &never_resumed);
   __builtin_unreachable();

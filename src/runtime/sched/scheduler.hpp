@@ -48,6 +48,18 @@ VirtualTime look_ahead(VirtualTime until);
 // Continues the calling thread in the real process of its new address space.
 void move_to_own_process();
 
+// Does something in the real process of `space`, where that guest's memory is. It must not block, nor
+// refer to the caller's stack, which may be private.
+void send_errand(AddressSpace& space, void (*run)(const void*), const void* action);
+template <class Action>
+void run_in(AddressSpace& space, const Action& action) {
+  if (&space == current.space) return action();
+  auto* copy = arena().create<Action>(action);
+  send_errand(
+      space, [](const void* sent) { (*static_cast<const Action*>(sent))(); }, copy);
+  arena().destroy(copy);
+}
+
 // Frees the calling thread, which has left its process's list.
 [[noreturn]] void retire_thread();
 

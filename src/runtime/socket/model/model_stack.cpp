@@ -41,6 +41,8 @@ long ModelStack::make_socket(int domain, int type, int protocol, File*& made) {
   if (domain == AF_PACKET && !may_see_packets()) return -EPERM;
   if (domain == AF_PACKET && type == SOCK_PACKET) return refuse("packet socket type", type, -ESOCKTNOSUPPORT);
   if (type != SOCK_RAW && type != SOCK_DGRAM) return -ESOCKTNOSUPPORT;
+  if (domain == AF_NETLINK && protocol == NETLINK_RDMA && current.host->rdma)
+    return -EPROTONOSUPPORT;  // libibverbs then reads /sys
   if (domain == AF_NETLINK && protocol != NETLINK_ROUTE && protocol != NETLINK_SOCK_DIAG)
     return refuse("netlink protocol", protocol, -EPROTONOSUPPORT);
   made = domain == AF_NETLINK ? make_netlink_socket(type, protocol) : make_packet_socket(type, protocol);

@@ -1,0 +1,12 @@
+# Web search as RDMA writes, on 32 hosts with DCQCN and PFC. See docs/rdma.md.
+topology:
+  fat_tree: {pods: 2, racks_per_pod: 2, hosts_per_rack: 8}
+switch:
+  shared_buffer: {size: 32MB}
+  pfc: {}
+  ecn: {min: 400kB, max: 1600kB, probability: 0.2}
+host:
+  rdma: {transport: dcqcn}
+programs:
+  - run: [rdma, "{index}", "{flows}"]
+traffic: {sizes: websearch, load: 0.5, duration: 5ms}

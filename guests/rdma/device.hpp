@@ -1,0 +1,54 @@
+// One NIC as libibverbs shows it, with the one completion queue that all its queue pairs use.
+#pragma once
+
+#define RDMA_STATIC_PROVIDERS hfi1verbs
+#include <infiniband/verbs.h>
+
+#include <cstdint>
+#include <span>
+
+namespace guest {
+
+// Two queue pairs that are connected, as one of them sees it.
+struct PairEnds {
+  uint32_t number, peer_number;
+  uint32_t peer_address;  // in network byte order
+};
+
+struct PairOptions {
+  uint32_t packet_bytes;
+  uint32_t timeout = 10;
+  uint32_t priority = 0;
+};
+
+class Device {
+ public:
+  static constexpr uint32_t kRequestsMax = 4096;  // of one queue
+
+  Device(uint32_t nic, bool has_events);
+
+  // These two take the key or number that the program has chosen, so that no peer needs to be told it.
+  // Addresses count from the start of `memory`.
+  ibv_mr* register_memory(std::span<char> memory, uint32_t key);
+  ibv_qp* connect(const PairEnds& ends, const PairOptions& options);
+
+  // It is readable once there is a completion. Then call take_event(), and poll until none is left.
+  int event_fd() const { return channel_->fd; }
+  void take_event();
+
+  std::span<ibv_wc> poll(std::span<ibv_wc> room);
+
+ private:
+  void choose_number(uint32_t number);
+
+  ibv_context* context_;
+  ibv_pd* domain_;
+  ibv_comp_channel* channel_;
+  ibv_cq* completions_;
+  ibv_mtu mtu_;
+};
+
+// For the verbs that return an errno.
+void must_succeed(int error, const char* call);
+
+}  // namespace guest

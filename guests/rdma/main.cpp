@@ -1,0 +1,193 @@
+// Plays the flows over libibverbs, so that they get the transport of the host's RDMA NICs.
+//
+// A flow with a start of its own has its own connection, as in the packet simulators. Flows that wait for
+// others share one for each pair of NICs, as a collective library's do. Each end works out both queue pairs'
+// numbers from its list, and makes its own ahead of time. So nothing but the flows crosses the network.
+#include <netinet/in.h>
+#include <sys/epoll.h>
+
+#include <array>
+#include <cerrno>
+#include <memory>
+#include <utility>
+
+#include "rdma/connection.hpp"
+
+namespace guest {
+namespace {
+
+constexpr uint32_t kNicsMax = 16, kHostBits = 18;
+
+// Connections are made in batches, from this long to twice as long before they are needed.
+constexpr Nanos kAheadMin = 200'000;
+constexpr Nanos kAheadForEach = 200;  // more, for each of the most flows that start together
+constexpr int kMadeInARow = 4;        // between two looks for completions
+
+uint32_t src_nic(const Flow&) { return 0; }
+uint32_t dst_nic(const Flow&) { return 0; }
+
+// The list leaves it out if hosts have one NIC, whose addresses count up.
+uint32_t source_address(const Flow& flow) {
+  constexpr uint32_t kFirstSubnet = 0xc612'0000, kFirstSubnetHosts = 131'070, kSecondSubnet = 0xf000'0000;
+  return htonl((flow.src < kFirstSubnetHosts ? kFirstSubnet : kSecondSubnet) + flow.src + 1);
+}
+
+class RdmaPlayer {
+ public:
+  RdmaPlayer(const Settings& settings, const PairOptions& options, uint32_t message_bytes, bool polls)
+      : host_(settings.index),
+        options_(options),
+        polls_(polls),
+        player_(settings),
+        messages_(settings, message_bytes) {
+    Nanos together = 0, last_start = 0;
+    for (FlowList::Cursor flows = later_; const std::optional<Flow> flow = flows.next();) {
+      if (flow->src == host_) open_device(src_nic(*flow));
+      if (flow->dst == host_) open_device(dst_nic(*flow));
+      together = std::exchange(last_start, flow->start) == flow->start ? together + 1 : 1;
+      ahead_ = std::max(ahead_, kAheadMin + together * kAheadForEach);
+    }
+    foreseen_ = later_.next();
+  }
+
+  // It never ends by itself, since a peer may yet need an acknowledgement again.
+  [[noreturn]] void run() {
+    for (;;) {
+      const Nanos now = clock_now();
+      bool was_busy = false;
+      for (; Flow* flow = player_.take_due(now); was_busy = true) start(*flow);
+      for (int i = 0; i < kMadeInARow && foreseen_ && foreseen_->start - 2 * ahead_ <= now;
+           ++i, was_busy = true)
+        prepare_next(now);
+      const Nanos next = std::min(player_.next_start(), foreseen_ ? foreseen_->start - ahead_ : kNever);
+      polls_ ? poll_until(was_busy ? now : next) : sleep_for(was_busy ? 0 : next - now);
+    }
+  }
+
+ private:
+  // A NIC's index, above the number of a queue pair there.
+  using End = uint32_t;
+
+  static End end_of(const Flow& flow, bool sends) {
+    constexpr uint32_t kFirstOwn = Messages::kUntouchedKey + 1, kShared = 1 << 23, kSending = 1 << 22;
+    const uint32_t peer =
+        sends ? kSending | dst_nic(flow) << kHostBits | flow.dst : src_nic(flow) << kHostBits | flow.src;
+    const uint32_t number = flow.after.empty() ? kFirstOwn + flow.id % (kShared - kFirstOwn) : kShared | peer;
+    return (sends ? src_nic(flow) : dst_nic(flow)) << 24 | number;
+  }
+  static uint32_t number_of(End end) { return end % (1 << 24); }
+
+  void open_device(uint32_t nic) {
+    if (devices_.at(nic)) return;
+    Device& device = *(devices_[nic] = std::make_unique<Device>(nic, !polls_));
+    in_use_.push_back(&device);
+    device.register_memory(messages_.untouched, Messages::kUntouchedKey);
+    epoll_event event{EPOLLIN, {.ptr = &device}};
+    if (!polls_) must(epoll_ctl(epoll_, EPOLL_CTL_ADD, device.event_fd(), &event), "epoll_ctl");
+  }
+
+  Connection& connection_for(const Flow& flow, bool sends) {
+    const End end = end_of(flow, sends);
+    const PairEnds ends{number_of(end), number_of(end_of(flow, !sends)),
+                        sends ? flow.dst_address : source_address(flow)};
+    if (flow.after.empty() && connections_.contains(end)) {  // the numbers have gone round
+      if (std::erase_if(lingering_, [&](const auto& entry) { return entry.second == end; }) == 0)
+        die("flow %u needs the queue pair of one that is eight million flows older, and still under way",
+            flow.id);
+      connections_.erase(end);
+    }
+    return connections_.try_emplace(end, *devices_[end >> 24], messages_, ends, options_).first->second;
+  }
+
+  void prepare_next(Nanos now) {
+    const Flow flow = *std::exchange(foreseen_, later_.next());
+    if (flow.dst == host_) connection_for(flow, false).expect(flow);
+    if (flow.src == host_) connection_for(flow, true);
+    for (int i = 0; i < 2 && !lingering_.empty() && lingering_.front().first <= now; ++i) {
+      connections_.erase(lingering_.front().second);
+      lingering_.pop_front();
+    }
+  }
+
+  void start(Flow& flow) {
+    while (foreseen_ && foreseen_->row <= flow.row) prepare_next(0);
+    connections_.at(end_of(flow, true)).send(flow);
+  }
+
+  void finish(const Flow& flow, bool sends, Nanos now) {
+    if (flow.after.empty()) {
+      const Nanos all_retries = Nanos{8} * 4096 << options_.timeout;
+      const End end = end_of(flow, sends);
+      connections_.at(end).release_memory();
+      sends ? void(connections_.erase(end)) : lingering_.push_back({now + all_retries, end});
+    }
+    if (!sends || flow.dst != host_) player_.finish(flow, now);
+  }
+
+  // Returns whether there were any.
+  bool take_completions(Device& device) {
+    std::array<ibv_wc, 16> room;
+    for (bool found = false;; found = true) {
+      const std::span<ibv_wc> completions = device.poll(room);
+      if (completions.empty()) return found;
+      const Nanos now = clock_now();
+      for (const ibv_wc& completion : completions) {
+        if (const Flow* done = Connection::of(completion).complete(completion, player_))
+          finish(*done, completion.opcode == IBV_WC_RDMA_WRITE, now);
+      }
+      if (completions.size() < room.size()) return true;
+    }
+  }
+
+  void poll_until(Nanos time) {
+    bool found = false;
+    do {
+      for (Device* device : in_use_) found |= take_completions(*device);
+    } while (!found && clock_now() < time);
+  }
+
+  void sleep_for(Nanos span) {
+    std::array<epoll_event, kNicsMax> events;
+    const timespec timeout = timespec_of(span);
+    const int count =
+        epoll_pwait2(epoll_, events.data(), events.size(), span < kNever / 2 ? &timeout : nullptr, nullptr);
+    if (count < 0 && errno != EINTR) must(count, "epoll_pwait2");
+    for (int i = 0; i < count; ++i) {
+      auto& device = *static_cast<Device*>(events[i].data.ptr);
+      device.take_event();
+      take_completions(device);
+    }
+  }
+
+  const uint32_t host_;
+  const PairOptions options_;
+  const bool polls_;
+  const int epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
+  FlowPlayer player_;
+  Messages messages_;
+  Nanos ahead_ = kAheadMin;
+  std::optional<Flow> foreseen_;  // the first that has no connection yet
+  FlowList::Cursor later_ = player_.list().begin();
+  std::array<std::unique_ptr<Device>, kNicsMax> devices_;
+  std::vector<Device*> in_use_;
+  std::unordered_map<End, Connection> connections_;
+  std::list<std::pair<Nanos, End>> lingering_;  // receivers whose flows are done, and when each may go
+};
+
+}  // namespace
+}  // namespace guest
+
+int main(int argc, char** argv) {
+  guest::PairOptions options{};
+  uint32_t message_bytes = 1 << 20, polls = 0;
+  const guest::Settings settings(
+      argc, argv,
+      {{"--poll", "1: poll for completions without a pause, instead of sleeping until they come", &polls, 0,
+        1},
+       {"--message", "bytes of a flow in each write (1048576)", &message_bytes, 256, 1 << 30},
+       {"--timeout", "a packet is sent again after 4.096 us times two to this power (10)", &options.timeout,
+        1, 31},
+       {"--priority", "of all packets (0)", &options.priority, 0, 7}});
+  options.packet_bytes = settings.payload_bytes;
+  guest::RdmaPlayer(settings, options, message_bytes, polls != 0).run();
+}

@@ -1,0 +1,123 @@
+#include "runtime/verbs/device_file.hpp"
+
+#include "runtime/sched/polling.hpp"
+
+namespace slowlight::runtime::verbs {
+namespace {
+
+GuestVector body_of(GuestVector written) {
+  return {written.base.as<void>(sizeof(ib_uverbs_cmd_hdr)), written.bytes - sizeof(ib_uverbs_cmd_hdr)};
+}
+
+// Posts the requests that follow a command, and then their pieces do, until one fails.
+template <class Request>
+long post_each(const auto& command, GuestVector body, const auto& post) {
+  const uint64_t pieces_at = sizeof command + uint64_t{command.wr_count} * sizeof(Request);
+  if (command.wqe_size != sizeof(Request) || pieces_at + command.sge_count * sizeof(rdma::Piece) > body.bytes)
+    return -EINVAL;
+  const auto requests = body.base.as<const Request>(sizeof command);
+  const auto all_pieces = body.base.as<const rdma::Piece>(pieces_at);
+  for (uint32_t index = 0, used = 0; index < command.wr_count; ++index) {
+    Request request;
+    rdma::Piece pieces[rdma::kPiecesMax];
+    if (!read_guest(request, requests + index)) return -EFAULT;
+    const bool fits = request.num_sge <= std::min(rdma::kPiecesMax, command.sge_count - used);
+    if (fits && !copy_from_guest(pieces, all_pieces + used, request.num_sge * sizeof *pieces)) return -EFAULT;
+    if (const long error = fits ? post(request, Pieces(pieces, request.num_sge)) : -EINVAL)
+      return respond(command.response, index + 1) ?: error;
+    used += request.num_sge;
+  }
+  return respond(command.response, uint32_t{0});
+}
+
+}  // namespace
+
+long DeviceFile::write(Buffers& buffers) {
+  if (buffers.vectors().size() != 1 || buffers.left() < sizeof(ib_uverbs_cmd_hdr)) return -EINVAL;
+  if (current.space != context_.space) return -EACCES;
+  const GuestVector written = buffers.vectors().front();
+  ib_uverbs_cmd_hdr header;
+  if (!read_guest(header, written.base)) return -EFAULT;
+  return dispatch(header.command, body_of(written)) ?: static_cast<long>(written.bytes);
+}
+
+// On ENOTTY, libibverbs turns to write().
+long DeviceFile::ioctl(uint32_t request, uintptr_t argument) {
+  if (request != kChooseNumber) return -ENOTTY;
+  if (argument <= rdma::kManagerPair || argument > kNumberMax) return -EINVAL;
+  context_.next_number = argument;
+  return 0;
+}
+
+void DeviceFile::stat(struct stat& status) {
+  File::stat(status);
+  status.st_mode = S_IFCHR | 0666;
+  status.st_rdev = kFirstDeviceNumber + context_.device;
+}
+
+long DeviceFile::dispatch(uint32_t number, GuestVector body) {
+  switch (number) {
+    case IB_USER_VERBS_CMD_POLL_CQ:
+      return poll_completions(body);
+    case IB_USER_VERBS_CMD_POST_SEND:
+      return post_sends(body);
+    case IB_USER_VERBS_CMD_POST_RECV:
+      return post_receives<Pair>(body);
+    case IB_USER_VERBS_CMD_POST_SRQ_RECV:
+      return post_receives<SharedQueue>(body);
+    default:
+      return run_control_command(context_, number, body);
+  }
+}
+
+long DeviceFile::poll_completions(GuestVector body) {
+  const HostConfig& config = link::port().config;
+  spend(std::max(config.rdma_poll_cost - config.call_cost, Duration{}));
+  ib_uverbs_poll_cq command;
+  if (const long error = read_command(command, body)) return error;
+  auto* queue = context_.find<Completions>(command.cq_handle);
+  if (!queue) return -EINVAL;
+  const uint64_t count = std::min(command.ne, queue->entries.size());
+  const auto response = guest_writable(GuestPtr<uint64_t>(uint64_t{command.response}),
+                                       sizeof count + count * sizeof(ib_uverbs_wc));
+  if (!response) return -EFAULT;
+  *response.data = count;
+  std::generate_n(reinterpret_cast<ib_uverbs_wc*>(response.data + 1), count,
+                  [&] { return queue->entries.pop_front(); });
+  if (count == 0) note_empty_poll(queue);
+  return 0;
+}
+
+std::optional<Rdma::Poll> DeviceFile::poll_in(GuestVector written) const {
+  struct {
+    ib_uverbs_cmd_hdr header;
+    ib_uverbs_poll_cq command;
+  } whole;
+  if (written.bytes != sizeof whole || !read_guest(whole, written.base) ||
+      whole.header.command != IB_USER_VERBS_CMD_POLL_CQ || current.space != context_.space)
+    return std::nullopt;
+  const auto* queue = context_.find<Completions>(whole.command.cq_handle);
+  return queue ? std::optional(Rdma::Poll{whole.command.response, queue}) : std::nullopt;
+}
+
+long DeviceFile::post_sends(GuestVector body) {
+  ib_uverbs_post_send command;
+  if (const long error = read_command(command, body)) return error;
+  Pair* pair = context_.find<Pair>(command.qp_handle);
+  if (!pair) return -EINVAL;
+  return post_each<ib_uverbs_send_wr>(
+      command, body, [&](const auto& request, Pieces pieces) { return pair->post_send(request, pieces); });
+}
+
+template <class Queue>
+long DeviceFile::post_receives(GuestVector body) {
+  ib_uverbs_post_recv command;  // a shared queue's has the same layout
+  if (const long error = read_command(command, body)) return error;
+  auto* queue = context_.find<Queue>(command.qp_handle);
+  if (!queue) return -EINVAL;
+  return post_each<ib_uverbs_recv_wr>(command, body, [&](const auto& request, Pieces pieces) {
+    return queue->post_receive(request.wr_id, pieces);
+  });
+}
+
+}  // namespace slowlight::runtime::verbs

@@ -1,0 +1,95 @@
+#include "runtime/verbs/objects.hpp"
+
+#include <csignal>
+#include <cstring>
+
+#include "contract/headers.hpp"
+#include "runtime/cyclic_id.hpp"
+
+namespace slowlight::runtime::verbs {
+namespace {
+
+constexpr uint8_t kMappedPrefix[12] = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+constexpr int kFirstNumber = 256;
+
+}  // namespace
+
+void write_gid(uint8_t* gid, uint32_t address) {
+  memcpy(gid, kMappedPrefix, sizeof kMappedPrefix);
+  header_at<Be32>(gid + sizeof kMappedPrefix) = address;
+}
+
+uint32_t address_in_gid(const uint8_t* gid) {
+  if (memcmp(gid, kMappedPrefix, sizeof kMappedPrefix) != 0) return 0;
+  return header_at<Be32>(gid + sizeof kMappedPrefix);
+}
+
+long EventChannel::read(Buffers& buffers) {
+  if (buffers.left() < record_bytes_) return -EINVAL;
+  while (events_.empty()) {
+    if (const long error = await_unless_nonblocking(POLLIN)) return error;
+  }
+  const ib_uverbs_async_event_desc event = events_.pop_front();
+  return buffers.put(&event, record_bytes_) ? static_cast<long>(record_bytes_) : -EFAULT;
+}
+
+void EventChannel::add(uint64_t user_handle, uint32_t type) {
+  events_.push_back(arena(), {user_handle, type});
+  notify(POLLIN);
+  signal_owner(*this, POLL_IN);
+}
+
+uint32_t EventChannel::withdraw(uint64_t user_handle) {
+  const uint32_t before = events_.size();
+  for (uint32_t index = before; index-- > 0;) {
+    if (events_[index].element == user_handle) events_.erase(index);
+  }
+  return before - events_.size();
+}
+
+Context::Context(uint8_t device) : device(device) { verbs::objects().contexts.push_back(*this); }
+
+// An object uses only older ones.
+void Context::destroy_objects() {
+  while (Object* newest = objects.back()) {
+    newest->unlink();
+    delete newest;
+  }
+}
+
+Object::Object(ObjectKind kind, Context& context)
+    : context(context), number(std::exchange(context.next_number, 0)), kind(kind) {
+  Objects& all = objects();
+  if (number == 0) {
+    int& last = all.last_numbers[static_cast<size_t>(kind)];
+    number = last = next_cyclic_id(std::max(last, kFirstNumber - 1), kFirstNumber, kNumberMax - 1,
+                                   [&](int next) { return all.find(context.device, kind, next) != nullptr; });
+  }
+  ++all.count;
+  all.table.insert(arena(), *this);
+  context.objects.push_back(*this);
+}
+
+Object::~Object() {
+  --objects().count;
+  objects().table.remove(*this);
+}
+
+void Object::raise_alarm(uint32_t type) {
+  ++alarms_raised;
+  static_cast<EventChannel&>(*context.alarms).add(user_handle, type);
+}
+
+uint32_t Object::settle_alarms() {
+  if (alarms_raised != 0) alarms_raised -= static_cast<EventChannel&>(*context.alarms).withdraw(user_handle);
+  return alarms_raised;
+}
+
+Object* Objects::find(uint8_t device, ObjectKind kind, uint32_t number) const {
+  Object* object = table.chain(Object::hash_of(device, kind, number));
+  while (object && (object->number != number || object->kind != kind || object->context.device != device))
+    object = object->chained;
+  return object;
+}
+
+}  // namespace slowlight::runtime::verbs

@@ -1,0 +1,180 @@
+// What programs make on an RDMA device, and the commands that tell the NIC of it (contract/rdma.hpp).
+#pragma once
+
+#include <infiniband/verbs.h>
+
+#include "base/addresses.hpp"
+#include "base/random.hpp"
+#include "contract/rdma.hpp"
+#include "freestanding/chain_table.hpp"
+#include "freestanding/list.hpp"
+#include "freestanding/ring.hpp"
+#include "runtime/fd/file.hpp"
+#include "runtime/kernel.hpp"
+
+namespace slowlight::runtime::verbs {
+
+namespace rdma = contract::rdma;
+
+inline constexpr uint32_t kRequestsMax = 1 << 15;  // of one queue
+inline constexpr uint32_t kCompletionsMax = (1 << 22) - 1;
+inline constexpr uint32_t kObjectsMax = 1 << 22;  // of a host, so that a number is always free
+inline constexpr uint32_t kNumberMax = (1 << 24) - 1;
+inline constexpr uint32_t kInlineBytesMax = 1024;
+// All hold the same address, so that the index which is usual on a real NIC works.
+inline constexpr uint32_t kGids = 4;
+
+inline uint32_t device_count() { return link::port().config.nics; }
+inline uint32_t address_of_device(uint32_t device) {
+  return nic_address(nic_of(link::port().config.id, device));
+}
+inline bool is_reachable(uint32_t address) { return link::port().config.has(nic_of_address(address)); }
+inline uint64_t guid_of_device(uint32_t device) {
+  return __builtin_bswap64(uint64_t{2} << 56 | address_of_device(device));
+}
+
+// As ibv_mtu counts.
+inline uint8_t active_mtu() { return std::bit_width(rdma::path_mtu_for(link::port().config.mtu) / 256); }
+
+void write_gid(uint8_t* gid, uint32_t address);
+uint32_t address_in_gid(const uint8_t* gid);  // 0 unless it holds one of IPv4
+
+// Lists a command with `more` bytes after it, to be filled in before the next is listed.
+template <class Command>
+Command& command(uint8_t device, uint32_t more = 0, VirtualTime time = now()) {
+  for (;; link::flush()) {
+    if (auto* added = rdma::RdmaPort::of(link::port()).add<Command>(time, device, more)) return *added;
+  }
+}
+
+// A completion channel, or a context's asynchronous events.
+class EventChannel final : public File {
+ public:
+  explicit EventChannel(size_t record_bytes)
+      : File(FileKind::kVerbsEvents, O_RDONLY), record_bytes_(record_bytes) {}
+  ~EventChannel() override { events_.release(arena()); }
+
+  long read(Buffers& buffers) override;
+  uint32_t poll() override { return events_.empty() ? 0 : POLLIN; }
+
+  void add(uint64_t user_handle, uint32_t type);
+  uint32_t withdraw(uint64_t user_handle);  // returns how many
+
+ private:
+  size_t record_bytes_;
+  Ring<ib_uverbs_async_event_desc> events_;
+};
+
+struct Object;
+
+// One open of a device.
+struct Context : ListNode<> {
+  explicit Context(uint8_t device);
+  ~Context() { destroy_objects(); }
+
+  void destroy_objects();
+
+  template <class T>
+  T* find(uint32_t number) const;
+
+  const uint8_t device;
+  AddressSpace* space = current.space;  // null once that is gone
+  uint32_t next_number = 0;             // if the program has chosen one
+  FileRef alarms;                       // an EventChannel
+  List<Object> objects;                 // the oldest first
+};
+
+enum class ObjectKind : uint8_t { kDomain, kRegistration, kRoute, kCompletions, kSharedQueue, kPair, kCount };
+
+// Its number is its handle, and also its key or queue pair number.
+struct Object : ListNode<> {
+  static void* operator new(size_t size) { return arena().allocate(size); }
+  static void operator delete(void* memory, size_t size) { arena().free(memory, size); }
+
+  Object(ObjectKind kind, Context& context);
+  virtual ~Object();
+
+  static uint32_t hash_of(uint8_t device, ObjectKind kind, uint32_t number) {
+    return mix(number, device << 8 | static_cast<uint8_t>(kind));
+  }
+  uint32_t hash() const { return hash_of(context.device, kind, number); }
+
+  void raise_alarm(uint32_t type);
+  // Before it is destroyed: takes back the unread ones, and returns how many the program has to acknowledge.
+  uint32_t settle_alarms();
+
+  Context& context;
+  Object* chained = nullptr;
+  uint64_t user_handle = 0;
+  uint32_t number;
+  uint32_t users = 0;  // other objects
+  uint32_t alarms_raised = 0;
+  const ObjectKind kind;
+};
+
+template <ObjectKind kOwnKind>
+struct ObjectOf : Object {
+  static constexpr ObjectKind kKind = kOwnKind;
+  explicit ObjectOf(Context& context) : Object(kKind, context) {}
+};
+
+// Keeps an object from being destroyed. May be null.
+template <class T>
+class Use {
+ public:
+  explicit Use(T* object) : object_(object) {
+    if (object_) ++object_->users;
+  }
+  Use(const Use&) = delete;
+  ~Use() {
+    if (object_) --object_->users;
+  }
+
+  T* operator->() const { return object_; }
+  explicit operator bool() const { return object_ != nullptr; }
+
+ private:
+  T* object_;
+};
+
+using Domain = ObjectOf<ObjectKind::kDomain>;
+
+// An address handle.
+struct Route final : ObjectOf<ObjectKind::kRoute> {
+  Route(Domain& domain, uint32_t address, uint8_t tos)
+      : ObjectOf(domain.context), domain(&domain), address(address), tos(tos) {}
+
+  Use<Domain> domain;
+  uint32_t address;
+  uint8_t tos;
+};
+
+// The traffic class decides the priority, or else the service level does.
+constexpr uint8_t tos_of(uint8_t traffic_class, uint8_t level) {
+  return traffic_class != 0 ? traffic_class & ~3 : level << 5;
+}
+
+// Of all the host's devices.
+struct Objects {
+  Object* find(uint8_t device, ObjectKind kind, uint32_t number) const;
+  template <class T>
+  T* find(uint8_t device, uint32_t number) const {
+    return static_cast<T*>(find(device, T::kKind, number));
+  }
+
+  ChainTable<Object> table;
+  List<Context> contexts;
+  uint32_t count = 0;
+  uint32_t epochs = 0;  // of pairs, so that no event of an earlier pair with the same number counts
+  int last_numbers[static_cast<size_t>(ObjectKind::kCount)] = {};
+};
+
+Objects& objects();
+
+template <class T>
+T* Context::find(uint32_t number) const {
+  T* object = verbs::objects().find<T>(device, number);
+  return object && &object->context == this ? object : nullptr;
+}
+
+}  // namespace slowlight::runtime::verbs

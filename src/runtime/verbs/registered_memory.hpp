@@ -1,0 +1,74 @@
+// Memory that a device may read and write. It stays where it is, so a checkpoint needs nothing more, and a
+// child of fork gets its own copy, as in Linux.
+//
+// Only its own real process can reach it, and events run in whichever has the turn. But a process cannot look
+// at its private memory until it runs, so stores wait in a log until then. Anything else changes process.
+#pragma once
+
+#include "freestanding/vector.hpp"
+#include "runtime/verbs/objects.hpp"
+
+namespace slowlight::runtime::verbs {
+
+struct Registration final : ObjectOf<ObjectKind::kRegistration>, ListNode<Registration> {
+  // 0 or an error, for the running process's memory.
+  static long check(const ib_uverbs_reg_mr& request);
+
+  Registration(Domain& domain, const ib_uverbs_reg_mr& request);
+  ~Registration() override;
+
+  // Null unless that key covers all of the piece.
+  static Registration* covering(uint8_t device, const rdma::Piece& piece);
+
+  uint64_t place_of(uint64_t address) const { return address - first_address + begin; }
+
+  // A page that the process has lost. The device keeps it, as if it were pinned.
+  struct KeptPage {
+    uint64_t place;
+    uint8_t* bytes;  // null for zeros
+  };
+
+  Use<Domain> domain;
+  const uint64_t begin, end;       // in the process
+  const uint64_t first_address;    // what work requests call `begin`
+  bool is_shared = false;          // with other processes, in part at least
+  Vector<KeptPage> kept{arena()};  // ascending
+};
+
+class RegisteredMemory {
+ public:
+  // `bytes` is null for zeros.
+  void store(uint8_t device, const rdma::Piece& to, const uint8_t* bytes);
+
+  // Lists the bytes as Data records like `pattern`.
+  static void send(const rdma::Piece& from, const rdma::Record& pattern);
+
+  static void run_atomic(const rdma::Atomic& atomic);
+
+  // Makes the stores that wait for the running process.
+  void catch_up();
+
+  void keep_pages(uint64_t begin, uint64_t end);
+
+  List<Registration, Registration> registrations;
+
+ private:
+  struct LoggedStore {
+    rdma::Piece to;
+    uint8_t device;
+    bool is_zeros;
+  };
+
+  void empty_log();
+
+  AddressSpace* logged_space_ = nullptr;  // whose stores the log holds, if any
+  Vector<LoggedStore> log_{arena()};
+  Vector<uint8_t> logged_bytes_{arena()};
+};
+
+RegisteredMemory& registered_memory();
+
+// Lists Data records like `pattern`. `bytes` is null for zeros.
+void send_data(const rdma::Record& pattern, const uint8_t* bytes, uint64_t length);
+
+}  // namespace slowlight::runtime::verbs

@@ -1,0 +1,88 @@
+#include "runtime/verbs/system_files.hpp"
+
+#include "runtime/verbs/connections.hpp"
+#include "runtime/verbs/device_file.hpp"
+
+namespace slowlight::runtime::verbs {
+namespace {
+
+template <uint8_t kDevice>
+struct FilesOf {
+  static long open(Node&, int flags, FileRef& file) {
+    file = FileRef(new DeviceFile(kDevice, flags));
+    return 0;
+  }
+
+  static void print_minor(Printer& out) { out << (kFirstDeviceNumber + kDevice) % 256 << "\n"; }
+
+  static void print_address(Printer& out) {
+    const uint32_t address = address_of_device(kDevice);
+    out << Printer::Hex{address >> 16, 4} << ":" << Printer::Hex{address & 0xffff, 4} << "\n";
+  }
+};
+
+void print_rate(Printer& out) {
+  out << link::port().config.link_rate.bits_per_second / 1'000'000'000 << " Gb/sec\n";
+}
+
+long open_manager(Node&, int flags, FileRef& file) {
+  file = FileRef(new ManagerFile(flags));
+  return 0;
+}
+
+// Only the preprocessor can join literals.
+#define DEVICE_PATH(n, rest) "/sys/class/infiniband/roce" #n "/" rest
+#define VERBS_PATH(n, rest) "/sys/class/infiniband_verbs/uverbs" #n "/" rest
+// clang-format off
+#define GID_FILES(n, gid)                                                                          \
+  Builtin{.path = DEVICE_PATH(n, "ports/1/gids/" #gid), .text = "0000:0000:0000:0000:0000:ffff:",  \
+          .print = FilesOf<n>::print_address},                                                     \
+  fixed_file(DEVICE_PATH(n, "ports/1/gid_attrs/types/" #gid), "RoCE v2\n"),                        \
+  fixed_file(DEVICE_PATH(n, "ports/1/gid_attrs/ndevs/" #gid), "eth" #n "\n")
+#define DEVICE_FILES(n)                                                                            \
+  Builtin{.path = "/dev/infiniband/uverbs" #n, .type = NodeType::kDevice,                          \
+          .device = kFirstDeviceNumber + (n), .open = FilesOf<n>::open},                           \
+  fixed_file(VERBS_PATH(n, "abi_version"), "1\n"),                                                 \
+  Builtin{.path = VERBS_PATH(n, "dev"), .text = "231:", .print = FilesOf<n>::print_minor},         \
+  fixed_file(VERBS_PATH(n, "ibdev"), "roce" #n "\n"),                                              \
+  fixed_file(DEVICE_PATH(n, "device/modalias"),                                                    \
+             "pci:v00008086d000024F0sv00000000sd00000000bc02sc00i00\n"),                           \
+  fixed_link(DEVICE_PATH(n, "device/net/eth" #n), "/sys/class/net/eth" #n),                        \
+  fixed_file(DEVICE_PATH(n, "node_type"), "1: CA\n"),                                              \
+  Builtin{.path = DEVICE_PATH(n, "node_guid"), .text = "0200:0000:",                               \
+          .print = FilesOf<n>::print_address},                                                     \
+  fixed_file(DEVICE_PATH(n, "ports/1/link_layer"), "Ethernet\n"),                                  \
+  fixed_file(DEVICE_PATH(n, "ports/1/phys_state"), "5: LinkUp\n"),                                 \
+  fixed_file(DEVICE_PATH(n, "ports/1/state"), "4: ACTIVE\n"),                                      \
+  printed_file(DEVICE_PATH(n, "ports/1/rate"), print_rate),                                        \
+  fixed_file(DEVICE_PATH(n, "ports/1/pkeys/0"), "0xffff\n"),                                       \
+  GID_FILES(n, 0), GID_FILES(n, 1), GID_FILES(n, 2), GID_FILES(n, 3)
+
+constexpr size_t kCommonFiles = 4;
+constexpr Builtin kSystemFiles[] = {
+    {.path = "/dev/infiniband/rdma_cm", .type = NodeType::kDevice, .device = kManagerDeviceNumber,
+     .open = open_manager},
+    {"/sys/bus/pci/devices", NodeType::kFolder},  // perftest exits without it
+    fixed_file("/sys/class/misc/rdma_cm/abi_version", "4\n"),
+    fixed_file("/sys/class/infiniband_verbs/abi_version", "6\n"),
+    DEVICE_FILES(0), DEVICE_FILES(1), DEVICE_FILES(2), DEVICE_FILES(3),
+    DEVICE_FILES(4), DEVICE_FILES(5), DEVICE_FILES(6), DEVICE_FILES(7),
+    DEVICE_FILES(8), DEVICE_FILES(9), DEVICE_FILES(10), DEVICE_FILES(11),
+    DEVICE_FILES(12), DEVICE_FILES(13), DEVICE_FILES(14), DEVICE_FILES(15)};
+// clang-format on
+
+#undef DEVICE_FILES
+#undef GID_FILES
+#undef VERBS_PATH
+#undef DEVICE_PATH
+
+constexpr size_t kFilesOfDevice = (std::size(kSystemFiles) - kCommonFiles) / kHostNicsMax;
+static_assert(kCommonFiles + kHostNicsMax * kFilesOfDevice == std::size(kSystemFiles));
+
+}  // namespace
+
+std::span<const Builtin> system_files() {
+  return {kSystemFiles, kCommonFiles + device_count() * kFilesOfDevice};
+}
+
+}  // namespace slowlight::runtime::verbs
