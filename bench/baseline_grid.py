@@ -105,15 +105,6 @@ class Cell:
         return least_us, most_us
 
 
-def homa_for(cell: Cell) -> Settings:
-    """The module's own defaults suit 25 Gb/s and a short path."""
-    trip_bytes = int(cell.trip_us(2) * cell.gbps * 125)
-    ticks = 5 + int(4 * cell.trip_us(2) / 1000)
-    return {"link_mbps": 1000 * cell.gbps, "unsched_bytes": min(trip_bytes, 10**6),
-            "max_incoming": min(max(4 * trip_bytes, 400_000), 10**9), "max_gso_size": 100_000,
-            "resend_ticks": ticks, "resend_interval": ticks, "timeout_ticks": 20 * ticks}
-
-
 def settings_of(cell: Cell, options: argparse.Namespace) -> Settings:
     """No switch drops: NDP's trim, HPCC's pause, and the others' hold all that is sent."""
     middles = [f"middle{i}" for i in range(4)]
@@ -129,7 +120,7 @@ def settings_of(cell: Cell, options: argparse.Namespace) -> Settings:
         switch["telemetry"] = True
     elif cell.guest == "homa":
         switch["routing"] = "spray"
-        host["linux"] = {"modules": [str(options.module.resolve())], "sysctl": {"net.homa": homa_for(cell)}}
+        host["linux"] = {"modules": [str(options.module.resolve())]}
     elif cell.guest == "tcp" and cell.stack == "linux":
         host["linux"] = {"sysctl": {"net.ipv4.tcp_congestion_control": "reno"}}
     elif cell.guest == "tcp":

@@ -28,7 +28,8 @@ struct KernelConfig {
   std::span<const Module> modules;
   const char* built_in_parameters;    // as on a command line
   std::span<const Write> parameters;  // of all modules, only to be read back
-  std::span<const Write> writes;      // after the modules are loaded, and before the interfaces come up
+  std::span<const Write> defaults;    // of modules, once they are loaded; a missing file is passed over
+  std::span<const Write> writes;      // after those, and before the interfaces come up
   Duration interrupt_delay;
   bool segmentation_offload;
   bool receive_offload;

@@ -8,8 +8,6 @@
 namespace slowlight {
 namespace {
 
-using Sysctls = decltype(LinuxSettings::sysctls);
-
 constexpr std::string_view kQdiscPath = "net/core/default_qdisc";
 
 bool is_name(std::string_view text, std::string_view punctuation) {
@@ -69,8 +67,7 @@ void add_sysctls(const Setting& section, const std::string& prefix, Sysctls& sys
   }
 }
 
-// Those of Linux's own limits that would keep a link from being filled are
-// raised.
+// Those of Linux's own limits that would keep a link from being filled are raised.
 Sysctls raised_limits(const LinkDemand& demand, Duration interrupt_delay) {
   constexpr uint64_t kBytesMax = 256 << 20;  // a quarter of a kernel's memory
   Sysctls sysctls;
@@ -92,6 +89,19 @@ Sysctls raised_limits(const LinkDemand& demand, Duration interrupt_delay) {
   raise("net/ipv4/tcp_rmem", {{4096, 0us}, {131'072, 10us}, {6 << 20, 4 * round_trip}});
   raise("net/ipv4/tcp_wmem", {{4096, 0us}, {16'384, 0us}, {4 << 20, 4 * round_trip}});
   return sysctls;
+}
+
+// HomaModule's own defaults suit 25 Gb/s on a short path. Its timers tick once a millisecond.
+Sysctls homa_defaults(const LinkDemand& demand, Duration interrupt_delay) {
+  const Duration round_trip = demand.round_trip + 2 * interrupt_delay;
+  const uint64_t ticks = 5 + 4 * round_trip / 1ms;
+  return {{"net/homa/link_mbps", fmt::to_string((demand.rate.bits_per_second + 999'999) / 1'000'000)},
+          {"net/homa/unsched_bytes", fmt::to_string(demand.bytes_in(round_trip, 10'000, 1'000'000))},
+          {"net/homa/max_incoming", fmt::to_string(demand.bytes_in(4 * round_trip, 400'000, 1'000'000'000))},
+          {"net/homa/max_gso_size", "100000"},
+          {"net/homa/resend_ticks", fmt::to_string(ticks)},
+          {"net/homa/resend_interval", fmt::to_string(ticks)},
+          {"net/homa/timeout_ticks", fmt::to_string(20 * ticks)}};
 }
 
 // `qdisc` is another name for a sysctl, so a later layer's choice replaces an earlier one's in either form.
@@ -171,7 +181,9 @@ LinuxSettings read_linux_settings(const Layers& section, const LinkDemand& deman
       {"sysctl", "modules", "parameters", "qdisc", "offloads", "interrupt_delay", "source", "config"});
   const Setting delay = section["interrupt_delay"].or_default("8us");
   if (delay.duration() > 1s) delay.fail("is {}, but must be at most 1s.\nCheck its unit.", delay.text());
-  return {.recipe = read_recipe(section, folder),
+  const KernelRecipe recipe = read_recipe(section, folder);
+  return {.recipe = recipe,
+          .module_defaults = recipe.modules.empty() ? Sysctls{} : homa_defaults(demand, delay.duration()),
           .sysctls = read_sysctls(section, raised_limits(demand, delay.duration())),
           .interrupt_delay = delay.duration(),
           .segmentation_offload = read_offload(section, "segmentation"),

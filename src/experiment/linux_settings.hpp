@@ -6,10 +6,13 @@
 
 namespace slowlight {
 
+using Sysctls = std::vector<std::pair<std::string, std::string>>;  // by paths below /proc/sys
+
 struct LinuxSettings {
   KernelRecipe recipe;
   BuiltKernel built;
-  std::vector<std::pair<std::string, std::string>> sysctls;  // paths below /proc/sys, in the file's order
+  Sysctls module_defaults;  // each is written only if a module has it
+  Sysctls sysctls;          // in the file's order
   Duration interrupt_delay{};
   bool segmentation_offload = true;
   bool receive_offload = true;
@@ -18,11 +21,10 @@ struct LinuxSettings {
   std::vector<std::string> files() const;
 
   void serialize(auto& archive) {
-    archive(recipe, built, sysctls, interrupt_delay, segmentation_offload, receive_offload);
+    archive(recipe, built, module_defaults, sysctls, interrupt_delay, segmentation_offload, receive_offload);
   }
 };
 
-// Leaves `built` empty. Paths start from `folder`.
 // The most that some hosts' links ask of them. The defaults of their buffers follow it.
 struct LinkDemand {
   Rate rate;
@@ -32,6 +34,7 @@ struct LinkDemand {
   uint64_t bytes_in(Duration time, uint64_t least, uint64_t most) const;
 };
 
+// Leaves `built` empty. Paths start from `folder`.
 LinuxSettings read_linux_settings(const Layers& section, const LinkDemand& demand, const Path& folder);
 
 // For InputFiles, whose answer is a BuiltKernel. Parameters need no build, and are no part of it.

@@ -92,19 +92,24 @@ const contract::KernelConfig* put_kernel(LaunchWriter& writer, const LinuxSettin
   for (const auto& [module, values] : parameters) {
     for (const auto& [name, value] : values) built_in += fmt::format("{}.{}=\"{}\" ", module, name, value);
   }
-  std::vector<KernelConfig::Write> shown, writes;
+  std::vector<KernelConfig::Write> shown;
   for (const auto& [module, values] : settings.recipe.parameters) {
     for (const auto& [name, value] : values)
       shown.push_back(
           {writer.put(fmt::format("/sys/module/{}/parameters/{}", module, name)), writer.put(value)});
   }
-  for (const auto& [path, value] : settings.sysctls)
-    writes.push_back({writer.put("/proc/sys/" + path), writer.put(value)});
+  const auto put_sysctls = [&](const Sysctls& sysctls) -> std::span<const KernelConfig::Write> {
+    std::vector<KernelConfig::Write> writes;
+    for (const auto& [path, value] : sysctls)
+      writes.push_back({writer.put("/proc/sys/" + path), writer.put(value)});
+    return {writer.put<KernelConfig::Write>(writes), writes.size()};
+  };
   const KernelConfig config{writer.put(settings.built.image),
                             {writer.put<KernelConfig::Module>(modules), modules.size()},
                             writer.put(built_in),
                             {writer.put<KernelConfig::Write>(shown), shown.size()},
-                            {writer.put<KernelConfig::Write>(writes), writes.size()},
+                            put_sysctls(settings.module_defaults),
+                            put_sysctls(settings.sysctls),
                             settings.interrupt_delay,
                             settings.segmentation_offload,
                             settings.receive_offload};

@@ -51,6 +51,20 @@ def test_a_run_is_the_same_wherever_its_module_lies(lab):
     assert (first.digest, first.summary["identity"]) == (second.digest, second.summary["identity"])
 
 
+def test_homas_settings_follow_the_link_unless_the_user_gives_them(lab):
+    module = write_module(lab, "lookalike", """
+        #include <net/net_namespace.h>
+        static int values[2];
+        #define ENTRY(name, i) {.procname = name, .data = values + i, .maxlen = 4, .mode = 0644, \\
+                                .proc_handler = proc_dointvec}
+        static struct ctl_table table[] = {ENTRY("link_mbps", 0), ENTRY("resend_ticks", 1)};
+        static int __init begin(void) { return !register_net_sysctl(&init_net, "net/homa", table); }
+        module_init(begin);""")
+    host = linux(modules=[module], sysctl={"net.homa.resend_ticks": 77})
+    reader = shell(0, "cd /proc/sys/net/homa; cat link_mbps resend_ticks")
+    assert lab.run(on_linux(reader, host=host)).text(0, "stdout").split() == ["100000", "77"]
+
+
 def test_a_compile_error_names_the_users_file(lab):
     module = write_module(lab, "wrong", "int broken(void) { return missing; }")
     said = lab.run(on_linux(IDLE, host=linux(modules=[module])), status=2).process.stderr

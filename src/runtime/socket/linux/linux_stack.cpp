@@ -70,6 +70,10 @@ void write_setting(const KernelConfig::Write& setting) {
   set_up(__NR_close, fd);
 }
 
+void write_if_present(const KernelConfig::Write& setting) {
+  if (library().call(LIBRARY_FILE_MODE, words_of(setting.path)) >= 0) write_setting(setting);
+}
+
 std::string_view take_word(std::string_view& text, std::string_view between) {
   text.remove_prefix(std::min(text.find_first_not_of(between), text.size()));
   const std::string_view word(text.data(), std::min(text.find_first_of(between), text.size()));
@@ -195,9 +199,8 @@ void start_linux_stack(nic::Nic& nic, const KernelConfig& config) {
   mount("sysfs", "/sys");
   for (const KernelConfig::Write& setting : kServerSettings) write_setting(setting);
   for (const KernelConfig::Module& module : config.modules) load_module(module);
-  for (const KernelConfig::Write& setting : kSettingsIfPresent) {
-    if (library().call(LIBRARY_FILE_MODE, words_of(setting.path)) >= 0) write_setting(setting);
-  }
+  for (const KernelConfig::Write& setting : kSettingsIfPresent) write_if_present(setting);
+  for (const KernelConfig::Write& setting : config.defaults) write_if_present(setting);
   for (const KernelConfig::Write& setting : config.writes) write_setting(setting);
   bring_up_interfaces();
   check_settings(config);
