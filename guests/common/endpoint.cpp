@@ -100,7 +100,7 @@ void Endpoint::accept(Inbound& in, const Datagram& datagram, Nanos now) {
   in.priority = header.priority % kPriorities;
   Nanos& latest = in.latest_times[in.priority];
   latest = std::max(latest, header.time);
-  in.lateness_bits = std::max<uint8_t>(in.lateness_bits, std::bit_width<uint64_t>(latest - header.time));
+  in.lateness.raise_to(latest - header.time);
   if (header.kind == Kind::kProbe) {
     in.probed |= 1 << in.priority;
     return;
@@ -131,7 +131,7 @@ void Endpoint::send_ack(Inbound& in, uint32_t credit, uint8_t next_priority) {
     const Header header{.kind = Kind::kAck,
                         .priority = priority,
                         .next_priority = next_priority,
-                        .lateness_bits = in.lateness_bits,
+                        .lateness = in.lateness,
                         .flow = in.flow->id,
                         .packet = in.received.base(),
                         .sent = in.sent,

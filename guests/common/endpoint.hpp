@@ -35,10 +35,10 @@ struct Inbound {
   Path path;
   uint32_t packets;
   PacketSet received;
-  uint32_t sent = 0;          // the most that the sender is known to have sent
-  uint8_t priority = 0;       // of the last arrival
-  uint8_t probed = 0;         // a bit for each priority at which a probe awaits its answer
-  uint8_t lateness_bits = 0;  // no packet was overtaken, at its own priority, by one sent 2^this ns later
+  uint32_t sent = 0;     // the most that the sender is known to have sent
+  uint8_t priority = 0;  // of the last arrival
+  uint8_t probed = 0;    // a bit for each priority at which a probe awaits its answer
+  Lateness lateness;     // no packet was overtaken, at its own priority, by one sent more than this later
   std::array<Nanos, kPriorities> latest_times{};  // at which anything that arrived was sent
   RecentWords recent;
 

@@ -18,6 +18,16 @@ enum class Kind : uint8_t {
   kNack,   // a packet arrived trimmed
 };
 
+// A span of up to 32 s in one byte, rounded up by at most an eighth.
+struct Lateness {
+  uint8_t code = 0;
+
+  Nanos nanos() const { return Nanos{8 + code % 8} << code / 8; }
+  void raise_to(Nanos span) {
+    while (code < UINT8_MAX && nanos() < span) ++code;
+  }
+};
+
 struct Header {
   static constexpr uint8_t kVersion = 1;
 
@@ -25,7 +35,7 @@ struct Header {
   Kind kind = Kind::kData;
   uint8_t priority : 4 = 0;       // of the packet that was sent at `time`
   uint8_t next_priority : 4 = 0;  // from the receiver: what the flow's data should use
-  uint8_t lateness_bits = 0;      // from the receiver: see Inbound
+  Lateness lateness;              // from the receiver: see Inbound
   uint32_t flow = 0;
   uint32_t packet = 0;  // its place in the flow; in a kAck, the PacketSet's base
 

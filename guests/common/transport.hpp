@@ -166,7 +166,8 @@ class Transport {
     }
   }
 
-  // The reordering window is a round trip as it now is, queues included, and twice the worst that was seen.
+  // The reordering window is a round trip as it now is, queues included, and a quarter more than the worst
+  // lateness that was seen: a path gets later by degrees, and each packet that it delivers tells of that.
   static void take_ack(Out& out, const Datagram& ack, Nanos now) {
     const Header& header = ack.header;
     if (header.time > out.echoed) {
@@ -174,7 +175,7 @@ class Transport {
       out.last_trip = std::max(out.round_trip, now - header.time);
     }
     out.board.on_ack(header.packet, ack.body);
-    const Nanos window = out.last_trip + (Nanos{2} << std::min<int>(header.lateness_bits, 60));
+    const Nanos window = out.last_trip + header.lateness.nanos() * 5 / 4;
     out.board.give_up_before(header.time - window, header.priority);
   }
 

@@ -30,7 +30,16 @@ struct Granted : Inbound {
   Nanos patience = 0;   // a round trip and a half, or one and a batch
   int64_t weight = 0;   // of one packet
   bool is_active = false;
-  uint32_t waiting_place = kUnranked;
+  uint32_t gapless_sent = 0;                                // `sent`, when last nothing had been overtaken
+  std::array<uint32_t, kFirstRankPriority> last_credits{};  // given at each lower priority
+  uint8_t awaited_at = 0;                                   // the priority under which it is set aside
+  uint32_t waiting_place = kUnranked, awaited_place = kUnranked;
+
+  // At which any of its packets may be on their way.
+  uint8_t lowest_priority() const {
+    return std::ranges::find_if(last_credits, [&](uint32_t given) { return given > gapless_sent; }) -
+           last_credits.begin();
+  }
 
   uint32_t outstanding() const { return credit - sent; }
 
@@ -84,8 +93,9 @@ class ReceiverDriven : public Transport<Outbound, Granted> {
     // A probe comes behind all the data, so whatever is still missing is yet to be sent.
     in.demand = std::max(in.demand, is_probe ? in.sent + in.missing() : datagram.header.demand);
     if (!is_probe) in.active_at = now;
+    if (!is_probe && in.received.size() == in.received.base()) in.gapless_sent = in.sent;
     if (!std::exchange(in.is_active, true)) {
-      waiting_.remove(in);
+      take_back(in);
       active_.push_back(&in);
     }
     if (is_new || in.needs_ack() || ++arrivals_ >= in.batch) grant_at_ = 0;
@@ -93,8 +103,13 @@ class ReceiverDriven : public Transport<Outbound, Granted> {
 
   void on_received(Granted& in) override {
     if (in.is_active) std::erase(active_, &in);
-    waiting_.remove(in);
+    take_back(in);
     grant_at_ = 0;
+  }
+
+  void take_back(Granted& in) {
+    waiting_.remove(in);
+    awaited_[in.awaited_at].remove(in);
   }
 
   int64_t rank(const Outbound& out) const override { return out.board.unsent(); }
@@ -108,10 +123,16 @@ class ReceiverDriven : public Transport<Outbound, Granted> {
   // Keeps the NIC's queue short, so that the choice of flow is made here.
   void send(Nanos now) {
     while (Outbound* best = next_to_send()) {
-      // A new flow need not wait for the queue to drain: its priority takes it to the front.
-      const uint32_t backlog_packets = best->board.sent() == 0 ? 3 * kBatchPackets : kBatchPackets / 4;
+      // A new flow need not wait for the queue to drain: its priority takes it to the front. Any other lets
+      // packets of lower priority leave first, or they would stay for as long as it lasts.
+      const bool is_new = best->board.sent() == 0;
+      const uint32_t backlog_packets = is_new                    ? 3 * kBatchPackets
+                                       : best->tos > queued_tos_ ? 0
+                                                                 : kBatchPackets / 4;
       send_at_ = endpoint_.link_free_at() - static_cast<Nanos>(backlog_packets * endpoint_.packet_time());
       if (now < send_at_) return;
+      const bool overtakes = now < endpoint_.link_free_at() && best->tos > queued_tos_;
+      if (!overtakes) queued_tos_ = best->tos;
       send_data(*best, kBatchPackets, now);
     }
     send_at_ = kNever;
@@ -125,11 +146,20 @@ class ReceiverDriven : public Transport<Outbound, Granted> {
     uint8_t priority = kFirstRankPriority;
     for (size_t place = 0; (room > 0 && admit_at(place)) || place < active_.size(); ++place) {
       Granted& in = *active_[place];
+      priority = std::min(priority, highest_priority_for(in));
       const bool stalled = in.outstanding() != 0 && now >= in.stalls_at();
       if (!stalled || in.needs_ack()) room -= offer(in, room, priority, now);
       if (priority > 0 && !stalled) --priority;
     }
     set_aside_the_idle(now);
+  }
+
+  // A flow fills the link, so at a higher priority it would starve the packets of a shorter one.
+  uint8_t highest_priority_for(const Granted& in) const {
+    const auto has_shorter = [&](const auto& flows) {
+      return !flows.empty() && flows.first_key() < in.rank();
+    };
+    return std::ranges::find_if(awaited_, has_shorter) - awaited_.begin();
   }
 
   // Moves the first waiting flow among the active ones, if that is its place.
@@ -151,13 +181,14 @@ class ReceiverDriven : public Transport<Outbound, Granted> {
     const bool granted = more > 0 && (more == wanted || more >= in.batch / 2);
     if (granted) {
       in.credit += more;
+      if (priority < kFirstRankPriority) in.last_credits[priority] = in.credit;
       in.active_at = now;
     }
     if (in.needs_ack() || granted) endpoint_.send_ack(in, in.credit, priority);
     return std::max<int64_t>(more == fits ? room : more * in.weight, 0);
   }
 
-  // A flow that is stalled, or wants nothing, is forgotten until it is heard from again.
+  // A flow that is stalled, or wants nothing, gets no credit until it is heard from again.
   void set_aside_the_idle(Nanos now) {
     bool unsatisfied = !waiting_.empty();
     Nanos next_stall = kNever;
@@ -165,21 +196,29 @@ class ReceiverDriven : public Transport<Outbound, Granted> {
       unsatisfied |= in->demand > in->credit;
       in->is_active = in->outstanding() != 0 && now < in->stalls_at();
       if (in->is_active) next_stall = std::min(next_stall, in->stalls_at());
-      if (in->outstanding() == 0 && in->demand > in->credit) waiting_.put(*in, in->rank());
+      if (in->outstanding() == 0 && in->demand > in->credit) {
+        waiting_.put(*in, in->rank());
+      } else if (!in->is_active && in->lowest_priority() < kFirstRankPriority) {
+        awaited_[in->awaited_at = in->lowest_priority()].put(*in, in->rank());
+      }
       return !in->is_active;
     });
     grant_at_ = unsatisfied ? next_stall : kNever;
   }
 
-  uint32_t unscheduled_;   // what a flow may send without credit, or 0 for its round trip's worth
-  int64_t budget_;         // the weight of the credit that all flows may hold
-  uint32_t arrivals_ = 0;  // since credit was last given
+  uint32_t unscheduled_;    // what a flow may send without credit, or 0 for its round trip's worth
+  int64_t budget_;          // the weight of the credit that all flows may hold
+  uint32_t arrivals_ = 0;   // since credit was last given
+  uint8_t queued_tos_ = 0;  // the lowest of the data in the NIC's queue
   Nanos send_at_ = kNever;
   Nanos grant_at_ = kNever;
 
   // Flows whose data is on its way, or that were just heard from: never more than a few round trips' packets.
   std::vector<Granted*> active_;
   Ranking<Granted, uint64_t, &Granted::waiting_place> waiting_;  // these have used up their credit
+
+  // The other flows that are set aside, by lowest_priority().
+  std::array<Ranking<Granted, uint64_t, &Granted::awaited_place>, kFirstRankPriority> awaited_;
 };
 
 }  // namespace

@@ -11,6 +11,7 @@ It was right in 4 of 14 cells. The cause was neither the player nor the stack: t
 With the settings in `docs/linux-figures.md` and spraying, 43 of 45 drawn cells of 20 MB are right; incasts of 1,000 were not drawn. The other two are 32 flows of one pair at 10 Gb/s, which repeat 2 and 13% of their bytes.
 The worse is right with `resend_ticks: 30`.
 
-The player does not write these settings itself: it could not tell a default from a user's choice, and they are what a study of Homa varies.
+The player cannot write these settings, since it could not tell a default from a user's choice. So they are defaults of the host, written before the user's sysctls wherever a loaded module has them.
+The timers now outlast a queue of 32 MB. With no setting given, 15 of 16 drawn cells were right before that last change; the other was such a pair.
 
 `max_nic_est_backlog_usecs: 20` without GSO, at 800 Gb/s, ended in a kernel `BUG`, which was not traced.

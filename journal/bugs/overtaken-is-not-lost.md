@@ -3,8 +3,8 @@
 **Repeats.** `transport` changes a flow's priority with its rank, and a later packet in a higher queue proved an earlier one lost: up to 2,067 packets for 1,845.
 A window for reordering that grows would err once for each flow, and most flows are short. So a packet is now judged only by later ones of its own priority, and a
 priority that the flow has left gets a probe. Letting a lower priority judge a higher one would save those probes, but is wrong under `weights`.
-On one path the rule is exact. For spraying, the window is the present round trip, queues included, plus twice the worst lateness that the receiver has seen,
-rounded up to a power of two. A path that is suddenly later than that, as under a long pause, still draws a repeat: no sender can tell it from a loss.
+On one path the rule is exact. For spraying, the window is the present round trip, queues included, plus [somewhat more](transport-left-its-link-idle.md) than the worst lateness that the receiver has seen.
+A path that is suddenly later than that, as under a long pause, still draws a repeat: no sender can tell it from a loss.
 
 `minimal` went back after a fixed 200 µs. It now sends a probe behind its data, and goes back only if that finds a gap.
 

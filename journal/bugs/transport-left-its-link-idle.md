@@ -10,5 +10,14 @@ The grid has equal hosts, deep buffers and ECMP, and judges only the last flow. 
 
 The probes' other floor, the receiver's turn, is enough for wide incasts: without the measured round trip, `hpcc` on a core of a quarter of the rate sends 0.4% more packets.
 
-**A cost that stays.** When one of eight sprayed uplinks runs at a tenth of its rate and overflows, packets are up to 0.8 ms late, so a loss is certain only after 2 ms. A permutation of 10 MB
-then ends after 2.0 ms. Model 5's guest, which repeated whatever was late, took 1.2. On an oversubscribed core that drops nothing, the same habit cost it a third more packets and time.
+**A slow sprayed link.** When one of eight sprayed uplinks runs at a tenth of its rate and overflows, packets are up to 0.8 ms late. The window for reordering was twice the worst lateness, rounded up to a power of two,
+so a loss was certain only after 2 ms. It is now 1.25 times the lateness, rounded up by an eighth at most. With no margin at all, a queue that still grew drew 4% of needless repeats; with this one, 1%.
+
+| A permutation of 10 MB: the last flow, ms | Model 5 | Before | Now |
+|---|---|---|---|
+| One link at a tenth | 1.25 | 2.01 | 1.57 |
+| At a quarter | 1.18 | 1.48 | 1.20 |
+| At a tenth, with buffers that drop nothing | 1.41 | 4.06 | 4.11 |
+
+The rest is the price of not repeating what was not lost: in the last row the slow link needs 4.1 ms for its eighth of the bytes. Model 5's guest repeated whatever was late.
+On an oversubscribed core that drops nothing, that habit cost it a third more packets and time.

@@ -1,4 +1,6 @@
 """The bundled transports and both stacks follow arithmetic at any rate, distance and width."""
+import random
+
 import pytest
 
 from baselines.test_fair_baselines import player, slowdowns, write_flows
@@ -176,3 +178,20 @@ def test_a_sysctl_replaces_the_limit_that_follows_the_link(lab):
     output = lab.run(experiment(program(0, "cat", *files), topology=fat_tree(1, 1, 2, rate="800Gbps"),
                                 host=host))
     assert output.text(0).split() == ["50000", "16000000"]
+
+
+@pytest.mark.parametrize("long_flow", ["0,7", "3,4"], ids=["at the sender", "at the receiver"])
+def test_a_short_flow_never_waits_for_the_end_of_a_long_one(lab, long_flow):
+    draw = random.Random(1)
+    shorts = [f"{source},4,{draw.randrange(100_000, 600_000)},{300_000 * turn + draw.randrange(50_000)}"
+              for turn in range(1, 21) for source in (0, 1, 5)]
+    output = lab.run(experiment(player("transport"), topology=fat_tree(1, 2, 4), switch={"routing": "spray"},
+                                traffic=write_flows(lab, [f"{long_flow},100000000,0", *shorts])))
+    assert max(slowdowns(output)) < 8
+
+
+def test_sprayed_flows_soon_repeat_what_a_slow_link_dropped(lab):
+    output = lab.run(experiment(player("transport"), topology=fat_tree(1, 2, 8), switch={"routing": "spray"},
+                                faults=[{"link": "tor0<>agg0.1", "rate": "10Gbps"}],
+                                traffic=write_flows(lab, [f"{i},{8 + i},10000000,0" for i in range(4)])))
+    assert max(slowdowns(output)) < 2.1  # the slow link's full queue takes as long again as a flow
