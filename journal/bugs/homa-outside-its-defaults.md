@@ -12,6 +12,6 @@ With the settings in `docs/linux-figures.md` and spraying, 43 of 45 drawn cells 
 The worse is right with `resend_ticks: 30`.
 
 The player cannot write these settings, since it could not tell a default from a user's choice. So they are defaults of the host, written before the user's sysctls wherever a loaded module has them.
-The timers now outlast a queue of 32 MB. With no setting given, 15 of 16 drawn cells were right before that last change; the other was such a pair.
+The timers now outlast a queue of 32 MB. With no setting given, 15 of 16 drawn cells were right before that last change; the other was such a pair, and is right now.
 
 `max_nic_est_backlog_usecs: 20` without GSO, at 800 Gb/s, ended in a kernel `BUG`, which was not traced.
