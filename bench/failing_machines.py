@@ -2,9 +2,12 @@
 """Ends one worker after another, and reports the share of wall time that went into committed epochs.
 
     bench/failing_machines.py --every 10 --seconds 60 [--signal TERM] [--program OTHER/slowlight]
+    bench/failing_machines.py --slow 4 --seconds 120
 
 The run has 512 hosts of the reference's kind, on four workers with two spares. Each worker has a state folder
 of its own, which is lost with it, and a new spare then joins. Checkpoints' pauses do not count as progress.
+With --local the run starts its own workers, and has no spare. With --slow one worker is paused for most of the
+time instead, and the virtual time is the figure to compare with that of --slow 1.
 """
 import argparse
 import csv
@@ -41,6 +44,15 @@ def at_work(program: Path, output: Path) -> list[int]:
     return [each["pid"] for each in json.loads(status or "{}").get("partitions", [])]
 
 
+def throttle(pid: int, slowness: float, until: float) -> None:
+    while time.monotonic() < until:
+        time.sleep(0.01)
+        if slowness > 1:
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.01 * (slowness - 1))
+            os.kill(pid, signal.SIGCONT)
+
+
 def measure(arguments: argparse.Namespace, scratch: Path, processes: list[subprocess.Popen[bytes]]) -> None:
     with socket.create_server(("127.0.0.1", 0)) as server:
         address = f"127.0.0.1:{server.getsockname()[1]}"
@@ -52,22 +64,30 @@ def measure(arguments: argparse.Namespace, scratch: Path, processes: list[subpro
                                           stderr=subprocess.DEVNULL))
 
     def add_worker() -> None:
-        start("worker", "--join", address, "--threads", 1, "--state", scratch / f"state{len(processes)}")
+        if not arguments.local:
+            start("worker", "--join", address, "--threads", arguments.threads,
+                  "--state", scratch / f"state{len(processes)}")
 
     experiment = (ROOT / "examples/fattree-4096.yaml").read_text()
     (scratch / "in").mkdir()
     (scratch / "in/e.yaml").write_text(experiment.replace("[transport,", f"[{arguments.guest},"))
-    start("run", scratch / "in/e.yaml", "-o", output, "--listen", address, "--workers", WORKERS,
-          *(f"--set={each}" for each in [*SETTINGS, f"seed={arguments.seed}"]))
+    placement = (["--local", WORKERS, "--threads", arguments.threads] if arguments.local
+                 else ["--listen", address, "--workers", WORKERS])
+    start("run", scratch / "in/e.yaml", "-o", output, *placement,
+          *(f"--set={each}" for each in [*SETTINGS, f"seed={arguments.seed}", *arguments.set]))
     run = processes[0]
     for _ in range(WORKERS + SPARES):
         add_worker()
     time.sleep(arguments.calm)
     before, began = committed(output), time.monotonic()
+    struck: set[int] = set()
     for count in itertools.count(1):
-        alive = {each.pid for each in processes if each.poll() is None}
-        if victims := sorted(alive.intersection(at_work(arguments.program, output))):
-            os.kill(draw.choice(victims), signal.Signals["SIG" + arguments.signal])
+        if victims := sorted(set(at_work(arguments.program, output)) - struck):
+            struck.add(victim := draw.choice(victims))
+            if arguments.slow:
+                throttle(victim, arguments.slow, began + arguments.seconds)
+                break
+            os.kill(victim, signal.Signals["SIG" + arguments.signal])
             add_worker()
         time.sleep(max(0, began + count * arguments.every - time.monotonic()))
         if count * arguments.every >= arguments.seconds or run.poll() is not None:
@@ -76,14 +96,20 @@ def measure(arguments: argparse.Namespace, scratch: Path, processes: list[subpro
     events = (output / "events.log").read_text()
     if arguments.events:
         print(events)
-    print(f"SIG{arguments.signal} every {arguments.every:g} s: {(after[0] - before[0]) / wall:.0%} of "
+    fault = (f"{arguments.slow:g} times as slow" if arguments.slow
+             else f"SIG{arguments.signal} every {arguments.every:g} s")
+    print(f"{fault}: {(after[0] - before[0]) / wall:.0%} of "
           f"{wall:.0f} s, {after[1] - before[1]:.1f} virtual ms, {events.count('restoring time zero')} "
           f"replays from time zero{'' if run.poll() is None else f', exit status {run.returncode}'}")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--every", type=float, required=True, help="seconds between two signals")
+    parser.add_argument("--every", type=float, default=10, help="seconds between two signals")
+    parser.add_argument("--slow", type=float, help="how many times as slow one worker is")
+    parser.add_argument("--local", action="store_true")
+    parser.add_argument("--threads", type=int, default=1, help="of each worker")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--calm", type=float, default=10, help="seconds before the first signal")
     parser.add_argument("--signal", choices=["KILL", "TERM", "STOP"], default="KILL")

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "base/room_wait.hpp"
 #include "base/short_path.hpp"
 
 namespace slowlight {
@@ -20,7 +21,7 @@ void replace_by_draft(const Path& path, ByteView bytes, int flags) {
     write_all(file, bytes, draft);
     close_written(std::move(file), draft);
     const std::string action = "replace " + path.string();
-    or_throw(std::rename(draft.c_str(), path.c_str()), action);
+    or_throw(RoomWait::write(path, [&] { return std::rename(draft.c_str(), path.c_str()); }), action);
   } catch (const Error&) {
     unlink(draft.c_str());
     throw;
@@ -31,14 +32,14 @@ void replace_by_draft(const Path& path, ByteView bytes, int flags) {
 
 Fd open_file(const Path& path, int flags) {
   const std::string action = "open " + path.string();
-  return Fd(or_throw(open(path.c_str(), flags | O_CLOEXEC, 0666), action));
+  const auto call = [&] { return open(path.c_str(), flags | O_CLOEXEC, 0666); };
+  return Fd(static_cast<int>(or_throw(RoomWait::write(path.native(), call), action)));
 }
 
 void write_all(const Fd& fd, ByteView bytes, const Path& path) {
   const std::string action = "write " + path.string();
-  while (!bytes.empty()) {
-    bytes.remove_prefix(or_throw(TEMP_FAILURE_RETRY(write(fd.get(), bytes.data(), bytes.size())), action));
-  }
+  const auto call = [&] { return TEMP_FAILURE_RETRY(write(fd.get(), bytes.data(), bytes.size())); };
+  while (!bytes.empty()) bytes.remove_prefix(or_throw(RoomWait::write(path.native(), call), action));
 }
 
 void close_written(Fd fd, const Path& path) {

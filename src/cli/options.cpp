@@ -27,7 +27,7 @@ void add_policy_options(CLI::App& parser, RunPolicy& policy) {
   add("--join-timeout", policy.join_timeout, 1s, "How long to wait when there are too few workers (600s)");
   add("--epoch", policy.epoch, 1ms, "Wall time between commits (1s)");
   add("--checkpoint-every", policy.checkpoint_interval, 1ms,
-      "Wall time between checkpoints (spaced by their cost, to take under 5% of the run)");
+      "Wall time between checkpoints (spaced by their cost, to take under 4% of the run)");
 }
 
 }  // namespace

@@ -60,6 +60,7 @@ void Dispatcher::observe(JobId job, const Coordinator& coordinator) {
   for (const auto& [worker, member] : coordinator.workers().members()) {
     if (!member.complaint.empty()) scheduler_.on_unfit(job, worker, member.complaint);
   }
+  scheduler_.on_laggard(job, coordinator.laggard());
   const size_t epochs = coordinator.history().epochs.size();
   if (std::exchange(attempts_.at(job).epochs, epochs).value_or(epochs) < epochs) scheduler_.on_commit(job);
   const auto before = std::exchange(attempts_.at(job).recoveries, coordinator.recoveries());

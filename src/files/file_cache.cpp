@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/side_by_side.hpp"
 #include "files/survey.hpp"
 #include "files/transfer.hpp"
 
@@ -43,17 +44,22 @@ bool FileCache::obtain(BlobId blob) {
   return is_here;
 }
 
-// `host` may want a file of its flows back, having been restored here.
+bool FileCache::derive(BlobId blob, std::optional<HostId> host, std::string_view path) {
+  if (!host || !flows_) return false;
+  const FlowsFile& file = flows_file(*host, path);
+  if (file.pin.blob != blob) return false;
+  if (!blobs_.holds(blob)) blobs_.put(flows_(*host, path));
+  return true;
+}
+
+// `host` may want a file of its flows back, having been restored here. Nobody else has that, and asking for
+// it would cost each host two round trips. Its paths come last, since they may be dear to find.
 void FileCache::provide(BlobId blob, std::optional<HostId> host) {
   present_.get(blob, [&] {
-    if (!blobs_.holds(blob) && !obtain(blob)) {
-      const auto* path = std::ranges::find_if(kFlowsFiles, [&](std::string_view own) {
-        return host && flows_ && flows_file(*host, own).pin.blob == blob;
-      });
-      if (path == kFlowsFiles.end())
-        throw Error("the run's copy of a file ({}) is missing or damaged in the output folder",
-                    blob.name().data());
-      blobs_.put(flows_(*host, *path));
+    if (!blobs_.holds(blob) && !derive(blob, host, kFlowsPath) && !obtain(blob) &&
+        !derive(blob, host, kPathsPath)) {
+      throw Error("the run's copy of a file ({}) is missing or damaged in the output folder",
+                  blob.name().data());
     }
     watch(blob.name().data(), blob);
     return true;
@@ -66,15 +72,19 @@ void FileCache::watch(std::string_view name, BlobId hash) {
   given_.emplace(name, Given{hash, status.st_ino, ns_of(status.st_mtim)});
 }
 
-void FileCache::check(bool reads_all) {
+void FileCache::check(bool reads_all, size_t threads) {
   const std::lock_guard lock(given_mutex_);
-  for (const auto& [name, given] : given_) {
+  std::vector<const decltype(given_)::value_type*> files;
+  for (const auto& file : given_) files.push_back(&file);
+  const auto check_file = [&](size_t index) {
+    const auto& [name, given] = *files[index];
     const Path path = blobs_.folder() / name;
     const struct stat status = status_of(path);
     if (status.st_ino != given.inode || ns_of(status.st_mtim) != given.modified_ns ||
         (reads_all && blob_id_of_file(path) != given.hash))
       throw Error("its copy of a file that guests read was damaged: {}", path.string());
-  }
+  };
+  side_by_side(files.size(), check_file, reads_all ? threads : 1);
 }
 
 // Derived from the experiment on the spot, and so never sent or committed.

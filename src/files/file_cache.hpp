@@ -50,7 +50,7 @@ class FileCache {
 
   // Guests read the folder directly. This throws Error if a file that they were given has since been written
   // to or replaced, or, with `reads_all`, has other bytes for whatever reason.
-  void check(bool reads_all);
+  void check(bool reads_all, size_t threads = 1);
 
  private:
   struct Given {
@@ -102,6 +102,7 @@ class FileCache {
   const FlowsFile& flows_file(HostId host, std::string_view path);
   const Bytes& small_blob(HostId host, BlobId blob);
   bool obtain(BlobId blob);
+  bool derive(BlobId blob, std::optional<HostId> host, std::string_view path);
   void watch(std::string_view name, BlobId hash);
   void provide(BlobId blob, std::optional<HostId> host);
 

@@ -30,6 +30,10 @@ class Rebalancer {
   // and goes on with this same rebalancer.
   std::optional<Placement> observe(std::span<const EpochCosts> costs, const Outlook& outlook);
 
+  const Placement& placement() const { return placement_; }
+  std::span<const double> claimed() const { return claimed_; }
+  std::span<const double> capacities() const { return capacities_; }
+
  private:
   // The epochs since the last move, or since the load shifted. The older ones fade.
   struct Trial {

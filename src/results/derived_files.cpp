@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/file_checksum.hpp"
 #include "base/percent_escape.hpp"
+#include "base/room_wait.hpp"
 #include "base/short_path.hpp"
 #include "base/side_by_side.hpp"
 #include "base/take_tree.hpp"
@@ -29,10 +30,19 @@ void expect_success(int64_t result, const std::string& path) {
   if (result < 0) expect_success({errno, std::generic_category()}, path);
 }
 
+int64_t with_room(const std::string& path, const std::function<int64_t()>& call) {
+  const int64_t result = RoomWait::write(path, call);
+  expect_success(result, path);
+  return result;
+}
+
 void make_parents(const Path& path) {
-  std::error_code error;
-  fs::create_directories(ShortPath(path.parent_path(), true).path(), error);
-  expect_success(error, path);
+  with_room(path, [&] {
+    std::error_code error;
+    fs::create_directories(ShortPath(path.parent_path(), true).path(), error);
+    errno = error.value();
+    return error ? -1 : 0;
+  });
 }
 
 }  // namespace
@@ -87,10 +97,10 @@ void DerivedFiles::write(const std::string& name, std::optional<uint64_t> offset
     if (start != size) entry.hash.reset();
     if (entry.hash) XXH64_update(&*entry.hash, bytes.data(), bytes.size());
     for (size_t done = 0; done < bytes.size();) {
-      const ssize_t written = TEMP_FAILURE_RETRY(
-          pwrite(file.get(), bytes.data() + done, bytes.size() - done, static_cast<off_t>(start + done)));
-      expect_success(written, path);
-      done += written;
+      done += with_room(path, [&] {
+        return TEMP_FAILURE_RETRY(
+            pwrite(file.get(), bytes.data() + done, bytes.size() - done, static_cast<off_t>(start + done)));
+      });
     }
     return std::max(size, start + bytes.size());
   });
@@ -112,7 +122,7 @@ void DerivedFiles::make_folder(const std::string& name) {
 
 void DerivedFiles::make_link(const std::string& name, const std::string& target) {
   make_parents(folder_ / name);
-  expect_success(symlink(target.c_str(), ShortPath(folder_ / name).c_str()), folder_ / name);
+  with_room(folder_ / name, [&] { return symlink(target.c_str(), ShortPath(folder_ / name).c_str()); });
   const std::lock_guard lock(mutex_);
   unlisted_[name] = false;
 }
@@ -139,7 +149,8 @@ void DerivedFiles::rename(const std::string& from, const std::string& to) {
   }
   if (struct stat status{}; lstat(ShortPath(folder_ / from).c_str(), &status) < 0) return;
   make_parents(folder_ / to);
-  expect_success(::rename(ShortPath(folder_ / from).c_str(), ShortPath(folder_ / to).c_str()), folder_ / to);
+  with_room(folder_ / to,
+            [&] { return ::rename(ShortPath(folder_ / from).c_str(), ShortPath(folder_ / to).c_str()); });
 }
 
 std::optional<std::string> DerivedFiles::find_damaged(bool if_in_doubt) const {

@@ -66,6 +66,14 @@ class CheckpointCopierTest : public testing::Test, WorkerNetwork, Borrower, Exec
     obey();
   }
 
+  void let_fall_silent(WorkerId silent) {
+    pool_.tick(2s);
+    for (const WorkerId worker : pool_.ids()) {
+      if (worker != silent) pool_.on_heard(worker);
+    }
+    sent_.clear();
+  }
+
   std::set<WorkerId> draw(size_t count) {
     std::set<WorkerId> drawn;
     while (drawn.size() < count) drawn.insert(workers_.assigned()[random_() % kWorkers]);
@@ -79,7 +87,6 @@ class CheckpointCopierTest : public testing::Test, WorkerNetwork, Borrower, Exec
 
   std::map<PartitionId, std::set<WorkerId>> holders_;
 
- private:
   void send(WorkerId worker, const Message& message) override { sent_.emplace_back(worker, message); }
   void close(WorkerId) override {}
   WallDuration now() const override { return {}; }
@@ -119,6 +126,30 @@ TEST_F(CheckpointCopierTest, two_are_lost_again_and_again_and_then_eight) {
   for (int draws = 0; draws < 10'000; ++draws) survived += survives(draw(8));
   fmt::print("{} of 10,000 losses of eight leave the checkpoint whole\n", survived);
   EXPECT_GE(survived, 9900);
+}
+
+TEST_F(CheckpointCopierTest, an_understudy_gets_the_part_from_a_worker_that_answers) {
+  join();
+  let_fall_silent(7);
+  workers_.members().at(kWorkers).understudies = 7;
+  copier_.on_understudy({}, 7);
+  ASSERT_EQ(sent_.size(), 1);
+  EXPECT_NE(std::get<message::Deposit>(sent_.front().second.body).holder, "7");
+  obey();
+  EXPECT_TRUE(holders_[7].contains(kWorkers));
+}
+
+TEST_F(CheckpointCopierTest, a_paused_spare_is_not_waited_for_nor_pruned_until_its_copy_is_made) {
+  join();
+  checkpoints_.on_valid({kCheckpoint});
+  workers_.members().at(kWorkers).understudies = 7;
+  copier_.on_understudy({}, 7);
+  EXPECT_FALSE(copier_.conclude({}));
+  let_fall_silent(kWorkers);
+  copier_.follow_pool({});
+  EXPECT_TRUE(copier_.conclude({}));
+  EXPECT_EQ(sent_.size(), kWorkers);
+  for (const auto& [worker, message] : sent_) EXPECT_NE(worker, kWorkers);
 }
 
 }  // namespace

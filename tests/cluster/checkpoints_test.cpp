@@ -5,7 +5,7 @@
 namespace slowlight::checkpoints_test {
 namespace {
 
-// One worker, whose checkpoints cost 0.2 s, so that a calm run takes one every 10 s.
+// One worker, whose checkpoints cost 0.2 s, so that a calm run takes one every 5.25 s.
 struct Spacing {
   static constexpr double kEpochSeconds = 0.25;
 
@@ -46,7 +46,7 @@ struct Spacing {
 TEST(Checkpoints, a_storm_after_calm_hours_brings_them_closer_until_it_is_over) {
   for (const double between_s : {1, 2, 5}) {
     Spacing run;
-    EXPECT_NEAR(run.work(10'000), 1000, 30);
+    EXPECT_NEAR(run.work(10'000), 1905, 30);
     EXPECT_TRUE(std::isinf(run.checkpoints.epoch_s_max()));
     for (int failures = 1; failures < 10; ++failures) {
       run.fail();
@@ -54,7 +54,7 @@ TEST(Checkpoints, a_storm_after_calm_hours_brings_them_closer_until_it_is_over) 
     }
     EXPECT_LT(run.checkpoints.epoch_s_max(), between_s / 2);
     run.work(1000);
-    EXPECT_NEAR(run.work(1000), 100, 3);
+    EXPECT_NEAR(run.work(1000), 190, 3);
   }
 }
 
@@ -70,7 +70,7 @@ TEST(Checkpoints, a_replay_ends_in_one_unless_it_is_cheaper_to_repeat) {
 TEST(Checkpoints, the_extra_ones_do_not_put_off_a_move) {
   Spacing run;
   run.fail();
-  EXPECT_GT(run.work(11), 3);
+  EXPECT_GT(run.work(6), 3);
   EXPECT_EQ(run.due, 1);
 }
 

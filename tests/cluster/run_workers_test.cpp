@@ -130,15 +130,16 @@ TEST(RunWorkers, a_second_copy_goes_to_another_machine_or_else_to_another_disk) 
   EXPECT_EQ(one_machine.neighbour(0), std::nullopt);
 }
 
-TEST(Checkpoints, cost_under_five_percent_whatever_one_costs) {
+TEST(Checkpoints, cost_under_four_percent_whatever_one_costs) {
   for (const double cost_s : {0.01, 0.3, 0.4, 8.0}) {
     Checkpoints checkpoints({}, {});
     checkpoints.start(std::nullopt);
     double paused_s = 0;
     const uint32_t epochs = 2000;
     for (uint32_t epoch = 1; epoch <= epochs; ++epoch) {
+      const bool is_due = checkpoints.is_due();
       checkpoints.add_work(1, {}, {});
-      if (!checkpoints.is_due()) continue;
+      if (!is_due) continue;
       checkpoints.begin({epoch}, 1);
       checkpoints.note_pause(cost_s);
       checkpoints.on_stored({{epoch}}, false);
@@ -146,14 +147,15 @@ TEST(Checkpoints, cost_under_five_percent_whatever_one_costs) {
       EXPECT_LE(checkpoints.conclude().value().kept.size(), 2);
       paused_s += cost_s;
     }
-    EXPECT_THAT(paused_s / epochs, testing::AllOf(testing::Gt(0.004), testing::Le(cost_s < 1 ? 0.03 : 0.05)));
+    EXPECT_THAT(paused_s / epochs,
+                testing::AllOf(testing::Gt(0.004), testing::Le(cost_s < 0.05 ? 0.02 : 0.04)));
   }
 }
 
 TEST(Checkpoints, the_first_comes_later_where_there_is_more_memory_to_save) {
   const auto epochs_before_first = [](uint64_t memory_bytes, uint32_t threads) {
     Checkpoints checkpoints({}, {});
-    int epochs = 0;
+    int epochs = 1;
     for (; !checkpoints.is_due(); ++epochs)
       checkpoints.add_work(1, std::vector<EpochCosts>{{.memory_bytes = memory_bytes}},
                            std::vector<MachineInfo>{{.threads = threads}});

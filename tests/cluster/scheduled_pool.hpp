@@ -155,6 +155,7 @@ class Pool final : private Scheduler::Orders {
         scheduler_->on_unfit(job, id, "the disk is full");
         return end(job, done_s_[job] > 0 ? Status::kAborted : Status::kRefused);
       }
+      if (crew.size() > 1 && box.speed < 0.5) scheduler_->on_laggard(job, id);
       rate += box.speed * workers_[id].claim->cores;
     }
     scheduler_->on_progress(job, done_s_[job] += rate * to_seconds(kStep));

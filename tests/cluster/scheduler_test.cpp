@@ -70,6 +70,12 @@ TEST(Scheduler, a_slow_run_moves_to_a_spare) {
   EXPECT_THAT(pool.places.at(1), testing::ElementsAre(1, testing::Ne(1)));
 }
 
+TEST(Scheduler, so_does_the_slow_part_of_a_run_on_several_machines) {
+  const Pool pool({{}, {.speed = 0.25}, {}, {}}, {{.work_s = 60}}, {.machines_max = 2, .each = 2});
+  EXPECT_THAT(pool.places.at(0), testing::ElementsAre(0, 1, 2));
+  EXPECT_THAT(pool.notes, testing::ElementsAre("m1 is slow, so its run moves to m2"));
+}
+
 TEST(Scheduler, a_run_gets_the_machines_that_its_memory_needs) {
   const Pool pool(std::vector<Box>(4), std::vector<Task>(6, {.hosts = 1500}));
   for (const auto& [job, places] : pool.places) EXPECT_EQ(places.size(), 2);

@@ -157,6 +157,11 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
                                    double) override {
     return world_.one_in(25) ? std::optional(any_division(costs.size())) : std::nullopt;
   }
+  std::optional<PartitionId> find_laggard(VirtualTime, VirtualTime, std::span<const EpochCosts> costs, double,
+                                          const MachineInfo*) override {
+    if (!cluster_.has_laggards || !world_.one_in(5)) return std::nullopt;
+    return PartitionId(world_.random.below(costs.size()));
+  }
   Division any_division(uint32_t partitions) {
     placement::Placement placement{.partitions = partitions};
     while (placement.owners.size() < kToyElements)
@@ -167,6 +172,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
   void note_costs(EpochNumber, VirtualTime, VirtualTime, std::span<const EpochCosts>) override {}
   void notify(const std::string& text) override {
     cluster_.report_.restores += text.starts_with("restoring the checkpoint");
+    cluster_.report_.reliefs += text.ends_with("takes its place");
     cluster_.report_.resizes += text.starts_with("going on with");
     cluster_.report_.retreats += text.find("could not hold the run") != text.npos;
     cluster_.report_.comparisons += text.find("the two agree") != text.npos;

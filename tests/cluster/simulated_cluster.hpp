@@ -33,6 +33,7 @@ struct SimulationReport {
   uint32_t resumes = 0;
   uint32_t handovers = 0;  // by workers that gave notice, and were dismissed in time
   uint32_t resizes = 0;
+  uint32_t reliefs = 0;   // of a slow worker by a spare
   uint32_t retreats = 0;  // from a size that failed
   uint32_t imports = 0;
   uint32_t halts = 0;  // for a latecomer that had more
@@ -53,6 +54,7 @@ class SimulatedCluster {
   bool loses_sites = false;         // the output folder and all machines at once, which come back late
   bool chooses_workers = false;     // as with --workers auto
   bool spaces_checkpoints = false;  // as without --checkpoint-every
+  bool has_laggards = false;        // workers that seem slow
   bool gives_notice = false;        // to workers, also in gentle schedules
 
  private:

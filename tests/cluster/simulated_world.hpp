@@ -128,7 +128,7 @@ class SimulatedExecutor final : public Executor {
   World& world_;
   std::function<void()> after_work_;
   std::shared_ptr<Pipe> results_;
-  std::array<std::shared_ptr<Pipe>, 6> queues_;
+  std::array<std::shared_ptr<Pipe>, 7> queues_;
 };
 
 }  // namespace slowlight

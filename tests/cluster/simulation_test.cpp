@@ -113,6 +113,22 @@ TEST(Simulation, so_does_a_run_whose_workers_are_given_notice) {
   EXPECT_TRUE(count < 250 || handovers > count);
 }
 
+TEST(Simulation, so_does_a_run_whose_slow_workers_give_way_to_spares) {
+  const auto [first, count] = seeds(150);
+  uint32_t reliefs = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    SimulatedCluster cluster(seed, PlantedBug::kNone);
+    cluster.has_laggards = true;
+    cluster.gives_notice = seed % 2 == 0;
+    const SimulationReport report = cluster.run();
+    if (count == 1) fmt::print("{}", report.log);
+    EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
+    reliefs += report.reliefs;
+  }
+  fmt::print("{} workers gave way\n", reliefs);
+  EXPECT_TRUE(count < 150 || reliefs > count / 4);
+}
+
 TEST(Simulation, a_seed_replays_exactly) {
   for (uint64_t seed = 0; seed < 20; ++seed) EXPECT_EQ(simulate(seed).log, simulate(seed).log);
 }

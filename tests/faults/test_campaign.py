@@ -185,7 +185,7 @@ def test_a_worker_s_disk_fills(stage, expected):
 
 def test_the_coordinator_s_disk_fills(stage, expected):
     stage.small_disk(stage.output, 200)
-    stage.run(3)
+    stage.run(3, "--join-timeout", "10s")
     stage.reach(1)
     fill(stage.output)
     assert stage.exit_status() == 1 and "No space left" in stage.log()
@@ -193,6 +193,17 @@ def test_the_coordinator_s_disk_fills(stage, expected):
     stage.kill(0, 1, 2)
     stage.boot(0, 1, 2)
     stage.resume(3)
+    stage.assert_promises_held(expected)
+
+
+def test_the_coordinator_s_disk_fills_and_room_is_made(stage, expected):
+    stage.small_disk(stage.output, 200)
+    stage.run(3, "--on-failure", "abort")
+    for _ in range(2):
+        stage.reach(1)
+        stage.wait_for(lambda: fill(stage.output) or "No space left" in stage.statuses()[-1]["reason"])
+        assert stage.statuses()[-1]["state"] == "frozen"
+        (stage.output / "filler").unlink()
     stage.assert_promises_held(expected)
 
 

@@ -158,7 +158,7 @@ def test_a_disk_is_full_when_the_lists_of_flows_are_made_again(stage, expected_w
     stage.kill("head", 0, 1, 2)
     fill(stage.disk(name))
     stage.boot(0, 1, 2)
-    stage.resume(2 if name == 1 else 3)
+    stage.resume(2) if name == 1 else stage.resume(3, "--join-timeout", "10s")
     if name == "head":
         assert stage.exit_status() != 0 and "No space left" in stage.log()
         (stage.output / "filler").unlink()

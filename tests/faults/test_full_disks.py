@@ -5,8 +5,8 @@ import signal
 import subprocess
 
 from disks import fill
-from record import rows
-from stage import EXPERIMENT, SLOWLIGHT, TIMEOUT
+from record import fingerprint, rows
+from stage import BRISK, EXPERIMENT, PACED, SLOWLIGHT, TIMEOUT
 
 # It prints 200 kB that do not compress in every millisecond.
 TALKER = """
@@ -83,16 +83,16 @@ def play_flows(stage, *command):
                                          "--epoch", "50ms", "--threads", 1, "--state", stage.path / "state")
 
 
-def start_on_a_small_disk(stage):
+def start_on_a_small_disk(stage, *options):
     stage.small_disk(stage.output, 30)
     out = stage.output / "out"
-    play_flows(stage, "run", stage.path / "in" / "e.yaml", "-o", out)
+    play_flows(stage, "run", stage.path / "in" / "e.yaml", "-o", out, *options)
     stage.wait_for(lambda: (out / "committed/000005.manifest").exists())
     return out
 
 
 def test_a_run_with_no_room_for_its_closing_tables_is_marked_aborted(stage):
-    out = start_on_a_small_disk(stage)
+    out = start_on_a_small_disk(stage, "--join-timeout", "5s")
     stage.signal(signal.SIGSTOP, "head")
     fill(stage.output)
     stage.signal(signal.SIGCONT, "head")
@@ -101,6 +101,29 @@ def test_a_run_with_no_room_for_its_closing_tables_is_marked_aborted(stage):
     assert summary["status"] == "aborted" and "No space left" in summary["reason"]
     ends = [0] + [int(row["end_ns"]) for row in rows(out / "epochs.csv")]
     assert summary["virtual_ns"] == ends[-1] and (out / "flows.csv").read_text().endswith("\n")
+
+
+def test_a_signal_ends_the_wait_for_room(stage):
+    out = start_on_a_small_disk(stage)
+    stage.wait_for(lambda: fill(stage.output) or "if room is made" in stage.log())
+    stage.signal(signal.SIGTERM, "head")
+    assert stage.exit_status() != 0
+    assert json.loads((out / "summary.json").read_text())["status"] == "aborted"
+
+
+def test_a_local_run_whose_state_lies_on_the_full_disk_goes_on_too(stage, expected):
+    stage.small_disk(stage.output, 200)
+    out = stage.output / "out"
+    stage.running["head"] = stage._spawn("head", stage.path / "head.log", SLOWLIGHT, "run", *EXPERIMENT,
+                                         *PACED, *BRISK, "-o", out, "--local", 2, "--threads", 1)
+    for times in (1, 2, 3):
+        commits = len(list(out.glob("committed/*.manifest")))
+        stage.wait_for(lambda: (out / f"committed/{commits + 5:06}.manifest").exists())
+        stage.wait_for(lambda: fill(stage.output) or stage.log().count("if room is made") >= times)
+        (stage.output / "filler").unlink()
+    assert stage.exit_status() == 0, stage.log()
+    assert fingerprint(out) == expected
+    subprocess.run([SLOWLIGHT, "verify", out], check=True)
 
 
 def test_a_resume_with_no_room_to_begin_leaves_the_results_alone(stage):

@@ -27,7 +27,8 @@ class JobThread {
 class ThreadExecutor final : public Executor {
  public:
   explicit ThreadExecutor(asio::io_context& io)
-      : queues_{JobThread(io), JobThread(io), JobThread(io), JobThread(io), JobThread(io), JobThread(io)} {}
+      : queues_{JobThread(io), JobThread(io), JobThread(io), JobThread(io),
+                JobThread(io), JobThread(io), JobThread(io)} {}
 
   WallDuration now() const override { return wall_now(); }
   void run(JobQueue queue, std::function<void()> work, std::function<void(const JobResult&)> done) override {
@@ -35,7 +36,7 @@ class ThreadExecutor final : public Executor {
   }
 
  private:
-  std::array<JobThread, 6> queues_;
+  std::array<JobThread, 7> queues_;
 };
 
 // Calls `on_tick` with the time since the last call, cut short if this process stood still: others must not

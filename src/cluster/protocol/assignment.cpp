@@ -44,10 +44,10 @@ void Assignment::give_out(Incarnation incarnation, Division division,
 
   std::vector<std::vector<RestoreSource>> sources(partitions);
   if (checkpoint) sources = std::move(checkpoint->sources);
-  const Bytes sealed = seal(encode(brief()));
+  sealed_briefing_ = seal(encode(brief()));
   for (PartitionId partition = 0; partition < partitions; ++partition)
-    send_(partition,
-          {incarnation, message::Assign{sealed, partition, checkpoint_, std::move(sources[partition])}});
+    send_(partition, {incarnation, message::Assign{sealed_briefing_, partition, checkpoint_,
+                                                   std::move(sources[partition])}});
   given_out_ = clock_.now();
 }
 

@@ -23,6 +23,8 @@ class Assignment {
   // From time zero, without a checkpoint.
   void give_out(Incarnation incarnation, Division division, std::optional<Checkpoints::Restore> checkpoint);
 
+  const Bytes& sealed_briefing() const { return sealed_briefing_; }
+
   // Returns whether that worker was the last.
   bool on_ready();
 
@@ -50,6 +52,7 @@ class Assignment {
 
   Incarnation incarnation_;
   Division division_;
+  Bytes sealed_briefing_;
   std::optional<CheckpointId> checkpoint_;
   VirtualTime start_;
   WallDuration given_out_{};

@@ -64,6 +64,7 @@ void CheckpointCopier::abandon() {
   if (own_) own_->cancel();
   copies_.clear();
   under_way_ = 0;
+  overdue_.clear();
   renewed_.reset();
   failed_.clear();  // The fault may have been that of a source which is now lost.
 }
@@ -79,7 +80,8 @@ void CheckpointCopier::ask_others(Incarnation incarnation, bool afresh) {
 }
 
 bool CheckpointCopier::all_answered() const {
-  return std::ranges::none_of(awaited_, [this](WorkerId worker) { return is_other(worker); });
+  return std::ranges::none_of(awaited_,
+                              [this](WorkerId worker) { return is_other(worker) && !is_away(worker); });
 }
 
 void CheckpointCopier::on_listed(WorkerId worker, Inventory inventory) {
@@ -101,7 +103,8 @@ std::vector<RunWorkers::Member> CheckpointCopier::holders() const {
   return holders;
 }
 
-void CheckpointCopier::on_part_stored(Incarnation incarnation, WorkerId worker, message::PartStored stored) {
+void CheckpointCopier::on_part_stored(Incarnation incarnation, WorkerId worker, message::PartStored stored,
+                                      bool is_for_move) {
   if (stored.part >= workers_.assigned().size()) return;
   if (!stored.problem.empty()) services_.log.notify("a checkpoint was skipped: " + stored.problem);
   const Part part{stored.checkpoint, stored.part};
@@ -112,7 +115,7 @@ void CheckpointCopier::on_part_stored(Incarnation incarnation, WorkerId worker, 
     return void(checkpoints_.on_stored(stored, false));
   }
   copies_[part] = {{worker, Copy::kMade}};
-  const auto second = choose_holder(part, worker);
+  const auto second = is_for_move && is_staying(worker) ? std::nullopt : choose_holder(part, worker);
   if (!checkpoints_.on_stored(stored, second.has_value())) return;
   order(incarnation, part, worker, second.value(), Copy::kSecond);
   top_up(incarnation, part);
@@ -136,13 +139,15 @@ void CheckpointCopier::renew(Incarnation incarnation, CheckpointId checkpoint) {
 }
 
 bool CheckpointCopier::follow_pool(Incarnation incarnation) {
-  std::vector<std::pair<WorkerId, bool>> present;
-  for (const WorkerId worker : pool_.ids()) present.emplace_back(worker, is_staying(worker));
+  decltype(present_) present;
+  for (const WorkerId worker : pool_.ids())
+    present.emplace_back(worker, is_staying(worker), pool_.is_quiet(worker) || overdue_.contains(worker));
   if (present == present_) return false;
   present_ = std::move(present);
   for (const auto& [part, holders] : std::map(copies_)) {
     for (const auto& [holder, copy] : holders) {
-      if (is_here(holder)) continue;
+      if (is_here(holder) && (copy == Copy::kMade || !is_away(holder))) continue;
+      if (is_here(holder)) overdue_.insert(holder);
       if (copy == Copy::kSecond) checkpoints_.on_stored({part.first, part.second}, false);
       settle(part, holder, false);
       copies_.at(part).erase(holder);
@@ -151,6 +156,12 @@ bool CheckpointCopier::follow_pool(Incarnation incarnation) {
   top_up_all(incarnation);
   report_renewal();
   return true;
+}
+
+void CheckpointCopier::on_understudy(Incarnation incarnation, PartitionId partition) {
+  for (const auto& [part, holders] : copies_) {
+    if (part.second == partition) top_up(incarnation, part);
+  }
 }
 
 void CheckpointCopier::top_up_all(Incarnation incarnation) {
@@ -162,7 +173,8 @@ void CheckpointCopier::top_up_all(Incarnation incarnation) {
 bool CheckpointCopier::top_up(Incarnation incarnation, Part part) {
   std::optional<WorkerId> source;  // A depot cannot read the coordinator's disk.
   for (const auto& [holder, copy] : copies_.at(part)) {
-    if (copy == Copy::kMade && holder != kOwn && is_here(holder) && (!source || is_at_work(holder)))
+    if (copy == Copy::kMade && holder != kOwn && is_here(holder) && !pool_.is_quiet(holder) &&
+        (!source || is_at_work(holder)))
       source = holder;
   }
   if (!source) return false;
@@ -177,12 +189,19 @@ std::optional<WorkerId> CheckpointCopier::choose_holder(Part part, WorkerId sour
   for (const auto& [holder, copy] : copies_.at(part)) {
     if (is_staying(holder)) spread.add(machine(holder));
   }
+  const auto is_able = [&](WorkerId worker) {
+    return is_staying(worker) && !is_away(worker) && !overdue_.contains(worker) &&
+           !workers_.has_outage(worker, source);
+  };
+  if (const auto heir = workers_.understudy(part.second);
+      heir && is_able(*heir) && !failed_.contains(*heir) && spread.distance_to(machine(*heir)) > kSameDisk)
+    return heir;
   if (spread.disks() >= kCopies && spread.width() == kOtherMachine) return std::nullopt;
 
   // Other runs' workers and the coordinator take no third copy. One at work may always try for the second.
   const auto gain = [&](WorkerId worker) {
     const bool is_barred = failed_.contains(worker) && (spread.disks() > 1 || !is_at_work(worker));
-    if (is_barred || !is_staying(worker) || workers_.has_outage(worker, source)) return kSameDisk;
+    if (is_barred || !is_able(worker)) return kSameDisk;
     const Distance apart = spread.distance_to(machine(worker));
     const bool takes_third =
         spread.disks() < kCopies && (is_short_handed_ ? is_at_work(worker) : !is_other(worker));
@@ -234,7 +253,7 @@ void CheckpointCopier::on_deposited(WorkerId worker, const message::Deposited& d
   const Part part{deposited.checkpoint, deposited.part};
   const bool has_failed = !deposited.problem.empty();
   const auto ordered = settle(part, worker, !has_failed);
-  if (!ordered) return;
+  if (!ordered) return void(overdue_.extract(worker));
   if (has_failed) failed_.insert(worker);
   // The roll call may still be under way.
   if (!has_failed && renewed_ && is_other(worker)) depots_[worker][part.first].push_back(part.second);
@@ -265,9 +284,12 @@ bool CheckpointCopier::conclude(Incarnation incarnation) {
   const auto prune = checkpoints_.conclude();
   if (!prune) return false;
   std::erase_if(copies_, [this](const auto& entry) { return entry.first.first != checkpoints_.newest(); });
-  for (const WorkerId worker : workers_.one_for_each_disk()) pool_.send(worker, {incarnation, *prune});
+  for (const WorkerId worker : workers_.one_for_each_disk()) {
+    if (!overdue_.contains(worker)) pool_.send(worker, {incarnation, *prune});
+  }
   for (const auto& [worker, inventory] : depots_) {
-    if (is_other(worker)) worker == kOwn ? own_->prune(*prune) : pool_.send(worker, {.body = *prune});
+    if (is_other(worker) && !overdue_.contains(worker))
+      worker == kOwn ? own_->prune(*prune) : pool_.send(worker, {.body = *prune});
   }
   return true;
 }

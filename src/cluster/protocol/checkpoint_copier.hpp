@@ -6,6 +6,7 @@
 // given notice still serves its copies, but they no longer count.
 //
 // No epoch waits for a copy. If a depot fails, the checkpoint has one copy less, and the next goes elsewhere.
+// Nor does a checkpoint or a move wait for a depot that has fallen silent, unless that has work in the run.
 #pragma once
 
 #include <map>
@@ -61,10 +62,16 @@ class CheckpointCopier : private CheckpointDepot::Network {
 
   // ---- For each checkpoint.
 
-  void on_part_stored(Incarnation incarnation, WorkerId worker, message::PartStored stored);
+  // The run stands still for a checkpoint that `is_for_move`. So only the parts of those who have given
+  // notice are copied at once, and the rest by renew().
+  void on_part_stored(Incarnation incarnation, WorkerId worker, message::PartStored stored,
+                      bool is_for_move = false);
   void on_deposited(WorkerId worker, const message::Deposited& deposited);
 
-  // Returns whether a worker has come, gone or given notice.
+  // The partition has got one (understudies.hpp), who is to hold its part too.
+  void on_understudy(Incarnation incarnation, PartitionId partition);
+
+  // Returns whether a worker has come, gone, given notice or fallen silent.
   bool follow_pool(Incarnation incarnation);
   bool tends_any() const { return !copies_.empty(); }
   bool is_copying() const { return under_way_ > 0; }
@@ -90,6 +97,7 @@ class CheckpointCopier : private CheckpointDepot::Network {
   }
   bool is_here(WorkerId worker) const { return worker == kOwn || pool_.has(worker); }
   bool is_staying(WorkerId worker) const { return worker == kOwn || pool_.is_staying(worker); }
+  bool is_away(WorkerId worker) const { return pool_.is_quiet(worker) && !is_at_work(worker); }
   bool is_other(WorkerId worker) const { return is_here(worker) && !workers_.members().contains(worker); }
   const MachineInfo& machine(WorkerId worker) const {
     return worker == kOwn ? own_machine_ : pool_.machine(worker);
@@ -128,8 +136,9 @@ class CheckpointCopier : private CheckpointDepot::Network {
   std::set<std::string> unreachable_;
   std::map<Part, std::map<WorkerId, Copy>> copies_;  // of the newest checkpoint, and of the one under way
   size_t under_way_ = 0;                             // those that are not kMade
-  std::vector<std::pair<WorkerId, bool>> present_;   // the pool as last followed, and who stays
-  std::optional<size_t> renewed_;                    // parts, until the user has been told
+  std::vector<std::tuple<WorkerId, bool, bool>> present_;  // as last followed: who stays, who is quiet
+  std::multiset<WorkerId> overdue_;                        // once for each copy that is no longer waited for
+  std::optional<size_t> renewed_;                          // parts, until the user has been told
   bool is_used_ = false;
   bool is_short_handed_ = false;
   bool do_copies_succeed_ = true;  // as far as the user has been told

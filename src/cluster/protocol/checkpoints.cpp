@@ -8,13 +8,13 @@
 namespace slowlight {
 namespace {
 
-// The share of the run is the least of these that leaves no more than its time to replay. The promises are 2,
-// 3 and 5%, and the rest is for costs that are not measured, such as cold caches.
+// The share of the run is the least of these that leaves no more than its time to replay. The promises are 2
+// and 4%, and the rest is for costs that are not measured, such as cold caches.
 struct Spacing {
   double work_per_cost;
   double replay_s;
 };
-constexpr Spacing kSpacings[] = {{60, 10}, {36, 15}, {22, INFINITY}};
+constexpr Spacing kSpacings[] = {{60, 3}, {26, INFINITY}};
 constexpr double kIntervalSecondsMin = 2;
 
 // A commit takes some milliseconds, however short its epoch.
@@ -98,6 +98,7 @@ void Checkpoints::add_work(double wall_s, std::span<const EpochCosts> costs,
                            std::span<const MachineInfo> machines) {
   work_s_ += wall_s;
   work_since_due_s_ += wall_s;
+  last_epoch_s_ = wall_s;
   if (measured_) return;
   cost_s_ = 0;
   for (size_t i = 0; i < costs.size(); ++i)
@@ -105,18 +106,21 @@ void Checkpoints::add_work(double wall_s, std::span<const EpochCosts> costs,
 }
 
 bool Checkpoints::is_due() const {
+  if (making_) return false;
+  if (interval_s_ > 0) return work_since_due_s_ >= interval_s_;
   double interval_s = kIntervalSecondsMin;
   for (const auto& [work_per_cost, replay_s] : kSpacings)
     interval_s = std::max(interval_s, std::min(cost_s_ * work_per_cost, replay_s));
-  return !making_ && work_since_due_s_ >= (interval_s_ > 0 ? interval_s_ : interval_s);
+  return work_since_due_s_ > 0 && work_since_due_s_ + last_epoch_s_ >= interval_s;
 }
 
-// Young's rule, which assumes that a checkpoint is far shorter than the time between failures. Where it is
-// not, one must still be stored before the next failure.
+// Young's rule, less the checkpoint's own time, in which a failure loses the work too. That is at most half
+// of the time between failures, so one is stored before the next.
 double Checkpoints::prudent_interval_s() const {
   const double between_s = failures_.work_s_per_failure();
   if (interval_s_ > 0 || std::isinf(between_s)) return INFINITY;
-  return std::min(std::sqrt(2 * cost_s_ * between_s), between_s / 2);
+  const double cost_s = std::min(cost_s_, between_s / 2);
+  return std::sqrt(2 * cost_s * between_s) - cost_s;
 }
 
 bool Checkpoints::is_prudent(double epoch_s, bool ends_replay) const {

@@ -28,7 +28,8 @@ class Checkpoints {
   void tick(WallDuration at_work) { failures_.add_work(to_seconds(at_work)); }
   void on_failure_at_work() { failures_.on_failure(); }
 
-  // By the spacing of a calm run. Moves wait for this, so the prudent ones do not put it off.
+  // By the spacing of a calm run, at the end of another epoch like the last. Moves wait for this, so
+  // the prudent ones do not put it off.
   bool is_due() const;
   // Whether failures call for one sooner, at the end of an epoch that will take `epoch_s`. The last epoch of
   // a recovery's replay gets one if that costs less than doing the replay again.
@@ -98,6 +99,7 @@ class Checkpoints {
   FailureRate failures_;
   double cost_s_ = 0;
   bool measured_ = false;
+  double last_epoch_s_ = 0;
   double work_s_ = 0;            // since the last one
   double work_since_due_s_ = 0;  // since the last that was not merely prudent
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "cluster/protocol/understudies.hpp"
 
 namespace slowlight {
 
@@ -43,7 +44,10 @@ void Coordinator::tick(WallDuration elapsed) {
   if (phase_ == Phase::kRunning) epochs_.tick(elapsed);
   const std::vector<WorkerId> overdue = gathering_.tick(elapsed);
   borrow();
+  for (auto& [worker, member] : workers_.members())
+    member.is_quiet = has_run_ && !member.partition && pool_.is_quiet(worker);
   if (checkpoint_copier_.follow_pool(incarnation_)) go_on();
+  if (phase_ == Phase::kRunning) cast_understudies(pool_, workers_, assignment_, checkpoint_copier_);
   if (is_given_out()) prober_.tick(incarnation_, elapsed);
   // Only a recovery may change sides: the other side may be unable to fetch the checkpoint of a move.
   if (phase_ == Phase::kGathering)
@@ -99,7 +103,7 @@ void Coordinator::dispatch(WorkerId worker, PartitionId partition, Message& mess
     // A cut may lie wider than is known: the mesh needs only one of each pair to take connections.
     if (!part->unreachable.empty() && workers_.may_be_cut())
       return on_trouble(worker, {message::Trouble::Kind::kUnreachable, part->problem, part->unreachable});
-    checkpoint_copier_.on_part_stored(incarnation_, worker, *part);
+    checkpoint_copier_.on_part_stored(incarnation_, worker, *part, moves_.is_moving());
     go_on();
   } else if (auto* question = std::get_if<message::FileQuestion>(&message.body)) {
     answer(worker, std::move(*question));
@@ -198,7 +202,7 @@ void Coordinator::call_roll(bool asks_depots_afresh) {
 }
 
 void Coordinator::start_if_gathered() {
-  if (!has_run_ && !settings_.may_start()) return;
+  if ((!has_run_ && !settings_.may_start()) || awaits_room_) return;
   if (!checkpoint_copier_.all_answered() && !gathering_.is_patience_over()) return;
   // A run that does not borrow was given all its workers at once, and has since lost any that it lacks.
   const bool has_had_all = !workers_.assigned().empty() || !settings_.borrows;

@@ -42,6 +42,8 @@ class Coordinator final : public Borrower, private Committer::Listener {
     std::function<bool()> may_start = [] { return true; };
     std::function<bool()> may_forget = [] { return true; };
     std::optional<CheckpointCopier::Own> own_depot;
+    // If the workers keep their state in the output folder: returns once its disk has room, or throws.
+    std::function<void()> await_room;
     std::function<double()> process_cpu_s;  // if it has no other run; else only this one's jobs count
     WallDuration launched{};                // by the executor's clock
     std::chrono::system_clock::time_point calendar;  // as the coordinator is made
@@ -79,6 +81,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   const Outcome& outcome() const { return outcome_; }
   const History& history() const { return committer_.history(); }
   const RunWorkers& workers() const { return workers_; }
+  std::optional<WorkerId> laggard() const { return moves_.laggard(); }
   const Assignment& assignment() const { return assignment_; }
   Incarnation incarnation() const { return incarnation_; }
   // Until new progress is in the output folder, from which `status` takes the count of recoveries.
@@ -122,6 +125,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
 
   // coordinator_failures.cpp: what has gone wrong, and whether to try again.
   void on_trouble(WorkerId worker, const message::Trouble& trouble);
+  void recover_with_room(const std::string& what);
   void on_unanswered(WorkerId worker, const std::string& what, WallDuration unnoticed);
   bool needs_in_move(WorkerId worker) const;
   void suspect(const std::string& what, bool is_cause, WallDuration unnoticed);
@@ -163,8 +167,9 @@ class Coordinator final : public Borrower, private Committer::Listener {
   Incarnation incarnation_{history().incarnations, settings_.nonce};
   Tenancy tenancy_{history().run.id, settings_.folder};
   Outcome outcome_;
-  Spent spent_;                   // by earlier coordinators, and on this one's set-up
-  bool has_run_ = false;          // some incarnation of this coordinator was ready
+  Spent spent_;           // by earlier coordinators, and on this one's set-up
+  bool has_run_ = false;  // some incarnation of this coordinator was ready
+  bool awaits_room_ = false;
   std::string last_cause_;        // of a failure
   WallDuration suspected_for_{};  // in kSuspecting
 };

@@ -1,6 +1,7 @@
 // What has gone wrong, and whether to try again.
 #include <algorithm>
 
+#include "base/room_wait.hpp"
 #include "cluster/protocol/coordinator.hpp"
 
 namespace slowlight {
@@ -46,6 +47,7 @@ void Coordinator::on_lost(WorkerId worker, const std::string& cause, WallDuratio
 
 void Coordinator::on_trouble(WorkerId worker, const message::Trouble& trouble) {
   const std::string what = fmt::format("{}: {}", workers_.name(worker), trouble.text);
+  if (settings_.await_room && has_run_ && tells_of_full_disk(trouble.text)) return recover_with_room(what);
   const bool is_cut = trouble.kind == Kind::kUnreachable;
   const bool is_machines = trouble.kind == Kind::kMachine || trouble.kind == Kind::kUnfit;
   const bool is_lesson = is_cut && prober_.on_unreachable(worker, trouble.peer);
@@ -77,6 +79,17 @@ void Coordinator::on_trouble(WorkerId worker, const message::Trouble& trouble) {
     if (is_lesson) attempts_.on_lesson();
     if (is_machines) recover();
   }
+}
+
+// The output disk is full, which says nothing against the worker.
+void Coordinator::recover_with_room(const std::string& what) {
+  suspect(what, true, 0s);
+  recover();
+  if (phase_ >= Phase::kEnding || std::exchange(awaits_room_, true)) return;
+  executor_.run(JobQueue::kCommit, settings_.await_room, [this](const JobResult& result) {
+    awaits_room_ = false;
+    if (result.error) end({Status::kAborted, describe_own(result.error)});
+  });
 }
 
 // A broken link is often only the first sign of a lost worker, which is then the cause to name.

@@ -20,6 +20,7 @@ enum class JobQueue : uint8_t {
   kFiles,    // what guests read
   kResults,  // what is derived from committed epochs
   kDepot,    // other runs' checkpoints
+  kRoster,   // what `status` reads
   kCopies,   // reading through the workers' copies of what was committed
 };
 

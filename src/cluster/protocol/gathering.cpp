@@ -38,7 +38,7 @@ Gathering::Verdict Gathering::judge(uint32_t wanted, bool has_had_all) const {
   const bool may_lack_some = has_had_all && is_patience_over();
   if (usable >= wanted || (usable > 0 && may_lack_some)) return Verdict::kGoOn;
   const bool is_undecided = std::ranges::any_of(workers_.members(), [](const auto& entry) {
-    return entry.second.is_excused || entry.second.is_leaving;
+    return entry.second.is_excused || entry.second.is_leaving || entry.second.is_quiet;
   });
   const bool all_are_unfit = !workers_.members().empty() && usable == 0 && !is_undecided;
   if (all_are_unfit && may_lack_some) return Verdict::kAllUnfit;

@@ -112,6 +112,13 @@ struct StandBy {
   void serialize(auto& archive) { archive(tenancy); }
 };
 
+// To a spare that is likely to get this partition.
+struct Prepare {
+  Bytes briefing;
+  PartitionId partition = 0;
+  void serialize(auto& archive) { archive(briefing, partition); }
+};
+
 struct Assign {
   Bytes briefing;  // sealed once for all workers
   PartitionId partition = 0;
@@ -348,7 +355,8 @@ struct Message {
                message::Hold, message::Held, message::Probe, message::Reached, message::Leave,
                message::Deposit, message::Deposited, message::ListParts, message::PartsListed,
                message::Forget, message::Survey, message::Surveyed, message::AddWorker, message::Claim,
-               message::Claimed, message::Tidy, message::Tidied, message::StandBy, message::Notice>
+               message::Claimed, message::Tidy, message::Tidied, message::StandBy, message::Notice,
+               message::Prepare>
       body;
 
   void serialize(auto& archive) { archive(incarnation, body); }

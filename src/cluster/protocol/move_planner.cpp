@@ -32,6 +32,7 @@ bool MovePlanner::retreat() {
 
 Division MovePlanner::divide(bool has_same_workers) {
   course_ = Course::kOn;
+  laggard_.reset();
   const auto planned = std::exchange(next_division_, std::nullopt);
   return planned && has_same_workers ? *planned : partitioner_.divide(workers_.assigned_machines());
 }
@@ -75,7 +76,7 @@ bool MovePlanner::plan(VirtualTime start, VirtualTime end, std::span<const Epoch
   if (course_ != Course::kOn || !settings_.rebalances) return false;
   const size_t assigned = workers_.assigned().size();
   const double move_s = checkpoints_.cost_s() + restore_s + kMoveSecondsMin;
-  if (plan_size(start, end, costs, move_s)) {
+  if (sizer_ ? plan_size(start, end, costs, move_s) : plan_relief(start, end, costs, move_s)) {
     want_move();
     return true;
   }
@@ -91,7 +92,6 @@ bool MovePlanner::plan(VirtualTime start, VirtualTime end, std::span<const Epoch
 
 bool MovePlanner::plan_size(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
                             double move_s) {
-  if (!sizer_) return false;
   std::vector<MachineInfo> machines;
   for (const WorkerId worker : workers_.ranked()) machines.push_back(workers_.machine(worker));
   const auto choice = sizer_->observe(end - start, costs, {machines, settings_.likely_left(end), move_s});
@@ -100,6 +100,22 @@ bool MovePlanner::plan_size(VirtualTime start, VirtualTime end, std::span<const 
       fmt::format("going on with {} of the {} machines: {}", choice->size, machines.size(), choice->why));
   settings_.workers = choice->size;
   if (choice->straggler) workers_.members().at(workers_.assigned()[*choice->straggler]).is_shunned = true;
+  return true;
+}
+
+bool MovePlanner::plan_relief(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
+                              double move_s) {
+  std::vector<WorkerId> spares = workers_.ranked();
+  std::erase_if(spares,
+                [this](WorkerId worker) { return workers_.members().at(worker).partition.has_value(); });
+  const auto slow = partitioner_.find_laggard(start, end, costs, move_s,
+                                              spares.empty() ? nullptr : &workers_.machine(spares.front()));
+  laggard_ = slow ? std::optional(workers_.assigned()[*slow]) : std::nullopt;
+  if (!laggard_ || spares.empty() || workers_.assigned().size() < settings_.workers) return false;
+  log_.notify(fmt::format("{} is slow, so {} takes its place", workers_.name(*laggard_),
+                          workers_.name(spares.front())));
+  workers_.members().at(*laggard_).is_shunned = true;
+  workers_.members().at(spares.front()).is_shunned = false;
   return true;
 }
 

@@ -44,6 +44,10 @@ class MovePlanner {
 
   void want_move();
   Step next_step();
+  bool is_moving() const { return course_ == Course::kMoving; }
+
+  // A slow worker that would give way, if the run had a spare.
+  std::optional<WorkerId> laggard() const { return laggard_; }
 
   // For each epoch that is ordered. Returns whether it is the last before a move.
   bool on_order();
@@ -51,7 +55,7 @@ class MovePlanner {
   // For each that has ended. The first new one after a move is charged with its time.
   void on_epoch(EpochTiming& timing, bool is_replay, WallDuration now);
 
-  // After an epoch of new work. Returns whether the number of workers is to change.
+  // After an epoch of new work. Returns whether the workers are to change.
   bool plan(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs, double restore_s);
 
   // What was planned no longer holds.
@@ -61,6 +65,7 @@ class MovePlanner {
   enum class Course : uint8_t { kOn, kMoveWanted, kMoving, kMovePutOff };
 
   bool plan_size(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs, double move_s);
+  bool plan_relief(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs, double move_s);
 
   Settings settings_;
   RunWorkers& workers_;
@@ -71,6 +76,7 @@ class MovePlanner {
   pacing::SizeAdvisor advisor_;
 
   Course course_ = Course::kOn;
+  std::optional<WorkerId> laggard_;
   std::optional<WallDuration> moved_;      // when the last epoch before a move ended
   std::optional<Division> next_division_;  // for the same workers, after the move
 };

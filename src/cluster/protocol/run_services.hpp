@@ -42,6 +42,14 @@ class Partitioner {
   virtual std::optional<Division> redivide(VirtualTime start, VirtualTime end,
                                            std::span<const EpochCosts> costs, double move_s) = 0;
 
+  // After an epoch: a partition whose machine is so slow that giving its place to `spare` is worth such a
+  // move. Without one, that is a machine like what the slow one claims to be.
+  virtual std::optional<PartitionId> find_laggard(VirtualTime /*start*/, VirtualTime /*end*/,
+                                                  std::span<const EpochCosts> /*costs*/, double /*move_s*/,
+                                                  const MachineInfo* /*spare*/) {
+    return std::nullopt;
+  }
+
   // After an epoch: a sentence for the user, if other settings would be much faster.
   virtual std::optional<std::string> advise(std::span<const EpochCosts> /*costs*/) { return std::nullopt; }
 };

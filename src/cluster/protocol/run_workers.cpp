@@ -153,8 +153,9 @@ std::vector<WorkerId> RunWorkers::tick(WallDuration elapsed, WallDuration patien
 }
 
 bool RunWorkers::all_answered() const {
-  return std::ranges::all_of(
-      members_, [](const auto& entry) { return entry.second.inventory || entry.second.is_excused; });
+  return std::ranges::all_of(members_, [](const auto& entry) {
+    return entry.second.inventory || entry.second.is_excused || entry.second.is_quiet;
+  });
 }
 
 bool RunWorkers::is_deadlocked() const {
@@ -215,11 +216,26 @@ std::vector<WorkerId> RunWorkers::usable() const {
 
 std::vector<WorkerId> RunWorkers::ranked() const {
   std::vector<WorkerId> ids = usable();
+  std::set<PartitionId> kept;
+  for (const WorkerId id : ids) {
+    if (const Member& member = members_.at(id); member.partition && !member.is_shunned)
+      kept.insert(*member.partition);
+  }
+  const auto is_awaited = [&](const Member& spare) {
+    return spare.understudies && !kept.contains(*spare.understudies);
+  };
   std::ranges::stable_sort(ids, std::greater(), [&](WorkerId id) {
     const Member& member = members_.at(id);
-    return std::tuple(!member.is_shunned, member.partition.has_value(), member.merit);
+    return std::tuple(!member.is_shunned, member.partition.has_value(), is_awaited(member), member.merit);
   });
   return ids;
+}
+
+std::optional<WorkerId> RunWorkers::understudy(PartitionId partition) const {
+  for (const auto& [id, member] : members_) {
+    if (member.understudies == partition) return id;
+  }
+  return std::nullopt;
 }
 
 void RunWorkers::assign(uint32_t wanted) {
@@ -244,10 +260,11 @@ void RunWorkers::assign(uint32_t wanted) {
     }
   };
   fill([](const Member& member, PartitionId partition) { return member.partition == partition; });
+  fill([](const Member& member, PartitionId partition) { return member.understudies == partition; });
   fill(holds_part);
   fill([](const Member&, PartitionId) { return true; });
 
-  for (auto& [id, member] : members_) member.partition.reset();
+  for (auto& [id, member] : members_) member.partition = member.understudies = std::nullopt;
   assigned_.clear();
   std::vector<MachineInfo>& machines = assigned_machines_;
   machines.clear();

@@ -21,18 +21,20 @@ class RunWorkers {
  public:
   struct Member {
     MachineInfo machine;
-    std::optional<Inventory> inventory;    // its answer to the present roll call
-    std::optional<PartitionId> partition;  // in the latest incarnation that had any; none for a spare
-    Activity activity{};                   // as its last heartbeat said
-    uint32_t strikes = 0;                  // failures of its machine since the last commit
-    std::string complaint;                 // why it is unfit, if it is
-    double merit = 0;                      // the best are given work first
-    bool is_shunned = false;               // and these last
-    WallDuration unanswered{};             // since it was first called, if it has no inventory
-    bool is_excused = false;               // from the roll call, and from work, until it answers
-    bool is_leaving = false;               // it has given notice, and gets no more work
-    std::optional<WorkerId> probed;        // the anchor that it was last told to reach
-    std::set<WorkerId> reached;            // anchors and rivals, since the last outage was found
+    std::optional<Inventory> inventory;       // its answer to the present roll call
+    std::optional<PartitionId> partition;     // in the latest incarnation that had any; none for a spare
+    Activity activity{};                      // as its last heartbeat said
+    uint32_t strikes = 0;                     // failures of its machine since the last commit
+    std::string complaint;                    // why it is unfit, if it is
+    double merit = 0;                         // the best are given work first
+    bool is_shunned = false;                  // and these last
+    WallDuration unanswered{};                // since it was first called, if it has no inventory
+    bool is_excused = false;                  // from the roll call, and from work, until it answers
+    bool is_quiet = false;                    // a spare that is not heard from, and so is not waited for
+    bool is_leaving = false;                  // it has given notice, and gets no more work
+    std::optional<PartitionId> understudies;  // a spare: it gets ready to take over this one
+    std::optional<WorkerId> probed;           // the anchor that it was last told to reach
+    std::set<WorkerId> reached;               // anchors and rivals, since the last outage was found
   };
 
   // A machine with this many strikes gets no more work.
@@ -90,6 +92,9 @@ class RunWorkers {
   // The same, in the order in which they would be given work: first those that have some.
   std::vector<WorkerId> ranked() const;
 
+  // The spare that gets ready for that partition.
+  std::optional<WorkerId> understudy(PartitionId partition) const;
+
   // Gives out at most `wanted` partitions. A worker keeps its number if it can, since the checkpoint of that
   // partition is on its disk.
   void assign(uint32_t wanted);
@@ -118,7 +123,7 @@ class RunWorkers {
 
   bool is_fit(WorkerId id) const {
     const Member& member = members_.at(id);
-    return member.strikes < kStrikesMax && !member.is_excused && !member.is_leaving;
+    return member.strikes < kStrikesMax && !member.is_excused && !member.is_leaving && !member.is_quiet;
   }
   bool is_ruled_out(WorkerId id) const { return !is_fit(id) || (has_changed_sides_ && is_untried(id)); }
   Process process_of(WorkerId id) const { return {machine(id).address, machine(id).pid}; }

@@ -110,7 +110,7 @@ void Worker::on_message(Message message) {
   if (is(message::RollCall{})) incarnation_ = message.incarnation;
   const bool at_any_time = is(message::Heartbeat{}, message::RollCall{}, message::Release{},
                               message::Dismiss{}, message::Prune{}, message::Probe{}, message::StandBy{});
-  const Stage needed = is(message::Assign{}) ? Stage::kIdle : Stage::kAssigned;
+  const Stage needed = is(message::Assign{}, message::Prepare{}) ? Stage::kIdle : Stage::kAssigned;
   if (!at_any_time && (message.incarnation != incarnation_ || stage_ != needed)) return;
   try {
     std::visit([this](auto& body) { on(body); }, message.body);
@@ -138,10 +138,10 @@ void Worker::in_background(JobQueue queue, std::function<void()> work, std::func
 
 void Worker::stop(std::function<void()> then) {
   ++stops_;
+  stopping_ = true;
   after_stop_.push_back(std::move(then));
   if (stage_ == Stage::kAssigned) {
     stage_ = Stage::kClosing;
-    stopping_ = true;
     session_->close([this] {
       stage_ = Stage::kNone;
       executor_.run(
@@ -193,6 +193,16 @@ void Worker::on(message::StandBy& stand_by) {
   executor_.run(
       JobQueue::kBulk, [this, tenancy = stand_by.tenancy] { tell_other_tenants(state_, tenancy); },
       [](const JobResult&) {});
+}
+
+// A roll call comes before any assignment, and waits for this. What fails here fails again there.
+void Worker::on(message::Prepare& prepare) {
+  stopping_ = false;
+  auto work = [this, prepare = std::move(prepare), folder = folder_] {
+    folder.make(state_);
+    machine_.prepare(decode<Briefing>(unseal(prepare.briefing).value_or("")), prepare.partition, stopping_);
+  };
+  executor_.run(JobQueue::kFiles, std::move(work), [](const JobResult&) {});
 }
 
 void Worker::on(message::Assign& assign) {
@@ -335,7 +345,10 @@ void Worker::on(message::Release& release) {
         [](const JobResult&) {});
   };
   forget();
-  stop(forget);
+  stop([this, forget] {
+    machine_.forget_inputs();
+    forget();
+  });
 }
 
 }  // namespace slowlight

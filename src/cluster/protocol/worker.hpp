@@ -1,5 +1,5 @@
 // A worker's side of the protocol: it does as its coordinator says, and reports. It decides nothing, and
-// keeps nothing in memory that outlasts an incarnation. See messages.hpp, and executor.hpp on I/O.
+// keeps no state of the run in memory beyond an incarnation. See messages.hpp, and executor.hpp on I/O.
 #pragma once
 
 #include <deque>
@@ -69,6 +69,10 @@ class Worker {
     virtual void disconnect(const std::string& cause) = 0;
     virtual std::unique_ptr<Session> open_session(const Briefing& briefing, Incarnation incarnation,
                                                   PartitionId partition) = 0;
+    // In the background, while there is no session: does what it can of such a session's start.
+    virtual void prepare(const Briefing&, PartitionId, const std::atomic<bool>& /*cancelled*/) {}
+    // Frees what that has made, or what the last session has left for the next.
+    virtual void forget_inputs() {}
     // Calls `reached` later, if that worker answers.
     virtual void probe(const std::string& address, std::function<void()> reached) = 0;
     virtual void exit(bool success) = 0;
@@ -110,6 +114,7 @@ class Worker {
   void on(message::Heartbeat& heartbeat);
   void on(message::RollCall& call);
   void on(message::StandBy& stand_by);
+  void on(message::Prepare& prepare);
   void on(message::Assign& assign);
   void on(message::RunEpoch& run);
   void on(message::Keep& keep);
@@ -155,7 +160,7 @@ class Worker {
   Incarnation incarnation_;
   RunFolder folder_{0};
   uint64_t stops_ = 0;
-  std::atomic<bool> stopping_ = false;  // the session, so its jobs must not wait for a peer
+  std::atomic<bool> stopping_ = false;  // so jobs must not wait for a peer
   std::deque<std::function<void()>> after_stop_;
 
   enum class Stage : uint8_t { kNone, kIdle, kAssigned, kClosing };

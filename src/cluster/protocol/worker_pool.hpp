@@ -68,6 +68,10 @@ class WorkerPool {
 
   const MachineInfo& machine(WorkerId worker) const { return workers_.at(worker).machine; }
   WallDuration silence(WorkerId worker) const { return workers_.at(worker).silence; }
+  // It has missed some heartbeats, though it may yet come back.
+  bool is_quiet(WorkerId worker) const {
+    return has(worker) && silence(worker) > 4 * heartbeat_interval(failure_timeout_);
+  }
   void send(WorkerId worker, const Message& message) { network_.send(worker, message); }
 
   // Tells every worker to exit, and any that joins later.

@@ -38,8 +38,18 @@ Divider::Divider(const Experiment& experiment)
       layout_(experiment, topology_),
       loads_(placement::expected_loads(experiment, layout_)) {}
 
+// Whether what the rebalancer has made of the placement holds for other machines with these capacities. It
+// does not if it makes up for one that was slow.
+bool Divider::suits(std::span<const double> capacities) const {
+  const auto are_alike = [](double a, double b) { return std::max(a, b) < kSpeedNoise * std::min(a, b); };
+  return rebalancer_ && std::ranges::equal(capacities, rebalancer_->claimed()) &&
+         std::ranges::equal(capacities, rebalancer_->capacities(), are_alike);
+}
+
 Division Divider::divide(std::span<const MachineInfo> machines) {
   const std::vector<double> capacities = capacities_of(machines);
+  machines_.assign(machines.begin(), machines.end());
+  if (!laggards_.restart() && suits(capacities)) return with_bound(rebalancer_->placement());
   Division division = with_bound(placement::place(layout_, capacities, loads_, experiment_.sync));
   rebalancer_.emplace(layout_, division.placement, capacities, loads_);
   if (experiment_.sync == SyncMode::kStrict && !layout_.whole_switches()) {
@@ -55,12 +65,35 @@ std::optional<std::string> Divider::advise(std::span<const EpochCosts> costs) {
 
 std::optional<Division> Divider::redivide(VirtualTime start, VirtualTime end,
                                           std::span<const EpochCosts> costs, double move_s) {
+  if (end == start || expects_relief_) return std::nullopt;
+  auto better = rebalancer_->observe(costs, {move_s, wall_s_left(start, end, costs)});
+  return better ? std::optional(with_bound(std::move(*better))) : std::nullopt;
+}
+
+std::optional<PartitionId> Divider::find_laggard(VirtualTime start, VirtualTime end,
+                                                 std::span<const EpochCosts> costs, double move_s,
+                                                 const MachineInfo* spare) {
   if (end == start) return std::nullopt;
-  // A run that holds the factor that it was asked for has nothing to gain.
+  const std::vector<double> expected =
+      rebalancer_->placement().times(std::vector<double>(costs.size(), 1), loads_);
+  placement::LaggardWatch::Machines machines{rebalancer_->claimed(), expected};
+  if (spare) {
+    std::vector<MachineInfo> all = machines_;
+    all.push_back(*spare);
+    machines.spare = capacities_of(all).back();
+  }
+  const auto laggard = laggards_.observe(costs, machines, {move_s, wall_s_left(start, end, costs)});
+  expects_relief_ = spare && laggards_.is_closing_in();
+  if (!laggard || !spare) return laggard;
+  const uint64_t needed = std::min(machines_[*laggard].memory_bytes, 2 * costs[*laggard].memory_bytes);
+  return spare->memory_bytes >= needed ? laggard : std::nullopt;
+}
+
+// A run that holds the factor that it was asked for has nothing to gain.
+double Divider::wall_s_left(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs) const {
   const double dilation = costs.front().wall_s / to_seconds(end - start);
   const bool is_held = dilation <= kHeldWithin * experiment_.dilation.value_or(0);
-  auto better = rebalancer_->observe(costs, {move_s, is_held ? 0 : dilation * to_seconds(likely_left(end))});
-  return better ? std::optional(with_bound(std::move(*better))) : std::nullopt;
+  return is_held ? 0 : dilation * to_seconds(likely_left(end));
 }
 
 // Flows that are still under way after the last has started go on for about as long again.

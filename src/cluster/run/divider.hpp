@@ -6,7 +6,7 @@
 
 #include "cluster/protocol/run_services.hpp"
 #include "experiment/experiment.hpp"
-#include "placement/rebalancer.hpp"
+#include "placement/laggard_watch.hpp"
 #include "sync/pacing/dilation.hpp"
 
 namespace slowlight {
@@ -22,6 +22,9 @@ class Divider final : public Partitioner {
   Division divide(std::span<const MachineInfo> machines) override;
   std::optional<Division> redivide(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
                                    double move_s) override;
+  std::optional<PartitionId> find_laggard(VirtualTime start, VirtualTime end,
+                                          std::span<const EpochCosts> costs, double move_s,
+                                          const MachineInfo* spare) override;
 
   // At most once, if causal sync would be much faster.
   std::optional<std::string> advise(std::span<const EpochCosts> costs) override;
@@ -31,13 +34,18 @@ class Divider final : public Partitioner {
 
  private:
   Division with_bound(placement::Placement placement) const;
+  bool suits(std::span<const double> capacities) const;
+  double wall_s_left(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs) const;
 
   const Experiment& experiment_;
   Topology topology_;
   Layout layout_;
   std::vector<double> loads_;
   std::optional<placement::Rebalancer> rebalancer_;
-  double causal_strides_ = 1;  // how many of this division's strides a causal one would have
+  placement::LaggardWatch laggards_;
+  std::vector<MachineInfo> machines_;
+  bool expects_relief_ = false;  // of a slow machine, by a spare
+  double causal_strides_ = 1;    // how many of this division's strides a causal one would have
   pacing::CausalAdvisor advisor_;
 };
 

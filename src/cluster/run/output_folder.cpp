@@ -113,14 +113,29 @@ void OutputFolder::check_in_place() const {
   if (!ledger_->is_in_place()) throw Error("{} was removed or replaced during the run", path_.string());
 }
 
+void OutputFolder::await_room() {
+  constexpr size_t kProbeBytes = 4 << 20;
+  NewFile(*ledger_, "room").append(Bytes(kProbeBytes, 1));  // never finished, so it is removed
+}
+
 void OutputFolder::write_roster(const Roster& roster) {
   check_in_place();
   const Path passing = path_ / kPassingRosterFile;
   has_roster_ = true;
-  const Fd file(
-      or_throw(::open(passing.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "write the roster"));
-  write_all(file, seal(encode(roster)), passing);
-  fs::rename(passing, path_ / kRosterFile);
+  const Bytes bytes = seal(encode(roster));
+  const auto write_over = [&](const Path& path) {
+    const Fd file(or_throw(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "write the roster"));
+    write_all(file, bytes, "the roster");
+    or_throw(ftruncate(file.get(), std::ssize(bytes)), "write the roster");
+  };
+  try {
+    write_over(passing);
+    fs::rename(passing, path_ / kRosterFile);
+  } catch (
+      const std::runtime_error&) {  // A full disk still has the old one's room. Its seal shows a torn read.
+    fs::remove(passing);
+    write_over(path_ / kRosterFile);
+  }
 }
 
 void OutputFolder::remove_roster() const {

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <optional>
 
+#include "base/room_wait.hpp"
 #include "cluster/monitor/status.hpp"
 #include "cluster/run/folder_mark.hpp"
 #include "cluster/store/local_disk.hpp"
@@ -25,6 +26,8 @@ class OutputFolder {
   const Path& path() const { return path_; }
   bool is_locked() const { return is_locked_; }  // Any thread may ask, at any time.
 
+  RoomWait& room() { return room_; }
+
   // These throw InputError, and add only what undo() takes away.
   void lock_for_new_run();
   void lock_to_resume();
@@ -41,6 +44,10 @@ class OutputFolder {
   // Throws Error unless its path still leads to it.
   void check_in_place() const;
 
+  // Returns once its disk takes a few megabytes more.
+  void await_room();
+
+  // It never waits for room, since it must tell of the lack.
   void write_roster(const Roster& roster);
   void remove_roster() const;
   void log(std::string_view name, std::string_view header, std::string_view lines) const;
@@ -49,6 +56,7 @@ class OutputFolder {
   void lock(bool for_new_run);
 
   Path path_;
+  RoomWait room_{path_};
   std::optional<LocalDisk> ledger_;
   std::optional<LocalDisk> copies_;
   std::optional<FolderMark> mark_;

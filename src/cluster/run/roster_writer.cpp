@@ -27,7 +27,7 @@ void RosterWriter::update(const Coordinator& coordinator, const std::string& hin
       std::ranges::count_if(workers.members(), [](const auto& entry) { return !entry.second.partition; });
   // If this fails, so will the next commit, which says why.
   executor_.run(
-      JobQueue::kBulk, [this, roster = std::move(roster)] { folder_.write_roster(roster); },
+      JobQueue::kRoster, [this, roster = std::move(roster)] { folder_.write_roster(roster); },
       [](const JobResult&) {});
 }
 

@@ -136,6 +136,8 @@ const History& Run::begin(History history) {
           .may_forget =
               [this] { return !resumer_ || (resumer_->all_answered() && !resumed_folder_.shares_state()); },
           .own_depot = CheckpointCopier::Own{&folder_.copies(), boot_id(), !surroundings_.workers_are_local},
+          .await_room = surroundings_.state_outlasts_output ? std::function<void()>()
+                                                            : [this] { folder_.await_room(); },
           .process_cpu_s = surroundings_.alone ? process_cpu_seconds : std::function<double()>(),
           .launched = launched_,
           .calendar = std::chrono::system_clock::now()},
@@ -185,6 +187,7 @@ void Run::write_results(std::function<void()> first) {
       },
       [this, has_more](const JobResult& result) {
         is_writing_ = *has_more;
+        has_derived_ = true;
         if (result.error) coordinator_->end({Status::kAborted, describe_own(result.error)});
         if (*has_more) write_results([] {});
       });
@@ -216,6 +219,7 @@ void Run::expect(uint32_t workers) {
 }
 
 void Run::end(Outcome outcome) {
+  may_await_room_ = false;
   if (resumer_) resumer_->stop();
   if (watch_ && outcome.status == Status::kInterrupted) watch_->stop_waiting();
   if (stage_ == Stage::kHalting) {
@@ -248,14 +252,33 @@ void Run::tick(WallDuration elapsed) {
     if (resumer_) resumer_->stop();
     if (!is_writing_ && (!resumer_ || resumer_->is_quiet())) return conclude();
   }
-  roster_.update(*coordinator_, inputs_->hindrance());
+  roster_.update(*coordinator_, lack_of_room_.empty() ? inputs_->hindrance() : lack_of_room_);
   if (!job_.quiet && surroundings_.progress.is_due()) {
     surroundings_.progress.show(
         describe_progress(*coordinator_, contents_.experiment(), surroundings_.pool, job_.workers));
   }
 }
 
+// Whoever starts a run is still there to be told, so only one that has begun waits.
+void Run::watch_room(WallDuration elapsed) {
+  const std::string complaint = folder_.room().complaint();
+  without_room_ = complaint.empty() ? 0s : without_room_ + elapsed;
+  may_await_room_ &= without_room_ <= surroundings_.policy.join_timeout;
+  const bool may_complete = has_run() && (coordinator_->phase() < Phase::kEnding ||
+                                          coordinator_->outcome().status == Status::kComplete);
+  const bool may_wait = may_await_room_ && may_complete && has_derived_;
+  folder_.room().let_writes_wait(may_wait);
+  if (complaint.empty() == lack_of_room_.empty()) return;
+  lack_of_room_ = complaint;
+  if (!may_wait) return;
+  notify(complaint.empty() ? "the output disk has room again"
+                           : fmt::format("{}. The run is frozen, and goes on if room is made within {:g} s",
+                                         complaint, to_seconds(surroundings_.policy.join_timeout)));
+}
+
 void Run::watch_disk(WallDuration elapsed) {
+  watch_room(elapsed);
+  if (!lack_of_room_.empty() && may_await_room_) return;  // and such a wait is no hang
   if (!watch_) watch_.emplace(surroundings_.io, folder_.ledger());
   watch_->wait_or_exit(elapsed, surroundings_.policy, std::bind_front(&Run::notify, this),
                        "slowlight resume " + job_.output.string());
@@ -263,6 +286,8 @@ void Run::watch_disk(WallDuration elapsed) {
 
 void Run::leave(const Outcome& outcome) {
   if (!coordinator_ && !has_halted_) return refuse(outcome);
+  may_await_room_ = false;
+  folder_.room().let_writes_wait(false);
   const RunId run = coordinator_ ? coordinator_->history().run.id : 0;
   const bool forgets = coordinator_ && outcome.ends_for_good();
   // A resumed run may have left state on machines that it no longer has.
@@ -271,12 +296,16 @@ void Run::leave(const Outcome& outcome) {
       surroundings_.pool.send(worker, {.body = message::Forget{run}});
   }
   const auto tidy = [this, forgets, run] {
-    folder_.remove_roster();
+    folder_.check_in_place();
     if (forgets) folder_.copies().remove(RunFolder(run).root());
   };
-  executor_.run(JobQueue::kBulk, tidy, [this, outcome](const JobResult&) {
+  const auto close = [this, outcome](const JobResult&) {
     if (outcome.status == Status::kRefused) return refuse(outcome);
     outcome_ = outcome;
+  };
+  executor_.run(JobQueue::kBulk, tidy, [this, close](const JobResult&) {
+    executor_.run(
+        JobQueue::kRoster, [this] { folder_.remove_roster(); }, close);
   });
 }
 

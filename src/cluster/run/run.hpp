@@ -60,6 +60,7 @@ class Run final : private Resumer::Listener {
   void begin_results();
   void begin_results_if_due();
   void write_results(std::function<void()> first);
+  void watch_room(WallDuration elapsed);
   void watch_disk(WallDuration elapsed);
   void conclude();
   void leave(const Outcome& outcome);
@@ -84,7 +85,11 @@ class Run final : private Resumer::Listener {
   std::optional<uint32_t> recoveries_before_;
   std::map<WorkerId, uint32_t> lent_;  // to the coordinator that was halted, with their threads
   bool has_begun_results_ = false;
-  bool is_writing_ = false;  // the results of earlier epochs; an error in that must be known before the end
+  bool has_derived_ = false;  // the first of them
+  bool is_writing_ = false;   // the results of earlier epochs; an error in that must be known before the end
+  std::string lack_of_room_;  // in the output folder, while the run waits for some
+  WallDuration without_room_{};
+  bool may_await_room_ = true;
   std::optional<Outcome> early_end_;  // while there was no coordinator
   std::optional<Outcome> verdict_;    // of the resumer, which overrules the coordinator's
   std::optional<Outcome> outcome_;

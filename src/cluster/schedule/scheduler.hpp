@@ -3,7 +3,7 @@
 // A run takes a seat: one worker, and some of the cores and memory of that worker's machine. Small runs share
 // a machine, whose first worker starts more as they are needed. A run that needs several machines has each to
 // itself. Runs that have begun go first, to the machine that holds their state, and then the longest. Near
-// the end, a run that crawls moves to a machine that is idle.
+// the end, a run that crawls moves to a machine that is idle. So does one slow part of a run, at any time.
 //
 // Other sweeps may be using the machine, so a seat counts only once its worker has claimed that room there. A
 // run starts when all its seats do. If one is refused it gives up the rest, so no two sweeps wait for each
@@ -92,6 +92,8 @@ class Scheduler {
   void on_claimed(WorkerId worker, const message::Claimed& answer);
   void on_lost(WorkerId worker);
   void on_unfit(JobId job, WorkerId worker, const std::string& why);
+  // Of a run on several machines: the worker that now holds up the others, if any does.
+  void on_laggard(JobId job, std::optional<WorkerId> worker) { running_.at(job).laggard = worker; }
   void on_cut(WorkerId one, WorkerId other);  // they cannot reach each other
   void expect(uint32_t machines) { settings_.machines = machines; }
 
@@ -128,8 +130,8 @@ class Scheduler {
     bool is_guess = false;  // its memory is
     bool is_granted = false;
     bool is_lent = false;
-    bool is_for_move = false;
-    bool is_retired = false;  // the run no longer works there, but still has the worker
+    std::optional<WorkerId> relieves;  // the run is to move here from that one
+    bool is_retired = false;           // the run no longer works there, but still has the worker
   };
 
   struct Attempt {
@@ -140,6 +142,7 @@ class Scheduler {
     bool is_evicted = false;
     bool is_finished = false;
     bool is_moving = false;  // it has yet to leave the slow machine
+    std::optional<WorkerId> laggard;
     double reached_s = 0;
     // Pace is work in a second of wall time, for each thread. It is measured from this instant and progress.
     std::optional<std::pair<WallDuration, double>> mark;
@@ -202,6 +205,7 @@ class Scheduler {
   void fill_up(JobId job, Attempt& attempt);
   bool try_to_start(JobId job, bool only_at_home);
   void move_if_slow(JobId job, Attempt& attempt, double waiting_s);
+  void relieve_laggard(JobId job, Attempt& attempt);
   void take_seat(JobId job, Attempt& attempt, MachineId id);
   bool try_again_alone(JobId job);
   bool awaits_fit_machine();

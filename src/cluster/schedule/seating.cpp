@@ -33,6 +33,7 @@ void Scheduler::seat_all() {
     find_workers(job, attempt);
     go_ahead(job, attempt);
     if (attempt.has_started && !attempt.is_evicted && !attempt.is_finished) fill_up(job, attempt);
+    if (settings_.moves) relieve_laggard(job, attempt);
   }
   if (settings_.moves && usual_pace_ > 0) {
     const double waiting_s = seconds_for_queue();
@@ -121,8 +122,9 @@ void Scheduler::go_ahead(JobId job, Attempt& attempt) {
     if (!seat.is_granted || std::exchange(seat.is_lent, true)) continue;
     orders_.lend(job, *seat.worker, seat.room.cores);
     seat.since = now_;
-    Seat& slow = *std::ranges::find(attempt.seats, false, &Seat::is_retired);
-    if (!seat.is_for_move || &slow == &seat) continue;
+    const auto relieved = std::ranges::find(attempt.seats, seat.relieves, &Seat::worker);
+    if (!seat.relieves || relieved == attempt.seats.end() || relieved->is_retired) continue;
+    Seat& slow = *relieved;
     orders_.notify(fmt::format("{} is slow, so its run moves to {}", machines_.at(slow.machine).offer.name,
                                machines_.at(seat.machine).offer.name));
     slow.is_retired = true;
@@ -237,8 +239,21 @@ void Scheduler::move_if_slow(JobId id, Attempt& attempt, double waiting_s) {
   if (speed_up < kSpeedUpMin || left_s * (1 - 1 / speed_up) < kGainSecondsMin) return;
   if (!queue_.empty() && left_s / speed_up < waiting_s) return;
 
+  const std::optional<WorkerId> slow = seat->worker;
   take_seat(id, attempt, best);
-  attempt.seats.back().is_for_move = true;
+  attempt.seats.back().relieves = slow;
+}
+
+void Scheduler::relieve_laggard(JobId job, Attempt& attempt) {
+  const auto slow = std::ranges::find(attempt.seats, attempt.laggard, &Seat::worker);
+  if (!attempt.laggard || slow == attempt.seats.end() || slow->is_retired || jobs_[job].moves >= kMovesMax ||
+      std::ranges::count(attempt.seats, false, &Seat::is_retired) != attempt.width)
+    return;
+  std::vector<MachineId> idle = with_room(job, attempt.width, 1);
+  std::erase_if(idle, [this](MachineId each) { return is_barred(machines_.at(each)); });
+  if (idle.empty()) return;
+  take_seat(job, attempt, idle.front());
+  attempt.seats.back().relieves = attempt.laggard;
 }
 
 // Barred machines are the last resort.

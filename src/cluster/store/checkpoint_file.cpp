@@ -9,8 +9,9 @@
 namespace slowlight {
 namespace {
 
-// Large enough to hide a round trip, when the file is on another machine.
-constexpr uint64_t kReadBytes = 4 << 20;
+// Large enough to hide a round trip, when the file is on another machine. Buffers of megabytes would be
+// mapped afresh each time, and their page faults were half of a copy's cost.
+constexpr uint64_t kReadBytes = 512 << 10;
 // Reading through a gap this long costs less than another request.
 constexpr uint64_t kGapBytes = 128 << 10;
 

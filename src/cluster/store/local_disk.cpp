@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "base/error.hpp"
+#include "base/room_wait.hpp"
 #include "base/side_by_side.hpp"
 #include "cluster/store/stored.hpp"
 
@@ -62,7 +63,9 @@ void LocalDisk::check_room(const std::string& name, uint64_t bytes) const {
 }
 
 Fd LocalDisk::open(const std::string& name, int flags) const {
-  return Fd(openat(root_.get(), name.empty() ? "." : name.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, mode_));
+  return Fd(static_cast<int>(RoomWait::write(path_ / name, [&] {
+    return openat(root_.get(), name.empty() ? "." : name.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, mode_);
+  })));
 }
 
 void LocalDisk::fail(const char* action, const std::string& name) const {
@@ -166,7 +169,8 @@ void LocalDisk::sync(const std::string& name) {
 bool LocalDisk::rename(const std::string& from, const std::string& to) {
   const Call call(*this);
   const int root = root_.get();
-  int result = renameat2(root, from.c_str(), root, to.c_str(), RENAME_NOREPLACE);
+  int64_t result = RoomWait::write(
+      path_ / to, [&] { return renameat2(root, from.c_str(), root, to.c_str(), RENAME_NOREPLACE); });
   if (result < 0 && (errno == EINVAL || errno == ENOSYS)) {  // NFS has no such rename
     result = linkat(root, from.c_str(), root, to.c_str(), 0);
     if (result == 0) unlinkat(root, from.c_str(), 0);

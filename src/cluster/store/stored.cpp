@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint32_t kMagic = 0x776f6c53;  // "Slow"
 constexpr size_t kRecordBytesMax = size_t{1} << 31;
-constexpr size_t kBufferBytes = 4 << 20;
+constexpr size_t kBufferBytes = 512 << 10;
 
 struct Header {
   using Plain = void;

@@ -3,10 +3,8 @@
 #include <asio/post.hpp>
 #include <set>
 
-#include "cluster/inputs/flow_shares.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/net/peer_service.hpp"
-#include "cluster/store/local_disk.hpp"
 
 namespace slowlight {
 namespace {
@@ -62,40 +60,33 @@ void PartitionSession::start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done
 }
 
 void PartitionSession::build(FetchedCheckpoint* checkpoint) {
-  inputs_ = decode_inputs_for_workers(briefing_.run.inputs);
+  surroundings_.inputs.load(briefing_, self_, std::bind_front(&PartitionSession::ask, this));
+  const Experiment& experiment = surroundings_.inputs.experiment();
+  const Traffic* const traffic = surroundings_.inputs.traffic();
   FlowsSource flows;
-  if (auto& traffic = inputs_.experiment.traffic) {
-    const std::vector<HostId> hosts = briefing_.placement.hosts_of(self_, traffic->hosts);
-    if (traffic->withheld) {
-      LocalDisk state(surroundings_.state);
-      fetch_flows(traffic_.emplace(*traffic, surroundings_.state), *traffic, hosts, state,
-                  RunFolder(briefing_.run.id).flows(), [this](ByteView question) { return ask(question); });
-    } else {
-      traffic_.emplace(*traffic, hosts, surroundings_.state);
-    }
+  if (traffic)
     flows = [this](HostId host, std::string_view path) { return traffic_files_->text(host, path); };
-  }
   files_.emplace(
       surroundings_.state / RunFolder(briefing_.run.id).blobs(),
       [this](ByteView question) { return ask(question); }, std::move(flows),
       std::bind_front(&PartitionSession::fetch_nearby, this));
   const unsigned threads = briefing_.threads.at(self_);
   carrier_.emplace(links_->door(), self_, briefing_.placement.partitions);
-  run_.emplace(inputs_.experiment, *carrier_, surroundings_.times, briefing_.placement, self_, threads,
+  run_.emplace(experiment, *carrier_, surroundings_.times, briefing_.placement, self_, threads,
                briefing_.start);
-  if (traffic_) traffic_files_.emplace(inputs_.experiment, run_->plan().topology, *traffic_);
+  if (traffic) traffic_files_.emplace(experiment, run_->plan().topology, *traffic);
   const auto saved = checkpoint
                          ? decode_partition(run_->plan(), checkpoint->take_chunks(), checkpoint->pages())
                          : SavedPartition{};
-  auto hosts = supervisor::start_hosts(
-      inputs_.experiment, run_->plan().topology, traffic_ ? &*traffic_ : nullptr, *files_,
-      {.hosts = run_->plan().hosts,
-       .threads = threads,
-       .images = saved.images,
-       .pages = saved.pages,
-       .programs = programs_of(run_->plan().hosts, inputs_.experiment, briefing_.run.pins),
-       .given_up = &closed_,
-       .passed_until = briefing_.committed});
+  auto hosts =
+      supervisor::start_hosts(experiment, run_->plan().topology, traffic, *files_,
+                              {.hosts = run_->plan().hosts,
+                               .threads = threads,
+                               .images = saved.images,
+                               .pages = saved.pages,
+                               .programs = programs_of(run_->plan().hosts, experiment, briefing_.run.pins),
+                               .given_up = &closed_,
+                               .passed_until = briefing_.committed});
   // On a crowded machine, a partition that waits for its own core keeps all the others waiting too.
   run_->begin(std::move(hosts), saved, threads,
               /*pin_threads=*/briefing_.machine_threads.at(self_) <= usable_cores());
@@ -107,7 +98,8 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
       [this, order, pages, result = std::move(result)] {
         *result = run_->run_epoch(order, pages);
         // What was committed since the last checkpoint is compared when a recovery runs it again.
-        files_->check(/*reads_all=*/order.checkpoint || result->ending != Ending::kNone);
+        files_->check(/*reads_all=*/order.checkpoint || result->ending != Ending::kNone,
+                      briefing_.threads.at(self_));
         guest_cpu_s_ = run_->hosts().cpu_seconds();
         if (result->ending != Ending::kNone) run_->hosts().dismiss();  // beside the last commit
       },

@@ -7,13 +7,12 @@
 #include <map>
 #include <mutex>
 
-#include "cluster/inputs/run_inputs.hpp"
 #include "cluster/net/event_loop.hpp"
 #include "cluster/net/mesh_links.hpp"
 #include "cluster/protocol/worker.hpp"
+#include "cluster/worker/partition_inputs.hpp"
 #include "experiment/traffic_files.hpp"
 #include "files/file_cache.hpp"
-#include "traffic/traffic.hpp"
 #include "transport/socket_carrier.hpp"
 
 namespace slowlight {
@@ -28,6 +27,7 @@ class PartitionSession final : public Session {
     Path state;
     std::function<void(const Message&)> send;  // to the coordinator
     double& cpu_reported_s;                    // of the process and of its children that have ended
+    PartitionInputs& inputs;
   };
 
   PartitionSession(Surroundings surroundings, const Briefing& briefing, MeshLinks::Settings links);
@@ -71,8 +71,6 @@ class PartitionSession final : public Session {
   std::atomic<double> guest_cpu_s_ = 0;
 
   // Made on the thread.
-  RunInputs inputs_;
-  std::optional<Traffic> traffic_;
   std::optional<TrafficFiles> traffic_files_;
   std::optional<FileCache> files_;
   std::optional<transport::SocketCarrier> carrier_;  // kept until every partition has finished the last epoch

@@ -273,7 +273,8 @@ class WorkerProcess final : private Worker::Machine {
       cpu_reported_s_ = process_cpu_seconds() + children_cpu_seconds();
     auto session = std::make_unique<PartitionSession>(
         PartitionSession::Surroundings{io_, token_, clock_.start(incarnation, briefing.start), state_,
-                                       [this](const Message& message) { send(message); }, cpu_reported_s_},
+                                       [this](const Message& message) { send(message); }, cpu_reported_s_,
+                                       inputs_},
         briefing,
         MeshLinks::Settings{incarnation, partition, briefing.addresses, worker_.failure_timeout(),
                             [this](const std::exception_ptr& error) { worker_.on_error(error); }, datagrams_,
@@ -281,6 +282,12 @@ class WorkerProcess final : private Worker::Machine {
     links_ = session->links();
     return session;
   }
+
+  void prepare(const Briefing& briefing, PartitionId partition, const std::atomic<bool>& cancelled) override {
+    inputs_.prepare(briefing, partition, cancelled);
+  }
+
+  void forget_inputs() override { inputs_.clear(); }
 
   void probe(const std::string& address, std::function<void()> reached) override {
     probe_peer(io_, locate(address, coordinator_address_.host), token_, worker_.failure_timeout(),
@@ -305,6 +312,7 @@ class WorkerProcess final : private Worker::Machine {
   LocalDisk disk_;
   ThriftyDisk thrifty_disk_{disk_};
   ClockFile clock_;
+  PartitionInputs inputs_{state_};
   std::atomic<WallDuration> patience_ = RunPolicy{}.failure_timeout;  // for background jobs
 
   asio::io_context io_{1};

@@ -1,9 +1,11 @@
 """A run with default options keeps going on machines that keep failing."""
 import re
+import signal
+import time
 
 import pytest
 
-from harness import PATIENCE_S
+from harness import PATIENCE_S, fat_tree, flow_experiment
 from machines import MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, kill, loaded, while_alive
 
 pytest_plugins = ["machines"]
@@ -21,6 +23,25 @@ def test_failures_that_come_faster_than_a_calm_run_s_checkpoints_do_not_prevent_
     assert_whole(output, expected)
     # In these 6 s a calm run would take at most three.
     assert len(set(re.findall(r"restoring the checkpoint at (\S+)", events(output)))) > 3
+
+
+def test_a_slow_worker_gives_way_to_a_spare(lab):
+    machines = Machines(lab)
+    for name in range(3):
+        machines.add(name)
+    output = lab.start(flow_experiment("2s", topology=fat_tree(2, 2, 8), stop="2s"), "--listen",
+                       machines.address, "--workers", 2, "--epoch", "500ms", env=WITH_TOKEN)
+    fast, slow = await_progress(output, 1)
+
+    def has_given_way():
+        kill(slow, signum=signal.SIGSTOP)
+        time.sleep(0.02)
+        kill(slow, signum=signal.SIGCONT)
+        time.sleep(0.003)
+        return "is slow" in events(output)
+    while_alive(output, lambda: any(has_given_way() for _ in range(500)))
+    while_alive(output, lambda: slow not in await_progress(output, 1))
+    assert fast in await_progress(output, output.virtual_ns + MS) and "restoring" not in events(output)
 
 
 def resumed_with_one_checkpoint(machines, workers):

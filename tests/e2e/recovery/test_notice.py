@@ -14,11 +14,11 @@ pytest_plugins = ["machines"]
 CALM = ("--epoch", "100ms", "--checkpoint-every", "1h")
 
 
-def start(machines, workers, spares):
+def start(machines, workers, spares, *options):
     for name in range(workers):
         machines.add(name)
     output = machines.lab.start(loaded(dilation=700), "--listen", machines.address, "--workers", workers,
-                                *CALM, env=WITH_TOKEN)
+                                *CALM, *options, env=WITH_TOKEN)
     await_progress(output, MS)
     for name in range(workers, workers + spares):
         machines.add(name)
@@ -40,6 +40,20 @@ def test_notice_costs_no_replay(lab, expected, leavers, spares):
         machines.workers[name].terminate()
     assert [machines.workers[name].wait(PATIENCE_S) for name in range(leavers)] == [0] * leavers
     machines.add("late")
+    assert_whole(output, expected)
+    assert_no_replay(output)
+
+
+def test_a_paused_spare_holds_up_neither_the_checkpoint_nor_the_move(lab, expected):
+    machines = Machines(lab)
+    output = start(machines, 2, 2, "--failure-timeout", "1h")
+    machines.workers[2].send_signal(signal.SIGSTOP)
+    machines.workers[3].send_signal(signal.SIGSTOP)
+    machines.add("awake")
+    machines.workers[0].terminate()
+    assert machines.workers[0].wait(PATIENCE_S) == 0
+    await_progress(output, output.virtual_ns + MS // 10)
+    machines.crash(2, 3)
     assert_whole(output, expected)
     assert_no_replay(output)
 
