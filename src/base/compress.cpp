@@ -91,7 +91,12 @@ Bytes decompress(ByteView frame, size_t bytes_max) {
   const unsigned long long size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size >= ZSTD_CONTENTSIZE_ERROR || size > bytes_max) throw Error("compressed data has a damaged header");
   Bytes bytes(size, '\0');
-  const size_t result = ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size());
+  // Making one asks the CPU for its features, which is slow in a virtual machine.
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  if (!context) throw std::bad_alloc();
+  const size_t result =
+      ZSTD_decompressDCtx(context.get(), bytes.data(), bytes.size(), frame.data(), frame.size());
   if (ZSTD_isError(result)) throw Error("compressed data is damaged: {}", ZSTD_getErrorName(result));
   return bytes;
 }
