@@ -1,5 +1,5 @@
 // What one instruction does to general registers and memory, as the worker describes it for the runtime's
-// proofs about loops (runtime/exec/slopes.hpp). Usable without libc.
+// proofs about loops (runtime/exec/slopes.hpp and runtime/exec/spin_watch.hpp). Usable without libc.
 #pragma once
 
 #include <cstdint>
@@ -7,7 +7,7 @@
 namespace slowlight::contract {
 
 struct Operand {
-  enum class Kind : uint8_t { kNone, kRegister, kHighByte, kConstant, kMemory, kFsMemory };
+  enum class Kind : uint8_t { kNone, kRegister, kHighByte, kConstant, kMemory, kFsMemory, kGsMemory };
   static constexpr uint8_t kRip = 16, kNoRegister = 17;  // beside the numbers that instructions use
 
   Kind kind;
@@ -15,6 +15,7 @@ struct Operand {
   bool is_read, is_written;  // what is only perhaps written is read too
   uint8_t base;              // or the register itself
   uint8_t index, scale;
+  bool is_short;   // its address is cut to 32 bits
   int64_t number;  // the displacement, or the constant
 
   bool is_memory() const { return kind >= Kind::kMemory; }
@@ -22,7 +23,7 @@ struct Operand {
 
 struct Effect {
   enum class Kind : uint8_t {
-    kUnknown,  // it may touch more than its operands, or depends on the parity or the half-carry flag
+    kUnknown,  // it may touch more than its operands
     kCall,
     kReadCounter,  // rdtsc and rdtscp
     kOther,        // it computes anything from the operands that it reads, the flags and other registers
@@ -41,6 +42,8 @@ struct Effect {
   Kind kind;
   uint8_t condition;  // as instructions encode it
   Operand operands[4];
+  bool tests_parity;  // or the half-carry flag
+  bool is_atomic;
 };
 
 }  // namespace slowlight::contract

@@ -321,6 +321,7 @@ struct Port {
   uint64_t retransmissions;    // by the model's TCP since time zero
   uint64_t has_sent_datagram;  // to another host, so that it may hold a repeat which no stack can see
   uint64_t traps;  // the faults and instructions that the runtime has handled, for the watchdog to allow for
+  VirtualTime in_vain_from;          // another host has failed by then, so this one need compute no longer
   uint32_t wide_features;            // all that any WideState of the host has had, and so its CPU must have
   uint64_t output_bytes;             // of the journal since time zero, without measurements
   VirtualTime goodput_pending_from;  // arrivals from this time on may yet add to goodput.csv

@@ -78,9 +78,6 @@ struct WideState {
 
   // As load(), with zeros.
   static void clear();
-
-  // As a VEX instruction does that writes to this register.
-  void clear_upper_half(unsigned number);
 };
 
 // What a thread keeps in the CPU across calls.

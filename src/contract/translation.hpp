@@ -13,7 +13,7 @@
 #include <cstdint>
 
 #include "contract/abi.hpp"
-#include "contract/effect.hpp"
+#include "contract/emulated.hpp"
 #include "contract/file_request.hpp"
 
 namespace slowlight::contract::translation {
@@ -55,8 +55,10 @@ inline uint32_t entry_of(Piece piece, uint64_t offset) {
 
 // ---- Asking the worker, with Pause::kTranslate.
 
+inline constexpr uint32_t kInstructionBytesMax = 15;
+
 // How far an instruction that starts in one page can reach into the next.
-inline constexpr uint32_t kOverhangBytes = 14;
+inline constexpr uint32_t kOverhangBytes = kInstructionBytesMax - 1;
 
 inline constexpr uint32_t kPieceBytesMax = 128 << 20;
 
@@ -84,6 +86,7 @@ struct Request {
   uint64_t blob_offset;
   uint32_t is_confined;  // whether its loads and stores are checked: see below
   uint32_t is_clear;     // nothing but the guest's own memory lies within kClearBytes of it
+  uint32_t checks_fs;    // its FS base may lie outside its window
   uint64_t generation;   // in which it is asked; another host may have the cache emptied first
 };
 
@@ -134,29 +137,42 @@ enum class Stop : uint32_t {
   kBreakpoint,  // int3
   kLegacyCall,  // int 0x80
   // At the instruction.
-  kEmulate,      // one of trapped.hpp or estimates.hpp, in its original bytes. It is counted already.
+  kEmulate,      // as State::emulated says. It is counted already.
   kCutOff,       // it reaches beyond the piece's bytes: step it, or else its fetch faults
-  kUnsupported,  // a far transfer, a load of FS or GS with a selector, or a transaction
+  kUnsupported,  // one that no compiler writes, such as a transfer of 16 bits
 };
 inline constexpr uint32_t kStopCount = static_cast<uint32_t>(Stop::kUnsupported) + 1;
 
+// The latest computed jump or call, or return.
+struct LastTransfer {
+  uint32_t offset : 28;  // in its piece
+  int32_t popped_words : 4;
+
+  static constexpr int kTooMany = 7;
+};
+static_assert(kPieceBytesMax < 1 << 28);
+
 // One for each real process, at kStateAddress.
 struct State {
-  // Rises by one for each instruction that completes, however often a prefix repeats it. The runtime sets it
-  // to minus a budget. The guest stops after the first backward jump, computed jump or call, or return that
-  // leaves it from 0 to 2^32 - 1. That depends on the program alone, never on pieces or the cache.
+  // Rises by one for each instruction that completes, and for each repetition of a string instruction. The
+  // runtime sets it to minus a budget. The guest stops after the first backward jump, computed jump or call,
+  // return or repeated instruction that leaves it at 0 or more. That depends on the program alone, never on
+  // pieces or the cache.
   int64_t count;
   uint64_t rip;
   uint64_t origin;
   const Directory* directory;
   uint64_t r10, r11, spills[2];  // the translator's own
 
+  LastTransfer last_transfer;
   uint64_t gs_base;  // the guest's. The real one belongs to the checks.
   uint64_t step;     // for kEnterStep: kCacheAddress + Reply::entry. Lookups overwrite it.
   // Where translated code leaves to, on the guest's stack, which it has not touched.
   uint64_t on_syscall;  // as abi::kSyscallEntry: the next instruction's address is in rcx, and r11 is free
   uint64_t on_stop;     // with all of the guest's registers and flags
   Stop stop;
+  uint32_t emulated;    // where in the cache an Emulated lies
+  uint64_t indices[8];  // the translator's own, for the checks of a gather
 };
 inline constexpr uint64_t kStateAddress = abi::kRuntimeAddress;
 
@@ -175,8 +191,8 @@ inline constexpr uint64_t kEnterStep = kCacheAddress + 768;   // runs State::ste
 //
 // The runtime sees to it that:
 // - nothing is mapped within kGuardBytes of an edge of a window, on either side;
-// - the FS base is 0 or in the window, and the probe of address 0 unreadable, unless the host is alone in its
-//   process. Instructions whose addresses cannot be checked, such as gathers, read that probe instead.
+// - the FS base is 0, or in the window, or near nothing but the guest's own memory, unless
+// Request::checks_fs.
 inline constexpr Region kProbes{0x7002'0000'0000, 8ULL << 30};
 inline constexpr uint64_t kGranuleBytes = 64 << 10;
 inline constexpr uint64_t kGuardBytes = 64 << 10;

@@ -16,7 +16,8 @@ enum class Cause : uint8_t {
   kInstruction,  // the guest's instruction has faulted, as it would natively. An si_addr of code is its rip.
   kStrayRead,    // it would have touched Fault::address, which is outside its window
   kStrayWrite,
-  kUncheckable,  // it can run only once the host is alone in its process
+  kStrayFsBase,  // it would have moved that outside its window
+  kRepeating,    // only in a Site: as kInstruction, with rcx counted ahead
   kTrapFlag,     // no fault: it has just set that flag, so its next instruction is to be stepped
   kReturn,       // no fault: it has returned by a stack that cannot be written. Just enter again.
 };
@@ -63,7 +64,21 @@ inline Fault recover(greg_t* registers) {
     registers[kByNumber[site.borrowed]] = static_cast<greg_t>(now.spills[0]);
   registers[REG_R11] = static_cast<greg_t>(now.r11);
   registers[REG_RIP] = static_cast<greg_t>(now.rip);
-  return {site.cause, probed + site.displacement};
+  if (site.cause != Cause::kRepeating) return {site.cause, probed + site.displacement};
+  now.count = static_cast<int64_t>(static_cast<uint64_t>(now.count) - registers[REG_RCX]);
+  return {Cause::kInstruction};
+}
+
+constexpr bool is_canonical(uint64_t address) { return address + (1ULL << 47) < 1ULL << 48; }
+
+// The CPU faults before it leaves for an address that is not canonical. After a stop at one, this takes State
+// and the stack pointer back to the transfer, unless that was a return which released many words.
+inline void undo_transfer(uint64_t& rsp) {
+  State& now = state();
+  if (now.last_transfer.popped_words == LastTransfer::kTooMany) return;
+  now.rip = now.origin + now.last_transfer.offset;
+  rsp -= int64_t{8} * now.last_transfer.popped_words;
+  --now.count;
 }
 
 }  // namespace slowlight::contract::translation

@@ -71,6 +71,7 @@ void Host::configure() {
                     .goodput_watch = experiment.measure.goodput_watch_of(id_, context_.load_period),
                     .nics = context_.topology.host_nics()},
                    programs, settings.kernel);
+  port_.in_vain_from = kNever;
   programs_alive_ = programs.size();
 }
 

@@ -79,9 +79,25 @@ void examine(Host& host, Context& context) {
   }
 }
 
+// Only the first failure is reported, so no host need loop until its own watchdog to add a later one. A host
+// that has met the watchdog is not collected until the others have paused.
+void tell_of_first_failure(std::span<Host* const> hosts, const Context& context) {
+  std::pair first(kNever, HostId{0});
+  if (const auto failure = context.progress.failure()) first = {failure->time, failure->host};
+  for (const Host* host : hosts) {
+    const contract::Port& port = host->block().port();
+    if (!host->is_running() && port.pause == contract::Pause::kFailed && port.overdue)
+      first = std::min(first, {port.now, host->id()});
+  }
+  if (first.first == kNever) return;
+  for (const Host* host : hosts)
+    host->block().port().in_vain_from = first.first + Duration{host->id() < first.second ? 1 : 0};
+}
+
 }  // namespace
 
 void examine(std::span<Host* const> hosts, Context& context) {
+  tell_of_first_failure(hosts, context);
   // The hosts of a pack wait for one another. If it has started none, any will do to look at its process.
   std::map<const Pack*, Host*> suspects;
   for (Host* host : hosts) {

@@ -14,6 +14,7 @@ namespace {
 enum Opcode : uint16_t {
   kPush = 0x50,
   kPop = 0x58,
+  kExtend = 0x63,
   kShortBranch = 0x70,
   kStore = 0x89,
   kLoad = 0x8b,
@@ -35,6 +36,7 @@ enum Opcode : uint16_t {
   kSegmentBase = 0x0fae,
   kLoadByte = 0x0fb6,
   kLoadWord = 0x0fb7,
+  kExtendWord = 0x0fbf,
 };
 constexpr unsigned kNotVariant = 2;   // of kUnary
 constexpr unsigned kJumpVariant = 4;  // of kIndirect
@@ -46,6 +48,8 @@ constexpr uint8_t kRepeatPrefix = 0xf3, kRex = 0x40, kLongVex = 0xc4;
 // eight.
 constexpr uint8_t kLowReg = 0x80, kLowIndex = 0x40, kLowBase = 0x20;
 constexpr uint8_t kMap0f = 1, kMap0f38 = 2, kMap0f3a = 3;
+// In the next byte.
+constexpr uint8_t kWide = 0x80, kLongVector = 4, kWith66 = 1, kWithF3 = 2, kWithF2 = 3;
 
 enum Mode : uint8_t { kNoDisplacement, kByteDisplacement, kWordDisplacement, kDirect };
 constexpr unsigned kHasSib = 4, kNoIndex = 4, kNoBase = 5;
@@ -124,12 +128,16 @@ void Assembler::operand(unsigned reg, const Address& address, uint32_t trailing)
   if (mode == kWordDisplacement) word(displacement);
 }
 
-// Of 64 bits, with the prefix F2. If there is no third register, that is kRax.
-void Assembler::with_vex(uint8_t map, uint8_t opcode, Register to, Register from, Register third) {
-  constexpr uint8_t kWideWithF2 = 0x83;
+// If there is no third register, that is 0.
+void Assembler::vex(uint8_t map, uint8_t form, unsigned reg, unsigned other, unsigned third) {
   byte(kLongVex);
-  byte((is_high(to) ? 0 : kLowReg) | kLowIndex | (is_high(from) ? 0 : kLowBase) | map);
-  byte(kWideWithF2 | (~third & 15) << 3);
+  byte((is_high(reg) ? 0 : kLowReg) | kLowIndex | (is_high(other) ? 0 : kLowBase) | map);
+  byte(form | (~third & 15) << 3);
+}
+
+void Assembler::with_vex(uint8_t map, uint8_t form, uint8_t opcode, unsigned to, unsigned from,
+                         unsigned third) {
+  vex(map, form, to, from, third);
   byte(opcode);
   byte(fields(kDirect, to, from));
 }
@@ -208,13 +216,48 @@ void Assembler::complement(Register which) { with_register(kUnary, Width::k64, k
 
 void Assembler::rotate_right(Register to, Register from, uint8_t bits) {
   constexpr uint8_t kRorx = 0xf0;
-  with_vex(kMap0f3a, kRorx, to, from, kRax);
+  with_vex(kMap0f3a, kWide | kWithF2, kRorx, to, from);
   byte(bits);
 }
 
 void Assembler::shift_right(Register to, Register from, Register bits) {
   constexpr uint8_t kShrx = 0xf7;
-  with_vex(kMap0f38, kShrx, to, from, bits);
+  with_vex(kMap0f38, kWide | kWithF2, kShrx, to, from, bits);
+}
+
+void Assembler::shift_right_signed(Register to, Register from, Register bits) {
+  constexpr uint8_t kSarx = 0xf7;
+  with_vex(kMap0f38, kWide | kWithF3, kSarx, to, from, bits);
+}
+
+void Assembler::extend_sign(Register to, Register from, unsigned bytes) {
+  with_register(bytes == 2 ? kExtendWord : bytes == 4 ? kExtend : kLoad, Width::k64, to, from);
+}
+
+void Assembler::extract_bits(Register to, Register from, Register chosen) {
+  constexpr uint8_t kPext = 0xf5;
+  with_vex(kMap0f38, kWide | kWithF3, kPext, to, chosen, from);
+}
+
+void Assembler::store_indices(const Address& to, const Indices& indices) {
+  constexpr uint8_t kVmovdqu = 0x7f, kEvex = 0x62, kFirstSixteen = 0x10;
+  constexpr ByteView kWholeWithF3 = "\x7e\x48";
+  if (indices.kind == Indices::Kind::kVex) {
+    vex(kMap0f, kLongVector | kWithF3, indices.source, 0, 0);
+  } else {
+    byte(kEvex);
+    byte((is_high(indices.source % 16) ? 0 : kLowReg) | kLowIndex | kLowBase |
+         (indices.source < 16 ? kFirstSixteen : 0) | kMap0f);
+    copy(kWholeWithF3);
+  }
+  byte(kVmovdqu);
+  operand(indices.source, to, 0);
+}
+
+void Assembler::read_mask(Register to, const Indices& indices) {
+  constexpr uint8_t kVmovmsk = 0x50, kKmovw = 0x93;
+  if (indices.kind == Indices::Kind::kEvex) return with_vex(kMap0f, 0, kKmovw, to, indices.mask);
+  with_vex(kMap0f, kLongVector | (indices.element_bytes == 8 ? kWith66 : 0), kVmovmsk, to, indices.mask);
 }
 
 void Assembler::read_fs_base(Register to) {

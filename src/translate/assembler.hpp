@@ -30,6 +30,9 @@ inline constexpr Address kStep = in_state(offsetof(translation::State, step));
 inline constexpr Address kOnSyscall = in_state(offsetof(translation::State, on_syscall));
 inline constexpr Address kOnStop = in_state(offsetof(translation::State, on_stop));
 inline constexpr Address kStop = in_state(offsetof(translation::State, stop));
+inline constexpr Address kEmulated = in_state(offsetof(translation::State, emulated));
+inline constexpr Address kLastTransfer = in_state(offsetof(translation::State, last_transfer));
+inline constexpr Address kIndices = in_state(offsetof(translation::State, indices));
 
 }  // namespace slot
 
@@ -64,6 +67,12 @@ class Assembler {
   void complement(Register which);
   void rotate_right(Register to, Register from, uint8_t bits);
   void shift_right(Register to, Register from, Register bits);
+  void shift_right_signed(Register to, Register from, Register bits);
+  void extend_sign(Register to, Register from, unsigned bytes);  // 2, 4 or 8
+  void extract_bits(Register to, Register from, Register chosen);
+  // Of a gather or scatter: all its indices, and its mask with a bit for each.
+  void store_indices(const Address& to, const Indices& indices);
+  void read_mask(Register to, const Indices& indices);
   void read_fs_base(Register to);
   void push(Register from);
   void pop(Register to);
@@ -95,7 +104,8 @@ class Assembler {
   void opcode_with_rex(uint16_t opcode, Width width, unsigned reg, Register index, Register base);
   void with_register(uint16_t opcode, Width width, unsigned reg, Register other);
   void with_memory(uint16_t opcode, Width width, unsigned reg, const Address& address, uint32_t trailing = 0);
-  void with_vex(uint8_t map, uint8_t opcode, Register to, Register from, Register third);
+  void vex(uint8_t map, uint8_t form, unsigned reg, unsigned other, unsigned third);
+  void with_vex(uint8_t map, uint8_t form, uint8_t opcode, unsigned to, unsigned from, unsigned third = 0);
   void operand(unsigned reg, const Address& address, uint32_t trailing);
   void aim(ShortJump jump, Place target);
   ShortJump open_short(uint8_t opcode);

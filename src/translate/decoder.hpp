@@ -24,6 +24,10 @@ struct GuestDecoder {
   }
 };
 
+// Of an xmm, ymm or zmm register.
+constexpr uint8_t vector_number(ZydisRegister name) { return (name - ZYDIS_REGISTER_XMM0) % 32; }
+static_assert(vector_number(ZYDIS_REGISTER_YMM0) == 0 && vector_number(ZYDIS_REGISTER_ZMM0) == 0);
+
 inline const GuestDecoder& decoder() {
   static const GuestDecoder made;
   return made;

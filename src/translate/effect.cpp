@@ -21,28 +21,6 @@ uint8_t number_of(ZydisRegister name) {
                                 : static_cast<uint8_t>(found);
 }
 
-// Of no kind if it is another register than a general one.
-Operand describe(const ZydisDecodedOperand& found) {
-  Operand operand{.bytes = static_cast<uint8_t>(found.size / 8),
-                  .is_read = (found.actions & ~ZYDIS_OPERAND_ACTION_WRITE) != 0,
-                  .is_written = (found.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0};
-  if (found.type == ZYDIS_OPERAND_TYPE_IMMEDIATE) return constant(found.imm.value.s);
-  if (found.type == ZYDIS_OPERAND_TYPE_REGISTER && number_of(found.reg.value) < Operand::kRip) {
-    const bool is_high = found.reg.value >= ZYDIS_REGISTER_AH && found.reg.value <= ZYDIS_REGISTER_BH;
-    operand.kind = is_high ? Operand::Kind::kHighByte : Operand::Kind::kRegister;
-    operand.base = number_of(found.reg.value);
-  } else if (found.type == ZYDIS_OPERAND_TYPE_MEMORY) {
-    const bool is_pushed = found.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN && operand.is_written &&
-                           found.mem.base == ZYDIS_REGISTER_RSP;
-    operand.kind = found.mem.segment == ZYDIS_REGISTER_FS ? Operand::Kind::kFsMemory : Operand::Kind::kMemory;
-    operand.base = number_of(found.mem.base);
-    operand.index = number_of(found.mem.index);
-    operand.scale = found.mem.scale;
-    operand.number = is_pushed ? -int64_t{operand.bytes} : found.mem.disp.value;
-  }
-  return operand;
-}
-
 class Describer {
  public:
   Describer(const ZydisDecodedInstruction& found, const ZydisDecodedOperand* operands)
@@ -105,7 +83,9 @@ class Describer {
               ZYDIS_CATEGORY_BMI1, ZYDIS_CATEGORY_BMI2, ZYDIS_CATEGORY_LZCNT, ZYDIS_CATEGORY_CMOV,
               ZYDIS_CATEGORY_SETCC, ZYDIS_CATEGORY_CONVERT, ZYDIS_CATEGORY_SEMAPHORE, ZYDIS_CATEGORY_PUSH,
               ZYDIS_CATEGORY_POP, ZYDIS_CATEGORY_CALL, ZYDIS_CATEGORY_RET, ZYDIS_CATEGORY_COND_BR,
-              ZYDIS_CATEGORY_UNCOND_BR, ZYDIS_CATEGORY_SSE, ZYDIS_CATEGORY_AVX, ZYDIS_CATEGORY_AVX2);
+              ZYDIS_CATEGORY_UNCOND_BR, ZYDIS_CATEGORY_SSE, ZYDIS_CATEGORY_AVX, ZYDIS_CATEGORY_AVX2,
+              ZYDIS_CATEGORY_BROADCAST, ZYDIS_CATEGORY_VFMA, ZYDIS_CATEGORY_STTNI, ZYDIS_CATEGORY_AES,
+              ZYDIS_CATEGORY_PCLMULQDQ);
     const bool is_of_fixed_cpu = found_.encoding == ZYDIS_INSTRUCTION_ENCODING_LEGACY ||
                                  found_.encoding == ZYDIS_INSTRUCTION_ENCODING_VEX;
     const bool is_masked = is(ZYDIS_MNEMONIC_MASKMOVQ, ZYDIS_MNEMONIC_MASKMOVDQU, ZYDIS_MNEMONIC_VMASKMOVDQU,
@@ -113,8 +93,7 @@ class Describer {
                               ZYDIS_MNEMONIC_VPMASKMOVQ);
     return is_usual && !is_masked && is_of_fixed_cpu && found_.address_width == 64 &&
            std::ranges::all_of(operands_, is_plain) &&
-           !is(ZYDIS_MNEMONIC_POPF, ZYDIS_MNEMONIC_POPFQ, ZYDIS_MNEMONIC_PUSHF, ZYDIS_MNEMONIC_PUSHFQ) &&
-           !(found_.cpu_flags->tested & (ZYDIS_CPUFLAG_PF | ZYDIS_CPUFLAG_AF));
+           !is(ZYDIS_MNEMONIC_POPF, ZYDIS_MNEMONIC_POPFQ, ZYDIS_MNEMONIC_PUSHF, ZYDIS_MNEMONIC_PUSHFQ);
   }
 
   Effect arithmetic() const {
@@ -157,12 +136,37 @@ class Describer {
 
 }  // namespace
 
+Operand describe(const ZydisDecodedOperand& found) {
+  Operand operand{.bytes = static_cast<uint8_t>(found.size / 8),
+                  .is_read = (found.actions & ~ZYDIS_OPERAND_ACTION_WRITE) != 0,
+                  .is_written = (found.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0};
+  if (found.type == ZYDIS_OPERAND_TYPE_IMMEDIATE) return constant(found.imm.value.s);
+  if (found.type == ZYDIS_OPERAND_TYPE_REGISTER && number_of(found.reg.value) < Operand::kRip) {
+    const bool is_high = found.reg.value >= ZYDIS_REGISTER_AH && found.reg.value <= ZYDIS_REGISTER_BH;
+    operand.kind = is_high ? Operand::Kind::kHighByte : Operand::Kind::kRegister;
+    operand.base = number_of(found.reg.value);
+  } else if (found.type == ZYDIS_OPERAND_TYPE_MEMORY) {
+    const bool is_pushed = found.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN && operand.is_written &&
+                           found.mem.base == ZYDIS_REGISTER_RSP;
+    operand.kind = found.mem.segment == ZYDIS_REGISTER_FS ? Operand::Kind::kFsMemory : Operand::Kind::kMemory;
+    operand.base = number_of(found.mem.base);
+    operand.index = number_of(found.mem.index);
+    operand.scale = found.mem.scale;
+    operand.number = is_pushed ? -int64_t{operand.bytes} : found.mem.disp.value;
+  }
+  return operand;
+}
+
 Effect effect_of(ByteView text) {
   ZydisDecodedInstruction found;
   ZydisDecodedOperand operands[ZYDIS_MAX_OPERAND_COUNT];
   if (ZYAN_FAILED(zydis().decode_full(&decoder().settings, text.data(), text.size(), &found, operands)))
     return {};
-  return Describer(found, operands).effect();
+  Effect effect = Describer(found, operands).effect();
+  effect.tests_parity = found.cpu_flags->tested & (ZYDIS_CPUFLAG_PF | ZYDIS_CPUFLAG_AF);
+  effect.is_atomic = (found.attributes & ZYDIS_ATTRIB_HAS_LOCK) ||
+                     (found.mnemonic == ZYDIS_MNEMONIC_XCHG && operands[0].type == ZYDIS_OPERAND_TYPE_MEMORY);
+  return effect;
 }
 
 }  // namespace slowlight::translate

@@ -2,10 +2,14 @@
 
 #include "base/bytes.hpp"
 #include "contract/effect.hpp"
+#include "translate/zydis.hpp"
 
 namespace slowlight::translate {
 
 // Of the instruction with which `text` starts.
+// Of no kind if it is another register than a general one.
+contract::Operand describe(const ZydisDecodedOperand& found);
+
 contract::Effect effect_of(ByteView text);
 
 }  // namespace slowlight::translate

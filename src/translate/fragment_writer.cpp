@@ -123,6 +123,8 @@ class FragmentWriter {
 
   void write_transfer(const Instruction& instruction) {
     switch (instruction.action) {
+      case Action::kRepeated:
+        return repeat(instruction);
       case Action::kBranch:
       case Action::kJump:
         straight_.settle(1);
@@ -136,6 +138,7 @@ class FragmentWriter {
         straight_.check_accesses(instruction);
         straight_.load_target(instruction);
         straight_.settle(1);
+        note_transfer(instruction, 0);
         return computed_jump(instruction);
       case Action::kReturn:
         return return_to_caller(instruction);
@@ -145,6 +148,7 @@ class FragmentWriter {
         return code_.jump(routines_.syscall);
       case Action::kStop:
         straight_.settle(1);
+        if (instruction.stop == Stop::kEmulate) describe(instruction.emulated);
         return routines_.write_stop(
             code_, instruction.stop,
             instruction.stop == Stop::kEmulate ? instruction.offset : instruction.end());
@@ -156,6 +160,33 @@ class FragmentWriter {
         straight_.mark(instruction);
         return instruction.action == Action::kInvalid ? code_.raise_invalid() : code_.raise_forbidden();
     }
+  }
+
+  void describe(const contract::Emulated& emulated) {
+    code_.store_32(slot::kEmulated, output_.stubs.here());
+    output_.stubs.copy({reinterpret_cast<const char*>(&emulated), sizeof emulated});
+  }
+
+  void note_transfer(const Instruction& instruction, int popped_bytes) {
+    using translation::LastTransfer;
+    const int words =
+        popped_bytes % 8 == 0 ? std::min(popped_bytes / 8, LastTransfer::kTooMany) : LastTransfer::kTooMany;
+    code_.store_32(slot::kLastTransfer, std::bit_cast<uint32_t>(LastTransfer{instruction.offset, words}));
+  }
+
+  // It may leave the count beyond the 32 bits that other tests allow for.
+  void repeat(const Instruction& instruction) {
+    straight_.write(instruction);
+    straight_.settle();
+    code_.move(kScratch, kRcx);
+    code_.rotate_right(kRcx, kCount, 48);
+    code_.complement(kRcx);
+    code_.move_low_word(kRcx, kRcx);
+    const Assembler::ShortJump has_budget = code_.jump_if_rcx_is_zero();
+    code_.move(kRcx, kScratch);
+    stop_if(Condition::kAlways, Stop::kBudget, instruction.end());
+    code_.land(has_budget);
+    code_.move(kRcx, kScratch);
   }
 
   void stop_if(Condition condition, Stop why, int64_t offset) {
@@ -216,6 +247,7 @@ class FragmentWriter {
     if (is_computed) {
       straight_.load_target(instruction);
       code_.store(slot::kRip, kScratch);
+      note_transfer(instruction, -8);
     }
     straight_.settle(1);
     if (const Place written = piece_.call_at(instruction.offset)) return code_.jump(written);
@@ -237,6 +269,7 @@ class FragmentWriter {
     straight_.settle(1);
     straight_.mark(instruction, 1);
     code_.pop(kScratch);
+    note_transfer(instruction, 8 + instruction.released_bytes);
     if (!is_step_ && instruction.released_bytes == 0) return code_.jump(piece_.lookups().return_by_stack);
     code_.add(kRsp, instruction.released_bytes);
     computed_jump(instruction);

@@ -1,13 +1,12 @@
 #include "translate/instruction.hpp"
 
 #include "base/check.hpp"
-#include "contract/estimates.hpp"
 #include "translate/decoder.hpp"
+#include "translate/emulated.hpp"
 
 namespace slowlight::translate {
 namespace {
 
-namespace abi = contract::abi;
 using Segment = Address::Segment;
 
 // Fills in an Instruction from what Zydis has found.
@@ -21,11 +20,11 @@ class Reader {
     if (result_.action == Action::kNothing || result_.action == Action::kStop) return;
     result_.is_wide = found_.operand_width == 64;
     result_.named = general_register(0);
-    result_.is_uncheckable = is_uncheckable();
     for (const ZydisDecodedOperand& operand : operands_) {
       if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) read_register(operand);
       if (operand.type == ZYDIS_OPERAND_TYPE_MEMORY) read_memory(operand);
     }
+    add_unlisted_accesses();
     if (result_.operand) result_.layout = layout();
     result_.move = move();
   }
@@ -46,11 +45,6 @@ class Reader {
     return why == Stop::kUnsupported ? Action::kRefuse : Action::kStop;
   }
 
-  bool is_emulated() const {
-    return abi::decode_unpatched({result_.bytes}).length != 0 ||
-           abi::decode_estimate({result_.bytes}, &abi::Escape::original);
-  }
-
   bool is_unsupported() const {
     for (const ZydisDecodedOperand& operand : operands_) {
       if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER &&
@@ -61,14 +55,14 @@ class Reader {
     // Makers disagree on what a transfer of 16 bits is.
     const bool is_narrow = found_.meta.branch_type != ZYDIS_BRANCH_TYPE_NONE &&
                            has(ZYDIS_ATTRIB_HAS_OPERANDSIZE) && !found_.raw.rex.W;
-    return is_narrow || found_.meta.branch_type == ZYDIS_BRANCH_TYPE_FAR ||
-           is(ZYDIS_MNEMONIC_IRET, ZYDIS_MNEMONIC_IRETD, ZYDIS_MNEMONIC_IRETQ, ZYDIS_MNEMONIC_UIRET,
-              ZYDIS_MNEMONIC_SYSENTER, ZYDIS_MNEMONIC_XBEGIN);
+    return is_narrow || is(ZYDIS_MNEMONIC_SYSENTER);
   }
 
   Action action() const {
     if (is(ZYDIS_MNEMONIC_SYSCALL)) return Action::kSyscall;
-    if (is_emulated()) return stop(Stop::kEmulate);
+    result_.emulated = emulated_of(found_, operands_.data());
+    if (result_.emulated.kind != contract::Emulated::Kind::kNone) return stop(Stop::kEmulate);
+    if (is_withheld()) return Action::kInvalid;
     if (is_unsupported()) return stop(Stop::kUnsupported);
     const auto& immediate = found_.raw.imm[0];
     if (immediate.is_relative) result_.target = result_.end() + immediate.value.s;
@@ -95,7 +89,12 @@ class Reader {
         return interrupt(immediate.value.u);
       case ZYDIS_MNEMONIC_NOP:
       case ZYDIS_MNEMONIC_ENDBR64:
+      case ZYDIS_MNEMONIC_XABORT:
         return Action::kNothing;
+      case ZYDIS_MNEMONIC_XEND:
+        return Action::kForbidden;
+      case ZYDIS_MNEMONIC_WRFSBASE:
+        return Action::kWriteFsBase;
       case ZYDIS_MNEMONIC_POPF:
       case ZYDIS_MNEMONIC_POPFQ:
         return Action::kPopFlags;
@@ -121,14 +120,40 @@ class Reader {
     return vector == kLegacyCall ? stop(Stop::kLegacyCall) : Action::kForbidden;
   }
 
-  bool is_uncheckable() const {
-    const bool has_bit_offset =
-        is(ZYDIS_MNEMONIC_BT, ZYDIS_MNEMONIC_BTS, ZYDIS_MNEMONIC_BTR, ZYDIS_MNEMONIC_BTC) &&
-        operands_[0].type == ZYDIS_OPERAND_TYPE_MEMORY && operands_[1].type == ZYDIS_OPERAND_TYPE_REGISTER;
-    const bool copies_frames = is(ZYDIS_MNEMONIC_ENTER) && found_.raw.imm[1].value.u != 0;
-    return has_bit_offset || copies_frames || is(ZYDIS_MNEMONIC_WRFSBASE, ZYDIS_MNEMONIC_MOVDIR64B) ||
-           is_in(ZYDIS_CATEGORY_AMX_TILE, ZYDIS_CATEGORY_CLZERO, ZYDIS_CATEGORY_ENQCMD,
-                 ZYDIS_CATEGORY_PADLOCK, ZYDIS_CATEGORY_PKU);
+  // The fixed CPU lacks these, and nothing could check what they touch.
+  bool is_withheld() const {
+    return is(ZYDIS_MNEMONIC_UIRET) ||
+           is_in(ZYDIS_CATEGORY_AMX_TILE, ZYDIS_CATEGORY_ENQCMD, ZYDIS_CATEGORY_PADLOCK, ZYDIS_CATEGORY_PKU);
+  }
+
+  Indices indices_of(const ZydisDecodedOperand& operand) const {
+    const auto bytes = static_cast<uint8_t>(found_.operand_width / 8);
+    if (is(ZYDIS_MNEMONIC_BT, ZYDIS_MNEMONIC_BTS, ZYDIS_MNEMONIC_BTR, ZYDIS_MNEMONIC_BTC) &&
+        general_register(1) != kNoRegister)
+      return {Indices::Kind::kBitNumber, general_register(1), bytes};
+    if (operand.mem.type != ZYDIS_MEMOP_TYPE_VSIB) return {};
+    const bool is_vex = found_.encoding == ZYDIS_INSTRUCTION_ENCODING_VEX;
+    const uint8_t index_bytes = found_.opcode % 2 != 0 ? 8 : 4;
+    const uint8_t element_bytes = (is_vex ? found_.raw.vex.W : found_.raw.evex.W) ? 8 : 4;
+    return {is_vex ? Indices::Kind::kVex : Indices::Kind::kEvex,
+            vector_number(operand.mem.index),
+            index_bytes,
+            static_cast<uint8_t>(found_.avx.vector_length / 8 / std::max(index_bytes, element_bytes)),
+            is_vex ? vector_number(operands_[2].reg.value) : found_.raw.evex.aaa,
+            element_bytes};
+  }
+
+  void add_access(const Access& access) const {
+    CHECK(result_.access_count < result_.all_accesses.size());
+    result_.all_accesses[result_.access_count++] = access;
+  }
+
+  // Zydis lists no operand in memory for these.
+  void add_unlisted_accesses() const {
+    if (is(ZYDIS_MNEMONIC_ENTER) && found_.raw.imm[1].value.u % 32 > 1) add_access({{kRbp, -8}, false});
+    if (!is(ZYDIS_MNEMONIC_CLZERO)) return;
+    add_access({{.base = kRax, .is_short = found_.address_width == 32}, true});
+    if (found_.raw.prefix_count != (found_.address_width == 32)) result_.action = stop(Stop::kUnsupported);
   }
 
   void read_register(const ZydisDecodedOperand& operand) const {
@@ -166,27 +191,25 @@ class Reader {
     result_.read.add(address.base);
     result_.read.add(address.index);
     const bool is_named = operand.encoding == ZYDIS_OPERAND_ENCODING_MODRM_RM;
-    const bool is_scattered = operand.mem.type == ZYDIS_MEMOP_TYPE_VSIB;
     if (is_named) result_.operand = address;
-    if (address.segment == Segment::kGs &&
-        (!is_named || is_scattered || (result_.is_uncheckable && address.is_short)))
+    const Indices indices = indices_of(operand);
+    const bool is_movable = indices.kind == Indices::Kind::kNone ||
+                            (indices.kind == Indices::Kind::kBitNumber && !address.is_short);
+    if (address.segment == Segment::kGs && (!is_named || !is_movable))
       result_.action = stop(Stop::kUnsupported);
-    result_.is_uncheckable |= is_scattered;
-    if (operand.mem.type != ZYDIS_MEMOP_TYPE_MEM ||
+    if (operand.mem.type == ZYDIS_MEMOP_TYPE_AGEN || operand.mem.type == ZYDIS_MEMOP_TYPE_MIB ||
         is_in(ZYDIS_CATEGORY_PREFETCH, ZYDIS_CATEGORY_PREFETCHWT1, ZYDIS_CATEGORY_CLDEMOTE))
       return;
-    CHECK(result_.access_count < result_.all_accesses.size());
-    result_.all_accesses[result_.access_count++] = {address,
-                                                    (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0};
+    add_access({address, (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0, indices});
   }
 
   Instruction::Layout layout() const {
     using Escape = Instruction::Layout::Escape;
-    const uint8_t prefixes = abi::decode_prefixes({result_.bytes}).bytes;
+    const uint8_t prefixes = found_.raw.prefix_count;
     const uint8_t modrm_at = found_.raw.modrm.offset;
     const uint8_t immediate_at = modrm_at + 1 + has(ZYDIS_ATTRIB_HAS_SIB) + found_.raw.disp.size / 8;
     if (has(ZYDIS_ATTRIB_HAS_REX)) return {Escape::kRex, found_.raw.rex.offset, modrm_at, immediate_at};
-    const bool is_short_vex = static_cast<uint8_t>(result_.bytes[prefixes]) == abi::kShortVex.original;
+    const bool is_short_vex = has(ZYDIS_ATTRIB_HAS_VEX) && found_.raw.vex.size == 2;
     const bool is_long = has(ZYDIS_ATTRIB_HAS_VEX | ZYDIS_ATTRIB_HAS_XOP | ZYDIS_ATTRIB_HAS_EVEX);
     return {is_short_vex ? Escape::kShortVex
             : is_long    ? Escape::kLong
@@ -217,7 +240,7 @@ class Reader {
 }  // namespace
 
 Instruction decode(ByteView text, uint32_t offset) {
-  Instruction result{offset, text.substr(offset, abi::kInstructionBytesMax)};
+  Instruction result{offset, text.substr(offset, translation::kInstructionBytesMax)};
   ZydisDecodedInstruction found;
   ZydisDecodedOperand operands[ZYDIS_MAX_OPERAND_COUNT];
   const ZyanStatus status =

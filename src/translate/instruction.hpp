@@ -17,11 +17,12 @@ using translation::Stop;
 enum class Action : uint8_t {
   kPlain,
   kNothing,
-  kRepeated,  // a string instruction, which touches nothing if rcx is 0
   kPopFlags,
-  kReadGsBase,  // these two with Instruction::named
+  kWriteFsBase,  // these three with Instruction::named
+  kReadGsBase,
   kWriteGsBase,
-  // The rest transfer control.
+  // The rest may transfer control.
+  kRepeated,  // a string instruction, which touches nothing if rcx is 0, and may spend the budget
   kBranch,
   kCountBranch,  // jrcxz and loop
   kCall,
@@ -37,9 +38,27 @@ enum class Action : uint8_t {
   kForbidden,  // raises SIGSEGV
 };
 
+// What takes an access far from the address that it names.
+struct Indices {
+  enum class Kind : uint8_t {
+    kNone,
+    kBitNumber,  // in a general register: bt and its kind
+    kVex,        // a gather whose mask is the signs of a vector
+    kEvex,       // a gather or scatter with a mask register
+  };
+
+  Kind kind = Kind::kNone;
+  uint8_t source = 0;  // the number of the register that has them
+  uint8_t bytes = 0;   // of each
+  uint8_t count = 1;
+  uint8_t mask = 0;  // the number of its register
+  uint8_t element_bytes = 0;
+};
+
 struct Access {
   Address address;
   bool writes;
+  Indices indices;
 };
 
 struct Instruction {
@@ -61,13 +80,13 @@ struct Instruction {
   ByteView bytes;
   Action action = Action::kPlain;
   Stop stop{};
+  contract::Emulated emulated{};
   Condition condition = Condition::kAlways;
   int64_t target = 0;            // of a direct jump or call, as an offset
   uint16_t released_bytes = 0;   // by a return, above its address
   Register named = kNoRegister;  // its first operand, if that is a general register
   bool is_wide = false;          // 64 bits
   bool names_high_byte = false;  // such as ah, and so cannot have a REX prefix
-  bool is_uncheckable = false;   // it may touch memory far from its accesses, or moves the FS base
   RegisterSet read, written;     // what is partly or perhaps written is also read
   Move move;
   std::optional<Address> operand;  // that its ModRM byte names
@@ -77,7 +96,9 @@ struct Instruction {
 
   uint32_t end() const { return offset + bytes.size(); }
   bool uses(Register which) const { return read.has(which) || written.has(which); }
-  bool transfers() const { return action >= Action::kBranch; }
+  bool transfers() const { return action >= Action::kRepeated; }
+  // One with 32-bit addresses, which no compiler writes, counts as one.
+  bool counts_repetitions() const { return action == Action::kRepeated && !all_accesses[0].address.is_short; }
   bool goes_on() const { return action < Action::kJump; }
   bool jumps_directly() const {
     return action == Action::kBranch || action == Action::kCountBranch || action == Action::kJump;

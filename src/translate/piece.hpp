@@ -17,6 +17,7 @@ struct Style {
   bool is_step = false;
   bool is_confined = false;
   bool is_clear = false;
+  bool checks_fs = false;
 
   auto operator<=>(const Style&) const = default;
 };

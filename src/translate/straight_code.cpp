@@ -13,6 +13,10 @@ using Width = Assembler::Width;
 // Fits a Site, and a one-byte displacement.
 constexpr int kUncountedMax = 120;
 
+constexpr uint8_t kGranuleBits = std::countr_zero(translation::kGranuleBytes);
+
+Cause cause_of(const Access& access) { return access.writes ? Cause::kStrayWrite : Cause::kStrayRead; }
+
 }  // namespace
 
 void StraightCode::add_site(uint32_t offset, Cause cause, int uncounted, int16_t displacement) {
@@ -99,7 +103,7 @@ void StraightCode::compute_with_segment(const Instruction& instruction, const Ad
 bool StraightCode::is_safe(const Address& address) const {
   if (address.is_short) return false;
   if (address.segment == Segment::kFs) {
-    return address.base == kNoRegister && address.index == kNoRegister &&
+    return !piece_.style().checks_fs && address.base == kNoRegister && address.index == kNoRegister &&
            address.displacement > -Bounds::kReachBytes && address.displacement < Bounds::kReachBytes;
   }
   if (address.base != kRip || address.segment != Segment::kFlat) return bounds_.covers(address);
@@ -107,7 +111,54 @@ bool StraightCode::is_safe(const Address& address) const {
   return address.displacement > -reach && address.displacement < std::ssize(piece_.text()) + reach;
 }
 
+// kScratch has the address, rotated by kGranuleBits.
+void StraightCode::probe(const Instruction& instruction, Cause cause, int16_t displacement) {
+  add_site(instruction.offset, cause, uncounted_, displacement);
+  code_.load_byte(kScratch, {.base = kScratch, .is_short = true, .segment = Segment::kGs});
+  scratch_ = Scratch::kFree;
+}
+
+// The address without its indices, and those, go to State. Then rcx is free to add them and to test the mask.
+void StraightCode::check_each(const Instruction& instruction, const Access& access) {
+  const auto& [address, writes, indices] = access;
+  const bool is_bit = indices.kind == Indices::Kind::kBitNumber;
+  compute(kScratch, address);
+  code_.store(slot::kSecondSpill, kScratch);
+  if (is_bit && indices.source == kR11) load_r11();
+  is_bit ? code_.store(slot::kIndices, Register{indices.source})
+         : code_.store_indices(slot::kIndices, indices);
+  code_.store(slot::kSpill, borrowed_ = kRcx);
+  for (int64_t i = 0; i < indices.count; ++i) {
+    std::optional<Assembler::ShortJump> is_left_out;
+    if (!is_bit) {
+      code_.read_mask(kRcx, indices);
+      code_.set(kScratch, 1 << i);
+      code_.extract_bits(kRcx, kRcx, kScratch);
+      is_left_out = code_.jump_if_rcx_is_zero();
+    }
+    code_.load(kRcx, {kRip, slot::kIndices.displacement + i * indices.bytes},
+               indices.bytes == 8 ? Width::k64 : Width::k32);
+    code_.extend_sign(kRcx, kRcx, indices.bytes);
+    if (is_bit) {
+      code_.set(kScratch, std::countr_zero(8U * indices.bytes));
+      code_.shift_right_signed(kRcx, kRcx, kScratch);
+    }
+    code_.load(kScratch, slot::kSecondSpill);
+    code_.load_address(kScratch,
+                       {kScratch, 0, kRcx, is_bit ? indices.bytes : address.scale, address.is_short});
+    if (address.segment != Segment::kFlat) {
+      address.segment == Segment::kFs ? code_.read_fs_base(kRcx) : code_.load(kRcx, slot::kGsBase);
+      code_.load_address(kScratch, {.base = kScratch, .index = kRcx});
+    }
+    code_.rotate_right(kScratch, kScratch, kGranuleBits);
+    probe(instruction, cause_of(access));
+    if (is_left_out) code_.land(*is_left_out);
+  }
+  give_back();
+}
+
 void StraightCode::check(const Instruction& instruction, const Access& access) {
+  if (access.indices.kind != Indices::Kind::kNone) return check_each(instruction, access);
   const Address& address = access.address;
   if (is_safe(address)) return;
   Register probed = kScratch;
@@ -123,21 +174,19 @@ void StraightCode::check(const Instruction& instruction, const Access& access) {
     compute_with_segment(instruction, address);
     probed = borrowed_;
   }
-  code_.rotate_right(kScratch, probed, std::countr_zero(translation::kGranuleBytes));
-  scratch_ = Scratch::kFree;
+  code_.rotate_right(kScratch, probed, kGranuleBits);
   give_back();
-  add_site(instruction.offset, access.writes ? Cause::kStrayWrite : Cause::kStrayRead, uncounted_,
-           displacement);
-  code_.load_byte(kScratch, {.base = kScratch, .is_short = true, .segment = Segment::kGs});
+  probe(instruction, cause_of(access), displacement);
 }
 
 void StraightCode::check_accesses(const Instruction& instruction) {
   if (!piece_.style().is_confined) return;
   if (instruction.uses(kR10)) lend_r10();
-  if (instruction.is_uncheckable) {
-    add_site(instruction.offset, Cause::kUncheckable, uncounted_);
-    code_.load_byte(kScratch, {.segment = Segment::kGs});
-    scratch_ = Scratch::kFree;
+  if (instruction.action == Action::kWriteFsBase && !piece_.style().checks_fs) {
+    provide_registers(instruction);
+    code_.move(kScratch, instruction.named, instruction.is_wide ? Width::k64 : Width::k32);
+    code_.rotate_right(kScratch, kScratch, kGranuleBits);
+    probe(instruction, Cause::kStrayFsBase);
   }
   for (const Access& access : instruction.accesses()) check(instruction, access);
 }
@@ -184,6 +233,26 @@ void StraightCode::copy(const Instruction& instruction) {
   give_back();
 }
 
+// Its repetitions are counted ahead, and those that it has not made are taken back.
+void StraightCode::repeat(const Instruction& instruction) {
+  settle();
+  if (piece_.style().is_confined) {
+    // Its start is enough, since it runs into the guard before it can leave the window.
+    const Bounds before = bounds_;
+    const Assembler::ShortJump is_empty = code_.jump_if_rcx_is_zero();
+    check_accesses(instruction);
+    code_.land(is_empty);
+    bounds_ = before;
+  }
+  if (!instruction.counts_repetitions()) return copy(instruction);
+  code_.load_address(kCount, {.base = kCount, .index = kRcx});
+  add_site(instruction.offset, Cause::kRepeating, uncounted_);
+  code_.copy(instruction.bytes);
+  code_.move(kScratch, kRcx);
+  code_.complement(kScratch);
+  code_.load_address(kCount, {kCount, 1, kScratch});
+}
+
 void StraightCode::write(const Instruction& instruction) {
   const Width width = instruction.is_wide ? Width::k64 : Width::k32;
   if (instruction.action == Action::kReadGsBase) {
@@ -194,14 +263,8 @@ void StraightCode::write(const Instruction& instruction) {
     code_.move(kScratch, instruction.named, width);
     scratch_ = Scratch::kFree;
     code_.store(slot::kGsBase, kScratch);
-  } else if (instruction.action == Action::kRepeated && piece_.style().is_confined) {
-    // Its start is enough, since it runs into the guard before it can leave the window.
-    const Bounds before = bounds_;
-    const Assembler::ShortJump is_empty = code_.jump_if_rcx_is_zero();
-    check_accesses(instruction);
-    code_.land(is_empty);
-    bounds_ = before;
-    copy(instruction);
+  } else if (instruction.action == Action::kRepeated) {
+    repeat(instruction);
   } else if (instruction.action != Action::kNothing) {
     check_accesses(instruction);
     copy(instruction);

@@ -14,7 +14,7 @@ class StraightCode {
   // At the start of a block. At its end, the addition would keep a comparison from fusing with its jump.
   void count_ahead(size_t instructions);
 
-  // One that transfers no control.
+  // One that transfers no control, or is repeated.
   void write(const Instruction& instruction);
 
   // ---- For those that do.
@@ -46,6 +46,9 @@ class StraightCode {
   bool is_safe(const Address& address) const;
   void check(const Instruction& instruction, const Access& access);
   std::optional<Address> replace_operand(const Instruction& instruction);
+  void probe(const Instruction& instruction, Cause cause, int16_t displacement = 0);
+  void check_each(const Instruction& instruction, const Access& access);
+  void repeat(const Instruction& instruction);
   void copy(const Instruction& instruction);
 
   Output& output_;

@@ -1,7 +1,6 @@
 #include "translate/translator.hpp"
 
 #include "base/codec.hpp"
-#include "contract/trapped.hpp"
 #include "translate/effect.hpp"
 #include "translate/fragment_writer.hpp"
 
@@ -12,7 +11,8 @@ using contract::kPageBytes;
 using translation::Request;
 
 Style style_of(const Request& request) {
-  return {request.kind == Request::Kind::kStep, request.is_confined != 0, request.is_clear != 0};
+  return {request.kind == Request::Kind::kStep, request.is_confined != 0, request.is_clear != 0,
+          request.checks_fs != 0};
 }
 
 // What is invalid may depend on all its bytes.
@@ -52,7 +52,7 @@ Piece& Translator::find(const Asker& asker, const Request& request, ByteView byt
   if (request.kind == Request::Kind::kFile) return find_file(request, read_blob);
   if (request.kind == Request::Kind::kPage) return find_page(asker, request, bytes);
   if (request.kind == Request::Kind::kStep) {
-    require(!bytes.empty() && bytes.size() <= contract::abi::kInstructionBytesMax);
+    require(!bytes.empty() && bytes.size() <= translation::kInstructionBytesMax);
     return find_by_content(bytes.substr(0, length_of(bytes) ?: bytes.size()), 1, style_of(request));
   }
   require(request.kind == Request::Kind::kMore && pieces_.contains(request.piece));

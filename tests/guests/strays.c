@@ -66,6 +66,7 @@ static void fs_base(void) { asm volatile("wrfsbase %0; incq %%fs:0" : : "r"(targ
 static void fs_base_by_call(void) {
   long call = SYS_arch_prctl;
   asm volatile("syscall; incq %%fs:0" : "+a"(call) : "D"(ARCH_SET_FS), "S"(target) : "rcx", "r11");
+  if (call == -EPERM) say_and_exit("unmapped\n", 9);  // above all of a guest's addresses
 }
 
 static void gather(void) {
@@ -74,6 +75,31 @@ static void gather(void) {
                : "m"(target)
                : "xmm0", "xmm1", "xmm2");
 }
+
+// Only the last lane strays, by a negative index.
+static void last_lane(void) {
+  const long indices[] = {0, 0, 0, (long)(target - (uint64_t)&own_word) / 8};
+  asm volatile(
+      "vmovdqu %0, %%ymm9; vpcmpeqd %%xmm10, %%xmm10, %%xmm10; vpgatherqd %%xmm10, (%1, %%ymm9, 8), %%xmm0"
+      :
+      : "m"(indices), "r"(&own_word)
+      : "xmm0", "xmm9", "xmm10");
+}
+
+// The same lane is harmless while the mask leaves it out.
+static void scatter(void) {
+  const long indices[] = {0, 0, 0, 0, 0, 0, 0, (long)(target - (uint64_t)&own_word)};
+  for (int mask = 0x7f; mask <= 0xff; mask += 0x80) {
+    asm volatile("vmovdqu64 %0, %%zmm25; kmovw %2, %%k3; vpscatterqq %%zmm0, (%1, %%zmm25)%{%%k3%}"
+                 :
+                 : "m"(indices), "r"(&own_word), "r"(mask)
+                 : "memory");
+    puts("masked");
+    fflush(stdout);
+  }
+}
+
+static void frames(void) { asm volatile("mov %0, %%rbp; enter $0, $2" : : "r"(target + 8)); }
 
 static void by_call(void) {
   if (syscall(SYS_getrandom, target, 8, 0) < 0 && syscall(SYS_write, 1, target, 1) < 0 && errno == EFAULT)
@@ -95,4 +121,4 @@ static void bystander(void) {
 
 MAIN_WITH_CASES(CASE(load), CASE(store), CASE(indexed), CASE(string), CASE(stack), CASE(jump), CASE(bit),
                 CASE(thread_offset), CASE(gs_base), CASE(fs_base), CASE(fs_base_by_call), CASE(gather),
-                CASE(by_call), CASE(by_socket), CASE(bystander))
+                CASE(last_lane), CASE(scatter), CASE(frames), CASE(by_call), CASE(by_socket), CASE(bystander))

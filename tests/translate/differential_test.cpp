@@ -39,13 +39,6 @@ std::vector<Event> history(Machine& machine, const RandomProgram& program, uint6
   return events;
 }
 
-// The CPU faults at a transfer to an address that is not canonical, and translated code on arriving there.
-bool is_transfer_to_nowhere(const RandomProgram& program, const Event& native, const Event& translated) {
-  const int64_t top = translated.state.registers[REG_RIP] >> 47;
-  return top != 0 && top != -1 && native.kind == Event::Kind::kSignal && native.number == SIGSEGV &&
-         decode(program.code, native.state.registers[REG_RIP] - kGuestCode.offset).transfers();
-}
-
 void compare(uint64_t first_seed, std::initializer_list<Pieces> ways, Disturbance disturbance) {
   const uint64_t seeds = strtoull(getenv("SLOWLIGHT_SEEDS") ?: "12", nullptr, 10);
   for (uint64_t seed = first_seed; seed < first_seed + seeds; ++seed) {
@@ -58,7 +51,7 @@ void compare(uint64_t first_seed, std::initializer_list<Pieces> ways, Disturbanc
       for (const bool is_confined : {false, true}) {
         TranslatedMachine machine(program.code, program.data, pieces, is_confined);
         const std::vector<Event> events = history(machine, program, seed, disturbance);
-        for (size_t i = 0; i < kEvents && !is_transfer_to_nowhere(program, expected[i], events[i]); ++i) {
+        for (size_t i = 0; i < kEvents; ++i) {
           ASSERT_EQ(events[i], expected[i]) << "seed " << seed << ", event " << i << ", pieces "
                                             << static_cast<int>(pieces) << ", confined " << is_confined;
         }

@@ -7,7 +7,6 @@
 
 #include "base/check.hpp"
 #include "contract/registers.hpp"
-#include "contract/trapped.hpp"
 
 namespace slowlight::translate {
 namespace {
@@ -94,8 +93,10 @@ void NativeMachine::advance(Event& event) {
       return stop(Kind::kSyscall);
     }
     const greg_t before = registers[REG_RIP];
+    const uint64_t repetitions = registers[REG_RCX];
     registers[REG_EFL] |= kTrapFlag;
     const RealSignal signal = run_until_signal(event.state);
+    if (next.counts_repetitions()) event.count += static_cast<int64_t>(repetitions - registers[REG_RCX]);
     if (signal.number != SIGTRAP) return note_signal(event, signal);
     if (next.bytes == "\x9c")
       *reinterpret_cast<uint8_t*>(registers[REG_RSP] + 1) &= ~(kTrapFlag >> 8);  // pushf
@@ -181,11 +182,14 @@ std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine) {
     CHECK(translation::is_translated_code(registers[REG_RIP]));
     fault = translation::recover(registers.data());
   }
+  const bool is_nowhere = place == test_on_stop && !translation::is_canonical(state.rip);
+  if (is_nowhere) translation::undo_transfer(reinterpret_cast<uint64_t&>(registers[REG_RSP]));
   registers[REG_RIP] = static_cast<greg_t>(state.rip);
   event.state.gs_base = state.gs_base;
   event.count = state.count;
-  event.number = 0;
+  event.number = is_nowhere ? SIGSEGV : 0;
 
+  if (is_nowhere) return Kind::kSignal;
   if (place == test_on_syscall) return Kind::kSyscall;
   if (place == test_on_stop) {
     if (state.stop == Stop::kMiss || state.stop == Stop::kStepped) return std::nullopt;
@@ -207,7 +211,7 @@ std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine) {
 
 std::optional<Kind> TranslatedMachine::step(Event& event, bool is_confined) {
   const ByteView text =
-      code().substr(event.state.registers[REG_RIP] - kGuestCode.offset, contract::abi::kInstructionBytesMax);
+      code().substr(event.state.registers[REG_RIP] - kGuestCode.offset, translation::kInstructionBytesMax);
   translation::state().step = translation::kCacheAddress +
                               ask({.kind = Request::Kind::kStep, .is_confined = is_confined}, text).entry;
   return enter(event, translation::kEnterStep);

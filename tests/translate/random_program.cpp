@@ -141,7 +141,7 @@ class Writer {
     const Instruction instruction = decode(bytes, 0);
     if (!may_move_stack && instruction.uses(kRsp)) return;
     if (instruction.action == Action::kRepeated) set(kRcx, random_.below(4));
-    for (const auto& [address, writes] : instruction.accesses()) {
+    for (const auto& [address, writes, indices] : instruction.accesses()) {
       const bool is_flat = address.segment == Address::Segment::kFlat;
       if (address.index < kRegisterCount && !one_in(16)) set(address.index, 32 * random_.below(4));
       if (address.base < kRegisterCount && (!is_flat || !is_pointer_[address.base]) && !one_in(16))
@@ -178,6 +178,27 @@ class Writer {
     if (change + 1 == std::size(kChanges))
       append(static_cast<uint32_t>(kNeighbour.offset - kGuestData.offset));
     code_ += "\xff\x03";
+  }
+
+  // Its indices and mask lie in the code. The mask leaves out those that stray, unless all do.
+  void write_gather() {
+    const bool has_long_indices = one_in(2), has_long_elements = one_in(2), is_wide = one_in(2);
+    const uint64_t mask = random_.next();
+    code_ += "\xeb\x40";  // jmp over both
+    for (int i = 0; i < (has_long_indices ? 4 : 8); ++i) {
+      const int64_t index = static_cast<int64_t>(mask >> i & 1 ? random_.below(512) - 256 : random_.next());
+      has_long_indices ? append(index) : append(static_cast<int32_t>(index));
+    }
+    for (int i = 0; i < (has_long_elements ? 4 : 8); ++i)
+      code_.append(has_long_elements ? 8 : 4, mask >> i & 1 ? '\x80' : '\x7f');
+    code_ += "\xc5\xfe\x6f\x0d\xb8\xff\xff\xff\xc5\xfe\x6f\x15\xd0\xff\xff\xff";  // into ymm1 and ymm2
+    set(kR11, (one_in(8) ? kNeighbour : kGuestData).offset + 1024);
+    code_ += {'\xc4',
+              '\xc2',
+              static_cast<char>(0x69 | has_long_elements << 7 | is_wide << 2),
+              static_cast<char>(0x90 | has_long_indices),
+              '\x04',
+              '\x8b'};  // vpgather %ymm2, (%r11, %ymm1, 4), %ymm0
   }
 
   void write_special() {
@@ -221,7 +242,7 @@ class Writer {
         program_.constants.push_back(code_.size());
         return append(0);
       case 10:
-        return one_in(2) ? write_turncoat() : void();
+        return one_in(2) ? write_turncoat() : write_gather();
       default:
         return with_place(Bytes{'\x0f', static_cast<char>(0x80 | (byte() & 15))});  // jcc
     }

@@ -5,7 +5,7 @@
 namespace slowlight::runtime {
 namespace {
 
-using Function = contract::abi::Estimate::Function;
+using Function = contract::Emulated::Kind;
 using Quad = __float128;  // 113 bits, computed by libgcc in integers
 
 constexpr Quad kLn2 = 0x1.62e42fefa39ef35793c7673007e6p-1Q;
@@ -145,16 +145,30 @@ void replace_results(Function function, long double x, long double y, _libc_fpst
   }
 }
 
+void take_root(float& value) { asm("sqrtss %0, %0" : "+x"(value)); }
+void take_root(double& value) { asm("sqrtsd %0, %0" : "+x"(value)); }
+
+template <class Number>
+void estimate_lane(Function function, char* lane) {
+  Number value;
+  __builtin_memcpy(&value, lane, sizeof value);
+  if (function == Function::kReciprocalRoot) take_root(value);
+  value = 1 / value;
+  __builtin_memcpy(lane, &value, sizeof value);
+}
+
 }  // namespace
 
-// These instructions raise nothing, ignore the rounding mode, and take a denormal for zero.
-void estimate_floats(Function function, uint32_t* floats, unsigned count) {
-  set_mxcsr(kMasked | kWithoutDenormals);
-  for (unsigned lane = 0; lane < count; ++lane) {
-    auto value = __builtin_bit_cast(float, floats[lane]);
-    if (function == Function::kReciprocalRoot) asm("sqrtss %0, %0" : "+x"(value));
-    floats[lane] = __builtin_bit_cast(uint32_t, 1 / value);
-  }
+// These instructions raise nothing and ignore the rounding mode. All but AVX-512's take a denormal for zero.
+void estimate_lanes(const contract::Emulated& instruction, char* lanes, uint32_t mxcsr) {
+  const contract::Emulated::Vectors& form = instruction.vectors;
+  set_mxcsr(kMasked |
+            (form.encoding == contract::Emulated::Vectors::Encoding::kEvex ? mxcsr & kWithoutDenormals
+                                                                           : kWithoutDenormals));
+  for (size_t lane = 0; lane < form.lanes; ++lane)
+    (form.lane_bytes == sizeof(float)
+         ? estimate_lane<float>
+         : estimate_lane<double>)(instruction.kind, lanes + lane * form.lane_bytes);
 }
 
 // The real instruction moves the stack, raises the exceptions and answers for zeros, infinities and bad

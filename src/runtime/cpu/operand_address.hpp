@@ -1,36 +1,22 @@
 // Where an instruction's operand in memory lies.
 #pragma once
 
-#include "contract/trapped.hpp"
+#include "contract/effect.hpp"
 #include "runtime/cpu/registers.hpp"
 
 namespace slowlight::runtime {
 
-// `modrm` lies in the instruction, which ends at `end`.
-inline uint64_t operand_address(const contract::abi::Prefixes& prefixes, const uint8_t* modrm, uint64_t end,
-                                contract::Registers& registers) {
-  const unsigned mode = modrm[0] >> 6;
-  const bool has_sib = (modrm[0] & 7) == 4;
-  const unsigned base = modrm[has_sib] & 7;
-  const bool has_base = mode != 0 || base != 5;
-  const uint8_t* displacement = modrm + 1 + has_sib;
-  int32_t offset = mode == 1 ? displacement[0] - (displacement[0] >> 7 << 8) : 0;
-  if (mode == 2 || !has_base) __builtin_memcpy(&offset, displacement, sizeof offset);
-
-  uint64_t address = int64_t{offset};
-  if (has_base) {
-    address += registers.encoded(base | (prefixes.rex & 1) << 3);
-  } else if (!has_sib) {
-    address += end;
-  }
-  const unsigned index = has_sib ? (modrm[1] >> 3 & 7) | (prefixes.rex & 2) << 2 : 4;
-  if (index != 4) address += registers.encoded(index) << (modrm[1] >> 6);
-  if (prefixes.short_address) address = static_cast<uint32_t>(address);
-
+// The instruction ends at `end`.
+inline uint64_t operand_address(const contract::Operand& operand, uint64_t end, Registers& registers) {
+  using contract::Operand;
+  const auto part = [&](uint8_t number) {
+    return number < Operand::kRip ? registers.encoded(number) : number == Operand::kRip ? end : 0;
+  };
+  const uint64_t address = part(operand.base) + part(operand.index) * operand.scale + operand.number;
   uint64_t segment = 0;
-  if (prefixes.segment == contract::abi::Prefixes::kFs) asm volatile("rdfsbase %0" : "=r"(segment));
-  if (prefixes.segment == contract::abi::Prefixes::kGs) segment = guest_gs_base();
-  return segment + address;
+  if (operand.kind == Operand::Kind::kFsMemory) asm volatile("rdfsbase %0" : "=r"(segment));
+  if (operand.kind == Operand::Kind::kGsMemory) segment = guest_gs_base();
+  return segment + (operand.is_short ? static_cast<uint32_t>(address) : address);
 }
 
 }  // namespace slowlight::runtime

@@ -93,11 +93,6 @@ void load_area(uint32_t features) {
 
 uint64_t WideState::real_offset(uint64_t part) { return real_cpu.first_words[part] * sizeof(uint64_t); }
 
-void WideState::clear_upper_half(unsigned number) {
-  constexpr size_t kWords = 4;
-  std::fill_n(words + kParts[1].first_word + kWords * number, kWords, 0);
-}
-
 }  // namespace slowlight::contract
 
 [[gnu::hot]] bool slowlight::runtime::PlainState::suffices() {

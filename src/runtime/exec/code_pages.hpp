@@ -1,15 +1,15 @@
 // The pages of the running address space, as an executor looks at them.
 #pragma once
 
-#include "contract/trapped.hpp"
 #include "runtime/cpu/probe.hpp"
 #include "runtime/memory/real_memory.hpp"
 
 namespace slowlight::runtime {
 
-inline constexpr uint8_t kBreakpoint = 0xcc;  // a debugger will put back what it hides
-
 inline const char* bytes_at(uint64_t address) { return reinterpret_cast<const char*>(address); }
+
+// A debugger will put back what one hides.
+inline bool is_breakpoint(uint64_t address) { return *bytes_at(address) == '\xcc'; }
 
 // A hole of a shared mapping is not.
 inline bool is_readable(uint64_t address) {
@@ -38,14 +38,6 @@ void for_each_view(uint64_t page, auto visit) {
         backing_at(other, view).memory == memory)
       visit(view);
   }
-}
-
-// As many of the bytes of the instruction at a guest's `address` as can be read.
-inline abi::CodeBytes code_at(uint64_t address) {
-  const uint64_t in_page = kPageBytes - address % kPageBytes;
-  if (!is_readable(address)) return {};
-  const bool is_whole = in_page >= abi::kInstructionBytesMax || is_readable(address + in_page);
-  return {{bytes_at(address), is_whole ? abi::kInstructionBytesMax : in_page}};
 }
 
 }  // namespace slowlight::runtime

@@ -10,7 +10,7 @@
 #include "runtime/fs/blobs.hpp"
 #include "runtime/link/window.hpp"
 #include "runtime/sched/calls.hpp"
-#include "runtime/sched/scheduler.hpp"
+#include "runtime/sched/computing.hpp"
 #include "runtime/trap/emulation.hpp"
 #include "runtime/trap/traps.hpp"
 
@@ -29,6 +29,7 @@ static_assert(translation::kEnterAtRcx == 0x7000'8000'0000 + 512, "as in entry.S
 // The CPU's numbers for its exceptions.
 constexpr uint32_t kDebugTrap = 1, kBreakpointTrap = 3, kOpcodeTrap = 6, kProtectionTrap = 13, kPageTrap = 14;
 constexpr uint32_t kUserFault = 4;
+constexpr Fault kNotCanonical{SIGSEGV, SI_KERNEL, nullptr, kProtectionTrap};
 
 // Left by stop_at_fault for handle_fault, with nothing in between.
 Fault last_fault;
@@ -39,6 +40,8 @@ void* pointer_to(uint64_t address) { return reinterpret_cast<void*>(address); }
 bool is_traced(const Thread& thread) { return thread.steps.for_debugger; }
 
 [[noreturn]] void stop_with(const Fault& fault) {
+  state().count =
+      std::min<int64_t>(state().count, INT32_MAX);  // a string instruction may have been cut short
   raise_fault(fault);
   return_to_guest();
 }
@@ -63,12 +66,11 @@ pieces::Step fetch_step(uint64_t rip) {
 
 [[noreturn]] void take_step(Thread& thread, const pieces::Step& step) {
   const uint64_t rip = thread.registers.rip;
-  const abi::CodeBytes code{{bytes_at(rip), step.length}};
-  if (code[0] != kBreakpoint) {
+  if (!is_breakpoint(rip)) {
     thread.steps.last = rip;
     thread.steps.next = rip + step.length;
   }
-  if (code.from(abi::decode_prefixes(code).bytes).bytes == "\x0f\x05") thread.budget = 0;
+  if (step.effect.kind == Effect::Kind::kCall) thread.budget = 0;
   state().rip = rip;
   state().step = translation::kCacheAddress + step.entry;
   slowlight_resume(thread.registers, translation::kEnterStep);
@@ -78,36 +80,16 @@ pieces::Step fetch_step(uint64_t rip) {
 
 // As if nothing were mapped there.
 Fault fault_of_stray(const translation::Fault& stray) {
-  const int64_t top = static_cast<int64_t>(stray.address) >> 47;
-  if (top != 0 && top != -1) return {SIGSEGV, SI_KERNEL, nullptr, kProtectionTrap};
+  if (!translation::is_canonical(stray.address)) return kNotCanonical;
   return {SIGSEGV, SEGV_MAPERR, pointer_to(stray.address), kPageTrap,
           kUserFault | (stray.cause == Cause::kStrayWrite ? kWriteFault : 0)};
 }
 
-// Some runtimes use iretq to set rip, rsp and the flags at once. False if this is no such instruction.
-bool return_as_from_interrupt(Registers& registers) {
-  constexpr uint16_t kCodeSelector = 0x33, kStackSelector = 0x2b;
-  struct {
-    uint64_t rip, code, flags, rsp, stack;
-  } frame;
-  if (!code_at(registers.rip).bytes.starts_with("\x48\xcf") ||
-      !read_guest(frame, GuestPtr<const void>(registers.rsp)) ||
-      static_cast<uint16_t>(frame.code) != kCodeSelector ||
-      static_cast<uint16_t>(frame.stack) != kStackSelector)
-    return false;
-  registers.rip = frame.rip;
-  registers.rsp = frame.rsp;
-  registers.flags =
-      kInitialFlags | (frame.flags & (kArithmeticFlags | kDirectionFlag | kAlignmentCheckFlag | kTrapFlag));
-  ++state().count;
-  return true;
-}
-
 void emulate_instruction(Thread& thread) {
-  const abi::CodeBytes code = code_at(thread.registers.rip);
-  if (const abi::Trapped instruction = abi::decode_unpatched(code); instruction.length != 0)
-    return emulate(instruction, thread);
-  emulate(abi::decode_estimate(code, &abi::Escape::original), thread);
+  Emulated instruction;  // a copy, since the cache may be emptied while it waits
+  __builtin_memcpy(&instruction, pointer_to(translation::kCacheAddress + state().emulated),
+                   sizeof instruction);
+  emulate(instruction, thread);
 }
 
 }  // namespace
@@ -145,8 +127,14 @@ void Executor::run(Thread& thread) {
 }
 
 void Executor::go_on(Thread& thread) {
+  if (!translation::is_canonical(thread.registers.rip)) stop_with(kNotCanonical);
   while (is_proving()) step_for_proof(thread);
-  if (thread.budget != 0 || is_traced(thread) || is_watching()) take_step(thread);
+  if (is_watching()) {
+    const pieces::Step step = fetch_step(thread.registers.rip);
+    watch_->before_step(step.effect, thread.registers.rip + step.length, thread.registers);
+    take_step(thread, step);
+  }
+  if (thread.budget != 0 || is_traced(thread)) take_step(thread);
   state().rip = thread.registers.rip;
   slowlight_resume(thread.registers, translation::kEnter);
 }
@@ -173,7 +161,7 @@ void Executor::after_instruction(Thread& thread, bool ends_slice) {
   if (spins) {
     yield_in_spin();
   } else if (yields) {
-    yield_thread();
+    yield_while_computing();
   } else if (next == AfterSlice::kWatch && !is_watching() && !is_proving() && thread.budget == 0) {
     begin_watch();
   }
@@ -183,7 +171,7 @@ void Executor::after_instruction(Thread& thread, bool ends_slice) {
 }
 
 // Returns unless the thread goes on with a proof.
-void Executor::emulate(Thread& thread, void (*instruction)(Thread&)) {
+void Executor::carry_out(Thread& thread, void (*instruction)(Thread&)) {
   if (!is_proving()) return instruction(thread);
   skipper_->emulate(thread, instruction);
   if (is_proving()) after_instruction(thread, false);
@@ -220,13 +208,19 @@ void Executor::handle_fault(Thread& thread) {
   } else if (found.cause == Cause::kTrapFlag) {
     thread.steps.for_debugger = true;
   } else if (found.cause != Cause::kReturn && !link::window::widen()) {
-    stop_with(fault_of_stray(found));
+    if (found.cause != Cause::kStrayFsBase) stop_with(fault_of_stray(found));
+    current.space->note_stray_fs_base();
   }
   if (is_proving()) take_step(thread);  // the proof has followed the instruction already
   go_on(thread);
 }
 
 void Executor::handle_stop(Thread& thread) {
+  if (!translation::is_canonical(state().rip)) [[unlikely]] {
+    translation::undo_transfer(thread.registers.rsp);
+    thread.registers.rip = state().rip;
+    stop_with(kNotCanonical);
+  }
   const uint64_t rip = thread.registers.rip = state().rip;
   switch (const Stop stop = state().stop) {
     case Stop::kMiss:
@@ -241,7 +235,7 @@ void Executor::handle_stop(Thread& thread) {
     case Stop::kEmulate:
       thread.budget = 0;
       ++this_host().port->traps;
-      emulate(thread, stop == Stop::kPause ? pause_in_loop : emulate_instruction);
+      carry_out(thread, stop == Stop::kPause ? pause_in_loop : emulate_instruction);
       if (is_traced(thread) && this_host().debugged && !(thread.registers.flags & kTrapFlag))
         debug::report(DebugEvent::Kind::kReturn);
       return_to_guest();
@@ -251,8 +245,7 @@ void Executor::handle_stop(Thread& thread) {
     case Stop::kLegacyCall:
       stop_with({SIGSYS});
     case Stop::kUnsupported:
-      if (return_as_from_interrupt(thread.registers)) return_to_guest();
-      note_unsupported("a far jump, a selector in FS or GS, or a transaction");
+      note_unsupported("an instruction that cannot be translated");
       stop_with({SIGILL, ILL_ILLOPN, pointer_to(rip), kOpcodeTrap});
   }
   __builtin_trap();

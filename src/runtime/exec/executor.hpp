@@ -55,7 +55,7 @@ class Executor {
   [[noreturn]] void go_on(Thread& thread);
   [[noreturn]] void after_instruction(Thread& thread, bool ends_slice);
   [[noreturn]] void handle_fault(Thread& thread);
-  void emulate(Thread& thread, void (*instruction)(Thread&));
+  void carry_out(Thread& thread, void (*instruction)(Thread&));
   void step_for_proof(Thread& thread);
   void consider_skipping(Thread& thread, const void* polled_queue);
   void begin_watch();

@@ -28,7 +28,7 @@ struct GeneratedPage {
 struct KnownStep {
   uint64_t address;
   Step step;
-  char bytes[abi::kInstructionBytesMax];
+  char bytes[translation::kInstructionBytesMax];
 };
 
 // All zeros is empty.
@@ -58,6 +58,7 @@ bool may_be_one_piece(const Mapping& mapping) {
 // For a piece that lies at `origin`.
 std::optional<translation::Reply> ask_for(Request request, uint64_t origin, std::string_view bytes = {}) {
   request.is_confined = true;
+  request.checks_fs = current.space->has_stray_fs_base();
   request.is_clear = request.kind != Request::Kind::kStep &&
                      origin + request.bytes + translation::kClearBytes <= layout::top();
   return link::ask_translator(request, bytes);
@@ -153,8 +154,8 @@ bool provide(uint64_t address) { return provide_from_file(address) || provide_ge
 
 Step step_at(uint64_t address) {
   const uint64_t in_page = kPageBytes - address % kPageBytes;
-  const bool is_whole = in_page >= abi::kInstructionBytesMax || is_executable(address + in_page);
-  const std::string_view bytes(bytes_at(address), is_whole ? abi::kInstructionBytesMax : in_page);
+  const bool is_whole = in_page >= translation::kInstructionBytesMax || is_executable(address + in_page);
+  const std::string_view bytes(bytes_at(address), is_whole ? translation::kInstructionBytesMax : in_page);
   KnownStep& known = lookup().steps[address % std::size(lookup().steps)];
   if (known.step.length != 0 && bytes.starts_with({known.bytes, known.step.length})) return known.step;
 

@@ -12,6 +12,9 @@ namespace {
 // So many traps excuse any slice's real time, which leaves the worker's own watchdog to what is not counted.
 constexpr uint64_t kTrapsPerSlice = 1024;
 
+// A watch that proves nothing costs a third of a turn.
+constexpr uint32_t kTurnsPerWatch = 16;
+
 // Brent's search for a cycle, with a bound on the distance between marks. True at most once for each mark.
 bool has_recurred(Stall& stall, const Registers& registers) {
   constexpr uint64_t kMarkDistanceMax = 1024;
@@ -37,19 +40,26 @@ void count_instructions(int64_t instructions) {
 }
 
 AfterSlice end_slice(Thread& thread) {
+  const uint64_t slices = 1 + translation::state().count / kSliceInstructions;  // more after a long copy
   count_instructions(0);
   Host& host = this_host();
   Stall& stall = host.stall;
   host.port->traps += kTrapsPerSlice;
   if (stall.time != now()) stall = {now()};
   if (std::exchange(stall.turn, host.core.turns()) != host.core.turns()) stall.turn_slices = 0;
-  if (stall.slices++ * kSliceInstructions / kInstructionsPerNs >
-      static_cast<uint64_t>(to_ns(host.port->config.watchdog)))
+  const bool has_stalled = std::exchange(stall.slices, stall.slices + slices) != 0;
+  const uint64_t stalled_ns = (stall.slices - 1) * kSliceInstructions / kInstructionsPerNs;
+  if (has_stalled && (stalled_ns > static_cast<uint64_t>(to_ns(host.port->config.watchdog)) ||
+                      now() >= host.port->in_vain_from))
     fail_as_overdue(thread);
   const bool recurs = has_recurred(stall, thread.registers);
-  const bool is_due = stall.turn_slices++ >= kTurnSlices && !host.core.runnable.empty();
-  if (is_due && !is_in_restartable_sequence(thread)) return AfterSlice::kYield;
-  return recurs ? AfterSlice::kWatch : AfterSlice::kGoOn;
+  const bool has_rival = !host.core.runnable.empty();
+  if (++stall.turn_slices > kTurnSlices && has_rival && !is_in_restartable_sequence(thread))
+    return AfterSlice::kYield;
+  // A long round may not recur within a turn, and would then hold the clock as if it computed.
+  const bool is_suspect =
+      stall.turn_slices == kTurnSlices && has_rival && thread.long_turns++ % kTurnsPerWatch == 0;
+  return recurs || is_suspect ? AfterSlice::kWatch : AfterSlice::kGoOn;
 }
 
 }  // namespace slowlight::runtime

@@ -4,9 +4,8 @@
 // calls and turns. Nearly always the clock has moved since the last such stop, and the thread just goes on.
 // Otherwise the thread is computing, or waiting without a call, and these rules apply:
 //
-//   - If its registers have come back to what they were at an earlier stop, it is watched
-//   (exec/spin_watch.hpp).
-//   - After kTurnSlices, it lets any other runnable thread go first. That takes no virtual time.
+//   - If its registers are what they were at an earlier stop, it is watched. See spin_watch.hpp.
+//   - After kTurnSlices, it lets any other runnable thread go first. See sched/computing.hpp.
 //   - After host.watchdog, at kInstructionsPerNs, the run fails.
 //
 // All of that follows from the program alone, so it is the same on every machine.

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "runtime/cpu/operand_address.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/rdma.hpp"
 
@@ -129,11 +130,8 @@ Slopes::Value Slopes::address_of(const Operand& operand) {
 }
 
 uint64_t Slopes::place_of(const Operand& operand) {
-  const Value address = address_of(operand);
-  require(address.slope == 0);
-  uint64_t segment = 0;
-  if (operand.kind == Operand::Kind::kFsMemory) asm volatile("rdfsbase %0" : "=r"(segment));
-  return segment + address.now;
+  require(address_of(operand).slope == 0);
+  return operand_address(operand, next_rip_, *registers_);
 }
 
 // Only what lies within one word can have a slope.
@@ -214,7 +212,7 @@ Slopes::Value Slopes::compute(const Effect& effect) {
 
 void Slopes::follow(const Effect& effect, uint64_t next_rip) {
   next_rip_ = next_rip;
-  require(effect.kind != Effect::Kind::kUnknown);
+  require(effect.kind != Effect::Kind::kUnknown && !effect.tests_parity);
   if (effect.kind > Effect::Kind::kOther) return write(effect.operands[0], compute(effect));
   for (const Operand& operand : effect.operands) {
     if (operand.is_memory()) place_of(operand);  // before a register of its address loses a slope

@@ -1,15 +1,15 @@
 // A thread that waits by `while (!flag);` makes no call, so time would stand still for ever.
 //
-// When a host's clock has not moved for a while, its executor has the running thread watched for some single
-// steps. If its registers and its memory come back to what they were, it would go round for ever. It then
-// yields, at a point of its round that the virtual time chooses. So when the watch begins decides only how
-// many rounds it has made, which nothing can tell. A loop that counts, or that has x87, string or AVX-512
-// instructions, is not proven, nor is one that nothing could end.
+// When its registers recur at the end of a slice (slices.hpp), a round or two are followed by single steps.
+// If its registers and its memory come back to what they were, that proves that it would go round for ever.
+// It then waits for the next event, at a point of its round that the virtual time chooses. A loop that
+// counts, or that has x87, string or AVX-512 instructions, is not proven, nor is one that nothing could end.
 #pragma once
 
 #include <array>
 #include <optional>
 
+#include "contract/effect.hpp"
 #include "runtime/cpu/registers.hpp"
 
 namespace slowlight::runtime {
@@ -23,6 +23,8 @@ class SpinWatch {
   // Whether the next instruction is to be a single step.
   bool is_on() const { return is_on_; }
   void end() { is_on_ = false; }
+
+  void before_step(const contract::Effect& effect, uint64_t next_rip, Registers& registers);
 
   // After each step. If true, call yield_in_spin.
   bool proves_spin(const Registers& registers);
@@ -41,30 +43,17 @@ class SpinWatch {
     bool operator==(const State&) const = default;
   };
 
-  // What an instruction may write.
-  struct Word {
-    static constexpr size_t kPlainBytes = 8, kVectorBytes = 32;
-
-    uint64_t address = 0;
-    size_t size = 0;
-    uint8_t bytes[kVectorBytes] = {};
-
-    static Word at(uint64_t address, size_t size);
-
-    // For State::changes. It leaves out the bytes that `counted` has too.
-    uint64_t changes(const Word* counted = nullptr) const;
-  };
-
   State state_of(Registers registers, std::optional<uint64_t> vectors) const;
-  bool prepare(Registers registers, const State& state);
+  uint64_t hash_of_written() const;
   std::optional<State> draw_point(uint32_t first) const;
   std::optional<State> find_point(const State& state) const;
 
   bool is_on_ = false;
   uint32_t steps_ = 0;
   uint64_t changes_ = 0;
-  Word operand_, pushed_;
-  std::optional<State> point_;  // once the round is known
+  uint64_t written_ = 0, written_bytes_ = 0;  // what the present step may write
+  uint64_t hash_before_ = 0;                  // of that
+  std::optional<State> point_;                // once the round is known
   State recent_[kRoundStepsMax]{};
 };
 

@@ -59,9 +59,4 @@ bool widen() {
   return is_wide = true;
 }
 
-void admit_thread_pointer(uint64_t address) {
-  const Region guests = plot::guest_range(port().config.id);
-  if (address != 0 && address - guests.offset >= guests.bytes) take_own_process();
-}
-
 }  // namespace slowlight::runtime::link::window

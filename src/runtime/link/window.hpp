@@ -30,7 +30,4 @@ extern constinit contract::Region own_state;
 // False if it is wide already. May pause.
 bool widen();
 
-// Call this before a guest gets this FS base. May pause.
-void admit_thread_pointer(uint64_t address);
-
 }  // namespace slowlight::runtime::link::window

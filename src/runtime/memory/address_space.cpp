@@ -82,6 +82,7 @@ AddressSpace* AddressSpace::fork() {
     if (mapping.file) mapping.file->retain();
   }
   copy->has_run_shared_code = has_run_shared_code;
+  copy->has_stray_fs_base_ = has_stray_fs_base_;
   copy->view_cuts_ = view_cuts_;
   copy->heap_end = heap_end;
   copy->stack_bottom = stack_bottom;
@@ -289,6 +290,15 @@ void AddressSpace::stretch(uint64_t end, uint64_t new_end) {
   record(growth);
 }
 
+void AddressSpace::admit_fs_base(uint64_t address) {
+  if (address == 0) return;
+  layout::is_open(address, address + 1) ? leave_if_outside(address, address + 1) : note_stray_fs_base();
+}
+
+void AddressSpace::note_stray_fs_base() {
+  if (!std::exchange(has_stray_fs_base_, true)) link::clear_lookup();
+}
+
 void AddressSpace::clear() {
   before_losing_all();
   unmap_real(link::own_addresses.offset, layout::top());
@@ -296,7 +306,7 @@ void AddressSpace::clear() {
   forget(0, layout::kTop);
   link::clear_lookup();
   translation::state().count = -kSliceInstructions;
-  has_run_shared_code = false;
+  has_run_shared_code = has_stray_fs_base_ = false;
   view_cuts_ = seams_ = 0;
   heap_end = layout::heap();
 }

@@ -146,6 +146,12 @@ class AddressSpace : public ListNode<> {
   void stretch(uint64_t end, uint64_t new_end);                   // anonymous memory, over a free range
   void clear();
 
+  // Call this before a thread gets this FS base. May pause.
+  void admit_fs_base(uint64_t address);
+  // From now on, each access through FS is checked.
+  void note_stray_fs_base();
+  bool has_stray_fs_base() const { return has_stray_fs_base_; }
+
   uint64_t heap_end = layout::heap();  // brk's; any byte
   uint64_t stack_bottom = 0;           // of the main stack
   bool has_run_shared_code = false;    // so the executor must learn of every write to a view
@@ -172,6 +178,7 @@ class AddressSpace : public ListNode<> {
   uint32_t seams_ =
       0;  // at most this many more, where a mapping has joined two that the real kernel keeps apart
   uint64_t last_restored_ = 0;
+  bool has_stray_fs_base_ = false;
   bool is_behind_ = false;  // some file
   Vector<Mapping> mappings_;
   Executor executor_;

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "runtime/link/window.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/process/lifecycle.hpp"
 #include "runtime/process/limits.hpp"
@@ -104,7 +103,7 @@ long clone(const clone_args& request) {
   }
   if (request.exit_signal > kSignals) return -EINVAL;
   if ((request.flags & CLONE_SETTLS) && request.tls >= layout::kTop) return -EPERM;
-  if (request.flags & CLONE_SETTLS) link::window::admit_thread_pointer(request.tls);
+  if (request.flags & CLONE_SETTLS) current.space->admit_fs_base(request.tls);
   if (!has_room_for_thread()) return refuse_beyond("threads beyond a host's limit of", kThreadsMax);
   const bool is_thread = (request.flags & CLONE_THREAD) != 0;
   Process* process = is_thread ? &this_process() : fork_process(request);

@@ -13,7 +13,6 @@
 #include <cstring>
 
 #include "runtime/cpu/fixed_cpu.hpp"
-#include "runtime/link/window.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/text.hpp"
@@ -87,7 +86,7 @@ long sys_arch_prctl(int code, uint64_t address) {
   if (code == ARCH_GET_FS || code == ARCH_GET_GS)
     return write_guest(GuestPtr<void>(address), base) ? 0 : -EFAULT;
   if (address >= layout::kTop) return -EPERM;
-  if (code == ARCH_SET_FS) link::window::admit_thread_pointer(address);
+  if (code == ARCH_SET_FS) current.space->admit_fs_base(address);
   base = address;
   state.load();
   return 0;

@@ -9,6 +9,7 @@
 #include "runtime/memory/address_space.hpp"
 #include "runtime/process/ending.hpp"
 #include "runtime/process/lifecycle.hpp"
+#include "runtime/sched/computing.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/sched/starving.hpp"
 #include "runtime/signal/signals.hpp"
@@ -69,7 +70,7 @@ std::string_view name_of_call(uint64_t number) {
   } else if (thread.polled_in_vain) {
     thread.polled_in_vain = false;
     note_fruitless_call(Intent::kWaiting);
-  } else if (entry.kind == CallKind::kOrdinary || now() != start) {
+  } else if (entry.kind == CallKind::kOrdinary || now() != start || thread.unpaid_calls != 0) {
     is_fruitless = false;
     note_useful_call();
     if (this_host().terminated) [[unlikely]]
@@ -175,12 +176,14 @@ void identify_cpu(Thread& thread) {
   while (thread.attention || interrupted_call != kNoCall) {
     // Not before the signal that has interrupted the call is taken, or another thread might take it.
     if (interrupted_call == kNoCall && std::exchange(thread.gives_way, false)) yield_thread();
+    if (interrupted_call == kNoCall) pay_deferred_costs(thread);
     while (thread.process->state == Process::State::kStopped) yield_thread();
     if (thread.killed) exit_thread();
     thread.attention = thread.gives_way;
     thread.was_stopped = false;
     deliver_signals(std::exchange(interrupted_call, kNoCall));
   }
+  thread.attention |= thread.unpaid_calls != 0;
   limit_lent_turn(thread);
   thread.process->space->executor().run(thread);
   __builtin_unreachable();

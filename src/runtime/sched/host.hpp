@@ -62,8 +62,11 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
 
   uint32_t vain_yields = 0;            // to other threads, since its last useful call
   uint32_t bare_sleeps = 0;            // in a row, each to its timeout and with no other call between
-  bool may_spin = false;               // see exec/spin_watch.hpp; no result depends on this
+  bool may_spin = false;               // see exec/spin_watch.hpp
   const void* polled_queue = nullptr;  // if a loop that polls it is worth a proof now; likewise
+  bool is_computing = false;           // see computing.hpp
+  uint32_t unpaid_calls = 0;           // likewise
+  uint32_t long_turns = 0;             // since it was last proven to spin: see exec/slices.hpp
   uint32_t pauses = 0;                 // since its last call of any kind
   VirtualTime last_pause = kNever;
   uint32_t budget = 0;  // of branches, or 0 for no limit: see starving.hpp
@@ -183,6 +186,13 @@ struct Stall {
   uint64_t mark = 0;  // a hash of the registers at the end of an earlier slice
 };
 
+// See computing.hpp.
+struct Computing {
+  uint32_t threads = 0;  // that have let others go first
+  uint64_t turn = 0;
+  uint32_t calls = 0, polls = 0;  // in that turn
+};
+
 struct Host : HostCommon {
   Host(Port& port, void* arena_memory, size_t arena_bytes);
 
@@ -222,6 +232,7 @@ struct Host : HostCommon {
     const void* action = nullptr;
     uint32_t sender = 0;
   } errand;  // see run_in
+  Computing computing;
   Timer launch_timer;
   uint32_t programs_waiting = 0;
   struct {

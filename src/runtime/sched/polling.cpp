@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/sched/computing.hpp"
 #include "runtime/sched/scheduler.hpp"
 
 namespace slowlight::runtime {
@@ -79,6 +80,7 @@ bool reports_events(uint64_t number) {
 }
 
 [[gnu::noinline]] void keep_time_moving(VirtualTime start, bool was_fruitless) {
+  if (is_clock_held()) return was_fruitless ? waive_cost_of_call(this_thread()) : void();
   Spin& spin = this_host().spin;
   if (was_fruitless || start != spin.last_free_call) spin.free_calls = 0;
   spin.free_calls += spin.free_calls < kCallsPerInstantMax;

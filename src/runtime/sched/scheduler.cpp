@@ -9,6 +9,7 @@
 #include "runtime/memory/address_space.hpp"
 #include "runtime/network_stack.hpp"
 #include "runtime/process/ending.hpp"
+#include "runtime/sched/computing.hpp"
 #include "runtime/sched/footprint.hpp"
 #include "runtime/sched/starving.hpp"
 #include "runtime/signal/signals.hpp"
@@ -92,6 +93,7 @@ namespace {
       host.core.begin_turn();
       return thread;
     }
+    end_computing(thread);
     thread.process->parked.push_back(thread);
   }
 }
@@ -166,6 +168,7 @@ bool toss(Host& host) { return host.luck.below(2) != 0; }
 }
 
 [[gnu::noinline]] void maybe_preempt(Host& host, Thread& self) {
+  if (is_clock_held()) return defer_cost_of_call(self);
   const Duration used = cpu_time_of(self);
   if (used - self.turn_from < kTurn || !toss(host)) return;
   self.turn_from = used;

@@ -14,7 +14,8 @@
 //   - A thread that was woken in vain, and is woken again, may run as soon as the waker's call is over.
 //     Otherwise a loop that unlocks and locks again without a call between would never let go.
 //
-// polling.hpp has the rules for calls that achieve nothing, and starving.hpp for threads that spin.
+// polling.hpp has the rules for calls that achieve nothing, starving.hpp for threads that spin, and
+// computing.hpp for those that make no call.
 #pragma once
 
 #include "runtime/sched/host.hpp"

@@ -5,6 +5,8 @@
 #include <bit>
 
 #include "runtime/exec/code_pages.hpp"
+#include "runtime/exec/pieces.hpp"
+#include "runtime/sched/computing.hpp"
 #include "runtime/sched/scheduler.hpp"
 
 namespace slowlight::runtime {
@@ -69,13 +71,13 @@ void rescue(Host& host) {
 // True if the turn ends here.
 bool count_step(Thread& thread) {
   const uint64_t rip = thread.registers.rip;
-  const abi::CodeBytes code = code_at(rip);
   // An instruction that is repeated, or tried again after a fault, traps more often on some machines.
-  if (thread.steps.last == 0 || thread.steps.last == rip || code.bytes.empty() || code[0] == kBreakpoint ||
-      page_floor(rip) == layout::vdso() || is_in_restartable_sequence(thread))
+  if (thread.steps.last == 0 || thread.steps.last == rip || !pieces::is_executable(rip) ||
+      is_breakpoint(rip) || page_floor(rip) == layout::vdso() || is_in_restartable_sequence(thread))
     return false;
   thread.budget -= rip != thread.steps.next;
-  if (!is_turn_lent() && abi::is_atomic(code) && this_host().luck.below(2) == 0) thread.budget = 0;
+  if (!is_turn_lent() && pieces::step_at(rip).effect.is_atomic && this_host().luck.below(2) == 0)
+    thread.budget = 0;
   return thread.budget == 0;
 }
 
@@ -84,7 +86,8 @@ bool count_step(Thread& thread) {
 void yield_while_waiting() {
   Host& host = this_host();
   if (host.core.runnable.empty()) return;
-  if (++this_thread().vain_yields >= kVainYieldsMin && now() >= host.next_rescue) rescue(host);
+  if (!is_clock_held() && ++this_thread().vain_yields >= kVainYieldsMin && now() >= host.next_rescue)
+    rescue(host);
   yield_thread();
 }
 

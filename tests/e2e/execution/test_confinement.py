@@ -3,23 +3,22 @@ import resource
 
 import pytest
 
+from execution.test_program_state import needs_avx512
 from execution.test_shared_process import NEIGHBOURS, first_hosts_of_processes
 from harness import TEST_GUESTS, experiment, fat_tree, program, wait_until
 
 STRAYS = TEST_GUESTS / "strays"
 CHECKED = ["load", "store", "indexed", "string", "stack", "jump", "thread_offset", "gs_base", "by_call",
-           "by_socket"]
-UNCHECKED = ["bit", "fs_base", "fs_base_by_call", "gather"]  # a host leaves its process for these
+           "by_socket", "bit", "fs_base", "fs_base_by_call", "gather", "last_lane", "frames"]
 
 
 def test_no_kind_of_access_reaches_a_neighbour(lab):
-    ways = CHECKED + UNCHECKED
-    programs = [program(2 * i, STRAYS, way) for i, way in enumerate(ways)]
-    programs.append(program(list(range(1, 2 * len(ways), 2)), STRAYS, "bystander"))
-    settings = experiment(*programs, topology=fat_tree(1, 2, 14), host={"per_process": 28})
+    programs = [program(2 * i, STRAYS, way) for i, way in enumerate(CHECKED)]
+    programs.append(program(list(range(1, 2 * len(CHECKED), 2)), STRAYS, "bystander"))
+    settings = experiment(*programs, topology=fat_tree(1, 2, 16), host={"per_process": 32})
     output = lab.run(settings, "--threads", 1)
-    found = {way: output.text(2 * i) + output.text(2 * i + 1) for i, way in enumerate(ways)}
-    assert found == dict.fromkeys(ways, "unmapped\nunharmed\n")
+    found = {way: output.text(2 * i) + output.text(2 * i + 1) for i, way in enumerate(CHECKED)}
+    assert found == dict.fromkeys(CHECKED, "unmapped\nunharmed\n")
 
 
 @pytest.mark.parametrize("target", ["block", "runtime", "staging"])
@@ -27,6 +26,12 @@ def test_nor_the_runtime_or_the_packets_of_others(lab, target):
     programs = [program(i, STRAYS, way, env={"TARGET": target}) for i, way in enumerate(CHECKED)]
     output = lab.run(experiment(*programs, topology=fat_tree(1, 2, 8)))
     assert {way: output.text(i) for i, way in enumerate(CHECKED)} == dict.fromkeys(CHECKED, "unmapped\n")
+
+
+@needs_avx512
+def test_nor_does_a_scatter(lab):
+    output = lab.run(experiment(program(0, STRAYS, "scatter", env={"TARGET": "block"})))
+    assert output.text(0) == "masked\nunmapped\n"
 
 
 def test_hosts_share_by_default_until_one_needs_its_own_process(lab):

@@ -1,14 +1,17 @@
 """No program can tell that it is translated, and turns and the watchdog go by its instructions."""
+import resource
 import subprocess
 
 import pytest
 
-from execution.test_program_state import GENERATED, SPIN_LOCKS
+from execution.test_program_state import GENERATED, SPIN_LOCKS, needs_avx512
 from execution.test_runtimes import JDK
-from harness import TEST_GUESTS, experiment, program
+from harness import TEST_GUESTS, experiment, fat_tree, program
 from stock import agrees_with_linux
 
 CHANGING = TEST_GUESTS / "changing_code"
+COMPUTING = TEST_GUESTS / "computing"
+NEWER = TEST_GUESTS / "newer_instructions"
 CHANGES = ["next_instruction", "at_random", "own_text", "moved", "forked", "faults", "segments",
            "interrupt_return"]
 
@@ -68,6 +71,60 @@ def test_the_watchdog_counts_instructions(lab):
 
     first, again, twice = map(millions_within, ("50ms", "50ms", "100ms"))
     assert first == again == pytest.approx(twice / 2, abs=1)
+
+
+def test_and_the_repetitions_of_a_string_instruction(lab):
+    output = lab.run(experiment(program(0, COMPUTING, "filling"), host={"watchdog": "20ms"}), status=1)
+    assert (output.path / "crash" / "h0" / "stdout").read_text().split()[-1] == "200"
+
+
+def test_hosts_that_all_loop_meet_the_watchdog_once(lab):
+    def cpu_seconds(*programs):
+        before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
+        settings = experiment(*programs, topology=fat_tree(1, 2, 16), host={"watchdog": "300ms"})
+        assert lab.run(settings, "--threads", 1, status=1).summary["reason"].startswith("h5 used 300ms")
+        return resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before
+
+    first = program(5, COMPUTING, "count_for_ever")
+    later = program([4, *range(6, 32)], COMPUTING, "count_for_ever", start="1ns")
+    assert cpu_seconds(first, later) < 8 * cpu_seconds(first)
+
+
+@pytest.mark.parametrize("rival", ["yielding", "reading_clock", "pausing", "spinning", "polling", "working"])
+def test_computation_takes_no_time_beside_another_thread(lab, rival):
+    assert lab.run(experiment(program(0, COMPUTING, rival))).text(0) == "10\n"
+
+
+def test_calls_that_a_counting_loop_awaits_are_paid_for(lab):
+    output = lab.run(experiment(program(0, COMPUTING, "awaited_calls")))
+    assert 10_000 <= int(output.text(0)) <= 10_100
+
+
+def test_the_clock_does_not_wait_for_a_stopped_computation(lab):
+    assert lab.run(experiment(program(0, COMPUTING, "stopped"), host={"watchdog": "1s"})).text(0) == "done\n"
+
+
+def test_a_smashed_return_address_faults_in_its_function(lab):
+    output = lab.run(experiment(program(0, COMPUTING, "smash_return_address")), status=1)
+    assert "smash_return_address+" in (output.path / "crash" / "report.txt").read_text()
+
+
+def test_far_returns_and_selectors_do_as_on_linux(lab):
+    assert agrees_with_linux(lab, NEWER, "far_transfers") == "321 0\n"
+
+
+def test_a_transaction_aborts(lab):
+    assert lab.run(experiment(program(0, NEWER, "transaction"))).text(0) == "0 0\n"
+
+
+@needs_avx512
+def test_newer_instructions_do_not_show_the_real_cpu(lab):
+    output = lab.run(experiment(program(0, NEWER, "packed_state"), program(1, NEWER, "wide_estimates")))
+    assert output.text(0) == "7 8000000000000007 0 ffff 4\n"
+    third = "0.333333343"
+    assert [line.split() for line in output.text(1).splitlines()] == [
+        [third] * 16, [third, "7"] * 8, [third, "0"] * 4 + ["0"] * 8, [third] + ["7"] * 3 + ["0"] * 12,
+        ["0.33333333333333331"]]
 
 
 STREAMS = """import java.util.stream.*;

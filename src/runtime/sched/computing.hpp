@@ -1,0 +1,29 @@
+// A thread that has long made no call may be computing, or may be waiting for another in a loop that counts.
+// Nothing tells which. So the others get turns meanwhile, but the clock stands still, since computation takes
+// no time:
+//
+//   - Their fruitless calls are free. kPollsFree of those show that a thread only polls, which ends its turn
+//     and makes all its calls free.
+//   - They pay for their other calls once no thread is computing. Those end a turn too, after a few hundred.
+#pragma once
+
+#include "runtime/sched/host.hpp"
+
+namespace slowlight::runtime {
+
+// Lets every other runnable thread go first.
+void yield_while_computing();
+
+// The clock waits for this thread no longer.
+void end_computing(Thread& thread);
+
+inline bool is_clock_held() { return this_host().computing.threads != 0; }
+
+// While it is: for each call, and then at the end of one that was fruitless.
+void defer_cost_of_call(Thread& thread);
+void waive_cost_of_call(Thread& thread);
+
+// On the way back to the guest.
+void pay_deferred_costs(Thread& thread);
+
+}  // namespace slowlight::runtime
