@@ -4,10 +4,6 @@
 
 namespace slowlight {
 
-// Up to this many partitions all connect at start-up. Beyond it, those that exchange only bodies dial when
-// they first do, since many pairs never will.
-constexpr uint32_t kFullMeshUpTo = 256;
-
 ExchangeDriver::ExchangeDriver(const PartitionPlan& plan, transport::Carrier& carrier, unsigned threads,
                                VirtualTime start)
     : plan_(plan),
@@ -18,7 +14,8 @@ ExchangeDriver::ExchangeDriver(const PartitionPlan& plan, transport::Carrier& ca
   const uint32_t partitions = plan.placement.partitions;
   bodies_.begin_window(start);
   std::vector<PartitionId> peers = boundary_.neighbours();
-  if (partitions <= kFullMeshUpTo || plan.changes_form()) {
+  // Otherwise those that exchange only bodies dial when they first do, since many pairs never will.
+  if (partitions <= window::kFullMeshUpTo || plan.changes_form()) {
     peers.resize(partitions);
     std::iota(peers.begin(), peers.end(), 0);
     std::erase(peers, plan.self);

@@ -56,9 +56,10 @@ void DatagramLink::try_path() {
   send_header(kAnswer);
 }
 
-void DatagramLink::repair() {
-  if (unacknowledged_.empty()) return;
+bool DatagramLink::repair() {
+  if (unacknowledged_.empty()) return false;
   adds_parity_ ? send_frame(oldest_ + unacknowledged_.size() - 1, kAnswer) : send_header(kAnswer);
+  return true;
 }
 
 std::deque<Frame> DatagramLink::take_back(bool distrust) {

@@ -74,7 +74,8 @@ class DatagramLink {
 
   // Asks which frame is missing, unless all are acknowledged. Where losses are common, it sends the last
   // again.
-  void repair();
+  // Returns whether it asked.
+  bool repair();
 
   // Gives up on the frames that are not acknowledged. With `distrust`, also on the path for a while.
   std::deque<Frame> take_back(bool distrust);

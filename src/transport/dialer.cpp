@@ -5,8 +5,7 @@
 #include <asio/post.hpp>
 #include <climits>
 
-#include "base/time.hpp"
-
+#include "transport/beat.hpp"
 #include "transport/token.hpp"
 
 namespace slowlight::transport {
@@ -40,11 +39,7 @@ bool is_stalled(const Stream::Health& health) {
          ((health.probing || health.in_flight) && health.quiet >= kProbingQuietMax);
 }
 
-// All of a machine's streams are looked at in the same instants, which wakes it once.
-void set_for_next_look(asio::steady_timer& timer) {
-  const auto now = std::chrono::steady_clock::now();
-  timer.expires_at(now - now.time_since_epoch() % kLookInterval + kLookInterval);
-}
+void set_for_next_look(asio::steady_timer& timer) { timer.expires_after(until_next_beat(kLookInterval)); }
 
 struct Accepted {
   // Enough for two probes. If no leg has come by then, the dialer is paused, or behind a proxy. So this leg

@@ -19,7 +19,8 @@ DualPath::DualPath(PartitionId self, uint32_t partitions, size_t room_bytes, Way
     : self_(self),
       peer_room_bytes_(room_bytes / std::clamp(partitions - 1, 1U, kSendersMax)),
       ways_(std::move(ways)),
-      peers_(partitions) {}
+      peers_(partitions),
+      awaits_answer_(partitions) {}
 
 void DualPath::keeps_polling(bool does) {
   uses_datagrams_ = does;
@@ -41,7 +42,10 @@ bool DualPath::send(PartitionId to, Frame frame, bool unsent) {
   set_number(frame, peer.frames_numbered++);
   if (uses_datagrams_) {
     offer(to);
-    if (peer.link && !unsent && peer.link->try_send(frame)) return true;
+    if (peer.link && !unsent && peer.link->try_send(frame)) {
+      awaits_answer_[to].store(true, std::memory_order_relaxed);
+      return true;
+    }
     if (peer.link) peer.link->try_path();
   }
   ways_.stream(to, std::move(frame));
@@ -97,9 +101,10 @@ void DualPath::read_frame(PartitionId from, ByteView frame) {
 }
 
 void DualPath::repair() {
-  for (Peer& peer : peers_) {
-    const std::lock_guard lock(peer.mutex);
-    if (peer.link) peer.link->repair();
+  for (PartitionId id = 0; id < peers_.size(); ++id) {
+    if (!awaits_answer_[id]) continue;
+    const std::lock_guard lock(peers_[id].mutex);
+    awaits_answer_[id] = peers_[id].link->repair();
   }
 }
 

@@ -66,6 +66,7 @@ class DualPath {
   size_t peer_room_bytes_;
   Ways ways_;
   std::vector<Peer> peers_;
+  std::vector<std::atomic<bool>> awaits_answer_;  // by peer: its link may have frames to repair
   LossWatch losses_;
   std::atomic<bool> uses_datagrams_ = false;
   std::atomic<size_t> frames_kept_ = 0;

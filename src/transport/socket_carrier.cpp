@@ -180,7 +180,14 @@ void SocketCarrier::wait_until(const std::function<bool()>& done, Wait how) {
 }
 
 void SocketCarrier::probe_for_losses() {
-  for (Peer& peer : peers_) {
+  std::vector<PartitionId> busy;
+  std::unique_lock admitting(admitting_);
+  for (const auto& connection : connections_) {
+    if (!connection->link.stream->is_idle()) busy.push_back(connection->link.peer);
+  }
+  admitting.unlock();
+  for (const PartitionId id : busy) {
+    Peer& peer = peers_[id];
     const std::lock_guard lock(peer.sending);
     if (peer.connection != nullptr && peer.unsent_bytes == 0 &&
         peer.connection->link.stream->health().in_flight)

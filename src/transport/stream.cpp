@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <optional>
 
 namespace slowlight::transport {
@@ -31,6 +32,14 @@ size_t write_some(int socket, ByteView bytes) {
 
 size_t read_some(const Fd& socket, std::span<char> space) {
   return moved(recv(socket.get(), space.data(), space.size(), MSG_DONTWAIT));
+}
+
+std::chrono::seconds probes_after(const Fd& socket) {
+  int probes = 0, seconds = INT_MAX;
+  socklen_t size = sizeof(int);
+  getsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &probes, &size);
+  if (probes != 0) getsockopt(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, &seconds, &size);
+  return std::chrono::seconds(seconds);
 }
 
 // Passes a segment that ends the connection, or that echoes a TCP timestamp of ours from after `now`.
@@ -57,6 +66,8 @@ void Stream::add_leg(Fd socket, ByteView greeting) {
     const std::scoped_lock lock(receiving_, sending_);
     if (closed_) return;
     hear_again();
+    idle_at_ = kBusy;
+    probes_after_ = probes_after(socket);
     socket_ = legs_.emplace_back(Leg{std::move(socket)}).socket.get();
     answered_ = false;
     written_ = writing_from_ = kept_from_;
@@ -87,6 +98,7 @@ bool Stream::flush(std::vector<Bytes>* spares) {
 }
 
 void Stream::catch_up() try {
+  if (is_idle()) return;
   const std::lock_guard lock(sending_);
   if (!closed_) write_until(taken_);
 } catch (const StreamEnded&) {
@@ -183,14 +195,23 @@ size_t Stream::receive(std::span<char> space) {
 
 Stream::Health Stream::health() {
   const std::lock_guard lock(sending_);
+  const auto now = std::chrono::steady_clock::now();
+  if (is_idle() && now < idle_until_ && !closed_) return {queued_};
+  idle_at_ = kBusy;
   tcp_info info{};
   socklen_t size = sizeof info;
   if (closed_ || getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &info, &size) < 0 ||
       info.tcpi_state != TCP_ESTABLISHED)
     return {};
-  return {acknowledged(),        std::chrono::milliseconds(info.tcpi_last_ack_recv),
+  const Health health{acknowledged(),        std::chrono::milliseconds(info.tcpi_last_ack_recv),
           info.tcpi_unacked > 0, info.tcpi_retransmits > 0,
           info.tcpi_probes > 0,  info.tcpi_retransmits > 1 || info.tcpi_probes > 1};
+  if (answered_ && health.acknowledged == queued_ && preamble_.empty() && !health.in_flight &&
+      !health.resending && !health.probing) {
+    idle_at_ = health.acknowledged;
+    idle_until_ = now - health.quiet + probes_after_;
+  }
+  return health;
 }
 
 void Stream::set_deaf(bool is_deaf) {

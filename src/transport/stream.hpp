@@ -70,7 +70,13 @@ class Stream {
   size_t receive(std::span<char> space);
 
   bool has_received() const { return has_received_; }
+
+  // A machine has hundreds of streams, most of them idle. Of those the kernel is not asked again until it may
+  // have sent a probe, and `quiet` is zero meanwhile.
   Health health();
+
+  // The last health() found every byte acknowledged on the newest leg, and none was queued since.
+  bool is_idle() const { return idle_at_ == queued_; }
 
   // While deaf, the newest leg takes no packet but those that end it, and those which show that something
   // that it has sent since has arrived. A new leg hears.
@@ -84,6 +90,8 @@ class Stream {
   bool is_closed() const { return closed_; }
 
  private:
+  static constexpr uint64_t kBusy = UINT64_MAX;
+
   struct Leg {
     Fd socket;
     uint64_t offset = 0;     // in the other end's stream, of the next byte to be read here
@@ -113,8 +121,11 @@ class Stream {
   size_t writing_ = 0;        // the index of the one that holds the next byte for the newest leg
   uint64_t writing_from_ = 0;
   uint64_t written_ = 0;  // the offset of that byte
+  std::chrono::seconds probes_after_{};  // of quiet, on the newest leg
+  std::chrono::steady_clock::time_point idle_until_;
 
   std::atomic<uint64_t> queued_ = 0, taken_ = 0;
+  std::atomic<uint64_t> idle_at_ = kBusy;  // how many bytes had been queued
   std::atomic<bool> answered_ = false;  // the other end has been seen to use the newest leg
   std::atomic<bool> is_deaf_ = false;
   std::atomic<bool> has_received_ = false;

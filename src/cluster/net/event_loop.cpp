@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 
 #include "base/side_by_side.hpp"
+#include "transport/beat.hpp"
 
 namespace slowlight {
 
@@ -33,7 +34,7 @@ Ticker::Ticker(asio::io_context& io, WallDuration interval, std::function<void(W
 }
 
 void Ticker::await() {
-  timer_.expires_after(interval_);
+  timer_.expires_after(transport::until_next_beat(interval_));
   timer_.async_wait([this](asio::error_code cancelled) {
     if (cancelled) return;
     const WallDuration previous = std::exchange(last_, wall_now());

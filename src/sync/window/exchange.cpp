@@ -1,13 +1,14 @@
 #include "sync/window/exchange.hpp"
 
 #include <algorithm>
+#include <limits>
 
 namespace slowlight::window {
 namespace {
 
 // A fast network gets more trials, since one interruption outweighs a whole trial there.
-constexpr size_t kTrialsMin = 5, kTrialsMax = 41;
-constexpr auto kTrialsTime = 8ms;
+size_t trials_after(WallDuration spent) { return spent < 8ms ? 41 : spent < 200ms ? 5 : 3; }
+
 constexpr int kRoundsPerTrial = 3;
 constexpr size_t kLightBytes = 256;        // to each neighbour in a round
 constexpr size_t kHeavyBytes = 256 << 10;  // to all of them together
@@ -49,12 +50,12 @@ void Exchange::use(Schedule schedule) {
 Exchange::Timing Exchange::time_rounds(std::span<const PartitionId> neighbours, size_t bytes_each) {
   round();
   std::vector<uint32_t> trial_us;
-  const auto enough_at = transport::WallClock::now() + kTrialsTime;
-  for (Share total; trial_us.size() < (total.has(Share::kOverBudget) ? kTrialsMin : kTrialsMax);) {
+  const auto begin = transport::WallClock::now();
+  for (Share total; trial_us.size() < trials_after(total.compute_us * 1us);) {
     const auto start = transport::WallClock::now();
     for (int i = 0; i < kRoundsPerTrial; ++i) {
       for (const PartitionId peer : neighbours) send_filler(peer, bytes_each);
-      total = round(start > enough_at ? Share{.flags = Share::kOverBudget} : Share{});
+      total = round({.compute_us = static_cast<uint32_t>((transport::WallClock::now() - begin) / 1us)});
     }
     trial_us.push_back((transport::WallClock::now() - start) / 1us);
   }
@@ -65,19 +66,30 @@ Exchange::Timing Exchange::time_rounds(std::span<const PartitionId> neighbours, 
 
 void Exchange::tune(std::span<const Shape> candidates, std::span<const PartitionId> neighbours) {
   mesh_.carrier().keeps_polling(true);
-  std::vector<Timing> light;
-  std::vector<double> scores;
+  Shape best;
+  Timing light{};
+  double best_score = std::numeric_limits<double>::infinity(), ring_hop_us = 0;
   for (const Shape& shape : candidates) {
-    use(make_schedule(shape, mesh_.self(), mesh_.partitions()));
-    light.push_back(time_rounds(neighbours, kLightBytes));
-    scores.push_back(light.back().median_us * (1 + kHandicapPerHop * (schedule_.steps.size() - 1)));
+    Schedule schedule = make_schedule(shape, mesh_.self(), mesh_.partitions());
+    const size_t hops = schedule.steps.size();
+    const double handicap = 1 + kHandicapPerHop * (hops - 1);
+    // A grid's hop has more messages than a ring's. If it loses even so, its many peers are not dialed.
+    if (shape.kind == Shape::Kind::kGrid && mesh_.partitions() > kFullMeshUpTo &&
+        ring_hop_us * hops * handicap > best_score)
+      continue;
+    use(std::move(schedule));
+    const Timing timing = time_rounds(neighbours, kLightBytes);
+    if (shape.kind == Shape::Kind::kRing) ring_hop_us = static_cast<double>(timing.median_us) / hops;
+    if (timing.median_us * handicap >= best_score) continue;
+    best = shape;
+    light = timing;
+    best_score = timing.median_us * handicap;
   }
-  const size_t best = std::ranges::min_element(scores) - scores.begin();
-  use(make_schedule(candidates[best], mesh_.self(), mesh_.partitions()));
-  shape_name_ = candidates[best].name();
+  use(make_schedule(best, mesh_.self(), mesh_.partitions()));
+  shape_name_ = best.name();
   // An interruption can make a fast link look slow, but not the other way round.
   const Timing heavy = time_rounds(neighbours, kHeavyBytes / std::max<size_t>(neighbours.size(), 1));
-  parks_bodies_ = heavy.least_us > light[best].least_us + kRoundsPerTrial * kHeavyBytes / kFastBytesPerUs;
+  parks_bodies_ = heavy.least_us > light.least_us + kRoundsPerTrial * kHeavyBytes / kFastBytesPerUs;
   mesh_.carrier().keeps_polling(false);
   round();
 }

@@ -9,7 +9,7 @@ namespace slowlight::window {
 namespace {
 
 constexpr uint32_t kShapesMatterFrom = 8;  // below this, one hop always wins
-constexpr uint32_t kFlatShapesUpTo = 128;  // above this, N messages at one partition always lose
+constexpr uint32_t kStarUpTo = 128;  // above this, N messages at one partition always lose
 
 // The members of first, first + stride... tell each other. Each stands for the `covers` partitions from
 // itself on.
@@ -137,12 +137,10 @@ std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint) {
   using enum Shape::Kind;
   if (partitions < kShapesMatterFrom) return {{kAllToAll}};
   const uint32_t side = root_of(partitions, 2);
-  std::vector<Shape> shapes = {{kTree, side}, {kGrid, side}, {kRing, root_of(partitions, 3)}};
-  if (partitions > kFlatShapesUpTo) {
-    shapes.push_back({kTree, root_of(partitions, 3)});
-  } else {
-    shapes.insert(shapes.end(), {{kStar}, {kAllToAll}});
-  }
+  std::vector<Shape> shapes = {{kTree, side}, {kRing, root_of(partitions, 3)}};
+  shapes.push_back(partitions > kStarUpTo ? Shape{kTree, root_of(partitions, 3)} : Shape{kStar});
+  shapes.push_back({kGrid, side});
+  if (partitions <= kFullMeshUpTo) shapes.push_back({kAllToAll});
   if (row_hint > 1 && row_hint < side) shapes.push_back({kGrid, row_hint});
   return shapes;
 }
