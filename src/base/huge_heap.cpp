@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <ctime>
 #include <fstream>
+#include <memory>
 #include <sstream>
 
 namespace slowlight {
@@ -15,7 +16,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uintptr_t kHugeBytes = 2 << 20;
 constexpr size_t kPages = kHugeBytes / 4096;
 constexpr size_t kUsedPagesMin = kPages / 8;
 
@@ -48,6 +48,17 @@ void offer_heap(const std::stop_token& stop) {
 }
 
 }  // namespace
+
+void ask_for_huge_pages(void* memory, size_t bytes) {
+  if (std::align(kHugeBytes, kHugeBytes, memory, bytes)) madvise(memory, bytes - bytes % kHugeBytes, MADV_HUGEPAGE);
+}
+
+void* allocate_huge(size_t bytes, size_t alignment) {
+  void* memory = memalign(bytes < kHugeBytes ? alignment : kHugeBytes, bytes);
+  if (memory == nullptr) throw std::bad_alloc();
+  ask_for_huge_pages(memory, bytes);
+  return memory;
+}
 
 std::jthread keep_heap_in_huge_pages() {
   mallopt(M_TOP_PAD, kHugeBytes);  // or a small arena would not map a whole page

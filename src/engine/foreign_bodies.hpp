@@ -26,7 +26,7 @@ class ForeignBodies {
   virtual void end_adoptions(unsigned /*thread*/) {}
 
   // A hint: these packets are about to be delivered. Not all of them need be foreign.
-  virtual void expect(std::span<const Packet> /*packets*/) {}
+  virtual void expect(unsigned /*thread*/, std::span<const Packet> /*packets*/) {}
 
   // The packet is delivered here. The bytes stay valid until this thread's next call of release_fetched().
   virtual supervisor::Body fetch(unsigned thread, const Packet& packet) = 0;

@@ -52,8 +52,8 @@ class Carrier {
   // Never waits. The frame has some content.
   virtual void send(PartitionId to, Frame frame) = 0;
 
-  // An empty buffer, with the memory of a frame that has left if there is one.
-  virtual Bytes spare(PartitionId /*to*/) { return {}; }
+  // An empty buffer, with the memory of a frame of about this size that has left, if there is one.
+  virtual Bytes spare(PartitionId /*to*/, size_t /*bytes*/) { return {}; }
 
   // Bytes that still need a poll here if they are to arrive, and whether no prompt frame is among them.
   virtual size_t unsent_bytes(PartitionId to) const = 0;

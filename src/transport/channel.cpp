@@ -76,6 +76,12 @@ std::span<char> Channel::input_space() {
   return {input_.data() + input_end_, input_.size() - input_end_};
 }
 
+void Channel::trade_input(std::vector<char>& memory) {
+  if (!unread().empty()) return;
+  input_.swap(memory);
+  input_begin_ = input_end_ = 0;
+}
+
 void Channel::read_hello() {
   const ByteView bytes = unread();
   if (!kMagic.starts_with(bytes.substr(0, kMagic.size()))) throw WireError("the other end is not slowlight");

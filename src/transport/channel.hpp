@@ -69,6 +69,9 @@ class Channel {
   std::span<char> input_space();
   void received(size_t bytes) { input_end_ += bytes; }
 
+  // Swaps the memory that it reads into, unless that holds part of a frame.
+  void trade_input(std::vector<char>& memory);
+
   // Advances the handshake, and returns the next whole frame, valid until more input. Throws WireError.
   std::optional<ByteView> next_frame();
 

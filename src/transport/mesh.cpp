@@ -86,7 +86,7 @@ bool Mesh::park(PartitionId to) {
   const VirtualTime due = peer.due.load(std::memory_order_relaxed);
   if (due == kNever || due < park_from_.load() || peer.parked.size() >= backlog_bytes_max_ / kFlushBytes)
     return false;
-  peer.parked.push_back(std::exchange(peer.bodies, carrier_.spare(to)));
+  peer.parked.push_back(std::exchange(peer.bodies, carrier_.spare(to, peer.bodies.size())));
   return true;
 }
 
@@ -116,7 +116,7 @@ void Mesh::send_buffers(PartitionId to, Flush what, std::unique_lock<std::mutex>
     peer.due.store(kNever, std::memory_order_relaxed);
   }
   const std::lock_guard sending(peer.sending);
-  Bytes frame = last.empty() ? Bytes() : std::exchange(last, carrier_.spare(to));
+  Bytes frame = last.empty() ? Bytes() : std::exchange(last, carrier_.spare(to, last.size()));
   filling.unlock();
 
   if (std::exchange(peer.relayed_in, 0) == relay_turn_) carrier_.send(to, {std::exchange(peer.relayed, {})});

@@ -10,6 +10,7 @@ namespace slowlight::transport {
 namespace {
 
 constexpr int kEventsMax = 64;
+constexpr size_t kSmallFrameBytesMax = 24 << 10;  // such frames usually leave as datagrams
 
 void watch(const Fd& epoll, int fd, uint32_t events, void* tag) {
   epoll_event event{.events = events, .data = {.ptr = tag}};
@@ -122,11 +123,16 @@ void SocketCarrier::send_by_stream(PartitionId to, Frame frame) {
   if (!std::exchange(peer.dialed, true)) door_.dial(to);
 }
 
-Bytes SocketCarrier::spare(PartitionId to) {
-  if (auto buffer = paths_.spare(to)) return std::move(*buffer);
+Bytes SocketCarrier::spare(PartitionId to, size_t bytes) {
+  if (bytes <= kSmallFrameBytesMax) {
+    if (auto buffer = paths_.spare(to)) return std::move(*buffer);
+  }
   Peer& peer = peers_[to];
-  const std::lock_guard lock(peer.sending);
-  if (peer.spares.empty()) return {};
+  std::unique_lock lock(peer.sending);
+  if (peer.spares.empty()) {
+    lock.unlock();
+    return paths_.spare(to).value_or(Bytes());
+  }
   Bytes buffer = std::move(peer.spares.back());
   peer.spares.pop_back();
   buffer.clear();
@@ -236,14 +242,17 @@ void SocketCarrier::handle_events(int timeout_ms) {
 // A read that leaves room has emptied the socket, which saves a call, unless its end is waiting too.
 void SocketCarrier::receive(Connection& connection, bool to_the_end) try {
   const std::lock_guard lock(connection.receiving);
+  thread_local std::vector<char> warm;  // so that a thread reads all its peers through the same memory
+  connection.link.channel.trade_input(warm);
   for (;;) {
     const std::span<char> space = connection.link.channel.input_space();
     const size_t count = connection.link.stream->receive(space);
     connection.link.channel.received(count);
     bytes_received += count;
     read_frames(connection);
-    if (count == 0 || (count < space.size() && !to_the_end)) return;
+    if (count == 0 || (count < space.size() && !to_the_end)) break;
   }
+  connection.link.channel.trade_input(warm);
 } catch (const StreamEnded& ended) {
   throw PeerLost(connection.link.peer, ended.what());
 }

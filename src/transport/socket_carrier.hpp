@@ -19,7 +19,7 @@ class SocketCarrier final : public Carrier {
 
   void connect(std::span<const PartitionId> peers) override;
   void send(PartitionId to, Frame frame) override;
-  Bytes spare(PartitionId to) override;
+  Bytes spare(PartitionId to, size_t bytes) override;
   size_t unsent_bytes(PartitionId to) const override { return peers_[to].unsent_bytes; }
   bool has_sent_prompt_frames() const override { return prompt_frames_unsent_ == 0; }
   void allow_spinning() override { spinner_.allow(); }

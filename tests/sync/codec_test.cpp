@@ -76,7 +76,7 @@ class BodyCodec : public testing::Test {
 
   Bytes write(const Bytes& body) {
     Bytes wire;
-    encoder.encode({++sequence, 70'001, 262'143}, body, dictionary.match(body), wire);
+    encoder.encode({++sequence, 70'001, 262'143}, body, dictionary.match(body), wire, wire);
     return wire;
   }
 
@@ -84,7 +84,7 @@ class BodyCodec : public testing::Test {
     Bytes wire = write(body);
     const bodies::BodyKey key{sequence, 70'001, 262'143};
     transport::CompactReader in(wire);
-    const auto [copy_key, copy] = decoder.decode(in);
+    const auto [copy_key, copy] = decoder.decode(in, in);
     EXPECT_TRUE(in.empty() && copy_key == key && copy.assembled() == body);
     return wire;
   }
@@ -185,7 +185,7 @@ TEST_F(BodyCodec, stored_bodies_outlast_the_chunks_that_they_came_with) {
     carry(body);
     const Bytes wire = write(body);
     transport::CompactReader in(wire);
-    store.put({static_cast<uint32_t>(sent.size()), 0, 1}, decoder.decode(in).second);
+    store.put({static_cast<uint32_t>(sent.size()), 0, 1}, decoder.decode(in, in).second);
     retired.add(decoder.take_forgotten());
     retired.free_if_many(store);
     dictionary.clear_if_full();
@@ -226,7 +226,7 @@ TEST_F(BodyCodec, damaged_records_are_refused_or_stay_in_bounds) {
   for (size_t i = 0; i < 12; ++i)
     valid += carry(header + Bytes(i % 3 * 200, 'x') + buffer.substr(i % 2 * 50, 400) + header);
   fuzz(valid, [](transport::CompactReader& in) {
-    for (bodies::BodyDecoder fresh(1000); !in.empty();) fresh.decode(in).second.assembled();
+    for (bodies::BodyDecoder fresh(1000); !in.empty();) fresh.decode(in, in).second.assembled();
   });
 }
 

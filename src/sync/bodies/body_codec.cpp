@@ -158,7 +158,7 @@ void BodyEncoder::prefetch(BodyKey key, size_t bytes) {
   prefetch_bytes(&history_.at(slot_of(key, bytes)), kUsualEntryBytes);
 }
 
-void BodyEncoder::encode(BodyKey key, ByteView body, const Matches& matches, Bytes& out) {
+void BodyEncoder::encode(BodyKey key, ByteView body, const Matches& matches, Bytes& leads, Bytes& out) {
   size_t bytes = body.size();
   if (matches.count > 0)
     bytes = std::max<size_t>(bytes, matches.all().back().at + matches.all().back().bytes);
@@ -177,12 +177,9 @@ void BodyEncoder::encode(BodyKey key, ByteView body, const Matches& matches, Byt
       slot | (same_copy ? kSameCopy : 0) | matches.count << kMatchCountShift | (new_chunks ? kNewChunks : 0) |
       (key.source != last.key.source || key.destination != last.key.destination ? kNewEnds : 0) |
       (bytes != last.bytes ? kNewLength : 0);
+  for (const char byte : transport::bytes_of(lead)) leads.push_back(byte);
+  if (lead & kNewChunks) encode_chunks(matches, out);
   Fields fields;
-  if (lead & kNewChunks) {
-    encode_chunks(matches, out.append(transport::bytes_of(lead)));
-  } else {
-    fields.append(transport::bytes_of(lead));
-  }
   if (lead & kNewEnds) {
     transport::put_number(fields, key.source);
     transport::put_number(fields, key.destination);
@@ -239,10 +236,13 @@ StoredBody::Copy BodyDecoder::decode_copy(transport::CompactReader& in, size_t f
   return {rest.data(), static_cast<uint16_t>(at), static_cast<uint16_t>(bytes)};
 }
 
-std::pair<BodyKey, StoredBody> BodyDecoder::decode(transport::CompactReader& in) {
-  const auto lead = in.fixed<uint16_t>();
+void BodyDecoder::prefetch(transport::CompactReader leads) {
+  while (!leads.empty()) prefetch_bytes(&history_.at(leads.fixed<uint16_t>() & kSlotMask), kUsualEntryBytes);
+}
+
+std::pair<BodyKey, StoredBody> BodyDecoder::decode(transport::CompactReader& leads, transport::CompactReader& in) {
+  const auto lead = leads.fixed<uint16_t>();
   BodyHistory::Entry& last = history_.at(lead & kSlotMask);
-  prefetch_bytes(&last, kUsualEntryBytes);
   if (lead & kNewChunks) decode_chunks(in);
   if (lead & kNewEnds) {
     last.key.source = NicId(in.number_below(kNicsMax));

@@ -42,7 +42,8 @@ class BodyEncoder {
   BodyEncoder(const Dictionary& dictionary, uint32_t partitions, uint32_t lanes = 1);
 
   // Appends one record. `matches` are the dictionary's for `body`, which may stop short within the last.
-  void encode(BodyKey key, ByteView body, const Matches& matches, Bytes& out);
+  // The record's first two bytes go to `leads`, which may be `out` too. They say what its decoder must load.
+  void encode(BodyKey key, ByteView body, const Matches& matches, Bytes& leads, Bytes& out);
 
   // Starts to load what that will need, for a body of this length.
   void prefetch(BodyKey key, size_t bytes);
@@ -67,7 +68,10 @@ class BodyDecoder {
   explicit BodyDecoder(uint32_t partitions, uint32_t lanes = 1);
 
   // Reads one record. Throws WireError.
-  std::pair<BodyKey, StoredBody> decode(transport::CompactReader& in);
+  std::pair<BodyKey, StoredBody> decode(transport::CompactReader& leads, transport::CompactReader& in);
+
+  // Starts to load what that will need for all these.
+  void prefetch(transport::CompactReader leads);
 
   // The chunks that it has stopped using, to which earlier bodies may refer. Their bytes never move.
   using Chunks = std::vector<Bytes>;

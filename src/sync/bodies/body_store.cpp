@@ -10,64 +10,76 @@
 namespace slowlight::bodies {
 namespace {
 
-// With a third of the table in use, about one body overflows for this many slots.
-constexpr size_t kSlotsPerBody = 3;
-constexpr size_t kSlotsPerOverflow = 256;
+// With a sixth of the table in use, nearly every body is in the first line that is tried.
+constexpr size_t kSlotsPerBody = 6;
+constexpr size_t kLinesPerOverflow = 512;
 
-// Packets that lie side by side.
-constexpr uint32_t kRunPackets = 8;
+constexpr size_t kUsualBodyBytes = 128;
 
 }  // namespace
 
-BodyStore::BodyStore(size_t bodies) : slots_(std::bit_ceil(kSlotsPerBody * bodies + 1)) {}
+BodyStore::BodyStore(size_t bodies) : lines_(std::bit_ceil(kSlotsPerBody * bodies / kLineSlots + 1)) {}
 
-size_t BodyStore::place(BodyKey key, unsigned attempt) const {
-  const uint64_t run = uint64_t{key.sequence / kRunPackets} << 32 | (attempt * kNicsMax + key.source);
-  return (mix(run) + key.sequence % kRunPackets) & (slots_.size() - 1);
+BodyStore::Line& BodyStore::line_of(BodyKey key, unsigned attempt) {
+  const uint64_t run = uint64_t{key.sequence / kLineSlots} << 32 | (attempt * kNicsMax + key.source);
+  return lines_[mix(run) & (lines_.size() - 1)];
 }
 
-void BodyStore::prefetch(BodyKey key) const { prefetch_bytes(&slots_[place(key, 0)], sizeof(Slot)); }
+// The first of the key's slots that `accepts`.
+BodyStore::Slot* BodyStore::find(BodyKey key, const auto& accepts) {
+  for (unsigned attempt = 0; attempt < kLinesTried; ++attempt) {
+    Line& line = line_of(key, attempt);
+    for (uint32_t i = 0; i < kLineSlots; ++i) {
+      if (Slot& slot = line[(key.sequence + i) % kLineSlots]; accepts(slot.id)) return &slot;
+    }
+  }
+  return nullptr;
+}
+
+BodyStore::Slot* BodyStore::claim(BodyKey key, uint64_t holding) {
+  return find(key, [holding](std::atomic<uint64_t>& id) {
+    uint64_t found = id.load(std::memory_order_relaxed);
+    return found == holding && id.compare_exchange_strong(found, kInUse);
+  });
+}
+
+void BodyStore::prefetch_slot(BodyKey key) { prefetch_line_to_write(&line_of(key, 0)); }
+
+void BodyStore::prefetch_body(BodyKey key) {
+  if (const Slot* slot = find(key, [&](uint64_t id) { return id == key.id(); }))
+    prefetch_bytes(slot->body.address(), kUsualBodyBytes);
+}
 
 void BodyStore::put(BodyKey key, StoredBody&& body) {
   CHECK(key.source < kNicsMax);
-  const uint64_t id = key.id();
-  for (unsigned attempt = 0; attempt < kPlaces; ++attempt) {
-    Slot& slot = slots_[place(key, attempt)];
-    uint64_t found = slot.id.load(std::memory_order_relaxed);
-    if (found != kEmpty || !slot.id.compare_exchange_strong(found, kInUse)) continue;
-    slot.body = std::move(body);
-    slot.destination = key.destination;
-    slot.id.store(id, std::memory_order_release);
-    return;
+  body.set_destination(key.destination);
+  if (Slot* slot = claim(key, kEmpty)) {
+    slot->body = std::move(body);
+    return slot->id.store(key.id(), std::memory_order_release);
   }
   const std::lock_guard lock(overflow_mutex_);
-  overflow_[id] = {key.destination, std::move(body)};
+  overflow_[key.id()] = std::move(body);
   overflow_count_ = overflow_.size();
 }
 
 std::optional<StoredBody> BodyStore::take(BodyKey key) {
-  const uint64_t id = key.id();
   std::optional<StoredBody> body;
-  for (unsigned attempt = 0; attempt < kPlaces; ++attempt) {
-    Slot& slot = slots_[place(key, attempt)];
-    uint64_t found = slot.id.load(std::memory_order_relaxed);
-    if (found != id || !slot.id.compare_exchange_strong(found, kInUse)) continue;
-    body = std::move(slot.body);
-    slot.id.store(kEmpty, std::memory_order_release);
-    return body;
+  if (Slot* slot = claim(key, key.id())) {
+    body = std::move(slot->body);
+    slot->id.store(kEmpty, std::memory_order_release);
+  } else if (overflow_count_ > 0) {
+    const std::lock_guard lock(overflow_mutex_);
+    if (auto entry = overflow_.extract(key.id())) body = std::move(entry.mapped());
+    overflow_count_ = overflow_.size();
   }
-  if (overflow_count_ == 0) return body;
-  const std::lock_guard lock(overflow_mutex_);
-  if (auto entry = overflow_.extract(id)) body = std::move(entry.mapped().second);
-  overflow_count_ = overflow_.size();
   return body;
 }
 
 void BodyStore::grow_if_crowded() {
-  while (overflow_count_ > slots_.size() / kSlotsPerOverflow + 2) {
-    BodyStore larger(slots_.size() / 2 + 1);
+  while (overflow_count_ > lines_.size() / kLinesPerOverflow + 2) {
+    BodyStore larger(lines_.size() * kLineSlots / kSlotsPerBody + 1);
     for_each([&](BodyKey key, StoredBody& body) { larger.put(key, std::move(body)); });
-    slots_ = std::move(larger.slots_);
+    lines_ = std::move(larger.lines_);
     overflow_ = std::move(larger.overflow_);
     overflow_count_ = overflow_.size();
   }

@@ -1,16 +1,16 @@
 // The bodies that wait on this machine. Any thread may put and take, and neither needs a lock.
 //
-// Every packet between machines passes through here, and waits too long to stay in the cache. So a body lies
-// in the table itself, at a place that follows from its key alone: one load, which can be started early. A
-// host's consecutive packets lie side by side. A body that finds all its few places taken goes to a map.
+// Every packet between machines passes through here, and waits too long to stay in the cache. So the table's
+// line for a body follows from its key alone, and can be loaded early. A host's consecutive packets share one.
+// A body that finds all its few lines full goes to a map.
 #pragma once
 
 #include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
-#include <vector>
 
+#include "base/huge_heap.hpp"
 #include "sync/bodies/stored_body.hpp"
 
 namespace slowlight::bodies {
@@ -24,8 +24,9 @@ class BodyStore {
   void put(BodyKey key, StoredBody&& body);
   std::optional<StoredBody> take(BodyKey key);
 
-  // Starts to load what those will need.
-  void prefetch(BodyKey key) const;
+  // The first starts to load what those will need. The second follows a little later, for whoever will take it.
+  void prefetch_slot(BodyKey key);
+  void prefetch_body(BodyKey key);
 
   // ---- While no other call is in progress.
 
@@ -33,31 +34,35 @@ class BodyStore {
 
   // Calls `visit(key, body)` for each. It must not call the store.
   void for_each(const auto& visit) {
-    for (Slot& slot : slots_) {
-      if (slot.id != kEmpty) visit(key_of(slot.id, slot.destination), slot.body);
+    for (Line& line : lines_) {
+      for (Slot& slot : line) {
+        if (slot.id != kEmpty) visit(key_of(slot.id, slot.body), slot.body);
+      }
     }
-    for (auto& [id, entry] : overflow_) visit(key_of(id, entry.first), entry.second);
+    for (auto& [id, body] : overflow_) visit(key_of(id, body), body);
   }
 
  private:
   static constexpr uint64_t kEmpty = UINT64_MAX, kInUse = kEmpty - 1;  // no packet has these
-  static constexpr unsigned kPlaces = 3;
+  static constexpr uint32_t kLineSlots = 4, kLinesTried = 4;
 
-  struct alignas(128) Slot {
+  struct Slot {
     std::atomic<uint64_t> id = kEmpty;
-    [[no_unique_address]] StoredBody body;
-    NicId destination = 0;
+    StoredBody body;
   };
-  static_assert(sizeof(Slot) == 128);
+  struct alignas(kCacheLineBytes) Line : std::array<Slot, kLineSlots> {};
+  static_assert(sizeof(Line) == kCacheLineBytes);
 
-  static BodyKey key_of(uint64_t id, NicId destination) {
-    return {static_cast<uint32_t>(id), NicId(id >> 32), destination};
+  static BodyKey key_of(uint64_t id, const StoredBody& body) {
+    return {static_cast<uint32_t>(id), NicId(id >> 32), body.destination()};
   }
-  size_t place(BodyKey key, unsigned attempt) const;
+  Line& line_of(BodyKey key, unsigned attempt);
+  Slot* find(BodyKey key, const auto& accepts);
+  Slot* claim(BodyKey key, uint64_t holding);
 
-  std::vector<Slot> slots_;  // a power of two
+  HugeVector<Line> lines_;  // a power of two
   alignas(64) std::mutex overflow_mutex_;
-  std::map<uint64_t, std::pair<NicId, StoredBody>> overflow_;  // with their destinations
+  std::map<uint64_t, StoredBody> overflow_;
   std::atomic<size_t> overflow_count_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/check.hpp"
+#include "base/huge_heap.hpp"
 #include "base/random.hpp"
 
 namespace slowlight::bodies {
@@ -14,6 +15,7 @@ constexpr char kAnchorByte = '\xa5';     // one place in 256 of random data, and
 constexpr size_t kKeyBytes = 8;          // that identify an anchor
 constexpr size_t kHeaderBytesMax = 128;  // no anchor lies in these: headers repeat when payloads don't
 constexpr size_t kMatchBytesMin = 64;
+static_assert(Dictionary::kBodyBytesMin == kHeaderBytesMax + kMatchBytesMin);
 constexpr size_t kAnchorGapMin = 32;  // bounds the index entries of a chunk that is full of anchors
 constexpr int kAnchorsTried = 2;
 constexpr size_t kChunkAlignment = 64;
@@ -66,6 +68,9 @@ Dictionary::Dictionary(size_t bytes)
       extents_(calloc(capacity_ / (kHeaderBytesMax + kMatchBytesMin) + 1, sizeof(Extent)), free),
       index_(calloc(slots_, sizeof(uint64_t)), free) {
   if (!chunks_ || !extents_ || !index_) throw std::bad_alloc();
+  if (slots_ * sizeof(uint64_t) < kHugeBytes) return;  // a small partition would fill few
+  ask_for_huge_pages(chunks_.get(), capacity_);
+  ask_for_huge_pages(index_.get(), slots_ * sizeof(uint64_t));
 }
 
 void Dictionary::clear_if_full() {

@@ -39,6 +39,7 @@ struct Matches {
 class Dictionary {
  public:
   static constexpr size_t kBytesMax = 256 << 20;
+  static constexpr size_t kBodyBytesMin = 192;  // that can have a match
 
   // Memory is touched only as it fills.
   explicit Dictionary(size_t bytes);

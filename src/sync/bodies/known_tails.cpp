@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/prefetch.hpp"
+#include "base/random.hpp"
 
 namespace slowlight::bodies {
 
@@ -21,10 +22,19 @@ void KnownTails::prefetch(HostId source) const {
   prefetch_bytes(dictionary_.place(tail.match) - before, before);
 }
 
+Matches KnownTails::search(Tails& host, ByteView body) {
+  constexpr uint32_t kFruitlessMax = 64, kSampleOneIn = 16;
+  if (body.size() < Dictionary::kBodyBytesMin) return {};
+  if (++host.fruitless > kFruitlessMax && mix(host.fruitless) % kSampleOneIn != 0) return {};
+  const Matches matches = dictionary_.match(body);
+  if (matches.count > 0) host.fruitless = 0;
+  return matches;
+}
+
 KnownTails::Matched KnownTails::match(HostId source, supervisor::Body body, size_t bytes) {
   constexpr uint16_t kHeadBytes = supervisor::Body::kHeadBytes;
   if (body.tail == nullptr || bytes <= kHeadBytes)
-    return {{body.head, bytes}, dictionary_.match({body.head, bytes})};
+    return {{body.head, bytes}, search(by_host_[source], {body.head, bytes})};
 
   Tail& tail = by_host_[source].at(body.tail);
   uint64_t name = 0;

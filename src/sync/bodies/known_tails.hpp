@@ -1,6 +1,9 @@
 // Remembers where the dictionary has each of the hosts' shared tails (nic/shared_tails.hpp), by their names.
 // A payload that a program repeats is compared and copied until the dictionary has it whole, which is twice.
 // From then on only its head is read.
+//
+// It also remembers whose bytes are never found, as under encryption. A search costs two trips to memory, so
+// only a sample of such a host's bodies is searched, until one matches.
 #pragma once
 
 #include <vector>
@@ -36,11 +39,14 @@ class KnownTails {
 
   // One for each place that a host has used.
   struct alignas(64) Tails {
-    Tail latest;
+    [[no_unique_address]] Tail latest;
+    uint32_t fruitless = 0;  // long bodies in a row without a match
     std::vector<Tail> others;
 
     Tail& at(const char* place);
   };
+
+  Matches search(Tails& host, ByteView body);
 
   Dictionary& dictionary_;
   std::vector<Tails> by_host_;

@@ -17,6 +17,7 @@ constexpr size_t kOverlapMax = 16;  // more loads than this do not overlap
 
 // A lane with this much for one peer goes into the mesh at once, while it is in the cache.
 constexpr size_t kLaneBytesMax = 32 << 10;
+using LeadsLength = uint16_t;
 
 // News of drops gathers for this long, to save frames.
 constexpr Duration kDropNewsDelay = 12us;
@@ -68,17 +69,19 @@ RemoteBodies::RemoteBodies(transport::Mesh& mesh, const Topology& topology,
 
 // Several at a time, so that their misses in the store overlap.
 void RemoteBodies::Reader::read(transport::CompactReader& in) {
-  std::array<BodyKey, kOverlapMax> keys;
-  std::array<StoredBody, kOverlapMax> decoded;
-  size_t count = 0;
-  for (; count < keys.size() && !in.empty(); ++count) {
-    std::tie(keys[count], decoded[count]) = decoder.decode(in);
-    transport::CompactReader::require(bodies.topology_.has(keys[count].destination) &&
-                                      bodies.home_of(keys[count]) == bodies.mesh_.self() &&
-                                      keys[count].source != keys[count].destination);
-    bodies.store_.prefetch(keys[count]);
+  transport::CompactReader leads(in.take(in.fixed<LeadsLength>()));
+  decoder.prefetch(leads);
+  std::array<std::pair<BodyKey, StoredBody>, kOverlapMax> decoded;
+  while (!leads.empty()) {
+    size_t count = 0;
+    for (; count < decoded.size() && !leads.empty(); ++count) {
+      const BodyKey key = (decoded[count] = decoder.decode(leads, in)).first;
+      transport::CompactReader::require(bodies.topology_.has(key.destination) &&
+                                        bodies.home_of(key) == bodies.mesh_.self() && key.source != key.destination);
+      bodies.store_.prefetch_slot(key);
+    }
+    for (auto& [key, body] : std::span(decoded).first(count)) bodies.store_.put(key, std::move(body));
   }
-  for (size_t i = 0; i < count; ++i) bodies.store_.put(keys[i], std::move(decoded[i]));
   if (decoder.has_forgotten()) bodies.retired_.add(decoder.take_forgotten());
 }
 
@@ -111,20 +114,25 @@ bool RemoteBodies::push(Lane& lane, BodyKey key, ByteView body, const Matches& m
     stream = std::make_unique<Stream>(Stream{BodyEncoder(dictionary_, peers_.size(), lanes_.size())});
     note_path(key);
   }
-  if (stream->block.empty()) lane.filled.push_back(peer);
-  stream->encoder.encode(key, body, matches, stream->block);
-  return stream->block.size() >= kLaneBytesMax;
+  if (stream->block.empty()) {
+    lane.filled.push_back(peer);
+    stream->leads.resize(sizeof(LeadsLength));
+  }
+  stream->encoder.encode(key, body, matches, stream->leads, stream->block);
+  return stream->leads.size() + stream->block.size() >= kLaneBytesMax;
 }
 
 void RemoteBodies::empty(Lane& lane, std::vector<PartitionId>& sent) {
   for (const PartitionId peer : lane.filled) {
-    Bytes& block = lane.streams[peer]->block;
+    Stream& stream = *lane.streams[peer];
+    const LeadsLength length = stream.leads.size() - sizeof length;
+    transport::bytes_of(length).copy(stream.leads.data(), sizeof length);
     const auto fill = [&](Bytes& out) {
-      lane.id.put_block(out, block);
+      lane.id.put_block(out, stream.leads, stream.block);
       mesh_.set_due(peer, now_ + peers_[peer].latency_min.load());
     };
     if (write(peer, transport::RecordKind::kBody, fill)) sent.push_back(peer);
-    block.clear();
+    stream.block.clear();
   }
   lane.filled.clear();
 }
@@ -251,9 +259,10 @@ void RemoteBodies::approaching(unsigned, const Packet& packet) {
   }
 }
 
-void RemoteBodies::expect(std::span<const Packet> packets) {
+void RemoteBodies::expect(unsigned thread, std::span<const Packet> packets) {
   for (const Packet& packet : packets) {
-    if (packet.has(Packet::kForeignBody)) store_.prefetch(key_of(packet));
+    if (packet.has(Packet::kForeignBody))
+      store_.prefetch_slot(threads_[thread].expected.emplace_back(key_of(packet)));
   }
 }
 
@@ -276,11 +285,13 @@ StoredBody RemoteBodies::await(const Packet& packet) {
 }
 
 supervisor::Body RemoteBodies::fetch(unsigned thread, const Packet& packet) {
+  Thread& mine = threads_[thread];
+  for (const BodyKey key : mine.expected) store_.prefetch_body(key);
+  mine.expected.clear();
   StoredBody body = await(packet);
   if (body.bytes() < packet.bytes)
     throw Error("the body of packet {} of h{} is too short", packet.sequence, packet.source);
-  Thread& mine = threads_[thread];
-  if (auto whole = body.release()) return {mine.literals.emplace_back(std::move(whole)).get()};
+  if (body.copy_count() == 0) return {mine.literals.emplace_back(std::move(body)).literal()};
   const char* tail = body.split_off(supervisor::Body::kHeadBytes);
   if (mine.used % kBlockBytes + body.bytes() > kBlockBytes)
     mine.used += kBlockBytes - mine.used % kBlockBytes;
@@ -293,6 +304,7 @@ supervisor::Body RemoteBodies::fetch(unsigned thread, const Packet& packet) {
 
 void RemoteBodies::release_fetched(unsigned thread) {
   Thread& mine = threads_[thread];
+  for (const StoredBody& body : mine.literals) prefetch_line(body.address());
   mine.literals.clear();
   mine.used = 0;
 }

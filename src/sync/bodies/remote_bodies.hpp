@@ -33,7 +33,7 @@ class RemoteBodies : public ForeignBodies {
   void expect_departures(std::span<const supervisor::Activation> batch) override;
   uint32_t adopt(unsigned thread, const Packet& packet, supervisor::Body body) override;
   void end_adoptions(unsigned thread) override;
-  void expect(std::span<const Packet> packets) override;
+  void expect(unsigned thread, std::span<const Packet> packets) override;
   supervisor::Body fetch(unsigned thread, const Packet& packet) override;
   void release_fetched(unsigned thread) override;
   void dropped(unsigned thread, const Packet& packet) override;
@@ -76,7 +76,7 @@ class RemoteBodies : public ForeignBodies {
   };
   struct Stream {
     BodyEncoder encoder;
-    Bytes block;  // not yet in the mesh
+    Bytes leads, block;  // not yet in the mesh; the leads start with room for their length
   };
   struct alignas(64) Lane {
     SpinLock lock;  // guards the rest, and its hosts' known tails; seldom wanted by two
@@ -91,9 +91,10 @@ class RemoteBodies : public ForeignBodies {
   struct alignas(64) Thread {
     std::vector<Lane*> lanes;       // that it has filled since end_adoptions()
     std::vector<PartitionId> sent;  // to which the mesh has sent meanwhile
+    std::vector<BodyKey> expected;  // whose slots are being loaded
 
     // What it has fetched.
-    std::vector<std::unique_ptr<char[]>> literals;
+    std::vector<StoredBody> literals;
     std::vector<std::unique_ptr<char[]>> blocks;  // in which the others are put together
     size_t used = 0;
   };

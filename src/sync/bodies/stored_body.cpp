@@ -5,15 +5,13 @@
 
 namespace slowlight::bodies {
 
-StoredBody::StoredBody(uint16_t bytes, std::span<const Copy> copies)
-    : bytes_(bytes), copy_count_(copies.size()) {
+StoredBody::StoredBody(uint16_t bytes, std::span<const Copy> copies) {
+  static_assert(sizeof(Label) + Matches::kMax * sizeof(Copy) + UINT16_MAX <= kBufferBytesMax);
   size_t literal_bytes = bytes;
-  for (size_t i = 0; i < copies.size(); ++i) {
-    set_copy(i, copies[i]);
-    literal_bytes -= copies[i].bytes;
-  }
-  if (copies.size_bytes() + literal_bytes >= room_.size())
-    long_literal_ = std::make_unique_for_overwrite<char[]>(literal_bytes);
+  for (const Copy& copy : copies) literal_bytes -= copy.bytes;
+  const SizeClass size = class_for(sizeof(Label) + copies.size_bytes() + literal_bytes);
+  label_.reset(new (take_buffer(size)) Label{0, bytes, static_cast<uint8_t>(copies.size()), size});
+  for (Copy* place = this->copies(); const Copy& copy : copies) new (place++) Copy{copy.from, copy.at, copy.bytes};
 }
 
 StoredBody StoredBody::of(ByteView body) {
@@ -22,41 +20,30 @@ StoredBody StoredBody::of(ByteView body) {
   return stored;
 }
 
-StoredBody::Copy StoredBody::copy(size_t index) const {
-  Copy copy;
-  std::memcpy(&copy, &room_[index * sizeof copy], sizeof copy);
-  return copy;
-}
-
-void StoredBody::set_copy(size_t index, const Copy& copy) {
-  std::memcpy(&room_[index * sizeof copy], &copy, sizeof copy);
-}
-
 const char* StoredBody::split_off(uint16_t at) {
-  if (copy_count_ == 0 || bytes_ <= at) return nullptr;
-  Copy last = copy(copy_count_ - 1);
-  if (last.at > at || last.at + last.bytes != bytes_) return nullptr;
+  if (copy_count() == 0 || bytes() <= at) return nullptr;
+  Copy& last = copies()[copy_count() - 1];
+  if (last.at > at || last.at + last.bytes != bytes()) return nullptr;
   last.bytes = at - last.at;
-  set_copy(copy_count_ - 1, last);
-  bytes_ = at;
+  label_->bytes = at;
   return last.from + last.bytes;
 }
 
 void StoredBody::assemble(char* out) const {
   const char* rest = literal();
   size_t at = 0;
-  for (size_t i = 0; i < copy_count_; ++i) {
+  for (size_t i = 0; i < copy_count(); ++i) {
     const Copy next = copy(i);
     std::copy_n(rest, next.at - at, out + at);
     std::memcpy(out + next.at, next.from, next.bytes);
     rest += next.at - at;
     at = next.at + next.bytes;
   }
-  std::copy_n(rest, bytes_ - at, out + at);
+  std::copy_n(rest, bytes() - at, out + at);
 }
 
 Bytes StoredBody::assembled() const {
-  Bytes whole(bytes_, '\0');
+  Bytes whole(bytes(), '\0');
   assemble(whole.data());
   return whole;
 }

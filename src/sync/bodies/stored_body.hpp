@@ -1,13 +1,13 @@
 // A body that waits on this machine, apart from its descriptor. One that came as references is kept so, and
-// put together only when its host takes it. With its key it fills two cache lines, and neither an
-// acknowledgement nor a repeated payload needs an allocation.
+// put together only when its host takes it. It is one buffer of the pool: two cache lines for an
+// acknowledgement or a repeated payload.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <span>
 
 #include "base/ids.hpp"
+#include "sync/bodies/buffer_pool.hpp"
 #include "sync/bodies/dictionary.hpp"
 
 namespace slowlight::bodies {
@@ -31,7 +31,7 @@ class StoredBody {
     bool operator==(const Copy&) const = default;
   };
 
-  StoredBody() = default;
+  StoredBody() = default;  // only to be assigned to
 
   // The copies are in the body's order, and at most Matches::kMax. All that they leave out is then to be
   // written to literal(), end to end.
@@ -39,14 +39,15 @@ class StoredBody {
 
   static StoredBody of(ByteView body);
 
-  uint16_t bytes() const { return bytes_; }
-  size_t copy_count() const { return copy_count_; }
-  Copy copy(size_t index) const;
-  char* literal() { return long_literal_ ? long_literal_.get() : &room_[copy_count_ * sizeof(Copy)]; }
-  const char* literal() const { return const_cast<StoredBody*>(this)->literal(); }
+  uint16_t bytes() const { return label_->bytes; }
+  size_t copy_count() const { return label_->copy_count; }
+  Copy copy(size_t index) const { return copies()[index]; }
+  char* literal() const { return reinterpret_cast<char*>(copies() + copy_count()); }
 
-  // The whole body, if it has an allocation to itself. Otherwise null.
-  std::unique_ptr<char[]> release() { return copy_count_ == 0 ? std::move(long_literal_) : nullptr; }
+  // For the store.
+  const void* address() const { return label_.get(); }
+  NicId destination() const { return label_->destination; }
+  void set_destination(NicId nic) { label_->destination = nic; }
 
   // If one copy has all the bytes from `at` on, takes those away and returns where they are. Otherwise null.
   const char* split_off(uint16_t at);
@@ -56,12 +57,20 @@ class StoredBody {
   Bytes assembled() const;
 
  private:
-  void set_copy(size_t index, const Copy& copy);
+  // The copies follow it, and then the literal.
+  struct Label {
+    NicId destination;
+    uint16_t bytes;
+    uint8_t copy_count;
+    SizeClass size;
+  };
+  struct Free {
+    void operator()(Label* label) const { give_buffer(label, label->size); }
+  };
 
-  std::unique_ptr<char[]> long_literal_;
-  uint16_t bytes_ = 0;
-  uint16_t copy_count_ = 0;
-  std::array<char, 104> room_;  // the copies, and then the literal if it fits
+  Copy* copies() const { return reinterpret_cast<Copy*>(label_.get() + 1); }
+
+  std::unique_ptr<Label, Free> label_;
 };
 
 }  // namespace slowlight::bodies

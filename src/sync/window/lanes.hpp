@@ -20,11 +20,12 @@ struct LaneId {
   uint32_t index = 0;
   uint32_t count = 1;  // of the sender's lanes
 
-  // Appends a block of this lane to a record of the mesh.
-  void put_block(Bytes& out, ByteView block) const {
+  // Appends a block of this lane, which may be in two parts, to a record of the mesh.
+  void put_block(Bytes& out, ByteView block, ByteView more = {}) const {
     transport::put_number(out, count - 1);
     if (count > 1) transport::put_number(out, index);
-    transport::put_bytes(out, block);
+    transport::put_number(out, block.size() + more.size());
+    out.append(block).append(more);
   }
 };
 
