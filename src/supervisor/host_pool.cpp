@@ -144,8 +144,10 @@ class ProcessPool final : public HostPool {
   }
 
   // The exact measure is dear. So it is taken of few hosts, and a rough one tells how the others differ.
+  // It walks their page tables, while all machines wait. So it is taken again only once they have grown or
+  // shrunk by half, or long after.
   uint64_t memory_bytes() const override {
-    constexpr size_t kExact = 4, kRough = 32;
+    constexpr size_t kExact = 4, kRough = 32, kAgeMax = 100;
     if (ids_.empty()) return 0;
     const auto sampled = [this](size_t most, const auto& bytes_of) {
       const size_t samples = std::min(ids_.size(), most);
@@ -161,13 +163,19 @@ class ProcessPool final : public HostPool {
         return bytes;
       };
     };
-    const uint64_t bytes = sampled(kRough, in_block) + sampled(kExact, in_processes(unshared_bytes_of)) +
-                           sampled(kRough, in_processes(anonymous_bytes_of));
-    return bytes - std::min(bytes, sampled(kExact, in_processes(anonymous_bytes_of)));
+    const uint64_t rough = sampled(kExact, in_processes(anonymous_bytes_of));
+    if (++exact_.age > kAgeMax || 2 * rough > 3 * exact_.rough || 2 * rough < exact_.rough)
+      exact_ = {sampled(kExact, in_processes(unshared_bytes_of)), rough};
+    const uint64_t bytes =
+        sampled(kRough, in_block) + exact_.bytes + sampled(kRough, in_processes(anonymous_bytes_of));
+    return bytes - std::min(bytes, exact_.rough);
   }
 
  private:
   enum class Sharing : uint8_t { kOwnHosts, kHelpOthers };  // what a runner visits
+
+  // The last exact measure of memory, the rough one of the same hosts then, and the calls since.
+  mutable struct { uint64_t bytes = 0, rough = 0, age = 0; } exact_;
 
   void make_hosts(std::span<const size_t> indices) {
     const auto& file = block_files_.emplace_back(std::make_shared<const BlockFile>(indices.size()));

@@ -140,11 +140,12 @@ void check_can_execute_from(const Path& folder) {
 }
 
 uint64_t unshared_bytes_of(int pid) {
-  const auto kib = [&](const char* file, const char* field) {
-    return read_number(fmt::format("/proc/{}/{}", pid, file), field).value_or(0);
-  };
-  return 1024 *
-         (kib("smaps_rollup", "Pss_Anon:") + kib("smaps_rollup", "Pss_File:") + kib("status", "VmPTE:"));
+  uint64_t kib = read_number(fmt::format("/proc/{}/status", pid), "VmPTE:").value_or(0);
+  std::ifstream file(fmt::format("/proc/{}/smaps_rollup", pid));  // only once: it is dear
+  for (std::string word; file >> word;) {
+    if (uint64_t part = 0; (word == "Pss_Anon:" || word == "Pss_File:") && file >> part) kib += part;
+  }
+  return 1024 * kib;
 }
 
 uint64_t anonymous_bytes_of(int pid) {
