@@ -16,9 +16,16 @@ void add_atomically(Tally& sum, const Tally& part) {
   std::atomic_ref(sum.checksum).fetch_add(part.checksum, std::memory_order_relaxed);
 }
 
-// `audits` is by link.
+// A partition has few of a large network's links, so only the stretches that it has used are looked through.
+constexpr size_t kStretchLinks = 16;
+
+// `audits` is by link, and `used` by stretch.
 void close_group(Partition& partition, GroupId group, VirtualTime end, Workspace& workspace,
-                 std::span<LinkAudit> audits) {
+                 std::span<LinkAudit> audits, std::span<std::atomic<bool>> used) {
+  const auto audit_of = [&](size_t link) -> LinkAudit& {
+    used[link / kStretchLinks].store(true, std::memory_order_relaxed);
+    return audits[link];
+  };
   const Layout& layout = partition.network.layout;
   CHECK(partition.nexts[group] >= end);
   for (const ElementId id : (*partition.grouping)[group].elements) {
@@ -29,8 +36,8 @@ void close_group(Partition& partition, GroupId group, VirtualTime end, Workspace
     }
   }
   for (const LinkAudit& record : workspace.records.links) {
-    add_atomically(audits[record.link].sent, record.sent);
-    add_atomically(audits[record.link].received, record.received);
+    add_atomically(audit_of(record.link).sent, record.sent);
+    add_atomically(audit_of(record.link).received, record.received);
   }
   workspace.records.links.clear();
 
@@ -39,7 +46,7 @@ void close_group(Partition& partition, GroupId group, VirtualTime end, Workspace
     if (packet.has(Packet::kPause)) return;
     Tally one;
     one.add(packet.id(), packet.time - layout.latency_at(layout.element(packet.to.element()).node));
-    add_atomically(audits[layout.input(packet.to).link].on_wire, one);
+    add_atomically(audit_of(layout.input(packet.to).link).on_wire, one);
   });
 }
 
@@ -50,15 +57,20 @@ void Engine::close_epoch(Segment& segment) {
   partition.epoch_start = segment.end;
   std::vector<LinkAudit>& audits = partition.audits;
   audits.resize(partition.network.topology.links().size());
+  std::vector<std::atomic<bool>> used(audits.size() / kStretchLinks + 1);
   parallel_for(partition.groups.size(), [&](unsigned thread, size_t group) {
-    close_group(partition, group, segment.end, partition.threads[thread].workspace, audits);
+    close_group(partition, group, segment.end, partition.threads[thread].workspace, audits, used);
   });
   pool_->unpin_caller();  // the caller may start threads next
-  segment.links.reserve(segment.links.size() + audits.size());
-  for (LinkId link = 0; link < audits.size(); ++link) {
-    if (audits[link] == LinkAudit{}) continue;
-    segment.links.push_back(std::exchange(audits[link], {}));
-    segment.links.back().link = link;
+  segment.links.reserve(segment.links.size() + std::count(used.begin(), used.end(), true) * kStretchLinks);
+  for (size_t stretch = 0; stretch < used.size(); ++stretch) {
+    if (!used[stretch]) continue;
+    const size_t end = std::min<size_t>((stretch + 1) * kStretchLinks, audits.size());
+    for (LinkId link(stretch * kStretchLinks); link < end; ++link) {
+      if (audits[link] == LinkAudit{}) continue;
+      segment.links.push_back(std::exchange(audits[link], {}));
+      segment.links.back().link = link;
+    }
   }
 
   size_t drops = segment.drops.size(), trace = segment.trace.size();

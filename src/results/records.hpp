@@ -166,8 +166,11 @@ struct Segment {
   // Moves in the records of another part of the same epoch: a thread's, or a partition's.
   void absorb(Segment&& part);
 
-  void serialize(auto& archive) {
-    archive(start, end, packets_queued, hosts, links, drops, trace, windows, file_ops, completions,
+  void serialize(auto& archive) { serialize_with(archive, links); }
+
+  // With some other form of `links`.
+  void serialize_with(auto& archive, auto& audits) {
+    archive(start, end, packets_queued, hosts, audits, drops, trace, windows, file_ops, completions,
             unsupported_calls, measurements);
   }
 };

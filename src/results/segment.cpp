@@ -12,11 +12,19 @@
 #include "base/codec.hpp"
 #include "base/compress.hpp"
 #include "base/model.hpp"
+#include "results/link_columns.hpp"
 
 namespace slowlight {
 namespace {
 
 constexpr size_t kSegmentBytesMax = size_t{64} << 30;
+
+struct PackedSegment {
+  Segment segment;
+  LinkColumns links;
+
+  void serialize(auto& archive) { segment.serialize_with(archive, links); }
+};
 
 Bytes header_for(int format, ByteView frame) {
   return fmt::format("slowlight segment {} {:016x}\n", format, XXH3_64bits(frame.data(), frame.size()));
@@ -136,7 +144,11 @@ void put_in_order(Segment& segment) {
 }
 
 Bytes pack_segment(const Segment& segment) {
-  const Bytes frame = compress(encode(segment));
+  Bytes content;
+  Encoder encoder(content);
+  LinkColumns links(segment.links);
+  const_cast<Segment&>(segment).serialize_with(encoder, links);  // as the library itself does to save
+  const Bytes frame = compress(content);
   return header_for(kSegmentFormat, frame) + frame;
 }
 
@@ -149,7 +161,9 @@ std::optional<Bytes> segment_content(ByteView bytes, int format) {
 Segment unpack_segment(ByteView bytes) {
   const auto content = segment_content(bytes, kSegmentFormat);
   if (!content) throw Error("a segment is damaged, or comes from a later release");
-  return decode<Segment>(*content);
+  auto packed = decode<PackedSegment>(*content);
+  packed.segment.links = packed.links.audits();
+  return std::move(packed.segment);
 }
 
 Segment merge_segments(std::vector<Segment> parts) {

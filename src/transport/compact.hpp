@@ -7,6 +7,7 @@
 #include <type_traits>
 
 #include "base/bytes.hpp"
+#include "base/varint.hpp"
 #include "transport/channel.hpp"
 
 namespace slowlight::transport {
@@ -36,11 +37,7 @@ class Fields {
   char* end_ = room_.data();
 };
 
-// Seven bits to a byte, the lowest first. `out` is Bytes or Fields.
-inline void put_number(auto& out, uint64_t number) {
-  for (; number >= 0x80; number >>= 7) out.push_back(static_cast<char>(number | 0x80));
-  out.push_back(static_cast<char>(number));
-}
+using slowlight::put_number;  // into Bytes or Fields
 
 // Short when `value` is near `previous`, on either side.
 inline void put_change(auto& out, uint64_t value, uint64_t previous) {
@@ -86,13 +83,9 @@ class CompactReader {
   }
 
   uint64_t number() {
-    uint64_t value = 0;
-    for (unsigned shift = 0;; shift += 7) {
-      require(shift < 64);
-      const uint64_t byte = fixed<uint8_t>();
-      value |= (byte & 0x7f) << shift;
-      if (byte < 0x80) return value;
-    }
+    const auto value = take_varint([this] { return fixed<uint8_t>(); });
+    require(value.has_value());
+    return *value;
   }
 
   uint64_t number_below(uint64_t bound) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
+#include "base/random.hpp"
 
 namespace slowlight {
 namespace {
@@ -29,6 +30,28 @@ TEST(Segment, unpack_rejects_damage_anywhere) {
     damaged[i] ^= 1;
     EXPECT_THROW(unpack_segment(damaged), Error) << i;
   }
+}
+
+TEST(Segment, any_audits_come_back_exactly) {
+  Random random(1);
+  const auto number = [&] { return random.below(3) == 0 ? 0 : random.next() >> random.below(64); };
+  Segment segment;
+  for (int i = 0; i < 5000; ++i) {
+    const Tally sent{number(), number()};
+    segment.links.push_back(
+        {number(), sent, i % 3 == 0 ? sent : Tally{number(), number()}, {number(), number()}});
+  }
+  EXPECT_TRUE(unpack_segment(pack_segment(segment)).links == segment.links);
+}
+
+TEST(Segment, a_link_with_an_empty_wire_costs_little_more_than_one_checksum) {
+  Random random(2);
+  Segment segment;
+  for (uint64_t link = 0; link < 20'000; link += 1 + random.below(2)) {
+    const Tally tally{1 + random.below(30), random.next()};
+    segment.links.push_back({link, tally, tally});
+  }
+  EXPECT_LT(pack_segment(segment).size(), 9.5 * segment.links.size());
 }
 
 TEST(Segment, merge_does_not_depend_on_the_order_of_parts) {
