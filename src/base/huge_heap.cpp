@@ -50,7 +50,8 @@ void offer_heap(const std::stop_token& stop) {
 }  // namespace
 
 void ask_for_huge_pages(void* memory, size_t bytes) {
-  if (std::align(kHugeBytes, kHugeBytes, memory, bytes)) madvise(memory, bytes - bytes % kHugeBytes, MADV_HUGEPAGE);
+  if (std::align(kHugeBytes, kHugeBytes, memory, bytes))
+    madvise(memory, bytes - bytes % kHugeBytes, MADV_HUGEPAGE);
 }
 
 void* allocate_huge(size_t bytes, size_t alignment) {

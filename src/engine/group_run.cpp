@@ -65,7 +65,8 @@ class GroupRun {
       rest = rest.subspan(slots.size());
       for (const uint32_t slot : slots) {
         prefetch_bytes(&partition_.link_of(nic_of(host_of_element(elements_[slot]))), sizeof(HostLink));
-        if (!partition_.owns_all()) partition_.bodies.foreign().expect(thread_.number, thread_.agenda.arrivals(slot));
+        if (!partition_.owns_all())
+          partition_.bodies.foreign().expect(thread_.number, thread_.agenda.arrivals(slot));
         extensions_.prefetch_slots(thread_.agenda.arrivals(slot));
       }
       for (const uint32_t slot : slots) prefetch_changed(thread_.agenda.arrivals(slot));

@@ -204,8 +204,8 @@ Stream::Health Stream::health() {
       info.tcpi_state != TCP_ESTABLISHED)
     return {};
   const Health health{acknowledged(),        std::chrono::milliseconds(info.tcpi_last_ack_recv),
-          info.tcpi_unacked > 0, info.tcpi_retransmits > 0,
-          info.tcpi_probes > 0,  info.tcpi_retransmits > 1 || info.tcpi_probes > 1};
+                      info.tcpi_unacked > 0, info.tcpi_retransmits > 0,
+                      info.tcpi_probes > 0,  info.tcpi_retransmits > 1 || info.tcpi_probes > 1};
   if (answered_ && health.acknowledged == queued_ && preamble_.empty() && !health.in_flight &&
       !health.resending && !health.probing) {
     idle_at_ = health.acknowledged;

@@ -120,13 +120,13 @@ class Stream {
   size_t kept_capacity_ = 0;  // of them all
   size_t writing_ = 0;        // the index of the one that holds the next byte for the newest leg
   uint64_t writing_from_ = 0;
-  uint64_t written_ = 0;  // the offset of that byte
+  uint64_t written_ = 0;                 // the offset of that byte
   std::chrono::seconds probes_after_{};  // of quiet, on the newest leg
   std::chrono::steady_clock::time_point idle_until_;
 
   std::atomic<uint64_t> queued_ = 0, taken_ = 0;
   std::atomic<uint64_t> idle_at_ = kBusy;  // how many bytes had been queued
-  std::atomic<bool> answered_ = false;  // the other end has been seen to use the newest leg
+  std::atomic<bool> answered_ = false;     // the other end has been seen to use the newest leg
   std::atomic<bool> is_deaf_ = false;
   std::atomic<bool> has_received_ = false;
   std::atomic<bool> closed_ = false;

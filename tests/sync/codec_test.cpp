@@ -1,4 +1,6 @@
 #include <gtest/gtest.h>
+#include <set>
+#include <thread>
 
 #include "base/codec.hpp"
 #include "base/random.hpp"
@@ -144,6 +146,32 @@ TEST_F(BodyCodec, any_patchwork_survives_full_dictionaries) {
     dictionary.clear_if_full();
   }
   EXPECT_GT(dictionary.generation(), 0U);
+}
+
+TEST(BufferPool, every_size_gets_the_least_class_that_holds_it) {
+  for (size_t bytes = 1; bytes <= bodies::kBufferBytesMax; ++bytes) {
+    const bodies::SizeClass size = bodies::class_for(bytes);
+    ASSERT_TRUE(bodies::bytes_of_class(size) >= bytes &&
+                (size == 0 || bodies::bytes_of_class(size - 1) < bytes))
+        << bytes;
+  }
+}
+
+TEST(BufferPool, what_one_thread_frees_serves_the_others) {
+  constexpr size_t kBodies = 500;
+  std::set<const void*> places;
+  for (int turn = 0; turn < 20; ++turn) {
+    std::vector<bodies::StoredBody> made;
+    const auto body = [&](size_t i) { return Bytes(4000, static_cast<char>(turn + i)); };
+    std::jthread([&] {
+      for (size_t i = 0; i < kBodies; ++i) made.push_back(bodies::StoredBody::of(body(i)));
+    }).join();
+    for (size_t i = 0; i < kBodies; ++i) {
+      ASSERT_TRUE(made[i].assembled() == body(i));
+      places.insert(made[i].address());
+    }
+  }
+  EXPECT_LT(places.size(), 2 * kBodies);
 }
 
 TEST(BodyStore, agrees_with_a_map) {

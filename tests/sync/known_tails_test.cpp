@@ -70,5 +70,22 @@ TEST_F(KnownTailsTest, every_body_is_right_as_names_lengths_and_heads_change_and
   EXPECT_GT(split, 2500);
 }
 
+TEST_F(KnownTailsTest, a_host_of_fresh_bytes_is_sampled_until_it_repeats_some) {
+  int noted = 0;
+  for (int i = 0; i < 1000; ++i) {
+    change_payload();
+    EXPECT_EQ(tails.match(0, {packet.data()}, packet.size()).matches.count, 0U);
+    noted += dictionary.match(packet).count > 0;
+    dictionary.clear_if_full();
+  }
+  EXPECT_GT(noted, 64);
+  EXPECT_LT(noted, 200);
+  change_payload();
+  for (int i = 0; i < 300; ++i) {
+    const Matches matches = tails.match(0, {packet.data()}, packet.size()).matches;
+    EXPECT_TRUE(i < 100 || matches.bytes == packet.size()) << i;
+  }
+}
+
 }  // namespace
 }  // namespace slowlight::bodies

@@ -99,6 +99,36 @@ TEST(Stream, gives_what_an_earlier_leg_holds_before_it_ends) {
   EXPECT_THROW(near.receive(space), StreamEnded);
 }
 
+bool soon(const auto& holds) {
+  for (int tries = 0; tries < 2000 && !holds(); ++tries) std::this_thread::sleep_for(10ms);
+  return holds();
+}
+
+TEST(Stream, an_idle_one_still_shows_a_lost_probe_and_lost_bytes) {
+  using Tcp = asio::ip::tcp;
+  asio::io_context io;
+  Tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
+  Tcp::socket dialed(io);
+  dialed.connect(acceptor.local_endpoint());
+  dialed.set_option(Tcp::socket::keep_alive(true));
+  const int seconds = 1;
+  setsockopt(dialed.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);
+  Stream dialer{Fd(dialed.release())}, accepted{Fd(acceptor.accept().release())};
+  Bytes space(100, '\0');
+  for (Stream* stream : {&dialer, &accepted}) {
+    ASSERT_TRUE(soon(
+        [&] { return stream->receive(space) == 0 && !stream->health().in_flight && stream->is_idle(); }));
+  }
+  accepted.set_deaf(true);
+  EXPECT_TRUE(soon([&] { return dialer.health().probing; }));
+  EXPECT_FALSE(dialer.is_idle());
+
+  dialer.set_deaf(true);
+  accepted.queue("unheard");
+  accepted.flush();
+  EXPECT_TRUE(accepted.health().in_flight);
+}
+
 TEST(Stream, a_deaf_leg_hears_once_something_that_it_has_sent_since_has_arrived) {
   using Tcp = asio::ip::tcp;
   asio::io_context io;
@@ -107,10 +137,6 @@ TEST(Stream, a_deaf_leg_hears_once_something_that_it_has_sent_since_has_arrived)
   dialed.connect(acceptor.local_endpoint());
   Stream dialer{Fd(dialed.release())}, accepted{Fd(acceptor.accept().release())};
   Bytes space(100, '\0');
-  const auto soon = [&](const auto& holds) {
-    for (int tries = 0; tries < 2000 && !holds(); ++tries) std::this_thread::sleep_for(10ms);
-    return holds();
-  };
   ASSERT_TRUE(soon([&] { return !dialer.health().in_flight && !accepted.health().in_flight; }));
 
   accepted.set_deaf(true);

@@ -240,7 +240,8 @@ void BodyDecoder::prefetch(transport::CompactReader leads) {
   while (!leads.empty()) prefetch_bytes(&history_.at(leads.fixed<uint16_t>() & kSlotMask), kUsualEntryBytes);
 }
 
-std::pair<BodyKey, StoredBody> BodyDecoder::decode(transport::CompactReader& leads, transport::CompactReader& in) {
+std::pair<BodyKey, StoredBody> BodyDecoder::decode(transport::CompactReader& leads,
+                                                   transport::CompactReader& in) {
   const auto lead = leads.fixed<uint16_t>();
   BodyHistory::Entry& last = history_.at(lead & kSlotMask);
   if (lead & kNewChunks) decode_chunks(in);

@@ -1,8 +1,8 @@
 // The bodies that wait on this machine. Any thread may put and take, and neither needs a lock.
 //
 // Every packet between machines passes through here, and waits too long to stay in the cache. So the table's
-// line for a body follows from its key alone, and can be loaded early. A host's consecutive packets share one.
-// A body that finds all its few lines full goes to a map.
+// line for a body follows from its key alone, and can be loaded early. A host's consecutive packets share
+// one. A body that finds all its few lines full goes to a map.
 #pragma once
 
 #include <atomic>
@@ -24,7 +24,8 @@ class BodyStore {
   void put(BodyKey key, StoredBody&& body);
   std::optional<StoredBody> take(BodyKey key);
 
-  // The first starts to load what those will need. The second follows a little later, for whoever will take it.
+  // The first starts to load what those will need. The second follows a little later, for whoever will take
+  // it.
   void prefetch_slot(BodyKey key);
   void prefetch_body(BodyKey key);
 

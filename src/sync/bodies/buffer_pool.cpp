@@ -63,7 +63,8 @@ class SharedBuffers {
 
 struct OwnBuffers : std::array<Buffers, kClasses> {
   ~OwnBuffers() {
-    for (SizeClass size = 0; size < kClasses; ++size) SharedBuffers::get().give(size, at(size), at(size).size());
+    for (SizeClass size = 0; size < kClasses; ++size)
+      SharedBuffers::get().give(size, at(size), at(size).size());
   }
 };
 
@@ -87,7 +88,8 @@ void give_buffer(void* buffer, SizeClass size) {
   ASAN_POISON_MEMORY_REGION(buffer, bytes_of_class(size));
   Buffers& buffers = own_buffers[size];
   buffers.push_back(buffer);
-  if (buffers.size() * bytes_of_class(size) > kKeptBytesMax) SharedBuffers::get().give(size, buffers, batch_of(size));
+  if (buffers.size() * bytes_of_class(size) > kKeptBytesMax)
+    SharedBuffers::get().give(size, buffers, batch_of(size));
 }
 
 }  // namespace slowlight::bodies

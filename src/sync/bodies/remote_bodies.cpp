@@ -77,7 +77,8 @@ void RemoteBodies::Reader::read(transport::CompactReader& in) {
     for (; count < decoded.size() && !leads.empty(); ++count) {
       const BodyKey key = (decoded[count] = decoder.decode(leads, in)).first;
       transport::CompactReader::require(bodies.topology_.has(key.destination) &&
-                                        bodies.home_of(key) == bodies.mesh_.self() && key.source != key.destination);
+                                        bodies.home_of(key) == bodies.mesh_.self() &&
+                                        key.source != key.destination);
       bodies.store_.prefetch_slot(key);
     }
     for (auto& [key, body] : std::span(decoded).first(count)) bodies.store_.put(key, std::move(body));

@@ -11,7 +11,8 @@ StoredBody::StoredBody(uint16_t bytes, std::span<const Copy> copies) {
   for (const Copy& copy : copies) literal_bytes -= copy.bytes;
   const SizeClass size = class_for(sizeof(Label) + copies.size_bytes() + literal_bytes);
   label_.reset(new (take_buffer(size)) Label{0, bytes, static_cast<uint8_t>(copies.size()), size});
-  for (Copy* place = this->copies(); const Copy& copy : copies) new (place++) Copy{copy.from, copy.at, copy.bytes};
+  for (Copy* place = this->copies(); const Copy& copy : copies)
+    new (place++) Copy{copy.from, copy.at, copy.bytes};
 }
 
 StoredBody StoredBody::of(ByteView body) {

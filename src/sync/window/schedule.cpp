@@ -9,7 +9,7 @@ namespace slowlight::window {
 namespace {
 
 constexpr uint32_t kShapesMatterFrom = 8;  // below this, one hop always wins
-constexpr uint32_t kStarUpTo = 128;  // above this, N messages at one partition always lose
+constexpr uint32_t kStarUpTo = 128;        // above this, N messages at one partition always lose
 
 // The members of first, first + stride... tell each other. Each stands for the `covers` partitions from
 // itself on.

@@ -56,8 +56,8 @@ Schedule make_schedule(Shape shape, PartitionId self, uint32_t partitions);
 // Up to this many partitions, connecting every pair costs little, and all to all may win.
 inline constexpr uint32_t kFullMeshUpTo = 64;
 
-// The shapes worth timing, the ring before those that need more connections. If not zero, `row_hint` is a row length at which rows and columns are the peers
-// that get packets anyway.
+// The shapes worth timing, the ring before those that need more connections. If not zero, `row_hint` is a row
+// length at which rows and columns are the peers that get packets anyway.
 std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint);
 
 }  // namespace slowlight::window
