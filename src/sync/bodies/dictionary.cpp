@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "base/check.hpp"
-#include "base/huge_heap.hpp"
 #include "base/random.hpp"
 
 namespace slowlight::bodies {
@@ -68,9 +67,6 @@ Dictionary::Dictionary(size_t bytes)
       extents_(calloc(capacity_ / (kHeaderBytesMax + kMatchBytesMin) + 1, sizeof(Extent)), free),
       index_(calloc(slots_, sizeof(uint64_t)), free) {
   if (!chunks_ || !extents_ || !index_) throw std::bad_alloc();
-  if (slots_ * sizeof(uint64_t) < kHugeBytes) return;  // a small partition would fill few
-  ask_for_huge_pages(chunks_.get(), capacity_);
-  ask_for_huge_pages(index_.get(), slots_ * sizeof(uint64_t));
 }
 
 void Dictionary::clear_if_full() {
