@@ -1,4 +1,5 @@
 // A thread that makes no call for a long while, beside others that do.
+#include <netinet/in.h>
 #include <pthread.h>
 #include <sched.h>
 #include <signal.h>
@@ -45,6 +46,9 @@ BESIDE(reading_clock, 0, clock_ns(CLOCK_MONOTONIC))
 BESIDE(pausing, 0, _mm_pause())
 BESIDE(spinning, 0, )
 BESIDE(polling, epoll_create(1), epoll_wait(fd, &(struct epoll_event){0}, 1, 0))
+BESIDE(sending, socket(AF_INET, SOCK_DGRAM, 0),
+       sendto(fd, "", 1, 0, (void*)&(struct sockaddr_in){AF_INET, htons(9), {htonl(INADDR_LOOPBACK)}, {0}},
+              16))
 BESIDE(working, eventfd(0, 0), eventfd_write(fd, 1))
 
 static void* work_and_finish(void* unused) {
@@ -95,5 +99,5 @@ __attribute__((naked)) static void smash_return_address(void) {
 }
 
 MAIN_WITH_CASES(CASE(yielding), CASE(reading_clock), CASE(pausing), CASE(spinning), CASE(polling),
-                CASE(working), CASE(awaited_calls), CASE(count_for_ever), CASE(stopped), CASE(filling),
-                CASE(smash_return_address))
+                CASE(working), CASE(sending), CASE(awaited_calls), CASE(count_for_ever), CASE(stopped),
+                CASE(filling), CASE(smash_return_address))

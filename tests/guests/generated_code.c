@@ -1,4 +1,4 @@
-// Code that the guard must neither let through to the real CPU, nor slow to a halt.
+// Generated code, which must neither see the real CPU nor slow to a halt.
 #include <fenv.h>
 #include <immintrin.h>
 #include <stdint.h>

@@ -1,5 +1,5 @@
-// Runs the instructions that could show the real machine, from places that the patcher knows and from places
-// that it cannot know. Prints "name value" lines. Only for emulated runs.
+// Runs the instructions that could show the real machine, from known functions and from other places.
+// Prints "name value" lines. Only for emulated runs.
 #include <setjmp.h>
 #include <signal.h>
 #include <stdint.h>

@@ -1,4 +1,4 @@
-// Labels that only a table leads to, directly after an instruction that the patcher replaces.
+// Labels that only a table leads to, directly after an instruction that the runtime carries out.
 #include <stdio.h>
 
 // Each returns 5 more than its argument's entry adds. Entry 0 reads the counter, and falls through to

@@ -93,7 +93,7 @@ static void saved_vectors(void) {
   }
 }
 
-// Runs machine code that is made at run time, which no patcher sees.
+// Runs machine code that is made at run time.
 static unsigned run_generated(const char* bytes) {
   static void* code;
   if (!code) code = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

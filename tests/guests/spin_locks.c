@@ -177,10 +177,10 @@ static void signalled_by_packet(void) {
   puts("arrived");
 }
 
-// Loops in which the registers but for the vectors stay as they are. The first thread's end only by
-// themselves, and the other would find them unfinished if they lost their turn.
 static long numbers[8];
 
+// Loops in which the registers but for the vectors stay as they are. Taken for spins, they would let time
+// pass.
 #define VECTOR_LOOP(step, test)                                                                          \
   asm volatile(                                                                                          \
       "vpxor %%xmm0, %%xmm0, %%xmm0; vmovdqu %%ymm0, (%0); vmovdqu 32(%0), %%ymm1; vpslld $28, %%ymm1, " \
@@ -190,6 +190,7 @@ static long numbers[8];
       : "xmm0", "xmm1", "xmm2", "memory", "cc")
 
 static void* count_in_vectors(void* self) {
+  if (self) usleep(10);
   if (self) printf("%ld\n", count);
   if (self) return NULL;
   numbers[7] = 1;

@@ -70,7 +70,7 @@ std::string_view name_of_call(uint64_t number) {
   } else if (thread.polled_in_vain) {
     thread.polled_in_vain = false;
     note_fruitless_call(Intent::kWaiting);
-  } else if (entry.kind == CallKind::kOrdinary || now() != start || thread.unpaid_calls != 0) {
+  } else if (entry.kind == CallKind::kOrdinary || now() != start || thread.unpaid != Duration{}) {
     is_fruitless = false;
     note_useful_call();
     if (this_host().terminated) [[unlikely]]
@@ -183,7 +183,7 @@ void identify_cpu(Thread& thread) {
     thread.was_stopped = false;
     deliver_signals(std::exchange(interrupted_call, kNoCall));
   }
-  thread.attention |= thread.unpaid_calls != 0;
+  thread.attention |= thread.unpaid != Duration{};
   limit_lent_turn(thread);
   thread.process->space->executor().run(thread);
   __builtin_unreachable();

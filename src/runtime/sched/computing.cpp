@@ -9,8 +9,8 @@ constexpr uint32_t kCallsBesideComputing = 256;  // about those of an ordinary t
 
 Computing& computing_in_this_turn() {
   Computing& computing = this_host().computing;
-  if (std::exchange(computing.turn, this_core().turns()) != this_core().turns())
-    computing.calls = computing.polls = 0;
+  if (computing.turn != this_core().turns())
+    computing = {computing.threads, this_core().turns(), 0, 0, this_thread().unpaid};
   return computing;
 }
 
@@ -31,23 +31,29 @@ void end_computing(Thread& thread) {
     host.call_cost = host.port->config.call_cost;
 }
 
+void defer_cost(Duration cost) {
+  this_thread().unpaid += cost;
+  this_thread().attention = true;
+}
+
 void defer_cost_of_call(Thread& thread) {
-  ++thread.unpaid_calls;
-  thread.attention = true;
+  computing_in_this_turn().unpaid_before = thread.unpaid;
+  defer_cost(this_host().port->config.call_cost);
   thread.gives_way |= ++computing_in_this_turn().calls >= kCallsBesideComputing;
 }
 
 void waive_cost_of_call(Thread& thread) {
-  thread.unpaid_calls -= thread.unpaid_calls != 0;
+  thread.unpaid = computing_in_this_turn().unpaid_before;
   if (++computing_in_this_turn().polls < kPollsFree) return;
-  thread.unpaid_calls = 0;
+  thread.unpaid = {};
   thread.gives_way = thread.attention = true;
 }
 
 void pay_deferred_costs(Thread& thread) {
-  while (thread.unpaid_calls != 0 && !is_clock_held() && !thread.killed) {
-    --thread.unpaid_calls;
-    charge_call();
+  while (thread.unpaid != Duration{} && !is_clock_held() && !thread.killed) {
+    const Duration part = std::min(thread.unpaid, std::max(this_host().call_cost, kFruitlessCostMin));
+    thread.unpaid -= part;
+    charge(part);
   }
 }
 

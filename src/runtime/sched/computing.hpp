@@ -19,8 +19,9 @@ void end_computing(Thread& thread);
 
 inline bool is_clock_held() { return this_host().computing.threads != 0; }
 
-// While it is: for each call, and then at the end of one that was fruitless.
+// While it is: for each call, for any further cost of it, and at the end of one that was fruitless.
 void defer_cost_of_call(Thread& thread);
+void defer_cost(Duration cost);
 void waive_cost_of_call(Thread& thread);
 
 // On the way back to the guest.

@@ -65,7 +65,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   bool may_spin = false;               // see exec/spin_watch.hpp
   const void* polled_queue = nullptr;  // if a loop that polls it is worth a proof now; likewise
   bool is_computing = false;           // see computing.hpp
-  uint32_t unpaid_calls = 0;           // likewise
+  Duration unpaid{};                   // likewise
   uint32_t long_turns = 0;             // since it was last proven to spin: see exec/slices.hpp
   uint32_t pauses = 0;                 // since its last call of any kind
   VirtualTime last_pause = kNever;
@@ -191,6 +191,7 @@ struct Computing {
   uint32_t threads = 0;  // that have let others go first
   uint64_t turn = 0;
   uint32_t calls = 0, polls = 0;  // in that turn
+  Duration unpaid_before{};       // by the running thread, when its call began
 };
 
 struct Host : HostCommon {

@@ -70,6 +70,12 @@ namespace {
   }
 }
 
+[[gnu::always_inline]] inline void pass_time(Host& host, Duration cost) {
+  const VirtualTime until = host.core.now() + cost;
+  if (host.next_event() <= until) run_events(host, until);
+  host.core.advance_to(until);
+}
+
 // Runs events until a thread is runnable. One that backs off meanwhile is polling, and so uses the CPU.
 [[gnu::always_inline]] inline void await_runnable(Host& host) {
   const VirtualTime start = host.core.now();
@@ -293,17 +299,16 @@ VirtualTime look_ahead(VirtualTime until) {
 void move_to_own_process() { switch_to(this_thread(), this_thread()); }
 
 [[gnu::hot]] void spend(Duration cost) {
-  Host& host = this_host();
-  const VirtualTime until = host.core.now() + cost;
-  if (host.next_event() <= until) run_events(host, until);
-  host.core.advance_to(until);
+  cost != Duration{} && is_clock_held() ? defer_cost(cost) : pass_time(this_host(), cost);
 }
 
-[[gnu::hot]] void charge_call() {
+[[gnu::hot]] void charge(Duration cost) {
   Host& host = this_host();
-  spend(host.call_cost);
+  pass_time(host, cost);
   if (!host.core.runnable.empty()) maybe_preempt(host, this_thread());
 }
+
+[[gnu::hot]] void charge_call() { charge(this_host().call_cost); }
 
 void send_errand(AddressSpace& space, void (*run)(const void*), const void* action) {
   this_host().errand = {run, action, link::this_process()};

@@ -38,6 +38,9 @@ void yield_thread();
 // Lets that runnable thread go first, and no other.
 void yield_to(Thread& next);
 
+// As charge_call, for another cost.
+void charge(Duration cost);
+
 // Keeps the CPU until the next event has run, unless another thread or a signal is waiting already.
 void await_event();
 

@@ -86,8 +86,11 @@ bool count_step(Thread& thread) {
 void yield_while_waiting() {
   Host& host = this_host();
   if (host.core.runnable.empty()) return;
-  if (!is_clock_held() && ++this_thread().vain_yields >= kVainYieldsMin && now() >= host.next_rescue)
+  if (is_clock_held()) {
+    waive_cost_of_call(this_thread());  // now, since the call ends in another turn
+  } else if (++this_thread().vain_yields >= kVainYieldsMin && now() >= host.next_rescue) {
     rescue(host);
+  }
   yield_thread();
 }
 

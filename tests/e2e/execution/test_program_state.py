@@ -81,6 +81,15 @@ def test_so_does_one_that_undoes_what_it_changes(lab):
     assert lab.run(settings, "--local", 2).digest == output.digest
 
 
+def test_a_loop_that_changes_only_memory_is_no_spin(lab):
+    """It would lose its turn at once."""
+    assert 300_000_000 - int(lab.run(experiment(program(0, SPIN_LOCKS, "counting"))).text(0)) > 1_000_000
+
+
+def test_nor_is_one_that_counts_in_the_last_word_of_a_vector(lab):
+    assert lab.run(experiment(program(0, SPIN_LOCKS, "counting_in_vectors"))).text(0) == "1\n"
+
+
 def test_a_packets_signal_ends_a_spin(lab):
     sender = program(1, "bash", "-c", "echo > /dev/udp/h0/9", start="1ms")
     settings = experiment(program(0, SPIN_LOCKS, "signalled_by_packet"), sender, host={"watchdog": "2s"})

@@ -90,9 +90,10 @@ def test_hosts_that_all_loop_meet_the_watchdog_once(lab):
     assert cpu_seconds(first, later) < 8 * cpu_seconds(first)
 
 
-@pytest.mark.parametrize("rival", ["yielding", "reading_clock", "pausing", "spinning", "polling", "working"])
+@pytest.mark.parametrize("rival", ["yielding", "reading_clock", "pausing", "spinning", "polling", "working",
+                                   "sending"])
 def test_computation_takes_no_time_beside_another_thread(lab, rival):
-    assert lab.run(experiment(program(0, COMPUTING, rival))).text(0) == "10\n"
+    assert lab.run(experiment(program(0, COMPUTING, rival), host={"packet_cost": "50ns"})).text(0) == "10\n"
 
 
 def test_calls_that_a_counting_loop_awaits_are_paid_for(lab):
