@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/prefetch.hpp"
+
 namespace slowlight::rdma {
 
 const char* zeros() {
@@ -12,7 +14,7 @@ const char* zeros() {
 bool are_zeros(ByteView bytes) { return bytes == ByteView(zeros(), bytes.size()); }
 
 SharedBytes copy_of(ByteView bytes) {
-  SharedBytes copy = std::make_shared_for_overwrite<char[]>(bytes.size() + kTrailerBytesMax);
+  SharedBytes copy{std::make_shared_for_overwrite<char[]>(bytes.size() + kTrailerBytesMax)};
   std::memset(copy.get() + bytes.copy(copy.get(), bytes.size()), 0, kTrailerBytesMax);
   return copy;
 }
@@ -30,19 +32,45 @@ SharedBytes& Content::place_of(uint32_t page) {
 
 void Content::append(ByteView bytes) {
   while (!bytes.empty()) {
-    const uint32_t page = filled_ / kPageBytes, offset = filled_ % kPageBytes;
-    const ByteView part = bytes.substr(0, kPageBytes - offset);
-    bytes.remove_prefix(part.size());
-    filled_ += part.size();
-    if (are_zeros(part)) continue;
-    SharedBytes& place = place_of(page);
-    if (part.size() == bytes_of(page)) {
-      const SharedBytes& before = find(page - 1);
-      place = before && ByteView(before.get(), kPageBytes) == part ? before : copy_of(part);
-    } else {
-      if (!place) place = copy_of({zeros(), bytes_of(page)});
-      part.copy(place.get() + offset, part.size());
+    const uint32_t room = kPageBytes - filled_ % kPageBytes;
+    const size_t pages = room == kPageBytes ? std::min(bytes.size() / kPageBytes, kSlabPagesMax) : 0;
+    const ByteView next = bytes.substr(0, pages != 0 ? pages * kPageBytes : room);
+    pages != 0 ? append_pages(next) : append_part(next);
+    filled_ += next.size();
+    bytes.remove_prefix(next.size());
+  }
+}
+
+void Content::append_part(ByteView part) {
+  if (are_zeros(part)) return;
+  SharedBytes& place = place_of(filled_ / kPageBytes);
+  if (!place) place = copy_of({zeros(), bytes_of(filled_ / kPageBytes)});
+  part.copy(place.get() + filled_ % kPageBytes, part.size());
+}
+
+// The new ones share one allocation, whose count of references then stays in the cache.
+void Content::append_pages(ByteView pages) {
+  constexpr size_t kStride = kPageBytes + kCacheLineBytes;
+  const auto page = [&](size_t index) { return pages.substr(index * kPageBytes, kPageBytes); };
+  const size_t first = filled_ / kPageBytes, count = pages.size() / kPageBytes;
+  enum { kZeros, kRepeated, kNew } kinds[kSlabPagesMax] = {};
+  ByteView before(find(first - 1) ? find(first - 1).get() : zeros(), kPageBytes);
+  for (size_t i = 0; i < count; before = page(i++))
+    kinds[i] = are_zeros(page(i)) ? kZeros : page(i) == before ? kRepeated : kNew;
+
+  const auto slab =
+      std::make_shared_for_overwrite<char[]>(std::ranges::count(kinds, kNew) * kStride + kCacheLineBytes);
+  char* room = slab.get() + -reinterpret_cast<uintptr_t>(slab.get()) % kCacheLineBytes;
+  for (size_t i = 0; i < count; ++i) {
+    if (kinds[i] == kZeros) continue;
+    SharedBytes& place = place_of(first + i);
+    if (kinds[i] == kRepeated) {
+      place = find(first + i - 1);
+      continue;
     }
+    std::memset(room + page(i).copy(room, kPageBytes), 0, kTrailerBytesMax);
+    place = {{slab, room}, hash_of({room, kPageBytes})};
+    room += kStride;
   }
 }
 
@@ -53,8 +81,11 @@ void Content::append(Content more) {
 }
 
 SharedBytes Content::read_pages(uint32_t offset, uint32_t bytes) const {
-  if (const uint32_t page = offset / kPageBytes; offset % kPageBytes + bytes == bytes_of(page))
-    return find(page) ? SharedBytes(find(page), find(page).get() + offset % kPageBytes) : nullptr;
+  if (const SharedBytes& page = find(offset / kPageBytes);
+      offset % kPageBytes == 0 && bytes == kPageBytes && (!page || page.hash != 0)) {
+    prefetch_bytes(find(offset / kPageBytes + 1).get(), 3 * kCacheLineBytes);  // for the next packet's head
+    return page;
+  }
   SharedBytes joined;
   for (uint32_t at = offset, part = 0; at < offset + bytes; at += part) {
     part = std::min(offset + bytes - at, kPageBytes - at % kPageBytes);
@@ -63,6 +94,8 @@ SharedBytes Content::read_pages(uint32_t offset, uint32_t bytes) const {
     if (!joined) joined = copy_of({zeros(), bytes});
     std::memcpy(joined.get() + (at - offset), page.get() + at % kPageBytes, part);
   }
+  if (!joined || are_zeros({joined.get(), bytes})) return {};
+  joined.hash = hash_of({joined.get(), bytes});
   return joined;
 }
 
@@ -87,7 +120,7 @@ void Content::serialize(Decoder& archive) {
     archive(repeats);
     if (Bytes bytes; !repeats) {
       archive(bytes);
-      page = bytes.empty() ? nullptr : copy_of(bytes);
+      page = bytes.empty() ? SharedBytes() : copy_of(bytes);
     }
     pages_.push(page);
   }

@@ -11,7 +11,12 @@
 namespace slowlight::rdma {
 
 // Some bytes, followed by kTrailerBytesMax zeros. Null stands for zeros.
-using SharedBytes = std::shared_ptr<char[]>;
+struct SharedBytes : std::shared_ptr<char[]> {
+  uint64_t hash = 0;  // if it is known. It is taken while they are in the cache.
+};
+
+// Never 0.
+uint64_t hash_of(ByteView bytes);
 
 // A packet's padding and checksum.
 inline constexpr uint32_t kTrailerBytesMax = 8;
@@ -36,8 +41,9 @@ class Content {
   void append(ByteView bytes);
   void append(Content more);  // at a page's start
 
+  // With their hash. Null if they are all zeros.
   SharedBytes read(uint32_t offset, uint32_t bytes) const {
-    return pages_.empty() || bytes == 0 ? nullptr : read_pages(offset, bytes);
+    return pages_.empty() || bytes == 0 ? SharedBytes() : read_pages(offset, bytes);
   }
   void forget_before(uint32_t offset);
 
@@ -45,9 +51,13 @@ class Content {
   void serialize(Decoder& archive);
 
  private:
+  static constexpr size_t kSlabPagesMax = 16;
+
   uint32_t bytes_of(uint32_t page) const { return std::min(kPageBytes, length_ - page * kPageBytes); }
   const SharedBytes& find(uint32_t page) const;
   SharedBytes& place_of(uint32_t page);
+  void append_part(ByteView part);
+  void append_pages(ByteView pages);
   SharedBytes read_pages(uint32_t offset, uint32_t bytes) const;
 
   uint32_t length_ = 0;

@@ -10,11 +10,22 @@ constexpr uint32_t kJoinReach = 64;
 
 const Record& record_at(const char* bytes) { return *reinterpret_cast<const Record*>(bytes); }
 
+// A Placement whose bytes are kept apart has this kind until it is taken.
+constexpr Kind kKeptPlacement = Kind::kCarried;
+
 const Placement* as_placement(const Record& record) {
-  return record.kind == Kind::kPlacement ? static_cast<const Placement*>(&record) : nullptr;
+  return record.kind == Kind::kPlacement || record.kind == kKeptPlacement
+             ? static_cast<const Placement*>(&record)
+             : nullptr;
 }
 
-bool places_zeros(const Record& record) { return as_placement(record) && record.bytes == sizeof(Placement); }
+bool places_zeros(const Record& record) {
+  return record.kind == Kind::kPlacement && record.bytes == sizeof(Placement);
+}
+
+uint32_t kept_bytes_of(const Record& record) {
+  return record.kind == kKeptPlacement ? (as_placement(record)->to.bytes + 7) / 8 * 8 : 0;
+}
 
 }  // namespace
 
@@ -33,11 +44,17 @@ char* Events::append(Record& record, Record wanted) {
 }
 
 void Events::place(VirtualTime time, uint8_t nic, const Piece& to, const Payload& payload, uint32_t offset) {
-  const uint32_t bytes = sizeof(Placement) + (payload.is_zeros() ? 0 : to.bytes);
+  const uint32_t copied = payload.is_zeros() || payload.shared ? 0 : to.bytes;
   Placement placement{{}, to};
-  char* room = append(placement, {time, bytes, Kind::kPlacement, nic});
+  char* room = append(placement, {time, uint32_t{sizeof placement} + copied,
+                                  payload.shared ? kKeptPlacement : Kind::kPlacement, nic});
   new (room) Placement(placement);
-  if (!payload.is_zeros()) payload.copy(offset, to.bytes, room + sizeof placement);
+  if (copied != 0) payload.copy(offset, copied, room + sizeof placement);
+  if (payload.shared) {
+    kept_.push({*payload.shared, payload.first.substr(offset, to.bytes)});
+    kept_bytes_ += kept_bytes_of(placement);
+    instant_bytes_ += kept_bytes_of(placement);
+  }
   if (watch_.covers(to, payload.is_zeros())) first_waking_ = std::min(first_waking_, placement.time);
 }
 
@@ -75,6 +92,7 @@ void Events::join_before(VirtualTime time) {
     const uint32_t bytes = record.padded_bytes();
     if (!places_zeros(record) || !join(*as_placement(record))) {
       zero_run_ = places_zeros(record) ? zero_run_ + 1 : 0;
+      joined_kept_ += kept_bytes_of(record);
       if (at != joined_) std::memmove(&records_[joined_], &record, bytes);
       joined_ += bytes;
     }
@@ -86,27 +104,66 @@ void Events::join_before(VirtualTime time) {
 }
 
 VirtualTime Events::fit(VirtualTime horizon) const {
-  if (used_ <= kListBytesMax) return horizon;
-  for (size_t at = 0;;) {
+  if (used_ + kept_bytes_ <= kListBytesMax) return horizon;
+  for (size_t at = 0, kept = 0;;) {
     const Record& record = record_at(&records_[at]);
-    if ((at += record.padded_bytes()) > kListBytesMax) return std::min(horizon, record.time);
+    at += record.padded_bytes();
+    kept += kept_bytes_of(record);
+    if (at + kept > kListBytesMax) return std::min(horizon, record.time);
   }
 }
 
 uint32_t Events::take(VirtualTime horizon, char* to) {
-  size_t bytes = 0;
-  while (bytes < used_ && record_at(&records_[bytes]).time < horizon) {
-    const Record& record = record_at(&records_[bytes]);
+  size_t at = 0, kept = 0;
+  while (at < used_ && record_at(&records_[at]).time < horizon) {
+    const Record& record = record_at(&records_[at]);
+    auto& copy = *static_cast<Record*>(std::memcpy(to + at + kept, &record, record.padded_bytes()));
     if (as_placement(record)) placed_ += as_placement(record)->to.bytes;
-    bytes += record.padded_bytes();
+    if (record.kind == kKeptPlacement) {
+      const auto [owner, bytes] = kept_.pop();
+      if (!kept_.empty()) prefetch_all(kept_.front().second);
+      copy.kind = Kind::kPlacement;
+      copy.bytes += bytes.copy(to + at + kept + record.bytes, bytes.size());
+    }
+    kept += kept_bytes_of(record);
+    at += record.padded_bytes();
   }
-  if (bytes == 0) return 0;
-  std::memcpy(to, records_.data(), bytes);
-  std::memmove(records_.data(), records_.data() + bytes, used_ -= bytes);
-  joined_ -= std::min(joined_, bytes);
+  if (at == 0) return 0;
+  std::memmove(records_.data(), records_.data() + at, used_ -= at);
+  kept_bytes_ -= kept;
+  joined_ -= std::min(joined_, at);
+  joined_kept_ -= std::min(joined_kept_, kept);
   zero_run_ = 0;
   find_first_waking();
-  return bytes;
+  return at + kept;
+}
+
+void Events::prefetch() const {
+  const size_t from = joined_ - std::min(joined_, 2 * sizeof(Placement));
+  prefetch_bytes(records_.data() + from, std::min(used_ - from + 2 * kCacheLineBytes, 8 * kCacheLineBytes));
+}
+
+void Events::serialize_records(auto& archive) {
+  records_.resize(used_);
+  archive(records_, used_, joined_, zero_run_, instant_bytes_, last_, first_waking_, watch_, placed_,
+          kept_bytes_, joined_kept_);
+}
+
+void Events::serialize(Encoder& archive) {
+  serialize_records(archive);
+  std::vector<Bytes> kept;
+  for (const auto& [owner, bytes] : kept_) kept.emplace_back(bytes);
+  archive(kept);
+}
+
+void Events::serialize(Decoder& archive) {
+  serialize_records(archive);
+  std::vector<Bytes> kept;
+  archive(kept);
+  for (const Bytes& bytes : kept) {
+    const SharedBytes copy = copy_of(bytes);
+    kept_.push({copy, {copy.get(), bytes.size()}});
+  }
 }
 
 uint64_t Events::placed_by(VirtualTime time, ByteView last_list) const {

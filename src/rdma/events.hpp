@@ -29,11 +29,13 @@ class Events {
   VirtualTime first_waking() const { return first_waking_; }
   void watch(const Watch& watch);
 
+  void prefetch() const;
+
   // The host does not run before this time. So placements of zeros up to there can be joined.
   void join_before(VirtualTime time);
 
   // Whether so much lies before that time that the host should take it, though nothing wakes it.
-  bool is_crowded() const { return joined_ >= kCrowdBytes; }
+  bool is_crowded() const { return joined_ + joined_kept_ >= kCrowdBytes; }
 
   // The latest horizon, up to this one, whose events fit one list.
   VirtualTime fit(VirtualTime horizon) const;
@@ -44,17 +46,16 @@ class Events {
   // The payload in the placements up to a time of the last list's activation.
   uint64_t placed_by(VirtualTime time, ByteView last_list) const;
 
-  void serialize(auto& archive) {
-    records_.resize(used_);
-    archive(records_, used_, joined_, zero_run_, instant_bytes_, last_, first_waking_, watch_, placed_);
-  }
+  void serialize(Encoder& archive);
+  void serialize(Decoder& archive);
 
  private:
-  static constexpr size_t kCrowdBytes = 128 << 10;
+  static constexpr size_t kCrowdBytes = 256 << 10;
 
   // Makes room, and fills in `record`.
   char* append(Record& record, Record wanted);
   void find_first_waking();
+  void serialize_records(auto& archive);
 
   std::vector<char> records_;
   uint64_t used_ = 0;
@@ -65,6 +66,11 @@ class Events {
   VirtualTime first_waking_ = kNever;
   Watch watch_;
   uint64_t placed_ = 0;  // by all that were taken
+
+  // The bytes of the placements that are listed without them, and how many those are: in all, and in
+  // `joined_`.
+  Queue<std::pair<SharedBytes, ByteView>> kept_;
+  uint64_t kept_bytes_ = 0, joined_kept_ = 0;
 };
 
 }  // namespace slowlight::rdma

@@ -1,6 +1,7 @@
 #include "rdma/frames.hpp"
 
-#include <atomic>
+#include <sys/mman.h>
+
 #include <cstring>
 
 namespace slowlight::rdma {
@@ -8,7 +9,11 @@ namespace slowlight::rdma {
 Frames::Frames() {
   static std::atomic<uint64_t> names = 0;
   name_ = ++names;
-  chunks_.reserve(kZeroTail / kChunkFrames);
+}
+
+Frames::~Frames() {
+  std::destroy_n(frames_.load(), made_);
+  if (frames_) munmap(frames_, kFramesMax * sizeof(Frame));
 }
 
 Frames::Shard& Frames::own_shard() {
@@ -23,9 +28,17 @@ Frames::Shard& Frames::own_shard() {
 void Frames::refill(std::vector<Handle>& spare) {
   const std::lock_guard lock(mutex_);
   if (stock_.empty()) {
-    if (chunks_.size() == kZeroTail / kChunkFrames) throw std::bad_alloc();
-    chunks_.push_back(std::make_unique<Frame[]>(kChunkFrames));
-    for (uint32_t i = 1; i <= kChunkFrames; ++i) stock_.push_back(chunks_.size() * kChunkFrames - i);
+    void* all =
+        frames_ ? frames_.load()
+                : mmap(nullptr, kFramesMax * sizeof(Frame), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (all == MAP_FAILED || made_ == kFramesMax) throw std::bad_alloc();
+    frames_ = static_cast<Frame*>(all);
+    if (mprotect(frames_ + made_, kChunkFrames * sizeof(Frame), PROT_READ | PROT_WRITE) != 0)
+      throw std::bad_alloc();
+    madvise(frames_ + made_, kChunkFrames * sizeof(Frame), MADV_HUGEPAGE);
+    std::uninitialized_value_construct_n(frames_ + made_, kChunkFrames);
+    made_ += kChunkFrames;
+    for (uint32_t i = 1; i <= kChunkFrames; ++i) stock_.push_back(made_ - i);
   }
   spare.assign(stock_.end() - kBatch, stock_.end());
   stock_.resize(stock_.size() - kBatch);
@@ -42,7 +55,7 @@ Frames::Handle Frames::take() {
   return handle;
 }
 
-Frames::Handle Frames::finish(Handle handle, uint32_t header_bytes, const SharedBytes& rest,
+Frames::Handle Frames::finish(Handle handle, uint32_t header_bytes, SharedBytes rest,
                               uint32_t packet_bytes) const {
   Frame& made = frame(handle);
   if (!rest) {
@@ -54,12 +67,13 @@ Frames::Handle Frames::finish(Handle handle, uint32_t header_bytes, const Shared
   std::memcpy(made.head + header_bytes, rest.get(), head_bytes - header_bytes);
   made.written = std::max<uint64_t>(made.written, head_bytes);
   if (packet_bytes <= kHeadBytes) return handle;
-  made.tail = SharedBytes(rest, rest.get() + (kHeadBytes - header_bytes));
+  made.tail = rest.get() + (kHeadBytes - header_bytes);
+  made.rest = std::move(rest);
   return handle | kOwnTail;
 }
 
 void Frames::release(Handle handle) {
-  if (handle & kOwnTail) frame(handle).tail = nullptr;
+  if (handle & kOwnTail) frame(handle).rest = {};
   Shard& shard = own_shard();
   shard.spare.push_back(handle % kZeroTail);
   if (shard.spare.size() < 8 * kBatch) return;

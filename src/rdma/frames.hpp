@@ -4,6 +4,7 @@
 // touches one cache line of its frame.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -33,28 +34,39 @@ class Frames {
   static constexpr Handle kZeroTail = 1 << 29, kOwnTail = 1 << 30;
 
   Frames();
+  Frames(const Frames&) = delete;
+  Frames& operator=(const Frames&) = delete;
+  ~Frames();
 
   // A packet is made in three steps: take a frame, write its headers, and finish it, which gives its handle.
   Handle take();
   char* head(Handle handle) const { return frame(handle).head; }
-  Handle finish(Handle handle, uint32_t header_bytes, const SharedBytes& rest, uint32_t packet_bytes) const;
+  Handle finish(Handle handle, uint32_t header_bytes, SharedBytes rest, uint32_t packet_bytes) const;
 
   Handle copy(ByteView packet) { return finish(take(), 0, copy_of(packet), packet.size()); }
 
   Parts parts(Handle handle) const {
-    return {head(handle), handle & kZeroTail  ? zeros()
-                          : handle & kOwnTail ? frame(handle).tail.get()
-                                              : nullptr};
+    return {head(handle), handle & kZeroTail ? zeros() : handle & kOwnTail ? frame(handle).tail : nullptr};
   }
   void release(Handle handle);
 
+  // What follows a packet's headers, if the packet lies here and that has a hash. Otherwise null.
+  const SharedBytes* payload_of(Parts parts) const {
+    const Frame* frames = frames_.load(std::memory_order_relaxed);
+    const uintptr_t index =
+        (reinterpret_cast<uintptr_t>(parts.head) - reinterpret_cast<uintptr_t>(frames)) / sizeof(Frame);
+    if (!parts.tail || parts.tail == zeros() || !frames || index >= kFramesMax) return nullptr;
+    return frames[index].rest.hash != 0 ? &frames[index].rest : nullptr;
+  }
+
  private:
-  static constexpr uint32_t kChunkFrames = 4096, kBatch = 256;
+  static constexpr uint32_t kFramesMax = 1 << 26, kChunkFrames = 8192, kBatch = 256;
 
   struct alignas(64) Frame {
-    SharedBytes tail;
+    const char* tail = nullptr;
     uint64_t written = 0;  // the head has only zeros from here on
     char head[kHeadBytes] = {};
+    SharedBytes rest;  // what holds its own tail
   };
 
   // One thread's.
@@ -62,17 +74,16 @@ class Frames {
     std::vector<Handle> spare;
   };
 
-  Frame& frame(Handle handle) const {
-    return chunks_[handle % kZeroTail / kChunkFrames][handle % kChunkFrames];
-  }
+  Frame& frame(Handle handle) const { return frames_.load(std::memory_order_relaxed)[handle % kFramesMax]; }
   Shard& own_shard();
   void refill(std::vector<Handle>& spare);
 
-  std::vector<std::unique_ptr<Frame[]>> chunks_;  // reserved once, so that reading needs no lock
-  uint64_t name_;                                 // that no other in this process has had
-  alignas(64) std::mutex mutex_;                  // guards the rest, and new chunks
+  std::atomic<Frame*> frames_ = nullptr;  // addresses for all, reserved at the first use
+  uint64_t name_;                         // that no other in this process has had
+  alignas(64) std::mutex mutex_;          // guards the rest
   std::map<std::thread::id, Shard> shards_;
   std::vector<Handle> stock_;
+  uint32_t made_ = 0;
 };
 
 }  // namespace slowlight::rdma

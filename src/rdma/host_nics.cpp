@@ -97,9 +97,4 @@ void HostNics::serialize(Decoder& archive) {
   });
 }
 
-void HostNics::prefetch(int step) const {
-  if (step == 0) return prefetch_bytes(this, sizeof *this);
-  for (const Nic& nic : nics_) nic.prefetch(step);
-}
-
 }  // namespace slowlight::rdma

@@ -42,8 +42,8 @@ class HostNics {
 
   // Nearly all that a run touches is cold. Each step starts the misses that the one before has shown the way
   // to.
-  static constexpr int kPrefetchSteps = 4;
-  void prefetch(int step) const;
+  static constexpr int kPrefetchSteps = 6;
+  void prefetch(int step, std::span<const Arrival> arrivals = {}, VirtualTime horizon = {});
 
   void serialize(Encoder& archive);
   void serialize(Decoder& archive);

@@ -70,7 +70,7 @@ struct Bus {
   uint64_t retransmissions = 0;
 };
 
-class Nic final : private Services {
+class alignas(64) Nic final : private Services {
  public:
   Nic(Bus& bus, NicId id, Rate rate);
 
@@ -88,7 +88,10 @@ class Nic final : private Services {
   void send_for_socket(VirtualTime time, const Outgoing& packet);
 
   Rate rate() const { return rate_; }
-  void prefetch(int step) const;
+
+  // See HostNics::prefetch(). For its own work, and for an arrival.
+  void prefetch(int step);
+  void prefetch(int step, uint32_t pair);
 
   // The bodies of the packets that wait are not saved with it.
   void for_each_waiting(const std::function<void(Outgoing&)>& visit);
@@ -111,9 +114,10 @@ class Nic final : private Services {
   struct Timer {
     VirtualTime time;
     uint32_t stream = 0;
+    Deadline deadline{};
 
     auto operator<=>(const Timer&) const = default;
-    void serialize(auto& archive) { archive(time, stream); }
+    void serialize(auto& archive) { archive(time, stream, deadline); }
   };
 
   struct Region {
@@ -143,6 +147,7 @@ class Nic final : private Services {
   void tell_host(const auto& event, ByteView more = {}) {
     bus_.events.add(now_ + bus_.common.bus_delay, index_of(id_), event, more);
   }
+  void prefetch(int step, Stream& stream);
   void serialize_all_but_pairs(auto& archive);
 
   // nic_link.cpp
@@ -199,7 +204,7 @@ class Nic final : private Services {
   void admit(Stream& stream);
   void fetch(Stream& stream);
   void note_loaded(Stream& stream);
-  Outgoing build(Envelope envelope, const Header& header, const SharedBytes& payload);
+  Outgoing build(Envelope envelope, const Header& header, SharedBytes payload);
   Envelope envelope_for(const Pair& pair, const nic_packet& packet) const;
   uint32_t send_data(Stream& stream, nic_packet& packet);
   void send_datagram(Stream& stream);
@@ -246,16 +251,17 @@ class Nic final : private Services {
   Stream* calling_ = nullptr;          // whose hook runs
   const Incoming* offered_ = nullptr;  // the data that it may accept
   bool may_send_ = false;
-  uint32_t connections_ = 0;  // that the transport knows
+  bool is_next_sure_ = false;  // it is no timer that was put off
+  uint32_t connections_ = 0;   // that the transport knows
   std::optional<Outgoing> inside_;
   VirtualTime inside_until_;
   std::vector<Timer> timers_;      // a heap, earliest first
   std::vector<uint32_t> touched_;  // streams that settle() has to look at
   std::vector<Stream*> streams_;   // by id
   TransportInstance transport_;
-  std::array<Pair*, 16> recent_pairs_ = {};  // by their numbers' low bits
   std::array<Lane, kInnerLane + 1> lanes_;
 
+  std::array<Pair*, 64> recent_pairs_ = {};  // by their numbers' low bits
   std::vector<uint32_t> free_ids_;
   std::unordered_map<uint32_t, Pair> pairs_;
   std::map<uint32_t, Region> regions_;

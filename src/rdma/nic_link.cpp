@@ -21,6 +21,7 @@ VirtualTime Nic::next_inside() const {
 }
 
 void Nic::find_next() {
+  is_next_sure_ = false;
   next_ =
       std::min({next_start(), next_inside(), device_timer_at_, timers_.empty() ? kNever : timers_[0].time});
 }
@@ -32,14 +33,15 @@ void Nic::join_line(uint32_t lane, uint32_t who) {
 
 // A deadline that only moves later costs nothing: its old entry comes up, and is put back.
 void Nic::schedule(Stream& stream) {
-  if (!stream.is_in_line && stream.send_at <= now_ && stream.resume_at == kNever) {
+  if (stream.time_of(kTurn) <= now_) {
     stream.is_in_line = true;
     join_line(stream.pair.lane, stream.id);
   }
-  if (stream.next_timer() >= stream.armed_at) return;
-  stream.armed_at = stream.next_timer();
-  timers_.push_back({stream.armed_at, stream.id});
-  std::ranges::push_heap(timers_, std::greater());
+  for (const Deadline deadline : {kTimer, kTurn}) {
+    if (stream.time_of(deadline) >= stream.armed_at[deadline]) continue;
+    timers_.push_back({stream.armed_at[deadline] = stream.time_of(deadline), stream.id, deadline});
+    std::ranges::push_heap(timers_, std::greater());
+  }
 }
 
 // Null unless it is that stream's time.
@@ -48,21 +50,22 @@ Stream* Nic::pop_timer() {
   const Timer timer = timers_.back();
   timers_.pop_back();
   Stream* stream = streams_[timer.stream];
-  if (!stream || stream->armed_at != timer.time) return nullptr;
-  stream->armed_at = kNever;
-  if (stream->next_timer() == timer.time) return stream;
+  if (!stream || stream->armed_at[timer.deadline] != timer.time) return nullptr;
+  stream->armed_at[timer.deadline] = kNever;
+  if (stream->time_of(timer.deadline) == timer.time) return stream;
   schedule(*stream);
   return nullptr;
 }
 
 // Or a run would not be seen to have ended until its last timeout would have passed.
 void Nic::drop_idle_timers() {
-  while (!timers_.empty() && timers_[0].time == next_) {
+  while (!is_next_sure_ && !timers_.empty() && timers_[0].time == next_) {
     const Stream* stream = streams_[timers_[0].stream];
-    if (stream && stream->next_timer() == next_) return;
+    if (stream && stream->time_of(timers_[0].deadline) == next_) break;
     pop_timer();
     find_next();
   }
+  is_next_sure_ = true;
 }
 
 std::optional<Outgoing> Nic::step() {

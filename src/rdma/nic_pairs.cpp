@@ -240,11 +240,6 @@ void Nic::complete_receive(Pair& pair, Status status, const Header& last, uint8_
   pair.receive.reset();
 }
 
-void Nic::prefetch(int step) const {
-  if (step == 1)
-    prefetch_bytes(this, reinterpret_cast<const char*>(&lanes_[1]) - reinterpret_cast<const char*>(this));
-}
-
 void Nic::serialize_all_but_pairs(auto& archive) {
   uint64_t ids = streams_.size();
   archive(now_, next_, free_at_, device_timer_at_, occupied_, paused_, pushing_back_, connections_, inside_,

@@ -23,15 +23,11 @@ const contract::IpHeader& ip_of(const Arrival& arrival) {
   return *reinterpret_cast<const contract::IpHeader*>(arrival.parts.head);
 }
 
-// A payload's hash must not depend on whether its packet came in one part or two.
-uint64_t hash_of(const Arrival& arrival, uint32_t header_bytes, const Payload& payload, uint64_t before) {
+uint64_t digest_with(const Arrival& arrival, uint32_t header_bytes, const Payload& payload, uint64_t before) {
   constexpr uint32_t kFrom = offsetof(contract::IpHeader, source);
-  uint64_t hash = mix(before + to_ps(arrival.time)) + (arrival.bytes << 16 | arrival.tos << 8 | arrival.ttl);
-  hash = XXH3_64bits_withSeed(arrival.parts.head + kFrom, header_bytes - kFrom, hash);
-  if (payload.is_zeros()) return hash;
-  const ByteView in_head = payload.first.substr(0, kHeadBytes - header_bytes);
-  const ByteView rest = payload.second.empty() ? payload.first.substr(in_head.size()) : payload.second;
-  return XXH3_64bits_withSeed(in_head.data(), in_head.size(), hash) + XXH3_64bits(rest.data(), rest.size());
+  const uint64_t seed =
+      mix(before + to_ps(arrival.time)) + (uint64_t{arrival.bytes} << 16 | arrival.tos << 8 | arrival.ttl);
+  return XXH3_64bits_withSeed(arrival.parts.head + kFrom, header_bytes - kFrom, seed) + payload.hash();
 }
 
 }  // namespace
@@ -55,10 +51,10 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
   nic_device& device = transport_.device();
   Incoming packet{arrival};
   const Header& header = packet.header;
-  const uint32_t header_bytes =
-      read_packet(arrival.parts, arrival.bytes, is_trimmed, packet.header, packet.payload, device);
+  const uint32_t header_bytes = read_headers(arrival.parts, arrival.bytes, is_trimmed, packet.header, device);
   if (header_bytes == 0) return DropReason::kBadPacket;
-  bus_.digest = hash_of(arrival, header_bytes, packet.payload, bus_.digest);
+  packet.payload = payload_of(bus_.common.frames, arrival.parts, header_bytes, header.payload_bytes);
+  bus_.digest = digest_with(arrival, header_bytes, packet.payload, bus_.digest);
 
   Pair* pair = is_returned ? sender_of_returned(packet) : find_pair(header.pair);
   if (!pair || pair->requests.id == Stream::kClosed) return DropReason::kPortClosed;

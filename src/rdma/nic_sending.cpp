@@ -79,12 +79,12 @@ void Nic::note_loaded(Stream& stream) {
   touch(stream);
 }
 
-Outgoing Nic::build(Envelope envelope, const Header& header, const SharedBytes& payload) {
+Outgoing Nic::build(Envelope envelope, const Header& header, SharedBytes payload) {
   Frames& frames = bus_.common.frames;
   const Frames::Handle frame = frames.take();
   envelope.source = nic_address(id_);
   const auto [header_bytes, bytes] = write_headers(envelope, header, frames.head(frame));
-  return {.frame = frames.finish(frame, header_bytes, payload, bytes),
+  return {.frame = frames.finish(frame, header_bytes, std::move(payload), bytes),
           .destination = nic_of_address(envelope.destination),
           .bytes = static_cast<uint16_t>(bytes),
           .source_port = envelope.source_port,
@@ -189,7 +189,7 @@ void Nic::send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome)
   if (packet.priority != contract::tos_priority(envelope.tos))
     envelope.tos = packet.priority << 5 | (envelope.tos & contract::kEcnMask);
   const uint32_t lane = pair.lane == kInnerLane ? kInnerLane : packet.priority;
-  lanes_[lane].replies.push(build(envelope, header, nullptr)).is_stamped = packet.flags & NIC_STAMPED;
+  lanes_[lane].replies.push(build(envelope, header, {})).is_stamped = packet.flags & NIC_STAMPED;
   occupied_ |= 1 << lane;
 }
 

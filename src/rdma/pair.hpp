@@ -48,12 +48,15 @@ struct Early {
   void serialize(auto& archive) { archive(as_bytes(header), payload); }
 };
 
+// With one timer for both, each paced packet would leave a dead entry for the distant timeout behind.
+enum Deadline : uint8_t { kTimer, kTurn };
+
 struct StreamFields {
   static constexpr uint32_t kClosed = UINT32_MAX;
 
   VirtualTime send_at = kNever, timer_at = kNever;  // as its transport last set them
   VirtualTime resume_at = kNever;                   // while the peer is not ready
-  VirtualTime armed_at = kNever;                    // of its one live entry among the NIC's timers
+  VirtualTime armed_at[2] = {kNever, kNever};  // by Deadline: of its one live entry among the NIC's timers
   uint32_t id = kClosed;
   bool is_in_line = false;
   bool is_known = false;               // to the transport
@@ -91,8 +94,9 @@ struct Stream : StreamFields {
     return *std::ranges::upper_bound(messages.begin(), messages.begin() + (admitted - done), packet, {},
                                      &Message::end);
   }
-  VirtualTime next_timer() const {
-    return resume_at != kNever ? resume_at : std::min(timer_at, is_in_line ? kNever : send_at);
+  VirtualTime time_of(Deadline deadline) const {
+    if (deadline == kTimer) return resume_at != kNever ? resume_at : timer_at;
+    return resume_at != kNever || is_in_line ? kNever : send_at;
   }
   void serialize(auto& archive) { archive(as_bytes<StreamFields>(*this), messages, early, early_bits); }
 };

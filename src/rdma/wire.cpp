@@ -136,18 +136,38 @@ uint32_t telemetry_bytes(uint32_t hops) {
   return hops == 0 ? 0 : sizeof(TelemetryHeader) + hops * sizeof(TelemetryHop);
 }
 
-Payload payload_of(Parts parts, uint32_t offset, uint32_t bytes) {
+}  // namespace
+
+Payload payload_of(const Frames& frames, Parts parts, uint32_t header_bytes, uint32_t bytes) {
   if (parts.tail == zeros() || bytes == 0) return {bytes};
-  const ByteView first(parts.head + offset, parts.tail ? std::min(bytes, kHeadBytes - offset) : bytes);
+  if (const SharedBytes* shared = frames.payload_of(parts))
+    return {bytes, {shared->get(), bytes}, {}, shared};
+  const ByteView first(parts.head + header_bytes,
+                       parts.tail ? std::min(bytes, kHeadBytes - header_bytes) : bytes);
   const ByteView second(parts.tail, bytes - first.size());
   return are_zeros(first) && are_zeros(second) ? Payload{bytes} : Payload{bytes, first, second};
 }
 
-}  // namespace
+uint64_t Payload::hash() const {
+  if (shared) return shared->hash;
+  if (second.empty()) return first.empty() ? 0 : hash_of(first);
+  thread_local Bytes whole;
+  return hash_of(whole.assign(first).append(second));
+}
 
 void Payload::copy(uint32_t offset, uint32_t count, char* to) const {
   const size_t of_first = offset < first.size() ? first.copy(to, count, offset) : 0;
   if (of_first < count) second.copy(to + of_first, count - of_first, offset + of_first - first.size());
+}
+
+uint32_t likely_pair_of(const char* packet, uint32_t bytes) {
+  if (bytes < kOuterBytes + kBaseBytes) return 0;
+  const auto& block = *reinterpret_cast<const TelemetryHeader*>(packet + kOuterBytes);
+  const uint32_t base =
+      kOuterBytes + (block.magic == TelemetryHeader::kMagic ? telemetry_bytes(block.capacity) : 0);
+  if (base + kBaseBytes > std::min(bytes, kHeadBytes)) return 0;
+  const char* pair = packet + base + sizeof(uint32_t);
+  return get<uint32_t>(pair) & 0xff'ffff;
 }
 
 uint32_t extended_header_bytes(uint32_t words, uint32_t telemetry_hops) {
@@ -199,8 +219,7 @@ void add_to_first_word(char* reply, uint64_t amount) {
   put(to, get<uint64_t>(from) + amount);
 }
 
-uint32_t read_packet(Parts parts, uint32_t bytes, bool is_trimmed, Header& header, Payload& payload,
-                     nic_device& device) {
+uint32_t read_headers(Parts parts, uint32_t bytes, bool is_trimmed, Header& header, nic_device& device) {
   if (bytes < kOuterBytes + kBaseBytes) return 0;
   const char* at = parts.head + kOuterBytes;
   const char* const end = parts.head + std::min(bytes, kHeadBytes);
@@ -228,7 +247,6 @@ uint32_t read_packet(Parts parts, uint32_t bytes, bool is_trimmed, Header& heade
   if (overhead > bytes || header_bytes > kHeadBytes) return 0;
   if (opcode.extras != 0) read_extras(opcode, at, header);
   header.payload_bytes = bytes - overhead;
-  payload = payload_of(parts, header_bytes, header.payload_bytes);
   return header_bytes;
 }
 

@@ -76,14 +76,19 @@ struct Envelope {
 struct Payload {
   uint32_t bytes = 0;
   ByteView first, second;
+  const SharedBytes* shared = nullptr;  // the same bytes, if they can be kept without a copy
 
   bool is_zeros() const { return first.empty() && second.empty(); }
+  uint64_t hash() const;
   void copy(uint32_t offset, uint32_t count, char* to) const;
 };
 
 inline bool is_from_rdma_nic(const char* packet) {
   return reinterpret_cast<const contract::IpHeader*>(packet)->checksum == contract::IpHeader::kOfRdmaNic;
 }
+
+// Of a packet that may be cut short, or make no sense.
+uint32_t likely_pair_of(const char* packet, uint32_t bytes);
 
 // The most that an extended data packet has before its payload.
 uint32_t extended_header_bytes(uint32_t words, uint32_t telemetry_hops);
@@ -98,8 +103,8 @@ void add_to_first_word(char* reply, uint64_t amount);
 
 // Returns the headers' length, or 0 if they make no sense. Words and telemetry go to `device`. Of a trimmed
 // packet only those and the base header are read.
-uint32_t read_packet(Parts parts, uint32_t bytes, bool is_trimmed, Header& header, Payload& payload,
-                     nic_device& device);
+uint32_t read_headers(Parts parts, uint32_t bytes, bool is_trimmed, Header& header, nic_device& device);
+Payload payload_of(const Frames& frames, Parts parts, uint32_t header_bytes, uint32_t bytes);
 
 // Fills in the ICRC of a whole packet.
 void finish_icrc(Bytes& packet);

@@ -98,6 +98,7 @@ class Host {
   VirtualTime wake() const { return wake_; }
   VirtualTime wake_with_nics() const { return rdma_ ? std::min(wake_, rdma_->wake()) : wake_; }
   VirtualTime clock() const { return rdma_ ? std::max(clock_, rdma_->last_activity()) : clock_; }
+  void prefetch_for_nics() const { prefetch_line(&wake_), prefetch_line(&rdma_); }
   HostRdma* rdma() const { return rdma_.get(); }  // may be null
   VirtualTime horizon() const { return interval_.horizon; }
   bool has_failed() const { return failed_; }

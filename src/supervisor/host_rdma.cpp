@@ -46,6 +46,7 @@ HostRdma::HostRdma(Context& context, HostId id, const Block& block, HostGoodput&
 
 void HostRdma::begin(const Activation& activation, Run& run) {
   run_ = &run;
+  prefetch_line(&goodput_);
   run.horizon = activation.horizon;
   run.for_nics.clear();
   run.for_sockets.clear();

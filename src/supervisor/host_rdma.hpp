@@ -28,8 +28,12 @@ class HostRdma final : private rdma::Observer {
 
   // ---- Towards the cables.
 
-  void prefetch(int step) const { nics_.prefetch(step); }
+  void prefetch() {
+    prefetch_bytes(this, 2 * kCacheLineBytes);
+    nics_.prefetch(0);
+  }
   void begin(const Activation& activation, Run& run);
+  void prefetch(int step) { nics_.prefetch(step, run_->for_nics, run_->horizon); }
 
   // Runs the NICs until the host must have a turn, which it returns, or to the horizon.
   std::optional<Activation> advance(VirtualTime host_wake, bool host_has_failed);

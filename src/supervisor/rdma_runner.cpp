@@ -6,23 +6,37 @@ void RdmaRunner::run(std::span<Activation> batch, std::span<const std::unique_pt
                      HostRunner& runner) {
   if (runs_.size() < batch.size()) runs_.resize(batch.size());
   unfinished_.clear();
+  for (const Activation& activation : batch)
+    unfinished_.emplace_back(hosts[activation.host].get())->prefetch_for_nics();
   for (const Activation& activation : batch) {
-    unfinished_.emplace_back(hosts[activation.host].get())->prefetch();
     for (const Delivery& packet : activation.arrivals) prefetch_line(packet.body.head);
   }
-  for (int step = 0; step < rdma::HostNics::kPrefetchSteps; ++step) {
-    for (const Host* host : unfinished_) host->rdma()->prefetch(step);
+  for (const Host* host : unfinished_) host->rdma()->prefetch();
+
+  // Each host's NICs are one step of prefetching behind the last one's, so that the misses overlap with work.
+  const auto count = std::ssize(batch);
+  const auto prepare = [&](ptrdiff_t running) {
+    constexpr int kSteps = rdma::HostNics::kPrefetchSteps;
+    for (int step = 1; step < kSteps; ++step) {
+      const ptrdiff_t i = running + kSteps - step;
+      if (i < 0 || i >= count) continue;
+      if (step == 1) unfinished_[i]->rdma()->begin(batch[i], runs_[i]);
+      unfinished_[i]->rdma()->prefetch(step);
+    }
+  };
+  const auto advance = [this](Host*& host) {
+    const std::optional<Activation> turn = host->rdma()->advance(host->wake(), host->has_failed());
+    turn ? turns_.push_back(*turn) : void(host = nullptr);
+  };
+  for (ptrdiff_t i = -rdma::HostNics::kPrefetchSteps; i < count; ++i) {
+    prepare(i);
+    if (i >= 0) advance(unfinished_[i]);
   }
-  for (size_t i = 0; i < batch.size(); ++i) unfinished_[i]->rdma()->begin(batch[i], runs_[i]);
-  for (;;) {
-    turns_.clear();
-    std::erase_if(unfinished_, [&](const Host* host) {
-      const std::optional<Activation> turn = host->rdma()->advance(host->wake(), host->has_failed());
-      if (turn) turns_.push_back(*turn);
-      return !turn;
-    });
-    if (turns_.empty()) break;
+  while (!turns_.empty()) {
     runner.run(turns_);
+    turns_.clear();
+    std::erase(unfinished_, nullptr);
+    std::ranges::for_each(unfinished_, advance);
   }
   for (size_t i = 0; i < batch.size(); ++i) {
     const Host& host = *hosts[batch[i].host];

@@ -119,39 +119,46 @@ void ScriptedHost::take_turn(VirtualTime horizon) {
 void ScriptedHost::run(VirtualTime horizon) {
   std::vector<Arrival> arrivals;
   const auto end = inbound_.lower_bound(horizon);
+  std::deque<Bytes> copies;  // as from another worker
+  Random luck(mix(bed_.conditions_.horizon_seed, to_ps(horizon)));
   for (auto next = inbound_.begin(); next != end; ++next) {
-    const auto& [arrival, body] = next->second;
-    const bool is_split = body.size() > kHeadBytes && bed_.conditions_.horizon_seed % 2 == 0;
-    arrivals.emplace_back(arrival).parts = {body.data(), is_split ? &body[kHeadBytes] : nullptr};
+    Arrival& arrival = arrivals.emplace_back(next->second.first);
+    arrival.parts = bed_.common_.frames.parts(next->second.second);
+    if (arrival.bytes <= kHeadBytes) arrival.parts.tail = nullptr;
+    if (luck.below(2) == 0) continue;
+    const Bytes& body = copies.emplace_back(arrival.parts.joined(arrival.bytes));
+    arrival.parts = {body.data(), arrival.parts.tail && luck.below(2) == 0 ? &body[kHeadBytes] : nullptr};
   }
   std::span<const Arrival> left = arrivals;
   while (const auto turn = nics->advance(left, horizon, std::min(next_action(), next_packet())))
     take_turn(*turn);
   CHECK(left.empty() && nics->wake() >= horizon);
-  inbound_.erase(inbound_.begin(), end);
+  while (inbound_.begin() != end)
+    bed_.common_.frames.release(inbound_.extract(inbound_.begin()).mapped().second);
 }
 
 void ScriptedHost::depart(const Outgoing& packet, VirtualTime start, VirtualTime end) {
-  Bytes body = bed_.common_.frames.parts(packet.frame).joined(packet.bytes);
-  bed_.common_.frames.release(packet.frame);
+  const Bytes body = bed_.common_.frames.parts(packet.frame).joined(packet.bytes);
   CHECK(packet.bytes <= kMtu);
   departures.push_back({start, body});
   const Conditions& conditions = bed_.conditions_;
   Random luck(mix(conditions.seed, id_, departures.size()));
-  if (!is_from_rdma_nic(body.data()) || luck.below(1000) < conditions.loss_permille) return;
+  if (!is_from_rdma_nic(body.data()) || luck.below(1000) < conditions.loss_permille)
+    return bed_.common_.frames.release(packet.frame);
+  uint16_t bytes = packet.bytes;
   uint8_t tos = packet.tos;
   if (tos & contract::kEcnMask && conditions.marking.covers(start)) tos |= contract::kEcnCongested;
   if (tos & contract::kTosMayTrim && luck.below(1000) < conditions.trim_permille) {
     tos |= contract::kTosTrimmed;
-    body = body.substr(0, 64);
+    bytes = 64;
   }
   const Arrival arrival{.time = end + Testbed::kLatency + Duration(luck.below(conditions.jitter.count())),
                         .source = nic_of(id_, packet.nic),
-                        .bytes = static_cast<uint16_t>(body.size()),
+                        .bytes = bytes,
                         .tos = tos,
                         .ttl = 61,
                         .nic = static_cast<uint8_t>(index_of(packet.destination))};
-  bed_[host_of(packet.destination)].inbound_.emplace(arrival.time, std::pair(arrival, std::move(body)));
+  bed_[host_of(packet.destination)].inbound_.emplace(arrival.time, std::pair(arrival, packet.frame));
 }
 
 Testbed::Testbed(Conditions conditions)
@@ -195,8 +202,9 @@ void Testbed::connect(const std::function<void(PairSettings&)>& adjust) {
 }
 
 void Testbed::pause(HostId host, Duration time, uint8_t priorities) {
-  hosts_[host].inbound_.emplace(kTimeZero + time,
-                                std::pair(Arrival{.time = kTimeZero + time, .tos = priorities}, ""));
+  hosts_[host].inbound_.emplace(
+      kTimeZero + time,
+      std::pair(Arrival{.time = kTimeZero + time, .tos = priorities}, common_.frames.copy("")));
 }
 
 VirtualTime Testbed::run(Duration limit) {

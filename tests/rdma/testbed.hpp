@@ -93,7 +93,7 @@ class ScriptedHost final : private Observer {
   bool is_paused_ = false;
   Bytes commands_;
   std::multimap<VirtualTime, std::function<void()>> script_;
-  std::multimap<VirtualTime, std::pair<Arrival, Bytes>> inbound_;
+  std::multimap<VirtualTime, std::pair<Arrival, Frames::Handle>> inbound_;
 };
 
 class Testbed {

@@ -1,0 +1,72 @@
+#include <bit>
+
+#include "rdma/host_nics.hpp"
+
+namespace slowlight::rdma {
+namespace {
+
+enum PrefetchStep { kHostsNics, kFirstLines, kWholeNics, kLists, kPairs, kConnections };
+static_assert(HostNics::kPrefetchSteps == kConnections + 1);
+
+void prefetch_between(const void* begin, const void* end) {
+  prefetch_bytes(begin, static_cast<const char*>(end) - static_cast<const char*>(begin));
+  prefetch_line(static_cast<const char*>(end) - 1);
+}
+
+}  // namespace
+
+void HostNics::prefetch(int step, std::span<const Arrival> arrivals, VirtualTime horizon) {
+  if (step == kHostsNics) return prefetch_between(this, this + 1);
+  for (Nic& nic : nics_) {
+    if (step == kFirstLines || nic.next() < horizon) nic.prefetch(step);
+  }
+  if (step == kFirstLines) return;
+  if (step == kLists) bus_.events.prefetch();
+  for (const Arrival* last = nullptr; const Arrival& arrival : arrivals) {
+    if (last && last->source == arrival.source && last->nic == arrival.nic) continue;
+    nics_[arrival.nic].prefetch(step, likely_pair_of(arrival.parts.head, arrival.bytes));
+    last = &arrival;
+  }
+}
+
+void Nic::prefetch(int step) {
+  if (step == kFirstLines) return prefetch_line(this);
+  Lane& lane = lanes_[std::bit_width(occupied_ | 1U) - 1];
+  if (step == kWholeNics) {
+    prefetch_between(this, &lanes_);
+    prefetch_between(&lane, &lane.of_sockets);
+  } else if (step == kLists) {
+    prefetch_line(timers_.data());
+    prefetch_line(streams_.data());
+    prefetch_line(lane.line.begin());
+    prefetch_line(&transport_.device().now);
+  } else if (!lane.line.empty() || !timers_.empty()) {
+    const uint32_t id = lane.line.empty() ? timers_[0].stream : lane.line.front();
+    if (id != kSockets && streams_[id]) prefetch(step, *streams_[id]);
+  }
+}
+
+void Nic::prefetch(int step, uint32_t pair) {
+  Pair* const& recent = recent_pairs_[pair % recent_pairs_.size()];
+  if (step == kWholeNics) {
+    prefetch_between(this, &lanes_[0].of_sockets);
+    prefetch_line(&recent);
+  } else if (step == kLists) {
+    prefetch_line(streams_.data());
+    prefetch_line(timers_.data());
+    prefetch_between(&transport_.device().hop_count, transport_.device().in.words);
+  } else if (recent) {
+    prefetch(step, recent->requests);
+    if (step == kConnections) prefetch_line(lanes_[recent->lane].replies.begin());
+  }
+}
+
+void Nic::prefetch(int step, Stream& stream) {
+  // A pair's fields lie just before its requests.
+  if (step == kPairs)
+    return prefetch_between(reinterpret_cast<char*>(&stream) - sizeof(PairFields), &stream.early_bits);
+  if (stream.is_known) prefetch_bytes(&transport_.connection(stream.id), 4 * kCacheLineBytes);
+  if (!stream.messages.empty()) prefetch_between(stream.messages.begin(), &stream.messages.front().pieces);
+}
+
+}  // namespace slowlight::rdma

@@ -1,0 +1,88 @@
+"""What the RDMA NIC puts on the network, and how the results count it."""
+import re
+import struct
+import subprocess
+import zlib
+
+import pytest
+
+from harness import GUESTS, experiment, fat_tree, flow_experiment, program, slowlight
+
+LOSSLESS = {"shared_buffer": {"size": "4MB"}, "pfc": {"priorities": [0]}}
+MARKING = {**LOSSLESS, "ecn": {"min": "20kB", "max": "80kB"}}
+
+
+def to_h0(lab, senders, size, **settings):
+    rows = "".join(f"{host},0,{size},20000\n" for host in senders)
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n" + rows)
+    return experiment(program("all", GUESTS / "rdma", "{index}", "{flows}"),
+                      traffic={"file": "flows.csv", "payload": "fresh"}, **{"host": {"rdma": {}}, **settings})
+
+
+def packets_of(capture):
+    data, at = capture.read_bytes(), 24
+    while at < len(data):
+        length, = struct.unpack_from("<I", data, at + 8)
+        yield data[at + 16:(at := at + 16 + length)]
+
+
+def test_a_capture_is_roce(lab):
+    measure = {"pcap": {"hosts": [0], "snap": "4200B"}}
+    capture = lab.run(to_h0(lab, [1, 7], 400_001, switch=MARKING, measure=measure)).path / "pcap" / "h0.pcap"
+
+    def tshark(condition, field):
+        command = ["tshark", "-n", "-r", capture, "-o", "ip.check_checksum:TRUE", "-Y", condition,
+                   "-T", "fields", "-e", field]
+        return [int(word, 0) for word in subprocess.check_output(command, text=True).split()]
+
+    first, middle, last, acknowledge, cnp = 6, 7, 9, 17, 0x81
+    assert tshark("ip.src == 198.18.0.8", "infiniband.bth.opcode") == [first] + [middle] * 96 + [last]
+    assert set(tshark("ip.src == 198.18.0.1", "infiniband.bth.opcode")) == {acknowledge, cnp}
+    assert tshark("infiniband.reth", "infiniband.reth.dmalen") == [400_001] * 2
+    assert tshark("infiniband.immdt", "infiniband.bth.padcnt") == [3] * 2
+    assert tshark("_ws.expert || _ws.malformed", "frame.number") == []
+    for packet in packets_of(capture):
+        covered = bytearray(packet[:-4])
+        for changeable in 1, 8, 10, 11, 26, 27, 32:
+            covered[changeable] = 0xff
+        assert packet[-4:] == struct.pack("<I", zlib.crc32(b"\xff" * 8 + covered))
+
+
+def test_goodput_has_each_byte_once_and_the_counters_every_repeat(lab):
+    output = lab.run(to_h0(lab, [7], 2_000_000, faults=[{"link": "h0<>tor0", "loss": 0.01}],
+                           measure={"goodput": [0], "interval": "10us"}))
+    slowlight("verify", output.path)
+    assert sum(int(row["bytes"]) for row in output.table("goodput.csv")) == 2_000_000
+    repeats = int(output.table("hosts.csv")[7]["sent"]) - 489
+    assert output.summary["counters"]["retransmissions"] == repeats > 0
+
+
+def test_an_incast_pauses_nics_without_loss_and_dcqcn_spares_most_of_that(lab):
+    def paused_ns(switch):
+        output = lab.run(to_h0(lab, range(1, 8), 4_000_000, switch=switch))
+        assert output.summary["packets"]["dropped"] == output.summary["counters"]["retransmissions"] == 0
+        return sum(int(row["paused_ns"]) for row in output.table("counters.csv") if row["node"][0] == "h")
+
+    assert paused_ns(MARKING) < paused_ns(LOSSLESS) / 4
+
+
+@pytest.mark.parametrize("host", [0, 7])
+def test_a_host_and_its_nic_do_the_same_alone(lab, host):
+    output = lab.run(to_h0(lab, [1, 7], 500_000, switch=MARKING), "--local", 3)
+    printed = slowlight("replay", output.path, "--host", host, "--threads", 2).stderr
+    assert int(re.findall(r"all (\d+) sends are as recorded", printed)[0]) > 60
+
+
+def test_a_sockets_packets_leave_one_bus_delay_later(lab):
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n0,31,50000,20000\n")
+    plain, behind_nic = (lab.run(flow_experiment(traffic={"file": "flows.csv"}, host=host)).table("flows.csv")[0]
+                         for host in ({}, {"rdma": {"pcie_delay": "700ns"}}))
+    assert float(behind_nic["fct_ns"]) - float(plain["fct_ns"]) == 700
+
+
+@pytest.mark.parametrize("rdma, mtu, words", [
+    ({"parameters": {"acks": 1}}, 4200, "has no parameter acks. It has ack_every"),
+    ({"parameters": {"increase_interval": 55}}, 4200, "needs increase_interval to be from"),
+    ({}, 300, "needs an MTU of at least 512")])
+def test_unfit_settings_are_refused(lab, rdma, mtu, words):
+    assert words in lab.run(to_h0(lab, [1], 1, host={"rdma": rdma}, topology=fat_tree(mtu=mtu)), status=2).process.stderr
