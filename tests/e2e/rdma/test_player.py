@@ -1,0 +1,68 @@
+"""The bundled `rdma` guest."""
+import pytest
+import yaml
+
+from harness import GUESTS, ROOT, experiment, fat_tree, program, slowlight
+from stock import run_everywhere
+
+EXAMPLE = yaml.safe_load((ROOT / "examples" / "rdma.yaml").read_text())
+WEB_SEARCH = {"sizes": "websearch", "load": 0.5, "duration": "2ms"}
+
+
+def playing(traffic, *options, **settings):
+    return experiment(program("all", GUESTS / "rdma", "{index}", "{flows}", *options), traffic=traffic,
+                      **{"host": {"rdma": {}}, "switch": EXAMPLE["switch"], **settings})
+
+
+def listing(lab, rows, *options, **settings):
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n" + rows)
+    return playing({"file": "flows.csv"}, *options, **settings)
+
+
+def times(output):
+    slowlight("verify", output.path)
+    return [float(row["fct_ns"]) for row in output.table("flows.csv")]
+
+
+@pytest.mark.parametrize("polls", [0, 1])
+def test_a_lone_flow_has_no_set_up_in_its_time(lab, polls):
+    """The second comes after an hour, which a polling player gets through only by skipping."""
+    sizes = [4096, 5000 * 4096]
+    rows = f"0,7,{sizes[0]},20000\n0,7,{sizes[1]},3600000000000\n"
+    for size, time in zip(sizes, times(lab.run(listing(lab, rows, "--poll", polls, stop="3601s"))), strict=True):
+        assert 0 < time - ((size / 4096 + 5) * 4178 * 0.08 + 6 * 2000 + 2 * 500) < 300
+
+
+@pytest.mark.parametrize("payload, polls", [({}, 1), ({"payload": "fresh"}, 0)])
+def test_results_are_the_same_everywhere(lab, payload, polls):
+    settings = playing({**WEB_SEARCH, **payload}, "--poll", polls)
+    output = run_everywhere(lab, settings)
+    assert len(times(output)) > 30
+    assert lab.run({**settings, "host": {"rdma": {}, "per_process": 1}}).digest == output.digest
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_skipping_polls_changes_nothing(lab, monkeypatch, seed):
+    settings = playing({**WEB_SEARCH, "load": 0.2}, "--poll", 1, seed=seed)
+    skipped = lab.run(settings)
+    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "skipping")
+    assert lab.run(settings).digest == skipped.digest
+
+
+@pytest.mark.parametrize("traffic", [
+    {"ring_all_reduce": {"size": "50MB"}, "payload": "fresh"},
+    {"all_to_all": {"size": "100kB"}, "completion": "sender"},
+    {"request_reply": {"request": 100, "reply": "2kB", "load": 0.2}, "duration": "200us", "payload": "fresh"}])
+def test_flows_that_wait_and_crowds_complete(lab, traffic):
+    assert len(times(lab.run(playing(traffic)))) >= 56
+
+
+def test_a_cut_leaves_its_flow_unfinished_and_says_why(lab):
+    output = lab.run(listing(lab, "0,7,1000,20000\n1,2,1000,20000\n", stop="100ms",
+                             faults=[{"link": "h7<>tor3", "down": True}]))
+    assert sorted(bool(row["fct_ns"]) for row in output.table("flows.csv")) == [False, True]
+    assert "198.18.0.8 failed: transport retry counter exceeded" in output.text(0, "stderr")
+
+
+def test_it_names_the_setting_that_it_needs(lab):
+    assert "set host.rdma" in lab.run(playing(WEB_SEARCH, host={}), status=1).process.stderr

@@ -1,0 +1,103 @@
+"""Debian's own RDMA programs, six links apart."""
+import subprocess
+
+import pytest
+
+from harness import experiment, fat_tree, program
+from stock import run_everywhere
+
+PCIE_US = 0.5
+AROUND_PAYLOAD = 38 + 20 + 8 + 12 + 4  # Ethernet with its gap, IP, UDP, RoCE's header and its checksum
+UCX = {"UCX_TLS": "rc_v,ud_v,self", "UCX_LOG_LEVEL": "fatal"}
+
+
+def pair(server, client, env=None, **settings):
+    return experiment(program(0, *server.split(), env=env or {}),
+                      program(7, *client.split(), env=env or {}, start="2ms"), **{"host": {"rdma": {}}, **settings})
+
+
+def perftest(command, **settings):
+    return pair(command, f"{command} h0", **settings)
+
+
+def figures(output):
+    return [float(word) for word in output.text(7).splitlines()[-2].split()]
+
+
+def one_way_us(wire_bytes):
+    return 6 * (2 + wire_bytes * 8 / 100e3) + 2 * PCIE_US
+
+
+@pytest.mark.parametrize("test", ["ib_write_bw", "ib_read_bw", "ib_send_bw -R"])
+def test_bandwidth_is_the_links(lab, test):
+    average = figures(lab.run(perftest(f"{test} --report_gbits")))[3]
+    assert average == pytest.approx(100 * 4096 / (4096 + AROUND_PAYLOAD), rel=0.01)
+
+
+@pytest.mark.parametrize("test", ["ib_send_lat", "ib_send_lat -c UD"])
+def test_latency_is_the_paths(lab, test):
+    assert figures(lab.run(perftest(test)))[4] == pytest.approx(one_way_us(AROUND_PAYLOAD + 4), rel=0.01)
+
+
+def test_a_program_may_spin_on_its_buffer(lab):
+    output = run_everywhere(lab, perftest("ib_write_lat"), kill_ns=5e6)
+    assert figures(output)[4] == pytest.approx(one_way_us(AROUND_PAYLOAD + 20), rel=0.01)
+
+
+def test_rping_takes_the_rail_of_its_address(lab):
+    topology = fat_tree()
+    topology["fat_tree"]["wiring"] = "rails"
+    command = "rping -a 240.8.0.1 -C 20 -S 5000 -v -V"
+    output = run_everywhere(lab, pair(f"{command} -s", f"{command} -c", topology=topology,
+                                      host={"rdma": {}, "nics": 2}))
+    assert output.text(7).count("rdma-ping-") == 20
+
+
+def test_ucx(lab):
+    output = run_everywhere(lab, pair("ucx_perftest", "ucx_perftest h0 -t tag_lat -n 200 -w 20", UCX))
+    final, = (row.split() for row in output.text(7).splitlines() if row.startswith("Final:"))
+    assert float(final[2]) == pytest.approx(one_way_us(AROUND_PAYLOAD + 20), rel=0.03)
+
+
+def test_libfabric(lab):
+    command = "fi_pingpong -p verbs -e msg -c -I 50 -S 65536"
+    assert "=50" in run_everywhere(lab, pair(command, f"{command} h0")).text(7)
+
+
+ALL_REDUCE = """
+#include <mpi.h>
+#include <stdio.h>
+enum { kCount = 1 << 18 };
+static int in[kCount], out[kCount];
+int main(void) {
+  int rank, ranks, wrong = 0;
+  MPI_Init(NULL, NULL);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+  for (int i = 0; i < kCount; ++i) in[i] = i + rank;
+  MPI_Allreduce(in, out, kCount, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  for (int i = 0; i < kCount; ++i) wrong += out[i] != i * ranks + ranks * (ranks - 1) / 2;
+  if (rank == 0) printf("%d ranks\\n", ranks);
+  MPI_Finalize();
+  return wrong != 0;
+}"""
+
+
+def open_mpi(folder, topology, hosts):
+    subprocess.run(["mpicc.openmpi", "-O2", "-x", "c", "-", "-o", folder / "all_reduce"], input=ALL_REDUCE, text=True,
+                   check=True)
+    (folder / "agent").write_text('#!/bin/sh\nhost=$1; shift; echo "$*" | exec socat -t 100 - TCP:$host:2222\n')
+    (folder / "agent").chmod(0o755)
+    command = ["mpirun.openmpi", "--allow-run-as-root", "--bind-to", "none",
+               "-H", ",".join(f"h{host}" for host in range(hosts))]
+    for name, value in {"plm_rsh_agent": "/experiment/agent", "plm_rsh_no_tree_spawn": 1, "pml": "ucx",
+                        "pml_ucx_tls": "any", "pml_ucx_devices": "any", "btl": "self", "osc": "ucx"}.items():
+        command += ["--mca", name, value]
+    for name, value in UCX.items():
+        command += ["-x", f"{name}={value}"]
+    return experiment(program(f"1-{hosts - 1}", "socat", "TCP-LISTEN:2222", "EXEC:sh", expect="any"),
+                      program(0, *command, "./all_reduce", start="1ms"), topology=topology, host={"rdma": {}})
+
+
+def test_open_mpi(lab):
+    assert run_everywhere(lab, open_mpi(lab.inputs, fat_tree(2, 1, 2), 4)).text(0) == "4 ranks\n"

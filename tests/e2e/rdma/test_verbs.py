@@ -1,0 +1,50 @@
+"""The verbs and rdma_cm, through the machine's own libraries."""
+import pytest
+
+from harness import TEST_GUESTS, experiment, program
+from stock import run_everywhere
+
+CASES = TEST_GUESTS / "rdma_cases"
+RDMA = {"rdma": {}}
+
+
+def server_and_client(*command, **settings):
+    return experiment(program(0, *command), program(7, *command, "198.18.0.1", start="100us"),
+                      **{"host": RDMA, **settings})
+
+
+@pytest.mark.parametrize("case", ["errors", "misuse", "atomics_and_fences", "shared_receives_and_events", "sparse",
+                                  "unmapping", "shared_memory"])
+def test_within_a_host(lab, case):
+    output = lab.run(experiment(program(0, CASES, case), host=RDMA))
+    assert output.text(0) == "right\n"
+    assert ("RDMA: IBV_QPT_UC" in output.process.stdout) == (case == "misuse")
+    assert len(output.summary["unsupported"]) == (case == "misuse")
+
+
+def test_hosts_have_no_devices_unless_asked(lab):
+    script = "ls /dev/infiniband || ls /sys/class/infiniband || echo none"
+    assert lab.run(experiment(program(0, "sh", "-c", script))).text(0) == "none\n"
+
+
+def test_every_byte_arrives_under_loss_and_fork(lab):
+    settings = server_and_client(TEST_GUESTS / "rdma_bytes", faults=[{"link": "h0<>tor0", "loss": "1%"}])
+    output = run_everywhere(lab, settings)
+    assert output.text(0) == output.text(7) == "right\n"
+    assert output.summary["packets"]["dropped"] > 30
+
+
+def test_connections_are_made_and_refused_under_heavy_loss(lab):
+    output = lab.run(server_and_client(CASES, "connections", faults=[{"link": "h0<>tor0", "loss": "20%"}]))
+    assert output.text(0) == output.text(7) == "right\n"
+    assert output.summary["packets"]["dropped"] > 20
+
+
+def test_waits_are_skipped_and_see_each_packet_at_its_time(lab, monkeypatch):
+    settings = server_and_client(CASES, "waits")
+    skipped = run_everywhere(lab, settings)
+    assert [row.split()[2] for row in skipped.text(0).splitlines()[:-1]] == ["1"] * 12
+    monkeypatch.setenv("SLOWLIGHT_TEST_WITHOUT", "skipping")
+    plain = lab.run({**settings, "host": {**RDMA, "per_process": 1}})
+    assert plain.host_files() == skipped.host_files()
+    assert plain.digest == skipped.digest
