@@ -11,6 +11,7 @@ namespace slowlight::runtime {
 namespace {
 
 constexpr uint32_t kRoundStepsMax = 2048;
+constexpr uint32_t kMicrosecondStepsMax = 8192;
 constexpr int64_t kPollsBeforeProof = 512;
 
 // A round may pass its first instruction several times, as in a function that it calls twice. Tries take
@@ -41,6 +42,7 @@ void PollSkipper::consider(Thread& thread, const void* queue) {
   slices_to_pass_ = 1 << std::min(++failures_ / 2, kDoublingsMax);  // unless it succeeds
   phase_ = Phase::kFirstRound;
   period_ = {};
+  reads_microseconds_ = false;
   rip_ = thread.registers.rip;
   rsp_ = thread.registers.rsp;
   queue_ = last_queue_ = queue;
@@ -76,6 +78,19 @@ void PollSkipper::before_clock_read(const Registers& registers) {
                      to_ns(period_), kSecondNs);
 }
 
+// Its result has a slope only over whole microseconds, so a round is as many turns of the loop as that takes.
+void PollSkipper::before_time_of_day(const Registers& registers) {
+  constexpr uint64_t kSecondUs = 1'000'000;
+  reads_microseconds_ = true;
+  slopes_.require(registers.arguments[1] == 0 && period_ % 1us == Duration{});
+  slopes_.require_steady(kArgumentRegisters[0]);
+  slopes_.require_steady(kArgumentRegisters[1]);
+  slopes_.will_store(registers.arguments[0] + offsetof(timeval, tv_sec), 0, 0, 1);
+  slopes_.will_store(registers.arguments[0] + offsetof(timeval, tv_usec),
+                     (now().time_since_epoch() + this_host().call_cost) / 1us % kSecondUs, period_ / 1us,
+                     kSecondUs);
+}
+
 // Returns whether the call polls a completion queue. If it finds something, it is useful and ends the proof.
 bool PollSkipper::before_poll(const Registers& registers) {
   Rdma* rdma = this_host().rdma;
@@ -106,10 +121,11 @@ void PollSkipper::make_call(Thread& thread, uint64_t next_rip) {
       kInitialFlags | (registers.flags & (kArithmeticFlags | kAlignmentCheckFlag));
   ++translation::state().count;
   const Registers before = registers;
-  const bool reads_clock = registers.rax == __NR_clock_gettime;
+  const bool reads_clock = registers.rax == __NR_clock_gettime || registers.rax == __NR_gettimeofday;
   slopes_.require_steady(kNumberRegister);
   slopes_.after_call();
-  if (reads_clock) before_clock_read(registers);
+  if (registers.rax == __NR_clock_gettime) before_clock_read(registers);
+  if (registers.rax == __NR_gettimeofday) before_time_of_day(registers);
   const bool polls = before_poll(registers);
   this_host().repeats.forget();  // what it has noted depends on horizons
   unless_disturbed([&] { slowlight_handle_syscall(thread); });
@@ -124,9 +140,11 @@ void PollSkipper::emulate(Thread& thread, void (*instruction)(Thread&)) {
 }
 
 void PollSkipper::after_step(Thread& thread) {
-  if (slopes_.has_failed() || ++steps_ > kRoundStepsMax) return end();
+  if (slopes_.has_failed() || ++steps_ > (reads_microseconds_ ? kMicrosecondStepsMax : kRoundStepsMax))
+    return end();
+  if (reads_microseconds_ && (now() - start_.time) % 1us != Duration{}) return;
   if (thread.registers.rip != rip_ || thread.registers.rsp != rsp_ || last_queue_ != queue_ ||
-      --visits_left_ != 0)
+      (reads_microseconds_ ? now() == start_.time : --visits_left_ != 0))
     return;
   if (phase_ == Phase::kSecondRound) return skip(thread);
   phase_ = Phase::kSecondRound;

@@ -48,12 +48,13 @@ class PollSkipper {
   void begin_round(const Thread& thread);
   void unless_disturbed(const auto& action);
   void before_clock_read(const Registers& registers);
+  void before_time_of_day(const Registers& registers);
   bool before_poll(const Registers& registers);
   void after_other_call(const Registers& before);
   void skip(Thread& thread);
 
   Phase phase_ = Phase::kOff;
-  bool reads_counter_ = false;
+  bool reads_counter_ = false, reads_microseconds_ = false;
   uint32_t failures_ = 0;  // in a row
   uint32_t slices_to_pass_ = 0;
 

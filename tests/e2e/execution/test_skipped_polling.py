@@ -14,6 +14,7 @@ HEAD = r"""
 #include <signal.h>
 #include <stdio.h>
 #include <sys/epoll.h>
+#include <sys/time.h>
 #include <time.h>
 #include <unistd.h>
 #include <x86intrin.h>
@@ -26,6 +27,11 @@ static long ns(clockid_t clock) {
   struct timespec time;
   clock_gettime(clock, &time);
   return time.tv_sec * 1000000000 + time.tv_nsec;
+}
+static long us(void) {
+  struct timeval time;
+  gettimeofday(&time, 0);
+  return time.tv_sec * 1000000 + time.tv_usec;
 }
 int main(void) {
   const int fd = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0), poller = epoll_create(1);
@@ -41,7 +47,7 @@ int main(void) {
 VARIABLES = ["wide", "narrow", "own", "memory.low", "memory.high", "memory.wide", "memory.narrow"]
 POLLS = ["recv(fd, &byte, 1, 0) > 0", "recvmsg(fd, &header, 0) > 0", "epoll_wait(poller, &event, 1, 0) > 0",
          "ns(CLOCK_MONOTONIC) - start > {limit}0", "(long)__rdtsc() - ticks > {limit}0",
-         "({a} = ns(CLOCK_REALTIME)) == 5", "(_mm_pause(), 0)", "sched_yield()"]
+         "({a} = ns(CLOCK_REALTIME)) == 5", "(_mm_pause(), 0)", "sched_yield()", "({a} = us()) == 5"]
 STEADY = ["++{a};", "{a} += {small};", "{a} -= {limit};", "{a} = {b} * {small};", "{a} = {b} - {limit};",
           "if ({a} == {limit}) {b} += 7;", "if ({a} > {b}) {b} = {a};", "if ((++{a} & 0x3fff) == 0) --{b};",
           "if ((unsigned){a} < {limit}) ++{b};", "{a} = {b} << {small};", "memory.byte = {small};"]

@@ -52,7 +52,7 @@ def test_skipping_polls_changes_nothing(lab, monkeypatch, seed):
 @pytest.mark.parametrize("traffic", [
     {"ring_all_reduce": {"size": "50MB"}, "payload": "fresh"},
     {"all_to_all": {"size": "100kB"}, "completion": "sender"},
-    {"request_reply": {"request": 100, "reply": "2kB", "load": 0.2}, "duration": "200us", "payload": "fresh"}])
+    {"request_reply": {"request": "100B", "reply": "2kB", "load": 0.2}, "duration": "200us", "payload": "fresh"}])
 def test_flows_that_wait_and_crowds_complete(lab, traffic):
     assert len(times(lab.run(playing(traffic)))) >= 56
 

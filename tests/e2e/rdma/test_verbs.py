@@ -19,7 +19,7 @@ def test_within_a_host(lab, case):
     output = lab.run(experiment(program(0, CASES, case), host=RDMA))
     assert output.text(0) == "right\n"
     assert ("RDMA: IBV_QPT_UC" in output.process.stdout) == (case == "misuse")
-    assert len(output.summary["unsupported"]) == (case == "misuse")
+    assert len(output.summary["unsupported_calls"]) == (case == "misuse")
 
 
 def test_hosts_have_no_devices_unless_asked(lab):

@@ -153,6 +153,7 @@ static void atomics_and_fences(void) {
 
 static void shared_receives_and_events(void) {
   struct ibv_srq_init_attr shape = {.attr = {2, 1}};
+  MUST(!ibv_destroy_qp(near) && !ibv_destroy_qp(far));
   MUST(shared = ibv_create_srq(domain, &shape));
   make_pairs();
   struct ibv_sge piece = {(uintptr_t)memory + kHalf, 100, region->lkey};
@@ -253,7 +254,7 @@ static void waits(const char* server) {
     if (server) {
       usleep(700 + 13 * round);
       memset(memory, wanted, 300000);
-      MUST(!rdma_post_write(id, NULL, memory, 300000, region, 0, 0,
+      MUST(!rdma_post_write(id, NULL, NULL, 300000, region, 0, 0,
                             *(uint32_t*)id->event->param.conn.private_data));
       while (ibv_poll_cq(id->send_cq, 1, &done) == 0) ++polls;
     } else if (round % 3 == 0) {
