@@ -9,6 +9,8 @@
 #include <cstdint>
 #include <initializer_list>
 
+#include "base/prefetch.hpp"
+
 namespace slowlight::contract {
 
 class alignas(64) Footprint {
@@ -21,9 +23,11 @@ class alignas(64) Footprint {
     kNetworkStack,
     kThread,
     kProcess,
+    kSocket,       // the last that a call has used
+    kCallerEntry,  // of the translation::Directory, for the code that waits
+    kVdsoEntry,
     // The guest's.
     kThreadData,
-    kCode,
     kStack,
     kCallersStack,
     kCallVariable,   // what libc reads before the call in which the thread waits
@@ -65,8 +69,9 @@ class alignas(64) Footprint {
   static constexpr uint64_t kLine = 64;
   static constexpr uint64_t kPage = 4096;
 
-  // The compiler drops a call to a function that does nothing but __builtin_prefetch.
-  static void prefetch_line(uint64_t address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
+  static void prefetch_line(uint64_t address) {
+    slowlight::prefetch_line(reinterpret_cast<const void*>(address));
+  }
 
   uint64_t runs_[kParts];  // the first line's address, plus how many lines follow it
 };

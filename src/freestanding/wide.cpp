@@ -61,21 +61,26 @@ bool has_halves = detect_halves();
   return equal;
 }
 
-[[gnu::hot]] void copy(void* to, const void* from, size_t bytes) {
+[[gnu::hot]] void* copy(void* to, const void* from, size_t bytes) {
   char saved[kLineBytes];
-  size_t at = first_line(to);
+  size_t at = first_line(to), next = 0;
   asm volatile(
       "vmovdqu64 %%zmm16, (%[saved])\n"
       "vmovdqu64 (%[from]), %%zmm16; vmovdqu64 %%zmm16, (%[to])\n"
-      "jmp 2f\n"
-      "1: vmovdqu64 (%[from], %[at]), %%zmm16; vmovdqa64 %%zmm16, (%[to], %[at])\n"
-      "add $64, %[at]\n"
-      "2: cmp %[last], %[at]; jb 1b\n"
-      "vmovdqu64 (%[from], %[last]), %%zmm16; vmovdqu64 %%zmm16, (%[to], %[last])\n"
+      "lea 192(%[at]), %[next]; cmp %[last], %[next]; jae 3f\n"
+      "1: .irp i, 0, 64, 128, 192\n"
+      "vmovdqu64 \\i(%[from], %[at]), %%zmm16; vmovdqa64 %%zmm16, \\i(%[to], %[at])\n"
+      ".endr\n"
+      "add $256, %[at]; add $256, %[next]; cmp %[last], %[next]; jb 1b\n"
+      "3: cmp %[last], %[at]; jae 4f\n"
+      "2: vmovdqu64 (%[from], %[at]), %%zmm16; vmovdqa64 %%zmm16, (%[to], %[at])\n"
+      "add $64, %[at]; cmp %[last], %[at]; jb 2b\n"
+      "4: vmovdqu64 (%[from], %[last]), %%zmm16; vmovdqu64 %%zmm16, (%[to], %[last])\n"
       "vmovdqu64 (%[saved]), %%zmm16"
-      : [at] "+&r"(at), "=m"(saved)
+      : [at] "+&r"(at), [next] "=&r"(next), "=m"(saved)
       : [to] "r"(to), [from] "r"(from), [last] "r"(bytes - kLineBytes), [saved] "r"(saved)
       : "memory", "cc");
+  return to;
 }
 
 [[gnu::hot]] void copy_by_halves(void* to, const void* from, size_t bytes) {

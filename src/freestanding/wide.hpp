@@ -20,7 +20,7 @@ extern bool has_halves;
 inline constexpr size_t kBytesMin = 64;
 
 bool are_equal(const void* first, const void* second, size_t bytes);
-void copy(void* to, const void* from, size_t bytes);
+void* copy(void* to, const void* from, size_t bytes);  // returns `to`
 void copy_by_halves(void* to, const void* from, size_t bytes);
 
 // The masks, and zmm16 to zmm31, by their bits in XCR0. The CPU counts them as in use once borrowed.

@@ -26,57 +26,52 @@ const char* far_base(const Delivery& packet) {
   return packet.body.tail != nullptr ? packet.body.tail - Body::kHeadBytes : packet.body.head;
 }
 
-// Bodies come from memory, so the next that differs is prefetched while each packet is copied.
-class Lookahead {
- public:
-  Lookahead(std::span<const Delivery> packets, std::span<const Delivery> upcoming)
-      : left_(packets), upcoming_(upcoming), last_(packets.empty() ? nullptr : far_base(packets.front())) {}
-
-  ByteView next() {
-    while (!left_.empty() || !(left_ = std::exchange(upcoming_, {})).empty()) {
-      const Delivery& packet = left_.front();
-      left_ = left_.subspan(1);
-      if (packet.bytes > Body::kHeadBytes && std::exchange(last_, far_base(packet)) != far_base(packet))
-        return prefetch_head(packet);
-    }
-    return {};
-  }
-
- private:
-  ByteView prefetch_head(const Delivery& packet) const {
-    for (uint32_t at = 0; at < Body::kHeadBytes; at += 64) prefetch_line(packet.body.head + at);
-    return {last_, packet.bytes};
-  }
-
-  std::span<const Delivery> left_;
-  std::span<const Delivery> upcoming_;
-  const char* last_;
-};
-
-// A packet's cache lines, by their offsets.
+// Goes through an activation's packets. Bodies come from memory, so the next that is to be copied is
+// prefetched while one is.
 class Lines {
  public:
-  Lines(const Delivery& packet, Lookahead& lookahead)
-      : head_(packet.body.head),
-        far_(far_base(packet)),
-        next_(packet.bytes > Body::kHeadBytes ? lookahead.next() : ByteView{}) {}
+  Lines(std::span<const Delivery> packets, StagingHints hints) : left_(packets), hints_(hints) {}
 
-  const char* operator[](uint32_t at) const { return at < Body::kHeadBytes ? head_ + at : far(at); }
-  const char* far(uint32_t at) const {
-    if (at < next_.size()) prefetch_line(next_.data() + at);
+  // Moves to the next packet, and returns how many of its bytes are staged.
+  size_t advance() {
+    const Delivery& packet = left_.front();
+    const bool is_head_only = hints_.heads_only & 1;
+    left_ = left_.subspan(1);
+    hints_.heads_only >>= 1;
+    head_ = packet.body.head;
+    far_ = far_base(packet);
+    if (is_head_only) return Body::kHeadBytes;
+    if (packet.bytes > Body::kHeadBytes) next_ = next_to_copy();
+    return staged_bytes(packet.bytes);
+  }
+
+  // A line of the packet, by its offset. The last two are for those beyond its head.
+  const char* operator[](size_t at) const { return at < Body::kHeadBytes ? head_ + at : far_ + at; }
+  const char* known(size_t at) const { return far_ + at; }
+  const char* far(size_t at) const {
+    prefetch_line(next_ + at + 64);
     return far_ + at;
   }
 
  private:
-  const char* head_;
-  const char* far_;
-  ByteView next_;
-};
+  const char* next_to_copy() const {
+    uint64_t heads_only = hints_.heads_only;
+    for (const Delivery& packet : left_) {
+      if (packet.bytes > Body::kHeadBytes && !(heads_only & 1)) return far_base(packet);
+      heads_only >>= 1;
+    }
+    for (const Delivery& packet : hints_.upcoming) {
+      if (packet.bytes > Body::kHeadBytes) return far_base(packet);
+    }
+    return far_;
+  }
 
-// How many of the next packet's bytes are staged.
-uint32_t take_staged_bytes(const Delivery& packet, uint64_t& heads_only) {
-  return std::exchange(heads_only, heads_only >> 1) & 1 ? Body::kHeadBytes : staged_bytes(packet.bytes);
-}
+  std::span<const Delivery> left_;
+  StagingHints hints_;
+  const char* head_ = nullptr;
+  const char* far_ = nullptr;
+  const char* next_ = nullptr;
+};
 
 // What is hashed before a packet's bytes, in every lane. The TOS lies between the halves of the source, and
 // every digest depends on that.
@@ -106,17 +101,16 @@ __m128i envelope(const Delivery& packet) {
   __m128i lanes[4];
   memcpy(lanes, state, sizeof lanes);
   const __m128i rewritten = _mm_set_epi64x(0xff, 0xff00);
-  Lookahead lookahead(packets, hints.upcoming);
+  Lines lines(packets, hints);
   for (const Delivery& packet : packets) {
 #pragma GCC unroll 4
     for (__m128i& lane : lanes) lane = _mm_aesenc_si128(lane, envelope(packet));
-    const Lines lines(packet, lookahead);
-    const uint32_t staged = take_staged_bytes(packet, hints.heads_only);
+    const uint32_t staged = lines.advance();
     for (uint32_t at = 0; at < packet.bytes; at += 64) {
       if (at >= Body::kHeadBytes) {  // see copy_512
         for (; at + 64 < std::min<uint32_t>(packet.bytes, staged); at += 64)
           add_line(lanes, lines.far(at), to + at);
-        for (; at + 64 < packet.bytes; at += 64) add_line(lanes, lines.far(at), nullptr);
+        for (; at + 64 < packet.bytes; at += 64) add_line(lanes, lines.known(at), nullptr);
       }
       const char* from = lines[at];
       char padded[64];
@@ -140,22 +134,25 @@ __m128i envelope(const Delivery& packet) {
 [[gnu::target("avx512bw,vaes,bmi2")]] void copy_512(std::span<const Delivery> packets, char* to,
                                                     uint64_t* state, StagingHints hints) {
   __m512i lanes = _mm512_load_si512(state);
-  Lookahead lookahead(packets, hints.upcoming);
+  Lines lines(packets, hints);
   for (const Delivery& packet : packets) {
     lanes = _mm512_aesenc_epi128(lanes, _mm512_maskz_broadcast_i32x4(0xffff, envelope(packet)));
-    const uint32_t bytes = packet.bytes;
-    const Lines lines(packet, lookahead);
-    const uint32_t staged = take_staged_bytes(packet, hints.heads_only);
-    for (uint32_t at = 0; at < bytes; at += 64) {
+    const size_t bytes = packet.bytes;
+    const size_t staged = lines.advance();
+    for (size_t at = 0; at < bytes; at += 64) {
       // The hash takes four cycles a line, and only a bare loop keeps up with that.
-      if (at >= Body::kHeadBytes) {
-        for (; at + 64 < std::min(bytes, staged); at += 64) {
-          const __m512i line = _mm512_loadu_si512(lines.far(at));
-          _mm512_store_si512(to + at, line);
-          lanes = _mm512_aesenc_epi128(lanes, line);
+      if (at == Body::kHeadBytes) {
+        const size_t last = (bytes - 1) / 64 * 64;
+        if (staged > at) {
+#pragma GCC unroll 2
+          for (; at < last; at += 64) {
+            const __m512i line = _mm512_loadu_si512(lines.far(at));
+            _mm512_store_si512(to + at, line);
+            lanes = _mm512_aesenc_epi128(lanes, line);
+          }
         }
-        for (; at + 64 < bytes; at += 64)
-          lanes = _mm512_aesenc_epi128(lanes, _mm512_loadu_si512(lines.far(at)));
+#pragma GCC unroll 4
+        for (; at < last; at += 64) lanes = _mm512_aesenc_epi128(lanes, _mm512_loadu_si512(lines.known(at)));
       }
       const char* from = lines[at];
       __m512i line = bytes - at >= 64 ? _mm512_loadu_si512(from)

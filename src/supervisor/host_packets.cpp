@@ -50,10 +50,8 @@ void HostPackets::prefetch_arrivals(std::span<const Delivery> arrivals) const {
   prefetch_line_to_write(port_.nics[0].departures);
   for (size_t i = 0; i < std::min<size_t>(arrivals.size(), contract::NicPort::kArrivalsMax); ++i) {
     if (i % 2 == 0) prefetch_line_to_write(&port_.nics[0].arrivals[i]);
-    prefetch_line(arrivals[i].body.head);
-    if (arrivals[i].body.tail == nullptr) continue;
-    for (uint32_t at = 64; at < Body::kHeadBytes; at += 64) prefetch_line(arrivals[i].body.head + at);
-    prefetch_line(arrivals[i].body.tail);
+    prefetch_bytes(arrivals[i].body.head, std::min<size_t>(arrivals[i].bytes, Body::kHeadBytes));
+    if (arrivals[i].body.tail != nullptr) prefetch_line(arrivals[i].body.tail);
   }
 }
 

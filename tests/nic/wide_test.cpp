@@ -38,7 +38,7 @@ TEST(Wide, a_comparison_sees_every_byte_and_no_other_on_any_cpu) {
   wide::is_available = was_available;
 }
 
-void expect_exact_copies(decltype(wide::copy) copy) {
+void expect_exact_copies(auto copy) {
   Area from{};
   std::iota(from.begin(), from.end(), 1);
   for (uint32_t offset = 0; offset < 64; ++offset) {

@@ -16,21 +16,28 @@ extern "C" const ProbeEntry runtime_probes_begin[], runtime_probes_end[];
 
 #define PROBE_ENTRY "\n.pushsection .probes, \"a?\"; .balign 4; 2: .long 1b - 2b, %l[fault] - 2b; .popsection"
 
-// Whether one byte of each page from `first` to `last` can be read, or with `kWrites` written.
+// Whether the byte can be read, or with `kWrites` written.
 template <bool kWrites>
-[[gnu::always_inline]] inline bool probe_pages(uint64_t first, uint64_t last) {
-  do {
-    if constexpr (kWrites) {
-      asm volatile goto("1: orb $0, (%0)" PROBE_ENTRY : : "r"(first) : "cc" : fault);
-    } else {
-      asm volatile goto("1: cmpb $0, (%0)" PROBE_ENTRY : : "r"(first) : "cc" : fault);
-    }
-    first |= 4095;
-  } while (__builtin_expect(first++ < last, false));
+[[gnu::always_inline]] inline bool probe_byte(uint64_t address) {
+  if constexpr (kWrites) {
+    asm volatile goto("1: orb $0, %a0" PROBE_ENTRY : : "p"(address) : "cc" : fault);
+  } else {
+    asm volatile goto("1: cmpb $0, %a0" PROBE_ENTRY : : "p"(address) : "cc" : fault);
+  }
   return true;
 fault:
   __attribute__((cold));
   return false;
+}
+
+// The same for one byte of each page from `first` to `last`.
+template <bool kWrites>
+[[gnu::always_inline]] inline bool probe_pages(uint64_t first, uint64_t last) {
+  do {
+    if (!probe_byte<kWrites>(first)) return false;
+    first |= 4095;
+  } while (__builtin_expect(first++ < last, false));
+  return true;
 }
 
 #undef PROBE_ENTRY

@@ -27,12 +27,11 @@ struct GuestVector {
 class Buffers {
  public:
   // `vectors` are the runtime's own, and outlive this. What they point to is checked as it is copied.
-  explicit Buffers(std::span<const GuestVector> vectors) : vectors_(vectors) {
-    for (const GuestVector& vector : vectors) left_ += vector.bytes;
-  }
+  explicit Buffers(std::span<const GuestVector> vectors) : Buffers(vectors, bytes_of(vectors)) {}
+  Buffers(std::span<const GuestVector> vectors, size_t all_bytes) : vectors_(vectors), bytes_(all_bytes) {}
 
   size_t left() const { return left_; }
-  size_t done() const { return done_; }
+  size_t done() const { return bytes_ - left_; }
   std::span<const GuestVector> vectors() const { return vectors_; }  // used or not
 
   // Each moves `size` <= left() bytes and advances. False means EFAULT.
@@ -75,7 +74,7 @@ class Buffers {
   // The `size` bytes that begin `ahead` bytes on, which are within left(). Null unless they are readable and
   // in one vector.
   const uint8_t* peek(size_t ahead, size_t size) const {
-    const GuestVector* vector = &vectors_[index_];
+    const GuestVector* vector = vector_;
     for (ahead += offset_; ahead >= vector->bytes; ++vector) ahead -= vector->bytes;
     if (size > vector->bytes - ahead) return nullptr;
     const auto first = guest_readable(vector->base.as<uint8_t>(ahead), size);
@@ -85,37 +84,49 @@ class Buffers {
   // The unused part of the current vector, which is empty only if nothing is left.
   GuestVector piece() {
     if (left_ == 0) return {};
-    for (; offset_ == vectors_[index_].bytes; offset_ = 0) ++index_;
-    return {vectors_[index_].base.as<void>(offset_), vectors_[index_].bytes - offset_};
+    for (; offset_ == vector_->bytes; offset_ = 0) ++vector_;
+    return {vector_->base.as<void>(offset_), vector_->bytes - offset_};
   }
 
   // By at most piece().bytes.
   void advance(size_t size) {
     offset_ += size;
     left_ -= size;
-    done_ += size;
   }
 
   // A call's result: the bytes moved if there are any, or else `error`.
-  long done_or(long error) const { return done_ != 0 ? static_cast<long>(done_) : error; }
+  long done_or(long error) const { return done() != 0 ? static_cast<long>(done()) : error; }
 
  private:
+  static size_t bytes_of(std::span<const GuestVector> vectors) {
+    size_t bytes = 0;
+    for (const GuestVector& vector : vectors) bytes += vector.bytes;
+    return bytes;
+  }
+
+  // The position is kept in locals, since the compiler must assume that a copy changes the members.
   bool move(size_t size, const auto& copy) {
-    for (size_t at = 0; at < size;) {
-      const GuestVector guest = piece();
-      const size_t bytes = std::min(size - at, guest.bytes);
-      if (!copy(guest.base, at, bytes)) return false;
-      advance(bytes);
+    const GuestVector* vector = vector_;
+    size_t offset = offset_, at = 0;
+    while (at < size) {
+      for (; offset == vector->bytes; offset = 0) ++vector;
+      const size_t bytes = std::min(size - at, vector->bytes - offset);
+      if (!copy(vector->base.as<void>(offset), at, bytes)) [[unlikely]]
+        break;
+      offset += bytes;
       at += bytes;
     }
-    return true;
+    vector_ = vector;
+    offset_ = offset;
+    left_ -= at;
+    return at == size;
   }
 
   std::span<const GuestVector> vectors_;
-  size_t index_ = 0;   // the current vector
-  size_t offset_ = 0;  // within it
-  size_t left_ = 0;
-  size_t done_ = 0;
+  const GuestVector* vector_ = vectors_.data();  // the current one
+  size_t offset_ = 0;                            // within it
+  size_t bytes_;
+  size_t left_ = bytes_;
 };
 
 // A call's own copy of a guest's array of vectors: other threads may change or unmap that while the call
@@ -128,19 +139,27 @@ class Vectors {
     if (count > IOV_MAX) return -EINVAL;
     const auto given = guest_readable(guest, count * sizeof(GuestVector));
     if (!given) return -EFAULT;
-    copy_.reserve(count);
+    GuestVector* copy = copy_.resize(count);
     size_t room = kTransferBytesMax;
-    for (const GuestVector& vector : std::span(given.data, count)) {
-      if (vector.bytes >= kAddressSpaceBytes) return vector.bytes > SSIZE_MAX ? -EINVAL : -EFAULT;
-      room -= copy_.emplace(vector.base, std::min(vector.bytes, room)).bytes;
+    for (auto [base, bytes] : std::span(given.data, count)) {
+      if (bytes > room) [[unlikely]] {
+        if (bytes >= kAddressSpaceBytes) return bytes > SSIZE_MAX ? -EINVAL : -EFAULT;
+        bytes = room;
+      }
+      room -= bytes;
+      *copy++ = {base, bytes};
     }
+    bytes_ = kTransferBytesMax - room;
     return 0;
   }
 
+  // Once that has succeeded.
   std::span<const GuestVector> items() const { return copy_.items(); }
+  Buffers buffers() const { return {items(), bytes_}; }
 
  private:
   CallArray<GuestVector> copy_;
+  size_t bytes_ = 0;
 };
 
 }  // namespace slowlight::runtime

@@ -16,13 +16,21 @@ class CallArray {
   CallArray(const CallArray&) = delete;
   ~CallArray() {
     std::destroy_n(items_, size_);
-    if (capacity_ > kInline) arena().free(items_, capacity_ * sizeof(T));
+    if (capacity_ > kInline) [[unlikely]]
+      arena().free(items_, capacity_ * sizeof(T));
   }
 
   // Once, before the first item.
   void reserve(size_t capacity) {
     capacity_ = capacity;
-    if (capacity > kInline) items_ = static_cast<T*>(arena().allocate(capacity * sizeof(T)));
+    if (capacity > kInline) [[unlikely]]
+      items_ = static_cast<T*>(arena().allocate(capacity * sizeof(T)));
+  }
+
+  // In place of that, for a caller that writes every item.
+  T* resize(size_t size) {
+    reserve(size_ = size);
+    return items_;
   }
 
   T& emplace(auto... arguments) { return *new (items_ + size_++) T{arguments...}; }

@@ -107,7 +107,12 @@ void switch_to(ProcessId next);
 
 // A memcpy into the transmit pool. Where the worker has more hosts than its caches hold, the bytes will next
 // be read from memory anyway, so they go straight there, without first fetching the lines that they replace.
-void copy_for_sending(void* to, const void* from, uint64_t bytes);
+void copy_much_for_sending(void* to, const void* from, uint64_t bytes);
+inline void copy_for_sending(void* to, const void* from, uint64_t bytes) {
+  constexpr uint64_t kStreamedBytesMin = 512;
+  if (bytes >= kStreamedBytesMin) return copy_much_for_sending(to, from, bytes);
+  __builtin_memcpy(to, from, bytes);
+}
 
 // Maps whole pages of the host's block a second time: all memory that its processes share is made this way.
 long map_block(uint64_t address, uint64_t bytes, int protection, const void* in_block);

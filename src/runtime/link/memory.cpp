@@ -85,11 +85,10 @@ bool carry_out(const RestoreStep& step, int plan_fd) {
 
 }  // namespace
 
-[[gnu::hot]] void copy_for_sending(void* to, const void* from, uint64_t bytes) {
-  constexpr uint64_t kStreamedBytesMin = 512;
+[[gnu::hot]] void copy_much_for_sending(void* to, const void* from, uint64_t bytes) {
   auto* out = static_cast<char*>(to);
   const auto* in = static_cast<const char*>(from);
-  if (self.streams && bytes >= kStreamedBytesMin) {
+  if (self.streams) {
     const uint64_t head = -reinterpret_cast<uint64_t>(out) % 64;
     const uint64_t lines = (bytes - head) / 64;
     __builtin_prefetch(out + bytes - 1, 1);

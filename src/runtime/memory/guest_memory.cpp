@@ -28,10 +28,8 @@ template <bool kWrites>
 }
 
 template <bool kWrites>
-[[gnu::always_inline]] inline bool probe(uint64_t address, size_t bytes) {
+[[gnu::hot, gnu::noinline]] bool probe_any(uint64_t address, size_t bytes) {
   if (bytes == 0) return true;
-  if (bytes >= kLargeBytes)
-    current.host->port->footprint.set(kWrites ? Footprint::kLastWritten : Footprint::kLastRead, address);
   const uint64_t last = address + bytes - 1;
   // Unmapped pages end these addresses, so a range that begins within them fails before it leaves them.
   const bool is_own = address - link::own_addresses.offset < link::own_addresses.bytes;
@@ -40,6 +38,18 @@ template <bool kWrites>
   if (address - state.offset < state.bytes && !may_reach_state()) [[unlikely]]
     return false;
   return is_own && !wraps && (probe_pages<kWrites>(address, last) || probe_again<kWrites>(address, last));
+}
+
+// A packet takes some twenty of these. Nearly all are of two pages at most, below the host's own state.
+template <bool kWrites>
+[[gnu::always_inline]] inline bool probe(uint64_t address, size_t bytes) {
+  if (bytes >= kLargeBytes)
+    current.host->port->footprint.set(kWrites ? Footprint::kLastWritten : Footprint::kLastRead, address);
+  if (bytes - 1 < kPageBytes && address >= link::own_addresses.offset &&
+      address < link::window::own_state.offset && probe_byte<kWrites>(address) &&
+      probe_byte<kWrites>(address + bytes - 1)) [[likely]]
+    return true;
+  return probe_any<kWrites>(address, bytes);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "runtime/sched/footprint.hpp"
 
+#include "runtime/link/link.hpp"
 #include "runtime/memory/address_space.hpp"
 
 namespace slowlight::runtime {
@@ -39,6 +40,11 @@ uint64_t variable_read_before(uint64_t site) {
   footprint.set(Footprint::kClockVariable, variable != 0 ? variable : registers.rip);
 }
 
+const void* directory_entry(uint64_t address) {
+  using translation::Directory;
+  return &static_cast<const Directory*>(link::lookup())->entries[address / kPageBytes % Directory::kEntries];
+}
+
 [[gnu::noinline]] void list_all(Footprint& footprint, const Host& host) {
   footprint.set(Footprint::kFrames, static_cast<const char*>(__builtin_frame_address(0)) - 1024, 2304);
   footprint.set(Footprint::kTimers, &host, 64);
@@ -51,7 +57,8 @@ uint64_t variable_read_before(uint64_t site) {
   footprint.set(Footprint::kThread, current.thread, 256);
   footprint.set(Footprint::kProcess, current.process, 192);
   footprint.set(Footprint::kThreadData, fs_base);
-  footprint.set(Footprint::kCode, registers.rip, 128);
+  footprint.set(Footprint::kCallerEntry, directory_entry(registers.rip), 1);
+  footprint.set(Footprint::kVdsoEntry, directory_entry(layout::vdso()), 1);
   footprint.set(Footprint::kStack, registers.rsp, 512);
   footprint.set(Footprint::kCallersStack, registers.rsp + kPageBytes);
   if (const uint64_t variable = variable_read_before(registers.rip))

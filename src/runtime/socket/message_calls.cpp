@@ -54,7 +54,7 @@ constexpr uint32_t kPrefetchedMessages = 16;
   msghdr header;
   Vectors vectors;
   if (const long error = read_header(header, vectors, guest_header)) return error;
-  Buffers buffers(vectors.items());
+  Buffers buffers = vectors.buffers();
   Outgoing message{.data = buffers, .flags = flags, .follows_at_once = follows_at_once};
   SocketAddress to;
   if (header.msg_namelen != 0) {
@@ -80,7 +80,7 @@ constexpr uint32_t kPrefetchedMessages = 16;
   msghdr header;
   Vectors vectors;
   if (const long error = read_header(header, vectors, guest_header)) return error;
-  Buffers buffers(vectors.items());
+  Buffers buffers = vectors.buffers();
   SocketAddress from;
   Incoming message{buffers,
                    flags,

@@ -120,6 +120,7 @@ VirtualTime Socket::send_deadline() const { return bounded_time(now() - kTimeZer
 
 [[gnu::hot]] bool SocketRef::find(int fd) {
   file_ = file_at(fd);
+  current.host->port->footprint.set(Footprint::kSocket, file_.get(), 768);
   return file_ && Socket::of(file_.get());
 }
 
