@@ -108,15 +108,16 @@ struct Reply {
 struct Directory {
   struct Entry {
     uint64_t not_page;  // the complement of the page's number
-    uint64_t map;       // the address of the map's word for the guest's address 0, modulo 2^64
+    Piece piece;
+    uint32_t minus_origin;  // modulo 2^32
   };
   static constexpr uint64_t kEntries = 1 << 16;
 
   Entry entries[kEntries];
 
   void add(uint64_t address, Piece piece, uint64_t origin) {
-    const uint64_t map = map_address(piece) - origin * sizeof(uint32_t);
-    entries[address / kPageBytes % kEntries] = {~(address / kPageBytes), map};
+    entries[address / kPageBytes % kEntries] = {~(address / kPageBytes), piece,
+                                                static_cast<uint32_t>(-origin)};
   }
 
   void forget(uint64_t address) {
@@ -166,7 +167,7 @@ struct State {
 
   LastTransfer last_transfer;
   uint64_t gs_base;  // the guest's. The real one belongs to the checks.
-  uint64_t step;     // for kEnterStep: kCacheAddress + Reply::entry. Lookups overwrite it.
+  uint64_t step;     // for kEnterStep: kCacheAddress + Reply::entry.
   // Where translated code leaves to, on the guest's stack, which it has not touched.
   uint64_t on_syscall;  // as abi::kSyscallEntry: the next instruction's address is in rcx, and r11 is free
   uint64_t on_stop;     // with all of the guest's registers and flags

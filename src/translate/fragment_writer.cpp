@@ -99,7 +99,7 @@ class FragmentWriter {
     write_call_pad(code_);
   }
 
-  void write_entry(uint32_t offset) { fragment_.entries.push_back({offset, write_landing(code_, offset)}); }
+  void write_entry(uint32_t offset) { fragment_.entries.push_back({offset, write_landing(code_)}); }
 
   void write_label(uint32_t offset) {
     straight_.settle();

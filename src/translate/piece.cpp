@@ -68,7 +68,7 @@ void Piece::add(Fragment fragment) {
 
 Place Piece::entry_at(uint32_t offset) {
   if (const Place known = output_.entry(id_, offset)) return known;
-  const Place entry = write_landing(output_.code, offset);
+  const Place entry = write_landing(output_.code);
   output_.code.jump(label_at(offset));
   output_.set_entry(id_, offset, entry);
   return entry;

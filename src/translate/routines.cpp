@@ -8,8 +8,7 @@ namespace {
 using Width = Assembler::Width;
 using Entry = translation::Directory::Entry;
 
-// The parts of a landing, before and after its entry.
-constexpr int kReturnPadBytes = 5, kOriginPadBytes = 14;
+constexpr int kReturnPadBytes = 5;
 
 class RoutineWriter {
  public:
@@ -37,7 +36,7 @@ class RoutineWriter {
     Lookups lookups{};
     code_.align(kExitsBytes);
     lookups.computed_jump = begin_lookup(write_exits());
-    look_up_within(piece, bytes, elsewhere.computed_jump, kOriginPadBytes);
+    look_up_within(piece, bytes, elsewhere.computed_jump, 0);
     code_.jump_to(kScratch);
 
     lookups.return_by_stack = begin_lookup(write_exits());
@@ -120,7 +119,7 @@ class RoutineWriter {
     code_.load(kScratch, slot::kRip);
     save_target();
     look_up(exits, 0);
-    jump_to_entry();
+    code_.jump_to(kScratch);
 
     exits = write_exits_before(translation::kEnterAtRcx);
     take_r10();
@@ -128,16 +127,18 @@ class RoutineWriter {
     code_.move(kScratch, kRcx);
     save_target();
     look_up(exits, 0);
-    jump_to_entry();
+    code_.jump_to(kScratch);
 
     code_.skip_to(translation::kEnterStep - translation::kCacheAddress);
     take_r10();
     code_.store(slot::kR11, kScratch);
     code_.load(kScratch, slot::kRip);
+    code_.store(slot::kOrigin, kScratch);
     code_.jump_through(slot::kStep);
   }
 
-  // After save_target(), turns the guest's address in kScratch into that of its entry, plus `shift`.
+  // After save_target(), turns the guest's address in kScratch into that of its entry, plus `shift`, and sets
+  // the origin.
   void look_up(const Exits& exits, int shift) {
     static_assert(translation::Directory::kEntries == 1 << 16 && sizeof(Entry) == 2 * 8);
     code_.store(slot::kSecondSpill, kRax);
@@ -151,8 +152,17 @@ class RoutineWriter {
     code_.load_address(kRcx, {.base = kRcx, .displacement = 1, .index = kRax});
     code_.load(kRax, slot::kSecondSpill);
     const Place miss = jump_unless_rcx_is_zero(exits.miss);
-    code_.load(kRcx, {kScratch, offsetof(Entry, map)});
+    code_.load(kRax, {kScratch, offsetof(Entry, piece)}, Width::k32);
+    code_.load(kRcx, {kScratch, offsetof(Entry, minus_origin)}, Width::k32);
     code_.load(kScratch, slot::kRip);
+    code_.load_address(kRcx, {.base = kScratch, .index = kRcx, .is_short = true});
+    code_.load_address(kRax, {.base = kRax, .index = kRcx});
+    code_.complement(kRcx);
+    code_.load_address(kScratch, {.base = kScratch, .displacement = 1, .index = kRcx});
+    code_.store(slot::kOrigin, kScratch);
+    code_.move(kScratch, kRax);
+    code_.load(kRax, slot::kSecondSpill);
+    code_.set(kRcx, static_cast<int64_t>(translation::map_address({})));
     read_map(miss, shift);
   }
 
@@ -190,12 +200,6 @@ class RoutineWriter {
     code_.load(kRcx, slot::kSpill);
   }
 
-  void jump_to_entry() {
-    code_.store(slot::kStep, kScratch);
-    code_.load(kScratch, slot::kRip);
-    code_.jump_through(slot::kStep);
-  }
-
   void return_to_pad() {
     add_site(Cause::kReturn);
     code_.push(kScratch);
@@ -216,13 +220,13 @@ class RoutineWriter {
     routines.go_on = code_.here();
     save_target();
     look_up(exits, 0);
-    jump_to_entry();
+    code_.jump_to(kScratch);
 
     exits = write_exits();
     routines.anywhere.computed_jump = begin_lookup(exits);
     routines.elsewhere.computed_jump = code_.here();
     look_up(exits, 0);
-    jump_to_entry();
+    code_.jump_to(kScratch);
   }
 
   Place write_computed_step() {
@@ -261,15 +265,10 @@ Lookups write_lookups(Output& output, const Routines& routines, translation::Pie
   return RoutineWriter(output).write_for(piece, bytes, routines.elsewhere);
 }
 
-// The origin comes from the guest's address. Were it a result of the lookup, every address that is relative
-// to rip would have to wait for that.
-Place write_landing(Assembler& code, uint32_t offset) {
+Place write_landing(Assembler& code) {
   const Place entry = code.here() + kReturnPadBytes;
   code.store({kRsp, -8}, kScratch);
   CHECK(code.here() == entry);
-  code.add(kScratch, -int64_t{offset});
-  code.store(slot::kOrigin, kScratch);
-  while (const uint32_t left = entry + kOriginPadBytes - code.here()) code.nothing(std::min(left, 3U));
   return entry;
 }
 

@@ -36,7 +36,7 @@ Lookups write_lookups(Output& output, const Routines& routines, translation::Pie
 // guest's stack, and the *pad* that it lands on puts the guest's own there instead, from kScratch.
 void write_call_pad(Assembler& code);  // four bytes
 
-// Where lookups arrive, to go on at this offset: a return's pad, and then the entry for the map.
-Place write_landing(Assembler& code, uint32_t offset);
+// Where lookups arrive: a return's pad, and then the entry for the map.
+Place write_landing(Assembler& code);
 
 }  // namespace slowlight::translate
