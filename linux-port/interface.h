@@ -9,10 +9,11 @@
 #ifndef LIBRARY_INTERFACE_H
 #define LIBRARY_INTERFACE_H
 
-#define LIBRARY_VERSION 6 /* goes up with every change to this file's meaning */
+#define LIBRARY_VERSION 7 /* goes up with every change to this file's meaning */
 #define LIBRARY_NEVER (~0ULL)
 #define LIBRARY_BYTES (1ULL << 30) /* the image and the zeroed, executable memory after it */
-#define LIBRARY_QUEUES 8 /* a packet's is the top three bits of its TOS */
+#define LIBRARY_QUEUES 8 /* of each NIC; a packet's is the top three bits of its TOS */
+#define LIBRARY_NICS_MAX 16
 
 /* Calls beside those that have x86-64's numbers. */
 enum {
@@ -29,7 +30,7 @@ struct library_watched {
 struct library_call {
 	long number, arguments[6];
 	int nonblocking; /* what O_NONBLOCK becomes for the descriptor in arguments[0]; negative if that is none */
-	int tos; /* joins that of each packet which the call sends on eth0 with no more than ECN bits */
+	int tos; /* joins that of each packet which the call sends on a NIC with no more than ECN bits */
 	int awaited; /* the host may set it at any time, to have finish() called */
 
 	/* Set by the kernel. */
@@ -50,7 +51,7 @@ struct library_piece {
 /* An IPv4 packet to send. Its first piece holds all its headers. */
 struct library_frame {
 	const struct library_piece *pieces;
-	unsigned int bytes, queue;
+	unsigned int bytes, queue; /* queues are counted NIC by NIC */
 	unsigned int checksum_at; /* where a checksum was left unfinished, or 0 */
 	unsigned int checksum_from; /* where the bytes that it covers begin */
 	unsigned int segment_bytes; /* if not 0, it is to be cut up as TCP is, with so much after each `header_bytes` */
@@ -117,7 +118,8 @@ struct library_kernel {
 	unsigned long long now; /* ns, as CLOCK_MONOTONIC shows them */
 	int nic_interrupt; /* cleared when it is taken */
 	unsigned int received; /* how many of the packets that were given to receive() the driver may take */
-	unsigned int sent[LIBRARY_QUEUES]; /* how many of the frames that transmit() took have left */
+	unsigned int
+		sent[LIBRARY_NICS_MAX * LIBRARY_QUEUES]; /* how many of the frames that transmit() took have left */
 
 	/* Set by run(). */
 	int booted; /* calls may be made from now on */
@@ -132,7 +134,7 @@ struct library_kernel {
 	void (*interrupt)(struct library_call *call); /* as a signal does */
 	unsigned int (*poll)(void *file);
 	/* Room for an IPv4 packet, to be filled at once. Its TCP or UDP checksum is checked unless it is `sound`. */
-	unsigned char *(*receive)(unsigned int bytes, int sound);
+	unsigned char *(*receive)(unsigned int nic, unsigned int bytes, int sound);
 	int (*holds_unsent)(void); /* in a qdisc, or in a closed socket that still tries to deliver it */
 	/* A line for each frame, from these registers of a kernel that will not run again. */
 	const char *(*backtrace)(unsigned long ip, unsigned long sp, unsigned long bp);
@@ -142,8 +144,8 @@ struct library_kernel {
 	const char *parameters; /* of built-in modules, as on a command line */
 	unsigned long long seed;
 	unsigned long long realtime; /* ns since 1970, at the first `now` */
-	unsigned long long link_bits_per_second;
-	unsigned int mtu;
+	unsigned long long link_bits_per_second[LIBRARY_NICS_MAX];
+	unsigned int nics, mtu;
 	unsigned int queue_bytes; /* the most that byte queue limits may allow */
 	int segmentation_offload, receive_offload;
 };

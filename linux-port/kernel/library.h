@@ -43,8 +43,8 @@ extern u64 library_timer_due;
 void library_timer_interrupt(void);
 
 /* nic.c */
-extern struct net_device *library_nic;
-unsigned char *library_receive(unsigned int bytes, int sound);
+bool library_is_nic(const struct net_device *device);
+unsigned char *library_receive(unsigned int nic, unsigned int bytes, int sound);
 void library_nic_interrupt(void);
 void library_count_judged(void);
 bool library_has_default_qdisc(void);

@@ -1,6 +1,6 @@
 // SPDX-License-Identifier: GPL-2.0-only
 /*
- * The driver of eth0. The card is the host's: it cuts up and times packets, and decides when to interrupt. Its link
+ * The NICs' driver. The card is the host's: it cuts up and times packets, and decides when to interrupt. Its link
  * carries bare IPv4 packets. A sent buffer is freed only once it has left, so byte queue limits, TCP small queues and
  * the qdisc all feel the link's rate and its pauses.
  */
@@ -16,15 +16,27 @@
 /* With every segment's headers, as real drivers count for byte queue limits. A qdisc may compare its own count. */
 #define SENT_BYTES(skb) (*(unsigned int *)(skb)->cb)
 
-struct net_device *library_nic;
-static struct napi_struct napi;
+#define ALL_QUEUES (LIBRARY_NICS_MAX * LIBRARY_QUEUES)
+
+static struct net_device *nics[LIBRARY_NICS_MAX]; /* each has its index in dev_port */
+static struct napi_struct napi; /* of them all */
 static struct sk_buff_head arrived;
 static unsigned int taken; /* of library.received */
-static unsigned long busy_queues;
+static DECLARE_BITMAP(busy_queues, ALL_QUEUES);
 static struct {
 	struct sk_buff_head leaving;
 	unsigned int freed; /* of library.sent */
-} queues[LIBRARY_QUEUES];
+} queues[ALL_QUEUES];
+
+bool library_is_nic(const struct net_device *device)
+{
+	return device->dev_port < LIBRARY_NICS_MAX && nics[device->dev_port] == device;
+}
+
+static struct netdev_queue *tx_queue(unsigned int queue)
+{
+	return netdev_get_tx_queue(nics[queue / LIBRARY_QUEUES], queue % LIBRARY_QUEUES);
+}
 
 static u16 select_queue(struct net_device *device, struct sk_buff *skb, struct net_device *subordinate)
 {
@@ -40,7 +52,7 @@ static u16 select_queue(struct net_device *device, struct sk_buff *skb, struct n
 	return call->tos >> 5;
 }
 
-static bool hand_over(struct sk_buff *skb, unsigned int queue)
+static bool hand_over(struct sk_buff *skb, struct net_device *device, unsigned int queue)
 {
 	struct library_piece pieces[1 + MAX_SKB_FRAGS];
 	struct library_frame frame = { .pieces = pieces, .bytes = skb->len - ETH_HLEN, .queue = queue };
@@ -64,25 +76,25 @@ static bool hand_over(struct sk_buff *skb, unsigned int queue)
 	skb_tx_timestamp(skb);
 	if (!HOST(transmit)(&frame))
 		return false;
-	library_nic->stats.tx_packets += max_t(u16, shared->gso_segs, 1);
+	device->stats.tx_packets += max_t(u16, shared->gso_segs, 1);
 	SENT_BYTES(skb) = skb->len + (max_t(u16, shared->gso_segs, 1) - 1) * (ETH_HLEN + frame.header_bytes);
-	library_nic->stats.tx_bytes += SENT_BYTES(skb);
+	device->stats.tx_bytes += SENT_BYTES(skb);
 	return true;
 }
 
 static netdev_tx_t transmit(struct sk_buff *skb, struct net_device *device)
 {
-	unsigned int queue = skb_get_queue_mapping(skb);
+	unsigned int queue = device->dev_port * LIBRARY_QUEUES + skb_get_queue_mapping(skb);
 
-	if (!hand_over(skb, queue)) {
-		library_nic->stats.tx_dropped++;
+	if (!hand_over(skb, device, queue)) {
+		device->stats.tx_dropped++;
 		dev_kfree_skb_any(skb);
 		return NETDEV_TX_OK;
 	}
 	library_note_progress();
 	__skb_queue_tail(&queues[queue].leaving, skb);
-	__set_bit(queue, &busy_queues);
-	netdev_tx_sent_queue(netdev_get_tx_queue(library_nic, queue), SENT_BYTES(skb));
+	__set_bit(queue, busy_queues);
+	netdev_tx_sent_queue(tx_queue(queue), SENT_BYTES(skb));
 	return NETDEV_TX_OK;
 }
 
@@ -97,18 +109,19 @@ static void free_sent(unsigned int queue, int budget)
 		napi_consume_skb(skb, budget);
 	}
 	if (skb_queue_empty(&queues[queue].leaving))
-		__clear_bit(queue, &busy_queues);
-	netdev_tx_completed_queue(netdev_get_tx_queue(library_nic, queue), packets, bytes);
+		__clear_bit(queue, busy_queues);
+	netdev_tx_completed_queue(tx_queue(queue), packets, bytes);
 }
 
 /* On the host's stack. A buffer that is a piece of a page is one that receive offload can join without copying. */
-unsigned char *library_receive(unsigned int bytes, int sound)
+unsigned char *library_receive(unsigned int nic, unsigned int bytes, int sound)
 {
 	unsigned int ahead = NET_SKB_PAD + NET_IP_ALIGN, room = SKB_HEAD_ALIGN(ahead + ETH_HLEN + bytes);
 	struct sk_buff *skb = room <= PAGE_FRAG_CACHE_MAX_SIZE ? build_skb(netdev_alloc_frag(room), room)
 							       : alloc_skb(ahead + ETH_HLEN + bytes, GFP_ATOMIC);
 
 	skb_reserve(skb, ahead);
+	skb->dev = nics[nic];
 	skb->ip_summed = sound ? CHECKSUM_UNNECESSARY : CHECKSUM_COMPLETE;
 	library_mark_received(skb);
 	__skb_queue_tail(&arrived, skb);
@@ -117,20 +130,21 @@ unsigned char *library_receive(unsigned int bytes, int sound)
 
 static void pass_up(struct sk_buff *skb)
 {
+	struct net_device *device = skb->dev;
 	struct ethhdr *ethernet = (void *)skb->data;
 	struct iphdr *ip = (void *)(ethernet + 1);
 
-	if (!netif_running(library_nic)) {
-		library_nic->stats.rx_dropped++;
+	if (!netif_running(device)) {
+		device->stats.rx_dropped++;
 		return kfree_skb_reason(skb, SKB_DROP_REASON_DEV_READY);
 	}
-	ether_addr_copy(ethernet->h_dest, library_nic->dev_addr);
-	ether_addr_copy(ethernet->h_source, library_nic->dev_addr);
+	ether_addr_copy(ethernet->h_dest, device->dev_addr);
+	ether_addr_copy(ethernet->h_source, device->dev_addr);
 	memcpy(ethernet->h_source + 2, &ip->saddr, sizeof(ip->saddr));
 	ethernet->h_proto = htons(ETH_P_IP);
-	library_nic->stats.rx_packets++;
-	library_nic->stats.rx_bytes += skb->len;
-	skb->protocol = eth_type_trans(skb, library_nic);
+	device->stats.rx_packets++;
+	device->stats.rx_bytes += skb->len;
+	skb->protocol = eth_type_trans(skb, device);
 	if (skb->ip_summed == CHECKSUM_COMPLETE) { /* so UDP refuses a bad one now, and not when it is read */
 		skb->csum = csum_partial(ip, skb->len, 0);
 		skb->csum_complete_sw = 1;
@@ -141,12 +155,12 @@ static void pass_up(struct sk_buff *skb)
 
 static int poll(struct napi_struct *napi, int budget)
 {
-	unsigned long busy = busy_queues, queue;
+	unsigned long queue;
 	int count = 0;
 
 	if (test_bit(NAPI_STATE_IN_BUSY_POLL, &napi->state))
 		library_note_bounded_wait();
-	for_each_set_bit(queue, &busy, LIBRARY_QUEUES)
+	for_each_set_bit(queue, busy_queues, library.nics * LIBRARY_QUEUES)
 		free_sent(queue, budget);
 	for (; count < budget && taken != library.received; count++, taken++)
 		pass_up(__skb_dequeue(&arrived));
@@ -176,8 +190,7 @@ void library_count_judged(void)
 bool library_has_default_qdisc(void)
 {
 	for (int queue = 0; queue < LIBRARY_QUEUES; queue++)
-		if (rcu_dereference_raw(netdev_get_tx_queue(library_nic, queue)->qdisc_sleeping)->ops !=
-		    default_qdisc_ops)
+		if (rcu_dereference_raw(tx_queue(queue)->qdisc_sleeping)->ops != default_qdisc_ops)
 			return false;
 	return true;
 }
@@ -190,7 +203,7 @@ void library_nic_interrupt(void)
 
 static int get_link_settings(struct net_device *device, struct ethtool_link_ksettings *settings)
 {
-	settings->base.speed = library.link_bits_per_second / 1000000;
+	settings->base.speed = library.link_bits_per_second[device->dev_port] / 1000000;
 	settings->base.duplex = DUPLEX_FULL;
 	return 0;
 }
@@ -206,36 +219,45 @@ static const struct ethtool_ops tool_operations = {
 	.get_link_ksettings = get_link_settings,
 };
 
-static int __init nic_init(void)
+static void __init add_nic(unsigned int index)
 {
 	netdev_features_t unwanted = library.receive_offload ? 0 : NETIF_F_GRO;
+	struct net_device *device = nics[index] = alloc_etherdev_mqs(0, LIBRARY_QUEUES, 1);
 
-	library_nic = alloc_etherdev_mqs(0, LIBRARY_QUEUES, 1);
-	__skb_queue_head_init(&arrived);
-	library_nic->netdev_ops = &operations;
-	library_nic->ethtool_ops = &tool_operations;
-	library_nic->flags |= IFF_NOARP;
-	library_nic->mtu = library_nic->max_mtu = library.mtu;
-	library_nic->features = NETIF_F_SG | NETIF_F_HW_CSUM | NETIF_F_RXCSUM;
+	device->dev_port = index;
+	device->netdev_ops = &operations;
+	device->ethtool_ops = &tool_operations;
+	device->flags |= IFF_NOARP;
+	device->mtu = device->max_mtu = library.mtu;
+	device->features = NETIF_F_SG | NETIF_F_HW_CSUM | NETIF_F_RXCSUM;
 	if (library.segmentation_offload) {
-		library_nic->hw_features = NETIF_F_TSO | NETIF_F_TSO6 | NETIF_F_TSO_ECN;
-		library_nic->features |= library_nic->hw_features;
+		device->hw_features = NETIF_F_TSO | NETIF_F_TSO6 | NETIF_F_TSO_ECN;
+		device->features |= device->hw_features;
 	} else {
-		netif_set_tso_max_segs(library_nic, 1);
+		netif_set_tso_max_segs(device, 1);
 		unwanted |= NETIF_F_GSO;
 	}
-	netif_napi_add(library_nic, &napi, poll);
-	if (register_netdev(library_nic))
-		panic("cannot register eth0");
-	library_nic->wanted_features &= ~unwanted;
-	library_nic->features &= ~unwanted;
+	if (index == 0)
+		netif_napi_add(device, &napi, poll);
+	if (register_netdev(device))
+		panic("cannot register eth%u", index);
+	device->wanted_features &= ~unwanted;
+	device->features &= ~unwanted;
 	for (int queue = 0; queue < LIBRARY_QUEUES; queue++) {
-		__skb_queue_head_init(&queues[queue].leaving);
-		netdev_get_tx_queue(library_nic, queue)->dql.max_limit = library.queue_bytes;
+		__skb_queue_head_init(&queues[index * LIBRARY_QUEUES + queue].leaving);
+		netdev_get_tx_queue(device, queue)->dql.max_limit = library.queue_bytes;
 	}
-	napi_enable(&napi);
-	netif_carrier_off(library_nic); /* only a change makes the link's state known */
-	netif_carrier_on(library_nic);
+	if (index == 0)
+		napi_enable(&napi);
+	netif_carrier_off(device); /* only a change makes the link's state known */
+	netif_carrier_on(device);
+}
+
+static int __init nic_init(void)
+{
+	__skb_queue_head_init(&arrived);
+	for (unsigned int index = 0; index < library.nics; index++)
+		add_nic(index);
 	return 0;
 }
 device_initcall(nic_init);

@@ -49,7 +49,7 @@ int __wrap___dev_queue_xmit(struct sk_buff *skb, struct net_device *subordinate)
 /* Another device may hand it back to this host. A tunnel queues it again. */
 static void on_transmit(void *unused, const struct sk_buff *skb, const struct net_device *device)
 {
-	if (device != library_nic)
+	if (!library_is_nic(device))
 		library_unmark_outgoing((struct sk_buff *)skb);
 }
 

@@ -27,6 +27,11 @@ inline constexpr uint32_t kFirstSubnetNics = ~kSubnets[0].mask() - 1;
 inline constexpr uint32_t kSubnetAddresses = ~kSubnets[1].mask() + 1;
 static_assert(kHostsMax < ~kSubnets[1].mask());
 
+// Of the NICs, by index.
+inline constexpr char kInterfaceNames[kHostNicsMax][6] = {"eth0",  "eth1",  "eth2",  "eth3", "eth4",  "eth5",
+                                                          "eth6",  "eth7",  "eth8",  "eth9", "eth10", "eth11",
+                                                          "eth12", "eth13", "eth14", "eth15"};
+
 // Those that the first NICs of so many hosts use.
 constexpr std::span<const Subnet> subnets_of_run(uint32_t hosts) {
   return {kSubnets, hosts <= kFirstSubnetNics ? 1U : 2U};

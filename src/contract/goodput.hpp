@@ -43,7 +43,7 @@ struct GoodputTotals {
 
 // With its receiver, a flow of goodput.csv.
 struct FlowKey {
-  NicId source;
+  NicId source;  // the first of its host, since that table goes by hosts
   uint16_t source_port = 0, destination_port = 0;
   uint8_t protocol = 0;
 

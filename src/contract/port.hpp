@@ -115,7 +115,6 @@ struct HostConfig {
   HostId id;
   uint32_t host_count;  // in the experiment
   uint64_t seed;
-  Rate link_rate;
   uint32_t mtu;
   Duration uptime;  // what CLOCK_MONOTONIC shows at time zero
   Duration call_cost;
@@ -132,9 +131,12 @@ struct HostConfig {
   GoodputWatch goodput_watch;
   uint32_t program_count;  // may be 0
   const ProgramConfig* programs;
-  const KernelConfig* kernel;  // null if its stack is the model
-  uint32_t nics = 1;           // of each host
+  const KernelConfig* kernel;      // null if its stack is the model
+  uint32_t nics = 1;               // of each host
+  Rate link_rates[kHostNicsMax];   // by the NIC's index
+  uint16_t reaches[kHostNicsMax];  // likewise: a bit for each index of which the switches lead to some NIC
 
+  bool has_route(uint32_t from, uint32_t to) const { return from == to || (reaches[from] >> to & 1) != 0; }
   bool has(NicId nic) const { return host_of(nic) < host_count && index_of(nic) < nics; }
 };
 
@@ -150,9 +152,10 @@ struct Arrival {
   static constexpr uint32_t kHeadBytes = 192;
   static constexpr uint32_t kAlignment = 64;
 
-  VirtualTime time;   // of its last bit; never falling, and before the horizon
-  uint32_t sequence;  // with `source`, the packet's identity
-  NicId source;
+  VirtualTime time;      // of its last bit; never falling, and before the horizon
+  uint32_t sequence;     // with `source`, the packet's identity
+  uint32_t source : 24;  // a NicId
+  uint8_t nic;           // the index of the one that it arrives at
   uint32_t offset : 24;  // from Port::staging, in units of kAlignment
   uint8_t tos;
   uint16_t bytes;
@@ -162,11 +165,12 @@ struct Arrival {
 static_assert(sizeof(Arrival) == 24);
 static_assert(staging::kThreadBytes / Arrival::kAlignment * staging::kThreadsMax <= 1 << 24);
 
-// Listed when its serialization starts, which is before the horizon and not before the last one ended.
+// Listed when its serialization starts, which is before the horizon and not before its NIC's last one ended.
 struct Departure {
-  VirtualTime time;  // when the last bit leaves: the start + link_rate.serialization(bytes)
-  uint32_t buffer;   // a TransmitPool::Buffer that holds an IPv4 packet, bound for another NIC
-  uint32_t bytes;
+  VirtualTime time;  // when the last bit leaves: the start + its serialization at the NIC's rate
+  uint32_t buffer;   // a TransmitPool::Buffer that holds an IPv4 packet, bound for another host
+  uint16_t bytes;
+  uint16_t nic;  // the index of the one that sends it
 };
 
 // An arrival that the stack dropped.
@@ -177,6 +181,7 @@ struct HostDrop {
   uint16_t bytes;
   uint8_t tos;
   DropReason reason;
+  uint8_t nic;
 };
 
 // Followed by the path and then the data, and padded to 8 bytes.
@@ -250,7 +255,7 @@ struct ProcessSlot {
   uint32_t turn;  // a futex that holds a Turn
 };
 
-// What passes through one NIC's cable in an activation.
+// What passes through the cables of a host's NICs in an activation.
 struct NicPort {
   // So that an ordinary activation touches one page of the port.
   static constexpr uint32_t kArrivalsMax = 63;

@@ -211,10 +211,10 @@ class TransmitPool {
   }
 
   // Hands the buffer to the worker, for good. The NIC's list of departures must have room.
-  void depart(NicPort& nic, Buffer buffer, uint32_t bytes, VirtualTime last_bit) {
-    give_up_claim(buffer);
-    set(buffer, PoolLayout::kDeparted);
-    nic.departures[nic.departure_count++] = {last_bit, buffer, bytes};
+  void depart(NicPort& nic, const Departure& departure) {
+    give_up_claim(departure.buffer);
+    set(departure.buffer, PoolLayout::kDeparted);
+    nic.departures[nic.departure_count++] = departure;
   }
 
  private:

@@ -21,6 +21,9 @@ struct Binding : Sharing {
   uint32_t hash() const { return local.port; }
   bool bound() const { return serial != 0; }
   bool reaches(uint32_t ip) const { return interface == 0 || interface == interface_of(ip); }
+  bool may_send_to(uint32_t ip) const {
+    return interface == 0 || (interface == kLoopbackIndex) == is_loopback(ip);
+  }
 
   bool receiving = true;  // false for a TCP socket that does not listen
   Binding* chained = nullptr;

@@ -82,8 +82,8 @@ void DatagramEndpoint::disconnect() {
     room_below = send_bytes_max / 2 + 1;
     return false;
   }
-  if (ip_.nic().has_ample_room(*this, last_priority_)) return true;
-  ip_.nic().await_room(*this, last_priority_);
+  if (ip_.nic().egress_of(*this).has_ample_room(*this, last_priority_)) return true;
+  ip_.nic().egress_of(*this).await_room(*this, last_priority_);
   return false;
 }
 

@@ -58,6 +58,8 @@ struct Dispatch {
   Envelope envelope;
   uint16_t destination_port;
   Stamps stamps;
+  uint8_t interface = 0;  // that a control message names
+  uint8_t egress = 0;     // as in Sender
   VirtualTime not_before = kTimeZero;
 };
 
@@ -90,16 +92,21 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
       if (const int error = bind_anywhere()) return error;
     if (envelope.destination == 0)
       envelope.destination = envelope.source ? envelope.source : kLoopbackAddress;
-    if (envelope.source == 0) envelope.source = ip_.source_for(envelope.destination);
-    if (!reaches(envelope.destination)) return -ENETUNREACH;
+    const int device = dispatch.interface ?: interface;
+    if (envelope.source == 0) envelope.source = ip_.source_for(envelope.destination, device);
+    if (!may_send_to(envelope.destination)) return -ENETUNREACH;
+    dispatch.egress = ip_.egress_for(envelope.source, envelope.destination, device);
     return ip_.check_route(envelope.source, envelope.destination);
   }
 
   // After false from either, the observer hears of POLLOUT when that changes.
-  bool can_send(const Envelope& envelope) {
+  bool can_send(const Dispatch& dispatch) {
+    const Envelope& envelope = dispatch.envelope;
+    egress = dispatch.egress;
     last_priority_ = tos_priority(envelope.tos);
-    if (unsent_bytes < send_bytes_max && ip_.nic().has_room(*this, last_priority_)) return true;
-    return ip_.is_local(envelope.destination) || writable();
+    if (unsent_bytes < send_bytes_max && ip_.nic().egress_of(*this).has_room(*this, last_priority_))
+      return true;
+    return (egress < kInside && ip_.is_local(envelope.destination)) || writable();
   }
   bool writable();
 
@@ -118,6 +125,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   }
 
   void send(const Draft& draft, const Dispatch& dispatch) {
+    egress = dispatch.egress;
     ip_.note_datagram(draft);
     if (pacing_bytes_per_second != kUnpaced || dispatch.stamps.any()) [[unlikely]]
       return send_with_extras(draft, dispatch);

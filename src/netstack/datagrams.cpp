@@ -58,7 +58,10 @@ Verdict Datagrams::copy_to_raw_sockets(const Inbound& packet) {
 }
 
 Verdict Datagrams::copy_to_packet_sockets(const Inbound& packet, const Endpoint* sender, bool outgoing) {
-  const int interface = packet.origin == Inbound::Origin::kLoopback ? kLoopbackIndex : kEthernetIndex;
+  const int interface =
+      packet.origin == Inbound::Origin::kLoopback
+          ? kLoopbackIndex
+          : kEthernetIndex + ip_.nic_for(outgoing ? packet.ip().source : packet.ip().destination);
   Verdict verdict = DropReason::kPortClosed;
   for (DatagramEndpoint* socket : packet_sockets_) {
     if (socket == sender || (socket->interface != 0 && socket->interface != interface)) continue;

@@ -20,6 +20,11 @@ class DelayLine {
   DelayLine(const nic::HostContext& context, Duration delay, Handler handler, void* receiver)
       : context_(context), delay_(delay), handler_(handler), receiver_(receiver) {}
 
+  // An empty one with the same receiver, in the arena.
+  DelayLine* make_twin() const {
+    return context_.arena.create<DelayLine>(context_, delay_, handler_, receiver_);
+  }
+
   // Takes over the item's packet.
   void push(const Item& item) {
     items_.push_back(context_.arena, item);

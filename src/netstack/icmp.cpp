@@ -91,7 +91,8 @@ void Datagrams::answer_echo(const Inbound& request) {
 bool Datagrams::may_reply(const Inbound& packet) {
   const IpHeader& header = packet.ip();
   if (ip_.check_route(header.destination, header.source) != 0) return false;
-  return ip_.is_local(header.source) || !ip_.nic().is_flooded(tos_priority(header.tos));
+  return ip_.is_local(header.source) ||
+         !ip_.nic().egress(ip_.nic_for(header.destination)).is_flooded(tos_priority(header.tos));
 }
 
 bool Datagrams::take_error_token() {

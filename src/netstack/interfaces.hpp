@@ -1,4 +1,4 @@
-// A host's two interfaces, and the Ethernet framing that programs expect to see on them. Nothing but IP
+// A host's interfaces, and the Ethernet framing that programs expect to see on them. Nothing but IP
 // travels on a link, so hardware addresses are derived from IP addresses and frames are made up for whoever
 // asks.
 #pragma once
@@ -12,7 +12,7 @@ namespace slowlight::netstack {
 using namespace contract;
 
 inline constexpr int kLoopbackIndex = 1;
-inline constexpr int kEthernetIndex = 2;
+inline constexpr int kEthernetIndex = 2;  // of eth0, which the others follow
 
 using MacAddress = std::array<uint8_t, 6>;
 

@@ -13,11 +13,16 @@ constexpr uint64_t kRandomStream = 0x6e6574;  // "net"
 Ip::Ip(nic::Nic& nic, DelayLine& loopback)
     : context_(nic.context()),
       address_(nic_address(nic_of(config().id))),
-      nic_count_(config().host_count),
+      hosts_(config().host_count),
+      nics_(config().nics),
+      host_(config().id),
       mtu_(config().mtu),
       nic_(nic),
       loopback_(loopback),
-      random_(mix(config().seed, kRandomStream, config().id)) {}
+      random_(mix(config().seed, kRandomStream, config().id)),
+      inside_(context_.arena) {
+  nic.set_inside(*this);
+}
 
 [[gnu::noinline]] void Ip::discard(const Draft& draft) {
   if (draft.buffer == TransmitPool::kNone) return arena().free(draft.packet, draft.bytes);
@@ -34,7 +39,20 @@ uint8_t* Ip::copy(const uint8_t* bytes, uint32_t count, const uint8_t* tail) con
     return discard(draft);
   }
   if (tap) tap->on_sent({draft.packet, draft.bytes, Inbound::Origin::kLoopback}, options.sender);
-  loopback_.push({{.time = now(), .bytes = static_cast<uint16_t>(draft.bytes)}, draft.packet});
+  const auto bytes = static_cast<uint16_t>(draft.bytes);
+  if (!options.sender || options.sender->egress < nic::Sender::kInside)
+    return loopback_.push({{.time = now(), .bytes = bytes}, draft.packet});
+  const auto offset = static_cast<uint32_t>(draft.packet - context_.port.at(0));
+  const uint8_t priority = tos_priority(header_at<IpHeader>(draft.packet).tos);
+  nic_.egress_of(*options.sender).send({options.sender, offset, bytes, priority});
+}
+
+void Ip::carry(const nic::Outbound& packet, VirtualTime last_bit) {
+  uint8_t* bytes = context_.port.at(packet.buffer);
+  while (inside_.size() < nics_) inside_.push_back(nullptr);
+  DelayLine*& line = inside_[nic_for(header_at<IpHeader>(bytes).source)];
+  if (!line) line = loopback_.make_twin();
+  line->push({{.time = last_bit, .bytes = packet.bytes}, bytes});
 }
 
 void Ip::send_fragments(const Draft& whole, SendOptions options) {

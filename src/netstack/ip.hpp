@@ -1,8 +1,9 @@
 // The IP layer's sending side, and what all protocols share: the clock, the arena and the NIC.
 //
-// A host has two interfaces. `lo` takes 127.0.0.0/8 and the host's own address; `eth0` reaches every other
-// host of the experiment, without ARP. A packet is written once, in place: draft() gives the memory in which
-// it will travel, the protocol fills it, and send() passes it on.
+// `lo` takes 127.0.0.0/8 and the host's own addresses. Each NIC is an interface, from `eth0` on, that reaches
+// other hosts without ARP. A packet leaves by the NIC that has its source address, and a socket without one
+// gets that of the NIC in the destination's subnet. A packet is written once, in place: draft() gives the
+// memory in which it will travel, the protocol fills it, and send() passes it on.
 #pragma once
 
 #include <cerrno>
@@ -24,13 +25,22 @@ constexpr bool is_loopback(uint32_t ip) { return ip >> 24 == 127; }
 
 constexpr bool is_multicast(uint32_t ip) { return ip >> 28 == 0xe; }
 constexpr bool is_broadcast(uint32_t ip) {
-  return ip == ~0U || ip == kSubnets[0].broadcast() || ip == kSubnets[1].broadcast() ||
+  return ip == ~0U || ip == kSubnets[0].broadcast() ||
+         (ip & ~((kHostNicsMax - 1) * kSubnetAddresses)) == kSubnets[1].broadcast() ||
          ip == (kLoopbackAddress | 0xffffff);
 }
 constexpr bool is_group(uint32_t ip) { return is_multicast(ip) || is_broadcast(ip); }
 
+// The index of the NICs in whose subnet it lies, or 0.
+constexpr uint32_t subnet_index(uint32_t ip) {
+  const uint32_t index = (ip - kSubnets[1].address) / kSubnetAddresses;
+  return index < kHostNicsMax ? index : 0;
+}
+
 // The one that an address belongs to, or lies behind.
-constexpr int interface_of(uint32_t ip) { return is_loopback(ip) ? kLoopbackIndex : kEthernetIndex; }
+constexpr int interface_of(uint32_t ip) {
+  return is_loopback(ip) ? kLoopbackIndex : kEthernetIndex + static_cast<int>(subnet_index(ip));
+}
 
 // Why a received packet was dropped; nothing if it was taken.
 using Verdict = std::optional<DropReason>;
@@ -75,7 +85,7 @@ class Tap {
   ~Tap() = default;
 };
 
-class Ip {
+class Ip final : private nic::Outlet {
  public:
   Ip(nic::Nic& nic, DelayLine& loopback);
 
@@ -86,25 +96,46 @@ class Ip {
   nic::Nic& nic() const { return nic_; }
   Random& random() { return random_; }
 
-  uint32_t address() const { return address_; }
-  bool is_local(uint32_t ip) const { return ip == address_ || is_loopback(ip); }
+  uint32_t nics() const { return nics_; }
+  uint32_t address(uint32_t index = 0) const {
+    return index == 0 ? address_ : nic_address(nic_of(host_, index));
+  }
+  bool has_interface(int index) const {
+    return static_cast<uint32_t>(index) < kEthernetIndex + nics_;
+  }  // or 0
+  uint32_t nic_for(uint32_t ip) const { return nics_ > 1 && subnet_index(ip) < nics_ ? subnet_index(ip) : 0; }
+  bool is_local(uint32_t ip) const { return ip == address(nic_for(ip)) || is_loopback(ip); }
   bool may_bind(uint32_t ip) const { return ip == 0 || is_local(ip) || is_group(ip); }
-  std::span<const Subnet> subnets() const { return subnets_of_run(nic_count_); }
+  void for_each_subnet(auto visit) const {
+    for (const Subnet& subnet : subnets_of_run(hosts_)) visit(subnet);
+    for (uint32_t index = 1; index < nics_; ++index) visit(subnet_of(nic_of(host_, index)));
+  }
   uint32_t link_mtu() const { return mtu_; }
   uint32_t mtu_to(uint32_t destination) const { return is_local(destination) ? kIpBytesMax : mtu_; }
-  uint32_t source_for(uint32_t destination) const {
-    return is_loopback(destination) ? kLoopbackAddress : address_;
+
+  // For a socket without an address, which may be tied to an interface.
+  uint32_t source_for(uint32_t destination, int interface = 0) const {
+    if (is_loopback(destination)) return kLoopbackAddress;
+    return address(interface >= kEthernetIndex ? interface - kEthernetIndex : nic_for(destination));
+  }
+
+  // As in Sender::egress. What goes from one of the host's NICs to another takes time, unlike other loopback.
+  uint32_t egress_for(uint32_t source, uint32_t destination, int interface = 0) const {
+    if (nics_ == 1 || is_loopback(source) || is_loopback(destination)) return 0;
+    const uint32_t index = interface >= kEthernetIndex ? interface - kEthernetIndex : nic_for(source);
+    if (!is_local(destination)) return index;
+    return source == destination ? 0 : nic::Sender::kInside + nic_for(source);
   }
 
   // 0, or why nothing can be sent this way. `source` may be zero.
   int check_route(uint32_t source, uint32_t destination) const {
     if (is_local(destination)) return 0;
     if (is_loopback(source)) return -EINVAL;
-    if (nic_of_address(destination) < nic_count_) return 0;
-    for (const Subnet& subnet : subnets()) {
-      if (subnet.contains(destination)) return -EHOSTUNREACH;
-    }
-    return -ENETUNREACH;
+    if (const NicId nic = nic_of_address(destination); host_of(nic) < hosts_ && index_of(nic) < nics_)
+      return source == 0 || config().has_route(nic_for(source), index_of(nic)) ? 0 : -ENETUNREACH;
+    bool is_on_link = false;
+    for_each_subnet([&](const Subnet& subnet) { is_on_link |= subnet.contains(destination); });
+    return is_on_link ? -EHOSTUNREACH : -ENETUNREACH;
   }
 
   // Memory for a packet of `bytes` in all. The route must have been checked.
@@ -169,8 +200,11 @@ class Ip {
     if (tap) [[unlikely]]
       tap->on_sent({draft.packet, draft.bytes, Inbound::Origin::kLink}, options.sender);
     const uint8_t priority = tos_priority(header_at<IpHeader>(draft.packet).tos);
-    nic_.send({options.sender, draft.buffer, static_cast<uint16_t>(draft.bytes), priority, options.stamped},
-              options.not_before);
+    const uint32_t egress =
+        options.sender ? options.sender->egress : nic_for(header_at<IpHeader>(draft.packet).source);
+    nic_.egress(egress).send(
+        {options.sender, draft.buffer, static_cast<uint16_t>(draft.bytes), priority, options.stamped},
+        options.not_before);
   }
 
   // An arena draft that would fit the link was made for a next hop on this host, whatever its header says.
@@ -207,13 +241,16 @@ class Ip {
   Tap* tap = nullptr;
 
  private:
+  void carry(const nic::Outbound& packet, VirtualTime last_bit) override;
   void send_from_arena(const Draft& draft, const SendOptions& options);
   void send_fragments(const Draft& whole, SendOptions options);
 
   const nic::HostContext context_;
   bool has_sent_datagram_ = false;  // spares a look at a cold line of the port
   uint32_t address_;
-  uint32_t nic_count_;
+  uint32_t hosts_;
+  uint32_t nics_;
+  HostId host_;
   uint32_t mtu_;
   uint16_t last_id_ = 0;
   uint16_t last_fragmented_id_ = 0;  // apart, so that at least twice 2^16 packets leave before one recurs
@@ -222,6 +259,7 @@ class Ip {
   nic::SharedTails tails_;
   DelayLine& loopback_;
   Random random_;
+  Vector<DelayLine*> inside_;  // by the sending NIC, and null until used
 };
 
 }  // namespace slowlight::netstack

@@ -3,18 +3,16 @@
 namespace slowlight::nic {
 
 GoodputMeter::GoodputMeter(contract::Port& port, Arena& arena, void (*flush_port)())
-    : watch_(port.config.goodput_watch),
-      rate_(port.config.link_rate),
-      arena_(arena),
-      flush_port_(flush_port),
-      port_(port) {
-  const Duration packet_time_max = rate_.serialization(port.config.mtu);
+    : watch_(port.config.goodput_watch), arena_(arena), flush_port_(flush_port), port_(port) {
+  const Duration packet_time_max =
+      std::min_element(port.config.link_rates, port.config.link_rates + port.config.nics)
+          ->serialization(port.config.mtu);
   only_in_load_ = {tabulates() ? kNever : watch_.load.from + packet_time_max, watch_.load.to};
   if (!tabulates()) watched_ = {watch_.load.from, watch_.load.to + packet_time_max};
 }
 
 Period GoodputMeter::coming_in(const Bearer& bearer) const {
-  return {bearer.time - rate_.serialization(bearer.packet_bytes), bearer.time};
+  return {bearer.time - port_.config.link_rates[bearer.nic].serialization(bearer.packet_bytes), bearer.time};
 }
 
 [[gnu::noinline]] void GoodputMeter::place_exactly(Bearer bearer, uint32_t bytes) {

@@ -16,12 +16,14 @@ struct Bearer {
   Bearer(const contract::Arrival& arrival, uint8_t protocol, uint16_t source_port = 0,
          uint16_t destination_port = 0)
       : time(arrival.time),
-        flow{arrival.source, source_port, destination_port, protocol},
-        packet_bytes(arrival.bytes) {}
+        flow{nic_of(host_of(NicId{arrival.source})), source_port, destination_port, protocol},
+        packet_bytes(arrival.bytes),
+        nic(arrival.nic) {}
 
   VirtualTime time;  // of its last bit
   contract::FlowKey flow;
   uint16_t packet_bytes;
+  uint8_t nic;
 };
 
 // Of a packet or fragment that a socket or a module takes whole.
@@ -94,7 +96,6 @@ class GoodputMeter {
   VirtualTime interval_start(VirtualTime time) const { return time - (time - kTimeZero) % watch_.interval; }
 
   const contract::GoodputWatch watch_;
-  const Rate rate_;
   Arena& arena_;
   void (*const flush_port_)();
   Ring<Holds> holds_;  // by time

@@ -1,53 +1,19 @@
 #include "nic/nic.hpp"
 
-#include <bit>
-#include <tuple>
-
-#include "base/prefetch.hpp"
-
 namespace slowlight::nic {
-namespace {
-
-constexpr uint64_t kBitPicosecondsPerByte = 8'000'000'000'000;
-
-// Taken before anything else is allocated, so that they share a page with the rest of the host.
-constexpr uint32_t kSlotsAtStart = 64;
-
-uint32_t bytes_during(Duration time, Rate rate) {
-  constexpr uint64_t kBytesMax = 256 << 20;
-  return std::min<uint64_t>(time / rate.time_for(1), kBytesMax);
-}
-
-void wake(Sender& sender) {
-  sender.stop_awaiting_room();
-  sender.on_room();
-}
-
-}  // namespace
 
 Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
     : goodput_(context.port, context.arena, hooks.flush_port),
       cable_(cable),
       context_(context),
       pool_(context.port),
-      slots_(context.arena),
-      held_(context.arena),
-      hooks_(hooks) {
-  const HostConfig& config = context.port.config;
-  const uint64_t rate = config.link_rate.bits_per_second;
-  ps_per_byte_ = kBitPicosecondsPerByte % rate == 0 ? kBitPicosecondsPerByte / rate : 0;
-  tx_delay_ = config.net.tx_delay;
-  pipeline_bytes_ = bytes_during(tx_delay_, config.link_rate);
-  queue_bytes_max_ = config.net.nic_queue_bytes + 2 * pipeline_bytes_;
-  turn_bytes_ = wire_bytes(config.mtu);
-  short_bytes_max_ = std::min(config.mtu + pipeline_bytes_, queue_bytes_max_ / 2);
-  slots_.reserve(kSlotsAtStart);
-}
+      first_(*this, 0),
+      further_(context.arena),
+      hooks_(hooks) {}
 
 [[gnu::hot]] void Nic::begin_activation() {
   pool_.begin_activation();
-  for (size_t i = 0; i < std::min<size_t>(slots_.size(), kSlotsAtStart / 2); i += 2)
-    prefetch_line_to_write(&slots_[i]);
+  first_.prefetch();
   arrival_ = cable_.arrivals;
   arrivals_end_ = arrival_ + cable_.arrival_count;
   next_arrival_ = arrival_ != arrivals_end_ ? arrival_->time : kNever;
@@ -55,189 +21,39 @@ Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
 
 [[gnu::noinline]] void Nic::report_drop(const Arrival& arrival, DropReason reason) {
   if (cable_.drop_count == contract::NicPort::kDropsMax) hooks_.flush_port();
-  cable_.drops[cable_.drop_count++] = {context_.now(), arrival.sequence, arrival.source,
-                                       arrival.bytes,  arrival.tos,      reason};
+  cable_.drops[cable_.drop_count++] = {context_.now(), arrival.sequence, NicId{arrival.source},
+                                       arrival.bytes,  arrival.tos,      reason,
+                                       arrival.nic};
 }
 
-// A closed socket's packets become common. Without a limit on those, a program that opens a socket for each
-// packet would never be pushed back.
-[[gnu::noinline]] bool Nic::is_short(const Sender& sender, uint32_t priority) {
-  return backlog_of(&sender, priority).bytes <= short_bytes_max_ &&
-         !is_littered(queues_[priority].common.bytes);
-}
-
-[[gnu::noinline]] void Nic::await_room(Sender& sender, uint32_t priority) {
-  sender.stop_awaiting_room();
-  (sender.backlogs ? waiting_[priority].separate : waiting_[priority].common).push_back(sender);
-  awaited_ |= 1 << priority;
-}
-
-[[gnu::hot]] void Nic::send(const Outbound& packet, VirtualTime not_before) {
-  const VirtualTime now = context_.now();
-  const bool delayed = tx_delay_ != Duration{} || not_before > now;
-  if (!delayed && now >= free_at_ && (occupied_ | paused_) == 0) return start(packet);
-  if (packet.sender) packet.sender->unsent_bytes += packet.bytes;
-  if (delayed) [[unlikely]]
-    return hold(packet.copy(), not_before);
-  count(packet);
-  enqueue(packet);
+[[gnu::noinline]] Egress& Nic::further_egress(uint32_t number) {
+  while (further_.size() <= number) further_.push_back(nullptr);
+  if (!further_[number])
+    further_[number] =
+        context_.arena.create<Egress>(*this, number, number >= Sender::kInside ? inside_ : nullptr);
+  return *further_[number];
 }
 
 void Nic::forget(Sender& sender) {
-  if (sender.unsent_bytes == 0) return;
-  const auto disown = [&](Outbound& packet) {
-    if (packet.sender == &sender) packet.sender = nullptr;
-  };
-  for (uint32_t priority = 0; priority < kNicPriorities; ++priority) {
-    Backlog& backlog = backlog_of(&sender, priority);
-    for (uint32_t slot = backlog.first; slot != kNoSlot; slot = slots_[slot].next)
-      disown(slots_[slot].packet);
-    if (sender.backlogs) make_common(priority, backlog);
+  if (std::exchange(sender.unsent_bytes, 0) != 0) {
+    first_.forget(sender);
+    for (Egress* egress : further_)
+      if (egress) egress->forget(sender);
   }
-  for (Held& held : held_) disown(held.packet);
-  sender.unsent_bytes = 0;
-}
-
-void Nic::make_common(uint32_t priority, Backlog& backlog) {
-  Backlog& common = queues_[priority].common;
-  common.bytes += backlog.bytes;
-  if (backlog.first != kNoSlot) {
-    if (common.first == kNoSlot) join_circle(priority, common);
-    (common.first == kNoSlot ? common.first : slots_[common.last].next) = backlog.first;
-    common.last = backlog.last;
-    Backlog* before = &backlog;
-    while (before->next != &backlog) before = before->next;
-    leave_circle(priority, *before);
+  while (FurtherBacklogs* backlogs = sender.further_backlogs) {
+    sender.further_backlogs = backlogs->next;
+    context_.arena.destroy(backlogs);
   }
-  backlog = {};
 }
 
-// Its turn comes after those of all the others.
-[[gnu::always_inline]] inline void Nic::join_circle(uint32_t priority, Backlog& backlog) {
-  Backlog* const before = std::exchange(queues_[priority].last_in_turn, &backlog);
-  backlog.next = before ? std::exchange(before->next, &backlog) : &backlog;
-  backlog.served_bytes = 0;
-  occupied_ |= 1 << priority;
+bool Nic::holds_unsent() const {
+  return first_.holds_unsent() ||
+         std::ranges::any_of(further_, [](const Egress* egress) { return egress && egress->holds_unsent(); });
 }
 
-// The one after `before` leaves.
-[[gnu::always_inline]] inline void Nic::leave_circle(uint32_t priority, Backlog& before) {
-  Backlog*& last = queues_[priority].last_in_turn;
-  if (before.next == &before) {
-    last = nullptr;
-    occupied_ &= ~(1 << priority);
-    return;
-  }
-  if (last == before.next) last = &before;
-  before.next = before.next->next;
-}
-
-[[gnu::hot, gnu::flatten, gnu::noinline]] void Nic::start_next() {
-  const uint32_t priority = std::bit_width(static_cast<uint32_t>(occupied_ & ~paused_)) - 1;
-  TransmitQueue& queue = queues_[priority];
-  Backlog& backlog = *queue.last_in_turn->next;
-  const uint32_t slot = backlog.first;
-  const Outbound packet = slots_[slot].packet;
-  backlog.first = std::exchange(slots_[slot].next, std::exchange(free_slot_, slot));
-  backlog.bytes -= packet.bytes;
-  queue.bytes -= packet.bytes;
-  if (backlog.first == kNoSlot) {
-    leave_circle(priority, *queue.last_in_turn);
-  } else if (backlog.next != &backlog && (backlog.served_bytes += wire_bytes(packet.bytes)) >= turn_bytes_) {
-    backlog.served_bytes -= turn_bytes_;
-    queue.last_in_turn = &backlog;
-  }
-  start(packet);
-  schedule();
-
-  Sender* const sender = packet.sender;
-  if (sender) sender->unsent_bytes -= packet.bytes;
-  if (awaited_ >> priority & 1) wake_waiting(packet);
-  if (!sender || sender->unsent_bytes >= sender->room_below) return;
-  sender->room_below = 0;
-  sender->on_room();
-}
-
-bool Nic::is_later(const Held& first, const Held& second) {
-  return std::tie(first.until, first.order) > std::tie(second.until, second.order);
-}
-
-[[gnu::noinline]] void Nic::hold(const Outbound& packet, VirtualTime not_before) {
-  const VirtualTime ready = context_.now() + tx_delay_;
-  const bool counted = not_before <= ready;
-  if (counted) count(packet);
-  held_.push_back({std::max(ready, not_before), holds_++, packet, counted});
-  std::push_heap(held_.begin(), held_.end(), is_later);
-  if (held_[0].until < held_timer_.when()) context_.timers.arm(held_timer_, held_[0].until);
-}
-
-void Nic::release_held(VirtualTime now) {
-  while (!held_.empty() && held_[0].until <= now) {
-    std::pop_heap(held_.begin(), held_.end(), is_later);
-    const Held& held = held_.back();
-    if (!held.counted) count(held.packet);
-    enqueue(held.packet);
-    held_.pop_back();
-  }
-  if (!held_.empty()) context_.timers.arm(held_timer_, held_[0].until);
-}
-
-[[gnu::hot]] void Nic::enqueue(const Outbound& packet) {
-  if (free_slot_ == kNoSlot) [[unlikely]]
-    add_slot();
-  const uint32_t slot = free_slot_;
-  free_slot_ = slots_[slot].next;
-  slots_[slot] = {packet.copy(), kNoSlot};
-  Backlog& backlog = backlog_of(packet.sender, packet.priority);
-  if (backlog.first == kNoSlot) join_circle(packet.priority, backlog);
-  (backlog.first == kNoSlot ? backlog.first : slots_[backlog.last].next) = slot;
-  backlog.last = slot;
-  schedule();
-}
-
-[[gnu::noinline]] void Nic::add_slot() {
-  free_slot_ = slots_.size();
-  slots_.push_back({{}, kNoSlot});
-}
-
-[[gnu::hot]] void Nic::start(const Outbound& packet) {
-  if (packet.stamped && packet.sender) [[unlikely]]
-    packet.sender->on_departure(packet.buffer);
-  free_at_ =
-      context_.now() + (ps_per_byte_ != 0 ? Duration(wire_bytes(packet.bytes) * ps_per_byte_)
-                                          : context_.port.config.link_rate.serialization(packet.bytes));
-  if (cable_.departure_count == contract::NicPort::kDeparturesMax) [[unlikely]] {
-    hooks_.flush_port();
-    pool_.on_flushed();
-  }
-  pool_.depart(cable_, packet.buffer, packet.bytes, free_at_);
-  sent_.add(packet.bytes);
-}
-
-[[gnu::hot]] void Nic::schedule() {
-  next_start_ = occupied_ & ~paused_ ? std::max(free_at_, context_.now()) : kNever;
-}
-
-// Common senders send at once, so those who find the queue refilled keep their place. The others only tell
-// their programs.
-[[gnu::noinline]] void Nic::wake_waiting(const Outbound& departed) {
-  const uint32_t priority = departed.priority;
-  auto& [common, separate] = waiting_[priority];
-  const TransmitQueue& queue = queues_[priority];
-  const bool half_free = queue.bytes <= queue_bytes_max_ / 2;
-  if (half_free || (is_littered(queue.common.bytes + departed.bytes) && !is_littered(queue.common.bytes))) {
-    for (Sender& sender : separate)
-      if (has_ample_room(sender, priority)) wake(sender);
-  } else if (Sender* sender = departed.sender;
-             sender && sender->backlogs && separate.is_linked(*sender) && is_short(*sender, priority)) {
-    wake(*sender);
-  }
-  while (!common.empty() && has_ample_room(*common.front(), priority)) {
-    called_ = common.front();
-    wake(*common.front());
-  }
-  called_ = nullptr;
-  if (common.empty() && separate.empty()) awaited_ &= ~(1 << priority);
+PacketTotals Nic::sent(uint32_t index) const {
+  if (index == 0) return first_.sent();
+  return index < further_.size() && further_[index] ? further_[index]->sent() : PacketTotals{};
 }
 
 }  // namespace slowlight::nic

@@ -1,27 +1,18 @@
-// A host's network card. The host owns it, and every stack on the host sends and receives through it.
+// A host's network card, which has all its NICs. The host owns it, and every stack on the host sends and
+// receives through it.
 //
-// It serializes at the link's rate from 8 strict priorities, and chooses each packet when its serialization
-// starts, so an urgent packet waits for at most the one on the wire. It obeys pause frames, and passes all
-// other arrivals on. Both happen for every packet, so the scheduler merges them in directly, with no Timer.
-//
-// Within a priority senders take turns of a full packet's bytes, as under Linux's fair queueing. One with
-// backlogs of its own, such as a datagram socket, has its own turn. All others share the common one, and are
-// fair to each other by queueing little, as TCP's connections do.
-//
-// It never drops. A priority that holds `nic_queue` bytes pushes back instead: senders ask has_room() first
-// and otherwise wait. One that has too little queued to use its next turn is let in all the same. Replies
-// that a stack makes by itself are small, and do not ask.
+// The NICs share their buffers and their lists in the port, and each sends by an Egress of its own. That of
+// the first is always there, and the others are made when they are first used. The card obeys pause frames,
+// and passes all other arrivals on. Arrivals and the first NIC's starts happen for every packet, so the
+// scheduler merges them in directly, with no Timer.
 #pragma once
 
 #include <algorithm>
 #include <span>
 
 #include "base/prefetch.hpp"
-#include "contract/headers.hpp"
-#include "freestanding/timers.hpp"
-#include "freestanding/vector.hpp"
+#include "nic/egress.hpp"
 #include "nic/goodput.hpp"
-#include "nic/sender.hpp"
 
 namespace slowlight::nic {
 
@@ -29,38 +20,6 @@ namespace slowlight::nic {
 struct HostHooks {
   void (*flush_port)();              // a list in the port is full: return once the worker has emptied it
   void (*fail)(const char* reason);  // fails the run; must not return
-};
-
-// The parts of a host that its NIC and every stack use.
-struct HostContext {
-  VirtualTime now() const { return clock; }
-
-  Port& port;
-  Arena& arena;
-  Timers& timers;
-  const VirtualTime& clock;
-};
-
-// Of one interface, in one direction. The NIC counts IP bytes.
-struct PacketTotals {
-  void add(uint32_t packet_bytes) {
-    ++packets;
-    bytes += packet_bytes;
-  }
-
-  uint64_t packets = 0;
-  uint64_t bytes = 0;
-};
-
-struct Outbound {
-  // By fields, which then stay in registers. A wide load of narrow stores waits for every store before them.
-  Outbound copy() const { return {sender, buffer, bytes, priority, stamped}; }
-
-  Sender* sender;  // may be null
-  TransmitPool::Buffer buffer;
-  uint16_t bytes;
-  uint8_t priority;
-  bool stamped = false;  // see Sender::on_departure
 };
 
 class Nic {
@@ -90,49 +49,30 @@ class Nic {
     return buffer;
   }
 
-  bool has_room(const Sender& sender, uint32_t priority) {
-    return queues_[priority].bytes < queue_bytes_max_ || is_short(sender, priority);
-  }
+  // `number` is as in Sender::egress.
+  Egress& egress(uint32_t number) { return number == 0 ? first_ : further_egress(number); }
+  Egress& egress_of(const Sender& sender) { return egress(sender.egress); }
 
-  // Common senders that wait are served in order, so another must not take the room first.
-  bool admits_in_order(const Sender& sender, uint32_t priority) {
-    if (awaited_ >> priority & 1 && !waiting_[priority].common.empty() && &sender != called_) return false;
-    return has_room(sender, priority);
-  }
-
-  // Waiting senders are woken only when half of the queue is free, so that each wake-up moves a batch.
-  bool has_ample_room(const Sender& sender, uint32_t priority) {
-    return queues_[priority].bytes <= queue_bytes_max_ / 2 || is_short(sender, priority);
-  }
-  void await_room(Sender& sender, uint32_t priority);
-
-  // Well past what senders who ask for room can fill.
-  bool is_flooded(uint32_t priority) const {
-    return queues_[priority].bytes / 2 > queue_bytes_max_ + kIpBytesMax;
-  }
-
-  // The packet joins its queue after tx_delay, and not before `not_before`.
-  void send(const Outbound& packet, VirtualTime not_before = kTimeZero);
+  // The egresses inside the host lead here.
+  void set_inside(Outlet& outlet) { inside_ = &outlet; }
 
   // For a sender that is going away. Its packets still leave.
   void forget(Sender& sender);
 
-  bool holds_unsent() const { return occupied_ != 0 || !held_.empty(); }
+  bool holds_unsent() const;
 
   // The next arrival or start of a packet; kNever if there is none. Any send may change it.
-  VirtualTime next_event() const { return std::min(next_arrival_, next_start_); }
+  VirtualTime next_event() const { return std::min(next_arrival_, first_.next_start()); }
 
   // Runs that one event, with the clock at its time, and gives a packet to `stack.receive()`. At a tie the
   // arrival goes first, so a pause frame stops the packet that would start at that instant.
   [[gnu::always_inline]] void run_event(auto& stack) {
-    if (next_arrival_ > next_start_) return start_next();
+    if (next_arrival_ > first_.next_start()) return first_.start_next();
     const Arrival& arrival = *arrival_++;
     next_arrival_ = arrival_ != arrivals_end_ ? arrival_->time : kNever;
-    if (arrival.bytes == 0) [[unlikely]] {
-      paused_ = arrival.tos;
-      return schedule();
-    }
-    received_.add(arrival.bytes);
+    if (arrival.bytes == 0) [[unlikely]]
+      return egress(arrival.nic).pause(arrival.tos);
+    received_[arrival.nic].add(arrival.bytes);
     stack.receive(arrival);
   }
 
@@ -142,92 +82,35 @@ class Nic {
   // To be told of every byte from the link that a socket gets.
   GoodputMeter& goodput() { return goodput_; }
 
-  // What the link carries during tx_delay. A sender needs this much more outstanding to keep it busy.
-  uint32_t pipeline_bytes() const { return pipeline_bytes_; }
-
-  // Packets count when they start to leave.
-  const PacketTotals& sent() const { return sent_; }
-  const PacketTotals& received() const { return received_; }
+  // By the NIC's index.
+  PacketTotals sent(uint32_t index) const;
+  const PacketTotals& received(uint32_t index) const { return received_[index]; }
 
  private:
-  // All priorities link their packets through one array, whose slots are reused latest first. A ring for each
-  // would spread the few packets that usually wait over many cache lines and pages.
-  static constexpr uint32_t kNoSlot = Backlog::kNoSlot;
-  struct Slot {
-    Outbound packet;
-    uint32_t next;
-  };
+  friend class Egress;
 
-  struct TransmitQueue {
-    Backlog* last_in_turn = nullptr;  // so its `next` is being served
-    uint32_t bytes = 0;               // of all its backlogs
-    Backlog common;
-  };
+  Egress& further_egress(uint32_t number);
 
-  struct Waiting {
-    List<Sender, Sender> common;
-    List<Sender, Sender> separate;  // those with backlogs of their own
-  };
-
-  struct Held {
-    VirtualTime until;
-    uint64_t order;
-    Outbound packet;
-    bool counted;  // in its queue's bytes: a packet that waits for its own time pushes nobody else back
-  };
-
-  Backlog& backlog_of(const Sender* sender, uint32_t priority) {
-    return sender && sender->backlogs ? sender->backlogs[priority] : queues_[priority].common;
+  void depart(const Outbound& packet, uint32_t index, VirtualTime last_bit) {
+    if (cable_.departure_count == contract::NicPort::kDeparturesMax) [[unlikely]] {
+      hooks_.flush_port();
+      pool_.on_flushed();
+    }
+    pool_.depart(cable_, {last_bit, packet.buffer, packet.bytes, static_cast<uint16_t>(index)});
   }
-  void count(const Outbound& packet) {
-    queues_[packet.priority].bytes += packet.bytes;
-    backlog_of(packet.sender, packet.priority).bytes += packet.bytes;
-  }
-  bool is_short(const Sender& sender, uint32_t priority);
-  bool is_littered(uint32_t common_bytes) const { return common_bytes / 2 > queue_bytes_max_ + turn_bytes_; }
-  void join_circle(uint32_t priority, Backlog& backlog);
-  void leave_circle(uint32_t priority, Backlog& before);
-  void make_common(uint32_t priority, Backlog& backlog);
-
-  static bool is_later(const Held& first, const Held& second);
-  void hold(const Outbound& packet, VirtualTime not_before);
-  void release_held(VirtualTime now);
-  void enqueue(const Outbound& packet);
-  void add_slot();
-  void start_next();
-  void start(const Outbound& packet);
-  void schedule();
-  void wake_waiting(const Outbound& departed);
 
   GoodputMeter goodput_;
   VirtualTime next_arrival_ = kNever;
   const Arrival* arrival_ = nullptr;  // the next of this activation's
   const Arrival* arrivals_end_ = nullptr;
-  PacketTotals received_;
-  VirtualTime next_start_ = kNever;
-  VirtualTime free_at_ = kTimeZero;  // when the packet on the wire ends
-  PacketTotals sent_;
-  uint8_t occupied_ = 0;  // these three have a bit for each priority
-  uint8_t paused_ = 0;
-  uint8_t awaited_ = 0;
-  uint32_t queue_bytes_max_;
-  uint64_t ps_per_byte_;  // zero if the rate makes that a fraction
-  Duration tx_delay_;
   contract::NicPort& cable_;
   const HostContext context_;
   TransmitPool pool_;
-  Vector<Slot> slots_;
-  uint32_t free_slot_ = kNoSlot;
-  TransmitQueue queues_[kNicPriorities];
+  PacketTotals received_[kHostNicsMax];
+  Egress first_;
 
-  Waiting waiting_[kNicPriorities];
-  const Sender* called_ = nullptr;  // the common sender whose place in the line has just come up
-  uint32_t turn_bytes_;
-  uint32_t short_bytes_max_;
-  Vector<Held> held_;  // a heap, earliest first
-  uint64_t holds_ = 0;
-  Timer held_timer_ = Timer::calling<&Nic::release_held>(this);
-  uint32_t pipeline_bytes_;
+  Vector<Egress*> further_;  // by number, and null until used
+  Outlet* inside_ = nullptr;
   HostHooks hooks_;
 };
 

@@ -10,7 +10,7 @@ using namespace contract;
 
 inline constexpr uint32_t kNicPriorities = 8;
 
-// The packets of one sender that wait at one of the NIC's priorities. Only Nic looks inside.
+// The packets of one sender that wait at one of the NIC's priorities. Only Egress looks inside.
 struct Backlog {
   static constexpr uint32_t kNoSlot = ~0U;
 
@@ -21,9 +21,16 @@ struct Backlog {
   Backlog* next = nullptr;    // in the circle of those that have packets
 };
 
+// Those of a sender at an Egress other than the first NIC's.
+struct FurtherBacklogs {
+  FurtherBacklogs* next = nullptr;
+  uint32_t egress = 0;
+  Backlog by_priority[kNicPriorities];
+};
+
 class Sender : public ListNode<Sender> {
  public:
-  // The room that it waited for has come, by `room_below` or by Nic::await_room.
+  // The room that it waited for has come, by `room_below` or by Egress::await_room.
   virtual void on_room() = 0;
 
   // A packet that was sent with Outbound::stamped is starting to leave.
@@ -35,6 +42,11 @@ class Sender : public ListNode<Sender> {
   uint32_t unsent_bytes = 0;    // of its packets that the NIC has accepted and not yet started
   uint32_t room_below = 0;      // on_room() is called, once, when unsent_bytes falls below this
   Backlog* backlogs = nullptr;  // one for each priority; without them it uses the NIC's common ones
+  mutable FurtherBacklogs* further_backlogs = nullptr;
+
+  // Where it sends for now: a NIC's index, or kInside more for what that NIC sends to the others of its host.
+  static constexpr uint32_t kInside = kHostNicsMax;
+  uint32_t egress = 0;
 
  protected:
   ~Sender() = default;

@@ -68,8 +68,8 @@ void CallLog::print_arrivals(VirtualTime until) {
     fmt::print(out_, "{} <<< {}\n", format_instant(packet.time),
                packet.body.head == nullptr
                    ? fmt::format("pause frame for priorities {:#010b}", packet.tos)
-                   : fmt::format("packet {} of h{}, {} bytes, TOS {:#x}", packet.sequence, packet.source,
-                                 packet.bytes, packet.tos));
+                   : fmt::format("packet {} of h{}, {} bytes, TOS {:#x}", packet.sequence,
+                                 host_of(packet.source), packet.bytes, packet.tos));
   }
 }
 

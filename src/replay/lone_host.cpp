@@ -57,8 +57,14 @@ void LoneHost::play(const Segment& epoch, VirtualTime until) {
       sends_.expect(std::move(packet));
     } else {
       const char* body = packet.stored.empty() ? nullptr : packet.stored.data();
-      arrivals.push_back(
-          {packet.time, {body}, packet.sequence, packet.peer, packet.bytes, packet.tos, packet.ttl});
+      arrivals.push_back({packet.time,
+                          {body},
+                          packet.sequence,
+                          packet.peer,
+                          packet.bytes,
+                          packet.tos,
+                          packet.ttl,
+                          static_cast<uint8_t>(packet.nic)});
     }
   }
   const VirtualTime end = std::min(epoch.end, until);

@@ -13,8 +13,8 @@ constexpr size_t kShownPacketBytes = 16;
 
 std::string describe(const supervisor::RecordedPacket* packet, size_t offset) {
   if (packet == nullptr) return "nothing";
-  std::string text =
-      fmt::format("at {} s, {} bytes to h{}", format_instant(packet->time), packet->bytes, packet->peer);
+  std::string text = fmt::format("at {} s, {} bytes to h{}", format_instant(packet->time), packet->bytes,
+                                 host_of(packet->peer));
   if (offset < packet->stored.size()) text += fmt::format("; from byte {}:", offset);
   for (const unsigned char byte :
        packet->stored.substr(std::min(offset, packet->stored.size()), kShownPacketBytes)) {
@@ -28,7 +28,8 @@ std::string describe(const supervisor::RecordedPacket* packet, size_t offset) {
 void SendChecker::check(const supervisor::RecordedPacket& sent) {
   if (expected_.empty()) return note(nullptr, &sent);
   const supervisor::RecordedPacket& recorded = expected_.front();
-  if (recorded.time != sent.time || recorded.hash != sent.hash) note(&recorded, &sent);
+  if (recorded.time != sent.time || recorded.hash != sent.hash || recorded.nic != sent.nic)
+    note(&recorded, &sent);
   if (!difference_) ++matched_;
   expected_.pop_front();
 }

@@ -1,4 +1,4 @@
-// One of a host's NICs, with whatever takes its arrivals. The scheduler knows of a device only when it next
+// A host's network card, with whatever takes its arrivals. The scheduler knows of a device only when it next
 // has an event, and runs that in its turn among the timers and the other devices' events.
 #pragma once
 

@@ -51,26 +51,29 @@ void Host::configure() {
   std::vector<Launch> programs = launch_for(experiment, id_);
   if (context_.traffic) tell_of_load_period(programs, context_);
   const HostSettings& settings = experiment.host.of(id_);
-  block_.configure({.id = id_,
-                    .host_count = context_.topology.hosts(),
-                    .seed = experiment.seed,
-                    .link_rate = context_.topology.uplink(nic_of(id_)).rate,
-                    .mtu = context_.topology.mtu(),
-                    .uptime = settings.uptime,
-                    .call_cost = settings.call_cost,
-                    .rdma_poll_cost = settings.rdma ? settings.rdma->poll_cost : 0ns,
-                    .watchdog = settings.watchdog,
-                    .poll_backoff = settings.poll_backoff,
-                    .debugged = static_cast<bool>(context_.debugger),
-                    .skips_polling = may_use("skipping"),
-                    .has_traffic = experiment.traffic.has_value(),
-                    .trims = trims_anywhere(experiment.switches),
-                    .drains = !kernel_files(experiment.host).empty() && !programs.empty(),
-                    .net = settings.net,
-                    .tcp_watch = experiment.measure.tcp_watch_of(id_),
-                    .goodput_watch = experiment.measure.goodput_watch_of(id_, context_.load_period),
-                    .nics = context_.topology.host_nics()},
-                   programs, settings.kernel);
+  contract::HostConfig config{.id = id_,
+                              .host_count = context_.topology.hosts(),
+                              .seed = experiment.seed,
+                              .mtu = context_.topology.mtu(),
+                              .uptime = settings.uptime,
+                              .call_cost = settings.call_cost,
+                              .rdma_poll_cost = settings.rdma ? settings.rdma->poll_cost : 0ns,
+                              .watchdog = settings.watchdog,
+                              .poll_backoff = settings.poll_backoff,
+                              .debugged = static_cast<bool>(context_.debugger),
+                              .skips_polling = may_use("skipping"),
+                              .has_traffic = experiment.traffic.has_value(),
+                              .trims = trims_anywhere(experiment.switches),
+                              .drains = !kernel_files(experiment.host).empty() && !programs.empty(),
+                              .net = settings.net,
+                              .tcp_watch = experiment.measure.tcp_watch_of(id_),
+                              .goodput_watch = experiment.measure.goodput_watch_of(id_, context_.load_period),
+                              .nics = context_.topology.host_nics()};
+  for (uint32_t index = 0; index < config.nics; ++index) {
+    config.link_rates[index] = context_.topology.uplink(nic_of(id_, index)).rate;
+    config.reaches[index] = context_.topology.indices_reached(nic_of(id_, index));
+  }
+  block_.configure(config, programs, settings.kernel);
   port_.in_vain_from = kNever;
   programs_alive_ = programs.size();
 }

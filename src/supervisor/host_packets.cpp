@@ -42,7 +42,10 @@ HostPackets::HostPackets(Context& context, HostId id, const Block& block, HostOu
       output_(output),
       id_(id),
       first_seq_(context.experiment.host.first_seq),
-      link_rate_(context.topology.uplink(nic_of(id)).rate) {}
+      first_cable_{context.topology.uplink(nic_of(id)).rate} {
+  for (uint32_t index = 1; index < context.topology.host_nics(); ++index)
+    further_cables_.push_back({context.topology.uplink(nic_of(id, index)).rate});
+}
 
 void HostPackets::prefetch_arrivals(std::span<const Delivery> arrivals) const {
   prefetch_line_to_write(&port_);
@@ -81,8 +84,9 @@ uint32_t HostPackets::stage(const Interval& interval, const Staging& staging) {
     last = packet.time;
     const uint16_t tail_back = tails.refer(packet, offset);
     hints.heads_only |= uint64_t{tail_back != 0} << (next - port_.nics[0].arrivals);
-    *next++ = {packet.time, packet.sequence, packet.source, offset / contract::Arrival::kAlignment,
-               packet.tos,  packet.bytes,    tail_back};
+    *next++ = {
+        packet.time, packet.sequence, packet.source, packet.nic, offset / contract::Arrival::kAlignment,
+        packet.tos,  packet.bytes,    tail_back};
     offset += tail_back != 0 ? Body::kHeadBytes : staged_bytes(packet.bytes);
     delivered_ += packet.bytes != 0;
     bytes_delivered_ += packet.bytes;
@@ -113,7 +117,7 @@ bool HostPackets::take(const contract::Departure& departure, const Interval& int
   const contract::PoolLayout& pool = context_.pool;
   if (!pool.contains(departure.buffer) || departure.bytes < sizeof(contract::IpHeader) ||
       departure.bytes > std::min(pool.capacity(departure.buffer), context_.topology.mtu()) ||
-      departure.time < interval.start) {
+      departure.time < interval.start || departure.nic > further_cables_.size()) {
     return false;
   }
   if (interval.is_after_end()) {
@@ -128,30 +132,31 @@ bool HostPackets::take(const contract::Departure& departure, const Interval& int
   }
   const contract::IpHeader header = read_once(*reinterpret_cast<const contract::IpHeader*>(packet));
   const NicId destination = nic_of_address(header.destination);
-  const VirtualTime start = departure.time - link_rate_.serialization(departure.bytes);
-  if (start < std::max(interval.start, nic_free_) || start >= interval.horizon) return false;
+  Cable& cable = departure.nic == 0 ? first_cable_ : further_cables_[departure.nic - 1];
+  const VirtualTime start = departure.time - cable.rate.serialization(departure.bytes);
+  if (start < std::max(interval.start, cable.free) || start >= interval.horizon) return false;
   if (!context_.topology.has(destination) || host_of(destination) == id_) return false;
   contract::Be16 ports[2] = {0, 0};
   if (has_ports(header) && header.header_bytes() + sizeof ports <= departure.bytes) {
     memcpy(ports, packet + header.header_bytes(), sizeof ports);
   }
-  nic_free_ = departure.time;
+  cable.free = departure.time;
   departures.push_back({start, departure.time, static_cast<uint32_t>(first_seq_ + sent_++), body, destination,
-                        static_cast<uint16_t>(departure.bytes), ports[0], ports[1], header.protocol,
-                        header.tos, header.ttl});
+                        departure.bytes, ports[0], ports[1], header.protocol, header.tos, header.ttl,
+                        static_cast<uint8_t>(departure.nic)});
   return true;
 }
 
 bool HostPackets::take(const contract::HostDrop& drop, const Interval& interval) {
   if (interval.is_after_end()) return true;
   if (drop.time < interval.start || drop.time >= interval.horizon || !context_.topology.has(drop.source) ||
-      delivered_ == 0 || drop.bytes > bytes_delivered_) {
+      drop.nic > further_cables_.size() || delivered_ == 0 || drop.bytes > bytes_delivered_) {
     return false;
   }
   --delivered_;
   bytes_delivered_ -= drop.bytes;
-  output_.add(
-      {drop.time, drop.sequence, node_of(id_), drop.source, nic_of(id_), drop.bytes, drop.tos, drop.reason});
+  output_.add({drop.time, drop.sequence, node_of(id_), drop.source, nic_of(id_, drop.nic), drop.bytes,
+               drop.tos, drop.reason});
   return true;
 }
 

@@ -57,9 +57,18 @@ class HostPackets {
   uint64_t bytes_delivered() const { return bytes_delivered_; }
   uint64_t handled() const { return sent_ + delivered_; }
 
-  void serialize(auto& archive) { archive(arrivals_hash_, nic_free_, sent_, delivered_, bytes_delivered_); }
+  void serialize(auto& archive) {
+    archive(arrivals_hash_, first_cable_, further_cables_, sent_, delivered_, bytes_delivered_);
+  }
 
  private:
+  struct Cable {
+    Rate rate;
+    VirtualTime free;  // when its last packet had left
+
+    void serialize(auto& archive) { archive(rate, free); }
+  };
+
   bool take(const contract::Departure& departure, const Interval& interval, std::vector<Sent>& departures);
   bool take(const contract::HostDrop& drop, const Interval& interval);
 
@@ -70,8 +79,8 @@ class HostPackets {
   HostOutput& output_;
   HostId id_;
   uint32_t first_seq_;
-  Rate link_rate_;
-  VirtualTime nic_free_;  // when its last packet had left
+  Cable first_cable_;
+  std::vector<Cable> further_cables_;
   uint64_t sent_ = 0;
   uint64_t delivered_ = 0;
   uint64_t bytes_delivered_ = 0;

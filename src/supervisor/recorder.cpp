@@ -23,7 +23,7 @@ RecordedPacket record_of(HostId host, const Sent& sent, Body parts) {
   const char* body = parts.joined(sent.bytes).data();
   const uint16_t stored = std::min(sent.bytes, kSendBytesStored);
   return {{sent.start, XXH3_64bits(body, sent.bytes), sent.sequence, host, sent.destination, sent.bytes,
-           stored, PacketRecord::Direction::kSend, sent.tos, sent.ttl},
+           stored, PacketRecord::Direction::kSend, sent.tos, sent.ttl, sent.nic},
           Bytes(body, stored)};
 }
 
@@ -54,7 +54,7 @@ void Recorder::add(std::span<const Activation> batch, const HostPool& pool) {
       append(found->second,
              {arrival.time, 0, arrival.sequence, activation.host, arrival.source, arrival.bytes,
               arrival.body.head != nullptr ? arrival.bytes : uint16_t{0}, PacketRecord::Direction::kArrival,
-              arrival.tos, arrival.ttl},
+              arrival.tos, arrival.ttl, arrival.nic},
              arrival.body.joined(arrival.bytes).data());
     }
     for (const Sent& sent : activation.departures) {

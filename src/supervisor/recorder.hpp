@@ -24,7 +24,7 @@ struct PacketRecord {
   Direction direction{};
   uint8_t tos = 0;
   uint8_t ttl = 0;
-  uint32_t unused = 0;
+  uint32_t nic = 0;  // the index of the host's own
 };
 
 struct RecordedPacket : PacketRecord {

@@ -79,17 +79,19 @@ void Topology::assign_tiers() {
 void Topology::find_islands() {
   for (NodeId first{hosts_}; first < nodes_.size(); ++first) {
     if (nodes_[first].island != kNowhere) continue;
-    nodes_[first].island = islands_;
+    nodes_[first].island = islands();
     for (std::vector<NodeId> open{first}; !open.empty();) {
       const NodeId at = open.back();
       open.pop_back();
       for (const LinkId link : links_of(at)) {
         const NodeId to = link_ends_[link];
-        if (to >= hosts_ && std::exchange(nodes_[to].island, islands_) == kNowhere) open.push_back(to);
+        if (to >= hosts_ && std::exchange(nodes_[to].island, islands()) == kNowhere) open.push_back(to);
       }
     }
-    ++islands_;
+    island_indices_.push_back(0);
   }
+  for (LinkId link = 0; link < first_switch_port(); ++link)
+    island_indices_[island_of(nic_on(link))] |= 1 << index_of(nic_on(link));
 }
 
 void Topology::place_in_tree(const FatTree& tree) {

@@ -71,7 +71,10 @@ class Topology {
   // Whether the switches have a path between two NICs.
   bool connects(NicId a, NicId b) const { return island_of(a) == island_of(b); }
   uint32_t island_of(NicId nic) const { return nodes_[uplink(nic).to].island; }
-  uint32_t islands() const { return islands_; }
+  uint32_t islands() const { return island_indices_.size(); }
+
+  // A bit for each index that some NIC has which this one is connected to.
+  uint16_t indices_reached(NicId nic) const { return island_indices_[island_of(nic)]; }
 
   // The ids of the links that leave a node, ascending.
   std::span<const LinkId> links_of(NodeId id) const {
@@ -150,7 +153,6 @@ class Topology {
 
   uint32_t hosts_;
   uint32_t host_nics_;
-  uint32_t islands_ = 0;
   uint32_t mtu_;
   std::optional<FatTree> fat_tree_;
   IdTable<NodeId, Node> nodes_;
@@ -159,6 +161,7 @@ class Topology {
   std::vector<NodeId> link_ends_;  // each Link::to, close together for searches
   std::vector<LinkId> cable_links_;
   std::vector<NodeId> tors_;
+  std::vector<uint16_t> island_indices_;
   std::vector<std::string> switch_names_;
   std::unordered_map<std::string, NodeId> switch_by_name_;
   Duration switch_link_latency_min_ = Duration::max();

@@ -48,7 +48,7 @@ class TcpWithKernel : public testing::TestWithParam<std::tuple<CongestionControl
 
   static HostConfig config() {
     HostConfig config = config_for(kOurs);
-    config.link_rate = {1'000'000'000};
+    config.link_rates[0] = {1'000'000'000};
     config.net.tcp = {
         .congestion = std::get<0>(GetParam()), .ecn = true, .min_rto = 200ms, .delayed_ack = 5ms};
     return config;

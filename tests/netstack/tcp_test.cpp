@@ -102,7 +102,7 @@ TEST(Tcp, fills_the_link_and_stops_growing_its_window) {
   pair.open();
   pair.run();
   pair.expect_all_delivered();
-  const Duration wire_time = pair.client.to_send / kMss * config_for(0).link_rate.serialization(1500);
+  const Duration wire_time = pair.client.to_send / kMss * config_for(0).link_rates[0].serialization(1500);
   EXPECT_LT(pair.log.back().last_bit, kTimeZero + wire_time + 200us);
   EXPECT_LT(pair.client.connection->congestion().window(), 500);
   EXPECT_EQ(pair.client.connection->counters().resent, 0);

@@ -33,7 +33,7 @@ HostConfig config_for(HostId id) {
   config.id = id;
   config.host_count = 4;
   config.seed = 1;
-  config.link_rate = {100'000'000'000};
+  config.link_rates[0] = {100'000'000'000};
   config.mtu = 1500;
   return config;
 }
@@ -87,7 +87,7 @@ VirtualTime TestHost::stage_arrivals(VirtualTime horizon) {
     CHECK(port_.nics[0].arrival_count < contract::NicPort::kArrivalsMax);
     std::ranges::copy(item.packet, port_.at(kStaging + uint64_t{Arrival::kAlignment} * offset));
     port_.nics[0].arrivals[port_.nics[0].arrival_count++] = {
-        time, arrivals_++, 0, offset, item.paused, static_cast<uint16_t>(item.packet.size())};
+        time, arrivals_++, 0, 0, offset, item.paused, static_cast<uint16_t>(item.packet.size())};
     offset += item.packet.size() / Arrival::kAlignment + 1;
   }
   return horizon;

@@ -17,7 +17,7 @@ class Goodput : public testing::Test {
 
   GoodputMeter& start(const contract::GoodputWatch& watch) {
     port_ = std::make_unique<contract::Port>();
-    port_->config = {.link_rate = Rate{100'000'000'000}, .mtu = 1500, .goodput_watch = watch};
+    port_->config = {.mtu = 1500, .goodput_watch = watch, .link_rates = {Rate{100'000'000'000}}};
     table_.clear();
     return meter_.emplace(*port_, arena_, [] { table(); });
   }

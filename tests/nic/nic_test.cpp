@@ -36,7 +36,7 @@ Port& map_port() {
   CHECK(memory != MAP_FAILED);
   Port& port = *static_cast<Port*>(memory);
   port.config = HostConfig{};
-  port.config.link_rate = {100'000'000'000};
+  port.config.link_rates[0] = {100'000'000'000};
   port.config.mtu = kBytes;
   port.config.net.nic_queue_bytes = 4 * kBytes;
   return port;
@@ -46,7 +46,7 @@ class BareNic : public testing::Test {
  protected:
   static void unmap(Port* port) { munmap(port, block::kBytes); }
 
-  void send(Sender& sender, uint16_t bytes) { nic.send({&sender, nic.allocate(bytes), bytes, 0}); }
+  void send(Sender& sender, uint16_t bytes) { nic.egress(0).send({&sender, nic.allocate(bytes), bytes, 0}); }
 
   void run() {
     nic.begin_activation();
@@ -66,9 +66,9 @@ class BareNic : public testing::Test {
 TEST_F(BareNic, a_sender_that_filled_the_queue_shares_it_and_is_woken_once) {
   Source first;
   Source second;
-  while (nic.has_room(first, 0)) send(first, kBytes);
-  nic.await_room(first, 0);
-  ASSERT_TRUE(nic.has_room(second, 0));
+  while (nic.egress(0).has_room(first, 0)) send(first, kBytes);
+  nic.egress(0).await_room(first, 0);
+  ASSERT_TRUE(nic.egress(0).has_room(second, 0));
   send(second, 100);
   run();
 
@@ -91,9 +91,9 @@ TEST_F(BareNic, keeps_pause_frames_to_itself_and_passes_packets_on) {
   run();
 
   EXPECT_THAT(sink.sequences, ElementsAre(7));
-  EXPECT_EQ(nic.received().packets, 1);
+  EXPECT_EQ(nic.received(0).packets, 1);
   ASSERT_EQ(port->nics[0].departure_count, 2);
-  EXPECT_EQ(port->nics[0].departures[1].time, kTimeZero + 5us + port->config.link_rate.serialization(kBytes));
+  EXPECT_EQ(port->nics[0].departures[1].time, kTimeZero + 5us + port->config.link_rates[0].serialization(kBytes));
 }
 
 }  // namespace

@@ -28,6 +28,7 @@ Connection::Connection(Tcp& tcp, Address local, Address remote, const Options& o
       last_progress_(ip_.now()),
       congestion_(options.congestion, settings().initial_window),
       tcp_(tcp) {
+  egress = ip_.egress_for(local.ip, remote.ip);
   ip_.random().skip(2);  // so a seed gives the ports, and thereby the paths, that it gave in model 2
   terms_.mss = ip_.link_mtu() - sizeof(IpHeader) - sizeof(TcpHeader);
   if (options.segment_bytes_max != 0) terms_.mss = std::min(terms_.mss, options.segment_bytes_max);
@@ -300,7 +301,7 @@ void Connection::close(bool by_reset) {
        .threshold_bytes = congestion_.threshold() == INT32_MAX ? 0 : mss * congestion_.threshold(),
        .in_flight_bytes = mss * in_flight(),
        .source = ip_.nic().id(),
-       .destination = nic_of_address(remote.ip),
+       .destination = nic_of(host_of(nic_of_address(remote.ip))),
        .source_port = local.port,
        .destination_port = remote.port});
 }

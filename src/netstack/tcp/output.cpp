@@ -164,7 +164,7 @@ void Connection::resume_sending() {
 }
 
 [[gnu::always_inline]] inline bool Connection::nic_is_ready() {
-  nic::Nic& nic = ip_.nic();
+  nic::Egress& nic = ip_.nic().egress_of(*this);
   const uint32_t limit = (kQueuedPacketsMax - 1) * ip_.link_mtu() + 1 + nic.pipeline_bytes();
   if (unsent_bytes >= limit) {
     room_below = limit;

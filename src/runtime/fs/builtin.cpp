@@ -148,6 +148,7 @@ void print_builtin(const Node& file, Printer& text) {
   const Builtin& entry = *file.builtin;
   text << entry.text;
   if (entry.print != nullptr) entry.print(text);
+  if (entry.print_numbered != nullptr) entry.print_numbered(text, entry.number);
   const bool is_task = entry.describe_task != nullptr && !is_proc(*file.parent->parent);
   if (const Thread* thread = entry.describe != nullptr ? thread_of(file) : nullptr)
     (is_task ? entry.describe_task : entry.describe)(text, *thread);

@@ -24,6 +24,8 @@ struct Builtin {
   uint32_t device = 0;
   long (*open)(Node&, int flags, FileRef&) = nullptr;  // a file or device with a File of its own
   bool is_writable = change != nullptr;
+  void (*print_numbered)(Printer&, int) = nullptr;  // a file about one of several like things
+  int number = 0;
 };
 
 constexpr Builtin fixed_file(std::string_view path, std::string_view text) {

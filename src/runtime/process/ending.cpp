@@ -25,7 +25,8 @@ constexpr uint64_t kStepsBackPerWork = 10;
 
 uint64_t work_beside_calls(const Host& host) {
   uint64_t work = host.port->output_bytes / kOutputBytesPerWork + host.threads_created * kWorkPerThread;
-  for (const Device& device : host.devices) work += device.nic.sent().packets;
+  for (uint32_t index = 0; index < host.port->config.nics; ++index)
+    work += host.devices[0].nic.sent(index).packets;
   return work;
 }
 

@@ -74,17 +74,19 @@ Card::Card(nic::Nic& nic, Library& library, Duration interrupt_delay)
       interrupt_delay_(interrupt_delay),
       rx_delay_(link::port().config.net.rx_delay),
       mtu_(link::port().config.mtu),
-      nic_count_(link::port().config.host_count),
-      host_(link::port().config.id) {
-  for (Queue& queue : queues_) queue.card = this;
+      hosts_(link::port().config.host_count),
+      nics_(link::port().config.nics),
+      host_(link::port().config.id),
+      queues_(static_cast<Queue*>(arena().allocate(sizeof(Queue) * nics_ * LIBRARY_QUEUES))) {
+  for (uint32_t i = 0; i < nics_ * LIBRARY_QUEUES; ++i) (new (&queues_[i]) Queue)->card = this;
 }
 
 bool Card::is_for_another_host(const IpHeader& header) const {
   constexpr uint32_t kFirstMulticast = 0xe000'0000;
   const NicId destination = nic_of_address(header.destination);
-  if (destination < nic_count_) return host_of(destination) != host_;
-  if (header.destination >= kFirstMulticast &&
-      !subnets_of_run(nic_count_).back().contains(header.destination))
+  if (host_of(destination) < hosts_ && index_of(destination) < nics_) return host_of(destination) != host_;
+  if (header.destination >= kFirstMulticast && index_of(destination) >= nics_ &&
+      !subnets_of_run(hosts_).back().contains(header.destination))
     note_unsupported("multicast or broadcast on eth0");
   return false;
 }
@@ -119,7 +121,8 @@ bool Card::transmit(const library_frame& frame) {
 void Card::send(TransmitPool::Buffer buffer, uint32_t bytes, const library_frame& frame, bool is_last) {
   uint8_t* packet = nic_.pool().data(buffer);
   offload_checksums(packet, bytes, frame);
-  nic_.send({&queues_[frame.queue], buffer, static_cast<uint16_t>(bytes),
+  nic_.egress(frame.queue / LIBRARY_QUEUES)
+      .send({&queues_[frame.queue], buffer, static_cast<uint16_t>(bytes),
              static_cast<uint8_t>(tos_priority(header_at<IpHeader>(packet).tos)), is_last});
 }
 
@@ -131,8 +134,8 @@ void Card::Queue::on_departure(TransmitPool::Buffer) {
 void Card::receive(const Arrival& arrival) {
   const Port& port = nic_.context().port;
   const bool is_sound = leaves_checksum(port.bytes_of(arrival), arrival.bytes);
-  uint8_t* to =
-      library_.enter([&](library_kernel& kernel) { return kernel.receive(arrival.bytes, is_sound); });
+  uint8_t* to = library_.enter(
+      [&](library_kernel& kernel) { return kernel.receive(arrival.nic, arrival.bytes, is_sound); });
   const uint8_t* tail = port.tail_of(arrival);
   memcpy(to, port.bytes_of(arrival), tail ? Arrival::kHeadBytes : arrival.bytes);
   if (tail) memcpy(to + Arrival::kHeadBytes, tail, arrival.bytes - Arrival::kHeadBytes);

@@ -41,10 +41,10 @@ class Card {
   const Duration interrupt_delay_;
   const Duration rx_delay_;
   const uint32_t mtu_;
-  const uint32_t nic_count_;
+  const uint32_t hosts_, nics_;
   const HostId host_;
   Timer timer_ = Timer::calling<&Card::interrupt>(this);
-  Queue queues_[LIBRARY_QUEUES];
+  Queue* const queues_;  // NIC by NIC
 };
 
 }  // namespace slowlight::runtime

@@ -124,7 +124,10 @@ Library::Library(const KernelConfig& config, Card& card)
   kernel_.now = to_ns(host.uptime - KernelConfig::kBootTime);
   kernel_.realtime = kRealtimeStartSeconds * 1'000'000'000 - to_ns(KernelConfig::kBootTime);
   kernel_.seed = mix(host.seed, host.id, kKernelRandomStream);
-  kernel_.link_bits_per_second = host.link_rate.bits_per_second;
+  static_assert(LIBRARY_NICS_MAX == kHostNicsMax);
+  kernel_.nics = host.nics;
+  for (uint32_t index = 0; index < host.nics; ++index)
+    kernel_.link_bits_per_second[index] = host.link_rates[index].bits_per_second;
   kernel_.mtu = host.mtu;
   kernel_.queue_bytes = host.net.nic_queue_bytes;
   kernel_.segmentation_offload = config.segmentation_offload;

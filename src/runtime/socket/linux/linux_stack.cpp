@@ -1,11 +1,6 @@
 // Booting the kernel, and setting it up as the experiment says.
 #include "runtime/socket/linux/linux_stack.hpp"
 
-#include <net/if.h>
-#include <net/if_arp.h>
-#include <net/route.h>
-#include <netinet/in.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
 
@@ -14,7 +9,7 @@
 
 #include "base/addresses.hpp"
 #include "runtime/fs/blobs.hpp"
-#include "runtime/text.hpp"
+#include "runtime/socket/linux/set_up.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -33,19 +28,12 @@ constexpr KernelConfig::Write kServerSettings[] = {
     {"/proc/sys/net/ipv4/ping_group_range", "0 2147483647"},
 };
 
-// A kernel may lack these: for its options, its modules, or an MTU that is too small for IPv6.
+// A kernel may lack these: for its options or its modules.
 constexpr KernelConfig::Write kSettingsIfPresent[] = {
-    {"/proc/sys/net/ipv6/conf/eth0/disable_ipv6", "1"},  // links carry IPv4 alone
     {"/proc/sys/net/sctp/sctp_mem", "131072 163840 196608"},
 };
 
 LinuxStack& own_stack() { return static_cast<LinuxStack&>(*current.host->stack); }
-
-long set_up(long number, auto... arguments) {
-  const long result = library().call(number, words_of(arguments...));
-  if (result < 0) fail_host((Text() << "its kernel refused call " << number << ": errno " << -result).view());
-  return result;
-}
 
 void mount(const char* type, const char* folder) {
   set_up(__NR_mkdirat, AT_FDCWD, folder, 0755);
@@ -72,6 +60,13 @@ void write_setting(const KernelConfig::Write& setting) {
 
 void write_if_present(const KernelConfig::Write& setting) {
   if (library().call(LIBRARY_FILE_MODE, words_of(setting.path)) >= 0) write_setting(setting);
+}
+
+// Links carry IPv4 alone. With an MTU that is too small for IPv6, there is no such setting.
+void disable_ipv6(const char* interface) {
+  char path[64] = {};
+  (Text() << "/proc/sys/net/ipv6/conf/" << interface << "/disable_ipv6").view().copy(path, sizeof path - 1);
+  write_if_present({path, "1"});
 }
 
 std::string_view take_word(std::string_view& text, std::string_view between) {
@@ -135,42 +130,6 @@ void load_module(const KernelConfig::Module& module) {
   }
 }
 
-void put_address(sockaddr& place, uint32_t address) {
-  const sockaddr_in inet{AF_INET, 0, {__builtin_bswap32(address)}};
-  memcpy(&place, &inet, sizeof inet);
-}
-
-void add_route(long fd, const Subnet& subnet, char* device) {
-  rtentry route{.rt_flags = RTF_UP, .rt_dev = device};
-  put_address(route.rt_dst, subnet.address);
-  put_address(route.rt_genmask, subnet.mask());
-  set_up(__NR_ioctl, fd, SIOCADDRT, &route);
-}
-
-// The hardware address is 02:00 and then the IP address, as on the model's hosts.
-void bring_up_interfaces() {
-  const long fd = set_up(__NR_socket, AF_INET, SOCK_DGRAM);
-  const NicId nic = nic_of(link::port().config.id);
-  const uint32_t address = __builtin_bswap32(nic_address(nic));
-  ifreq request{.ifr_ifrn = {"eth0"}, .ifr_ifru = {.ifru_hwaddr = {ARPHRD_ETHER, {2}}}};
-  memcpy(request.ifr_hwaddr.sa_data + 2, &address, sizeof address);
-  set_up(__NR_ioctl, fd, SIOCSIFHWADDR, &request);
-  const auto set_address = [&](int what, uint32_t value) {
-    put_address(request.ifr_addr, value);
-    set_up(__NR_ioctl, fd, what, &request);
-  };
-  set_address(SIOCSIFADDR, nic_address(nic));
-  set_address(SIOCSIFNETMASK, subnet_of(nic).mask());
-  request.ifr_flags = IFF_UP | IFF_NOARP;
-  set_up(__NR_ioctl, fd, SIOCSIFFLAGS, &request);
-  for (const Subnet& subnet : subnets_of_run(link::port().config.host_count)) {
-    if (!subnet.contains(nic_address(nic))) add_route(fd, subnet, request.ifr_name);
-  }
-  request = {.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
-  set_up(__NR_ioctl, fd, SIOCSIFFLAGS, &request);
-  set_up(__NR_close, fd);
-}
-
 }  // namespace
 
 Library& library() { return own_stack().library; }
@@ -201,6 +160,7 @@ void start_linux_stack(nic::Nic& nic, const KernelConfig& config) {
   for (const KernelConfig::Module& module : config.modules) load_module(module);
   for (const KernelConfig::Write& setting : kSettingsIfPresent) write_if_present(setting);
   for (const KernelConfig::Write& setting : config.defaults) write_if_present(setting);
+  for (uint32_t index = 0; index < link::port().config.nics; ++index) disable_ipv6(kInterfaceNames[index]);
   for (const KernelConfig::Write& setting : config.writes) write_setting(setting);
   bring_up_interfaces();
   check_settings(config);

@@ -19,7 +19,8 @@ void DatagramSocket::request_stamps(Stamps& stamps, uint32_t flags) const {
 
 [[gnu::noinline]] long DatagramSocket::choose_way(int interface, uint32_t network_source,
                                                   Dispatch& dispatch) {
-  if (static_cast<uint32_t>(interface) > kEthernetIndex) return -ENODEV;
+  if (!endpoint_.ip().has_interface(interface)) return -ENODEV;
+  dispatch.interface = interface;
   if (interface == kLoopbackIndex && !endpoint_.ip().is_local(dispatch.envelope.destination))
     return -ENETUNREACH;
   const uint32_t source = __builtin_bswap32(network_source);

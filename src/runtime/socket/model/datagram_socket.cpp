@@ -132,7 +132,7 @@ void DatagramSocket::defer_error(int error) { endpoint_.error = error; }
   for (const VirtualTime deadline = send_deadline();;) {
     if (endpoint_.error != 0 && send_meets_trouble()) return -take_error();
     if (send_shut_ && send_meets_trouble()) return -EPIPE;
-    if (endpoint_.can_send(dispatch.envelope)) return 0;
+    if (endpoint_.can_send(dispatch)) return 0;
     lacked_room_ = true;
     if (flags & MSG_DONTWAIT) return -EAGAIN;
     if (const long error = await(POLLOUT, deadline)) return error;
@@ -155,6 +155,7 @@ long DatagramSocket::send_packet(IpHeader header, Outgoing& message, Dispatch& d
   if (const long error = endpoint_.ip().check_route(0, next_hop)) return explain_route(next_hop, error);
   if (bytes > endpoint_.ip().mtu_to(header.destination)) return -EMSGSIZE;
   dispatch.envelope.destination = next_hop;
+  if (by_loopback) dispatch.egress = 0;
   dispatch.envelope.tos = header.tos = with_priority(header.tos);
   if (const long error = await_room(dispatch, message.flags)) return error;
   charge_packets(1);

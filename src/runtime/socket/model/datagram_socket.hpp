@@ -67,8 +67,7 @@ class DatagramSocket : public InetSocket {
 
   // Each returns 0 once the call can go on, or an error. At the end of the stream await_packet gives kEnded.
   long await_room(const Dispatch& dispatch, int flags) {
-    return endpoint_.error == 0 && endpoint_.can_send(dispatch.envelope) ? 0
-                                                                         : block_for_room(dispatch, flags);
+    return endpoint_.error == 0 && endpoint_.can_send(dispatch) ? 0 : block_for_room(dispatch, flags);
   }
   long await_packet(int flags) {
     if (endpoint_.error != 0) return -take_error();

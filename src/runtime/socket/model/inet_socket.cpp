@@ -210,7 +210,7 @@ long InetSocket::get_option(int level, int name, OptionReply& reply) {
     case option_key(SOL_SOCKET, SO_BINDTODEVICE): {
       if (device_ == 0) return reply.put("", 0);
       if (reply.bytes < IFNAMSIZ) return -EINVAL;
-      const std::string_view device = interfaces()[device_ - 1].name;
+      const std::string_view device = interface_at(device_).name;
       return reply.put(device.data(), device.size() + 1);
     }
     case option_key(SOL_SOCKET, SO_RCVLOWAT):

@@ -18,8 +18,7 @@ sockaddr as_sockaddr(uint32_t ip) {
   return std::bit_cast<sockaddr>(sockaddr_in{AF_INET, 0, {__builtin_bswap32(ip)}, {}});
 }
 
-nic::PacketTotals count(const Interface& interface, const nic::PacketTotals& on_link) {
-  if (interface.is_loopback()) return stack().looped_back();
+nic::PacketTotals as_frames(const nic::PacketTotals& on_link) {
   return {on_link.packets, on_link.bytes + on_link.packets * sizeof(EthernetHeader)};
 }
 
@@ -66,7 +65,7 @@ long ask_ethtool(const Interface& interface, GuestPtr<void> guest_command) {
   if (command == ETHTOOL_GET_TS_INFO) return describe_stamping(interface, guest_command);
   if (command != ETHTOOL_GSET) note_unsupported("ethtool command", command);
   if (command != ETHTOOL_GSET || interface.is_loopback()) return -EOPNOTSUPP;
-  const uint32_t megabits = stack().ip().config().link_rate.bits_per_second / 1'000'000;
+  const uint32_t megabits = interface.megabits_per_second();
   ethtool_cmd link{.cmd = command, .duplex = DUPLEX_FULL, .port = PORT_DA};
   ethtool_cmd_speed_set(&link, megabits);
   return write_guest(guest_command, link) ? 0 : -EFAULT;
@@ -152,17 +151,36 @@ long answer(uint32_t what, const Interface& interface, ifreq& request) {
 
 }  // namespace
 
-nic::PacketTotals Interface::received() const { return count(*this, stack().ip().nic().received()); }
-nic::PacketTotals Interface::sent() const { return count(*this, stack().ip().nic().sent()); }
+nic::PacketTotals Interface::received() const {
+  return is_loopback() ? stack().looped_back()
+                       : as_frames(stack().ip().nic().received(index - kEthernetIndex));
+}
 
-std::array<Interface, 2> interfaces() {
+nic::PacketTotals Interface::sent() const {
+  return is_loopback() ? stack().looped_back() : as_frames(stack().ip().nic().sent(index - kEthernetIndex));
+}
+
+Interface interface_at(int index) {
   constexpr uint32_t kUp = IFF_UP | IFF_RUNNING | kLowerUp;
+  if (index == kLoopbackIndex)
+    return {index, "lo", kUp | IFF_LOOPBACK, ARPHRD_LOOPBACK, {}, kLoopbackMtu, kLoopbackAddress, 8};
   const Ip& ip = stack().ip();
-  return {{
-      {kLoopbackIndex, "lo", kUp | IFF_LOOPBACK, ARPHRD_LOOPBACK, {}, kLoopbackMtu, kLoopbackAddress, 8},
-      {kEthernetIndex, "eth0", kUp | IFF_BROADCAST, ARPHRD_ETHER, mac_of(ip.address()), ip.link_mtu(),
-       ip.address(), subnet_of(ip.nic().id()).prefix_bits},
-  }};
+  const NicId nic = nic_of(ip.config().id, index - kEthernetIndex);
+  return {index,
+          kInterfaceNames[index_of(nic)],
+          kUp | IFF_BROADCAST,
+          ARPHRD_ETHER,
+          mac_of(nic_address(nic)),
+          ip.link_mtu(),
+          nic_address(nic),
+          subnet_of(nic).prefix_bits};
+}
+
+Interfaces interfaces() {
+  Interfaces found;
+  for (int index = kLoopbackIndex; stack().ip().has_interface(index); ++index)
+    found.all[found.count++] = interface_at(index);
+  return found;
 }
 
 long ModelStack::ioctl(uint32_t what, uintptr_t argument) {

@@ -9,9 +9,13 @@
 namespace slowlight::runtime {
 
 struct Interface {
-  // As Linux counts them: the bytes of eth0 include the Ethernet header.
+  // As Linux counts them: a NIC's bytes include the Ethernet header.
   nic::PacketTotals received() const;
   nic::PacketTotals sent() const;
+
+  uint64_t megabits_per_second() const {
+    return stack().ip().config().link_rates[index - kEthernetIndex].bits_per_second / 1'000'000;
+  }
 
   bool is_loopback() const { return index == kLoopbackIndex; }
   uint32_t mask() const { return ~0U << (32 - prefix_bits); }
@@ -30,6 +34,16 @@ struct Interface {
 // What Linux calls an interface's queue length, in packets. The NIC's real limit is host.nic_queue.
 inline constexpr int kNominalQueueLength = 1000;
 
-std::array<Interface, 2> interfaces();
+// `index` is one that the host has.
+Interface interface_at(int index);
+
+struct Interfaces {
+  const Interface* begin() const { return all.data(); }
+  const Interface* end() const { return all.data() + count; }
+
+  std::array<Interface, 1 + kHostNicsMax> all;
+  uint32_t count = 0;
+};
+Interfaces interfaces();
 
 }  // namespace slowlight::runtime

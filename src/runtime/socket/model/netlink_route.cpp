@@ -60,7 +60,7 @@ void describe_route(NetlinkAnswer& answer, uint32_t destination, uint8_t prefix_
                rtmsg{AF_INET, prefix_bits, 0, 0, RT_TABLE_MAIN, RTPROT_KERNEL, scope, type, flags});
   answer.put<uint32_t>(RTA_TABLE, RT_TABLE_MAIN);
   answer.put(RTA_DST, Be32(destination));
-  answer.put(RTA_OIF, local ? kLoopbackIndex : kEthernetIndex);
+  answer.put(RTA_OIF, local ? kLoopbackIndex : interface_of(destination));
   answer.put(RTA_PREFSRC, Be32(ip.source_for(destination)));
 }
 
@@ -83,8 +83,8 @@ int answer_route_request(NetlinkAnswer& answer, uint16_t type, std::string_view 
   if (answer.is_dump() && (type == RTM_GETADDR || type == RTM_GETROUTE || type == RTM_GETNEIGH)) {
     if (wants_ipv4 && type == RTM_GETADDR) list_addresses(answer);
     if (wants_ipv4 && type == RTM_GETROUTE) {
-      for (const Subnet& subnet : stack().ip().subnets())
-        describe_route(answer, subnet.address, subnet.prefix_bits);
+      stack().ip().for_each_subnet(
+          [&](const Subnet& subnet) { describe_route(answer, subnet.address, subnet.prefix_bits); });
     }
     return 0;
   }

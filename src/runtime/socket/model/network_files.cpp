@@ -40,13 +40,13 @@ void print_sockets(Printer& out) {
 
 void print_routes(Printer& out) {
   out << "Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n";
-  for (const Subnet& subnet : stack().ip().subnets()) {
-    out << "eth0\t";
+  stack().ip().for_each_subnet([&](const Subnet& subnet) {
+    out << kInterfaceNames[subnet_index(subnet.address)] << "\t";
     print_hex(out, __builtin_bswap32(subnet.address), 8);
     out << "\t00000000\t0001\t0\t0\t0\t";
     print_hex(out, __builtin_bswap32(subnet.mask()), 8);
     out << "\t0\t0\t0\n";
-  }
+  });
 }
 
 // An interface never drops or damages a packet.
@@ -92,23 +92,41 @@ void print_port_range(Printer& out) {
       << "\n";
 }
 
-template <int kIndex>
-void print_link_address(Printer& out) {
-  const MacAddress mac = interfaces()[kIndex - 1].mac;
+void print_link_address(Printer& out, int index) {
+  const MacAddress mac = interface_at(index).mac;
   for (const uint8_t& byte : mac) out << Printer::Hex{byte, 2} << (&byte != &mac.back() ? ":" : "\n");
 }
 
-template <int kIndex, auto kField>
-void print_field(Printer& out) {
-  out << interfaces()[kIndex - 1].*kField << "\n";
+template <auto kField>
+void print_field(Printer& out, int index) {
+  out << interface_at(index).*kField << "\n";
 }
 
-template <int kIndex, auto kWay, auto kUnit>
-void print_count(Printer& out) {
-  out << (interfaces()[kIndex - 1].*kWay)().*kUnit << "\n";
+template <auto kWay, auto kUnit>
+void print_count(Printer& out, int index) {
+  out << (interface_at(index).*kWay)().*kUnit << "\n";
 }
 
-void print_speed(Printer& out) { out << stack().ip().config().link_rate.bits_per_second / 1'000'000 << "\n"; }
+void print_state(Printer& out, int index) { out << (index == kLoopbackIndex ? "unknown\n" : "up\n"); }
+void print_speed(Printer& out, int index) { out << interface_at(index).megabits_per_second() << "\n"; }
+
+struct InterfaceFile {
+  std::string_view name;
+  void (*print)(Printer&, int);
+};
+
+constexpr InterfaceFile kInterfaceFiles[] = {
+    {"/address", print_link_address},
+    {"/ifindex", print_field<&Interface::index>},
+    {"/mtu", print_field<&Interface::mtu>},
+    {"/operstate", print_state},
+    {"/speed", print_speed},
+    {"/statistics/rx_bytes", print_count<&Interface::received, &PacketTotals::bytes>},
+    {"/statistics/rx_packets", print_count<&Interface::received, &PacketTotals::packets>},
+    {"/statistics/tx_bytes", print_count<&Interface::sent, &PacketTotals::bytes>},
+    {"/statistics/tx_packets", print_count<&Interface::sent, &PacketTotals::packets>},
+    {"/type", print_field<&Interface::hardware_type>},
+};
 
 constexpr Builtin kNetworkFiles[] = {
     printed_file("/proc/net/dev", print_devices),
@@ -131,42 +149,52 @@ constexpr Builtin kNetworkFiles[] = {
     printed_file("/proc/sys/net/ipv4/tcp_ecn", print_ecn),
     printed_file("/proc/sys/net/ipv4/tcp_rmem", print_tcp_buffer),
     printed_file("/proc/sys/net/ipv4/tcp_wmem", print_tcp_buffer),
-
-    // UCX takes only a link for an interface.
-    fixed_link("/sys/class/net/eth0", "../../devices/virtual/net/eth0"),
-    printed_file("/sys/devices/virtual/net/eth0/address", print_link_address<kEthernetIndex>),
-    printed_file("/sys/devices/virtual/net/eth0/ifindex", print_number<kEthernetIndex>),
-    printed_file("/sys/devices/virtual/net/eth0/mtu", print_field<kEthernetIndex, &Interface::mtu>),
-    fixed_file("/sys/devices/virtual/net/eth0/operstate", "up\n"),
-    printed_file("/sys/devices/virtual/net/eth0/speed", print_speed),
-    printed_file("/sys/devices/virtual/net/eth0/statistics/rx_bytes",
-                 print_count<kEthernetIndex, &Interface::received, &PacketTotals::bytes>),
-    printed_file("/sys/devices/virtual/net/eth0/statistics/rx_packets",
-                 print_count<kEthernetIndex, &Interface::received, &PacketTotals::packets>),
-    printed_file("/sys/devices/virtual/net/eth0/statistics/tx_bytes",
-                 print_count<kEthernetIndex, &Interface::sent, &PacketTotals::bytes>),
-    printed_file("/sys/devices/virtual/net/eth0/statistics/tx_packets",
-                 print_count<kEthernetIndex, &Interface::sent, &PacketTotals::packets>),
-    printed_file("/sys/devices/virtual/net/eth0/type",
-                 print_field<kEthernetIndex, &Interface::hardware_type>),
-    fixed_link("/sys/class/net/lo", "../../devices/virtual/net/lo"),
-    printed_file("/sys/devices/virtual/net/lo/address", print_link_address<kLoopbackIndex>),
-    printed_file("/sys/devices/virtual/net/lo/ifindex", print_number<kLoopbackIndex>),
-    printed_file("/sys/devices/virtual/net/lo/mtu", print_field<kLoopbackIndex, &Interface::mtu>),
-    fixed_file("/sys/devices/virtual/net/lo/operstate", "unknown\n"),
-    printed_file("/sys/devices/virtual/net/lo/statistics/rx_bytes",
-                 print_count<kLoopbackIndex, &Interface::received, &PacketTotals::bytes>),
-    printed_file("/sys/devices/virtual/net/lo/statistics/rx_packets",
-                 print_count<kLoopbackIndex, &Interface::received, &PacketTotals::packets>),
-    printed_file("/sys/devices/virtual/net/lo/statistics/tx_bytes",
-                 print_count<kLoopbackIndex, &Interface::sent, &PacketTotals::bytes>),
-    printed_file("/sys/devices/virtual/net/lo/statistics/tx_packets",
-                 print_count<kLoopbackIndex, &Interface::sent, &PacketTotals::packets>),
-    printed_file("/sys/devices/virtual/net/lo/type", print_field<kLoopbackIndex, &Interface::hardware_type>),
 };
+
+// The files of a host with the most NICs. Those of any other are a prefix.
+class FileTable {
+ public:
+  constexpr FileTable() {
+    for (const Builtin& file : kNetworkFiles) files_[count_++] = file;
+    add_interface(kLoopbackIndex, "lo");
+    for (int index = kEthernetIndex; const char* name : kInterfaceNames) add_interface(index++, name);
+  }
+
+  std::span<const Builtin> of(uint32_t nics) const {
+    return {files_, count_ - (kHostNicsMax - nics) * kEach};
+  }
+
+ private:
+  static constexpr size_t kEach = 1 + std::size(kInterfaceFiles), kOfInterfaces = (1 + kHostNicsMax) * kEach;
+
+  constexpr void add_interface(int index, std::string_view name) {
+    // UCX takes only a link for an interface.
+    files_[count_++] =
+        fixed_link(join({"/sys/class/net/", name}), join({"../../devices/virtual/net/", name}));
+    for (const InterfaceFile& file : kInterfaceFiles) {
+      if (index == kLoopbackIndex && file.name == "/speed") continue;
+      files_[count_++] = {.path = join({"/sys/devices/virtual/net/", name, file.name}),
+                          .print_numbered = file.print,
+                          .number = index};
+    }
+  }
+
+  constexpr std::string_view join(std::initializer_list<std::string_view> parts) {
+    const size_t first = letter_count_;
+    for (const std::string_view part : parts)
+      for (const char letter : part) letters_[letter_count_++] = letter;
+    return {letters_ + first, letter_count_ - first};
+  }
+
+  Builtin files_[std::size(kNetworkFiles) + kOfInterfaces] = {};
+  char letters_[48 * kOfInterfaces] = {};
+  size_t count_ = 0, letter_count_ = 0;
+};
+
+constexpr FileTable kFileTable;
 
 }  // namespace
 
-std::span<const Builtin> ModelStack::files() const { return kNetworkFiles; }
+std::span<const Builtin> ModelStack::files() const { return kFileTable.of(stack().ip().nics()); }
 
 }  // namespace slowlight::runtime

@@ -28,7 +28,11 @@ EthernetHeader frame_of(const Datagram& datagram) {
 
 sockaddr_ll sender_of(const Datagram& datagram) {
   const EthernetHeader frame = frame_of(datagram);
-  return link_address(frame.type, datagram.loopback ? kLoopbackIndex : kEthernetIndex,
+  const uint32_t own = datagram.arp        ? header_at<ArpPacket>(datagram.packet).target_ip
+                       : datagram.outgoing ? datagram.ip().source
+                                           : datagram.ip().destination;
+  return link_address(frame.type,
+                      datagram.loopback ? kLoopbackIndex : kEthernetIndex + stack().ip().nic_for(own),
                       datagram.outgoing ? PACKET_OUTGOING : PACKET_HOST, frame.source);
 }
 
@@ -45,7 +49,7 @@ class PacketSocket final : public DatagramSocket, private Waiter {
   long bind(const SocketAddress& address) override {
     const auto link = address.as<sockaddr_ll>();
     if (address.bytes < sizeof link || address.family() != AF_PACKET) return -EINVAL;
-    if (static_cast<uint32_t>(link.sll_ifindex) > kEthernetIndex) return -ENODEV;
+    if (!endpoint_.ip().has_interface(link.sll_ifindex)) return -ENODEV;
     endpoint_.interface = link.sll_ifindex;
     if (link.sll_protocol != 0) endpoint_.ether_type = __builtin_bswap16(link.sll_protocol);
     return 0;
@@ -61,8 +65,9 @@ class PacketSocket final : public DatagramSocket, private Waiter {
                offsetof(sockaddr_ll, sll_addr));
       return 0;
     }
-    const MacAddress mac =
-        endpoint_.interface == kEthernetIndex ? mac_of(endpoint_.ip().address()) : MacAddress{};
+    const MacAddress mac = endpoint_.interface >= kEthernetIndex
+                               ? mac_of(endpoint_.ip().address(endpoint_.interface - kEthernetIndex))
+                               : MacAddress{};
     name.set(link_address(endpoint_.ether_type, endpoint_.interface, 0, mac), kNameBytes);
     return 0;
   }
@@ -77,7 +82,7 @@ class PacketSocket final : public DatagramSocket, private Waiter {
       interface = link.sll_ifindex;
       ether_type = __builtin_bswap16(link.sll_protocol);
     }
-    if (interface != kLoopbackIndex && interface != kEthernetIndex) return -ENXIO;
+    if (interface == 0 || !endpoint_.ip().has_interface(interface)) return -ENXIO;
     if (type == SOCK_RAW) {
       EthernetHeader frame;
       if (bytes < sizeof frame) return -EINVAL;
@@ -126,6 +131,7 @@ class PacketSocket final : public DatagramSocket, private Waiter {
     Dispatch dispatch = endpoint_.dispatch();
     uint16_t unused = 0;
     if (const long error = read_control(message.control, dispatch, unused)) return error;
+    if (interface >= kEthernetIndex) dispatch.egress = interface - kEthernetIndex;
     return send_packet(header, message, dispatch, interface == kLoopbackIndex);
   }
 

@@ -84,8 +84,9 @@ long TcpSocket::connect(const SocketAddress& address) {
     return connection_->is_opening() && nonblocking() ? -EALREADY : await_connection(-EALREADY);
   Address peer;
   if (const long error = parse_remote(address, peer)) return error;
-  if (!port_.reaches(peer.ip)) return -ENETUNREACH;
-  const Address local{is_group(port_.local.ip) ? 0 : port_.local.ip, port_.local.port};
+  if (!port_.may_send_to(peer.ip)) return -ENETUNREACH;
+  Address local{is_group(port_.local.ip) ? 0 : port_.local.ip, port_.local.port};
+  if (local.ip == 0 && peer.ip != 0) local.ip = stack().ip().source_for(peer.ip, port_.interface);
   if (const long error = stack().tcp().connect(local, peer, options_, relay_, connection_)) return error;
   error_ = 0;
   give_up_chance_port();  // the connection holds it now

@@ -1,0 +1,119 @@
+// The addresses and routes of a kernel's interfaces.
+#include <linux/fib_rules.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+#include <net/route.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/addresses.hpp"
+#include "runtime/socket/linux/set_up.hpp"
+
+namespace slowlight::runtime {
+namespace {
+
+void put_address(sockaddr& place, uint32_t address) {
+  const sockaddr_in inet{AF_INET, 0, {__builtin_bswap32(address)}};
+  memcpy(&place, &inet, sizeof inet);
+}
+
+void add_route(long fd, const Subnet& subnet, char* device) {
+  rtentry route{.rt_flags = RTF_UP, .rt_dev = device};
+  put_address(route.rt_dst, subnet.address);
+  put_address(route.rt_genmask, subnet.mask());
+  set_up(__NR_ioctl, fd, SIOCADDRT, &route);
+}
+
+// The hardware address is 02:00 and then the IP address, as on the model's hosts.
+void bring_up(long fd, NicId nic) {
+  const uint32_t address = __builtin_bswap32(nic_address(nic));
+  ifreq request{.ifr_ifru = {.ifru_hwaddr = {ARPHRD_ETHER, {2}}}};
+  memcpy(request.ifr_name, kInterfaceNames[index_of(nic)], sizeof *kInterfaceNames);
+  memcpy(request.ifr_hwaddr.sa_data + 2, &address, sizeof address);
+  set_up(__NR_ioctl, fd, SIOCSIFHWADDR, &request);
+  const auto set_address = [&](int what, uint32_t value) {
+    put_address(request.ifr_addr, value);
+    set_up(__NR_ioctl, fd, what, &request);
+  };
+  set_address(SIOCSIFADDR, nic_address(nic));
+  set_address(SIOCSIFNETMASK, subnet_of(nic).mask());
+  request.ifr_flags = IFF_UP | IFF_NOARP;
+  set_up(__NR_ioctl, fd, SIOCSIFFLAGS, &request);
+  for (const Subnet& subnet : subnets_of_run(link::port().config.host_count)) {
+    if (index_of(nic) == 0 && !subnet.contains(nic_address(nic))) add_route(fd, subnet, request.ifr_name);
+  }
+}
+
+// A rule's header has a route's layout.
+void add_by_netlink(long fd, uint16_t type, const rtmsg& fixed,
+                    std::initializer_list<std::pair<uint16_t, uint32_t>> attributes) {
+  struct {
+    nlmsghdr header;
+    rtmsg fixed;
+    struct {
+      rtattr header;
+      uint32_t value;
+    } attributes[3];
+  } request{{NLMSG_LENGTH(sizeof fixed), type, NLM_F_REQUEST | NLM_F_CREATE | NLM_F_ACK}, fixed};
+  for (auto* next = request.attributes; const auto& [name, value] : attributes) {
+    *next++ = {{sizeof *next, name}, value};
+    request.header.nlmsg_len += sizeof *next;
+  }
+  set_up(__NR_write, fd, &request, request.header.nlmsg_len);
+  struct {
+    nlmsghdr header;
+    int error;
+  } answer;
+  const iovec room{&answer, sizeof answer};
+  set_up(__NR_readv, fd, &room, 1);
+  if (answer.error != 0)
+    fail_host((Text() << "its kernel refused a route (errno " << -answer.error
+                      << "). Several NICs need CONFIG_IP_MULTIPLE_TABLES")
+                  .view());
+}
+
+// A packet leaves by the NIC that has its source address, as on a server with source routing.
+void route_by_source(long fd, NicId nic) {
+  constexpr uint32_t kFirstTable = 100, kRulePriority = 1000;
+  const HostConfig& config = link::port().config;
+  const uint8_t table = kFirstTable + index_of(nic);
+  ifreq device{};
+  memcpy(device.ifr_name, kInterfaceNames[index_of(nic)], sizeof *kInterfaceNames);
+  set_up(__NR_ioctl, fd, SIOCGIFINDEX, &device);
+  const auto add_subnet = [&](const Subnet& subnet) {
+    add_by_netlink(fd, RTM_NEWROUTE,
+                   {AF_INET, subnet.prefix_bits, 0, 0, table, RTPROT_BOOT, RT_SCOPE_LINK, RTN_UNICAST},
+                   {{RTA_DST, __builtin_bswap32(subnet.address)}, {RTA_OIF, device.ifr_ifindex}});
+  };
+  if (config.has_route(index_of(nic), 0))
+    std::ranges::for_each(subnets_of_run(config.host_count), add_subnet);
+  for (uint32_t index = 1; index < config.nics; ++index) {
+    if (config.has_route(index_of(nic), index)) add_subnet(subnet_of(nic_of(config.id, index)));
+  }
+  for (const uint8_t action : {FR_ACT_TO_TBL, FR_ACT_UNREACHABLE}) {
+    add_by_netlink(fd, RTM_NEWRULE,
+                   {AF_INET, 0, 32, 0, action == FR_ACT_TO_TBL ? table : uint8_t{0}, 0, 0, action},
+                   {{FRA_SRC, __builtin_bswap32(nic_address(nic))}, {FRA_PRIORITY, kRulePriority}});
+  }
+}
+
+}  // namespace
+
+void bring_up_interfaces() {
+  const HostConfig& config = link::port().config;
+  const long fd = set_up(__NR_socket, AF_INET, SOCK_DGRAM);
+  for (uint32_t index = 0; index < config.nics; ++index) bring_up(fd, nic_of(config.id, index));
+  ifreq request{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
+  set_up(__NR_ioctl, fd, SIOCSIFFLAGS, &request);
+  set_up(__NR_close, fd);
+  if (config.nics == 1) return;
+  const long netlink = set_up(__NR_socket, AF_NETLINK, SOCK_RAW, NETLINK_ROUTE);
+  for (uint32_t index = 0; index < config.nics; ++index) route_by_source(netlink, nic_of(config.id, index));
+  set_up(__NR_close, netlink);
+}
+
+}  // namespace slowlight::runtime
