@@ -81,6 +81,15 @@ static const char* read_paths(void) {
   return text;
 }
 
+// Where hosts have several NICs, the address picks the one that has the same index at both ends.
+static void require_equal_nics(const char* line) {
+  const char* rest = line;
+  for (int column = 0; column < 10 && rest; ++column) rest = strchr(rest + 1, ',');
+  unsigned from = 0, to = 0;
+  if (rest && sscanf(rest, ",%u,%u", &from, &to) == 2 && from != to)
+    errx(1, "src_nic and dst_nic must be equal: %s", line);
+}
+
 static void read_flows(const char* path) {
   const char* paths = read_paths();
   FILE* file = fopen(path, "r");
@@ -92,6 +101,7 @@ static void read_flows(const char* path) {
     if (sscanf(line, "%u,%u,%u,%15[^,],%ld,%ld,%*[^,],%m[0-9 ],%ld,%d", &flow.id, &flow.src, &flow.dst,
                address, &flow.bytes, &flow.start_ns, &flow.after, &flow.delay_ns, &flow.after_count) < 6)
       errx(1, "bad flow: %s", line);
+    require_equal_nics(line);
     inet_pton(AF_INET, address, &flow.receiver.sin_addr);
     flow.rtt_ns = rtt_ns_to(flow.dst, paths);
     if (!(flows = reallocarray(flows, flow_count + 1, sizeof flow))) err(1, "flows");

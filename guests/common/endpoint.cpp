@@ -29,11 +29,10 @@ Endpoint::Endpoint(const Settings& settings, WireForm form)
       trimmable_(form.trimmable),
       head_bytes_(form.prefix_bytes + sizeof(Header)),
       payload_bytes_(payload_that_fits(settings, head_bytes_)),
-      player_(settings),
+      player_(*settings.player),
       socket_(settings, own_address(settings, player_), form.prefix_bytes, payload_bytes_),
       reused_payload_(settings.fresh_payload ? 0 : payload_bytes_) {
   if (!settings.fresh_payload) fill_payload(settings.index, reused_payload_.data(), reused_payload_.size());
-  report_carried_at_the_end(settings);
 }
 
 uint32_t Endpoint::packets_in(const Flow& flow) const {
@@ -43,12 +42,12 @@ uint32_t Endpoint::packets_in(const Flow& flow) const {
 Outbound Endpoint::open_outbound(Flow& flow) {
   const Peer peer{socket_address(flow.dst_address, settings_.port_of(flow.dst)),
                   socket_.ports().take_for_flow_to(flow.dst)};
-  return {&flow, peer, settings_.path_to(flow.dst).round_trip, Scoreboard(packets_in(flow))};
+  return {&flow, peer, path_of(settings_, flow).round_trip, Scoreboard(packets_in(flow))};
 }
 
 Inbound Endpoint::open_inbound(Flow& flow, const sockaddr_in& from) {
   ++open_inbound_;
-  return {&flow, {from}, settings_.path_to(flow.src), packets_in(flow)};
+  return {&flow, {from}, path_of(settings_, flow), packets_in(flow)};
 }
 
 void Endpoint::close_inbound(const Inbound& in, Nanos now) {

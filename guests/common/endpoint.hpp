@@ -57,6 +57,7 @@ struct WireForm {
 
 class Endpoint {
  public:
+  // `settings` come from Settings::for_nic().
   Endpoint(const Settings& settings, WireForm form);
 
   FlowPlayer& player() { return player_; }
@@ -112,7 +113,7 @@ class Endpoint {
   uint32_t payload_bytes_;
   uint32_t open_inbound_ = 0;
   FineTime link_free_at_;
-  FlowPlayer player_;
+  FlowPlayer& player_;
   BatchSocket socket_;
   std::vector<char> reused_payload_;
 };

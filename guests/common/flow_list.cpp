@@ -29,6 +29,11 @@ std::optional<Flow> parse(std::string_view row) {
   flow.after = take_until(row, ',');
   if (!row.empty() && !take_number(row, flow.delay)) return {};
   if (!row.empty() && !take_number(row, flow.awaited)) return {};
+  if (!row.empty() && !(take_number(row, flow.src_nic) && take_number(row, flow.dst_nic) &&
+                        take_address(row, flow.src_address) && take_number(row, flow.path.round_trip) &&
+                        take_number(row, flow.path.switches))) {
+    return {};
+  }
   return flow;
 }
 
@@ -66,6 +71,7 @@ FlowList::FlowList(const char* path, uint32_t host) : rows_(map_file(path)) {
           path, number);
     longest_delay_ = std::max(longest_delay_, flow->delay);
     own_count_ += flow->src == host || flow->dst == host;
+    if (flow->src_address != 0) note_nics(*flow, host);
     by_start &= !last || last->start <= flow->start;
     ids_rise &= by_start && (!last || last->id < flow->id);
     last = flow;
@@ -74,6 +80,14 @@ FlowList::FlowList(const char* path, uint32_t host) : rows_(map_file(path)) {
   if (ids_rise) return;
   for (Cursor at = begin(), next = at; const std::optional<Flow> flow = next.next(); at = next)
     by_id_.emplace(flow->id, at);
+}
+
+void FlowList::note_nics(const Flow& flow, uint32_t host) {
+  if (flow.src != host && flow.dst != host) return;
+  const size_t nic = flow.src == host ? flow.src_nic : flow.dst_nic;
+  own_addresses_.resize(std::max(own_addresses_.size(), nic + 1));
+  has_inside_ |= flow.is_inside();
+  if (!flow.is_inside()) own_addresses_[nic] = flow.src == host ? flow.src_address : flow.dst_address;
 }
 
 void FlowList::sort_by_start() {

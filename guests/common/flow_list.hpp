@@ -21,7 +21,20 @@ struct Flow {
   std::string_view after;     // the ids of the flows that must be done at `src` before this one begins
   Nanos delay = 0;            // a further wait after those
   const char* row = nullptr;  // in the list's text
+
+  // Only where hosts have several NICs.
+  uint32_t src_address = 0;
+  uint8_t src_nic = 0, dst_nic = 0;
+  Path path;
+
+  bool is_inside() const { return src == dst; }
 };
+
+// The way to the other end of one of this host's flows.
+inline const Path& path_of(const Settings& settings, const Flow& flow) {
+  return flow.src_address != 0 ? flow.path
+                               : settings.path_to(flow.src == settings.index ? flow.dst : flow.src);
+}
 
 // Takes the first of some ids that blanks separate.
 std::optional<uint32_t> take_id(std::string_view& ids);
@@ -58,11 +71,17 @@ class FlowList {
   // How many the host sends or receives.
   size_t own_count() const { return own_count_; }
 
+  // By index, those of the host's NICs that have flows with other hosts, and else 0. Empty if no flow names
+  // one.
+  const std::vector<uint32_t>& own_addresses() const { return own_addresses_; }
+  bool has_inside() const { return has_inside_; }
+
   Nanos longest_delay() const { return longest_delay_; }
 
  private:
   static constexpr size_t kRowBytesMin = sizeof "0,0,0,0.0.0.0,1,0";  // with its line end
 
+  void note_nics(const Flow& flow, uint32_t host);
   void sort_by_start();
 
   std::string_view rows_;
@@ -71,6 +90,8 @@ class FlowList {
   std::unordered_map<uint32_t, Cursor>
       by_id_;  // only if the ids do not rise, as they do in the emulator's lists
   Nanos longest_delay_ = 0;
+  std::vector<uint32_t> own_addresses_;
+  bool has_inside_ = false;
 };
 
 }  // namespace guest

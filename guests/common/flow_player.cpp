@@ -129,7 +129,7 @@ Flow* FlowPlayer::take_next() {
 void FlowPlayer::finish(const Flow& flow, Nanos now) {
   const uint32_t id = flow.id;
   --unfinished_;
-  if ((flow.src == host_) == sender_reports_) {
+  if (flow.is_inside() || (flow.src == host_) == sender_reports_) {
     std::array<char, 40> row{};
     char* end = std::to_chars(row.data(), &row[12], id).ptr;
     *end++ = ',';

@@ -29,7 +29,7 @@ class FlowPlayer {
   Flow* take_due(Nanos now) { return now < next_start_ ? nullptr : take_next(); }
 
   // The last byte has been read, or at the sender, acknowledged. Reports it if that falls to this end, and
-  // destroys `flow`.
+  // destroys `flow`. A flow inside the host is finished once, for both its ends.
   void finish(const Flow& flow, Nanos now);
 
   bool all_finished() const { return unfinished_ == 0; }

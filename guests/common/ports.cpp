@@ -33,6 +33,7 @@ size_t receive_waiting(int fd, std::span<mmsghdr> messages) {
 // Ports choose no path on loopback, or where packets are sprayed.
 Ports::Ports(const Settings& settings, const sockaddr_in& own)
     : has_one_(settings.spraying == Extent::kAll || ntohl(own.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET),
+      nic_address_(settings.nic_address),
       sockets_{open_socket()} {
   if (bind(sockets_[kListening], reinterpret_cast<const sockaddr*>(&own), sizeof own) != 0)
     die("cannot bind UDP port %u: %s", ntohs(own.sin_port), strerror(errno));
@@ -46,13 +47,16 @@ Ports::Number Ports::take_for_flow_to(uint32_t host) {
   return port;
 }
 
-// Its first send binds it.
+// Its first send binds it, unless it needs a NIC of its own.
 void Ports::open_another() {
   if (epoll_ < 0) {
     epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
     watch(kListening);
   }
   sockets_.push_back(open_socket());
+  const sockaddr_in own{.sin_family = AF_INET, .sin_addr = {nic_address_}};
+  if (nic_address_ != 0)
+    must(bind(sockets_.back(), reinterpret_cast<const sockaddr*>(&own), sizeof own), "bind");
   watch(sockets_.size() - 1);
 }
 

@@ -36,11 +36,15 @@ class Ports {
   // begin as kListening.
   size_t receive(std::span<mmsghdr> messages, std::span<Number> ports, Nanos timeout);
 
+  // It is readable whenever one of the sockets is.
+  int descriptor() const { return epoll_ < 0 ? sockets_[kListening] : epoll_; }
+
  private:
   void open_another();
   void watch(Number port) const;
 
   const bool has_one_;
+  const uint32_t nic_address_;
   bool more_waiting_ = false;  // the last batch was full
   int epoll_ = -1;             // once there are two
   std::vector<int> sockets_;

@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -77,6 +78,15 @@ void die(const char* format, ...) {
 int must(int result, const char* call) {
   if (result < 0) die("%s: %s", call, strerror(errno));
   return result;
+}
+
+Settings Settings::for_nic(uint32_t nic, uint32_t address, FlowPlayer& shared) const {
+  Settings settings = *this;
+  settings.nic_address = address;
+  settings.player = &shared;
+  if (const uint64_t rate = hint(("SLOWLIGHT_RATE_BPS_" + std::to_string(nic)).c_str(), 0, 1))
+    settings.ns_per_byte = 8e9 / static_cast<double>(rate);
+  return settings;
 }
 
 const Path& Settings::path_to(uint32_t host) const {

@@ -57,8 +57,13 @@ struct Option {
   uint32_t most = UINT16_MAX;
 };
 
+class FlowPlayer;
+
 struct Settings {
   Settings(int argc, char** argv, std::initializer_list<Option> own_options);
+
+  // Those of a transport that has one NIC to itself.
+  Settings for_nic(uint32_t nic, uint32_t address, FlowPlayer& shared) const;
 
   // Each host has its own port, so that many can share one machine's loopback.
   uint16_t port_of(uint32_t host) const { return first_port + host % 20'000; }
@@ -87,6 +92,10 @@ struct Settings {
   Extent spraying, marking, trimming;
   Nanos load_from, load_to;  // see carried.hpp
   std::vector<Path> paths;   // by first host, from 0
+
+  // Set by for_nic().
+  uint32_t nic_address = 0;  // in network byte order; 0 if hosts have one NIC
+  FlowPlayer* player = nullptr;
 };
 
 }  // namespace guest

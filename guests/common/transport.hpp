@@ -1,5 +1,5 @@
-// The event loop of a reliable UDP transport. A subclass adds congestion control: who may send what, and
-// when.
+// A reliable UDP transport on one NIC, which TransportLoop runs. A subclass adds congestion control: who may
+// send what, and when.
 //
 // Every timer is the sender's. It probes when a flow has been unable to send for a while, and the answer
 // tells it what was lost, brings any credit that went missing, or says that the flow is done.
@@ -21,26 +21,31 @@ class Transport {
       : settings_(settings), endpoint_(settings, form) {}
   virtual ~Transport() = default;
 
-  // Returns once all flows are finished, and the peers have had time to ask again for a lost kDone.
-  void run(bool spins = false) {
-    FlowPlayer& player = endpoint_.player();
-    const Nanos linger = std::max(kLingerMin, kLingerProbes * longest_wait(settings_.longest_round_trip()));
-    Nanos now = clock_now();
-    for (Nanos last_heard = now; !player.all_finished() || now < last_heard + linger;) {
-      while (Flow* flow = player.take_due(now)) start(*flow, now);
-      while (now >= next_probe()) probe_if_due(probes_.first(), now);
-      const Nanos next_service = service(now);
-      endpoint_.socket().flush();
-      const Nanos deadline = player.all_finished()
-                                 ? last_heard + linger
-                                 : std::min({next_service, next_probe(), player.next_start()});
-      const auto datagrams = endpoint_.socket().receive(spins ? 0 : std::min(deadline - now, kWaitMax));
-      const Nanos wanted = std::max(deadline, now);
-      now = clock_now();
-      late_ = std::clamp<Nanos>(now - wanted, 0, late_max_);
-      if (!datagrams.empty()) last_heard = now;
-      for (const Datagram& datagram : datagrams) dispatch(datagram, now);
-    }
+  // After the last flow: how long the peers may need to ask again for a lost kDone.
+  Nanos linger() const {
+    return std::max(kLingerMin, kLingerProbes * longest_wait(settings_.longest_round_trip()));
+  }
+
+  BatchSocket& socket() { return endpoint_.socket(); }
+
+  void start(Flow& flow, Nanos now) {
+    Out& out = outbound_.emplace(flow.id, Out{endpoint_.open_outbound(flow)}).first->second;
+    out.turn = ++turns_;
+    on_start(out, now);
+    line_up(out);
+  }
+
+  // Returns when there is next something to send.
+  Nanos send_due(Nanos now) {
+    while (now >= next_probe()) probe_if_due(probes_.first(), now);
+    const Nanos next_service = service(now);
+    endpoint_.socket().flush();
+    return std::min(next_service, next_probe());
+  }
+
+  void take(std::span<const Datagram> datagrams, Nanos now, Nanos late) {
+    late_ = std::clamp<Nanos>(late, 0, late_max_);
+    for (const Datagram& datagram : datagrams) dispatch(datagram, now);
   }
 
  protected:
@@ -98,7 +103,6 @@ class Transport {
   std::map<uint32_t, In> inbound_;
 
  private:
-  static constexpr Nanos kWaitMax = 86'400'000'000'000;
   static constexpr int kLatePacketsMax = 64;
 
   // The longest wait for a probe, in round trips and in the times that a probe takes on the link: a thousand
@@ -110,13 +114,6 @@ class Transport {
   // A sender whose receiver has left probes for ever, so that takes the loss of so many probes in a row.
   static constexpr Nanos kLingerProbes = 32;
   static constexpr Nanos kLingerMin = 1'000'000'000;
-
-  void start(Flow& flow, Nanos now) {
-    Out& out = outbound_.emplace(flow.id, Out{endpoint_.open_outbound(flow)}).first->second;
-    out.turn = ++turns_;
-    on_start(out, now);
-    line_up(out);
-  }
 
   void line_up(Out& out) { out.can_send() ? senders_.put(out, {rank(out), out.turn}) : senders_.remove(out); }
 

@@ -64,7 +64,7 @@ class HomaPlayer {
   void start(Flow& flow) {
     Sending& sending = sending_[flow.id] = {&flow};
     const double path_bytes =
-        static_cast<double>(settings_.path_to(flow.dst).round_trip) / settings_.ns_per_byte;
+        static_cast<double>(path_of(settings_, flow).round_trip) / settings_.ns_per_byte;
     const uint32_t window = window_ != 0 ? window_ : 2 + static_cast<uint32_t>(path_bytes / kPieceBytes);
     while (sending.sent < std::min(window, pieces_of(flow))) send_piece(sending);
   }
@@ -77,6 +77,7 @@ class HomaPlayer {
     content_ = {{&label, sizeof label}};
     for (; left != 0; left -= content_.back().iov_len)
       content_.push_back({bytes_.data(), std::min(left, bytes_.size())});
+    require_equal_nics(flow);
     socket_.request(socket_address(flow.dst_address, settings_.port_of(flow.dst)), content_, flow.id);
   }
 

@@ -12,7 +12,7 @@
 #include <cstdio>
 #include <cstring>
 
-#include "common/transport.hpp"
+#include "common/transport_loop.hpp"
 #include "hpcc/readings.hpp"
 
 namespace guest {
@@ -190,5 +190,5 @@ int main(int argc, char** argv) {
       {{"--target", "the utilization to hold, in percent (95)", &target_percent},
        {"--increase", "bytes added to a window at each step (80, scaled to the path)", &increase_bytes},
        {"--log", "1: append each flow's window to series.csv, once a round trip", &logs}});
-  guest::Hpcc(settings, target_percent, increase_bytes, logs != 0).run();
+  guest::TransportLoop<guest::Hpcc>(settings, target_percent, increase_bytes, logs != 0).run();
 }

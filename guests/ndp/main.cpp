@@ -5,7 +5,7 @@
 // rate and deals them out in turn, so after the first round trip nothing queues for it.
 #include <deque>
 
-#include "common/transport.hpp"
+#include "common/transport_loop.hpp"
 
 namespace guest {
 namespace {
@@ -93,5 +93,5 @@ int main(int argc, char** argv) {
   const guest::Settings settings(
       argc, argv,
       {{"--window", "packets that a flow sends before its first pull (one round trip's)", &window}});
-  guest::Ndp(settings, window).run();
+  guest::TransportLoop<guest::Ndp>(settings, window).run();
 }

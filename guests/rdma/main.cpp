@@ -23,11 +23,9 @@ constexpr Nanos kAheadMin = 200'000;
 constexpr Nanos kAheadForEach = 200;  // more, for each of the most flows that start together
 constexpr int kMadeInARow = 4;        // between two looks for completions
 
-uint32_t src_nic(const Flow&) { return 0; }
-uint32_t dst_nic(const Flow&) { return 0; }
-
 // The list leaves it out if hosts have one NIC, whose addresses count up.
 uint32_t source_address(const Flow& flow) {
+  if (flow.src_address != 0) return flow.src_address;
   constexpr uint32_t kFirstSubnet = 0xc612'0000, kFirstSubnetHosts = 131'070, kSecondSubnet = 0xf000'0000;
   return htonl((flow.src < kFirstSubnetHosts ? kFirstSubnet : kSecondSubnet) + flow.src + 1);
 }
@@ -42,8 +40,8 @@ class RdmaPlayer {
         messages_(settings, message_bytes) {
     Nanos together = 0, last_start = 0;
     for (FlowList::Cursor flows = later_; const std::optional<Flow> flow = flows.next();) {
-      if (flow->src == host_) open_device(src_nic(*flow));
-      if (flow->dst == host_) open_device(dst_nic(*flow));
+      if (flow->src == host_) open_device(flow->src_nic);
+      if (flow->dst == host_) open_device(flow->dst_nic);
       together = std::exchange(last_start, flow->start) == flow->start ? together + 1 : 1;
       ahead_ = std::max(ahead_, kAheadMin + together * kAheadForEach);
     }
@@ -71,9 +69,9 @@ class RdmaPlayer {
   static End end_of(const Flow& flow, bool sends) {
     constexpr uint32_t kFirstOwn = Messages::kUntouchedKey + 1, kShared = 1 << 23, kSending = 1 << 22;
     const uint32_t peer =
-        sends ? kSending | dst_nic(flow) << kHostBits | flow.dst : src_nic(flow) << kHostBits | flow.src;
+        sends ? kSending | flow.dst_nic << kHostBits | flow.dst : flow.src_nic << kHostBits | flow.src;
     const uint32_t number = flow.after.empty() ? kFirstOwn + flow.id % (kShared - kFirstOwn) : kShared | peer;
-    return (sends ? src_nic(flow) : dst_nic(flow)) << 24 | number;
+    return (sends ? flow.src_nic : flow.dst_nic) << 24 | number;
   }
   static uint32_t number_of(End end) { return end % (1 << 24); }
 

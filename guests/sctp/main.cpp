@@ -103,8 +103,10 @@ class SctpPlayer {
   void run() {
     for (Nanos now = clock_now(), last_busy = now; !player_.all_finished() || now < last_busy + kLinger;) {
       while (Flow* flow = player_.take_due(now)) {
-        peers_[flow->dst].queued.push_back(flow);
-        start_queued(peers_[flow->dst]);
+        require_equal_nics(*flow);
+        Peer& peer = peers_[flow->dst_nic << 24 | flow->dst];
+        peer.queued.push_back(flow);
+        start_queued(peer);
       }
       while (usrsctp_get_events(listener_) & SCTP_EVENT_READ) accept();
       while (!stirred_.empty()) advance_next(now);
@@ -174,7 +176,7 @@ class SctpPlayer {
   void start(Flow& flow, Peer& receiver) {
     void* path =
         tunnel_.take_path_to(flow.dst, socket_address(flow.dst_address, settings_.port_of(flow.dst)));
-    Socket* socket = open_socket(sctp_address(path, 0), settings_.path_to(flow.dst).round_trip);
+    Socket* socket = open_socket(sctp_address(path, 0), path_of(settings_, flow).round_trip);
     sockaddr_conn peer = sctp_address(path, kSctpPort);
     if (usrsctp_connect(socket, reinterpret_cast<sockaddr*>(&peer), sizeof peer) != 0 &&
         errno != EINPROGRESS) {

@@ -73,7 +73,7 @@ class TcpPlayer {
     watch(listener_, EPOLLIN);
     if (settings.marking == Extent::kNone) refuse_dctcp(listener_);
     for (FlowList::Cursor flows = later_; const std::optional<Flow> flow = flows.next_from(settings.index);)
-      count(*flow, peers_[flow->dst]);
+      count(*flow, peers_[way_of(*flow)]);
     if (const std::optional<Flow> first = FlowList::Cursor(later_).next()) first_start_ = first->start;
     if (!per_flow) foreseen_ = later_.next_from(settings.index);
   }
@@ -103,7 +103,8 @@ class TcpPlayer {
   struct Peer {
     uint32_t host = 0;
     Nanos brief = 0;  // kBriefTrips of its round trips
-    decltype(Flow::dst_address) address{};
+    uint32_t address = 0, own_address = 0;
+    uint64_t way = 0;
     uint32_t unstarted = 0;   // flows to it
     uint32_t expected = 0;    // those of them that start soon
     uint32_t waiting = 0;     // and those that may, but wait for others
@@ -127,10 +128,17 @@ class TcpPlayer {
     Flow* flow;  // null if the connection had none
   };
 
+  // Flows share connections only if they have the same two NICs.
+  static uint64_t way_of(const Flow& flow) {
+    return uint64_t{flow.src_nic} << 40 | uint64_t{flow.dst_nic} << 32 | flow.dst;
+  }
+
   void count(const Flow& flow, Peer& peer) {
     peer.host = flow.dst;
-    peer.brief = kBriefTrips * settings_.path_to(flow.dst).round_trip;
+    peer.brief = kBriefTrips * path_of(settings_, flow).round_trip;
     peer.address = flow.dst_address;
+    peer.own_address = flow.src_address;
+    peer.way = way_of(flow);
     ++peer.unstarted;
     if (!flow.after.empty() && !std::exchange(peer.has_waits, true)) ++peers_with_waits_;
   }
@@ -197,7 +205,7 @@ class TcpPlayer {
   }
 
   void start(Flow& flow, Nanos now) {
-    Peer& peer = peers_[flow.dst];
+    Peer& peer = peers_[way_of(flow)];
     --peer.unstarted;
     find_connection(flow, peer, now);
     if (per_flow_) return;
@@ -245,7 +253,7 @@ class TcpPlayer {
         look_at_ = std::min(look_at_, flow.start - ahead_);
         break;
       }
-      Peer& peer = peers_[flow.dst];
+      Peer& peer = peers_[way_of(flow)];
       foresee(flow, peer);
       ask_to_top_up(peer);
     }
@@ -255,8 +263,14 @@ class TcpPlayer {
     Stream& stream = add_stream(open_socket());
     stream.sends = true;
     stream.peer = peer.host;
+    stream.way = peer.way;
     stream.opened_at = now;
     set_option(stream.fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytesMax);
+    if (peer.own_address != 0) {
+      const sockaddr_in own = socket_address(peer.own_address, 0);
+      set_option(stream.fd, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+      must(bind(stream.fd, reinterpret_cast<const sockaddr*>(&own), sizeof own), "bind");
+    }
     const sockaddr_in address = socket_address(peer.address, settings_.port_of(peer.host));
     if (connect(stream.fd, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
         errno != EINPROGRESS)
@@ -286,7 +300,7 @@ class TcpPlayer {
     const bool is_new = !std::exchange(stream.connected, true);
     if (stream.flow != nullptr) return io_.write(stream);
     if (!was_busy && !is_new) return;
-    Peer& peer = peers_[stream.peer];
+    Peer& peer = peers_[stream.way];
     if (!was_busy) peer.opening.erase(stream.place);
     if (!peer.queued.empty()) {
       play(*peer.queued.front(), stream);
@@ -302,7 +316,7 @@ class TcpPlayer {
   void on_broken(Stream& stream) {
     if (stream.moved != 0) die("the connection to host %u broke in flow %u", stream.peer, stream.flow->id);
     close(stream.fd);
-    Peer& peer = peers_[stream.peer];
+    Peer& peer = peers_[stream.way];
     if (stream.flow == nullptr) (stream.connected ? peer.spare : peer.opening).erase(stream.place);
     refused_.emplace(clock_now() + peer.brief, Refusal{&peer, stream.flow});
     look_at_ = std::min(look_at_, refused_.begin()->first);
@@ -319,7 +333,7 @@ class TcpPlayer {
   FlowPlayer player_;
   std::optional<Flow> foreseen_;  // the first that is too far off to be counted
   FlowList::Cursor later_ = player_.list().begin();
-  std::unordered_map<uint32_t, Peer> peers_;
+  std::unordered_map<uint64_t, Peer> peers_;  // by way_of()
   uint32_t peers_with_waits_ = 0;
   std::deque<Peer*> to_top_up_;                             // each entry may earn one connection
   uint32_t extra_credit_ = kExtrasAtOnce * kFlowsPerExtra;  // in flows

@@ -70,7 +70,7 @@ size_t StreamIo::take(Stream& stream, const char* bytes, size_t size) {
   if (fresh_) check(*stream.flow, offset, bytes, size);
   stream.moved += size;
   if (offset + size < stream.flow->bytes) return size;
-  player_.finish(*stream.flow, clock_now());
+  if (!stream.flow->is_inside()) player_.finish(*stream.flow, clock_now());  // else the answer finishes it
   if (send(stream.fd, "", 1, MSG_NOSIGNAL) != 1) die("cannot answer flow %u: %s", stream.id, strerror(errno));
   stream.flow = nullptr;
   stream.moved = 0;

@@ -16,6 +16,7 @@ struct Stream {
   bool sends = false;
   bool connected = false;
   uint32_t peer = 0;               // of a sending end
+  uint64_t way = 0;                // likewise: that host, with the NICs at both ends
   Flow* flow = nullptr;            // null between flows
   uint64_t moved = 0;              // of this flow's bytes on the wire, the id included
   uint32_t id = 0;                 // at a receiving end, as far as it has come

@@ -7,7 +7,7 @@
 // link. Each flow has its own round trip, so credit is weighed as a part of the flow's window.
 #include <utility>
 
-#include "common/transport.hpp"
+#include "common/transport_loop.hpp"
 
 namespace guest {
 namespace {
@@ -234,5 +234,5 @@ int main(int argc, char** argv) {
        {"--overcommit", "credit that a receiver gives out, in percent of one flow's window (150)",
         &overcommit_percent},
        {"--spin", "1: poll the socket and the clock in a loop, and never sleep", &spins}});
-  guest::ReceiverDriven(settings, unscheduled, overcommit_percent).run(spins != 0);
+  guest::TransportLoop<guest::ReceiverDriven>(settings, unscheduled, overcommit_percent).run(spins != 0);
 }

@@ -63,8 +63,10 @@ constexpr HostId host_of_node(NodeId node) { return HostId{uint32_t{node}}; }  /
 constexpr ElementId element_of(HostId host) { return ElementId{uint32_t{host}}; }
 constexpr HostId host_of_element(ElementId element) { return HostId{uint32_t{element}}; }  // likewise
 
-// A packet's identity: the NIC that sent it, and how many packets that sent before it.
-constexpr uint64_t packet_id(NicId source, uint32_t sequence) { return uint64_t{source} << 32 | sequence; }
+// A packet's identity: the host that sent it, and how many packets that sent before it.
+constexpr uint64_t packet_id(NicId source, uint32_t sequence) {
+  return uint64_t{host_of(source)} << 32 | sequence;
+}
 
 }  // namespace slowlight
 

@@ -59,7 +59,7 @@ struct NetSettings {
   uint32_t socket_buffer_bytes = 4'000'000;
   TcpSettings tcp;
   // internal_rate: at which each NIC sends to the other NICs of its own host.
-  Rate internal_rate{3'600'000'000'000};
+  Rate internal_rate{};
 
   void serialize(auto& archive) {
     archive(packet_cost, tx_delay, rx_delay, nic_queue_bytes, socket_buffer_bytes, tcp, internal_rate);

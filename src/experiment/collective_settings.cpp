@@ -1,6 +1,7 @@
 #include "experiment/collective_settings.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "experiment/formats/flow_list.hpp"
 #include "experiment/limits.hpp"
@@ -25,6 +26,25 @@ FlowClass read_name(const Setting& name, std::string_view default_name, size_t p
   return kind;
 }
 
+void put_ranks_on_nics(const Setting& setting, const Topology& topology, CollectiveSettings& collective) {
+  std::vector<uint8_t> indices;
+  if (!setting.is_list() && setting.text() == "all") {
+    while (indices.size() < topology.host_nics()) indices.push_back(indices.size());
+  } else {
+    for (const Setting& item : setting.items()) {
+      const uint8_t index = item.integer(0, topology.host_nics() - 1);
+      if (std::ranges::count(indices, index) != 0) item.fail("names NIC {} again.\nName each once.", index);
+      indices.push_back(index);
+    }
+  }
+  if (indices.empty()) setting.fail("names no NIC.\nWrite all, or a list such as [0, 1].");
+  for (const HostId host : std::exchange(collective.hosts, {})) {
+    collective.hosts.insert(collective.hosts.end(), indices.size(), host);
+    collective.nics.insert(collective.nics.end(), indices.begin(), indices.end());
+  }
+}
+
+// A host's ranks stay together and in their order, so `nics` still fits.
 void read_order(const Setting& setting, const Topology& topology, CollectiveSettings& collective) {
   const auto order = setting.choice<RankOrder>({"given", "random", "rack"});
   collective.is_shuffled = order == RankOrder::kRandom;
@@ -81,10 +101,11 @@ void read_collectives(const Setting& section, const Experiment& experiment, cons
     size_t place = 0;
     for (const Setting& item : section[key].items()) {
       item.allow_keys(
-          {"name", "size", "hosts", "order", "start", "iterations", "compute", "window", "chunk"});
+          {"name", "size", "hosts", "nics", "order", "start", "iterations", "compute", "window", "chunk"});
       CollectiveSettings collective{shape, read_name(item["name"], default_name, place++, traffic),
                                     item["hosts"].or_default("all").hosts_in_order(traffic.hosts),
                                     item["size"].bytes(1, kFlowBytesMax), traffic.start};
+      if (item["nics"]) put_ranks_on_nics(item["nics"], topology, collective);
       if (collective.hosts.size() < 2) item["hosts"].fail("names one host.\nName at least two.");
       if (const Setting start = item["start"]) {
         collective.start = time_from_ns(to_ns(start.time()));

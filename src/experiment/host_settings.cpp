@@ -90,8 +90,7 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   contract::NetSettings& net = settings.net;
   net.tx_delay = read_cost(section["tx_delay"], "0ns");
   net.rx_delay = read_cost(section["rx_delay"], "0ns");
-  if (topology.host_nics() > 1 || section["internal_rate"])
-    net.internal_rate = section["internal_rate"].or_default("3600Gbps").rate();
+  net.internal_rate = topology.internal_rate();
   demand.round_trip += 2 * (net.tx_delay + net.rx_delay);
   if (uses_linux(section)) {
     if (settings.uptime < contract::KernelConfig::kBootTime)

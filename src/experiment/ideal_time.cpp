@@ -119,6 +119,7 @@ const std::vector<PathSurvey>& EmptyNetwork::surveys(NicId source, NicId destina
 }
 
 Duration EmptyNetwork::one_way(NicId source, NicId destination, uint64_t bytes, uint32_t packet_bytes) {
+  if (host_of(source) == host_of(destination)) return topology_.transfer_time_min(source, destination, bytes);
   const Train train(bytes, packet_bytes);
   const Rate host_rate = std::min(topology_.uplink(source).rate, topology_.uplink(destination).rate);
   Duration between = Duration::max();
@@ -175,6 +176,7 @@ IdealTimes::IdealTimes(const Experiment& experiment, const Topology& topology)
 
 // A minimal packet's time, but for one of the hosts' links.
 Duration IdealTimes::latency(NicId source, NicId destination) {
+  if (host_of(source) == host_of(destination)) return {};
   const Rate slower = std::min(topology_.uplink(source).rate, topology_.uplink(destination).rate);
   return network_.one_way(source, destination, 0) - slower.serialization(kUdpHeaderBytes);
 }
@@ -189,10 +191,12 @@ VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
   std::vector<VirtualTime> known;
   for (const FlowId id : waits.after) {
     const auto& [begins, arrives, wire_bytes, source, destination] = passages_.of(id, flow);
-    const bool is_sent = source == flow.src;
+    const bool is_sent = host_of(source) == host_of(flow.src);
     const Duration answer = is_sent ? network_.one_way(destination, source, 0) : 0ns;
     known.push_back(later_by(arrives, answer));
-    if (waits.after.size() > 1 && waits.enough == 0)
+    const bool shares_link =
+        host_of(source) != host_of(destination) && (is_sent ? source : destination) == flow.src;
+    if (shares_link && waits.after.size() > 1 && waits.enough == 0)
       (is_sent ? out : in).add(begins, wire_bytes, latency(source, destination) + answer);
   }
   const auto last = known.begin() + static_cast<ptrdiff_t>(waits.needed() - 1);

@@ -205,6 +205,10 @@ std::map<std::string, std::string> base_environment(const Experiment& experiment
     env["SLOWLIGHT_MTU"] = std::to_string(experiment.topology.mtu);
     env["SLOWLIGHT_PATHS"] = kPathsPath;
     env["SLOWLIGHT_RATE_BPS"] = std::to_string(experiment.topology.host_rate(host).bits_per_second);
+    for (uint32_t index = 1; index < experiment.topology.host_nics(); ++index) {
+      env[fmt::format("SLOWLIGHT_RATE_BPS_{}", index)] =
+          std::to_string(experiment.topology.nic_rate(nic_of(host, index)).bits_per_second);
+    }
     env["SLOWLIGHT_RTT_NS"] = std::to_string(to_ns(experiment.base_round_trip));
   }
   return env;

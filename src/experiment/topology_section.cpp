@@ -267,6 +267,8 @@ TopologySettings read_topology_section(const Setting& root, const Path& folder) 
   } else {
     check_graph(shape, nics, settings.graph);
   }
+  if (const Setting rate = root["host"]["internal_rate"]; rate || settings.host_nics() > 1)
+    settings.internal_rate = rate.or_default(format_rate(settings.internal_rate)).rate();
   // An MTU is by custom a bare number.
   const Setting mtu = section["mtu"].or_default("4200");
   settings.mtu = parse_number(mtu.text()) ? mtu.integer(kMtuMin, kMtuMax) : mtu.bytes(kMtuMin, kMtuMax);

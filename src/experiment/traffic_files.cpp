@@ -10,15 +10,15 @@ constexpr size_t kPairsKeptMax = 1 << 20;
 
 }  // namespace
 
-std::shared_ptr<const TrafficFiles::ByRack> TrafficFiles::survey_from(HostId host) {
-  const uint32_t rack = topology_.node(node_of(host)).rack;
+std::shared_ptr<const TrafficFiles::ByRack> TrafficFiles::survey_from(NicId nic) {
+  const uint32_t rack = topology_.rack_of(nic);
   std::unique_lock lock(mutex_);
   if (surveys_.contains(rack)) return surveys_[rack];
   lock.unlock();
-  const auto by_node = survey_longest(topology_, experiment_.switches, nic_of(host), kUdpHeaderBytes);
+  const auto by_node = survey_longest(topology_, experiment_.switches, nic, kUdpHeaderBytes);
   auto by_rack = std::make_shared<ByRack>(topology_.racks());
-  for (HostId other = 0; other < topology_.hosts(); ++other)
-    (*by_rack)[topology_.node(node_of(other)).rack] = by_node[topology_.uplink(nic_of(other)).to];
+  for (uint32_t other = 0; other < topology_.racks(); ++other)
+    (*by_rack)[other] = by_node[topology_.tor(other)];
   lock.lock();
   if (surveys_.size() * by_rack->size() > kPairsKeptMax) surveys_.clear();
   return surveys_[rack] = by_rack;
@@ -31,31 +31,53 @@ Duration TrafficFiles::time_to_answer(HostId host) const {
          4 * settings.call_cost;
 }
 
+FlowPath TrafficFiles::path_of(HostId host, const Flow& flow, Surveys& surveys) {
+  if (flow.is_inside()) return {to_ns(2 * time_to_answer(host)) + 1, 0};
+  const auto [nic, peer] =
+      host_of(flow.src) == host ? std::pair(flow.src, flow.dst) : std::pair(flow.dst, flow.src);
+  // In a tree all that matters is how far up the paths go, so those from the first rack stand for all.
+  const std::optional<FatTree>& tree = topology_.fat_tree();
+  auto& survey = surveys[index_of(nic)];
+  if (!survey) survey = survey_from(tree ? NicId{0} : nic);
+  const Node &own = topology_.node(topology_.uplink(nic).to),
+             &other = topology_.node(topology_.uplink(peer).to);
+  size_t rack = other.rack;
+  if (tree)
+    rack = other.pod != own.pod ? survey->size() - tree->trees() : other.rack != own.rack ? tree->trees() : 0;
+  const LongestPaths& between = (*survey)[rack];
+  const Duration trip = round_trip(experiment_, topology_, nic, peer, between) + time_to_answer(host) +
+                        time_to_answer(host_of(peer));
+  return {to_ns(trip) + 1, between.links + 1};
+}
+
+std::string TrafficFiles::text(HostId host, std::string_view path) {
+  if (path != kFlowsPath) return paths_csv(host);
+  if (topology_.host_nics() == 1) return traffic_.flows_csv(host);
+  Surveys surveys;
+  return traffic_.flows_csv(host, [&](const Flow& flow) { return path_of(host, flow, surveys); });
+}
+
+// Where flows reach a host by several NICs, it gives the longest of their paths.
 std::string TrafficFiles::paths_csv(HostId host) {
-  std::vector<HostId> peers;
+  std::vector<std::tuple<HostId, NicId, NicId>> ways;
   for (size_t position = 0; position < traffic_.flow_count(host); ++position) {
     const Flow& flow = traffic_.flow(host, position);
-    const HostId peer = host_of(flow.src == nic_of(host) ? flow.dst : flow.src);
-    if (peers.empty() || peers.back() != peer) peers.push_back(peer);
+    const std::tuple way = host_of(flow.src) == host ? std::tuple(host_of(flow.dst), flow.src, flow.dst)
+                                                     : std::tuple(host_of(flow.src), flow.dst, flow.src);
+    if (ways.empty() || ways.back() != way) ways.push_back(way);
   }
-  std::string csv = "first_host,rtt_ns,switches\n";
-  if (peers.empty()) return csv;
-  std::ranges::sort(peers);
-  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
+  std::ranges::sort(ways);
+  ways.erase(std::unique(ways.begin(), ways.end()), ways.end());
 
-  // In a tree all that matters is how far up the paths go, so those from the first rack stand for all.
-  const bool is_tree = topology_.fat_tree().has_value();
-  const auto survey = survey_from(is_tree ? HostId{0} : host);
-  const Node& own = topology_.node(node_of(host));
-  std::pair<int64_t, uint32_t> last;
-  for (const HostId peer : peers) {
-    const Node& other = topology_.node(node_of(peer));
-    const size_t like_rack = other.pod != own.pod ? survey->size() - 1 : other.rack != own.rack;
-    const LongestPaths& between = (*survey)[is_tree ? like_rack : other.rack];
-    const Duration trip = round_trip(experiment_, topology_, nic_of(host), nic_of(peer), between) +
-                          time_to_answer(host) + time_to_answer(peer);
-    const std::pair row(to_ns(trip) + 1, between.links + 1);
-    if (std::exchange(last, row) != row) csv += fmt::format("{},{},{}\n", peer, row.first, row.second);
+  std::string csv = "first_host,rtt_ns,switches\n";
+  Surveys surveys;
+  FlowPath last;
+  for (auto way = ways.begin(); way != ways.end();) {
+    const HostId peer = std::get<0>(*way);
+    FlowPath row;
+    for (; way != ways.end() && std::get<0>(*way) == peer; ++way)
+      row = std::max(row, path_of(host, {.src = std::get<1>(*way), .dst = std::get<2>(*way)}, surveys));
+    if (std::exchange(last, row) != row) csv += fmt::format("{},{},{}\n", peer, row.rtt_ns, row.switches);
   }
   return csv;
 }

@@ -1,6 +1,7 @@
 // The files that tell a host's programs of its flows and of the paths to their other ends.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -18,15 +19,15 @@ class TrafficFiles {
       : experiment_(experiment), topology_(topology), traffic_(traffic) {}
 
   // `path` is kFlowsPath or kPathsPath.
-  std::string text(HostId host, std::string_view path) {
-    return path == kFlowsPath ? traffic_.flows_csv(host) : paths_csv(host);
-  }
+  std::string text(HostId host, std::string_view path);
 
  private:
   using ByRack = std::vector<LongestPaths>;
+  using Surveys = std::array<std::shared_ptr<const ByRack>, kHostNicsMax>;  // from one host's NICs
 
   std::string paths_csv(HostId host);
-  std::shared_ptr<const ByRack> survey_from(HostId host);
+  std::shared_ptr<const ByRack> survey_from(NicId nic);
+  FlowPath path_of(HostId host, const Flow& flow, Surveys& surveys);
   Duration time_to_answer(HostId host) const;
 
   const Experiment& experiment_;

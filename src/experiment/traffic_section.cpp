@@ -50,7 +50,7 @@ OrderedFlows read_flow_file(const Setting& section, const Experiment& experiment
   refuse_keys_of_other_formats(section, format);
   std::set<std::string> ignored;
   for (const Setting& column : section["ignore_columns"].items()) ignored.insert(column_name(column.text()));
-  FlowList flows(file, experiment.topology, std::move(ignored), classes, experiment.stop);
+  FlowList flows(file, experiment.topology, topology, std::move(ignored), classes, experiment.stop);
   if (format == FlowFormat::kHtsim) {
     EmptyNetwork network(experiment, topology);
     read_htsim_flows(flows, read_start_unit(section["start_unit"]),
@@ -258,10 +258,47 @@ void read_reporting(const Setting& section, TrafficSettings& traffic) {
   traffic.payload = section["payload"].or_default("reused").choice<Payload>({"reused", "fresh"});
 }
 
-Rate mean_host_rate(const TopologySettings& topology) {
-  uint64_t sum = 0;
-  for (HostId host = 0; host < topology.hosts(); ++host) sum += topology.host_rate(host).bits_per_second;
-  return {sum / topology.hosts()};
+Rate mean_host_rate(const Topology& topology) {
+  __uint128_t sum = 0;
+  for (LinkId link = 0; link < topology.first_switch_port(); ++link)
+    sum += topology.link(link).rate.bits_per_second;
+  return {static_cast<uint64_t>(sum / topology.hosts())};
+}
+
+// A file's flows are checked as they are read.
+void require_routes(const Setting& section, const Topology& topology, const TrafficSettings& traffic) {
+  if (topology.islands() == 1) return;
+  const auto require_route = [&](NicId from, NicId to, std::string_view remedy) {
+    if (host_of(from) == host_of(to) || topology.connects(from, to)) return;
+    section.fail("has flows from {} to {}, but no route joins their planes.\n{}", topology.nic_name(from),
+                 topology.nic_name(to), remedy);
+  };
+  for (LinkId link = 0; traffic.duration > 0s && link < topology.first_switch_port(); ++link) {
+    const NicId nic = topology.nic_on(link);
+    require_route(
+        nic_of(0, index_of(nic)), nic,
+        "A load uses every NIC. Link the NICs of each index together, or list the flows in a file.");
+  }
+  TrafficSettings fixed{
+      .seed = traffic.seed, .hosts = traffic.hosts, .nics = traffic.nics, .collectives = traffic.collectives};
+  if (traffic.incast && traffic.incast->load == 0) fixed.incast = traffic.incast;
+  for (CollectiveSettings& collective : fixed.collectives) collective.iterations = 1;
+  for_each_flow(fixed, [&](const Flow& flow) {
+    require_route(flow.src, flow.dst,
+                  "Keep each pattern within one plane, as a collective does with nics: 0.");
+  });
+}
+
+void refuse_untimed_flows(const Setting& section, const Experiment& experiment,
+                          const TrafficSettings& traffic) {
+  if (traffic.nics.host_nics() == 1 || experiment.host.rdma || kernels_of(experiment.host).empty()) return;
+  for_each_flow(traffic, [&](const Flow& flow) {
+    if (!flow.is_inside() || !experiment.host.of(host_of(flow.src)).kernel) return;
+    section.fail(
+        "has a flow between two NICs of h{}, which Linux's stack would carry in no time.\nUse the model's "
+        "stack or host.rdma.",
+        host_of(flow.src));
+  });
 }
 
 }  // namespace
@@ -293,8 +330,10 @@ TrafficSettings read_traffic_section(const Setting& section, const Experiment& e
                       "export"});
   const uint32_t hosts = experiment.topology.hosts();
   if (hosts < 2) section.fail("needs two hosts, but the topology has one.\nAdd hosts.");
-  TrafficSettings traffic{
-      .seed = experiment.seed, .hosts = hosts, .host_rate = mean_host_rate(experiment.topology)};
+  TrafficSettings traffic{.seed = experiment.seed,
+                          .hosts = hosts,
+                          .host_rate = mean_host_rate(topology),
+                          .nics = NicChoice(topology)};
   traffic.background = read_background(section, experiment.folder);
   traffic.incast = read_incast(section["incast"], hosts);
   traffic.request_reply = read_request_reply(section["request_reply"], experiment.folder);
@@ -314,6 +353,8 @@ TrafficSettings read_traffic_section(const Setting& section, const Experiment& e
         "makes about {:.0f} flows, but the limit is {}.\nLower the duration, the load or the number of "
         "hosts. For a collective, lower its iterations, or raise a tree's chunk.",
         flows, kFlowsMax);
+  require_routes(section, topology, traffic);
+  refuse_untimed_flows(section, experiment, traffic);
   traffic.listed_waits = waits_by_id(traffic);
   return traffic;
 }

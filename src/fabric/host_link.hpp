@@ -32,7 +32,10 @@ class HostLink {
     if (packet.has(Packet::kTraced)) [[unlikely]] {
       trace_arrival(network_, workspace, packet, packet.time, arrivals_);
     }
-    if (faulty_ && is_lost(packet, workspace)) return false;
+    if (faulty_ && is_lost(packet, workspace)) {
+      arrivals_ += packet.destination != nic_;  // only on a link with faults may two share a number
+      return false;
+    }
     ++arrivals_;
     return true;
   }

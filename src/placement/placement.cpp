@@ -105,8 +105,8 @@ std::vector<double> bytes_by_host(const TrafficSettings& traffic) {
   if (!fixed_hot_spots && (traffic.background || traffic.request_reply)) return {};
   std::vector<double> bytes(traffic.hosts);
   for_each_flow(traffic, [&](const Flow& flow) {
-    bytes[flow.src] += flow.bytes;
-    bytes[flow.dst] += flow.bytes;
+    bytes[host_of(flow.src)] += flow.bytes;
+    bytes[host_of(flow.dst)] += flow.bytes;
   });
   return bytes;
 }

@@ -16,7 +16,9 @@ constexpr double kLinkEfficiency = 0.8;
 // Links that are shared fairly serve each flow at the rate that the load leaves, but never slower than this.
 constexpr double kFlowShareMin = 0.2;
 
-double bytes_per_ps(const TrafficSettings& traffic) { return traffic.host_rate.bits_per_second / 8e12; }
+double bytes_per_ps(const TrafficSettings& traffic) {
+  return traffic.host_rate.bits_per_second / 8e12 / traffic.nics.host_nics();
+}
 
 std::vector<Flow> flows_under_way(const TrafficSettings& traffic, Duration length) {
   const double load = traffic.background ? traffic.background->load : 0;
@@ -44,13 +46,14 @@ Workload estimate_workload(const Experiment& experiment) {
   Workload workload{experiment.stop - kTimeZero};
   if (!experiment.traffic) return workload;
   const TrafficSettings& traffic = *experiment.traffic;
+  const Topology topology(experiment.topology);
   const double rate = bytes_per_ps(traffic) * kLinkEfficiency;
-  std::vector<double> free_ps(2 * traffic.hosts);   // when each host's link is next free, each way
+  std::vector<double> free_ps(size_t{2} * topology.nics());  // when each NIC's link is next free, each way
   double awaited_ps = to_ps(traffic.last_start());  // a cool-down ends once the measured flows are done
   for_each_flow(traffic, [&](const Flow& flow) {
-    if (to_ps(flow.start) > awaited_ps) return;
+    if (to_ps(flow.start) > awaited_ps || flow.is_inside()) return;
     workload.flow_bytes += flow.bytes;
-    for (const size_t way : {2 * flow.src, 2 * flow.dst + 1}) {
+    for (const size_t way : {2 * topology.link_of(flow.src), 2 * topology.link_of(flow.dst) + 1}) {
       free_ps[way] = std::max<double>(free_ps[way], to_ps(flow.start)) + flow.bytes / rate;
       if (traffic.awaits(flow)) awaited_ps = std::max(awaited_ps, free_ps[way]);
     }
@@ -83,6 +86,7 @@ Experiment sample_of(Experiment experiment, Duration length) {
       TrafficSettings primed{.seed = traffic->seed,
                              .hosts = traffic->hosts,
                              .host_rate = traffic->host_rate,
+                             .nics = traffic->nics,
                              .uptime = traffic->uptime,
                              .start = traffic->start,
                              .completion = traffic->completion,

@@ -19,7 +19,7 @@ namespace {
 using nlohmann::json;
 
 constexpr const char* kDropsName = "drops.csv.zst";
-constexpr size_t kDropsColumns = 9;
+constexpr size_t kDropsColumnsMin = 9;
 
 template <class Value>
 using ByName = std::unordered_map<std::string, Value>;
@@ -48,7 +48,8 @@ class Places {
 // Each row gets one look-up, by its place and its reason together.
 void count_drops(ByteView rows, ByName<int64_t>& counts) {
   std::string cells;
-  for (TableReader row(kDropsName, rows, kDropsColumns, 0); row.next();)
+  const size_t columns = std::ranges::count(rows.substr(0, rows.find('\n')), ',') + 1;
+  for (TableReader row(kDropsName, rows, std::max(columns, kDropsColumnsMin), 0); row.next();)
     ++counts[cells.assign(row.text(1).data(), row.text(1).size() + 1 + row.text(2).size())];
 }
 

@@ -11,7 +11,9 @@ Audit::Audit(const OutputContext& context)
       hosts_(context.topology.hosts()),
       links_(context.topology.links().size()),
       numbers_(context.experiment),
-      drops_(context.files, "drops.csv.zst", "time_ns,place,reason,src,seq,dst,bytes,tos,time_ps"),
+      drops_(context.files, "drops.csv.zst",
+             fmt::format("time_ns,place,reason,src,seq,dst,bytes,tos,time_ps{}",
+                         context.topology.host_nics() > 1 ? ",src_nic,dst_nic" : "")),
       drops_hash_(XXH3_createState(), XXH3_freeState) {
   XXH3_128bits_reset(drops_hash_.get());
 }
@@ -88,11 +90,14 @@ void Audit::add_epoch(const CommittedEpoch& epoch) {
       epoch.records.drops,
       [this](Rows& rows, const Drop& drop) {
         const uint32_t kind = drop.bytes + 7 * drop.tos;
-        rows.add(Rows::Like{}, to_ns(drop.time), Rows::Like{2 * drop.node + 1},
-                 context_.node_names[drop.node], name_of(drop.reason), drop.source,
-                 numbers_.of(host_of(drop.source), drop.sequence),
-                 Rows::Like{2 * (kind * kNicsMax + drop.destination)}, drop.destination, drop.bytes, drop.tos,
-                 to_ps(drop.time));
+        const auto add = [&](auto... nics) {
+          rows.add(Rows::Like{}, to_ns(drop.time), Rows::Like{2 * drop.node + 1},
+                   context_.node_names[drop.node], name_of(drop.reason), host_of(drop.source),
+                   numbers_.of(host_of(drop.source), drop.sequence),
+                   Rows::Like{2 * (kind * kHostsMax + host_of(drop.destination))}, host_of(drop.destination),
+                   drop.bytes, drop.tos, to_ps(drop.time), nics...);
+        };
+        context_.topology.host_nics() > 1 ? add(index_of(drop.source), index_of(drop.destination)) : add();
       },
       [this](ByteView text) { XXH3_128bits_update(drops_hash_.get(), text.data(), text.size()); });
 }

@@ -56,8 +56,10 @@ GoodputTable::GoodputTable(const OutputContext& context)
     : settings_(context.experiment.measure),
       folder_(context.files.folder()),
       table_(context.files, "goodput.csv", "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps") {
-  for (const HostId host : settings_.goodput_hosts)
-    lag_ = std::max(lag_, context.topology.uplink(nic_of(host)).rate.serialization(context.topology.mtu()));
+  for (const HostId host : settings_.goodput_hosts) {
+    for (const LinkId link : context.topology.links_of(node_of(host)))
+      lag_ = std::max(lag_, context.topology.link(link).rate.serialization(context.topology.mtu()));
+  }
   lag_ += context.experiment.host.net.rx_delay;
 }
 

@@ -35,8 +35,9 @@ FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigur
       ideal_times_(context.experiment, context.topology),
       marks_waits_(extras.waited),
       table_(context.files, "flows.csv",
-             fmt::format("flow,src,dst,bytes,class,start_ns,fct_ns,ideal_ns,slowdown{}",
-                         marks_waits_ ? ",waited" : "")),
+             fmt::format("flow,src,dst,bytes,class,start_ns,fct_ns,ideal_ns,slowdown{}{}",
+                         marks_waits_ ? ",waited" : "",
+                         context.topology.host_nics() > 1 ? ",src_nic,dst_nic" : "")),
       slowdowns_(traffic_.classes.names, context.files.folder()),
       loads_(std::move(loads)),
       measured_{measured_starts(traffic_), loads_->period().end, kNever, kNever},
@@ -150,7 +151,8 @@ void FlowResults::count(const Flow& flow, VirtualTime done) {
   }
   if (flow.origin == FlowOrigin::kArrival && flow.kind == FlowClass::kRequest) request_bytes_ = flow.bytes;
   if (flow.origin == FlowOrigin::kArrival && flow.kind == FlowClass::kReply) check_reply(flow, done);
-  if (finished) receipts_[flow.dst] = {receipts_[flow.dst].bytes + flow.bytes, flow};
+  if (finished && !flow.is_inside())
+    receipts_[host_of(flow.dst)] = {receipts_[host_of(flow.dst)].bytes + flow.bytes, flow};
   if (!was_due) {
     ++summary_.never_due;
     has_cut_waits_ |= due != flow.start;
@@ -182,7 +184,7 @@ void FlowResults::check_reply(const Flow& reply, VirtualTime done) {
   early_reply_ = fmt::format(
       "h{} did not wait: flow {} is reported done at {} ns, but it is the reply to flow {}, and the two "
       "cannot be done before {} ns. Follow the flow list's column after",
-      reply.src, reply.id, to_ns(done), reply.after, earliest_ns);
+      host_of(reply.src), reply.id, to_ns(done), reply.after, earliest_ns);
 }
 
 void FlowResults::add_row(const Flow& flow, const Waits& waits, VirtualTime done, Duration ideal) {
@@ -229,10 +231,14 @@ void FlowResults::flush() {
     char* end = digits.begin();
     if (row.fct_ns) end = std::to_chars(end, digits.end(), row.slowdown, std::chars_format::fixed, 4).ptr;
     const auto add = [&](auto... last) {
-      rows.add(flow.id, flow.src, flow.dst, flow.bytes, traffic_.classes.name_of(flow.kind),
+      rows.add(flow.id, host_of(flow.src), host_of(flow.dst), flow.bytes, traffic_.classes.name_of(flow.kind),
                to_ns(flow.start), row.fct_ns, row.ideal_ns, ByteView(digits.begin(), end), last...);
     };
-    marks_waits_ ? add(int{row.waits}) : add();
+    const auto add_with_nics = [&](auto... waited) {
+      context_.topology.host_nics() > 1 ? add(waited..., index_of(flow.src), index_of(flow.dst))
+                                        : add(waited...);
+    };
+    marks_waits_ ? add_with_nics(int{row.waits}) : add_with_nics();
   });
   rows_.clear();
   if (jobs_) jobs_->flush();
@@ -242,8 +248,8 @@ void FlowResults::flush() {
 // A program that forgets to flush would otherwise look like a transport that never finishes.
 std::optional<std::string> FlowResults::blame_silence(const Flow& unfinished) {
   const HostId host = reporter(unfinished, traffic_.completion);
-  const bool has_arrived =
-      loads_->goodput_of(host_of(unfinished.dst)) >= receipts_[unfinished.dst].bytes + unfinished.bytes;
+  const bool has_arrived = loads_->goodput_of(host_of(unfinished.dst)) >=
+                           receipts_[host_of(unfinished.dst)].bytes + unfinished.bytes;
   // A run that ended with its programs was not cut short, so their reports are all there is to look at.
   const bool is_left = measured_.due_by != measured_.run_end && unfinished.start < measured_.run_end;
   if (examined_[host] || (!has_arrived && !is_left)) return std::nullopt;

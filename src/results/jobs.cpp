@@ -52,7 +52,7 @@ void Jobs::check_wait(const Flow& flow, const Waits& waits, VirtualTime done) {
         "flow {} "
         "was done and any delay had passed, at {} ns. Follow the flow list's columns after, delay_ns and "
         "after_count",
-        flow.src, flow.id, to_ns(done), kCompletionsFile, id, to_ns(before.done + waits.delay));
+        host_of(flow.src), flow.id, to_ns(done), kCompletionsFile, id, to_ns(before.done + waits.delay));
     return;
   }
 }
@@ -76,7 +76,7 @@ VirtualTime Jobs::check_chain(const Flow& flow, const Waits& waits, VirtualTime 
         "h{} did not wait: flow {} is reported done at {} ns, but the links cannot carry it after the flows "
         "that "
         "it waits for before {} ns. Follow the flow list's columns after, delay_ns and after_count",
-        flow.src, flow.id, to_ns(done), to_ns(earliest));
+        host_of(flow.src), flow.id, to_ns(done), to_ns(earliest));
   }
   return earliest;
 }
@@ -103,6 +103,7 @@ VirtualTime Jobs::add(const Flow& flow, const Waits& waits, VirtualTime done, co
   job.done = std::max(job.done, done);
   job.finished += done != kNever ? 1 : 0;
   job.ideal_done = std::max(job.ideal_done, flow.start + std::max<Duration>(ideal.time, 1ns));
+  if (flow.is_inside()) return due;
   for (const uint32_t way : {2U * flow.src, 2U * flow.dst + 1}) {
     job.links.try_emplace(way, topology_.uplink(NicId(way / 2)).rate)
         .first->second.add(time_from_ns(row.earliest_ns), ideal.wire_bytes, row.latency_ns * 1ns);

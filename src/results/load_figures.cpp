@@ -17,26 +17,32 @@ LoadFigures::Offer LoadFigures::offer(const Flow& flow, VirtualTime time) {
     if (flow.is_endless()) bytes = bytes_max;
     sendable = std::min<__uint128_t>(bytes, bytes_max);
   }
-  offers_[flow.src].from += bytes;
-  offers_[flow.dst].to += bytes;
+  offers_[context_.topology.link_of(flow.src)].from += bytes;
+  offers_[context_.topology.link_of(flow.dst)].to += bytes;
   return {bytes, sendable};
+}
+
+uint64_t LoadFigures::offered_to(HostId host) const {
+  uint64_t bytes = 0;
+  for (const LinkId link : context_.topology.links_of(node_of(host))) bytes += offers_[link].to;
+  return bytes;
 }
 
 Load LoadFigures::load_of(Period period, const std::function<uint64_t(HostId)>& bytes_of) const {
   if (period.is_empty()) return {{period.from, period.from}};
   double bits = 0, capacity_bps = 0;
-  for (HostId host = 0; host < offers_.size(); ++host) {
+  for (HostId host = 0; host < context_.topology.hosts(); ++host)
     bits += 8 * static_cast<double>(bytes_of(host));
-    capacity_bps += static_cast<double>(context_.topology.uplink(nic_of(host)).rate.bits_per_second);
-  }
+  for (LinkId link = 0; link < offers_.size(); ++link)
+    capacity_bps += static_cast<double>(context_.topology.link(link).rate.bits_per_second);
   return {period, bits / capacity_bps / std::chrono::duration<double>(period.length()).count()};
 }
 
 VirtualTime LoadFigures::busiest_done() const {
   Duration busiest{};
-  for (HostId host = 0; host < offers_.size(); ++host) {
-    const uint64_t bytes = std::max(offers_[host].from, offers_[host].to);
-    busiest = std::max(busiest, transfer_time(context_.topology.uplink(nic_of(host)).rate, bytes));
+  for (LinkId link = 0; link < offers_.size(); ++link) {
+    const uint64_t bytes = std::max(offers_[link].from, offers_[link].to);
+    busiest = std::max(busiest, transfer_time(context_.topology.link(link).rate, bytes));
   }
   return period_.measured.from + std::chrono::ceil<std::chrono::nanoseconds>(busiest);
 }

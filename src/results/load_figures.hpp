@@ -57,14 +57,14 @@ class LoadFigures {
   };
 
   LoadFigures(const OutputContext& context, const LoadPeriod& period)
-      : context_(context), period_(period), offers_(context.topology.hosts()) {}
+      : context_(context), period_(period), offers_(context.topology.nics()) {}
 
   const OutputContext& context() const { return context_; }
 
   // For add() to call.
   Offer offer(const Flow& flow, VirtualTime time);
 
-  uint64_t offered_to(HostId host) const { return offers_[host].to; }
+  uint64_t offered_to(HostId host) const;
   VirtualTime busiest_done() const;
   Load offered_until(VirtualTime end) const;
   Load load_of(Period period, const std::function<uint64_t(HostId)>& bytes_of) const;
@@ -76,7 +76,7 @@ class LoadFigures {
 
   const OutputContext& context_;
   LoadPeriod period_;
-  std::vector<Offers> offers_;  // by host
+  std::vector<Offers> offers_;  // by a NIC's link
   VirtualTime last_offer_;  // when a burst's last flow could have been sent, or the period's end if earlier
 };
 

@@ -65,10 +65,12 @@ void Loads::add_epoch(const Segment& records) {
   }
 }
 
-void Loads::add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool was_due) {
+void Loads::add(const Flow& whole, VirtualTime offered_at, VirtualTime done, bool was_due) {
+  Flow flow = whole;
+  if (flow.is_inside()) flow.bytes = 0;
   offer(flow, offered_at);
   const Period& period = this->period().measured;
-  Host& receiver = hosts_[flow.dst];
+  Host& receiver = hosts_[host_of(flow.dst)];
   if (was_due) receiver.due_to += flow.bytes;
   if (done != kNever) receiver.finished_to += flow.bytes;
   if (this->period().is_burst()) last_done_ = std::max(last_done_, done);

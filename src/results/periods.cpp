@@ -12,10 +12,10 @@ VirtualTime rounded_up(VirtualTime time) {
 // Tells whether some sender gets a flow before its link could have sent those that started earlier.
 class Backlogs {
  public:
-  explicit Backlogs(size_t hosts) : senders_(hosts) {}
+  explicit Backlogs(size_t nics) : senders_(nics) {}
 
-  void add(const Flow& flow, Rate rate) {
-    Sender& sender = senders_[flow.src];
+  void add(const Flow& flow, LinkId link, Rate rate) {
+    Sender& sender = senders_[link];
     const bool is_later = std::exchange(sender.last_start, flow.start) != flow.start;
     has_any_ |= is_later && flow.start < sender.free;
     sender.free = rounded_up(std::max(sender.free, flow.start) + transfer_time(rate, flow.bytes));
@@ -39,16 +39,18 @@ ListShape shape_of_list(const TrafficSettings& traffic, const Topology& topology
   int64_t instants = 0;
   double bits = 0, senders_bps = 0;
   bool has_endless = false;
-  std::vector<bool> sends(traffic.hosts);
-  Backlogs backlogs(traffic.hosts);
-  for_each_flow(traffic, [&](const Flow& flow) {
-    if (!backlogs.has_any()) backlogs.add(flow, topology.uplink(flow.src).rate);
+  std::vector<bool> sends(topology.nics());
+  Backlogs backlogs(topology.nics());
+  for_each_flow(traffic, [&](Flow flow) {
+    if (flow.is_inside()) flow.bytes = 0;
+    const LinkId link = topology.link_of(flow.src);
+    if (!backlogs.has_any()) backlogs.add(flow, link, topology.uplink(flow.src).rate);
     first = std::min(first, flow.start);
     has_endless |= flow.is_endless();
     instants += std::exchange(last, flow.start) != flow.start ? 1 : 0;
     bits += 8 * static_cast<double>(flow.bytes);
-    if (!sends[flow.src]) senders_bps += static_cast<double>(topology.uplink(flow.src).rate.bits_per_second);
-    sends[flow.src] = true;
+    if (!sends[link]) senders_bps += static_cast<double>(topology.uplink(flow.src).rate.bits_per_second);
+    sends[link] = true;
   });
   VirtualTime end = instants < 2 ? kNever : rounded_up(last + (last - first) / (instants - 1));
   if (has_endless) end = rounded_up(traffic.stop);

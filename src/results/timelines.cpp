@@ -56,9 +56,9 @@ void PacketTraceTable::write_before(VirtualTime limit) {
     const NodeId node = leaves ? link.from : link.to;
     const bool at_host = node < context_.topology.hosts();
     const ByteView name = leaves ? (at_host ? "send" : "forward") : (at_host ? "receive" : "arrive");
-    rows.add(to_ps(event.time), name, context_.node_names[node], event.link, event.source,
-             numbers_.of(host_of(event.source), event.sequence), event.destination, event.bytes, event.tos,
-             leaves ? std::optional(to_ps(event.done)) : std::nullopt,
+    rows.add(to_ps(event.time), name, context_.node_names[node], event.link, host_of(event.source),
+             numbers_.of(host_of(event.source), event.sequence), host_of(event.destination), event.bytes,
+             event.tos, leaves ? std::optional(to_ps(event.done)) : std::nullopt,
              at_host && !leaves ? std::optional(event.ordinal) : std::nullopt);
   });
   waiting_.erase(waiting_.begin(), end);

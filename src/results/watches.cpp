@@ -131,8 +131,8 @@ void TtlWatch::add_epoch(const CommittedEpoch& epoch) {
         "packets ran out of TTL, first from h{} to h{}. Their path crosses {} switches{}, and a TTL of {} "
         "lasts "
         "for {}. Shorten the path, or have the program raise IP_TTL.",
-        drop.source, drop.destination, switches, has_long_detours_ ? " before any detour" : "",
-        int{contract::kDefaultTtl}, contract::kDefaultTtl - 1);
+        host_of(drop.source), host_of(drop.destination), switches,
+        has_long_detours_ ? " before any detour" : "", int{contract::kDefaultTtl}, contract::kDefaultTtl - 1);
     return;
   }
 }

@@ -74,8 +74,9 @@ Graph graph_of(const FatTree& tree);
 
 struct TopologySettings {
   std::optional<FatTree> fat_tree;
-  Graph graph;          // used without fat_tree
-  uint32_t mtu = 1500;  // the largest IP packet
+  Graph graph;                            // used without fat_tree
+  uint32_t mtu = 1500;                    // the largest IP packet
+  Rate internal_rate{3'600'000'000'000};  // at which each NIC sends to the others of its host
 
   uint32_t hosts() const {
     return fat_tree ? fat_tree->pods * fat_tree->racks_per_pod * fat_tree->hosts_per_rack : graph.hosts;
@@ -88,7 +89,7 @@ struct TopologySettings {
   }
   Rate host_rate(HostId host) const { return nic_rate(nic_of(host)); }  // of its first NIC
 
-  void serialize(auto& archive) { archive(fat_tree, graph, mtu); }
+  void serialize(auto& archive) { archive(fat_tree, graph, mtu, internal_rate); }
 };
 
 }  // namespace slowlight

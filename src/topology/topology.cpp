@@ -16,6 +16,7 @@ Topology::Topology(const TopologySettings& settings)
     : hosts_(settings.hosts()),
       host_nics_(settings.host_nics()),
       mtu_(settings.mtu),
+      internal_rate_(settings.internal_rate),
       fat_tree_(settings.fat_tree) {
   connect(fat_tree_ ? graph_of(*fat_tree_) : settings.graph);
   assign_tiers();
@@ -162,6 +163,7 @@ std::vector<std::pair<NodeId, uint32_t>> Topology::switches_around(NodeId centre
 }
 
 Duration Topology::transfer_time_min(NicId source, NicId destination, uint64_t bytes) const {
+  if (host_of(source) == host_of(destination)) return transfer_time(internal_rate_, bytes);
   const Link& first = uplink(source);
   const Link& last = uplink(destination);
   Duration latency = first.latency + last.latency;

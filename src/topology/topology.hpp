@@ -55,6 +55,7 @@ class Topology {
   bool has(NicId nic) const { return host_of(nic) < hosts_ && index_of(nic) < host_nics_; }
   uint32_t racks() const { return static_cast<uint32_t>(tors_.size()); }
   uint32_t mtu() const { return mtu_; }
+  Rate internal_rate() const { return internal_rate_; }
   const std::optional<FatTree>& fat_tree() const { return fat_tree_; }
 
   const IdTable<NodeId, Node>& nodes() const { return nodes_; }
@@ -154,6 +155,7 @@ class Topology {
   uint32_t hosts_;
   uint32_t host_nics_;
   uint32_t mtu_;
+  Rate internal_rate_;
   std::optional<FatTree> fat_tree_;
   IdTable<NodeId, Node> nodes_;
   IdTable<LinkId, Link> links_;

@@ -88,7 +88,9 @@ class Background : public PoissonPattern {
   void emit(const FlowSink& sink) override {
     const HostId destination = hot_ ? hot_->draw(next_start_ - traffic_.start, random_) : any_host();
     const HostId source = host_other_than(destination);
-    sink(make_flow(source, destination, sizes_.draw(random_), FlowClass::kBackground));
+    const uint32_t index = traffic_.nics.draw_index(random_);
+    sink(make_flow(nic_of(source, index), nic_of(destination, index), sizes_.draw(random_),
+                   FlowClass::kBackground));
     advance();
   }
 
@@ -112,8 +114,12 @@ class Incast : public PoissonPattern {
   void emit(const FlowSink& sink) override {
     const HostId receiver = settings_.receiver.value_or(any_host());
     shuffle_front(others_, settings_.senders, random_);
+    const uint32_t index = traffic_.nics.draw_index(random_);
     for (uint32_t i = 0; i < settings_.senders; ++i) {
-      sink(make_flow(skipping(receiver, others_[i]), receiver, settings_.bytes, FlowClass::kIncast));
+      const HostId sender = skipping(receiver, others_[i]);
+      const auto [from, to] = settings_.load == 0 ? traffic_.nics.best_between(sender, receiver)
+                                                  : std::pair(nic_of(sender, index), nic_of(receiver, index));
+      sink(make_flow(from, to, settings_.bytes, FlowClass::kIncast));
     }
     advance();
   }
@@ -133,8 +139,9 @@ class RequestReply : public PoissonPattern {
         settings_(settings) {}
 
   void emit(const FlowSink& sink) override {
-    const HostId client = any_host();
-    const HostId server = host_other_than(client);
+    const uint32_t index = traffic_.nics.draw_index(random_);
+    const NicId client = nic_of(any_host(), index);
+    const NicId server = nic_of(host_other_than(host_of(client)), index);
     const FlowId request =
         sink(make_flow(client, server, settings_.request.draw(random_), FlowClass::kRequest));
     sink(make_flow(server, client, settings_.reply.draw(random_), FlowClass::kReply, request));

@@ -30,8 +30,9 @@ struct CollectiveSettings {
   bool is_shuffled = false;  // the seed then decides the ranks
   uint32_t iterations = 1;
   Duration compute{};
-  uint32_t window = 0;       // of an all-to-all: how many flows a host sends at once; zero for all
-  uint64_t chunk_bytes = 0;  // of a tree: the most in one flow
+  uint32_t window = 0;        // of an all-to-all: how many flows a host sends at once; zero for all
+  uint64_t chunk_bytes = 0;   // of a tree: the most in one flow
+  std::vector<uint8_t> nics;  // by rank, the index of its own; or empty if a rank is a whole host
 
   // Whether hosts pass on what they receive.
   bool relays() const {
@@ -47,7 +48,7 @@ struct CollectiveSettings {
   Waits waits_of(const Flow& flow) const;
 
   void serialize(auto& archive) {
-    archive(shape, kind, hosts, bytes, start, is_shuffled, iterations, compute, window, chunk_bytes);
+    archive(shape, kind, hosts, bytes, start, is_shuffled, iterations, compute, window, chunk_bytes, nics);
   }
 };
 

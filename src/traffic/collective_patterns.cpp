@@ -43,8 +43,9 @@ class Collective : public Pattern {
  private:
   void begin() {
     Random random = own_stream();
-    hosts_ = settings_.hosts;
-    if (settings_.is_shuffled) shuffle_front(hosts_, count_, random);
+    members_.resize(count_);
+    std::iota(members_.begin(), members_.end(), 0);
+    if (settings_.is_shuffled) shuffle_front(members_, count_, random);
     if (settings_.shape == CollectiveShape::kPermutation) draw_targets(random);
     if (settings_.iterations == 1) return;
     first_of_last_.resize(count_);
@@ -75,6 +76,12 @@ class Collective : public Pattern {
     } while (!std::ranges::equal(targets_, own, std::not_equal_to{}));
   }
 
+  std::pair<NicId, NicId> ends_of(size_t from, size_t to) const {
+    const HostId source = settings_.hosts[from], destination = settings_.hosts[to];
+    if (settings_.nics.empty()) return traffic_.nics.best_between(source, destination);
+    return {nic_of(source, settings_.nics[from]), nic_of(destination, settings_.nics[to])};
+  }
+
   Flow next_flow() {
     const uint64_t index = position_ % transfers_, iteration_id = first_id_ + position_ - index;
     const CollectiveSchedule::Transfer transfer = schedule_->at(index);
@@ -82,7 +89,8 @@ class Collective : public Pattern {
     const uint64_t bytes = settings_.relays()
                                ? (settings_.bytes * transfer.pieces - 1) / schedule_->pieces() + 1
                                : settings_.bytes;
-    Flow flow = make_flow(hosts_[transfer.from], hosts_[to], bytes, settings_.kind);
+    const auto [source, destination] = ends_of(members_[transfer.from], members_[to]);
+    Flow flow = make_flow(source, destination, bytes, settings_.kind);
     flow.origin = FlowOrigin::kCollective;
     flow.position = position_;
     find_awaited(*schedule_, position_, awaited_);
@@ -98,8 +106,8 @@ class Collective : public Pattern {
   const CollectiveSettings& settings_;
   const size_t count_;
   const std::unique_ptr<CollectiveSchedule> schedule_;
-  const uint64_t transfers_;  // in an iteration
-  std::vector<HostId> hosts_;
+  const uint64_t transfers_;     // in an iteration
+  std::vector<HostId> members_;  // by rank, as places in the settings' lists
   std::vector<HostId> targets_;  // of a permutation, as ranks
   Indices first_of_last_;        // by rank: the first of the transfers that end its iteration
   Indices awaited_;              // kept only for its memory

@@ -107,7 +107,7 @@ std::optional<std::string> CompletionReader::read_row(const Traffic& traffic, co
         "Use CLOCK_MONOTONIC, in nanoseconds",
         *id, traffic.clock_ns(flow.start), flow.bytes, earliest_ns);
   }
-  if (host_of(flow.dst) == host_) bytes_received_ += flow.bytes;
+  if (host_of(flow.dst) == host_ && !flow.is_inside()) bytes_received_ += flow.bytes;
   if (bytes_received_ > bytes_delivered)
     return undelivered_complaint(host_, bytes_received_, bytes_delivered);
   reported_ += traffic.awaits(flow);

@@ -67,6 +67,9 @@ struct Flow {
   uint64_t bytes = 0;     // positive
   VirtualTime start;      // a whole nanosecond
 
+  // Between two NICs of one host. It crosses no link, and so is no part of any load.
+  bool is_inside() const { return host_of(src) == host_of(dst); }
+
   bool is_endless() const { return bytes == kEndlessBytes; }
 
   // A job is all such flows of one class.

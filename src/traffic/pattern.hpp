@@ -26,11 +26,11 @@ class Pattern {
   virtual double expected_flows() const = 0;
 
  protected:
-  Flow make_flow(HostId source, HostId destination, uint64_t bytes, FlowClass kind,
+  Flow make_flow(NicId source, NicId destination, uint64_t bytes, FlowClass kind,
                  FlowId after = kNoFlow) const {
     return {.after = after,
-            .src = nic_of(source),
-            .dst = nic_of(destination),
+            .src = source,
+            .dst = destination,
             .kind = kind,
             .bytes = bytes,
             .start = next_start_};

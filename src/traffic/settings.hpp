@@ -9,6 +9,7 @@
 #include "base/rate.hpp"
 #include "traffic/collective.hpp"
 #include "traffic/flow.hpp"
+#include "traffic/nic_choice.hpp"
 #include "traffic/sizes.hpp"
 
 namespace slowlight {
@@ -61,7 +62,8 @@ struct WithheldList {
 struct TrafficSettings {
   uint64_t seed = 0;
   uint32_t hosts = 0;
-  Rate host_rate;  // the mean, where hosts differ
+  Rate host_rate;  // of all its NICs together; the mean, where hosts differ
+  NicChoice nics;
 
   Duration uptime{};  // host.uptime, which the times that programs read and report include
   VirtualTime start;
@@ -105,7 +107,7 @@ struct TrafficSettings {
     archive(seed, hosts, host_rate, start, duration, measure_from, measure_to, completion, payload,
             export_hpcc);
     archive(background, incast, request_reply, collectives, classes, listed, uptime);
-    archive(cool_down, stop, listed_waits);
+    archive(cool_down, stop, listed_waits, nics);
   }
 };
 

@@ -11,7 +11,7 @@ namespace slowlight {
 
 Traffic::Traffic(const TrafficSettings& settings, const Path& folder)
     : settings_(settings),
-      wait_columns_(settings.wait_columns()),
+      wait_columns_(settings.nics.host_nics() > 1 ? WaitColumns::kCount : settings.wait_columns()),
       flows_(settings.hosts, folder),
       reports_due_(settings.hosts) {}
 
@@ -20,9 +20,8 @@ Traffic::Traffic(const TrafficSettings& settings, std::span<const HostId> hosts,
   std::vector<bool> wanted(settings.hosts);
   for (HostId host : hosts) wanted[host] = true;
   for_each_flow(settings, [&](const Flow& flow) {
-    for (const HostId host : {host_of(flow.src), host_of(flow.dst)}) {
-      if (wanted[host]) add(host, flow);
-    }
+    if (wanted[host_of(flow.src)]) add(host_of(flow.src), flow);
+    if (wanted[host_of(flow.dst)] && !flow.is_inside()) add(host_of(flow.dst), flow);
   });
   seal();
 }
@@ -42,22 +41,28 @@ std::optional<size_t> Traffic::find(HostId host, uint64_t id) const {
   return {};
 }
 
-std::string Traffic::flows_csv(HostId host) const {
+std::string Traffic::flows_csv(HostId host, const PathOf& path_of) const {
   constexpr std::array kWaitHeaders = {"", ",after", ",after,delay_ns", ",after,delay_ns,after_count"};
   fmt::memory_buffer csv;
   const fmt::appender out(csv);
-  fmt::format_to(out, "flow,src,dst,dst_address,bytes,start_ns,class{}\n",
-                 kWaitHeaders[static_cast<size_t>(wait_columns_)]);
+  fmt::format_to(out, "flow,src,dst,dst_address,bytes,start_ns,class{}{}\n",
+                 kWaitHeaders[static_cast<size_t>(wait_columns_)],
+                 path_of ? ",src_nic,dst_nic,src_address,rtt_ns,switches" : "");
   for (size_t position = 0; position < flows_.size(host); ++position) {
     const Flow& flow = flows_.at(host, position);
-    fmt::format_to(out, FMT_COMPILE("{},{},{},{},{},{},{}"), flow.id, flow.src.number, flow.dst.number,
-                   address_text(flow.dst), flow.bytes, clock_ns(flow.start),
+    fmt::format_to(out, FMT_COMPILE("{},{},{},{},{},{},{}"), flow.id, host_of(flow.src).number,
+                   host_of(flow.dst).number, address_text(flow.dst), flow.bytes, clock_ns(flow.start),
                    settings_.classes.name_of(flow.kind));
     if (wait_columns_ != WaitColumns::kNone) {
       const Waits waits = settings_.waits_of(flow);
       fmt::format_to(out, ",{}", fmt::join(waits.after, " "));
       if (wait_columns_ >= WaitColumns::kDelay) fmt::format_to(out, FMT_COMPILE(",{}"), to_ns(waits.delay));
       if (wait_columns_ >= WaitColumns::kCount) fmt::format_to(out, FMT_COMPILE(",{}"), waits.needed());
+    }
+    if (path_of) {
+      const FlowPath path = path_of(flow);
+      fmt::format_to(out, FMT_COMPILE(",{},{},{},{},{}"), index_of(flow.src), index_of(flow.dst),
+                     address_text(flow.src), path.rtt_ns, path.switches);
     }
     csv.push_back('\n');
   }

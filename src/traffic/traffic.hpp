@@ -1,6 +1,7 @@
 // The flows of some hosts: what a worker needs to give each its {flows} file and to check its reports.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -10,6 +11,14 @@
 #include "traffic/settings.hpp"
 
 namespace slowlight {
+
+// What a program is told of the way to the other end of a flow.
+struct FlowPath {
+  int64_t rtt_ns = 0;
+  uint32_t switches = 0;
+
+  auto operator<=>(const FlowPath&) const = default;
+};
 
 // Immutable once it is sealed, so threads share it. Every `host` below is one of those that it was built for.
 class Traffic {
@@ -38,7 +47,9 @@ class Traffic {
   std::optional<size_t> find(HostId host, uint64_t id) const;
   const Flow& flow(HostId host, size_t position) const { return flows_.at(host, position); }
 
-  std::string flows_csv(HostId host) const;
+  // Hosts with several NICs need `path_of`.
+  using PathOf = std::function<FlowPath(const Flow&)>;
+  std::string flows_csv(HostId host, const PathOf& path_of = {}) const;
 
  private:
   const TrafficSettings& settings_;

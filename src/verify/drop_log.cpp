@@ -7,7 +7,6 @@ namespace slowlight::verify {
 namespace {
 
 constexpr const char* kDropLog = "drops.csv.zst";
-constexpr std::string_view kHeader = "time_ns,place,reason,src,seq,dst,bytes,tos,time_ps\n";
 // Each holds some 12 MB. With more, the one thread that takes them would not keep up.
 constexpr unsigned kAheadMax = 16;
 
@@ -17,7 +16,11 @@ bool are_in_order(const DropLog::Drop& first, const DropLog::Drop& second) {
 
 }  // namespace
 
-DropLog::DropLog(const Record& record) : record_(record), file_(record.folder / kDropLog) {
+DropLog::DropLog(const Record& record)
+    : record_(record),
+      header_(fmt::format("time_ns,place,reason,src,seq,dst,bytes,tos,time_ps{}\n",
+                          record.host_nics > 1 ? ",src_nic,dst_nic" : "")),
+      file_(record.folder / kDropLog) {
   totals_.by_node.resize(record.nodes.size());
   XXH3_128bits_reset(totals_.hash.get());
 }
@@ -25,8 +28,8 @@ DropLog::DropLog(const Record& record) : record_(record), file_(record.folder / 
 DropLog::Block DropLog::unpack(ByteView frame, bool has_header) const {
   Block block{file_.rows_of(frame)};
   if (has_header) {
-    if (!block.text.starts_with(kHeader)) throw BadRecord("{}:1: the header is wrong", kDropLog);
-    block.text.erase(0, kHeader.size());
+    if (!block.text.starts_with(header_)) throw BadRecord("{}:1: the header is wrong", kDropLog);
+    block.text.erase(0, header_.size());
   }
   try {
     block.drops = parse(block.text, 0, {});
@@ -38,7 +41,7 @@ DropLog::Block DropLog::unpack(ByteView frame, bool has_header) const {
 
 std::vector<DropLog::Drop> DropLog::parse(ByteView text, uint64_t rows_before, Drop last) const {
   std::vector<Drop> drops;
-  for (TableReader row(kDropLog, text, std::ranges::count(kHeader, ',') + 1, rows_before); row.next();) {
+  for (TableReader row(kDropLog, text, std::ranges::count(header_, ',') + 1, rows_before); row.next();) {
     const auto place = record_.nodes.find(std::string(row.text(1)));
     row.expect(place != record_.nodes.end(), "there is no node {}", row.text(1));
     const std::optional<uint64_t> packet = record_.packet_id(row.integer(3), row.integer(4));

@@ -52,6 +52,7 @@ class DropLog {
   bool next_block();
 
   const Record& record_;
+  const std::string header_;
   FrameReader file_;
   size_t frames_ = 0;
   bool has_ended_ = false;

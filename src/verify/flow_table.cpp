@@ -23,15 +23,25 @@ FlowRow parse_row(const Record& record, const TableReader& row, int64_t id, size
                row.integer(5)};
   row.expect(flow.source < record.hosts.size() && flow.destination < record.hosts.size(),
              "there is no such host");
+  const size_t nic_columns = record.host_nics > 1 ? 2 : 0;  // the last ones
+  const auto link_of = [&](uint64_t host, size_t column) {
+    const uint64_t index = nic_columns != 0 ? row.integer(column) : 0;
+    row.expect(index < record.host_nics, "there is no such NIC");
+    return host * record.host_nics + index;
+  };
+  flow.source_link = link_of(flow.source, columns - 2);
+  flow.destination_link = link_of(flow.destination, columns - 1);
   if (flow.bytes != 0) flow.ideal_ns = row.integer(7);
-  flow.is_endless_and_waited = flow.bytes == 0 && columns > 9 && row.integer(9) == 1;
+  flow.is_endless_and_waited = flow.bytes == 0 && columns > 9 + nic_columns && row.integer(9) == 1;
   if (row.text(6).empty()) {
     row.expect(row.text(8).empty(), "an unfinished flow has no slowdown");
     return flow;
   }
   const int64_t fct_ns = row.integer(6);
   const int64_t rate_bps =
-      std::min(record.links[flow.source].rate_bps, record.links[flow.destination].rate_bps);
+      flow.is_inside() && nic_columns != 0
+          ? record.internal_rate_bps
+          : std::min(record.links[flow.source_link].rate_bps, record.links[flow.destination_link].rate_bps);
   row.expect(flow.bytes != 0, "a flow without an end cannot finish");
   row.expect(flow.bytes <= bytes_in(rate_bps, (fct_ns + 1) * 1000),
              "the flow is faster than its hosts' links");

@@ -84,8 +84,9 @@ Wait Jobs::take(const FlowRow& flow) {
   job.start_ns = std::min(job.start_ns, flow.start_ns);
   job.done_ns = std::max(job.done_ns, flow.done_ns);
   job.ideal_done_ns = std::max(job.ideal_done_ns, flow.start_ns + flow.ideal_ns);
-  for (const uint64_t way : {2 * flow.source, 2 * flow.destination + 1})
-    add_to_backlog(job.backlogs[way], way, flow, row);
+  for (const uint64_t way : {2 * flow.source_link, 2 * flow.destination_link + 1}) {
+    if (!flow.is_inside()) add_to_backlog(job.backlogs[way], way, flow, row);
+  }
   if (!row_->next()) row_.reset();
   return wait;
 }

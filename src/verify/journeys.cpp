@@ -38,8 +38,7 @@ int64_t count_sampled(const Record& record) {
   };
   std::vector<Share> shares;
   for (uint64_t host = 0; host < record.hosts.size(); ++host) {
-    const LinkRow& link = record.links[host];
-    if (record.hosts[host].sent > bytes_in(link.rate_bps, record.end_ps() + 1000) + 1)
+    if (record.hosts[host].sent > bytes_in(record.host_rate_bps(host), record.end_ps() + 1000) + 1)
       throw BadRecord("h{} cannot have sent {} packets", host, record.hosts[host].sent);
     const int64_t end = record.first_seq + record.hosts[host].sent;
     for (int64_t from = record.first_seq; from < end; from += kShareMax)
@@ -88,8 +87,8 @@ class Journeys {
              "time_ps,event,node,link,src,seq,dst,bytes,tos,done_ps,ordinal"),
         drops_(drops),
         links_(record.links.size()),
-        ordinals_(record.hosts.size(), -1),
-        seqs_(record.hosts.size(), -1) {}
+        ordinals_(record.links.size(), -1),
+        seqs_(record.links.size(), -1) {}
 
   std::string check() {
     auto sample_size = std::async(std::launch::async, count_sampled, std::cref(record_));
@@ -155,7 +154,7 @@ class Journeys {
     if (record_.is_host(link.from)) {
       row_.expect(is_new && packet >> 32 == link.from, "the packet is sent twice, or by another host");
       row_.expect(
-          std::exchange(seqs_[link.from], row_.integer(5)) < row_.integer(5) || !record_.rules.numbers_rise,
+          std::exchange(seqs_[link_id], row_.integer(5)) < row_.integer(5) || !record_.rules.numbers_rise,
           "the host has sent a later packet already");
       sampled_ += is_sampled(packet) ? 1 : 0;
     } else if (is_new) {
@@ -195,9 +194,9 @@ class Journeys {
     row_.expect(row_.integer(6) == link.to, "the packet reaches the wrong host");
     // A packet that the last link lost is not handed over, and shares its ordinal with the next.
     const int64_t ordinal = row_.integer(10);
-    row_.expect(ordinal + (link.has_faults ? 1 : 0) > ordinals_[link.to],
+    row_.expect(ordinal + (link.has_faults ? 1 : 0) > ordinals_[link_id],
                 "the host saw this packet before an earlier one");
-    ordinals_[link.to] = ordinal;
+    ordinals_[link_id] = ordinal;
     live_.erase(entry);
   }
 
@@ -259,7 +258,7 @@ class Journeys {
   DropLog& drops_;
   std::unordered_map<uint64_t, Whereabouts> live_;  // by packet
   std::vector<LinkHistory> links_;
-  std::vector<int64_t> ordinals_;  // by host: of its last traced arrival
+  std::vector<int64_t> ordinals_;  // by link: of its last traced arrival
   std::vector<int64_t> seqs_;      // and of the last traced packet that it sent
   int64_t now_ps_ = 0;
   int64_t packets_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <numeric>
 #include <utility>
 
 #include "verify/claims.hpp"
@@ -45,23 +46,27 @@ std::optional<int64_t> reported_by(const Path& folder, size_t host, uint64_t rec
 }  // namespace
 
 Loads::Loads(const Record& record)
-    : record_(record), summary_(record.summary.json), hosts_(record.hosts.size()) {}
+    : record_(record),
+      summary_(record.summary.json),
+      hosts_(record.hosts.size()),
+      nics_(hosts_.size() * record.host_nics) {}
 
-int64_t Loads::ns_to_send(size_t host, int64_t bytes) const {
+int64_t Loads::ns_to_send(size_t link, int64_t bytes) const {
   return ns_rounded_up(
-      static_cast<int64_t>(__int128_t{bytes} * 8'000'000'000'000 / record_.links[host].rate_bps));
+      static_cast<int64_t>(__int128_t{bytes} * 8'000'000'000'000 / record_.links[link].rate_bps));
 }
 
 int64_t Loads::offered_by(const FlowRow& flow, int64_t offered_ns) const {
   if (flow.bytes != 0) return offered_ns >= from_ns_ && offered_ns < to_ns_ ? flow.bytes : 0;
   if (to_ns_ == kNoEnd) throw BadRecord("a flow has no end, so the load should last until stop");
   const int64_t span_ns = std::max<int64_t>(to_ns_ - std::max(flow.start_ns, from_ns_), 0);
-  return bytes_in(record_.links[flow.source].rate_bps, span_ns * 1000);
+  return bytes_in(record_.links[flow.source_link].rate_bps, span_ns * 1000);
 }
 
 void Loads::take(const FlowRow& flow, const Wait& wait, bool was_due) {
-  Host &sender = hosts_[flow.source], &receiver = hosts_[flow.destination];
-  const int64_t size = flow.bytes != 0 ? flow.bytes : int64_t{1} << 40;
+  Nic& sender = nics_[flow.source_link];
+  Host& receiver = hosts_[flow.destination];
+  const int64_t size = flow.is_inside() ? 0 : flow.bytes != 0 ? flow.bytes : int64_t{1} << 40;
   const int64_t offered_ns = wait.earliest_ns;
   first_start_ns_ = std::min(first_start_ns_, flow.start_ns);
   instants_ += std::exchange(last_start_ns_, flow.start_ns) != flow.start_ns ? 1 : 0;
@@ -71,30 +76,36 @@ void Loads::take(const FlowRow& flow, const Wait& wait, bool was_due) {
   ++sender.sent;
   has_backlog_ |= sender.last_start_ns != flow.start_ns && flow.start_ns < sender.free_ns;
   sender.last_start_ns = flow.start_ns;
-  if (!has_backlog_) sender.free_ns = std::max(sender.free_ns, flow.start_ns) + ns_to_send(flow.source, size);
+  if (!has_backlog_)
+    sender.free_ns = std::max(sender.free_ns, flow.start_ns) + ns_to_send(flow.source_link, size);
   if (was_due) receiver.due_to += size;
   if (flow.done_ns != kNoEnd) receiver.finished_to += size;
   if (is_burst_) {
     last_done_ns_ = std::max(last_done_ns_, flow.done_ns);
     if (offered_ns >= from_ns_)
-      last_offer_ns_ =
-          std::max(last_offer_ns_, offered_ns < to_ns_ ? offered_ns + ns_to_send(flow.source, size) : to_ns_);
+      last_offer_ns_ = std::max(
+          last_offer_ns_, offered_ns < to_ns_ ? offered_ns + ns_to_send(flow.source_link, size) : to_ns_);
   }
   if (flow.start_ns >= to_ns_) return;
   last_done_ns_ = std::max(last_done_ns_, flow.done_ns);
-  const int64_t offered = offered_by(flow, offered_ns);
+  const int64_t offered = flow.is_inside() ? 0 : offered_by(flow, offered_ns);
   if (flow.bytes == 0 && flow.is_endless_and_waited) receiver.spent_waiting_max += offered;
   if (was_due && flow.done_ns > from_ns_) receiver.under_way_to += size;
   if (offered_ns >= from_ns_ && flow.done_ns < to_ns_) receiver.inside_to += size;
   sender.offered_from += offered;
+  nics_[flow.destination_link].offered_to += offered;
   receiver.offered_to += offered;
 }
 
 void Loads::add(const Loads& part) {
   for (size_t host = 0; host < hosts_.size(); ++host) {
-    for (const auto field : {&Host::offered_from, &Host::offered_to, &Host::under_way_to, &Host::inside_to,
-                             &Host::finished_to, &Host::due_to, &Host::spent_waiting_max})
+    for (const auto field : {&Host::offered_to, &Host::under_way_to, &Host::inside_to, &Host::finished_to,
+                             &Host::due_to, &Host::spent_waiting_max})
       hosts_[host].*field += part.hosts_[host].*field;
+  }
+  for (size_t link = 0; link < nics_.size(); ++link) {
+    for (const auto field : {&Nic::offered_from, &Nic::offered_to})
+      nics_[link].*field += part.nics_[link].*field;
   }
   last_offer_ns_ = std::max(last_offer_ns_, part.last_offer_ns_);
   last_done_ns_ = std::max(last_done_ns_, part.last_done_ns_);
@@ -126,8 +137,8 @@ int64_t Loads::end_of_list_ns(const Settings& settings) const {
   const int64_t end_ns =
       last_start_ns_ + ns_rounded_up((last_start_ns_ - first_start_ns_) * 1000 / (instants_ - 1));
   double senders_bps = 0;
-  for (size_t host = 0; host < hosts_.size(); ++host)
-    senders_bps += hosts_[host].sent != 0 ? static_cast<double>(record_.links[host].rate_bps) : 0;
+  for (size_t link = 0; link < nics_.size(); ++link)
+    senders_bps += nics_[link].sent != 0 ? static_cast<double>(record_.links[link].rate_bps) : 0;
   return bits_ > list_load_max() * senders_bps * (static_cast<double>(end_ns - first_start_ns_) / 1e9)
              ? kNoEnd
              : end_ns;
@@ -158,7 +169,7 @@ json Loads::load_of(int64_t bytes, int64_t to_ns) const {
   if (to_ns <= from_ns_) return {};
   double capacity_bps = 0;
   for (size_t host = 0; host < hosts_.size(); ++host)
-    capacity_bps += static_cast<double>(record_.links[host].rate_bps);
+    capacity_bps += static_cast<double>(record_.host_rate_bps(host));
   return 8e9 * static_cast<double>(bytes) / capacity_bps / static_cast<double>(to_ns - from_ns_);
 }
 
@@ -176,12 +187,11 @@ std::vector<int64_t> Loads::offered_by_host() const {
 
 void Loads::check_offered() const {
   const std::vector<int64_t> by_host = offered_by_host();
-  int64_t offered = 0, busiest_ns = 0;
-  for (size_t host = 0; host < hosts_.size(); ++host) {
+  const int64_t offered = std::reduce(by_host.begin(), by_host.end());
+  int64_t busiest_ns = 0;
+  for (size_t link = 0; link < nics_.size(); ++link)
     busiest_ns =
-        std::max(busiest_ns, ns_to_send(host, std::max(hosts_[host].offered_from, hosts_[host].offered_to)));
-    offered += by_host[host];
-  }
+        std::max(busiest_ns, ns_to_send(link, std::max(nics_[link].offered_from, nics_[link].offered_to)));
   const int64_t to_ns = offered_until_ns(from_ns_ + busiest_ns);
   expect_claim(summary_, "/flows/offered_to_ns", std::min(to_ns, std::max(to_ns_, from_ns_)));
   expect_claim(summary_, "/flows/offered_load", load_of(offered, to_ns));

@@ -40,7 +40,7 @@ class Loads {
   int64_t from_ns() const { return from_ns_; }
   int64_t to_ns() const { return to_ns_; }
   bool is_burst() const { return is_burst_; }
-  int64_t ns_to_send(size_t host, int64_t bytes) const;
+  int64_t ns_to_send(size_t link, int64_t bytes) const;
   int64_t offered_by(const FlowRow& flow,
                      int64_t offered_ns) const;  // of one that starts before the period ends
   nlohmann::json load_of(int64_t bytes, int64_t to_ns) const;
@@ -48,9 +48,13 @@ class Loads {
 
  private:
   struct Host {
-    int64_t offered_from = 0, offered_to = 0;
+    int64_t offered_to = 0;
     int64_t spent_waiting_max = 0;  // of offered_to
     int64_t under_way_to = 0, inside_to = 0, finished_to = 0, due_to = 0;
+  };
+
+  struct Nic {
+    int64_t offered_from = 0, offered_to = 0;
     int64_t sent = 0;                         // flows
     int64_t last_start_ns = -1, free_ns = 0;  // as a sender
   };
@@ -65,6 +69,7 @@ class Loads {
   const bool is_burst_ = claimed_ns(record_.summary, "load_end_ns") == kNoEnd;
 
   std::vector<Host> hosts_;
+  std::vector<Nic> nics_;  // by link
   int64_t last_offer_ns_ = 0, last_done_ns_ = 0;
 
   int64_t first_start_ns_ = kNoEnd, last_start_ns_ = -1, instants_ = 0;

@@ -55,14 +55,20 @@ Links fat_tree_links(const Settings& settings) {
   const int64_t racks = count("racks_per_pod"), hosts = count("hosts_per_rack");
   const int64_t planes = count("rack_uplinks"), cores = count("pod_uplinks");
   const Medium host = medium_of("host"), aggregation = medium_of("aggregation"), core = medium_of("core");
+  const int64_t nics = settings.text("host.nics") ? quantity(settings.at("host.nics")) : 1;
+  const std::string wiring = settings.text("topology.fat_tree.wiring").value_or("rack");
+  const int64_t rails = wiring == "rack" ? 1 : nics, trees = wiring == "planes" ? nics : 1;
   Links links;
   for (int64_t pod = 0, pods = count("pods"); pod < pods; ++pod) {
-    for (int64_t rack = pod * racks; rack < (pod + 1) * racks; ++rack) {
-      const std::string tor = fmt::format("tor{}", rack);
-      for (int64_t i = 0; i < hosts; ++i) links.add_cable(fmt::format("h{}", rack * hosts + i), tor, host);
-      for (int64_t i = 0; i < planes; ++i) links.add_cable(tor, fmt::format("agg{}.{}", pod, i), aggregation);
+    for (int64_t number = pod * racks * rails; number < (pod + 1) * racks * rails; ++number) {
+      const int64_t rack = number / rails, rail = number % rails;
+      const std::string tor = rails == 1 ? fmt::format("tor{}", rack) : fmt::format("tor{}.{}", rack, rail);
+      for (int64_t i = 0; i < hosts * nics / rails; ++i)
+        links.add_cable(fmt::format("h{}", rack * hosts + i % hosts), tor, host);
+      for (int64_t i = 0; i < planes; ++i)
+        links.add_cable(tor, fmt::format("agg{}.{}", pod, rail % trees * planes + i), aggregation);
     }
-    for (int64_t i = 0; i < cores; ++i)
+    for (int64_t i = 0; i < trees * cores; ++i)
       links.add_cable(fmt::format("agg{}.{}", pod, i * planes / cores), fmt::format("core{}", i), core);
   }
   return links;

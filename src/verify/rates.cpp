@@ -39,8 +39,6 @@ class Rates {
   }
 
  private:
-  int64_t host_rate_bps(size_t host) const { return record_.links[host].rate_bps; }
-
   // What is left of the interval that starts there. The run's end is taken as late as it can be.
   Span part_of(const TableReader& row) const {
     const int64_t start_ps = row.integer(0) * 1000;
@@ -59,7 +57,8 @@ class Rates {
     }
     for (size_t id = 0; id < record_.hosts.size(); ++id) {
       const HostRow& host = record_.hosts[id];
-      if (host.bytes_delivered + host.delivered * kFramingBytes > bytes_in(host_rate_bps(id), latest_end_ps_))
+      if (host.bytes_delivered + host.delivered * kFramingBytes >
+          bytes_in(record_.host_rate_bps(id), latest_end_ps_))
         throw BadRecord("h{} was delivered more bytes than its link's rate allows", id);
     }
   }
@@ -72,7 +71,7 @@ class Rates {
                  latest_end_ps_);
     for (size_t host = 0; host < loads_.size(); ++host) {
       if (loads_[host].goodput >
-          bytes_in(host_rate_bps(host), std::max<int64_t>(load_.length_ps(), 0)) + kRoundingBytes)
+          bytes_in(record_.host_rate_bps(host), std::max<int64_t>(load_.length_ps(), 0)) + kRoundingBytes)
         throw BadRecord("loads.csv gives h{} more goodput than its link's rate allows", host);
       if (std::max(loads_[host].goodput, loads_[host].run_goodput) > record_.hosts[host].payload_delivered())
         throw BadRecord("loads.csv gives h{} more goodput than it was delivered", host);
@@ -126,7 +125,7 @@ class Rates {
       row.expect(row.integer(0) >= host.start_ns, "the interval is out of order");
       if (std::exchange(host.start_ns, row.integer(0)) != row.integer(0)) host.in_interval = 0;
       host.in_interval += bytes;
-      row.expect(host.in_interval <= bytes_in(host_rate_bps(id), part.length_ps()) + kRoundingBytes,
+      row.expect(host.in_interval <= bytes_in(record_.host_rate_bps(id), part.length_ps()) + kRoundingBytes,
                  "h{} has more goodput than its link's rate allows", id);
       const double length_ps = 8000 * static_cast<double>(bytes) / row.real(7);
       const double doubt_ps = (part.to_ps == latest_end_ps_ ? 1000 : 0) + length_ps * 1e-5;
@@ -158,7 +157,7 @@ class Rates {
       const uint64_t source = row.integer(1), destination = row.integer(2);
       row.expect(source < record_.hosts.size() && destination < record_.hosts.size(),
                  "there is no such host");
-      const int64_t one_way_ps = record_.links[source].latency_ps + record_.links[destination].latency_ps;
+      const int64_t one_way_ps = record_.host_latency_ps(source) + record_.host_latency_ps(destination);
       row.expect(row.integer(8) >= 2 * one_way_ps / 1000,
                  "the round trip is shorter than its hosts' links allow");
       row.expect(row.integer(7) <= record_.hosts[source].sent * mtu_,

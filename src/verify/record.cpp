@@ -75,8 +75,21 @@ Record::Record(const Path& folder, const Rules& rules)
                      .received = {row.integer(9), row.hex(10)},
                      .on_wire = {row.integer(11), row.hex(12)}});
   }
-  for (size_t host = 0; host < hosts.size(); ++host)
-    row.expect(host < links.size() && links[host].from == host, "link {0} should be that of h{0}", host);
+  while (host_nics < links.size() && links[host_nics].from == 0) ++host_nics;
+  for (size_t link = 0; link < hosts.size() * host_nics; ++link)
+    row.expect(link < links.size() && links[link].from == link / host_nics, "link {} should be that of h{}",
+               link, link / host_nics);
+  if (host_nics > 1) internal_rate_bps = quantity(Settings(folder).at("host.internal_rate"));
+}
+
+int64_t Record::host_rate_bps(size_t host) const {
+  int64_t sum = 0;
+  for (const LinkRow& link : links_of(host)) sum += link.rate_bps;
+  return sum;
+}
+
+int64_t Record::host_latency_ps(size_t host) const {
+  return std::ranges::min_element(links_of(host), {}, &LinkRow::latency_ps)->latency_ps;
 }
 
 int64_t claimed_ns(const Summary& summary, const char* key) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <span>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -70,6 +71,11 @@ struct Record {
 
   bool is_host(uint32_t node) const { return node < hosts.size(); }
 
+  // A host's links come in the order of its NICs.
+  std::span<const LinkRow> links_of(size_t host) const { return {&links[host * host_nics], host_nics}; }
+  int64_t host_rate_bps(size_t host) const;    // of them all
+  int64_t host_latency_ps(size_t host) const;  // the least
+
   // The manual's id of a packet, from a table's `src` and `seq`. Nothing if it was never sent.
   std::optional<uint64_t> packet_id(uint64_t source, int64_t seq) const {
     if (source >= hosts.size() || seq < first_seq || seq - first_seq >= hosts[source].sent)
@@ -84,6 +90,8 @@ struct Record {
   const Rules& rules;
   Summary summary;
   int64_t first_seq = 0;  // the number of each host's first packet
+  size_t host_nics = 1;
+  int64_t internal_rate_bps = 0;  // if there are several
   std::vector<HostRow> hosts;
   std::vector<LinkRow> links;
   std::vector<std::string> node_names;              // the hosts first

@@ -30,7 +30,7 @@ struct UdpHost : TestHost {
   static bool send_from(DatagramEndpoint& from, uint8_t mark, uint32_t bytes = 1472, uint32_t priority = 0) {
     Dispatch dispatch = from.dispatch();
     dispatch.envelope.tos = priority << 5;
-    if (!from.can_send(dispatch.envelope)) return false;
+    if (!from.can_send(dispatch)) return false;
     const Draft draft = from.draft_udp(dispatch, bytes);
     std::memset(draft.body() + sizeof(UdpHeader), mark, bytes);
     from.send(draft, dispatch);

@@ -93,7 +93,8 @@ TEST_F(BareNic, keeps_pause_frames_to_itself_and_passes_packets_on) {
   EXPECT_THAT(sink.sequences, ElementsAre(7));
   EXPECT_EQ(nic.received(0).packets, 1);
   ASSERT_EQ(port->nics[0].departure_count, 2);
-  EXPECT_EQ(port->nics[0].departures[1].time, kTimeZero + 5us + port->config.link_rates[0].serialization(kBytes));
+  EXPECT_EQ(port->nics[0].departures[1].time,
+            kTimeZero + 5us + port->config.link_rates[0].serialization(kBytes));
 }
 
 }  // namespace

@@ -67,7 +67,7 @@ TEST_F(Tails, stay_as_they_are_until_their_last_packet_is_released) {
   const uint32_t place = insist().value_or(0);
   const contract::TransmitPool::Buffer head =
       pool_.split(pool_.allocate(contract::PoolLayout::kSmallBytes), place);
-  pool_.depart(make_port().nics[0], head, 1192, kTimeZero);
+  pool_.depart(make_port().nics[0], {kTimeZero, head, 1192});
   tail_[500] = 8;
   EXPECT_EQ(insist(), std::nullopt);
   EXPECT_EQ(pool_.tail(place)[500], 7);

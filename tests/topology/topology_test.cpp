@@ -61,16 +61,18 @@ TEST(Topology, arithmetic_routes_equal_a_search_on_any_shape) {
   for (int round = 0; round < 100; ++round) {
     FatTree shape = tree(up_to(4), up_to(4), up_to(3), up_to(3), 0);
     if (shape.pods > 1) shape.pod_uplinks = shape.rack_uplinks * up_to(3);
+    shape.host_nics = up_to(3);
+    shape.wiring = static_cast<Wiring>(round % 3);
     const Topology computed({.fat_tree = shape});
     const Topology searched({.graph = graph_of(shape)});
     for (LinkId id = 0; id < computed.links().size(); ++id) {
       ASSERT_EQ(computed.link(computed.link(id).reverse).to, computed.link(id).from);
     }
     for (NodeId at = 0; at < computed.nodes().size(); ++at) {
-      for (NicId host = 0; host < computed.hosts(); ++host) {
-        if (at != node_of(host_of(host))) {
-          ASSERT_THAT(list(computed.next_links(at, host)),
-                      ElementsAreArray(list(searched.next_links(at, host))));
+      for (LinkId link = 0; link < computed.nics(); ++link) {
+        if (const NicId nic = computed.nic_on(link); at != node_of(host_of(nic))) {
+          ASSERT_THAT(list(computed.next_links(at, nic)),
+                      ElementsAreArray(list(searched.next_links(at, nic))));
         }
       }
     }

@@ -228,7 +228,16 @@ class TableReader {
     const bool has_delay = !cell(row, header_.position[kDelay]).empty();
     delay_ = has_delay ? flows_.duration(number(kDelay), 1ns, "delay_ns") : 0ns;
     if (cell(row, header_.position[kAfter]).empty()) start += delay_;
-    flows_.add(source, destination, bytes, start, flows_.kind(cell(row, header_.position[kClass])));
+    const FlowClass kind = flows_.kind(cell(row, header_.position[kClass]));
+    const bool has_from = !cell(row, header_.position[kSourceNic]).empty(),
+               has_to = !cell(row, header_.position[kDestinationNic]).empty();
+    if (!has_from && !has_to) return flows_.add(source, destination, bytes, start, kind);
+    // One that is left out has the other's index.
+    const auto nic = [&](HostId host, FlowHeader::Column column) {
+      return flows_.nic(host, number(column), FlowHeader::kNames[column]);
+    };
+    const NicId from = nic(source, has_from ? kSourceNic : kDestinationNic);
+    flows_.add(from, nic(destination, has_to ? kDestinationNic : kSourceNic), bytes, start, kind);
   }
 
   void check_address(std::string_view address, const Flow& flow) const {
@@ -237,7 +246,7 @@ class TableReader {
         "dst_address is {}, but the flow goes to h{}, which is {}.\nCorrect one of them, or to go by dst, "
         "set "
         "traffic.ignore_columns: [dst_address].",
-        quoted_text(address), flow.dst, address_text(flow.dst));
+        quoted_text(address), host_of(flow.dst), address_text(flow.dst));
   }
 
   [[noreturn]] void refuse_lost_wait(std::string_view column) const {

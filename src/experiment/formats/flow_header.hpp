@@ -12,9 +12,20 @@ namespace slowlight {
 
 struct FlowHeader {
   // Those before kClass are required.
-  enum Column : uint8_t { kSource, kDestination, kBytes, kStart, kClass, kFlow, kAfter, kDelay };
-  static constexpr std::array<std::string_view, 8> kNames = {"src",   "dst",  "bytes", "start_ns",
-                                                             "class", "flow", "after", "delay_ns"};
+  enum Column : uint8_t {
+    kSource,
+    kDestination,
+    kBytes,
+    kStart,
+    kClass,
+    kFlow,
+    kAfter,
+    kDelay,
+    kSourceNic,
+    kDestinationNic
+  };
+  static constexpr std::array<std::string_view, 10> kNames = {
+      "src", "dst", "bytes", "start_ns", "class", "flow", "after", "delay_ns", "src_nic", "dst_nic"};
   static constexpr size_t kAbsent = SIZE_MAX;
 
   char delimiter = ',';

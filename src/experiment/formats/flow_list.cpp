@@ -11,10 +11,10 @@
 
 namespace slowlight {
 
-FlowList::FlowList(DataFile& file, const TopologySettings& topology, std::set<std::string> ignored,
-                   FlowClasses& classes, VirtualTime stop)
+FlowList::FlowList(DataFile& file, const TopologySettings& settings, const Topology& topology,
+                   std::set<std::string> ignored, FlowClasses& classes, VirtualTime stop)
     : file_(file), topology_(topology), classes_(classes), stop_(stop), ignored_(std::move(ignored)) {
-  for (uint32_t label : topology.graph.host_labels) host_by_label_.emplace(label, host_by_label_.size());
+  for (uint32_t label : settings.graph.host_labels) host_by_label_.emplace(label, host_by_label_.size());
 }
 
 HostId FlowList::host(std::string_view word, std::string_view what) const {
@@ -54,21 +54,44 @@ uint64_t FlowList::bytes(std::string_view word) const {
   return file_.integer(word, "the size in bytes", 1, kFlowBytesMax);
 }
 
+NicId FlowList::nic(HostId host, std::string_view word, std::string_view what) const {
+  const auto index = parse_scaled(word.substr(word.starts_with("eth") ? 3 : 0), 1);
+  if (!index || *index >= topology_.host_nics()) {
+    file_.fail("{} is {}, but a host's NICs are numbered from 0 to {}.\nCorrect it, or raise host.nics.",
+               what, quoted_text(word), topology_.host_nics() - 1);
+  }
+  return nic_of(host, *index);
+}
+
 void FlowList::add(HostId source, HostId destination, uint64_t bytes, VirtualTime start, FlowClass kind) {
+  const auto [from, to] = choice_.best_between(source, destination);
+  add(from, to, bytes, start, kind);
+}
+
+void FlowList::add(NicId source, NicId destination, uint64_t bytes, VirtualTime start, FlowClass kind) {
+  const Flow flow{.src = source, .dst = destination, .kind = kind, .bytes = bytes, .start = start};
   if (source == destination)
-    file_.fail("this flow goes from h{} to itself.\nRemove it, or correct one end.", source);
+    file_.fail("this flow goes from {} to itself.\nRemove it, or correct one end.",
+               topology_.nic_name(source));
+  if (!flow.is_inside() && !topology_.connects(source, destination)) {
+    file_.fail(
+        "there is no route from {} to {}, whose switches are in separate planes.\nGive the flow NICs of one "
+        "plane.",
+        topology_.nic_name(source), topology_.nic_name(destination));
+  }
+  if (flow.is_inside() && flow.is_endless())
+    file_.fail("this flow stays inside its host, and has no end.\nGive it a size.");
   if (flows_.size() == kFlowsMax)
     file_.fail("there are more flows than the limit of {}.\nSplit the experiment.", kFlowsMax);
   if (bytes == kEndlessBytes) {
-    const Duration longest = transfer_time(std::min(host_rate(source), host_rate(destination)), bytes);
+    const Duration longest = transfer_time(std::min(nic_rate(source), nic_rate(destination)), bytes);
     if (stop_ - start > longest) {
       file_.fail(
           "a flow without an end has {} bytes, which these hosts could carry before stop.\nLower stop to {}.",
           bytes, format_duration(std::chrono::floor<std::chrono::milliseconds>(longest)));
     }
   }
-  flows_.push_back(
-      {.src = nic_of(source), .dst = nic_of(destination), .kind = kind, .bytes = bytes, .start = start});
+  flows_.push_back(flow);
 }
 
 bool FlowList::may_ignore(const std::string& column) {
@@ -96,13 +119,13 @@ void FlowList::add_wait(const Wait& wait) {
   if (other.is_endless())
     file_.fail_at(wait.line,
                   "this flow waits for one without an end, so it could never begin.\nGive that one a size.");
-  if (other.src != flow.src && other.dst != flow.src) {
+  if (host_of(other.src) != host_of(flow.src) && host_of(other.dst) != host_of(flow.src)) {
     file_.fail_at(
         wait.line,
         "this flow waits for one from h{0} to h{1}, but its sender, h{2}, is neither end of that and "
         "cannot know when it is done.\nAdd a small flow from h{1} to h{2} that waits for it, and wait "
         "for that one.",
-        other.src, other.dst, flow.src);
+        host_of(other.src), host_of(other.dst), host_of(flow.src));
   }
   if (waits_.size() == kWaitsMax)
     file_.fail_at(wait.line, "flows wait for others more often than the limit of {}.\nSplit the experiment.",

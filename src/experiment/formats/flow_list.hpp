@@ -10,8 +10,9 @@
 
 #include "experiment/formats/data_file.hpp"
 #include "experiment/formats/flow_order.hpp"
-#include "topology/settings.hpp"
+#include "topology/topology.hpp"
 #include "traffic/flow.hpp"
+#include "traffic/nic_choice.hpp"
 
 namespace slowlight {
 
@@ -19,12 +20,12 @@ namespace slowlight {
 class FlowList {
  public:
   // `ignored` names the columns that the user has allowed to be left unread. `stop` is the run's.
-  FlowList(DataFile& file, const TopologySettings& topology, std::set<std::string> ignored,
-           FlowClasses& classes, VirtualTime stop);
+  FlowList(DataFile& file, const TopologySettings& settings, const Topology& topology,
+           std::set<std::string> ignored, FlowClasses& classes, VirtualTime stop);
 
   DataFile& file() { return file_; }
   uint32_t hosts() const { return topology_.hosts(); }
-  Rate host_rate(HostId host) const { return topology_.host_rate(host); }
+  Rate nic_rate(NicId nic) const { return topology_.uplink(nic).rate; }
   VirtualTime stop() const { return stop_; }
 
   // "7" or "h7".
@@ -43,6 +44,10 @@ class FlowList {
 
   uint64_t bytes(std::string_view word) const;
 
+  // By its index: "1" or "eth1".
+  NicId nic(HostId host, std::string_view word, std::string_view what) const;
+
+  void add(NicId source, NicId destination, uint64_t bytes, VirtualTime start, FlowClass kind);
   void add(HostId source, HostId destination, uint64_t bytes, VirtualTime start, FlowClass kind);
   size_t size() const { return flows_.size(); }
 
@@ -64,7 +69,8 @@ class FlowList {
 
  private:
   DataFile& file_;
-  const TopologySettings& topology_;
+  const Topology& topology_;
+  NicChoice choice_{topology_};
   FlowClasses& classes_;
   VirtualTime stop_;
   std::unordered_map<uint32_t, HostId> host_by_label_;

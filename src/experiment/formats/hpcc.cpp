@@ -27,7 +27,8 @@ std::vector<std::string_view> declared_row(DataFile& file, std::string_view layo
 }
 
 // Returns our NodeId for each of the file's, which mix hosts and switches.
-std::vector<NodeId> read_nodes(DataFile& file, uint32_t nodes, uint32_t switches, Graph& graph) {
+std::vector<NodeId> read_nodes(DataFile& file, uint32_t nodes, uint32_t switches, Graph& graph,
+                               std::vector<uint32_t>& switch_labels) {
   std::vector<bool> is_switch(nodes);
   for (uint32_t listed = 0; listed < switches;) {
     const auto words = file.next_words();
@@ -39,6 +40,7 @@ std::vector<NodeId> read_nodes(DataFile& file, uint32_t nodes, uint32_t switches
       const uint64_t label = file.integer(word, "a switch's id", 0, nodes - 1);
       if (is_switch[label]) file.fail("switch {} is listed twice.\nList each once.", label);
       is_switch[label] = true;
+      switch_labels.push_back(label);
     }
   }
   graph.hosts = nodes - switches;
@@ -87,6 +89,7 @@ Medium read_medium(const DataFile& file, std::string_view rate_text, std::string
 
 struct Counts {
   uint64_t nodes, switches, links;
+  uint64_t nvswitches;  // of the switches, the first to be listed
 };
 
 // The first line is one of:
@@ -101,13 +104,14 @@ Counts read_counts(DataFile& file) {
         "this is neither HPCC's \"nodes switches links\", nor \"nodes switches tors links\", nor htsim's "
         "\"Nodes N\".\nCheck that it is a topology file.");
   const bool is_simai = words.size() == 6 && !parse_ns3_rate(words[5]);
+  const uint64_t nvswitches =
+      is_simai ? file.integer(words[2], "the number of NVSwitches", 0, kSwitchesMax) : 0;
   const uint64_t switches =
-      file.integer(words[is_simai ? 3 : 1], "the number of switches", 1, kSwitchesMax) +
-      (is_simai ? file.integer(words[2], "the number of NVSwitches", 0, kSwitchesMax) : 0);
+      file.integer(words[is_simai ? 3 : 1], "the number of switches", 1, kSwitchesMax) + nvswitches;
   if (words.size() > 3 && !is_simai) file.integer(words[2], "the number of ToRs", 0, switches);
   const size_t links_word = is_simai ? 4 : std::min<size_t>(words.size() - 1, 3);
   return {file.integer(words[0], "the number of nodes", switches + 1, switches + kHostsMax), switches,
-          file.integer(words[links_word], "the number of links", 1, kCablesMax)};
+          file.integer(words[links_word], "the number of links", 1, kCablesMax), nvswitches};
 }
 
 constexpr std::string_view kHpccRow = "src dst priority port bytes start_seconds";
@@ -150,8 +154,8 @@ void check_stop(FlowList& flows, std::string_view word) {
   const Flow& flow = flows.added().back();
   const double stop_s = parse_number(word).value_or(-1);
   if (stop_s < 0) flows.file().fail("the stop is {}.\nWrite a number of seconds.", quoted_text(word));
-  const Duration least = transfer_time(
-      std::min(flows.host_rate(host_of(flow.src)), flows.host_rate(host_of(flow.dst))), flow.bytes);
+  const Duration least =
+      transfer_time(std::min(flows.nic_rate(flow.src), flows.nic_rate(flow.dst)), flow.bytes);
   const bool is_cut =
       stop_s != 0 && stop_s < to_seconds(std::min(flow.start + least, flows.stop()) - kTimeZero);
   if (flows.may_ignore("stop") || !is_cut) return;
@@ -168,7 +172,8 @@ TopologyFile read_hpcc_topology(DataFile& file) {
   const Counts counts = read_counts(file);
   TopologyFile result;
   Graph& graph = result.settings.graph;
-  const std::vector<NodeId> ids = read_nodes(file, counts.nodes, counts.switches, graph);
+  std::vector<uint32_t> switch_labels;
+  const std::vector<NodeId> ids = read_nodes(file, counts.nodes, counts.switches, graph, switch_labels);
   for (uint64_t i = 0; i < counts.links; ++i) {
     const auto words = declared_row(file, "node node rate delay error_rate", i, counts.links);
     const auto node = [&](std::string_view word) {
@@ -180,6 +185,12 @@ TopologyFile read_hpcc_topology(DataFile& file) {
                 quoted_text(words[4]));
     graph.cables.push_back({node(words[0]), node(words[1]), read_medium(file, words[2], words[3]), loss});
   }
+  // A host's name stands for its first NIC, so that is the one on the network.
+  std::vector<bool> is_nvswitch(counts.nodes);
+  for (const uint32_t label : std::span(switch_labels).first(counts.nvswitches))
+    is_nvswitch[ids[label]] = true;
+  std::ranges::stable_partition(
+      graph.cables, [&](const Cable& cable) { return !is_nvswitch[cable.a] && !is_nvswitch[cable.b]; });
   return result;
 }
 

@@ -71,10 +71,11 @@ void HtsimTriggers::add_waits() const {
 // A host goes by its own end of a flow, and htsim by the end that the trigger names.
 Duration HtsimTriggers::delay_after(const Activator& activator, const Target& target) const {
   const Flow& before = flows_.added()[activator.flow];
-  const NicId waiter = flows_.added()[target.flow].src;
+  const HostId waiter = host_of(flows_.added()[target.flow].src);
   if (activator.end == CompletionRule::kSender)
-    return waiter == before.dst ? std::chrono::ceil<std::chrono::nanoseconds>(answer_time_(before)) : 0ns;
-  if (waiter == before.src) {
+    return waiter == host_of(before.dst) ? std::chrono::ceil<std::chrono::nanoseconds>(answer_time_(before))
+                                         : 0ns;
+  if (waiter == host_of(before.src)) {
     file_.fail_at(target.line,
                   "this flow waits for the recv_done_trigger of one that its own sender sends, but h{} "
                   "learns of that only from the acknowledgement.\nUse send_done_trigger.",
@@ -92,7 +93,7 @@ void HtsimTriggers::add_waits(const Target& target, std::span<const Activator> a
     file_.fail_at(target.line,
                   "this flow waits for the send_done_triggers of flows whose acknowledgements take different "
                   "times, but a flow has one delay.\nUse recv_done_trigger for those that h{} receives.",
-                  flows_.added()[target.flow].src);
+                  host_of(flows_.added()[target.flow].src));
   }
 }
 

@@ -65,11 +65,11 @@ long query_device(Context& context, const ib_uverbs_query_device& command) {
 }
 
 // InfiniBand's codes for the lanes, and their speed, that come closest to the link's rate.
-std::pair<uint8_t, uint8_t> width_and_speed() {
+std::pair<uint8_t, uint8_t> width_and_speed(uint32_t device) {
   constexpr std::pair<uint8_t, int64_t> kLanes[] = {{2, 4}, {1, 1}, {16, 2}, {4, 8}, {8, 12}};
   constexpr std::pair<uint8_t, int64_t> kMegabits[] = {
       {1, 2'500}, {2, 5'000}, {4, 10'000}, {16, 14'000}, {32, 25'000}, {64, 50'000}, {128, 100'000}};
-  const auto rate = static_cast<int64_t>(link::port().config.link_rate.bits_per_second / 1'000'000);
+  const auto rate = static_cast<int64_t>(link::port().config.link_rates[device].bits_per_second / 1'000'000);
   std::pair<uint8_t, uint8_t> best;
   int64_t least_error = INT64_MAX;
   for (const auto& [width, lanes] : kLanes) {
@@ -82,10 +82,10 @@ std::pair<uint8_t, uint8_t> width_and_speed() {
   return best;
 }
 
-long query_port(Context&, const ib_uverbs_query_port& command) {
+long query_port(Context& context, const ib_uverbs_query_port& command) {
   constexpr uint8_t kLinkUp = 5;
   if (command.port_num != 1) return -EINVAL;
-  const auto [width, speed] = width_and_speed();
+  const auto [width, speed] = width_and_speed(context.device);
   return respond(command.response,
                  ib_uverbs_query_port_resp{.port_cap_flags = IBV_PORT_CM_SUP | IBV_PORT_IP_BASED_GIDS,
                                            .max_msg_sz = rdma::kMessageBytesMax / 2,

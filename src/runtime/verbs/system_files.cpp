@@ -21,8 +21,9 @@ struct FilesOf {
   }
 };
 
+template <uint32_t kDevice>
 void print_rate(Printer& out) {
-  out << link::port().config.link_rate.bits_per_second / 1'000'000'000 << " Gb/sec\n";
+  out << link::port().config.link_rates[kDevice].bits_per_second / 1'000'000'000 << " Gb/sec\n";
 }
 
 long open_manager(Node&, int flags, FileRef& file) {
@@ -54,7 +55,7 @@ long open_manager(Node&, int flags, FileRef& file) {
   fixed_file(DEVICE_PATH(n, "ports/1/link_layer"), "Ethernet\n"),                                  \
   fixed_file(DEVICE_PATH(n, "ports/1/phys_state"), "5: LinkUp\n"),                                 \
   fixed_file(DEVICE_PATH(n, "ports/1/state"), "4: ACTIVE\n"),                                      \
-  printed_file(DEVICE_PATH(n, "ports/1/rate"), print_rate),                                        \
+  printed_file(DEVICE_PATH(n, "ports/1/rate"), print_rate<n>),                                        \
   fixed_file(DEVICE_PATH(n, "ports/1/pkeys/0"), "0xffff\n"),                                       \
   GID_FILES(n, 0), GID_FILES(n, 1), GID_FILES(n, 2), GID_FILES(n, 3)
 

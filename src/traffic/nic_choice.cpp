@@ -1,0 +1,45 @@
+#include "traffic/nic_choice.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "topology/topology.hpp"
+
+namespace slowlight {
+
+NicChoice::NicChoice(const Topology& topology) : host_nics_(topology.host_nics()) {
+  if (host_nics_ == 1) return;
+  __uint128_t sum = 0;
+  for (uint32_t index = 0; index < host_nics_; ++index) {
+    for (HostId host = 0; host < topology.hosts(); ++host)
+      sum += topology.uplink(nic_of(host, index)).rate.bits_per_second;
+    rate_sums_.push_back(sum / topology.hosts());
+  }
+  for (LinkId link = 0; !topology.fat_tree() && link < topology.first_switch_port(); ++link) {
+    const NicId nic = topology.nic_on(link);
+    attachments_.push_back({topology.rack_of(nic), topology.island_of(nic), topology.link(link).rate});
+  }
+}
+
+std::pair<NicId, NicId> NicChoice::best_between(HostId source, HostId destination) const {
+  const auto merit = [&](uint32_t from, uint32_t to) {
+    const Attachment &a = attachments_[source * host_nics_ + from],
+                     &b = attachments_[destination * host_nics_ + to];
+    return std::tuple(a.island == b.island, a.rack == b.rack, std::min(a.rate, b.rate), from == to);
+  };
+  uint32_t best_from = 0, best_to = 0;
+  for (uint32_t from = 0; !attachments_.empty() && from < host_nics_; ++from) {
+    for (uint32_t to = 0; to < host_nics_; ++to) {
+      if (merit(from, to) > merit(best_from, best_to)) std::tie(best_from, best_to) = std::pair(from, to);
+    }
+  }
+  return {nic_of(source, best_from), nic_of(destination, best_to)};
+}
+
+uint32_t NicChoice::draw_index(Random& random) const {
+  if (host_nics_ == 1) return 0;
+  const auto drawn = static_cast<uint64_t>(__uint128_t{random.next()} * rate_sums_.back() >> 64);
+  return std::ranges::upper_bound(rate_sums_, drawn) - rate_sums_.begin();
+}
+
+}  // namespace slowlight
