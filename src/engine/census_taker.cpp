@@ -1,6 +1,7 @@
 #include "engine/census_taker.hpp"
 
 #include "engine/partition.hpp"
+#include "fabric/hashed_routing.hpp"
 #include "fabric/promiser.hpp"
 
 namespace slowlight {
@@ -8,65 +9,105 @@ namespace slowlight {
 CensusTaker::CensusTaker(Partition& partition)
     : partition_(partition),
       lossless_(lossless_everywhere(partition.network.experiment.switches, partition.network.topology)),
-      exported_(partition.threads.size()) {
+      found_(partition.threads.size()) {
   const Layout& layout = partition.network.layout;
   const Topology& topology = layout.topology();
   stocks_.resize(topology.nodes().size() - topology.hosts());
-  IdTable<NodeId, uint32_t> by_node;
   for (NodeId node = 0; node < topology.nodes().size(); ++node) {
-    const Tier tier = topology.node(node).tier;
-    by_node.push_back(tier == Tier::kHost ? kToHost : tier == Tier::kTor ? kToTor : coming_.size());
-    if (tier <= Tier::kTor) continue;
+    first_cables_.push_back(topology.node(node).tier > Tier::kTor ? is_sent_here_.size() : kNotUpper);
+    if (first_cables_.back() == kNotUpper) continue;
     upper_switches_.push_back(node);
     for (const LinkId port : topology.links_of(node))
       is_sent_here_.push_back(partition.is_local(layout.sender(topology.link(port).reverse)));
-    coming_.resize(is_sent_here_.size());
   }
-  for (const Element& element : layout.elements()) first_inputs_.push_back(by_node[element.node]);
+  counts_.resize(is_sent_here_.size());
+  for (const Element& element : layout.elements()) first_inputs_.push_back(first_cables_[element.node]);
 }
 
-inline void CensusTaker::note_coming(const Packet& packet, uint64_t& lossy_bytes) {
+inline void CensusTaker::note_coming(const Packet& packet, Found& found) {
+  if (packet.has(Packet::kPause)) return;
+  if ((lossless_ >> packet.priority() & 1) == 0) found.lossy.push_back(packet);
   const uint32_t first = first_inputs_[packet.to.element()];
-  const uint32_t lossy = (lossless_ >> packet.priority() & 1) != 0 ? 0 : packet.bytes;
-  if (first != kToHost) lossy_bytes += lossy;
-  if (first >= kToTor) return;
-  Coming& coming = coming_[first + packet.to.input()];
-  coming.bytes += packet.bytes;
-  coming.lossy_bytes += lossy;
+  if (first == kNotUpper) return;
+  ++found.packets;
+  counts_[first + packet.to.input()].coming_bytes += packet.bytes;
 }
 
 void CensusTaker::note_exports(unsigned thread, const Parcel& parcel) {
-  for (const Packet& packet : parcel.packets) note_coming(packet, exported_[thread].lossy_bytes);
+  for (const Packet& packet : parcel.packets) note_coming(packet, found_[thread]);
+}
+
+// Counts it for each upper queue on its way from this switch on.
+void CensusTaker::follow_lossy(NodeId at, const Packet& packet, Census& census) {
+  const Network& network = partition_.network;
+  const Topology& topology = network.topology;
+  DetourCache& detours = partition_.threads.front().workspace.detours;
+  for (const NodeId last = topology.uplink(packet.destination).to; at != last;) {
+    const std::span<const LinkId> links =
+        period_ == 0 ? topology.next_links(at, packet.destination)
+                     : detours.next_links(topology, network.faults, period_, at, packet.destination);
+    const TierSettings& tier = network.experiment.switches.of(topology.node(at).tier);
+    const uint32_t first = first_cables_[at];
+    if (links.empty() || (links.size() > 1 && !routes_by_hash(tier))) {
+      if (first != kNotUpper) stocks_[at - topology.hosts()].lossy_bound_max += packet.bytes;
+      census.unrouted_lossy_bytes += packet.bytes;
+      return;
+    }
+    const LinkId link = links[links.size() == 1 ? 0
+                                                : draw_path(tier, draws::salt(network.experiment.seed, at),
+                                                            packet, links.size())];
+    if (first != kNotUpper)
+      counts_[first + (link - topology.node(at).first_link)].lossy_bound_bytes += packet.bytes;
+    at = topology.link(link).to;
+  }
+}
+
+void CensusTaker::count_switches(Census& census) {
+  const Layout& layout = partition_.network.layout;
+  const std::function follow = [&](NodeId next, const Packet& packet) { follow_lossy(next, packet, census); };
+  for (GroupId id = 0; id < partition_.groups.size(); ++id) {
+    const Grouping::Group& group = (*partition_.grouping)[id];
+    if (group.stage == Stage::kHost) continue;
+    for (const ElementId element : group.elements) {
+      SwitchElement& each = *partition_.switches[element];
+      census.uncounted += each.upper_balance();
+      if (lossless_ != UINT8_MAX) each.visit_leaving(~lossless_, follow);
+      if (is_upper(group.stage))
+        stocks_[layout.element(element).node - layout.topology().hosts()].add(each.take_stock(lossless_));
+    }
+    if (!is_upper(group.stage) && lossless_ == UINT8_MAX) continue;
+    partition_.collect_mail(id);
+    partition_.groups[id].inbox.visit([&](const Packet& packet) { note_coming(packet, found_.front()); });
+  }
 }
 
 Census CensusTaker::take() {
   const Layout& layout = partition_.network.layout;
   const Topology& topology = layout.topology();
   Census census;
-  for (Exported& exported : exported_) census.lossy_bytes += std::exchange(exported.lossy_bytes, 0);
-  for (GroupId id = 0; id < partition_.groups.size(); ++id) {
-    const Grouping::Group& group = (*partition_.grouping)[id];
-    if (group.stage == Stage::kHost || (!is_upper(group.stage) && lossless_ == UINT8_MAX)) continue;
-    partition_.collect_mail(id);
-    partition_.groups[id].inbox.visit([&](const Packet& packet) { note_coming(packet, census.lossy_bytes); });
-    for (const ElementId element : group.elements) {
-      stocks_[layout.element(element).node - topology.hosts()].add(
-          partition_.switches[element]->take_stock(lossless_, census.lossy_bytes));
+  census.uncounted = -opening_balance_;
+  count_switches(census);
+  for (Found& found : found_) {
+    census.uncounted -= std::exchange(found.packets, 0);
+    for (const Packet& packet : found.lossy) {
+      if (!partition_.is_host(packet.to.element()))
+        follow_lossy(layout.element(packet.to.element()).node, packet, census);
     }
+    found.lossy.clear();
   }
-  for (size_t input = 0; const NodeId node : upper_switches_) {
+  for (size_t cable = 0; const NodeId node : upper_switches_) {
     Stock stock = std::exchange(stocks_[node - topology.hosts()], {});
-    uint64_t received_max = 0;
-    for (const size_t end = input + topology.node(node).link_count; input < end; ++input) {
-      if (coming_[input].bytes == 0) continue;
-      const Coming coming = std::exchange(coming_[input], {});
-      stock.bytes += coming.bytes;
-      stock.lossy_coming += coming.lossy_bytes;
-      uint64_t& most = is_sent_here_[input] != 0 ? stock.sent_on_input_max : received_max;
-      most = std::max(most, coming.bytes);
+    uint64_t received_max = 0, bound_max = 0;
+    for (const size_t end = cable + topology.node(node).link_count; cable < end; ++cable) {
+      const Counts counts = std::exchange(counts_[cable], {});
+      stock.bytes += counts.coming_bytes;
+      uint64_t& most = is_sent_here_[cable] != 0 ? stock.sent_on_input_max : received_max;
+      most = std::max(most, counts.coming_bytes);
+      bound_max = std::max(bound_max, counts.lossy_bound_bytes);
     }
     stock.held_of_input_max += received_max;
-    if (stock.bytes != 0) census.stocks.emplace_back(node, stock);
+    stock.lossy_bound_max += bound_max;
+    if (stock.bytes != 0 || stock.lossy_bound_max != 0) census.stocks.emplace_back(node, stock);
   }
   return census;
 }
@@ -83,18 +124,19 @@ bool CensusTaker::needs_joined(VirtualTime floor) {
     });
     for (const ElementId element : group.elements) pauses |= partition_.switches[element]->pauses_anybody();
   }
-  const uint32_t period = partition_.network.faults.period_at(floor).number;
-  return pauses || (period != 0 && has_strays(period));
+  period_ = partition_.network.faults.period_at(floor).number;
+  return pauses || (period_ != 0 && has_strays());
 }
 
-bool CensusTaker::has_strays(uint32_t period) {
+bool CensusTaker::has_strays() {
   const Network& network = partition_.network;
-  if (!strays_ || strays_->period() != period) strays_.emplace(network.topology, network.faults, period);
+  if (!strays_ || strays_->period() != period_) strays_.emplace(network.topology, network.faults, period_);
   Strays& strays = strays_.value();
   bool found = strays.can_begin();
   for (GroupId id = 0; id < partition_.groups.size() && !found; ++id) {
     const Grouping::Group& group = (*partition_.grouping)[id];
     if (group.stage == Stage::kHost) continue;
+    partition_.collect_mail(id);
     partition_.groups[id].inbox.visit([&](const Packet& packet) {
       if (packet.has(Packet::kPause)) return;
       found = found || strays.includes(network.form->input(packet.to).link, packet.destination);

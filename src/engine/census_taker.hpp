@@ -20,30 +20,42 @@ class CensusTaker {
   // At rest: what is here, and what has been exported since the last call. It leaves out `reached`.
   Census take();
 
+  // At rest, with all exports taken in, after a change of form: Census::uncounted starts from here.
+  void open_books() { opening_balance_ += take().uncounted; }
+
   // At rest, with all exports taken in and nothing left before `floor`: see Census::needs_joined.
+  // Later counts go by the routing at that time.
   bool needs_joined(VirtualTime floor);
 
  private:
-  static constexpr uint32_t kToHost = UINT32_MAX, kToTor = UINT32_MAX - 1;
+  static constexpr uint32_t kNotUpper = UINT32_MAX;
 
-  struct Coming {
-    uint64_t bytes = 0, lossy_bytes = 0;
+  // Of an upper switch's cable.
+  struct Counts {
+    uint64_t coming_bytes = 0;       // on its input. One thread at a time sends on that.
+    uint64_t lossy_bound_bytes = 0;  // for its port
   };
-  struct alignas(64) Exported {
-    uint64_t lossy_bytes = 0;
+  struct alignas(64) Found {
+    uint64_t packets = 0;       // on their way to upper switches
+    std::vector<Packet> lossy;  // on their way to any element
   };
 
-  void note_coming(const Packet& packet, uint64_t& lossy_bytes);
-  bool has_strays(uint32_t period);
+  void note_coming(const Packet& packet, Found& found);
+  void follow_lossy(NodeId at, const Packet& packet, Census& census);
+  void count_switches(Census& census);
+  bool has_strays();
 
   Partition& partition_;
   uint8_t lossless_;
-  IdTable<ElementId, uint32_t> first_inputs_;  // where its switch's are in coming_, or one of the two above
-  std::vector<Coming> coming_;          // by input of an upper switch. One thread at a time sends on it.
-  std::vector<uint8_t> is_sent_here_;   // likewise
-  std::vector<NodeId> upper_switches_;  // in that order
-  std::vector<Stock> stocks_;           // by switch, from the first ToR; all zeros between calls
-  std::vector<Exported> exported_;      // by thread
+  uint32_t period_ = 0;                        // of routing
+  IdTable<NodeId, uint32_t> first_cables_;     // where its own are in counts_, or kNotUpper
+  IdTable<ElementId, uint32_t> first_inputs_;  // the same, by element
+  std::vector<Counts> counts_;                 // all zeros after take()
+  std::vector<uint8_t> is_sent_here_;          // of each one's input
+  std::vector<NodeId> upper_switches_;         // in that order
+  std::vector<Stock> stocks_;                  // by switch, from the first ToR; all zeros after take()
+  std::vector<Found> found_;                   // by thread
+  uint64_t opening_balance_ = 0;
   std::optional<Strays> strays_;
 };
 

@@ -76,9 +76,10 @@ Census Engine::survey(VirtualTime floor) {
   Partition& partition = *partition_;
   CHECK(partition.clock <= floor && floor <= next());
   if (!partition.census_taker) partition.census_taker = std::make_unique<CensusTaker>(partition);
+  const bool needs_joined = partition.census_taker->needs_joined(floor);
   Census census = partition.census_taker->take();
   census.reached.fill(floor);
-  census.needs_joined = partition.census_taker->needs_joined(floor);
+  census.needs_joined = needs_joined;
   return census;
 }
 
@@ -122,6 +123,7 @@ void Engine::take_over(const Layout& next, std::span<const Handover> handovers) 
   remote_progress_.clear();  // it relied on the old form's paths
   for (const Handover& handover : handovers) take_handover(partition, handover);
   for (const ElementId id : heirs) partition.set_wake(id, partition.switches[id]->end_adoptions());
+  partition.census_taker->open_books();
 }
 
 }  // namespace slowlight

@@ -25,7 +25,9 @@ constexpr size_t index_of(Stage stage) { return static_cast<size_t>(stage); }
 
 // Whether the local hosts and the local ports of ToRs are those of the same racks.
 bool has_whole_racks(const Layout& layout, std::span<const std::vector<ElementId>> stages) {
-  if (layout.whole_tors() || layout.topology().fat_tree().value().rack_switches() > 1) return false;
+  if (const auto& tree = layout.topology().fat_tree();
+      layout.whole_tors() || !tree || tree->rack_switches() > 1)
+    return false;
   const size_t rack_hosts = layout.topology().fat_tree().value().hosts_per_rack;
   const std::span<const ElementId> hosts = stages[index_of(Stage::kHost)];
   return !hosts.empty() && std::ranges::all_of(std::array{Stage::kTorUp, Stage::kTorDown}, [&](Stage stage) {

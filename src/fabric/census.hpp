@@ -14,18 +14,18 @@ struct Stock {
   uint64_t held_of_input_max = 0;  // of one input's, as far as the receiver counts them
   uint64_t sent_on_input_max = 0;  // and as far as the sender does. Only one partition sends on a link.
   uint64_t lossy_queue_max = 0;    // at one port
-  uint64_t lossy_coming = 0;
+  uint64_t lossy_bound_max = 0;    // for one port, from anywhere in the network
 
   void add(const Stock& other) {
     bytes += other.bytes;
     held_of_input_max += other.held_of_input_max;
     sent_on_input_max = std::max(sent_on_input_max, other.sent_on_input_max);
     lossy_queue_max = std::max(lossy_queue_max, other.lossy_queue_max);
-    lossy_coming += other.lossy_coming;
+    lossy_bound_max += other.lossy_bound_max;
   }
 
   static constexpr std::array kFields{&Stock::bytes, &Stock::held_of_input_max, &Stock::sent_on_input_max,
-                                      &Stock::lossy_queue_max, &Stock::lossy_coming};
+                                      &Stock::lossy_queue_max, &Stock::lossy_bound_max};
 };
 
 struct Census {
@@ -35,15 +35,20 @@ struct Census {
     for (size_t stage = 0; stage < reached.size(); ++stage)
       reached[stage] = std::min(reached[stage], other.reached[stage]);
     stocks.insert(stocks.end(), other.stocks.begin(), other.stocks.end());
-    lossy_bytes += other.lossy_bytes;
+    unrouted_lossy_bytes += other.unrouted_lossy_bytes;
+    uncounted += other.uncounted;
     needs_joined |= other.needs_joined;
   }
 
   // By stage: none of its elements does anything more before this.
   std::array<VirtualTime, static_cast<size_t>(Stage::kTorDown) + 1> reached;
   std::vector<std::pair<NodeId, Stock>> stocks;  // a switch may have several, or none
-  uint64_t lossy_bytes = 0;                      // in any switch, or on the way to one
+  uint64_t unrouted_lossy_bytes = 0;             // whose way depends on the queues that they meet
   bool needs_joined = false;                     // an upper switch pauses somebody, or a packet is a stray
+
+  // The packets sent to upper switches, less those that they have received and those found on their way. It
+  // wraps around, and all partitions' must add up to 0.
+  uint64_t uncounted = 0;
 };
 
 }  // namespace slowlight

@@ -30,6 +30,9 @@ FormRule::FormRule(const Experiment& experiment, const Layout& layout, Duration 
 }
 
 VirtualTime FormRule::promise(const Census& census, VirtualTime floor) {
+  // An export that its receiver took in early is counted twice, which does no harm.
+  if (is_split_ && static_cast<int64_t>(census.uncounted) > 0)
+    throw BrokenSwitchPromise("a census", "missed packets", floor);
   if (census.needs_joined) return floor;
   promiser_.consider(census, floor);
   const VirtualTime until = promiser_.promise(std::min(routing_until_, floor + skew_bound_));

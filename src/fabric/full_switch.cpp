@@ -26,6 +26,7 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
     const LinkId link = first_port_ + port;
     Extras& extras = extras_[port];
     extras.rules = rules_for(link);
+    if (network.form->sender(link) != id) continue;
     const PortSettings& settings = *extras.rules.settings;
     for (uint32_t priority = 0; priority < kPriorities; ++priority) {
       if (settings.weights[priority] != 0) extras.weighted |= 1U << priority;
@@ -51,7 +52,7 @@ VirtualTime FullSwitch::run(std::span<Packet> arrivals, VirtualTime horizon, Wor
     run_together(arrivals, horizon, workspace);
   }
   if (is_promising_ && buffer_.has_refused())
-    throw BrokenSwitchPromise(network_.topology, node_, horizon, "filled its buffer");
+    throw BrokenSwitchPromise(network_.topology.name(node_), "filled its buffer", horizon);
   queues_.tidy(ports_);
   return next_work();
 }
@@ -65,7 +66,7 @@ VirtualTime FullSwitch::next_work() const {
 // And whether the batch is worth a visit to each. If so, `during` covers the arrivals.
 bool FullSwitch::are_ports_independent(std::span<const Packet> arrivals, Period& during,
                                        Workspace& workspace) {
-  if (2 * arrivals.size() < ports_.size() || !routes_by_hash() || returns_headers_) return false;
+  if (2 * arrivals.size() < ports_.size() || !routes_by_hash(tier_) || returns_headers_) return false;
   prefetch_all(extras_);
   prefetch_all(turns_);
   buffer_.prefetch();
@@ -166,9 +167,9 @@ void FullSwitch::obey_pause(const Packet& frame, uint32_t port, Workspace& works
 
 // Counts an arrival, and returns the port that it is for. kNoPort if it has been dropped.
 [[gnu::always_inline]] inline uint32_t FullSwitch::find_port(const Packet& packet, Workspace& workspace) {
-  // It comes to a whole switch or to down ports, whose input i and port i share a cable.
+  // A switch's input i and its link i share a cable.
   if (packet.has(Packet::kPause)) [[unlikely]] {
-    return packet.to.input();
+    return network_.topology.node(node_).first_link + packet.to.input() - first_port_;
   }
   count_arrival(packet, workspace);
   if (has_faulty_input_) {
@@ -323,7 +324,8 @@ void FullSwitch::send_pause(uint32_t port, VirtualTime now, Workspace& workspace
   extras_[port].advertised = to_pause(port);
   ports_[port].busy_until = now + serialization(port, 0, now);
   const Packet frame{.tos = extras_[port].advertised, .flags = Packet::kPause};
-  ports_[port].transmitter.send_pause(frame, ports_[port].busy_until, workspace.outbox);
+  ports_[port].transmitter.send_pause(frame, ports_[port].busy_until,
+                                      network_.form->pause_inlet(first_port_ + port), workspace.outbox);
 }
 
 // Strict priorities go first. The others take turns from high to low, each for its weight in packets.

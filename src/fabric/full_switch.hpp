@@ -7,6 +7,7 @@
 
 #include <unordered_map>
 
+#include "fabric/hashed_routing.hpp"
 #include "fabric/outages.hpp"
 #include "fabric/port_meter.hpp"
 #include "fabric/shared_buffer.hpp"
@@ -130,22 +131,13 @@ class FullSwitch final : public SwitchElement {
   uint8_t to_pause(uint32_t port) const { return extras_[port].is_cut ? 0 : buffer_.to_pause(port); }
   bool owes_pause(uint32_t port) const { return may_pause_ && to_pause(port) != extras_[port].advertised; }
 
-  // Whether a packet's way depends on nothing that other packets change.
-  bool routes_by_hash() const {
-    return tier_.routing != Routing::kAdaptive && tier_.flowlet_gap == Duration{};
-  }
-  uint32_t draw_path(const Packet& packet, uint32_t paths) const {
-    return draws::pick(draws::path(salt_, tier_.routing == Routing::kEcmp ? packet.flow : packet.id()),
-                       paths);
-  }
-
   // After follow_faults() for the packet's time.
   uint32_t route(const Packet& packet, Workspace& workspace) {
     if (!routes_by_tree_) return route_by_list(packet, workspace);
     // Without a branch, since half of all packets go up.
     const uint32_t down = -uint32_t{tree_.is_below(packet.destination)};
     const uint32_t port = (tree_.down_port(packet.destination) & down) |
-                          ((tree_.first_up + draw_path(packet, tree_.up_ports)) & ~down);
+                          ((tree_.first_up + draw_path(tier_, salt_, packet, tree_.up_ports)) & ~down);
     return port < tree_.first_up + tree_.up_ports ? port : kNoPort;
   }
 

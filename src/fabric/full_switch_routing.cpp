@@ -9,15 +9,15 @@ namespace slowlight {
 void FullSwitch::follow_faults(VirtualTime now) {
   if (now < period_.until) return;
   period_ = network_.faults.period_at(now);
-  routes_by_tree_ = period_.number == 0 && network_.topology.fat_tree() && routes_by_hash();
+  routes_by_tree_ = period_.number == 0 && network_.topology.fat_tree() && routes_by_hash(tier_);
 }
 
 uint32_t FullSwitch::route_by_list(const Packet& packet, Workspace& workspace) {
   const std::span<const LinkId> links = candidates(packet, workspace);
   const auto is_own = [&](LinkId link) { return network_.form->sender(link) == id_; };
   if (is_promising_ && period_.number != 0 && !std::ranges::all_of(links, is_own))
-    throw BrokenSwitchPromise(network_.topology, node_, packet.time + Duration{1},
-                              "got a packet on a detour");
+    throw BrokenSwitchPromise(network_.topology.name(node_), "got a packet on a detour",
+                              packet.time + Duration{1});
   if (links.size() <= 1) return links.empty() ? kNoPort : links.front() - first_port_;
   if (tier_.flowlet_gap == Duration{}) return choose(packet, links) - first_port_;
 
@@ -42,7 +42,7 @@ std::span<const LinkId> FullSwitch::candidates(const Packet& packet, Workspace& 
 }
 
 LinkId FullSwitch::choose(const Packet& packet, std::span<const LinkId> links) const {
-  const uint32_t drawn = draw_path(packet, links.size());
+  const uint32_t drawn = draw_path(tier_, salt_, packet, links.size());
   if (tier_.routing != Routing::kAdaptive) return links[drawn];
   // A gap that back-to-back packets reach makes each of them a flowlet.
   const bool is_for_flowlet =

@@ -43,7 +43,7 @@ void HostLink::send(Packet& packet, VirtualTime start, VirtualTime end, Workspac
     largest_bytes_ = packet.bytes;
     if (network_.experiment.traffic) largest_.push_back({start, host_of(nic_), largest_bytes_});
   }
-  transmitter_.send(packet, end, workspace.outbox);
+  transmitter_.send(packet, end, network_.layout.places(), workspace.outbox);
 }
 
 bool HostLink::reads_beyond(ByteView head) const {

@@ -1,6 +1,7 @@
 #include "fabric/layout.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "experiment/experiment.hpp"
 #include "experiment/limits.hpp"
@@ -12,27 +13,51 @@ namespace {
 static_assert(kCablesMax + 2 * kSwitchesMax + kHostsMax < 1 << Layout::Exit::kElementBits);
 static_assert(Layout::Exit{.input = kSwitchPortsMax}.input == kSwitchPortsMax);
 
-bool needs_whole_switches(const Experiment& experiment, const Topology& topology) {
-  // A route around a failure may go down and up again, which split switches have no inlet for. Nor have they
-  // for a header that turns back.
-  const auto reroutes = [](const Fault& fault) { return fault.reroutes(); };
-  const auto shares = [](const TierSettings& tier) { return tier.shared_buffer.has_value(); };
-  return !topology.fat_tree() || std::ranges::any_of(experiment.faults, reroutes) ||
-         std::ranges::any_of(experiment.switches.tiers, shares) || experiment.switches.returns_headers();
+uint32_t racks_of_largest_pod(const Topology& topology, const Clos& clos) {
+  std::vector<uint32_t> racks(clos.pods);
+  for (uint32_t rack = 0; rack < topology.racks(); ++rack) ++racks[clos.pod_of[topology.tor(rack)]];
+  return std::ranges::max(racks);
 }
 
-// A header turns back whenever one port's queue is full, and no switch promises anything about that.
-bool can_promise(const Experiment& experiment, const Topology& topology) {
-  return experiment.sync == SyncMode::kCausal && topology.fat_tree() && topology.fat_tree()->pods > 1 &&
-         !experiment.switches.returns_headers();
+// A route around a failure may go down and up again, which split switches have no inlet for.
+bool ports_interact(const Experiment& experiment) {
+  const auto reroutes = [](const Fault& fault) { return fault.reroutes(); };
+  const auto shares = [](const TierSettings& tier) { return tier.shared_buffer.has_value(); };
+  return std::ranges::any_of(experiment.faults, reroutes) ||
+         std::ranges::any_of(experiment.switches.tiers, shares);
+}
+
+// Nothing if the switches stay whole.
+std::optional<Clos> pods_to_split_by(const Experiment& experiment, const Topology& topology, SyncMode sync) {
+  // A header turns back whenever one port's queue is full, and no switch promises anything about that.
+  if (experiment.switches.returns_headers()) return std::nullopt;
+  const auto& tree = topology.fat_tree();
+  if (sync == SyncMode::kCausal) {
+    if (tree && tree->pods > 1) return pods_of_fat_tree(topology);
+    std::optional<Clos> clos = find_clos(topology);
+    // Flows whose hashes collide share a flowlet, whichever ports they leave by.
+    const auto shares_flowlets = [&](Tier tier) {
+      return experiment.switches.of(tier).flowlet_gap != Duration{} &&
+             has_choice_downward(topology, *clos, tier);
+    };
+    if (clos && !shares_flowlets(Tier::kAggregation) && !shares_flowlets(Tier::kCore) &&
+        uint64_t{clos->pods} * racks_of_largest_pod(topology, *clos) <= kHostsMax)
+      return clos;
+  }
+  if (tree && !ports_interact(experiment)) return pods_of_fat_tree(topology);
+  return std::nullopt;
 }
 
 }  // namespace
 
 Layout::Layout(const Experiment& experiment, const Topology& topology)
+    : Layout(experiment, topology, experiment.sync) {}
+
+Layout::Layout(const Experiment& experiment, const Topology& topology, SyncMode sync)
     : topology_(topology),
-      whole_tors_(needs_whole_switches(experiment, topology)),
-      whole_switches_(whole_tors_ && !can_promise(experiment, topology)),
+      clos_(pods_to_split_by(experiment, topology, sync)),
+      whole_tors_(!clos_ || ports_interact(experiment)),
+      whole_switches_(!clos_),
       senders_(topology.links().size()),
       exits_(topology.links().size()) {
   for (size_t tier = 0; tier < latencies_.size(); ++tier) {
@@ -42,8 +67,10 @@ Layout::Layout(const Experiment& experiment, const Topology& topology)
   for (const Link& link : topology.links()) {
     delays_.push_back(link.rate.serialization(0) + link.latency + latency_at(link.to));
   }
+  if (clos_) find_places(*clos_);
   add_elements();
   for (ElementId id = 0; id < elements_.size(); ++id) connect(id);
+  for (NodeId id = 0; id < topology.nodes().size(); ++id) find_exits_into(id);
   if (whole_tors_ == whole_switches_) return;
   auto joined = std::make_shared<Layout>(*this);
   joined->join();
@@ -53,13 +80,12 @@ Layout::Layout(const Experiment& experiment, const Topology& topology)
 // An aggregation switch goes to its down ports. The cores are spread over the pods.
 void Layout::join() {
   whole_switches_ = true;
-  const uint32_t pods = topology_.fat_tree().value().pods;
   std::vector<ElementId> occupied;
   for (ElementId id = 0; id < elements_.size(); ++id) {
     Element& element = elements_[id];
     element.first_input = element.input_count = 0;
     if (element.stage == Stage::kAggregationUp ||
-        (element.stage == Stage::kCoreDown && element.pod != element.node % pods))
+        (element.stage == Stage::kCoreDown && element.pod != element.node % pods()))
       continue;
     element.first_port = topology_.node(element.node).first_link;
     element.port_count = topology_.node(element.node).link_count;
@@ -69,6 +95,7 @@ void Layout::join() {
   inputs_ = {};
   inputs_.shrink_to_fit();
   for (const ElementId id : occupied) connect(id);
+  for (const ElementId id : occupied) find_exits_into(elements_[id].node);
 }
 
 Layout::NicRange Layout::nics_below(NodeId id) const {
@@ -84,90 +111,129 @@ Layout::NicRange Layout::nics_below(NodeId id) const {
   return {0, topology_.hosts()};
 }
 
+// A fat tree's hosts are already in order, unless its racks count as pods.
+void Layout::find_places(const Clos& clos) {
+  if (topology_.fat_tree() && clos.top == Tier::kCore) {
+    pod_places_ = topology_.hosts() / clos.pods;
+    return;
+  }
+  pod_places_ = racks_of_largest_pod(topology_, clos);
+  std::vector<uint32_t> taken(clos.pods);
+  std::vector<NicId> by_rack;
+  for (uint32_t rack = 0; rack < topology_.racks(); ++rack) {
+    const uint32_t pod = clos.pod_of[topology_.tor(rack)];
+    by_rack.emplace_back(pod * pod_places_ + taken[pod]++);
+  }
+  std::vector<NicId> table;
+  for (uint32_t index = 0; index < topology_.host_nics(); ++index) {
+    for (HostId host = 0; host < topology_.hosts(); ++host)
+      table.push_back(by_rack[topology_.rack_of(nic_of(host, index))]);
+  }
+  place_table_ = std::make_shared<const std::vector<NicId>>(std::move(table));
+  places_ = {place_table_->data(), topology_.hosts()};
+}
+
+Layout::NicRange Layout::places_below(NodeId id) const {
+  if (!place_table_) return nics_below(id);
+  if (topology_.node(id).tier == Tier::kTor) return {places_.of(nic_below(id)), 1};
+  return {NicId{pod_of(id) * pod_places_}, pod_places_};
+}
+
+NicId Layout::nic_below(NodeId tor) const {
+  return topology_.nic_on(topology_.link(topology_.node(tor).first_link).reverse);
+}
+
+// Only a ToR pauses a split switch, and the port that it means is the one toward its own hosts.
+Inlet Layout::pause_inlet(LinkId link) const {
+  const NodeId sender = topology_.link(link).from;
+  return exits_[link].toward(topology_.node(sender).tier == Tier::kTor ? places_.of(nic_below(sender))
+                                                                       : NicId{0});
+}
+
 void Layout::add_elements() {
-  const auto each = [&](Tier tier, auto add) {
-    for (NodeId id = 0; id < topology_.nodes().size(); ++id) {
-      if (topology_.node(id).tier == tier) add(id, topology_.node(id));
+  const auto add_each = [&](Tier tier, Stage stage, auto has_port, uint32_t pod = kNowhere) {
+    for (NodeId id{tier == Tier::kHost ? 0 : topology_.hosts()}; id < topology_.nodes().size(); ++id) {
+      if (topology_.node(id).tier == tier)
+        add_element(id, stage, pod == kNowhere ? pod_of(id) : pod, has_port);
     }
   };
-  const auto add_up = [&](Tier tier, Stage stage) {
-    each(tier, [&](NodeId id, const Node& node) {
-      if (node.link_count > node.down_links) {
-        add_element(id, stage, node.down_links, node.link_count - node.down_links);
-      }
-    });
-  };
+  const auto any = [](LinkId) { return true; };
+  const auto up = [&](LinkId link) { return rises(link); };
   const auto add_down = [&](Tier tier, Stage stage) {
-    each(tier, [&](NodeId id, const Node& node) {
-      add_element(id, stage, 0, is_whole(tier) ? node.link_count : node.down_links);
-    });
+    add_each(tier, stage, [&](LinkId link) { return is_whole(tier) || !rises(link); });
   };
 
-  each(Tier::kHost, [&](NodeId id, const Node& node) { add_element(id, Stage::kHost, 0, node.link_count); });
-  if (whole_switches_) {
-    add_down(Tier::kCore, Stage::kCoreDown);
-  } else {
-    if (!whole_tors_) add_up(Tier::kTor, Stage::kTorUp);
-    add_up(Tier::kAggregation, Stage::kAggregationUp);
-    for (uint32_t pod = 0; pod < topology_.fat_tree().value().pods; ++pod) {
-      each(Tier::kCore, [&](NodeId id, const Node&) {
-        add_element(id, Stage::kCoreDown, pod, 1);
-        elements_.back().pod = pod;
-      });
-    }
-  }
-  add_down(Tier::kAggregation, Stage::kAggregationDown);
+  const Tier top = clos_ ? clos_->top : Tier::kCore;
+  add_each(Tier::kHost, Stage::kHost, any);
+  if (!whole_tors_) add_each(Tier::kTor, Stage::kTorUp, up);
+  if (!whole_switches_ && top == Tier::kCore) add_each(Tier::kAggregation, Stage::kAggregationUp, up);
+  if (whole_switches_) add_each(top, Stage::kCoreDown, any);
+  for (uint32_t pod = 0; pod < pods(); ++pod)
+    add_each(
+        top, Stage::kCoreDown, [&](LinkId link) { return pod_of(topology_.link(link).to) == pod; }, pod);
+  if (top == Tier::kCore) add_down(Tier::kAggregation, Stage::kAggregationDown);
   add_down(Tier::kTor, Stage::kTorDown);
 }
 
-void Layout::add_element(NodeId id, Stage stage, uint32_t port_offset, uint32_t port_count) {
+// Unless it would have no port.
+void Layout::add_element(NodeId id, Stage stage, uint32_t pod, const auto& has_port) {
   const Node& node = topology_.node(id);
-  const LinkId first_port = node.first_link + port_offset;
   const uint32_t rack_switches = topology_.fat_tree() ? topology_.fat_tree()->rack_switches() : 1;
-  std::fill_n(senders_.begin() + first_port, port_count, ElementId(elements_.size()));
-  elements_.push_back({.node = id,
-                       .stage = stage,
-                       .first_port = first_port,
-                       .port_count = port_count,
-                       .pod = node.pod,
-                       .rack = node.rack == kNowhere ? kNowhere : node.rack / rack_switches,
-                       .plane = node.plane});
+  Element element{.node = id,
+                  .stage = stage,
+                  .pod = pod,
+                  .rack = node.rack == kNowhere ? kNowhere : node.rack / rack_switches,
+                  .plane = node.plane};
+  for (const LinkId link : topology_.links_of(id)) {
+    if (!has_port(link)) continue;
+    senders_[link] = ElementId(elements_.size());
+    if (element.port_count == 0) element.first_port = link;
+    element.port_count = link - element.first_port + 1;
+  }
+  if (element.port_count != 0) elements_.push_back(element);
 }
 
-// Input i of an element is the reverse of its node's link i. An up element has only those from below.
+// Input i of an element is the reverse of its node's link i. An up element has only those from below. Where a
+// graph lists another link among them, its place repeats the first of them, and nothing arrives there.
 void Layout::connect(ElementId id) {
   Element& element = elements_[id];
-  const Node& node = topology_.node(element.node);
+  std::span<const LinkId> links = topology_.links_of(element.node);
   const bool up = element.stage == Stage::kTorUp || element.stage == Stage::kAggregationUp;
+  const auto feeds = [&](LinkId link) { return !up || !rises(link); };
+  while (!feeds(links.back())) links = links.first(links.size() - 1);
   element.first_input = inputs_.size();
-  element.input_count = up ? node.down_links : node.link_count;
+  element.input_count = links.size();
   if (element.input_count > kSwitchPortsMax) {
     throw InputError("{} has {} ports, and the limit is {}.\nSpread them over more switches.",
                      topology_.name(element.node), element.input_count, kSwitchPortsMax);
   }
-  for (uint32_t input = 0; input < element.input_count; ++input) {
-    const LinkId link = topology_.link(node.first_link + input).reverse;
+  for (const LinkId port : links) {
+    const LinkId link = topology_.link(feeds(port) ? port : *std::ranges::find_if(links, feeds)).reverse;
     inputs_.push_back({link, senders_[link]});
-    if (element.first_port == node.first_link) exits_[link] = exit_into(element.node, input);
   }
 }
 
-Layout::Exit Layout::exit_into(NodeId id, uint32_t input) const {
-  const Node& node = topology_.node(id);
-  const auto element = [&](uint32_t port) -> int64_t { return senders_[node.first_link + port]; };
-  Exit exit{.element = element(0), .input = input};
-  if (is_whole(node.tier) || node.tier == Tier::kHost) return exit;
-  if (node.tier == Tier::kCore && node.link_count > 1) {
-    exit.stride = element(1) - element(0);
-    exit.pod_hosts = NicDivisor(topology_.hosts() / node.link_count).packed();
-  } else if (input < node.down_links && node.link_count > node.down_links) {
-    exit.stride = element(node.down_links) - element(0);
-    const NicRange below = nics_below(id);
-    exit.first_below = below.first;
-    exit.hosts_below = below.count;
-    exit.rail = below.mask == UINT32_MAX ? -1 : 0;
+void Layout::find_exits_into(NodeId id) {
+  const std::span<const LinkId> links = topology_.links_of(id);
+  std::set<ElementId> parts;  // the up ports before the down ports, or a top switch's by pod
+  for (const LinkId link : links) parts.insert(senders_[link]);
+  const int64_t first = *parts.begin(), last = *parts.rbegin();
+  const bool is_top = elements_[*parts.begin()].stage == Stage::kCoreDown;
+  for (uint32_t input = 0; input < links.size(); ++input) {
+    Exit& exit =
+        exits_[topology_.link(links[input]).reverse] = {.element = is_top ? first : last, .input = input};
+    if (parts.size() == 1) continue;
+    if (is_top) {
+      exit.stride = *std::next(parts.begin()) - first;
+      exit.pod_hosts = NicDivisor(pod_places_).packed();
+    } else if (!rises(links[input])) {
+      exit.stride = first - last;
+      const NicRange below = places_below(id);
+      exit.first_below = below.first;
+      exit.hosts_below = below.count;
+      exit.rail = below.mask == UINT32_MAX ? -1 : 0;
+    }
   }
-  return exit;
 }
 
 }  // namespace slowlight

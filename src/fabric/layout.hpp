@@ -1,13 +1,14 @@
 // The network divided into elements: the parts that are owned, run and checkpointed. Immutable.
 //
 // An element is a host, or some ports of one switch. In a fat tree whose ports share nothing, a switch's up
-// ports and down ports are two elements and each port of a core is one, placed with the pod that it faces.
+// ports and down ports are two elements, and a core has one for each pod, placed with the pod that it faces.
 // Packets then flow through the stages in one direction, and change pods once. Otherwise (a shared buffer,
 // PFC, rerouting, returned headers, any other graph) each switch is one element.
 //
-// Under causal sync a shared buffer, PFC or rerouting keeps only the ToRs whole for good. The switches above
-// them then have two forms, with the same elements: this layout, and joined(), in which one part of each has
-// all its ports. They run split while they can promise that it makes no difference (promiser.hpp).
+// Causal sync gains by that flow, so it splits more. Any Clos counts as a fat tree (clos.hpp). A shared
+// buffer, PFC or rerouting keeps only the ToRs whole for good. The switches above them then have two forms,
+// with the same elements: this layout, and joined(), in which one part of each has all its ports. They run
+// split while they can promise that it makes no difference (promiser.hpp).
 //
 // The sender of a packet decides which element of the next switch gets it.
 #pragma once
@@ -17,6 +18,7 @@
 #include <span>
 #include <vector>
 
+#include "fabric/clos.hpp"
 #include "fabric/nic_divisor.hpp"
 #include "fabric/packet.hpp"
 #include "topology/topology.hpp"
@@ -24,8 +26,9 @@
 namespace slowlight {
 
 struct Experiment;
+enum class SyncMode : uint8_t;
 
-// A whole switch has the `Down` stage of its tier.
+// A whole switch has the `Down` stage of its tier. The split top of a Clos of two tiers counts as cores.
 enum class Stage : uint8_t { kHost, kTorUp, kAggregationUp, kCoreDown, kAggregationDown, kTorDown };
 
 // Whether it is above the ToRs.
@@ -37,7 +40,7 @@ struct Element {
 
   NodeId node = 0;
   Stage stage = Stage::kHost;
-  LinkId first_port = 0;  // it sends on these links
+  LinkId first_port = 0;  // it sends on these links; in a graph, on those of them whose sender() it is
   uint32_t port_count = 0;
   uint32_t first_input = 0;  // in Layout::inputs()
   uint32_t input_count = 0;
@@ -56,16 +59,18 @@ class Layout {
  public:
   // `topology` must outlive the layout. Throws InputError if a switch has too many ports.
   Layout(const Experiment& experiment, const Topology& topology);
+  Layout(const Experiment& experiment, const Topology& topology, SyncMode sync);  // in place of its own
 
   const Topology& topology() const { return topology_; }
   bool whole_switches() const { return whole_switches_; }
   bool whole_tors() const { return whole_tors_; }
+  uint32_t pods() const { return clos_ ? clos_->pods : 0; }  // that the top switches are split by
 
   // The form in which engines start and are saved. It is this layout itself if there is only one.
   bool has_two_forms() const { return joined_ != nullptr; }
   const Layout& joined() const { return joined_ ? *joined_ : *this; }
 
-  // Ordered by stage, and within a stage by pod.
+  // Ordered by stage, and in a fat tree within a stage by pod.
   const IdTable<ElementId, Element>& elements() const { return elements_; }
   const Element& element(ElementId id) const { return elements_[id]; }
 
@@ -111,9 +116,7 @@ class Layout {
     uint64_t input : 16 = 0;
     uint64_t pod_hosts : NicDivisor::kBits = 0;  // if it is a core
 
-    // The whole switch, or its down ports.
-    Inlet first() const { return Inlet::of(ElementId(element), input); }
-
+    // `destination` is a place.
     Inlet toward(NicId destination) const {
       const NicRange below{NicId(first_below), static_cast<uint32_t>(hosts_below),
                            static_cast<uint32_t>(rail) | (kHostsMax - 1)};
@@ -124,20 +127,40 @@ class Layout {
   };
   const Exit& exit(LinkId link) const { return exits_[link]; }
 
+  // A destination's place orders it by pod and rack. In a fat tree that is its own id.
+  struct Places {
+    const NicId* table = nullptr;
+    uint32_t hosts = 0;
+
+    NicId of(NicId nic) const { return table == nullptr ? nic : table[index_of(nic) * hosts + host_of(nic)]; }
+  };
+  Places places() const { return places_; }
+
   // Where a packet or a pause frame on this link arrives.
+  Inlet pause_inlet(LinkId link) const;
   Inlet inlet(LinkId link, const Packet& packet) const {
-    return packet.has(Packet::kPause) ? exits_[link].first() : exits_[link].toward(packet.destination);
+    return packet.has(Packet::kPause) ? pause_inlet(link)
+                                      : exits_[link].toward(places_.of(packet.destination));
   }
 
  private:
   bool is_whole(Tier tier) const { return tier == Tier::kTor ? whole_tors_ : whole_switches_; }
-  void join();
+  bool rises(LinkId link) const { return slowlight::rises(topology_, link); }
+  uint32_t pod_of(NodeId id) const { return clos_ ? clos_->pod_of[id] : topology_.node(id).pod; }
+  NicId nic_below(NodeId tor) const;
+  NicRange places_below(NodeId id) const;
+  void find_places(const Clos& clos);
   void add_elements();
-  void add_element(NodeId id, Stage stage, uint32_t port_offset, uint32_t port_count);
+  void add_element(NodeId id, Stage stage, uint32_t pod, const auto& has_port);
   void connect(ElementId id);
-  Exit exit_into(NodeId id, uint32_t input) const;
+  void find_exits_into(NodeId id);
+  void join();
 
   const Topology& topology_;
+  std::optional<Clos> clos_;  // if switches are ever split
+  std::shared_ptr<const std::vector<NicId>> place_table_;
+  Places places_;
+  uint32_t pod_places_ = 0;
   bool whole_tors_;
   bool whole_switches_;
   std::shared_ptr<const Layout> joined_;

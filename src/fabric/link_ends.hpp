@@ -28,17 +28,19 @@ class Transmitter {
   Transmitter(const Layout& layout, LinkId link);
 
   // `end` is when the last bit leaves.
-  void send(const Packet& packet, VirtualTime end, Outbox& outbox) {
+  void send(const Packet& packet, VirtualTime end, const Layout::Places& places, Outbox& outbox) {
     sent_.add(packet.id(), end + latency_);
-    outbox.push(packet, end + latency_ + far_latency_, exit_.toward(packet.destination));
+    outbox.push(packet, end + latency_ + far_latency_, exit_.toward(places.of(packet.destination)));
   }
 
-  void send_pause(const Packet& frame, VirtualTime end, Outbox& outbox) const {
-    outbox.push(frame, end + latency_ + far_latency_, exit_.first());
+  void send_pause(const Packet& frame, VirtualTime end, Inlet to, Outbox& outbox) const {
+    outbox.push(frame, end + latency_ + far_latency_, to);
   }
 
   // The switch at the far end has changed its form.
   void aim(const Layout::Exit& exit) { exit_ = exit; }
+
+  uint64_t packets_tallied() const { return sent_.packets; }
 
   // Hands the tally over, and starts a new one.
   void close_epoch(LinkId link, Segment& segment);

@@ -5,7 +5,7 @@
 namespace slowlight {
 
 bool PlainSwitch::suffices(const Network& network, ElementId id) {
-  if (network.layout.whole_tors()) return false;
+  if (network.layout.whole_tors() || !network.topology.fat_tree()) return false;
   const Element& element = network.layout.element(id);
   const TierSettings& tier = network.experiment.switches.of(network.topology.node(element.node).tier);
   const PortSettings& port = tier.port(network.topology.link(element.first_port).rate);

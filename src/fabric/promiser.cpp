@@ -48,7 +48,7 @@ void Promiser::consider(const Census& census, VirtualTime floor) {
     reached_[stage] = std::max(floor, census.reached[stage]);
   std::ranges::fill(stocks_, Stock{});
   for (const auto& [node, stock] : census.stocks) stocks_.at(node - topology_.hosts()).add(stock);
-  lossy_bytes_ = census.lossy_bytes;
+  unrouted_lossy_bytes_ = census.unrouted_lossy_bytes;
 }
 
 // The most IP bytes that one input can begin at or after `from`, and have handled before `until`.
@@ -73,10 +73,9 @@ bool Promiser::admits_all(const Switch& each, VirtualTime until) const {
     if (hosts_reached < until) from_hosts += count * carry(feed, hosts_reached + feed.from_hosts, until);
   }
   const uint64_t account = each.has_pfc ? stock.held_of_input_max + stock.sent_on_input_max + on_one : 0;
-  const uint64_t queue =
-      lossless_ == UINT8_MAX
-          ? 0
-          : std::min(stock.lossy_queue_max + stock.lossy_coming + on_all, lossy_bytes_ + from_hosts);
+  const uint64_t queue = lossless_ == UINT8_MAX ? 0
+                                                : stock.lossy_queue_max + stock.lossy_bound_max +
+                                                      std::min(on_all, unrouted_lossy_bytes_ + from_hosts);
   const uint64_t total = stock.bytes + on_all;
   return total <= each.buffer.all_bytes &&
          std::max(account, queue) <= each.buffer.threshold_with(each.buffer.all_bytes - total);
@@ -96,7 +95,7 @@ VirtualTime Promiser::promise(VirtualTime latest) const {
 void Promiser::verify(VirtualTime until) const {
   for (const Switch& each : switches_) {
     if (until > floor_ && !admits_all(each, until))
-      throw BrokenSwitchPromise(topology_, each.node, until, "may fill its buffer");
+      throw BrokenSwitchPromise(topology_.name(each.node), "may fill its buffer", until);
   }
 }
 

@@ -15,11 +15,11 @@ namespace slowlight {
 // A split switch has met what only a joined one can handle.
 class BrokenSwitchPromise : public Error {
  public:
-  BrokenSwitchPromise(const Topology& topology, NodeId node, VirtualTime before, std::string_view what)
+  BrokenSwitchPromise(std::string_view who, std::string_view what, VirtualTime before)
       : Error(
             "broken switch promise: {} {} before {} ps, while causal sync ran its ports apart.\n"
             "This is a bug in Slowlight. `sync: strict` does not rely on the promise.",
-            topology.name(node), what, to_ps(before)) {}
+            who, what, to_ps(before)) {}
 };
 
 // A bit for each priority that is lossless on every link into a switch. A census counts all others as lossy.
@@ -68,7 +68,7 @@ class Promiser {
   VirtualTime floor_;
   decltype(Census::reached) reached_;
   std::vector<Stock> stocks_;  // by switch, from the first ToR
-  uint64_t lossy_bytes_ = 0;
+  uint64_t unrouted_lossy_bytes_ = 0;
 };
 
 }  // namespace slowlight

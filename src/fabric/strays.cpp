@@ -1,5 +1,7 @@
 #include "fabric/strays.hpp"
 
+#include "fabric/clos.hpp"
+
 namespace slowlight {
 
 Strays::Strays(const Topology& topology, const FaultPlan& faults, uint32_t period)
@@ -19,15 +21,12 @@ bool Strays::takes_longer_path(NodeId node, Detour& detour) {
 }
 
 bool Strays::includes(LinkId link, NicId destination) {
-  const auto rises = [&](LinkId id) {
-    return topology_.node(topology_.link(id).to).tier > topology_.node(topology_.link(id).from).tier;
-  };
   const NodeId next = topology_.link(link).to;
   if (topology_.node(next).tier <= Tier::kTor ||
       topology_.node(next).island != topology_.island_of(destination))
     return false;
   return takes_longer_path(next, detours_[topology_.rack_of(destination)].value()) ||
-         (!rises(link) && rises(topology_.next_links(next, destination).front()));
+         (!rises(topology_, link) && rises(topology_, topology_.next_links(next, destination).front()));
 }
 
 }  // namespace slowlight

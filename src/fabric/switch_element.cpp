@@ -44,12 +44,17 @@ SwitchElement::SwitchElement(Network& network, ElementId id)
       first_port_(network.form->element(id).first_port) {
   const Element& element = network.form->element(id);
   latency_ = network.layout.latency_at(node_);
+  places_ = network.layout.places();
   salt_ = draws::salt(network.experiment.seed, node_);
   if (element.is_vacant()) return;
   ports_.reserve(element.port_count);
   for (uint32_t port = 0; port < element.port_count; ++port) {
     ports_.emplace_back(*network.form, first_port_ + port);
+    if (network.layout.has_two_forms() &&
+        network.topology.node(network.topology.link(first_port_ + port).to).tier > Tier::kTor)
+      ports_to_upper_.push_back(port);
   }
+  counts_as_upper_ = network.layout.has_two_forms() && is_upper(element.stage);
   received_.resize(element.input_count);
   if (!network.topology.fat_tree()) return;
 
@@ -65,8 +70,8 @@ SwitchElement::SwitchElement(Network& network, ElementId id)
     }
     const uint32_t port_hosts = below.count * tree_.host_ports / node.down_links;
     tree_.first_up = std::min(node.down_links, element.port_count);
-    tree_.below = {below.first + ports_before * port_hosts, tree_.first_up / tree_.host_ports * port_hosts,
-                   below.mask};
+    tree_.below = {below.first + ports_before / tree_.host_ports * port_hosts,
+                   tree_.first_up / tree_.host_ports * port_hosts, below.mask};
     tree_.port_hosts = NicDivisor(port_hosts);
   }
   tree_.up_ports = element.port_count - tree_.first_up;
@@ -138,7 +143,16 @@ void SwitchElement::close_epoch(VirtualTime /*end*/, Workspace& workspace) {
   workspace.records.packets_queued += queues_.size();
 }
 
+uint64_t SwitchElement::upper_balance() const {
+  uint64_t balance = recorded_balance_;
+  for (const uint32_t port : ports_to_upper_) balance += ports_[port].transmitter.packets_tallied();
+  if (!counts_as_upper_) return balance;
+  for (const Tally& tally : received_) balance -= tally.packets;
+  return balance;
+}
+
 void SwitchElement::record_tallies(Segment& records) {
+  recorded_balance_ = upper_balance();
   counts_.close_epoch(node_, records);
   for (SwitchPort& port : ports_) port.transmitter.close_epoch(link_of(port), records);
   const std::span<const Input> inputs = network_.form->inputs_of(id_);
@@ -148,7 +162,7 @@ void SwitchElement::record_tallies(Segment& records) {
   }
 }
 
-Stock SwitchElement::take_stock(uint8_t lossless, uint64_t& lossy_bytes) const {
+Stock SwitchElement::take_stock(uint8_t lossless) const {
   // So little might as well be one input's, which spares a look at every account.
   constexpr uint64_t kFewBytes = 10'000;
   Stock stock;
@@ -159,10 +173,20 @@ Stock SwitchElement::take_stock(uint8_t lossless, uint64_t& lossy_bytes) const {
       lossy += port.bytes_at[std::countr_zero(left)];
     stock.bytes += port.queued_bytes;
     stock.lossy_queue_max = std::max(stock.lossy_queue_max, lossy);
-    lossy_bytes += lossy;
   }
   stock.held_of_input_max = stock.bytes <= kFewBytes ? stock.bytes : held_of_input_max();
   return stock;
+}
+
+void SwitchElement::visit_leaving(uint8_t priorities,
+                                  const std::function<void(NodeId, const Packet&)>& visitor) {
+  for (const SwitchPort& port : ports_) {
+    if ((port.occupied & priorities) == 0) continue;
+    const NodeId next = network_.topology.link(link_of(port)).to;
+    if (next >= network_.topology.hosts())
+      queues_.visit(
+          port, [&](const Packet& packet) { visitor(next, packet); }, priorities);
+  }
 }
 
 void SwitchElement::aim_ports() {

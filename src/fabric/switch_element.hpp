@@ -44,8 +44,14 @@ class SwitchElement {
 
   // ---- At rest, in a layout with two forms.
 
-  // Of its queues. Adds the packets of all but the `lossless` priorities to `lossy_bytes`.
-  Stock take_stock(uint8_t lossless, uint64_t& lossy_bytes) const;
+  // Of its queues. All but the `lossless` priorities count as lossy.
+  Stock take_stock(uint8_t lossless) const;
+
+  // Each packet of these priorities that is queued for another switch, with that switch.
+  void visit_leaving(uint8_t priorities, const std::function<void(NodeId, const Packet&)>& visitor);
+
+  // The packets that it has sent to upper switches, less those that it has received as one. It wraps around.
+  uint64_t upper_balance() const;
 
   // Whether it holds a sender back, or has yet to tell one that it no longer does.
   virtual bool pauses_anybody() const { return false; }
@@ -151,7 +157,7 @@ class SwitchElement {
     if (packet.has(Packet::kTraced)) [[unlikely]] {
       trace_transmit(network_, workspace, packet, link_of(port), start, end);
     }
-    port.transmitter.send(packet, end, workspace.outbox);
+    port.transmitter.send(packet, end, places_, workspace.outbox);
   }
 
   // The quick way to do all of one port's work before `horizon`, given a Timetable's batch of its arrivals.
@@ -169,6 +175,7 @@ class SwitchElement {
   std::vector<Tally> received_;  // by input
   QueueStore queues_;
   TreeRoute tree_;
+  Layout::Places places_;
   Duration latency_;
   uint64_t salt_;
   ElementId id_;
@@ -177,6 +184,10 @@ class SwitchElement {
   NodeCounts counts_;
 
  private:
+  std::vector<uint32_t> ports_to_upper_;  // only with two forms
+  bool counts_as_upper_ = false;          // likewise
+  uint64_t recorded_balance_ = 0;         // of the tallies that have been handed over
+
   bool earns_mark(const Packet& packet, uint64_t queue_bytes, const EcnSettings& ecn) const;
   bool mark_above_minimum(Packet& packet, const SwitchPort& port, const PortRules& rules);
 };

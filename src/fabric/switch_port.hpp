@@ -98,8 +98,8 @@ class QueueStore {
   }
 
   // From the highest priority, and in each from the oldest. Stops at, and returns, the first false.
-  bool visit_while(const SwitchPort& port, auto&& visitor) {
-    for (uint32_t left = port.occupied; left != 0; left ^= std::bit_floor(left)) {
+  bool visit_while(const SwitchPort& port, auto&& visitor, uint32_t priorities = UINT32_MAX) {
+    for (uint32_t left = port.occupied & priorities; left != 0; left ^= std::bit_floor(left)) {
       const uint32_t tail = port.tails[highest_priority(left)];
       uint32_t index = tail;
       do {
@@ -110,11 +110,12 @@ class QueueStore {
     return true;
   }
 
-  void visit(const SwitchPort& port, auto&& visitor) {
-    visit_while(port, [&](Packet& packet) {
+  void visit(const SwitchPort& port, auto&& visitor, uint32_t priorities = UINT32_MAX) {
+    const auto each = [&](Packet& packet) {
       visitor(packet);
       return true;
-    });
+    };
+    visit_while(port, each, priorities);
   }
 
   // Once a burst has passed, moves what is left of it together. `ports` are all that use the store.

@@ -23,7 +23,7 @@ HostId companion(const Layout& layout, ElementId id, bool by_plane) {
     return HostId{element.rack * tree.hosts_per_rack + static_cast<uint32_t>(position * tree.hosts_per_rack)};
   const double across = (element.plane + position) / tree.planes();
   if (by_plane) return HostId{static_cast<uint32_t>(across * layout.topology().hosts())};
-  const uint32_t pod = element.pod != kNowhere ? element.pod : element.node % tree.pods;
+  const uint32_t pod = (element.pod != kNowhere ? element.pod : uint32_t{element.node}) % tree.pods;
   const uint32_t pod_hosts = tree.racks_per_pod * tree.hosts_per_rack;
   return HostId{pod * pod_hosts + static_cast<uint32_t>(across * pod_hosts)};
 }

@@ -72,14 +72,24 @@ Placement judge(const Layout& layout, uint32_t partitions, Owners owners, SyncMo
   return placement;
 }
 
+Owners divide_by_pods(const Layout& layout, std::span<const double> capacities,
+                      std::span<const double> loads) {
+  std::vector<double> pod_loads(layout.pods());
+  for (ElementId id = 0; id < loads.size(); ++id) pod_loads[layout.element(id).pod] += loads[id];
+  const std::vector<PartitionId> dealt = deal(pod_loads, capacities);
+  Owners owners;
+  for (const Element& element : layout.elements()) owners.push_back(dealt[element.pod]);
+  return owners;
+}
+
 // One pod on each of the fastest machines, and nothing on the others.
 Owners whole_pods_on_fewer(const Layout& layout, std::span<const double> capacities,
                            std::span<const double> loads) {
   std::vector<PartitionId> chosen(capacities.size());
   std::iota(chosen.begin(), chosen.end(), 0);
   std::ranges::stable_sort(chosen, std::greater(), [&](PartitionId id) { return capacities[id]; });
-  chosen.resize(layout.topology().fat_tree()->pods);
-  Owners owners = divide_fat_tree(layout, std::vector<double>(chosen.size(), 1), loads).front();
+  chosen.resize(layout.pods());
+  Owners owners = divide_by_pods(layout, std::vector<double>(chosen.size(), 1), loads);
   for (PartitionId& owner : owners) owner = chosen[owner];
   return owners;
 }
@@ -149,10 +159,10 @@ Placement place(const Layout& layout, std::span<const double> capacities, std::s
     return {.owners = Owners(loads.size()), .sync = sync, .stride = settle_time(layout.topology())};
 
   std::vector<Placement> candidates;
-  if (const auto& tree = layout.topology().fat_tree(); sync == SyncMode::kCausal &&
-                                                       !layout.whole_switches() && tree->pods > 1 &&
-                                                       tree->pods < partitions && partitions < 2 * tree->pods)
-    candidates.push_back(judge(layout, partitions, whole_pods_on_fewer(layout, capacities, loads), sync));
+  if (sync == SyncMode::kCausal && layout.pods() > 1 && partitions < 2 * layout.pods()) {
+    const auto divide = partitions <= layout.pods() ? divide_by_pods : whole_pods_on_fewer;
+    candidates.push_back(judge(layout, partitions, divide(layout, capacities, loads), sync));
+  }
   for (Owners& owners :
        (layout.topology().fat_tree() ? divide_fat_tree : divide_graph)(layout, capacities, loads))
     candidates.push_back(judge(layout, partitions, std::move(owners), sync));

@@ -14,7 +14,8 @@ Bytes write_census(const Census& census) {
   Bytes out;
   for (const VirtualTime reached : census.reached)
     transport::put_number(out, to_ps(std::min(reached, kNever)));
-  transport::put_number(out, census.lossy_bytes);
+  transport::put_number(out, census.unrouted_lossy_bytes);
+  transport::put_change(out, census.uncounted, 0);
   transport::put_number(out, census.needs_joined);
   for (NodeId previous = 0; const auto& [node, stock] : census.stocks) {
     transport::put_number(out, node - std::exchange(previous, node));
@@ -28,7 +29,8 @@ Census read_census(ByteView bytes, const Topology& topology) {
   transport::CompactReader in(bytes);
   Census census;
   for (VirtualTime& reached : census.reached) reached = time_from_ps(in.number_below(to_ps(kNever) + 1ULL));
-  census.lossy_bytes = in.number();
+  census.unrouted_lossy_bytes = in.number();
+  census.uncounted = in.change(0);
   census.needs_joined = in.number() != 0;
   census.stocks.reserve(bytes.size() / Stock::kFields.size());
   for (NodeId node = 0; !in.empty();) {

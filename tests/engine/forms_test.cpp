@@ -61,5 +61,101 @@ TEST(Forms, tight_buffers_pause_storms_and_flapping_links_change_no_result) {
   EXPECT_THAT(seen, testing::IsSupersetOf({"pause a ToR", "pause a core", "refuse", "turn up"}));
 }
 
+constexpr ToyPlacement kPodsApart{.partitions = 4, .causal = true, .epochs = false, .whole_pods = true};
+
+// Failures leave five racks and five spines in a ring, around which every rack sends two places on. The links
+// then return, which frees nobody, and much later one of the ring fails, which does.
+Scenario deadlock_on_detours(Duration length) {
+  std::string faults = "{at: 600us, until: 700us, link: 'tor0>agg0.0', down: true, reroute: 0ns}";
+  for (uint32_t i = 0; i < 15; ++i) {
+    faults += fmt::format(", {{at: 20us, until: 300us, link: tor{}<>agg0.{}, down: true, reroute: 0ns}}",
+                          i % 5, (i % 5 + 1 + i / 5) % 5);
+  }
+  Scenario scenario(
+      "sync: causal\ntrace: {packets: all}\nmeasure: {busiest: 3, interval: 20us}\n"
+      "topology: {fat_tree: {racks_per_pod: 5, hosts_per_rack: 1, rack_uplinks: 5}, rate: 100Gbps, "
+      "latency: 1us, mtu: 4000}\n"
+      "switch: {shared_buffer: {size: 600kB, alpha: 0.25}, pfc: {priorities: [0]}}\n"
+      "faults: [" +
+      faults + "]\n");
+  scenario.experiment.stop = kTimeZero + length;
+  for (HostId host = 0; host < 5; ++host)
+    scenario.scripts[host].assign(800, {.destination = HostId{(host + 2) % 5}, .bytes = 4000});
+  return scenario;
+}
+
+TEST(Forms, a_deadlock_comes_and_goes_as_among_whole_switches) {
+  for (const Duration length : {500us, 2000us}) {
+    Scenario scenario = deadlock_on_detours(length);
+    ToyPlacement placement = kPodsApart;
+    placement.epochs = placement.restores = true;
+    ToyResult result = run_on_engines(scenario, placement);
+    scenario.experiment.sync = SyncMode::kStrict;
+    EXPECT_THAT(result.stalls, testing::UnorderedElementsAreArray(run_on_engines(scenario).stalls));
+    EXPECT_EQ(result.stalls.empty(), length == 2000us);
+    EXPECT_GE(result.changes_of_form, 2);
+    expect_same(simulate_naively(scenario), std::move(result));
+  }
+}
+
+// Sixteen hosts send across the top at half their rate, and a tenth as much back at priority 7, for 800 link
+// delays.
+Scenario steady_load(const std::string& network, const std::string& rest) {
+  Scenario scenario(
+      "sync: causal\ntopology: {" + network + ", rate: 400Gbps, latency: 1us, mtu: 9000}\n" + rest, 800us);
+  for (HostId host = 0; host < 16; ++host) {
+    for (VirtualTime time; time < scenario.experiment.stop; time += 360ns)
+      scenario.scripts[host].push_back({.time = time, .destination = HostId{(host + 5) % 16}, .bytes = 9000});
+    for (VirtualTime time; time < scenario.experiment.stop; time += 360ns)
+      scenario.scripts[host].push_back(
+          {.time = time, .destination = HostId{(host + 11) % 16}, .bytes = 900, .tos = 0xe0});
+  }
+  return scenario;
+}
+
+double links_per_exchange(const std::string& network, const std::string& rest) {
+  const ToyResult result = run_on_engines(steady_load(network, rest), kPodsApart);
+  return 800.0 / static_cast<double>(result.advances + result.surveys + result.changes_of_form);
+}
+
+constexpr const char* kFourPods = "fat_tree: {pods: 4, racks_per_pod: 2, hosts_per_rack: 2}";
+
+// Four inputs at line rate could fill a lossy queue within three link delays.
+constexpr const char* kOneLosslessPriority =
+    "switch: {routing: spray, shared_buffer: {size: 6MB}, pfc: {priorities: [0]}}\n";
+
+TEST(Forms, an_exchange_gains_the_way_through_a_pod_with_pfc_and_with_a_rerouted_link) {
+  EXPECT_GT(links_per_exchange(kFourPods, kOneLosslessPriority), 3.5);
+  for (const char* link : {"tor0<>agg0.1", "agg2.0<>core1"}) {
+    const std::string fault =
+        fmt::format("{{at: 50us, until: 300us, link: {}, down: true, reroute: 5us}}", link);
+    EXPECT_GT(links_per_exchange(kFourPods, "switch: {routing: spray}\nfaults: [" + fault + "]\n"), 3.5);
+  }
+}
+
+TEST(Forms, a_graph_that_is_a_clos_gains_what_a_fat_tree_does) {
+  std::string names = "top0, top1, top2, top3", links;
+  for (uint32_t i = 0; i < 16; ++i) {
+    if (i < 8) names += fmt::format(", leaf{0}, middle{0}", i);
+    links += fmt::format(
+        "{{between: [middle{0}, top{1}]}}, {{between: [h{2}, leaf{0}]}}, {{between: [leaf{0}, middle{3}]}}, ",
+        i % 8, i / 4, i, i % 4 + i / 8 * 4);
+  }
+  const std::string graph = "graph: {hosts: 16, switches: [" + names + "], links: [" + links + "]}";
+  EXPECT_GT(links_per_exchange(graph, kOneLosslessPriority), 3.5);
+  EXPECT_GT(links_per_exchange(graph, "switch: {routing: spray}\n"), 5.5);
+}
+
+TEST(Forms, a_promise_that_does_not_hold_stops_the_run) {
+  const Scenario roomy = steady_load(kFourPods, kOneLosslessPriority);
+  Scenario tight = steady_load(kFourPods, kOneLosslessPriority);
+  tight.experiment.switches.tiers[static_cast<size_t>(Tier::kAggregation)].shared_buffer.value().alpha =
+      0.002;
+  ToyPlacement placement = kPodsApart;
+  placement.promised_for = &roomy.experiment;
+  EXPECT_THAT([&] { run_on_engines(tight, placement); },
+              testing::ThrowsMessage<BrokenSwitchPromise>(testing::HasSubstr("broken switch promise: agg")));
+}
+
 }  // namespace
 }  // namespace slowlight

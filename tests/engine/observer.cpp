@@ -5,6 +5,21 @@
 #include "results/segment.hpp"
 
 namespace slowlight {
+namespace {
+
+template <class Record>
+void expect_same_records(const char* what, std::vector<Record>& expected, std::vector<Record>& actual,
+                         auto key) {
+  std::ranges::sort(expected, {}, key);
+  std::ranges::sort(actual, {}, key);
+  const auto [wanted, got] = std::ranges::mismatch(expected, actual, {}, key, key);
+  if (wanted != expected.end() && got != actual.end()) {
+    EXPECT_EQ(key(*wanted), key(*got)) << what;
+  }
+  EXPECT_EQ(expected.size(), actual.size()) << what;
+}
+
+}  // namespace
 
 Observer::Observer(const Scenario& scenario, const std::vector<ToyHost>& hosts)
     : scenario_(scenario),
@@ -51,6 +66,34 @@ Observed Observer::finish() && {
   result_.port_samples.insert(result_.port_samples.end(), open_samples_.begin(), open_samples_.end());
   keep_busiest(result_.port_samples, scenario_.experiment.measure.busiest);
   return std::move(result_);
+}
+
+size_t Observed::delivered() const {
+  size_t count = 0;
+  for (const auto& at_host : arrivals) count += at_host.size();
+  return count;
+}
+
+void expect_same(Observed expected, Observed actual) {
+  expect_same_records("trace", expected.trace, actual.trace, [](const TraceEvent& e) {
+    return std::tuple(to_ps(e.time), int(e.kind), e.link, e.source, e.sequence, e.destination, e.bytes,
+                      int{e.tos}, to_ps(e.done), e.ordinal);
+  });
+  expect_same_records("drops", expected.drops, actual.drops, [](const Drop& d) {
+    return std::tuple(to_ps(d.time), d.node, d.source, d.sequence, d.destination, d.bytes, int{d.tos},
+                      name_of(d.reason));
+  });
+  expect_same_records("port samples", expected.port_samples, actual.port_samples, [](const PortSample& s) {
+    return std::tuple(to_ps(s.start), s.link, to_ps(s.busy), to_ps(s.paused), s.queue_byte_ns,
+                      s.queue_bytes_max, s.bytes, s.packets, s.marks, s.trims, s.drops);
+  });
+  expect_same_records("captures", expected.captures, actual.captures, [](const Captured& c) {
+    return std::tuple(to_ps(c.time), c.port, c.inbound, c.bytes);
+  });
+  EXPECT_EQ(expected.totals, actual.totals);
+  for (HostId host = 0; host < expected.arrivals.size(); ++host) {
+    EXPECT_TRUE(expected.arrivals[host] == actual.arrivals[host]) << "h" << host.number << " got other bytes";
+  }
 }
 
 }  // namespace slowlight

@@ -1,8 +1,7 @@
 #include "engine/scenario.hpp"
 
-#include <gtest/gtest.h>
-
 #include <algorithm>
+#include <numeric>
 
 #include "experiment/units.hpp"
 
@@ -180,17 +179,64 @@ std::string random_flaps(Dice& dice, const Topology& topology) {
   return faults;
 }
 
+const char* short_latency(Dice& dice) { return dice.among({"1us", "1us", "500ns", "1.301us"}); }
+
+std::string random_pods(Dice& dice) {
+  const uint32_t uplinks = dice.from(1, 3), pods = dice.from(1, 4);
+  const auto by_tier = [&](auto draw) {
+    return fill(pods == 1 ? "host: $, aggregation: $$" : "host: $, aggregation: $, core: $",
+                {draw(), draw(), pods == 1 ? "" : draw()});
+  };
+  return fill(
+      "topology: {fat_tree: {pods: $, racks_per_pod: $, hosts_per_rack: $, rack_uplinks: $, pod_uplinks: $}, "
+      "mtu: 1500, rate: {$}, latency: {$}}\n",
+      {to_string(pods), to_string(dice.from(pods == 1 ? 2 : 1, 3)), to_string(dice.from(1, 3)),
+       to_string(uplinks), to_string(pods == 1 ? 0 : uplinks * dice.from(1, 2)),
+       by_tier([&] { return dice.rate(); }), by_tier([&] { return short_latency(dice); })});
+}
+
+// Its pods differ in size, some cables are doubled, and its hosts and cables come in any order.
+std::string random_clos_graph(Dice& dice) {
+  std::vector<std::string> cables, tors, tops(dice.from(1, 3));
+  std::string names;
+  auto add_switch = [&, count = 0]() mutable {
+    std::string name = "s" + to_string(count++);
+    names += name + ", ";
+    return name;
+  };
+  const auto join = [&](const std::string& a, const std::string& b) {
+    for (int count = a[0] == 's' && dice.one_in(12) ? 2 : 1; count > 0; --count) {
+      const std::string cable =
+          fill("{between: [$, $], rate: $, latency: $}, ", {a, b, dice.rate(), short_latency(dice)});
+      cables.insert(cables.begin() + dice.from(0, cables.size()), cable);
+    }
+  };
+  std::ranges::generate(tops, std::ref(add_switch));
+  const bool has_three_tiers = !dice.one_in(3);
+  for (uint32_t pods = dice.from(2, 4); pods > 0; --pods) {
+    std::vector<std::string> above = tops;
+    if (has_three_tiers) {
+      above.resize(dice.from(1, tops.size()));
+      std::ranges::generate(above, std::ref(add_switch));
+      for (size_t top = 0; top < tops.size(); ++top) join(above[top % above.size()], tops[top]);
+      if (dice.one_in(4)) join(above.back(), tops.front());
+    }
+    for (uint32_t racks = dice.from(1, 2); racks > 0; --racks) {
+      tors.push_back(add_switch());
+      for (const std::string& upper : above) join(tors.back(), upper);
+    }
+  }
+  const uint32_t hosts = tors.size() + dice.from(0, 10);
+  for (uint32_t host = 0; host < hosts; ++host)
+    join("h" + to_string(hosts - 1 - host), tors[host < tors.size() ? host : dice.from(0, tors.size() - 1)]);
+  return fill("topology: {graph: {hosts: $, switches: [$], links: [$]}, mtu: 1500}\n",
+              {to_string(hosts), names, std::accumulate(cables.begin(), cables.end(), std::string())});
+}
+
 Scenario promising_scenario(uint64_t seed) {
   Dice dice(seed);
-  const uint32_t uplinks = dice.from(1, 3);
-  const auto latency = [&] { return dice.among({"1us", "1us", "500ns", "1.301us"}); };
-  std::string yaml = fill(
-      "seed: $\nsync: causal\ntrace: {packets: all}\n"
-      "topology: {fat_tree: {pods: $, racks_per_pod: $, hosts_per_rack: $, rack_uplinks: $, pod_uplinks: $}, "
-      "mtu: 1500, rate: {host: $, aggregation: $, core: $}, latency: {host: $, aggregation: $, core: $}}\n",
-      {to_string(seed), to_string(dice.from(2, 4)), to_string(dice.from(1, 3)), to_string(dice.from(1, 3)),
-       to_string(uplinks), to_string(uplinks * dice.from(1, 2)), dice.rate(), dice.rate(), dice.rate(),
-       latency(), latency(), latency()});
+  std::string yaml = "seed: " + to_string(seed) + "\nsync: causal\ntrace: {packets: all}\n";
+  yaml += dice.one_in(3) ? random_clos_graph(dice) : random_pods(dice);
   const Topology topology = Scenario(yaml).topology;
   std::string faults = random_faults(dice, topology);
   yaml += faults.insert(faults.find('[') + 1, random_flaps(dice, topology));
@@ -221,18 +267,6 @@ Scenario promising_scenario(uint64_t seed) {
     add_random_traffic(dice, scenario);
   }
   return scenario;
-}
-
-template <class Record>
-void expect_same_records(const char* what, std::vector<Record>& expected, std::vector<Record>& actual,
-                         auto key) {
-  std::ranges::sort(expected, {}, key);
-  std::ranges::sort(actual, {}, key);
-  const auto [wanted, got] = std::ranges::mismatch(expected, actual, {}, key, key);
-  if (wanted != expected.end() && got != actual.end()) {
-    EXPECT_EQ(key(*wanted), key(*got)) << what;
-  }
-  EXPECT_EQ(expected.size(), actual.size()) << what;
 }
 
 }  // namespace
@@ -273,34 +307,6 @@ Scenario random_scenario(uint64_t seed, Features features) {
   }
   add_random_traffic(dice, scenario);
   return scenario;
-}
-
-size_t Observed::delivered() const {
-  size_t count = 0;
-  for (const auto& at_host : arrivals) count += at_host.size();
-  return count;
-}
-
-void expect_same(Observed expected, Observed actual) {
-  expect_same_records("trace", expected.trace, actual.trace, [](const TraceEvent& e) {
-    return std::tuple(to_ps(e.time), int(e.kind), e.link, e.source, e.sequence, e.destination, e.bytes,
-                      int{e.tos}, to_ps(e.done), e.ordinal);
-  });
-  expect_same_records("drops", expected.drops, actual.drops, [](const Drop& d) {
-    return std::tuple(to_ps(d.time), d.node, d.source, d.sequence, d.destination, d.bytes, int{d.tos},
-                      name_of(d.reason));
-  });
-  expect_same_records("port samples", expected.port_samples, actual.port_samples, [](const PortSample& s) {
-    return std::tuple(to_ps(s.start), s.link, to_ps(s.busy), to_ps(s.paused), s.queue_byte_ns,
-                      s.queue_bytes_max, s.bytes, s.packets, s.marks, s.trims, s.drops);
-  });
-  expect_same_records("captures", expected.captures, actual.captures, [](const Captured& c) {
-    return std::tuple(to_ps(c.time), c.port, c.inbound, c.bytes);
-  });
-  EXPECT_EQ(expected.totals, actual.totals);
-  for (HostId host = 0; host < expected.arrivals.size(); ++host) {
-    EXPECT_TRUE(expected.arrivals[host] == actual.arrivals[host]) << "h" << host.number << " got other bytes";
-  }
 }
 
 }  // namespace slowlight

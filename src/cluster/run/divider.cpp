@@ -52,8 +52,9 @@ Division Divider::divide(std::span<const MachineInfo> machines) {
   if (!laggards_.restart() && suits(capacities)) return with_bound(rebalancer_->placement());
   Division division = with_bound(placement::place(layout_, capacities, loads_, experiment_.sync));
   rebalancer_.emplace(layout_, division.placement, capacities, loads_);
-  if (experiment_.sync == SyncMode::kStrict && !layout_.whole_switches()) {
-    causal_strides_ = to_seconds(placement::place(layout_, capacities, loads_, SyncMode::kCausal).stride) /
+  if (experiment_.sync == SyncMode::kStrict && machines.size() > 1) {
+    const Layout causal(experiment_, topology_, SyncMode::kCausal);
+    causal_strides_ = to_seconds(placement::place(causal, capacities, loads_, SyncMode::kCausal).stride) /
                       to_seconds(division.placement.stride);
   }
   return division;

@@ -1,0 +1,128 @@
+// The promise against a whole switch that is given the worst that its inputs can do.
+#include "fabric/promiser.hpp"
+
+#include <gmock/gmock.h>
+
+#include "engine/scenario.hpp"
+#include "fabric/switch_element.hpp"
+
+namespace slowlight {
+namespace {
+
+constexpr uint32_t kPromisedMtu = 1500;
+
+// One core, which alone shares a buffer. Its port to the first pod is paused, and all packets go there.
+class BlockedCore {
+ public:
+  explicit BlockedCore(const Scenario& scenario)
+      : layout_(scenario.experiment, scenario.topology),
+        network_(scenario.experiment, layout_),
+        id_(layout_.joined().sender(LinkId(scenario.topology.links().size() - 1))),
+        positions_(layout_.elements().size()),
+        element_(make_switch_element(network_, id_)) {
+    workspace_.outbox.set_groups(positions_, 1, stock_);
+    arrivals_.push_back({.to = Inlet::of(id_, 0), .tos = UINT8_MAX, .flags = Packet::kPause});
+  }
+
+  // Has every input send as much as it can begin at `from`, and have handled before `until`.
+  bool refuses_flood(VirtualTime from, VirtualTime until) {
+    const Link& link = network_.topology.links().back();
+    VirtualTime time = from + link.latency + layout_.latency_at(link.from);
+    for (uint16_t bytes = kPromisedMtu; bytes >= sizeof(contract::IpHeader);) {
+      if (time + link.rate.serialization(bytes) >= until) {
+        --bytes;
+        continue;
+      }
+      time += link.rate.serialization(bytes);
+      for (uint32_t input = 0; input < layout_.pods(); ++input) add(time, input, bytes);
+    }
+    element_->run(arrivals_, until, workspace_);
+    for (Bundle* bundle : workspace_.outbox.close()) workspace_.outbox.recycle(bundle);
+    return element_->pauses_anybody() || !workspace_.records.drops.empty();
+  }
+
+  // Queues so many packets from each input.
+  Census fill(uint32_t packets) {
+    for (uint32_t i = 0; i < packets * layout_.pods(); ++i)
+      add(kTimeZero + 1ns * (i + 1), i % layout_.pods(), 1000);
+    element_->run(arrivals_, kTimeZero + 1us, workspace_);
+    arrivals_.clear();
+    Census census;
+    census.reached.fill(kTimeZero);
+    const uint8_t lossless = lossless_everywhere(network_.experiment.switches, network_.topology);
+    census.stocks.emplace_back(layout_.element(id_).node, element_->take_stock(lossless));
+    return census;
+  }
+
+ private:
+  void add(VirtualTime time, uint32_t input, uint16_t bytes) {
+    arrivals_.push_back(
+        {.time = time, .to = Inlet::of(id_, input), .bytes = bytes, .sequence = sequence_++, .ttl = 64});
+  }
+
+  Layout layout_;
+  Network network_;
+  ElementId id_;
+  std::vector<Position> positions_;
+  BundleStock stock_;
+  Workspace workspace_;
+  std::unique_ptr<SwitchElement> element_;
+  std::vector<Packet> arrivals_;
+  uint32_t sequence_ = 0;
+};
+
+Scenario with_one_tight_core(Random& random) {
+  const auto among = [&](std::initializer_list<const char*> options) {
+    return options.begin()[random.below(options.size())];
+  };
+  std::string yaml = "sync: causal\ntopology:\n  mtu: 1500\n";
+  yaml += fmt::format("  fat_tree: {{pods: {}, racks_per_pod: 1, hosts_per_rack: 1}}\n", 2 + random.below(5));
+  yaml += fmt::format("  rate: {}\n", among({"25Gbps", "56Gbps", "100Gbps", "400Gbps"}));
+  yaml += fmt::format("  latency: {}\n", among({"1us", "2us", "30ns"}));
+  yaml += fmt::format("switch:\n  shared_buffer: {{size: 1GB}}\n  latency: {}\n", among({"0ns", "300ns"}));
+  Scenario scenario(yaml + among({"", "  pfc: {priorities: all}\n"}));
+  SwitchSettings& switches = scenario.experiment.switches;
+  const double alpha = random.below(4) == 0 ? 0.125 * (1 << random.below(6)) : 1.0 / 1024;
+  switches.tiers.back().shared_buffer = {
+      switches.headroom_total(scenario.topology, scenario.topology.links().back().from) +
+          static_cast<uint64_t>(static_cast<double>(100'000 + random.below(200'000)) * (1 + 1 / alpha)),
+      alpha};
+  return scenario;
+}
+
+TEST(Promiser, no_flood_is_refused_before_the_promised_time_and_many_are_in_that_picosecond) {
+  constexpr VirtualTime kFloor = kTimeZero + 5us;
+  uint32_t tight = 0;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Random random(seed);
+    const Scenario scenario = with_one_tight_core(random);
+    SCOPED_TRACE(scenario.text);
+    const uint32_t queued = random.below(2) * 8;
+    const Layout layout(scenario.experiment, scenario.topology);
+    Promiser promiser(scenario.experiment.switches, layout);
+    Census census = BlockedCore(scenario).fill(queued);
+    // A lossy flood either waits in the queues below, or has yet to leave the hosts.
+    VirtualTime from = kFloor;
+    if (random.below(2) == 0) {
+      census.unrouted_lossy_bytes += 1 << 30;
+    } else if (!scenario.experiment.switches.of(Tier::kCore).pfc) {
+      from += layout.delay(0) + layout.delay(scenario.link("tor0", "agg0.0"));
+    }
+    promiser.consider(census, kFloor);
+    const VirtualTime promised = promiser.promise(kFloor + 1s);
+
+    const auto refuses_before = [&](VirtualTime until) {
+      BlockedCore core(scenario);
+      core.fill(queued);
+      return core.refuses_flood(from, until);
+    };
+    EXPECT_FALSE(refuses_before(promised));
+    tight += refuses_before(promised + Duration{1});
+    EXPECT_NO_THROW(promiser.verify(promised));
+    EXPECT_THROW(promiser.verify(promised + Duration{1}), BrokenSwitchPromise);
+  }
+  EXPECT_GE(tight, 10);
+}
+
+}  // namespace
+}  // namespace slowlight
