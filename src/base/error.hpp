@@ -30,6 +30,12 @@ class InputError : public Error {
   using Error::Error;
 };
 
+// Slowlight has found that its own results may be wrong. No recovery is tried, since that could hide it.
+class ModelError : public Error {
+ public:
+  using Error::Error;
+};
+
 // Passes a system call's result through, or throws "cannot ACTION: REASON".
 template <class Result>
 Result or_throw(Result result, std::string_view action) {

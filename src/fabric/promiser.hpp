@@ -13,10 +13,10 @@
 namespace slowlight {
 
 // A split switch has met what only a joined one can handle.
-class BrokenSwitchPromise : public Error {
+class BrokenSwitchPromise : public ModelError {
  public:
   BrokenSwitchPromise(std::string_view who, std::string_view what, VirtualTime before)
-      : Error(
+      : ModelError(
             "broken switch promise: {} {} before {} ps, while causal sync ran its ports apart.\n"
             "This is a bug in Slowlight. `sync: strict` does not rely on the promise.",
             who, what, to_ps(before)) {}

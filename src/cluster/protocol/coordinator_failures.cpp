@@ -47,6 +47,7 @@ void Coordinator::on_lost(WorkerId worker, const std::string& cause, WallDuratio
 
 void Coordinator::on_trouble(WorkerId worker, const message::Trouble& trouble) {
   const std::string what = fmt::format("{}: {}", workers_.name(worker), trouble.text);
+  if (trouble.kind == Kind::kModel) return end({Status::kAborted, what});
   if (settings_.await_room && has_run_ && tells_of_full_disk(trouble.text)) return recover_with_room(what);
   const bool is_cut = trouble.kind == Kind::kUnreachable;
   const bool is_machines = trouble.kind == Kind::kMachine || trouble.kind == Kind::kUnfit;

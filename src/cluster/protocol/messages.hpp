@@ -336,6 +336,7 @@ struct Trouble {
     kBadCheckpoint,  // every copy of some part is missing or damaged
     kMachine,        // this machine failed at something: its disk is full, a guest was killed from outside
     kUnfit,          // this machine cannot hold its share at all
+    kModel,          // a ModelError
   };
   Kind kind{};
   std::string text;

@@ -39,6 +39,8 @@ message::Trouble classify(const std::exception_ptr& error) {
     return {Kind::kLinkBroken, lost.what()};
   } catch (const BadCheckpoint& bad) {
     return {Kind::kBadCheckpoint, bad.what()};
+  } catch (const ModelError& wrong) {
+    return {Kind::kModel, wrong.what()};
   } catch (const InputError& unfit) {
     return {Kind::kUnfit, unfit.what()};
   } catch (const std::bad_alloc&) {
