@@ -28,9 +28,12 @@ class Transmitter {
   Transmitter(const Layout& layout, LinkId link);
 
   // `end` is when the last bit leaves.
-  void send(const Packet& packet, VirtualTime end, const Layout::Places& places, Outbox& outbox) {
+  [[gnu::always_inline]] void send(const Packet& packet, VirtualTime end, const Layout::Places& places,
+                                   Outbox& outbox) {
     sent_.add(packet.id(), end + latency_);
-    outbox.push(packet, end + latency_ + far_latency_, exit_.toward(places.of(packet.destination)));
+    const Inlet to = exit_.stride == 0 ? Inlet::of(ElementId(exit_.element), exit_.input)
+                                       : exit_.toward(places.of(packet.destination));
+    outbox.push(packet, end + latency_ + far_latency_, to);
   }
 
   void send_pause(const Packet& frame, VirtualTime end, Inlet to, Outbox& outbox) const {

@@ -26,7 +26,7 @@ class Outbox {
   }
 
   // Sends a copy of the packet, to be handled at `time`.
-  void push(const Packet& packet, VirtualTime time, Inlet to) {
+  [[gnu::always_inline]] void push(const Packet& packet, VirtualTime time, Inlet to) {
     Cursor& cursor = cursors_[positions_[to.element()].group];
     if (cursor.next == cursor.end) [[unlikely]] {
       open(cursor);

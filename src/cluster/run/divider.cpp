@@ -54,7 +54,9 @@ Division Divider::divide(std::span<const MachineInfo> machines) {
   rebalancer_.emplace(layout_, division.placement, capacities, loads_);
   if (experiment_.sync == SyncMode::kStrict && machines.size() > 1) {
     const Layout causal(experiment_, topology_, SyncMode::kCausal);
-    causal_strides_ = to_seconds(placement::place(causal, capacities, loads_, SyncMode::kCausal).stride) /
+    std::vector<double> loads(loads_.begin(), loads_.begin() + topology_.hosts());
+    loads.resize(causal.elements().size());
+    causal_strides_ = to_seconds(placement::place(causal, capacities, loads, SyncMode::kCausal).stride) /
                       to_seconds(division.placement.stride);
   }
   return division;
