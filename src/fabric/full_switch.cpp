@@ -38,8 +38,7 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
     if (measure.busiest != 0 || std::ranges::binary_search(measure.ports, link)) {
       extras.meter = std::make_unique<PortMeter>(measure, link);
     }
-    extras.is_plain =
-        extras.weighted == 0 && !settings.trim && !extras.faulty && !extras.observed && !extras.meter;
+    extras.is_plain = extras.weighted == 0 && !extras.faulty && !extras.observed && !extras.meter;
   }
   for (const Input& input : network.form->inputs_of(id))
     has_faulty_input_ |= network.faults.touches(input.link);
@@ -106,6 +105,15 @@ bool FullSwitch::are_ports_independent(std::span<const Packet> arrivals, Period&
   advance(horizon, workspace);
 }
 
+// Whether the buffer of trimmed packets, if the port has one, could hold all that come for it.
+inline bool FullSwitch::headers_fit(uint32_t port, std::span<const Packet> arrivals) const {
+  if (extras_[port].header_queue == 0) return true;
+  const TrimSettings& trim = extras_[port].rules.settings->trim.value();
+  uint64_t bytes = ports_[port].bytes_at[trim.priority];
+  for (const Packet& packet : arrivals) bytes += packet.bytes * uint64_t{packet.priority() == trim.priority};
+  return bytes <= trim.header_buffer_bytes;
+}
+
 void FullSwitch::run_apart(std::span<const Packet> arrivals, Period during, VirtualTime horizon,
                            Workspace& workspace) {
   Piles& piles = workspace.by_port;
@@ -120,7 +128,7 @@ void FullSwitch::run_apart(std::span<const Packet> arrivals, Period during, Virt
         workspace.sorter.sort_between(piles[port], during.from, during.to, Precedes(network_));
     Timetable::in_batches(sorted, horizon, [&](std::span<Packet> batch, VirtualTime end) {
       const Extras& extras = extras_[port];
-      if (!extras.is_plain || extras.paused != 0 ||
+      if (!extras.is_plain || extras.paused != 0 || !headers_fit(port, batch) ||
           !book(
               ports_[port], extras.rules, batch, end, workspace,
               [&](const Packet& packet) { release(packet, port); },
@@ -257,6 +265,7 @@ VirtualTime FullSwitch::end_adoptions() {
 // Accounts for a packet that book() has queued, and that is sure to have room.
 inline void FullSwitch::hold(const Packet& packet, uint32_t port) {
   if (is_lossless(packet)) return buffer_.take_lossless(packet.to.input(), packet.priority(), packet.bytes);
+  if (is_header(packet, port)) return;
   extras_[port].lossy_bytes += packet.bytes;
   if (tier_.shared_buffer) buffer_.take(packet.bytes);
 }

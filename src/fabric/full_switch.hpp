@@ -40,7 +40,7 @@ class FullSwitch final : public SwitchElement {
     bool faulty = false;
     bool observed = false;  // by telemetry or a capture
     bool captured = false;
-    bool is_plain = false;  // none of these, and no meter
+    bool is_plain = false;  // none of these but a header queue, and no meter
 
     bool has_turn = false;   // it is in turns_
     bool is_cut = false;     // what the far end sends is lost, so it is not held
@@ -85,6 +85,7 @@ class FullSwitch final : public SwitchElement {
 
   // full_switch.cpp
   bool are_ports_independent(std::span<const Packet> arrivals, Period& during, Workspace& workspace);
+  bool headers_fit(uint32_t port, std::span<const Packet> arrivals) const;
   void run_together(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
   void run_apart(std::span<const Packet> arrivals, Period during, VirtualTime horizon, Workspace& workspace);
   void run_port(uint32_t port, std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);

@@ -93,6 +93,8 @@ SwitchElement::PortRules SwitchElement::rules_for(LinkId link) const {
     rules.unmarked_bytes = settings.ecn->bytes_min;
     rules.marks_at_dequeue = settings.ecn->at == EcnSettings::Moment::kDequeue;
   }
+  rules.byte_ps_min = std::min<uint64_t>(byte_ps, INT32_MAX);
+  rules.calm_bytes = std::min<uint64_t>({rules.buffer_bytes, rules.unmarked_bytes, UINT32_MAX});
   return rules;
 }
 

@@ -89,6 +89,8 @@ class SwitchElement {
     uint64_t buffer_bytes = 0;             // all ones beside a shared buffer
     uint64_t unmarked_bytes = UINT64_MAX;  // no queue of up to this gets a mark
     uint32_t byte_ps = 0;                  // 0 if a byte does not take a whole number of picoseconds
+    uint32_t byte_ps_min = 0;              // rounded down, and below 2^31
+    uint32_t calm_bytes = 0;               // no queue of up to this marks, trims or drops
     bool per_priority = false;
     bool marks_at_dequeue = false;
     bool faces_host = false;
@@ -194,21 +196,26 @@ class SwitchElement {
 
 bool SwitchElement::book(SwitchPort& port, const PortRules& rules, std::span<const Packet> arrivals,
                          VirtualTime horizon, Workspace& workspace, auto on_dequeue, auto on_enqueue) {
+  if (port.queued_bytes > rules.calm_bytes) return false;
   Timetable timetable(workspace.bookings.data(), port.busy_until);
   // What is queued behind the horizon stays there, and delays no packet that leaves before it.
+  uint64_t staying_bytes = port.queued_bytes;
   queues_.visit_while(port, [&](const Packet& packet) {
     timetable.add_queued(packet, rules.serialization(packet.bytes));
+    staying_bytes -= packet.bytes;
     return timetable.end() < horizon && timetable.bookings().size() < Timetable::kBatchMax;
   });
   if (timetable.bookings().size() == Timetable::kBatchMax) return false;
-  uint64_t bytes = port.queued_bytes;
+  int64_t backlog_ps_max = 0;
   uint32_t flags = 0;
   for (const Packet& packet : arrivals) {
     timetable.add(packet, rules.serialization(packet.bytes));
-    bytes += packet.bytes;
+    backlog_ps_max = std::max(backlog_ps_max, to_ps(timetable.end() - packet.time));
     flags |= packet.flags;
   }
-  if (bytes > std::min(rules.buffer_bytes, rules.unmarked_bytes) || (flags & Packet::kPause) != 0)
+  // A queue holds no more than the link can send until it would be free.
+  if (backlog_ps_max > static_cast<int64_t>(rules.calm_bytes - staying_bytes) * rules.byte_ps_min ||
+      (flags & Packet::kPause) != 0)
     return false;
 
   const std::span<const Booking> bookings = timetable.bookings();
