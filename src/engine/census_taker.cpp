@@ -142,9 +142,14 @@ bool CensusTaker::has_strays() {
       found = found || strays.includes(network.form->input(packet.to).link, packet.destination);
     });
     for (const ElementId element : group.elements) {
+      const Element& place = network.form->element(element);
       partition_.switches[element]->visit_queued([&](uint32_t port, const Packet& packet) {
-        found =
-            found || strays.includes(network.form->element(element).first_port + port, packet.destination);
+        const LinkId link = place.first_port + port;
+        const LinkId back = network.topology.node(place.node).first_link + packet.to.input();
+        // One that has turned up again came by an input that up ports lack.
+        const bool has_turned =
+            is_upper(place.stage) && rises(network.topology, link) && rises(network.topology, back);
+        found = found || has_turned || strays.includes(link, packet.destination);
       });
     }
   }

@@ -98,6 +98,24 @@ TEST(Forms, a_deadlock_comes_and_goes_as_among_whole_switches) {
   }
 }
 
+// A slow core link holds the packets that have come back from core0, long after the last stray.
+TEST(Forms, switches_stay_joined_while_a_packet_that_has_turned_up_is_queued) {
+  Scenario scenario(R"(
+sync: causal
+topology: {fat_tree: {pods: 2, racks_per_pod: 1, hosts_per_rack: 1, rack_uplinks: 1, pod_uplinks: 2},
+           rate: 100Gbps, latency: 2us, mtu: 1500}
+switch: {routing: adaptive}
+faults:
+  - {at: 0us, link: agg0.0>core1, rate: 1Gbps}
+  - {at: 7us, link: agg1.0<>core0, down: true, reroute: 0ns}
+trace: {packets: all}
+)");
+  scenario.scripts[0].assign(20, {.destination = 1, .bytes = 1500});
+  const Observed expected = simulate_naively(scenario);
+  EXPECT_THAT(deeds_of_upper_switches(scenario, expected), testing::Contains("turn up"));
+  expect_same(expected, run_on_engines(scenario, kPodsApart));
+}
+
 // Sixteen hosts send across the top at half their rate, and a tenth as much back at priority 7, for 800 link
 // delays.
 Scenario steady_load(const std::string& network, const std::string& rest) {
