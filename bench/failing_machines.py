@@ -6,8 +6,8 @@
 
 The run has 512 hosts of the reference's kind, on four workers with two spares. Each worker has a state folder
 of its own, which is lost with it, and a new spare then joins. Checkpoints' pauses do not count as progress.
-With --local the run starts its own workers, and has no spare. With --slow one worker is paused for most of the
-time instead, and the virtual time is the figure to compare with that of --slow 1.
+With --local the run starts its own workers, and has no spare. With --slow one worker is paused for most of
+the time instead, and the virtual time is the figure to compare with that of --slow 1.
 """
 import argparse
 import csv
@@ -93,7 +93,7 @@ def measure(arguments: argparse.Namespace, scratch: Path, processes: list[subpro
         if count * arguments.every >= arguments.seconds or run.poll() is not None:
             break
     after, wall = committed(output), time.monotonic() - began
-    events = (output / "events.log").read_text()
+    events = (output / "events.log").read_text() if (output / "events.log").exists() else ""
     if arguments.events:
         print(events)
     fault = (f"{arguments.slow:g} times as slow" if arguments.slow

@@ -30,7 +30,9 @@ window::Share ExchangeDriver::first_round(const window::Share& share) {
   const window::Share total = exchange_.round(share);
   if (!plan_.alone()) {
     const uint32_t row = placement::grid_row(plan_.topology, plan_.placement.partitions);
-    exchange_.tune(window::candidate_shapes(plan_.placement.partitions, row), boundary_.targets());
+    const std::vector<window::Shape> shapes = window::candidate_shapes(plan_.placement.partitions, row);
+    const auto kept = std::ranges::find(shapes, kept_shape_, &window::Shape::name);
+    exchange_.tune(kept == shapes.end() ? std::span(shapes) : std::span(kept, 1), boundary_.targets());
   }
   return total;
 }

@@ -20,6 +20,9 @@ class ExchangeDriver {
   bodies::RemoteBodies& bodies() { return bodies_; }
   auto exporter() { return std::bind_front(&window::Boundary::send, &boundary_); }
 
+  // On all partitions alike. If it names a candidate, no other is timed.
+  void keep_shape(std::string name) { kept_shape_ = std::move(name); }
+
   // ---- Between windows, on all partitions at once.
 
   window::Share round(const window::Share& share = {}) { return exchange_.round(share); }
@@ -66,6 +69,7 @@ class ExchangeDriver {
   window::Letters letters_{mesh_, exchange_};
   window::Boundary boundary_;
   bodies::RemoteBodies bodies_;
+  std::string kept_shape_;
 };
 
 }  // namespace slowlight

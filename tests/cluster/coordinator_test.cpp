@@ -129,6 +129,26 @@ TEST_F(CoordinatorTest, a_worker_that_answers_no_roll_call_is_named_and_then_lef
   EXPECT_THAT(assigned(), testing::ElementsAre(0));
 }
 
+TEST_F(CoordinatorTest, a_spare_gets_ready_for_a_silent_worker_and_a_silent_spare_is_not_waited_for) {
+  start({.workers = 2}, 4);
+  for (const WorkerId id : {0, 1}) say(id, Ready{});
+  const auto hear_only = [this](std::initializer_list<WorkerId> heard) {
+    pool_.tick(2s);
+    for (const WorkerId id : heard) pool_.on_heard(id);
+    pass(0s);
+  };
+  hear_only({0, 2, 3});
+  EXPECT_EQ(coordinator_->workers().understudy(1), 2);
+  hear_only({0, 1, 2, 3});
+  EXPECT_EQ(coordinator_->workers().understudy(1), std::nullopt);
+  stuck_ = 2;
+  hear_only({0, 3});
+  EXPECT_EQ(coordinator_->recoveries(), 0);
+  pool_.on_closed(1, "it was silent");
+  pass(0s);
+  EXPECT_THAT(assigned(), testing::ElementsAre(0, 3));
+}
+
 TEST_F(CoordinatorTest, after_a_cut_only_a_spare_that_reaches_the_others_gets_work) {
   start({.workers = 2}, 6);
   far_from_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/scratch_folder.hpp"
 #include "cluster/simulated_disk.hpp"
+#include "cluster/worker/partition_inputs.hpp"
 #include "results/periods.hpp"
 
 namespace slowlight {
@@ -54,6 +55,30 @@ traffic: {file: list.csv, start: 3us, permutation: {size: 1kB}}
   std::optional<FlowShares> shares_;
   SimulatedDisk disk_;
 };
+
+TEST_F(FlowSharesTest, a_worker_keeps_them_for_as_long_as_it_has_the_same_hosts) {
+  Briefing briefing{.run = {.id = 1, .inputs = shares_->inputs_for_workers()},
+                    .placement = {.partitions = 2}};
+  for (uint32_t host = 0; host < 1024; ++host) briefing.placement.owners.emplace_back(host % 2);
+  PartitionInputs kept(folder_.path());
+  const auto asks_for = [&](PartitionId partition) {
+    fs::remove_all(folder_ / RunFolder(1).root());
+    fs::create_directory(folder_ / RunFolder(1).root());
+    bool has_asked = false;
+    kept.load(briefing, partition, [&](ByteView question) {
+      has_asked = true;
+      return shares_->answer(question);
+    });
+    return has_asked;
+  };
+  kept.prepare(briefing, 1, false);
+  EXPECT_TRUE(asks_for(1));
+  EXPECT_FALSE(asks_for(1));
+  EXPECT_GT(kept.traffic()->flow_count(5), 79'000);
+  EXPECT_THROW(kept.load(briefing, 0, [](ByteView) -> Bytes { throw Error("interrupted"); }), Error);
+  EXPECT_TRUE(asks_for(0));
+  EXPECT_EQ(kept.traffic()->flow_count(5), 0);
+}
 
 TEST_F(FlowSharesTest, a_worker_gets_what_it_would_find_in_the_whole_list) {
   std::vector<HostId> all;

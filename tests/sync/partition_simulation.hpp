@@ -107,6 +107,8 @@ class Simulation {
     for (PageStore*& store : stores) store = &pages_.new_store();
     for (PublishedTimes& each : times) each.clock_ns = each.next_ns = to_ns(now_);
     const Duration bound = placement::skew_bound(experiment_, layout_.topology(), placement);
+    const std::string kept_shape =
+        checkpoint_.empty() ? "" : window::candidate_shapes(placement.partitions, 0).front().name();
     const auto check = [&] {
       if (placement.partitions > 1) check_skew(times, bound);
     };
@@ -116,10 +118,14 @@ class Simulation {
               runs[id].emplace(experiment_, network.carrier(id), times[id], placement, id, 1 + id % 3, now_);
           const auto saved = checkpoint_.empty() ? SavedPartition{}
                                                  : decode_partition(run.plan(), checkpoint_, pages_.reader);
+          run.keep_shape(kept_shape);
           // Only one thread can have the turn, but it uses the lanes as several would.
           run.begin(std::make_unique<Pool>(hosts_, run.plan().hosts.size()), saved, 1, false);
         },
         check);
+    if (!kept_shape.empty() && !runs[0]->plan().alone()) {
+      EXPECT_EQ(runs[0]->exchange().shape_name(), kept_shape);
+    }
     outcome_.seen.insert({runs[0]->plan().alone()              ? "alone"
                           : runs[0]->exchange().parks_bodies() ? "parking"
                                                                : "no parking",

@@ -17,7 +17,8 @@ Briefing Assignment::brief() const {
                     .start = start_,
                     .committed = history_.end(),
                     .origin = origin_,
-                    .tenancy = tenancy_};
+                    .tenancy = tenancy_,
+                    .shape = shape_};
   std::erase_if(briefing.run.pins, is_note);
   const std::vector<MachineInfo>& machines = workers_.assigned_machines();
   std::map<std::string, uint32_t> machine_threads;
@@ -36,6 +37,7 @@ void Assignment::give_out(Incarnation incarnation, Division division,
   CHECK(incarnation > incarnation_);  // or a worker could take an old message for a new one
   CHECK(partitions > 0 && division.placement.partitions == partitions);
   CHECK(!checkpoint || checkpoint->id.epoch <= history_.epochs.size());  // or the results would have a gap
+  if (partitions != division_.placement.partitions) shape_.clear();
   incarnation_ = incarnation;
   division_ = std::move(division);
   checkpoint_ = checkpoint ? std::optional(checkpoint->id) : std::nullopt;

@@ -19,6 +19,7 @@ class Assignment {
   // ---- For every later briefing.
 
   void set_origin(WallOrigin origin, Tenancy tenancy);
+  void set_shape(const std::string& shape) { shape_ = shape; }  // until the number of workers changes
 
   // From time zero, without a checkpoint.
   void give_out(Incarnation incarnation, Division division, std::optional<Checkpoints::Restore> checkpoint);
@@ -49,6 +50,7 @@ class Assignment {
   SendToPartition send_;
   WallOrigin origin_;
   Tenancy tenancy_;
+  std::string shape_;
 
   Incarnation incarnation_;
   Division division_;

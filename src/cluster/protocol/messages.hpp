@@ -63,9 +63,10 @@ struct Briefing {
   VirtualTime committed;  // the end of the history
   WallOrigin origin;      // for the segments of partition 0
   Tenancy tenancy;
+  std::string shape;  // of the exchange, if it has been chosen for as many partitions
 
   void serialize(auto& archive) {
-    archive(run, placement, addresses, threads, machine_threads, start, committed, origin, tenancy);
+    archive(run, placement, addresses, threads, machine_threads, start, committed, origin, tenancy, shape);
   }
 };
 
