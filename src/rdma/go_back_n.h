@@ -17,11 +17,13 @@ static inline bool gbn_has_more(const struct go_back_n* g, const struct nic_conn
   return g->next < c->posted;
 }
 
-// For `transmit`, if there is more. The caller has filled in the path, the words and its own flags.
+// For `transmit`, if there is more. The caller has filled in the path, the words and its own flags. A
+// slow sender asks for more acknowledgements, or its timeout would pass between two.
 static inline uint32_t gbn_send(struct go_back_n* g, const struct nic_device* d, struct nic_connection* c,
                                 struct nic_packet* packet, uint32_t ack_every) {
   packet->number = g->next;
-  if ((g->next + 1) % ack_every == 0) packet->flags |= NIC_WANTS_ACK;
+  const bool is_slow = c->timer_at != NIC_NEVER && c->timer_at - d->now < c->timeout - c->timeout / 4;
+  if ((g->next + 1) % ack_every == 0 || is_slow) packet->flags |= NIC_WANTS_ACK;
   const uint32_t wire_bytes = nic_send(packet);
   g->next = packet->number;
   if (c->timer_at == NIC_NEVER && c->acked < g->next) c->timer_at = d->now + c->timeout;

@@ -186,6 +186,9 @@ class alignas(64) Nic final : private Services {
   void log(std::string_view name, double value) override;
 
   // nic_pairs.cpp
+  Pair*& recent_pair(uint32_t number) {
+    return recent_pairs_[(number * kGoldenRatio >> 58) % recent_pairs_.size()];
+  }
   Pair* find_pair(uint32_t number);
   void set_pair(uint32_t number, PairSettings settings);
   void connect(Pair& pair);
@@ -261,7 +264,7 @@ class alignas(64) Nic final : private Services {
   TransportInstance transport_;
   std::array<Lane, kInnerLane + 1> lanes_;
 
-  std::array<Pair*, 64> recent_pairs_ = {};  // by their numbers' low bits
+  std::array<Pair*, 64> recent_pairs_ = {};
   std::vector<uint32_t> free_ids_;
   std::unordered_map<uint32_t, Pair> pairs_;
   std::map<uint32_t, Region> regions_;

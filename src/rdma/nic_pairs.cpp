@@ -57,7 +57,7 @@ void Nic::obey(VirtualTime time, Command command) {
 }
 
 Pair* Nic::find_pair(uint32_t number) {
-  Pair*& recent = recent_pairs_[number % recent_pairs_.size()];
+  Pair*& recent = recent_pair(number);
   if (recent && recent->number == number) return recent;
   const auto found = pairs_.find(number);
   return recent = found != pairs_.end() ? &found->second : nullptr;
@@ -109,7 +109,7 @@ void Nic::destroy_pair(uint32_t number) {
   if (!pair) return;
   close(pair->requests);
   if (pair->responses) close(*pair->responses);
-  recent_pairs_[number % recent_pairs_.size()] = nullptr;
+  recent_pair(number) = nullptr;
   pairs_.erase(number);
 }
 

@@ -23,6 +23,8 @@ void HostNics::prefetch(int step, std::span<const Arrival> arrivals, VirtualTime
   if (step == kFirstLines) return;
   if (step == kLists) bus_.events.prefetch();
   for (const Arrival* last = nullptr; const Arrival& arrival : arrivals) {
+    if (step == kLists && arrival.parts.tail && arrival.parts.tail != zeros())
+      prefetch_line(arrival.parts.head + kHeadBytes);
     if (last && last->source == arrival.source && last->nic == arrival.nic) continue;
     nics_[arrival.nic].prefetch(step, likely_pair_of(arrival.parts.head, arrival.bytes));
     last = &arrival;
@@ -47,7 +49,7 @@ void Nic::prefetch(int step) {
 }
 
 void Nic::prefetch(int step, uint32_t pair) {
-  Pair* const& recent = recent_pairs_[pair % recent_pairs_.size()];
+  Pair* const& recent = recent_pair(pair);
   if (step == kWholeNics) {
     prefetch_between(this, &lanes_[0].of_sockets);
     prefetch_line(&recent);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "contract/telemetry.hpp"
 #include "rdma/testbed.hpp"
 
 namespace slowlight::rdma {
@@ -150,6 +151,18 @@ TEST(Nic, a_receiver_that_is_never_ready_is_given_up) {
   }
 }
 
+TEST(Nic, packets_that_are_trimmed_or_returned_can_be_repeated_without_a_timer) {
+  nic_transport transport = kSprayTransport;
+  transport.timer = nullptr;
+  Testbed bed({.transport = &transport, .trim_permille = 300});
+  bed.connect();
+  write_at(bed[0], 1us, 1 << 20);
+  bed[0].at(1us, [&] { bed[0].post(request(Verb::kRead), at(0, 1 << 20)); });
+  bed.run();
+  EXPECT_EQ(statuses_of(bed[0]), std::vector(2, Status::kSuccess));
+  for (const int host : {0, 1}) EXPECT_NEAR(bed[host].nics->retransmissions(), 256 * 0.3 / 0.7, 40);
+}
+
 TEST(Nic, pairs_share_receives_and_the_limit_is_told_once) {
   Testbed bed({.hosts = 3});
   bed[0].at(0s, [&] {
@@ -281,6 +294,36 @@ TEST(Dcqcn, one_cnp_halves_the_rate_and_each_timer_wins_back_half_of_the_rest) {
   EXPECT_NEAR(departures_in(bed[0], 20us, 100us, 4140), line / 2, 2);
   EXPECT_NEAR(departures_in(bed[0], 120us, 200us, 4140), line * 3 / 4, 2);
   EXPECT_NEAR(departures_in(bed[0], 220us, 300us, 4140), line * 7 / 8, 2);
+}
+
+TEST(Dcqcn, a_slow_sender_does_not_time_out_between_acknowledgements) {
+  Testbed bed({.parameters = {{"gain", 0}}, .marking = {kTimeZero}});
+  bed.connect([](PairSettings& settings) { settings.timeout = 5; });
+  write_at(bed[0], 1us, 2 << 20);
+  bed.run();
+  EXPECT_NEAR(departures_in(bed[0], 2ms, 10ms, 4140), 8ms / kFullPacket / 1000.0, 1);
+  EXPECT_EQ(bed[0].nics->retransmissions(), 0);
+}
+
+TEST(Wire, an_extended_packet_brings_its_words_and_the_hops_that_switches_have_added) {
+  char packet[kHeadBytes] = {};
+  const uint64_t words[] = {0x0102'0304'0506'0708, 9};
+  const auto [header_bytes, bytes] =
+      write_headers({.is_extended = true, .telemetry_hops = 5, .words = words},
+                    {.operation = Operation::kWrite, .pair = 77, .payload_bytes = 5, .key = 3}, packet);
+  auto& block = *reinterpret_cast<contract::TelemetryHeader*>(packet + 28);
+  ASSERT_EQ(block.magic, contract::TelemetryHeader::kMagic);
+  while (block.count < block.capacity) {
+    reinterpret_cast<contract::TelemetryHop*>(&block + 1)[block.count] = {1, 2, 1000 * block.count, 4};
+    ++block.count;
+  }
+  Header header;
+  nic_device device{};
+  ASSERT_EQ(read_headers({packet}, bytes, false, header, device), header_bytes);
+  EXPECT_EQ(std::tuple(header.pair, header.payload_bytes, header.key), std::tuple(77, 5, 3));
+  EXPECT_EQ(std::tuple(device.hop_count, device.hops[4].queue_bytes, device.hops[4].rate_mbps),
+            std::tuple(5, 4000, 4));
+  EXPECT_TRUE(std::ranges::equal(std::span(device.in.words, device.in.word_count), words));
 }
 
 TEST(Commands, damaged_lists_are_refused_or_harmless) {

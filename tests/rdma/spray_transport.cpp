@@ -42,6 +42,10 @@ void spray(nic_device* d, nic_connection* c) {
 void receive_sprayed(nic_device* d, nic_connection* c) {
   Sprayer& s = sprayer_of(c);
   const nic_packet& in = d->in;
+  if (in.flags & NIC_RETURNED) {
+    if (in.number >= c->acked && in.words[0] == mix(in.number)) s.is_lost[in.number % kSprayWindow] = true;
+    return plan_spraying(d, c);
+  }
   if (in.kind == NIC_DATA) {
     if (in.word_count != 1 || in.words[0] != mix(in.number)) return;
     if (!(in.flags & NIC_TRIMMED)) nic_accept();

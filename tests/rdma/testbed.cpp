@@ -133,7 +133,7 @@ void ScriptedHost::run(VirtualTime horizon) {
   while (const auto turn = nics->advance(left, horizon, std::min(next_action(), next_packet())))
     take_turn(*turn);
   CHECK(left.empty() && nics->wake() >= horizon);
-  while (inbound_.begin() != end)
+  for (size_t i = 0; i < arrivals.size(); ++i)
     bed_.common_.frames.release(inbound_.extract(inbound_.begin()).mapped().second);
 }
 
@@ -146,19 +146,26 @@ void ScriptedHost::depart(const Outgoing& packet, VirtualTime start, VirtualTime
   if (!is_from_rdma_nic(body.data()) || luck.below(1000) < conditions.loss_permille)
     return bed_.common_.frames.release(packet.frame);
   uint16_t bytes = packet.bytes;
+  NicId destination = packet.destination;
   uint8_t tos = packet.tos;
   if (tos & contract::kEcnMask && conditions.marking.covers(start)) tos |= contract::kEcnCongested;
   if (tos & contract::kTosMayTrim && luck.below(1000) < conditions.trim_permille) {
     tos |= contract::kTosTrimmed;
     bytes = 64;
+    if (luck.below(2) == 0) {
+      auto& ip = *reinterpret_cast<contract::IpHeader*>(bed_.common_.frames.head(packet.frame));
+      std::swap(ip.source, ip.destination);
+      tos &= ~contract::kTosMayTrim;
+      destination = nic_of(id_, packet.nic);
+    }
   }
   const Arrival arrival{.time = end + Testbed::kLatency + Duration(luck.below(conditions.jitter.count())),
                         .source = nic_of(id_, packet.nic),
                         .bytes = bytes,
                         .tos = tos,
                         .ttl = 61,
-                        .nic = static_cast<uint8_t>(index_of(packet.destination))};
-  bed_[host_of(packet.destination)].inbound_.emplace(arrival.time, std::pair(arrival, packet.frame));
+                        .nic = static_cast<uint8_t>(index_of(destination))};
+  bed_[host_of(destination)].inbound_.emplace(arrival.time, std::pair(arrival, packet.frame));
 }
 
 Testbed::Testbed(Conditions conditions)

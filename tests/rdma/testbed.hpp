@@ -17,7 +17,7 @@ struct Conditions {
   Parameters parameters;
   uint32_t hosts = 2, nics = 1;
   uint64_t seed = 1;
-  uint32_t loss_permille = 0, trim_permille = 0;
+  uint32_t loss_permille = 0, trim_permille = 0;  // half of the trimmed are returned
   Period marking{kNever, kNever};
   Duration jitter{};
 

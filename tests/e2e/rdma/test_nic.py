@@ -1,5 +1,6 @@
 """What the RDMA NIC puts on the network, and how the results count it."""
 import re
+import signal
 import struct
 import subprocess
 import zlib
@@ -7,6 +8,7 @@ import zlib
 import pytest
 
 from harness import GUESTS, experiment, fat_tree, flow_experiment, program, slowlight
+from machines import BRISK, MS, assert_whole, await_progress, events, kill, results, while_alive
 
 LOSSLESS = {"shared_buffer": {"size": "4MB"}, "pfc": {"priorities": [0]}}
 MARKING = {**LOSSLESS, "ecn": {"min": "20kB", "max": "80kB"}}
@@ -73,11 +75,23 @@ def test_a_host_and_its_nic_do_the_same_alone(lab, host):
     assert int(re.findall(r"all (\d+) sends are as recorded", printed)[0]) > 60
 
 
+def test_messages_under_way_outlive_a_kill_and_a_move(lab):
+    settings = to_h0(lab, range(1, 8), 4_000_000, switch=MARKING, stop="6ms",
+                     faults=[{"link": "h7<>tor3", "loss": 0.01}])
+    expected = results(lab.run(settings))
+    output = lab.start({**settings, "dilation": 700}, "--local", 3, "--threads", 1, *BRISK)
+    kill(await_progress(output, MS)[0])
+    kill(await_progress(output, 2 * MS, recoveries=1)[1], signum=signal.SIGTERM)
+    while_alive(output, lambda: "has left" in events(output))
+    assert_whole(output, expected)
+    assert "restoring the checkpoint" in events(output)
+
+
 def test_a_sockets_packets_leave_one_bus_delay_later(lab):
     (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n0,31,50000,20000\n")
-    plain, behind_nic = (lab.run(flow_experiment(traffic={"file": "flows.csv"}, host=host)).table("flows.csv")[0]
-                         for host in ({}, {"rdma": {"pcie_delay": "700ns"}}))
-    assert float(behind_nic["fct_ns"]) - float(plain["fct_ns"]) == 700
+    plain, delayed = (lab.run(flow_experiment(traffic={"file": "flows.csv"}, host=host)).table("flows.csv")[0]
+                      for host in ({}, {"rdma": {"pcie_delay": "700ns"}}))
+    assert float(delayed["fct_ns"]) - float(plain["fct_ns"]) == 700
 
 
 @pytest.mark.parametrize("rdma, mtu, words", [
@@ -85,4 +99,5 @@ def test_a_sockets_packets_leave_one_bus_delay_later(lab):
     ({"parameters": {"increase_interval": 55}}, 4200, "needs increase_interval to be from"),
     ({}, 300, "needs an MTU of at least 512")])
 def test_unfit_settings_are_refused(lab, rdma, mtu, words):
-    assert words in lab.run(to_h0(lab, [1], 1, host={"rdma": rdma}, topology=fat_tree(mtu=mtu)), status=2).process.stderr
+    settings = to_h0(lab, [1], 1, host={"rdma": rdma}, topology=fat_tree(mtu=mtu))
+    assert words in lab.run(settings, status=2).process.stderr
