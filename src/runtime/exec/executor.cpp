@@ -141,8 +141,9 @@ void Executor::go_on(Thread& thread) {
 
 // Returns after a call.
 void Executor::step_for_proof(Thread& thread) {
-  const pieces::Step step = fetch_step(thread.registers.rip);
-  const uint64_t next_rip = thread.registers.rip + step.length;
+  const uint64_t rip = thread.registers.rip;
+  const pieces::Step step = skipper_->stays_in_page(rip) ? pieces::step_at(rip) : fetch_step(rip);
+  const uint64_t next_rip = rip + step.length;
   if (step.effect.kind != Effect::Kind::kCall) {
     skipper_->before_step(step.effect, next_rip);
     take_step(thread, step);

@@ -27,9 +27,16 @@ struct GeneratedPage {
 
 struct KnownStep {
   uint64_t address;
+  uint64_t generation;         // of the worker's cache
+  uint64_t bytes[2], mask[2];  // of its instruction
+  bool checks_fs;
   Step step;
-  char bytes[translation::kInstructionBytesMax];
 };
+
+// By the low bits of their addresses, the newest first. A step follows from its bytes alone, so the hosts of
+// a process share these, and a wait cannot make one wrong.
+constexpr size_t kStepWays = 4, kStepPlaces = 1024;
+constinit KnownStep known_steps[kStepWays][kStepPlaces] = {};
 
 // All zeros is empty.
 struct Lookup {
@@ -37,7 +44,6 @@ struct Lookup {
   uint32_t files_added;
   FilePiece files[128];
   GeneratedPage pages[Directory::kEntries];
-  KnownStep steps[4096];
 };
 static_assert(sizeof(Lookup) <= link::kLookupBytes);
 
@@ -156,8 +162,23 @@ Step step_at(uint64_t address) {
   const uint64_t in_page = kPageBytes - address % kPageBytes;
   const bool is_whole = in_page >= translation::kInstructionBytesMax || is_executable(address + in_page);
   const std::string_view bytes(bytes_at(address), is_whole ? translation::kInstructionBytesMax : in_page);
-  KnownStep& known = lookup().steps[address % std::size(lookup().steps)];
-  if (known.step.length != 0 && bytes.starts_with({known.bytes, known.step.length})) return known.step;
+  uint64_t words[2] = {};
+  if (is_whole) {
+    __builtin_memcpy(&words[0], bytes.data(), 8);
+    __builtin_memcpy(&words[1], bytes.data() + 7, 8);
+    words[1] >>= 8;
+  } else {
+    bytes.copy(reinterpret_cast<char*>(words), bytes.size());
+  }
+  const bool checks_fs = current.space->has_stray_fs_base();
+  for (const auto& way : known_steps) {
+    const KnownStep& known = way[address % kStepPlaces];
+    if ((words[0] & known.mask[0]) == known.bytes[0] && (words[1] & known.mask[1]) == known.bytes[1] &&
+        known.step.length != 0 && known.generation == translation::cache_header().generation &&
+        known.checks_fs == checks_fs)
+      return known.step;
+  }
+  KnownStep& known = known_steps[0][address % kStepPlaces];
 
   // Steps that the worker must be asked for save nothing, unless the page has changed yet again.
   if (GeneratedPage& page = slot_of(address); page.steps_left != 0)
@@ -166,8 +187,14 @@ Step step_at(uint64_t address) {
   while (!reply)
     reply =
         ask_for({.kind = Request::Kind::kStep, .bytes = static_cast<uint32_t>(bytes.size())}, address, bytes);
+  for (size_t way = kStepWays - 1; way > 0 && known.step.length != 0; --way)
+    known_steps[way][address % kStepPlaces] = known_steps[way - 1][address % kStepPlaces];
   known.address = address;
-  bytes.copy(known.bytes, reply->length);
+  known.generation = translation::cache_header().generation;
+  known.checks_fs = checks_fs;
+  known.mask[0] = known.mask[1] = 0;
+  __builtin_memset(known.mask, 0xff, std::min<size_t>(reply->length, sizeof known.mask));
+  for (const size_t i : {0, 1}) known.bytes[i] = words[i] & known.mask[i];
   return known.step = {reply->entry, static_cast<uint8_t>(reply->length), reply->effect};
 }
 

@@ -11,13 +11,17 @@ namespace slowlight::runtime {
 namespace {
 
 constexpr uint32_t kRoundStepsMax = 2048;
-constexpr uint32_t kMicrosecondStepsMax = 8192;
+constexpr uint32_t kLongRoundStepsMax = 8192;  // of a whole microsecond, or of polling many queues
 constexpr int64_t kPollsBeforeProof = 512;
 
 // A round may pass its first instruction several times, as in a function that it calls twice. Tries take
 // turns.
 constexpr uint32_t kVisitsMax = 4;
 constexpr uint32_t kDoublingsMax = 12;
+
+// A host with RDMA that is awake is activated about once a microsecond, and a proof costs about two of those.
+constexpr Duration kPollSkipMin = 2us;
+constexpr uint32_t kPollsToPassMin = 8, kPollDoublingsMax = 10;
 
 // See Slopes::advance.
 constexpr uint64_t kRealRounds = 2;
@@ -38,21 +42,34 @@ bool PollSkipper::is_polling(const void* queue) {
 }
 
 void PollSkipper::consider(Thread& thread, const void* queue) {
-  if (is_on() || slices_to_pass_-- != 0) return;
-  slices_to_pass_ = 1 << std::min(++failures_ / 2, kDoublingsMax);  // unless it succeeds
-  phase_ = Phase::kFirstRound;
-  period_ = {};
-  reads_microseconds_ = false;
+  if (is_on() || (!queue && slices_to_pass_-- != 0)) return;
+  // Unless it succeeds.
+  if (queue) {
+    this_host().spin.polls_to_pass = kPollsToPassMin << std::min(poll_failures_++ / 2, kPollDoublingsMax);
+  } else {
+    slices_to_pass_ = 1 << std::min(++failures_ / 2, kDoublingsMax);
+  }
+  const bool is_known = std::exchange(has_proven_, false) && queue && queue == queue_ &&
+                        rip_ == thread.registers.rip && rsp_ == thread.registers.rsp;
   rip_ = thread.registers.rip;
   rsp_ = thread.registers.rsp;
   queue_ = last_queue_ = queue;
-  slopes_.begin(thread.registers);
+  if (is_known) {
+    phase_ = Phase::kSecondRound;
+    slopes_.assume_again(thread.registers);
+  } else {
+    phase_ = Phase::kFirstRound;
+    period_ = {};
+    reads_microseconds_ = false;
+    slopes_.begin(thread.registers);
+  }
   begin_round(thread);
 }
 
 void PollSkipper::begin_round(const Thread& thread) {
   visits_left_ = queue_ ? 1 : (failures_ - 1) % kVisitsMax + 1;
-  steps_ = 0;
+  steps_ = polls_ = 0;
+  page_ = ~0ULL;
   start_ = {now(), this_host().spin.calls, thread.pauses};
 }
 
@@ -99,6 +116,8 @@ bool PollSkipper::before_poll(const Registers& registers) {
   for (const unsigned number : std::span(kArgumentRegisters).first(3)) slopes_.require_steady(number);
   slopes_.require_steady(registers.arguments[1], registers.arguments[2]);
   slopes_.will_store(poll->answer, 0, 0, 1);
+  ++polls_;
+  ++this_host().spin.polls_to_pass;  // or a stop would end the proof
   if (queue_) last_queue_ = poll->queue;
   return true;
 }
@@ -140,7 +159,8 @@ void PollSkipper::emulate(Thread& thread, void (*instruction)(Thread&)) {
 }
 
 void PollSkipper::after_step(Thread& thread) {
-  if (slopes_.has_failed() || ++steps_ > (reads_microseconds_ ? kMicrosecondStepsMax : kRoundStepsMax))
+  if (slopes_.has_failed() ||
+      ++steps_ > (reads_microseconds_ || queue_ ? kLongRoundStepsMax : kRoundStepsMax))
     return end();
   if (reads_microseconds_ && (now() - start_.time) % 1us != Duration{}) return;
   if (thread.registers.rip != rip_ || thread.registers.rsp != rsp_ || last_queue_ != queue_ ||
@@ -158,6 +178,7 @@ void PollSkipper::skip(Thread& thread) {
   end();
   slopes_.require(now() - start_.time == period_ && thread.pauses == start_.pauses);
   const int64_t proven = std::min<uint64_t>(slopes_.conclude(), kSkipMax / period_);
+  has_proven_ = proven != 0;
   const OnlyWatchedAccesses only_watched;
   const int64_t rounds = (look_ahead(now() + proven * period_) - now()) / period_ - int64_t{kRealRounds} - 1;
   if (rounds <= 0) return;
@@ -169,6 +190,9 @@ void PollSkipper::skip(Thread& thread) {
   host.core.advance_to(now() + rounds * period_);
   count_instructions(rounds % kSliceInstructions * steps_);
   if (rounds >= kSliceInstructions / steps_) failures_ = slices_to_pass_ = 0;
+  if (rounds * period_ < kPollSkipMin) return;
+  poll_failures_ = 0;
+  host.spin.polls_to_pass = (kRealRounds + 2) * polls_;  // those that are left before the event
 }
 
 }  // namespace slowlight::runtime

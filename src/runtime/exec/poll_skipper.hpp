@@ -24,6 +24,12 @@ class PollSkipper {
   bool is_on() const { return phase_ != Phase::kOff; }
   void end() { phase_ = Phase::kOff; }
 
+  // Whether the instruction lies within the page of the last one, which no proof's calls can have changed.
+  bool stays_in_page(uint64_t rip) {
+    constexpr uint64_t kBytesMax = 15;
+    return std::exchange(page_, page_floor(rip)) == page_floor(rip) && page_floor(rip + kBytesMax) == page_;
+  }
+
   // For each step, one of these: the first before translated code runs it, the others to carry it out.
   void before_step(const Effect& effect, uint64_t next_rip) {
     slopes_.follow(effect, next_rip);
@@ -55,7 +61,8 @@ class PollSkipper {
 
   Phase phase_ = Phase::kOff;
   bool reads_counter_ = false, reads_microseconds_ = false;
-  uint32_t failures_ = 0;  // in a row
+  bool has_proven_ = false;                    // at its last try
+  uint32_t failures_ = 0, poll_failures_ = 0;  // in a row, after slices and after polls
   uint32_t slices_to_pass_ = 0;
 
   uint64_t rip_ = 0, rsp_ = 0;   // where rounds begin
@@ -63,6 +70,7 @@ class PollSkipper {
   const void* last_queue_ = nullptr;
   uint32_t visits_left_ = 0;  // to that place, in this round
   uint32_t steps_ = 0;
+  uint64_t page_ = 0;
   Totals start_{};
   Duration period_{};  // of the first round, once that is over
   Slopes slopes_;

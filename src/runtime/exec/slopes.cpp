@@ -54,6 +54,17 @@ void Slopes::assume() {
   start_vectors_ = present_vectors();
 }
 
+void Slopes::assume_again(Registers& registers) {
+  const size_t count = count_;
+  uint64_t slopes[kRegisters + kWordsMax];
+  for (size_t i = 0; i < count; ++i) slopes[i] = cells_[i].assumed;
+  begin(registers);
+  while (count_ < count && !has_failed()) word_cell(reinterpret_cast<uint64_t>(cells_[count_].place), true);
+  for (size_t i = 0; i < count_; ++i) cells_[i].start -= slopes[i];
+  after_call();
+  assume();
+}
+
 uint64_t Slopes::conclude() {
   require(!current.host->rdma || !current.host->rdma->has_touched_watched());
   if (r11_has_flags_) cells_[kR11].start = registers_->r11;

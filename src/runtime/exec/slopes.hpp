@@ -24,6 +24,9 @@ class Slopes {
   // Between the two.
   void assume();
 
+  // In place of the first round, just after a call: assumes the slopes that the last proof concluded.
+  void assume_again(Registers& registers);
+
   // Before each instruction but a call.
   void follow(const contract::Effect& effect, uint64_t next_rip);
 

@@ -174,7 +174,7 @@ struct Spin {
   VirtualTime added_until;     // by backing off
   VirtualTime last_free_call;  // its end
   uint32_t free_calls = 0;     // in a row, with nothing else to move the clock
-  uint32_t empty_polls = 0;    // of completion queues, in long spells
+  uint32_t polls_to_pass = 0;  // see note_empty_poll
 };
 
 // How long the host has computed at one instant. See exec/slices.hpp.

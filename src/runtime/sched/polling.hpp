@@ -62,14 +62,15 @@ inline long note_repeatable(long result, uint32_t arguments, GuestPtr<const msgh
   return result;
 }
 
-// For the write() that has found an RDMA completion queue empty. So many such cost about as much as a proof
-// that their loop can be skipped (exec/poll_skipper.hpp).
+// For the write() that has found an RDMA completion queue empty. Now and then the thread stops, for a proof
+// that its loop can be skipped (exec/poll_skipper.hpp).
 inline void note_empty_poll(const void* queue) {
-  constexpr uint32_t kPollsForProof = 32;
+  constexpr uint32_t kCallsOfLoopMin = 6, kPollsBetweenStops = 64;
   Spin& spin = this_host().spin;
   Thread& thread = this_thread();
   thread.polled_in_vain = true;
-  if (spin.calls < kPollsForProof || ++spin.empty_polls % kPollsForProof != 0) return;
+  if (spin.calls < kCallsOfLoopMin || spin.polls_to_pass-- != 0) return;
+  spin.polls_to_pass = kPollsBetweenStops;
   thread.polled_queue = queue;
   thread.attention = true;
 }
