@@ -10,3 +10,10 @@ host:
 programs:
   - run: [rdma, "{index}", "{flows}"]
 traffic: {sizes: websearch, load: 0.5, duration: 5ms}
+
+variants:                                     # choose one with --set variant=NAME
+  perftest:                                   # needs Debian's perftest; see hosts/h31/stdout
+    traffic: null
+    programs:
+      - {hosts: 0, run: [ib_write_bw, --report_gbits]}
+      - {hosts: 31, run: [ib_write_bw, --report_gbits, h0], start: 1ms}

@@ -75,10 +75,10 @@ bool Connection::is_signaled(const Message& message) const {
   return message.is_last || (message.index + 1) % (messages_.window / 2) == 0;
 }
 
-void Connection::send(Flow& flow) {
+void Connection::send(const Flow& flow) {
   need_memory();
-  unposted_.push_back(&flow);
-  unacknowledged_.push_back(&flow);
+  unposted_.push_back(flow);
+  unacknowledged_.push_back(flow);
   post_writes();
 }
 
@@ -86,7 +86,7 @@ void Connection::post_writes() {
   const bool is_fresh = messages_.are_fresh;
   while (!unposted_.empty() && !has_failed_ && requests_ < Device::kRequestsMax &&
          bytes_under_way_ <= uint64_t{messages_.window - 1} * messages_.bytes) {
-    const Flow& flow = *unposted_.front();
+    const Flow& flow = unposted_.front();
     const Message message = next_message(posted_, flow);
     if (is_fresh) fill_payload(payload_key(flow.id, message.index), &ring_[message.offset], message.bytes);
     ibv_sge piece{message.offset, message.bytes, is_fresh ? ends_.number : Messages::kUntouchedKey};
@@ -126,41 +126,42 @@ void Connection::post_receives() {
 }
 
 // A connection that fails is a result of the experiment, so its flows just stay unfinished.
-Flow* Connection::complete(const ibv_wc& completion, FlowPlayer& player) {
+std::optional<Flow> Connection::complete(const ibv_wc& completion, FlowPlayer& player) {
   if (completion.status != IBV_WC_SUCCESS) {
     if (!std::exchange(has_failed_, true)) {
       fprintf(stderr, "rdma: the connection to %s failed: %s\n", inet_ntoa({ends_.peer_address}),
               ibv_wc_status_str(completion.status));
     }
-    return nullptr;
+    return std::nullopt;
   }
   if (completion.opcode == IBV_WC_RDMA_WRITE) return on_sent();
   Flow* flow = player.find_incoming(ntohl(completion.imm_data));
   if (flow == nullptr) die("flow %u has come, but is not awaited here", ntohl(completion.imm_data));
-  return on_received(*flow);
+  return on_received(*flow) ? std::optional(*flow) : std::nullopt;
 }
 
-Flow* Connection::on_sent() {
-  Flow* flow = unacknowledged_.front();
+std::optional<Flow> Connection::on_sent() {
+  const Flow flow = unacknowledged_.front();
   Message message{};
   do {
-    message = next_message(completed_, *flow);
+    message = next_message(completed_, flow);
     --requests_;
     bytes_under_way_ -= message.bytes;
   } while (!is_signaled(message));
   if (message.is_last) unacknowledged_.pop_front();
   post_writes();
-  return message.is_last ? flow : nullptr;
+  return message.is_last ? std::optional(flow) : std::nullopt;
 }
 
-Flow* Connection::on_received(Flow& flow) {
+// Returns whether that is all of it.
+bool Connection::on_received(const Flow& flow) {
   --requests_;
   post_receives();
-  if (!messages_.are_fresh) return &flow;
+  if (!messages_.are_fresh) return true;
   const Message message = next_message(completed_, flow);
   if (!payload_matches(payload_key(flow.id, message.index), &ring_[message.offset], message.bytes))
     die("message %u of flow %u has wrong bytes", message.index, flow.id);
-  return message.is_last ? &flow : nullptr;
+  return message.is_last;
 }
 
 }  // namespace guest

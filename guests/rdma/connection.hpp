@@ -34,12 +34,12 @@ class Connection {
   Connection(const Connection&) = delete;
   ~Connection();
 
-  void send(Flow& flow);
+  void send(const Flow& flow);
   void expect(const Flow& flow);
 
   // Takes a completion of any connection's. Returns the flow that is now done, if any.
   static Connection& of(const ibv_wc& completion) { return *reinterpret_cast<Connection*>(completion.wr_id); }
-  Flow* complete(const ibv_wc& completion, FlowPlayer& player);
+  std::optional<Flow> complete(const ibv_wc& completion, FlowPlayer& player);
 
   // It will carry no more, but must still answer repeats.
   void release_memory();
@@ -62,8 +62,8 @@ class Connection {
   void need_memory();
   void post_writes();
   void post_receives();
-  Flow* on_sent();
-  Flow* on_received(Flow& flow);
+  std::optional<Flow> on_sent();
+  bool on_received(const Flow& flow);
 
   Device& device_;
   Messages& messages_;
@@ -74,7 +74,8 @@ class Connection {
   bool has_failed_ = false;
   Cursor posted_, completed_;
 
-  std::list<Flow*> unposted_, unacknowledged_;
+  // Copies, since the player forgets a flow inside the host as soon as it has been received.
+  std::list<Flow> unposted_, unacknowledged_;
   uint64_t bytes_under_way_ = 0;
   uint32_t requests_ = 0;  // writes or receives that are posted
 

@@ -130,7 +130,7 @@ class RdmaPlayer {
       if (completions.empty()) return found;
       const Nanos now = clock_now();
       for (const ibv_wc& completion : completions) {
-        if (const Flow* done = Connection::of(completion).complete(completion, player_))
+        if (const std::optional<Flow> done = Connection::of(completion).complete(completion, player_))
           finish(*done, completion.opcode == IBV_WC_RDMA_WRITE, now);
       }
       if (completions.size() < room.size()) return true;

@@ -69,7 +69,7 @@ class PollSkipper {
   const void* queue_ = nullptr;  // if any: the one that they have just polled there
   const void* last_queue_ = nullptr;
   uint32_t visits_left_ = 0;  // to that place, in this round
-  uint32_t steps_ = 0;
+  uint32_t steps_ = 0, polls_ = 0;
   uint64_t page_ = 0;
   Totals start_{};
   Duration period_{};  // of the first round, once that is over

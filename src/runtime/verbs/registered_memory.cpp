@@ -39,31 +39,36 @@ void for_each_run(uint64_t begin, uint64_t end, const auto& visit) {
     const uint64_t first = page_floor(begin);
     const uint64_t stop = std::min({end, mapping.end, first + kAskedPagesMax * kPageBytes});
     uint8_t states[kAskedPagesMax];
-    const auto is_untouched = [&](uint64_t place) { return (states[(place - first) / kPageBytes] & 1) == 0; };
+    const auto is_absent = [&](uint64_t place) { return (states[(place - first) / kPageBytes] & 1) == 0; };
     if (stop - begin < kAskedBytesMin || mapping.file ||
-        link::real_syscall(SYS_mincore, first, stop - first, &states[0]) != 0 || is_any_page_swapped()) {
+        link::real_syscall(SYS_mincore, first, stop - first, &states[0]) != 0 ||
+        !memchr(states, 0, (page_ceil(stop) - first) / kPageBytes) || is_any_page_swapped()) {
       visit(begin, stop - begin, false);
       begin = stop;
     }
     for (uint64_t next = begin; begin < stop; begin = next) {
-      while (next < stop && is_untouched(next) == is_untouched(begin))
+      while (next < stop && is_absent(next) == is_absent(begin))
         next = std::min(page_floor(next) + kPageBytes, stop);
-      visit(begin, next - begin, is_untouched(begin));
+      visit(begin, next - begin, is_absent(begin));
     }
   }
 }
 
-// The same, but that the parts of kept pages go to `visit_kept`.
-void for_each_run(const Registration& memory, uint64_t begin, uint64_t end, const auto& visit,
-                  const auto& visit_kept) {
+// Cuts registered memory into the ranges that the process still has, and the parts of kept pages.
+void for_each_part(const Registration& memory, uint64_t begin, uint64_t end, const auto& visit,
+                   const auto& visit_kept) {
   auto* page = std::ranges::lower_bound(memory.kept, page_floor(begin), {}, &Registration::KeptPage::place);
   for (; page != memory.kept.end() && page->place < end; ++page) {
-    for_each_run(begin, page->place, visit);
+    if (begin < page->place) visit(begin, page->place);
     const uint64_t from = std::max(begin, page->place);
     begin = std::min(end, page->place + kPageBytes);
     visit_kept(from, begin - from, page->bytes);
   }
-  for_each_run(begin, end, visit);
+  if (begin < end) visit(begin, end);
+}
+
+auto by_runs(const auto& visit) {
+  return [visit](uint64_t begin, uint64_t end) { for_each_run(begin, end, visit); };
 }
 
 template <class T>
@@ -86,19 +91,20 @@ uint8_t* writable_at(uint64_t place, size_t length) {
 // Gives `take` the bytes of each run, or null for zeros.
 void load(const Registration& memory, const rdma::Piece& from, const auto& take) {
   const uint64_t begin = memory.place_of(from.address);
-  for_each_run(
-      memory, begin, begin + from.bytes,
-      [&](uint64_t place, size_t length, bool is_untouched) {
-        const uint8_t* bytes = is_untouched ? nullptr : readable_at(place, length);
-        take(bytes && !is_all_zeros(bytes, length) ? bytes : nullptr, length);
-      },
-      [&](uint64_t place, size_t length, const uint8_t* page) {
-        take(page ? page + place % kPageBytes : nullptr, length);
-      });
+  for_each_part(memory, begin, begin + from.bytes,
+                by_runs([&](uint64_t place, size_t length, bool is_untouched) {
+                  const uint8_t* bytes = is_untouched ? nullptr : readable_at(place, length);
+                  take(bytes && !is_all_zeros(bytes, length) ? bytes : nullptr, length);
+                }),
+                [&](uint64_t place, size_t length, const uint8_t* page) {
+                  take(page ? page + place % kPageBytes : nullptr, length);
+                });
 }
 
 // A page that was only read has no memory of its own, and gets none.
-void store_zeros(uint64_t place, uint64_t end) {
+void store_zeros(uint64_t place, size_t bytes, bool is_untouched) {
+  if (is_untouched) return;
+  const uint64_t end = place + bytes;
   for (size_t length = 0; place < end; place += length) {
     length = std::min(end, page_floor(place) + kPageBytes) - place;
     if (!is_all_zeros(readable_at(place, length), length)) memset(writable_at(place, length), 0, length);
@@ -107,11 +113,11 @@ void store_zeros(uint64_t place, uint64_t end) {
 
 void store_now(const Registration& memory, const rdma::Piece& to, const uint8_t* bytes) {
   const uint64_t begin = memory.place_of(to.address);
-  for_each_run(
+  for_each_part(
       memory, begin, begin + to.bytes,
-      [&](uint64_t place, size_t length, bool is_untouched) {
-        if (bytes) memcpy(writable_at(place, length), bytes + (place - begin), length);
-        if (!bytes && !is_untouched) store_zeros(place, place + length);
+      [&](uint64_t first, uint64_t end) {
+        if (!bytes) return for_each_run(first, end, store_zeros);
+        memcpy(writable_at(first, end - first), bytes + (first - begin), end - first);
       },
       [&](uint64_t place, size_t length, uint8_t*& page) {
         if (!page) page = static_cast<uint8_t*>(memset(arena().allocate(kPageBytes), 0, kPageBytes));
@@ -129,19 +135,17 @@ void in_process_of(const Registration& memory, const auto& action) {
 
 void keep_pages_of(Registration& memory, uint64_t begin, uint64_t end) {
   Vector<Registration::KeptPage> added(arena());
-  for_each_run(
-      memory, begin, end,
-      [&](uint64_t first, size_t length, bool is_untouched) {
-        for (uint64_t place = first; place < first + length; place += kPageBytes) {
-          added.push_back({place});
-          if (is_untouched) continue;
-          const auto page = guest_readable(GuestPtr<uint8_t>(place), kPageBytes);
-          if (page && !is_all_zeros(page.data, kPageBytes))
-            added.back().bytes =
-                static_cast<uint8_t*>(memcpy(arena().allocate(kPageBytes), page.data, kPageBytes));
-        }
-      },
-      [](uint64_t, size_t, const uint8_t*) {});
+  for_each_part(memory, begin, end, by_runs([&](uint64_t first, size_t length, bool is_untouched) {
+                  for (uint64_t place = first; place < first + length; place += kPageBytes) {
+                    added.push_back({place});
+                    if (is_untouched) continue;
+                    const auto page = guest_readable(GuestPtr<uint8_t>(place), kPageBytes);
+                    if (page && !is_all_zeros(page.data, kPageBytes))
+                      added.back().bytes =
+                          static_cast<uint8_t*>(memcpy(arena().allocate(kPageBytes), page.data, kPageBytes));
+                  }
+                }),
+                [](uint64_t, size_t, const uint8_t*) {});
   memory.kept.append(added.data(), added.size());
   std::ranges::sort(memory.kept, {}, &Registration::KeptPage::place);
 }
