@@ -19,11 +19,12 @@ std::span<char> map_zeros(size_t bytes) {
   return {static_cast<char*>(memory), bytes};
 }
 
-// Half of it must keep the link busy, since only every such half is signaled.
+// Half of it must keep the fastest link busy, since only every such half is signaled. All hosts must agree on
+// it.
 uint32_t window_for(const Settings& settings, uint32_t message_bytes) {
-  constexpr double kHalfBytesMin = 2 << 20;
-  const double path_bytes = static_cast<double>(settings.longest_round_trip()) / settings.ns_per_byte;
-  const double half = std::max(kHalfBytesMin, 4 * path_bytes) / message_bytes;
+  constexpr double kHalfBytesMin = 2 << 20, kBytesPerNs = 200;
+  const double half =
+      std::max(kHalfBytesMin, static_cast<double>(settings.network_round_trip) * kBytesPerNs) / message_bytes;
   return 2 * static_cast<uint32_t>(std::clamp(half, 1.0, Device::kRequestsMax / 2.0));
 }
 

@@ -119,7 +119,7 @@ class RdmaPlayer {
       connections_.at(end).release_memory();
       sends ? void(connections_.erase(end)) : lingering_.push_back({now + all_retries, end});
     }
-    if (!sends || flow.dst != host_) player_.finish(flow, now);
+    if (!flow.is_inside() || !sends) player_.finish(flow, now);
   }
 
   // Returns whether there were any.

@@ -190,8 +190,8 @@ void PollSkipper::skip(Thread& thread) {
   host.core.advance_to(now() + rounds * period_);
   count_instructions(rounds % kSliceInstructions * steps_);
   if (rounds >= kSliceInstructions / steps_) failures_ = slices_to_pass_ = 0;
-  if (rounds * period_ < kPollSkipMin) return;
-  poll_failures_ = 0;
+  if (polls_ == 0 || rounds * period_ < kPollSkipMin) return;
+  poll_failures_ = failures_ = slices_to_pass_ = 0;
   host.spin.polls_to_pass = (kRealRounds + 2) * polls_;  // those that are left before the event
 }
 

@@ -57,6 +57,29 @@ def test_flows_that_wait_and_crowds_complete(lab, traffic):
     assert len(times(lab.run(playing(traffic)))) >= 56
 
 
+@pytest.mark.parametrize("wiring, polls, completion", [("rails", 0, "receiver"), ("planes", 1, "sender")])
+def test_flows_go_between_the_nics_that_they_name(lab, wiring, polls, completion):
+    """None shares a NIC with another, so each has the whole rate. The last stays inside its host."""
+    ends = ["0,1,0,0", "0,1,1,1", "0,1,2,3" if wiring == "rails" else "0,1,2,2", "0,0,3,1"]
+    rows = "".join(f"{row},4096000,20000\n" for row in ends)
+    (lab.inputs / "flows.csv").write_text("src,dst,src_nic,dst_nic,bytes,start_ns\n" + rows)
+    topology = fat_tree()
+    topology["fat_tree"]["wiring"] = wiring
+    traffic = {"file": "flows.csv", "payload": "fresh", "completion": completion}
+    host = {"rdma": {}, "nics": 4, "internal_rate": "1000Gbps"}
+    inside, *outside = sorted(times(lab.run(playing(traffic, "--poll", polls, topology=topology, host=host))))
+    assert outside == pytest.approx([1001 * 4178 * 0.08 + 7000] * 3, rel=0.01)
+    assert inside == pytest.approx(1000 * 4178 * 0.008 + 1000, rel=0.03)
+
+
+def test_hosts_of_different_rates_agree_on_where_fresh_bytes_go(lab):
+    links = [{"between": [0, "s"], "rate": "800Gbps"}, {"between": [1, "s"], "rate": "100Gbps"}]
+    topology = {"graph": {"hosts": 2, "switches": "s", "links": links}, "latency": "10us"}
+    settings = listing(lab, "0,1,40000000,20000\n", topology=topology)
+    settings["traffic"]["payload"] = "fresh"
+    assert len(times(lab.run(settings))) == 1
+
+
 def test_a_cut_leaves_its_flow_unfinished_and_says_why(lab):
     output = lab.run(listing(lab, "0,7,1000,20000\n1,2,1000,20000\n", stop="100ms",
                              faults=[{"link": "h7<>tor3", "down": True}]))

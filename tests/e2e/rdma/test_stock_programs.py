@@ -40,8 +40,11 @@ def test_latency_is_the_paths(lab, test):
 
 
 def test_a_program_may_spin_on_its_buffer(lab):
-    output = run_everywhere(lab, perftest("ib_write_lat"), kill_ns=5e6)
-    assert figures(output)[4] == pytest.approx(one_way_us(AROUND_PAYLOAD + 20), rel=0.01)
+    """The short runs end before perftest has timed the CPU a second time, which is slow on several workers."""
+    settings = perftest("ib_write_lat -n 200")
+    assert figures(lab.run(settings))[4] == pytest.approx(one_way_us(AROUND_PAYLOAD + 20), rel=0.01)
+    short = run_everywhere(lab, {**settings, "stop": "235ms"}, kill_ns=1e8)
+    assert short.summary["packets"]["delivered"] > 4 * 200
 
 
 def test_rping_takes_the_rail_of_its_address(lab):
