@@ -76,6 +76,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The cost of open flows in the bundled transports](cost-of-open-flows.md)
 - [Jobs, and flows that wait](jobs-and-waits.md)
 - [Collectives as schedules](collectives.md)
+- [A training step as phases](training-step.md)
 - [Ideal times where paths differ](ideal-times.md)
 
 ## Results

@@ -5,6 +5,7 @@
 
 #include "experiment/formats/flow_list.hpp"
 #include "experiment/limits.hpp"
+#include "experiment/training_settings.hpp"
 
 namespace slowlight {
 namespace {
@@ -93,6 +94,53 @@ void read_algorithm(const Setting& section, const Topology& topology, Collective
   }
 }
 
+void set_phases(const Setting& section, std::vector<CollectivePhase> phases, CollectiveSettings& collective) {
+  if (const double waits = expected_waits(phases); waits > kWaitsMax) {
+    section.fail(
+        "has about {:.0f} waits of one flow for another, where the limit is {}.\nGive it fewer ranks, or "
+        "fewer repetitions.",
+        waits, kWaitsMax);
+  }
+  collective = {.shape = CollectiveShape::kPhased,
+                .kind = collective.kind,
+                .hosts = collective.hosts,
+                .bytes = 1,
+                .start = collective.start,
+                .nics = collective.nics,
+                .phases = std::move(phases)};
+}
+
+void read_hierarchy(const Setting& section, CollectiveSettings& collective) {
+  const Setting setting = section["hierarchical"];
+  if (!setting || !setting.boolean()) return;
+  const size_t host_ranks = std::ranges::count(collective.hosts, collective.hosts.front());
+  const size_t hosts = collective.hosts.size() / host_ranks;
+  if (collective.shape == CollectiveShape::kPermutation)
+    setting.fail("does not apply to a permutation.\nRemove it.");
+  if (host_ranks == 1 || hosts == 1)
+    setting.fail("needs several hosts with several ranks each.\nAdd \"nics: all\", and set host.nics.");
+  if (collective.is_shuffled)
+    section["order"].fail(
+        "is random, but a hierarchy keeps each host's ranks together.\nList the hosts in the order that you "
+        "want.");
+  if (collective.iterations > kPhasesMax / 3)
+    section["iterations"].fail("is over the limit of {} for a hierarchy.\nLower it.", kPhasesMax / 3);
+  if (!collective.relays() && collective.bytes > kFlowBytesMax / std::max(hosts, host_ranks))
+    section["size"].fail("makes flows of more than {} bytes, once a hierarchy joins them.\nLower it.",
+                         kFlowBytesMax);
+  set_phases(section, hierarchical_phases(collective, host_ranks), collective);
+}
+
+void allow_keys_of(CollectiveShape shape, const Setting& section) {
+  if (shape == CollectiveShape::kPhased) {
+    section.allow_keys({"name", "hosts", "nics", "start", "iterations", "forward", "backward", "microbatches",
+                        "layers", "tensor", "pipeline", "data", "expert"});
+  } else {
+    section.allow_keys({"name", "size", "hosts", "nics", "order", "start", "iterations", "compute", "window",
+                        "chunk", "hierarchical"});
+  }
+}
+
 }  // namespace
 
 void read_collectives(const Setting& section, const Experiment& experiment, const Topology& topology,
@@ -100,19 +148,25 @@ void read_collectives(const Setting& section, const Experiment& experiment, cons
   for (const auto& [key, default_name, shape] : kCollectiveKeys) {
     size_t place = 0;
     for (const Setting& item : section[key].items()) {
-      item.allow_keys(
-          {"name", "size", "hosts", "nics", "order", "start", "iterations", "compute", "window", "chunk"});
+      const bool is_training = shape == CollectiveShape::kPhased;
+      allow_keys_of(shape, item);
       CollectiveSettings collective{shape, read_name(item["name"], default_name, place++, traffic),
                                     item["hosts"].or_default("all").hosts_in_order(traffic.hosts),
-                                    item["size"].bytes(1, kFlowBytesMax), traffic.start};
-      if (item["nics"]) put_ranks_on_nics(item["nics"], topology, collective);
+                                    is_training ? 1 : item["size"].bytes(1, kFlowBytesMax), traffic.start};
+      if (item["nics"] || is_training)
+        put_ranks_on_nics(item["nics"].or_default("all"), topology, collective);
       if (collective.hosts.size() < 2) item["hosts"].fail("names one host.\nName at least two.");
       if (const Setting start = item["start"]) {
         collective.start = time_from_ns(to_ns(start.time()));
         require_before_stop(start, collective.start, experiment);
       }
-      read_algorithm(item, topology, collective);
-      read_iterations(item, collective);
+      if (is_training) {
+        set_phases(item, training_phases(read_training_shape(item, collective.hosts.size())), collective);
+      } else {
+        read_algorithm(item, topology, collective);
+        read_iterations(item, collective);
+        read_hierarchy(item, collective);
+      }
       traffic.collectives.push_back(std::move(collective));
     }
   }

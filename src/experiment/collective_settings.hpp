@@ -22,6 +22,7 @@ inline constexpr auto kCollectiveKeys = std::to_array<CollectiveKey>({
     {"reduce_scatter", "reduce_scatter", CollectiveShape::kReduceScatter},
     {"tree_all_reduce", "tree_all_reduce", CollectiveShape::kTreeAllReduce},
     {"halving_doubling_all_reduce", "halving_doubling_all_reduce", CollectiveShape::kHalvingDoubling},
+    {"training_step", "training_step", CollectiveShape::kPhased},
 });
 
 // Adds them and their classes to `traffic`, whose start is their default.

@@ -279,8 +279,11 @@ void require_routes(const Setting& section, const Topology& topology, const Traf
         nic_of(0, index_of(nic)), nic,
         "A load uses every NIC. Link the NICs of each index together, or list the flows in a file.");
   }
-  TrafficSettings fixed{
-      .seed = traffic.seed, .hosts = traffic.hosts, .nics = traffic.nics, .collectives = traffic.collectives};
+  TrafficSettings fixed{.seed = traffic.seed,
+                        .hosts = traffic.hosts,
+                        .nics = traffic.nics,
+                        .collectives = traffic.collectives,
+                        .classes = traffic.classes};
   if (traffic.incast && traffic.incast->load == 0) fixed.incast = traffic.incast;
   for (CollectiveSettings& collective : fixed.collectives) collective.iterations = 1;
   for_each_flow(fixed, [&](const Flow& flow) {
@@ -317,6 +320,7 @@ TrafficSettings read_traffic_section(const Setting& section, const Experiment& e
                       "reduce_scatter",
                       "tree_all_reduce",
                       "halving_doubling_all_reduce",
+                      "training_step",
                       "file",
                       "start_unit",
                       "packet_size",

@@ -17,7 +17,36 @@ enum class CollectiveShape : uint16_t {
   kAllGather = 7,
   kReduceScatter = 8,
   kTreeAllReduce = 9,
-  kHalvingDoubling = 10
+  kHalvingDoubling = 10,
+  kPhased = 11
+};
+
+// All that the schedule of one shape depends on. See CollectiveSettings.
+struct CollectiveAlgorithm {
+  CollectiveShape shape = CollectiveShape::kPermutation;
+  uint32_t ranks = 0;
+  uint64_t bytes = 0;
+  uint32_t window = 0;
+  uint64_t chunk_bytes = 0;
+  bool repeats = false;
+
+  void serialize(auto& archive) { archive(shape, ranks, bytes, window, chunk_bytes, repeats); }
+};
+
+// Adjacent ranks form groups, which each play one algorithm. A rank begins `delay` after some earlier phases
+// have ended for it.
+struct CollectivePhase {
+  CollectiveAlgorithm algorithm;
+  uint32_t ranks = 0;
+  uint32_t stride = 1;                            // from one rank of a group to its next
+  uint32_t first_sender = 0, first_receiver = 0;  // they differ only if each group is one rank
+  std::vector<uint32_t> after;
+  Duration delay{};
+  uint64_t first_index = 0;  // of its transfers, among the job's
+
+  void serialize(auto& archive) {
+    archive(algorithm, ranks, stride, first_sender, first_receiver, after, delay, first_index);
+  }
 };
 
 // A host begins its next iteration `compute` after it has received the last flows of the one before.
@@ -30,9 +59,18 @@ struct CollectiveSettings {
   bool is_shuffled = false;  // the seed then decides the ranks
   uint32_t iterations = 1;
   Duration compute{};
-  uint32_t window = 0;        // of an all-to-all: how many flows a host sends at once; zero for all
-  uint64_t chunk_bytes = 0;   // of a tree: the most in one flow
-  std::vector<uint8_t> nics;  // by rank, the index of its own; or empty if a rank is a whole host
+  uint32_t window = 0;                  // of an all-to-all: how many flows a host sends at once; zero for all
+  uint64_t chunk_bytes = 0;             // of a tree: the most in one flow
+  std::vector<uint8_t> nics;            // by rank, the index of its own; or empty if a rank is a whole host
+  std::vector<CollectivePhase> phases;  // of kPhased, whose `bytes` and `iterations` are 1
+
+  CollectiveAlgorithm algorithm() const {
+    return {shape, static_cast<uint32_t>(hosts.size()), bytes, window, chunk_bytes, iterations > 1};
+  }
+
+  bool has_delays() const {
+    return compute > 0ns || std::ranges::any_of(phases, [](const auto& phase) { return phase.delay > 0ns; });
+  }
 
   // Whether hosts pass on what they receive.
   bool relays() const {
@@ -48,7 +86,8 @@ struct CollectiveSettings {
   Waits waits_of(const Flow& flow) const;
 
   void serialize(auto& archive) {
-    archive(shape, kind, hosts, bytes, start, is_shuffled, iterations, compute, window, chunk_bytes, nics);
+    archive(shape, kind, hosts, bytes, start, is_shuffled, iterations, compute, window, chunk_bytes, nics,
+            phases);
   }
 };
 
@@ -69,6 +108,13 @@ class CollectiveSchedule {
 
   virtual Transfer at(uint64_t index) const = 0;
 
+  uint64_t bytes_of(const Transfer& transfer, uint64_t whole_bytes) const {
+    return (whole_bytes * transfer.pieces - 1) / pieces() + 1;
+  }
+
+  // From the end of what it awaits in its own iteration.
+  virtual Duration delay_of(uint64_t /*index*/) const { return {}; }
+
   // Adds the earlier transfers that must be done at its sender. Without any, it opens the iteration there.
   virtual void add_awaited(uint64_t index, Indices& awaited) const = 0;
 
@@ -84,6 +130,7 @@ class CollectiveSchedule {
 };
 
 // A permutation's is a ring of one step, whose receivers the caller draws anew.
+std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveAlgorithm& algorithm);
 std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveSettings& collective);
 
 }  // namespace slowlight

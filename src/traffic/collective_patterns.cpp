@@ -86,9 +86,8 @@ class Collective : public Pattern {
     const uint64_t index = position_ % transfers_, iteration_id = first_id_ + position_ - index;
     const CollectiveSchedule::Transfer transfer = schedule_->at(index);
     const size_t to = targets_.empty() ? transfer.to : size_t{targets_[transfer.from]};
-    const uint64_t bytes = settings_.relays()
-                               ? (settings_.bytes * transfer.pieces - 1) / schedule_->pieces() + 1
-                               : settings_.bytes;
+    const uint64_t bytes =
+        settings_.relays() ? schedule_->bytes_of(transfer, settings_.bytes) : settings_.bytes;
     const auto [source, destination] = ends_of(members_[transfer.from], members_[to]);
     Flow flow = make_flow(source, destination, bytes, settings_.kind);
     flow.origin = FlowOrigin::kCollective;
@@ -131,7 +130,7 @@ Waits CollectiveSettings::waits_of(const Flow& flow) const {
   const auto schedule = schedule_of(*this);
   const uint64_t index = flow.position % schedule->transfers();
   uint64_t iteration_id = flow.id - index;
-  Waits waits;
+  Waits waits{.delay = schedule->delay_of(index)};
   Indices awaited;
   find_awaited(*schedule, flow.position, awaited);
   if (awaited.empty()) {

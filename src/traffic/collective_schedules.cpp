@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "traffic/collective.hpp"
+#include "traffic/phases.hpp"
 
 namespace slowlight {
 namespace {
@@ -39,10 +39,10 @@ class Ring : public CollectiveSchedule {
 // It goes in shifts, so that senders which work in order do not all begin with the same receiver.
 class AllToAll : public CollectiveSchedule {
  public:
-  explicit AllToAll(const CollectiveSettings& settings)
-      : ranks_(settings.hosts.size()),
+  explicit AllToAll(const CollectiveAlgorithm& settings)
+      : ranks_(settings.ranks),
         window_(std::min<uint64_t>(settings.window, ranks_ - 1)),
-        repeats_(settings.iterations > 1) {}
+        repeats_(settings.repeats) {}
 
   uint64_t transfers() const override { return (ranks_ - 1) * ranks_; }
   uint64_t pieces() const override { return 1; }
@@ -76,8 +76,8 @@ class AllToAll : public CollectiveSchedule {
 // The two trees' transfers alternate, so the leaves of both come first.
 class DoubleTree : public CollectiveSchedule {
  public:
-  explicit DoubleTree(const CollectiveSettings& settings)
-      : ranks_(settings.hosts.size()),
+  explicit DoubleTree(const CollectiveAlgorithm& settings)
+      : ranks_(settings.ranks),
         root_(std::bit_floor(ranks_)),
         per_piece_(2 * (ranks_ - 1)),
         pieces_(2 * ((settings.bytes - 1) / (2 * settings.chunk_bytes) + 1)) {}
@@ -237,12 +237,12 @@ class HalvingDoubling : public CollectiveSchedule {
 
 }  // namespace
 
-std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveSettings& collective) {
+std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveAlgorithm& algorithm) {
   using enum CollectiveShape;
-  const uint64_t ranks = collective.hosts.size();
-  switch (collective.shape) {
+  const uint64_t ranks = algorithm.ranks;
+  switch (algorithm.shape) {
     case kAllToAll:
-      return std::make_unique<AllToAll>(collective);
+      return std::make_unique<AllToAll>(algorithm);
     case kRingAllReduce:
       return std::make_unique<Ring>(ranks, 2 * (ranks - 1), 1);
     case kAllGather:
@@ -250,13 +250,18 @@ std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveSettings& collec
     case kReduceScatter:
       return std::make_unique<Ring>(ranks, ranks - 1, 1);
     case kTreeAllReduce:
-      return std::make_unique<DoubleTree>(collective);
+      return std::make_unique<DoubleTree>(algorithm);
     case kHalvingDoubling:
       return std::make_unique<HalvingDoubling>(ranks);
     case kPermutation:
+    case kPhased:
       break;
   }
   return std::make_unique<Ring>(ranks, 1, 0);
+}
+
+std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveSettings& collective) {
+  return collective.phases.empty() ? schedule_of(collective.algorithm()) : schedule_of(collective.phases);
 }
 
 }  // namespace slowlight

@@ -22,7 +22,7 @@ WaitColumns TrafficSettings::wait_columns() const {
   need(WaitColumns::kAfter, request_reply || !listed_waits.empty());
   for (const CollectiveSettings& collective : collectives) {
     need(WaitColumns::kAfter, collective.relays() || collective.window != 0 || collective.iterations > 1);
-    need(WaitColumns::kDelay, collective.compute > 0ns);
+    need(WaitColumns::kDelay, collective.has_delays());
   }
   for (const auto& [flow, waits] : listed_waits) {
     need(WaitColumns::kDelay, waits.delay > 0ns);

@@ -26,7 +26,7 @@ Jobs::Jobs(const Record& record, const Settings& settings)
   if (!record.rules.lists_jobs) return;
   bool has_jobs = has_file_;
   for (const char* key : {"permutation", "all_to_all", "ring_all_reduce", "all_gather", "reduce_scatter",
-                          "tree_all_reduce", "halving_doubling_all_reduce"})
+                          "tree_all_reduce", "halving_doubling_all_reduce", "training_step"})
     has_jobs |= settings.at(fmt::format("traffic.{}", key)).size() != 0;
   if (!has_jobs) return;
   row_.emplace(record.folder / "job_flows.csv", "flow,after,delay_ns,due_ns,earliest_ns,latency_ns");
