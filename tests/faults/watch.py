@@ -52,10 +52,11 @@ def main():
             source = clocks(state)
         case _:
             return __doc__
+    print(flush=True)  # a kill can cut the last watcher's line at the end of a page
     deadline = time.monotonic() + LIFETIME_S
     while time.monotonic() < deadline:
         if line := next(source):
-            os.write(sys.stdout.fileno(), f"{json.dumps(line)}\n".encode())  # whole, or not at all
+            os.write(sys.stdout.fileno(), f"{json.dumps(line)}\n".encode())
 
 
 if __name__ == "__main__":
