@@ -29,7 +29,7 @@ Ip::Ip(nic::Nic& nic, DelayLine& loopback)
   nic_.pool().discard(draft.buffer);
 }
 
-uint8_t* Ip::copy(const uint8_t* bytes, uint32_t count, const uint8_t* tail) const {
+[[gnu::noinline]] uint8_t* Ip::copy(const uint8_t* bytes, uint32_t count, const uint8_t* tail) const {
   return join(static_cast<uint8_t*>(arena().allocate(count)), bytes, tail, count);
 }
 
@@ -47,7 +47,7 @@ uint8_t* Ip::copy(const uint8_t* bytes, uint32_t count, const uint8_t* tail) con
   nic_.egress_of(*options.sender).send({options.sender, offset, bytes, priority});
 }
 
-void Ip::carry(const nic::Outbound& packet, VirtualTime last_bit) {
+[[gnu::noinline]] void Ip::carry(const nic::Outbound& packet, VirtualTime last_bit) {
   uint8_t* bytes = context_.port.at(packet.buffer);
   while (inside_.size() < nics_) inside_.push_back(nullptr);
   DelayLine*& line = inside_[nic_for(header_at<IpHeader>(bytes).source)];

@@ -104,7 +104,9 @@ class Ip final : private nic::Outlet {
     return static_cast<uint32_t>(index) < kEthernetIndex + nics_;
   }  // or 0
   uint32_t nic_for(uint32_t ip) const { return nics_ > 1 && subnet_index(ip) < nics_ ? subnet_index(ip) : 0; }
-  bool is_local(uint32_t ip) const { return ip == address(nic_for(ip)) || is_loopback(ip); }
+  bool is_local(uint32_t ip) const {
+    return ip == address_ || is_loopback(ip) || (nics_ > 1 && is_of_further_nic(ip));
+  }
   bool may_bind(uint32_t ip) const { return ip == 0 || is_local(ip) || is_group(ip); }
   void for_each_subnet(auto visit) const {
     for (const Subnet& subnet : subnets_of_run(hosts_)) visit(subnet);
@@ -241,6 +243,9 @@ class Ip final : private nic::Outlet {
   Tap* tap = nullptr;
 
  private:
+  [[gnu::cold, gnu::noinline]] bool is_of_further_nic(uint32_t ip) const {
+    return ip == address(nic_for(ip));
+  }
   void carry(const nic::Outbound& packet, VirtualTime last_bit) override;
   void send_from_arena(const Draft& draft, const SendOptions& options);
   void send_fragments(const Draft& whole, SendOptions options);

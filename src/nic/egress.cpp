@@ -209,8 +209,12 @@ void Egress::release_held(VirtualTime now) {
 
 [[gnu::hot]] void Egress::schedule() {
   next_start_ = occupied_ & ~paused_ ? std::max(free_at_, context_.now()) : kNever;
-  if (number_ == 0 || next_start_ == start_timer_.when()) [[likely]]
-    return;
+  if (number_ != 0) [[unlikely]]
+    set_start_timer();
+}
+
+[[gnu::noinline]] void Egress::set_start_timer() {
+  if (next_start_ == start_timer_.when()) return;
   next_start_ == kNever ? context_.timers.cancel(start_timer_)
                         : context_.timers.arm(start_timer_, next_start_);
 }

@@ -166,6 +166,7 @@ class Egress {
   void start_on_time(VirtualTime) { start_next(); }
   void start(const Outbound& packet);
   void schedule();
+  void set_start_timer();
   void wake_waiting(const Outbound& departed);
 
   VirtualTime next_start_ = kNever;

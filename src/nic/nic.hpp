@@ -72,7 +72,7 @@ class Nic {
     next_arrival_ = arrival_ != arrivals_end_ ? arrival_->time : kNever;
     if (arrival.bytes == 0) [[unlikely]]
       return egress(arrival.nic).pause(arrival.tos);
-    received_[arrival.nic].add(arrival.bytes);
+    (arrival.nic == 0 ? first_received_ : further_received_[arrival.nic - 1]).add(arrival.bytes);
     stack.receive(arrival);
   }
 
@@ -84,7 +84,9 @@ class Nic {
 
   // By the NIC's index.
   PacketTotals sent(uint32_t index) const;
-  const PacketTotals& received(uint32_t index) const { return received_[index]; }
+  const PacketTotals& received(uint32_t index) const {
+    return index == 0 ? first_received_ : further_received_[index - 1];
+  }
 
  private:
   friend class Egress;
@@ -106,9 +108,10 @@ class Nic {
   contract::NicPort& cable_;
   const HostContext context_;
   TransmitPool pool_;
-  PacketTotals received_[kHostNicsMax];
+  PacketTotals first_received_;
   Egress first_;
 
+  PacketTotals further_received_[kHostNicsMax - 1];
   Vector<Egress*> further_;  // by number, and null until used
   Outlet* inside_ = nullptr;
   HostHooks hooks_;

@@ -70,12 +70,12 @@ void terminate_programs() {
   }
 }
 
-void note_work_after_end() {
+[[gnu::noinline]] void note_work_after_end() {
   uint32_t& steps = this_thread().steps_after_end;
   steps -= std::min<uint64_t>(steps, count_work(this_host()) * kStepsBackPerWork);
 }
 
-void note_poll_after_end() {
+[[gnu::noinline]] void note_poll_after_end() {
   Host& host = this_host();
   Thread& thread = this_thread();
   count_work(host);

@@ -48,13 +48,13 @@ const void* directory_entry(uint64_t address) {
 [[gnu::noinline]] void list_all(Footprint& footprint, const Host& host) {
   footprint.set(Footprint::kFrames, static_cast<const char*>(__builtin_frame_address(0)) - 1024, 2304);
   footprint.set(Footprint::kTimers, &host, 64);
-  footprint.set(Footprint::kScheduler, &host.limit, 768);
+  footprint.set(Footprint::kScheduler, &host.limit, 896);
   footprint.set(Footprint::kNetworkStack, host.stack, 640);
   if (!current.thread) return;
   uint64_t fs_base = 0;
   asm volatile("rdfsbase %0" : "=r"(fs_base));
   const Registers& registers = current.thread->registers;
-  footprint.set(Footprint::kThread, current.thread, 256);
+  footprint.set(Footprint::kThread, current.thread, 384);
   footprint.set(Footprint::kProcess, current.process, 192);
   footprint.set(Footprint::kThreadData, fs_base);
   footprint.set(Footprint::kCallerEntry, directory_entry(registers.rip), 1);

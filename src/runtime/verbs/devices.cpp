@@ -26,7 +26,7 @@ class Devices final : public Rdma {
     rdma::RdmaPort::of(link::port()).watch = awaits_only_watched_ ? watched_ : rdma::Watch{};
   }
 
-  void make_due_accesses() override {
+  [[gnu::noinline]] void make_due_accesses() override {
     if (!is_next_due()) return;
     while (is_next_due() && accessed_by(record_at(next_))) run_next();
     arm();
