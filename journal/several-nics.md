@@ -31,6 +31,20 @@ Linux gets one device for each NIC and one NAPI for all, so the numbering of arr
 Their pacing and credit belong to a link, so one instance for a host would have used one NIC's worth of eight. A thread for each NIC would need wake-ups for waits across NICs.
 One loop runs an instance for each NIC over a shared list.
 
+## Measured
+
+With one NIC, web search on 16 hosts keeps its digest under `transport`, `tcp`, `ndp` and `hpcc`.
+
+A permutation of 20 kB from every NIC, with RDMA and PFC on rails at 400 Gb/s, on four cores of a busy machine, once each:
+
+| Servers of eight NICs | Wall time | Memory |
+|---|---|---|
+| 2,048 | 2.4 s | not summed |
+| 16,384 | 19 s | 6.6 GB, the proportional set size of all processes, sampled every 2 s |
+
+The larger run first crashed. The survey of paths still counted NIC ids up to `nics()`, which reads other links in a small network, and so could miss the fastest NIC.
+That is the price of ids with gaps: they convert to numbers, so such a loop compiles.
+
 ## Left out
 
 Hosts with different numbers of NICs: each host would need a table of all the others to know which addresses exist. A limit on what a NIC receives inside its host.

@@ -11,8 +11,8 @@ PathSurveyor::PathSurveyor(const Topology& topology, const SwitchSettings& switc
       outages_(outages),
       usual_(topology.racks()),
       max_flow_(topology) {
-  for (NicId nic = 0; nic < topology.nics(); ++nic)
-    fastest_nic_ = std::max(fastest_nic_, topology.uplink(nic).rate);
+  for (LinkId link = 0; link < topology.first_switch_port(); ++link)
+    fastest_nic_ = std::max(fastest_nic_, topology.link(link).rate);
 }
 
 size_t PathSurveyor::bytes_kept() const {

@@ -1,4 +1,4 @@
-"""Hosts with several NICs: wirings, flows that name their NICs, sockets, and the tools that read such a run."""
+"""Hosts with several NICs: wirings, flows that name their NICs, sockets, and the tools that read a run."""
 import json
 from collections import Counter
 
@@ -40,8 +40,10 @@ def verified(lab, settings):
 @pytest.mark.parametrize("switch", [{}, {"shared_buffer": {"size": "10MB"}}])
 def test_a_flow_takes_its_nics_and_the_links_between_them(lab, wiring, rows, links, switch):
     ends = [row.split(",") for row in rows]
-    traffic = listed(lab, *(f"{a},{b},1000,{100_000 * (n + 1)},{i},{j}" for n, (a, b, i, j) in enumerate(ends)))
-    output = verified(lab, servers(wiring, player(), traffic=traffic, switch=switch, trace={"packets": "all"}))
+    traffic = listed(lab, *(f"{a},{b},1000,{100_000 * (n + 1)},{i},{j}"
+                            for n, (a, b, i, j) in enumerate(ends)))
+    output = verified(lab, servers(wiring, player(), traffic=traffic, switch=switch,
+                                   trace={"packets": "all"}))
     sends = [row for row in output.table("trace.csv.zst") if row["done_ps"] and int(row["bytes"]) > 1000]
     for flow, (src, dst, src_nic, dst_nic), count in zip(output.table("flows.csv"), ends, links, strict=True):
         assert [flow[key] for key in ("src", "dst", "src_nic", "dst_nic")] == [src, dst, src_nic, dst_nic]
@@ -77,7 +79,8 @@ def test_flows_inside_a_host_share_their_senders_internal_rate(lab, name):
 
 @pytest.mark.parametrize("wiring", WIRINGS)
 def test_a_load_is_spread_over_all_nics_and_can_be_played_again(lab, wiring):
-    output = verified(lab, servers(wiring, player(), traffic={"sizes": "20kB", "load": 0.3, "duration": "300us"}))
+    traffic = {"sizes": "20kB", "load": 0.3, "duration": "300us"}
+    output = verified(lab, servers(wiring, player(), traffic=traffic))
     assert output.summary["flows"]["offered_load"] == pytest.approx(0.3, rel=0.1)
     counts = Counter((flow["src_nic"], flow["dst_nic"]) for flow in output.table("flows.csv"))
     assert counts == pytest.approx({(nic, nic): 450 for nic in "012"}, rel=0.2)
@@ -86,8 +89,8 @@ def test_a_load_is_spread_over_all_nics_and_can_be_played_again(lab, wiring):
 
 
 def test_a_rank_on_each_nic_gives_one_result_under_pfc_on_any_workers_and_in_a_replay(lab):
-    traffic = {"all_to_all": {"size": "200kB", "nics": "all"}, "ring_all_reduce": {"size": "1MB", "nics": [2, 0]},
-               "payload": "fresh"}
+    traffic = {"all_to_all": {"size": "200kB", "nics": "all"},
+               "ring_all_reduce": {"size": "1MB", "nics": [2, 0]}, "payload": "fresh"}
     switch = {"shared_buffer": {"size": "1MB", "alpha": 0.02}, "pfc": {"priorities": [0]}}
     output = run_everywhere(lab, servers("rails", player("tcp"), traffic=traffic, switch=switch,
                                          trace={"arrivals": 1}))
@@ -100,7 +103,8 @@ def test_a_rank_on_each_nic_gives_one_result_under_pfc_on_any_workers_and_in_a_r
 
 def test_a_fault_and_a_capture_belong_to_one_nic(lab):
     traffic = listed(lab, "0,1,50000,100000,1,", "0,1,50000,100000,2,")
-    output = verified(lab, servers("rack", player(), traffic=traffic, stop="1ms", measure={"pcap": {"hosts": 1}},
+    output = verified(lab, servers("rack", player(), traffic=traffic, stop="1ms",
+                                   measure={"pcap": {"hosts": 1}},
                                    faults=[{"link": "tor0>h1#3", "loss": 1}]))
     assert [bool(flow["fct_ns"]) for flow in output.table("flows.csv")] == [True, False]
     assert {(row["dst"], row["dst_nic"]) for row in output.table("drops.csv.zst")} == {("1", "2")}
@@ -123,15 +127,26 @@ def test_simais_hosts_use_their_nvswitch_within_a_server_and_the_network_beyond(
     links = [f"{gpu} {4 + gpu // 2} 1600Gbps 0.00005ms 0\n{gpu} 6 200Gbps 0.001ms 0\n" for gpu in range(4)]
     (lab.inputs / "topology.txt").write_text("7 2 2 1 8 H100\n4 5 6\n" + "".join(links))
     traffic = listed(lab, "0,3,1000,100000,,", "0,1,1000,200000,,", "2,3,8000000,300000,,")
-    flows = verified(lab, experiment(player(), topology={"file": "topology.txt"}, traffic=traffic)).table("flows.csv")
+    output = verified(lab, experiment(player(), topology={"file": "topology.txt"}, traffic=traffic))
+    flows = output.table("flows.csv")
     assert [(flow["src_nic"], flow["ideal_ns"]) for flow in flows[:2]] == [("0", "2085"), ("1", "110")]
     assert int(flows[2]["fct_ns"]) < 100_000  # the network would take 320 µs
+
+
+def test_the_ideal_of_a_sprayed_flow_follows_a_fast_second_nic(lab):
+    links = [{"between": ["all", "slow"], "rate": "10Gbps"}, [0, "a"], ["1-2", "b"],
+             {"between": ["a", "b"], "rate": "100Gbps", "count": 4}]
+    topology = {"graph": {"hosts": 3, "switches": ["slow", "a", "b"], "links": links}, "rate": "400Gbps"}
+    output = verified(lab, experiment(player(), topology=topology, switch={"routing": "spray"},
+                                      traffic=listed(lab, "0,1,10000000,100000,,")))
+    assert int(output.table("flows.csv")[0]["ideal_ns"]) == pytest.approx(210_000, rel=0.01)
 
 
 SENDS = """
     import errno, socket, time
     time.sleep(1)
-    for word, address, device, to in [("subnet", "", b"", "240.16.0.2"), ("bound", "240.8.0.1", b"", "198.18.0.2"),
+    for word, address, device, to in [("subnet", "", b"", "240.16.0.2"),
+                                      ("bound", "240.8.0.1", b"", "198.18.0.2"),
                                       ("device", "", b"eth2", "240.8.0.2")]:
         udp = socket.socket(type=socket.SOCK_DGRAM)
         udp.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, device)
