@@ -1,4 +1,4 @@
-#include "rdma/connection.hpp"
+#include "connection.hpp"
 
 #include <arpa/inet.h>
 #include <sys/mman.h>

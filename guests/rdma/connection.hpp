@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "common/flow_player.hpp"
-#include "rdma/device.hpp"
+#include "device.hpp"
 
 namespace guest {
 

@@ -1,4 +1,4 @@
-#include "rdma/device.hpp"
+#include "device.hpp"
 
 #include <sys/ioctl.h>
 

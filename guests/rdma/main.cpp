@@ -11,7 +11,7 @@
 #include <memory>
 #include <utility>
 
-#include "rdma/connection.hpp"
+#include "connection.hpp"
 
 namespace guest {
 namespace {

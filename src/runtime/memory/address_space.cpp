@@ -39,8 +39,8 @@ bool is_within_limit(size_t mappings) {
 
 bool continues(const Mapping& first, const Mapping& second) {
   return first.end == second.begin && first.protection == second.protection &&
-         first.shared == second.shared && first.is_view == second.is_view &&
-         first.is_copy == second.is_copy && first.file == second.file &&
+         first.shared == second.shared && first.is_inherited == second.is_inherited &&
+         first.is_view == second.is_view && first.is_copy == second.is_copy && first.file == second.file &&
          first.copied_end == second.copied_end && first.move_number == second.move_number &&
          (!first.file || first.offset + first.bytes() == second.offset);
 }
@@ -62,6 +62,7 @@ AddressSpace* AddressSpace::create() {
     space = arena().create<AddressSpace>(link::kNoProcess);
     const auto entry = [](void* argument) {
       current.space = static_cast<AddressSpace*>(argument);
+      current.space->drop_uninherited();
       dispatch_threads();
     };
     space->real_process_ = link::fork(entry, space);
@@ -261,6 +262,23 @@ long AddressSpace::protect(uint64_t begin, uint64_t end, int protection) {
     begin = piece.end;
   }
   return 0;
+}
+
+long AddressSpace::set_inherited(uint64_t begin, uint64_t end, bool is_inherited) {
+  if (!may_add(begin, end)) return -EAGAIN;
+  while (begin < end) {
+    Mapping piece = find(begin)->part(begin, end, find(begin)->protection);
+    piece.is_inherited = is_inherited;
+    record(piece);
+    begin = piece.end;
+  }
+  return 0;
+}
+
+void AddressSpace::drop_uninherited() {
+  for (size_t index = mappings_.size(); index-- > 0;) {
+    if (!mappings_[index].is_inherited) unmap(mappings_[index].begin, mappings_[index].end);
+  }
 }
 
 void AddressSpace::move(uint64_t begin, uint64_t end, uint64_t destination) {

@@ -63,6 +63,7 @@ struct Mapping {
   bool is_view = false;
   bool is_copy = false;       // of a blob, made when it was mapped
   bool was_writable = false;  // or some of it, at any time
+  bool is_inherited = true;   // by a child of fork
   // Of a private copy of a written file: where the file ended. The pages from there on are really PROT_NONE.
   uint64_t copied_end = kNoEnd;
   // Of anonymous memory that mremap has moved: Linux joins it to no neighbour, here as in the real process.
@@ -127,6 +128,7 @@ class AddressSpace : public ListNode<> {
   bool may_add(uint64_t begin, uint64_t end) const;
   bool may_unmap(uint64_t begin, uint64_t end) const;
   long protect(uint64_t begin, uint64_t end, int protection);
+  long set_inherited(uint64_t begin, uint64_t end, bool is_inherited);
 
   // Each extent of a file that a view shows takes a real mapping, and a view may be far longer than the
   // host's block. So real mappings are only a cache of the views: extents are added on a fault, and all are
@@ -160,6 +162,7 @@ class AddressSpace : public ListNode<> {
   size_t first_ending_after(uint64_t address) const;
   size_t split_at(uint64_t address);
   void forget(uint64_t begin, uint64_t end);
+  void drop_uninherited();
   void record(const Mapping& mapping);
   void merge_around(size_t index);
   bool cuts_at(uint64_t address) const;

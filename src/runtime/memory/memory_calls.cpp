@@ -181,6 +181,10 @@ long sys_madvise(uint64_t address, uint64_t bytes, int advice) {
       if (const long error = check_mapped(address, bytes)) return error;
       space().discard(address, page_ceil(address + bytes));
       return 0;
+    case MADV_DONTFORK:
+    case MADV_DOFORK:
+      if (const long error = check_mapped(address, bytes)) return error;
+      return space().set_inherited(address, page_ceil(address + bytes), advice == MADV_DOFORK);
     case MADV_NORMAL:  // hints about real speed and core dumps, which no guest can observe
     case MADV_RANDOM:
     case MADV_SEQUENTIAL:
@@ -191,7 +195,6 @@ long sys_madvise(uint64_t address, uint64_t bytes, int advice) {
     case MADV_UNMERGEABLE:
     case MADV_DONTDUMP:
     case MADV_DODUMP:
-    case MADV_DOFORK:
     case MADV_COLD:
     case MADV_PAGEOUT:
       return check_mapped(address, bytes);

@@ -210,6 +210,16 @@ static void shared_memory(void) {
   MUST(!post((struct Work){IBV_WR_RDMA_WRITE, 0, kHalf, kHalf}) && wait(&status) > 0 && status == 0);
 }
 
+// After ibv_fork_init, a child has none of the memory that is registered.
+static void fork_safety(void) {
+  for (int is_registered = 1; is_registered >= 0; --is_registered) {
+    int status;
+    if (fork() == 0) _exit(msync(memory, kPage, MS_ASYNC) != 0);
+    MUST(wait(&status) > 0 && status == is_registered << 8);
+    MUST(!is_registered || (!run((struct Work){IBV_WR_RDMA_WRITE, 0, kHalf, 100}) && !ibv_dereg_mr(region)));
+  }
+}
+
 static struct rdma_cm_id* endpoint(const char* host, const char* port) {
   struct rdma_addrinfo *address, hints = {.ai_flags = host ? 0 : RAI_PASSIVE, .ai_port_space = RDMA_PS_TCP};
   struct ibv_qp_init_attr shape = {.cap = {4, 4, 1, 1}, .sq_sig_all = 1};
@@ -272,8 +282,8 @@ static void waits(const char* server) {
 }
 
 int main(int count, char** words) {
-  MUST(count >= 2 && (context = ibv_open_device(*ibv_get_device_list(NULL))) &&
-       (domain = ibv_alloc_pd(context)));
+  MUST(count >= 2 && (strcmp(words[1], "fork_safety") != 0 || !ibv_fork_init()));
+  MUST((context = ibv_open_device(*ibv_get_device_list(NULL))) && (domain = ibv_alloc_pd(context)));
   MUST((channel = ibv_create_comp_channel(context)) &&
        (queue = ibv_create_cq(context, 64, NULL, channel, 0)));
   make_memory(MAP_PRIVATE);
@@ -284,6 +294,7 @@ int main(int count, char** words) {
   CASE(atomics_and_fences)
   CASE(shared_receives_and_events)
   CASE(sparse)
+  CASE(fork_safety)
   CASE(unmapping)
   CASE(shared_memory)
   CASE(connections, words[2])
