@@ -138,7 +138,7 @@ def test_the_ideal_of_a_sprayed_flow_follows_a_fast_second_nic(lab):
              {"between": ["a", "b"], "rate": "100Gbps", "count": 4}]
     topology = {"graph": {"hosts": 3, "switches": ["slow", "a", "b"], "links": links}, "rate": "400Gbps"}
     output = verified(lab, experiment(player(), topology=topology, switch={"routing": "spray"},
-                                      traffic=listed(lab, "0,1,10000000,100000,,")))
+                                      traffic=listed(lab, "0,1,10000000,100000,1,1")))
     assert int(output.table("flows.csv")[0]["ideal_ns"]) == pytest.approx(210_000, rel=0.01)
 
 
