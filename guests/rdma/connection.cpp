@@ -92,7 +92,6 @@ void Connection::post_writes() {
     if (is_fresh) fill_payload(payload_key(flow.id, message.index), &ring_[message.offset], message.bytes);
     ibv_sge piece{message.offset, message.bytes, is_fresh ? ends_.number : Messages::kUntouchedKey};
     ibv_send_wr write{
-        .wr_id = reinterpret_cast<uintptr_t>(this),
         .sg_list = &piece,
         .num_sge = 1,
         .opcode = is_fresh || message.is_last ? IBV_WR_RDMA_WRITE_WITH_IMM : IBV_WR_RDMA_WRITE,
@@ -115,15 +114,12 @@ void Connection::expect(const Flow& flow) {
   receives_expected_ += (flow.bytes + each - 1) / each;
   receives_max_ =
       std::clamp<uint64_t>(kCoveredBytes / each + kReceivesMin, receives_max_, Device::kRequestsMax);
-  post_receives();
+  owe_receives();
 }
 
-void Connection::post_receives() {
-  for (; receives_expected_ != 0 && requests_ < receives_max_; --receives_expected_, ++requests_) {
-    ibv_recv_wr receive{.wr_id = reinterpret_cast<uintptr_t>(this)};
-    ibv_recv_wr* refused = nullptr;
-    must_succeed(ibv_post_recv(pair_, &receive, &refused), "ibv_post_recv");
-  }
+void Connection::owe_receives() {
+  for (; receives_expected_ != 0 && requests_ < receives_max_; --receives_expected_, ++requests_)
+    device_.owe_receive();
 }
 
 // A connection that fails is a result of the experiment, so its flows just stay unfinished.
@@ -157,7 +153,7 @@ std::optional<Flow> Connection::on_sent() {
 // Returns whether that is all of it.
 bool Connection::on_received(const Flow& flow) {
   --requests_;
-  post_receives();
+  owe_receives();
   if (!messages_.are_fresh) return true;
   const Message message = next_message(completed_, flow);
   if (!payload_matches(payload_key(flow.id, message.index), &ring_[message.offset], message.bytes))

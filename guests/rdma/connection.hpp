@@ -37,8 +37,7 @@ class Connection {
   void send(const Flow& flow);
   void expect(const Flow& flow);
 
-  // Takes a completion of any connection's. Returns the flow that is now done, if any.
-  static Connection& of(const ibv_wc& completion) { return *reinterpret_cast<Connection*>(completion.wr_id); }
+  // Returns the flow that is now done, if any.
   std::optional<Flow> complete(const ibv_wc& completion, FlowPlayer& player);
 
   // It will carry no more, but must still answer repeats.
@@ -61,7 +60,7 @@ class Connection {
   bool is_signaled(const Message& message) const;
   void need_memory();
   void post_writes();
-  void post_receives();
+  void owe_receives();
   std::optional<Flow> on_sent();
   bool on_received(const Flow& flow);
 

@@ -1,8 +1,9 @@
 #include "device.hpp"
 
-#include <sys/ioctl.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <string>
@@ -13,6 +14,7 @@ namespace guest {
 namespace {
 
 constexpr int kCompletionsMax = 1 << 21;
+constexpr uint32_t kReceivesMax = 1 << 15;
 constexpr int kAccess = IBV_ACCESS_LOCAL_WRITE | IBV_ACCESS_REMOTE_WRITE;
 
 template <class T>
@@ -37,10 +39,13 @@ void must_succeed(int error, const char* call) {
 }
 
 Device::Device(uint32_t nic, bool has_events)
-    : context_(open_device(nic)),
+    : nic(nic),
+      context_(open_device(nic)),
       domain_(made_by(ibv_alloc_pd(context_), "ibv_alloc_pd")),
       channel_(has_events ? made_by(ibv_create_comp_channel(context_), "ibv_create_comp_channel") : nullptr),
       completions_(made_by(ibv_create_cq(context_, kCompletionsMax, nullptr, channel_, 0), "ibv_create_cq")) {
+  ibv_srq_init_attr shape{.attr = {kReceivesMax}};
+  receives_ = made_by(ibv_create_srq(domain_, &shape), "ibv_create_srq");
   ibv_port_attr port{};
   must_succeed(ibv_query_port(context_, 1, &port), "ibv_query_port");
   mtu_ = port.active_mtu;
@@ -48,8 +53,22 @@ Device::Device(uint32_t nic, bool has_events)
 }
 
 void Device::choose_number(uint32_t number) {
-  constexpr unsigned long kChooseNumber = 0x534c;  // see docs/rdma.md
-  must(ioctl(context_->cmd_fd, kChooseNumber, uintptr_t{number}), "choosing a number");
+  const uint32_t command[] = {0x534c, 3, number};  // see docs/rdma.md
+  must(static_cast<int>(write(context_->cmd_fd, command, sizeof command)), "choosing a number");
+}
+
+bool Device::post_receives() {
+  const uint32_t before = receives_posted_;
+  constexpr uint32_t kListMax = 128;
+  while (const uint32_t count = std::min({receives_owed_, kReceivesMax - receives_posted_, kListMax})) {
+    std::array<ibv_recv_wr, kListMax> list;
+    for (uint32_t i = 0; i < count; ++i) list[i] = {.next = i + 1 < count ? &list[i + 1] : nullptr};
+    ibv_recv_wr* refused = nullptr;
+    must_succeed(ibv_post_srq_recv(receives_, list.data(), &refused), "ibv_post_srq_recv");
+    receives_owed_ -= count;
+    receives_posted_ += count;
+  }
+  return receives_posted_ != before;
 }
 
 ibv_mr* Device::register_memory(std::span<char> memory, uint32_t key) {
@@ -60,7 +79,8 @@ ibv_mr* Device::register_memory(std::span<char> memory, uint32_t key) {
 ibv_qp* Device::connect(const PairEnds& ends, const PairOptions& options) {
   ibv_qp_init_attr shape{.send_cq = completions_,
                          .recv_cq = completions_,
-                         .cap = {kRequestsMax, kRequestsMax, 1, 1},
+                         .srq = receives_,
+                         .cap = {.max_send_wr = kRequestsMax, .max_send_sge = 1},
                          .qp_type = IBV_QPT_RC};
   choose_number(ends.number);
   ibv_qp* pair = made_by(ibv_create_qp(domain_, &shape), "ibv_create_qp");
@@ -100,8 +120,11 @@ void Device::take_event() {
 }
 
 std::span<ibv_wc> Device::poll(std::span<ibv_wc> room) {
-  return room.first(
-      must(ibv_poll_cq(completions_, static_cast<int>(room.size()), room.data()), "ibv_poll_cq"));
+  const std::span<ibv_wc> found =
+      room.first(must(ibv_poll_cq(completions_, static_cast<int>(room.size()), room.data()), "ibv_poll_cq"));
+  receives_posted_ -=
+      std::ranges::count_if(found, [](const ibv_wc& one) { return one.opcode & IBV_WC_RECV; });
+  return found;
 }
 
 }  // namespace guest

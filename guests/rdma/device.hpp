@@ -1,4 +1,4 @@
-// One NIC as libibverbs shows it, with the one completion queue that all its queue pairs use.
+// One NIC as libibverbs shows it, with the completion queue and the receives that all its queue pairs use.
 #pragma once
 
 #define RDMA_STATIC_PROVIDERS hfi1verbs
@@ -23,14 +23,20 @@ struct PairOptions {
 
 class Device {
  public:
-  static constexpr uint32_t kRequestsMax = 4096;  // of one queue
+  static constexpr uint32_t kRequestsMax = 4096;  // of one pair
 
   Device(uint32_t nic, bool has_events);
+
+  const uint32_t nic;
 
   // These two take the key or number that the program has chosen, so that no peer needs to be told it.
   // Addresses count from the start of `memory`.
   ibv_mr* register_memory(std::span<char> memory, uint32_t key);
   ibv_qp* connect(const PairEnds& ends, const PairOptions& options);
+
+  // Receives are owed one by one, and posted together.
+  void owe_receive() { ++receives_owed_; }
+  bool post_receives();  // returns whether there were any
 
   // It is readable once there is a completion. Then call take_event(), and poll until none is left.
   int event_fd() const { return channel_->fd; }
@@ -45,7 +51,9 @@ class Device {
   ibv_pd* domain_;
   ibv_comp_channel* channel_;
   ibv_cq* completions_;
+  ibv_srq* receives_;
   ibv_mtu mtu_;
+  uint32_t receives_owed_ = 0, receives_posted_ = 0;
 };
 
 // For the verbs that return an errno.

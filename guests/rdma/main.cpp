@@ -19,9 +19,7 @@ namespace {
 constexpr uint32_t kNicsMax = 16, kHostBits = 18;
 
 // Connections are made in batches, from this long to twice as long before they are needed.
-constexpr Nanos kAheadMin = 200'000;
-constexpr Nanos kAheadForEach = 200;  // more, for each of the most flows that start together
-constexpr int kMadeInARow = 4;        // between two looks for completions
+constexpr Nanos kAhead = 200'000;
 
 // The list leaves it out if hosts have one NIC, whose addresses count up.
 uint32_t source_address(const Flow& flow) {
@@ -38,12 +36,9 @@ class RdmaPlayer {
         polls_(polls),
         player_(settings),
         messages_(settings, message_bytes) {
-    Nanos together = 0, last_start = 0;
     for (FlowList::Cursor flows = later_; const std::optional<Flow> flow = flows.next();) {
       if (flow->src == host_) open_device(flow->src_nic);
       if (flow->dst == host_) open_device(flow->dst_nic);
-      together = std::exchange(last_start, flow->start) == flow->start ? together + 1 : 1;
-      ahead_ = std::max(ahead_, kAheadMin + together * kAheadForEach);
     }
     foreseen_ = later_.next();
   }
@@ -52,13 +47,14 @@ class RdmaPlayer {
   [[noreturn]] void run() {
     for (;;) {
       const Nanos now = clock_now();
+      while (foreseen_ && foreseen_->start - 2 * kAhead <= now) prepare_next(now);
       bool was_busy = false;
-      for (; Flow* flow = player_.take_due(now); was_busy = true) start(*flow);
-      for (int i = 0; i < kMadeInARow && foreseen_ && foreseen_->start - 2 * ahead_ <= now;
-           ++i, was_busy = true)
-        prepare_next(now);
-      const Nanos next = std::min(player_.next_start(), foreseen_ ? foreseen_->start - ahead_ : kNever);
-      polls_ ? poll_until(was_busy ? now : next) : sleep_for(was_busy ? 0 : next - now);
+      for (Device* device : in_use_) was_busy |= device->post_receives();
+      for (; const Flow* flow = player_.take_due(now); was_busy = true)
+        connections_.at(end_of(*flow, true)).send(*flow);
+      const Nanos next =
+          was_busy ? now : std::min(player_.next_start(), foreseen_ ? foreseen_->start - kAhead : kNever);
+      polls_ ? poll_until(next) : sleep_for(next - now);
     }
   }
 
@@ -101,15 +97,8 @@ class RdmaPlayer {
     const Flow flow = *std::exchange(foreseen_, later_.next());
     if (flow.dst == host_) connection_for(flow, false).expect(flow);
     if (flow.src == host_) connection_for(flow, true);
-    for (int i = 0; i < 2 && !lingering_.empty() && lingering_.front().first <= now; ++i) {
+    for (; !lingering_.empty() && lingering_.front().first <= now; lingering_.pop_front())
       connections_.erase(lingering_.front().second);
-      lingering_.pop_front();
-    }
-  }
-
-  void start(Flow& flow) {
-    while (foreseen_ && foreseen_->row <= flow.row) prepare_next(0);
-    connections_.at(end_of(flow, true)).send(flow);
   }
 
   void finish(const Flow& flow, bool sends, Nanos now) {
@@ -130,7 +119,8 @@ class RdmaPlayer {
       if (completions.empty()) return found;
       const Nanos now = clock_now();
       for (const ibv_wc& completion : completions) {
-        if (const std::optional<Flow> done = Connection::of(completion).complete(completion, player_))
+        if (const std::optional<Flow> done =
+                connections_.at(device.nic << 24 | completion.qp_num).complete(completion, player_))
           finish(*done, completion.opcode == IBV_WC_RDMA_WRITE, now);
       }
       if (completions.size() < room.size()) return true;
@@ -163,7 +153,6 @@ class RdmaPlayer {
   const int epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
   FlowPlayer player_;
   Messages messages_;
-  Nanos ahead_ = kAheadMin;
   std::optional<Flow> foreseen_;  // the first that has no connection yet
   FlowList::Cursor later_ = player_.list().begin();
   std::array<std::unique_ptr<Device>, kNicsMax> devices_;

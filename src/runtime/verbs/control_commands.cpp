@@ -28,11 +28,21 @@ long make(Context& context, uint64_t response, const auto& describe, auto&&... a
 uint32_t handle_of(const Object& object) { return object.number; }
 
 long get_context(Context& context, const ib_uverbs_get_context& command) {
+  if (context.alarms) return -EINVAL;
   FileRef alarms(new EventChannel(sizeof(ib_uverbs_async_event_desc)));
   const long fd = descriptors().install(alarms.get(), true);
   if (fd < 0) return fd;
   context.alarms = std::move(alarms);
   return respond(command.response, ib_uverbs_get_context_resp{static_cast<uint32_t>(fd), 1});
+}
+
+// Our one addition: the next object that is made in this context gets this number or key.
+constexpr uint32_t kChooseNumber = 0x534c;
+
+long choose_number(Context& context, const uint32_t& number) {
+  if (number <= rdma::kManagerPair || number > kNumberMax) return -EINVAL;
+  context.next_number = number;
+  return 0;
 }
 
 long query_device(Context& context, const ib_uverbs_query_device& command) {
@@ -137,13 +147,13 @@ long make_completions(Context& context, const ib_uverbs_create_cq& command) {
   FileRef channel = file_at(command.comp_channel);
   if (command.comp_channel >= 0 && (!channel || channel->kind != FileKind::kVerbsEvents)) return -EBADF;
   if (command.cqe == 0 || command.cqe > kCompletionsMax || command.comp_vector != 0) return -EINVAL;
-  const auto set_up = [&](Completions& queue) {
+  const auto fill_in = [&](Completions& queue) {
     queue.user_handle = command.user_handle;
     queue.capacity = capacity_for(command.cqe);
     queue.channel = std::move(channel);
     return ib_uverbs_create_cq_resp{queue.number, queue.capacity};
   };
-  return make<Completions>(context, command.response, set_up, context);
+  return make<Completions>(context, command.response, fill_in, context);
 }
 
 long resize_completions(Context& context, const ib_uverbs_resize_cq& command) {
@@ -270,41 +280,50 @@ long run_with(long (*handler)(Context&, const Command&), Context& context, Guest
 
 template <auto kHandler>
 long run(Context& context, GuestVector body) {
+  charge_call();
   return run_with(kHandler, context, body);
+}
+
+template <auto kHandler>
+long set_up(Context& context, GuestVector body) {
+  const long error = context.alarms ? run_with(kHandler, context, body) : -EINVAL;
+  if (error != 0) charge_call();
+  return error;
 }
 
 constexpr std::pair<uint32_t, long (*)(Context&, GuestVector)> kControlCommands[] = {
     {IB_USER_VERBS_CMD_REQ_NOTIFY_CQ, run<arm_completions>},
-    {IB_USER_VERBS_CMD_MODIFY_QP, run<modify_pair>},
-    {IB_USER_VERBS_CMD_CREATE_QP, run<make_queue_pair>},
-    {IB_USER_VERBS_CMD_DESTROY_QP, run<destroy_queue<Pair>>},
+    {IB_USER_VERBS_CMD_MODIFY_QP, set_up<modify_pair>},
+    {kChooseNumber, set_up<choose_number>},
+    {IB_USER_VERBS_CMD_CREATE_QP, set_up<make_queue_pair>},
+    {IB_USER_VERBS_CMD_DESTROY_QP, set_up<destroy_queue<Pair>>},
     {IB_USER_VERBS_CMD_QUERY_QP, run<query_pair>},
-    {IB_USER_VERBS_CMD_REG_MR, run<register_memory>},
-    {IB_USER_VERBS_CMD_DEREG_MR, run<destroy<Registration>>},
-    {IB_USER_VERBS_CMD_CREATE_AH, run<make_route>},
-    {IB_USER_VERBS_CMD_DESTROY_AH, run<destroy<Route>>},
+    {IB_USER_VERBS_CMD_REG_MR, set_up<register_memory>},
+    {IB_USER_VERBS_CMD_DEREG_MR, set_up<destroy<Registration>>},
+    {IB_USER_VERBS_CMD_CREATE_AH, set_up<make_route>},
+    {IB_USER_VERBS_CMD_DESTROY_AH, set_up<destroy<Route>>},
     {IB_USER_VERBS_CMD_GET_CONTEXT, run<get_context>},
     {IB_USER_VERBS_CMD_QUERY_DEVICE, run<query_device>},
     {IB_USER_VERBS_CMD_QUERY_PORT, run<query_port>},
-    {IB_USER_VERBS_CMD_ALLOC_PD, run<make_domain>},
-    {IB_USER_VERBS_CMD_DEALLOC_PD, run<destroy<Domain>>},
+    {IB_USER_VERBS_CMD_ALLOC_PD, set_up<make_domain>},
+    {IB_USER_VERBS_CMD_DEALLOC_PD, set_up<destroy<Domain>>},
     {IB_USER_VERBS_CMD_CREATE_COMP_CHANNEL, run<make_channel>},
-    {IB_USER_VERBS_CMD_CREATE_CQ, run<make_completions>},
-    {IB_USER_VERBS_CMD_RESIZE_CQ, run<resize_completions>},
-    {IB_USER_VERBS_CMD_DESTROY_CQ, run<destroy_queue<Completions>>},
-    {IB_USER_VERBS_CMD_CREATE_SRQ, run<make_shared_queue>},
-    {IB_USER_VERBS_CMD_MODIFY_SRQ, run<modify_shared_queue>},
+    {IB_USER_VERBS_CMD_CREATE_CQ, set_up<make_completions>},
+    {IB_USER_VERBS_CMD_RESIZE_CQ, set_up<resize_completions>},
+    {IB_USER_VERBS_CMD_DESTROY_CQ, set_up<destroy_queue<Completions>>},
+    {IB_USER_VERBS_CMD_CREATE_SRQ, set_up<make_shared_queue>},
+    {IB_USER_VERBS_CMD_MODIFY_SRQ, set_up<modify_shared_queue>},
     {IB_USER_VERBS_CMD_QUERY_SRQ, run<query_shared_queue>},
-    {IB_USER_VERBS_CMD_DESTROY_SRQ, run<destroy_queue<SharedQueue>>},
+    {IB_USER_VERBS_CMD_DESTROY_SRQ, set_up<destroy_queue<SharedQueue>>},
 };
 
 }  // namespace
 
 long run_control_command(Context& context, uint32_t number, GuestVector body) {
-  if (static_cast<bool>(context.alarms) == (number == IB_USER_VERBS_CMD_GET_CONTEXT)) return -EINVAL;
   for (const auto& [known, handler] : kControlCommands) {
     if (known == number) return handler(context, body);
   }
+  charge_call();
   return refuse_command(number);
 }
 

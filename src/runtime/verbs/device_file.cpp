@@ -33,20 +33,15 @@ long post_each(const auto& command, GuestVector body, const auto& post) {
 }  // namespace
 
 long DeviceFile::write(Buffers& buffers) {
-  if (buffers.vectors().size() != 1 || buffers.left() < sizeof(ib_uverbs_cmd_hdr)) return -EINVAL;
-  if (current.space != context_.space) return -EACCES;
-  const GuestVector written = buffers.vectors().front();
-  ib_uverbs_cmd_hdr header;
-  if (!read_guest(header, written.base)) return -EFAULT;
-  return dispatch(header.command, body_of(written)) ?: static_cast<long>(written.bytes);
-}
-
-// On ENOTTY, libibverbs turns to write().
-long DeviceFile::ioctl(uint32_t request, uintptr_t argument) {
-  if (request != kChooseNumber) return -ENOTTY;
-  if (argument <= rdma::kManagerPair || argument > kNumberMax) return -EINVAL;
-  context_.next_number = argument;
-  return 0;
+  ib_uverbs_cmd_hdr header{};
+  const GuestVector written = buffers.vectors().size() == 1 ? buffers.vectors().front() : GuestVector{};
+  const long error = current.space != context_.space     ? -EACCES
+                     : written.bytes < sizeof header     ? -EINVAL
+                     : !read_guest(header, written.base) ? -EFAULT
+                                                         : 0;
+  if (error == 0) return dispatch(header.command, body_of(written)) ?: static_cast<long>(written.bytes);
+  charge_call();
+  return error;
 }
 
 void DeviceFile::stat(struct stat& status) {
@@ -71,6 +66,7 @@ long DeviceFile::dispatch(uint32_t number, GuestVector body) {
 }
 
 long DeviceFile::poll_completions(GuestVector body) {
+  charge_call();
   const HostConfig& config = link::port().config;
   spend(std::max(config.rdma_poll_cost - config.call_cost, Duration{}));
   ib_uverbs_poll_cq command;
@@ -101,6 +97,7 @@ std::optional<Rdma::Poll> DeviceFile::poll_in(GuestVector written) const {
 }
 
 long DeviceFile::post_sends(GuestVector body) {
+  charge_call();
   ib_uverbs_post_send command;
   if (const long error = read_command(command, body)) return error;
   Pair* pair = context_.find<Pair>(command.qp_handle);
@@ -111,6 +108,7 @@ long DeviceFile::post_sends(GuestVector body) {
 
 template <class Queue>
 long DeviceFile::post_receives(GuestVector body) {
+  charge_call();
   ib_uverbs_post_recv command;  // a shared queue's has the same layout
   if (const long error = read_command(command, body)) return error;
   auto* queue = context_.find<Queue>(command.qp_handle);

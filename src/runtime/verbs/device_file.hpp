@@ -1,5 +1,6 @@
 // /dev/infiniband/uverbsN. The device poses as version 1 of Intel's hfi1, for which rdma-core's own provider
 // maps no queue: every verb, posting and polling too, is one write() of a command of <rdma/ib_user_verbs.h>.
+// The library tries ioctl() first, and turns to write() on ENOTTY.
 #pragma once
 
 #include "runtime/rdma.hpp"
@@ -10,16 +11,12 @@ namespace slowlight::runtime::verbs {
 // Linux's.
 inline constexpr uint32_t kFirstDeviceNumber = 231 << 8 | 192;
 
-// Our one addition, a request for ioctl(): the next queue pair or memory region that is made in this context
-// gets the argument as its number or key.
-inline constexpr uint32_t kChooseNumber = 0x534c;
-
 class DeviceFile final : public File {
  public:
   DeviceFile(uint8_t device, int flags) : File(FileKind::kVerbs, flags), context_(device) {}
 
   long write(Buffers& buffers) override;
-  long ioctl(uint32_t request, uintptr_t argument) override;
+  bool writes_are_free() const override { return true; }  // it charges for them itself
   void stat(struct stat& status) override;
 
   // See Rdma::poll_in.
@@ -35,7 +32,8 @@ class DeviceFile final : public File {
   Context context_;
 };
 
-// The commands that make, change, describe and destroy things. `body` follows the header.
+// The commands that make, change, describe and destroy things. `body` follows the header. Setting up takes no
+// virtual time unless it fails, so that no size of run makes it late.
 long run_control_command(Context& context, uint32_t number, GuestVector body);
 
 // The start of a command. Several end in an array of no length, and so cannot be members or elements.

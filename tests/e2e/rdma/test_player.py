@@ -29,7 +29,8 @@ def test_a_lone_flow_has_no_set_up_in_its_time(lab, polls):
     """The second comes after an hour, which a polling player gets through only by skipping."""
     sizes = [4096, 5000 * 4096]
     rows = f"0,7,{sizes[0]},20000\n0,7,{sizes[1]},3600000000000\n"
-    for size, time in zip(sizes, times(lab.run(listing(lab, rows, "--poll", polls, stop="3601s"))), strict=True):
+    output = lab.run(listing(lab, rows, "--poll", polls, stop="3601s"))
+    for size, time in zip(sizes, times(output), strict=True):
         assert 0 < time - ((size / 4096 + 5) * 4178 * 0.08 + 6 * 2000 + 2 * 500) < 300
 
 
@@ -52,7 +53,8 @@ def test_skipping_polls_changes_nothing(lab, monkeypatch, seed):
 @pytest.mark.parametrize("traffic", [
     {"ring_all_reduce": {"size": "50MB"}, "payload": "fresh"},
     {"all_to_all": {"size": "100kB"}, "completion": "sender"},
-    {"request_reply": {"request": "100B", "reply": "2kB", "load": 0.2}, "duration": "200us", "payload": "fresh"}])
+    {"request_reply": {"request": "100B", "reply": "2kB", "load": 0.2}, "duration": "200us",
+     "payload": "fresh"}])
 def test_flows_that_wait_and_crowds_complete(lab, traffic):
     assert len(times(lab.run(playing(traffic)))) >= 56
 
@@ -78,6 +80,12 @@ def test_hosts_of_different_rates_agree_on_where_fresh_bytes_go(lab):
     settings = listing(lab, "0,1,40000000,20000\n", topology=topology)
     settings["traffic"]["payload"] = "fresh"
     assert len(times(lab.run(settings))) == 1
+
+
+def test_a_receiver_is_ready_for_a_crowd_from_the_first_instant(lab):
+    output = lab.run(listing(lab, "".join(f"{1 + flow * 7 // 7000},0,100,0\n" for flow in range(7000))))
+    assert max(times(output)) < 7000 * 202 * 0.08 + 20_000
+    assert output.summary["counters"]["retransmissions"] == output.summary["packets"]["dropped"] == 0
 
 
 def test_a_cut_leaves_its_flow_unfinished_and_says_why(lab):

@@ -13,7 +13,8 @@ UCX = {"UCX_TLS": "rc_v,ud_v,self", "UCX_LOG_LEVEL": "fatal"}
 
 def pair(server, client, env=None, **settings):
     return experiment(program(0, *server.split(), env=env or {}),
-                      program(7, *client.split(), env=env or {}, start="2ms"), **{"host": {"rdma": {}}, **settings})
+                      program(7, *client.split(), env=env or {}, start="2ms"),
+                      **{"host": {"rdma": {}}, **settings})
 
 
 def perftest(command, **settings):
@@ -40,7 +41,7 @@ def test_latency_is_the_paths(lab, test):
 
 
 def test_a_program_may_spin_on_its_buffer(lab):
-    """The short runs end before perftest has timed the CPU a second time, which is slow on several workers."""
+    """The short runs end before perftest times the CPU again, which is slow on several workers."""
     settings = perftest("ib_write_lat -n 200")
     assert figures(lab.run(settings))[4] == pytest.approx(one_way_us(AROUND_PAYLOAD + 20), rel=0.01)
     short = run_everywhere(lab, {**settings, "stop": "235ms"}, kill_ns=1e8)
@@ -87,9 +88,10 @@ int main(void) {
 
 
 def open_mpi(folder, topology, hosts):
-    subprocess.run(["mpicc.openmpi", "-O2", "-x", "c", "-", "-o", folder / "all_reduce"], input=ALL_REDUCE, text=True,
-                   check=True)
-    (folder / "agent").write_text('#!/bin/sh\nhost=$1; shift; echo "$*" | exec socat -t 100 - TCP:$host:2222\n')
+    subprocess.run(["mpicc.openmpi", "-O2", "-x", "c", "-", "-o", folder / "all_reduce"],
+                   input=ALL_REDUCE, text=True, check=True)
+    (folder / "agent").write_text(
+        '#!/bin/sh\nhost=$1; shift; echo "$*" | exec socat -t 100 - TCP:$host:2222\n')
     (folder / "agent").chmod(0o755)
     command = ["mpirun.openmpi", "--allow-run-as-root", "--bind-to", "none",
                "-H", ",".join(f"h{host}" for host in range(hosts))]

@@ -126,7 +126,8 @@ static void errors(void) {
   MUST(!ibv_destroy_qp(far));
   for (int i = 0; i < 8; ++i) MUST(!post((struct Work){IBV_WR_RDMA_WRITE, 0, kHalf, 100}));
   MUST(post((struct Work){IBV_WR_RDMA_WRITE, 0, kHalf, 100}) == ENOMEM);
-  MUST(await() == IBV_WC_RETRY_EXC_ERR && await() == IBV_WC_WR_FLUSH_ERR);
+  MUST(await() == IBV_WC_RETRY_EXC_ERR);
+  MUST(await() == IBV_WC_WR_FLUSH_ERR);
 }
 
 static void misuse(void) {
