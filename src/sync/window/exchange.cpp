@@ -17,9 +17,10 @@ constexpr size_t kHeavyBytes = 256 << 10;  // to all of them together
 // The timing includes both ends' processor time, so that even loopback shows only 5 to 10.
 constexpr size_t kFastBytesPerUs = 300;
 
-// A shape with more hops must win clearly. Where hops are slow, the timing is noisy and a wrong choice is
-// dear.
+// Where hops are slow, a shape with more of them must win clearly: the timing is noisy, and a wrong choice is
+// dear. Where a whole round can be quicker than this, it is the shapes with many messages that are dear.
 constexpr double kHandicapPerHop = 0.2;
+constexpr uint32_t kSlowRoundUs = 1000;
 
 // Up to here, passing a frame on costs less than the system calls for sending it directly.
 constexpr size_t kRelayBytesMax = 8 << 10;
@@ -68,22 +69,25 @@ void Exchange::tune(std::span<const Shape> candidates, std::span<const Partition
   mesh_.carrier().keeps_polling(true);
   Shape best;
   Timing light{};
+  std::optional<double> handicap_per_hop;  // by the first shape
   double best_score = std::numeric_limits<double>::infinity(), ring_hop_us = 0;
   for (const Shape& shape : candidates) {
     Schedule schedule = make_schedule(shape, mesh_.self(), mesh_.partitions());
     const size_t hops = schedule.steps.size();
-    const double handicap = 1 + kHandicapPerHop * (hops - 1);
+    const auto handicap = [&] { return 1 + handicap_per_hop.value_or(0) * (hops - 1); };
     // A grid's hop has more messages than a ring's. If it loses even so, its many peers are not dialed.
     if (shape.kind == Shape::Kind::kGrid && mesh_.partitions() > kFullMeshUpTo &&
-        ring_hop_us * hops * handicap > best_score)
+        ring_hop_us * hops * handicap() > best_score)
       continue;
     use(std::move(schedule));
     const Timing timing = time_rounds(neighbours, kLightBytes);
     if (shape.kind == Shape::Kind::kRing) ring_hop_us = static_cast<double>(timing.median_us) / hops;
-    if (timing.median_us * handicap >= best_score) continue;
+    if (!handicap_per_hop)
+      handicap_per_hop = timing.least_us > kRoundsPerTrial * kSlowRoundUs ? kHandicapPerHop : 0;
+    if (timing.median_us * handicap() >= best_score) continue;
     best = shape;
     light = timing;
-    best_score = timing.median_us * handicap;
+    best_score = timing.median_us * handicap();
   }
   use(make_schedule(best, mesh_.self(), mesh_.partitions()));
   shape_name_ = best.name();
