@@ -13,6 +13,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The exchange that ends a window](exchanging-windows.md)
 - [A window's own state, and the exchange's own driver](window-state.md)
 - [The roofline of a window on separate machines](window-roofline.md)
+- [Cheaper windows: probes, bodies, epochs and shapes](cheaper-windows.md)
 - [Overlapping causal rounds: built, and dropped](overlapping-rounds.md)
 - [Causal sync with shared buffers, PFC and rerouting](promises-of-switches.md)
 - [Relaying frames, and spinning](relaying-frames.md)
