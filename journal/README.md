@@ -30,6 +30,8 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [How guests run](how-guests-run.md)
 - [The translator](translator.md)
 - [Running translated code](running-translated-code.md)
+- [One way to run guests](one-way-to-run-guests.md)
+- [Turns beside a computation](turns-beside-a-computation.md)
 - [Skipping polling loops exactly](skipping-polling-loops.md)
 - [Patching guests' code](code-patching.md)
 - [Guarding code that the patcher cannot vouch for](guarded-code.md)

@@ -90,4 +90,5 @@ in packs of 32, and 0.94 to 0.97 with a process for each host. The digest is the
 
 ## Left out
 
-Linux's stack runs untranslated. The watch for spins still uses the patcher's small decoder, where it could use the worker's `Effect`.
+Linux's stack runs untranslated. The patcher and the executor's interface have [since gone](one-way-to-run-guests.md), and a turn that a slice ends
+now [takes no time](turns-beside-a-computation.md).

@@ -41,7 +41,7 @@ The engine still has one link for each host; `nic_of` and `host_of` mark the pla
 
 ## The translator
 
-It is off by default. [Its note](translator.md#what-remains-before-it-can-be-the-default) lists what remains. Gains are in CPU time, against the release's default and with its guests.
+It is off by default. [Its note](one-way-to-run-guests.md#what-remains) lists what remains. Gains are in CPU time, against the release's default and with its guests.
 
 | Target | Result, translated |
 |---|---|

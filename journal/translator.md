@@ -105,16 +105,6 @@ only the last row. With no checks and no count, code still takes 1.8 times its n
 24 instructions, against about 8 in the prototype, which could index one table by a 32-bit address. In a tight loop none of the added instructions is slow. The
 machine has no performance counters, so whether the loss is in fetching or in prediction is not known.
 
-## What remains before it can be the default
+## What remains
 
-1. **Speed of programs that compute,** as above. Not tried: a cache of return addresses that each call fills, and direct links between a process's own generated pages.
-2. **Linux's stack and its modules run natively,** so their hosts keep a process each, and their instructions are not counted.
-3. **An instruction that cannot be checked,** such as a gather, can reach its host's own block and read staged packets, once the host is alone.
-4. **Refused, though they ran before:** far transfers, selectors in FS or GS, `xbegin`, transfers of 16 bits, string instructions through GS, and
-   whatever Zydis 4.0 does not know, such as APX.
-5. **A transfer to an address that is not canonical** faults on arriving, where the CPU faults before it leaves. So a smashed return address loses its function in a backtrace.
-6. **`xsavec`, and AVX-512's estimates,** still run on the real CPU.
-7. **A repeated string instruction counts as one,** so a loop of large copies meets only the worker's watchdog, which follows the machine.
-8. **Zydis is not yet the one decoder.** The instructions that the runtime emulates are still known by `contract/trapped.hpp` and `estimates.hpp`, which the patcher needs.
-9. **Dead translations stay until the cache is full,** at up to 4 GiB.
-10. It has run on one model of CPU.
+[One way to run guests](one-way-to-run-guests.md) has what was done to make it the default, and what still remains.

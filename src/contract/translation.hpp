@@ -96,6 +96,8 @@ struct Reply {
   uint32_t is_own;  // see kPage
   uint32_t length;  // of the instruction of a kStep; 0 if it is cut off
   Effect effect;    // of the same
+  // The rest of it is a constant that the step reads in place, as a trampoline changes it for every call.
+  uint32_t fixed_bytes;
 };
 
 // ---- Finding translations.

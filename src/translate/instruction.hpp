@@ -84,6 +84,7 @@ struct Instruction {
   Condition condition = Condition::kAlways;
   int64_t target = 0;            // of a direct jump or call, as an offset
   uint16_t released_bytes = 0;   // by a return, above its address
+  uint8_t constant_at = 0;       // among its bytes, if it only moves that to the whole of `named`
   Register named = kNoRegister;  // its first operand, if that is a general register
   bool is_wide = false;          // 64 bits
   bool names_high_byte = false;  // such as ah, and so cannot have a REX prefix

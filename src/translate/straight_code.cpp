@@ -265,6 +265,10 @@ void StraightCode::write(const Instruction& instruction) {
     code_.store(slot::kGsBase, kScratch);
   } else if (instruction.action == Action::kRepeated) {
     repeat(instruction);
+  } else if (instruction.constant_at != 0 && piece_.style().is_step) {  // see Reply::fixed_bytes
+    provide_registers(instruction);
+    load_origin();
+    code_.load(instruction.named, {kScratch, instruction.constant_at}, width);
   } else if (instruction.action != Action::kNothing) {
     check_accesses(instruction);
     copy(instruction);

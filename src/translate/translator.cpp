@@ -42,9 +42,12 @@ translation::Reply Translator::serve(const Asker& asker, const Request& request,
   require(piece.contains(request.offset));
   if (piece.label_at(request.offset) == 0)
     piece.add(write_fragment(output_, routines_, piece, request.offset));
-  return {piece.id(), piece.entry_at(request.offset), piece.may_change(),
-          piece.style().is_step ? length_of(piece.text()) : 0,
-          piece.style().is_step ? effect_of(piece.text()) : contract::Effect{}};
+  translation::Reply reply{piece.id(), piece.entry_at(request.offset), piece.may_change()};
+  if (!piece.style().is_step) return reply;
+  reply.length = length_of(piece.text());
+  reply.effect = effect_of(piece.text());
+  reply.fixed_bytes = decode(piece.text(), 0).constant_at ?: reply.length;
+  return reply;
 }
 
 Piece& Translator::find(const Asker& asker, const Request& request, ByteView bytes,

@@ -22,6 +22,9 @@ __attribute__((noipa)) static void crash(void) {
   puts("survived");
 }
 
+// No budget ends at a direct call, so only the worker's watchdog sees this.
+static void spin_uncounted(void) { asm volatile("push %rax; 1: pop %rax; call 1b"); }
+
 __attribute__((noipa)) static void spin(void) {
   for (;;) __asm__ volatile("");
 }
@@ -167,6 +170,7 @@ int main(int words, char** word) {
   } kActs[] = {{"crash", crash},
                {"abort", abort},
                {"spin", spin},
+               {"spin_uncounted", spin_uncounted},
                {"babble", babble},
                {"doze", doze},
                {"scribble", scribble},

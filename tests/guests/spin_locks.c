@@ -224,14 +224,6 @@ static void copying(void) {
   puts("copied");
 }
 
-// With a handler, so that it is searched for spins.
-static void computing(void) {
-  signal(SIGTERM, ring);
-  unsigned long hash = 1;
-  for (long i = 0; i < 100000000; ++i) hash = (hash ^ hash >> 7) * 6364136223846793005 + 1;
-  printf("%lx\n", hash);
-}
-
 static void* await_count(void* self) {
   if (self) usleep(10);
   if (self) count = 1;
@@ -293,5 +285,5 @@ static void reporting(void) {
 
 MAIN_WITH_CASES(CASE(pausing), CASE(yielding), CASE(trapping), CASE(sleeping), CASE(bare), CASE(counting),
                 CASE(sequence_lock), CASE(undoing), CASE(alone), CASE(emulated), CASE(parked),
-                CASE(signalled_by_packet), CASE(counting_in_vectors), CASE(copying), CASE(computing),
-                CASE(counting_rounds), CASE(reporting))
+                CASE(signalled_by_packet), CASE(counting_in_vectors), CASE(copying), CASE(counting_rounds),
+                CASE(reporting))

@@ -55,7 +55,8 @@ TEST_F(Pool, a_loop_without_calls_is_stopped_and_shown) {
 }
 
 TEST_F(Pool, a_slower_machine_has_longer_for_what_another_has_passed) {
-  const auto running = rig("[{hosts: 2, run: [./misbehave, spin], start: 1ms}]", {"host.watchdog=100ms"});
+  const auto running =
+      rig("[{hosts: 2, run: [./misbehave, spin_uncounted], start: 1ms}]", {"host.watchdog=100ms"});
   running->run_until(kTimeZero + 500us);
   running->move_hosts(/*passed_until=*/kTimeZero + 2ms);
   const auto start = std::chrono::steady_clock::now();

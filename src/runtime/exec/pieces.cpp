@@ -174,8 +174,8 @@ Step step_at(uint64_t address) {
   for (const auto& way : known_steps) {
     const KnownStep& known = way[address % kStepPlaces];
     if ((words[0] & known.mask[0]) == known.bytes[0] && (words[1] & known.mask[1]) == known.bytes[1] &&
-        known.step.length != 0 && known.generation == translation::cache_header().generation &&
-        known.checks_fs == checks_fs)
+        known.step.length != 0 && known.step.length <= bytes.size() &&
+        known.generation == translation::cache_header().generation && known.checks_fs == checks_fs)
       return known.step;
   }
   KnownStep& known = known_steps[0][address % kStepPlaces];
@@ -193,7 +193,7 @@ Step step_at(uint64_t address) {
   known.generation = translation::cache_header().generation;
   known.checks_fs = checks_fs;
   known.mask[0] = known.mask[1] = 0;
-  __builtin_memset(known.mask, 0xff, std::min<size_t>(reply->length, sizeof known.mask));
+  __builtin_memset(known.mask, 0xff, std::min<size_t>(reply->fixed_bytes, sizeof known.mask));
   for (const size_t i : {0, 1}) known.bytes[i] = words[i] & known.mask[i];
   return known.step = {reply->entry, static_cast<uint8_t>(reply->length), reply->effect};
 }

@@ -20,9 +20,9 @@ bool is_executable(uint64_t address);
 bool provide(uint64_t address);
 
 struct Step {
-  uint32_t entry;  // in the cache
-  uint8_t length;  // of the instruction; 0 if it is not all executable
-  contract::Effect effect;
+  uint32_t entry;           // in the cache
+  uint8_t length;           // of the instruction; 0 if it is not all executable
+  contract::Effect effect;  // a constant that it only moves may be out of date
 };
 
 // For the instruction at an executable address. May pause.

@@ -83,12 +83,17 @@ bool estimate_vector(const Operands& operands, VectorState& state) {
   using enum Emulated::Vectors::Encoding;
   constexpr size_t kXmmBytes = 16;
   const Emulated::Vectors& form = operands.instruction.vectors;
-  const size_t lane_bytes = form.lane_bytes, bytes = (form.broadcasts ? 1 : form.lanes) * lane_bytes;
+  const size_t lane_bytes = form.lane_bytes;
   VectorRegisters registers(state);
   VectorRegisters::Value values = registers.get(form.source);
+  const uint64_t chosen = form.mask == 0 ? UINT64_MAX : registers.mask(form.mask);
   if (operands.instruction.second.is_memory()) {
-    if (form.encoding == kSse && bytes == kXmmBytes && !operands.is_aligned(kXmmBytes)) return false;
-    if (!operands.load(values.data(), operands.address(), bytes)) return false;
+    if (form.encoding == kSse && form.lanes > 1 && !operands.is_aligned(kXmmBytes)) return false;
+    for (size_t lane = 0, at = 0; lane < form.lanes; ++lane, at += lane_bytes) {
+      if ((chosen >> lane & 1) &&
+          !operands.load(&values[at], operands.address() + (form.broadcasts ? 0 : at), lane_bytes))
+        return false;
+    }
   }
   estimate_lanes(operands.instruction, values.data(), state.legacy.mxcsr);
 
@@ -96,8 +101,7 @@ bool estimate_vector(const Operands& operands, VectorState& state) {
   VectorRegisters::Value result = registers.get(form.rest);
   if (form.encoding != kSse) std::fill(result.begin() + kXmmBytes, result.end(), 0);
   for (size_t lane = 0, at = 0; lane < form.lanes; ++lane, at += lane_bytes) {
-    const bool is_chosen = form.mask == 0 || (registers.mask(form.mask) >> lane & 1);
-    memcpy(&result[at], is_chosen ? &values[form.broadcasts ? 0 : at] : &left_out[at], lane_bytes);
+    memcpy(&result[at], chosen >> lane & 1 ? &values[at] : &left_out[at], lane_bytes);
   }
   registers.set(form.target, result);
   return true;

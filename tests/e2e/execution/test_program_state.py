@@ -64,7 +64,8 @@ def test_a_thread_that_spins_lets_the_other_run(lab, case):
 
 
 def test_a_turn_may_end_at_any_emulated_instruction(lab):
-    assert lab.run(experiment(program(0, SPIN_LOCKS, "emulated"), host={"watchdog": "2s"})).text(0) == "60000\n"
+    output = lab.run(experiment(program(0, SPIN_LOCKS, "emulated"), host={"watchdog": "2s"}))
+    assert output.text(0) == "60000\n"
 
 
 def test_a_bare_spin_ends_at_the_same_times_in_every_run(lab):

@@ -53,6 +53,12 @@ def test_an_estimate_that_is_never_reached_costs_nothing(lab):
     agrees_with_linux(lab, GENERATED, "unreached_estimate", host={"watchdog": "100ms"})
 
 
+def test_a_trampoline_does_not_ask_the_worker_for_each_of_its_200_000_constants(lab):
+    before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_nvcsw
+    assert lab.run(experiment(program(0, GENERATED, "trampoline")), "--threads", 1).text(0) == "19999900000\n"
+    assert resource.getrusage(resource.RUSAGE_CHILDREN).ru_nvcsw - before < 100_000
+
+
 def test_a_spin_that_counts_loses_its_turn_after_the_same_round(lab):
     settings = experiment(program("all", SPIN_LOCKS, "counting_rounds"), host={"watchdog": "1s"})
     alone = lab.run(settings)

@@ -1,10 +1,8 @@
 """A machine that is too small, or a guest that misbehaves, ends a run clearly and leaves nothing behind."""
-import contextlib
 import os
 import re
 import resource
 import signal
-import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -72,23 +70,6 @@ def test_a_crash_leaves_a_backtrace_and_the_last_output(lab):
 def test_a_loop_without_calls_aborts_the_run(lab):
     settings = experiment(program(6, MISBEHAVE, "spin"), host={"watchdog": "300ms"})
     assert "h6 used 300ms of CPU time" in lab.run(settings, "--local", 2, status=1).summary["reason"]
-
-
-def test_the_search_for_spins_does_not_meet_the_watchdog(lab):
-    """The signals stand for the worker's on a machine so busy that the guest hardly runs between two."""
-    settings = experiment(program(0, TEST_GUESTS / "spin_locks", "computing"), host={"watchdog": "2s"})
-    launcher = lab.start(settings).process
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        while launcher.poll() is None and not (guests := processes_of(0, launcher.pid)):
-            time.sleep(0.002)
-        while launcher.poll() is None:
-            used_ns = int(Path(f"/proc/{guests[0]}/schedstat").read_text().split()[0])
-            if used_ns > 3e9:
-                break
-            if used_ns > 2e7:
-                os.kill(guests[0], signal.SIGXCPU)
-    assert launcher.wait(PATIENCE_S) == 0
-    assert "host.watchdog" not in (lab.path / "process0.log").read_text()  # a second try would pass
 
 
 def test_a_scribbling_guest_fails_the_run_by_name(lab):

@@ -1,0 +1,31 @@
+# Turns beside a computation
+
+## The problem
+
+A thread that has made no call for 4 million instructions lets the others go first, which ends a spin that counts. But their calls moved the clock. Beside a thread that polled,
+a computation took 284 µs where it should take 10 ns, and more the longer it was.
+
+Nothing tells a computation from such a spin, so one rule must serve both.
+
+## Options
+
+Only the last was built.
+
+| Rule | Against it |
+|---|---|
+| Yield only if the loop is proven endless | The loop in Java's pool draws random numbers, and cannot be proven. |
+| Others run only up to their next call | A new thread makes several calls before it sets any flag. |
+| Only fruitless calls are free | A loop that polls with one useful call, or sends without pause, still adds time for each turn. |
+| Double the wait after each turn | The time still grows, and two spins that hand over to each other would wait twice as long each time. |
+| All calls are free | A thread would do real work at no cost. |
+| All calls are owed | A poller would be blind afterwards, for a time that grows with the computation. |
+| **The clock stands still. Polls are free, and other calls are owed.** | A poller reads the same time more than once. |
+
+While the clock is held, the host's `call_cost` is zero, so the rule sits in the paths for free calls and for a waiting rival, and no usual call pays for it.
+
+A bare spin with a long round may not recur within one turn, and would then hold the clock for ever. So a thread is watched just before its first such turn, and before every sixteenth.
+A stopped process does not hold the clock.
+
+## What changes
+
+A loop that counts while it awaits a time now always meets the watchdog, as it did patched. Beside a poller it had crept on.
