@@ -65,4 +65,19 @@ static void far_transfers(void) {
   printf("%ld %ld\n", digits, moved);
 }
 
-MAIN_WITH_CASES(CASE(packed_state), CASE(wide_estimates), CASE(transaction), CASE(far_transfers))
+// Only for a program that lies below 4 GiB.
+static void far_call(void) {
+  long moved;
+  uint32_t pointer[] = {0, 0x33};
+  asm volatile(
+      "lea -128(%%rsp), %%rsp; mov %%rsp, %0; lea 1f(%%rip), %%edx; mov %%edx, (%1); lcall *(%1);"
+      "lea 2f(%%rip), %%edx; mov %%edx, (%1); ljmp *(%1);"
+      "1: sub %%rsp, %0; lretl; 2: lea 128(%%rsp), %%rsp"
+      : "=&r"(moved)
+      : "r"(pointer)
+      : "rdx", "cc", "memory");
+  printf("%ld\n", moved);
+}
+
+MAIN_WITH_CASES(CASE(packed_state), CASE(wide_estimates), CASE(transaction), CASE(far_transfers),
+                CASE(far_call))

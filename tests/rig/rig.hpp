@@ -37,6 +37,7 @@ class Rig {
   supervisor::HostPool& pool() { return *pool_; }
   HeldPages& pages() { return pages_; }
   const Experiment& experiment() const { return experiment_; }
+  const Topology& topology() const { return topology_; }
   VirtualTime now() const { return now_; }
 
   // All that has happened so far. Its `hosts` are the latest totals.

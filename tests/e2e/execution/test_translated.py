@@ -116,8 +116,9 @@ def test_a_smashed_return_address_faults_in_its_function(lab):
     assert "smash_return_address+" in (output.path / "crash" / "report.txt").read_text()
 
 
-def test_far_returns_and_selectors_do_as_on_linux(lab):
+def test_far_transfers_and_selectors_do_as_on_linux(lab):
     assert agrees_with_linux(lab, NEWER, "far_transfers") == "321 0\n"
+    assert agrees_with_linux(lab, f"{NEWER}_static", "far_call") == "8\n"
 
 
 def test_a_transaction_aborts(lab):
