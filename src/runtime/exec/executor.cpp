@@ -183,6 +183,7 @@ bool Executor::absorb_signal(int signal, const siginfo_t& info, greg_t* register
   if (signal != SIGSEGV || info.si_code != SEGV_ACCERR || !(registers[REG_ERR] & kWriteFault) ||
       !allows(address, PROT_WRITE))
     return false;
+  if (current.space->zeros.unseal(address, address + 1)) return true;
   if (pieces::allow_write(page_floor(address), state().origin) &&
       translation::is_translated_code(registers[REG_RIP])) {
     translation::recover(registers);

@@ -25,10 +25,12 @@ void leave_if_outside(uint64_t begin, uint64_t end) {
 
 void before_losing_pages(uint64_t begin, uint64_t end) {
   if (Rdma* rdma = current.host->rdma) rdma->keep_pages(begin, end);
+  current.space->zeros.unseal(begin, end);
 }
 
 void before_losing_all() {
   if (Rdma* rdma = current.host->rdma) rdma->forget_space();
+  current.space->zeros = {};
 }
 
 bool is_within_limit(size_t mappings) {
@@ -85,6 +87,7 @@ AddressSpace* AddressSpace::fork() {
   copy->has_run_shared_code = has_run_shared_code;
   copy->has_stray_fs_base_ = has_stray_fs_base_;
   copy->view_cuts_ = view_cuts_;
+  copy->zeros = zeros;
   copy->heap_end = heap_end;
   copy->stack_bottom = stack_bottom;
   copy->moves_ = moves_;
@@ -249,6 +252,7 @@ void AddressSpace::discard(uint64_t begin, uint64_t end) {
 
 long AddressSpace::protect(uint64_t begin, uint64_t end, int protection) {
   if (!is_mapped(begin, end)) return -ENOMEM;
+  zeros.unseal(begin, end);
   const size_t cuts = cuts_at(begin) + cuts_at(end);
   if (cuts != 0 && !is_within_limit(mappings_.size() + cuts)) return -ENOMEM;
   make_real_room();
@@ -301,6 +305,7 @@ void AddressSpace::move(uint64_t begin, uint64_t end, uint64_t destination) {
 
 void AddressSpace::stretch(uint64_t end, uint64_t new_end) {
   leave_if_outside(end, new_end);
+  zeros.unseal(end - 1, end);
   Mapping growth = *find(end - 1);
   growth.begin = end;
   growth.end = new_end;

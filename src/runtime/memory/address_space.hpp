@@ -19,6 +19,7 @@
 #include "runtime/fs/mapped_files.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/link/window.hpp"
+#include "runtime/memory/sealed_zeros.hpp"
 
 namespace slowlight::runtime {
 
@@ -157,6 +158,7 @@ class AddressSpace : public ListNode<> {
   uint64_t heap_end = layout::heap();  // brk's; any byte
   uint64_t stack_bottom = 0;           // of the main stack
   bool has_run_shared_code = false;    // so the executor must learn of every write to a view
+  SealedZeros zeros;
 
  private:
   size_t first_ending_after(uint64_t address) const;

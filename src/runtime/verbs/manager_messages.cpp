@@ -91,6 +91,7 @@ ManagerMessage::Bytes ManagerMessage::encode(uint32_t from_address, uint32_t to_
          std::min(offer.private_data_len, private_bytes(kind)));
   if (kind != Kind::kRequest) return bytes;
   write({48, 16}, 0xffff);  // the partition key
+  write({52, 32}, ~0U);     // the two LIDs, which Ethernet lacks
   write_gid(&bytes[kCommonHeaderBytes + 56], from_address);
   write_gid(&bytes[kCommonHeaderBytes + 72], to_address);
   write({93, 8}, 64);  // the hop limit

@@ -95,7 +95,7 @@ struct Object : ListNode<> {
   virtual ~Object();
 
   static uint32_t hash_of(uint8_t device, ObjectKind kind, uint32_t number) {
-    return mix(number, device << 8 | static_cast<uint8_t>(kind));
+    return (number << 8 | device << 4 | static_cast<uint8_t>(kind)) * 0x9e37'79b9'7f4a'7c15 >> 40;
   }
   uint32_t hash() const { return hash_of(context.device, kind, number); }
 

@@ -34,6 +34,7 @@ bool is_any_page_swapped() {
 // and so zeros. That depends on the machine, and must decide nothing but the work done.
 void for_each_run(uint64_t begin, uint64_t end, const auto& visit) {
   constexpr uint64_t kAskedBytesMin = 1024, kAskedPagesMax = 512;
+  if (current.space->zeros.contains(begin, end)) return visit(begin, end - begin, true);
   while (begin < end) {
     const Mapping& mapping = *current.space->find(begin);
     const uint64_t first = page_floor(begin);
@@ -133,6 +134,23 @@ void in_process_of(const Registration& memory, const auto& action) {
   });
 }
 
+// A busy host stores zeros packet by packet, and to ask the kernel each time would double its cost.
+void seal_if_untouched(uint64_t begin, uint64_t end) {
+  constexpr uint64_t kSealedBytesMin = 64 << 10;
+  if (end < begin + kSealedBytesMin || current.space->zeros.contains(begin, end)) return;
+  const Mapping& mapping = *current.space->find(begin);
+  if (mapping.end < end || mapping.file || mapping.protection != (PROT_READ | PROT_WRITE)) return;
+  // Where the kernel cannot say, a small range is worth reading.
+  constexpr uint64_t kReadBytesMax = 4 << 20;
+  bool is_zeros = true;
+  for_each_run(begin, end, [&](uint64_t place, size_t length, bool is_untouched) {
+    is_zeros =
+        is_zeros &&
+        (is_untouched || (end - begin <= kReadBytesMax && is_all_zeros(readable_at(place, length), length)));
+  });
+  if (is_zeros) current.space->zeros.seal(begin, end);
+}
+
 void keep_pages_of(Registration& memory, uint64_t begin, uint64_t end) {
   Vector<Registration::KeptPage> added(arena());
   for_each_part(memory, begin, end, by_runs([&](uint64_t first, size_t length, bool is_untouched) {
@@ -180,6 +198,7 @@ Registration::Registration(Domain& domain, const ib_uverbs_reg_mr& request)
       first_address(request.hca_va) {
   for (uint64_t place = begin; place < end; place = current.space->find(place)->end)
     is_shared |= current.space->find(place)->shared;
+  seal_if_untouched(page_ceil(begin), page_floor(end));
   registered_memory().registrations.push_back(*this);
   auto& told = command<rdma::Register>(context.device);
   told.address = first_address;

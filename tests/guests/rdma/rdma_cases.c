@@ -181,6 +181,23 @@ static void sparse(void) {
        !memcmp(memory + 3, memory + kHalf, kHalf - 3));
 }
 
+// However a region that was untouched gets its first byte, the device sees that.
+static void first_writes(void) {
+  int ends[2], status;
+  MUST(!pipe(ends));
+  for (int way = 0; way < 5; ++way) {
+    make_memory(MAP_PRIVATE);
+    MUST(!run((struct Work){IBV_WR_RDMA_WRITE, 0, kHalf, kHalf}));
+    if (way == 1) MUST(!mprotect(memory, kPage, PROT_READ | PROT_WRITE));
+    if (way == 2 && fork() == 0) _exit(--*(volatile char*)memory + 1);
+    if (way == 2) MUST(wait(&status) > 0 && status == 0);
+    if (way <= 2) memory[8] = 1;
+    if (way == 3) MUST(write(ends[1], "\1", 1) == 1 && read(ends[0], memory + 8, 1) == 1);
+    if (way == 4) MUST(!run((struct Work){IBV_WR_ATOMIC_FETCH_AND_ADD, 0, 8, 8, .operand = 1}));
+    MUST(!run((struct Work){IBV_WR_RDMA_WRITE, 0, kHalf, kHalf}) && memory[kHalf + 8] == 1 && !memory[kHalf]);
+  }
+}
+
 // The device keeps the pages that were registered, and never sees those that replace them.
 static void unmapping(void) {
   memset(memory, 'a', 3L * kPage);
@@ -295,6 +312,7 @@ int main(int count, char** words) {
   CASE(atomics_and_fences)
   CASE(shared_receives_and_events)
   CASE(sparse)
+  CASE(first_writes)
   CASE(fork_safety)
   CASE(unmapping)
   CASE(shared_memory)
