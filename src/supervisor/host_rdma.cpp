@@ -56,8 +56,10 @@ void HostRdma::begin(const Activation& activation, Run& run) {
       run.for_sockets.push_back(packet);
       continue;
     }
-    run.for_nics.emplace_back(packet.time, rdma::Parts{packet.body.head, packet.body.tail}, packet.sequence,
-                              packet.source, packet.bytes, packet.tos, packet.ttl, packet.nic);
+    run.for_nics.emplace_back() = {packet.time,     rdma::Parts{packet.body.head, packet.body.tail},
+                                   packet.sequence, packet.source,
+                                   packet.bytes,    packet.tos,
+                                   packet.ttl,      packet.nic};
     delivered_ += packet.bytes != 0;
     bytes_delivered_ += packet.bytes;
   }
@@ -135,9 +137,18 @@ bool HostRdma::take_lists(const Interval& interval, std::vector<Sent>& departure
 void HostRdma::end_activation() { nics_.events().watch(read_once(port_.watch)); }
 
 void HostRdma::depart(const rdma::Outgoing& packet, VirtualTime start, VirtualTime end) {
-  run_->departures.emplace_back(start, end, static_cast<uint32_t>(first_seq_ + sent_++), packet.frame,
-                                packet.destination, packet.bytes, packet.source_port, packet.destination_port,
-                                packet.protocol, packet.tos, packet.ttl, packet.nic);
+  run_->departures.emplace_back() = {start,
+                                     end,
+                                     static_cast<uint32_t>(first_seq_ + sent_++),
+                                     packet.frame,
+                                     packet.destination,
+                                     packet.bytes,
+                                     packet.source_port,
+                                     packet.destination_port,
+                                     packet.protocol,
+                                     packet.tos,
+                                     packet.ttl,
+                                     packet.nic};
 }
 
 void HostRdma::drop(const rdma::Arrival& arrival, DropReason reason) {
