@@ -65,6 +65,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Four figures that got worse when TCP followed Linux](tcp-four-worse-figures.md)
 - [The model's TCP against Linux's, under load](model-against-linux.md)
 - [TCP at less cost: streams that repeat](tcp-repeats.md)
+- [The RDMA NIC runs in the worker](rdma-nic.md)
 
 ## Switches and traffic
 

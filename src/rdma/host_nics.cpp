@@ -13,12 +13,23 @@ VirtualTime HostNics::host_due(VirtualTime host_wake) const {
       {host_wake, bus_.events.first_waking(), bus_.pauses.empty() ? kNever : bus_.pauses.front().time});
 }
 
+// Without a branch, which could not be predicted.
+inline Nic& HostNics::next_nic() {
+  size_t first = 0;
+  VirtualTime earliest = kNever;
+  for (size_t index = 0; const Nic& nic : nics_) {
+    first += (index++ - first) & -size_t{nic.next() < earliest};
+    earliest = std::min(earliest, nic.next());
+  }
+  return nics_[first];
+}
+
 // Within a picosecond: arrivals, commands, sockets' packets, and then each NIC's own work.
 std::optional<VirtualTime> HostNics::advance(std::span<const Arrival>& arrivals, VirtualTime horizon,
                                              VirtualTime host_wake) {
   const Duration delay = bus_.common.bus_delay;
   for (;;) {
-    Nic& nic = *std::ranges::min_element(nics_, {}, &Nic::next);
+    Nic& nic = next_nic();
     const VirtualTime arrival = arrivals.empty() ? kNever : arrivals.front().time;
     const VirtualTime command = bus_.commands.next() + delay, packet = next_of_sockets() + delay;
     const VirtualTime time = std::min({arrival, command, packet, nic.next()});
@@ -64,7 +75,9 @@ VirtualTime HostNics::wake() {
 }
 
 VirtualTime HostNics::last_activity() const {
-  return std::ranges::max_element(nics_, {}, &Nic::last_activity)->last_activity();
+  VirtualTime last;
+  for (const Nic& nic : nics_) last = std::max(last, nic.last_activity());
+  return last;
 }
 
 bool HostNics::take_packet(VirtualTime start, Outgoing packet, ByteView bytes) {

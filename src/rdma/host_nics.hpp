@@ -49,6 +49,7 @@ class HostNics {
   void serialize(Decoder& archive);
 
  private:
+  Nic& next_nic();
   VirtualTime host_due(VirtualTime host_wake) const;
   VirtualTime next_of_sockets() const { return of_sockets_.empty() ? kNever : of_sockets_.front().first; }
   void serialize(auto& archive, const std::function<void(Outgoing&)>& serialize_body);

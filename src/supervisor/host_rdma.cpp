@@ -136,19 +136,21 @@ bool HostRdma::take_lists(const Interval& interval, std::vector<Sent>& departure
 
 void HostRdma::end_activation() { nics_.events().watch(read_once(port_.watch)); }
 
+// Field by field: a temporary would be built on the stack and read back before its stores have landed.
 void HostRdma::depart(const rdma::Outgoing& packet, VirtualTime start, VirtualTime end) {
-  run_->departures.emplace_back() = {start,
-                                     end,
-                                     static_cast<uint32_t>(first_seq_ + sent_++),
-                                     packet.frame,
-                                     packet.destination,
-                                     packet.bytes,
-                                     packet.source_port,
-                                     packet.destination_port,
-                                     packet.protocol,
-                                     packet.tos,
-                                     packet.ttl,
-                                     packet.nic};
+  Sent& sent = run_->departures.emplace_back();
+  sent.start = start;
+  sent.end = end;
+  sent.sequence = first_seq_ + sent_++;
+  sent.body = packet.frame;
+  sent.destination = packet.destination;
+  sent.bytes = packet.bytes;
+  sent.source_port = packet.source_port;
+  sent.destination_port = packet.destination_port;
+  sent.protocol = packet.protocol;
+  sent.tos = packet.tos;
+  sent.ttl = packet.ttl;
+  sent.nic = packet.nic;
 }
 
 void HostRdma::drop(const rdma::Arrival& arrival, DropReason reason) {

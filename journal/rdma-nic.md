@@ -1,0 +1,62 @@
+# The RDMA NIC runs in the worker
+
+A prototype with the NIC inside the runtime cost 3 to 16 core-µs a packet, mostly in changes of process. The target was 1.3, and 2.5 with fresh bytes.
+So the NIC runs on the engine's threads, and its host runs only for messages.
+
+## Decisions
+
+**It sits behind `HostPool`, and its packets are ordinary bodies.** The plan had an element of its own, 64-byte headers, and payloads that cross ahead of
+their packets. That needs new cases in the exchange of bodies, checkpoints, captures and replay. A RoCE packet as a head of 192 bytes and a tail that points at
+a shared page, or at zeros, needs none: the engine did not change. The price is a frame of 256 bytes for each packet in flight.
+
+**Two clocks, a bus delay *d* apart.** The NICs run until *d* after the host is next due, and the host until *d* after that. For this to hold, sockets'
+packets must take the bus too, so they leave *d* later than on a host without RDMA. The runtime's NIC still times them at the link's rate, and is held back with
+pause frames when too many wait. So it did not change either.
+
+**Placements wake nobody.** They wait in a list, where zeros that the host slept through are joined. How they are joined depends on horizons, which is why the
+contract lets a placement change nothing but memory.
+
+**Packets may be accepted in any order, but take effect in order.** Storing each on arrival needs an address in every header, and lets a late packet of one write
+overwrite a later write. Holding early packets costs nothing for zeros, gives the same completion times, and lets one responder serve both formats.
+
+**The NIC owns the cumulative acknowledgement.** It writes `delivered` into every reply and applies the peer's. A transport cannot complete what has not arrived,
+so that needs no audit.
+
+**Responses are a second connection.** In one stream with requests, a response could wait behind a send that the peer refuses until that very response comes.
+In RoCE's format that connection acknowledges itself, so go-back-N paces responses without knowing of them. Real NICs have one rate for both.
+
+**DCQCN is the NICs' variant,** with periodic checks for alpha and for cuts. Its defaults were written from memory of HPCC's ns-3 setting, and have not been compared
+with that simulator or with hardware.
+
+## Measurements
+
+Whole runs of the `rdma` player on one thread, launch included, at 400 Gb/s and 1 µs a link with PFC and ECN. The machine's 32 cores had a load of 30 to 110,
+and the same run differed by half, so these are upper bounds.
+
+| Traffic | Core-µs a data packet |
+|---|---|
+| 128 hosts, 128 MiB to the next host | 0.76 |
+| 512 hosts of 8 NICs on rails, 16 MiB on each to the next host | 1.02 |
+| 1,024 hosts, 64 MiB to the next pod | 1.14; 1.6 to 1.7 under `perf` |
+| The training step on 64 NICs | 1.12 to 1.29 |
+| 1,024 hosts, 1 ms of web search at half load | 2.54, beside 3.33 for `transport` on sockets |
+| The first with fresh bytes | 3.9 |
+
+The NIC is 30 to 38% of a run without payloads. With fresh bytes the worker is half of the time; a byte is made, copied four times and checked, mostly out of the cache.
+The next step there is to let packets point into the sender's block, which would spare one copy, but lets a guest change bytes in flight.
+
+The worker holds 40 kB a NIC on the rails, fabric included. Permutations that leave megabytes queued at each port take 130 to 200 kB, which is about what the frames of those packets need.
+
+| Change, with both builds at once on one core | CPU |
+|---|---|
+| Prefetching in six steps, each host a step behind the last; payloads in slabs of 16 pages, hashed while hot and placed by reference | −5% and −9% without payloads, −17% with |
+| Choosing among a host's NICs without a branch, and listing departures field by field | −3% on the training step |
+
+Prefetching gained less than the profile promised, because its largest entry was no ordinary miss. A connection had one timer for its pacing and its timeout, so each
+paced packet left a dead entry for the distant timeout in the heap. With two timers, `pop_timer` fell from 7% of a permutation to 1%.
+
+## Left as it is
+
+- A checkpoint holds a NIC's live payloads in its host's image, not in the `PageStore`, so they are saved again each time.
+- A repeated page is shared only with the page before it. Between workers the dictionary finds other repeats by comparing them.
+- In the extended format, a requester whose read was acknowledged waits for ever if the responder then vanishes.
