@@ -16,6 +16,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Cheaper windows: probes, bodies, epochs and shapes](cheaper-windows.md)
 - [Overlapping causal rounds: built, and dropped](overlapping-rounds.md)
 - [Causal sync with shared buffers, PFC and rerouting](promises-of-switches.md)
+- [The switches' quick path](switch-speed.md)
 - [Relaying frames, and spinning](relaying-frames.md)
 - [What splitting a run costs inside a worker](lanes.md)
 - [Shipping packets between machines](shipping-bodies.md)

@@ -21,6 +21,7 @@ CensusTaker::CensusTaker(Partition& partition)
       is_sent_here_.push_back(partition.is_local(layout.sender(topology.link(port).reverse)));
   }
   counts_.resize(is_sent_here_.size());
+  held_.resize(is_sent_here_.size());
   for (const Element& element : layout.elements()) first_inputs_.push_back(first_cables_[element.node]);
 }
 
@@ -73,7 +74,8 @@ void CensusTaker::count_switches(Census& census) {
       census.uncounted += each.upper_balance();
       if (lossless_ != UINT8_MAX) each.visit_leaving(~lossless_, follow);
       if (is_upper(group.stage))
-        stocks_[layout.element(element).node - layout.topology().hosts()].add(each.take_stock(lossless_));
+        stocks_[layout.element(element).node - layout.topology().hosts()].add(
+            each.take_stock(lossless_, std::span(held_).subspan(first_inputs_[element])));
     }
     if (!is_upper(group.stage) && lossless_ == UINT8_MAX) continue;
     partition_.collect_mail(id);
@@ -97,15 +99,16 @@ Census CensusTaker::take() {
   }
   for (size_t cable = 0; const NodeId node : upper_switches_) {
     Stock stock = std::exchange(stocks_[node - topology.hosts()], {});
-    uint64_t received_max = 0, bound_max = 0;
+    uint64_t held_max = 0, bound_max = 0;
     for (const size_t end = cable + topology.node(node).link_count; cable < end; ++cable) {
       const Counts counts = std::exchange(counts_[cable], {});
       stock.bytes += counts.coming_bytes;
-      uint64_t& most = is_sent_here_[cable] != 0 ? stock.sent_on_input_max : received_max;
-      most = std::max(most, counts.coming_bytes);
+      const uint64_t sent = is_sent_here_[cable] != 0 ? counts.coming_bytes : 0;
+      stock.sent_on_input_max = std::max(stock.sent_on_input_max, sent);
+      held_max = std::max(held_max, std::exchange(held_[cable], 0) + counts.coming_bytes - sent);
       bound_max = std::max(bound_max, counts.lossy_bound_bytes);
     }
-    stock.held_of_input_max += received_max;
+    stock.held_of_input_max += held_max;
     stock.lossy_bound_max += bound_max;
     if (stock.bytes != 0 || stock.lossy_bound_max != 0) census.stocks.emplace_back(node, stock);
   }

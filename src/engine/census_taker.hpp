@@ -51,6 +51,7 @@ class CensusTaker {
   IdTable<NodeId, uint32_t> first_cables_;     // where its own are in counts_, or kNotUpper
   IdTable<ElementId, uint32_t> first_inputs_;  // the same, by element
   std::vector<Counts> counts_;                 // all zeros after take()
+  std::vector<uint64_t> held_;                 // likewise: what each one's input has queued
   std::vector<uint8_t> is_sent_here_;          // of each one's input
   std::vector<NodeId> upper_switches_;         // in that order
   std::vector<Stock> stocks_;                  // by switch, from the first ToR; all zeros after take()

@@ -81,7 +81,7 @@ class FullSwitch final : public SwitchElement {
 
   static constexpr uint32_t kNoPort = UINT32_MAX;
 
-  uint64_t held_of_input_max() const override { return buffer_.held_max(); }
+  void add_held(std::span<uint64_t> by_input) const override { buffer_.add_held(by_input); }
 
   // full_switch.cpp
   bool are_ports_independent(std::span<const Packet> arrivals, Period& during, Workspace& workspace);

@@ -34,20 +34,14 @@ bool SharedBuffer::surely_admits(std::span<const uint64_t> bytes_by_input, uint6
   uint64_t bytes_max = queue_bytes_max;
   for (size_t index = 0; const InputState& input : inputs_) {
     if (input.to_pause != 0) return false;
-    uint32_t held = 0;
-    for (const Account& account : input.accounts) held = std::max(held, account.shared_bytes);
-    bytes_max = std::max(bytes_max, held + bytes_by_input[index++]);
+    bytes_max = std::max(bytes_max, input.held_max() + bytes_by_input[index++]);
   }
   const uint64_t total = std::reduce(bytes_by_input.begin(), bytes_by_input.end());
   return total <= free_bytes_ && bytes_max <= rule_.threshold_with(free_bytes_ - total);
 }
 
-uint32_t SharedBuffer::held_max() const {
-  uint32_t held = 0;
-  for (const InputState& input : inputs_) {
-    for (const Account& account : input.accounts) held = std::max(held, account.shared_bytes);
-  }
-  return held;
+void SharedBuffer::add_held(std::span<uint64_t> by_input) const {
+  for (size_t index = 0; const InputState& input : inputs_) by_input[index++] += input.held_max();
 }
 
 // Only a packet that leaves can release it, and what leaves is taken out of the headroom first.

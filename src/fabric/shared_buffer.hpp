@@ -59,8 +59,8 @@ class SharedBuffer {
   // Since it was made. That is not saved.
   bool has_refused() const { return has_refused_; }
 
-  // Of one input at one priority.
-  uint32_t held_max() const;
+  // Adds each input's fullest account.
+  void add_held(std::span<uint64_t> by_input) const;
 
   void take(uint32_t bytes) { free_bytes_ -= bytes; }
   void release(uint32_t bytes) { free_bytes_ += bytes; }
@@ -128,6 +128,12 @@ class SharedBuffer {
     uint32_t headroom_bytes = 0;
   };
   struct InputState {
+    uint32_t held_max() const {
+      uint32_t held = 0;
+      for (const Account& account : accounts) held = std::max(held, account.shared_bytes);
+      return held;
+    }
+
     uint32_t headroom_bytes_max = 0;  // for each priority
     uint8_t lossless = 0;
     uint8_t to_pause = 0;

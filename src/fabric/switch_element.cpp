@@ -164,7 +164,7 @@ void SwitchElement::record_tallies(Segment& records) {
   }
 }
 
-Stock SwitchElement::take_stock(uint8_t lossless) const {
+Stock SwitchElement::take_stock(uint8_t lossless, std::span<uint64_t> held_by_input) const {
   // So little might as well be one input's, which spares a look at every account.
   constexpr uint64_t kFewBytes = 10'000;
   Stock stock;
@@ -176,7 +176,11 @@ Stock SwitchElement::take_stock(uint8_t lossless) const {
     stock.bytes += port.queued_bytes;
     stock.lossy_queue_max = std::max(stock.lossy_queue_max, lossy);
   }
-  stock.held_of_input_max = stock.bytes <= kFewBytes ? stock.bytes : held_of_input_max();
+  if (stock.bytes <= kFewBytes) {
+    stock.held_of_input_max = stock.bytes;
+  } else {
+    add_held(held_by_input);
+  }
   return stock;
 }
 

@@ -44,8 +44,9 @@ class SwitchElement {
 
   // ---- At rest, in a layout with two forms.
 
-  // Of its queues. All but the `lossless` priorities count as lossy.
-  Stock take_stock(uint8_t lossless) const;
+  // Of its queues. All but the `lossless` priorities count as lossy. What an input holds is either in the
+  // stock, or added to `held_by_input`.
+  Stock take_stock(uint8_t lossless, std::span<uint64_t> held_by_input) const;
 
   // Each packet of these priorities that is queued for another switch, with that switch.
   void visit_leaving(uint8_t priorities, const std::function<void(NodeId, const Packet&)>& visitor);
@@ -110,8 +111,8 @@ class SwitchElement {
 
   SwitchElement(Network& network, ElementId id);
 
-  // Of the queued bytes of one input at one lossless priority.
-  virtual uint64_t held_of_input_max() const { return 0; }
+  // Adds the most that each input has queued at one lossless priority.
+  virtual void add_held(std::span<uint64_t> /*by_input*/) const {}
 
   PortRules rules_for(LinkId link) const;
   LinkId link_of(const SwitchPort& port) const {

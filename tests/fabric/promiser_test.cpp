@@ -50,7 +50,10 @@ class BlockedCore {
     Census census;
     census.reached.fill(kTimeZero);
     const uint8_t lossless = lossless_everywhere(network_.experiment.switches, network_.topology);
-    census.stocks.emplace_back(layout_.element(id_).node, element_->take_stock(lossless));
+    std::vector<uint64_t> held(layout_.pods());
+    Stock stock = element_->take_stock(lossless, held);
+    stock.held_of_input_max += std::ranges::max(held);
+    census.stocks.emplace_back(layout_.element(id_).node, stock);
     return census;
   }
 
