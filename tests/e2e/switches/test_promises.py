@@ -1,7 +1,7 @@
 """Causal sync gains several links for each exchange where ports affect each other, and changes no result."""
 import pytest
 
-from harness import fat_tree, flow_experiment
+from harness import fat_tree, flow_experiment, slowlight
 
 PFC = {"routing": "spray", "shared_buffer": {"size": "16MB"}, "pfc": {"priorities": "all"},
        "tor": {"shared_buffer": {"size": "12MB", "alpha": 0.004}}}
@@ -25,3 +25,4 @@ def test_an_exchange_gains_three_and_a_half_links(lab, settings):
     assert apart.table("counters.csv") == alone.table("counters.csv")
     windows = sum(int(row["windows"]) for row in apart.table("partitions.csv")) / 4
     assert windows < 2100 / 2 / 3.5
+    slowlight("verify", apart.path)
