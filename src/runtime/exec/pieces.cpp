@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.hpp"
 #include "runtime/exec/code_pages.hpp"
 
 namespace slowlight::runtime::pieces {
@@ -29,6 +30,7 @@ struct KnownStep {
   uint64_t address;
   uint64_t generation;         // of the worker's cache
   uint64_t bytes[2], mask[2];  // of its instruction
+  const KnownStep* later;      // what was needed a few steps on, the last time
   bool checks_fs;
   Step step;
 };
@@ -37,6 +39,17 @@ struct KnownStep {
 // a process share these, and a wait cannot make one wrong.
 constexpr size_t kStepWays = 4, kStepPlaces = 1024;
 constinit KnownStep known_steps[kStepWays][kStepPlaces] = {};
+constinit KnownStep* recent_steps[4] = {};
+
+// A proof begins with cold caches, and takes the same steps as the last.
+const Step& use_step(KnownStep& known) {
+  for (size_t at = 0; known.later && at < sizeof known + 48; at += 64)
+    prefetch_line(reinterpret_cast<const char*>(known.later) + at);
+  KnownStep* oldest = &known;
+  for (KnownStep*& recent : recent_steps) std::swap(recent, oldest);
+  if (oldest) oldest->later = &known;
+  return known.step;
+}
 
 // All zeros is empty.
 struct Lookup {
@@ -171,12 +184,12 @@ Step step_at(uint64_t address) {
     bytes.copy(reinterpret_cast<char*>(words), bytes.size());
   }
   const bool checks_fs = current.space->has_stray_fs_base();
-  for (const auto& way : known_steps) {
-    const KnownStep& known = way[address % kStepPlaces];
+  for (auto& way : known_steps) {
+    KnownStep& known = way[address % kStepPlaces];
     if ((words[0] & known.mask[0]) == known.bytes[0] && (words[1] & known.mask[1]) == known.bytes[1] &&
         known.step.length != 0 && known.step.length <= bytes.size() &&
         known.generation == translation::cache_header().generation && known.checks_fs == checks_fs)
-      return known.step;
+      return use_step(known);
   }
   KnownStep& known = known_steps[0][address % kStepPlaces];
 

@@ -19,8 +19,9 @@ constexpr int64_t kPollsBeforeProof = 512;
 constexpr uint32_t kVisitsMax = 4;
 constexpr uint32_t kDoublingsMax = 12;
 
-// A host with RDMA that is awake is activated about once a microsecond, and a proof costs about two of those.
-constexpr Duration kPollSkipMin = 2us;
+// A host with RDMA that is awake is activated about once a microsecond, which costs as much as 100 steps of a
+// proof.
+constexpr Duration kSkipMinForStep = 10ns;
 constexpr uint32_t kPollsToPassMin = 8, kPollDoublingsMax = 10;
 
 // See Slopes::advance.
@@ -190,7 +191,7 @@ void PollSkipper::skip(Thread& thread) {
   host.core.advance_to(now() + rounds * period_);
   count_instructions(rounds % kSliceInstructions * steps_);
   if (rounds >= kSliceInstructions / steps_) failures_ = slices_to_pass_ = 0;
-  if (polls_ == 0 || rounds * period_ < kPollSkipMin) return;
+  if (polls_ == 0 || rounds * period_ < steps_ * kSkipMinForStep) return;
   poll_failures_ = failures_ = slices_to_pass_ = 0;
   host.spin.polls_to_pass = (kRealRounds + 2) * polls_;  // those that are left before the event
 }
