@@ -116,6 +116,9 @@ With four pods, ECMP and the bundled transport, whose queues then grow to a mega
 The parts in one partition are now added input by input. A core's parts lie in many, and their fullest accounts are still added up. A lasting storm costs 3% more windows than strict sync, and a survey for every 32.
 The first table was taken before this change.
 
+`training-16384.yaml` then ran 3 ms on all its NICs, with `forward: 20us`, 8 microbatches, and sizes of 400 kB and 4 MB. It gained 3.60 link delays a window, from 3.9 early on to 3.1 in the densest part.
+It was interrupted and resumed from a checkpoint on the way, and had one worker's digest.
+
 ## Left open
 
 - With a pod on several machines the loop between a ToR and the down ports above it crosses a cut, so an exchange gains one link, and the switches stay joined. A part for each down port, beside its rack, would make that two.

@@ -119,6 +119,13 @@ TEST_F(CoordinatorTest, a_depot_s_late_answer_starts_the_recovery_again_only_onc
   EXPECT_EQ(coordinator_->incarnation().number, 2);
 }
 
+TEST_F(CoordinatorTest, an_error_of_the_model_ends_the_run_without_a_recovery) {
+  const auto before = coordinator_->recoveries();
+  say(0, Trouble{Trouble::Kind::kModel, "broken switch promise"});
+  EXPECT_GE(coordinator_->phase(), Coordinator::Phase::kEnding);
+  EXPECT_EQ(coordinator_->recoveries(), before);
+}
+
 TEST_F(CoordinatorTest, a_worker_that_answers_no_roll_call_is_named_and_then_left_out) {
   stuck_ = 1;
   say(0, Trouble{Trouble::Kind::kLinkBroken});
