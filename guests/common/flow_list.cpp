@@ -105,10 +105,12 @@ std::optional<Flow> FlowList::find(uint32_t id) const {
   if (!by_id_.empty()) return by_id_.contains(id) ? Cursor(by_id_.at(id)).next() : std::nullopt;
   for (std::string_view rows = rows_; !rows.empty();) {
     const size_t middle = rows.substr(0, rows.size() / 2).rfind('\n') + 1;
-    Cursor probe(rows.substr(middle));
-    const std::optional<Flow> flow = probe.next();
-    if (flow && flow->id == id) return flow;
-    rows = flow && flow->id < id ? probe.rows_ : rows.substr(0, middle);
+    std::string_view later = rows.substr(middle), row;
+    while (row.empty() && !later.empty()) row = take_row(later);
+    uint32_t found = UINT32_MAX;
+    std::from_chars(row.begin(), row.end(), found);
+    if (found == id) return parse(row);
+    rows = found < id ? later : rows.substr(0, middle);
   }
   return {};
 }
