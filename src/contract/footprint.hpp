@@ -26,13 +26,16 @@ class alignas(64) Footprint {
     kSocket,       // the last that a call has used
     kCallerEntry,  // of the translation::Directory, for the code that waits
     kVdsoEntry,
+    kBuffers,  // the first small ones of the pool
     // The guest's.
     kThreadData,
     kStack,
     kCallersStack,
     kCallVariable,   // what libc reads before the call in which the thread waits
     kClockVariable,  // and before it reads the clock
-    kLastRead,       // the last large buffers of its calls
+    kHeaders,        // the last that it has received messages with
+    kVectors,
+    kLastRead,  // the last large buffers of its calls
     kLastWritten,
     kParts,
   };

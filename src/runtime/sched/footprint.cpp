@@ -57,9 +57,11 @@ const void* directory_entry(uint64_t address) {
   footprint.set(Footprint::kThread, current.thread, 384);
   footprint.set(Footprint::kProcess, current.process, 192);
   footprint.set(Footprint::kThreadData, fs_base);
-  footprint.set(Footprint::kCallerEntry, directory_entry(registers.rip), 1);
+  footprint.set(Footprint::kCallerEntry, directory_entry(registers.rip - 16 * kPageBytes),
+                32 * sizeof(translation::Directory::Entry));
   footprint.set(Footprint::kVdsoEntry, directory_entry(layout::vdso()), 1);
-  footprint.set(Footprint::kStack, registers.rsp, 512);
+  footprint.set(Footprint::kStack, registers.rsp - 128, 1536);
+  footprint.set(Footprint::kBuffers, host.port->at(PoolLayout::kNearSmall.offset), 1);
   footprint.set(Footprint::kCallersStack, registers.rsp + kPageBytes);
   if (const uint64_t variable = variable_read_before(registers.rip))
     footprint.set(Footprint::kCallVariable, variable);

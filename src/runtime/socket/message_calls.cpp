@@ -88,6 +88,9 @@ constexpr uint32_t kPrefetchedMessages = 16;
                    {GuestPtr(header.msg_control), header.msg_controllen}};
   const long result = socket.receive(message);
   if (result < 0) return result;
+  Footprint& footprint = current.host->port->footprint;
+  footprint.set(Footprint::kHeaders, guest_header.address(), 3 * sizeof(mmsghdr));
+  footprint.set(Footprint::kVectors, header.msg_iov, 12 * sizeof(iovec));
   const auto [answer, passed] = guest_writable(guest_header.as<mmsghdr>(), header_bytes);
   if (!passed) return -EFAULT;
   if (header.msg_name) {
