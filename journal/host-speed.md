@@ -20,7 +20,7 @@ of a case had one digest. Instructions were counted by single-stepping a pack.
 | Checks of guests' pointers by two bytes, copies that keep their place in registers, unrolled copying and hashing | −1.6% together, which is within the noise |
 | **Keeping RDMA, further NICs and the run's end out of flattened calls** | −3.5%, −5.5%, which only undid what those features had cost |
 | Message headers, the first transmit buffers, more stack and more of the directory in the footprint | −2.0%, −2.1%, −1.9%; other cases −0.7% to −2.6% |
-| **Two packs for each thread of a small experiment**, as below | Daily −16%, and −26% of its wall time |
+| **Two packs for each thread of a small experiment**, as below | Daily −16% and −10% in two sittings; its wall time −26% and −19% |
 
 **The compiler deleted prefetches again.** GCC drops a call to a function that only prefetches, and since the supervisor became one unit it could see three of those.
 The sign was a function missing from the profile, next to a load that took 3%. `base/prefetch.hpp` now has them as volatile assembly.
@@ -61,6 +61,19 @@ so no queue promises more. Only undoing a guest's work would.
 
 With one group a thread, chance alone makes some group look hot, and new cuts probably cost so much because they go through packs. With two, whole packs move instead.
 Rack units use the least CPU but were no faster, so they might suit a sweep that shares its cores.
+
+A second sitting, with seed 9234 on an AMD EPYC of family 25, also halved the hosts (85ab21c4):
+
+| Groups of hosts | 320 hosts | 160 hosts |
+|---|---|---|
+| Release 0.2.0 | 2.9, 2.9, 2.9 | 2.2, 2.3, 2.2 |
+| One for each thread | 2.7, 2.6, 2.5 | **2.0, 2.5, 2.2** |
+| The same, hot only at twice the usual threshold | | 2.0, 1.9, 1.9 |
+| Two | **2.0, 2.3, 2.1** | 2.3, 2.2, 2.3 |
+| Two, with that threshold | 2.3, 2.0, 2.1 | 2.1, 2.2, 2.1 |
+
+So a thread gets two packs only from 16 hosts on, and **with ten hosts a thread the run is no faster than the release's**. The higher threshold was not kept, since it was not tried
+on real hot spots (`bench/hot_spots.py`).
 
 ## Against release 0.2.0
 
