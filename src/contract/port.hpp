@@ -321,11 +321,11 @@ struct Port {
 
   alignas(64) uint8_t buffer_states[1024];  // see transmit_pool.hpp
   NicPort nics[kNics];
-  VirtualTime last_exit;       // of a process; kept by the host
-  uint64_t dropped_unsent;     // packets, by Linux's stack since time zero
-  uint64_t retransmissions;    // by the model's TCP since time zero
-  uint64_t has_sent_datagram;  // to another host, so that it may hold a repeat which no stack can see
-  uint64_t traps;  // the faults and instructions that the runtime has handled, for the watchdog to allow for
+  VirtualTime last_exit;             // of a process; kept by the host
+  uint64_t dropped_unsent;           // packets, by Linux's stack since time zero
+  uint64_t retransmissions;          // by the model's TCP since time zero
+  uint64_t has_sent_datagram;        // to another host, so that it may hold a repeat which no stack can see
+  uint32_t traps, slices;            // handled and ended so far, for the watchdog to allow for. They wrap.
   VirtualTime in_vain_from;          // another host has failed by then, so this one need compute no longer
   uint32_t wide_features;            // all that any WideState of the host has had, and so its CPU must have
   uint64_t output_bytes;             // of the journal since time zero, without measurements

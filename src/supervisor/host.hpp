@@ -26,7 +26,7 @@ class Host {
   // What the watchdog has seen of this host.
   struct Watch {
     VirtualTime clock = kNever;
-    uint64_t traps = 0;
+    uint32_t traps = 0, slices = 0;
     double cpu_s = 0;  // used by its programs since the clock first showed that
     double fired_cpu_s = 0;
     unsigned looks_asleep = 0;

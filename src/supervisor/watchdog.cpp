@@ -26,8 +26,10 @@ constexpr double kOwnShareMin = 0.05;
 // What has been passed once is no endless loop, unless the program is not deterministic.
 constexpr double kSlowerMax = 20;
 
-double programs_share(double used_s, uint64_t traps) {
-  return std::max(used_s - static_cast<double>(traps) * kTrapSecondsMax, used_s * kOwnShareMin);
+// While slices end, the runtime's own watchdog counts the instructions, whatever time they take here.
+double programs_share(double used_s, uint32_t traps, uint32_t slices) {
+  const double traps_s = std::min(traps * kTrapSecondsMax, used_s);
+  return traps_s * kOwnShareMin + (slices == 0 ? used_s - traps_s : 0);
 }
 
 bool is_asleep(const Host& host) {
@@ -52,16 +54,17 @@ void examine(Host& host, Context& context) {
 
   Host::Watch& watch = host.watch;
   const VirtualTime clock = host.block().port().now;
-  const uint64_t traps = host.block().port().traps;
+  const uint32_t traps = host.block().port().traps, slices = host.block().port().slices;
   // The process's time is the pack's. A look vouches for who has used it only since the one before.
   const double cpu_s = cpu_seconds_of(host);
   const double used_s = cpu_s - std::exchange(host.pack().cpu_s, cpu_s);
   if (clock != watch.clock) {
-    watch = {clock, traps};
+    watch = {clock, traps, slices};
     return;
   }
-  watch.cpu_s += programs_share(std::clamp(used_s, 0.0, to_seconds(kWatchdogPeriod)),
-                                traps - std::exchange(watch.traps, traps));
+  watch.cpu_s +=
+      programs_share(std::clamp(used_s, 0.0, to_seconds(kWatchdogPeriod)),
+                     traps - std::exchange(watch.traps, traps), slices - std::exchange(watch.slices, slices));
   const bool asleep = used_s == 0 && is_asleep(host) && host.is_running();
   watch.looks_asleep = asleep ? watch.looks_asleep + 1 : 0;
   if (watch.looks_asleep == kLooksAsleepMax) return put_down(host, overwritten(host.id(), "runtime"));

@@ -69,6 +69,59 @@ static void awaited_calls(void) {
   pthread_join(thread, NULL);
 }
 
+static void* work_and_sleep(void* unused) {
+  const long end = clock_ns(CLOCK_MONOTONIC) + 1000000;
+  for (int i = 0; i < 1000; ++i) eventfd_write(fd, 1);
+  is_over = 1;
+  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &(struct timespec){end / 1000000000, end % 1000000000}, 0);
+  printf("%ld\n", clock_ns(CLOCK_MONOTONIC) - end);
+  return unused;
+}
+
+// Prints how late the other thread wakes.
+static void sleep_in_debt(void) {
+  pthread_t thread;
+  fd = eventfd(0, 0);
+  pthread_create(&thread, NULL, work_and_sleep, NULL);
+  while (!is_over) ++rounds;
+  pthread_join(thread, NULL);
+}
+
+static void* compute_for_a_while(void* length) {
+  long batches = 0;
+  for (volatile long i = 0; i < 4000000;) ++i;
+  for (const long start = clock_ns(CLOCK_MONOTONIC); clock_ns(CLOCK_MONOTONIC) < start + 500; ++batches)
+    for (volatile long i = 0; i < (long)length;) ++i;
+  return (void*)batches;
+}
+
+// Two threads look at the clock between batches, for 500 ns. Prints how many they make.
+static void compute_in_batches(long length) {
+  pthread_t thread;
+  void* others = NULL;
+  pthread_create(&thread, NULL, compute_for_a_while, (void*)length);
+  const long own = (long)compute_for_a_while((void*)length);
+  pthread_join(thread, &others);
+  printf("%ld\n", own + (long)others);
+}
+
+static void short_batches(void) { compute_in_batches(100000); }
+static void long_batches(void) { compute_in_batches(3000000); }
+
+// Each instruction takes the time of dozens.
+static void slow_instructions(void) {
+  for (int i = 0; i < 50000; ++i) asm volatile(".rept 100; clflush (%rsp); mfence; orb $0, (%rsp); .endr");
+  puts("done");
+}
+
+// Says how many thousand times it has asked, for ever.
+static void asking_the_cpu(void) {
+  for (;;) {
+    for (int i = 0; i < 1000; ++i) asm volatile("xor %%eax, %%eax; cpuid" ::: "rax", "rbx", "rcx", "rdx");
+    printf("%ld\n", ++rounds);
+  }
+}
+
 static void count_for_ever(void) {
   for (;;) ++rounds;
 }
@@ -100,4 +153,5 @@ __attribute__((naked)) static void smash_return_address(void) {
 
 MAIN_WITH_CASES(CASE(yielding), CASE(reading_clock), CASE(pausing), CASE(spinning), CASE(polling),
                 CASE(working), CASE(sending), CASE(awaited_calls), CASE(count_for_ever), CASE(stopped),
-                CASE(filling), CASE(smash_return_address))
+                CASE(sleep_in_debt), CASE(short_batches), CASE(long_batches), CASE(slow_instructions),
+                CASE(asking_the_cpu), CASE(filling), CASE(smash_return_address))

@@ -9,8 +9,8 @@
 namespace slowlight::runtime {
 namespace {
 
-// So many traps excuse any slice's real time, which leaves the worker's own watchdog to what is not counted.
-constexpr uint64_t kTrapsPerSlice = 1024;
+// What the watchdog adds for each emulated instruction. Or an endless loop of those would take hours to end.
+constexpr uint64_t kEmulationInstructions = 256;
 
 // A watch that proves nothing costs a third of a turn.
 constexpr uint32_t kTurnsPerWatch = 16;
@@ -44,11 +44,13 @@ AfterSlice end_slice(Thread& thread) {
   count_instructions(0);
   Host& host = this_host();
   Stall& stall = host.stall;
-  host.port->traps += kTrapsPerSlice;
+  ++host.port->slices;
   if (stall.time != now()) stall = {now()};
   if (std::exchange(stall.turn, host.core.turns()) != host.core.turns()) stall.turn_slices = 0;
   const bool has_stalled = std::exchange(stall.slices, stall.slices + slices) != 0;
-  const uint64_t stalled_ns = (stall.slices - 1) * kSliceInstructions / kInstructionsPerNs;
+  const uint64_t stalled_ns =
+      ((stall.slices - 1) * kSliceInstructions + stall.emulated * kEmulationInstructions) /
+      kInstructionsPerNs;
   if (has_stalled && (stalled_ns > static_cast<uint64_t>(to_ns(host.port->config.watchdog)) ||
                       now() >= host.port->in_vain_from))
     fail_as_overdue(thread);

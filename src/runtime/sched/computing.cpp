@@ -14,11 +14,18 @@ Computing& computing_in_this_turn() {
   return computing;
 }
 
+void deduct_idle_time(Thread& thread) {
+  const Duration idle = this_core().idle_time - std::exchange(thread.idle_deducted, this_core().idle_time);
+  thread.unpaid -= std::min(thread.unpaid, idle);
+}
+
 }  // namespace
 
 void yield_while_computing() {
   Host& host = this_host();
+  if (computing_in_this_turn().calls != 0) return yield_thread();  // they just could not move the clock
   this_thread().is_computing = true;
+  this_thread().computed_at = cpu_time_of(this_thread());
   ++host.computing.threads;
   host.call_cost = {};
   yield_thread();
@@ -32,14 +39,18 @@ void end_computing(Thread& thread) {
 }
 
 void defer_cost(Duration cost) {
+  deduct_idle_time(this_thread());
   this_thread().unpaid += cost;
   this_thread().attention = true;
 }
 
-void defer_cost_of_call(Thread& thread) {
+Duration defer_cost_of_call(Thread& thread) {
+  const Duration cost = this_host().port->config.call_cost;
   computing_in_this_turn().unpaid_before = thread.unpaid;
-  defer_cost(this_host().port->config.call_cost);
+  if (thread.computed_at == cpu_time_of(thread)) return std::max(cost, kFruitlessCostMin);
+  defer_cost(cost);
   thread.gives_way |= ++computing_in_this_turn().calls >= kCallsBesideComputing;
+  return {};
 }
 
 void waive_cost_of_call(Thread& thread) {
@@ -50,6 +61,7 @@ void waive_cost_of_call(Thread& thread) {
 }
 
 void pay_deferred_costs(Thread& thread) {
+  deduct_idle_time(thread);
   while (thread.unpaid != Duration{} && !is_clock_held() && !thread.killed) {
     const Duration part = std::min(thread.unpaid, std::max(this_host().call_cost, kFruitlessCostMin));
     thread.unpaid -= part;

@@ -5,6 +5,9 @@
 //   - Their fruitless calls are free. kPollsFree of those show that a thread only polls, which ends its turn
 //     and makes all its calls free.
 //   - They pay for their other calls once no thread is computing. Those end a turn too, after a few hundred.
+//     Time for which the CPU has since been idle counts as paid.
+//   - But the call that ends a thread's own computation takes its time at once. Or two threads that compute
+//     between their calls would hold the clock for each other for ever.
 #pragma once
 
 #include "runtime/sched/host.hpp"
@@ -20,7 +23,7 @@ void end_computing(Thread& thread);
 inline bool is_clock_held() { return this_host().computing.threads != 0; }
 
 // While it is: for each call, for any further cost of it, and at the end of one that was fruitless.
-void defer_cost_of_call(Thread& thread);
+Duration defer_cost_of_call(Thread& thread);  // returns what must be paid at once
 void defer_cost(Duration cost);
 void waive_cost_of_call(Thread& thread);
 

@@ -66,6 +66,8 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   const void* polled_queue = nullptr;  // if a loop that polls it is worth a proof now; likewise
   bool is_computing = false;           // see computing.hpp
   Duration unpaid{};                   // likewise
+  Duration idle_deducted{};            // the core's idle time, as far as that allows for it
+  Duration computed_at{-1};            // its CPU time when it last was computing
   uint32_t long_turns = 0;             // since it was last proven to spin: see exec/slices.hpp
   uint32_t pauses = 0;                 // since its last call of any kind
   VirtualTime last_pause = kNever;
@@ -181,6 +183,7 @@ struct Spin {
 struct Stall {
   VirtualTime time = kNever;
   uint64_t slices = 0;
+  uint64_t emulated = 0;  // instructions
   uint64_t turn = 0;
   uint64_t turn_slices = 0;
   uint64_t mark = 0;  // a hash of the registers at the end of an earlier slice

@@ -174,7 +174,7 @@ bool toss(Host& host) { return host.luck.below(2) != 0; }
 }
 
 [[gnu::noinline]] void maybe_preempt(Host& host, Thread& self) {
-  if (is_clock_held()) return defer_cost_of_call(self);
+  if (is_clock_held()) return pass_time(host, defer_cost_of_call(self));
   const Duration used = cpu_time_of(self);
   if (used - self.turn_from < kTurn || !toss(host)) return;
   self.turn_from = used;

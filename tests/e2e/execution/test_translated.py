@@ -84,6 +84,16 @@ def test_and_the_repetitions_of_a_string_instruction(lab):
     assert (output.path / "crash" / "h0" / "stdout").read_text().split()[-1] == "200"
 
 
+def test_and_an_emulated_instruction_as_several(lab):
+    output = lab.run(experiment(program(0, COMPUTING, "asking_the_cpu"), host={"watchdog": "50ms"}), status=1)
+    assert 1900 < int((output.path / "crash" / "h0" / "stdout").read_text().split()[-1]) < 2000
+
+
+def test_however_long_they_really_take(lab):
+    settings = experiment(program(0, COMPUTING, "slow_instructions"), host={"watchdog": "2ms"})
+    assert lab.run(settings).text(0) == "done\n"
+
+
 def test_hosts_that_all_loop_meet_the_watchdog_once(lab):
     def cpu_seconds(*programs):
         before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
@@ -105,6 +115,15 @@ def test_computation_takes_no_time_beside_another_thread(lab, rival):
 def test_calls_that_a_counting_loop_awaits_are_paid_for(lab):
     output = lab.run(experiment(program(0, COMPUTING, "awaited_calls")))
     assert 10_000 <= int(output.text(0)) <= 10_100
+
+
+def test_but_not_after_a_wait_that_left_time_for_them(lab):
+    assert lab.run(experiment(program(0, COMPUTING, "sleep_in_debt"))).text(0) == "10\n"
+
+
+@pytest.mark.parametrize("case", ["short_batches", "long_batches"])
+def test_two_threads_that_compute_between_calls_do_not_hold_the_clock_for_each_other(lab, case):
+    assert 45 <= int(lab.run(experiment(program(0, COMPUTING, case), host={"watchdog": "200ms"})).text(0)) <= 70
 
 
 def test_the_clock_does_not_wait_for_a_stopped_computation(lab):
