@@ -38,14 +38,14 @@ constexpr std::span<const Subnet> subnets_of_run(uint32_t hosts) {
 }
 
 constexpr Subnet subnet_of(NicId nic) {
-  if (nic < kFirstSubnetNics) return kSubnets[0];
+  if (nic.number < kFirstSubnetNics) return kSubnets[0];
   return {kSubnets[1].address + index_of(nic) * kSubnetAddresses, kSubnets[1].prefix_bits};
 }
 constexpr uint32_t nic_address(NicId nic) { return subnet_of(nic).address + host_of(nic) + 1; }
 
 // kNicsMax, whose index no host has, if no run has this address.
 constexpr NicId nic_of_address(uint32_t address) {
-  if (const NicId nic{address - kSubnets[0].address - 1}; nic < kFirstSubnetNics) [[likely]] {
+  if (const NicId nic{address - kSubnets[0].address - 1}; nic.number < kFirstSubnetNics) [[likely]] {
     return nic;
   }
   const uint32_t offset = address - kSubnets[1].address - 1;

@@ -1,6 +1,7 @@
 // Who is who: hosts, NICs, packets and partitions. Usable without libc.
 #pragma once
 
+#include <compare>
 #include <concepts>
 #include <cstdint>
 #include <typeindex>  // the lightest header that declares std::hash
@@ -36,7 +37,6 @@ struct Id {
 };
 
 using HostId = Id<struct HostKind>;            // from 0, rack by rack
-using NicId = Id<struct NicKind>;              // the ends of a packet or a flow; see nic_of()
 using NodeId = Id<struct NodeKind>;            // the hosts and then the switches
 using LinkId = Id<struct LinkKind>;            // one direction of a cable, and the port that sends on it
 using ElementId = Id<struct ElementKind>;      // the hosts and then groups of switch ports
@@ -47,15 +47,27 @@ inline constexpr int kHostBits = 18;
 inline constexpr uint32_t kHostsMax = 1 << kHostBits;
 inline constexpr uint32_t kHostNicsMax = 16;
 
-// A NIC's id is its index on its host, above the host's number. So neither it nor its address depends on the
-// size of the run, but the ids have gaps: Topology::link_of() numbers the NICs without any.
+// An end of a packet or a flow: the NIC's index on its host, above the host's number. So neither it nor its
+// address depends on the size of the run. But the ids have gaps, so they do not count, index or print as an
+// Id does. Topology::link_of() numbers the NICs without any.
+struct NicId {
+  using Plain = void;
+
+  NicId() = default;
+  template <std::integral T>
+  constexpr explicit(!std::same_as<T, int>) NicId(T value) : number(value) {}
+  auto operator<=>(const NicId&) const = default;
+
+  uint32_t number;
+};
+
 inline constexpr int kNicBits = kHostBits + 4;
 inline constexpr uint32_t kNicsMax = 1 << kNicBits;  // above every id
 static_assert(kNicsMax == kHostsMax * kHostNicsMax);
 
 constexpr NicId nic_of(HostId host, uint32_t index = 0) { return NicId{index << kHostBits | host}; }
-constexpr HostId host_of(NicId nic) { return HostId{nic % kHostsMax}; }
-constexpr uint32_t index_of(NicId nic) { return nic >> kHostBits; }
+constexpr HostId host_of(NicId nic) { return HostId{nic.number % kHostsMax}; }
+constexpr uint32_t index_of(NicId nic) { return nic.number >> kHostBits; }
 
 // A host shares its number with its node and its element.
 constexpr NodeId node_of(HostId host) { return NodeId{uint32_t{host}}; }

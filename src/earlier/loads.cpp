@@ -112,11 +112,11 @@ void Loads::add_epoch(const Segment& records) {
 
 void Loads::add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool was_due) {
   if (model_ <= 2 || (model_ == 3 && flow.is_endless())) offered_at = flow.start;
-  hosts_[flow.src].sendable += offer(flow, offered_at).sendable;
+  hosts_[host_of(flow.src)].sendable += offer(flow, offered_at).sendable;
   const Period& period = this->period().measured;
-  Host& receiver = hosts_[flow.dst];
+  Host& receiver = hosts_[host_of(flow.dst)];
   if (was_due) receiver.due_to += flow.bytes;
-  if (was_due) hosts_[flow.src].due_from += flow.bytes;
+  if (was_due) hosts_[host_of(flow.src)].due_from += flow.bytes;
   if (done != kNever) receiver.finished_to += flow.bytes;
   if (is_open_ && model_ > 2) last_done_ = std::max(last_done_, done);
   if (flow.start >= period.to) return;

@@ -28,6 +28,10 @@ class StoredLayout {
     archive_(stored);
     value = static_cast<T>(stored);
   }
+  template <class Stored>
+  void as(NicId& nic) {
+    as<Stored>(nic.number);
+  }
 
   uint64_t size_of(const auto& values) {
     uint64_t size = values.size();

@@ -81,8 +81,8 @@ void Engine::accept(unsigned thread, const Parcel& parcel) {
     partition.validate(packet);
     const VirtualTime reached = partition.posted[partition.position(packet.to.element()).group].reached;
     if (packet.time < reached) {
-      throw Error("packet {} of h{} came from another partition {} ps late", packet.sequence, packet.source,
-                  to_ps(reached - packet.time));
+      throw Error("packet {} of h{} came from another partition {} ps late", packet.sequence,
+                  host_of(packet.source), to_ps(reached - packet.time));
     }
     if (Bodies::is_pooled(packet)) throw DecodeError("a packet from another partition has no body");
   }

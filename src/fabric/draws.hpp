@@ -18,7 +18,8 @@ constexpr uint64_t tie(uint64_t seed, VirtualTime time, LinkId link) {
 // 24 bits that stand for the 5-tuple. The first word has the low halves of both ends.
 constexpr uint32_t flow(NicId source, NicId destination, uint64_t protocol, uint64_t source_port,
                         uint64_t destination_port) {
-  const uint64_t low = source << 16 | (destination & 0xffff), high = source >> 16 << 16 | destination >> 16;
+  const uint64_t low = source.number << 16 | (destination.number & 0xffff),
+                 high = source.number >> 16 << 16 | destination.number >> 16;
   return mix(low << 32 | source_port << 16 | destination_port, high << 32 | protocol) >> 40;
 }
 

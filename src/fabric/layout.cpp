@@ -229,7 +229,7 @@ void Layout::find_exits_into(NodeId id) {
     } else if (!rises(links[input])) {
       exit.stride = first - last;
       const NicRange below = places_below(id);
-      exit.first_below = below.first;
+      exit.first_below = below.first.number;
       exit.hosts_below = below.count;
       exit.rail = below.mask == UINT32_MAX ? -1 : 0;
     }

@@ -99,7 +99,7 @@ class Layout {
     uint32_t count = 0;
     uint32_t mask = kHostsMax - 1;  // all ones on a rail
 
-    uint32_t place_of(NicId nic) const { return (nic & mask) - first; }
+    uint32_t place_of(NicId nic) const { return (nic.number & mask) - first.number; }
     bool contains(NicId nic) const { return place_of(nic) < count; }
   };
   NicRange nics_below(NodeId id) const;

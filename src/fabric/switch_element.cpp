@@ -70,7 +70,7 @@ SwitchElement::SwitchElement(Network& network, ElementId id)
     }
     const uint32_t port_hosts = below.count * tree_.host_ports / node.down_links;
     tree_.first_up = std::min(node.down_links, element.port_count);
-    tree_.below = {below.first + ports_before / tree_.host_ports * port_hosts,
+    tree_.below = {NicId{below.first.number + ports_before / tree_.host_ports * port_hosts},
                    tree_.first_up / tree_.host_ports * port_hosts, below.mask};
     tree_.port_hosts = NicDivisor(port_hosts);
   }

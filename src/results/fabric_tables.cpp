@@ -104,8 +104,8 @@ void GoodputTable::write_intervals_before(VirtualTime limit, VirtualTime run_end
 void GoodputTable::write_row(const GoodputSample& row, VirtualTime run_end) {
   constexpr uint64_t kRowsPerFlush = 1 << 16;
   if (static_cast<int64_t>(row.bytes) <= 0) return;  // models 4 and 5 took bytes back
-  table_.add_row("{},{},{},{},{},{},{},{:.6g}\n", to_ns(row.start), row.source, row.destination, row.protocol,
-                 row.source_port, row.destination_port, row.bytes,
+  table_.add_row("{},{},{},{},{},{},{},{:.6g}\n", to_ns(row.start), host_of(row.source),
+                 host_of(row.destination), row.protocol, row.source_port, row.destination_port, row.bytes,
                  8000.0 * row.bytes / to_ps(measured_length(row.start, run_end)));
   if (++rows_written_ % kRowsPerFlush == 0) table_.flush();
 }

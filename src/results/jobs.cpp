@@ -104,7 +104,7 @@ VirtualTime Jobs::add(const Flow& flow, const Waits& waits, VirtualTime done, co
   job.finished += done != kNever ? 1 : 0;
   job.ideal_done = std::max(job.ideal_done, flow.start + std::max<Duration>(ideal.time, 1ns));
   if (flow.is_inside()) return due;
-  for (const uint32_t way : {2U * flow.src, 2U * flow.dst + 1}) {
+  for (const uint32_t way : {2U * flow.src.number, 2U * flow.dst.number + 1}) {
     job.links.try_emplace(way, topology_.uplink(NicId(way / 2)).rate)
         .first->second.add(time_from_ns(row.earliest_ns), ideal.wire_bytes, row.latency_ns * 1ns);
   }

@@ -135,7 +135,8 @@ void Segment::absorb(Segment&& part) {
 void put_in_order(Segment& segment) {
   add_up(segment.links);
   sort_records(segment.hosts, [](const HostTotals& totals) { return std::tuple(totals.host); });
-  sort_records(segment.drops, [](const Drop& d) { return std::tuple(d.time, d.source, d.sequence); });
+  sort_records(segment.drops,
+               [](const Drop& d) { return std::pair(d.time, packet_id(d.source, d.sequence)); });
   sort_records(segment.trace, [](const TraceEvent& event) { return event.order(); });
   sort_records(segment.windows, [](const WindowRecord& w) { return std::tuple(w.window, w.partition); });
   sort_records(segment.completions, [](const FlowDone& done) { return std::tuple(done.flow); });

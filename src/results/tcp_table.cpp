@@ -20,7 +20,7 @@ void TcpTable::add_epoch(const CommittedEpoch& epoch) {
   table_.write_rows<TcpSample>(samples, [](Rows& rows, const TcpSample& sample) {
     const auto threshold =
         sample.threshold_bytes == 0 ? std::nullopt : std::optional<int64_t>(sample.threshold_bytes);
-    rows.add(to_ns(sample.time), sample.source, sample.destination, sample.source_port,
+    rows.add(to_ns(sample.time), host_of(sample.source), host_of(sample.destination), sample.source_port,
              sample.destination_port, sample.window_bytes, threshold, sample.in_flight_bytes,
              to_ns(sample.rtt));
   });

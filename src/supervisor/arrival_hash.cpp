@@ -77,7 +77,7 @@ class Lines {
 // every digest depends on that.
 __m128i envelope(const Delivery& packet) {
   static_assert(kNicsMax <= 1 << 24);
-  const uint64_t source = packet.source;
+  const uint64_t source = packet.source.number;
   const uint64_t identity =
       source >> 16 << 56 | uint64_t{packet.tos} << 48 | (source & 0xffff) << 32 | packet.sequence;
   return _mm_set_epi64x(static_cast<int64_t>(identity), to_ps(packet.time));

@@ -161,14 +161,13 @@ void HostRdma::drop(const rdma::Arrival& arrival, DropReason reason) {
 }
 
 void HostRdma::count_goodput(const rdma::Arrival& arrival, uint32_t bytes, bool is_datagram) {
-  const NicId nic = nic_of(id_, arrival.nic);
+  const NicId from = nic_of(host_of(arrival.source)), to = nic_of(id_);  // the table goes by hosts
   const auto& udp =
       *reinterpret_cast<const contract::UdpHeader*>(arrival.parts.head + sizeof(contract::IpHeader));
   const VirtualTime first_bit = arrival.time - nics_.rate(arrival.nic).serialization(arrival.bytes);
-  goodput_.count(
-      goodput_watch_,
-      {first_bit, arrival.source, nic, udp.source_port, udp.destination_port, contract::kProtocolUdp, bytes},
-      arrival.time, is_datagram);
+  goodput_.count(goodput_watch_,
+                 {first_bit, from, to, udp.source_port, udp.destination_port, contract::kProtocolUdp, bytes},
+                 arrival.time, is_datagram);
 }
 
 void HostRdma::log(VirtualTime time, uint8_t nic, std::string_view name, double value) {

@@ -119,7 +119,8 @@ std::string Topology::name(NodeId id) const {
 }
 
 std::string Topology::nic_name(NicId nic) const {
-  return host_nics_ == 1 ? fmt::format("h{}", nic) : fmt::format("h{}.eth{}", host_of(nic), index_of(nic));
+  return host_nics_ == 1 ? fmt::format("h{}", host_of(nic))
+                         : fmt::format("h{}.eth{}", host_of(nic), index_of(nic));
 }
 
 std::optional<NodeId> Topology::find(std::string_view name) const {

@@ -30,10 +30,11 @@ constexpr bool kAreDistinct = (kMixesWithItselfOnly<All, All...> && ...) && !(st
 template <class... All>
 constexpr bool kAreBareNumbers = ((sizeof(All) == 4 && std::is_trivial_v<All> && CopiedAsBytes<All>)&&...);
 
-static_assert(kAreDistinct<HostId, NicId, NodeId, LinkId, ElementId, PartitionId>);
+static_assert(kAreDistinct<HostId, NodeId, LinkId, ElementId, PartitionId>);
 static_assert(kAreBareNumbers<HostId, NicId, NodeId, LinkId, ElementId, PartitionId>);
 static_assert(!std::is_convertible_v<uint32_t, HostId> && !std::is_convertible_v<size_t, LinkId>);
-static_assert(!std::is_convertible_v<uint16_t, NicId> && std::is_convertible_v<NicId, uint64_t>);
+static_assert(!std::is_convertible_v<uint16_t, NicId> && !std::is_constructible_v<uint64_t, NicId>);
+static_assert(!std::is_constructible_v<NicId, HostId> && !std::is_constructible_v<HostId, NicId>);
 static_assert(!std::is_constructible_v<uint16_t, NicId> && !std::is_assignable_v<uint16_t&, NicId> &&
               !std::is_constructible_v<uint8_t, HostId>);
 
@@ -64,7 +65,7 @@ TEST(Addresses, BelongToOneNicEach) {
   for (const Subnet& first : kSubnets) {
     for (uint32_t address = first.address - 5; address < first.address + 5 * kNicsMax; ++address) {
       const NicId nic = nic_of_address(address);
-      if (nic >= kNicsMax) continue;
+      if (nic.number >= kNicsMax) continue;
       const Subnet subnet = subnet_of(nic);
       ASSERT_EQ(nic_address(nic), address);
       ASSERT_TRUE(subnet.contains(address) && address != subnet.address && address != subnet.broadcast());

@@ -18,7 +18,8 @@ class Collectives : public ExperimentFolder {
     const TrafficSettings settings = traffic(overrides);
     std::vector<int> senders;
     for (const Flow& flow : all_flows(settings)) {
-      if (flow.after == kNoFlow && settings.classes.name_of(flow.kind) == name) senders.push_back(flow.src);
+      if (flow.after == kNoFlow && settings.classes.name_of(flow.kind) == name)
+        senders.push_back(host_of(flow.src));
     }
     return senders;
   }

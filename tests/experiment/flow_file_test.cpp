@@ -26,8 +26,8 @@ class FlowFile : public ExperimentFolder {
     const TrafficSettings traffic = load_with(overrides).traffic.value_or(TrafficSettings{});
     std::vector<std::string> rows;
     for (const Flow& flow : all_flows(traffic)) {
-      rows.push_back(fmt::format("{}>{} {} @{} [{}]", flow.src, flow.dst, flow.bytes, to_ns(flow.start),
-                                 fmt::join(traffic.waits_of(flow).after, " ")));
+      rows.push_back(fmt::format("{}>{} {} @{} [{}]", host_of(flow.src), host_of(flow.dst), flow.bytes,
+                                 to_ns(flow.start), fmt::join(traffic.waits_of(flow).after, " ")));
     }
     return rows;
   }

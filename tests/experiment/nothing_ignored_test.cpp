@@ -29,7 +29,7 @@ TEST_F(Input, a_ring_keeps_its_order) {
   std::vector<std::pair<int, int>> first_step;
   for (const Flow& flow :
        all_flows(traffic({"traffic.ring_all_reduce={size: 1MB, hosts: [5, 0-1, '3,2']}"}))) {
-    if (flow.after == kNoFlow) first_step.emplace_back(flow.src, flow.dst);
+    if (flow.after == kNoFlow) first_step.emplace_back(host_of(flow.src), host_of(flow.dst));
   }
   using P = std::pair<int, int>;
   EXPECT_THAT(first_step, ElementsAre(P{5, 0}, P{0, 1}, P{1, 3}, P{3, 2}, P{2, 5}));

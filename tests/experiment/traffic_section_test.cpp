@@ -31,7 +31,8 @@ class TrafficSection : public ExperimentFolder {
   std::vector<std::string> flows(const Overrides& overrides) const {
     std::vector<std::string> rows;
     for (const Flow& flow : all_flows(traffic(overrides)))
-      rows.push_back(fmt::format("{}>{} {} @{}", flow.src, flow.dst, flow.bytes, to_ns(flow.start)));
+      rows.push_back(
+          fmt::format("{}>{} {} @{}", host_of(flow.src), host_of(flow.dst), flow.bytes, to_ns(flow.start)));
     return rows;
   }
 };

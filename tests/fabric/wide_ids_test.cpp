@@ -23,9 +23,9 @@ TEST(NicDivisor, is_exact_on_both_sides_of_every_multiple) {
 TEST(Draws, a_flow_depends_on_the_high_bits_of_both_ends) {
   EXPECT_EQ(draws::flow(0xfedc, 0xba98, 17, 0x7654, 0x3210), mix(0xfedc'ba98'7654'3210, 17) >> 40);
   std::set<uint32_t> flows;
-  for (NicId source = 5; source < kHostsMax; source += 1U << 16) {
-    for (NicId destination = 7; destination < kHostsMax; destination += 1U << 16)
-      flows.insert(draws::flow(source, destination, 17, 1, 2));
+  for (uint32_t source = 5; source < kHostsMax; source += 1U << 16) {
+    for (uint32_t destination = 7; destination < kHostsMax; destination += 1U << 16)
+      flows.insert(draws::flow(NicId{source}, NicId{destination}, 17, 1, 2));
   }
   EXPECT_EQ(flows.size(), (kHostsMax >> 16) * (kHostsMax >> 16));
 }
@@ -41,7 +41,7 @@ TEST(Layout, leads_packets_through_the_largest_non_blocking_tree) {
   Random random(1);
   for (int i = 0; i < 20'000; ++i) {
     const NicId source(random.below(kHostsMax)),
-        destination(source ^ (1 + random.below((2 << i % kHostBits) - 1)));
+        destination(source.number ^ (1 + random.below((2 << i % kHostBits) - 1)));
     for (LinkId link = topology.link_of(source);;) {
       const Inlet inlet = layout.exit(link).toward(destination);
       ASSERT_EQ(layout.input(inlet).link, link);

@@ -88,7 +88,7 @@ void Rig::step(std::span<const HostId> hosts, VirtualTime horizon) {
                                           sent.bytes,
                                           sent.tos,
                                           sent.ttl};
-      in_flight_[sent.destination].emplace(delivery.time, InFlight{delivery, sent.body});
+      in_flight_[host_of(sent.destination)].emplace(delivery.time, InFlight{delivery, sent.body});
     }
   }
 }

@@ -22,8 +22,8 @@ Parcel random_parcel(Random& random, size_t packets) {
   for (size_t i = 0; i < packets; ++i) {
     Packet& packet = parcel.packets.emplace_back(decode<Packet>(random_bytes(random, sizeof(Packet))));
     packet.time = time_from_ps(random.below(to_ps(kNever)));
-    packet.source = NicId{packet.source % kNicsMax};
-    packet.destination = NicId{packet.destination % kNicsMax};
+    packet.source = NicId{packet.source.number % kNicsMax};
+    packet.destination = NicId{packet.destination.number % kNicsMax};
     packet.flow >>= 8;
     if (packet.has(Packet::kExtended))
       parcel.extensions.push_back({random_bytes(random, random.below(200)), 7});

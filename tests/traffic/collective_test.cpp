@@ -77,7 +77,7 @@ void check_data(CollectiveShape shape, uint32_t ranks, Random& random) {
     }
   }
   std::map<FlowId, std::vector<uint64_t>> sent;
-  const auto send = [&](const Flow& flow) { sent[flow.id] = held[flow.src]; };
+  const auto send = [&](const Flow& flow) { sent[flow.id] = held[host_of(flow.src)]; };
   play(traffic, random, send, [&](const Flow& flow) {
     const auto transfer = schedule->at(flow.position);
     EXPECT_EQ(flow.bytes, (collective.bytes * transfer.pieces + pieces - 1) / pieces);
@@ -85,7 +85,7 @@ void check_data(CollectiveShape shape, uint32_t ranks, Random& random) {
     for (size_t i = 0; i < transfer.pieces; ++i) {
       const size_t piece = (transfer.first_piece + i) % pieces;
       const uint64_t value = sent[flow.id].at(piece);
-      held[flow.dst][piece] = value == sums[piece] ? value : held[flow.dst][piece] + value;
+      held[host_of(flow.dst)][piece] = value == sums[piece] ? value : held[host_of(flow.dst)][piece] + value;
     }
   });
   for (size_t rank = 0; rank < ranks; ++rank)
@@ -112,11 +112,13 @@ TEST(Collective, no_rank_begins_an_iteration_before_it_has_received_the_one_befo
       traffic.collectives[0].window = shape == kAllToAll ? random.below(4) : 0;
       std::vector missing(4, std::vector<int>(traffic.hosts));  // before each iteration
       for (const Flow& flow : all_flows(traffic))
-        missing[flow.position / each + 1][flow.dst] += flow.origin == FlowOrigin::kCollective ? 1 : 0;
+        missing[flow.position / each + 1][host_of(flow.dst)] +=
+            flow.origin == FlowOrigin::kCollective ? 1 : 0;
       int early = 0;
       play(
-          traffic, random, [&](const Flow& flow) { early += missing[flow.position / each][flow.src]; },
-          [&](const Flow& flow) { --missing[flow.position / each + 1][flow.dst]; });
+          traffic, random,
+          [&](const Flow& flow) { early += missing[flow.position / each][host_of(flow.src)]; },
+          [&](const Flow& flow) { --missing[flow.position / each + 1][host_of(flow.dst)]; });
       ASSERT_EQ(early, 0) << static_cast<int>(shape) << " of " << traffic.hosts;
     }
   }
@@ -132,10 +134,10 @@ TEST(Collective, an_all_to_all_fills_its_window_and_reaches_every_pair) {
     std::vector<uint32_t> sending(ranks);
     uint32_t most = 0;
     std::map<std::pair<uint32_t, uint32_t>, uint32_t> pairs;
-    const auto send = [&](const Flow& flow) { most = std::max(most, ++sending[flow.src]); };
+    const auto send = [&](const Flow& flow) { most = std::max(most, ++sending[host_of(flow.src)]); };
     play(traffic, random, send, [&](const Flow& flow) {
-      --sending[flow.src];
-      ++pairs[{flow.src, flow.dst}];
+      --sending[host_of(flow.src)];
+      ++pairs[{host_of(flow.src), host_of(flow.dst)}];
     });
     EXPECT_EQ(most, std::min(window, ranks - 1));
     EXPECT_EQ(pairs.size(), ranks * (ranks - 1));

@@ -79,7 +79,7 @@ TEST(Generator, offers_the_load_in_order_between_different_hosts) {
   for (FlowId id = 0; const Flow& flow : flows) {
     ASSERT_EQ(flow.id, id++);
     ASSERT_NE(flow.src, flow.dst);
-    ++sent.at(flow.src);
+    ++sent.at(host_of(flow.src));
   }
   EXPECT_LT(std::ranges::max(sent), 1.3 * std::ranges::min(sent));
 }
@@ -110,7 +110,7 @@ TEST(Generator, a_single_incast_has_distinct_senders) {
   std::multiset<int> senders;
   for (const Flow& flow : all_flows(settings)) {
     EXPECT_EQ(std::tuple(flow.dst, flow.bytes, flow.start), std::tuple(4, 1000, settings.start));
-    senders.insert(flow.src);
+    senders.insert(host_of(flow.src));
   }
   EXPECT_THAT(senders, testing::ElementsAre(0, 1, 2, 3, 5, 6, 7, 8));
 }
@@ -119,7 +119,8 @@ TEST(Generator, zipf_destinations_have_their_shares_and_move) {
   TrafficSettings settings = quiet(4);
   settings.background = {fixed(10'000), 0.5, ZipfSettings{1, 25ms}};
   std::array<std::array<double, 4>, 4> counts{};
-  for (const Flow& flow : all_flows(settings)) ++counts.at((flow.start - settings.start) / 25ms)[flow.dst];
+  for (const Flow& flow : all_flows(settings))
+    ++counts.at((flow.start - settings.start) / 25ms)[host_of(flow.dst)];
   std::set<ptrdiff_t> hottest;
   for (auto& period : counts) {
     hottest.insert(std::ranges::max_element(period) - period.begin());
@@ -149,8 +150,8 @@ TEST(Generator, a_permutation_uses_each_host_once_each_way) {
     std::multiset<int> sources, destinations;
     for (const Flow& flow : all_flows(settings)) {
       ASSERT_NE(flow.src, flow.dst);
-      sources.insert(flow.src);
-      destinations.insert(flow.dst);
+      sources.insert(host_of(flow.src));
+      destinations.insert(host_of(flow.dst));
     }
     ASSERT_THAT(sources, testing::ElementsAre(3, 5, 8, 9));
     ASSERT_EQ(sources, destinations);
@@ -161,7 +162,7 @@ TEST(Generator, all_to_all_has_every_pair_once) {
   TrafficSettings settings = quiet();
   settings.collectives = {{CollectiveShape::kAllToAll, FlowClass::kAllToAll, {1, 2, 7}, 1000}};
   std::multiset<int> pairs;
-  for (const Flow& flow : all_flows(settings)) pairs.insert(flow.src * 10 + flow.dst);
+  for (const Flow& flow : all_flows(settings)) pairs.insert(host_of(flow.src) * 10 + host_of(flow.dst));
   EXPECT_THAT(pairs, testing::ElementsAre(12, 17, 21, 27, 71, 72));
 }
 

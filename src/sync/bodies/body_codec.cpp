@@ -39,7 +39,8 @@ using Head = decltype(BodyHistory::Entry::head);
 
 uint16_t slot_of(BodyKey key, size_t bytes) {
   const bool control = bytes < BodyHistory::kHeadBytes;  // these would spoil the data packets' history
-  return mix(key.source | uint64_t{key.destination} << 32 | uint64_t{control} << 63) & kSlotMask;
+  return mix(key.source.number | uint64_t{key.destination.number} << 32 | uint64_t{control} << 63) &
+         kSlotMask;
 }
 
 // Which of a head's bytes differ from the last one's.
@@ -181,8 +182,8 @@ void BodyEncoder::encode(BodyKey key, ByteView body, const Matches& matches, Byt
   if (lead & kNewChunks) encode_chunks(matches, out);
   Fields fields;
   if (lead & kNewEnds) {
-    transport::put_number(fields, key.source);
-    transport::put_number(fields, key.destination);
+    transport::put_number(fields, key.source.number);
+    transport::put_number(fields, key.destination.number);
   }
   if (lead & kNewLength) transport::put_number(fields, bytes);
   transport::put_change(fields, key.sequence, last.key.sequence);

@@ -21,7 +21,7 @@ constexpr size_t kUsualBodyBytes = 128;
 BodyStore::BodyStore(size_t bodies) : lines_(std::bit_ceil(kSlotsPerBody * bodies / kLineSlots + 1)) {}
 
 BodyStore::Line& BodyStore::line_of(BodyKey key, unsigned attempt) {
-  const uint64_t run = uint64_t{key.sequence / kLineSlots} << 32 | (attempt * kNicsMax + key.source);
+  const uint64_t run = uint64_t{key.sequence / kLineSlots} << 32 | (attempt * kNicsMax + key.source.number);
   return lines_[mix(run) & (lines_.size() - 1)];
 }
 
@@ -51,7 +51,7 @@ void BodyStore::prefetch_body(BodyKey key) {
 }
 
 void BodyStore::put(BodyKey key, StoredBody&& body) {
-  CHECK(key.source < kNicsMax);
+  CHECK(key.source.number < kNicsMax);
   body.set_destination(key.destination);
   if (Slot* slot = claim(key, kEmpty)) {
     slot->body = std::move(body);

@@ -272,7 +272,7 @@ StoredBody RemoteBodies::await(const Packet& packet) {
   std::optional<StoredBody> body;
   if ((body = store_.take(key))) return std::move(*body);
   if (holder_of(packet) == mesh_.self() || holder_of(packet) >= peers_.size())
-    throw Error("the body of packet {} of h{} is missing", key.sequence, key.source);
+    throw Error("the body of packet {} of h{} is missing", key.sequence, host_of(key.source));
   const auto has_come = [&] {
     inbound_.catch_up(holder_of(packet));
     return (body = store_.take(key)).has_value();
@@ -291,7 +291,7 @@ supervisor::Body RemoteBodies::fetch(unsigned thread, const Packet& packet) {
   mine.expected.clear();
   StoredBody body = await(packet);
   if (body.bytes() < packet.bytes)
-    throw Error("the body of packet {} of h{} is too short", packet.sequence, packet.source);
+    throw Error("the body of packet {} of h{} is too short", packet.sequence, host_of(packet.source));
   if (body.copy_count() == 0) return {mine.literals.emplace_back(std::move(body)).literal()};
   const char* tail = body.split_off(supervisor::Body::kHeadBytes);
   if (mine.used % kBlockBytes + body.bytes() > kBlockBytes)

@@ -17,7 +17,7 @@ struct BodyKey {
   uint32_t sequence = 0;
   NicId source = 0, destination = 0;
 
-  uint64_t id() const { return uint64_t{source} << 32 | sequence; }
+  uint64_t id() const { return uint64_t{source.number} << 32 | sequence; }
   bool operator==(const BodyKey&) const = default;
 };
 

@@ -20,7 +20,8 @@ constexpr size_t kPacketBytesMax = 56;
 static_assert(kHostBits + kNicBits + 24 <= 64);
 
 uint64_t flow_of(const Packet& packet) {
-  return (uint64_t{packet.flow} << kHostBits | host_of(packet.destination)) << kNicBits | packet.source;
+  return (uint64_t{packet.flow} << kHostBits | host_of(packet.destination)) << kNicBits |
+         packet.source.number;
 }
 
 // Most packets go between NICs of one index, and then the destination's takes no room.

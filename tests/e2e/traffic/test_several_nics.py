@@ -191,3 +191,24 @@ def test_each_nic_is_an_interface_with_an_address_and_a_route(lab, stack):
     assert [(route["dst"], route["dev"]) for route in json.loads(routes)] == [
         ("198.18.0.0/15", "eth0"), ("240.8.0.0/13", "eth1")]
     assert (names, speed) == ("eth0 eth1 lo", "100000")
+
+
+@pytest.mark.parametrize("name, host", [("tcp", {}), ("tcp", {"stack": "linux"}), ("rdma", {"rdma": {}})])
+def test_goodput_goes_by_hosts(lab, name, host):
+    traffic = listed(lab, *(f"2,1,50000,100000,{nic}," for nic in range(3)))
+    output = verified(lab, servers("rails", player(name), traffic=traffic, host=host,
+                                   measure={"goodput": "all", "goodput_by": "pair"}))
+    rows = [row for row in output.table("goodput.csv") if (row["src"], row["dst"]) == ("2", "1")]
+    assert len({row["start_ns"] for row in rows}) == len(rows)
+    assert sum(int(row["bytes"]) for row in rows) == pytest.approx(150_000, rel=0.01)
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_drops_of_one_instant_are_listed_by_host_whatever_their_nics(lab, workers):
+    traffic = listed(lab, "0,1,1000,100000,2,", "4,5,1000,100000,1,")
+    faults = [{"link": "tor0.2>h1", "loss": 1}, {"link": "tor2.1>h5", "loss": 1}]
+    output = lab.run(servers("rails", player(), traffic=traffic, faults=faults, stop="200us"),
+                     "--local", workers)
+    first, second, *_ = output.table("drops.csv.zst")
+    assert (first["src"], second["src"], first["time_ps"]) == ("0", "4", second["time_ps"])
+    slowlight("verify", output.path)
