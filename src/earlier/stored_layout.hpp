@@ -44,6 +44,7 @@ class StoredLayout {
   void pass(T& value) { archive_(value); }
   void pass(Duration& value) { archive_(value); }
   void pass(VirtualTime& value) { archive_(value); }
+  void pass(WaitTable& value) { archive_(value); }
   void pass(std::string& value) { archive_(value); }
   void pass(std::pair<std::string, std::string>& value) { archive_(value); }
   template <class T>
@@ -144,12 +145,6 @@ class StoredLayout {
     if (format_ == 1) as<uint32_t>(s.kind);
     since_2(s.kind, s.origin);
     all(s.bytes, s.start);
-  }
-  void pass(std::pair<FlowId, Waits>& s) { all(s.first, s.second.after, s.second.delay, s.second.enough); }
-  void pass(std::map<FlowId, Waits>& s) {
-    std::vector<std::pair<FlowId, Waits>> entries(s.begin(), s.end());
-    pass(entries);
-    s.insert(entries.begin(), entries.end());
   }
   void pass(TrafficSettings& s) {
     all(s.seed, s.hosts, s.host_rate, s.start, s.duration, s.measure_from, s.measure_to, s.completion,

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/error.hpp"
+#include "base/huge_heap.hpp"
 #include "experiment/units.hpp"
 
 namespace slowlight {
@@ -18,10 +19,11 @@ Bytes read_at_most(const Path& file, uint64_t bytes_max) {
                       format_bytes(bytes_max));
   };
   std::error_code no_size;
-  if (const auto size = std::filesystem::file_size(file, no_size); !no_size && size > bytes_max)
-    throw too_large();
+  const auto size = std::filesystem::file_size(file, no_size);
+  if (!no_size && size > bytes_max) throw too_large();
   const Fd fd(open(file.c_str(), O_RDONLY | O_CLOEXEC));
   Bytes bytes;
+  if (!no_size) reserve_in_huge_pages(bytes, size);
   std::array<char, 65536> block{};
   ssize_t count = -1;
   while (fd && (count = read(fd.get(), block.data(), block.size())) > 0) {
@@ -58,8 +60,8 @@ std::string read_text(const Path& file, uint64_t bytes_max) {
   if (text.find('\0') != text.npos) {
     throw InputError("{} is not a text file.\nSave it as plain text or CSV, in UTF-8.", file.string());
   }
-  size_t size = 0;
-  for (size_t i = 0; i < text.size(); ++i) {
+  size_t size = std::min(text.find('\r'), text.size());
+  for (size_t i = size; i < text.size(); ++i) {
     if (text[i] != '\r' || text[i + 1] != '\n') text[size++] = text[i] == '\r' ? '\n' : text[i];
   }
   text.resize(size);

@@ -359,7 +359,7 @@ TrafficSettings read_traffic_section(const Setting& section, const Experiment& e
         flows, kFlowsMax);
   require_routes(section, topology, traffic);
   refuse_untimed_flows(section, experiment, traffic);
-  traffic.listed_waits = waits_by_id(traffic);
+  number_waits_by_id(traffic);
   return traffic;
 }
 

@@ -69,6 +69,10 @@ std::optional<T> read_whole(std::string_view text) {
 }  // namespace
 
 std::optional<uint64_t> parse_scaled(std::string_view number, uint64_t scale, Rounding rounding) {
+  uint64_t plain = 0;
+  if (const auto [end, error] = std::from_chars(number.begin(), number.end(), plain);
+      error == std::errc{} && end == number.end() && !__builtin_mul_overflow(plain, scale, &plain))
+    return plain;
   // The value is digits * 10^exponent. It is worked out in integers, since 0.1 ms must be 100 us exactly.
   int exponent = 0;
   if (const size_t mark = number.find_first_of("eE"); mark != number.npos) {

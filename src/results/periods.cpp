@@ -65,8 +65,15 @@ Period ListShape::span_unless_above(double load_max) const {
 Period span_of_list(const Experiment& experiment, const Topology& topology) {
   const TrafficSettings& traffic = experiment.traffic.value();
   if (traffic.withheld) return {traffic.withheld->from, traffic.withheld->to};
+  const auto is_endless = [&](const Flow& flow) { return flow.is_endless() && flow.start < traffic.stop; };
+  if (traffic.wait_columns() != WaitColumns::kNone && std::ranges::none_of(traffic.listed, is_endless)) {
+    Period burst{kNever, kNever};
+    for (FlowStream stream(traffic); burst.from == kNever;) {
+      if (!stream.advance([&](const Flow& flow) { burst.from = flow.start; })) break;
+    }
+    return burst;
+  }
   const ListShape list = shape_of_list(traffic, topology);
-  if (!list.has_endless && traffic.wait_columns() != WaitColumns::kNone) return {list.span.from, kNever};
   // Without a backlog nothing is overloaded, and a load above 1 only shows that the flows outlast the span.
   return list.span_unless_above(list.has_backlog ? ListShape::kLoadMax : 1);
 }

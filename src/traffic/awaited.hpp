@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <unordered_map>
 #include <vector>
 
 #include "traffic/settings.hpp"
@@ -12,18 +11,21 @@ namespace slowlight {
 template <class Value>
 class Awaited {
  public:
-  explicit Awaited(const TrafficSettings& traffic) : reaches_(traffic.classes.names.size(), 1) {
+  explicit Awaited(const TrafficSettings& traffic)
+      : places_(traffic.listed_waits.end(), kUnawaited), reaches_(traffic.classes.names.size(), 1) {
     for (const CollectiveSettings& collective : traffic.collectives)
       reaches_[static_cast<size_t>(collective.kind)] = collective.wait_reach();
-    for (const auto& [flow, waits] : traffic.listed_waits) {
-      for (const FlowId id : waits.after) listed_.try_emplace(id);
-    }
+    traffic.listed_waits.for_each([&](FlowId /*flow*/, const Waits& waits) {
+      for (const FlowId id : waits.after) places_.at(id) = kToCome;
+    });
   }
 
   // Takes the flows in order. Of each pattern, it takes all or none.
   void add(const Flow& flow, const Value& value) {
     if (flow.origin == FlowOrigin::kFile) {
-      if (const auto awaited = listed_.find(flow.id); awaited != listed_.end()) awaited->second = value;
+      if (flow.id >= places_.size() || places_[flow.id] == kUnawaited) return;
+      places_[flow.id] = listed_.size();
+      listed_.push_back(value);
       return;
     }
     if (flow.id != first_ + latest_.size()) {
@@ -36,11 +38,14 @@ class Awaited {
 
   // `waiter` is the next to be added.
   const Value& of(FlowId awaited, const Flow& waiter) const {
-    return waiter.origin == FlowOrigin::kFile ? listed_.at(awaited) : latest_.at(awaited - first_);
+    return waiter.origin == FlowOrigin::kFile ? listed_.at(places_[awaited]) : latest_.at(awaited - first_);
   }
 
  private:
-  std::unordered_map<FlowId, Value> listed_;
+  static constexpr uint32_t kUnawaited = UINT32_MAX, kToCome = kUnawaited - 1;
+
+  std::vector<uint32_t> places_;  // of a file's flows in the next, by id
+  std::deque<Value> listed_;
 
   // A pattern's chain has no gap in its ids.
   std::vector<uint64_t> reaches_;  // by class: how far back a flow may wait. A reply follows its request

@@ -33,6 +33,11 @@ struct CollectiveAlgorithm {
   void serialize(auto& archive) { archive(shape, ranks, bytes, window, chunk_bytes, repeats); }
 };
 
+class CollectiveSchedule;
+
+// A permutation's is a ring of one step, whose receivers the caller draws anew.
+std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveAlgorithm& algorithm);
+
 // Adjacent ranks form groups, which each play one algorithm. A rank begins `delay` after some earlier phases
 // have ended for it.
 struct CollectivePhase {
@@ -42,10 +47,14 @@ struct CollectivePhase {
   uint32_t first_sender = 0, first_receiver = 0;  // they differ only if each group is one rank
   std::vector<uint32_t> after;
   Duration delay{};
-  uint64_t first_index = 0;  // of its transfers, among the job's
+  uint64_t first_index = 0;                            // of its transfers, among the job's
+  std::shared_ptr<const CollectiveSchedule> schedule;  // of `algorithm`; never stored
+
+  void make_schedule();
 
   void serialize(auto& archive) {
     archive(algorithm, ranks, stride, first_sender, first_receiver, after, delay, first_index);
+    if (!schedule) make_schedule();
   }
 };
 
@@ -125,12 +134,13 @@ class CollectiveSchedule {
   // Adds the transfers that end the iteration for this rank.
   virtual void add_last(uint64_t rank, Indices& last) const = 0;
 
+  // Adds those that this rank sends or receives, in any order, and perhaps twice.
+  virtual void add_own(uint64_t rank, Indices& own) const = 0;
+
   // How far back a transfer may wait, into the iteration before too.
   virtual uint64_t reach() const = 0;
 };
 
-// A permutation's is a ring of one step, whose receivers the caller draws anew.
-std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveAlgorithm& algorithm);
 std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveSettings& collective);
 
 }  // namespace slowlight

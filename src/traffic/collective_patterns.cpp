@@ -1,6 +1,7 @@
 // The patterns that a group of hosts plays together. All of one's flows have its start, and follow each other
 // by iteration, and then as its schedule has them, with no gap in their ids.
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 #include "traffic/pattern.hpp"
@@ -34,8 +35,31 @@ class Collective : public Pattern {
     if (position_ == 0) begin();
     const uint64_t flows = settings_.iterations * transfers_;
     for (const uint64_t end = std::min(position_ + count_, flows); position_ < end; ++position_)
-      first_id_ = sink(next_flow()) - position_;
+      first_id_ = sink(flow_at(position_)) - position_;
     if (position_ == flows) next_start_ = kNever;
+  }
+
+  // A flow is made for each of its ends, so this pays for up to half of the ranks.
+  uint64_t emit_only(const HostShare& share, FlowId first_id) override {
+    const auto is_wanted = [&](HostId host) { return share.has[host]; };
+    if (position_ != 0 || 2 * static_cast<size_t>(std::ranges::count_if(settings_.hosts, is_wanted)) > count_)
+      return 0;
+    begin();
+    first_id_ = first_id;
+    std::map<HostId, Indices> ranks;
+    for (size_t rank = 0; rank < count_; ++rank) {
+      if (const HostId host = settings_.hosts[members_[rank]]; is_wanted(host)) ranks[host].push_back(rank);
+    }
+    Indices senders(targets_.size());
+    for (size_t rank = 0; rank < targets_.size(); ++rank) senders[targets_[rank]] = rank;
+    for (const auto& [host, its_ranks] : ranks) {
+      const Indices own = transfers_of(its_ranks, senders);
+      for (uint64_t iteration = 0; iteration < settings_.iterations; ++iteration) {
+        for (const uint64_t index : own) share.visit(host, flow_at(iteration * transfers_ + index));
+      }
+    }
+    next_start_ = kNever;
+    return settings_.iterations * transfers_;
   }
 
   double expected_flows() const override { return settings_.iterations * static_cast<double>(transfers_); }
@@ -76,26 +100,42 @@ class Collective : public Pattern {
     } while (!std::ranges::equal(targets_, own, std::not_equal_to{}));
   }
 
+  // Ascending. `senders` is the inverse of `targets_`.
+  Indices transfers_of(const Indices& ranks, const Indices& senders) const {
+    Indices own;
+    for (const uint64_t rank : ranks) {
+      if (senders.empty()) {
+        schedule_->add_own(rank, own);
+      } else {
+        own.insert(own.end(), {rank, senders[rank]});
+      }
+    }
+    std::ranges::sort(own);
+    own.erase(std::unique(own.begin(), own.end()), own.end());
+    return own;
+  }
+
   std::pair<NicId, NicId> ends_of(size_t from, size_t to) const {
     const HostId source = settings_.hosts[from], destination = settings_.hosts[to];
     if (settings_.nics.empty()) return traffic_.nics.best_between(source, destination);
     return {nic_of(source, settings_.nics[from]), nic_of(destination, settings_.nics[to])};
   }
 
-  Flow next_flow() {
-    const uint64_t index = position_ % transfers_, iteration_id = first_id_ + position_ - index;
+  Flow flow_at(uint64_t position) {
+    const uint64_t index = position % transfers_, iteration_id = first_id_ + position - index;
     const CollectiveSchedule::Transfer transfer = schedule_->at(index);
     const size_t to = targets_.empty() ? transfer.to : size_t{targets_[transfer.from]};
     const uint64_t bytes =
         settings_.relays() ? schedule_->bytes_of(transfer, settings_.bytes) : settings_.bytes;
     const auto [source, destination] = ends_of(members_[transfer.from], members_[to]);
     Flow flow = make_flow(source, destination, bytes, settings_.kind);
+    flow.id = first_id_ + position;
     flow.origin = FlowOrigin::kCollective;
-    flow.position = position_;
-    find_awaited(*schedule_, position_, awaited_);
+    flow.position = position;
+    find_awaited(*schedule_, position, awaited_);
     if (!awaited_.empty()) {
       flow.after = iteration_id + std::ranges::min(awaited_);
-    } else if (position_ >= transfers_) {
+    } else if (position >= transfers_) {
       flow.after = iteration_id - transfers_ + first_of_last_[transfer.from];
     }
     return flow;

@@ -28,6 +28,11 @@ class Ring : public CollectiveSchedule {
 
   void add_last(uint64_t rank, Indices& last) const override { last.push_back(received(rank, steps_ - 1)); }
 
+  void add_own(uint64_t rank, Indices& own) const override {
+    for (uint64_t step = 0; step < steps_; ++step)
+      own.insert(own.end(), {step * ranks_ + rank, received(rank, step)});
+  }
+
  private:
   uint64_t received(uint64_t rank, uint64_t step) const {
     return step * ranks_ + (rank + ranks_ - 1) % ranks_;
@@ -58,12 +63,21 @@ class AllToAll : public CollectiveSchedule {
 
   void add_last(uint64_t rank, Indices& last) const override {
     for (uint64_t step = 0; step < ranks_ - 1; ++step) {
-      last.push_back(step * ranks_ + (rank + ranks_ - 1 - step) % ranks_);
+      last.push_back(received(rank, step));
       if (step + window_ >= ranks_ - 1) last.push_back(step * ranks_ + rank);
     }
   }
 
+  void add_own(uint64_t rank, Indices& own) const override {
+    for (uint64_t step = 0; step < ranks_ - 1; ++step)
+      own.insert(own.end(), {step * ranks_ + rank, received(rank, step)});
+  }
+
  private:
+  uint64_t received(uint64_t rank, uint64_t step) const {
+    return step * ranks_ + (rank + ranks_ - 1 - step) % ranks_;
+  }
+
   uint64_t ranks_, window_;
   bool repeats_;
 };
@@ -115,6 +129,17 @@ class DoubleTree : public CollectiveSchedule {
       add_result(node_at(rank, piece), piece, last);
   }
 
+  void add_own(uint64_t rank, Indices& own) const override {
+    for (uint64_t piece = 0; piece < pieces_; ++piece) {
+      const uint64_t node = node_at(rank, piece);
+      const size_t first_up = own.size();
+      add_summands(node, piece, own);
+      if (node != root_) own.push_back(up_from(node, piece));
+      for (size_t up = first_up, end = own.size(); up < end; ++up)
+        own.push_back(down_to(edge_at(own[up]).lower, piece));
+    }
+  }
+
  private:
   // Each way of an edge has two pieces under way. With one, it would idle for a round trip after each. With
   // all, a transport that shares a link fairly would finish them together, and nothing would be pipelined.
@@ -139,6 +164,9 @@ class DoubleTree : public CollectiveSchedule {
     return 2 * (piece / 2 * per_piece_ + place) + piece % 2;
   }
   uint64_t up_from(uint64_t node, uint64_t piece) const { return index_of(piece, order_of(node)); }
+  uint64_t down_to(uint64_t node, uint64_t piece) const {
+    return index_of(piece, per_piece_ - 1 - order_of(node));
+  }
 
   Edge edge_at(uint64_t index) const {
     const uint64_t place = index / 2 % per_piece_, order = std::min(place, per_piece_ - 1 - place);
@@ -169,7 +197,7 @@ class DoubleTree : public CollectiveSchedule {
   // What gives it the whole sum.
   void add_result(uint64_t node, uint64_t piece, Indices& indices) const {
     if (node == root_) return add_summands(node, piece, indices);
-    indices.push_back(index_of(piece, per_piece_ - 1 - order_of(node)));
+    indices.push_back(down_to(node, piece));
   }
 
   uint64_t ranks_, root_, per_piece_, pieces_;
@@ -206,6 +234,11 @@ class HalvingDoubling : public CollectiveSchedule {
   }
 
   void add_last(uint64_t rank, Indices& last) const override { add_received(rank, 2 * levels_, last); }
+
+  void add_own(uint64_t rank, Indices& own) const override {
+    add_received(rank, 2 * levels_, own);
+    for (uint64_t step = 0; step < 2 * levels_; ++step) own.push_back(step * ranks_ + rank);
+  }
 
  private:
   uint64_t pieces_left(uint64_t halvings) const { return ((ranks_ - 1) >> halvings) + 1; }

@@ -5,6 +5,7 @@
 // come to less than a megabyte never touch the disk.
 #pragma once
 
+#include <span>
 #include <type_traits>
 #include <vector>
 
@@ -37,7 +38,7 @@ class ScratchFile {
   uint64_t mapped_bytes_ = 0;
 };
 
-template <class T>
+template <class T, size_t kPieceItems = 64>
 class DiskLists {
   static_assert(std::is_trivially_copyable_v<T>);
 
@@ -45,12 +46,17 @@ class DiskLists {
   DiskLists(size_t count, const Path& folder) : lists_(count), file_(folder) {}
 
   void append(size_t list, const T& item) {
-    std::vector<T>& tail = lists_[list].tail;
-    tail.push_back(item);
-    if (tail.size() < kPieceItems) return;
-    lists_[list].pieces.push_back(file_.append({reinterpret_cast<const char*>(tail.data()), kPieceBytes}) /
-                                  kPieceBytes);
-    tail.clear();
+    lists_[list].tail.push_back(item);
+    if (lists_[list].tail.size() == kPieceItems) store_tail(lists_[list]);
+  }
+
+  void append_all(size_t list, std::span<const T> items) {
+    for (std::vector<T>& tail = lists_[list].tail; !items.empty();) {
+      const size_t some = std::min(items.size(), kPieceItems - tail.size());
+      tail.insert(tail.end(), items.begin(), items.begin() + some);
+      items = items.subspan(some);
+      if (tail.size() == kPieceItems) store_tail(lists_[list]);
+    }
   }
 
   // Any thread may then read, until more is appended.
@@ -69,8 +75,16 @@ class DiskLists {
     return items[index % kPieceItems];
   }
 
+  // Appends to `out` up to `count` items from `index` on.
+  void copy(size_t list, size_t index, size_t count, auto& out) const {
+    for (const size_t end = std::min(size(list), index + count); index < end;) {
+      const size_t some = std::min(end - index, kPieceItems - index % kPieceItems);
+      out.append(&at(list, index), some);
+      index += some;
+    }
+  }
+
  private:
-  static constexpr size_t kPieceItems = 64;
   static constexpr uint64_t kPieceBytes = kPieceItems * sizeof(T);
 
   struct List {
@@ -78,8 +92,16 @@ class DiskLists {
     std::vector<T> tail;
   };
 
+  void store_tail(List& list) {
+    list.pieces.push_back(file_.append({reinterpret_cast<const char*>(list.tail.data()), kPieceBytes}) /
+                          kPieceBytes);
+    list.tail.clear();
+  }
+
   std::vector<List> lists_;
   ScratchFile file_;
 };
+
+using DiskBytes = DiskLists<char, 1024>;
 
 }  // namespace slowlight

@@ -86,6 +86,15 @@ struct Waits {
 
   size_t needed() const { return enough != 0 ? enough : after.size(); }
 
+  // Keeps the memory.
+  void clear() {
+    after.clear();
+    delay = {};
+    enough = 0;
+  }
+
+  bool operator==(const Waits&) const = default;
+
   void serialize(auto& archive) { archive(after, delay, enough); }
 };
 

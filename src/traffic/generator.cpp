@@ -36,19 +36,21 @@ Patterns patterns_of(const TrafficSettings& settings) {
 }
 
 // `new_number` is given the ids of the listed flows. kNoFlow leaves a flow out.
-std::map<FlowId, Waits> renumbered(const TrafficSettings& settings, const auto& new_number) {
-  if (settings.listed_waits.empty()) return {};
+void renumber_waits(TrafficSettings& settings, const auto& new_number) {
+  const bool is_alone = patterns_of(settings).size() == 1;
+  if (settings.listed_waits.empty() || (is_alone && settings.listed.back().start < settings.stop)) return;
   std::vector<FlowId> ids;
   for_each_flow(settings, [&](const Flow& flow) {
     if (flow.origin == FlowOrigin::kFile) ids.push_back(flow.id);
   });
-  std::map<FlowId, Waits> all;
-  for (auto [flow, waits] : settings.listed_waits) {
-    if (new_number(ids, flow) == kNoFlow) break;
+  WaitTable all;
+  settings.listed_waits.for_each([&](FlowId flow, Waits& waits) {
+    const FlowId number = new_number(ids, flow);
+    if (number == kNoFlow) return;
     for (FlowId& awaited : waits.after) awaited = new_number(ids, awaited);
-    all.emplace_hint(all.end(), new_number(ids, flow), std::move(waits));
-  }
-  return all;
+    all.add(number, waits);
+  });
+  settings.listed_waits = std::move(all);
 }
 
 }  // namespace
@@ -56,15 +58,45 @@ std::map<FlowId, Waits> renumbered(const TrafficSettings& settings, const auto& 
 FlowStream::FlowStream(const TrafficSettings& settings)
     : patterns_(patterns_of(settings)), stop_(settings.stop) {}
 
-bool FlowStream::advance(const std::function<void(const Flow&)>& visit) {
-  Pattern& earliest = **std::ranges::min_element(patterns_, {}, &Pattern::next_start);
-  if (earliest.next_start() >= stop_) return false;
-  earliest.emit([&](Flow flow) {
+// Null if all are over.
+Pattern* FlowStream::earliest() const {
+  Pattern& pattern = **std::ranges::min_element(patterns_, {}, &Pattern::next_start);
+  return pattern.next_start() < stop_ ? &pattern : nullptr;
+}
+
+void FlowStream::emit(Pattern& pattern, const auto& visit) {
+  pattern.emit([&](Flow flow) {
     flow.id = next_id_++;
     visit(flow);
     return flow.id;
   });
+}
+
+bool FlowStream::advance(const std::function<void(const Flow&)>& visit) {
+  Pattern* const pattern = earliest();
+  if (pattern != nullptr) emit(*pattern, visit);
+  return pattern != nullptr;
+}
+
+bool FlowStream::advance(const HostShare& share) {
+  Pattern* const pattern = earliest();
+  if (pattern == nullptr) return false;
+  const uint64_t ids = pattern->emit_only(share, next_id_);
+  next_id_ += ids;
+  if (ids != 0) return true;
+  emit(*pattern, [&](const Flow& flow) {
+    if (share.has[host_of(flow.src)]) share.visit(host_of(flow.src), flow);
+    if (share.has[host_of(flow.dst)] && !flow.is_inside()) share.visit(host_of(flow.dst), flow);
+  });
   return true;
+}
+
+void for_each_flow_of(const TrafficSettings& settings, std::span<const HostId> hosts,
+                      std::function<void(HostId, const Flow&)> visit) {
+  HostShare share{std::vector<bool>(settings.hosts), std::move(visit)};
+  for (const HostId host : hosts) share.has[host] = true;
+  for (FlowStream stream(settings); stream.advance(share);) {
+  }
 }
 
 void for_each_flow(const TrafficSettings& settings, const std::function<void(const Flow&)>& visit) {
@@ -72,14 +104,14 @@ void for_each_flow(const TrafficSettings& settings, const std::function<void(con
   }
 }
 
-std::map<FlowId, Waits> waits_by_id(const TrafficSettings& settings) {
-  return renumbered(settings, [](std::span<const FlowId> ids, FlowId position) {
+void number_waits_by_id(TrafficSettings& settings) {
+  renumber_waits(settings, [](std::span<const FlowId> ids, FlowId position) {
     return position < ids.size() ? ids[position] : kNoFlow;
   });
 }
 
-std::map<FlowId, Waits> waits_by_position(const TrafficSettings& settings) {
-  return renumbered(settings, [](std::span<const FlowId> ids, FlowId id) -> FlowId {
+void number_waits_by_position(TrafficSettings& settings) {
+  renumber_waits(settings, [](std::span<const FlowId> ids, FlowId id) -> FlowId {
     return std::ranges::lower_bound(ids, id) - ids.begin();
   });
 }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "traffic/pattern.hpp"
 
@@ -18,7 +19,13 @@ class FlowStream {
   // Visits the next flow, or the next few that start together. False if there are no more.
   bool advance(const std::function<void(const Flow&)>& visit);
 
+  // The same for the flows of some hosts, and perhaps many at once. Only each host's own are in order.
+  bool advance(const HostShare& share);
+
  private:
+  Pattern* earliest() const;
+  void emit(Pattern& pattern, const auto& visit);
+
   Patterns patterns_;
   VirtualTime stop_;
   FlowId next_id_ = 0;
@@ -26,10 +33,14 @@ class FlowStream {
 
 void for_each_flow(const TrafficSettings& settings, const std::function<void(const Flow&)>& visit);
 
+// Shows each of `hosts` the flows that it sends or receives, in order of id.
+void for_each_flow_of(const TrafficSettings& settings, std::span<const HostId> hosts,
+                      std::function<void(HostId, const Flow&)> visit);
+
 // A file's flows are numbered among those of the patterns, so their ids depend on the seed. These turn
 // `listed_waits` from positions in `listed` to ids, without the flows that start after `stop`, and back.
-std::map<FlowId, Waits> waits_by_id(const TrafficSettings& settings);
-std::map<FlowId, Waits> waits_by_position(const TrafficSettings& settings);
+void number_waits_by_id(TrafficSettings& settings);
+void number_waits_by_position(TrafficSettings& settings);
 
 // About how many flows there will be, without making them.
 double expected_flows(const TrafficSettings& settings);

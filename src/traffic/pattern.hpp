@@ -13,6 +13,12 @@ namespace slowlight {
 // Takes a flow that has no id yet, and returns the id that it got.
 using FlowSink = std::function<FlowId(Flow)>;
 
+// Who wants only the flows of some hosts. It is shown a flow once for each of them that is an end of it.
+struct HostShare {
+  std::vector<bool> has;  // by HostId
+  std::function<void(HostId, const Flow&)> visit;
+};
+
 class Pattern {
  public:
   virtual ~Pattern() = default;
@@ -22,6 +28,10 @@ class Pattern {
 
   // Emits one or more flows that start at next_start(), and moves on.
   virtual void emit(const FlowSink& sink) = 0;
+
+  // If that is quicker: shows `share` its part of all the flows, without making the others, and ends. Returns
+  // how many ids they all take from `first_id` on, or zero if it has done nothing.
+  virtual uint64_t emit_only(const HostShare& /*share*/, FlowId /*first_id*/) { return 0; }
 
   virtual double expected_flows() const = 0;
 

@@ -13,7 +13,7 @@ using Phases = std::vector<CollectivePhase>;
 uint64_t groups_of(const CollectivePhase& phase) { return phase.ranks / phase.algorithm.ranks; }
 
 uint64_t end_of(const CollectivePhase& phase) {
-  return phase.first_index + groups_of(phase) * schedule_of(phase.algorithm)->transfers();
+  return phase.first_index + groups_of(phase) * phase.schedule->transfers();
 }
 
 // In a phase, the groups take turns: each has its first transfer, then each its second.
@@ -35,29 +35,29 @@ class PhasedSchedule : public CollectiveSchedule {
 
   Transfer at(uint64_t index) const override {
     const Place place = place_of(index);
-    const Transfer inner = place.schedule->at(place.index);
+    const Transfer inner = place.phase.schedule->at(place.index);
     return {place.phase.first_sender + place.rank_of(inner.from),
             place.phase.first_receiver + place.rank_of(inner.to), 0,
-            place.schedule->bytes_of(inner, place.phase.algorithm.bytes)};
+            place.phase.schedule->bytes_of(inner, place.phase.algorithm.bytes)};
   }
 
   void add_awaited(uint64_t index, Indices& awaited) const override {
     const Place place = place_of(index);
     const size_t known = awaited.size();
-    place.schedule->add_awaited(place.index, awaited);
+    place.phase.schedule->add_awaited(place.index, awaited);
     if (awaited.size() == known) {
-      const uint64_t rank = place.rank_of(place.schedule->at(place.index).from);
+      const uint64_t rank = place.rank_of(place.phase.schedule->at(place.index).from);
       for (const uint32_t earlier : place.phase.after) add_last_of(phases_[earlier], rank, awaited);
       return;
     }
-    if (!place.phase.after.empty()) place.schedule->add_proof_of_begin(place.index, awaited);
+    if (!place.phase.after.empty()) place.phase.schedule->add_proof_of_begin(place.index, awaited);
     renumber(place.phase, place.group, known, awaited);
   }
 
   Duration delay_of(uint64_t index) const override {
     const Place place = place_of(index);
     Indices awaited;
-    if (place.phase.delay != 0ns) place.schedule->add_awaited(place.index, awaited);
+    if (place.phase.delay != 0ns) place.phase.schedule->add_awaited(place.index, awaited);
     return awaited.empty() ? place.phase.delay : 0ns;
   }
 
@@ -67,10 +67,16 @@ class PhasedSchedule : public CollectiveSchedule {
     add_last_of(phase, rank - phase.first_sender, last);
   }
 
+  void add_own(uint64_t rank, Indices& own) const override {
+    for (const CollectivePhase& phase : phases_) {
+      const uint64_t place = std::min(rank - phase.first_sender, rank - phase.first_receiver);
+      if (place < phase.ranks) add_in(phase, &CollectiveSchedule::add_own, place, own);
+    }
+  }
+
  private:
   struct Place {
     const CollectivePhase& phase;
-    std::unique_ptr<CollectiveSchedule> schedule;
     uint64_t group, index;
 
     // Counted from the phase's first.
@@ -83,7 +89,7 @@ class PhasedSchedule : public CollectiveSchedule {
     const CollectivePhase& phase =
         std::ranges::upper_bound(phases_, index, {}, &CollectivePhase::first_index)[-1];
     index -= phase.first_index;
-    return {phase, schedule_of(phase.algorithm), index % groups_of(phase), index / groups_of(phase)};
+    return {phase, index % groups_of(phase), index / groups_of(phase)};
   }
 
   // From a group's own numbers to the job's, for all but the first `known`.
@@ -93,10 +99,16 @@ class PhasedSchedule : public CollectiveSchedule {
   }
 
   static void add_last_of(const CollectivePhase& phase, uint64_t rank, Indices& last) {
+    add_in(phase, &CollectiveSchedule::add_last, rank, last);
+  }
+
+  // Asks the schedule of the rank's group.
+  static void add_in(const CollectivePhase& phase, void (CollectiveSchedule::*add)(uint64_t, Indices&) const,
+                     uint64_t rank, Indices& indices) {
     const uint64_t row = rank / phase.stride, members = phase.algorithm.ranks;
-    const size_t known = last.size();
-    schedule_of(phase.algorithm)->add_last(row % members, last);
-    renumber(phase, row / members * phase.stride + rank % phase.stride, known, last);
+    const size_t known = indices.size();
+    (*phase.schedule.*add)(row % members, indices);
+    renumber(phase, row / members * phase.stride + rank % phase.stride, known, indices);
   }
 
   const Phases& phases_;
@@ -128,6 +140,7 @@ class Stage {
     const auto number = static_cast<uint32_t>(phases_.size());
     phases_.push_back({algorithm, ranks_, stride, first_, first_receiver, std::exchange(after_, {number}),
                        std::exchange(delay_, 0ns), number == 0 ? 0 : end_of(phases_.back())});
+    phases_.back().make_schedule();
   }
 
   Phases& phases_;
@@ -209,6 +222,8 @@ class Pipeline {
 };
 
 }  // namespace
+
+void CollectivePhase::make_schedule() { schedule = schedule_of(algorithm); }
 
 Phases hierarchical_phases(const CollectiveSettings& flat, uint32_t host_ranks) {
   using enum CollectiveShape;

@@ -24,17 +24,16 @@ WaitColumns TrafficSettings::wait_columns() const {
     need(WaitColumns::kAfter, collective.relays() || collective.window != 0 || collective.iterations > 1);
     need(WaitColumns::kDelay, collective.has_delays());
   }
-  for (const auto& [flow, waits] : listed_waits) {
-    need(WaitColumns::kDelay, waits.delay > 0ns);
-    need(WaitColumns::kCount, waits.enough != 0);
-  }
+  need(WaitColumns::kDelay, listed_waits.has_delays());
+  need(WaitColumns::kCount, listed_waits.has_counts());
   return last;
 }
 
 Waits TrafficSettings::waits_of(const Flow& flow) const {
   if (flow.origin == FlowOrigin::kFile) {
-    const auto found = listed_waits.find(flow.id);
-    return found == listed_waits.end() ? Waits{} : found->second;
+    Waits waits;
+    listed_waits.get(flow.id, waits);
+    return waits;
   }
   if (flow.after == kNoFlow) return {};
   if (flow.origin != FlowOrigin::kCollective) return {{flow.after}};

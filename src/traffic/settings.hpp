@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -11,6 +10,7 @@
 #include "traffic/flow.hpp"
 #include "traffic/nic_choice.hpp"
 #include "traffic/sizes.hpp"
+#include "traffic/wait_table.hpp"
 
 namespace slowlight {
 
@@ -82,7 +82,7 @@ struct TrafficSettings {
   std::vector<CollectiveSettings> collectives;
   FlowClasses classes;
   std::vector<Flow> listed;              // from a file, by start time
-  std::map<FlowId, Waits> listed_waits;  // of those that wait, by the run's ids
+  WaitTable listed_waits;                // of those that wait, by the run's ids
   std::optional<WithheldList> withheld;  // in a worker, in place of `listed`; never stored
 
   bool measures(const Flow& flow) const { return flow.start >= measure_from && flow.start < measure_to; }

@@ -6,24 +6,72 @@
 
 #include "base/addresses.hpp"
 #include "traffic/generator.hpp"
+#include "traffic/packed_flows.hpp"
 
 namespace slowlight {
+namespace {
+
+char* put_address(char* out, NicId nic) {
+  const uint32_t address = nic_address(nic);
+  return fmt::format_to(out, FMT_COMPILE("{}.{}.{}.{}"), address >> 24, address >> 16 & 255,
+                        address >> 8 & 255, address & 255);
+}
+
+// fmt is several times as fast into a plain array.
+char* put_waits(char* out, const Waits& waits, WaitColumns columns) {
+  if (columns >= WaitColumns::kAfter) *out++ = ',';
+  for (const FlowId& id : waits.after) {
+    if (&id != waits.after.data()) *out++ = ' ';
+    out = fmt::format_to(out, FMT_COMPILE("{}"), id);
+  }
+  if (columns >= WaitColumns::kDelay) out = fmt::format_to(out, FMT_COMPILE(",{}"), to_ns(waits.delay));
+  if (columns >= WaitColumns::kCount) out = fmt::format_to(out, FMT_COMPILE(",{}"), waits.needed());
+  return out;
+}
+
+}  // namespace
 
 Traffic::Traffic(const TrafficSettings& settings, const Path& folder)
     : settings_(settings),
       wait_columns_(settings.nics.host_nics() > 1 ? WaitColumns::kCount : settings.wait_columns()),
       flows_(settings.hosts, folder),
+      waits_(settings.withheld ? settings.hosts : 0, folder),
       reports_due_(settings.hosts) {}
 
 Traffic::Traffic(const TrafficSettings& settings, std::span<const HostId> hosts, const Path& folder)
     : Traffic(settings, folder) {
-  std::vector<bool> wanted(settings.hosts);
-  for (HostId host : hosts) wanted[host] = true;
-  for_each_flow(settings, [&](const Flow& flow) {
-    if (wanted[host_of(flow.src)]) add(host_of(flow.src), flow);
-    if (wanted[host_of(flow.dst)] && !flow.is_inside()) add(host_of(flow.dst), flow);
-  });
+  for_each_flow_of(settings, hosts, [this](HostId host, const Flow& flow) { add(host, flow); });
   seal();
+}
+
+void pack_flows_of(const TrafficSettings& settings, std::span<const HostId> hosts, DiskBytes& lists) {
+  Bytes packed;
+  Waits waits;
+  for_each_flow_of(settings, hosts, [&](HostId host, const Flow& flow) {
+    packed.clear();
+    pack_flow(packed, flow);
+    if (flow.origin == FlowOrigin::kFile) {
+      settings.listed_waits.get(flow.id, waits);
+      pack_waits(packed, flow.id, waits);
+    }
+    lists.append_all(host - hosts.front(), packed);
+  });
+}
+
+void Traffic::add_packed(HostId host, ByteView packed) {
+  for (Waits waits; !packed.empty();) {
+    const Flow flow = take_flow(packed);
+    add(host, flow);
+    if (flow.origin != FlowOrigin::kFile) continue;
+    const char* const begin = packed.data();
+    take_waits(packed, flow.id, waits);
+    waits_.append_all(host, {begin, packed.data()});
+  }
+}
+
+void Traffic::seal() {
+  flows_.seal();
+  waits_.seal();
 }
 
 void Traffic::add(HostId host, const Flow& flow) {
@@ -43,36 +91,43 @@ std::optional<size_t> Traffic::find(HostId host, uint64_t id) const {
 
 std::string Traffic::flows_csv(HostId host, const PathOf& path_of) const {
   constexpr std::array kWaitHeaders = {"", ",after", ",after,delay_ns", ",after,delay_ns,after_count"};
-  fmt::memory_buffer csv;
-  const fmt::appender out(csv);
-  fmt::format_to(out, "flow,src,dst,dst_address,bytes,start_ns,class{}{}\n",
-                 kWaitHeaders[static_cast<size_t>(wait_columns_)],
-                 path_of ? ",src_nic,dst_nic,src_address,rtt_ns,switches" : "");
+  constexpr size_t kNumbersBytesMax = 256, kIdBytesMax = 11;
+  std::string csv = fmt::format("flow,src,dst,dst_address,bytes,start_ns,class{}{}\n",
+                                kWaitHeaders[static_cast<size_t>(wait_columns_)],
+                                path_of ? ",src_nic,dst_nic,src_address,rtt_ns,switches" : "");
+  Bytes fetched_waits;
+  if (settings_.withheld) waits_.copy(host, 0, waits_.size(host), fetched_waits);
+  ByteView unread = fetched_waits;
+  Waits waits;
+  std::vector<char> row;
   for (size_t position = 0; position < flows_.size(host); ++position) {
     const Flow& flow = flows_.at(host, position);
-    fmt::format_to(out, FMT_COMPILE("{},{},{},{},{},{},{}"), flow.id, host_of(flow.src).number,
-                   host_of(flow.dst).number, address_text(flow.dst), flow.bytes, clock_ns(flow.start),
-                   settings_.classes.name_of(flow.kind));
-    if (wait_columns_ != WaitColumns::kNone) {
-      const Waits waits = settings_.waits_of(flow);
-      fmt::format_to(out, ",{}", fmt::join(waits.after, " "));
-      if (wait_columns_ >= WaitColumns::kDelay) fmt::format_to(out, FMT_COMPILE(",{}"), to_ns(waits.delay));
-      if (wait_columns_ >= WaitColumns::kCount) fmt::format_to(out, FMT_COMPILE(",{}"), waits.needed());
+    if (flow.origin == FlowOrigin::kFile && settings_.withheld) {
+      take_waits(unread, flow.id, waits);
+    } else {
+      waits = settings_.waits_of(flow);
     }
+    const std::string_view kind = settings_.classes.name_of(flow.kind);
+    row.resize(std::max(row.size(), kNumbersBytesMax + kind.size() + kIdBytesMax * waits.after.size()));
+    char* out = fmt::format_to(row.data(), FMT_COMPILE("{},{},{},"), flow.id, host_of(flow.src).number,
+                               host_of(flow.dst).number);
+    out = fmt::format_to(put_address(out, flow.dst), FMT_COMPILE(",{},{},{}"), flow.bytes,
+                         clock_ns(flow.start), kind);
+    out = put_waits(out, waits, wait_columns_);
     if (path_of) {
       const FlowPath path = path_of(flow);
-      fmt::format_to(out, FMT_COMPILE(",{},{},{},{},{}"), index_of(flow.src), index_of(flow.dst),
-                     address_text(flow.src), path.rtt_ns, path.switches);
+      out = fmt::format_to(out, FMT_COMPILE(",{},{},"), index_of(flow.src), index_of(flow.dst));
+      out = fmt::format_to(put_address(out, flow.src), FMT_COMPILE(",{},{}"), path.rtt_ns, path.switches);
     }
-    csv.push_back('\n');
+    *out++ = '\n';
+    csv.append(row.data(), out - row.data());
   }
-  return fmt::to_string(csv);
+  return csv;
 }
 
 std::string address_text(NicId nic) {
-  const uint32_t address = nic_address(nic);
-  return fmt::format(FMT_COMPILE("{}.{}.{}.{}"), address >> 24, address >> 16 & 255, address >> 8 & 255,
-                     address & 255);
+  std::array<char, 16> text{};
+  return {text.data(), put_address(text.data(), nic)};
 }
 
 }  // namespace slowlight

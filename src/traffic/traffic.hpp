@@ -23,14 +23,14 @@ struct FlowPath {
 // Immutable once it is sealed, so threads share it. Every `host` below is one of those that it was built for.
 class Traffic {
  public:
-  // Makes one pass over the run's flows, and keeps those that `hosts` send or receive, on the disk of
-  // `folder`. `settings` must outlive it.
+  // Keeps the flows that `hosts` send or receive on the disk of `folder`. `settings` must outlive it.
   Traffic(const TrafficSettings& settings, std::span<const HostId> hosts, const Path& folder);
 
-  // For flows that come from elsewhere. Each host's are added in order, and then it is sealed.
+  // For flows that come from elsewhere. Each host's are added as pack_flows_of() gives them, and then it is
+  // sealed.
   Traffic(const TrafficSettings& settings, const Path& folder);
-  void add(HostId host, const Flow& flow);
-  void seal() { flows_.seal(); }
+  void add_packed(HostId host, ByteView packed);
+  void seal();
 
   CompletionRule completion() const { return settings_.completion; }
   bool awaits(const Flow& flow) const { return settings_.awaits(flow); }
@@ -52,11 +52,17 @@ class Traffic {
   std::string flows_csv(HostId host, const PathOf& path_of = {}) const;
 
  private:
+  void add(HostId host, const Flow& flow);
+
   const TrafficSettings& settings_;
   const WaitColumns wait_columns_;
   DiskLists<Flow> flows_;              // by HostId, each ascending
+  DiskBytes waits_;                    // by HostId, packed: those of a withheld list's flows
   std::vector<uint32_t> reports_due_;  // by HostId
 };
+
+// Appends to `lists` the flows of each of `hosts`, which are adjacent, by its place among them.
+void pack_flows_of(const TrafficSettings& settings, std::span<const HostId> hosts, DiskBytes& lists);
 
 // "198.18.0.1" for NIC 0.
 std::string address_text(NicId nic);

@@ -35,10 +35,10 @@ traffic: {file: list.csv, start: 3us, permutation: {size: 1kB}}
   // Returns how many questions it took.
   int expect_the_flows_of(const std::vector<HostId>& hosts) {
     RunInputs lean = decode_inputs_for_workers(shares_->inputs_for_workers());
-    TrafficSettings& settings = lean.experiment.traffic.value();
+    const TrafficSettings& settings = lean.experiment.traffic.value();
     Traffic fetched(settings, folder_.path());
     int questions = 0;
-    fetch_flows(fetched, settings, hosts, disk_, "flows", [&](ByteView question) {
+    fetch_flows(fetched, hosts, disk_, "flows", [&](ByteView question) {
       ++questions;
       return FlowShares::is_about_flows(question) ? shares_->answer(question) : "";
     });

@@ -24,19 +24,22 @@ class FlowShares {
   Bytes answer(ByteView question);
 
  private:
+  void sort_by_host();
+
   const RunInputs& inputs_;
   Path folder_;
   Bytes inputs_for_workers_;
-  std::optional<Traffic> traffic_;
+  size_t shard_hosts_ = 0;
+  std::vector<std::unique_ptr<DiskBytes>> shards_;  // each has the packed flows of so many adjacent hosts
 };
 
 // ---- A worker's side.
 
 RunInputs decode_inputs_for_workers(ByteView bytes);
 
-// Fills `traffic` with the flows of `hosts`, which ascend, and tells `settings` what those wait for. Answers
-// are kept in `folder` of `disk`, so a worker that gets the same hosts after a failure asks nothing again.
-void fetch_flows(Traffic& traffic, TrafficSettings& settings, std::span<const HostId> hosts, Disk& disk,
-                 const std::string& folder, const std::function<Bytes(ByteView question)>& ask);
+// Fills `traffic` with the flows of `hosts`, which ascend. Answers are kept in `folder` of `disk`, so a
+// worker that gets the same hosts after a failure asks nothing again.
+void fetch_flows(Traffic& traffic, std::span<const HostId> hosts, Disk& disk, const std::string& folder,
+                 const std::function<Bytes(ByteView question)>& ask);
 
 }  // namespace slowlight

@@ -146,9 +146,9 @@ Identity Identity::of(const Experiment& experiment, uint32_t model) {
   Experiment settings = experiment;
   settings.seed = 0;
   if (settings.traffic) {
+    number_waits_by_position(*settings.traffic);
     settings.traffic->seed = 0;
     settings.traffic->stop = settings.stop;
-    settings.traffic->listed_waits = waits_by_position(*experiment.traffic);
   }
   settings.folder = settings.resolved_yaml = "";
   settings.show.clear();

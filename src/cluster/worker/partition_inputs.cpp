@@ -2,6 +2,7 @@
 
 #include "cluster/inputs/flow_shares.hpp"
 #include "cluster/store/local_disk.hpp"
+#include "experiment/traffic_files.hpp"
 #include "files/blob_folder.hpp"
 
 namespace slowlight {
@@ -22,8 +23,7 @@ void PartitionInputs::load(const Briefing& briefing, PartitionId partition, cons
     if (settings->withheld && !ask) return;
     if (settings->withheld) {
       LocalDisk disk(state_);
-      fetch_flows(traffic_.emplace(*settings, state_), *settings, hosts, disk,
-                  RunFolder(briefing.run.id).flows(), ask);
+      fetch_flows(traffic_.emplace(*settings, state_), hosts, disk, RunFolder(briefing.run.id).flows(), ask);
     } else {
       traffic_.emplace(*settings, hosts, state_);
     }
@@ -37,9 +37,11 @@ void PartitionInputs::prepare(const Briefing& briefing, PartitionId partition,
   load(briefing, partition, {});
   if (!traffic_) return;
   const BlobFolder blobs(state_ / RunFolder(briefing.run.id).blobs());
+  const Topology topology(experiment().topology);
+  TrafficFiles files(experiment(), topology, *traffic_);
   for (const HostId host : briefing.placement.hosts_of(partition, experiment().traffic->hosts)) {
     if (cancelled) return;
-    if (const Bytes text = traffic_->flows_csv(host); text.size() > contract::kSmallBlobBytesMax)
+    if (const Bytes text = files.text(host, kFlowsPath); text.size() > contract::kSmallBlobBytesMax)
       blobs.put(text);
   }
 }

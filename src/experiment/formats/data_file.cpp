@@ -5,15 +5,31 @@
 
 namespace slowlight {
 
-DataFile::DataFile(const Path& file, std::string text) : name_(file.string()), text_(std::move(text)) {
+DataFile::DataFile(const Path& file, std::string text) : name_(file.string()) {
   // A no-break space, as text that was pasted from a page has, becomes a plain one.
-  size_t size = 0;
-  for (size_t i = 0; i < text_.size(); ++i) {
-    const bool no_break = text_[i] == '\xc2' && text_[i + 1] == '\xa0';
-    text_[size++] = no_break ? ' ' : text_[i];
+  size_t size = std::min(text.find('\xc2'), text.size());
+  for (size_t i = size; i < text.size(); ++i) {
+    const bool no_break = text[i] == '\xc2' && text[i + 1] == '\xa0';
+    text[size++] = no_break ? ' ' : text[i];
     i += no_break;
   }
-  text_.resize(size);
+  text.resize(size);
+  whole_ = std::make_shared<const std::string>(std::move(text));
+  text_ = *whole_;
+}
+
+std::vector<DataFile> DataFile::cut_rest(size_t bytes_min) {
+  std::vector<DataFile> parts{*this};
+  try {
+    while (next_line(true)) {
+      ++parts.back().lines_;
+      if (position_ - parts.back().position_ < bytes_min) continue;
+      parts.back().text_ = text_.substr(0, position_);
+      parts.push_back(*this);
+    }
+  } catch (const InputError&) {  // The last part's reader meets it too, unless it finds an earlier one.
+  }
+  return parts;
 }
 
 void DataFile::rewind() {
@@ -30,7 +46,8 @@ std::optional<std::string_view> DataFile::next_line(bool quoted_newlines) {
   if (position_ >= text_.size()) return {};
   const std::string_view rest = std::string_view(text_).substr(position_);
   line_ = next_line_;
-  size_t size = 0;
+  const std::string_view plain = rest.substr(0, rest.find('\n'));
+  size_t size = std::min(plain.find('"'), plain.size());
   for (bool in_quotes = false; size < rest.size() && (in_quotes || rest[size] != '\n'); ++size) {
     next_line_ += rest[size] == '\n';
     // A quote inside a bare field, as in 19" rack, opens nothing.

@@ -1,6 +1,7 @@
 // A text file that an experiment names, read line by line, whose complaints name the line.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -23,6 +24,15 @@ class DataFile {
 
   // The blank-separated words of the next line that has any before a # comment. Empty at the end.
   std::vector<std::string_view> next_words();
+
+  // Cuts what is unread into parts, for threads to read, between the lines of next_line(true). Each but the
+  // last has `bytes_min` or more. This one is then at its end.
+  std::vector<DataFile> cut_rest(size_t bytes_min);
+
+  size_t bytes() const { return text_.size(); }
+
+  // Of a part.
+  size_t lines() const { return lines_; }
 
   void rewind();
 
@@ -48,10 +58,12 @@ class DataFile {
 
  private:
   std::string name_;
-  std::string text_;
+  std::shared_ptr<const std::string> whole_;
+  std::string_view text_;  // of that, up to the end of this part
   size_t position_ = 0;
   uint64_t line_ = 1;  // on which the line last read began
   uint64_t next_line_ = 1;
+  size_t lines_ = 0;
 };
 
 }  // namespace slowlight

@@ -4,10 +4,14 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
+#include "base/side_by_side.hpp"
 #include "experiment/formats/flow_header.hpp"
 #include "experiment/formats/flow_list.hpp"
+#include "experiment/formats/named_waits.hpp"
 #include "experiment/formats/table.hpp"
+#include "experiment/limits.hpp"
 #include "experiment/text.hpp"
 #include "traffic/traffic.hpp"
 
@@ -27,8 +31,8 @@ constexpr std::string_view kResults[] = {"fct_ns", "ideal_ns", "slowdown"};
 
 class TableReader {
  public:
-  explicit TableReader(FlowList& flows)
-      : flows_(flows), file_(flows.file()), header_(find_flow_header(file_)) {
+  TableReader(FlowList& flows, const FlowHeader& header)
+      : flows_(flows), file_(flows.file()), header_(header) {
     id_column_ = std::min(find("flow_id"), find("id"));
     if (header_.position[kFlow] != kAbsent) id_column_ = header_.position[kFlow];
     for (size_t column = 0; column < header_.names.size(); ++column) {
@@ -51,8 +55,14 @@ class TableReader {
     }
   }
 
-  void read() {
-    if (has_single_blanks()) survey_blanks();
+  // Each part of the file gets a reader of its own, and a thread.
+  void read();
+
+ private:
+  struct Part;
+
+  void read_rows() {
+    if (header_.position[kAfter] != kAbsent) names_.reserve(std::min(file_.lines(), kFlowsMax));
     while (const auto line = file_.next_line(true)) {
       const Row row = cells_of(*line);
       if (is_comment(*line) && starts_with_remark() && is_flow(row)) {
@@ -76,28 +86,10 @@ class TableReader {
       if (ideal_column_ != kAbsent) look_for_lost_wait(row, flows_.added().back());
       if (header_.position[kAfter] != kAbsent) note_waits(row);
     }
-    add_waits();
   }
-
- private:
-  struct NamedWait {
-    uint32_t flow;
-    std::string awaited;
-    uint64_t line;
-    Duration delay;
-  };
-
-  static constexpr uint32_t kRepeated = UINT32_MAX;
 
   static std::string_view cell(const Row& row, size_t column) {
     return column < row.size() ? row[column] : "";
-  }
-
-  // A table with gaps in a column of numbers is saved with 7.0 for 7.
-  static std::string id_of(std::string_view word) {
-    const size_t point = word.find('.');
-    const bool is_whole = word.find_first_not_of("0123456789") == point && parse_scaled(word, 1);
-    return is_whole ? std::to_string(parse_scaled(word, 1).value_or(0)) : std::string(word);
   }
 
   bool has_single_blanks() const { return header_.delimiter == ' ' && !header_.is_aligned; }
@@ -192,7 +184,7 @@ class TableReader {
              column == header_.position[kDelay];
     };
     const auto is_group = [](std::string_view text) {
-      return !text.empty() && text.size() <= 3 && text.find_first_not_of("0123456789") == text.npos;
+      return !text.empty() && text.size() <= 3 && has_only_digits(text);
     };
     for (size_t i = 1; i < row.size(); ++i) {
       if (row[i].size() != 3 || row[i][0] != '0' || !is_group(row[i]) || !is_group(row[i - 1]) ||
@@ -221,9 +213,11 @@ class TableReader {
     const std::string size = number(kBytes);
     // A run's table gives a flow without an end 0 bytes, and no ideal time.
     const bool was_endless =
-        parse_number(size) == 0 && find("ideal_ns") != kAbsent && cell(row, find("ideal_ns")).empty();
-    const uint64_t bytes = is_endless(size) || was_endless ? kEndlessBytes : flows_.bytes(size);
+        any_ideal_column_ != kAbsent && cell(row, any_ideal_column_).empty() && parse_number(size) == 0;
+    const uint64_t bytes =
+        (!has_only_digits(size) && is_endless(size)) || was_endless ? kEndlessBytes : flows_.bytes(size);
     VirtualTime start = flows_.start(number(kStart), 1ns);
+    if (flows_.size() == 0) first_start_ = start;
     is_by_start_ &= std::exchange(last_start_, start) <= start;
     const bool has_delay = !cell(row, header_.position[kDelay]).empty();
     delay_ = has_delay ? flows_.duration(number(kDelay), 1ns, "delay_ns") : 0ns;
@@ -278,61 +272,65 @@ class TableReader {
   bool has_ids() const { return id_column_ < header_.names.size(); }
 
   void note_waits(const Row& row) {
-    const auto flow = static_cast<uint32_t>(flows_.size() - 1);
-    const auto [named, is_new] =
-        flow_by_id_.emplace(has_ids() ? id_of(cell(row, id_column_)) : std::to_string(flow), flow);
-    if (!is_new) named->second = kRepeated;
-    is_renumbered_ |= number_column_ != kAbsent && id_of(cell(row, number_column_)) != std::to_string(flow);
-    for (const std::string_view word : split(cell(row, header_.position[kAfter]), " \t\n"))
-      waits_.push_back({flow, id_of(word), file_.line(), delay_});
-  }
-
-  void add_waits() {
-    if (!waits_.empty() && !has_ids() && is_renumbered_) {
-      file_.fail_at(waits_.front().line,
-                    "after could count the rows from 0, or go by the file's own numbers, and here the two "
-                    "differ.\nCall the column of those numbers flow.");
-    }
-    if (!waits_.empty() && !has_ids() && !is_by_start_) {
-      file_.fail_at(
-          waits_.front().line,
-          "after could count the rows, or the flows by their start, and here the two differ.\nAdd a "
-          "column flow with each row's id.");
-    }
-    for (const auto& [flow, awaited, line, delay] : waits_) {
-      const auto found = flow_by_id_.find(awaited);
-      if (found == flow_by_id_.end()) {
-        file_.fail_at(
-            line, "after names {}, which is no flow of this file.\nGive {}, separated by blanks.",
-            quoted_text(awaited),
-            has_ids() ? "ids from the column " + header_.names[id_column_] : "the numbers of rows, from 0");
-      }
-      if (found->second == kRepeated)
-        file_.fail_at(line, "after names {}, which several rows have as their id.\nGive each its own.",
-                      quoted_text(awaited));
-      flows_.add_wait({flow, found->second, line, delay});
-    }
+    if (has_ids() || number_column_ != kAbsent)
+      names_.add_id(cell(row, has_ids() ? id_column_ : number_column_));
+    names_.add_waits(flows_.size() - 1, cell(row, header_.position[kAfter]), file_.line(), delay_);
   }
 
   FlowList& flows_;
   DataFile& file_;
-  const FlowHeader header_;
+  const FlowHeader& header_;
+  const size_t any_ideal_column_ = find("ideal_ns");
   size_t id_column_ = kAbsent, address_column_ = kAbsent, ideal_column_ = kAbsent, waited_column_ = kAbsent,
          number_column_ = kAbsent;
-  bool is_renumbered_ = false;  // that column does not count from 0
-  VirtualTime last_start_;      // of the latest row, as it is written
-  Duration delay_{};            // likewise
+  VirtualTime first_start_, last_start_;  // as they are written
+  Duration delay_{};                      // of the latest row
   bool is_by_start_ = true;
   bool has_full_rows_ = false, has_ragged_rows_ = false;  // if each blank ends a cell
   VirtualTime ideals_start_;
   std::map<std::tuple<NicId, NicId, uint64_t, bool>, double> ideals_;  // of the rows with that start
   std::vector<size_t> unknown_columns_;
-  std::unordered_map<std::string, uint32_t> flow_by_id_;  // only if there is a column after
-  std::vector<NamedWait> waits_;
+  NamedWaits names_;  // only if there is a column after
 };
+
+struct alignas(128) TableReader::Part {
+  Part(const TableReader& whole, DataFile part)
+      : file(std::move(part)), flows(whole.flows_, file, classes), reader(flows, whole.header_) {
+    reader.has_full_rows_ = whole.has_full_rows_;
+    reader.has_ragged_rows_ = whole.has_ragged_rows_;
+  }
+
+  DataFile file;
+  FlowClasses classes;
+  FlowList flows;
+  TableReader reader;
+};
+
+void TableReader::read() {
+  constexpr size_t kPartsMax = 32, kPartBytesMin = 64 << 10;
+  if (has_single_blanks()) survey_blanks();
+  const bool compares_rows = ideal_column_ != kAbsent;
+  std::deque<Part> parts;
+  for (DataFile& file : file_.cut_rest(compares_rows ? SIZE_MAX : file_.bytes() / kPartsMax + kPartBytesMin))
+    parts.emplace_back(*this, std::move(file));
+  side_by_side(parts.size(), [&](size_t part) { parts[part].reader.read_rows(); });
+
+  size_t all = 0;
+  for (const Part& part : parts) all += part.flows.size();
+  NamedWaits::Table table;
+  if (has_ids()) table.id_column = header_.names[id_column_];
+  for (auto& [file, classes, flows, reader] : parts) {
+    if (flows.size() == 0) continue;
+    table.is_by_start &=
+        std::exchange(last_start_, reader.last_start_) <= reader.first_start_ && reader.is_by_start_;
+    table.parts.emplace_back(&reader.names_, flows_.size());
+    flows_.append(flows, all);
+  }
+  NamedWaits::resolve(table, flows_);
+}
 
 }  // namespace
 
-void read_csv_flows(FlowList& flows) { TableReader(flows).read(); }
+void read_csv_flows(FlowList& flows) { TableReader(flows, find_flow_header(flows.file())).read(); }
 
 }  // namespace slowlight

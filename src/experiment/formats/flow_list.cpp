@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "base/huge_heap.hpp"
 #include "experiment/limits.hpp"
 #include "experiment/text.hpp"
 #include "topology/topology.hpp"
@@ -15,6 +16,34 @@ FlowList::FlowList(DataFile& file, const TopologySettings& settings, const Topol
                    std::set<std::string> ignored, FlowClasses& classes, VirtualTime stop)
     : file_(file), topology_(topology), classes_(classes), stop_(stop), ignored_(std::move(ignored)) {
   for (uint32_t label : settings.graph.host_labels) host_by_label_.emplace(label, host_by_label_.size());
+}
+
+FlowList::FlowList(const FlowList& whole, DataFile& part, FlowClasses& classes)
+    : file_(part),
+      topology_(whole.topology_),
+      choice_(whole.choice_),
+      classes_(classes),
+      stop_(whole.stop_),
+      ignored_(whole.ignored_) {
+  reserve_in_huge_pages(flows_, std::min(part.lines(), kFlowsMax));
+}
+
+void FlowList::append(FlowList& part, size_t all) {
+  part.require_room(flows_.size() + part.size());
+  std::vector<FlowClass> kinds;
+  for (const std::string& name : part.classes_.names) {
+    kinds.push_back(class_named(classes_, name, [&](const std::string& problem) {
+      part.file_.fail("by this line, class {}", problem);
+    }));
+  }
+  if (flows_.empty()) reserve_in_huge_pages(flows_, std::min(all, kFlowsMax));
+  for (const Flow& flow : std::exchange(part.flows_, {}))
+    flows_.emplace_back(flow).kind = kinds[static_cast<size_t>(flow.kind)];
+}
+
+void FlowList::require_room(size_t flows) const {
+  if (flows > kFlowsMax)
+    file_.fail("there are more flows than the limit of {}.\nSplit the experiment.", kFlowsMax);
 }
 
 HostId FlowList::host(std::string_view word, std::string_view what) const {
@@ -81,8 +110,7 @@ void FlowList::add(NicId source, NicId destination, uint64_t bytes, VirtualTime 
   }
   if (flow.is_inside() && flow.is_endless())
     file_.fail("this flow stays inside its host, and has no end.\nGive it a size.");
-  if (flows_.size() == kFlowsMax)
-    file_.fail("there are more flows than the limit of {}.\nSplit the experiment.", kFlowsMax);
+  require_room(flows_.size() + 1);
   if (bytes == kEndlessBytes) {
     const Duration longest = transfer_time(std::min(nic_rate(source), nic_rate(destination)), bytes);
     if (stop_ - start > longest) {
@@ -115,6 +143,16 @@ std::vector<std::string> FlowList::needlessly_ignored() const {
 }
 
 void FlowList::add_wait(const Wait& wait) {
+  waits_.emplace_back();
+  set_wait(waits_.size() - 1, wait);
+}
+
+void FlowList::make_room_for_waits(size_t count) {
+  reserve_in_huge_pages(waits_, std::min(count, kWaitsMax));
+  waits_.resize(std::min(count, kWaitsMax));
+}
+
+void FlowList::set_wait(size_t index, const Wait& wait) {
   const Flow &flow = flows_[wait.flow], &other = flows_[wait.awaited];
   if (other.is_endless())
     file_.fail_at(wait.line,
@@ -127,10 +165,10 @@ void FlowList::add_wait(const Wait& wait) {
         "for that one.",
         host_of(other.src), host_of(other.dst), host_of(flow.src));
   }
-  if (waits_.size() == kWaitsMax)
+  if (index >= kWaitsMax)
     file_.fail_at(wait.line, "flows wait for others more often than the limit of {}.\nSplit the experiment.",
                   kWaitsMax);
-  waits_.push_back(wait);
+  waits_[index] = wait;
 }
 
 OrderedFlows FlowList::finish() && {

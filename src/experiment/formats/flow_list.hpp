@@ -23,6 +23,12 @@ class FlowList {
   FlowList(DataFile& file, const TopologySettings& settings, const Topology& topology,
            std::set<std::string> ignored, FlowClasses& classes, VirtualTime stop);
 
+  // An empty one, for a part of the file of `whole`, with classes of its own.
+  FlowList(const FlowList& whole, DataFile& part, FlowClasses& classes);
+
+  // Takes over the flows of the next such part. `all` is how many all the parts have.
+  void append(FlowList& part, size_t all);
+
   DataFile& file() { return file_; }
   uint32_t hosts() const { return topology_.hosts(); }
   Rate nic_rate(NicId nic) const { return topology_.uplink(nic).rate; }
@@ -63,11 +69,17 @@ class FlowList {
   // Its positions count the flows as they were added.
   void add_wait(const Wait& wait);
 
+  // The same in two steps, of which threads may share the second.
+  void make_room_for_waits(size_t count);
+  void set_wait(size_t index, const Wait& wait);
+
   std::span<const Flow> added() const { return flows_; }
 
   OrderedFlows finish() &&;
 
  private:
+  void require_room(size_t flows) const;
+
   DataFile& file_;
   const Topology& topology_;
   NicChoice choice_{topology_};

@@ -1,7 +1,11 @@
 #include "experiment/formats/flow_order.hpp"
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 #include <queue>
+
+#include "base/huge_heap.hpp"
 
 namespace slowlight {
 namespace {
@@ -21,53 +25,86 @@ namespace {
                                 : fmt::format(", by way of the one on line {}", left.at(wait.awaited).line));
 }
 
-}  // namespace
+// Those that wait for flow i are all[first[i]] to all[first[i + 1] - 1].
+struct Waiters {
+  Waiters(size_t flows, std::span<const Wait> waits) : first(flows + 1), all(waits.size()) {
+    for (const Wait& wait : waits) ++first[wait.awaited];
+    std::partial_sum(first.begin(), first.end(), first.begin());
+    for (const Wait& wait : waits) all[--first[wait.awaited]] = wait.flow;
+  }
 
-OrderedFlows put_in_order(const DataFile& file, std::vector<Flow> flows, std::span<const Wait> waits) {
-  if (waits.empty()) {
-    std::ranges::stable_sort(flows, {}, &Flow::start);
-    return {std::move(flows)};
+  std::span<const uint32_t> of(uint32_t flow) const {
+    return {all.data() + first[flow], all.data() + first[flow + 1]};
   }
+
+  std::vector<uint32_t> first, all;
+};
+
+// Gives `waits` the new positions.
+std::vector<Flow> sorted_flows(const DataFile& file, std::span<const Flow> flows, std::span<Wait> waits) {
   std::vector<uint32_t> unmet(flows.size()), place(flows.size());
-  std::vector<std::vector<uint32_t>> waiters(flows.size());
-  for (const Wait& wait : waits) {
-    ++unmet[wait.flow];
-    waiters[wait.awaited].push_back(wait.flow);
-  }
+  for (const Wait& wait : waits) ++unmet[wait.flow];
+  const Waiters waiters(flows.size(), waits);
   using Entry = std::pair<VirtualTime, uint32_t>;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> ready;
   for (uint32_t flow = 0; flow < flows.size(); ++flow) {
     if (unmet[flow] == 0) ready.emplace(flows[flow].start, flow);
   }
-  OrderedFlows ordered;
+  std::vector<Flow> sorted;
+  reserve_in_huge_pages(sorted, flows.size());
   while (!ready.empty()) {
     const auto [start, flow] = ready.top();
     ready.pop();
-    place[flow] = ordered.flows.size();
-    ordered.flows.emplace_back(flows[flow]).start = start;
-    for (const uint32_t waiter : waiters[flow]) {
+    place[flow] = sorted.size();
+    sorted.emplace_back(flows[flow]).start = start;
+    for (const uint32_t waiter : waiters.of(flow)) {
       if (--unmet[waiter] == 0) ready.emplace(std::max(start, flows[waiter].start), waiter);
     }
   }
-  if (ordered.flows.size() != flows.size()) refuse_circle(file, waits, unmet);
+  if (sorted.size() != flows.size()) refuse_circle(file, waits, unmet);
+  for (Wait& wait : waits)
+    std::tie(wait.flow, wait.awaited) = std::pair(place[wait.flow], place[wait.awaited]);
+  return sorted;
+}
+
+WaitTable table_of(size_t flows, std::span<Wait> waits) {
+  if (!std::ranges::is_sorted(waits, {}, &Wait::flow)) std::ranges::stable_sort(waits, {}, &Wait::flow);
+  WaitTable table;
+  table.reserve(flows, waits.size());
+  Waits own;
+  for (auto wait = waits.begin(); wait != waits.end(); own.clear()) {
+    const Wait& first = *wait;
+    own.delay = first.delay;
+    own.enough = first.enough;
+    for (; wait != waits.end() && wait->flow == first.flow; ++wait) own.after.push_back(wait->awaited);
+    std::ranges::sort(own.after);
+    own.after.erase(std::unique(own.after.begin(), own.after.end()), own.after.end());
+    table.add(first.flow, own);
+  }
+  return table;
+}
+
+}  // namespace
+
+OrderedFlows put_in_order(const DataFile& file, std::vector<Flow> flows, std::span<Wait> waits) {
+  const bool is_in_order =
+      std::ranges::is_sorted(flows, {}, &Flow::start) &&
+      std::ranges::all_of(waits, [](const Wait& wait) { return wait.awaited < wait.flow; });
+  if (waits.empty()) {
+    if (!is_in_order) std::ranges::stable_sort(flows, {}, &Flow::start);
+    return {std::move(flows)};
+  }
+  if (!is_in_order) flows = sorted_flows(file, flows, waits);
   for (const Wait& wait : waits) {
-    if (wait.enough != 0 &&
-        ordered.flows[place[wait.awaited]].start != ordered.flows[place[wait.flow]].start) {
+    if (wait.enough != 0 && flows[wait.awaited].start != flows[wait.flow].start) {
       file.fail_at(wait.line,
                    "this flow waits for any {} of some flows whose starts differ, so it has no start of its "
                    "own.\nGive those one start.",
                    wait.enough);
     }
-    Waits& own =
-        ordered.waits.try_emplace(place[wait.flow], Waits{{}, wait.delay, wait.enough}).first->second;
-    own.after.push_back(place[wait.awaited]);
   }
-  for (auto& [flow, own] : ordered.waits) {
-    std::vector<FlowId>& after = own.after;
-    std::ranges::sort(after);
-    after.erase(std::unique(after.begin(), after.end()), after.end());
-  }
-  return ordered;
+  WaitTable table = table_of(flows.size(), waits);
+  return {std::move(flows), std::move(table)};
 }
 
 }  // namespace slowlight

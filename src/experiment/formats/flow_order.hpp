@@ -1,12 +1,11 @@
 // Puts a file's flows in the order of a run: by start time, and each after those that it waits for.
 #pragma once
 
-#include <map>
 #include <span>
 #include <vector>
 
 #include "experiment/formats/data_file.hpp"
-#include "traffic/flow.hpp"
+#include "traffic/wait_table.hpp"
 
 namespace slowlight {
 
@@ -21,11 +20,11 @@ struct Wait {
 
 struct OrderedFlows {
   std::vector<Flow> flows;
-  std::map<FlowId, Waits> waits;  // with positions in `flows` for ids
+  WaitTable waits;  // with positions in `flows` for ids
 };
 
 // A flow starts no earlier than those that it waits for. Otherwise, equal starts keep the file's order.
 // Refuses flows that wait for each other.
-OrderedFlows put_in_order(const DataFile& file, std::vector<Flow> flows, std::span<const Wait> waits);
+OrderedFlows put_in_order(const DataFile& file, std::vector<Flow> flows, std::span<Wait> waits);
 
 }  // namespace slowlight

@@ -35,7 +35,9 @@ Row split_row(std::string_view line, char delimiter) {
 }
 
 Row split_at(std::string_view line, char delimiter) {
+  constexpr size_t kUsualCellsMax = 16;
   Row row;
+  row.reserve(kUsualCellsMax);
   for (size_t start = 0; start <= line.size();) {
     size_t end = delimiter == ' ' ? start : line.find_first_not_of(' ', start);
     while (end < line.size() && line[end] == '"')
@@ -59,7 +61,7 @@ bool is_comment(std::string_view line) {
 
 std::string plain_number(const DataFile& file, std::string_view field, char delimiter) {
   std::string text(field);
-  if (text.find_first_not_of("0123456789") == text.npos || text.size() > 64) return text;
+  if (has_only_digits(text) || text.size() > 64) return text;
   static const std::regex kGrouped(
       "[1-9][0-9]{0,2}(,|\\.| |'|\u2019|\u202f)[0-9]{3}(\\1[0-9]{3})*([.,][0-9]+)?");
   std::smatch parts;

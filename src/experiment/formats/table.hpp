@@ -1,6 +1,7 @@
 // Rows and numbers of a table, as spreadsheets and scripts write them.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,6 +11,10 @@
 namespace slowlight {
 
 using Row = std::vector<std::string_view>;
+
+inline bool has_only_digits(std::string_view text) {
+  return std::ranges::all_of(text, [](char c) { return c >= '0' && c <= '9'; });
+}
 
 // Without quotes, padding, or empty fields at the end. The delimiter ' ' stands for any run of blanks.
 Row split_row(std::string_view line, char delimiter);
