@@ -197,6 +197,7 @@ class alignas(64) Nic final : private Services {
   void post(Pair& pair, const PostSend& post, std::vector<Piece> pieces, Content carried);
   void take_answer(const Purpose& purpose, Content content);
   bool allows(const Pair& pair, const Piece& piece, uint8_t access) const;
+  bool is_registered(const Piece& piece);
   void doom(Pair& pair, const Failure& failure);
   void fail(Pair& pair, const Failure& failure);
   void complete(Pair& pair, const Message& request, Status status);
@@ -216,6 +217,7 @@ class alignas(64) Nic final : private Services {
   Message* oldest_read(Pair& pair);
   void note_acked(Stream& stream, int64_t number);
   void retire(Stream& stream);
+  void fail_if_unreadable(Stream& stream);
 
   // nic_receiving.cpp
   std::optional<DropReason> take(const Arrival& arrival);
@@ -228,7 +230,7 @@ class alignas(64) Nic final : private Services {
   std::optional<DropReason> take_datagram(Pair& pair, const Incoming& packet);
   uint32_t accept(Stream& stream, const Incoming& packet);
   void count_goodput(const Incoming& packet);
-  void place(std::span<const Piece> pieces, uint32_t offset, const Payload& payload);
+  bool place(std::span<const Piece> pieces, uint32_t offset, const Payload& payload);
 
   // nic_responding.cpp
   Stream& responses_of(Pair& pair);
@@ -240,6 +242,7 @@ class alignas(64) Nic final : private Services {
   bool may_answer(Pair& pair, const Header& header);
   void begin_atomic(Pair& pair, const Header& header);
   void respond(Pair& pair, const Header& header, int64_t request);
+  void drop_responses(Stream& stream);
   void respond_again(Pair& pair, const Header& header, int64_t request);
 
   Bus& bus_;
@@ -256,6 +259,7 @@ class alignas(64) Nic final : private Services {
   bool may_send_ = false;
   bool is_next_sure_ = false;  // it is no timer that was put off
   uint32_t connections_ = 0;   // that the transport knows
+  uint32_t recent_key_ = 0;    // it is registered, unless it is 0
   std::optional<Outgoing> inside_;
   VirtualTime inside_until_;
   std::vector<Timer> timers_;      // a heap, earliest first

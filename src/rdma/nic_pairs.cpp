@@ -30,6 +30,7 @@ void Nic::obey(VirtualTime time, Command command) {
     }
     case Kind::kDeregister:
       regions_.erase(command.as<Deregister>().key);
+      recent_key_ = 0;
       break;
     case Kind::kSetPair:
       set_pair(command.as<SetPair>().pair, command.as<SetPair>().settings);
@@ -122,6 +123,12 @@ bool Nic::allows(const Pair& pair, const Piece& piece, uint8_t access) const {
          piece.bytes <= region.length && piece.address - region.address <= region.length - piece.bytes;
 }
 
+// For one that was allowed when its message began.
+bool Nic::is_registered(const Piece& piece) {
+  if (piece.key != recent_key_ && regions_.contains(piece.key)) recent_key_ = piece.key;
+  return piece.key == recent_key_ || piece.bytes == 0;
+}
+
 void Nic::post(const PostReceive& post, std::vector<Piece> pieces) {
   Receive receive{post.id, length_of(pieces), std::move(pieces)};
   if (post.shared != 0) {
@@ -174,6 +181,12 @@ void Nic::take_answer(const Purpose& purpose, Content content) {
   Pair* pair = find_pair(purpose.pair);
   if (!pair || pair->life != purpose.life || pair->settings.state == State::kError) return;
   Stream& stream = purpose.kind == Purpose::kRequest ? pair->requests : *pair->responses;
+  // The host answers with zeros for a key that it has deregistered, which the NIC has heard of by now.
+  const auto is_sound = [this](Message& message) {
+    if (!std::ranges::all_of(message.pieces, std::bind_front(&Nic::is_registered, this)))
+      message.status = Status::kLocalProtection;
+    return message.status == Status::kSuccess;
+  };
   if (purpose.kind == Purpose::kAtomic) {
     uint64_t value = 0;
     if (const SharedBytes bytes = content.read(0, sizeof value))
@@ -182,14 +195,15 @@ void Nic::take_answer(const Purpose& purpose, Content content) {
       if (result.request == purpose.number) result.value = value;
     }
     for (Message& response : stream.messages) {
-      if (response.request != purpose.number) continue;
+      if (response.request != purpose.number || !is_sound(response)) continue;
       response.operand = value;
       response.is_answered = true;
     }
-  } else if (purpose.number >= stream.done) {
+  } else if (purpose.number >= stream.done && is_sound(stream.message(purpose.number))) {
     stream.message(purpose.number).content.append(std::move(content));
   }
   note_loaded(stream);
+  fail_if_unreadable(stream);
 }
 
 void Nic::doom(Pair& pair, const Failure& failure) {

@@ -112,7 +112,8 @@ void Nic::take_reply(Pair& pair, const Header& header) {
   if (number > stream.sent) return;
   note_acked(stream, number);
   const bool is_gap = !is_ack && header.syndrome == kOutOfSequence;
-  if (!is_ack && !is_gap && number == stream.acked && number < stream.sent)
+  const bool is_about_read = header.syndrome > kOutOfSequence && pair.reads != 0;  // it may be acknowledged
+  if (!is_ack && !is_gap && number == stream.acked && (number < stream.sent || is_about_read))
     take_refusal(pair, header.syndrome);
   show(stream, is_own ? NIC_OWN + header.syndrome : is_gap ? NIC_NACK : NIC_ACK, number);
 }
@@ -152,7 +153,10 @@ bool Nic::take_response(Pair& pair, const Header& header, const Payload& payload
     doom(pair, {Status::kLocalLength});
     return false;
   }
-  place(read->pieces, read->received, answer);
+  if (!place(read->pieces, read->received, answer)) {
+    doom(pair, {Status::kLocalProtection});
+    return false;
+  }
   if ((read->received += answer.bytes) != read->length) return true;
   read->is_answered = true;
   --pair.reads;
@@ -226,10 +230,14 @@ void Nic::count_goodput(const Incoming& packet) {
                                 packet.header.operation == Operation::kDatagram);
 }
 
-void Nic::place(std::span<const Piece> pieces, uint32_t offset, const Payload& payload) {
+// False if a key has been deregistered since the message began.
+bool Nic::place(std::span<const Piece> pieces, uint32_t offset, const Payload& payload) {
+  bool is_whole = true;
   for_each_part(pieces, offset, payload.bytes, [&](const Piece& part, uint32_t from) {
-    bus_.events.place(now_ + bus_.common.bus_delay, index_of(id_), part, payload, from);
+    is_whole = is_whole && is_registered(part);
+    if (is_whole) bus_.events.place(now_ + bus_.common.bus_delay, index_of(id_), part, payload, from);
   });
+  return is_whole;
 }
 
 }  // namespace slowlight::rdma

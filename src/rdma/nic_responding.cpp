@@ -90,7 +90,8 @@ bool Nic::store(Pair& pair, const Header& header, const Payload& payload) {
   } else if (const Status status = check_receive(pair, payload.bytes); status != Status::kSuccess) {
     return refuse(pair, status == Status::kLocalLength ? kInvalidRequest : kOperationFailed, status);
   }
-  place(writes ? std::span(&pair.target, 1) : pair.receive->pieces, pair.arrived, payload);
+  if (!place(writes ? std::span(&pair.target, 1) : pair.receive->pieces, pair.arrived, payload))
+    return writes ? refuse(pair, kNoAccess) : refuse(pair, kOperationFailed, Status::kLocalProtection);
   pair.arrived += payload.bytes;
   pair.arriving = header.is_last ? Operation::kNone : header.operation;
   pair.messages_done += header.is_last;
@@ -139,17 +140,20 @@ void Nic::respond(Pair& pair, const Header& header, int64_t request) {
   admit(stream);
 }
 
+void Nic::drop_responses(Stream& stream) {
+  stream.messages = {};
+  stream.done = stream.loaded = stream.asked = stream.admitted;
+  stream.posted = stream.numbered = stream.acked;
+}
+
 // RoCE repairs a lost response by repeating its request and all later ones. A read is then done again, and an
 // atomic only answered again. What was still to be sent of the first answers is of no use.
 void Nic::respond_again(Pair& pair, const Header& header, int64_t request) {
   if (!may_answer(pair, header)) return;
   Stream& stream = responses_of(pair);
   if (!stream.messages.empty()) {
-    if (const Message& last = stream.messages.back(); last.request + last.end - last.first > request) {
-      stream.messages = {};
-      stream.done = stream.loaded = stream.asked = stream.admitted;
-      stream.posted = stream.numbered = stream.acked;
-    }
+    if (const Message& last = stream.messages.back(); last.request + last.end - last.first > request)
+      drop_responses(stream);
   }
   touch(stream);
   respond(pair, header, request);

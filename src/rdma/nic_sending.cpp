@@ -231,6 +231,21 @@ void Nic::retire(Stream& stream) {
     oldest.content.forget_before((stream.acked - oldest.first) * stream.pair.payload_bytes);
   }
   if (stream.done != before) admit(stream);
+  fail_if_unreadable(stream);
+}
+
+// A message whose memory was deregistered goes as far as its bytes had been fetched.
+void Nic::fail_if_unreadable(Stream& stream) {
+  if (stream.acked != stream.posted || stream.done == stream.admitted) return;
+  Pair& pair = stream.pair;
+  const Message& oldest = stream.messages.front();
+  if (oldest.status == Status::kSuccess) return;
+  if (&stream == &pair.requests) return doom(pair, {.of_request = oldest.status});
+  if (!is_extended()) pair.requests.delivered = oldest.request + stream.acked - oldest.first;  // for the NAK
+  drop_responses(stream);
+  pair.held_reply.reset();
+  pair.failure.reset();  // any other is of a later request
+  refuse(pair, kNoAccess);
 }
 
 }  // namespace slowlight::rdma

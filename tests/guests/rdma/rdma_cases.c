@@ -198,6 +198,24 @@ static void first_writes(void) {
   }
 }
 
+// One end's key goes while a message is under way.
+static void deregistering(void) {
+  for (int way = 0; way < 6; ++way) {
+    const enum ibv_wr_opcode verb = way < 2 ? IBV_WR_RDMA_WRITE : way < 4 ? IBV_WR_RDMA_READ : IBV_WR_SEND;
+    const int is_remote = way % 2;
+    struct ibv_mr* doomed = ibv_reg_mr(domain, memory, kBytes, kAllAccess);
+    struct Work work = {verb, 0, kHalf, kHalf};
+    *(is_remote ? &work.remote_key : &work.local_key) = doomed->lkey - region->lkey;
+    struct ibv_sge room = {(uintptr_t)memory + kHalf, kHalf, region->lkey + work.remote_key};
+    struct ibv_recv_wr receive = {.sg_list = &room, .num_sge = 1}, *refused;
+    make_pairs();
+    MUST(verb != IBV_WR_SEND || !ibv_post_recv(far, &receive, &refused));
+    MUST(!post(work) && !usleep(3) && !ibv_dereg_mr(doomed));
+    MUST(await() == (is_remote && verb != IBV_WR_SEND ? IBV_WC_REM_ACCESS_ERR : IBV_WC_LOC_PROT_ERR));
+    if (is_remote && verb == IBV_WR_SEND) MUST(await() == IBV_WC_REM_OP_ERR);
+  }
+}
+
 // The device keeps the pages that were registered, and never sees those that replace them.
 static void unmapping(void) {
   memset(memory, 'a', 3L * kPage);
@@ -314,6 +332,7 @@ int main(int count, char** words) {
   CASE(sparse)
   CASE(first_writes)
   CASE(fork_safety)
+  CASE(deregistering)
   CASE(unmapping)
   CASE(shared_memory)
   CASE(connections, words[2])
