@@ -88,8 +88,9 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   settings.rdma = read_rdma_settings(section["rdma"], folder);
 
   contract::NetSettings& net = settings.net;
-  net.tx_delay = read_cost(section["tx_delay"], "0ns");
-  net.rx_delay = read_cost(section["rx_delay"], "0ns");
+  const Duration bus_delay = settings.rdma ? settings.rdma->pcie_delay : 0ns;
+  net.tx_delay = read_cost(section["tx_delay"], "0ns") + bus_delay;
+  net.rx_delay = read_cost(section["rx_delay"], "0ns") + bus_delay;
   net.internal_rate = topology.internal_rate();
   demand.round_trip += 2 * (net.tx_delay + net.rx_delay);
   if (uses_linux(section)) {

@@ -17,9 +17,9 @@ struct HostSettings {
   Duration call_cost = 10ns;  // of each system call or clock read
   uint32_t poll_backoff = 0;  // fruitless polling sleeps for this fraction of the time spent; 0: never
   Duration watchdog = 30s;    // CPU time that a host may use without its clock moving
-  uint32_t per_process = kAutomatic;  // the most hosts that share a real process
-  uint32_t first_seq = 0;             // the number of a host's first packet, sent or received
-  contract::NetSettings net;
+  uint32_t per_process = kAutomatic;    // the most hosts that share a real process
+  uint32_t first_seq = 0;               // the number of a host's first packet, sent or received
+  contract::NetSettings net;            // its two delays include an RDMA NIC's bus
   std::optional<LinuxSettings> kernel;  // if the stack is Linux's
   std::optional<RdmaSettings> rdma;     // the same for all hosts
 

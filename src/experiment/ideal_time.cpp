@@ -69,13 +69,18 @@ std::vector<std::vector<LinkId>> outages_of(const std::vector<Fault>& faults) {
   return {outages.begin(), outages.end()};
 }
 
-// All of a packet's time that is not spent between the two hosts' switches.
+// A packet's time from NIC to NIC, less what it spends between their switches.
 Duration at_the_ends(const Experiment& experiment, const Topology& topology, NicId source, NicId destination,
                      uint32_t ip_bytes) {
   const Link &first = topology.uplink(source), &last = topology.uplink(destination);
-  return experiment.host.net.tx_delay + first.rate.serialization(ip_bytes) + first.latency +
-         experiment.switches.latency_of(Tier::kTor) + last.rate.serialization(ip_bytes) + last.latency +
-         experiment.host.net.rx_delay;
+  return first.rate.serialization(ip_bytes) + first.latency + experiment.switches.latency_of(Tier::kTor) +
+         last.rate.serialization(ip_bytes) + last.latency;
+}
+
+// These two are of a sender and a receiver together.
+Duration socket_delays(const HostSettings& host) { return host.net.tx_delay + host.net.rx_delay; }
+Duration least_host_delays(const HostSettings& host) {
+  return host.rdma ? 2 * host.rdma->pcie_delay : socket_delays(host);
 }
 
 }  // namespace
@@ -88,7 +93,8 @@ Duration time_between_switches(const PathSurvey& survey, uint64_t bytes, uint32_
 Duration round_trip(const Experiment& experiment, const Topology& topology, NicId from, NicId to,
                     const LongestPaths& between) {
   return at_the_ends(experiment, topology, from, to, topology.mtu()) + between.out +
-         at_the_ends(experiment, topology, to, from, kUdpHeaderBytes) + between.short_back;
+         at_the_ends(experiment, topology, to, from, kUdpHeaderBytes) + between.short_back +
+         2 * socket_delays(experiment.host);
 }
 
 // A detour in a tree crosses the same tiers and more, so it is never quicker.
@@ -119,14 +125,23 @@ const std::vector<PathSurvey>& EmptyNetwork::surveys(NicId source, NicId destina
 }
 
 Duration EmptyNetwork::one_way(NicId source, NicId destination, uint64_t bytes, uint32_t packet_bytes) {
-  if (host_of(source) == host_of(destination)) return topology_.transfer_time_min(source, destination, bytes);
+  const Duration in_hosts = least_host_delays(experiment_.host);
+  if (host_of(source) == host_of(destination)) {
+    return saturating_sum(topology_.transfer_time_min(source, destination, bytes),
+                          experiment_.host.rdma ? in_hosts : 0ns);
+  }
   const Train train(bytes, packet_bytes);
   const Rate host_rate = std::min(topology_.uplink(source).rate, topology_.uplink(destination).rate);
   Duration between = Duration::max();
   for (const PathSurvey& survey : surveys(source, destination))
     between = std::min(between, time_between_switches(survey, train, host_rate));
-  return saturating_sum(between,
-                        at_the_ends(experiment_, topology_, source, destination, train.first_ip_bytes));
+  return saturating_sum(
+      between, in_hosts + at_the_ends(experiment_, topology_, source, destination, train.first_ip_bytes));
+}
+
+// An RDMA NIC answers while the byte is still on its way to memory.
+Duration EmptyNetwork::acknowledgement(NicId receiver, NicId sender) {
+  return one_way(receiver, sender, 0) - (experiment_.host.rdma ? least_host_delays(experiment_.host) : 0ns);
 }
 
 Duration EmptyNetwork::longest_round_trip() {
@@ -183,7 +198,7 @@ Duration IdealTimes::latency(NicId source, NicId destination) {
 
 Duration IdealTimes::latency(const Flow& flow) {
   const bool is_answered = traffic_.completion == CompletionRule::kSender;
-  return latency(flow.src, flow.dst) + (is_answered ? network_.one_way(flow.dst, flow.src, 0) : 0ns);
+  return latency(flow.src, flow.dst) + (is_answered ? network_.acknowledgement(flow.dst, flow.src) : 0ns);
 }
 
 VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
@@ -192,7 +207,7 @@ VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
   for (const FlowId id : waits.after) {
     const auto& [begins, arrives, wire_bytes, source, destination] = passages_.of(id, flow);
     const bool is_sent = host_of(source) == host_of(flow.src);
-    const Duration answer = is_sent ? network_.one_way(destination, source, 0) : 0ns;
+    const Duration answer = is_sent ? network_.acknowledgement(destination, source) : 0ns;
     known.push_back(later_by(arrives, answer));
     const bool shares_link =
         host_of(source) != host_of(destination) && (is_sent ? source : destination) == flow.src;
@@ -215,7 +230,8 @@ IdealFlow IdealTimes::next(const Flow& flow, const Waits& waits, std::optional<u
   const uint64_t all_wire_bytes = wire_bytes(train.first_ip_bytes) + train.further_bytes;
   passages_.add(flow, {begins, arrives, all_wire_bytes, flow.src, flow.dst});
   const bool is_answered = traffic_.completion == CompletionRule::kSender;
-  const VirtualTime done = is_answered ? later_by(arrives, network_.one_way(flow.dst, flow.src, 0)) : arrives;
+  const VirtualTime done =
+      is_answered ? later_by(arrives, network_.acknowledgement(flow.dst, flow.src)) : arrives;
   return {done - flow.start, begins, all_wire_bytes};
 }
 

@@ -40,6 +40,9 @@ class EmptyNetwork {
   // In packets of this IP length.
   Duration one_way(NicId source, NicId destination, uint64_t bytes, uint32_t packet_bytes);
 
+  // From when a flow's last byte can be read until its sender can know that.
+  Duration acknowledgement(NicId receiver, NicId sender);
+
   // Of a full packet and a minimal reply, between the hosts that are farthest apart.
   Duration longest_round_trip();
 

@@ -54,7 +54,7 @@ OrderedFlows read_flow_file(const Setting& section, const Experiment& experiment
   if (format == FlowFormat::kHtsim) {
     EmptyNetwork network(experiment, topology);
     read_htsim_flows(flows, read_start_unit(section["start_unit"]),
-                     [&](const Flow& flow) { return network.one_way(flow.dst, flow.src, 0); });
+                     [&](const Flow& flow) { return network.acknowledgement(flow.dst, flow.src); });
   } else if (format == FlowFormat::kHpcc) {
     read_hpcc_flows(flows, read_size_unit(section["packet_size"]));
   } else {

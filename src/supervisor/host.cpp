@@ -73,6 +73,7 @@ void Host::configure() {
     config.link_rates[index] = context_.topology.uplink(nic_of(id_, index)).rate;
     config.reaches[index] = context_.topology.indices_reached(nic_of(id_, index));
   }
+  if (settings.rdma) config.net.tx_delay -= settings.rdma->pcie_delay;  // the NICs add that
   block_.configure(config, programs, settings.kernel);
   port_.in_vain_from = kNever;
   programs_alive_ = programs.size();

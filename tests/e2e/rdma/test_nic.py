@@ -87,11 +87,20 @@ def test_messages_under_way_outlive_a_kill_and_a_move(lab):
     assert "restoring the checkpoint" in events(output)
 
 
-def test_a_sockets_packets_leave_one_bus_delay_later(lab):
+def test_a_sockets_packets_cross_the_bus_at_both_ends(lab):
     (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n0,31,50000,20000\n")
     plain, delayed = (lab.run(flow_experiment(traffic={"file": "flows.csv"}, host=host)).table("flows.csv")[0]
                       for host in ({}, {"rdma": {"pcie_delay": "700ns"}}))
-    assert float(delayed["fct_ns"]) - float(plain["fct_ns"]) == 700
+    for time in "fct_ns", "ideal_ns":
+        assert float(delayed[time]) - float(plain[time]) == 1400
+
+
+def test_the_round_trips_that_programs_are_told_cross_the_bus_four_times(lab):
+    def told(host):
+        tells = program(0, "sh", "-c", "echo $SLOWLIGHT_RTT_NS")
+        return int(lab.run(experiment(tells, traffic={"permutation": {"size": "1B"}}, host=host)).text(0))
+
+    assert told({"rdma": {}}) - told({}) == 2000
 
 
 @pytest.mark.parametrize("rdma, mtu, words", [

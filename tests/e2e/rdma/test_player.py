@@ -34,6 +34,16 @@ def test_a_lone_flow_has_no_set_up_in_its_time(lab, polls):
         assert 0 < time - ((size / 4096 + 5) * 4178 * 0.08 + 6 * 2000 + 2 * 500) < 300
 
 
+@pytest.mark.parametrize("delays", [{}, {"tx_delay": "5us", "rx_delay": "3us"}])
+@pytest.mark.parametrize("completion", ["receiver", "sender"])
+def test_small_flows_on_an_empty_network_take_their_ideal_time_and_a_poll(lab, delays, completion):
+    settings = listing(lab, "0,1,1,20000\n0,7,4000,90000\n", host={"rdma": {"pcie_delay": "2us"}, **delays})
+    settings["traffic"]["completion"] = completion
+    output = lab.run(settings)
+    for time, row in zip(times(output), output.table("flows.csv"), strict=True):
+        assert 100 < time - float(row["ideal_ns"]) < 250
+
+
 @pytest.mark.parametrize("payload, polls", [({}, 1), ({"payload": "fresh"}, 0)])
 def test_results_are_the_same_everywhere(lab, payload, polls):
     settings = playing({**WEB_SEARCH, **payload}, "--poll", polls)
