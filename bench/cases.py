@@ -28,6 +28,13 @@ MANY_HOSTS = {"topology.fat_tree": "{pods: 64, racks_per_pod: 64, hosts_per_rack
               "topology.rate": "400Gbps", "host.per_process": "32",
               "traffic": "{permutation: {size: 64kB}, start: 100us}"}
 
+RDMA = "examples/rdma.yaml"
+MEGABYTES = {"topology.fat_tree": "{pods: 4, racks_per_pod: 4, hosts_per_rack: 8}",
+             "topology.rate": "400Gbps", "traffic": "{permutation: {size: 200MB}}"}
+SMALL_STEP = {"topology.fat_tree": "{pods: 4, racks_per_pod: 2, hosts_per_rack: 4, wiring: rails}",
+              "traffic.training_step.pipeline": "{ranks: 4, size: 7MB}",
+              "traffic.training_step.data.size": "84MB"}
+
 
 def cut(duration: str, **more: str) -> dict[str, str]:
     """Settings that shorten the traffic. A `__` in a key stands for a dot."""
@@ -63,6 +70,13 @@ CASES = {
                  cut("5ms", traffic__sizes="100B", traffic__load="0.002", traffic__incast="null")),
     "idle": Case("4,096 hosts at 0.05% load for a second", REFERENCE,
                  cut("1s", stop="2s", traffic__load="0.0005", traffic__incast="null")),
+    "rdma": Case("megabyte RDMA writes at 400 Gb/s, on 128 hosts and one core", RDMA, MEGABYTES, 1),
+    "rdma-fresh": Case("the same with fresh payloads", RDMA, MEGABYTES | {"traffic.payload": "fresh"}, 1),
+    "rdma-polling": Case("`rdma` with players that never sleep", RDMA,
+                         MEGABYTES | {"programs": '[{run: [rdma, "{index}", "{flows}", --poll, 1]}]'}, 1),
+    "rdma-rpcs": Case("100-byte RDMA writes, each on a new connection", RDMA,
+                      {"traffic.sizes": "100B", "traffic.load": "0.01"}, 1),
+    "training-256": Case("a small training step on 256 RDMA NICs", "examples/training-16384.yaml", SMALL_STEP),
     **{f"hosts-131072-on-{workers}":
        Case("a permutation of 64 kB on 131,072 hosts, which needs 35 GB", REFERENCE, MANY_HOSTS, long=True,
             workers=workers, same_as="hosts-131072-on-1") for workers in (1, 4)},

@@ -1,7 +1,7 @@
 """The verbs and rdma_cm, through the machine's own libraries."""
 import pytest
 
-from harness import TEST_GUESTS, experiment, program
+from harness import TEST_GUESTS, experiment, fat_tree, program
 from stock import run_everywhere
 
 CASES = TEST_GUESTS / "rdma_cases"
@@ -15,7 +15,7 @@ def server_and_client(*command, **settings):
 
 @pytest.mark.parametrize("case", [
     "errors", "misuse", "atomics_and_fences", "shared_receives_and_events", "sparse", "unmapping",
-    "first_writes", "fork_safety", "shared_memory"])
+    "first_writes", "fork_safety", "shared_memory", "deregistering"])
 def test_within_a_host(lab, case):
     output = lab.run(experiment(program(0, CASES, case), host=RDMA))
     assert output.text(0) == "right\n"
@@ -33,6 +33,16 @@ def test_every_byte_arrives_under_loss_and_fork(lab):
     output = run_everywhere(lab, settings)
     assert output.text(0) == output.text(7) == "right\n"
     assert output.summary["packets"]["dropped"] > 30
+
+
+def test_threads_get_the_right_bytes_from_all_kinds_of_work_under_loss(lab):
+    topology = fat_tree(2, 1, 2)
+    topology["fat_tree"]["wiring"] = "rails"
+    settings = experiment(program("all", TEST_GUESTS / "rdma_mixture", "{index}", "{hosts}", 30),
+                          topology=topology, host={**RDMA, "nics": 2},
+                          faults=[{"link": "h0<>tor0.0", "loss": "1%"}])
+    output = run_everywhere(lab, settings)
+    assert [output.text(host).split()[-1:] for host in range(4)] == [["right"]] * 4
 
 
 def test_connections_are_made_and_refused_under_heavy_loss(lab):

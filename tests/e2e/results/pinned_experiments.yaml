@@ -73,6 +73,18 @@ variants:
       incast: null
       ring_all_reduce: {size: 2MB, hosts: [0, 4, 1, 5]}
       request_reply: {request: 200B, reply: 20kB, load: 0.02}
+  rdma:
+    topology: {fat_tree: {pods: 4, racks_per_pod: 1, hosts_per_rack: 4, wiring: rails}}
+    switch: {shared_buffer: {size: 2MB}, pfc: {priorities: [0]}, ecn: {min: 20kB, max: 200kB, probability: 0.2}}
+    host: {nics: 2, rdma: {}}
+    programs: [{run: [rdma, "{index}", "{flows}", --timeout, 6]}]
+    faults: [{link: h0<>tor0.0, loss: 0.2%}]
+    traffic:
+      load: 0.2
+      incast: {senders: 12}
+      payload: fresh
+      training_step:
+        {forward: 20us, microbatches: 2, tensor: {ranks: 2}, pipeline: {ranks: 4, size: 200kB}, data: {size: 1MB}}
   threads-and-processes:
     stop: 2ms
     traffic: null
