@@ -76,7 +76,7 @@ CASES = {
                          MEGABYTES | {"programs": '[{run: [rdma, "{index}", "{flows}", --poll, 1]}]'}, 1),
     "rdma-rpcs": Case("100-byte RDMA writes, each on a new connection", RDMA,
                       {"traffic.sizes": "100B", "traffic.load": "0.01"}, 1),
-    "training-256": Case("a small training step on 256 RDMA NICs", "examples/training-16384.yaml", SMALL_STEP),
+    "training-256": Case("a small training step on 256 NICs", "examples/training-16384.yaml", SMALL_STEP),
     **{f"hosts-131072-on-{workers}":
        Case("a permutation of 64 kB on 131,072 hosts, which needs 35 GB", REFERENCE, MANY_HOSTS, long=True,
             workers=workers, same_as="hosts-131072-on-1") for workers in (1, 4)},

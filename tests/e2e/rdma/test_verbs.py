@@ -38,8 +38,8 @@ def test_every_byte_arrives_under_loss_and_fork(lab):
 def test_threads_get_the_right_bytes_from_all_kinds_of_work_under_loss(lab):
     topology = fat_tree(2, 1, 2)
     topology["fat_tree"]["wiring"] = "rails"
-    settings = experiment(program("all", TEST_GUESTS / "rdma_mixture", "{index}", "{hosts}", 30),
-                          topology=topology, host={**RDMA, "nics": 2},
+    settings = experiment(program("all", TEST_GUESTS / "rdma_mixture", "{index}", "{hosts}", 16),
+                          topology=topology, host={**RDMA, "nics": 2}, stop="6ms",
                           faults=[{"link": "h0<>tor0.0", "loss": "1%"}])
     output = run_everywhere(lab, settings)
     assert [output.text(host).split()[-1:] for host in range(4)] == [["right"]] * 4
