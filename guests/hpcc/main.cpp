@@ -20,29 +20,8 @@ namespace {
 
 constexpr uint8_t kDataPriority = 3;
 
-// After this many additive steps, the window grows by multiplication. A flow whose window is below a packet
-// hears only once in many round trips, and counts those instead.
-constexpr int kAdditiveSteps = 5;
-
-// The least window, as a part of the largest. A flow hears of a link that has come free only by sending.
-constexpr double kLeastShare = 0.001;
-
-// The additive step, as a part of a flow's largest window. It is the same for near and far flows, so that
-// they get equal rates: 80 bytes of the network's longest window, or of the paper's if that is smaller.
-double step_share(const Settings& settings) {
-  constexpr double kStepBytes = 80, kPaperNs = 13'000, kPaperNsPerByte = 0.08;
-  return kStepBytes * std::max(settings.ns_per_byte, kPaperNsPerByte) /
-         std::min(static_cast<double>(settings.network_round_trip), kPaperNs);
-}
-
 struct Windowed : Outbound {
-  double window = 0;            // in full packets
-  double window_max = 0;        // fills this host's link
-  double increase = 0;          // at each step; it is what makes flows converge to fair shares
-  double reference_window = 0;  // moves once a round trip, so that one queue is not reacted to twice
-  double utilization = 1;       // of the busiest link, queue included, averaged over a round trip
-  Nanos multiplied_at = 0;
-  int steps = 0;               // since then
+  hpcc law{};
   uint32_t round_ends_at = 0;  // a count of packets sent
   uint32_t arrived = 0;        // likewise
   FineTime last_send;          // when the last packet was due
@@ -73,11 +52,11 @@ class Hpcc : public Transport<Windowed, Inbound> {
 
  private:
   void on_start(Windowed& out, Nanos now) override {
-    out.multiplied_at = now;
     out.tos = tos_of(kDataPriority);
-    out.window_max = out.reference_window = static_cast<double>(out.round_trip) / endpoint_.packet_time();
-    out.increase = increase_ != 0 ? increase_ : out.window_max * step_share(settings_);
-    set_window(out, out.window_max);
+    hpcc_start(&out.law, now, out.round_trip, endpoint_.packet_time(),
+               hpcc_step_share(settings_.ns_per_byte, static_cast<double>(settings_.network_round_trip)));
+    if (increase_ != 0) out.law.increase = increase_;
+    grant(out);
   }
 
   // It lasts until the next call.
@@ -105,42 +84,16 @@ class Hpcc : public Transport<Windowed, Inbound> {
   void on_feedback(Windowed& out, const Datagram& datagram, Nanos now) override {
     out.arrived = std::max(out.arrived, datagram.header.sent);
     if (out.readings.empty()) out.round_ends_at = out.board.sent();
-    const Telemetry& telemetry = telemetry_of(datagram);
-    out.readings.exchange(telemetry, before_);
-    measure(out, telemetry, before_) ? react(out, now) : set_window(out, out.window);
-  }
-
-  // False if there are no `earlier` hops of the same ports.
-  static bool measure(Windowed& out, const Telemetry& telemetry, std::span<const Hop> earlier) {
-    if (earlier.empty()) return false;
-    const auto round_trip = static_cast<double>(out.round_trip);
-    double busiest = 0, interval = 0;
-    for (size_t i = 0; i < telemetry.count; ++i) {
-      const Hop &hop = telemetry.hops[i], &before = earlier[i];
-      const auto elapsed = static_cast<int32_t>(hop.time_ns() - before.time_ns());
-      if (elapsed <= 0) continue;
-      const double rate = static_cast<double>(hop.bytes_sent() - before.bytes_sent()) / elapsed;
-      // No port sends so fast. Two paths in 65,536 have one name.
-      if (rate > 2 * std::max(hop.bytes_per_ns(), before.bytes_per_ns())) return false;
-      const double standing_queue = std::min(hop.queue_bytes(), before.queue_bytes());
-      // The queue is to be gone when the flow next reacts, and with a window below a packet that is later.
-      const double drain_time = out.window < 1 ? std::max<double>(round_trip, elapsed) : round_trip;
-      const double load = (rate + standing_queue / drain_time) / hop.bytes_per_ns();
-      if (load > busiest) std::tie(busiest, interval) = std::pair(load, elapsed);
-    }
-    out.utilization += std::min(interval / round_trip, 1.0) * (busiest - out.utilization);
-    return true;
+    const hpcc_hop* hops = out.readings.exchange(telemetry_of(datagram), before_);
+    if (!before_.empty() && hpcc_measure(&out.law, hops, before_.data(), before_.size())) react(out, now);
+    grant(out);
   }
 
   void react(Windowed& out, Nanos now) const {
-    const int64_t steps = out.window < 1 ? (now - out.multiplied_at) / out.round_trip : out.steps;
-    const bool multiply = out.utilization >= target_ || steps >= kAdditiveSteps;
-    set_window(out, out.reference_window * (multiply ? target_ / out.utilization : 1) + out.increase);
-    if (out.arrived <= out.round_ends_at) return;
+    const bool ends_round = out.arrived > out.round_ends_at;
+    hpcc_react(&out.law, now, target_, ends_round);
+    if (!ends_round) return;
     out.round_ends_at = out.board.sent();
-    out.reference_window = out.window;
-    out.steps = multiply ? 0 : out.steps + 1;
-    if (multiply) out.multiplied_at = now;
     if (series_ >= 0) log_window(out, now);
   }
 
@@ -148,18 +101,17 @@ class Hpcc : public Transport<Windowed, Inbound> {
   void log_window(const Windowed& out, Nanos now) const {
     char row[100];
     const int bytes =
-        snprintf(row, sizeof row, "%ld,window in packets:flow %u,%.2f\n", now, out.flow->id, out.window);
+        snprintf(row, sizeof row, "%ld,window in packets:flow %u,%.2f\n", now, out.flow->id, out.law.window);
     if (write(series_, row, bytes) != bytes) die("cannot write series.csv: %s", strerror(errno));
   }
 
-  static void set_window(Windowed& out, double window) {
-    out.window = std::clamp(window, kLeastShare * out.window_max, out.window_max);
-    out.credit = out.arrived + static_cast<uint32_t>(std::ceil(out.window));
+  static void grant(Windowed& out) {
+    out.credit = out.arrived + static_cast<uint32_t>(std::ceil(out.law.window));
   }
 
   // Each flow is paced at its window per round trip.
   static FineTime due(const Windowed& out) {
-    return out.last_send + static_cast<double>(out.round_trip) / out.window;
+    return out.last_send + static_cast<double>(out.round_trip) / out.law.window;
   }
   int64_t rank(const Windowed& out) const override { return due(out).whole; }
 
@@ -172,7 +124,7 @@ class Hpcc : public Transport<Windowed, Inbound> {
   const Telemetry request_;
   const bool lacks_room_;  // for the longest path
   Telemetry heard_;
-  std::vector<Hop> before_;
+  std::vector<hpcc_hop> before_;
   double target_;    // of utilization
   double increase_;  // in packets, or 0 for each flow's own
   int series_ = -1;

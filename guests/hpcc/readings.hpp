@@ -1,7 +1,6 @@
 // A flow's last telemetry from each path that it has lately taken. Only readings of one path can be compared.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "hpcc/telemetry.hpp"
@@ -12,9 +11,9 @@ class Readings {
  public:
   bool empty() const { return latest_.empty(); }
 
-  // Keeps `telemetry`. Leaves in `before` the hops of the reading that it replaces, or none.
-  // One that comes too soon after the last is left out.
-  void exchange(const Telemetry& telemetry, std::vector<Hop>& before) {
+  // Keeps `telemetry`, and returns its hops. Leaves in `before` the hops of the reading that it replaces, or
+  // none. One that comes too soon after the last is left out.
+  const hpcc_hop* exchange(const Telemetry& telemetry, std::vector<hpcc_hop>& before) {
     ++count_;
     std::erase_if(latest_, [&](const Reading& reading) { return count_ - reading.number > kRecent; });
     auto same = std::ranges::find_if(latest_, [&](const Reading& reading) {
@@ -24,23 +23,22 @@ class Readings {
     same->number = count_;
     before.clear();
     if (!same->hops.empty() &&
-        telemetry.hops[telemetry.count - 1].time_ns() - same->hops.back().time_ns() < kApartNs)
-      return;
+        telemetry.hops[telemetry.count - 1].read().time_ns - same->hops.back().time_ns <
+            HPCC_READINGS_APART_NS)
+      return nullptr;
     before.swap(same->hops);
-    same->hops.assign(telemetry.hops.begin(), telemetry.hops.begin() + telemetry.count);
+    for (uint32_t i = 0; i < telemetry.count; ++i) same->hops.push_back(telemetry.hops[i].read());
+    return same->hops.data();
   }
 
  private:
   // A path is forgotten after so many readings of others. It bounds the search where packets are sprayed.
   static constexpr uint32_t kRecent = 256;
 
-  // Times are cut to a nanosecond, so a rate over less than this would be off by over half a percent.
-  static constexpr uint32_t kApartNs = 200;
-
   struct Reading {
     uint16_t path = 0;
     uint32_t number = 0;
-    std::vector<Hop> hops;
+    std::vector<hpcc_hop> hops;
   };
 
   uint32_t count_ = 0;

@@ -8,15 +8,16 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "hpcc/hpcc_law.h"
+
 namespace guest {
 
 // A switch port, at the moment that it began to send the packet. Time and bytes wrap.
 class Hop {
  public:
-  uint32_t time_ns() const { return ntohl(fields_[0]); }
-  uint32_t bytes_sent() const { return ntohl(fields_[1]); }
-  uint32_t queue_bytes() const { return ntohl(fields_[2]); }
-  double bytes_per_ns() const { return ntohl(fields_[3]) / 8000.0; }
+  hpcc_hop read() const {
+    return {ntohl(fields_[0]), ntohl(fields_[1]), ntohl(fields_[2]), ntohl(fields_[3])};
+  }
 
  private:
   std::array<uint32_t, 4> fields_{};

@@ -163,12 +163,11 @@ Experiment resolve_experiment(Document& document, const Path& file,
   experiment.switches = read_switch_settings(root["switch"], topology);
   const Duration wire_round_trip = EmptyNetwork(experiment, topology).longest_round_trip();
   experiment.host = read_host_settings(root["host"], topology, wire_round_trip, experiment.folder);
-  if (experiment.host.rdma)
-    check_rdma_settings(root["host"]["rdma"], *experiment.host.rdma, topology, wire_round_trip);
   const contract::NetSettings& net = experiment.host.net;
   experiment.base_round_trip = wire_round_trip + 2 * (net.tx_delay + net.rx_delay);
   experiment.faults = read_faults(root["faults"], topology, experiment.stop);
   add_cable_losses(topology, experiment);
+  if (experiment.host.rdma) check_rdma_settings(root["host"]["rdma"], experiment, topology);
   experiment.measure = read_measure_settings(root["measure"], topology, experiment.host);
   experiment.trace = read_trace_settings(root["trace"], topology);
   for (const char* section : {"measure", "trace"}) {

@@ -1,5 +1,6 @@
 #include "experiment/rdma_settings.hpp"
 
+#include "experiment/experiment.hpp"
 #include "experiment/units.hpp"
 #include "rdma/common.hpp"
 
@@ -26,6 +27,26 @@ Duration read_short_time(const Setting& setting, std::string_view fallback) {
   return time;
 }
 
+void check_switches_for(const rdma::TransportInstance::Format& format, const Experiment& experiment,
+                        const Topology& topology) {
+  for (const TierSettings& tier : experiment.switches.tiers) {
+    for (const PortSettings& port : tier.ports) {
+      if (format.needs_ecn && !port.ecn)
+        throw rdma::TransportError("needs all switches to mark packets.\nSet switch.ecn");
+      if (format.telemetry_hops != 0 && !port.telemetry)
+        throw rdma::TransportError("needs telemetry from all switches.\nSet switch.telemetry: true");
+    }
+  }
+  if (format.telemetry_hops == 0) return;
+  if (const uint32_t switches = most_switches_ever(experiment.faults, topology);
+      switches > format.telemetry_hops) {
+    throw rdma::TransportError(
+        "has room for the telemetry of {} switches, and a path can have {}.\nRaise its telemetry_hops, to {} "
+        "at most, or shorten the paths",
+        format.telemetry_hops, switches, int{NIC_HOPS_MAX});
+  }
+}
+
 }  // namespace
 
 std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Path& folder) {
@@ -47,18 +68,19 @@ std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Pat
   return settings;
 }
 
-void check_rdma_settings(const Setting& section, const RdmaSettings& settings, const Topology& topology,
-                         Duration round_trip) try {
+void check_rdma_settings(const Setting& section, const Experiment& experiment, const Topology& topology) try {
+  const RdmaSettings& settings = *experiment.host.rdma;
+  const contract::NetSettings& net = experiment.host.net;
   if (topology.mtu() < rdma::kMtuMin)
     section.fail("needs an MTU of at least {}, and topology.mtu is {}.\nRaise that.", rdma::kMtuMin,
                  topology.mtu());
   const rdma::Common common{.transport = rdma::load_transport(settings.transport),
                             .parameters = settings.parameters,
-                            .round_trip = round_trip,
+                            .round_trip = experiment.base_round_trip - 2 * (net.tx_delay + net.rx_delay),
                             .mtu = topology.mtu()};
-  common.start_transport(0, topology.uplink(0).rate);
+  check_switches_for(common.start_transport(0, topology.uplink(0).rate).format(), experiment, topology);
 } catch (const rdma::TransportError& error) {
-  section.fail("is refused, since its transport {} {}.", settings.transport, error.what());
+  section.fail("is refused, since its transport {} {}.", experiment.host.rdma->transport, error.what());
 }
 
 }  // namespace slowlight

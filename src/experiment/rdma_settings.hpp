@@ -9,6 +9,8 @@
 
 namespace slowlight {
 
+struct Experiment;
+
 struct RdmaSettings {
   std::string transport = "dcqcn";  // a built-in one's name, or the absolute path of a C file
   // The transport's own, as far as they were given. Times are in picoseconds, sizes in bytes, and rates in
@@ -23,9 +25,8 @@ struct RdmaSettings {
 // Nothing if the section is absent. Paths start from `folder`.
 std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Path& folder);
 
-// Starts the transport as h0's would be, to refuse parameters that it does not take. `round_trip` is the
-// network's longest.
-void check_rdma_settings(const Setting& section, const RdmaSettings& settings, const Topology& topology,
-                         Duration round_trip);
+// Starts the transport as h0's would be, to refuse parameters that it does not take, and switches that lack
+// what it needs.
+void check_rdma_settings(const Setting& section, const Experiment& experiment, const Topology& topology);
 
 }  // namespace slowlight

@@ -1,5 +1,9 @@
 slowlight_module(rdma base contract lib::xxhash lib::z)
 
-file(GLOB transports CONFIGURE_DEPENDS *.c)
-target_sources(rdma PRIVATE ${transports})
+foreach(name dcqcn hpcc swift nscc)
+  target_sources(rdma PRIVATE ${name}.c)
+  set_source_files_properties(${name}.c PROPERTIES
+    COMPILE_DEFINITIONS transport=${name}_transport COMPILE_OPTIONS -fno-strict-aliasing
+    INCLUDE_DIRECTORIES ${PROJECT_SOURCE_DIR}/guests/hpcc SKIP_UNITY_BUILD_INCLUSION ON)
+endforeach()
 set_source_files_properties(hash.cpp PROPERTIES COMPILE_OPTIONS -mavx2 SKIP_UNITY_BUILD_INCLUSION ON)

@@ -148,6 +148,8 @@ uint32_t Nic::send(nic_packet& packet) {
   }
   if (packet.word_count > transport_.format().data_words)
     throw TransportError("sent data with {} words, more than its `data_words`", packet.word_count);
+  if (packet.path >= NIC_PATHS)
+    throw TransportError("sent data by path {}, which is not below NIC_PATHS", packet.path);
   return send_data(stream, packet);
 }
 

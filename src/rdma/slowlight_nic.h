@@ -85,6 +85,7 @@ struct nic_device {
   uint32_t extended;
   uint32_t data_words;      // the most in a data packet
   uint32_t telemetry_hops;  // for which each data packet has room; twice these and those words are at most 13
+  uint32_t needs_ecn;       // the run is refused unless all switches mark, as it is without their telemetry
 
   // More of the packet in `in`.
   uint32_t route;  // stands for the ports that added the hops
@@ -118,7 +119,7 @@ struct nic_connection {
   uint64_t state[];
 };
 
-// ---- What a transport defines. Only `setup`, `transmit` and `receive` are required.
+// ---- What a transport defines, as `const struct nic_transport transport`. Any hook may be left out.
 
 struct nic_transport {
   void (*setup)(struct nic_device*);  // it has no `state` yet
@@ -168,6 +169,9 @@ struct nic_connection* nic_find(uint32_t connection);
 
 // Adds a row to the host's nic-series.csv.
 void nic_log(const char* name, double value);
+
+// Fails the run with these words, once the hook has returned.
+void nic_fail(const char* reason);
 
 #ifdef __cplusplus
 }

@@ -4,7 +4,7 @@
 
 #include "rdma/wire.hpp"
 
-extern "C" const nic_transport dcqcn_transport;
+extern "C" const nic_transport dcqcn_transport, hpcc_transport, swift_transport, nscc_transport;
 
 namespace slowlight::rdma {
 namespace {
@@ -48,6 +48,7 @@ constinit thread_local Starting* starting = nullptr;  // if that has no services
 // No exception may pass through a transport's frames. The first is kept until the hook returns.
 template <class Call>
 auto guarded(const Call& call) -> decltype(call()) {
+  if (running->error) return decltype(call())();
   try {
     return call();
   } catch (...) {
@@ -79,6 +80,9 @@ std::unique_ptr<Transport> native_transport(const nic_transport& hooks) {
 
 std::unique_ptr<Transport> load_transport(const std::string& name) {
   if (name == "dcqcn") return native_transport(dcqcn_transport);
+  if (name == "hpcc") return native_transport(hpcc_transport);
+  if (name == "swift") return native_transport(swift_transport);
+  if (name == "nscc") return native_transport(nscc_transport);
   throw InputError("this build has no RDMA transport {}", name);
 }
 
@@ -103,7 +107,8 @@ TransportInstance::TransportInstance(const Transport& transport, const Parameter
       extended_header_bytes(chosen.data_words, chosen.telemetry_hops) > kHeadBytes) {
     throw TransportError("asked for more words and telemetry than a packet has room for");
   }
-  format_ = {chosen.extended != 0, uint8_t(chosen.data_words), uint8_t(chosen.telemetry_hops)};
+  format_ = {chosen.extended != 0, uint8_t(chosen.data_words), uint8_t(chosen.telemetry_hops),
+             chosen.needs_ecn != 0};
   connection_bytes_ = sizeof(nic_connection) + (chosen.connection_bytes + 7) / 8 * 8;
   connections_ = memory_.size() + (chosen.device_bytes + 7) / 8 * 8;
   memory_.resize(connections_);
@@ -158,6 +163,9 @@ nic_connection* nic_find(uint32_t connection) {
     services().visit(connection);
     return &running->instance.connection(connection);
   });
+}
+void nic_fail(const char* reason) {
+  guarded([&] { throw TransportError("failed: {:.200}", reason); });
 }
 void nic_log(const char* name, double value) {
   guarded([&] { services().log(name, value); });

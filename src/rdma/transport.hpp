@@ -76,6 +76,7 @@ class TransportInstance {
   struct Format {
     bool is_extended = false;
     uint8_t data_words = 0, telemetry_hops = 0;
+    bool needs_ecn = false;
   };
 
   // Calls `setup` and `start`. Throws TransportError, also for a parameter that is unknown or out of range.

@@ -139,7 +139,7 @@ TEST(Nic, retries_run_out_after_as_many_timeouts) {
 }
 
 TEST(Nic, a_receiver_that_is_never_ready_is_given_up) {
-  for (const nic_transport* transport : {&kSprayTransport, static_cast<const nic_transport*>(nullptr)}) {
+  for (const nic_transport* transport : {&nscc_transport, static_cast<const nic_transport*>(nullptr)}) {
     Testbed bed({.transport = transport});
     bed.connect(
         [](PairSettings& settings) { settings.not_ready_retries = 3, settings.not_ready_timer = 13; });
@@ -152,7 +152,7 @@ TEST(Nic, a_receiver_that_is_never_ready_is_given_up) {
 }
 
 TEST(Nic, packets_that_are_trimmed_or_returned_can_be_repeated_without_a_timer) {
-  nic_transport transport = kSprayTransport;
+  nic_transport transport = nscc_transport;
   transport.timer = nullptr;
   Testbed bed({.transport = &transport, .trim_permille = 300});
   bed.connect();

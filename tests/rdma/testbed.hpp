@@ -9,8 +9,7 @@
 
 namespace slowlight::rdma {
 
-// Selective repeat over many paths, with trimming. It stands for the transports of the extended format.
-extern const nic_transport kSprayTransport;
+extern "C" const nic_transport hpcc_transport, swift_transport, nscc_transport;
 
 struct Conditions {
   const nic_transport* transport = nullptr;  // DCQCN

@@ -22,7 +22,7 @@ std::string complaint_about(const Conditions& conditions) try {
 using ConnectionHook = void (*)(nic_device*, nic_connection*);
 
 std::string complaint_about(ConnectionHook nic_transport::*hook, ConnectionHook replacement) {
-  nic_transport transport = kSprayTransport;
+  nic_transport transport = nscc_transport;
   transport.*hook = replacement;
   return complaint_about({.transport = &transport});
 }

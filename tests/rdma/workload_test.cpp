@@ -127,8 +127,13 @@ TEST_P(Workloads, are_exact_over_roce_with_loss_and_marks) {
 TEST_P(Workloads, are_exact_over_roce_with_reordering) { EXPECT_GT(check({.jitter = 30ns}), 0); }
 
 TEST_P(Workloads, are_exact_when_sprayed_with_loss_reordering_and_trimming) {
-  EXPECT_GT(check({.transport = &kSprayTransport, .loss_permille = 10, .trim_permille = 50, .jitter = 4us}),
+  EXPECT_GT(check({.transport = &nscc_transport, .loss_permille = 10, .trim_permille = 50, .jitter = 4us}),
             0);
+}
+
+TEST_P(Workloads, are_exact_over_swift_and_hpcc_with_loss) {
+  EXPECT_GT(check({.transport = &swift_transport, .loss_permille = 50}), 0);
+  EXPECT_GT(check({.transport = &hpcc_transport, .loss_permille = 10}), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Workloads, testing::Range(1, 9));

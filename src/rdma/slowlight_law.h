@@ -1,0 +1,73 @@
+// The short way to write a transport: a *law* turns events into a rate, a window and a path.
+//
+// Include this and define `static const struct law law = {...}`. Acknowledgements, repeats and pacing are
+// then done for it, by the hooks of slowlight_nic.h. Times are picoseconds, and rates bits a second.
+#pragma once
+
+#include <stdbool.h>
+
+#include "slowlight_nic.h"
+
+// The sending side of a connection.
+struct law_flow {
+  // Any hook may set these.
+  double rate;    // on the wire. It starts as 0, for no pacing.
+  double window;  // a packet may leave while fewer than this are in flight. It starts without a limit.
+  uint32_t path;  // taken modulo NIC_PATHS
+
+  // These are kept for it.
+  int32_t in_flight;
+  int64_t sent;            // packets, with repeats
+  int64_t round_trip_min;  // of a full packet; until a shorter one is seen, the empty network's longest
+  double packet_bytes;     // of a full packet on the wire, about
+  double packet_time;      // of that, at the link's rate
+};
+
+struct law_event {
+  const struct nic_device* device;  // has `now`
+  const struct nic_connection* connection;
+  struct law_flow* flow;
+  void* settings;  // the law's own, for each NIC
+  void* state;     // and for each flow; it starts as zeros
+
+  int32_t packets;  // newly acknowledged, or lost
+  bool is_trimmed;  // of a loss
+
+  // Of the packet that brought an acknowledgement about. LAW_ROCE tells none of this.
+  bool is_marked;
+  uint32_t path;
+  int64_t round_trip;
+  uint32_t hop_count, route;  // with `telemetry_hops`
+  const struct nic_hop* hops;
+};
+
+enum law_delivery {
+  LAW_SELECTIVE,  // in any order; only what was lost or trimmed is repeated
+  LAW_GO_BACK_N,
+  LAW_ROCE,  // go-back-N in RoCEv2's own packets, where marks come back as CNPs
+};
+
+// Every field may be left out.
+struct law {
+  enum law_delivery delivery;
+  uint32_t settings_bytes, state_bytes;
+  uint32_t ack_every;       // that parameter's default, or else 1
+  uint32_t telemetry_hops;  // likewise, or else none; only for LAW_GO_BACK_N
+  bool needs_ecn;
+
+  void (*start)(const struct nic_device*, void* settings);  // calls nic_parameter
+  void (*open)(const struct law_event*);
+  void (*send)(const struct law_event*);  // a packet is about to leave, by the path that this leaves set
+  void (*ack)(const struct law_event*);
+  void (*cnp)(const struct law_event*);
+  void (*loss)(const struct law_event*);
+  void (*silence)(const struct law_event*);  // nothing comes back, so a probe or a repeat is about to leave
+};
+
+static inline double law_min(double a, double b) { return a < b ? a : b; }
+static inline double law_max(double a, double b) { return a > b ? a : b; }
+static inline double law_clamp(double x, double least, double most) {
+  return law_max(least, law_min(x, most));
+}
+
+#include "law_hooks.h"
