@@ -4,6 +4,7 @@ install(TARGETS slowlight DESTINATION bin)
 install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/slowlight)
 install(DIRECTORY docs examples guests DESTINATION share/doc/slowlight
   REGEX "[.](py|sh)$" PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
+install(DIRECTORY src/rdma DESTINATION share/doc/slowlight/src FILES_MATCHING PATTERN *.c PATTERN *.h)
 install(DIRECTORY linux-port DESTINATION share/slowlight)
 
 # The libraries are linked statically, so their notices travel with the program.
@@ -29,6 +30,7 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Runs unmodified programs on an emulated d
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
   "A network emulator whose hosts share one virtual clock, on one machine or many.")
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "clang, lld, wabt, wasi-libc, libclang-rt-dev-wasm32")  # for own RDMA transports
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_STRIP_FILES bin/slowlight)
 set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_LIST_DIR}/package_modes.cmake)

@@ -12,6 +12,18 @@ programs:
 traffic: {sizes: websearch, load: 0.5, duration: 5ms}
 
 variants:                                     # choose one with --set variant=NAME
+  hpcc:
+    switch: {ecn: null, telemetry: true}
+    host: {rdma: {transport: hpcc}}
+  swift:
+    switch: {ecn: null, pfc: null}
+    host: {rdma: {transport: swift}}
+  nscc:                                       # a queue holds what a link does in a round trip
+    switch: {shared_buffer: null, pfc: null, port_buffer: 330kB, trim: {}, ecn: {min: 66kB, max: 264kB, probability: 1, at: dequeue}}
+    host: {rdma: {transport: nscc}}
+  own:                                        # see docs/own-rdma-transport.md
+    switch: {ecn: {min: 100kB, max: 100kB, probability: 1}}
+    host: {rdma: {transport: ./dctcp.c}}
   perftest:                                   # needs Debian's perftest; see hosts/h31/stdout
     traffic: null
     programs:

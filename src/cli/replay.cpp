@@ -24,7 +24,8 @@ Action define(CLI::App& parser) {
   parser.add_option_function<std::string>("--until", set_until, "Stop at this virtual time")
       ->type_name("TIME");
   parser.add_flag("--strace", options->strace, "Log each system call, signal and arrival to standard error");
-  CLI::Option* gdb = parser.add_flag("--gdb", options->gdb, "Run the host's first program under gdb");
+  CLI::Option* gdb = parser.add_flag("--gdb", options->gdb,
+                                     "Debug the host's own RDMA transport, or else its first program");
   parser.add_option("--pid", options->pid, "Debug this process instead, as --strace numbers it")
       ->needs(gdb)
       ->type_name("N");

@@ -1,6 +1,8 @@
 #include "experiment/rdma_settings.hpp"
 
+#include "base/codec.hpp"
 #include "experiment/experiment.hpp"
+#include "experiment/transport_builder.hpp"
 #include "experiment/units.hpp"
 #include "rdma/common.hpp"
 
@@ -57,6 +59,9 @@ std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Pat
   settings.transport = transport.text();
   if (settings.transport.ends_with(".c")) {
     settings.transport = transport.file(folder);
+    transport.files().text(settings.transport, 1 << 20);  // so that the run keeps the source too
+    settings.code = decode<rdma::OwnCode>(transport.files().answer(
+        "transport " + settings.transport, [&] { return encode(build_transport(settings.transport)); }));
   } else {
     transport.choice<int>({"dcqcn", "hpcc", "swift", "nscc"});
   }
@@ -74,7 +79,7 @@ void check_rdma_settings(const Setting& section, const Experiment& experiment, c
   if (topology.mtu() < rdma::kMtuMin)
     section.fail("needs an MTU of at least {}, and topology.mtu is {}.\nRaise that.", rdma::kMtuMin,
                  topology.mtu());
-  const rdma::Common common{.transport = rdma::load_transport(settings.transport),
+  const rdma::Common common{.transport = rdma::load_transport(settings.transport, settings.code),
                             .parameters = settings.parameters,
                             .round_trip = experiment.base_round_trip - 2 * (net.tx_delay + net.rx_delay),
                             .mtu = topology.mtu()};

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "experiment/setting.hpp"
+#include "rdma/own_code.hpp"
 #include "topology/topology.hpp"
 
 namespace slowlight {
@@ -12,14 +13,15 @@ namespace slowlight {
 struct Experiment;
 
 struct RdmaSettings {
-  std::string transport = "dcqcn";  // a built-in one's name, or the absolute path of a C file
+  std::string transport = "dcqcn";    // a built-in one's name, or the absolute path of a C file
+  std::optional<rdma::OwnCode> code;  // of such a file
   // The transport's own, as far as they were given. Times are in picoseconds, sizes in bytes, and rates in
   // bits a second.
   std::map<std::string, double> parameters;
   Duration pcie_delay = 500ns;  // from the host to its NIC, and back again
   Duration poll_cost = 100ns;   // of each ibv_poll_cq, in place of host.call_cost
 
-  void serialize(auto& archive) { archive(transport, parameters, pcie_delay, poll_cost); }
+  void serialize(auto& archive) { archive(transport, code, parameters, pcie_delay, poll_cost); }
 };
 
 // Nothing if the section is absent. Paths start from `folder`.

@@ -9,6 +9,7 @@
 struct go_back_n {
   int64_t next;      // to send
   int64_t acked;     // as last seen
+  int64_t asked;     // 1 + the last packet that asked for an acknowledgement
   int64_t repeated;  // 1 + the packet to which it last went back
   int64_t missed;    // 1 + the peer's packet whose absence it last reported
 };
@@ -17,16 +18,16 @@ static inline bool gbn_has_more(const struct go_back_n* g, const struct nic_conn
   return g->next < c->posted;
 }
 
-// For `transmit`, if there is more. The caller has filled in the path, the words and its own flags. A
-// slow sender asks for more acknowledgements, or its timeout would pass between two.
+// For `transmit`, if there is more. The caller has filled in the path, the words and its own flags.
+// The timeout runs only while an acknowledgement is due, or it would pass between a slow sender's packets.
 static inline uint32_t gbn_send(struct go_back_n* g, const struct nic_device* d, struct nic_connection* c,
                                 struct nic_packet* packet, uint32_t ack_every) {
   packet->number = g->next;
-  const bool is_slow = c->timer_at != NIC_NEVER && c->timer_at - d->now < c->timeout - c->timeout / 4;
-  if ((g->next + 1) % ack_every == 0 || is_slow) packet->flags |= NIC_WANTS_ACK;
+  if ((g->next + 1) % ack_every == 0) packet->flags |= NIC_WANTS_ACK;
   const uint32_t wire_bytes = nic_send(packet);
   g->next = packet->number;
-  if (c->timer_at == NIC_NEVER && c->acked < g->next) c->timer_at = d->now + c->timeout;
+  if (packet->flags & NIC_WANTS_ACK || g->next == c->posted) g->asked = g->next;
+  if (c->timer_at == NIC_NEVER && c->acked < g->asked) c->timer_at = d->now + c->timeout;
   return wire_bytes;
 }
 
@@ -47,7 +48,7 @@ static inline uint16_t gbn_receive_data(struct go_back_n* g, const struct nic_de
 }
 
 static inline void gbn_go_back(struct go_back_n* g, struct nic_connection* c) {
-  g->next = c->acked;
+  g->next = g->asked = c->acked;
   g->repeated = c->acked + 1;
   c->timer_at = NIC_NEVER;
 }
@@ -56,7 +57,7 @@ static inline void gbn_go_back(struct go_back_n* g, struct nic_connection* c) {
 static inline void gbn_receive_reply(struct go_back_n* g, const struct nic_device* d,
                                      struct nic_connection* c) {
   if (g->next < c->acked) g->next = c->acked;
-  if (g->acked < c->acked) c->timer_at = c->acked < g->next ? d->now + c->timeout : NIC_NEVER;
+  if (g->acked < c->acked) c->timer_at = c->acked < g->asked ? d->now + c->timeout : NIC_NEVER;
   g->acked = c->acked;
   const bool lost_response = d->in.number > c->acked && g->repeated != c->acked + 1;
   if (lost_response || d->in.kind == NIC_RESEND || (d->in.kind == NIC_NACK && d->in.number >= c->acked))

@@ -22,7 +22,6 @@ struct law_connection {
 
 struct law_in_order {
   struct go_back_n reliable;
-  int64_t asked;        // 1 + the last packet that asked for an acknowledgement
   int64_t quiet_until;  // as a receiver, it sends no CNP before
 };
 
@@ -127,7 +126,7 @@ static void law_plan(struct nic_device* d, struct nic_connection* c) {
   } else {
     // A window may have shrunk to packets of which none will be acknowledged.
     const struct law_in_order* ordered = law_delivery(c);
-    may_send = (may_send || (ordered->asked <= c->acked && own->flow.in_flight != 0)) &&
+    may_send = (may_send || (ordered->reliable.asked <= c->acked && own->flow.in_flight != 0)) &&
                gbn_has_more(&ordered->reliable, c);
   }
   const double gap = own->flow.rate > 0 ? 8.0 * NIC_SECOND * own->wire_bytes / law_max(own->flow.rate, 1) : 0;
@@ -142,7 +141,7 @@ static void law_transmit(struct nic_device* d, struct nic_connection* c) {
   struct nic_packet packet = {
       .flags = NIC_ECN_CAPABLE, .path = flow->path % NIC_PATHS, .word_count = law.delivery != LAW_ROCE};
   packet.words[0] = sr_stamp(d->now, packet.path);
-  if (flow->in_flight + 1 >= flow->window && flow->window < 2 * ack_every) packet.flags |= NIC_WANTS_ACK;
+  if (flow->window < 3 * ack_every) packet.flags |= NIC_WANTS_ACK;
   if (law.delivery == LAW_SELECTIVE) {
     struct law_any_order* any = law_delivery(c);
     if (c->acked == any->sender.next) any->silent_since = d->now;
@@ -154,7 +153,6 @@ static void law_transmit(struct nic_device* d, struct nic_connection* c) {
   } else {
     struct law_in_order* ordered = law_delivery(c);
     own->wire_bytes = gbn_send(&ordered->reliable, d, c, &packet, ack_every);
-    if (packet.flags & NIC_WANTS_ACK) ordered->asked = packet.number;
     flow->in_flight = (int32_t)(packet.number - c->acked);
   }
   own->sent_at = d->now;
@@ -228,9 +226,7 @@ static inline void law_count_in_order(struct nic_device* d, struct nic_connectio
                                       bool is_loss) {
   struct law_in_order* ordered = law_delivery(c);
   law_of(c)->flow.in_flight = (int32_t)(ordered->reliable.next - c->acked);
-  if (ordered->reliable.next >= next) return;
-  ordered->asked = 0;
-  if (is_loss) law_tell(law.loss, d, c, &(struct law_event){.packets = (int32_t)(next - c->acked)});
+  if (is_loss && ordered->reliable.next < next) law_tell(law.loss, d, c, &(struct law_event){.packets = (int32_t)(next - c->acked)});
 }
 
 static inline void law_receive_in_order(struct nic_device* d, struct nic_connection* c) {

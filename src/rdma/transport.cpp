@@ -78,7 +78,8 @@ std::unique_ptr<Transport> native_transport(const nic_transport& hooks) {
   return std::make_unique<NativeTransport>(hooks);
 }
 
-std::unique_ptr<Transport> load_transport(const std::string& name) {
+std::unique_ptr<Transport> load_transport(const std::string& name, const std::optional<OwnCode>& code) {
+  if (code) return own_transport(*code);
   if (name == "dcqcn") return native_transport(dcqcn_transport);
   if (name == "hpcc") return native_transport(hpcc_transport);
   if (name == "swift") return native_transport(swift_transport);
@@ -130,7 +131,7 @@ void TransportInstance::clear_connection(uint32_t id) {
 void TransportInstance::call(Services* services, Hook hook, uint32_t id) {
   Running call{*this, services};
   running = &call;
-  transport_.call(hook, memory_, device_, offset_of(id));
+  guarded([&] { transport_.call(hook, memory_, device_, offset_of(id)); });
   running = nullptr;
   if (call.error) std::rethrow_exception(call.error);
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -10,6 +11,7 @@
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
+#include "rdma/own_code.hpp"
 #include "rdma/slowlight_nic.h"
 
 namespace slowlight::rdma {
@@ -50,8 +52,10 @@ class Transport {
 // One that is compiled into this program.
 std::unique_ptr<Transport> native_transport(const nic_transport& hooks);
 
-// Throws InputError if there is none of this name.
-std::unique_ptr<Transport> load_transport(const std::string& name);
+std::unique_ptr<Transport> own_transport(const OwnCode& code);
+
+// The one in `code`, or else the built-in one of this name.
+std::unique_ptr<Transport> load_transport(const std::string& name, const std::optional<OwnCode>& code = {});
 
 // The calls of slowlight_nic.h that only a NIC can answer. They throw TransportError.
 class Services {

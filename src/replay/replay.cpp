@@ -6,6 +6,7 @@
 #include "files/secrets.hpp"
 #include "replay/lone_host.hpp"
 #include "replay/stored_run.hpp"
+#include "replay/transport_debugger.hpp"
 
 namespace slowlight::replay {
 namespace {
@@ -80,7 +81,7 @@ bool print_findings(const LoneHost& host, const std::optional<HostTotals>& expec
 
 bool replay_host(const Options& options) {
   const StoredRun run(options.run);
-  const Experiment& experiment = run.inputs().experiment;
+  Experiment experiment = run.inputs().experiment;
   if (options.host >= experiment.topology.hosts()) {
     throw InputError("the run has no host {}. Its hosts are 0 to {}.", options.host,
                      experiment.topology.hosts() - 1);
@@ -109,8 +110,13 @@ bool replay_host(const Options& options) {
     }
   }();
 
+  Options for_host = options;
+  if (auto& rdma = experiment.host.rdma; options.gdb && options.pid == 0 && rdma && rdma->code) {
+    debug_transport(*rdma->code, output);
+    for_host.gdb = false;
+  }
   // A failure lies in the last nanosecond.
-  LoneHost host(experiment, store, output, options, options.program.empty() ? run.end() - 1ns : kTimeZero);
+  LoneHost host(experiment, store, output, for_host, options.program.empty() ? run.end() - 1ns : kTimeZero);
   const bool is_whole = run.is_complete() && until == run.end();
   try {
     for (size_t i = 0; i < recording.segment_count() && host.now() < until; ++i)

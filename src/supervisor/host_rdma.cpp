@@ -12,7 +12,7 @@ std::unique_ptr<rdma::Common> make_rdma_common(const Experiment& experiment, con
   if (!settings) return nullptr;
   const contract::NetSettings& net = experiment.host.net;
   return std::unique_ptr<rdma::Common>(
-      new rdma::Common{.transport = rdma::load_transport(settings->transport),
+      new rdma::Common{.transport = rdma::load_transport(settings->transport, settings->code),
                        .parameters = settings->parameters,
                        .bus_delay = settings->pcie_delay,
                        .round_trip = experiment.base_round_trip - 2 * (net.tx_delay + net.rx_delay),

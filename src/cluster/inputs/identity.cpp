@@ -154,6 +154,8 @@ Identity Identity::of(const Experiment& experiment, uint32_t model) {
   settings.show.clear();
   for (ProgramSettings& program : settings.programs) program.executable.clear();
   forget_kernels_places(settings.host);
+  if (auto& rdma = settings.host.rdma; rdma && rdma->code)
+    rdma->transport = std::exchange(rdma->code, {})->hash;
   return {.model = model,
           .seed = experiment.seed,
           .settings = hash_of(earlier::encode_settings(settings, model))};

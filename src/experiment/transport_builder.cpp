@@ -1,0 +1,115 @@
+#include "experiment/transport_builder.hpp"
+
+#include <regex>
+
+#include "base/codec.hpp"
+#include "base/error.hpp"
+#include "kernel/workshop.hpp"
+#include "rdma/sandbox_call.h"
+
+namespace slowlight {
+namespace {
+
+using ToolWords = std::vector<std::string>;
+
+constexpr std::pair<const char*, std::string_view> kTransportHeaders[] = {
+#include "transport_headers.inc"
+};
+
+// No fused arithmetic, and no loop is assumed to end, so that a transport does what its source says.
+ToolWords clang_with(const ToolWords& some, const ToolWords& more) {
+  ToolWords words{"clang",
+                  "-std=gnu17",
+                  "-ffp-contract=off",
+                  "-fno-finite-loops",
+                  "-fno-strict-aliasing",
+                  "-fno-math-errno",
+                  "-fno-delete-null-pointer-checks",
+                  "-fno-stack-protector",
+                  "-fwrapv"};
+  for (const ToolWords* part : {&some, &more}) words.insert(words.end(), part->begin(), part->end());
+  return words;
+}
+
+void run_build_step(const ToolWords& words, const Path& source) {
+  const ToolResult result = run_tool(words);
+  if (!result.succeeded)
+    throw InputError("cannot build the transport {}:\n{}", source.string(), result.output);
+  fmt::print(stderr, "{}", result.output);
+}
+
+void require_transport_tools() {
+  const char* trial =
+      "wasm2c --version | grep -qx 1.0.32 && echo 'int main() {}' | clang --target=wasm32-wasi -xc - -o -";
+  if (run_tool({"sh", "-c", trial}).succeeded) return;
+  throw InputError(
+      "a transport of your own is built with clang, lld, WASI's C library and wabt 1.0.32, and one of them "
+      "is missing.\n"
+      "On Debian 12: apt-get install clang lld wabt wasi-libc libclang-rt-dev-wasm32");
+}
+
+// Leaves the checks to sandbox_native.h, and gives a call through a pointer the instance that is running.
+std::string with_own_checks(std::string code) {
+  code =
+      std::regex_replace(code, std::regex(R"(#define (RANGE_CHECK|MEMCHECK|FUNC_PROLOGUE|FUNC_EPILOGUE)\b)"),
+                         "#define UNUSED_$1");
+  code = std::regex_replace(code, std::regex(R"(\bw2c_L\d+:)"), "$& STEP;");
+  return std::regex_replace(code, std::regex(R"(instance->\w+\.data\[\w+\]\.module_instance)"), "instance");
+}
+
+}  // namespace
+
+rdma::OwnCode build_transport(const Path& source) {
+  require_transport_tools();
+  const Path folder = kernel_cache("transports");
+  const Fd lock = lock_folder(folder);
+  Bytes inputs = run_tool({"clang", "--version"}).output;
+  for (const auto& [name, text] : kTransportHeaders) {
+    replace_file(folder / name, text);
+    inputs += text;
+  }
+  const ToolWords own{"-I",
+                      folder,
+                      "-include",
+                      source,
+                      "-xc",
+                      folder / "sandbox_entry.h",
+                      "-Wno-pragma-once-outside-header",
+                      "-fmacro-prefix-map=" + source.parent_path().string() + "=."};
+  run_build_step(clang_with(own, {"--target=wasm32-wasi", "-E", "-w", "-o", folder / "whole.i"}), source);
+  const Path built = folder / content_name(SLOWLIGHT_VERSION + inputs + read_file(folder / "whole.i"));
+  if (exists(built)) return decode<rdma::OwnCode>(read_file(built));
+
+  run_build_step(clang_with(own, {"--target=wasm32-wasi", "-O2", "-mbulk-memory", "-Wall",
+                                  "-Werror=implicit-function-declaration", "-nostartfiles",
+                                  "-Wl,--no-entry,--import-undefined,--strip-all,--stack-first",
+                                  "-Wl,--export=__heap_base,--export=nic_call_hook,--export=__assert_fail",
+                                  fmt::format("-Wl,-z,stack-size={},--max-memory={}",
+                                              int{SANDBOX_STACK_BYTES}, int{SANDBOX_IMAGE_BYTES_MAX}),
+                                  "-o", folder / "box.wasm"}),
+                 source);
+  run_build_step({"wasm2c", "-n", "box", folder / "box.wasm", "-o", folder / "box.c"}, source);
+  const Bytes plain = read_file(folder / "box.c");
+  if (plain.find("Z_wasi_snapshot") != Bytes::npos || plain.find("wasm_rt_grow_memory") != Bytes::npos) {
+    throw InputError(
+        "the transport {} needs an operating system, as for printf, malloc or time, and a NIC has none.\n"
+        "Use nic_log, its state and the device's `now`.",
+        source.string());
+  }
+  replace_file(folder / "box.c", with_own_checks(plain));
+  const auto shared_object = [&](const ToolWords& sources, ToolWords options) {
+    options.insert(options.end(), {"-w", "-fPIC", "-shared", "-nostdlib", "-ffunction-sections",
+                                   "-fuse-ld=lld", "-Wl,--gc-sections,-z,norelro", "-o", folder / "box.so"});
+    run_build_step(clang_with(sources, options), source);
+    return read_file(folder / "box.so");
+  };
+  rdma::OwnCode code{
+      .hash = content_name(read_file(folder / "box.wasm")),
+      .sandboxed = shared_object({"-xc", folder / "sandbox_native.h"},
+                                 {"-O2", "-DNDEBUG", "-fvisibility=hidden", "-s"}),
+      .debuggable = shared_object(own, {"-O0", "-gdwarf-4", "-Wl,--defsym=__assert_fail=nic_trap"})};
+  replace_file_durably(built, encode(code));
+  return code;
+}
+
+}  // namespace slowlight

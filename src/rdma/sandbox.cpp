@@ -1,0 +1,141 @@
+// Runs a researcher's transport. journal/own-rdma-transports.md says why in this way.
+#include <cmath>
+#include <csetjmp>
+#include <csignal>
+#include <cstring>
+
+#include "rdma/loaded_code.hpp"
+#include "rdma/sandbox_call.h"
+#include "rdma/transport.hpp"
+
+namespace slowlight::rdma {
+namespace {
+
+// Only the sandbox's own frames lie between the two ends of this jump.
+constinit thread_local std::jmp_buf sandbox_exit{};
+constinit thread_local const char* sandbox_deed = nullptr;
+
+[[noreturn]] void sandbox_stop(const char* deed) {
+  sandbox_deed = deed;
+  _longjmp(sandbox_exit, 1);
+}
+
+// A sandbox has its own C library, and takes from this one only what has one exact result.
+const LoadedCode::Symbols& offered_symbols() {
+  using Unary = double (*)(double);
+  using Binary = double (*)(double, double);
+#define OFFER(name, ...) \
+  { #name, reinterpret_cast < void*>(__VA_ARGS__(name)) }
+  static const LoadedCode::Symbols symbols{OFFER(sandbox_stop),
+                                           OFFER(nic_parameter),
+                                           OFFER(nic_send),
+                                           OFFER(nic_reply),
+                                           OFFER(nic_accept),
+                                           OFFER(nic_accepted),
+                                           OFFER(nic_bytes_before),
+                                           OFFER(nic_timed_out),
+                                           OFFER(nic_find),
+                                           OFFER(nic_log),
+                                           OFFER(nic_fail),
+                                           OFFER(memcpy),
+                                           OFFER(memmove),
+                                           OFFER(memset),
+                                           OFFER(memcmp),
+                                           OFFER(strlen),
+                                           OFFER(strcmp),
+                                           OFFER(snprintf),
+                                           OFFER(qsort),
+                                           OFFER(abort),
+                                           OFFER(abs, static_cast<int (*)(int)>),
+                                           OFFER(llabs),
+                                           OFFER(sqrtf),
+                                           OFFER(floorf),
+                                           OFFER(ceilf),
+                                           OFFER(truncf),
+                                           OFFER(nearbyintf),
+                                           OFFER(powf),
+                                           OFFER(expf),
+                                           OFFER(logf),
+                                           OFFER(sqrt, Unary),
+                                           OFFER(floor, Unary),
+                                           OFFER(ceil, Unary),
+                                           OFFER(trunc, Unary),
+                                           OFFER(nearbyint, Unary),
+                                           OFFER(round, Unary),
+                                           OFFER(cbrt, Unary),
+                                           OFFER(exp, Unary),
+                                           OFFER(exp2, Unary),
+                                           OFFER(log, Unary),
+                                           OFFER(log2, Unary),
+                                           OFFER(log10, Unary),
+                                           OFFER(sin, Unary),
+                                           OFFER(cos, Unary),
+                                           OFFER(atan, Unary),
+                                           OFFER(tanh, Unary),
+                                           OFFER(pow, Binary),
+                                           OFFER(fmod, Binary),
+                                           OFFER(fmin, Binary),
+                                           OFFER(fmax, Binary)};
+#undef OFFER
+  return symbols;
+}
+
+class SandboxedTransport final : public Transport {
+ public:
+  explicit SandboxedTransport(ByteView elf)
+      : code_(elf, offered_symbols()), run_(code_.function<void(const sandbox_call*)>("sandbox_run")) {
+    if (_setjmp(sandbox_exit) != 0) throw TransportError("{}", sandbox_deed);
+    image_.resize(code_.function<uint32_t(char*)>("sandbox_start")(image_.data()));
+  }
+
+  ByteView image() const override { return image_; }
+
+  void call(Hook hook, std::span<char> memory, uint32_t device, uint32_t connection) const override {
+    static constexpr const char* kNames[] = {"setup",  "start",    "device_timer", "open", "close",
+                                             "posted", "transmit", "receive",      "timer"};
+    const sandbox_call call{reinterpret_cast<uint8_t*>(memory.data()), static_cast<uint32_t>(memory.size()),
+                            static_cast<uint32_t>(hook), device, connection};
+    if (_setjmp(sandbox_exit) != 0) throw TransportError("{} in `{}`", sandbox_deed, kNames[call.hook]);
+    run_(&call);
+  }
+
+ private:
+  LoadedCode code_;
+  void (*run_)(const sandbox_call*);
+  Bytes image_ = Bytes(SANDBOX_IMAGE_BYTES_MAX, '\0');
+};
+
+// For one thread, under gdb. Each NIC's globals are swapped in for its hooks.
+class DebuggedTransport final : public Transport {
+ public:
+  explicit DebuggedTransport(ByteView elf)
+      : code_(elf, offered_symbols(), OwnCode::kDebuggedAt),
+        run_(code_.function<void(uint32_t, char*, char*)>("nic_call_hook")),
+        image_(code_.variables().begin(), code_.variables().end()) {
+    image_.resize((image_.size() + 7) / 8 * 8);
+    std::raise(SIGTRAP);  // breakpoints can now be set
+  }
+
+  ByteView image() const override { return image_; }
+
+  void call(Hook hook, std::span<char> memory, uint32_t device, uint32_t connection) const override {
+    const std::span<char> globals = code_.variables();
+    std::ranges::copy(memory.first(globals.size()), globals.begin());
+    run_(static_cast<uint32_t>(hook), &memory[device], memory.data() + connection);
+    std::ranges::copy(globals, memory.begin());
+  }
+
+ private:
+  LoadedCode code_;
+  void (*run_)(uint32_t, char*, char*);
+  Bytes image_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> own_transport(const OwnCode& code) {
+  if (code.sandboxed.empty()) return std::make_unique<DebuggedTransport>(code.debuggable);
+  return std::make_unique<SandboxedTransport>(code.sandboxed);
+}
+
+}  // namespace slowlight::rdma
