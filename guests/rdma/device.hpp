@@ -17,7 +17,7 @@ struct PairEnds {
 
 struct PairOptions {
   uint32_t packet_bytes;
-  uint32_t timeout = 10;
+  uint32_t timeout = 0;
   uint32_t priority = 0;
 };
 

@@ -172,9 +172,16 @@ int main(int argc, char** argv) {
       {{"--poll", "1: poll for completions without a pause, instead of sleeping until they come", &polls, 0,
         1},
        {"--message", "bytes of a flow in each write (1048576)", &message_bytes, 256, 1 << 30},
-       {"--timeout", "a packet is sent again after 4.096 us times two to this power (10)", &options.timeout,
-        1, 31},
+       {"--timeout",
+        "a packet is sent again after 4.096 us times two to this power (10, or more on long paths)",
+        &options.timeout, 1, 31},
        {"--priority", "of all packets (0)", &options.priority, 0, 7}});
+  if (options.timeout ==
+      0) {  // the default outlasts the queue of an incast, in which each sender has a round trip
+    constexpr uint64_t kRoundTrips = 150;
+    options.timeout =
+        std::max<uint32_t>(10, std::bit_width(kRoundTrips * settings.network_round_trip / 4096));
+  }
   options.packet_bytes = settings.payload_bytes;
   guest::RdmaPlayer(settings, options, message_bytes, polls != 0).run();
 }

@@ -96,6 +96,13 @@ rdma::OwnCode build_transport(const Path& source) {
         "Use nic_log, its state and the device's `now`.",
         source.string());
   }
+  const Bytes interface = read_file(folder / "box.h");
+  if (std::smatch unknown;
+      std::regex_search(interface, unknown, std::regex(R"(import: 'env' '(?!nic_)(\w+))")))
+    throw InputError(
+        "the transport {} calls {}, which it does not define.\nA transport is one file, with what that "
+        "includes.",
+        source.string(), unknown.str(1));
   replace_file(folder / "box.c", with_own_checks(plain));
   const auto shared_object = [&](const ToolWords& sources, ToolWords options) {
     options.insert(options.end(), {"-w", "-fPIC", "-shared", "-nostdlib", "-ffunction-sections",

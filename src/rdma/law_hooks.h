@@ -195,6 +195,10 @@ static inline void law_receive_in_any_order(struct nic_device* d, struct nic_con
 
   const int32_t lost_before = sender->lost;
   const bool is_trimmed = in->kind == NIC_DATA || in->kind == SR_TRIMMED;
+  if (in->kind == SR_TRIMMED) {  // a header passes the queue, which in an incast no whole packet does
+    const int64_t round_trip = sr_age(in->words[SR_STAMP], d->now) + (int64_t)flow->packet_time;
+    if (round_trip < flow->round_trip_min) flow->round_trip_min = round_trip;
+  }
   if (is_trimmed) {
     const int64_t number = in->kind == NIC_DATA ? in->number : (int64_t)in->words[1];
     if (sr_is_flying(sender, number)) sr_lose(sender, number);
@@ -226,7 +230,8 @@ static inline void law_count_in_order(struct nic_device* d, struct nic_connectio
                                       bool is_loss) {
   struct law_in_order* ordered = law_delivery(c);
   law_of(c)->flow.in_flight = (int32_t)(ordered->reliable.next - c->acked);
-  if (is_loss && ordered->reliable.next < next) law_tell(law.loss, d, c, &(struct law_event){.packets = (int32_t)(next - c->acked)});
+  if (is_loss && ordered->reliable.next < next)
+    law_tell(law.loss, d, c, &(struct law_event){.packets = (int32_t)(next - c->acked)});
 }
 
 static inline void law_receive_in_order(struct nic_device* d, struct nic_connection* c) {

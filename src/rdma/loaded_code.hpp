@@ -13,7 +13,7 @@ class LoadedCode {
  public:
   using Symbols = std::map<std::string, void*, std::less<>>;
 
-  // At `address`, unless that is 0. Throws Error if it needs more than the `imports`.
+  // At `address`, unless that is 0. Throws InputError if it needs more than the `imports`.
   LoadedCode(ByteView elf, const Symbols& imports, uintptr_t address = 0);
 
   template <class Function>

@@ -14,6 +14,7 @@ struct settings {
 };
 
 struct state {
+  double window;
   double delay;   // averaged
   double growth;  // times the window, and not yet added to it
   int64_t adjusted_at, decreased_at, period_ends_at;
@@ -48,10 +49,12 @@ static double window_max(const struct law_event* e) {
 }
 
 static void set_window(const struct law_event* e, double window) {
-  e->flow->window = law_clamp(window, 1, window_max(e));
+  struct state* s = e->state;
+  s->window = law_clamp(window, 1, window_max(e));
+  e->flow->window = (int32_t)s->window;  // a packet must fit whole
 }
 
-static void on_open(const struct law_event* e) { e->flow->window = window_max(e); }
+static void on_open(const struct law_event* e) { set_window(e, window_max(e)); }
 
 static void choose_path(const struct law_event* e) {
   struct state* s = e->state;
@@ -91,8 +94,8 @@ static void increase(const struct law_event* e, double delay) {
   struct state* s = e->state;
   const bool is_undelayed = delay < law_min(NIC_MICROSECOND, p->target_delay / 4);
   s->undelayed = is_undelayed ? (int32_t)law_min(s->undelayed + e->packets, 1e9) : 0;
-  if (s->undelayed > e->flow->window) {
-    set_window(e, e->flow->window + p->fast_increase * e->packets);
+  if (s->undelayed > s->window) {
+    set_window(e, s->window + p->fast_increase * e->packets);
   } else if (delay < p->target_delay) {
     s->growth += p->proportional_increase * e->packets * (1 - delay / p->target_delay);
   } else {
@@ -105,7 +108,7 @@ static void decrease(const struct law_event* e) {
   struct state* s = e->state;
   s->undelayed = 0;
   if (s->delay <= p->target_delay || e->device->now - s->decreased_at <= e->flow->round_trip_min) return;
-  set_window(e, e->flow->window * law_max(1 - p->gamma * (s->delay - p->target_delay) / s->delay, 0.5));
+  set_window(e, s->window * law_max(1 - p->gamma * (s->delay - p->target_delay) / s->delay, 0.5));
   s->decreased_at = e->device->now;
 }
 
@@ -115,7 +118,7 @@ static void adjust(const struct law_event* e) {
   struct state* s = e->state;
   const bool is_time = e->device->now - s->adjusted_at >= e->device->round_trip;
   if ((s->unadjusted += e->packets) <= 8 && !is_time) return;
-  set_window(e, e->flow->window + s->growth / e->flow->window + (is_time ? p->steady_increase : 0));
+  set_window(e, s->window + s->growth / s->window + (is_time ? p->steady_increase : 0));
   s->growth = s->unadjusted = 0;
   if (is_time) s->adjusted_at = e->device->now;
 }
@@ -148,7 +151,7 @@ static void on_loss(const struct law_event* e) {
   } else if (s->to_ignore > 0) {
     s->to_ignore -= e->packets;
   }
-  set_window(e, e->flow->window - e->packets);
+  set_window(e, s->window - e->packets);
 }
 
 static void on_silence(const struct law_event* e) {
