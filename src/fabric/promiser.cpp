@@ -58,8 +58,10 @@ uint64_t Promiser::carry(const Feed& feed, VirtualTime from, VirtualTime until) 
   const uint64_t sending_ps = to_ps(until - feed.latency - from) - 1;
   const auto on_wire =
       static_cast<uint64_t>(__uint128_t{feed.rate.bits_per_second} * sending_ps / kBitPicoseconds);
-  const uint32_t mtu = topology_.mtu(), last = on_wire % wire_bytes(mtu);
-  return on_wire / wire_bytes(mtu) * mtu + (last < wire_bytes(0) ? 0 : last - kFramingBytes);
+  if (on_wire < wire_bytes(0)) return 0;
+  // A rest that is too short for a packet counts too, since an earlier packet may be that much shorter.
+  const uint32_t mtu = topology_.mtu(), rest = on_wire % wire_bytes(mtu);
+  return on_wire / wire_bytes(mtu) * mtu + rest - std::min(rest, kFramingBytes);
 }
 
 bool Promiser::admits_all(const Switch& each, VirtualTime until) const {

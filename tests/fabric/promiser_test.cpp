@@ -25,17 +25,17 @@ class BlockedCore {
   }
 
   // Has every input send as much as it can begin at `from`, and have handled before `until`.
-  bool refuses_flood(VirtualTime from, VirtualTime until) {
+  bool refuses_flood(VirtualTime from, VirtualTime until, uint16_t first_bytes) {
     const Link& link = network_.topology.links().back();
     VirtualTime time = from + link.latency + layout_.latency_at(link.from);
-    for (uint16_t bytes = kPromisedMtu; bytes >= sizeof(contract::IpHeader);) {
-      if (time + link.rate.serialization(bytes) >= until) {
-        --bytes;
-        continue;
-      }
+    const auto send = [&](uint16_t bytes) {
+      if (time + link.rate.serialization(bytes) >= until) return false;
       time += link.rate.serialization(bytes);
       for (uint32_t input = 0; input < layout_.pods(); ++input) add(time, input, bytes);
-    }
+      return true;
+    };
+    send(first_bytes);
+    for (uint16_t bytes = kPromisedMtu; bytes >= sizeof(contract::IpHeader);) bytes -= !send(bytes);
     element_->run(arrivals_, until, workspace_);
     for (Bundle* bundle : workspace_.outbox.close()) workspace_.outbox.recycle(bundle);
     return element_->pauses_anybody() || !workspace_.records.drops.empty();
@@ -96,7 +96,7 @@ Scenario with_one_tight_core(Random& random) {
 TEST(Promiser, no_flood_is_refused_before_the_promised_time_and_many_are_in_that_picosecond) {
   constexpr VirtualTime kFloor = kTimeZero + 5us;
   uint32_t tight = 0;
-  for (uint64_t seed = 0; seed < 100; ++seed) {
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
     Random random(seed);
     const Scenario scenario = with_one_tight_core(random);
     SCOPED_TRACE(scenario.text);
@@ -114,17 +114,19 @@ TEST(Promiser, no_flood_is_refused_before_the_promised_time_and_many_are_in_that
     promiser.consider(census, kFloor);
     const VirtualTime promised = promiser.promise(kFloor + 1s);
 
-    const auto refuses_before = [&](VirtualTime until) {
+    const auto refuses_before = [&](VirtualTime until, uint16_t first_bytes = kPromisedMtu) {
       BlockedCore core(scenario);
       core.fill(queued);
-      return core.refuses_flood(from, until);
+      return core.refuses_flood(from, until, first_bytes);
     };
     EXPECT_FALSE(refuses_before(promised));
+    // Full packets may leave a rest that is too short for another. After a shorter one, that rest is used.
+    EXPECT_FALSE(refuses_before(promised, kPromisedMtu - 100));
     tight += refuses_before(promised + Duration{1});
     EXPECT_NO_THROW(promiser.verify(promised));
     EXPECT_THROW(promiser.verify(promised + Duration{1}), BrokenSwitchPromise);
   }
-  EXPECT_GE(tight, 10);
+  EXPECT_GE(tight, 100);
 }
 
 }  // namespace
