@@ -14,7 +14,10 @@ constexpr uint32_t kSpareBytesMax = 128;
 }  // namespace
 
 void PacketSizes::add_epoch(const Segment& records) {
-  for (const LargestPacket& packet : measurements_of<LargestPacket>(records)) {
+  // A host's NICs each list their own.
+  auto packets = measurements_of<LargestPacket>(records);
+  std::ranges::sort(packets, {}, &LargestPacket::start);
+  for (const LargestPacket& packet : packets) {
     if (packet.host >= growth_.size()) throw Error("a segment measures an unknown host");
     std::vector<LargestPacket>& growth = growth_[packet.host];
     if (growth.empty() || packet.bytes > growth.back().bytes) growth.push_back(packet);
