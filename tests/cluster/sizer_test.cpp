@@ -21,6 +21,7 @@ struct Laws {
   double exponent = 0.8;
   double exchange = 500;  // between two
   double exchange_exponent = 0.3;
+  uint32_t pods = UINT32_MAX;  // on more machines, an exchange gains a quarter as much
   double memory_bytes = kGB;
   double move_s = 1.5;
   double noise = 0;
@@ -34,8 +35,9 @@ struct Laws {
   double compute(uint32_t size) const {
     return size == 1 ? alone : alone * splitting / std::pow(size, exponent);
   }
+  double stride(uint32_t size) const { return size <= pods ? 1 : 0.25; }
   double waiting(uint32_t size) const {
-    return size == 1 ? 0 : exchange * std::pow(size / 2.0, exchange_exponent);
+    return size == 1 ? 0 : exchange * std::pow(size / 2.0, exchange_exponent) / stride(size);
   }
 };
 
@@ -73,8 +75,9 @@ Played play(const Laws& laws, uint32_t count, double virtual_s, bool chooses = t
     costs.back().exchange_s = (busy - critical) * length_s;
     played.wall_s += dilation * length_s;
     done_s += length_s;
-    const auto choice = sizer.observe(from_seconds(length_s), costs,
-                                      {machines, from_seconds(virtual_s - done_s), laws.move_s});
+    const auto choice = sizer.observe(
+        from_seconds(length_s), costs,
+        {machines, from_seconds(virtual_s - done_s), laws.move_s, std::bind_front(&Laws::stride, &laws)});
     if (!choice || !chooses) continue;
     played.sizes.push_back(choice->size);
     played.wall_s += laws.move_s;
@@ -130,6 +133,13 @@ TEST(Sizer, a_run_stays_if_it_has_nothing_to_gain) {
   EXPECT_EQ(play({.alone = 30'000, .exchange = 10}, 16, 0.1).sizes.size(), 1);
   EXPECT_EQ(play({.alone = 20, .least_dilation = 2000}, 16, 0.1).sizes.size(), 1);
   EXPECT_EQ(play({.alone = 20, .move_s = 10}, 16, 0.005).sizes.size(), 1);
+}
+
+TEST(Sizer, it_goes_to_whole_pods_where_their_longer_stride_pays) {
+  const Laws laws{.alone = 30'000, .exchange = 300, .pods = 16};
+  EXPECT_EQ(play(laws, 32, 0.1).sizes.back(), 32);
+  const Laws slow{.alone = 30'000, .exchange = 800, .pods = 16};
+  EXPECT_EQ(play(slow, 64, 0.1).sizes, (std::vector<uint32_t>{64, 16}));
 }
 
 TEST(Sizer, it_follows_a_load_that_changes) {

@@ -94,7 +94,11 @@ bool MovePlanner::plan_size(VirtualTime start, VirtualTime end, std::span<const 
                             double move_s) {
   std::vector<MachineInfo> machines;
   for (const WorkerId worker : workers_.ranked()) machines.push_back(workers_.machine(worker));
-  const auto choice = sizer_->observe(end - start, costs, {machines, settings_.likely_left(end), move_s});
+  const auto stride_on = [&](uint32_t size) {
+    return partitioner_.stride_on(std::span(machines).first(size));
+  };
+  const auto choice =
+      sizer_->observe(end - start, costs, {machines, settings_.likely_left(end), move_s, stride_on});
   if (!choice) return false;
   log_.notify(
       fmt::format("going on with {} of the {} machines: {}", choice->size, machines.size(), choice->why));

@@ -52,6 +52,9 @@ class Partitioner {
 
   // After an epoch: a sentence for the user, if other settings would be much faster.
   virtual std::optional<std::string> advise(std::span<const EpochCosts> /*costs*/) { return std::nullopt; }
+
+  // The virtual time that an exchange would gain on these machines, in any unit.
+  virtual double stride_on(std::span<const MachineInfo> /*machines*/) { return 1; }
 };
 
 // The experiment, and the files that its guests read.

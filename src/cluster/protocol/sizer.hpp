@@ -8,6 +8,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -23,6 +24,8 @@ class Sizer {
     std::span<const MachineInfo> machines;  // all that are usable; a size of N means the first N
     Duration left{};                        // of virtual time, at about this load
     double move_s = 0;                      // what a move between equal sizes costs
+    // What an exchange gains on a size from two up. Under causal sync, whole pods make it several times more.
+    std::function<double(uint32_t)> stride_on = [](uint32_t) { return 1; };
   };
 
   struct Choice {

@@ -66,6 +66,14 @@ std::optional<std::string> Divider::advise(std::span<const EpochCosts> costs) {
   return advisor_.observe(costs, causal_strides_);
 }
 
+double Divider::stride_on(std::span<const MachineInfo> machines) {
+  if (experiment_.sync == SyncMode::kStrict) return 1;
+  const auto [known, is_new] = strides_.try_emplace(machines.size());
+  if (is_new)
+    known->second = placement::place(layout_, capacities_of(machines), loads_, SyncMode::kCausal).stride;
+  return to_seconds(known->second);
+}
+
 std::optional<Division> Divider::redivide(VirtualTime start, VirtualTime end,
                                           std::span<const EpochCosts> costs, double move_s) {
   if (end == start || expects_relief_) return std::nullopt;

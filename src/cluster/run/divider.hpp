@@ -1,6 +1,7 @@
 // Divides a run's elements among machines, in proportion to their threads and their measured speed.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 
@@ -29,6 +30,8 @@ class Divider final : public Partitioner {
   // At most once, if causal sync would be much faster.
   std::optional<std::string> advise(std::span<const EpochCosts> costs) override;
 
+  double stride_on(std::span<const MachineInfo> machines) override;
+
   // For how long the load is likely to stay as it is.
   Duration likely_left(VirtualTime now) const;
 
@@ -47,6 +50,7 @@ class Divider final : public Partitioner {
   bool expects_relief_ = false;  // of a slow machine, by a spare
   double causal_strides_ = 1;    // how many of this division's strides a causal one would have
   pacing::CausalAdvisor advisor_;
+  std::map<size_t, Duration> strides_;  // by the number of machines
 };
 
 }  // namespace slowlight
