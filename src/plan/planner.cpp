@@ -17,13 +17,12 @@ constexpr double kCloseToBest = 1.1;
 constexpr double kUnseenBytesPerHost = 185e3;
 
 // One machine, two, all of them, and a size in between; but none that cannot hold the hosts.
-std::vector<Sample> take_samples(const Experiment& experiment, Cluster& cluster, Duration length,
+std::vector<Sample> take_samples(const Experiment& trial, Cluster& cluster, Duration length,
                                  const Path& scratch) {
   const std::vector<MachineInfo> machines = cluster.machines();
   const auto count = static_cast<uint32_t>(machines.size());
   double threads = 0;
   for (const MachineInfo& machine : machines) threads += static_cast<double>(machine.threads) / count;
-  const Experiment trial = sample_of(experiment, length);
   std::vector<Sample> samples;
   for (const uint32_t size : std::set<uint32_t, std::greater<>>{
            count, static_cast<uint32_t>(std::ceil(std::sqrt(count))), std::min(count, 2U), 1}) {
@@ -84,8 +83,8 @@ class Predictor {
     const double loaded =
         (by_bytes ? plan_.workload.flow_bytes / nearest->flow_bytes_per_s : length_s) / shape.window_s();
     const double compute_s = loaded * window.compute_s, bandwidth_s = loaded * window.bandwidth_s;
-    const double latency_s =
-        length_s / shape.window_s() * window.idle_exchange_s + loaded * window.load_exchange_s - bandwidth_s;
+    const double latency_s = to_seconds(plan_.profile.busy) / shape.window_s() * window.idle_exchange_s +
+                             loaded * window.load_exchange_s - bandwidth_s;
     const double free_s = kEpochOverhead * (compute_s + bandwidth_s + latency_s),
                  paced_s = experiment_.dilation.value_or(0) * length_s;
     const char* limit = paced_s > free_s                               ? "pacing"
@@ -136,7 +135,8 @@ Plan make_plan(const Experiment& experiment, Cluster& cluster, const PlanOptions
     throw InputError("one worker has no boundary to measure. Give two or more, such as --local 2.");
   Plan plan{estimate_workload(experiment)};
   const Duration length = options.sample > 0s ? options.sample : sample_length(experiment, plan.workload);
-  plan.samples = take_samples(experiment, cluster, length, scratch);
+  plan.profile = profile_load(experiment, plan.workload, length);
+  plan.samples = take_samples(sample_of(experiment, plan.profile.typical, length), cluster, length, scratch);
   const Predictor predictor(experiment, plan);
   plan.network = options.network.value_or(predictor.model().measured_network());
   const double memory_bytes = std::ranges::min(machines, {}, &MachineInfo::memory_bytes).memory_bytes;

@@ -33,6 +33,7 @@ struct Prediction {
 
 struct Plan {
   Workload workload;
+  LoadProfile profile;
   std::vector<Sample> samples;
   NetworkCosts network;
   std::vector<Prediction> predictions;  // by rising size

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
+#include "experiment/ideal_time.hpp"
 #include "placement/placement.hpp"
 #include "traffic/generator.hpp"
 
@@ -20,22 +22,45 @@ double bytes_per_ps(const TrafficSettings& traffic) {
   return traffic.host_rate.bits_per_second / 8e12 / traffic.nics.host_nics();
 }
 
-std::vector<Flow> flows_under_way(const TrafficSettings& traffic, Duration length) {
+bool has_waits(const TrafficSettings& traffic) { return traffic.wait_columns() != WaitColumns::kNone; }
+
+// Calls `visit(flow, done)` for each flow that begins before the stop. One that waits is given as a flow that
+// does not, and starts when it would begin on an empty network. `done` is when it would then end.
+void for_each_unwaited_flow(const Experiment& experiment, const auto& visit) {
+  const TrafficSettings& traffic = experiment.traffic.value();
+  if (!has_waits(traffic)) return for_each_flow(traffic, [&](const Flow& flow) { visit(flow, flow.start); });
+  const Topology topology(experiment.topology);
+  IdealTimes ideals(experiment, topology);
+  for_each_flow(traffic, [&](Flow flow) {
+    const IdealFlow ideal = ideals.next(flow, traffic.waits_of(flow));
+    if (ideal.begins >= experiment.stop) return;
+    const VirtualTime done = flow.start + std::min(ideal.time, experiment.stop - flow.start);
+    flow.start = std::chrono::floor<std::chrono::nanoseconds>(ideal.begins);
+    flow.after = kNoFlow;
+    visit(flow, done);
+  });
+}
+
+// From `middle` on, moved to the traffic's start.
+std::vector<Flow> flows_under_way(Experiment experiment, VirtualTime middle, Duration length) {
+  TrafficSettings& traffic = experiment.traffic.value();
   const double load = traffic.background ? traffic.background->load : 0;
   const double service = bytes_per_ps(traffic) * std::max(kFlowShareMin, 1 - load);
-  const VirtualTime middle = traffic.start + std::chrono::floor<std::chrono::nanoseconds>(
-                                                 std::min<Duration>(traffic.duration / 2, 20ms));
-  TrafficSettings prefix = traffic;
-  prefix.cool_down = {};
-  prefix.duration = std::min(traffic.duration, middle - traffic.start + length);
+  if (!has_waits(traffic)) {  // which name flows by ids that depend on all the others
+    traffic.cool_down = {};
+    traffic.duration = std::min(traffic.duration, middle - traffic.start + length);
+  }
   std::vector<Flow> flows;
-  for_each_flow(prefix, [&](Flow flow) {
+  for_each_unwaited_flow(experiment, [&](const Flow& flow, VirtualTime done) {
     const double served = std::max(0.0, to_ps(middle - flow.start) * service);
-    if (served >= flow.bytes || flow.start >= middle + length || flow.after != kNoFlow) return;
-    flow.id = flows.size();
-    flow.bytes -= static_cast<uint64_t>(served);
-    flow.start = traffic.start + std::max(Duration::zero(), flow.start - middle);
-    flows.push_back(flow);
+    if (served >= flow.bytes || (flow.is_inside() && done < middle) || flow.start >= middle + length ||
+        flow.after != kNoFlow)
+      return;
+    flows.push_back({.id = static_cast<FlowId>(flows.size()),
+                     .src = flow.src,
+                     .dst = flow.dst,
+                     .bytes = flow.bytes - static_cast<uint64_t>(served),
+                     .start = traffic.start + std::max(Duration::zero(), flow.start - middle)});
   });
   return flows;
 }
@@ -50,8 +75,8 @@ Workload estimate_workload(const Experiment& experiment) {
   const double rate = bytes_per_ps(traffic) * kLinkEfficiency;
   std::vector<double> free_ps(size_t{2} * topology.nics());  // when each NIC's link is next free, each way
   double awaited_ps = to_ps(traffic.last_start());  // a cool-down ends once the measured flows are done
-  for_each_flow(traffic, [&](const Flow& flow) {
-    if (to_ps(flow.start) > awaited_ps || flow.is_inside()) return;
+  for_each_unwaited_flow(experiment, [&](const Flow& flow, VirtualTime /*done*/) {
+    if ((to_ps(flow.start) > awaited_ps && !traffic.awaits(flow)) || flow.is_inside()) return;
     workload.flow_bytes += flow.bytes;
     for (const size_t way : {2 * topology.link_of(flow.src), 2 * topology.link_of(flow.dst) + 1}) {
       free_ps[way] = std::max<double>(free_ps[way], to_ps(flow.start)) + flow.bytes / rate;
@@ -77,12 +102,39 @@ Duration sample_length(const Experiment& experiment, const Workload& workload) {
                             std::chrono::ceil<std::chrono::microseconds>(workload.length * share));
 }
 
-Experiment sample_of(Experiment experiment, Duration length) {
+LoadProfile profile_load(const Experiment& experiment, const Workload& workload, Duration length) {
+  if (!experiment.traffic) return {.busy = workload.length};
+  const TrafficSettings& traffic = *experiment.traffic;
+  const auto half =
+      std::chrono::floor<std::chrono::nanoseconds>(std::min<Duration>(traffic.duration / 2, 20ms));
+  if (!has_waits(traffic) || workload.flow_bytes <= 0) return {traffic.start + half, workload.length};
+
+  struct Slice {
+    VirtualTime first = kNever, last;
+    double bytes = 0;
+  };
+  std::map<int64_t, Slice> slices;  // the flows that begin in each `length`
+  for_each_unwaited_flow(experiment, [&](const Flow& flow, VirtualTime done) {
+    Slice& slice = slices[(flow.start - kTimeZero) / length];
+    slice = {std::min(slice.first, flow.start), std::max(slice.last, done),
+             slice.bytes + (flow.is_inside() ? 0 : flow.bytes)};
+  });
+  LoadProfile profile;
+  VirtualTime covered;
+  for (double bytes = 0; const auto& [number, slice] : slices) {
+    if (bytes < workload.flow_bytes / 2) profile.typical = slice.first;
+    bytes += slice.bytes;
+    const VirtualTime from = std::max(covered, slice.first);
+    covered = std::max({covered, slice.last, slice.first + length});
+    profile.busy = std::min(workload.length, profile.busy + (covered - from));
+  }
+  return profile;
+}
+
+Experiment sample_of(Experiment experiment, VirtualTime typical, Duration length) {
   VirtualTime start = std::ranges::max(experiment.programs, {}, &ProgramSettings::latest_start).latest_start;
   if (auto& traffic = experiment.traffic) {
-    start = std::max(
-        start, traffic->listed.empty() ? traffic->first_pattern_start() : traffic->listed.front().start);
-    if (traffic->background && traffic->wait_columns() == WaitColumns::kNone) {
+    if (traffic->background || has_waits(*traffic)) {
       TrafficSettings primed{.seed = traffic->seed,
                              .hosts = traffic->hosts,
                              .host_rate = traffic->host_rate,
@@ -92,8 +144,12 @@ Experiment sample_of(Experiment experiment, Duration length) {
                              .completion = traffic->completion,
                              .payload = traffic->payload,
                              .classes = traffic->classes};
-      primed.listed = flows_under_way(*traffic, length);
+      primed.listed = flows_under_way(experiment, typical, length);
       traffic = std::move(primed);
+      start = std::max(start, traffic->start);
+    } else {
+      start = std::max(
+          start, traffic->listed.empty() ? traffic->first_pattern_start() : traffic->listed.front().start);
     }
   }
   experiment.stop = std::min(experiment.stop, start + length);

@@ -10,15 +10,24 @@ struct Workload {
   double flow_bytes = 0;  // zero without traffic: the cost then follows the length alone
 };
 
-// Without running it: each host's link serves its flows in turn.
+// Without running it: each host's link serves its flows in turn, from when their waits could end.
 Workload estimate_workload(const Experiment& experiment);
 
 // Long enough for the load to outweigh what a run costs without any, however slow the links or rare the
 // flows.
 Duration sample_length(const Experiment& experiment, const Workload& workload);
 
+struct LoadProfile {
+  VirtualTime typical;  // the middle of a load, or the part of a job in which half of its bytes have begun
+  Duration busy{};      // the run's length, less the silences of jobs that a sample is too short to show
+};
+
+// For a sample of this length.
+LoadProfile profile_load(const Experiment& experiment, const Workload& workload, Duration length);
+
 // An experiment that runs for `length` after its programs have started. Long flows take milliseconds to build
-// up to the offered load, so the sample opens with those that would be under way in the middle of the run.
-Experiment sample_of(Experiment experiment, Duration length);
+// up to the offered load, and a job may begin by computing. So the sample opens with the flows that would be
+// under way at the `typical` time.
+Experiment sample_of(Experiment experiment, VirtualTime typical, Duration length);
 
 }  // namespace slowlight

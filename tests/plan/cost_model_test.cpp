@@ -90,9 +90,41 @@ TEST(Workload, leaves_out_what_is_still_unsent_at_the_stop) {
 }
 
 TEST(Workload, a_sample_opens_with_about_one_flow_a_host_at_half_load) {
-  const Experiment sample = sample_of(web_search(), 300us);
+  const LoadProfile profile = profile_load(web_search(), estimate_workload(web_search()), 300us);
+  const Experiment sample = sample_of(web_search(), profile.typical, 300us);
   EXPECT_EQ(sample.stop, kTimeZero + 400us);
   EXPECT_NEAR(std::ranges::count(sample.traffic->listed, kTimeZero + 100us, &Flow::start), 256, 60);
+}
+
+// Sixteen ranks compute for 30 ms, and then each sends 30 MB, which takes 2.4 ms.
+Experiment training_step() {
+  return parse_experiment(R"(
+topology: {fat_tree: {pods: 2, racks_per_pod: 2, hosts_per_rack: 4}}
+programs: [{run: [/bin/true]}]
+traffic: {training_step: {forward: 10ms, data: {size: 16MB}}})",
+                          "/test.yaml");
+}
+
+TEST(Workload, counts_the_time_for_which_a_job_computes_but_no_windows_in_it) {
+  const Workload workload = estimate_workload(training_step());
+  EXPECT_GT(workload.length, 32ms);
+  EXPECT_LT(workload.length, 34ms);
+  const Duration busy = profile_load(training_step(), workload, 300us).busy;
+  EXPECT_GT(busy, 2400us);
+  EXPECT_LT(busy, 4ms);
+}
+
+TEST(Workload, leaves_out_the_flows_that_still_wait_at_the_stop) {
+  Experiment experiment = training_step();
+  experiment.stop = kTimeZero + 20ms;
+  EXPECT_LT(estimate_workload(experiment).flow_bytes, 1000);
+}
+
+TEST(Workload, a_sample_of_a_job_is_taken_where_it_sends) {
+  const LoadProfile profile = profile_load(training_step(), estimate_workload(training_step()), 600us);
+  const Experiment sample = sample_of(training_step(), profile.typical, 600us);
+  EXPECT_EQ(sample.stop, kTimeZero + 700us);
+  EXPECT_NEAR(estimate_workload(sample).flow_bytes / (16 * 12.5e9 * 600e-6), 0.8, 0.2);
 }
 
 }  // namespace

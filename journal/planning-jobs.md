@@ -1,0 +1,29 @@
+# Planning jobs, and sizes whose strides differ
+
+## Jobs
+
+**Problem.** `plan` predicted six hours for a training step that takes seven seconds. Its sample was the first 600 µs, in which the job only computes, and it scaled that sample's few bytes up to
+the whole job. Its estimate of the run's length left out every wait.
+
+**Choice.** The ideal times already say when each flow would begin on an empty network. The length now counts from those times. The sample holds, without their waits, the flows of the stretch
+in which half of the bytes have begun. Silences longer than a sample cost no windows. Running the real job up to that stretch would be exact, but takes half as long as the run.
+
+Seconds on one one-thread worker of a busy machine, one run each, with `plan --local 2 --up-to 4 --threads 1`:
+
+| Case | Virtual ms: before; after; measured | Seconds: before; after; measured |
+|---|---|---|
+| A training step on 256 RDMA NICs, causal with PFC | 2.6; 32.2; 34.5 | 21,348; 6.4; 6.8 |
+| Three ring all-reduces with computation, 128 hosts, RDMA | 9.6; 15.7; 16.8 | 5.5; 5.1; 6.7 |
+| The same, smaller, with the bundled transport | 2.5; 9.9; 10.0 | 4.5; 2.7; 2.7 |
+| Web search over RDMA, causal with PFC | 16.3; 16.3; 22.9 | 4.0; 3.6; 3.8 |
+| The reference's load on 128 hosts, causal with PFC | 14.1; 14.1; 12.5 | 3.7; 3.6; 3.8 |
+
+On four workers, which were not sampled, the errors were −42, +2, −47, +78 and −54%. They say little: the machine's load was two to three times its cores, and the last two cases,
+whose samples did not change, were predicted 2.7 and 3.4 times apart by the two builds.
+
+**Left open.** A sample has no waits and few flows, so it shows neither the set-up nor the memory of a list of millions. A job whose phases differ in their cost for a byte is judged by one of them.
+
+## `--workers auto`
+
+Its model took an exchange to gain as much on any number of machines. Under causal sync whole pods gain three or four times as much as parts of pods, so from 64 machines it saw too little
+in a move to 16. It now asks the placement for each size's stride, and scales the time in exchanges by that. `plan` and the advice to use causal sync already did. Only the sizer's simulation has tried this.
