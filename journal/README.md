@@ -122,6 +122,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [What the fixes of models 3 and 4 cost](costs-of-the-fixes.md)
 - [The speed of 0.1.0, run by run](speed-of-0.1.0.md)
 - [Planning jobs, and sizes whose strides differ](planning-jobs.md)
+- [Scaling figures of model 2 and of 0.1.0](scaling-of-model-2.md)
 - [How 0.1.0 scaled, run by run](scaling-of-0.1.0.md)
 
 ## The code

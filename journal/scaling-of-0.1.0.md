@@ -1,6 +1,6 @@
 # How 0.1.0 scaled, run by run
 
-The single runs of that release, on the two-core machines that [docs/scaling.md](../docs/scaling.md#measurements-of-release-010) describes. The designs are in
+The single runs of that release, on the two-core machines that [the figures of model 2](scaling-of-model-2.md#measurements-of-release-010) describe. The designs are in
 [exchanging-windows.md](exchanging-windows.md), [placement.md](placement.md), [dilation-and-lookahead.md](dilation-and-lookahead.md) and
 [predicting-a-run.md](predicting-a-run.md).
 

@@ -1,6 +1,6 @@
 # The roofline of a window on separate machines
 
-One strict window of the reference, 2 µs of virtual time, on 16 virtual machines of eight cores. [docs/scaling.md](../docs/scaling.md#separate-machines) has the runs.
+One strict window of the reference, 2 µs of virtual time, on 16 virtual machines of eight cores. [Another page](scaling-of-model-2.md#separate-machines) has the runs.
 
 | Part | Its floor | Reached | What lies between |
 |---|---|---|---|
