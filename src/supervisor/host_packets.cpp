@@ -15,11 +15,12 @@ namespace {
 
 // Arrivals of one instant stay together, since a horizon cannot come between them.
 size_t count_that_fits(std::span<const Delivery> arrivals) {
+  static_assert(kHostNicsMax <= contract::NicPort::kArrivalsMax);
   size_t count = 0;
   for (uint64_t bytes = 0; count < std::min<size_t>(arrivals.size(), contract::NicPort::kArrivalsMax);
        ++count) {
     bytes += staged_bytes(arrivals[count].bytes);
-    if (bytes > Staging::kHostBytesMax) break;
+    if (bytes > Staging::kHostBytesMax && arrivals[count].time != arrivals[0].time) break;
   }
   while (count < arrivals.size() && arrivals[count].time == arrivals[count - 1].time) CHECK(--count > 0);
   return count;

@@ -14,8 +14,9 @@ namespace slowlight::supervisor {
 
 // What is left of a thread's staging area.
 struct Staging {
-  // The most that one activation takes.
+  // The most that one activation takes, unless a single instant brings more: a packet at each NIC.
   static constexpr uint32_t kHostBytesMax = 320 << 10;
+  static constexpr uint32_t kInstantBytesMax = kHostNicsMax * staged_bytes(UINT16_MAX);
 
   char* all;  // the areas of all threads
   uint32_t offset;

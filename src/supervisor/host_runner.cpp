@@ -17,6 +17,13 @@ constexpr uint32_t kWaveBytes = 640 << 10;
 static_assert(kWaveBytes + Staging::kHostBytesMax + rdma::Events::kListBytesMax <=
               contract::staging::kThreadBytes);
 
+// How far into a thread's area a host may still begin.
+uint32_t wave_bytes(const Context& context) {
+  constexpr uint32_t kRoom = contract::staging::kThreadBytes - rdma::Events::kListBytesMax;
+  static_assert(Staging::kInstantBytesMax <= kRoom);
+  return std::min(kWaveBytes, kRoom - context.topology.host_nics() * staged_bytes(context.topology.mtu()));
+}
+
 // A pack is split when threads have waited this long for it within one period, which is several times what a
 // split costs. Waits as the engine changes its groups add up to less.
 constexpr auto kWaitMax = std::chrono::milliseconds(10);
@@ -86,10 +93,10 @@ void HostRunner::run(std::span<Activation> batch) {
 // One activation each, of as many hosts as the staging area has room for.
 void HostRunner::run_wave() {
   staging_.offset = number_ * contract::staging::kThreadBytes;
-  const uint32_t full = staging_.offset + kWaveBytes;
+  const uint32_t full = staging_.offset + wave_bytes(context_);
   running_.clear();
   std::erase_if(unfinished_, [&](Job* job) {
-    if (staging_.offset >= full) return false;
+    if (staging_.offset > full) return false;
     staging_.upcoming = job != unfinished_.back() ? job[1].arrivals : std::span<const Delivery>{};
     if (stage(*job)) running_.push_back(job);
     return job->arrivals.empty();

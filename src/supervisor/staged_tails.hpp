@@ -13,7 +13,7 @@ class StagedTails {
   // Arrival::tail_back for a packet that will lie at `offset`.
   uint16_t refer(const Delivery& packet, uint32_t offset) {
     static_assert(Body::kHeadBytes == contract::Arrival::kHeadBytes &&
-                  Staging::kHostBytesMax / 64 < UINT16_MAX);
+                  Staging::kInstantBytesMax / 64 < UINT16_MAX);
     if (packet.body.tail == nullptr || packet.bytes <= Body::kHeadBytes) return 0;
     for (const Tail& tail : tails_) {
       if (tail.source == packet.body.tail && tail.bytes >= packet.bytes) return (offset - tail.offset) / 64;
