@@ -11,7 +11,11 @@ PHDRS {
 }
 
 SECTIONS {
-  .text 0x700038200000 : { *(.text.hot .text.hot.*) *(.text .text.*) } :text
+  .text 0x700038200000 : {
+    *(.text.hot .text.hot.*)
+    runtime_hot_end = .; /* for test_hot_code.py */
+    *(.text .text.*)
+  } :text
   .rodata : { *(.rodata .rodata.* .data.rel.ro .data.rel.ro.* .got .got.plt) } :text
   .probes : {
     runtime_probes_begin = .;
