@@ -23,7 +23,7 @@ from run import ROOT, data_packets
 
 CORES = sorted(os.sched_getaffinity(0))
 HZ = 499
-PARTS = ("idle", "spin", "worker", "runtime", "guest", "kernel")
+PARTS = ("idle", "spin", "worker", "hosts", "kernel")  # perf has no symbols for hosts
 
 
 class Sample(NamedTuple):
@@ -55,9 +55,7 @@ def part_of(command: str, symbol: str, file: str) -> str:
         return "kernel"
     if re.search("ThreadPool::|SpinLock|vdso|clock_gettime|steady_clock::now", symbol + file):
         return "spin"
-    if command == "slowlight":
-        return "worker"
-    return "guest" if symbol == "[unknown]" else "runtime"
+    return "worker" if command == "slowlight" else "hosts"
 
 
 def samples(folder: Path) -> list[Sample]:
@@ -93,7 +91,7 @@ def timeline(folder: Path) -> None:
     print("s, cores:", *PARTS)
     for index, within in slices.items():
         parts = Counter(sample.part for sample in within)
-        symbols = Counter(sample.symbol for sample in within if sample.part not in ("idle", "guest"))
+        symbols = Counter(sample.symbol for sample in within if sample.part not in ("idle", "hosts"))
         print(f"{index * step:.1f}", *(round(parts[part] / HZ / step) for part in PARTS),
               *(symbol for symbol, _ in symbols.most_common(1)))
 
@@ -121,7 +119,7 @@ def main() -> None:
     steps: dict[str, Callable[[Path], None]] = {
         "record": record, "copies": copies, "timeline": timeline, "ends": ends,
         "parts": lambda folder: compare(folder, lambda sample: sample.part, PARTS),
-        "user": lambda folder: compare(folder, lambda sample: sample.symbol, ("spin", "worker", "runtime")),
+        "user": lambda folder: compare(folder, lambda sample: sample.symbol, ("spin", "worker")),
         "kernel": lambda folder: compare(folder, lambda sample: sample.symbol, ("kernel",))}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)

@@ -26,7 +26,7 @@ of a case had one digest. Instructions were counted by single-stepping a pack.
 The sign was a function missing from the profile, next to a load that took 3%. `base/prefetch.hpp` now has them as volatile assembly.
 
 **Flattening follows a virtual call that has one target.** One line in the scheduler thus copied 230 kB of the verbs into every sleep, and its frame grew to 8 kB, which
-moved the stack out of the footprint. After adding a call to a hot path, look at the sizes in `nm -S` of the runtime.
+moved the stack out of the footprint. `test_hot_code.py` now limits the size and the frames of the runtime's hot code.
 
 **Telemetry** was a fifth of `hpcc`. Each hop missed on the extension and then on its bytes, a packet's 4 kB were copied three more times, and each packet took two
 locks that all threads shared. Now the engine prefetches both levels ahead of each element, only the head is rewritten, and each thread keeps its own free slots.
@@ -87,7 +87,7 @@ on real hot spots (`bench/hot_spots.py`).
 | Opaque | | | | 1.51 | 1.6 |
 
 The 32-core runs are from `bench/run.py --seed 8123`, without `verify` and before the last 2% of the footprint. There the reference took 3.63 core-µs a packet against 5.57,
-and TCP 4.8 GB. The four-core runs are 2 to 6 ms long. TCP's digest is not the release's, and was the same before and after these changes. No target is met.
+and TCP 4.8 GB. The four-core runs are 2 to 6 ms long. TCP's digest is not the release's, and was the same before and after these changes. No target is met. [A profile of the full machine](full-machine.md) followed.
 
 What remains is flat: translated code 19%, the runtime 35%, the worker 32% and the kernel 13%, of which hand-offs are 5 and much of the rest is the start and the end.
 A third of translated code's time is in thirty loads, from the guest's heap and data and from the translator's maps.
