@@ -33,7 +33,7 @@ TEST(ElfFile, other_files_have_nothing) {
 // The file is read-only, and ends where the readable memory does.
 TEST(ElfFile, a_damaged_file_is_neither_written_nor_read_past_its_end) {
   constexpr size_t kRoom = 1 << 20;
-  const Bytes whole = read_file("/bin/true");
+  const Bytes whole = read_file("/lib/x86_64-linux-gnu/libresolv.so.2");
   auto* room = static_cast<char*>(mmap(nullptr, 2 * kRoom, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   Random random(1);
   size_t functions = 0;

@@ -190,8 +190,9 @@ def test_an_error_at_close_aborts_the_run(lab, victim):
 def test_a_start_that_met_a_full_disk_can_be_repeated(lab):
     (lab.inputs / "e.yaml").write_text(yaml.safe_dump(saying("done")))
     run = "run", lab.inputs / "e.yaml", "-o", lab.path / "out"
-    done = subprocess.run(["strace", "-f", "-o", "/dev/null", "-P", lab.path / "out/.roster.part", "-e",
-                           "inject=write:error=ENOSPC", SLOWLIGHT, *run], timeout=PATIENCE_S)
+    rosters = "-P", lab.path / "out/.roster.part", "-P", lab.path / "out/.roster"
+    done = subprocess.run(["strace", "-f", "-o", "/dev/null", *rosters, "-e", "inject=write:error=ENOSPC",
+                           SLOWLIGHT, *run], timeout=PATIENCE_S)
     assert done.returncode == 2
     slowlight(*run)
 
