@@ -5,6 +5,7 @@
 #include "base/codec.hpp"
 #include "base/compress.hpp"
 #include "contract/port.hpp"
+#include "contract/protocol.hpp"
 #include "files/blob_folder.hpp"
 #include "supervisor/process/raw.hpp"
 

@@ -189,8 +189,8 @@ TopologyFile read_hpcc_topology(DataFile& file) {
   std::vector<bool> is_nvswitch(counts.nodes);
   for (const uint32_t label : std::span(switch_labels).first(counts.nvswitches))
     is_nvswitch[ids[label]] = true;
-  std::ranges::stable_partition(
-      graph.cables, [&](const Cable& cable) { return !is_nvswitch[cable.a] && !is_nvswitch[cable.b]; });
+  std::stable_partition(graph.cables.begin(), graph.cables.end(),
+                        [&](const Cable& cable) { return !is_nvswitch[cable.a] && !is_nvswitch[cable.b]; });
   return result;
 }
 
