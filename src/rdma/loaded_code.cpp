@@ -3,7 +3,9 @@
 #include <elf.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstring>
+#include <vector>
 
 #include "base/check.hpp"
 #include "base/error.hpp"

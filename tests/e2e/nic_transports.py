@@ -8,7 +8,8 @@ def switch_for(transport, gbps, latency_us):
     """Queues are measured by what a link holds in the longest round trip."""
     pipe = int(gbps * 125 * 12 * latency_us) + 6 * 4200
     lossless = {"shared_buffer": {"size": f"{100 * pipe}B"}, "pfc": {"priorities": [0]}}
-    return {"dcqcn": {**lossless, "ecn": {"min": f"{4 * gbps}kB", "max": f"{16 * gbps}kB", "probability": 0.2}},
+    return {"dcqcn": {**lossless,
+                      "ecn": {"min": f"{4 * gbps}kB", "max": f"{16 * gbps}kB", "probability": 0.2}},
             "hpcc": {**lossless, "telemetry": True},
             "swift": {"port_buffer": f"{8 * pipe}B"},
             "nscc": {"port_buffer": f"{pipe}B", "trim": {},

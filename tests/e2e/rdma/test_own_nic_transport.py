@@ -29,7 +29,8 @@ static const struct law law = {.ack = on_ack};
 
 def own(lab, source, flows=INCAST, like="swift", **settings):
     (lab.inputs / "mine.c").write_text(source)
-    return playing(lab, flows, like, host={"rdma": {"transport": "./mine.c"}}, topology=fat_tree(), **settings)
+    return playing(lab, flows, like, host={"rdma": {"transport": "./mine.c"}}, topology=fat_tree(),
+                   **settings)
 
 
 def counting(lab, deed="", **settings):
@@ -41,7 +42,7 @@ def test_a_built_in_transport_as_a_file_has_the_same_digest(lab, transport):
     settings = own(lab, (ROOT / f"src/rdma/{transport}.c").read_text(), like=transport,
                    faults=[{"link": "h0<>tor0", "loss": 0.01}])
     built_in = lab.run({**settings, "host": {"rdma": {"transport": transport}}})
-    assert lab.run(settings, "--local", 2).summary["digest"] == built_in.summary["digest"]
+    assert lab.run(settings, "--local", 2).digest == built_in.digest
 
 
 def test_globals_are_each_nics_own_and_can_be_logged(lab):
@@ -63,8 +64,8 @@ def test_globals_are_each_nics_own_and_can_be_logged(lab):
     ("nic_log((char*)(1 << 30), 1)", "reached outside its memory"),
     ("assert(acks < 20)", "failed: acks < 20")])
 def test_a_bug_fails_the_run_by_name_however_it_is_placed(lab, deed, words):
-    said = [re.search(r".*h1's RDMA transport.*", lab.run(counting(lab, deed), *options, status=1).process.stderr)[0]
-            for options in ([], ["--local", 2])]
+    outputs = [lab.run(counting(lab, deed), *options, status=1) for options in ([], ["--local", 2])]
+    said = [re.search(r".*h1's RDMA transport.*", output.process.stderr)[0] for output in outputs]
     assert words in said[0] and said[0] == said[1]
 
 
@@ -89,10 +90,11 @@ def test_its_state_outlives_a_kill_and_a_move(lab):
 
 def test_a_run_keeps_its_transport_and_a_new_one_sees_an_edit(lab):
     first = lab.run(counting(lab))
-    assert lab.run(counting(lab, "acks += 1")).summary["digest"] != first.summary["digest"]
+    assert lab.run(counting(lab, "acks += 1")).digest != first.digest
     assert "sends are as recorded" in slowlight("replay", first.path, "--host", 1).stderr
     (lab.inputs / "mine.c").unlink()
-    assert first.summary["digest"] in slowlight("run", first.path / "experiment.yaml", "-o", lab.path / "again").stdout
+    again = slowlight("run", first.path / "experiment.yaml", "-o", lab.path / "again")
+    assert first.digest in again.stdout
 
 
 def test_gdb_stops_inside_it_and_at_its_bug(lab):

@@ -40,7 +40,8 @@ def test_like_flows_share_a_link_and_repeat_only_what_was_trimmed(lab, transport
 @pytest.mark.parametrize("transport", TRANSPORTS)
 def test_an_incast_keeps_the_link_busy(lab, transport, gbps, latency_us):
     output = lab.run(playing(lab, [(h, 0, 2_000_000) for h in range(1, 32)], transport, gbps, latency_us))
-    assert max(times_over_ideal(output, transport, 62_000_000, gbps)) < (1.4 if transport == "dcqcn" else 1.15)
+    times = times_over_ideal(output, transport, 62_000_000, gbps)
+    assert max(times) < (1.4 if transport == "dcqcn" else 1.15)
     assert repeats(output) <= output.summary["counters"]["trims"] + output.summary["packets"]["dropped"]
     assert repeats(output) == 0 or transport in ("swift", "nscc")
 
@@ -72,7 +73,8 @@ def test_nscc_repeats_a_header_that_a_switch_has_returned(lab):
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
 def test_an_mtu_of_1500_serves(lab, transport):
-    output = lab.run(playing(lab, [(1, 0, 5_000_000), (7, 0, 5_000_000)], transport, topology=fat_tree(mtu=1500)))
+    flows = [(1, 0, 5_000_000), (7, 0, 5_000_000)]
+    output = lab.run(playing(lab, flows, transport, topology=fat_tree(mtu=1500)))
     assert max(times_over_ideal(output, transport, 10_000_000, 100)) < (3 if transport == "dcqcn" else 1.2)
 
 
