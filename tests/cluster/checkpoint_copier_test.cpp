@@ -128,6 +128,19 @@ TEST_F(CheckpointCopierTest, two_are_lost_again_and_again_and_then_eight) {
   EXPECT_GE(survived, 9900);
 }
 
+TEST_F(CheckpointCopierTest, a_move_waits_for_copies_only_if_the_last_checkpoint_still_lacks_them) {
+  checkpoints_.on_valid({kCheckpoint});
+  for (const CheckpointId move : {CheckpointId{2, {1}}, CheckpointId{3, {1}}}) {
+    EXPECT_TRUE(copier_.conclude({}));
+    sent_.clear();
+    checkpoints_.begin(move, kWorkers);
+    for (PartitionId part = 0; part < kWorkers; ++part) copier_.on_part_stored({}, part, {move, part}, true);
+    checkpoints_.on_valid({move});
+    EXPECT_EQ(sent_.empty(), move.epoch == 2);
+  }
+  EXPECT_FALSE(copier_.conclude({}));  // which would prune the only one that has copies
+}
+
 TEST_F(CheckpointCopierTest, an_understudy_gets_the_part_from_a_worker_that_answers) {
   join();
   let_fall_silent(7);

@@ -115,7 +115,13 @@ void CheckpointCopier::on_part_stored(Incarnation incarnation, WorkerId worker, 
     return void(checkpoints_.on_stored(stored, false));
   }
   copies_[part] = {{worker, Copy::kMade}};
-  const auto second = is_for_move && is_staying(worker) ? std::nullopt : choose_holder(part, worker);
+  // Two moves in a row must not push out the last checkpoint that has its copies.
+  const auto is_alone = [&](const auto& entry) {
+    return entry.first.first != part.first &&
+           std::ranges::count(entry.second, Copy::kMade, [](auto each) { return each.second; }) < 2;
+  };
+  const bool can_wait = is_for_move && is_staying(worker) && std::ranges::none_of(copies_, is_alone);
+  const auto second = can_wait ? std::nullopt : choose_holder(part, worker);
   if (!checkpoints_.on_stored(stored, second.has_value())) return;
   order(incarnation, part, worker, second.value(), Copy::kSecond);
   top_up(incarnation, part);
