@@ -134,6 +134,7 @@ void OutputFolder::write_roster(const Roster& roster) {
   } catch (
       const std::runtime_error&) {  // A full disk still has the old one's room. Its seal shows a torn read.
     fs::remove(passing);
+    if (!fs::exists(path_ / kRosterFile)) throw;
     write_over(path_ / kRosterFile);
   }
 }
