@@ -39,9 +39,10 @@ def rows(path):
 
 
 def json_lines(path):
-    """A machine that loses power may leave a torn line."""
+    """A machine that loses power may leave a torn line, which can end with an inner object."""
     lines = Path(path).read_text(errors="replace").replace("\0", "").splitlines()
-    return [json.loads(line) for line in lines if line.startswith("{") and line.endswith("}")]
+    return [json.loads(line) for line in lines
+            if line.startswith("{") and line.endswith("}") and line.count("{") == line.count("}")]
 
 
 def read_log(path):

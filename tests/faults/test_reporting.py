@@ -27,7 +27,7 @@ def test_a_slow_disk_is_named(stage, expected, name, cause):
 
 
 def test_a_pause_during_a_move_shows_in_an_epoch(stage, expected):
-    """The newcomer is paused before it has its share, so the move waits for it."""
+    """A paused newcomer holds the roll call open for a second, in which one that has work is paused too."""
     stage.run(3, *PATIENT, "--set", "dilation=3000")
     stage.reach(0.5)
     stage.kill(2)
@@ -35,8 +35,13 @@ def test_a_pause_during_a_move_shows_in_an_epoch(stage, expected):
     stage.boot(2)
     stage.wait_for(lambda: "takes its share" in stage.log())
     stage.signal(signal.SIGSTOP, 2)
-    stage.outage("2 paused as it gets its share", 3, after=3, ridden_out=True)
+    shares, since = stage.log(0).count("running partition"), time.time()
+    stage.wait_for(lambda: stage.log(0).count("running partition") > shares or
+                   any(now["asked"] > since and now["state"] == "frozen" for now in stage.statuses()))
+    stage.signal(signal.SIGSTOP, 0)
     stage.signal(signal.SIGCONT, 2)
+    stage.outage("0 paused as the shares are given out", 3, after=3, ridden_out=True)
+    stage.signal(signal.SIGCONT, 0)
     assert stage.assert_promises_held(expected)["recoveries"] == 1
 
 
