@@ -1,4 +1,5 @@
-# Runs one experiment on 16 workers and a spare. docs/clusters.md says how to make its secret and its images.
+# Runs one experiment on 16 workers and a spare, with a standby.
+# docs/clusters.md says how to make its secret and its images.
 apiVersion: v1
 kind: Service
 metadata: {name: slowlight}
@@ -53,8 +54,41 @@ spec:
         - name: worker
           image: slowlight
           # Once any pod has succeeded, a job replaces none. So one whose node shuts down must fail.
-          command: [slowlight, worker, --join, "slowlight:7000", --state, /state, --fail-after-notice]
+          command: [slowlight, worker, --join, "slowlight:7000", --or-join, "slowlight-standby:7001",
+                    --state, /state, --fail-after-notice]
           envFrom: [{secretRef: {name: slowlight}}]
           resources: {limits: {cpu: 8, memory: 16Gi}}
           volumeMounts: [{name: state, mountPath: /state}]
       volumes: [{name: state, emptyDir: {}}]
+---
+apiVersion: v1
+kind: Service
+metadata: {name: slowlight-standby}
+spec: {selector: {app: slowlight-standby}, ports: [{port: 7001}]}
+---
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: {name: slowlight-standby}
+spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 20Gi}}}
+---
+apiVersion: batch/v1
+kind: Job
+metadata: {name: slowlight-standby}
+spec:
+  template:
+    metadata: {labels: {app: slowlight-standby}}
+    spec:
+      restartPolicy: OnFailure
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector: {matchLabels: {app: slowlight-head}}
+      containers:
+        - name: standby
+          image: my-experiment
+          command: [slowlight, standby, --join, "slowlight:7000", --listen, "0.0.0.0:7001",
+                    --advertise, slowlight-standby, -o, /results/out]
+          envFrom: [{secretRef: {name: slowlight}}]
+          volumeMounts: [{name: results, mountPath: /results}]
+      volumes: [{name: results, persistentVolumeClaim: {claimName: slowlight-standby}}]

@@ -104,6 +104,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [A second copy of a lone worker's checkpoint](second-copies.md)
 - [Going on while machines keep failing](short-recoveries.md)
 - [What a recovery costs](cost-of-a-recovery.md)
+- [The standby](the-standby.md)
 - [Riding out a cut](riding-out-cuts.md)
 - [The fault check](fault-check.md)
 - [Choosing how many machines a run uses](choosing-the-size.md)

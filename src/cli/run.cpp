@@ -1,4 +1,4 @@
-// `slowlight run` and `slowlight resume`.
+// `slowlight run`, `slowlight resume` and `slowlight standby`.
 #include <set>
 
 #include "cli/command.hpp"
@@ -6,6 +6,7 @@
 #include "cluster/cluster.hpp"
 #include "cluster/monitor/launch_watch.hpp"
 #include "cluster/net/event_loop.hpp"
+#include "cluster/standby_process.hpp"
 #include "experiment/text.hpp"
 
 namespace slowlight::run_command {
@@ -27,14 +28,7 @@ void print_last_errors(const Path& crash, std::string_view reason) {
   }
 }
 
-int run_job(const ClusterOptions& options, Job job) {
-  const Path output = job.output;
-  {
-    // The Cluster looks these up on the thread that handles its signals, so a mount that hangs is met here.
-    const LaunchWatch watch(options.policy.failure_timeout);
-    hidden_paths(options);
-  }
-  const Outcome outcome = Cluster(options, output / kLocalStateFolder).run(std::move(job));
+int report_outcome(const Outcome& outcome, const Path& output) {
   using Status = Outcome::Status;
   if (outcome.status == Status::kRefused) throw InputError("{}", outcome.reason);
   if (outcome.status == Status::kComplete) {
@@ -51,6 +45,26 @@ int run_job(const ClusterOptions& options, Job job) {
   return kExitFailed;
 }
 
+int run_job(const ClusterOptions& options, Job job) {
+  const Path output = job.output;
+  {
+    // The Cluster looks these up on the thread that handles its signals, so a mount that hangs is met here.
+    const LaunchWatch watch(options.policy.failure_timeout);
+    hidden_paths(options);
+  }
+  const Outcome outcome = Cluster(options, output / kLocalStateFolder).run(std::move(job));
+  return report_outcome(outcome, output);
+}
+
+void add_standby_option(CLI::App& parser, ClusterOptions& options) {
+  parser
+      .add_option("--standby", options.standby,
+                  "Start a standby there, which finishes the run if this machine is lost")
+      ->type_name("MACHINE:DIR")
+      ->group(parser.get_option("--failure-timeout")->get_group())
+      ->needs("--machines");
+}
+
 Action define_run(CLI::App& parser) {
   struct Options {
     ExperimentOptions experiment;
@@ -62,6 +76,7 @@ Action define_run(CLI::App& parser) {
   parser.add_option("-o,--output", options->output, "A new folder for the results (EXPERIMENT.out)")
       ->type_name("DIR");
   add_placement_options(parser, options->cluster);
+  add_standby_option(parser, options->cluster);
   return [options] {
     Job job{.output = options->output, .launched = wall_now()};
     LoadedExperiment loaded = [&] {
@@ -94,10 +109,36 @@ Action define_resume(CLI::App& parser) {
                                       : "give a name that `resume` has listed, such as run-0123456789abcdef";
       });
   add_placement_options(parser, *cluster);
+  add_standby_option(parser, *cluster);
   return [output, name, cluster] {
     return run_job(*cluster, {.output = *output, .resumes = true, .named_run = RunFolder::named(*name)});
   };
 }
+
+Action define_standby(CLI::App& parser) {
+  auto options = std::make_shared<StandbyOptions>();
+  const auto add = [&](const char* name, auto& value, const char* type, const char* description) {
+    return parser.add_option(name, value, description)->type_name(type);
+  };
+  add("--join", options->join, "ADDR:PORT", "Where the coordinator listens")->required();
+  add("--listen", options->listen, "ADDR:PORT", "Where the workers join after a takeover")->required();
+  add("-o,--output", options->output, "DIR", "A folder of its own for the run")->required();
+  add("--advertise", options->advertise, "NAME",
+      "The name, or NAME:PORT, by which workers reach this machine");
+  add_token_option(parser, options->token_file);
+  add_wall_option(parser, "--join-timeout", options->join_timeout, 1s,
+                  "How long to wait without a coordinator or a majority (the coordinator's)");
+  parser.add_flag("--launched", options->launched)->group("");
+  parser.add_option("--shipped", options->shipped)->group("");
+  for (const char* as_for_a_worker : {"--name", "--family"}) parser.add_option(as_for_a_worker)->group("");
+  return [options] { return report_outcome(run_standby(*options), options->output); };
+}
+
+const Subcommand standby(
+    {.name = "standby",
+     .summary = "Follow a coordinator, and finish its run if it is lost",
+     .examples = "slowlight standby --join head:7000 --listen 0.0.0.0:7000 -o results --token-file token",
+     .define = define_standby});
 
 const Subcommand run(
     {.name = "run",

@@ -13,6 +13,8 @@ Action define(CLI::App& parser) {
   parser.add_option("--join", options->join, "Where the coordinator listens")
       ->required()
       ->type_name("ADDR:PORT");
+  parser.add_option("--or-join", options->or_join, "Where its standby listens, in case that has taken over")
+      ->type_name("ADDR:PORT");
   parser
       .add_option("--listen", options->listen,
                   "Where other workers connect (a free port, on the address that faces the coordinator)")

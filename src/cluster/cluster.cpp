@@ -31,7 +31,8 @@ class Cluster::Impl {
                {.on_joined = std::bind_front(&Impl::on_joined, this),
                 .overhear = std::bind_front(&Impl::overhear, this),
                 .warn_once = std::bind_front(&Impl::warn_once, this),
-                .stop = std::bind_front(&Impl::stop, this)}) {
+                .stop = std::bind_front(&Impl::stop, this),
+                .on_caller = std::bind_front(&Impl::on_caller, this)}) {
     const std::string count = muster_.takes_any() ? "any number of" : std::to_string(size());
     if (!muster_.starts_them())
       warn_once(fmt::format("listening at {} for {} workers", fleet_.address().text(), count));
@@ -69,6 +70,7 @@ class Cluster::Impl {
       }
     }
     Outcome outcome = run_ ? *run_->outcome() : *stopped_;
+    if (leader() && leader()->has_stood_down()) fleet_.disown();
     run_.reset();
     note_end(resumes, outcome);
     return outcome;
@@ -154,7 +156,21 @@ class Cluster::Impl {
             .state_outlasts_output = scratch_.path().empty(),
             .output_holds_state = scratch_.existed(),
             .workers_are_local = muster_.is_local(),
-            .latecomers = std::bind_front(&Fleet::latecomers, &fleet_)};
+            .latecomers = std::bind_front(&Fleet::latecomers, &fleet_),
+            .token_is_new = muster_.starts_them(),
+            .charter = {options_.policy, options_.workers, options_.threads, options_.ssh, options_.state,
+                        options_.inherited ? options_.inherited->machines : muster_.listed()}};
+  }
+
+  Leader* leader() { return run_ ? run_->leader() : nullptr; }
+
+  void on_caller(const transport::ConnectionPtr& connection, const Bytes& bytes) {
+    std::optional<Note> answer = note::Wait{};
+    if (dispatcher_)
+      answer = note::End{{Status::kRefused, "that coordinator runs a sweep, which has no standby."}};
+    if (leader()) answer = run_->standby_link()->on_caller(connection, decode<Note>(bytes));
+    if (stopped_ && answer && std::holds_alternative<note::Wait>(*answer)) answer = note::End{*stopped_};
+    if (answer) connection->send(encode(*answer));
   }
 
   void note_end(bool resumed, const Outcome& outcome) {
@@ -173,7 +189,8 @@ class Cluster::Impl {
     if (run_) tick_run(elapsed);
     if (run_ && stopped_ && !run_->coordinator()) abandon_launch_if_stuck(elapsed);
     if (dispatcher_) dispatcher_->tick(elapsed);
-    fleet_.tend();
+    if (!options_.standby.empty() && leader() && leader()->has_ended()) fleet_.stop_restarting();
+    fleet_.tend(leader() && leader()->has_standby());
     if (fleet_.launched() > 0 && !stopped_) watch_launch();
   }
 
@@ -212,6 +229,7 @@ class Cluster::Impl {
 
   void overhear(WorkerId worker, const Message& message) {
     if (const auto* tidied = std::get_if<message::Tidied>(&message.body)) tidied_[worker] = *tidied;
+    if (leader()) leader()->on_message(worker, message);
     if (!dispatcher_) return;
     if (const auto* survey = std::get_if<message::Surveyed>(&message.body))
       dispatcher_->on_surveyed(worker, *survey);

@@ -85,6 +85,11 @@ void FileStore::forget(const Pins& pins) {
   for (const Pin& pin : pins) pinner_.forget(pin);
 }
 
+void FileStore::look_again() {
+  const std::lock_guard lock(mutex_);
+  originals_->look_again();
+}
+
 Pins FileStore::contents() const {
   const std::lock_guard lock(mutex_);
   Pins pins;

@@ -29,6 +29,9 @@ class FileStore {
   // Their questions are answered afresh. Workers may still fetch their blobs.
   void forget(const Pins& pins);
 
+  // As Originals'.
+  void look_again();
+
   // The files' contents that are pinned so far.
   Pins contents() const;
 

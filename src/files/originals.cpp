@@ -61,6 +61,14 @@ bool Originals::had_name(const Path& path) {
   return survey_.has_name(path);
 }
 
+void Originals::look_again() {
+  const std::lock_guard lock(mutex_);
+  const auto has_changed = [](const auto& known) { return known.second.change != Change::kNone; };
+  std::erase_if(entries_, has_changed);
+  std::erase_if(names_, has_changed);
+  std::erase_if(natures_, [](const auto& known) { return known.second == Nature::kGone; });
+}
+
 Originals::Entry Originals::look_at(const Path& path) const {
   Entry found{.status = survey_.look_at(path)};
   if (S_ISLNK(found.status.st_mode)) {

@@ -44,6 +44,9 @@ class Originals {
   void note_unlisted(const Path& path);
   bool had_name(const Path& path);
 
+  // Forgets the changes that it has seen, in case they are undone. Nobody may hold an Entry or Names.
+  void look_again();
+
   const Entry& entry(const Path& path);
   const Names& names(const Path& folder);
 

@@ -8,6 +8,7 @@ namespace slowlight {
 namespace {
 
 constexpr const char* kPinName = "survey";
+constexpr const char* kElsewherePinName = "elsewhere";
 constexpr const char* kEarlierPinName = "earlier survey";
 
 // Every machine has its own, under another inode, and a run may be resumed on any.
@@ -44,12 +45,15 @@ struct stat status_of(const Path& path) {
 Survey::Survey(int64_t launch_ns, const Pins& pins) : launch_ns_(launch_ns) {
   for (const Pin& pin : pins) {
     if (is_note(pin) && pin.path == kPinName) seen_ = decode<Seen>(pin.link_target);
+    is_elsewhere_ |= is_note(pin) && pin.path == kElsewherePinName;
   }
 }
 
 Pin Survey::as_pin() const {
   return {.question = FileQuestion::kBlob, .path = kPinName, .link_target = encode(seen_)};
 }
+
+Pin Survey::elsewhere_pin() { return {.question = FileQuestion::kBlob, .path = kElsewherePinName}; }
 
 Pin Survey::as_earlier_pin() const {
   Pin pin = as_pin();
@@ -128,6 +132,7 @@ bool Survey::is_same_folder(const Path& folder, const struct stat& status) const
 
 // Of a folder whose names the launch did not take.
 Change Survey::change_within(const Path& folder) const {
+  if (is_elsewhere_ && had(folder) != false) return Change::kUnsure;
   const struct stat status = look_at(folder);
   const bool is_same = S_ISDIR(status.st_mode) ? !is_postdated(status) && is_same_folder(folder, status)
                                                : change_of(folder, status) == Change::kNone;
@@ -144,6 +149,8 @@ Change Survey::change_of(const Path& path, const struct stat& status) const {
   }
   if (existed == false) return Change::kAdded;
   const Stamp* stamp = stamp_of(path);
+  if (is_elsewhere_ && (stamp == nullptr || (!is_folder && stamp->changed_ns != ns_of(status.st_ctim))))
+    return Change::kUnsure;
   if (is_folder) {
     if (is_same_folder(path, status)) return Change::kNone;
     return stamp != nullptr ? Change::kChanged : Change::kUnsure;

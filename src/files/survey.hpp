@@ -57,6 +57,10 @@ class Survey {
   Pin as_earlier_pin() const;
   static std::vector<Survey> earlier_in(const Pins& pins);
 
+  // Among the pins, it says that this is not the launching machine. A date then proves nothing, so only what
+  // the launch saw can be unchanged, as on a shared file system.
+  static Pin elsewhere_pin();
+
   void note_entry(const Path& path, const struct stat& status);
   void note_folder(const Path& path, ino_t inode);
   void note_presence(const Path& path) { note_folder(path, 0); }
@@ -101,6 +105,7 @@ class Survey {
 
   int64_t launch_ns_;
   Seen seen_;
+  bool is_elsewhere_ = false;
 };
 
 }  // namespace slowlight

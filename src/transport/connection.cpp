@@ -86,7 +86,8 @@ void Connection::stop_watching() {
 
 void Connection::open_channel(Channel::Role role, const Token& token) {
   // Peers have both joined, and `status` reads only clocks.
-  const auto build = service_ == Service::kJoin ? Channel::Build{kModel, build_hash()} : Channel::Build{};
+  const bool joins = service_ == Service::kJoin || service_ == Service::kFollow;
+  const auto build = joins ? Channel::Build{kModel, build_hash()} : Channel::Build{};
   channel_.emplace(
       role, token,
       Channel::Options{

@@ -12,13 +12,6 @@ using Status = Outcome::Status;
 constexpr WallDuration kTick = 50ms;
 constexpr WallDuration kTimeToFinish = 120s;  // after the last fault
 
-void every_tick(World& world, const LifePtr& life, const std::function<void()>& action) {
-  world.after(kTick, life, [&world, life, action] {
-    action();
-    every_tick(world, life, action);
-  });
-}
-
 }  // namespace
 
 void SimulatedCluster::Wire::send(World& world, const std::shared_ptr<Wire>& wire, End& from, End& to,
@@ -45,7 +38,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
         pool_(*this, kTimeout),
         policy_{kTimeout, 20s, true, 100ms, cluster.spaces_checkpoints ? 0s : 1ms + world_.up_to(400ms)},
         resumer_(policy_, pool_, *this, executor_, *this, *this) {
-    every_tick(world_, life, [this] { tick(); });
+    world_.every(kTick, life, [this] { tick(); });
   }
 
   void tick() {
@@ -227,7 +220,7 @@ class SimulatedCluster::WorkerLife final : Worker::Machine {
                                 .boot_id = std::to_string(id),
                                 .disk = disk}},
                 cluster.machines_[id].disk, executor_, static_cast<Worker::Machine&>(*this)) {
-    every_tick(world_, life_, [this] {
+    world_.every(kTick, life_, [this] {
       worker_->tick(kTick);
       if (!wire_ && !worker_->has_given_notice()) join();
     });

@@ -195,20 +195,15 @@ void SimulatedCluster::check_results() {
   ledger.lose_power(world_.random.next());
   check_ledger();
   const History history = load_history(ledger).value();
-  std::vector<uint64_t> hashes(kToyElements);
-  VirtualTime reached;
+  ToyLog log;
   for (const Manifest& manifest : history.epochs) {
     const Segment epoch = load_epoch(ledger, manifest);
     on_published(manifest, epoch);
-    require(epoch.start == std::exchange(reached, epoch.end), "the epochs have a gap");
-    for (const FileOp& op : epoch.file_ops) {
-      const auto entry = decode<ToyLogEntry>(op.data);
-      require(entry.before == std::exchange(hashes.at(op.host), entry.after), "the results are spliced");
-    }
+    log.add(epoch);
   }
   static const std::vector<uint64_t> expected = toy_result();
-  require(report_.mismatches > 0 || reached == kToyStop, "the run ended early");
-  require(!toys_.is_deterministic || hashes == expected, "the results differ from the undisturbed run's");
+  require(report_.mismatches > 0 || log.reached == kToyStop, "the run ended early");
+  require(!toys_.is_deterministic || log.hashes == expected, "the results differ from the undisturbed run's");
 }
 
 }  // namespace slowlight

@@ -48,6 +48,13 @@ class World {
     events_.emplace(now_ + delay, std::pair(std::move(life), std::move(action)));
   }
 
+  void every(WallDuration interval, const LifePtr& life, std::function<void()> action) {
+    after(interval, life, [this, interval, life, action = std::move(action)] {
+      action();
+      every(interval, life, action);
+    });
+  }
+
   void step() {
     auto event = events_.extract(events_.begin());
     now_ = event.key();

@@ -1,8 +1,7 @@
 // SLOWLIGHT_SEEDS=FIRST:COUNT chooses the schedules, and a count of 1 prints that schedule's story.
 #include <gtest/gtest.h>
 
-#include <cinttypes>
-
+#include "cluster/seeds.hpp"
 #include "cluster/simulated_cluster.hpp"
 
 namespace slowlight {
@@ -10,14 +9,6 @@ namespace {
 
 SimulationReport simulate(uint64_t seed, PlantedBug bug = PlantedBug::kNone) {
   return SimulatedCluster(seed, bug).run();
-}
-
-std::pair<uint64_t, uint64_t> seeds(uint64_t count) {
-  uint64_t first = 0;
-  if (const char* chosen = std::getenv("SLOWLIGHT_SEEDS")) {
-    EXPECT_EQ(std::sscanf(chosen, "%" SCNu64 ":%" SCNu64, &first, &count), 2);
-  }
-  return {first, count};
 }
 
 TEST(Simulation, every_schedule_keeps_the_promises) {

@@ -33,6 +33,20 @@ struct ToyLogEntry {
 // The elements' last hashes after an undisturbed run, worked out with one queue.
 std::vector<uint64_t> toy_result();
 
+// Follows committed epochs, and requires that each continues the last.
+struct ToyLog {
+  std::vector<uint64_t> hashes = std::vector<uint64_t>(kToyElements);
+  VirtualTime reached;
+
+  void add(const Segment& epoch) {
+    require(epoch.start == std::exchange(reached, epoch.end), "the epochs have a gap");
+    for (const FileOp& op : epoch.file_ops) {
+      const auto entry = decode<ToyLogEntry>(op.data);
+      require(entry.before == std::exchange(hashes.at(op.host), entry.after), "the results are spliced");
+    }
+  }
+};
+
 class DiskView final : public ReadableDisk {
  public:
   explicit DiskView(ReadableDisk& disk) : disk_(disk) {}

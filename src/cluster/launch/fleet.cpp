@@ -22,7 +22,9 @@ Fleet::Fleet(asio::io_context& io, const ClusterOptions& options, const Path& sc
       pool_(*this, options.policy.failure_timeout),
       muster_(options, pool_),
       scratch_(muster_.is_local() && options.state.empty() ? absolute(scratch) : Path()),
-      secret_(muster_.starts_them() ? transport::Token::generate_secret() : read_secret(options.token_file)),
+      secret_(options.inherited       ? options.inherited->secret
+              : muster_.starts_them() ? transport::Token::generate_secret()
+                                      : read_secret(options.token_file)),
       token_(secret_),
       port_(io, muster_.address(), token_,
             {.on_heard = std::bind_front(&WorkerPool::on_heard, &pool_),
@@ -33,8 +35,9 @@ Fleet::Fleet(asio::io_context& io, const ClusterOptions& options, const Path& sc
                    pool_.on_closed(worker, cause);
                  },
              .on_refusal = handlers_.warn_once,
-             .on_out_of_memory = std::bind_front(
-                 handlers_.stop, Outcome{Outcome::Status::kAborted, kCoordinatorOutOfMemory})}) {
+             .on_out_of_memory =
+                 std::bind_front(handlers_.stop, Outcome{Outcome::Status::kAborted, kCoordinatorOutOfMemory}),
+             .on_caller = handlers_.on_caller}) {
   // A connection to each worker, and a pipe to each that we start.
   const uint64_t needed = uint64_t{muster_.size()} * (muster_.starts_them() ? 2 : 1) + kOwnDescriptors;
   if (const uint64_t limit = raise_soft_limit(RLIMIT_NOFILE); needed > limit) {
@@ -53,11 +56,19 @@ void Fleet::launch() {
     launcher_.emplace(io_, local_recipes(options_, state, address(), secret_));
   } else if (!muster_.listed().empty()) {
     launcher_.emplace(io_, ssh_recipes(options_, muster_.listed(), address(), secret_));
+  } else if (options_.inherited && !options_.inherited->machines.empty()) {
+    launcher_.emplace(io_, ssh_recipes(options_, options_.inherited->machines, address(), secret_));
   }
 }
 
-void Fleet::tend() {
-  if (launcher_) launcher_->tick();
+void Fleet::tend(bool has_standby) {
+  if (!launcher_) return;
+  launcher_->note_standby(has_standby);
+  launcher_->tick();
+  for (const Recipe::Kind kind : {Recipe::Kind::kInherited, Recipe::Kind::kStandby}) {
+    for (const std::string& line : launcher_->hopeless(kind))
+      handlers_.warn_once(line + "; going on without it");
+  }
 }
 
 void Fleet::stop_restarting() {
@@ -82,6 +93,7 @@ void Fleet::name_missing(WallDuration patience) {
 void Fleet::on_message(WorkerId worker, Message message) {
   auto* hello = std::get_if<message::Hello>(&message.body);
   if (hello && launcher_) {
+    launcher_->adopt(hello->machine.name, hello->family);
     if (launcher_->is_orphan(hello->family)) return send(worker, {.body = message::Dismiss{}});
     launcher_->on_joined(families_[worker] = hello->family);
   }
@@ -118,7 +130,7 @@ void Fleet::await_exits(bool success) {
 
 void Fleet::dismiss(bool success) {
   try {
-    await_exits(success);
+    if (!is_disowned_) await_exits(success);
   } catch (const std::exception&) {  // They then find the connection closed.
   }
   if (launcher_) launcher_->kill_all();

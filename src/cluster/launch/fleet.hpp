@@ -19,6 +19,7 @@ class Fleet final : private WorkerNetwork {
     std::function<void(WorkerId, const Message&)> overhear;  // before the run that has the worker
     std::function<void(const std::string&)> warn_once;
     std::function<void(const Outcome&)> stop;  // every run
+    decltype(WorkerPort::Handlers::on_caller) on_caller;
   };
 
   // `options` outlive it. `scratch` is as for a Cluster. Throws InputError.
@@ -34,7 +35,7 @@ class Fleet final : private WorkerNetwork {
   void launch();
   bool has_launched() const { return has_launched_; }
   // Starts again those that have ended, until stop_restarting().
-  void tend();
+  void tend(bool has_standby);
   void stop_restarting();
 
   bool has_had_any() const { return port_.has_had_any(); }
@@ -45,6 +46,9 @@ class Fleet final : private WorkerNetwork {
   Latecomers latecomers() const;
   // Warns of each listed machine that has not joined in that time.
   void name_missing(WallDuration patience);
+
+  // They may be another coordinator's by now, so they are not told to exit.
+  void disown() { is_disowned_ = true; }
 
   // Ends all workers, and then removes the scratch folder unless it is needed. It runs the event loop.
   void dismiss(bool success);
@@ -69,6 +73,7 @@ class Fleet final : private WorkerNetwork {
   std::optional<Launcher> launcher_;
   std::map<WorkerId, uint64_t> families_;  // of those that the launcher counts
   bool has_launched_ = false;
+  bool is_disowned_ = false;
 };
 
 }  // namespace slowlight

@@ -64,7 +64,10 @@ pid_t spawn(const Recipe& recipe, const Fd& input) {
 
 Launcher::Launcher(asio::io_context& io, std::vector<Recipe> recipes) : io_(io) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
-  for (Recipe& recipe : recipes) children_.push_back({std::move(recipe)});
+  for (Recipe& recipe : recipes) {
+    const WallDuration first_start = wall_now() + recipe.delay;
+    children_.push_back({.recipe = std::move(recipe), .next_start = first_start});
+  }
   tick();
 }
 
@@ -115,7 +118,7 @@ void Launcher::tick() {
   for (Child& child : children_) {
     if (!restarts_ || logins >= kLoginsMax || logins + uploads >= kUploadsMax) return;
     if (wall_now() - now > kStartingPerTick) return;
-    if (child.pid != 0 || now < child.next_start) continue;
+    if (child.pid != 0 || now < child.next_start || (child.is_adopted && child.joined > 0)) continue;
     start(child);
     logins += child.is_logging_in();
   }
@@ -135,6 +138,29 @@ void Launcher::on_left(uint64_t family, bool may_be_cut_off) {
   if (child != children_.end() && --child->joined == 0 && may_be_cut_off) child->left = wall_now();
 }
 
+void Launcher::adopt(const std::string& machine, uint64_t family) {
+  for (Child& child : children_) {
+    if (child.recipe.kind != Recipe::Kind::kInherited || child.recipe.machine != machine ||
+        child.family == family || is_orphan(family))
+      continue;
+    if (child.pid != 0 || (child.is_adopted && child.joined > 0)) return void(ended_.insert(family));
+    child.family = family;
+    child.joined = 0;
+    child.is_adopted = true;
+  }
+}
+
+void Launcher::note_standby(bool is_here) {
+  const Child& child = children_.back();
+  if (child.recipe.kind != Recipe::Kind::kStandby || is_here == (child.joined > 0)) return;
+  is_here ? on_joined(child.family) : on_left(child.family, true);
+}
+
+size_t Launcher::size() const {
+  return std::ranges::count(children_, Recipe::Kind::kWorker,
+                            [](const Child& child) { return child.recipe.kind; });
+}
+
 bool Launcher::Child::is_logging_in() const { return is_receiving() && upload->sent < kLoggedInBytes; }
 
 // After a cut, its connection would back off for up to two minutes, where a new one starts at once. And ssh
@@ -152,6 +178,7 @@ void Launcher::start(Child& child) {
   child.started = wall_now();
   child.family = random_word();
   child.joined = 0;
+  child.is_adopted = false;
   child.left.reset();
   Recipe recipe = child.recipe;
   if (std::string& script = recipe.argv.back(); recipe.input)
@@ -221,10 +248,10 @@ void Launcher::note_failure(Child& child, std::string end, bool is_final) {
   child.end = std::move(end);
 }
 
-std::vector<std::string> Launcher::hopeless() const {
+std::vector<std::string> Launcher::hopeless(Recipe::Kind kind) const {
   std::vector<std::string> lines;
   for (const Child& child : children_) {
-    if (child.failures >= kFailuresMax)
+    if (child.failures >= kFailuresMax && child.recipe.kind == kind)
       lines.push_back(fmt::format("cannot start {}: {}", child.recipe.name, child.end));
   }
   return lines;
@@ -233,7 +260,9 @@ std::vector<std::string> Launcher::hopeless() const {
 std::vector<std::string> Launcher::missing(const std::set<std::string>& joined, WallDuration patience) const {
   std::vector<std::string> lines;
   for (const Child& child : children_) {
-    if (!child.recipe.input || joined.contains(child.recipe.machine)) continue;
+    if (!child.recipe.input || child.recipe.kind != Recipe::Kind::kWorker ||
+        joined.contains(child.recipe.machine))
+      continue;
     if (child.pid == 0 && child.failures > 0 && child.failures < kFailuresMax && patience == 0s)
       lines.push_back(fmt::format("cannot start {}: {}", child.recipe.name, child.end));
     if (child.pid == 0 || child.failures >= kFailuresMax || wall_now() - child.started < patience) continue;

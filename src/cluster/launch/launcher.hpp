@@ -30,11 +30,14 @@ class Launcher {
   // Of the workers that come from one start. One that has said why it leaves is not cut off.
   void on_joined(uint64_t family);
   void on_left(uint64_t family, bool may_be_cut_off);
+  // Before the first: one that an earlier coordinator has started stays, unless it has been replaced.
+  void adopt(const std::string& machine, uint64_t family);
+  void note_standby(bool is_here);
   // Its ssh has ended, so it dies as soon as its machine hears of that, and another has been started.
   bool is_orphan(uint64_t family) const { return ended_.contains(family); }
 
   // A line for each worker that has failed at once, several times in a row, or has said that it cannot start.
-  std::vector<std::string> hopeless() const;
+  std::vector<std::string> hopeless(Recipe::Kind kind = Recipe::Kind::kWorker) const;
 
   // A line for each worker, started by ssh that long ago or longer, whose machine has not joined.
   std::vector<std::string> missing(const std::set<std::string>& joined, WallDuration patience) const;
@@ -42,7 +45,7 @@ class Launcher {
   // Ends those that are still being sent the program, and so have nothing to finish.
   void drop_unstarted();
 
-  size_t size() const { return children_.size(); }
+  size_t size() const;  // of Recipe::Kind::kWorker
   size_t running() const;
 
  private:
@@ -63,6 +66,7 @@ class Launcher {
     std::shared_ptr<Upload> upload;
     uint32_t stalls = 0;  // starts that were ended for standing still, since a worker last joined
     uint64_t family = 0;
+    bool is_adopted = false;
     uint32_t joined = 0;               // its workers
     std::optional<WallDuration> left;  // when the last of them did
 

@@ -83,13 +83,22 @@ std::vector<std::string> names_in(const std::vector<std::string>& words) {
 
 }  // namespace
 
-bool ListedMachine::is_loopback() const {
+bool is_loopback(const ListedMachine& machine) {
+  const std::string& destination = machine.destination;
   static const std::regex url(R"(ssh://(?:.*@)?\[?(.*?)\]?(?::\d+)?)");
   std::smatch found;
   const std::string host = std::regex_match(destination, found, url)
                                ? found.str(1)
                                : destination.substr(destination.find('@') + 1);
   return transport::NetAddress{host}.is_loopback();
+}
+
+ListedMachine standby_machine(const std::string& text) {
+  static const std::regex form(R"(((?:[^:@\[]*@)?(?:\[[^\]]*:[^\]]*\]|[^:\[]+)(?::\d+)?):(.+))");
+  std::smatch found;
+  if (text.size() > kWordBytesMax || !std::regex_match(text, found, form))
+    throw InputError("--standby is '{}'. Give MACHINE:DIR, such as node7:/scratch/results.", text);
+  return {destination_of(found[1]), found[1], {"--output=" + found.str(2)}};
 }
 
 std::vector<ListedMachine> read_machines(const Path& file) {

@@ -5,19 +5,16 @@
 #include <string>
 #include <vector>
 
-#include "base/file.hpp"
+#include "cluster/protocol/options.hpp"
 
 namespace slowlight {
 
-struct ListedMachine {
-  std::string destination;  // as ssh takes it
-  std::string name;         // for messages, with its line; no two are alike
-  std::vector<std::string> options;
-
-  bool is_loopback() const;
-};
+bool is_loopback(const ListedMachine& machine);
 
 // Throws InputError, naming the line.
 std::vector<ListedMachine> read_machines(const Path& file);
+
+// Of --standby MACHINE:DIR, with the options that name the folder. Throws InputError.
+ListedMachine standby_machine(const std::string& text);
 
 }  // namespace slowlight

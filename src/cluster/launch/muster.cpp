@@ -24,7 +24,8 @@ Muster::Muster(const ClusterOptions& options, const WorkerPool& pool) : options_
 }
 
 transport::NetAddress Muster::address() const {
-  const bool stays_here = std::ranges::all_of(listed_, &ListedMachine::is_loopback);
+  const bool has_far_standby = !options_.standby.empty() && !is_loopback(standby_machine(options_.standby));
+  const bool stays_here = std::ranges::all_of(listed_, is_loopback) && !has_far_standby;
   if (options_.listen.empty()) return {stays_here ? "127.0.0.1" : transport::kEveryAddress, 0};
   transport::NetAddress address = transport::NetAddress::parse(options_.listen);
   // The workers then join the address that ssh came from, which may be of either family.

@@ -27,7 +27,7 @@ constexpr const char* kRemoteScript =
     R"([ "$folder" ] || {{ echo "slowlight:" {name} "has no folder for the program: ${{TMPDIR:-/tmp}}, /var/tmp )"
     R"(and the home folder are all full, closed or mounted noexec. Set TMPDIR there to another." >&2; exit 2; }}; )"
     R"(head -c {bytes} >"$program" && )"
-    R"("$program" worker {family} --launched --shipped "$program" --name {name} --join {join} {options})";
+    R"("$program" {command} {family} --launched --shipped "$program" --name {name} --join {join} {options})";
 
 // A ~ that begins a path, $NAME and ${NAME} mean what they do on that machine. Nothing else is the shell's.
 std::string worker_word(std::string word) {
@@ -82,26 +82,37 @@ std::vector<Recipe> ssh_recipes(const ClusterOptions& options, const std::vector
   const auto alive_interval = std::clamp<std::chrono::seconds>(
       std::chrono::ceil<std::chrono::seconds>(options.policy.failure_timeout), 10s, 24h);
   std::vector<Recipe> recipes;
-  for (const ListedMachine& machine : machines) {
-    std::vector<std::string> words;
-    if (!options.state.empty()) words = {"--state", options.state};
+  const auto add = [&](const ListedMachine& machine, Recipe::Kind kind, std::vector<std::string> words) {
+    const char* command = kind == Recipe::Kind::kStandby ? "standby" : "worker";
     words.insert(words.end(), machine.options.begin(), machine.options.end());
     for (std::string& word : words) word = worker_word(word);
-    const std::string script = fmt::format(
-        fmt::runtime(kRemoteScript), fmt::arg("variable", kTokenVariable), fmt::arg("bytes", program.size()),
-        fmt::arg("join", join), fmt::arg("family", kFamilyMark), fmt::arg("name", shell_word(machine.name)),
-        fmt::arg("options", fmt::format("{}", fmt::join(words, " "))));
+    const std::string script =
+        fmt::format(fmt::runtime(kRemoteScript), fmt::arg("variable", kTokenVariable),
+                    fmt::arg("bytes", program.size()), fmt::arg("join", join), fmt::arg("command", command),
+                    fmt::arg("family", kFamilyMark), fmt::arg("name", shell_word(machine.name)),
+                    fmt::arg("options", fmt::format("{}", fmt::join(words, " "))));
     std::vector<std::string> argv = destination_words(machine.destination);
     argv.insert(argv.begin(), {"sh", "-c", fmt::format(R"(exec {} "$@")", options.ssh), "ssh", "-T", "-o",
                                "BatchMode=yes", "-o", "ConnectTimeout=20", "-o", "ServerAliveCountMax=120",
                                "-o", fmt::format("ServerAliveInterval={}", alive_interval.count())});
     argv.push_back("exec sh -c " + shell_word(script));
-    recipes.push_back({.name = "the worker on " + machine.name,
+    recipes.push_back({.name = fmt::format("the {} on {}", command, machine.name),
                        .machine = machine.name,
                        .program = "/bin/sh",
                        .argv = std::move(argv),
                        .input = input,
-                       .patience = 3 * alive_interval});
+                       .patience = 3 * alive_interval,
+                       .kind = kind,
+                       .delay = kind == Recipe::Kind::kInherited ? options.policy.failure_timeout : 0s});
+  };
+  std::vector<std::string> state;
+  if (!options.state.empty()) state = {"--state", options.state};
+  for (const ListedMachine& machine : machines)
+    add(machine, options.inherited ? Recipe::Kind::kInherited : Recipe::Kind::kWorker, state);
+  if (!options.standby.empty()) {
+    const transport::NetAddress listen{coordinator.is_loopback() ? coordinator.host
+                                                                 : transport::kEveryAddress};
+    add(standby_machine(options.standby), Recipe::Kind::kStandby, {"--listen", listen.text()});
   }
   return recipes;
 }

@@ -20,6 +20,13 @@ struct Recipe {
   std::shared_ptr<const Bytes> input;    // written to its standard input, which then stays open
   WallDuration patience{};  // for a lost worker, or an upload that stands still; if it is started by ssh
   WallDuration login_patience = 30s;  // for a login that is not answered
+  enum class Kind : uint8_t {
+    kWorker,
+    kInherited,  // a worker that an earlier coordinator has started, unless it is lost
+    kStandby,
+  };
+  Kind kind = Kind::kWorker;
+  WallDuration delay{};  // before its first start
 };
 
 // In the last word of such a recipe, in place of a number that differs with each start.
@@ -31,7 +38,7 @@ std::vector<Recipe> local_recipes(const ClusterOptions& options, const Path& sta
 
 // Each is sent the secret and this very program through ssh's standard input, so nothing need be installed
 // and no command line shows the secret. If `coordinator` is a wildcard, they join the address that ssh came
-// from.
+// from. The standby that the options ask for comes last.
 std::vector<Recipe> ssh_recipes(const ClusterOptions& options, const std::vector<ListedMachine>& machines,
                                 const transport::NetAddress& coordinator, const std::string& secret);
 

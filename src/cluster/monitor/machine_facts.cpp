@@ -64,6 +64,12 @@ double children_cpu_seconds() {
   return static_cast<double>(used.tms_cutime + used.tms_cstime) / static_cast<double>(sysconf(_SC_CLK_TCK));
 }
 
+std::string view_of_files() {
+  std::error_code unknown;
+  const Path mounts = std::filesystem::read_symlink("/proc/self/ns/mnt", unknown);
+  return unknown ? std::to_string(random_word()) : boot_id() + mounts.string();
+}
+
 uint64_t random_word() {
   std::random_device device;
   return uint64_t{device()} << 32 | device();

@@ -24,6 +24,9 @@ double measure_speed();
 double process_cpu_seconds();
 double children_cpu_seconds();  // of those that have been waited for
 
+// The same for processes that find the same file under each path.
+std::string view_of_files();
+
 uint64_t random_word();
 
 }  // namespace slowlight

@@ -89,6 +89,11 @@ transport::NetAddress locate(const std::string& address, const std::string& coor
   return place;
 }
 
+transport::NetAddress advertised(const std::string& name, uint16_t port) {
+  return transport::NetAddress::has_port(name) ? transport::NetAddress::parse(name)
+                                               : transport::NetAddress{name, port};
+}
+
 void probe_peer(asio::io_context& io, const transport::NetAddress& address, const transport::Token& token,
                 WallDuration patience, std::function<void()> reached) {
   const auto connection = std::make_shared<transport::Connection>(io.get_executor());

@@ -44,7 +44,8 @@ struct Echo {
 
 }  // namespace request
 
-using PeerRequest = std::variant<request::Link, request::Read, request::List, request::Echo>;
+using PeerRequest =
+    std::variant<request::Link, request::Read, request::List, request::Echo, message::Canvass>;
 
 // The encoded answer to a Read or a List. It reaches nothing but the runs' folders. May block.
 Bytes serve_disk(ReadableDisk& state, const PeerRequest& request);
@@ -59,6 +60,9 @@ std::string on_link_of(const asio::ip::address& known, const std::string& addres
 
 // Where a worker is, for one that knows the coordinator by that name.
 transport::NetAddress locate(const std::string& address, const std::string& coordinator_host);
+
+// What --advertise NAME or NAME:PORT means, for one that listens at `port`.
+transport::NetAddress advertised(const std::string& name, uint16_t port);
 
 // Calls `reached` if that worker returns some full packets within `patience`. A path may carry a handshake
 // and lose all that is larger.

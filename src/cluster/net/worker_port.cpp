@@ -11,7 +11,9 @@ WorkerPort::WorkerPort(asio::io_context& io, transport::NetAddress address, cons
       listener_(io, address_,
                 {.token_for =
                      [token](transport::Service service) {
-                       return service == transport::Service::kJoin ? std::optional(token) : std::nullopt;
+                       return service == transport::Service::kJoin || service == transport::Service::kFollow
+                                  ? std::optional(token)
+                                  : std::nullopt;
                      },
                  .on_connection = [this](const transport::ConnectionPtr& connection) { admit(connection); },
                  .on_refusal = handlers_.on_refusal}) {
@@ -19,6 +21,12 @@ WorkerPort::WorkerPort(asio::io_context& io, transport::NetAddress address, cons
 }
 
 void WorkerPort::admit(const transport::ConnectionPtr& connection) {
+  if (connection->service() == transport::Service::kFollow) {
+    connection->handlers.on_message = [this, &caller = *connection](const Bytes& bytes) {
+      handlers_.on_caller(caller.shared_from_this(), bytes);
+    };
+    return;
+  }
   const WorkerId id = next_worker_++;
   connections_[id] = connection;
   connection->handlers.on_heard = [this, id] { handlers_.on_heard(id); };

@@ -16,6 +16,8 @@ class WorkerPort {
     std::function<void(WorkerId, const std::string& cause)> on_closed;  // but not by close()
     std::function<void(const std::string&)> on_refusal;
     std::function<void()> on_out_of_memory;
+    // A message from a standby or a rival.
+    std::function<void(const transport::ConnectionPtr&, const Bytes&)> on_caller;
   };
 
   // Throws InputError.

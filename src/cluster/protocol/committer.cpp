@@ -65,6 +65,7 @@ pacing::Holdup Committer::holdup() const {
     if (const auto late = std::ranges::find(epoch.segments, ""); late != epoch.segments.end())
       return {pacing::Holdup::kWorkerDisk, static_cast<PartitionId>(late - epoch.segments.begin())};
     if (!epoch.keepers_left.empty()) return {pacing::Holdup::kWorkerDisk, *epoch.keepers_left.begin()};
+    if (epoch.awaits_standby) return {pacing::Holdup::kOutputDisk};
   }
   return {jobs_.empty() ? pacing::Holdup::kResults : jobs_.front()};
 }
@@ -238,7 +239,11 @@ void Committer::prepare(const std::shared_ptr<Epoch>& epoch) {
 void Committer::on_kept(PartitionId partition, EpochNumber number) {
   if (epochs_.empty() || number != first_) return;
   const std::shared_ptr<Epoch> epoch = epochs_.front();
-  if (epoch->keepers_left.erase(partition) > 0 && epoch->keepers_left.empty()) commit(epoch);
+  if (epoch->keepers_left.erase(partition) == 0 || !epoch->keepers_left.empty()) return;
+  epoch->awaits_standby = true;
+  listener_.pass_on(epoch->manifest, epoch->segments, [this, epoch] {
+    if (epoch->manifest.incarnation == incarnation_) commit(epoch);
+  });
 }
 
 void Committer::commit(const std::shared_ptr<Epoch>& epoch) {

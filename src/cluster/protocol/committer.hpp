@@ -2,6 +2,7 @@
 //
 //   1. Each worker makes its segment durable, and only then sends it.
 //   2. The manifest goes to two workers, which make it durable with the files that it pins.
+//      A standby that is following then makes the whole epoch durable.
 //   3. The segments become durable in the output folder, and the manifest is renamed into place.
 //
 // The results are then derived in a queue of their own, while later epochs are committed.
@@ -39,6 +40,9 @@ class Committer {
     virtual void send_to(PartitionId partition, Message message) = 0;
     // An epoch is committed, or has matched. The checkpoint that follows it is now part of the history.
     virtual void on_settled(bool replay, const std::optional<Checkpoint>& checkpoint) = 0;
+    // As Leader's.
+    virtual void pass_on(const Manifest& manifest, std::span<const Bytes> segments,
+                         std::function<void()> held) = 0;
     virtual void on_published() = 0;
     // The last of the unproven epochs has matched, and all have been replaced.
     virtual void on_proven() = 0;
@@ -99,6 +103,7 @@ class Committer {
     bool begun = false;
     Manifest manifest;
     std::set<PartitionId> keepers_left;
+    bool awaits_standby = false;
     std::vector<Manifest> replacements;  // that were committed when it matched
   };
 

@@ -47,6 +47,7 @@ void Coordinator::tick(WallDuration elapsed) {
   for (auto& [worker, member] : workers_.members())
     member.is_quiet = has_run_ && !member.partition && pool_.is_quiet(worker);
   if (checkpoint_copier_.follow_pool(incarnation_)) go_on();
+  if (awaits_vote_) go_on();
   if (phase_ == Phase::kRunning) cast_understudies(pool_, workers_, assignment_, checkpoint_copier_);
   if (is_given_out()) prober_.tick(incarnation_, elapsed);
   // Only a recovery may change sides: the other side may be unable to fetch the checkpoint of a move.
@@ -203,10 +204,10 @@ void Coordinator::call_roll(bool asks_depots_afresh) {
 }
 
 void Coordinator::start_if_gathered() {
-  if ((!has_run_ && !settings_.may_start()) || awaits_room_) return;
+  if ((!has_run_ && !settings_.may_start()) || awaits_room_ || !may_advance()) return;
   if (!checkpoint_copier_.all_answered() && !gathering_.is_patience_over()) return;
   // A run that does not borrow was given all its workers at once, and has since lost any that it lacks.
-  const bool has_had_all = !workers_.assigned().empty() || !settings_.borrows;
+  const bool has_had_all = !workers_.assigned().empty() || !settings_.borrows || settings_.takes_over;
   const Gathering::Verdict verdict = gathering_.judge(moves_.workers_wanted(), has_had_all);
   if (verdict == Gathering::Verdict::kGoOn) assign();
   if (verdict == Gathering::Verdict::kAllUnfit) end({Status::kAborted, last_cause_});
@@ -234,6 +235,7 @@ void Coordinator::assign() {
     send_to(partition, {incarnation_, std::move(answer)});
   });
   phase_ = Phase::kStarting;
+  if (settings_.leader) settings_.leader->on_started();
   if (recoveries_.is_under_way() || epochs_.has_replay_left()) services_.log.notify(assignment_.describe());
 }
 
@@ -254,7 +256,8 @@ void Coordinator::go_on() {
   if (phase_ != Phase::kRunning) return;
   if (checkpoint_copier_.conclude(incarnation_) && checkpoints_.just_stored())
     attempts_.on_checkpoint_stored(checkpoints_.just_stored()->epoch);
-  if (!epochs_.is_between_epochs()) return;
+  awaits_vote_ = !may_advance();
+  if (!epochs_.is_between_epochs() || awaits_vote_) return;
   const MovePlanner::Step step = moves_.next_step();
   if (step == MovePlanner::Step::kMove) call_roll();
   if (step == MovePlanner::Step::kRunOn && !committer_.is_full()) epochs_.order();

@@ -21,6 +21,7 @@
 #include "cluster/protocol/leavers.hpp"
 #include "cluster/protocol/outage_prober.hpp"
 #include "cluster/protocol/recoveries.hpp"
+#include "cluster/standby/leader.hpp"
 
 namespace slowlight {
 
@@ -41,6 +42,8 @@ class Coordinator final : public Borrower, private Committer::Listener {
     // While the workers' copies are being looked through (resumer.hpp).
     std::function<bool()> may_start = [] { return true; };
     std::function<bool()> may_forget = [] { return true; };
+    Leader* leader = nullptr;  // if the run may have a standby
+    bool takes_over = false;   // as a standby, and so from workers that may be gone
     std::optional<CheckpointCopier::Own> own_depot;
     // If the workers keep their state in the output folder: returns once its disk has room, or throws.
     std::function<void()> await_room;
@@ -66,6 +69,11 @@ class Coordinator final : public Borrower, private Committer::Listener {
   // If it does not borrow: a free worker for it, and one that it is to leave after a checkpoint.
   void take(WorkerId worker, uint32_t threads);
   void move_off(WorkerId worker);
+
+  // Stops the workers, and starts again from a roll call.
+  void regather() {
+    if (phase_ == Phase::kGathering || is_given_out()) call_roll();
+  }
 
   // How many workers to wait for, until it has started.
   void expect(uint32_t workers) {
@@ -93,12 +101,16 @@ class Coordinator final : public Borrower, private Committer::Listener {
   uint32_t recoveries() const { return recoveries_.count(); }
   Spent spent() const;
   // What it has awaited for longer than the failure timeout, if no worker could tell. Otherwise empty.
-  std::string hindrance() const { return phase_ == Phase::kGathering ? gathering_.hindrance() : ""; }
+  std::string hindrance() const {
+    if (!may_advance()) return settings_.leader->hindrance();
+    return phase_ == Phase::kGathering ? gathering_.hindrance() : "";
+  }
 
  private:
   bool is_fenced(const Message& message) const {
     return message.incarnation != incarnation_ || phase_ >= Phase::kEnding;
   }
+  bool may_advance() const { return !settings_.leader || settings_.leader->may_advance(); }
   bool is_given_out() const { return phase_ == Phase::kStarting || phase_ == Phase::kRunning; }
   void send_to(PartitionId partition, Message message) override {
     pool_.send(workers_.assigned().at(partition), message);
@@ -119,6 +131,10 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void on_ready();
   void go_on();
   void on_settled(bool replay, const std::optional<Checkpoint>& checkpoint) override;
+  void pass_on(const Manifest& manifest, std::span<const Bytes> segments,
+               std::function<void()> held) override {
+    settings_.leader ? settings_.leader->pass_on(manifest, segments, std::move(held)) : held();
+  }
   void on_published() override { go_on(); }
   void on_proven() override { commit_copier_.start(incarnation_, workers_); }
   void release_if_quiet();
@@ -170,6 +186,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   Spent spent_;           // by earlier coordinators, and on this one's set-up
   bool has_run_ = false;  // some incarnation of this coordinator was ready
   bool awaits_room_ = false;
+  bool awaits_vote_ = false;      // to order the next epoch
   std::string last_cause_;        // of a failure
   WallDuration suspected_for_{};  // in kSuspecting
 };

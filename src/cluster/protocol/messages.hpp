@@ -25,6 +25,7 @@
 #include "base/seconds.hpp"
 #include "cluster/protocol/machine_messages.hpp"
 #include "cluster/protocol/options.hpp"
+#include "cluster/protocol/succession_messages.hpp"
 #include "cluster/store/lost_run.hpp"
 #include "cluster/store/second_copy.hpp"
 #include "placement/placement.hpp"
@@ -349,16 +350,16 @@ struct Trouble {
 
 struct Message {
   Incarnation incarnation;
-  std::variant<message::Heartbeat, message::RollCall, message::Assign, message::RunEpoch, message::Keep,
-               message::CopyPart, message::Prune, message::FileAnswer, message::Release, message::Dismiss,
-               message::Hello, message::Idle, message::Ready, message::Finished, message::SegmentStored,
-               message::Kept, message::PartStored, message::FileQuestion, message::WantFile,
-               message::FileFetched, message::Trouble, message::ListHoldings, message::Holdings,
-               message::Hold, message::Held, message::Probe, message::Reached, message::Leave,
-               message::Deposit, message::Deposited, message::ListParts, message::PartsListed,
-               message::Forget, message::Survey, message::Surveyed, message::AddWorker, message::Claim,
-               message::Claimed, message::Tidy, message::Tidied, message::StandBy, message::Notice,
-               message::Prepare>
+  std::variant<
+      message::Heartbeat, message::RollCall, message::Assign, message::RunEpoch, message::Keep,
+      message::CopyPart, message::Prune, message::FileAnswer, message::Release, message::Dismiss,
+      message::Hello, message::Idle, message::Ready, message::Finished, message::SegmentStored, message::Kept,
+      message::PartStored, message::FileQuestion, message::WantFile, message::FileFetched, message::Trouble,
+      message::ListHoldings, message::Holdings, message::Hold, message::Held, message::Probe,
+      message::Reached, message::Leave, message::Deposit, message::Deposited, message::ListParts,
+      message::PartsListed, message::Forget, message::Survey, message::Surveyed, message::AddWorker,
+      message::Claim, message::Claimed, message::Tidy, message::Tidied, message::StandBy, message::Notice,
+      message::Prepare, message::Reign, message::Enrol, message::Outranked, message::Canvass, message::Vote>
       body;
 
   void serialize(auto& archive) { archive(incarnation, body); }

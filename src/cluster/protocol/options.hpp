@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include <optional>
 #include "base/file.hpp"
 #include "base/time.hpp"
 
@@ -20,6 +21,14 @@ struct RunPolicy {
   bool rebalance = true;               // move work off a partition that keeps the others waiting
 };
 
+struct ListedMachine {
+  std::string destination;  // as ssh takes it
+  std::string name;         // for messages, with its line; no two are alike
+  std::vector<std::string> options;
+
+  void serialize(auto& archive) { archive(destination, name, options); }
+};
+
 struct ClusterOptions {
   uint32_t local = 0;    // start this many workers here; one, if nothing else is asked for
   Path machines;         // or start one by ssh on each machine in this file
@@ -31,6 +40,14 @@ struct ClusterOptions {
   std::string ssh = "ssh";   // the command that reaches a machine, with its options
   std::vector<Path> hidden;  // from guests, besides the output folder, the state and the token file
   RunPolicy policy;
+  std::string standby;  // MACHINE:DIR, where one is started by ssh
+
+  // What a standby has of the coordinator from which it takes over.
+  struct Inheritance {
+    std::string secret;
+    std::vector<ListedMachine> machines;  // whose workers that had started
+  };
+  std::optional<Inheritance> inherited;
 };
 
 }  // namespace slowlight

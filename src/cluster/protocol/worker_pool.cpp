@@ -25,6 +25,7 @@ void WorkerPool::on_message(WorkerId worker, Message message) {
     }
   } else if (auto* hello = std::get_if<message::Hello>(&message.body)) {
     workers_[worker].machine = std::move(hello->machine);
+    if (reign_) send(worker, {.body = *reign_});
     send(worker, {.body = message::Heartbeat{failure_timeout_}});
     if (dismissal_) send(worker, {.body = *dismissal_});
   }
@@ -92,6 +93,11 @@ std::vector<MachineInfo> WorkerPool::machines() const {
   all.reserve(workers_.size());
   for (const auto& [id, member] : workers_) all.push_back(member.machine);
   return all;
+}
+
+void WorkerPool::proclaim(const message::Reign& reign) {
+  reign_ = reign;
+  for (const auto& [id, member] : workers_) send(id, {.body = reign});
 }
 
 void WorkerPool::dismiss(bool success) {

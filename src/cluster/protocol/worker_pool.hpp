@@ -74,6 +74,9 @@ class WorkerPool {
   }
   void send(WorkerId worker, const Message& message) { network_.send(worker, message); }
 
+  // Tells every worker, and before all else any that joins later.
+  void proclaim(const message::Reign& reign);
+
   // Tells every worker to exit, and any that joins later.
   void dismiss(bool success);
 
@@ -90,6 +93,7 @@ class WorkerPool {
   WallDuration since_heartbeat_{};
   std::map<WorkerId, Member> workers_;
   std::set<Borrower*> runs_;  // that hear depots
+  std::optional<message::Reign> reign_;
   std::optional<message::Dismiss> dismissal_;
 };
 

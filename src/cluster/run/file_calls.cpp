@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "base/seconds.hpp"
 #include "cluster/net/event_loop.hpp"
 #include "files/transfer.hpp"
 
@@ -29,15 +30,26 @@ Result FileCalls::call(std::function<Result()> work) {
 }
 
 Bytes FileCalls::answer(const std::shared_ptr<FileStore>& store, ByteView question) {
-  const auto note = [this](ByteView awaited) {
+  const auto note = [this](ByteView awaited, const std::string& complaint = "") {
     const std::lock_guard lock(mutex_);
     question_ = awaited;
+    complaint_ = complaint;
     asked_ = wall_now();
   };
   note(question);
-  Bytes answer = call<Bytes>([store, question = Bytes(question)] { return store->answer(question); });
-  note({});
-  return answer;
+  for (const WallDuration deadline = wall_now() + file_patience_;; store->look_again()) try {
+      Bytes answer = call<Bytes>([store, question = Bytes(question)] { return store->answer(question); });
+      note({});
+      return answer;
+    } catch (const Error& error) {
+      if (file_patience_ == 0s) throw;
+      const std::string complaint = fmt::format(
+          "a guest needs {}, of which this standby has no copy, and no file that is known to be the launch's",
+          store->real_path(decode<Question>(question).path).string());
+      if (is_given_up_ || wall_now() >= deadline) throw Error("{}: {}", complaint, error.what());
+      note(question, fmt::format("{}. Waiting up to {:g} s for it", complaint, to_seconds(file_patience_)));
+      std::this_thread::sleep_for(250ms);
+    }
 }
 
 Pins FileCalls::take_new_pins(const std::shared_ptr<FileStore>& store) {
@@ -46,6 +58,7 @@ Pins FileCalls::take_new_pins(const std::shared_ptr<FileStore>& store) {
 
 std::string FileCalls::hindrance(WallDuration patience) const try {
   const std::lock_guard lock(mutex_);
+  if (!complaint_.empty()) return complaint_;
   if (question_.empty() || wall_now() - asked_ <= patience) return "";
   const std::string path = decode<Question>(question_).path;
   return path.empty() ? "" : fmt::format("a guest waits for {}, whose file system does not answer", path);

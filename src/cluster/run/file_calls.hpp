@@ -14,6 +14,9 @@ namespace slowlight {
 
 class FileCalls {
  public:
+  // A file that cannot be served as the launch would have is waited for that long.
+  explicit FileCalls(WallDuration file_patience) : file_patience_(file_patience) {}
+
   // These block, as FileStore's do. Only one thread asks questions. They throw Error if they are given up.
   Bytes answer(const std::shared_ptr<FileStore>& store, ByteView question);
   Pins take_new_pins(const std::shared_ptr<FileStore>& store);
@@ -28,8 +31,10 @@ class FileCalls {
   template <class Result>
   Result call(std::function<Result()> work);
 
+  WallDuration file_patience_;
   std::atomic<bool> is_given_up_ = false;
   mutable std::mutex mutex_;  // guards the next two
+  std::string complaint_;     // about the file that is waited for
   Bytes question_;            // that is under way
   WallDuration asked_{};
 };

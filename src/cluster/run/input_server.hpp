@@ -11,9 +11,12 @@ namespace slowlight {
 
 class InputServer final : public InputSource {
  public:
-  // Both outlive it.
-  InputServer(OutputFolder& folder, const RunContents& run)
-      : copies_(folder.copies()), files_(run.files()), flows_(run.inputs(), folder.path()) {}
+  // Both outlive it. `file_patience` is as for FileCalls.
+  InputServer(OutputFolder& folder, const RunContents& run, WallDuration file_patience)
+      : copies_(folder.copies()),
+        files_(run.files()),
+        flows_(run.inputs(), folder.path()),
+        file_calls_(file_patience) {}
 
   Bytes inputs_for_workers() override { return flows_.inputs_for_workers(); }
   Bytes answer(ByteView question) override;

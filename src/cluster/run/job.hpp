@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "cluster/inputs/experiment_source.hpp"
+#include "cluster/protocol/outcome.hpp"
 #include "cluster/store/manifest.hpp"
 
 namespace slowlight {
@@ -19,6 +20,8 @@ struct Job {
   bool chooses_workers = false;  // it starts on that many, and then uses as many as is fastest
   bool quiet = false;            // no progress line and no closing table
   WallDuration launched{};       // by wall_now(); zero: when the run begins
+  bool takes_over = false;       // it resumes the copy that this process has made as a standby
+  std::optional<Outcome> ended;  // if so, and only the results are to be written
 };
 
 }  // namespace slowlight

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/inputs/reserve.hpp"
 #include "cluster/monitor/launch_watch.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 
@@ -17,7 +18,7 @@ Run::Run(Surroundings surroundings, Job job)
     : surroundings_(std::move(surroundings)),
       job_(std::move(job)),
       launched_(job_.launched == WallDuration{} ? wall_now() : job_.launched),
-      resumed_folder_(folder_, job_.named_run, surroundings_.state_outlasts_output,
+      resumed_folder_(folder_, job_.named_run, surroundings_.state_outlasts_output && !job_.takes_over,
                       [this](History& history, std::span<ReadableDisk* const> workers, bool may_wait) {
                         contents_.open(history, workers, may_wait, job_);
                         prepare();
@@ -28,30 +29,38 @@ Run::Run(Surroundings surroundings, Job job)
   if (job_.resumes) log_.hold_back();
   auto history = std::make_shared<History>();
   auto has_record = std::make_shared<bool>();
-  auto work = [this, history, has_record] {
+  auto office = std::make_shared<Office>();
+  auto work = [this, history, has_record, office] {
     if (!job_.resumes) {
       *history = create();
       return prepare();
     }
-    if ((*has_record = resumed_folder_.lock()) || surroundings_.state_outlasts_output ||
-        surroundings_.output_holds_state)
-      return;
+    *has_record = resumed_folder_.lock();
+    *office = Office::in(folder_.ledger());
+    if (*has_record || surroundings_.state_outlasts_output || surroundings_.output_holds_state) return;
     throw InputError(
         "{} holds no run. If it was lost, name the workers' state folders with --state, --machines or "
         "--listen, and it is rebuilt from their copies.",
         job_.output.string());
   };
-  executor_.run(JobQueue::kCommit, std::move(work), [this, history, has_record](const JobResult& result) {
+  executor_.run(JobQueue::kCommit, std::move(work), [=, this](const JobResult& result) {
     if (result.error)
       return refuse(early_end_.value_or(Outcome{Status::kRefused, describe_own(result.error)}));
+    open_office(*office);
     if (!job_.resumes) return void(begin(std::move(*history)));
     if (early_end_) return refuse(*early_end_);
-    stage_ = Stage::kAwaitingCopies;
+    stage_ = Stage::kAskingRival;
     if (!*has_record)
       notify(fmt::format("{} holds no run; looking for the workers' copies", job_.output.string()));
-    resumer_.emplace(surroundings_.policy, surroundings_.pool, worker_disks_, executor_, resumed_folder_,
-                     static_cast<Resumer::Listener&>(*this));
+    start_resumer_if_due();
   });
+}
+
+void Run::start_resumer_if_due() {
+  if (stage_ != Stage::kAskingRival || (leader() && leader()->is_asking())) return;
+  stage_ = Stage::kAwaitingCopies;
+  resumer_.emplace(surroundings_.policy, surroundings_.pool, worker_disks_, executor_, resumed_folder_,
+                   static_cast<Resumer::Listener&>(*this));
 }
 
 Notify Run::notifier() {
@@ -72,7 +81,7 @@ History Run::create() {
 
 void Run::prepare() {
   divider_.emplace(contents_.experiment());
-  inputs_.emplace(folder_, contents_);
+  inputs_.emplace(folder_, contents_, job_.takes_over ? surroundings_.policy.join_timeout : 0s);
   folder_.write_roster({.state = job_.resumes ? "recovering" : "starting"});
 }
 
@@ -91,8 +100,9 @@ bool Run::halt() {
     for (const auto& [worker, member] : coordinator_->workers().members())
       lent_[worker] = member.machine.threads;
     coordinator_->end({Status::kAborted, "the workers hold more of the run"});
+    if (leader()) leader()->on_halted();
   }
-  if (coordinator_->phase() != Phase::kEnded || is_writing_) return false;
+  if (coordinator_->phase() != Phase::kEnded || is_writing_ || reserve_ == Reserve::kUnderWay) return false;
   if (coordinator_->has_run()) launched_ = wall_now();
   coordinator_.reset();
   results_.close();
@@ -113,10 +123,17 @@ const History& Run::begin(History history) {
   was_complete_ = history.is_complete();
 
   if (!job_.resumes) begin_results();
-  if (job_.resumes && !was_complete_ && !has_halted_)
-    log_.record(contents_.shown().is_running
+  if (leader()) leader()->on_run_known(history.run.id);
+  if (job_.ended && !was_complete_) {
+    const bool is_behind = job_.ended->status == Status::kComplete;
+    early_end_ = {Status::kAborted,
+                  is_behind ? "the run was over before this standby had all of it" : job_.ended->reason};
+  } else if (job_.resumes && !was_complete_ && !has_halted_) {
+    log_.record(job_.takes_over ? "took over from the coordinator"
+                : contents_.shown().is_running
                     ? "resumed; the last coordinator was lost while the run was under way"
                     : "resumed");
+  }
   log_.release();
   coordinator_.emplace(
       Coordinator::Settings{
@@ -133,8 +150,9 @@ const History& Run::begin(History history) {
           .status_secret = roster_.status_secret(),
           .folder = folder_.path(),
           .may_start = [this] { return !resumer_ || resumer_->may_start(); },
-          .may_forget =
-              [this] { return !resumer_ || (resumer_->all_answered() && !resumed_folder_.shares_state()); },
+          .may_forget = [this] { return !resumer_ || (resumer_->all_answered() && may_forget()); },
+          .leader = leader(),
+          .takes_over = job_.takes_over,
           .own_depot = CheckpointCopier::Own{&folder_.copies(), boot_id(), !surroundings_.workers_are_local},
           .await_room = surroundings_.state_outlasts_output ? std::function<void()>()
                                                             : [this] { folder_.await_room(); },
@@ -221,6 +239,7 @@ void Run::expect(uint32_t workers) {
 void Run::end(Outcome outcome) {
   may_await_room_ = false;
   if (resumer_) resumer_->stop();
+  if (leader() && outcome.status == Status::kInterrupted) leader()->end(outcome);
   if (watch_ && outcome.status == Status::kInterrupted) watch_->stop_waiting();
   if (stage_ == Stage::kHalting) {
     stage_ = Stage::kRunning;
@@ -232,6 +251,9 @@ void Run::end(Outcome outcome) {
 
 void Run::tick(WallDuration elapsed) {
   if (outcome_) return;
+  if (standby_) standby_->tick(elapsed);
+  if (stage_ == Stage::kAskingRival && early_end_) return refuse(*early_end_);
+  start_resumer_if_due();
   if (resumer_) resumer_->tick(elapsed);
   if (stage_ == Stage::kAwaitingCopies && early_end_ && resumer_->is_quiet()) {
     stage_ = Stage::kConcluding;
@@ -250,7 +272,9 @@ void Run::tick(WallDuration elapsed) {
   complete_for_ += elapsed;
   if (coordinator_->phase() == Phase::kEnded && !awaits_copies()) {
     if (resumer_) resumer_->stop();
-    if (!is_writing_ && (!resumer_ || resumer_->is_quiet())) return conclude();
+    if (leader()) leader()->end(verdict_.value_or(coordinator_->outcome()));
+    const bool awaits_standby = reserve_ == Reserve::kUnderWay || (leader() && leader()->has_standby());
+    if (!is_writing_ && !awaits_standby && (!resumer_ || resumer_->is_quiet())) return conclude();
   }
   roster_.update(*coordinator_, lack_of_room_.empty() ? inputs_->hindrance() : lack_of_room_);
   if (!job_.quiet && surroundings_.progress.is_due()) {
@@ -291,13 +315,14 @@ void Run::leave(const Outcome& outcome) {
   const RunId run = coordinator_ ? coordinator_->history().run.id : 0;
   const bool forgets = coordinator_ && outcome.ends_for_good();
   // A resumed run may have left state on machines that it no longer has.
-  if (forgets && resumer_ && !resumed_folder_.shares_state()) {
+  if (forgets && resumer_ && may_forget()) {
     for (const WorkerId worker : resumer_->answered())
       surroundings_.pool.send(worker, {.body = message::Forget{run}});
   }
   const auto tidy = [this, forgets, run] {
     folder_.check_in_place();
     if (forgets) folder_.copies().remove(RunFolder(run).root());
+    if (forgets) remove_reserve(folder_.ledger());
   };
   const auto close = [this, outcome](const JobResult&) {
     if (outcome.status == Status::kRefused) return refuse(outcome);

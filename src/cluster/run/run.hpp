@@ -14,6 +14,7 @@
 #include "cluster/run/input_server.hpp"
 #include "cluster/run/resumed_folder.hpp"
 #include "cluster/run/roster_writer.hpp"
+#include "cluster/run/standby_link.hpp"
 
 namespace slowlight {
 
@@ -32,6 +33,8 @@ class Run final : private Resumer::Listener {
     bool output_holds_state = false;  // of an earlier local run
     bool workers_are_local = false;
     std::function<Latecomers()> latecomers;
+    bool token_is_new = false;
+    Charter charter;
   };
 
   Run(Surroundings surroundings, Job job);
@@ -47,15 +50,20 @@ class Run final : private Resumer::Listener {
   // Once the folder is open. There is none while it takes a longer history from the workers.
   Coordinator* coordinator() { return coordinator_ && stage_ != Stage::kHalting ? &*coordinator_ : nullptr; }
 
+  // Once the folder is open, if the run is alone.
+  StandbyLink* standby_link() { return standby_.get(); }
+  Leader* leader() const { return standby_ ? &standby_->leader() : nullptr; }
+
   // Once it is set, the run may be destroyed.
   const std::optional<Outcome>& outcome() const { return outcome_; }
 
  private:
-  enum class Stage : uint8_t { kOpening, kAwaitingCopies, kRunning, kHalting, kConcluding };
+  enum class Stage : uint8_t { kOpening, kAskingRival, kAwaitingCopies, kRunning, kHalting, kConcluding };
 
   Notify notifier();
   History create();
   void prepare();
+  void start_resumer_if_due();
   bool awaits_copies() const;
   void begin_results();
   void begin_results_if_due();
@@ -65,6 +73,11 @@ class Run final : private Resumer::Listener {
   void conclude();
   void leave(const Outcome& outcome);
   void refuse(Outcome outcome);
+
+  // run_standby.cpp
+  void open_office(const Office& office);
+  bool is_ready_for_standby();
+  bool may_forget() const;
 
   const History& begin(History history) override;
   uint32_t nonce() const override { return coordinator_->incarnation().nonce; }
@@ -90,6 +103,8 @@ class Run final : private Resumer::Listener {
   std::string lack_of_room_;  // in the output folder, while the run waits for some
   WallDuration without_room_{};
   bool may_await_room_ = true;
+  enum class Reserve : uint8_t { kNone, kUnderWay, kStored };
+  Reserve reserve_ = Reserve::kNone;
   std::optional<Outcome> early_end_;  // while there was no coordinator
   std::optional<Outcome> verdict_;    // of the resumer, which overrules the coordinator's
   std::optional<Outcome> outcome_;
@@ -104,6 +119,7 @@ class Run final : private Resumer::Listener {
   std::optional<DiskWatch> watch_;
   std::optional<Divider> divider_;
   std::optional<InputServer> inputs_;
+  std::unique_ptr<StandbyLink> standby_;
   std::optional<Coordinator> coordinator_;
   std::optional<Resumer> resumer_;  // if it resumes
   ThreadExecutor executor_;         // last, so that its threads end before what they use

@@ -3,6 +3,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "cluster/inputs/reserve.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/protocol/resumer.hpp"
 #include "cluster/store/ledger.hpp"
@@ -40,7 +41,7 @@ History RunContents::create(LoadedExperiment loaded) {
   folder_.mark().note_storing_files();
   std::vector<std::string> hidden = hidden_;
   hidden.push_back(path_);
-  inputs_.policy = loaded.policy(std::move(hidden));
+  policy_ = inputs_.policy = loaded.policy(std::move(hidden));
   files_ = loaded.open_files(inputs_.policy, path_ / kLedgerFolder / kBlobFolder, notify_);
   inputs_.experiment = std::move(loaded.experiment);
   inputs_.description = to_yaml(inputs_.experiment, hash_programs(loaded.program_hashes));
@@ -102,7 +103,9 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
                            inputs_.policy.programs.end());
   policy.hidden.insert(policy.hidden.end(), hidden_.begin(), hidden_.end());
   policy.hidden.push_back(path_);
-  files_ = std::make_unique<FileStore>(policy, path_ / kLedgerFolder / kBlobFolder, history.pins(),
+  policy_ = policy;
+  files_ = std::make_unique<FileStore>(policy, path_ / kLedgerFolder / kBlobFolder,
+                                       pins_with_reserve(folder_.ledger(), history),
                                        today ? today->originals : nullptr);
   files_->on_fresh(warner_of_fresh_files(notify_));
   bool is_lacking = false;

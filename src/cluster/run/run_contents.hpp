@@ -45,6 +45,7 @@ class RunContents {
   const RunInputs& inputs() const { return inputs_; }
   const Experiment& experiment() const { return inputs_.experiment; }
   const std::shared_ptr<FileStore>& files() const { return files_; }
+  const FilePolicy& policy() const { return policy_; }  // of those files
   const Shown& shown() const { return shown_; }
   uint32_t model() const { return model_; }  // of the epochs that it held
   // Whether hosts/ may hold files of epochs that committed/ lacks.
@@ -63,6 +64,7 @@ class RunContents {
   RunId run_ = 0;
   RunInputs inputs_;
   std::shared_ptr<FileStore> files_;
+  FilePolicy policy_;
   Shown shown_;
   uint32_t model_ = kModel;
   bool may_hold_leftovers_ = false;

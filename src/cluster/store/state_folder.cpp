@@ -70,11 +70,11 @@ std::vector<RunId> RunFolder::list(ReadableDisk& state) {
 // Making or removing it may have been cut short.
 bool RunFolder::is_ours(ReadableDisk& state) const {
   const std::vector<std::string> names = state.list(root_);
-  const std::vector<std::string> own = {record(), blobs(),    flows(),       manifests(),
-                                        places(), segments(), checkpoints(), pages()};
+  const std::vector<std::string> own = {record(),   blobs(),       flows(), manifests(), places(),
+                                        segments(), checkpoints(), pages(), term()};
   const auto is_own = [&](const std::string& name) {
     return std::ranges::count(own, root_ + '/' + name) > 0 ||
-           (name.starts_with("run") && NewFile::is_unfinished(name));
+           ((name.starts_with("run") || name.starts_with("term")) && NewFile::is_unfinished(name));
   };
   // The names alone are common words. A user's folder has only some of them, and other files in those.
   const auto is_there = [&](const std::string& path) {

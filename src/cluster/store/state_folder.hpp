@@ -3,6 +3,7 @@
 //   id                              tells disks apart, so that copies go to different ones
 //   run-ID/run                      the run's record         } on the two workers that keep them
 //   run-ID/manifests/EPOCH-...-N    N manifests from there   }
+//   run-ID/term                     the highest that it has seen, if the run has had a standby
 //   run-ID/places/                  the output folders that it has had, and other runs that have had them
 //   run-ID/segments/EPOCH-...-N     what partition N did in an epoch
 //   run-ID/checkpoints/EPOCH-...-N  part N of a checkpoint: its own, or a neighbour's
@@ -10,8 +11,8 @@
 //   run-ID/files/                   the files that guests read
 //   run-ID/flows/                   pieces of a list of flows
 //
-// No file ever changes, and names hold their incarnation. So workers may share one folder, and a machine that
-// comes back with an old disk has nothing that could be mistaken for the present.
+// No other file changes, and names hold their incarnation. So workers may share one folder, and a machine
+// that comes back with an old disk has nothing that could be mistaken for the present.
 #pragma once
 
 #include <cstdint>
@@ -59,6 +60,7 @@ class RunFolder {
 
   const std::string& root() const { return root_; }
   std::string record() const { return root_ + "/run"; }
+  std::string term() const { return root_ + "/term"; }
   std::string blobs() const;
   std::string flows() const { return root_ + "/flows"; }
   std::string manifests() const { return root_ + "/manifests"; }

@@ -1,7 +1,6 @@
 #include "cluster/worker/worker_process.hpp"
 
 #include <malloc.h>
-#include <poll.h>
 #include <sys/prctl.h>
 
 #include <algorithm>
@@ -12,9 +11,12 @@
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/monitor/status.hpp"
 #include "cluster/net/console.hpp"
+#include "cluster/net/login.hpp"
+#include "cluster/net/seeker.hpp"
 #include "cluster/net/token_source.hpp"
 #include "cluster/schedule/sharing.hpp"
 #include "cluster/store/local_disk.hpp"
+#include "cluster/worker/allegiance.hpp"
 #include "cluster/worker/claim.hpp"
 #include "cluster/worker/partition_session.hpp"
 #include "cluster/worker/siblings.hpp"
@@ -26,8 +28,6 @@ namespace slowlight {
 namespace {
 
 constexpr WallDuration kTick = 50ms;
-constexpr WallDuration kJoinInterval = 200ms;
-constexpr WallDuration kDialPatience = 3s;
 
 class WorkerProcess final : private Worker::Machine {
  public:
@@ -55,6 +55,7 @@ class WorkerProcess final : private Worker::Machine {
     } else if (!options.advertise.empty()) {
       listen({transport::kEveryAddress, 0});
     }
+    if (!options.or_join.empty()) allegiance_.add_heir(transport::NetAddress::parse(options.or_join));
     await_signal();
     join();
   }
@@ -94,7 +95,8 @@ class WorkerProcess final : private Worker::Machine {
   }
 
   void tick(WallDuration elapsed) {
-    if (pollfd input{STDIN_FILENO, POLLIN}; options_.launched && poll(&input, 1, 0) > 0) die();
+    if (options_.launched && has_login_ended() && !allegiance_.outlives_login(worker_, elapsed)) die();
+    if (allegiance_.is_to_leave(elapsed)) lose_coordinator("another has taken its run over");
     worker_.tick(elapsed);
     siblings_.reap();
     patience_ = worker_.failure_timeout();
@@ -106,6 +108,7 @@ class WorkerProcess final : private Worker::Machine {
     }
     if (watch_.hangs()) return stand_aside(elapsed);
     if (joined_ || error_) return;
+    for (const std::string& heir : allegiance_.heirs()) seeker_.dial(transport::NetAddress::parse(heir));
     if ((alone_ += elapsed) > options_.join_timeout) {
       if (was_hung_up_on_ && !has_joined_) {
         return give_up(InputError(
@@ -135,24 +138,36 @@ class WorkerProcess final : private Worker::Machine {
   void join() {
     dialed_ = wall_now();
     coordinator_ = std::make_shared<transport::Connection>(io_.get_executor());
-    coordinator_->handlers = {
-        .on_established = [this] { on_joined(); },
-        .on_heard = [this] { worker_.on_heard(); },
-        .on_message = [this](const Bytes& bytes) { on_message(decode<Message>(bytes)); },
-        .on_closed =
-            [this](const std::string& cause, bool refused) {
-              const bool was_joined = joined_;
-              was_hung_up_on_ |= coordinator_->remote().port() != 0;
-              disconnect(cause);
-              if (was_joined) worker_.on_disconnected();
-              // One that was accepted before has state worth keeping at hand, so it keeps trying.
-              if (refused && !has_joined_ && !error_)
-                give_up(InputError("cannot join {}: {}", options_.join, cause));
-            }};
+    coordinator_->handlers.on_established = [this] { on_joined(coordinator_address_); };
+    hear_coordinator();
     coordinator_->dial(coordinator_address_, transport::Service::kJoin, token_, kDialPatience);
   }
 
+  void on_heir(const transport::ConnectionPtr& connection, const transport::NetAddress& address) {
+    if (const auto attempt = std::exchange(coordinator_, connection)) attempt->close();
+    hear_coordinator();
+    on_joined(address);
+  }
+
+  void hear_coordinator() {
+    coordinator_->handlers.on_heard = [this] { worker_.on_heard(); };
+    coordinator_->handlers.on_message = [this](const Bytes& bytes) { on_message(decode<Message>(bytes)); };
+    coordinator_->handlers.on_closed = [this](const std::string& cause, bool refused) {
+      was_hung_up_on_ |= coordinator_->remote().port() != 0;
+      lose_coordinator(cause);
+      // One that was accepted before has state worth keeping at hand, so it keeps trying.
+      if (refused && !has_joined_ && !error_) give_up(InputError("cannot join {}: {}", options_.join, cause));
+    };
+  }
+
+  void lose_coordinator(const std::string& cause) {
+    const bool was_joined = joined_;
+    disconnect(cause);
+    if (was_joined) worker_.on_disconnected();
+  }
+
   void on_message(Message message) {
+    if (!allegiance_.admit(message)) return;
     const auto& body = message.body;
     if (std::holds_alternative<message::Survey>(body)) survey();
     if (std::holds_alternative<message::AddWorker>(body)) siblings_.add();
@@ -178,10 +193,12 @@ class WorkerProcess final : private Worker::Machine {
                      [this, answer](const JobResult&) { send({.body = std::move(*answer)}); });
   }
 
-  void on_joined() {
+  void on_joined(const transport::NetAddress& address) {
+    seeker_.stop();
+    allegiance_.on_connected(address);
     // Other machines may join too, and then need to reach this one as they reach the coordinator.
-    const bool is_beside_it = coordinator_->local().address().is_loopback() &&
-                              transport::is_served_widely(coordinator_address_.port);
+    const bool is_beside_it =
+        coordinator_->local().address().is_loopback() && transport::is_served_widely(address.port);
     const std::string local =
         is_beside_it ? kCoordinatorsMachine : coordinator_->local().address().to_string();
     // The machine may have come back with another address.
@@ -200,14 +217,11 @@ class WorkerProcess final : private Worker::Machine {
     for (const std::string& host :
          own.host == kCoordinatorsMachine ? transport::own_addresses() : std::vector{own.host})
       aliases.push_back(transport::NetAddress{host, own.port}.text());
-    if (const std::string& name = options_.advertise; !name.empty()) {
-      own = transport::NetAddress::has_port(name) ? transport::NetAddress::parse(name)
-                                                  : transport::NetAddress{name, own.port};
-    }
+    if (!options_.advertise.empty()) own = advertised(options_.advertise, own.port);
     joined_ = has_joined_ = true;
     has_left_ = false;
     alone_ = {};
-    log(fmt::format("joined {} as {}, with its state in {}", options_.join, own.text(), state_.string()));
+    log(fmt::format("joined {} as {}, with its state in {}", address.text(), own.text(), state_.string()));
     std::erase(aliases, own.text());
     worker_.on_connected(own.text(), std::move(aliases));
   }
@@ -243,6 +257,8 @@ class WorkerProcess final : private Worker::Machine {
       return links ? links->offer(*link, *connection) : connection->close();
     }
     if (const auto* echo = std::get_if<request::Echo>(&request)) return connection->send(echo->bytes);
+    if (const auto* canvass = std::get_if<message::Canvass>(&request))
+      return connection->send(encode(allegiance_.answer_standby(*canvass)));
     auto answer = std::make_shared<Bytes>();
     disk_server_.run([this, answer, request] { *answer = serve_disk(disk_, request); },
                      [answer, connection](const JobResult&) { connection->send(std::move(*answer)); });
@@ -259,6 +275,7 @@ class WorkerProcess final : private Worker::Machine {
       log(fmt::format("waiting for a coordinator at {}: {}", options_.join, cause));
     }
     last_cause_ = cause;
+    allegiance_.on_disconnected();
     claim_.release();
     use_.begin();
     std::exchange(coordinator_, nullptr)->close();
@@ -278,7 +295,7 @@ class WorkerProcess final : private Worker::Machine {
         briefing,
         MeshLinks::Settings{incarnation, partition, briefing.addresses, worker_.failure_timeout(),
                             [this](const std::exception_ptr& error) { worker_.on_error(error); }, datagrams_,
-                            coordinator_address_.host});
+                            allegiance_.coordinator_host()});
     links_ = session->links();
     return session;
   }
@@ -290,13 +307,14 @@ class WorkerProcess final : private Worker::Machine {
   void forget_inputs() override { inputs_.clear(); }
 
   void probe(const std::string& address, std::function<void()> reached) override {
-    probe_peer(io_, locate(address, coordinator_address_.host), token_, worker_.failure_timeout(),
+    probe_peer(io_, locate(address, allegiance_.coordinator_host()), token_, worker_.failure_timeout(),
                std::move(reached));
   }
 
   std::unique_ptr<ReadableDisk> reach(const std::string& address,
                                       const std::atomic<bool>& cancelled) override {
-    return std::make_unique<RemoteDisk>(address, token_, patience_, cancelled, coordinator_address_.host);
+    return std::make_unique<RemoteDisk>(address, token_, patience_, cancelled,
+                                        allegiance_.coordinator_host());
   }
 
   void exit(bool success) override {
@@ -322,6 +340,9 @@ class WorkerProcess final : private Worker::Machine {
       io_};  // apart from the job queues, in which this worker may be waiting for the asker's disk
   DiskWatch watch_{io_, disk_};
   Worker worker_;
+  Allegiance allegiance_{disk_, executor_, coordinator_address_,
+                         [this](const Message& reply) { send(reply); }};
+  Seeker seeker_{io_, transport::Service::kJoin, token_, {std::bind_front(&WorkerProcess::on_heir, this)}};
   StateUse use_{disk_};
   MachineClaim claim_;
   Ticker ticker_{io_, kTick, [this](WallDuration elapsed) { tick(elapsed); }};
@@ -348,8 +369,7 @@ class WorkerProcess final : private Worker::Machine {
 }  // namespace
 
 bool run_worker(WorkerOptions options) {
-  if (!options.shipped.empty() && unlink(options.shipped.c_str()) == 0)
-    rmdir(options.shipped.parent_path().c_str());
+  remove_shipped(options.shipped);
   if (options.family == 0) options.family = random_word();
   prctl(PR_SET_NAME, "slowlight");  // a launcher starts it as /proc/self/exe
   raise_soft_limit(RLIMIT_NOFILE);

@@ -9,6 +9,7 @@ namespace slowlight {
 
 struct WorkerOptions {
   std::string join;
+  std::string or_join;    // a standby that may have taken over
   std::string listen;     // empty: a free port, on the address from which it reaches the coordinator
   std::string advertise;  // NAME or NAME:PORT
   Path state;             // empty: the default

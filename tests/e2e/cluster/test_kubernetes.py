@@ -26,7 +26,7 @@ class Node:
     def __init__(self, lab, network):
         self.lab, self.network = lab, network
         self.commands, self.containers = {}, {}
-        (lab.path / "hosts").write_text("127.0.0.1 localhost slowlight\n")
+        (lab.path / "hosts").write_text("127.0.0.1 localhost slowlight slowlight-standby\n")
 
     def add(self, name, job, image=()):
         container, = JOBS[job]["template"]["spec"]["containers"]
@@ -66,19 +66,34 @@ def node(lab):
         yield Node(lab, f"/proc/{holder.pid}/ns/net")
 
 
-def test_the_pods_finish_a_run_although_the_head_is_evicted(lab, node, expected):
+@pytest.fixture
+def output(lab, node):
+    """Of a run that is under way."""
     (lab.inputs / "experiment.yaml").write_text(yaml.safe_dump(loaded(dilation=1000)))
     for index in range(JOBS["slowlight-workers"]["parallelism"]):
         node.add(f"worker{index}", "slowlight-workers")
     image = [(path, path) for path in ("/usr", "/bin", "/lib", "/lib64", BUILD)]
     node.add("head", "slowlight-head", [*image, (lab.inputs, "/experiment")])
+    node.add("standby", "slowlight-standby", [*image, (lab.inputs, "/experiment")])
     output = Output(lab.path / "head/out")
 
     def has_progress():
         assert node.containers["head"].poll() is None, (lab.path / "process-head.log").read_text()
-        return output.virtual_ns > MS / 10
+        return output.virtual_ns > MS / 10 and "is following" in events(output)
 
     wait_until(has_progress)
+    return output
+
+
+def test_the_standby_finishes_the_run_if_the_head_s_node_is_lost(lab, node, output, expected):
+    for name in ("head", "worker0"):
+        node.containers[name].kill()
+    node.add("replacement", "slowlight-workers")
+    assert_whole(Output(lab.path / "standby/out"), expected, node.containers["standby"])
+    assert node.containers["replacement"].wait(PATIENCE_S) == 0
+
+
+def test_the_pods_finish_a_run_although_the_head_is_evicted(node, output, expected):
     os.kill(children_of(node.containers["head"].pid)[0], signal.SIGTERM)
     assert node.containers["head"].wait(PATIENCE_S) == 1
     restarts = []
@@ -97,7 +112,8 @@ def test_a_worker_that_leaves_on_notice_is_no_success_of_its_job(lab):
     """After one success, a job replaces no pod."""
     container, = JOBS["slowlight-workers"]["template"]["spec"]["containers"]
     machines = Machines(lab)
-    here = {"slowlight:7000": machines.address, "/state": machines.disk(0)}
+    here = {"slowlight:7000": machines.address, "slowlight-standby:7001": machines.address,
+            "/state": machines.disk(0)}
     worker = lab.spawn(*(here.get(word, word) for word in container["command"][1:]), env=WITH_TOKEN)
     output = machines.start(loaded(dilation=100_000), 1, alone=True)
     await_progress(output, 1)

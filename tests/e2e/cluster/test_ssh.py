@@ -1,5 +1,6 @@
 """--machines, against an sshd that the test starts on loopback, with its own keys and no other users."""
 import getpass
+import glob
 import os
 import pwd
 import signal
@@ -9,8 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import PATIENCE_S, wait_until
-from machines import BRISK, MS, assert_whole, await_progress, family, free_port, is_alive, kill, loaded
+from harness import PATIENCE_S, Output, wait_until
+from machines import (BRISK, MS, assert_whole, await_progress, events, family, free_port, is_alive, kill,
+                      loaded, results, status, while_alive)
 
 pytest_plugins = ["machines"]
 SSHD = Path("/usr/sbin/sshd")
@@ -75,3 +77,51 @@ def test_a_machine_that_cannot_be_reached_is_named(lab, ssh):
     output = lab.run(loaded(), *ssh, status=2)
     assert "cannot start the worker on no-such-user@localhost" in output.process.stderr
     assert not output.path.exists()
+
+
+def shipped(lab):
+    """The processes that this test's logins have started."""
+    def is_ours(link):
+        try:
+            return os.readlink(link).startswith(str(lab.path / "ssh" / "tmp"))
+        except OSError:
+            return False
+    return [int(link.parent.name) for link in map(Path, glob.glob("/proc/[0-9]*/exe")) if is_ours(link)]
+
+
+@pytest.fixture
+def followed(lab, ssh):
+    """The folders of a run and of its standby."""
+    output = lab.start(loaded(dilation=1500), *ssh, "--workers", 3, "--failure-timeout", "4s",
+                       "--join-timeout", "60s", "--standby", f"localhost:{lab.path}/a copy")
+    while_alive(output, lambda: "is following" in events(output))
+    await_progress(output, status(output)["committed_ns"] + MS // 2)
+    return output, Output(lab.path / "a copy")
+
+
+def test_a_standby_keeps_the_workers_of_a_lost_launcher_and_starts_a_lost_one_again(lab, followed, expected):
+    output, copy = followed
+    pids = await_progress(output, 0)
+    output.process.kill()
+    wait_until(lambda: "new progress" in events(copy))
+    assert {partition["pid"] for partition in status(copy)["partitions"]} == set(pids)
+    kill(pids[0])
+    wait_until(lambda: not shipped(lab))
+    assert results(copy) == expected
+    assert copy.summary["recoveries"] == 2 and copy.summary["partitions"] == 3
+
+
+def test_ctrl_c_ends_the_standby_and_the_workers(lab, followed):
+    output, copy = followed
+    output.process.send_signal(signal.SIGINT)
+    assert output.process.wait(PATIENCE_S) == 1
+    wait_until(lambda: not shipped(lab))
+    assert "SIGINT" in copy.summary["reason"] and "took over" not in events(copy)
+
+
+def test_a_standby_that_cannot_start_is_named(lab, ssh, expected):
+    assert "MACHINE:DIR" in lab.run(loaded(), *ssh, "--standby", "localhost", status=2).process.stderr
+    output = lab.run(loaded(), *ssh, "--standby", f"localhost:{lab.path}/ssh")
+    assert "holds other files" in output.process.stderr
+    assert "cannot start the standby" in output.process.stderr
+    assert results(output) == expected

@@ -1,0 +1,65 @@
+// What workers are told and asked in a run that has a standby. See journal/the-standby.md.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/store/manifest.hpp"
+
+namespace slowlight {
+
+// One coordinator's time with a run. The number is zero until the run has had a standby.
+struct Term {
+  using Plain = void;
+  RunId run = 0;
+  uint32_t number = 0;
+  uint32_t nonce = 0;  // random, since two that cannot see each other may pick one number
+
+  bool operator==(const Term&) const = default;
+  bool outranks(Term other) const {
+    return run == other.run && std::pair(number, nonce) > std::pair(other.number, other.nonce);
+  }
+};
+
+using VoterId = uint64_t;  // one life of a worker's process
+using PactId = uint64_t;
+
+enum class Side : uint8_t { kNeither, kCoordinator, kStandby };
+
+namespace message {
+
+// It covers all later messages on the connection. Answered by Enrol.
+struct Reign {
+  Term term;
+  std::string heir;  // where else to look for a coordinator; may be empty
+  void serialize(auto& archive) { archive(term, heir); }
+};
+
+struct Enrol {
+  VoterId voter = 0;
+  void serialize(auto& archive) { archive(voter); }
+};
+
+// The message was ignored.
+struct Outranked {
+  Term by;
+  void serialize(auto& archive) { archive(by); }
+};
+
+// Answered by Vote. A standby sends it to the worker's own port, and without a pact once it has won.
+struct Canvass {
+  Term term;
+  std::optional<PactId> pact;
+  void serialize(auto& archive) { archive(term, pact); }
+};
+
+struct Vote {
+  VoterId voter = 0;
+  Term term;  // the highest that it knows
+  std::optional<PactId> pact;
+  Side side = Side::kNeither;
+  void serialize(auto& archive) { archive(voter, term, pact, side); }
+};
+
+}  // namespace message
+}  // namespace slowlight

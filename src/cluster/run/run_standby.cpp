@@ -1,0 +1,47 @@
+// What a run does for the sake of a standby.
+#include "cluster/inputs/reserve.hpp"
+#include "cluster/run/run.hpp"
+
+namespace slowlight {
+
+void Run::open_office(const Office& office) {
+  if (!surroundings_.alone || job_.ended || !job_.repeats.empty()) return;
+  using enum Leader::Origin;
+  const Leader::Origin origin = job_.takes_over ? kTakeover : job_.resumes ? kResume : kLaunch;
+  standby_ = std::make_unique<StandbyLink>(
+      StandbyLink::Surroundings{surroundings_.io, surroundings_.token, surroundings_.token_is_new,
+                                folder_.ledger(), surroundings_.pool, executor_},
+      StandbyLink::Handlers{
+          .notify = std::bind_front(&Run::notify, this),
+          .call_roll = [this] { coordinator() ? coordinator()->regather() : void(); },
+          .stand_down =
+              [this](const std::string& reason) {
+                end({coordinator_ || has_halted_ ? Outcome::Status::kAborted : Outcome::Status::kRefused,
+                     reason});
+              },
+          .is_ready = std::bind_front(&Run::is_ready_for_standby, this)},
+      surroundings_.charter, origin, office);
+}
+
+bool Run::is_ready_for_standby() {
+  if (stage_ != Stage::kRunning || is_ending()) return false;
+  if ((job_.resumes && !has_run()) || !coordinator()->history().unproven.empty()) return false;
+  if (reserve_ == Reserve::kNone) {
+    reserve_ = Reserve::kUnderWay;
+    executor_.run(
+        JobQueue::kCopies, [this, policy = contents_.policy()] { store_reserve(folder_.ledger(), policy); },
+        [this](const JobResult& result) {
+          reserve_ = Reserve::kStored;
+          if (result.error)
+            notify("the standby gets no files that are yet to be read: " + describe(result.error));
+        });
+  }
+  return reserve_ == Reserve::kStored;
+}
+
+// An earlier coordinator that is known to be there will want the workers' copies for its `resume`.
+bool Run::may_forget() const {
+  return !resumed_folder_.shares_state() && !(job_.takes_over && leader() && leader()->has_met_predecessor());
+}
+
+}  // namespace slowlight

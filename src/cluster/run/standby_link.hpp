@@ -1,0 +1,59 @@
+// A run's Leader on the real network: the standby's connection, and the questions to a rival.
+#pragma once
+
+#include <asio/io_context.hpp>
+
+#include "cluster/standby/leader.hpp"
+#include "transport/connection.hpp"
+
+namespace slowlight {
+
+class StandbyLink final : private Leader::Listener {
+ public:
+  struct Surroundings {
+    asio::io_context& io;
+    const transport::Token& token;
+    bool token_is_new = false;  // so a rival from before this process can only refuse it
+    Disk& ledger;
+    WorkerPool& pool;
+    Executor& executor;
+  };
+
+  // As Leader::Listener's, and `is_ready` as in Leader::objection_to().
+  struct Handlers {
+    std::function<void(const std::string&)> notify;
+    std::function<void()> call_roll;
+    std::function<void(const std::string&)> stand_down;
+    std::function<bool()> is_ready;
+  };
+
+  StandbyLink(Surroundings surroundings, Handlers handlers, Charter charter, Leader::Origin origin,
+              Office office);
+  ~StandbyLink() override;
+
+  Leader& leader() { return leader_; }
+  const Leader& leader() const { return leader_; }
+
+  // Returns the answer, unless the connection is that of the standby.
+  std::optional<Note> on_caller(const transport::ConnectionPtr& connection, const Note& note);
+  void tick(WallDuration elapsed);
+
+ private:
+  void ask_rival();
+  void on_rivals_answer(Term term);
+
+  void send(const Note& note) override { standby_->send(encode(note)); }
+  void hang_up() override { std::exchange(standby_, nullptr)->close(); }
+  void notify(const std::string& text) override { handlers_.notify(text); }
+  void call_roll() override { handlers_.call_roll(); }
+  void stand_down(const std::string& reason) override { handlers_.stand_down(reason); }
+
+  Surroundings surroundings_;
+  Handlers handlers_;
+  Leader leader_;
+  transport::ConnectionPtr standby_;
+  transport::ConnectionPtr rival_;
+  WallDuration until_question_{};  // or until that under way is given up
+};
+
+}  // namespace slowlight

@@ -1,0 +1,111 @@
+#include "cluster/standby/ledger_copy.hpp"
+
+#include <algorithm>
+
+#include "cluster/inputs/reserve.hpp"
+#include "cluster/inputs/stored_inputs.hpp"
+#include "cluster/store/ledger.hpp"
+#include "files/blob_folder.hpp"
+
+namespace slowlight {
+namespace {
+
+// A heartbeat may have to wait behind a batch, and each file costs two syncs.
+constexpr size_t kBatchBytesMax = 1 << 20;
+constexpr size_t kBatchFilesMax = 32;
+
+// Two histories of one run may differ in these.
+bool is_chain_record(const std::string& name) {
+  return name.ends_with(".manifest") || name.ends_with(".replaced");
+}
+
+// Each after what it refers to, except that the run's record first says whose they are.
+std::vector<std::string> copied_files(ReadableDisk& ledger) {
+  std::vector<std::string> names = ledger.list("");
+  std::ranges::sort(names);
+  std::vector<std::string> files;
+  const auto add = [&](std::string_view ending) {
+    std::ranges::copy_if(names, std::back_inserter(files),
+                         [&](const std::string& name) { return name.ends_with(ending); });
+  };
+  for (const char* name : {kRunFile, kElsewhereFile, kAnswersFile}) add(name);
+  for (const std::string& name : ledger.list(kBlobFolder)) {
+    if (blob_named(name)) files.push_back(fmt::format("{}/{}", kBlobFolder, name));
+  }
+  for (const char* ending : {kUnreadFile, ".incarnation", ".segments", ".replaced", ".manifest"}) add(ending);
+  return files;
+}
+
+}  // namespace
+
+void LedgerSender::add_missing() {
+  for (const auto& [name, sum] : theirs_) {
+    if (is_chain_record(name) && checksum(ledger_.read_or_none(name)) != sum) {
+      set_aside_.push_back(name);
+    } else {
+      given_.insert(name);
+    }
+  }
+  theirs_.clear();
+  std::ranges::reverse(set_aside_);  // so that no gap arises
+  for (const std::string& name : copied_files(ledger_)) {
+    if (given_.insert(name).second) queue_.push_back({name});
+  }
+}
+
+void LedgerSender::add_epoch(const Manifest& manifest, Bytes segments) {
+  for (const BlobId blob : blobs_of(manifest.pins)) {
+    const std::string name = fmt::format("{}/{}", kBlobFolder, blob.name().data());
+    if (given_.insert(name).second) queue_.push_back({name});
+  }
+  queue_.push_back({segments_file(manifest), std::move(segments)});
+  queue_.push_back({manifest_file(manifest.epoch), seal(encode(manifest))});
+}
+
+note::Files LedgerSender::take_batch() {
+  note::Files batch{std::exchange(set_aside_, {})};
+  for (size_t room = kBatchBytesMax; room > 0 && batch.pieces.size() < kBatchFilesMax && has_more();) {
+    File& file = queue_.front();
+    auto bytes = file.bytes ? file.bytes->substr(file.sent, room) : ledger_.read(file.name, file.sent, room);
+    if (!bytes) throw Error("{}/{} has gone", kLedgerFolder, file.name);
+    const bool is_last = bytes->size() < room;
+    file.sent += bytes->size();
+    room -= bytes->size();
+    batch.pieces.push_back({file.name, std::move(*bytes), is_last});
+    if (is_last) queue_.pop_front();
+  }
+  return batch;
+}
+
+note::Holds LedgerReceiver::begin() {
+  file_.reset();
+  // An earlier process may have died between a rename and its sync.
+  make_durable_folder(ledger_, kBlobFolder);
+  ledger_.sync(kBlobFolder);
+  note::Holds holds;
+  for (const std::string& name : copied_files(ledger_))
+    holds.files[name] = is_chain_record(name) ? checksum(ledger_.read_or_none(name)) : 0;
+  return holds;
+}
+
+void LedgerReceiver::set_aside(const std::string& name) {
+  const auto bytes = ledger_.read_whole(name);
+  if (!bytes) return;
+  if (!ledger_.rename(name, fmt::format("{}.{:x}.aside", name, checksum(*bytes)))) ledger_.remove(name);
+  ledger_.sync("");
+}
+
+void LedgerReceiver::store(const note::Files& files) {
+  for (const std::string& name : files.set_aside) set_aside(name);
+  for (const auto& [name, bytes, is_last] : files.pieces) {
+    if (name.starts_with('/') || name.find("..") != name.npos) throw Error("{} is no file of a run", name);
+    if (!file_) file_.emplace(ledger_, name);
+    file_->append(bytes);
+    if (!is_last) continue;
+    if (is_chain_record(name)) set_aside(name);  // of an epoch that the coordinator gave up
+    file_->finish();
+    file_.reset();
+  }
+}
+
+}  // namespace slowlight

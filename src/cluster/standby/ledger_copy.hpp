@@ -1,0 +1,54 @@
+// Copies a ledger to a standby's, file by file. The calls block.
+#pragma once
+
+#include <deque>
+
+#include "cluster/standby/notes.hpp"
+#include "cluster/store/stored.hpp"
+
+namespace slowlight {
+
+class LedgerSender {
+ public:
+  LedgerSender(ReadableDisk& ledger, note::Holds theirs)
+      : ledger_(ledger), theirs_(std::move(theirs.files)) {}
+
+  // Queues all that the other lacks. No commit may be under way.
+  void add_missing();
+  // Queues an epoch that is yet to be committed here.
+  void add_epoch(const Manifest& manifest, Bytes segments);
+
+  bool has_more() const { return !queue_.empty(); }
+  note::Files take_batch();
+
+ private:
+  struct File {
+    std::string name;
+    std::optional<Bytes> bytes;  // if they are not on the disk
+    uint64_t sent = 0;
+  };
+
+  ReadableDisk& ledger_;
+  std::map<std::string, uint64_t> theirs_;  // until they have been compared
+  std::set<std::string> given_;             // that it had, or that were queued
+  std::vector<std::string> set_aside_;
+  std::deque<File> queue_;
+};
+
+class LedgerReceiver {
+ public:
+  explicit LedgerReceiver(Disk& ledger) : ledger_(ledger) {}
+
+  // Drops a file that has come in part.
+  note::Holds begin();
+  // Each file whose last piece is among them is durable on return.
+  void store(const note::Files& files);
+
+ private:
+  void set_aside(const std::string& name);
+
+  Disk& ledger_;
+  std::optional<NewFile> file_;
+};
+
+}  // namespace slowlight

@@ -1,0 +1,244 @@
+"""A standby finishes the run of a coordinator that is lost, and the two never both go on."""
+import filecmp
+import json
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+
+import check
+from record import fingerprint, json_lines, rows
+from stage import BUILD, MS, PATIENCE_S, SLOWLIGHT, TIMEOUT, TIMEOUT_S, undisturbed
+
+SLOW = ("--set", "dilation=2000")
+
+
+def until(stage, condition, name="standby"):
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        has_ended = stage.running[name].poll() is not None
+        if condition():
+            return
+        assert not has_ended and time.monotonic() < deadline, stage.log() + stage.log(name)
+        time.sleep(0.02)
+
+
+def manifests(folder):
+    return {path.name: hash(path.read_bytes()) for path in folder.glob("committed/*.manifest")}
+
+
+def await_commits(stage, name="head", count=3):
+    """A pact follows within a heartbeat of any change, which is less than this takes."""
+    def commits():
+        return len(list(stage.disk(name).glob("committed/*.manifest")))
+    before = commits()
+    until(stage, lambda: commits() > before + count, name)
+
+
+def start(stage, workers, *options):
+    stage.run(workers, *TIMEOUT, *SLOW, *options)
+    stage.stand_by("standby")
+    stage.wait_for(lambda: "is following" in stage.log())
+    await_commits(stage)
+
+
+def split(stage, side, others):
+    for name in side:
+        stage.cut(name, peers=others)
+
+
+def last_move(stage, *workers):
+    """When any of their clocks last went forward."""
+    clocks = [json_lines(stage.watched / f"clocks-{name}.jsonl") for name in workers]
+    return max(now["wall"] for lines in clocks for before, now in zip(lines, lines[1:])
+               if now["clock_ns"] > before["clock_ns"])
+
+
+def summary(stage, name):
+    return json.loads((stage.disk(name) / "summary.json").read_text())
+
+
+def assert_finishes(stage, expected, name="standby"):
+    assert stage.exit_status(name) == 0, stage.log(name)
+    assert check.report(*check.check_results(stage.disk(name), expected))
+    subprocess.run([SLOWLIGHT, "verify", stage.disk(name)], check=True)
+    ends = {0, *(int(epoch["end_ns"]) for epoch in rows(stage.disk(name) / "epochs.csv"))}
+    assert {status["committed_ns"] for status in stage.statuses()} <= ends
+
+
+def assert_takes_over(stage, name="standby"):
+    lost = time.monotonic()
+    until(stage, lambda: "new progress" in stage.log(name), name)
+    print(f"new progress after {time.monotonic() - lost:.2f} s")
+    assert time.monotonic() - lost < 2 * TIMEOUT_S
+
+
+def test_an_undisturbed_run_ends_in_both_folders(stage, expected):
+    start(stage, 2)
+    assert stage.assert_promises_held(expected)["recoveries"] == 0
+    assert_finishes(stage, expected)
+    assert [stage.exit_status(name) for name in (0, 1)] == [0, 0]
+    assert not list(stage.path.glob("disk-?/run-*"))
+
+
+@pytest.mark.parametrize("silently", [False, True])
+def test_the_coordinator_s_machine_is_lost_for_good(stage, expected, silently):
+    project = stage.path / "project"
+    project.mkdir()
+    shutil.copy(BUILD / "tests/guests/witness", project)
+    start(stage, 3, "--set", f"folder={project}")
+    if silently:
+        stage.cut("head")
+        stage.cut(0)
+    stage.kill("head", 0)
+    committed = manifests(stage.output)
+    stage.destroy("head", 0)
+    shutil.rmtree(project)
+    assert_takes_over(stage)
+    assert_finishes(stage, expected)
+    assert committed.items() <= manifests(stage.disk("standby")).items()
+    assert [stage.exit_status(name) for name in (1, 2)] == [0, 0]
+    assert not list(stage.path.glob("disk-?/run-*"))
+
+
+def test_a_coordinator_that_was_cut_off_with_some_workers_comes_back(stage, expected):
+    start(stage, 3)
+    split(stage, ["head", 0], ["standby", 1, 2])
+    assert_takes_over(stage)
+    assert stage.statuses()[-1]["state"] != "running"
+    restarted = min(each["wall"] for each in json_lines(stage.watched / "clocks-1.jsonl")
+                    if each["incarnation"] != json_lines(stage.watched / "clocks-0.jsonl")[0]["incarnation"])
+    assert last_move(stage, 0) < restarted
+    stage.heal("head", 0)
+    assert stage.exit_status() == 1 and summary(stage, "head")["status"] == "aborted"
+    until(stage, lambda: f"joined {stage.ip('standby')}" in stage.log(0))
+    stage.resume(3)
+    assert stage.exit_status() == 2 and "the run goes on at" in stage.log()
+    assert_finishes(stage, expected)
+
+    assert [stage.exit_status(name) for name in range(3)] == [0] * 3
+    stage.boot(0, 1, 2)
+    stage.resume(3)
+    assert_finishes(stage, expected, "head")
+    assert filecmp.cmp(stage.output / "epochs.csv", stage.disk("standby") / "epochs.csv")  # not run again
+    assert [stage.exit_status(name) for name in range(3)] == [0] * 3
+
+
+def test_the_workers_at_work_stop_if_the_spares_outvote_them(stage, expected):
+    start(stage, 1)
+    stage.boot(1, 2)
+    stage.wait_for(lambda: all("joined" in stage.log(name) for name in (1, 2)))
+    await_commits(stage, count=5)
+    split(stage, ["head", 0], ["standby", 1, 2])
+    until(stage, lambda: "taking over" in stage.log("standby"))
+    taken_over = time.time()
+    assert_finishes(stage, expected)
+    assert last_move(stage, 0) < taken_over and "no majority" in stage.log()
+
+
+def test_a_paused_coordinator_wakes_and_spoils_nothing(stage, expected):
+    start(stage, 2)
+    stage.signal(signal.SIGSTOP, "head")
+    assert_takes_over(stage)
+    stage.signal(signal.SIGCONT, "head")
+    assert stage.exit_status() == 1
+    assert_finishes(stage, expected)
+    assert manifests(stage.output).items() <= manifests(stage.disk("standby")).items()
+    assert summary(stage, "standby")["recoveries"] == 1
+
+
+@pytest.mark.parametrize("hook", ["input", "output"])
+def test_a_standby_that_is_cut_off_loses_the_vote_and_follows_again(stage, expected, hook):
+    start(stage, 2)
+    stage.cut("standby", [hook], peers=["head"])
+    stage.wait_for(lambda: "without the standby" in stage.log() and "lost the coord" in stage.log("standby"))
+    await_commits(stage)
+    stage.heal("standby")
+    stage.wait_for(lambda: stage.log().count("is following") == 2)
+    assert "taking over" not in stage.log("standby")
+    stage.kill("head")
+    assert_finishes(stage, expected)
+
+
+def test_a_tie_freezes_the_run_until_the_cut_heals(stage, expected):
+    start(stage, 2)
+    split(stage, ["head", 0], ["standby", 1])
+    stage.outage("a tie", 2 * TIMEOUT_S, after=TIMEOUT_S)
+    stage.heal("head", 0)
+    stage.assert_promises_held(expected)
+    assert_finishes(stage, expected)
+
+
+def test_a_tie_that_lasts_aborts_both_and_either_can_resume(stage, expected):
+    start(stage, 2, "--join-timeout", "6s")
+    split(stage, ["head", 0], ["standby", 1])
+    for name in ("head", "standby"):
+        assert stage.exit_status(name) == 1
+        assert summary(stage, name)["status"] == "aborted" and "no majority" in summary(stage, name)["reason"]
+    stage.heal("head", 0)
+    stage.resume(2)
+    assert_finishes(stage, expected, "head")
+
+
+def test_ctrl_c_ends_the_whole_run(stage):
+    start(stage, 2)
+    stage.signal(signal.SIGINT, "head")
+    assert [stage.exit_status(name) for name in ("head", "standby", 0, 1)] == [1] * 4
+    assert "taking over" not in stage.log("standby") and "SIGINT" in summary(stage, "standby")["reason"]
+
+
+def test_a_standby_follows_a_standby_and_a_restarted_worker_finds_it(stage, expected):
+    start(stage, 3)
+    stage.stand_by("next")
+    stage.wait_for(lambda: "waiting behind" in stage.log("next"))
+    stage.destroy("head")
+    until(stage, lambda: "is following" in stage.log("standby"))
+    await_commits(stage, "standby")
+    stage.kill("standby", 0)
+    stage.boot(0)
+    assert_finishes(stage, expected, "next")
+    assert stage.exit_status(0) == 0
+
+
+def test_a_standby_whose_disk_hangs_is_left_behind(stage, expected):
+    disk = stage.real_disk("standby")
+    stage.run(2, *TIMEOUT)
+    stage.stand_by("standby", stage.disk("standby") / "out")
+    stage.wait_for(lambda: "is following" in stage.log())
+    disk.freeze()
+    assert stage.assert_promises_held(expected)["recoveries"] == 0
+
+
+def run_late(stage, command):
+    """Returns the settings of a run whose hosts give that command near their end."""
+    project = stage.path / "project"
+    (project / "data").mkdir(parents=True)
+    (project / "data/late").write_text("as at the launch\n")
+    (project / "late.sh").write_text(f"sleep 0.005; {command}\n")
+    return "--set", f"folder={project}", "--set", "programs.1.run=[sh, late.sh]"
+
+
+def test_a_file_that_no_guest_had_read_comes_from_the_reserve(stage):
+    settings = run_late(stage, 'read line < data/late; echo "$line"')
+    expected = undisturbed(stage.path / "calm", *settings)
+    start(stage, 2, *settings)
+    stage.destroy("head")
+    assert stage.statuses()[-1]["committed_ns"] < 4 * MS
+    (stage.path / "project/data/late").write_text("as it is today...\n")
+    assert stage.exit_status("standby") == 0, stage.log("standby")
+    assert fingerprint(stage.disk("standby")) == expected
+    calm, taken_over = (json.loads((folder / "identity.json").read_text())["read"]
+                        for folder in (stage.path / "calm", stage.disk("standby")))
+    assert taken_over == calm
+
+
+def test_a_file_that_the_standby_cannot_prove_is_named(stage):
+    """An old date says nothing about another machine's file."""
+    settings = run_late(stage, "/usr/bin/tac data/late")
+    start(stage, 2, *settings, "--join-timeout", "5s")
+    stage.destroy("head")
+    assert stage.exit_status("standby") == 1
+    assert "Waiting up to 5 s" in stage.log("standby")
+    assert "a guest needs /usr/bin/tac" in summary(stage, "standby")["reason"]
