@@ -18,8 +18,10 @@ FlowClass read_name(const Setting& name, std::string_view default_name, size_t p
   std::string text(default_name);
   if (place != 0) text += fmt::format("_{}", place + 1);
   if (name) text = name.text();
+  const size_t known = traffic.classes.names.size();
   const FlowClass kind =
       class_named(traffic.classes, text, [&](const std::string& problem) { name.fail("{}", problem); });
+  if (traffic.classes.names.size() > known) return kind;
   if (std::ranges::count(traffic.collectives, kind, &CollectiveSettings::kind) != 0 ||
       std::ranges::count(traffic.listed, kind, &Flow::kind) != 0 ||
       (kind <= FlowClass::kAllReduce && traffic.classes.name_of(kind) != default_name))
@@ -167,7 +169,7 @@ void read_collectives(const Setting& section, const Experiment& experiment, cons
         read_iterations(item, collective);
         read_hierarchy(item, collective);
       }
-      traffic.collectives.push_back(std::move(collective));
+      traffic.add(std::move(collective));
     }
   }
 }

@@ -23,10 +23,10 @@ inline constexpr uint32_t kSwitchPortsMax = 8'192;
 inline constexpr uint64_t kGraphRoutesMax = 64'000'000;  // switches × racks: 4 bytes each, on every worker
 
 inline constexpr uint64_t kFlowsMax = 100'000'000;
-inline constexpr uint64_t kWaitsMax = 200'000'000;  // of one flow for another, in a file or in an all-to-all
-inline constexpr uint32_t kFlowClassesMax = 1'000;
-inline constexpr uint32_t kPhasesMax = 200'000;  // of one job; each worker holds them all
-inline constexpr uint32_t kStagesMax = 1'024;    // of a pipeline
+inline constexpr uint64_t kWaitsMax = 200'000'000;   // of one flow for another, in a file or in an all-to-all
+inline constexpr uint32_t kFlowClassesMax = 65'000;  // a flow has 16 bits for it
+inline constexpr uint32_t kPhasesMax = 200'000;      // of one job; each worker holds them all
+inline constexpr uint32_t kStagesMax = 1'024;        // of a pipeline
 inline constexpr uint64_t kFlowBytesMax = 1'000'000'000'000;
 
 inline constexpr Duration kDurationMax = std::chrono::days{30};

@@ -49,11 +49,12 @@ struct CollectivePhase {
   Duration delay{};
   uint64_t first_index = 0;                            // of its transfers, among the job's
   std::shared_ptr<const CollectiveSchedule> schedule;  // of `algorithm`; never stored
+  uint32_t iteration = 0;
 
   void make_schedule();
 
   void serialize(auto& archive) {
-    archive(algorithm, ranks, stride, first_sender, first_receiver, after, delay, first_index);
+    archive(algorithm, ranks, stride, first_sender, first_receiver, after, delay, first_index, iteration);
     if (!schedule) make_schedule();
   }
 };

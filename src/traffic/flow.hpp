@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,17 +32,25 @@ enum class FlowClass : uint16_t {
 struct FlowClasses {
   std::string_view name_of(FlowClass kind) const { return names[static_cast<size_t>(kind)]; }
 
+  std::optional<FlowClass> find(std::string_view name) {
+    for (size_t place = index.size(); place < names.size(); ++place)
+      index.emplace(names[place], static_cast<FlowClass>(place));
+    const auto found = index.find(name);
+    return found != index.end() ? std::optional(found->second) : std::nullopt;
+  }
+
   // Adds it if it is new.
   FlowClass named(std::string_view name) {
-    const size_t place = std::ranges::find(names, name) - names.begin();
-    if (place == names.size()) names.emplace_back(name);
-    return static_cast<FlowClass>(place);
+    if (const auto known = find(name)) return *known;
+    names.emplace_back(name);
+    return static_cast<FlowClass>(names.size() - 1);
   }
 
   void serialize(auto& archive) { archive(names); }
 
   std::vector<std::string> names = {"background", "incast",     "permutation", "request",
                                     "reply",      "all_to_all", "all_reduce"};
+  std::map<std::string, FlowClass, std::less<>> index;  // of the names that find() has seen
 };
 
 enum class FlowOrigin : uint16_t {

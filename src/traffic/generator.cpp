@@ -56,12 +56,21 @@ void renumber_waits(TrafficSettings& settings, const auto& new_number) {
 }  // namespace
 
 FlowStream::FlowStream(const TrafficSettings& settings)
-    : patterns_(patterns_of(settings)), stop_(settings.stop) {}
+    : patterns_(patterns_of(settings)), stop_(settings.stop) {
+  for (size_t place = 0; place < patterns_.size(); ++place)
+    turns_.emplace(patterns_[place]->next_start(), place);
+}
 
 // Null if all are over.
 Pattern* FlowStream::earliest() const {
-  Pattern& pattern = **std::ranges::min_element(patterns_, {}, &Pattern::next_start);
-  return pattern.next_start() < stop_ ? &pattern : nullptr;
+  const auto [start, place] = turns_.top();
+  return start < stop_ ? patterns_[place].get() : nullptr;
+}
+
+void FlowStream::end_turn() {
+  const size_t place = turns_.top().second;
+  turns_.pop();
+  turns_.emplace(patterns_[place]->next_start(), place);
 }
 
 void FlowStream::emit(Pattern& pattern, const auto& visit) {
@@ -70,6 +79,7 @@ void FlowStream::emit(Pattern& pattern, const auto& visit) {
     visit(flow);
     return flow.id;
   });
+  end_turn();
 }
 
 bool FlowStream::advance(const std::function<void(const Flow&)>& visit) {
@@ -83,7 +93,10 @@ bool FlowStream::advance(const HostShare& share) {
   if (pattern == nullptr) return false;
   const uint64_t ids = pattern->emit_only(share, next_id_);
   next_id_ += ids;
-  if (ids != 0) return true;
+  if (ids != 0) {
+    end_turn();
+    return true;
+  }
   emit(*pattern, [&](const Flow& flow) {
     if (share.has[host_of(flow.src)]) share.visit(host_of(flow.src), flow);
     if (share.has[host_of(flow.dst)] && !flow.is_inside()) share.visit(host_of(flow.dst), flow);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <queue>
 #include <span>
 
 #include "traffic/pattern.hpp"
@@ -23,10 +24,14 @@ class FlowStream {
   bool advance(const HostShare& share);
 
  private:
+  using Turn = std::pair<VirtualTime, size_t>;  // a pattern's next start, and its place
+
   Pattern* earliest() const;
+  void end_turn();
   void emit(Pattern& pattern, const auto& visit);
 
   Patterns patterns_;
+  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;
   VirtualTime stop_;
   FlowId next_id_ = 0;
 };

@@ -114,6 +114,10 @@ class PhasedSchedule : public CollectiveSchedule {
   const Phases& phases_;
 };
 
+void assign_iteration(Phases& phases, size_t first, uint32_t iteration) {
+  for (; first < phases.size(); ++first) phases[first].iteration = iteration;
+}
+
 // Adjacent ranks that do the same things, one at a time.
 class Stage {
  public:
@@ -152,7 +156,8 @@ class Stage {
 // Each stage makes as many forward passes as there are stages from it on, and then one of each kind in turn.
 class Pipeline {
  public:
-  Pipeline(const TrainingShape& shape, Phases& phases) : shape_(shape), inboxes_(shape.pipeline.ranks) {
+  Pipeline(const TrainingShape& shape, Phases& phases)
+      : shape_(shape), phases_(phases), inboxes_(shape.pipeline.ranks) {
     const uint32_t ranks = shape.tensor.ranks * shape.data.ranks;
     for (uint32_t stage = 0; stage < shape.pipeline.ranks; ++stage)
       stages_.emplace_back(phases, stage * ranks, ranks);
@@ -167,8 +172,13 @@ class Pipeline {
     } else {
       stages_[0].play({CollectiveShape::kPermutation, shape_.tensor.ranks, 1}, 1);
     }
-    for (uint32_t iteration = 0; iteration < shape_.iterations; ++iteration) play_step();
+    for (uint32_t iteration = 0; iteration < shape_.iterations; ++iteration) {
+      const size_t first = phases_.size();
+      play_step();
+      assign_iteration(phases_, first, iteration);
+    }
     if (stages_[0].is_computing() && stages_.size() > 1) stages_[0].send(stages_[1], 1);
+    phases_.back().iteration = shape_.iterations - 1;
   }
 
  private:
@@ -217,6 +227,7 @@ class Pipeline {
   }
 
   const TrainingShape& shape_;
+  Phases& phases_;
   std::vector<Stage> stages_;
   std::vector<std::array<std::deque<uint32_t>, 2>> inboxes_;  // phases not yet received, by stage and Pass
 };
@@ -234,11 +245,13 @@ Phases hierarchical_phases(const CollectiveSettings& flat, uint32_t host_ranks) 
   Phases phases;
   Stage all(phases, 0, flat.hosts.size());
   for (uint32_t iteration = 0; iteration < flat.iterations; ++iteration) {
+    const size_t first = phases.size();
     if (!flat.relays()) all.play({kAllToAll, host_ranks, flat.bytes * hosts}, 1);
     if (flat.relays() && flat.shape != kAllGather) all.play({kReduceScatter, host_ranks, flat.bytes}, 1);
     all.play(on_rails, host_ranks);
     if (flat.relays() && flat.shape != kReduceScatter) all.play({kAllGather, host_ranks, flat.bytes}, 1);
     all.compute(flat.compute);
+    assign_iteration(phases, first, iteration);
   }
   return phases;
 }

@@ -2,6 +2,12 @@
 
 namespace slowlight {
 
+void TrafficSettings::add(CollectiveSettings collective) {
+  collective_places.resize(classes.names.size());
+  collective_places[static_cast<size_t>(collective.kind)] = collectives.size();
+  collectives.push_back(std::move(collective));
+}
+
 VirtualTime TrafficSettings::first_pattern_start() const {
   VirtualTime first = collectives.empty() || background || incast || request_reply ? start : kNever;
   for (const CollectiveSettings& collective : collectives) first = std::min(first, collective.start);
@@ -37,7 +43,9 @@ Waits TrafficSettings::waits_of(const Flow& flow) const {
   }
   if (flow.after == kNoFlow) return {};
   if (flow.origin != FlowOrigin::kCollective) return {{flow.after}};
-  return std::ranges::find(collectives, flow.kind, &CollectiveSettings::kind)->waits_of(flow);
+  const auto kind = static_cast<size_t>(flow.kind);
+  const auto first = collectives.begin() + (kind < collective_places.size() ? collective_places[kind] : 0);
+  return std::ranges::find(first, collectives.end(), flow.kind, &CollectiveSettings::kind)->waits_of(flow);
 }
 
 }  // namespace slowlight

@@ -80,10 +80,13 @@ struct TrafficSettings {
   std::optional<IncastSettings> incast;
   std::optional<RequestReplySettings> request_reply;
   std::vector<CollectiveSettings> collectives;
+  std::vector<uint32_t> collective_places;  // by class, of those that add() took: it spares a search
   FlowClasses classes;
   std::vector<Flow> listed;              // from a file, by start time
   WaitTable listed_waits;                // of those that wait, by the run's ids
   std::optional<WithheldList> withheld;  // in a worker, in place of `listed`; never stored
+
+  void add(CollectiveSettings collective);
 
   bool measures(const Flow& flow) const { return flow.start >= measure_from && flow.start < measure_to; }
 
@@ -107,7 +110,7 @@ struct TrafficSettings {
     archive(seed, hosts, host_rate, start, duration, measure_from, measure_to, completion, payload,
             export_hpcc);
     archive(background, incast, request_reply, collectives, classes, listed, uptime);
-    archive(cool_down, stop, listed_waits, nics);
+    archive(cool_down, stop, listed_waits, nics, collective_places);
   }
 };
 

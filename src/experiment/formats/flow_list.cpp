@@ -182,11 +182,9 @@ std::string column_name(std::string_view field) {
 
 FlowClass class_named(FlowClasses& classes, std::string_view name,
                       const std::function<void(const std::string&)>& complain) {
-  const auto is_known = [&](std::string_view word) { return std::ranges::count(classes.names, word) != 0; };
-  if (is_known(name)) return classes.named(name);
-  if (const std::string plain = column_name(name);
-      is_known(plain) && classes.named(plain) <= FlowClass::kAllReduce)
-    return classes.named(plain);
+  if (const auto known = classes.find(name)) return *known;
+  if (const auto plain = classes.find(column_name(name)); plain && *plain <= FlowClass::kAllReduce)
+    return *plain;
   static const std::regex kName("[A-Za-z][A-Za-z0-9_.-]*");
   if (name.size() > 40 || !std::regex_match(name.begin(), name.end(), kName)) {
     complain(
