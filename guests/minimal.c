@@ -31,7 +31,7 @@ struct flow {
   int64_t bytes, start_ns;
   int64_t done_bytes;  // acknowledged at the sender, or received in order at the receiver
   int64_t rtt_ns;      // of its path, when that is empty
-  int64_t sent_bytes, timeout_ns, probe_ns, done_ns;
+  int64_t sent_bytes, sent_bytes_max, timeout_ns, probe_ns, done_ns;
   char* after;                  // the ids of the flows that it still waits for, or null
   int after_count;              // how many of them will do; 0 for all
   int64_t waited_ns, delay_ns;  // when the last of those was done, and the further wait
@@ -50,6 +50,7 @@ static int sock, sender_reports;
 static FILE* completions;
 static int64_t rate_bps, load_from_ns, load_to_ns;
 static _Atomic int64_t carried_bytes;  // received between those times
+static _Atomic int64_t retransmissions, out_of_order;
 
 static int64_t hint(const char* name, int64_t otherwise) {
   const char* text = getenv(name);
@@ -157,7 +158,9 @@ static int64_t send_data(struct flow* flow, int64_t now) {
     if (count == kBatchPackets) return now;  // the other flows' turn
     const int64_t size = MIN(kPayloadBytes, flow->bytes - flow->sent_bytes);
     send_packet(flow, kData, size);
+    if (flow->sent_bytes < flow->sent_bytes_max) ++retransmissions;
     flow->sent_bytes += size;
+    flow->sent_bytes_max = MAX(flow->sent_bytes_max, flow->sent_bytes);
   }
   return flow->probe_ns;
 }
@@ -175,6 +178,7 @@ static void take_packet(const struct packet* packet, int64_t size, struct sockad
     if (packet->kind == kAck && flow->done_bytes > before) flow->probe_ns = now + flow->timeout_ns;
   } else {
     if (packet->offset == before) flow->done_bytes += size;
+    if (packet->kind == kData && packet->offset > before) ++out_of_order;
     if (load_from_ns <= now && now < load_to_ns) carried_bytes += flow->done_bytes - before;
     const int has_gap = packet->kind == kProbe && packet->offset > before;
     const struct packet ack = {.flow = flow->id, .kind = has_gap ? kGap : kAck, .offset = flow->done_bytes};
@@ -208,15 +212,23 @@ static void receive(void) {
   }
 }
 
-// Reports the bytes from which the run reckons its carried load, and then lets the signal end the program.
-static void report_carried(int number) {
-  close(sock);                                      // the flows may hold every other descriptor
-  char row[21] = {[20] = '\n'}, *first = &row[20];  // a handler may not use printf
-  int64_t rest = carried_bytes;
-  do *--first = (char)('0' + rest % 10);
-  while (rest /= 10);
-  if (write(open("carried.csv", O_WRONLY | O_CREAT | O_APPEND, 0666), first, row + sizeof row - first) < 0)
-    _exit(1);
+static void append_row(const char* file, const char* start, int64_t value) {
+  char row[64] = {[63] = '\n'}, *first = &row[63];  // a handler may not use printf
+  do *--first = (char)('0' + value % 10);
+  while (value /= 10);
+  for (size_t left = strlen(start); left;) *--first = start[--left];
+  const int fd = open(file, O_WRONLY | O_CREAT | O_APPEND, 0666);
+  if (write(fd, first, row + sizeof row - first) < 0) _exit(1);
+  close(fd);
+}
+
+// Reports the bytes from which the run reckons its carried load, and the counters, to which you can add your
+// own. Then it lets the signal end the program.
+static void report(int number) {
+  close(sock);  // the flows may hold every other descriptor
+  append_row("carried.csv", "", carried_bytes);
+  append_row("counters.csv", "retransmissions,", retransmissions);
+  append_row("counters.csv", "out_of_order,", out_of_order);
   signal(number, SIG_DFL);
   raise(number);
 }
@@ -229,7 +241,7 @@ int main(int argc, char** argv) {
   rate_bps = hint("SLOWLIGHT_RATE_BPS", 1000000000);
   load_from_ns = hint("SLOWLIGHT_LOAD_FROM_NS", 0);
   load_to_ns = hint("SLOWLIGHT_LOAD_TO_NS", 0);
-  if (load_to_ns) signal(SIGTERM, report_carried);
+  if (load_to_ns) signal(SIGTERM, report);
   read_flows(argv[2]);
   if (!(completions = fopen("completions.csv", "a"))) err(1, "completions.csv");
   const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(kPort)};

@@ -9,5 +9,29 @@ A pause is counted where it is obeyed, as in `ports.csv`. Counting where it is s
 
 The naive simulator counts the same, in the plain way, and every seeded comparison with it holds the two together.
 
-Retransmissions are known only for the model's TCP. A total that silently left out a UDP transport's would be a wrong number, so one host that sends any other packet, or has Linux's stack, makes it null.
-Linux's own counts, and a way for programs to report theirs, are not built.
+## Repeats
+
+A total that silently left out a UDP transport's repeats would be a wrong number. So a host that has sent anything but TCP is unknown until each of its programs has appended a row to `counters.csv`.
+A file was chosen over a new call, since a script can write one and it works natively too. Linux's counts are its own MIB's, copied whenever the kernel returns to its host.
+Reordering is "arrived beyond a gap", because both TCPs and the RDMA NIC know that. None of them can tell a late first copy from a repeat.
+
+## Peak queues
+
+The sum over a switch's ports is not kept. Its ports run apart, and under causal sync in different partitions, so an exact sum would need all their events merged by time.
+The deepest single queue of each priority is the same however a switch is split. The quick path never builds a queue, so it keeps a bound, the bytes that came since the priority last had nothing waiting,
+and counts exactly only when that passes the peak so far. The naive simulator counts at every arrival, and the seeded comparisons hold both together.
+
+## When calls limit a host
+
+The share of time in calls says little: a program that polls has 100%. Three rules were tried.
+
+| Rule | Outcome |
+|---|---|
+| No wait for 256 packets | Blamed `minimal` at 800 Gb/s, whose slowdown was 1.04 |
+| And the link is under 90% full, or a socket overflows | Right for `minimal` at 10 and 20 ns a call. It missed 32 flows of `sctp` at 800 Gb/s, which take 1.17 times as long as at 1 ns: the receiver was in calls for 698 µs of about 820, and never saturated. |
+| Or calls fill two thirds of the time with flows, and the link is under 85% used | Kept. A program that is always busy behind a bottleneck elsewhere may be blamed wrongly. |
+
+## Rounds
+
+Iterations overlap, since ranks finish apart. So `iterations.csv` cuts a job at each iteration's last flow, which makes the times add up, and `collectives.csv` gives each collective from its first flow's being due.
+The critical path is carried forward with each flow, and needs no more memory than the waits do. `verify` walks it backwards.

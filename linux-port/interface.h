@@ -9,7 +9,7 @@
 #ifndef LIBRARY_INTERFACE_H
 #define LIBRARY_INTERFACE_H
 
-#define LIBRARY_VERSION 7 /* goes up with every change to this file's meaning */
+#define LIBRARY_VERSION 8 /* goes up with every change to this file's meaning */
 #define LIBRARY_NEVER (~0ULL)
 #define LIBRARY_BYTES (1ULL << 30) /* the image and the zeroed, executable memory after it */
 #define LIBRARY_QUEUES 8 /* of each NIC; a packet's is the top three bits of its TOS */
@@ -126,6 +126,7 @@ struct library_kernel {
 	unsigned long long deadline; /* when it must run again */
 	unsigned int judged; /* how many of the received packets have met their fate, or are held or kept */
 	unsigned long long dropped_unsent; /* packets that a device or its qdisc dropped, or that transmit() refused */
+	unsigned long long retransmissions, out_of_order; /* TCP's RetransSegs and TCPOFOQueue */
 	int refused_parameters; /* the log says which */
 
 	void (*run)(void);

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "common/addresses.hpp"
-#include "common/carried.hpp"
 #include "common/payload.hpp"
+#include "common/reports.hpp"
 
 namespace guest {
 namespace {
@@ -22,7 +22,14 @@ uint32_t payload_that_fits(const Settings& settings, uint32_t head_bytes) {
   return std::min(settings.payload_bytes, settings.mtu - headers);
 }
 
+Counter retransmissions, out_of_order;  // of all the host's NICs
+
 }  // namespace
+
+void Endpoint::report_counters() {
+  report_counter("retransmissions", retransmissions.value());
+  report_counter("out_of_order", out_of_order.value());
+}
 
 Endpoint::Endpoint(const Settings& settings, WireForm form)
     : settings_(settings),
@@ -65,6 +72,7 @@ void Endpoint::send_data(Outbound& out, uint32_t count, Nanos now) {
                 .time = link_free_at()};
   double wire_time = 0;
   for (; count > 0 && out.can_send(); --count) {
+    if (out.board.has_lost()) retransmissions.add(1);
     header.packet = out.board.take_next(header.time, header.priority);
     if (header.packet == kPacketsMax - 1)
       die("flow %u has used up its 2^31 packets; raise --payload and the MTU", header.flow);
@@ -113,6 +121,7 @@ void Endpoint::accept(Inbound& in, const Datagram& datagram, Nanos now) {
     die("packet %u of flow %u does not hold the bytes that were sent", header.packet, header.flow);
   }
   const uint32_t base = in.received.base();
+  if (header.packet > in.received.first_missing()) out_of_order.add(1);
   if (in.received.insert(header.packet)) count_carried(datagram.body.size(), now);
   in.recent.note(header.packet);
   if (in.received.base() != base) in.recent.forget_below(in.received.base());

@@ -60,6 +60,8 @@ class Endpoint {
   // `settings` come from Settings::for_nic().
   Endpoint(const Settings& settings, WireForm form);
 
+  static void report_counters();
+
   FlowPlayer& player() { return player_; }
   BatchSocket& socket() { return socket_; }
 

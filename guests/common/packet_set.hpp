@@ -24,6 +24,7 @@ class PacketSet {
   uint32_t base() const { return base_; }
 
   uint32_t size() const { return size_; }
+  uint32_t first_missing() const { return base_ + (words_.empty() ? 0 : std::countr_one(words_.front())); }
 
   Word word_of(uint32_t packet) const {
     const size_t place = (packet - base_) / 64;

@@ -35,6 +35,7 @@ class Scoreboard {
   uint32_t sent() const { return sent_; }  // repeats included
   uint32_t unsent() const { return packets_ - next_new_ + lost_.size(); }
   bool has_given_up() const { return has_given_up_; }  // on any packet
+  bool has_lost() const { return !lost_.empty(); }     // so that the next is a repeat
   bool has_next() const { return !lost_.empty() || next_new_ < packets_; }
   std::forward_list<Lane>& lanes() { return lanes_; }
 

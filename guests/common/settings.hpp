@@ -90,7 +90,7 @@ struct Settings {
   Nanos network_round_trip;  // the longest between any two hosts
   uint32_t switches;         // on the longest path, or 0 if that is not known
   Extent spraying, marking, trimming;
-  Nanos load_from, load_to;  // see carried.hpp
+  Nanos load_from, load_to;  // see reports.hpp
   std::vector<Path> paths;   // by first host, from 0
 
   // Set by for_nic().

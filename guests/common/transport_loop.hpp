@@ -6,8 +6,8 @@
 
 #include <memory>
 
-#include "common/carried.hpp"
 #include "common/inside_copies.hpp"
+#include "common/reports.hpp"
 #include "common/transport.hpp"
 
 namespace guest {
@@ -26,7 +26,7 @@ class TransportLoop {
       nics_.push_back(by_nic_[nic].get());
     }
     if (player_.list().has_inside()) copies_ = std::make_unique<InsideCopies>(player_);
-    report_carried_at_the_end(settings);
+    report_at_the_end(settings, Endpoint::report_counters);
   }
 
   // Returns once all flows are finished, and the peers have had time to ask again for a lost kDone.

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "common/addresses.hpp"
-#include "common/carried.hpp"
 #include "common/payload.hpp"
+#include "common/reports.hpp"
 #include "homa/homa_socket.hpp"
 
 namespace guest {
@@ -39,7 +39,7 @@ class HomaPlayer {
         socket_(own_address(settings, player_)),
         bytes_(settings.fresh_payload ? HomaSocket::kMessageBytesMax : kReusedBytes) {
     fill_payload(settings.index, bytes_.data(), kReusedBytes);
-    report_carried_at_the_end(settings);
+    report_at_the_end(settings);
   }
 
   void run() {

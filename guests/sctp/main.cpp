@@ -17,8 +17,8 @@
 #include <vector>
 
 #include "common/addresses.hpp"
-#include "common/carried.hpp"
 #include "common/payload.hpp"
+#include "common/reports.hpp"
 #include "sctp/tunnel.hpp"
 
 namespace guest {
@@ -84,6 +84,14 @@ void configure_stack() {
   usrsctp_sysctl_set_sctp_auth_enable(0);
 }
 
+// The library does not count what arrives out of order.
+void report_counters() {
+  sctpstat counts{};
+  usrsctp_get_stat(&counts);
+  report_counter("retransmissions",
+                 uint64_t{counts.sctps_sendretransdata} + counts.sctps_timoinit + counts.sctps_timocookie);
+}
+
 class SctpPlayer {
  public:
   SctpPlayer(const Settings& settings, uint32_t associations_max)
@@ -95,7 +103,7 @@ class SctpPlayer {
         received_(message_.size() + sizeof(sctp_notification)) {
     fill_payload(settings.index, message_.data(), message_.size());
     configure_stack();
-    report_carried_at_the_end(settings);
+    report_at_the_end(settings, report_counters);
     listener_ = open_socket(sctp_address(nullptr, kSctpPort), settings.longest_round_trip());
     if (usrsctp_listen(listener_, SOMAXCONN) != 0) die("listen: %s", strerror(errno));
   }

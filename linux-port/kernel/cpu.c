@@ -8,6 +8,7 @@
 #include <uapi/linux/sched/types.h>
 #include <asm/irq_regs.h>
 #include <asm/switch_to.h>
+#include <net/net_namespace.h>
 #include "library.h"
 
 /* Looks at the clock with no progress before a task is taken to be spinning; and between its later stalls. */
@@ -80,6 +81,10 @@ static void leave(u64 deadline)
 	if (IS_ENABLED(CONFIG_IP_SCTP))
 		library_deliver_chunks();
 	library_count_judged();
+	if (library.booted) {
+		library.retransmissions = this_cpu_read(init_net.mib.tcp_statistics->mibs[TCP_MIB_RETRANSSEGS]);
+		library.out_of_order = this_cpu_read(init_net.mib.net_statistics->mibs[LINUX_MIB_TCPOFOQUEUE]);
+	}
 	library.deadline = deadline;
 	library_switch(&kernel_sp, library_host_sp);
 	spins = atomic_spins = 0;

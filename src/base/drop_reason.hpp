@@ -22,6 +22,8 @@ enum class DropReason : uint8_t {
   kDiscarded,
 };
 
+inline constexpr size_t kDropReasons = static_cast<size_t>(DropReason::kDiscarded) + 1;
+
 constexpr std::string_view name_of(DropReason reason) {
   constexpr std::string_view kNames[] = {"queue_full",  "no_route",   "ttl_expired", "link_down",
                                          "switch_down", "link_loss",  "socket_full", "port_closed",

@@ -16,6 +16,7 @@
 #include "base/ids.hpp"
 #include "base/rate.hpp"
 #include "base/time.hpp"
+#include "contract/counts.hpp"
 #include "contract/footprint.hpp"
 #include "contract/goodput.hpp"
 #include "contract/net_settings.hpp"
@@ -321,9 +322,10 @@ struct Port {
 
   alignas(64) uint8_t buffer_states[1024];  // see transmit_pool.hpp
   NicPort nics[kNics];
-  VirtualTime last_exit;             // of a process; kept by the host
-  uint64_t dropped_unsent;           // packets, by Linux's stack since time zero
-  uint64_t retransmissions;          // by the model's TCP since time zero
+  VirtualTime last_exit;    // of a process; kept by the host
+  uint64_t dropped_unsent;  // packets, by Linux's stack since time zero
+  TransportCounts tcp_counts;
+  CallTimes call_times;              // set once its programs are gone, or the run has ended
   uint64_t has_sent_datagram;        // to another host, so that it may hold a repeat which no stack can see
   uint32_t traps, slices;            // handled and ended so far, for the watchdog to allow for. They wrap.
   VirtualTime in_vain_from;          // another host has failed by then, so this one need compute no longer

@@ -15,7 +15,7 @@ class Rules final : public verify::Rules {
     cuts_intervals = numbers_rise = model > 1;
     awaits_jobs = is_due_until_stop = model > 2;
     loads_leave_out_icmp = model > 3;
-    has_counters_and_means = false;
+    has_counters_and_means = has_rounds = false;
   }
 
   std::vector<verify::LoadRow> read_loads(const verify::Record& record) const override {

@@ -241,7 +241,7 @@ void FullSwitch::accept(Packet& packet, uint32_t port, Workspace& workspace) {
 }
 
 inline void FullSwitch::enqueue(const Packet& packet, uint32_t port) {
-  queues_.push(ports_[port], packet);
+  push(ports_[port], packet);
   if (!has_pfc_priority(packet) && !is_header(packet, port)) extras_[port].lossy_bytes += packet.bytes;
 }
 

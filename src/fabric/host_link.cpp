@@ -93,7 +93,7 @@ void HostLink::close_epoch(Segment& segment) {
   transmitter_.close_epoch(network_.topology.link_of(nic_), segment);
   for (const LargestPacket& packet : std::exchange(largest_, {})) add_measurement(segment, packet);
   largest_bytes_ = 0;
-  counts_.close_epoch(node_of(host_of(nic_)), segment);
+  counts_.close_epoch(node_of(host_of(nic_)), segment, index_of(nic_));
   if (received_.packets == 0) return;
   segment.links.push_back(
       {.link = network_.topology.uplink(nic_).reverse, .received = std::exchange(received_, {})});

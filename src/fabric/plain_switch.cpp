@@ -50,11 +50,12 @@ void PlainSwitch::drain(SwitchPort& port, VirtualTime horizon, Workspace& worksp
 inline void PlainSwitch::accept(Packet& packet, SwitchPort& port, Workspace& workspace) {
   drain(port, packet.time + Duration{1}, workspace);
   if (port.busy_until <= packet.time) {
+    note_queue(packet.priority(), packet.bytes);
     transmit(port, packet, packet.time, rules_.serialization(packet.bytes), workspace);
   } else if (rules_.queue_bytes(port, packet.priority()) + packet.bytes <= rules_.buffer_bytes ||
              make_room(packet, port, workspace)) [[likely]] {
     if (!rules_.marks_at_dequeue) mark(packet, port, rules_);
-    queues_.push(port, packet);
+    push(port, packet);
   } else {
     workspace.drop(packet, node_, DropReason::kQueueFull);
     return;

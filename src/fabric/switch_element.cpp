@@ -156,6 +156,7 @@ uint64_t SwitchElement::upper_balance() const {
 void SwitchElement::record_tallies(Segment& records) {
   recorded_balance_ = upper_balance();
   counts_.close_epoch(node_, records);
+  if (std::exchange(recorded_peaks_, peaks_) != peaks_) add_measurement(records, QueuePeaks{node_, peaks_});
   for (SwitchPort& port : ports_) port.transmitter.close_epoch(link_of(port), records);
   const std::span<const Input> inputs = network_.form->inputs_of(id_);
   for (size_t input = 0; input < inputs.size(); ++input) {

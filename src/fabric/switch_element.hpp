@@ -141,6 +141,12 @@ class SwitchElement {
            mark_above_minimum(packet, port, rules);
   }
 
+  void push(SwitchPort& port, const Packet& packet) {
+    queues_.push(port, packet);
+    note_queue(packet.priority(), port.bytes_at[packet.priority()]);
+  }
+  void note_queue(uint32_t priority, uint32_t bytes) { peaks_[priority] = std::max(peaks_[priority], bytes); }
+
   static void note_accepted(const Packet& packet, const PortRules& rules, Workspace& workspace) {
     if (rules.faces_host && packet.has(Packet::kForeignBody)) workspace.approaching.push_back(packet);
   }
@@ -184,12 +190,14 @@ class SwitchElement {
   ElementId id_;
   NodeId node_;
   LinkId first_port_;
+  QueuePeaks::ByPriority peaks_{};  // since this element was made
   NodeCounts counts_;
 
  private:
   std::vector<uint32_t> ports_to_upper_;  // only with two forms
   bool counts_as_upper_ = false;          // likewise
   uint64_t recorded_balance_ = 0;         // of the tallies that have been handed over
+  QueuePeaks::ByPriority recorded_peaks_{};
 
   bool earns_mark(const Packet& packet, uint64_t queue_bytes, const EcnSettings& ecn) const;
   bool mark_above_minimum(Packet& packet, const SwitchPort& port, const PortRules& rules);
@@ -201,16 +209,28 @@ bool SwitchElement::book(SwitchPort& port, const PortRules& rules, std::span<con
   Timetable timetable(workspace.bookings.data(), port.busy_until);
   // What is queued behind the horizon stays there, and delays no packet that leaves before it.
   uint64_t staying_bytes = port.queued_bytes;
+  QueuePeaks::ByPriority staying = port.bytes_at;
   queues_.visit_while(port, [&](const Packet& packet) {
     timetable.add_queued(packet, rules.serialization(packet.bytes));
     staying_bytes -= packet.bytes;
+    staying[packet.priority()] -= packet.bytes;
     return timetable.end() < horizon && timetable.bookings().size() < Timetable::kBatchMax;
   });
   if (timetable.bookings().size() == Timetable::kBatchMax) return false;
   int64_t backlog_ps_max = 0;
   uint32_t flags = 0;
+  // A queue holds at most all that came since it was last empty. Only beyond its peak is that worth a count.
+  QueuePeaks::ByPriority bounds = port.bytes_at, peaks = peaks_;
   for (const Packet& packet : arrivals) {
-    timetable.add(packet, rules.serialization(packet.bytes));
+    const Booking* booking = timetable.add(packet, rules.serialization(packet.bytes));
+    const uint32_t priority = packet.priority();
+    const uint32_t kept = -uint32_t{Timetable::follows_its_like(booking, packet.time)};
+    uint32_t& bound = bounds[priority];
+    bound = std::max(bound & kept, staying[priority]) + packet.bytes;
+    if (bound > peaks[priority]) [[unlikely]] {
+      bound = staying[priority] + Timetable::bytes_up_to(booking);
+      peaks[priority] = std::max(peaks[priority], bound);
+    }
     backlog_ps_max = std::max(backlog_ps_max, to_ps(timetable.end() - packet.time));
     flags |= packet.flags;
   }
@@ -219,6 +239,7 @@ bool SwitchElement::book(SwitchPort& port, const PortRules& rules, std::span<con
       (flags & Packet::kPause) != 0)
     return false;
 
+  peaks_ = peaks;
   const std::span<const Booking> bookings = timetable.bookings();
   const Booking* booking = bookings.data();
   for (; booking != bookings.data() + bookings.size() && booking->start < horizon; ++booking) {

@@ -45,8 +45,8 @@ class Timetable {
     end_ += length;
   }
 
-  // Then those that arrive, in order.
-  void add(const Packet& packet, Duration length) {
+  // Then those that arrive, in order. The booking stays where it is until the next add().
+  const Booking* add(const Packet& packet, Duration length) {
     const uint32_t priority = packet.priority();
     const VirtualTime now = packet.time;
     VirtualTime start = std::max(end_, now);
@@ -60,6 +60,20 @@ class Timetable {
                   yielding.is_queued};
     }
     *place = {start, start + length, &packet, priority, 0};
+    return place;
+  }
+
+  // Whether the packet before this one has its priority, and has not begun by `now`.
+  static bool follows_its_like(const Booking* booking, VirtualTime now) {
+    return (int{booking[-1].priority == booking->priority} & int{booking[-1].start > now}) != 0;
+  }
+
+  // Of a packet that has just been added, and all of its priority that wait before it.
+  static uint32_t bytes_up_to(const Booking* booking) {
+    const VirtualTime now = booking->packet->time;
+    uint32_t bytes = booking->packet->bytes;
+    while (follows_its_like(booking, now)) bytes += (--booking)->packet->bytes;
+    return bytes;
   }
 
   VirtualTime end() const { return end_; }

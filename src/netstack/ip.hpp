@@ -215,9 +215,12 @@ class Ip final : private nic::Outlet {
            (draft.bytes <= mtu_ || is_local(header_at<IpHeader>(draft.packet).destination));
   }
 
-  // For the run's count of retransmissions, in which what is sent after its end has no part.
+  // For the run's counters, in which what happens after its end has no part.
   void note_retransmission(uint32_t destination) {
-    if (!is_local(destination) && now() < context_.port.terminate) ++context_.port.retransmissions;
+    if (!is_local(destination) && now() < context_.port.terminate) ++context_.port.tcp_counts.retransmissions;
+  }
+  void note_out_of_order(uint32_t source) {
+    if (!is_local(source) && now() < context_.port.terminate) ++context_.port.tcp_counts.out_of_order;
   }
   void note_datagram(const Draft& draft) {
     if (has_sent_datagram_ || stays_local(draft)) [[likely]]

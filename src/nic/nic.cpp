@@ -20,6 +20,7 @@ Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
 }
 
 [[gnu::noinline]] void Nic::report_drop(const Arrival& arrival, DropReason reason) {
+  activity.has_overflowed |= reason == DropReason::kSocketFull;
   if (cable_.drop_count == contract::NicPort::kDropsMax) hooks_.flush_port();
   cable_.drops[cable_.drop_count++] = {context_.now(), arrival.sequence, NicId{arrival.source},
                                        arrival.bytes,  arrival.tos,      reason,

@@ -11,6 +11,7 @@
 #include <span>
 
 #include "base/prefetch.hpp"
+#include "nic/activity.hpp"
 #include "nic/egress.hpp"
 #include "nic/goodput.hpp"
 
@@ -73,6 +74,7 @@ class Nic {
     if (arrival.bytes == 0) [[unlikely]]
       return egress(arrival.nic).pause(arrival.tos);
     (arrival.nic == 0 ? first_received_ : further_received_[arrival.nic - 1]).add(arrival.bytes);
+    activity.add(Activity::kReceived, arrival.nic, arrival.bytes);
     stack.receive(arrival);
   }
 
@@ -88,6 +90,8 @@ class Nic {
     return index == 0 ? first_received_ : further_received_[index - 1];
   }
 
+  Activity activity;  // its reader clears it
+
  private:
   friend class Egress;
 
@@ -98,6 +102,7 @@ class Nic {
       hooks_.flush_port();
       pool_.on_flushed();
     }
+    activity.add(Activity::kSent, index, packet.bytes);
     pool_.depart(cable_, {last_bit, packet.buffer, packet.bytes, static_cast<uint16_t>(index)});
   }
 

@@ -8,6 +8,7 @@
 #include <functional>
 #include <unordered_map>
 
+#include "contract/counts.hpp"
 #include "rdma/commands.hpp"
 #include "rdma/common.hpp"
 #include "rdma/events.hpp"
@@ -66,8 +67,8 @@ struct Bus {
   Events events;
   Commands commands;
   Queue<Pause> pauses;
-  uint64_t digest = 0;  // of all arrivals
-  uint64_t retransmissions = 0;
+  uint64_t digest = 0;                                           // of all arrivals
+  std::array<contract::TransportCounts, kHostNicsMax> counts{};  // by the NIC's index
 };
 
 class alignas(64) Nic final : private Services {

@@ -77,6 +77,7 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
     const uint32_t first_psn = is_returned ? pair->settings.send_psn : pair->settings.receive_psn;
     packet.number = unwrap(header.psn - (&stream == &pair->requests ? first_psn : 0),
                            is_returned ? stream.acked : stream.delivered);
+    if (!is_trimmed && packet.number > stream.delivered) ++bus_.counts[index_of(id_)].out_of_order;
     offered_ = is_trimmed ? nullptr : &packet;
     show(stream, NIC_DATA, packet.number);
     offered_ = nullptr;
@@ -137,8 +138,9 @@ void Nic::take_roce_response(Pair& pair, const Incoming& packet) {
   const int64_t number = unwrap(packet.header.psn - pair.settings.send_psn, stream.acked);
   if (number >= stream.sent) return;
   const Message* read = oldest_read(pair);
-  const bool is_next = read && number == read->first + read->received / pair.payload_bytes;
-  if (is_next && take_response(pair, packet.header, packet.payload)) count_goodput(packet);
+  const int64_t ahead = read ? number - read->first - read->received / pair.payload_bytes : -1;
+  if (ahead > 0) ++bus_.counts[index_of(id_)].out_of_order;
+  if (ahead == 0 && take_response(pair, packet.header, packet.payload)) count_goodput(packet);
   note_acked(stream, number + 1);
   show(stream, NIC_RESPONSE, number + 1);
 }

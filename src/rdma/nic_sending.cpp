@@ -136,7 +136,8 @@ uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
   const Outgoing built = build(envelope, header, message.content.read(offset, header.payload_bytes));
   start(pair.lane, built);
 
-  bus_.retransmissions += is_roce_response ? message.is_repeated : number < stream.sent;
+  if (is_roce_response ? message.is_repeated : number < stream.sent)
+    ++bus_.counts[index_of(id_)].retransmissions;
   stream.sent = std::max(stream.sent, packet.number = next);
   if (stream.sent >= stream.fetch_at) fetch(stream);
   if (is_roce_response) note_acked(stream, next);

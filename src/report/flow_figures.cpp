@@ -93,11 +93,11 @@ json slowdown_by_size(const GroupSamples& runs, std::span<const uint64_t> limits
   return points;
 }
 
-// At every thousandth of the flows. It ends below 100% if some never finished.
-json completion_times(const GroupSamples& runs) {
+// At every `stride` thousandths of the flows. It ends below 100% if some never finished.
+json completion_times(const GroupSamples& runs, int stride) {
   const std::vector<double> all = merged(runs, &FlowSamples::times_us);
   json points = json::array();
-  for (int step = 0; step <= 1000; ++step) {
+  for (int step = 0; step <= 1000; step += stride) {
     const double percent = step / 10.0;
     const double us = percentile(all, percent);
     if (us != INFINITY) points.push_back({{"us", us}, {"percent", percent}});
@@ -114,6 +114,7 @@ json flow_figures(const std::vector<RunGroup>& groups) {
       for (const auto& [name, samples] : run.flows) classes[name][group].push_back(&samples);
     }
   }
+  const int stride = classes.size() > 1000 ? 100 : 1;  // or the page would take a gigabyte
   json figures = json::array();
   for (const auto& [name, samples] : classes) {
     const std::vector<uint64_t> limits = bin_limits(samples);
@@ -125,7 +126,7 @@ json flow_figures(const std::vector<RunGroup>& groups) {
                        {"table", runs.size() > 1 ? slowdown_table(name, runs) : json(runs.front()->table)},
                        {"means", runs.size() > 1 ? means_table(runs) : json()},
                        {"slowdown", slowdown_by_size(runs, limits)},
-                       {"times", completion_times(runs)}};
+                       {"times", completion_times(runs, stride)}};
     });
     figures.push_back({{"name", name}, {"series", series}});
   }

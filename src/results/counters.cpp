@@ -6,51 +6,181 @@
 #include "results/table_file.hpp"
 
 namespace slowlight {
+namespace {
+
+constexpr size_t kPeakColumns = QueuePeaks::ByPriority().size();
+
+}  // namespace
+
+const std::vector<std::string>& counter_names() {
+  static const auto names = [] {
+    std::vector<std::string> all = {"marks",        "trims",   "pauses",     "paused_ns",   "retransmissions",
+                                    "out_of_order", "call_ns", "polling_ns", "saturated_ns"};
+    for (size_t reason = 0; reason < kDropReasons; ++reason)
+      all.push_back(fmt::format("drops_{}", name_of(static_cast<DropReason>(reason))));
+    for (size_t priority = 0; priority < kPeakColumns; ++priority)
+      all.push_back(fmt::format("peak_queue_bytes_{}", priority));
+    return all;
+  }();
+  return names;
+}
 
 Counters::Counters(const OutputContext& context)
-    : context_(context), rows_(context.topology.nodes().size()) {}
+    : context_(context),
+      rows_(context.node_names.size() +
+            (context.topology.host_nics() > 1 ? size_t{context.topology.first_switch_port()} : 0)),
+      hosts_(context.topology.hosts()),
+      program_counts_(hosts_.size()) {
+  for (const auto& program : context.experiment.programs) {
+    for (const HostId host : program.hosts) ++program_counts_[host];
+  }
+}
 
-Counters::Row& Counters::row_of(uint64_t node) {
-  if (node >= rows_.size()) throw Error("a segment counts for an unknown switch or host");
-  return rows_[node];
+size_t Counters::place_of(uint64_t node) const {
+  if (node >= context_.node_names.size()) throw Error("a segment counts for an unknown switch or host");
+  return node;
+}
+
+size_t Counters::place_of(uint64_t node, uint32_t nic) const {
+  const uint32_t nics = context_.topology.host_nics();
+  if (node >= hosts_.size() || nics == 1) return place_of(node);
+  if (nic >= nics) throw Error("a segment counts for an unknown NIC");
+  return context_.node_names.size() + node * nics + nic;
 }
 
 void Counters::add_epoch(const CommittedEpoch& epoch) {
   for (const NodeCounts& counts : measurements_of<NodeCounts>(epoch.records))
-    row_of(counts.node).counts.add(counts);
-  for (const Retransmissions& host : measurements_of<Retransmissions>(epoch.records)) {
-    row_of(host.host).retransmissions =
-        host.packets == Retransmissions::kUnknown ? std::nullopt : std::optional(host.packets);
+    rows_[place_of(counts.node, counts.nic)].counts.add(counts);
+  for (const HostCounts& counts : measurements_of<HostCounts>(epoch.records)) {
+    if (counts.host >= hosts_.size()) throw Error("a segment counts for an unknown host");
+    hosts_[counts.host] = counts;
   }
+  for (const auto& [host, nic, counts] : measurements_of<RdmaCounts>(epoch.records))
+    rows_[place_of(host, nic)].rdma = counts;
+  for (const auto& [node, bytes] : measurements_of<QueuePeaks>(epoch.records)) {
+    QueuePeaks::ByPriority& peaks = rows_[place_of(node)].peaks;
+    for (size_t priority = 0; priority < peaks.size(); ++priority)
+      peaks[priority] = std::max(peaks[priority], bytes[priority]);
+  }
+  for (const Drop& drop : epoch.records.drops)
+    ++rows_[place_of(drop.node, index_of(drop.destination))].drops.at(static_cast<size_t>(drop.reason));
   end_ = epoch.records.end;
 }
 
+// A sum that left out one program's share would be a wrong number.
+std::optional<uint64_t> Counters::with_programs(HostId host, std::string_view name, uint64_t of_stack) const {
+  const auto [sum, rows] = programs_ ? programs_->of(host, name) : ProgramCounters::Count{};
+  if (hosts_[host].has_sent_datagram != 0 && rows < program_counts_[host]) return std::nullopt;
+  return of_stack + sum;
+}
+
+void Counters::fill(size_t place, Cells& cells) const {
+  const auto& [counts, rdma, drops, peaks] = rows_[place];
+  cells = {counts.marks, counts.trims, counts.pauses, counts.paused_ps_by(end_) / 1000};
+  if (place < hosts_.size()) {
+    const HostCounts& host = hosts_[place];
+    const HostId id(place);
+    cells.push_back(with_programs(id, "retransmissions", host.tcp.retransmissions + rdma.retransmissions));
+    cells.push_back(with_programs(id, "out_of_order", host.tcp.out_of_order + rdma.out_of_order));
+    const auto& [working, polling, saturated] = host.calls;
+    for (const Duration time : {working + polling, polling, saturated})
+      cells.push_back(host.has_call_times != 0 ? std::optional<uint64_t>(to_ns(time)) : std::nullopt);
+  } else {
+    cells.insert(cells.end(), {rdma.retransmissions, rdma.out_of_order, 0, 0, 0});
+  }
+  cells.insert(cells.end(), drops.begin(), drops.end());
+  cells.insert(cells.end(), peaks.begin(), peaks.end());
+}
+
 void Counters::finish(VirtualTime /*end*/) {
-  TableFile table(context_.files, kCounterTableName, "node,marks,trims,pauses,paused_ns,retransmissions");
-  for (size_t node = 0; node < rows_.size(); ++node) {
-    const auto& [counts, retransmissions] = rows_[node];
-    table.add_row("{},{},{},{},{},{}\n", context_.node_names[node], counts.marks, counts.trims, counts.pauses,
-                  paused_ns(rows_[node]), retransmissions ? std::to_string(*retransmissions) : "");
+  programs_.emplace(context_);
+  TableFile table(context_.files, kCounterTableName,
+                  fmt::format("node,nic,{}", fmt::join(counter_names(), ",")));
+  Cells cells;
+  const auto add_row = [&](size_t node, const std::string& nic, size_t place) {
+    fill(place, cells);
+    std::string text;
+    for (const auto& cell : cells) (text += ',') += cell ? std::to_string(*cell) : "";
+    table.add_row("{},{}{}\n", context_.node_names[node], nic, text);
+  };
+  const uint32_t nics = context_.topology.host_nics();
+  for (size_t node = 0; node < context_.node_names.size(); ++node) {
+    add_row(node, "", node);
+    for (uint32_t nic = 0; node < hosts_.size() && nics > 1 && nic < nics; ++nic)
+      add_row(node, std::to_string(nic), place_of(node, nic));
   }
   table.flush();
 }
 
 void Counters::describe(nlohmann::ordered_json& summary) const {
-  NodeCounts all;
-  uint64_t all_paused_ns = 0, retransmissions = 0;
-  bool is_known = true;
-  for (const Row& row : rows_) {
-    all.add(row.counts);
-    all_paused_ns += paused_ns(row);
-    retransmissions += row.retransmissions.value_or(0);
-    is_known &= row.retransmissions.has_value();
+  Cells totals(counter_names().size(), 0), cells;
+  for (size_t place = 0; place < rows_.size(); ++place) {
+    fill(place, cells);
+    for (size_t i = 0; i < totals.size(); ++i) {
+      auto& total = totals[i];
+      if (const auto cell = cells[i]; total && cell) {
+        total = i < totals.size() - kPeakColumns ? *total + *cell : std::max(*total, *cell);
+      } else {
+        total.reset();
+      }
+    }
   }
-  summary["counters"] = {{"marks", all.marks},
-                         {"trims", all.trims},
-                         {"pauses", all.pauses},
-                         {"paused_ns", all_paused_ns},
-                         {"retransmissions", nullptr}};
-  if (is_known) summary["counters"]["retransmissions"] = retransmissions;
+  auto& all = summary["counters"];
+  for (size_t i = 0; const auto& total : totals)
+    all[counter_names()[i++]] = total ? nlohmann::ordered_json(*total) : nullptr;
+  int64_t call_ns_max = 0;
+  for (const HostCounts& host : hosts_)
+    call_ns_max = std::max<int64_t>(call_ns_max, to_ns(host.calls.working + host.calls.polling));
+  all["call_share_max"] = nullptr;
+  if (!all["call_ns"].is_null() && to_ns(end_) != 0)
+    all["call_share_max"] = static_cast<double>(call_ns_max) / static_cast<double>(to_ns(end_));
+  all["programs"] = nlohmann::ordered_json::object();
+  if (!programs_) return;
+  for (const auto& [name, count] : programs_->totals()) all["programs"][name] = count.sum;
+}
+
+std::optional<std::string> Counters::warning() const {
+  return programs_ ? programs_->warning() : std::nullopt;
+}
+
+// Zero unless that matters. After an overflow even a little does, since timeouts may fill the rest. Calls
+// that are about as slow as the link seldom saturate a host, but lengthen the round trip of each window.
+double Counters::share_held_back(HostId host, const HostFlows& flows) const {
+  if (flows.time == 0ns) return 0;
+  const std::chrono::duration<double> time = flows.time;
+  const contract::CallTimes& calls = hosts_[host].calls;
+  bool has_overflowed = false;
+  for (uint32_t nic = 0; nic < context_.topology.host_nics(); ++nic)
+    has_overflowed |= rows_[place_of(host, nic)].drops[static_cast<size_t>(DropReason::kSocketFull)] != 0;
+  const double saturated = std::min(calls.saturated / time, 1.0);
+  if (saturated >= 0.1 || (has_overflowed && saturated > 0)) return saturated;
+
+  constexpr Duration kQuietEnd = 100us;  // a run goes on so long after its last flow
+  const Duration without_flows = std::max(end_ - kQuietEnd, flows.until) - kTimeZero - flows.time;
+  const double working_min = std::min((calls.working - without_flows) / time, 1.0);
+  const double link_use = 8 * static_cast<double>(std::max(flows.bytes_sent, flows.bytes_received)) /
+                          time.count() /
+                          static_cast<double>(context_.topology.uplink(nic_of(host)).rate.bits_per_second);
+  return working_min >= 2.0 / 3 && link_use > 0 && link_use < 0.85 ? working_min : 0;
+}
+
+std::optional<std::string> Counters::blame_calls(std::span<const HostFlows> flows) const {
+  size_t count = 0, worst = 0;
+  double worst_share = 0;
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    const double share =
+        share_held_back(HostId(host), flows.empty() ? HostFlows{end_ - kTimeZero} : flows[host]);
+    if (share == 0) continue;
+    ++count;
+    if (share > worst_share) std::tie(worst, worst_share) = std::pair(host, share);
+  }
+  if (count == 0 || !programs_) return std::nullopt;
+  return fmt::format(
+      "The cost of calls limited {} {}: h{}'s programs could not keep up with their packets for {:.0f}% of "
+      "{}. "
+      "Move more packets in each call, or lower host.call_cost or host.packet_cost.",
+      count, count == 1 ? "host" : "hosts", worst, std::ceil(worst_share * 100),
+      flows.empty() ? "the run" : "the time that it had flows");
 }
 
 }  // namespace slowlight

@@ -1,12 +1,17 @@
-// counters.csv and the summary's `counters`: what each switch and host did in the whole run, measured or not.
+// counters.csv and the summary's `counters`: what each switch, host and NIC did in the whole run, measured or
+// not.
 #pragma once
 
+#include "results/host_flows.hpp"
 #include "results/measurements.hpp"
-#include "results/output.hpp"
+#include "results/program_counters.hpp"
 
 namespace slowlight {
 
 inline constexpr const char* kCounterTableName = "counters.csv";
+
+// The table's columns after `node` and `nic`. The summary has a key for each.
+const std::vector<std::string>& counter_names();
 
 class Counters final : public Output {
  public:
@@ -15,18 +20,33 @@ class Counters final : public Output {
   void add_epoch(const CommittedEpoch& epoch) override;
   void finish(VirtualTime end) override;
   void describe(nlohmann::ordered_json& summary) const override;
+  std::optional<std::string> warning() const override;
+
+  // Says so if the cost of calls held some host back. `flows` is by host, or empty without traffic.
+  std::optional<std::string> blame_calls(std::span<const HostFlows> flows) const;
 
  private:
   struct Row {
     NodeCounts counts;  // since time zero
-    std::optional<uint64_t> retransmissions = 0;
+    contract::TransportCounts rdma;
+    std::array<uint64_t, kDropReasons> drops{};
+    QueuePeaks::ByPriority peaks{};
   };
+  using Cells = std::vector<std::optional<uint64_t>>;  // as counter_names(); none where unknown
 
-  Row& row_of(uint64_t node);
-  uint64_t paused_ns(const Row& row) const { return row.counts.paused_ps_by(end_) / 1000; }
+  // A host with one NIC has one row for both.
+  size_t place_of(uint64_t node) const;
+  size_t place_of(uint64_t node, uint32_t nic) const;
+
+  std::optional<uint64_t> with_programs(HostId host, std::string_view name, uint64_t of_stack) const;
+  double share_held_back(HostId host, const HostFlows& flows) const;
+  void fill(size_t place, Cells& cells) const;
 
   const OutputContext& context_;
-  std::vector<Row> rows_;  // by node
+  std::vector<Row> rows_;  // by node, and then by NIC if hosts have several
+  std::vector<HostCounts> hosts_;
+  std::optional<ProgramCounters> programs_;  // once the run has ended
+  std::vector<uint32_t> program_counts_;     // by host
   VirtualTime end_;
 };
 

@@ -25,7 +25,9 @@ FlowResults::Extras FlowResults::extras_of(const TrafficSettings& traffic) {
 }
 
 FlowResults::FlowResults(const OutputContext& context)
-    : FlowResults(context, std::make_unique<Loads>(context), extras_of(context.experiment.traffic.value())) {}
+    : FlowResults(context, std::make_unique<Loads>(context), extras_of(context.experiment.traffic.value())) {
+  rounds_.emplace(context);
+}
 
 FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads, Extras extras)
     : context_(context),
@@ -93,6 +95,8 @@ void FlowResults::finish(VirtualTime end) {
   summary_.slowdown = slowdowns_.rows();
   summary_.partial_to.reset();
   if (jobs_) summary_.jobs = jobs_->summaries();
+  if (rounds_) summary_.incasts = rounds_->incasts();
+  summary_.has_paths = rounds_.has_value();
   if (!has_measured_ && summary_.total != 0)
     warning_ = "No flow starts within traffic.measure, so there is no table. Lower traffic.measure.from.";
   if (!warning_ && summary_.slowdown.empty() && summary_.total != 0)
@@ -142,6 +146,7 @@ void FlowResults::count(const Flow& flow, VirtualTime done) {
   const VirtualTime due =
       flow.is_in_job() ? jobs_.value().add(flow, waits, done, ideal, ideal_times_.latency(flow)) : flow.start;
   const bool was_due = measured_.was_due(due, finished);
+  if (rounds_) rounds_->add(flow, due, done, was_due && measured_.starts.covers(flow.start));
   const bool may_wait = flow.is_in_job() || flow.is_endless();
   loads_->add(flow, may_wait ? time_from_ns(to_ns(ideal.begins)) : flow.start, done, was_due);
   add_row(flow, waits, done, ideal.time);
@@ -158,7 +163,18 @@ void FlowResults::count(const Flow& flow, VirtualTime done) {
     has_cut_waits_ |= due != flow.start;
     return;
   }
+  add_flow_time(flow, due, std::min(done, measured_.run_end));
   add_outcome(flow, done);
+}
+
+void FlowResults::add_flow_time(const Flow& flow, VirtualTime due, VirtualTime done) {
+  for (const HostId host : {host_of(flow.src), host_of(flow.dst)}) {
+    HostFlows& own = by_host_[host];
+    own.time += std::max(done - std::max(due, own.until), Duration{});
+    own.until = std::max(own.until, done);
+  }
+  by_host_[host_of(flow.src)].bytes_sent += flow.bytes;
+  by_host_[host_of(flow.dst)].bytes_received += flow.bytes;
 }
 
 void FlowResults::add_outcome(const Flow& flow, VirtualTime done) {
@@ -204,7 +220,7 @@ void FlowResults::add_row(const Flow& flow, const Waits& waits, VirtualTime done
 
 void FlowResults::describe(nlohmann::ordered_json& summary) const {
   summary["flows"] = flows_json(summary_);
-  summary["jobs"] = jobs_json(summary_.jobs);
+  summary["jobs"] = jobs_json(summary_.jobs, summary_.has_paths);
 }
 
 std::optional<std::string> FlowResults::find_false_report() const {
@@ -242,6 +258,7 @@ void FlowResults::flush() {
   });
   rows_.clear();
   if (jobs_) jobs_->flush();
+  if (rounds_) rounds_->flush();
   if (!hpcc_rows_.empty()) context_.files.append(std::string(kHpccExportFile), std::exchange(hpcc_rows_, {}));
 }
 

@@ -9,6 +9,7 @@
 
 #include "experiment/ideal_time.hpp"
 #include "results/flow_summary.hpp"
+#include "results/host_flows.hpp"
 #include "results/output.hpp"
 #include "results/packet_sizes.hpp"
 #include "results/slowdown.hpp"
@@ -30,6 +31,8 @@ class FlowResults : public Output {
   void count_down_in(std::atomic<uint64_t>& rows_left) { rows_left_ = &rows_left; }
 
   const FlowSummary& summary() const { return summary_; }
+
+  std::span<const HostFlows> by_host() const { return by_host_; }  // after finish()
 
   // Sets the summary's `flows` and `jobs`.
   void describe(nlohmann::ordered_json& summary) const override;
@@ -75,6 +78,7 @@ class FlowResults : public Output {
   const Flow& oldest();
   void retire_oldest();
   void check_reply(const Flow& reply, VirtualTime done);
+  void add_flow_time(const Flow& flow, VirtualTime due, VirtualTime done);
   void flush();
   void update_partial_table();
   std::optional<std::string> blame_silence(const Flow& unfinished);
@@ -91,6 +95,7 @@ class FlowResults : public Output {
   PacketSizes packet_sizes_;
   IdealTimes ideal_times_;
   std::optional<Jobs> jobs_;
+  std::optional<Rounds> rounds_;  // earlier models have neither these nor critical paths
   const bool marks_waits_;
   TableFile table_;
   std::vector<Row> rows_;  // not yet written
@@ -110,6 +115,8 @@ class FlowResults : public Output {
     Flow last;
   };
   std::vector<Receipts> receipts_;  // by host
+
+  std::vector<HostFlows> by_host_ = std::vector<HostFlows>(traffic_.hosts);
 
   std::vector<bool> examined_;  // by host: whether its reports were looked at
   FlowSummary summary_;

@@ -38,6 +38,13 @@ Json flows_json(const FlowSummary& flows) {
               {"partial_to_ns", ns_or_null(flows.partial_to.value_or(kNever))},
               {"slowdown", slowdown_json(flows.slowdown)}};
   if (flows.measured.due_by != flows.measured.run_end) all["due_by_ns"] = to_ns(flows.measured.due_by);
+  if (const auto& incasts = flows.incasts) {
+    const bool are_done = incasts->count != 0 && incasts->unfinished == 0;
+    all["incasts"] = {{"count", incasts->count},
+                      {"unfinished", incasts->unfinished},
+                      {"mean_ns", are_done ? Json(incasts->mean_ns()) : Json()},
+                      {"max_ns", are_done ? Json(incasts->completion_ns_max) : Json()}};
+  }
   return all;
 }
 
@@ -73,8 +80,13 @@ std::string format_flow_summary(const FlowSummary& flows) {
     line += fmt::format(", beside {} unmeasured that were not waited for", flows.not_awaited);
   if (flows.endless != 0) line += fmt::format(", beside {} without an end", flows.endless);
   line += fmt::format("; load {} offered, {} carried\n", percent(flows.offered), percent(flows.carried));
+  if (const auto& incasts = flows.incasts; incasts && incasts->count != 0 && incasts->unfinished == 0) {
+    line += fmt::format("Incasts: {} measured, done in {:.1f} us on average and {:.1f} us at most\n",
+                        incasts->count, incasts->mean_ns() / 1000,
+                        static_cast<double>(incasts->completion_ns_max) / 1000);
+  }
   if (!flows.slowdown.empty()) line += '\n' + format_slowdown_table(flows.slowdown);
-  return flows.jobs.empty() ? line : line + '\n' + format_job_table(flows.jobs);
+  return flows.jobs.empty() ? line : line + '\n' + format_job_table(flows.jobs, flows.has_paths);
 }
 
 }  // namespace slowlight

@@ -5,6 +5,7 @@
 
 #include "results/jobs.hpp"
 #include "results/load_figures.hpp"
+#include "results/rounds.hpp"
 #include "results/slowdown.hpp"
 
 namespace slowlight {
@@ -24,6 +25,8 @@ struct FlowSummary {
   uint64_t not_awaited = 0;  // unfinished, but unmeasured in a run with a cool-down; not in `total`
   uint64_t endless = 0;      // not in `total` either
   Load offered, carried;
+  std::optional<IncastSummary> incasts;
+  bool has_paths = false;  // of its jobs
   std::vector<JobSummary> jobs;
 };
 

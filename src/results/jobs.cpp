@@ -4,12 +4,29 @@
 #include <nlohmann/json.hpp>
 
 #include "base/guest_paths.hpp"
+#include "results/slowdown.hpp"
 
 namespace slowlight {
 namespace {
 
 std::string microseconds(Duration time) {
   return fmt::format("{:.1f}", static_cast<double>(to_ns(time)) / 1000);
+}
+
+std::string format_path_table(std::span<const JobSummary> jobs, size_t width) {
+  constexpr auto kRow = "{:<{}} {:>12}{:>14}{:>14}{:>14}\n";
+  width = std::max<size_t>(width, 13);
+  std::string rows;
+  for (const JobSummary& job : jobs) {
+    if (!job.completion) continue;
+    rows += fmt::format(kRow, job.kind, width, microseconds(job.path.waiting), microseconds(job.path.compute),
+                        microseconds(job.path.queueing), microseconds(job.path.transfer));
+  }
+  if (rows.empty()) return rows;
+  return '\n' +
+         fmt::format(kRow, "Critical path", width, "waiting, us", "compute, us", "queueing, us",
+                     "transfer, us") +
+         rows;
 }
 
 }  // namespace
@@ -88,18 +105,31 @@ VirtualTime Jobs::add(const Flow& flow, const Waits& waits, VirtualTime done, co
                                     .earliest_ns = to_ns(ideal.begins),
                                     .latency_ns = to_ns(latency)});
   VirtualTime due = flow.start;
+  std::optional<CriticalPath> chain;
   if (!waits.after.empty()) {
     const FlowId last = last_awaited(flow, waits);
     row.after = last;
-    due = std::clamp(endings_.of(last, flow).done + waits.delay, flow.start, kNever);
+    const Ending& before = endings_.of(last, flow);
+    due = std::clamp(before.done + waits.delay, flow.start, kNever);
+    if (before.kind == flow.kind && due != kNever && due == before.done + waits.delay)
+      chain.emplace(before.path).compute += waits.delay;
     if (!broken_wait_) check_wait(flow, waits, done);
   }
   if (due != kNever) row.due_ns = to_ns(due);
   const VirtualTime earliest = checks_chains_ ? check_chain(flow, waits, done) : flow.start;
-  endings_.add(flow, {done, earliest, reporter(flow, traffic_.completion)});
+  CriticalPath path = chain.value_or(CriticalPath{.waiting = std::min(due, done) - kTimeZero});
+  if (done != kNever && due != kNever) {
+    const Duration took = done - (chain ? due : std::min(due, done));
+    const int64_t alone_ns = to_ns(flow.start) + std::max<int64_t>(to_ns(ideal.time), 1) - row.earliest_ns;
+    const Duration transfer = std::min<Duration>(took, alone_ns * 1ns);
+    path.transfer += transfer;
+    path.queueing += took - transfer;
+  }
+  endings_.add(flow, {done, earliest, path, reporter(flow, traffic_.completion), flow.kind});
 
   Job& job = jobs_.at(flow.kind);
   job.start = std::min(job.start, flow.start);
+  if (done > job.done) job.path = path;
   job.done = std::max(job.done, done);
   job.finished += done != kNever ? 1 : 0;
   job.ideal_done = std::max(job.ideal_done, flow.start + std::max<Duration>(ideal.time, 1ns));
@@ -132,13 +162,14 @@ std::vector<JobSummary> Jobs::summaries() const {
     for (const auto& [way, link] : job.links) ideal_done = std::max(ideal_done, link.all_done());
     summaries.push_back({std::string(traffic_.classes.name_of(kind)), job.start,
                          job.finished == job.flows ? std::optional(job.done - job.start) : std::nullopt,
-                         ideal_done - job.start, job.flows, job.finished});
+                         ideal_done - job.start, job.flows, job.finished, job.path});
+    summaries.back().path.waiting -= job.start - kTimeZero;
   }
   std::ranges::stable_sort(summaries, {}, &JobSummary::start);
   return summaries;
 }
 
-nlohmann::ordered_json jobs_json(std::span<const JobSummary> jobs) {
+nlohmann::ordered_json jobs_json(std::span<const JobSummary> jobs, bool with_paths) {
   using Json = nlohmann::ordered_json;
   Json rows = Json::array();
   for (const JobSummary& job : jobs) {
@@ -148,11 +179,18 @@ nlohmann::ordered_json jobs_json(std::span<const JobSummary> jobs) {
                     {"ideal_ns", job.ideal ? Json(to_ns(*job.ideal)) : Json()},
                     {"flows", job.flows},
                     {"finished", job.finished}});
+    if (!with_paths) continue;
+    const auto part = [&](Duration time) { return job.completion ? Json(to_ns(time)) : Json(); };
+    rows.back().update({{"waiting_ns", part(job.path.waiting)},
+                        {"compute_ns", part(job.path.compute)},
+                        {"queueing_ns", part(job.path.queueing)},
+                        {"transfer_ns", part(job.path.transfer)}});
   }
   return rows;
 }
 
-std::string format_job_table(std::span<const JobSummary> jobs) {
+std::string format_job_table(std::span<const JobSummary> jobs, bool with_paths) {
+  const std::string rest = cut_for_terminal(jobs);
   size_t width = 11;
   for (const JobSummary& job : jobs) width = std::max(width, job.kind.size());
   constexpr auto kRow = "{:<{}} {:>12}{:>9}{:>12}{:>16}{:>12}{:>12}\n";
@@ -165,7 +203,7 @@ std::string format_job_table(std::span<const JobSummary> jobs) {
                          job.completion ? microseconds(*job.completion) : "unfinished",
                          job.ideal ? microseconds(*job.ideal) : "", fmt::format("{:.2f}", ratio));
   }
-  return table;
+  return table + rest + (with_paths ? format_path_table(jobs, width) : "");
 }
 
 }  // namespace slowlight

@@ -17,6 +17,15 @@ namespace slowlight {
 
 inline constexpr const char* kJobFlowsName = "job_flows.csv";
 
+// The chain of flows, each awaited by the next, that ends with a job's last. Its parts add up to the job's
+// completion time.
+struct CriticalPath {
+  Duration waiting{};  // until its first flow was due
+  Duration compute{};
+  Duration queueing{};  // all that its flows took beyond `transfer`
+  Duration transfer{};  // what each would take alone
+};
+
 struct JobSummary {
   std::string kind;
   VirtualTime start;
@@ -24,6 +33,7 @@ struct JobSummary {
   std::optional<Duration> ideal;       // none if it would start after `stop`
   uint64_t flows = 0;                  // with those that would start after `stop`
   uint64_t finished = 0;
+  CriticalPath path;  // if it has a completion
 };
 
 class Jobs {
@@ -53,13 +63,16 @@ class Jobs {
     uint64_t flows = 0, finished = 0;
     VirtualTime start = kNever, done, ideal_done;
     VirtualTime listed_start = kNever;
+    CriticalPath path;
     std::unordered_map<uint32_t, SharedLink> links;  // by host and direction
   };
 
   struct Ending {
     VirtualTime done;
     VirtualTime earliest;  // that the links and its waits allow
+    CriticalPath path;     // that ends with it, waiting from time zero
     HostId reporter = 0;
+    FlowClass kind{};
   };
 
   struct Row {
@@ -83,8 +96,8 @@ class Jobs {
 };
 
 // The summary's `jobs`.
-nlohmann::ordered_json jobs_json(std::span<const JobSummary> jobs);
+nlohmann::ordered_json jobs_json(std::span<const JobSummary> jobs, bool with_paths);
 
-std::string format_job_table(std::span<const JobSummary> jobs);
+std::string format_job_table(std::span<const JobSummary> jobs, bool with_paths);
 
 }  // namespace slowlight

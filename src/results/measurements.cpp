@@ -6,8 +6,9 @@
 
 namespace slowlight {
 
-void NodeCounts::close_epoch(NodeId own, Segment& segment) {
+void NodeCounts::close_epoch(NodeId own, Segment& segment, uint32_t own_nic) {
   if (*this == NodeCounts{}) return;
+  nic = own_nic;
   node = own;
   add_measurement(segment, std::exchange(*this, {}));
 }

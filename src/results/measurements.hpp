@@ -2,11 +2,13 @@
 // may be split or pruned differently under another placement; the tables made from them are the same.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <tuple>
 #include <utility>
 #include <vector>
 
+#include "contract/counts.hpp"
 #include "results/records.hpp"
 
 namespace slowlight {
@@ -48,7 +50,8 @@ struct NodeCounts {
   using Plain = void;
   static constexpr const char* kKind = "counts";
 
-  uint64_t node = 0;
+  uint32_t node = 0;
+  uint32_t nic = 0;  // its index, at a host
   uint64_t marks = 0;
   uint64_t trims = 0;
   uint64_t pauses = 0;      // of one priority of one of its ports
@@ -75,19 +78,42 @@ struct NodeCounts {
   uint64_t paused_ps_by(VirtualTime end) const { return held_ps + held_ports * to_ps(end); }
 
   // Moves what has been counted into the segment, if anything.
-  void close_epoch(NodeId own, Segment& segment);
+  void close_epoch(NodeId own, Segment& segment, uint32_t own_nic = 0);
 
   bool operator==(const NodeCounts&) const = default;
 };
 
-// What a host has sent again since time zero. Left out while that is known to be nothing.
-struct Retransmissions {
+// What a host's stack and CPU have counted since time zero.
+struct HostCounts {
   using Plain = void;
-  static constexpr const char* kKind = "retransmissions";
-  static constexpr uint64_t kUnknown = UINT64_MAX;
+  static constexpr const char* kKind = "counts.host";
 
-  uint64_t host = 0;
-  uint64_t packets = 0;
+  uint32_t host = 0;
+  uint16_t has_sent_datagram = 0;  // so that only its programs know all that it repeated
+  uint16_t has_call_times = 0;
+  contract::TransportCounts tcp;
+  contract::CallTimes calls;
+};
+
+// The same for an RDMA NIC. Left out while it is nothing.
+struct RdmaCounts {
+  using Plain = void;
+  static constexpr const char* kKind = "counts.rdma";
+
+  uint32_t host = 0;
+  uint32_t nic = 0;  // its index
+  contract::TransportCounts counts;
+};
+
+// The most bytes of each priority that one of some ports of a switch has held, with the packet that had just
+// come. The greatest of a node's records counts.
+struct QueuePeaks {
+  using Plain = void;
+  static constexpr const char* kKind = "counts.peaks";
+  using ByPriority = std::array<uint32_t, 8>;
+
+  uint32_t node = 0;
+  ByPriority bytes{};
 };
 
 // Keeps the named samples and, of the rest, each interval's `busiest`: by longest queue, then by busy time.

@@ -57,8 +57,8 @@ class Figures {
   virtual bool has_counters() const { return true; }
 };
 
-// All but the audit, the hosts' folders, the flows and the table of epochs, which the writer needs for
-// itself.
+// All but the audit, the hosts' folders, the flows, the counters and the table of epochs, which the writer
+// needs for itself.
 std::vector<std::unique_ptr<Output>> make_outputs(const OutputContext& context, const Figures& figures);
 
 }  // namespace slowlight

@@ -1,4 +1,3 @@
-#include "results/counters.hpp"
 #include "results/fabric_tables.hpp"
 #include "results/flow_results.hpp"
 #include "results/output.hpp"
@@ -26,7 +25,6 @@ std::vector<std::unique_ptr<Output>> make_outputs(const OutputContext& context, 
   outputs.push_back(std::make_unique<PacketTraceTable>(context));
   if (context.experiment.trace.windows) outputs.push_back(std::make_unique<WindowTable>(context));
   outputs.push_back(std::make_unique<SkewTable>(context));
-  if (figures.has_counters()) outputs.push_back(std::make_unique<Counters>(context));
   const MeasureSettings& measure = context.experiment.measure;
   if (!measure.ports.empty() || measure.busiest != 0) outputs.push_back(figures.ports(context));
   if (!measure.goodput_hosts.empty()) outputs.push_back(figures.goodput(context));

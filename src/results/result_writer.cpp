@@ -6,7 +6,6 @@
 #include "base/error.hpp"
 #include "base/side_by_side.hpp"
 #include "experiment/formats/hpcc_export.hpp"
-#include "results/counters.hpp"
 #include "results/fabric_tables.hpp"
 
 namespace slowlight {
@@ -71,6 +70,11 @@ std::vector<std::string> ResultWriter::warnings() const {
     if (const auto line = output->warning()) lines.push_back(*line);
   }
   if (const auto line = flows_ ? flows_->warning() : std::nullopt) lines.push_back(*line);
+  if (counters_) {
+    if (const auto line = counters_->warning()) lines.push_back(*line);
+    if (const auto line = counters_->blame_calls(flows_ ? flows_->by_host() : std::span<const HostFlows>()))
+      lines.push_back(*line);
+  }
   if (const auto line = polling_.warning()) lines.push_back(*line);
   if (const auto line = refusals_.warning()) lines.push_back(*line);
   return lines;
@@ -131,6 +135,7 @@ ResultWriter::ResultWriter(const Path& folder, const Experiment& experiment, Byt
       outputs_(make_outputs(context_, figures)),
       flows_(experiment.traffic ? figures.flows(context_) : nullptr) {
   if (flows_) all_.push_back(flows_.get());
+  if (figures.has_counters()) all_.push_back(&counters_.emplace(context_));
   for (const auto& output : outputs_) all_.push_back(output.get());
   files_.create("experiment.yaml", description);
 }

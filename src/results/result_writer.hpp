@@ -7,6 +7,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "results/audit.hpp"
+#include "results/counters.hpp"
 #include "results/flow_results.hpp"
 #include "results/host_folders.hpp"
 #include "results/polling.hpp"
@@ -67,6 +68,7 @@ class ResultWriter {
   Audit audit_{context_};
   HostFolders host_folders_{files_, context_.topology.hosts()};
   std::vector<std::unique_ptr<Output>> outputs_;
+  std::optional<Counters> counters_;                   // earlier models have none
   std::unique_ptr<FlowResults> flows_;                 // if there is traffic
   std::vector<Output*> all_{&audit_, &host_folders_};  // of those four kinds
   EpochTable epoch_table_{context_};

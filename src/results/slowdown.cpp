@@ -102,6 +102,7 @@ nlohmann::ordered_json slowdown_json(std::span<const SlowdownRow> rows) {
 }
 
 std::string format_slowdown_table(std::span<const SlowdownRow> rows) {
+  const std::string rest = cut_for_terminal(rows);
   size_t width = 11;
   for (const SlowdownRow& row : rows) width = std::max(width, row.kind.size());
   std::string table =
@@ -114,7 +115,7 @@ std::string format_slowdown_table(std::span<const SlowdownRow> rows) {
                          row.unfinished, fmt::join(row.percentiles, ""),
                          row.outlived ? std::to_string(*row.outlived) : "");
   }
-  return table + '\n';
+  return table + '\n' + rest;
 }
 
 }  // namespace slowlight

@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "traffic/disk_lists.hpp"
@@ -52,6 +53,15 @@ class Slowdowns {
 
 // As in the summary. JSON has no infinity: a figure that an unfinished flow reaches is written as null.
 nlohmann::ordered_json slowdown_json(std::span<const SlowdownRow> rows);
+
+// Leaves the rows that a closing table shows, and returns a line about the others, if any.
+template <class Row>
+std::string cut_for_terminal(std::span<Row>& rows) {
+  constexpr size_t kRowsMax = 100;
+  if (rows.size() <= kRowsMax) return "";
+  const size_t others = std::exchange(rows, rows.first(kRowsMax)).size() - kRowsMax;
+  return "summary.json has " + std::to_string(others) + " more rows.\n";
+}
 
 std::string format_slowdown_table(std::span<const SlowdownRow> rows);
 

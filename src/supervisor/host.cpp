@@ -214,11 +214,12 @@ void Host::close_epoch(Segment& segment) {
   if (polling.matters(packets_.handled())) add_measurement(segment, polling);
   if (const uint64_t unsent = read_once(port_.dropped_unsent))
     add_measurement(segment, UnsentDrops{id_, unsent});
-  const bool is_opaque = context_.experiment.host.of(id_).kernel ? packets_.sent() != 0
-                                                                 : read_once(port_.has_sent_datagram) != 0;
-  const uint64_t repeats = read_once(port_.retransmissions) + (rdma_ ? rdma_->retransmissions() : 0);
-  if (const uint64_t again = is_opaque ? Retransmissions::kUnknown : repeats)
-    add_measurement(segment, Retransmissions{id_, again});
+  const HostCounts counts{.host = id_,
+                          .has_sent_datagram = read_once(port_.has_sent_datagram) != 0,
+                          .has_call_times = programs_alive_ == 0 || interval_.is_after_end(),
+                          .tcp = read_once(port_.tcp_counts),
+                          .calls = read_once(port_.call_times)};
+  add_measurement(segment, counts);
   goodput_.close_epoch(port_, context_, id_, segment);
   output_.close_epoch(segment);
 }

@@ -184,6 +184,11 @@ void HostRdma::close_epoch(HostTotals& totals, Segment& segment) {
   totals.delivered += delivered_;
   totals.bytes_delivered += bytes_delivered_;
   std::ranges::copy(std::exchange(drops_, {}), back_inserter(segment.drops));
+  for (uint32_t index = 0; index < context_.topology.host_nics(); ++index) {
+    const contract::TransportCounts& counts = nics_.counts(index);
+    if (counts.retransmissions != 0 || counts.out_of_order != 0)
+      add_measurement(segment, RdmaCounts{id_, index, counts});
+  }
   if (!series_.empty())
     segment.file_ops.push_back({id_, FileOp::Kind::kAppend, "nic-series.csv", 0, std::exchange(series_, {})});
 }

@@ -56,7 +56,6 @@ class HostRdma final : private rdma::Observer {
 
   // Makes the totals of the host's sockets those of the whole host.
   void close_epoch(HostTotals& totals, Segment& segment);
-  uint64_t retransmissions() const { return nics_.retransmissions(); }
 
   void serialize(auto& archive) { archive(nics_, sent_, delivered_, bytes_delivered_); }
 

@@ -1,5 +1,7 @@
 #include "sweep/live_table.hpp"
 
+#include <set>
+
 #include "base/error.hpp"
 #include "cluster/net/event_loop.hpp"
 
@@ -11,13 +13,13 @@ constexpr WallDuration kRestMax = 10s;
 
 }  // namespace
 
-LiveTable::LiveTable(Path path, std::string header, std::vector<std::string> rows)
+LiveTable::LiveTable(Path path, std::string header, std::vector<RunRows> rows)
     : path_(std::move(path)), header_(std::move(header)), rows_(std::move(rows)) {
   write();
   writer_ = std::jthread([this](const std::stop_token& stop) { keep_up(stop); });
 }
 
-void LiveTable::set(size_t run, std::string rows) {
+void LiveTable::set(size_t run, RunRows rows) {
   const std::lock_guard lock(mutex_);
   rows_[run] = std::move(rows);
   has_changed_ = true;
@@ -44,14 +46,29 @@ void LiveTable::keep_up(const std::stop_token& stop) {
   }
 }
 
-void LiveTable::write() {
-  std::string text = header_;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const std::string& rows : rows_) text += rows;
-    has_changed_ = false;
+std::string LiveTable::text() const {
+  std::set<std::string> columns;
+  for (const RunRows& rows : rows_) {
+    for (const auto& [column, value] : rows.further_cells) columns.insert(column);
   }
-  replace_file_durably(path_, text);
+  std::string text = header_.substr(0, header_.size() - 1);
+  for (const std::string& column : columns) text += ',' + column;
+  text += '\n';
+  for (const auto& [lines, cells] : rows_) {
+    std::string end;
+    for (const std::string& column : columns)
+      end += cells.contains(column) ? ',' + std::to_string(cells.at(column)) : ",";
+    for (const std::string& line : lines) text.append(line).append(end) += '\n';
+  }
+  return text;
+}
+
+void LiveTable::write() {
+  std::unique_lock lock(mutex_);
+  const std::string whole = text();
+  has_changed_ = false;
+  lock.unlock();
+  replace_file_durably(path_, whole);
 }
 
 }  // namespace slowlight

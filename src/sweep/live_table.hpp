@@ -4,6 +4,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <map>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -13,25 +14,31 @@
 
 namespace slowlight {
 
+struct RunRows {
+  std::vector<std::string> lines;                // without their newlines
+  std::map<std::string, int64_t> further_cells;  // for the end of each line, by columns that runs may bring
+};
+
 class LiveTable {
  public:
   // `rows` has the lines of each run. Writes the first version. Throws Error.
-  LiveTable(Path path, std::string header, std::vector<std::string> rows);
+  LiveTable(Path path, std::string header, std::vector<RunRows> rows);
 
-  void set(size_t run, std::string rows);
+  void set(size_t run, RunRows rows);
 
   // Writes the last version. Throws Error.
   void close();
 
  private:
   void keep_up(const std::stop_token& stop);
+  std::string text() const;
   void write();
 
   Path path_;
   std::string header_;
 
   std::mutex mutex_;  // guards the next two
-  std::vector<std::string> rows_;
+  std::vector<RunRows> rows_;
   bool has_changed_ = false;
   std::condition_variable_any changed_;
   std::jthread writer_;

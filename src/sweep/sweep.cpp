@@ -341,10 +341,10 @@ class Sweep {
   ClusterOptions options_;
   std::optional<LocalDisk> folder_;  // for its lock
   std::optional<PinnedFiles> files_;
-  std::map<size_t, Begun> begun_;        // by combination
-  std::vector<size_t> pending_;          // the combinations that are not complete
-  std::vector<Demand> demands_;          // of those
-  std::vector<std::string> first_rows_;  // of the table, until that is made
+  std::map<size_t, Begun> begun_;    // by combination
+  std::vector<size_t> pending_;      // the combinations that are not complete
+  std::vector<Demand> demands_;      // of those
+  std::vector<RunRows> first_rows_;  // of the table, until that is made
   std::optional<LiveTable> table_;
   std::map<size_t, std::shared_future<LoadedExperiment>> resumed_;  // the experiments of those under way
   SweepSize size_;

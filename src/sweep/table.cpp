@@ -10,6 +10,7 @@
 
 #include "files/survey.hpp"
 #include "report/mean.hpp"
+#include "results/counters.hpp"
 
 namespace slowlight {
 namespace {
@@ -33,7 +34,7 @@ constexpr std::array<Column, 11> kRunColumns{{{"status", "/status"},
                                               {"offered_load", "/flows/offered_load"},
                                               {"carried_load", "/flows/carried_load"}}};
 
-constexpr std::array<Column, 12> kFlowColumns{{{"class", "/class"},
+constexpr std::array<Column, 16> kFlowColumns{{{"class", "/class"},
                                                {"size", "/size"},
                                                {"flows", "/flows"},
                                                {"unfinished", "/unfinished"},
@@ -44,14 +45,33 @@ constexpr std::array<Column, 12> kFlowColumns{{{"class", "/class"},
                                                {"outlived", "/outlived"},
                                                {"job_completion_ns", "/job/completion_ns"},
                                                {"job_ideal_ns", "/job/ideal_ns"},
-                                               {"slowdown_mean", "/mean"}}};
+                                               {"slowdown_mean", "/mean"},
+                                               {"job_waiting_ns", "/job/waiting_ns"},
+                                               {"job_compute_ns", "/job/compute_ns"},
+                                               {"job_queueing_ns", "/job/queueing_ns"},
+                                               {"job_transfer_ns", "/job/transfer_ns"}}};
+
+struct CounterColumn {
+  std::string name, pointer;
+};
 
 // Of the run too. They come last, so that the released columns keep their places.
-constexpr std::array<Column, 5> kCounterColumns{{{"marks", "/counters/marks"},
-                                                 {"trims", "/counters/trims"},
-                                                 {"pauses", "/counters/pauses"},
-                                                 {"paused_ns", "/counters/paused_ns"},
-                                                 {"retransmissions", "/counters/retransmissions"}}};
+std::vector<CounterColumn> counter_columns() {
+  std::vector<CounterColumn> columns;
+  for (const std::string& name : counter_names()) columns.push_back({name, "/counters/" + name});
+  columns.push_back({"call_share_max", "/counters/call_share_max"});
+  columns.push_back({"incast_mean_ns", "/flows/incasts/mean_ns"});
+  columns.push_back({"incast_max_ns", "/flows/incasts/max_ns"});
+  return columns;
+}
+
+// By the name of its column.
+std::map<std::string, int64_t> program_counters(const Json& summary) {
+  std::map<std::string, int64_t> columns;
+  const Json all = summary.value("/counters/programs"_json_pointer, Json::object());
+  for (const auto& counter : all.items()) columns["program_" + counter.key()] = counter.value();
+  return columns;
+}
 
 // The columns that have means, and those that tell a run's rows apart.
 constexpr auto kRunFigures = std::span(kRunColumns).subspan<6>();
@@ -83,7 +103,7 @@ std::string field(const std::string& text) { return ',' + csv_cell(text); }
 
 std::string fields(const Json& object, const auto& columns, const char* if_null) {
   std::string text;
-  for (const Column& column : columns) {
+  for (const auto& column : columns) {
     const Json::json_pointer pointer(column.pointer);
     const Json value = object.contains(pointer) ? object[pointer] : Json("");
     text += field(value.is_string() ? value.get<std::string>() : value.is_null() ? if_null : value.dump());
@@ -94,13 +114,14 @@ std::string fields(const Json& object, const auto& columns, const char* if_null)
 // A job is in its class's row for all sizes. It gets one even if none of its flows is measured.
 Json flow_groups(const Json& summary) {
   Json groups = summary.value("/flows/slowdown"_json_pointer, Json::array());
+  std::map<std::string, size_t> places;
+  for (size_t place = 0; place < groups.size(); ++place) {
+    if (groups[place].at("size") == "all") places[groups[place].at("class")] = place;
+  }
   for (const Json& job : summary.value("jobs", Json::array())) {
-    const auto row = std::find_if(groups.begin(), groups.end(), [&](const Json& group) {
-      return group.at("class") == job.at("class") && group.at("size") == "all";
-    });
-    (row != groups.end() ? *row
-                         : groups.emplace_back(Json{{"class", job.at("class")}, {"size", "all"}}))["job"] =
-        job;
+    const auto [place, is_new] = places.emplace(job.at("class"), groups.size());
+    if (is_new) groups.push_back({{"class", job.at("class")}, {"size", "all"}});
+    groups[place->second]["job"] = job;
   }
   return groups.empty() || summary.value("status", "") != "complete" ? Json::array({Json::object()}) : groups;
 }
@@ -119,18 +140,19 @@ std::string table_header(const Combinations& sweep) {
   for (const std::string& key : sweep.keys) text += field(key);
   for (const Column& column : kRunColumns) text += field(column.name);
   for (const Column& column : kFlowColumns) text += field(column.name);
-  for (const Column& column : kCounterColumns) text += field(column.name);
+  for (const CounterColumn& column : counter_columns()) text += field(column.name);
   return text + '\n';
 }
 
-std::string table_rows(const Combination& run, const Json& summary) {
+RunRows table_rows(const Combination& run, const Json& summary) {
   std::string start = csv_cell(run.name);
   for (const std::string& value : run.values) start += field(value);
   start += fields(summary, kRunColumns, "");
-  std::string text;
+  std::vector<std::string> lines;
+  const std::string end = fields(summary, counter_columns(), "");
   for (const Json& group : flow_groups(summary))
-    text += start + fields(group, kFlowColumns, "inf") + fields(summary, kCounterColumns, "") + '\n';
-  return text;
+    lines.emplace_back(start).append(fields(group, kFlowColumns, "inf")).append(end);
+  return {lines, program_counters(summary)};
 }
 
 Means::Means(const Combinations& sweep)
@@ -141,13 +163,17 @@ void Means::add(const Combination& run, const Json& summary) {
   for (size_t key = 0; key < keys_.size(); ++key) start += key == seed_ ? "" : field(run.values[key]);
   Setting& setting = settings_[start];
   ++setting.seeds;
-  const auto add_figure = [&](const Column& column) {
+  const auto add_figure = [&](const auto& column) {
     const Json::json_pointer pointer(column.pointer);
     if (summary.contains(pointer) && summary[pointer].is_number())
       setting.figures[column.name].push_back(summary[pointer]);
   };
   std::ranges::for_each(kRunFigures, add_figure);
-  std::ranges::for_each(kCounterColumns, add_figure);
+  std::ranges::for_each(counter_columns(), add_figure);
+  for (const auto& [name, count] : program_counters(summary)) {
+    program_columns_.insert(name);
+    setting.figures[name].push_back(static_cast<double>(count));
+  }
   for (const Json& group : flow_groups(summary)) {
     const auto [place, is_new] = places_.emplace(start + fields(group, kFlowKeys, ""), rows_.size());
     Row& row = is_new ? rows_.emplace_back(Row{place->first, &setting}) : rows_[place->second];
@@ -162,13 +188,15 @@ void Means::add(const Combination& run, const Json& summary) {
 }
 
 std::string Means::table() const {
-  std::vector<Column> columns(kRunFigures.begin(), kRunFigures.end());
-  columns.insert(columns.end(), kFlowFigures.begin(), kFlowFigures.end());
-  columns.insert(columns.end(), kCounterColumns.begin(), kCounterColumns.end());
+  std::vector<std::string> columns;
+  for (const Column& column : kRunFigures) columns.emplace_back(column.name);
+  for (const Column& column : kFlowFigures) columns.emplace_back(column.name);
+  for (const CounterColumn& column : counter_columns()) columns.push_back(column.name);
+  columns.insert(columns.end(), program_columns_.begin(), program_columns_.end());
   std::string text;
   for (const std::string& key : keys_) text += key == "seed" ? "" : csv_cell(key) + ',';
   text += "class,size,seeds";
-  for (const Column& column : columns) text += fmt::format(",{0},{0}_ci95", column.name);
+  for (const std::string& column : columns) text += fmt::format(",{0},{0}_ci95", column);
   for (const Row& row : rows_) {
     text += fmt::format("\n{},{}", row.start.substr(1), row.seeds);
     Figures figures = row.figures;
@@ -179,8 +207,8 @@ std::string Means::table() const {
     for (const auto& [name, values] : row.setting->figures) {
       if (values.size() == row.setting->seeds) figures[name] = values;
     }
-    for (const Column& column : columns) {
-      const auto found = figures.find(column.name);
+    for (const std::string& column : columns) {
+      const auto found = figures.find(column);
       const auto mean = found != figures.end() ? std::optional(mean_of(found->second)) : std::nullopt;
       text += mean ? fmt::format(",{}", mean->value) : ",";
       text += mean && mean->margin ? fmt::format(",{}", *mean->margin) : ",";

@@ -4,9 +4,11 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 
 #include "sweep/combinations.hpp"
+#include "sweep/live_table.hpp"
 
 namespace slowlight {
 
@@ -14,7 +16,7 @@ namespace slowlight {
 nlohmann::json read_summary(const Path& run);
 
 std::string table_header(const Combinations& sweep);
-std::string table_rows(const Combination& run, const nlohmann::json& summary);
+RunRows table_rows(const Combination& run, const nlohmann::json& summary);
 
 // means.csv: the same rows with the seeds taken together, as the mean of each figure and its 95% interval.
 class Means {
@@ -43,6 +45,7 @@ class Means {
   std::vector<std::string> keys_;
   size_t seed_;                              // its place among them
   std::map<std::string, Setting> settings_;  // by the values but for the seed
+  std::set<std::string> program_columns_;
   std::vector<Row> rows_;
   std::map<std::string, size_t> places_;  // of the rows, by their starts
 };

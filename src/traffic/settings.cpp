@@ -43,9 +43,13 @@ Waits TrafficSettings::waits_of(const Flow& flow) const {
   }
   if (flow.after == kNoFlow) return {};
   if (flow.origin != FlowOrigin::kCollective) return {{flow.after}};
+  return collective_of(flow).waits_of(flow);
+}
+
+const CollectiveSettings& TrafficSettings::collective_of(const Flow& flow) const {
   const auto kind = static_cast<size_t>(flow.kind);
   const auto first = collectives.begin() + (kind < collective_places.size() ? collective_places[kind] : 0);
-  return std::ranges::find(first, collectives.end(), flow.kind, &CollectiveSettings::kind)->waits_of(flow);
+  return *std::ranges::find(first, collectives.end(), flow.kind, &CollectiveSettings::kind);
 }
 
 }  // namespace slowlight

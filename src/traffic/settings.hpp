@@ -87,6 +87,7 @@ struct TrafficSettings {
   std::optional<WithheldList> withheld;  // in a worker, in place of `listed`; never stored
 
   void add(CollectiveSettings collective);
+  const CollectiveSettings& collective_of(const Flow& flow) const;
 
   bool measures(const Flow& flow) const { return flow.start >= measure_from && flow.start < measure_to; }
 

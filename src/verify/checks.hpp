@@ -39,10 +39,12 @@ std::string check_dilation(const Record& record);
 std::string check_digest(const Record& record, DropLog& drops);
 
 // All else in the summary that follows from the tables and from experiment.yaml. Its `flows` are
-// check_flows', and its `counters` check_counters'.
+// check_flows'.
 std::string check_summary(const Record& record);
 std::string check_flows(const Record& record);
-void check_counters(const Record& record);
+
+// The counters fit the summary, the links, the drops, the measured ports and what the programs wrote.
+void check_counters(const Record& record, DropLog& drops);
 
 // No rate exceeds its link's, and goodput.csv agrees with loads.csv.
 std::string check_rates(const Record& record);

@@ -22,6 +22,7 @@ DropLog::DropLog(const Record& record)
                           record.host_nics > 1 ? ",src_nic,dst_nic" : "")),
       file_(record.folder / kDropLog) {
   totals_.by_node.resize(record.nodes.size());
+  totals_.by_reason.resize(record.nodes.size() * record.host_nics);
   XXH3_128bits_reset(totals_.hash.get());
 }
 
@@ -46,7 +47,12 @@ std::vector<DropLog::Drop> DropLog::parse(ByteView text, uint64_t rows_before, D
     row.expect(place != record_.nodes.end(), "there is no node {}", row.text(1));
     const std::optional<uint64_t> packet = record_.packet_id(row.integer(3), row.integer(4));
     row.expect(packet.has_value(), "this packet was never sent");
-    const Drop drop{row.integer(8), *packet, place->second};
+    const size_t reason = std::ranges::find(kReasons, row.text(2)) - kReasons.begin();
+    row.expect(reason < kReasons.size(), "there is no reason {}", row.text(2));
+    const uint64_t nic = record_.host_nics > 1 && record_.is_host(place->second) ? row.integer(10) : 0;
+    row.expect(nic < record_.host_nics, "there is no such NIC");
+    const Drop drop{row.integer(8), *packet, place->second, static_cast<uint8_t>(nic),
+                    static_cast<uint8_t>(reason)};
     row.expect(are_in_order(last, drop), "the drop is out of order, or listed twice");
     row.expect(drop.time_ps / 1000 == row.integer(0), "its two times differ");
     row.expect(drop.time_ps / 1000 <= record_.summary.virtual_ns, "the drop lies after the run's end");
@@ -76,7 +82,10 @@ bool DropLog::next_block() try {
     drops_ = std::move(block.drops);
     taken_ = 0;
     XXH3_128bits_update(totals_.hash.get(), block.text.data(), block.text.size());
-    for (const Drop& drop : drops_) ++totals_.by_node[drop.node];
+    for (const Drop& drop : drops_) {
+      ++totals_.by_node[drop.node];
+      ++totals_.by_reason[drop.node * record_.host_nics + drop.nic][drop.reason];
+    }
     return true;
   }
   return false;

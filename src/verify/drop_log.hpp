@@ -6,6 +6,7 @@
 
 #include <xxhash.h>
 
+#include <array>
 #include <deque>
 #include <future>
 #include <optional>
@@ -19,13 +20,20 @@ namespace slowlight::verify {
 // Once a call has thrown BadRecord, every later one does.
 class DropLog {
  public:
+  static constexpr std::array<std::string_view, 11> kReasons = {
+      "queue_full",  "no_route",    "ttl_expired", "link_down",  "switch_down", "link_loss",
+      "socket_full", "port_closed", "bad_packet",  "reassembly", "discarded"};
+
   struct Drop {
     int64_t time_ps = -1;
     uint64_t packet = 0;
     uint32_t node = 0;
+    uint8_t nic = 0;     // its index, at a host
+    uint8_t reason = 0;  // its place in kReasons
   };
   struct Totals {
     std::vector<int64_t> by_node;
+    std::vector<std::array<int64_t, kReasons.size()>> by_reason;  // for each node, by `nic`
     std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash{XXH3_createState(), XXH3_freeState};
   };
 

@@ -1,5 +1,6 @@
 // Works out all that the summary says about flows again, from flows.csv.
 #include <algorithm>
+#include <future>
 #include <map>
 #include <numeric>
 
@@ -9,6 +10,7 @@
 #include "verify/jobs.hpp"
 #include "verify/loads.hpp"
 #include "verify/record.hpp"
+#include "verify/rounds.hpp"
 #include "verify/settings.hpp"
 
 namespace slowlight::verify {
@@ -41,6 +43,10 @@ class Flows {
     const Settings settings(record_.folder);
     check_settings(settings);
     has_cool_down_ = settings.time_ps("traffic.cool_down") > 0;
+    std::future<void> incasts;
+    if (record_.rules.has_rounds && settings.text("traffic.incast.senders"))
+      incasts = std::async(std::launch::async, check_incasts, std::cref(record_),
+                           quantity(settings.at("traffic.incast.senders")));
     Jobs jobs(record_, settings);
     const bool has_duration = settings.time_ps("traffic.duration").has_value();
     if (jobs.has_any() || !has_duration || !take_in_parts())
@@ -57,6 +63,7 @@ class Flows {
     check_due_by(settings);
     loads_->check_span(settings);
     loads_->check(settings);
+    if (incasts.valid()) incasts.get();
     return fmt::format("loads, {}and the percentiles of {} flows", job_count != 0 ? "jobs, " : "", total_);
   }
 
@@ -139,6 +146,8 @@ class Flows {
   void check_table() const {
     const json& table = summary_.at("flows").at("slowdown");
     std::vector<std::pair<std::string, std::vector<const Group*>>> rows;
+    std::map<std::pair<std::string, std::string>, size_t> places;
+    for (size_t place = 0; const json& row : table) places[{row.at("class"), row.at("size")}] = place++;
     for (const auto& [kind, all] : classes_) {
       for (size_t size = 0; size < kSizeNames.size(); ++size) {
         std::vector<const Group*> groups;
@@ -147,12 +156,10 @@ class Flows {
             groups.push_back(&all[index]);
         }
         if (groups.empty()) continue;
-        const auto found = std::find_if(table.begin(), table.end(), [&, &kind = kind](const json& row) {
-          return row.at("class") == kind && row.at("size") == kSizeNames[size];
-        });
-        if (found == table.end())
+        const auto found = places.find({kind, kSizeNames[size]});
+        if (found == places.end())
           throw BadRecord("the summary has no row for {} flows of size {}", kind, kSizeNames[size]);
-        rows.emplace_back(fmt::format("/flows/slowdown/{}/", found - table.begin()), groups);
+        rows.emplace_back(fmt::format("/flows/slowdown/{}/", found->second), groups);
       }
     }
     side_by_side(rows.size(), [&](size_t index) { check_row(rows[index].first, rows[index].second); });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "verify/claims.hpp"
+#include "verify/rounds.hpp"
 
 namespace slowlight::verify {
 namespace {
@@ -24,11 +25,10 @@ Jobs::Jobs(const Record& record, const Settings& settings)
       stop_ps_(settings.time_ps("stop").value_or(INT64_MAX)),
       has_file_(settings.text("traffic.file").has_value()) {
   if (!record.rules.lists_jobs) return;
-  bool has_jobs = has_file_;
   for (const char* key : {"permutation", "all_to_all", "ring_all_reduce", "all_gather", "reduce_scatter",
                           "tree_all_reduce", "halving_doubling_all_reduce", "training_step"})
-    has_jobs |= settings.at(fmt::format("traffic.{}", key)).size() != 0;
-  if (!has_jobs) return;
+    has_collectives_ |= settings.at(fmt::format("traffic.{}", key)).size() != 0;
+  if (!has_collectives_ && !has_file_) return;
   row_.emplace(record.folder / "job_flows.csv", "flow,after,delay_ns,due_ns,earliest_ns,latency_ns");
   if (!row_->next()) row_.reset();
 }
@@ -79,6 +79,16 @@ Wait Jobs::take(const FlowRow& flow) {
   auto found = jobs_.find(flow.kind);
   if (found == jobs_.end()) found = jobs_.try_emplace(std::string(flow.kind)).first;
   Job& job = found->second;
+  Past& own = past_.back();
+  own.due_ns = wait.due_ns;
+  own.alone_ns = flow.start_ns + flow.ideal_ns - own.earliest_ns;
+  own.job = &job;
+  if (wait.is_for_flows && wait.due_ns != kNoEnd) {
+    const auto before = std::ranges::lower_bound(past_, row.integer(1), {}, &Past::id);
+    if (before->job == &job && before->done_ns + row.integer(2) == wait.due_ns)
+      own.before = before - past_.begin();
+  }
+  if (flow.done_ns > job.done_ns) job.last = past_.size() - 1;
   ++job.flows;
   job.finished += flow.done_ns != kNoEnd ? 1 : 0;
   job.start_ns = std::min(job.start_ns, flow.start_ns);
@@ -89,6 +99,52 @@ Wait Jobs::take(const FlowRow& flow) {
   }
   if (!row_->next()) row_.reset();
   return wait;
+}
+
+// Goes back from the job's last flow.
+void Jobs::check_path(const std::string& key, const Job& job, bool is_done) const {
+  int64_t compute_ns = 0, queueing_ns = 0, transfer_ns = 0, from_ns = 0;
+  for (size_t place = job.last; is_done && place != SIZE_MAX; place = past_[place].before) {
+    const Past& flow = past_[place];
+    from_ns = flow.before != SIZE_MAX ? flow.due_ns : std::min(flow.due_ns, flow.done_ns);
+    if (flow.before != SIZE_MAX) compute_ns += from_ns - past_[flow.before].done_ns;
+    transfer_ns += std::min(flow.done_ns - from_ns, flow.alone_ns);
+    queueing_ns += std::max<int64_t>(flow.done_ns - from_ns - flow.alone_ns, 0);
+  }
+  for (const auto& [name, ns] :
+       {std::pair("waiting_ns", from_ns - job.start_ns), std::pair("compute_ns", compute_ns),
+        std::pair("queueing_ns", queueing_ns), std::pair("transfer_ns", transfer_ns)})
+    expect_claim(record_.summary.json, key + name, is_done ? json(ns) : json());
+}
+
+// An iteration starts when the one before it is done, and a collective when its first flow is due.
+void Jobs::check_rounds(const char* name, const std::string& labels) const {
+  const size_t at = std::ranges::count(labels, ',') + 1;
+  const bool are_iterations = labels.ends_with("iteration");
+  std::unordered_map<const Job*, int64_t> flows_listed;
+  int64_t done_ns = 0;
+  for (TableReader row(record_.folder / name, labels + "," + kRoundColumns); row.next();) {
+    const auto job = jobs_.find(row.text(0));
+    const int64_t first = row.integer(at), last = row.integer(at + 1), flows = row.integer(at + 2);
+    const auto from = std::ranges::lower_bound(past_, first, {}, &Past::id);
+    row.expect(job != jobs_.end() && first >= 0 && last >= first && last - first < past_.end() - from &&
+                   from[last - first].id == last && flows > 0 && flows <= last - first + 1,
+               "job_flows.csv has no such flows");
+    const int64_t step = (last - first) / std::max<int64_t>(flows - 1, 1);
+    const int64_t iteration_start_ns = flows_listed.contains(&job->second) ? done_ns : job->second.start_ns;
+    int64_t due_ns = kNoEnd;
+    done_ns = are_iterations ? iteration_start_ns : 0;
+    for (int64_t i = 0; i < flows; ++i) {
+      row.expect(from[i * step].job == &job->second, "it has a flow of another job");
+      due_ns = std::min(due_ns, from[i * step].due_ns);
+      done_ns = std::max(done_ns, from[i * step].done_ns);
+    }
+    expect_round_times(row, at + 3, are_iterations ? iteration_start_ns : due_ns, done_ns);
+    flows_listed[&job->second] += flows;
+  }
+  if ((!has_file_ && flows_listed.size() != jobs_.size()) ||
+      std::ranges::any_of(flows_listed, [](const auto& entry) { return entry.first->flows != entry.second; }))
+    throw BadRecord("{} does not have each flow of each collective once", name);
 }
 
 size_t Jobs::check() const {
@@ -102,10 +158,11 @@ size_t Jobs::check() const {
   });
   if (claimed.size() - late != jobs_.size())
     throw BadRecord("the summary has {} jobs, but the tables show {}", claimed.size() - late, jobs_.size());
+  std::map<std::string, json::const_iterator> rows;
+  for (auto row = claimed.begin(); row != claimed.end(); ++row) rows.emplace(row->at("class"), row);
   for (const auto& [kind, job] : jobs_) {
-    const auto found = std::find_if(claimed.begin(), claimed.end(),
-                                    [&, &kind = kind](const json& row) { return row.at("class") == kind; });
-    if (found == claimed.end()) throw BadRecord("the summary has no job {}", kind);
+    if (!rows.contains(kind)) throw BadRecord("the summary has no job {}", kind);
+    const auto found = rows.at(kind);
     const std::string key = fmt::format("/jobs/{}/", found - claimed.begin());
     // A file's flows that would start after `stop` are in no table, and leave their job unfinished.
     const bool is_cut = has_file_ && found->at("flows") > job.flows;
@@ -120,6 +177,11 @@ size_t Jobs::check() const {
       ideal_done_ns = std::max(ideal_done_ns, free_ns + backlog.latency_ns);
     }
     expect_claim(summary, key + "ideal_ns", ideal_done_ns - job.start_ns);
+    if (record_.rules.has_rounds) check_path(key, job, !is_cut && job.done_ns != kNoEnd);
+  }
+  if (record_.rules.has_rounds && has_collectives_) {
+    check_rounds("iterations.csv", "class,iteration");
+    check_rounds("collectives.csv", "class,iteration,algorithm,ranks,bytes");
   }
   return jobs_.size();
 }

@@ -42,15 +42,21 @@ class Jobs {
   struct Job {
     int64_t flows = 0, finished = 0;
     int64_t start_ns = kNoEnd, done_ns = 0, ideal_done_ns = 0;
+    size_t last = 0;                                 // in past_: the first of its flows to be done then
     std::unordered_map<uint64_t, Backlog> backlogs;  // twice the host, and one more for what it receives
   };
 
   struct Past {
     int64_t id = 0, done_ns = 0, earliest_ns = 0;
     uint32_t source = 0, destination = 0;
+    int64_t due_ns = 0, alone_ns = 0;
+    const Job* job = nullptr;
+    size_t before = SIZE_MAX;  // the flow of its job that made it due
   };
 
   int64_t due_ns(const FlowRow& flow, const TableReader& row) const;
+  void check_path(const std::string& key, const Job& job, bool is_done) const;
+  void check_rounds(const char* name, const std::string& labels) const;
   __int128_t free_ps(uint64_t way, int64_t from_ns, int64_t wire_bytes) const;
   void add_to_backlog(Backlog& backlog, uint64_t way, const FlowRow& flow, const TableReader& row) const;
 
@@ -58,6 +64,7 @@ class Jobs {
   const int64_t mtu_;
   const int64_t stop_ps_;
   const bool has_file_;
+  bool has_collectives_ = false;
   std::optional<TableReader> row_;  // at the next flow that is in a job; none after the last
   std::vector<Past> past_;          // of those before it
   std::map<std::string, Job, std::less<>> jobs_;

@@ -38,6 +38,7 @@ struct Rules {
   bool is_due_until_stop = true;  // a flow that the programs left undone
   bool loads_leave_out_icmp = true;
   bool has_counters_and_means = true;
+  bool has_rounds = true;  // and critical paths
 };
 
 }  // namespace slowlight::verify

@@ -54,7 +54,6 @@ std::string check_summary(const Record& record) {
   check_against_epochs(record);
   check_against_settings(record);
   const std::string flows = summary.at("flows").is_null() ? "" : ", " + check_flows(record);
-  if (record.rules.has_counters_and_means) check_counters(record);
   return "its totals" + flows + " are those of the tables";
 }
 

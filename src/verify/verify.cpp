@@ -38,9 +38,15 @@ std::vector<Finding> verify_folder(const Path& folder, const Rules& rules) {
   auto files = beside("Every file is whole", check_files);
   auto network = beside("The network is the experiment's", check_network);
   auto rates = beside("No rate exceeds its link's", check_rates);
-  auto summary = beside("The summary matches the tables", check_summary);
+  auto summary = std::async(std::launch::async, [&] { return check_summary(record); });
   auto committed = beside("The committed records are whole", check_committed);
   DropLog drops(record);
+  // The counters need the drops, which one thread reads.
+  const auto check_all_of_summary = [&] {
+    std::string detail = summary.get();
+    if (rules.has_counters_and_means) check_counters(record, drops);
+    return detail;
+  };
   return {judge("1. Packets arrive on time and in order", check_journeys, record, drops),
           skew.get(),
           judge("3. Nothing is lost silently", check_accounts, record, drops),
@@ -49,7 +55,7 @@ std::vector<Finding> verify_folder(const Path& folder, const Rules& rules) {
           network.get(),
           rates.get(),
           judge("The digest matches the tables", check_digest, record, drops),
-          summary.get(),
+          judge("The summary matches the tables", check_all_of_summary),
           files.get(),
           committed.get()};
 }

@@ -117,6 +117,10 @@ class Simulator : NaiveNetwork {
     mark(packet, link, EcnSettings::Moment::kEnqueue);
     packet.came = now_;
     ports_[link].queues[packet.priority()].push_back(packet);
+    uint32_t held = 0;
+    for (const NaivePacket& queued : ports_[link].queues[packet.priority()]) held += queued.bytes.size();
+    uint32_t& peak = totals_[topology_.link(link).from].peaks[packet.priority()];
+    peak = std::max(peak, held);
     note(link);
     kick(link);
     kick_if_pause_is_owed(packet);

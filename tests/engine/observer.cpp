@@ -37,9 +37,15 @@ void Observer::add(std::vector<Segment> parts) {
   open_samples_ = measurements_of<PortSample>(epoch, PortSample::kOpenKind);
   result_.stalls = measurements_of<Stall>(epoch);
   for (const NodeCounts& counts : measurements_of<NodeCounts>(epoch)) counts_[counts.node].add(counts);
-  result_.totals.clear();
-  for (const NodeCounts& all : counts_)
-    result_.totals.push_back({all.marks, all.trims, all.pauses, all.paused_ps_by(epoch.end)});
+  result_.totals.resize(counts_.size());
+  for (size_t node = 0; const NodeCounts& all : counts_) {
+    NodeTotals& totals = result_.totals[node++];
+    totals = {all.marks, all.trims, all.pauses, all.paused_ps_by(epoch.end), totals.peaks};
+  }
+  for (const QueuePeaks& record : measurements_of<QueuePeaks>(epoch)) {
+    auto& peaks = result_.totals[record.node].peaks;
+    std::ranges::transform(peaks, record.bytes, peaks.begin(), std::ranges::max);
+  }
   for (const auto& [record, bytes] : captures_of(epoch)) {
     result_.captures.push_back({record.time, record.port, record.inbound != 0, Bytes(bytes)});
   }

@@ -40,6 +40,7 @@ struct Captured {
 
 struct NodeTotals {
   uint64_t marks = 0, trims = 0, pauses = 0, paused_ps = 0;
+  QueuePeaks::ByPriority peaks{};
 
   bool operator==(const NodeTotals&) const = default;
 };

@@ -150,7 +150,10 @@ Verdict Connection::receive_data(const Segment& segment, Offset begin) {
   if (received_.may_hide_island(begin)) send_acknowledgement();
   if (terms_.ecn) note_marks(segment);
   counters_.data_segments_in += segment.payload_bytes != 0;
-  counters_.out_of_order += begin > next;
+  if (begin > next) {
+    ++counters_.out_of_order;
+    ip_.note_out_of_order(remote.ip);
+  }
   note_pace_of_data(segment);
 
   const bool had_gaps = received_.has_gaps();

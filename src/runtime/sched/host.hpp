@@ -16,6 +16,7 @@
 #include "runtime/fs/process_files.hpp"
 #include "runtime/kernel.hpp"
 #include "runtime/rdma.hpp"
+#include "runtime/sched/call_meter.hpp"
 #include "runtime/sched/core.hpp"
 #include "runtime/sched/load_average.hpp"
 #include "runtime/sched/repeats.hpp"
@@ -222,6 +223,7 @@ struct Host : HostCommon {
   bool has_drained = false;  // see HostConfig::drains
   uint32_t activations = 0;  // so it depends on horizons
   LoadAverage load;
+  CallMeter meter{devices[0].nic.activity, port->config};
   Device devices[Port::kNics];
 
   Thread* chosen = nullptr;  // to run next, in the real process that is being given the turn

@@ -75,10 +75,15 @@ inline void note_empty_poll(const void* queue) {
   thread.attention = true;
 }
 
+inline void end_spell_of_polling(Host& host) {
+  if (std::exchange(host.spin.calls, 0) >= CallMeter::kCallsOfPollingMin) [[unlikely]]
+    host.meter.end_polling(host.spin.since, host.core.now());
+}
+
 inline void note_useful_call() {
   Host& host = this_host();
   if (host.spin.calls > kPollsFree) host.backing_off.notify();
-  host.spin.calls = 0;
+  end_spell_of_polling(host);
 }
 
 // At the end of a call that began at `start`, if host.call_cost is below kFruitlessCostMin.

@@ -17,6 +17,11 @@
 namespace slowlight::runtime {
 namespace {
 
+[[gnu::noinline, gnu::cold]] void publish_call_times(Host& host) {
+  host.meter.rest(host.core.now());
+  host.port->call_times = host.meter.times();
+}
+
 // Sends SIGTERM if the run's end has come, and otherwise waits for the next activation.
 [[gnu::noinline, gnu::hot]] void reach_limit(Host& host, VirtualTime next_work) {
   Port& port = *host.port;
@@ -26,11 +31,13 @@ namespace {
     host.core.advance_to(std::max(host.core.now(), port.terminate));
     terminate_programs();
     note_useful_call();
-    return;
+    return publish_call_times(host);
   }
   if (host.terminated) {
     flush_mapped_files();
     next_work = needs_more_time(next_work) ? port.horizon : kNever;
+  } else if (host.programs_alive == 0) {
+    port.call_times = host.meter.times();
   }
   for (const Device& device : host.devices) device.end_activation();
   if (host.rdma) host.rdma->end_activation();
@@ -80,7 +87,11 @@ namespace {
 [[gnu::always_inline]] inline void await_runnable(Host& host) {
   const VirtualTime start = host.core.now();
   const Waiter* poller = host.backing_off.first();
-  while (host.core.runnable.empty()) step(host, kNever);
+  if (host.core.runnable.empty()) {
+    host.meter.rest(start);
+    while (host.core.runnable.empty()) step(host, kNever);
+    host.meter.resume(host.core.now());
+  }
   (poller ? static_cast<const ThreadWaiter*>(poller)->thread->cpu_time : host.core.idle_time) +=
       host.core.now() - start;
   if (host.load.is_due(host.core.now())) [[unlikely]] {
@@ -106,6 +117,7 @@ namespace {
 
 // What its programs have left to send counts as one more, which ends once.
 void drain(Host& host) {
+  host.meter.rest(host.core.now());
   host.has_drained = true;
   host.programs_alive = 1;
   while (!host.terminated && std::ranges::any_of(host.devices, &Device::holds_unsent)) {
@@ -235,7 +247,7 @@ void make_runnable(Thread& thread) {
   if (self.attention && is_interrupted(self)) return Wake::kSignal;
   if (deadline <= now()) return Wake::kTimeout;
   // Going to sleep is no news to a thread that backs off, but it does end this thread's own polling.
-  if (host.backing_off.empty()) host.spin.calls = 0;
+  if (host.backing_off.empty()) end_spell_of_polling(host);
   const bool is_bare =
       self.woken_by == Wake::kTimeout && cpu_time_of(self) - self.turn_from <= host.call_cost;
   self.bare_sleeps = is_bare ? self.bare_sleeps + 1 : 0;

@@ -36,27 +36,120 @@ def test_counters_are_those_of_all_ports_and_the_nics_whatever_is_measured(lab, 
     counters, nodes = plain.summary["counters"], plain.table("counters.csv")
     ports = measured.table("ports.csv")
     assert counters == measured.summary["counters"] and nodes == measured.table("counters.csv")
+    assert counters["peak_queue_bytes_0"] == max(int(port["queue_max_bytes"]) for port in ports)
     assert counters["marks"] == total(ports, "marks") > 0
     assert 0 < total(nodes[8:], "paused_ns") == pytest.approx(total(ports, "paused_ns"), abs=len(ports))
     assert 0 < total(nodes[:8], "paused_ns") < counters["paused_ns"] and total(nodes[:8], "pauses") > 0
     slowlight("verify", measured.path)
 
 
-def test_counters_are_the_same_on_any_placement_and_after_a_kill(lab):
-    counters = run_everywhere(lab, lossless(lab)).summary["counters"]
-    assert [name for name, count in counters.items() if not count] == ["trims"]
+@pytest.mark.parametrize("sync", ["strict", "causal"])
+def test_counters_are_the_same_on_any_placement_and_after_a_kill(lab, sync):
+    counters = run_everywhere(lab, lossless(lab, sync=sync)).summary["counters"]
+    assert all(counters[name] for name in ("marks", "pauses", "paused_ns", "retransmissions", "out_of_order",
+                                           "call_ns", "drops_link_loss", "peak_queue_bytes_0"))
     assert len({(path / "counters.csv").read_text() for path in lab.path.glob("out*")}) == 1
 
 
-def test_trims_are_counted_and_repeats_over_udp_are_unknown(lab):
+def test_each_trimmed_packet_is_counted_and_sent_again(lab):
     output = lab.run(incast(lab, "ndp", {"trim": {}, "port_buffer": "40kB"}, measure={"ports": "all"}))
-    assert output.summary["counters"] == {"marks": 0, "trims": total(output.table("ports.csv"), "trims"),
-                                          "pauses": 0, "paused_ns": 0, "retransmissions": None}
-    assert output.summary["counters"]["trims"] > 0
+    counters = output.summary["counters"]
+    assert counters["retransmissions"] == counters["trims"] == total(output.table("ports.csv"), "trims") > 0
     slowlight("verify", output.path)
 
 
-SERVER = "import socket; socket.create_server(('', 80)).accept()[0].makefile('rb').read()"
+def one_flow(lab, *command, others=(), **settings):
+    (lab.inputs / "one.csv").write_text("src,dst,bytes,start_ns\n1,0,3000000,100000\n")
+    return experiment(program("all", command[0], "{index}", "{flows}", *command[1:]), *others,
+                      traffic={"file": "one.csv"}, **{"topology": fat_tree(1, 1, 2), **settings})
+
+
+@pytest.mark.parametrize("player", ["transport", "hpcc", "sctp", "minimal", "rdma"])
+def test_each_bundled_guest_counts_what_a_loss_costs(lab, player):
+    settings = {"hpcc": {"switch": {"telemetry": True}}, "rdma": {"host": {"rdma": {}}}}.get(player, {})
+    clean = lab.run(one_flow(lab, player, **settings)).summary["counters"]
+    output = lab.run(one_flow(lab, player, faults=[{"link": "tor0>h0", "loss": "1%"}], **settings))
+    lossy = output.summary["counters"]
+    lost = lossy["drops_link_loss"]
+    assert clean["retransmissions"] == 0 and lost == output.summary["packets"]["dropped"] > 0
+    if player in ("minimal", "rdma"):  # going back repeats all that came beyond a gap
+        assert lossy["retransmissions"] == pytest.approx(lossy["out_of_order"] + lost, rel=0.02)
+    else:
+        assert lossy["retransmissions"] == pytest.approx(lost, abs=2)
+    if player == "sctp":
+        assert lossy["out_of_order"] is None
+    else:
+        assert clean["out_of_order"] == 0 and lossy["out_of_order"] > lost
+    slowlight("verify", output.path)
+
+
+def test_repeats_are_unknown_unless_each_program_of_a_host_with_udp_reports_them(lab):
+    def repeats(script):
+        output = lab.run(one_flow(lab, "transport", others=[program(0, "sh", "-c", script)]))
+        return output.summary["counters"]["retransmissions"]
+    assert repeats("true") is None
+    assert repeats("echo retransmissions,7 >> counters.csv") == 7
+
+
+def test_each_nic_has_a_row(lab):
+    (lab.inputs / "nic.csv").write_text("src,dst,bytes,start_ns,src_nic,dst_nic\n" +
+                                        "".join(f"{host},0,3000000,100000,1,1\n" for host in (1, 2, 3)))
+    output = run_everywhere(lab, experiment(
+        program("all", "rdma", "{index}", "{flows}"), switch=LOSSLESS, traffic={"file": "nic.csv"},
+        host={"nics": 2, "rdma": {}}, faults=[{"switch": "tor0", "loss": "0.1%"}]))
+    rows = [row for row in output.table("counters.csv") if row["node"].startswith("h")]
+    assert [row["nic"] for row in rows] == ["", "0", "1"] * 8
+    for name in "pauses", "retransmissions", "out_of_order", "call_ns":
+        assert {row["nic"] for row in rows if int(row[name])} == {"" if name == "call_ns" else "1"}
+    assert len({(path / "counters.csv").read_text() for path in lab.path.glob("out*")}) == 1
+    slowlight("verify", output.path)
+
+
+@pytest.mark.parametrize("text, expected", [
+    ("name,value\r\nprobes, 2\r\n\r\nprobes,3\r\nGrants,0", {"probes": 10, "Grants": 0}),
+    ("probes,1.5\n", {}), ("probes,-1\n", {}), ("probes,\n", {}), ("12\n", {}), ("=cmd(),1\n", {}),
+    (f"probes,{2**63}\n", {}), pytest.param("".join(f"n{i},1\n" for i in range(257)), {}, id="many")])
+def test_a_programs_own_counters_add_up_or_are_named_as_bad(lab, text, expected):
+    output = lab.run(experiment(python("all", f"open('counters.csv', 'a').write({text!r})"),
+                                topology=fat_tree(1, 1, 2)))
+    assert output.summary["counters"]["programs"] == expected
+    assert ("h0's counters.csv" in str(output.summary["warnings"])) == (not expected)
+    slowlight("verify", output.path)
+
+
+def test_the_time_in_calls_is_the_programs_cpu_time(lab):
+    script = "import time; time.sleep(1); [time.time() for _ in range(999)]; print(time.process_time_ns())"
+    summary = (output := lab.run(experiment(python(0, script)))).summary
+    counters = summary["counters"]
+    assert counters["call_ns"] == pytest.approx(int(output.text(0)), abs=300)
+    assert 9980 <= counters["polling_ns"] < counters["call_ns"] and counters["saturated_ns"] == 0
+    assert counters["call_share_max"] == counters["call_ns"] / summary["virtual_ns"]
+
+
+@pytest.mark.parametrize("command, rate, cost, is_limited", [
+    ("minimal", "800Gbps", "20ns", True), ("minimal", "800Gbps", "10ns", False),
+    ("transport", "100Gbps", "10ns", False), ("transport --spin 1", "100Gbps", "10ns", False)])
+def test_the_closing_table_says_when_calls_limited_a_host(lab, command, rate, cost, is_limited):
+    output = run_everywhere(lab, one_flow(lab, *command.split(), host={"call_cost": cost},
+                                          topology={**fat_tree(2, 2, 2), "rate": rate}))
+    assert ("The cost of calls limited" in str(output.summary["warnings"])) == is_limited
+    assert (output.summary["flows"]["slowdown"][0]["mean"] > 1.2) == is_limited
+    assert len({(path / "counters.csv").read_text() for path in lab.path.glob("out*")}) == 1
+
+
+@pytest.mark.parametrize("cost", ["10ns", "1ns"])
+def test_sctp_at_800_gbps_is_limited_by_its_calls(lab, cost):
+    settings = one_flow(lab, "sctp", host={"call_cost": cost}, switch={"port_buffer": "30MB"},
+                        topology={**fat_tree(1, 1, 2), "rate": "800Gbps", "latency": "1us", "mtu": 1500})
+    (lab.inputs / "one.csv").write_text("src,dst,bytes,start_ns\n" + "1,0,2000000,100000\n" * 32)
+    assert ("The cost of calls limited" in lab.run(settings).process.stdout) == (cost == "10ns")
+
+
+SERVER = """
+    import socket, struct
+    end = socket.create_server(("", 80)).accept()[0]
+    end.makefile("rb").read()
+    print(*struct.unpack("224xI", end.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 228)))"""
 CLIENT = """
     import socket, struct
     end = socket.create_connection(("h0", 80))
@@ -72,10 +165,12 @@ def transfer(lab, fault, **settings):
 
 
 @pytest.mark.parametrize("stack", ["model", "linux"])
-def test_retransmissions_are_those_of_the_socket_or_unknown(lab, stack):
+def test_tcps_counters_are_those_of_its_sockets(lab, stack):
     output = transfer(lab, {"loss": "3%", "at": "1.02ms"}, host={"stack": stack})
     assert (own := int(output.text(1))) > 0
-    assert output.summary["counters"]["retransmissions"] == (own if stack == "model" else None)
+    assert output.summary["counters"]["retransmissions"] == own
+    beyond_gaps = output.summary["counters"]["out_of_order"]
+    assert beyond_gaps == int(output.text(0)) if stack == "model" else 0 < beyond_gaps <= int(output.text(0))
 
 
 def test_a_repeated_syn_is_a_retransmission(lab):
@@ -94,20 +189,25 @@ def test_the_mean_slowdown_is_that_of_the_flows_and_null_beside_unfinished_ones(
 
 def test_verify_checks_each_counter_and_mean(lab):
     output = lab.run(lossless(lab, measure={"ports": "tor0"}))
-    for name in *output.summary["counters"], "mean":
+    for name in *output.summary["counters"].keys() - {"programs"}, "mean":
         copy, summary = shutil.copytree(output.path, lab.path / name), output.summary
         (summary["flows"]["slowdown"][0] if name == "mean" else summary["counters"])[name] += 1
         (copy / "summary.json").write_text(json.dumps(summary))
         assert f"/{name} as " in slowlight("verify", copy, status=1).stdout
-    header = (output.path / "counters.csv").read_text().splitlines()[0]
-    for row, complaint in [("tor0,0,0,0,0,0", "fewer marks"), ("h0,0,99999,0,0,0", "more packets"),
-                           ("h0,0,0,0,1,0", "paused for longer")]:
-        (output.path / "counters.csv").write_text(f"{header}\n{row}\n")
+    rows = {row["node"]: row for row in output.table("counters.csv")}
+    for node, change, complaint in [
+            ("tor0", {"marks": 0}, "fewer marks"), ("h0", {"trims": 99999}, "more packets"),
+            ("h0", {"pauses": 0, "paused_ns": 1}, "paused for longer"),
+            ("h0", {"call_ns": 0}, "times in calls"), ("h0", {"drops_link_loss": 0}, "drop log")]:
+        row = {**rows[node], "polling_ns": int("call_ns" in change), **change}
+        (output.path / "counters.csv").write_text(f"{','.join(row)}\n{','.join(map(str, row.values()))}\n")
         assert complaint in slowlight("verify", output.path, status=1).stdout
+    (output.path / "program_counters.csv").write_text("host,name,value\n0,probes,1\n")
+    assert "the host's own counters.csv gives 0" in slowlight("verify", output.path, status=1).stdout
 
 
 def test_a_sweeps_tables_have_the_counters_and_means(lab):
-    (lab.inputs / "swept.yaml").write_text(json.dumps(lossless(lab)))
+    (lab.inputs / "swept.yaml").write_text(json.dumps(incast(lab, "transport", {"port_buffer": "40kB"})))
     folder = lab.path / "sweep"
     slowlight("sweep", lab.inputs / "swept.yaml", "-o", folder, "--vary", "seed=1,2")
     runs, means = ([row for row in csv.DictReader((folder / name).open()) if row["size"] == "all"]
@@ -115,6 +215,8 @@ def test_a_sweeps_tables_have_the_counters_and_means(lab):
     summaries = [json.loads((folder / row["run"] / "summary.json").read_text()) for row in runs]
     figures = [{**each["counters"], "slowdown_mean": each["flows"]["slowdown"][-1]["mean"]}
                for each in summaries]
+    for each in figures:
+        each["program_retransmissions"] = each.pop("programs")["retransmissions"]
     for name in figures[0]:
         assert [float(row[name]) for row in runs] == [each[name] for each in figures]
         assert float(means[0][name]) == pytest.approx((figures[0][name] + figures[1][name]) / 2)

@@ -94,6 +94,9 @@ bool Card::is_for_another_host(const IpHeader& header) const {
 bool Card::transmit(const library_frame& frame) {
   const uint8_t* first = frame.pieces[0].data;
   if (!is_for_another_host(header_at<IpHeader>(first))) return false;
+  const uint8_t protocol = header_at<IpHeader>(first).protocol;
+  if (protocol != kProtocolTcp && protocol != kProtocolIcmp && now() < link::port().terminate)
+    link::port().has_sent_datagram = true;
   Gatherer rest(frame.pieces);
   if (frame.segment_bytes == 0 || frame.bytes <= frame.header_bytes) {
     if (frame.bytes > mtu_) return false;
@@ -153,7 +156,9 @@ void Card::after_run() {
   const library_kernel& kernel = library_.kernel();
   fates.settle(kernel.judged);
   Port& port = link::port();
-  if (now() < port.terminate) port.dropped_unsent = kernel.dropped_unsent;
+  if (now() >= port.terminate) return;
+  port.dropped_unsent = kernel.dropped_unsent;
+  port.tcp_counts = {kernel.retransmissions, kernel.out_of_order};
 }
 
 void Card::interrupt_for(VirtualTime event) {

@@ -1,0 +1,70 @@
+#include "common/reports.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <charconv>
+#include <csignal>
+#include <cstdlib>
+
+namespace guest {
+namespace {
+
+// A signal's handler can reach nothing else.
+struct {
+  Nanos from = 0, to = 0;
+  Counter bytes;
+  void (*report_counters)() = nullptr;
+  std::atomic<bool> is_reported = false;
+  sighandler_t earlier_handler = SIG_DFL;
+} carried;
+
+// Without the library's streams, which a handler may not use.
+void append_row(const char* file, std::string_view name, uint64_t value) {
+  std::array<char, 64> row{};
+  char* end = row.data() + name.copy(row.data(), 40);
+  if (!name.empty()) *end++ = ',';
+  end = std::to_chars(end, &row.back(), value).ptr;
+  *end++ = '\n';
+  const int fd = open(file, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666);
+  if (write(fd, row.data(), end - row.data()) != end - row.data()) die("cannot write %s", file);
+  close(fd);
+}
+
+void report() {
+  if (carried.is_reported.exchange(true)) return;
+  append_row("carried.csv", "", carried.bytes.value());
+  if (carried.report_counters != nullptr) carried.report_counters();
+}
+
+void report_and_end(int number) {
+  report();
+  signal(number, carried.earlier_handler);
+  raise(number);
+}
+
+void report_undisturbed() {
+  signal(SIGTERM, SIG_IGN);
+  report();
+}
+
+}  // namespace
+
+void report_at_the_end(const Settings& settings, void (*report_counters)()) {
+  if (settings.load_to == 0) return;
+  carried.from = settings.load_from;
+  carried.to = settings.load_to;
+  carried.report_counters = report_counters;
+  carried.earlier_handler = signal(SIGTERM, report_and_end);
+  atexit(report_undisturbed);
+}
+
+void report_counter(std::string_view name, uint64_t value) { append_row("counters.csv", name, value); }
+
+void count_carried(uint64_t bytes, Nanos now) {
+  if (carried.from <= now && now < carried.to) carried.bytes.add(bytes);
+}
+
+}  // namespace guest

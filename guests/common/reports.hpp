@@ -1,0 +1,30 @@
+// What a program tells the run when it exits or gets SIGTERM. carried.csv gets the bytes of flows that this
+// host received in the time over which the run reckons its load, and counters.csv its counters.
+#pragma once
+
+#include <atomic>
+#include <string_view>
+
+#include "common/settings.hpp"
+
+namespace guest {
+
+// One thread adds to it, and a signal's handler may read it.
+class Counter {
+ public:
+  void add(uint64_t more) { value_.store(value() + more, std::memory_order_relaxed); }
+  uint64_t value() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<uint64_t> value_ = 0;
+};
+
+// Call it once. It does nothing without the hints that give that time. `report_counters` is called at the
+// end, perhaps by a signal's handler, to call report_counter().
+void report_at_the_end(const Settings& settings, void (*report_counters)() = nullptr);
+void report_counter(std::string_view name, uint64_t value);
+
+// Count each byte once.
+void count_carried(uint64_t bytes, Nanos now);
+
+}  // namespace guest

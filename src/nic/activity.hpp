@@ -1,0 +1,23 @@
+// What has passed through a host's NICs lately.
+#pragma once
+
+#include "contract/port.hpp"
+
+namespace slowlight::nic {
+
+struct Activity {
+  enum Direction { kSent, kReceived };
+
+  void add(Direction direction, uint32_t index, uint32_t ip_bytes) {
+    bytes[direction] += wire_bytes(ip_bytes);
+    ++packets;
+    nics |= 1U << index;
+  }
+
+  uint64_t bytes[2] = {};  // on the wire
+  uint32_t packets = 0;
+  uint16_t nics = 0;            // a bit for each that was used
+  bool has_overflowed = false;  // a socket
+};
+
+}  // namespace slowlight::nic

@@ -1,0 +1,83 @@
+#include "results/program_counters.hpp"
+
+#include <charconv>
+
+#include "base/guest_paths.hpp"
+#include "results/table_file.hpp"
+
+namespace slowlight {
+namespace {
+
+constexpr size_t kCounterNamesMax = 256;  // each is a column of a sweep's tables
+
+std::string_view without_blanks(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(" \t\r"), text.size()));
+  return text.substr(0, text.find_last_not_of(" \t\r") + 1);
+}
+
+bool is_counter_name(std::string_view name) {
+  return !name.empty() && name.size() <= 40 &&
+         std::ranges::all_of(name, [](unsigned char c) { return isalnum(c) != 0 || c == '_'; });
+}
+
+std::optional<ProgramCounters::Counts> counts_in(std::string_view text) {
+  ProgramCounters::Counts counts;
+  while (!text.empty()) {
+    const size_t end = std::min(text.find('\n'), text.size());
+    const std::string_view row = without_blanks(text.substr(0, end));
+    text.remove_prefix(std::min(end + 1, text.size()));
+    if (row.empty() || row == "name,value") continue;
+    const size_t comma = row.find(',');
+    const std::string_view name = without_blanks(row.substr(0, comma));
+    const std::string_view digits = without_blanks(row.substr(comma + 1));
+    int64_t value = -1;
+    if (comma == row.npos || !is_counter_name(name) ||
+        std::from_chars(digits.begin(), digits.end(), value).ptr != digits.end() || value < 0)
+      return std::nullopt;
+    auto& [sum, rows] = counts[std::string(name)];
+    ++rows;
+    if (__builtin_add_overflow(sum, value, &sum) || counts.size() > kCounterNamesMax) return std::nullopt;
+  }
+  return counts;
+}
+
+}  // namespace
+
+ProgramCounters::ProgramCounters(const OutputContext& context) : hosts_(context.topology.hosts()) {
+  TableFile table(context.files, kProgramCounterTableName, "host,name,value");
+  for (HostId host = 0; host < hosts_.size(); ++host) {
+    const Path file = context.files.folder() / "hosts" / fmt::format("h{}", host) / kCountersFile;
+    if (!is_regular_file(symlink_status(file))) continue;
+    if (auto counts = counts_in(read_file(file)); counts && can_take(*counts)) {
+      hosts_[host] = std::move(*counts);
+    } else if (!warning_) {
+      warning_ = fmt::format(
+          "The counters ignore h{}'s {}. Write rows such as timeouts,3: up to 40 letters, digits and _, and "
+          "a "
+          "whole number from 0 up. A run may have {} names, and sums below 2^63.",
+          host, kCountersFile, kCounterNamesMax);
+    }
+    for (const auto& [name, count] : hosts_[host]) {
+      totals_[name].sum += count.sum;
+      table.add_row("{},{},{}\n", host, name, count.sum);
+    }
+  }
+  table.flush();
+}
+
+bool ProgramCounters::can_take(const Counts& counts) const {
+  size_t names = totals_.size();
+  for (const auto& [name, count] : counts) {
+    const auto total = totals_.find(name);
+    if (total != totals_.end() && count.sum > INT64_MAX - total->second.sum) return false;
+    names += total == totals_.end() ? 1 : 0;
+  }
+  return names <= kCounterNamesMax;
+}
+
+ProgramCounters::Count ProgramCounters::of(HostId host, std::string_view name) const {
+  const auto found = hosts_[host].find(name);
+  return found != hosts_[host].end() ? found->second : Count{};
+}
+
+}  // namespace slowlight

@@ -1,0 +1,64 @@
+// Times a host's calls. A *stretch* of work lasts until the host next waits: it sleeps, or polls in vain.
+//
+// One in which many packets come or go is *saturated* if the links had room or a socket overflowed. Never to
+// wait is no sign by itself: a program that batches makes its batches smaller until it is always busy.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "nic/activity.hpp"
+
+namespace slowlight::runtime {
+
+class CallMeter {
+ public:
+  // A loop that works may well read the clock and find a socket or two empty.
+  static constexpr int64_t kCallsOfPollingMin = 4;
+
+  CallMeter(nic::Activity& activity, const contract::HostConfig& config)
+      : activity_(activity), config_(config) {}
+
+  void resume(VirtualTime now) {
+    since_ = now;
+    activity_ = {};
+  }
+
+  void rest(VirtualTime now) {
+    if (since_ == kNever) return;
+    const Duration stretch = now - std::exchange(since_, kNever);
+    times_.working += stretch;
+    if (activity_.packets >= kPacketsOfSaturationMin && fell_behind(stretch)) [[unlikely]]
+      times_.saturated += stretch;
+  }
+
+  [[gnu::noinline]] void end_polling(VirtualTime from, VirtualTime now) {
+    if (since_ == kNever) return;
+    from = std::max(from, since_);
+    rest(from);
+    times_.polling += now - from;
+    resume(now);
+  }
+
+  const contract::CallTimes& times() const { return times_; }  // up to the last rest
+
+ private:
+  static constexpr uint32_t kPacketsOfSaturationMin = 256;  // several of a program's largest batches
+
+  [[gnu::noinline]] bool fell_behind(Duration stretch) const {
+    Rate rate{0};
+    for (uint32_t index = 0; index < config_.nics; ++index)
+      rate.bits_per_second += (activity_.nics >> index & 1) * config_.link_rates[index].bits_per_second;
+    constexpr __uint128_t kBitPicoseconds = 8'000'000'000'000;
+    const __uint128_t capacity = __uint128_t{rate.bits_per_second} * to_ps(stretch);
+    return activity_.has_overflowed ||
+           std::ranges::max(activity_.bytes) * kBitPicoseconds * 10 < capacity * 9;
+  }
+
+  nic::Activity& activity_;  // since the stretch began
+  const contract::HostConfig& config_;
+  VirtualTime since_;  // kNever while it rests
+  contract::CallTimes times_;
+};
+
+}  // namespace slowlight::runtime
