@@ -48,11 +48,22 @@ Nor is it that this machine fails to predict computed jumps: one with two target
 in the one for jumps through the PLT. The dearest single instruction is the load from the piece's map, with 12%. So a cache at each site, which would spare the map, is the next thing to try.
 It needs memory that belongs to a host and that shared code can reach.
 
+Four more guesses failed. Each is CPU time of whole runs over the unchanged build's, side by side on one core, one figure for each run.
+
+| Change | Python | SQLite | Go |
+|---|---|---|---|
+| The hottest probes get pages of their own, in case aliases of the zero page evict each other from L1 | 1.00 | 0.99 | 1.00 |
+| Each call prefetches its return's word of the map, whose load has 8% of Go's samples | 1.01 | 1.01 | 1.01, 1.01 |
+| A return's lookup takes no branch on its usual path | 1.00 | 1.01 | 1.01, 1.02 |
+| Huge pages for 8 MiB of code and 96 MiB of maps, with the cost of making them | 1.07 | 1.02 | 1.01, 1.02 |
+
+So the map's load collects samples, but waiting for memory there is not the cost.
+
 ## What remains
 
 1. The speed of programs that compute, and of code that shares a page with data that it writes.
 2. Linux's stack and its modules are neither checked nor counted.
 3. Refused, though a CPU may run them: 32-bit code, transfers of 16 bits, string instructions and gathers through GS, `wrpkru`, and whatever Zydis 4.0 does not know, such as APX.
-4. The worker's watchdog still ends a loop at twenty times the setting in real CPU time. Code that runs at under half an instruction a nanosecond meets that first.
+4. The worker's watchdog still ends a loop of faults, such as code that keeps rewriting itself, at twenty times the setting in real CPU time.
 5. Dead translations stay until the cache is full, at up to 4 GiB.
 6. It has run only on AMD's CPUs.

@@ -11,3 +11,6 @@ became a computation too, and held the clock for the first. Threads whose calls 
 
 And the worker's watchdog ended any code at twenty times the setting in real time, so slow instructions could fail on one machine and pass on another. It now counts
 only faults while slices end. The price is that an endless loop of cache misses takes its whole count, which can be hours at the default.
+
+Last, the counted watchdog added up all of a host's threads. Jobs of a pool used to run one after another, with a call between; now they take turns at one instant, so eight short jobs
+met it together. It counts each thread by itself, and so N threads that all loop for ever take N times as long to be reported.

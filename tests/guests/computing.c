@@ -108,6 +108,18 @@ static void compute_in_batches(long length) {
 static void short_batches(void) { compute_in_batches(100000); }
 static void long_batches(void) { compute_in_batches(3000000); }
 
+static void* compute_once(void* unused) {
+  for (volatile long i = 0; i < 10000000;) ++i;
+  return unused;
+}
+
+static void eight_jobs(void) {
+  pthread_t threads[8];
+  for (int i = 0; i < 8; ++i) pthread_create(&threads[i], NULL, compute_once, NULL);
+  for (int i = 0; i < 8; ++i) pthread_join(threads[i], NULL);
+  puts("done");
+}
+
 // Each instruction takes the time of dozens.
 static void slow_instructions(void) {
   for (int i = 0; i < 50000; ++i) asm volatile(".rept 100; clflush (%rsp); mfence; orb $0, (%rsp); .endr");
@@ -154,4 +166,4 @@ __attribute__((naked)) static void smash_return_address(void) {
 MAIN_WITH_CASES(CASE(yielding), CASE(reading_clock), CASE(pausing), CASE(spinning), CASE(polling),
                 CASE(working), CASE(sending), CASE(awaited_calls), CASE(count_for_ever), CASE(stopped),
                 CASE(sleep_in_debt), CASE(short_batches), CASE(long_batches), CASE(slow_instructions),
-                CASE(asking_the_cpu), CASE(filling), CASE(smash_return_address))
+                CASE(asking_the_cpu), CASE(eight_jobs), CASE(filling), CASE(smash_return_address))

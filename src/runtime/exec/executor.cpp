@@ -236,7 +236,7 @@ void Executor::handle_stop(Thread& thread) {
     case Stop::kPause:
     case Stop::kEmulate:
       thread.budget = 0;
-      ++this_host().stall.emulated;
+      thread.stalled_instructions += kEmulationInstructions;
       carry_out(thread, stop == Stop::kPause ? pause_in_loop : emulate_instruction);
       if (is_traced(thread) && this_host().debugged && !(thread.registers.flags & kTrapFlag))
         debug::report(DebugEvent::Kind::kReturn);

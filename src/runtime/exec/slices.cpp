@@ -9,9 +9,6 @@
 namespace slowlight::runtime {
 namespace {
 
-// What the watchdog adds for each emulated instruction. Or an endless loop of those would take hours to end.
-constexpr uint64_t kEmulationInstructions = 256;
-
 // A watch that proves nothing costs a third of a turn.
 constexpr uint32_t kTurnsPerWatch = 16;
 
@@ -47,10 +44,10 @@ AfterSlice end_slice(Thread& thread) {
   ++host.port->slices;
   if (stall.time != now()) stall = {now()};
   if (std::exchange(stall.turn, host.core.turns()) != host.core.turns()) stall.turn_slices = 0;
-  const bool has_stalled = std::exchange(stall.slices, stall.slices + slices) != 0;
-  const uint64_t stalled_ns =
-      ((stall.slices - 1) * kSliceInstructions + stall.emulated * kEmulationInstructions) /
-      kInstructionsPerNs;
+  const bool has_stalled = std::exchange(thread.stalled_at, now()) == now();
+  thread.stalled_instructions = has_stalled ? thread.stalled_instructions + slices * kSliceInstructions
+                                            : (slices - 1) * kSliceInstructions;
+  const uint64_t stalled_ns = thread.stalled_instructions / kInstructionsPerNs;
   if (has_stalled && (stalled_ns > static_cast<uint64_t>(to_ns(host.port->config.watchdog)) ||
                       now() >= host.port->in_vain_from))
     fail_as_overdue(thread);

@@ -6,7 +6,7 @@
 //
 //   - If its registers are what they were at an earlier stop, it is watched. See spin_watch.hpp.
 //   - After kTurnSlices, it lets any other runnable thread go first. See sched/computing.hpp.
-//   - After host.watchdog, at kInstructionsPerNs, the run fails.
+//   - After host.watchdog, at kInstructionsPerNs, the run fails. Other threads' instructions do not count.
 //
 // All of that follows from the program alone, so it is the same on every machine.
 #pragma once
@@ -20,6 +20,9 @@ inline constexpr uint64_t kTurnSlices = 64;  // about half a millisecond of a re
 
 // What a current CPU does at its best, so that the watchdog seldom comes sooner than by a clock.
 inline constexpr uint64_t kInstructionsPerNs = 10;
+
+// What the watchdog adds for each emulated instruction. Or an endless loop of those would take hours to end.
+inline constexpr uint64_t kEmulationInstructions = 256;
 
 enum class AfterSlice : uint8_t { kGoOn, kWatch, kYield };
 

@@ -70,6 +70,8 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
   Duration idle_deducted{};            // the core's idle time, as far as that allows for it
   Duration computed_at{-1};            // its CPU time when it last was computing
   uint32_t long_turns = 0;             // since it was last proven to spin: see exec/slices.hpp
+  VirtualTime stalled_at = kNever;     // when its last slice ended
+  uint64_t stalled_instructions = 0;   // since the first that ended then
   uint32_t pauses = 0;                 // since its last call of any kind
   VirtualTime last_pause = kNever;
   uint32_t budget = 0;  // of branches, or 0 for no limit: see starving.hpp
@@ -183,8 +185,6 @@ struct Spin {
 // How long the host has computed at one instant. See exec/slices.hpp.
 struct Stall {
   VirtualTime time = kNever;
-  uint64_t slices = 0;
-  uint64_t emulated = 0;  // instructions
   uint64_t turn = 0;
   uint64_t turn_slices = 0;
   uint64_t mark = 0;  // a hash of the registers at the end of an earlier slice

@@ -94,6 +94,11 @@ def test_however_long_they_really_take(lab):
     assert lab.run(settings).text(0) == "done\n"
 
 
+def test_and_for_each_thread_by_itself(lab):
+    settings = experiment(program(0, COMPUTING, "eight_jobs"), host={"watchdog": "20ms"})
+    assert lab.run(settings).text(0) == "done\n"
+
+
 def test_hosts_that_all_loop_meet_the_watchdog_once(lab):
     def cpu_seconds(*programs):
         before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
@@ -123,7 +128,8 @@ def test_but_not_after_a_wait_that_left_time_for_them(lab):
 
 @pytest.mark.parametrize("case", ["short_batches", "long_batches"])
 def test_two_threads_that_compute_between_calls_do_not_hold_the_clock_for_each_other(lab, case):
-    assert 45 <= int(lab.run(experiment(program(0, COMPUTING, case), host={"watchdog": "200ms"})).text(0)) <= 70
+    settings = experiment(program(0, COMPUTING, case), host={"watchdog": "200ms"})
+    assert 45 <= int(lab.run(settings).text(0)) <= 70
 
 
 def test_the_clock_does_not_wait_for_a_stopped_computation(lab):
