@@ -57,8 +57,8 @@ def test_a_missing_interpreter_is_explained(lab):
     assert "h2: cannot start ./script" in reason and "interpreter" in reason
 
 
-@pytest.mark.parametrize("per_process, processes, bytes_max", [("auto", 1, 512_000), (1, 16, 640_000)])
-def test_a_guest_takes_little_memory_with_its_page_tables(lab, per_process, processes, bytes_max):
+@pytest.mark.parametrize("per_process, processes", [("auto", 2), (1, 16)])
+def test_a_guest_takes_under_512_kb_with_its_page_tables(lab, per_process, processes):
     guest = program("all", TEST_GUESTS / "virtual_time", "flush_on_sigterm")
     settings = experiment(guest, topology=fat_tree(1, 2, 8), dilation=1, stop="600s",
                           host={"per_process": per_process})
@@ -70,4 +70,4 @@ def test_a_guest_takes_little_memory_with_its_page_tables(lab, per_process, proc
         text = "".join(Path(f"/proc/{process}/{name}").read_text() for name in ("status", "smaps_rollup"))
         if re.search(r"Name:\s+slowlight-\d", text):
             sizes.append(sum(map(int, re.findall(r"(?:RssAnon|Pss_Shmem|VmPTE):\s+(\d+)", text))) * 1024)
-    assert len(sizes) == processes and sum(sizes) / 16 < bytes_max
+    assert len(sizes) == processes and sum(sizes) / 16 < 512_000
