@@ -71,6 +71,8 @@ rdma::OwnCode build_transport(const Path& source) {
   const ToolWords own{"-I",
                       folder,
                       "-include",
+                      folder / "slowlight_nic.h",
+                      "-include",
                       source,
                       "-xc",
                       folder / "sandbox_entry.h",

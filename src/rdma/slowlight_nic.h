@@ -7,7 +7,8 @@
 // All of a transport's state lies in the `state` of a device or a connection, which starts as zeros. That
 // memory moves between hooks and between machines, so it must hold no pointer. Times are picoseconds since
 // the run began, and rates are bits a second. A call that breaks a rule below fails the run.
-#pragma once
+#ifndef SLOWLIGHT_NIC_H  // by name, so that a copy beside a transport gives way to the program's own
+#define SLOWLIGHT_NIC_H
 
 #include <stdint.h>
 
@@ -175,4 +176,5 @@ void nic_fail(const char* reason);
 
 #ifdef __cplusplus
 }
+#endif
 #endif

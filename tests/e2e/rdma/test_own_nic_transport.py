@@ -39,7 +39,7 @@ def counting(lab, deed="", **settings):
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
 def test_a_built_in_transport_as_a_file_has_the_same_digest(lab, transport):
-    settings = own(lab, (ROOT / f"src/rdma/{transport}.c").read_text(), like=transport,
+    settings = own(lab, f'#include "{ROOT}/src/rdma/{transport}.c"', like=transport,  # beside its headers
                    faults=[{"link": "h0<>tor0", "loss": 0.01}])
     built_in = lab.run({**settings, "host": {"rdma": {"transport": transport}}})
     assert lab.run(settings, "--local", 2).digest == built_in.digest
