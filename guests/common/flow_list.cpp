@@ -25,7 +25,7 @@ std::optional<Flow> parse(std::string_view row) {
       !take_number(row, flow.start) || flow.bytes == 0) {
     return {};
   }
-  take_until(row, ',');  // the class
+  flow.is_reply = take_until(row, ',') == "reply";
   flow.after = take_until(row, ',');
   if (!row.empty() && !take_number(row, flow.delay)) return {};
   if (!row.empty() && !take_number(row, flow.awaited)) return {};

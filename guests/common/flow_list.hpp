@@ -15,7 +15,8 @@ struct Flow {
   uint32_t id = 0;
   uint32_t dst_address = 0;  // in network byte order
   uint32_t src = 0, dst = 0;
-  uint32_t awaited = 0;  // how many of `after` must be done, or 0 for all; FlowPlayer then counts it down
+  uint32_t awaited = 0;   // how many of `after` must be done, or 0 for all; FlowPlayer then counts it down
+  bool is_reply = false;  // by its class
   uint64_t bytes = 0;
   Nanos start = 0;
   std::string_view after;     // the ids of the flows that must be done at `src` before this one begins

@@ -28,6 +28,9 @@ uint32_t source_address(const Flow& flow) {
   return htonl((flow.src < kFirstSubnetHosts ? kFirstSubnet : kSecondSubnet) + flow.src + 1);
 }
 
+// A short reply must not wait behind a long one.
+bool has_own_connection(const Flow& flow) { return flow.after.empty() || flow.is_reply; }
+
 class RdmaPlayer {
  public:
   RdmaPlayer(const Settings& settings, const PairOptions& options, uint32_t message_bytes, bool polls)
@@ -66,7 +69,8 @@ class RdmaPlayer {
     constexpr uint32_t kFirstOwn = Messages::kUntouchedKey + 1, kShared = 1 << 23, kSending = 1 << 22;
     const uint32_t peer =
         sends ? kSending | flow.dst_nic << kHostBits | flow.dst : flow.src_nic << kHostBits | flow.src;
-    const uint32_t number = flow.after.empty() ? kFirstOwn + flow.id % (kShared - kFirstOwn) : kShared | peer;
+    const uint32_t number =
+        has_own_connection(flow) ? kFirstOwn + flow.id % (kShared - kFirstOwn) : kShared | peer;
     return (sends ? flow.src_nic : flow.dst_nic) << 24 | number;
   }
   static uint32_t number_of(End end) { return end % (1 << 24); }
@@ -84,7 +88,7 @@ class RdmaPlayer {
     const End end = end_of(flow, sends);
     const PairEnds ends{number_of(end), number_of(end_of(flow, !sends)),
                         sends ? flow.dst_address : source_address(flow)};
-    if (flow.after.empty() && connections_.contains(end)) {  // the numbers have gone round
+    if (has_own_connection(flow) && connections_.contains(end)) {  // the numbers have gone round
       if (std::erase_if(lingering_, [&](const auto& entry) { return entry.second == end; }) == 0)
         die("flow %u needs the queue pair of one that is eight million flows older, and still under way",
             flow.id);
@@ -102,7 +106,7 @@ class RdmaPlayer {
   }
 
   void finish(const Flow& flow, bool sends, Nanos now) {
-    if (flow.after.empty()) {
+    if (has_own_connection(flow)) {
       const Nanos all_retries = Nanos{8} * 4096 << options_.timeout;
       const End end = end_of(flow, sends);
       connections_.at(end).release_memory();
