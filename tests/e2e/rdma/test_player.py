@@ -98,6 +98,22 @@ def test_a_receiver_is_ready_for_a_crowd_from_the_first_instant(lab):
     assert output.summary["counters"]["retransmissions"] == output.summary["packets"]["dropped"] == 0
 
 
+def test_a_short_reply_overtakes_a_long_one(lab):
+    (lab.inputs / "flows.csv").write_text(
+        "flow,src,dst,bytes,start_ns,class,after\n0,0,1,100,20000,request,\n1,1,0,20000000,20000,reply,0\n"
+        "2,0,1,100,50000,request,\n3,1,0,100,50000,reply,2\n")
+    assert times(lab.run(playing({"file": "flows.csv"})))[3] < 12_000
+
+
+def test_losses_for_want_of_marks_are_explained(lab):
+    def is_warned(senders, switch):
+        output = lab.run(playing({"incast": {"senders": senders, "size": "1MB"}}, switch=switch))
+        assert (output.summary["packets"]["dropped"] > 0) == (senders > 1)
+        return "no switch marks" in "".join(output.summary["warnings"])
+
+    assert [is_warned(7, {}), is_warned(1, {}), is_warned(7, {"ecn": {"min": "9kB"}})] == [True, False, False]
+
+
 def test_a_cut_leaves_its_flow_unfinished_and_says_why(lab):
     output = lab.run(listing(lab, "0,7,1000,20000\n1,2,1000,20000\n", stop="100ms",
                              faults=[{"link": "h7<>tor3", "down": True}]))

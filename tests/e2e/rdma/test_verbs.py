@@ -23,6 +23,11 @@ def test_within_a_host(lab, case):
     assert len(output.summary["unsupported_calls"]) == (case == "misuse")
 
 
+def test_a_deregistered_key_fails_a_message_under_selective_repeat_too(lab):
+    settings = experiment(program(0, CASES, "deregistering"), host={"rdma": {"transport": "swift"}})
+    assert lab.run(settings).text(0) == "right\n"
+
+
 def test_hosts_have_no_devices_unless_asked(lab):
     script = "ls /dev/infiniband || ls /sys/class/infiniband || echo none"
     assert lab.run(experiment(program(0, "sh", "-c", script))).text(0) == "none\n"
