@@ -55,6 +55,24 @@ The worker holds 40 kB a NIC on the rails, fabric included. Permutations that le
 Prefetching gained less than the profile promised, because its largest entry was no ordinary miss. A connection had one timer for its pacing and its timeout, so each
 paced packet left a dead entry for the distant timeout in the heap. With two timers, `pop_timer` fell from 7% of a permutation to 1%.
 
+## Fresh bytes and short flows, a second time
+
+`bench/run.py`, once each, with a load of 60 to 85 on the machine: `rdma` 0.99 core-µs a data packet, `rdma-polling` 0.87, `training-256` 1.38, `rdma-fresh` 5.0, and `rdma-rpcs` 39 a flow.
+
+Six bare passes over as much cold memory, 256 kB at a time, took 1.0 to 1.35 µs a page there. So the floor for fresh bytes is about 2.2, and 2.5 leaves almost nothing for doing it a packet at a time.
+The profile is flat. With flows of 120 MB, the rings' first page faults are 11%, the player 15%, the runtime 11%, the worker's copies and hash 14%, and misses on slabs, their counts and frames 12%.
+
+| Change, with the builds at once on one core | CPU | Kept |
+|---|---|---|
+| Joining a sleeping host's placements of fresh bytes | −2.5% and −2.1% | Yes |
+| Writing slabs past the cache | −2.1% and −1.3% more | No: too little for its code, and small runs read them while they are still cached |
+| Finding a pair that changes state among the recent ones | None, on short flows | No |
+
+Huge pages for registered memory were not tried. They might spare those faults and many page walks, but a ring that small flows hardly touch would then take 2 MB.
+A short flow is a third the player and libibverbs, a third the worker and a sixth the runtime. The largest entries, 14% together, are the look-ups of pairs among the thousands that linger.
+
+The formula by which `test_a_capture_is_roce` checks each ICRC also gives the ICRC of a CNP from a ConnectX-4 Lx, which Scapy's tests publish.
+
 ## Left as it is
 
 - A checkpoint holds a NIC's live payloads in its host's image, not in the `PageStore`, so they are saved again each time.

@@ -23,6 +23,11 @@ bool places_zeros(const Record& record) {
   return record.kind == Kind::kPlacement && record.bytes == sizeof(Placement);
 }
 
+bool follows(const Placement& first, const Placement& next) {
+  return first.to.address + first.to.bytes == next.to.address && first.to.key == next.to.key &&
+         first.nic == next.nic;
+}
+
 uint32_t kept_bytes_of(const Record& record) {
   return record.kind == kKeptPlacement ? (as_placement(record)->to.bytes + 7) / 8 * 8 : 0;
 }
@@ -78,10 +83,8 @@ void Events::join_before(VirtualTime time) {
   const auto join = [this](const Placement& next) {
     auto* earlier = reinterpret_cast<Placement*>(&records_[joined_]);
     for (uint32_t left = std::min(zero_run_, kJoinReach); left != 0; --left) {
-      Piece& to = (--earlier)->to;
-      if (to.address + to.bytes != next.to.address || to.key != next.to.key) continue;
-      if (earlier->nic != next.nic || to.bytes >= kMessageBytesMax) continue;
-      to.bytes += next.to.bytes;
+      if (!follows(*--earlier, next) || earlier->to.bytes >= kMessageBytesMax) continue;
+      earlier->to.bytes += next.to.bytes;
       return true;
     }
     return false;
@@ -113,17 +116,31 @@ VirtualTime Events::fit(VirtualTime horizon) const {
   }
 }
 
+// Bytes that join_before() has been through lengthen the last placement, if they go on from its own.
 uint32_t Events::take(VirtualTime horizon, char* to) {
-  size_t at = 0, kept = 0;
+  size_t at = 0, kept = 0, listed = 0;
+  Placement* last = nullptr;
   while (at < used_ && record_at(&records_[at]).time < horizon) {
     const Record& record = record_at(&records_[at]);
-    auto& copy = *static_cast<Record*>(std::memcpy(to + at + kept, &record, record.padded_bytes()));
-    if (as_placement(record)) placed_ += as_placement(record)->to.bytes;
-    if (record.kind == kKeptPlacement) {
-      const auto [owner, bytes] = kept_.pop();
-      if (!kept_.empty()) prefetch_all(kept_.front().second);
-      copy.kind = Kind::kPlacement;
-      copy.bytes += bytes.copy(to + at + kept + record.bytes, bytes.size());
+    const Placement* placement = as_placement(record);
+    if (placement) placed_ += placement->to.bytes;
+    if (!placement || places_zeros(record)) {
+      std::memcpy(to + listed, &record, record.padded_bytes());
+      listed += record.padded_bytes();
+      last = nullptr;
+    } else {
+      if (!last || at >= joined_ || !follows(*last, *placement)) {
+        last = new (to + listed) Placement{{record.time, sizeof(Placement), Kind::kPlacement, record.nic},
+                                           {placement->to.address, 0, placement->to.key}};
+      }
+      const bool is_kept = record.kind == kKeptPlacement;
+      if (is_kept && kept_.size() > 1) prefetch_all(kept_[1].second);
+      const void* bytes = is_kept ? kept_.front().second.data() : &records_[at + sizeof(Placement)];
+      std::memcpy(after(*last) + last->to.bytes, bytes, placement->to.bytes);
+      if (is_kept) kept_.pop();
+      last->bytes += placement->to.bytes;
+      last->to.bytes += placement->to.bytes;
+      listed = reinterpret_cast<char*>(last) - to + last->padded_bytes();
     }
     kept += kept_bytes_of(record);
     at += record.padded_bytes();
@@ -135,7 +152,7 @@ uint32_t Events::take(VirtualTime horizon, char* to) {
   joined_kept_ -= std::min(joined_kept_, kept);
   zero_run_ = 0;
   find_first_waking();
-  return at + kept;
+  return listed;
 }
 
 void Events::prefetch() const {

@@ -56,6 +56,17 @@ TEST(Nic, zeros_reach_a_sleeping_host_as_one_placement) {
   EXPECT_TRUE(bed[1].memory == bed[0].memory);
 }
 
+TEST(Nic, other_bytes_reach_it_as_one_placement_a_list) {
+  Testbed bed;
+  bed.connect();
+  std::ranges::generate(bed[0].memory, [count = 0]() mutable { return ++count % 101; });
+  write_at(bed[0], 2us, 8 << 20);
+  bed[1].at(1ms, [] {});
+  bed.run();
+  EXPECT_LE(bed[1].placements, bed[1].turns);
+  EXPECT_TRUE(bed[1].memory == bed[0].memory);
+}
+
 TEST(Nic, a_placement_wakes_a_host_that_watches_its_bytes) {
   for (const bool is_watched : {false, true}) {
     Testbed bed;
