@@ -35,3 +35,18 @@ The share of time in calls says little: a program that polls has 100%. Three rul
 
 Iterations overlap, since ranks finish apart. So `iterations.csv` cuts a job at each iteration's last flow, which makes the times add up, and `collectives.csv` gives each collective from its first flow's being due.
 The critical path is carried forward with each flow, and needs no more memory than the waits do. `verify` walks it backwards.
+
+## The cost
+
+Cuts of the reference, old and new at the same time on the same four cores of a busy machine. `flows.csv` and the number of hops were the same in every pair.
+
+| Traffic | Guest | Old, CPU s | New, CPU s |
+|---|---|---|---|
+| 5 ms | The old one in both | 88.9 | 88.6 |
+| 1.5 ms, under `perf` | The old one in both | 34.7 | 34.4 |
+| 5 ms | Each build's own | 88.9 | 92.3 |
+| 1.5 ms | Each build's own | 24.5, 24.2 | 26.3, 25.6 |
+| 0.3 ms | Each build's own | 8.6, 8.2, 8.6 | 9.0, 8.8, 9.5 |
+
+So the emulator's part is within the noise; by `perf`, the peaks take 0.45%. The guest's part misses the aim of 2% on these cuts. Some of it is one more file on each host.
+The rest grows with the packets, and its cause was not found. A guess is that the guest's counters lie in a cache line of their own.

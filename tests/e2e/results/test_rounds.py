@@ -81,7 +81,8 @@ def test_an_incast_is_done_with_its_last_flow(lab):
     measured = [time for start_ns, time in slowest.items() if start_ns >= 300_000]
     assert 5 < len(measured) < len(slowest)
     assert output.summary["flows"]["incasts"] == {
-        "count": len(measured), "unfinished": 0, "max_ns": max(measured), "mean_ns": sum(measured) / len(measured)}
+        "count": len(measured), "unfinished": 0, "max_ns": max(measured),
+        "mean_ns": sum(measured) / len(measured)}
 
 
 def test_what_stop_cuts_short_has_no_time(lab):
