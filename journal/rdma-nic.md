@@ -66,9 +66,9 @@ The profile is flat. With flows of 120 MB, the rings' first page faults are 11%,
 |---|---|---|
 | Joining a sleeping host's placements of fresh bytes | −2.5% and −2.1% | Yes |
 | Writing slabs past the cache | −2.1% and −1.3% more | No: too little for its code, and small runs read them while they are still cached |
+| Huge pages for registered memory, against those faults | +41% and +34%, with flows of 60 MB. The cause was not sought. | No |
 | Finding a pair that changes state among the recent ones | None, on short flows | No |
 
-Huge pages for registered memory were not tried. They might spare those faults and many page walks, but a ring that small flows hardly touch would then take 2 MB.
 A short flow is a third the player and libibverbs, a third the worker and a sixth the runtime. The largest entries, 14% together, are the look-ups of pairs among the thousands that linger.
 
 The formula by which `test_a_capture_is_roce` checks each ICRC also gives the ICRC of a CNP from a ConnectX-4 Lx, which Scapy's tests publish.
