@@ -79,6 +79,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Routes around failed links](detours.md)
 - [Wide ids, and the descriptor's layout](wide-ids.md)
 - [Several NICs on a host](several-nics.md)
+- [Setting up millions of flows](millions-of-flows.md)
 - [The bundled transport](bundled-transport.md)
 - [The cost of open flows in the bundled transports](cost-of-open-flows.md)
 - [Jobs, and flows that wait](jobs-and-waits.md)

@@ -11,6 +11,7 @@
 
 #include "base/check.hpp"
 #include "base/error.hpp"
+#include "base/side_by_side.hpp"
 
 namespace slowlight {
 namespace {
@@ -75,6 +76,19 @@ Bytes compress(ByteView bytes, Effort effort) {
   });
 }
 
+Bytes compress_in_parts(ByteView bytes, Bytes head) {
+  constexpr size_t kPartBytes = 8 << 20;
+  if (bytes.size() <= kPartBytes) return std::move(head) + compress(bytes);
+  std::vector<Bytes> frames((bytes.size() - 1) / kPartBytes + 1);
+  side_by_side(frames.size(),
+               [&](size_t part) { frames[part] = compress(bytes.substr(part * kPartBytes, kPartBytes)); });
+  size_t size = head.size();
+  for (const Bytes& frame : frames) size += frame.size();
+  head.reserve(size);
+  for (const Bytes& frame : frames) head += frame;
+  return head;
+}
+
 Bytes compress(ByteView bytes, std::span<const RepeatHint> hints) {
   if (hints.empty()) return compress(bytes);
   CHECK(bytes.size() <= INT32_MAX);
@@ -88,7 +102,7 @@ Bytes compress(ByteView bytes, std::span<const RepeatHint> hints) {
 }
 
 Bytes decompress(ByteView frame, size_t bytes_max) {
-  const unsigned long long size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  const unsigned long long size = ZSTD_findDecompressedSize(frame.data(), frame.size());
   if (size >= ZSTD_CONTENTSIZE_ERROR || size > bytes_max) throw Error("compressed data has a damaged header");
   Bytes bytes(size, '\0');
   // Making one asks the CPU for its features, which is slow in a virtual machine.

@@ -13,6 +13,9 @@ enum class Effort : int8_t { kOrdinary = 1, kHasty = -3 };
 // With a checksum.
 Bytes compress(ByteView bytes, Effort effort = Effort::kOrdinary);
 
+// The same after `head`. Many megabytes are cut into frames, which threads share.
+Bytes compress_in_parts(ByteView bytes, Bytes head = {});
+
 // From `at` on, the bytes are likely to repeat those at the last hint with the same key.
 struct RepeatHint {
   uint32_t at = 0;
@@ -23,7 +26,7 @@ struct RepeatHint {
 // only room.
 Bytes compress(ByteView bytes, std::span<const RepeatHint> hints);
 
-// One frame from compress(). Throws Error if it is damaged or would exceed `bytes_max`.
+// What one of those made. Throws Error if it is damaged or would exceed `bytes_max`.
 Bytes decompress(ByteView frame, size_t bytes_max);
 
 }  // namespace slowlight

@@ -21,12 +21,6 @@ inline constexpr size_t kHugeBytes = 2 << 20;
 // What is not yet touched of this memory will come in huge pages, as far as it covers whole ones.
 void ask_for_huge_pages(void* memory, size_t bytes);
 
-// For a vector or a string that is about to be filled. Most of that time would go into page faults.
-void reserve_in_huge_pages(auto& items, size_t count) {
-  items.reserve(count);
-  ask_for_huge_pages(items.data(), count * sizeof *items.data());
-}
-
 // For free(). From kHugeBytes on, it is all asked for so.
 void* allocate_huge(size_t bytes, size_t alignment);
 

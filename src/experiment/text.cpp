@@ -6,7 +6,6 @@
 #include <array>
 
 #include "base/error.hpp"
-#include "base/huge_heap.hpp"
 #include "experiment/units.hpp"
 
 namespace slowlight {
@@ -23,7 +22,7 @@ Bytes read_at_most(const Path& file, uint64_t bytes_max) {
   if (!no_size && size > bytes_max) throw too_large();
   const Fd fd(open(file.c_str(), O_RDONLY | O_CLOEXEC));
   Bytes bytes;
-  if (!no_size) reserve_in_huge_pages(bytes, size);
+  if (!no_size) bytes.reserve(size);
   std::array<char, 65536> block{};
   ssize_t count = -1;
   while (fd && (count = read(fd.get(), block.data(), block.size())) > 0) {

@@ -51,12 +51,13 @@ enum class Payload : uint8_t { kReused, kFresh };
 // The last of the columns that a host's list needs for its flows' Waits.
 enum class WaitColumns : uint8_t { kNone, kAfter, kDelay, kCount };
 
-// What a worker must know of a list of flows, of which it gets only its own hosts' part.
+// What a worker must know of all flows, of which it gets or makes only its own hosts' part.
 struct WithheldList {
-  VirtualTime from, to;  // when it offers its load
+  VirtualTime from, to;  // when they offer their load
   WaitColumns wait_columns{};
+  bool has_file = false;  // if so, the coordinator gives out the parts
 
-  void serialize(auto& archive) { archive(from, to, wait_columns); }
+  void serialize(auto& archive) { archive(from, to, wait_columns, has_file); }
 };
 
 struct TrafficSettings {
@@ -102,6 +103,7 @@ struct TrafficSettings {
   // Only the flows of a cool-down start later.
   VirtualTime last_start() const;
 
+  bool is_fetched() const { return withheld && withheld->has_file; }
   bool has_jobs() const { return !collectives.empty() || !listed.empty(); }
 
   WaitColumns wait_columns() const;

@@ -35,7 +35,7 @@ Traffic::Traffic(const TrafficSettings& settings, const Path& folder)
     : settings_(settings),
       wait_columns_(settings.nics.host_nics() > 1 ? WaitColumns::kCount : settings.wait_columns()),
       flows_(settings.hosts, folder),
-      waits_(settings.withheld ? settings.hosts : 0, folder),
+      waits_(settings.is_fetched() ? settings.hosts : 0, folder),
       reports_due_(settings.hosts) {}
 
 Traffic::Traffic(const TrafficSettings& settings, std::span<const HostId> hosts, const Path& folder)
@@ -96,13 +96,13 @@ std::string Traffic::flows_csv(HostId host, const PathOf& path_of) const {
                                 kWaitHeaders[static_cast<size_t>(wait_columns_)],
                                 path_of ? ",src_nic,dst_nic,src_address,rtt_ns,switches" : "");
   Bytes fetched_waits;
-  if (settings_.withheld) waits_.copy(host, 0, waits_.size(host), fetched_waits);
+  if (settings_.is_fetched()) waits_.copy(host, 0, waits_.size(host), fetched_waits);
   ByteView unread = fetched_waits;
   Waits waits;
   std::vector<char> row;
   for (size_t position = 0; position < flows_.size(host); ++position) {
     const Flow& flow = flows_.at(host, position);
-    if (flow.origin == FlowOrigin::kFile && settings_.withheld) {
+    if (flow.origin == FlowOrigin::kFile && settings_.is_fetched()) {
       take_waits(unread, flow.id, waits);
     } else {
       waits = settings_.waits_of(flow);

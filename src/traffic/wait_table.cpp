@@ -1,7 +1,6 @@
 #include "traffic/wait_table.hpp"
 
 #include "base/codec.hpp"
-#include "base/huge_heap.hpp"
 
 namespace slowlight {
 
@@ -22,8 +21,8 @@ void WaitTable::add(FlowId flow, const Waits& waits) {
 }
 
 void WaitTable::reserve(size_t flows, size_t awaited) {
-  reserve_in_huge_pages(places_, flows);
-  reserve_in_huge_pages(words_, 4 * std::min(flows, awaited) + awaited);
+  places_.reserve(flows);
+  words_.reserve(4 * std::min(flows, awaited) + awaited);
 }
 
 bool WaitTable::get(FlowId flow, Waits& waits) const {

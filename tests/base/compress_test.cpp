@@ -50,5 +50,16 @@ TEST(Compress, right_hints_save_room) {
   EXPECT_LT(compress(bytes, hints).size(), bytes.size() / 10);
 }
 
+TEST(Compress, parts_come_back_as_one) {
+  Bytes text;
+  for (int row = 0; text.size() < 20 << 20; ++row) text += std::to_string(row) + Bytes(100, ' ');
+  const Bytes packed = compress_in_parts(text, "head");
+  ASSERT_TRUE(packed.starts_with("head"));
+  const ByteView frames = ByteView(packed).substr(4);
+  EXPECT_TRUE(decompress(frames, text.size()) == text);
+  EXPECT_THROW(decompress(frames, text.size() - 1), Error);
+  EXPECT_THROW(decompress(frames.substr(0, frames.size() - 1), text.size()), Error);
+}
+
 }  // namespace
 }  // namespace slowlight

@@ -5,6 +5,8 @@
 #include "base/scratch_folder.hpp"
 #include "cluster/simulated_disk.hpp"
 #include "cluster/worker/partition_inputs.hpp"
+#include "experiment/traffic_files.hpp"
+#include "files/blob_folder.hpp"
 #include "results/periods.hpp"
 
 namespace slowlight {
@@ -103,6 +105,28 @@ TEST_F(FlowSharesTest, the_inputs_are_short_and_give_the_same_period_of_load) {
     EXPECT_EQ(whole.to == kNever, !awaited.empty() && last_row.empty());  // flows that wait are a burst
     EXPECT_EQ(std::pair(lean.from, lean.to), std::pair(whole.from, whole.to));
   }
+}
+
+TEST_F(FlowSharesTest, a_spare_writes_the_files_that_hosts_with_several_nics_will_read) {
+  const RunInputs inputs{parse_experiment(R"(
+stop: 1s
+topology: {fat_tree: {pods: 1, racks_per_pod: 1, hosts_per_rack: 32}}
+host: {nics: 8}
+programs: [{hosts: all, run: [/bin/true]}]
+traffic: {all_to_all: {size: 1kB, nics: all}}
+)",
+                                          folder_ / "experiment.yaml")};
+  Briefing briefing{.run = {.id = 1, .inputs = FlowShares(inputs, folder_.path()).inputs_for_workers()},
+                    .placement = {.partitions = 2}};
+  for (uint32_t host = 0; host < 32; ++host) briefing.placement.owners.emplace_back(host == 3 ? 1 : 0);
+  fs::create_directories(folder_ / RunFolder(1).blobs());
+  PartitionInputs spare(folder_.path());
+  spare.prepare(briefing, 1, false);
+  const Topology topology(inputs.experiment.topology);
+  const Bytes text = TrafficFiles(inputs.experiment, topology, *spare.traffic()).text(3, kFlowsPath);
+  EXPECT_TRUE(BlobFolder(folder_ / RunFolder(1).blobs()).holds(blob_id(text)));
+  EXPECT_EQ(load_period(spare.experiment(), topology).measured.from,
+            load_period(inputs.experiment, topology).measured.from);
 }
 
 TEST_F(FlowSharesTest, only_what_was_damaged_is_asked_for_again) {

@@ -32,6 +32,7 @@ traffic:
   incast: {senders: 2, size: 1kB}
   request_reply: {request: 1kB, reply: 1kB, load: 0.1}
   permutation: {size: 1kB}
+  training_step: {forward: 1ms, data: {size: 1kB}}
 faults: [{switch: core0, down: true}]
 measure: {pcap: {hosts: 0}}
 )",

@@ -106,7 +106,7 @@ TEST(Shares, packed_flows_give_the_same_files) {
     Random random(seed);
     const TrafficSettings whole = drawn_traffic(random);
     TrafficSettings lean = whole;
-    lean.withheld = {.wait_columns = whole.wait_columns()};
+    lean.withheld = {.wait_columns = whole.wait_columns(), .has_file = true};
     lean.listed = {};
     lean.listed_waits = {};
     const std::vector<HostId> hosts{1, 2, 3};

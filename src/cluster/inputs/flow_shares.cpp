@@ -56,9 +56,10 @@ FlowPiece fetch_piece(const FlowQuestion& asked, Disk& disk, const std::string& 
 
 FlowShares::FlowShares(const RunInputs& inputs, Path folder) : inputs_(inputs), folder_(std::move(folder)) {
   InputsForWorkers lean{inputs};
-  if (auto& traffic = lean.inputs.experiment.traffic; traffic && !traffic->listed.empty()) {
+  if (auto& traffic = lean.inputs.experiment.traffic;
+      traffic && (!traffic->listed.empty() || traffic->duration == 0s)) {
     const Period span = span_of_list(inputs.experiment, Topology(inputs.experiment.topology));
-    lean.list = {span.from, span.to, traffic->wait_columns()};
+    lean.list = {span.from, span.to, traffic->wait_columns(), !traffic->listed.empty()};
     traffic->listed.clear();
     traffic->listed_waits = {};
   }

@@ -161,8 +161,11 @@ Identity Identity::of(const Experiment& experiment, uint32_t model) {
           .settings = hash_of(earlier::encode_settings(settings, model))};
 }
 
-Identity Identity::of(const RunInputs& inputs, const History& history) {
-  Identity identity = of(inputs.experiment, model_of(inputs, history));
+Identity Identity::of(const RunInputs& inputs, const History& history, const Identity* earlier) {
+  const uint32_t model = model_of(inputs, history);
+  Identity identity = earlier != nullptr && earlier->model == model
+                          ? Identity{model, earlier->seed, earlier->settings}
+                          : of(inputs.experiment, model);
   Places places(inputs.experiment);
   const Pins pins = pins_read(inputs, history, places);
   for (const Pin& pin : pins) places.note(pin);

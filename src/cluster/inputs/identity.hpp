@@ -27,8 +27,8 @@ struct Identity {
   // Before anything is read.
   static Identity of(const Experiment& experiment, uint32_t model = kModel);
 
-  // As far as the run is committed.
-  static Identity of(const RunInputs& inputs, const History& history);
+  // As far as the run is committed. An earlier one of the same inputs saves hashing them again.
+  static Identity of(const RunInputs& inputs, const History& history, const Identity* earlier = nullptr);
 
   // Nothing if the folder does not say what run it holds.
   static std::optional<Identity> of_folder(const Path& folder);

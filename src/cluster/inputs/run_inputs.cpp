@@ -9,7 +9,14 @@ Bytes heading() { return fmt::format("slowlight inputs {}\n", kInputsFormat); }
 
 }  // namespace
 
-Bytes encode_inputs(const RunInputs& inputs) { return heading() + encode(inputs); }
+Bytes encode_inputs(const RunInputs& inputs) {
+  Bytes bytes = heading();
+  // With room for some waits. A long list would otherwise be copied again and again.
+  if (const auto& traffic = inputs.experiment.traffic)
+    bytes.reserve(2 * sizeof(Flow) * traffic->listed.size());
+  Encoder{bytes}(inputs);
+  return bytes;
+}
 
 RunInputs decode_inputs(ByteView stored) {
   if (stored.starts_with(heading())) return decode<RunInputs>(stored.substr(heading().size()));

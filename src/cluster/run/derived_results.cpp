@@ -78,7 +78,7 @@ void DerivedResults::close() {
 }
 
 Identity DerivedResults::identity() const {
-  if (!failure_) return Identity::of(run_.inputs(), history_);
+  if (!failure_) return Identity::of(run_.inputs(), history_, last_identity_ ? &*last_identity_ : nullptr);
   History until_failure = history_;
   until_failure.epochs.push_back({.pins = failed_pins_});
   for (Manifest& manifest : until_failure.epochs)
@@ -91,7 +91,7 @@ Identity DerivedResults::identity() const {
 void DerivedResults::publish_summary(RunState state) {
   folder_.check_in_place();
   if (std::exchange(identity_is_stale_, false)) {
-    const Identity identity = this->identity();
+    const Identity& identity = last_identity_.emplace(this->identity());
     replace_file_durably(path_ / kIdentityFile, identity.json());
     identity_ = identity.hash();
   }
@@ -121,6 +121,7 @@ void DerivedResults::start_afresh(const History& history) {
   clear_host_folders(history);
   history_ = history;
   history_.run.inputs.clear();
+  last_identity_.reset();
   identity_is_stale_ = true;
   epochs_written_ = 0;
   backlog_.assign(history.epochs.begin(), history.epochs.end());

@@ -70,6 +70,7 @@ class DerivedResults final : public ResultSink {
   std::optional<VirtualTime> failure_;  // of a program
   Pins failed_pins_;                    // that were then uncommitted
   std::string identity_;
+  std::optional<Identity> last_identity_;  // since the writer began
   bool identity_is_stale_ = true;
   size_t epochs_written_ = 0;
   std::deque<Manifest> backlog_;  // committed, and yet to be written

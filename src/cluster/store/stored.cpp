@@ -39,8 +39,10 @@ uint64_t unique_number() {
 uint64_t checksum(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 Bytes seal(ByteView content) {
-  const Bytes body = compress(content);
-  return encode(Header{.checksum = checksum_of(kStoreVersion, body)}) + body;
+  Bytes record = compress_in_parts(content, encode(Header{}));
+  const Header header{.checksum = checksum_of(kStoreVersion, ByteView(record).substr(sizeof(Header)))};
+  record.replace(0, sizeof header, encode(header));
+  return record;
 }
 
 std::optional<Bytes> unseal(ByteView record) {

@@ -20,8 +20,8 @@ void PartitionInputs::load(const Briefing& briefing, PartitionId partition, cons
   inputs_ = decode_inputs_for_workers(briefing.run.inputs);
   if (auto& settings = inputs_.experiment.traffic) {
     const std::vector<HostId> hosts = briefing.placement.hosts_of(partition, settings->hosts);
-    if (settings->withheld && !ask) return;
-    if (settings->withheld) {
+    if (settings->is_fetched() && !ask) return;
+    if (settings->is_fetched()) {
       LocalDisk disk(state_);
       fetch_flows(traffic_.emplace(*settings, state_), hosts, disk, RunFolder(briefing.run.id).flows(), ask);
     } else {

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <regex>
 
-#include "base/huge_heap.hpp"
 #include "experiment/limits.hpp"
 #include "experiment/text.hpp"
 #include "topology/topology.hpp"
@@ -25,7 +24,7 @@ FlowList::FlowList(const FlowList& whole, DataFile& part, FlowClasses& classes)
       classes_(classes),
       stop_(whole.stop_),
       ignored_(whole.ignored_) {
-  reserve_in_huge_pages(flows_, std::min(part.lines(), kFlowsMax));
+  flows_.reserve(std::min(part.lines(), kFlowsMax));
 }
 
 void FlowList::append(FlowList& part, size_t all) {
@@ -36,7 +35,7 @@ void FlowList::append(FlowList& part, size_t all) {
       part.file_.fail("by this line, class {}", problem);
     }));
   }
-  if (flows_.empty()) reserve_in_huge_pages(flows_, std::min(all, kFlowsMax));
+  if (flows_.empty()) flows_.reserve(std::min(all, kFlowsMax));
   for (const Flow& flow : std::exchange(part.flows_, {}))
     flows_.emplace_back(flow).kind = kinds[static_cast<size_t>(flow.kind)];
 }
@@ -148,7 +147,7 @@ void FlowList::add_wait(const Wait& wait) {
 }
 
 void FlowList::make_room_for_waits(size_t count) {
-  reserve_in_huge_pages(waits_, std::min(count, kWaitsMax));
+  waits_.reserve(std::min(count, kWaitsMax));
   waits_.resize(std::min(count, kWaitsMax));
 }
 

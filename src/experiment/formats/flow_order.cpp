@@ -5,8 +5,6 @@
 #include <numeric>
 #include <queue>
 
-#include "base/huge_heap.hpp"
-
 namespace slowlight {
 namespace {
 
@@ -51,7 +49,7 @@ std::vector<Flow> sorted_flows(const DataFile& file, std::span<const Flow> flows
     if (unmet[flow] == 0) ready.emplace(flows[flow].start, flow);
   }
   std::vector<Flow> sorted;
-  reserve_in_huge_pages(sorted, flows.size());
+  sorted.reserve(flows.size());
   while (!ready.empty()) {
     const auto [start, flow] = ready.top();
     ready.pop();

@@ -3,7 +3,6 @@
 #include <atomic>
 #include <bit>
 
-#include "base/huge_heap.hpp"
 #include "base/side_by_side.hpp"
 #include "experiment/formats/table.hpp"
 #include "experiment/text.hpp"
@@ -65,12 +64,12 @@ class NamedWaits::Index {
   }
 
   const Table& table_;
-  HugeVector<uint32_t> slots_;
+  std::vector<uint32_t> slots_;
 };
 
 void NamedWaits::reserve(size_t rows) {
-  reserve_in_huge_pages(ids_, rows);
-  reserve_in_huge_pages(waits_, 2 * rows);
+  ids_.reserve(rows);
+  waits_.reserve(2 * rows);
 }
 
 // A table with gaps in a column of numbers is saved with 7.0 for 7.
