@@ -84,6 +84,17 @@ def kill(*pids, signum=signal.SIGKILL):
         os.kill(pid, signum)
 
 
+def assert_outlives_a_kill_and_a_move(lab, settings):
+    """The experiment must last well over 2 ms."""
+    expected = results(lab.run(settings))
+    output = lab.start({**settings, "dilation": 700}, "--local", 3, "--threads", 1, *BRISK)
+    kill(await_progress(output, MS)[0])
+    kill(await_progress(output, 2 * MS, recoveries=1)[1], signum=signal.SIGTERM)
+    while_alive(output, lambda: "has left" in events(output))
+    assert_whole(output, expected)
+    assert "restoring the checkpoint" in events(output)
+
+
 def children_of(pid):
     """Looks again if a thread ends meanwhile, since its children then pass to another."""
     tasks = Path(f"/proc/{pid}/task")

@@ -1,6 +1,5 @@
 """What the RDMA NIC puts on the network, and how the results count it."""
 import re
-import signal
 import struct
 import subprocess
 import zlib
@@ -8,7 +7,7 @@ import zlib
 import pytest
 
 from harness import GUESTS, experiment, fat_tree, flow_experiment, program, slowlight
-from machines import BRISK, MS, assert_whole, await_progress, events, kill, results, while_alive
+from machines import assert_outlives_a_kill_and_a_move
 
 LOSSLESS = {"shared_buffer": {"size": "4MB"}, "pfc": {"priorities": [0]}}
 MARKING = {**LOSSLESS, "ecn": {"min": "20kB", "max": "80kB"}}
@@ -78,13 +77,7 @@ def test_a_host_and_its_nic_do_the_same_alone(lab, host):
 def test_messages_under_way_outlive_a_kill_and_a_move(lab):
     settings = to_h0(lab, range(1, 8), 4_000_000, switch=MARKING, stop="6ms",
                      faults=[{"link": "h7<>tor3", "loss": 0.01}])
-    expected = results(lab.run(settings))
-    output = lab.start({**settings, "dilation": 700}, "--local", 3, "--threads", 1, *BRISK)
-    kill(await_progress(output, MS)[0])
-    kill(await_progress(output, 2 * MS, recoveries=1)[1], signum=signal.SIGTERM)
-    while_alive(output, lambda: "has left" in events(output))
-    assert_whole(output, expected)
-    assert "restoring the checkpoint" in events(output)
+    assert_outlives_a_kill_and_a_move(lab, settings)
 
 
 def test_a_sockets_packets_cross_the_bus_at_both_ends(lab):

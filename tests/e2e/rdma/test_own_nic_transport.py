@@ -1,11 +1,10 @@
 """A researcher's own transport of the RDMA NIC."""
 import re
-import signal
 
 import pytest
 
 from harness import ROOT, fat_tree, slowlight
-from machines import BRISK, MS, assert_whole, await_progress, events, kill, results, while_alive
+from machines import assert_outlives_a_kill_and_a_move
 from nic_transports import TRANSPORTS, playing
 
 INCAST = [(host, 0, 500_000) for host in range(1, 8)]
@@ -79,13 +78,7 @@ def test_what_cannot_be_built_is_refused(lab, deed, words):
 
 def test_its_state_outlives_a_kill_and_a_move(lab):
     settings = counting(lab, flows=[(host, 0, 9_000_000) for host in range(1, 8)], stop="6ms")
-    expected = results(lab.run(settings))
-    output = lab.start({**settings, "dilation": 700}, "--local", 3, "--threads", 1, *BRISK)
-    kill(await_progress(output, MS)[0])
-    kill(await_progress(output, 2 * MS, recoveries=1)[1], signum=signal.SIGTERM)
-    while_alive(output, lambda: "has left" in events(output))
-    assert_whole(output, expected)
-    assert "restoring the checkpoint" in events(output)
+    assert_outlives_a_kill_and_a_move(lab, settings)
 
 
 def test_a_run_keeps_its_transport_and_a_new_one_sees_an_edit(lab):
