@@ -1,5 +1,7 @@
 # Patching guests' code
 
+The patcher has since given way to [the translator](one-way-to-run-guests.md).
+
 **Problem.** A trapped system call costs about 2.2 µs, and a transport makes several for each packet. `rdrand`, `rdseed`,
 `rdpid` and `xgetbv` cannot be made to trap at all, and `cpuid` only on some CPUs. Both need the program's code changed,
 and changing the wrong byte corrupts a program silently.

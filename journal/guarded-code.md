@@ -1,5 +1,7 @@
 # Guarding code that the patcher cannot vouch for
 
+The patcher has since given way to [the translator](one-way-to-run-guests.md).
+
 **Problem.** No CPU can be told to fault on `rdrand`, `rdseed`, `rdpid` or `lsl`. The patcher replaced them only in known functions,
 so a program without unwind tables, or any generated code, gave another digest in each run.
 

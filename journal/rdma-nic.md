@@ -25,8 +25,8 @@ so that needs no audit.
 **Responses are a second connection.** In one stream with requests, a response could wait behind a send that the peer refuses until that very response comes.
 In RoCE's format that connection acknowledges itself, so go-back-N paces responses without knowing of them. Real NICs have one rate for both.
 
-**DCQCN is the NICs' variant,** with periodic checks for alpha and for cuts. Its defaults were written from memory of HPCC's ns-3 setting, and have not been compared
-with that simulator or with hardware.
+**DCQCN is the NICs' variant,** with periodic checks for alpha and for cuts. Its defaults were written from memory of HPCC's ns-3 setting, and were later [compared
+with that simulator](../docs/rdma-transports.md#against-other-simulators), but not with hardware.
 
 ## Measurements
 
