@@ -54,13 +54,19 @@ std::set<uint32_t> sizes_up_to(uint32_t most, std::span<const Sample> samples) {
 
 class Predictor {
  public:
-  Predictor(const Experiment& experiment, const Plan& plan)
+  Predictor(const Experiment& experiment, const Experiment& trial, const Plan& plan)
       : experiment_(experiment),
         plan_(plan),
         topology_(experiment.topology),
         layout_(experiment, topology_),
-        loads_(placement::expected_loads(experiment, layout_)) {
-    for (const Sample& sample : plan.samples) shapes_.push_back(divide(sample.machines));
+        loads_(placement::expected_loads(experiment, layout_)),
+        // A background's hosts are alike, and what its sample shows is chance.
+        sample_loads_(experiment.traffic && experiment.traffic->background
+                          ? loads_
+                          : placement::expected_loads(trial, layout_)) {
+    for (const Sample& sample : plan.samples)
+      shapes_.push_back(
+          partitioning_of(layout_, experiment.sync, sample.machines, sample_loads_, sample_loads_));
     model_.emplace(plan.samples, shapes_);
   }
 
@@ -74,7 +80,7 @@ class Predictor {
                  : std::abs(std::log2(sample.machines) - std::log2(machines));
     };
     const auto nearest = std::ranges::min_element(plan_.samples, {}, distance);
-    Partitioning shape = divide(machines);
+    Partitioning shape = partitioning_of(layout_, experiment_.sync, machines, loads_, sample_loads_);
     shape.sparseness = nearest->stride_s / shapes_[nearest - plan_.samples.begin()].stride_s;
     const WindowCost window = model_->window(shape, threads, network);
 
@@ -102,30 +108,32 @@ class Predictor {
   }
 
  private:
-  Partitioning divide(uint32_t machines) const {
-    const std::vector<double> capacities(machines, 1);
-    const placement::Placement placement = placement::place(layout_, capacities, loads_, experiment_.sync);
-    std::set<std::pair<PartitionId, PartitionId>> pairs;
-    for (ElementId id = 0; id < placement.owners.size(); ++id) {
-      for (const Input& input : layout_.inputs_of(id)) {
-        if (placement.owners[input.from] != placement.owners[id])
-          pairs.emplace(placement.owners[input.from], placement.owners[id]);
-      }
-    }
-    return {machines, static_cast<double>(topology_.hosts()), static_cast<double>(pairs.size()) / machines,
-            placement.imbalance(capacities, loads_), to_seconds(placement.stride)};
-  }
-
   const Experiment& experiment_;
   const Plan& plan_;
   Topology topology_;
   Layout layout_;
-  std::vector<double> loads_;
+  std::vector<double> loads_, sample_loads_;
   std::vector<Partitioning> shapes_;  // of the samples
   std::optional<CostModel> model_;
 };
 
 }  // namespace
+
+Partitioning partitioning_of(const Layout& layout, SyncMode sync, uint32_t machines,
+                             std::span<const double> placed_by, std::span<const double> loads) {
+  const std::vector<double> capacities(machines, 1);
+  const placement::Placement placement = placement::place(layout, capacities, placed_by, sync);
+  std::set<std::pair<PartitionId, PartitionId>> pairs;
+  for (ElementId id = 0; id < placement.owners.size(); ++id) {
+    for (const Input& input : layout.inputs_of(id)) {
+      if (placement.owners[input.from] != placement.owners[id])
+        pairs.emplace(placement.owners[input.from], placement.owners[id]);
+    }
+  }
+  return {machines, static_cast<double>(layout.topology().hosts()),
+          static_cast<double>(pairs.size()) / machines, placement.imbalance(capacities, loads),
+          to_seconds(placement.stride)};
+}
 
 Plan make_plan(const Experiment& experiment, Cluster& cluster, const PlanOptions& options,
                const Path& scratch) {
@@ -136,8 +144,9 @@ Plan make_plan(const Experiment& experiment, Cluster& cluster, const PlanOptions
   Plan plan{estimate_workload(experiment)};
   const Duration length = options.sample > 0s ? options.sample : sample_length(experiment, plan.workload);
   plan.profile = profile_load(experiment, plan.workload, length);
-  plan.samples = take_samples(sample_of(experiment, plan.profile.typical, length), cluster, length, scratch);
-  const Predictor predictor(experiment, plan);
+  const Experiment trial = sample_of(experiment, plan.profile.typical, length);
+  plan.samples = take_samples(trial, cluster, length, scratch);
+  const Predictor predictor(experiment, trial, plan);
   plan.network = options.network.value_or(predictor.model().measured_network());
   const double memory_bytes = std::ranges::min(machines, {}, &MachineInfo::memory_bytes).memory_bytes;
   double best_s = INFINITY;

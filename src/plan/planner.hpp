@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/cluster.hpp"
+#include "fabric/layout.hpp"
 #include "plan/cost_model.hpp"
 #include "plan/workload.hpp"
 
@@ -40,6 +41,11 @@ struct Plan {
   std::optional<uint32_t>
       recommended;  // the fewest machines that come close to the best time; none if none fit
 };
+
+// A run is placed by its elements' loads over all its length. In one phase of a job, `loads` may be far less
+// even.
+Partitioning partitioning_of(const Layout& layout, SyncMode sync, uint32_t machines,
+                             std::span<const double> placed_by, std::span<const double> loads);
 
 // The samples' output goes into `scratch`. Throws Error if one fails.
 Plan make_plan(const Experiment& experiment, Cluster& cluster, const PlanOptions& options,

@@ -4,7 +4,8 @@
 
 #include <gtest/gtest.h>
 
-#include "plan/workload.hpp"
+#include "placement/placement.hpp"
+#include "plan/planner.hpp"
 
 namespace slowlight {
 namespace {
@@ -125,6 +126,22 @@ TEST(Workload, a_sample_of_a_job_is_taken_where_it_sends) {
   const Experiment sample = sample_of(training_step(), profile.typical, 600us);
   EXPECT_EQ(sample.stop, kTimeZero + 700us);
   EXPECT_NEAR(estimate_workload(sample).flow_bytes / (16 * 12.5e9 * 600e-6), 0.8, 0.2);
+}
+
+TEST(Workload, stages_that_send_in_turn_keep_one_machine_busy_at_a_time) {
+  const Experiment whole = parse_experiment(R"(
+topology: {fat_tree: {pods: 4, racks_per_pod: 2, hosts_per_rack: 4}}
+programs: [{run: [/bin/true]}]
+traffic: {training_step: {forward: 10ms, pipeline: {ranks: 4, size: 1kB}, data: {size: 16MB}}})",
+                                            "/test.yaml");
+  const Experiment sample =
+      sample_of(whole, profile_load(whole, estimate_workload(whole), 600us).typical, 600us);
+  const Topology topology(whole.topology);
+  const Layout layout(whole, topology);
+  EXPECT_GT(partitioning_of(layout, whole.sync, 4, placement::expected_loads(whole, layout),
+                            placement::expected_loads(sample, layout))
+                .imbalance,
+            3);
 }
 
 }  // namespace
