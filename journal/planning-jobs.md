@@ -21,6 +21,19 @@ Seconds on one one-thread worker of a busy machine, one run each, with `plan --l
 On four workers, which were not sampled, the errors were −42, +2, −47, +78 and −54%. They say little: the machine's load was two to three times its cores, and the last two cases,
 whose samples did not change, were predicted 2.7 and 3.4 times apart by the two builds.
 
+**Stages that take turns.** In three more rounds the training step was predicted 50 to 54% too short on four workers. Its pods all-reduce one after the other, so one worker computes at a time. The sample
+had been placed by its own loads, which spread that pod over all. The imbalance is now that of the sample's loads on the whole run's placement. Three rounds on a quieter machine, as errors on four workers:
+
+| Case | Error, % |
+|---|---|
+| The training step | −32, −4, −27 |
+| Ring all-reduces, RDMA | −17, −5, −4 |
+| With the bundled transport | 0, −40, −44 |
+| Web search over RDMA | −6, −16, −10 |
+| The reference's load | −12, 0, +57 |
+
+The quieter machine may explain some of the training step's gain. The aim of 25% is missed in a third of the predictions.
+
 **Left open.** A sample has no waits and few flows, so it shows neither the set-up nor the memory of a list of millions. A job whose phases differ in their cost for a byte is judged by one of them.
 
 ## `--workers auto`
