@@ -22,6 +22,23 @@ double read_transport_parameter(const Setting& setting) {
       text);
 }
 
+void check_parameter_kind(const Setting& setting, uint32_t kind) {
+  const std::string& text = setting.text();
+  if (kind == NIC_TIME) {
+    setting.duration();
+  } else if (kind == NIC_SIZE) {
+    setting.bytes(0, UINT64_MAX);
+  } else if (kind == NIC_RATE) {
+    if (text != "0" && !parse_rate(text))
+      setting.fail("is {}, but must be a rate.\nWrite it like 50Mbps.", text);
+  } else if (kind == NIC_NUMBER) {
+    if (!parse_number(text) && !text.ends_with('%'))
+      setting.fail("is {}, but the transport reads it as a plain number.\nWrite it without a unit.", text);
+  } else if (text != "true" && text != "false") {
+    setting.integer(0, UINT64_MAX);
+  }
+}
+
 Duration read_short_time(const Setting& setting, std::string_view fallback) {
   const Duration time = setting.or_default(fallback).duration();
   if (time < 1ns || time > 1ms)
@@ -83,7 +100,12 @@ void check_rdma_settings(const Setting& section, const Experiment& experiment, c
                             .parameters = settings.parameters,
                             .round_trip = experiment.base_round_trip - 2 * (net.tx_delay + net.rx_delay),
                             .mtu = topology.mtu()};
-  check_switches_for(common.start_transport(0, topology.uplink(0).rate).format(), experiment, topology);
+  rdma::ParameterKinds kinds;
+  check_switches_for(common.start_transport(0, topology.uplink(0).rate, &kinds).format(), experiment,
+                     topology);
+  for (const Setting& parameter : section["parameters"].entries()) {
+    if (parameter) check_parameter_kind(parameter, kinds.at(parameter.key()));
+  }
 } catch (const rdma::TransportError& error) {
   section.fail("is refused, since its transport {} {}.", experiment.host.rdma->transport, error.what());
 }

@@ -61,14 +61,14 @@ std::string with_own_checks(std::string code) {
 
 rdma::OwnCode build_transport(const Path& source) {
   require_transport_tools();
-  const Path folder = kernel_cache("transports");
+  const Path folder = build_cache("transports", "a transport");
   const Fd lock = lock_folder(folder);
   Bytes inputs = run_tool({"clang", "--version"}).output;
   for (const auto& [name, text] : kTransportHeaders) {
     replace_file(folder / name, text);
     inputs += text;
   }
-  const ToolWords own{"-I",
+  const ToolWords own{"-isystem",
                       folder,
                       "-include",
                       folder / "slowlight_nic.h",
@@ -82,14 +82,19 @@ rdma::OwnCode build_transport(const Path& source) {
   const Path built = folder / content_name(SLOWLIGHT_VERSION + inputs + read_file(folder / "whole.i"));
   if (exists(built)) return decode<rdma::OwnCode>(read_file(built));
 
-  run_build_step(clang_with(own, {"--target=wasm32-wasi", "-O2", "-mbulk-memory", "-Wall",
-                                  "-Werror=implicit-function-declaration", "-nostartfiles",
-                                  "-Wl,--no-entry,--import-undefined,--strip-all,--stack-first",
-                                  "-Wl,--export=__heap_base,--export=nic_call_hook,--export=__assert_fail",
-                                  fmt::format("-Wl,-z,stack-size={},--max-memory={}",
-                                              int{SANDBOX_STACK_BYTES}, int{SANDBOX_IMAGE_BYTES_MAX}),
-                                  "-o", folder / "box.wasm"}),
-                 source);
+  run_build_step(
+      clang_with(own,
+                 {"--target=wasm32-wasi", "-O2", "-mbulk-memory", "-Wall", "-Wshorten-64-to-32",
+                  "-Werror=implicit-function-declaration", "-Werror=uninitialized", "-Werror=return-type",
+                  "-Werror=incompatible-function-pointer-types",
+                  "-fsanitize=integer-divide-by-zero,array-bounds,shift-exponent",
+                  "-fsanitize=float-cast-overflow", "-fsanitize-minimal-runtime", "-fno-sanitize-recover=all",
+                  "-nostartfiles", "-Wl,--no-entry,--import-undefined,--strip-all,--stack-first",
+                  "-Wl,--export=__heap_base,--export=nic_call_hook,--export=__assert_fail",
+                  fmt::format("-Wl,-z,stack-size={},--max-memory={}", int{SANDBOX_STACK_BYTES},
+                              int{SANDBOX_IMAGE_BYTES_MAX}),
+                  "-o", folder / "box.wasm"}),
+      source);
   run_build_step({"wasm2c", "-n", "box", folder / "box.wasm", "-o", folder / "box.c"}, source);
   const Bytes plain = read_file(folder / "box.c");
   if (plain.find("Z_wasi_snapshot") != Bytes::npos || plain.find("wasm_rt_grow_memory") != Bytes::npos) {

@@ -24,11 +24,11 @@ constexpr std::string_view kEnvironment =
     "env -i PATH=\"$PATH\" HOME=\"$HOME\" TMPDIR=\"${TMPDIR:-/tmp}\" KBUILD_BUILD_TIMESTAMP=2030-01-01 "
     "KBUILD_BUILD_USER=slowlight KBUILD_BUILD_HOST=slowlight KBUILD_BUILD_VERSION=1";
 
-Path cache_root() {
+Path cache_root(std::string_view product) {
   const auto variable = [](const char* name) { return Path(getenv(name) != nullptr ? getenv(name) : ""); };
   if (Path cache = variable("XDG_CACHE_HOME"); cache.is_absolute()) return cache;
   if (const Path home = variable("HOME"); home.is_absolute()) return home / ".cache";
-  throw InputError("there is no folder in which to build Linux.\nSet XDG_CACHE_HOME to one.");
+  throw InputError("there is no folder in which to build {}.\nSet XDG_CACHE_HOME to one.", product);
 }
 
 uint64_t usable_cores() {
@@ -88,18 +88,22 @@ void add_files_below(const Path& folder, const Path& relative, std::vector<Path>
 
 }  // namespace
 
-Path kernel_cache(std::string_view part) {
-  const Path all = cache_root() / "slowlight/kernel", folder = all / part;
+Path build_cache(std::string_view part, std::string_view product) {
+  const Path all = cache_root(product) / "slowlight/kernel", folder = all / part;
   std::error_code error;
   fs::create_directories(folder, error);
   // It holds copies of the user's sources.
   if (!error && fs::status(all).permissions() != fs::perms::owner_all)
     fs::permissions(all, fs::perms::owner_all, error);
   if (error) {
-    throw InputError("cannot make {}, in which to build Linux: {}.\nSet XDG_CACHE_HOME to another folder.",
-                     folder.string(), error.message());
+    throw InputError("cannot make {}, in which to build {}: {}.\nSet XDG_CACHE_HOME to another folder.",
+                     folder.string(), product, error.message());
   }
-  Path real = fs::canonical(folder);
+  return fs::canonical(folder);
+}
+
+Path kernel_cache(std::string_view part) {
+  Path real = build_cache(part, "Linux");
   if (real.native().find_first_of(" :#$%'\"\\") != std::string::npos) {
     throw InputError(
         "Linux cannot be built in {}, whose name its Makefiles would misread.\n"

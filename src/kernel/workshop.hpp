@@ -11,6 +11,9 @@ namespace slowlight {
 // A folder of the cache, which this makes.
 Path kernel_cache(std::string_view part);
 
+// The same for another product, whose tools can read any path.
+Path build_cache(std::string_view part, std::string_view product);
+
 std::string content_name(ByteView bytes);
 
 // Puts a copy in the cache, under its content's name and then its own.

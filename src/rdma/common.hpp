@@ -25,14 +25,15 @@ struct Common {
   std::function<bool(NicId from, NicId to)> reaches;  // `to` may be any number
   Frames frames;
 
-  TransportInstance start_transport(NicId nic, Rate rate) const {
+  TransportInstance start_transport(NicId nic, Rate rate, ParameterKinds* kinds = nullptr) const {
     return {*transport,
             parameters,
             {.rate = static_cast<int64_t>(rate.bits_per_second),
              .round_trip = to_ps(round_trip),
              .seed = mix(seed, nic_address(nic)),
              .address = nic_address(nic),
-             .mtu = mtu}};
+             .mtu = mtu},
+            kinds};
   }
 };
 

@@ -23,14 +23,14 @@ static void start(const struct nic_device* d, void* settings) {
   struct settings* p = settings;
   const double line = (double)d->rate, any_rate = 1e15;
   p->gain = nic_parameter("gain", 1.0 / 256, 0, 1);
-  p->alpha_interval = nic_parameter("alpha_interval", NIC_MICROSECOND, 1000, NIC_SECOND);
-  p->decrease_interval = nic_parameter("decrease_interval", 4 * NIC_MICROSECOND, 1000, NIC_SECOND);
-  p->increase_interval = nic_parameter("increase_interval", 300 * NIC_MICROSECOND, 1000, NIC_SECOND);
-  p->fast_recovery_steps = nic_parameter("fast_recovery_steps", 1, 0, 1000);
-  p->additive_increase = nic_parameter("additive_increase", line / 5000, 0, any_rate);
-  p->hyper_increase = nic_parameter("hyper_increase", line / 500, 0, any_rate);
-  p->min_rate = nic_parameter("min_rate", line / 1000, 1000, any_rate);
-  p->clamp_target = nic_parameter("clamp_target", 0, 0, 1);
+  p->alpha_interval = nic_time_parameter("alpha_interval", NIC_MICROSECOND, 1000, NIC_SECOND);
+  p->decrease_interval = nic_time_parameter("decrease_interval", 4 * NIC_MICROSECOND, 1000, NIC_SECOND);
+  p->increase_interval = nic_time_parameter("increase_interval", 300 * NIC_MICROSECOND, 1000, NIC_SECOND);
+  p->fast_recovery_steps = nic_whole_parameter("fast_recovery_steps", 1, 0, 1000);
+  p->additive_increase = nic_rate_parameter("additive_increase", line / 5000, 0, any_rate);
+  p->hyper_increase = nic_rate_parameter("hyper_increase", line / 500, 0, any_rate);
+  p->min_rate = nic_rate_parameter("min_rate", line / 1000, 1000, any_rate);
+  p->clamp_target = nic_whole_parameter("clamp_target", 0, 0, 1);
 }
 
 static double power(double base, int64_t exponent) {

@@ -1,6 +1,8 @@
 // The transport that runs a law. It is the second half of slowlight_law.h, which alone includes it.
 #pragma once
 
+#include <stddef.h>
+
 #include "go_back_n.h"
 #include "selective_repeat.h"
 
@@ -38,6 +40,9 @@ struct law_any_order {
 enum { LAW_COUNT_SHIFT = 8, LAW_ROUTE_SHIFT = 32, LAW_FIRST_HOP = 2 };
 
 static inline struct law_nic* law_nic(struct nic_device* d) { return (struct law_nic*)d->state; }
+static inline void* law_settings(struct nic_device* d) {
+  return law.settings_bytes != 0 ? law_nic(d)->settings : NULL;
+}
 static inline struct law_connection* law_of(struct nic_connection* c) {
   return (struct law_connection*)c->state;
 }
@@ -51,12 +56,16 @@ static inline void law_tell(void (*hook)(const struct law_event*), struct nic_de
   event->device = d;
   event->connection = c;
   event->flow = &law_of(c)->flow;
-  event->settings = law_nic(d)->settings;
-  event->state = law_of(c)->state;
+  event->settings = law_settings(d);
+  event->state = law.state_bytes != 0 ? law_of(c)->state : NULL;
   hook(event);
+  if (!(event->flow->window >= 0)) nic_fail("a flow's window is negative or not a number");
+  if (!(event->flow->rate >= 0)) nic_fail("a flow's rate is negative or not a number");
 }
 
 static void law_setup(struct nic_device* d) {
+  if (!law.open && !law.send && !law.ack && !law.cnp && !law.loss && !law.silence)
+    nic_fail("it has no `static const struct law law` that names a hook for flows");
   d->device_bytes = sizeof(struct law_nic) + law.settings_bytes;
   d->connection_bytes = sizeof(struct law_connection) + (law.state_bytes + 7) / 8 * sizeof(uint64_t) +
                         (law.delivery == LAW_SELECTIVE
@@ -66,21 +75,21 @@ static void law_setup(struct nic_device* d) {
   d->needs_ecn = law.needs_ecn;
   if (law.telemetry_hops == 0) return;
   if (law.delivery != LAW_GO_BACK_N) nic_fail("telemetry_hops needs LAW_GO_BACK_N");
-  d->telemetry_hops = nic_parameter("telemetry_hops", law.telemetry_hops, 1, NIC_HOPS_MAX);
+  d->telemetry_hops = nic_whole_parameter("telemetry_hops", law.telemetry_hops, 1, NIC_HOPS_MAX);
 }
 
 static void law_start(struct nic_device* d) {
   struct law_nic* nic = law_nic(d);
-  nic->ack_every = nic_parameter("ack_every", law.ack_every != 0 ? law.ack_every : 1, 1, 1024);
+  nic->ack_every = nic_whole_parameter("ack_every", law.ack_every != 0 ? law.ack_every : 1, 1, 1024);
   if (law.delivery == LAW_ROCE) {
-    nic->cnp_interval = nic_parameter("cnp_interval", 4 * NIC_MICROSECOND, 0, NIC_SECOND);
-    nic->reply_priority = nic_parameter("cnp_priority", 6, 0, 7);
+    nic->cnp_interval = nic_time_parameter("cnp_interval", 4 * NIC_MICROSECOND, 0, NIC_SECOND);
+    nic->reply_priority = nic_whole_parameter("cnp_priority", 6, 0, 7);
   } else if (law.delivery == LAW_SELECTIVE) {
-    nic->reply_priority = nic_parameter("ack_priority", 6, 0, 7);
-    nic->ack_delay = nic_parameter("ack_delay", (double)d->round_trip / 4, 1000, NIC_SECOND);
-    nic->reordering = nic_parameter("reordering", (double)d->round_trip, 1000, NIC_SECOND);
+    nic->reply_priority = nic_whole_parameter("ack_priority", 6, 0, 7);
+    nic->ack_delay = nic_time_parameter("ack_delay", (double)d->round_trip / 4, 1000, NIC_SECOND);
+    nic->reordering = nic_time_parameter("reordering", (double)d->round_trip, 1000, NIC_SECOND);
   }
-  if (law.start) law.start(d, nic->settings);
+  if (law.start) law.start(d, law_settings(d));
 }
 
 static void law_open(struct nic_device* d, struct nic_connection* c) {

@@ -213,6 +213,9 @@ class alignas(64) Nic final : private Services {
   Envelope envelope_for(const Pair& pair, const nic_packet& packet) const;
   uint32_t send_data(Stream& stream, nic_packet& packet);
   void send_datagram(Stream& stream);
+  static uint32_t reply_lane(const Pair& pair, const nic_packet& reply) {
+    return pair.lane == kInnerLane ? kInnerLane : reply.priority;
+  }
   void send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome);
   void acknowledge(Pair& pair, uint8_t syndrome);
   Message* oldest_read(Pair& pair);

@@ -189,7 +189,7 @@ void Nic::send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome)
   Envelope envelope = envelope_for(pair, packet);
   if (packet.priority != contract::tos_priority(envelope.tos))
     envelope.tos = packet.priority << 5 | (envelope.tos & contract::kEcnMask);
-  const uint32_t lane = pair.lane == kInnerLane ? kInnerLane : packet.priority;
+  const uint32_t lane = reply_lane(pair, packet);
   lanes_[lane].replies.push(build(envelope, header, {})).is_stamped = packet.flags & NIC_STAMPED;
   occupied_ |= 1 << lane;
 }

@@ -161,6 +161,10 @@ void Nic::reply(uint32_t id, const nic_packet& packet) {
     throw TransportError("replied with {} words at priority {}", packet.word_count, packet.priority);
   if (packet.flags & NIC_STAMPED && packet.word_count == 0)
     throw TransportError("stamped a reply with no word");
+  // A built-in transport answers what arrives. Another may reply without end, and would fill the machine.
+  constexpr size_t kRepliesMax = 100'000;
+  if (transport_.is_sandboxed() && lanes_[reply_lane(stream.pair, packet)].replies.size() >= kRepliesMax)
+    throw TransportError("made replies faster than its link sends them, until 100,000 were waiting");
   send_reply(is_extended() ? stream : stream.pair.requests, packet,
              packet.kind == NIC_NACK ? kOutOfSequence : kAccepted);
 }

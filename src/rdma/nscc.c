@@ -29,7 +29,7 @@ static void start(const struct nic_device* d, void* settings) {
   struct settings* p = settings;
   const double round_trip = (double)d->round_trip, reference = 12.0 * NIC_MICROSECOND;
   const double scale = (double)d->rate / 100e9 * round_trip / reference;
-  p->target_delay = nic_parameter("target_delay", 0.75 * round_trip, 1000, NIC_SECOND);
+  p->target_delay = nic_time_parameter("target_delay", 0.75 * round_trip, 1000, NIC_SECOND);
   p->max_window = nic_parameter("max_window", 1.5, 0.01, 100);
   p->gamma = nic_parameter("gamma", 0.8, 0, 1);
   p->delay_gain = nic_parameter("delay_gain", 0.0125, 0, 1);
@@ -39,8 +39,8 @@ static void start(const struct nic_device* d, void* settings) {
   p->fair_increase = nic_parameter("fair_increase", 5 * scale, 0, 1e6);
   p->fast_increase = nic_parameter("fast_increase", law_min(0.25 * scale, 2), 0, 1e6);
   p->steady_increase = nic_parameter("steady_increase", 0.15 * scale, 0, 1e6);
-  p->paths = nic_parameter("paths", 256, 1, NIC_PATHS);
-  p->recycles = nic_parameter("recycle", 1, 0, 1);
+  p->paths = nic_whole_parameter("paths", 256, 1, NIC_PATHS);
+  p->recycles = nic_whole_parameter("recycle", 1, 0, 1);
 }
 
 static double window_max(const struct law_event* e) {

@@ -27,7 +27,7 @@ const LoadedCode::Symbols& offered_symbols() {
 #define OFFER(name, ...) \
   { #name, reinterpret_cast < void*>(__VA_ARGS__(name)) }
   static const LoadedCode::Symbols symbols{OFFER(sandbox_stop),
-                                           OFFER(nic_parameter),
+                                           OFFER(nic_quantity),
                                            OFFER(nic_send),
                                            OFFER(nic_reply),
                                            OFFER(nic_accept),

@@ -9,6 +9,7 @@ enum {
   SANDBOX_IMAGE_BYTES_MAX = 1 << 20,
   SANDBOX_DEPTH_MAX = 200,
   SANDBOX_STEPS_MAX = 10000000,  // calls and rounds of loops, in one hook
+  SANDBOX_ROWS_MAX = 100000,     // that one hook logs
 };
 
 struct sandbox_call {

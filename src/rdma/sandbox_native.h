@@ -15,7 +15,7 @@ _Noreturn void sandbox_stop(const char* deed);
 
 typedef struct Z_env_instance_t {
   Z_box_instance_t box;
-  uint32_t depth, steps;
+  uint32_t depth, steps, rows;
 } Run;
 
 static __attribute__((cold)) _Noreturn void stop_at(uint64_t address) {
@@ -77,8 +77,8 @@ static const char* text_at(Run* run, u32 at) {
   return (const char*)run->box.w2c_memory.data + at;
 }
 
-f64 Z_envZ_nic_parameter(Run* run, u32 name, f64 fallback, f64 least, f64 most) {
-  return nic_parameter(text_at(run, name), fallback, least, most);
+f64 Z_envZ_nic_quantity(Run* run, u32 kind, u32 name, f64 fallback, f64 least, f64 most) {
+  return nic_quantity(kind, text_at(run, name), fallback, least, most);
 }
 u32 Z_envZ_nic_send(Run* run, u32 packet) { return nic_send(packet_at(run, packet)); }
 void Z_envZ_nic_reply(Run* run, u32 id, u32 packet) { nic_reply(id, packet_at(run, packet)); }
@@ -86,7 +86,11 @@ u32 Z_envZ_nic_accept(Run* run) { return nic_accept(); }
 u64 Z_envZ_nic_accepted(Run* run, u32 id, u64 first) { return nic_accepted(id, first); }
 u64 Z_envZ_nic_bytes_before(Run* run, u32 id, u64 number) { return nic_bytes_before(id, number); }
 void Z_envZ_nic_timed_out(Run* run, u32 id) { nic_timed_out(id); }
-void Z_envZ_nic_log(Run* run, u32 name, f64 value) { nic_log(text_at(run, name), value); }
+void Z_envZ_nic_log(Run* run, u32 name, f64 value) {
+  if (++run->rows > SANDBOX_ROWS_MAX) sandbox_stop("logged over 100,000 rows at once");
+  nic_log(text_at(run, name), value);
+}
+void Z_envZ_nic_stop(Run* run, u32 deed) { sandbox_stop(text_at(run, deed)); }
 void Z_envZ_nic_fail(Run* run, u32 reason) { nic_fail(text_at(run, reason)); }
 u32 Z_envZ_nic_find(Run* run, u32 id) {
   const uint8_t* found = (const uint8_t*)nic_find(id);

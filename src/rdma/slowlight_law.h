@@ -27,8 +27,8 @@ struct law_event {
   const struct nic_device* device;  // has `now`
   const struct nic_connection* connection;
   struct law_flow* flow;
-  void* settings;  // the law's own, for each NIC
-  void* state;     // and for each flow; it starts as zeros
+  void* settings;  // the law's own, for each NIC; null without `settings_bytes`
+  void* state;     // and for each flow; null without `state_bytes`. Both start as zeros.
 
   int32_t packets;  // newly acknowledged, or lost
   bool is_trimmed;  // of a loss
@@ -47,7 +47,7 @@ enum law_delivery {
   LAW_ROCE,  // go-back-N in RoCEv2's own packets, where marks come back as CNPs
 };
 
-// Every field may be left out.
+// Any field may be left out, but a law needs at least one of the hooks from `open` on.
 struct law {
   enum law_delivery delivery;
   uint32_t settings_bytes, state_bytes;

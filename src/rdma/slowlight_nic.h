@@ -138,7 +138,14 @@ struct nic_transport {
 // ---- What it may call.
 
 // In `setup` and `start`: a number under host.rdma.parameters. Names that neither asks for are refused.
-double nic_parameter(const char* name, double fallback, double least, double most);
+// So is a value of another kind, as 50 for a time. A whole number may be written as true or false.
+enum { NIC_NUMBER, NIC_WHOLE, NIC_TIME, NIC_RATE, NIC_SIZE };
+double nic_quantity(uint32_t kind, const char* name, double fallback, double least, double most);
+#define nic_parameter(...) nic_quantity(NIC_NUMBER, __VA_ARGS__)
+#define nic_whole_parameter(...) nic_quantity(NIC_WHOLE, __VA_ARGS__)
+#define nic_time_parameter(...) nic_quantity(NIC_TIME, __VA_ARGS__)
+#define nic_rate_parameter(...) nic_quantity(NIC_RATE, __VA_ARGS__)
+#define nic_size_parameter(...) nic_quantity(NIC_SIZE, __VA_ARGS__)
 
 // Once in `transmit`: sends data, and returns its bytes on the wire, with framing. It raises the packet's
 // `number` to the next one to send, which is by more than one after a read in RoCE's format.

@@ -20,12 +20,12 @@ static void start(const struct nic_device* d, void* settings) {
   struct settings* p = settings;
   const double round_trip = (double)d->round_trip;
   const double packets = round_trip * (double)d->rate / (8.0 * NIC_SECOND * d->mtu);
-  p->target_delay = nic_parameter("target_delay", round_trip / 2, 1000, NIC_SECOND);
+  p->target_delay = nic_time_parameter("target_delay", round_trip / 2, 1000, NIC_SECOND);
   p->increase = nic_parameter("additive_increase", law_max(1, packets / 100), 0, 1e6);
   p->beta = nic_parameter("beta", 0.8, 0, 1);
   p->max_decrease = nic_parameter("max_decrease", 0.5, 0, 1);
   p->min_window = nic_parameter("min_window", 0.001, 1e-6, 1e6);
-  p->scaling_range = nic_parameter("scaling_range", 5 * round_trip, 0, NIC_SECOND);
+  p->scaling_range = nic_time_parameter("scaling_range", 5 * round_trip, 0, NIC_SECOND);
   const double least = nic_parameter("scaling_min_window", 0.1, 1e-6, 10);
   const double most = nic_parameter("scaling_max_window", law_max(100, packets), 2 * least, 1e9);
   p->scaling_slope = p->scaling_range / (1 / sqrt(least) - 1 / sqrt(most));

@@ -33,7 +33,7 @@ class NativeTransport final : public Transport {
 
 struct Starting {
   const Parameters& parameters;
-  std::set<std::string> asked;
+  ParameterKinds& asked;
 };
 
 // The hook that this thread is in.
@@ -62,9 +62,9 @@ Services& services() {
   return *running->services;
 }
 
-double parameter(const char* name, double fallback, double least, double most) {
+double parameter(uint32_t kind, const char* name, double fallback, double least, double most) {
   if (running->services) throw TransportError("asked for the parameter {} after `start`", name);
-  const auto found = starting->parameters.find(*starting->asked.emplace(name).first);
+  const auto found = starting->parameters.find(starting->asked.emplace(name, kind).first->first);
   if (found == starting->parameters.end()) return fallback;
   if (found->second >= least && found->second <= most) return found->second;
   throw TransportError(
@@ -88,11 +88,12 @@ std::unique_ptr<Transport> load_transport(const std::string& name, const std::op
 }
 
 TransportInstance::TransportInstance(const Transport& transport, const Parameters& parameters,
-                                     const nic_device& facts)
+                                     const nic_device& facts, ParameterKinds* kinds)
     : transport_(transport),
       memory_(transport.image().begin(), transport.image().end()),
       device_(memory_.size()) {
-  Starting start{parameters};
+  ParameterKinds unwanted;
+  Starting start{parameters, kinds ? *kinds : unwanted};
   starting = &start;
   memory_.resize(device_ + sizeof facts);
   device() = facts;
@@ -117,8 +118,10 @@ TransportInstance::TransportInstance(const Transport& transport, const Parameter
   starting = nullptr;
   for (const auto& [name, value] : parameters) {
     if (start.asked.contains(name)) continue;
+    std::vector<std::string> names;
+    for (const auto& asked : start.asked) names.push_back(asked.first);
     throw TransportError("has no parameter {}. It has {}", name,
-                         start.asked.empty() ? "none" : fmt::to_string(fmt::join(start.asked, ", ")));
+                         start.asked.empty() ? "none" : fmt::to_string(fmt::join(names, ", ")));
   }
 }
 
@@ -138,8 +141,9 @@ void TransportInstance::call(Services* services, Hook hook, uint32_t id) {
 
 extern "C" {
 
-double nic_parameter(const char* name, double fallback, double least, double most) {
-  return guarded([&] { return std::optional(parameter(name, fallback, least, most)); }).value_or(fallback);
+double nic_quantity(uint32_t kind, const char* name, double fallback, double least, double most) {
+  return guarded([&] { return std::optional(parameter(kind, name, fallback, least, most)); })
+      .value_or(fallback);
 }
 uint32_t nic_send(nic_packet* packet) {
   return guarded([&] { return services().send(*packet); });

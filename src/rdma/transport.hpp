@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,6 +23,7 @@ class TransportError : public Error {
 
 // Times are in picoseconds, sizes in bytes, and rates in bits a second.
 using Parameters = std::map<std::string, double>;
+using ParameterKinds = std::map<std::string, uint32_t>;  // as NIC_TIME
 
 enum class Hook : uint8_t {
   kSetup,
@@ -84,8 +84,11 @@ class TransportInstance {
   };
 
   // Calls `setup` and `start`. Throws TransportError, also for a parameter that is unknown or out of range.
-  TransportInstance(const Transport& transport, const Parameters& parameters, const nic_device& facts);
+  // `kinds` is told what the transport asked for.
+  TransportInstance(const Transport& transport, const Parameters& parameters, const nic_device& facts,
+                    ParameterKinds* kinds = nullptr);
 
+  bool is_sandboxed() const { return device_ != 0; }  // only then do globals come first
   const Format& format() const { return format_; }
   nic_device& device() { return *reinterpret_cast<nic_device*>(&memory_[device_]); }
   nic_connection& connection(uint32_t id) {

@@ -1,0 +1,62 @@
+"""Ordinary mistakes in a transport or its parameters, none of which may pass for a result."""
+import pytest
+
+from harness import fat_tree
+from nic_transports import playing
+
+LAW = """#include "slowlight_law.h"
+static volatile int zero;
+static void on_ack(const struct law_event* e) { DEED; }
+static const struct law law = {.ack = on_ack};
+"""
+
+
+def said(lab, source, status):
+    (lab.inputs / "mine.c").write_text(source)
+    settings = playing(lab, [(1, 0, 50_000)], "swift", host={"rdma": {"transport": "./mine.c"}},
+                       topology=fat_tree())
+    return lab.run(settings, status=status).process.stderr
+
+
+@pytest.mark.parametrize("deed, status, words", [
+    ("*(double*)e->state = 1", 1, "null pointer"),
+    ("*(double*)e->settings = 1", 1, "null pointer"),
+    ("e->flow->rate = 0.0 / zero", 1, "rate is negative or not a number"),
+    ("e->flow->window = -1", 1, "window is negative or not a number"),
+    ("int none = 0; e->flow->window = 1 + e->packets / none", 1, "divided by zero in `receive`"),
+    ("static int few[4]; few[zero + 4] = 1", 1, "index outside its array"),
+    ("zero = 1L << (zero + 40)", 1, "shifted an integer"),
+    ("zero = 1e12 * e->packets", 1, "cannot hold it"),
+    ('for (;;) nic_log("x", 1)', 1, "over 100,000 rows"),
+    ("for (;;) nic_reply(e->connection->id, &(struct nic_packet){.kind = NIC_ACK})", 1, "were waiting"),
+    ("double unset; e->flow->window = unset", 2, "uninitialized"),
+    ("long now = e->device->now; zero = now", 0, "loses integer precision")])
+def test_a_mistake_is_named(lab, deed, status, words):
+    assert words in said(lab, LAW.replace("DEED", deed), status)
+
+
+@pytest.mark.parametrize("source, words", [
+    (LAW.replace("DEED", "").replace("law law", "law mine"), "no `static const struct law law`"),
+    ("", "must define this, or include slowlight_law.h")], ids=["law", "transport"])
+def test_a_file_that_defines_no_transport_is_refused(lab, source, words):
+    assert words in said(lab, source, 2)
+
+
+def test_the_cache_may_have_a_space_in_its_path(lab, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(lab.path / "my cache"))
+    assert "warning" not in said(lab, LAW.replace("DEED", "zero = 0"), 0)
+    assert list((lab.path / "my cache").rglob("box.wasm"))
+
+
+@pytest.mark.parametrize("transport, name, wrong, right", [
+    ("dcqcn", "cnp_interval", 50, "50us"), ("dcqcn", "additive_increase", 40, "40kbps"),
+    ("dcqcn", "clamp_target", 0.5, True), ("hpcc", "additive_increase", "80B", 0),
+    ("hpcc", "target", "1B", "90%"), ("swift", "additive_increase", "4kB", 0.5),
+    ("nscc", "target_delay", 10000, "10us"), ("nscc", "paths", 2.5, 2)])
+def test_a_parameter_must_be_of_its_kind(lab, transport, name, wrong, right):
+    def run(value, status):
+        host = {"rdma": {"transport": transport, "parameters": {name: value}}}
+        return lab.run(playing(lab, [(1, 0, 1)], transport, host=host, topology=fat_tree()), status=status)
+
+    assert f"host.rdma.parameters.{name} is" in run(wrong, 2).process.stderr
+    assert run(right, 0).summary["flows"]["finished"] == 1
