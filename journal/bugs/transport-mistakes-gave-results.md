@@ -14,3 +14,6 @@ About sixty mistakes were planted in a transport's file. None escaped the sandbo
 
 Parameters lost their units when they were read. So `cnp_interval: 50` was 50 ps, HPCC's `additive_increase: 80B` was 80 bits a second, and Swift's `additive_increase: 4kB`
 was 4,000 packets. Narrower ranges would catch only some of these, so a transport now says which kind it asks for.
+
+`rand()` drew the same numbers in every NIC and with every `seed`, so senders that sprayed by it moved in step. It now starts from the NIC's seed.
+`replay --gdb` refused such a transport, or one that called `lround` or `log1p`, since the native build was offered only a few of the C library's functions.

@@ -16,6 +16,10 @@ constexpr std::pair<const char*, std::string_view> kTransportHeaders[] = {
 #include "transport_headers.inc"
 };
 
+// See sandbox_entry.h.
+constexpr const char* kOwnDraws =
+    "-Wl,--wrap=rand,--wrap=random,--wrap=drand48,--wrap=srand,--wrap=srandom,--wrap=srand48";
+
 // No fused arithmetic, and no loop is assumed to end, so that a transport does what its source says.
 ToolWords clang_with(const ToolWords& some, const ToolWords& more) {
   ToolWords words{"clang",
@@ -82,19 +86,28 @@ rdma::OwnCode build_transport(const Path& source) {
   const Path built = folder / content_name(SLOWLIGHT_VERSION + inputs + read_file(folder / "whole.i"));
   if (exists(built)) return decode<rdma::OwnCode>(read_file(built));
 
-  run_build_step(
-      clang_with(own,
-                 {"--target=wasm32-wasi", "-O2", "-mbulk-memory", "-Wall", "-Wshorten-64-to-32",
-                  "-Werror=implicit-function-declaration", "-Werror=uninitialized", "-Werror=return-type",
-                  "-Werror=incompatible-function-pointer-types",
-                  "-fsanitize=integer-divide-by-zero,array-bounds,shift-exponent",
-                  "-fsanitize=float-cast-overflow", "-fsanitize-minimal-runtime", "-fno-sanitize-recover=all",
-                  "-nostartfiles", "-Wl,--no-entry,--import-undefined,--strip-all,--stack-first",
-                  "-Wl,--export=__heap_base,--export=nic_call_hook,--export=__assert_fail",
-                  fmt::format("-Wl,-z,stack-size={},--max-memory={}", int{SANDBOX_STACK_BYTES},
-                              int{SANDBOX_IMAGE_BYTES_MAX}),
-                  "-o", folder / "box.wasm"}),
-      source);
+  run_build_step(clang_with(own, {"--target=wasm32-wasi",
+                                  "-O2",
+                                  "-mbulk-memory",
+                                  "-Wall",
+                                  "-Wshorten-64-to-32",
+                                  "-Werror=implicit-function-declaration",
+                                  "-Werror=uninitialized",
+                                  "-Werror=return-type",
+                                  "-Werror=incompatible-function-pointer-types",
+                                  "-fsanitize=integer-divide-by-zero,array-bounds,shift-exponent",
+                                  "-fsanitize=float-cast-overflow",
+                                  "-fsanitize-minimal-runtime",
+                                  "-fno-sanitize-recover=all",
+                                  "-nostartfiles",
+                                  kOwnDraws,
+                                  "-Wl,--no-entry,--import-undefined,--strip-all,--stack-first",
+                                  "-Wl,--export=__heap_base,--export=nic_call_hook,--export=__assert_fail",
+                                  fmt::format("-Wl,-z,stack-size={},--max-memory={}",
+                                              int{SANDBOX_STACK_BYTES}, int{SANDBOX_IMAGE_BYTES_MAX}),
+                                  "-o",
+                                  folder / "box.wasm"}),
+                 source);
   run_build_step({"wasm2c", "-n", "box", folder / "box.wasm", "-o", folder / "box.c"}, source);
   const Bytes plain = read_file(folder / "box.c");
   if (plain.find("Z_wasi_snapshot") != Bytes::npos || plain.find("wasm_rt_grow_memory") != Bytes::npos) {
@@ -117,11 +130,11 @@ rdma::OwnCode build_transport(const Path& source) {
     run_build_step(clang_with(sources, options), source);
     return read_file(folder / "box.so");
   };
-  rdma::OwnCode code{
-      .hash = content_name(read_file(folder / "box.wasm")),
-      .sandboxed = shared_object({"-xc", folder / "sandbox_native.h"},
-                                 {"-O2", "-DNDEBUG", "-fvisibility=hidden", "-s"}),
-      .debuggable = shared_object(own, {"-O0", "-gdwarf-4", "-Wl,--defsym=__assert_fail=nic_trap"})};
+  rdma::OwnCode code{.hash = content_name(read_file(folder / "box.wasm")),
+                     .sandboxed = shared_object({"-xc", folder / "sandbox_native.h"},
+                                                {"-O2", "-DNDEBUG", "-fvisibility=hidden", "-s"}),
+                     .debuggable = shared_object(
+                         own, {"-O0", "-gdwarf-4", kOwnDraws, "-Wl,--defsym=__assert_fail=nic_trap"})};
   replace_file_durably(built, encode(code));
   return code;
 }

@@ -21,11 +21,13 @@ constinit thread_local const char* sandbox_deed = nullptr;
 }
 
 // A sandbox has its own C library, and takes from this one only what has one exact result.
+// The rest is for the native build under gdb.
 const LoadedCode::Symbols& offered_symbols() {
   using Unary = double (*)(double);
   using Binary = double (*)(double, double);
 #define OFFER(name, ...) \
   { #name, reinterpret_cast < void*>(__VA_ARGS__(name)) }
+#define OFFER_MATH(name, ...) OFFER(name, __VA_ARGS__), OFFER(name##f)
   static const LoadedCode::Symbols symbols{OFFER(sandbox_stop),
                                            OFFER(nic_quantity),
                                            OFFER(nic_send),
@@ -48,34 +50,49 @@ const LoadedCode::Symbols& offered_symbols() {
                                            OFFER(abort),
                                            OFFER(abs, static_cast<int (*)(int)>),
                                            OFFER(llabs),
-                                           OFFER(sqrtf),
-                                           OFFER(floorf),
-                                           OFFER(ceilf),
-                                           OFFER(truncf),
-                                           OFFER(nearbyintf),
-                                           OFFER(powf),
-                                           OFFER(expf),
-                                           OFFER(logf),
-                                           OFFER(sqrt, Unary),
-                                           OFFER(floor, Unary),
-                                           OFFER(ceil, Unary),
-                                           OFFER(trunc, Unary),
-                                           OFFER(nearbyint, Unary),
-                                           OFFER(round, Unary),
-                                           OFFER(cbrt, Unary),
-                                           OFFER(exp, Unary),
-                                           OFFER(exp2, Unary),
-                                           OFFER(log, Unary),
-                                           OFFER(log2, Unary),
-                                           OFFER(log10, Unary),
-                                           OFFER(sin, Unary),
-                                           OFFER(cos, Unary),
-                                           OFFER(atan, Unary),
-                                           OFFER(tanh, Unary),
-                                           OFFER(pow, Binary),
-                                           OFFER(fmod, Binary),
-                                           OFFER(fmin, Binary),
-                                           OFFER(fmax, Binary)};
+                                           OFFER(labs),
+                                           OFFER(strncmp),
+                                           OFFER(strcpy),
+                                           OFFER(strncpy),
+                                           OFFER(strcat),
+                                           OFFER_MATH(sqrt, Unary),
+                                           OFFER_MATH(floor, Unary),
+                                           OFFER_MATH(ceil, Unary),
+                                           OFFER_MATH(trunc, Unary),
+                                           OFFER_MATH(nearbyint, Unary),
+                                           OFFER_MATH(rint, Unary),
+                                           OFFER_MATH(round, Unary),
+                                           OFFER_MATH(cbrt, Unary),
+                                           OFFER_MATH(exp, Unary),
+                                           OFFER_MATH(exp2, Unary),
+                                           OFFER_MATH(expm1, Unary),
+                                           OFFER_MATH(log, Unary),
+                                           OFFER_MATH(log2, Unary),
+                                           OFFER_MATH(log10, Unary),
+                                           OFFER_MATH(log1p, Unary),
+                                           OFFER_MATH(sin, Unary),
+                                           OFFER_MATH(cos, Unary),
+                                           OFFER_MATH(tan, Unary),
+                                           OFFER_MATH(asin, Unary),
+                                           OFFER_MATH(acos, Unary),
+                                           OFFER_MATH(atan, Unary),
+                                           OFFER_MATH(sinh, Unary),
+                                           OFFER_MATH(cosh, Unary),
+                                           OFFER_MATH(tanh, Unary),
+                                           OFFER_MATH(erf, Unary),
+                                           OFFER_MATH(erfc, Unary),
+                                           OFFER_MATH(pow, Binary),
+                                           OFFER_MATH(fmod, Binary),
+                                           OFFER_MATH(fmin, Binary),
+                                           OFFER_MATH(fmax, Binary),
+                                           OFFER_MATH(fdim, Binary),
+                                           OFFER_MATH(hypot, Binary),
+                                           OFFER_MATH(atan2, Binary),
+                                           OFFER_MATH(lround, static_cast<long (*)(double)>),
+                                           OFFER_MATH(llround, static_cast<long long (*)(double)>),
+                                           OFFER_MATH(ldexp, static_cast<double (*)(double, int)>),
+                                           OFFER_MATH(fma, static_cast<double (*)(double, double, double)>)};
+#undef OFFER_MATH
 #undef OFFER
   return symbols;
 }

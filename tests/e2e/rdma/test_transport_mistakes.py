@@ -1,7 +1,7 @@
 """Ordinary mistakes in a transport or its parameters, none of which may pass for a result."""
 import pytest
 
-from harness import fat_tree
+from harness import fat_tree, slowlight
 from nic_transports import playing
 
 LAW = """#include "slowlight_law.h"
@@ -11,11 +11,15 @@ static const struct law law = {.ack = on_ack};
 """
 
 
-def said(lab, source, status):
+def run_own(lab, source, status=0, **more):
     (lab.inputs / "mine.c").write_text(source)
     settings = playing(lab, [(1, 0, 50_000)], "swift", host={"rdma": {"transport": "./mine.c"}},
-                       topology=fat_tree())
-    return lab.run(settings, status=status).process.stderr
+                       topology=fat_tree(), **more)
+    return lab.run(settings, status=status)
+
+
+def said(lab, source, status):
+    return run_own(lab, source, status).process.stderr
 
 
 @pytest.mark.parametrize("deed, status, words", [
@@ -40,6 +44,16 @@ def test_a_mistake_is_named(lab, deed, status, words):
     ("", "must define this, or include slowlight_law.h")], ids=["law", "transport"])
 def test_a_file_that_defines_no_transport_is_refused(lab, source, words):
     assert words in said(lab, source, 2)
+
+
+def test_draws_follow_the_seed_and_are_the_same_under_gdb(lab):
+    source = "#include <math.h>\n#include <stdlib.h>\n" + LAW.replace(".ack", ".send").replace(
+        "DEED", 'nic_log("path", e->flow->path = rand() ^ random() ^ lround(99 * log1p(drand48())))')
+    outputs = [run_own(lab, source, seed=seed) for seed in (1, 2)]
+    sends = [(output.path / "hosts/h1/nic-series.csv").read_text() for output in outputs]
+    assert sends[0].split(",")[-1] != sends[1].split(",")[-1]
+    debugged = slowlight("replay", outputs[0].path, "--host", 1, "--gdb", input="continue\n")
+    assert "sends are as recorded" in debugged.stdout + debugged.stderr
 
 
 def test_the_cache_may_have_a_space_in_its_path(lab, monkeypatch):
