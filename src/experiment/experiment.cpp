@@ -160,7 +160,8 @@ Experiment resolve_experiment(Document& document, const Path& file,
   read_run_settings(root, file, experiment);
   experiment.topology = read_topology_section(root, experiment.folder);
   const Topology topology(experiment.topology);
-  experiment.switches = read_switch_settings(root["switch"], topology);
+  const Setting switches = root["switch"];
+  experiment.switches = read_switch_settings(switches, topology, asks_for_dcqcn(root["host"]["rdma"]));
   const Duration wire_round_trip = EmptyNetwork(experiment, topology).longest_round_trip();
   experiment.host = read_host_settings(root["host"], topology, wire_round_trip, experiment.folder);
   const contract::NetSettings& net = experiment.host.net;

@@ -68,6 +68,10 @@ void check_switches_for(const rdma::TransportInstance::Format& format, const Exp
 
 }  // namespace
 
+bool asks_for_dcqcn(const Setting& section) {
+  return section.is_map() && (!section["transport"] || section["transport"].text() == "dcqcn");
+}
+
 std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Path& folder) {
   if (!section) return std::nullopt;
   section.allow_keys({"transport", "parameters", "pcie_delay", "poll_cost"});

@@ -27,6 +27,8 @@ struct RdmaSettings {
 // Nothing if the section is absent. Paths start from `folder`.
 std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Path& folder);
 
+bool asks_for_dcqcn(const Setting& section);
+
 // Starts the transport as h0's would be, to refuse parameters that it does not take, and switches that lack
 // what it needs.
 void check_rdma_settings(const Setting& section, const Experiment& experiment, const Topology& topology);

@@ -142,7 +142,19 @@ std::vector<Rate> port_rates(const Topology& topology, Tier tier) {
   return rates;
 }
 
-TierSettings read_tier(const Setting& section, const Topology& topology, Tier tier) {
+// The thresholds that are customary with DCQCN, lowered to fit a small buffer.
+EcnSettings marking_for_dcqcn(const TierSettings& tier, const PortSettings& port) {
+  uint64_t room = port.buffer_bytes;
+  if (const auto& shared = tier.shared_buffer)
+    room = static_cast<uint64_t>(static_cast<double>(shared->bytes) * shared->alpha / (1 + shared->alpha));
+  EcnSettings ecn;
+  ecn.bytes_min = std::min(port.rate.bits_per_second / 250'000, room / 5);  // 400 kB at 100 Gb/s
+  ecn.bytes_max = 4 * ecn.bytes_min;
+  ecn.probability = 0.2;
+  return ecn;
+}
+
+TierSettings read_tier(const Setting& section, const Topology& topology, Tier tier, bool has_dcqcn) {
   TierSettings settings;
   for (const Rate rate : port_rates(topology, tier)) {
     settings.ports.push_back(read_port(Layers(section, tier, rate), rate, topology.mtu()));
@@ -150,6 +162,9 @@ TierSettings read_tier(const Setting& section, const Topology& topology, Tier ti
   const Layers keys(section, tier, std::nullopt);
   if (is_on(keys["shared_buffer"])) {
     settings.shared_buffer = read_shared_buffer(keys["shared_buffer"], topology.mtu());
+  }
+  for (PortSettings& port : settings.ports) {
+    if (has_dcqcn && !Layers(section, tier, port.rate)["ecn"]) port.ecn = marking_for_dcqcn(settings, port);
   }
   if (is_on(keys["pfc"])) settings.pfc = read_pfc(keys["pfc"], settings);
   settings.routing =
@@ -327,12 +342,12 @@ uint64_t SwitchSettings::headroom_total(const Topology& topology, NodeId node) c
   return bytes;
 }
 
-SwitchSettings read_switch_settings(const Setting& section, const Topology& topology) {
+SwitchSettings read_switch_settings(const Setting& section, const Topology& topology, bool has_dcqcn) {
   check_keys(section, topology);
   SwitchSettings settings;
   for (const Tier tier : kSwitchTiers) {
     if (port_rates(topology, tier).empty()) continue;
-    settings.tiers[static_cast<size_t>(tier)] = read_tier(section, topology, tier);
+    settings.tiers[static_cast<size_t>(tier)] = read_tier(section, topology, tier, has_dcqcn);
     check_all_used(section[key_of(tier)], {&settings.of(tier), 1});
   }
   check_all_used(section, settings.tiers);

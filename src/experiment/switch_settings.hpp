@@ -106,6 +106,7 @@ struct SwitchSettings {
   void serialize(auto& archive) { archive(tiers); }
 };
 
-SwitchSettings read_switch_settings(const Setting& section, const Topology& topology);
+// Beside DCQCN, ports mark by default.
+SwitchSettings read_switch_settings(const Setting& section, const Topology& topology, bool has_dcqcn);
 
 }  // namespace slowlight

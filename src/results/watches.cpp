@@ -137,21 +137,6 @@ void TtlWatch::add_epoch(const CommittedEpoch& epoch) {
   }
 }
 
-UnmarkedWatch::UnmarkedWatch(const OutputContext& context)
-    : lacks_marks_(context.experiment.host.rdma && context.experiment.host.rdma->transport == "dcqcn") {
-  for (const TierSettings& tier : context.experiment.switches.tiers) {
-    for (const PortSettings& port : tier.ports) lacks_marks_ &= !port.ecn;
-  }
-}
-
-void UnmarkedWatch::add_epoch(const CommittedEpoch& epoch) {
-  if (!lacks_marks_ || std::ranges::count(epoch.records.drops, DropReason::kQueueFull, &Drop::reason) == 0)
-    return;
-  warning_ =
-      "queues overflowed, and DCQCN could not slow down, since no switch marks packets. Set switch.ecn, and "
-      "for a lossless network switch.pfc, as examples/rdma.yaml does";
-}
-
 void UnsentWatch::add_epoch(const CommittedEpoch& epoch) {
   hosts_ = measurements_of<UnsentDrops>(epoch.records);
   std::ranges::sort(hosts_, {}, &UnsentDrops::host);

@@ -44,18 +44,6 @@ class TtlWatch : public Output {
   std::optional<std::string> warning_;
 };
 
-// Warns if queues overflow under DCQCN while no switch marks, as none does by default.
-class UnmarkedWatch : public Output {
- public:
-  explicit UnmarkedWatch(const OutputContext& context);
-  void add_epoch(const CommittedEpoch& epoch) override;
-  std::optional<std::string> warning() const override { return warning_; }
-
- private:
-  bool lacks_marks_;
-  std::optional<std::string> warning_;
-};
-
 // Counts the packets that hosts dropped before they reached a link, and so are in no other count.
 class UnsentWatch : public Output {
  public:

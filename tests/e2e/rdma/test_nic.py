@@ -64,7 +64,7 @@ def test_an_incast_pauses_nics_without_loss_and_dcqcn_spares_most_of_that(lab):
         assert output.summary["packets"]["dropped"] == output.summary["counters"]["retransmissions"] == 0
         return sum(int(row["paused_ns"]) for row in output.table("counters.csv") if row["node"][0] == "h")
 
-    assert paused_ns(MARKING) < paused_ns(LOSSLESS) / 4
+    assert paused_ns(MARKING) < paused_ns(LOSSLESS | {"ecn": "off"}) / 4
 
 
 @pytest.mark.parametrize("host", [0, 7])

@@ -105,13 +105,13 @@ def test_a_short_reply_overtakes_a_long_one(lab):
     assert times(lab.run(playing({"file": "flows.csv"})))[3] < 12_000
 
 
-def test_losses_for_want_of_marks_are_explained(lab):
-    def is_warned(senders, switch):
-        output = lab.run(playing({"incast": {"senders": senders, "size": "1MB"}}, switch=switch))
-        assert (output.summary["packets"]["dropped"] > 0) == (senders > 1)
-        return "no switch marks" in "".join(output.summary["warnings"])
-
-    assert [is_warned(7, {}), is_warned(1, {}), is_warned(7, {"ecn": {"min": "9kB"}})] == [True, False, False]
+@pytest.mark.parametrize("switch", [{}, {"shared_buffer": {"size": "4MB"}, "pfc": {"priorities": [0]}}])
+def test_switches_mark_for_dcqcn_unless_they_are_told_not_to(lab, switch):
+    marked, plain = (lab.run(playing({"incast": {"senders": 7, "size": "5MB"}}, switch=switch | more)).summary
+                     for more in ({}, {"ecn": "off"}))
+    assert marked["counters"]["marks"] > 0 == plain["counters"]["marks"]
+    assert marked["flows"]["finished"] == 7
+    assert marked["packets"]["dropped"] <= plain["packets"]["dropped"] / 2
 
 
 def test_a_cut_leaves_its_flow_unfinished_and_says_why(lab):
