@@ -143,10 +143,11 @@ void FlowResults::count(const Flow& flow, VirtualTime done) {
   const IdealFlow ideal = ideal_times_.next(
       flow, waits,
       finished ? std::optional(packet_sizes_.largest_before(host_of(flow.src), done)) : std::nullopt);
-  const VirtualTime due =
-      flow.is_in_job() ? jobs_.value().add(flow, waits, done, ideal, ideal_times_.latency(flow)) : flow.start;
+  const auto [due, known] = flow.is_in_job()
+                                ? jobs_.value().add(flow, waits, done, ideal, ideal_times_.latency(flow))
+                                : Jobs::Release{flow.start, flow.start};
   const bool was_due = measured_.was_due(due, finished);
-  if (rounds_) rounds_->add(flow, due, done, was_due && measured_.starts.covers(flow.start));
+  if (rounds_) rounds_->add(flow, known, done, was_due && measured_.starts.covers(flow.start));
   const bool may_wait = flow.is_in_job() || flow.is_endless();
   loads_->add(flow, may_wait ? time_from_ns(to_ns(ideal.begins)) : flow.start, done, was_due);
   add_row(flow, waits, done, ideal.time);

@@ -35,6 +35,7 @@ Jobs::Jobs(const OutputContext& context)
     : traffic_(context.experiment.traffic.value()),
       checks_chains_(traffic_.wait_columns() != WaitColumns::kNone),
       topology_(context.topology),
+      bus_delays_(context.experiment.host.rdma ? 2 * context.experiment.host.rdma->pcie_delay : 0ns),
       endings_(traffic_),
       table_(context.files, kJobFlowsName, "flow,after,delay_ns,due_ns,earliest_ns,latency_ns") {
   for (const Flow& flow : traffic_.listed) {
@@ -98,47 +99,60 @@ VirtualTime Jobs::check_chain(const Flow& flow, const Waits& waits, VirtualTime 
   return earliest;
 }
 
-VirtualTime Jobs::add(const Flow& flow, const Waits& waits, VirtualTime done, const IdealFlow& ideal,
-                      Duration latency) {
+// On an empty network, from job_flows.csv's latency_ns.
+Duration Jobs::acknowledgement_trip(Duration latency) const {
+  const int ways = traffic_.completion == CompletionRule::kSender ? 2 : 1;
+  return std::max<int64_t>(to_ns(latency) - to_ns(bus_delays_), 0) / ways * 1ns;
+}
+
+// A report may come after the next flow is done, so only the whole chain has a real time.
+CriticalPath Jobs::Chain::parts(VirtualTime start, VirtualTime done) const {
+  const Duration flowing = std::max(done - from - compute, Duration{}), transfer = std::min(ideal, flowing);
+  return {done - start - compute - flowing, compute, flowing - transfer, transfer};
+}
+
+Jobs::Release Jobs::add(const Flow& flow, const Waits& waits, VirtualTime done, const IdealFlow& ideal,
+                        Duration latency) {
   Row& row = rows_.emplace_back(Row{.flow = flow.id,
                                     .delay_ns = to_ns(waits.delay),
                                     .earliest_ns = to_ns(ideal.begins),
                                     .latency_ns = to_ns(latency)});
-  VirtualTime due = flow.start;
-  std::optional<CriticalPath> chain;
+  VirtualTime due = flow.start, known = due;
+  Chain chain{due};
   if (!waits.after.empty()) {
     const FlowId last = last_awaited(flow, waits);
     row.after = last;
     const Ending& before = endings_.of(last, flow);
     due = std::clamp(before.done + waits.delay, flow.start, kNever);
-    if (before.kind == flow.kind && due != kNever && due == before.done + waits.delay)
-      chain.emplace(before.path).compute += waits.delay;
+    const Duration lag = before.reporter == host_of(flow.src)             ? 0ns
+                         : traffic_.completion == CompletionRule::kSender ? -before.trip
+                                                                          : before.trip;
+    const VirtualTime heard = before.done + waits.delay + lag;
+    chain.from = known = due == kNever ? kNever : std::max(heard, flow.start);
+    if (before.kind == flow.kind && due != kNever && heard >= flow.start)
+      chain = {before.chain.from, before.chain.compute + waits.delay, before.chain.ideal + lag};
     if (!broken_wait_) check_wait(flow, waits, done);
   }
   if (due != kNever) row.due_ns = to_ns(due);
   const VirtualTime earliest = checks_chains_ ? check_chain(flow, waits, done) : flow.start;
-  CriticalPath path = chain.value_or(CriticalPath{.waiting = std::min(due, done) - kTimeZero});
-  if (done != kNever && due != kNever) {
-    const Duration took = done - (chain ? due : std::min(due, done));
-    const int64_t alone_ns = to_ns(flow.start) + std::max<int64_t>(to_ns(ideal.time), 1) - row.earliest_ns;
-    const Duration transfer = std::min<Duration>(took, alone_ns * 1ns);
-    path.transfer += transfer;
-    path.queueing += took - transfer;
-  }
-  endings_.add(flow, {done, earliest, path, reporter(flow, traffic_.completion), flow.kind});
+  if (done != kNever)
+    chain.ideal += (to_ns(flow.start) + std::max<int64_t>(to_ns(ideal.time), 1) - row.earliest_ns) * 1ns;
+  endings_.add(flow, {done, earliest, chain, acknowledgement_trip(latency),
+                      reporter(flow, traffic_.completion), flow.kind});
 
   Job& job = jobs_.at(flow.kind);
   job.start = std::min(job.start, flow.start);
-  if (done > job.done) job.path = path;
+  if (done > job.done) job.chain = chain;
   job.done = std::max(job.done, done);
   job.finished += done != kNever ? 1 : 0;
   job.ideal_done = std::max(job.ideal_done, flow.start + std::max<Duration>(ideal.time, 1ns));
-  if (flow.is_inside()) return due;
+  const Release release{due, due == kNever ? kNever : std::min(known, done)};
+  if (flow.is_inside()) return release;
   for (const uint32_t way : {2U * flow.src.number, 2U * flow.dst.number + 1}) {
     job.links.try_emplace(way, topology_.uplink(NicId(way / 2)).rate)
         .first->second.add(time_from_ns(row.earliest_ns), ideal.wire_bytes, row.latency_ns * 1ns);
   }
-  return due;
+  return release;
 }
 
 void Jobs::flush() {
@@ -162,8 +176,8 @@ std::vector<JobSummary> Jobs::summaries() const {
     for (const auto& [way, link] : job.links) ideal_done = std::max(ideal_done, link.all_done());
     summaries.push_back({std::string(traffic_.classes.name_of(kind)), job.start,
                          job.finished == job.flows ? std::optional(job.done - job.start) : std::nullopt,
-                         ideal_done - job.start, job.flows, job.finished, job.path});
-    summaries.back().path.waiting -= job.start - kTimeZero;
+                         ideal_done - job.start, job.flows, job.finished});
+    if (job.finished == job.flows) summaries.back().path = job.chain.parts(job.start, job.done);
   }
   std::ranges::stable_sort(summaries, {}, &JobSummary::start);
   return summaries;

@@ -23,7 +23,7 @@ struct CriticalPath {
   Duration waiting{};  // until its first flow was due
   Duration compute{};
   Duration queueing{};  // all that its flows took beyond `transfer`
-  Duration transfer{};  // what each would take alone
+  Duration transfer{};  // what the chain would take alone
 };
 
 struct JobSummary {
@@ -41,10 +41,16 @@ class Jobs {
   // Only for traffic that has some.
   explicit Jobs(const OutputContext& context);
 
+  // When a flow's wait was over, or kNever.
+  struct Release {
+    VirtualTime due;    // by the reports
+    VirtualTime known;  // to its sender: an acknowledgement's trip apart, if the other end reported
+  };
+
   // Takes each flow that is in a job, in order, with kNever for one that is unfinished at the run's end.
-  // Returns when its wait was over, or kNever. `latency` is IdealTimes'.
-  VirtualTime add(const Flow& flow, const Waits& waits, VirtualTime done, const IdealFlow& ideal,
-                  Duration latency);
+  // `latency` is IdealTimes'.
+  Release add(const Flow& flow, const Waits& waits, VirtualTime done, const IdealFlow& ideal,
+              Duration latency);
 
   void flush();
 
@@ -59,18 +65,27 @@ class Jobs {
   const std::optional<std::string>& broken_chain() const { return broken_chain_; }
 
  private:
+  // Flows of one job, each awaited by the next.
+  struct Chain {
+    CriticalPath parts(VirtualTime start, VirtualTime done) const;
+
+    VirtualTime from;
+    Duration compute{}, ideal{};
+  };
+
   struct Job {
     uint64_t flows = 0, finished = 0;
     VirtualTime start = kNever, done, ideal_done;
     VirtualTime listed_start = kNever;
-    CriticalPath path;
+    Chain chain;
     std::unordered_map<uint32_t, SharedLink> links;  // by host and direction
   };
 
   struct Ending {
     VirtualTime done;
     VirtualTime earliest;  // that the links and its waits allow
-    CriticalPath path;     // that ends with it, waiting from time zero
+    Chain chain;           // that ends with it
+    Duration trip{};       // of its acknowledgement
     HostId reporter = 0;
     FlowClass kind{};
   };
@@ -81,6 +96,7 @@ class Jobs {
     int64_t delay_ns = 0, earliest_ns = 0, latency_ns = 0;
   };
 
+  Duration acknowledgement_trip(Duration latency) const;
   FlowId last_awaited(const Flow& flow, const Waits& waits) const;
   void check_wait(const Flow& flow, const Waits& waits, VirtualTime done);
   VirtualTime check_chain(const Flow& flow, const Waits& waits, VirtualTime done);
@@ -88,6 +104,7 @@ class Jobs {
   const TrafficSettings& traffic_;
   const bool checks_chains_;
   const Topology& topology_;
+  const Duration bus_delays_;  // which an RDMA NIC's acknowledgement is spared
   std::map<FlowClass, Job> jobs_;
   Awaited<Ending> endings_;
   TableFile table_;

@@ -23,6 +23,8 @@ Jobs::Jobs(const Record& record, const Settings& settings)
     : record_(record),
       mtu_(quantity(settings.at("topology.mtu"))),
       stop_ps_(settings.time_ps("stop").value_or(INT64_MAX)),
+      bus_ns_(2 * settings.time_ps("host.rdma.pcie_delay").value_or(0) / 1000),
+      sender_reports_(settings.text("traffic.completion") == "sender"),
       has_file_(settings.text("traffic.file").has_value()) {
   if (!record.rules.lists_jobs) return;
   for (const char* key : {"permutation", "all_to_all", "ring_all_reduce", "all_gather", "reduce_scatter",
@@ -80,13 +82,18 @@ Wait Jobs::take(const FlowRow& flow) {
   if (found == jobs_.end()) found = jobs_.try_emplace(std::string(flow.kind)).first;
   Job& job = found->second;
   Past& own = past_.back();
-  own.due_ns = wait.due_ns;
+  own.known_ns = wait.due_ns;
+  own.delay_ns = row.integer(2);
+  own.trip_ns = std::max<int64_t>(row.integer(5) - bus_ns_, 0) / (sender_reports_ ? 2 : 1);
   own.alone_ns = flow.start_ns + flow.ideal_ns - own.earliest_ns;
   own.job = &job;
   if (wait.is_for_flows && wait.due_ns != kNoEnd) {
     const auto before = std::ranges::lower_bound(past_, row.integer(1), {}, &Past::id);
-    if (before->job == &job && before->done_ns + row.integer(2) == wait.due_ns)
-      own.before = before - past_.begin();
+    if ((sender_reports_ ? before->source : before->destination) != flow.source)
+      own.lag_ns = sender_reports_ ? -before->trip_ns : before->trip_ns;
+    const int64_t heard_ns = before->done_ns + own.delay_ns + own.lag_ns;
+    own.known_ns = std::max(heard_ns, flow.start_ns);
+    if (before->job == &job && heard_ns >= flow.start_ns) own.before = before - past_.begin();
   }
   if (flow.done_ns > job.done_ns) job.last = past_.size() - 1;
   ++job.flows;
@@ -103,21 +110,25 @@ Wait Jobs::take(const FlowRow& flow) {
 
 // Goes back from the job's last flow.
 void Jobs::check_path(const std::string& key, const Job& job, bool is_done) const {
-  int64_t compute_ns = 0, queueing_ns = 0, transfer_ns = 0, from_ns = 0;
+  int64_t compute_ns = 0, ideal_ns = 0, from_ns = 0;
   for (size_t place = job.last; is_done && place != SIZE_MAX; place = past_[place].before) {
     const Past& flow = past_[place];
-    from_ns = flow.before != SIZE_MAX ? flow.due_ns : std::min(flow.due_ns, flow.done_ns);
-    if (flow.before != SIZE_MAX) compute_ns += from_ns - past_[flow.before].done_ns;
-    transfer_ns += std::min(flow.done_ns - from_ns, flow.alone_ns);
-    queueing_ns += std::max<int64_t>(flow.done_ns - from_ns - flow.alone_ns, 0);
+    from_ns = flow.known_ns;
+    ideal_ns += flow.alone_ns;
+    if (flow.before == SIZE_MAX) break;
+    compute_ns += flow.delay_ns;
+    ideal_ns += flow.lag_ns;
   }
+  from_ns = std::min(from_ns, job.done_ns - compute_ns);
+  const int64_t rest_ns = job.done_ns - compute_ns - from_ns;
+  const int64_t transfer_ns = std::min(ideal_ns, rest_ns), queueing_ns = rest_ns - transfer_ns;
   for (const auto& [name, ns] :
        {std::pair("waiting_ns", from_ns - job.start_ns), std::pair("compute_ns", compute_ns),
         std::pair("queueing_ns", queueing_ns), std::pair("transfer_ns", transfer_ns)})
     expect_claim(record_.summary.json, key + name, is_done ? json(ns) : json());
 }
 
-// An iteration starts when the one before it is done, and a collective when its first flow is due.
+// An iteration starts when the one before it is done, and a collective when its first flow can begin.
 void Jobs::check_rounds(const char* name, const std::string& labels) const {
   const size_t at = std::ranges::count(labels, ',') + 1;
   const bool are_iterations = labels.ends_with("iteration");
@@ -136,7 +147,8 @@ void Jobs::check_rounds(const char* name, const std::string& labels) const {
     done_ns = are_iterations ? iteration_start_ns : 0;
     for (int64_t i = 0; i < flows; ++i) {
       row.expect(from[i * step].job == &job->second, "it has a flow of another job");
-      due_ns = std::min(due_ns, from[i * step].due_ns);
+      if (from[i * step].known_ns != kNoEnd)
+        due_ns = std::min({due_ns, from[i * step].known_ns, from[i * step].done_ns});
       done_ns = std::max(done_ns, from[i * step].done_ns);
     }
     expect_round_times(row, at + 3, are_iterations ? iteration_start_ns : due_ns, done_ns);

@@ -49,7 +49,9 @@ class Jobs {
   struct Past {
     int64_t id = 0, done_ns = 0, earliest_ns = 0;
     uint32_t source = 0, destination = 0;
-    int64_t due_ns = 0, alone_ns = 0;
+    int64_t known_ns = 0;  // when its sender learnt that its wait was over
+    int64_t delay_ns = 0, trip_ns = 0;
+    int64_t alone_ns = 0, lag_ns = 0;  // what it adds to a chain, and what its wait does
     const Job* job = nullptr;
     size_t before = SIZE_MAX;  // the flow of its job that made it due
   };
@@ -63,6 +65,8 @@ class Jobs {
   const Record& record_;
   const int64_t mtu_;
   const int64_t stop_ps_;
+  const int64_t bus_ns_;
+  const bool sender_reports_;
   const bool has_file_;
   bool has_collectives_ = false;
   std::optional<TableReader> row_;  // at the next flow that is in a job; none after the last

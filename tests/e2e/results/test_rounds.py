@@ -12,8 +12,8 @@ STEP = {"forward": "100us", "iterations": 3, "microbatches": 2, "tensor": {"rank
 INCASTS = {"incast": {"senders": 5, "size": "100kB", "load": 0.1}, "duration": "1ms"}
 
 
-def play(lab, traffic, start={"start": "100us"}, **settings):
-    output = lab.run(experiment(program("all", "transport", "{index}", "{flows}"),
+def play(lab, traffic, start={"start": "100us"}, player="transport", **settings):
+    output = lab.run(experiment(program("all", player, "{index}", "{flows}"),
                                 traffic={**start, **traffic}, **settings))
     slowlight("verify", output.path)
     for job in output.summary["jobs"]:
@@ -35,6 +35,22 @@ def test_each_repeat_of_a_ring_takes_what_one_does_alone(lab, rule):
     assert iterations == pytest.approx([alone_ns, alone_ns + 1e6, alone_ns + 1e6], rel=0.02)
     assert sum(iterations) == job["completion_ns"]
     assert (job["waiting_ns"], job["compute_ns"]) == (0, 2e6) and job["queueing_ns"] < job["transfer_ns"] / 3
+
+
+@pytest.mark.parametrize("player", ["transport", "rdma"])
+@pytest.mark.parametrize("rule", ["receiver", "sender"])
+@pytest.mark.parametrize("name, more", [("ring_all_reduce", {}), ("all_to_all", {"window": 1})])
+def test_an_empty_network_has_no_queueing_whichever_end_reports(lab, player, rule, name, more):
+    output = play(lab, {name: {"size": "1kB", "iterations": 20, **more}, "completion": rule}, player=player,
+                  host={"rdma": {}} if player == "rdma" else {})
+    (job,) = output.summary["jobs"]
+    assert 0 < job["queueing_ns"] < job["completion_ns"] / 10
+
+
+def test_a_late_report_does_not_shorten_the_next_collective(lab):
+    swap = {"size": "1kB", "hosts": [0, 7], "iterations": 3, "compute": "1ms"}
+    first, *others = times(play(lab, {"permutation": swap, "completion": "sender"}).table("collectives.csv"))
+    assert others == pytest.approx([first] * 2, rel=0.02)
 
 
 def test_a_training_step_lists_each_groups_collectives(lab):
