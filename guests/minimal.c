@@ -227,8 +227,8 @@ static void append_row(const char* file, const char* start, int64_t value) {
 static void report(int number) {
   close(sock);  // the flows may hold every other descriptor
   append_row("carried.csv", "", carried_bytes);
-  append_row("counters.csv", "retransmissions,", retransmissions);
-  append_row("counters.csv", "out_of_order,", out_of_order);
+  append_row("program_counters.csv", "retransmissions,", retransmissions);
+  append_row("program_counters.csv", "out_of_order,", out_of_order);
   signal(number, SIG_DFL);
   raise(number);
 }

@@ -11,7 +11,7 @@ The naive simulator counts the same, in the plain way, and every seeded comparis
 
 ## Repeats
 
-A total that silently left out a UDP transport's repeats would be a wrong number. So a host that has sent anything but TCP is unknown until each of its programs has appended a row to `counters.csv`.
+A total that silently left out a UDP transport's repeats would be a wrong number. So a host that has sent anything but TCP is unknown until each of its programs has appended a row to `program_counters.csv`.
 A file was chosen over a new call, since a script can write one and it works natively too. Linux's counts are its own MIB's, copied whenever the kernel returns to its host.
 Reordering is "arrived beyond a gap", because both TCPs and the RDMA NIC know that. None of them can tell a late first copy from a repeat.
 

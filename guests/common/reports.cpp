@@ -61,7 +61,9 @@ void report_at_the_end(const Settings& settings, void (*report_counters)()) {
   atexit(report_undisturbed);
 }
 
-void report_counter(std::string_view name, uint64_t value) { append_row("counters.csv", name, value); }
+void report_counter(std::string_view name, uint64_t value) {
+  append_row("program_counters.csv", name, value);
+}
 
 void count_carried(uint64_t bytes, Nanos now) {
   if (carried.from <= now && now < carried.to) carried.bytes.add(bytes);

@@ -1,5 +1,5 @@
 // What a program tells the run when it exits or gets SIGTERM. carried.csv gets the bytes of flows that this
-// host received in the time over which the run reckons its load, and counters.csv its counters.
+// host received in the time over which the run reckons its load, and program_counters.csv its counters.
 #pragma once
 
 #include <atomic>

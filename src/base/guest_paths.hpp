@@ -25,8 +25,8 @@ inline constexpr std::string_view kCompletionsFile = "completions.csv";
 // And that to which they append how many of their flows' bytes came in the load's period.
 inline constexpr std::string_view kCarriedFile = "carried.csv";
 
-// And that to which they append counters of their own.
-inline constexpr std::string_view kCountersFile = "counters.csv";
+// And that to which they append counters of their own. A plainer name would meet a monitor's own file.
+inline constexpr std::string_view kCountersFile = "program_counters.csv";
 
 // The file in a host's output folder that has what its Linux printed.
 inline constexpr std::string_view kKernelLogFile = "dmesg";

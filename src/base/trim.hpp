@@ -12,4 +12,11 @@ constexpr std::string_view trim(std::string_view text, std::string_view padding 
   return text;
 }
 
+// As CSV libraries write them: perhaps padded, quoted or after a byte-order mark.
+constexpr std::string_view bare_cell(std::string_view cell) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (cell.starts_with(kByteOrderMark)) cell.remove_prefix(kByteOrderMark.size());
+  return trim(cell, " \t\"");
+}
+
 }  // namespace slowlight

@@ -3,17 +3,13 @@
 #include <charconv>
 
 #include "base/guest_paths.hpp"
+#include "base/trim.hpp"
 #include "results/table_file.hpp"
 
 namespace slowlight {
 namespace {
 
 constexpr size_t kCounterNamesMax = 256;  // each is a column of a sweep's tables
-
-std::string_view without_blanks(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(" \t\r"), text.size()));
-  return text.substr(0, text.find_last_not_of(" \t\r") + 1);
-}
 
 bool is_counter_name(std::string_view name) {
   return !name.empty() && name.size() <= 40 &&
@@ -24,12 +20,12 @@ std::optional<ProgramCounters::Counts> counts_in(std::string_view text) {
   ProgramCounters::Counts counts;
   while (!text.empty()) {
     const size_t end = std::min(text.find('\n'), text.size());
-    const std::string_view row = without_blanks(text.substr(0, end));
+    const std::string_view row = trim(text.substr(0, end), " \t\r");
     text.remove_prefix(std::min(end + 1, text.size()));
-    if (row.empty() || row == "name,value") continue;
     const size_t comma = row.find(',');
-    const std::string_view name = without_blanks(row.substr(0, comma));
-    const std::string_view digits = without_blanks(row.substr(comma + 1));
+    const std::string_view name = bare_cell(row.substr(0, comma));
+    const std::string_view digits = bare_cell(row.substr(comma + 1));
+    if (row.empty() || (name == "name" && digits == "value")) continue;
     int64_t value = -1;
     if (comma == row.npos || !is_counter_name(name) ||
         std::from_chars(digits.begin(), digits.end(), value).ptr != digits.end() || value < 0)

@@ -1,4 +1,4 @@
-// What programs count for themselves, and append to counters.csv in their working folder as `name,value`.
+// What programs count for themselves, and append to a file in their working folder as `name,value`.
 #pragma once
 
 #include <map>

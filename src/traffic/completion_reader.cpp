@@ -15,14 +15,6 @@ namespace {
 
 constexpr size_t kRowBytesMax = 200;
 
-constexpr ByteView kByteOrderMark = "\xef\xbb\xbf";
-
-// As CSV libraries write them: perhaps padded, quoted or after a byte-order mark.
-ByteView bare(ByteView field) {
-  if (field.starts_with(kByteOrderMark)) field.remove_prefix(kByteOrderMark.size());
-  return trim(field, " \t\"");
-}
-
 // A language that keeps its times in floating point prints a fraction of a nanosecond.
 ByteView without_fraction(ByteView number) {
   const size_t point = number.find_last_not_of("0123456789");
@@ -69,10 +61,10 @@ std::optional<std::string> CompletionReader::feed(const Traffic& traffic, const 
 std::optional<std::string> CompletionReader::read_row(const Traffic& traffic, const Topology& topology,
                                                       ByteView row, VirtualTime now, uint64_t bytes_delivered,
                                                       std::vector<FlowReport>& reports) {
-  if (bare(row).empty()) return {};
+  if (bare_cell(row).empty()) return {};
   const size_t comma = std::min(row.find(','), row.size() - 1);
-  const ByteView first = bare(row.substr(0, comma));
-  const ByteView second = bare(row.substr(comma + 1));
+  const ByteView first = bare_cell(row.substr(0, comma));
+  const ByteView second = bare_cell(row.substr(comma + 1));
   if (first == "flow" && second == "done_ns") return {};
   const auto id = whole_number(first);
   const auto done_ns = whole_number(without_fraction(second));

@@ -68,9 +68,10 @@ std::vector<NodeEvidence> evidence_of_network(const Record& record) {
 
 std::map<std::string, uint64_t> counted_by_programs(const Record& record, uint64_t host) {
   std::map<std::string, uint64_t> sums;
-  std::ifstream file(record.folder / fmt::format("hosts/h{}/counters.csv", host));
+  std::ifstream file(record.folder / fmt::format("hosts/h{}/program_counters.csv", host));
   for (std::string line, name; std::getline(file, line);) {
-    std::ranges::replace(line, ',', ' ');
+    std::ranges::replace_if(
+        line, [](unsigned char c) { return c == ',' || c == '"' || c > 127; }, ' ');
     if (uint64_t value = 0; std::istringstream(line) >> name >> value) sums[name] += value;
   }
   return sums;
@@ -84,7 +85,7 @@ void check_program_counters(const Record& record, std::vector<NodeEvidence>& nod
     row.expect(host < record.hosts.size(), "there is no such host");
     if (host != last) own = counted_by_programs(record, host);
     const std::string name(row.text(1));
-    row.expect(own[name] == value, "the host's own counters.csv gives {}", own[name]);
+    row.expect(own[name] == value, "the host's own file gives {}", own[name]);
     totals[name] += value;
     if (name == "retransmissions") nodes[host].least[kRetransmissions] = row.integer(2);
     if (name == "out_of_order") nodes[host].least[kOutOfOrder] = row.integer(2);

@@ -88,7 +88,7 @@ def test_repeats_are_unknown_unless_each_program_of_a_host_with_udp_reports_them
         output = lab.run(one_flow(lab, "transport", others=[program(0, "sh", "-c", script)]))
         return output.summary["counters"]["retransmissions"]
     assert repeats("true") is None
-    assert repeats("echo retransmissions,7 >> counters.csv") == 7
+    assert repeats("echo retransmissions,7 >> program_counters.csv") == 7
 
 
 def test_each_nic_has_a_row(lab):
@@ -107,14 +107,22 @@ def test_each_nic_has_a_row(lab):
 
 @pytest.mark.parametrize("text, expected", [
     ("name,value\r\nprobes, 2\r\n\r\nprobes,3\r\nGrants,0", {"probes": 10, "Grants": 0}),
+    ('\ufeff"name","value"\n"probes",2\n', {"probes": 4}), ("\ufeffprobes,2\n", {"probes": 4}),
     ("probes,1.5\n", {}), ("probes,-1\n", {}), ("probes,\n", {}), ("12\n", {}), ("=cmd(),1\n", {}),
     (f"probes,{2**63}\n", {}), pytest.param("".join(f"n{i},1\n" for i in range(257)), {}, id="many")])
 def test_a_programs_own_counters_add_up_or_are_named_as_bad(lab, text, expected):
-    output = lab.run(experiment(python("all", f"open('counters.csv', 'a').write({text!r})"),
+    output = lab.run(experiment(python("all", f"open('program_counters.csv', 'ab').write({text.encode()})"),
                                 topology=fat_tree(1, 1, 2)))
     assert output.summary["counters"]["programs"] == expected
-    assert ("h0's counters.csv" in str(output.summary["warnings"])) == (not expected)
+    assert ("h0's program_counters.csv" in str(output.summary["warnings"])) == (not expected)
     slowlight("verify", output.path)
+
+
+def test_a_monitors_own_counters_csv_is_left_alone(lab):
+    monitor = program(0, "sh", "-c", "echo 1000,52 > counters.csv")
+    output = lab.run(one_flow(lab, "transport", others=[monitor]))
+    assert output.text(0, "counters.csv") == "1000,52\n"
+    assert output.summary["counters"]["programs"].keys() == {"retransmissions", "out_of_order"}
 
 
 def test_the_time_in_calls_is_the_programs_cpu_time(lab):
@@ -203,7 +211,7 @@ def test_verify_checks_each_counter_and_mean(lab):
         (output.path / "counters.csv").write_text(f"{','.join(row)}\n{','.join(map(str, row.values()))}\n")
         assert complaint in slowlight("verify", output.path, status=1).stdout
     (output.path / "program_counters.csv").write_text("host,name,value\n0,probes,1\n")
-    assert "the host's own counters.csv gives 0" in slowlight("verify", output.path, status=1).stdout
+    assert "the host's own file gives 0" in slowlight("verify", output.path, status=1).stdout
 
 
 def test_a_sweeps_tables_have_the_counters_and_means(lab):
