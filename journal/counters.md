@@ -48,5 +48,8 @@ Cuts of the reference, old and new at the same time on the same four cores of a 
 | 1.5 ms | Each build's own | 24.5, 24.2 | 26.3, 25.6 |
 | 0.3 ms | Each build's own | 8.6, 8.2, 8.6 | 9.0, 8.8, 9.5 |
 
-So the emulator's part is within the noise; by `perf`, the peaks take 0.45%. The guest's part misses the aim of 2% on these cuts. Some of it is one more file on each host.
-The rest grows with the packets, and its cause was not found. A guess is that the guest's counters lie in a cache line of their own.
+So the emulator's part is within the noise; by `perf`, the peaks take 0.45%. The guest's part seemed to miss the aim of 2%.
+
+It was then timed alone: one emulator, and the two guests side by side for 1.5 ms, each launched first in turn. In six pairs the new one took +3.7%, -5.5%, +0.9%, -6.4%, -1.0% and +10.0%, or 222.8 CPU s against 222.2 in all.
+In each, the run with the longer wall time used more CPU, so one such pair cannot show 2%, and six give only 0.3% ± 6%. With 20 µs of traffic, where the further file would show most, four pairs took 27.7 s against 28.3.
+One more pair, under `perf` and beside other work, differed by 24%. But the guest's own code had 0.69 samples for each of the runtime's, against 0.70 before. So no cost was found, and the guest was left as it is.
