@@ -82,6 +82,7 @@ History Run::create() {
 void Run::prepare() {
   divider_.emplace(contents_.experiment());
   inputs_.emplace(folder_, contents_, job_.takes_over ? surroundings_.policy.join_timeout : 0s);
+  is_about_to_begin_ = true;
   folder_.write_roster({.state = job_.resumes ? "recovering" : "starting"});
 }
 
@@ -121,6 +122,8 @@ void Run::fail(Outcome outcome) {
 const History& Run::begin(History history) {
   stage_ = Stage::kRunning;
   was_complete_ = history.is_complete();
+  is_about_to_begin_ = false;
+  if (early_end_ && resumer_) resumer_->stop();
 
   if (!job_.resumes) begin_results();
   if (leader()) leader()->on_run_known(history.run.id);
@@ -238,7 +241,7 @@ void Run::expect(uint32_t workers) {
 
 void Run::end(Outcome outcome) {
   may_await_room_ = false;
-  if (resumer_) resumer_->stop();
+  if (resumer_ && !is_about_to_begin_) resumer_->stop();
   if (leader() && outcome.status == Status::kInterrupted) leader()->end(outcome);
   if (watch_ && outcome.status == Status::kInterrupted) watch_->stop_waiting();
   if (stage_ == Stage::kHalting) {

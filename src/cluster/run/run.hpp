@@ -3,6 +3,7 @@
 // share one event loop.
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "cluster/monitor/disk_watch.hpp"
@@ -94,6 +95,8 @@ class Run final : private Resumer::Listener {
   WallDuration complete_for_{};  // if it was when it was opened
   bool was_complete_ = false;
   bool has_halted_ = false;
+  // Set in a job. `status` may show the run from then on, so it begins even if it is to end at once.
+  std::atomic<bool> is_about_to_begin_ = false;
   // Before the one that a halt cut short, which then goes on as the same.
   std::optional<uint32_t> recoveries_before_;
   std::map<WorkerId, uint32_t> lent_;  // to the coordinator that was halted, with their threads

@@ -152,6 +152,19 @@ def test_the_count_of_recoveries_never_falls(lab):
         assert output.summary["recoveries"] >= 2 and output.process.poll() is None
 
 
+def test_a_resume_that_status_has_shown_counts_however_soon_it_is_stopped(lab):
+    """strace holds up the thread that has just written the roster."""
+    output = Site(lab).launch("a", 3)
+    resume = subprocess.Popen(["strace", "-D", "-f", "-b", "execve", "-o", "/dev/null", "-P",
+                               output.path / ".roster.part", "-e", "inject=/^rename:delay_exit=1s", SLOWLIGHT,
+                               "resume", output.path])
+    lab.processes.append(resume)
+    wait_until(lambda: status(output)["state"] == "recovering")
+    resume.terminate()
+    assert resume.wait(PATIENCE_S) == 1
+    assert (output.summary["status"], output.summary["recoveries"]) == ("aborted", 1)
+
+
 def test_the_users_files_among_the_results_are_kept(lab):
     output = lab.run(experiment(program(0, "sh", "-c", "mkdir d; echo 1 > d/f; echo 2")))
     (output.path / "crash").mkdir()
