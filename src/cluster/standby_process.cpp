@@ -1,5 +1,6 @@
 #include "cluster/standby_process.hpp"
 
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
@@ -21,6 +22,9 @@
 
 namespace slowlight {
 namespace {
+
+// In the ledger of a standby that was killed before it had stored a term.
+bool is_left_by_a_start(const std::string& name) { return name == "lock" || NewFile::is_unfinished(name); }
 
 class StandbyProcess final : private Follower::Network {
  public:
@@ -48,18 +52,23 @@ class StandbyProcess final : private Follower::Network {
  private:
   Follower::Settings open_folder() {
     const Path& path = folder_.path();
-    if (fs::exists(path) && !fs::is_empty(path) && !fs::exists(path / kLedgerFolder))
-      throw InputError("{} holds other files. Give the standby a new folder.", path.string());
+    const auto refuse = [&](const char* what) {
+      folder_.undo();
+      throw InputError("{} holds {}. Give the standby a new folder.", path.string(), what);
+    };
+    if (fs::exists(path) && !fs::is_empty(path) && !fs::exists(path / kLedgerFolder)) refuse("other files");
     folder_.lock_to_resume();
     LocalDisk& ledger = folder_.ledger();
     const auto run = load_run(ledger);
     Term term = Office::in(ledger).term;
     if (run) term.run = run->id;
-    if (term.run == 0 && (fs::exists(path / "summary.json") || load_manifest(ledger, 0)))
-      throw InputError("{} holds a run that has lost its record. Give the standby a new folder.",
-                       path.string());
-    // Nothing here tells who could read the originals.
-    if (term.run == 0) fs::permissions(path, fs::perms::owner_all);
+    if (term.run == 0) {
+      if (fs::exists(path / "summary.json") || load_manifest(ledger, 0))
+        refuse("a run that has lost its record");
+      if (LocalDisk(path).list("").size() > 1 || !std::ranges::all_of(ledger.list(""), is_left_by_a_start))
+        refuse("other files");
+      fs::permissions(path, fs::perms::owner_all);  // Nothing here tells who could read the originals.
+    }
     return {ledger.fingerprint(0, boot_id()), static_cast<uint32_t>(random_word()), view_of_files(), term,
             options_.join_timeout > 0s ? std::optional(options_.join_timeout) : std::nullopt};
   }

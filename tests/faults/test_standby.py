@@ -211,6 +211,25 @@ def test_a_standby_whose_disk_hangs_is_left_behind(stage, expected):
     assert stage.assert_promises_held(expected)["recoveries"] == 0
 
 
+@pytest.mark.parametrize("name", ["flows.csv", "committed/notes", "summary.json"])
+def test_a_folder_with_somebody_s_files_is_refused_and_left_as_it_is(stage, name):
+    folder = stage.disk("standby")
+    (folder / "committed").mkdir(parents=True)
+    (folder / name).write_text("mine")
+    before = folder.stat().st_mode, set(folder.rglob("*"))
+    stage.run(1)
+    stage.stand_by("standby")
+    assert stage.exit_status("standby") == 2 and "a new folder" in stage.log("standby")
+    assert (folder.stat().st_mode, set(folder.rglob("*"))) == before and (folder / name).read_text() == "mine"
+
+
+def test_a_standby_that_was_killed_before_it_followed_starts_again(stage):
+    stage.stand_by("first", stage.disk("standby"))
+    until(stage, lambda: "waiting for a coordinator" in stage.log("first"), "first")
+    stage.kill("first")
+    start(stage, 1)
+
+
 def run_late(stage, command):
     """Returns the settings of a run whose hosts give that command near their end."""
     project = stage.path / "project"
