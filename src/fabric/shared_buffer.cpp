@@ -32,9 +32,10 @@ SharedBuffer::SharedBuffer(const SwitchSettings& settings, const std::vector<Fau
 bool SharedBuffer::surely_admits(std::span<const uint64_t> bytes_by_input, uint64_t queue_bytes_max) const {
   if (has_unpausable()) return false;
   uint64_t bytes_max = queue_bytes_max;
-  for (size_t index = 0; const InputState& input : inputs_) {
-    if (input.to_pause != 0) return false;
-    bytes_max = std::max(bytes_max, input.held_max() + bytes_by_input[index++]);
+  // A part of a split switch may have fewer inputs, and counts nothing against them.
+  for (size_t index = 0; index < std::min(inputs_.size(), bytes_by_input.size()); ++index) {
+    if (inputs_[index].to_pause != 0) return false;
+    bytes_max = std::max(bytes_max, inputs_[index].held_max() + bytes_by_input[index]);
   }
   const uint64_t total = std::reduce(bytes_by_input.begin(), bytes_by_input.end());
   return total <= free_bytes_ && bytes_max <= rule_.threshold_with(free_bytes_ - total);

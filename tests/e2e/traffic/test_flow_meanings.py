@@ -64,12 +64,12 @@ def test_a_files_class_and_a_collective_do_not_share_a_name(lab):
     assert "class of other flows" in lab.run(playing(traffic), status=2).process.stderr
 
 
-def test_a_file_may_have_a_thousand_classes(lab):
+def test_a_file_may_have_thousands_of_classes(lab):
     def classes(count):
         rows = "".join(f"0,1,100,{i * 1000},c{i}\n" for i in range(count))
         return playing(listed(lab, "src,dst,bytes,start_ns,class\n" + rows))
-    assert len(lab.run(classes(1000)).summary["jobs"]) == 1000
-    assert "limit of 1000" in lab.run(classes(1001), status=2).process.stderr
+    assert len(lab.run(classes(2000)).summary["jobs"]) == 2000
+    assert "limit of 65000" in lab.run(classes(65_001), status=2).process.stderr
 
 
 def chain(lab, second, trigger):
