@@ -32,7 +32,7 @@ SharedBuffer::SharedBuffer(const SwitchSettings& settings, const std::vector<Fau
 bool SharedBuffer::surely_admits(std::span<const uint64_t> bytes_by_input, uint64_t queue_bytes_max) const {
   if (has_unpausable()) return false;
   uint64_t bytes_max = queue_bytes_max;
-  // A part of a split switch may have fewer inputs, and counts nothing against them.
+  // The up ports of a split switch have only its first inputs.
   for (size_t index = 0; index < std::min(inputs_.size(), bytes_by_input.size()); ++index) {
     if (inputs_[index].to_pause != 0) return false;
     bytes_max = std::max(bytes_max, inputs_[index].held_max() + bytes_by_input[index]);
