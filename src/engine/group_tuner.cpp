@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "engine/grouping.hpp"
+#include "base/knob.hpp"
 
 namespace slowlight {
 namespace {
@@ -22,7 +23,7 @@ constexpr uint64_t kHotNsMin = 50'000;
 
 // Groups of hosts are as small as is worth it, so that load moves in small parts and a group's hosts fit the
 // cache together. Switches are a small part of the work, and have only so many unless the cache needs more.
-constexpr size_t switch_groups_max(Coupling coupling) { return coupling == Coupling::kNone ? 32 : 8; }
+size_t switch_groups_max(Coupling coupling) { return coupling == Coupling::kNone ? 32 : KNOB("SLOWLIGHT_SG", 8); }
 
 // The table of distances grows with the square of the groups.
 constexpr size_t kGroupsPerStageMax = 256;
@@ -44,7 +45,8 @@ size_t groups_when_busy(Stage stage, size_t ports, unsigned threads, Coupling co
         std::min<size_t>({threads, switch_groups_max(coupling), (ports - 1) / kPortsMin + 1});
     return std::min(std::max(for_cache, for_threads), kGroupsPerStageMax);
   }
-  const size_t per_thread = std::min(ports / kPortsMin, kGroupsPerStageMax) / threads;
+  if (KNOB("SLOWLIGHT_RU", 0) != 0) return ports / kPortsMin;
+  const size_t per_thread = std::min(ports / size_t(KNOB("SLOWLIGHT_HG", 16)), kGroupsPerStageMax) / threads;
   return std::min(std::max<size_t>(per_thread, 1) * threads, ports);
 }
 
@@ -128,7 +130,7 @@ std::optional<GroupCounts> GroupTuner::review_long() {
   for (GroupId group = 0; group < grouping_.size(); ++group) {
     // Twice running, since a group also looks hot when the kernel has put its thread aside.
     const bool hot = is_hot(group);
-    counts.by_work |= hot && was_hot_[group];
+    counts.by_work |= hot && was_hot_[group] && KNOB("SLOWLIGHT_HOT", 1) != 0;
     was_hot_[group] = hot;
   }
   for (size_t stage = 0; stage < kStages; ++stage) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "supervisor/pack.hpp"
+#include "base/knob.hpp"
 
 namespace slowlight {
 namespace {
@@ -16,7 +17,7 @@ constexpr size_t ports_max(Stage stage) { return stage == Stage::kHost ? 512 : 1
 constexpr double kShareByPorts = 0.2;
 
 // Load moves between threads by whole units, so each thread needs a few racks' worth.
-constexpr double kRacksPerThreadMin = 3.5;
+const double kRacksPerThreadMin = KNOB("SLOWLIGHT_RU", 3.5);
 
 // A little less than what makes the tuner call a group hot.
 constexpr double kThreadSharesMax = 1.3;

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "supervisor/host.hpp"
+#include "base/knob.hpp"
 
 namespace slowlight::supervisor {
 namespace {
@@ -16,7 +17,7 @@ namespace {
 constexpr size_t kUsualHosts = 16;
 
 // With so many racks for each thread, the engine keeps racks whole.
-constexpr double kRacksPerThreadMin = 3.5;
+const double kRacksPerThreadMin = KNOB("SLOWLIGHT_RU", 3.5);
 
 size_t whole_racks(const Topology& topology, size_t hosts_min) {
   const size_t rack = topology.fat_tree() ? topology.fat_tree()->hosts_per_rack : kUsualHosts;
@@ -40,7 +41,7 @@ size_t pack_number(const Experiment& experiment, const Topology& topology, HostI
   if (const auto large = large_pack_hosts(topology, count, threads)) return rank / *large;
   const size_t racks = whole_racks(topology, kUsualHosts);
   if (racks <= contract::kPackHostsMax && are_enough(count, racks, threads)) return host / racks;
-  const size_t groups = std::max<size_t>(count / kUsualHosts / threads, 1) * threads;
+  const size_t groups = std::max<size_t>(count / size_t(KNOB("SLOWLIGHT_HG", 16)) / threads, 1) * threads;
   return (2 * rank + 1) * groups / (2 * count);
 }
 
