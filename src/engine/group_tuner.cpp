@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "engine/grouping.hpp"
+#include "supervisor/pack.hpp"
 
 namespace slowlight {
 namespace {
@@ -44,7 +45,8 @@ size_t groups_when_busy(Stage stage, size_t ports, unsigned threads, Coupling co
         std::min<size_t>({threads, switch_groups_max(coupling), (ports - 1) / kPortsMin + 1});
     return std::min(std::max(for_cache, for_threads), kGroupsPerStageMax);
   }
-  const size_t per_thread = std::min(ports / kPortsMin, kGroupsPerStageMax) / threads;
+  const size_t per_thread =
+      std::min(supervisor::packs_per_thread(ports, threads), kGroupsPerStageMax / threads);
   return std::min(std::max<size_t>(per_thread, 1) * threads, ports);
 }
 

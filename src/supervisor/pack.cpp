@@ -40,11 +40,16 @@ size_t pack_number(const Experiment& experiment, const Topology& topology, HostI
   if (const auto large = large_pack_hosts(topology, count, threads)) return rank / *large;
   const size_t racks = whole_racks(topology, kUsualHosts);
   if (racks <= contract::kPackHostsMax && are_enough(count, racks, threads)) return host / racks;
-  const size_t groups = std::max<size_t>(count / kUsualHosts / threads, 1) * threads;
+  const size_t groups = packs_per_thread(count, threads) * threads;
   return (2 * rank + 1) * groups / (2 * count);
 }
 
 }  // namespace
+
+size_t packs_per_thread(size_t hosts, unsigned threads) {
+  const size_t each = hosts / threads;
+  return each < kUsualHosts ? 1 : std::max<size_t>(each / kUsualHosts, 2);
+}
 
 std::optional<size_t> large_pack_hosts(const Topology& topology, size_t hosts, unsigned threads) {
   const size_t large = whole_racks(topology, 2 * kUsualHosts);

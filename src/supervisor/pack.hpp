@@ -48,6 +48,10 @@ struct alignas(64) Pack {
 // hosts to spare, the engine's groups have this many, twice the usual, and hold a large pack whole.
 std::optional<size_t> large_pack_hosts(const Topology& topology, size_t hosts, unsigned threads);
 
+// Otherwise, how many packs and groups each thread has. With only one, no load could move between threads
+// without cutting a pack, so there are two even if they are half the usual size.
+size_t packs_per_thread(size_t hosts, unsigned threads);
+
 // The packs in which `hosts` start, as ascending indices into it.
 std::vector<std::vector<size_t>> plan_packs(const Experiment& experiment, const Topology& topology,
                                             std::span<const HostId> hosts, unsigned threads);
