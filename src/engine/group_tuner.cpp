@@ -7,6 +7,7 @@
 
 #include "engine/grouping.hpp"
 #include "supervisor/pack.hpp"
+#include "base/knob.hpp"
 
 namespace slowlight {
 namespace {
@@ -120,7 +121,7 @@ bool GroupTuner::is_hot(uint32_t group) const {
   const size_t sharers = std::min<size_t>(threads_, load.wanted_max);
   uint64_t all_ns = load.long_ns;
   if (grouping_.coupling() == Coupling::kNone) all_ns = std::reduce(long_ns_.begin(), long_ns_.end());
-  return grouping_[group].elements.size() > 1 && 2 * long_ns_[group] * sharers > 3 * all_ns &&
+  return grouping_[group].elements.size() > 1 && 2 * long_ns_[group] * sharers > KNOB("SLOWLIGHT_HOT", 3) * all_ns &&
          long_ns_[group] > kHotNsMin * load.long_passes;
 }
 

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "supervisor/host.hpp"
+#include "base/knob.hpp"
 
 namespace slowlight::supervisor {
 namespace {
@@ -48,11 +49,12 @@ size_t pack_number(const Experiment& experiment, const Topology& topology, HostI
 
 size_t packs_per_thread(size_t hosts, unsigned threads) {
   const size_t each = hosts / threads;
-  return each < kUsualHosts ? 1 : std::max<size_t>(each / kUsualHosts, 2);
+  return each < KNOB("SLOWLIGHT_TWO", 16) ? 1 : std::max<size_t>(each / kUsualHosts, 2);
 }
 
 std::optional<size_t> large_pack_hosts(const Topology& topology, size_t hosts, unsigned threads) {
   const size_t large = whole_racks(topology, 2 * kUsualHosts);
+  if (KNOB("SLOWLIGHT_LARGE", 1) == 0) return std::nullopt;
   return large == 2 * kUsualHosts && are_enough(hosts, large, threads) ? std::optional(large) : std::nullopt;
 }
 
