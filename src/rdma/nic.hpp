@@ -112,6 +112,9 @@ class alignas(64) Nic final : private Services {
     void serialize(auto& archive) { archive(replies, line, of_sockets, socket_bytes); }
   };
 
+  // A query and its answer pass the data's queues and pauses, which may be why the response is late.
+  static constexpr nic_packet kUrgentReply{.kind = NIC_ACK, .priority = 6};
+
   struct Timer {
     VirtualTime time;
     uint32_t stream = 0;
@@ -220,6 +223,8 @@ class alignas(64) Nic final : private Services {
   void acknowledge(Pair& pair, uint8_t syndrome);
   Message* oldest_read(Pair& pair);
   void note_acked(Stream& stream, int64_t number);
+  void await_response(Pair& pair, uint8_t queries = 0);
+  void query_responder(Pair& pair);
   void retire(Stream& stream);
   void fail_if_unreadable(Stream& stream);
 

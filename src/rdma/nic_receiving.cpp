@@ -57,7 +57,10 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
   bus_.digest = digest_with(arrival, header_bytes, packet.payload, bus_.digest);
 
   Pair* pair = is_returned ? sender_of_returned(packet) : find_pair(header.pair);
-  if (!pair || pair->requests.id == Stream::kClosed) return DropReason::kPortClosed;
+  const bool is_reply = header.operation >= Operation::kAcknowledge;
+  // A program may close a pair whose work is complete, and cannot know that replies are still under way.
+  if (!pair || pair->requests.id == Stream::kClosed)
+    return is_reply ? std::nullopt : std::optional(DropReason::kPortClosed);
   if (pair->settings.is_datagram != (header.operation == Operation::kDatagram))
     return DropReason::kPortClosed;
   if (pair->settings.is_datagram) return take_datagram(*pair, packet);
@@ -67,7 +70,7 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
   device.in.flags = header.wants_ack * NIC_WANTS_ACK | is_marked * NIC_MARKED | is_trimmed * NIC_TRIMMED |
                     is_returned * NIC_RETURNED;
   device.payload_bytes = header.payload_bytes;
-  if (header.operation >= Operation::kAcknowledge) {
+  if (is_reply) {
     take_reply(*pair, header);
   } else if (is_response(header.operation) && !is_extended()) {
     take_roce_response(*pair, packet);
@@ -81,6 +84,7 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
     offered_ = is_trimmed ? nullptr : &packet;
     show(stream, NIC_DATA, packet.number);
     offered_ = nullptr;
+    if (&stream != &pair->requests && !is_returned) await_response(*pair);
   }
   return std::nullopt;
 }
@@ -106,6 +110,13 @@ void Nic::take_reply(Pair& pair, const Header& header) {
     if (pair.responses && !is_extended())
       show(*pair.responses, NIC_CNP, 0);  // RoCE's is about the whole pair
     return show(stream, NIC_CNP, 0);
+  }
+  if (header.operation == Operation::kAcknowledge && header.syndrome == kStillResponding)
+    return await_response(pair);
+  if (header.operation == Operation::kAcknowledge && header.syndrome == kQuery) {
+    if (pair.responses && !pair.responses->messages.empty())
+      send_reply(stream, kUrgentReply, kStillResponding);
+    return;
   }
   const bool is_own = header.operation == Operation::kOwn, is_ack = is_own || header.syndrome < kNotReady;
   const uint32_t first_psn = header.is_about_responses ? 0 : pair.settings.send_psn;

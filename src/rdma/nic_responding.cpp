@@ -124,10 +124,10 @@ void Nic::respond(Pair& pair, const Header& header, int64_t request) {
                     .is_repeated = request < pair.requests.delivered,
                     .messages_done = pair.messages_done,
                     .request = request}};
+  response.pieces = {memory_of(header)};
   if (header.operation == Operation::kRead) {
     response.length = header.length;
     response.content = Content(header.length);
-    response.pieces = {memory_of(header)};
   } else {
     const AtomicResult* result = std::ranges::lower_bound(pair.atomics, request, {}, &AtomicResult::request);
     if (result == pair.atomics.end() || result->request != request) return;

@@ -116,7 +116,7 @@ uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
       .is_last = is_last,
       .has_immediate = is_last && message.has_immediate(),
       .is_solicited = is_last && message.flags & PostSend::kSolicited,
-      .wants_ack = !is_roce_response && (is_last || packet.flags & NIC_WANTS_ACK),
+      .wants_ack = !is_roce_response && (is_last || next == stream.posted || packet.flags & NIC_WANTS_ACK),
       .pair = pair.settings.peer_pair & kNumberMask,
       .psn = static_cast<uint32_t>(number + (is_roce_response
                                                  ? pair.settings.receive_psn + message.request - message.first
@@ -217,6 +217,27 @@ void Nic::note_acked(Stream& stream, int64_t number) {
   stream.timeouts = stream.refusals = 0;
   if (stream.is_known) transport_.connection(stream.id).acked = number;
   retire(stream);
+  if (pair.reads != 0 && &stream == &pair.requests && is_extended()) await_response(pair);
+}
+
+// In the extended format a transport is done with a read or an atomic once that is acknowledged, and the
+// responder's may take any time. So after each timeout of silence the NIC asks if a response is still to
+// come.
+void Nic::await_response(Pair& pair, uint8_t queries) {
+  Stream& stream = pair.requests;
+  const Message* read = oldest_read(pair);
+  const std::optional<Duration> timeout = pair.timeout();
+  stream.query_at = read && read->end <= stream.acked && timeout ? now_ + *timeout : kNever;
+  stream.queries = queries;
+  touch(stream);
+}
+
+void Nic::query_responder(Pair& pair) {
+  Stream& stream = pair.requests;
+  stream.query_at = kNever;
+  if (stream.queries > pair.settings.retries) return doom(pair, {.of_request = Status::kRetriesExceeded});
+  send_reply(stream, kUrgentReply, kQuery);
+  await_response(pair, stream.queries + 1);
 }
 
 void Nic::retire(Stream& stream) {

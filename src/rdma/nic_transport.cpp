@@ -39,9 +39,7 @@ void Nic::close(Stream& stream) {
 void Nic::describe(const Stream& stream) {
   const Pair& pair = stream.pair;
   nic_connection& seen = transport_.connection(stream.id);
-  constexpr uint8_t kUsualTimeout = 14;  // for a pair that only responds, and so has been given none
-  const uint8_t timeout = pair.settings.state == State::kReadyToSend ? pair.settings.timeout : kUsualTimeout;
-  seen.timeout = timeout == 0 ? NIC_NEVER : to_ps(4096ns) << timeout % 32;
+  seen.timeout = to_ps(pair.timeout().value_or(Duration{NIC_NEVER}));
   seen.rate = (pair.lane == kInnerLane ? bus_.common.internal_rate : rate_).bits_per_second;
   seen.id = stream.id;
   seen.peer_address = pair.settings.peer_address;
@@ -114,6 +112,7 @@ void Nic::take_turn(Stream& stream) {
 }
 
 void Nic::fire(Stream& stream) {
+  if (stream.query_at <= now_) return query_responder(stream.pair);
   if (std::exchange(stream.resume_at, kNever) != kNever) {
     transport_.device().in = {};
     return show(stream, NIC_RESEND, stream.acked);

@@ -56,11 +56,12 @@ struct StreamFields {
 
   VirtualTime send_at = kNever, timer_at = kNever;  // as its transport last set them
   VirtualTime resume_at = kNever;                   // while the peer is not ready
+  VirtualTime query_at = kNever;                    // see Nic::await_response()
   VirtualTime armed_at[2] = {kNever, kNever};  // by Deadline: of its one live entry among the NIC's timers
   uint32_t id = kClosed;
   bool is_in_line = false;
-  bool is_known = false;               // to the transport
-  uint8_t timeouts = 0, refusals = 0;  // since the last progress
+  bool is_known = false;                            // to the transport
+  uint8_t timeouts = 0, refusals = 0, queries = 0;  // since the last progress
 
   // Numbers of packets.
   int64_t delivered = 0;
@@ -95,7 +96,7 @@ struct Stream : StreamFields {
                                      &Message::end);
   }
   VirtualTime time_of(Deadline deadline) const {
-    if (deadline == kTimer) return resume_at != kNever ? resume_at : timer_at;
+    if (deadline == kTimer) return std::min(query_at, resume_at != kNever ? resume_at : timer_at);
     return resume_at != kNever || is_in_line ? kNever : send_at;
   }
   void serialize(auto& archive) { archive(as_bytes<StreamFields>(*this), messages, early, early_bits); }
@@ -158,6 +159,12 @@ struct Pair : PairFields {
 
   // RoCE's acknowledgements must not overtake responses. The last that has to wait: its syndrome, and packet.
   std::optional<std::pair<uint8_t, int64_t>> held_reply;
+
+  std::optional<Duration> timeout() const {
+    constexpr uint8_t kUsual = 14;  // for a pair that only responds, and so has been given none
+    const uint8_t power = settings.state == State::kReadyToSend ? settings.timeout : kUsual;
+    return power == 0 ? std::nullopt : std::optional(Duration{to_ps(4096ns) << power % 32});
+  }
 
   void serialize(auto& archive) {
     bool responds = responses != nullptr;

@@ -44,7 +44,7 @@ enum {
 
 // Flags of a packet.
 enum {
-  NIC_WANTS_ACK = 1,  // the NIC sets it on the last packet of each message
+  NIC_WANTS_ACK = 1,  // the NIC sets it on the last packet of each message, and the last before `posted`
   // Of one that leaves.
   NIC_ECN_CAPABLE = 2,
   NIC_MAY_TRIM = 4,  // data in the extended format

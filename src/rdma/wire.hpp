@@ -41,6 +41,8 @@ constexpr bool is_response(Operation operation) {
 enum Syndrome : uint8_t {
   kAccepted = 0x1f,
   kNotReady = 0x20,
+  kQuery = 0x40,  // this and the next are the extended format's, in a range that InfiniBand reserves
+  kStillResponding,
   kOutOfSequence = 0x60,
   kInvalidRequest,
   kNoAccess,
