@@ -16,6 +16,7 @@ class Case:
 
 REFERENCE = "examples/fattree-4096.yaml"
 TCP = '[{hosts: all, run: [tcp, "{index}", "{flows}"]}]'
+HPCC = '[{hosts: all, run: [hpcc, "{index}", "{flows}", --payload, 4000]}]'
 PFC = {"switch.port_buffer": "null", "switch.shared_buffer": "{size: 32MB, alpha: 0.125}",
        "switch.pfc": "{priorities: all}"}
 
@@ -56,6 +57,9 @@ CASES = {
     "shared-10ms": Case("a tenth of the reference, with 32 hosts to a process", REFERENCE,
                         cut("10ms", host__per_process="32")),
     "pfc-10ms": Case("a tenth of the reference, with a shared buffer and PFC", REFERENCE, cut("10ms") | PFC),
+    "hpcc-2ms": Case("2 ms of the reference, played by `hpcc` with telemetry and PFC", REFERENCE,
+                     PFC | cut("2ms", programs=HPCC, switch__routing="ecmp", switch__telemetry="true",
+                               switch__pfc="{priorities: [3]}"), payload_bytes=4000),
     "polling": Case("2 ms of the reference, with guests that never sleep", REFERENCE,
                     cut("2ms", programs='[{hosts: all, run: [transport, "{index}", "{flows}", --spin, 1]}]')),
     "hadoop": Case("smaller flows at 70% load", REFERENCE,

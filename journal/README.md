@@ -124,6 +124,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Where sparse runs, PFC and `verify` spend their time](sparse-work.md)
 - [Memory that does not grow](memory.md)
 - [What the fixes of models 3 and 4 cost](costs-of-the-fixes.md)
+- [The speed of earlier builds, and 0.2.0 against model 7](speed-of-earlier-builds.md)
 - [The speed of 0.1.0, run by run](speed-of-0.1.0.md)
 - [Planning jobs, and sizes whose strides differ](planning-jobs.md)
 - [Scaling figures of model 2 and of 0.1.0](scaling-of-model-2.md)

@@ -1,6 +1,6 @@
 # What the fixes of models 3 and 4 cost
 
-Those fixes were made with no regard to speed, so afterwards b3740db was timed against 682950d. [The manual](../docs/performance.md#method) has the
+Those fixes were made with no regard to speed, so afterwards b3740db was timed against 682950d. [Another entry](speed-of-earlier-builds.md#method) has the
 machine, the commands and the ratios. A round ran all cases with one build, and the rounds alternated. Later 30ee8aa, of model 5, was timed likewise on three of the cases.
 
 ## The single runs
