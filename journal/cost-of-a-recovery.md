@@ -61,3 +61,16 @@ kills every 5 s left 46 and 48%, against 57% for 19270d4, and notices 84% agains
 
 A slow worker was replaced after three epochs, at a loss of about 3.5 s. Such runs made 29.7 and 29.3 virtual ms in 30 s, and a calm one between them 27.3.
 An earlier pair of 45 s, the first of them beside a build, gave 20.7 and 42.1.
+
+## On 32 quiet cores
+
+da4c4ed2 alternated with b8686d2, with its guests and seed 30871. `bench/recovery.py` killed one of four local workers 25, 29 and 33 s into the reference.
+
+| | b8686d2 | da4c4ed2 |
+|---|---|---|
+| From the kill to new progress, s | 6.6, 3.9, 1.3 | 3.3, 1.1, 2.3 |
+| Of which restore, s | 0.90, 0.87, 0.90 | 0.80, 0.80, 0.74 |
+| Checkpoints' pauses | 0.9, 1.0, 1.1% | 2.6, 2.7, 2.6% |
+
+The replay is shorter, since checkpoints come three times as often. The other 1.1 to 1.2 s hardly changed, so three times quicker now needs a cheaper restore.
+With `--local 4 --threads 2`, runs of 50 s kept 82, 76 and 68% under a kill every 10 s, and 73, 77 and 78% every 5 s. Why the rarer kills cost no less is not traced; such a run has only four of them.

@@ -93,16 +93,16 @@ Noticed, and left alone:
 
 ## Machines that keep failing
 
-Busy single runs of 20 to 120 s. [The note](cost-of-a-recovery.md) has them.
+Busy single runs of 20 to 120 s, but for the quiet ones. [The note](cost-of-a-recovery.md) has them.
 
 | Target | Result |
 |---|---|
 | A kill every 60; 10; 5 s: 93; 70; 50% | Met: 94; 89; 71 and 74% |
-| With `--local 4 --threads 2`, every 10; 5 s: 85; 70% | With one thread each, **81**; 76% |
+| With `--local 4 --threads 2`, every 10; 5 s: 85; 70% | Quiet: **missed,** with 68 to 82%; met, with 73 to 78% |
 | A kill every 2 s finishes | Met |
 | Silence every 30 s, 55%; notice every 5 s, 80% | 55%; 94% |
-| From a kill to progress, 3× quicker | Not measured on the reference. **Missed** for Linux's stack, where replaying the lost part alone would give 1.7× at best (computed). |
-| Checkpoints at most 4% | 2.1% on 512 hosts. The profile of the reference suggests 5% of its CPU. |
+| From a kill to progress, 3× quicker | **Missed** on the reference, quiet: 1.7× (medians of 2.3 and 3.9 s). **Missed** for Linux's stack, where replaying the lost part alone would give 1.7× at best (computed). |
+| Checkpoints at most 4% | Their pauses take 2.6% of the reference on four workers, quiet. A profile on one suggests 5% of the CPU. |
 | A worker at a quarter of its speed: within 20% | It gives way after 3.5 s are lost, in runs of 25 to 45 s |
 | Eight losses of 256, in 99% of draws | 99.5%, with scripted workers |
 | The standby makes progress within twice the timeout | Met: 1.8 to 7.3 s with a timeout of 4 s. 16,000 simulated schedules broke no rule. |
