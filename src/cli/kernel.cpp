@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <set>
+#include <utility>
 
 #include "cli/command.hpp"
 #include "cluster/inputs/experiment_source.hpp"
@@ -20,6 +21,12 @@ int build_kernels(const KernelOptions& options) {
   std::vector<std::vector<std::string>> choices;
   for (const std::string& variant : source.variants()) choices.emplace_back(1, "variant=" + variant);
   if (choices.empty()) choices.emplace_back();
+  if (const auto scenarios = source.scenarios(); !scenarios.empty()) {
+    for (const std::vector<std::string>& variant : std::exchange(choices, {})) {
+      for (const auto& scenario : scenarios)
+        choices.emplace_back(variant).push_back("scenario=" + scenario.name);
+    }
+  }
   std::set<std::string> listed;
   for (std::vector<std::string>& overrides : choices) {
     overrides.insert(overrides.end(), options.overrides.begin(), options.overrides.end());

@@ -23,8 +23,8 @@ Action define(CLI::App& parser) {
   add_experiment_options(parser, options->experiment);
   parser
       .add_option("--vary", options->varied,
-                  "A setting and its values, or a range such as 1..30; may be repeated. All variants run, "
-                  "unless one is --set")
+                  "A setting and its values, or a range such as 1..30; may be repeated. All variants and "
+                  "scenarios run, unless one is --set")
       ->type_name("KEY=V1,V2...")
       ->allow_extra_args(false);
   parser

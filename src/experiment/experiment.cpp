@@ -15,26 +15,34 @@
 namespace slowlight {
 namespace {
 
-// Lays the chosen variant over the file. The resolved experiment keeps only its name.
-void apply_variant(Document& document) {
+// Lays the chosen variant or scenario, as `kind` says, over the file. The resolved experiment keeps only its
+// name.
+void apply_chosen(Document& document, const std::string& kind) {
   const Setting root(document);
+  const std::string plural = kind + 's';
   std::vector<std::string_view> names;
-  for (const Setting& variant : root["variants"].entries()) {
-    variant.entries();  // must be a map
-    names.push_back(variant.key());
+  for (const Setting& choice : root[plural].entries()) {
+    for (const Setting& change : choice.entries()) {
+      if (change.key().starts_with("scenario") || (kind == "scenario" && change.key().starts_with("variant")))
+        change.fail("cannot be given inside a {}.\nMove it to the top of the file.", kind);
+    }
+    names.push_back(choice.key());
   }
-  Document& variants = document.entry("variants");
-  if (!root["variant"]) {
-    variants = {.key = "variants"};
+  Document& choices = document.entry(plural);
+  if (!root[kind]) {
+    choices = {.key = plural};
     return;
   }
   if (names.empty())
-    root["variant"].fail("is {}, but the file has no variants.\nAdd it under variants.",
-                         quoted_text(root["variant"].text()));
-  const std::string name(names[root["variant"].index_among(names)]);
-  const Document changes = variants.entry(name);
-  variants.children = {Document{.kind = Document::Kind::kMap, .key = name, .is_read = true}};
-  for (const Document& change : changes.children) overlay(document.entry(change.key), change);
+    root[kind].fail("is {0}, but the file has no {1}.\nAdd it under {1}.", quoted_text(root[kind].text()),
+                    plural);
+  const std::string name(names[root[kind].index_among(names)]);
+  const Document changes = choices.entry(name);
+  choices.children = {Document{.kind = Document::Kind::kMap, .key = name, .is_read = true}};
+  for (const Document& change : changes.children) {
+    const bool is_for_sweeps = kind == "scenario" && change.key == "vary";
+    if (!is_for_sweeps) overlay(document.entry(change.key), change);
+  }
 }
 
 // Whether any text in here, in any variant, has the placeholder. Without quotes, YAML reads {name} as a map.
@@ -53,19 +61,21 @@ bool any_variant_mentions(const Document& variants, const Document& programs, co
          (mentions(programs, name) && std::ranges::any_of(variants.children, inherits));
 }
 
-// The file, then its variant, then each --set. Returns the vars that the variant or a --set gave a value, but
-// for those that another variant, or a program that a --set replaced, may need.
+// The file, then its variant, its scenario and each --set. Returns the vars that one of those gave a value,
+// but for those that another variant or scenario, or a program that a --set replaced, may need.
 std::vector<std::string> apply_changes(Document& document, const std::vector<std::string>& overrides) {
   const auto picks_variant = [](std::string_view assignment) {
-    return trim(assignment).starts_with("variant");
+    return trim(assignment).starts_with("variant") || trim(assignment).starts_with("scenario");
   };
   for (const std::string& assignment : overrides) {
     if (picks_variant(assignment)) apply_override(document, assignment);
   }
   const Document variants = document.entry("variants");
+  const Document scenarios = document.entry("scenarios");
   const Document programs = Document(document).entry("programs");
   auto declared = read_vars(Setting(document)["vars"]);
-  apply_variant(document);
+  apply_chosen(document, "variant");
+  apply_chosen(document, "scenario");
   for (const auto& [name, value] : read_vars(Setting(document)["vars"])) {
     if (mentions(document.entry("programs"), name)) declared[name] = value;
   }
@@ -75,7 +85,8 @@ std::vector<std::string> apply_changes(Document& document, const std::vector<std
   std::vector<std::string> added;
   for (const auto& [name, value] : read_vars(Setting(document)["vars"])) {
     const auto old = declared.find(name);
-    if ((old == declared.end() || old->second != value) && !any_variant_mentions(variants, programs, name))
+    if ((old == declared.end() || old->second != value) && !any_variant_mentions(variants, programs, name) &&
+        !any_variant_mentions(scenarios, programs, name))
       added.push_back(name);
   }
   return added;
@@ -151,9 +162,9 @@ Experiment resolve_experiment(Document& document, const Path& file,
                               const std::vector<std::string>& overrides) {
   const Setting root(document);
   const std::vector<std::string> added_vars = apply_changes(document, overrides);
-  root.allow_keys({"seed", "stop", "dilation", "sync", "topology", "switch", "host", "programs", "vars",
-                   "variants", "variant", "traffic", "trace", "faults", "measure", "show", "folder",
-                   "program_hashes"});
+  root.allow_keys({"seed",     "stop",   "dilation", "sync",    "topology",  "switch",        "host",
+                   "programs", "vars",   "variants", "variant", "scenarios", "scenario",      "traffic",
+                   "trace",    "faults", "measure",  "show",    "folder",    "program_hashes"});
   document.entry("program_hashes") = {.key = "program_hashes"};  // an earlier run's record
 
   Experiment experiment;

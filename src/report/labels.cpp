@@ -16,7 +16,8 @@ constexpr size_t kCompanionsMax = 2;
 
 bool is_fault(const std::string& key) { return key == "faults" || key.starts_with("faults."); }
 bool is_load(const std::string& key) { return key.starts_with("traffic.") && key.ends_with(".load"); }
-bool is_given_name(const std::string& key) { return key == "variant" || key.starts_with("vars."); }
+bool is_overlay(const std::string& key) { return key == "variant" || key == "scenario"; }
+bool is_given_name(const std::string& key) { return is_overlay(key) || key.starts_with("vars."); }
 
 bool is_command(const std::string& key) {
   static const std::regex kCommand("programs(\\.[0-9]+)?\\.run");
@@ -42,7 +43,7 @@ void flatten(const YAML::Node& node, const std::string& key, RunSettings& settin
 
 std::string text_of(const std::string& key, const std::string& value) {
   if (is_fault(key) && value.empty()) return key == "faults.0" ? "no fault" : "no further fault";
-  const bool speaks_for_itself = key == "variant" || key == kRunKey || is_fault(key) || is_command(key);
+  const bool speaks_for_itself = is_overlay(key) || key == kRunKey || is_fault(key) || is_command(key);
   return speaks_for_itself && !value.empty() ? value : key + '=' + (value.empty() ? "none" : value);
 }
 
@@ -98,7 +99,7 @@ std::vector<std::pair<std::string, Division>> candidates_among(std::vector<RunSe
 }  // namespace
 
 RunSettings settings_in(const YAML::Node& experiment) {
-  RunSettings settings{{"variant", ""}};
+  RunSettings settings{{"variant", ""}, {"scenario", ""}};
   flatten(experiment, "", settings);
   settings.erase("seed");
   settings.erase("folder");

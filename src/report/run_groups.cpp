@@ -24,6 +24,7 @@ struct Pool {
     return !is_aborted && !run.is_aborted && identity.has_settings_of(run.identity) &&
            !identity.first_conflict(run.identity) && !seeds.contains(run.identity.seed) &&
            settings.at("variant") == run.settings.at("variant") &&
+           settings.at("scenario") == run.settings.at("scenario") &&
            settings.at(kStatusKey) == run.settings.at(kStatusKey);
   }
 

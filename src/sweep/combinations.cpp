@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "cluster/store/stored.hpp"
+#include "experiment/document.hpp"
 #include "experiment/overrides.hpp"
 
 namespace slowlight {
@@ -64,6 +65,12 @@ std::vector<std::string> split_values(const std::string& assignment) {
 
 std::string key_of(const std::string& assignment) { return assignment.substr(0, assignment.find('=')); }
 
+std::string scenario_in(const std::string& assignment) {
+  Document root;
+  apply_override(root, assignment);
+  return root.entry("scenario").text;
+}
+
 // Readable, safe in a shell, and the same at every start.
 std::string folder_name(const std::vector<std::string>& assignments) {
   const std::string whole = fmt::format("{}", fmt::join(assignments, ","));
@@ -74,46 +81,103 @@ std::string folder_name(const std::vector<std::string>& assignments) {
   return name == whole ? name : fmt::format("{}-{:08x}", name, checksum(whole) >> 32);
 }
 
+void add_axis(Combinations& all, const std::string& key, const std::vector<std::string>& values) {
+  check_count(all.count *= values.size());
+  all.keys.push_back(key);
+  auto& axis = all.axes.emplace_back();
+  for (const std::string& value : values) axis.push_back({value});
+}
+
+// Gives each scenario a step for every combination of its own `vary`. What the command line gives wins.
+void vary_within_scenarios(Combinations& all, const std::vector<ExperimentSource::Scenario>& scenarios,
+                           const std::set<std::string>& given) {
+  const size_t place = std::ranges::find(all.keys, "scenario") - all.keys.begin();
+  if (place == all.keys.size()) return;
+  std::vector<std::string> keys;
+  std::vector<Combinations::Step> steps;
+  for (const Combinations::Step& chosen : all.axes[place]) {
+    const std::string name =
+        all.named_keys.contains("scenario") ? chosen[0] : scenario_in("scenario=" + chosen[0]);
+    const auto scenario = std::ranges::find(scenarios, name, &ExperimentSource::Scenario::name);
+    Combinations own;
+    for (const std::string& varied :
+         scenario == scenarios.end() ? std::vector<std::string>() : scenario->varied) {
+      if (given.contains(key_of(varied))) continue;
+      add_axis(own, key_of(varied), split_values(varied));
+      if (std::ranges::count(keys, own.keys.back()) == 0) keys.push_back(own.keys.back());
+    }
+    check_count(steps.size() + own.count);
+    for (size_t index = 0; index < own.count; ++index) {
+      const Combination run = own.at(index);
+      Combinations::Step& step = steps.emplace_back(chosen);
+      for (const std::string& key : keys) {
+        const size_t found = std::ranges::find(own.keys, key) - own.keys.begin();
+        step.push_back(found < run.values.size() ? run.values[found] : "");
+      }
+    }
+  }
+  for (Combinations::Step& step : steps) step.resize(1 + keys.size());
+  check_count(all.count = all.count / all.axes[place].size() * steps.size());
+  all.keys.insert(all.keys.begin() + place + 1, keys.begin(), keys.end());
+  all.axes[place] = std::move(steps);
+}
+
 }  // namespace
 
 Combinations combine(const ExperimentSource& source, const std::vector<std::string>& overrides,
                      const std::vector<std::string>& varied) {
-  std::set<std::string> fixed;
-  for (const std::string& assignment : overrides) fixed.insert(key_of(assignment));
-  const bool names_variant = fixed.contains("variant") || std::ranges::count(varied, "variant", key_of) > 0;
-  Combinations all{.overrides = overrides};
-  if (const auto variants = source.variants(); !variants.empty() && !names_variant) {
-    all.varies_all_variants = true;
-    all.keys.emplace_back("variant");
-    all.count = all.values.emplace_back(variants.begin(), variants.end()).size();
+  const auto scenarios = source.scenarios();
+  std::vector<std::string> scenario_names;
+  std::ranges::transform(scenarios, std::back_inserter(scenario_names), &ExperimentSource::Scenario::name);
+  Combinations all;
+  std::set<std::string> given;
+  for (const std::string& assignment : overrides) {
+    given.insert(key_of(assignment));
+    const bool is_scenario = key_of(assignment) == "scenario";
+    if (is_scenario) scenario_names.clear();
+    if (is_scenario && !scenario_in(assignment).empty()) {
+      scenario_names.push_back(scenario_in(assignment));  // it stays a key, since it may vary others
+    } else {
+      all.overrides.push_back(assignment);
+    }
   }
-  if (varied.empty() && !all.varies_all_variants)
+  const auto add_names = [&](const char* key, const std::vector<std::string>& names) {
+    if (names.empty() || std::ranges::count(varied, key, key_of) > 0) return;
+    all.named_keys.insert(key);
+    add_axis(all, key, names);
+  };
+  add_names("scenario", scenario_names);
+  if (!given.contains("variant")) add_names("variant", source.variants());
+  if (varied.empty() && all.keys.empty())
     throw InputError("nothing varies. Add --vary KEY=V1,V2, or variants to {}.", source.file().string());
 
   for (const std::string& assignment : varied) {
-    all.count *= all.values.emplace_back(split_values(assignment)).size();
-    if (!fixed.insert(all.keys.emplace_back(key_of(assignment))).second) {
+    add_axis(all, key_of(assignment), split_values(assignment));
+    if (!given.insert(all.keys.back()).second)
       throw InputError("{} is given twice. Either --set it or --vary it, once.", all.keys.back());
-    }
-    check_count(all.count);
   }
+  vary_within_scenarios(all, scenarios, given);
   for (size_t index = 0; index < all.count; ++index)
-    refuse_overlaps(all.at(index).overrides, overrides.size());
+    refuse_overlaps(all.at(index).overrides, all.overrides.size());
   return all;
 }
 
 Combination Combinations::at(size_t index) const {
   Combination run{.overrides = overrides};
+  size_t stride = count;
+  for (const std::vector<Step>& axis : axes) {
+    stride /= axis.size();
+    std::ranges::copy(axis[index / stride % axis.size()], std::back_inserter(run.values));
+  }
   std::vector<std::string> assignments;
-  for (size_t key = 0, stride = count; key < keys.size(); ++key) {
-    stride /= values[key].size();
-    run.values.push_back(values[key][index / stride % values[key].size()]);
-    assignments.push_back(keys[key] + '=' + run.values.back());
+  for (size_t key = 0; key < keys.size(); ++key) {
+    if (run.values[key].empty() && !named_keys.contains(keys[key])) continue;
+    assignments.push_back(keys[key] + '=' + run.values[key]);
+    run.overrides.push_back(named_keys.contains(keys[key])
+                                ? fmt::format("{}={:?}", keys[key], run.values[key])
+                                : assignments.back());
   }
   run.name = folder_name(assignments);
-  if (varies_all_variants)
-    assignments[0] = fmt::format("variant={:?}", run.values[0]);  // a name may be no YAML
-  run.overrides.insert(run.overrides.end(), assignments.begin(), assignments.end());
   return run;
 }
 

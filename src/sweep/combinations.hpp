@@ -1,7 +1,8 @@
-// The runs of a sweep: every combination of the varied settings, and of the file's variants unless one is
-// chosen. Each is worked out when it is asked for, so memory does not grow with their number.
+// The runs of a sweep: every combination of the varied settings, and of the file's scenarios and variants
+// unless one is chosen. Each is worked out when it is asked for, so memory does not grow with their number.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,16 +12,19 @@ namespace slowlight {
 
 struct Combination {
   std::string name;                    // of its folder
-  std::vector<std::string> values;     // one for each key
+  std::vector<std::string> values;     // one for each key; empty for one that only other scenarios vary
   std::vector<std::string> overrides;  // all that make it of the experiment's file, as KEY=VALUE
 };
 
 struct Combinations {
+  // The values of one key, or of a scenario's name and the keys that scenarios vary.
+  using Step = std::vector<std::string>;
+
   std::vector<std::string> overrides;  // that all share
   std::vector<std::string> keys;
-  std::vector<std::vector<std::string>> values;  // by key
+  std::vector<std::vector<Step>> axes;  // a run takes a step of each, which gives it a value for each key
   size_t count = 1;
-  bool varies_all_variants = false;  // as the first key, by the file's names
+  std::set<std::string> named_keys;  // whose values are names from the file, and so may be no YAML
 
   // The last key varies fastest.
   Combination at(size_t index) const;

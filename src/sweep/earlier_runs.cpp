@@ -40,7 +40,7 @@ bool never_began(const Path& folder) {
 EarlierRuns::EarlierRuns(const Path& output, const Combinations& sweep, const PinnedFiles& files)
     : output_(output), files_(files) {
   varies_places_ = std::ranges::any_of(sweep.keys, [](const std::string& key) {
-    return key == "folder" || key == "variant" || key.starts_with("show");
+    return key == "folder" || key == "variant" || key == "scenario" || key.starts_with("show");
   });
   std::set<std::string> names;
   for (const auto& entry : std::filesystem::directory_iterator(output)) {

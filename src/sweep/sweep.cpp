@@ -222,7 +222,7 @@ class Sweep {
     for (size_t index = 0; index < sweep_.count; ++index) {
       Combination run = sweep_.at(index);
       const LoadedExperiment loaded = files_->load(run.overrides);
-      if (seed_key < run.values.size()) {
+      if (seed_key < run.values.size() && !run.values[seed_key].empty()) {
         const std::string& written = run.values[seed_key];
         if (const std::string& first = seeds.emplace(loaded.experiment.seed, written).first->second;
             first != written)

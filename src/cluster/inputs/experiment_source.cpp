@@ -151,6 +151,22 @@ std::vector<std::string> ExperimentSource::variants() const {
   return names;
 }
 
+std::vector<ExperimentSource::Scenario> ExperimentSource::scenarios() const {
+  Document root = parse_document(text_, file_);
+  std::vector<Scenario> all;
+  for (const Setting& scenario : Setting(root)["scenarios"].entries()) {
+    all.push_back({scenario.key()});
+    scenario.entries();  // must be a map
+    for (const Setting& key : scenario["vary"].entries()) {
+      std::string values;
+      for (const Setting& value : key.items()) values += ',' + value.text();
+      if (values.empty()) key.fail("has no values.\nWrite a list, such as [0.3, 0.6].");
+      all.back().varied.push_back(key.key() + '=' + values.substr(1));
+    }
+  }
+  return all;
+}
+
 LoadedExperiment ExperimentSource::load(const std::vector<std::string>& overrides,
                                         InputFiles& machine) const {
   LoadedExperiment loaded{.stored = stored_, .launch_ns = launch_ns_, .file = file_};

@@ -46,6 +46,12 @@ class ExperimentSource {
   int64_t launch_ns() const { return launch_ns_; }
   std::vector<std::string> variants() const;
 
+  struct Scenario {
+    std::string name;
+    std::vector<std::string> varied;  // by a sweep, in this scenario alone: each is KEY=V1,V2...
+  };
+  std::vector<Scenario> scenarios() const;
+
   // Any thread may call it, if `machine` allows that. Throws InputError.
   LoadedExperiment load(const std::vector<std::string>& overrides,
                         InputFiles& machine = InputFiles::direct()) const;
