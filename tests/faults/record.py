@@ -40,9 +40,15 @@ def rows(path):
 
 def json_lines(path):
     """A machine that loses power may leave a torn line, which can end with an inner object."""
-    lines = Path(path).read_text(errors="replace").replace("\0", "").splitlines()
-    return [json.loads(line) for line in lines
-            if line.startswith("{") and line.endswith("}") and line.count("{") == line.count("}")]
+    records = []
+    for line in Path(path).read_text(errors="replace").replace("\0", "").splitlines():
+        try:
+            if line.startswith("{") and line.endswith("}"):
+                records.append(json.loads(line))
+        except json.JSONDecodeError as error:
+            if error.pos < len(line):  # it is wrong, and not only short
+                raise
+    return records
 
 
 def read_log(path):
