@@ -42,6 +42,15 @@ std::chrono::seconds probes_after(const Fd& socket) {
   return std::chrono::seconds(seconds);
 }
 
+// The kernel's tcp_info goes on beyond the C library's.
+union TcpInfo {
+  std::array<uint32_t, 58> words{};
+  tcp_info head;
+
+  uint32_t unsent_bytes() const { return words[36]; }
+  uint32_t peers_window_bytes() const { return words[57]; }
+};
+
 // Passes a segment that ends the connection, or that echoes a TCP timestamp of ours from after `now`.
 std::array<sock_filter, 9> deaf_filter(std::optional<uint32_t> now) {
   constexpr uint32_t kFlagsOffset = 13, kOptionsOffset = 20, kEchoOffset = 28;
@@ -198,14 +207,20 @@ Stream::Health Stream::health() {
   const auto now = std::chrono::steady_clock::now();
   if (is_idle() && now < idle_until_ && !closed_) return {queued_};
   idle_at_ = kBusy;
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (closed_ || getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &info, &size) < 0 ||
+  TcpInfo whole;
+  const tcp_info& info = whole.head;
+  socklen_t size = sizeof whole;
+  if (closed_ || getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &whole, &size) < 0 ||
       info.tcpi_state != TCP_ESTABLISHED)
     return {};
-  const Health health{acknowledged(),        std::chrono::milliseconds(info.tcpi_last_ack_recv),
-                      info.tcpi_unacked > 0, info.tcpi_retransmits > 0,
-                      info.tcpi_probes > 0,  info.tcpi_retransmits > 1 || info.tcpi_probes > 1};
+  const Health health{
+      .acknowledged = acknowledged(),
+      .quiet = std::chrono::milliseconds(info.tcpi_last_ack_recv),
+      .in_flight = info.tcpi_unacked > 0,
+      .resending = info.tcpi_retransmits > 0,
+      .probing = info.tcpi_probes > 0,
+      .backing_off = info.tcpi_retransmits > 1 || info.tcpi_probes > 1,
+      .awaiting = (info.tcpi_unacked > 0 || whole.unsent_bytes() > 0) && whole.peers_window_bytes() > 0};
   if (answered_ && health.acknowledged == queued_ && preamble_.empty() && !health.in_flight &&
       !health.resending && !health.probing) {
     idle_at_ = health.acknowledged;

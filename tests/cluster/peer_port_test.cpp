@@ -1,5 +1,6 @@
 // A worker's port, over real loopback connections.
 #include <gtest/gtest.h>
+#include <netinet/tcp.h>
 
 #include <future>
 
@@ -86,6 +87,27 @@ TEST_F(PeerPort, refuses_links_of_another_incarnation) {
   EXPECT_FALSE(takes_link_of({1, 5}));
   EXPECT_FALSE(takes_link_of({2, 6}));
   EXPECT_TRUE(takes_link_of({2, 5}));
+}
+
+// A cork holds them as the machine's own firewall does: they are not in flight, and no probe has gone
+// unanswered.
+TEST_F(PeerPort, gives_up_a_link_whose_bytes_never_leave) {
+  bool is_given_up = false;
+  const auto dialer = std::make_shared<MeshLinks>(
+      io_, token_,
+      MeshLinks::Settings{{2, 5}, 1, {address_, ""}, 60s, [&](const auto&) { is_given_up = true; }});
+  std::vector<transport::PeerLink> dialed;
+  for (dialer->door().dial(0); dialed.empty(); dialed = dialer->door().take_links()) io_.run_one();
+  links_->door().take_links().at(0).stream->set_deaf(true);  // for when the kernel pulls the cork
+  transport::Stream& stream = *dialed[0].stream;
+  const int on = 1;
+  stream.watch([on](int socket) { setsockopt(socket, IPPROTO_TCP, TCP_CORK, &on, sizeof on); });
+  stream.queue("held");
+  stream.flush();
+  for (int second = 0; second < 60; ++second) dialer->tick(1s);
+  EXPECT_FALSE(is_given_up);
+  for (int second = 0; second < 2; ++second) dialer->tick(1s);
+  EXPECT_TRUE(is_given_up);
 }
 
 }  // namespace

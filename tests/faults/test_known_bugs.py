@@ -8,8 +8,6 @@ from stage import SLOWLIGHT
 
 ROOT = Path(__file__).resolve().parents[2]
 SCRIPTS = sorted(Path(__file__).with_name("known_bugs").glob("*.sh"))
-# Their set-ups depend on the machine's speed.
-TIMED = {"own-firewall-sometimes-still-stands"}
 
 
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
@@ -19,6 +17,4 @@ def test_a_known_bug(script):
                           capture_output=True, text=True, timeout=600)
     if done.returncode == 1:
         pytest.xfail(done.stdout[-300:])
-    if done.returncode == 2 and script.stem in TIMED:
-        pytest.skip("the fault could not be set up on this machine")
     assert done.returncode == 0, done.stdout + done.stderr

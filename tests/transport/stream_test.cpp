@@ -129,6 +129,17 @@ TEST(Stream, an_idle_one_still_shows_a_lost_probe_and_lost_bytes) {
   EXPECT_TRUE(accepted.health().in_flight);
 }
 
+TEST(Stream, awaits_nothing_from_a_reader_that_has_no_room) {
+  using Tcp = asio::ip::tcp;
+  asio::io_context io;
+  Tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
+  Tcp::socket dialed(io);
+  dialed.connect(acceptor.local_endpoint());
+  Stream writer{Fd(dialed.release())};
+  while (writer.flush()) writer.queue(Bytes(1 << 20, 'a'));
+  EXPECT_TRUE(soon([&] { return !writer.health().awaiting; }));
+}
+
 TEST(Stream, a_deaf_leg_hears_once_something_that_it_has_sent_since_has_arrived) {
   using Tcp = asio::ip::tcp;
   asio::io_context io;

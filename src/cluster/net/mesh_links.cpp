@@ -80,15 +80,8 @@ void MeshLinks::tick(WallDuration elapsed) {
   watches_.remove_if([&](Watch& watch) {
     // A new leg alone proves nothing: a path may carry a handshake and lose all that is larger.
     const transport::Stream::Health health = watch.stream->health();
-    const bool asking = health.resending || health.probing;
-    // Nor does one idle look: the kernel asks about bytes that its own firewall dropped only after 200 ms.
-    const bool is_idle = !asking && !health.in_flight;
-    const bool was_idle = std::exchange(watch.was_idle, is_idle);
-    if (health.acknowledged > watch.acknowledged || (is_idle && was_idle)) {
-      watch.unanswered = {};
-    } else if (asking || (!is_idle && watch.unanswered > 0s)) {
-      watch.unanswered += looked;
-    }
+    const bool is_owed = health.awaiting || health.resending || health.probing;
+    watch.unanswered = is_owed && health.acknowledged <= watch.acknowledged ? watch.unanswered + looked : 0s;
     watch.acknowledged = std::max(watch.acknowledged, health.acknowledged);
     stalled_ |= watch.unanswered >= 3 * kLookInterval;
     if (watch.unanswered <= silence_max(settings_.failure_timeout)) return false;

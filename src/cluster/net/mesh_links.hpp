@@ -1,8 +1,8 @@
 // Makes the data plane's connections for one partition, and watches them.
 //
 // A partition waits for a peer without limit, since it can't tell a slow one from a lost one. The kernel can:
-// a peer that is slow or paused still acknowledges. So a link counts as cut only when the kernel's own probes
-// or retransmissions have gone unanswered for the failure timeout.
+// a peer that is slow or paused still acknowledges, or else says that it has no room. So a link counts as cut
+// when it has owed an acknowledgement for the failure timeout, and no new byte has got through meanwhile.
 #pragma once
 
 #include <list>
@@ -55,7 +55,6 @@ class MeshLinks : public std::enable_shared_from_this<MeshLinks> {
     std::shared_ptr<transport::Stream> stream;
     uint64_t acknowledged = 0;
     WallDuration unanswered{};
-    bool was_idle = false;
   };
 
   void attempt(Dial& dial);
