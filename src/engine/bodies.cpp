@@ -23,7 +23,7 @@ void Bodies::settle(unsigned thread, Workspace& workspace) {
   for (const Packet& packet : workspace.approaching) foreign_.approaching(thread, extensions_.bare(packet));
   workspace.approaching.clear();
   for (Packet& packet : workspace.dropped) {
-    forget(packet);
+    forget(packet, workspace);
     if (packet.has(Packet::kForeignBody)) foreign_.dropped(thread, packet);
   }
   workspace.dropped.clear();
@@ -31,7 +31,9 @@ void Bodies::settle(unsigned thread, Workspace& workspace) {
 
 void Bodies::pack(const Packet& packet, Parcel& parcel) {
   parcel.packets.push_back(extensions_.bare(packet));
-  if (packet.has(Packet::kExtended)) parcel.extensions.push_back(extensions_.of(packet));
+  if (!packet.has(Packet::kExtended)) return;
+  const ExtensionSlot& slot = extensions_.of(packet);
+  parcel.extensions.push_back({Bytes(slot.head()), slot.telemetry()});
 }
 
 void Bodies::check_extensions(const Parcel& parcel) {

@@ -21,14 +21,14 @@ class Bodies {
   // For delivery. The bytes last until forget() and end_deliveries().
   supervisor::Body fetch(unsigned thread, const Packet& packet) {
     if (is_pooled(packet)) return in_pool(packet);
-    if (packet.has(Packet::kReturned)) return {extensions_.of(packet).head.data()};
+    if (packet.has(Packet::kReturned)) return {extensions_.of(packet).data()};
     return foreign_.fetch(thread, extensions_.bare(packet));
   }
   void end_deliveries(unsigned thread) { foreign_.release_fetched(thread); }
 
   // Frees the extension and a pooled body.
-  void forget(Packet& packet) {
-    if (packet.has(Packet::kExtended)) extensions_.detach(packet);
+  void forget(Packet& packet, Workspace& workspace) {
+    if (packet.has(Packet::kExtended)) extensions_.detach(packet, workspace.spare_extensions);
     if (is_pooled(packet)) hosts_.release(host_of(packet.source), packet.body);
   }
 
@@ -42,11 +42,14 @@ class Bodies {
   void pack(const Packet& packet, Parcel& parcel);
 
   // The reverse, for each of a parcel's packets. Throws Error if its extensions do not match them.
-  void unpack(const Parcel& parcel, auto&& receive) {
+  void unpack(const Parcel& parcel, Workspace& workspace, auto&& receive) {
     check_extensions(parcel);
     auto extension = parcel.extensions.begin();
     for (Packet packet : parcel.packets) {
-      if (packet.has(Packet::kExtended)) extensions_.attach(packet) = *extension++;
+      if (packet.has(Packet::kExtended)) {
+        extensions_.attach(packet, extension->head, extension->telemetry, workspace.spare_extensions);
+        ++extension;
+      }
       receive(packet);
     }
   }

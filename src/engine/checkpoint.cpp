@@ -112,7 +112,7 @@ void Engine::restore(ElementId id, ByteView bytes, PageReader& pages) {
   }
   foreign.end_adoptions(0);
   size_t queued = 0;
-  partition.bodies.unpack(chunk.parcel, [&](const Packet& packet) {
+  partition.bodies.unpack(chunk.parcel, partition.threads.front().workspace, [&](const Packet& packet) {
     if (queued == chunk.ports.size()) return partition.send(packet);
     partition.switches[id]->requeue(chunk.ports[queued++], packet);
   });

@@ -88,7 +88,8 @@ void Engine::accept(unsigned thread, const Parcel& parcel) {
   }
   ThreadState& state = partition.threads[thread];
   Outbox& outbox = state.workspace.outbox;
-  partition.bodies.unpack(parcel, [&](const Packet& packet) { outbox.push(packet, packet.time, packet.to); });
+  partition.bodies.unpack(parcel, state.workspace,
+                          [&](const Packet& packet) { outbox.push(packet, packet.time, packet.to); });
   partition.deliver(outbox.close(), state.new_mail);
 }
 

@@ -9,7 +9,8 @@ namespace {
 void move_packet(Partition& partition, Packet packet, PartitionId heir, Parcel& parcel) {
   if (heir != partition.options.self) partition.bodies.make_foreign(0, packet);
   partition.bodies.pack(packet, parcel);
-  if (packet.has(Packet::kExtended)) partition.network.extensions.detach(packet);
+  if (packet.has(Packet::kExtended))
+    partition.network.extensions.detach(packet, partition.threads.front().workspace.spare_extensions);
 }
 
 void hand_over_ports(Partition& partition, ElementId id, const Layout& next, std::span<Handover> handovers) {
@@ -47,12 +48,13 @@ void take_handover(Partition& partition, const Handover& handover) {
     heir.adopt_port(port, state);
   }
   size_t index = 0;
-  partition.bodies.unpack(handover.queued, [&](const Packet& packet) {
+  Workspace& workspace = partition.threads.front().workspace;
+  partition.bodies.unpack(handover.queued, workspace, [&](const Packet& packet) {
     partition.validate(packet);
     const auto [heir, port] = find_heir(partition, handover.queued_for.at(index++));
     heir.adopt_queued(port, packet);
   });
-  partition.bodies.unpack(handover.coming, [&](const Packet& packet) {
+  partition.bodies.unpack(handover.coming, workspace, [&](const Packet& packet) {
     partition.validate(packet);
     partition.send(packet);
   });

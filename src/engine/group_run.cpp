@@ -39,14 +39,10 @@ class GroupRun {
     for (const uint32_t slot : slots)
       prefetch_line(elements.emplace_back(partition_.switches[elements_[slot]].get()));
     const auto prefetch_first = [&](size_t i) {
-      if (i >= slots.size()) return;
-      prefetch_bytes(elements[i], sizeof(PlainSwitch));
-      extensions_.prefetch_slots(thread_.agenda.arrivals(slots[i]));
+      if (i < slots.size()) prefetch_bytes(elements[i], sizeof(PlainSwitch));
     };
     const auto prefetch_rest = [&](size_t i) {
-      if (i >= slots.size()) return;
-      elements[i]->prefetch();
-      extensions_.prefetch_heads(thread_.agenda.arrivals(slots[i]));
+      if (i < slots.size()) elements[i]->prefetch();
     };
     prefetch_first(0);
     prefetch_first(1);
@@ -67,7 +63,7 @@ class GroupRun {
         prefetch_bytes(&partition_.link_of(nic_of(host_of_element(elements_[slot]))), sizeof(HostLink));
         if (!partition_.owns_all())
           partition_.bodies.foreign().expect(thread_.number, thread_.agenda.arrivals(slot));
-        extensions_.prefetch_slots(thread_.agenda.arrivals(slot));
+        extensions_.prefetch(thread_.agenda.arrivals(slot));
       }
       for (const uint32_t slot : slots) prefetch_changed(thread_.agenda.arrivals(slot));
       for (const uint32_t slot : slots) prepare(slot);
@@ -134,7 +130,6 @@ class GroupRun {
   }
 
   void prefetch_changed(std::span<const Packet> arrivals) {
-    extensions_.prefetch_heads(arrivals);
     for (const Packet& packet : arrivals) {
       if (packet.has(kChanged) && Bodies::is_pooled(packet))
         prefetch_bytes(partition_.bodies.in_pool(packet).head, supervisor::Body::kHeadBytes);
@@ -145,7 +140,7 @@ class GroupRun {
   supervisor::Body rewrite(const Packet& packet, supervisor::Body body) {
     constexpr size_t kHeadBytes = supervisor::Body::kHeadBytes;
     const bool keeps_tail = packet.bytes > kHeadBytes && (!packet.has(Packet::kExtended) ||
-                                                          extensions_.of(packet).head.size() <= kHeadBytes);
+                                                          extensions_.of(packet).head().size() <= kHeadBytes);
     const size_t bytes = keeps_tail ? kHeadBytes : packet.bytes;
     if (rewritten_count_ == thread_.rewritten.size()) thread_.rewritten.emplace_back();
     Bytes& changed = thread_.rewritten[rewritten_count_++];
@@ -156,7 +151,7 @@ class GroupRun {
   }
 
   void end_deliveries() {
-    for (Packet& packet : thread_.delivered) partition_.bodies.forget(packet);
+    for (Packet& packet : thread_.delivered) partition_.bodies.forget(packet, workspace_);
     partition_.bodies.end_deliveries(thread_.number);
     thread_.delivered.clear();
     thread_.deliveries.clear();
@@ -219,7 +214,7 @@ void export_from(Bundles& bundles, Partition& partition, ThreadState& thread) {
     for (Packet& packet : bundle->packets()) {
       bodies.make_foreign(thread.number, packet);
       bodies.pack(packet, parcel_for(thread, partition.options.owners[packet.to.element()]));
-      bodies.forget(packet);
+      bodies.forget(packet, thread.workspace);
     }
     thread.workspace.outbox.recycle(std::exchange(bundle, nullptr));
   }

@@ -3,8 +3,6 @@
 #include <new>
 #include <utility>
 
-#include "base/prefetch.hpp"
-
 namespace slowlight {
 namespace {
 
@@ -15,64 +13,37 @@ void move_last(size_t count, std::vector<uint32_t>& from, std::vector<uint32_t>&
 
 }  // namespace
 
-Extensions::Shard& Extensions::own_shard() {
-  static std::atomic<uint32_t> threads = 0;
-  thread_local const uint32_t number = threads++;
-  return shards_[number % kShards];
-}
-
-void Extensions::refill(Shard& shard) {
-  static_assert(kPageSlots % kBatchSlots == 0);
-  const std::scoped_lock lock(surplus_.mutex);
-  if (surplus_.free.empty()) {
+void Extensions::refill(Spares& spares) {
+  const std::scoped_lock lock(mutex_);
+  if (surplus_.size() < kBatchSlots) {
     if (pages_.size() == kPagesMax) throw std::bad_alloc();
     pages_.reserve(kPagesMax);
-    pages_.push_back(std::make_unique<Slot[]>(kPageSlots));
-    for (uint32_t i = 1; i <= kPageSlots; ++i) surplus_.free.push_back(pages_.size() * kPageSlots - i);
+    const uint32_t first = pages_.size() << kPageBits;
+    pages_.emplace_back(kPageSlots);
+    for (uint32_t i = kPageSlots; i-- > 0;) surplus_.push_back(first + i);
     has_pages_ = true;
   }
-  move_last(kBatchSlots, surplus_.free, shard.free);
+  move_last(kBatchSlots, surplus_, spares);
 }
 
-Extension& Extensions::attach(Packet& packet) {
-  Shard& shard = own_shard();
-  std::unique_lock lock(shard.mutex);
-  if (shard.free.empty()) refill(shard);
-  const uint32_t index = shard.free.back();
-  shard.free.pop_back();
-  lock.unlock();
-
-  slot(index).body = std::exchange(packet.body, index);
+void Extensions::attach(Packet& packet, ByteView head, uint16_t telemetry, Spares& spares) {
+  if (spares.empty()) refill(spares);
+  const uint32_t body = std::exchange(packet.body, spares.back());
+  spares.pop_back();
   packet.flags |= Packet::kExtended;
-  return of(packet);
+  ExtensionSlot& slot = of(packet);
+  slot.body_ = body;
+  slot.bytes_ = head.size();
+  slot.telemetry_ = telemetry;
+  if (slot.bytes_ > slot.near_.size()) slot.far_.resize(slot.bytes_);
+  head.copy(slot.data(), slot.bytes_);
 }
 
-void Extensions::detach(Packet& packet) {
-  const uint32_t index = std::exchange(packet.body, handle(packet));
-  Shard& shard = own_shard();
-  const std::scoped_lock lock(shard.mutex);
-  shard.free.push_back(index);
-  if (shard.free.size() < 2 * kBatchSlots) return;
-  const std::scoped_lock surplus_lock(surplus_.mutex);
-  move_last(kBatchSlots, shard.free, surplus_.free);
-}
-
-void Extensions::prefetch_slots(std::span<const Packet> packets) {
-  if (!has_pages_) return;
-  for (const Packet& packet : packets) {
-    if (packet.has(Packet::kExtended)) prefetch_line(&slot(packet.body));
-  }
-}
-
-void Extensions::prefetch_heads(std::span<const Packet> packets) {
-  constexpr size_t kBytesMax = 256;  // beyond that it is a capture, which few ports read
-  if (!has_pages_) return;
-  for (const Packet& packet : packets) {
-    if (!packet.has(Packet::kExtended)) continue;
-    const Bytes& head = of(packet).head;
-    const size_t skew = reinterpret_cast<uintptr_t>(head.data()) % kCacheLineBytes;
-    prefetch_bytes_to_write(head.data(), skew + std::min(head.size(), kBytesMax));
-  }
+void Extensions::detach(Packet& packet, Spares& spares) {
+  spares.push_back(std::exchange(packet.body, of(packet).body_));
+  if (spares.size() < 2 * kBatchSlots) return;
+  const std::scoped_lock lock(mutex_);
+  move_last(kBatchSlots, spares, surplus_);
 }
 
 }  // namespace slowlight

@@ -6,29 +6,51 @@
 
 #include <array>
 #include <atomic>
-#include <memory>
 #include <mutex>
 #include <span>
 #include <vector>
 
+#include "base/huge_heap.hpp"
+#include "base/prefetch.hpp"
 #include "fabric/packet.hpp"
 
 namespace slowlight {
 
+// An attached Extension. Each hop finds it in another core's cache, so the usual one lies here whole: the
+// telemetry of five hops takes the first two lines, whose address the descriptor alone gives.
+class alignas(kCacheLineBytes) ExtensionSlot {
+ public:
+  ByteView head() const { return {bytes_ <= near_.size() ? near_.data() : far_.data(), bytes_}; }
+  char* data() { return const_cast<char*>(head().data()); }
+  uint16_t telemetry() const { return telemetry_; }
+
+ private:
+  friend class Extensions;
+
+  uint32_t body_ = 0;
+  uint16_t bytes_ = 0;
+  uint16_t telemetry_ = 0;
+  std::array<char, 3 * kCacheLineBytes - 8 - sizeof(Bytes)> near_{};
+  Bytes far_;  // for a longer head
+};
+
 class Extensions {
  public:
-  // Sets kExtended. The extension still holds what an earlier packet left in it.
-  Extension& attach(Packet& packet);
+  // The free slots that one thread keeps, so that it takes no lock and reuses what is in its cache.
+  using Spares = std::vector<uint32_t>;
+
+  // Sets kExtended. The next two arguments are the fields of an Extension.
+  void attach(Packet& packet, ByteView head, uint16_t telemetry, Spares& spares);
 
   // Undoes attach(), but for the flag.
-  void detach(Packet& packet);
+  void detach(Packet& packet, Spares& spares);
 
-  Extension& of(const Packet& packet) { return slot(packet.body).extension; }
+  ExtensionSlot& of(const Packet& packet) {
+    return pages_[packet.body >> kPageBits][packet.body & kPageMask];
+  }
 
   // Where any packet's true body handle is.
-  uint32_t& handle(Packet& packet) {
-    return packet.has(Packet::kExtended) ? slot(packet.body).body : packet.body;
-  }
+  uint32_t& handle(Packet& packet) { return packet.has(Packet::kExtended) ? of(packet).body_ : packet.body; }
 
   // Any packet as it is seen outside the fabric: with its true body handle.
   Packet bare(Packet packet) {
@@ -36,35 +58,28 @@ class Extensions {
     return packet;
   }
 
-  // An extension was last touched by another core. Its bytes can be prefetched only once its slot has come.
-  void prefetch_slots(std::span<const Packet> packets);
-  void prefetch_heads(std::span<const Packet> packets);
+  // For any packets.
+  void prefetch(const Packet& packet) {
+    if (packet.has(Packet::kExtended)) prefetch_bytes_to_write(&of(packet), 2 * kCacheLineBytes);
+  }
+  void prefetch(std::span<const Packet> packets) {
+    if (!has_pages_.load(std::memory_order_relaxed)) return;
+    for (const Packet& packet : packets) prefetch(packet);
+  }
 
  private:
-  static constexpr uint32_t kShards = 64;
-  static constexpr uint32_t kPageSlots = 4096;
-  static constexpr uint32_t kPagesMax = 1 << 20;  // as many as an index can name
-  static constexpr uint32_t kBatchSlots = 1024;
+  static constexpr uint32_t kPageSlots = kHugeBytes / sizeof(ExtensionSlot) + 1;
+  static constexpr uint32_t kPageBits = 14, kPageMask = (1 << kPageBits) - 1;
+  static constexpr uint32_t kPagesMax = 1 << (32 - kPageBits);
+  static constexpr uint32_t kBatchSlots = 512;
+  static_assert(kPageSlots <= kPageMask);
 
-  struct alignas(64) Slot {
-    Extension extension;
-    uint32_t body = 0;
-  };
+  void refill(Spares& spares);
 
-  // Free slots. A thread keeps to one shard, so it seldom waits, and reuses what is in its cache.
-  struct alignas(64) Shard {
-    std::mutex mutex;
-    std::vector<uint32_t> free;
-  };
-
-  Slot& slot(uint32_t index) { return pages_[index / kPageSlots][index % kPageSlots]; }
-  Shard& own_shard();
-  void refill(Shard& shard);
-
-  std::vector<std::unique_ptr<Slot[]>> pages_;  // reserved once, so that reading needs no lock
+  std::vector<HugeVector<ExtensionSlot>> pages_;  // reserved once, so that reading needs no lock
   std::atomic<bool> has_pages_ = false;
-  std::array<Shard, kShards> shards_;
-  Shard surplus_;  // of the others, which is locked after them and also guards pages_
+  alignas(kCacheLineBytes) std::mutex mutex_;  // guards what follows, and the growth of pages_
+  Spares surplus_;
 };
 
 }  // namespace slowlight

@@ -94,6 +94,7 @@ bool FullSwitch::are_ports_independent(std::span<const Packet> arrivals, Period&
 // Flattened, or the steps that an overflow also takes would be calls on every packet's way.
 [[gnu::flatten]] void FullSwitch::run_together(std::span<Packet> arrivals, VirtualTime horizon,
                                                Workspace& workspace) {
+  network_.extensions.prefetch(arrivals);
   for (Packet& packet : workspace.sorter.sort(arrivals, Precedes(network_))) {
     advance(packet.time + Duration{1}, workspace);
     if (packet.time >= period_.until) follow_faults(packet.time);
@@ -119,6 +120,7 @@ void FullSwitch::run_apart(std::span<const Packet> arrivals, Period during, Virt
   Piles& piles = workspace.by_port;
   piles.reset(ports_.size(), arrivals.size());
   for (const Packet& packet : arrivals) {
+    network_.extensions.prefetch(packet);
     if (const uint32_t port = find_port(packet, workspace); port != kNoPort)
       piles.add(port, packet).ttl = packet.ttl - 1;
   }
@@ -372,7 +374,7 @@ void FullSwitch::observe(const Packet& packet, uint32_t port, VirtualTime now, W
   const uint32_t sent_before = extras.wire_bytes_sent;
   extras.wire_bytes_sent += wire_bytes(packet.bytes);
   if (!packet.has(Packet::kExtended)) return;
-  Extension& extension = network_.extensions.of(packet);
+  ExtensionSlot& extension = network_.extensions.of(packet);
   if (extras.rules.settings->telemetry) {
     add_telemetry(
         extension, packet.bytes, link,
@@ -381,7 +383,7 @@ void FullSwitch::observe(const Packet& packet, uint32_t port, VirtualTime now, W
          .queue_bytes = static_cast<uint32_t>(extras.rules.queue_bytes(ports_[port], packet.priority())),
          .rate_mbps = static_cast<uint32_t>(network_.faults.rate(link, now).bits_per_second / 1'000'000)});
   }
-  if (extras.captured) capture(network_, workspace, packet, extension.head, {.time = now, .port = link});
+  if (extras.captured) capture(network_, workspace, packet, extension.head(), {.time = now, .port = link});
 }
 
 }  // namespace slowlight

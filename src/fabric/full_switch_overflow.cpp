@@ -143,8 +143,8 @@ void FullSwitch::turn_away(Loser loser, Workspace& workspace) {
 bool FullSwitch::send_back(const Packet& header, Workspace& workspace) {
   if (!header.has(Packet::kTrimmed) || header.has(Packet::kReturned) || has_pfc_priority(header))
     return false;
-  Bytes& head = network_.extensions.of(header).head;
-  const contract::UdpHeader& udp = *udp_header(head);
+  ExtensionSlot& extension = network_.extensions.of(header);
+  const contract::UdpHeader& udp = *udp_header(extension.head());
   Packet back = header;
   back.destination = header.source;
   back.tos &= ~kTosMayTrim;
@@ -156,7 +156,7 @@ bool FullSwitch::send_back(const Packet& header, Workspace& workspace) {
 
   Packet& body = workspace.dropped.emplace_back(network_.extensions.bare(header));
   body.flags &= ~Packet::kExtended;
-  swap_ends(head);
+  swap_ends(extension.data());
   join(back, port, workspace);
   return true;
 }

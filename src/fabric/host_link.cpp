@@ -59,10 +59,10 @@ void HostLink::inspect(Packet& packet, ByteView body, VirtualTime start, Workspa
   }
   if (captured_)
     capture(network_, workspace, packet, body, {.time = start, .port = network_.topology.link_of(nic_)});
-  if (extends_) extend(packet, body, start);
+  if (extends_) extend(packet, body, start, workspace);
 }
 
-void HostLink::extend(Packet& packet, ByteView body, VirtualTime start) const {
+void HostLink::extend(Packet& packet, ByteView body, VirtualTime start, Workspace& workspace) const {
   const MeasureSettings& measure = network_.experiment.measure;
   const ByteView block = telemetry_ ? telemetry_block(body) : ByteView{};
   const size_t offset = block.empty() ? 0 : block.data() - body.data();
@@ -70,9 +70,7 @@ void HostLink::extend(Packet& packet, ByteView body, VirtualTime start) const {
   const size_t returned = packet.has(Packet::kTrimmable) ? returned_bytes_ : 0;
   const size_t bytes = std::max({snap, returned, offset + block.size()});
   if (bytes == 0) return;
-  Extension& extension = network_.extensions.attach(packet);
-  extension.head = body.substr(0, bytes);
-  extension.telemetry = offset;
+  network_.extensions.attach(packet, body.substr(0, bytes), offset, workspace.spare_extensions);
 }
 
 bool HostLink::is_lost(const Packet& packet, Workspace& workspace) const {

@@ -55,7 +55,7 @@ class HostLink {
   static void load(std::span<const std::unique_ptr<HostLink>> links, ByteView state);
 
  private:
-  void extend(Packet& packet, ByteView body, VirtualTime start) const;
+  void extend(Packet& packet, ByteView body, VirtualTime start, Workspace& workspace) const;
   bool is_lost(const Packet& packet, Workspace& workspace) const;
 
   Network& network_;

@@ -26,8 +26,8 @@ const contract::UdpHeader* udp_header(ByteView packet) {
              : leading_udp_header(packet);
 }
 
-void swap_ends(Bytes& head) {
-  auto& ip = *reinterpret_cast<contract::IpHeader*>(head.data());
+void swap_ends(char* head) {
+  auto& ip = *reinterpret_cast<contract::IpHeader*>(head);
   auto& udp = *reinterpret_cast<contract::UdpHeader*>(&head[ip.header_bytes()]);
   std::swap(ip.source, ip.destination);
   std::swap(udp.source_port, udp.destination_port);
@@ -43,19 +43,19 @@ ByteView telemetry_block(ByteView packet) {
   return payload.substr(0, sizeof header + header.capacity * sizeof(TelemetryHop));
 }
 
-void add_telemetry(Extension& extension, uint32_t packet_bytes, LinkId port, const TelemetryHop& hop) {
-  const size_t end = std::min<size_t>(packet_bytes, extension.head.size());
-  if (extension.telemetry == 0 || extension.telemetry + sizeof(TelemetryHeader) > end) return;
-  auto& header = *reinterpret_cast<TelemetryHeader*>(&extension.head[extension.telemetry]);
-  const size_t offset = extension.telemetry + sizeof header + header.count * sizeof hop;
+void add_telemetry(ExtensionSlot& extension, uint32_t packet_bytes, LinkId port, const TelemetryHop& hop) {
+  const size_t end = std::min<size_t>(packet_bytes, extension.head().size());
+  if (extension.telemetry() == 0 || extension.telemetry() + sizeof(TelemetryHeader) > end) return;
+  auto& header = *reinterpret_cast<TelemetryHeader*>(extension.data() + extension.telemetry());
+  const size_t offset = extension.telemetry() + sizeof header + header.count * sizeof hop;
   if (header.count >= header.capacity || offset + sizeof hop > end) return;
   auto& udp = *(reinterpret_cast<contract::UdpHeader*>(&header) - 1);
   const auto sum_with = [&](uint16_t rest) {
     return contract::internet_checksum(reinterpret_cast<const uint8_t*>(&header),
-                                       offset + sizeof hop - extension.telemetry, rest);
+                                       offset + sizeof hop - extension.telemetry(), rest);
   };
   const uint16_t rest = udp.checksum != 0 ? sum_with(udp.checksum) : 0;  // the sum of all that stays
-  std::memcpy(&extension.head[offset], &hop, sizeof hop);
+  std::memcpy(extension.data() + offset, &hop, sizeof hop);
   ++header.count;
   header.path = draws::path_through(header.path, port);
   if (udp.checksum == 0) return;
@@ -68,7 +68,7 @@ void append_wire_form(Bytes& out, Network& network, const Packet& packet, ByteVi
   const size_t start = out.size();
   out.append(original.substr(0, std::min<size_t>(packet.bytes, bytes_max)));
   const size_t bytes = out.size() - start;
-  if (packet.has(Packet::kExtended)) network.extensions.of(packet).head.copy(&out[start], bytes);
+  if (packet.has(Packet::kExtended)) network.extensions.of(packet).head().copy(&out[start], bytes);
   if (bytes < sizeof(contract::IpHeader)) return;
 
   auto& ip = *reinterpret_cast<contract::IpHeader*>(&out[start]);

@@ -16,13 +16,13 @@ inline constexpr uint32_t kUdpHeadersBytesMax = 68;
 const contract::UdpHeader* udp_header(ByteView packet);
 
 // Makes a UDP datagram's first bytes those of an answer to it. No checksum changes.
-void swap_ends(Bytes& head);
+void swap_ends(char* head);
 
 // Where a packet's telemetry block lies, or nothing.
 ByteView telemetry_block(ByteView packet);
 
 // Appends a hop, if the block has room for it within the first `packet_bytes`. A checksum is kept up.
-void add_telemetry(Extension& extension, uint32_t packet_bytes, LinkId port, const TelemetryHop& hop);
+void add_telemetry(ExtensionSlot& extension, uint32_t packet_bytes, LinkId port, const TelemetryHop& hop);
 
 // Appends a packet's first bytes as they now are: `original` with all that switches have changed, cut to its
 // present length or to `bytes_max`.

@@ -19,6 +19,7 @@ struct Workspace {
   ArrivalSorter sorter;
   DetourCache detours;
   Lottery lottery;
+  Extensions::Spares spare_extensions;
   Piles by_port;
   std::vector<uint64_t> bytes_by_input;
   std::array<Booking, 2 * Timetable::kBatchMax + 1> bookings;

@@ -39,9 +39,10 @@ class LoneSwitch {
   // Gives the packet room for one record, and returns that.
   const TelemetryHop& ask_for_telemetry(Packet& packet) {
     constexpr size_t kOffset = 28;
-    Extension& extension = network_.extensions.attach(packet);
-    extension = {Bytes(kOffset, 0) + "INT1\1" + Bytes(3 + sizeof(TelemetryHop), 0), kOffset};
-    return *reinterpret_cast<const TelemetryHop*>(&extension.head[kOffset + sizeof(TelemetryHeader)]);
+    network_.extensions.attach(packet, Bytes(kOffset, 0) + "INT1\1" + Bytes(3 + sizeof(TelemetryHop), 0),
+                               kOffset, workspace_.spare_extensions);
+    return *reinterpret_cast<const TelemetryHop*>(network_.extensions.of(packet).data() + kOffset +
+                                                  sizeof(TelemetryHeader));
   }
 
   // Returns the drops.
