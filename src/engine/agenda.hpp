@@ -23,7 +23,7 @@ class Agenda {
   size_t arrival_count() const { return arrival_count_; }
 
  private:
-  Piles piles_;
+  Piles<Packet> piles_;
   std::vector<uint32_t> active_;
   size_t arrival_count_ = 0;
   bool is_quiet_ = false;

@@ -86,7 +86,7 @@ class GroupRun {
   }
 
  private:
-  std::span<Packet> sorted_arrivals(uint32_t slot) {
+  PortArrivals sorted_arrivals(uint32_t slot) {
     return workspace_.sorter.sort(thread_.agenda.arrivals(slot), Precedes(partition_.network));
   }
 
@@ -94,8 +94,8 @@ class GroupRun {
     const HostId host = host_of_element(elements_[slot]);
     const auto links = partition_.links_of(host);
     const size_t first = thread_.deliveries.size();
-    const std::span<const Packet> arrivals = sorted_arrivals(slot);
-    for (const Packet& packet : arrivals) {
+    for (Packet* arrival : sorted_arrivals(slot)) {
+      Packet& packet = *arrival;
       HostLink& link = *links[packet.to.input()];
       if (packet.has(Packet::kPause)) [[unlikely]] {
         thread_.deliveries.push_back(
@@ -110,12 +110,12 @@ class GroupRun {
         {.host = host, .horizon = horizon_, .arrivals = std::span(thread_.deliveries).subspan(first)});
   }
 
-  void deliver(const Packet& packet, HostLink& link) {
+  void deliver(Packet& packet, HostLink& link) {
     supervisor::Body body = partition_.bodies.fetch(thread_.number, packet);
     if (packet.has(kChanged)) [[unlikely]]
       body = rewrite(packet, body);
     if (link.captures()) link.capture_arrival(packet, body.joined(packet.bytes), workspace_);
-    thread_.delivered.push_back(packet);
+    thread_.delivered.push_back(&packet);
     // Field by field: a temporary would be built on the stack and read back before its stores have landed.
     supervisor::Delivery& delivery = thread_.deliveries.emplace_back();
     delivery.time = packet.time;
@@ -151,7 +151,7 @@ class GroupRun {
   }
 
   void end_deliveries() {
-    for (Packet& packet : thread_.delivered) partition_.bodies.forget(packet, workspace_);
+    for (Packet* packet : thread_.delivered) partition_.bodies.forget(*packet, workspace_);
     partition_.bodies.end_deliveries(thread_.number);
     thread_.delivered.clear();
     thread_.deliveries.clear();

@@ -56,7 +56,7 @@ struct alignas(64) ThreadState {
   std::vector<SwitchElement*> switches;  // of this run
   std::vector<supervisor::Activation> activations;
   std::vector<supervisor::Delivery> deliveries;
-  std::vector<Packet> delivered;
+  std::vector<Packet*> delivered;
   std::deque<Bytes> rewritten;  // bodies that switches have changed
 };
 

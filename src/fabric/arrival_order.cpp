@@ -1,50 +1,11 @@
 #include "fabric/arrival_order.hpp"
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <utility>
 
 #include "fabric/draws.hpp"
 
 namespace slowlight {
-namespace {
-
-constexpr uint32_t kBucketPacketsMax = 32;
-
-void insertion_sort(std::span<Packet> packets, Precedes precedes) {
-  for (size_t i = 1; i < packets.size(); ++i) {
-    if (!precedes(packets[i], packets[i - 1])) continue;
-    const Packet moved = packets[i];
-    size_t place = i;
-    do {
-      packets[place] = packets[place - 1];
-    } while (--place > 0 && precedes(moved, packets[place - 1]));
-    packets[place] = moved;
-  }
-}
-
-// A key is the top bits of the time, and then the index. Each key adds one to the rank of all greater ones.
-template <size_t kPacketsMax>
-void rank(std::span<const Packet> packets, int64_t first, uint64_t range, Packet* sorted) {
-  using Lanes [[gnu::vector_size(16)]] = int16_t;
-  constexpr int kIndexBits = std::bit_width(kPacketsMax - 1), kTimeBits = 15 - kIndexBits;
-  constexpr size_t kVectors = kPacketsMax / 8;
-  const int shift = std::max<int>(std::bit_width(range) - kTimeBits, 0);
-  std::array<int16_t, kPacketsMax> keys{};
-  for (size_t i = 0; i < packets.size(); ++i)
-    keys[i] = (to_ps(packets[i].time) - first) >> shift << kIndexBits | i;
-  const auto all = std::bit_cast<std::array<Lanes, kVectors>>(keys);
-  std::array<Lanes, kVectors> counts{};
-  for (size_t i = 0; i < packets.size(); ++i) {
-#pragma GCC unroll 4
-    for (size_t vector = 0; vector < kVectors; ++vector) counts[vector] -= all[vector] > keys[i];
-  }
-  const auto ranks = std::bit_cast<std::array<uint16_t, kPacketsMax>>(counts);
-  for (size_t i = 0; i < packets.size(); ++i) sorted[ranks[i]] = packets[i];
-}
-
-}  // namespace
 
 bool Precedes::wins_tie(const Packet& a, const Packet& b) const {
   const auto rank = [&](const Packet& packet) {
@@ -54,48 +15,48 @@ bool Precedes::wins_tie(const Packet& a, const Packet& b) const {
   return rank(a) < rank(b);
 }
 
-std::span<Packet> ArrivalSorter::sort(std::span<Packet> packets, Precedes precedes) {
-  if (std::ranges::adjacent_find(packets, std::greater_equal{}, &Packet::time) == packets.end())
-    return packets;
-  VirtualTime first = kNever, last;
-  for (const Packet& packet : packets) {
-    first = std::min(first, packet.time);
-    last = std::max(last, packet.time);
+// Those of a single link come in order.
+PortArrivals ArrivalSorter::sort(std::span<Packet> packets, Precedes precedes) {
+  if (rough_.size() < packets.size()) rough_.resize(2 * packets.size());
+  int64_t last_ps = -1;
+  for (Packet** next = rough_.data(); Packet & packet : packets) {
+    if (to_ps(packet.time) <= std::exchange(last_ps, to_ps(packet.time))) {
+      sort_by_port(packets, period_of(packets), 1, precedes, [](const Packet&) { return 0U; });
+      return of(0);
+    }
+    *next++ = &packet;
   }
-  return sort_between(packets, first, last, precedes);
+  return {rough_.data(), packets.size()};
 }
 
-std::span<Packet> ArrivalSorter::sort_between(std::span<Packet> packets, VirtualTime first, VirtualTime last,
-                                              Precedes precedes) {
-  if (packets.size() < 2) return packets;
-  if (sorted_.size() < packets.size()) sorted_.resize(2 * packets.size());
-  const uint64_t range = to_ps(last - first);
-  if (packets.size() <= 16) {
-    rank<16>(packets, to_ps(first), range, sorted_.data());
-  } else if (packets.size() <= 32) {
-    rank<32>(packets, to_ps(first), range, sorted_.data());
-  } else if (!deal(packets, to_ps(first), range)) {
-    std::ranges::sort(packets, precedes);
-    return packets;
-  }
-  const std::span<Packet> sorted(sorted_.data(), packets.size());
-  insertion_sort(sorted, precedes);
-  return sorted;
+PortArrivals ArrivalSorter::order_roughly(std::span<Packet> packets, Period during) {
+  // A small element may have only one port.
+  constexpr size_t kSpareBucketsMax = 32;
+  constexpr size_t kMovesPerPacketMax = 8;
+  moves_left_ = static_cast<int64_t>(kMovesPerPacketMax * packets.size());
+  if (packets.empty()) return {};
+  if (rough_.size() < packets.size()) rough_.resize(2 * packets.size());
+  buckets_.assign(packets.size() + std::min(packets.size(), kSpareBucketsMax), 0);
+  uint32_t* const buckets = buckets_.data();
+  Packet** const rough = rough_.data();
+  const uint64_t scale = (buckets_.size() << 32) / to_ps(during.to - during.from);
+  const auto bucket_of = [&](const Packet& packet) -> uint32_t& {
+    return buckets[to_ps(packet.time - during.from) * scale >> 32];
+  };
+  for (const Packet& packet : packets) ++bucket_of(packet);
+  uint32_t total = 0;
+#pragma GCC unroll 4
+  for (uint32_t& bucket : buckets_) total += std::exchange(bucket, total);
+  for (Packet& packet : packets) rough[bucket_of(packet)++] = &packet;
+  return {rough, packets.size()};
 }
 
-// False if a bucket would be too full.
-bool ArrivalSorter::deal(std::span<const Packet> packets, int64_t first, uint64_t range) {
-  const int shift = std::max<int>(std::bit_width(range) - std::bit_width(packets.size()), 0);
-  buckets_.assign((range >> shift) + 1, 0);
-  for (const Packet& packet : packets) ++buckets_[(to_ps(packet.time) - first) >> shift];
-  uint32_t total = 0, fullest = 0;
-  for (uint32_t& bucket : buckets_) {
-    fullest = std::max(fullest, bucket);
-    total += std::exchange(bucket, total);
-  }
-  if (fullest > kBucketPacketsMax) return false;
-  for (const Packet& packet : packets) sorted_[buckets_[(to_ps(packet.time) - first) >> shift]++] = packet;
-  return true;
+void ArrivalSorter::move_forward(Packet** place, Precedes precedes) {
+  for (; precedes(*place, place[-1]) && --moves_left_ >= 0; --place) std::swap(*place, place[-1]);
+}
+
+void ArrivalSorter::sort_bunched(uint32_t ports, Precedes precedes) {
+  for (uint32_t port = 0; port < ports; ++port) std::ranges::sort(by_port_[port], precedes);
 }
 
 }  // namespace slowlight

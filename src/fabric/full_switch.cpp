@@ -34,11 +34,11 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
     if (settings.trim) extras.header_queue = 1U << settings.trim->priority;
     extras.faulty = network.faults.touches(link);
     extras.captured = std::ranges::binary_search(measure.pcap_ports, link);
-    extras.observed = extras.captured || settings.telemetry;
+    extras.stamps = settings.telemetry;
     if (measure.busiest != 0 || std::ranges::binary_search(measure.ports, link)) {
       extras.meter = std::make_unique<PortMeter>(measure, link);
     }
-    extras.is_plain = extras.weighted == 0 && !extras.faulty && !extras.observed && !extras.meter;
+    extras.is_plain = extras.weighted == 0 && !extras.faulty && !extras.captured && !extras.meter;
   }
   for (const Input& input : network.form->inputs_of(id))
     has_faulty_input_ |= network.faults.touches(input.link);
@@ -95,44 +95,43 @@ bool FullSwitch::are_ports_independent(std::span<const Packet> arrivals, Period&
 [[gnu::flatten]] void FullSwitch::run_together(std::span<Packet> arrivals, VirtualTime horizon,
                                                Workspace& workspace) {
   network_.extensions.prefetch(arrivals);
-  for (Packet& packet : workspace.sorter.sort(arrivals, Precedes(network_))) {
+  for (Packet* arrival : workspace.sorter.sort(arrivals, Precedes(network_))) {
+    Packet& packet = *arrival;
     advance(packet.time + Duration{1}, workspace);
     if (packet.time >= period_.until) follow_faults(packet.time);
-    if (const uint32_t port = find_port(packet, workspace); port != kNoPort) {
-      --packet.ttl;
-      arrive(packet, port, workspace);
-    }
+    if (const uint32_t port = find_port(packet, workspace); port != kNoPort) arrive(packet, port, workspace);
   }
   advance(horizon, workspace);
 }
 
 // Whether the buffer of trimmed packets, if the port has one, could hold all that come for it.
-inline bool FullSwitch::headers_fit(uint32_t port, std::span<const Packet> arrivals) const {
+inline bool FullSwitch::headers_fit(uint32_t port, PortArrivals arrivals) const {
   if (extras_[port].header_queue == 0) return true;
   const TrimSettings& trim = extras_[port].rules.settings->trim.value();
   uint64_t bytes = ports_[port].bytes_at[trim.priority];
-  for (const Packet& packet : arrivals) bytes += packet.bytes * uint64_t{packet.priority() == trim.priority};
+  for (const Packet* packet : arrivals)
+    bytes += packet->bytes * uint64_t{packet->priority() == trim.priority};
   return bytes <= trim.header_buffer_bytes;
 }
 
-void FullSwitch::run_apart(std::span<const Packet> arrivals, Period during, VirtualTime horizon,
+void FullSwitch::run_apart(std::span<Packet> arrivals, Period during, VirtualTime horizon,
                            Workspace& workspace) {
-  Piles& piles = workspace.by_port;
-  piles.reset(ports_.size(), arrivals.size());
-  for (const Packet& packet : arrivals) {
+  prefetch_queued_extensions();
+  workspace.sorter.sort_by_port(arrivals, during, ports_.size(), Precedes(network_), [&](Packet& packet) {
     network_.extensions.prefetch(packet);
-    if (const uint32_t port = find_port(packet, workspace); port != kNoPort)
-      piles.add(port, packet).ttl = packet.ttl - 1;
-  }
+    return find_port(packet, workspace);
+  });
   for (uint32_t port = 0; port < ports_.size(); ++port) {
-    if (piles[port].empty() && ports_[port].occupied == 0) continue;
-    const std::span<Packet> sorted =
-        workspace.sorter.sort_between(piles[port], during.from, during.to, Precedes(network_));
-    Timetable::in_batches(sorted, horizon, [&](std::span<Packet> batch, VirtualTime end) {
+    const PortArrivals pile = workspace.sorter.of(port);
+    if (pile.empty() && ports_[port].occupied == 0) continue;
+    Timetable::in_batches(pile, horizon, [&](PortArrivals batch, VirtualTime end) {
       const Extras& extras = extras_[port];
       if (!extras.is_plain || extras.paused != 0 || !headers_fit(port, batch) ||
           !book(
               ports_[port], extras.rules, batch, end, workspace,
+              [&](std::span<const Booking> leaving) {
+                if (extras.stamps) stamp_booked(port, batch, leaving);
+              },
               [&](const Packet& packet) { release(packet, port); },
               [&](const Packet& packet) { hold(packet, port); }))
         run_port(port, batch, end, workspace);
@@ -150,17 +149,17 @@ void FullSwitch::give_all_turns() {
 }
 
 // Packet by packet. Its turn comes whenever it is free and may send, so it needs no heap.
-[[gnu::flatten, gnu::noinline]] void FullSwitch::run_port(uint32_t port, std::span<Packet> arrivals,
+[[gnu::flatten, gnu::noinline]] void FullSwitch::run_port(uint32_t port, PortArrivals arrivals,
                                                           VirtualTime horizon, Workspace& workspace) {
   VirtualTime now = kTimeZero;
   const auto send_until = [&](VirtualTime end) {
     while (eligible(port) != 0 && ports_[port].busy_until < end)
       send_packet(port, eligible(port), std::max(now, ports_[port].busy_until), workspace);
   };
-  for (Packet& packet : arrivals) {
-    send_until(packet.time + Duration{1});
-    now = packet.time;
-    take_in(packet, port, workspace);
+  for (Packet* packet : arrivals) {
+    send_until(packet->time + Duration{1});
+    now = packet->time;
+    take_in(*packet, port, workspace);
   }
   send_until(horizon);
 }
@@ -175,8 +174,8 @@ void FullSwitch::obey_pause(const Packet& frame, uint32_t port, Workspace& works
   give_turn(port, frame.time);
 }
 
-// Counts an arrival, and returns the port that it is for. kNoPort if it has been dropped.
-[[gnu::always_inline]] inline uint32_t FullSwitch::find_port(const Packet& packet, Workspace& workspace) {
+// Counts an arrival and its hop, and returns the port that it is for. kNoPort if it has been dropped.
+[[gnu::always_inline]] inline uint32_t FullSwitch::find_port(Packet& packet, Workspace& workspace) {
   // A switch's input i and its link i share a cable.
   if (packet.has(Packet::kPause)) [[unlikely]] {
     return network_.topology.node(node_).first_link + packet.to.input() - first_port_;
@@ -189,7 +188,7 @@ void FullSwitch::obey_pause(const Packet& frame, uint32_t port, Workspace& works
       return kNoPort;
     }
   }
-  if (has_expired(packet, workspace)) return kNoPort;
+  if (!take_hop(packet, workspace)) return kNoPort;
   const uint32_t port = route(packet, workspace);
   if (port == kNoPort) workspace.drop(packet, node_, DropReason::kNoRoute);
   return port;
@@ -363,27 +362,12 @@ inline void FullSwitch::send_packet(uint32_t port, uint32_t eligible, VirtualTim
     sample->packets += 1;
     sample->bytes += packet.bytes;
   }
-  if (extras.observed) observe(packet, port, now, workspace);
+  if (extras.stamps) stamp(packet, port, now, extras.rules.queue_bytes(ports_[port], packet.priority()));
+  if (extras.captured && packet.has(Packet::kExtended))
+    capture(network_, workspace, packet, network_.extensions.of(packet).head(),
+            {.time = now, .port = first_port_ + port});
   transmit(ports_[port], packet, now, serialization(port, packet.bytes, now), workspace);
   if (owes_pause(packet.to.input())) give_turn(packet.to.input(), now);
-}
-
-void FullSwitch::observe(const Packet& packet, uint32_t port, VirtualTime now, Workspace& workspace) {
-  Extras& extras = extras_[port];
-  const LinkId link = first_port_ + port;
-  const uint32_t sent_before = extras.wire_bytes_sent;
-  extras.wire_bytes_sent += wire_bytes(packet.bytes);
-  if (!packet.has(Packet::kExtended)) return;
-  ExtensionSlot& extension = network_.extensions.of(packet);
-  if (extras.rules.settings->telemetry) {
-    add_telemetry(
-        extension, packet.bytes, link,
-        {.time_ns = static_cast<uint32_t>(to_ns(now)),
-         .wire_bytes_sent = sent_before,
-         .queue_bytes = static_cast<uint32_t>(extras.rules.queue_bytes(ports_[port], packet.priority())),
-         .rate_mbps = static_cast<uint32_t>(network_.faults.rate(link, now).bits_per_second / 1'000'000)});
-  }
-  if (extras.captured) capture(network_, workspace, packet, extension.head(), {.time = now, .port = link});
 }
 
 }  // namespace slowlight

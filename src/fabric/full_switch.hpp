@@ -38,9 +38,9 @@ class FullSwitch final : public SwitchElement {
     uint8_t weighted = 0;      // a bit for each priority in the round robin
     uint8_t header_queue = 0;  // the bit of the priority of trimmed packets
     bool faulty = false;
-    bool observed = false;  // by telemetry or a capture
+    bool stamps = false;  // it adds telemetry
     bool captured = false;
-    bool is_plain = false;  // none of these but a header queue, and no meter
+    bool is_plain = false;  // none of these but a header queue and telemetry, and no meter
 
     bool has_turn = false;   // it is in turns_
     bool is_cut = false;     // what the far end sends is lost, so it is not held
@@ -79,17 +79,15 @@ class FullSwitch final : public SwitchElement {
     uint32_t port = 0;
   };
 
-  static constexpr uint32_t kNoPort = UINT32_MAX;
-
   void add_held(std::span<uint64_t> by_input) const override { buffer_.add_held(by_input); }
 
   // full_switch.cpp
   bool are_ports_independent(std::span<const Packet> arrivals, Period& during, Workspace& workspace);
-  bool headers_fit(uint32_t port, std::span<const Packet> arrivals) const;
+  bool headers_fit(uint32_t port, PortArrivals arrivals) const;
   void run_together(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
-  void run_apart(std::span<const Packet> arrivals, Period during, VirtualTime horizon, Workspace& workspace);
-  void run_port(uint32_t port, std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
-  uint32_t find_port(const Packet& packet, Workspace& workspace);
+  void run_apart(std::span<Packet> arrivals, Period during, VirtualTime horizon, Workspace& workspace);
+  void run_port(uint32_t port, PortArrivals arrivals, VirtualTime horizon, Workspace& workspace);
+  uint32_t find_port(Packet& packet, Workspace& workspace);
   void arrive(Packet& packet, uint32_t port, Workspace& workspace);
   bool take_in(Packet& packet, uint32_t port, Workspace& workspace);
   void obey_pause(const Packet& frame, uint32_t port, Workspace& workspace);
@@ -107,7 +105,6 @@ class FullSwitch final : public SwitchElement {
   void serve(uint32_t port, VirtualTime now, Workspace& workspace);
   void send_pause(uint32_t port, VirtualTime now, Workspace& workspace);
   void send_packet(uint32_t port, uint32_t eligible, VirtualTime now, Workspace& workspace);
-  void observe(const Packet& packet, uint32_t port, VirtualTime now, Workspace& workspace);
   Duration serialization(uint32_t port, uint32_t bytes, VirtualTime now) const;
   static uint32_t choose_priority(Extras& extras, uint32_t eligible);
 
@@ -164,6 +161,11 @@ class FullSwitch final : public SwitchElement {
   LinkId choose(const Packet& packet, std::span<const LinkId> links) const;
   LinkId least_loaded(std::span<const LinkId> links, uint32_t drawn, VirtualTime now) const;
   LinkId any_short(const Packet& packet, std::span<const LinkId> links) const;
+
+  // full_switch_telemetry.cpp
+  void prefetch_queued_extensions();
+  void stamp(const Packet& packet, uint32_t port, VirtualTime now, uint64_t queue_bytes);
+  void stamp_booked(uint32_t port, PortArrivals arrivals, std::span<const Booking> leaving);
 
   // full_switch_state.cpp
   std::vector<Stall> stalls();

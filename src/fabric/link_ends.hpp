@@ -36,6 +36,8 @@ class Transmitter {
     outbox.push(packet, end + latency_ + far_latency_, to);
   }
 
+  void send(std::span<const Booking> bookings, const Layout::Places& places, Outbox& outbox);
+
   void send_pause(const Packet& frame, VirtualTime end, Inlet to, Outbox& outbox) const {
     outbox.push(frame, end + latency_ + far_latency_, to);
   }

@@ -7,9 +7,9 @@ void Outbox::open(Cursor& cursor) {
   if (spare_.empty()) stock_->hand_out(spare_);
   Bundle& bundle = *filled_.emplace_back(spare_.back());
   spare_.pop_back();
-  if (!spare_.empty()) prefetch_bytes(spare_.back(), 4 * sizeof(Packet));
+  if (!spare_.empty()) prefetch_bytes_to_write(spare_.back(), 4 * sizeof(Packet));
   bundle.group = &cursor - cursors_.data();
-  cursor = {bundle.storage, bundle.storage + Bundle::kCapacity, kNever, &bundle};
+  cursor = {bundle.storage, Bundle::kCapacity, kNever, &bundle};
 }
 
 void Outbox::seal(Cursor& cursor) {

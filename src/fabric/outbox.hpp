@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "fabric/bundle.hpp"
@@ -27,17 +28,25 @@ class Outbox {
 
   // Sends a copy of the packet, to be handled at `time`.
   [[gnu::always_inline]] void push(const Packet& packet, VirtualTime time, Inlet to) {
-    Cursor& cursor = cursors_[positions_[to.element()].group];
-    if (cursor.next == cursor.end) [[unlikely]] {
+    fill(*reserve(to.element(), 1, time), packet, time, to);
+  }
+
+  // The same in two steps, for up to a bundle's worth of packets to one element. Each must be filled.
+  [[gnu::always_inline]] Packet* reserve(ElementId to, size_t count, VirtualTime earliest) {
+    Cursor& cursor = cursors_[positions_[to].group];
+    if (cursor.room < count) [[unlikely]] {
       open(cursor);
     }
     // As numbers, or GCC branches.
-    cursor.earliest = time_from_ps(std::min(to_ps(cursor.earliest), to_ps(time)));
-    Packet& copy = *cursor.next++;
-    __builtin_prefetch(&copy + 4, 1);
-    copy = packet;
-    copy.time = time;
-    copy.to = to;
+    cursor.earliest = time_from_ps(std::min(to_ps(cursor.earliest), to_ps(earliest)));
+    cursor.room -= count;
+    return std::exchange(cursor.next, cursor.next + count);
+  }
+  [[gnu::always_inline]] static void fill(Packet& room, const Packet& packet, VirtualTime time, Inlet to) {
+    prefetch_line_to_write(&room + 4);
+    room = packet;
+    room.time = time;
+    room.to = to;
   }
 
   // Everything pushed since the last call. The caller moves the bundles away and clears the list.
@@ -55,7 +64,7 @@ class Outbox {
   // A group's last bundle, and the room that is left in it.
   struct Cursor {
     Packet* next = nullptr;
-    Packet* end = nullptr;
+    size_t room = 0;
     VirtualTime earliest = kNever;
     Bundle* bundle = nullptr;
   };

@@ -3,7 +3,9 @@
 // of `flow` are free.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -51,7 +53,13 @@ struct Packet {
   uint8_t ttl = 0;
   uint16_t flags = 0;
 
-  uint64_t id() const { return packet_id(source, sequence); }
+  // packet_id(source, sequence), in one load.
+  uint64_t id() const {
+    static_assert(offsetof(Packet, source) == offsetof(Packet, sequence) + sizeof sequence);
+    uint64_t both = 0;
+    std::memcpy(&both, reinterpret_cast<const char*>(this) + offsetof(Packet, sequence), sizeof both);
+    return both & packet_id(NicId{kHostsMax - 1}, UINT32_MAX);
+  }
   uint32_t priority() const { return tos >> 5; }
   bool has(uint32_t any_of) const { return (flags & any_of) != 0; }
 };

@@ -63,49 +63,45 @@ inline void PlainSwitch::accept(Packet& packet, SwitchPort& port, Workspace& wor
   note_accepted(packet, rules_, workspace);
 }
 
-VirtualTime PlainSwitch::route(std::span<Packet> arrivals, Workspace& workspace) {
-  Piles& piles = workspace.by_port;
-  piles.reset(ports_.size(), arrivals.size());
-  const TreeRoute tree = tree_;
-  VirtualTime first = kNever;
-  for (const Packet& packet : arrivals) {
-    first = std::min(first, packet.time);
-    count_arrival(packet, workspace);
-    if (has_expired(packet, workspace)) continue;
-    uint32_t port = 0;
-    if (tree.up_ports != 0) {
-      port = draws::pick(draws::path(salt_, sprays_ ? packet.id() : packet.flow), tree.up_ports);
-    } else if (tree.is_below(packet.destination)) [[likely]] {
-      port = tree.down_port(packet.destination);
-    } else {
-      workspace.drop(packet, node_, DropReason::kNoRoute);
-      continue;
-    }
-    piles.add(port, packet).ttl = packet.ttl - 1;
+void PlainSwitch::route(std::span<Packet> arrivals, Workspace& workspace) {
+  const auto route_by = [&](auto choose) {
+    workspace.sorter.sort_by_port(arrivals, period_of(arrivals), ports_.size(), Precedes(network_),
+                                  [&](Packet& packet) {
+                                    count_arrival(packet, workspace);
+                                    return take_hop(packet, workspace) ? choose(packet) : kNoPort;
+                                  });
+  };
+  if (tree_.up_ports != 0) {
+    return route_by([&](const Packet& packet) {
+      return draws::pick(draws::path(salt_, sprays_ ? packet.id() : packet.flow), tree_.up_ports);
+    });
   }
-  return first;
-}
-
-inline void PlainSwitch::run_port(SwitchPort& port, std::span<Packet> arrivals, VirtualTime horizon,
-                                  Workspace& workspace) {
-  const auto nothing = [](const Packet&) {};
-  Timetable::in_batches(arrivals, horizon, [&](std::span<Packet> batch, VirtualTime end) {
-    if (book(port, rules_, batch, end, workspace, nothing, nothing)) return;
-    for (Packet& packet : batch) accept(packet, port, workspace);
-    drain(port, end, workspace);
+  route_by([&, tree = tree_](const Packet& packet) {
+    if (tree.is_below(packet.destination)) [[likely]]
+      return tree.down_port(packet.destination);
+    workspace.drop(packet, node_, DropReason::kNoRoute);
+    return kNoPort;
   });
 }
 
+[[gnu::noinline]] void PlainSwitch::run_port(SwitchPort& port, PortArrivals arrivals, VirtualTime horizon,
+                                             Workspace& workspace) {
+  for (Packet* packet : arrivals) accept(*packet, port, workspace);
+  drain(port, horizon, workspace);
+}
+
 VirtualTime PlainSwitch::run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) {
-  const VirtualTime first = route(arrivals, workspace);
+  route(arrivals, workspace);
+  const auto nothing = [](const auto&) {};
   VirtualTime wake = kNever;
-  for (size_t index = 0; SwitchPort & port : ports_) {
-    const std::span<Packet> pile = workspace.by_port[index++];
-    if (!pile.empty() || port.occupied != 0) {
-      run_port(port, workspace.sorter.sort_between(pile, first, horizon, Precedes(network_)), horizon,
-               workspace);
-      wake = std::min(wake, port.next_start());
-    }
+  for (uint32_t index = 0; SwitchPort & port : ports_) {
+    const PortArrivals pile = workspace.sorter.of(index++);
+    if (pile.empty() && port.occupied == 0) continue;
+    Timetable::in_batches(pile, horizon, [&](PortArrivals batch, VirtualTime end) {
+      if (!book(port, rules_, batch, end, workspace, nothing, nothing, nothing))
+        run_port(port, batch, end, workspace);
+    });
+    wake = std::min(wake, port.next_start());
   }
   queues_.tidy(ports_);
   return wake;

@@ -18,11 +18,11 @@ class PlainSwitch final : public SwitchElement {
   VirtualTime load(ByteView state) override;
 
  private:
-  // Leaves each port's packets in the workspace's `by_port`. Returns the earliest one's time.
-  VirtualTime route(std::span<Packet> arrivals, Workspace& workspace);
+  // Leaves each port's packets in the workspace's sorter.
+  void route(std::span<Packet> arrivals, Workspace& workspace);
 
-  // Does all of one port's work before `horizon`, given its sorted arrivals.
-  void run_port(SwitchPort& port, std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
+  // Does all of one port's work before `horizon`, packet by packet.
+  void run_port(SwitchPort& port, PortArrivals arrivals, VirtualTime horizon, Workspace& workspace);
 
   void accept(Packet& packet, SwitchPort& port, Workspace& workspace);
 

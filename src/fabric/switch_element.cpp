@@ -98,6 +98,25 @@ SwitchElement::PortRules SwitchElement::rules_for(LinkId link) const {
   return rules;
 }
 
+// The longest that the port needs, just after any of the arrivals, to send all that it then has.
+Duration SwitchElement::longest_backlog(const PortRules& rules, PortArrivals arrivals,
+                                        VirtualTime busy_until) {
+  int64_t end_ps = to_ps(busy_until), longest_ps = 0;
+  for (const Packet* packet : arrivals) {
+    end_ps = std::max(end_ps, to_ps(packet->time)) + to_ps(rules.serialization(packet->bytes));
+    longest_ps = std::max(longest_ps, end_ps - to_ps(packet->time));
+  }
+  return Duration{longest_ps};
+}
+
+void SwitchElement::trace_leaving(const SwitchPort& port, std::span<const Booking> leaving,
+                                  Workspace& workspace) {
+  for (const Booking& booking : leaving) {
+    if (booking.packet->has(Packet::kTraced))
+      trace_transmit(network_, workspace, *booking.packet, link_of(port), booking.start, booking.end);
+  }
+}
+
 bool SwitchElement::earns_mark(const Packet& packet, uint64_t queue_bytes, const EcnSettings& ecn) const {
   if (queue_bytes <= ecn.bytes_min) return false;
   if (queue_bytes > ecn.bytes_max && ecn.bytes_min != ecn.bytes_max) return true;

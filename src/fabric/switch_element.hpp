@@ -70,6 +70,8 @@ class SwitchElement {
   virtual VirtualTime end_adoptions() { return kNever; }
 
  protected:
+  static constexpr uint32_t kNoPort = ArrivalSorter::kNoPort;
+
   // Where a fat tree's switch sends a packet: down to the one port that leads to the host, or up to any.
   struct TreeRoute {
     Layout::NicRange below;   // none in an element of up ports
@@ -126,13 +128,14 @@ class SwitchElement {
     }
   }
 
-  // Drops the packet if it has no hop left. Otherwise the caller takes one off.
-  bool has_expired(const Packet& packet, Workspace& workspace) const {
+  // Takes one off the packet's TTL. If it has none to spare, drops it and returns false.
+  bool take_hop(Packet& packet, Workspace& workspace) const {
     if (packet.ttl > 1) [[likely]] {
-      return false;
+      --packet.ttl;
+      return true;
     }
     workspace.drop(packet, node_, DropReason::kTtlExpired);
-    return true;
+    return false;
   }
 
   // Sets Congestion Experienced, by the queue without the packet itself. True if that changed a packet.
@@ -157,23 +160,18 @@ class SwitchElement {
   [[gnu::always_inline]] void transmit(SwitchPort& port, const Packet& packet, VirtualTime start,
                                        Duration length, Workspace& workspace) {
     port.busy_until = start + length;
-    send(port, packet, start, port.busy_until, workspace);
-  }
-
-  // The same, for a time that the port has already set aside.
-  [[gnu::always_inline]] void send(SwitchPort& port, const Packet& packet, VirtualTime start, VirtualTime end,
-                                   Workspace& workspace) {
     if (packet.has(Packet::kTraced)) [[unlikely]] {
-      trace_transmit(network_, workspace, packet, link_of(port), start, end);
+      trace_transmit(network_, workspace, packet, link_of(port), start, port.busy_until);
     }
-    port.transmitter.send(packet, end, places_, workspace.outbox);
+    port.transmitter.send(packet, port.busy_until, places_, workspace.outbox);
   }
 
   // The quick way to do all of one port's work before `horizon`, given a Timetable's batch of its arrivals.
-  // It reports only the packets that leave the queue, and those that are left in it. If a packet might be
-  // dropped, marked or paused, it does nothing and returns false.
-  bool book(SwitchPort& port, const PortRules& rules, std::span<const Packet> arrivals, VirtualTime horizon,
-            Workspace& workspace, auto on_dequeue, auto on_enqueue);
+  // It reports the bookings that will leave while the port is still as it was, then the packets that leave
+  // the queue, and those that are left in it. If a packet might be dropped, marked or paused, it does nothing
+  // and returns false.
+  bool book(SwitchPort& port, const PortRules& rules, PortArrivals arrivals, VirtualTime horizon,
+            Workspace& workspace, auto on_leaving, auto on_dequeue, auto on_enqueue);
 
   // Throws DecodeError unless a restored time or count is one that this element could have had.
   static void require_fit(bool fits);
@@ -199,61 +197,80 @@ class SwitchElement {
   uint64_t recorded_balance_ = 0;         // of the tallies that have been handed over
   QueuePeaks::ByPriority recorded_peaks_{};
 
+  static Duration longest_backlog(const PortRules& rules, PortArrivals arrivals, VirtualTime busy_until);
+  void trace_leaving(const SwitchPort& port, std::span<const Booking> leaving, Workspace& workspace);
   bool earns_mark(const Packet& packet, uint64_t queue_bytes, const EcnSettings& ecn) const;
   bool mark_above_minimum(Packet& packet, const SwitchPort& port, const PortRules& rules);
 };
 
-bool SwitchElement::book(SwitchPort& port, const PortRules& rules, std::span<const Packet> arrivals,
-                         VirtualTime horizon, Workspace& workspace, auto on_dequeue, auto on_enqueue) {
+bool SwitchElement::book(SwitchPort& port, const PortRules& rules, PortArrivals arrivals, VirtualTime horizon,
+                         Workspace& workspace, auto on_leaving, auto on_dequeue, auto on_enqueue) {
   if (port.queued_bytes > rules.calm_bytes) return false;
   Timetable timetable(workspace.bookings.data(), port.busy_until);
   // What is queued behind the horizon stays there, and delays no packet that leaves before it.
   uint64_t staying_bytes = port.queued_bytes;
   QueuePeaks::ByPriority staying = port.bytes_at;
+  uint32_t flags = 0;
   queues_.visit_while(port, [&](const Packet& packet) {
     timetable.add_queued(packet, rules.serialization(packet.bytes));
+    flags |= packet.flags;
     staying_bytes -= packet.bytes;
     staying[packet.priority()] -= packet.bytes;
     return timetable.end() < horizon && timetable.bookings().size() < Timetable::kBatchMax;
   });
-  if (timetable.bookings().size() == Timetable::kBatchMax) return false;
-  int64_t backlog_ps_max = 0;
-  uint32_t flags = 0;
+  size_t queued = timetable.bookings().size();
+  if (queued == Timetable::kBatchMax) return false;
+  const VirtualTime queue_end = timetable.end();
   // A queue holds at most all that came since it was last empty. Only beyond its peak is that worth a count.
   QueuePeaks::ByPriority bounds = port.bytes_at, peaks = peaks_;
-  for (const Packet& packet : arrivals) {
-    const Booking* booking = timetable.add(packet, rules.serialization(packet.bytes));
-    const uint32_t priority = packet.priority();
-    const uint32_t kept = -uint32_t{Timetable::follows_its_like(booking, packet.time)};
-    uint32_t& bound = bounds[priority];
-    bound = std::max(bound & kept, staying[priority]) + packet.bytes;
-    if (bound > peaks[priority]) [[unlikely]] {
-      bound = staying[priority] + Timetable::bytes_up_to(booking);
-      peaks[priority] = std::max(peaks[priority], bound);
+  const auto add_all = [&](auto serialization) {
+    for (const Packet* packet : arrivals) {
+      const uint32_t priority = packet->priority(), bytes = packet->bytes;
+      const VirtualTime now = packet->time;
+      flags |= packet->flags;
+      const Booking* booking = timetable.add(*packet, serialization(bytes));
+      const uint32_t kept = -uint32_t{Timetable::follows_its_like(booking, now)};
+      uint32_t& bound = bounds[priority];
+      bound = std::max(bound & kept, staying[priority]) + bytes;
+      if (bound > peaks[priority]) [[unlikely]] {
+        bound = staying[priority] + Timetable::bytes_up_to(booking);
+        peaks[priority] = std::max(peaks[priority], bound);
+      }
     }
-    backlog_ps_max = std::max(backlog_ps_max, to_ps(timetable.end() - packet.time));
-    flags |= packet.flags;
+  };
+  if (rules.byte_ps != 0) [[likely]] {
+    add_all([byte_ps = uint64_t{rules.byte_ps}](uint32_t bytes) {
+      return Duration{byte_ps * wire_bytes(bytes)};
+    });
+  } else {
+    add_all([&](uint32_t bytes) { return rules.serialization(bytes); });
   }
+  if ((flags & Packet::kPause) != 0) return false;
   // A queue holds no more than the link can send until it would be free.
-  if (backlog_ps_max > static_cast<int64_t>(rules.calm_bytes - staying_bytes) * rules.byte_ps_min ||
-      (flags & Packet::kPause) != 0)
+  const Duration calm{static_cast<int64_t>(rules.calm_bytes - staying_bytes) * rules.byte_ps_min};
+  if (!arrivals.empty() && timetable.end() - arrivals.front()->time > calm &&
+      longest_backlog(rules, arrivals, queue_end) > calm)
     return false;
 
   peaks_ = peaks;
-  const std::span<const Booking> bookings = timetable.bookings();
-  const Booking* booking = bookings.data();
-  for (; booking != bookings.data() + bookings.size() && booking->start < horizon; ++booking) {
-    send(port, *booking->packet, booking->start, booking->end, workspace);
-    if (booking->is_queued != 0) on_dequeue(queues_.pop(port, booking->priority));
+  const std::span<const Booking> leaving = timetable.starting_before(horizon);
+  port.busy_until = leaving.data()[std::ssize(leaving) - 1].end;
+  on_leaving(leaving);
+  if ((flags & Packet::kTraced) != 0) [[unlikely]]
+    trace_leaving(port, leaving, workspace);
+  port.transmitter.send(leaving, places_, workspace.outbox);
+  for (auto booking = leaving.begin(); queued != 0 && booking != leaving.end(); ++booking) {
+    if (booking->is_queued == 0) continue;
+    on_dequeue(queues_.pop(port, booking->priority));
+    --queued;
   }
-  port.busy_until = booking[-1].end;
-  for (; booking != bookings.data() + bookings.size(); ++booking) {
-    if (booking->is_queued != 0) continue;
-    queues_.push(port, *booking->packet);
-    on_enqueue(*booking->packet);
+  for (const Booking& booking : timetable.bookings().subspan(leaving.size())) {
+    if (booking.is_queued != 0) continue;
+    queues_.push(port, *booking.packet);
+    on_enqueue(*booking.packet);
   }
-  if ((flags & Packet::kForeignBody) != 0) {
-    for (const Packet& packet : arrivals) note_accepted(packet, rules, workspace);
+  if ((flags & Packet::kForeignBody) != 0 && rules.faces_host) {
+    for (const Packet* packet : arrivals) note_accepted(*packet, rules, workspace);
   }
   return true;
 }

@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <span>
 
-#include "fabric/packet.hpp"
+#include "fabric/arrival_order.hpp"
 
 namespace slowlight {
 
@@ -26,17 +26,17 @@ class Timetable {
   static constexpr size_t kBatchMax = 48;
 
   // Calls `run` at least once, with a batch of the sorted arrivals and the time up to which no other comes.
-  static void in_batches(std::span<Packet> arrivals, VirtualTime horizon, auto&& run) {
+  static void in_batches(PortArrivals arrivals, VirtualTime horizon, auto&& run) {
     do {
-      const std::span<Packet> batch = arrivals.first(std::min(arrivals.size(), kBatchMax));
+      const PortArrivals batch = arrivals.first(std::min(arrivals.size(), kBatchMax));
       arrivals = arrivals.subspan(batch.size());
-      run(batch, arrivals.empty() ? horizon : batch.back().time + Duration{1});
+      run(batch, arrivals.empty() ? horizon : batch.back()->time + Duration{1});
     } while (!arrivals.empty());
   }
 
   // `room` holds one more than will be added.
   Timetable(Booking* room, VirtualTime busy_until) : first_(room + 1), last_(room), end_(busy_until) {
-    *room = {.start = kTimeZero, .end = busy_until};
+    *room = {.start = time_from_ps(-1), .end = busy_until};
   }
 
   // First those that are queued, in the order in which they would leave.
@@ -78,6 +78,13 @@ class Timetable {
 
   VirtualTime end() const { return end_; }
   std::span<const Booking> bookings() const { return {first_, last_ + 1}; }
+
+  // Before the first lies one that ends when the port was free.
+  std::span<const Booking> starting_before(VirtualTime horizon) const {
+    const Booking* last = last_;
+    while (last->start >= horizon) --last;
+    return {first_, last + 1};
+  }
 
  private:
   Booking* first_;

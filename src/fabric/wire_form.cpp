@@ -43,7 +43,7 @@ ByteView telemetry_block(ByteView packet) {
   return payload.substr(0, sizeof header + header.capacity * sizeof(TelemetryHop));
 }
 
-void add_telemetry(ExtensionSlot& extension, uint32_t packet_bytes, LinkId port, const TelemetryHop& hop) {
+void add_telemetry(ExtensionSlot& extension, uint32_t packet_bytes, LinkId port, TelemetryHop hop) {
   const size_t end = std::min<size_t>(packet_bytes, extension.head().size());
   if (extension.telemetry() == 0 || extension.telemetry() + sizeof(TelemetryHeader) > end) return;
   auto& header = *reinterpret_cast<TelemetryHeader*>(extension.data() + extension.telemetry());

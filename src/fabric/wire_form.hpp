@@ -22,7 +22,7 @@ void swap_ends(char* head);
 ByteView telemetry_block(ByteView packet);
 
 // Appends a hop, if the block has room for it within the first `packet_bytes`. A checksum is kept up.
-void add_telemetry(ExtensionSlot& extension, uint32_t packet_bytes, LinkId port, const TelemetryHop& hop);
+void add_telemetry(ExtensionSlot& extension, uint32_t packet_bytes, LinkId port, TelemetryHop hop);
 
 // Appends a packet's first bytes as they now are: `original` with all that switches have changed, cut to its
 // present length or to `bytes_max`.

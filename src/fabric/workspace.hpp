@@ -7,7 +7,6 @@
 #include "fabric/detour_cache.hpp"
 #include "fabric/lottery.hpp"
 #include "fabric/outbox.hpp"
-#include "fabric/piles.hpp"
 #include "fabric/timetable.hpp"
 #include "results/measurements.hpp"
 
@@ -20,7 +19,6 @@ struct Workspace {
   DetourCache detours;
   Lottery lottery;
   Extensions::Spares spare_extensions;
-  Piles by_port;
   std::vector<uint64_t> bytes_by_input;
   std::array<Booking, 2 * Timetable::kBatchMax + 1> bookings;
 

@@ -76,6 +76,21 @@ TEST(Equivalence, plain_switches_whose_queues_mostly_fit) {
   }).expect({"queue_full"});
 }
 
+TEST(Equivalence, telemetry_of_queues_that_mostly_fit) {
+  Coverage coverage;
+  for (uint64_t seed = 14'000'000; seed < 14'000'020 && !HasFailure(); ++seed) {
+    Scenario scenario = random_scenario(seed, Features::kRoomy);
+    for (TierSettings& tier : scenario.experiment.switches.tiers) {
+      for (PortSettings& port : tier.ports) port.telemetry = true;
+    }
+    SCOPED_TRACE(scenario.text);
+    Observed expected = simulate_naively(scenario);
+    coverage.add(expected);
+    expect_same(std::move(expected), run_on_engines(scenario, {.seed = seed, .jitter = seed % 2 == 0}));
+  }
+  coverage.expect({"telemetry"});
+}
+
 TEST(Equivalence, every_feature_on_one_thread) {
   compare(Features::kAll, 1'000'000, 150, [](uint64_t seed) { return ToyPlacement{.seed = seed}; })
       .expect({"queue_full", "no_route", "link_down", "switch_down", "link_loss", "mark", "trim", "pause",
