@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <utility>
 
 #include "common/rows.hpp"
 
@@ -18,7 +19,7 @@ bool take_address(std::string_view& row, uint32_t& address) {
   return true;
 }
 
-std::optional<Flow> parse(std::string_view row) {
+[[gnu::flatten]] std::optional<Flow> parse(std::string_view row) {
   Flow flow{.row = row.data()};
   if (!take_number(row, flow.id) || !take_number(row, flow.src) || !take_number(row, flow.dst) ||
       !take_address(row, flow.dst_address) || !take_number(row, flow.bytes) ||
@@ -46,20 +47,26 @@ std::optional<uint32_t> take_id(std::string_view& ids) {
 }
 
 std::optional<Flow> FlowList::Cursor::next() {
-  std::optional<Flow> flow;
-  while (!flow && !rows_.empty()) flow = parse(take_row(rows_));
-  return flow;
+  while (!rows_.empty()) {
+    if (const std::string_view row = take_row(rows_); !row.empty()) return parse(row);
+  }
+  return {};
 }
 
 std::optional<Flow> FlowList::Cursor::next_from(uint32_t host) {
-  std::optional<Flow> flow = next();
-  while (flow && flow->src != host) flow = next();
-  return flow;
+  while (!rows_.empty()) {
+    const std::string_view row = take_row(rows_);
+    uint32_t id = 0, src = 0;
+    if (std::string_view rest = row; take_number(rest, id) && take_number(rest, src) && src == host)
+      return parse(row);
+  }
+  return {};
 }
 
 FlowList::FlowList(const char* path, uint32_t host) : rows_(map_file(path)) {
   take_row(rows_);
-  std::optional<Flow> last;
+  Nanos last_start = std::numeric_limits<Nanos>::min();
+  int64_t last_id = -1;
   bool by_start = true, ids_rise = true;
   std::string_view rest = rows_;
   for (size_t number = 2; !rest.empty(); ++number) {
@@ -72,9 +79,10 @@ FlowList::FlowList(const char* path, uint32_t host) : rows_(map_file(path)) {
     longest_delay_ = std::max(longest_delay_, flow->delay);
     own_count_ += flow->src == host || flow->dst == host;
     if (flow->src_address != 0) note_nics(*flow, host);
-    by_start &= !last || last->start <= flow->start;
-    ids_rise &= by_start && (!last || last->id < flow->id);
-    last = flow;
+    if (flow->src == host) own_nics_.set(flow->src_nic);
+    if (flow->dst == host) own_nics_.set(flow->dst_nic);
+    by_start &= std::exchange(last_start, flow->start) <= flow->start;
+    ids_rise &= by_start && std::exchange(last_id, flow->id) < flow->id;
   }
   if (!by_start) sort_by_start();
   if (ids_rise) return;
@@ -104,12 +112,12 @@ void FlowList::sort_by_start() {
 std::optional<Flow> FlowList::find(uint32_t id) const {
   if (!by_id_.empty()) return by_id_.contains(id) ? Cursor(by_id_.at(id)).next() : std::nullopt;
   for (std::string_view rows = rows_; !rows.empty();) {
-    const size_t middle = rows.substr(0, rows.size() / 2).rfind('\n') + 1;
+    const auto* line_end = static_cast<const char*>(memrchr(rows.data(), '\n', rows.size() / 2));
+    const size_t middle = line_end != nullptr ? line_end + 1 - rows.data() : 0;
     std::string_view later = rows.substr(middle), row;
     while (row.empty() && !later.empty()) row = take_row(later);
     uint32_t found = UINT32_MAX;
-    std::from_chars(row.begin(), row.end(), found);
-    if (found == id) return parse(row);
+    if (std::string_view rest = row; take_number(rest, found) && found == id) return parse(row);
     rows = found < id ? later : rows.substr(0, middle);
   }
   return {};

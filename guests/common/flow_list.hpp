@@ -2,6 +2,7 @@
 // program's own memory does not grow with the length of a run.
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -72,6 +73,9 @@ class FlowList {
   // How many the host sends or receives.
   size_t own_count() const { return own_count_; }
 
+  // How many of its NICs those use.
+  size_t own_nic_count() const { return own_nics_.count(); }
+
   // By index, those of the host's NICs that have flows with other hosts, and else 0. Empty if no flow names
   // one.
   const std::vector<uint32_t>& own_addresses() const { return own_addresses_; }
@@ -88,6 +92,7 @@ class FlowList {
   std::string_view rows_;
   std::string sorted_;  // holds the rows if the file had them in another order
   size_t own_count_ = 0;
+  std::bitset<UINT8_MAX + 1> own_nics_;
   std::unordered_map<uint32_t, Cursor>
       by_id_;  // only if the ids do not rise, as they do in the emulator's lists
   Nanos longest_delay_ = 0;

@@ -7,8 +7,9 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <charconv>
+#include <concepts>
 #include <cstring>
+#include <limits>
 #include <string_view>
 
 #include "common/settings.hpp"
@@ -36,9 +37,17 @@ inline std::string_view take_row(std::string_view& rows) {
   return row.substr(0, row.size() - row.ends_with('\r'));
 }
 
-bool take_number(std::string_view& row, auto& value, char separator = ',') {
-  const auto [stop, error] = std::from_chars(row.begin(), row.end(), value);
-  if (error != std::errc{} || (stop != row.end() && *stop != separator)) return false;
+// Not by std::from_chars, which checks for overflow at each digit: a long list has millions of numbers.
+template <std::integral T>
+bool take_number(std::string_view& row, T& value, char separator = ',') {
+  constexpr int kDigitsMax = std::numeric_limits<uint64_t>::digits10;
+  const bool is_negative = std::is_signed_v<T> && row.starts_with('-');
+  const char *const first = row.begin() + is_negative, *stop = first;
+  uint64_t number = 0;
+  for (; stop != row.end() && *stop >= '0' && *stop <= '9'; ++stop) number = number * 10 + (*stop - '0');
+  if (stop == first || stop - first > kDigitsMax || number > uint64_t{std::numeric_limits<T>::max()}) return false;
+  if (stop != row.end() && *stop != separator) return false;
+  value = static_cast<T>(is_negative ? -number : number);
   row.remove_prefix(stop - row.begin() + (stop != row.end()));
   return true;
 }

@@ -39,9 +39,10 @@ class RdmaPlayer {
         polls_(polls),
         player_(settings),
         messages_(settings, message_bytes) {
-    for (FlowList::Cursor flows = later_; const std::optional<Flow> flow = flows.next();) {
-      if (flow->src == host_) open_device(flow->src_nic);
-      if (flow->dst == host_) open_device(flow->dst_nic);
+    for (FlowList::Cursor flows = later_; in_use_.size() < player_.list().own_nic_count();) {
+      const Flow flow = flows.next().value();
+      if (flow.src == host_) open_device(flow.src_nic);
+      if (flow.dst == host_) open_device(flow.dst_nic);
     }
     foreseen_ = later_.next();
   }
