@@ -45,7 +45,8 @@ bool take_number(std::string_view& row, T& value, char separator = ',') {
   const char *const first = row.begin() + is_negative, *stop = first;
   uint64_t number = 0;
   for (; stop != row.end() && *stop >= '0' && *stop <= '9'; ++stop) number = number * 10 + (*stop - '0');
-  if (stop == first || stop - first > kDigitsMax || number > uint64_t{std::numeric_limits<T>::max()}) return false;
+  if (stop == first || stop - first > kDigitsMax || number > uint64_t{std::numeric_limits<T>::max()})
+    return false;
   if (stop != row.end() && *stop != separator) return false;
   value = static_cast<T>(is_negative ? -number : number);
   row.remove_prefix(stop - row.begin() + (stop != row.end()));

@@ -15,6 +15,7 @@ inline uint64_t share_during(Period part, Period whole, uint32_t bytes) {
     return static_cast<uint64_t>(__uint128_t{bytes} * to_ps(time - whole.from) / to_ps(whole.length()));
   };
   part = part.within(whole);
+  if (!part.is_empty() && part.length() == whole.length()) return bytes;
   return part.is_empty() ? 0 : passed_by(part.to) - passed_by(part.from);
 }
 

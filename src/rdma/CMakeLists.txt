@@ -1,4 +1,6 @@
 slowlight_module(rdma base contract lib::xxhash lib::z)
+# Tuned for no CPU, GCC clears a packet's structs with `rep stos`, which is slow to start. This adds no instruction set.
+target_compile_options(rdma PRIVATE -mtune=skylake)
 
 foreach(name dcqcn hpcc swift nscc)
   target_sources(rdma PRIVATE ${name}.c)

@@ -58,7 +58,7 @@ class Content {
   SharedBytes& place_of(uint32_t page);
   void append_part(ByteView part);
   void append_pages(ByteView pages);
-  SharedBytes read_pages(uint32_t offset, uint32_t bytes) const;
+  [[gnu::noinline]] SharedBytes read_pages(uint32_t offset, uint32_t bytes) const;
 
   uint32_t length_ = 0;
   uint32_t filled_ = 0;

@@ -35,25 +35,25 @@ uint32_t kept_bytes_of(const Record& record) {
 }  // namespace
 
 // No horizon can come between the events of one instant, so too many for a list spill into the next.
-char* Events::append(Record& record, Record wanted) {
+char* Events::append(Record wanted) {
   if (wanted.time > last_ || instant_bytes_ > kListBytesMax / 2) {
     last_ = std::max(wanted.time, last_ + Duration{1});
     instant_bytes_ = 0;
   }
-  record = wanted;
-  record.time = last_;
   instant_bytes_ += wanted.padded_bytes();
   used_ += wanted.padded_bytes();
-  if (used_ > records_.size()) records_.resize(used_ + used_ / 2);
+  if (used_ > records_.size()) [[unlikely]]
+    records_.resize(used_ + used_ / 2);
   return &records_[used_ - wanted.padded_bytes()];
 }
 
 void Events::place(VirtualTime time, uint8_t nic, const Piece& to, const Payload& payload, uint32_t offset) {
   const uint32_t copied = payload.is_zeros() || payload.shared ? 0 : to.bytes;
-  Placement placement{{}, to};
-  char* room = append(placement, {time, uint32_t{sizeof placement} + copied,
-                                  payload.shared ? kKeptPlacement : Kind::kPlacement, nic});
-  new (room) Placement(placement);
+  const uint32_t bytes = sizeof(Placement) + copied;
+  char* room = append({time, bytes});
+  const Placement& placement =
+      *new (room) Placement{{last_, bytes, payload.shared ? kKeptPlacement : Kind::kPlacement, nic},
+                            {to.address, to.bytes, to.key}};
   if (copied != 0) payload.copy(offset, copied, room + sizeof placement);
   if (payload.shared) {
     kept_.push({*payload.shared, payload.first.substr(offset, to.bytes)});

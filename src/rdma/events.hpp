@@ -17,7 +17,9 @@ class Events {
 
   template <class T>
   void add(VirtualTime time, uint8_t nic, T event, ByteView more = {}) {
-    char* place = append(event, {time, static_cast<uint32_t>(sizeof event + more.size()), T::kKind, nic});
+    const uint32_t bytes = sizeof event + more.size();
+    char* place = append({time, bytes});
+    static_cast<Record&>(event) = {last_, bytes, T::kKind, nic};
     more.copy(reinterpret_cast<char*>(new (place) T(event) + 1), more.size());
     first_waking_ = std::min(first_waking_, event.time);
   }
@@ -32,13 +34,13 @@ class Events {
   void prefetch() const;
 
   // The host does not run before this time. So placements of zeros up to there can be joined.
-  void join_before(VirtualTime time);
+  [[gnu::noinline]] void join_before(VirtualTime time);
 
   // Whether so much lies before that time that the host should take it, though nothing wakes it.
   bool is_crowded() const { return joined_ + joined_kept_ >= kCrowdBytes; }
 
   // The latest horizon, up to this one, whose events fit one list.
-  VirtualTime fit(VirtualTime horizon) const;
+  [[gnu::noinline]] VirtualTime fit(VirtualTime horizon) const;
 
   // Copies those before a horizon that fits, and forgets them. Returns their length.
   uint32_t take(VirtualTime horizon, char* to);
@@ -52,8 +54,8 @@ class Events {
  private:
   static constexpr size_t kCrowdBytes = 256 << 10;
 
-  // Makes room, and fills in `record`.
-  char* append(Record& record, Record wanted);
+  // Makes room for a record, whose time must then be `last_`.
+  char* append(Record wanted);
   void find_first_waking();
   void serialize_records(auto& archive);
 

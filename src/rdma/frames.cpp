@@ -12,31 +12,36 @@ Frames::Frames() {
 }
 
 Frames::~Frames() {
-  std::destroy_n(frames_.load(), made_);
-  if (frames_) munmap(frames_, kFramesMax * sizeof(Frame));
+  if (!frames_) return;
+  std::destroy_n(&tail(0), made_);
+  munmap(frames_, kReservedBytes);
+}
+
+Frames::Shard& Frames::find_shard() {
+  const std::lock_guard lock(mutex_);
+  return shards_[std::this_thread::get_id()];
 }
 
 Frames::Shard& Frames::own_shard() {
   constinit thread_local std::pair<uint64_t, Shard*> last{};
-  if (last.first != name_) [[unlikely]] {
-    const std::lock_guard lock(mutex_);
-    last = {name_, &shards_[std::this_thread::get_id()]};
-  }
+  if (last.first != name_) [[unlikely]]
+    last = {name_, &find_shard()};
   return *last.second;
 }
 
 void Frames::refill(std::vector<Handle>& spare) {
   const std::lock_guard lock(mutex_);
   if (stock_.empty()) {
-    void* all =
-        frames_ ? frames_.load()
-                : mmap(nullptr, kFramesMax * sizeof(Frame), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    void* all = frames_ ? frames_.load()
+                        : mmap(nullptr, kReservedBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (all == MAP_FAILED || made_ == kFramesMax) throw std::bad_alloc();
     frames_ = static_cast<Frame*>(all);
-    if (mprotect(frames_ + made_, kChunkFrames * sizeof(Frame), PROT_READ | PROT_WRITE) != 0)
+    if (mprotect(&frame(made_), kChunkFrames * sizeof(Frame), PROT_READ | PROT_WRITE) != 0 ||
+        mprotect(&tail(made_), kChunkFrames * sizeof(Tail), PROT_READ | PROT_WRITE) != 0) {
       throw std::bad_alloc();
-    madvise(frames_ + made_, kChunkFrames * sizeof(Frame), MADV_HUGEPAGE);
-    std::uninitialized_value_construct_n(frames_ + made_, kChunkFrames);
+    }
+    madvise(&frame(made_), kChunkFrames * sizeof(Frame), MADV_HUGEPAGE);
+    std::uninitialized_value_construct_n(&tail(made_), kChunkFrames);
     made_ += kChunkFrames;
     for (uint32_t i = 1; i <= kChunkFrames; ++i) stock_.push_back(made_ - i);
   }
@@ -52,34 +57,36 @@ Frames::Handle Frames::take() {
   shard.spare.pop_back();
   if (constexpr size_t kAhead = 4; shard.spare.size() >= kAhead)
     prefetch_line_to_write(&frame(shard.spare[shard.spare.size() - kAhead]));
+  std::memset(head(handle), 0, kCacheLineBytes);
   return handle;
 }
 
 Frames::Handle Frames::finish(Handle handle, uint32_t header_bytes, SharedBytes rest,
                               uint32_t packet_bytes) const {
-  Frame& made = frame(handle);
-  if (!rest) {
-    if (made.written > header_bytes) std::memset(made.head + header_bytes, 0, made.written - header_bytes);
-    made.written = header_bytes;
-    return packet_bytes > kHeadBytes ? handle | kZeroTail : handle;
-  }
-  const uint32_t head_bytes = std::min(packet_bytes, kHeadBytes);
-  std::memcpy(made.head + header_bytes, rest.get(), head_bytes - header_bytes);
-  made.written = std::max<uint64_t>(made.written, head_bytes);
+  const uint32_t written = rest ? std::min(packet_bytes, kHeadBytes) : header_bytes;
+  if (written > kCacheLineBytes) handle |= kLongHead;
+  if (!rest) return packet_bytes > kHeadBytes ? handle | kZeroTail : handle;
+  std::copy_n(rest.get(), written - header_bytes, head(handle) + header_bytes);
   if (packet_bytes <= kHeadBytes) return handle;
-  made.tail = rest.get() + (kHeadBytes - header_bytes);
-  made.rest = std::move(rest);
+  tail(handle) = {rest.get() + (kHeadBytes - header_bytes), std::move(rest)};
   return handle | kOwnTail;
 }
 
 void Frames::release(Handle handle) {
-  if (handle & kOwnTail) frame(handle).rest = {};
+  if (handle & kOwnTail) tail(handle).owner = {};
+  if (handle & kLongHead) {  // in two parts, which GCC does not make a slow string instruction of
+    std::memset(head(handle) + kCacheLineBytes, 0, kCacheLineBytes);
+    std::memset(head(handle) + 2 * kCacheLineBytes, 0, kHeadBytes - 2 * kCacheLineBytes);
+  }
   Shard& shard = own_shard();
-  shard.spare.push_back(handle % kZeroTail);
-  if (shard.spare.size() < 8 * kBatch) return;
+  shard.spare.push_back(handle % kFramesMax);
+  if (shard.spare.size() >= kSpareMax) restock(shard.spare);
+}
+
+void Frames::restock(std::vector<Handle>& spare) {
   const std::lock_guard lock(mutex_);
-  stock_.insert(stock_.end(), shard.spare.begin(), shard.spare.begin() + kBatch);
-  shard.spare.erase(shard.spare.begin(), shard.spare.begin() + kBatch);
+  stock_.insert(stock_.end(), spare.begin(), spare.begin() + kSpareMax / 4);
+  spare.erase(spare.begin(), spare.begin() + kSpareMax / 4);
 }
 
 }  // namespace slowlight::rdma

@@ -1,7 +1,8 @@
 // The bodies of the packets that have left a worker's RDMA NICs. Any thread may use it.
 //
 // A thread reuses the frame that it freed last, which is still in its cache. A packet whose payload is zeros
-// touches one cache line of its frame.
+// touches one cache line of its frame. Frames are an odd number of lines apart, so that those lines use all
+// of a cache's sets.
 #pragma once
 
 #include <atomic>
@@ -46,7 +47,7 @@ class Frames {
   Handle copy(ByteView packet) { return finish(take(), 0, copy_of(packet), packet.size()); }
 
   Parts parts(Handle handle) const {
-    return {head(handle), handle & kZeroTail ? zeros() : handle & kOwnTail ? frame(handle).tail : nullptr};
+    return {head(handle), handle & kZeroTail ? zeros() : handle & kOwnTail ? tail(handle).bytes : nullptr};
   }
   void release(Handle handle);
 
@@ -56,18 +57,23 @@ class Frames {
     const uintptr_t index =
         (reinterpret_cast<uintptr_t>(parts.head) - reinterpret_cast<uintptr_t>(frames)) / sizeof(Frame);
     if (!parts.tail || parts.tail == zeros() || !frames || index >= kFramesMax) return nullptr;
-    return frames[index].rest.hash != 0 ? &frames[index].rest : nullptr;
+    return tail(index).owner.hash != 0 ? &tail(index).owner : nullptr;
   }
 
  private:
-  static constexpr uint32_t kFramesMax = 1 << 26, kChunkFrames = 8192, kBatch = 256;
+  static constexpr uint32_t kFramesMax = 1 << 26, kChunkFrames = 32768, kBatch = 256, kSpareMax = 32 * kBatch;
+
+  // One more bit of a handle: its head was written past the first line. A free frame has only zeros there.
+  static constexpr Handle kLongHead = 1 << 28;
 
   struct alignas(64) Frame {
-    const char* tail = nullptr;
-    uint64_t written = 0;  // the head has only zeros from here on
-    char head[kHeadBytes] = {};
-    SharedBytes rest;  // what holds its own tail
+    char head[kHeadBytes];
   };
+  struct Tail {
+    const char* bytes = nullptr;
+    SharedBytes owner;
+  };
+  static constexpr size_t kReservedBytes = kFramesMax * (sizeof(Frame) + sizeof(Tail));
 
   // One thread's.
   struct alignas(64) Shard {
@@ -75,10 +81,15 @@ class Frames {
   };
 
   Frame& frame(Handle handle) const { return frames_.load(std::memory_order_relaxed)[handle % kFramesMax]; }
+  Tail& tail(Handle handle) const {
+    return reinterpret_cast<Tail*>(frames_.load(std::memory_order_relaxed) + kFramesMax)[handle % kFramesMax];
+  }
   Shard& own_shard();
-  void refill(std::vector<Handle>& spare);
+  [[gnu::noinline]] Shard& find_shard();
+  [[gnu::noinline]] void refill(std::vector<Handle>& spare);
+  [[gnu::noinline]] void restock(std::vector<Handle>& spare);
 
-  std::atomic<Frame*> frames_ = nullptr;  // addresses for all, reserved at the first use
+  std::atomic<Frame*> frames_ = nullptr;  // addresses for all and their Tails, from the first use
   uint64_t name_;                         // that no other in this process has had
   alignas(64) std::mutex mutex_;          // guards the rest
   std::map<std::thread::id, Shard> shards_;

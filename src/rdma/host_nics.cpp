@@ -25,18 +25,20 @@ inline Nic& HostNics::next_nic() {
 }
 
 // Within a picosecond: arrivals, commands, sockets' packets, and then each NIC's own work.
-std::optional<VirtualTime> HostNics::advance(std::span<const Arrival>& arrivals, VirtualTime horizon,
-                                             VirtualTime host_wake) {
+[[gnu::flatten]] std::optional<VirtualTime> HostNics::advance(std::span<const Arrival>& arrivals,
+                                                              VirtualTime horizon, VirtualTime host_wake) {
   const Duration delay = bus_.common.bus_delay;
-  for (;;) {
-    Nic& nic = next_nic();
+  for (Nic* nic = &next_nic();;) {
     const VirtualTime arrival = arrivals.empty() ? kNever : arrivals.front().time;
     const VirtualTime command = bus_.commands.next() + delay, packet = next_of_sockets() + delay;
-    const VirtualTime time = std::min({arrival, command, packet, nic.next()});
+    const VirtualTime time = std::min({arrival, command, packet, nic->next()});
     if (time >= std::min(horizon, host_due(host_wake) + delay)) break;
     if (arrival == time) {
       const Arrival& first = std::exchange(arrivals, arrivals.subspan(1)).front();
-      nics_[first.nic].receive(first);
+      Nic& addressed = nics_[first.nic];
+      const VirtualTime next_before = addressed.next();
+      addressed.receive(first);
+      if (addressed.next() == next_before) continue;
     } else if (command == time) {
       Command first = bus_.commands.pop();
       Nic& addressed = nics_[first.nic];
@@ -44,9 +46,10 @@ std::optional<VirtualTime> HostNics::advance(std::span<const Arrival>& arrivals,
     } else if (packet == time) {
       const Outgoing first = of_sockets_.pop().second;
       nics_[first.nic].send_for_socket(time, first);
-    } else if (const std::optional<Outgoing> inner = nic.step()) {
+    } else if (const std::optional<Outgoing> inner = nic->step()) {
       pass_inside(time, *inner);
     }
+    nic = &next_nic();
   }
   const VirtualTime due = std::min(host_due(host_wake), horizon);
   bus_.events.join_before(due);

@@ -9,6 +9,14 @@
 
 namespace slowlight::rdma {
 
+// A pair for which a packet seems to be.
+struct Addressee {
+  uint32_t nic, pair;
+};
+
+// Lists few of them twice.
+void find_addressees(std::span<const Arrival> arrivals, std::vector<Addressee>& addressees);
+
 class HostNics {
  public:
   // One NIC for each rate.
@@ -44,7 +52,7 @@ class HostNics {
   // Nearly all that a run touches is cold. Each step starts the misses that the one before has shown the way
   // to.
   static constexpr int kPrefetchSteps = 6;
-  void prefetch(int step, std::span<const Arrival> arrivals = {}, VirtualTime horizon = {});
+  void prefetch(int step, std::span<const Addressee> addressees = {}, VirtualTime horizon = {});
 
   void serialize(Encoder& archive);
   void serialize(Decoder& archive);
@@ -54,7 +62,7 @@ class HostNics {
   VirtualTime host_due(VirtualTime host_wake) const;
   VirtualTime next_of_sockets() const { return of_sockets_.empty() ? kNever : of_sockets_.front().first; }
   void serialize(auto& archive, const std::function<void(Outgoing&)>& serialize_body);
-  void pass_inside(VirtualTime time, const Outgoing& packet);
+  [[gnu::noinline]] void pass_inside(VirtualTime time, const Outgoing& packet);
 
   std::vector<Nic> nics_;
   Queue<std::pair<VirtualTime, Outgoing>> of_sockets_;  // on the bus since these times

@@ -3,6 +3,9 @@
 // Its parts have a file each: nic_link.cpp gives out the cable, nic_pairs.cpp obeys the host, nic_sending.cpp
 // turns messages into packets, nic_receiving.cpp takes arrivals, nic_responding.cpp carries requests out, and
 // nic_transport.cpp keeps the transport informed.
+//
+// A packet's way is flattened into HostNics::advance() and the transport's three main calls. What is done
+// once for a message, or less often, is marked noinline to keep it out.
 #pragma once
 
 #include <functional>
@@ -84,9 +87,9 @@ class alignas(64) Nic final : private Services {
   std::optional<Outgoing> step();
 
   // These come in the order of their times, and before any step at the same time.
-  void obey(VirtualTime time, Command command);
+  [[gnu::noinline]] void obey(VirtualTime time, Command command);
   void receive(const Arrival& arrival);
-  void send_for_socket(VirtualTime time, const Outgoing& packet);
+  [[gnu::noinline]] void send_for_socket(VirtualTime time, const Outgoing& packet);
 
   Rate rate() const { return rate_; }
 
@@ -164,21 +167,21 @@ class alignas(64) Nic final : private Services {
   Stream* pop_timer();
   void serve(uint32_t lane);
   void start(uint32_t lane, const Outgoing& packet);
-  void push_back_on_sockets(uint32_t lane);
+  [[gnu::noinline]] void push_back_on_sockets(uint32_t lane);
 
   // nic_transport.cpp
   void open(Stream& stream);
   void close(Stream& stream);
   void call(Hook hook, Stream& stream);
   void describe(const Stream& stream);
-  void introduce(Stream& stream);
+  [[gnu::noinline]] void introduce(Stream& stream);
   void settle(Stream& stream);
   void read_times(Stream& stream);
   void touch(Stream& stream) { touched_.push_back(stream.id); }
   void settle();
   void take_turn(Stream& stream);
   void fire(Stream& stream);
-  void fire_device_timer();
+  [[gnu::noinline]] void fire_device_timer();
   Stream& connection(uint32_t id);
   uint32_t send(nic_packet& packet) override;
   void reply(uint32_t id, const nic_packet& packet) override;
@@ -200,59 +203,60 @@ class alignas(64) Nic final : private Services {
   void post(const PostReceive& post, std::vector<Piece> pieces);
   void post(Pair& pair, const PostSend& post, std::vector<Piece> pieces, Content carried);
   void take_answer(const Purpose& purpose, Content content);
-  bool allows(const Pair& pair, const Piece& piece, uint8_t access) const;
+  [[gnu::noinline]] bool allows(const Pair& pair, const Piece& piece, uint8_t access) const;
   bool is_registered(const Piece& piece);
-  void doom(Pair& pair, const Failure& failure);
-  void fail(Pair& pair, const Failure& failure);
-  void complete(Pair& pair, const Message& request, Status status);
-  void complete_receive(Pair& pair, Status status, const Header& last = {}, uint8_t tos = 0);
+  [[gnu::noinline]] void doom(Pair& pair, const Failure& failure);
+  [[gnu::noinline]] void fail(Pair& pair, const Failure& failure);
+  [[gnu::noinline]] void complete(Pair& pair, const Message& request, Status status);
+  [[gnu::noinline]] void complete_receive(Pair& pair, Status status, const Header& last = {},
+                                          uint8_t tos = 0);
 
   // nic_sending.cpp
   int64_t packets_for(const Pair& pair, uint32_t bytes) const;
-  void admit(Stream& stream);
-  void fetch(Stream& stream);
+  [[gnu::noinline]] void admit(Stream& stream);
+  [[gnu::noinline]] void fetch(Stream& stream);
   void note_loaded(Stream& stream);
   Outgoing build(Envelope envelope, const Header& header, SharedBytes payload);
   Envelope envelope_for(const Pair& pair, const nic_packet& packet) const;
   uint32_t send_data(Stream& stream, nic_packet& packet);
-  void send_datagram(Stream& stream);
+  [[gnu::noinline]] void send_datagram(Stream& stream);
   static uint32_t reply_lane(const Pair& pair, const nic_packet& reply) {
     return pair.lane == kInnerLane ? kInnerLane : reply.priority;
   }
   void send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome);
-  void acknowledge(Pair& pair, uint8_t syndrome);
+  [[gnu::noinline]] void acknowledge(Pair& pair, uint8_t syndrome);
   Message* oldest_read(Pair& pair);
   void note_acked(Stream& stream, int64_t number);
-  void await_response(Pair& pair, uint8_t queries = 0);
-  void query_responder(Pair& pair);
+  [[gnu::noinline]] void await_response(Pair& pair, uint8_t queries = 0);
+  [[gnu::noinline]] void query_responder(Pair& pair);
   void retire(Stream& stream);
   void fail_if_unreadable(Stream& stream);
 
   // nic_receiving.cpp
   std::optional<DropReason> take(const Arrival& arrival);
-  Pair* sender_of_returned(const Incoming& packet);
+  [[gnu::noinline]] Pair* sender_of_returned(const Incoming& packet);
   void show(Stream& stream, uint16_t kind, int64_t number);
   void take_reply(Pair& pair, const Header& header);
-  void take_refusal(Pair& pair, uint8_t syndrome);
-  void take_roce_response(Pair& pair, const Incoming& packet);
-  bool take_response(Pair& pair, const Header& header, const Payload& payload);
-  std::optional<DropReason> take_datagram(Pair& pair, const Incoming& packet);
+  [[gnu::noinline]] void take_refusal(Pair& pair, uint8_t syndrome);
+  [[gnu::noinline]] void take_roce_response(Pair& pair, const Incoming& packet);
+  [[gnu::noinline]] bool take_response(Pair& pair, const Header& header, const Payload& payload);
+  [[gnu::noinline]] std::optional<DropReason> take_datagram(Pair& pair, const Incoming& packet);
   uint32_t accept(Stream& stream, const Incoming& packet);
   void count_goodput(const Incoming& packet);
   bool place(std::span<const Piece> pieces, uint32_t offset, const Payload& payload);
 
   // nic_responding.cpp
-  Stream& responses_of(Pair& pair);
+  [[gnu::noinline]] Stream& responses_of(Pair& pair);
   bool carry_out(Stream& stream, const Header& header, const Payload& payload);
-  bool refuse(Pair& pair, uint8_t syndrome, Status of_receive = Status::kFlushed);
-  bool claim_receive(Pair& pair);
-  Status check_receive(const Pair& pair, uint32_t bytes) const;
+  [[gnu::noinline]] bool refuse(Pair& pair, uint8_t syndrome, Status of_receive = Status::kFlushed);
+  [[gnu::noinline]] bool claim_receive(Pair& pair);
+  [[gnu::noinline]] Status check_receive(const Pair& pair, uint32_t bytes) const;
   bool store(Pair& pair, const Header& header, const Payload& payload);
-  bool may_answer(Pair& pair, const Header& header);
-  void begin_atomic(Pair& pair, const Header& header);
-  void respond(Pair& pair, const Header& header, int64_t request);
-  void drop_responses(Stream& stream);
-  void respond_again(Pair& pair, const Header& header, int64_t request);
+  [[gnu::noinline]] bool may_answer(Pair& pair, const Header& header);
+  [[gnu::noinline]] void begin_atomic(Pair& pair, const Header& header);
+  [[gnu::noinline]] void respond(Pair& pair, const Header& header, int64_t request);
+  [[gnu::noinline]] void drop_responses(Stream& stream);
+  [[gnu::noinline]] void respond_again(Pair& pair, const Header& header, int64_t request);
 
   Bus& bus_;
   VirtualTime now_, next_ = kNever;

@@ -138,7 +138,7 @@ Stream& Nic::connection(uint32_t id) {
   return *streams_[id];
 }
 
-uint32_t Nic::send(nic_packet& packet) {
+[[gnu::flatten]] uint32_t Nic::send(nic_packet& packet) {
   if (!std::exchange(may_send_, false)) throw TransportError("called nic_send outside `transmit`, or twice");
   Stream& stream = *calling_;
   if (packet.number < stream.acked || packet.number >= stream.posted) {
@@ -152,7 +152,7 @@ uint32_t Nic::send(nic_packet& packet) {
   return send_data(stream, packet);
 }
 
-void Nic::reply(uint32_t id, const nic_packet& packet) {
+[[gnu::flatten]] void Nic::reply(uint32_t id, const nic_packet& packet) {
   Stream& stream = connection(id);
   if (packet.kind < NIC_ACK || packet.kind >= (is_extended() ? NIC_KINDS : NIC_OWN))
     throw TransportError("replied with kind {}, which its format does not have", packet.kind);
@@ -168,7 +168,7 @@ void Nic::reply(uint32_t id, const nic_packet& packet) {
              packet.kind == NIC_NACK ? kOutOfSequence : kAccepted);
 }
 
-uint32_t Nic::accept() {
+[[gnu::flatten]] uint32_t Nic::accept() {
   if (!offered_) throw TransportError("called nic_accept with no whole data packet to accept");
   const uint32_t result = accept(*calling_, *std::exchange(offered_, nullptr));
   transport_.connection(calling_->id).delivered = calling_->delivered;

@@ -48,9 +48,16 @@ class Queue {
   }
 
  private:
-  void close_gap() { items_.erase(items_.begin(), items_.begin() + std::exchange(first_, 0)); }
+  [[gnu::noinline]] void close_gap() {
+    items_.erase(items_.begin(), items_.begin() + std::exchange(first_, 0));
+  }
   void tidy() {
-    if (2 * first_ >= items_.size()) close_gap();
+    if (begin() == end()) {
+      items_.clear();
+      first_ = 0;
+    } else if (2 * first_ >= items_.size()) {
+      close_gap();
+    }
   }
 
   std::vector<T> items_;

@@ -18,7 +18,9 @@ namespace slowlight::rdma {
 // A transport has broken a rule. The text says what it did, and follows "its transport".
 class TransportError : public Error {
  public:
-  using Error::Error;
+  template <class... Args>
+  [[gnu::cold, gnu::noinline]] explicit TransportError(fmt::format_string<Args...> text, Args&&... args)
+      : Error(text, std::forward<Args>(args)...) {}
 };
 
 // Times are in picoseconds, sizes in bytes, and rates in bits a second.

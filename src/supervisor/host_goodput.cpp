@@ -23,15 +23,11 @@ bool HostGoodput::take(contract::Port& port, const Context& context, HostId host
   return true;
 }
 
-void HostGoodput::count(const contract::GoodputWatch& watch, GoodputSample packet, VirtualTime end,
-                        bool is_opaque) {
-  const Period whole{packet.start, end};
-  const uint32_t bytes = std::exchange(packet.bytes, 0);
-  (is_opaque ? totals_.opaque_bytes : totals_.stream_bytes) += bytes;
-  totals_.load_bytes += contract::share_during(watch.load, whole, bytes);
+void HostGoodput::count_for_flow(const contract::GoodputWatch& watch, Period whole, uint32_t bytes,
+                                 GoodputSample flow) {
   watch.for_each_share(whole, bytes, [&](VirtualTime start, uint64_t share) {
-    packet.start = start;
-    samples_.try_emplace(packet.key(), packet).first->second.bytes += share;
+    flow.start = start;
+    samples_.try_emplace(flow.key(), flow).first->second.bytes += share;
   });
 }
 

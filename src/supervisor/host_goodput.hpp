@@ -14,8 +14,13 @@ class HostGoodput {
   // Empties the port's totals and list. False if they make no sense.
   bool take(contract::Port& port, const Context& context, HostId host);
 
-  // The payload of a packet that an RDMA NIC has accepted. It came in from the sample's start to `end`.
-  void count(const contract::GoodputWatch& watch, GoodputSample packet, VirtualTime end, bool is_opaque);
+  // The payload of a packet that an RDMA NIC has accepted, which came in during `whole`: for the totals, and
+  // for the table.
+  void count(const contract::GoodputWatch& watch, Period whole, uint32_t bytes, bool is_opaque) {
+    (is_opaque ? totals_.opaque_bytes : totals_.stream_bytes) += bytes;
+    totals_.load_bytes += contract::share_during(watch.load, whole, bytes);
+  }
+  void count_for_flow(const contract::GoodputWatch& watch, Period whole, uint32_t bytes, GoodputSample flow);
 
   // After this it holds nothing.
   void close_epoch(const contract::Port& port, const Context& context, HostId host, Segment& segment);

@@ -56,13 +56,20 @@ void HostRdma::begin(const Activation& activation, Run& run) {
       run.for_sockets.push_back(packet);
       continue;
     }
-    run.for_nics.emplace_back() = {packet.time,     rdma::Parts{packet.body.head, packet.body.tail},
-                                   packet.sequence, packet.source,
-                                   packet.bytes,    packet.tos,
-                                   packet.ttl,      packet.nic};
+    rdma::Arrival& arrival = run.for_nics.emplace_back();  // field by field, as in depart()
+    arrival.time = packet.time;
+    arrival.parts.head = packet.body.head;
+    arrival.parts.tail = packet.body.tail;
+    arrival.sequence = packet.sequence;
+    arrival.source = packet.source;
+    arrival.bytes = packet.bytes;
+    arrival.tos = packet.tos;
+    arrival.ttl = packet.ttl;
+    arrival.nic = packet.nic;
     delivered_ += packet.bytes != 0;
     bytes_delivered_ += packet.bytes;
   }
+  rdma::find_addressees(run.for_nics, run.addressees);
   run.nics_left = run.for_nics;
   run.sockets_left = run.for_sockets;
 }
@@ -161,13 +168,15 @@ void HostRdma::drop(const rdma::Arrival& arrival, DropReason reason) {
 }
 
 void HostRdma::count_goodput(const rdma::Arrival& arrival, uint32_t bytes, bool is_datagram) {
+  const Period whole{arrival.time - nics_.rate(arrival.nic).serialization(arrival.bytes), arrival.time};
+  goodput_.count(goodput_watch_, whole, bytes, is_datagram);
+  if (goodput_watch_.interval == Duration{}) return;
   const NicId from = nic_of(host_of(arrival.source)), to = nic_of(id_);  // the table goes by hosts
   const auto& udp =
       *reinterpret_cast<const contract::UdpHeader*>(arrival.parts.head + sizeof(contract::IpHeader));
-  const VirtualTime first_bit = arrival.time - nics_.rate(arrival.nic).serialization(arrival.bytes);
-  goodput_.count(goodput_watch_,
-                 {first_bit, from, to, udp.source_port, udp.destination_port, contract::kProtocolUdp, bytes},
-                 arrival.time, is_datagram);
+  goodput_.count_for_flow(
+      goodput_watch_, whole, bytes,
+      {whole.from, from, to, udp.source_port, udp.destination_port, contract::kProtocolUdp});
 }
 
 void HostRdma::log(VirtualTime time, uint8_t nic, std::string_view name, double value) {

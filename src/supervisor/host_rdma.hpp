@@ -17,6 +17,7 @@ class HostRdma final : private rdma::Observer {
   struct Run {
     VirtualTime horizon;
     std::vector<rdma::Arrival> for_nics;
+    std::vector<rdma::Addressee> addressees;  // of those
     std::vector<Delivery> for_sockets;
     std::span<const rdma::Arrival> nics_left;
     std::span<const Delivery> sockets_left;
@@ -33,7 +34,7 @@ class HostRdma final : private rdma::Observer {
     nics_.prefetch(0);
   }
   void begin(const Activation& activation, Run& run);
-  void prefetch(int step) { nics_.prefetch(step, run_->for_nics, run_->horizon); }
+  void prefetch(int step) { nics_.prefetch(step, run_->addressees, run_->horizon); }
 
   // Runs the NICs until the host must have a turn, which it returns, or to the horizon.
   std::optional<Activation> advance(VirtualTime host_wake, bool host_has_failed);
