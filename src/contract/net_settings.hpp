@@ -49,6 +49,8 @@ struct TcpSettings {
 struct NetSettings {
   // packet_cost: CPU time for each packet that a call sends or receives, on top of call_cost.
   Duration packet_cost{};
+  // byte_cost: the same for each byte.
+  Duration byte_cost{};
   // tx_delay: from a send to the NIC's queue.
   Duration tx_delay{};
   // rx_delay: from a packet's last bit to its socket.
@@ -61,8 +63,11 @@ struct NetSettings {
   // internal_rate: at which each NIC sends to the other NICs of its own host.
   Rate internal_rate{};
 
+  Duration cost_of(int64_t packets, int64_t bytes) const { return packets * packet_cost + bytes * byte_cost; }
+
   void serialize(auto& archive) {
-    archive(packet_cost, tx_delay, rx_delay, nic_queue_bytes, socket_buffer_bytes, tcp, internal_rate);
+    archive(packet_cost, byte_cost, tx_delay, rx_delay, nic_queue_bytes, socket_buffer_bytes, tcp,
+            internal_rate);
   }
 };
 

@@ -17,6 +17,7 @@
 #include "base/rate.hpp"
 #include "base/time.hpp"
 #include "contract/counts.hpp"
+#include "contract/cpu_settings.hpp"
 #include "contract/footprint.hpp"
 #include "contract/goodput.hpp"
 #include "contract/net_settings.hpp"
@@ -119,6 +120,7 @@ struct HostConfig {
   uint32_t mtu;
   Duration uptime;  // what CLOCK_MONOTONIC shows at time zero
   Duration call_cost;
+  CpuSettings cpu;
   Duration rdma_poll_cost;  // 0 if it has no RDMA devices
   Duration watchdog;
   uint32_t poll_backoff;  // a divisor; 0 for none

@@ -174,8 +174,9 @@ struct State {
   uint64_t on_syscall;  // as abi::kSyscallEntry: the next instruction's address is in rcx, and r11 is free
   uint64_t on_stop;     // with all of the guest's registers and flags
   Stop stop;
-  uint32_t emulated;    // where in the cache an Emulated lies
-  uint64_t indices[8];  // the translator's own, for the checks of a gather
+  uint32_t emulated;     // where in the cache an Emulated lies
+  uint64_t indices[8];   // the translator's own, for the checks of a gather
+  int64_t copied_bytes;  // rises as `count` does for the repetitions of movsb and stosb
 };
 inline constexpr uint64_t kStateAddress = abi::kRuntimeAddress;
 

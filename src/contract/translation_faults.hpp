@@ -18,6 +18,7 @@ enum class Cause : uint8_t {
   kStrayWrite,
   kStrayFsBase,  // it would have moved that outside its window
   kRepeating,    // only in a Site: as kInstruction, with rcx counted ahead
+  kCopying,      // likewise, in State::copied_bytes too
   kTrapFlag,     // no fault: it has just set that flag, so its next instruction is to be stepped
   kReturn,       // no fault: it has returned by a stack that cannot be written. Just enter again.
 };
@@ -64,7 +65,10 @@ inline Fault recover(greg_t* registers) {
     registers[kByNumber[site.borrowed]] = static_cast<greg_t>(now.spills[0]);
   registers[REG_R11] = static_cast<greg_t>(now.r11);
   registers[REG_RIP] = static_cast<greg_t>(now.rip);
-  if (site.cause != Cause::kRepeating) return {site.cause, probed + site.displacement};
+  if (site.cause != Cause::kRepeating && site.cause != Cause::kCopying)
+    return {site.cause, probed + site.displacement};
+  if (site.cause == Cause::kCopying)
+    now.copied_bytes = static_cast<int64_t>(static_cast<uint64_t>(now.copied_bytes) - registers[REG_RCX]);
   now.count = static_cast<int64_t>(static_cast<uint64_t>(now.count) - registers[REG_RCX]);
   return {Cause::kInstruction};
 }

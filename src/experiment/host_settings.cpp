@@ -5,6 +5,7 @@
 #include <map>
 
 #include "contract/kernel_config.hpp"
+#include "experiment/units.hpp"
 
 namespace slowlight {
 namespace {
@@ -31,6 +32,29 @@ uint32_t read_poll_backoff(const Setting& setting) {
   if (text == "false" || text == "off") return 0;
   if (text == "true" || text == "on") return kUsualPollBackoff;
   return setting.integer(0, 1'000'000);
+}
+
+// Reads costs whose defaults depend on host.cpu. bench/counted_cpu.py measures those of a counted one.
+struct CostReader {
+  Duration read(const Setting& setting, Duration if_free, Duration if_counted) const {
+    const Duration usual = is_counted ? if_counted : if_free;
+    const std::string fallback = cpus_differ ? "auto" : usual == 0ns ? "0ns" : format_duration(usual);
+    return setting.or_default(fallback).text() == "auto" ? usual : read_cost(setting, fallback);
+  }
+
+  bool is_counted;
+  bool cpus_differ;  // so no one default can be written for all hosts
+};
+
+contract::CpuSettings read_cpu_settings(const Layers& section) {
+  contract::CpuSettings cpu;
+  cpu.cores = section["cores"].or_default("1").integer(1, contract::CpuSettings::kCoresMax);
+  if (section["cpu"].or_default("free").choice<int>({"free", "counted"}) == 0) return cpu;
+  const Setting cost = section["instruction_cost"].or_default("110ps");
+  cpu.instruction_cost = cost.positive_duration();
+  if (cpu.instruction_cost > 100ns)
+    cost.fail("is {}, but must be at most 100ns.\nCheck its unit.", cost.text());
+  return cpu;
 }
 
 uint64_t read_buffer(const Setting& setting, uint64_t automatic, uint64_t least, uint64_t most) {
@@ -64,8 +88,12 @@ contract::TcpSettings read_tcp_settings(const Layers& section, const Topology& t
 }
 
 void read_model_settings(const Layers& section, const Topology& topology, const LinkDemand& demand,
-                         contract::NetSettings& net) {
-  net.packet_cost = read_cost(section["packet_cost"], "0ns");
+                         CostReader costs, contract::NetSettings& net) {
+  net.packet_cost = costs.read(section["packet_cost"], 0ns, 1700ns);
+  net.byte_cost = costs.read(section["byte_cost"], 0ns, Duration{65});
+  if (net.byte_cost > 1us)
+    section["byte_cost"].fail("is {}, but must be at most 1us.\nCheck its unit.",
+                              section["byte_cost"].text());
   net.socket_buffer_bytes =
       section["socket_buffer"].or_default("4MB").bytes(topology.mtu(), kHostBufferBytesMax);
   net.tcp = read_tcp_settings(section.within("tcp"), topology, demand);
@@ -76,11 +104,15 @@ bool uses_linux(const Layers& section) {
 }
 
 HostSettings read_one_kind(const Layers& section, const Topology& topology, LinkDemand demand,
-                           const Path& folder) {
+                           const Path& folder, bool cpus_differ) {
   HostSettings settings;
   settings.uptime = read_uptime(section["uptime"]);
-  settings.call_cost = read_cost(section["call_cost"], "10ns");
+  settings.cpu = read_cpu_settings(section);
+  const CostReader costs{settings.cpu.is_counted(), cpus_differ};
+  settings.call_cost = costs.read(section["call_cost"], 10ns, 320ns);
   settings.poll_backoff = read_poll_backoff(section["poll_backoff"]);
+  if (settings.poll_backoff != 0 && settings.cpu.runs_side_by_side())
+    section["poll_backoff"].fail("works only with host.cpu: free and one core.\nRemove it.");
   settings.watchdog = section["watchdog"].or_default("30s").positive_duration();
   if (section["per_process"].or_default("auto").text() != "auto")
     settings.per_process = section["per_process"].integer(1, contract::kPackHostsMax);
@@ -94,11 +126,15 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   net.internal_rate = topology.internal_rate();
   demand.round_trip += 2 * (net.tx_delay + net.rx_delay);
   if (uses_linux(section)) {
+    if (settings.cpu.is_counted())
+      section["cpu"].fail(
+          "cannot be counted on Linux's stack, whose own work would be free.\nSet host.stack to model, or "
+          "host.cpu to free.");
     if (settings.uptime < contract::KernelConfig::kBootTime)
       section["uptime"].fail("is {}, but Linux needs 1s to boot.\nRaise it.", section["uptime"].text());
     settings.kernel = read_linux_settings(section.within("linux"), demand, folder);
   } else {
-    read_model_settings(section, topology, demand, net);
+    read_model_settings(section, topology, demand, costs, net);
   }
   // Linux refills the queue once in an interrupt.
   const Duration refill_time = settings.kernel ? settings.kernel->interrupt_delay : 0ns;
@@ -111,6 +147,7 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
 // What to write instead of each of the model's settings.
 const std::map<std::string_view, std::string_view> kCounterparts = {
     {"packet_cost", "call_cost, which is for each call"},
+    {"byte_cost", "call_cost, which is for each call"},
     {"socket_buffer", "the sysctls net.core.rmem_default and wmem_default"},
     {"congestion", "the sysctl net.ipv4.tcp_congestion_control"},
     {"ecn", "the sysctl net.ipv4.tcp_ecn"},
@@ -126,7 +163,7 @@ const std::map<std::string_view, std::string_view> kCounterparts = {
 
 void refuse_models_settings(const Setting& layer) {
   std::vector<Setting> settings = layer["tcp"].entries();
-  settings.insert(settings.end(), {layer["packet_cost"], layer["socket_buffer"]});
+  settings.insert(settings.end(), {layer["packet_cost"], layer["byte_cost"], layer["socket_buffer"]});
   for (const Setting& setting : settings) {
     if (!setting) continue;
     const auto counterpart = kCounterparts.find(setting.key());
@@ -151,8 +188,8 @@ void check_override(const Setting& entry) {
     if (entry.is_map() && std::ranges::count(entry.entries(), key, &Setting::key) != 0)
       entry[key].fail("cannot differ between hosts.\nSet it for all, as host.{}.", key);
   }
-  entry.allow_keys({"hosts", "call_cost", "packet_cost", "nic_queue", "socket_buffer", "poll_backoff",
-                    "watchdog", "tcp", "stack", "linux"});
+  entry.allow_keys({"hosts", "cpu", "cores", "instruction_cost", "call_cost", "packet_cost", "byte_cost",
+                    "nic_queue", "socket_buffer", "poll_backoff", "watchdog", "tcp", "stack", "linux"});
 }
 
 // Hosts, by the numbers of the layers that apply to them. The section itself is layer 0.
@@ -187,15 +224,21 @@ const HostSettings& HostSettings::of(HostId host) const {
 
 HostSettings read_host_settings(const Setting& section, const Topology& topology, Duration round_trip,
                                 const Path& folder) {
-  section.allow_keys({"uptime", "call_cost", "packet_cost", "tx_delay", "rx_delay", "nic_queue",
-                      "socket_buffer", "poll_backoff", "watchdog", "per_process", "first_seq", "tcp", "stack",
-                      "linux", "rdma", "nics", "internal_rate", "overrides"});
+  section.allow_keys({"uptime",        "cpu",         "cores",         "instruction_cost",
+                      "call_cost",     "packet_cost", "byte_cost",     "tx_delay",
+                      "rx_delay",      "nic_queue",   "socket_buffer", "poll_backoff",
+                      "watchdog",      "per_process", "first_seq",     "tcp",
+                      "stack",         "linux",       "rdma",          "nics",
+                      "internal_rate", "overrides"});
   std::vector<Setting> layers = section["overrides"].items();
+  const bool cpus_differ = std::ranges::any_of(layers, [](const Setting& layer) {
+    return layer.is_map() && std::ranges::count(layer.entries(), "cpu", &Setting::key) != 0;
+  });
   layers.insert(layers.begin(), section);
 
   HostSettings settings;
   std::vector<HostSettings> others;
-  std::vector<bool> has_model(layers.size()), has_linux(layers.size());
+  std::vector<bool> has_model(layers.size()), has_linux(layers.size()), has_counted(layers.size());
   for (const auto& [numbers, hosts] : group_hosts(layers, topology.hosts())) {
     Layers applying;
     for (const size_t number : numbers) applying.maps.push_back(layers[number]);
@@ -204,14 +247,19 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
       for (const LinkId link : topology.links_of(node_of(host)))
         demand.rate = std::max(demand.rate, topology.link(link).rate);
     }
-    HostSettings kind = read_one_kind(applying, topology, demand, folder);
-    for (const size_t number : numbers) (kind.kernel ? has_linux : has_model)[number] = true;
+    HostSettings kind = read_one_kind(applying, topology, demand, folder, cpus_differ);
+    for (const size_t number : numbers) {
+      (kind.kernel ? has_linux : has_model)[number] = true;
+      if (kind.cpu.is_counted()) has_counted[number] = true;
+    }
     if (hosts.front() != 0) kind.hosts = hosts;
     (hosts.front() == 0 ? settings : others.emplace_back()) = std::move(kind);
   }
   for (size_t number = 0; number < layers.size(); ++number) {
     if (!has_model[number]) refuse_models_settings(layers[number]);
     if (!has_linux[number]) refuse_linuxs_settings(layers[number]);
+    if (const Setting cost = layers[number]["instruction_cost"]; cost && !has_counted[number])
+      cost.fail("has no effect, since these hosts' computation is free.\nSet host.cpu to counted.");
   }
   section["stack"].or_default("model").choice<int>({"model", "linux"});  // even if every host has an override
   settings.others = std::move(others);

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "contract/cpu_settings.hpp"
 #include "contract/net_settings.hpp"
 #include "experiment/linux_settings.hpp"
 #include "experiment/rdma_settings.hpp"
@@ -17,8 +18,9 @@ struct HostSettings {
   Duration call_cost = 10ns;  // of each system call or clock read
   uint32_t poll_backoff = 0;  // fruitless polling sleeps for this fraction of the time spent; 0: never
   Duration watchdog = 30s;    // CPU time that a host may use without its clock moving
-  uint32_t per_process = kAutomatic;    // the most hosts that share a real process
-  uint32_t first_seq = 0;               // the number of a host's first packet, sent or received
+  uint32_t per_process = kAutomatic;  // the most hosts that share a real process
+  uint32_t first_seq = 0;             // the number of a host's first packet, sent or received
+  contract::CpuSettings cpu;
   contract::NetSettings net;            // its two delays include an RDMA NIC's bus
   std::optional<LinuxSettings> kernel;  // if the stack is Linux's
   std::optional<RdmaSettings> rdma;     // the same for all hosts
@@ -30,7 +32,7 @@ struct HostSettings {
   const HostSettings& of(HostId host) const;
 
   void serialize(auto& archive) {
-    archive(uptime, call_cost, poll_backoff, watchdog, per_process, first_seq, net, kernel, rdma, others,
+    archive(uptime, call_cost, poll_backoff, watchdog, per_process, first_seq, cpu, net, kernel, rdma, others,
             hosts);
   }
 };

@@ -27,8 +27,8 @@ std::shared_ptr<const TrafficFiles::ByRack> TrafficFiles::survey_from(NicId nic)
 // A host takes an interrupt, a packet in and one out, and about four calls.
 Duration TrafficFiles::time_to_answer(HostId host) const {
   const HostSettings& settings = experiment_.host.of(host);
-  return (settings.kernel ? settings.kernel->interrupt_delay : 0ns) + 2 * settings.net.packet_cost +
-         4 * settings.call_cost;
+  return (settings.kernel ? settings.kernel->interrupt_delay : 0ns) +
+         settings.net.cost_of(2, topology_.mtu()) + 4 * settings.call_cost;
 }
 
 FlowPath TrafficFiles::path_of(HostId host, const Flow& flow, Surveys& surveys) {

@@ -7,7 +7,7 @@ using Origin = Inbound::Origin;
 Stack::Stack(nic::Nic& nic)
     : port_(nic.context().port),
       delays_arrivals_(port_.config.net.rx_delay != Duration{}),
-      packet_cost_(port_.config.net.packet_cost),
+      costs_time_(port_.config.net.cost_of(1, 1) != Duration{}),
       datagrams_(ip_, nic.context().arena),
       ip_(nic, loopback_),
       tcp_(ip_),

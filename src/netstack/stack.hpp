@@ -34,7 +34,7 @@ class Stack {
   Datagrams& datagrams() { return datagrams_; }
 
   // The CPU time of each packet that a call sends or receives.
-  Duration packet_cost() const { return packet_cost_; }
+  bool costs_time() const { return costs_time_; }  // a packet or a byte does
 
   const nic::PacketTotals& looped_back() const { return looped_back_; }
 
@@ -51,7 +51,7 @@ class Stack {
 
   Port& port_;
   const bool delays_arrivals_;
-  const Duration packet_cost_;
+  const bool costs_time_;
   Datagrams datagrams_;
   Ip ip_;
   tcp::Tcp tcp_;

@@ -97,8 +97,12 @@ Wake wait_for_file(WaitQueue& queue, VirtualTime deadline, uint32_t interest, bo
 // Advances the clock by host.call_cost. Events, and other threads, may run meanwhile.
 void charge_call();
 
-// Advances the clock by time that the calling thread spends on the CPU. Events run meanwhile, threads don't.
+// Advances the clock by time that the calling thread spends on the CPU. Events run meanwhile. So do other
+// threads, but only on a host with several cores or a counted CPU.
 void spend(Duration cost);
+
+// Spends host.packet_cost for so many packets, and host.byte_cost for a message's bytes between two places.
+void spend_on_packets(uint32_t count, size_t from, size_t to);
 
 // ---- Time as guests write it ----
 

@@ -57,6 +57,7 @@ void Host::configure() {
                               .mtu = context_.topology.mtu(),
                               .uptime = settings.uptime,
                               .call_cost = settings.call_cost,
+                              .cpu = settings.cpu,
                               .rdma_poll_cost = settings.rdma ? settings.rdma->poll_cost : 0ns,
                               .watchdog = settings.watchdog,
                               .poll_backoff = settings.poll_backoff,

@@ -133,7 +133,9 @@ bool has_lost_process(const Host& host, const Context& context) {
 std::string spinning(HostId host, const Experiment& experiment) {
   return fmt::format(
       "h{} used {} of CPU time without a system call or a look at the clock, so virtual time "
-      "could not advance. If that is no endless loop, raise host.watchdog",
+      "could not advance. If it waits for time to pass, set host.cpu: counted, under which any loop takes "
+      "time. "
+      "If that is no endless loop, raise host.watchdog",
       host, format_duration(experiment.host.of(host).watchdog));
 }
 

@@ -32,6 +32,7 @@ inline constexpr Address kOnStop = in_state(offsetof(translation::State, on_stop
 inline constexpr Address kStop = in_state(offsetof(translation::State, stop));
 inline constexpr Address kEmulated = in_state(offsetof(translation::State, emulated));
 inline constexpr Address kLastTransfer = in_state(offsetof(translation::State, last_transfer));
+inline constexpr Address kCopiedBytes = in_state(offsetof(translation::State, copied_bytes));
 inline constexpr Address kIndices = in_state(offsetof(translation::State, indices));
 
 }  // namespace slot

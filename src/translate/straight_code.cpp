@@ -246,7 +246,14 @@ void StraightCode::repeat(const Instruction& instruction) {
   }
   if (!instruction.counts_repetitions()) return copy(instruction);
   code_.load_address(kCount, {.base = kCount, .index = kRcx});
-  add_site(instruction.offset, Cause::kRepeating, uncounted_);
+  constexpr char kMoveByte = '\xa4', kStoreByte = '\xaa';
+  const bool copies = instruction.bytes.back() == kMoveByte || instruction.bytes.back() == kStoreByte;
+  if (copies) {
+    code_.load(kScratch, slot::kCopiedBytes);
+    code_.load_address(kScratch, {.base = kScratch, .index = kRcx});
+    code_.store(slot::kCopiedBytes, kScratch);
+  }
+  add_site(instruction.offset, copies ? Cause::kCopying : Cause::kRepeating, uncounted_);
   code_.copy(instruction.bytes);
   code_.move(kScratch, kRcx);
   code_.complement(kScratch);

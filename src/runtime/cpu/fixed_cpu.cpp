@@ -16,7 +16,7 @@ constexpr uint32_t kHaswellSignature = 0x0003'06c3;
 constexpr uint32_t kFeaturesEcx = bit_SSE3 | bit_PCLMUL | bit_SSSE3 | bit_FMA | bit_CMPXCHG16B | bit_SSE4_1 |
                                   bit_SSE4_2 | bit_MOVBE | bit_POPCNT | bit_AES | bit_XSAVE | bit_OSXSAVE |
                                   bit_AVX | bit_F16C;
-constexpr uint32_t kFpu = 1u << 0, kTsc = 1u << 4, kClflush = 1u << 19;
+constexpr uint32_t kFpu = 1u << 0, kTsc = 1u << 4, kClflush = 1u << 19, kSeveralCores = 1u << 28;
 constexpr uint32_t kFeaturesEdx =
     kFpu | kTsc | bit_CMPXCHG8B | bit_CMOV | kClflush | bit_MMX | bit_FXSAVE | bit_SSE | bit_SSE2;
 constexpr uint32_t kFastStrings = 1u << 9;  // only a hint, so any real CPU can bear it out
@@ -51,16 +51,22 @@ constexpr CpuidResult kSavedState[] = {
 
 }  // namespace
 
-CpuidResult fixed_cpuid(uint32_t leaf, uint32_t subleaf) {
+CpuidResult fixed_cpuid(uint32_t leaf, uint32_t subleaf, uint32_t core, uint32_t cores) {
   switch (leaf) {
     case 0:
       return {kBasicLeafMax, word_of(kCpuVendor, 0), word_of(kCpuVendor, 2), word_of(kCpuVendor, 1)};
-    case 1:  // one logical processor, number 0, with 64-byte lines
-      return {kHaswellSignature, 0x0001'0800, kFeaturesEcx, kFeaturesEdx};
+    case 1:  // with 64-byte lines
+      return {kHaswellSignature, core << 24 | cores << 16 | 0x800, kFeaturesEcx,
+              kFeaturesEdx | (cores > 1 ? kSeveralCores : 0)};
     case 2:  // "see leaf 4"
       return {0xff01, 0, 0, 0};
-    case 4:
-      return subleaf < std::size(kCaches) ? kCaches[subleaf] : CpuidResult{};
+    case 4: {
+      if (subleaf >= std::size(kCaches)) return {};
+      CpuidResult result = kCaches[subleaf];
+      const bool is_shared = subleaf == std::size(kCaches) - 1;
+      result.eax |= (cores - 1) << 26 | (is_shared ? cores - 1 : 0) << 14;
+      return result;
+    }
     case 7:
       return {0, subleaf == 0 ? bit_BMI | bit_AVX2 | bit_BMI2 | kFastStrings : 0, 0, 0};
     case 0xd:

@@ -1,4 +1,4 @@
-// The one CPU that guests see on every machine: a single x86-64-v3 core with AES and PCLMUL, and without
+// The one CPU that guests see on every machine: x86-64-v3 cores with AES and PCLMUL, and without
 // RDRAND, RDSEED, RDPID or AVX-512. Libraries choose their code paths by it, so it is part of every result.
 #pragma once
 
@@ -25,7 +25,8 @@ struct CpuidResult {
   uint32_t eax, ebx, ecx, edx;
 };
 
-CpuidResult fixed_cpuid(uint32_t leaf, uint32_t subleaf);
+// On one of so many cores.
+CpuidResult fixed_cpuid(uint32_t leaf, uint32_t subleaf, uint32_t core, uint32_t cores);
 
 constexpr uint64_t tsc_at(Duration uptime) { return static_cast<uint64_t>(to_ps(uptime)) / to_ps(kTscTick); }
 

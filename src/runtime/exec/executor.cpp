@@ -3,6 +3,7 @@
 #include "contract/translation_faults.hpp"
 #include "runtime/debug/report.hpp"
 #include "runtime/exec/code_pages.hpp"
+#include "runtime/exec/joint_skipper.hpp"
 #include "runtime/exec/pieces.hpp"
 #include "runtime/exec/poll_skipper.hpp"
 #include "runtime/exec/slices.hpp"
@@ -11,6 +12,8 @@
 #include "runtime/link/window.hpp"
 #include "runtime/sched/calls.hpp"
 #include "runtime/sched/computing.hpp"
+#include "runtime/sched/counting.hpp"
+#include "runtime/sched/starving.hpp"
 #include "runtime/trap/emulation.hpp"
 #include "runtime/trap/traps.hpp"
 
@@ -39,11 +42,26 @@ void* pointer_to(uint64_t address) { return reinterpret_cast<void*>(address); }
 
 bool is_traced(const Thread& thread) { return thread.steps.for_debugger; }
 
+[[noreturn]] void enter_code(Thread& thread, uint64_t entry) {
+  if (this_host().is_counted) grant_instructions(thread);
+  slowlight_resume(thread.registers, entry);
+}
+
+// The thread, once it has left translated code.
+Thread& with_count_taken(Thread& thread) {
+  if (this_host().is_counted) collect_instructions(thread);
+  return thread;
+}
+
 [[noreturn]] void stop_with(const Fault& fault) {
   state().count =
       std::min<int64_t>(state().count, INT32_MAX);  // a string instruction may have been cut short
   raise_fault(fault);
   return_to_guest();
+}
+
+[[noreturn]] void stop_after_trace(const Thread& thread) {
+  stop_with({SIGTRAP, TRAP_TRACE, pointer_to(thread.registers.rip), kDebugTrap});
 }
 
 [[noreturn]] void fail_to_fetch(uint64_t address) {
@@ -73,7 +91,7 @@ pieces::Step fetch_step(uint64_t rip) {
   if (step.effect.kind == Effect::Kind::kCall) thread.budget = 0;
   state().rip = rip;
   state().step = translation::kCacheAddress + step.entry;
-  slowlight_resume(thread.registers, translation::kEnterStep);
+  enter_code(thread, translation::kEnterStep);
 }
 
 [[noreturn]] void take_step(Thread& thread) { take_step(thread, fetch_step(thread.registers.rip)); }
@@ -101,7 +119,11 @@ Executor::~Executor() {
 
 bool Executor::is_watching() const { return watch_ && watch_->is_on(); }
 
-bool Executor::is_proving() const { return skipper_ && skipper_->is_on(); }
+LoopProof* Executor::proof() const {
+  return this_host().is_counted ? static_cast<LoopProof*>(this_thread().skipper) : skipper_;
+}
+
+bool Executor::is_proving() const { return proof() && proof()->is_on(); }
 
 void Executor::begin_watch() {
   if (!watch_) watch_ = arena().create<SpinWatch>();
@@ -120,7 +142,7 @@ void Executor::run(Thread& thread) {
   thread.steps.for_debugger = thread.registers.flags & kTrapFlag;
   thread.registers.flags &= ~kTrapFlag;
   if (watch_) watch_->end();
-  if (skipper_) skipper_->end();
+  if (proof()) proof()->end();
   if (std::exchange(thread.may_spin, false)) begin_watch();
   if (const void* queue = std::exchange(thread.polled_queue, nullptr)) consider_skipping(thread, queue);
   go_on(thread);
@@ -128,32 +150,45 @@ void Executor::run(Thread& thread) {
 
 void Executor::go_on(Thread& thread) {
   if (!translation::is_canonical(thread.registers.rip)) stop_with(kNotCanonical);
-  while (is_proving()) step_for_proof(thread);
+  for (;; step_for_proof(thread)) {
+    if (this_host().is_counted) JointSkipper::consider(thread);
+    if (!is_proving()) break;
+  }
   if (is_watching()) {
     const pieces::Step step = fetch_step(thread.registers.rip);
     watch_->before_step(step.effect, thread.registers.rip + step.length, thread.registers);
     take_step(thread, step);
   }
-  if (thread.budget != 0 || is_traced(thread)) take_step(thread);
+  if (thread.budget != 0 || thread.steps_to_atomic != 0 || is_traced(thread)) take_step(thread);
   state().rip = thread.registers.rip;
-  slowlight_resume(thread.registers, translation::kEnter);
+  enter_code(thread, translation::kEnter);
 }
 
 // Returns after a call.
 void Executor::step_for_proof(Thread& thread) {
   const uint64_t rip = thread.registers.rip;
-  const pieces::Step step = skipper_->stays_in_page(rip) ? pieces::step_at(rip) : fetch_step(rip);
+  const pieces::Step step = proof()->stays_in_page(rip) ? pieces::step_at(rip) : fetch_step(rip);
   const uint64_t next_rip = rip + step.length;
   if (step.effect.kind != Effect::Kind::kCall) {
-    skipper_->before_step(step.effect, next_rip);
+    proof()->before_step(step.effect, next_rip);
     take_step(thread, step);
   }
-  skipper_->make_call(thread, next_rip);
-  if (is_proving()) skipper_->after_step(thread);
+  proof()->make_call(thread, next_rip);
+  if (is_proving()) proof()->after_step(thread);
+}
+
+void Executor::after_counted_instruction(Thread& thread, bool ends_grant) {
+  if (is_proving()) proof()->after_step(thread);
+  if (ends_grant) pay_if_due(thread);
+  if (thread.steps_to_atomic != 0) linger_before_atomic(thread);
+  if (is_traced(thread)) stop_after_trace(thread);
+  if (thread.attention) return_to_guest();
+  go_on(thread);
 }
 
 // An instruction is complete, which was a step or has ended a slice.
 void Executor::after_instruction(Thread& thread, bool ends_slice) {
+  if (this_host().is_counted) after_counted_instruction(thread, ends_slice);
   const AfterSlice next = ends_slice ? end_slice(thread) : AfterSlice::kGoOn;
   if (is_proving()) skipper_->after_step(thread);
   if (ends_slice && next == AfterSlice::kGoOn) consider_skipping(thread, nullptr);
@@ -166,15 +201,16 @@ void Executor::after_instruction(Thread& thread, bool ends_slice) {
   } else if (next == AfterSlice::kWatch && !is_watching() && !is_proving() && thread.budget == 0) {
     begin_watch();
   }
-  if (is_traced(thread)) stop_with({SIGTRAP, TRAP_TRACE, pointer_to(thread.registers.rip), kDebugTrap});
-  if (spins || yields || thread.budget != 0) return_to_guest();
+  const bool lingers = thread.steps_to_atomic != 0 && !is_watching() && linger_before_atomic(thread);
+  if (is_traced(thread)) stop_after_trace(thread);
+  if (spins || yields || lingers || thread.budget != 0) return_to_guest();
   go_on(thread);
 }
 
 // Returns unless the thread goes on with a proof.
 void Executor::carry_out(Thread& thread, void (*instruction)(Thread&)) {
   if (!is_proving()) return instruction(thread);
-  skipper_->emulate(thread, instruction);
+  proof()->emulate(thread, instruction);
   if (is_proving()) after_instruction(thread, false);
 }
 
@@ -187,7 +223,7 @@ bool Executor::absorb_signal(int signal, const siginfo_t& info, greg_t* register
   if (pieces::allow_write(page_floor(address), state().origin) &&
       translation::is_translated_code(registers[REG_RIP])) {
     translation::recover(registers);
-    leave_for([] { take_step(this_thread()); }, registers);
+    leave_for([] { take_step(with_count_taken(this_thread())); }, registers);
   }
   return true;
 }
@@ -199,7 +235,7 @@ void Executor::stop_at_fault(const Fault& fault, greg_t* registers) {
   last_cause = translation::recover(registers);
   last_fault = fault;
   if (is_of_code) last_fault.address = pointer_to(registers[REG_RIP]);
-  leave_for([] { current.space->executor().handle_fault(this_thread()); }, registers);
+  leave_for([] { current.space->executor().handle_fault(with_count_taken(this_thread())); }, registers);
 }
 
 void Executor::handle_fault(Thread& thread) {
@@ -220,10 +256,11 @@ void Executor::handle_fault(Thread& thread) {
 void Executor::handle_stop(Thread& thread) {
   if (!translation::is_canonical(state().rip)) [[unlikely]] {
     translation::undo_transfer(thread.registers.rsp);
-    thread.registers.rip = state().rip;
+    with_count_taken(thread).registers.rip = state().rip;
     stop_with(kNotCanonical);
   }
-  const uint64_t rip = thread.registers.rip = state().rip;
+  if (state().stop == Stop::kBreakpoint) --state().count;  // or a debugger's would move the ends of slices
+  const uint64_t rip = with_count_taken(thread).registers.rip = state().rip;
   switch (const Stop stop = state().stop) {
     case Stop::kMiss:
       if (pieces::is_executable(rip) && pieces::provide(rip)) go_on(thread);
@@ -242,7 +279,6 @@ void Executor::handle_stop(Thread& thread) {
         debug::report(DebugEvent::Kind::kReturn);
       return_to_guest();
     case Stop::kBreakpoint:
-      --state().count;  // or a debugger's would move the ends of slices
       stop_with({SIGTRAP, SI_KERNEL, nullptr, kBreakpointTrap});
     case Stop::kLegacyCall:
       stop_with({SIGSYS});

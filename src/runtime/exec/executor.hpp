@@ -19,6 +19,7 @@
 
 namespace slowlight::runtime {
 
+class LoopProof;
 class PollSkipper;
 class SpinWatch;
 
@@ -54,6 +55,7 @@ class Executor {
  private:
   [[noreturn]] void go_on(Thread& thread);
   [[noreturn]] void after_instruction(Thread& thread, bool ends_slice);
+  [[noreturn]] void after_counted_instruction(Thread& thread, bool ends_grant);
   [[noreturn]] void handle_fault(Thread& thread);
   void carry_out(Thread& thread, void (*instruction)(Thread&));
   void step_for_proof(Thread& thread);
@@ -61,6 +63,7 @@ class Executor {
   void begin_watch();
   bool is_watching() const;
   bool is_proving() const;
+  LoopProof* proof() const;
 
   SpinWatch* watch_ = nullptr;
   PollSkipper* skipper_ = nullptr;

@@ -38,10 +38,10 @@ VectorState present_vectors() {
 }  // namespace
 
 void Slopes::begin(Registers& registers) {
-  if (Rdma* rdma = current.host->rdma) rdma->begin_watch();
   registers_ = &registers;
   rounds_ = UINT64_MAX;
-  r11_has_flags_ = false;
+  r11_has_flags_ = notes_reads_ = false;
+  read_words_.resize(0);
   for (count_ = 0; count_ < kRegisters; ++count_)
     cells_[count_] = {&registers.encoded(count_), registers.encoded(count_)};
 }
@@ -77,7 +77,17 @@ uint64_t Slopes::conclude() {
 }
 
 void Slopes::advance(uint64_t rounds) {
-  for (const Cell& cell : cells()) *cell.place += rounds * cell.slope;
+  for (Cell& cell : cells()) {
+    *cell.place += rounds * cell.slope;
+    cell.start += rounds * cell.slope;
+  }
+}
+
+bool Slopes::writes_what_is_used_by(const Slopes& other) const {
+  return std::any_of(cells_ + kRegisters, cells_ + count_, [&](const Cell& written) {
+    return std::ranges::count(other.cells_, other.cells_ + other.count_, written.place, &Cell::place) != 0 ||
+           std::ranges::count(other.read_words_, written.place) != 0;
+  });
 }
 
 Slopes::Cell& Slopes::register_cell(unsigned number) {
@@ -91,7 +101,10 @@ Slopes::Cell* Slopes::word_cell(uint64_t address, bool is_written) {
   auto* place = reinterpret_cast<uint64_t*>(address & -kWordBytes);
   const std::span<Cell> words = cells().subspan(kRegisters);
   if (const auto known = std::ranges::find(words, place, &Cell::place); known != words.end()) return &*known;
-  if (!is_written) return nullptr;
+  if (!is_written) {
+    if (notes_reads_ && std::ranges::count(read_words_, place) == 0) read_words_.push_back(place);
+    return nullptr;
+  }
   const Mapping* mapping = current.space->find(address);
   require(count_ < std::size(cells_) && mapping && !mapping->shared && !(mapping->protection & PROT_EXEC) &&
           may_write(GuestPtr<void>(address), 1));

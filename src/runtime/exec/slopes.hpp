@@ -11,7 +11,9 @@
 #include <span>
 
 #include "contract/effect.hpp"
+#include "freestanding/vector.hpp"
 #include "runtime/cpu/registers.hpp"
+#include "runtime/kernel.hpp"
 
 namespace slowlight::runtime {
 
@@ -21,7 +23,7 @@ class Slopes {
   // Before the first round. `registers` are the thread's, and so change with every step.
   void begin(Registers& registers);
 
-  // Between the two.
+  // Between two rounds.
   void assume();
 
   // In place of the first round, just after a call: assumes the slopes that the last proof concluded.
@@ -36,6 +38,10 @@ class Slopes {
   // Gives the thread the state that so many of those would, but for those two flags and their copy in r11,
   // which no instruction of the round reads. Two real rounds put them right.
   void advance(uint64_t rounds);
+
+  // For threads that share memory. Call the first just after begin().
+  void note_reads() { notes_reads_ = true; }
+  bool writes_what_is_used_by(const Slopes& other) const;
 
   bool has_failed() const { return rounds_ == 0; }
   void require(bool condition) { rounds_ = condition ? rounds_ : 0; }
@@ -89,7 +95,8 @@ class Slopes {
   uint64_t next_rip_;
   uint64_t rounds_;  // after the present one, for which all that was followed holds
   uint64_t start_flags_;
-  bool r11_has_flags_, began_so_;
+  bool r11_has_flags_, began_so_, notes_reads_;
+  Vector<const uint64_t*> read_words_{arena()};
   size_t count_;
   Cell cells_[kRegisters + kWordsMax];
   VectorState start_vectors_;

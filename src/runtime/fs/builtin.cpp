@@ -54,7 +54,7 @@ constexpr Builtin kDescriptor{.type = NodeType::kShortcut};
 void for_each_builtin(const auto& visit) {
   const auto of_rdma = current.host->rdma ? current.host->rdma->files() : std::span<const Builtin>();
   for (const auto table :
-       {layout_files(), machine_files(), current.host->stack->files(), self_files(), of_rdma}) {
+       {layout_files(), machine_files(), core_files(), current.host->stack->files(), self_files(), of_rdma}) {
     for (const Builtin& entry : table) visit(entry);
   }
 }

@@ -54,6 +54,7 @@ inline constexpr std::string_view kThreadFolder = "/proc/self/task";
 
 std::span<const Builtin> layout_files();
 std::span<const Builtin> machine_files();
+std::span<const Builtin> core_files();
 std::span<const Builtin> self_files();
 
 // Null if `path`, which is `name` in `folder`, is not built in.

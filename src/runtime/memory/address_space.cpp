@@ -84,6 +84,7 @@ AddressSpace* AddressSpace::fork() {
   for (const Mapping& mapping : mappings_) {
     if (mapping.file) mapping.file->retain();
   }
+  copy->has_mapped_shared = has_mapped_shared;
   copy->has_run_shared_code = has_run_shared_code;
   copy->has_stray_fs_base_ = has_stray_fs_base_;
   copy->view_cuts_ = view_cuts_;
@@ -223,6 +224,7 @@ long AddressSpace::map(Mapping mapping) {
   const long error = map_real(mapping);
   if (error != 0) return error;
   pieces::forget(mapping.begin, mapping.end);
+  has_mapped_shared |= mapping.shared;
   record(mapping);
   show_extents(mapping);
   return 0;
@@ -329,7 +331,7 @@ void AddressSpace::clear() {
   forget(0, layout::kTop);
   link::clear_lookup();
   translation::state().count = -kSliceInstructions;
-  has_run_shared_code = has_stray_fs_base_ = false;
+  has_mapped_shared = has_run_shared_code = has_stray_fs_base_ = false;
   view_cuts_ = seams_ = 0;
   heap_end = layout::heap();
 }

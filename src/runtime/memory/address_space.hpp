@@ -157,7 +157,8 @@ class AddressSpace : public ListNode<> {
 
   uint64_t heap_end = layout::heap();  // brk's; any byte
   uint64_t stack_bottom = 0;           // of the main stack
-  bool has_run_shared_code = false;    // so the executor must learn of every write to a view
+  bool has_mapped_shared = false;
+  bool has_run_shared_code = false;  // so the executor must learn of every write to a view
   SealedZeros zeros;
 
  private:

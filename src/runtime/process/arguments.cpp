@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "runtime/cpu/fixed_cpu.hpp"
-#include "runtime/sched/host.hpp"
+#include "runtime/sched/cores.hpp"
 #include "runtime/signal/frame.hpp"
 #include "runtime/time/clocks.hpp"
 
@@ -81,7 +81,7 @@ uint64_t build_initial_stack(const Arguments& arguments, const ElfImage& program
   const Credentials& ids = process.credentials;
   const uint64_t auxiliary[][2] = {{AT_SYSINFO_EHDR, layout::vdso()},
                                    {AT_MINSIGSTKSZ, kSignalFrameBytesMax},
-                                   {AT_HWCAP, fixed_cpuid(1, 0).edx},
+                                   {AT_HWCAP, fixed_cpuid(1, 0, 0, core_count()).edx},
                                    {AT_PAGESZ, kPageBytes},
                                    {AT_CLKTCK, kClockTicksPerSecond},
                                    {AT_PHDR, program.segment_table()},

@@ -10,6 +10,7 @@
 #include "runtime/process/limits.hpp"
 #include "runtime/sched/calls.hpp"
 #include "runtime/sched/scheduler.hpp"
+#include "runtime/sched/start_up.hpp"
 #include "runtime/signal/signals.hpp"
 #include "runtime/text.hpp"
 
@@ -58,6 +59,7 @@ Process* fork_process(const clone_args& request) {
   child.arguments_begin = parent.arguments_begin;
   child.arguments_end = parent.arguments_end;
   child.environment_end = parent.environment_end;
+  child.start_up = parent.start_up;
   child.nice = parent.nice;
   child.without_huge_pages = parent.without_huge_pages;
   child.credentials = parent.credentials;
@@ -78,6 +80,8 @@ void copy_thread(Thread& thread, const clone_args& request) {
   if (request.flags & CLONE_CHILD_SETTID) thread.set_tid = GuestPtr<int>(request.child_tid);
   if (request.flags & CLONE_CHILD_CLEARTID) thread.clear_tid = GuestPtr<int>(request.child_tid);
   if ((request.flags & (CLONE_VM | CLONE_VFORK)) != CLONE_VM) thread.signal_stack = parent.signal_stack;
+  thread.affinity = parent.affinity;
+  thread.core = parent.core;
   thread.signal_mask = parent.signal_mask;
   std::ranges::copy(parent.name, thread.name);
 }
@@ -108,6 +112,7 @@ long clone(const clone_args& request) {
   const bool is_thread = (request.flags & CLONE_THREAD) != 0;
   Process* process = is_thread ? &this_process() : fork_process(request);
   if (!process) return refuse_beyond("processes beyond a host's limit of", Port::kProcessesMax);
+  if (is_thread) end_start_up(this_thread());
   const int tid = is_thread ? allocate_pid() : process->pid;
   Thread& thread = create_thread(*process, tid, start_clone);
   copy_thread(thread, request);

@@ -1,4 +1,4 @@
-// What a guest can learn about its machine and its one CPU, and the settings of a thread on it.
+// What a guest can learn about its machine and its CPUs, and the settings of a thread on it.
 #include <asm/prctl.h>
 #include <linux/membarrier.h>
 #include <linux/rseq.h>
@@ -54,7 +54,7 @@ long sys_getrandom(GuestPtr<void> guest_bytes, size_t count, uint32_t flags) {
 }
 
 long sys_getcpu(GuestPtr<uint32_t> cpu, GuestPtr<uint32_t> node) {
-  return (!cpu || write_guest(cpu, 0U)) && (!node || write_guest(node, 0U)) ? 0 : -EFAULT;
+  return (!cpu || write_guest(cpu, this_thread().core)) && (!node || write_guest(node, 0U)) ? 0 : -EFAULT;
 }
 
 // No turn ends within a restartable sequence, so none ever has to be aborted.
@@ -63,11 +63,12 @@ long sys_rseq(GuestPtr<struct rseq> area, uint32_t bytes, int flags) {
   if (flags & ~RSEQ_FLAG_UNREGISTER) return -EINVAL;
   this_thread().restartable_sequence =
       flags != 0 ? nullptr : area.as<const uint64_t>(offsetof(struct rseq, rseq_cs));
-  const int32_t start_and_cpu[] = {0, flags != 0 ? RSEQ_CPU_ID_UNINITIALIZED : 0};
+  const auto core = static_cast<int32_t>(this_thread().core);
+  const int32_t start_and_cpu[] = {flags != 0 ? 0 : core, flags != 0 ? RSEQ_CPU_ID_UNINITIALIZED : core};
   return write_guest(area.as<int32_t>(), start_and_cpu) ? 0 : -EFAULT;
 }
 
-// With one CPU every barrier holds already.
+// One thread acts at a time, so every barrier holds already.
 long sys_membarrier(int command, uint32_t flags) {
   constexpr int kCommands = 2 * MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_RSEQ - 1;
   if (flags != 0 || (command & ~kCommands) || (command & (command - 1))) return -EINVAL;

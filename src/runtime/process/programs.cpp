@@ -63,6 +63,7 @@ void launch(uint32_t index) {
   Process& process = create_process(*space);
   process.program = index;
   process.is_program = true;
+  process.start_up.lasts = this_host().is_counted;
   set_initial_limits(process);
   make_runnable(create_thread(process, process.pid, start_program));
 }

@@ -1,9 +1,11 @@
-// The files that describe a host: the same one-core machine wherever it runs.
+// The files that describe a host: the same machine wherever it runs.
 #include "base/addresses.hpp"
 #include "base/ids.hpp"
 #include "base/random.hpp"
 #include "runtime/cpu/fixed_cpu.hpp"
 #include "runtime/fs/builtin.hpp"
+#include "runtime/procfs/core_files.hpp"
+#include "runtime/sched/cores.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/time/clocks.hpp"
 
@@ -48,14 +50,25 @@ void print_random_uuid(Printer& out) {
   print_uuid(out, bits[0], bits[1]);
 }
 
-void print_cpu(Printer& out) {
-  out << "processor\t: 0\nvendor_id\t: " << kCpuVendor << "\ncpu family\t: 6\nmodel name\t: " << kCpuBrand;
+void print_cpu(Printer& out, uint32_t core) {
+  out << "processor\t: " << core << "\nvendor_id\t: " << kCpuVendor
+      << "\ncpu family\t: 6\nmodel name\t: " << kCpuBrand;
   out << "\ncpu MHz\t\t: " << static_cast<uint64_t>(1us / kTscTick) << ".000\n";
-  out << "physical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\ncpu cores\t: 1\n"
-         "flags\t\t: fpu tsc cx8 cmov clflush mmx fxsr sse sse2 syscall nx rdtscp lm constant_tsc "
+  out << "physical id\t: 0\nsiblings\t: " << core_count() << "\ncore id\t\t: " << core
+      << "\ncpu cores\t: " << core_count();
+  out << "\nflags\t\t: fpu tsc cx8 cmov clflush mmx fxsr sse sse2 syscall nx rdtscp lm constant_tsc "
          "nonstop_tsc pni "
          "pclmulqdq ssse3 fma cx16 sse4_1 sse4_2 movbe popcnt aes xsave avx f16c lahf_lm abm bmi1 avx2 bmi2\n"
          "clflush size\t: 64\ncache_alignment\t: 64\n\n";
+}
+
+void print_cpus(Printer& out) {
+  for (uint32_t core = 0; core < core_count(); ++core) print_cpu(out, core);
+}
+
+void print_all_cores(Printer& out) {
+  print_core_list(out, all_cores());
+  out << "\n";
 }
 
 void print_memory(Printer& out) {
@@ -72,7 +85,19 @@ void print_hundredths(Printer& out, uint64_t hundredths) {
 }
 
 // The machine was idle until the run began.
-Duration idle_since_boot() { return config().uptime + this_core().idle_time; }
+Duration idle_since_boot(uint32_t core) {
+  const Cores* cores = this_host().cores;
+  return cores ? since_boot() - cores->busy_time(core) : config().uptime + this_core().idle_time;
+}
+
+// Of all cores, for which 64 bits are too few.
+using Total = std::chrono::duration<__int128_t, Duration::period>;
+
+Total idle_since_boot() {
+  Total idle{};
+  for (uint32_t core = 0; core < core_count(); ++core) idle += idle_since_boot(core);
+  return idle;
+}
 
 void print_uptime(Printer& out) {
   print_hundredths(out, since_boot() / 10ms);
@@ -85,10 +110,18 @@ uint64_t running_threads() { return this_core().runnable.count() + 1; }
 
 // As for each process, all CPU time counts as user time.
 void print_statistics(Printer& out) {
-  const uint64_t busy = (since_boot() - idle_since_boot()) / kClockTick,
-                 idle = idle_since_boot() / kClockTick;
-  for (const char* name : {"cpu ", "cpu0"}) out << name << " " << busy << " 0 0 " << idle << " 0 0 0 0 0 0\n";
-  out << "intr 0\nctxt " << this_core().turns() << "\nbtime "
+  const auto print_times = [&](Total all, Total idle) {
+    out << " " << static_cast<uint64_t>((all - idle) / kClockTick) << " 0 0 "
+        << static_cast<uint64_t>(idle / kClockTick) << " 0 0 0 0 0 0\n";
+  };
+  out << "cpu ";
+  print_times(core_count() * since_boot(), idle_since_boot());
+  for (uint32_t core = 0; core < core_count(); ++core) {
+    out << "cpu" << core;
+    print_times(since_boot(), idle_since_boot(core));
+  }
+  const Cores* cores = this_host().cores;
+  out << "intr 0\nctxt " << (cores ? cores->admissions() : this_core().turns()) << "\nbtime "
       << kRealtimeStartSeconds - std::chrono::ceil<std::chrono::seconds>(config().uptime).count();
   out << "\nprocesses " << this_host().threads_created << "\nprocs_running " << running_threads()
       << "\nprocs_blocked 0\n";
@@ -123,7 +156,7 @@ constexpr Builtin kMachineFiles[] = {
                "sshd:x:100:65534:sshd:/run/sshd:/bin/false\ntcpdump:x:101:65534:tcpdump:/var:/bin/false\n"
                "nobody:x:65534:65534:nobody:/var:/bin/false\n"),
     fixed_file("/etc/resolv.conf", "# There is no name server: /etc/hosts lists every host.\n"),
-    printed_file("/proc/cpuinfo", print_cpu),
+    printed_file("/proc/cpuinfo", print_cpus),
     fixed_file("/proc/filesystems", "nodev\ttmpfs\n"),
     printed_file("/proc/loadavg", print_load),
     printed_file("/proc/meminfo", print_memory),
@@ -139,13 +172,9 @@ constexpr Builtin kMachineFiles[] = {
     printed_file("/proc/sys/kernel/random/uuid", print_random_uuid),
     fixed_file("/proc/sys/vm/overcommit_memory", "1\n"),
     fixed_file("/sys/devices/system/clocksource/clocksource0/current_clocksource", "tsc\n"),
-    fixed_file("/sys/devices/system/cpu/cpu0/topology/core_id", "0\n"),
-    fixed_file("/sys/devices/system/cpu/cpu0/topology/physical_package_id", "0\n"),
-    fixed_file("/sys/devices/system/cpu/cpu0/topology/thread_siblings", "1\n"),
-    fixed_file("/sys/devices/system/cpu/cpu0/topology/thread_siblings_list", "0\n"),
-    fixed_file("/sys/devices/system/cpu/online", "0\n"),
-    fixed_file("/sys/devices/system/cpu/possible", "0\n"),
-    fixed_file("/sys/devices/system/cpu/present", "0\n"),
+    printed_file("/sys/devices/system/cpu/online", print_all_cores),
+    printed_file("/sys/devices/system/cpu/possible", print_all_cores),
+    printed_file("/sys/devices/system/cpu/present", print_all_cores),
     fixed_file("/sys/kernel/mm/transparent_hugepage/enabled", "always madvise [never]\n"),
     fixed_file("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size", "2097152\n"),
 };

@@ -5,6 +5,8 @@
 #include "runtime/fs/surroundings.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/process/lifecycle.hpp"
+#include "runtime/procfs/core_files.hpp"
+#include "runtime/sched/cores.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/time/clocks.hpp"
 
@@ -52,7 +54,11 @@ void print_status(Printer& out, const Thread& thread) {
     out << name << "\t" << ids.real << "\t" << ids.effective << "\t" << ids.saved << "\t" << ids.effective
         << "\n";
   }
-  out << "Threads:\t" << process.threads.count() << "\nCpus_allowed:\t1\nCpus_allowed_list:\t0\n";
+  out << "Threads:\t" << process.threads.count() << "\nCpus_allowed:\t";
+  print_core_mask(out, affinity_of(thread));
+  out << "\nCpus_allowed_list:\t";
+  print_core_list(out, affinity_of(thread));
+  out << "\n";
 }
 
 // Linux's 52 fields. Those about memory in use would depend on the machine, and are 0.
@@ -64,7 +70,8 @@ void print_statistics(Printer& out, const Thread& thread, Duration cpu_time, Dur
   out << " 0 -1 0 0 0 0 0 " << ticks(cpu_time) << " 0 " << ticks(process.children_cpu_time) << " 0 ";
   out << PRIO_MAX + process.nice << (process.nice < 0 ? " -" : " ") << std::abs(process.nice);
   out << " " << process.threads.count() << " 0 " << ticks(born);
-  for (int field = 23; field <= 47; ++field) out << " 0";
+  constexpr int kCoreField = 39;
+  for (int field = 23; field <= 47; ++field) out << " " << (field == kCoreField ? thread.core : 0);
   out << " " << process.arguments_begin << " " << process.arguments_end << " " << process.arguments_end;
   out << " " << process.environment_end << " 0\n";
 }

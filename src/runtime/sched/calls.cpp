@@ -10,7 +10,9 @@
 #include "runtime/process/ending.hpp"
 #include "runtime/process/lifecycle.hpp"
 #include "runtime/sched/computing.hpp"
+#include "runtime/sched/counting.hpp"
 #include "runtime/sched/scheduler.hpp"
+#include "runtime/sched/start_up.hpp"
 #include "runtime/sched/starving.hpp"
 #include "runtime/signal/signals.hpp"
 #include "runtime/time/clocks.hpp"
@@ -86,6 +88,10 @@ std::string_view name_of_call(uint64_t number) {
   return result;
 }
 
+const SyscallEntry* entry_of_call(uint64_t number) {
+  return number < kSyscallNumbers ? slowlight_syscall_table[number] : nullptr;
+}
+
 // See Repeats::calm_until.
 [[gnu::always_inline]] inline VirtualTime find_calm(Host& host, const Thread& thread) {
   return polls_plainly(thread) ? host.next_event() : kTimeZero;
@@ -93,7 +99,7 @@ std::string_view name_of_call(uint64_t number) {
 
 [[gnu::hot, gnu::flatten, gnu::noinline]] void call_handler(Thread& thread) {
   const uint64_t number = thread.registers.rax;
-  const SyscallEntry* entry = number < kSyscallNumbers ? slowlight_syscall_table[number] : nullptr;
+  const SyscallEntry* entry = entry_of_call(number);
   if (this_host().debugged) debug::report(DebugEvent::Kind::kCall, number, name_of_call(number));
   this_host().repeats.begin_call();
   const long result = entry ? run_call(thread, number, *entry) : unknown_call(number);
@@ -111,6 +117,42 @@ std::string_view name_of_call(uint64_t number) {
   registers.rax = sys_clock_gettime(static_cast<clockid_t>(words[0]), GuestPtr<timespec>(words[1]));
 }
 
+// The calls that a loop makes in the calm between two events end here, where no register is yet saved.
+[[gnu::always_inline]] inline bool answer_in_calm(Thread& thread, VirtualTime end) {
+  Host& host = this_host();
+  if (end >= host.repeats.calm_until()) return false;
+  const bool reads_clock = thread.registers.rax == __NR_clock_gettime;
+  const Repeats::Call* repeated = reads_clock ? nullptr : host.repeats.find(thread.registers);
+  if (!reads_clock && !repeated) return false;
+  host.core.advance_to(end);
+  count_fruitless_call(host);
+  reads_clock ? read_clock(thread.registers) : void(thread.registers.rax = repeated->result);
+  return true;
+}
+
+[[gnu::always_inline]] inline void call_on_cores(Thread& thread) {
+  const uint64_t number = thread.registers.rax;
+  if (thread.process->start_up.lasts) note_call_in_start_up(thread);
+  thread.price = price_of_call(number);
+  if (answer_in_calm(thread, end_of_call(thread, thread.price))) {
+    thread.owed = {};
+  } else {
+    // Even a free call comes after its instructions.
+    if (const SyscallEntry* entry = entry_of_call(number); entry && entry->kind == CallKind::kSelfCharging)
+      pay_until(time_reached(thread));
+    call_handler(thread);
+  }
+  draw_steps_to_atomic(thread);
+}
+
+[[gnu::noinline, gnu::flatten]] void handle_call_on_cores(Thread& thread) {
+  const Host& host = this_host();
+  if (host.is_counted) collect_instructions(thread);
+  call_on_cores(thread);
+  if (thread.steps_to_atomic != 0 || now() >= host.skipping.next_look) return_to_guest();
+  if (host.is_counted) grant_instructions(thread);
+}
+
 }  // namespace
 
 bool polls_plainly(const Thread& thread) {
@@ -126,22 +168,24 @@ void charge_fruitless_call(Intent intent) {
   if (calls_are_nearly_free()) keep_time_moving(start, true);
 }
 
-// The calls that a loop makes in the calm between two events end here, where no register is yet saved.
 extern "C" [[gnu::hot, gnu::flatten]] void slowlight_handle_syscall(Thread& thread) {
   Host& host = this_host();
-  const VirtualTime end = host.core.now() + host.call_cost;
-  if (end >= host.repeats.calm_until()) return call_handler(thread);
-  const bool reads_clock = thread.registers.rax == __NR_clock_gettime;
-  const Repeats::Call* repeated = reads_clock ? nullptr : host.repeats.find(thread.registers);
-  if (!reads_clock && !repeated) return call_handler(thread);
-  host.core.advance_to(end);
-  count_fruitless_call(host);
-  if (reads_clock) return read_clock(thread.registers);
-  thread.registers.rax = repeated->result;
+  if (host.cores) [[unlikely]]
+    return handle_call_on_cores(thread);
+  if (!answer_in_calm(thread, host.core.now() + host.call_cost)) call_handler(thread);
+}
+
+void carry_out_call(Thread& thread) {
+  this_host().cores ? call_on_cores(thread) : slowlight_handle_syscall(thread);
 }
 
 void pause_in_loop(Thread& thread) {
   constexpr uint32_t kPausesFree = 256;
+  constexpr int64_t kPauseInstructions = 200;  // it idles for 65 to 140 cycles
+  if (this_host().is_counted) {
+    end_start_up(thread);
+    return owe_instructions(thread, kPauseInstructions - 1);
+  }
   if (thread.last_pause != now()) thread.pauses = 0;
   if (thread.pauses < kPausesFree) {
     ++thread.pauses;
@@ -153,7 +197,10 @@ void pause_in_loop(Thread& thread) {
 }
 
 void read_tsc(Thread& thread) {
+  if (thread.process->start_up.lasts) note_rdtsc_in_start_up(thread);
+  thread.price = Price::kCounter;
   charge_fruitless_call(Intent::kUnknown);
+  if (this_host().cores) draw_steps_to_atomic(thread);
   const uint64_t ticks = tsc_at(since_boot());
   thread.registers.rax = static_cast<uint32_t>(ticks);
   thread.registers.rdx() = ticks >> 32;
@@ -162,7 +209,7 @@ void read_tsc(Thread& thread) {
 
 void identify_cpu(Thread& thread) {
   Registers& registers = thread.registers;
-  const CpuidResult result = fixed_cpuid(registers.rax, registers.rcx);
+  const CpuidResult result = fixed_cpuid(registers.rax, registers.rcx, thread.core, core_count());
   registers.rax = result.eax;
   registers.rbx = result.ebx;
   registers.rcx = result.ecx;
@@ -179,6 +226,7 @@ void identify_cpu(Thread& thread) {
     if (interrupted_call == kNoCall) pay_deferred_costs(thread);
     while (thread.process->state == Process::State::kStopped) yield_thread();
     if (thread.killed) exit_thread();
+    if (std::exchange(thread.has_moved, false)) publish_core(thread);
     thread.attention = thread.gives_way;
     thread.was_stopped = false;
     deliver_signals(std::exchange(interrupted_call, kNoCall));

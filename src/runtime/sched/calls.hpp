@@ -17,8 +17,11 @@ inline constexpr long kNoCall = -1;
 // leaves by return_to_guest.
 extern "C" void slowlight_handle_syscall(Thread& thread);
 
-// A pause takes no time, unless so many have come since the last call that the thread must be spinning. Each
-// is then a sched_yield.
+// The same, for a call that no translated code has made.
+void carry_out_call(Thread& thread);
+
+// Unless the CPU is counted, a pause takes no time, unless so many have come since the last call that the
+// thread must be spinning. Each is then a sched_yield.
 void pause_in_loop(Thread& thread);
 
 // Reads the time-stamp counter into the thread's registers, at the cost of a call.

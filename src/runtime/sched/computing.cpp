@@ -23,6 +23,11 @@ void deduct_idle_time(Thread& thread) {
 
 void yield_while_computing() {
   Host& host = this_host();
+  if (host.cores) {
+    spend(std::max(host.call_cost, kFruitlessCostMin));
+    this_thread().stalled_at = now();  // for the watchdog, the clock has not moved
+    return;
+  }
   if (computing_in_this_turn().calls != 0) return yield_thread();  // they just could not move the clock
   this_thread().is_computing = true;
   this_thread().computed_at = cpu_time_of(this_thread());

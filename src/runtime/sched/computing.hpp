@@ -8,6 +8,8 @@
 //     Time for which the CPU has since been idle counts as paid.
 //   - But the call that ends a thread's own computation takes its time at once. Or two threads that compute
 //     between their calls would hold the clock for each other for ever.
+//
+// With several cores the clock is not held. The thread pays for one call instead.
 #pragma once
 
 #include "runtime/sched/host.hpp"

@@ -1,4 +1,4 @@
-// One virtual CPU of a host: its clock, and the threads that wait for it. scheduler.hpp has the rules.
+// A host's clock, and the threads that wait to act. scheduler.hpp and cores.hpp have the rules.
 #pragma once
 
 #include <cstdint>

@@ -8,6 +8,7 @@
 #include "runtime/network_stack.hpp"
 #include "runtime/process/lifecycle.hpp"
 #include "runtime/process/programs.hpp"
+#include "runtime/sched/cores.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/text.hpp"
 
@@ -71,6 +72,9 @@ void host_main(Port& port) {
     host.rdma = &start_rdma();
     host.rdma->begin_activation();
   }
+  if (port.config.cpu.runs_side_by_side()) host.cores = host.arena.create<Cores>(port.config.cpu.cores);
+  if (host.is_counted && port.config.skips_polling && !host.debugged && host.call_cost >= kFruitlessCostMin)
+    host.skipping.next_look = kTimeZero;
   schedule_programs();
   dispatch_threads();
 }

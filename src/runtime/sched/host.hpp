@@ -25,24 +25,31 @@
 namespace slowlight::runtime {
 
 class AddressSpace;
+class Cores;
+class JointSkipper;
 struct FileOwner;
 struct FutexWaiter;
 struct Process;
 struct SignalTimer;
 
+struct CoreTag;
 struct SiblingsTag;
 
 inline constexpr int kInitPid = 1;        // the parent that orphans see
 inline constexpr int kLauncherPid = 299;  // the parent that the experiment's programs see
 inline constexpr size_t kNameBytes = 16;  // of a thread, with its NUL
 
+// The kinds of call that differ in cost under a counted CPU. The last three read a clock.
+enum class Price : uint8_t { kCall, kVerb, kCounter, kClock, kTimeOfDay };
+
 struct ThreadFrame {
   Registers registers{};  // the guest's, while the thread is in the runtime
 };
 
 // Lies at the top of its own runtime stack.
-struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
+struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListNode<CoreTag> {
   Thread(Process& process, int tid, void (*start)());
+  ~Thread();
 
   Process* process;
   bool attention = false;  // something must be done before the guest continues: see return_to_guest
@@ -80,6 +87,18 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag> {
     uint64_t next = 0;  // where that leads unless it branches
     bool for_debugger = false;
   } steps;
+
+  // See cores.hpp and counting.hpp.
+  VirtualTime due;
+  Duration owed{};      // CPU time; below zero if it has paid ahead
+  int64_t granted = 0;  // instructions, when it last entered translated code
+  uint32_t core = 0;
+  bool has_moved = false;        // to another core, and has not been told
+  Price price = Price::kCall;    // of its present call
+  uint32_t steps_to_atomic = 0;  // see starving.hpp
+  uint64_t affinity = ~0ULL;
+  JointSkipper* skipper = nullptr;
+  const void* last_polled_queue = nullptr;
 
   int tid;
   Duration born = since_boot();
@@ -123,6 +142,18 @@ struct Credentials {
   __user_cap_data_struct capabilities[2] = {{~0U, ~0U, 0}, {kHighCapabilities, kHighCapabilities, 0}};
 };
 
+// See start_up.hpp.
+struct StartUp {
+  int64_t credit() const { return free_until - instructions; }
+
+  bool lasts = false, is_free = false;
+  bool has_looked = false, has_network_socket = false;
+  int64_t instructions = 0;                 // that have been free
+  int64_t loads_until = 0, free_until = 0;  // by that count
+  Duration since_look{};                    // what it has been spared
+  uint64_t loader_entry = 0;
+};
+
 struct Process : ProcessCommon, ListNode<> {
   enum class State : uint8_t { kRunning, kStopped, kExiting, kZombie };
 
@@ -133,6 +164,7 @@ struct Process : ProcessCommon, ListNode<> {
   AddressSpace* space = nullptr;      // shared with the parent between vfork and exec
   List<Thread, SiblingsTag> threads;  // oldest first
   List<Thread, RunQueueTag> parked;   // threads that would run if the process were not stopped
+  StartUp start_up;
   WaitQueue thread_exited;
   Duration cpu_time{};  // of threads that have exited
   Duration children_cpu_time{};
@@ -180,6 +212,17 @@ struct Spin {
   VirtualTime last_free_call;  // its end
   uint32_t free_calls = 0;     // in a row, with nothing else to move the clock
   uint32_t polls_to_pass = 0;  // see note_empty_poll
+  bool is_calm = false;        // nothing has happened since Skipping::next_look was set
+};
+
+// See exec/joint_skipper.hpp.
+struct Skipping {
+  VirtualTime next_look;  // at whether the host is calm. It stays in the past during a try.
+  uint64_t tries = 0;
+  uint32_t failures = 0;  // in a row
+  bool is_on = false;     // a try is, with so many threads and steps:
+  uint32_t joined = 0;
+  int64_t steps = 0;
 };
 
 // How long the host has computed at one instant. See exec/slices.hpp.
@@ -212,10 +255,12 @@ struct Host : HostCommon {
   VirtualTime limit;  // nothing happens at or after it in this activation: the horizon, or the run's end
   Duration call_cost;
   Core core{port->now};
+  Cores* cores = nullptr;  // null if its threads take turns
   uint32_t poll_backoff = port->config.poll_backoff;
   Spin spin;
   Repeats repeats;
   bool event_was_quiet = false;  // set by a timer that only ends a back-off
+  bool is_counted = port->config.cpu.is_counted();
   bool debugged = port->config.debugged;
   bool terminated = false;  // the run has ended and SIGTERM has been sent
   WaitQueue backing_off;
@@ -226,8 +271,11 @@ struct Host : HostCommon {
   CallMeter meter{devices[0].nic.activity, port->config};
   Device devices[Port::kNics];
 
-  Thread* chosen = nullptr;  // to run next, in the real process that is being given the turn
-  VirtualTime next_rescue;   // see starving.hpp
+  Duration instruction_cost = port->config.cpu.instruction_cost;
+  Skipping skipping{kNever};
+  uint32_t bare_sleepers = 0;  // see starving.hpp
+  Thread* chosen = nullptr;    // to run next, in the real process that is being given the turn
+  VirtualTime next_rescue;     // see starving.hpp
   struct {
     uint64_t turn = 0;
     int calls_left = 0;

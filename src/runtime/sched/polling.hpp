@@ -69,6 +69,7 @@ inline void note_empty_poll(const void* queue) {
   Spin& spin = this_host().spin;
   Thread& thread = this_thread();
   thread.polled_in_vain = true;
+  if (this_host().is_counted) return void(thread.last_polled_queue = queue);
   if (spin.calls < kCallsOfLoopMin || spin.polls_to_pass-- != 0) return;
   spin.polls_to_pass = kPollsBetweenStops;
   thread.polled_queue = queue;
@@ -76,6 +77,7 @@ inline void note_empty_poll(const void* queue) {
 }
 
 inline void end_spell_of_polling(Host& host) {
+  host.spin.is_calm = false;
   if (std::exchange(host.spin.calls, 0) >= CallMeter::kCallsOfPollingMin) [[unlikely]]
     host.meter.end_polling(host.spin.since, host.core.now());
 }

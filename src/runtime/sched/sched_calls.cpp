@@ -1,9 +1,11 @@
-// The sched_* calls, for a host with one CPU and one scheduling policy.
+// The sched_* calls, for a host with one scheduling policy.
 #include <sched.h>
 
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 
+#include "runtime/sched/cores.hpp"
 #include "runtime/sched/polling.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/sched/starving.hpp"
@@ -23,18 +25,26 @@ long sys_sched_yield() {
   return note_repeatable(0, 0);
 }
 
+Thread& named_thread(int tid) { return tid == 0 ? this_thread() : *find_thread(tid); }
+
 long sys_sched_getaffinity(int tid, uint32_t bytes, GuestPtr<uint64_t> guest_mask) {
   if (bytes == 0 || bytes % sizeof(uint64_t) != 0) return -EINVAL;
   if (const long error = check_thread(tid)) return error;
-  return write_guest(guest_mask, uint64_t{1}) ? sizeof(uint64_t) : -EFAULT;
+  return write_guest(guest_mask, affinity_of(named_thread(tid))) ? sizeof(uint64_t) : -EFAULT;
 }
 
-long sys_sched_setaffinity(int tid, uint32_t bytes, GuestPtr<const uint8_t> guest_mask) {
-  uint8_t first = 0;
-  if (bytes != 0 && !read_guest(first, guest_mask)) return -EFAULT;
-  if (first & 1) return check_thread(tid);
-  note_unsupported("sched_setaffinity without CPU 0");
-  return -EINVAL;
+long sys_sched_setaffinity(int tid, uint32_t bytes, GuestPtr<const void> guest_mask) {
+  uint64_t mask = 0;
+  if (!copy_from_guest(&mask, guest_mask, std::min(bytes, (core_count() + 7) / 8))) return -EFAULT;
+  if (std::countr_zero(mask) >= static_cast<int>(core_count())) {
+    note_unsupported(core_count() == 1 ? "sched_setaffinity without CPU 0"
+                                       : "sched_setaffinity with none of host.cores");
+    return -EINVAL;
+  }
+  if (const long error = check_thread(tid)) return error;
+  named_thread(tid).affinity = mask;
+  if (Cores* cores = this_host().cores) cores->confine(named_thread(tid));
+  return 0;
 }
 
 long sys_sched_getscheduler(int tid) { return check_thread(tid); }  // SCHED_OTHER is 0

@@ -4,72 +4,19 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "runtime/fs/mapped_files.hpp"
+#include "runtime/exec/joint_skipper.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/network_stack.hpp"
-#include "runtime/process/ending.hpp"
 #include "runtime/sched/computing.hpp"
-#include "runtime/sched/footprint.hpp"
+#include "runtime/sched/counting.hpp"
+#include "runtime/sched/events.hpp"
+#include "runtime/sched/start_up.hpp"
 #include "runtime/sched/starving.hpp"
 #include "runtime/signal/signals.hpp"
 
 namespace slowlight::runtime {
 namespace {
-
-[[gnu::noinline, gnu::cold]] void publish_call_times(Host& host) {
-  host.meter.rest(host.core.now());
-  host.port->call_times = host.meter.times();
-}
-
-// Sends SIGTERM if the run's end has come, and otherwise waits for the next activation.
-[[gnu::noinline, gnu::hot]] void reach_limit(Host& host, VirtualTime next_work) {
-  Port& port = *host.port;
-  if (!host.terminated && port.terminate < port.horizon) {
-    host.terminated = true;
-    host.limit = port.horizon;
-    host.core.advance_to(std::max(host.core.now(), port.terminate));
-    terminate_programs();
-    note_useful_call();
-    return publish_call_times(host);
-  }
-  if (host.terminated) {
-    flush_mapped_files();
-    next_work = needs_more_time(next_work) ? port.horizon : kNever;
-  } else if (host.programs_alive == 0) {
-    port.call_times = host.meter.times();
-  }
-  for (const Device& device : host.devices) device.end_activation();
-  if (host.rdma) host.rdma->end_activation();
-  port.wake = std::min(next_work, kNever);
-  port.programs_alive = host.programs_alive;
-  list_footprint(host);
-  link::end_activation();
-  host.limit = host.terminated ? port.horizon : std::min(port.horizon, port.terminate);
-  for (Device& device : host.devices) device.begin_activation();
-  if (host.rdma) host.rdma->begin_activation();
-}
-
-// Runs the next event, or suspends. False if all is done up to and including `until`, which may then be
-// reached.
-[[gnu::always_inline]] inline bool step(Host& host, VirtualTime until) {
-  Device& device = host.next_device();
-  const VirtualTime network = device.next_event();
-  const VirtualTime next = std::min(network, host.timers.next_time());
-  if (std::min(next, until) >= host.limit) {
-    reach_limit(host, std::min(next, until));
-    return true;
-  }
-  if (next > until) return false;
-  host.core.advance_to(std::max(host.core.now(), next));
-  if (network == next) {
-    device.run_event();
-  } else {
-    host.timers.fire_next(host.core.now());
-  }
-  if (!std::exchange(host.event_was_quiet, false)) note_useful_call();
-  return true;
-}
 
 [[gnu::hot, gnu::flatten, gnu::noinline]] void run_events(Host& host, VirtualTime until) {
   host.repeats.forget();
@@ -100,12 +47,39 @@ namespace {
   }
 }
 
+bool must_park(const Thread& thread) {
+  return thread.process->state == Process::State::kStopped && !thread.linux_call;
+}
+
+// Runs events until a thread is due.
+[[gnu::noinline, gnu::flatten]] Thread& choose_on_cores(Host& host) {
+  auto& queue = host.core.runnable;
+  host.repeats.forget();
+  for (;;) {
+    if (queue.empty()) {
+      host.meter.rest(host.core.now());
+      while (queue.empty()) step(host, kNever);
+      host.meter.resume(host.core.now());
+    }
+    while (step(host, queue.front()->due)) {
+    }
+    Thread& thread = *queue.pop_front();
+    host.core.advance_to(thread.due);
+    if (&thread != current.thread) host.core.begin_turn();
+    if (!must_park(thread)) return thread;
+    host.cores->release(thread);
+    thread.process->parked.push_back(thread);
+  }
+}
+
 [[gnu::hot]] Thread& choose_thread(Host& host) {
+  if (host.cores) [[unlikely]]
+    return choose_on_cores(host);
   host.repeats.forget();
   for (;;) {
     await_runnable(host);
     Thread& thread = *host.core.runnable.pop_front();
-    if (thread.process->state != Process::State::kStopped || thread.linux_call) {
+    if (!must_park(thread)) {
       if (host.rdma) host.rdma->make_due_accesses();
       host.core.begin_turn();
       return thread;
@@ -113,18 +87,6 @@ namespace {
     end_computing(thread);
     thread.process->parked.push_back(thread);
   }
-}
-
-// What its programs have left to send counts as one more, which ends once.
-void drain(Host& host) {
-  host.meter.rest(host.core.now());
-  host.has_drained = true;
-  host.programs_alive = 1;
-  while (!host.terminated && std::ranges::any_of(host.devices, &Device::holds_unsent)) {
-    step(host, kNever);
-    host.port->last_exit = host.core.now();
-  }
-  host.programs_alive = 0;
 }
 
 bool is_local(const Thread& thread) { return thread.process->space->real_process() == link::this_process(); }
@@ -154,7 +116,11 @@ void leave_for_dispatch(void** saved) {
 
 // The caller is blocked or queued. Returns on its next turn.
 [[gnu::hot]] void end_turn(Host& host, Thread& self) {
-  self.cpu_time += host.core.turn_so_far();
+  if (!host.cores) [[likely]] {
+    self.cpu_time += host.core.turn_so_far();
+  } else if (self.blocked) {
+    host.cores->release(self);
+  }
   Thread& next = choose_thread(host);
   if (&next != &self) switch_to(next, self);
 }
@@ -193,12 +159,40 @@ bool toss(Host& host) { return host.luck.below(2) != 0; }
   yield_thread();
 }
 
+void count_bare_sleep(Thread& self, Duration work_max) {
+  const bool is_bare = self.woken_by == Wake::kTimeout && cpu_time_of(self) - self.turn_from <= work_max;
+  self.bare_sleeps = is_bare ? self.bare_sleeps + 1 : 0;
+}
+
+[[gnu::always_inline]] inline Wake sleep_out_of_turn(Thread& self, VirtualTime deadline) {
+  count_bare_sleep(self, this_host().call_cost);
+  return sleep_with(self.timeout, deadline);
+}
+
+[[gnu::noinline]] Wake sleep_off_core(Thread& self, VirtualTime deadline) {
+  constexpr int64_t kInstructionsOfTry = 1000;  // at a lock
+  Host& host = this_host();
+  if (self.process->start_up.lasts) note_wait_in_start_up(self);
+  count_bare_sleep(self, host.call_cost + kInstructionsOfTry * host.instruction_cost);
+  const bool may_starve = self.bare_sleeps >= kVainYieldsMin;
+  host.bare_sleepers += may_starve;
+  const Wake woken = sleep_with(self.timeout, deadline);
+  host.bare_sleepers -= may_starve;
+  return woken;
+}
+
+[[gnu::noinline]] void charge_call_on_cores() { pay_until(end_of_call(this_thread(), this_thread().price)); }
+
 void* stack_of(Thread& thread) { return reinterpret_cast<char*>(&thread + 1) - kRuntimeStackBytes; }
 
 }  // namespace
 
 Thread::Thread(Process& process, int tid, void (*start)())
     : process(&process), timeout(on_timeout, this), start(start), tid(tid) {}
+
+Thread::~Thread() {
+  if (skipper) arena().destroy(skipper);
+}
 
 Thread& create_thread(Process& process, int tid, void (*start)()) {
   char* stack = static_cast<char*>(arena().allocate(kRuntimeStackBytes));
@@ -210,6 +204,7 @@ Thread& create_thread(Process& process, int tid, void (*start)()) {
 }
 
 void make_runnable(Thread& thread) {
+  if (Cores* cores = this_host().cores) return cores->admit(thread);
   thread.woken_at = kNever;
   this_core().runnable.push_back(thread);
 }
@@ -222,6 +217,8 @@ void make_runnable(Thread& thread) {
   if (again && waker && !waker->blocked && toss(host)) waker->gives_way = waker->attention = true;
   thread.blocked = false;
   thread.woken_by = reason;
+  if (host.cores) [[unlikely]]
+    return host.cores->admit(thread);
   thread.woken_at = host.core.now();
   host.core.runnable.empty() || reason == Wake::kSignal ? host.core.runnable.push_back(thread)
                                                         : line_up(host, thread);
@@ -248,10 +245,7 @@ void make_runnable(Thread& thread) {
   if (deadline <= now()) return Wake::kTimeout;
   // Going to sleep is no news to a thread that backs off, but it does end this thread's own polling.
   if (host.backing_off.empty()) end_spell_of_polling(host);
-  const bool is_bare =
-      self.woken_by == Wake::kTimeout && cpu_time_of(self) - self.turn_from <= host.call_cost;
-  self.bare_sleeps = is_bare ? self.bare_sleeps + 1 : 0;
-  const Wake woken = sleep_with(self.timeout, deadline);
+  const Wake woken = host.cores ? sleep_off_core(self, deadline) : sleep_out_of_turn(self, deadline);
   // Another thread may have taken the signal since. The call then goes on, with its deadline.
   return woken == Wake::kSignal && !is_interrupted(self) ? Wake::kReady : woken;
 }
@@ -275,7 +269,7 @@ void make_runnable(Thread& thread) {
 }
 
 [[gnu::noinline]] void yield_thread() {
-  make_runnable(this_thread());
+  this_host().cores ? Cores::enqueue(this_thread(), now() + Duration{1}) : make_runnable(this_thread());
   end_turn(this_host(), this_thread());
 }
 
@@ -289,28 +283,22 @@ void yield_to(Thread& next) {
   end_turn(host, self);
 }
 
-void await_event() {
-  Host& host = this_host();
-  host.repeats.forget();
-  for (bool has_run = false; !has_run && host.core.runnable.empty() && !this_thread().attention;) {
-    has_run = host.next_event() < host.limit;
-    step(host, kNever);
-  }
-}
-
-VirtualTime look_ahead(VirtualTime until) {
-  for (Host& host = this_host();;) {
-    const VirtualTime next =
-        std::min({host.next_device().next_event(), host.timers.next_time(), host.port->terminate, until});
-    if (next < host.port->horizon) return next;
-    host.repeats.forget();
-    reach_limit(host, next);
-  }
-}
-
 void move_to_own_process() { switch_to(this_thread(), this_thread()); }
 
+[[gnu::noinline]] void pay_until(VirtualTime due) {
+  Host& host = this_host();
+  Thread& self = this_thread();
+  if (due < now()) return;  // it has paid ahead
+  self.owed = {};
+  const Thread* next = host.core.runnable.front();
+  if (due < host.next_event() && (!next || due < next->due)) return host.core.advance_to(due);
+  Cores::enqueue(self, due);
+  end_turn(host, self);
+}
+
 [[gnu::hot]] void spend(Duration cost) {
+  if (this_host().cores) [[unlikely]]
+    return pay_until(time_reached(this_thread(), cost));
   cost != Duration{} && is_clock_held() ? defer_cost(cost) : pass_time(this_host(), cost);
 }
 
@@ -320,7 +308,19 @@ void move_to_own_process() { switch_to(this_thread(), this_thread()); }
   if (!host.core.runnable.empty()) maybe_preempt(host, this_thread());
 }
 
-[[gnu::hot]] void charge_call() { charge(this_host().call_cost); }
+[[gnu::hot]] void charge_call() {
+  this_host().cores ? charge_call_on_cores() : charge(this_host().call_cost);
+}
+
+void charge_verb(Duration least) {
+  Duration paid = this_host().port->config.call_cost;
+  if (this_host().is_counted) {
+    this_thread().price = Price::kVerb;
+    paid = cost_of(Price::kVerb);
+  }
+  charge_call();
+  if (least != Duration{}) spend(std::max(least - paid, Duration{}));
+}
 
 void send_errand(AddressSpace& space, void (*run)(const void*), const void* action) {
   this_host().errand = {run, action, link::this_process()};
@@ -328,6 +328,7 @@ void send_errand(AddressSpace& space, void (*run)(const void*), const void* acti
 }
 
 void retire_thread() {
+  if (Cores* cores = this_host().cores) cores->release(this_thread());
   current.retired = current.thread;
   leave_for_dispatch(&current.retired->stack_pointer);
   __builtin_unreachable();
@@ -360,6 +361,8 @@ void dispatch_threads() {
 }
 
 Duration cpu_time_of(const Thread& thread) {
+  if (this_host().cores) [[unlikely]]
+    return thread.cpu_time + unbooked_cpu_time(thread);
   return thread.cpu_time +
          (&thread == current.thread && !thread.blocked ? this_core().turn_so_far() : Duration{});
 }

@@ -1,5 +1,6 @@
-// A host has one virtual CPU and one clock. This scheduler gives the CPU to the threads of all its processes,
-// and runs its events (arrivals, the NIC's steps, timers) at their own times, the network's first in a tie.
+// A host has one clock, and by default one CPU. This scheduler gives that to the threads of all its
+// processes, and runs its events (arrivals, the NIC's steps, timers) at their own times, the network's first
+// in a tie.
 //
 // Computation takes no time. A call first advances the clock by host.call_cost and then takes effect. If that
 // would reach the horizon, the host suspends right there; no thread or event can tell, so nothing depends on
@@ -15,9 +16,11 @@
 //     Otherwise a loop that unlocks and locks again without a call between would never let go.
 //
 // polling.hpp has the rules for calls that achieve nothing, starving.hpp for threads that spin, and
-// computing.hpp for those that make no call.
+// computing.hpp for those that make no call. With several cores or a counted CPU there are no turns: see
+// cores.hpp.
 #pragma once
 
+#include "runtime/sched/events.hpp"
 #include "runtime/sched/host.hpp"
 #include "runtime/sched/polling.hpp"
 
@@ -41,13 +44,12 @@ void yield_to(Thread& next);
 // As charge_call, for another cost.
 void charge(Duration cost);
 
-// Keeps the CPU until the next event has run, unless another thread or a signal is waiting already.
-void await_event();
+// On a host with Cores: the acting thread has paid all that it owes by then. Events and other threads run
+// meanwhile.
+void pay_until(VirtualTime due);
 
-// The time of the host's next event or of the run's end, or `until` if that comes first. It waits until that
-// is known, but runs no event and leaves the clock behind. So the caller must do nothing before then that
-// shows outside the host.
-VirtualTime look_ahead(VirtualTime until);
+// As charge_call, for a verb that a real host carries out without its kernel. It lasts `least` at least.
+void charge_verb(Duration least = {});
 
 // Continues the calling thread in the real process of its new address space.
 void move_to_own_process();

@@ -7,12 +7,11 @@
 #include "runtime/exec/code_pages.hpp"
 #include "runtime/exec/pieces.hpp"
 #include "runtime/sched/computing.hpp"
+#include "runtime/sched/counting.hpp"
 #include "runtime/sched/scheduler.hpp"
 
 namespace slowlight::runtime {
 namespace {
-
-constexpr uint32_t kVainYieldsMin = 16;
 
 // A stop may cost as much as a hundred calls, so this many pass between two tries.
 constexpr int kCallsBetweenRescues = 4096;
@@ -85,7 +84,7 @@ bool count_step(Thread& thread) {
 
 void yield_while_waiting() {
   Host& host = this_host();
-  if (host.core.runnable.empty()) return;
+  if (host.core.runnable.empty() || host.cores) return;
   if (is_clock_held()) {
     waive_cost_of_call(this_thread());  // now, since the call ends in another turn
   } else if (++this_thread().vain_yields >= kVainYieldsMin && now() >= host.next_rescue) {
@@ -97,7 +96,8 @@ void yield_while_waiting() {
 void note_waking_waiter(const Thread& waiter) {
   Host& host = this_host();
   Thread* rival = current.thread;
-  if (waiter.bare_sleeps >= kVainYieldsMin && rival && !rival->blocked && now() >= host.next_rescue)
+  if (!host.cores && waiter.bare_sleeps >= kVainYieldsMin && rival && !rival->blocked &&
+      now() >= host.next_rescue)
     cut_short(host, *rival);
 }
 
@@ -111,6 +111,31 @@ void limit_lent_turn(Thread& thread) {
   if (!is_turn_lent()) return;
   if (thread.budget == 0) thread.budget = kLentBranchesAfterCall;
   thread.attention = true;
+}
+
+void draw_steps_to_atomic(Thread& thread) {
+  constexpr uint32_t kCallsPerDraw = 32, kStepsMin = 16, kDoublingsMax = 10;
+  const Host& host = this_host();
+  thread.steps_to_atomic = 0;
+  if ((host.core.runnable.empty() && host.bare_sleepers == 0) || thread.process->start_up.is_free) return;
+  const uint64_t lot = draw_for(thread, now().time_since_epoch().count());
+  if (lot % kCallsPerDraw == 0)
+    thread.steps_to_atomic = kStepsMin << std::countr_zero(lot / kCallsPerDraw | 1 << kDoublingsMax);
+}
+
+// The first one may be that which frees the lock, so a coin decides.
+bool linger_before_atomic(Thread& thread) {
+  const uint64_t rip = thread.registers.rip;
+  --thread.steps_to_atomic;
+  if (!pieces::is_executable(rip) || !pieces::step_at(rip).effect.is_atomic ||
+      draw_for(thread, now().time_since_epoch().count() + thread.steps_to_atomic) % 2 == 0 ||
+      is_in_restartable_sequence(thread))
+    return false;
+  thread.steps_to_atomic = 0;
+  const Duration ahead = cost_of(Price::kCounter);  // no call costs less
+  pay_until(time_reached(thread, ahead));
+  thread.owed = -ahead;
+  return true;
 }
 
 bool is_in_restartable_sequence(const Thread& thread) {

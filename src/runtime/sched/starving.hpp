@@ -8,11 +8,17 @@
 // The rival may then be half way through something for which others would spin with no call, as the readers
 // of a sequence lock do. So it only lends its turn, to one waiter, which has a budget too and gives the
 // turn back after a few calls, or after a few branches without one.
+//
+// Threads that run side by side (cores.hpp) have the same trouble, since the others act only while the holder
+// pays. There a thread now and then takes single steps after a call. If it comes to an atomic instruction, it
+// pays a part of its next call just before that, which costs it nothing.
 #pragma once
 
 #include "runtime/sched/host.hpp"
 
 namespace slowlight::runtime {
+
+inline constexpr uint32_t kVainYieldsMin = 16;
 
 // For sched_yield, and a pause that spins.
 void yield_while_waiting();
@@ -24,6 +30,11 @@ void note_waking_waiter(const Thread& waiter);
 // after.
 void end_turn_if_due(Thread& thread);
 void limit_lent_turn(Thread& thread);
+
+// On a host with Cores: the first after each call, the second after each step that it has asked for. That
+// returns whether events and other threads may have run.
+void draw_steps_to_atomic(Thread& thread);
+bool linger_before_atomic(Thread& thread);
 
 inline bool is_turn_lent() { return this_core().turns() == this_host().lent.turn; }
 

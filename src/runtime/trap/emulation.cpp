@@ -43,7 +43,7 @@ void load_segment_limit(const Operands& operands) {
   operands.registers.flags &= ~kZeroFlag;
   if (!is_visible(selector)) return;
   operands.registers.flags |= kZeroFlag;
-  operands.set_first((selector | kPrivilege) == kCpuNumber ? 0 : UINT32_MAX);
+  operands.set_first((selector | kPrivilege) == kCpuNumber ? this_thread().core : UINT32_MAX);
 }
 
 // By mov or pop. Every segment starts at 0, and the selector itself is not kept.
@@ -108,15 +108,16 @@ void emulate(const contract::Emulated& instruction, Thread& thread) {
       registers.rdx() = 0;
       return;
     case Kind::kRdtscp:
-      registers.rcx = 0;
-      [[fallthrough]];
+      read_tsc(thread);
+      registers.rcx = thread.core;
+      return;
     case Kind::kRdtsc:
       return read_tsc(thread);
     case Kind::kRandom:
       registers.flags = (registers.flags & ~kArithmeticFlags) | kCarryFlag;
       return operands.set_first(this_host().random.next());
     case Kind::kRdpid:
-      return operands.set_first(0);
+      return operands.set_first(thread.core);
     case Kind::kLsl:
       return load_segment_limit(operands);
     case Kind::kSldt:

@@ -1,6 +1,7 @@
 #include "runtime/verbs/device_file.hpp"
 
-#include "runtime/sched/polling.hpp"
+#include "runtime/sched/scheduler.hpp"
+#include "runtime/sched/start_up.hpp"
 
 namespace slowlight::runtime::verbs {
 namespace {
@@ -66,9 +67,8 @@ long DeviceFile::dispatch(uint32_t number, GuestVector body) {
 }
 
 long DeviceFile::poll_completions(GuestVector body) {
-  charge_call();
-  const HostConfig& config = link::port().config;
-  spend(std::max(config.rdma_poll_cost - config.call_cost, Duration{}));
+  end_start_up(this_thread());
+  charge_verb(link::port().config.rdma_poll_cost);
   ib_uverbs_poll_cq command;
   if (const long error = read_command(command, body)) return error;
   auto* queue = context_.find<Completions>(command.cq_handle);
@@ -97,7 +97,8 @@ std::optional<Rdma::Poll> DeviceFile::poll_in(GuestVector written) const {
 }
 
 long DeviceFile::post_sends(GuestVector body) {
-  charge_call();
+  end_start_up(this_thread());
+  charge_verb();
   ib_uverbs_post_send command;
   if (const long error = read_command(command, body)) return error;
   Pair* pair = context_.find<Pair>(command.qp_handle);
@@ -108,7 +109,7 @@ long DeviceFile::post_sends(GuestVector body) {
 
 template <class Queue>
 long DeviceFile::post_receives(GuestVector body) {
-  charge_call();
+  charge_verb();
   ib_uverbs_post_recv command;  // a shared queue's has the same layout
   if (const long error = read_command(command, body)) return error;
   auto* queue = context_.find<Queue>(command.qp_handle);

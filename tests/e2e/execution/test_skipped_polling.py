@@ -33,6 +33,8 @@ static long us(void) {
   gettimeofday(&time, 0);
   return time.tv_sec * 1000000 + time.tv_usec;
 }
+"""
+MAIN = """
 int main(void) {
   const int fd = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0), poller = epoll_create(1);
   bind(fd, (void*)&(struct sockaddr_in){AF_INET, htons(9)}, 16);
@@ -57,9 +59,9 @@ EVERY_ROUND = {**os.environ, "SLOWLIGHT_TEST_WITHOUT": "skipping"}
 SENDER = "for i in $(seq 30); do sleep 0.00037; echo > /dev/udp/h0/9; done"
 
 
-def build(lab, body, level="-O2"):
+def build(lab, body, level="-O2", functions=""):
     subprocess.run(["cc", level, "-fwrapv", "-w", "-pthread", "-xc", "-", "-o", lab.inputs / "poll"],
-                   input=HEAD + body + "}", text=True, check=True)
+                   input=HEAD + functions + MAIN + body + "}", text=True, check=True)
 
 
 def random_loop(draw):

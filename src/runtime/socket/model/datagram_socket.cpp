@@ -158,7 +158,7 @@ long DatagramSocket::send_packet(IpHeader header, Outgoing& message, Dispatch& d
   if (by_loopback) dispatch.egress = 0;
   dispatch.envelope.tos = header.tos = with_priority(header.tos);
   if (const long error = await_room(dispatch, message.flags)) return error;
-  charge_packets(1);
+  charge_packets(1, 0, bytes);
   const Draft draft = endpoint_.ip().draft(next_hop, bytes);
   header.checksum = 0;  // see IpHeader
   header_at<IpHeader>(draft.packet) = header;

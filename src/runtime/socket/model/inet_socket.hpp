@@ -8,10 +8,10 @@
 
 namespace slowlight::runtime {
 
-// Spends host.packet_cost for each of so many packets. Events run meanwhile.
-inline void charge_packets(uint32_t count) {
-  if (const Duration cost = stack().packet_cost(); cost != Duration{}) [[unlikely]]
-    spend(count * cost);
+// For so many packets, with the bytes of a message from one place up to another.
+inline void charge_packets(uint32_t count, size_t from, size_t to) {
+  if (stack().costs_time()) [[unlikely]]
+    spend_on_packets(count, from, to);
 }
 
 // The result of an ioctl that stores an int.

@@ -23,7 +23,7 @@ class RawSocket final : public DatagramSocket {
     if (endpoint_.header_included) return send_whole(message, dispatch);
     if (const long error = check_size(dispatch, sizeof(IpHeader) + bytes)) return error;
     if (const long error = await_room(dispatch, message.flags)) return error;
-    charge_packets(1);
+    charge_packets(1, 0, bytes);
     const Draft draft = endpoint_.ip().draft(dispatch.envelope, bytes);
     if (!fill(draft, draft.body(), message, bytes)) return -EFAULT;
     endpoint_.send(draft, dispatch);
@@ -89,7 +89,7 @@ class PingSocket final : public DatagramSocket {
     if (const long error = prepare_send(message, dispatch, segment_bytes_)) return error;
     if (const long error = check_size(dispatch, sizeof(IpHeader) + bytes)) return error;
     if (const long error = await_room(dispatch, message.flags)) return error;
-    charge_packets(1);
+    charge_packets(1, 0, bytes);
     const Draft draft = endpoint_.ip().draft(dispatch.envelope, bytes);
     if (!fill(draft, draft.body() + sizeof header, message, bytes - sizeof header)) return -EFAULT;
     auto& sent =

@@ -210,7 +210,8 @@ long TcpSocket::check_send(Outgoing& message) {
 
 // Returns -EAGAIN if the buffer filled, -EFAULT, or 0.
 long TcpSocket::write_what_fits(Outgoing& message) {
-  const bool costs_time = stack().packet_cost() != Duration{};
+  const bool costs_time = stack().costs_time();
+  size_t paid = message.data.done();
   long error = 0;
   while (message.data.left() != 0 && error == 0) {
     size_t room = connection_->room();
@@ -223,8 +224,8 @@ long TcpSocket::write_what_fits(Outgoing& message) {
     if (!write_piece(message.data, bytes)) error = -EFAULT;
     if (!costs_time || (bytes < room && message.data.left() != 0)) continue;
     connection_->push(message.data.left() != 0 || message.flags & MSG_MORE);
-    charge_packets(1);
-    if (connection_->is_send_shut()) return 0;
+    charge_packets(1, std::exchange(paid, message.data.done()), message.data.done());
+    if (!connection_ || connection_->is_send_shut()) return 0;
   }
   connection_->push(message.flags & MSG_MORE);
   return error;
@@ -275,7 +276,7 @@ long TcpSocket::receive_data(Incoming& message) {
     if (const long error = read_what_came(message)) return data.done_or(error);
     if (data.done() >= enough) return data.done();
     const size_t peeked = message.flags & MSG_PEEK ? data.done() : 0;
-    if (connection_->received().readable_bytes() > peeked) continue;
+    if (!connection_ || connection_->received().readable_bytes() > peeked) continue;
     if (connection_->is_receive_shut())
       return data.done() != 0 || connection_->received().ended() ? data.done() : -take_error();
     if (error_ != 0 && data.done() == 0) return -take_error();
@@ -288,6 +289,7 @@ long TcpSocket::read_what_came(Incoming& message) {
   Buffers& data = message.data;
   const tcp::ReceiveQueue& queue = connection_->received();
   const bool peeks = message.flags & MSG_PEEK;
+  const size_t paid = data.done();
   uint32_t packets = 0;
   for (uint32_t skip = peeks ? data.done() : 0; data.left() != 0 && skip < queue.readable_bytes();) {
     const std::span<const uint8_t> piece = queue.peek(skip);
@@ -304,7 +306,7 @@ long TcpSocket::read_what_came(Incoming& message) {
       packets += bytes == piece.size();
     }
   }
-  if (packets != 0) charge_packets(packets);
+  if (data.done() != paid) charge_packets(packets, paid, data.done());
   return 0;
 }
 

@@ -75,10 +75,9 @@ class UdpSocket final : public DatagramSocket {
     if (const long error = await_room(dispatch, message.flags)) return error;
     if (step != bytes && !is_readable(message.data)) return -EFAULT;  // or the first segments would leave
     do {
-      charge_packets(1);
-      if (stack().packet_cost() != Duration{})
-        endpoint_.ip().distrust_tails();  // events may fill a mapped ring
       const size_t part = std::min(step, message.data.left());
+      charge_packets(1, message.data.done(), message.data.done() + part);
+      if (stack().costs_time()) endpoint_.ip().distrust_tails();  // events may fill a mapped ring
       const Draft draft = endpoint_.draft_udp(dispatch, part, tail_of(message.data, part));
       if (switches_ & kNoChecksum) [[unlikely]]
         header_at<IpHeader>(draft.packet).checksum = IpHeader::kNoUdpChecksum;

@@ -1,0 +1,147 @@
+#include "runtime/exec/loop_proof.hpp"
+
+#include "contract/translation.hpp"
+#include "runtime/cpu/fixed_cpu.hpp"
+#include "runtime/sched/calls.hpp"
+#include "runtime/sched/counting.hpp"
+#include "runtime/time/clocks.hpp"
+
+namespace slowlight::runtime {
+namespace {
+
+constexpr uint32_t kRoundStepsMax = 2048;
+constexpr uint32_t kLongRoundStepsMax = 8192;  // of a whole microsecond, or of polling many queues
+constexpr Duration kSkipMax = 3600s;
+
+// By their numbers in instructions.
+constexpr unsigned kNumberRegister = 0, kArgumentRegisters[] = {7, 6, 2, 10, 8, 9};
+
+}  // namespace
+
+void LoopProof::aim(const Thread& thread, const void* queue, uint32_t visits) {
+  rip_ = thread.registers.rip;
+  rsp_ = thread.registers.rsp;
+  queue_ = last_queue_ = queue;
+  visits_ = visits;
+}
+
+void LoopProof::begin_first_round(Thread& thread) {
+  phase_ = Phase::kFirstRound;
+  period_ = {};
+  reads_microseconds_ = false;
+  slopes_.begin(thread.registers);
+  begin_round(thread);
+}
+
+void LoopProof::begin_round(const Thread& thread) {
+  visits_left_ = visits_;
+  steps_ = polls_ = 0;
+  pays_ = false;
+  page_ = ~0ULL;
+  start_ = {time_reached(thread), this_host().spin.calls, thread.pauses};
+}
+
+void LoopProof::before_clock_read(const Thread& thread) {
+  constexpr uint64_t kSecondNs = 1'000'000'000;
+  const Registers& registers = thread.registers;
+  const ClockKind kind = kind_of_clock(static_cast<clockid_t>(registers.arguments[0]));
+  const Duration shown = end_of_call(thread, Price::kClock).time_since_epoch() +
+                         (kind == ClockKind::kMonotonic ? this_host().uptime : Duration{});
+  slopes_.require((kind == ClockKind::kMonotonic || kind == ClockKind::kRealtime) &&
+                  period_ % std::max<Duration>(1ns, grain_of(Price::kClock)) == Duration{});
+  slopes_.require_steady(kArgumentRegisters[0]);
+  slopes_.require_steady(kArgumentRegisters[1]);
+  slopes_.will_store(registers.arguments[1] + offsetof(timespec, tv_sec), 0, 0, 1);
+  slopes_.will_store(registers.arguments[1] + offsetof(timespec, tv_nsec), to_ns(shown) % kSecondNs,
+                     to_ns(period_), kSecondNs);
+}
+
+// Its result has a slope only over whole microseconds, so a round is as many turns of the loop as that takes.
+void LoopProof::before_time_of_day(const Thread& thread) {
+  constexpr uint64_t kSecondUs = 1'000'000;
+  const Registers& registers = thread.registers;
+  reads_microseconds_ = true;
+  slopes_.require(registers.arguments[1] == 0 && period_ % 1us == Duration{});
+  slopes_.require_steady(kArgumentRegisters[0]);
+  slopes_.require_steady(kArgumentRegisters[1]);
+  slopes_.will_store(registers.arguments[0] + offsetof(timeval, tv_sec), 0, 0, 1);
+  slopes_.will_store(registers.arguments[0] + offsetof(timeval, tv_usec),
+                     end_of_call(thread, Price::kTimeOfDay).time_since_epoch() / 1us % kSecondUs,
+                     period_ / 1us, kSecondUs);
+}
+
+// Returns whether the call polls a completion queue. If it finds something, it is useful and ends the proof.
+bool LoopProof::before_poll(const Registers& registers) {
+  Rdma* rdma = this_host().rdma;
+  const std::optional<Rdma::Poll> poll = rdma ? rdma->poll_in(registers) : std::nullopt;
+  if (!poll) return false;
+  for (const unsigned number : std::span(kArgumentRegisters).first(3)) slopes_.require_steady(number);
+  slopes_.require_steady(registers.arguments[1], registers.arguments[2]);
+  slopes_.will_store(poll->answer, 0, 0, 1);
+  ++polls_;
+  ++this_host().spin.polls_to_pass;  // or a stop would end the proof
+  if (queue_) last_queue_ = poll->queue;
+  return true;
+}
+
+void LoopProof::after_other_call(const Registers& before) {
+  const Repeats::Call* call = this_host().repeats.find(before);
+  if (!call) return end();
+  for (const unsigned number : std::span(kArgumentRegisters).first(call->argument_count))
+    slopes_.require_steady(number);
+  if (!call->guest_header) return;
+  slopes_.require_steady(reinterpret_cast<uint64_t>(call->guest_header), sizeof(msghdr));
+  slopes_.require_steady(reinterpret_cast<uint64_t>(call->header.msg_iov),
+                         call->header.msg_iovlen * sizeof(iovec));
+}
+
+void LoopProof::make_call(Thread& thread, uint64_t next_rip) {
+  Registers& registers = thread.registers;
+  registers.rcx = registers.rip = next_rip;
+  registers.r11 = registers.flags =
+      kInitialFlags | (registers.flags & (kArithmeticFlags | kAlignmentCheckFlag));
+  this_host().is_counted ? owe_instructions(thread, 1) : void(++translation::state().count);
+  pays_ = true;
+  const Registers before = registers;
+  const bool reads_clock = registers.rax == __NR_clock_gettime || registers.rax == __NR_gettimeofday;
+  slopes_.require_steady(kNumberRegister);
+  slopes_.after_call();
+  if (registers.rax == __NR_clock_gettime) before_clock_read(thread);
+  if (registers.rax == __NR_gettimeofday) before_time_of_day(thread);
+  const bool polls = before_poll(registers);
+  this_host().repeats.forget();  // what it has noted depends on horizons
+  unless_disturbed(thread, carry_out_call);
+  if (is_on() && !reads_clock && !polls) after_other_call(before);
+}
+
+void LoopProof::emulate(Thread& thread, void (*instruction)(Thread&)) {
+  unless_disturbed(thread, instruction);
+  if (!is_on() || !reads_counter_) return;
+  pays_ = true;
+  slopes_.require(period_ % std::max(kTscTick, grain_of(Price::kCounter)) == Duration{});
+  slopes_.has_counter_in_eax(period_ / kTscTick);
+}
+
+void LoopProof::after_step(Thread& thread) {
+  if (slopes_.has_failed() ||
+      ++steps_ > (reads_microseconds_ || queue_ ? kLongRoundStepsMax : kRoundStepsMax))
+    return end();
+  const Duration lasted = time_reached(thread) - start_.time;
+  if (reads_microseconds_ && lasted % 1us != Duration{}) return;
+  if (thread.registers.rip != rip_ || thread.registers.rsp != rsp_ || last_queue_ != queue_ ||
+      (reads_microseconds_ ? lasted == Duration{} : --visits_left_ != 0))
+    return;
+  if (phase_ == Phase::kLaterRound) return end_later_round(thread);
+  phase_ = Phase::kLaterRound;
+  period_ = lasted;
+  slopes_.require(period_ != Duration{});
+  slopes_.assume();
+  begin_round(thread);
+}
+
+int64_t LoopProof::conclude(const Thread& thread) {
+  slopes_.require(time_reached(thread) - start_.time == period_ && thread.pauses == start_.pauses);
+  return std::min<uint64_t>(slopes_.conclude(), kSkipMax / period_);
+}
+
+}  // namespace slowlight::runtime

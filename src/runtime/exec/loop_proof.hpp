@@ -1,0 +1,83 @@
+// Follows a thread by single steps through rounds of a loop that only counts, reads the clock and makes calls
+// that find nothing, to prove what later rounds do (slopes.hpp). poll_skipper.hpp and joint_skipper.hpp
+// decide when to try that, and what to skip.
+#pragma once
+
+#include "runtime/exec/slopes.hpp"
+#include "runtime/sched/host.hpp"
+
+namespace slowlight::runtime {
+
+class LoopProof {
+ public:
+  // Whether the next instruction is to be a single step.
+  bool is_on() const { return phase_ != Phase::kOff; }
+  void end() { phase_ = Phase::kOff; }
+
+  // Whether the instruction lies within the page of the last one, which no proof's calls can have changed.
+  bool stays_in_page(uint64_t rip) {
+    constexpr uint64_t kBytesMax = 15;
+    return std::exchange(page_, page_floor(rip)) == page_floor(rip) && page_floor(rip + kBytesMax) == page_;
+  }
+
+  // For each step, one of these: the first before translated code runs it, the others to carry it out.
+  void before_step(const Effect& effect, uint64_t next_rip) {
+    slopes_.follow(effect, next_rip);
+    reads_counter_ = effect.kind == Effect::Kind::kReadCounter;
+  }
+  void make_call(Thread& thread, uint64_t next_rip);
+  void emulate(Thread& thread, void (*instruction)(Thread&));
+
+  // And then this, which may wait.
+  void after_step(Thread& thread);
+
+ protected:
+  enum class Phase : uint8_t { kOff, kFirstRound, kLaterRound };
+
+  // A round may pass its first instruction several times, as in a function that it calls twice. Tries take
+  // turns.
+  static constexpr uint32_t kVisitsMax = 4;
+
+  // See Slopes::advance.
+  static constexpr int64_t kRealRounds = 2;
+
+  ~LoopProof() = default;
+
+  // Rounds begin where the thread is, at so many visits, and after a poll of `queue` if there is one.
+  void aim(const Thread& thread, const void* queue, uint32_t visits);
+  void begin_first_round(Thread& thread);
+  void begin_round(const Thread& thread);
+
+  // At the end of a later round: how many more are proven.
+  int64_t conclude(const Thread& thread);
+
+  // Does what may let events and other threads run, and ends the proof if that has changed anything.
+  virtual void unless_disturbed(Thread& thread, void (*action)(Thread&)) = 0;
+  virtual void end_later_round(Thread& thread) = 0;
+
+  Phase phase_ = Phase::kOff;
+  uint64_t rip_ = 0, rsp_ = 0;
+  const void* queue_ = nullptr;
+  uint32_t steps_ = 0, polls_ = 0;  // in this round
+  bool pays_ = false;               // likewise: it has a call or rdtsc
+  struct {
+    VirtualTime time;
+    int64_t fruitless_calls;
+    uint32_t pauses;
+  } start_{};          // what a round adds to, beside the guest's own state
+  Duration period_{};  // of the first round, once that is over
+  Slopes slopes_;
+
+ private:
+  void before_clock_read(const Thread& thread);
+  void before_time_of_day(const Thread& thread);
+  bool before_poll(const Registers& registers);
+  void after_other_call(const Registers& before);
+
+  bool reads_counter_ = false, reads_microseconds_ = false;
+  const void* last_queue_ = nullptr;
+  uint32_t visits_ = 0, visits_left_ = 0;
+  uint64_t page_ = 0;
+};
+
+}  // namespace slowlight::runtime

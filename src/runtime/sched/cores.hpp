@@ -1,0 +1,83 @@
+// The scheduler of a host that has several cores or a counted CPU. Its threads take no turns: all that are
+// not blocked are *running*, each on one core, and those of a core share it equally. So a cost lasts as many
+// times longer as the core has threads.
+//
+// The host still has one clock, and one thread acts at a time. The others are paying for something, and wait
+// in Core::runnable in the order of the times at which they are *due* to have paid. Events come before a
+// thread that is due at their time. Ties between threads go by a hash, so no choice here depends on earlier
+// ones, and a stretch of time can be skipped.
+//
+// A thread that wakes goes to the least busy core that it may use, and threads move whenever that evens the
+// cores out.
+#pragma once
+
+#include "runtime/sched/host.hpp"
+
+namespace slowlight::runtime {
+
+class Cores {
+ public:
+  explicit Cores(uint32_t count);
+
+  // The thread begins to run, and is due at once; or it ceases to.
+  void admit(Thread& thread);
+  void release(Thread& thread);
+
+  // After its affinity has changed.
+  void confine(Thread& thread);
+
+  // How many threads its core has, with itself.
+  int64_t sharers(const Thread& thread) const { return cores_[thread.core].load; }
+
+  uint32_t running() const { return running_; }
+  uint64_t admissions() const { return admissions_; }
+  Duration busy_time(uint32_t core) const;
+
+  // Lists a running thread as due then, or moves it if it is listed.
+  static void enqueue(Thread& thread, VirtualTime due);
+
+ private:
+  struct One {
+    List<Thread, CoreTag> threads;
+    int64_t load = 0;   // their number
+    VirtualTime since;  // up to which their CPU time is booked, and this:
+    Duration busy{};
+  };
+
+  uint32_t best_for(const Thread& thread) const;
+  void change_load(One& core, int change);
+  void join(Thread& thread, uint32_t core);
+  void leave(Thread& thread);
+  void move(Thread& thread);
+  bool move_one();
+  void even_out();
+
+  friend Duration unbooked_cpu_time(const Thread& thread);
+
+  std::span<One> cores_;
+  uint32_t running_ = 0;
+  uint64_t admissions_ = 0;
+};
+
+Duration unbooked_cpu_time(const Thread& thread);
+
+// The time that the acting thread has reached: the clock's, once it has paid what it owes and `more`.
+inline VirtualTime time_reached(const Thread& thread, Duration more = {}) {
+  const Cores* cores = this_host().cores;
+  return now() + (thread.owed + more) * (cores ? cores->sharers(thread) : 1);
+}
+
+inline uint32_t core_count() { return this_host().port->config.cpu.cores; }
+inline uint64_t all_cores() { return ~0ULL >> (64 - core_count()); }
+inline uint64_t affinity_of(const Thread& thread) { return thread.affinity & all_cores(); }
+
+// A seeded number that depends on nothing but the thread and `key`.
+inline uint64_t draw_for(const Thread& thread, uint64_t key) {
+  const HostConfig& config = this_host().port->config;
+  return mix(mix(config.seed, config.id), thread.tid, key);
+}
+
+// Tells the acting thread's restartable sequences which core it is on.
+void publish_core(Thread& thread);
+
+}  // namespace slowlight::runtime

@@ -1,0 +1,113 @@
+#include "runtime/sched/counting.hpp"
+
+#include "runtime/memory/address_space.hpp"
+#include "runtime/sched/scheduler.hpp"
+#include "runtime/sched/start_up.hpp"
+#include "runtime/sched/starving.hpp"
+
+namespace slowlight::runtime {
+namespace {
+
+// Of CPU time. The first is for a thread whose memory another core can see: a few trips of a cache line.
+constexpr Duration kShortQuantum = 250ns, kLongQuantum = 2us;
+
+constexpr int64_t kGrantMax = 1 << 22;
+
+// Of `rep movsb` and `rep stosb`, which translated code counts as an instruction for each.
+constexpr int64_t kBytesPerInstruction = 8;
+
+}  // namespace
+
+Duration quantum_of(const Thread& thread) {
+  const Host& host = this_host();
+  const Process& process = *thread.process;
+  const int64_t sharers = host.cores->sharers(thread);
+  const bool is_seen =
+      process.threads.front() != process.threads.back() || process.space->has_mapped_shared || host.rdma;
+  return (is_seen && host.cores->running() > sharers ? kShortQuantum : kLongQuantum) * sharers;
+}
+
+// After the run's end each stop counts as work, so none may be for a horizon.
+VirtualTime deadline_of(const Thread& thread) {
+  Host& host = this_host();
+  if (host.core.runnable.empty() && !host.terminated)
+    return std::min(host.next_event(), host.skipping.is_on ? kNever : host.skipping.next_look);
+  const uint64_t quantum = to_ps(quantum_of(thread));
+  for (uint64_t number = to_ps(now().time_since_epoch()) / quantum;; ++number) {
+    const VirtualTime drawn = kTimeZero + Duration(number * quantum + draw_for(thread, number) % quantum);
+    if (drawn > now()) return drawn;
+  }
+}
+
+[[gnu::noinline]] void grant_instructions(Thread& thread) {
+  const Host& host = this_host();
+  if (thread.process->start_up.is_free) {
+    thread.granted = std::clamp<int64_t>(thread.process->start_up.credit(), 0, kGrantMax);
+  } else {
+    const Duration each = host.instruction_cost * host.cores->sharers(thread);
+    const Duration left = deadline_of(thread) - time_reached(thread);
+    thread.granted = std::clamp<int64_t>((left + each - Duration{1}) / each, 0, kGrantMax);
+  }
+  translation::state().count = -thread.granted;
+  translation::state().copied_bytes = 0;
+}
+
+[[gnu::noinline]] void collect_instructions(Thread& thread) {
+  const translation::State& state = translation::state();
+  owe_instructions(thread, state.count + thread.granted - state.copied_bytes, state.copied_bytes);
+}
+
+void owe_instructions(Thread& thread, int64_t instructions, int64_t copied_bytes) {
+  const Duration each = this_host().instruction_cost;
+  const Duration cost =
+      each * instructions + std::max(each / kBytesPerInstruction, Duration{1}) * copied_bytes;
+  if (StartUp& start_up = thread.process->start_up; start_up.is_free) [[unlikely]] {
+    start_up.instructions += instructions + copied_bytes;
+    start_up.since_look += cost;
+  } else {
+    thread.owed += cost;
+  }
+}
+
+void pay_if_due(Thread& thread) {
+  Host& host = this_host();
+  ++host.port->slices;
+  if (thread.process->start_up.is_free) return check_credit(thread);
+  if (time_reached(thread) < deadline_of(thread) || is_in_restartable_sequence(thread)) return;
+  pay_until(time_reached(thread));
+  if (host.terminated) note_work_after_end();
+}
+
+Price price_of_call(uint64_t number) {
+  if (number == __NR_gettimeofday) return Price::kTimeOfDay;
+  const bool is_of_vdso = number == __NR_clock_gettime || number == __NR_time ||
+                          number == __NR_clock_getres || number == __NR_getcpu;
+  return is_of_vdso ? Price::kClock : Price::kCall;
+}
+
+// On a real host only kCall enters the kernel.
+Duration cost_of(Price price) {
+  constexpr Duration kCounterCost = 8ns, kClockCost = 20ns;
+  const Host& host = this_host();
+  if (!host.is_counted || price == Price::kCall) return host.call_cost;
+  return std::min(host.call_cost, price == Price::kVerb      ? host.port->config.rdma_poll_cost
+                                  : price == Price::kCounter ? kCounterCost
+                                                             : kClockCost);
+}
+
+[[gnu::noinline]] void spend_on_packets(uint32_t count, size_t from, size_t to) {
+  constexpr size_t kOffloadBytes = 64 << 10;  // a real card cuts and joins these, so its host has one packet
+  const auto offloaded = [](size_t bytes) { return (bytes + kOffloadBytes - 1) / kOffloadBytes; };
+  if (this_host().is_counted && to != 0) count = offloaded(to) - offloaded(from);
+  const Duration cost = this_host().port->config.net.cost_of(count, static_cast<int64_t>(to - from));
+  if (cost != Duration{}) spend(cost);
+}
+
+VirtualTime end_of_call(const Thread& thread, Price price) {
+  if (thread.process->start_up.is_free) return time_reached(thread, kFruitlessCostMin);
+  const VirtualTime end = time_reached(thread, cost_of(price));
+  const Duration grain = grain_of(price);
+  return grain == Duration{1} ? end : end + (grain - end.time_since_epoch() % grain) % grain;
+}
+
+}  // namespace slowlight::runtime

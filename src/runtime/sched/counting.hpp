@@ -1,0 +1,46 @@
+// host.cpu: counted. A thread's instructions run ahead of the clock, and it *owes* their cost. It pays at its
+// next call, or at the first place where translated code can stop once it has reached its *deadline*:
+//
+//   - If it runs alone, that is the host's next event. So it meets each event at the first such place after
+//     the event's time, and a further stop, as for a horizon, changes nothing.
+//   - Beside other threads, the order of their accesses to memory depends on where each stops. So the
+//     deadlines are then fixed instants, one drawn in each *quantum* of time.
+//
+// journal/counted-cpu.md has the reasons and the measurements.
+#pragma once
+
+#include "contract/translation.hpp"
+#include "runtime/sched/cores.hpp"
+
+namespace slowlight::runtime {
+
+// Around each stretch of translated code. No other thread or host may run between it and either of them.
+void grant_instructions(Thread& thread);
+void collect_instructions(Thread& thread);
+
+void owe_instructions(Thread& thread, int64_t instructions, int64_t copied_bytes = 0);
+
+// Where translated code has used up its grant. Events and other threads may run.
+void pay_if_due(Thread& thread);
+
+VirtualTime deadline_of(const Thread& thread);
+
+// Two deadlines beside other threads are less than twice this apart.
+Duration quantum_of(const Thread& thread);
+
+// ---- Calls, on any host.
+
+Price price_of_call(uint64_t number);
+Duration cost_of(Price price);
+
+// When such a call of the acting thread takes effect, unless its core's load changes first.
+VirtualTime end_of_call(const Thread& thread, Price price);
+
+// A counted read of a clock ends at a multiple of this. A loop's rounds then take whole nanoseconds and whole
+// ticks of rdtsc, and at most 50 of them take whole microseconds, so that what they read has a slope.
+inline Duration grain_of(Price price) {
+  if (!this_host().is_counted || price < Price::kCounter) return Duration{1};
+  return price == Price::kTimeOfDay ? 20ns : 2ns;
+}
+
+}  // namespace slowlight::runtime

@@ -1,0 +1,75 @@
+#include "runtime/sched/events.hpp"
+
+#include "runtime/fs/mapped_files.hpp"
+#include "runtime/link/link.hpp"
+#include "runtime/process/ending.hpp"
+#include "runtime/sched/footprint.hpp"
+
+namespace slowlight::runtime {
+namespace {
+
+[[gnu::noinline, gnu::cold]] void publish_call_times(Host& host) {
+  host.meter.rest(host.core.now());
+  host.port->call_times = host.meter.times();
+}
+
+}  // namespace
+
+[[gnu::noinline, gnu::hot]] void reach_limit(Host& host, VirtualTime next_work) {
+  Port& port = *host.port;
+  if (!host.terminated && port.terminate < port.horizon) {
+    host.terminated = true;
+    host.limit = port.horizon;
+    host.core.advance_to(std::max(host.core.now(), port.terminate));
+    terminate_programs();
+    note_useful_call();
+    return publish_call_times(host);
+  }
+  if (host.terminated) {
+    flush_mapped_files();
+    next_work = needs_more_time(next_work) ? port.horizon : kNever;
+  } else if (host.programs_alive == 0) {
+    port.call_times = host.meter.times();
+  }
+  for (const Device& device : host.devices) device.end_activation();
+  if (host.rdma) host.rdma->end_activation();
+  port.wake = std::min(next_work, kNever);
+  port.programs_alive = host.programs_alive;
+  list_footprint(host);
+  link::end_activation();
+  host.limit = host.terminated ? port.horizon : std::min(port.horizon, port.terminate);
+  for (Device& device : host.devices) device.begin_activation();
+  if (host.rdma) host.rdma->begin_activation();
+}
+
+void await_event() {
+  Host& host = this_host();
+  host.repeats.forget();
+  for (bool has_run = false; !has_run && host.core.runnable.empty() && !this_thread().attention;) {
+    has_run = host.next_event() < host.limit;
+    step(host, kNever);
+  }
+}
+
+VirtualTime look_ahead(VirtualTime until) {
+  for (Host& host = this_host();;) {
+    const VirtualTime next =
+        std::min({host.next_device().next_event(), host.timers.next_time(), host.port->terminate, until});
+    if (next < host.port->horizon) return next;
+    host.repeats.forget();
+    reach_limit(host, next);
+  }
+}
+
+void drain(Host& host) {
+  host.meter.rest(host.core.now());
+  host.has_drained = true;
+  host.programs_alive = 1;
+  while (!host.terminated && std::ranges::any_of(host.devices, &Device::holds_unsent)) {
+    step(host, kNever);
+    host.port->last_exit = host.core.now();
+  }
+  host.programs_alive = 0;
+}
+
+}  // namespace slowlight::runtime

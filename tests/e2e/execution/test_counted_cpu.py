@@ -1,0 +1,157 @@
+"""host.cpu: counted, and host.cores."""
+import random
+
+import pytest
+
+from harness import TEST_GUESTS, experiment, flow_experiment, program, slowlight
+from stock import run_everywhere
+
+from .test_skipped_polling import EVERY_ROUND, POLLS, SENDER, STEADY, build, calls_made, random_loop
+
+CPUS, SPIN_LOCKS = TEST_GUESTS / "cpus", TEST_GUESTS / "spin_locks"
+COUNTED = {"cpu": "counted"}
+
+
+def times(lab, case, **host):
+    lines = lab.run(experiment(program(0, CPUS, case), host=host)).text(0).splitlines()
+    return {name: int(value) for name, value in map(str.split, lines)}
+
+
+def test_each_kind_of_work_takes_its_cost(lab):
+    seen = times(lab, "costs", cpu="counted", instruction_cost="80ps", call_cost="1us", packet_cost="2us",
+                 byte_cost="500ps")
+    assert 20_000 < seen.pop("clocks") < 28_000
+    assert seen == pytest.approx({"instructions": 80_000, "stores": 10_000, "calls": 1e6, "packets": 3.5e6},
+                                 rel=0.01)
+
+
+def test_start_up_is_free_and_no_interval_is_too_short(lab):
+    seen = times(lab, "start_up", cpu="counted", uptime="0s")
+    assert seen["first"] < 200 and seen["later"] == pytest.approx(110_000, abs=100)
+    assert times(lab, "timed_by_date", cpu="counted")["later"] == pytest.approx(110_000, abs=100)
+    python = program(0, "/usr/bin/python3", "-c", "import asyncio, time; print(time.monotonic_ns())")
+    output = lab.run(experiment(python, host=COUNTED | {"uptime": "0s"}))
+    assert int(output.text(0)) < 100_000
+
+
+def test_four_threads_on_four_cores_take_as_long_as_one(lab):
+    shares = {name: ns / 1.1e6 for name, ns in times(lab, "computing", cpu="counted", cores=4).items()}
+    assert shares == pytest.approx({"1": 1, "2": 1, "4": 1, "8": 2, "pinned": 3, "cpu": 18, "processes": 1},
+                                   rel=0.02)
+
+
+@pytest.mark.parametrize("cpu", ["free", "counted"])
+def test_cores_pay_for_packets_side_by_side(lab, cpu):
+    seen = times(lab, "sending", cpu=cpu, cores=4, call_cost="100ns", packet_cost="1900ns")
+    assert seen == pytest.approx({"1": 1e6, "2": 1e6, "4": 1e6, "8": 2e6}, rel=0.02)
+
+
+def test_programs_see_their_cores_and_pin_threads(lab):
+    script = """nproc; getconf _NPROCESSORS_CONF; grep -c ^processor /proc/cpuinfo; grep -c ^cpu /proc/stat
+                cd /sys/devices/system/cpu; cat online cpu39/topology/thread_siblings
+                taskset -c 1-3,35 grep Cpus /proc/self/status"""
+    programs = program(0, CPUS, "pinning"), program(1, "sh", "-c", script), program(2, "nproc")
+    output = lab.run(experiment(*programs, host={"overrides": [{"hosts": "0-1", "cores": 40}]}))
+    assert output.text(0) == "2 2 2 2\n39 39 39 39\n-1\n" and output.text(2) == "1\n"
+    assert output.text(1).split() == ["40", "40", "40", "41", "0-39", "80,00000000", "Cpus_allowed:",
+                                      "08,0000000e", "Cpus_allowed_list:", "1-3,35"]
+
+
+def test_a_race_is_the_same_everywhere_and_in_a_replay(lab):
+    hosts = COUNTED | {"overrides": [{"hosts": 0, "cores": 2}]}
+    output = run_everywhere(lab, experiment(program([0, 7], CPUS, "racing"), host=hosts))
+    assert int(output.text(0).split()[0]) == pytest.approx(2e6, rel=0.01)
+    assert output.text(0) in slowlight("replay", output.path, "--host", 0, "--strace").stdout
+
+
+def test_counted_flows_are_the_same_everywhere(lab):
+    output = run_everywhere(lab, flow_experiment("200us", host=COUNTED))
+    assert output.digest == lab.run(flow_experiment("200us", host=COUNTED), env=EVERY_ROUND).digest
+    assert all(row["fct_ns"] for row in output.table("flows.csv"))
+
+
+@pytest.mark.parametrize("host", [COUNTED, COUNTED | {"cores": 2}, {"cores": 2}], ids=str)
+def test_no_thread_starves_at_a_spin_lock(lab, host):
+    cases = ["pausing", "yielding", "sleeping", "bare"]
+    output = lab.run(experiment(*(program(i, SPIN_LOCKS, case) for i, case in enumerate(cases)), host=host))
+    assert [len(output.text(i).split()) for i in range(len(cases))] == [1, 6, 6, 5]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_loops_end_as_if_every_round_were_made(lab, seed):
+    draw = random.Random(seed)
+    build(lab, "".join(random_loop(draw) for _ in range(40)), ["-O2", "-O0", "-Os"][seed % 3])
+    host = COUNTED | {"uptime": "1995ms", "instruction_cost": f"{draw.randint(90, 400)}ps"}
+    settings = experiment(program(0, "./poll"), program(7, "bash", "-c", SENDER), host=host)
+    plain, skipped = lab.run(settings, env=EVERY_ROUND), lab.run(settings)
+    assert skipped.text(0).splitlines() == plain.text(0).splitlines() and skipped.digest == plain.digest
+    assert calls_made(skipped) < 0.9 * calls_made(plain)
+
+
+def random_spinners(draw, number):
+    """Threads with counters of their own, which now and then use a shared one, or end all the loops."""
+    def fill(text):
+        names = ["own", "mine"] * 8 + ["memory.wide"]
+        return text.format(a=draw.choice(names), b=draw.choice(names), small=draw.randint(1, 15),
+                           limit=draw.randint(5000, 90000))
+
+    names = [f"spin_{number}_{i}" for i in range(draw.randint(2, 4))]
+    functions = ""
+    for name in names:
+        lines = [f"if ({poll}) break;" for poll in draw.choices(POLLS[:1] + POLLS[3:], k=draw.randint(0, 2))]
+        lines += draw.choices(STEADY[:-1] + ["if (++mine == {limit}0) rang = 1;"], k=draw.randint(0, 2))
+        functions += f"""static void* {name}(void* given) {{
+            long fd = (long)given, mine = 1, start = ns(CLOCK_MONOTONIC), ticks = __rdtsc(), rounds = 1;
+            for (char byte; !rang; ++rounds) {{ {" ".join(map(fill, lines))} }}
+            printf("%ld %ld %ld %ld %ld %ld\\n", rounds, mine, own, memory.wide++, ns(CLOCK_MONOTONIC),
+                   ns(CLOCK_THREAD_CPUTIME_ID));
+            return 0; }}"""
+    starts = "".join(f"pthread_t t{n}; pthread_create(&t{n}, 0, {n}, (void*)(long)fd);" for n in names)
+    ends = "".join(f"pthread_join(t{n}, 0);" for n in names)
+    return functions, "rang = 0; ualarm(2500, 0);" + starts + ends
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_spinning_threads_end_as_if_every_round_were_made(lab, seed):
+    draw = random.Random(seed)
+    functions, bodies = zip(*(random_spinners(draw, number) for number in range(12)))
+    build(lab, "".join(bodies), ["-O2", "-O0", "-Os"][seed % 3], "".join(functions))
+    host = COUNTED | {"uptime": "1995ms", "cores": 1 + seed % 4}
+    settings = experiment(program(0, "./poll"), program(7, "bash", "-c", SENDER), host=host)
+    plain = lab.run(settings, env=EVERY_ROUND)
+    skipped, spread = lab.run(settings), lab.run(settings, "--local", 3)
+    assert skipped.text(0).splitlines() == plain.text(0).splitlines()
+    assert skipped.digest == plain.digest == spread.digest
+    assert calls_made(spread) == calls_made(skipped) < calls_made(plain)
+
+
+@pytest.mark.parametrize("cores", [1, 4])
+def test_idle_pollers_that_keep_statistics_cost_almost_nothing(lab, cores):
+    functions = """static struct { long polls, cycles, padding[6]; } statistics[3];
+        static void* serve(void* index) {
+          const int fd = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
+          for (long last = __rdtsc(), byte; !rang && recv(fd, &byte, 1, 0) < 0;) {
+            const long now = __rdtsc();
+            statistics[(long)index].cycles += now - last;
+            ++statistics[(long)index].polls;
+            last = now;
+          }
+          return 0; }"""
+    build(lab, """fork(); alarm(3);
+                  pthread_t threads[3];
+                  for (long i = 0; i < 3; ++i) pthread_create(threads + i, 0, serve, (void*)i);
+                  while (!rang) ++wide;
+                  for (long i = 0; i < 3; ++i) pthread_join(threads[i], 0);
+                  for (long i = 0; i < 3; ++i) printf("%ld ", statistics[i].cycles);
+                  fflush(stdout); usleep(1000);""", functions=functions)
+    output = lab.run(experiment(program(0, "./poll"), host=COUNTED | {"cores": cores}))
+    assert [int(word) for word in output.text(0).split()] == pytest.approx([7.5e9] * 6, rel=1e-4)
+    assert calls_made(output) < 20_000
+
+
+@pytest.mark.parametrize("host, message", [
+    ({"instruction_cost": "1ns"}, "Set host.cpu to counted"), ({"cores": 65}, "host.cores"),
+    (COUNTED | {"poll_backoff": 128}, "host.poll_backoff"), (COUNTED | {"instruction_cost": "1s"}, "at most"),
+    (COUNTED | {"stack": "linux"}, "host.cpu cannot be counted on Linux's stack")])
+def test_what_cannot_work_is_refused_by_name(lab, host, message):
+    assert message in lab.run(experiment(program(0, "true"), host=host), status=2).process.stderr
