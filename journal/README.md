@@ -14,6 +14,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [A window's own state, and the exchange's own driver](window-state.md)
 - [The roofline of a window on separate machines](window-roofline.md)
 - [Cheaper windows: probes, bodies, epochs and shapes](cheaper-windows.md)
+- [Where a window goes on sixteen separate machines](sixteen-machines.md)
 - [Overlapping causal rounds: built, and dropped](overlapping-rounds.md)
 - [Causal sync with shared buffers, PFC and rerouting](promises-of-switches.md)
 - [The switches' quick path](switch-speed.md)
