@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <numeric>
 #include <random>
 
 #include "base/side_by_side.hpp"
@@ -13,6 +14,27 @@
 #include "cluster/store/stored.hpp"
 
 namespace slowlight {
+namespace {
+
+// Like a run, it mixes system calls, copies and hashing.
+double speed_of_this_thread() {
+  constexpr double kProbeSeconds = 0.01;
+  Bytes from(1 << 20, 'x');
+  Bytes to(4096, 'x');
+  const double start = thread_cpu_seconds();
+  double used = 0;
+  size_t steps = 0;
+  for (; (used = thread_cpu_seconds() - start) < kProbeSeconds; ++steps) {
+    for (size_t page = steps * 16; page < (steps + 1) * 16; ++page) {
+      const size_t offset = page * 37 % 256 * to.size();
+      from.copy(to.data(), to.size(), offset);
+      from[offset] = static_cast<char>(checksum(to));
+    }
+  }
+  return static_cast<double>(steps) / used;
+}
+
+}  // namespace
 
 uint32_t usable_cores() {
   cpu_set_t mask;
@@ -35,25 +57,13 @@ std::string boot_id() {
   return id + name.data();
 }
 
-// Like a run, it mixes system calls, copies and hashing. The best round counts, as the least disturbed.
+// A mean, since a run is slowed by whatever else uses the cores' caches and other threads. One core's best
+// moment shared the work out worse than no reading at all (journal/sixteen-machines.md).
 double measure_speed() {
-  Bytes from(1 << 20, 'x');
-  Bytes to(4096, 'x');
-  double best = 0;
-  for (int round = 0; round < 5; ++round) {
-    const double start = thread_cpu_seconds();
-    double used = 0;
-    size_t steps = 0;
-    for (; (used = thread_cpu_seconds() - start) < 0.0005; ++steps) {
-      for (size_t page = steps * 16; page < (steps + 1) * 16; ++page) {
-        const size_t offset = page * 37 % 256 * to.size();
-        from.copy(to.data(), to.size(), offset);
-        from[offset] = static_cast<char>(checksum(to));
-      }
-    }
-    best = std::max(best, static_cast<double>(steps) / used);
-  }
-  return std::max(best, 1.0);
+  constexpr size_t kCoresMax = 4;
+  std::vector<double> speeds(std::min<size_t>(usable_cores(), kCoresMax));
+  side_by_side(speeds.size(), [&](size_t core) { speeds[core] = speed_of_this_thread(); });
+  return std::max(std::reduce(speeds.begin(), speeds.end()) / static_cast<double>(speeds.size()), 1.0);
 }
 
 double process_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }

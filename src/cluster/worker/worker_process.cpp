@@ -42,7 +42,7 @@ class WorkerProcess final : private Worker::Machine {
         worker_({{.pid = getpid(),
                   .threads = options.threads > 0 ? options.threads : usable_cores(),
                   .memory_bytes = memory_bytes(),
-                  .speed = measure_speed(),
+                  .speed = options.is_local() ? 1 : measure_speed(),
                   .boot_id = boot_id(),
                   .disk = disk_.fingerprint(identify(disk_, random_word(), id_file(disk_)), boot_id()),
                   .clock_file = clock_.path(),

@@ -21,6 +21,9 @@ struct WorkerOptions {
   std::string name;       // its line in the list of machines
   uint64_t family = 0;    // shared with the worker that started this one; zero: none did
   Path shipped;           // this program's own file, which is to be removed
+
+  // Started by --local, so that all workers of its coordinator are on this machine.
+  bool is_local() const { return launched && name.empty(); }
 };
 
 // Returns whether the coordinator's work was completed, or handed on after notice. Throws InputError if the
