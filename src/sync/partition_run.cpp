@@ -74,7 +74,9 @@ EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages) {
     }
     result.costs.checkpoint_s = to_seconds(transport::WallClock::now() - start);
   }
-  windows_->wait_out(pacer, result.costs);
+  // Otherwise they have just met, and the next order waits for all of them anyway.
+  if (pacer.is_paced() || order.checkpoint || result.ending != Ending::kNone)
+    windows_->wait_out(pacer, result.costs);
   costs_->end_epoch(result.segment, result.costs);
   result.costs.shape = exchange().shape_name();
   return result;
