@@ -1,4 +1,4 @@
-slowlight_module(experiment contract kernel rdma traffic lib::yaml-cpp)
+slowlight_module(experiment contract kernel rdma traffic lib::yaml-cpp lib::z)
 
 # What a researcher's transport is built with lies in the program, so that it needs no other file.
 foreach(name slowlight_nic slowlight_law law_hooks go_back_n selective_repeat sandbox_call sandbox_entry

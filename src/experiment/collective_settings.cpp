@@ -29,24 +29,6 @@ FlowClass read_name(const Setting& name, std::string_view default_name, size_t p
   return kind;
 }
 
-void put_ranks_on_nics(const Setting& setting, const Topology& topology, CollectiveSettings& collective) {
-  std::vector<uint8_t> indices;
-  if (!setting.is_list() && setting.text() == "all") {
-    while (indices.size() < topology.host_nics()) indices.push_back(indices.size());
-  } else {
-    for (const Setting& item : setting.items()) {
-      const uint8_t index = item.integer(0, topology.host_nics() - 1);
-      if (std::ranges::count(indices, index) != 0) item.fail("names NIC {} again.\nName each once.", index);
-      indices.push_back(index);
-    }
-  }
-  if (indices.empty()) setting.fail("names no NIC.\nWrite all, or a list such as [0, 1].");
-  for (const HostId host : std::exchange(collective.hosts, {})) {
-    collective.hosts.insert(collective.hosts.end(), indices.size(), host);
-    collective.nics.insert(collective.nics.end(), indices.begin(), indices.end());
-  }
-}
-
 // A host's ranks stay together and in their order, so `nics` still fits.
 void read_order(const Setting& setting, const Topology& topology, CollectiveSettings& collective) {
   const auto order = setting.choice<RankOrder>({"given", "random", "rack"});
@@ -144,6 +126,24 @@ void allow_keys_of(CollectiveShape shape, const Setting& section) {
 }
 
 }  // namespace
+
+void put_ranks_on_nics(const Setting& setting, const Topology& topology, CollectiveSettings& collective) {
+  std::vector<uint8_t> indices;
+  if (!setting.is_list() && setting.text() == "all") {
+    while (indices.size() < topology.host_nics()) indices.push_back(indices.size());
+  } else {
+    for (const Setting& item : setting.items()) {
+      const uint8_t index = item.integer(0, topology.host_nics() - 1);
+      if (std::ranges::count(indices, index) != 0) item.fail("names NIC {} again.\nName each once.", index);
+      indices.push_back(index);
+    }
+  }
+  if (indices.empty()) setting.fail("names no NIC.\nWrite all, or a list such as [0, 1].");
+  for (const HostId host : std::exchange(collective.hosts, {})) {
+    collective.hosts.insert(collective.hosts.end(), indices.size(), host);
+    collective.nics.insert(collective.nics.end(), indices.begin(), indices.end());
+  }
+}
 
 void read_collectives(const Setting& section, const Experiment& experiment, const Topology& topology,
                       TrafficSettings& traffic) {

@@ -25,6 +25,9 @@ inline constexpr auto kCollectiveKeys = std::to_array<CollectiveKey>({
     {"training_step", "training_step", CollectiveShape::kPhased},
 });
 
+// Gives each of the collective's hosts a rank on each NIC that `setting` names.
+void put_ranks_on_nics(const Setting& setting, const Topology& topology, CollectiveSettings& collective);
+
 // Adds them and their classes to `traffic`, whose start is their default.
 void read_collectives(const Setting& section, const Experiment& experiment, const Topology& topology,
                       TrafficSettings& traffic);

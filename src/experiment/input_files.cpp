@@ -6,7 +6,7 @@
 namespace slowlight {
 namespace {
 
-const std::string kText = "text ";
+const std::string kText = "text ", kUnzipped = "unzipped ";
 
 std::string kind_of(InputFiles& files, const Path& path) {
   return files.answer(InputFiles::kind_question(path), [&] {
@@ -26,6 +26,7 @@ InputFiles& InputFiles::direct() {
 }
 
 std::optional<Path> InputFiles::file_read_by(const std::string& question) {
+  if (question.starts_with(kUnzipped)) return question.substr(kUnzipped.size());
   return question.starts_with(kText) ? std::optional<Path>(question.substr(kText.size())) : std::nullopt;
 }
 
@@ -35,6 +36,10 @@ bool InputFiles::is_folder(const Path& path) { return kind_of(*this, path) == "f
 
 std::string InputFiles::text(const Path& file, uint64_t bytes_max) {
   return answer(kText + file.string(), [&] { return read_text(file, bytes_max); });
+}
+
+Bytes InputFiles::unzipped(const Path& file, uint64_t bytes_max) {
+  return answer(kUnzipped + file.string(), [&] { return read_unzipped(file, bytes_max); });
 }
 
 }  // namespace slowlight

@@ -41,6 +41,9 @@ class InputFiles {
 
   // As read_text().
   std::string text(const Path& file, uint64_t bytes_max);
+
+  // As read_unzipped().
+  Bytes unzipped(const Path& file, uint64_t bytes_max);
 };
 
 }  // namespace slowlight

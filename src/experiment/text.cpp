@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <zlib.h>
 
 #include <array>
+#include <memory>
 
 #include "base/error.hpp"
 #include "experiment/units.hpp"
@@ -11,8 +13,8 @@
 namespace slowlight {
 namespace {
 
-// Also takes a pipe, whose size is not known beforehand.
-Bytes read_at_most(const Path& file, uint64_t bytes_max) {
+// Also takes a pipe, whose size is not known beforehand. `read_block` is like read().
+Bytes read_at_most(const Path& file, uint64_t bytes_max, const auto& read_block) {
   const auto too_large = [&] {
     return InputError("{} is larger than the limit of {}.\nCheck that it is the right file.", file.string(),
                       format_bytes(bytes_max));
@@ -25,7 +27,7 @@ Bytes read_at_most(const Path& file, uint64_t bytes_max) {
   if (!no_size) bytes.reserve(size);
   std::array<char, 65536> block{};
   ssize_t count = -1;
-  while (fd && (count = read(fd.get(), block.data(), block.size())) > 0) {
+  while (fd && (count = read_block(fd.get(), block.data(), block.size())) > 0) {
     if (bytes.append(block.data(), count).size() > bytes_max) throw too_large();
   }
   if (count < 0) {
@@ -52,8 +54,21 @@ std::string from_utf16(ByteView bytes) {
 
 }  // namespace
 
+Bytes read_unzipped(const Path& file, uint64_t bytes_max) {
+  std::unique_ptr<gzFile_s, int (*)(gzFile)> stream(nullptr, gzclose);
+  return read_at_most(file, bytes_max, [&](int fd, char* block, size_t size) {
+    if (!stream) stream.reset(gzdopen(fcntl(fd, F_DUPFD_CLOEXEC, 0), "rb"));
+    const int count = gzread(stream.get(), block, size);
+    int error = Z_OK;
+    gzerror(stream.get(), &error);
+    if (error != Z_OK && error != Z_ERRNO)
+      throw InputError("{} is a damaged or incomplete gzip file.\nCopy it again.", file.string());
+    return count;
+  });
+}
+
 std::string read_text(const Path& file, uint64_t bytes_max) {
-  std::string text = read_at_most(file, bytes_max);
+  std::string text = read_at_most(file, bytes_max, read);
   if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) text = from_utf16(text);
   if (text.starts_with("\ufeff")) text.erase(0, 3);
   if (text.find('\0') != text.npos) {

@@ -14,6 +14,9 @@ namespace slowlight {
 // Throws InputError if it cannot be read, is larger than `bytes_max`, or is not text.
 std::string read_text(const Path& file, uint64_t bytes_max);
 
+// A binary file, which gzip may have compressed. Throws likewise.
+Bytes read_unzipped(const Path& file, uint64_t bytes_max);
+
 std::string lower_case(std::string_view text);
 
 // The pieces between any of the separators, leaving out empty ones.

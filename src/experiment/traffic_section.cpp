@@ -3,10 +3,8 @@
 #include <fmt/format.h>
 
 #include "experiment/collective_settings.hpp"
+#include "experiment/flow_file.hpp"
 #include "experiment/formats/cdf.hpp"
-#include "experiment/formats/flow_list.hpp"
-#include "experiment/formats/flow_order.hpp"
-#include "experiment/ideal_time.hpp"
 #include "experiment/limits.hpp"
 #include "experiment/setting.hpp"
 #include "experiment/text.hpp"
@@ -14,61 +12,6 @@
 
 namespace slowlight {
 namespace {
-
-std::optional<Duration> read_start_unit(const Setting& unit) {
-  constexpr std::array<Duration, 5> kUnits = {Duration{1}, 1ns, 1us, 1ms, 1s};
-  if (!unit) return {};
-  return kUnits[unit.choice<size_t>({"ps", "ns", "us", "ms", "s"})];
-}
-
-SizeUnit read_size_unit(const Setting& packet_size) {
-  if (!packet_size) return {};
-  if (packet_size.text() == "none") return {.is_given = true};
-  // A packet's size is by custom a bare number.
-  return {true,
-          parse_number(packet_size.text()) ? packet_size.integer(1, kMtuMax) : packet_size.bytes(1, kMtuMax)};
-}
-
-void refuse_keys_of_other_formats(const Setting& section, std::optional<FlowFormat> format) {
-  const auto refuse = [&](std::string_view key, std::string_view file) {
-    if (section[key]) section[key].fail("applies only when traffic.file is {}.\nRemove it.", file);
-  };
-  if (format != FlowFormat::kHtsim) refuse("start_unit", "an htsim connection matrix");
-  if (format != FlowFormat::kHpcc) refuse("packet_size", "the flow file of an ns-3 model");
-  if (!format) refuse("ignore_columns", "given");
-}
-
-// `traffic.file`, and the keys that say how to read it. No flows if the section names no file.
-OrderedFlows read_flow_file(const Setting& section, const Experiment& experiment, const Topology& topology,
-                            FlowClasses& classes) {
-  if (!section["file"]) {
-    refuse_keys_of_other_formats(section, std::nullopt);
-    return {};
-  }
-  DataFile file = section["file"].data_file(experiment.folder);
-  const FlowFormat format = flow_format_of(file);
-  refuse_keys_of_other_formats(section, format);
-  std::set<std::string> ignored;
-  for (const Setting& column : section["ignore_columns"].items()) ignored.insert(column_name(column.text()));
-  FlowList flows(file, experiment.topology, topology, std::move(ignored), classes, experiment.stop);
-  if (format == FlowFormat::kHtsim) {
-    EmptyNetwork network(experiment, topology);
-    read_htsim_flows(flows, read_start_unit(section["start_unit"]),
-                     [&](const Flow& flow) { return network.acknowledgement(flow.dst, flow.src); });
-  } else if (format == FlowFormat::kHpcc) {
-    read_hpcc_flows(flows, read_size_unit(section["packet_size"]));
-  } else {
-    read_csv_flows(flows);
-  }
-  if (const auto needless = flows.needlessly_ignored(); !needless.empty()) {
-    section["ignore_columns"].fail(
-        "names {}, which is no column of this file that can be left unread.\nRemove it.",
-        quoted_text(needless.front()));
-  }
-  OrderedFlows ordered = std::move(flows).finish();
-  require_before_stop(section["file"], ordered.flows.front().start, experiment);
-  return ordered;
-}
 
 // Above 1 the hosts are offered more than their links carry, which a stress test may want; 50 is a slip for
 // 50%.
@@ -206,8 +149,8 @@ bool names_a_load(const Setting& section) {
   return section["load"] || section["incast"]["load"] || section["request_reply"];
 }
 
-VirtualTime read_start(const Setting& section, const Experiment& experiment, bool has_incast) {
-  bool is_used = names_a_load(section) || has_incast;
+VirtualTime read_start(const Setting& section, const Experiment& experiment, bool has_incast_or_trace) {
+  bool is_used = names_a_load(section) || has_incast_or_trace;
   for (const CollectiveKey& known : kCollectiveKeys) {
     for (const Setting& collective : section[known.key].items()) is_used |= !collective["start"];
   }
@@ -322,6 +265,8 @@ TrafficSettings read_traffic_section(const Setting& section, const Experiment& e
                       "halving_doubling_all_reduce",
                       "training_step",
                       "file",
+                      "ranks",
+                      "process_groups",
                       "start_unit",
                       "packet_size",
                       "ignore_columns",
@@ -341,10 +286,11 @@ TrafficSettings read_traffic_section(const Setting& section, const Experiment& e
   traffic.background = read_background(section, experiment.folder);
   traffic.incast = read_incast(section["incast"], hosts);
   traffic.request_reply = read_request_reply(section["request_reply"], experiment.folder);
-  OrderedFlows listed = read_flow_file(section, experiment, topology, traffic.classes);
+  FlowFileSetting file(section, experiment, topology);
+  traffic.start = read_start(section, experiment, traffic.incast || file.is_trace());
+  OrderedFlows listed = std::move(file).read(traffic);
   traffic.listed = std::move(listed.flows);
   traffic.listed_waits = std::move(listed.waits);
-  traffic.start = read_start(section, experiment, traffic.incast.has_value());
   read_collectives(section, experiment, topology, traffic);
   read_schedule(section, experiment, traffic);
   read_reporting(section, traffic);

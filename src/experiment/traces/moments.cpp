@@ -1,0 +1,237 @@
+#include "experiment/traces/moments.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "experiment/limits.hpp"
+#include "topology/topology.hpp"
+
+namespace slowlight {
+namespace {
+
+using Term = Moment::Term;
+
+// Waits that are followed back in search of implied terms. One that is missed costs a marker.
+constexpr size_t kSearchedWaitsMax = 128;
+
+// A chain of receives gains a term with each. Its waits and markers would be quadratic without these bounds.
+constexpr ptrdiff_t kPastTermsMax = 32;
+constexpr size_t kDelaysMax = 4;
+
+Duration not_negative(Duration time) { return std::max(time, Duration{}); }
+
+Duration least_delay(const Moment& moment) {
+  return moment.terms.empty() ? Duration{} : std::ranges::min(moment.terms, {}, &Term::delay).delay;
+}
+
+bool has_one_delay(const Moment& moment) {
+  return std::ranges::adjacent_find(moment.terms, std::not_equal_to(), &Term::delay) == moment.terms.end();
+}
+
+std::vector<uint32_t> flows_in(const Moment& moment) {
+  std::vector<uint32_t> flows(moment.terms.size());
+  std::ranges::transform(moment.terms, flows.begin(), &Term::flow);
+  return flows;
+}
+
+}  // namespace
+
+void MomentFlows::count_work(size_t terms) {
+  work_ += terms;
+  if (work_ > 10 * kTraceWaitsMax || waits_.size() > kTraceWaitsMax) {
+    throw InputError(
+        "{}: its flows wait for others more often than the limit of {}, or its steps ten times as "
+        "often.\nPlay a "
+        "shorter trace, or one of fewer ranks.",
+        name_, kTraceWaitsMax);
+  }
+}
+
+void MomentFlows::raise_to(Moment& moment, const Moment& other) {
+  moment.earliest = std::max(moment.earliest, other.earliest);
+  moment.estimate = std::max(moment.estimate, other.estimate);
+  if (other.terms.empty()) return;
+  std::vector<Term>& terms = moment.terms;
+  const auto added = terms.insert(terms.end(), other.terms.begin(), other.terms.end());
+  const auto first = std::ranges::lower_bound(terms.begin(), added, added->flow, {}, &Term::flow);
+  count_work(terms.end() - first);
+  std::ranges::inplace_merge(first, added, terms.end(), {},
+                             [](const Term& term) { return std::pair(term.flow, -term.delay); });
+  terms.erase(std::unique(first, terms.end(), [](const Term& a, const Term& b) { return a.flow == b.flow; }),
+              terms.end());
+}
+
+void MomentFlows::postpone(Moment& moment, Duration time) {
+  count_work(moment.terms.size());
+  if (moment.estimate > kDurationMax - time)
+    throw InputError("{}: it would take longer than the limit of 30 days.\nCheck its times and sizes.",
+                     name_);
+  for (Term& term : moment.terms) term.delay += time;
+  moment.earliest += time;
+  moment.estimate += time;
+}
+
+const RankWay& MomentFlows::way(uint32_t from, uint32_t to, uint8_t nic) {
+  const auto [entry, is_new] = ways_.try_emplace((uint64_t{from} * kTraceRanksMax + to) * kHostNicsMax + nic);
+  if (is_new) entry->second = network_.way(from, to, nic);
+  return entry->second;
+}
+
+Duration MomentFlows::marker_trip(uint32_t rank) {
+  const uint32_t neighbour = network_.neighbour(rank);
+  return way(rank, neighbour).latency + way(neighbour, rank).latency;
+}
+
+Duration MomentFlows::estimate_at(uint32_t rank, uint32_t flow) const {
+  const Made& made = made_[flow];
+  return made.received_estimate + (rank == made.to ? Duration{} : made.round_trip - made.latency);
+}
+
+uint32_t MomentFlows::add(uint32_t from, uint32_t to, uint8_t nic, uint64_t bytes, const Ids& after,
+                          Duration delay, Duration earliest) {
+  const RankWay& there = way(from, to, nic);
+  const auto flow = static_cast<uint32_t>(flows_.size()), first_wait = static_cast<uint32_t>(waits_.size());
+  Moment received{.estimate = earliest};
+  for (const uint32_t awaited : after) {
+    waits_.push_back({.flow = flow, .awaited = awaited, .delay = delay});
+    received.estimate = std::max(received.estimate, estimate_at(from, awaited) + delay);
+  }
+  const bool is_too_long = 8 * bytes / there.rate.bits_per_second > static_cast<uint64_t>(kDurationMax / 1s);
+  postpone(received, there.latency + (is_too_long ? kDurationMax + 1s : transfer_time(there.rate, bytes)));
+  flows_.push_back({.src = there.src, .dst = there.dst, .bytes = bytes, .start = kTimeZero + earliest});
+  made_.push_back({from, to, first_wait, static_cast<uint32_t>(waits_.size()), there.latency,
+                   there.latency + way(to, from, nic).latency, received.estimate});
+  return flow;
+}
+
+uint32_t MomentFlows::marker(uint32_t rank, const Ids& after, Duration done_after) {
+  const Duration delay = not_negative(done_after - marker_trip(rank));
+  const auto [entry, is_new] = markers_.try_emplace({rank, delay, after});
+  if (is_new) entry->second = add(rank, network_.neighbour(rank), 0, 1, after, delay, {});
+  return entry->second;
+}
+
+// Positive if a marker for `term`, followed by `delay`, is expected to end after the moment.
+Duration MomentFlows::lateness_by_marker(const Moment& moment, uint32_t rank, const Term& term,
+                                         Duration delay) {
+  const Duration needed = marker_trip(rank) + delay;
+  return std::min(needed - term.delay, estimate_at(rank, term.flow) + needed - moment.estimate);
+}
+
+// The new terms have `delay`.
+void MomentFlows::replace_by_markers(Moment& moment, uint32_t rank, Duration delay,
+                                     const std::function<bool(const Term&)>& is_chosen) {
+  std::map<Duration, Ids> by_delay;
+  for (const Term& term : std::exchange(moment.terms, {}))
+    is_chosen(term) ? by_delay[term.delay].push_back(term.flow) : moment.terms.push_back(term);
+  for (const auto& [own, flows] : by_delay) raise_to(moment, {{{marker(rank, flows, own - delay), delay}}});
+}
+
+// Follows the waits of the terms' flows back, adding up the least time that each takes.
+void MomentFlows::drop_implied(Moment& moment, uint32_t rank) {
+  if (has_one_delay(moment)) return;
+  struct Bound {
+    uint32_t flow, end;  // the moment is at least `lag` after this flow is done at this rank
+    Duration lag;
+  };
+  std::vector<Term>& terms = moment.terms;
+  std::vector<Bound> bounds;
+  for (auto term = terms.rbegin(); term != terms.rend(); ++term)
+    bounds.push_back({term->flow, rank, term->delay});
+  constexpr Duration kImplied{-1};
+  size_t left = kSearchedWaitsMax + 2 * terms.size();
+  for (size_t next = 0; next < bounds.size(); ++next) {
+    const Made& made = made_[bounds[next].flow];
+    const Duration since_begin =
+        bounds[next].lag + (bounds[next].end == made.to ? made.latency : made.round_trip);
+    for (uint32_t index = made.end_wait; index > made.first_wait && left > 0; --left) {
+      const Wait& wait = waits_[--index];
+      if (wait.awaited < terms.front().flow) break;
+      bounds.push_back({wait.awaited, made.from, since_begin + wait.delay});
+      // That another rank has received a flow does not show that its acknowledgement is here.
+      if (made.from != rank && made_[wait.awaited].to != rank) continue;
+      const auto term = std::ranges::lower_bound(terms, wait.awaited, {}, &Term::flow);
+      if (term->flow == wait.awaited && term->delay <= bounds.back().lag) term->delay = kImplied;
+    }
+  }
+  std::erase_if(terms, [&](const Term& term) { return term.delay == kImplied; });
+}
+
+// Afterwards no term has a longer one. Where delays differ by less than a round trip, a marker may be later
+// than simply taking the longer for both.
+Duration MomentFlows::common_delay(Moment& moment, uint32_t rank) {
+  drop_implied(moment, rank);
+  const Duration least = least_delay(moment);
+  if (has_one_delay(moment)) return least;
+  Duration delay = least;
+  for (const Term& term : moment.terms) {
+    if (lateness_by_marker(moment, rank, term, least) > term.delay - least)
+      delay = std::max(delay, term.delay);
+  }
+  replace_by_markers(moment, rank, delay, [&](const Term& term) { return term.delay > delay; });
+  return delay;
+}
+
+MomentFlows::Sent MomentFlows::send(Moment& moment, uint32_t from, uint32_t to, uint64_t bytes, uint8_t nic) {
+  const Duration delay = common_delay(moment, from);
+  const uint32_t flow =
+      add(from, to, nic, std::max<uint64_t>(bytes, 1), flows_in(moment), delay, moment.earliest);
+  return {{.terms = {{flow}}, .estimate = estimate_at(to, flow)},
+          {.terms = {{flow}}, .estimate = estimate_at(from, flow)}};
+}
+
+void MomentFlows::shorten(Moment& moment, uint32_t rank) {
+  count_work(moment.terms.size());
+  std::set<Duration> delays;
+  for (const Term& term : moment.terms) {
+    if (delays.size() <= kDelaysMax) delays.insert(term.delay);
+  }
+  if (delays.size() > kDelaysMax) common_delay(moment, rank);
+  if (std::ssize(moment.terms) <= kPastTermsMax) return;
+  const Duration delay = least_delay(moment), latest = moment.estimate - 2 * marker_trip(rank);
+  const auto is_past = [&](const Term& term) { return estimate_at(rank, term.flow) + term.delay <= latest; };
+  if (std::ranges::count_if(moment.terms, is_past) > kPastTermsMax)
+    replace_by_markers(moment, rank, delay, is_past);
+}
+
+void MomentFlows::reduce_to_one_term(Moment& moment, uint32_t rank) {
+  const Duration delay = common_delay(moment, rank);
+  if (delay > 0ns || moment.terms.size() > 1) moment.terms = {{marker(rank, flows_in(moment), delay)}};
+}
+
+void MomentFlows::last_until(Moment moment, uint32_t rank) {
+  drop_implied(moment, rank);
+  end_earliest_ = std::max(end_earliest_, moment.earliest);
+  for (const Term& term : moment.terms) {
+    if (term.delay > 0ns) ends_[rank][term.flow] = std::max(ends_[rank][term.flow], term.delay);
+  }
+}
+
+// Only flows have times. So markers, which nothing awaits, arrive as the last computations end, and one
+// leaves as the first begins.
+OrderedFlows MomentFlows::finish(VirtualTime start, FlowClass kind) && {
+  if (flows_.empty())
+    throw InputError("{}: no rank of this trace sends to another.\nCheck that it has all its ranks.", name_);
+  const auto mark_end = [&](uint32_t rank, const Ids& after, Duration delay, Duration earliest) {
+    const uint32_t neighbour = network_.neighbour(rank);
+    const Duration latency = way(rank, neighbour).latency;
+    add(rank, neighbour, 0, 1, after, not_negative(delay - latency), not_negative(earliest - latency));
+  };
+  for (const auto& [rank, delays] : ends_) {
+    std::map<Duration, Ids> by_delay;
+    for (const auto& [flow, delay] : delays) by_delay[delay].push_back(flow);
+    for (const auto& [delay, flows] : by_delay) mark_end(rank, flows, delay, {});
+  }
+  if (kTimeZero + end_earliest_ > std::ranges::max(flows_, {}, &Flow::start).start)
+    mark_end(0, {}, {}, end_earliest_);
+  if (std::ranges::min(flows_, {}, &Flow::start).start > kTimeZero) mark_end(0, {}, {}, {});
+  for (Flow& flow : flows_) {
+    flow.kind = kind;
+    flow.start += start - kTimeZero;
+  }
+  made_ = std::vector<Made>();
+  markers_.clear();
+  return put_in_order(DataFile(name_, ""), std::move(flows_), waits_);
+}
+
+}  // namespace slowlight

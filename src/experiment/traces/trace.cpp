@@ -1,0 +1,49 @@
+#include "experiment/traces/trace.hpp"
+
+#include "experiment/limits.hpp"
+
+namespace slowlight {
+
+uint64_t Trace::require_room(const TraceStep& step, uint64_t count, uint64_t weight_before) const {
+  uint64_t each = 1;
+  if (step.kind == StepKind::kCollective) {
+    const auto members = static_cast<uint32_t>(groups[step.peer].size());
+    each += schedule_of(CollectiveAlgorithm{step.shape, members})->transfers() / members;
+  }
+  if (weight_before + count * each > kTraceStepsMax) {
+    fail(step,
+         "by here the trace has more steps than the limit of {}, counting each flow of a collective.\nPlay a "
+         "shorter one, or one of fewer ranks.",
+         kTraceStepsMax);
+  }
+  return count * each;
+}
+
+uint32_t Trace::add(const TraceStep& step) {
+  weight += require_room(step, 1, weight);
+  steps.push_back(step);
+  return steps.size() - 1;
+}
+
+void Trace::add(const TraceDependency& dependency) {
+  if (dependencies.size() == kTraceWaitsMax) {
+    fail(steps[dependency.step],
+         "by here the trace has more dependencies than the limit of {}.\nPlay a shorter one.",
+         kTraceWaitsMax);
+  }
+  dependencies.push_back(dependency);
+}
+
+uint32_t Trace::group_of(const std::vector<uint32_t>& members) {
+  const auto [entry, is_new] = group_numbers.try_emplace(members, groups.size());
+  if (is_new) groups.push_back(members);
+  return entry->second;
+}
+
+Trace trace_in(const DataFile& file) {
+  return {.place_of = [name = file.name()](const TraceStep& step) {
+    return fmt::format("{}:{}", name, step.place);
+  }};
+}
+
+}  // namespace slowlight

@@ -1,0 +1,284 @@
+#include "experiment/traces/walk.hpp"
+
+#include <deque>
+#include <list>
+#include <queue>
+
+namespace slowlight {
+namespace {
+
+class TraceWalk {
+ public:
+  TraceWalk(const Trace& trace, MomentFlows& flows) : trace_(trace), flows_(flows) {
+    for (uint32_t step = 0; step < trace.steps.size(); ++step) tasks_.push_back({.step = step});
+    for (const TraceDependency& each : trace.dependencies) link(each.awaited, each.step, each.is_on_begin);
+  }
+
+  void run() {
+    for (uint32_t task = 0; task < tasks_.size(); ++task) {
+      if (tasks_[task].unmet == 0) enqueue(task);
+    }
+    while (!ready_.empty()) {
+      const uint32_t task = std::get<2>(ready_.top());
+      ready_.pop();
+      perform(task);
+    }
+    refuse_unfinished();
+  }
+
+ private:
+  static constexpr uint32_t kNone = UINT32_MAX;
+
+  // A trace's steps are the first tasks. A collective adds its transfers, and three for each member: it
+  // enters, has entered, and leaves. The second is the same moment as the first, in one term.
+  enum class Role : uint8_t { kStep, kEnter, kEntered, kLeave, kTransfer };
+
+  struct Task {
+    Moment moment;          // the latest of what it has awaited so far
+    uint32_t step = kNone;  // of a transfer, the kEnter task of its sender
+    uint32_t unmet = 0;
+    uint32_t first_edge = kNone;
+    uint32_t to = 0, pieces = 1;  // of a transfer, which carries one of so many pieces
+    Role role = Role::kStep;
+    bool is_done = false;
+  };
+
+  struct Edge {
+    uint32_t waiter, next;
+    bool is_on_begin;
+  };
+
+  // A send or a receive that has begun, and lacks the other.
+  struct Unmatched {
+    uint32_t task;
+    MomentFlows::Sent sent;
+  };
+
+  struct Group {
+    struct Member {
+      uint32_t place = 0, collectives = 0;
+    };
+    struct Collective {
+      uint32_t first_task, first_step;
+    };
+
+    std::map<uint32_t, Member> members;  // by rank
+    std::vector<Collective> collectives;
+  };
+
+  void link(uint32_t awaited, uint32_t waiter, bool is_on_begin = false) {
+    edges_.push_back({waiter, std::exchange(tasks_[awaited].first_edge, edges_.size()), is_on_begin});
+    ++tasks_[waiter].unmet;
+  }
+
+  // As in LogGOPSim, messages go before a computation that is ready with them.
+  void enqueue(uint32_t task) {
+    ready_.emplace(tasks_[task].moment.estimate, task < trace_.steps.size() && trace_.steps[task].time > 0ns,
+                   task);
+  }
+
+  void meet(uint32_t waiter, const Moment& moment) {
+    flows_.raise_to(tasks_[waiter].moment, moment);
+    if (--tasks_[waiter].unmet == 0) enqueue(waiter);
+  }
+
+  // Returns whether any task awaited it.
+  bool announce(const Task& task, bool is_begin) {
+    bool is_awaited = false;
+    for (uint32_t edge = task.first_edge; edge != kNone; edge = edges_[edge].next) {
+      if (edges_[edge].is_on_begin != is_begin) continue;
+      meet(edges_[edge].waiter, task.moment);
+      is_awaited = true;
+    }
+    return is_awaited;
+  }
+
+  void end(Task& task) {
+    task.is_done = true;
+    if (!announce(task, false) && task.role == Role::kStep) {
+      const TraceStep& step = trace_.steps[task.step];
+      if (step.kind != StepKind::kEagerSend) flows_.last_until(task.moment, step.rank);
+    }
+    if (task.role != Role::kLeave) task.moment = {};  // which the group's next collective needs
+  }
+
+  void perform(uint32_t index) {
+    Task& task = tasks_[index];
+    if (task.role == Role::kStep) return perform_step(task);
+    if (task.role == Role::kEntered) flows_.reduce_to_one_term(task.moment, trace_.steps[task.step].rank);
+    if (task.role == Role::kTransfer) {
+      const TraceStep& step = trace_.steps[tasks_[task.step].step];
+      task.moment = flows_.send(task.moment, step.rank, task.to, (step.bytes - 1) / task.pieces + 1).received;
+    }
+    end(task);
+  }
+
+  void perform_step(Task& task) {
+    const TraceStep& step = trace_.steps[task.step];
+    if (step.kind == StepKind::kCollective)
+      return trace_.groups[step.peer].size() == 1 ? end(task) : enter(task);
+    const bool computes = step.kind == StepKind::kCompute;
+    Moment* processor = nullptr;
+    if (step.processor != TraceStep::kNoProcessor &&
+        (computes ? step.time > 0ns : step.kind != StepKind::kReceive)) {
+      processor = &processors_[{step.rank, step.processor}];
+      if (computes || processor->estimate > task.moment.estimate) flows_.raise_to(task.moment, *processor);
+    }
+    announce(task, true);
+    if (!computes) return post(task);
+    flows_.shorten(task.moment, step.rank);
+    flows_.postpone(task.moment, step.time);
+    if (processor != nullptr) *processor = task.moment;
+    end(task);
+  }
+
+  void post(Task& task) {
+    const TraceStep& step = trace_.steps[task.step];
+    const bool receives = step.kind == StepKind::kReceive;
+    Unmatched own{task.step, {}};
+    if (!receives) {
+      own.sent = step.peer == step.rank
+                     ? MomentFlows::Sent{task.moment, task.moment}
+                     : flows_.send(task.moment, step.rank, step.peer, step.bytes, step.nic);
+      if (step.kind != StepKind::kEagerSend) task.moment = own.sent.acknowledged;
+      if (step.kind != StepKind::kRendezvousSend) end(task);
+    }
+    const auto key =
+        receives ? std::tuple(step.peer, step.rank, step.tag) : std::tuple(step.rank, step.peer, step.tag);
+    std::list<Unmatched>& others = unmatched_[key];
+    if (others.empty() || (trace_.steps[others.front().task].kind == StepKind::kReceive) == receives)
+      return others.push_back(std::move(own));
+    receives ? match(others.front(), task) : match(own, tasks_[others.front().task]);
+    others.pop_front();
+    if (others.empty()) unmatched_.erase(key);
+  }
+
+  void match(const Unmatched& message, Task& receive) {
+    const TraceStep& step = trace_.steps[message.task];
+    if (step.kind == StepKind::kRendezvousSend) {
+      Task& send = tasks_[message.task];
+      const bool is_known = receive.moment.terms.empty() || step.peer == step.rank;
+      flows_.raise_to(send.moment,
+                      is_known ? receive.moment
+                               : flows_.send(receive.moment, step.peer, step.rank, 1, step.nic).received);
+      end(send);
+    }
+    flows_.raise_to(receive.moment, message.sent.received);
+    flows_.shorten(receive.moment, step.peer);
+    end(receive);
+  }
+
+  // Returns the first of its tasks.
+  uint32_t add_collective(const TraceStep& step) {
+    const std::vector<uint32_t>& ranks = trace_.groups[step.peer];
+    const auto schedule = schedule_of(CollectiveAlgorithm{step.shape, static_cast<uint32_t>(ranks.size())});
+    const auto first = static_cast<uint32_t>(tasks_.size());
+    for (uint32_t entry = first; entry < first + 3 * ranks.size(); entry += 3) {
+      tasks_.insert(tasks_.end(),
+                    {{.unmet = 1, .role = Role::kEnter}, {.role = Role::kEntered}, {.role = Role::kLeave}});
+      link(entry, entry + 1);
+      link(entry + 1, entry + 2);
+    }
+    const size_t first_transfer = tasks_.size();
+    CollectiveSchedule::Indices awaited;
+    for (uint64_t index = 0; index < schedule->transfers(); ++index, awaited.clear()) {
+      const CollectiveSchedule::Transfer transfer = schedule->at(index);
+      const uint32_t entry = first + 3 * transfer.from, task = tasks_.size();
+      tasks_.push_back({.step = entry,
+                        .to = ranks[transfer.to],
+                        .pieces = static_cast<uint32_t>(schedule->pieces()),
+                        .role = Role::kTransfer});
+      schedule->add_awaited(index, awaited);
+      for (const uint64_t earlier : awaited) link(first_transfer + earlier, task);
+      link(awaited.empty() ? entry : entry + 1, task);
+      link(task, first + 3 * transfer.to + 2);
+    }
+    return first;
+  }
+
+  void enter(Task& task) {
+    const TraceStep& step = trace_.steps[task.step];
+    Group& group = groups_[step.peer];
+    for (auto place = static_cast<uint32_t>(group.members.size()); place < trace_.groups[step.peer].size();
+         ++place)
+      group.members[trace_.groups[step.peer][place]] = {place};
+    if (!group.members.contains(step.rank))
+      trace_.fail(step, "rank {} is not in this collective's group.\nCorrect the group.", step.rank);
+    Group::Member& member = group.members[step.rank];
+    const uint32_t number = member.collectives++;
+    if (number == group.collectives.size()) group.collectives.push_back({add_collective(step), task.step});
+    const TraceStep& first = trace_.steps[group.collectives[number].first_step];
+    if (first.shape != step.shape ||
+        (first.bytes != step.bytes && step.shape != CollectiveShape::kAllToAll)) {
+      trace_.fail(step,
+                  "this collective meets one of another kind or size, at {}.\nGive a group's ranks the same "
+                  "collectives in the same order.",
+                  trace_.place_of(first));
+    }
+    const uint32_t entry = group.collectives[number].first_task + 3 * member.place;
+    if (number > 0) {
+      const uint32_t left = group.collectives[number - 1].first_task + 3 * member.place + 2;
+      tasks_[left].is_done ? flows_.raise_to(task.moment, std::exchange(tasks_[left].moment, {}))
+                           : link(left, entry);
+    }
+    tasks_[entry].step = tasks_[entry + 1].step = task.step;
+    tasks_[entry + 2].first_edge = task.first_edge;
+    task.is_done = true;
+    meet(entry, std::exchange(task.moment, {}));
+  }
+
+  void refuse_unfinished() const {
+    for (const auto& [key, left] : unmatched_) {
+      const TraceStep& step = trace_.steps[left.front().task];
+      const bool receives = step.kind == StepKind::kReceive;
+      trace_.fail(step,
+                  "rank {} never gets to a {} with tag {} for this {}.\nAdd one, or check what it waits for.",
+                  step.peer, receives ? "send" : "receive", step.tag, receives ? "receive" : "send");
+    }
+    for (uint32_t step = 0; step < trace_.steps.size(); ++step) {
+      if (!tasks_[step].is_done)
+        trace_.fail(trace_.steps[step],
+                    "this could never begin, since steps wait for each other in a circle.\nCorrect the "
+                    "dependencies.");
+    }
+  }
+
+  const Trace& trace_;
+  MomentFlows& flows_;
+  std::deque<Task> tasks_;
+  std::deque<Edge> edges_;
+  using Turn = std::tuple<Duration, bool, uint32_t>;
+  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> ready_;
+  std::map<std::pair<uint32_t, uint16_t>, Moment> processors_;                          // when each is free
+  std::map<std::tuple<uint32_t, uint32_t, uint32_t>, std::list<Unmatched>> unmatched_;  // by ends and tag
+  std::map<uint32_t, Group> groups_;
+};
+
+// Before any is laid out, as the limit on steps counts only the flows of ranks that take part.
+void require_whole_groups(const Trace& trace) {
+  std::map<uint32_t, std::map<uint32_t, uint32_t>> counts;  // by group and rank
+  std::map<uint32_t, const TraceStep*> firsts;
+  for (const TraceStep& step : trace.steps) {
+    if (step.kind != StepKind::kCollective) continue;
+    ++counts[step.peer][step.rank];
+    firsts.try_emplace(step.peer, &step);
+  }
+  for (const auto& [group, first] : firsts) {
+    for (const uint32_t rank : trace.groups[group]) {
+      if (counts[group][rank] == counts[group][first->rank]) continue;
+      trace.fail(*first,
+                 "rank {} has {} collectives in this one's group, but rank {} has {}.\nCheck that their "
+                 "files are whole.",
+                 first->rank, counts[group][first->rank], rank, counts[group][rank]);
+    }
+  }
+}
+
+}  // namespace
+
+void walk_trace(const Trace& trace, MomentFlows& flows) {
+  require_whole_groups(trace);
+  TraceWalk(trace, flows).run();
+}
+
+}  // namespace slowlight

@@ -1,0 +1,146 @@
+// Chakra's execution traces.
+#include <zlib.h>
+
+#include <protozero/pbf_writer.hpp>
+
+#include "experiment/trace_fixture.hpp"
+
+namespace slowlight {
+namespace {
+
+using testing::ElementsAre;
+
+class Chakra : public TraceFolder {
+ protected:
+  enum Type : uint8_t { kMetadata = 1, kLoad = 2, kCompute = 4, kSend, kReceive, kCollective };
+
+  struct Record {
+    uint64_t id = 0;
+    Type type = kCompute;
+    std::map<std::string, int64_t> numbers;
+    std::vector<uint64_t> awaited;
+    uint64_t duration_us = 0;
+    std::string group, name, inputs;
+  };
+
+  static Bytes encoded(const std::vector<Record>& nodes) {
+    Bytes file = "\7\n\0050.0.4";
+    for (const Record& node : nodes) {
+      Bytes message;
+      protozero::pbf_writer writer(message);
+      writer.add_uint64(1, node.id);
+      writer.add_string(2, node.name);
+      writer.add_enum(3, node.type);
+      writer.add_packed_uint64(5, node.awaited.begin(), node.awaited.end());
+      writer.add_uint64(7, node.duration_us);
+      protozero::pbf_writer(writer, 8).add_string(1, node.inputs);
+      for (const auto& [name, number] : node.numbers) {
+        protozero::pbf_writer attribute(writer, 10);
+        attribute.add_string(1, name);
+        attribute.add_int64(9, number);
+      }
+      if (!node.group.empty()) {
+        protozero::pbf_writer attribute(writer, 10);
+        attribute.add_string(1, "pg_name");
+        attribute.add_string(29, node.group);
+      }
+      protozero::add_varint_to_buffer(&file, message.size());
+      file += message;
+    }
+    return file;
+  }
+
+  Overrides on_four_ranks(const std::vector<Record>& nodes) const {
+    for (int rank = 0; rank < 4; ++rank) write(fmt::format("t.{}.et", rank), encoded(nodes));
+    return playing("t.0.et");
+  }
+
+  static Record collective(int64_t type, std::string group = "") {
+    return {.id = 9,
+            .type = kCollective,
+            .numbers = {{"comm_type", type}, {"comm_size", 400}},
+            .group = std::move(group)};
+  }
+};
+
+TEST_F(Chakra, a_collectives_size_is_what_a_rank_puts_in) {
+  for (const auto& [type, count, bytes] :
+       {std::tuple(0, 24, " 100 "), {2, 12, " 400 "}, {6, 12, " 100 "}, {7, 12, " 100 "}})
+    EXPECT_THAT(flows(on_four_ranks({collective(type)})),
+                testing::AllOf(testing::SizeIs(count), testing::Each(Says(bytes))));
+}
+
+TEST_F(Chakra, a_late_rank_passes_nothing_on_before_it_has_begun) {
+  const Overrides trace = on_four_ranks({collective(2)});
+  Record late = collective(2);
+  late.awaited = {1};
+  write("t.1.et", encoded({{.id = 1, .duration_us = 900}, late}));
+  EXPECT_EQ(std::ranges::count(flows(trace), "1>2 400 @900000 +0"), 3);
+}
+
+TEST_F(Chakra, the_cpu_and_the_gpu_compute_side_by_side_and_a_file_may_be_compressed) {
+  write("t.0.et",
+        encoded({{1, kSend, {{"comm_dst", 1}, {"comm_size", 5}}}, {2, kReceive, {{"comm_src", 1}}}}));
+  const Bytes second = encoded({{5, kSend, {{"comm_dst", 0}, {"comm_size", 6}}, {2, 3, 4}},
+                                {1, kReceive, {{"comm_src", 0}}},
+                                {2, kCompute, {}, {1}, 10},
+                                {3, kCompute, {}, {1}, 20},
+                                {4, kCompute, {{"is_cpu_op", 1}}, {1}, 25}});
+  gzFile zipped = gzopen((folder_ / "t.1.et").c_str(), "wb");
+  gzwrite(zipped, second.data(), second.size());
+  gzclose(zipped);
+  EXPECT_THAT(flows(playing("t.1.et")), ElementsAre("0>1 5 @0 +0", "1>0 6 @30000 +30000"));
+  fs::resize_file(folder_ / "t.1.et", fs::file_size(folder_ / "t.1.et") - 6);
+  EXPECT_THAT(refusal_with(playing("t.0.et")), Says("t.1.et", "incomplete gzip"));
+}
+
+TEST_F(Chakra, groups_come_from_the_trace_or_from_a_file) {
+  const auto write_all = [&](const Record& first) {
+    for (int rank = 0; rank < 4; ++rank)
+      write(fmt::format("t.{}.et", rank), encoded({first, collective(2, rank % 2 == 0 ? "1" : "2")}));
+  };
+  const auto pairs =
+      testing::UnorderedElementsAre("0>2 400 @0 +0", "2>0 400 @0 +0", "1>3 400 @0 +0", "3>1 400 @0 +0");
+  write_all({.type = kMetadata,
+             .name = "## process_group:init ##",
+             .inputs = R"(['[{"pg_name": "1", "ranks": [0, 2]}, {"pg_name": "2", "ranks": [1, 3]}]'])"});
+  EXPECT_THAT(flows(playing("t.0.et")), pairs);
+  write_all({});
+  EXPECT_THAT(refusal_with(playing("t.0.et")), Says("node 9", "traffic.process_groups"));
+  write("groups.json", R"({"1": [0, 2], "2": [1, 3]})");
+  EXPECT_THAT(flows(playing("t.0.et", {"traffic.process_groups=groups.json"})), pairs);
+}
+
+TEST_F(Chakra, refuses_by_name) {
+  EXPECT_THAT(refusal_with(on_four_ranks({collective(5)})), Says("t.0.et: node 9", "BROADCAST"));
+  EXPECT_THAT(refusal_with(on_four_ranks({{1, kLoad}})), Says("MEM_LOAD_NODE"));
+  EXPECT_THAT(refusal_with(on_four_ranks({{1, kCompute, {{"num_ops", 5}}}})), Says("roofline"));
+  EXPECT_THAT(refusal_with(on_four_ranks({{1, kSend, {{"comm_size", 5}}}})), Says("comm_dst"));
+  EXPECT_THAT(refusal_with(on_four_ranks({{1, kCompute, {}, {7}}})), Says("depends on node 7"));
+  const Overrides trace = on_four_ranks({collective(0)});
+  write("t.2.et", encoded({collective(7)}));
+  EXPECT_THAT(refusal_with(trace), Says("t.2.et", "another kind or size"));
+  write("t.2.et", encoded({}));
+  EXPECT_THAT(refusal_with(trace), Says("rank 2 has 0"));
+  write("t.2.et", encoded({collective(0)}).substr(0, 20));
+  EXPECT_THAT(refusal_with(trace), Says("t.2.et is cut short"));
+  fs::remove(folder_ / "t.2.et");
+  EXPECT_THAT(refusal_with(trace), Says("cannot read", "t.2.et"));
+}
+
+TEST_F(Chakra, survives_damage) {
+  const auto nodes = [](int64_t peer) {
+    return encoded({{.type = kMetadata,
+                     .name = "process_group:init",
+                     .inputs = R"(['[{"pg_name": "1", "ranks": [0, 1]}]'])"},
+                    collective(0, "1"),
+                    {1, kCompute, {{"is_cpu_op", 1}}, {9}, 50},
+                    {2, kSend, {{"comm_dst", peer}, {"comm_size", 5000}}, {1}},
+                    {3, kReceive, {{"comm_src", peer}}, {0, 1}}});
+  };
+  write("t.1.et", nodes(0));
+  fuzz("t.0.et", nodes(1));
+}
+
+}  // namespace
+}  // namespace slowlight

@@ -1,0 +1,58 @@
+// SimAI's workloads.
+#include "experiment/trace_fixture.hpp"
+
+namespace slowlight {
+namespace {
+
+using testing::ElementsAre;
+
+class Simai : public TraceFolder {
+ protected:
+  static std::string workload(std::string_view rows,
+                              std::string_view keys = "ep: 2 pp: 1 vpp: 8 ga: 1 all_gpus: 8") {
+    return fmt::format(
+        "HYBRID_TRANSFORMER_FWD_IN_BCKWD model_parallel_NPU_group: 2 {} checkpoints: 0\n{}\n{}", keys,
+        std::ranges::count(rows, '\n'), rows);
+  }
+
+  std::vector<std::string> first_ranks_flows(std::string_view rows) const {
+    std::vector<std::string> all = flows(text(workload(rows)));
+    std::erase_if(all, [](const std::string& flow) { return !flow.starts_with("0>"); });
+    return all;
+  }
+};
+
+TEST_F(Simai, each_column_and_suffix_has_its_group) {
+  EXPECT_THAT(first_ranks_flows("a -1 7 ALLGATHER 10 0 NONE 0 0 NONE 0 0\n"), ElementsAre("0>1 2048 @7 +0"));
+  EXPECT_THAT(first_ranks_flows("a -1 0 NONE 0 0 ALLGATHER_EP 80 0 NONE 0 0\n"), ElementsAre("0>2 40 @0 +0"));
+  EXPECT_THAT(first_ranks_flows("a -1 0 NONE 0 0 ALLREDUCE 0 0 REDUCESCATTER_DP_EP 80 0\n"),
+              ElementsAre("0>4 40 @0 +0"));
+  EXPECT_THAT(first_ranks_flows("a\t-1\t0 NONE 0 0 NONE 0 0 ALLTOALL 80 0 \r\n"),
+              ElementsAre("0>2 20 @0 +0", "0>4 20 @0 +0", "0>6 20 @0 +0"));
+}
+
+TEST_F(Simai, goes_forward_and_then_back_and_only_weight_gradients_overlap) {
+  EXPECT_THAT(first_ranks_flows("a -1 1 ALLGATHER 8000 20 ALLGATHER 60 0 NONE 0 0\n"
+                                "b -1 300 NONE 0 4000 NONE 0 50000 ALLGATHER_EP 80 600000\n"),
+              ElementsAre("0>1 4000 @1 +0", "0>2 40 @54301 +54300", "0>1 30 @54321 +54320"));
+}
+
+TEST_F(Simai, refuses_by_name) {
+  const std::string row = "a -1 1 NONE 0 1 NONE 0 1 ALLREDUCE 80 1\n";
+  EXPECT_THAT(refusal_with(text(workload(row, "pp: 2"))), Says("pipeline is not supported"));
+  EXPECT_THAT(refusal_with(text(workload(row, "checkpoints: 1 0"))), Says("checkpoints are not supported"));
+  EXPECT_THAT(refusal_with(text(workload(row, "all_gpus: 16"))), Says("has 16 ranks", "places for 8"));
+  EXPECT_THAT(refusal_with(text(workload(row, "all_gpus: 65536"))), Says("trace.txt:3", "limit of 20000000"));
+  EXPECT_THAT(refusal_with(text(workload(row) + row)), Says("declares 1 layers, but has 2"));
+  EXPECT_THAT(refusal_with(text("HYBRID_DLRM\n1\n" + row)), Says("HYBRID_DLRM", "not supported"));
+  EXPECT_THAT(refusal_with(text(workload("a -1 1 BROADCAST 8 1 NONE 0 1 NONE 0 1\n"))),
+              Says("BROADCAST", "not supported"));
+}
+
+TEST_F(Simai, survives_damage) {
+  fuzz("a.txt", workload("a -1 9000 ALLREDUCE 8000 20 ALLTOALL_EP 60 7 REDUCESCATTER 900 100\n"
+                         "b -1 300 NONE 0 4000 ALLGATHER 70 50000 ALLGATHER_DP_EP 80 1\n"));
+}
+
+}  // namespace
+}  // namespace slowlight
