@@ -31,8 +31,10 @@ Rounds::Rounds(const OutputContext& context) : traffic_(context.experiment.traff
     incast_table_.emplace(context.files, "incasts.csv", fmt::format("dst,{}", kRoundColumns));
     incast_summary_.emplace();
   }
-  if (traffic_.collectives.empty()) return;
-  iteration_table_.emplace(context.files, "iterations.csv", fmt::format("class,iteration,{}", kRoundColumns));
+  if (!traffic_.collectives.empty())
+    iteration_table_.emplace(context.files, "iterations.csv",
+                             fmt::format("class,iteration,{}", kRoundColumns));
+  if (traffic_.collectives.empty() && traffic_.listed_collectives.empty()) return;
   collective_table_.emplace(context.files, "collectives.csv",
                             fmt::format("class,iteration,algorithm,ranks,bytes,{}", kRoundColumns));
 }
@@ -53,6 +55,7 @@ void Rounds::write(TableFile& table, std::string_view label, const Round& round)
 
 void Rounds::add(const Flow& flow, VirtualTime due, VirtualTime done, bool is_measured) {
   if (flow.origin == FlowOrigin::kCollective) add_to_collective(flow, due, done);
+  if (flow.origin == FlowOrigin::kFile && flow.position != 0) add_to_traced(flow, due, done);
   if (flow.origin == FlowOrigin::kArrival && flow.kind == FlowClass::kIncast)
     add_to_incast(flow, done, is_measured);
 }
@@ -111,6 +114,19 @@ void Rounds::add_to_collective(const Flow& flow, VirtualTime due, VirtualTime do
   for (const Round& group : groups_) write(collective_table_.value(), label, group);
   ++part_;
   part_end_ == job_flows_ ? end_iteration() : begin_part();
+}
+
+void Rounds::add_to_traced(const Flow& flow, VirtualTime due, VirtualTime done) {
+  Round& round = traced_[flow.position];
+  if (round.flows++ == 0 || due < round.start) std::tie(round.first, round.start) = std::pair(flow.id, due);
+  if (done >= round.done) std::tie(round.last, round.done) = std::pair(flow.id, done);
+  const CollectiveAlgorithm& algorithm = traffic_.listed_collectives.at(flow.position - 1);
+  if (round.flows < schedule_of(algorithm)->transfers()) return;
+  write(collective_table_.value(),
+        fmt::format("{},0,{},{},{}", traffic_.classes.name_of(flow.kind), name_of(algorithm.shape),
+                    algorithm.ranks, algorithm.bytes),
+        round);
+  traced_.erase(flow.position);
 }
 
 void Rounds::end_iteration() {

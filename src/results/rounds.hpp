@@ -26,7 +26,7 @@ class Rounds {
   const std::optional<IncastSummary>& incasts() const { return incast_summary_; }
 
  private:
-  // Flows whose ids are evenly spaced.
+  // Flows whose ids are evenly spaced. A trace's are not: `first` begins first, and `last` ends last.
   struct Round {
     void add(FlowId id, VirtualTime due, VirtualTime flow_done);
 
@@ -37,6 +37,7 @@ class Rounds {
 
   void add_to_incast(const Flow& flow, VirtualTime done, bool is_measured);
   void add_to_collective(const Flow& flow, VirtualTime due, VirtualTime done);
+  void add_to_traced(const Flow& flow, VirtualTime due, VirtualTime done);
   void begin_job(const Flow& flow);
   void begin_part();
   void end_iteration();
@@ -46,6 +47,7 @@ class Rounds {
   std::optional<TableFile> iteration_table_, collective_table_, incast_table_;
   Round incast_;
   std::optional<IncastSummary> incast_summary_;
+  std::map<uint32_t, Round> traced_;  // a trace's collectives that have more flows to come
 
   // A job's flows have no others between them. A *part* is one of its phases, or else one iteration.
   const CollectiveSettings* job_ = nullptr;

@@ -73,7 +73,7 @@ struct Flow {
   NicId src = 0, dst = 0;  // never the same
   FlowClass kind = FlowClass::kBackground;
   FlowOrigin origin = FlowOrigin::kArrival;
-  uint32_t position = 0;  // among the flows of its collective
+  uint32_t position = 0;  // among the flows of its collective; in a trace, its collective's number, from 1
   uint64_t bytes = 0;     // positive
   VirtualTime start;      // a whole nanosecond
 

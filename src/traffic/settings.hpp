@@ -83,9 +83,10 @@ struct TrafficSettings {
   std::vector<CollectiveSettings> collectives;
   std::vector<uint32_t> collective_places;  // by class, of those that add() took: it spares a search
   FlowClasses classes;
-  std::vector<Flow> listed;              // from a file, by start time
-  WaitTable listed_waits;                // of those that wait, by the run's ids
-  std::optional<WithheldList> withheld;  // in a worker, in place of `listed`; never stored
+  std::vector<Flow> listed;                             // from a file, by start time
+  WaitTable listed_waits;                               // of those that wait, by the run's ids
+  std::vector<CollectiveAlgorithm> listed_collectives;  // of a trace
+  std::optional<WithheldList> withheld;                 // in a worker, in place of `listed`; never stored
 
   void add(CollectiveSettings collective);
   const CollectiveSettings& collective_of(const Flow& flow) const;
@@ -113,7 +114,7 @@ struct TrafficSettings {
     archive(seed, hosts, host_rate, start, duration, measure_from, measure_to, completion, payload,
             export_hpcc);
     archive(background, incast, request_reply, collectives, classes, listed, uptime);
-    archive(cool_down, stop, listed_waits, nics, collective_places);
+    archive(cool_down, stop, listed_waits, nics, collective_places, listed_collectives);
   }
 };
 

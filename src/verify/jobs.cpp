@@ -25,7 +25,8 @@ Jobs::Jobs(const Record& record, const Settings& settings)
       stop_ps_(settings.time_ps("stop").value_or(INT64_MAX)),
       bus_ns_(2 * settings.time_ps("host.rdma.pcie_delay").value_or(0) / 1000),
       sender_reports_(settings.text("traffic.completion") == "sender"),
-      has_file_(settings.text("traffic.file").has_value()) {
+      has_file_(settings.text("traffic.file").has_value()),
+      has_trace_(settings.at("traffic.ranks").size() != 0) {
   if (!record.rules.lists_jobs) return;
   for (const char* key : {"permutation", "all_to_all", "ring_all_reduce", "all_gather", "reduce_scatter",
                           "tree_all_reduce", "halving_doubling_all_reduce", "training_step"})
@@ -128,6 +129,19 @@ void Jobs::check_path(const std::string& key, const Job& job, bool is_done) cons
     expect_claim(record_.summary.json, key + name, is_done ? json(ns) : json());
 }
 
+// Of a trace's collective, the tables name only the flows that begin first and end last.
+void Jobs::check_traced(const TableReader& row, size_t column) const {
+  const auto named = [&](size_t place) {
+    const auto flow = std::ranges::lower_bound(past_, row.integer(place), {}, &Past::id);
+    row.expect(flow != past_.end() && flow->id == row.integer(place), "job_flows.csv has no such flows");
+    return *flow;
+  };
+  const Past first = named(column);
+  expect_round_times(row, column + 3,
+                     first.known_ns == kNoEnd ? kNoEnd : std::min(first.known_ns, first.done_ns),
+                     named(column + 1).done_ns);
+}
+
 // An iteration starts when the one before it is done, and a collective when its first flow can begin.
 void Jobs::check_rounds(const char* name, const std::string& labels) const {
   const size_t at = std::ranges::count(labels, ',') + 1;
@@ -135,6 +149,10 @@ void Jobs::check_rounds(const char* name, const std::string& labels) const {
   std::unordered_map<const Job*, int64_t> flows_listed;
   int64_t done_ns = 0;
   for (TableReader row(record_.folder / name, labels + "," + kRoundColumns); row.next();) {
+    if (has_trace_ && row.text(0) == "trace") {
+      check_traced(row, at);
+      continue;
+    }
     const auto job = jobs_.find(row.text(0));
     const int64_t first = row.integer(at), last = row.integer(at + 1), flows = row.integer(at + 2);
     const auto from = std::ranges::lower_bound(past_, first, {}, &Past::id);
@@ -191,10 +209,10 @@ size_t Jobs::check() const {
     expect_claim(summary, key + "ideal_ns", ideal_done_ns - job.start_ns);
     if (record_.rules.has_rounds) check_path(key, job, !is_cut && job.done_ns != kNoEnd);
   }
-  if (record_.rules.has_rounds && has_collectives_) {
-    check_rounds("iterations.csv", "class,iteration");
+  const bool has_rounds = record_.rules.has_rounds && has_collectives_;
+  if (has_rounds) check_rounds("iterations.csv", "class,iteration");
+  if (has_rounds || (has_trace_ && exists(record_.folder / "collectives.csv")))
     check_rounds("collectives.csv", "class,iteration,algorithm,ranks,bytes");
-  }
   return jobs_.size();
 }
 

@@ -59,6 +59,7 @@ class Jobs {
   int64_t due_ns(const FlowRow& flow, const TableReader& row) const;
   void check_path(const std::string& key, const Job& job, bool is_done) const;
   void check_rounds(const char* name, const std::string& labels) const;
+  void check_traced(const TableReader& row, size_t column) const;
   __int128_t free_ps(uint64_t way, int64_t from_ns, int64_t wire_bytes) const;
   void add_to_backlog(Backlog& backlog, uint64_t way, const FlowRow& flow, const TableReader& row) const;
 
@@ -67,7 +68,7 @@ class Jobs {
   const int64_t stop_ps_;
   const int64_t bus_ns_;
   const bool sender_reports_;
-  const bool has_file_;
+  const bool has_file_, has_trace_;
   bool has_collectives_ = false;
   std::optional<TableReader> row_;  // at the next flow that is in a job; none after the last
   std::vector<Past> past_;          // of those before it

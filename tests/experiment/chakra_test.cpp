@@ -31,6 +31,7 @@ class Chakra : public TraceFolder {
       writer.add_uint64(1, node.id);
       writer.add_string(2, node.name);
       writer.add_enum(3, node.type);
+      writer.add_uint64(4, 77);  // a caller that is left out, as a converted trace's root has
       writer.add_packed_uint64(5, node.awaited.begin(), node.awaited.end());
       writer.add_uint64(7, node.duration_us);
       protozero::pbf_writer(writer, 8).add_string(1, node.inputs);

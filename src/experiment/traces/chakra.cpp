@@ -81,7 +81,7 @@ class ChakraReader {
   void read_rank(uint32_t rank, ByteView bytes) {
     if (!is_chakra_metadata(take_chakra_message(bytes))) throw protozero::exception();
     std::unordered_map<uint64_t, uint32_t> steps;
-    std::vector<std::pair<uint32_t, uint64_t>> dependencies;
+    std::vector<std::pair<uint32_t, uint64_t>> dependencies, callers;
     while (!bytes.empty()) {
       node_ = decode_chakra_node(take_chakra_message(bytes));
       step_ = {.rank = rank, .place = node_.id};
@@ -89,8 +89,12 @@ class ChakraReader {
       const uint32_t step = trace_.add(step_);
       if (!steps.emplace(node_.id, step).second)
         trace_.fail(step_, "two nodes have this id.\nGive each its own.");
-      for (const uint64_t id : node_.awaited) dependencies.emplace_back(step, id);
+      for (const uint64_t id : node_.data_dependencies) dependencies.emplace_back(step, id);
+      for (const uint64_t id : node_.control_dependencies) callers.emplace_back(step, id);
     }
+    // Chakra's converter also names callers that it leaves out.
+    std::ranges::copy_if(callers, std::back_inserter(dependencies),
+                         [&](const auto& call) { return steps.contains(call.second); });
     for (const auto& [step, id] : dependencies) {
       const auto awaited = steps.find(id);
       if (awaited == steps.end())

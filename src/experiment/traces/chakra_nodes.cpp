@@ -104,11 +104,13 @@ ChakraNode decode_chakra_node(ByteView message) {
       case varint_field(3):
         node.type = reader.get_uint64();
         break;
-      case varint_field(4):  // ctrl_deps
+      case varint_field(4):
       case sized_field(4):
-      case varint_field(5):  // data_deps
+        add_repeated(reader, node.control_dependencies);
+        break;
+      case varint_field(5):
       case sized_field(5):
-        add_repeated(reader, node.awaited);
+        add_repeated(reader, node.data_dependencies);
         break;
       case varint_field(7):
         node.duration_us = reader.get_uint64();

@@ -12,7 +12,7 @@ namespace slowlight {
 // Its views are into the file's bytes.
 struct ChakraNode {
   uint64_t id = 0, type = 0, duration_us = 0;
-  std::vector<uint64_t> awaited;  // for control or for data
+  std::vector<uint64_t> control_dependencies, data_dependencies;
   std::string_view name, input_values, group;
   std::map<std::string_view, int64_t> numbers;  // the attributes that are integers or booleans
   bool omits_a_dimension = false;

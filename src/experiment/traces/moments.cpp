@@ -91,6 +91,7 @@ uint32_t MomentFlows::add(uint32_t from, uint32_t to, uint8_t nic, uint64_t byte
                           Duration delay, Duration earliest) {
   const RankWay& there = way(from, to, nic);
   const auto flow = static_cast<uint32_t>(flows_.size()), first_wait = static_cast<uint32_t>(waits_.size());
+  has_flow_at_start_ |= after.empty() && earliest == 0ns;
   Moment received{.estimate = earliest};
   for (const uint32_t awaited : after) {
     waits_.push_back({.flow = flow, .awaited = awaited, .delay = delay});
@@ -224,7 +225,7 @@ OrderedFlows MomentFlows::finish(VirtualTime start, FlowClass kind) && {
   }
   if (kTimeZero + end_earliest_ > std::ranges::max(flows_, {}, &Flow::start).start)
     mark_end(0, {}, {}, end_earliest_);
-  if (std::ranges::min(flows_, {}, &Flow::start).start > kTimeZero) mark_end(0, {}, {}, {});
+  if (!has_flow_at_start_) mark_end(0, {}, {}, {});
   for (Flow& flow : flows_) {
     flow.kind = kind;
     flow.start += start - kTimeZero;

@@ -56,6 +56,9 @@ class MomentFlows {
   void shorten(Moment& moment, uint32_t rank);  // if it has many delays, or many long past
   void reduce_to_one_term(Moment& moment, uint32_t rank);
 
+  // Of the flow that was sent last: see Flow::position.
+  void assign_collective(uint32_t number) { flows_.back().position = number; }
+
   // The job is not over before this.
   void last_until(Moment moment, uint32_t rank);
 
@@ -92,6 +95,7 @@ class MomentFlows {
   std::map<std::tuple<uint32_t, Duration, Ids>, uint32_t> markers_;  // by rank and waits
   std::map<uint32_t, std::map<uint32_t, Duration>> ends_;            // by rank and flow, the longest delay
   Duration end_earliest_{};
+  bool has_flow_at_start_ = false;
   uint64_t work_ = 0;
 };
 

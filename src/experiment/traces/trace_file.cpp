@@ -78,7 +78,7 @@ OrderedFlows read_trace_file(const Setting& section, DataFile* text, const Exper
   const RankNetwork network{std::bind_front(&RankPlaces::way, &places),
                             [&](uint32_t rank) { return places.neighbour(rank, trace.ranks); }};
   MomentFlows flows(file.file(experiment.folder), network);
-  walk_trace(trace, flows);
+  traffic.listed_collectives = walk_trace(trace, flows);
   return std::move(flows).finish(traffic.start, traffic.classes.named("trace"));
 }
 

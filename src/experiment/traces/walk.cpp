@@ -14,7 +14,7 @@ class TraceWalk {
     for (const TraceDependency& each : trace.dependencies) link(each.awaited, each.step, each.is_on_begin);
   }
 
-  void run() {
+  std::vector<CollectiveAlgorithm> run() && {
     for (uint32_t task = 0; task < tasks_.size(); ++task) {
       if (tasks_[task].unmet == 0) enqueue(task);
     }
@@ -24,6 +24,7 @@ class TraceWalk {
       perform(task);
     }
     refuse_unfinished();
+    return std::move(collectives_);
   }
 
  private:
@@ -39,6 +40,7 @@ class TraceWalk {
     uint32_t unmet = 0;
     uint32_t first_edge = kNone;
     uint32_t to = 0, pieces = 1;  // of a transfer, which carries one of so many pieces
+    uint32_t collective = 0;      // of a transfer, as in Flow::position
     Role role = Role::kStep;
     bool is_done = false;
   };
@@ -109,6 +111,7 @@ class TraceWalk {
     if (task.role == Role::kTransfer) {
       const TraceStep& step = trace_.steps[tasks_[task.step].step];
       task.moment = flows_.send(task.moment, step.rank, task.to, (step.bytes - 1) / task.pieces + 1).received;
+      flows_.assign_collective(task.collective);
     }
     end(task);
   }
@@ -171,7 +174,8 @@ class TraceWalk {
   // Returns the first of its tasks.
   uint32_t add_collective(const TraceStep& step) {
     const std::vector<uint32_t>& ranks = trace_.groups[step.peer];
-    const auto schedule = schedule_of(CollectiveAlgorithm{step.shape, static_cast<uint32_t>(ranks.size())});
+    collectives_.push_back({step.shape, static_cast<uint32_t>(ranks.size()), step.bytes});
+    const auto schedule = schedule_of(collectives_.back());
     const auto first = static_cast<uint32_t>(tasks_.size());
     for (uint32_t entry = first; entry < first + 3 * ranks.size(); entry += 3) {
       tasks_.insert(tasks_.end(),
@@ -187,6 +191,7 @@ class TraceWalk {
       tasks_.push_back({.step = entry,
                         .to = ranks[transfer.to],
                         .pieces = static_cast<uint32_t>(schedule->pieces()),
+                        .collective = static_cast<uint32_t>(collectives_.size()),
                         .role = Role::kTransfer});
       schedule->add_awaited(index, awaited);
       for (const uint64_t earlier : awaited) link(first_transfer + earlier, task);
@@ -252,6 +257,7 @@ class TraceWalk {
   std::map<std::pair<uint32_t, uint16_t>, Moment> processors_;                          // when each is free
   std::map<std::tuple<uint32_t, uint32_t, uint32_t>, std::list<Unmatched>> unmatched_;  // by ends and tag
   std::map<uint32_t, Group> groups_;
+  std::vector<CollectiveAlgorithm> collectives_;
 };
 
 // Before any is laid out, as the limit on steps counts only the flows of ranks that take part.
@@ -276,9 +282,9 @@ void require_whole_groups(const Trace& trace) {
 
 }  // namespace
 
-void walk_trace(const Trace& trace, MomentFlows& flows) {
+std::vector<CollectiveAlgorithm> walk_trace(const Trace& trace, MomentFlows& flows) {
   require_whole_groups(trace);
-  TraceWalk(trace, flows).run();
+  return TraceWalk(trace, flows).run();
 }
 
 }  // namespace slowlight

@@ -6,7 +6,7 @@
 
 namespace slowlight {
 
-// Refuses a trace that could not end.
-void walk_trace(const Trace& trace, MomentFlows& flows);
+// Returns its collectives, by number. Refuses a trace that could not end.
+std::vector<CollectiveAlgorithm> walk_trace(const Trace& trace, MomentFlows& flows);
 
 }  // namespace slowlight

@@ -1,0 +1,90 @@
+"""Recorded programs as `traffic.file`, played by the bundled transports."""
+import shutil
+
+import pytest
+
+from harness import Output, experiment, fat_tree, program, slowlight
+
+BYTE_NS = (4200 + 38) / (4200 - 60) * 8 / 100  # with the player's headers
+
+# Rank 1 computes for 900 us on what comes first, and for 100 us on what comes later.
+JOIN = """num_ranks 3
+rank 0 {{
+a: send 100b to 1
+b: recv 100b from 1
+c: calc 300000
+c requires b
+}}
+rank 1 {{
+a: recv 100b from 0
+b: recv 100b from 2
+c: calc 900000 cpu 1
+d: calc 100000 cpu 2
+e: send 100b to 0
+c requires a
+d requires b
+e requires c
+e requires d
+}}
+rank 2 {{
+a: calc {}
+b: send 100b to 1
+b requires a
+}}
+"""
+
+
+def play(lab, file, player="transport", traffic=None, **settings):
+    output = lab.run(experiment(program("all", player, "{index}", "{flows}"), topology=fat_tree(1, 1, 4),
+                                traffic={"file": str(file), **(traffic or {})}, **settings))
+    slowlight("verify", output.path)
+    return output
+
+
+@pytest.mark.parametrize("player", ["transport", "tcp", "minimal"])
+@pytest.mark.parametrize("later_ns", [500_000, 2_000_000])
+def test_each_computation_follows_its_own_message(lab, player, later_ns):
+    file = lab.path / "join.goal"
+    file.write_text(JOIN.format(later_ns))
+    job, = play(lab, file, player).summary["jobs"]
+    least_ns = max(900_000, later_ns + 100_000) + 300_000 + 2 * 4000
+    assert least_ns <= job["completion_ns"] < least_ns + (40_000 if player == "tcp" else 4000)
+
+
+@pytest.mark.parametrize("nics", [1, 2])
+def test_a_workloads_gradients_overlap_its_computation_and_each_collective_has_a_row(lab, nics):
+    file = lab.path / "workload.txt"
+    file.write_text(f"HYBRID_TRANSFORMER model_parallel_NPU_group: {nics} all_gpus: {4 * nics}\n3\n"
+                    + 3 * "layer -1 500000 ALLGATHER 8000 700000 NONE 0 300000 ALLREDUCE 4000000 0\n")
+    output = play(lab, file, "rdma", {"ranks": {"nics": "all"}}, host={"nics": nics, "rdma": {}})
+    ring_ns = 6 * (4000 + 1e6 * BYTE_NS)
+    job, = output.summary["jobs"]
+    assert job["completion_ns"] == pytest.approx(4_500_000 + ring_ns, rel=0.01)
+    rows = output.table("collectives.csv")
+    rings = [int(row["completion_ns"]) for row in rows if row["algorithm"] == "ring_all_reduce"]
+    assert rings == pytest.approx([ring_ns] * 3 * nics, rel=0.02)
+    assert len(rows) - len(rings) == 12 * (nics - 1)
+
+
+def all_to_all_trace(size):
+    """Empty metadata, and one COMM_COLL_NODE. Each length and number fits one byte."""
+    def sized(content):
+        return bytes([len(content)]) + content
+
+    def attribute(name, number):
+        return b"\x52" + sized(b"\x0a" + sized(name) + bytes([0x48, number]))
+
+    return sized(b"") + sized(b"\x18\x07" + attribute(b"comm_type", 6) + attribute(b"comm_size", size))
+
+
+def test_every_ranks_file_is_stored_and_is_part_of_the_identity(lab):
+    folder = lab.path / "trace"
+    folder.mkdir()
+    for rank in range(3):
+        (folder / f"t.{rank}.et").write_bytes(all_to_all_trace(90))
+    first = play(lab, folder / "t.0.et")
+    (folder / "t.2.et").write_bytes(all_to_all_trace(120))
+    assert play(lab, folder / "t.0.et").summary["identity"] != first.summary["identity"]
+    shutil.rmtree(folder)
+    slowlight("run", first.path / "experiment.yaml", "-o", lab.path / "again", "--set", "seed=5")
+    assert [row["bytes"] for row in Output(lab.path / "again").table("flows.csv")] == ["30"] * 6
