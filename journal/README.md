@@ -86,6 +86,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Jobs, and flows that wait](jobs-and-waits.md)
 - [Collectives as schedules](collectives.md)
 - [A training step as phases](training-step.md)
+- [Traces as flows](traces.md)
 - [Ideal times where paths differ](ideal-times.md)
 
 ## Results

@@ -33,3 +33,7 @@ Time over 2*S*/*B* at the link's rate, on 7 hosts at 100 Gb/s, for 64 MB:
 The first guess, that the excess is the filling of the pipeline, explains only a part: 512 MB in chunks of 512 KiB still took 1.09. The links are loaded to 100%, so
 no idle moment is made up. `ndp` needs 1.035 for a plain all-to-all too, so at 128 KiB and two under way it is at its own goodput. Those are the defaults.
 The test of the tree's bandwidth therefore uses `ndp`, and its goodput on a permutation. With `transport`, `tcp` and `hpcc` the tree misses 2%, at 1.10 to 1.24.
+
+## The windowed all-to-all's memory
+
+On 4,096 hosts with `window: 4`, `transport` played all 16.8 million flows of 4 kB in 5.5 GB (PSS of all processes, sampled), and 145 s on four cores.

@@ -37,6 +37,15 @@ TEST_F(Simai, goes_forward_and_then_back_and_only_weight_gradients_overlap) {
               ElementsAre("0>1 4000 @1 +0", "0>2 40 @54301 +54300", "0>1 30 @54321 +54320"));
 }
 
+TEST_F(Simai, wide_all_to_alls_have_few_waits_for_each_flow) {
+  const TrafficSettings traffic =
+      traffic_of(text(workload("a -1 9 ALLTOALL_EP 8000 9 ALLTOALL_EP 8000 0 NONE 0 0\n", "ep: 64"),
+                      {"topology.fat_tree.hosts_per_rack=32"}));
+  size_t awaited = 0;
+  traffic.listed_waits.for_each([&](FlowId, const Waits& waits) { awaited += waits.after.size(); });
+  EXPECT_EQ(awaited, 2 * 128 * 63);
+}
+
 TEST_F(Simai, refuses_by_name) {
   const std::string row = "a -1 1 NONE 0 1 NONE 0 1 ALLREDUCE 80 1\n";
   EXPECT_THAT(refusal_with(text(workload(row, "pp: 2"))), Says("pipeline is not supported"));

@@ -18,6 +18,9 @@ constexpr size_t kSearchedWaitsMax = 128;
 constexpr ptrdiff_t kPastTermsMax = 32;
 constexpr size_t kDelaysMax = 4;
 
+// Longer moments count towards the limit on waits whenever they are copied, so computations shed them.
+constexpr size_t kFreeTermsMax = 128;
+
 Duration not_negative(Duration time) { return std::max(time, Duration{}); }
 
 Duration least_delay(const Moment& moment) {
@@ -37,12 +40,11 @@ std::vector<uint32_t> flows_in(const Moment& moment) {
 }  // namespace
 
 void MomentFlows::count_work(size_t terms) {
-  work_ += terms;
-  if (work_ > 10 * kTraceWaitsMax || waits_.size() > kTraceWaitsMax) {
+  work_ += terms - std::min(terms, kFreeTermsMax);
+  if (std::max<uint64_t>(work_, waits_.size()) > kTraceWaitsMax) {
     throw InputError(
-        "{}: its flows wait for others more often than the limit of {}, or its steps ten times as "
-        "often.\nPlay a "
-        "shorter trace, or one of fewer ranks.",
+        "{}: its steps wait for flows more often than the limit of {}.\nPlay a shorter trace, or one of "
+        "fewer ranks.",
         name_, kTraceWaitsMax);
   }
 }
@@ -188,6 +190,8 @@ void MomentFlows::shorten(Moment& moment, uint32_t rank) {
     if (delays.size() <= kDelaysMax) delays.insert(term.delay);
   }
   if (delays.size() > kDelaysMax) common_delay(moment, rank);
+  if (moment.terms.size() > kFreeTermsMax && least_delay(moment) >= marker_trip(rank))
+    reduce_to_one_term(moment, rank);
   if (std::ssize(moment.terms) <= kPastTermsMax) return;
   const Duration delay = least_delay(moment), latest = moment.estimate - 2 * marker_trip(rank);
   const auto is_past = [&](const Term& term) { return estimate_at(rank, term.flow) + term.delay <= latest; };

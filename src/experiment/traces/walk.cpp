@@ -30,6 +30,9 @@ class TraceWalk {
  private:
   static constexpr uint32_t kNone = UINT32_MAX;
 
+  // An all-to-all after another has cubic waits. A wider one than this waits for its rank's marker instead.
+  static constexpr size_t kDirectRanksMax = 32;
+
   // A trace's steps are the first tasks. A collective adds its transfers, and three for each member: it
   // enters, has entered, and leaves. The second is the same moment as the first, in one term.
   enum class Role : uint8_t { kStep, kEnter, kEntered, kLeave, kTransfer };
@@ -183,6 +186,7 @@ class TraceWalk {
       link(entry, entry + 1);
       link(entry + 1, entry + 2);
     }
+    const bool is_wide = step.shape == CollectiveShape::kAllToAll && ranks.size() > kDirectRanksMax;
     const size_t first_transfer = tasks_.size();
     CollectiveSchedule::Indices awaited;
     for (uint64_t index = 0; index < schedule->transfers(); ++index, awaited.clear()) {
@@ -195,7 +199,7 @@ class TraceWalk {
                         .role = Role::kTransfer});
       schedule->add_awaited(index, awaited);
       for (const uint64_t earlier : awaited) link(first_transfer + earlier, task);
-      link(awaited.empty() ? entry : entry + 1, task);
+      link(awaited.empty() && !is_wide ? entry : entry + 1, task);
       link(task, first + 3 * transfer.to + 2);
     }
     return first;

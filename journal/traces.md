@@ -1,0 +1,61 @@
+# Traces as flows
+
+**Problem.** No recorded training workload could be played. GOAL, Chakra and SimAI all describe steps with dependencies, so each reader makes one `Trace`, and one walk turns that into a file's flows.
+Collectives use the existing schedules. Chakra's messages are decoded with protozero, which is only headers: libprotobuf would need a copy of Chakra's schema in the tree. The other two have no library.
+
+## One delay for several waits
+
+A step begins at the latest of several terms, each a flow's end plus some computation. The flow contract has one delay.
+
+| Option | Verdict |
+|---|---|
+| The longest delay for all | Late by a whole computation whenever it overlaps a transfer, which is what these traces are about |
+| A delay for each awaited flow, or flows without bytes that stay in a host | Exact, but no player that was written for the released contract could play a trace |
+| **A flow of one byte carries the difference, and leaves a round trip early** | Chosen. Exact if the difference is a round trip or more and the marker meets no queue. Never early. |
+
+Terms that another implies are dropped first, and the term that counts from the start becomes the flow's own start. Where delays differ by less than a round trip, an estimate on the empty
+network picks whichever is less late: a marker, or the longer delay. A seeded test compares 200 random schedules with their plain meaning, under random transfer times. With computations in units of 100 µs every flow begins to the nanosecond.
+
+Three bounds keep the waits linear, and each can cost a round trip. More than 32 terms that are long past become a marker; with 16, the seeded test met that in its eleventh schedule.
+More than four different delays are joined. And an all-to-all of over 32 ranks waits for one marker: before that, three of 1,024 ranks were refused after 20 s and 16 GB, and now they are read in 13 s and 1.8 GB.
+
+A ring's later steps must not begin before their rank has. Waiting for the rank's first acknowledgement, as the built-in trees do, would add a latency to each collective, so they wait for a marker.
+
+## Against LogGOPSim
+
+LogGOPSim ran with `-L 4000 -o 100 -g 100 -G 1`. `transport` played the same files on one switch, with an MTU of 1,500 and links of 8,544 Mb/s, which is a byte of payload in a nanosecond.
+Schedules are Schedgen's, for 16 ranks, but for two published files and a stencil of ours: 20 rounds in a ring, with a random computation after each neighbour's message. Our time over LogGOPSim's:
+
+| Schedule | 1 kB | 1 MB (the stencil: 200 kB) |
+|---|---|---|
+| Binomial broadcast | 1.188 | 1.511 |
+| Binomial reduce | 1.188 | 1.001 |
+| Dissemination | 1.188 | 1.007 |
+| Gather | 0.996 | 1.003 |
+| Scatter | 0.996 | 1.000 |
+| All-to-all | 0.929 | 1.140 |
+| Recursive doubling | 1.070 | 1.015 |
+| Stencil, computing up to 2 µs | 1.132 | 1.241 |
+| Up to 20 µs | 1.008 | 1.160 |
+| Up to 1 ms | 0.999 | 0.952 |
+
+ResNet gave 1.064, LogGOPSim's `binary_tree_32.goal` 1.022, and htsim's 80 MB transfer 1.000. LogGOPSim gave no time for Schedgen's ring all-reduce: it stopped with receives unmatched.
+
+- The 1.188 is 3.9 µs over four messages, each of which the switch stores for 1 µs.
+- In the large broadcast, LogGOPSim sends to the children in turn. With the sends chained by `requires`, we take 1.004. Unchained, `rdma` shares the link evenly and takes 2.5.
+- With `rdma`, the large all-to-all takes 1.027, and the two large stencils that miss take 1.030 and 0.990.
+- The markers were suspected in the large stencil, since it takes 8.2 ms without computation and 10.2 ms with 60 µs of it. But a plain list of such flows, with no marker, takes 8.2 ms with equal delays
+  and 10.0 to 10.1 ms with random ones. `transport` keeps the links full only while the ranks are in step.
+
+## Size
+
+| Input | Read in |
+|---|---|
+| GOAL, a ring of 1,024 ranks: 175 MB, 2.1 million sends | 6 s, 1.3 GB |
+| SimAI, 1,024 GPUs and 300 layers: 4.6 million flows, beside markers | 14 s, 2.4 GB |
+| The same with 3,000 layers | Refused in 0.03 s |
+
+## What the published files taught
+
+The root of a trace that Chakra's converter wrote has a control dependency on a node that is not in the file. So absent callers are passed over, and only an absent data dependency is refused.
+SimAI's packet-level runs leave out the pipeline, and its files have no flows between stages, so `pp` above 1 is refused rather than guessed.
