@@ -37,3 +37,4 @@ The test of the tree's bandwidth therefore uses `ndp`, and its goodput on a perm
 ## The windowed all-to-all's memory
 
 On 4,096 hosts with `window: 4`, `transport` played all 16.8 million flows of 4 kB in 5.5 GB (PSS of all processes, sampled), and 145 s on four cores.
+With flows of 1 MB, stopped after 3 ms, it took 5.2 GB.
