@@ -8,7 +8,7 @@ install(DIRECTORY src/rdma DESTINATION share/doc/slowlight/src FILES_MATCHING PA
 install(DIRECTORY linux-port DESTINATION share/slowlight)
 
 # The libraries are linked statically, so their notices travel with the program.
-file(STRINGS tools/packages.txt linked REGEX "-dev$|plotly")
+file(STRINGS tools/packages.txt linked REGEX "-dev$|plotly|core-js")
 foreach(package IN LISTS linked ITEMS libc6-dev libstdc++6)
   file(REAL_PATH /usr/share/doc/${package}/copyright notice)
   install(FILES ${notice} DESTINATION share/doc/slowlight/third-party RENAME ${package})

@@ -97,6 +97,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Counters that are always on](counters.md)
 - [Taking work off the coordinator](deriving-results.md)
 - [A report for a paper](figures.md)
+- [Figures in files, and against a setting](figure-files.md)
 - [Earlier releases' folders](earlier-releases.md)
 
 ## Clusters and failures

@@ -8,6 +8,7 @@
 
 #include "cli/command.hpp"
 #include "files/secrets.hpp"
+#include "report/figure_files.hpp"
 #include "sweep/listing.hpp"
 
 namespace slowlight::report_command {
@@ -16,6 +17,8 @@ namespace {
 struct Arguments {
   std::vector<std::string> folders;
   std::string output = "report.html";
+  std::optional<Path> figures;
+  std::optional<int64_t> flow;
 };
 
 std::vector<MissingRun> missing_runs(const std::vector<std::string>& folders) {
@@ -32,19 +35,46 @@ std::vector<MissingRun> missing_runs(const std::vector<std::string>& folders) {
   return missing;
 }
 
+std::set<std::string> varied_keys(const std::vector<std::string>& folders) {
+  std::set<std::string> keys;
+  for (const Path folder : folders) {
+    if (was_made_by_sweep(folder)) std::ranges::copy(keys_of_sweep(folder), std::inserter(keys, keys.end()));
+  }
+  return keys;
+}
+
+// What is written there holds the runs' settings, so from now on files are no more open than those.
+void keep_private(const std::vector<ReportedRun>& runs, const Path& folder) {
+  mode_t mode = 0644;
+  for (const ReportedRun& run : runs)
+    mode &= mode_for_copy(canonical(run.folder / "experiment.yaml"), folder);
+  const mode_t searchable = (mode & 0444) >> 2;
+  if (mode != 0644) umask(umask(0) | (ACCESSPERMS & ~(mode | searchable)));
+}
+
 Action define(CLI::App& parser) {
   auto arguments = std::make_shared<Arguments>();
   parser.add_option("DIR", arguments->folders, "Output folders of runs or sweeps")->required();
   parser.add_option("-o,--output", arguments->output, "The page to write (report.html)")->type_name("FILE");
+  parser.add_option("--figures", arguments->figures, "Also write every figure there, as SVG and CSV")
+      ->type_name("DIR");
+  parser.add_option("--flow", arguments->flow, "The flow whose story is drawn (each run's slowest)")
+      ->type_name("N");
   return [arguments] {
-    std::vector<ReportedRun> runs = read_runs({arguments->folders.begin(), arguments->folders.end()});
-    mode_t mode = 0644;  // the page holds their settings
-    for (const ReportedRun& run : runs)
-      mode &= mode_for_copy(canonical(run.folder / "experiment.yaml"),
-                            fs::absolute(arguments->output).parent_path());
-    if (mode != 0644) umask(umask(0) | (ACCESSPERMS & ~mode));
-    replace_file(arguments->output, render_report(std::move(runs), missing_runs(arguments->folders)));
-    fmt::print("The report is in {}\n", arguments->output);
+    const auto& [folders, output, figures, flow] = *arguments;
+    std::vector<ReportedRun> runs = read_runs({folders.begin(), folders.end()}, flow);
+    keep_private(runs, fs::absolute(output).parent_path());
+    if (figures) {
+      Path existing = fs::absolute(*figures);
+      while (!exists(existing)) existing = existing.parent_path();
+      if (!is_directory(existing))
+        throw InputError("--figures: {} is a file. Name a folder.", existing.string());
+      keep_private(runs, existing);
+    }
+    const nlohmann::json data = report_data(std::move(runs), missing_runs(folders), varied_keys(folders));
+    replace_file(output, render_report(data));
+    fmt::print("The report is in {}\n", output);
+    if (figures) fmt::print("Its {} figures are in {}\n", write_figures(data, *figures), figures->string());
     return kExitComplete;
   };
 }
@@ -52,7 +82,8 @@ Action define(CLI::App& parser) {
 const Subcommand command(
     {.name = "report",
      .summary = "Draw a run's results, or compare several, in one HTML file",
-     .examples = "slowlight report out\nslowlight report dctcp-out my-out -o comparison.html",
+     .examples = "slowlight report out\nslowlight report dctcp-out my-out -o comparison.html\n"
+                 "slowlight report loads --figures figures",
      .define = define});
 
 }  // namespace

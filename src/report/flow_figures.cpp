@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 #include <map>
+#include <numeric>
 #include <span>
 
 #include "base/side_by_side.hpp"
@@ -42,7 +43,7 @@ std::vector<uint64_t> bin_limits(const ClassSamples& groups) {
   return even_size_bins(merged(runs, &FlowSamples::sizes), groups.size());
 }
 
-// The closing table's rows, as the mean of each run's own percentiles.
+// The closing table's rows, as the mean of each run's own figures.
 json means_table(const GroupSamples& runs) {
   std::map<std::string, std::vector<json>> by_size;
   for (const FlowSamples* run : runs) {
@@ -51,7 +52,7 @@ json means_table(const GroupSamples& runs) {
   json table = json::object();
   for (const auto& [size, rows] : by_size) {
     table[size]["seeds"] = rows.size();
-    for (const char* key : {"p50", "p95", "p99", "p99.9"}) {
+    for (const char* key : {"mean", "p50", "p95", "p99", "p99.9"}) {
       std::vector<double> values;
       for (const json& row : rows)
         values.push_back(row.at(key).is_null() ? INFINITY : row[key].get<double>());
@@ -62,15 +63,13 @@ json means_table(const GroupSamples& runs) {
   return table;
 }
 
-// The percentile of all runs together, and the least and the most that a single run gives. All are sorted.
-json spread(std::span<const std::vector<double>> runs, std::span<const double> all, double percent) {
+// A figure of all runs together, and the least and the most that a single run gives. All are sorted.
+json spread(std::span<const std::vector<double>> runs, std::span<const double> all, const auto& figure_of) {
   std::vector<double> each;
   for (const std::vector<double>& run : runs) {
-    if (!run.empty()) each.push_back(percentile(run, percent));
+    if (!run.empty()) each.push_back(figure_of(run));
   }
-  return {{"value", percentile(all, percent)},
-          {"least", std::ranges::min(each)},
-          {"most", std::ranges::max(each)}};
+  return {{"value", figure_of(all)}, {"least", std::ranges::min(each)}, {"most", std::ranges::max(each)}};
 }
 
 json slowdown_by_size(const GroupSamples& runs, std::span<const uint64_t> limits) {
@@ -84,11 +83,16 @@ json slowdown_by_size(const GroupSamples& runs, std::span<const uint64_t> limits
   for (size_t bin = 0; bin < bins.size(); ++bin) {
     const std::vector<double> all = merged(bins[bin], std::identity());
     if (all.empty()) continue;
-    points.push_back({{"bytes", limits[bin]},
-                      {"flows", all.size()},
-                      {"unfinished", std::ranges::count(all, INFINITY)},
-                      {"median", spread(bins[bin], all, 50)},
-                      {"tail", spread(bins[bin], all, 99)}});
+    points.push_back(
+        {{"bytes", limits[bin]},
+         {"flows", all.size()},
+         {"unfinished", std::ranges::count(all, INFINITY)},
+         {"median", spread(bins[bin], all, [](const auto& sorted) { return percentile(sorted, 50); })},
+         {"mean", spread(bins[bin], all,
+                         [](const auto& values) {
+                           return std::reduce(values.begin(), values.end()) / values.size();
+                         })},
+         {"tail", spread(bins[bin], all, [](const auto& sorted) { return percentile(sorted, 99); })}});
   }
   return points;
 }

@@ -4,49 +4,30 @@
 #include <cmath>
 #include <utility>
 
-#include "base/table_reader.hpp"
+#include "report/flow_spans.hpp"
 #include "results/flow_summary.hpp"
 
 namespace slowlight {
-namespace {
 
 using nlohmann::json;
-
-// The ids of the jobs' flows whose waits had not ended with the run.
-std::vector<int64_t> still_waiting(const Path& folder, const MeasuredFlows& measured) {
-  std::vector<int64_t> ids;
-  if (!exists(folder / kJobFlowsName)) return ids;
-  for (TableReader row(folder / kJobFlowsName, "flow,after,delay_ns,due_ns"); row.next();) {
-    if (row.text(3).empty() || !measured.was_due(time_from_ns(row.integer(3)), false))
-      ids.push_back(row.integer(0));
-  }
-  return ids;
-}
-
-}  // namespace
 
 std::map<std::string, FlowSamples> read_flow_samples(const Path& folder, const json& summary) {
   if (summary.at("flows").is_null()) return {};
   const MeasuredFlows measured = measured_flows_of(summary);
   std::map<std::string, FlowSamples> classes;
   const json partial_to = summary["flows"].value("partial_to_ns", json());
-  TableReader row(folder / "flows.csv", "flow,src,dst,bytes,class,start_ns,fct_ns,ideal_ns,slowdown");
-  const std::vector<int64_t> waiting = still_waiting(folder, measured);
-  while (row.next()) {
-    const VirtualTime start = time_from_ns(row.integer(5));
-    if (!partial_to.is_null() && partial_to < row.integer(5)) break;
-    const bool finished = !row.text(6).empty(), is_endless = row.integer(3) == 0;
-    const bool waits = !finished && std::ranges::binary_search(waiting, row.integer(0));
-    if (is_endless || !measured.starts.covers(start) || !measured.was_due(waits ? kNever : start, finished))
-      continue;
-    FlowSamples& samples = classes[std::string(row.text(4))];
-    samples.sizes.push_back(row.integer(3));
-    samples.times_us.push_back(finished ? row.real(6) / 1000 : INFINITY);
+  for_each_flow(folder, summary, [&](const FlowSpan& flow, const TableReader& row) {
+    if (!flow.is_measured || (!partial_to.is_null() && partial_to < flow.start_ns)) return;
+    FlowSamples& samples = classes[std::string(class_in(row))];
+    samples.has_waits |= flow.after >= 0;
+    samples.sizes.push_back(flow.bytes);
+    samples.times_us.push_back(flow.is_finished ? static_cast<double>(flow.to_ns - flow.start_ns) / 1000
+                                                : INFINITY);
     samples.by_slowdown.push_back(
-        {.slowdown = finished ? row.real(6) / row.real(7) : INFINITY,
+        {.slowdown = flow.slowdown,
          .bytes = samples.sizes.back(),
-         .outlived = measured.outlived_load(finished ? start + row.integer(6) * 1ns : kNever)});
-  }
+         .outlived = measured.outlived_load(flow.is_finished ? time_from_ns(flow.to_ns) : kNever)});
+  });
   for (auto& [kind, samples] : classes) {
     samples.knows_load_end = summary["flows"].contains("load_end_ns");
     samples.table = slowdown_table(kind, std::array{&std::as_const(samples)});

@@ -23,6 +23,7 @@ struct FlowSamples {
   std::vector<double> times_us;   // likewise
   nlohmann::json::array_t table;  // the closing table's rows
   bool knows_load_end = true;     // model 1 did not
+  bool has_waits = false;         // some of its flows waited for others, which their times include
 };
 
 // By class.

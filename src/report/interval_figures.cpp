@@ -1,15 +1,14 @@
 #include "report/interval_figures.hpp"
 
-#include <netinet/in.h>
-
 #include <cmath>
 #include <map>
 #include <set>
 #include <unordered_map>
 
-#include "base/table_reader.hpp"
+#include "report/goodput_figures.hpp"
 #include "report/greatest.hpp"
 #include "report/labels.hpp"
+#include "report/tier_figures.hpp"
 #include "results/slowdown.hpp"
 
 namespace slowlight {
@@ -17,73 +16,49 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int64_t kIntervalsMax = 1000;
-constexpr size_t kDeepestPorts = 6, kFaultyPortsMax = 4, kFlowsMax = 12;
+constexpr size_t kDeepestPorts = 6, kFaultyPortsMax = 4;
 
-// The intervals from a table's first row to its last, and the points that they are drawn as.
-class Timeline {
- public:
-  explicit Timeline(const verify::Settings& settings)
-      : interval_ns_(std::max<int64_t>(settings.time_ps("measure.interval").value_or(0) / 1000, 1)) {}
-
-  void cover(int64_t start_ns) {
-    first_ns_ = std::min(first_ns_, start_ns);
-    last_ns_ = std::max(last_ns_, start_ns);
-  }
-
-  // Some of the silence that follows shows where a failure stopped everything. All of it could hide the rest.
-  void extend_towards(int64_t end_ns) {
-    const int64_t until_ns = std::min(end_ns - 1, last_ns_ + (last_ns_ - first_ns_) / 4);
-    cover(until_ns - until_ns % interval_ns_);
-  }
-
-  int64_t interval_ns() const { return interval_ns_; }
-  size_t intervals() const { return index_of(last_ns_) + 1; }
-  size_t index_of(int64_t start_ns) const { return (start_ns - first_ns_) / interval_ns_; }
-  size_t points() const { return point_of(intervals() - 1) + 1; }
-  size_t point_of(size_t interval) const { return interval / stride(); }
-
-  // Turns each point's sum over its intervals into their mean.
-  json means(const std::vector<double>& sums) const {
-    json means = json::array();
-    for (size_t point = 0; point < sums.size(); ++point) {
-      const auto count = static_cast<double>(std::min(stride(), intervals() - point * stride()));
-      means.push_back(std::round(sums[point] / count * 1e6) / 1e6);
-    }
-    return means;
-  }
-
-  json axis() const { return {{"first_ns", first_ns_}, {"step_ns", stride() * interval_ns_}}; }
-
- private:
-  size_t stride() const { return (intervals() - 1) / kIntervalsMax + 1; }
-
-  int64_t interval_ns_;
-  int64_t first_ns_ = INT64_MAX, last_ns_ = 0;
+// Whole intervals, from the start of the first to the end of the last.
+struct MeasuredTime {
+  int64_t from_ns, to_ns;
 };
 
-TableReader ports_of(const Path& folder) {
-  return {
-      folder / "ports.csv",
-      "start_ns,port,utilization,bytes,packets,queue_mean_bytes,queue_max_bytes,marks,trims,drops,paused_ns"};
+// The intervals that touch the period of the carried load, which leaves out the warm-up and the drain. Where
+// a run has no such period within `measure`, they are those of the table.
+MeasuredTime measured_time(const Timeline& time, const json& flows, MeasuredTime measure) {
+  const auto has = [&](const char* key) { return flows.contains(key) && flows[key].is_number(); };
+  if (has("load_from_ns") && has("carried_to_ns")) {
+    const int64_t from_ns = std::max(measure.from_ns, flows["load_from_ns"].get<int64_t>()),
+                  last_ns = std::min(measure.to_ns, flows["carried_to_ns"].get<int64_t>()) - 1;
+    if (from_ns <= last_ns)
+      return {from_ns - from_ns % time.interval_ns(),
+              last_ns - last_ns % time.interval_ns() + time.interval_ns()};
+  }
+  return {time.start_ns(0), time.start_ns(time.intervals())};
 }
 
 // One port, or the deepest queue among several.
 class PortCurves {
  public:
-  explicit PortCurves(const Timeline& time) : time_(time), peaks_(time.points()), busy_(time.points()) {}
+  PortCurves(const Timeline& time, MeasuredTime measured)
+      : time_(time), measured_(measured), peaks_(time.points()), busy_(time.points()) {}
 
   void add(size_t interval, int64_t mean_bytes, int64_t peak_bytes, double utilization) {
     json& peak = peaks_[time_.point_of(interval)];
     if (peak.is_null() || peak < peak_bytes) peak = peak_bytes;
     busy_[time_.point_of(interval)] += utilization;
-    if (mean_bytes != 0) means_[interval] = std::max(means_[interval], mean_bytes);
+    const int64_t start_ns = time_.start_ns(interval);
+    if (mean_bytes != 0 && measured_.from_ns <= start_ns && start_ns < measured_.to_ns)
+      means_[interval] = std::max(means_[interval], mean_bytes);
   }
 
   // A port that is only among the busiest lacks rows while it is busy too. Then much cannot be known.
   json figure(const std::string& name, bool has_every_queue, bool has_every_row) const {
     json figure = time_.axis();
-    figure.update({{"name", name}, {"bytes", peaks_}, {"gaps_are_empty", has_every_queue}});
+    figure.update({{"name", name},
+                   {"bytes", peaks_},
+                   {"gaps_are_empty", has_every_queue},
+                   {"measured_ns", {measured_.from_ns, measured_.to_ns}}});
     if (has_every_queue) figure["distribution"] = distribution();
     if (has_every_row) figure["utilization"] = time_.means(busy_);
     return figure;
@@ -95,15 +70,17 @@ class PortCurves {
     std::vector<int64_t> sorted, points;
     for (const auto& [interval, bytes] : means_) sorted.push_back(bytes);
     std::ranges::sort(sorted);
-    const size_t empty = time_.intervals() - sorted.size();
+    const size_t intervals = (measured_.to_ns - measured_.from_ns) / time_.interval_ns();
+    const size_t empty = intervals - sorted.size();
     for (int step = 0; step <= 1000; ++step) {
-      const size_t rank = index_of_percentile(time_.intervals(), step / 10.0);
+      const size_t rank = index_of_percentile(intervals, step / 10.0);
       points.push_back(rank < empty ? 0 : sorted[rank - empty]);
     }
     return points;
   }
 
   const Timeline& time_;
+  MeasuredTime measured_;
   std::vector<json> peaks_;  // null where the table has no row
   std::vector<double> busy_;
   std::unordered_map<size_t, int64_t> means_;  // by interval, unless the queue was empty
@@ -116,8 +93,7 @@ struct Pause {
 };
 
 bool is_struck(const std::string& port, const json& faults) {
-  const size_t arrow = port.find('>');
-  const std::string from = port.substr(0, arrow), to = port.substr(arrow + 1, port.find('#') - arrow - 1);
+  const auto [from, to] = ends_of_port(port);
   const std::set<std::string> names = {port, from + '>' + to, from + "<>" + to, to + "<>" + from, from, to};
   return std::any_of(faults.begin(), faults.end(),
                      [&](const json& fault) { return names.contains(fault["place"]); });
@@ -151,8 +127,8 @@ class PauseCurves {
 };
 
 // Reads the table twice, so as to hold the rows of only the ports that are drawn.
-void add_ports(const Path& folder, const verify::Settings& settings, const std::vector<std::string>& measured,
-               int64_t end_ns, json& figures) {
+void add_ports(const Path& folder, const verify::Settings& settings, const json& summary,
+               const RunNetwork& network, int64_t end_ns, json& figures) {
   Timeline time(settings);
   std::unordered_map<std::string, std::array<int64_t, 3>>
       depths;  // the highest peak, the sum of all, and bytes
@@ -167,18 +143,20 @@ void add_ports(const Path& folder, const verify::Settings& settings, const std::
   }
   const int64_t from_ns = settings.time_ps("measure.from").value_or(0) / 1000;
   if (depths.empty()) {
-    if (measured.empty() || from_ns >= end_ns) return;
+    if (network.measured_ports.empty() || from_ns >= end_ns) return;
     time.cover(from_ns);
     time.cover(end_ns - 1);
   }
-  for (const std::string& port : measured) depths.try_emplace(port);
-  PortCurves all(time);
+  for (const std::string& port : network.measured_ports) depths.try_emplace(port);
+  const MeasuredTime measured = measured_time(time, summary.at("flows"), {from_ns, end_ns});
+  PortCurves all(time, measured);
+  TierCurves tiers(time, network.topology.get());
   PauseCurves paused_shares(time, paused_ns);
   std::map<std::string, PortCurves, std::less<>> drawn;
   for (const std::string& port : greatest(depths, depths.size())) {
     if (drawn.size() < kDeepestPorts ||
         (drawn.size() < kDeepestPorts + kFaultyPortsMax && is_struck(port, figures["faults"])))
-      drawn.try_emplace(port, time);
+      drawn.try_emplace(port, time, measured);
   }
   const auto add = [&](std::string_view port, auto... values) {
     all.add(values...);
@@ -190,6 +168,8 @@ void add_ports(const Path& folder, const verify::Settings& settings, const std::
     for (; pause.next_interval < until; ++pause.next_interval) {
       add(port, pause.next_interval, pause.queue_bytes, pause.queue_bytes, 0.0);
       paused_shares.add(port, pause.next_interval, 1);
+      tiers.add(port, pause.next_interval,
+                {.queue_bytes = static_cast<double>(pause.queue_bytes), .paused_share = 1});
     }
   };
   for (TableReader row = ports_of(folder); row.next();) {
@@ -199,8 +179,10 @@ void add_ports(const Path& folder, const verify::Settings& settings, const std::
     add(row.text(1), interval, row.integer(5), row.integer(6), row.real(2));
     const int64_t length_ns =
         std::min(row.integer(0) + time.interval_ns(), end_ns) - std::max(row.integer(0), from_ns);
-    paused_shares.add(row.text(1), interval,
-                      row.real(10) / static_cast<double>(std::max({length_ns, row.integer(10), int64_t{1}})));
+    const double paused_share =
+        row.real(10) / static_cast<double>(std::max({length_ns, row.integer(10), int64_t{1}}));
+    paused_shares.add(row.text(1), interval, paused_share);
+    tiers.add(row.text(1), interval, {row.real(7), row.real(8), row.real(9), row.real(6), paused_share});
     if (has_every_row && row.integer(10) == time.interval_ns())
       pauses.emplace(row.text(1), Pause{interval + 1, row.integer(5)});
   }
@@ -209,70 +191,8 @@ void add_ports(const Path& folder, const verify::Settings& settings, const std::
     figures["queues"].push_back(curves.figure(port, has_every_row, has_every_row));
   figures["all_ports"] = all.figure("", true, false);
   figures["all_ports"]["count"] = depths.size();
+  if (depths.size() > 1) figures["tier_curves"] = tiers.figure();
   if (!paused_ns.empty()) figures["pauses"] = paused_shares.figure();
-}
-
-// A TCP connection or SCTP association, or else all that one host sends another: a transport may spray over
-// its ports.
-struct Conversation {
-  explicit Conversation(const TableReader& row) : source(row.integer(1)), destination(row.integer(2)) {
-    if (row.integer(3) == IPPROTO_TCP || row.integer(3) == IPPROTO_SCTP)
-      ports = {row.integer(4), row.integer(5)};
-  }
-
-  auto operator<=>(const Conversation&) const = default;
-  std::pair<int64_t, int64_t> hosts() const { return {source, destination}; }
-
-  int64_t source, destination;
-  std::pair<int64_t, int64_t> ports;
-};
-
-// Where a run has flows, what goes between other pairs of hosts is only their acknowledgements.
-std::optional<std::set<std::pair<int64_t, int64_t>>> pairs_with_flows(const Path& folder) {
-  if (!exists(folder / "flows.csv")) return std::nullopt;
-  std::set<std::pair<int64_t, int64_t>> pairs;
-  for (TableReader row(folder / "flows.csv", "flow,src,dst"); row.next();)
-    pairs.emplace(row.integer(1), row.integer(2));
-  return pairs;
-}
-
-void add_goodput(const Path& folder, const verify::Settings& settings, int64_t end_ns, bool is_running,
-                 json& figures) {
-  const auto pairs = is_running ? std::nullopt : pairs_with_flows(folder);  // flows.csv is behind then
-  const auto for_each_row = [&](const auto& visit) {
-    for (TableReader row(folder / "goodput.csv", "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps");
-         row.next();) {
-      if (const Conversation which(row); !pairs || pairs->contains(which.hosts())) visit(which, row);
-    }
-  };
-  Timeline time(settings);
-  std::map<Conversation, int64_t> bytes;
-  for_each_row([&](const Conversation& which, const TableReader& row) {
-    bytes[which] += row.integer(6);
-    time.cover(row.integer(0));
-  });
-  if (bytes.empty()) return;
-  time.extend_towards(end_ns);
-  std::vector<double> total(time.points());
-  std::map<Conversation, std::vector<double>> drawn;
-  std::multiset<std::pair<int64_t, int64_t>> drawn_pairs;
-  for (const Conversation& which : greatest(bytes, kFlowsMax)) {
-    drawn.emplace(which, total);
-    drawn_pairs.insert(which.hosts());
-  }
-  for_each_row([&](const Conversation& which, const TableReader& row) {
-    const size_t point = time.point_of(time.index_of(row.integer(0)));
-    total[point] += row.real(7);
-    if (const auto own = drawn.find(which); own != drawn.end()) own->second[point] += row.real(7);
-  });
-  json& goodput = figures["goodput"] = time.axis();
-  goodput.update({{"total", time.means(total)}, {"count", bytes.size()}, {"is_unfiltered", is_running}});
-  for (const auto& [which, sums] : drawn) {
-    std::string name = fmt::format("h{} to h{}", which.source, which.destination);
-    if (drawn_pairs.count(which.hosts()) > 1 && which.ports.first != 0)
-      name += fmt::format(", port {} to {}", which.ports.first, which.ports.second);
-    goodput["flows"].push_back({{"name", name}, {"gbps", time.means(sums)}});
-  }
 }
 
 json faults_of(const verify::Settings& settings) {
@@ -295,14 +215,14 @@ json faults_of(const verify::Settings& settings) {
 }  // namespace
 
 void add_interval_figures(const Path& folder, const verify::Settings& settings, const json& summary,
-                          const std::vector<std::string>& measured_ports, json& figures) {
+                          const RunNetwork& network, json& figures) {
   const int64_t end_ns = std::min(summary.at("virtual_ns").get<int64_t>(),
                                   settings.time_ps("measure.to").value_or(INT64_MAX) / 1000);
   figures["faults"] = faults_of(settings);
-  figures["queues"] = json::array();
-  if (exists(folder / "ports.csv")) add_ports(folder, settings, measured_ports, end_ns, figures);
+  figures["queues"] = figures["tier_curves"] = json::array();
+  if (exists(folder / "ports.csv")) add_ports(folder, settings, summary, network, end_ns, figures);
   if (exists(folder / "goodput.csv"))
-    add_goodput(folder, settings, end_ns, summary.at("status") == "running", figures);
+    add_goodput(folder, settings, summary, network.measured_receivers, end_ns, figures);
 }
 
 }  // namespace slowlight

@@ -3,14 +3,23 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/file.hpp"
+#include "topology/topology.hpp"
 #include "verify/settings.hpp"
 
 namespace slowlight {
 
-// Adds `faults`, and whichever of `queues`, `all_ports` and `goodput` the run has measured.
+// From the run's record, and empty if that cannot be read.
+struct RunNetwork {
+  std::unique_ptr<const Topology> topology;
+  std::vector<std::string> measured_ports;  // an idle one has no row in ports.csv
+  std::set<int64_t> measured_receivers;     // likewise, in goodput.csv
+};
+
+// Adds `faults`, and whichever of `queues`, `tier_curves`, `all_ports` and `goodput` the run has measured.
 void add_interval_figures(const Path& folder, const verify::Settings& settings, const nlohmann::json& summary,
-                          const std::vector<std::string>& measured_ports, nlohmann::json& figures);
+                          const RunNetwork& network, nlohmann::json& figures);
 
 }  // namespace slowlight

@@ -74,7 +74,8 @@ Division refined(const Division& division, const Division& other) {
 }
 
 // The keys that differ, those that say most first: a variant's name, say, rather than all that it sets.
-std::vector<std::pair<std::string, Division>> candidates_among(std::vector<RunSettings>& groups) {
+std::vector<std::pair<std::string, Division>> candidates_among(std::vector<RunSettings>& groups,
+                                                               const std::set<std::string>& varied) {
   std::set<std::string> keys;
   for (const RunSettings& settings : groups) {
     for (const auto& entry : settings) keys.insert(entry.first);
@@ -88,10 +89,10 @@ std::vector<std::pair<std::string, Division>> candidates_among(std::vector<RunSe
     const bool is_readable = key != "inputs" && !key.starts_with("program_hashes.");
     if (is_readable && std::ranges::max(division) != 0) candidates.emplace_back(key, std::move(division));
   }
-  std::ranges::stable_sort(candidates, {}, [](const auto& candidate) {
+  std::ranges::stable_sort(candidates, {}, [&](const auto& candidate) {
     const std::string& key = candidate.first;
-    return std::tuple(key == kRunKey, key != "variant", !is_given_name(key), !is_load(key), !is_command(key),
-                      !is_fault(key), std::ranges::count(key, '.'));
+    return std::tuple(key == kRunKey, key != "variant", !is_given_name(key), !varied.contains(key),
+                      !is_load(key), !is_command(key), !is_fault(key), std::ranges::count(key, '.'));
   });
   return candidates;
 }
@@ -116,8 +117,9 @@ std::string describe_fault(const YAML::Node& fault) {
          unless("until", "") + unless("reroute", "100us");
 }
 
-std::vector<std::vector<LabelPart>> labels_of(std::vector<RunSettings> groups) {
-  const auto candidates = candidates_among(groups);
+std::vector<std::vector<LabelPart>> labels_of(std::vector<RunSettings> groups,
+                                              const std::set<std::string>& varied) {
+  const auto candidates = candidates_among(groups, varied);
   std::vector<std::vector<LabelPart>> labels(groups.size());
   Division told(groups.size());
   for (const auto& [key, division] : candidates) {

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,7 +29,9 @@ struct LabelPart {
   std::optional<double> amount;  // of a setting that is a number, a size, a time or a rate
 };
 
-// For each group, in the same order of keys.
-std::vector<std::vector<LabelPart>> labels_of(std::vector<RunSettings> groups);
+// For each group, in the same order of keys. Of settings that differ in step, one that a sweep `varied`
+// leads.
+std::vector<std::vector<LabelPart>> labels_of(std::vector<RunSettings> groups,
+                                              const std::set<std::string>& varied);
 
 }  // namespace slowlight

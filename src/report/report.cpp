@@ -7,6 +7,7 @@
 
 #include "report/flow_figures.hpp"
 #include "report/job_figures.hpp"
+#include "report/sweep_figures.hpp"
 
 extern "C" const char slowlight_report_head[], slowlight_report_script[], slowlight_report_plotly[];
 
@@ -42,10 +43,7 @@ json differences(const std::vector<RunGroup>& groups) {
   return values;
 }
 
-}  // namespace
-
-std::string render_report(std::vector<ReportedRun> all, const std::vector<MissingRun>& missing) {
-  const std::vector<RunGroup> groups = group_runs(std::move(all));
+json comparison_of(const std::vector<RunGroup>& groups, const char* lone_label) {
   auto classes = std::async(std::launch::async, flow_figures, std::cref(groups));
   json data;
   for (const RunGroup& group : groups) {
@@ -54,18 +52,57 @@ std::string render_report(std::vector<ReportedRun> all, const std::vector<Missin
     json parts = json::array();
     std::string label;
     for (const auto& [key, text, amount] : group.label) {
-      parts.push_back({{"key", key}, {"text", text}, {"amount", amount ? json(*amount) : json()}});
+      parts.push_back({{"key", key},
+                       {"text", text},
+                       {"value", group.settings.contains(key) ? group.settings.at(key) : ""},
+                       {"amount", amount ? json(*amount) : json()}});
       label += (label.empty() ? "" : ", ") + text;
     }
-    if (label.empty()) label = groups.size() == 1 && missing.empty() ? "all runs" : "complete runs";
-    data["groups"].push_back({{"label", label}, {"parts", parts}, {"runs", runs}});
+    if (label.empty()) label = groups.size() == 1 ? lone_label : "complete runs";
+    data["groups"].push_back(
+        {{"label", label}, {"parts", parts}, {"runs", runs}, {"means", sweep_figures(group)}});
   }
-  data["missing"] = json::array();
-  for (const auto& [folder, status, reason] : missing)
-    data["missing"].push_back({{"folder", folder.string()}, {"status", status}, {"reason", reason}});
   data["differences"] = differences(groups);
   data["jobs"] = job_figures(groups);
   data["classes"] = classes.get();
+  return data;
+}
+
+// Scenarios are drawn apart, unless they are all that differs. They keep their order.
+std::vector<std::vector<ReportedRun>> by_scenario(std::vector<ReportedRun> all) {
+  std::map<std::string, size_t> places;
+  std::set<RunSettings> kinds;
+  for (const ReportedRun& run : all) {
+    places.emplace(run.settings.at("scenario"), places.size());
+    kinds.insert(run.settings);
+  }
+  const bool are_apart = kinds.size() > places.size();
+  std::vector<std::vector<ReportedRun>> parts(are_apart ? places.size() : 1);
+  for (ReportedRun& run : all)
+    parts[are_apart ? places[run.settings.at("scenario")] : 0].push_back(std::move(run));
+  return parts;
+}
+
+}  // namespace
+
+json report_data(std::vector<ReportedRun> all, const std::vector<MissingRun>& missing,
+                 const std::set<std::string>& varied) {
+  json::array_t scenarios;
+  for (std::vector<ReportedRun>& runs : by_scenario(std::move(all))) {
+    const std::string name = runs.front().settings.at("scenario");
+    scenarios.push_back(
+        comparison_of(group_runs(std::move(runs), varied), missing.empty() ? "all runs" : "complete runs"));
+    scenarios.back()["name"] = name;
+  }
+  json data =
+      scenarios.size() == 1 ? std::move(scenarios.front()) : json{{"scenarios", std::move(scenarios)}};
+  data["missing"] = json::array();
+  for (const auto& [folder, status, reason] : missing)
+    data["missing"].push_back({{"folder", folder.string()}, {"status", status}, {"reason", reason}});
+  return data;
+}
+
+std::string render_report(const json& data) {
   return fmt::format(
       "{}<script id=\"data\" type=\"application/json\">{}</script>\n"
       "<script id=\"plotly\" type=\"text/plain\">{}</script>\n<script type=\"module\">\n{}</script>\n",

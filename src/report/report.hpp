@@ -16,7 +16,11 @@ struct MissingRun {
   std::string reason;
 };
 
-// Throws InputError if they cannot be shown together.
-std::string render_report(std::vector<ReportedRun> all, const std::vector<MissingRun>& missing);
+// `varied` are the keys of the sweeps that they come from. Throws InputError if they cannot be shown
+// together.
+nlohmann::json report_data(std::vector<ReportedRun> all, const std::vector<MissingRun>& missing,
+                           const std::set<std::string>& varied);
+
+std::string render_report(const nlohmann::json& data);
 
 }  // namespace slowlight

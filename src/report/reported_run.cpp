@@ -42,24 +42,25 @@ void identify(ReportedRun& run) {
                      .value_or(Identity{.seed = description["seed"].as<uint64_t>(1), .settings = known});
 }
 
-// An idle port has no row in ports.csv, so only the run's record knows of it.
-std::vector<std::string> measured_ports(const Path& folder) try {
-  if (!exists(folder / "ports.csv") || !is_directory(folder / kLedgerFolder)) return {};
+RunNetwork network_of(const Path& folder) try {
+  if (!is_directory(folder / kLedgerFolder)) return {};
   LocalDisk ledger(folder / kLedgerFolder);
   const std::optional<RunRecord> run = load_run(ledger);
   if (!run) return {};
   const Experiment experiment = decode_inputs(run->inputs).experiment;
-  const Topology topology(experiment.topology);
-  std::vector<std::string> names;
-  for (const LinkId port : experiment.measure.ports) names.push_back(topology.link_name(port));
-  return names;
+  RunNetwork network{std::make_unique<Topology>(experiment.topology)};
+  for (const LinkId port : experiment.measure.ports)
+    network.measured_ports.push_back(network.topology->link_name(port));
+  network.measured_receivers.insert(experiment.measure.goodput_hosts.begin(),
+                                    experiment.measure.goodput_hosts.end());
+  return network;
 } catch (const Error&) {
   return {};  // the tables can be drawn without a record that is closed to this user, or of a later release
 }
 
 }  // namespace
 
-ReportedRun read_run(const Path& folder) {
+ReportedRun read_run(const Path& folder, std::optional<int64_t> flow) {
   ReportedRun run{folder, nlohmann::json::parse(read_file(folder / "summary.json"), nullptr, false)};
   std::optional<Snapshot> snapshot;
   if (run.summary.contains("packets") && run.summary["status"] == "running") {
@@ -69,7 +70,7 @@ ReportedRun read_run(const Path& folder) {
   }
   const Path& tables = snapshot ? snapshot->folder() : folder;
   auto figures = std::async(std::launch::async,
-                            [&] { return run_figures(tables, run.summary, measured_ports(folder)); });
+                            [&] { return run_figures(tables, run.summary, network_of(folder), flow); });
   identify(run);
   if (!run.is_aborted()) run.flows = read_flow_samples(tables, run.summary);
   run.figures = figures.get();
@@ -77,7 +78,7 @@ ReportedRun read_run(const Path& folder) {
   return run;
 }
 
-std::vector<ReportedRun> read_runs(const std::vector<Path>& folders) {
+std::vector<ReportedRun> read_runs(const std::vector<Path>& folders, std::optional<int64_t> flow) {
   std::vector<Path> found;
   std::set<Path> seen;
   for (const Path& given : folders) {
@@ -86,7 +87,12 @@ std::vector<ReportedRun> read_runs(const std::vector<Path>& folders) {
     }
   }
   std::vector<ReportedRun> runs;
-  std::ranges::transform(found, std::back_inserter(runs), read_run);
+  std::ranges::transform(found, std::back_inserter(runs),
+                         [&](const Path& folder) { return read_run(folder, flow); });
+  if (flow &&
+      std::ranges::all_of(runs, [](const ReportedRun& run) { return run.figures.at("story").is_null(); }))
+    throw InputError("--flow: no complete run has flow {}. Give a number from the first column of flows.csv.",
+                     *flow);
   return runs;
 }
 

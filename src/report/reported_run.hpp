@@ -26,10 +26,11 @@ struct ReportedRun {
   bool is_aborted() const { return summary.at("status") == "aborted"; }
 };
 
-// Of a run that is still going, what is committed. Throws Error.
-ReportedRun read_run(const Path& folder);
+// Of a run that is still going, what is committed. Its story is of `flow`, or else of the slowest. Throws
+// Error.
+ReportedRun read_run(const Path& folder, std::optional<int64_t> flow = {});
 
-// Each of `folders` is a run's or a sweep's. Throws InputError if one holds no run.
-std::vector<ReportedRun> read_runs(const std::vector<Path>& folders);
+// Each of `folders` is a run's or a sweep's. Throws InputError if one holds no run, or none has `flow`.
+std::vector<ReportedRun> read_runs(const std::vector<Path>& folders, std::optional<int64_t> flow);
 
 }  // namespace slowlight

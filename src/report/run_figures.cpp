@@ -9,9 +9,11 @@
 #include "base/side_by_side.hpp"
 #include "base/table_reader.hpp"
 #include "earlier/verify.hpp"
+#include "report/flow_story.hpp"
 #include "report/greatest.hpp"
-#include "report/interval_figures.hpp"
+#include "report/job_timelines.hpp"
 #include "report/series_figures.hpp"
+#include "report/tier_figures.hpp"
 
 namespace slowlight {
 namespace {
@@ -124,8 +126,13 @@ json audit(const Path& folder, bool has_ended) {
 
 }  // namespace
 
-json run_figures(const Path& folder, const json& summary, const std::vector<std::string>& measured_ports) {
+json run_figures(const Path& folder, const json& summary, const RunNetwork& network,
+                 std::optional<int64_t> flow) {
   auto audited = std::async(std::launch::async, audit, folder, summary.at("status") != "running");
+  const bool is_complete = summary.at("status") == "complete";
+  auto story = std::async(std::launch::async, [&] {
+    return is_complete ? flow_story(folder, summary, network.topology.get(), flow) : json();
+  });
   const verify::Settings settings(folder);
   json figures = {{"seed", settings.text("seed").value_or("1")},
                   {"summary", summary},
@@ -133,8 +140,11 @@ json run_figures(const Path& folder, const json& summary, const std::vector<std:
                   {"marks", marks(folder)},
                   {"has_mark_totals", exists(folder / "marks.csv")},
                   {"epochs", epochs(folder)}};
-  add_interval_figures(folder, settings, summary, measured_ports, figures);
+  add_interval_figures(folder, settings, summary, network, figures);
   add_series_figures(folder, settings, summary, figures);
+  figures["tiers"] = network.topology ? tier_totals(folder, *network.topology) : json::array();
+  figures["timelines"] = is_complete ? job_timelines(folder, summary) : json::array();
+  figures["story"] = story.get();
   figures["audit"] = audited.get();
   return figures;
 }

@@ -4,11 +4,12 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/file.hpp"
+#include "report/interval_figures.hpp"
 
 namespace slowlight {
 
-nlohmann::json run_figures(const Path& folder, const nlohmann::json& summary,
-                           const std::vector<std::string>& measured_ports);
+// The story is of `flow`, or else of the slowest.
+nlohmann::json run_figures(const Path& folder, const nlohmann::json& summary, const RunNetwork& network,
+                           std::optional<int64_t> flow);
 
 }  // namespace slowlight

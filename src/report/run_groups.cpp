@@ -76,8 +76,9 @@ void check_one_completion_rule(const std::vector<RunGroup>& groups) {
       examples["receiver"], examples["sender"]);
 }
 
-void label(std::vector<RunGroup>& groups, const std::vector<RunSettings>& settings) {
-  const auto labels = labels_of(settings);
+void label(std::vector<RunGroup>& groups, const std::vector<RunSettings>& settings,
+           const std::set<std::string>& varied) {
+  const auto labels = labels_of(settings, varied);
   for (size_t i = 0; i < groups.size(); ++i) {
     groups[i].label = labels[i];
     groups[i].settings = settings[i];
@@ -94,7 +95,7 @@ void label(std::vector<RunGroup>& groups, const std::vector<RunSettings>& settin
 
 }  // namespace
 
-std::vector<RunGroup> group_runs(std::vector<ReportedRun> runs) {
+std::vector<RunGroup> group_runs(std::vector<ReportedRun> runs, const std::set<std::string>& varied) {
   std::vector<RunGroup> groups;
   std::vector<Pool> pools;
   std::stable_partition(runs.begin(), runs.end(), std::not_fn(&ReportedRun::is_aborted));
@@ -110,7 +111,7 @@ std::vector<RunGroup> group_runs(std::vector<ReportedRun> runs) {
     }
   }
   check_one_completion_rule(groups);
-  label(groups, settings_that_tell(pools));
+  label(groups, settings_that_tell(pools), varied);
   return groups;
 }
 

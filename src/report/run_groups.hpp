@@ -15,6 +15,6 @@ struct RunGroup {
 
 // Each aborted run is a group of its own, and these come last. Throws InputError if the runs define
 // completion differently.
-std::vector<RunGroup> group_runs(std::vector<ReportedRun> runs);
+std::vector<RunGroup> group_runs(std::vector<ReportedRun> runs, const std::set<std::string>& varied);
 
 }  // namespace slowlight

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
+#include <set>
 
 #include "base/table_reader.hpp"
 #include "experiment/formats/table.hpp"
@@ -42,7 +44,13 @@ std::vector<Point> thinned(std::vector<Point> points) {
 // Holds the first lines of the first figures, and counts the others.
 class SeriesSet {
  public:
+  using Filter = std::function<bool(const std::string& line, Point point)>;
+
+  // From now on it ignores other points.
+  void keep_only(Filter filter) { filter_ = std::move(filter); }
+
   void add(std::string_view figure, const std::string& line, Point point) {
+    if (filter_ && !filter_(line, point)) return;
     auto found = figures_.find(figure);
     if (found == figures_.end()) {
       has_more_ |= figures_.size() == kFiguresMax;
@@ -95,6 +103,7 @@ class SeriesSet {
   };
 
   std::map<std::string, Figure, std::less<>> figures_;
+  Filter filter_;
   bool has_more_ = false;
 };
 
@@ -102,6 +111,13 @@ class SeriesSet {
 struct Clock {
   double from_ns, to_ns;
 };
+
+Clock clock_of(const verify::Settings& settings) {
+  const auto ns_of = [&](const char* key) {
+    return static_cast<double>(settings.time_ps(key).value_or(0)) / 1000;
+  };
+  return {ns_of("host.uptime"), ns_of("host.uptime") + ns_of("stop")};
+}
 
 // Returns why it is no point.
 std::optional<std::string> read_row(const Row& row, const std::string& host, Clock clock, SeriesSet& series) {
@@ -144,14 +160,18 @@ std::optional<std::string> read_log(const Path& folder, const std::string& host,
   return error.what();
 }
 
-// Draws the connections that have most rows.
-void read_tcp(const Path& folder, SeriesSet& series) {
+// Draws the connections that have most rows: of all, or of those between the hosts of `flow` in its time.
+void read_tcp(const Path& folder, SeriesSet& series, const FlowSpan* flow = nullptr) {
   if (!exists(folder / "tcp.csv")) return;
   using Connection = std::array<int64_t, 4>;
   const auto for_each_row = [&](const auto& visit) {
     TableReader row(folder / "tcp.csv",
                     "time_ns,src,dst,src_port,dst_port,cwnd_bytes,ssthresh_bytes,in_flight_bytes,rtt_ns");
-    while (row.next()) visit(Connection{row.integer(1), row.integer(2), row.integer(3), row.integer(4)}, row);
+    while (row.next()) {
+      if (flow == nullptr || (row.integer(1) == flow->source && row.integer(2) == flow->destination &&
+                              flow->from_ns <= row.integer(0) && row.integer(0) <= flow->to_ns))
+        visit(Connection{row.integer(1), row.integer(2), row.integer(3), row.integer(4)}, row);
+    }
   };
   std::map<Connection, int64_t> rows;
   for_each_row([&](const Connection& connection, const TableReader&) { ++rows[connection]; });
@@ -179,10 +199,7 @@ void read_tcp(const Path& folder, SeriesSet& series) {
 
 void add_series_figures(const Path& folder, const verify::Settings& settings, const json& summary,
                         json& figures) {
-  const auto ns_of = [&](const char* key) {
-    return static_cast<double>(settings.time_ps(key).value_or(0)) / 1000;
-  };
-  const Clock clock{ns_of("host.uptime"), ns_of("host.uptime") + ns_of("stop")};
+  const Clock clock = clock_of(settings);
   SeriesSet series;
   read_tcp(folder, series);
   std::vector<std::string> warnings;
@@ -203,6 +220,21 @@ void add_series_figures(const Path& folder, const verify::Settings& settings, co
   }
   figures["series"] = series.figures();
   figures["series_warnings"] = warnings;
+}
+
+json series_around(const Path& folder, const verify::Settings& settings, const FlowSpan& flow) {
+  SeriesSet series;
+  read_tcp(folder, series, &flow);
+  for (const bool is_own : {true, false}) {
+    series.keep_only([&, ending = fmt::format(" {}", flow.id)](const std::string& line, Point point) {
+      return line.ends_with(ending) == is_own && flow.from_ns <= point.ns && point.ns <= flow.to_ns;
+    });
+    for (const int64_t host : std::set{flow.source, flow.destination}) {
+      for (const char* file : kSeriesFiles)
+        read_log(folder, fmt::format("h{}", host), file, clock_of(settings), series);
+    }
+  }
+  return series.figures();
 }
 
 }  // namespace slowlight

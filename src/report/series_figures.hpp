@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.hpp"
+#include "report/flow_spans.hpp"
 #include "verify/settings.hpp"
 
 namespace slowlight {
@@ -14,5 +15,8 @@ inline constexpr const char* kSeriesFiles[] = {"series.csv", "nic-series.csv"};
 // Adds `series`, with a figure for each name, and `series_warnings` about what could not be drawn.
 void add_series_figures(const Path& folder, const verify::Settings& settings, const nlohmann::json& summary,
                         nlohmann::json& figures);
+
+// The same figures, of only a flow's two hosts while it was under way. Lines that bear its number come first.
+nlohmann::json series_around(const Path& folder, const verify::Settings& settings, const FlowSpan& flow);
 
 }  // namespace slowlight

@@ -66,6 +66,12 @@ std::vector<ListedRun> table_of_sweep(const Path& folder) {
   return runs;
 }
 
+std::vector<std::string> keys_of_sweep(const Path& folder) {
+  const std::string table = read_file(folder / kSweepTable);
+  const Row header = rows_in(table.substr(0, table.find('\n')))[0];
+  return {header.begin() + 1, std::find(header.begin() + 1, header.end(), "status")};
+}
+
 std::vector<std::string> runs_of_sweep(const Path& folder) {
   std::vector<std::string> names;
   for (ListedRun& run : table_of_sweep(folder)) names.push_back(std::move(run.name));

@@ -25,6 +25,9 @@ std::vector<ListedRun> table_of_sweep(const Path& folder);
 // Only their names.
 std::vector<std::string> runs_of_sweep(const Path& folder);
 
+// The settings that it varies.
+std::vector<std::string> keys_of_sweep(const Path& folder);
+
 // What a sweep that is under way last said of itself.
 inline constexpr const char* kSweepProgress = ".progress";
 

@@ -148,7 +148,9 @@ class Sweep {
       }
     }
     if (runs.empty()) return;
-    replace_file_durably(output_ / kReport, render_report(std::move(runs), missing));
+    replace_file_durably(
+        output_ / kReport,
+        render_report(report_data(std::move(runs), missing, {sweep_.keys.begin(), sweep_.keys.end()})));
     fmt::print("The report is {}\n", (output_ / kReport).string());
   } catch (const InputError& error) {
     fmt::print("There is no report: {}\n", error.what());

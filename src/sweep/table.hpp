@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "report/sweep_columns.hpp"
 #include "sweep/combinations.hpp"
 #include "sweep/live_table.hpp"
 
@@ -28,26 +29,11 @@ class Means {
   std::string table() const;
 
  private:
-  using Figures = std::map<std::string, std::vector<double>>;  // by column
-
-  struct Setting {
-    size_t seeds = 0;
-    Figures figures;  // of whole runs
-  };
-
-  struct Row {
-    std::string start;
-    const Setting* setting;
-    size_t seeds = 0;  // that have such flows
-    Figures figures;
-  };
-
   std::vector<std::string> keys_;
-  size_t seed_;                              // its place among them
-  std::map<std::string, Setting> settings_;  // by the values but for the seed
+  size_t seed_;                                  // its place among them
+  std::map<std::string, SeedFigures> settings_;  // by the values but for the seed
   std::set<std::string> program_columns_;
-  std::vector<Row> rows_;
-  std::map<std::string, size_t> places_;  // of the rows, by their starts
+  std::vector<std::pair<std::string, size_t>> rows_;  // each is a setting, and a place among its rows
 };
 
 }  // namespace slowlight

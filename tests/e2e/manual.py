@@ -56,6 +56,8 @@ CHANGES = [
     (r"^bench/fabric_papers\.py .*", r"\g<0> --packets 1000 --others 1 --runs 1"),
     (r"^bench/tcp_papers\.py .*", r"\g<0> --servers 2 --blocks 1 --k 20 --stop-ms 20"),
     (r"^bench/linux_papers\.py .*", r"\g<0> --racks 2 --runs 1 --duration 200us"),
+    (r"papers/evaluation\.yaml", r"\g<0> --set scenario=permutation"),
+    (r"papers/all-reduce\.yaml", r"\g<0> --set scenario=halving-doubling"),
     (r"exchange_bench .*", r"\g<0> --seconds 0.02"),
     # `out` is new to a command that makes it, and holds a run for one that reads it.
     (r".* -o out\b", r"rm -rf out; \g<0>"),
@@ -101,6 +103,23 @@ def cut_down(example):
     if example.name == "fattree-4096.yaml":
         settings["topology"]["fat_tree"] = {"pods": 2, "racks_per_pod": 2, "hosts_per_rack": 8}
         settings["traffic"]["incast"]["senders"] = 8
+    if example.name == "evaluation.yaml":
+        settings["topology"]["fat_tree"] = {"racks_per_pod": 2, "hosts_per_rack": 2}
+        small = {"size": "100kB"}
+        for name, traffic, vary in [
+                ("permutation", {"permutation": small}, None),
+                ("failing-link", {"permutation": small, "start": "395us"}, None),
+                ("incast", {"incast": {"senders": 2, **small}}, [2, 3]),
+                ("web-search", {"sizes": "20kB", "duration": "50us", "measure": None}, [0.3, 0.7]),
+                ("training-step", {"training_step": {"forward": "10us", "data": small}}, None)]:
+            scenario = settings["scenarios"][name]
+            scenario["traffic"].update(traffic)
+            scenario["vary"] = dict.fromkeys(scenario.get("vary", {}), vary)
+    if example.name == "all-reduce.yaml":
+        settings["topology"]["fat_tree"].update(racks_per_pod=2, hosts_per_rack=2)
+        for scenario in settings["scenarios"].values():
+            next(iter(scenario["traffic"].values()))["hosts"] = [0, 2, 1, 3]
+            scenario["vary"] = dict.fromkeys(scenario["vary"], ["256kB", "1MB"])
     example.write_text(yaml.safe_dump(settings, sort_keys=False))
 
 

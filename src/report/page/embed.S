@@ -10,7 +10,8 @@
 
 .section .rodata
 embed slowlight_report_head, head.html
-embed slowlight_report_script, plot.js, flows.js, time.js, report.js
+embed slowlight_report_script, figure.js, flows.js, time.js, trends.js, story.js, report.js, browser.js
+embed slowlight_report_file_script, lowered.js
 embed slowlight_report_plotly, plotly.base64
 
 .section .note.GNU-stack, "", @progbits

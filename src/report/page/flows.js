@@ -57,10 +57,8 @@ function jobPanels(which, suffix, idealOf) {
            }]);
 }
 
-async function addJobs(parent) {
-  const grid = addGrid(parent), names = data.jobs.map(job => plain(job.name));
-  const xaxis =
-      {tickvals: names.map((_, i) => i), ticktext: names, range: [-0.6, names.length - 0.4], showgrid: false};
+function addJobs(parent) {
+  const grid = addGrid(parent), xaxis = namesAxis(data.jobs.map(job => job.name));
   const caption =
       'From a job’s start until its last flow is done. A bar is the mean of the seeds, and its line spans them.';
   for (const [title, which, suffix, idealOf, unit] of [
@@ -68,7 +66,7 @@ async function addJobs(parent) {
            ['Job completion time over its ideal', 'over_ideal', '', () => 1, 'Times the ideal']]) {
     const panels = jobPanels(which, suffix, idealOf);
     const tops = tracesIn(panels).flatMap(({y, error_y}) => y.map((at, i) => at + (error_y?.array[i] ?? 0)));
-    await addFigure(
+    addFigure(
         grid, title, caption, panels,
         {barmode: 'overlay', xaxis, yaxis: linearAxis({title: unit, tickformat: ',~r'}, tops)});
   }
@@ -153,39 +151,39 @@ function slowdownPanels(series, which) {
 }
 
 function addSlowdownTables(parent, series) {
-  const percentiles = ['p50', 'p95', 'p99', 'p99.9'];
+  const figures = ['mean', 'p50', 'p95', 'p99', 'p99.9'];
   addTable(
-      parent, ['Group', 'Size', 'Flows', 'Unfinished', ...percentiles, 'Outlived the load'],
+      parent, ['Group', 'Size', 'Flows', 'Unfinished', ...figures, 'Outlived the load'],
       series.flatMap(
           ({group, table}) => table.map(
               row =>
                   [data.groups[group].label, row.size, count(row.flows), count(row.unfinished),
-                   ...percentiles.map(key => row[key]?.toFixed(2) ?? 'infinite'),
+                   ...figures.map(key => row[key]?.toFixed(2) ?? 'infinite'),
                    row.outlived === undefined ? '' : count(row.outlived)])));
   const seeded = series.filter(one => one.means);
   if (!seeded.length) return;
-  add(parent, 'p', 'The mean of the seeds’ own percentiles, with its 95% interval:');
+  add(parent, 'p', 'The mean of the seeds’ own figures, with its 95% interval:');
   addTable(
-      parent, ['Group', 'Size', 'Seeds', ...percentiles],
+      parent, ['Group', 'Size', 'Seeds', ...figures],
       seeded.flatMap(
           ({group, table, means}) => table.map(
               ({size}) =>
                   [data.groups[group].label, size, count(means[size].seeds),
-                   ...percentiles.map(key => withMargin(means[size][key]))])));
+                   ...figures.map(key => withMargin(means[size][key]))])));
 }
 
-async function addFlowClass(parent, {name, series}) {
+function addFlowClass(parent, {name, series}) {
   if (data.jobs.some(job => job.name === name))
     add(parent, 'p',
         'A job is done only when its last flow is. To rank transports by that, see Jobs: percentiles can give another order.');
   const grid = addGrid(parent);
   const caption = 'Each point holds the flows up to its size. Bars span the seeds. ' +
       'A ring has unfinished flows; an arrow is infinite because of them, and a hollow one is so for some seed.';
-  for (const [title, which] of [['Median', 'median'], ['99th-percentile', 'tail']]) {
+  for (const [title, which] of [['Median', 'median'], ['99th-percentile', 'tail'], ['Mean', 'mean']]) {
     const panels = slowdownPanels(series, which), traces = tracesIn(panels);
     const barEnds = traces.flatMap(
         ({y, error_y}) => y.flatMap((at, i) => error_y ? [at - error_y.arrayminus[i], at + error_y.array[i]] : at ?? []));
-    await addFigure(grid, `${title} slowdown, ${name}`, caption, panels, {
+    addFigure(grid, `${title} slowdown, ${name}`, caption, panels, {
       xaxis: hasOneBin(series) ? {
         range: [-1, extent(traces.flatMap(trace => trace.x))[1] + 1],
         showticklabels: false,
@@ -207,7 +205,7 @@ async function addFlowClass(parent, {name, series}) {
       numbers: {completion_us: x, percent: y}
     };
   }));
-  await addFigure(
+  addFigure(
       grid, `Completion time, ${name}`, 'A curve that ends below 100% has unfinished flows.', panels, {
         xaxis: logAxis('Completion time, µs', tracesIn(panels).flatMap(trace => trace.x), ',~r'),
         yaxis: {title: 'Flows, %', range: [0, 101]},

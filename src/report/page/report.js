@@ -1,73 +1,97 @@
-// Lays out the page, with each run's own part. It follows plot.js, flows.js and time.js in one script.
-const main = document.querySelector('main');
-const runs = data.groups.flatMap(({runs}, group) => runs.map(run => ({...run, group})));
+// Lays out the report, with each run's own part.
+const runsOf = ({groups}) => groups.flatMap(({runs}, group) => runs.map(run => ({...run, group})));
 const OPEN_CLASSES = 6, GROUPS_OVER_TIME = 24;
 
-function addFolded(parent, text, isOpen, fill) {
-  const details = add(parent, 'details', '', {open: isOpen});
-  add(details, 'summary', text);
-  if (isOpen) return fill(details);
-  return details.addEventListener('toggle', () => fill(details), {once: true});
-}
-
-function addRuns() {
+function addRuns(main, {scenarios, missing}) {
+  const runs = (scenarios ?? [data])
+                   .flatMap(
+                       scenario => runsOf(scenario).map(
+                           run => ({
+                             ...run,
+                             label: joined([scenarios && scenario.name, scenario.groups[run.group].label])
+                           })));
   add(main, 'h2', 'Runs');
   const statusOf = ({audit, summary}) => audit.some(row => row.verdict === 'BROKEN') ? 'BROKEN' :
-    summary.status === 'running' ? 'partial' : summary.status;
+      summary.status === 'running'                                                   ? 'partial' :
+                                                                                       summary.status;
   const sound = runs.filter(run => statusOf(run) === 'complete').length;
-  const flowsOf = ({finished, total, endless}) =>
-    [(total || !endless) && `${count(finished)} of ${count(total)}`, endless && `${count(endless)} without an end`].filter(Boolean).join(', and ');
-  const rows = runs.map(({group, folder, summary}, i) => [
-    data.groups[group].label, folder, statusOf(runs[i]), rounded(summary.virtual_ns / 1e6), rounded(summary.wall_s),
-    count(summary.packets.sent), count(summary.packets.dropped),
-    summary.flows ? flowsOf(summary.flows) : '',
-    percent(summary.flows?.offered_load), percent(summary.flows?.carried_load),
+  const flowsOf =
+      ({finished, total, endless}) => [(total || !endless) && `${count(finished)} of ${count(total)}`,
+                                       endless && `${count(endless)} without an end`]
+                                          .filter(Boolean)
+                                          .join(', and ');
+  const rows = runs.map(
+      ({label, folder, summary}, i) =>
+          [label,
+           folder,
+           statusOf(runs[i]),
+           rounded(summary.virtual_ns / 1e6),
+           rounded(summary.wall_s),
+           count(summary.packets.sent),
+           count(summary.packets.dropped),
+           summary.flows ? flowsOf(summary.flows) : '',
+           percent(summary.flows?.offered_load),
+           percent(summary.flows?.carried_load),
   ]);
-  for (const {folder, status} of data.missing) rows.push(['', folder, status || 'not begun', ...Array(7).fill('')]);
-  addFolded(main, `${sound} of ${rows.length} complete and audited`, rows.length <= 8 || sound < rows.length, details => addTable(
-      details, ['Group', 'Folder', 'Status', 'Virtual ms', 'Wall s', 'Packets', 'Dropped', 'Flows finished', 'Load offered', 'Carried'], rows));
-  const keys = Object.keys(data.differences);
-  if (keys.length) {
-    addFolded(main, 'All the settings that differ', false, details => addTable(
-        details, ['Setting', ...data.groups.map(group => group.label)], keys.map(key => [key, ...data.differences[key]])));
-  }
+  for (const {folder, status} of missing)
+    rows.push(['', folder, status || 'not begun', ...Array(7).fill('')]);
+  addFolded(
+      main, `${sound} of ${rows.length} complete and audited`, rows.length <= 8 || sound < rows.length,
+      details => addTable(
+          details,
+          [
+            'Group', 'Folder', 'Status', 'Virtual ms', 'Wall s', 'Packets', 'Dropped', 'Flows finished',
+            'Load offered', 'Carried'
+          ],
+          rows));
   for (const {folder, summary, series_warnings} of runs) {
     if (summary.status === 'running') {
-      const flows = summary.flows?.partial ? `, and the flows that started up to ${rounded(summary.flows.partial_to_ns / 1e6)} ms` : '';
-      add(main, 'p', `Partial: ${folder} has not ended. Its figures show the first ${rounded(summary.virtual_ns / 1e6)} ms${flows}.`);
+      const flows = summary.flows?.partial ?
+          `, and the flows that started up to ${rounded(summary.flows.partial_to_ns / 1e6)} ms` :
+          '';
+      add(main, 'p',
+          `Partial: ${folder} has not ended. Its figures show the first ${
+              rounded(summary.virtual_ns / 1e6)} ms${flows}.`);
     }
     if (summary.status === 'aborted')
-      add(main, 'p', `${folder} is aborted, so it is in no figure of flows’ or jobs’ times. The other figures mark it.`);
-    [...summary.warnings, ...series_warnings].forEach(warning => add(main, 'p', `Warning for ${folder}: ${warning}`));
+      add(main, 'p',
+          `${folder} is aborted, so it is in no figure of flows’ or jobs’ times. The other figures mark it.`);
+    [...summary.warnings, ...series_warnings].forEach(
+        warning => add(main, 'p', `Warning for ${folder}: ${warning}`));
   }
-  for (const {folder, reason} of data.missing) if (reason) add(main, 'p', `${folder} has no results: ${reason}`);
+  for (const {folder, reason} of missing)
+    if (reason) add(main, 'p', `${folder} has no results: ${reason}`);
 }
 
-async function addTimeSection(parent) {
+function addTimeSection(parent) {
   const firsts = data.groups.map((_, group) => runs.find(run => run.group === group)).filter(hasTimeFigures);
   if (!firsts.length) return;
   add(parent, 'h2', 'Over time');
   const shown = firsts.slice(0, GROUPS_OVER_TIME);
   if (runs.length > shown.length) {
-    add(parent, 'p', `One run of each group, with seed ${distinct(shown.map(run => run.seed)).join(' or ')}.` +
-                     someOf(shown.length, firsts.length, 'groups') + ' The others are at the end of the page.');
+    add(parent, 'p',
+        `One run of each group, with seed ${distinct(shown.map(run => run.seed)).join(' or ')}.` +
+            someOf(shown.length, firsts.length, 'groups') + ' The others are at the end of the page.');
   }
-  await addOverTime(parent, shown);
+  addOverTime(parent, shown);
 }
 
 // Goodput is measured for its own sake. A few ports are often watched beside a study of flows.
-async function addComparisons(parent) {
+function addComparisons(parent) {
   const isAboutTime = runs.some(run => run.goodput || run.series.length);
-  if (isAboutTime) await addTimeSection(parent);
+  if (isAboutTime) addTimeSection(parent);
   if (data.jobs.length) {
     add(parent, 'h2', 'Jobs');
-    await addJobs(parent);
+    addJobs(parent);
   }
-  for (const [i, flowClass] of data.classes.entries()) {
+  data.classes.forEach((flowClass, i) => {
     add(parent, 'h2', `Flows: ${flowClass.name}`);
-    await (i < OPEN_CLASSES ? addFlowClass(parent, flowClass) : addFolded(parent, 'Figures', false, details => addFlowClass(details, flowClass)));
-  }
-  if (!isAboutTime) await addTimeSection(parent);
+    if (i < OPEN_CLASSES)
+      addFlowClass(parent, flowClass);
+    else
+      addFolded(parent, 'Figures', false, details => addFlowClass(details, flowClass));
+  });
+  if (!isAboutTime) addTimeSection(parent);
 }
 
 function addPlaces(grid, title, caption, {group}, places) {
@@ -76,50 +100,147 @@ function addPlaces(grid, title, caption, {group}, places) {
     const place = places.map(({name}) => name), y = places.map(({counts}) => counts[label] ?? 0);
     return {type: 'bar', label, x: place.map(plain), y, numbers: {place, packets: y}};
   });
-  return addFigure(grid, title, caption, [{title: data.groups[group].label, traces}],
-                   {barmode: 'stack', xaxis: {type: 'category'}, yaxis: {title: 'Packets'}, hasLegendBeside: true});
+  return addFigure(
+      grid, title, caption, [{title: data.groups[group].label, traces}],
+      {barmode: 'stack', xaxis: {type: 'category'}, yaxis: {title: 'Packets'}, hasLegendBeside: true});
+}
+
+function addTiers(grid, {group, tiers}) {
+  for (const column of TIER_COLUMNS.filter(key => tiers.some(({counts}) => counts[key]))) {
+    const tier = tiers.map(({name}) => name), values = tiers.map(({counts}) => counts[column]);
+    const {name, axisTitle, scale} = describe(column), y = values.map(value => value / scale);
+    addFigure(
+        grid, `${name} in each tier`, 'Over the whole run, at every port and NIC.', [{
+          title: data.groups[group].label,
+          traces: [{type: 'bar', label: column, x: tier, y, numbers: {tier, [column]: values}}]
+        }],
+        {
+          xaxis: {type: 'category'},
+          yaxis: linearAxis({title: axisTitle, exponentformat: 'SI'}, y),
+          showlegend: false
+        });
+  }
 }
 
 function addDilation(grid, {group, epochs, summary}) {
   const trace = (label, rows, key, style) => {
     const x = rows.map(row => row.epoch), y = rows.map(row => row[key]);
-    const text = rows.map(row => `until ${rounded(row.end_ns / 1e6)} ms; slowest partition ${row.slowest_partition}`);
+    const text =
+        rows.map(row => `until ${rounded(row.end_ns / 1e6)} ms; slowest partition ${row.slowest_partition}`);
     return {label, x, y, text, numbers: {epoch: x, dilation: y}, ...style};
   };
-  const traces = distinct(epochs.map(row => row.limited_by)).map(
-      cause => trace(`limited by ${cause}`, epochs.filter(row => row.limited_by === cause), 'dilation',
-                     {type: 'bar', textposition: 'none'}));
-  if (epochs.some(row => row.target)) traces.push(trace('target', epochs, 'target', {mode: 'lines', line: {shape: 'hvh'}}));
+  const traces = distinct(epochs.map(row => row.limited_by))
+                     .map(
+                         cause => trace(
+                             `limited by ${cause}`, epochs.filter(row => row.limited_by === cause),
+                             'dilation', {type: 'bar', textposition: 'none'}));
+  if (epochs.some(row => row.target))
+    traces.push(trace('target', epochs, 'target', {mode: 'lines', line: {shape: 'hvh'}}));
   if (traces.length === 0) return null;
-  const notes = summary.recovered_in_epochs.map(x => ({x, y: 1, yref: 'paper', text: 'recovery', ax: 0, ay: -14}));
-  return addFigure(grid, 'Dilation by epoch', 'Wall time over virtual time.', [{title: data.groups[group].label, traces}], {
-    barmode: 'overlay', notes, xaxis: {title: 'Epoch', dtick: Math.ceil(epochs.length / 10)}, yaxis: {title: 'Dilation'},
-  });
+  const notes =
+      summary.recovered_in_epochs.map(x => ({x, y: 1, yref: 'paper', text: 'recovery', ax: 0, ay: -14}));
+  return addFigure(
+      grid, 'Dilation by epoch', 'Wall time over virtual time.', [{title: data.groups[group].label, traces}],
+      {
+        barmode: 'overlay',
+        notes,
+        xaxis: {title: 'Epoch', dtick: Math.ceil(epochs.length / 10)},
+        yaxis: {title: 'Dilation'},
+      });
 }
 
-async function addRun(section, index) {
+function addRun(section, index) {
   const run = runs[index];
-  if (runs.length > 1) await addOverTime(section, [run]);
+  if (runs.length > 1) addOverTime(section, [run]);
   const grid = addGrid(section);
-  await addPlaces(grid, 'Where packets were dropped', 'The places with the most.', run, run.drops);
-  const span = run.has_mark_totals ? 'over the whole run' : 'but only in the intervals that ports.csv has for each';
-  await addPlaces(grid, 'Where packets were marked or trimmed', `The measured ports with the most, ${span}.`, run, run.marks);
-  await addDilation(grid, run);
+  addPlaces(grid, 'Where packets were dropped', 'The places with the most.', run, run.drops);
+  const span =
+      run.has_mark_totals ? 'over the whole run' : 'but only in the intervals that ports.csv has for each';
+  addPlaces(
+      grid, 'Where packets were marked or trimmed', `The measured ports with the most, ${span}.`, run,
+      run.marks);
+  addTiers(grid, run);
+  addDilation(grid, run);
   if (run.drops.length === 0) add(section, 'p', 'No packet was dropped.');
-  if (run.queues.length === 0) add(section, 'p', 'No port was measured: the experiment\'s "measure" section adds queues and marks.');
+  if (run.queues.length === 0)
+    add(section, 'p', 'No port was measured: the experiment\'s "measure" section adds queues and marks.');
+  if (run.story) addStory(section, run);
   add(section, 'h3', 'Audit');
-  if (run.summary.status === 'running') return void add(section, 'p', 'The run is audited once it has ended.');
+  if (run.summary.status === 'running')
+    return void add(section, 'p', 'The run is audited once it has ended.');
   add(section, 'p', `The run is ${run.summary.status}: ${run.summary.reason}`);
-  addTable(section, ['Promise', 'Verdict', 'Detail'], run.audit.map(row => [row.promise, row.verdict, row.detail]));
+  addTable(
+      section, ['Promise', 'Verdict', 'Detail'],
+      run.audit.map(row => [row.promise, row.verdict, row.detail]));
 }
 
-await loadPlotly();
-addRuns();
-const panelChoices = distinct([panelKey, undefined, ...panelKeys]);
-await addChoice(main, 'panels', 'A panel for each', panelChoices.map(key => key ?? 'nothing: all in one'), (section, index) => {
-  panelKey = panelChoices[index];
-  return addComparisons(section);
-});
-add(main, 'h2', 'One run: the fabric, the clock and the audit');
-await addChoice(main, 'run', 'Run', runs.map(run => run.folder), addRun);
-main.dataset.drawn = 'yes';
+// The load, or where colours would run out any other amount.
+function usualPanelKey(groups, keys) {
+  const isAmount = key => groups[0].parts.some(part => part.key === key && part.amount !== null);
+  return keys.find(key => key.endsWith('.load')) ??
+      (groups.length > COLOURS.length ? keys.find(isAmount) : undefined);
+}
+
+function addScenario(parent, scenario) {
+  data = scenario;
+  runs = runsOf(data);
+  const keys = Object.keys(data.differences);
+  if (keys.length) {
+    addFolded(
+        parent, 'All the settings that differ', false,
+        details => addTable(
+            details, ['Setting', ...data.groups.map(group => group.label)],
+            keys.map(key => [key, ...data.differences[key]])));
+  }
+  addTrends(parent, data.groups);
+  const panelKeys = data.groups[0].parts.length > 1 ? data.groups[0].parts.map(part => part.key) : [];
+  const panelChoices = distinct([usualPanelKey(data.groups, panelKeys), undefined, ...panelKeys]);
+  panelKey = panelChoices[0];
+  addChoice(
+      parent, 'panels', 'A panel for each',
+      panelChoices.map(key => key ?? 'nothing: all in one'), (section, index) => {
+        panelKey = panelChoices[index];
+        addComparisons(section);
+      }, index => index ? null : '');
+  add(parent, 'h2', 'One run: the fabric, the clock and the audit');
+  addChoice(
+      parent, 'run', 'Run', runs.map(run => run.folder), addRun,
+      index => runs.length > 1 ? 'runs/' + fileNameOf(folderNameOf(runs[index])) : 'run');
+}
+
+// The scenarios side by side: each is one value of a setting, together with what only some of them vary.
+function acrossScenarios(scenarios) {
+  const isCommon = ({key}) => scenarios.every(({groups}) => groups[0].parts.some(part => part.key === key));
+  return scenarios.flatMap(
+      ({name, groups}) =>
+          groups
+              .map(({parts, means}) => {
+                const own = parts.filter(part => !isCommon(part));
+                const text =
+                    joined([name, ...own.map(part => part.amount === null ? part.text : part.value)]);
+                return {
+                  parts: [{key: 'scenario', text, amount: null}, ...parts.filter(isCommon)],
+                  means,
+                  order: own[0]?.amount ?? 0
+                };
+              })
+              .sort((a, b) => a.order - b.order));
+}
+
+function addReport(main, report) {
+  const {scenarios} = report;
+  data = scenarios?.[0] ?? report;
+  addRuns(main, report);
+  if (!scenarios) return addScenario(main, report);
+  add(main, 'h2', 'Scenarios');
+  const names = scenarios.map(({name}) => name || 'no scenario');
+  const completionRules = scenarios.flatMap(runsOf).map(run => run.summary.flows?.completion).filter(Boolean);
+  if (distinct(completionRules).length < 2) names.push('all side by side');
+  return addChoice(main, 'scenario', 'Scenario', names, (section, index) => {
+    titleEnding = index < scenarios.length ? ` (${names[index]})` : '';
+    if (index < scenarios.length)
+      addScenario(section, scenarios[index]);
+    else
+      addTrends(section, acrossScenarios(scenarios));
+  }, index => fileNameOf(names[index]));
+}

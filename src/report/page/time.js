@@ -1,9 +1,10 @@
 // The figures over virtual time. Each function takes some runs, which have their `group`: one, or one of
 // each.
 
+const folderNameOf = run => run.folder.split('/').filter(Boolean).at(-1);
+
 // The only group has no name that would fit one of its runs.
-const nameOfRun = ({group, folder}) =>
-    data.groups[group].parts.length ? nameOf(group) : folder.split('/').filter(Boolean).at(-1);
+const nameOfRun = run => data.groups[run.group].parts.length ? nameOf(run.group) : folderNameOf(run);
 
 // A value that stands for a stretch of time is drawn at its middle, and saved with its start.
 function steadyTrace(label, colour, {first_ns, step_ns}, column, y) {
@@ -21,7 +22,9 @@ function steadyTrace(label, colour, {first_ns, step_ns}, column, y) {
 
 function addTimeFigure(grid, title, caption, panels, yaxis, covered = []) {
   const [first, last] =
-      extent(tracesIn(panels).flatMap(trace => trace.x.length ? [trace.x[0], trace.x.at(-1)] : []));
+      extent(tracesIn(panels)
+                 .flatMap(trace => trace.x.at(-1) === null ? trace.x : [trace.x[0], trace.x.at(-1)])
+                 .filter(x => x != null));
   const margin = (last - first) * 0.01 || 0.001;
   return addFigure(grid, title, caption, panels, {
     xaxis: {title: 'Time, ms', range: [first - margin, last + margin]},
@@ -47,18 +50,20 @@ const someOf = (shown, all, what) => all > shown ? ` Of ${count(all)} ${what}, $
 function whichPorts(runs) {
   const most = runs.reduce((a, b) => b.all_ports.count > a.all_ports.count ? b : a);
   const some = someOf(most.queues.length, most.all_ports.count, 'measured ports');
-  return some && `${some} They have the highest peaks of their queues${most.faults.length ? ', or a fault' : ''}.`;
+  return some &&
+      `${some} They have the highest peaks of their queues${most.faults.length ? ', or a fault' : ''}.`;
 }
 
-async function addGoodput(grid, runs) {
-  const answers = runs.some(run => run.goodput.is_unfiltered) ? ' A run under way includes acknowledgements.' : '';
+function addGoodput(grid, runs) {
+  const answers =
+      runs.some(run => run.goodput.is_unfiltered) ? ' A run under way includes acknowledgements.' : '';
   const each = `The mean over each ${stepOf(runs.map(run => run.goodput))}.${answers}`,
         yaxis = {title: 'Goodput, Gb/s'};
   const most = runs.map(run => run.goodput).reduce((a, b) => b.count > a.count ? b : a);
   const flows = panelsByRun(
       runs, run => run.goodput.flows,
       (flow, colour, run) => steadyTrace(flow.name, colour, run.goodput, 'gbps', flow.gbps));
-  await addTimeFigure(
+  addTimeFigure(
       grid, 'Goodput of each flow',
       `${each} A line is a TCP or SCTP connection, or else a pair of hosts.` +
           someOf(most.flows.length, most.count, 'such') +
@@ -68,14 +73,29 @@ async function addGoodput(grid, runs) {
       runs,
       shown => shown.map(
           run => steadyTrace(nameOfRun(run), colourOf(run.group), run.goodput, 'gbps', run.goodput.total)));
-  await addTimeFigure(
-      grid, 'Total goodput', `${each} Of all the measured receivers together.`, totals, yaxis);
+  addTimeFigure(grid, 'Total goodput', `${each} Of all the measured receivers together.`, totals, yaxis);
+  const shared = runs.filter(run => run.goodput.fairness?.some(index => index !== null));
+  if (!shared.length) return;
+  const fairness = panelsOf(
+      shared,
+      shown => shown.map(
+          run => steadyTrace(
+              nameOfRun(run), colourOf(run.group), run.goodput, 'jain_index', run.goodput.fairness)));
+  addTimeFigure(
+      grid, 'Fairness over time',
+      `Of the goodput in each ${
+          stepOf(shared.map(
+              run =>
+                  run.goodput))}, among the measured pairs of hosts that had a flow under way throughout it.`,
+      fairness, {title: 'Jain’s index'}, [1]);
 }
 
-// Each of `lines` has a `label`, a `colour`, a `group`, `faults` and a port's `curves`. Those of one run get its `title`.
-async function addPortFigures(grid, lines, [queues, distribution], title, which = '') {
-  const panels = (key, traceOf) => panelsOf(lines.filter(line => line.curves[key]), shown => shown.map(traceOf))
-                                       .map(panel => ({...panel, title: title ?? panel.title}));
+// Each of `lines` has a `label`, a `colour`, a `group`, `faults` and a port's `curves`. Those of one run get
+// its `title`.
+function addPortFigures(grid, lines, [queues, distribution], title, which = '') {
+  const panels = (key, traceOf) =>
+      panelsOf(lines.filter(line => line.curves[key]), shown => shown.map(traceOf))
+          .map(panel => ({...panel, title: title ?? panel.title}));
   const step = stepOf(lines.map(line => line.curves));
   const peaks = panels(
       'bytes',
@@ -84,17 +104,22 @@ async function addPortFigures(grid, lines, [queues, distribution], title, which 
           curves.bytes.map(bytes => bytes ?? (curves.gaps_are_empty ? 0 : null))));
   const gaps =
       lines.every(line => line.curves.gaps_are_empty) ? '' : ' In a gap the port was not among the busiest.';
-  await addTimeFigure(
-      grid, queues, `The peak of each ${step}.${gaps}${which}`, peaks, {title: 'Queue, bytes', tickformat: '~s'});
+  addTimeFigure(
+      grid, queues, `The peak of each ${step}.${gaps}${which}`, peaks,
+      {title: 'Queue, bytes', tickformat: '~s'});
   const shares =
       panels('distribution', ({label, colour, curves: {distribution: x}}) => {
         const y = x.map((_, i) => i / 10);
         return {label, x, y, mode: 'lines', line: lineOf(colour), numbers: {queue_mean_bytes: x, percent: y}};
       }).map(({title, traces}) => ({title, traces}));
   if (shares.length) {
-    await addFigure(
+    const spans = distinct(
+        lines.map(line => line.curves.measured_ns.map(ns => decimal(ns / 1e6)).join(' to ') + ' ms'));
+    addFigure(
         grid, distribution,
-        'Of the mean in each interval, from the measured ports’ first packet to their last.' + which, shares, {
+        `Of the mean in each interval of the measured time${spans.length === 1 ? ', ' + spans[0] : ''}.${
+            which}`,
+        shares, {
           xaxis: linearAxis(
               {title: 'Queue, bytes', tickformat: '~s'}, tracesIn(shares).flatMap(trace => trace.x)),
           yaxis: {title: 'Time, %', range: [0, 101]}
@@ -114,9 +139,9 @@ function addUtilization(grid, runs) {
       panelsByRun(runs, run => run.queues, (port, colour) => traceOf(port.name, colour, port));
   return addTimeFigure(
       grid, isOverlaid ? `Utilization of ${ports[0]}` : 'Utilization over time',
-      `The share of each ${stepOf(runs.map(run => run.all_ports))} that was spent sending.${whichPorts(runs)}`,
-      panels,
-      {title: 'Utilization', tickformat: '.0%'}, [1]);
+      `The share of each ${stepOf(runs.map(run => run.all_ports))} that was spent sending.${
+          whichPorts(runs)}`,
+      panels, {title: 'Utilization', tickformat: '.0%'}, [1]);
 }
 
 function addPauses(grid, runs) {
@@ -130,7 +155,9 @@ function addPauses(grid, runs) {
       grid, 'Pauses over time',
       `The share of each ${stepOf(runs.map(run => run.pauses))} in which PFC held any priority.` +
           (some && `${some} They were paused longest.`) +
-          (runs.every(run => run.queues[0].gaps_are_empty) ? '' : ' A port counts only while it was among the busiest.'),
+          (runs.every(run => run.queues[0].gaps_are_empty) ?
+               '' :
+               ' A port counts only while it was among the busiest.'),
       panels, {title: 'Paused', tickformat: '.0%'}, [1]);
 }
 
@@ -138,8 +165,9 @@ function addPortsOfRun(grid, {group, faults, queues, all_ports}) {
   const lines = queues.map((curves, colour) => ({label: curves.name, colour, group, faults, curves}));
   if (!queues[0].gaps_are_empty)
     lines.unshift({label: 'the deepest at each moment', colour: 7, group, faults, curves: all_ports});
-  return addPortFigures(grid, lines, ['Queues over time', 'Distribution of the queues'], data.groups[group].label,
-                        whichPorts([{faults, queues, all_ports}]));
+  return addPortFigures(
+      grid, lines, ['Queues over time', 'Distribution of the queues'], data.groups[group].label,
+      whichPorts([{faults, queues, all_ports}]));
 }
 
 // Runs are overlaid at one port, of those that are drawn for all of them, or else at all their ports
@@ -162,10 +190,10 @@ function addPortsOfRuns(parent, runs) {
         addGrid(section), lines,
         names.includes(name) ? [`Queue at ${name}`, `Distribution of the queue at ${name}`] :
                                ['The deepest queue at each moment', 'Distribution of the deepest queue']);
-  });
+  }, () => '');
 }
 
-async function addSeries(grid, runs) {
+function addSeries(grid, runs, heading = 'Over time') {
   for (const name of distinct(runs.flatMap(run => run.series.map(series => series.name)))) {
     const seriesOf = run => run.series.find(series => series.name === name), having = runs.filter(seriesOf);
     const most = having.map(seriesOf).reduce((a, b) => b.count > a.count ? b : a);
@@ -185,8 +213,8 @@ async function addSeries(grid, runs) {
                 run => traceOf({...seriesOf(run).lines[0], name: nameOf(run.group)}, colourOf(run.group)))) :
         panelsByRun(having, run => seriesOf(run).lines, traceOf);
     const isThinned = having.some(run => seriesOf(run).lines.some(line => line.is_thinned));
-    await addTimeFigure(
-        grid, `Over time: ${name}`,
+    addTimeFigure(
+        grid, `${heading}: ${name}`,
         someOf(most.lines.length, most.count, 'lines') +
             (isThinned ?
                  ' Long lines keep the lowest and the highest point of each thousandth of their time.' :
@@ -195,15 +223,104 @@ async function addSeries(grid, runs) {
   }
 }
 
-const hasTimeFigures = run => run.goodput || run.queues.length || run.series.length;
+// One run has a line for each tier. Several have a panel for each.
+function addTiersOverTime(grid, runs) {
+  const tiers = runs.flatMap(run => run.tier_curves), step = stepOf(tiers);
+  const which = runs.every(run => run.queues[0].gaps_are_empty) ?
+      '' :
+      ' A port counts only while it was among the busiest.';
+  for (const [column, title, unit, caption] of [
+           [
+             'paused_ports', 'Pauses', 'Ports paused',
+             `The mean number of measured ports that PFC held in each ${step}. NICs are not among them.`
+           ],
+           ['marks', 'Marks', 'Packets marked', `At the measured ports, in each ${step}.`],
+           ['trims', 'Trims', 'Packets trimmed', `At the measured ports, in each ${step}.`],
+           ['drops', 'Drops', 'Packets dropped', `At the measured ports’ queues, in each ${step}.`],
+           [
+             'queue_max_bytes', 'Queues', 'Deepest queue, bytes',
+             `The peak of the measured ports in each ${step}.`
+           ],
+  ]) {
+    const names = distinct(tiers.map(tier => tier.name))
+                      .filter(name => tiers.some(tier => tier.name === name && tier[column]));
+    // Runs may differ in their steps, so counts become rates.
+    const isCount = unit.startsWith('Packets');
+    const traceOf = (label, colour, tier, run) => steadyTrace(
+        label, colour, tier, isCount ? column + '_per_us' : column,
+        tier[column]?.map(value => isCount ? value * 1e3 / tier.step_ns : value) ??
+            run.all_ports.bytes.map(() => 0));
+    const tierOf = (run, name) => run.tier_curves.find(tier => tier.name === name);
+    const panels = runs.length === 1 ?
+        panelsByRun(
+            runs, run => run.tier_curves, (tier, colour, run) => traceOf(tier.name, colour, tier, run)) :
+        names.flatMap(
+            name => panelsOf(
+                        runs.filter(run => tierOf(run, name)),
+                        shown => shown.map(
+                            run => traceOf(nameOf(run.group), colourOf(run.group), tierOf(run, name), run)))
+                        .map(panel => ({...panel, title: joined([name, panel.title])})));
+    if (names.length)
+      addTimeFigure(
+          grid, `${title} over time, by tier`, caption + which, panels,
+          {title: unit + (isCount ? ' per µs' : ''), exponentformat: 'SI'});
+  }
+}
 
-async function addOverTime(parent, runs) {
+function addTimelines(grid, runs) {
+  const traceOf = (label, line, stretches) => {
+    const time_ns = stretches.flatMap(([, from, to]) => [from, to, null]),
+          host = stretches.flatMap(([at]) => [at, at, null]);
+    return {
+      label,
+      x: time_ns.map(ns => ns === null ? null : ns / 1e6),
+      y: host,
+      mode: 'lines',
+      line,
+      numbers: {time_ns, host}
+    };
+  };
+  for (const name of distinct(runs.flatMap(run => run.timelines.map(job => job.name)))) {
+    const jobOf = run => run.timelines.find(job => job.name === name), jobs = runs.map(jobOf).filter(Boolean);
+    const panels =
+        runs.filter(jobOf).map(run => ({
+                                 title: data.groups[run.group].label,
+                                 faults: run.faults,
+                                 traces: [
+                                   traceOf('sending', {color: COLOURS[5], width: 4}, jobOf(run).sending),
+                                   traceOf('critical path', {color: COLOURS[1], width: 6}, jobOf(run).path)
+                                 ],
+                               }));
+    const longest = jobs.reduce((a, b) => b.path_flows > a.path_flows ? b : a);
+    addTimeFigure(
+        grid, `Timeline of ${name}`,
+        'When each host had a flow of the job under way. In the gaps it computed or waited; those under a 300th of the job are closed.' +
+            someOf(distinct(jobs[0].sending.map(([host]) => host)).length, jobs[0].senders, 'senders') +
+            someOf(longest.path.length, longest.path_flows, 'flows on the critical path'),
+        panels, {title: 'Sending host', ...wholeNumbers(tracesIn(panels).flatMap(trace => trace.y))});
+  }
+}
+
+// Ticks at no fraction, and room below the first for a thick line.
+function wholeNumbers(values) {
+  const [least, most] = extent(values.filter(value => value !== null)), room = 0.5 + (most - least) / 25;
+  return {
+    range: [least - room, most + room],
+    dtick: 2 ** Math.max(0, Math.ceil(Math.log2((most - least) / 8)))
+  };
+}
+
+const hasTimeFigures = run => run.goodput || run.queues.length || run.series.length || run.timelines.length;
+
+function addOverTime(parent, runs) {
   const grid = addGrid(parent), withGoodput = runs.filter(run => run.goodput),
         withPorts = runs.filter(run => run.queues.length);
-  if (withGoodput.length) await addGoodput(grid, withGoodput);
-  await addUtilization(grid, withPorts.filter(run => run.queues[0].utilization));
-  await addPauses(grid, withPorts.filter(run => run.pauses));
-  await addSeries(grid, runs);
-  if (withPorts.length)
-    await (runs.length === 1 ? addPortsOfRun(grid, runs[0]) : addPortsOfRuns(parent, withPorts));
+  if (withGoodput.length) addGoodput(grid, withGoodput);
+  addUtilization(grid, withPorts.filter(run => run.queues[0].utilization));
+  addPauses(grid, withPorts.filter(run => run.pauses));
+  addTimelines(grid, runs);
+  addTiersOverTime(grid, runs.filter(run => run.tier_curves.length));
+  addSeries(grid, runs);
+  if (withPorts.length && runs.length === 1) addPortsOfRun(grid, runs[0]);
+  if (withPorts.length && runs.length > 1) addPortsOfRuns(parent, withPorts);
 }

@@ -21,7 +21,7 @@ def holders(folder, group=NOBODY):
     return {path.split("/")[1] for path in found.stdout.splitlines()}
 
 
-EVERYWHERE = {"exp", "out", "again", "sweep", "replay", "report.html"}
+EVERYWHERE = {"exp", "out", "again", "sweep", "replay", "report.html", "figures"}
 
 
 @pytest.mark.parametrize("closed, mode, for_others, for_group", [
@@ -34,7 +34,8 @@ def test_runs_sweeps_replays_and_reports(shared, closed, mode, for_others, for_g
     run(shared / "out/experiment.yaml", shared / "again", "--set", f"programs.0.env.WORD={SECRET}2")
     slowlight("sweep", file, "-o", shared / "sweep", *ONE, "--vary", "seed=1,2")
     slowlight("replay", shared / "out", "--host", 0, "-o", shared / "replay", "--threads", 1)
-    slowlight("report", shared / "out", shared / "again", "-o", shared / "report.html")
+    slowlight("report", shared / "out", shared / "again", "-o", shared / "report.html",
+              "--figures", shared / "figures")
     assert (holders(shared), holders(shared, group=0)) == (for_others, for_group)
 
 

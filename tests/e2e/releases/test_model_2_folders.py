@@ -25,7 +25,7 @@ def figures(output):
 def test_they_verify_and_report(lab, old, name):
     before = contents(old(name).path)
     slowlight("verify", old(name).path)
-    slowlight("report", old(name).path, "-o", lab.path / "report.html")
+    slowlight("report", old(name).path, "-o", lab.path / "report.html", "--figures", lab.path / "figures")
     assert contents(old(name).path) == before
 
 

@@ -109,7 +109,7 @@ def test_text_of_users_stays_text(page):
 def test_a_figure_is_saved_as_svg(page, downloads):
     page.find_element(By.TAG_NAME, "button").click()
     saved = wait_until(lambda: list(downloads.glob("*.svg")))[0]
-    assert "Median slowdown, background" in "".join(ElementTree.parse(saved).getroot().itertext())
+    assert "Mean slowdown against variant, background" in ElementTree.parse(saved).getroot().itertext()
 
 
 def test_each_run_has_its_own_audit(page, runs):
@@ -122,8 +122,8 @@ def test_each_run_has_its_own_audit(page, runs):
 def test_a_narrow_figure_still_has_a_scale(lab):
     run = lab.run(flow_experiment(traffic={"incast": {"senders": 3, "size": "64kB"}}))
     with report_in_browser([run], lab.path) as page:
-        median, tail, times = page.find_elements(By.CSS_SELECTOR, ".js-plotly-plot")[:3]
-        for plot, ticks in (median, ".ytick"), (tail, ".ytick"), (times, ".xtick"):
+        median, tail, mean, times = page.find_elements(By.CSS_SELECTOR, ".js-plotly-plot")[:4]
+        for plot, ticks in (median, ".ytick"), (tail, ".ytick"), (mean, ".ytick"), (times, ".xtick"):
             assert len(plot.find_elements(By.CSS_SELECTOR, ticks)) >= 2
 
 

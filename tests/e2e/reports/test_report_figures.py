@@ -16,7 +16,8 @@ TRANSPORT = program("all", "transport", "{index}", "{flows}")
 
 def figure(page, title):
     return page.execute_script("return [...document.querySelectorAll('.js-plotly-plot')]"
-                               ".find(plot => plot.layout.title.text === arguments[0])", title)
+                               ".find(plot => plot.layout.title.text.replaceAll('<br>', '')"
+                               " === arguments[0])", title)
 
 
 def part_of(page, title, path):
@@ -140,13 +141,15 @@ def test_goodput_goes_by_pair_of_hosts_and_not_by_port(lab, by, ports):
     assert carried == pytest.approx({"h1 to h0": 100_000, "h2 to h0": 100_000}, rel=1e-4)
 
 
-def test_the_distribution_of_a_queue_counts_the_time_that_it_was_empty(lab):
+def test_the_distribution_of_a_queue_covers_the_measured_time_also_where_it_was_empty(lab):
     (lab.inputs / "f.csv").write_text("src,dst,bytes,start_ns\n" + "".join(
         f"{host},0,200000,{start}\n" for host in (1, 2, 3) for start in (0, 900_000)))
-    output = lab.run(experiment(TRANSPORT, traffic={"file": "f.csv"},
+    output = lab.run(experiment(TRANSPORT,
+                                traffic={"file": "f.csv", "measure": {"from": "30us", "to": "920us"}},
                                 measure={"ports": "tor0>h0", "interval": "1us"}))
     table = pandas.read_csv(output.path / "ports.csv").set_index("start_ns")
-    intervals = range(table.index[0], table.index[-1] + 1, 1000)
+    intervals = range(30_000, 920_000, 1000)
+    assert table.index[0] < intervals[0] and intervals[-1] < table.index[-1]
     means = sorted(table.queue_mean_bytes.reindex(intervals, fill_value=0))
     drawn = data_of_report(lab, output.path)["groups"][0]["runs"][0]["queues"][0]["distribution"]
     for at in 500, 990, 1000:
