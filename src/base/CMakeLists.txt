@@ -1,4 +1,4 @@
-slowlight_module(base lib::zstd lib::xxhash Threads::Threads)
+slowlight_module(base lib::lz4 lib::zstd lib::xxhash Threads::Threads)
 target_include_directories(base PUBLIC ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(base PUBLIC SLOWLIGHT_VERSION="${PROJECT_VERSION}")
 

@@ -1,11 +1,13 @@
 #include "base/pages.hpp"
 
+#include <lz4.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cstring>
 
+#include "base/check.hpp"
 #include "base/codec.hpp"
-#include "base/compress.hpp"
 
 namespace slowlight {
 namespace {
@@ -19,12 +21,54 @@ void sort_unique(std::vector<uint32_t>& numbers) {
   numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
 }
 
+// An LZ4 block follows it.
+struct BundleHead {
+  uint64_t checksum;  // of that, seeded with the size
+  uint64_t plain_bytes;
+};
+
+Bytes pack_bundle(ByteView plain) {
+  constexpr int kRoom = LZ4_COMPRESSBOUND(kBundleBytes), kHaste = 4;
+  const auto block = std::make_unique_for_overwrite<char[]>(kRoom);
+  const size_t size =
+      LZ4_compress_fast(plain.data(), block.get(), static_cast<int>(plain.size()), kRoom, kHaste);
+  CHECK(size > 0);
+  const BundleHead head{XXH3_64bits_withSeed(block.get(), size, plain.size()), plain.size()};
+  return Bytes(reinterpret_cast<const char*>(&head), sizeof head).append(block.get(), size);
+}
+
+Bytes unpack_bundle(ByteView bundle) {
+  BundleHead head{};
+  bundle.remove_prefix(bundle.copy(reinterpret_cast<char*>(&head), sizeof head));
+  Bytes plain(std::min(head.plain_bytes, kBundleBytes), '\0');
+  const int size = static_cast<int>(plain.size());
+  if (XXH3_64bits_withSeed(bundle.data(), bundle.size(), head.plain_bytes) != head.checksum ||
+      LZ4_decompress_safe(bundle.data(), plain.data(), static_cast<int>(bundle.size()), size) != size)
+    throw DecodeError("a checkpoint's pages are damaged");
+  return plain;
+}
+
 }  // namespace
 
 uint64_t size_of(std::span<const PageRef> pages) {
   uint64_t bytes = 0;
   for (const PageRef& page : pages) bytes += page.bytes;
   return bytes;
+}
+
+PageStore::Known& PageStore::Shard::slot_of(Hash hash) {
+  for (size_t place = hash.first;; ++place) {
+    if (Known& slot = slots[place & (slots.size() - 1)]; slot.bytes == 0 || slot.hash == hash) return slot;
+  }
+}
+
+void PageStore::Shard::rebuild(size_t size, const auto& keeps) {
+  count = 0;
+  for (Known& known : std::exchange(slots, std::vector<Known>(size))) {
+    if (known.bytes == 0 || !keeps(known)) continue;
+    slot_of(known.hash) = known;
+    ++count;
+  }
 }
 
 void PageStore::Writer::put(ByteView bytes, Pages& pages) {
@@ -39,12 +83,15 @@ PageRef PageStore::Writer::put_page(ByteView page) {
   const XXH128_hash_t hash = XXH3_128bits(page.data(), page.size());
   Shard& shard = store_.shards_[hash.high64 % store_.shards_.size()];
   std::unique_lock lock(shard.mutex);
-  const auto [known, is_new] = shard.pages.try_emplace({hash.low64, hash.high64});
-  known->second.is_used = true;
-  if (!is_new) return known->second.page;
+  if (4 * shard.count >= 3 * shard.slots.size())
+    shard.rebuild(std::max<size_t>(2 * shard.slots.size(), 4), [](Known&) { return true; });
+  Known& known = shard.slot_of({hash.low64, hash.high64});
+  known.is_used = true;
+  if (known.bytes != 0) return {{store_.partition_, known.bundle}, known.offset, known.bytes};
   if (!open_) open_ = {store_.partition_, store_.bundles_++};
   const PageRef added{*open_, static_cast<uint32_t>(plain_.size()), static_cast<uint32_t>(page.size())};
-  known->second.page = added;
+  known = {{hash.low64, hash.high64}, open_->number, added.offset, added.bytes, true};
+  ++shard.count;
   lock.unlock();
   plain_.reserve(kBundleBytes);
   plain_ += page;
@@ -52,7 +99,7 @@ PageRef PageStore::Writer::put_page(ByteView page) {
 }
 
 void PageStore::Writer::flush() {
-  if (open_) store_.keep_(*std::exchange(open_, {}), plain_.size(), compress(plain_, Effort::kHasty));
+  if (open_) store_.keep_(*std::exchange(open_, {}), plain_.size(), pack_bundle(plain_));
   plain_.clear();
   if (used_.empty()) return;
   sort_unique(used_);
@@ -64,19 +111,17 @@ PageStore::Usage PageStore::end_checkpoint() {
   Usage usage{std::exchange(used_, {})};
   for (auto& [element, bundles] : usage.bundles) sort_unique(bundles);
   for (Shard& shard : shards_) {
-    std::erase_if(shard.pages, [](const auto& entry) { return !entry.second.is_used; });
-    for (auto& [hash, known] : shard.pages) {
-      known.is_used = false;
-      usage.live_bytes[known.page.bundle.number] += known.page.bytes;
-    }
+    shard.rebuild(shard.slots.size(), [&](Known& known) {
+      if (known.is_used) usage.live_bytes[known.bundle] += known.bytes;
+      return std::exchange(known.is_used, false);
+    });
   }
   return usage;
 }
 
 void PageStore::forget(const std::function<bool(uint32_t)>& is_unwanted) {
   for (Shard& shard : shards_)
-    std::erase_if(shard.pages,
-                  [&](const auto& entry) { return is_unwanted(entry.second.page.bundle.number); });
+    shard.rebuild(shard.slots.size(), [&](const Known& known) { return !is_unwanted(known.bundle); });
 }
 
 void PageReader::read(std::span<const PageRef> pages, Bytes& bytes) {
@@ -96,7 +141,7 @@ std::shared_ptr<const Bytes> PageReader::plain(BundleId id) {
     return held->second->second;
   }
   lock.unlock();
-  auto bytes = std::make_shared<const Bytes>(decompress(load_(id), kBundleBytes));
+  auto bytes = std::make_shared<const Bytes>(unpack_bundle(load_(id)));
   lock.lock();
   if (places_.contains(id)) return bytes;  // another thread was quicker
   places_[id] = recent_.emplace(recent_.begin(), id, bytes);

@@ -86,16 +86,21 @@ class PageStore {
 
  private:
   using Hash = std::pair<uint64_t, uint64_t>;
-  struct Spread {
-    size_t operator()(const Hash& hash) const noexcept { return hash.first; }
-  };
   struct Known {
-    PageRef page;
+    Hash hash;
+    uint32_t bundle = 0;
+    uint32_t offset = 0;
+    uint32_t bytes = 0;  // none in a free slot
     bool is_used = false;
   };
+  // A flat table, since a node for each page cost as much as hashing it.
   struct alignas(64) Shard {
     std::mutex mutex;
-    std::unordered_map<Hash, Known, Spread> pages;
+    std::vector<Known> slots;  // a power of two, of which a quarter or more are free
+    size_t count = 0;
+
+    Known& slot_of(Hash hash);  // or a free one
+    void rebuild(size_t size, const auto& keeps);
   };
 
   PartitionId partition_;
