@@ -23,12 +23,12 @@ class PoissonPattern : public Pattern {
 
   void advance() {
     elapsed_ns_ -= gap_ns_ * portable_log(1 - draw_fraction(random_));
-    const bool over = gap_ns_ == 0 || elapsed_ns_ >= duration_ns();
+    const bool over = gap_ns_ == 0 || elapsed_ns_ >= duration_ns_;
     next_start_ =
         over ? kNever : traffic_.start + std::chrono::nanoseconds(static_cast<int64_t>(elapsed_ns_));
   }
 
-  double expected_arrivals() const { return gap_ns_ == 0 ? 1 : duration_ns() / gap_ns_; }
+  double expected_arrivals() const { return gap_ns_ == 0 ? 1 : duration_ns_ / gap_ns_; }
   HostId any_host() { return HostId(random_.below(traffic_.hosts)); }
   HostId host_other_than(HostId host) { return skipping(host, random_.below(traffic_.hosts - 1)); }
 
@@ -39,14 +39,48 @@ class PoissonPattern : public Pattern {
   Random random_;
 
  private:
-  double duration_ns() const {
-    return static_cast<double>(
-        to_ns(std::min(traffic_.duration + traffic_.cool_down, traffic_.stop - traffic_.start + 1ns)));
-  }
-
+  const double duration_ns_ = static_cast<double>(
+      to_ns(std::min(traffic_.duration + traffic_.cool_down, traffic_.stop - traffic_.start + 1ns)));
   double gap_ns_ = 0;  // the mean
   double elapsed_ns_ = 0;
 };
+
+// Kind::draw(offer) makes one arrival. It offers each flow as its two hosts and a function that makes it, and
+// is told its id. The function is called only if somebody wants that flow.
+template <class Kind>
+class DrawnPattern : public PoissonPattern {
+ public:
+  void emit(const FlowSink& sink) final {
+    static_cast<Kind*>(this)->draw([&](HostId, HostId, const auto& make) { return sink(make()); });
+    advance();
+  }
+
+  uint64_t emit_only(const HostShare& share, FlowId first_id, VirtualTime until) final {
+    FlowId id = first_id;
+    const auto offer = [&](HostId source, HostId destination, const auto& make) {
+      if (share.has[source] || share.has[destination]) {
+        Flow flow = make();
+        flow.id = id;
+        share.show(flow);
+      }
+      return id++;
+    };
+    for (; next_start_ < until; advance()) static_cast<Kind*>(this)->draw(offer);
+    return id - first_id;
+  }
+
+ protected:
+  using PoissonPattern::PoissonPattern;
+
+  // Sets aside the one number that a size is drawn from.
+  Random for_size() {
+    const Random aside = random_;
+    random_.skip(1);
+    return aside;
+  }
+};
+
+uint64_t size_from(const SizeDistribution& sizes, Random random) { return sizes.draw(random); }
 
 class HotHosts {
  public:
@@ -77,21 +111,22 @@ class HotHosts {
   std::vector<double> cumulative_;
 };
 
-class Background : public PoissonPattern {
+class Background : public DrawnPattern<Background> {
  public:
   Background(const TrafficSettings& traffic, const BackgroundSettings& settings)
-      : PoissonPattern(traffic, FlowClass::kBackground, settings.load, settings.sizes.mean()),
+      : DrawnPattern(traffic, FlowClass::kBackground, settings.load, settings.sizes.mean()),
         sizes_(settings.sizes) {
     if (settings.zipf) hot_.emplace(*settings.zipf, traffic.hosts, random_.next());
   }
 
-  void emit(const FlowSink& sink) override {
+  void draw(const auto& offer) {
     const HostId destination = hot_ ? hot_->draw(next_start_ - traffic_.start, random_) : any_host();
     const HostId source = host_other_than(destination);
     const uint32_t index = traffic_.nics.draw_index(random_);
-    sink(make_flow(nic_of(source, index), nic_of(destination, index), sizes_.draw(random_),
-                   FlowClass::kBackground));
-    advance();
+    offer(source, destination, [&, size = for_size()] {
+      return make_flow(nic_of(source, index), nic_of(destination, index), size_from(sizes_, size),
+                       FlowClass::kBackground);
+    });
   }
 
   double expected_flows() const override { return expected_arrivals(); }
@@ -101,27 +136,29 @@ class Background : public PoissonPattern {
   std::optional<HotHosts> hot_;
 };
 
-class Incast : public PoissonPattern {
+class Incast : public DrawnPattern<Incast> {
  public:
   Incast(const TrafficSettings& traffic, const IncastSettings& settings)
-      : PoissonPattern(traffic, FlowClass::kIncast, settings.load,
-                       static_cast<double>(settings.bytes) * settings.senders),
+      : DrawnPattern(traffic, FlowClass::kIncast, settings.load,
+                     static_cast<double>(settings.bytes) * settings.senders),
         settings_(settings),
         others_(traffic.hosts - 1) {
     std::iota(others_.begin(), others_.end(), 0);
   }
 
-  void emit(const FlowSink& sink) override {
+  void draw(const auto& offer) {
     const HostId receiver = settings_.receiver.value_or(any_host());
     shuffle_front(others_, settings_.senders, random_);
     const uint32_t index = traffic_.nics.draw_index(random_);
     for (uint32_t i = 0; i < settings_.senders; ++i) {
       const HostId sender = skipping(receiver, others_[i]);
-      const auto [from, to] = settings_.load == 0 ? traffic_.nics.best_between(sender, receiver)
-                                                  : std::pair(nic_of(sender, index), nic_of(receiver, index));
-      sink(make_flow(from, to, settings_.bytes, FlowClass::kIncast));
+      offer(sender, receiver, [&] {
+        const auto [from, to] = settings_.load == 0
+                                    ? traffic_.nics.best_between(sender, receiver)
+                                    : std::pair(nic_of(sender, index), nic_of(receiver, index));
+        return make_flow(from, to, settings_.bytes, FlowClass::kIncast);
+      });
     }
-    advance();
   }
 
   double expected_flows() const override { return expected_arrivals() * settings_.senders; }
@@ -131,21 +168,23 @@ class Incast : public PoissonPattern {
   std::vector<HostId> others_;  // positions among the hosts other than the receiver
 };
 
-class RequestReply : public PoissonPattern {
+class RequestReply : public DrawnPattern<RequestReply> {
  public:
   RequestReply(const TrafficSettings& traffic, const RequestReplySettings& settings)
-      : PoissonPattern(traffic, FlowClass::kRequest, settings.load,
-                       settings.request.mean() + settings.reply.mean()),
+      : DrawnPattern(traffic, FlowClass::kRequest, settings.load,
+                     settings.request.mean() + settings.reply.mean()),
         settings_(settings) {}
 
-  void emit(const FlowSink& sink) override {
+  void draw(const auto& offer) {
     const uint32_t index = traffic_.nics.draw_index(random_);
     const NicId client = nic_of(any_host(), index);
     const NicId server = nic_of(host_other_than(host_of(client)), index);
-    const FlowId request =
-        sink(make_flow(client, server, settings_.request.draw(random_), FlowClass::kRequest));
-    sink(make_flow(server, client, settings_.reply.draw(random_), FlowClass::kReply, request));
-    advance();
+    const FlowId request = offer(host_of(client), host_of(server), [&, size = for_size()] {
+      return make_flow(client, server, size_from(settings_.request, size), FlowClass::kRequest);
+    });
+    offer(host_of(server), host_of(client), [&, size = for_size()] {
+      return make_flow(server, client, size_from(settings_.reply, size), FlowClass::kReply, request);
+    });
   }
 
   double expected_flows() const override { return expected_arrivals() * 2; }

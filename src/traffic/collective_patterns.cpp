@@ -40,7 +40,7 @@ class Collective : public Pattern {
   }
 
   // A flow is made for each of its ends, so this pays for up to half of the ranks.
-  uint64_t emit_only(const HostShare& share, FlowId first_id) override {
+  uint64_t emit_only(const HostShare& share, FlowId first_id, VirtualTime /*until*/) override {
     const auto is_wanted = [&](HostId host) { return share.has[host]; };
     if (position_ != 0 || 2 * static_cast<size_t>(std::ranges::count_if(settings_.hosts, is_wanted)) > count_)
       return 0;

@@ -61,16 +61,13 @@ FlowStream::FlowStream(const TrafficSettings& settings)
     turns_.emplace(patterns_[place]->next_start(), place);
 }
 
-// Null if all are over.
-Pattern* FlowStream::earliest() const {
+bool FlowStream::take_turn(const auto& emit) {
   const auto [start, place] = turns_.top();
-  return start < stop_ ? patterns_[place].get() : nullptr;
-}
-
-void FlowStream::end_turn() {
-  const size_t place = turns_.top().second;
+  if (start >= stop_) return false;
   turns_.pop();
+  emit(*patterns_[place], turns_.empty() ? stop_ : std::min(stop_, turns_.top().first));
   turns_.emplace(patterns_[place]->next_start(), place);
+  return true;
 }
 
 void FlowStream::emit(Pattern& pattern, const auto& visit) {
@@ -79,29 +76,18 @@ void FlowStream::emit(Pattern& pattern, const auto& visit) {
     visit(flow);
     return flow.id;
   });
-  end_turn();
 }
 
 bool FlowStream::advance(const std::function<void(const Flow&)>& visit) {
-  Pattern* const pattern = earliest();
-  if (pattern != nullptr) emit(*pattern, visit);
-  return pattern != nullptr;
+  return take_turn([&](Pattern& pattern, VirtualTime) { emit(pattern, visit); });
 }
 
 bool FlowStream::advance(const HostShare& share) {
-  Pattern* const pattern = earliest();
-  if (pattern == nullptr) return false;
-  const uint64_t ids = pattern->emit_only(share, next_id_);
-  next_id_ += ids;
-  if (ids != 0) {
-    end_turn();
-    return true;
-  }
-  emit(*pattern, [&](const Flow& flow) {
-    if (share.has[host_of(flow.src)]) share.visit(host_of(flow.src), flow);
-    if (share.has[host_of(flow.dst)] && !flow.is_inside()) share.visit(host_of(flow.dst), flow);
+  return take_turn([&](Pattern& pattern, VirtualTime until) {
+    const uint64_t ids = pattern.emit_only(share, next_id_, until);
+    next_id_ += ids;
+    if (ids == 0) emit(pattern, [&](const Flow& flow) { share.show(flow); });
   });
-  return true;
 }
 
 void for_each_flow_of(const TrafficSettings& settings, std::span<const HostId> hosts,

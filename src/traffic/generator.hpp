@@ -26,8 +26,8 @@ class FlowStream {
  private:
   using Turn = std::pair<VirtualTime, size_t>;  // a pattern's next start, and its place
 
-  Pattern* earliest() const;
-  void end_turn();
+  // Calls `emit` with the earliest pattern, and the start of the next. False if all are over.
+  bool take_turn(const auto& emit);
   void emit(Pattern& pattern, const auto& visit);
 
   Patterns patterns_;

@@ -17,6 +17,11 @@ using FlowSink = std::function<FlowId(Flow)>;
 struct HostShare {
   std::vector<bool> has;  // by HostId
   std::function<void(HostId, const Flow&)> visit;
+
+  void show(const Flow& flow) const {
+    if (has[host_of(flow.src)]) visit(host_of(flow.src), flow);
+    if (has[host_of(flow.dst)] && !flow.is_inside()) visit(host_of(flow.dst), flow);
+  }
 };
 
 class Pattern {
@@ -29,9 +34,12 @@ class Pattern {
   // Emits one or more flows that start at next_start(), and moves on.
   virtual void emit(const FlowSink& sink) = 0;
 
-  // If that is quicker: shows `share` its part of all the flows, without making the others, and ends. Returns
-  // how many ids they all take from `first_id` on, or zero if it has done nothing.
-  virtual uint64_t emit_only(const HostShare& /*share*/, FlowId /*first_id*/) { return 0; }
+  // If that is quicker: shows `share` its part of the next flows, without making the others. No other pattern
+  // has a flow before `until`. Returns how many ids they all take from `first_id` on, or zero if it has done
+  // nothing.
+  virtual uint64_t emit_only(const HostShare& /*share*/, FlowId /*first_id*/, VirtualTime /*until*/) {
+    return 0;
+  }
 
   virtual double expected_flows() const = 0;
 

@@ -66,6 +66,14 @@ std::map<FlowId, Waits> drawn_waits(uint32_t flows, Random& random) {
 TrafficSettings drawn_traffic(Random& random) {
   using enum CollectiveShape;
   TrafficSettings traffic{.seed = random.next(), .hosts = 18, .incast = IncastSettings{5, 100}};
+  if (random.below(2) == 0) {  // several arrivals in each nanosecond, so that patterns tie
+    const SizeDistribution sizes{{{1, 0}, {100, 1}}};
+    traffic.host_rate = {100'000'000'000};
+    traffic.duration = 40ns;
+    traffic.background = {sizes, 0.5};
+    traffic.incast->load = 0.3;
+    traffic.request_reply = {sizes, sizes, 0.2};
+  }
   for (const CollectiveShape shape : {kPermutation, kAllToAll, kRingAllReduce, kAllGather, kReduceScatter,
                                       kTreeAllReduce, kHalvingDoubling, kPhased}) {
     const FlowClass kind = traffic.classes.named(fmt::format("job{}", traffic.collectives.size()));
