@@ -9,7 +9,9 @@ namespace {
 // A fast network gets more trials, since one interruption outweighs a whole trial there.
 size_t trials_after(WallDuration spent) { return spent < 8ms ? 41 : spent < 200ms ? 5 : 3; }
 
-constexpr int kRoundsPerTrial = 3;
+// Among many partitions one round is long enough to be timed.
+uint32_t rounds_per_trial(const transport::Mesh& mesh) { return mesh.partitions() > kFullMeshUpTo ? 1 : 3; }
+
 constexpr size_t kLightBytes = 256;        // to each neighbour in a round
 constexpr size_t kHeavyBytes = 256 << 10;  // to all of them together
 
@@ -54,7 +56,7 @@ Exchange::Timing Exchange::time_rounds(std::span<const PartitionId> neighbours, 
   const auto begin = transport::WallClock::now();
   for (Share total; trial_us.size() < trials_after(total.compute_us * 1us);) {
     const auto start = transport::WallClock::now();
-    for (int i = 0; i < kRoundsPerTrial; ++i) {
+    for (uint32_t i = 0; i < rounds_per_trial(mesh_); ++i) {
       for (const PartitionId peer : neighbours) send_filler(peer, bytes_each);
       total = round({.compute_us = static_cast<uint32_t>((transport::WallClock::now() - begin) / 1us)});
     }
@@ -83,7 +85,7 @@ void Exchange::tune(std::span<const Shape> candidates, std::span<const Partition
     const Timing timing = time_rounds(neighbours, kLightBytes);
     if (shape.kind == Shape::Kind::kRing) ring_hop_us = static_cast<double>(timing.median_us) / hops;
     if (!handicap_per_hop)
-      handicap_per_hop = timing.least_us > kRoundsPerTrial * kSlowRoundUs ? kHandicapPerHop : 0;
+      handicap_per_hop = timing.least_us > rounds_per_trial(mesh_) * kSlowRoundUs ? kHandicapPerHop : 0;
     if (timing.median_us * handicap() >= best_score) continue;
     best = shape;
     light = timing;
@@ -93,7 +95,7 @@ void Exchange::tune(std::span<const Shape> candidates, std::span<const Partition
   shape_name_ = best.name();
   // An interruption can make a fast link look slow, but not the other way round.
   const Timing heavy = time_rounds(neighbours, kHeavyBytes / std::max<size_t>(neighbours.size(), 1));
-  parks_bodies_ = heavy.least_us > light.least_us + kRoundsPerTrial * kHeavyBytes / kFastBytesPerUs;
+  parks_bodies_ = heavy.least_us > light.least_us + rounds_per_trial(mesh_) * kHeavyBytes / kFastBytesPerUs;
   mesh_.carrier().keeps_polling(false);
   round();
 }
