@@ -104,7 +104,7 @@ void Engine::restore(ElementId id, ByteView bytes, PageReader& pages) {
   SavedBodies::Reader bodies(chunk.bodies, pages);
   for (Packet& packet : chunk.parcel.packets) {
     if (Bodies::is_pooled(packet)) {
-      packet.body = foreign.adopt(0, packet, {bodies.next(packet.bytes).data()});
+      packet.body = foreign.adopt_restored(packet, bodies.next(packet.bytes));
       packet.flags |= Packet::kForeignBody;
     } else if (packet.has(Packet::kForeignBody)) {
       packet.body = foreign.rebind(0, packet);

@@ -22,6 +22,11 @@ class ForeignBodies {
   // Takes a copy of a body, whose destination may be in any partition, this one too. Returns its handle.
   virtual uint32_t adopt(unsigned thread, const Packet& packet, supervisor::Body body) = 0;
 
+  // The same on thread 0, for a body from a checkpoint.
+  virtual uint32_t adopt_restored(const Packet& packet, ByteView body) {
+    return adopt(0, packet, {body.data()});
+  }
+
   // Ends a run of this thread's calls of adopt(). Only then do their packets go on.
   virtual void end_adoptions(unsigned /*thread*/) {}
 

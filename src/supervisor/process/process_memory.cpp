@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/uio.h>
 
 #include <cinttypes>
 #include <fstream>
@@ -48,7 +49,8 @@ Fd open_if_allowed(const Path& path, std::string_view feature) {
 }  // namespace
 
 ProcessMemory::ProcessMemory(pid_t pid)
-    : folder_(fmt::format("/proc/{}", pid)),
+    : pid_(pid),
+      folder_(fmt::format("/proc/{}", pid)),
       memory_(open_if_allowed(folder_ / "mem", "proc_mem")),
       pagemap_(open_if_allowed(folder_ / "pagemap", "proc_pages")) {}
 
@@ -111,8 +113,10 @@ Bytes ProcessMemory::read(AddressRange range) const {
   return bytes;
 }
 
+// The first call copies once and not twice, but stops at a page that the process itself may not read.
 size_t ProcessMemory::read_some(AddressRange range, char* out) const {
-  size_t done = 0;
+  const iovec to{out, range.bytes()}, from{reinterpret_cast<void*>(range.begin), range.bytes()};
+  size_t done = memory_ ? std::max<ssize_t>(process_vm_readv(pid_, &to, 1, &from, 1, 0), 0) : 0;
   for (ssize_t got = 1; done < range.bytes() && got > 0; done += std::max<ssize_t>(got, 0))
     got = pread(memory_.get(), out + done, range.bytes() - done, static_cast<off_t>(range.begin + done));
   return done;

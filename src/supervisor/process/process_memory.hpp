@@ -44,6 +44,7 @@ class ProcessMemory {
   size_t read_some(AddressRange range, char* out) const;
   bool scan_private_pages(AddressRange range, std::vector<AddressRange>& found) const;
 
+  pid_t pid_;
   Path folder_;
   Fd memory_;
   Fd pagemap_;

@@ -27,7 +27,7 @@ Fd reopen_for_reading(const Fd& file) {
   return open_file(fmt::format("/proc/self/fd/{}", file.get()), O_RDONLY);
 }
 
-Fd executable_runtime() {
+Fd make_executable_runtime() {
   constexpr unsigned kExecutable = 0x10;  // MFD_EXEC, which kernels before 6.3 neither know nor need
   Fd file(memfd_create("slowlight-runtime", MFD_CLOEXEC | kExecutable));
   if (!file)
@@ -37,6 +37,12 @@ Fd executable_runtime() {
   const Mapped code(file, contract::abi::kCodeCopy, Mapped::Pages::kHuge);
   runtime_code().copy(code.data(), contract::abi::kCodeCopy.bytes);
   // A descriptor that can write would make the file busy.
+  return reopen_for_reading(file);
+}
+
+// One serves every incarnation, since its huge page is slow to come by.
+Fd executable_runtime() {
+  static const Fd file = make_executable_runtime();
   return reopen_for_reading(file);
 }
 

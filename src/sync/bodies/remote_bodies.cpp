@@ -326,6 +326,12 @@ std::map<HostId, RemoteBodies::Waiting> RemoteBodies::gather(window::Exchange& e
   return waiting;
 }
 
+uint32_t RemoteBodies::adopt_restored(const Packet& packet, ByteView body) {
+  if (home_of(key_of(packet)) != mesh_.self()) return adopt(0, packet, {body.data()});
+  restore(key_of(packet), body);
+  return mesh_.self();
+}
+
 // One that is held back must be in one piece.
 void RemoteBodies::restore(BodyKey key, ByteView body) {
   store_.put(key, home_of(key) == mesh_.self() ? restored_.share(body) : StoredBody::of(body));

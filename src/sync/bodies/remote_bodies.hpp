@@ -32,6 +32,7 @@ class RemoteBodies : public ForeignBodies {
 
   void expect_departures(std::span<const supervisor::Activation> batch) override;
   uint32_t adopt(unsigned thread, const Packet& packet, supervisor::Body body) override;
+  uint32_t adopt_restored(const Packet& packet, ByteView body) override;
   void end_adoptions(unsigned thread) override;
   void expect(unsigned thread, std::span<const Packet> packets) override;
   supervisor::Body fetch(unsigned thread, const Packet& packet) override;

@@ -1,7 +1,9 @@
 // Many of a checkpoint's bodies end alike, and were references until it was taken. This makes them so again.
 #pragma once
 
-#include <unordered_set>
+#include <xxhash.h>
+
+#include <unordered_map>
 
 #include "supervisor/host_pool.hpp"
 #include "sync/bodies/stored_body.hpp"
@@ -14,9 +16,12 @@ class RestoredTails {
   // A tail is kept only from its second sight on, so that fresh payloads leave nothing behind.
   StoredBody share(ByteView body) {
     constexpr uint16_t kHead = supervisor::Body::kHeadBytes;
-    if (body.size() <= kHead || seen_.insert(std::hash<ByteView>()(body.substr(kHead))).second)
-      return StoredBody::of(body);
-    const Bytes& tail = *kept_.insert(Bytes(body.substr(kHead))).first;
+    if (body.size() <= kHead) return StoredBody::of(body);
+    const ByteView rest = body.substr(kHead);
+    const auto [entry, is_new] = tails_.try_emplace(XXH3_64bits(rest.data(), rest.size()));
+    Bytes& tail = entry->second;
+    if (!is_new && tail.empty()) tail = rest;
+    if (tail != rest) return StoredBody::of(body);
     const StoredBody::Copy copy{tail.data(), kHead, static_cast<uint16_t>(tail.size())};
     StoredBody stored(body.size(), {&copy, 1});
     body.copy(stored.literal(), kHead);
@@ -24,8 +29,7 @@ class RestoredTails {
   }
 
  private:
-  std::unordered_set<size_t> seen_;
-  std::unordered_set<Bytes> kept_;
+  std::unordered_map<uint64_t, Bytes> tails_;  // by hash; empty if seen only once
 };
 
 }  // namespace slowlight::bodies
