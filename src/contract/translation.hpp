@@ -122,10 +122,7 @@ struct Directory {
                                                 static_cast<uint32_t>(-origin)};
   }
 
-  void forget(uint64_t address) {
-    Entry& entry = entries[address / kPageBytes % kEntries];
-    if (entry.not_page == ~(address / kPageBytes)) entry = {};
-  }
+  void forget(uint64_t address);
 };
 
 // ---- Entering and leaving.
@@ -173,6 +170,9 @@ struct State {
   // Where translated code leaves to, on the guest's stack, which it has not touched.
   uint64_t on_syscall;  // as abi::kSyscallEntry: the next instruction's address is in rcx, and r11 is free
   uint64_t on_stop;     // with all of the guest's registers and flags
+  // Where kEnterAtRcx goes on. A call sets it to the translation of its next instruction, which spares a
+  // lookup. Whatever may void that sets it to kLookUpRcx: a switch of stacks, or forgetting any code.
+  uint64_t after_call;
   Stop stop;
   uint32_t emulated;     // where in the cache an Emulated lies
   uint64_t indices[8];   // the translator's own, for the checks of a gather
@@ -187,11 +187,21 @@ inline constexpr uint64_t kEnter = kCacheAddress + 256;       // goes on at Stat
 inline constexpr uint64_t kEnterAtRcx = kCacheAddress + 512;  // as after a system call
 inline constexpr uint64_t kEnterStep = kCacheAddress + 768;   // runs State::step, as if it lay at State::rip
 
+inline constexpr uint64_t kLookUpRcx = kCacheAddress + 1024;  // see State::after_call
+
+inline void Directory::forget(uint64_t address) {
+  Entry& entry = entries[address / kPageBytes % kEntries];
+  if (entry.not_page == ~(address / kPageBytes)) entry = {};
+  state().after_call = kLookUpRcx;
+}
+
 // ---- Confinement.
 //
 // Before confined code uses an address, it reads the byte at GS + (address >> 16) % 2^32, its *probe*. The
 // runtime maps readable pages among kProbes, and leaves the rest unmapped. It then chooses the running host's
 // *window* by the GS base alone: that starts at any multiple of kGranuleBytes, and is 256 MiB for each page.
+//
+// The stack pointer is probed on entering, and then only where it has moved far: see translate/bounds.hpp.
 //
 // The runtime sees to it that:
 // - nothing is mapped within kGuardBytes of an edge of a window, on either side;

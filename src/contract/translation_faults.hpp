@@ -21,6 +21,7 @@ enum class Cause : uint8_t {
   kCopying,      // likewise, in State::copied_bytes too
   kTrapFlag,     // no fault: it has just set that flag, so its next instruction is to be stepped
   kReturn,       // no fault: it has returned by a stack that cannot be written. Just enter again.
+  kStrayStack,   // no fault: its stack pointer is outside its window, where only steps can run
 };
 
 // Describes the code from its own place up to the next site's. kSites holds them in the order of their code.
@@ -31,9 +32,9 @@ struct Site {
   uint32_t offset;       // of the guest's instruction, in its piece
   int16_t displacement;  // from the address that is probed to the one that is meant
   int8_t uncounted;      // instructions that are complete, less those that the count has
-  Cause cause : 3;
+  Cause cause : 4;
   bool is_r10_lent : 1;  // r10 is the guest's and State has the count. Otherwise it is the other way round.
-  uint8_t borrowed : 4;  // the number of a register whose value is in State::spills[0]
+  uint8_t borrowed : 3;  // the number of a register whose value is in State::spills[0]
 };
 static_assert(sizeof(Site) == 12);
 

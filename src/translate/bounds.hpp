@@ -1,5 +1,7 @@
 // Which registers are known to point near the window, so that an access through them needs no check: it meets
 // the guest's own memory, or the unmapped guard beyond. See contract/translation.hpp.
+//
+// At a label that is known of the stack pointer alone, since all code that leads there makes sure of it.
 #pragma once
 
 #include <algorithm>
@@ -15,7 +17,18 @@ class Bounds {
   // xrstor's 11 KiB are the most.
   static constexpr int64_t kReachBytes = translation::kGuardBytes / 2;
 
+  // How far outside it the stack pointer may be at a label. Most frames are smaller, and so need no check.
+  static constexpr int64_t kStackSlackBytes = kReachBytes / 4;
+
   Bounds() { distances_.fill(kReachBytes); }
+
+  static Bounds at_label() {
+    Bounds bounds;
+    bounds.distances_[kRsp] = kStackSlackBytes;
+    return bounds;
+  }
+
+  bool suits_label() const { return distances_[kRsp] <= kStackSlackBytes; }
 
   // Whether a check of its base alone would do.
   static bool is_near_base(const Address& address) {
@@ -36,6 +49,8 @@ class Bounds {
       if (instruction.written.has(Register{number})) distances_[number] = kReachBytes;
     }
     if (move.to != kNoRegister) distances_[move.to] = std::min(moved, kReachBytes);
+    // A push or pop that has not faulted was not in the guard.
+    if (move.to == kRsp && instruction.access_count != 0) distances_[kRsp] = sizeof(uint64_t);
   }
 
  private:

@@ -48,6 +48,7 @@ class FragmentWriter {
       if (starts_block(instruction)) straight_.count_ahead(block_length(instruction));
       instruction.transfers() ? write_transfer(instruction) : straight_.write(instruction);
       is_entry = instruction.comes_back();
+      if (falls_into_label(instruction)) straight_.secure_stack(instruction.end());
     }
     write_end();
     for (const auto& [jump, target] : forward_jumps_) code_.aim(jump, labels_.at(target));
@@ -74,6 +75,13 @@ class FragmentWriter {
       if (instruction.jumps_directly()) add(instruction.target);
       if (instruction.comes_back() || !instruction.goes_on()) add(instruction.end());
     }
+  }
+
+  bool is_last(const Instruction& instruction) const { return &instruction == &instructions_.back(); }
+
+  bool falls_into_label(const Instruction& instruction) const {
+    return instruction.goes_on() && !instruction.comes_back() &&
+           (is_last(instruction) || labels_.contains(instruction.end()));
   }
 
   bool starts_block(const Instruction& instruction) const {
@@ -122,6 +130,8 @@ class FragmentWriter {
   }
 
   void write_transfer(const Instruction& instruction) {
+    if (instruction.jumps_directly() || instruction.action == Action::kComputedJump)
+      straight_.secure_stack(instruction.offset);
     switch (instruction.action) {
       case Action::kRepeated:
         return repeat(instruction);
@@ -145,7 +155,7 @@ class FragmentWriter {
       case Action::kSyscall:
         straight_.settle(1);
         straight_.load_address(kRcx, instruction.end());
-        return code_.jump(routines_.syscall);
+        return routines_.write_syscall(code_, !is_last(instruction));
       case Action::kStop:
         straight_.settle(1);
         if (instruction.stop == Stop::kEmulate) describe(instruction.emulated);
@@ -272,6 +282,8 @@ class FragmentWriter {
     note_transfer(instruction, 8 + instruction.released_bytes);
     if (!is_step_ && instruction.released_bytes == 0) return code_.jump(piece_.lookups().return_by_stack);
     code_.add(kRsp, instruction.released_bytes);
+    // It leaves, and has its stack probed as it enters again.
+    if (8 + instruction.released_bytes > Bounds::kStackSlackBytes) return code_.jump(routines_.computed_step);
     computed_jump(instruction);
   }
 

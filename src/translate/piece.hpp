@@ -1,8 +1,8 @@
 // One piece of guest code (contract/translation.hpp), and how its fragments are linked.
 //
 // A *fragment* is a stretch of the piece that was translated at one time. A *label* is a place in one where
-// translated code assumes nothing, so that any other may jump there. A jump to an offset that has no label
-// yet leads to a stub, which stops the guest, and is aimed anew once there is one.
+// translated code assumes only Bounds::at_label(), so that any other may jump there. A jump to an offset
+// that has no label yet leads to a stub, which stops the guest, and is aimed anew once there is one.
 #pragma once
 
 #include <unordered_map>

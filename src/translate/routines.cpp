@@ -24,6 +24,7 @@ class RoutineWriter {
     routines.computed_step = write_computed_step();
     write_return(routines);
     routines.syscall = code_.here();
+    code_.store(slot::kAfterCall, kScratch);
     give_back_r10();
     code_.jump_through(slot::kOnSyscall);
     code_.skip_to(translation::kHeaderOffset);
@@ -112,22 +113,29 @@ class RoutineWriter {
     return exits;
   }
 
+  void probe_stack() {
+    code_.rotate_right(kScratch, kRsp, kGranuleBits);
+    add_site(Cause::kStrayStack);
+    write_probe(code_);
+    add_site(Cause::kInstruction);
+  }
+
   void write_entering() {
     Exits exits = write_exits_before(translation::kEnter);
     take_r10();
     code_.store(slot::kR11, kScratch);
+    probe_stack();
     code_.load(kScratch, slot::kRip);
     save_target();
     look_up(exits, 0);
     code_.jump_to(kScratch);
 
-    exits = write_exits_before(translation::kEnterAtRcx);
+    code_.skip_to(translation::kEnterAtRcx - translation::kCacheAddress);
     take_r10();
     code_.store(slot::kR11, kScratch);
-    code_.move(kScratch, kRcx);
-    save_target();
-    look_up(exits, 0);
-    code_.jump_to(kScratch);
+    code_.store(slot::kRip, kRcx);
+    probe_stack();
+    code_.jump_through(slot::kAfterCall);
 
     code_.skip_to(translation::kEnterStep - translation::kCacheAddress);
     take_r10();
@@ -135,6 +143,12 @@ class RoutineWriter {
     code_.load(kScratch, slot::kRip);
     code_.store(slot::kOrigin, kScratch);
     code_.jump_through(slot::kStep);
+
+    exits = write_exits_before(translation::kLookUpRcx);
+    code_.move(kScratch, kRcx);
+    code_.store(slot::kSpill, kRcx);
+    look_up(exits, 0);
+    code_.jump_to(kScratch);
   }
 
   // After save_target(), turns the guest's address in kScratch into that of its entry, plus `shift`, and sets
@@ -255,6 +269,18 @@ class RoutineWriter {
 void Routines::write_stop(Assembler& code, Stop why, int64_t offset) const {
   code.set(kScratch, offset);
   code.jump(stops[static_cast<uint32_t>(why)]);
+}
+
+void Routines::write_syscall(Assembler& code, bool lands_next) const {
+  constexpr Place kBytes = 12, kLookUp = translation::kLookUpRcx - translation::kCacheAddress;
+  const Place end = code.here() + kBytes;
+  code.load_address(kScratch, {kRip, lands_next ? end + kReturnPadBytes : kLookUp});
+  code.aim(code.open_jump(Condition::kAlways), syscall);
+  CHECK(code.here() == end);
+}
+
+void write_probe(Assembler& code) {
+  code.load_byte(kScratch, {.base = kScratch, .is_short = true, .segment = Address::Segment::kGs});
 }
 
 Routines write_routines(Output& output) { return RoutineWriter(output).write(); }

@@ -21,8 +21,10 @@ struct Routines {
   // These take it as an offset in the running piece.
   std::array<Place, translation::kStopCount> stops;
 
-  Place syscall;  // takes it in rcx
+  Place syscall;  // takes it in rcx, and State::after_call in kScratch
 
+  // With the next address in rcx. `lands_next` says that the landing for that is written next.
+  void write_syscall(Assembler& code, bool lands_next) const;
   void write_stop(Assembler& code, Stop why, int64_t offset) const;
 };
 
@@ -31,6 +33,10 @@ Routines write_routines(Output& output);
 
 // Quicker ones, for a piece whose transfers mostly stay within it.
 Lookups write_lookups(Output& output, const Routines& routines, translation::Piece piece, uint32_t bytes);
+
+// Of the address that kScratch has, rotated right by kGranuleBits.
+inline constexpr uint8_t kGranuleBits = std::countr_zero(translation::kGranuleBytes);
+void write_probe(Assembler& code);
 
 // Real calls and returns keep the CPU's predictions right. Each passes a translated address through the
 // guest's stack, and the *pad* that it lands on puts the guest's own there instead, from kScratch.

@@ -13,8 +13,6 @@ using Width = Assembler::Width;
 // Fits a Site, and a one-byte displacement.
 constexpr int kUncountedMax = 120;
 
-constexpr uint8_t kGranuleBits = std::countr_zero(translation::kGranuleBytes);
-
 Cause cause_of(const Access& access) { return access.writes ? Cause::kStrayWrite : Cause::kStrayRead; }
 
 }  // namespace
@@ -114,8 +112,17 @@ bool StraightCode::is_safe(const Address& address) const {
 // kScratch has the address, rotated by kGranuleBits.
 void StraightCode::probe(const Instruction& instruction, Cause cause, int16_t displacement) {
   add_site(instruction.offset, cause, uncounted_, displacement);
-  code_.load_byte(kScratch, {.base = kScratch, .is_short = true, .segment = Segment::kGs});
+  write_probe(code_);
   scratch_ = Scratch::kFree;
+}
+
+void StraightCode::secure_stack(uint32_t offset) {
+  if (!piece_.style().is_confined || piece_.style().is_step || bounds_.suits_label()) return;
+  code_.rotate_right(kScratch, kRsp, kGranuleBits);
+  add_site(offset, Cause::kStrayStack, uncounted_);
+  write_probe(code_);
+  scratch_ = Scratch::kFree;
+  bounds_.note_check(kRsp);
 }
 
 // The address without its indices, and those, go to State. Then rcx is free to add them and to test the mask.

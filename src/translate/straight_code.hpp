@@ -28,8 +28,10 @@ class StraightCode {
   void mark(const Instruction& instruction, int counted = 0);
   // Brings the count up to date in kCount, with so many instructions more. kScratch is then free.
   void settle(int more = 0);
+  // On every way to a label, with the guest still at `offset`. A call or return has done it by its access.
+  void secure_stack(uint32_t offset);
   // At a label, after settle().
-  void forget() { bounds_ = {}; }
+  void forget() { bounds_ = piece_.style().is_step ? Bounds() : Bounds::at_label(); }
 
  private:
   enum class Scratch { kFree, kGuests, kOrigin };

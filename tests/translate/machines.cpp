@@ -197,6 +197,7 @@ std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine) {
     return Kind::kStop;
   }
   if (fault.cause == Cause::kReturn) return std::nullopt;
+  if (fault.cause == Cause::kStrayStack) return is_code(state.rip) ? step(event, is_confined_) : std::nullopt;
   if (fault.cause == Cause::kInstruction || fault.cause == Cause::kTrapFlag) {
     note_signal(event, signal);
     return Kind::kSignal;

@@ -1,6 +1,9 @@
 // Switches between the runtime's stacks, and to a guest's. See registers.hpp.
 #include "runtime/cpu/thread.inc"
 
+        .set    AFTER_CALL, 104                 // see contract/translation.hpp
+        .set    LOOK_UP_RCX, 1024
+
         .section .text.hot, "ax"
 
 function slowlight_resume
@@ -40,6 +43,8 @@ function slowlight_start_on_stack
 
 function slowlight_switch_stack
         leave_stack
+        lea     translation_cache+LOOK_UP_RCX(%rip), %rax
+        mov     %rax, translation_state+AFTER_CALL(%rip)
         .irp    register, r15, r14, r13, r12, rbp, rbx
         pop     %\register
         .endr

@@ -7,6 +7,8 @@
         .set    RBX, 80;  .set RBP, 88;  .set R12, 96;  .set R13, 104; .set R14, 112; .set R15, 120
         .set    RCX, 128; .set R11, 136
         .set    ALIGNMENT_CHECK, 0x40000        // a guest may set this flag, and the runtime cannot run under it
+        .set    DIRECTION, 0x400                // likewise
+        .set    KEPT_BY_CALL, 0xad7 | ALIGNMENT_CHECK // the arithmetic flags, and those that are always set
 
         .macro  function name
         .globl  \name
@@ -55,19 +57,13 @@
         mov     %rdx, RDX(%rsp)
         mov     %rcx, RIP(%rsp)
         mov     %rcx, RCX(%rsp)
-        // A call keeps the arithmetic flags alone, which LAHF reads much faster than PUSHFQ.
-        lahf
-        seto    %dl
-        movzbl  %ah, %eax
-        movzbl  %dl, %edx
-        shl     $11, %edx
-        lea     0x200(%rax, %rdx), %eax         // with interrupts enabled
+        pushfq
+        pop     %rdx
+        mov     %edx, %eax
+        and     $KEPT_BY_CALL, %eax
         mov     %rax, FLAGS(%rsp)
         mov     %rax, R11(%rsp)
-        cld
-        pushfq
-        pop     %rax
-        and     $ALIGNMENT_CHECK, %eax
+        test    $ALIGNMENT_CHECK | DIRECTION, %edx
         jnz     1f
         call    slowlight_handle_syscall
 
@@ -91,8 +87,6 @@
         jmp     \onward
 
 1:
-        or      %rax, FLAGS(%rsp)
-        or      %rax, R11(%rsp)
         clear_flags
         call    slowlight_handle_syscall
         pushq   FLAGS(%rsp)

@@ -245,6 +245,8 @@ void Executor::handle_fault(Thread& thread) {
     if (!fill_hole(fault)) stop_with(fault);
   } else if (found.cause == Cause::kTrapFlag) {
     thread.steps.for_debugger = true;
+  } else if (found.cause == Cause::kStrayStack) {
+    if (!link::window::widen()) take_step(thread);
   } else if (found.cause != Cause::kReturn && !link::window::widen()) {
     if (found.cause != Cause::kStrayFsBase) stop_with(fault_of_stray(found));
     current.space->note_stray_fs_base();

@@ -19,6 +19,10 @@ namespace {
 
 constexpr uint64_t kNoLookup = UINT64_MAX;
 
+static_assert(offsetof(translation::State, after_call) == 104 &&
+                  translation::kLookUpRcx == translation::kCacheAddress + 1024,
+              "as in cpu/switches.S");
+
 // Not from the port, on which the host may have scribbled.
 struct Member {
   Port* port;
@@ -188,6 +192,7 @@ void clear_lookup() {
                                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0);
   if (result < 0) exit_process(protocol::kCannotStart);
   translation::state().directory = static_cast<const translation::Directory*>(lookup());
+  translation::state().after_call = translation::kLookUpRcx;
   pack.running->generation = translation::cache_header().generation;
 }
 

@@ -31,6 +31,7 @@ SECTIONS {
   ASSERT(. <= 0x700038400000, "the code must fit one huge page")
 
   .data 0x700038080000 : {
+    translation_state = .;
     KEEP(*(.data.translation_state))
     *(.data.hot)
     *(.data .data.*)
