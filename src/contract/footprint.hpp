@@ -24,6 +24,7 @@ class alignas(64) Footprint {
     kThread,
     kProcess,
     kSocket,       // the last that a call has used
+    kEpoll,        // the last that it has slept in
     kCallerEntry,  // of the translation::Directory, for the code that waits
     kVdsoEntry,
     kBuffers,  // the first small ones of the pool
@@ -35,6 +36,7 @@ class alignas(64) Footprint {
     kClockVariable,  // and before it reads the clock
     kHeaders,        // the last that it has received messages with
     kVectors,
+    kEvents,    // what that epoll_wait will fill
     kLastRead,  // the last large buffers of its calls
     kLastWritten,
     kParts,
@@ -64,6 +66,7 @@ class alignas(64) Footprint {
   }
   void prefetch_lines() const {
     for (const uint64_t run : runs_) {
+#pragma GCC unroll 4
       for (uint64_t line = 1; line <= run % kLine; ++line) prefetch_line(run + line * kLine);
     }
   }

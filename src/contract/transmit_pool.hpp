@@ -20,7 +20,9 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <utility>
 
+#include "base/prefetch.hpp"
 #include "contract/port.hpp"
 
 namespace slowlight::contract {
@@ -97,6 +99,9 @@ class PoolLayout {
   constexpr uint64_t data_offset(Buffer buffer) const {
     const uint64_t index = plain(buffer) / 2;
     if (buffer & 1) return (index < near_large_count_ ? tails().end() : kLarge.offset) + index * large_bytes_;
+    return small_offset(index);
+  }
+  static constexpr uint64_t small_offset(uint64_t index) {
     return (index < kNearSmall.bytes / kSmallBytes ? kNearSmall : kSmall).offset + index * kSmallBytes;
   }
   // The near and the far memory of the large buffers whose indices are from `first` up to `end`.
@@ -142,7 +147,10 @@ class TransmitPool {
   explicit TransmitPool(Port& port) : port_(port), layout_(port.config.mtu) {}
 
   // Looks again at buffers that were in flight.
-  void begin_activation() { next_word_[0] = next_word_[1] = 0; }
+  void begin_activation() {
+    next_word_[0] = next_word_[1] = 0;
+    prefetch_small(std::min(std::exchange(small_taken_, 0), kPrefetchedMax));
+  }
 
   // Looks again at those that the worker has freed by emptying the list of departures.
   void on_flushed() {
@@ -160,6 +168,7 @@ class TransmitPool {
     const Buffer buffer = find_free(large);
     if (buffer == kNone) return kNone;
     set(buffer, PoolLayout::kHeld);
+    small_taken_ += !large;
     if (large) port_.pool_reach = std::max(port_.pool_reach, buffer / 2 + 1);
     return buffer;
   }
@@ -184,6 +193,7 @@ class TransmitPool {
 
   // Aligned to 64 bytes. The old content is arbitrary: write every byte of the packet.
   uint8_t* data(Buffer buffer) { return port_.at(layout_.data_offset(buffer)); }
+  uint8_t* small_data(Buffer unsplit) { return port_.at(PoolLayout::small_offset(unsplit / 2)); }
 
   // For a packet that will not leave after all.
   void discard(Buffer buffer) {
@@ -218,17 +228,33 @@ class TransmitPool {
   }
 
  private:
+  static constexpr uint32_t kPrefetchedMax = 8;
+
+  // The lowest bit of each of eight states that is of this size, and free.
+  static uint64_t free_among(uint64_t states, bool large) {
+    return ~(states | states >> 1) & 0x0001'0001'0001'0001ULL << 8 * large;
+  }
+
+  // Those that will be taken first. Other cores have read them since they were last written.
+  void prefetch_small(uint32_t count) {
+    for (Buffer first = 0; count != 0 && first < PoolLayout::kNearStates.bytes; first += 8) {
+      const auto* states = reinterpret_cast<const uint64_t*>(port_.at(PoolLayout::state_offset(first)));
+      for (uint64_t free = free_among(__atomic_load_n(states, __ATOMIC_RELAXED), false); free != 0 && count != 0; free &= free - 1, --count)
+        prefetch_bytes_to_write(small_data(first + __builtin_ctzll(free) / 8), PoolLayout::kSmallBytes);
+    }
+  }
+
   [[gnu::always_inline]] Buffer find_free(bool large) {
-    const uint64_t low_bits = 0x0001'0001'0001'0001ULL << 8 * large;
     for (uint32_t word = next_word_[large]; word < layout_.count(large) / 4; ++word) {
       const auto* shared = reinterpret_cast<const uint64_t*>(port_.at(PoolLayout::state_offset(word * 8)));
       const auto* kept = reinterpret_cast<const uint64_t*>(port_.at(PoolLayout::kept_offset(word * 8)));
       const uint64_t states =
           __atomic_load_n(shared, __ATOMIC_ACQUIRE) | (large && kept_count_ != 0 ? *kept : 0);
-      const uint64_t free = ~(states | states >> 1) & low_bits;
+      const uint64_t free = free_among(states, large);
       if (free == 0) continue;
       next_word_[large] = word;
-      return word * 8 + __builtin_ctzll(free) / 8;
+      // The remainder and the last bit let the compiler see what kind of name this is.
+      return (word * 4 + __builtin_ctzll(free) / 16) % PoolLayout::kBuffersMax * 2 + large;
     }
     return kNone;
   }
@@ -258,6 +284,7 @@ class TransmitPool {
   const uint32_t claim_[2] = {layout_.claim(false), layout_.claim(true)};  // by size
   uint32_t claims_ = 0;
   uint32_t kept_count_ = 0;
+  uint32_t small_taken_ = 0;  // in this activation
   Buffer heads_end_ = 0;  // above every buffer that was ever split
 };
 

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <iterator>
+#include <span>
 
 #include "base/prefetch.hpp"
 
@@ -13,22 +14,24 @@ namespace slowlight {
 
 class Forecast {
  public:
-  void add(const void* line) {
-    if (count_ < std::size(lines_)) lines_[count_++] = line;
-  }
-  void add(const void* begin, uint32_t bytes) {
-    for (uint32_t at = 0; at < bytes; at += 64) add(static_cast<const char*>(begin) + at);
+  // At most a page.
+  void add(const void* begin, uint32_t bytes = 1) {
+    if (count_ < std::size(runs_)) [[likely]]
+      runs_[count_++] = (reinterpret_cast<uintptr_t>(begin) & -kCacheLineBytes) | (bytes - 1) / kCacheLineBytes;
   }
 
   // And forgets them.
   void prefetch() {
-    for (uint32_t i = 0; i < count_; ++i) prefetch_line_to_write(lines_[i]);
+    for (uintptr_t run : std::span(runs_, count_)) {
+      for (; run % kCacheLineBytes != 0; run += kCacheLineBytes - 1) prefetch_line_to_write(reinterpret_cast<const void*>(run));
+      prefetch_line_to_write(reinterpret_cast<const void*>(run));
+    }
     count_ = 0;
   }
 
  private:
   uint32_t count_ = 0;
-  const void* lines_[159];
+  uintptr_t runs_[79];  // the first line's address, plus how many lines follow it
 };
 
 }  // namespace slowlight

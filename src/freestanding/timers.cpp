@@ -36,7 +36,7 @@ namespace slowlight {
 }
 
 // Melds in pairs from left to right, then the pairs from right to left.
-[[gnu::hot]] Timer* Timers::meld_siblings(Timer* first) {
+[[gnu::hot, gnu::flatten, gnu::noinline]] Timer* Timers::meld_siblings(Timer* first) {
   Timer* pairs = nullptr;
   while (first) {
     Timer* second = first->sibling_;
@@ -52,7 +52,7 @@ namespace slowlight {
 }
 
 [[gnu::hot]] void Timers::remove(Timer& timer) {
-  Timer* children = meld_siblings(timer.child_);
+  Timer* children = timer.child_ && timer.child_->sibling_ ? meld_siblings(timer.child_) : timer.child_;
   timer.when_ = kNever;
   if (&timer == root_) return set_root(children);
   (timer.previous_->child_ == &timer ? timer.previous_->child_ : timer.previous_->sibling_) = timer.sibling_;

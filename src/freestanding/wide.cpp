@@ -22,13 +22,10 @@ bool detect() {
   return (enabled & kVectorStates) == kVectorStates;
 }
 
-bool detect_halves() {
-  constexpr uint32_t kTellsOfUse = 4;  // XGETBV with ECX = 1
+bool is_amds() {
   uint32_t unused = 0;
   uint32_t vendor = 0;
-  uint32_t features = 0;
-  return __get_cpuid(0, &unused, &vendor, &unused, &unused) && vendor == signature_AMD_ebx &&
-         __get_cpuid_count(13, 1, &features, &unused, &unused, &unused) && features & kTellsOfUse;
+  return __get_cpuid(0, &unused, &vendor, &unused, &unused) && vendor == signature_AMD_ebx;
 }
 
 // The offset of the first line that begins after `start`.
@@ -37,7 +34,7 @@ size_t first_line(const void* start) { return kLineBytes - reinterpret_cast<uint
 }  // namespace
 
 bool is_available = detect();
-bool has_halves = detect_halves();
+bool prefers_halves = is_amds();
 
 // All take the first and the last 64 bytes as they lie, and the lines between, which may overlap those.
 
@@ -83,25 +80,79 @@ bool has_halves = detect_halves();
   return to;
 }
 
-[[gnu::hot]] void copy_by_halves(void* to, const void* from, size_t bytes) {
-  constexpr uint32_t kUpperHalves = 4;
-  uint32_t in_use = 0;
-  asm volatile("xgetbv" : "=a"(in_use) : "c"(1) : "edx");
-  char saved[kLineBytes / 2];
-  size_t at = first_line(to);
+// These borrow ymm0 and ymm1. The CPU then counts all upper halves as in use, which slows SSE code and the
+// switch of hosts. So if they hold zeros it is told so. Looking takes a tenth as long as asking by XGETBV.
+#define BORROW_HALVES "vmovdqu %%ymm0, (%[saved]); vmovdqu %%ymm1, 32(%[saved])\n"
+#define RETURN_HALVES                                                         \
+  "vmovdqu 32(%[saved]), %%ymm1; vpor (%[saved]), %%ymm1, %%ymm0\n"           \
+  ".irp i, 2,3,4,5,6,7,8,9,10,11,12,13,14,15; vpor %%ymm\\i, %%ymm0, %%ymm0; .endr\n" \
+  "vextracti128 $1, %%ymm0, %%xmm0; vptest %%xmm0, %%xmm0\n"                  \
+  "vmovdqu (%[saved]), %%ymm0; jnz 9f; vzeroupper; 9:"
+
+[[gnu::hot]] bool are_equal_by_halves(const void* first, const void* second, size_t bytes) {
+  char saved[kLineBytes];
+  size_t at = first_line(first), next = 0;
+  bool equal = false;
+  asm(BORROW_HALVES
+      ".macro differ one, other\n"
+      "vmovdqu \\one, %%ymm1; vpxor \\other, %%ymm1, %%ymm1; vpor %%ymm1, %%ymm0, %%ymm0\n"
+      ".endm\n"
+      "vpxor %%xmm0, %%xmm0, %%xmm0\n"
+      ".irp i, 0, 32; differ \\i(%[first]), \\i(%[second]); .endr\n"
+      "lea 192(%[at]), %[next]; cmp %[last], %[next]; jae 3f\n"
+      "1: .irp i, 0, 32, 64, 96, 128, 160, 192, 224\n"
+      "differ \"\\i(%[first], %[at])\", \"\\i(%[second], %[at])\"; .endr\n"
+      "add $256, %[at]; add $256, %[next]; cmp %[last], %[next]; jb 1b\n"
+      "3: cmp %[last], %[at]; jae 4f\n"
+      "2: .irp i, 0, 32; differ \"\\i(%[first], %[at])\", \"\\i(%[second], %[at])\"; .endr\n"
+      "add $64, %[at]; cmp %[last], %[at]; jb 2b\n"
+      "4: .irp i, 0, 32; differ \"\\i(%[first], %[last])\", \"\\i(%[second], %[last])\"; .endr\n"
+      ".purgem differ\n"
+      "vptest %%ymm0, %%ymm0; setz %[equal]\n" RETURN_HALVES
+      : [at] "+&r"(at), [next] "=&r"(next), [equal] "=&r"(equal), "=m"(saved)
+      : [first] "r"(first), [second] "r"(second), [last] "r"(bytes - kLineBytes), [saved] "r"(saved)
+      : "memory", "cc");
+  return equal;
+}
+
+[[gnu::hot]] void* copy_by_halves(void* to, const void* from, size_t bytes) {
+  char saved[kLineBytes];
+  size_t at = first_line(to), next = 0;
   asm volatile(
-      "vmovdqu %%ymm0, (%[saved])\n"
+      BORROW_HALVES
       ".irp i, 0, 32; vmovdqu \\i(%[from]), %%ymm0; vmovdqu %%ymm0, \\i(%[to]); .endr\n"
-      "jmp 2f\n"
-      "1: .irp i, 0, 32; vmovdqu \\i(%[from], %[at]), %%ymm0; vmovdqa %%ymm0, \\i(%[to], %[at]); .endr\n"
-      "add $64, %[at]\n"
-      "2: cmp %[last], %[at]; jb 1b\n"
-      ".irp i, 0, 32; vmovdqu \\i(%[from], %[last]), %%ymm0; vmovdqu %%ymm0, \\i(%[to], %[last]); .endr\n"
-      "vmovdqu (%[saved]), %%ymm0"
+      "lea 192(%[at]), %[next]; cmp %[last], %[next]; jae 3f\n"
+      "1: .irp i, 0, 32, 64, 96, 128, 160, 192, 224\n"
+      "vmovdqu \\i(%[from], %[at]), %%ymm0; vmovdqa %%ymm0, \\i(%[to], %[at]); .endr\n"
+      "add $256, %[at]; add $256, %[next]; cmp %[last], %[next]; jb 1b\n"
+      "3: cmp %[last], %[at]; jae 4f\n"
+      "2: .irp i, 0, 32; vmovdqu \\i(%[from], %[at]), %%ymm0; vmovdqa %%ymm0, \\i(%[to], %[at]); .endr\n"
+      "add $64, %[at]; cmp %[last], %[at]; jb 2b\n"
+      "4: .irp i, 0, 32; vmovdqu \\i(%[from], %[last]), %%ymm0; vmovdqu %%ymm0, \\i(%[to], %[last]); .endr\n"
+      RETURN_HALVES
+      : [at] "+&r"(at), [next] "=&r"(next), "=m"(saved)
+      : [to] "r"(to), [from] "r"(from), [last] "r"(bytes - kLineBytes), [saved] "r"(saved)
+      : "memory", "cc");
+  return to;
+}
+
+#undef BORROW_HALVES
+#undef RETURN_HALVES
+
+// By SSE instructions, which keep the register's upper half.
+[[gnu::hot]] void* copy_by_quarters(void* to, const void* from, size_t bytes) {
+  char saved[kLineBytes / 4];
+  size_t at = 0;
+  asm volatile(
+      "movups %%xmm0, (%[saved])\n"
+      "1: .irp i, 0, 16, 32, 48; movups \\i(%[from], %[at]), %%xmm0; movups %%xmm0, \\i(%[to], %[at]); .endr\n"
+      "add $64, %[at]; cmp %[last], %[at]; jb 1b\n"
+      ".irp i, 0, 16, 32, 48; movups \\i(%[from], %[last]), %%xmm0; movups %%xmm0, \\i(%[to], %[last]); .endr\n"
+      "movups (%[saved]), %%xmm0"
       : [at] "+&r"(at), "=m"(saved)
       : [to] "r"(to), [from] "r"(from), [last] "r"(bytes - kLineBytes), [saved] "r"(saved)
       : "memory", "cc");
-  if (!(in_use & kUpperHalves)) asm volatile("vzeroupper");
+  return to;
 }
 
 [[gnu::hot]] bool hold_zeros() {

@@ -12,16 +12,18 @@ namespace slowlight::wide {
 // Of the machine, so it must never be kept in a host's state.
 extern bool is_available;
 
-// Without that, AMD's CPUs copy by half lines, since their `rep movsb` is slow. That borrows one of the
-// guest's own registers, and leaves the CPU's note of whether the upper halves are in use as it was.
-extern bool has_halves;
+// Without that, AMD's CPUs copy by half lines, since their `rep movsb` is slow. What goes by half or
+// quarter lines runs on any CPU, and borrows some of the guest's own registers.
+extern bool prefers_halves;
 
 // Each needs at least this many, at any alignment.
 inline constexpr size_t kBytesMin = 64;
 
 bool are_equal(const void* first, const void* second, size_t bytes);
-void* copy(void* to, const void* from, size_t bytes);  // returns `to`
-void copy_by_halves(void* to, const void* from, size_t bytes);
+bool are_equal_by_halves(const void* first, const void* second, size_t bytes);
+void* copy(void* to, const void* from, size_t bytes);  // these three return `to`
+void* copy_by_halves(void* to, const void* from, size_t bytes);
+void* copy_by_quarters(void* to, const void* from, size_t bytes);
 
 // The masks, and zmm16 to zmm31, by their bits in XCR0. The CPU counts them as in use once borrowed.
 inline constexpr uint32_t kBorrowedFeatures = 0xa0;

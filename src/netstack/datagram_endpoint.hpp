@@ -90,13 +90,11 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
     Envelope& envelope = dispatch.envelope;
     if (!bound()) [[unlikely]]
       if (const int error = bind_anywhere()) return error;
-    if (envelope.destination == 0)
+    if (envelope.destination == 0) [[unlikely]]
       envelope.destination = envelope.source ? envelope.source : kLoopbackAddress;
-    const int device = dispatch.interface ?: interface;
-    if (envelope.source == 0) envelope.source = ip_.source_for(envelope.destination, device);
-    if (!may_send_to(envelope.destination)) return -ENETUNREACH;
-    dispatch.egress = ip_.egress_for(envelope.source, envelope.destination, device);
-    return ip_.check_route(envelope.source, envelope.destination);
+    if ((dispatch.interface | interface) == 0) [[likely]]
+      return route_by(0, dispatch);
+    return may_send_to(envelope.destination) ? route_by(dispatch.interface ?: interface, dispatch) : -ENETUNREACH;
   }
 
   // After false from either, the observer hears of POLLOUT when that changes.
@@ -104,7 +102,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
     const Envelope& envelope = dispatch.envelope;
     egress = dispatch.egress;
     last_priority_ = tos_priority(envelope.tos);
-    if (unsent_bytes < send_bytes_max && ip_.nic().egress_of(*this).has_room(*this, last_priority_))
+    if (unsent_bytes < send_bytes_max && ip_.nic().egress_of(*this).has_room(*this, last_priority_)) [[likely]]
       return true;
     return (egress < kInside && ip_.is_local(envelope.destination)) || writable();
   }
@@ -151,13 +149,14 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   const Ring<Datagram>& queue() const { return queue_; }
 
   void pop() {
-    const Datagram datagram = queue_.pop_front();
+    const Datagram& datagram = queue_.front();
     queued_bytes_ -= datagram.bytes + kOverheadBytes;
-    if (datagram.borrowed) {
+    if (datagram.borrowed) [[likely]] {
       --borrowed_;
     } else {
       ip_.arena().free(const_cast<uint8_t*>(datagram.packet), datagram.bytes);
     }
+    queue_.pop_front();
   }
 
   // ---- Errors ----
@@ -190,6 +189,13 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   void keep_borrowed() override;
   void on_room() override;
   void on_departure(TransmitPool::Buffer buffer) override;
+
+  int route_by(int device, Dispatch& dispatch) const {
+    Envelope& envelope = dispatch.envelope;
+    if (envelope.source == 0) envelope.source = ip_.source_for(envelope.destination, device);
+    dispatch.egress = ip_.egress_for(envelope.source, envelope.destination, device);
+    return ip_.check_route(envelope.source, envelope.destination);
+  }
 
   bool admit(const Datagram& datagram);
   int bind_anywhere();

@@ -103,9 +103,9 @@ class Ip final : private nic::Outlet {
   bool has_interface(int index) const {
     return static_cast<uint32_t>(index) < kEthernetIndex + nics_;
   }  // or 0
-  uint32_t nic_for(uint32_t ip) const { return nics_ > 1 && subnet_index(ip) < nics_ ? subnet_index(ip) : 0; }
+  uint32_t nic_for(uint32_t ip) const { return has_further_nics() && subnet_index(ip) < nics_ ? subnet_index(ip) : 0; }
   bool is_local(uint32_t ip) const {
-    return ip == address_ || is_loopback(ip) || (nics_ > 1 && is_of_further_nic(ip));
+    return ip == address_ || is_loopback(ip) || (has_further_nics() && is_of_further_nic(ip));
   }
   bool may_bind(uint32_t ip) const { return ip == 0 || is_local(ip) || is_group(ip); }
   void for_each_subnet(auto visit) const {
@@ -123,7 +123,7 @@ class Ip final : private nic::Outlet {
 
   // As in Sender::egress. What goes from one of the host's NICs to another takes time, unlike other loopback.
   uint32_t egress_for(uint32_t source, uint32_t destination, int interface = 0) const {
-    if (nics_ == 1 || is_loopback(source) || is_loopback(destination)) return 0;
+    if (!has_further_nics() || is_loopback(source) || is_loopback(destination)) return 0;
     const uint32_t index = interface >= kEthernetIndex ? interface - kEthernetIndex : nic_for(source);
     if (!is_local(destination)) return index;
     return source == destination ? 0 : nic::Sender::kInside + nic_for(source);
@@ -162,10 +162,11 @@ class Ip final : private nic::Outlet {
     if (bytes > mtu_ || is_local(envelope.destination) || tap) return std::nullopt;
     const std::optional<uint32_t> place = tails_.find(nic_.pool(), tail, bytes - PoolLayout::kSmallBytes);
     if (!place) return std::nullopt;
-    const TransmitPool::Buffer buffer =
-        nic_.pool().split(nic_.allocate(PoolLayout::kSmallBytes, true), *place);
-    write_header(nic_.pool().data(buffer), envelope, bytes);
-    return Draft{nic_.pool().data(buffer), bytes, buffer};
+    TransmitPool& pool = nic_.pool();
+    const TransmitPool::Buffer small = nic_.allocate(PoolLayout::kSmallBytes, true);
+    const Draft made{pool.small_data(small), bytes, pool.split(small, *place % PoolLayout::kTails)};
+    write_header(made.packet, envelope, bytes);
+    return made;
   }
 
   // Call before draft_head(), unless no `tail` that it has been given can have changed since.
@@ -175,9 +176,8 @@ class Ip final : private nic::Outlet {
   // repeated buffer does from `begin`. No header is written. Nothing if it must be made whole.
   std::optional<Draft> draft_slice(uint32_t bytes, uint32_t begin) {
     if (tap || !nic_.pool().can_slice()) return std::nullopt;
-    const TransmitPool::Buffer buffer =
-        nic_.pool().slice(nic_.allocate(PoolLayout::kSmallBytes, true), begin);
-    return Draft{nic_.pool().data(buffer), bytes, buffer};
+    const TransmitPool::Buffer small = nic_.allocate(PoolLayout::kSmallBytes, true);
+    return Draft{nic_.pool().small_data(small), bytes, nic_.pool().slice(small, begin)};
   }
 
   void write_header(uint8_t* packet, const Envelope& envelope, uint32_t bytes) {
@@ -246,6 +246,7 @@ class Ip final : private nic::Outlet {
   Tap* tap = nullptr;
 
  private:
+  bool has_further_nics() const { return __builtin_expect(nics_ > 1, 0) != 0; }
   [[gnu::cold, gnu::noinline]] bool is_of_further_nic(uint32_t ip) const {
     return ip == address(nic_for(ip));
   }

@@ -29,7 +29,11 @@ class SharedTails {
   static constexpr uint32_t kBytesMin = 512;
 
   // The place in the pool that now starts with these bytes, if they are worth one.
-  std::optional<uint32_t> find(TransmitPool& pool, const uint8_t* tail, uint32_t bytes);
+  std::optional<uint32_t> find(TransmitPool& pool, const uint8_t* tail, uint32_t bytes) {
+    if ((tail != compared_.tail || bytes > compared_.bytes) && !compare(pool, tail, bytes)) [[unlikely]]
+      return std::nullopt;
+    return compared_.number;
+  }
 
   // Until this is called, bytes that find() has last compared are taken to be still the same.
   void distrust() { compared_ = {}; }
@@ -47,6 +51,9 @@ class SharedTails {
     uint16_t bytes = 0;
     uint16_t pause = 0;  // tails to let pass, after one that only began alike
   };
+
+  // True if they are now `compared_`.
+  bool compare(TransmitPool& pool, const uint8_t* tail, uint32_t bytes);
 
   Compared compared_;
   Place places_[PoolLayout::kTails];

@@ -39,12 +39,12 @@ struct [[nodiscard]] Checked {
 
 template <class T>
 Checked<const T> guest_readable(GuestPtr<T> guest, size_t bytes = sizeof(T)) {
-  return {reinterpret_cast<const T*>(guest.address()), may_read(guest, bytes)};
+  return {reinterpret_cast<const T*>(guest.address()), __builtin_expect(may_read(guest, bytes), 1) != 0};
 }
 
 template <class T>
 Checked<T> guest_writable(GuestPtr<T> guest, size_t bytes = sizeof(T)) {
-  return {reinterpret_cast<T*>(guest.address()), may_write(guest, bytes)};
+  return {reinterpret_cast<T*>(guest.address()), __builtin_expect(may_write(guest, bytes), 1) != 0};
 }
 
 [[nodiscard]] inline bool copy_from_guest(void* to, GuestPtr<const void> guest, size_t bytes) {

@@ -53,9 +53,38 @@ void expect_exact_copies(auto copy) {
 }
 
 TEST(Wide, copy_writes_every_byte_and_no_other) {
-  if (!wide::has_halves && !wide::is_available) GTEST_SKIP() << "this CPU uses neither";
-  if (wide::has_halves) expect_exact_copies(wide::copy_by_halves);
+  expect_exact_copies(wide::copy_by_halves);
+  expect_exact_copies(wide::copy_by_quarters);
   if (wide::is_available) expect_exact_copies(wide::copy);
+}
+
+using VectorRegisters = std::array<std::array<uint64_t, 4>, 16>;
+
+// Calls function(first, second, 600) with these in ymm0 to ymm15, and stores those back.
+extern "C" void call_with_vectors(void* first, void* second, VectorRegisters* vectors, uintptr_t function);
+asm(R"(.pushsection .text
+call_with_vectors:
+  push %rdx
+  .irp i, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15; vmovdqu 32 * \i(%rdx), %ymm\i; .endr
+  mov $600, %edx; call *%rcx; pop %rdx
+  .irp i, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15; vmovdqu %ymm\i, 32 * \i(%rdx); .endr
+  vzeroupper; ret
+.popsection)");
+
+TEST(Wide, every_word_of_the_guests_registers_is_kept) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer's own code uses them";
+#endif
+  std::array<uint8_t, 600> first{1}, second{2};
+  for (const uintptr_t function : {reinterpret_cast<uintptr_t>(wide::are_equal_by_halves), reinterpret_cast<uintptr_t>(wide::copy_by_halves), reinterpret_cast<uintptr_t>(wide::copy_by_quarters)}) {
+    for (size_t word = 0; word < 64; ++word) {
+      VectorRegisters before{};
+      before[word / 4][word % 4] = 77;
+      VectorRegisters after = before;
+      call_with_vectors(first.data(), second.data(), &after, function);
+      ASSERT_EQ(after, before) << word;
+    }
+  }
 }
 
 }  // namespace

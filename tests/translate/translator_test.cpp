@@ -148,6 +148,37 @@ TEST(Checks, small_steps_cannot_carry_a_checked_pointer_over_the_guard) {
   EXPECT_EQ(run_from_start(machine, kWindow.end() - kPageBytes).address, kNeighbour.offset);
 }
 
+TEST(Checks, no_way_to_a_label_hides_a_stray_stack_pointer) {
+  const FixedMemory edge({kWindow.end() - kPageBytes, kPageBytes}, PROT_READ | PROT_WRITE);
+  constexpr ByteView kWays[] = {
+      "\x48\x89\xdc\xeb\0"sv,                          // mov %rbx, %rsp; jmp
+      "\x48\x89\xdc\x75\0"sv,                          // and by jne
+      "\x48\x89\xdc\xe3\0"sv,                          // and by jrcxz
+      "\x74\x03\x48\x89\xdc"sv,                        // and by going on
+      "\x48\x89\xdc\x48\x8d\x05\2\0\0\0\xff\xe0"sv,    // and by jmp *%rax
+      "\x53\x5c\xeb\0"sv,                              // push %rbx; pop %rsp; jmp
+      "\xb1\x11\x48\x81\xc4\0\x10\0\0\xe2\xf7"sv,      // add $4096, %rsp, in a loop of 17
+      "\xeb\3\xc2\xf8\xff\xe8\xf8\xff\xff\xff"sv,      // a call of ret $0xfff8
+  };
+  for (const ByteView way : kWays) {
+    // mov %eax, 64(%rsp); syscall
+    TranslatedMachine machine(Bytes(way) + "\x89\x44\x24\x40\x0f\x05", "", Request::Kind::kFile, true);
+    for (int run = 0; run < 2; ++run) {  // the second finds its targets translated
+      const Event event = run_from_start(machine, kNeighbour.offset, kWindow.end() - 8);
+      EXPECT_EQ(event.number, SIGSEGV) << testing::PrintToString(way);
+      EXPECT_LT(event.address - kNeighbour.offset, kNeighbour.bytes);
+    }
+  }
+}
+
+TEST(Checks, a_stray_stack_pointer_faults_only_when_it_is_used) {
+  // inc %ebx; push %rax
+  TranslatedMachine machine("\xff\xc3\x50", "", Request::Kind::kFile, true);
+  const Event event = run_from_start(machine, 0, kNeighbour.offset + 64);
+  EXPECT_EQ(event.address, kNeighbour.offset + 56);
+  EXPECT_EQ(event.state.registers[REG_RBX], 1);
+}
+
 TEST(Checks, an_empty_string_may_lie_anywhere) {
   TranslatedMachine machine("\xf3\xa4\x0f\x05", "", Request::Kind::kFile, true);  // rep movsb; syscall
   EXPECT_EQ(run_from_start(machine).kind, Event::Kind::kSyscall);

@@ -42,6 +42,24 @@ template <bool kWrites>
 
 #undef PROBE_ENTRY
 
+// Whether `first` lies from `begin` up to `end`, and both it and `last` pass. The answer is a flag, and not a
+// jump, since GCC lays out the paths of an `asm goto` as if a fault were as likely as none.
+template <bool kWrites>
+[[gnu::always_inline]] inline bool probe_ends(uint64_t first, uint64_t last, const uint64_t& begin,
+                                              const uint64_t& end) {
+  bool has_failed = false;
+  asm volatile(
+      "cmp %[end], %[first]; jae 4f; cmp %[begin], %[first]; jb 3f\n"
+      ".if %c[writes]; 1: orb $0, (%[first]); 2: orb $0, %a[last]\n"
+      ".else; 1: cmpb $0, (%[first]); 2: cmpb $0, %a[last]; .endif\n"
+      "3: .subsection 1; 4: stc; jmp 3b; .previous\n"
+      ".pushsection .probes, \"a?\"; .balign 4\n"
+      ".irp access, 1b, 2b; 5: .long \\access - 5b, 4b - 5b; .endr; .popsection"
+      : "=@ccc"(has_failed)
+      : [first] "r"(first), [last] "p"(last), [begin] "m"(begin), [end] "m"(end), [writes] "n"(int{kWrites}));
+  return !has_failed;
+}
+
 // Where to go on after a fault at `rip`; 0 if that is no probe.
 inline uint64_t way_on_from_probe(uint64_t rip) {
   for (const ProbeEntry& entry : std::span(runtime_probes_begin, runtime_probes_end)) {

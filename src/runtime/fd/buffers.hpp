@@ -68,7 +68,9 @@ class Buffers {
   }
 
   void skip(size_t size) {
-    move(size, [](GuestPtr<void> /*guest*/, size_t /*at*/, size_t /*bytes*/) { return true; });
+    if (size == 0) return;
+    left_ -= size;
+    for (offset_ += size; offset_ > vector_->bytes; ++vector_) offset_ -= vector_->bytes;
   }
 
   // The `size` bytes that begin `ahead` bytes on, which are within left(). Null unless they are readable and
@@ -106,15 +108,17 @@ class Buffers {
 
   // The position is kept in locals, since the compiler must assume that a copy changes the members.
   bool move(size_t size, const auto& copy) {
+    if (size == 0) return true;
     const GuestVector* vector = vector_;
     size_t offset = offset_, at = 0;
-    while (at < size) {
-      for (; offset == vector->bytes; offset = 0) ++vector;
+    for (;; ++vector, offset = 0) {
       const size_t bytes = std::min(size - at, vector->bytes - offset);
+      if (bytes == 0) [[unlikely]]
+        continue;
       if (!copy(vector->base.as<void>(offset), at, bytes)) [[unlikely]]
         break;
       offset += bytes;
-      at += bytes;
+      if ((at += bytes) == size) break;
     }
     vector_ = vector;
     offset_ = offset;
@@ -135,22 +139,19 @@ class Vectors {
  public:
   // Checks them as readv does, and cuts them to kTransferBytesMax. Returns 0, -EINVAL or -EFAULT.
   long read_from(GuestPtr<const GuestVector> guest, size_t count) {
-    constexpr size_t kAddressSpaceBytes = size_t{1} << 47;
     if (count > IOV_MAX) return -EINVAL;
     const auto given = guest_readable(guest, count * sizeof(GuestVector));
     if (!given) return -EFAULT;
     GuestVector* copy = copy_.resize(count);
-    size_t room = kTransferBytesMax;
-    for (auto [base, bytes] : std::span(given.data, count)) {
-      if (bytes > room) [[unlikely]] {
-        if (bytes >= kAddressSpaceBytes) return bytes > SSIZE_MAX ? -EINVAL : -EFAULT;
-        bytes = room;
-      }
-      room -= bytes;
-      *copy++ = {base, bytes};
+    size_t sum = 0, bits = 0;
+    for (size_t i = 0; i < count; ++i) {
+      const auto [base, bytes] = given.data[i];
+      copy[i] = {base, bytes};
+      sum += bytes;
+      bits |= bytes;
     }
-    bytes_ = kTransferBytesMax - room;
-    return 0;
+    bytes_ = sum;
+    return (sum | bits) <= kTransferBytesMax ? 0 : cut();
   }
 
   // Once that has succeeded.
@@ -158,6 +159,17 @@ class Vectors {
   Buffers buffers() const { return {items(), bytes_}; }
 
  private:
+  [[gnu::cold, gnu::noinline]] long cut() {
+    constexpr size_t kAddressSpaceBytes = size_t{1} << 47;
+    bytes_ = 0;
+    for (GuestVector& vector : copy_.items()) {
+      if (vector.bytes >= kAddressSpaceBytes) return vector.bytes > SSIZE_MAX ? -EINVAL : -EFAULT;
+      vector.bytes = std::min(vector.bytes, kTransferBytesMax - bytes_);
+      bytes_ += vector.bytes;
+    }
+    return 0;
+  }
+
   CallArray<GuestVector> copy_;
   size_t bytes_ = 0;
 };

@@ -38,18 +38,19 @@ extern "C" {
 [[gnu::hot]] void* memcpy(void* destination, const void* source, size_t bytes) noexcept {
   auto* to = static_cast<char*>(destination);
   const auto* from = static_cast<const char*>(source);
-  if (bytes > 64 && bytes <= kWideBytesMax && slowlight::wide::is_available)
-    return slowlight::wide::copy(to, from, bytes);
-  if (bytes > 256 && bytes <= kWideBytesMax && slowlight::wide::has_halves) {
-    slowlight::wide::copy_by_halves(to, from, bytes);
-  } else if (bytes > 256) {  // below this, `rep movsb` takes longer to start than these take to finish
+  if (bytes >= 16 && bytes <= 32) [[likely]] {
+    move_ends<TwoWords>(to, from, bytes);
+  } else if (bytes > 64) [[likely]] {
+    if (bytes <= kWideBytesMax) [[likely]] {
+      if (slowlight::wide::is_available) return slowlight::wide::copy(to, from, bytes);
+      // Up to this, `rep movsb` takes longer to start than that takes to finish.
+      if (bytes <= 256) return slowlight::wide::copy_by_quarters(to, from, bytes);
+      if (slowlight::wide::prefers_halves) return slowlight::wide::copy_by_halves(to, from, bytes);
+    }
     asm volatile("rep movsb" : "+D"(to), "+S"(from), "+c"(bytes) : : "memory");
   } else if (bytes > 32) {
     move_ends<TwoWords>(to, from, 32);
-    for (size_t at = 32; at + 32 < bytes; at += 32) move_ends<TwoWords>(to + at, from + at, 32);
     move_ends<TwoWords>(to + bytes - 32, from + bytes - 32, 32);
-  } else if (bytes >= 16) {
-    move_ends<TwoWords>(to, from, bytes);
   } else if (bytes >= 8) {
     move_ends<uint64_t>(to, from, bytes);
   } else if (bytes >= 4) {

@@ -43,11 +43,13 @@ template <bool kWrites>
 // A packet takes some twenty of these. Nearly all are of two pages at most, below the host's own state.
 template <bool kWrites>
 [[gnu::always_inline]] inline bool probe(uint64_t address, size_t bytes) {
-  if (bytes >= kLargeBytes)
+  if (bytes - 1 >= kLargeBytes - 1) [[unlikely]] {
+    if (bytes == 0) return true;
     current.host->port->footprint.set(kWrites ? Footprint::kLastWritten : Footprint::kLastRead, address);
-  if (bytes - 1 < kPageBytes && address >= link::own_addresses.offset &&
-      address < link::window::own_state.offset && probe_byte<kWrites>(address) &&
-      probe_byte<kWrites>(address + bytes - 1)) [[likely]]
+    if (bytes > kPageBytes) return probe_any<kWrites>(address, bytes);
+  }
+  if (probe_ends<kWrites>(address, address + bytes - 1, link::own_addresses.offset,
+                          link::window::own_state.offset)) [[likely]]
     return true;
   return probe_any<kWrites>(address, bytes);
 }

@@ -216,7 +216,7 @@ long sys_epoll_ctl(int epoll_fd, int operation, int fd, GuestPtr<const epoll_eve
   return static_cast<Epoll*>(epoll)->change(operation, *file, fd, event);
 }
 
-long wait_until(int fd, GuestPtr<epoll_event> events, int capacity, VirtualTime deadline) {
+[[gnu::hot, gnu::flatten, gnu::noinline]] long wait_until(int fd, GuestPtr<epoll_event> events, int capacity, VirtualTime deadline) {
   const FileRef file = file_at(fd);
   if (!file) return -EBADF;
   if (capacity <= 0 || file->kind != FileKind::kEpoll) return -EINVAL;
@@ -224,6 +224,9 @@ long wait_until(int fd, GuestPtr<epoll_event> events, int capacity, VirtualTime 
     const long count = static_cast<Epoll&>(*file).collect(events, capacity);
     if (count != 0 || now() >= deadline) return count;
     if (interrupted) return -EINTR;
+    Footprint& footprint = current.host->port->footprint;
+    footprint.set(Footprint::kEpoll, file.get(), sizeof(Epoll));
+    footprint.set(Footprint::kEvents, events.address());
     const Wake woken = static_cast<Epoll&>(*file).sleep(deadline);
     if (woken == Wake::kStop) return kNeverRestart;
     interrupted = woken == Wake::kSignal;

@@ -43,8 +43,7 @@ long wait_for(std::span<pollfd> entries, uint32_t always, VirtualTime deadline) 
   }
 }
 
-[[gnu::hot, gnu::flatten, gnu::noinline]] long poll_until(GuestPtr<pollfd> guest, uint32_t count,
-                                                          VirtualTime deadline) {
+long poll_entries(GuestPtr<pollfd> guest, uint32_t count, VirtualTime deadline) {
   if (count > descriptors().limit) return -EINVAL;
   const auto given = guest_readable(guest, count * sizeof(pollfd));
   if (!given) return -EFAULT;
@@ -55,6 +54,14 @@ long wait_for(std::span<pollfd> entries, uint32_t always, VirtualTime deadline) 
   if (!answers) return -EFAULT;
   for (uint32_t i = 0; i < count; ++i) answers.data[i].revents = entries.items()[i].revents;
   return result;
+}
+
+// A single entry is a case of its own, in which the compiler drops every loop.
+[[gnu::hot, gnu::flatten, gnu::noinline]] long poll_until(GuestPtr<pollfd> guest, uint32_t count,
+                                                          VirtualTime deadline) {
+  if (count == 1) [[likely]]
+    return poll_entries(guest, 1, deadline);
+  return poll_entries(guest, count, deadline);
 }
 
 // What makes a descriptor ready in the read, write and exception sets.

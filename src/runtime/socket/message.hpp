@@ -37,8 +37,7 @@ struct SocketAddress {
   long read_from(GuestPtr<const void> guest, int guest_bytes) {
     if (static_cast<uint32_t>(guest_bytes) > sizeof storage) return -EINVAL;
     bytes = guest_bytes;
-    const auto from = guest_readable(guest, bytes);
-    return copy(&storage, from.data, bytes, from.passed);
+    return with_size(bytes, [&](size_t count) { return copy_from_guest(&storage, guest, count); });
   }
 
   // Writes what fits in the guest's `*room`, and sets that to the whole length.
@@ -50,20 +49,18 @@ struct SocketAddress {
   }
   long write_to(GuestPtr<void> guest, int room) const {
     if (room < 0) return -EINVAL;
-    const uint32_t fitting = std::min<uint32_t>(room, bytes);
-    const auto to = guest_writable(guest, fitting);
-    return copy(to.data, &storage, fitting, to.passed);
+    return with_size(std::min<uint32_t>(room, bytes), [&](size_t count) { return copy_to_guest(guest, &storage, count); });
   }
 
   uint32_t bytes = 0;
   sockaddr_storage storage;
 
  private:
-  // The size of an IPv4 address is a case of its own, because a copy of constant size is much cheaper.
-  static long copy(void* to, const void* from, uint32_t count, bool checked) {
-    if (!checked) return -EFAULT;
-    count == sizeof(sockaddr) ? std::memcpy(to, from, sizeof(sockaddr)) : std::memcpy(to, from, count);
-    return 0;
+  // The size of an IPv4 address is a case of its own, because a constant size is much cheaper to check and copy.
+  static long with_size(uint32_t count, auto copy) {
+    if (count == sizeof(sockaddr)) [[likely]]
+      return copy(sizeof(sockaddr)) ? 0 : -EFAULT;
+    return copy(count) ? 0 : -EFAULT;
   }
 };
 

@@ -73,7 +73,8 @@ class UdpSocket final : public DatagramSocket {
       if (const long error = check_segments(dispatch, bytes, step)) return error;
     if (const long error = check_size(dispatch, kHeaderBytes + step)) return error;
     if (const long error = await_room(dispatch, message.flags)) return error;
-    if (step != bytes && !is_readable(message.data)) return -EFAULT;  // or the first segments would leave
+    if (step != bytes) [[unlikely]]
+      if (!is_readable(message.data)) return -EFAULT;  // or the first segments would leave
     do {
       const size_t part = std::min(step, message.data.left());
       charge_packets(1, message.data.done(), message.data.done() + part);
@@ -97,12 +98,11 @@ class UdpSocket final : public DatagramSocket {
     const Datagram& datagram = endpoint_.queue().front();
     const Content first(datagram);
     if (message.from) format({first.ip.source, first.udp.source_port}, *message.from);
-    long error = first.copy_to(message);
-    uint32_t packets = 1;
-    size_t bytes = first.bytes;
-    if (coalesces_ && error == 0) error = coalesce(message, first, packets, bytes);
+    const long error = first.copy_to(message);
+    if (coalesces_ && error == 0) [[unlikely]]
+      return receive_coalesced(message);
     put_control(datagram, message.control);
-    return finish_receive(message, packets, bytes, error);
+    return finish_receive(message, 1, first.bytes, error);
   }
 
   long set_option(int level, int name, OptionValue value) override {
@@ -137,8 +137,18 @@ class UdpSocket final : public DatagramSocket {
     return bytes > kSegmentsMax * step || (bytes > step && switches_ & kNoChecksum) ? -EINVAL : 0;
   }
 
+  // Of which the first has been copied.
+  [[gnu::noinline]] long receive_coalesced(Incoming& message) {
+    const Content first(endpoint_.queue().front());
+    uint32_t packets = 1;
+    size_t bytes = first.bytes;
+    const long error = coalesce(message, first, packets, bytes);
+    put_control(first.datagram, message.control);
+    return finish_receive(message, packets, bytes, error);
+  }
+
   // Appends the datagrams that wait behind the first, while they are alike and the guest's buffer holds them.
-  [[gnu::noinline]] long coalesce(Incoming& message, const Content& first, uint32_t& packets, size_t& bytes) {
+  long coalesce(Incoming& message, const Content& first, uint32_t& packets, size_t& bytes) {
     const Ring<Datagram>& queue = endpoint_.queue();
     while (packets < std::min(queue.size(), kCoalescedMax)) {
       const Content next(queue[packets]);
