@@ -46,6 +46,7 @@ class FragmentWriter {
       if (is_entry) write_entry(instruction.offset);
       if (labels_.contains(instruction.offset)) write_label(instruction.offset);
       if (starts_block(instruction)) straight_.count_ahead(block_length(instruction));
+      if (decides_loop(instruction)) test_budget_before(instruction);
       instruction.transfers() ? write_transfer(instruction) : straight_.write(instruction);
       is_entry = instruction.comes_back();
       if (falls_into_label(instruction)) straight_.secure_stack(instruction.end());
@@ -222,8 +223,36 @@ class FragmentWriter {
     }
   }
 
-  // Only jrcxz can test the count without changing a flag.
+  // Whether it sets the flags for a backward branch, which is reached in no other way.
+  bool decides_loop(const Instruction& instruction) const {
+    if (!instruction.replaces_flags || instruction.uses(kR10) || instruction.uses(kR11) ||
+        instruction.written.has(kRsp) || is_last(instruction))
+      return false;
+    const Instruction& branch = (&instruction)[1];
+    return branch.action == Action::kBranch && branch.target <= branch.offset && !labels_.contains(branch.offset);
+  }
+
+  // Here nothing can see the flags. If the budget is spent, copies of both instructions run in a stub.
+  void test_budget_before(const Instruction& comparison) {
+    const Instruction& branch = (&comparison)[1];
+    Assembler& stubs = output_.stubs;
+    straight_.secure_stack(comparison.offset);
+    straight_.count_ahead(2);
+    const Place stop = stubs.here();
+    routines_.write_stop(stubs, Stop::kBudget, branch.target);
+    code_.test(kCount);
+    code_.jump(stubs.here(), Condition::kNotNegative);
+    stubs.copy(comparison.bytes);
+    stubs.jump(stop, branch.condition);
+    out_of_loop_ = stubs.open_jump(Condition::kAlways);
+  }
+
+  // Elsewhere only jrcxz can test the count without changing a flag.
   void jump(const Instruction& instruction) {
+    if (const auto out_of_loop = std::exchange(out_of_loop_, std::nullopt)) {
+      go_to(instruction.target, instruction.condition);
+      return output_.stubs.aim(*out_of_loop, code_.here());
+    }
     if (instruction.target > instruction.offset) return go_to(instruction.target, instruction.condition);
     code_.move(kScratch, kRcx);
     code_.rotate_right(kRcx, kCount, 32);
@@ -312,6 +341,7 @@ class FragmentWriter {
   std::map<uint32_t, Place> labels_;  // 0 until it is written
   std::vector<std::pair<Assembler::Jump, uint32_t>> forward_jumps_;
   std::vector<Detour> detours_;
+  std::optional<Assembler::Jump> out_of_loop_;  // from test_budget_before() until its branch is written
 };
 
 }  // namespace

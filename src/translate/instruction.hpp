@@ -88,6 +88,7 @@ struct Instruction {
   Register named = kNoRegister;  // its first operand, if that is a general register
   bool is_wide = false;          // 64 bits
   bool names_high_byte = false;  // such as ah, and so cannot have a REX prefix
+  bool replaces_flags = false;   // all six, without reading one, and it cannot fault
   RegisterSet read, written;     // what is partly or perhaps written is also read
   Move move;
   std::optional<Address> operand;  // that its ModRM byte names

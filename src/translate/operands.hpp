@@ -46,6 +46,6 @@ struct Address {
 };
 
 // The low four bits of a conditional jump's opcode, or this.
-enum class Condition : uint8_t { kAlways = 16 };
+enum class Condition : uint8_t { kNotNegative = 9, kAlways = 16 };
 
 }  // namespace slowlight::translate

@@ -33,6 +33,28 @@ static void next_instruction(void) {
   for (int round = 0; round < 20; ++round) printf("%d\n", call(code));
 }
 
+static void* change_and_wake(void* code) {
+  usleep(1000);
+  put_constant(code, 9);
+  return write(40, "", 1) == 1 ? code : NULL;
+}
+
+// A call changes the instruction that follows it, or waits while another thread does.
+static void after_a_call(void) {
+  char* code = map_pages(1, MAP_PRIVATE);
+  memcpy(code, "\x31\xc0\x0f\x05", 4);  // xor %eax, %eax; syscall
+  put_constant(code + 4, 0);
+  int (*read_and_go_on)(int, void*, size_t) = (void*)code;
+  int ends[2];
+  char byte = 0;
+  if (pipe(ends) != 0 || dup2(ends[1], 40) != 40) return;
+  for (int value = 1; value < 4 && write(40, &value, sizeof value) > 0; ++value)
+    printf("%d\n", read_and_go_on(ends[0], code + 5, sizeof value));
+  pthread_t other;
+  pthread_create(&other, NULL, change_and_wake, code + 4);
+  printf("%d\n", read_and_go_on(ends[0], &byte, 1));
+}
+
 // Seeded changes to functions that lie within pages and across their edges, by every way of changing them.
 static void at_random(void) {
   enum { kPages = 4, kFunctions = 4 * (kPages - 1) };
@@ -186,5 +208,5 @@ static void interrupt_return(void) {
   printf("%d\n", carried);
 }
 
-MAIN_WITH_CASES(CASE(next_instruction), CASE(at_random), CASE(own_text), CASE(moved), CASE(forked),
+MAIN_WITH_CASES(CASE(next_instruction), CASE(after_a_call), CASE(at_random), CASE(own_text), CASE(moved), CASE(forked),
                 CASE(faults), CASE(segments), CASE(interrupt_return))

@@ -13,7 +13,7 @@ CHANGING = TEST_GUESTS / "changing_code"
 COMPUTING = TEST_GUESTS / "computing"
 NEWER = TEST_GUESTS / "newer_instructions"
 CHANGES = ["next_instruction", "at_random", "own_text", "moved", "forked", "faults", "segments",
-           "interrupt_return"]
+           "interrupt_return", "after_a_call"]
 
 
 @pytest.mark.parametrize("case", CHANGES)
