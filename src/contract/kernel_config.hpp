@@ -48,7 +48,7 @@ namespace plot {
 inline constexpr uint64_t kKernelRoomBytes = 2 * block::kKernel.bytes;
 
 constexpr Region kernel_range(HostId host) {
-  return {block_address(host) + block::kNearBytes - kKernelRoomBytes, block::kKernel.bytes};
+  return {near_table(host) + block::kNearBytes - kKernelRoomBytes, block::kKernel.bytes};
 }
 
 }  // namespace plot

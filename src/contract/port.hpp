@@ -86,15 +86,19 @@ inline constexpr uint64_t kGapBytes = 4ULL << 30;
 
 constexpr Region of(HostId host) { return {0x4f00'0000'0000 - (host % kCount + 1) * kBytes, kBytes}; }
 
-// Its near part ends a gigabyte, whose page directory it shares with the guest's stack, heap and libraries.
-constexpr uint64_t block_address(HostId host) { return of(host).end() - block::kBytes - block::kNearBytes; }
+// The page table of its block's near part. That ends a gigabyte, whose page directory it shares with the
+// guest's stack, heap and libraries.
+constexpr uint64_t near_table(HostId host) { return of(host).end() - block::kBytes - block::kNearBytes; }
+
+// Blocks are staggered, or the same page of every host would compete for one set of the TLB.
+constexpr uint64_t block_address(HostId host) { return near_table(host) + host % 32 * kPageBytes; }
 
 constexpr Region runtime_stack(HostId host) { return {block_address(host) - (256 << 10), 64 << 10}; }
 
-// The tops are staggered, or the same page of every guest would compete for one set of the TLB.
+// So are the tops of these.
 constexpr Region guest_range(HostId host) {
   const uint64_t bottom = of(host).offset + kGapBytes;
-  return {bottom, block_address(host) - (1536 << 10) + host * 37 % 256 * kPageBytes - bottom};
+  return {bottom, near_table(host) - (1536 << 10) + host * 37 % 256 * kPageBytes - bottom};
 }
 
 }  // namespace plot

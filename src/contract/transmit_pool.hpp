@@ -239,7 +239,8 @@ class TransmitPool {
   void prefetch_small(uint32_t count) {
     for (Buffer first = 0; count != 0 && first < PoolLayout::kNearStates.bytes; first += 8) {
       const auto* states = reinterpret_cast<const uint64_t*>(port_.at(PoolLayout::state_offset(first)));
-      for (uint64_t free = free_among(__atomic_load_n(states, __ATOMIC_RELAXED), false); free != 0 && count != 0; free &= free - 1, --count)
+      for (uint64_t free = free_among(__atomic_load_n(states, __ATOMIC_RELAXED), false);
+           free != 0 && count != 0; free &= free - 1, --count)
         prefetch_bytes_to_write(small_data(first + __builtin_ctzll(free) / 8), PoolLayout::kSmallBytes);
     }
   }
@@ -285,7 +286,7 @@ class TransmitPool {
   uint32_t claims_ = 0;
   uint32_t kept_count_ = 0;
   uint32_t small_taken_ = 0;  // in this activation
-  Buffer heads_end_ = 0;  // above every buffer that was ever split
+  Buffer heads_end_ = 0;      // above every buffer that was ever split
 };
 
 }  // namespace slowlight::contract

@@ -17,13 +17,15 @@ class Forecast {
   // At most a page.
   void add(const void* begin, uint32_t bytes = 1) {
     if (count_ < std::size(runs_)) [[likely]]
-      runs_[count_++] = (reinterpret_cast<uintptr_t>(begin) & -kCacheLineBytes) | (bytes - 1) / kCacheLineBytes;
+      runs_[count_++] =
+          (reinterpret_cast<uintptr_t>(begin) & -kCacheLineBytes) | (bytes - 1) / kCacheLineBytes;
   }
 
   // And forgets them.
   void prefetch() {
     for (uintptr_t run : std::span(runs_, count_)) {
-      for (; run % kCacheLineBytes != 0; run += kCacheLineBytes - 1) prefetch_line_to_write(reinterpret_cast<const void*>(run));
+      for (; run % kCacheLineBytes != 0; run += kCacheLineBytes - 1)
+        prefetch_line_to_write(reinterpret_cast<const void*>(run));
       prefetch_line_to_write(reinterpret_cast<const void*>(run));
     }
     count_ = 0;

@@ -83,10 +83,10 @@ bool prefers_halves = is_amds();
 // These borrow ymm0 and ymm1. The CPU then counts all upper halves as in use, which slows SSE code and the
 // switch of hosts. So if they hold zeros it is told so. Looking takes a tenth as long as asking by XGETBV.
 #define BORROW_HALVES "vmovdqu %%ymm0, (%[saved]); vmovdqu %%ymm1, 32(%[saved])\n"
-#define RETURN_HALVES                                                         \
-  "vmovdqu 32(%[saved]), %%ymm1; vpor (%[saved]), %%ymm1, %%ymm0\n"           \
+#define RETURN_HALVES                                                                 \
+  "vmovdqu 32(%[saved]), %%ymm1; vpor (%[saved]), %%ymm1, %%ymm0\n"                   \
   ".irp i, 2,3,4,5,6,7,8,9,10,11,12,13,14,15; vpor %%ymm\\i, %%ymm0, %%ymm0; .endr\n" \
-  "vextracti128 $1, %%ymm0, %%xmm0; vptest %%xmm0, %%xmm0\n"                  \
+  "vextracti128 $1, %%ymm0, %%xmm0; vptest %%xmm0, %%xmm0\n"                          \
   "vmovdqu (%[saved]), %%ymm0; jnz 9f; vzeroupper; 9:"
 
 [[gnu::hot]] bool are_equal_by_halves(const void* first, const void* second, size_t bytes) {
@@ -128,8 +128,8 @@ bool prefers_halves = is_amds();
       "3: cmp %[last], %[at]; jae 4f\n"
       "2: .irp i, 0, 32; vmovdqu \\i(%[from], %[at]), %%ymm0; vmovdqa %%ymm0, \\i(%[to], %[at]); .endr\n"
       "add $64, %[at]; cmp %[last], %[at]; jb 2b\n"
-      "4: .irp i, 0, 32; vmovdqu \\i(%[from], %[last]), %%ymm0; vmovdqu %%ymm0, \\i(%[to], %[last]); .endr\n"
-      RETURN_HALVES
+      "4: .irp i, 0, 32; vmovdqu \\i(%[from], %[last]), %%ymm0; vmovdqu %%ymm0, \\i(%[to], %[last]); "
+      ".endr\n" RETURN_HALVES
       : [at] "+&r"(at), [next] "=&r"(next), "=m"(saved)
       : [to] "r"(to), [from] "r"(from), [last] "r"(bytes - kLineBytes), [saved] "r"(saved)
       : "memory", "cc");
@@ -145,9 +145,11 @@ bool prefers_halves = is_amds();
   size_t at = 0;
   asm volatile(
       "movups %%xmm0, (%[saved])\n"
-      "1: .irp i, 0, 16, 32, 48; movups \\i(%[from], %[at]), %%xmm0; movups %%xmm0, \\i(%[to], %[at]); .endr\n"
+      "1: .irp i, 0, 16, 32, 48; movups \\i(%[from], %[at]), %%xmm0; movups %%xmm0, \\i(%[to], %[at]); "
+      ".endr\n"
       "add $64, %[at]; cmp %[last], %[at]; jb 1b\n"
-      ".irp i, 0, 16, 32, 48; movups \\i(%[from], %[last]), %%xmm0; movups %%xmm0, \\i(%[to], %[last]); .endr\n"
+      ".irp i, 0, 16, 32, 48; movups \\i(%[from], %[last]), %%xmm0; movups %%xmm0, \\i(%[to], %[last]); "
+      ".endr\n"
       "movups (%[saved]), %%xmm0"
       : [at] "+&r"(at), "=m"(saved)
       : [to] "r"(to), [from] "r"(from), [last] "r"(bytes - kLineBytes), [saved] "r"(saved)

@@ -94,7 +94,8 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
       envelope.destination = envelope.source ? envelope.source : kLoopbackAddress;
     if ((dispatch.interface | interface) == 0) [[likely]]
       return route_by(0, dispatch);
-    return may_send_to(envelope.destination) ? route_by(dispatch.interface ?: interface, dispatch) : -ENETUNREACH;
+    return may_send_to(envelope.destination) ? route_by(dispatch.interface ?: interface, dispatch)
+                                             : -ENETUNREACH;
   }
 
   // After false from either, the observer hears of POLLOUT when that changes.
@@ -102,7 +103,8 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
     const Envelope& envelope = dispatch.envelope;
     egress = dispatch.egress;
     last_priority_ = tos_priority(envelope.tos);
-    if (unsent_bytes < send_bytes_max && ip_.nic().egress_of(*this).has_room(*this, last_priority_)) [[likely]]
+    if (unsent_bytes < send_bytes_max && ip_.nic().egress_of(*this).has_room(*this, last_priority_))
+        [[likely]]
       return true;
     return (egress < kInside && ip_.is_local(envelope.destination)) || writable();
   }

@@ -103,7 +103,9 @@ class Ip final : private nic::Outlet {
   bool has_interface(int index) const {
     return static_cast<uint32_t>(index) < kEthernetIndex + nics_;
   }  // or 0
-  uint32_t nic_for(uint32_t ip) const { return has_further_nics() && subnet_index(ip) < nics_ ? subnet_index(ip) : 0; }
+  uint32_t nic_for(uint32_t ip) const {
+    return has_further_nics() && subnet_index(ip) < nics_ ? subnet_index(ip) : 0;
+  }
   bool is_local(uint32_t ip) const {
     return ip == address_ || is_loopback(ip) || (has_further_nics() && is_of_further_nic(ip));
   }

@@ -25,7 +25,8 @@ uint32_t key_of(const uint8_t* bytes) {
 
 [[gnu::hot]] bool are_equal(const uint8_t* first, const uint8_t* second, uint32_t bytes) {
   if (bytes >= wide::kBytesMin) [[likely]]
-    return wide::is_available ? wide::are_equal(first, second, bytes) : wide::are_equal_by_halves(first, second, bytes);
+    return wide::is_available ? wide::are_equal(first, second, bytes)
+                              : wide::are_equal_by_halves(first, second, bytes);
   if (bytes < 8) return std::memcmp(first, second, bytes) == 0;
   uint64_t difference = word_at(first + bytes - 8) ^ word_at(second + bytes - 8);
   for (uint32_t at = 0; at + 8 < bytes; at += 8) difference |= word_at(first + at) ^ word_at(second + at);
@@ -33,7 +34,7 @@ uint32_t key_of(const uint8_t* bytes) {
 }
 
 [[gnu::hot, gnu::flatten, gnu::noinline]] bool SharedTails::compare(TransmitPool& pool, const uint8_t* tail,
-                                                       uint32_t bytes) {
+                                                                    uint32_t bytes) {
   distrust();
   const uint32_t key = key_of(tail);
   const uint32_t number = key % PoolLayout::kTails;

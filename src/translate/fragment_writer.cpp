@@ -229,7 +229,8 @@ class FragmentWriter {
         instruction.written.has(kRsp) || is_last(instruction))
       return false;
     const Instruction& branch = (&instruction)[1];
-    return branch.action == Action::kBranch && branch.target <= branch.offset && !labels_.contains(branch.offset);
+    return branch.action == Action::kBranch && branch.target <= branch.offset &&
+           !labels_.contains(branch.offset);
   }
 
   // Here nothing can see the flags. If the budget is spent, copies of both instructions run in a stub.

@@ -27,7 +27,8 @@ class Reader {
     add_unlisted_accesses();
     if (result_.operand) result_.layout = layout();
     result_.move = move();
-    result_.replaces_flags = !result_.operand && is(ZYDIS_MNEMONIC_CMP, ZYDIS_MNEMONIC_TEST, ZYDIS_MNEMONIC_ADD, ZYDIS_MNEMONIC_SUB);
+    result_.replaces_flags = !result_.operand && is(ZYDIS_MNEMONIC_CMP, ZYDIS_MNEMONIC_TEST,
+                                                    ZYDIS_MNEMONIC_ADD, ZYDIS_MNEMONIC_SUB);
     if (is(ZYDIS_MNEMONIC_MOV) && result_.named != kNoRegister && found_.operand_width >= 32 &&
         found_.raw.imm[0].size == found_.operand_width)
       result_.constant_at = found_.raw.imm[0].offset;

@@ -208,5 +208,5 @@ static void interrupt_return(void) {
   printf("%d\n", carried);
 }
 
-MAIN_WITH_CASES(CASE(next_instruction), CASE(after_a_call), CASE(at_random), CASE(own_text), CASE(moved), CASE(forked),
-                CASE(faults), CASE(segments), CASE(interrupt_return))
+MAIN_WITH_CASES(CASE(next_instruction), CASE(after_a_call), CASE(at_random), CASE(own_text), CASE(moved),
+                CASE(forked), CASE(faults), CASE(segments), CASE(interrupt_return))

@@ -76,7 +76,9 @@ TEST(Wide, every_word_of_the_guests_registers_is_kept) {
   GTEST_SKIP() << "a sanitizer's own code uses them";
 #endif
   std::array<uint8_t, 600> first{1}, second{2};
-  for (const uintptr_t function : {reinterpret_cast<uintptr_t>(wide::are_equal_by_halves), reinterpret_cast<uintptr_t>(wide::copy_by_halves), reinterpret_cast<uintptr_t>(wide::copy_by_quarters)}) {
+  for (const uintptr_t function : {reinterpret_cast<uintptr_t>(wide::are_equal_by_halves),
+                                   reinterpret_cast<uintptr_t>(wide::copy_by_halves),
+                                   reinterpret_cast<uintptr_t>(wide::copy_by_quarters)}) {
     for (size_t word = 0; word < 64; ++word) {
       VectorRegisters before{};
       before[word / 4][word % 4] = 77;

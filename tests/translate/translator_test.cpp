@@ -151,14 +151,14 @@ TEST(Checks, small_steps_cannot_carry_a_checked_pointer_over_the_guard) {
 TEST(Checks, no_way_to_a_label_hides_a_stray_stack_pointer) {
   const FixedMemory edge({kWindow.end() - kPageBytes, kPageBytes}, PROT_READ | PROT_WRITE);
   constexpr ByteView kWays[] = {
-      "\x48\x89\xdc\xeb\0"sv,                          // mov %rbx, %rsp; jmp
-      "\x48\x89\xdc\x75\0"sv,                          // and by jne
-      "\x48\x89\xdc\xe3\0"sv,                          // and by jrcxz
-      "\x74\x03\x48\x89\xdc"sv,                        // and by going on
-      "\x48\x89\xdc\x48\x8d\x05\2\0\0\0\xff\xe0"sv,    // and by jmp *%rax
-      "\x53\x5c\xeb\0"sv,                              // push %rbx; pop %rsp; jmp
-      "\xb1\x11\x48\x81\xc4\0\x10\0\0\xe2\xf7"sv,      // add $4096, %rsp, in a loop of 17
-      "\xeb\3\xc2\xf8\xff\xe8\xf8\xff\xff\xff"sv,      // a call of ret $0xfff8
+      "\x48\x89\xdc\xeb\0"sv,                        // mov %rbx, %rsp; jmp
+      "\x48\x89\xdc\x75\0"sv,                        // and by jne
+      "\x48\x89\xdc\xe3\0"sv,                        // and by jrcxz
+      "\x74\x03\x48\x89\xdc"sv,                      // and by going on
+      "\x48\x89\xdc\x48\x8d\x05\2\0\0\0\xff\xe0"sv,  // and by jmp *%rax
+      "\x53\x5c\xeb\0"sv,                            // push %rbx; pop %rsp; jmp
+      "\xb1\x11\x48\x81\xc4\0\x10\0\0\xe2\xf7"sv,    // add $4096, %rsp, in a loop of 17
+      "\xeb\3\xc2\xf8\xff\xe8\xf8\xff\xff\xff"sv,    // a call of ret $0xfff8
   };
   for (const ByteView way : kWays) {
     // mov %eax, 64(%rsp); syscall

@@ -138,20 +138,34 @@ void keep_only(uint64_t kept) {
 
 bool is_due(const Port& port) { return __atomic_load_n(&port.state, __ATOMIC_ACQUIRE) == Port::kDue; }
 
-[[gnu::always_inline]] inline void prefetch_due_hosts() {
-  for (const Member& member : members()) {
-    __builtin_prefetch(&member.port->state);
+// Enough for their misses to overlap, and few enough that the last one's lines are still there at its turn.
+constexpr size_t kPrefetchedHosts = 4;
+
+std::span<Member> group_at(size_t first) {
+  const std::span<Member> rest = members().subspan(std::min<size_t>(first, pack.count));
+  return rest.first(std::min(rest.size(), kPrefetchedHosts));
+}
+
+[[gnu::always_inline]] inline void prefetch_lists(size_t first) {
+  for (const Member& member : group_at(first)) {
+    prefetch_line_to_write(&member.port->state);
     member.port->footprint.prefetch();
   }
-  for (const Member& member : members()) {
+}
+
+[[gnu::always_inline]] inline void prefetch_due_hosts(size_t first) {
+  prefetch_lists(first + kPrefetchedHosts);
+  for (const Member& member : group_at(first)) {
     if (is_due(*member.port)) member.port->footprint.prefetch_pages();
   }
 }
 
 // False if the members have changed.
 [[gnu::always_inline]] inline bool run_due_hosts() {
-  prefetch_due_hosts();
-  for (Member& member : members()) {
+  prefetch_lists(0);
+  for (size_t index = 0; index < pack.count; ++index) {
+    if (index % kPrefetchedHosts == 0) prefetch_due_hosts(index);
+    Member& member = pack.members[index];
     Port& port = *member.port;
     if (!is_due(port)) continue;
     port.state = Port::kRunning;
@@ -184,7 +198,8 @@ void* own_stack_top() {
 void* lookup() {
   constexpr uint64_t kAddress = 0x7005'0000'0000;
   static_assert(kAddress >= translation::kProbes.end());
-  return reinterpret_cast<void*>(kAddress + pack.running->id % plot::kCount * kLookupBytes);
+  constexpr uint64_t kStride = kLookupBytes + 5 * kPageBytes;  // staggered, as blocks are
+  return reinterpret_cast<void*>(kAddress + pack.running->id % plot::kCount * kStride);
 }
 
 void clear_lookup() {

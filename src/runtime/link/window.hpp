@@ -16,7 +16,7 @@ namespace slowlight::runtime::link::window {
 inline constexpr uint64_t kStepBytes = contract::kPageBytes * contract::translation::kGranuleBytes;
 
 // Of the narrow window, between the guests and the runtime's stack.
-constexpr uint64_t end_of(HostId host) { return contract::plot::block_address(host) - (384 << 10); }
+constexpr uint64_t end_of(HostId host) { return contract::plot::near_table(host) - (384 << 10); }
 
 // In the zygote.
 long map_probes();

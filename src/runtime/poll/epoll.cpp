@@ -216,7 +216,8 @@ long sys_epoll_ctl(int epoll_fd, int operation, int fd, GuestPtr<const epoll_eve
   return static_cast<Epoll*>(epoll)->change(operation, *file, fd, event);
 }
 
-[[gnu::hot, gnu::flatten, gnu::noinline]] long wait_until(int fd, GuestPtr<epoll_event> events, int capacity, VirtualTime deadline) {
+[[gnu::hot, gnu::flatten, gnu::noinline]] long wait_until(int fd, GuestPtr<epoll_event> events, int capacity,
+                                                          VirtualTime deadline) {
   const FileRef file = file_at(fd);
   if (!file) return -EBADF;
   if (capacity <= 0 || file->kind != FileKind::kEpoll) return -EINVAL;

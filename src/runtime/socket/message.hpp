@@ -49,14 +49,16 @@ struct SocketAddress {
   }
   long write_to(GuestPtr<void> guest, int room) const {
     if (room < 0) return -EINVAL;
-    return with_size(std::min<uint32_t>(room, bytes), [&](size_t count) { return copy_to_guest(guest, &storage, count); });
+    return with_size(std::min<uint32_t>(room, bytes),
+                     [&](size_t count) { return copy_to_guest(guest, &storage, count); });
   }
 
   uint32_t bytes = 0;
   sockaddr_storage storage;
 
  private:
-  // The size of an IPv4 address is a case of its own, because a constant size is much cheaper to check and copy.
+  // The size of an IPv4 address is a case of its own, because a constant size is much cheaper to check and
+  // copy.
   static long with_size(uint32_t count, auto copy) {
     if (count == sizeof(sockaddr)) [[likely]]
       return copy(sizeof(sockaddr)) ? 0 : -EFAULT;
