@@ -1,6 +1,7 @@
 #include "translate/fragment_writer.hpp"
 
 #include <map>
+#include <utility>
 
 #include "translate/straight_code.hpp"
 

@@ -42,7 +42,7 @@ static void* change_and_wake(void* code) {
 // A call changes the instruction that follows it, or waits while another thread does.
 static void after_a_call(void) {
   char* code = map_pages(1, MAP_PRIVATE);
-  memcpy(code, "\x31\xc0\x0f\x05", 4);  // xor %eax, %eax; syscall
+  memcpy(code, "\x31\xc0\x0f\x05", 5);  // xor %eax, %eax; syscall
   put_constant(code + 4, 0);
   int (*read_and_go_on)(int, void*, size_t) = (void*)code;
   int ends[2];

@@ -180,6 +180,13 @@ class Writer {
     code_ += "\xff\x03";
   }
 
+  // Of two registers, by add, sub, cmp or test, and then a branch on it.
+  void write_comparison() {
+    code_ += {static_cast<char>(0x40 | (byte() & 15)), "\x01\x29\x39\x85"[random_.below(4)],
+              static_cast<char>(0xc0 | byte())};
+    with_place(Bytes{'\x0f', static_cast<char>(0x80 | random_.below(16))});
+  }
+
   // Its indices and mask lie in the code. The mask leaves out those that stray, unless all do.
   void write_gather() {
     const bool has_long_indices = one_in(2), has_long_elements = one_in(2), is_wide = one_in(2);
@@ -243,6 +250,9 @@ class Writer {
         return append(0);
       case 10:
         return one_in(2) ? write_turncoat() : write_gather();
+      case 14:
+      case 15:
+        return write_comparison();
       default:
         return with_place(Bytes{'\x0f', static_cast<char>(0x80 | (byte() & 15))});  // jcc
     }

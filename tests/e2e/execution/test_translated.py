@@ -36,7 +36,7 @@ def test_a_library_that_replaces_another_runs_its_own_code(lab):
 
 
 def test_no_result_depends_on_the_cache(lab, monkeypatch):
-    settings = experiment(*(program(host, CHANGING, case) for host, case in enumerate(CHANGES)),
+    settings = experiment(*(program(host % 8, CHANGING, case) for host, case in enumerate(CHANGES)),
                           program(0, SPIN_LOCKS, "counting_rounds"), program(2, SPIN_LOCKS, "undoing"),
                           program(3, SPIN_LOCKS, "pausing"), host={"per_process": 4})
     kept = lab.run(settings)

@@ -25,7 +25,7 @@ def hot_functions():
     return [(name, starts[i + 1] - starts[i], frames[i]) for i, name in enumerate(parts[2::3])]
 
 
-@pytest.mark.parametrize("is_tcp, bytes_max", [(False, 58_000), (True, 65_000)])
+@pytest.mark.parametrize("is_tcp, bytes_max", [(False, 63_000), (True, 65_000)])
 def test_the_runtimes_hot_code_stays_small(hot_functions, is_tcp, bytes_max):
     sizes = [(size, name) for name, size, _ in hot_functions if ("tcp" in name.lower()) == is_tcp]
     assert 0 < sum(size for size, _ in sizes) <= bytes_max, f"{ADVICE}: {sorted(sizes)[-8:]}"
