@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/prefetch.hpp"
+#include "rdma/slabs.hpp"
 
 namespace slowlight::rdma {
 
@@ -51,6 +52,7 @@ void Content::append_part(ByteView part) {
 // The new ones share one allocation, whose count of references then stays in the cache.
 void Content::append_pages(ByteView pages) {
   constexpr size_t kStride = kPageBytes + kCacheLineBytes;
+  static_assert(kSlabPagesMax * kStride == kFullSlabBytes);
   const auto page = [&](size_t index) { return pages.substr(index * kPageBytes, kPageBytes); };
   const size_t first = filled_ / kPageBytes, count = pages.size() / kPageBytes;
   enum { kZeros, kRepeated, kNew } kinds[kSlabPagesMax] = {};
@@ -58,9 +60,17 @@ void Content::append_pages(ByteView pages) {
   for (size_t i = 0; i < count; before = page(i++))
     kinds[i] = are_zeros(page(i)) ? kZeros : page(i) == before ? kRepeated : kNew;
 
-  const auto slab =
-      std::make_shared_for_overwrite<char[]>(std::ranges::count(kinds, kNew) * kStride + kCacheLineBytes);
-  char* room = slab.get() + -reinterpret_cast<uintptr_t>(slab.get()) % kCacheLineBytes;
+  // All copies come first, since counting a reference waits for the stores before it.
+  const std::shared_ptr<char[]> slab = take_slab(std::ranges::count(kinds, kNew) * kStride);
+  uint64_t hashes[kSlabPagesMax] = {};
+  char* room = slab.get();
+  for (size_t i = 0; i < count; ++i) {
+    if (kinds[i] != kNew) continue;
+    std::memset(room + page(i).copy(room, kPageBytes), 0, kTrailerBytesMax);
+    hashes[i] = hash_of({room, kPageBytes});
+    room += kStride;
+  }
+  room = slab.get();
   for (size_t i = 0; i < count; ++i) {
     if (kinds[i] == kZeros) continue;
     SharedBytes& place = place_of(first + i);
@@ -68,8 +78,7 @@ void Content::append_pages(ByteView pages) {
       place = find(first + i - 1);
       continue;
     }
-    std::memset(room + page(i).copy(room, kPageBytes), 0, kTrailerBytesMax);
-    place = {{slab, room}, hash_of({room, kPageBytes})};
+    place = {{slab, room}, hashes[i]};
     room += kStride;
   }
 }

@@ -56,11 +56,18 @@ void Events::place(VirtualTime time, uint8_t nic, const Piece& to, const Payload
                             {to.address, to.bytes, to.key}};
   if (copied != 0) payload.copy(offset, copied, room + sizeof placement);
   if (payload.shared) {
-    kept_.push({*payload.shared, payload.first.substr(offset, to.bytes)});
+    keep(*payload.shared, payload.first.substr(offset, to.bytes));
     kept_bytes_ += kept_bytes_of(placement);
     instant_bytes_ += kept_bytes_of(placement);
   }
   if (watch_.covers(to, payload.is_zeros())) first_waking_ = std::min(first_waking_, placement.time);
+}
+
+// Of bytes that follow each other in one slab, only the last hold it, which spares counting its references.
+void Events::keep(const SharedBytes& owner, ByteView bytes) {
+  SharedBytes* last = kept_.empty() ? nullptr : &kept_.back().first;
+  const bool is_same = last && !last->owner_before(owner) && !owner.owner_before(*last);
+  kept_.push({is_same ? std::move(*last) : SharedBytes(owner), bytes});
 }
 
 void Events::watch(const Watch& watch) {

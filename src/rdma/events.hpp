@@ -56,6 +56,7 @@ class Events {
 
   // Makes room for a record, whose time must then be `last_`.
   char* append(Record wanted);
+  void keep(const SharedBytes& owner, ByteView bytes);
   void find_first_waking();
   void serialize_records(auto& archive);
 
