@@ -22,7 +22,14 @@ CensusTaker::CensusTaker(Partition& partition)
   }
   counts_.resize(is_sent_here_.size());
   held_.resize(is_sent_here_.size());
+  are_counted_ = std::vector<std::atomic<bool>>(counts_.size() / kCablesAFlag + 1);
   for (const Element& element : layout.elements()) first_inputs_.push_back(first_cables_[element.node]);
+}
+
+inline CensusTaker::Counts& CensusTaker::to_raise(size_t cable) {
+  std::atomic<bool>& flag = are_counted_[cable / kCablesAFlag];
+  if (!flag.load(std::memory_order_relaxed)) flag.store(true, std::memory_order_relaxed);
+  return counts_[cable];
 }
 
 inline void CensusTaker::note_coming(const Packet& packet, Found& found) {
@@ -31,7 +38,7 @@ inline void CensusTaker::note_coming(const Packet& packet, Found& found) {
   const uint32_t first = first_inputs_[packet.to.element()];
   if (first == kNotUpper) return;
   ++found.packets;
-  counts_[first + packet.to.input()].coming_bytes += packet.bytes;
+  to_raise(first + packet.to.input()).coming_bytes += packet.bytes;
 }
 
 void CensusTaker::note_exports(unsigned thread, const Parcel& parcel) {
@@ -58,7 +65,7 @@ void CensusTaker::follow_lossy(NodeId at, const Packet& packet, Census& census) 
                                                 : draw_path(tier, draws::salt(network.experiment.seed, at),
                                                             packet, links.size())];
     if (first != kNotUpper)
-      counts_[first + (link - topology.node(at).first_link)].lossy_bound_bytes += packet.bytes;
+      to_raise(first + (link - topology.node(at).first_link)).lossy_bound_bytes += packet.bytes;
     at = topology.link(link).to;
   }
 }
@@ -97,10 +104,15 @@ Census CensusTaker::take() {
     }
     found.lossy.clear();
   }
-  for (size_t cable = 0; const NodeId node : upper_switches_) {
+  for (const NodeId node : upper_switches_) {
+    const size_t first = first_cables_[node], end = first + topology.node(node).link_count;
+    const auto flags =
+        std::span(are_counted_).first((end + kCablesAFlag - 1) / kCablesAFlag).subspan(first / kCablesAFlag);
     Stock stock = std::exchange(stocks_[node - topology.hosts()], {});
+    if (stock == Stock{} && std::ranges::none_of(flags, [](const auto& flag) { return flag.load(); }))
+      continue;
     uint64_t held_max = 0, bound_max = 0;
-    for (const size_t end = cable + topology.node(node).link_count; cable < end; ++cable) {
+    for (size_t cable = first; cable < end; ++cable) {
       const Counts counts = std::exchange(counts_[cable], {});
       stock.bytes += counts.coming_bytes;
       const uint64_t sent = is_sent_here_[cable] != 0 ? counts.coming_bytes : 0;
@@ -112,6 +124,7 @@ Census CensusTaker::take() {
     stock.lossy_bound_max += bound_max;
     if (stock.bytes != 0 || stock.lossy_bound_max != 0) census.stocks.emplace_back(node, stock);
   }
+  for (std::atomic<bool>& flag : are_counted_) flag.store(false, std::memory_order_relaxed);
   return census;
 }
 

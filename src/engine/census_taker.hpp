@@ -1,6 +1,7 @@
 // Counts a partition's packets for the promise of the upper switches (fabric/promiser.hpp).
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "fabric/census.hpp"
@@ -29,6 +30,7 @@ class CensusTaker {
 
  private:
   static constexpr uint32_t kNotUpper = UINT32_MAX;
+  static constexpr size_t kCablesAFlag = 16;
 
   // Of an upper switch's cable.
   struct Counts {
@@ -40,6 +42,7 @@ class CensusTaker {
     std::vector<Packet> lossy;  // on their way to any element
   };
 
+  Counts& to_raise(size_t cable);
   void note_coming(const Packet& packet, Found& found);
   void follow_lossy(NodeId at, const Packet& packet, Census& census);
   void count_switches(Census& census);
@@ -47,15 +50,16 @@ class CensusTaker {
 
   Partition& partition_;
   uint8_t lossless_;
-  uint32_t period_ = 0;                        // of routing
-  IdTable<NodeId, uint32_t> first_cables_;     // where its own are in counts_, or kNotUpper
-  IdTable<ElementId, uint32_t> first_inputs_;  // the same, by element
-  std::vector<Counts> counts_;                 // all zeros after take()
-  std::vector<uint64_t> held_;                 // likewise: what each one's input has queued
-  std::vector<uint8_t> is_sent_here_;          // of each one's input
-  std::vector<NodeId> upper_switches_;         // in that order
-  std::vector<Stock> stocks_;                  // by switch, from the first ToR; all zeros after take()
-  std::vector<Found> found_;                   // by thread
+  uint32_t period_ = 0;                         // of routing
+  IdTable<NodeId, uint32_t> first_cables_;      // where its own are in counts_, or kNotUpper
+  IdTable<ElementId, uint32_t> first_inputs_;   // the same, by element
+  std::vector<Counts> counts_;                  // all zeros after take()
+  std::vector<std::atomic<bool>> are_counted_;  // false for a stretch of those that is all zeros
+  std::vector<uint64_t> held_;                  // zeros likewise: what each one's input has queued
+  std::vector<uint8_t> is_sent_here_;           // of each one's input
+  std::vector<NodeId> upper_switches_;          // in that order
+  std::vector<Stock> stocks_;                   // by switch, from the first ToR; all zeros after take()
+  std::vector<Found> found_;                    // by thread
   uint64_t opening_balance_ = 0;
   std::optional<Strays> strays_;
 };

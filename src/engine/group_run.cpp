@@ -44,6 +44,7 @@ class GroupRun {
     const auto prefetch_rest = [&](size_t i) {
       if (i < slots.size()) elements[i]->prefetch();
     };
+    const bool has_census = partition_.network.layout.has_two_forms();
     prefetch_first(0);
     prefetch_first(1);
     prefetch_rest(0);
@@ -51,6 +52,7 @@ class GroupRun {
       prefetch_first(i + 2);
       prefetch_rest(i + 1);
       state_.wakes.set(slots[i], elements[i]->run(thread_.agenda.arrivals(slots[i]), horizon_, workspace_));
+      if (has_census) elements[i]->note_run(thread_.agenda.arrivals(slots[i]).size());
     }
   }
 

@@ -24,6 +24,8 @@ struct Stock {
     lossy_bound_max += other.lossy_bound_max;
   }
 
+  bool operator==(const Stock&) const = default;
+
   static constexpr std::array kFields{&Stock::bytes, &Stock::held_of_input_max, &Stock::sent_on_input_max,
                                       &Stock::lossy_queue_max, &Stock::lossy_bound_max};
 };

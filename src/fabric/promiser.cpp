@@ -37,8 +37,13 @@ Promiser::Promiser(const SwitchSettings& settings, const Layout& layout)
       ++feeds[{layout.element(layout.sender(id)).stage, input.rate, input.latency + layout.latency_at(node),
                from_hosts[height(input.from)]}];
     }
-    switches_.push_back(
-        {node, BufferRule(settings, topology_, node), tier.pfc.has_value(), {feeds.begin(), feeds.end()}});
+    Switch each{
+        node, BufferRule(settings, topology_, node), tier.pfc.has_value(), {feeds.begin(), feeds.end()}};
+    const auto traits = [](const Switch& of) {
+      return std::tie(of.buffer.alpha, of.buffer.all_bytes, of.has_pfc, of.feeds);
+    };
+    each.is_like_last = !switches_.empty() && traits(each) == traits(switches_.back());
+    switches_.push_back(std::move(each));
   }
 }
 
@@ -64,8 +69,10 @@ uint64_t Promiser::carry(const Feed& feed, VirtualTime from, VirtualTime until) 
   return on_wire / wire_bytes(mtu) * mtu + rest - std::min(rest, kFramingBytes);
 }
 
+// It is asked only if the switch before does.
 bool Promiser::admits_all(const Switch& each, VirtualTime until) const {
   const Stock& stock = stocks_[each.node - topology_.hosts()];
+  if (each.is_like_last && stock == Stock{}) return true;
   const VirtualTime hosts_reached = reached_[static_cast<size_t>(Stage::kHost)];
   uint64_t on_all = 0, on_one = 0, from_hosts = 0;
   for (const auto& [feed, count] : each.feeds) {

@@ -56,6 +56,7 @@ class Promiser {
     BufferRule buffer;
     bool has_pfc = false;
     std::vector<std::pair<Feed, uint32_t>> feeds;  // with their counts
+    bool is_like_last = false;                     // in all but its node
   };
 
   uint64_t carry(const Feed& feed, VirtualTime from, VirtualTime until) const;

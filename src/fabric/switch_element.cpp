@@ -164,16 +164,17 @@ void SwitchElement::close_epoch(VirtualTime /*end*/, Workspace& workspace) {
   workspace.records.packets_queued += queues_.size();
 }
 
-uint64_t SwitchElement::upper_balance() const {
+uint64_t SwitchElement::count_balance() {
   uint64_t balance = recorded_balance_;
   for (const uint32_t port : ports_to_upper_) balance += ports_[port].transmitter.packets_tallied();
-  if (!counts_as_upper_) return balance;
-  for (const Tally& tally : received_) balance -= tally.packets;
-  return balance;
+  if (counts_as_upper_) {
+    for (const Tally& tally : received_) balance -= tally.packets;
+  }
+  return balance_.emplace(balance);
 }
 
 void SwitchElement::record_tallies(Segment& records) {
-  recorded_balance_ = upper_balance();
+  recorded_balance_ = count_balance();
   counts_.close_epoch(node_, records);
   if (std::exchange(recorded_peaks_, peaks_) != peaks_) add_measurement(records, QueuePeaks{node_, peaks_});
   for (SwitchPort& port : ports_) port.transmitter.close_epoch(link_of(port), records);

@@ -52,7 +52,10 @@ class SwitchElement {
   void visit_leaving(uint8_t priorities, const std::function<void(NodeId, const Packet&)>& visitor);
 
   // The packets that it has sent to upper switches, less those that it has received as one. It wraps around.
-  uint64_t upper_balance() const;
+  uint64_t upper_balance() { return balance_ ? *balance_ : count_balance(); }
+
+  // Must follow each run(). If that had the ports in its cache, they are counted now and on its thread.
+  void note_run(size_t arrivals) { arrivals >= ports_.size() ? void(count_balance()) : balance_.reset(); }
 
   // Whether it holds a sender back, or has yet to tell one that it no longer does.
   virtual bool pauses_anybody() const { return false; }
@@ -116,6 +119,7 @@ class SwitchElement {
   // Adds the most that each input has queued at one lossless priority.
   virtual void add_held(std::span<uint64_t> /*by_input*/) const {}
 
+  uint64_t count_balance();
   PortRules rules_for(LinkId link) const;
   LinkId link_of(const SwitchPort& port) const {
     return first_port_ + static_cast<uint32_t>(&port - ports_.data());
@@ -192,6 +196,7 @@ class SwitchElement {
   NodeCounts counts_;
 
  private:
+  std::optional<uint64_t> balance_;       // if it was counted since the last run
   std::vector<uint32_t> ports_to_upper_;  // only with two forms
   bool counts_as_upper_ = false;          // likewise
   uint64_t recorded_balance_ = 0;         // of the tallies that have been handed over
