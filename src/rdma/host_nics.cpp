@@ -28,6 +28,7 @@ inline Nic& HostNics::next_nic() {
 [[gnu::flatten]] std::optional<VirtualTime> HostNics::advance(std::span<const Arrival>& arrivals,
                                                               VirtualTime horizon, VirtualTime host_wake) {
   const Duration delay = bus_.common.bus_delay;
+  bus_.known_zeros = {};
   for (Nic* nic = &next_nic();;) {
     const VirtualTime arrival = arrivals.empty() ? kNever : arrivals.front().time;
     const VirtualTime command = bus_.commands.next() + delay, packet = next_of_sockets() + delay;
@@ -65,6 +66,7 @@ void HostNics::pass_inside(VirtualTime time, const Outgoing& packet) {
     nics_[index].receive({time, frames.parts(packet.frame), 0, nic_of(host_, packet.nic), packet.bytes,
                           packet.tos, packet.ttl, static_cast<uint8_t>(index)});
   }
+  bus_.known_zeros = {};
   frames.release(packet.frame);
 }
 

@@ -70,7 +70,8 @@ struct Bus {
   Events events;
   Commands commands;
   Queue<Pause> pauses;
-  uint64_t digest = 0;                                           // of all arrivals
+  ByteView known_zeros;  // an arrival's tail, for no longer than that lasts
+  uint64_t digest = 0;   // of all arrivals
   std::array<contract::TransportCounts, kHostNicsMax> counts{};  // by the NIC's index
 };
 

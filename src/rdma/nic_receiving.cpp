@@ -54,7 +54,8 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
   const Header& header = packet.header;
   const uint32_t header_bytes = read_headers(arrival.parts, arrival.bytes, is_trimmed, packet.header, device);
   if (header_bytes == 0) return DropReason::kBadPacket;
-  packet.payload = payload_of(bus_.common.frames, arrival.parts, header_bytes, header.payload_bytes);
+  packet.payload =
+      payload_of(bus_.common.frames, arrival.parts, header_bytes, header.payload_bytes, bus_.known_zeros);
   bus_.digest = digest_with(arrival, header_bytes, packet.payload, bus_.digest);
 
   Pair* pair = is_returned ? sender_of_returned(packet) : find_pair(header.pair);

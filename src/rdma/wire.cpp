@@ -138,14 +138,19 @@ uint32_t telemetry_bytes(uint32_t hops) {
 
 }  // namespace
 
-Payload payload_of(const Frames& frames, Parts parts, uint32_t header_bytes, uint32_t bytes) {
+Payload payload_of(const Frames& frames, Parts parts, uint32_t header_bytes, uint32_t bytes,
+                   ByteView& known_zeros) {
   if (parts.tail == zeros() || bytes == 0) return {bytes};
   if (const SharedBytes* shared = frames.payload_of(parts))
     return {bytes, {shared->get(), bytes}, {}, shared};
   const ByteView first(parts.head + header_bytes,
                        parts.tail ? std::min(bytes, kHeadBytes - header_bytes) : bytes);
   const ByteView second(parts.tail, bytes - first.size());
-  return are_zeros(first) && are_zeros(second) ? Payload{bytes} : Payload{bytes, first, second};
+  const bool is_known =
+      second.empty() || (second.data() == known_zeros.data() && second.size() <= known_zeros.size());
+  if (!are_zeros(first) || !(is_known || are_zeros(second))) return {bytes, first, second};
+  if (!is_known) known_zeros = second;
+  return {bytes};
 }
 
 uint64_t Payload::hash() const {

@@ -106,7 +106,10 @@ void add_to_first_word(char* reply, uint64_t amount);
 // Returns the headers' length, or 0 if they make no sense. Words and telemetry go to `device`. Of a trimmed
 // packet only those and the base header are read.
 uint32_t read_headers(Parts parts, uint32_t bytes, bool is_trimmed, Header& header, nic_device& device);
-Payload payload_of(const Frames& frames, Parts parts, uint32_t header_bytes, uint32_t bytes);
+
+// Packets from another worker share one tail of zeros. `known_zeros` remembers it, to spare reading it again.
+Payload payload_of(const Frames& frames, Parts parts, uint32_t header_bytes, uint32_t bytes,
+                   ByteView& known_zeros);
 
 // Fills in the ICRC of a whole packet.
 void finish_icrc(Bytes& packet);
