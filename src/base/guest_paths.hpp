@@ -13,6 +13,11 @@ inline constexpr std::string_view kWorkingFolder = "/experiment";
 inline constexpr std::string_view kDeepWorkingFolder = "/_9/_8/_7/_6/_5/_4/_3/_2/_1/_0";
 inline constexpr int kDeepLevels = 9;
 
+// Where the bundled guests lie: beside the program in a build tree, and beside its folder once installed.
+// They are told the third place instead, since libc lays their heap out by its length.
+inline constexpr std::string_view kBuiltGuests = "/guests", kInstalledGuests = "/libexec/slowlight";
+inline constexpr std::string_view kToldGuests = "/usr/local/libexec/slowlight";
+
 // What `{flows}` expands to.
 inline constexpr std::string_view kFlowsPath = "/slowlight/flows.csv";
 

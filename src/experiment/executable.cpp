@@ -9,6 +9,7 @@
 #include <regex>
 
 #include "base/codec.hpp"
+#include "base/guest_paths.hpp"
 #include "base/shell_word.hpp"
 #include "experiment/text.hpp"
 
@@ -22,7 +23,7 @@ constexpr size_t kShimBytesMax = 4096;
 std::vector<Path> bundled_folders() {
   std::error_code no_proc;
   const Path own_folder = fs::read_symlink("/proc/self/exe", no_proc).parent_path();
-  return {own_folder / "guests", own_folder.parent_path() / "libexec/slowlight"};
+  return {own_folder / kBuiltGuests.substr(1), own_folder.parent_path() / kInstalledGuests.substr(1)};
 }
 
 // The bundled guests first; then where a shell would look.

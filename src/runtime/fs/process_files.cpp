@@ -85,6 +85,7 @@ FileSystem& file_system() {
 }
 
 void ProcessFiles::start(uint32_t index) {
+  program_index = index;
   replace(root, file_system().root);
   replace(folder, file_system().working_folder);
   descriptors.install(new NodeFile(*file_system().root->child("dev")->child("null"), O_RDONLY), false);
@@ -98,6 +99,7 @@ void ProcessFiles::fork_from(const ProcessFiles& parent) {
   replace_program(program, parent.program);
   replace(command_line, parent.command_line);
   umask = parent.umask;
+  program_index = parent.program_index;
   descriptors.copy_from(parent.descriptors);
 }
 

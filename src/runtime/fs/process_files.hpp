@@ -22,6 +22,7 @@ struct ProcessFiles {
   Node* folder = nullptr;   // the working folder
   Node* program = nullptr;  // /proc/self/exe
   uint32_t umask = 022;
+  uint32_t program_index = 0;     // as start() was told, here or in an ancestor
   std::string_view command_line;  // as it was at exec, for other processes to read in /proc
 
   // For the host's program number `index`, from 0: the working folder and the three standard streams.

@@ -11,6 +11,7 @@
 #include "runtime/fs/proc_folders.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/fs/surroundings.hpp"
+#include "runtime/fs/told_path.hpp"
 #include "runtime/fs/walk.hpp"
 
 namespace slowlight::runtime {
@@ -108,7 +109,8 @@ void print_destination(const Destination& destination, Printer& text) {
   if (destination.node != nullptr) {
     char buffer[kPathBytesMax];
     const Node& node = *destination.node;
-    text << as_told(node, node.last_path(buffer), {buffer, sizeof buffer - 1})
+    Text room;
+    text << told_program_path(as_told(node, node.last_path(buffer), {buffer, sizeof buffer - 1}), room)
          << (node.parent == nullptr ? " (deleted)" : "");
     return;
   }

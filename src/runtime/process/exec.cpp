@@ -5,6 +5,7 @@
 
 #include "base/trim.hpp"
 #include "runtime/debug/report.hpp"
+#include "runtime/fs/told_path.hpp"
 #include "runtime/process/arguments.hpp"
 #include "runtime/process/futex.hpp"
 #include "runtime/process/lifecycle.hpp"
@@ -46,6 +47,14 @@ long follow_scripts(FileRef& file, Arguments& arguments) {
     arguments.argv.prepend(interpreter);
     if (const long error = open_program(AT_FDCWD, arguments.argv.bytes().data(), 0, file)) return error;
   }
+}
+
+void hide_installation(StringList& path) {
+  Text room;
+  const std::string_view told = told_program_path(path.bytes().data(), room);
+  if (told == path.bytes().data()) return;
+  path.drop_first();
+  path.prepend(told);
 }
 
 long open_loader(const ElfImage& program, ElfImage& loader) {
@@ -131,6 +140,7 @@ long exec(int folder_fd, GuestString path, GuestStrings argv, GuestStrings envir
   if (error == 0) error = arguments.environment.append_all(environment);
   if (arguments.argv.count() == 0) arguments.argv.prepend("");
   if (error == 0) error = follow_scripts(file, arguments);
+  hide_installation(arguments.path);
   if (error == 0) error = program.open(std::move(file));
   if (error == 0) error = open_loader(program, loader);
   if (error == 0 && !arguments.fit(stack_bytes(this_process()))) error = -E2BIG;

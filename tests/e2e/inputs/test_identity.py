@@ -185,6 +185,25 @@ def test_the_identity_does_not_depend_on_the_placement_or_on_where_slowlight_is_
     assert b"1 are already complete" in again.stderr
 
 
+def test_a_bundled_guest_does_not_learn_where_slowlight_is_installed(lab):
+    """libc copies that path into the heap, so its length decided when a later brk came."""
+    (lab.path / "elsewhere" / "guests").mkdir(parents=True)
+    source = """#include <stdio.h>
+                #include <sys/auxv.h>
+                #include <unistd.h>
+                int main(void) {
+                  char path[999];
+                  int length = readlink("/proc/self/exe", path, sizeof path);
+                  printf("%.*s %s", length, path, (char*)getauxval(AT_EXECFN));
+                }"""
+    subprocess.run(["cc", "-x", "c", "-", "-o", lab.path / "elsewhere" / "guests" / "where"],
+                   input=source, text=True, check=True)
+    file = write(lab.inputs, experiment(program(0, "where")))
+    subprocess.run([shutil.copy(SLOWLIGHT, lab.path / "elsewhere"), "run", file, "-o", lab.path / "out"],
+                   check=True)
+    assert Output(lab.path / "out").text(0).split() == 2 * ["/usr/local/libexec/slowlight/where"]
+
+
 def test_a_sweep_knows_its_runs_in_another_order_and_with_a_key_added(lab):
     file = write(lab.inputs, script("true", "{word}", vars={"word": 1}))
     sweep(file, "--vary", "seed=1,2", "--vary", "stop=1s,2s")
