@@ -2,7 +2,9 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/shm.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include "cases.h"
 #include "transcript.h"
@@ -182,6 +184,43 @@ static void random_changes(void) {
   }
 }
 
+static void show_segment(int id) {
+  struct shmid_ds status;
+  if (SHOW(shmctl(id, IPC_STAT, &status)) == 0)
+    printf("%zu bytes, %lu attached, mode %o\n", status.shm_segsz, status.shm_nattch, status.shm_perm.mode);
+}
+
+static void segments(void) {
+  const key_t key = 0x51000000 + getpid();
+  SHOW(shmget(key, kPage, 0600));
+  SHOW(shmget(key, 0, IPC_CREAT | 0600));
+  const int id = shmget(key, 2 * kPage + 1, IPC_CREAT | 0600);
+  SHOW(shmget(key, kPage, 0) == id);
+  SHOW(shmget(key, kPage, IPC_CREAT | IPC_EXCL));
+  SHOW(shmget(key, 4 * kPage, 0));
+  memory = shmat(id, NULL, 0);
+  SHOW(shmctl(id, IPC_RMID, NULL));
+  SHOW(shmget(key, kPage, 0));
+  SHOW(shmat(id, memory, 0));
+  SHOW(shmat(id, memory + 1, SHM_RND | SHM_REMAP) == memory);
+  char* second = shmat(id, NULL, SHM_RDONLY);
+  SHOW(is_writable(second));
+  if (fork() == 0) {
+    memory[2 * kPage] = 7;
+    _exit(0);
+  }
+  wait(NULL);
+  SHOW(second[2 * kPage]);
+  show_segment(id);
+  SHOW(mprotect(memory + kPage, kPage, PROT_READ));
+  SHOW(shmdt(memory + kPage));
+  SHOW(shmdt(memory));
+  SHOW(is_writable(memory + 2 * kPage));
+  show_segment(id);
+  SHOW(shmdt(second));
+  show_segment(id);
+}
+
 MAIN_WITH_CASES(CASE(bad_arguments), CASE(protection), CASE(remapping), CASE(heap), CASE(sharing),
                 CASE(mapping_ahead), CASE(mapping_ahead_of_polling), CASE(mapped_files_give_their_room_back),
-                CASE(random_changes))
+                CASE(random_changes), CASE(segments))

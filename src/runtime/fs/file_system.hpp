@@ -8,6 +8,7 @@
 namespace slowlight::runtime {
 
 struct Rivals;
+struct SharedSegment;
 
 struct FileSystem {
   Node* root = nullptr;
@@ -23,7 +24,9 @@ struct FileSystem {
   int moves = 0;  // numbers the renames, for watchers
   Locks locks;
   List<UnixSocket, FileSystem> abstract_sockets;
-  List<Rivals> rivals;  // see poll/epoll.cpp
+  List<Rivals> rivals;           // see poll/epoll.cpp
+  List<SharedSegment> segments;  // see memory/shared_segments.cpp
+  int segments_made = 0;
 };
 
 FileSystem& file_system();

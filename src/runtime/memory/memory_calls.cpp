@@ -1,4 +1,6 @@
 // mmap and its relatives.
+#include "runtime/memory/memory_calls.hpp"
+
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
@@ -13,9 +15,6 @@ namespace slowlight::runtime {
 namespace {
 
 constexpr int kAnyAccess = PROT_READ | PROT_WRITE | PROT_EXEC;
-
-// Shared memory lies in the host's block, which it must not exhaust.
-constexpr uint64_t kSharedBytesMax = uint64_t{1} << 30;
 
 AddressSpace& space() { return *this_process().space; }
 
@@ -91,13 +90,8 @@ long sys_mmap(uint64_t hint, uint64_t bytes, int protection, int flags, int fd, 
     if (mapping.shared) file = make_shared_memory(bytes);
     mapping.offset = 0;
   }
-  const long address = place(hint, bytes, flags);
-  if (address < 0) return address;
-  mapping.begin = address;
-  mapping.end = address + bytes;
   mapping.file = file.get();
-  const long error = space().map(mapping);
-  return error != 0 ? error : address;
+  return place_and_map(mapping, hint, bytes, flags);
 }
 
 long sys_munmap(uint64_t address, uint64_t bytes) {
@@ -249,6 +243,15 @@ long sys_mlockall(int flags) {
 long sys_munlockall() { return 0; }
 
 }  // namespace
+
+long place_and_map(Mapping mapping, uint64_t hint, uint64_t bytes, int flags) {
+  const long address = place(hint, bytes, flags);
+  if (address < 0) return address;
+  mapping.begin = address;
+  mapping.end = address + bytes;
+  const long error = space().map(mapping);
+  return error != 0 ? error : address;
+}
 
 SYSCALL(mmap, sys_mmap);
 SYSCALL(munmap, sys_munmap);

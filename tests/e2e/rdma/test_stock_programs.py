@@ -29,7 +29,7 @@ def one_way_us(wire_bytes):
     return 6 * (2 + wire_bytes * 8 / 100e3) + 2 * PCIE_US
 
 
-@pytest.mark.parametrize("test", ["ib_write_bw", "ib_read_bw", "ib_send_bw -R"])
+@pytest.mark.parametrize("test", ["ib_write_bw", "ib_read_bw --use_hugepages", "ib_send_bw -R"])
 def test_bandwidth_is_the_links(lab, test):
     average = figures(lab.run(perftest(f"{test} --report_gbits")))[3]
     assert average == pytest.approx(100 * 4096 / (4096 + AROUND_PAYLOAD), rel=0.01)
