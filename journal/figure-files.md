@@ -33,6 +33,8 @@ For 173 figures of six runs on one core, that took 9.5 s, and 3.4 s with Duktape
 | A flow's queues | The deepest at each hop of all its shortest paths | No table has its real path |
 | Scenarios | Each has its own groups, labels and axes | Together, a 1 ms incast shared its axis of time with 16 ms of web search |
 
+The story reads `flows.csv` twice more, beside the rest. With 1.6 million flows on four cores, three alternating reports took 0.80 to 1.06 s against 0.87 to 1.02 s before, and a third more CPU.
+
 ## The two examples
 
 `evaluation.yaml` with two seeds took 79 s on four cores. `all-reduce.yaml` took 1,280 core-seconds, and gave these times in ms, with one seed:

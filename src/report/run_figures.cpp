@@ -142,6 +142,7 @@ json run_figures(const Path& folder, const json& summary, const RunNetwork& netw
                   {"epochs", epochs(folder)}};
   add_interval_figures(folder, settings, summary, network, figures);
   add_series_figures(folder, settings, summary, figures);
+  figures["has_network"] = network.topology != nullptr;
   figures["tiers"] = network.topology ? tier_totals(folder, *network.topology) : json::array();
   figures["timelines"] = is_complete ? job_timelines(folder, summary) : json::array();
   figures["story"] = story.get();

@@ -59,6 +59,13 @@ function addRuns(main, {scenarios, missing}) {
     [...summary.warnings, ...series_warnings].forEach(
         warning => add(main, 'p', `Warning for ${folder}: ${warning}`));
   }
+  const bare = runs.filter(run => !run.has_network);
+  if (bare.length) {
+    const others = bare.length > 1 ? ` and ${count(bare.length - 1)} more` : '';
+    add(main, 'p',
+        `Warning for ${bare[0].folder}${others}: committed/ cannot be read, so the figures lack the tiers, ` +
+            'a flow’s queues, and the measured ports and receivers that got nothing.');
+  }
   for (const {folder, reason} of missing)
     if (reason) add(main, 'p', `${folder} has no results: ${reason}`);
 }

@@ -131,7 +131,9 @@ def test_a_warning_or_a_broken_promise_of_any_run_is_shown_at_the_top(lab, runs)
     other = lab.run(flow_experiment("100us"), "--set", "traffic.measure.from=5ms")
     hosts = other.path / "hosts.csv"
     hosts.write_text(hosts.read_text().replace("\n0,", "\n0,1", 1))
+    shutil.rmtree(other.path / "committed")
     with report_in_browser([runs[0], other], lab.path) as page:
+        assert f"{other.path}: committed/ cannot be read" in page.find_element(By.TAG_NAME, "main").text
         rows = page.find_element(By.TAG_NAME, "table").text.splitlines()[1:]
         assert ["BROKEN" in row for row in rows] == [False, True]
         assert other.summary["warnings"][0] in page.find_element(By.TAG_NAME, "main").text
