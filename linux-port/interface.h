@@ -149,6 +149,11 @@ struct library_kernel {
 	unsigned int nics, mtu;
 	unsigned int queue_bytes; /* the most that byte queue limits may allow */
 	int segmentation_offload, receive_offload;
+
+#if defined(CONFIG_LIBRARY_COUNTED) || !defined(__KERNEL__)
+	unsigned long long
+		*instructions; /* executed since the host last cleared it; only such a kernel has this field */
+#endif
 };
 
 #endif

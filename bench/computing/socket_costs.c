@@ -4,7 +4,7 @@
 #include <stdlib.h>
 #include <time.h>
 
-enum { kBatch = 8, kBatches = 200, kTries = 201, kSmall = 64, kLarge = 8192 };
+enum { kBatch = 8, kBatches = 20, kTries = 3000, kSmall = 64, kLarge = 8192 };
 
 static int fd;
 static char data[kLarge];
@@ -15,14 +15,10 @@ static double now_ns(void) {
   return (double)time.tv_sec * 1e9 + (double)time.tv_nsec;
 }
 
-static int compare(const void* first, const void* second) {
-  return (*(const double*)first > *(const double*)second) - (*(const double*)first < *(const double*)second);
-}
-
-// The median time of a call, where half send so many bytes and half receive them. With none, all find
+// The least time of a call, where half send so many bytes and half receive them. With none, all find
 // nothing.
 static double call_ns(int bytes) {
-  double times[kTries];
+  double least = 1e9;
   for (int attempt = 0; attempt < kTries; ++attempt) {
     const double start = now_ns();
     for (int i = 0; i < 2 * kBatch * kBatches; ++i) {
@@ -30,10 +26,10 @@ static double call_ns(int bytes) {
       if ((sends ? send(fd, data, bytes, 0) : recv(fd, data, kLarge, 0)) != (bytes != 0 ? bytes : -1))
         abort();
     }
-    times[attempt] = (now_ns() - start) / (2 * kBatch * kBatches);
+    const double time = (now_ns() - start) / (2 * kBatch * kBatches);
+    if (time < least) least = time;
   }
-  qsort(times, kTries, sizeof *times, compare);
-  return times[kTries / 2];
+  return least;
 }
 
 int main(void) {

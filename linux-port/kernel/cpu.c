@@ -69,6 +69,9 @@ struct library_kernel *__init library_entry(void)
 		.receive = library_receive,
 		.holds_unsent = library_holds_unsent,
 		.backtrace = library_backtrace,
+#ifdef CONFIG_LIBRARY_COUNTED
+		.instructions = &library_instructions,
+#endif
 	};
 	return &library;
 }

@@ -50,7 +50,7 @@ contract::CpuSettings read_cpu_settings(const Layers& section) {
   contract::CpuSettings cpu;
   cpu.cores = section["cores"].or_default("1").integer(1, contract::CpuSettings::kCoresMax);
   if (section["cpu"].or_default("free").choice<int>({"free", "counted"}) == 0) return cpu;
-  const Setting cost = section["instruction_cost"].or_default("110ps");
+  const Setting cost = section["instruction_cost"].or_default("125ps");
   cpu.instruction_cost = cost.positive_duration();
   if (cpu.instruction_cost > 100ns)
     cost.fail("is {}, but must be at most 100ns.\nCheck its unit.", cost.text());
@@ -89,7 +89,7 @@ contract::TcpSettings read_tcp_settings(const Layers& section, const Topology& t
 
 void read_model_settings(const Layers& section, const Topology& topology, const LinkDemand& demand,
                          CostReader costs, contract::NetSettings& net) {
-  net.packet_cost = costs.read(section["packet_cost"], 0ns, 1700ns);
+  net.packet_cost = costs.read(section["packet_cost"], 0ns, 1500ns);
   net.byte_cost = costs.read(section["byte_cost"], 0ns, Duration{65});
   if (net.byte_cost > 1us)
     section["byte_cost"].fail("is {}, but must be at most 1us.\nCheck its unit.",
@@ -126,13 +126,10 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   net.internal_rate = topology.internal_rate();
   demand.round_trip += 2 * (net.tx_delay + net.rx_delay);
   if (uses_linux(section)) {
-    if (settings.cpu.is_counted())
-      section["cpu"].fail(
-          "cannot be counted on Linux's stack, whose own work would be free.\nSet host.stack to model, or "
-          "host.cpu to free.");
     if (settings.uptime < contract::KernelConfig::kBootTime)
       section["uptime"].fail("is {}, but Linux needs 1s to boot.\nRaise it.", section["uptime"].text());
     settings.kernel = read_linux_settings(section.within("linux"), demand, folder);
+    if (settings.cpu.is_counted()) settings.kernel->recipe.config["CONFIG_LIBRARY_COUNTED"] = "y";
   } else {
     read_model_settings(section, topology, demand, costs, net);
   }

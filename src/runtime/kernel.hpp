@@ -101,6 +101,9 @@ void charge_call();
 // threads, but only on a host with several cores or a counted CPU.
 void spend(Duration cost);
 
+// Likewise for its counted instructions so far. Anything but a call must do this before it shows the time.
+void pay_for_instructions();
+
 // Spends host.packet_cost for so many packets, and host.byte_cost for a message's bytes between two places.
 void spend_on_packets(uint32_t count, size_t from, size_t to);
 

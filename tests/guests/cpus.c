@@ -48,6 +48,16 @@ static void send_many(long count, long bytes) {
   close(fd);
 }
 
+static long time_to_crash(long instructions) {
+  const long start = clock_ns(CLOCK_MONOTONIC);
+  if (fork() == 0) {
+    execute(instructions);
+    __builtin_trap();
+  }
+  wait(NULL);
+  return clock_ns(CLOCK_MONOTONIC) - start;
+}
+
 static void costs(void) {
   char* to = buffer;
   long bytes = sizeof buffer;
@@ -55,6 +65,8 @@ static void costs(void) {
   SHOW_TIME("stores", asm volatile("rep stosb" : "+D"(to), "+c"(bytes) : "a"(1) : "memory"));
   SHOW_TIME("calls", for (int i = 0; i < 1000; ++i) getppid());
   SHOW_TIME("clocks", for (int i = 0; i < 1000; ++i) clock_ns(CLOCK_MONOTONIC));
+  time_to_crash(2);  // binds its functions
+  printf("crash %ld\n", time_to_crash(10002) - time_to_crash(2));
   SHOW_TIME("packets", send_many(1000, 1000));
 }
 

@@ -285,6 +285,7 @@ void Executor::handle_stop(Thread& thread) {
     case Stop::kLegacyCall:
       stop_with({SIGSYS});
     case Stop::kUnsupported:
+      pay_for_instructions();
       note_unsupported("an instruction that cannot be translated");
       stop_with({SIGILL, ILL_ILLOPN, pointer_to(rip), kOpcodeTrap});
   }

@@ -17,7 +17,8 @@ constexpr Duration kWorthOfStep = 50ns;
 
 void await_calm(Host& host) {
   host.spin.is_calm = true;
-  host.skipping.next_look = now() + kCalmMin * (1 << std::min(host.skipping.failures / 2, kCalmDoublingsMax));
+  host.skipping.next_look =
+      time_reached(this_thread()) + kCalmMin * (1 << std::min(host.skipping.failures / 2, kCalmDoublingsMax));
 }
 
 void end_try(Host& host, Duration skipped) {
@@ -28,9 +29,7 @@ void end_try(Host& host, Duration skipped) {
   skipping.next_look += skipped;
 }
 
-bool may_try(const Host& host) {
-  return host.spin.is_calm && !host.terminated && host.cores->running() <= kSpinnersMax;
-}
+bool may_try(const Host& host) { return host.spin.is_calm && host.cores->running() <= kSpinnersMax; }
 
 }  // namespace
 
@@ -92,7 +91,7 @@ void JointSkipper::hurry_to_deadline(int64_t proven) {
 void JointSkipper::end_later_round(Thread& thread) {
   Host& host = this_host();
   host.skipping.steps += steps_;
-  slopes_.require(pays_ || thread.steps_to_atomic == 0);
+  slopes_.require(pays_ ? !host.terminated : thread.steps_to_atomic == 0);  // after the end, calls back off
   const int64_t proven = conclude(thread);
   if (proven == 0) return end();
   if (began_after_all_) proven_until_ = position() + proven * period_;
@@ -141,7 +140,7 @@ void JointSkipper::skip(std::span<JointSkipper* const> all) {
     run_in(*one->thread_.process->space, [one, rounds] { one->slopes_.advance(rounds); });
     &one->thread_ == current.thread ? void(own_due = due) : Cores::enqueue(one->thread_, due);
   }
-  end_try(host, goal + margin - now());
+  end_try(host, goal + margin - time_reached(this_thread()));
   pay_until(own_due);
 }
 

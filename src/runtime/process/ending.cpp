@@ -62,6 +62,7 @@ uint64_t count_work(Host& host) {
 void terminate_programs() {
   Host& host = this_host();
   cancel_launches();
+  if (host.is_counted) host.skipping = {now(), host.skipping.tries};
   host.ending.work.resize(host.port->config.program_count);
   host.ending.beside_calls = work_beside_calls(host);
   for (Process& process : host.processes) {

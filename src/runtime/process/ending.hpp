@@ -5,6 +5,9 @@
 // and so are the same on every machine:
 // - Its fruitless calls come to last ever longer, so that one that mostly waits reaches the grace's end.
 // - Its work has a bound. There it is killed, which fails the run unless its `expect` allows that.
+//
+// Under a counted CPU each quantum of computation is work too. A loop that is skipped is none, so skipping
+// starts afresh at the signal, even where it was off.
 #pragma once
 
 #include "base/time.hpp"

@@ -56,14 +56,25 @@ uint32_t Cores::best_for(const Thread& thread) const {
   return best;
 }
 
+VirtualTime Cores::free_from(const One& core) const {
+  return &core == &cores_.back() ? std::max(now(), interrupted_until_) : now();
+}
+
+void Cores::interrupt(Duration cost) {
+  interrupted_until_ = free_from(cores_.back()) + cost;
+  for (Thread& thread : cores_.back().threads) thread.due += cost;
+  restore_order();
+}
+
 void Cores::change_load(One& core, int change) {
   const Duration passed = now() - std::exchange(core.since, now());
   if (core.load != 0) core.busy += passed;
+  const VirtualTime from = free_from(core);
   bool has_moved_any = false;
   for (Thread& thread : core.threads) {
     thread.cpu_time += passed / core.load;
-    if (thread.due <= now()) continue;
-    thread.due = now() + (thread.due - now()) / core.load * (core.load + change);
+    if (thread.due <= from) continue;
+    thread.due = from + (thread.due - from) / core.load * (core.load + change);
     has_moved_any = true;
   }
   core.load += change;
@@ -96,10 +107,11 @@ bool Cores::move_one() {
 }
 
 void Cores::move(Thread& thread) {
-  const Duration left = std::max(thread.due - now(), Duration{}) / sharers(thread);
+  const Duration left = std::max(thread.due - free_from(cores_[thread.core]), Duration{}) / sharers(thread);
   leave(thread);
   join(thread, best_for(thread));
-  if (List<Thread, RunQueueTag>::is_linked(thread)) enqueue(thread, now() + left * sharers(thread));
+  if (List<Thread, RunQueueTag>::is_linked(thread))
+    enqueue(thread, free_from(cores_[thread.core]) + left * sharers(thread));
 }
 
 void Cores::even_out() {
@@ -112,7 +124,7 @@ void Cores::even_out() {
   this_core().begin_turn();
   ++admissions_;
   join(thread, best_for(thread));
-  enqueue(thread, now());
+  enqueue(thread, free_from(cores_[thread.core]));
   even_out();
 }
 

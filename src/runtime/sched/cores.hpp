@@ -26,6 +26,10 @@ class Cores {
   // After its affinity has changed.
   void confine(Thread& thread);
 
+  // During an event: takes the last core from its threads for so long, after any earlier interrupt.
+  void interrupt(Duration cost);
+  VirtualTime interrupted_until() const { return interrupted_until_; }
+
   // How many threads its core has, with itself.
   int64_t sharers(const Thread& thread) const { return cores_[thread.core].load; }
 
@@ -45,6 +49,7 @@ class Cores {
   };
 
   uint32_t best_for(const Thread& thread) const;
+  VirtualTime free_from(const One& core) const;
   void change_load(One& core, int change);
   void join(Thread& thread, uint32_t core);
   void leave(Thread& thread);
@@ -57,6 +62,7 @@ class Cores {
   std::span<One> cores_;
   uint32_t running_ = 0;
   uint64_t admissions_ = 0;
+  VirtualTime interrupted_until_;
 };
 
 Duration unbooked_cpu_time(const Thread& thread);

@@ -69,6 +69,18 @@ void owe_instructions(Thread& thread, int64_t instructions, int64_t copied_bytes
   }
 }
 
+void owe_for_kernel(int64_t instructions) {
+  Host& host = this_host();
+  Thread* thread = current.thread;
+  if (thread && !thread->blocked && !host.core.runnable.is_linked(*thread))
+    return owe_instructions(*thread, instructions);
+  host.cores->interrupt(instructions * host.instruction_cost);
+}
+
+void pay_for_instructions() {
+  if (this_host().is_counted) pay_until(time_reached(this_thread()));
+}
+
 void pay_if_due(Thread& thread) {
   Host& host = this_host();
   ++host.port->slices;

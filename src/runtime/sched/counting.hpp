@@ -6,6 +6,8 @@
 //   - Beside other threads, the order of their accesses to memory depends on where each stops. So the
 //     deadlines are then fixed instants, one drawn in each *quantum* of time.
 //
+// Between two calls now() therefore depends on horizons, and only time_reached() may decide anything.
+//
 // journal/counted-cpu.md has the reasons and the measurements.
 #pragma once
 
@@ -19,6 +21,9 @@ void grant_instructions(Thread& thread);
 void collect_instructions(Thread& thread);
 
 void owe_instructions(Thread& thread, int64_t instructions, int64_t copied_bytes = 0);
+
+// Those of a kernel are owed by the acting thread. During an event there is none, and they are an interrupt.
+void owe_for_kernel(int64_t instructions);
 
 // Where translated code has used up its grant. Events and other threads may run.
 void pay_if_due(Thread& thread);

@@ -53,8 +53,8 @@ void await_event() {
 
 VirtualTime look_ahead(VirtualTime until) {
   for (Host& host = this_host();;) {
-    const VirtualTime next =
-        std::min({host.next_device().next_event(), host.timers.next_time(), host.port->terminate, until});
+    const VirtualTime next = std::min({host.next_device().next_event(), host.timers.next_time(),
+                                       host.terminated ? kNever : host.port->terminate, until});
     if (next < host.port->horizon) return next;
     host.repeats.forget();
     reach_limit(host, next);

@@ -128,7 +128,7 @@ bool linger_before_atomic(Thread& thread) {
   const uint64_t rip = thread.registers.rip;
   --thread.steps_to_atomic;
   if (!pieces::is_executable(rip) || !pieces::step_at(rip).effect.is_atomic ||
-      draw_for(thread, now().time_since_epoch().count() + thread.steps_to_atomic) % 2 == 0 ||
+      draw_for(thread, time_reached(thread).time_since_epoch().count() + thread.steps_to_atomic) % 2 == 0 ||
       is_in_restartable_sequence(thread))
     return false;
   thread.steps_to_atomic = 0;

@@ -154,6 +154,7 @@ void raise_signal(int signal) {
 
 void force_signal(int signal, int code, void* address) {
   Thread& thread = this_thread();
+  pay_for_instructions();
   if ((thread.signal_mask & set_of(signal)) || thread.process->action(signal).ignores()) {
     return end_process(*thread.process, signal);
   }

@@ -131,6 +131,7 @@ void emulate(const contract::Emulated& instruction, Thread& thread) {
     case Kind::kSidt:
       return store_table(operands, kInterruptTable);
     case Kind::kRdpmc:  // as on Linux, for a program that has opened no counter
+      pay_for_instructions();
       note_unsupported("the instruction rdpmc");
       operands.fault(SIGSEGV, SI_KERNEL, 0);
       return;

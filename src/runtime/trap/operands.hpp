@@ -50,6 +50,7 @@ struct Operands {
   }
 
   bool refuse(std::string_view what) const {
+    pay_for_instructions();
     note_unsupported(what);
     return fault(SIGILL, ILL_ILLOPN, registers.rip - instruction.length);
   }

@@ -113,6 +113,7 @@ bool fill_hole(const Fault& fault) { return is_in_hole(fault) && may_read(GuestP
 
 void raise_fault(const Fault& fault) {
   if (fault.signal == SIGSYS) {
+    pay_for_instructions();
     note_unsupported("32-bit call (int 0x80)");
     this_thread().registers.rax = -ENOSYS;
   } else if (is_in_hole(fault)) {

@@ -30,6 +30,7 @@ bool save_wide_state(const Operands& operands, uint64_t wanted, uint64_t& saved)
     const WideState::Part& part = WideState::kParts[index];
     if (!(saved >> part.feature & 1)) continue;
     if (operands.instruction.kind == Emulated::Kind::kXsave) {
+      pay_for_instructions();
       note_unsupported("xsave of AVX-512 or APX registers (has the real CPU's layout)");
       offset = WideState::real_offset(index);
     }

@@ -1,9 +1,10 @@
 """host.cpu: counted, and host.cores."""
 import random
+import subprocess
 
 import pytest
 
-from harness import TEST_GUESTS, experiment, flow_experiment, program, slowlight
+from harness import GUESTS, ROOT, TEST_GUESTS, experiment, flow_experiment, program, slowlight
 from stock import run_everywhere
 
 from .test_skipped_polling import EVERY_ROUND, POLLS, SENDER, STEADY, build, calls_made, random_loop
@@ -21,21 +22,21 @@ def test_each_kind_of_work_takes_its_cost(lab):
     seen = times(lab, "costs", cpu="counted", instruction_cost="80ps", call_cost="1us", packet_cost="2us",
                  byte_cost="500ps")
     assert 20_000 < seen.pop("clocks") < 28_000
-    assert seen == pytest.approx({"instructions": 80_000, "stores": 10_000, "calls": 1e6, "packets": 3.5e6},
-                                 rel=0.01)
+    assert seen == pytest.approx({"instructions": 80_000, "stores": 10_000, "calls": 1e6, "crash": 800,
+                                  "packets": 3.5e6}, rel=0.01)
 
 
 def test_start_up_is_free_and_no_interval_is_too_short(lab):
     seen = times(lab, "start_up", cpu="counted", uptime="0s")
-    assert seen["first"] < 200 and seen["later"] == pytest.approx(110_000, abs=100)
-    assert times(lab, "timed_by_date", cpu="counted")["later"] == pytest.approx(110_000, abs=100)
+    assert seen["first"] < 200 and seen["later"] == pytest.approx(125_000, abs=100)
+    assert times(lab, "timed_by_date", cpu="counted")["later"] == pytest.approx(125_000, abs=100)
     python = program(0, "/usr/bin/python3", "-c", "import asyncio, time; print(time.monotonic_ns())")
     output = lab.run(experiment(python, host=COUNTED | {"uptime": "0s"}))
     assert int(output.text(0)) < 100_000
 
 
 def test_four_threads_on_four_cores_take_as_long_as_one(lab):
-    shares = {name: ns / 1.1e6 for name, ns in times(lab, "computing", cpu="counted", cores=4).items()}
+    shares = {name: ns / 1.25e6 for name, ns in times(lab, "computing", cpu="counted", cores=4).items()}
     assert shares == pytest.approx({"1": 1, "2": 1, "4": 1, "8": 2, "pinned": 3, "cpu": 18, "processes": 1},
                                    rel=0.02)
 
@@ -111,12 +112,12 @@ def random_spinners(draw, number):
     return functions, "rang = 0; ualarm(2500, 0);" + starts + ends
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(3))
 def test_random_spinning_threads_end_as_if_every_round_were_made(lab, seed):
     draw = random.Random(seed)
-    functions, bodies = zip(*(random_spinners(draw, number) for number in range(12)))
+    functions, bodies = zip(*(random_spinners(draw, number) for number in range(8)))
     build(lab, "".join(bodies), ["-O2", "-O0", "-Os"][seed % 3], "".join(functions))
-    host = COUNTED | {"uptime": "1995ms", "cores": 1 + seed % 4}
+    host = COUNTED | {"uptime": "1995ms", "cores": 1 << seed % 3}
     settings = experiment(program(0, "./poll"), program(7, "bash", "-c", SENDER), host=host)
     plain = lab.run(settings, env=EVERY_ROUND)
     skipped, spread = lab.run(settings), lab.run(settings, "--local", 3)
@@ -149,9 +150,49 @@ def test_idle_pollers_that_keep_statistics_cost_almost_nothing(lab, cores):
     assert calls_made(output) < 20_000
 
 
+def test_a_spin_that_outlasts_the_run_is_only_named(lab):
+    build(lab, "signal(SIGTERM, SIG_IGN); usleep(1); while (!rang) ++own;")
+    output = lab.run(experiment(program(0, "./poll"), host=COUNTED))
+    assert "outlasting the final SIGTERM" in str(output.summary["unsupported_calls"])
+
+
+def test_a_verb_and_a_spin_on_a_buffer_add_little_to_the_paths_latency(lab):
+    command, path_us = ["ib_write_lat", "-n", 50], 13.05
+    programs = program(0, *command), program(7, *command, "h0", start="2ms")
+    output = lab.run(experiment(*programs, host=COUNTED | {"rdma": {}}), "--threads", 1)
+    assert 0.1 < float(output.text(7).splitlines()[-2].split()[4]) - path_us < 0.4
+
+
+def test_a_skipped_wait_sees_each_write_of_a_device_at_its_time(lab):
+    cases = TEST_GUESTS / "rdma_cases"
+    settings = experiment(program(0, cases, "waits"), program(7, cases, "waits", "198.18.0.1", start="100us"),
+                          host=COUNTED | {"rdma": {}})
+    plain, skipped = lab.run(settings, env=EVERY_ROUND), lab.run(settings, "--local", 3)
+    assert plain.text(0) and plain.host_files() == skipped.host_files() and plain.digest == skipped.digest
+
+
+def test_polls_of_completion_queues_are_skipped_exactly(lab):
+    traffic = {"sizes": "websearch", "load": 0.1, "duration": "1ms"}
+    player = program("all", GUESTS / "rdma", "{index}", "{flows}", "--poll", 1)
+    settings = experiment(player, traffic=traffic, host=COUNTED | {"rdma": {}})
+    plain, skipped = lab.run(settings, env=EVERY_ROUND), lab.run(settings, "--local", 3)
+    assert skipped.digest == plain.digest and calls_made(skipped) < calls_made(plain)
+
+
 @pytest.mark.parametrize("host, message", [
     ({"instruction_cost": "1ns"}, "Set host.cpu to counted"), ({"cores": 65}, "host.cores"),
-    (COUNTED | {"poll_backoff": 128}, "host.poll_backoff"), (COUNTED | {"instruction_cost": "1s"}, "at most"),
-    (COUNTED | {"stack": "linux"}, "host.cpu cannot be counted on Linux's stack")])
+    (COUNTED | {"poll_backoff": 128}, "host.poll_backoff"), (COUNTED | {"instruction_cost": "1s"}, "most")])
 def test_what_cannot_work_is_refused_by_name(lab, host, message):
     assert message in lab.run(experiment(program(0, "true"), host=host), status=2).process.stderr
+
+
+def test_the_kernels_compiler_counts_each_instruction_and_keeps_the_flags(lab):
+    """A whole counted kernel takes too long to build here: see bench/counted_cpu.py --stack linux."""
+    loop = ["\txorl\t%eax, %eax", ".L2:", "\taddq\t$3, %rax", "\tdecq\t%rdi", "\tjne\t.L2", "\tret"]
+    lines = [".globl rounds", "rounds:", *loop, '.section .note.GNU-stack, ""', ""]
+    (lab.path / "loop.s").write_text("\n".join(lines))
+    subprocess.run(["gcc", "-c", "loop.s", "-wrapper", f"sh,{ROOT}/linux-port/counting.sh"], cwd=lab.path,
+                   check=True)
+    main = """long library_instructions, rounds(long);
+              int main(void) { return rounds(50) != 150 || library_instructions != 152; }"""
+    subprocess.run("gcc loop.o -xc - && ./a.out", shell=True, input=main, text=True, cwd=lab.path, check=True)

@@ -4,6 +4,7 @@
 
 #include "base/addresses.hpp"
 #include "runtime/link/link.hpp"
+#include "runtime/sched/cores.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -162,10 +163,18 @@ void Card::after_run() {
 }
 
 void Card::interrupt_for(VirtualTime event) {
-  if (event + interrupt_delay_ < timer_.when()) timers().arm(timer_, event + interrupt_delay_);
+  if (event + interrupt_delay_ < timer_.when() && !has_waited_)
+    timers().arm(timer_, event + interrupt_delay_);
 }
 
 void Card::interrupt(VirtualTime) {
+  // It waits for the work of the last, but no longer than Linux lets that go on.
+  constexpr Duration kWaitMax = 2ms;
+  const Cores* cores = this_host().cores;
+  if (cores && !std::exchange(has_waited_, false) && cores->interrupted_until() > now()) {
+    has_waited_ = true;
+    return timers().arm(timer_, std::min(cores->interrupted_until(), now() + kWaitMax));
+  }
   library_kernel& kernel = library_.kernel();
   before_run();
   if (const Arrival* next = fates.arrival(kernel.received)) interrupt_for(next->time + rx_delay_);

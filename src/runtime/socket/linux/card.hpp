@@ -43,6 +43,7 @@ class Card {
   const uint32_t mtu_;
   const uint32_t hosts_, nics_;
   const HostId host_;
+  bool has_waited_ = false;  // the interrupt that is due
   Timer timer_ = Timer::calling<&Card::interrupt>(this);
   Queue* const queues_;  // NIC by NIC
 };

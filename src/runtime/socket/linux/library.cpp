@@ -7,6 +7,7 @@
 
 #include "runtime/debug/report.hpp"
 #include "runtime/link/link.hpp"
+#include "runtime/sched/counting.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/signal/async_io.hpp"
 #include "runtime/socket/linux/card.hpp"
@@ -152,6 +153,11 @@ void Library::finish_booting() {
   run();
 }
 
+[[gnu::noinline]] void Library::take_count() {
+  const auto instructions = static_cast<int64_t>(std::exchange(*kernel_.instructions, 0));
+  if (this_host().cores) owe_for_kernel(instructions);  // it has none until its kernel has booted
+}
+
 void Library::run() {
   card_.before_run();
   enter([](library_kernel& kernel) { kernel.run(); });
@@ -179,6 +185,8 @@ long Library::call_for_guest(long number, const CallWords& words, OwnMemory own,
       skip_to_deadline();
     } else if (std::exchange(call.wants_memory, false)) {
       run_after(&library_kernel::resume);
+    } else if (call.thread->owed > Duration{}) {
+      pay_until(time_reached(*call.thread));
     } else if (call.interrupted) {  // it is in a wait that no signal ends
       sleep_with(call.thread->timeout, kNever);
     } else if (block_thread() == Wake::kSignal) {

@@ -1,7 +1,8 @@
 // The host's own Linux, which is built as a library: its memory, its clock and calls into it.
 //
 // All its state lies in the host's block, so every process of the host can run it, and a checkpoint holds it.
-// It runs when it is called, when its timer is due and when its card interrupts, and takes no virtual time.
+// It runs when it is called, when its timer is due and when its card interrupts. Time stands still
+// meanwhile. Under a counted CPU its instructions are paid for afterwards.
 #pragma once
 
 #include <array>
@@ -83,19 +84,26 @@ class Library {
 
  private:
   struct Inside {
-    explicit Inside(Library& library) {
+    explicit Inside(Library& library) : library(library) {
       current.host->in_kernel = true;
       if (!library.booting_) library.kernel_.now = to_ns(since_boot());
     }
-    ~Inside() { current.host->in_kernel = false; }
+    ~Inside() {
+      current.host->in_kernel = false;
+      if (library.is_counted_) library.take_count();
+    }
+
+    Library& library;
   };
 
+  void take_count();
   void on_timer(VirtualTime) { run(); }
   void skip_to_deadline();
 
   library_kernel& kernel_;
   Card& card_;
   bool booting_ = true;
+  const bool is_counted_ = current.host->port->config.cpu.is_counted();
   Timer timer_ = Timer::calling<&Library::on_timer>(this);
   library_host host_;
   uint64_t printed_bytes_ = 0;

@@ -1,0 +1,68 @@
+# A counted CPU, and several cores
+
+## The problem
+
+Computation was free, so QUIC encrypted at 92 Gb/s on one core, and eight threads sent no more than one. The translator already counted instructions for turns
+and the watchdog. All figures here are from a virtual machine on an EPYC whose load was above its 32 cores throughout.
+
+## When instructions are paid for
+
+Translated code runs ahead of the clock and pays at its next stop. A fixed slice would show a device's write or a signal late by up to that slice. So a thread that runs alone is granted
+instructions up to the host's next event or horizon. It meets every event at the first stop after it, and the stop for a horizon changes nothing.
+
+That fails with two threads, since a stop lets the other see memory. There the stops are fixed instants. They are drawn, one in each quantum, because a regular grid can keep step with a loop.
+
+A fault was at first raised without paying. The time of a crash then depended on where the last horizon fell.
+
+## No turns
+
+Turns on each core were not built. Their lengths and coins depend on all earlier ones, so nothing could be skipped while two threads spin on one core. Instead a core's threads share it
+equally, each cost is multiplied by their number, and every choice is a hash of the time and the thread. Spinners on one core and on many are then one case.
+The price is a switch of threads at each call, and one of real processes where two programs are busy on one host.
+
+A holder that makes all its calls under a spin lock still starved its rival, who acts only while the holder pays. Six hand-overs took 93 ms on one core and 8 ms on two, and never came
+with free computation. Now one call in 32 is followed by single steps, and the thread pays a part of its next call just before an atomic instruction. That moves none of its own times.
+
+## Start-up
+
+| Rule | Outcome |
+|---|---|
+| Free until the network is used | Not built. A program that times a computation would read zero. |
+| Run it before time zero, and let the clock jump | Not built. An interval that spans the jump would be far too long. |
+| Free until a monotonic clock is read | Python reads it for each lock, so importing asyncio took 19 ms. |
+| Then free again for 4 million instructions after each opened file | 0.66 ms, and the same with 10 million: Python builds its types before it opens another file. |
+| **Files opened before that look count too, but not the loader's** | Under 0.1 ms |
+
+## Skipping
+
+Each running thread proves its own loop, and goes on proving until all have. A value's slope is known at every step of a round, so the others can be moved on wherever they stand.
+A round counts only if it began after all threads had joined, since a call that was under way may have stored something.
+
+An instruction's cost is no whole nanosecond or tick, so a clock's value had no slope. Clock reads therefore end at a multiple of 2 ns, or 20 for `gettimeofday`.
+
+Eight threads in two processes, six of which poll a socket and add up `rdtsc`, waited 3 s in a run of 0.14 to 0.19 CPU seconds. 960 seeded loops, and 288 sets of two to four
+spinning threads on one to four cores, gave one digest with skipping and without. A part of those is a test.
+
+## Linux's stack
+
+| Option | Against it |
+|---|---|
+| Translate the kernel | It calls back into the runtime on foreign stacks, and its modules lie among its data. Not built. |
+| The model's costs for packets and bytes | A module's own work would be free. Not built. |
+| Count in every build | It would slow free runs, and move the kernel's addresses and so perhaps results. Not built. |
+| **A second build, with three instructions added to each straight run** | It takes 390 core-seconds once, so only its filter is in CI. The free kernel is the same byte for byte. |
+
+32 such hosts gave one digest on one worker, on three and after a kill, with `tcp` on one core and `transport` on two. One iperf3 flow gets 59 Gb/s at 110 ps an instruction.
+But a UDP packet costs 0.27 µs there, where this machine's own kernel takes 1.5. Ours has no locks, firewall or control groups, and a kernel's instructions are probably slower than a program's.
+
+## Costs
+
+`bench/counted_cpu.py` measured 303 to 361 ns for a call, 1.49 to 1.77 µs for a packet and 44 to 82 ps for a byte. SQLite, gzip, Perl and awk fit 124 ps for an instruction in one sitting and 165 in the next,
+and each strays from that by a factor of two either way. An idle machine would probably give less for all four, and none was to be had. Redis without pipelining misses the aim of a factor of two,
+at 0.46 and 0.41 of its native user time. QUIC, Python, Go, AES-GCM and pipelined Redis lay between 0.51 and 1.44.
+
+With that cost for each of TCP's segments a core would send under 20 Gb/s, which no host with a real card does. So a counted host pays for a packet of 64 KiB, and iperf3 gets about 80.
+
+Weights for division and atomics were left out: they would need a second kind of translation, or would move the slices of free runs. Repeated byte copies are counted apart, which costs three instructions for each copy.
+
+With calls at 10 ns and free packets, the reference's load on 128 hosts took 1.10, 1.11 and 1.12 times a free run's CPU, for three seeds side by side on one core.
