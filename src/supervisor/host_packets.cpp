@@ -60,6 +60,10 @@ void HostPackets::prefetch_arrivals(std::span<const Delivery> arrivals) const {
 }
 
 void HostPackets::prefetch_departures() const {
+  if (read_once(port_.journal_bytes) != 0) {
+    prefetch_bytes(block_.at(contract::block::kJournal.offset), 2 * kCacheLineBytes);
+    prefetch_bytes_to_write(&output_, sizeof output_);
+  }
   for (uint32_t i = 0;
        i < std::min(read_once(port_.nics[0].departure_count), contract::NicPort::kDeparturesMax); ++i) {
     prefetch_line(block_.at(context_.pool.data_offset(port_.nics[0].departures[i].buffer)));

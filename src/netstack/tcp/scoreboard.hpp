@@ -68,10 +68,13 @@ class Scoreboard {
   // Those, and both ends of the queue.
   void foresee(Forecast& forecast, SegmentBuffers& buffers) const {
     if (chunks_.empty()) return;
-    forecast.add(&chunks_.front(), 128);
+    forecast.add(&chunks_.front(), 256);
     forecast.add(&chunks_[sent_], 192);
-    for (uint32_t index = sent_; index < std::min(chunks_.size(), sent_ + 3); ++index)
-      if (chunks_[index].has_buffer()) forecast.add(buffers.data(chunks_[index].buffer));
+    for (uint32_t index = sent_; index < std::min(chunks_.size(), sent_ + 3); ++index) {
+      const Chunk& chunk = chunks_[index];
+      if (chunk.has_buffer()) forecast.add(buffers.data(chunk.buffer));
+      if (chunk.repeated) forecast.add(buffers.repeated().data(chunk.buffer), PoolLayout::kSmallBytes);
+    }
   }
 
   // ---- Writing ----

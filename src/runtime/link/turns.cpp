@@ -48,6 +48,7 @@ void flush() { pause(Pause::kFlush, {}); }
 
 void journal(JournalRecord::Kind kind, std::string_view path, uint64_t offset, std::string_view data) {
   Port& port = *self.port;
+  port.footprint.set(Footprint::kJournal, port.at(block::kJournal.offset), 128);
   do {
     const size_t piece = std::min(data.size(), kJournalPieceBytes);
     const JournalRecord record{port.now, offset, static_cast<uint32_t>(piece),

@@ -40,7 +40,7 @@ std::string_view name_of_call(uint64_t number) {
 }
 
 [[gnu::always_inline]] inline bool calls_are_nearly_free() {
-  return this_host().call_cost < kFruitlessCostMin;
+  return __builtin_expect(this_host().call_cost < kFruitlessCostMin, 0) != 0;
 }
 
 [[gnu::noinline]] long unknown_call(uint64_t number) {
@@ -59,7 +59,8 @@ std::string_view name_of_call(uint64_t number) {
   const bool only_looks = entry.kind == CallKind::kPolling || entry.kind == CallKind::kYielding;
   if (only_looks)
     note_fruitless_call(entry.kind == CallKind::kYielding ? Intent::kWaiting : Intent::kUnknown);
-  if (thread.killed) return -EINTR;
+  if (thread.killed) [[unlikely]]
+    return -EINTR;
   const SyscallArguments& words = thread.registers.arguments;
   const long result = entry.handler(words[0], words[1], words[2], words[3], words[4], words[5]);
 
@@ -69,7 +70,7 @@ std::string_view name_of_call(uint64_t number) {
     is_fruitless = result <= 0 || !reports_events(number);
   } else if (result < 0 || (result == 0 && only_asks(number))) {
     note_fruitless_call(result == -EAGAIN ? Intent::kWaiting : Intent::kWorking);
-  } else if (thread.polled_in_vain) {
+  } else if (thread.polled_in_vain) [[unlikely]] {
     thread.polled_in_vain = false;
     note_fruitless_call(Intent::kWaiting);
   } else if (entry.kind == CallKind::kOrdinary || now() != start || thread.unpaid != Duration{}) {
@@ -107,6 +108,7 @@ const SyscallEntry* entry_of_call(uint64_t number) {
   thread.registers.rax = result;
   if (this_host().debugged) debug::report(DebugEvent::Kind::kReturn);
   if (result == kRestartable || result == kAlwaysRestart || result == kNeverRestart || result == -EINTR)
+      [[unlikely]]
     return_to_guest(number);
   // Only the slow way back restores every register that a debugger may have set.
   if (thread.attention || this_host().debugged) return_to_guest();
