@@ -27,9 +27,7 @@ class alignas(64) Footprint {
     kEpoll,        // the last that it has slept in
     kCallerEntry,  // of the translation::Directory, for the code that waits
     kVdsoEntry,
-    kDescriptors,
-    kDatagrams,  // the queue that it has last read
-    kJournal,    // only while it writes often
+    kJournal,  // only while it writes often
     // The guest's.
     kThreadData,
     kStack,
@@ -38,9 +36,6 @@ class alignas(64) Footprint {
     kClockVariable,  // and before it reads the clock
     kHeaders,        // the last that it has received messages with
     kVectors,
-    kReceived,  // where the first three of those point
-    kSentHeaders = kReceived + 3,
-    kSentVectors,
     kEvents,    // what that epoll_wait will fill
     kLastRead,  // the last large buffers of its calls
     kLastWritten,
@@ -49,7 +44,6 @@ class alignas(64) Footprint {
 
   bool has(Part part) const { return runs_[part] != 0; }
 
-  bool begins_at(Part part, uint64_t address) const { return (runs_[part] ^ address) < kLine; }
   void clear(Part part) { runs_[part] = 0; }
 
   // At most a page.
@@ -74,9 +68,8 @@ class alignas(64) Footprint {
   }
   void prefetch_lines() const {
     for (const uint64_t run : runs_) {
-      if (run == 0) continue;
 #pragma GCC unroll 4
-      for (uint64_t line = 0; line <= run % kLine; ++line) prefetch_line(run + line * kLine);
+      for (uint64_t line = 1; line <= run % kLine; ++line) prefetch_line(run + line * kLine);
     }
   }
 

@@ -265,7 +265,7 @@ struct ProcessSlot {
 // What passes through the cables of a host's NICs in an activation.
 struct NicPort {
   // So that an ordinary activation touches one page of the port.
-  static constexpr uint32_t kArrivalsMax = 57;
+  static constexpr uint32_t kArrivalsMax = 60;
   static constexpr uint32_t kDeparturesMax = 80;
   static constexpr uint32_t kDropsMax = 96;
 

@@ -21,12 +21,16 @@ constexpr std::array<SizeBin, 5> kBins = {{{10'000, "0-10kB"},
                                            {10'000'000, "1MB-10MB"},
                                            {UINT64_MAX, "over 10MB"}}};
 
+double mean_of(std::span<const double> slowdowns) {
+  return std::accumulate(slowdowns.begin(), slowdowns.end(), 0.0) / static_cast<double>(slowdowns.size());
+}
+
 // Reorders `slowdowns`.
 SlowdownRow row_of(const std::string& kind, const char* sizes, std::span<double> slowdowns,
                    uint64_t outlived) {
   SlowdownRow row{.kind = kind, .sizes = sizes, .flows = slowdowns.size(), .outlived = outlived};
   row.unfinished = std::ranges::count(slowdowns, INFINITY);
-  row.mean = std::accumulate(slowdowns.begin(), slowdowns.end(), 0.0) / static_cast<double>(row.flows);
+  row.mean = mean_of(slowdowns);
   auto from = slowdowns.begin();
   for (size_t i = 0; i < row.percentiles.size(); ++i) {
     const auto place =
@@ -83,7 +87,14 @@ std::vector<SlowdownRow> Slowdowns::rows() {
       rows.push_back(row_of(classes_[kind], kBins[bin].name, std::span(all).last(count), outlived_[group]));
       outlived += outlived_[group];
     }
-    if (!all.empty()) rows.push_back(row_of(classes_[kind], "all", all, outlived));
+    if (all.empty()) continue;
+    if (all.size() != rows.back().flows) {
+      rows.push_back(row_of(classes_[kind], "all", all, outlived));
+      continue;
+    }
+    rows.push_back(rows.back());
+    rows.back().sizes = "all";
+    rows.back().mean = mean_of(all);  // its last bits follow the new order
   }
   return rows;
 }

@@ -168,11 +168,15 @@ Duration Topology::transfer_time_min(NicId source, NicId destination, uint64_t b
   const Link& first = uplink(source);
   const Link& last = uplink(destination);
   Duration latency = first.latency + last.latency;
-  walk(first.to, destination, [&](const Link& link) {
-    if (link.to < hosts_) return;
-    // Any detour in a tree crosses the same tiers and more. In a graph it may take shorter links.
-    latency += fat_tree_ ? link.latency : switch_link_latency_min_;
-  });
+  // Any detour in a tree crosses the same tiers and more. In a graph it may take shorter links.
+  if (!fat_tree_) {
+    walk(first.to, destination, [&](const Link& link) {
+      if (link.to >= hosts_) latency += switch_link_latency_min_;
+    });
+  } else if (first.to != last.to && nodes_[first.to].island == nodes_[last.to].island) {
+    latency += 2 * fat_tree_->aggregation.latency;
+    if (nodes_[first.to].pod != nodes_[last.to].pod) latency += 2 * fat_tree_->core.latency;
+  }
   return latency + transfer_time(std::min(first.rate, last.rate), bytes);
 }
 

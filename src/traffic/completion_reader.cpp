@@ -70,10 +70,11 @@ std::optional<std::string> CompletionReader::read_row(const Traffic& traffic, co
   const auto done_ns = whole_number(without_fraction(second));
   if (!id || !done_ns) return "is not two whole numbers. Write flow,done_ns";
 
-  const std::optional<size_t> position = traffic.find(host_, *id);
+  const std::optional<size_t> position = traffic.find(host_, *id, last_position_);
   if (!position) {
     return fmt::format("names the unknown flow {}. Report only flows of this host's flow list", *id);
   }
+  last_position_ = *position;
   const Flow& flow = traffic.flow(host_, *position);
   if (const HostId due_from = reporter(flow, traffic.completion()); due_from != host_) {
     return fmt::format("reports flow {}, which by traffic.completion is for its {}, h{}, to report", *id,

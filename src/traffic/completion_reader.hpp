@@ -48,6 +48,7 @@ class CompletionReader {
   uint64_t rows_ = 0;
   uint32_t reported_ = 0;        // of the flows that the run awaits
   uint64_t bytes_received_ = 0;  // of the flows into this host that it has reported
+  size_t last_position_ = 0;     // only a hint for the next search
   Bytes unfinished_row_;
   std::vector<uint8_t> seen_;  // a bit for each position that Traffic::find gives
 };

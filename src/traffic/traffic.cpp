@@ -3,8 +3,10 @@
 #include <fmt/compile.h>
 
 #include <array>
+#include <utility>
 
 #include "base/addresses.hpp"
+#include "base/side_by_side.hpp"
 #include "traffic/generator.hpp"
 #include "traffic/packed_flows.hpp"
 
@@ -34,13 +36,25 @@ char* put_waits(char* out, const Waits& waits, WaitColumns columns) {
 Traffic::Traffic(const TrafficSettings& settings, const Path& folder)
     : settings_(settings),
       wait_columns_(settings.nics.host_nics() > 1 ? WaitColumns::kCount : settings.wait_columns()),
-      flows_(settings.hosts, folder),
       waits_(settings.is_fetched() ? settings.hosts : 0, folder),
-      reports_due_(settings.hosts) {}
+      reports_due_(settings.hosts) {
+  flows_.emplace_back(settings.hosts, folder);
+}
 
 Traffic::Traffic(const TrafficSettings& settings, std::span<const HostId> hosts, const Path& folder)
     : Traffic(settings, folder) {
-  for_each_flow_of(settings, hosts, [this](HostId host, const Flow& flow) { add(host, flow); });
+  // Each part takes a pass over all flows, so none is less than an eighth of them.
+  constexpr double kPartFlowsMin = 50'000, kPartsMax = 8;
+  const double parts = std::min(expected_flows(settings) / kPartFlowsMin, kPartsMax) *
+                       static_cast<double>(hosts.size()) / settings.hosts;
+  while (flows_.size() < std::min(static_cast<size_t>(parts), busy_threads()))
+    flows_.emplace_back(settings.hosts, folder);
+  side_by_side(flows_.size(), [&](size_t part) {
+    std::vector<HostId> own;
+    std::ranges::copy_if(hosts, back_inserter(own), [&](HostId host) { return part_of(host) == part; });
+    if (!own.empty())
+      for_each_flow_of(settings, own, [this](HostId host, const Flow& flow) { add(host, flow); });
+  });
   seal();
 }
 
@@ -70,17 +84,23 @@ void Traffic::add_packed(HostId host, ByteView packed) {
 }
 
 void Traffic::seal() {
-  flows_.seal();
+  for (DiskLists<Flow>& part : flows_) part.seal();
   waits_.seal();
 }
 
 void Traffic::add(HostId host, const Flow& flow) {
-  flows_.append(host, flow);
+  flows_[part_of(host)].append(host, flow);
   if (reporter(flow, settings_.completion) == host) reports_due_[host] += settings_.awaits(flow);
 }
 
-std::optional<size_t> Traffic::find(HostId host, uint64_t id) const {
-  for (size_t low = 0, high = flows_.size(host); low < high;) {
+std::optional<size_t> Traffic::find(HostId host, uint64_t id, size_t near) const {
+  const size_t count = flow_count(host);
+  size_t low = std::min(near, count), high = low;
+  for (size_t step = 2; low != 0 && flow(host, low - 1).id >= id; step *= 2)
+    high = std::exchange(low, low - std::min(step, low));
+  for (size_t step = 2; high != count && flow(host, high).id <= id; step *= 2)
+    low = std::exchange(high, std::min(high + step, count));
+  while (low < high) {
     const size_t middle = (low + high) / 2;
     const FlowId found = flow(host, middle).id;
     if (found == id) return middle;
@@ -100,8 +120,8 @@ std::string Traffic::flows_csv(HostId host, const PathOf& path_of) const {
   ByteView unread = fetched_waits;
   Waits waits;
   std::vector<char> row;
-  for (size_t position = 0; position < flows_.size(host); ++position) {
-    const Flow& flow = flows_.at(host, position);
+  for (size_t position = 0; position < flow_count(host); ++position) {
+    const Flow& flow = this->flow(host, position);
     if (flow.origin == FlowOrigin::kFile && settings_.is_fetched()) {
       take_waits(unread, flow.id, waits);
     } else {

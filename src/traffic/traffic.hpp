@@ -1,6 +1,7 @@
 // The flows of some hosts: what a worker needs to give each its {flows} file and to check its reports.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <span>
@@ -42,21 +43,23 @@ class Traffic {
   uint32_t reports_due(HostId host) const { return reports_due_[host]; }
 
   // Among the flows that the host sends or receives: how many, the position of one, and the one at a
-  // position.
-  size_t flow_count(HostId host) const { return flows_.size(host); }
-  std::optional<size_t> find(HostId host, uint64_t id) const;
-  const Flow& flow(HostId host, size_t position) const { return flows_.at(host, position); }
+  // position. A search is quickest if the flow is `near` that position.
+  size_t flow_count(HostId host) const { return flows_[part_of(host)].size(host); }
+  std::optional<size_t> find(HostId host, uint64_t id, size_t near = 0) const;
+  const Flow& flow(HostId host, size_t position) const { return flows_[part_of(host)].at(host, position); }
 
   // Hosts with several NICs need `path_of`.
   using PathOf = std::function<FlowPath(const Flow&)>;
   std::string flows_csv(HostId host, const PathOf& path_of = {}) const;
 
  private:
+  // Neighbours are in one part, since their counts of reports share a cache line.
+  size_t part_of(HostId host) const { return host / 64 % flows_.size(); }
   void add(HostId host, const Flow& flow);
 
   const TrafficSettings& settings_;
   const WaitColumns wait_columns_;
-  DiskLists<Flow> flows_;              // by HostId, each ascending
+  std::deque<DiskLists<Flow>> flows_;  // parts that are made side by side; by HostId, each ascending
   DiskBytes waits_;                    // by HostId, packed: those of a withheld list's flows
   std::vector<uint32_t> reports_due_;  // by HostId
 };

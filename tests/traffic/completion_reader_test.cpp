@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.hpp"
+#include "base/random.hpp"
 #include "base/scratch_folder.hpp"
 
 namespace slowlight {
@@ -60,6 +61,46 @@ TEST_F(Reports, a_list_that_is_long_enough_for_the_disk_is_whole_and_leaves_no_f
     ASSERT_EQ(all.flow(HostId{id % 2 * 2}, id / 2).bytes, id + 1);
   }
   EXPECT_TRUE(is_empty(scratch_ / "state"));
+}
+
+TEST_F(Reports, lists_that_are_made_side_by_side_are_whole_and_can_be_searched_from_anywhere) {
+  settings_.hosts = 200;
+  settings_.listed.clear();
+  std::vector<HostId> hosts;
+  std::vector<std::vector<FlowId>> ids(settings_.hosts);
+  for (HostId host = 0; host < settings_.hosts; ++host) hosts.push_back(host);
+  Random random(5);
+  for (FlowId id = 0; id < 150'000; ++id) {
+    const uint32_t src = random.below(200), dst = (src + 1 + random.below(199)) % 200;
+    settings_.listed.push_back({.src = NicId{src}, .dst = NicId{dst}, .bytes = 1});
+    ids[src].push_back(id);
+    ids[dst].push_back(id);
+  }
+  const Traffic all(settings_, hosts, scratch_ / "state");
+  for (const HostId host : hosts) {
+    const std::vector<FlowId>& own = ids[host];
+    ASSERT_EQ(all.flow_count(host), own.size());
+    for (size_t position = 0; position < own.size(); ++position) {
+      const size_t near = random.below(own.size() + 2);
+      ASSERT_EQ(all.find(host, own[position], near), position);
+      ASSERT_EQ(all.find(host, own[position] + 1, near).has_value(),
+                std::ranges::binary_search(own, own[position] + 1));
+    }
+  }
+}
+
+TEST(LeastTime, in_a_tree_is_the_latency_of_a_shortest_path) {
+  for (const Wiring wiring : {Wiring::kRack, Wiring::kRails, Wiring::kPlanes}) {
+    const Rate rate{8'000'000'000};
+    const Topology tree(
+        {.fat_tree = FatTree{2, 2, 2, 2, 2, {rate, 1ns}, {rate, 10ns}, {rate, 100ns}, 2, wiring}});
+    for (uint32_t other = 2; other < 16; ++other) {
+      const NicId source = nic_of(HostId{0}, other % 2), destination = nic_of(HostId{other / 2}, other % 2);
+      Duration latency{};
+      tree.walk(node_of(HostId{0}), destination, [&](const Link& link) { latency += link.latency; });
+      EXPECT_EQ(tree.transfer_time_min(source, destination, 0), latency);
+    }
+  }
 }
 
 TEST_F(Reports, cannot_hold_more_bytes_than_the_host_was_delivered) {

@@ -61,7 +61,6 @@ const void* directory_entry(uint64_t address) {
                 32 * sizeof(translation::Directory::Entry));
   footprint.set(Footprint::kVdsoEntry, directory_entry(layout::vdso()), 1);
   footprint.set(Footprint::kStack, registers.rsp - 128, 1536);
-  footprint.set(Footprint::kDescriptors, current.process->files, 128);
   footprint.clear(Footprint::kJournal);
   footprint.set(Footprint::kCallersStack, registers.rsp + kPageBytes);
   if (const uint64_t variable = variable_read_before(registers.rip))

@@ -49,16 +49,11 @@ constexpr uint32_t kPrefetchedMessages = 16;
 }
 
 [[gnu::hot]] long send_message(Socket& socket, GuestPtr<const msghdr> guest_header, int flags, bool& whole,
-                               bool is_first = true, bool follows_at_once = false) {
+                               bool follows_at_once = false) {
   constexpr size_t kControlBytesMax = 128 << 10;
   msghdr header;
   Vectors vectors;
   if (const long error = read_header(header, vectors, guest_header)) return error;
-  if (is_first) {
-    Footprint& footprint = current.host->port->footprint;
-    footprint.set(Footprint::kSentHeaders, guest_header.address());
-    footprint.set(Footprint::kSentVectors, header.msg_iov, 8 * sizeof(iovec));
-  }
   Buffers buffers = vectors.buffers();
   Outgoing message{.data = buffers, .flags = flags, .follows_at_once = follows_at_once};
   SocketAddress to;
@@ -79,23 +74,9 @@ constexpr uint32_t kPrefetchedMessages = 16;
   return result;
 }
 
-// A program that uses the same header again mostly uses the same buffers.
-void list_received(GuestPtr<msghdr> guest_header, const msghdr& header,
-                   std::span<const GuestVector> vectors) {
-  Footprint& footprint = current.host->port->footprint;
-  if (footprint.begins_at(Footprint::kHeaders, guest_header.address())) [[likely]]
-    return;
-  footprint.set(Footprint::kHeaders, guest_header.address(), 3 * sizeof(mmsghdr));
-  footprint.set(Footprint::kVectors, header.msg_iov, 12 * sizeof(iovec));
-  for (size_t i = 0; i < std::min<size_t>(vectors.size(), Footprint::kSentHeaders - Footprint::kReceived);
-       ++i)
-    footprint.set(Footprint::Part(Footprint::kReceived + i), vectors[i].base.address(),
-                  std::clamp<size_t>(vectors[i].bytes, 1, 128));
-}
-
 // If `header_bytes` are those of an mmsghdr, its length is set too.
 [[gnu::hot]] long receive_message(Socket& socket, GuestPtr<msghdr> guest_header, size_t header_bytes,
-                                  int flags, bool is_first = true) {
+                                  int flags) {
   msghdr header;
   Vectors vectors;
   if (const long error = read_header(header, vectors, guest_header)) return error;
@@ -107,7 +88,9 @@ void list_received(GuestPtr<msghdr> guest_header, const msghdr& header,
                    {GuestPtr(header.msg_control), header.msg_controllen}};
   const long result = socket.receive(message);
   if (result < 0) return result;
-  if (is_first) list_received(guest_header, header, vectors.items());
+  Footprint& footprint = current.host->port->footprint;
+  footprint.set(Footprint::kHeaders, guest_header.address(), 3 * sizeof(mmsghdr));
+  footprint.set(Footprint::kVectors, header.msg_iov, 12 * sizeof(iovec));
   const auto [answer, passed] = guest_writable(guest_header.as<mmsghdr>(), header_bytes);
   if (!passed) return -EFAULT;
   if (header.msg_name) {
@@ -153,7 +136,7 @@ bool holds_already(const uint32_t* checked, uint32_t value) {
   long sent = 0;
   for (bool whole = true, is_unchanged = false; sent < count && whole; ++sent) {
     const GuestPtr<mmsghdr> header = guest_headers + sent;
-    const long result = send_message(*socket, header.as<msghdr>(), flags, whole, sent == 0, is_unchanged);
+    const long result = send_message(*socket, header.as<msghdr>(), flags, whole, is_unchanged);
     if (result < 0) return sent != 0 ? sent : result;
     const auto length = guest_writable(header.as<uint32_t>(offsetof(mmsghdr, msg_len)));
     if (!length) return sent != 0 ? sent : -EFAULT;
@@ -174,8 +157,7 @@ bool holds_already(const uint32_t* checked, uint32_t value) {
   long received = 0;
   while (received < count) {
     const auto header = (guest_headers + received).as<msghdr>();
-    const long result =
-        receive_message(*socket, header, sizeof(mmsghdr), flags & ~MSG_WAITFORONE, received == 0);
+    const long result = receive_message(*socket, header, sizeof(mmsghdr), flags & ~MSG_WAITFORONE);
     if (result < 0 && received == 0)
       return socket->found_nothing(result, flags) && !guest_timeout ? note_repeatable(result, 5, header)
                                                                     : result;

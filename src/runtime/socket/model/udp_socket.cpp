@@ -96,7 +96,6 @@ class UdpSocket final : public DatagramSocket {
       return receive_report(message);
     if (const long error = await_packet(message.flags)) return error == kEnded ? 0 : error;
     const Datagram& datagram = endpoint_.queue().front();
-    current.host->port->footprint.set(Footprint::kDatagrams, &datagram, 1);
     const Content first(datagram);
     if (message.from) format({first.ip.source, first.udp.source_port}, *message.from);
     const long error = first.copy_to(message);
