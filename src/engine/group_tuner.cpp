@@ -129,7 +129,7 @@ std::optional<GroupCounts> GroupTuner::review_long() {
   size_t groups_after = 0;
   for (GroupId group = 0; group < grouping_.size(); ++group) {
     // Twice running, since a group also looks hot when the kernel has put its thread aside.
-    const bool hot = is_hot(group) && !getenv("COOL");
+    const bool hot = is_hot(group);
     counts.by_work |= hot && was_hot_[group];
     was_hot_[group] = hot;
   }

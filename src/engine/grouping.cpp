@@ -16,7 +16,7 @@ constexpr size_t ports_max(Stage stage) { return stage == Stage::kHost ? 512 : 1
 constexpr double kShareByPorts = 0.2;
 
 // Load moves between threads by whole units, so each thread needs a few racks' worth.
-const double kRacksPerThreadMin = getenv("RACKS") ? atof(getenv("RACKS")) : 3.5;
+constexpr double kRacksPerThreadMin = 3.5;
 
 // A little less than what makes the tuner call a group hot.
 constexpr double kThreadSharesMax = 1.3;
@@ -87,8 +87,6 @@ std::vector<double> Grouping::weigh(const Layout& layout, std::span<const Elemen
     if (const auto each = supervisor::large_pack_hosts(layout.topology(), ports, threads))
       shape.groups_when_busy = std::min(shape.groups_when_busy, (ports + *each - 1) / *each);
   }
-  if (stage == Stage::kHost && getenv("PACK")) shape.groups_when_busy = ports / atoi(getenv("PACK"));
-  if (stage == Stage::kTorDown && getenv("DOWN")) shape.groups_when_busy = atoi(getenv("DOWN"));
   shape.groups_min = (ports - 1) / ports_max(stage) + 1;
   shape.groups = counts.by_stage[index_of(stage)];
   if (shape.groups == 0) shape.groups = shape.groups_when_busy;
@@ -171,7 +169,6 @@ void Grouping::find_homes(unsigned threads) {
     for (count = 1; first + count < units_.size() && part(first + count) == part(first);) ++count;
     for (size_t i = 0; i < count; ++i) {
       units_[first + i].home = (halves * i + units_[first].half) * threads / (halves * count);
-      if (getenv("DEAL") && halves == 1) units_[first + i].home = (first + i) % threads;
     }
   }
 }

@@ -30,7 +30,6 @@ VirtualTime Regrouper::jitter(VirtualTime from, VirtualTime horizon) {
 }
 
 void Regrouper::regroup() {
-  if (getenv("LOG")) { FILE* f = fopen(getenv("LOG"), "a"); fputc(new_counts_->by_work ? 119 : 46, f); fclose(f); }
   const auto start = GroupTuner::Clock::now();
   partition_.regroup(*std::exchange(new_counts_, std::nullopt));
   tuner_.emplace(*partition_.grouping, partition_.options.threads, GroupTuner::Clock::now() - start);

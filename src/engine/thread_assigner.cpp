@@ -11,9 +11,7 @@ namespace {
 
 // Less work than this is done sooner than another thread is woken and has it in its cache.
 constexpr uint32_t kHandOverNs = 40'000;
-const int kSwap = getenv("SWAP") ? atoi(getenv("SWAP")) : 0;
-const int kEvery = getenv("EVERY") ? atoi(getenv("EVERY")) : 2;
-const int kSteal = getenv("STEAL") ? atoi(getenv("STEAL")) : 2;
+
 }  // namespace
 
 ThreadAssigner::ThreadAssigner(Partition& partition, ThreadPool& pool)
@@ -141,7 +139,7 @@ void ThreadAssigner::wake_threads(unsigned thread) {
     }
     pool_.wake(assignment.home);
     uint64_t& backlog = backlogs_ns_[assignment.home];
-    assignment.held_long = backlog >= kSteal * cost;
+    assignment.held_long = backlog >= 2 * cost;
     backlog += cost;
     if ((backlog >= kHandOverNs && occupations_[assignment.home].hosts) || pool_.is_late(assignment.home)) {
       helpers += !std::exchange(assignment.held_up, true);
@@ -164,30 +162,6 @@ bool ThreadAssigner::wake_least_loaded() {
 void ThreadAssigner::reassign(Assignment& assignment, unsigned home, uint32_t usual_ns) {
   loads_ns_[std::exchange(assignment.home, home)] -= std::exchange(assignment.usual_ns, usual_ns);
   loads_ns_[home] += usual_ns;
-}
-
-void ThreadAssigner::even_out() {
-  const std::span<const Grouping::WorkUnit> units = partition_.grouping->units();
-  const unsigned busiest = std::ranges::max_element(loads_ns_) - loads_ns_.begin();
-  const auto most_ns = static_cast<int64_t>(loads_ns_[busiest]);
-  int64_t best_gain_ns = std::max<int64_t>(most_ns / kSwap, kHandOverNs / 4);
-  std::optional<std::pair<UnitId, UnitId>> best;
-  for (UnitId given = 0; given < units.size() && assignments_[given].has_hosts; ++given) {
-    if (assignments_[given].home != busiest || !runs_hosts(given)) continue;
-    for (UnitId taken = 0; taken < units.size() && assignments_[taken].has_hosts; ++taken) {
-      const int64_t moved_ns = int64_t{assignments_[given].usual_ns} - assignments_[taken].usual_ns;
-      const auto other_ns = static_cast<int64_t>(loads_ns_[assignments_[taken].home]);
-      const int64_t gain_ns = std::min(moved_ns, most_ns - other_ns - moved_ns);
-      if (gain_ns <= best_gain_ns || units[given].half != units[taken].half) continue;
-      best_gain_ns = gain_ns;
-      best = {given, taken};
-    }
-  }
-  if (!best) return;
-  Assignment& given = assignments_[best->first];
-  Assignment& taken = assignments_[best->second];
-  reassign(given, taken.home, given.usual_ns);
-  reassign(taken, busiest, taken.usual_ns);
 }
 
 bool ThreadAssigner::take(unsigned thread) {
@@ -269,7 +243,6 @@ void ThreadAssigner::finish(unsigned thread) {
   Assignment& assignment = assignments_[task.unit];
   reassign(assignment, assignment.home,
            usual_after(assignment.usual_ns, std::reduce(task.took_ns.begin(), task.took_ns.end())));
-  if (kSwap && ++host_runs_ % (kEvery * pool_.size()) == 0) even_out();
 }
 
 }  // namespace slowlight

@@ -65,7 +65,6 @@ class ThreadAssigner final : private ThreadPool::Job {
   void wake_threads(unsigned thread);
   bool wake_least_loaded();
   void reassign(Assignment& assignment, unsigned home, uint32_t usual_ns);
-  void even_out();
   void extend();
   bool runs_hosts(UnitId unit) const;
   void start(unsigned thread, size_t index);
@@ -80,7 +79,6 @@ class ThreadAssigner final : private ThreadPool::Job {
   std::vector<uint64_t> loads_ns_;       // by thread: the usual times of its units
   const Engine::Extender* extend_ = nullptr;
   VirtualTime extend_at_;
-  uint64_t host_runs_ = 0;
   bool goes_backwards_ = false;  // in every other window
 };
 

@@ -82,8 +82,6 @@ bool ThreadPool::Wakeup::wait(Clock::time_point until) {
 void ThreadPool::Wakeup::spin(Clock::time_point until) const {
   for (auto yield_at = Clock::now() + kSpinTime; state_.load(std::memory_order_relaxed) != kSent;
        _mm_pause()) {
-    static const int kP = getenv("PAUSES") ? atoi(getenv("PAUSES")) : 0;
-    for (int i = 0; i < kP; ++i, _mm_pause()) if (state_.load(std::memory_order_relaxed) == kSent) return;
     const auto now = Clock::now();
     if (now >= until) return;
     if (now < yield_at) continue;

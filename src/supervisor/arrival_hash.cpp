@@ -13,7 +13,6 @@
 namespace slowlight::supervisor {
 namespace {
 
-const int kV = getenv("V") ? atoi(getenv("V")) : 1;
 // The bytes of an IP header that the fabric may change: TOS and TTL. A trimmed packet comes with its new
 // length.
 constexpr uint64_t kRewrittenBytes = 0b1'0000'0010;
@@ -49,11 +48,8 @@ class Lines {
   // A line of the packet, by its offset. The last two are for those beyond its head.
   const char* operator[](size_t at) const { return at < Body::kHeadBytes ? head_ + at : far_ + at; }
   const char* known(size_t at) const { return far_ + at; }
-  const char* far(size_t at, char* to) const {
-    if (v_ & 1) prefetch_line(next_ + at + 64);
-    if (v_ & 2) asm volatile("prefetchnta %a0" : : "p"(next_ + at + 64));
-    if (v_ & 4) asm volatile("prefetcht2 %a0" : : "p"(next_ + at + 64));
-    if (v_ & 8) prefetch_line_to_write(to + at + 1024);
+  const char* far(size_t at) const {
+    prefetch_line(next_ + at + 64);
     return far_ + at;
   }
 
@@ -72,7 +68,6 @@ class Lines {
 
   std::span<const Delivery> left_;
   StagingHints hints_;
-  int v_ = kV;
   const char* head_ = nullptr;
   const char* far_ = nullptr;
   const char* next_ = nullptr;
@@ -88,79 +83,52 @@ __m128i envelope(const Delivery& packet) {
   return _mm_set_epi64x(static_cast<int64_t>(identity), to_ps(packet.time));
 }
 
-struct Quarters {
-  [[gnu::target("avx2,aes")]] void add(const char* line) {
+// Also copies it, unless `to` is null.
+[[gnu::target("avx2,aes"), gnu::always_inline]] inline void add_line(__m128i (&lanes)[4], const char* from,
+                                                                     char* to) {
 #pragma GCC unroll 4
-    for (int i = 0; i < 4; ++i)
-      lanes[i] = _mm_aesenc_si128(lanes[i], _mm_loadu_si128(reinterpret_cast<const __m128i*>(line) + i));
-  }
-
-  __m128i lanes[4];
-};
-
-struct Halves {
-  [[gnu::target("avx2,aes,vaes")]] void add(const char* line) {
-#pragma GCC unroll 2
-    for (int i = 0; i < 2; ++i)
-      lanes[i] = _mm256_aesenc_epi128(lanes[i], _mm256_loadu_si256(reinterpret_cast<const __m256i*>(line) + i));
-  }
-
-  __m256i lanes[2];
-};
-
-[[gnu::target("avx2")]] void copy_line(char* to, const char* from) {
+  for (int i = 0; i < 4; ++i)
+    lanes[i] = _mm_aesenc_si128(lanes[i], _mm_loadu_si128(reinterpret_cast<const __m128i*>(from) + i));
+  if (to == nullptr) return;
 #pragma GCC unroll 2
   for (int i = 0; i < 2; ++i)
     _mm256_store_si256(reinterpret_cast<__m256i*>(to) + i,
                        _mm256_loadu_si256(reinterpret_cast<const __m256i*>(from) + i));
 }
 
-template <class Parts>
-[[gnu::target("avx2,aes")]] void copy_in_parts(std::span<const Delivery> packets, char* to, uint64_t* state,
+[[gnu::target("avx2,aes")]] void copy_128(std::span<const Delivery> packets, char* to, uint64_t* state,
                                           StagingHints hints) {
-  Parts hash;
-  memcpy(hash.lanes, state, sizeof hash.lanes);
-  const __m256i rewritten = _mm256_set_epi64x(0, 0, 0xff, 0xff00);
-  __m256i made[2];
-  char* const made_line = reinterpret_cast<char*>(made);
+  __m128i lanes[4];
+  memcpy(lanes, state, sizeof lanes);
+  const __m128i rewritten = _mm_set_epi64x(0xff, 0xff00);
   Lines lines(packets, hints);
   for (const Delivery& packet : packets) {
-    made[0] = made[1] = _mm256_broadcastsi128_si256(envelope(packet));
-    hash.add(made_line);
-    const size_t bytes = packet.bytes;
-    const size_t staged = lines.advance();
-    for (size_t at = 0; at < bytes; at += 64) {
-      if (at == Body::kHeadBytes) {  // see copy_512
-        const size_t last = (bytes - 1) / 64 * 64;
-        for (const size_t end = std::min(last, staged); at < end; at += 64) {
-          const char* from = lines.far(at, to);
-          hash.add(from);
-          copy_line(to + at, from);
-        }
 #pragma GCC unroll 4
-        for (; at < last; at += 64) hash.add(lines.known(at));
+    for (__m128i& lane : lanes) lane = _mm_aesenc_si128(lane, envelope(packet));
+    const uint32_t staged = lines.advance();
+    for (uint32_t at = 0; at < packet.bytes; at += 64) {
+      if (at >= Body::kHeadBytes) {  // see copy_512
+        for (; at + 64 < std::min<uint32_t>(packet.bytes, staged); at += 64)
+          add_line(lanes, lines.far(at), to + at);
+        for (; at + 64 < packet.bytes; at += 64) add_line(lanes, lines.known(at), nullptr);
       }
-      if (bytes - at >= 64) {
-        copy_line(made_line, lines[at]);
-      } else {
-        made[0] = made[1] = _mm256_setzero_si256();
-        memcpy(made_line, lines[at], bytes - at);
+      const char* from = lines[at];
+      char padded[64];
+      if (packet.bytes - at < 64) {
+        memset(padded, 0, 64);
+        from = static_cast<const char*>(memcpy(padded, from, packet.bytes - at));
       }
-      if (at == 0) made[0] = _mm256_blendv_epi8(made[0], _mm256_zextsi128_si256(rewritten_fields(packet)), rewritten);
-      hash.add(made_line);
-      if (at < staged) copy_line(to + at, made_line);
+#pragma GCC unroll 4
+      for (int i = 0; i < 4; ++i) {
+        __m128i part = _mm_loadu_si128(reinterpret_cast<const __m128i*>(from) + i);
+        if (i == 0 && at == 0) part = _mm_blendv_epi8(part, rewritten_fields(packet), rewritten);
+        if (at < staged) _mm_store_si128(reinterpret_cast<__m128i*>(to + at) + i, part);
+        lanes[i] = _mm_aesenc_si128(lanes[i], part);
+      }
     }
     to += staged;
   }
-  memcpy(state, hash.lanes, sizeof hash.lanes);
-}
-
-[[gnu::target("avx2,aes"), gnu::flatten]] void copy_128(std::span<const Delivery> packets, char* to, uint64_t* state, StagingHints hints) {
-  copy_in_parts<Quarters>(packets, to, state, hints);
-}
-
-[[gnu::target("avx2,aes,vaes"), gnu::flatten]] void copy_256(std::span<const Delivery> packets, char* to, uint64_t* state, StagingHints hints) {
-  copy_in_parts<Halves>(packets, to, state, hints);
+  memcpy(state, lanes, sizeof lanes);
 }
 
 [[gnu::target("avx512bw,vaes,bmi2")]] void copy_512(std::span<const Delivery> packets, char* to,
@@ -178,7 +146,7 @@ template <class Parts>
         if (staged > at) {
 #pragma GCC unroll 2
           for (; at < last; at += 64) {
-            const __m512i line = _mm512_loadu_si512(lines.far(at, to));
+            const __m512i line = _mm512_loadu_si512(lines.far(at));
             _mm512_store_si512(to + at, line);
             lanes = _mm512_aesenc_epi128(lanes, line);
           }
@@ -202,20 +170,18 @@ template <class Parts>
 }  // namespace
 
 ArrivalHash::Width ArrivalHash::widest() {
-  static const Width width = [] {
+  static const bool wide = [] {
     unsigned unused = 0;
     unsigned features = 0;
     __cpuid_count(7, 0, unused, unused, features, unused);
-    if ((features & bit_VAES) == 0) return Width::k128;
-    if (getenv("W")) return Width(atoi(getenv("W")));
-    return __builtin_cpu_supports("avx512bw") ? Width::k512 : Width::k256;
+    return __builtin_cpu_supports("avx512bw") && (features & bit_VAES) != 0;
   }();
-  return width;
+  return wide ? Width::k512 : Width::k128;
 }
 
 void ArrivalHash::copy_and_add(std::span<const Delivery> packets, char* staging, Width width,
                                StagingHints hints) {
-  (width == Width::k512 ? copy_512 : width == Width::k256 ? copy_256 : copy_128)(packets, staging, lanes_.data(), hints);
+  (width == Width::k512 ? copy_512 : copy_128)(packets, staging, lanes_.data(), hints);
 }
 
 uint64_t ArrivalHash::value() const {

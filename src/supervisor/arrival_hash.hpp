@@ -24,7 +24,7 @@ struct StagingHints {
 
 class ArrivalHash {
  public:
-  enum class Width { k128, k256, k512 };
+  enum class Width { k128, k512 };
 
   // The fastest that this CPU has.
   static Width widest();

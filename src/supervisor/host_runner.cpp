@@ -19,10 +19,9 @@ static_assert(kWaveBytes + Staging::kHostBytesMax + rdma::Events::kListBytesMax 
 
 // How far into a thread's area a host may still begin.
 uint32_t wave_bytes(const Context& context) {
-  static const uint32_t kW = getenv("WAVE") ? atoi(getenv("WAVE")) << 10 : kWaveBytes;
   constexpr uint32_t kRoom = contract::staging::kThreadBytes - rdma::Events::kListBytesMax;
   static_assert(Staging::kInstantBytesMax <= kRoom);
-  return std::min(kW, kRoom - context.topology.host_nics() * staged_bytes(context.topology.mtu()));
+  return std::min(kWaveBytes, kRoom - context.topology.host_nics() * staged_bytes(context.topology.mtu()));
 }
 
 // A pack is split when threads have waited this long for it within one period, which is several times what a

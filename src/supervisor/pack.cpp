@@ -37,7 +37,6 @@ bool may_share(const HostSettings& host) {
 size_t pack_number(const Experiment& experiment, const Topology& topology, HostId host, size_t rank,
                    size_t count, unsigned threads) {
   if (experiment.host.per_process != HostSettings::kAutomatic) return host / experiment.host.per_process;
-  if (getenv("PACK")) return rank / atoi(getenv("PACK"));
   if (const auto large = large_pack_hosts(topology, count, threads)) return rank / *large;
   const size_t racks = whole_racks(topology, kUsualHosts);
   if (racks <= contract::kPackHostsMax && are_enough(count, racks, threads)) return host / racks;
