@@ -87,7 +87,8 @@ void Engine::close_epoch(Segment& segment) {
     samples.insert(samples.end(), workspace.port_samples.begin(), workspace.port_samples.end());
     workspace.port_samples.clear();
     workspace.port_samples_kept = 0;
-    segment.absorb(std::exchange(workspace.records, {}));
+    // Its list of links is empty, and keeps its memory.
+    segment.absorb(std::exchange(workspace.records, Segment{.links = std::move(workspace.records.links)}));
   }
   keep_busiest(samples, partition.network.experiment.measure.busiest);
   for (const PortSample& sample : samples) add_measurement(segment, sample);

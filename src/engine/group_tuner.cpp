@@ -21,6 +21,9 @@ constexpr uint64_t kBatchNsMax = 200'000;
 constexpr uint64_t task_ns(Coupling coupling) { return coupling == Coupling::kNone ? 1000 : 8000; }
 constexpr uint64_t kHotNsMin = 50'000;
 
+// Less than such a part of one thread's work keeps nobody waiting, however little the rest of its stage has.
+constexpr uint64_t kHotPartsOfThread = 4;
+
 // Groups of hosts are as small as is worth it, so that load moves in small parts and a group's hosts fit the
 // cache together. Switches are a small part of the work, and have only so many unless the cache needs more.
 constexpr size_t switch_groups_max(Coupling coupling) { return coupling == Coupling::kNone ? 32 : 8; }
@@ -118,10 +121,11 @@ bool GroupTuner::is_hot(uint32_t group) const {
   const auto stage = static_cast<size_t>(grouping_[group].stage);
   const StageLoad& load = stages_[stage];
   const size_t sharers = std::min<size_t>(threads_, load.wanted_max);
-  uint64_t all_ns = load.long_ns;
-  if (grouping_.coupling() == Coupling::kNone) all_ns = std::reduce(long_ns_.begin(), long_ns_.end());
+  const uint64_t total_ns = std::reduce(long_ns_.begin(), long_ns_.end());
+  const uint64_t all_ns = grouping_.coupling() == Coupling::kNone ? total_ns : load.long_ns;
   return grouping_[group].elements.size() > 1 && 2 * long_ns_[group] * sharers > 3 * all_ns &&
-         long_ns_[group] > kHotNsMin * load.long_passes;
+         long_ns_[group] > kHotNsMin * load.long_passes &&
+         long_ns_[group] * threads_ * kHotPartsOfThread > total_ns;
 }
 
 std::optional<GroupCounts> GroupTuner::review_long() {
@@ -130,7 +134,7 @@ std::optional<GroupCounts> GroupTuner::review_long() {
   for (GroupId group = 0; group < grouping_.size(); ++group) {
     // Twice running, since a group also looks hot when the kernel has put its thread aside.
     const bool hot = is_hot(group);
-    counts.by_work |= hot && was_hot_[group];
+    if (hot && was_hot_[group]) counts.by_work.set(static_cast<size_t>(grouping_[group].stage));
     was_hot_[group] = hot;
   }
   for (size_t stage = 0; stage < kStages; ++stage) {
@@ -141,7 +145,8 @@ std::optional<GroupCounts> GroupTuner::review_long() {
   }
   std::ranges::fill(long_ns_, 0);
   const bool too_fine = 2 * groups_after < grouping_.units().size();
-  if (!counts.by_work && !too_fine) return std::nullopt;
+  if (counts.by_work.none() && !too_fine) return std::nullopt;
+  if (counts.by_work.any() && grouping_.coupling() == Coupling::kNone) counts.by_work.set();
   counts.by_work |= grouping_.by_work();
   return counts;
 }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <chrono>
 #include <optional>
 #include <vector>
@@ -24,7 +25,7 @@ enum class Coupling : uint8_t { kByHorizons, kNone };
 
 struct GroupCounts {
   std::array<size_t, kStages> by_stage{};  // 0 for as many as a busy network needs
-  bool by_work = false;                    // share out the recent work, and not just the ports
+  std::bitset<kStages> by_work;            // these share out the recent work, and not just the ports
 };
 
 // How many groups a stage needs when all of its ports are busy.

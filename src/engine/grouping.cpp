@@ -79,7 +79,7 @@ std::vector<double> Grouping::weigh(const Layout& layout, std::span<const Elemen
   uint64_t work_ns = 0;
   for (const ElementId id : members) {
     ports += layout.element(id).port_count;
-    work_ns += counts.by_work ? recent_ns[id] : 0;
+    work_ns += counts.by_work[index_of(stage)] ? recent_ns[id] : 0;
   }
   StageShape& shape = stages_[index_of(stage)];
   shape.groups_when_busy = groups_when_busy(stage, ports, threads, coupling_);
@@ -133,7 +133,7 @@ size_t Grouping::inseparable(Stage stage, std::span<const double> shares, size_t
   size_t end = first + 1;
   while (end < shares.size() && pack_of(end) == pack_of(first)) ++end;
   const double share = std::accumulate(shares.begin() + first, shares.begin() + end, 0.0);
-  return by_work_ && share * threads > kThreadSharesMax ? 1 : end - first;
+  return by_work_[index_of(stage)] && share * threads > kThreadSharesMax ? 1 : end - first;
 }
 
 // Into runs with about the same share each, and each a work unit.

@@ -69,7 +69,7 @@ class Grouping {
            Coupling coupling = Coupling::kByHorizons);
 
   Coupling coupling() const { return coupling_; }
-  bool by_work() const { return by_work_; }
+  std::bitset<kStages> by_work() const { return by_work_; }
   const StageShape& stage(size_t index) const { return stages_[index]; }
 
   size_t size() const { return groups_.size(); }
@@ -104,7 +104,7 @@ class Grouping {
   void find_paths();
 
   Coupling coupling_;
-  bool by_work_;
+  std::bitset<kStages> by_work_;
   size_t rack_hosts_ = 0;           // 0 unless there are rack units
   uint32_t middle_pod_ = kNowhere;  // the first of the second half
   std::array<StageShape, kStages> stages_;

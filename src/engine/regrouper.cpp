@@ -23,7 +23,7 @@ VirtualTime Regrouper::jitter(VirtualTime from, VirtualTime horizon) {
   if (!jitter_) return horizon;
   Random& random = *jitter_;
   if (random.below(kCallsPerRegrouping) == 0) {
-    new_counts_ = {.by_work = random.below(2) == 0};
+    new_counts_ = {.by_work = random.next()};
     for (size_t& groups : new_counts_->by_stage) groups = random.below(kGroupsMax);
   }
   return random.below(2) == 0 ? horizon : horizon - Duration(random.below(to_ps(horizon - from)));

@@ -22,7 +22,7 @@ class ShardsTest : public testing::Test {
   }
 
   std::vector<size_t> sizes_of_host_groups(std::span<const uint64_t> recent_ns) const {
-    const Grouping grouping(layout, std::vector<bool>(recent_ns.size(), true), kThreads, {.by_work = true},
+    const Grouping grouping(layout, std::vector<bool>(recent_ns.size(), true), kThreads, {.by_work = ~0U},
                             recent_ns, Coupling::kNone);
     std::vector<size_t> sizes;
     for (GroupId id = 0; grouping[id].stage == Stage::kHost; ++id)
