@@ -25,40 +25,34 @@ PageStore& PartWriter::begin(CheckpointId checkpoint, const std::optional<Checkp
 }
 
 // A disk's error waits for finish(), since it only costs this checkpoint.
-void PartWriter::keep(BundleId id, size_t plain_bytes, Bytes bundle) {
-  const uint64_t sum = checksum(bundle);
-  std::unique_lock lock(mutex_);
-  PageFile& file = new_->file;
-  file.bundles.push_back({id.number, 0, file.whole.bytes, bundle.size(), sum});
-  file.whole.bytes += bundle.size();
-  file.plain_bytes += plain_bytes;
-  new_->held_bytes += bundle.size();
-  new_->held.push_back(std::move(bundle));
-  if (2 * new_->held_bytes <= held_bytes_max_) return;
-
-  // The other threads fill the second half meanwhile. Batches get their turns in order.
-  const std::lock_guard turn(write_mutex_);
-  const std::vector<Bytes> batch = std::exchange(new_->held, {});
-  new_->held_bytes = 0;
-  lock.unlock();
+void PartWriter::keep(BundleId id, size_t plain_bytes, Bytes bytes) {
+  Bundle bundle{id.number, checksum(bytes), std::move(bytes)};
+  const std::lock_guard lock(mutex_);
+  new_->file.plain_bytes += plain_bytes;
+  if (new_->held_bytes + bundle.bytes.size() <= held_bytes_max_) {
+    new_->held_bytes += bundle.bytes.size();
+    return new_->held.push_back(std::move(bundle));
+  }
   try {
-    if (!new_->error) write(batch);
+    if (!new_->error) write(bundle);
   } catch (const Error&) {
     new_->error = std::current_exception();
   }
 }
 
-void PartWriter::write(const std::vector<Bytes>& bundles) {
+void PartWriter::write(const Bundle& bundle) {
   if (!new_->written)
     new_->written.emplace(disk_, name_.folder.pages(name_.checkpoint, name_.part), /*in_haste=*/true);
-  for (const Bytes& bundle : bundles) {
-    new_->checksum.add(bundle);
-    new_->written->append(bundle);
-  }
+  PageFile& file = new_->file;
+  file.bundles.push_back({bundle.number, 0, file.whole.bytes, bundle.bytes.size(), bundle.checksum});
+  file.whole.bytes += bundle.bytes.size();
+  new_->checksum.add(bundle.bytes);
+  new_->written->append(bundle.bytes);
 }
 
 void PartWriter::finish(const Chunks& chunks) try {
   if (new_->error) std::rethrow_exception(new_->error);
+  for (const Bundle& bundle : std::exchange(new_->held, {})) write(bundle);
   if (!new_->file.bundles.empty()) finish_page_file();
   new_.reset();
   const PageStore::Usage usage = store_->end_checkpoint();
@@ -75,7 +69,6 @@ void PartWriter::abandon() {
 }
 
 void PartWriter::finish_page_file() {
-  write(std::exchange(new_->held, {}));
   new_->written->finish();
   new_->file.whole.checksum = new_->checksum.value();
   files_.push_back(std::move(new_->file));

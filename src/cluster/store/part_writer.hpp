@@ -30,19 +30,22 @@ class PartWriter {
     uint64_t plain_bytes = 0;
     uint32_t age = 0;  // in checkpoints
   };
+  struct Bundle {
+    uint32_t number = 0;
+    uint64_t checksum = 0;
+    Bytes bytes;
+  };
   struct NewPages {
     PageFile file;
-    std::vector<Bytes> held;
+    std::vector<Bundle> held;
     size_t held_bytes = 0;
-
-    // Guarded by write_mutex_ instead.
     RunningChecksum checksum;
     std::optional<NewFile> written;
     std::exception_ptr error;
   };
 
-  void keep(BundleId id, size_t plain_bytes, Bytes bundle);
-  void write(const std::vector<Bytes>& bundles);
+  void keep(BundleId id, size_t plain_bytes, Bytes bytes);
+  void write(const Bundle& bundle);
   void finish_page_file();
   PartIndex index_of_live(const PageStore::Usage& usage);
   void retire_page_files(const PageStore::Usage& usage);
@@ -54,7 +57,6 @@ class PartWriter {
   std::vector<PageFile> files_;       // that hold the store's pages
 
   std::mutex mutex_;  // guards new_ while there are Writers
-  std::mutex write_mutex_;
   std::unique_ptr<NewPages> new_;
 };
 
