@@ -119,7 +119,14 @@ class ProcessPool final : public HostPool {
   }
 
   void close_epoch(Segment& segment) override {
-    for (HostId id : ids_) hosts_[id]->close_epoch(segment);
+    constexpr size_t kHostsPerPart = 256;  // a few times the work of starting a thread
+    std::vector<Segment> parts((ids_.size() + kHostsPerPart - 1) / kHostsPerPart);
+    const auto close_part = [&](size_t part) {
+      for (size_t i = part * kHostsPerPart; i < std::min((part + 1) * kHostsPerPart, ids_.size()); ++i)
+        hosts_[ids_[i]]->close_epoch(parts[part]);
+    };
+    side_by_side(parts.size(), close_part, std::min(runners_.size(), (parts.size() + 1) / 2));
+    for (Segment& part : parts) segment.absorb(std::move(part));
     recorder_.close_epoch(segment);
     context_.file_asks.close_epoch(segment);
   }

@@ -56,6 +56,7 @@ void PartitionRun::close_epoch(EpochResult& result) {
     }
   }
   hosts_->close_epoch(result.segment);
+  unchanged_hosts_.remove_from(result.segment);
 }
 
 EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "engine/saved_bodies.hpp"
+#include "results/unchanged_hosts.hpp"
 #include "sync/cost_meter.hpp"
 #include "sync/window_loop.hpp"
 
@@ -70,6 +71,7 @@ class PartitionRun {
   std::unique_ptr<Engine> engine_;
   std::unique_ptr<WindowLoop> windows_;
   std::unique_ptr<CostMeter> costs_;
+  UnchangedHosts unchanged_hosts_;
 };
 
 }  // namespace slowlight

@@ -1,0 +1,22 @@
+// Leaves the hosts to which nothing has happened out of a partition's segments, so that their size follows
+// the work. A host's totals count from time zero, and a reader keeps the last that it has seen.
+#pragma once
+
+#include <vector>
+
+#include "results/measurements.hpp"
+
+namespace slowlight {
+
+class UnchangedHosts {
+ public:
+  // For each of one incarnation's segments in turn. The first stays whole.
+  void remove_from(Segment& segment);
+
+ private:
+  // Of the last segment, which listed the same hosts in the same order.
+  std::vector<HostTotals> totals_;
+  std::vector<HostCounts> counts_;
+};
+
+}  // namespace slowlight
