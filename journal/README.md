@@ -123,6 +123,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [What a packet costs, and which redesigns pay](packet-cost.md)
 - [Following the profile of translated hosts](host-speed.md)
 - [Why a packet costs more on 32 cores than on four](full-machine.md)
+- [Following the worker's profile on 32 cores](worker-speed.md)
 - [A packet's path, once hosts share processes](packet-path.md)
 - [Making the path through a host cheap](host-path.md)
 - [Where sparse runs, PFC and `verify` spend their time](sparse-work.md)

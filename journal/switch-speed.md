@@ -15,4 +15,4 @@ The table of places for graphs first cost every fabric 6%, because GCC stopped i
 reference's switches and nothing with PFC.
 
 What remains is flat. A hop copies its descriptor four times (outbox, element's pile, port's pile, sort) and hashes three times (two tallies and the path), and no instruction has more than about 2% of the time.
-Halving that needs fewer passes, such as dealing from the inbox straight to the ports, and was not tried. Weighted queues, telemetry and meters still go packet by packet.
+Halving that needs fewer passes, such as dealing from the inbox straight to the ports, and was not tried. Weighted queues and meters still go packet by packet. [Later work](worker-speed.md) booked telemetry and removed two of the copies.
