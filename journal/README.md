@@ -122,6 +122,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 
 - [What a packet costs, and which redesigns pay](packet-cost.md)
 - [Following the profile of translated hosts](host-speed.md)
+- [Fewer instructions and walks in hosts](shorter-host-paths.md)
 - [Why a packet costs more on 32 cores than on four](full-machine.md)
 - [Following the worker's profile on 32 cores](worker-speed.md)
 - [A packet's path, once hosts share processes](packet-path.md)

@@ -108,3 +108,4 @@ machine has no performance counters, so whether the loss is in fetching or in pr
 ## What remains
 
 [One way to run guests](one-way-to-run-guests.md) has what was done to make it the default, and what still remains.
+The stack pointer's checks, the way back from a call and the test of a loop's budget have [since become cheaper](shorter-host-paths.md).
