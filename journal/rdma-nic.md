@@ -7,7 +7,7 @@ So the NIC runs on the engine's threads, and its host runs only for messages.
 
 **It sits behind `HostPool`, and its packets are ordinary bodies.** The plan had an element of its own, 64-byte headers, and payloads that cross ahead of
 their packets. That needs new cases in the exchange of bodies, checkpoints, captures and replay. A RoCE packet as a head of 192 bytes and a tail that points at
-a shared page, or at zeros, needs none: the engine did not change. The price is a frame of 256 bytes for each packet in flight.
+a shared page, or at zeros, needs none: the engine did not change. The price is a frame of 224 bytes for each packet in flight.
 
 **Two clocks, a bus delay *d* apart.** The NICs run until *d* after the host is next due, and the host until *d* after that. For this to hold, sockets'
 packets must take the bus too, so they leave *d* later than on a host without RDMA. The runtime's NIC still times them at the link's rate, and is held back with
@@ -72,6 +72,36 @@ The profile is flat. With flows of 120 MB, the rings' first page faults are 11%,
 A short flow is a third the player and libibverbs, a third the worker and a sixth the runtime. The largest entries, 14% together, are the look-ups of pairs among the thousands that linger.
 
 The formula by which `test_a_capture_is_roce` checks each ICRC also gives the ICRC of a CNP from a ConnectX-4 Lx, which Scapy's tests publish.
+
+## A third time, on the training step
+
+The ring of a pod (1,024 NICs, one switch on most paths) spent 60% of its CPU in the NIC, against an estimated floor of 100 ns a packet. The profile by instruction showed stalls, not work:
+
+- Frames were 256 bytes apart and a packet of zeros touches one line, so those lines had a quarter of each cache's sets.
+- Prefetching went through all arrivals four times. It skipped repeats of the last sender, which eight interleaved NICs never have.
+- Structs were built on the stack and read back wider, before the stores had landed.
+- GCC's generic tuning clears anything over 80 bytes with `rep stos`, three times a packet.
+
+Each row is against the one before, with both builds at once on one core, from launch to exit. No digest moved.
+
+| Change | Ring | 128 hosts, one NIC | Kept |
+|---|---|---|---|
+| Frames 192 bytes apart; a list of addressees; arrivals field by field; no division for whole packets' goodput | −8% | −8% | Yes |
+| Flattening a packet's way | −4% | −6% | Yes |
+| `-mtune=skylake`; placements and goodput without temporaries; no search for the next NIC after most arrivals | −6% | −5% | Yes |
+| Batches of hosts cut at 256 or 768 arrivals, to stay in the second-level cache | −2%, and none | | No |
+| Foreign bodies hashed by host and not by NIC, so that consecutive ones share a line | None, between two workers | | No |
+| A verbs context remembers the last object of each kind | | None, on short flows | No |
+
+With the same guest, and others' changes of the day included, 1.5 ms of the ring takes 26% less CPU than before, the 128 hosts 26% less, and the pipeline's transfers, which are mostly switches, 13% less.
+A packet from another worker had its 4 kB compared with zeros, which was 2.9% of the samples. A host's run now remembers the one tail that they share.
+
+The guests parsed each row of their lists five times, at 0.4 µs. A plainer reader of numbers and two passes fewer took a cut of the whole step at 200 µs from 43 to 33 core-seconds. That is the guests' gain, and not the emulator's.
+
+**Fresh bytes stay far from 2.5 core-µs.** A byte still makes five cold passes: into the sender's ring, into a slab, out of it, into the receiver's ring, and the check. Recycled slabs in huge pages, and fewer counts of
+references, took 12 to 14% off the user time. Clearing those pages gave up to two thirds of that back in a run of six million packets, which leaves 3 to 7%. Waking a receiver at 900 kB and not 256 gained 1%, and was dropped.
+
+**Polling** under web search on eight NICs cost 1.57 times, with `perf` on the polling run alone. Its profile is flat: the largest entries, finding objects and the proofs' steps, are under 3% each.
 
 ## Left as it is
 
