@@ -101,6 +101,9 @@ The guests parsed each row of their lists five times, at 0.4 µs. A plainer read
 **Fresh bytes stay far from 2.5 core-µs.** A byte still makes five cold passes: into the sender's ring, into a slab, out of it, into the receiver's ring, and the check. Recycled slabs in huge pages, and fewer counts of
 references, took 12 to 14% off the user time. Clearing those pages gave up to two thirds of that back in a run of six million packets, which leaves 3 to 7%. Waking a receiver at 900 kB and not 256 gained 1%, and was dropped.
 
+**Against htsim** (native, link-time optimized, jemalloc), on the same 1,887 web-search flows over 1,024 hosts with NSCC, three alternating busy runs gave 11.6, 8.4 and 6.8 times, where the target is 15. These changes did not move that.
+A run with a twenty-fifth of the traffic takes about half as long, mostly in the kernel, for the hosts' first page faults and their files.
+
 **Polling** under web search on eight NICs cost 1.57 times, with `perf` on the polling run alone. Its profile is flat: the largest entries, finding objects and the proofs' steps, are under 3% each.
 
 ## Left as it is
