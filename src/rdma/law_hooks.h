@@ -30,9 +30,10 @@ struct law_in_order {
 struct law_any_order {
   struct sr_receiver receiver;
   int64_t round_trip_peak;  // the longest of late
-  int64_t active_at;        // when a packet or a probe last left, or a reply came
+  int64_t active_at;        // when a packet or a probe last left, or a reply came that was no ACK
   int64_t silent_since;     // towards the queue pair's timeout
   int64_t probes;           // since the last reply
+  bool may_reorder;         // it has changed its path, or the peer has seen packets overtake
   struct sr_sender sender;
 };
 
@@ -108,11 +109,12 @@ static void law_open(struct nic_device* d, struct nic_connection* c) {
   law_tell(law.open, d, c, &(struct law_event){0});
 }
 
-// By how much one packet may overtake another: the queues that were seen lately, and a margin.
+// By how much one packet may overtake another: a margin, and on several paths the queues that were seen
+// lately. Were flows on one path to wait for those too, an incast's link would idle after its losses.
 static inline int64_t law_reordering(struct nic_device* d, struct nic_connection* c) {
   const struct law_any_order* any = law_delivery(c);
   return law_nic(d)->reordering + law_nic(d)->ack_delay +
-         2 * (any->round_trip_peak - law_of(c)->flow.round_trip_min);
+         (any->may_reorder ? 2 * (any->round_trip_peak - law_of(c)->flow.round_trip_min) : 0);
 }
 
 static inline int64_t law_probe_at(struct nic_device* d, struct nic_connection* c) {
@@ -155,6 +157,7 @@ static void law_transmit(struct nic_device* d, struct nic_connection* c) {
     struct law_any_order* any = law_delivery(c);
     if (c->acked == any->sender.next) any->silent_since = d->now;
     any->active_at = d->now;
+    any->may_reorder |= packet.path != 0;
     packet.flags |= NIC_MAY_TRIM | (any->sender.lost != 0 ? NIC_WANTS_ACK : 0);
     packet.number = sr_take(&any->sender);
     own->wire_bytes = nic_send(&packet);
@@ -191,12 +194,14 @@ static inline void law_receive_in_any_order(struct nic_device* d, struct nic_con
     sr_answer(&any->receiver, d, c, law_nic(d)->reply_priority);
     return;
   }
-  any->active_at = any->silent_since = d->now;
+  if (in->kind != NIC_ACK) any->active_at = d->now;
+  any->silent_since = d->now;
   any->probes = 0;
   struct law_event ack = {.packets = sr_receive_reply(sender, in, c->acked)};
   flow->in_flight = sender->flying;
   if (in->kind == NIC_ACK && in->word_count == SR_WORDS) {
     law_read_ack(d, flow, &ack);
+    if (in->words[SR_FACTS] & SR_REORDERED) any->may_reorder = true;
     any->round_trip_peak -= (any->round_trip_peak - flow->round_trip_min) / (16 + 4 * sender->flying);
     if (ack.round_trip > any->round_trip_peak) any->round_trip_peak = ack.round_trip;
     law_tell(law.ack, d, c, &ack);
@@ -214,6 +219,8 @@ static inline void law_receive_in_any_order(struct nic_device* d, struct nic_con
   } else if (in->word_count == SR_WORDS) {
     sr_give_up(sender, d->now - sr_age(in->words[SR_STAMP], d->now) - law_reordering(d, c));
     if (sender->noted == 0) sr_note(sender, law_of(c)->sent_at);
+    sr_give_up_passed(sender, d->now - law_reordering(d, c));
+    if (in->kind == NIC_ACK) sr_pass(sender, (int64_t)in->words[SR_HIGH], d->now);
   }
   const int32_t lost = sender->lost - lost_before;
   const bool missed_refusal = in->kind == SR_ANSWER && !sr_is_flying(sender, c->acked);
@@ -287,6 +294,11 @@ static inline void law_probe(struct nic_device* d, struct nic_connection* c) {
     any->silent_since = d->now;
     nic_timed_out(c->id);
   }
+  const int32_t lost_before = any->sender.lost;
+  sr_give_up_passed(&any->sender, d->now - law_reordering(d, c));
+  law_of(c)->flow.in_flight = any->sender.flying;
+  if (any->sender.lost != lost_before)
+    law_tell(law.loss, d, c, &(struct law_event){.packets = any->sender.lost - lost_before});
   law_tell(law.silence, d, c, &(struct law_event){0});
   sr_note(&any->sender, law_of(c)->sent_at);
   any->active_at = d->now;

@@ -3,6 +3,7 @@
 //
 // No packet has a timer. Now and then the sender notes which packets are in flight. Those are lost if they
 // still are when one has come through that left well after them. If nothing follows them, a probe does.
+// A packet that was sent only once is also lost once a higher one has been acknowledged for a while.
 #pragma once
 
 #include <stdbool.h>
@@ -21,7 +22,7 @@ enum {
   SR_HIGH_BITS,  // and of the 64 up to the highest
   SR_WORDS
 };
-enum { SR_MARKED = 1, SR_FULL = 2 };
+enum { SR_MARKED = 1, SR_FULL = 2, SR_REORDERED = 4 };  // the last stays once a packet has been overtaken
 
 // A data packet's word holds when it left, modulo 2^50, and its path.
 static inline uint64_t sr_stamp(int64_t now, uint32_t path) { return (uint64_t)now * NIC_PATHS + path; }
@@ -44,6 +45,8 @@ struct sr_sender {
   int64_t next;   // the first that was never sent
   int64_t acked;  // as last seen
   int64_t noted_at;
+  int64_t repeated;             // 1 + the highest that was sent again
+  int64_t passed, passed_at;    // the packets before this one had been overtaken by then; or 0
   int32_t flying, noted, lost;  // counts of those bits
   uint32_t blocks;              // a power of two
 };
@@ -76,6 +79,7 @@ static inline int64_t sr_take(struct sr_sender* s) {
     number = index * 64 + __builtin_ctzll(*lost);
     *lost &= *lost - 1;
     --s->lost;
+    if (number >= s->repeated) s->repeated = number + 1;
   }
   sr_block(s, number / 64)->flying |= UINT64_C(1) << number % 64;
   ++s->flying;
@@ -145,6 +149,21 @@ static inline void sr_give_up(struct sr_sender* s, int64_t time) {
     sr_lose_all(s, sr_block(s, index), sr_block(s, index)->noted);
 }
 
+// Likewise all that had been overtaken by `time`.
+static inline void sr_give_up_passed(struct sr_sender* s, int64_t time) {
+  if (s->passed_at > time) return;
+  for (int64_t number = s->acked > s->repeated ? s->acked : s->repeated; number < s->passed; ++number) {
+    if (sr_is_flying(s, number)) sr_lose(s, number);
+  }
+  s->passed = 0;
+}
+
+static inline void sr_pass(struct sr_sender* s, int64_t number, int64_t now) {
+  if (s->passed > s->acked) return;
+  s->passed = number;
+  s->passed_at = now;
+}
+
 // ---- The receiver.
 
 struct sr_receiver {
@@ -199,8 +218,9 @@ static inline void sr_receive_data(struct sr_receiver* r, const struct nic_devic
   if (d->in.flags & NIC_WANTS_ACK && number >= r->asked) r->asked = number + 1;
   if (r->waiting == 0 || number < r->low) r->low = number;
   if (r->waiting == 0 || number > r->high) r->high = number;
+  const bool was_overtaken = r->latest_at != 0 && sr_age(d->in.words[0], d->now) > sr_age(r->stamp, d->now);
   r->stamp = d->in.words[0];
-  r->facts = sr_facts(d, c);
+  r->facts = sr_facts(d, c) | (was_overtaken ? SR_REORDERED : r->facts & SR_REORDERED);
   r->latest_at = d->now;
   if (++r->waiting >= ack_every || is_urgent || r->high - r->low >= 64) sr_acknowledge(r, d, c, priority);
 }
