@@ -143,10 +143,12 @@ std::vector<Rate> port_rates(const Topology& topology, Tier tier) {
 }
 
 // The thresholds that are customary with DCQCN, lowered to fit a small buffer.
-EcnSettings marking_for_dcqcn(const TierSettings& tier, const PortSettings& port) {
+EcnSettings marking_for_dcqcn(const TierSettings& tier, const PortSettings& port, uint64_t headroom) {
   uint64_t room = port.buffer_bytes;
-  if (const auto& shared = tier.shared_buffer)
-    room = static_cast<uint64_t>(static_cast<double>(shared->bytes) * shared->alpha / (1 + shared->alpha));
+  if (tier.shared_buffer) {
+    const auto& [bytes, alpha] = *tier.shared_buffer;
+    room = static_cast<uint64_t>(static_cast<double>(bytes - headroom) * alpha / (1 + alpha));
+  }
   EcnSettings ecn;
   ecn.bytes_min = std::min(port.rate.bits_per_second / 250'000, room / 5);  // 400 kB at 100 Gb/s
   ecn.bytes_max = 4 * ecn.bytes_min;
@@ -154,7 +156,19 @@ EcnSettings marking_for_dcqcn(const TierSettings& tier, const PortSettings& port
   return ecn;
 }
 
-TierSettings read_tier(const Setting& section, const Topology& topology, Tier tier, bool has_dcqcn) {
+void mark_for_dcqcn(const Setting& section, SwitchSettings& settings, const Topology& topology, Tier tier) {
+  uint64_t headroom = 0;
+  for (NodeId node{topology.hosts()}; node < topology.nodes().size(); ++node) {
+    if (topology.node(node).tier == tier)
+      headroom = std::max(headroom, settings.headroom_total(topology, node));
+  }
+  TierSettings& own = settings.tiers[static_cast<size_t>(tier)];
+  for (PortSettings& port : own.ports) {
+    if (!Layers(section, tier, port.rate)["ecn"]) port.ecn = marking_for_dcqcn(own, port, headroom);
+  }
+}
+
+TierSettings read_tier(const Setting& section, const Topology& topology, Tier tier) {
   TierSettings settings;
   for (const Rate rate : port_rates(topology, tier)) {
     settings.ports.push_back(read_port(Layers(section, tier, rate), rate, topology.mtu()));
@@ -162,9 +176,6 @@ TierSettings read_tier(const Setting& section, const Topology& topology, Tier ti
   const Layers keys(section, tier, std::nullopt);
   if (is_on(keys["shared_buffer"])) {
     settings.shared_buffer = read_shared_buffer(keys["shared_buffer"], topology.mtu());
-  }
-  for (PortSettings& port : settings.ports) {
-    if (has_dcqcn && !Layers(section, tier, port.rate)["ecn"]) port.ecn = marking_for_dcqcn(settings, port);
   }
   if (is_on(keys["pfc"])) settings.pfc = read_pfc(keys["pfc"], settings);
   settings.routing =
@@ -347,7 +358,7 @@ SwitchSettings read_switch_settings(const Setting& section, const Topology& topo
   SwitchSettings settings;
   for (const Tier tier : kSwitchTiers) {
     if (port_rates(topology, tier).empty()) continue;
-    settings.tiers[static_cast<size_t>(tier)] = read_tier(section, topology, tier, has_dcqcn);
+    settings.tiers[static_cast<size_t>(tier)] = read_tier(section, topology, tier);
     check_all_used(section[key_of(tier)], {&settings.of(tier), 1});
   }
   check_all_used(section, settings.tiers);
@@ -359,6 +370,7 @@ SwitchSettings read_switch_settings(const Setting& section, const Topology& topo
   for (const Tier tier : kSwitchTiers) {
     check_marks_can_come(section, settings, topology, tier);
     check_pauses_are_obeyed(section, settings, topology, tier);
+    if (has_dcqcn) mark_for_dcqcn(section, settings, topology, tier);
   }
   return settings;
 }
