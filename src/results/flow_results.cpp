@@ -44,7 +44,7 @@ FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigur
       loads_(std::move(loads)),
       measured_{measured_starts(traffic_), loads_->period().end, kNever, kNever},
       receipts_(traffic_.hosts),
-      examined_(traffic_.hosts) {
+      has_unfinished_(traffic_.hosts) {
   for_each_flow(traffic_, [&](const Flow&) { ++summary_.total; });
   if (extras.jobs) jobs_.emplace(context);
   summary_.completion = traffic_.completion;
@@ -85,7 +85,10 @@ void FlowResults::finish(VirtualTime end) {
   summary_.measured = measured_;
   summary_.total -= summary_.not_awaited + summary_.endless;
   flush();
-  if (end >= context_.experiment.stop && (warning_ || has_unfinished_))
+  // An aborted run may end between a flow's arrival and its report.
+  for (size_t i = 0; is_complete_ && !warning_ && i < first_unfinished_.size(); ++i)
+    warning_ = blame_silence(first_unfinished_[i]);
+  if (end >= context_.experiment.stop && !first_unfinished_.empty())
     warning_ = "Flows were unfinished at `stop`: raise it if they need longer." +
                (warning_ ? " Otherwise, " + *warning_ : "");
   if (!warning_ && summary_.finished != 0 && measured_.due_by != measured_.run_end)
@@ -182,9 +185,9 @@ void FlowResults::add_outcome(const Flow& flow, VirtualTime done) {
   const bool finished = done != kNever;
   if (!finished && !awaits(flow)) {
     ++summary_.not_awaited;
-  } else if (!finished && !warning_) {
-    has_unfinished_ = true;
-    warning_ = blame_silence(flow);
+  } else if (const HostId host = reporter(flow, traffic_.completion); !finished && !has_unfinished_[host]) {
+    has_unfinished_[host] = true;
+    first_unfinished_.push_back(flow);
   }
   if (measured_.starts.covers(flow.start))
     slowdowns_.add(static_cast<size_t>(flow.kind), flow.bytes, rows_.back().slowdown,
@@ -264,14 +267,14 @@ void FlowResults::flush() {
 }
 
 // A program that forgets to flush would otherwise look like a transport that never finishes.
-std::optional<std::string> FlowResults::blame_silence(const Flow& unfinished) {
+std::optional<std::string> FlowResults::blame_silence(const Flow& unfinished) const {
   const HostId host = reporter(unfinished, traffic_.completion);
-  const bool has_arrived = loads_->goodput_of(host_of(unfinished.dst)) >=
-                           receipts_[host_of(unfinished.dst)].bytes + unfinished.bytes;
+  // Goodput is known only by host, so parts of several flows must not pass for a whole one.
+  const HostId receiver = host_of(unfinished.dst);
+  const bool has_arrived = loads_->goodput_of(receiver) >= by_host_[receiver].bytes_received;
   // A run that ended with its programs was not cut short, so their reports are all there is to look at.
   const bool is_left = measured_.due_by != measured_.run_end && unfinished.start < measured_.run_end;
-  if (examined_[host] || (!has_arrived && !is_left)) return std::nullopt;
-  examined_[host] = true;
+  if (!has_arrived && !is_left) return std::nullopt;
   const Path file = context_.files.folder() / "hosts" / fmt::format("h{}", host) / kCompletionsFile;
   const Bytes rows = is_regular_file(file) ? read_file(file) : "";
   if (rows.ends_with('\n')) return std::nullopt;

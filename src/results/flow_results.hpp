@@ -81,7 +81,7 @@ class FlowResults : public Output {
   void add_flow_time(const Flow& flow, VirtualTime due, VirtualTime done);
   void flush();
   void update_partial_table();
-  std::optional<std::string> blame_silence(const Flow& unfinished);
+  std::optional<std::string> blame_silence(const Flow& unfinished) const;
 
   const OutputContext& context_;
   const TrafficSettings& traffic_;
@@ -105,8 +105,7 @@ class FlowResults : public Output {
   MeasuredFlows measured_;     // its run has no end until finish()
   bool has_measured_ = false;  // some flow starts within traffic.measure
   bool is_complete_ = false;
-  bool has_unfinished_ = false;  // that was due and awaited
-  uint64_t request_bytes_ = 0;   // of the latest, whose reply comes next
+  uint64_t request_bytes_ = 0;  // of the latest, whose reply comes next
   std::optional<std::string> early_reply_;
   bool has_cut_waits_ = false;  // some flow was still waiting at the end
 
@@ -118,7 +117,8 @@ class FlowResults : public Output {
 
   std::vector<HostFlows> by_host_ = std::vector<HostFlows>(traffic_.hosts);
 
-  std::vector<bool> examined_;  // by host: whether its reports were looked at
+  std::vector<bool> has_unfinished_;    // by host: a flow that it was to report, and that was due and awaited
+  std::vector<Flow> first_unfinished_;  // of each such host
   FlowSummary summary_;
   std::optional<std::string> warning_;
 };

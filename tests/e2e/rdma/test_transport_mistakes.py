@@ -46,6 +46,15 @@ def test_a_file_that_defines_no_transport_is_refused(lab, source, words):
     assert words in said(lab, source, 2)
 
 
+def test_flows_that_stall_halfway_are_not_blamed_on_the_player(lab):
+    (lab.inputs / "mine.c").write_text(LAW.replace(".ack", ".send").replace(
+        "DEED", "if (e->flow->sent > 8) e->flow->window = 0"))
+    settings = playing(lab, [(1, 0, 50_000), (2, 0, 50_000)], "swift", topology=fat_tree(),
+                       host={"rdma": {"transport": "./mine.c"}})
+    assert lab.run(settings).summary["warnings"] == [
+        "Flows were unfinished at `stop`: raise it if they need longer."]
+
+
 def test_draws_follow_the_seed_and_are_the_same_under_gdb(lab):
     source = "#include <math.h>\n#include <stdlib.h>\n" + LAW.replace(".ack", ".send").replace(
         "DEED", 'nic_log("path", e->flow->path = rand() ^ random() ^ lround(99 * log1p(drand48())))')
