@@ -104,6 +104,7 @@ Settings::Settings(int argc, char** argv, std::initializer_list<Option> own_opti
       ns_per_byte(8e9 / static_cast<double>(hint("SLOWLIGHT_RATE_BPS", 10'000'000'000, 1))),
       network_round_trip(static_cast<Nanos>(hint("SLOWLIGHT_RTT_NS", 100'000, 0)) + 1),
       switches(hint("SLOWLIGHT_SWITCHES", 0, 0)),
+      lossless(hint("SLOWLIGHT_LOSSLESS", 0, 0)),
       spraying(extent_hint("SLOWLIGHT_SPRAY")),
       marking(extent_hint("SLOWLIGHT_ECN")),
       trimming(extent_hint("SLOWLIGHT_TRIM")),

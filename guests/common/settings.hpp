@@ -89,6 +89,7 @@ struct Settings {
   double ns_per_byte;        // on this host's link
   Nanos network_round_trip;  // the longest between any two hosts
   uint32_t switches;         // on the longest path, or 0 if that is not known
+  uint32_t lossless;         // a bit for each priority at which RDMA's packets all arrive, and in order
   Extent spraying, marking, trimming;
   Nanos load_from, load_to;  // see reports.hpp
   std::vector<Path> paths;   // by first host, from 0

@@ -19,6 +19,7 @@ struct PairOptions {
   uint32_t packet_bytes;
   uint32_t timeout = 0;
   uint32_t priority = 0;
+  int64_t lingering_ns = 0;  // a receiver stays so long, in case its last acknowledgement is lost
 };
 
 class Device {

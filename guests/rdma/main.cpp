@@ -108,10 +108,9 @@ class RdmaPlayer {
 
   void finish(const Flow& flow, bool sends, Nanos now) {
     if (has_own_connection(flow)) {
-      const Nanos all_retries = Nanos{8} * 4096 << options_.timeout;
       const End end = end_of(flow, sends);
       connections_.at(end).release_memory();
-      sends ? void(connections_.erase(end)) : lingering_.push_back({now + all_retries, end});
+      sends ? void(connections_.erase(end)) : lingering_.push_back({now + options_.lingering_ns, end});
     }
     if (!flow.is_inside() || !sends) player_.finish(flow, now);
   }
@@ -178,15 +177,20 @@ int main(int argc, char** argv) {
         1},
        {"--message", "bytes of a flow in each write (1048576)", &message_bytes, 256, 1 << 30},
        {"--timeout",
-        "a packet is sent again after 4.096 us times two to this power (10, or more on long paths)",
+        "a packet is sent again after 4.096 us times two to this power (10, or more on long or lossless "
+        "paths)",
         &options.timeout, 1, 31},
        {"--priority", "of all packets (0)", &options.priority, 0, 7}});
-  if (options.timeout ==
-      0) {  // the default outlasts the queue of an incast, in which each sender has a round trip
+  const bool is_default = options.timeout == 0;
+  if (is_default) {  // it outlasts the queue of an incast, in which each sender has a round trip
     constexpr uint64_t kRoundTrips = 150;
     options.timeout =
         std::max<uint32_t>(10, std::bit_width(kRoundTrips * settings.network_round_trip / 4096));
   }
+  options.lingering_ns = int64_t{16} * 4096 << options.timeout;  // eight tries, of up to two timeouts each
+  // Where nothing is lost, only a paused queue can outlast a timeout, and repeats would lengthen it.
+  if (is_default && (settings.lossless >> options.priority & 1) != 0)
+    options.timeout = std::min(options.timeout + 4, 31U);
   options.packet_bytes = settings.payload_bytes;
   guest::RdmaPlayer(settings, options, message_bytes, polls != 0).run();
 }

@@ -135,6 +135,24 @@ void add_telemetry_hint(const Topology& topology, Experiment& experiment) {
     program.env.try_emplace("SLOWLIGHT_SWITCHES", switches);
 }
 
+// The priorities at which the network neither loses nor reorders packets, so that RDMA needs no short
+// timeout.
+void add_lossless_hint(Experiment& experiment) {
+  const auto may_lose = [](const Fault& fault) {
+    return fault.is_down() || fault.kind == Fault::Kind::kLoss;
+  };
+  if (!experiment.traffic || !experiment.host.rdma || std::ranges::any_of(experiment.faults, may_lose))
+    return;
+  uint8_t priorities = UINT8_MAX;
+  for (const TierSettings& tier : experiment.switches.tiers) {
+    if (!tier.ports.empty())
+      priorities &= tier.pfc && tier.routing == Routing::kEcmp ? tier.pfc->priorities : 0;
+  }
+  if (priorities == 0) return;
+  for (ProgramSettings& program : experiment.programs)
+    program.env.try_emplace("SLOWLIGHT_LOSSLESS", std::to_string(priorities));
+}
+
 // Says how many of the switches' ports do the things that transports rely on.
 void add_switch_hints(Experiment& experiment) {
   const auto add = [&](const char* name, const auto& does) {
@@ -190,6 +208,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   experiment.vars = read_vars(root["vars"]);
   experiment.programs = read_programs(root["programs"], experiment);
   add_telemetry_hint(topology, experiment);
+  add_lossless_hint(experiment);
   if (experiment.traffic) add_switch_hints(experiment);
   for (const std::string& name : added_vars) {
     if (!uses_placeholder(experiment.programs, name))

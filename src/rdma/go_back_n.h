@@ -12,7 +12,18 @@ struct go_back_n {
   int64_t asked;     // 1 + the last packet that asked for an acknowledgement
   int64_t repeated;  // 1 + the packet to which it last went back
   int64_t missed;    // 1 + the peer's packet whose absence it last reported
+  bool has_timed_out;
 };
+
+// InfiniBand lets a NIC take one to four timeouts to notice one. Were all NICs exact, senders that have lost
+// their packets together would repeat them together, and lose them again. So after a connection's first
+// timeout, each wait is drawn from one to two.
+static inline int64_t gbn_deadline(const struct go_back_n* g, const struct nic_device* d,
+                                   const struct nic_connection* c) {
+  if (!g->has_timed_out || c->timeout == NIC_NEVER) return d->now + c->timeout;
+  const uint64_t golden = 0x9e3779b97f4a7c15, key = (d->seed + (uint64_t)d->now + c->id) * golden;
+  return d->now + c->timeout + (int64_t)((key ^ key >> 32) * golden >> 48) * (c->timeout >> 16);
+}
 
 static inline bool gbn_has_more(const struct go_back_n* g, const struct nic_connection* c) {
   return g->next < c->posted;
@@ -27,7 +38,7 @@ static inline uint32_t gbn_send(struct go_back_n* g, const struct nic_device* d,
   const uint32_t wire_bytes = nic_send(packet);
   g->next = packet->number;
   if (packet->flags & NIC_WANTS_ACK || g->next == c->posted) g->asked = g->next;
-  if (c->timer_at == NIC_NEVER && c->acked < g->asked) c->timer_at = d->now + c->timeout;
+  if (c->timer_at == NIC_NEVER && c->acked < g->asked) c->timer_at = gbn_deadline(g, d, c);
   return wire_bytes;
 }
 
@@ -57,7 +68,7 @@ static inline void gbn_go_back(struct go_back_n* g, struct nic_connection* c) {
 static inline void gbn_receive_reply(struct go_back_n* g, const struct nic_device* d,
                                      struct nic_connection* c) {
   if (g->next < c->acked) g->next = c->acked;
-  if (g->acked < c->acked) c->timer_at = c->acked < g->asked ? d->now + c->timeout : NIC_NEVER;
+  if (g->acked < c->acked) c->timer_at = c->acked < g->asked ? gbn_deadline(g, d, c) : NIC_NEVER;
   g->acked = c->acked;
   const bool lost_response = d->in.number > c->acked && g->repeated != c->acked + 1;
   if (lost_response || d->in.kind == NIC_RESEND || (d->in.kind == NIC_NACK && d->in.number >= c->acked))
@@ -67,5 +78,6 @@ static inline void gbn_receive_reply(struct go_back_n* g, const struct nic_devic
 // For `timer`.
 static inline void gbn_time_out(struct go_back_n* g, struct nic_connection* c) {
   nic_timed_out(c->id);
+  g->has_timed_out = true;
   gbn_go_back(g, c);
 }

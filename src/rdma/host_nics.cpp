@@ -93,7 +93,8 @@ bool HostNics::take_packet(VirtualTime start, Outgoing packet, ByteView bytes) {
 }
 
 void HostNics::serialize(auto& archive, const std::function<void(Outgoing&)>& serialize_body) {
-  archive(bus_.events, bus_.commands, bus_.pauses, bus_.digest, bus_.counts, of_sockets_);
+  archive(bus_.events, bus_.commands, bus_.pauses, bus_.digest, bus_.counts, bus_.exhausted_pairs,
+          of_sockets_);
   for (auto& [start, packet] : of_sockets_) serialize_body(packet);
   for (Nic& nic : nics_) {
     nic.serialize(archive);

@@ -47,6 +47,7 @@ class HostNics {
   Rate rate(uint32_t nic) const { return nics_[nic].rate(); }
   uint64_t digest() const { return bus_.digest; }
   const contract::TransportCounts& counts(uint32_t nic) const { return bus_.counts[nic]; }
+  uint64_t exhausted_pairs() const { return bus_.exhausted_pairs; }
   uint64_t retransmissions(uint32_t nic = 0) const { return counts(nic).retransmissions; }
 
   // Nearly all that a run touches is cold. Each step starts the misses that the one before has shown the way

@@ -73,6 +73,7 @@ struct Bus {
   ByteView known_zeros;  // an arrival's tail, for no longer than that lasts
   uint64_t digest = 0;   // of all arrivals
   std::array<contract::TransportCounts, kHostNicsMax> counts{};  // by the NIC's index
+  uint64_t exhausted_pairs = 0;                                  // which have failed for want of retries
 };
 
 class alignas(64) Nic final : private Services {

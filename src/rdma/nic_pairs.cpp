@@ -214,6 +214,7 @@ void Nic::doom(Pair& pair, const Failure& failure) {
 void Nic::fail(Pair& pair, const Failure& failure) {
   const auto raise = [&](Alarm alarm) { tell_host(Notice{{}, pair.number, pair.settings.epoch, alarm}); };
   pair.settings.state = State::kError;
+  bus_.exhausted_pairs += failure.of_request == Status::kRetriesExceeded;
   if (failure.syndrome != 0) acknowledge(pair, failure.syndrome);
   if (failure.syndrome != 0 && failure.of_receive == Status::kFlushed)
     raise(failure.syndrome == kNoAccess ? Alarm::kPairAccess : Alarm::kPairRequest);

@@ -105,6 +105,15 @@ struct RdmaCounts {
   contract::TransportCounts counts;
 };
 
+// A host's queue pairs that have run out of retries, since time zero. Left out while there is none.
+struct ExhaustedPairs {
+  using Plain = void;
+  static constexpr const char* kKind = "counts.exhausted";
+
+  uint64_t host = 0;
+  uint64_t pairs = 0;
+};
+
 // The most bytes of each priority that one of some ports of a switch has held, with the packet that had just
 // come. The greatest of a node's records counts.
 struct QueuePeaks {

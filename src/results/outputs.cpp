@@ -33,6 +33,7 @@ std::vector<std::unique_ptr<Output>> make_outputs(const OutputContext& context, 
   outputs.push_back(std::make_unique<DeadlockWatch>(context));
   outputs.push_back(std::make_unique<TtlWatch>(context));
   outputs.push_back(std::make_unique<UnsentWatch>(context));
+  outputs.push_back(std::make_unique<RetryWatch>());
   return outputs;
 }
 

@@ -137,6 +137,21 @@ void TtlWatch::add_epoch(const CommittedEpoch& epoch) {
   }
 }
 
+void RetryWatch::add_epoch(const CommittedEpoch& epoch) {
+  hosts_ = measurements_of<ExhaustedPairs>(epoch.records);
+}
+
+std::optional<std::string> RetryWatch::warning() const {
+  if (hosts_.empty()) return std::nullopt;
+  uint64_t pairs = 0;
+  for (const ExhaustedPairs& own : hosts_) pairs += own.pairs;
+  return fmt::format(
+      "RDMA queue pairs ran out of retries ({} in all, such as one of h{}), so their messages never "
+      "complete, however "
+      "late `stop` is. Set switch.pfc against losses, or raise the programs' timeout against long queues",
+      pairs, std::ranges::min(hosts_, {}, &ExhaustedPairs::host).host);
+}
+
 void UnsentWatch::add_epoch(const CommittedEpoch& epoch) {
   hosts_ = measurements_of<UnsentDrops>(epoch.records);
   std::ranges::sort(hosts_, {}, &UnsentDrops::host);

@@ -44,6 +44,16 @@ class TtlWatch : public Output {
   std::optional<std::string> warning_;
 };
 
+// Warns of queue pairs that have run out of retries, whose flows would otherwise seem only slow.
+class RetryWatch : public Output {
+ public:
+  void add_epoch(const CommittedEpoch& epoch) override;
+  std::optional<std::string> warning() const override;
+
+ private:
+  std::vector<ExhaustedPairs> hosts_;
+};
+
 // Counts the packets that hosts dropped before they reached a link, and so are in no other count.
 class UnsentWatch : public Output {
  public:

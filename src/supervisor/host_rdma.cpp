@@ -198,6 +198,7 @@ void HostRdma::close_epoch(HostTotals& totals, Segment& segment) {
     if (counts.retransmissions != 0 || counts.out_of_order != 0)
       add_measurement(segment, RdmaCounts{id_, index, counts});
   }
+  if (nics_.exhausted_pairs() != 0) add_measurement(segment, ExhaustedPairs{id_, nics_.exhausted_pairs()});
   if (!series_.empty())
     segment.file_ops.push_back({id_, FileOp::Kind::kAppend, "nic-series.csv", 0, std::exchange(series_, {})});
 }

@@ -143,9 +143,16 @@ TEST(Nic, retries_run_out_after_as_many_timeouts) {
     write_at(bed[0], 1us, 8);
     bed.run();
     ASSERT_THAT(statuses_of(bed[0]), ElementsAre(Status::kRetriesExceeded));
-    EXPECT_EQ(bed[0].completions[0].time, kTimeZero + 3us + 3 * 64 * 4096ns);
+    constexpr Duration kTimeout = 64 * 4096ns;
+    EXPECT_THAT((bed[0].completions[0].time - kTimeZero - 3us) / kTimeout, testing::AnyOf(3, 4));
     EXPECT_EQ(bed[0].nics->retransmissions(), 2);
     EXPECT_EQ(bed[1].drops, std::vector(address == nic_address(1) ? 3 : 0, DropReason::kPortClosed));
+    if (address != nic_address(1)) continue;  // no packet leaves
+    const auto& tries = bed[0].departures;
+    ASSERT_EQ(tries.size(), 3);
+    EXPECT_EQ(tries[1].start - tries[0].start, kTimeout);
+    EXPECT_EQ((tries[2].start - tries[1].start) / kTimeout, 1);
+    EXPECT_EQ((bed[0].completions[0].time - Testbed::kBusDelay - tries[2].start) / kTimeout, 1);
   }
 }
 

@@ -115,7 +115,7 @@ def test_switches_mark_for_dcqcn_unless_they_are_told_not_to(lab, switch):
 
 
 def test_a_cut_leaves_its_flow_unfinished_and_says_why(lab):
-    output = lab.run(listing(lab, "0,7,1000,20000\n1,2,1000,20000\n", stop="100ms",
+    output = lab.run(listing(lab, "0,7,1000,20000\n1,2,1000,20000\n", "--timeout", 10, stop="100ms",
                              faults=[{"link": "h7<>tor3", "down": True}]))
     assert sorted(bool(row["fct_ns"]) for row in output.table("flows.csv")) == [False, True]
     assert "198.18.0.8 failed: transport retry counter exceeded" in output.text(0, "stderr")

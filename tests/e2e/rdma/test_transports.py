@@ -41,9 +41,55 @@ def test_like_flows_share_a_link_and_repeat_only_what_was_trimmed(lab, transport
 def test_an_incast_keeps_the_link_busy(lab, transport, gbps, latency_us):
     output = lab.run(playing(lab, [(h, 0, 2_000_000) for h in range(1, 32)], transport, gbps, latency_us))
     times = times_over_ideal(output, transport, 62_000_000, gbps)
-    assert max(times) < (1.4 if transport == "dcqcn" else 1.15)
+    assert max(times) < (1.4 if transport == "dcqcn" else 1.1)
     assert repeats(output) <= output.summary["counters"]["trims"] + output.summary["packets"]["dropped"]
     assert repeats(output) == 0 or transport in ("swift", "nscc")
+
+
+@pytest.mark.parametrize("gbps, size", [(10, 1_000_000), (800, 2_000_000)])
+def test_swift_finds_the_losses_of_an_incast_before_its_link_idles(lab, gbps, size):
+    output = lab.run(playing(lab, [(h, 0, size) for h in range(1, 32)], "swift", gbps, 2))
+    times = times_over_ideal(output, "swift", 31 * size, gbps)
+    assert min(times) > 0.4 and max(times) < 1.1
+    assert 0 < repeats(output) <= output.summary["packets"]["dropped"]
+
+
+def test_swift_takes_few_sprayed_packets_for_lost(lab):
+    flows = [(h, (h + 16) % 32, 2_000_000) for h in range(32)]
+    output = lab.run(playing(lab, flows, "swift", switch={"routing": "spray", "port_buffer": "5MB"},
+                             faults=[{"link": "tor0>agg0.0", "rate": "25Gbps"}]))
+    assert output.summary["counters"]["out_of_order"] > 1000
+    assert repeats(output) < output.summary["packets"]["sent"] / 200
+
+
+@pytest.mark.parametrize("transport, switch", [("dcqcn", {}),
+                                               ("hpcc", {"telemetry": True, "port_buffer": "60kB"})])
+def test_go_back_n_does_not_time_out_in_step_without_pfc(lab, transport, switch):
+    output = lab.run(playing(lab, [(h, 0, 2_000_000) for h in range(1, 32)], transport, switch=switch))
+    assert output.summary["flows"]["finished"] == 31
+    assert max(times_over_ideal(output, transport, 62_000_000, 100)) < 10
+
+
+def test_the_players_timeout_outlasts_a_paused_queue_unless_packets_can_be_lost(lab):
+    def run(senders, **more):
+        return lab.run(playing(lab, [(h, 0, 4_000_000) for h in range(1, 1 + senders)], "dcqcn", 10, 2,
+                               switch={"shared_buffer": {"size": "32MB"}, "pfc": {}}, **more))
+
+    assert repeats(run(15)) == 0
+    [flow] = run(1, faults=[{"link": "tor0>h0", "loss": 1, "until": "4ms"}]).table("flows.csv")
+    assert float(flow["fct_ns"]) < 20_000_000  # the long timeout would be 134 ms
+
+
+def test_pairs_that_run_out_of_retries_are_pointed_out(lab):
+    settings = playing(lab, [(5, 0, 1), (3, 0, 1), (1, 2, 1)], "dcqcn", topology=fat_tree(), stop="1s",
+                       faults=[{"link": "tor0>h0", "loss": 1}])
+    assert "ran out of retries (2 in all, such as one of h3)" in lab.run(settings).summary["warnings"][0]
+
+
+def test_default_marks_fit_the_buffer_that_headroom_leaves(lab):
+    switch = {"shared_buffer": {"size": "28MB"}, "pfc": {}}
+    output = lab.run(playing(lab, [(1, 0, 10_000_000), (2, 0, 10_000_000)], "dcqcn", 400, 2, switch=switch))
+    assert output.summary["counters"]["marks"] > 0
 
 
 @pytest.mark.parametrize("transport", ["swift", "nscc"])
