@@ -2,7 +2,7 @@
 JOBS ?= $(shell nproc)
 QUICK := $(addprefix tests/e2e/,$(file <tests/e2e/quick.txt))
 
-.PHONY: all build-tests run test build-all test-e2e test-faults test-slurm test-sanitized lint package clean
+.PHONY: all build-tests run test build-all test-e2e test-faults test-slurm test-counted-linux test-sanitized lint package clean
 
 all:
 	@tools/install-packages tools/packages.txt
@@ -39,6 +39,10 @@ test-faults: build-all
 test-slurm: build-tests
 	@tools/install-packages tests/slurm/packages.txt
 	PYTHONPATH=tests/e2e tools/isolated /usr/bin/python3 -m pytest tests/slurm -q
+
+# The first run builds a second kernel, in 7 core-minutes, so these too are no part of `make test`.
+test-counted-linux: build-all
+	PYTHONPATH=tests/e2e tools/isolated /usr/bin/python3 -m pytest tests/counted_linux -q
 
 test-sanitized: build-tests
 	tools/sanitize $(JOBS) address,undefined $(sort $(notdir $(patsubst %/,%,$(dir $(wildcard tests/*/*_test.cpp)))))

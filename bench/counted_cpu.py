@@ -20,9 +20,7 @@ from translation import CASES, SOURCES
 INSTRUCTION_PS = 125
 SET_UP = """go build work.go; cc -O2 seal.c -o seal -lcrypto; cc -O2 socket_costs.c; ./a.out
             openssl req -x509 -newkey ed25519 -nodes -subj /CN=h0 -keyout key -out cert 2> /dev/null"""
-# The shell waits first, or its children's start-up would be free.
-PREAMBLE = """serve() { (echo $BASHPID > server; exec env --default-signal "$@"); }
-              read -t 0.001 <> <(:); """
+PREAMBLE = 'serve() { (echo $BASHPID > server; exec env --default-signal "$@"); }; '
 # Native programs get the features of the guests' CPU.
 ENVIRONMENT = {"PATH": "/usr/bin:/usr/sbin", "TIMEFORMAT": "used %U %S", "GNUTLS_CPUID_OVERRIDE": "0x1e",
                "OPENSSL_ia32cap": "~0x4000000000000000:0x328", "GODEBUG": "cpu.adx=off", "GOMAXPROCS": "1",
@@ -79,6 +77,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=9, help="of each native run")
     parser.add_argument("--slowlight", type=Path, default=SOURCES.parents[1] / "build/slowlight")
     parser.add_argument("--stack", choices=["model", "linux"], default="model")
+    parser.add_argument("--native", action="store_true", help="print only native times, which needs no build")
     options = parser.parse_args()
     rounds = options.rounds
     with tempfile.TemporaryDirectory() as scratch:
@@ -91,12 +90,16 @@ def main() -> None:
         fits = []
         for name, script in (FITTED | CHECKED).items():
             user, whole = native_time(script, folder, rounds)
+            if options.native:
+                print(f"{name:16} user {user:.3f} s; with system {whole:.3f} s", flush=True)
+                continue
             ratio = used(script, folder, options.slowlight, **user_costs)[0] / user
             with_system = used(script, folder, options.slowlight, stack=options.stack)[0] / whole
             print(f"{name:16} user {user:.3f} s, x{ratio:.2f}; with system {whole:.3f} s, x{with_system:.2f}",
                   flush=True)
             fits += [INSTRUCTION_PS / ratio] * (name in FITTED)
-        print(f"instruction_cost {statistics.geometric_mean(fits):.0f}ps fits {', '.join(FITTED)}")
+        if fits:
+            print(f"instruction_cost {statistics.geometric_mean(fits):.0f}ps fits {', '.join(FITTED)}")
 
 
 if __name__ == "__main__":

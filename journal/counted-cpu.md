@@ -31,7 +31,9 @@ with free computation. Now one call in 32 is followed by single steps, and the t
 | Run it before time zero, and let the clock jump | Not built. An interval that spans the jump would be far too long. |
 | Free until a monotonic clock is read | Python reads it for each lock, so importing asyncio took 19 ms. |
 | Then free again for 4 million instructions after each opened file | 0.66 ms, and the same with 10 million: Python builds its types before it opens another file. |
-| **Files opened before that look count too, but not the loader's** | Under 0.1 ms |
+| Files opened before that look count too, but not the loader's | Under 0.1 ms, but a guess. A million instructions timed just after an `open` read as 1 ns, and so did a child between a script's two `date`s. |
+| Let the process's own clocks run ahead while it starts | Not built. They would then disagree with other hosts' for ever. |
+| **Free until any of the program's processes reads any clock, unless `host.free_until` is `network`** | No interval is too short. Importing asyncio takes 21.6 ms, or 3 µs with that key. |
 
 ## Skipping
 
@@ -50,7 +52,7 @@ spinning threads on one to four cores, gave one digest with skipping and without
 | Translate the kernel | It calls back into the runtime on foreign stacks, and its modules lie among its data. Not built. |
 | The model's costs for packets and bytes | A module's own work would be free. Not built. |
 | Count in every build | It would slow free runs, and move the kernel's addresses and so perhaps results. Not built. |
-| **A second build, with three instructions added to each straight run** | It takes 390 core-seconds once, so only its filter is in CI. The free kernel is the same byte for byte. |
+| **A second build, with three instructions added to each straight run** | It takes 390 core-seconds once, so only its filter is in CI, and `make test-counted-linux` has the rest. The free kernel is the same byte for byte. |
 
 32 such hosts gave one digest on one worker, on three and after a kill, with `tcp` on one core and `transport` on two. One iperf3 flow gets 59 Gb/s at 110 ps an instruction.
 But a UDP packet costs 0.27 µs there, where this machine's own kernel takes 1.5. Ours has no locks, firewall or control groups, and a kernel's instructions are probably slower than a program's.

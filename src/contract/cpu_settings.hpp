@@ -14,13 +14,15 @@ struct CpuSettings {
   Duration instruction_cost{};
   // cores
   uint32_t cores = 1;
+  // free_until: `network`, and not `clock`
+  bool is_free_until_network = false;
 
   bool is_counted() const { return instruction_cost != Duration{}; }
 
   // If not, a host's threads take turns.
   bool runs_side_by_side() const { return is_counted() || cores > 1; }
 
-  void serialize(auto& archive) { archive(instruction_cost, cores); }
+  void serialize(auto& archive) { archive(instruction_cost, cores, is_free_until_network); }
 };
 
 }  // namespace slowlight::contract

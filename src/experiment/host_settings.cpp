@@ -54,6 +54,8 @@ contract::CpuSettings read_cpu_settings(const Layers& section) {
   cpu.instruction_cost = cost.positive_duration();
   if (cpu.instruction_cost > 100ns)
     cost.fail("is {}, but must be at most 100ns.\nCheck its unit.", cost.text());
+  cpu.is_free_until_network =
+      section["free_until"].or_default("clock").choice<int>({"clock", "network"}) == 1;
   return cpu;
 }
 
@@ -185,8 +187,9 @@ void check_override(const Setting& entry) {
     if (entry.is_map() && std::ranges::count(entry.entries(), key, &Setting::key) != 0)
       entry[key].fail("cannot differ between hosts.\nSet it for all, as host.{}.", key);
   }
-  entry.allow_keys({"hosts", "cpu", "cores", "instruction_cost", "call_cost", "packet_cost", "byte_cost",
-                    "nic_queue", "socket_buffer", "poll_backoff", "watchdog", "tcp", "stack", "linux"});
+  entry.allow_keys({"hosts", "cpu", "cores", "instruction_cost", "free_until", "call_cost", "packet_cost",
+                    "byte_cost", "nic_queue", "socket_buffer", "poll_backoff", "watchdog", "tcp", "stack",
+                    "linux"});
 }
 
 // Hosts, by the numbers of the layers that apply to them. The section itself is layer 0.
@@ -221,12 +224,11 @@ const HostSettings& HostSettings::of(HostId host) const {
 
 HostSettings read_host_settings(const Setting& section, const Topology& topology, Duration round_trip,
                                 const Path& folder) {
-  section.allow_keys({"uptime",        "cpu",         "cores",         "instruction_cost",
-                      "call_cost",     "packet_cost", "byte_cost",     "tx_delay",
-                      "rx_delay",      "nic_queue",   "socket_buffer", "poll_backoff",
-                      "watchdog",      "per_process", "first_seq",     "tcp",
-                      "stack",         "linux",       "rdma",          "nics",
-                      "internal_rate", "overrides"});
+  section.allow_keys(
+      {"uptime",       "cpu",       "cores",       "instruction_cost", "free_until", "call_cost",
+       "packet_cost",  "byte_cost", "tx_delay",    "rx_delay",         "nic_queue",  "socket_buffer",
+       "poll_backoff", "watchdog",  "per_process", "first_seq",        "tcp",        "stack",
+       "linux",        "rdma",      "nics",        "internal_rate",    "overrides"});
   std::vector<Setting> layers = section["overrides"].items();
   const bool cpus_differ = std::ranges::any_of(layers, [](const Setting& layer) {
     return layer.is_map() && std::ranges::count(layer.entries(), "cpu", &Setting::key) != 0;
@@ -255,8 +257,10 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
   for (size_t number = 0; number < layers.size(); ++number) {
     if (!has_model[number]) refuse_models_settings(layers[number]);
     if (!has_linux[number]) refuse_linuxs_settings(layers[number]);
-    if (const Setting cost = layers[number]["instruction_cost"]; cost && !has_counted[number])
-      cost.fail("has no effect, since these hosts' computation is free.\nSet host.cpu to counted.");
+    for (const char* key : {"instruction_cost", "free_until"}) {
+      if (const Setting given = layers[number][key]; given && !has_counted[number])
+        given.fail("has no effect, since these hosts' computation is free.\nSet host.cpu to counted.");
+    }
   }
   section["stack"].or_default("model").choice<int>({"model", "linux"});  // even if every host has an override
   settings.others = std::move(others);

@@ -175,12 +175,15 @@ std::optional<std::string> Counters::blame_calls(std::span<const HostFlows> flow
     if (share > worst_share) std::tie(worst, worst_share) = std::pair(host, share);
   }
   if (count == 0 || !programs_) return std::nullopt;
+  const bool is_counted = context_.experiment.host.of(HostId(worst)).cpu.is_counted();
   return fmt::format(
-      "The cost of calls limited {} {}: h{}'s programs could not keep up with their packets for {:.0f}% of "
-      "{}. "
-      "Move more packets in each call, or lower host.call_cost or host.packet_cost.",
-      count, count == 1 ? "host" : "hosts", worst, std::ceil(worst_share * 100),
-      flows.empty() ? "the run" : "the time that it had flows");
+      "The {} limited {} {}: h{}'s programs could not keep up with their packets for {:.0f}% of {}. {}",
+      is_counted ? "CPU" : "cost of calls", count, count == 1 ? "host" : "hosts", worst,
+      std::ceil(worst_share * 100), flows.empty() ? "the run" : "the time that it had flows",
+      is_counted
+          ? "So these results measure the hosts, and not the network alone. If you want the network's, "
+            "lower the hosts' costs or set host.cpu to free."
+          : "Move more packets in each call, or lower host.call_cost or host.packet_cost.");
 }
 
 }  // namespace slowlight

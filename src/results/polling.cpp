@@ -50,16 +50,28 @@ void PollingWatch::add_epoch(const Segment& epoch, double wall_s) {
   if (calls_ > before + (epoch.end - epoch.start) / kBusyCallSpacingMax) polling_wall_s_ += wall_s;
 }
 
+bool PollingWatch::is_any(bool (contract::CpuSettings::*property)() const) const {
+  return std::ranges::any_of(
+      hosts_, [&](const auto& host) { return (settings_.of(HostId(host.first)).cpu.*property)(); });
+}
+
+const char* PollingWatch::last_advice() const {
+  return is_any(&contract::CpuSettings::runs_side_by_side)
+             ? "or raise host.call_cost"
+             : "raise host.call_cost, or accept approximate times with host.poll_backoff: 128";
+}
+
 std::optional<std::string> PollingWatch::notice() const {
   if (std::optional<std::string> line = warning(); line || polling_wall_s_ < kSlowWallSeconds) return line;
   return fmt::format(
-      "Polling may be making this run slow, on {}. Computing takes no virtual time, so each round of a loop "
-      "that "
-      "watches the clock is worth one call. The results are exact. For speed, raise host.call_cost, or "
-      "accept "
-      "approximate times with host.poll_backoff: 128",
+      "Polling may be making this run slow, on {}. {}The results are exact. For speed, let the programs "
+      "block, {}",
       name_hosts(hosts_, &PollingRecord::calls,
-                 [](uint64_t calls) { return fmt::format("{} calls", calls); }));
+                 [](uint64_t calls) { return fmt::format("{} calls", calls); }),
+      is_any(&contract::CpuSettings::is_counted) ? ""
+                                                 : "Computing takes no virtual time, so each round of a loop "
+                                                   "that watches the clock is worth one call. ",
+      last_advice());
 }
 
 std::optional<std::string> PollingWatch::warning() const {
@@ -74,9 +86,8 @@ std::optional<std::string> PollingWatch::warning() const {
   if (calls_ < kSlowCalls) return std::nullopt;
   return fmt::format(
       "Polling makes this run slow: {} calls found nothing to do, on {}. The results are exact. For speed, "
-      "let "
-      "the programs block, raise host.call_cost, or accept approximate times with host.poll_backoff: 128",
-      calls_, name_hosts(hosts_, &PollingRecord::calls, std::identity{}));
+      "let the programs block, {}",
+      calls_, name_hosts(hosts_, &PollingRecord::calls, std::identity{}), last_advice());
 }
 
 }  // namespace slowlight

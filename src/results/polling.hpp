@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "experiment/host_settings.hpp"
 #include "results/records.hpp"
 
 namespace slowlight {
@@ -24,6 +25,8 @@ struct PollingRecord {
 
 class PollingWatch {
  public:
+  explicit PollingWatch(const HostSettings& settings) : settings_(settings) {}
+
   void add_epoch(const Segment& epoch, double wall_s);
   std::optional<std::string> warning() const;
 
@@ -35,6 +38,10 @@ class PollingWatch {
   const std::map<uint64_t, PollingRecord>& hosts() const { return hosts_; }
 
  private:
+  bool is_any(bool (contract::CpuSettings::*property)() const) const;
+  const char* last_advice() const;
+
+  const HostSettings& settings_;
   std::map<uint64_t, PollingRecord> hosts_;
   uint64_t calls_ = 0;         // of them all
   double polling_wall_s_ = 0;  // of the epochs in which some were made all the time

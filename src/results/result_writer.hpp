@@ -73,7 +73,7 @@ class ResultWriter {
   std::vector<Output*> all_{&audit_, &host_folders_};  // of those four kinds
   EpochTable epoch_table_{context_};
   Refusals refusals_;
-  PollingWatch polling_;
+  PollingWatch polling_{context_.experiment.host};
 
   bool is_finished_ = false;
   uint64_t epochs_ = 0;

@@ -1,6 +1,7 @@
 // What a counted CPU and several cores look like from inside. Times are printed in nanoseconds.
 #include <arpa/inet.h>
 #include <cpuid.h>
+#include <fcntl.h>
 #include <pthread.h>
 #include <sched.h>
 #include <signal.h>
@@ -116,14 +117,55 @@ static void pinning(void) {
 
 static void start_up(void) {
   execute(100 * kMillion);
+  close(open("/dev/null", O_RDONLY));
   printf("first %ld\n", clock_ns(CLOCK_MONOTONIC));
   SHOW_TIME("later", execute(kMillion));
 }
 
-static void timed_by_date(void) {
-  const long start = clock_ns(CLOCK_REALTIME);
-  execute(kMillion);
-  printf("later %ld\n", clock_ns(CLOCK_REALTIME) - start);
+static void untimed(void) { execute(kMillion); }
+
+enum { kRecords = 50, kRecordBytes = 10000, kWriters = 4 };
+static int common_socket;
+
+static void* write_records(void* self) {
+  char record[kRecordBytes];
+  memset(record, (int)(long)self, sizeof record);
+  for (int i = 0; i < kRecords; ++i) send(common_socket, record, sizeof record, 0);
+  return NULL;
+}
+
+// All fit the buffers, so no write waits for room.
+static void sharing_a_stream(void) {
+  const struct sockaddr_in place = {AF_INET, htons(80), {htonl(INADDR_LOOPBACK)}};
+  const int listener = socket(AF_INET, SOCK_STREAM, 0), room = kWriters * kRecords * kRecordBytes;
+  common_socket = socket(AF_INET, SOCK_STREAM, 0);
+  setsockopt(common_socket, SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
+  if (bind(listener, (const void*)&place, sizeof place) != 0 || listen(listener, 1) != 0 ||
+      connect(common_socket, (const void*)&place, sizeof place) != 0)
+    abort();
+  const int reader = accept(listener, NULL, NULL);
+  in_threads(kWriters, write_records);
+  close(common_socket);
+  int whole = 0;
+  while (recv(reader, buffer, kRecordBytes, MSG_WAITALL) == kRecordBytes)
+    whole += memcmp(buffer, buffer + 1, kRecordBytes - 1) == 0;
+  printf("whole %d\n", whole);
+}
+
+static _Atomic long datagrams_sent;
+
+static void* send_until_closed(void* self) {
+  const struct sockaddr_in to = {AF_INET, htons(9), {inet_addr("198.18.0.2")}};
+  while (sendto(common_socket, buffer, 4000, 0, (const void*)&to, sizeof to) > 0) {
+    if (++datagrams_sent == 3000) close(common_socket);
+  }
+  return self;
+}
+
+static void closing_amid_sends(void) {
+  common_socket = socket(AF_INET, SOCK_DGRAM, 0);
+  in_threads(kThreadsMax, send_until_closed);
+  printf("%ld\n", datagrams_sent);
 }
 
 static volatile long rang, shared;
@@ -146,5 +188,5 @@ static void racing(void) {
   printf("%ld\n", shared);
 }
 
-MAIN_WITH_CASES(CASE(costs), CASE(computing), CASE(sending), CASE(pinning), CASE(start_up),
-                CASE(timed_by_date), CASE(racing))
+MAIN_WITH_CASES(CASE(costs), CASE(computing), CASE(sending), CASE(pinning), CASE(start_up), CASE(untimed),
+                CASE(sharing_a_stream), CASE(closing_amid_sends), CASE(racing))

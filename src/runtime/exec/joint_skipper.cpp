@@ -59,7 +59,7 @@ void JointSkipper::join_try() {
   constexpr uint32_t kVisits[kVisitsMax + 1] = {1, 2, 3, 4, 12};
   aim(thread_, thread_.last_polled_queue, kVisits[skipping.failures % std::size(kVisits)]);
   begin_first_round(thread_);
-  slopes_.require(!thread_.process->start_up.is_free);
+  slopes_.require(!thread_.process->start_up.lasts);
   if (this_host().cores->running() > 1) slopes_.note_reads();
 }
 

@@ -13,7 +13,6 @@
 #include "runtime/process/vdso.hpp"
 #include "runtime/sched/calls.hpp"
 #include "runtime/sched/scheduler.hpp"
-#include "runtime/sched/start_up.hpp"
 #include "runtime/signal/signals.hpp"
 #include "runtime/time/signal_timer.hpp"
 
@@ -109,7 +108,7 @@ bool load(const Arguments& arguments, ElfImage& program, ElfImage& loader) {
   thread.registers = {.rip = (loader.file() ? loader : program).entry(),
                       .rsp = build_initial_stack(arguments, program, loader.bias()),
                       .flags = kInitialFlags};
-  if (process.start_up.lasts) note_exec_in_start_up(thread, loader.file() ? loader.entry() : 0);
+  process.start_up.loader_entry = loader.file() ? loader.entry() : 0;
   thread.resident = {};
   thread.resident.load();
   if (this_host().debugged) debug::report_started();

@@ -41,8 +41,8 @@ VirtualTime deadline_of(const Thread& thread) {
 
 [[gnu::noinline]] void grant_instructions(Thread& thread) {
   const Host& host = this_host();
-  if (thread.process->start_up.is_free) {
-    thread.granted = std::clamp<int64_t>(thread.process->start_up.credit(), 0, kGrantMax);
+  if (thread.process->start_up.lasts) {
+    thread.granted = std::clamp<int64_t>(thread.process->start_up.credit, 0, kGrantMax);
   } else {
     const Duration each = host.instruction_cost * host.cores->sharers(thread);
     const Duration left = deadline_of(thread) - time_reached(thread);
@@ -59,13 +59,10 @@ VirtualTime deadline_of(const Thread& thread) {
 
 void owe_instructions(Thread& thread, int64_t instructions, int64_t copied_bytes) {
   const Duration each = this_host().instruction_cost;
-  const Duration cost =
-      each * instructions + std::max(each / kBytesPerInstruction, Duration{1}) * copied_bytes;
-  if (StartUp& start_up = thread.process->start_up; start_up.is_free) [[unlikely]] {
-    start_up.instructions += instructions + copied_bytes;
-    start_up.since_look += cost;
+  if (StartUp& start_up = thread.process->start_up; start_up.lasts) [[unlikely]] {
+    start_up.credit -= instructions + copied_bytes;
   } else {
-    thread.owed += cost;
+    thread.owed += each * instructions + std::max(each / kBytesPerInstruction, Duration{1}) * copied_bytes;
   }
 }
 
@@ -84,7 +81,10 @@ void pay_for_instructions() {
 void pay_if_due(Thread& thread) {
   Host& host = this_host();
   ++host.port->slices;
-  if (thread.process->start_up.is_free) return check_credit(thread);
+  if (const StartUp& start_up = thread.process->start_up; start_up.lasts) {
+    if (start_up.credit <= 0) end_start_up(thread);
+    return;
+  }
   if (time_reached(thread) < deadline_of(thread) || is_in_restartable_sequence(thread)) return;
   pay_until(time_reached(thread));
   if (host.terminated) note_work_after_end();
@@ -116,7 +116,7 @@ Duration cost_of(Price price) {
 }
 
 VirtualTime end_of_call(const Thread& thread, Price price) {
-  if (thread.process->start_up.is_free) return time_reached(thread, kFruitlessCostMin);
+  if (thread.process->start_up.lasts) return time_reached(thread, kFruitlessCostMin);
   const VirtualTime end = time_reached(thread, cost_of(price));
   const Duration grain = grain_of(price);
   return grain == Duration{1} ? end : end + (grain - end.time_since_epoch() % grain) % grain;

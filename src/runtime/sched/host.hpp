@@ -144,14 +144,9 @@ struct Credentials {
 
 // See start_up.hpp.
 struct StartUp {
-  int64_t credit() const { return free_until - instructions; }
-
-  bool lasts = false, is_free = false;
-  bool has_looked = false, has_network_socket = false;
-  int64_t instructions = 0;                 // that have been free
-  int64_t loads_until = 0, free_until = 0;  // by that count
-  Duration since_look{};                    // what it has been spared
-  uint64_t loader_entry = 0;
+  bool lasts = false, has_network_socket = false;
+  int64_t credit = 1'000'000'000;  // free instructions, since a loop may wait with nothing else that ends it
+  uint64_t loader_entry = 0;       // 0 if the program has no dynamic loader
 };
 
 struct Process : ProcessCommon, ListNode<> {

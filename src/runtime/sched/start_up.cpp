@@ -9,31 +9,14 @@
 namespace slowlight::runtime {
 namespace {
 
-// In instructions. journal/counted-cpu.md has what programs need.
-constexpr int64_t kCreditForFile = 4'000'000, kCreditMax = 20'000'000;
+// What a call takes from StartUp::credit.
+constexpr int64_t kInstructionsPerCall = 1000;
 
-// All that is free, since a loop may wait with nothing that ends start-up.
-constexpr int64_t kFreeInstructionsMax = 1'000'000'000, kInstructionsPerCall = 1000;
-
-void settle(StartUp& start_up) {
-  start_up.free_until =
-      std::min(start_up.has_looked ? start_up.loads_until : INT64_MAX, kFreeInstructionsMax);
-  start_up.is_free = start_up.credit() > 0;
+void note_look_at_clock(Thread& thread) {
+  if (!this_host().port->config.cpu.is_free_until_network) end_start_up(thread);
 }
 
-void note_look_at_clock(StartUp& start_up) {
-  start_up.has_looked = true;
-  start_up.since_look = {};
-  settle(start_up);
-}
-
-void note_opened_file(StartUp& start_up) {
-  start_up.loads_until = std::min(std::max(start_up.loads_until, start_up.instructions) + kCreditForFile,
-                                  start_up.instructions + kCreditMax);
-  settle(start_up);
-}
-
-// The dynamic loader opens files and times itself, which says nothing of the program.
+// The dynamic loader times itself, and shows the program none of that.
 bool is_in_loader(const Thread& thread) {
   const Mapping* loader = current.space->find(thread.process->start_up.loader_entry);
   return loader && loader == current.space->find(thread.registers.rip);
@@ -41,40 +24,29 @@ bool is_in_loader(const Thread& thread) {
 
 }  // namespace
 
-void note_exec_in_start_up(Thread& thread, uint64_t loader_entry) {
-  StartUp& start_up = thread.process->start_up;
-  start_up.loader_entry = loader_entry;
-  start_up.has_looked = false;
-  start_up.loads_until = 0;
-  settle(start_up);
-}
-
-void check_credit(Thread& thread) {
-  StartUp& start_up = thread.process->start_up;
-  settle(start_up);
-  if (!start_up.is_free && start_up.has_looked) thread.owed += std::exchange(start_up.since_look, {});
+[[gnu::noinline]] void end_programs_start_up(uint32_t program) {
+  for (Process& process : this_host().processes) {
+    if (process.program == program) process.start_up.lasts = false;
+  }
 }
 
 [[gnu::noinline]] void note_call_in_start_up(Thread& thread) {
   StartUp& start_up = thread.process->start_up;
-  if (start_up.is_free) {
-    start_up.instructions += kInstructionsPerCall;
-    check_credit(thread);
-  }
+  if ((start_up.credit -= kInstructionsPerCall) <= 0) return end_start_up(thread);
   const auto first = static_cast<int>(thread.registers.arguments[0]);
   switch (thread.registers.rax) {
     case SYS_clock_gettime:
     case SYS_gettimeofday:
     case SYS_getrusage:
-      return note_look_at_clock(start_up);
-    case SYS_open:
-    case SYS_openat:
-      if (!is_in_loader(thread)) note_opened_file(start_up);
-      break;
+    case SYS_time:
+    case SYS_times:
+      return note_look_at_clock(thread);
     case SYS_alarm:
     case SYS_setitimer:
     case SYS_timer_settime:
     case SYS_timerfd_settime:
+    case SYS_nanosleep:
+    case SYS_clock_nanosleep:
     case SYS_sched_yield:
       return end_start_up(thread);
     case SYS_socket:  // libraries use other kinds to learn about the machine
@@ -91,6 +63,7 @@ void check_credit(Thread& thread) {
     case SYS_sendmsg:
     case SYS_sendmmsg:
     case SYS_sendfile:
+    case SYS_connect:
     case SYS_accept:
     case SYS_accept4:
       if (const File* file = descriptors().find(first);
@@ -100,7 +73,6 @@ void check_credit(Thread& thread) {
     default:
       break;
   }
-  if (start_up.is_free) start_up.since_look += this_host().call_cost;
 }
 
 [[gnu::noinline]] void note_wait_in_start_up(Thread& thread) {
@@ -109,7 +81,7 @@ void check_credit(Thread& thread) {
 }
 
 void note_rdtsc_in_start_up(Thread& thread) {
-  if (!is_in_loader(thread)) note_look_at_clock(thread.process->start_up);
+  if (!is_in_loader(thread)) note_look_at_clock(thread);
 }
 
 }  // namespace slowlight::runtime

@@ -117,7 +117,7 @@ void draw_steps_to_atomic(Thread& thread) {
   constexpr uint32_t kCallsPerDraw = 32, kStepsMin = 16, kDoublingsMax = 10;
   const Host& host = this_host();
   thread.steps_to_atomic = 0;
-  if ((host.core.runnable.empty() && host.bare_sleepers == 0) || thread.process->start_up.is_free) return;
+  if ((host.core.runnable.empty() && host.bare_sleepers == 0) || thread.process->start_up.lasts) return;
   const uint64_t lot = draw_for(thread, now().time_since_epoch().count());
   if (lot % kCallsPerDraw == 0)
     thread.steps_to_atomic = kStepsMin << std::countr_zero(lot / kCallsPerDraw | 1 << kDoublingsMax);

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from harness import GUESTS, ROOT, TEST_GUESTS, experiment, flow_experiment, program, slowlight
+from harness import GUESTS, ROOT, TEST_GUESTS, experiment, fat_tree, flow_experiment, program, slowlight
 from stock import run_everywhere
 
 from .test_skipped_polling import EVERY_ROUND, POLLS, SENDER, STEADY, build, calls_made, random_loop
@@ -29,10 +29,50 @@ def test_each_kind_of_work_takes_its_cost(lab):
 def test_start_up_is_free_and_no_interval_is_too_short(lab):
     seen = times(lab, "start_up", cpu="counted", uptime="0s")
     assert seen["first"] < 200 and seen["later"] == pytest.approx(125_000, abs=100)
-    assert times(lab, "timed_by_date", cpu="counted")["later"] == pytest.approx(125_000, abs=100)
-    python = program(0, "/usr/bin/python3", "-c", "import asyncio, time; print(time.monotonic_ns())")
-    output = lab.run(experiment(python, host=COUNTED | {"uptime": "0s"}))
-    assert int(output.text(0)) < 100_000
+
+
+def test_a_script_that_times_its_children_sees_their_work(lab):
+    script = f"date +%N; {CPUS} untimed; date +%N"
+    intervals = []
+    for command in script, script.replace("untimed", "none"):
+        before, after = lab.run(experiment(program(0, "sh", "-c", command), host=COUNTED)).text(0).split()
+        intervals.append(int(after) - int(before))
+    assert intervals[0] - intervals[1] == pytest.approx(125_000, rel=0.05)
+
+
+def test_pythons_imports_are_free_only_if_clocks_do_not_end_start_up(lab):
+    script = """import asyncio, time; time.sleep(1e-9); start = time.monotonic_ns()
+sum(range(10_000)); print(start, time.monotonic_ns() - start)"""
+    hosts = COUNTED | {"uptime": "0s", "overrides": [{"hosts": 1, "free_until": "network"}]}
+    output = lab.run(experiment(program([0, 1], "/usr/bin/python3", "-c", script), host=hosts))
+    (paid, work), (free, same_work) = (map(int, output.text(host).split()) for host in (0, 1))
+    assert paid > 5e6 and free < 100_000 and 10_000 < work == pytest.approx(same_work, rel=0.02)
+
+
+@pytest.mark.parametrize("host", [COUNTED, COUNTED | {"cores": 4}, {"cores": 4, "packet_cost": "1us"}], ids=str)
+def test_threads_can_share_a_socket(lab, host):
+    assert times(lab, "sharing_a_stream", **host) == {"whole": 200}
+    output = lab.run(experiment(program(0, CPUS, "closing_amid_sends"), program(1, "sleep", 1), host=host,
+                                topology=fat_tree(rate="1Gbps")))
+    assert output.summary["counters"]["drops_port_closed"] == int(output.text(0)) >= 3000
+
+
+@pytest.mark.parametrize("guest", [["transport"], ["transport", "--spin", 1]], ids=str)
+def test_the_closing_table_says_when_the_cpu_limited_the_flows(lab, guest):
+    (lab.inputs / "one.csv").write_text("src,dst,bytes,start_ns\n0,7,5000000,100000\n")
+    player = program("all", GUESTS / guest[0], "{index}", "{flows}", *guest[1:])
+    quick = {"call_cost": "10ns", "packet_cost": "0ns", "byte_cost": "0ns", "instruction_cost": "10ps"}
+    for costs in {}, quick:
+        output = lab.run(experiment(player, traffic={"file": "one.csv"}, host=COUNTED | costs))
+        assert ("The CPU limited" in output.process.stdout) == (not costs)
+        assert (output.summary["flows"]["slowdown"][0]["mean"] > 1.2) == (not costs)
+
+
+def test_no_warning_advises_a_key_that_is_refused(lab):
+    build(lab, "for (long i = 0; i < 10100000; ++i) ns(CLOCK_MONOTONIC);")
+    output = lab.run(experiment(program(0, "./poll"), host=COUNTED), env=EVERY_ROUND)
+    [warning] = output.summary["warnings"]
+    assert "Polling makes" in warning and "poll_backoff" not in warning
 
 
 def test_four_threads_on_four_cores_take_as_long_as_one(lab):
@@ -181,13 +221,14 @@ def test_polls_of_completion_queues_are_skipped_exactly(lab):
 
 @pytest.mark.parametrize("host, message", [
     ({"instruction_cost": "1ns"}, "Set host.cpu to counted"), ({"cores": 65}, "host.cores"),
+    ({"free_until": "network"}, "Set host.cpu to counted"),
     (COUNTED | {"poll_backoff": 128}, "host.poll_backoff"), (COUNTED | {"instruction_cost": "1s"}, "most")])
 def test_what_cannot_work_is_refused_by_name(lab, host, message):
     assert message in lab.run(experiment(program(0, "true"), host=host), status=2).process.stderr
 
 
 def test_the_kernels_compiler_counts_each_instruction_and_keeps_the_flags(lab):
-    """A whole counted kernel takes too long to build here: see bench/counted_cpu.py --stack linux."""
+    """A whole counted kernel takes too long to build here: see tests/counted_linux."""
     loop = ["\txorl\t%eax, %eax", ".L2:", "\taddq\t$3, %rax", "\tdecq\t%rdi", "\tjne\t.L2", "\tret"]
     lines = [".globl rounds", "rounds:", *loop, '.section .note.GNU-stack, ""', ""]
     (lab.path / "loop.s").write_text("\n".join(lines))

@@ -6,6 +6,8 @@
 
 #include <csignal>
 
+#include "runtime/signal/signals.hpp"
+
 namespace slowlight::runtime {
 
 Socket* make_tcp_socket(int domain) { return new TcpSocket(domain); }
@@ -194,10 +196,14 @@ long TcpSocket::check_send(Outgoing& message) {
 [[gnu::hot, gnu::flatten]] long TcpSocket::send(Outgoing& message) {
   if (const long error = check_send(message)) return error;
   for (const VirtualTime deadline = send_deadline();;) {
+    if (is_amid_write_) [[unlikely]]
+      if (!await_other_write()) return -EINTR;
     if (!connection_ || connection_->is_send_shut())
       return message.data.done() != 0 ? message.data.done() : send_error(message.flags);
     if (!connection_->is_opening()) {
       const long error = write_what_fits(message);
+      if (std::exchange(has_other_writers_, false)) [[unlikely]]
+        other_writers_.notify();
       if (message.flags & MSG_EOR && message.data.left() == 0) connection_->end_record();
       if (message.data.left() == 0 || error == -EFAULT) return message.data.done_or(error);
       if (error == 0) continue;
@@ -206,6 +212,16 @@ long TcpSocket::check_send(Outgoing& message) {
     if (const long error = await(POLLOUT, deadline, message.data.done() != 0))
       return message.data.done_or(error);
   }
+}
+
+// As for Linux's lock of the socket, even a call that may not block waits. False if the thread is killed.
+[[gnu::noinline]] bool TcpSocket::await_other_write() {
+  const DeferredSignals deferred;
+  while (is_amid_write_ && !this_thread().killed) {
+    has_other_writers_ = true;
+    wait(other_writers_);
+  }
+  return !is_amid_write_;
 }
 
 // Returns -EAGAIN if the buffer filled, -EFAULT, or 0.
@@ -224,7 +240,9 @@ long TcpSocket::write_what_fits(Outgoing& message) {
     if (!write_piece(message.data, bytes)) error = -EFAULT;
     if (!costs_time || (bytes < room && message.data.left() != 0)) continue;
     connection_->push(message.data.left() != 0 || message.flags & MSG_MORE);
+    const bool is_amid = is_amid_write_ = message.data.left() != 0;
     charge_packets(1, std::exchange(paid, message.data.done()), message.data.done());
+    if (is_amid) is_amid_write_ = false;
     if (!connection_ || connection_->is_send_shut()) return 0;
   }
   connection_->push(message.flags & MSG_MORE);

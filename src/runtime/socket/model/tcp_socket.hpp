@@ -40,6 +40,7 @@ class TcpSocket final : public InetSocket {
   void disconnect(bool by_reset);
   void give_up_chance_port();
   static long check_send(Outgoing& message);
+  bool await_other_write();
   long write_what_fits(Outgoing& message);
   bool write_piece(Buffers& data, size_t bytes);
   long send_error(int flags);
@@ -53,13 +54,16 @@ class TcpSocket final : public InetSocket {
 
   tcp::Connection* connection_ = nullptr;  // another thread may replace it while a call blocks
   bool connect_reported_ = false;          // a connect() has returned success
-  bool port_named_ = false;    // by bind(). Any other lasts only for one connection, or while it listens.
-  bool receive_shut_ = false;  // while it had no connection
-  bool tells_unread_ = false;  // TCP_INQ
-  uint8_t error_ = 0;          // pending, besides the connection's
-  uint16_t last_port_ = 0;     // getsockname goes on showing it
+  bool port_named_ = false;     // by bind(). Any other lasts only for one connection, or while it listens.
+  bool receive_shut_ = false;   // while it had no connection
+  bool tells_unread_ = false;   // TCP_INQ
+  uint8_t error_ = 0;           // pending, besides the connection's
+  uint16_t last_port_ = 0;      // getsockname goes on showing it
+  bool is_amid_write_ = false;  // a thread pays for a part of its bytes, which no other's may follow
+  bool has_other_writers_ = false;  // so that each call need not touch their queue
   tcp::Options options_ = stack().tcp().default_options();
   tcp::Listener port_{relay_, options_};
+  WaitQueue other_writers_;
 };
 
 }  // namespace slowlight::runtime
