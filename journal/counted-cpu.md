@@ -64,6 +64,7 @@ and each strays from that by a factor of two either way. An idle machine would p
 at 0.46 and 0.41 of its native user time. QUIC, Python, Go, AES-GCM and pipelined Redis lay between 0.51 and 1.44.
 
 With that cost for each of TCP's segments a core would send under 20 Gb/s, which no host with a real card does. So a counted host pays for a packet of 64 KiB, and iperf3 gets about 80.
+At first a segment left before its cost was paid, as on a free host, so a TCP message was one `packet_cost` quicker than a datagram. On a counted host it now leaves after.
 
 Weights for division and atomics were left out: they would need a second kind of translation, or would move the slices of free runs. Repeated byte copies are counted apart, which costs three instructions for each copy.
 

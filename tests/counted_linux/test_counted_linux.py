@@ -3,17 +3,17 @@ import json
 
 import pytest
 
-from conftest import lab  # noqa: F401
 from harness import GUESTS, TEST_GUESTS, experiment, program, slowlight
 from stock import run_everywhere
 
+CPUS = TEST_GUESTS / "cpus"
 COUNTED_LINUX = {"cpu": "counted", "stack": "linux"}
 
 
 def test_the_kernels_work_for_a_packet_goes_with_the_cost_of_an_instruction(lab):
     def packet_ns(instruction_ps):
         host = COUNTED_LINUX | {"instruction_cost": f"{instruction_ps}ps", "call_cost": "100ns"}
-        output = lab.run(experiment(program(0, TEST_GUESTS / "cpus", "costs"), host=host))
+        output = lab.run(experiment(program(0, CPUS, "costs"), host=host))
         return int(output.text(0).split()[-1]) / 1000 - 100
 
     instructions = packet_ns(1000)
@@ -24,7 +24,8 @@ def test_a_slow_receivers_kernel_limits_tcp(lab):
     def gbps(instruction_cost):
         host = COUNTED_LINUX | {"overrides": [{"hosts": 0, "instruction_cost": instruction_cost}]}
         output = lab.run(experiment(program(0, "iperf3", "-s", "-1"),
-                                    program(7, "iperf3", "-c", "h0", "-n", "200M", "-J", start="50ms"), host=host))
+                                    program(7, "iperf3", "-c", "h0", "-n", "200M", "-J", start="50ms"),
+                                    host=host))
         return json.loads(output.text(7))["end"]["sum_received"]["bits_per_second"] / 1e9
 
     usual, slow = gbps("125ps"), gbps("2ns")
@@ -43,6 +44,6 @@ def test_flows_are_the_same_everywhere_and_in_a_replay(lab, guest, cores):
 
 @pytest.mark.parametrize("cores", [1, 4])
 def test_racing_threads_are_the_same_everywhere(lab, cores):
-    programs = program(0, TEST_GUESTS / "cpus", "racing"), program(2, TEST_GUESTS / "cpus", "closing_amid_sends")
+    programs = program(0, CPUS, "racing"), program(2, CPUS, "closing_amid_sends")
     output = run_everywhere(lab, experiment(*programs, host=COUNTED_LINUX | {"cores": cores}))
     assert int(output.text(2)) >= 3000

@@ -134,8 +134,8 @@ static void* write_records(void* self) {
   return NULL;
 }
 
-// All fit the buffers, so no write waits for room.
-static void sharing_a_stream(void) {
+// Returns the other end. All records fit the buffers, so no write waits for room.
+static int connect_common_socket(void) {
   const struct sockaddr_in place = {AF_INET, htons(80), {htonl(INADDR_LOOPBACK)}};
   const int listener = socket(AF_INET, SOCK_STREAM, 0), room = kWriters * kRecords * kRecordBytes;
   common_socket = socket(AF_INET, SOCK_STREAM, 0);
@@ -143,7 +143,19 @@ static void sharing_a_stream(void) {
   if (bind(listener, (const void*)&place, sizeof place) != 0 || listen(listener, 1) != 0 ||
       connect(common_socket, (const void*)&place, sizeof place) != 0)
     abort();
-  const int reader = accept(listener, NULL, NULL);
+  return accept(listener, NULL, NULL);
+}
+
+static void* write_byte(void* unused) { return send(common_socket, "", 1, 0) == 1 ? unused : NULL; }
+
+static void one_way(void) {
+  const int reader = connect_common_socket();
+  pthread_t writer;
+  SHOW_TIME("byte", pthread_create(&writer, NULL, write_byte, NULL); recv(reader, buffer, 1, 0));
+}
+
+static void sharing_a_stream(void) {
+  const int reader = connect_common_socket();
   in_threads(kWriters, write_records);
   close(common_socket);
   int whole = 0;
@@ -172,6 +184,18 @@ static volatile long rang, shared;
 
 static void ring(int signal) { rang = signal; }
 
+static void* spin(void* unused) {
+  while (!rang) continue;
+  return unused;
+}
+
+static void profiling(void) {
+  signal(SIGPROF, ring);
+  setitimer(ITIMER_PROF, &(struct itimerval){.it_value = {0, 40000}}, NULL);
+  printf("wall %ld\n", in_threads(4, spin));
+  printf("cpu %ld\n", clock_ns(CLOCK_PROCESS_CPUTIME_ID));
+}
+
 static void* race(void* self) {
   for (long round = 0; !rang; ++round) {
     shared = (long)((unsigned long)shared * 31 + (unsigned long)self);
@@ -189,4 +213,5 @@ static void racing(void) {
 }
 
 MAIN_WITH_CASES(CASE(costs), CASE(computing), CASE(sending), CASE(pinning), CASE(start_up), CASE(untimed),
-                CASE(sharing_a_stream), CASE(closing_amid_sends), CASE(racing))
+                CASE(profiling), CASE(one_way), CASE(sharing_a_stream), CASE(closing_amid_sends),
+                CASE(racing))

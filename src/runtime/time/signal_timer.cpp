@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "runtime/cyclic_id.hpp"
+#include "runtime/sched/cores.hpp"
 #include "runtime/signal/signals.hpp"
 
 namespace slowlight::runtime {
@@ -144,8 +145,10 @@ std::optional<Duration> SignalTimer::reading() const {
 void SignalTimer::arm() {
   const std::optional<Duration> shown = reading();
   if (!expiry || !shown) return timers().cancel(timer);
-  const LongDuration least = kind_of_clock(clock) == ClockKind::kCpuTime ? kCpuClockTick : Duration{};
-  timers().arm(timer, bounded_time(now().time_since_epoch() + std::max(*expiry - *shown, least)));
+  LongDuration wait = *expiry - *shown;
+  if (kind_of_clock(clock) == ClockKind::kCpuTime)  // which all cores may advance at once
+    wait = std::max<LongDuration>(wait / core_count(), kCpuClockTick);
+  timers().arm(timer, bounded_time(now().time_since_epoch() + std::max(wait, LongDuration{})));
 }
 
 void SignalTimer::expire(VirtualTime) {

@@ -26,6 +26,11 @@ def test_each_kind_of_work_takes_its_cost(lab):
                                   "packets": 3.5e6}, rel=0.01)
 
 
+def test_a_tcp_message_is_delayed_by_the_costs_of_both_its_ends(lab):
+    seen = times(lab, "one_way", cpu="counted", cores=2, packet_cost="1ms")
+    assert seen["byte"] == pytest.approx(2e6, rel=0.05)
+
+
 def test_start_up_is_free_and_no_interval_is_too_short(lab):
     seen = times(lab, "start_up", cpu="counted", uptime="0s")
     assert seen["first"] < 200 and seen["later"] == pytest.approx(125_000, abs=100)
@@ -49,7 +54,8 @@ sum(range(10_000)); print(start, time.monotonic_ns() - start)"""
     assert paid > 5e6 and free < 100_000 and 10_000 < work == pytest.approx(same_work, rel=0.02)
 
 
-@pytest.mark.parametrize("host", [COUNTED, COUNTED | {"cores": 4}, {"cores": 4, "packet_cost": "1us"}], ids=str)
+@pytest.mark.parametrize("host", [COUNTED, COUNTED | {"cores": 4}, {"cores": 4, "packet_cost": "1us"}],
+                         ids=str)
 def test_threads_can_share_a_socket(lab, host):
     assert times(lab, "sharing_a_stream", **host) == {"whole": 200}
     output = lab.run(experiment(program(0, CPUS, "closing_amid_sends"), program(1, "sleep", 1), host=host,
@@ -79,6 +85,11 @@ def test_four_threads_on_four_cores_take_as_long_as_one(lab):
     shares = {name: ns / 1.25e6 for name, ns in times(lab, "computing", cpu="counted", cores=4).items()}
     assert shares == pytest.approx({"1": 1, "2": 1, "4": 1, "8": 2, "pinned": 3, "cpu": 18, "processes": 1},
                                    rel=0.02)
+
+
+def test_a_timer_of_cpu_time_counts_all_cores(lab):
+    seen = times(lab, "profiling", cpu="counted", cores=4)
+    assert seen == pytest.approx({"wall": 10e6, "cpu": 40e6}, rel=0.11)  # it may be a tick late
 
 
 @pytest.mark.parametrize("cpu", ["free", "counted"])

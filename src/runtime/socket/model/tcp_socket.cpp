@@ -239,11 +239,13 @@ long TcpSocket::write_what_fits(Outgoing& message) {
     const size_t bytes = std::min(room, message.data.piece().bytes);
     if (!write_piece(message.data, bytes)) error = -EFAULT;
     if (!costs_time || (bytes < room && message.data.left() != 0)) continue;
-    connection_->push(message.data.left() != 0 || message.flags & MSG_MORE);
     const bool is_amid = is_amid_write_ = message.data.left() != 0;
+    const bool pays_first = this_host().is_counted;  // as for a datagram, so that the cost delays the segment
+    if (!pays_first) connection_->push(is_amid || message.flags & MSG_MORE);
     charge_packets(1, std::exchange(paid, message.data.done()), message.data.done());
     if (is_amid) is_amid_write_ = false;
     if (!connection_ || connection_->is_send_shut()) return 0;
+    if (pays_first) connection_->push(is_amid || message.flags & MSG_MORE);
   }
   connection_->push(message.flags & MSG_MORE);
   return error;
