@@ -5,7 +5,8 @@
 The packet-level hooks made each transport write its own acknowledgements and repeats. `slowlight_law.h` does that once, as a header, so that the compiler folds a law's constant table
 into it and a researcher's file gets the same code as a built-in one.
 
-Selective repeat keeps three bits for each packet and no times: about 200 bytes a connection at 100 Gb/s and 14 µs. The price is that a loss without trimming is found some three round trips late.
+Selective repeat keeps three bits for each packet and no times: about 200 bytes a connection at 100 Gb/s and 14 µs. The price is that a loss without trimming is found some three round trips late,
+except [on a single path](bugs/swift-found-losses-late.md).
 
 A scan of 144 runs (four transports, 10 to 800 Gb/s, links of 0.25 to 10 µs; lone flows, loss, shared links, incasts and permutations) found these:
 
@@ -21,13 +22,26 @@ DCQCN is not refused without ECN, though NSCC is. It is the default, and a real 
 
 ## Against the published simulators
 
-The figures are in [the manual](../docs/rdma-transports.md#against-other-simulators). Two differences from htsim were ours:
+The figures are in [the manual](../docs/peers.md#rdma-transports). Two differences from htsim were ours:
 
 - A window of 1.2 let two packets fly, and htsim's lets one. Rounding down moved the incast's median from 56.5 to 54.1, against 54.2.
 - The first flow of the incast then ended at 23.6, against 38.4. A near flow never saw an empty queue, so it took a long round trip for its least. Taking that from trimmed headers too gave 38.9.
 
-HPCC's permutation has a 99th percentile 12% above ns-3's. Our longer headers explain about 3%. Half as many acknowledgements changed nothing, and the rest is not explained.
-`htsim_swift` of the same commit fails to build its topology, and aborted after we mended that, so Swift is compared with nothing.
+At first HPCC's permutation had a 99th percentile 12% above ns-3's. That run's settings were not kept, so we compared anew, and made one thing equal at a time, on five seeds:
+
+| ns-3 is given | Our median and tail are higher by | Flows within 10% |
+|---|---|---|
+| Our additive step | 8.0%, 8.4% | 20% |
+| And our path for each flow | 6.2%, 8.6% | 73% |
+| And the paper's five additive steps before a multiplication, where its script has none | 2.7%, 2.1% | 97% |
+| And our sizes on the wire | 0.1%, 0.7% | 98% |
+
+DCQCN's tail under web search was 12% below ns-3's, which carries marks back in acknowledgements that queue with data. With our CNPs at that priority it was 4% below.
+NSCC's incast at 800 Gb/s was 16% above htsim's. Equal trimmed sizes changed little, and a buffer that lost no header left 1%.
+Its permutation at 10 Gb/s takes 1.4 in both, so that is the law. htsim's flows within a rack take 1.7 there, probably for the reason in the third row above.
+
+Ultra Ethernet's `htsim_swift` aborts, and Broadcom's runs. Its driver had to be taught the flows' sizes. A lone flow took 4.7 times too long, because a copied route loses its count of hops, and so the target its term for them.
+It also rounds the window down, for the target and for sending. Mending that moved the figures by 2% at most, so we left it.
 
 From launch to exit, on a busy machine and with the peers' plain optimized builds, htsim took 6 to 8 times our CPU at 1,024 hosts, in runs of which our start is a large part.
 ns-3 took 9 to 11 times under web search at 128 hosts.

@@ -26,7 +26,7 @@ so that needs no audit.
 In RoCE's format that connection acknowledges itself, so go-back-N paces responses without knowing of them. Real NICs have one rate for both.
 
 **DCQCN is the NICs' variant,** with periodic checks for alpha and for cuts. Its defaults were written from memory of HPCC's ns-3 setting, and were later [compared
-with that simulator](../docs/rdma-transports.md#against-other-simulators), but not with hardware.
+with that simulator](../docs/peers.md#rdma-transports), but not with hardware.
 
 ## Measurements
 

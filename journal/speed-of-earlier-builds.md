@@ -172,3 +172,15 @@ about 25 s. With Linux's stack they are over a minute apart. `--checkpoint-every
 
 The coordinator uses 0.15 s of processor time for each virtual millisecond of the reference, and 0.04 s on its busiest thread
 (`bench/coordinator.py examples/fattree-4096.yaml --from-ms 6 --to-ms 13 -- --epoch 2s`, two runs).
+
+## Beside htsim
+
+**This was measured for release 0.1.0, and not since,** on one core of the kind of machine, and with the fabric and flows, of [the comparison with Unison](../docs/peers.md).
+
+| One core, 0.4 ms | Data packets | Running, s | Packets a second | Against htsim | From launch to exit |
+|---|---|---|---|---|---|
+| htsim, UEC | 0.80 million | 84.2 | 9,500 | | |
+| Slowlight, bundled transport (two runs) | 0.78 million | 7.9, 8.7 | 90,000–99,000 | 9.5–10.4× | 7.6–8.2× |
+
+That is ultraethernet/uet-htsim at 40ccb05, with a counter of data packets at its sinks: `htsim_uec -mtu 4150 -linkspeed 100000 -end 400`, with its
+default spraying and trimming. Its set-up is not counted.
