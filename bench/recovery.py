@@ -55,6 +55,7 @@ def main() -> None:
             try:
                 time.sleep(arguments.kill_at)
                 status = json.loads(subprocess.check_output([SLOWLIGHT, "status", output, "--json"]))
+                print(f"the launch took {summary(output)['setup_s']:.1f} s")
                 report_checkpoints(output)
                 os.kill(status["partitions"][-1]["pid"], signal.SIGKILL)
                 killed = time.monotonic()

@@ -19,10 +19,10 @@ FetchedCheckpoint::~FetchedCheckpoint() {
 void FetchedCheckpoint::fetch(ReadableDisk& disk, const PartName& name, std::span<const ElementId> elements) {
   const auto take = [&](BundleId id, ByteView bundle, const std::string& file, uint64_t offset) {
     if (held_.contains(id)) return;
-    if (bundle.size() <= room_) {
-      room_ -= held_.emplace(id, bundle).first->second.size();
-    } else if (&disk == &own_disk_) {
+    if (&disk == &own_disk_) {
       places_[id] = {file, offset, bundle.size()};
+    } else if (bundle.size() <= room_) {
+      room_ -= held_.emplace(id, bundle).first->second.size();
     } else {
       places_[id] = {scratch_, scratch_bytes_, bundle.size()};
       scratch_bytes_ += bundle.size();

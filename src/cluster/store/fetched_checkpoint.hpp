@@ -1,5 +1,5 @@
 // One partition's elements from a checkpoint, fetched from any disks and checked, so that restoring them
-// needs no other machine. Beyond a limit their pages stay on this one's disk, or are put there.
+// needs no other machine. Pages on this one's disk stay there, and beyond a limit the others are put there.
 #pragma once
 
 #include "cluster/store/checkpoint_file.hpp"

@@ -37,7 +37,14 @@ PartitionSession::PartitionSession(Surroundings surroundings, const Briefing& br
       coordinator_host_(links.coordinator_host),
       links_(std::make_shared<MeshLinks>(surroundings_.io, surroundings_.token, std::move(links))),
       earlier_guests_cpu_s_(children_cpu_seconds()),
-      thread_(surroundings_.io) {}
+      thread_(surroundings_.io) {
+  // While the checkpoint is fetched. What fails here fails again in build().
+  thread_.run([this] { load_inputs(); }, [](const JobResult&) {});
+}
+
+void PartitionSession::load_inputs() {
+  surroundings_.inputs.load(briefing_, self_, std::bind_front(&PartitionSession::ask, this));
+}
 
 void PartitionSession::on_thread(std::function<void()> work, Done done) {
   resting_ = false;
@@ -60,7 +67,7 @@ void PartitionSession::start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done
 }
 
 void PartitionSession::build(FetchedCheckpoint* checkpoint) {
-  surroundings_.inputs.load(briefing_, self_, std::bind_front(&PartitionSession::ask, this));
+  load_inputs();
   const Experiment& experiment = surroundings_.inputs.experiment();
   const Traffic* const traffic = surroundings_.inputs.traffic();
   FlowsSource flows;

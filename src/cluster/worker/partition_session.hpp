@@ -46,6 +46,7 @@ class PartitionSession final : public Session {
 
  private:
   void on_thread(std::function<void()> work, Done done);
+  void load_inputs();
   void build(FetchedCheckpoint* checkpoint);
   void tell(auto body);
   Bytes await_answer(auto question);
