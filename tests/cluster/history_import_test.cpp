@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/simulated_disk.hpp"
+#include "cluster/standby/ledger_copy.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/second_copy.hpp"
 #include "cluster/store/stored.hpp"
@@ -48,6 +49,14 @@ class Fork : public testing::Test {
     return import_history(std::array{Holder{"w", &worker}}, ledger, survey_history(ledger).value(), false,
                           false);
   }
+  // As a standby does, when its coordinator has that history.
+  Findings follow(const std::string& text) {
+    commit(other_ledger, other_worker, 2, text, 3);
+    LedgerReceiver standby(ledger);
+    LedgerSender coordinator(other_ledger, standby.begin());
+    for (coordinator.add_missing(); coordinator.has_more();) standby.store(coordinator.take_batch());
+    return take();
+  }
   int64_t reach_ns() { return to_ns(load_history(ledger)->end()); }
 
   SimulatedDisk ledger, worker, other_ledger, other_worker;
@@ -71,6 +80,23 @@ TEST_F(Fork, a_shorter_one_that_printed_something_else_is_a_conflict) {
 TEST_F(Fork, a_longer_one_that_read_another_file_is_not_adopted) {
   EXPECT_THAT(meet("abcdefghijkl", 2).conflict, HasSubstr("read another in"));
   EXPECT_EQ(reach_ns(), 8);
+}
+
+TEST_F(Fork, a_standby_compares_what_it_had_mirrored_with_what_took_its_place) {
+  EXPECT_THAT(follow("abcdefgXijkl").conflict, HasSubstr("h0 printed something else"));
+}
+
+TEST_F(Fork, a_standby_goes_on_from_what_it_had_mirrored_if_that_is_longer) {
+  EXPECT_EQ(follow("abcdef").conflict, "");
+  EXPECT_EQ(reach_ns(), 8);
+}
+
+TEST_F(Fork, one_mirrored_epoch_may_never_have_been_committed_and_decides_nothing) {
+  ledger = SimulatedDisk();
+  commit(ledger, other_worker, 3, "X", 1);
+  const Findings findings = follow("abcdef");
+  EXPECT_EQ(findings.conflict, "");
+  EXPECT_THAT(findings.notes, testing::ElementsAre(HasSubstr("another attempt")));
 }
 
 TEST_F(Fork, a_power_cut_at_any_step_leaves_one_history_or_the_other) {

@@ -124,7 +124,8 @@ class Stage:
 
     def stand_by(self, name, folder=None):
         """With mounts of its own, so that it takes this machine's files for another's."""
-        self._add_machine(name)
+        if name not in self.running:
+            self._add_machine(name)
         self.running[name] = self._spawn(name, self.path / f"{name}.log", "unshare", "--mount", SLOWLIGHT,
                                          "standby", "--join", self.address, "--listen", "0.0.0.0:7000", "-o",
                                          folder or self.disk(name))

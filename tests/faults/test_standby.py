@@ -182,6 +182,25 @@ def test_a_tie_that_lasts_aborts_both_and_either_can_resume(stage, expected):
     assert_finishes(stage, expected, "head")
 
 
+def test_a_standby_that_was_ahead_compares_what_is_run_again(stage, expected):
+    start(stage, 1)
+    stage.signal(signal.SIGINT, "head")
+    assert [stage.exit_status(name) for name in ("head", "standby", 0)] == [1] * 3
+    stage.destroy(0)
+    for path in stage.output.iterdir():
+        if path.name != "committed":
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    for path in stage.output.glob("committed/*"):
+        if path.name.endswith((".manifest", ".segments", "spare-manifests")) and path.name[:6] != "000000":
+            path.unlink()
+    stage.boot(0)
+    stage.resume(1)
+    stage.stand_by("standby")
+    assert stage.exit_status() == 0 and stage.exit_status("standby") == 0, stage.log("standby")
+    assert "from an earlier coordinator, and the two agree" in stage.log("standby")
+    assert check.report(*check.check_results(stage.disk("standby"), expected))
+
+
 def test_ctrl_c_ends_the_whole_run(stage):
     start(stage, 2)
     stage.signal(signal.SIGINT, "head")

@@ -88,21 +88,14 @@ note::Holds LedgerReceiver::begin() {
   return holds;
 }
 
-void LedgerReceiver::set_aside(const std::string& name) {
-  const auto bytes = ledger_.read_whole(name);
-  if (!bytes) return;
-  if (!ledger_.rename(name, fmt::format("{}.{:x}.aside", name, checksum(*bytes)))) ledger_.remove(name);
-  ledger_.sync("");
-}
-
 void LedgerReceiver::store(const note::Files& files) {
-  for (const std::string& name : files.set_aside) set_aside(name);
+  for (const std::string& name : files.set_aside) set_record_aside(ledger_, name);
   for (const auto& [name, bytes, is_last] : files.pieces) {
     if (name.starts_with('/') || name.find("..") != name.npos) throw Error("{} is no file of a run", name);
     if (!file_) file_.emplace(ledger_, name);
     file_->append(bytes);
     if (!is_last) continue;
-    if (is_chain_record(name)) set_aside(name);  // of an epoch that the coordinator gave up
+    if (is_chain_record(name)) set_record_aside(ledger_, name);  // of an epoch that the coordinator gave up
     file_->finish();
     file_.reset();
   }

@@ -45,8 +45,6 @@ class LedgerReceiver {
   void store(const note::Files& files);
 
  private:
-  void set_aside(const std::string& name);
-
   Disk& ledger_;
   std::optional<NewFile> file_;
 };

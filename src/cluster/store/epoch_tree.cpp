@@ -21,6 +21,10 @@ EpochTree::EpochTree(std::span<const Holder> holders, ReadableDisk& ledger, cons
     if (!is_known({spare.epoch, spare.incarnation})) add({std::move(spare), history.model});
   }
   for (const Holder& holder : holders) read(holder);
+  for (Manifest& aside : load_manifests_set_aside(ledger)) {
+    if (!is_known({aside.epoch, aside.incarnation}))
+      add({.manifest = std::move(aside), .model = history.model, .is_set_aside = true});
+  }
 }
 
 void EpochTree::add(Attempt attempt) {

@@ -25,6 +25,7 @@ class EpochTree {
     const Holder* holder = nullptr;  // none if the ledger has it, perhaps only as a spare
     bool is_own = false;             // it is in the ledger's history
     bool is_sound = false;           // with its segments
+    bool is_set_aside = false;       // by a standby, which like a worker stores a manifest before its commit
   };
   // By epoch, with none for a manifest that nobody has.
   using Chain = std::vector<const Attempt*>;

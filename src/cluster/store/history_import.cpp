@@ -254,21 +254,24 @@ class HistoryImport {
     if (!difference && tip.ending && !best_.empty() && tip.end != best_.back()->manifest.end)
       difference = "the run ends at another time";
     const VirtualTime until = ours.empty() ? kTimeZero : std::min(ours.back()->end, theirs.back()->end);
-    // A single manifest of a worker's need not have been committed, and so decides nothing.
-    const bool is_lone = fork + 1 == other.size() && other.back()->holder;
+    // A single manifest of a worker's or a standby's need not have been committed, and so decides nothing.
+    const bool is_set_aside = other.back()->is_set_aside;
+    const bool is_lone = fork + 1 == other.size() && (other.back()->holder || is_set_aside);
     if (difference && !is_lone) {
       findings_.conflict = fmt::format(
           "the run was committed twice from epoch {} on, and the two differ: {}. A program is not "
-          "deterministic, or "
-          "an input has changed. Both are kept: the output folder has one, and the workers' state folders "
-          "the other",
-          fork, *difference);
+          "deterministic, or an input has changed. Both are kept: the output folder has one, and {} the "
+          "other",
+          fork, *difference, is_set_aside ? "its `.aside` files name" : "the workers' state folders");
       return;
     }
     if (until == tip.end) ledger_.append(mark_of(tip), "");
     if (difference) {
-      findings_.notes.push_back(
-          fmt::format("a worker holds another attempt at epoch {}, in which {}", fork, *difference));
+      findings_.notes.push_back(fmt::format("{} holds another attempt at epoch {}, in which {}",
+                                            is_set_aside ? "the folder" : "a worker", fork, *difference));
+    } else if (is_set_aside && !is_lone) {
+      findings_.notes.push_back(fmt::format("the folder has {} other epochs from an earlier coordinator, {}",
+                                            other.size() - fork, verdict(until, tip.end)));
     } else if (!other.back()->holder) {
       if (other.back()->is_own)
         findings_.notes.push_back(fmt::format("a longer history takes the place of the last {} epochs, {}",

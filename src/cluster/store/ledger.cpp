@@ -17,6 +17,7 @@ namespace slowlight {
 namespace {
 
 const std::string kReplacedSuffix = ".replaced";
+const std::string kAsideSuffix = ".aside";
 const std::string kSparesFile = "spare-manifests";
 
 struct ReplacedRecord {
@@ -107,6 +108,28 @@ void bridge_gap(ReadableDisk& ledger, History& history, const Manifest& next) {
 }
 
 }  // namespace
+
+void set_record_aside(Disk& ledger, const std::string& name) {
+  const auto bytes = ledger.read_whole(name);
+  if (!bytes) return;
+  if (!ledger.rename(name, fmt::format("{}.{:x}{}", name, checksum(*bytes), kAsideSuffix)))
+    ledger.remove(name);
+  ledger.sync("");
+}
+
+std::vector<Manifest> load_manifests_set_aside(ReadableDisk& ledger) {
+  std::vector<Manifest> manifests;
+  for (const std::string& name : ledger.list("")) {
+    if (!name.ends_with(kAsideSuffix)) continue;
+    if (name.find(kReplacedSuffix) == name.npos) {
+      if (auto manifest = load_record<Manifest>(ledger, name)) manifests.push_back(std::move(*manifest));
+    } else if (const auto record = load_record<ReplacedRecord>(ledger, name)) {
+      for (const auto& [manifest, stands_for] : record->manifests)
+        manifests.emplace_back(manifest).stands_for = stands_for;
+    }
+  }
+  return manifests;
+}
 
 std::string manifest_file(EpochNumber epoch) { return fmt::format("{:06}.manifest", epoch); }
 

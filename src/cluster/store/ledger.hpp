@@ -40,6 +40,11 @@ void commit_manifest(Disk& ledger, const Manifest& manifest);
 void store_spare(Disk& ledger, RunId run, const Manifest& manifest);
 std::vector<Manifest> load_spares(ReadableDisk& ledger, RunId run);
 
+// A standby takes out of its chain the manifests and records of replacements that its coordinator lacks. They
+// stay, to be compared with what takes their place.
+void set_record_aside(Disk& ledger, const std::string& name);
+std::vector<Manifest> load_manifests_set_aside(ReadableDisk& ledger);
+
 std::string manifest_file(EpochNumber epoch);
 std::string segments_file(const Manifest& manifest);
 
