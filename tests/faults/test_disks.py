@@ -206,8 +206,15 @@ def test_a_storm_of_power_cuts_and_one_after_the_end(stage, expected_with, seed,
     stage.wait_for(lambda: json.loads((stage.output / "summary.json").read_text())["status"] == "complete"
                    if (stage.output / "summary.json").exists() else False)
     stage.real_disks["head"].fail()
-    stage.exit_status()
+    was_aborted = stage.exit_status() == 1
     stage.lose_power("head")
+    if was_aborted and json.loads((stage.output / "summary.json").read_text())["status"] == "running":
+        # The disk failed between the summary's rename and its sync. No commit may have gone with it.
+        commits = set(stage.output.glob("committed/*.manifest"))
+        stage.resume(3)
+        assert stage.exit_status() == 0, stage.log()
+        stage.lose_power("head")
+        assert set(stage.output.glob("committed/*.manifest")) == commits
     stage.assert_results_hold(expected_with(*LOADS[load]))
 
 
