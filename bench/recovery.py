@@ -34,7 +34,7 @@ def report_checkpoints(output: Path) -> None:
     parts = [path for path in output.glob(".state/run-*/checkpoints/*") if path.suffix != ".part"]
     newest = max((path.name.rpartition("-")[0] for path in parts), default="none")
     megabytes = sum(path.stat().st_size for path in output.glob(f".state/run-*/*s/{newest}-*")
-                    if path.parent.name in ("checkpoints", "pages")) / 1e6
+                    if path.parent.name in ("checkpoints", "pages") and path.suffix != ".part") / 1e6
     print(f"{len(taken)} checkpoints, of which the last wrote {megabytes:.0f} MB, paused the run for "
           f"{', '.join(f'{pause:.2f}' for pause in taken)} s: {sum(taken) / wall:.1%} of {wall:.0f} s")
     sent = sum(int(row["bytes_sent"]) for row in rows)

@@ -74,3 +74,32 @@ da4c4ed2 alternated with b8686d2, with its guests and seed 30871. `bench/recover
 
 The replay is shorter, since checkpoints come three times as often. The other 1.1 to 1.2 s hardly changed, so three times quicker now needs a cheaper restore.
 With `--local 4 --threads 2`, runs of 50 s kept 82, 76 and 68% under a kill every 10 s, and 73, 77 and 78% every 5 s. Why the rarer kills cost no less is not traced; such a run has only four of them.
+
+## The serial parts of a restore
+
+A profile by thread showed why eight threads a worker still needed 0.8 s. The figures are ms of CPU for one of the reference's four workers, from single profiles on a busy machine.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| The newcomer draws its flows, on one thread | 330 | 150 | Flows of other workers' hosts are counted, not made. Later, and not timed alone: the same for incasts, and drawing beside the fetch |
+| Bodies, on one thread | 220 to 300 | Not timed alone | Those in switches share their tails too. Half of the time was page faults for whole copies |
+| Fetching, on one thread | 100 | Not timed alone | Pages on the worker's own disk are checked and left there |
+| Unpacking pages | 265 | 90 | LZ4 in place of Zstandard. Files grow by a sixth, and the first by a quarter |
+| A pause, in wall time | 510 to 700 | 340 to 570 | LZ4, and a flat table of pages |
+
+On 32 cores of their own, with the release's guests, one of four workers was killed at six times between 12 and 21 s. Pauses were 2.0 to 2.8% of the run.
+
+| | b8686d2 | Now |
+|---|---|---|
+| From the kill to new progress, s | 6.5, 10.2, 4.9, 7.4, 6.2, 3.4 | 2.0, 3.4, 1.0, 3.2, 3.5, 2.1 |
+| Of which restore | 0.71 to 1.20 | 0.56 to 0.65 |
+| Launch on 1,000 workers, one run | 32.4 | 15.5 |
+| Restore on 1,000 workers | 29.5 | Lost to a fault of the driver |
+
+That is 2.4 times quicker by medians. The replay is the largest part again. Checkpoints every 2 s in place of 3 would save about 0.5 s for about 1% of every calm run (computed), and were not chosen.
+`--local 4 --threads 2` kept 89, 89, 83 and 85% under a kill every 10 s, in four runs side by side on eight cores each.
+
+A launch on 256 workers cost 240 ms of CPU each: 75 for flows, about 45 for timing the exchange, and 10 for huge pages. Above 64 partitions a trial is now one round, not three.
+Each worker still draws the gap before every flow of the run.
+
+With 128 Linux hosts a worker, 40% of a restore is the kernel filling shared memory, and a fifth is unpacking. That case was not timed against the release.
