@@ -57,12 +57,27 @@ the [earlier objection](translator.md): if it fails, the guest runs by steps, wh
 
 That raised the limit on hot code from 58 to 63 kB, with `epoll_wait` now counted.
 
+## All of it together
+
+These changes alone alternated with the build before them, af5a0fa0, on 32 otherwise idle cores of an AMD EPYC of family 25. The command was `bench/run.py --seed 30817`, with guests
+compiled from the release's sources. Each case had one digest. The machine drifted by as much as was gained, but the new build took less CPU time in all twelve pairs.
+
+| Case | Core-µs a packet: before | After | Medians | Wall s: before | After |
+|---|---|---|---|---|---|
+| The reference, 10 ms | 3.88, 3.69, 3.64 | 3.82, 3.56, 3.56 | −4% | 10.0, 9.4, 9.3 | 10.1, 9.2, 9.1 |
+| `hpcc`, 2 ms | 11.11, 11.20, 10.16 | 9.90, 10.10, 10.04 | −10%; the last pair −1% | 6.4, 6.4, 5.8 | 5.7, 5.8, 5.7 |
+| TCP, 10 ms | 6.73, 6.48, 6.26 | 5.87, 6.43, 6.10 | −6% | 16.3, 15.5, 14.9 | 14.2, 15.8, 14.7 |
+| `rpcs` | 29.5, 29.2, 27.7 | 28.3, 28.8, 26.2 | −3% | 8.2, 8.0, 7.6 | 7.5, 7.7, 7.0 |
+
+The set-up of `rpcs` fell from 0.8 s to 0.5. In `bench/translation.py`, on the busy machine, Python took 0.98 (0.90–1.05) of its earlier time, SQLite 0.87 (0.76–1.72), Go 0.87 (0.76–0.94)
+and `xz` 0.94 (0.81–1.11).
+
 ## What failed
 
 | Variant | Result |
 |---|---|
 | Seven more places in the footprint: descriptors, the socket's queue, and the headers and buffers of messages (e0a7c9e3) | The runtime 0, 0 and −1%. The prefetches took as much longer as the code gained: page walks are the limit. |
-| Looking for a mitigation or a trapped register that makes hand-offs dear | There is none. Speculative store bypass is on. |
+| Looking for a mitigation or a trapped register that makes hand-offs dear | I found none. Speculative store bypass is on. |
 
 ## What remains
 
@@ -71,5 +86,5 @@ Of that rest, half is the release's guest, which finds each incoming flow by hal
 
 Returns and computed jumps are still a quarter of translated instructions. No exact sequence that I found was under 16 instructions, against 26.
 
-Comparing and copying payloads is 8% of TCP's time. Skipping either needs to know that the guest has not written its buffer, and so protected pages. The UDP guests' buffers share theirs
+Comparing and copying payloads is 7% of TCP's time. Skipping either needs to know that the guest has not written its buffer, and so protected pages. The UDP guests' buffers share theirs
 with other data.
