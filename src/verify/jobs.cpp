@@ -149,7 +149,7 @@ void Jobs::check_rounds(const char* name, const std::string& labels) const {
   std::unordered_map<const Job*, int64_t> flows_listed;
   int64_t done_ns = 0;
   for (TableReader row(record_.folder / name, labels + "," + kRoundColumns); row.next();) {
-    if (has_trace_ && row.text(0) == "trace") {
+    if (has_trace_ && (row.text(0) == "trace" || row.text(0) == "stage")) {
       check_traced(row, at);
       continue;
     }

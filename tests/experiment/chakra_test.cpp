@@ -66,7 +66,7 @@ class Chakra : public TraceFolder {
 
 TEST_F(Chakra, a_collectives_size_is_what_a_rank_puts_in) {
   for (const auto& [type, count, bytes] :
-       {std::tuple(0, 24, " 100 "), {2, 12, " 400 "}, {6, 12, " 100 "}, {7, 12, " 100 "}})
+       {std::tuple(0, 24, " 100 "), {2, 12, " 400 "}, {6, 12, " 100 "}, {7, 12, " 100 "}, {8, 12, " 100 "}})
     EXPECT_THAT(flows(on_four_ranks({collective(type)})),
                 testing::AllOf(testing::SizeIs(count), testing::Each(Says(bytes))));
 }
@@ -77,6 +77,32 @@ TEST_F(Chakra, a_late_rank_passes_nothing_on_before_it_has_begun) {
   late.awaited = {1};
   write("t.1.et", encoded({{.id = 1, .duration_us = 900}, late}));
   EXPECT_EQ(std::ranges::count(flows(trace), "1>2 400 @900000 +0"), 3);
+}
+
+TEST_F(Chakra, a_broadcast_and_a_load_take_their_recorded_time) {
+  Record broadcast = collective(5), gather = collective(2);
+  broadcast.id = 1;
+  broadcast.duration_us = 30;
+  gather.awaited = {2};
+  const auto all = flows(on_four_ranks({broadcast, {2, kLoad, {}, {1}, 4}, gather}));
+  EXPECT_THAT(all, testing::AllOf(testing::SizeIs(12), testing::Each(Says(" 400 @34000 "))));
+}
+
+TEST_F(Chakra, no_rank_passes_a_barrier_before_the_last_has_come) {
+  Record barrier{2, kCollective, {{"comm_type", 9}}, {1}}, gather = collective(2);
+  gather.awaited = {2};
+  const Overrides trace = on_four_ranks({{.id = 1}, barrier, gather});
+  write("t.2.et", encoded({{.id = 1, .duration_us = 900}, barrier, gather}));
+  const TrafficSettings traffic = traffic_of(trace);
+  std::vector<VirtualTime> earliest, gathered;
+  for (const Flow& flow : all_flows(traffic)) {
+    VirtualTime time = flow.start;
+    for (const Waits waits = traffic.waits_of(flow); const FlowId id : waits.after)
+      time = std::max(time, earliest.at(id));
+    earliest.push_back(time);
+    if (flow.bytes == 400) gathered.push_back(time);
+  }
+  EXPECT_EQ(gathered, std::vector<VirtualTime>(12, kTimeZero + 900us));
 }
 
 TEST_F(Chakra, the_cpu_and_the_gpu_compute_side_by_side_and_a_file_may_be_compressed) {

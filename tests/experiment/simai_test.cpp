@@ -37,6 +37,23 @@ TEST_F(Simai, goes_forward_and_then_back_and_only_weight_gradients_overlap) {
               ElementsAre("0>1 4000 @1 +0", "0>2 40 @54301 +54300", "0>1 30 @54321 +54320"));
 }
 
+TEST_F(Simai, a_pipelines_rows_are_played_by_one_stage_and_named_so) {
+  const std::string rows = "a -1 5 ALLGATHER 8000 20 ALLTOALL_EP 60 9 ALLGATHER 800 1\n";
+  const std::vector<std::string> of_eight = flows(text(workload(rows)));
+  const Overrides pipeline = text(workload(rows, "ep: 2 pp: 12 vpp: 8 ga: 24 all_gpus: 96 pp_comm 500"));
+  EXPECT_EQ(flows(pipeline), of_eight);
+  const TrafficSettings traffic = traffic_of(pipeline);
+  EXPECT_EQ(traffic.classes.name_of(traffic.listed.at(0).kind), "stage");
+}
+
+TEST_F(Simai, computations_between_two_collectives_are_one_step) {
+  std::string rows;
+  for (int layer = 0; layer < 60'000; ++layer) rows += "a -1 2 NONE 0 1 NONE 0 1 NONE 0 9\n";
+  EXPECT_THAT(flows(text(workload(rows + "b -1 0 ALLGATHER 8000 0 NONE 0 0 NONE 0 0\n", ""),
+                         {"topology.fat_tree.hosts_per_rack=32"})),
+              testing::AllOf(testing::SizeIs(128), testing::Each(Says(" 4000 @120000 "))));
+}
+
 TEST_F(Simai, wide_all_to_alls_have_few_waits_for_each_flow) {
   const TrafficSettings traffic =
       traffic_of(text(workload("a -1 9 ALLTOALL_EP 8000 9 ALLTOALL_EP 8000 0 NONE 0 0\n", "ep: 64"),
@@ -48,7 +65,7 @@ TEST_F(Simai, wide_all_to_alls_have_few_waits_for_each_flow) {
 
 TEST_F(Simai, refuses_by_name) {
   const std::string row = "a -1 1 NONE 0 1 NONE 0 1 ALLREDUCE 80 1\n";
-  EXPECT_THAT(refusal_with(text(workload(row, "pp: 2"))), Says("pipeline is not supported"));
+  EXPECT_THAT(refusal_with(text(workload(row, "pp: 3 all_gpus: 8"))), Says("3 equal stages"));
   EXPECT_THAT(refusal_with(text(workload(row, "checkpoints: 1 0"))), Says("checkpoints are not supported"));
   EXPECT_THAT(refusal_with(text(workload(row, "all_gpus: 16"))), Says("has 16 ranks", "places for 8"));
   EXPECT_THAT(refusal_with(text(workload(row, "all_gpus: 65536"))), Says("trace.txt:3", "limit of 20000000"));

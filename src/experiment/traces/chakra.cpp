@@ -132,6 +132,8 @@ class ChakraReader {
       read_message(StepKind::kReceive, "comm_dst", "comm_src");
     } else if (type == "COMM_COLL_NODE") {
       read_collective();
+    } else if (type == "MEM_LOAD_NODE" || type == "MEM_STORE_NODE") {
+      replay(type);
     } else if (type != "METADATA_NODE" && type != "INVALID_NODE") {
       trace_.fail(step_, "the type {} is not supported.\nMake it a COMP_NODE of its duration.", type);
     }
@@ -158,10 +160,21 @@ class ChakraReader {
       trace_.fail(
           step_,
           "it has num_ops but no duration, and a roofline is not supported.\nGive it duration_micros.");
+    read_duration();
+    step_.processor = attribute("is_cpu_op", 1, 0);
+  }
+
+  // The schema gives neither a memory's speed nor a broadcast's root, so all that is known is their time.
+  void replay(std::string_view what) {
+    if (node_.duration_us == 0)
+      trace_.fail(step_, "a {} is played as its duration, and it has none.\nGive it duration_micros.", what);
+    read_duration();
+  }
+
+  void read_duration() {
     if (node_.duration_us > static_cast<uint64_t>(kDurationMax / 1us))
       trace_.fail(step_, "its duration is over the limit of 30 days.\nCorrect it.");
     step_.time = std::chrono::microseconds(node_.duration_us);
-    step_.processor = attribute("is_cpu_op", 1, 0);
   }
 
   void read_message(StepKind kind, std::string_view own_end, std::string_view other_end) {
@@ -189,15 +202,16 @@ class ChakraReader {
   // comm_size is what a rank puts in.
   void read_collective() {
     using enum CollectiveShape;
-    static const std::map<std::string, CollectiveShape> kShapes = {{"ALL_REDUCE", kRingAllReduce},
-                                                                   {"ALL_GATHER", kAllGather},
-                                                                   {"REDUCE_SCATTER", kReduceScatter},
-                                                                   {"ALL_TO_ALL", kAllToAll}};
+    static const std::map<std::string, CollectiveShape> kShapes = {
+        {"ALL_REDUCE", kRingAllReduce},     {"ALL_GATHER", kAllGather},
+        {"REDUCE_SCATTER", kReduceScatter}, {"REDUCE_SCATTER_BLOCK", kReduceScatter},
+        {"ALL_TO_ALL", kAllToAll},          {"BARRIER", kRingAllReduce}};
     const std::string type = enumerator(kChakraCollectives, attribute("comm_type", INT64_MAX));
+    if (type == "BROADCAST") return replay(type);
     if (!kShapes.contains(type)) {
       trace_.fail(step_,
                   "the collective {} is not supported.\nUse ALL_REDUCE, ALL_GATHER, REDUCE_SCATTER, "
-                  "ALL_TO_ALL, or sends.",
+                  "ALL_TO_ALL, BARRIER, or sends.",
                   type);
     }
     if (node_.omits_a_dimension)
@@ -208,7 +222,8 @@ class ChakraReader {
     step_.peer = group();
     const uint64_t members = trace_.groups[step_.peer].size(),
                    parts = step_.shape == kAllGather ? members : 1;
-    step_.bytes = std::max<uint64_t>(1, attribute("comm_size", kFlowBytesMax / parts)) * parts;
+    const uint64_t size = type == "BARRIER" ? 0 : attribute("comm_size", kFlowBytesMax / parts);
+    step_.bytes = std::max<uint64_t>(1, size) * parts;
     if (step_.shape == kAllToAll) step_.bytes = (step_.bytes - 1) / members + 1;
   }
 

@@ -39,6 +39,7 @@ class SimaiReader {
       play((*layer)[kInputGradient], true);
       play((*layer)[kWeightGradient], false);
     }
+    compute(file_.line());
     return std::move(trace_);
   }
 
@@ -66,6 +67,11 @@ class SimaiReader {
           words[place].substr(0, words[place].size() - (words[place].ends_with(':') ? 1 : 0));
       read_key(key, place + 1 < words.size() ? words[place + 1] : "");
     }
+    if (stages_ > 1) trace_.job = "stage";
+    if (gpus_ % stages_ != 0 || gpus_ == stages_)
+      file_.fail("{} GPUs do not make {} equal stages of two or more.\nCorrect all_gpus or pp.", gpus_,
+                 stages_);
+    if (gpus_ != 0) trace_.ranks = gpus_ / stages_;
     if (tensor_ == 0) tensor_ = trace_.ranks;
     if (trace_.ranks % (uint64_t{tensor_} * experts_) != 0) {
       file_.fail("{} GPUs cannot be divided by model_parallel_NPU_group {} and ep {}.\nCorrect all_gpus.",
@@ -73,7 +79,8 @@ class SimaiReader {
     }
   }
 
-  // The rows hold every microbatch of `ga` already, and `vpp` and `pp_comm` describe only a pipeline.
+  // The rows are those of one stage, with every microbatch of `ga`. SimAI plays no more either: `vpp` and
+  // `pp_comm` only go into its formula for the pipeline's bubble.
   void read_key(std::string_view key, std::string_view value) {
     const auto number = [&](uint64_t min) { return file_.integer(value, key, min, kTraceRanksMax); };
     if (key == "model_parallel_NPU_group") {
@@ -81,14 +88,9 @@ class SimaiReader {
     } else if (key == "ep") {
       experts_ = number(1);
     } else if (key == "all_gpus") {
-      trace_.ranks = number(2);
+      gpus_ = number(2);
     } else if (key == "pp") {
-      if (number(1) == 1) return;
-      file_.fail(
-          "pp is {}, but a pipeline is not supported: the file has no flows between its stages.\nUse a "
-          "workload "
-          "with pp: 1, or traffic.training_step.",
-          value);
+      stages_ = number(1);
     } else if (key == "checkpoints" || key == "checkpoint_initiates") {
       if (number(0) != 0) file_.fail("{0} are not supported.\nUse a workload with {0}: 0.", key);
     } else if (key != "ga" && key != "vpp" && key != "pp_comm") {
@@ -149,9 +151,9 @@ class SimaiReader {
     pass.collective.peer = groups_[pass.group][0];
     const size_t members = trace_.groups[pass.collective.peer].size();
     const bool has_flows = has_collective && bytes != 0 && members > 1;
-    weight_ +=
-        trace_.require_room({.place = file_.line()}, uint64_t{trace_.ranks} * (has_flows ? 2 : 1), weight_);
     if (!has_flows) return pass;
+    const uint64_t computations = kind == kWeightGradient ? 2 : 1;
+    weight_ += trace_.require_room({.place = file_.line()}, computations * trace_.ranks, weight_);
     weight_ += trace_.require_room(pass.collective, trace_.ranks, weight_);
     if (kind == kForward && raises_forward_) bytes = std::max(bytes, kForwardBytesMin);
     pass.collective.bytes =
@@ -165,22 +167,34 @@ class SimaiReader {
     return added;
   }
 
+  void compute(uint64_t place) {
+    for (uint32_t rank = 0; rank < trace_.ranks; ++rank)
+      last_[rank] = add_after(last_[rank], {.rank = rank, .time = computing_, .place = place});
+    computing_ = {};
+  }
+
   void play(const Pass& pass, bool blocks) {
+    computing_ = std::min<Duration>(computing_ + pass.compute, kDurationMax + 1s);  // which the walk refuses
     TraceStep collective = pass.collective;
+    if (collective.bytes == 0) return;
+    compute(collective.place);
     for (uint32_t rank = 0; rank < trace_.ranks; ++rank) {
-      last_[rank] = add_after(last_[rank], {.rank = rank, .time = pass.compute, .place = collective.place});
-      if (collective.bytes == 0) continue;
       collective.rank = rank;
       collective.peer = groups_[pass.group][rank];
-      const uint32_t updated = add_after(add_after(last_[rank], collective),
-                                         {.rank = rank, .time = pass.update, .place = collective.place});
-      if (blocks) last_[rank] = updated;
+      const uint32_t step = add_after(last_[rank], collective);
+      if (blocks) {
+        last_[rank] = step;
+      } else {
+        add_after(step, {.rank = rank, .time = pass.update, .place = collective.place});
+      }
     }
+    if (blocks) computing_ = pass.update;
   }
 
   DataFile& file_;
   Trace trace_;
-  uint32_t tensor_ = 0, experts_ = 1;
+  uint32_t tensor_ = 0, experts_ = 1, stages_ = 1, gpus_ = 0;
+  Duration computing_{};  // of every rank, since its last step
   bool raises_forward_ = false;
   uint64_t weight_ = 0;                          // that the rows so far will have
   std::array<std::vector<uint32_t>, 4> groups_;  // by GroupKind and rank

@@ -57,6 +57,7 @@ struct Trace {
   }
 
   std::function<std::string(const TraceStep&)> place_of;
+  const char* job = "trace";  // or "stage", so that nobody takes its time for a whole pipeline's
   uint32_t ranks = 0;
   std::vector<TraceStep> steps;
   std::vector<TraceDependency> dependencies;

@@ -79,7 +79,7 @@ OrderedFlows read_trace_file(const Setting& section, DataFile* text, const Exper
                             [&](uint32_t rank) { return places.neighbour(rank, trace.ranks); }};
   MomentFlows flows(file.file(experiment.folder), network);
   traffic.listed_collectives = walk_trace(trace, flows);
-  return std::move(flows).finish(traffic.start, traffic.classes.named("trace"));
+  return std::move(flows).finish(traffic.start, traffic.classes.named(trace.job));
 }
 
 }  // namespace slowlight
