@@ -58,4 +58,11 @@ ResNet gave 1.064, LogGOPSim's `binary_tree_32.goal` 1.022, and htsim's 80 MB tr
 ## What the published files taught
 
 The root of a trace that Chakra's converter wrote has a control dependency on a node that is not in the file. So absent callers are passed over, and only an absent data dependency is refused.
-SimAI's packet-level runs leave out the pipeline, and its files have no flows between stages, so `pp` above 1 is refused rather than guessed.
+SimAI's packet-level runs leave out the pipeline, and its files have no flows between stages. So one stage is played, under the name `stage`, with the groups that SimAI's formulas assume.
+Its `workload_analytical.txt` gives 768 ranks and 14 million flows. A run of its first 2 ms took 93 s and 6.6 GB on two busy cores. Chakra records no root for a broadcast, so that takes its recorded time, as in ASTRA-sim.
+
+## Against a plain interpreter, under real transports
+
+48 seeded traces of 3 to 8 ranks, half GOAL and half Chakra with collectives in groups, were played by `transport`, `tcp` and `rdma`. A separate interpreter worked out each flow's begin from the others' measured ends.
+No flow arrived sooner than that allows. The latest began 45 µs late. Jobs of 3 to 17 ms ended at most 15 µs late, or 0.5%.
+A GOAL file past the limit on steps, of 140 MB, is refused in 5.7 s.

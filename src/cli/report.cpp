@@ -26,13 +26,26 @@ std::vector<MissingRun> missing_runs(const std::vector<std::string>& folders) {
   std::set<Path> seen;
   for (const Path folder : folders) {
     if (!was_made_by_sweep(folder) || !seen.insert(canonical(folder)).second) continue;
-    for (const auto& [name, status, reason] : table_of_sweep(folder)) {
+    for (const auto& [name, status, reason, digest, values] : table_of_sweep(folder)) {
       if (!exists(folder / name / "summary.json"))
         missing.push_back(
             {folder / name, status == "complete" ? "removed" : status, status == "aborted" ? reason : ""});
     }
   }
   return missing;
+}
+
+// A sweep's runs go first in its table's order, so that lines and colours are those of its own report.
+std::vector<Path> in_table_order(const std::vector<std::string>& folders) {
+  std::vector<Path> all;
+  for (const Path folder : folders) {
+    for (const std::string& name :
+         was_made_by_sweep(folder) ? runs_of_sweep(folder) : std::vector<std::string>()) {
+      if (exists(folder / name / "summary.json")) all.push_back(folder / name);
+    }
+    all.push_back(folder);
+  }
+  return all;
 }
 
 std::set<std::string> varied_keys(const std::vector<std::string>& folders) {
@@ -62,7 +75,7 @@ Action define(CLI::App& parser) {
       ->type_name("N");
   return [arguments] {
     const auto& [folders, output, figures, flow] = *arguments;
-    std::vector<ReportedRun> runs = read_runs({folders.begin(), folders.end()}, flow);
+    std::vector<ReportedRun> runs = read_runs(in_table_order(folders), flow);
     keep_private(runs, fs::absolute(output).parent_path());
     if (figures) {
       Path existing = fs::absolute(*figures);

@@ -58,7 +58,7 @@ void print_table(const RunStatus& status) {
 Json sweep_status(const Path& folder) {
   const bool is_going = LocalDisk(folder).is_locked();
   Json runs = Json::array();
-  for (const auto& [name, listed_status, listed_reason] : table_of_sweep(folder)) {
+  for (const auto& [name, listed_status, listed_reason, digest, values] : table_of_sweep(folder)) {
     auto summary = read_summary(folder / name);
     // A run that was refused, or given up as it waited, has not said so in its own folder.
     if (listed_status == "aborted" && summary.value("status", "") != "complete")

@@ -6,6 +6,8 @@
 #include "cli/command.hpp"
 #include "cli/options.hpp"
 #include "cluster/monitor/launch_watch.hpp"
+#include "files/paths.hpp"
+#include "sweep/stored_sweep.hpp"
 
 namespace slowlight::sweep_command {
 namespace {
@@ -18,9 +20,34 @@ struct Options {
   ClusterOptions cluster;
 };
 
+void say_end(bool complete, const Path& output) {
+  fmt::print("{} The table is {}\n",
+             complete ? "Complete." : "Some runs are not complete; the same command tries them again.",
+             (output / "sweep.csv").string());
+}
+
+int run_again(const Options& options) {
+  const Path folder = canonical(options.experiment.file);
+  const StoredSweep stored(options.experiment.file);
+  if (!options.varied.empty() || !options.experiment.overrides.empty())
+    throw InputError(
+        "a sweep's folder runs again as it was. For --set or --vary, name an experiment's file.");
+  const Path output = options.output.empty() ? Path(folder.stem().concat("-again.sweep")) : options.output;
+  if (is_within(weakly_canonical(absolute(output)), folder))
+    throw InputError("-o {} is in the folder that is to run again. Choose another.", output.string());
+  const Combinations runs = stored.combinations();
+  const bool complete =
+      run_sweep(ExperimentSource(runs.at(0).file), runs, output, options.cluster, options.workers_each);
+  const bool is_same = stored.compare_with(output);
+  say_end(complete, output);
+  return complete && is_same ? kExitComplete : kExitFailed;
+}
+
 Action define(CLI::App& parser) {
   auto options = std::make_shared<Options>();
   add_experiment_options(parser, options->experiment);
+  parser.get_option("EXPERIMENT")
+      ->description("The experiment's YAML file, or a sweep's folder to run again");
   parser
       .add_option("--vary", options->varied,
                   "A setting and its values, or a range such as 1..30; may be repeated. All variants and "
@@ -39,15 +66,14 @@ Action define(CLI::App& parser) {
   add_placement_options(parser, options->cluster);
   return [options] {
     const auto& [file, overrides] = options->experiment;
+    if (is_directory(file)) return run_again(*options);
     const Path output = options->output.empty() ? Path(file.stem().concat(".sweep")) : options->output;
     std::optional<LaunchWatch> watch(options->cluster.policy.failure_timeout);
     const ExperimentSource source(file);
     const Combinations combinations = combine(source, overrides, options->varied);
     watch.reset();
     const bool complete = run_sweep(source, combinations, output, options->cluster, options->workers_each);
-    fmt::print("{} The table is {}\n",
-               complete ? "Complete." : "Some runs are not complete; the same command tries them again.",
-               (output / "sweep.csv").string());
+    say_end(complete, output);
     return complete ? kExitComplete : kExitFailed;
   };
 }

@@ -47,11 +47,6 @@ bool matches(const Path& name, const auto& patterns) {
                              [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; });
 }
 
-bool is_software(const Path& path) {
-  if (is_within_any(path, kSoftware) || path == "/etc") return true;
-  return is_within(path, "/etc") && matches(*std::next(path.begin(), 2), kSoftwareSettings);
-}
-
 // Left by a native run in the experiment's folder. A guest that appended to it would report its rows again.
 bool is_result(const std::string& name) {
   return name == "completions.csv" || contract::names_a_stream(name);
@@ -61,6 +56,11 @@ bool is_result(const std::string& name) {
 constexpr const char* kStateNames[] = {"run-????????????????", "clock-*-????"};
 
 }  // namespace
+
+bool is_software(const Path& path) {
+  if (is_within_any(path, kSoftware) || path == "/etc") return true;
+  return is_within(path, "/etc") && matches(*std::next(path.begin(), 2), kSoftwareSettings);
+}
 
 Visibility::Visibility(const FilePolicy& policy, Originals& originals, Pinned pinned)
     : originals_(originals), pinned_(std::move(pinned)) {

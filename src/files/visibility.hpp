@@ -113,6 +113,9 @@ class Visibility {
   std::vector<std::pair<dev_t, ino_t>> hidden_files_;  // under any other name too
 };
 
+// Whether this real path is among the system's software, or its settings.
+bool is_software(const Path& path);
+
 // What a program in this real folder sees of the installation around it.
 std::vector<Path> installation_of(const Path& folder);
 

@@ -1,1 +1,1 @@
-slowlight_module(sweep cluster report)
+slowlight_module(sweep cluster plan report)

@@ -163,6 +163,7 @@ Combinations combine(const ExperimentSource& source, const std::vector<std::stri
 }
 
 Combination Combinations::at(size_t index) const {
+  if (!stored.empty()) return stored[index];
   Combination run{.overrides = overrides};
   size_t stride = count;
   for (const std::vector<Step>& axis : axes) {

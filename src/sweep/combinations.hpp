@@ -14,6 +14,7 @@ struct Combination {
   std::string name;                    // of its folder
   std::vector<std::string> values;     // one for each key; empty for one that only other scenarios vary
   std::vector<std::string> overrides;  // all that make it of the experiment's file, as KEY=VALUE
+  Path file;                           // if it has one of its own
 };
 
 struct Combinations {
@@ -25,6 +26,7 @@ struct Combinations {
   std::vector<std::vector<Step>> axes;  // a run takes a step of each, which gives it a value for each key
   size_t count = 1;
   std::set<std::string> named_keys;  // whose values are names from the file, and so may be no YAML
+  std::vector<Combination> stored;   // of a sweep that runs again, in place of the axes
 
   // The last key varies fastest.
   Combination at(size_t index) const;

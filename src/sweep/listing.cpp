@@ -60,8 +60,10 @@ std::vector<ListedRun> table_of_sweep(const Path& folder) {
   };
   std::vector<ListedRun> runs;
   for (const Row& row : std::span(rows).subspan(1)) {
-    if (!row[0].empty() && (runs.empty() || runs.back().name != row[0]))
-      runs.push_back({row[0], cell(row, "status"), cell(row, "reason")});
+    if (row[0].empty() || (!runs.empty() && runs.back().name == row[0])) continue;
+    runs.push_back({row[0], cell(row, "status"), cell(row, "reason"), cell(row, "digest")});
+    for (size_t key = 1; key < rows[0].size() && rows[0][key] != "status"; ++key)
+      runs.back().values.push_back(key < row.size() ? row[key] : "");
   }
   return runs;
 }

@@ -8,6 +8,8 @@
 
 namespace slowlight {
 
+inline constexpr const char* kMeansTable = "means.csv";
+
 bool holds_sweep(const Path& folder);
 
 // Whether its table may be written again: it is not another tool's, or a copy that lies apart from its runs.
@@ -17,6 +19,8 @@ struct ListedRun {
   std::string name;
   std::string status;
   std::string reason;
+  std::string digest;
+  std::vector<std::string> values;  // of the varied keys
 };
 
 // In the table's order. Those that have not begun have no folder.

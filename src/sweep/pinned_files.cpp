@@ -38,8 +38,10 @@ std::string PinnedFiles::answer(const std::string& question, const Lookup& looku
   return bytes;
 }
 
-LoadedExperiment PinnedFiles::load(const std::vector<std::string>& overrides) {
-  LoadedExperiment loaded = source_.load(overrides, *this);
+LoadedExperiment PinnedFiles::load(const Combination& run) {
+  LoadedExperiment loaded =
+      run.file.empty() ? source_.load(run.overrides, *this) : ExperimentSource(run.file).load({}, *this);
+  loaded.launch_ns = source_.launch_ns();
   loaded.originals = originals_;
   return loaded;
 }

@@ -7,6 +7,7 @@
 
 #include "cluster/inputs/experiment_source.hpp"
 #include "cluster/inputs/identity.hpp"
+#include "sweep/combinations.hpp"
 
 namespace slowlight {
 
@@ -17,7 +18,7 @@ class PinnedFiles final : private InputFiles {
   ~PinnedFiles() override;
 
   // Any thread may call it. Throws InputError.
-  LoadedExperiment load(const std::vector<std::string>& overrides);
+  LoadedExperiment load(const Combination& run);
 
   // Pins now what a run of it will pin at its start.
   void pin_launch_files(const LoadedExperiment& loaded);

@@ -18,6 +18,7 @@
 #include "files/secrets.hpp"
 #include "report/report.hpp"
 #include "results/result_writer.hpp"
+#include "sweep/demand.hpp"
 #include "sweep/earlier_runs.hpp"
 #include "sweep/listing.hpp"
 #include "sweep/live_table.hpp"
@@ -27,27 +28,10 @@ namespace slowlight {
 namespace {
 
 constexpr const char* kPinnedFolder = ".pinned";
-constexpr const char* kMeansTable = "means.csv";
 constexpr const char* kReport = "report.html";
 
 // The thread that reads runs for the report gives way to those that keep the workers busy.
 constexpr int kReaderNiceness = 19;
-
-// Roughly what a fully loaded host costs one core, in wall seconds for each virtual one.
-constexpr double kLoadedHostDilation = 20;
-
-// A paced run takes as long as its dilation says, unless it has more work than that.
-Demand demand_of(const Experiment& experiment) {
-  const auto& traffic = experiment.traffic;
-  const uint64_t hosts = experiment.topology.hosts();
-  const bool has_load = traffic && traffic->last_start() > traffic->start;
-  const VirtualTime end = has_load ? std::min(traffic->last_start(), experiment.stop) : experiment.stop;
-  const double load = traffic && traffic->background ? traffic->background->load : 1;
-  return {.hosts = hosts,
-          .length_s = to_seconds(end - kTimeZero),
-          .weight = std::max(hosts * load * (traffic ? kLoadedHostDilation : 0),
-                             experiment.dilation.value_or(hosts))};
-}
 
 std::optional<RunId> id_of_run(const Path& folder) {
   if (!is_directory(folder / kLedgerFolder)) return std::nullopt;
@@ -223,7 +207,7 @@ class Sweep {
     const size_t seed_key = std::ranges::find(sweep_.keys, "seed") - sweep_.keys.begin();
     for (size_t index = 0; index < sweep_.count; ++index) {
       Combination run = sweep_.at(index);
-      const LoadedExperiment loaded = files_->load(run.overrides);
+      const LoadedExperiment loaded = files_->load(run);
       if (seed_key < run.values.size() && !run.values[seed_key].empty()) {
         const std::string& written = run.values[seed_key];
         if (const std::string& first = seeds.emplace(loaded.experiment.seed, written).first->second;
@@ -269,7 +253,7 @@ class Sweep {
     const Combination run = combination(index);
     show_status(index, "running");
     Job job{.output = output_ / run.name,
-            .load = [this, overrides = run.overrides] { return files_->load(overrides); },
+            .load = [this, run] { return files_->load(run); },
             .resumes = begun_.contains(index),
             .quiet = true};
     if (job.resumes) {

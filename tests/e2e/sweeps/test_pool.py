@@ -152,6 +152,16 @@ def test_small_runs_share_a_machine(pool):
     assert sweep.wait(PATIENCE_S) == 1
 
 
+def test_the_time_left_of_a_job_goes_by_its_flows_and_not_by_the_stop(pool):
+    pool.list("a")
+    job = experiment(program("all", "tcp", "{index}", "{flows}"), TICKING, topology=fat_tree(1, 1, 2),
+                     traffic={"permutation": {"size": "30MB"}}, stop="1000000s", dilation=1)
+    sweep = pool.start(job, 2, "--set", "topology.rate=1Mbps", "--epoch", "50ms")
+    wait_until(lambda: re.search(r"0 of 2 done.*; about \d+ min left", pool.log(sweep)))
+    sweep.terminate()
+    assert sweep.wait(PATIENCE_S) == 1
+
+
 def test_a_continued_sweep_finds_its_checkpoints_and_leaves_nothing(pool):
     pool.list("a", "b", "c")
     arguments = paced("4s"), 3, "--epoch", "50ms", "--checkpoint-every", "100ms"

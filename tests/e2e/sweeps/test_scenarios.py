@@ -4,6 +4,7 @@ import pytest
 import yaml
 
 from harness import Output, experiment, fat_tree, program, slowlight
+from report_data import data_of_report
 
 SCENARIOS = {
     "all: at once": {"traffic": {"permutation": {"size": "10kB"}}, "switch": {"latency": "7ns"}},
@@ -35,6 +36,11 @@ def test_each_scenario_meets_each_variant_and_varies_only_its_own_keys(lab):
         ("7ns", None), ("5ns", 0.2), ("5ns", 0.4)]
     slowlight("run", files[-1], "-o", lab.path / "again", "--set", "seed=1", "--threads", 1)
     assert Output(lab.path / "again").digest == runs.digest.iloc[-1]
+
+
+def test_a_later_report_keeps_the_order_of_the_sweep(lab):
+    sweep(lab, "--set", "scenario=search", "--set", "traffic.load=0.2", "--vary", "variant=b,a")
+    assert [group["label"] for group in data_of_report(lab, lab.path / "s")["groups"]] == ["b", "a"]
 
 
 @pytest.mark.parametrize("options, loads", [

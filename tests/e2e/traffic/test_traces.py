@@ -54,12 +54,14 @@ def test_each_computation_follows_its_own_message(lab, player, later_ns):
 @pytest.mark.parametrize("nics", [1, 2])
 def test_a_workloads_gradients_overlap_its_computation_and_each_collective_has_a_row(lab, nics):
     file = lab.path / "workload.txt"
-    file.write_text(f"HYBRID_TRANSFORMER model_parallel_NPU_group: {nics} all_gpus: {4 * nics}\n3\n"
+    file.write_text(f"HYBRID_TRANSFORMER model_parallel_NPU_group: {nics} pp: {nics} "
+                    f"all_gpus: {4 * nics * nics}\n3\n"
                     + 3 * "layer -1 500000 ALLGATHER 8000 700000 NONE 0 300000 ALLREDUCE 4000000 0\n")
     output = play(lab, file, "rdma", {"ranks": {"nics": "all"}}, host={"nics": nics, "rdma": {}})
     ring_ns = 6 * (4000 + 1e6 * BYTE_NS)
     job, = output.summary["jobs"]
     assert job["completion_ns"] == pytest.approx(4_500_000 + ring_ns, rel=0.01)
+    assert job["class"] == ("trace" if nics == 1 else "stage")
     rows = output.table("collectives.csv")
     rings = [int(row["completion_ns"]) for row in rows if row["algorithm"] == "ring_all_reduce"]
     assert rings == pytest.approx([ring_ns] * 3 * nics, rel=0.02)

@@ -1,0 +1,15 @@
+# A sweep as an artifact
+
+**Problem.** A run's folder ran again from its own copies, but a sweep's did not. And it was unfit to publish: each run holds its own copy of every program, and its record has the author's paths in binary form.
+
+| Option | Verdict |
+|---|---|
+| Keep `committed/`, share its files, and rewrite the paths in it | Not built. Paths are in the record, the pins and the answers, under checksums, and Python alone brings 12 MB of the system's files to each run. |
+| Keep the author's file and command line | Not built. The folder has neither, and a table may be the work of several commands. |
+| **Each run's resolved settings, and the author's files as plain ones** | Chosen. A reader can inspect and change all of it. |
+
+The price is that a pack does not bring the system's libraries, nor files that a guest only listed. So running it again compares every digest with the packed table's, and `pack` itself checks only that every run loads.
+
+Two runs of a Chakra trace with a transport in C went from 7.3 MB to 35 kB, and two of a Python program from 24 MB to 34 kB. All had their digests again.
+
+The first try renamed an absolute path only in runs that had read that file. The evaluation example was then refused, since every variant has `vars.mine` and only one uses it.

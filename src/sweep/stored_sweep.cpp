@@ -1,0 +1,41 @@
+#include "sweep/stored_sweep.hpp"
+
+#include "base/error.hpp"
+
+namespace slowlight {
+
+StoredSweep::StoredSweep(const Path& folder) : folder_(holds_sweep(folder) ? folder : folder / kPackedRuns) {
+  if (holds_sweep(folder_)) runs_ = table_of_sweep(folder_);
+  if (runs_.empty()) throw InputError("{} holds no sweep. Name the folder of one.", folder.string());
+  for (const ListedRun& run : runs_) {
+    const bool is_plain = !run.name.starts_with('.') && run.name.find('/') == std::string::npos;
+    if (is_plain && is_regular_file(folder_ / run.name / "experiment.yaml")) continue;
+    throw InputError(
+        "{} lacks its run {}. Complete it with the command that made it, or take that run's rows out of {}.",
+        folder.string(), run.name, kSweepTable);
+  }
+}
+
+Combinations StoredSweep::combinations() const {
+  Combinations all{.keys = keys_of_sweep(folder_), .count = runs_.size()};
+  for (const ListedRun& run : runs_)
+    all.stored.push_back(
+        {.name = run.name, .values = run.values, .file = folder_ / run.name / "experiment.yaml"});
+  return all;
+}
+
+bool StoredSweep::compare_with(const Path& output) const {
+  const std::vector<ListedRun> again = table_of_sweep(output);
+  size_t same = 0, different = 0;
+  for (size_t index = 0; index < runs_.size(); ++index) {
+    const ListedRun &then = runs_[index], &now = again.at(index);
+    if (then.status != "complete" || now.status != "complete") continue;
+    ++(then.digest == now.digest ? same : different);
+    if (then.digest != now.digest)
+      fmt::print("{} differs: its digest was {}, and is now {}\n", now.name, then.digest, now.digest);
+  }
+  fmt::print("{} of {} runs have the digests that they had.\n", same, runs_.size());
+  return different == 0;
+}
+
+}  // namespace slowlight
