@@ -26,7 +26,7 @@ void say_end(bool complete, const Path& output) {
              (output / "sweep.csv").string());
 }
 
-int run_again(const Options& options) {
+int run_again(const Options& options, std::optional<LaunchWatch>& watch) {
   const Path folder = canonical(options.experiment.file);
   const StoredSweep stored(options.experiment.file);
   if (!options.varied.empty() || !options.experiment.overrides.empty())
@@ -36,8 +36,9 @@ int run_again(const Options& options) {
   if (is_within(weakly_canonical(absolute(output)), folder))
     throw InputError("-o {} is in the folder that is to run again. Choose another.", output.string());
   const Combinations runs = stored.combinations();
-  const bool complete =
-      run_sweep(ExperimentSource(runs.at(0).file), runs, output, options.cluster, options.workers_each);
+  const ExperimentSource source(runs.at(0).file);
+  watch.reset();
+  const bool complete = run_sweep(source, runs, output, options.cluster, options.workers_each);
   const bool is_same = stored.compare_with(output);
   say_end(complete, output);
   return complete && is_same ? kExitComplete : kExitFailed;
@@ -66,9 +67,9 @@ Action define(CLI::App& parser) {
   add_placement_options(parser, options->cluster);
   return [options] {
     const auto& [file, overrides] = options->experiment;
-    if (is_directory(file)) return run_again(*options);
     const Path output = options->output.empty() ? Path(file.stem().concat(".sweep")) : options->output;
     std::optional<LaunchWatch> watch(options->cluster.policy.failure_timeout);
+    if (std::error_code unreadable; is_directory(file, unreadable)) return run_again(*options, watch);
     const ExperimentSource source(file);
     const Combinations combinations = combine(source, overrides, options->varied);
     watch.reset();

@@ -188,6 +188,7 @@ def test_the_evaluation_draws_each_scenario_and_its_files_have_the_pages_numbers
     files = drawn(lab, *sweep.glob("*web-search*=ndp"))
     with report_in_browser([Output(sweep)], lab.path) as page:
         assert "42 of 42 complete and audited" in page.find_element(By.TAG_NAME, "summary").text
+        choose(page, "scenario", "failing-link")
         assert {f"{title} (failing-link)" for title in (
             "Timeline of permutation", "Jain’s index against variant, permutation",
             "Mean slowdown, permutation", "Queues over time, by tier",
