@@ -13,6 +13,7 @@
 #include "base/compress.hpp"
 #include "base/model.hpp"
 #include "results/link_columns.hpp"
+#include "results/unchanged_hosts.hpp"
 
 namespace slowlight {
 namespace {
@@ -90,13 +91,18 @@ void add_up(std::vector<LinkAudit>& links) {
 }
 
 // A host that only one side lists is not compared here: its partition may have left it out as unchanged.
-// What it did all the same shows in its link's audit or in its files.
 std::optional<HostId> first_different_totals(const Segment& a, const Segment& b) {
   for (const HostTotals& totals : a.hosts) {
     const auto other = std::ranges::lower_bound(b.hosts, totals.host, {}, &HostTotals::host);
     if (other != b.hosts.end() && other->host == totals.host && *other != totals) return HostId(totals.host);
   }
   return std::nullopt;
+}
+
+uint64_t checksum_of_all_hosts(const Segment& segment) {
+  uint64_t sum = checksum_of(segment.hosts);
+  for (const OmittedHosts& omitted : measurements_of<OmittedHosts>(segment)) sum += omitted.checksum;
+  return sum;
 }
 
 std::optional<HostId> first_different_writer(const Segment& a, const Segment& b) {
@@ -191,6 +197,8 @@ std::optional<std::string> first_difference(const Segment& committed, const Segm
   if (host) return fmt::format("h{} sent, received or wrote something else", *host);
   if (committed.links != replayed.links) return "a link carried other packets";
   if (encode(committed.drops) != encode(replayed.drops)) return "other packets were dropped";
+  if (checksum_of_all_hosts(committed) != checksum_of_all_hosts(replayed))
+    return "a host sent, received or wrote something else";
   return std::nullopt;
 }
 

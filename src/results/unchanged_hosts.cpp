@@ -3,6 +3,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/random.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -23,12 +25,21 @@ std::vector<Record> take_measurements(Segment& segment) {
 
 }  // namespace
 
+uint64_t checksum_of(std::span<const HostTotals> hosts) {
+  uint64_t sum = 0;
+  for (const auto& [host, digest, sent, delivered, bytes] : hosts)
+    sum += mix(host, digest, sent, delivered, bytes);
+  return sum;
+}
+
 void UnchangedHosts::remove_from(Segment& segment) {
   for (const LoadSample& sample : take_measurements<LoadSample>(segment)) {
     if (sample.bytes != 0 || totals_.empty()) add_measurement(segment, sample);
   }
   keep_changed(std::exchange(segment.hosts, {}), totals_,
                [&](const HostTotals& totals) { segment.hosts.push_back(totals); });
+  if (segment.hosts.size() < totals_.size())
+    add_measurement(segment, OmittedHosts{checksum_of(totals_) - checksum_of(segment.hosts)});
   keep_changed(take_measurements<HostCounts>(segment), counts_,
                [&](const HostCounts& counts) { add_measurement(segment, counts); });
 }
