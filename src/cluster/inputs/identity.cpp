@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/guest_paths.hpp"
 #include "base/percent_escape.hpp"
@@ -18,6 +19,7 @@ using Json = nlohmann::ordered_json;
 const std::string kEntry = "entry ";
 const std::string kContent = "content ";
 const std::string kPlace = "place ";
+constexpr uint32_t kLastModelWithoutPlaces = 5;  // but those behind links
 
 std::string hash_of(ByteView bytes) { return blob_id(bytes).name().data(); }
 
@@ -40,15 +42,23 @@ std::string answer_in(const Pin& pin, const Path& folder) {
                      pin.modified_s == 0 ? "" : fmt::format(", dated {}", pin.modified_s));
 }
 
+// Any other program that is found by its name has its folder on its PATH, as a standard one or its own.
+bool is_bundled(const ProgramSettings& found) {
+  return found.own_folder == OwnFolder::kNowhere &&
+         may_hold_bundled_guests(Path(found.executable).parent_path().native());
+}
+
 // Guests name most files in a way that moves with the experiment. They learn a real place in two ways: from a
 // program that was found by its name, and by going up from their working folder.
 class Places {
  public:
-  explicit Places(const Experiment& experiment) : folder_(experiment.folder) {
+  Places(const Experiment& experiment, uint32_t model) : folder_(experiment.folder) {
     for (size_t index = 0; index < experiment.programs.size(); ++index) {
       const ProgramSettings& program = experiment.programs[index];
-      if (program.argv.at(0).find('/') == std::string::npos)
+      if (program.argv.at(0).find('/') == std::string::npos) {
         found_.emplace_back(fmt::format("programs.{}", index), program.executable);
+        if (model > kLastModelWithoutPlaces && !is_bundled(program)) told_.insert(program.executable);
+      }
       if (program.own_folder != OwnFolder::kNowhere)
         searched_.emplace_back(fmt::format("programs.{}/../", index),
                                Path(program.executable).remove_filename());
@@ -82,10 +92,11 @@ class Places {
     return pin.path;
   }
 
-  // Behind a link a program is read under another path, so the way to it counts too.
-  void add_places_behind(const Pin& link, std::map<std::string, std::string>& read) const {
+  // A program's place counts if it is told that, or lies behind a link and so is read under another path.
+  void add_places(const Pin& pin, std::map<std::string, std::string>& read) const {
     for (const auto& [name, path] : found_) {
-      if (link.kind == EntryKind::kLink && is_below(path + '/', link.path))
+      if ((pin.path == path && told_.contains(path)) ||
+          (pin.kind == EntryKind::kLink && is_below(path + '/', pin.path)))
         read.emplace(kPlace + name, percent_escaped(path));
     }
   }
@@ -107,6 +118,7 @@ class Places {
   std::string folder_;
   std::vector<Found> found_;
   std::vector<Found> searched_;  // the folders of those, where they are on the guests' PATH
+  std::set<std::string> told_;   // the paths of those that know where they lie
   bool went_up_ = false;
 };
 
@@ -166,11 +178,11 @@ Identity Identity::of(const RunInputs& inputs, const History& history, const Ide
   Identity identity = earlier != nullptr && earlier->model == model
                           ? Identity{model, earlier->seed, earlier->settings}
                           : of(inputs.experiment, model);
-  Places places(inputs.experiment);
+  Places places(inputs.experiment, model);
   const Pins pins = pins_read(inputs, history, places);
   for (const Pin& pin : pins) places.note(pin);
   for (const Pin& pin : pins) {
-    places.add_places_behind(pin, identity.read);
+    places.add_places(pin, identity.read);
     if (const auto name = places.name_of(pin))
       identity.read.emplace(
           (pin.question == FileQuestion::kEntry ? kEntry : kContent) + percent_escaped(*name),
@@ -204,12 +216,12 @@ std::optional<std::string> Identity::first_conflict(const Identity& other) const
 
 std::optional<std::string> Identity::first_change(const Experiment& experiment, FileStore& files,
                                                   const Path& then, FileStore& moved) const {
-  const Places places(experiment);
+  const Places places(experiment, model);
   for (const auto& [question, answer] : read) {
     const std::string name = percent_unescaped(path_in(question));
     const std::string path = places.path_of(name, then);
     if (question.starts_with(kPlace)) {
-      if (percent_escaped(path) != answer) return percent_unescaped(answer);
+      if (percent_escaped(path) != answer) return "the place of " + percent_unescaped(answer);
       continue;
     }
     const FileQuestion asked = question.starts_with(kEntry) ? FileQuestion::kEntry : FileQuestion::kContent;

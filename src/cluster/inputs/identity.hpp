@@ -1,7 +1,7 @@
 // A run's identity: its settings, all that its guests read, and the model's version. Two runs with one
 // identity have the same results, and nothing is reused, replaced or pooled by any other test.
 //
-// It does not depend on where the experiment's folder lies, or where a program was found on the PATH.
+// It does not depend on where the experiment's folder lies, or where Slowlight is installed.
 #pragma once
 
 #include <map>

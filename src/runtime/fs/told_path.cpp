@@ -11,7 +11,7 @@ std::string_view told_program_path(std::string_view path, Text& room) {
       link::port().config.programs[current.process->files->program_index];
   if (path != program.executable || std::string_view(program.argv[0]).find('/') != path.npos) return path;
   const std::string_view folder(path.data(), path.rfind('/'));
-  if (!folder.ends_with(kBuiltGuests) && !folder.ends_with(kInstalledGuests)) return path;
+  if (!may_hold_bundled_guests(folder)) return path;
   for (const char* const* variable = program.envp; *variable != nullptr; ++variable) {
     if (const std::string_view text = *variable; text.starts_with("PATH=") && text.find(folder) != text.npos)
       return path;

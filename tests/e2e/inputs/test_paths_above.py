@@ -97,7 +97,26 @@ def test_a_programs_folder_keeps_its_place_on_the_path_wherever_it_lies(lab, pat
         for tool in folder.iterdir():
             tool.chmod(0o755)
         outputs.append(run(file, folder / "out", env={**os.environ, "PATH": path.format(folder)}))
-    assert outputs[0].text(0) == printed and outputs[0].summary["identity"] == outputs[1].summary["identity"]
+    assert outputs[0].text(0) == outputs[1].text(0) == printed
+
+
+@pytest.mark.parametrize("folder", ["bin", "guests"])
+def test_a_program_on_the_path_knows_its_place_so_that_is_in_the_identity(lab, folder):
+    file = project(lab.path, "", programs=[program(0, "tool")],
+                   files={f"{top}/{folder}/tool": "#!/bin/sh\necho $0 $PATH" for top in "ab"})
+
+    def with_path(top):
+        (lab.path / top / folder / "tool").chmod(0o755)
+        return {"env": {**os.environ, "PATH": f"{lab.path}/{top}/{folder}:/usr/bin"}}
+    a, b = (run(file, lab.path / top / "out", **with_path(top)).summary for top in "ab")
+    assert a["digest"] != b["digest"] and a["identity"] != b["identity"]
+    again = run(lab.path / "a/out/experiment.yaml", lab.path / "again", **with_path("b")).summary
+    assert (again["digest"], again["identity"]) == (a["digest"], a["identity"])
+
+    sweep = "sweep", file, "-o", lab.path / "s", *ONE, "--vary"
+    for seeds in "seed=1", "seed=1,2":
+        assert attempt(*sweep, seeds, **with_path("a")).returncode == 0
+    assert f"the place of {lab.path}/a/{folder}/tool" in attempt(*sweep, "seed=1,3", **with_path("b")).stderr
 
 
 def test_shown_files_are_found_as_natively_wherever_the_project_lies(lab):
