@@ -129,5 +129,33 @@ TEST(Promiser, no_flood_is_refused_before_the_promised_time_and_many_are_in_that
   EXPECT_GE(tight, 100);
 }
 
+// A switch with any stock is worked out in full, and without PFC what an input holds changes no promise.
+TEST(Promiser, skipping_idle_switches_changes_no_promise) {
+  constexpr VirtualTime kFloor = kTimeZero + 5us, kLatest = kFloor + 1ms;
+  uint32_t limited = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Random random(seed);
+    Scenario scenario = random_scenario(seed, Features::kPromising);
+    for (TierSettings& tier : scenario.experiment.switches.tiers) tier.pfc.reset();
+    const Layout layout(scenario.experiment, scenario.topology);
+    if (!layout.has_two_forms()) continue;
+    Census census;
+    for (VirtualTime& reached : census.reached) reached = kFloor + 1ns * random.below(3000);
+    census.unrouted_lossy_bytes = random.below(2) << 20;
+    const uint32_t hosts = scenario.topology.hosts(), nodes = scenario.topology.nodes().size();
+    census.stocks.emplace_back(NodeId(hosts + random.below(nodes - hosts)),
+                               Stock{.bytes = random.below(9000)});
+    Promiser promiser(scenario.experiment.switches, layout);
+    promiser.consider(census, kFloor);
+    const VirtualTime promised = promiser.promise(kLatest);
+    for (NodeId node{hosts}; node < nodes; ++node)
+      census.stocks.emplace_back(node, Stock{.held_of_input_max = 1});
+    promiser.consider(census, kFloor);
+    ASSERT_EQ(promised, promiser.promise(kLatest)) << scenario.text;
+    limited += promised > kFloor && promised < kLatest;
+  }
+  EXPECT_GE(limited, 50);
+}
+
 }  // namespace
 }  // namespace slowlight

@@ -8,6 +8,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/shm.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -75,6 +76,15 @@ static void exchange(int fd, const struct sockaddr_in* next) {
     stir(packet[0] + packet[got / 8 - 1]);
 }
 
+// Every host uses the same key, and nothing holds the segment between rounds.
+static void stir_segment(int round) {
+  static uint64_t left_there;
+  uint64_t* segment = shmat(shmget(kPort, kPage, round == 0 ? IPC_CREAT | IPC_EXCL | 0600 : 0), NULL, 0);
+  require(segment != MAP_FAILED && *segment == left_there);
+  *segment = left_there = thread_sum;
+  require(shmdt(segment) == 0);
+}
+
 static void stir_memory(int round) {
   require(mprotect(sparse, 1 << 30, PROT_READ | PROT_WRITE) == 0);
   stir(sparse[(size_t)(round + 7) % 8 << 24] + in_file[0] + in_file[1] + *written + *shared + from_thread);
@@ -106,6 +116,7 @@ int main(int count, char** words) {
   for (int round = 0; round < kRounds; ++round) {
     exchange(fd, &next);
     stir_memory(round);
+    stir_segment(round);
     printf("%d %lx\n", round, thread_sum);
   }
   int status = 1;

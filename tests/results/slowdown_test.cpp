@@ -26,6 +26,9 @@ TEST(Slowdown, rows_split_by_class_and_size_and_count_unfinished_flows_as_infini
   EXPECT_EQ(rows[1].outlived, 0);
   EXPECT_EQ(rows[3].outlived, 1);
   EXPECT_THAT(rows[2].percentiles, ElementsAre(0.5, INFINITY, INFINITY, INFINITY));
+  EXPECT_EQ(rows[1].sizes, "all");
+  EXPECT_EQ(rows[1].mean, 500.5);
+  EXPECT_THAT(rows[1].percentiles, ElementsAre(500, 950, 990, 999));
 }
 
 }  // namespace
