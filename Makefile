@@ -42,7 +42,7 @@ test-slurm: build-tests
 
 # The first run builds a second kernel, in 7 core-minutes, so these too are no part of `make test`.
 test-counted-linux: build-all
-	PYTHONPATH=tests/e2e tools/isolated /usr/bin/python3 -m pytest -p conftest tests/counted_linux -q
+	PYTHONPATH=tests/e2e tools/isolated /usr/bin/python3 -m pytest tests/counted_linux -q
 
 test-sanitized: build-tests
 	tools/sanitize $(JOBS) address,undefined $(sort $(notdir $(patsubst %/,%,$(dir $(wildcard tests/*/*_test.cpp)))))

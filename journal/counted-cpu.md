@@ -57,6 +57,14 @@ spinning threads on one to four cores, gave one digest with skipping and without
 32 such hosts gave one digest on one worker, on three and after a kill, with `tcp` on one core and `transport` on two. One iperf3 flow gets 59 Gb/s at 110 ps an instruction.
 But a UDP packet costs 0.27 µs there, where this machine's own kernel takes 1.5. Ours has no locks, firewall or control groups, and a kernel's instructions are probably slower than a program's.
 
+A kernel's first `connect` took 0.81 ms, so the first flows of `tcp` had slowdowns over 100. It fills a table of 256 KiB with random numbers, which a real host has done long before an experiment.
+The counted kernel's table has 1 KiB.
+
+## Saying that the CPU was the limit
+
+The warning at first missed `sctp`, whose median slowdown rose from 4.6 to 74. It reads the clock several times for each packet, and four reads in a row were taken for waiting.
+So on a counted host a spell's first 64 reads are work, unless its loop is proven to wait.
+
 ## Costs
 
 `bench/counted_cpu.py` measured 303 to 361 ns for a call, 1.49 to 1.77 µs for a packet and 44 to 82 ps for a byte. SQLite, gzip, Perl and awk fit 124 ps for an instruction in one sitting and 165 in the next,

@@ -131,7 +131,11 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
     if (settings.uptime < contract::KernelConfig::kBootTime)
       section["uptime"].fail("is {}, but Linux needs 1s to boot.\nRaise it.", section["uptime"].text());
     settings.kernel = read_linux_settings(section.within("linux"), demand, folder);
-    if (settings.cpu.is_counted()) settings.kernel->recipe.config["CONFIG_LIBRARY_COUNTED"] = "y";
+    if (settings.cpu.is_counted()) {
+      settings.kernel->recipe.config["CONFIG_LIBRARY_COUNTED"] = "y";
+      // The first connect() fills this table with random numbers, which at its usual size takes 0.8 ms.
+      settings.kernel->recipe.config.try_emplace("CONFIG_INET_TABLE_PERTURB_ORDER", "8");
+    }
   } else {
     read_model_settings(section, topology, demand, costs, net);
   }

@@ -1,13 +1,20 @@
 """host.cpu: counted on Linux's stack. Its kernel takes minutes to build: run `make test-counted-linux`."""
 import json
+from contextlib import closing
 
 import pytest
 
-from harness import GUESTS, TEST_GUESTS, experiment, program, slowlight
+from harness import GUESTS, TEST_GUESTS, Lab, experiment, program, slowlight
 from stock import run_everywhere
 
 CPUS = TEST_GUESTS / "cpus"
 COUNTED_LINUX = {"cpu": "counted", "stack": "linux"}
+
+
+@pytest.fixture
+def lab(tmp_path):
+    with closing(Lab(tmp_path)) as lab:
+        yield lab
 
 
 def test_the_kernels_work_for_a_packet_goes_with_the_cost_of_an_instruction(lab):
@@ -30,6 +37,14 @@ def test_a_slow_receivers_kernel_limits_tcp(lab):
 
     usual, slow = gbps("125ps"), gbps("2ns")
     assert 25 < usual < 100 and usual / 32 < slow < usual / 4
+
+
+def test_a_hosts_first_flow_does_not_pay_for_setting_up_its_kernel(lab):
+    (lab.inputs / "two.csv").write_text("src,dst,bytes,start_ns\n0,7,10000,100000\n0,6,10000,5000000\n")
+    output = lab.run(experiment(program("all", GUESTS / "tcp", "{index}", "{flows}"),
+                                traffic={"file": "two.csv"}, host=COUNTED_LINUX))
+    first, second = (int(row["fct_ns"]) for row in output.table("flows.csv"))
+    assert first == pytest.approx(second, rel=0.2)
 
 
 @pytest.mark.parametrize("guest, cores", [("tcp", 1), ("transport", 2)])

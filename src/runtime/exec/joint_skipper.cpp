@@ -133,6 +133,7 @@ void JointSkipper::skip(std::span<JointSkipper* const> all) {
     return look_ahead(end - margin) - margin;
   }();
   if (goal <= latest) return end_try(host, {});
+  host.spin.reads_amid_work = 0;  // it is proven to wait
   VirtualTime own_due;
   for (JointSkipper* one : all) {
     const int64_t rounds = (goal - one->position()) / one->period_;

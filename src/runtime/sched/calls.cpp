@@ -144,6 +144,7 @@ const SyscallEntry* entry_of_call(uint64_t number) {
       pay_until(time_reached(thread));
     call_handler(thread);
   }
+  if (this_host().is_counted) note_counted_call(this_host().spin, thread.price);
   draw_steps_to_atomic(thread);
 }
 
@@ -202,6 +203,7 @@ void read_tsc(Thread& thread) {
   if (thread.process->start_up.lasts) note_rdtsc_in_start_up(thread);
   thread.price = Price::kCounter;
   charge_fruitless_call(Intent::kUnknown);
+  if (this_host().is_counted) note_counted_call(this_host().spin, thread.price);
   if (this_host().cores) draw_steps_to_atomic(thread);
   const uint64_t ticks = tsc_at(since_boot());
   thread.registers.rax = static_cast<uint32_t>(ticks);

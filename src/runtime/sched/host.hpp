@@ -203,11 +203,12 @@ struct Process : ProcessCommon, ListNode<> {
 struct Spin {
   int64_t calls = 0;
   VirtualTime since;
-  VirtualTime added_until;     // by backing off
-  VirtualTime last_free_call;  // its end
-  uint32_t free_calls = 0;     // in a row, with nothing else to move the clock
-  uint32_t polls_to_pass = 0;  // see note_empty_poll
-  bool is_calm = false;        // nothing has happened since Skipping::next_look was set
+  VirtualTime added_until;      // by backing off
+  VirtualTime last_free_call;   // its end
+  uint32_t free_calls = 0;      // in a row, with nothing else to move the clock
+  uint32_t polls_to_pass = 0;   // see note_empty_poll
+  uint8_t reads_amid_work = 0;  // see note_counted_call
+  bool is_calm = false;         // nothing has happened since Skipping::next_look was set
 };
 
 // See exec/joint_skipper.hpp.

@@ -76,9 +76,18 @@ inline void note_empty_poll(const void* queue) {
   thread.attention = true;
 }
 
+// After any call or rdtsc. Counted work takes time and may well read a clock as it goes, so a spell's first
+// reads are no sign that the host is waiting.
+inline void note_counted_call(Spin& spin, Price price) {
+  constexpr int64_t kReadsAmidWorkMax = 64;
+  if (spin.calls <= 1) spin.reads_amid_work = 0;
+  if (price >= Price::kCounter && spin.calls <= kReadsAmidWorkMax) ++spin.reads_amid_work;
+}
+
 inline void end_spell_of_polling(Host& host) {
   host.spin.is_calm = false;
-  if (std::exchange(host.spin.calls, 0) >= CallMeter::kCallsOfPollingMin) [[unlikely]]
+  if (std::exchange(host.spin.calls, 0) >= CallMeter::kCallsOfPollingMin + host.spin.reads_amid_work)
+      [[unlikely]]
     host.meter.end_polling(host.spin.since, host.core.now());
 }
 

@@ -10,7 +10,7 @@ from stock import run_everywhere
 from .test_skipped_polling import EVERY_ROUND, POLLS, SENDER, STEADY, build, calls_made, random_loop
 
 CPUS, SPIN_LOCKS = TEST_GUESTS / "cpus", TEST_GUESTS / "spin_locks"
-COUNTED = {"cpu": "counted"}
+COUNTED = {"cpu": "counted", "instruction_cost": "125ps"}
 
 
 def times(lab, case, **host):
@@ -32,7 +32,7 @@ def test_a_tcp_message_is_delayed_by_the_costs_of_both_its_ends(lab):
 
 
 def test_start_up_is_free_and_no_interval_is_too_short(lab):
-    seen = times(lab, "start_up", cpu="counted", uptime="0s")
+    seen = times(lab, "start_up", **COUNTED, uptime="0s")
     assert seen["first"] < 200 and seen["later"] == pytest.approx(125_000, abs=100)
 
 
@@ -63,7 +63,7 @@ def test_threads_can_share_a_socket(lab, host):
     assert output.summary["counters"]["drops_port_closed"] == int(output.text(0)) >= 3000
 
 
-@pytest.mark.parametrize("guest", [["transport"], ["transport", "--spin", 1]], ids=str)
+@pytest.mark.parametrize("guest", [["transport"], ["transport", "--spin", 1], ["sctp"]], ids=str)
 def test_the_closing_table_says_when_the_cpu_limited_the_flows(lab, guest):
     (lab.inputs / "one.csv").write_text("src,dst,bytes,start_ns\n0,7,5000000,100000\n")
     player = program("all", GUESTS / guest[0], "{index}", "{flows}", *guest[1:])
@@ -71,7 +71,7 @@ def test_the_closing_table_says_when_the_cpu_limited_the_flows(lab, guest):
     for costs in {}, quick:
         output = lab.run(experiment(player, traffic={"file": "one.csv"}, host=COUNTED | costs))
         assert ("The CPU limited" in output.process.stdout) == (not costs)
-        assert (output.summary["flows"]["slowdown"][0]["mean"] > 1.2) == (not costs)
+        assert (output.summary["flows"]["slowdown"][0]["mean"] > 2) == (not costs)
 
 
 def test_no_warning_advises_a_key_that_is_refused(lab):
@@ -82,7 +82,7 @@ def test_no_warning_advises_a_key_that_is_refused(lab):
 
 
 def test_four_threads_on_four_cores_take_as_long_as_one(lab):
-    shares = {name: ns / 1.25e6 for name, ns in times(lab, "computing", cpu="counted", cores=4).items()}
+    shares = {name: ns / 1.25e6 for name, ns in times(lab, "computing", **COUNTED, cores=4).items()}
     assert shares == pytest.approx({"1": 1, "2": 1, "4": 1, "8": 2, "pinned": 3, "cpu": 18, "processes": 1},
                                    rel=0.02)
 
