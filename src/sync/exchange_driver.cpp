@@ -65,9 +65,13 @@ void ExchangeDriver::hold_round(RunningWindow& window, Engine& engine) {
   exchange_.post(window.own, bodies_due(window), spread);
   if (exchange_.has_one_step()) send_parked(engine);
 
-  // Under strict sync no host needs a round's bodies in the next window, so they are decoded in the next
-  // wait.
-  read_bodies(engine, [&] { window.total = exchange_.finish(); });
+  // Under causal sync the next window needs a round's bodies, so they are decoded as they come. Under strict
+  // sync it does not, and they are left to the next wait.
+  if (plan_.is_causal()) {
+    window.total = exchange_.finish([&] { read_bodies(engine); });
+  } else {
+    read_bodies(engine, [&] { window.total = exchange_.finish(); });
+  }
   send_parked(engine);
   if (plan_.is_causal()) read_bodies(engine);
 }

@@ -156,13 +156,18 @@ void Exchange::post(const Share& share, VirtualTime bodies_due, const Spread& sp
   for (size_t i = 0; i < count; ++i) flush(i);
 }
 
-Share Exchange::finish() {
+Share Exchange::finish(const std::function<void()>& meanwhile) {
   std::optional<Share> total;
+  const auto is_over = [&] {
+    const std::lock_guard lock(mutex_);
+    if (!total) total = reduction_.finish();
+    return total && mesh_.has_read_all() && mesh_.carrier().has_sent_prompt_frames();
+  };
   mesh_.carrier().wait_until(
       [&] {
-        const std::lock_guard lock(mutex_);
-        if (!total) total = reduction_.finish();
-        return total && mesh_.has_read_all() && mesh_.carrier().has_sent_prompt_frames();
+        if (is_over()) return true;
+        if (meanwhile) meanwhile();
+        return false;
       },
       transport::Wait::kAlone);
   mesh_.trust_relays();

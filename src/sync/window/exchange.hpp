@@ -42,7 +42,9 @@ class Exchange {
   // are due before `bodies_due` leave as well, but the round does not wait for the large ones.
   // Several frames are sealed and sent through `spread`, if there is one.
   void post(const Share& share, VirtualTime bodies_due = kTimeZero, const Spread& spread = {});
-  Share finish();
+
+  // Calls `meanwhile` before each look for more frames. It must not read the mesh.
+  Share finish(const std::function<void()>& meanwhile = {});
 
   Share round(const Share& share = {}) {
     post(share);
