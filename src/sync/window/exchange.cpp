@@ -24,6 +24,10 @@ constexpr size_t kFastBytesPerUs = 300;
 constexpr double kHandicapPerHop = 0.2;
 constexpr uint32_t kSlowRoundUs = 1000;
 
+// A slow network's delays come in bursts that outlast a timing, so one hop that loses there is timed again.
+constexpr size_t kRematchesMax = 2;
+constexpr double kRematchWithin = 2;
+
 // Up to here, passing a frame on costs less than the system calls for sending it directly.
 constexpr size_t kRelayBytesMax = 8 << 10;
 
@@ -73,7 +77,9 @@ void Exchange::tune(std::span<const Shape> candidates, std::span<const Partition
   Timing light{};
   std::optional<double> handicap_per_hop;  // by the first shape
   double best_score = std::numeric_limits<double>::infinity(), ring_hop_us = 0;
-  for (const Shape& shape : candidates) {
+  std::vector<Shape> shapes(candidates.begin(), candidates.end());
+  for (size_t turn = 0; turn < shapes.size(); ++turn) {
+    const Shape shape = shapes[turn];
     Schedule schedule = make_schedule(shape, mesh_.self(), mesh_.partitions());
     const size_t hops = schedule.steps.size();
     const auto handicap = [&] { return 1 + handicap_per_hop.value_or(0) * (hops - 1); };
@@ -86,7 +92,12 @@ void Exchange::tune(std::span<const Shape> candidates, std::span<const Partition
     if (shape.kind == Shape::Kind::kRing) ring_hop_us = static_cast<double>(timing.median_us) / hops;
     if (!handicap_per_hop)
       handicap_per_hop = timing.least_us > rounds_per_trial(mesh_) * kSlowRoundUs ? kHandicapPerHop : 0;
-    if (timing.median_us * handicap() >= best_score) continue;
+    if (timing.median_us * handicap() >= best_score) {
+      if (hops == 1 && *handicap_per_hop > 0 && timing.least_us < kRematchWithin * best_score &&
+          shapes.size() < candidates.size() + kRematchesMax)
+        shapes.push_back(shape);
+      continue;
+    }
     best = shape;
     light = timing;
     best_score = timing.median_us * handicap();
