@@ -4,3 +4,5 @@
 the release, which partition is each window's slowest and why, and how much of the exchange is ours? Sixteen is the least on which the reference has a pod for each machine.
 
 **The second question.** The machines differed threefold in speed. Which probe at launch predicts that, how long does it last, and what does a move cost there?
+
+**The third question.** What do the changes gain there, each against the same build without them, and where do the targets stand?
