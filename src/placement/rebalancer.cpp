@@ -25,12 +25,6 @@ constexpr double kRecentMemory = 0.6;
 constexpr uint32_t kRenewEpochs = 32;
 constexpr uint32_t kTrialEpochsMin = 5;
 
-// The speeds that a run started with were wrong, if in so long a trial they prove this uneven, and cost this
-// share of the wall time.
-constexpr double kSpeedTrialSecondsMin = 1.5;
-constexpr double kWrongSpeedsImbalance = 1.25;
-constexpr double kWrongSpeedsShare = 0.08;
-
 // The rest of the run must be likely to repay a move so many times.
 constexpr double kRepaymentsMin = 2;
 
@@ -95,16 +89,6 @@ bool Rebalancer::has_shifted() const {
                                   kShiftMax * trial_.proposal.imbalance(capacities_, trial_.loads);
 }
 
-bool Rebalancer::is_worth_moving(const Outlook& outlook) const {
-  if (trial_.epochs < 2) return false;
-  // The first epoch had no proposal.
-  const double share = trial_.saved_s / trial_.wall_s * trial_.epochs / (trial_.epochs - 1);
-  if (outlook.left_s * share < kRepaymentsMin * outlook.move_s) return false;
-  if (trial_.epochs >= kTrialEpochsMin && trial_.saved_s >= patience_ * outlook.move_s) return true;
-  return outlook.speeds_may_differ && !has_moved_ && trial_.wall_s >= kSpeedTrialSecondsMin &&
-         share >= kWrongSpeedsShare && placement_.imbalance(capacities_, expected_) >= kWrongSpeedsImbalance;
-}
-
 std::optional<Placement> Rebalancer::observe(std::span<const EpochCosts> costs, const Outlook& outlook) {
   const double wall_s = std::ranges::max(costs, {}, &EpochCosts::wall_s).wall_s;
   const bool stalled = wall_s > kStallFactor * std::exchange(last_wall_s_, wall_s);
@@ -127,15 +111,15 @@ std::optional<Placement> Rebalancer::observe(std::span<const EpochCosts> costs, 
   trial_.wall_s = kept * trial_.wall_s + wall_s;
   ++trial_.epochs;
 
-  const bool pays = is_worth_moving(outlook);
-  if (pays || std::has_single_bit(trial_.epochs) || trial_.epochs % kRenewEpochs == 0) {
+  const bool has_paid = trial_.epochs >= kTrialEpochsMin && trial_.saved_s >= patience_ * outlook.move_s &&
+                        outlook.left_s * trial_.saved_s / trial_.wall_s >= kRepaymentsMin * outlook.move_s;
+  if (has_paid || std::has_single_bit(trial_.epochs) || trial_.epochs % kRenewEpochs == 0) {
     learn_capacities();
     trial_.proposal = relieve(layout_, placement_, capacities_, trial_.loads);
   }
-  if (!pays || trial_.proposal.owners == placement_.owners) return std::nullopt;
+  if (!has_paid || trial_.proposal.owners == placement_.owners) return std::nullopt;
   placement_ = trial_.proposal;
   begin_trial();
-  has_moved_ = true;
   patience_ *= 2;
   settled_s_ = 0;
   return placement_;

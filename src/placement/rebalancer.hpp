@@ -4,9 +4,6 @@
 // is fitted to the last few epochs always looks good on them, so it is put on trial: it is credited with what
 // it would have saved in the epochs that follow. As with renting skis, the move comes once that has paid for
 // it, and only if enough of the run is left to pay for it again.
-//
-// A machine that is slow from the start was so before the run, and is likely to stay so. So the first move,
-// if it corrects the machines' speeds, need not be paid for in advance.
 #pragma once
 
 #include <optional>
@@ -21,9 +18,8 @@ namespace slowlight::placement {
 class Rebalancer {
  public:
   struct Outlook {
-    double move_s = 0;               // the wall time of a checkpoint and a restore
-    double left_s = 0;               // that the run is likely to go on as it is
-    bool speeds_may_differ = false;  // the workers are not all on one machine
+    double move_s = 0;  // the wall time of a checkpoint and a restore
+    double left_s = 0;  // that the run is likely to go on as it is
   };
 
   // `placement` was made for these `capacities` and `expected` loads. The layout outlives the rebalancer.
@@ -55,7 +51,6 @@ class Rebalancer {
   void begin_trial();
   void learn_capacities();
   bool has_shifted() const;
-  bool is_worth_moving(const Outlook& outlook) const;
 
   const Layout& layout_;
   Placement placement_;
@@ -66,7 +61,6 @@ class Rebalancer {
   double patience_ = 1;   // how many times over a trial must pay for its move
   double settled_s_ = 0;  // since the last move
   double last_wall_s_ = 0;
-  bool has_moved_ = false;
 };
 
 }  // namespace slowlight::placement

@@ -163,7 +163,7 @@ struct Imagined {
   std::vector<int> run(int epochs, double left_s = 1000) {
     std::vector<int> moves;
     for (int epoch = 0; epoch < epochs; ++epoch) {
-      if (auto better = rebalancer.observe(costs(), {3, left_s, speeds_may_differ})) {
+      if (auto better = rebalancer.observe(costs(), {3, left_s})) {
         placement = *better;
         moves.push_back(epoch);
       }
@@ -196,7 +196,6 @@ struct Imagined {
   bool heat_is_packets = true;  // or else costly programs
   double exchange_s = 0;
   double scatter = 1;  // each window's slowest, over the highest mean
-  bool speeds_may_differ = false;
 };
 
 TEST(Rebalancer, moves_a_lasting_hot_spot_once_and_only_when_that_pays) {
@@ -213,26 +212,6 @@ TEST(Rebalancer, one_move_evens_out_machines_that_are_slower_than_was_thought) {
   const double before_s = run.costs()[0].wall_s;
   EXPECT_THAT(run.run(25), SizeIs(1));
   EXPECT_LE(run.costs()[0].wall_s, 0.61 * before_s);
-}
-
-TEST(Rebalancer, wrong_speeds_of_separate_machines_are_corrected_at_once_but_only_once) {
-  Imagined run{.exchange_s = 0.3, .speeds_may_differ = true}, together{.exchange_s = 0.3};
-  run.slowness[2] = together.slowness[2] = 2;
-  EXPECT_THAT(run.run(8), ElementsAre(2));
-  EXPECT_THAT(together.run(8), IsEmpty());
-  run.slowness[9] = 1.8;
-  EXPECT_THAT(run.run(15), IsEmpty());
-}
-
-TEST(Rebalancer, a_hot_spot_a_small_gain_or_a_short_run_brings_no_early_move) {
-  Imagined hot{.exchange_s = 0.3, .speeds_may_differ = true};
-  Imagined slow_network{.exchange_s = 5, .speeds_may_differ = true};
-  Imagined brief{.exchange_s = 0.3, .speeds_may_differ = true};
-  hot.heat_pod(2, 2);
-  slow_network.slowness[2] = brief.slowness[2] = 2;
-  EXPECT_THAT(hot.run(8), IsEmpty());
-  EXPECT_THAT(slow_network.run(8), IsEmpty());
-  EXPECT_THAT(brief.run(8, 5), IsEmpty());
 }
 
 TEST(Rebalancer, one_move_nearly_empties_a_machine_that_is_far_slower) {

@@ -77,9 +77,7 @@ double Divider::stride_on(std::span<const MachineInfo> machines) {
 std::optional<Division> Divider::redivide(VirtualTime start, VirtualTime end,
                                           std::span<const EpochCosts> costs, double move_s) {
   if (end == start || expects_relief_) return std::nullopt;
-  const bool are_apart =
-      std::ranges::adjacent_find(machines_, std::not_equal_to(), &MachineInfo::boot_id) != machines_.end();
-  auto better = rebalancer_->observe(costs, {move_s, wall_s_left(start, end, costs), are_apart});
+  auto better = rebalancer_->observe(costs, {move_s, wall_s_left(start, end, costs)});
   return better ? std::optional(with_bound(std::move(*better))) : std::nullopt;
 }
 
