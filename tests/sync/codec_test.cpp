@@ -78,7 +78,7 @@ class BodyCodec : public testing::Test {
 
   Bytes write(const Bytes& body) {
     Bytes wire;
-    wire.append(encoder.encode({++sequence, 70'001, 262'143}, body, dictionary.match(body), wire, wire));
+    encoder.encode({++sequence, 70'001, 262'143}, body, dictionary.match(body), wire, wire);
     return wire;
   }
 

@@ -26,7 +26,7 @@ class KnownTailsTest : public testing::Test {
     const Bytes head = packet.substr(0, kHeadBytes);
     const auto [read, matches] = tails.match(0, {head.data(), &place[sizeof name]}, bytes);
     Bytes wire;
-    wire.append(encoder.encode({sequence, 0, 1}, read, matches, wire, wire));
+    encoder.encode({sequence, 0, 1}, read, matches, wire, wire);
     wire_bytes = wire.size();
     transport::CompactReader in(wire);
     StoredBody body = decoder.decode(in, in).second;

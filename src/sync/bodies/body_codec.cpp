@@ -142,24 +142,24 @@ void BodyEncoder::encode_chunks(const Matches& matches, Bytes& out) {
   transport::put_number(out, kListEnd);
 }
 
-ByteView BodyEncoder::encode_literal(ByteView literal, Bytes& out) {
+void BodyEncoder::encode_literal(ByteView literal, Bytes& out) {
   if (literal.size() >= kCompressBytesMin) {
     std::array<char, UINT16_MAX / 2> packed;
     int size = 0;  // LZ4 gives up unless it can halve the bytes
     if (compress_after_ == 0)
       size = LZ4_compress_default(literal.data(), packed.data(), literal.size(), literal.size() / 2);
     transport::put_bytes(out, ByteView(packed.data(), size));
-    if (size > 0) return {};
+    if (size > 0) return;
     compress_after_ = (compress_after_ + kCompressRetryEvery - 1) % kCompressRetryEvery;
   }
-  return literal;
+  out.append(literal);
 }
 
 void BodyEncoder::prefetch(BodyKey key, size_t bytes) {
   prefetch_bytes(&history_.at(slot_of(key, bytes)), kUsualEntryBytes);
 }
 
-ByteView BodyEncoder::encode(BodyKey key, ByteView body, const Matches& matches, Bytes& leads, Bytes& out) {
+void BodyEncoder::encode(BodyKey key, ByteView body, const Matches& matches, Bytes& leads, Bytes& out) {
   size_t bytes = body.size();
   if (matches.count > 0)
     bytes = std::max<size_t>(bytes, matches.all().back().at + matches.all().back().bytes);
@@ -202,14 +202,10 @@ ByteView BodyEncoder::encode(BodyKey key, ByteView body, const Matches& matches,
   encode_head(body.substr(0, at), last.head, fields);
   out.append(fields.view());
   for (const Match& match : matches.all()) {
-    if (at < match.at) out.append(encode_literal(body.substr(at, match.at - at), out));
+    if (at < match.at) encode_literal(body.substr(at, match.at - at), out);
     at = match.at + match.bytes;
   }
-  if (at == bytes) return {};
-  const ByteView rest = encode_literal(body.substr(at), out);
-  if (rest.size() >= kLongLiteralBytes) return rest;
-  out.append(rest);
-  return {};
+  if (at < bytes) encode_literal(body.substr(at), out);
 }
 
 BodyDecoder::BodyDecoder(uint32_t partitions, uint32_t lanes)

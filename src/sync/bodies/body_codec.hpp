@@ -37,17 +37,13 @@ class BodyHistory {
 // The most that one lane may make a decoder keep.
 size_t chunk_bytes_max(uint32_t partitions, uint32_t lanes);
 
-// From here on, copying a body costs more than all else that is done with it.
-inline constexpr size_t kLongLiteralBytes = 1024;
-
 class BodyEncoder {
  public:
   BodyEncoder(const Dictionary& dictionary, uint32_t partitions, uint32_t lanes = 1);
 
   // Appends one record. `matches` are the dictionary's for `body`, which may stop short within the last.
   // The record's first two bytes go to `leads`, which may be `out` too. They say what its decoder must load.
-  // If the record ends in many of the body's own bytes, it returns those instead, which saves copying them.
-  [[nodiscard]] ByteView encode(BodyKey key, ByteView body, const Matches& matches, Bytes& leads, Bytes& out);
+  void encode(BodyKey key, ByteView body, const Matches& matches, Bytes& leads, Bytes& out);
 
   // Starts to load what that will need, for a body of this length.
   void prefetch(BodyKey key, size_t bytes);
@@ -55,7 +51,7 @@ class BodyEncoder {
  private:
   bool was_sent(ChunkId id) const { return id < numbers_.size() && numbers_[id] != 0; }
   void encode_chunks(const Matches& matches, Bytes& out);
-  ByteView encode_literal(ByteView literal, Bytes& out);  // returns it, if it must follow as it is
+  void encode_literal(ByteView literal, Bytes& out);
 
   const Dictionary& dictionary_;
   BodyHistory history_;

@@ -25,11 +25,6 @@ constexpr Duration kDropNewsDelay = 12us;
 BodyKey key_of(const Packet& packet) { return {packet.sequence, packet.source, packet.destination}; }
 PartitionId holder_of(const Packet& packet) { return PartitionId{packet.body & ~kHeldBack}; }
 
-// By the mean of its bodies, each of which has a lead of two bytes.
-bool is_mostly_literal(ByteView block) {
-  return block.size() >= transport::CompactReader(block).fixed<LeadsLength>() / 2 * kLongLiteralBytes;
-}
-
 }  // namespace
 
 RemoteBodies::RemoteBodies(transport::Mesh& mesh, const Topology& topology,
@@ -50,12 +45,9 @@ RemoteBodies::RemoteBodies(transport::Mesh& mesh, const Topology& topology,
       // A thread starts out with hosts from both halves of the partition.
       lanes_(threads == 1 ? 1 : std::min(2 * threads, window::LaneId::kCountMax)),
       lane_by_host_(topology.hosts()),
-      inbound_(
-          mesh, transport::RecordKind::kBody, threads,
-          [this](PartitionId, uint32_t lanes) {
-            return Reader{*this, BodyDecoder(peers_.size(), lanes)};
-          },
-          is_mostly_literal) {
+      inbound_(mesh, transport::RecordKind::kBody, threads, [this](PartitionId, uint32_t lanes) {
+        return Reader{*this, BodyDecoder(peers_.size(), lanes)};
+      }) {
   const auto count = static_cast<uint32_t>(lanes_.size());
   for (uint32_t index = 0; index < count; ++index) {
     lanes_[index].id = {index, count};
@@ -116,8 +108,7 @@ void RemoteBodies::note_path(BodyKey key) {
   if (latency < least.load()) least = latency;
 }
 
-void RemoteBodies::push(Lane& lane, BodyKey key, ByteView body, const Matches& matches,
-                        std::vector<PartitionId>& sent) {
+bool RemoteBodies::push(Lane& lane, BodyKey key, ByteView body, const Matches& matches) {
   const PartitionId peer = home_of(key);
   std::unique_ptr<Stream>& stream = lane.streams[peer];
   if (!stream) {
@@ -128,26 +119,22 @@ void RemoteBodies::push(Lane& lane, BodyKey key, ByteView body, const Matches& m
     lane.filled.push_back(peer);
     stream->leads.resize(sizeof(LeadsLength));
   }
-  const ByteView rest = stream->encoder.encode(key, body, matches, stream->leads, stream->block);
-  if (rest.empty() && stream->leads.size() + stream->block.size() < kLaneBytesMax) return;
-  write_block(lane, peer, rest, sent);
-  std::erase(lane.filled, peer);
-}
-
-void RemoteBodies::write_block(Lane& lane, PartitionId peer, ByteView rest, std::vector<PartitionId>& sent) {
-  Stream& stream = *lane.streams[peer];
-  const LeadsLength length = stream.leads.size() - sizeof length;
-  transport::bytes_of(length).copy(stream.leads.data(), sizeof length);
-  const auto fill = [&](Bytes& out) {
-    lane.id.put_block(out, stream.leads, stream.block, rest);
-    mesh_.set_due(peer, now_ + peers_[peer].latency_min.load());
-  };
-  if (write(peer, transport::RecordKind::kBody, fill)) sent.push_back(peer);
-  stream.block.clear();
+  stream->encoder.encode(key, body, matches, stream->leads, stream->block);
+  return stream->leads.size() + stream->block.size() >= kLaneBytesMax;
 }
 
 void RemoteBodies::empty(Lane& lane, std::vector<PartitionId>& sent) {
-  for (const PartitionId peer : lane.filled) write_block(lane, peer, {}, sent);
+  for (const PartitionId peer : lane.filled) {
+    Stream& stream = *lane.streams[peer];
+    const LeadsLength length = stream.leads.size() - sizeof length;
+    transport::bytes_of(length).copy(stream.leads.data(), sizeof length);
+    const auto fill = [&](Bytes& out) {
+      lane.id.put_block(out, stream.leads, stream.block);
+      mesh_.set_due(peer, now_ + peers_[peer].latency_min.load());
+    };
+    if (write(peer, transport::RecordKind::kBody, fill)) sent.push_back(peer);
+    stream.block.clear();
+  }
   lane.filled.clear();
 }
 
@@ -187,9 +174,11 @@ uint32_t RemoteBodies::adopt(unsigned thread, const Packet& packet, supervisor::
     return mesh_.self() | kHeldBack;
   }
   if (mine.lanes.empty() || mine.lanes.back() != &lane) mine.lanes.push_back(&lane);
-  push(lane, key, bytes, matches, mine.sent);
-  lock.unlock();
-  keep_up(mine);
+  if (push(lane, key, bytes, matches)) {
+    empty(lane, mine.sent);
+    lock.unlock();
+    keep_up(mine);
+  }
   return mesh_.self();
 }
 
@@ -240,8 +229,8 @@ void RemoteBodies::hear(News news, BodyKey key, uint16_t bytes) {
     const ByteView body = ByteView(held->literal(), std::min(held->bytes(), bytes));
     Lane& lane = lane_of(key);
     const std::lock_guard lock(lane.lock);
+    push(lane, key, body, dictionary_.match(body));
     std::vector<PartitionId> sent;  // a reader of the mesh must not wait for them
-    push(lane, key, body, dictionary_.match(body), sent);
     empty(lane, sent);
   }
   if (held || news == News::kWanted) mesh_.flush(home);

@@ -106,9 +106,8 @@ class RemoteBodies : public ForeignBodies {
   Lane& lane_of(BodyKey key) { return lanes_[lane_by_host_[host_of(key.source)]]; }
   void note_path(BodyKey key);
 
-  // These hold the lane's lock, and add to `sent` the peers to which the mesh sends meanwhile.
-  void push(Lane& lane, BodyKey key, ByteView body, const Matches& matches, std::vector<PartitionId>& sent);
-  void write_block(Lane& lane, PartitionId peer, ByteView rest, std::vector<PartitionId>& sent);
+  // These hold the lane's lock. The first says whether the lane is full.
+  bool push(Lane& lane, BodyKey key, ByteView body, const Matches& matches);
   void empty(Lane& lane, std::vector<PartitionId>& sent);
 
   void keep_up(Thread& thread);

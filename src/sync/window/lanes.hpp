@@ -20,12 +20,12 @@ struct LaneId {
   uint32_t index = 0;
   uint32_t count = 1;  // of the sender's lanes
 
-  // Appends a block of this lane, which may be in several parts, to a record of the mesh.
-  void put_block(Bytes& out, const auto&... parts) const {
+  // Appends a block of this lane, which may be in two parts, to a record of the mesh.
+  void put_block(Bytes& out, ByteView block, ByteView more = {}) const {
     transport::put_number(out, count - 1);
     if (count > 1) transport::put_number(out, index);
-    transport::put_number(out, (parts.size() + ...));
-    (out.append(parts), ...);
+    transport::put_number(out, block.size() + more.size());
+    out.append(block).append(more);
   }
 };
 
@@ -36,14 +36,8 @@ class InboundLanes {
  public:
   using MakeReader = std::function<Reader(PartitionId peer, uint32_t lanes)>;
 
-  // Whether a block is read as quickly as it would be set aside.
-  using IsPlain = bool (*)(ByteView block);
-
-  InboundLanes(
-      transport::Mesh& mesh, transport::RecordKind kind, unsigned threads, MakeReader make_reader,
-      IsPlain is_plain = [](ByteView) { return false; })
+  InboundLanes(transport::Mesh& mesh, transport::RecordKind kind, unsigned threads, MakeReader make_reader)
       : make_reader_(std::move(make_reader)),
-        is_plain_(is_plain),
         aside_bytes_max_(threads > 1 ? kAsideBytesMax : 0),
         peers_(mesh.partitions()) {
     mesh.on_record(kind, [this](PartitionId peer, transport::CompactReader& in) { take_block(peer, in); });
@@ -128,7 +122,7 @@ class InboundLanes {
     {
       const std::lock_guard lock(lane.mutex);
       if (!lane.reader) lane.reader.emplace(make_reader_(peer, count));
-      if (block.size() <= aside_bytes_max_ && !is_plain_(block)) {
+      if (block.size() <= aside_bytes_max_) {
         lane.aside.append(block);
       } else {
         lane.catch_up();
@@ -153,7 +147,6 @@ class InboundLanes {
   }
 
   MakeReader make_reader_;
-  IsPlain is_plain_;
   size_t aside_bytes_max_;  // a lone thread reads at once, while it waits for the round
   std::vector<Lane*> arrivals_;
   size_t arrived_bytes_ = 0;
