@@ -84,7 +84,7 @@ std::vector<double> Grouping::weigh(const Layout& layout, std::span<const Elemen
   StageShape& shape = stages_[index_of(stage)];
   shape.groups_when_busy = groups_when_busy(stage, ports, threads, coupling_);
   if (stage == Stage::kHost) {
-    if (const auto each = supervisor::large_pack_hosts(layout.topology(), ports, threads))
+    if (const auto each = supervisor::rack_pack_hosts(layout.topology(), ports, threads))
       shape.groups_when_busy = std::min(shape.groups_when_busy, (ports + *each - 1) / *each);
   }
   shape.groups_min = (ports - 1) / ports_max(stage) + 1;
@@ -112,7 +112,9 @@ void Grouping::choose_units(const Layout& layout, const Stages& stages, std::spa
     const uint32_t first_pod = layout.element(stages[index_of(Stage::kHost)].front()).pod;
     const uint32_t last_pod = layout.element(stages[index_of(Stage::kHost)].back()).pod;
     if (first_pod == last_pod) return;
-    for (auto rack = shares.begin(); rack != shares.end(); rack += rack_hosts) {
+    const bool has_rack_packs = !by_work_[index_of(Stage::kHost)] &&
+                                supervisor::rack_pack_hosts(layout.topology(), shares.size(), threads);
+    for (auto rack = shares.begin(); !has_rack_packs && rack != shares.end(); rack += rack_hosts) {
       if (std::accumulate(rack, rack + rack_hosts, 0.0) * sharers * kRacksPerThreadMin > 1) return;
     }
     middle_pod_ = (first_pod + last_pod + 1) / 2;

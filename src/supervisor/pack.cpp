@@ -37,7 +37,7 @@ bool may_share(const HostSettings& host) {
 size_t pack_number(const Experiment& experiment, const Topology& topology, HostId host, size_t rank,
                    size_t count, unsigned threads) {
   if (experiment.host.per_process != HostSettings::kAutomatic) return host / experiment.host.per_process;
-  if (const auto large = large_pack_hosts(topology, count, threads)) return rank / *large;
+  if (const auto each = rack_pack_hosts(topology, count, threads)) return rank / *each;
   const size_t racks = whole_racks(topology, kUsualHosts);
   if (racks <= contract::kPackHostsMax && are_enough(count, racks, threads)) return host / racks;
   const size_t groups = packs_per_thread(count, threads) * threads;
@@ -51,9 +51,15 @@ size_t packs_per_thread(size_t hosts, unsigned threads) {
   return each < kUsualHosts ? 1 : std::max<size_t>(each / kUsualHosts, 2);
 }
 
-std::optional<size_t> large_pack_hosts(const Topology& topology, size_t hosts, unsigned threads) {
+std::optional<size_t> rack_pack_hosts(const Topology& topology, size_t hosts, unsigned threads) {
   const size_t large = whole_racks(topology, 2 * kUsualHosts);
-  return large == 2 * kUsualHosts && are_enough(hosts, large, threads) ? std::optional(large) : std::nullopt;
+  if (large == 2 * kUsualHosts && are_enough(hosts, large, threads)) return large;
+  const auto& tree = topology.fat_tree();
+  if (!tree || tree->pods == 1 || tree->rack_switches() > 1 || hosts != topology.hosts()) return std::nullopt;
+  const size_t usual = whole_racks(topology, kUsualHosts);
+  return usual <= contract::kPackHostsMax && hosts >= usual * threads && !are_enough(hosts, usual, threads)
+             ? std::optional(usual)
+             : std::nullopt;
 }
 
 void Pack::assign(std::vector<Host*> members) {

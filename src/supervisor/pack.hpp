@@ -46,7 +46,8 @@ struct alignas(64) Pack {
 
 // A change of process costs some 30 us with cold caches, as much as three activations. So where threads have
 // hosts to spare, the engine's groups have this many, twice the usual, and hold a large pack whole.
-std::optional<size_t> large_pack_hosts(const Topology& topology, size_t hosts, unsigned threads);
+// A lone worker has no windows to even out, so its packs and groups are racks from one for each thread on.
+std::optional<size_t> rack_pack_hosts(const Topology& topology, size_t hosts, unsigned threads);
 
 // Otherwise, how many packs and groups each thread has. With only one, no load could move between threads
 // without cutting a pack, so there are two even if they are half the usual size.

@@ -47,7 +47,8 @@ TEST(Steps, racks_go_in_pairs_where_threads_have_many) {
 }
 
 TEST(Steps, hosts_run_one_host_to_host_delay_where_rack_units_would_not_do) {
-  EXPECT_EQ(Grouped(4, 16).goal(0), 2 * kHop) << "too few racks for the threads";
+  EXPECT_EQ(Grouped(4, 32).goal(0), 4 * kHop);
+  EXPECT_EQ(Grouped(4, 33).goal(0), 2 * kHop) << "too few racks for the threads";
   EXPECT_EQ(Grouped(1, 2).goal(0), 2 * kHop) << "one pod for several threads";
   EXPECT_EQ(Grouped(4, 4, "switch: {shared_buffer: {}}\n").goal(0), 2 * kHop) << "whole switches";
   EXPECT_EQ(Grouped(1, 1).goal(0), 4 * kHop);
