@@ -64,6 +64,20 @@ A quarter of daily's cores spin. I took that for uneven loads that single moves 
 | A thread's two groups lie far apart | 1.75, 1.87, 1.91 |
 | Idle threads take hosts after half the wait | 1.70, 1.95, 1.90 |
 
+## Rack units for small experiments
+
+With tasks that slept for a modelled cost, rack units took 28% less time for daily, though they had gained nothing above. That model has no wake-ups, so I tried a longer spin too. Quiet, wall s:
+
+| | 10 ms of daily | 4 ms of the reference with 1,024 hosts, on 32 cores |
+|---|---|---|
+| As it was | 1.82, 1.93, 1.80 | 1.28, 1.25, 1.25 |
+| Spinning for 1 ms, not 0.1 | 1.61, 1.79, 1.67 | |
+| Rack units from one rack a thread on | 1.80, 1.76, 2.22 | 1.05, 1.00, 1.03 |
+| **Both** | 1.59, 1.59, 1.73 | 0.92, 0.90, 0.93 |
+
+The timed spin had the sixteen pauses, which were not kept. Its cost to sparse or paced runs was not measured. Daily still had its hosts cut by work in five of six runs with rack units, which ends those.
+Without either change, opaque took 10.0, 9.7 and 9.5 s in 4.5 GB, against the release's 10.7, 10.5 and 9.9 in 4.2. So the fix for cuts by work showed no gain there.
+
 ## Not built
 
 - **Hashing a repeated tail once.** Its chain of AES rounds is 2.9% of the reference (busy). It would change every digest, and replaying an earlier release's run must reproduce its digests, so both hashes would stay.

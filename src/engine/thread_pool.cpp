@@ -17,6 +17,9 @@ using namespace std::chrono_literals;
 // About as long as sleeping and waking would take, and longer than an exchange among many machines.
 constexpr std::chrono::nanoseconds kSpinTime = 100us, kWindowSpinTime = 5ms;
 
+// Longer than a step of a small experiment, whose threads would otherwise fall asleep in each.
+constexpr std::chrono::nanoseconds kStepSpinTime = 1ms;
+
 // Twice what waking takes on an idle core of a virtual machine, and a small part of the kernel's time slice.
 constexpr std::chrono::nanoseconds kPatience = 150us;
 
@@ -92,7 +95,8 @@ void ThreadPool::Wakeup::spin(Clock::time_point until) const {
 
 ThreadPool::ThreadPool(unsigned threads, bool pin, Rhythm rhythm)
     : cores_(pin ? threads : 0),
-      spin_time_(rhythm == Rhythm::kWindows && cores_.are_own() ? kWindowSpinTime : kSpinTime),
+      spin_time_(cores_.are_own() ? (rhythm == Rhythm::kWindows ? kWindowSpinTime : kStepSpinTime)
+                                  : kSpinTime),
       threads_(threads),
       dues_(threads, kResting),
       deadlines_(threads, kResting),
