@@ -25,3 +25,7 @@ With model 2, on four virtual machines of four cores with a round trip of 2 ms, 
 ## Slowdowns below 1
 
 With model 3, 0.07% of the reference experiment's flows were below 1, the least at 0.987.
+
+## The largest runs
+
+Commit 682950d ran on 32 separate machines (a sweep on 64), and with 32,768 hosts on one. Release 0.1.0 ran on 256 machines, and with 1,000 workers on one.

@@ -14,13 +14,17 @@ from manual import PAGES, blocks, can_run, commands, run_page
 # What a page says that its commands leave behind: files, and a text in each.
 OUTCOMES = {
     "README.md": {"out/hosts/h0/stdout": "3 received", "report.html": "Slowlight report",
-                  "results/first-run-1/summary.json": "every flow finished"},
+                  "results/first-run-1/summary.json": "every flow finished",
+                  "figures/99th-percentile-slowdown-background.svg": "<svg"},
     "clusters.md": {"out/summary.json": '"partitions": 2'},
     "commands.md": {"loads/sweep.csv": "variant=sprayed,traffic.load=0.2,seed=1"},
-    "own-transport.md": {"mine/out/summary.json": "every flow finished", "completions.csv": "0,"},
+    "own-transport.md": {"completions.csv": "0,"},
     "reports.md": {"compare.html": "traffic.load=0.8",
                    "transports.sweep/report.html": "dctcp, traffic.load=0.7",
                    "hpcc.sweep/report.html": '"hpcc"', "degraded-link.sweep/report.html": '"adaptive"'},
+    "tutorial.md": {
+        "second/summary.json": "every flow finished",
+        "figures/against-traffic-load/99th-percentile-slowdown-against-traffic-load-background.svg": "mine"},
 }
 
 
