@@ -141,7 +141,11 @@ void add_lossless_hint(Experiment& experiment) {
   const auto may_lose = [](const Fault& fault) {
     return fault.is_down() || fault.kind == Fault::Kind::kLoss;
   };
-  if (!experiment.traffic || !experiment.host.rdma || std::ranges::any_of(experiment.faults, may_lose))
+  const auto may_ever_lose = [&](const FaultRule& rule) {
+    return may_lose(rule.fault) && (!rule.among || rule.cables != 0);
+  };
+  if (!experiment.traffic || !experiment.host.rdma || std::ranges::any_of(experiment.faults, may_lose) ||
+      std::ranges::any_of(experiment.fault_rules, may_ever_lose))
     return;
   uint8_t priorities = UINT8_MAX;
   for (const TierSettings& tier : experiment.switches.tiers) {
@@ -176,6 +180,17 @@ void require_before_stop(const Setting& setting, VirtualTime time, const Experim
                format_duration(time - kTimeZero), format_duration(experiment.stop - kTimeZero));
 }
 
+void forget_drawn_faults(Experiment& experiment) {
+  if (experiment.fault_rules.empty()) return;
+  for (ProgramSettings& program : experiment.programs) {
+    const auto hint = program.env.find("SLOWLIGHT_SWITCHES");
+    if (hint != program.env.end() &&
+        hint->second == std::to_string(most_switches_ever(experiment.faults, Topology(experiment.topology))))
+      program.env.erase(hint);
+  }
+  std::erase_if(experiment.faults, [](const Fault& fault) { return fault.is_drawn; });
+}
+
 Experiment resolve_experiment(Document& document, const Path& file,
                               const std::vector<std::string>& overrides) {
   const Setting root(document);
@@ -195,7 +210,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   experiment.host = read_host_settings(root["host"], topology, wire_round_trip, experiment.folder);
   const contract::NetSettings& net = experiment.host.net;
   experiment.base_round_trip = wire_round_trip + 2 * (net.tx_delay + net.rx_delay);
-  experiment.faults = read_faults(root["faults"], topology, experiment.stop);
+  read_faults(root["faults"], topology, experiment);
   add_cable_losses(topology, experiment);
   if (experiment.host.rdma) check_rdma_settings(root["host"]["rdma"], experiment, topology);
   experiment.measure = read_measure_settings(root["measure"], topology, experiment.host);

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/file.hpp"
-#include "experiment/fault_settings.hpp"
+#include "experiment/fault_rules.hpp"
 #include "experiment/host_settings.hpp"
 #include "experiment/measure_settings.hpp"
 #include "experiment/programs.hpp"
@@ -36,6 +36,7 @@ struct Experiment {
   std::optional<TrafficSettings> traffic;
   TraceSettings trace;
   std::vector<Fault> faults;
+  std::vector<FaultRule> fault_rules;  // what they drew is among the faults
   MeasureSettings measure;
   std::vector<std::string> show;  // absolute: further files and folders that programs may read
 
@@ -45,12 +46,15 @@ struct Experiment {
 
   void serialize(auto& archive) {
     archive(seed, stop, dilation, sync, topology, switches, host, programs, vars, traffic, trace);
-    archive(faults, measure, show, base_round_trip, folder, resolved_yaml);
+    archive(faults, fault_rules, measure, show, base_round_trip, folder, resolved_yaml);
   }
 };
 
 // For a setting that gives `time`, at which something is to begin.
 void require_before_stop(const Setting& setting, VirtualTime time, const Experiment& experiment);
+
+// Takes out what the fault rules drew, so that what is left is the same for every seed.
+void forget_drawn_faults(Experiment& experiment);
 
 // `overrides` are the KEY=VALUE of each --set, in order; `variant=NAME` is one of them.
 // Throws InputError, naming the file, the line and the remedy.

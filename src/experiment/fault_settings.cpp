@@ -11,8 +11,6 @@
 namespace slowlight {
 namespace {
 
-constexpr size_t kFaultsMax = 1000;
-
 NodeId node_named(const Setting& where, std::string_view name, const Topology& topology) {
   const std::optional<NodeId> node = topology.find(trim(name));
   if (!node) {
@@ -23,9 +21,6 @@ NodeId node_named(const Setting& where, std::string_view name, const Topology& t
 }
 
 void read_target(const Setting& entry, const Topology& topology, Fault& fault) {
-  if (static_cast<bool>(entry["link"]) == static_cast<bool>(entry["switch"])) {
-    entry.fail("needs either `link` or `switch`.\nFor example `link: tor0<>agg0.1` or `switch: core3`.");
-  }
   if (entry["link"]) {
     fault.links = read_links(entry["link"], topology);
     return;
@@ -75,19 +70,16 @@ void read_effect(const Setting& entry, const Topology& topology, Fault& fault) {
   }
 }
 
-Fault read_fault(const Setting& entry, const Topology& topology, VirtualTime stop) {
-  entry.allow_keys({"link", "switch", "at", "until", "down", "rate", "loss", "reroute"});
-  Fault fault;
+}  // namespace
+
+void read_fault(const Setting& entry, const Topology& topology, VirtualTime stop, Fault& fault) {
   fault.from = entry["at"].or_default("0s").time();
   if (fault.from >= stop) entry["at"].fail("is not before `stop`.\nMake it earlier, or stop later.");
   if (entry["until"]) fault.until = entry["until"].time();
   if (fault.until <= fault.from) entry["until"].fail("is not after `at`.\nMake it later, or remove it.");
-  read_target(entry, topology, fault);
+  if (fault.links.empty()) read_target(entry, topology, fault);
   read_effect(entry, topology, fault);
-  return fault;
 }
-
-}  // namespace
 
 std::vector<LinkId> read_links(const Setting& name, const Topology& topology) {
   const std::string_view whole = name.text();
@@ -117,17 +109,6 @@ std::vector<LinkId> read_links(const Setting& name, const Topology& topology) {
   return links;
 }
 
-std::vector<Fault> read_faults(const Setting& section, const Topology& topology, VirtualTime stop) {
-  const std::vector<Setting> entries = section.items();
-  if (entries.size() > kFaultsMax) {
-    section.fail("has {} entries.\nThe limit is {}.", entries.size(), kFaultsMax);
-  }
-  std::vector<Fault> faults;
-  faults.reserve(entries.size());
-  for (const Setting& entry : entries) faults.push_back(read_fault(entry, topology, stop));
-  return faults;
-}
-
 std::vector<VirtualTime> routing_changes(const std::vector<Fault>& faults) {
   std::set<VirtualTime> changes;
   for (const Fault& fault : faults) {
@@ -154,9 +135,11 @@ std::vector<LinkId> links_avoided(const std::vector<Fault>& faults, const Topolo
 
 uint32_t most_switches_ever(const std::vector<Fault>& faults, const Topology& topology) {
   uint32_t most = most_switches_on_a_path(topology, {});
+  std::set<std::vector<LinkId>> seen;
   for (const VirtualTime time : routing_changes(faults)) {
     if (time >= kNever) break;
-    if (const std::vector<LinkId> down = links_avoided(faults, topology, time); !down.empty())
+    const std::vector<LinkId> down = links_avoided(faults, topology, time);
+    if (!down.empty() && seen.insert(down).second)
       most = std::max(most, most_switches_on_a_path(topology, down));
   }
   return most;

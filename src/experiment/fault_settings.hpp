@@ -19,14 +19,16 @@ struct Fault {
   Rate rate;                  // kSlow
   double loss = 0;            // kLoss: the chance of each packet
   Duration reroute{};         // when down: how long routing takes to notice either change
+  bool is_drawn = false;      // by a FaultRule
 
   bool covers(VirtualTime time) const { return from <= time && time < until; }
   bool is_down() const { return kind == Kind::kLinkDown || kind == Kind::kSwitchDown; }
   bool reroutes() const { return is_down() && kTimeZero + reroute < kNever; }
-  void serialize(auto& archive) { archive(kind, from, until, links, node, rate, loss, reroute); }
+  void serialize(auto& archive) { archive(kind, from, until, links, node, rate, loss, reroute, is_drawn); }
 };
 
-std::vector<Fault> read_faults(const Setting& section, const Topology& topology, VirtualTime stop);
+// Reads an entry's time and effect, and its `link` or `switch` unless `fault` has links already.
+void read_fault(const Setting& entry, const Topology& topology, VirtualTime stop, Fault& fault);
 
 // "A>B" is every link from A to B, "A<>B" those both ways, and "A>B#2" the second of several parallel ones.
 std::vector<LinkId> read_links(const Setting& name, const Topology& topology);

@@ -22,6 +22,11 @@ inline constexpr uint32_t kCablesMax = 1'000'000;
 inline constexpr uint32_t kSwitchPortsMax = 8'192;
 inline constexpr uint64_t kGraphRoutesMax = 64'000'000;  // switches × racks: 4 bytes each, on every worker
 
+inline constexpr uint32_t kFaultsMax = 1'000;      // entries
+inline constexpr uint32_t kEpisodesMax = 100'000;  // that their rules make
+inline constexpr uint32_t kOutagesMax = 10'000;    // of those; each may need routes of its own
+inline constexpr uint32_t kEpisodeLinksMax = 4'000'000;
+
 inline constexpr uint64_t kFlowsMax = 100'000'000;
 inline constexpr uint64_t kWaitsMax = 200'000'000;   // of one flow for another, in a file or in an all-to-all
 inline constexpr uint32_t kFlowClassesMax = 65'000;  // a flow has 16 bits for it

@@ -28,19 +28,19 @@ FaultPlan::History FaultPlan::history_of(const std::vector<const Fault*>& faults
   std::set<VirtualTime> times{kTimeZero};
   for (const Fault* fault : faults) times.insert({fault->from, fault->until});
   History history;
-  for (const VirtualTime time : times) {
-    LinkState state{.from = time};
-    double loss = 0;
-    for (const Fault* fault : faults) {
-      if (!fault->covers(time)) continue;
-      if (fault->kind == Fault::Kind::kSlow) state.rate_max = std::min(state.rate_max, fault->rate);
-      if (state.down) continue;
-      if (fault->kind == Fault::Kind::kLinkDown) state.down = DropReason::kLinkDown;
-      if (fault->kind == Fault::Kind::kSwitchDown) state.down = DropReason::kSwitchDown;
+  for (const VirtualTime time : times) history.push_back({.from = time});
+  std::vector<double> losses(history.size());
+  for (const Fault* fault : faults) {
+    for (auto state = std::ranges::lower_bound(history, fault->from, {}, &LinkState::from);
+         state->from < fault->until; ++state) {
+      if (fault->kind == Fault::Kind::kSlow) state->rate_max = std::min(state->rate_max, fault->rate);
+      if (state->down) continue;
+      if (fault->kind == Fault::Kind::kLinkDown) state->down = DropReason::kLinkDown;
+      if (fault->kind == Fault::Kind::kSwitchDown) state->down = DropReason::kSwitchDown;
+      double& loss = losses[state - history.begin()];
       loss += (1 - loss) * fault->loss;  // each takes its share of what the others leave
+      state->loss_threshold = draws::threshold(loss);
     }
-    state.loss_threshold = draws::threshold(loss);
-    history.push_back(state);
   }
   return history;
 }

@@ -113,7 +113,10 @@ std::string describe_fault(const YAML::Node& fault) {
     return word(key).empty() || word(key) == usual ? "" : fmt::format(" {} {}", key, word(key));
   };
   const std::string effect = unless("loss", "") + unless("rate", "");
-  return word("link") + word("switch") + (effect.empty() ? " down" : effect) + unless("at", "0s") +
+  const std::string drawn =
+      word("links").empty() ? "" : fmt::format("{} of {} links", word("share"), word("links"));
+  return word("link") + word("switch") + drawn + (effect.empty() ? " down" : effect) + unless("for", "") +
+         unless("every", "") + unless("timing", "periodic") + unless("redraw", "false") + unless("at", "0s") +
          unless("until", "") + unless("reroute", "100us");
 }
 

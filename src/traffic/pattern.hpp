@@ -69,7 +69,8 @@ inline Random stream_of(const TrafficSettings& settings, FlowClass kind) {
 }
 
 // Moves a uniform sample of `count` items to the front, in random order.
-inline void shuffle_front(std::vector<HostId>& items, size_t count, Random& random) {
+template <class Item>
+void shuffle_front(std::vector<Item>& items, size_t count, Random& random) {
   for (size_t i = 0; i < count; ++i) std::swap(items[i], items[i + random.below(items.size() - i)]);
 }
 

@@ -1,0 +1,169 @@
+#include "experiment/fault_rules.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "experiment/experiment.hpp"
+#include "experiment/limits.hpp"
+#include "traffic/pattern.hpp"
+#include "traffic/portable_math.hpp"
+
+namespace slowlight {
+namespace {
+
+// One direction of each.
+std::vector<LinkId> cables_of_kind(const Topology& topology, CableKind kind) {
+  std::vector<LinkId> cables;
+  for (LinkId id = 0; id < topology.links().size(); ++id) {
+    const Link& link = topology.link(id);
+    const auto [low, high] = std::minmax(topology.node(link.from).tier, topology.node(link.to).tier);
+    const CableKind own = low == Tier::kHost    ? CableKind::kHost
+                          : high == Tier::kCore ? CableKind::kCore
+                          : high == Tier::kTor  ? CableKind::kFabric
+                                                : CableKind::kAggregation;
+    const bool fits =
+        kind == own || kind == CableKind::kAll || (kind == CableKind::kFabric && own != CableKind::kHost);
+    if (fits && id < link.reverse) cables.push_back(id);
+  }
+  return cables;
+}
+
+// Both directions, but a NIC's rate is fixed.
+std::vector<LinkId> links_struck(const Topology& topology, std::span<const LinkId> cables, bool slows) {
+  std::vector<LinkId> links;
+  for (const LinkId cable : cables) {
+    for (const LinkId link : {cable, topology.link(cable).reverse}) {
+      if (!slows || link >= topology.first_switch_port()) links.push_back(link);
+    }
+  }
+  return links;
+}
+
+// Returns all links that the rule may strike.
+std::vector<LinkId> read_share(const Setting& entry, const Topology& topology, FaultRule& rule) {
+  rule.among = entry["links"].choice<CableKind>({"host", "aggregation", "core", "fabric", "all"});
+  const std::vector<LinkId> cables = cables_of_kind(topology, *rule.among);
+  if (cables.empty()) entry["links"].fail("is a kind of link that this network lacks.\nChoose another.");
+  const double share = entry["share"].number(0, 1);
+  rule.cables = std::lround(share * static_cast<double>(cables.size()));
+  if (rule.cables == 0 && share > 0) {
+    entry["share"].fail("is {} of {} links, which rounds to none.\nRaise it, or write 0 for no fault.",
+                        entry["share"].text(), cables.size());
+  }
+  return links_struck(topology, cables, static_cast<bool>(entry["rate"]));
+}
+
+void read_repetition(const Setting& entry, FaultRule& rule) {
+  rule.every = entry["every"].positive_duration();
+  rule.length = entry["for"].positive_duration();
+  rule.is_random = entry["timing"].or_default("periodic").choice<bool>({"periodic", "random"});
+  rule.redraws = entry["redraw"] && entry["redraw"].boolean();
+  if (rule.length > rule.every)
+    entry["for"].fail("is longer than `every`, which counts from one start to the next.\nShorten it.");
+}
+
+FaultRule read_rule(const Setting& entry, const Topology& topology, VirtualTime stop) {
+  entry.allow_keys({"link", "switch", "links", "share", "at", "until", "every", "for", "timing", "redraw",
+                    "down", "rate", "loss", "reroute"});
+  if (!entry.at_most_one_of({"link", "switch", "links"})) {
+    entry.fail(
+        "needs either `link` or `switch`, or `links` and their `share`.\nFor example `link: tor0<>agg0.1` or "
+        "`switch: core3`.");
+  }
+  const auto require_beside = [&](std::string_view needed, Setting::Names keys) {
+    for (const std::string_view key : keys) {
+      if (entry[key] && !entry[needed]) entry[key].fail("needs `{}`.\nAdd that, or remove it.", needed);
+    }
+  };
+  require_beside("links", {"share", "redraw"});
+  require_beside("every", {"for", "timing", "redraw"});
+  FaultRule rule;
+  if (entry["links"]) rule.fault.links = read_share(entry, topology, rule);
+  read_fault(entry, topology, stop, rule.fault);
+  if (rule.among) rule.fault.links = {};
+  if (entry["every"]) read_repetition(entry, rule);
+  rule.fault.is_drawn = rule.among || entry["every"];
+  return rule;
+}
+
+class FaultDrawer {
+ public:
+  FaultDrawer(const Topology& topology, Experiment& experiment)
+      : topology_(topology), experiment_(experiment) {}
+
+  // A larger share keeps the cables of a smaller one, and a longer time the episodes of a shorter one.
+  void draw(const FaultRule& rule, const Setting& entry) {
+    constexpr uint64_t kFaultStreams = 0x6661'756c'7473;  // "faults"
+    const uint64_t key = mix(experiment_.seed, kFaultStreams, rule.place);
+    if (!rule.among) return add_episodes(rule, entry, key, [&] { return rule.fault.links; });
+    if (rule.cables == 0) return;
+    std::vector<LinkId> cables = cables_of_kind(topology_, *rule.among);
+    Random dealer(key);
+    shuffle_front(cables, rule.cables, dealer);
+    const uint32_t together = rule.is_random && !rule.redraws ? 1 : rule.cables;
+    for (uint32_t first = 0; first < rule.cables; first += together) {
+      add_episodes(rule, entry, mix(key, first), [&] {
+        auto links = links_struck(topology_, std::span(cables).subspan(first, together),
+                                  rule.fault.kind == Fault::Kind::kSlow);
+        if (rule.redraws) shuffle_front(cables, rule.cables, dealer);
+        return links;
+      });
+    }
+  }
+
+ private:
+  void add_episodes(const FaultRule& rule, const Setting& entry, uint64_t key, const auto& next_links) {
+    const VirtualTime end = std::min(rule.fault.until, experiment_.stop);
+    Random random(key);
+    const auto gap = [&] {
+      if (!rule.is_random) return rule.every - rule.length;
+      const double gap_ps =
+          -portable_log(1 - draw_fraction(random)) * static_cast<double>(to_ps(rule.every - rule.length));
+      return Duration{static_cast<int64_t>(std::min(gap_ps, static_cast<double>(to_ps(kDurationMax))))};
+    };
+    Fault fault = rule.fault;
+    if (rule.is_random) fault.from += gap();
+    for (; fault.from < end; fault.from = std::min(fault.until, end) + gap()) {
+      if (rule.every > 0s) fault.until = std::min(fault.from + rule.length, rule.fault.until);
+      fault.links = next_links();
+      add(fault, entry);
+    }
+  }
+
+  void add(const Fault& fault, const Setting& entry) {
+    const auto require = [&](uint64_t count, uint64_t most, std::string_view what) {
+      if (count <= most) return;
+      entry.fail(
+          "brings the {} past the limit of {}.\nGive an earlier `until`, raise `every`, or lower `share`.",
+          what, most);
+    };
+    experiment_.faults.push_back(fault);
+    require(experiment_.faults.size(), kEpisodesMax, "episodes of all faults");
+    require(outages_ += fault.is_down(), kOutagesMax, "episodes in which something is down");
+    require(links_ += fault.links.size(), kEpisodeLinksMax, "links of all episodes");
+  }
+
+  const Topology& topology_;
+  Experiment& experiment_;
+  uint64_t outages_ = 0, links_ = 0;
+};
+
+}  // namespace
+
+void read_faults(const Setting& section, const Topology& topology, Experiment& experiment) {
+  const std::vector<Setting> entries = section.items();
+  if (entries.size() > kFaultsMax)
+    section.fail("has {} entries.\nThe limit is {}.", entries.size(), kFaultsMax);
+  FaultDrawer drawer(topology, experiment);
+  for (uint32_t place = 0; place < entries.size(); ++place) {
+    FaultRule rule = read_rule(entries[place], topology, experiment.stop);
+    rule.place = place;
+    if (rule.fault.is_drawn) {
+      drawer.draw(experiment.fault_rules.emplace_back(std::move(rule)), entries[place]);
+    } else {
+      experiment.faults.push_back(std::move(rule.fault));
+    }
+  }
+}
+
+}  // namespace slowlight
