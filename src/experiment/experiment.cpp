@@ -7,6 +7,7 @@
 #include "experiment/document.hpp"
 #include "experiment/ideal_time.hpp"
 #include "experiment/limits.hpp"
+#include "experiment/program_classes.hpp"
 #include "experiment/text.hpp"
 #include "experiment/topology_section.hpp"
 #include "experiment/traffic_section.hpp"
@@ -222,6 +223,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   if (experiment.traffic) experiment.traffic->uptime = experiment.host.uptime;
   experiment.vars = read_vars(root["vars"]);
   experiment.programs = read_programs(root["programs"], experiment);
+  read_program_classes(root, experiment);
   add_telemetry_hint(topology, experiment);
   add_lossless_hint(experiment);
   if (experiment.traffic) add_switch_hints(experiment);

@@ -32,6 +32,7 @@ inline constexpr uint64_t kWaitsMax = 200'000'000;   // of one flow for another,
 inline constexpr uint32_t kFlowClassesMax = 65'000;  // a flow has 16 bits for it
 inline constexpr uint32_t kPhasesMax = 200'000;      // of one job; each worker holds them all
 inline constexpr uint32_t kStagesMax = 1'024;        // of a pipeline
+inline constexpr uint32_t kBackgroundsMax = 1'000;
 inline constexpr uint64_t kFlowBytesMax = 1'000'000'000'000;
 inline constexpr uint32_t kTraceRanksMax = 1'048'576;
 inline constexpr uint64_t kTraceStepsMax = 20'000'000;  // with the flows of its collectives

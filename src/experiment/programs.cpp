@@ -12,6 +12,7 @@
 #include "experiment/executable.hpp"
 #include "experiment/experiment.hpp"
 #include "experiment/limits.hpp"
+#include "experiment/program_classes.hpp"
 #include "experiment/text.hpp"
 #include "experiment/units.hpp"
 #include "traffic/traffic.hpp"
@@ -58,13 +59,14 @@ std::optional<std::string> var_value(const Experiment& experiment, std::string_v
   return var->second;
 }
 
-std::string fill_for_host(std::string_view text, const Experiment& experiment, HostId host) {
+std::string fill_for_host(std::string_view text, const Experiment& experiment, const ProgramSettings& program,
+                          HostId host) {
   return fill_placeholders(text, [&](std::string_view name) -> std::optional<std::string> {
     if (name == "index") return std::to_string(host);
     if (name == "name") return fmt::format("h{}", host);
     if (name == "address") return address_text(nic_of(host));
     if (name == "hosts") return std::to_string(experiment.topology.hosts());
-    if (name == "flows") return std::string(kFlowsPath);
+    if (name == "flows") return flows_path(experiment, program);
     return var_value(experiment, name);
   });
 }
@@ -145,7 +147,7 @@ VirtualTime draw_start(const Experiment& experiment, const ProgramSettings& prog
 }
 
 ProgramSettings read_program(const Setting& entry, const Experiment& experiment) {
-  entry.allow_keys({"hosts", "run", "start", "env", "expect", "priority"});
+  entry.allow_keys({"hosts", "run", "start", "env", "expect", "priority", "classes"});
   ProgramSettings program;
   program.hosts = entry["hosts"].or_default("all").hosts(experiment.topology.hosts());
   program.argv = read_command(entry["run"], experiment);
@@ -260,7 +262,8 @@ std::vector<Launch> launch_for(const Experiment& experiment, HostId host) {
                                                   .start = draw_start(experiment, program, host),
                                                   .expect = program.expect,
                                                   .priority = program.priority});
-    for (const std::string& word : program.argv) launch.argv.push_back(fill_for_host(word, experiment, host));
+    for (const std::string& word : program.argv)
+      launch.argv.push_back(fill_for_host(word, experiment, program, host));
     auto env = base_environment(experiment, host);
     launch.name = launch.argv.at(0);
     if (program.own_folder != OwnFolder::kNowhere) {
@@ -270,7 +273,7 @@ std::vector<Launch> launch_for(const Experiment& experiment, HostId host) {
       // Python and its like find their libraries by looking for themselves.
       if (program.env.contains("PATH")) launch.argv[0] = program.executable;
     }
-    for (const auto& [name, value] : program.env) env[name] = fill_for_host(value, experiment, host);
+    for (const auto& [name, value] : program.env) env[name] = fill_for_host(value, experiment, program, host);
     for (const auto& [name, value] : env) launch.env.push_back(fmt::format("{}={}", name, value));
   }
   return launches;

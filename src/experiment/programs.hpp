@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "experiment/setting.hpp"
+#include "traffic/flow.hpp"
 
 namespace slowlight {
 
@@ -35,9 +36,10 @@ struct ProgramSettings {
   ExpectedEnd expect;
   uint8_t priority = 0;  // of the sockets that set none
   OwnFolder own_folder = OwnFolder::kNowhere;
+  std::vector<FlowClass> classes;  // ascending; if empty, it has those that its host's others leave
 
   void serialize(auto& archive) {
-    archive(hosts, executable, argv, env, start, latest_start, expect, priority, own_folder);
+    archive(hosts, executable, argv, env, start, latest_start, expect, priority, own_folder, classes);
   }
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "experiment/program_classes.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -51,10 +53,12 @@ FlowPath TrafficFiles::path_of(HostId host, const Flow& flow, Surveys& surveys) 
 }
 
 std::string TrafficFiles::text(HostId host, std::string_view path) {
-  if (path != kFlowsPath) return paths_csv(host);
-  if (topology_.host_nics() == 1) return traffic_.flows_csv(host);
+  if (path == kPathsPath) return paths_csv(host);
+  const std::vector<bool> left_out = classes_left_out(experiment_, host, path);
+  if (topology_.host_nics() == 1) return traffic_.flows_csv(host, {}, left_out);
   Surveys surveys;
-  return traffic_.flows_csv(host, [&](const Flow& flow) { return path_of(host, flow, surveys); });
+  return traffic_.flows_csv(
+      host, [&](const Flow& flow) { return path_of(host, flow, surveys); }, left_out);
 }
 
 // Where flows reach a host by several NICs, it gives the longest of their paths.

@@ -18,7 +18,7 @@ class TrafficFiles {
   TrafficFiles(const Experiment& experiment, const Topology& topology, const Traffic& traffic)
       : experiment_(experiment), topology_(topology), traffic_(traffic) {}
 
-  // `path` is kFlowsPath or kPathsPath.
+  // `path` is kPathsPath, or a flows_path().
   std::string text(HostId host, std::string_view path);
 
  private:

@@ -5,6 +5,7 @@
 #include "experiment/collective_settings.hpp"
 #include "experiment/flow_file.hpp"
 #include "experiment/formats/cdf.hpp"
+#include "experiment/formats/flow_list.hpp"
 #include "experiment/limits.hpp"
 #include "experiment/setting.hpp"
 #include "experiment/text.hpp"
@@ -146,7 +147,8 @@ void measure_only_the_load(const Setting& section, TrafficSettings& traffic) {
 }
 
 bool names_a_load(const Setting& section) {
-  return section["load"] || section["incast"]["load"] || section["request_reply"];
+  return section["load"] || section["incast"]["load"] || section["request_reply"] ||
+         !section["backgrounds"].items().empty();
 }
 
 VirtualTime read_start(const Setting& section, const Experiment& experiment, bool has_incast_or_trace) {
@@ -201,11 +203,45 @@ void read_reporting(const Setting& section, TrafficSettings& traffic) {
   traffic.payload = section["payload"].or_default("reused").choice<Payload>({"reused", "fresh"});
 }
 
-Rate mean_host_rate(const Topology& topology) {
+// `hosts` is ascending, or empty for all.
+Rate mean_host_rate(const Topology& topology, const std::vector<HostId>& hosts = {}) {
   __uint128_t sum = 0;
-  for (LinkId link = 0; link < topology.first_switch_port(); ++link)
-    sum += topology.link(link).rate.bits_per_second;
-  return {static_cast<uint64_t>(sum / topology.hosts())};
+  for (LinkId link = 0; link < topology.first_switch_port(); ++link) {
+    if (hosts.empty() || std::ranges::binary_search(hosts, host_of(topology.nic_on(link))))
+      sum += topology.link(link).rate.bits_per_second;
+  }
+  return {static_cast<uint64_t>(sum / (hosts.empty() ? topology.hosts() : hosts.size()))};
+}
+
+void read_background_hosts(const Setting& entry, const Topology& topology, BackgroundSettings& background) {
+  background.senders = entry["hosts"].or_default("all").hosts(topology.hosts());
+  background.receivers = entry["to"] ? entry["to"].hosts(topology.hosts()) : background.senders;
+  if (background.senders.size() == 1) std::erase(background.receivers, background.senders[0]);
+  if (background.receivers.empty())
+    entry["hosts"].fail("names one host, which has nobody to send to.\nName more, or give `to`.");
+  background.sender_rate = mean_host_rate(topology, background.senders);
+}
+
+// Their classes come last, since a collective's draws depend on the number of its class.
+void read_named_backgrounds(const Setting& list, const Path& folder, const Topology& topology,
+                            TrafficSettings& traffic) {
+  if (list.items().size() > kBackgroundsMax)
+    list.fail("has {} entries.\nThe limit is {}.", list.items().size(), kBackgroundsMax);
+  for (const Setting& entry : list.items()) {
+    entry.allow_keys({"name", "hosts", "to", "sizes", "load", "zipf", "priority"});
+    const Setting name = entry["name"];
+    const size_t known = traffic.classes.names.size();
+    const FlowClass kind = class_named(traffic.classes, name.text(),
+                                       [&](const std::string& problem) { name.fail("{}", problem); });
+    if (traffic.classes.names.size() == known)
+      name.fail("is {}, which is another class.\nGive this background a name of its own.", name.text());
+    read_load(entry["load"]);
+    if (entry["priority"]) entry["priority"].integer(0, kPriorities - 1);  // its programs take it
+    BackgroundSettings background = read_background(entry, folder).value_or(BackgroundSettings{});
+    background.kind = kind;
+    read_background_hosts(entry, topology, background);
+    if (background.load > 0) traffic.named_backgrounds.push_back(std::move(background));
+  }
 }
 
 // A file's flows are checked as they are read.
@@ -254,6 +290,7 @@ TrafficSettings read_traffic_section(const Setting& section, const Experiment& e
   section.allow_keys({"sizes",
                       "load",
                       "zipf",
+                      "backgrounds",
                       "incast",
                       "request_reply",
                       "permutation",
@@ -292,6 +329,7 @@ TrafficSettings read_traffic_section(const Setting& section, const Experiment& e
   traffic.listed = std::move(listed.flows);
   traffic.listed_waits = std::move(listed.waits);
   read_collectives(section, experiment, topology, traffic);
+  read_named_backgrounds(section["backgrounds"], experiment.folder, topology, traffic);
   read_schedule(section, experiment, traffic);
   read_reporting(section, traffic);
 

@@ -27,6 +27,7 @@ const Pin& FileCache::pin(HostId host, FileQuestion question, const std::string&
   for (const std::string_view own : kFlowsFiles) {
     if (path == own && flows_) return flows_file(host, own).pin;
   }
+  if (std::ranges::count(further_lists_(host), path) != 0) return flows_file(host, path).pin;
   return pins_.get({question, path},
                    [&] { return decode<Pin>(source_(encode(Question{.kind = question, .path = path}))); });
 }
@@ -56,8 +57,9 @@ bool FileCache::derive(BlobId blob, std::optional<HostId> host, std::string_view
 // it would cost each host two round trips. Its paths come last, since they may be dear to find.
 void FileCache::provide(BlobId blob, std::optional<HostId> host) {
   present_.get(blob, [&] {
-    if (!blobs_.holds(blob) && !derive(blob, host, kFlowsPath) && !obtain(blob) &&
-        !derive(blob, host, kPathsPath)) {
+    const auto gives = [&](std::string_view path) { return derive(blob, host, path); };
+    if (!blobs_.holds(blob) && !gives(kFlowsPath) &&
+        !(host && std::ranges::any_of(further_lists_(*host), gives)) && !obtain(blob) && !gives(kPathsPath)) {
       throw Error("the run's copy of a file ({}) is missing or damaged in the output folder",
                   blob.name().data());
     }
@@ -89,7 +91,7 @@ void FileCache::check(bool reads_all, size_t threads) {
 
 // Derived from the experiment on the spot, and so never sent or committed.
 const FileCache::FlowsFile& FileCache::flows_file(HostId host, std::string_view path) {
-  return flows_files_.get({host, path}, [&] {
+  return flows_files_.get({host, std::string(path)}, [&] {
     Bytes text = flows_(host, path);
     const bool is_small = text.size() <= contract::kSmallBlobBytesMax;
     const BlobId blob = is_small ? blob_id(text) : blobs_.put(text);
@@ -99,7 +101,9 @@ const FileCache::FlowsFile& FileCache::flows_file(HostId host, std::string_view 
 }
 
 const Bytes& FileCache::small_blob(HostId host, BlobId blob) {
-  for (const std::string_view path : kFlowsFiles) {
+  std::vector<std::string> paths = further_lists_(host);
+  paths.insert(paths.end(), kFlowsFiles.begin(), kFlowsFiles.end());
+  for (const std::string& path : paths) {
     if (const FlowsFile* own = flows_files_.find({host, path}); own && own->pin.blob == blob)
       return own->text;
   }

@@ -36,6 +36,10 @@ class FileCache {
         flows_(std::move(flows)),
         nearer_(std::move(nearer)) {}
 
+  // `paths_of` names a host's further files that `flows` makes. Call it before any guest is served.
+  using PathsOf = std::function<std::vector<std::string>(HostId)>;
+  void add_flow_lists(PathsOf paths_of) { further_lists_ = std::move(paths_of); }
+
   const BlobFolder& blobs() const { return blobs_; }
 
   // Answers a guest's FileRequest with a FileReply. Throws DecodeError if it is malformed.
@@ -109,9 +113,10 @@ class FileCache {
   const BlobFolder blobs_;
   FileSource source_;
   FlowsSource flows_;
+  PathsOf further_lists_ = [](HostId) { return std::vector<std::string>(); };
   NearerSource nearer_;
   Memo<std::pair<FileQuestion, std::string>, Pin> pins_;
-  Memo<std::pair<HostId, std::string_view>, FlowsFile> flows_files_;
+  Memo<std::pair<HostId, std::string>, FlowsFile> flows_files_;
   Memo<BlobId, Bytes> small_blobs_;
   Memo<BlobId, bool> present_;  // checked against its hash since this cache was made
 

@@ -44,7 +44,9 @@ void for_each_unwaited_flow(const Experiment& experiment, const auto& visit) {
 // From `middle` on, moved to the traffic's start.
 std::vector<Flow> flows_under_way(Experiment experiment, VirtualTime middle, Duration length) {
   TrafficSettings& traffic = experiment.traffic.value();
-  const double load = traffic.background ? traffic.background->load : 0;
+  double load = traffic.background ? traffic.background->load : 0;
+  for (const BackgroundSettings& named : traffic.named_backgrounds)
+    load += named.load * static_cast<double>(named.senders.size()) / traffic.hosts;
   const double service = bytes_per_ps(traffic) * std::max(kFlowShareMin, 1 - load);
   if (!has_waits(traffic)) {  // which name flows by ids that depend on all the others
     traffic.cool_down = {};
@@ -134,7 +136,7 @@ LoadProfile profile_load(const Experiment& experiment, const Workload& workload,
 Experiment sample_of(Experiment experiment, VirtualTime typical, Duration length) {
   VirtualTime start = std::ranges::max(experiment.programs, {}, &ProgramSettings::latest_start).latest_start;
   if (auto& traffic = experiment.traffic) {
-    if (traffic->background || has_waits(*traffic)) {
+    if (traffic->has_backgrounds() || has_waits(*traffic)) {
       TrafficSettings primed{.seed = traffic->seed,
                              .hosts = traffic->hosts,
                              .host_rate = traffic->host_rate,

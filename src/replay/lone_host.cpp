@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/store/ledger.hpp"
+#include "experiment/program_classes.hpp"
 #include "results/host_folders.hpp"
 
 namespace slowlight::replay {
@@ -36,6 +37,7 @@ LoneHost::LoneHost(const Experiment& experiment, FileStore& store, const Path& f
   std::filesystem::remove_all(hosts_folder_ / fmt::format("h{}", host_));
   cache_.emplace(
       folder / kBlobFolder, [&store](ByteView question) { return store.answer(question); }, flows);
+  cache_->add_flow_lists(std::bind_front(class_list_paths, std::cref(experiment)));
   if (options.strace) log_.emplace(stderr);
   if (options.strace && !options.gdb) speed_up_logging();
   if (options.gdb) {

@@ -13,11 +13,15 @@ class PoissonPattern : public Pattern {
  protected:
   // A load of zero means one arrival, at the start.
   PoissonPattern(const TrafficSettings& traffic, FlowClass kind, double load, double arrival_bytes)
-      : traffic_(traffic), random_(stream_of(traffic, kind)) {
+      : PoissonPattern(traffic, stream_of(traffic, kind), load, arrival_bytes, traffic.host_rate,
+                       traffic.hosts) {}
+
+  PoissonPattern(const TrafficSettings& traffic, Random random, double load, double arrival_bytes,
+                 Rate sender_rate, uint32_t senders)
+      : traffic_(traffic), random_(random) {
     next_start_ = traffic.start;
     if (load == 0) return;
-    gap_ns_ =
-        arrival_bytes * 8e9 / (load * static_cast<double>(traffic.host_rate.bits_per_second) * traffic.hosts);
+    gap_ns_ = arrival_bytes * 8e9 / (load * static_cast<double>(sender_rate.bits_per_second) * senders);
     advance();
   }
 
@@ -111,28 +115,56 @@ class HotHosts {
   std::vector<double> cumulative_;
 };
 
+// By its name, since the number of its class depends on the other patterns.
+Random stream_of_background(const TrafficSettings& traffic, FlowClass kind) {
+  Random random = stream_of(traffic, FlowClass::kBackground);
+  if (kind == FlowClass::kBackground) return random;
+  for (const unsigned char letter : traffic.classes.name_of(kind))
+    random = Random(mix(random.next(), letter));
+  return random;
+}
+
+uint32_t count_of(const TrafficSettings& traffic, const std::vector<HostId>& hosts) {
+  return hosts.empty() ? traffic.hosts : hosts.size();
+}
+
 class Background : public DrawnPattern<Background> {
  public:
   Background(const TrafficSettings& traffic, const BackgroundSettings& settings)
-      : DrawnPattern(traffic, FlowClass::kBackground, settings.load, settings.sizes.mean()),
-        sizes_(settings.sizes) {
-    if (settings.zipf) hot_.emplace(*settings.zipf, traffic.hosts, random_.next());
+      : DrawnPattern(traffic, stream_of_background(traffic, settings.kind), settings.load,
+                     settings.sizes.mean(),
+                     settings.senders.empty() ? traffic.host_rate : settings.sender_rate,
+                     count_of(traffic, settings.senders)),
+        settings_(settings),
+        receivers_(count_of(traffic, settings.receivers)) {
+    if (settings.zipf) hot_.emplace(*settings.zipf, receivers_, random_.next());
   }
 
   void draw(const auto& offer) {
-    const HostId destination = hot_ ? hot_->draw(next_start_ - traffic_.start, random_) : any_host();
-    const HostId source = host_other_than(destination);
+    const HostId place =
+        hot_ ? hot_->draw(next_start_ - traffic_.start, random_) : HostId(random_.below(receivers_));
+    const HostId destination = settings_.senders.empty() ? place : settings_.receivers[place];
+    const HostId source =
+        settings_.senders.empty() ? host_other_than(destination) : sender_other_than(destination);
     const uint32_t index = traffic_.nics.draw_index(random_);
     offer(source, destination, [&, size = for_size()] {
-      return make_flow(nic_of(source, index), nic_of(destination, index), size_from(sizes_, size),
-                       FlowClass::kBackground);
+      return make_flow(nic_of(source, index), nic_of(destination, index), size_from(settings_.sizes, size),
+                       settings_.kind);
     });
   }
 
   double expected_flows() const override { return expected_arrivals(); }
 
  private:
-  const SizeDistribution& sizes_;
+  HostId sender_other_than(HostId host) {
+    const std::vector<HostId>& senders = settings_.senders;
+    const bool is_sender = std::ranges::binary_search(senders, host);
+    const size_t place = random_.below(senders.size() - is_sender);
+    return senders[place + (is_sender && senders[place] >= host)];
+  }
+
+  const BackgroundSettings& settings_;
+  const uint32_t receivers_;
   std::optional<HotHosts> hot_;
 };
 
@@ -197,6 +229,8 @@ class RequestReply : public DrawnPattern<RequestReply> {
 
 void add_arrival_patterns(const TrafficSettings& settings, Patterns& patterns) {
   if (settings.background) patterns.push_back(std::make_unique<Background>(settings, *settings.background));
+  for (const BackgroundSettings& named : settings.named_backgrounds)
+    patterns.push_back(std::make_unique<Background>(settings, named));
   if (settings.incast) patterns.push_back(std::make_unique<Incast>(settings, *settings.incast));
   if (settings.request_reply)
     patterns.push_back(std::make_unique<RequestReply>(settings, *settings.request_reply));

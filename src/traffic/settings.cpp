@@ -9,7 +9,7 @@ void TrafficSettings::add(CollectiveSettings collective) {
 }
 
 VirtualTime TrafficSettings::first_pattern_start() const {
-  VirtualTime first = collectives.empty() || background || incast || request_reply ? start : kNever;
+  VirtualTime first = collectives.empty() || has_backgrounds() || incast || request_reply ? start : kNever;
   for (const CollectiveSettings& collective : collectives) first = std::min(first, collective.start);
   return first;
 }

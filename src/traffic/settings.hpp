@@ -26,8 +26,11 @@ struct BackgroundSettings {
   SizeDistribution sizes;
   double load = 0;                   // offered payload bits over the hosts' link rate
   std::optional<ZipfSettings> zipf;  // without it, destinations are uniform
+  FlowClass kind = FlowClass::kBackground;
+  std::vector<HostId> senders, receivers;  // ascending; both are empty for all hosts
+  Rate sender_rate;                        // with those: their TrafficSettings::host_rate
 
-  void serialize(auto& archive) { archive(sizes, load, zipf); }
+  void serialize(auto& archive) { archive(sizes, load, zipf, kind, senders, receivers, sender_rate); }
 };
 
 struct IncastSettings {
@@ -78,6 +81,7 @@ struct TrafficSettings {
   bool export_hpcc = false;  // also write the completion times in HPCC's format
 
   std::optional<BackgroundSettings> background;
+  std::vector<BackgroundSettings> named_backgrounds;
   std::optional<IncastSettings> incast;
   std::optional<RequestReplySettings> request_reply;
   std::vector<CollectiveSettings> collectives;
@@ -105,6 +109,7 @@ struct TrafficSettings {
   VirtualTime last_start() const;
 
   bool is_fetched() const { return withheld && withheld->has_file; }
+  bool has_backgrounds() const { return background || !named_backgrounds.empty(); }
   bool has_jobs() const { return !collectives.empty() || !listed.empty(); }
 
   WaitColumns wait_columns() const;
@@ -114,7 +119,7 @@ struct TrafficSettings {
     archive(seed, hosts, host_rate, start, duration, measure_from, measure_to, completion, payload,
             export_hpcc);
     archive(background, incast, request_reply, collectives, classes, listed, uptime);
-    archive(cool_down, stop, listed_waits, nics, collective_places, listed_collectives);
+    archive(named_backgrounds, cool_down, stop, listed_waits, nics, collective_places, listed_collectives);
   }
 };
 

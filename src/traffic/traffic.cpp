@@ -109,7 +109,7 @@ std::optional<size_t> Traffic::find(HostId host, uint64_t id, size_t near) const
   return {};
 }
 
-std::string Traffic::flows_csv(HostId host, const PathOf& path_of) const {
+std::string Traffic::flows_csv(HostId host, const PathOf& path_of, const std::vector<bool>& left_out) const {
   constexpr std::array kWaitHeaders = {"", ",after", ",after,delay_ns", ",after,delay_ns,after_count"};
   constexpr size_t kNumbersBytesMax = 256, kIdBytesMax = 11;
   std::string csv = fmt::format("flow,src,dst,dst_address,bytes,start_ns,class{}{}\n",
@@ -127,6 +127,7 @@ std::string Traffic::flows_csv(HostId host, const PathOf& path_of) const {
     } else {
       waits = settings_.waits_of(flow);
     }
+    if (!left_out.empty() && left_out[static_cast<size_t>(flow.kind)]) continue;
     const std::string_view kind = settings_.classes.name_of(flow.kind);
     row.resize(std::max(row.size(), kNumbersBytesMax + kind.size() + kIdBytesMax * waits.after.size()));
     char* out = fmt::format_to(row.data(), FMT_COMPILE("{},{},{},"), flow.id, host_of(flow.src).number,

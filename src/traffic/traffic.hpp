@@ -48,9 +48,10 @@ class Traffic {
   std::optional<size_t> find(HostId host, uint64_t id, size_t near = 0) const;
   const Flow& flow(HostId host, size_t position) const { return flows_[part_of(host)].at(host, position); }
 
-  // Hosts with several NICs need `path_of`.
+  // Hosts with several NICs need `path_of`. `left_out` is by FlowClass, or empty.
   using PathOf = std::function<FlowPath(const Flow&)>;
-  std::string flows_csv(HostId host, const PathOf& path_of = {}) const;
+  std::string flows_csv(HostId host, const PathOf& path_of = {},
+                        const std::vector<bool>& left_out = {}) const;
 
  private:
   // Neighbours are in one part, since their counts of reports share a cache line.

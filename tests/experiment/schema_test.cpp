@@ -29,6 +29,7 @@ traffic:
   load: 0.1
   duration: 1ms
   zipf: {}
+  backgrounds: [{name: more, sizes: 1kB, load: 0.1}]
   incast: {senders: 2, size: 1kB}
   request_reply: {request: 1kB, reply: 1kB, load: 0.1}
   permutation: {size: 1kB}

@@ -5,6 +5,7 @@
 
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/net/peer_service.hpp"
+#include "experiment/program_classes.hpp"
 
 namespace slowlight {
 namespace {
@@ -77,6 +78,7 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
       surroundings_.state / RunFolder(briefing_.run.id).blobs(),
       [this](ByteView question) { return ask(question); }, std::move(flows),
       std::bind_front(&PartitionSession::fetch_nearby, this));
+  files_->add_flow_lists(std::bind_front(class_list_paths, std::cref(experiment)));
   const unsigned threads = briefing_.threads.at(self_);
   carrier_.emplace(links_->door(), self_, briefing_.placement.partitions);
   run_.emplace(experiment, *carrier_, surroundings_.times, briefing_.placement, self_, threads,

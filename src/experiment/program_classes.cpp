@@ -1,0 +1,160 @@
+#include "experiment/program_classes.hpp"
+
+#include <algorithm>
+
+#include "base/guest_paths.hpp"
+#include "traffic/generator.hpp"
+
+namespace slowlight {
+namespace {
+
+bool names_class(const ProgramSettings& program, FlowClass kind) {
+  return std::ranges::binary_search(program.classes, kind);
+}
+
+bool has_classes_on(const ProgramSettings& program, HostId host) {
+  return !program.classes.empty() && std::ranges::binary_search(program.hosts, host);
+}
+
+class ClassDivision {
+ public:
+  ClassDivision(const Setting& root, Experiment& experiment)
+      : section_(root["programs"]),
+        entries_(section_.items()),
+        programs_(experiment.programs),
+        traffic_(experiment.traffic.value()),
+        by_host_(traffic_.hosts),
+        priorities_(traffic_.classes.names.size()),
+        first_played_(programs_.size()) {
+    for (uint32_t place = 0; place < programs_.size(); ++place) {
+      if (!uses_placeholder({programs_[place]}, "flows")) continue;
+      for (const HostId host : programs_[place].hosts) by_host_[host].push_back(place);
+    }
+    for (const Setting& background : root["traffic"]["backgrounds"].items()) {
+      if (!background["priority"]) continue;
+      const FlowClass kind = traffic_.classes.named(background["name"].text());
+      priorities_[static_cast<size_t>(kind)] = background["priority"].integer(0, kPriorities - 1);
+    }
+  }
+
+  void settle() {
+    std::vector<FlowClass> kinds;  // by FlowId
+    for_each_flow(traffic_, [&](const Flow& flow) {
+      kinds.push_back(flow.kind);
+      for (const NicId end : {flow.src, flow.dst}) give(flow.kind, host_of(end));
+      for (const FlowId id : traffic_.waits_of(flow).after)
+        require_together(flow.kind, kinds.at(id), host_of(flow.src));
+    });
+  }
+
+ private:
+  std::string_view name_of(FlowClass kind) const { return traffic_.classes.name_of(kind); }
+
+  bool plays(uint32_t place, FlowClass kind, HostId host) const {
+    const auto names_it = [&](uint32_t each) { return names_class(programs_[each], kind); };
+    return programs_[place].classes.empty() ? std::ranges::none_of(by_host_[host], names_it)
+                                            : names_it(place);
+  }
+
+  void give(FlowClass kind, HostId host) {
+    bool is_played = false;
+    for (const uint32_t place : by_host_[host]) {
+      if (!plays(place, kind, host)) continue;
+      is_played = true;
+      take_priority(place, kind);
+    }
+    if (is_played) return;
+    section_.fail(
+        "has none on h{} whose {{flows}} has its flows of the class {}.\nAdd it to a program's classes, or "
+        "add "
+        "a program without classes, which gets the rest.",
+        host, name_of(kind));
+  }
+
+  void take_priority(uint32_t place, FlowClass kind) {
+    ProgramSettings& program = programs_[place];
+    auto& first = first_played_[place];
+    const auto wanted = priorities_[static_cast<size_t>(kind)];
+    if (!first) {
+      if (const Setting own = entries_[place]["priority"]; own && wanted && *wanted != program.priority)
+        own.fail("is {}, but its class {} has {}.\nRemove one of the two.", own.text(), name_of(kind),
+                 *wanted);
+      first = {kind, std::exchange(program.priority, wanted.value_or(program.priority))};
+    }
+    if (wanted.value_or(first->own_priority) == program.priority) return;
+    entries_[place].fail(
+        "plays the classes {} and {}, whose priorities differ, and a program has one priority.\nList it once "
+        "for each, with its `classes` and ports of its own.",
+        name_of(first->kind), name_of(kind));
+  }
+
+  void require_together(FlowClass kind, FlowClass awaited, HostId host) const {
+    for (const uint32_t place : by_host_[host]) {
+      if (kind == awaited || !plays(place, kind, host) || plays(place, awaited, host)) continue;
+      entries_[place].fail("plays the class {}, whose flows wait for those of {}.\nGive both to one program.",
+                           name_of(kind), name_of(awaited));
+    }
+  }
+
+  struct FirstPlayed {
+    FlowClass kind;
+    uint8_t own_priority;  // the program's, before it took that of the class
+  };
+
+  const Setting section_;
+  const std::vector<Setting> entries_;
+  std::vector<ProgramSettings>& programs_;
+  TrafficSettings& traffic_;
+  std::vector<std::vector<uint32_t>> by_host_;            // the programs that are given a list
+  std::vector<std::optional<uint8_t>> priorities_;        // by class
+  std::vector<std::optional<FirstPlayed>> first_played_;  // by program
+};
+
+}  // namespace
+
+void read_program_classes(const Setting& root, Experiment& experiment) {
+  const auto has_priority = [](const Setting& background) { return bool(background["priority"]); };
+  bool is_divided =
+      experiment.traffic && std::ranges::any_of(root["traffic"]["backgrounds"].items(), has_priority);
+  for (size_t place = 0; const Setting& entry : root["programs"].items()) {
+    ProgramSettings& program = experiment.programs[place++];
+    const Setting classes = entry["classes"];
+    if (!classes) continue;
+    if (!uses_placeholder({program}, "flows"))
+      classes.fail("has no effect, since the program is not given {{flows}}.\nAdd that to its arguments.");
+    const std::vector<std::string>& known = experiment.traffic.value().classes.names;
+    const std::vector<std::string_view> names(known.begin(), known.end());
+    for (const Setting& name : classes.items())
+      program.classes.push_back(static_cast<FlowClass>(name.index_among(names)));
+    if (program.classes.empty()) classes.fail("is empty.\nName a class, or remove the key.");
+    std::ranges::sort(program.classes);
+    is_divided = true;
+  }
+  if (is_divided) ClassDivision(root, experiment).settle();
+}
+
+std::string flows_path(const Experiment& experiment, const ProgramSettings& program) {
+  if (program.classes.empty()) return std::string(kFlowsPath);
+  return Path(kFlowsPath).replace_extension(fmt::format("{}.csv", &program - experiment.programs.data()));
+}
+
+std::vector<std::string> class_list_paths(const Experiment& experiment, HostId host) {
+  std::vector<std::string> paths;
+  for (const ProgramSettings& program : experiment.programs) {
+    if (has_classes_on(program, host)) paths.push_back(flows_path(experiment, program));
+  }
+  return paths;
+}
+
+std::vector<bool> classes_left_out(const Experiment& experiment, HostId host, std::string_view path) {
+  const bool is_the_rest = path == kFlowsPath;
+  std::vector<bool> left_out;
+  for (const ProgramSettings& program : experiment.programs) {
+    if (!has_classes_on(program, host) || (!is_the_rest && flows_path(experiment, program) != path)) continue;
+    left_out.resize(experiment.traffic.value().classes.names.size(), !is_the_rest);
+    for (const FlowClass kind : program.classes) left_out[static_cast<size_t>(kind)] = is_the_rest;
+  }
+  return left_out;
+}
+
+}  // namespace slowlight
