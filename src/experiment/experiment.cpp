@@ -6,6 +6,7 @@
 
 #include "experiment/document.hpp"
 #include "experiment/ideal_time.hpp"
+#include "experiment/includes.hpp"
 #include "experiment/limits.hpp"
 #include "experiment/program_classes.hpp"
 #include "experiment/text.hpp"
@@ -194,11 +195,15 @@ void forget_drawn_faults(Experiment& experiment) {
 
 Experiment resolve_experiment(Document& document, const Path& file,
                               const std::vector<std::string>& overrides) {
+  merge_includes(document, file);
   const Setting root(document);
   const std::vector<std::string> added_vars = apply_changes(document, overrides);
-  root.allow_keys({"seed",     "stop",   "dilation", "sync",    "topology",  "switch",        "host",
-                   "programs", "vars",   "variants", "variant", "scenarios", "scenario",      "traffic",
-                   "trace",    "faults", "measure",  "show",    "folder",    "program_hashes"});
+  root.allow_keys({"seed",     "stop",   "dilation", "sync",    "topology",  "switch",         "host",
+                   "programs", "vars",   "variants", "variant", "scenarios", "scenario",       "traffic",
+                   "trace",    "faults", "measure",  "show",    "folder",    "program_hashes", "include"});
+  if (root["include"])
+    root["include"].fail(
+        "cannot be given in a variant, a scenario or a --set.\nMove it to the top of the file.");
   document.entry("program_hashes") = {.key = "program_hashes"};  // an earlier run's record
 
   Experiment experiment;

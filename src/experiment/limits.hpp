@@ -11,6 +11,7 @@ namespace slowlight {
 inline constexpr uint64_t kExperimentFileBytesMax = 8'000'000;
 inline constexpr uint64_t kDataFileBytesMax = 1'000'000'000;
 inline constexpr uint64_t kLineBytesMax = 1'000'000;  // in a data file
+inline constexpr uint32_t kIncludesMax = 100;
 inline constexpr uint32_t kNestingMax = 32;
 inline constexpr uint32_t kValuesMax = 1'000'000;  // in an experiment file, with its aliases expanded
 inline constexpr uint64_t kTextBytesMax =

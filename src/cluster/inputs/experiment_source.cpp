@@ -5,6 +5,7 @@
 #include "base/guest_paths.hpp"
 #include "base/shell_word.hpp"
 #include "earlier/inputs.hpp"
+#include "experiment/includes.hpp"
 #include "experiment/limits.hpp"
 #include "experiment/overrides.hpp"
 #include "experiment/text.hpp"
@@ -142,17 +143,34 @@ std::unique_ptr<FileStore> LoadedExperiment::open_files(
 ExperimentSource::ExperimentSource(const Path& file)
     : file_(file),
       text_(read_text(file, kExperimentFileBytesMax)),
-      stored_(StoredInputs::in(folder_of(file), text_.starts_with("# Resolved by slowlight"))) {}
+      stored_(StoredInputs::in(folder_of(file), text_.starts_with("# Resolved by slowlight"))) {
+  if (text_.find("include") == std::string::npos) return;  // which spares parsing a large file twice
+  LoadedExperiment read;
+  merged(read);
+  included_ = std::move(read.answers);
+}
+
+Document ExperimentSource::merged(LoadedExperiment& read) const {
+  read.answers = included_;
+  RecordedFiles files(read, nullptr, InputFiles::direct());
+  Document root = parse_document(text_, file_);
+  root.files = &files;
+  merge_includes(root, file_);
+  root.files = nullptr;
+  return root;
+}
 
 std::vector<std::string> ExperimentSource::variants() const {
-  Document root = parse_document(text_, file_);
+  LoadedExperiment read;
+  Document root = merged(read);
   std::vector<std::string> names;
   for (const Document& variant : root.entry("variants").children) names.push_back(variant.key);
   return names;
 }
 
 std::vector<ExperimentSource::Scenario> ExperimentSource::scenarios() const {
-  Document root = parse_document(text_, file_);
+  LoadedExperiment read;
+  Document root = merged(read);
   std::vector<Scenario> all;
   for (const Setting& scenario : Setting(root)["scenarios"].entries()) {
     all.push_back({scenario.key()});
@@ -169,7 +187,7 @@ std::vector<ExperimentSource::Scenario> ExperimentSource::scenarios() const {
 
 LoadedExperiment ExperimentSource::load(const std::vector<std::string>& overrides,
                                         InputFiles& machine) const {
-  LoadedExperiment loaded{.stored = stored_, .launch_ns = launch_ns_, .file = file_};
+  LoadedExperiment loaded{.answers = included_, .stored = stored_, .launch_ns = launch_ns_, .file = file_};
   refuse_overlaps(overrides, overrides.size());
   // As it was resolved then, since today's readers may be stricter.
   if (stored_ && overrides.empty() && text_ == stored_->inputs.description) {

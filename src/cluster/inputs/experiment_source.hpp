@@ -39,7 +39,7 @@ std::function<void(const Path&)> warner_of_fresh_files(std::function<void(const 
 
 class ExperimentSource {
  public:
-  // Reads the file, once. Throws InputError.
+  // Reads the file and those that it includes, once. Throws InputError.
   explicit ExperimentSource(const Path& file);
 
   const Path& file() const { return file_; }
@@ -57,6 +57,7 @@ class ExperimentSource {
                         InputFiles& machine = InputFiles::direct()) const;
 
  private:
+  Document merged(LoadedExperiment& read) const;
   Experiment resolve(const std::string& text, const std::vector<std::string>& overrides, InputFiles& machine,
                      LoadedExperiment& loaded) const;
   void compare_texts(InputFiles& machine, LoadedExperiment& loaded) const;
@@ -65,6 +66,7 @@ class ExperimentSource {
   Path file_;
   std::string text_;
   std::shared_ptr<const StoredInputs> stored_;
+  InputAnswers included_;
 };
 
 // What to say when a run that `model` made comes out otherwise today. `difference` says where.
