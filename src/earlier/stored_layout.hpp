@@ -90,7 +90,9 @@ class StoredLayout {
   void pass(SharedBufferSettings& s) { all(s.bytes, s.alpha); }
   void pass(PfcSettings& s) { all(s.priorities, s.headroom_bytes, s.resume_offset_bytes); }
   void pass(TierSettings& s) { all(s.ports, s.shared_buffer, s.pfc, s.routing, s.flowlet_gap, s.latency); }
-  void pass(SwitchSettings& s) { all(s.tiers); }
+  void pass(SwitchSettings& s) {
+    for (TierSettings& tier : s.tiers) pass(tier);
+  }
 
   void pass(contract::TcpSettings& s) {
     all(s.congestion, s.ecn, s.pacing);

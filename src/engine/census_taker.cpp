@@ -54,7 +54,7 @@ void CensusTaker::follow_lossy(NodeId at, const Packet& packet, Census& census) 
     const std::span<const LinkId> links =
         period_ == 0 ? topology.next_links(at, packet.destination)
                      : detours.next_links(topology, network.faults, period_, at, packet.destination);
-    const TierSettings& tier = network.experiment.switches.of(topology.node(at).tier);
+    const TierSettings& tier = network.experiment.switches.of(topology, at);
     const uint32_t first = first_cables_[at];
     if (links.empty() || (links.size() > 1 && !routes_by_hash(tier))) {
       if (first != kNotUpper) stocks_[at - topology.hosts()].lossy_bound_max += packet.bytes;

@@ -164,14 +164,19 @@ void add_switch_hints(Experiment& experiment) {
   const auto add = [&](const char* name, const auto& does) {
     bool some = false, all = true;
     for (const TierSettings& tier : experiment.switches.tiers) {
-      for (const PortSettings& port : tier.ports) does(tier, port) ? some = true : all = false;
+      for (const PortSettings& port : tier.ports) {
+        for (uint32_t priority = 0; priority < kPriorities; ++priority)
+          does(tier, port, priority) ? some = true : all = false;
+      }
     }
     for (ProgramSettings& program : experiment.programs)
       program.env.try_emplace(name, all ? "all" : some ? "some" : "none");
   };
-  add("SLOWLIGHT_ECN", [](auto&, const PortSettings& port) { return port.ecn.has_value(); });
-  add("SLOWLIGHT_TRIM", [](auto&, const PortSettings& port) { return port.trim.has_value(); });
-  add("SLOWLIGHT_SPRAY", [](const TierSettings& tier, auto&) { return tier.routing == Routing::kSpray; });
+  add("SLOWLIGHT_ECN",
+      [](auto&, const PortSettings& port, uint32_t priority) { return port.ecn_at(priority).has_value(); });
+  add("SLOWLIGHT_TRIM", [](auto&, const PortSettings& port, auto) { return port.trim.has_value(); });
+  add("SLOWLIGHT_SPRAY",
+      [](const TierSettings& tier, auto&, auto) { return tier.routing == Routing::kSpray; });
 }
 
 }  // namespace

@@ -81,7 +81,7 @@ const Paths& PathSurveyor::paths_from(Toward& routes, NodeId from) {
     }
     if (pending_.back() != at) continue;
     // Flowlets count, since a sender that pauses leaves packets queued on one path while it uses the next.
-    const bool spreads = links.size() > 1 && switches_.of(topology_.node(at).tier).routing != Routing::kEcmp;
+    const bool spreads = links.size() > 1 && switches_.of(topology_, at).routing != Routing::kEcmp;
     routes.kinds[index_of(at)] = kinds_.join(branches_, spreads);
   }
   return kinds_[routes.kinds[index_of(from)]];

@@ -1,7 +1,8 @@
-// The `switch` section, resolved for each tier and each port rate that the network has.
+// The `switch` section, resolved for each tier, each override and each port rate that the network has.
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -42,13 +43,19 @@ struct PortSettings {
   Rate rate;                  // of the ports that these are for
   uint64_t buffer_bytes = 0;  // unused with a shared buffer
   BufferScope buffer_scope = BufferScope::kPriority;
-  std::optional<EcnSettings> ecn;
+  std::optional<EcnSettings> ecn;  // where priorities differ, the one with the lowest minimum
+  std::vector<std::optional<EcnSettings>> ecn_by_priority;  // empty unless they do; all have the same `at`
   std::optional<TrimSettings> trim;
   std::array<uint8_t, kPriorities> weights{};  // packets a turn; 0 for a strict priority
   bool telemetry = false;
 
+  const std::optional<EcnSettings>& ecn_at(uint32_t priority) const {
+    return ecn_by_priority.empty() ? ecn : ecn_by_priority[priority];
+  }
   bool weighted() const { return weights != decltype(weights){}; }
-  void serialize(auto& archive) { archive(rate, buffer_bytes, buffer_scope, ecn, trim, weights, telemetry); }
+  void serialize(auto& archive) {
+    archive(rate, buffer_bytes, buffer_scope, ecn, ecn_by_priority, trim, weights, telemetry);
+  }
 };
 
 struct SharedBufferSettings {
@@ -81,8 +88,19 @@ struct TierSettings {
 };
 
 struct SwitchSettings {
-  std::array<TierSettings, 4> tiers;  // the hosts' entry stays empty
+  static constexpr size_t kTiers = 4;
 
+  // First by Tier, where the hosts' entry stays empty. Then one for each override and each tier that it
+  // names.
+  std::vector<TierSettings> tiers = std::vector<TierSettings>(kTiers);
+  std::map<NodeId, uint32_t> overridden;  // places among those
+
+  const TierSettings& of(const Topology& topology, NodeId node) const {
+    const auto own = overridden.find(node);
+    return own != overridden.end() ? tiers[own->second] : of(topology.node(node).tier);
+  }
+
+  // Only its routing, flowlet gap and latency hold for every switch of the tier.
   const TierSettings& of(Tier tier) const { return tiers[static_cast<size_t>(tier)]; }
 
   // What a switch of this tier adds to every packet.
@@ -103,7 +121,7 @@ struct SwitchSettings {
   // All of that, over a switch's links and their lossless priorities. 0 without PFC.
   uint64_t headroom_total(const Topology& topology, NodeId node) const;
 
-  void serialize(auto& archive) { archive(tiers); }
+  void serialize(auto& archive) { archive(tiers, overridden); }
 };
 
 // Beside DCQCN, ports mark by default.

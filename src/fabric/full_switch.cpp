@@ -11,7 +11,7 @@ namespace slowlight {
 
 FullSwitch::FullSwitch(Network& network, ElementId id)
     : SwitchElement(network, id),
-      tier_(network.experiment.switches.of(network.topology.node(node_).tier)),
+      tier_(network.experiment.switches.of(network.topology, node_)),
       links_(network.topology.links_of(node_).subspan(first_port_ - network.topology.node(node_).first_link,
                                                       ports_.size())),
       extras_(ports_.size()),

@@ -18,7 +18,7 @@ Duration time_to_stop(const Experiment& experiment, const Topology& topology, Li
 
 std::vector<OutageStep> outage_steps(const Experiment& experiment, const Topology& topology, NodeId node) {
   using enum OutageStep::Kind;
-  if (!experiment.switches.of(topology.node(node).tier).pfc) return {};
+  if (!experiment.switches.of(topology, node).pfc) return {};
   std::vector<const Fault*> outages;
   for (const Fault& fault : experiment.faults) {
     if (fault.is_down()) outages.push_back(&fault);

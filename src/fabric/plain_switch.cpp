@@ -7,7 +7,7 @@ namespace slowlight {
 bool PlainSwitch::suffices(const Network& network, ElementId id) {
   if (network.layout.whole_tors() || !network.topology.fat_tree()) return false;
   const Element& element = network.layout.element(id);
-  const TierSettings& tier = network.experiment.switches.of(network.topology.node(element.node).tier);
+  const TierSettings& tier = network.experiment.switches.of(network.topology, element.node);
   const PortSettings& port = tier.port(network.topology.link(element.first_port).rate);
   const MeasureSettings& measure = network.experiment.measure;
   if (tier.routing > Routing::kSpray || port.trim || port.weighted() || port.telemetry ||
@@ -27,7 +27,7 @@ bool PlainSwitch::suffices(const Network& network, ElementId id) {
 PlainSwitch::PlainSwitch(Network& network, ElementId id)
     : SwitchElement(network, id),
       rules_(rules_for(first_port_)),
-      sprays_(network.experiment.switches.of(network.topology.node(node_).tier).routing == Routing::kSpray) {}
+      sprays_(network.experiment.switches.of(network.topology, node_).routing == Routing::kSpray) {}
 
 void PlainSwitch::drain(SwitchPort& port, VirtualTime horizon, Workspace& workspace) {
   while (port.next_start() < horizon) {

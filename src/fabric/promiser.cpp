@@ -28,7 +28,7 @@ Promiser::Promiser(const SwitchSettings& settings, const Layout& layout)
   for (size_t tier = 1; tier < from_hosts.size(); ++tier) from_hosts[tier] += from_hosts[tier - 1];
 
   for (NodeId node{topology_.hosts()}; node < topology_.nodes().size(); ++node) {
-    const TierSettings& tier = settings.of(topology_.node(node).tier);
+    const TierSettings& tier = settings.of(topology_, node);
     if (topology_.node(node).tier == Tier::kTor || !tier.shared_buffer) continue;
     std::map<Feed, uint32_t> feeds;
     for (const LinkId port : topology_.links_of(node)) {

@@ -6,7 +6,7 @@
 namespace slowlight {
 
 BufferRule::BufferRule(const SwitchSettings& settings, const Topology& topology, NodeId node) {
-  const auto& shared = settings.of(topology.node(node).tier).shared_buffer;
+  const auto& shared = settings.of(topology, node).shared_buffer;
   if (!shared) return;
   all_bytes = shared->bytes - settings.headroom_total(topology, node);
   alpha = static_cast<uint64_t>(shared->alpha * (1 << kAlphaBits));
@@ -15,7 +15,7 @@ BufferRule::BufferRule(const SwitchSettings& settings, const Topology& topology,
 SharedBuffer::SharedBuffer(const SwitchSettings& settings, const std::vector<Fault>& faults,
                            const Topology& topology, NodeId node)
     : rule_(settings, topology, node), free_bytes_(rule_.all_bytes) {
-  const TierSettings& tier = settings.of(topology.node(node).tier);
+  const TierSettings& tier = settings.of(topology, node);
   if (tier.pfc) {
     resume_offset_bytes_ = tier.pfc->resume_offset_bytes;
     lossless_ = tier.pfc->priorities;

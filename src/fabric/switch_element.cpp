@@ -80,7 +80,7 @@ SwitchElement::SwitchElement(Network& network, ElementId id)
 SwitchElement::PortRules SwitchElement::rules_for(LinkId link) const {
   constexpr uint64_t kBitPicoseconds = 8'000'000'000'000;
   const Link& wire = network_.topology.link(link);
-  const TierSettings& tier = network_.experiment.switches.of(network_.topology.node(node_).tier);
+  const TierSettings& tier = network_.experiment.switches.of(network_.topology, node_);
   const PortSettings& settings = tier.port(wire.rate);
   PortRules rules{.settings = &settings,
                   .buffer_bytes = tier.shared_buffer ? UINT64_MAX : settings.buffer_bytes,
@@ -129,7 +129,9 @@ bool SwitchElement::earns_mark(const Packet& packet, uint64_t queue_bytes, const
 // Of senders whose bursts overlap in time, the same one is always a moment later, and would meet the longer
 // queue for ever. So a mark that is owed to that order alone goes to a drawn one of them.
 bool SwitchElement::mark_above_minimum(Packet& packet, const SwitchPort& port, const PortRules& rules) {
-  const EcnSettings& ecn = *rules.settings->ecn;
+  const std::optional<EcnSettings>& own = rules.settings->ecn_at(packet.priority());
+  if (!own) return false;
+  const EcnSettings& ecn = *own;
   const uint64_t queue_bytes = rules.queue_bytes(port, packet.priority());
   if (!can_take_mark(packet) || !earns_mark(packet, queue_bytes, ecn)) return false;
   const auto companion =

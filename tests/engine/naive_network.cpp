@@ -312,7 +312,7 @@ std::optional<NaivePacket> NaiveNetwork::returned(NaivePacket header, LinkId lin
 }
 
 void NaiveNetwork::mark(NaivePacket& packet, LinkId link, EcnSettings::Moment moment) {
-  const std::optional<EcnSettings>& ecn = settings_of(link).ecn;
+  const std::optional<EcnSettings>& ecn = settings_of(link).ecn_at(packet.priority());
   const auto is_markable = [](NaivePacket& each) { return each.ip().tos % 4 == 1 || each.ip().tos % 4 == 2; };
   if (!ecn || ecn->at != moment || !is_markable(packet)) return;
   const uint64_t salt = draws::salt(experiment_.seed, topology_.link(link).from);

@@ -57,9 +57,7 @@ class NaiveNetwork {
   explicit NaiveNetwork(const Scenario& scenario)
       : experiment_(scenario.experiment), topology_(scenario.topology), ports_(topology_.links().size()) {}
 
-  const TierSettings& tier_of(NodeId node) const {
-    return experiment_.switches.of(topology_.node(node).tier);
-  }
+  const TierSettings& tier_of(NodeId node) const { return experiment_.switches.of(topology_, node); }
 
   std::optional<DropReason> loss(const NaivePacket& packet, VirtualTime arrival) const;
   Rate rate_now(LinkId link) const;

@@ -22,6 +22,7 @@ switch:
   trim: {}
   shared_buffer: {}
   pfc: {}
+  overrides: [{switches: core0, ecn: [{min: 1kB, priorities: 3}]}]
   tor: {by_rate: {100Gbps: {telemetry: true}}}
 programs: [{run: /bin/true}]
 traffic:
