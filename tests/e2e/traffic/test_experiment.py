@@ -78,6 +78,7 @@ def test_schema_rejects_what_the_parser_does(bad):
     ("first", ["variant=minimal", "traffic.duration=1ms", "traffic.completion=sender",
                "switch.routing=spray"]),
     ("dumbbell", []),
+    ("two-datacenters", ["scenario=lossy"]),
     ("fattree-320", ["traffic.duration=50us"]),
     ("fattree-4096", ["traffic.duration=300us", "topology.fat_tree.pods=2",
                       "topology.fat_tree.racks_per_pod=3"]),
