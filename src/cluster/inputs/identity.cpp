@@ -157,6 +157,7 @@ uint32_t model_of(const RunInputs& inputs, const History& history) {
 Identity Identity::of(const Experiment& experiment, uint32_t model) {
   Experiment settings = experiment;
   settings.seed = 0;
+  forget_drawn_faults(settings);
   if (settings.traffic) {
     number_waits_by_position(*settings.traffic);
     settings.traffic->seed = 0;
