@@ -146,3 +146,4 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [A type for a guest's pointers, and an order for the runtime](guest-pointers-and-the-runtimes-order.md)
 - [The time to a first run](build-time.md)
 - [Where the documents disagreed](conflicts-in-the-manual.md)
+- [Scenarios: fault rules, backgrounds, includes and named switches](scenarios.md)

@@ -63,6 +63,29 @@ TEST(Forms, tight_buffers_pause_storms_and_flapping_links_change_no_result) {
 
 constexpr ToyPlacement kPodsApart{.partitions = 4, .causal = true, .epochs = false, .whole_pods = true};
 
+TEST(Forms, one_tight_switch_among_roomy_ones_changes_no_result) {
+  std::set<std::string> seen;
+  for (uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    Scenario scenario = random_scenario(seed, Features::kPromising);
+    SCOPED_TRACE(scenario.text);
+    SwitchSettings& switches = scenario.experiment.switches;
+    const NodeId node(scenario.topology.nodes().size() - 1 - seed % 3);
+    TierSettings tight = switches.of(scenario.topology, node);
+    if (!tight.shared_buffer) continue;
+    for (TierSettings& tier : switches.tiers) {
+      if (tier.shared_buffer) tier.shared_buffer->bytes += 50'000'000;
+    }
+    tight.shared_buffer->bytes = switches.headroom_total(scenario.topology, node) + (20'000U << seed % 5);
+    switches.overridden[node] = switches.tiers.size();
+    switches.tiers.push_back(tight);
+    ToyResult result = run_on_engines(scenario, kPodsApart);
+    Observed expected = simulate_naively(scenario);
+    seen.merge(deeds_of_upper_switches(scenario, expected));
+    expect_same(std::move(expected), std::move(result));
+  }
+  EXPECT_THAT(seen, testing::Contains("refuse"));
+}
+
 // Failures leave five racks and five spines in a ring, around which every rack sends two places on. The links
 // then return, which frees nobody, and much later one of the ring fails, which does.
 Scenario deadlock_on_detours(Duration length) {

@@ -22,7 +22,8 @@ def test_an_included_file_reaches_workers_the_identity_and_the_folder(lab):
 
 def test_a_sweep_finds_included_variants_and_scenarios(lab):
     (lab.inputs / "part.yaml").write_text(yaml.safe_dump(
-        {**WHOLE, "variants": {"a": {"switch": {"latency": "5ns"}}}, "scenarios": {"x": {"vary": {"seed": [1, 2]}}}}))
+        {**WHOLE, "variants": {"a": {"switch": {"latency": "5ns"}}},
+         "scenarios": {"x": {"vary": {"seed": [1, 2]}}}}))
     (lab.inputs / "e.yaml").write_text("include: part.yaml\nvariants: {b: {}}")
     slowlight("sweep", lab.inputs / "e.yaml", "-o", lab.path / "s", "--local", 2, "--threads", 1)
     runs = pandas.read_csv(lab.path / "s/sweep.csv").drop_duplicates("digest")

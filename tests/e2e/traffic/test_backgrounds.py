@@ -31,7 +31,8 @@ def test_three_transports_share_hosts_and_each_background_offers_its_load(lab):
     assert alone.summary["flows"]["finished"] == alone.summary["flows"]["total"]
     slowlight("verify", apart.path)
     # The count is senders x 100 Gb/s x load x 500 us / size.
-    for kind, count, senders, receivers in ("near", 1000, range(4), range(4)), ("far", 500, [0, 1], range(1, 8)):
+    for kind, count, senders, receivers in [("near", 1000, range(4), range(4)),
+                                            ("far", 500, [0, 1], range(1, 8))]:
         flows = flows_of(alone, kind)
         assert len(flows) == pytest.approx(count, abs=3 * count ** 0.5)
         assert {flow[:2] for flow in flows} == {(a, b) for a in senders for b in receivers if a != b}
@@ -39,7 +40,8 @@ def test_three_transports_share_hosts_and_each_background_offers_its_load(lab):
 
 
 def test_a_list_has_only_its_classes_in_a_replay_too(lab):
-    settings = mixed(program("all", "cp", "{flows}", "rest"), program(1, "cp", "{flows}", "own", classes="far"))
+    settings = mixed(program("all", "cp", "{flows}", "rest"),
+                     program(1, "cp", "{flows}", "own", classes="far"))
     run = lab.run({**settings, "trace": {"arrivals": 1}})
     classes = [{row["class"] for row in csv.DictReader(run.text(host, name).splitlines())}
                for host, name in [(0, "rest"), (1, "rest"), (1, "own")]]
@@ -52,7 +54,8 @@ def test_the_background_of_higher_priority_goes_first(lab, first, second):
     backgrounds = [{"name": name, "hosts": host, "to": 2, "sizes": "20kB", "load": 0.7,
                     "priority": 2 if name == first else 1} for host, name in enumerate("ab")]
     settings = mixed(player("tcp", classes="a"), player("tcp", "--port", 30000), backgrounds=backgrounds)
-    rows = lab.run({**settings, "topology": fat_tree(1, 1, 3), "switch": {"port_buffer": "20MB"}}).table("flows.csv")
+    run = lab.run({**settings, "topology": fat_tree(1, 1, 3), "switch": {"port_buffer": "20MB"}})
+    rows = run.table("flows.csv")
     longest = {name: max(int(row["fct_ns"]) for row in rows if row["class"] == name) for name in "ab"}
     assert longest[second] > 4 * longest[first]
 
