@@ -32,6 +32,11 @@ class ClassDivision {
     }
     for (const Setting& background : root["traffic"]["backgrounds"].items()) {
       if (!background["priority"]) continue;
+      if (experiment.host.rdma) {
+        background["priority"].fail(
+            "would not reach RDMA's packets.\nGive the player --priority, and other programs their "
+            "`priority`.");
+      }
       const FlowClass kind = traffic_.classes.named(background["name"].text());
       priorities_[static_cast<size_t>(kind)] = background["priority"].integer(0, kPriorities - 1);
     }

@@ -68,6 +68,7 @@ def test_the_background_of_higher_priority_goes_first(lab, first, second):
     (mixed(player("tcp"), backgrounds=[{**NEAR, "hosts": 3}]), "nobody to send to"),
     (mixed(player("tcp"), backgrounds=[NEAR, {**FAR, "priority": 1}]), "whose priorities differ"),
     (mixed(player("tcp", priority=2), backgrounds=[{**FAR, "priority": 1}]), "its class far has 1"),
+    ({**mixed(player("rdma"), backgrounds=[{**FAR, "priority": 1}]), "host": {"rdma": {}}}, "--priority"),
     (mixed(player("tcp"), player("transport", classes="reply"),
            request_reply={"request": "1kB", "reply": "1kB", "load": 0.1}), "wait for those of request")])
 def test_a_division_that_cannot_be_played_is_refused(lab, settings, named):
