@@ -17,7 +17,7 @@ from pathlib import Path
 
 from translation import CASES, SOURCES
 
-INSTRUCTION_PS = 125
+INSTRUCTION_PS = 135
 SET_UP = """go build work.go; cc -O2 seal.c -o seal -lcrypto; cc -O2 socket_costs.c; ./a.out
             openssl req -x509 -newkey ed25519 -nodes -subj /CN=h0 -keyout key -out cert 2> /dev/null"""
 PREAMBLE = 'serve() { (echo $BASHPID > server; exec env --default-signal "$@"); }; '

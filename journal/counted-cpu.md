@@ -3,7 +3,7 @@
 ## The problem
 
 Computation was free, so QUIC encrypted at 92 Gb/s on one core, and eight threads sent no more than one. The translator already counted instructions for turns
-and the watchdog. All figures here are from a virtual machine on an EPYC whose load was above its 32 cores throughout.
+and the watchdog. Unless they say otherwise, figures here are from a virtual machine on an EPYC whose load was above its 32 cores throughout.
 
 ## When instructions are paid for
 
@@ -68,8 +68,17 @@ So on a counted host a spell's first 64 reads are work, unless its loop is prove
 ## Costs
 
 `bench/counted_cpu.py` measured 303 to 361 ns for a call, 1.49 to 1.77 µs for a packet and 44 to 82 ps for a byte. SQLite, gzip, Perl and awk fit 124 ps for an instruction in one sitting and 165 in the next,
-and each strays from that by a factor of two either way. An idle machine would probably give less for all four, and none was to be had. Redis without pipelining misses the aim of a factor of two,
-at 0.46 and 0.41 of its native user time. QUIC, Python, Go, AES-GCM and pipelined Redis lay between 0.51 and 1.44.
+and each strays from that by a factor of two either way. At 125 ps Redis without pipelining had 0.46 and 0.41 of its native user time, and the others 0.51 to 1.44.
+
+On an idle machine of the same kind, six runs of `--native --rounds 2` gave 311 to 317 ns, 1.51 to 1.54 µs and 62 to 66 ps, so those three defaults stayed. The medians fit 135 ps, which is now the default,
+and 64 ns of user time for a call. Counted times do not depend on the machine, and were taken elsewhere.
+
+| Counted over native | SQLite, gzip, Perl, awk | QUIC server, client | Redis: plain, pipelined | Python | Go | AES-GCM |
+|---|---|---|---|---|---|---|
+| User time | 0.83, 0.58, 1.32, 1.57 | 0.75, 0.86 | 0.42, 1.13 | 1.38 | 1.13 | 1.30 |
+| With system time, at the defaults | 0.82, 0.58, 1.31, 1.57 | 0.56, 0.88 | 0.43, 0.87 | 1.36 | 1.12 | 1.30 |
+
+So load was not why plain Redis misses the aim of a factor of two: its six runs gave 0.35 to 0.51. A guess is that its code runs cold after each call, as it does not when pipelined.
 
 With that cost for each of TCP's segments a core would send under 20 Gb/s, which no host with a real card does. So a counted host pays for a packet of 64 KiB, and iperf3 gets about 80.
 At first a segment left before its cost was paid, as on a free host, so a TCP message was one `packet_cost` quicker than a datagram. On a counted host it now leaves after.

@@ -50,7 +50,7 @@ contract::CpuSettings read_cpu_settings(const Layers& section) {
   contract::CpuSettings cpu;
   cpu.cores = section["cores"].or_default("1").integer(1, contract::CpuSettings::kCoresMax);
   if (section["cpu"].or_default("free").choice<int>({"free", "counted"}) == 0) return cpu;
-  const Setting cost = section["instruction_cost"].or_default("125ps");
+  const Setting cost = section["instruction_cost"].or_default("135ps");
   cpu.instruction_cost = cost.positive_duration();
   if (cpu.instruction_cost > 100ns)
     cost.fail("is {}, but must be at most 100ns.\nCheck its unit.", cost.text());

@@ -110,8 +110,9 @@ const SyscallEntry* entry_of_call(uint64_t number) {
   if (result == kRestartable || result == kAlwaysRestart || result == kNeverRestart || result == -EINTR)
       [[unlikely]]
     return_to_guest(number);
-  // Only the slow way back restores every register that a debugger may have set.
-  if (thread.attention || this_host().debugged) return_to_guest();
+  // Only the slow way back restores every register that a debugger may have set. On cores, a draw that
+  // decides the order of threads comes before that.
+  if (thread.attention || (this_host().debugged && !this_host().cores)) return_to_guest();
 }
 
 [[gnu::hot, gnu::flatten, gnu::noinline]] void read_clock(Registers& registers) {
@@ -152,7 +153,7 @@ const SyscallEntry* entry_of_call(uint64_t number) {
   const Host& host = this_host();
   if (host.is_counted) collect_instructions(thread);
   call_on_cores(thread);
-  if (thread.steps_to_atomic != 0 || now() >= host.skipping.next_look) return_to_guest();
+  if (thread.steps_to_atomic != 0 || now() >= host.skipping.next_look || host.debugged) return_to_guest();
   if (host.is_counted) grant_instructions(thread);
 }
 

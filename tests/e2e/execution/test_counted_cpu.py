@@ -10,7 +10,7 @@ from stock import run_everywhere
 from .test_skipped_polling import EVERY_ROUND, POLLS, SENDER, STEADY, build, calls_made, random_loop
 
 CPUS, SPIN_LOCKS = TEST_GUESTS / "cpus", TEST_GUESTS / "spin_locks"
-COUNTED = {"cpu": "counted", "instruction_cost": "125ps"}
+COUNTED = {"cpu": "counted"}
 
 
 def times(lab, case, **host):
@@ -33,7 +33,7 @@ def test_a_tcp_message_is_delayed_by_the_costs_of_both_its_ends(lab):
 
 def test_start_up_is_free_and_no_interval_is_too_short(lab):
     seen = times(lab, "start_up", **COUNTED, uptime="0s")
-    assert seen["first"] < 200 and seen["later"] == pytest.approx(125_000, abs=100)
+    assert seen["first"] < 200 and seen["later"] == pytest.approx(135_000, abs=100)
 
 
 def test_a_script_that_times_its_children_sees_their_work(lab):
@@ -42,7 +42,7 @@ def test_a_script_that_times_its_children_sees_their_work(lab):
     for command in script, script.replace("untimed", "none"):
         before, after = lab.run(experiment(program(0, "sh", "-c", command), host=COUNTED)).text(0).split()
         intervals.append(int(after) - int(before))
-    assert intervals[0] - intervals[1] == pytest.approx(125_000, rel=0.05)
+    assert intervals[0] - intervals[1] == pytest.approx(135_000, rel=0.05)
 
 
 def test_pythons_imports_are_free_only_if_clocks_do_not_end_start_up(lab):
@@ -82,7 +82,7 @@ def test_no_warning_advises_a_key_that_is_refused(lab):
 
 
 def test_four_threads_on_four_cores_take_as_long_as_one(lab):
-    shares = {name: ns / 1.25e6 for name, ns in times(lab, "computing", **COUNTED, cores=4).items()}
+    shares = {name: ns / 1.35e6 for name, ns in times(lab, "computing", **COUNTED, cores=4).items()}
     assert shares == pytest.approx({"1": 1, "2": 1, "4": 1, "8": 2, "pinned": 3, "cpu": 18, "processes": 1},
                                    rel=0.02)
 
@@ -127,6 +127,7 @@ def test_no_thread_starves_at_a_spin_lock(lab, host):
     cases = ["pausing", "yielding", "sleeping", "bare"]
     output = lab.run(experiment(*(program(i, SPIN_LOCKS, case) for i, case in enumerate(cases)), host=host))
     assert [len(output.text(i).split()) for i in range(len(cases))] == [1, 6, 6, 5]
+    slowlight("replay", output.path, "--host", 1, "--strace")
 
 
 @pytest.mark.parametrize("seed", range(3))
