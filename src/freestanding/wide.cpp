@@ -9,17 +9,20 @@ namespace {
 
 constexpr size_t kLineBytes = 64;
 
-// The CPUs that have AVX-512 without VAES lower their clock for it.
-bool detect() {
+bool has_wide_registers() {
   constexpr uint32_t kVectorStates = 0xe6;
-  uint32_t unused = 0;
-  uint32_t ebx = 0;
-  uint32_t ecx = 0;
-  if (!__get_cpuid_count(7, 0, &unused, &ebx, &ecx, &unused) || !(ebx & bit_AVX512BW) || !(ecx & bit_VAES))
-    return false;
   uint32_t enabled = 0;
   asm volatile("xgetbv" : "=a"(enabled) : "c"(0) : "edx");
   return (enabled & kVectorStates) == kVectorStates;
+}
+
+// The CPUs that have AVX-512 without VAES lower their clock for it.
+bool detect() {
+  uint32_t unused = 0;
+  uint32_t ebx = 0;
+  uint32_t ecx = 0;
+  return __get_cpuid_count(7, 0, &unused, &ebx, &ecx, &unused) && ebx & bit_AVX512BW && ecx & bit_VAES &&
+         has_wide_registers();
 }
 
 bool is_amds() {
@@ -34,7 +37,7 @@ size_t first_line(const void* start) { return kLineBytes - reinterpret_cast<uint
 }  // namespace
 
 bool is_available = detect();
-bool prefers_halves = is_amds();
+bool prefers_halves = is_amds() && !has_wide_registers();
 
 // All take the first and the last 64 bytes as they lie, and the lines between, which may overlap those.
 
@@ -139,7 +142,31 @@ bool prefers_halves = is_amds();
 #undef BORROW_HALVES
 #undef RETURN_HALVES
 
-// By SSE instructions, which keep the register's upper half.
+// These use SSE instructions, which keep the rest of a register however wide it is.
+
+[[gnu::hot]] bool are_equal_by_quarters(const void* first, const void* second, size_t bytes) {
+  char saved[3 * kLineBytes / 4];
+  size_t at = first_line(first);
+  bool equal = false;
+  asm(".irp i, 0, 1, 2; movups %%xmm\\i, 16 * \\i(%[saved]); .endr\n"
+      ".macro differ one, other\n"
+      ".irp i, 0, 16, 32, 48\n"
+      "movups \\i\\one, %%xmm1; movups \\i\\other, %%xmm2; pxor %%xmm2, %%xmm1; por %%xmm1, %%xmm0\n"
+      ".endr\n"
+      ".endm\n"
+      "pxor %%xmm0, %%xmm0; differ (%[first]), (%[second]); jmp 2f\n"
+      "1: differ \"(%[first], %[at])\", \"(%[second], %[at])\"; add $64, %[at]\n"
+      "2: cmp %[last], %[at]; jb 1b\n"
+      "differ \"(%[first], %[last])\", \"(%[second], %[last])\"\n"
+      ".purgem differ\n"
+      "ptest %%xmm0, %%xmm0\n"
+      ".irp i, 0, 1, 2; movups 16 * \\i(%[saved]), %%xmm\\i; .endr"
+      : [at] "+&r"(at), "=@ccz"(equal), "=m"(saved)
+      : [first] "r"(first), [second] "r"(second), [last] "r"(bytes - kLineBytes), [saved] "r"(saved)
+      : "memory");
+  return equal;
+}
+
 [[gnu::hot]] void* copy_by_quarters(void* to, const void* from, size_t bytes) {
   char saved[kLineBytes / 4];
   size_t at = 0;

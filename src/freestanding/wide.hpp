@@ -12,8 +12,9 @@ namespace slowlight::wide {
 // Of the machine, so it must never be kept in a host's state.
 extern bool is_available;
 
-// Without that, AMD's CPUs copy by half lines, since their `rep movsb` is slow. What goes by half or
-// quarter lines runs on any CPU, and borrows some of the guest's own registers.
+// AMD's CPUs without AVX-512 go by half lines, since their `rep movsb` is slow. What goes by half or quarter
+// lines borrows some of the guest's own registers. Halves would clear their upper 256 bits on a CPU with
+// those.
 extern bool prefers_halves;
 
 // Each needs at least this many, at any alignment.
@@ -21,6 +22,7 @@ inline constexpr size_t kBytesMin = 64;
 
 bool are_equal(const void* first, const void* second, size_t bytes);
 bool are_equal_by_halves(const void* first, const void* second, size_t bytes);
+bool are_equal_by_quarters(const void* first, const void* second, size_t bytes);
 void* copy(void* to, const void* from, size_t bytes);  // these three return `to`
 void* copy_by_halves(void* to, const void* from, size_t bytes);
 void* copy_by_quarters(void* to, const void* from, size_t bytes);

@@ -24,9 +24,11 @@ uint32_t key_of(const uint8_t* bytes) {
 }
 
 [[gnu::hot]] bool are_equal(const uint8_t* first, const uint8_t* second, uint32_t bytes) {
-  if (bytes >= wide::kBytesMin) [[likely]]
-    return wide::is_available ? wide::are_equal(first, second, bytes)
-                              : wide::are_equal_by_halves(first, second, bytes);
+  if (bytes >= wide::kBytesMin) [[likely]] {
+    if (wide::is_available) return wide::are_equal(first, second, bytes);
+    return wide::prefers_halves ? wide::are_equal_by_halves(first, second, bytes)
+                                : wide::are_equal_by_quarters(first, second, bytes);
+  }
   if (bytes < 8) return std::memcmp(first, second, bytes) == 0;
   uint64_t difference = word_at(first + bytes - 8) ^ word_at(second + bytes - 8);
   for (uint32_t at = 0; at + 8 < bytes; at += 8) difference |= word_at(first + at) ^ word_at(second + at);

@@ -10,14 +10,14 @@
 namespace slowlight::nic {
 namespace {
 
-struct alignas(64) Area : std::array<uint8_t, 512> {};
+struct alignas(64) Area : std::array<uint8_t, 768> {};
 
 void expect_every_difference_to_be_found() {
   Area first{};
   Area second{};
   second.fill(1);
   for (uint32_t offset = 0; offset < 64; ++offset) {
-    for (uint32_t bytes = 0; bytes < 300; ++bytes) {
+    for (uint32_t bytes = 0; bytes < 700; bytes += bytes < 330 ? 1 : 61) {
       uint8_t* other = &second[1 + offset * 7 % 64];
       std::fill_n(other, bytes, 0);
       ASSERT_TRUE(are_equal(&first[offset], other, bytes)) << offset << " " << bytes;
@@ -34,7 +34,10 @@ void expect_every_difference_to_be_found() {
 TEST(Wide, a_comparison_sees_every_byte_and_no_other_on_any_cpu) {
   expect_every_difference_to_be_found();
   const bool was_available = std::exchange(wide::is_available, false);
-  expect_every_difference_to_be_found();
+  for (int turn = 0; turn < 2; ++turn) {
+    wide::prefers_halves = !wide::prefers_halves;
+    expect_every_difference_to_be_found();
+  }
   wide::is_available = was_available;
 }
 
@@ -42,7 +45,7 @@ void expect_exact_copies(auto copy) {
   Area from{};
   std::iota(from.begin(), from.end(), 1);
   for (uint32_t offset = 0; offset < 64; ++offset) {
-    for (uint32_t bytes = wide::kBytesMin; bytes < 400; ++bytes) {
+    for (uint32_t bytes = wide::kBytesMin; bytes < 700; ++bytes) {
       Area to{};
       Area expected{};
       std::copy_n(&from[offset * 7 % 64], bytes, &expected[1 + offset]);
@@ -77,6 +80,7 @@ TEST(Wide, every_word_of_the_guests_registers_is_kept) {
 #endif
   std::array<uint8_t, 600> first{1}, second{2};
   for (const uintptr_t function : {reinterpret_cast<uintptr_t>(wide::are_equal_by_halves),
+                                   reinterpret_cast<uintptr_t>(wide::are_equal_by_quarters),
                                    reinterpret_cast<uintptr_t>(wide::copy_by_halves),
                                    reinterpret_cast<uintptr_t>(wide::copy_by_quarters)}) {
     for (size_t word = 0; word < 64; ++word) {
@@ -87,6 +91,30 @@ TEST(Wide, every_word_of_the_guests_registers_is_kept) {
       ASSERT_EQ(after, before) << word;
     }
   }
+}
+
+// Likewise with ones in all of zmm0 to zmm15. Returns a bit for each word that all of them still have.
+extern "C" uint32_t call_with_wide_ones(void* first, void* second, size_t bytes, uintptr_t function);
+asm(R"(.pushsection .text
+call_with_wide_ones:
+  push %rdx
+  .irp i, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15; vpternlogd $255, %zmm\i, %zmm\i, %zmm\i; .endr
+  call *%rcx; pop %rdx
+  .irp i, 1,2,3,4,5,6,7,8,9,10,11,12,13,14,15; vpandd %zmm\i, %zmm0, %zmm0; .endr
+  vptestmd %zmm0, %zmm0, %k1; kmovw %k1, %eax
+  vzeroupper; ret
+.popsection)");
+
+TEST(Wide, a_cpu_whose_avx_512_is_left_to_guests_keeps_their_whole_registers) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer's own code uses them";
+#endif
+  if (!__builtin_cpu_supports("avx512f")) GTEST_SKIP() << "this CPU has none";
+  std::array<uint8_t, 600> first{}, second{};
+  const bool was_available = std::exchange(wide::is_available, false);
+  EXPECT_EQ(call_with_wide_ones(&first, &second, first.size(), reinterpret_cast<uintptr_t>(are_equal)),
+            0xffff);
+  wide::is_available = was_available;
 }
 
 }  // namespace
