@@ -34,9 +34,10 @@ __attribute__((constructor)) static void aim(void) {
   sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO | SA_ONSTACK},
             NULL);
   const uint64_t own = (uint64_t)&own_word, plot_end = own + (kPlotsTop - own) % kPlotBytes;
+  const uint64_t host = (kPlotsTop - own) / kPlotBytes;
   const char* name = getenv("TARGET") ?: "";
   target = strcmp(name, "block") == 0       ? plot_end - kBlockBytes
-           : strcmp(name, "block_end") == 0 ? plot_end - kNearBytes - 8
+           : strcmp(name, "block_end") == 0 ? plot_end - kNearBytes + host % 32 * 4096 - 8
            : strcmp(name, "kernel") == 0    ? plot_end - kBlockBytes - kKernelRoomBytes
            : strcmp(name, "runtime") == 0   ? kRuntime
            : strcmp(name, "staging") == 0   ? kStaging
@@ -53,6 +54,20 @@ static void string(void) {
   asm volatile("mov %0, %%rdi; mov $8, %%ecx; rep stosb" : : "r"(target), "a"(1) : "rdi", "rcx");
 }
 static void stack(void) { asm volatile("xchg %0, %%rsp; push $1; mov %0, %%rsp" : : "r"(target + 8)); }
+static void stack_in_loop(void) {
+  asm volatile("1: lea (%0, %1), %%rsp; sub $8, %1; jnz 1b; push $1" : : "r"(target), "r"(800L));
+}
+static void stack_over_call(void) {
+  asm volatile("mov %0, %%rsp; syscall; push $1" : : "b"(target + 8), "a"(SYS_getpid));
+}
+static void return_astray(int signal, siginfo_t* info, void* context) {
+  (void)signal, (void)info;
+  ((ucontext_t*)context)->uc_mcontext.gregs[REG_RSP] = (greg_t)target + 8;
+}
+static void stack_from_handler(void) {
+  sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = return_astray, .sa_flags = SA_SIGINFO}, NULL);
+  asm volatile("int3; push $1");
+}
 static void jump(void) { ((void (*)(void))target)(); }
 static void bit(void) {
   asm volatile("btsq %1, (%0)" : : "r"(&own_word), "r"(8 * (target - (uint64_t)&own_word)));
@@ -121,4 +136,5 @@ static void bystander(void) {
 
 MAIN_WITH_CASES(CASE(load), CASE(store), CASE(indexed), CASE(string), CASE(stack), CASE(jump), CASE(bit),
                 CASE(thread_offset), CASE(gs_base), CASE(fs_base), CASE(fs_base_by_call), CASE(gather),
-                CASE(last_lane), CASE(scatter), CASE(frames), CASE(by_call), CASE(by_socket), CASE(bystander))
+                CASE(last_lane), CASE(scatter), CASE(frames), CASE(by_call), CASE(by_socket), CASE(bystander),
+                CASE(stack_in_loop), CASE(stack_over_call), CASE(stack_from_handler))

@@ -9,22 +9,23 @@ from harness import TEST_GUESTS, experiment, fat_tree, program, wait_until
 
 STRAYS = TEST_GUESTS / "strays"
 CHECKED = ["load", "store", "indexed", "string", "stack", "jump", "thread_offset", "gs_base", "by_call",
-           "by_socket", "bit", "fs_base", "fs_base_by_call", "gather", "last_lane", "frames"]
+           "by_socket", "bit", "fs_base", "fs_base_by_call", "gather", "last_lane", "frames",
+           "stack_in_loop", "stack_over_call", "stack_from_handler"]
 
 
 def test_no_kind_of_access_reaches_a_neighbour(lab):
     programs = [program(2 * i, STRAYS, way) for i, way in enumerate(CHECKED)]
     programs.append(program(list(range(1, 2 * len(CHECKED), 2)), STRAYS, "bystander"))
-    settings = experiment(*programs, topology=fat_tree(1, 2, 16), host={"per_process": 32})
+    settings = experiment(*programs, topology=fat_tree(1, 2, 20), host={"per_process": 40})
     output = lab.run(settings, "--threads", 1)
     found = {way: output.text(2 * i) + output.text(2 * i + 1) for i, way in enumerate(CHECKED)}
     assert found == dict.fromkeys(CHECKED, "unmapped\nunharmed\n")
 
 
-@pytest.mark.parametrize("target", ["block", "runtime", "staging"])
+@pytest.mark.parametrize("target", ["block", "block_end", "runtime", "staging"])
 def test_nor_the_runtime_or_the_packets_of_others(lab, target):
     programs = [program(i, STRAYS, way, env={"TARGET": target}) for i, way in enumerate(CHECKED)]
-    output = lab.run(experiment(*programs, topology=fat_tree(1, 2, 8)))
+    output = lab.run(experiment(*programs, topology=fat_tree(1, 2, 10)))
     assert {way: output.text(i) for i, way in enumerate(CHECKED)} == dict.fromkeys(CHECKED, "unmapped\n")
 
 
