@@ -1,6 +1,8 @@
 #include "base/file.hpp"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -14,8 +16,9 @@
 namespace slowlight {
 namespace {
 
-void replace_by_draft(const Path& path, ByteView bytes, int flags) {
-  const Path draft = fmt::format("{}.{}.tmp", path.string(), gettid());
+Path draft_of(const Path& path) { return fmt::format("{}.{}.tmp", path.string(), gettid()); }
+
+void replace_by_draft(const Path& path, const Path& draft, ByteView bytes, int flags) {
   try {
     Fd file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC | flags);
     write_all(file, bytes, draft);
@@ -26,6 +29,20 @@ void replace_by_draft(const Path& path, ByteView bytes, int flags) {
     unlink(draft.c_str());
     throw;
   }
+}
+
+void sync_name(const Path& path) {
+  const std::string action = "flush the folder of " + path.string();
+  or_throw(fsync(open_file(absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).get()), action);
+}
+
+// As `chattr +D` does. A file system without that attribute refuses.
+void make_renames_synchronous(const Path& folder) {
+  const Fd fd = open_file(folder, O_RDONLY | O_DIRECTORY);
+  int flags = 0;
+  ioctl(fd.get(), FS_IOC_GETFLAGS, &flags);
+  flags |= FS_DIRSYNC_FL;
+  ioctl(fd.get(), FS_IOC_SETFLAGS, &flags);
 }
 
 }  // namespace
@@ -61,12 +78,36 @@ Bytes read_file(const Path& path) {
   return bytes;
 }
 
-void replace_file(const Path& path, ByteView bytes) { replace_by_draft(path, bytes, 0); }
+void replace_file(const Path& path, ByteView bytes) { replace_by_draft(path, draft_of(path), bytes, 0); }
 
 void replace_file_durably(const Path& path, ByteView bytes) {
-  replace_by_draft(path, bytes, O_DSYNC);
-  const std::string action = "flush the folder of " + path.string();
-  or_throw(fsync(open_file(absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).get()), action);
+  replace_by_draft(path, draft_of(path), bytes, O_DSYNC);
+  sync_name(path);
+}
+
+// The draft gets a folder of its own, since after a crash the attribute would stay, and be inherited.
+void replace_file_once_durable(const Path& path, ByteView bytes) {
+  const Path folder = draft_of(path);
+  const std::string action = "make " + folder.string();
+  or_throw(RoomWait::write(path, [&] { return mkdir(folder.c_str(), 0777); }), action);
+  try {
+    make_renames_synchronous(folder);
+    replace_by_draft(path, folder / "draft", bytes, O_DSYNC);
+  } catch (const Error&) {
+    rmdir(folder.c_str());
+    throw;
+  }
+  rmdir(folder.c_str());
+  sync_name(path);
+}
+
+void remove_drafts_of(const Path& path) {
+  for (const Path& entry : fs::directory_iterator(absolute(path).parent_path())) {
+    const std::string number = entry.stem().extension();
+    if (entry.extension() == ".tmp" && entry.stem().stem() == path.filename() &&
+        number.find_last_not_of("0123456789") == 0)
+      remove_all(entry);
+  }
 }
 
 void walk_tree(const Path& folder, const std::function<void(const Path&, fs::file_type)>& visit) {

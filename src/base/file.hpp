@@ -29,6 +29,12 @@ void replace_file(const Path& path, ByteView bytes);
 // The same, and once it returns the new content survives a power cut.
 void replace_file_durably(const Path& path, ByteView bytes);
 
+// The same, and on ext4 nobody sees the new content before it would survive.
+void replace_file_once_durable(const Path& path, ByteView bytes);
+
+// Removes what a process left that died in one of those.
+void remove_drafts_of(const Path& path);
+
 // All below a folder, at any depth, with folders before what they hold. It follows no link.
 void walk_tree(const Path& folder, const std::function<void(const Path&, fs::file_type)>& visit);
 

@@ -31,6 +31,7 @@ std::string text_of(const Json& summary) {
 
 // Withdraws what an earlier end left in the folder.
 const Path& reopened(const Path& folder) {
+  if (exists(folder)) remove_drafts_of(folder / kSummaryName);
   if (exists(folder / kSummaryName)) restate_summary(folder, RunState::Status::kRunning, "");
   // These would describe other epochs than the files that now start afresh.
   for (const char* name : {kFileListName, "flows.csv", kJobFlowsName, kLoadTableName, kMarkTableName,
@@ -180,7 +181,8 @@ void ResultWriter::publish(const RunState& state) {
   for (const Output* output : all_) output->describe(summary);
   if (false_report)
     summary.update({{"status", name_of(RunState::Status::kAborted)}, {"reason", *false_report}});
-  replace_file_durably(files_.folder() / kSummaryName, text_of(summary));
+  const auto replace = is_finished_ ? replace_file_once_durable : replace_file_durably;
+  replace(files_.folder() / kSummaryName, text_of(summary));
   if (false_report) throw Error("{}", *false_report);
 }
 

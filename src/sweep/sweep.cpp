@@ -57,7 +57,7 @@ class Sweep {
       throw InputError("another sweep is working on {}.", output.string());
     try {
       close_like(source.file(), output);
-      remove_drafts();
+      for (const char* name : {kSweepTable, kMeansTable, kReport}) remove_drafts_of(output / name);
       options_.hidden.push_back(output);
       files_.emplace(source, output / kPinnedFolder, hidden_paths(options_));
       plan();
@@ -146,15 +146,6 @@ class Sweep {
     bool is_complete = false;
     std::string reason;
   };
-
-  // That a power cut has left.
-  void remove_drafts() {
-    for (const std::string& name : folder_->list("")) {
-      const Path target = Path(name).stem().stem();
-      if (name.ends_with(".tmp") && (target == kSweepTable || target == kMeansTable || target == kReport))
-        folder_->remove(name);
-    }
-  }
 
   nlohmann::json complete_summary(const std::string& run) const {
     nlohmann::json summary = read_summary(output_ / run);

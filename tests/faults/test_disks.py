@@ -206,16 +206,28 @@ def test_a_storm_of_power_cuts_and_one_after_the_end(stage, expected_with, seed,
     stage.wait_for(lambda: json.loads((stage.output / "summary.json").read_text())["status"] == "complete"
                    if (stage.output / "summary.json").exists() else False)
     stage.real_disks["head"].fail()
-    was_aborted = stage.exit_status() == 1
+    stage.exit_status()
     stage.lose_power("head")
-    if was_aborted and json.loads((stage.output / "summary.json").read_text())["status"] == "running":
-        # The disk failed between the summary's rename and its sync. No commit may have gone with it.
-        commits = set(stage.output.glob("committed/*.manifest"))
-        stage.resume(3)
-        assert stage.exit_status() == 0, stage.log()
-        stage.lose_power("head")
-        assert set(stage.output.glob("committed/*.manifest")) == commits
     stage.assert_results_hold(expected_with(*LOADS[load]))
+
+
+def test_a_power_cut_at_the_first_sight_of_complete_takes_nothing_back(stage):
+    disk = stage.real_disk("head")
+    summary = stage.output / "summary.json"
+    stage.run(1, "--set", "stop=500us")
+    for _ in range(12):
+        while stage.running["head"].poll() is None:
+            if summary.exists() and '"status": "complete"' in summary.read_text():
+                break
+        disk.fail()
+        stage.exit_status()
+        stage.lose_power("head")
+        assert json.loads(summary.read_text())["status"] == "complete" and stage.verify() == 0
+        summary.rename(stage.output / "summary.json.123.tmp")  # as a crash leaves its draft
+        stage.kill(0)
+        stage.boot(0)
+        stage.resume(1)
+    assert stage.exit_status() == 0 and not list(stage.output.glob("*.tmp"))
 
 
 @pytest.mark.parametrize("damaged", [[1], [0, 1, 2]], ids=["one", "all"])
