@@ -66,3 +66,21 @@ where the first has already failed the run: skipping the others would make `cras
 Programs that ignore the signal are the ones that cost more than before, since they were ended after 10 ms.
 
 A shell that traps the signal and loops on `sleep 0.1` costs 2.3 s a host (146 s for 64), all of it for 1,640 processes. One such host took 2.1 s at b8686d2, and 2.6 s now.
+
+## The grace and the bound in full
+
+Every program then has a grace of 164 s of virtual time, whether it handles the signal or ignores it, and all that it writes is kept.
+One that is still there after that is ended and named under `unsupported_calls`, and the run is complete. Nothing tells such a program from one that
+would have reported later, so a handler must not wait longer than that, or poll more than 5 million times.
+
+The grace has a bound on work, which a program shares with the processes that it starts. A call, a packet sent and 100 bytes of output each count as one unit,
+and a new thread or process as 500. So the outcome is the same on any machine.
+
+| Work since the signal | Then |
+|---|---|
+| 5 million | Polling backs off: each [fruitless call](../docs/programs.md#busy-polling) or sleep of a thread takes 100 ns more than its last, and each other unit takes 1 µs off again. So a program that mostly polls soon reaches the end of its grace. |
+| 10 million | The program is killed. Its output may lack its end, so the run fails, unless its `expect` is `SIGKILL` or `any`. |
+
+A program that never exits is emulated through its whole grace. That takes about 10 ms of CPU time for each host that wakes a thousand times a second,
+0.2 s for one that never sleeps, and 2 s for a shell that starts ten processes a second. Meeting the bound takes seconds too, and fails the run,
+so let a program that sends, logs or forks without pause exit at the signal.

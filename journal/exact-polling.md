@@ -50,3 +50,38 @@ A turn's age is CPU time since the thread last slept, so a holder that yields un
 
 My first version still starved a Python thread when backing off was on: 1 tick of 19. The loser reads the clock before it waits again, that
 read backed off, and the end of that sleep cleared its mark as a real timeout would.
+
+## The rules of turns
+
+The threads of all a host's processes take turns, in the order in which they became ready. A turn ends when the thread
+blocks. Signals arrive at calls. Where threads compete, the seed decides, so that none starves:
+
+| When | Then |
+|---|---|
+| A thread has used 2 µs of CPU time, and another is waiting | Each call ends its turn with a chance of one half |
+| Several threads are woken at one instant, as by a connection | They run in a drawn order |
+| A thread that was woken in vain, as for a lock, is woken again | With a chance of one half it runs as soon as the waker's call is over |
+| A thread has executed `pause` 256 times with no call between | Each further one is a `sched_yield` |
+| A thread has yielded 16 times with nothing useful between, or slept as often with no other call | Once in the time of 4,096 calls, another lends it its turn, a drawn number of branches after a call, for at most 8 calls that are 256 branches apart |
+| A thread goes round a loop of up to 512 instructions that leaves all as it was, such as `while (!flag);` | It waits for the next event and yields. |
+| A thread has executed 4 million instructions with no call | The other runnable threads go first, while the clock stands still. Their fruitless calls are free, and they pay for the rest once the computation is over, less any time for which the CPU has been idle since. Only the call that ends a thread's own computation takes its time at once. |
+
+Otherwise no thread is interrupted between two calls, so data races that need two CPUs hardly happen here. A spin that counts its rounds, or has
+x87, string or AVX-512 instructions, is taken for a computation. It can wait for another thread's work. To wait for a packet or a time, it must
+make a call, execute `pause` or be [counted](../docs/cpu.md), or `host.watchdog` fails the run.
+
+## The rule of the back-off
+
+Polling works without changes to the program, and is exact: a call that finds nothing costs `host.call_cost` like any
+other. Under a `call_cost` below 1 ns such a call still takes 1 ns, so that every wait ends. That goes for a call that
+fails, a clock read, a `poll` with no event, and a look at some state, as with `stat`, `ioctl` or `getpid`; and for any call after
+a million at one instant.
+
+With `host.poll_backoff: 128`, after 16 fruitless calls in a row on a host, each further one lets other threads run, and lasts 1/128 of the time spent
+polling so far, if that is more than a call costs. A packet, a timer or a useful call ends it at that instant and restarts the
+count. A loop that waits for a time overshoots by up to 1/128 of the wait, for each call in the loop.
+
+| Fruitless call | The nth in a row lasts at most | Calls to wait 1 ms, 1 s |
+|---|---|---|
+| One that fails with `EAGAIN`; `sched_yield` | No limit | 1,000, 1,900 |
+| A clock read; `poll`, `select`, `epoll_wait` or `wait` without blocking; `getpid`, `sigprocmask` | n ns | 1,500, 45,000 |

@@ -4,7 +4,7 @@ The manual leaves these out, or does not name their builds. [Scaling](scaling-of
 
 ## Linux's stack
 
-In [the manual's tables](../docs/linux-figures.md), the model's DCTCP is of model 6, and the rest of commit 8b4cfb1. The idle host's memory is of 8e8ddc0.
+In [the tables](fidelity-of-earlier-models.md#linuxs-stack), the model's DCTCP is of model 6, and the rest of commit 8b4cfb1. The idle host's memory is of 8e8ddc0.
 
 **The rest is of model 2.** At commit 1e3f4b4, one run of 2 ms of the reference over HomaModule took 55 s, 48.5 core-µs a packet and 63 GB, on 20 to 24 cores of a busy 32-core AMD EPYC.
 At commit 431d791, `linux-10ms` on 1,024 hosts took 6.2 GB. Stock iperf3 got 97.7 Gb/s with CUBIC, DCTCP and BBR.
@@ -29,3 +29,9 @@ With model 3, 0.07% of the reference experiment's flows were below 1, the least 
 ## The largest runs
 
 Commit 682950d ran on 32 separate machines (a sweep on 64), and with 32,768 hosts on one. Release 0.1.0 ran on 256 machines, and with 1,000 workers on one.
+
+## Programs that ran on release 0.1.0
+
+These ran a small exchange on release 0.1.0, and have no test:
+Node.js 20, aioquic, OpenSSH, gRPC, ZeroMQ, etcd, HAProxy, Caddy, nghttp2, memcached, Mosquitto, wrk, irtt, qperf, NetPIPE,
+D-ITG, Scapy and `mtr`. UFTP does not start, since it needs multicast.

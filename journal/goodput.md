@@ -56,3 +56,11 @@ The carried load of `tcp` went from 0.3963 to 0.3961.
 | MPTCP, a gap for good | 4,289,128 | 4,109,616 |
 
 `src/` is 546 lines shorter, where 900 were hoped for: the meter, the waiting bytes and the worker's records came in place of the parsers. The port is 241 longer.
+
+## What counts on Linux's stack
+
+An arrival that the kernel drops is a row of `drops.csv.zst`, with [the model's reasons](../docs/network.md#drops-at-a-host), and is no goodput. Linux's other
+causes, such as a socket filter, have the reason `discarded`. A packet is delivered once a socket has taken it, and so is a TCP segment that only repeats
+what has come. That holds behind a tunnel too. A packet of which SCTP takes some chunks is delivered, and only those that reach the socket are goodput.
+What a qdisc, a module or a locked socket's backlog keeps is goodput, at the time of its arrival, once a socket has taken it or the module has
+used and freed it. A module of yours must give a reason, with `kfree_skb_reason`, for a buffer that it frees to count as dropped.

@@ -88,3 +88,15 @@ on a connection that had been reset, and a named pipe did not have its name's in
 generator was not kept, since what still differs is mostly which of two errors a misuse gets, and that may vary between kernels.
 
 We left `/proc/net/snmp` out. Its readers go by column, so the counts that we do not keep would have to be printed as zeros.
+
+## How a change during a run is noticed
+
+A file that changes before it is pinned aborts the run. That holds for a file that is deleted, or whose folder is exchanged or moved, and across a `resume`. A folder that is moved within its file system, with a link left in
+its place, is unchanged. The launch notes the names, sizes and times of up to
+10,000 entries below the experiment's folder and below each that is shown, the names in the folders that lead to those and to the programs,
+and those of Python's packages, in the system and in the programs' installations. The machine's own logs and state in `/var` are no inputs.
+A listing leaves out what was added since. Elsewhere status-change times tell, and a run that cannot be sure aborts: when a guest lists or misses
+a file in a folder that has changed, say.
+
+An error of the inputs' disk aborts the run, and `resume` goes on. Workers check their copies at every epoch, and read them through
+at each checkpoint and at the end. A copy that is damaged or cannot be read is that machine's failure.

@@ -42,3 +42,16 @@ transport's own code took 8–11%.
 
 The machine was shared and loaded beyond its cores throughout, and which core a run landed on mattered more than any of
 these changes. They need a quiet machine to be judged.
+
+## What a program can ask about its network
+
+In a run of more than 131,070 hosts, each has a route to both subnets. Sending to an address in a subnet of the run that no host has
+fails at once with `EHOSTUNREACH`, and to any other with `ENETUNREACH`.
+Programs can ask about interfaces, addresses and routes by rtnetlink (`getifaddrs`, `ip addr`, `ip route get`), by the
+`SIOCGIF*` ioctls, and by `ETHTOOL_GSET` and `ETHTOOL_GET_TS_INFO` for the link's rate and timestamps. They cannot change them.
+
+| To look at | From inside a host |
+|---|---|
+| Packets and bytes | `/proc/net/dev`, `ip -s link`, `ifconfig`, `sar -n DEV`. As on Linux, the bytes of `eth0` include the Ethernet header. A packet counts when it starts to leave, or has arrived. |
+| Connections | `ss -ti` shows the window, round trip and retransmissions of each socket that a process holds. `netstat` works too. |
+| The packets themselves | `tcpdump` and other users of libpcap. A sent packet shows when it is given to the NIC. |

@@ -154,3 +154,11 @@ and patches, and the teardown. Leaving a program's memory mapped at the run's en
 512 hosts on four cores took 3.2 s alone, 6.4 s beside a second such run, 7.0 s beside a busy loop on every core, and 4.5 s
 beside one busy loop. CPU time rose by at most 10%. That needs every thread pinned. An early run with some unpinned threads
 used 7 of 32 cores, probably because each wake-up in a chain could land on a busy core and wait there for a time slice.
+
+## Payloads that repeat
+
+A packet waits in its sender's block until the worker copies it to the receiver. If a host sends UDP datagrams whose bytes
+repeat from byte 192 of the IP packet on, as those of a load generator do, it stores that part once, for up to 16 different
+ones at a time, and compares instead of copying.
+Likewise for TCP, a host stores one buffer of 512 bytes to 128 KiB that is written over and over from the same address, and its
+unacknowledged segments then take no memory of their own. This saves memory and time, and nothing else can tell.

@@ -159,3 +159,15 @@ A call checks a pointer by touching each of its pages and catching the fault. Th
 320-host experiment, so I tried comparing pointers with a cache of four known ranges instead. The probes vanished from the
 profile and nothing got faster: the time in guest and runtime, relative to the kernel's, was 1.05 and 1.07 against 1.00 and
 1.10 before. The probe was only the first to miss the cache, and the copy after it then missed instead. I took it out again.
+
+## The fence
+
+No system call of a guest reaches the real kernel. The runtime's own calls pass a seccomp filter that allows memory
+management, waiting, forking, and opening the worker's copies of input files for reading. There is no socket, `exec`,
+signal or file opened for writing, and no environment or descriptor is inherited. The fence contains bugs: it is no
+reason to run a program that you distrust.
+
+A pack's process has no descriptor that leads to a host. Of other packs' memory it maps only the area in which the worker stages arriving
+packets, which no program [can reach](../docs/hosts.md#confinement).
+
+Guests die with their worker, however it ends.

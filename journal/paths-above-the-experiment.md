@@ -40,3 +40,21 @@ None of the others was built in full; 869c9a8 is the exception.
 `test_random_paths_give_what_they_do_natively` runs one seeded guest natively and emulated, in random projects with links. It changes its folder and
 reads by relative, deep, shortened, resolved and real paths. `tests/files/paths_test.cpp` does the same for the launch's own walk, and found that this
 went through a file as through a folder, which had only pinned a file too many.
+
+## Where each kind of path leads
+
+Shells and Python take `..` out of a path's text. So `pwd` and `$HOME` call the working folder `/_9/_8/_7/_6/_5/_4/_3/_2/_1/_0`, in which `_N` is the folder
+N above the experiment's. Relative paths then mean what they do natively, wherever the project lies. For an experiment in `/home/me/project/exp`:
+
+| Path | Leads to |
+|---|---|
+| `../lib`, `$HOME/../lib` | `/home/me/project/lib`, as far as it is shown |
+| `../exp/state` | `state` in the working folder |
+| `/home/me/project/exp/state` | The same, if the host has made, changed or removed `state`. Otherwise the original, where a write fails with `EROFS`. |
+| `/traces`, which is what a shell makes of `cd /experiment/../traces` | `../traces`, if that is shown or named, and the launching machine has no `/traces`. So `cd /traces` works too, which natively it does not. |
+| `/lib`, which is what a shell makes of `cd /experiment/../lib` | The machine's. If `../lib` is shown, `cd /lib` fails the run and names both, and a miss of `/lib/FILE` that `../lib` has is named under `unsupported_calls`. |
+
+The last two are limits, since the program has shortened the path before Slowlight sees it. Going up from `$HOME` or the working folder has neither.
+Nothing is said of a path into a scratch folder, or of a miss in `/etc` or `/bin` or of a library, since programs look for those unasked.
+
+Once a program has seen its host's changes by the real path, the folder's place is a part of the run's identity, and a sweep does not go on from a copy.

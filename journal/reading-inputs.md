@@ -73,3 +73,20 @@ of 7.6, and 11.5 with the load kept up. The load cannot stop when the last measu
 lists beforehand and no host knows that moment. Instead the lists run on for the whole cool-down, and the run ends by its
 usual rule, counting only measured flows. That rule already gives one end on any placement. The table is the same as with a
 longer `duration`, and the run ended after 54 ms instead of 79.
+
+## What a list of flows may look like
+
+| Accepted | Refused, naming the line |
+|---|---|
+| Commas, semicolons, tabs, bars or blanks; quotes | A missing or repeated column, such as `start_us` for `start_ns` |
+| Any order of columns, names like `Start (ns)` | A row wider than the header; an empty cell; `#N/A` |
+| Row numbers, a run's results, and remarks under `id`, `name`, `label`, `note`, `comment` or `description` | Any other column with a value, `ideal_ns` or `slowdown` without `fct_ns`, or a `dst_address` that is not `dst`'s, unless `traffic.ignore_columns` lists it |
+| Titles above the header, empty rows, `#` comments, a repeated header | An unknown host; a flow from a NIC to itself; zero bytes; a whole flow inside quotes, or after a `#` in a first column of remarks |
+| `h7`, `2E+06`, `64000.0`, `"2,000,000"`, `2 000 000`, `5,0` | `64.000`, which could be thousands or decimals; `64,000` without quotes, which could be two cells |
+
+If no other header stands above the rows, a comment may be one, as in numpy's `# src dst bytes start_ns`. That `#` heads row numbers if some row is wide
+enough for it. If none is, but every row would fit either way, as under `# src dst bytes start_ns delay_ns` with five numbers, the file is refused.
+So is one whose commented headers order the columns differently, and one whose rows all have a cell more than the header, which could be their numbers.
+
+Under a header with single blanks, two blanks hold an empty cell if every row has all its cells. Otherwise they are padding, and a row that
+would fit the header either way is refused.

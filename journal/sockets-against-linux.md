@@ -79,3 +79,14 @@ priority 0. If 0 never counted, a program could not choose the lowest. So 0 is a
 the same, and broke our own timestamp test. Our NIC stamps always, where a real one does only once it is told to, so programs would
 have lost a time that they get on most machines. e801fe1 gave both again. But that left the flag accepted and ignored, and a
 program that was written here would lose a time on a real NIC that stamps. So Linux's rule holds, and the flag is the upgrade step.
+
+## Rules that sockets take from Linux
+
+These hold for every kind of socket, as on Linux:
+
+- A port is in use while a socket is bound to it, a connection has it, or for the 60 s of TIME-WAIT. A server that restarts on
+  its port needs `SO_REUSEADDR`. When all 28,232 ephemeral ports are in use, those 100 ms into TIME-WAIT are given out again.
+- A closed connection waits 60 s for its peer's FIN.
+- `accept` takes its descriptor first, so clients stay in the backlog when it fails with `EMFILE`.
+- A datagram socket gives an edge-triggered `EPOLLOUT` each time one of its packets leaves, but `SIGIO` for room only after it had none.
+- `recvmmsg` looks at its timeout only after each message. With 1 µs or less left, it counts as expired.

@@ -101,3 +101,28 @@ flows, and medians are within 3.7%.
 
 A `min_rto` below `delayed_ack` is now allowed, since that pair is an experiment of its own, and SACK, tail probes and HyStart
 can be turned off for the TCP of an older paper.
+
+## Rules that the model takes from Linux
+
+As in Linux:
+
+- A tail loss probe waits two round trips and 2 ms, or `min_rto` in place of the 2 ms for a lone segment, but never longer than
+  the timeout. So with the defaults, losing the end of a message costs about `min_rto`.
+- DCTCP needs DCTCP at the listener too, and both must be chosen before the handshake. Otherwise the connection has no ECN,
+  behaves as Reno, and reads back as `dctcp-reno`.
+- A recovery that begins during a reduction for marks ends where that would have. So DCTCP halves twice for losses on both sides of that point.
+- `SO_RCVBUF` reads back doubled, and the window is the size that was asked for.
+
+## Smaller differences that remain
+
+| Area | Here | Linux |
+|---|---|---|
+| Timestamps | Tick in microseconds, and expire after 30 minutes | Milliseconds, and 24 days |
+| Giving up | After the times that Linux's counts of retries take | After those counts |
+| `SO_RCVBUF`, `SO_SNDBUF` | Up to 512 MiB | Up to `rmem_max` and `wmem_max` |
+| Acknowledgements | `delayed_ack` is fixed. Those for gaps wait for `ack_coalescing` too. | The delay adapts, from 40 to 200 ms. The first three for a gap go at once, and so do more while the receive window grows. |
+| SACK | Blocks travel only in segments without data | In any |
+| Reordering | A duplicate SACK counts as reordering. After any, SACKs alone grow the window. Without SACK, three duplicates always mean a loss. | Measures how far segments are displaced |
+| A needless timeout | Is found by timestamps and duplicate SACKs | Also by F-RTO |
+| CUBIC | Follows its curve at each acknowledgement. Its clock stops whenever the window is unused, as RFC 9438 says. | At most once a tick; only when nothing is in flight |
+| `TCP_INFO` | The delivery rate is sampled once a round trip. `tcpi_probes` counts only keep-alives. `tcpi_reordering`, `rcv_mss`, `rcv_space` and `rcv_ssthresh` are constant. | At each acknowledgement; they adapt |

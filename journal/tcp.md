@@ -108,3 +108,17 @@ complete a later datagram, with no checksum to catch it. Fragments must now be c
 
 The first comparison was already within 13% in every size class, and nothing was tuned to it. Its figures are in
 `docs/network.md`. ns-3 took 230 and 397 CPU-seconds for the two loads, and we took 5 and 11, on a busy machine.
+
+## How the flow player keeps connections ready
+
+`run: [tcp, "{index}", "{flows}"]` plays an experiment's [traffic](../docs/traffic.md) over ordinary sockets, with `TCP_NODELAY`. It
+opens each connection 1 ms, or four of its host's longest round trips if that is more (`--ahead`, in microseconds), before the flow that needs it, reuses it for later flows to that
+host (the last used first), and puts one flow on it at a time. Once its host's flows have begun it opens one at a time, after those that are due. One that is refused is tried again after four round trips.
+
+- It keeps as many ready as flows to that host start within four round trips. Against congestion it adds more, up to one for each flow of that millisecond: 64 at once, and then one for every eighth flow.
+- A flow that waits for others takes one from a reserve, which is filled up as it is used: 16 connections to a host, down to 2 where there are many such hosts, and up to 1,024 where flows have the same wait or start close together.
+- A flow that finds none ready takes the first that opens or comes free.
+
+So a handshake is timed only in a burst or a backlog beyond that, and in a flow that starts before one can have ended: nothing is sent before the
+programs start, so leave a round trip for it, as `traffic.start` does, and about ten calls for each connection. With `--per-flow 1` each flow opens its own connection at its start, and pays for the
+handshake. The player also runs natively.
