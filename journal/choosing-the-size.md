@@ -56,3 +56,19 @@ None of the three has been measured on separate machines.
 Memory is measured, so a size that would not hold the run is never tried. Other limits are not sent to the coordinator: a worker checks them
 before it starts, and a refusal just after shrinking sends the run back, without counting as a failure. The protocol's seeded simulation
 runs 250 schedules with 247 changes of size, 42 of them taken back.
+
+## The rules, and how near they come
+
+- **The start.** A run starts on all that join. It names those that are off or unfit, and waits for no others once none has joined
+  for 20 s. With `--listen` alone, `auto` takes any number, and waits for 1 s. Machines that join later are used if that is faster.
+- **The choice.** From what it computes and what its exchanges cost, the run picks a size that should be faster: all, a power of two, or
+  the fewest that hold it. It moves there from a checkpoint, if enough of it is left to pay for that, and goes back if that proves slower.
+  It chooses again as the load changes. After the first four, such moves take at most a tenth of the time.
+- **Which ones.** The strongest are kept, and the rest are spares. One that keeps all others waiting is left out.
+- **Limits.** A machine gets no share that would fill over 57% of its memory, and gets help at 80%. If fewer machines fail at their shares,
+  as for a limit on descriptors, the run goes back and stays above that number.
+
+Each change is printed, and kept in `events.log`. None changes a result. A paced run that holds its `dilation` stays as it is.
+
+In a seeded simulation of 600 one-minute runs on 4 to 64 machines, `auto` is within 16% of the best size in 99%,
+and 38% off at worst. It was [timed on four separate machines](figures-of-earlier-models.md#choosing-how-many-machines) with model 2, and has not been shown on 16 or 64. A trial can be dear on a slow network: moving 1,024 hosts from 64 one-core machines to one and back took 24 s.

@@ -29,3 +29,16 @@ what a worker says, since the simulation plants a missing fence and must live to
 
 **Behaviour did not change.** The simulation prints a story for each seed, with every fault and every line for the user, and any extra or reordered
 message deals the rest anew. For 300 seeds of two kinds of schedule, all 23,279 lines were the same before and after.
+
+## Who looks after second copies
+
+The `Coordinator` has no output folder. It is given a ledger and the five interfaces of `protocol/run_services.hpp`, which a `Run` makes from its folder.
+The `Fleet` in `launch` starts and admits the workers that runs borrow. Five things look after second copies:
+
+| | Of | Job |
+|---|---|---|
+| `CommitCopier` | Commits | After a recovery, it sends the workers what they have lost. |
+| `import_history` | Commits | It gives a lost, old or damaged ledger what the workers hold. |
+| `Resumer` | Commits | It calls that as workers join, and decides when a resumed run begins. |
+| `CheckpointCopier` | Checkpoints | It chooses who copies each part, and has old ones removed. |
+| `CheckpointDepot` | Checkpoints | It holds such copies for any run, on a worker or the coordinator's machine. |

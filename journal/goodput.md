@@ -64,3 +64,15 @@ causes, such as a socket filter, have the reason `discarded`. A packet is delive
 what has come. That holds behind a tunnel too. A packet of which SCTP takes some chunks is delivered, and only those that reach the socket are goodput.
 What a qdisc, a module or a locked socket's backlog keeps is goodput, at the time of its arrival, once a socket has taken it or the module has
 used and freed it. A module of yours must give a reason, with `kfree_skb_reason`, for a buffer that it frees to count as dropped.
+
+## When the carried load is known
+
+What is **carried** comes from each host's [goodput](../docs/fabric.md#measure) within the period, whether or not its flows finish. ICMP is left out. If the run ends early with flows
+unfinished, it is that up to the end. Goodput also holds a program's own headers and answers, and in any protocol but TCP, SCTP and reliable RDMA its repeats.
+So a host's figure is at least the size of the flows that lay within the period, at most that of all that were under way in it, and between those:
+
+| The host | Its figure | `carried_load` is null |
+|---|---|---|
+| [Reports its progress](../docs/own-transport.md#the-carried-load), as every bundled guest but `tcp` and `rdma` does | What it reports | Never |
+| Gets TCP, SCTP or reliable RDMA, and every program is given `{flows}` | Its goodput, times the share that its flows had of that over the whole run | If over a tenth could be headers and answers |
+| Gets UDP or a module's protocol, or runs in an experiment with other programs | The same | If the finished flows leave over 1% in doubt |

@@ -83,3 +83,13 @@ allocate: 1,024 QUIC hosts paused for 13 s after 4 s of work. It is now guessed 
 Toy elements now have pages that change always, sometimes and never, with a limit of memory of a few hundred bytes drawn at each start, and faults damage page
 files too. Each restore must give back exactly the pages of that instant. In 6,000 schedules it found one thing: a restore can now need room on the disk, so
 `resume` is refused if a worker's is full. Such a worker could not have committed an epoch either.
+
+## Copies, spacing and sizes in full
+
+| | |
+|---|---|
+| Copies | Three, if the run has as many state folders. Spares count, unless the run is short of workers. They go to other machines where possible, a half and a quarter of the way round the partitions, since neighbours are often lost together. A run on one machine has its second with another run's worker; or else with the coordinator, in `committed/`, unless that would leave it under 1 GB free. With `--local` there is one copy. |
+| Spacing | By their measured cost: under 2% of the run where they are then at most 3 s apart, and otherwise under 4%. The first goes by an estimate, so a short run's share may be higher |
+| After failures | They come closer, whatever their share: every √(2 × cost × *T*) − cost, and at least twice in *T*, where *T* is the mean time at work between the last three failures. Epochs shorten to match, down to 0.1 s. *T* grows again in a calm. A replay also ends in a checkpoint, unless it was quicker than one |
+| Memory | About 100 MB for each worker, 50 kB for each host and 2% of what the guests hold, to save or to restore. A larger checkpoint is written during the pause. |
+| Disk | A changed page is written once. A checkpoint, with the earlier pages that it needs, takes at most about four times its own size. |

@@ -122,3 +122,52 @@ roll call is a barrier on it, so that fence is a second line of defence. The one
 
 The simulation found no bug in the real code. The faults above were found with real processes: they lay in the sockets, or were
 costs and not violations, or broke a rule that we had not thought to check.
+
+## Rules for cuts and for workers that fail again
+
+- A spare is paused or cut off: After a second, no checkpoint, move or recovery waits for it.
+- Workers cannot reach each other, one way or both, but reach the coordinator: Recovery without the fewest workers that explain the cuts. This can take a second timeout. A spare gets work only once it has reached one that remains. If that leaves the run short-handed, it takes the other side if that has more.
+- A worker drops out twice in a row, and is back at once: It rests as a spare for ten timeouts, and for longer each time, unless no other is left.
+- A worker is heard from, but cannot end its earlier work: `status` names it after one timeout. After six the run goes on without it.
+- Such a cut heals: The pairs that were cut are probed with full packets every quarter of the timeout, and more rarely if cuts recur. Workers that were left out take a share again at the next checkpoint.
+- Several fail at once, or one fails during a recovery: Recovery again. If all copies of a part are gone, an older checkpoint or time zero is restored; if one comes back, or comes within reach again, the replay is cut short.
+
+## Rules for full disks
+
+- A worker's disk is full: A checkpoint is skipped, with a warning, if it would take the last sixteenth of the disk (at most 256 MB) or the room for eight epochs. A move waits for one that is stored. If its records cannot be stored twice, with no epoch of full length between, it is named and left out. If none is left, the run aborts.
+
+- The output disk is full: The run freezes, `status` names the file, and it goes on when room is made. If the workers' state lies there too, that may count as a recovery. It aborts after `--join-timeout`, or at once if it is just starting or the disk reports the lack only on a sync, as NFS may. The results then end at the last whole epoch that fits, or are empty if the closing tables do not. Make room and resume.
+
+## How a disk that hangs is found
+
+The state folders and `committed/` are read and written at most 4 MB at a time, so on a slow disk calls still return. A disk
+hangs if one call has not returned for six times `--failure-timeout`: a minute by default. A disk that is idle for one
+timeout is given a small write, so that a hang shows even if it holds only a guest. `status` says `frozen` after one timeout.
+Raise the timeout for storage that can stall for longer. A guest that looks up a file on another mount of the launching
+machine waits for it without limit, as it would natively. After one timeout `status` and the log name the file, and a signal ends the run.
+The launch passes over a mount that is silent for 2 s, unless the experiment or the command line names something there. Then it waits, and after one timeout
+names the file, as `status` does once there is an output folder. A signal ends it within one timeout.
+
+## Rules for rebuilding an output folder
+
+| If | Then |
+|---|---|
+| The run's record, a manifest, a worker's part or a stored file is missing | It is named, and waited for until `--join-timeout`, or until all of `--machines` or `--local` are there. Without the record or the file `resume` then refuses. Other epochs are run again |
+| A worker's disk fails or cannot be reached | It is named, left out, and asked again later. It keeps its state |
+| A worker joins later with a longer history | The run goes on from that one |
+| The run has passed that history by then, or is complete | The two are compared: the files read, drops, traced packets, finished flows and standard streams. If they differ the run fails, and both are kept |
+| The folder still holds results | Only a run of the same [identity](../docs/commands.md#a-runs-identity) is taken |
+| More than one run has had that path, or none | `resume` lists the runs, each with its name, its folder and its launch time, and takes none. Add `--run NAME`, which rebuilds that run under any path |
+| Only a worker that joins late knows that another run has had the path | `resume` aborts and lists both. It goes on once `--run` names the one that it took |
+
+## What `resume` may change
+
+- It plans first. If it refuses, with status 2, the results and `committed/` are as they were. It never changes a sound epoch,
+  so it may be killed at any point.
+- It asks each worker that joins for [what the folder lacks](../docs/failures.md#if-the-output-folder-is-lost-or-old), also for a complete run.
+- A damaged epoch of which no worker has a copy is run again, and the epochs after it are compared. Only when all match does the new one take its place.
+- Once it can replace all that they show, it rebuilds every table while the run goes on. Until they have caught up, `summary.json`
+  says `running`, with the counts that it had. After a power cut the tables may be incomplete until then, unless `summary.json` says that the run has ended.
+- Files that no epoch wrote are kept. Unless the run was complete, those in a host's folder move to `set-aside-N/`, since lost epochs may have left them.
+  So do those that have a name, or lie in a folder, that the program itself renamed or removed.
+- A lock lets only one coordinator work on a folder, and a copy of a running one needs its own `--state`. A coordinator that wakes to find its folder removed or replaced writes nothing.

@@ -54,3 +54,12 @@ busy machine. The longest epoch, in seconds; one run a cell.
 | Everything | 0.99 | 1.76 | 4.32 | 7.22 | 9.21 |
 | Toward two workers' ports | 0.95 | 1.60 | 4.10 | 7.13 | 9.21 |
 | From them | 0.81 | 1.78 | 4.08 | 7.30 | 9.12 |
+
+## Starting workers by ssh
+
+ssh must work without a prompt. Eight logins are under way at a time, which a stock jump host allows. The program and a fresh
+token are sent through it, into the first of `$TMPDIR`, `/var/tmp` and the home folder that has room and is not mounted `noexec`.
+The file is removed as soon as it runs. A worker that dies, or stays lost for three timeouts and at least 30 s, is started again. So is one that stands still
+for as long between its login and joining, or whose login is not answered for 30 s, with twice the time at each try. All exit when the coordinator does.
+
+The coordinator sends each input file to four machines at most, and the workers pass it on. While a name server is slow, its last answer is used.

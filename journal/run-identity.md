@@ -71,3 +71,15 @@ replay, which is not paced, and `verify` rightly said that the epoch had beaten 
 | One `fsync` after another | 6.4, 8.0, 10.3 |
 | **From 32 threads** | 0.45, 0.61, 0.53 |
 | The same, after starting every file's write-back | 0.41, 0.77, 0.69 |
+
+## Running a folder again, in full
+
+An experiment file in an output folder is run from the copies in its `committed/`: on any machine, by any user who can read
+them, and whatever has become of the originals. `--set` and `sweep` work on it too. Only a file that the first run never
+asked for comes from this machine, with a warning unless it is installed software. If it is gone, the run aborts and names it,
+as do its `resume` and the runs of its own folder.
+A copy may be read by whoever could read its original, counting the folders above both, less the umask. For a kernel or a module
+the original is its source. The results hold the settings, so the folder of a run, a sweep or a replay is closed to whoever could not read the
+experiment's file, and a report to whoever could not read its runs. To share one, open it with `chmod`.
+
+A folder that has lost any of its record is refused. To use today's files, copy `experiment.yaml` out of the folder. A program that differs from its `program_hashes` then gets a warning.
