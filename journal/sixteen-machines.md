@@ -84,18 +84,23 @@ The estimate was 2.6 s. A worker fetches with one read in flight, which is the l
 
 ## On 32 quiet cores
 
-0360c7ec alternating with the release, with its guests and seed 6203.
+18ae5ca5 alternating with the release, with its guests and seed 5581. Every run verified, with one worker's digest.
 
-| Workers × threads | 0360c7ec | 0.2.0 |
+| Workers × threads | 18ae5ca5 | 0.2.0 |
 |---|---|---|
-| 4 × 8 | 1,060 (1,043–1,081) | 1,796 (1,772–1,927) |
-| 16 × 2 | 1,354 (1,288–1,392) | 1,867 (1,853–1,931) |
-| 32 × 1 | 1,484 (1,325–1,493) | 2,162 (2,139–2,290) |
-| 16 × 2, causal | 987 (941–993) | 1,342 (1,319–1,360) |
-| 16 × 2, with fresh payloads | 3,482 (3,466–3,710) | 4,496 (4,417–4,898) |
-| The slice | 121 (118–124) | 214 (127–235) |
+| 1 × 32 | 500 (492–615) | |
+| 4 × 8 | 1,045 (934–1,060) | 1,774 (1,628–1,826) |
+| 16 × 2 | 1,330 (1,181–1,353) | 1,965 (1,838–1,970) |
+| 32 × 1 | 1,444 (1,273–1,453) | 2,354 (2,107–2,532) |
+| 16 × 2, causal | 940 (885–981) | 1,349 (1,327–1,386) |
+| 16 × 2, causal with PFC | 1,026 (911–1,326) | |
+| 16 × 2, with fresh payloads | 3,792 (3,783–4,069) | 4,827 (4,729–4,872) |
+| The slice | 121 (117–132) | 173 (130–242) |
 
-The release's two slow slices had chosen all to all. On 16 workers the guests are a third of all samples, waiting a fifth, and codecs and bodies a tenth, so no work on the exchange reaches 2.2 times.
+An earlier sitting, of 0360c7ec, gave 1.69, 1.38 and 1.46 times the release on 4, 16 and 32, 1.36 under causal sync, 1.29 with fresh payloads and 1.77 on the slice. The manual's projection was sampled then.
+The release's slow slices had chosen a star or all to all. Waiting threads that pause 64 times between readings of the clock, to spare their cores' other threads, gained 3% with fresh payloads and lost up to 6% otherwise.
+
+On 16 workers the guests are a third of all samples, waiting a fifth, and codecs and bodies a tenth, so no work on the exchange reaches 2.2 times.
 
 ## Notes from the manual
 
