@@ -56,7 +56,7 @@ class Sweep {
     if (!folder_.emplace(output).try_lock())
       throw InputError("another sweep is working on {}.", output.string());
     try {
-      close_like(source.file(), output);
+      for (const Path& file : source.files()) close_like(file, output);
       for (const char* name : {kSweepTable, kMeansTable, kReport}) remove_drafts_of(output / name);
       options_.hidden.push_back(output);
       files_.emplace(source, output / kPinnedFolder, hidden_paths(options_));

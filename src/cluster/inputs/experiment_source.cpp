@@ -150,6 +150,14 @@ ExperimentSource::ExperimentSource(const Path& file)
   included_ = std::move(read.answers);
 }
 
+std::vector<Path> ExperimentSource::files() const {
+  std::vector<Path> all = {file_};
+  for (const auto& [question, answer] : included_) {
+    if (const auto file = InputFiles::file_read_by(question)) all.push_back(*file);
+  }
+  return all;
+}
+
 Document ExperimentSource::merged(LoadedExperiment& read) const {
   read.answers = included_;
   RecordedFiles files(read, nullptr, InputFiles::direct());
@@ -187,7 +195,7 @@ std::vector<ExperimentSource::Scenario> ExperimentSource::scenarios() const {
 
 LoadedExperiment ExperimentSource::load(const std::vector<std::string>& overrides,
                                         InputFiles& machine) const {
-  LoadedExperiment loaded{.answers = included_, .stored = stored_, .launch_ns = launch_ns_, .file = file_};
+  LoadedExperiment loaded{.answers = included_, .stored = stored_, .launch_ns = launch_ns_, .files = files()};
   refuse_overlaps(overrides, overrides.size());
   // As it was resolved then, since today's readers may be stricter.
   if (stored_ && overrides.empty() && text_ == stored_->inputs.description) {

@@ -22,7 +22,7 @@ struct LoadedExperiment {
   std::shared_ptr<Originals> originals;               // if it shares them with other runs
   std::vector<std::string> unstored;                  // what it then takes from this machine
   int64_t launch_ns = 0;                              // CLOCK_REALTIME
-  Path file;
+  std::vector<Path> files;                            // see ExperimentSource::files()
 
   // `hidden` are paths that guests must not see.
   FilePolicy policy(std::vector<std::string> hidden) const;
@@ -43,6 +43,7 @@ class ExperimentSource {
   explicit ExperimentSource(const Path& file);
 
   const Path& file() const { return file_; }
+  std::vector<Path> files() const;  // with those that it includes
   int64_t launch_ns() const { return launch_ns_; }
   std::vector<std::string> variants() const;
 

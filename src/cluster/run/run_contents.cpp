@@ -36,8 +36,8 @@ std::chrono::system_clock::time_point date_of_last_commit(LocalDisk& ledger, con
 
 History RunContents::create(LoadedExperiment loaded) {
   folder_.lock_for_new_run();
-  close_like(loaded.file, path_);
-  inputs_.is_private = !is_open_to_all(loaded.file);
+  for (const Path& file : loaded.files) close_like(file, path_);
+  inputs_.is_private = !std::ranges::all_of(loaded.files, is_open_to_all);
   folder_.mark().note_storing_files();
   std::vector<std::string> hidden = hidden_;
   hidden.push_back(path_);
