@@ -80,22 +80,3 @@ its own breakpoints, so after a library had loaded, gdb took one for the program
 
 With it, one flow in 1,669 never finished. The qdisc counts the bytes that it has given to the driver, with every segment's headers, and subtracts those that byte queue
 limits report as sent. Our driver reported a frame's own length, so the difference only grew, and the pacer waited for ever. Real drivers count as the qdisc does.
-
-## The settings that differ from Linux's defaults
-
-Defaults are Linux's, so a retransmission timeout is at least 200 ms unless `net.ipv4.tcp_rto_min_us` says otherwise. The limits that
-Linux derives from a machine's size are set as for a server: `tcp_mem`, `udp_mem`, `sctp_mem`, and those on orphans, TIME-WAIT, SYN backlogs, neighbours
-and MPTCP's tokens. Settings are read back after the boot. One that the kernel lacks, refuses or has with another number, a qdisc that does not start, or a module that
-does not load or start, fails the run at time zero and is named. `net.core.busy_read` works, in steps of 1 µs; `net.core.busy_poll` is refused, since `poll` and `epoll` are not this kernel's.
-
-Limits that would keep a host from filling its link are raised to what the link carries in the times below. None is lowered, none exceeds 256 MiB, and your own setting
-replaces each. *D* is `interrupt_delay`, and *R* the network's longest round trip plus 2*D*. Among hosts with the same settings, the fastest link counts.
-
-| Limit | Time | At 100 Gb/s, with *R* = 42 µs | At 800 Gb/s |
-|---|---|---|---|
-| `host.nic_queue` | 2.5*D* | 256 kB | 2 MB |
-| `net.core.rmem_default`, `rmem_max` | 8*D* | 800 kB | 6.4 MB |
-| `net.core.wmem_default`, `wmem_max` | 20*D* | 2 MB | 16 MB |
-| `net.ipv4.tcp_limit_output_bytes` | 4*D* | Linux's | 3.2 MB |
-| `net.ipv4.tcp_rmem`, at first | 10 µs | Linux's | 1 MB |
-| `net.ipv4.tcp_rmem` and `tcp_wmem`, at most | 4*R* | Linux's | 16.8 MB |

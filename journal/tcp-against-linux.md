@@ -125,4 +125,3 @@ As in Linux:
 | Reordering | A duplicate SACK counts as reordering. After any, SACKs alone grow the window. Without SACK, three duplicates always mean a loss. | Measures how far segments are displaced |
 | A needless timeout | Is found by timestamps and duplicate SACKs | Also by F-RTO |
 | CUBIC | Follows its curve at each acknowledgement. Its clock stops whenever the window is unused, as RFC 9438 says. | At most once a tick; only when nothing is in flight |
-| `TCP_INFO` | The delivery rate is sampled once a round trip. `tcpi_probes` counts only keep-alives. `tcpi_reordering`, `rcv_mss`, `rcv_space` and `rcv_ssthresh` are constant. | At each acknowledgement; they adapt |
