@@ -11,3 +11,6 @@
 Either change alone gave no move in 50 s. With the lower priority, epochs of 100 ms were so uneven that the rebalancer kept starting its trial afresh, which was the first guess for the original failure too, and wrong.
 
 `Stage.outage` gives the clocks 0.7 s of wall time to stop. Under the same load they had stopped within 0.05 s in nine of nine outages, so it is unchanged.
+
+It failed again when the whole suite was started under `nice`. The test set the worker's niceness to 10, which all the others then had too. The worker kept half a core, and the rebalancer
+saw a gain of a fifth with under 10 s left, which does not repay a move of 1.2 s twice. The niceness is now relative, and the same as before in a suite that starts at 0.

@@ -152,7 +152,9 @@ def test_a_fault_strikes_while_work_moves_off_a_slow_machine(stage, expected_wit
     stage.run(3, *longer, *PATIENT, "--set", "dilation=auto")
     stage.reach()
     hog = stage.hog(core)
-    renice(stage.running[0], 10)
+    yielding = min(os.nice(0) + 10, 19)  # the tests may have been started under nice
+    renice(stage.running[0], yielding)
+    renice(hog, yielding - 10)
     stage.wait_for(lambda: "elements move" in stage.log())
     stage.kill(*victims)
     hog.kill()
