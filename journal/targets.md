@@ -60,36 +60,42 @@ It is the only way to run guests, and the patcher is gone. Gains are of eb2e51d6
 | Every program still runs | Fourteen runtimes give native answers. Nine of 12 modules of CPython's suite and four packages of Go's pass; the others tried fail or time out on the release too. 32-bit code, `wrpkru`, AMX and APX now raise SIGILL. |
 
 **Where the rest is** ([the profile](full-machine.md)): 512 hosts alone on four cores take 2.1 core-µs a packet, and eight such runs at once take 3.3 to 3.4. So most of the gap to 2.3 is the hardware that cores share.
-All known savings together are estimated to reach 3.0. No exact way to wider horizons was found. Switches are 1.4 times as fast with trimming or low ECN thresholds, and no faster otherwise; the target is 2.
+All known savings together are estimated to reach 3.0. No exact way to wider horizons was found. Switches are 1.4 times as fast with trimming or low ECN thresholds, 1.15 with telemetry, and 1.05 otherwise; the target is 2.
+[A pass over the hosts' path](shorter-host-paths.md) found no single large cost, and gained 5%. `rpcs` derives its results on one thread, and [a run's launch and end](worker-speed.md) leave cores idle for over a second.
 
 Noticed, and left alone:
 
-- Linux's own code is not translated, so its hosts have a process each and its instructions are not counted. Counted CPU will need that.
+- Linux's own code is not translated, so its hosts have a process each.
 - A bare spin's proof still steps two or three rounds. *N* endless threads take *N* times as long to meet the watchdog, and an endless loop of cache misses may take hours (an estimate).
-- Code on a page that it keeps writing is slow. Only AMD's CPUs have run the translator.
+- Code on a page that it keeps writing is slow, and so is code that keeps data in `rsp` (2 µs an instruction). `mprotect` can make a read-only System V segment writable. Only AMD's CPUs have run the translator.
 
 ## Many machines
 
-No separate machines have run this code.
+Figures are against the release, by medians of three. [The separate machines](sixteen-machines.md) differ two- to threefold in speed, and a bare exchange among them takes 4.7 ms.
 
 | Target | Result |
 |---|---|
-| The reference on 4, 16 and 32 local workers, 2.2× | **Missed:** 1.79×, 1.48× and 1.63×, quiet. The exchange's own changes gave 1.02 to 1.14× of that, within the noise. |
-| Causal on 16, 2×, and at most 1.5 times one worker | **Missed:** 1.38×, and 1.74. With PFC it is 1.78× as fast. |
+| 16 machines of four cores: strict 1.5×; causal 1.8×; causal with PFC 3.5× | **Missed:** 1.26×; 1.07×; 3.1×. A bare exchange is 70% of a strict window, and strict on 16 is no faster than on one. |
+| There, 32,768 hosts 2.3×, and the slowest adds a third | **Missed:** 2.0×, and it adds 62% |
+| The whole training step on 16 machines; 800 machines | Not run |
+| The reference on 4, 16 and 32 local workers, 2.2× | **Missed:** 1.70×, 1.48× and 1.63×, quiet |
+| Causal on 16, 2×, and at most 1.5 times one worker | **Missed:** 1.44×. At eb2e51d6 it took 1.74 times as long as one worker. |
 | Causal with PFC; with a rerouted link: 3.5 link delays | Met: 3.86 to 3.98; 3.77. The training step with smaller sizes gains 3.6. |
-| Fresh payloads on 16, 1.8×; the slice, 1.5× | **Missed:** 1.37×, of which 1.19 is the exchange's. The slice gained nothing from that, and is not measured against the release. |
+| Fresh payloads on 16, 1.8×; the slice, 1.5× | **Missed:** 1.27×; 1.43× |
 | Set-up for five million flows, 10× | **Missed:** 7 to 8 s against 69, busy and not alternated |
-| Launch and restore on 1,000 workers, 4× | Not measured. Launching 512 gained 1.6×, quiet. |
+| Launch and restore on 1,000 workers, 4× | **Missed:** the launch gains 2.1×, in one quiet run. The restore is not measured. |
 | Causal and strict give one digest | Met in 1,700 seeded simulations and 216 random whole runs. A second reading found a promise 45 bytes too long, which is fixed. |
 | The flood costs at most 25%; bounded memory in a pause | +4% by the median of ten busy pairs, of which two were over. Memory grew by 2 MB in 8 s. |
 | `plan` within 25% | **Missed:** 10 of 15, from −44 to +57% |
-| An epoch's records follow its work | **Missed:** 28% smaller, but still one for each busy link |
+| An epoch's records follow its work | Met for idle hosts: 2 kB for 16,384, from 84. **Missed** at full load: 3 MB, which scales to 40 GB an hour for 65,536. |
 
 Noticed, and left alone:
 
 - **Promises need whole pods.** With 32 machines or more on 16 pods, a run with PFC gains one link. One upper switch that pauses, or one packet on a detour, joins them all.
 - One thread reads a whole round. A move restores everybody. Every worker draws all of a pattern with a `load`. A worker keeps its peak memory for bodies.
-- `docs/scaling.md` has no projection for this build.
+- One move between machines took 8.1 s against an estimate of 2.6, and 4.8 s of that was fetching. Recoveries fetch alike. Moves without a restore would gain 7 to 9%, by replayed traces.
+- With 32,768 hosts the coordinator takes 0.7 of a core, and slows a worker beside it. The projection in `docs/scaling.md` is `plan`'s.
+- The training step's load moves from pod to pod, so with a pod on each of 16 machines, 4× is borderline by arithmetic.
 
 ## Machines that keep failing
 
@@ -98,10 +104,10 @@ Busy single runs of 20 to 120 s, but for the quiet ones. [The note](cost-of-a-re
 | Target | Result |
 |---|---|
 | A kill every 60; 10; 5 s: 93; 70; 50% | Met: 94; 89; 71 and 74% |
-| With `--local 4 --threads 2`, every 10; 5 s: 85; 70% | Quiet: **missed,** with 68 to 82%; met, with 73 to 78% |
+| With `--local 4 --threads 2`, every 10; 5 s: 85; 70% | Quiet: met in three runs of four, with 83 to 89%; met, with 73 to 78% |
 | A kill every 2 s finishes | Met |
 | Silence every 30 s, 55%; notice every 5 s, 80% | 55%; 94% |
-| From a kill to progress, 3× quicker | **Missed** on the reference, quiet: 1.7× (medians of 2.3 and 3.9 s). **Missed** for Linux's stack, where replaying the lost part alone would give 1.7× at best (computed). |
+| From a kill to progress, 3× quicker | **Missed** on the reference, quiet: 2.4× (medians of 2.65 and 6.35 s). **Missed** for Linux's stack, where replaying the lost part alone would give 1.7× at best (computed). |
 | Checkpoints at most 4% | Their pauses take 2.6% of the reference on four workers, quiet. A profile on one suggests 5% of the CPU. |
 | A worker at a quarter of its speed: within 20% | It gives way after 3.5 s are lost, in runs of 25 to 45 s |
 | Eight losses of 256, in 99% of draws | 99.5%, with scripted workers |
@@ -113,30 +119,28 @@ Noticed, and left alone:
 - The wait for room on the output disk has real tests, but is not in the simulation. A slow machine in a sweep is only simulated.
 - The standby's cost to a calm run is not measured. Slurm's scripts start none. With two workers, losing the standby and one of them aborts the run.
 - **What is shown is that no new epoch is ordered or committed on both sides of a cut.** A paused worker may still run an order from before a takeover; the simulation's check was narrowed to allow that.
-- A standby that is ahead of a resumed coordinator runs epochs again that it had only mirrored, without comparing them (read, not reproduced).
 
 ## RDMA
 
 | Target | Result |
 |---|---|
 | perftest within 1%; `ib_write_lat` runs | Met: 97.9 and 97.5 of 98.0 Gb/s, and 13.11 of 13.04 µs |
-| UCX, libfabric and Open MPI give one digest on 64 hosts | Open MPI did, once. UCX and libfabric did on two hosts, and were not tried on 64. |
+| UCX, libfabric and Open MPI give one digest on 64 hosts | Met, once each; libfabric before System V memory was added. Open MPI took 53 s on one worker and 327 s on three, on four crowded cores. |
 | Every byte under 1% loss; tshark decodes | Met |
-| Within 10% of the published simulators | On 128 hosts: NSCC 1%, DCQCN 6%, HPCC 7%, but **12%** in a permutation's tail, of which 3 are explained. Swift is **not compared**, since htsim's aborts. |
-| 15 times their speed | **Missed:** 6 to 8 times htsim at 1,024 hosts, and 9 to 11 times ns-3 at 128, in single busy runs |
+| Within 10% of the published simulators | Met for all four, within 3.4%, on 128 hosts at 100 Gb/s with [equal parameters, paths and sizes](../docs/peers.md). Swift is compared only without loss. NSCC's tail is 17% lower at 10 Gb/s (cause inferred), and 16% higher at 800 with our default `header_buffer`. |
+| 15 times their speed | At 1,024 hosts, in single busy runs: 16 to 18 times ns-3. **Missed** for htsim: 3.5 to 5.6 times with equal settings, or 7 to 12 with each side's own acknowledgements. Half of our time starts hosts. |
 | 1.3 core-µs a packet; 2.5 with fresh bytes; polling 1.5 times | Quiet: 0.87; **4.17**, in 3.6 GB; 1.09 times |
 | 131,072 NICs verify in under 32 GB | Met: 18.6 GB for the first 120 µs of a step, and 9.9 GB for a whole step of tiny flows |
 | One NIC without RDMA is unchanged | The digests are. Speed fell by 4 to 6%, which was won back. |
 
 Noticed, and left alone:
 
-- The whole of `training-16384.yaml` has not run. On 128 of its NICs a step took 1.5 times its ideal. Half the CPU of a cut with small flows is the guests' parsing of their lists.
-- A short flow costs about 40 core-µs. Polling under web search with eight NICs costs 1.5 to 1.8 times. A user's transport costs 11 to 28% more than a built-in one.
+- The whole of `training-16384.yaml` has not run. Its ideal is 199 ms. A copy 32 NICs wide took 287 ms, since ECMP's paths collide: a small step takes 1.31 times its ideal, or 1.01 sprayed.
+- A short flow costs about 40 core-µs. Polling under web search with eight NICs costs 1.6 times. A user's transport costs 11 to 28% more than a built-in one.
 - Building one needs Debian 12's wabt, and a worker trusts the native code in a run's folder.
-- Go-back-N repeats if a paused queue outlasts its timeout. perftest's `--use_hugepages` fails. A machine with swap in use is not tested.
-- Without PFC, go-back-N can leave flows of a 31-to-1 incast unfinished. NSCC's permutation at 10 Gb/s has a slowdown of 1.4, and one Swift flow of an incast ended ten times too soon; neither is traced.
-- A stalled transport, or an aborted run, can draw a warning that blames the player.
-- One bound of the transports' tests was widened from 1.1 to 1.15 after the first runs.
+- Go-back-N's timer runs during a pause, so a program's own short timeout repeats. A machine with swap in use is not tested.
+- Without PFC, DCQCN's incasts take 2 to 20 times their ideal, and with late marks flows can run out of retries, which the summary says.
+- One Swift incast with 60 kB buffers went from 1.00 to 1.35 with a fix that gained 8% over 168 incasts. It is not traced.
 - All hosts have the same number of NICs, and Linux's stack has no rate inside a host.
 
 ## A paper's evaluation
@@ -144,12 +148,32 @@ Noticed, and left alone:
 | Target | Result |
 |---|---|
 | Collectives within 2% of their closed forms | Met, for hierarchical ones and training steps too, but for the large tree. That meets it only with `ndp`; `transport`, `tcp` and `hpcc` take 10 to 24% longer. |
-| A windowed all-to-all on 4,096 hosts in 8 GB | Built, not measured |
+| A GOAL schedule within 10% of LogGOPSim, or the cause named | 15 of 23 are within it. Four small ones take 13 to 19% longer, from store and forward. Four large ones take 14 to 51% longer, since flows share a link where LogGOPSim sends in turn. |
+| A windowed all-to-all on 4,096 hosts in 8 GB | Met: 5.5 GB |
+| The readers are fuzzed, have limits, and read saved variants | 60,000 damaged files under sanitizers, and 68 variants. A GOAL file past the limit is refused only after 5.7 s, and Chakra's limit is not timed. |
+| One command for an evaluation; one for all-reduce on 1,024 NICs | Met: 54 runs in 46 s on four cores; 1,280 core-seconds a seed. The sprayed variant uses NSCC, so transport and routing change together. |
 | Counters are the same on any placement and after faults, and cost under 2% | The same. With one guest binary no cost shows. With the guests' own counting, six busy pairs gave +0.3%, from −6 to +10%, and earlier ones +4 to 10%: **not shown**. |
 
 A peak is that of one port's queue, and not of a shared buffer's sum. Whether calls limited a host is judged by a threshold.
-Not built: traces, figures, scenarios, a switch of one's own, and the artifact.
 
-## Not started
+- A trace's markers are never early, but can be late: 48 random jobs ended at most 0.5% after a plain interpreter's. Orders that a trace leaves open are fixed before the run.
+- SimAI's `pp` above 1 plays one stage. No trace was timed against ASTRA-sim or SimAI, and none recorded from PyTorch on several ranks was at hand.
+- Jain's index is drawn, but is not in `sweep.csv`. NICs' pauses are only totals. No sanitizer covers `src/report` or `src/sweep`.
+- Not built: a switch of one's own.
 
-Counted CPU and DPDK; the last check of the promises. The manual has 47,000 words, against a target of 28,000.
+## Counted CPU
+
+| Target | Result |
+|---|---|
+| Within 2× of native user time | Quiet: QUIC 0.75 and 0.86, Python 1.38, Go 1.13, AES-GCM 1.30, pipelined Redis 1.13. **Missed** for plain Redis: 0.42. |
+| The counted reference takes at most 1.15 times the CPU | 1.10 to 1.12 on 128 hosts, busy |
+| Skipping on and off give one digest | Met, for 48 seeds |
+| Four threads on four cores take as long as one, and eight twice | Met, within 2% |
+
+- `poll`, `select` and polls of Linux's sockets are not skipped. The counted kernel is tested outside CI, and its UDP packet costs a fifth of the model's.
+- With the default costs, `transport` cannot carry the reference's load, which the closing table says. A spinning thread may hide a saturated one from that warning (read, not tried).
+- Not built: DPDK, and hosts that differ.
+
+## The manual and the last check
+
+The last check of the promises is not made.
