@@ -2,7 +2,7 @@
 # The program finds the bundled guests in ../libexec/slowlight, so the tree works under any prefix.
 install(TARGETS slowlight DESTINATION bin)
 install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/slowlight)
-install(DIRECTORY docs examples guests DESTINATION share/doc/slowlight
+install(DIRECTORY docs examples guests journal DESTINATION share/doc/slowlight
   REGEX "[.](py|sh)$" PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
 install(DIRECTORY src/rdma DESTINATION share/doc/slowlight/src FILES_MATCHING PATTERN *.c PATTERN *.h)
 install(DIRECTORY linux-port DESTINATION share/slowlight)
