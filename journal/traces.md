@@ -59,7 +59,10 @@ ResNet gave 1.064, LogGOPSim's `binary_tree_32.goal` 1.022, and htsim's 80 MB tr
 
 The root of a trace that Chakra's converter wrote has a control dependency on a node that is not in the file. So absent callers are passed over, and only an absent data dependency is refused.
 SimAI's packet-level runs leave out the pipeline, and its files have no flows between stages. So one stage is played, under the name `stage`, with the groups that SimAI's formulas assume.
-Its `workload_analytical.txt` gives 768 ranks and 14 million flows. A run of its first 2 ms took 93 s and 6.6 GB on two busy cores. Chakra records no root for a broadcast, so that takes its recorded time, as in ASTRA-sim.
+Its `workload_analytical.txt` gives 768 ranks and 14 million flows. A run of its first 2 ms took 93 s and 6.6 GB on two busy cores. At first only the job's name said that 11 of its 12 stages sent nothing. Now the experiment must ask for that.
+
+Chakra records no root for a broadcast. Letting it take its recorded time left its bytes off the network, and no transport could change that time. Refusing it would refuse any trace of PyTorch's data parallelism.
+So it goes round the ring from the group's first rank. Whichever rank is the root, all hops of a ring but one carry the whole size.
 
 ## Against a plain interpreter, under real transports
 

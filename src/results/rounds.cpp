@@ -19,6 +19,8 @@ const char* name_of(CollectiveShape shape) {
       return "tree_all_reduce";
     case CollectiveShape::kHalvingDoubling:
       return "halving_doubling_all_reduce";
+    case CollectiveShape::kBroadcast:
+      return "broadcast";
     default:
       return "permutation";
   }

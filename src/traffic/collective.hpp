@@ -18,7 +18,8 @@ enum class CollectiveShape : uint16_t {
   kReduceScatter = 8,
   kTreeAllReduce = 9,
   kHalvingDoubling = 10,
-  kPhased = 11
+  kPhased = 11,
+  kBroadcast = 12  // only in traces
 };
 
 // All that the schedule of one shape depends on. See CollectiveSettings.

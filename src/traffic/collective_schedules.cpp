@@ -41,6 +41,42 @@ class Ring : public CollectiveSchedule {
   uint64_t ranks_, steps_, lag_;
 };
 
+// The first rank's pieces go round the ring, as far as the last rank. Each hop has two under way, as in a
+// tree.
+class RingBroadcast : public CollectiveSchedule {
+ public:
+  explicit RingBroadcast(const CollectiveAlgorithm& settings)
+      : hops_(settings.ranks - 1), pieces_((settings.bytes - 1) / kPieceBytesMax + 1) {}
+
+  uint64_t transfers() const override { return pieces_ * hops_; }
+  uint64_t pieces() const override { return pieces_; }
+  uint64_t reach() const override { return 2 * hops_; }
+
+  Transfer at(uint64_t index) const override { return {index % hops_, index % hops_ + 1, index / hops_}; }
+
+  void add_awaited(uint64_t index, Indices& awaited) const override {
+    if (index >= reach()) awaited.push_back(index - reach());
+    if (index % hops_ != 0) awaited.push_back(index - 1);
+  }
+
+  void add_last(uint64_t rank, Indices& last) const override {
+    for (uint64_t piece = pieces_ - std::min<uint64_t>(pieces_, 2); piece < pieces_; ++piece)
+      last.push_back(piece * hops_ + std::max<uint64_t>(rank, 1) - 1);
+  }
+
+  void add_own(uint64_t rank, Indices& own) const override {
+    for (uint64_t piece = 0; piece < pieces_; ++piece) {
+      if (rank > 0) own.push_back(piece * hops_ + rank - 1);
+      if (rank < hops_) own.push_back(piece * hops_ + rank);
+    }
+  }
+
+ private:
+  static constexpr uint64_t kPieceBytesMax = 1'000'000;
+
+  uint64_t hops_, pieces_;
+};
+
 // It goes in shifts, so that senders which work in order do not all begin with the same receiver.
 class AllToAll : public CollectiveSchedule {
  public:
@@ -286,6 +322,8 @@ std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveAlgorithm& algor
       return std::make_unique<DoubleTree>(algorithm);
     case kHalvingDoubling:
       return std::make_unique<HalvingDoubling>(ranks);
+    case kBroadcast:
+      return std::make_unique<RingBroadcast>(algorithm);
     case kPermutation:
     case kPhased:
       break;

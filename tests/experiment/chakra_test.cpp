@@ -79,13 +79,25 @@ TEST_F(Chakra, a_late_rank_passes_nothing_on_before_it_has_begun) {
   EXPECT_EQ(std::ranges::count(flows(trace), "1>2 400 @900000 +0"), 3);
 }
 
-TEST_F(Chakra, a_broadcast_and_a_load_take_their_recorded_time) {
-  Record broadcast = collective(5), gather = collective(2);
-  broadcast.id = 1;
-  broadcast.duration_us = 30;
+TEST_F(Chakra, a_load_takes_its_recorded_time) {
+  Record gather = collective(2);
   gather.awaited = {2};
-  const auto all = flows(on_four_ranks({broadcast, {2, kLoad, {}, {1}, 4}, gather}));
+  const auto all = flows(on_four_ranks({{2, kLoad, {}, {}, 34}, gather}));
   EXPECT_THAT(all, testing::AllOf(testing::SizeIs(12), testing::Each(Says(" 400 @34000 "))));
+}
+
+TEST_F(Chakra, a_broadcast_brings_its_bytes_to_each_rank_but_the_first) {
+  Record broadcast = collective(5);
+  broadcast.duration_us = 30;
+  for (const uint64_t bytes : {1, 400, 7'000'000}) {
+    broadcast.numbers["comm_size"] = static_cast<int64_t>(bytes);
+    std::vector<uint64_t> received(4);
+    for (const Flow& flow : all_flows(traffic_of(on_four_ranks({broadcast}))))
+      received.at(host_of(flow.dst)) += flow.bytes;
+    EXPECT_THAT(received, testing::ElementsAre(0, bytes, bytes, bytes));
+  }
+  broadcast.numbers["comm_src"] = 2;
+  EXPECT_THAT(refusal_with(on_four_ranks({broadcast})), Says("t.0.et: node 9", "BROADCAST", "comm_src"));
 }
 
 TEST_F(Chakra, no_rank_passes_a_barrier_before_the_last_has_come) {
@@ -139,7 +151,7 @@ TEST_F(Chakra, groups_come_from_the_trace_or_from_a_file) {
 }
 
 TEST_F(Chakra, refuses_by_name) {
-  EXPECT_THAT(refusal_with(on_four_ranks({collective(5)})), Says("t.0.et: node 9", "BROADCAST"));
+  EXPECT_THAT(refusal_with(on_four_ranks({collective(4)})), Says("t.0.et: node 9", "collective SCATTER"));
   EXPECT_THAT(refusal_with(on_four_ranks({{1, kLoad}})), Says("MEM_LOAD_NODE"));
   EXPECT_THAT(refusal_with(on_four_ranks({{1, kCompute, {{"num_ops", 5}}}})), Says("roofline"));
   EXPECT_THAT(refusal_with(on_four_ranks({{1, kSend, {{"comm_size", 5}}}})), Says("comm_dst"));

@@ -47,7 +47,7 @@ traffic: {file: flows.cm, start_unit: us, export: hpcc}
                                          R"(
 topology: {graph: {hosts: 2, switches: s, links: [{between: [all, s]}]}}
 programs: [{run: /bin/true}]
-traffic: {file: one.goal, ranks: {hosts: [1, 0]}}
+traffic: {file: one.txt, ranks: {hosts: [1, 0], one_stage: true}}
 )"};
 
 class Schema : public ExperimentFolder {
@@ -104,7 +104,7 @@ class Schema : public ExperimentFolder {
 };
 
 TEST_F(Schema, has_exactly_the_keys_and_words_of_the_parser) {
-  write("one.goal", "num_ranks 2\nrank 0 { send 9b to 1 }\nrank 1 { recv 9b from 0 }\n");
+  write("one.txt", "HYBRID_TRANSFORMER\n1\na -1 1 ALLGATHER 80 1 NONE 0 1 NONE 0 1\n");
   write("flows.cm", "Nodes 2\n0->1 start 1 size 1\n");
   for (std::string_view sample : kSamples) {
     Document document = parse_document(sample, "sample");

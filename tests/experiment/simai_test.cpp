@@ -37,10 +37,12 @@ TEST_F(Simai, goes_forward_and_then_back_and_only_weight_gradients_overlap) {
               ElementsAre("0>1 4000 @1 +0", "0>2 40 @54301 +54300", "0>1 30 @54321 +54320"));
 }
 
-TEST_F(Simai, a_pipelines_rows_are_played_by_one_stage_and_named_so) {
+TEST_F(Simai, a_pipelines_rows_are_played_by_one_stage_only_on_request) {
   const std::string rows = "a -1 5 ALLGATHER 8000 20 ALLTOALL_EP 60 9 ALLGATHER 800 1\n";
   const std::vector<std::string> of_eight = flows(text(workload(rows)));
-  const Overrides pipeline = text(workload(rows, "ep: 2 pp: 12 vpp: 8 ga: 24 all_gpus: 96 pp_comm 500"));
+  Overrides pipeline = text(workload(rows, "ep: 2 pp: 12 vpp: 8 ga: 24 all_gpus: 96 pp_comm 500"));
+  EXPECT_THAT(refusal_with(pipeline), Says("pp is 12", "traffic.ranks.one_stage"));
+  pipeline.emplace_back("traffic.ranks.one_stage=true");
   EXPECT_EQ(flows(pipeline), of_eight);
   const TrafficSettings traffic = traffic_of(pipeline);
   EXPECT_EQ(traffic.classes.name_of(traffic.listed.at(0).kind), "stage");

@@ -133,7 +133,7 @@ class ChakraReader {
     } else if (type == "COMM_COLL_NODE") {
       read_collective();
     } else if (type == "MEM_LOAD_NODE" || type == "MEM_STORE_NODE") {
-      replay(type);
+      read_memory_access(type);
     } else if (type != "METADATA_NODE" && type != "INVALID_NODE") {
       trace_.fail(step_, "the type {} is not supported.\nMake it a COMP_NODE of its duration.", type);
     }
@@ -164,8 +164,8 @@ class ChakraReader {
     step_.processor = attribute("is_cpu_op", 1, 0);
   }
 
-  // The schema gives neither a memory's speed nor a broadcast's root, so all that is known is their time.
-  void replay(std::string_view what) {
+  // The schema gives neither a memory's place nor its speed, so all that is known is the time.
+  void read_memory_access(std::string_view what) {
     if (node_.duration_us == 0)
       trace_.fail(step_, "a {} is played as its duration, and it has none.\nGive it duration_micros.", what);
     read_duration();
@@ -199,19 +199,29 @@ class ChakraReader {
         quoted_text(name));
   }
 
+  // Chakra's converter records no root. In a ring, that decides only which one hop is idle.
+  void require_first_as_root() const {
+    const uint32_t first = trace_.groups[step_.peer].front();
+    if (attribute("comm_src", trace_.ranks - 1, first) == first) return;
+    trace_.fail(step_,
+                "a BROADCAST starts at its group's first rank, {}, and this one's comm_src is another.\nUse "
+                "sends, or a group that begins with its root.",
+                first);
+  }
+
   // comm_size is what a rank puts in.
   void read_collective() {
     using enum CollectiveShape;
     static const std::map<std::string, CollectiveShape> kShapes = {
         {"ALL_REDUCE", kRingAllReduce},     {"ALL_GATHER", kAllGather},
         {"REDUCE_SCATTER", kReduceScatter}, {"REDUCE_SCATTER_BLOCK", kReduceScatter},
-        {"ALL_TO_ALL", kAllToAll},          {"BARRIER", kRingAllReduce}};
+        {"ALL_TO_ALL", kAllToAll},          {"BARRIER", kRingAllReduce},
+        {"BROADCAST", kBroadcast}};
     const std::string type = enumerator(kChakraCollectives, attribute("comm_type", INT64_MAX));
-    if (type == "BROADCAST") return replay(type);
     if (!kShapes.contains(type)) {
       trace_.fail(step_,
                   "the collective {} is not supported.\nUse ALL_REDUCE, ALL_GATHER, REDUCE_SCATTER, "
-                  "ALL_TO_ALL, BARRIER, or sends.",
+                  "ALL_TO_ALL, BROADCAST, BARRIER, or sends.",
                   type);
     }
     if (node_.omits_a_dimension)
@@ -220,6 +230,7 @@ class ChakraReader {
     step_.kind = StepKind::kCollective;
     step_.shape = kShapes.at(type);
     step_.peer = group();
+    if (step_.shape == kBroadcast) require_first_as_root();
     const uint64_t members = trace_.groups[step_.peer].size(),
                    parts = step_.shape == kAllGather ? members : 1;
     const uint64_t size = type == "BARRIER" ? 0 : attribute("comm_size", kFlowBytesMax / parts);

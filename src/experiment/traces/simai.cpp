@@ -14,7 +14,10 @@ constexpr uint64_t kForwardBytesMin = 4'096;  // to which SimAI raises that poli
 
 class SimaiReader {
  public:
-  SimaiReader(DataFile& file, uint32_t ranks) : file_(file), trace_(trace_in(file)) { trace_.ranks = ranks; }
+  SimaiReader(DataFile& file, uint32_t ranks, bool one_stage)
+      : file_(file), trace_(trace_in(file)), one_stage_(one_stage) {
+    trace_.ranks = ranks;
+  }
 
   Trace read() && {
     read_header();
@@ -71,6 +74,13 @@ class SimaiReader {
     if (gpus_ % stages_ != 0 || gpus_ == stages_)
       file_.fail("{} GPUs do not make {} equal stages of two or more.\nCorrect all_gpus or pp.", gpus_,
                  stages_);
+    if (stages_ > 1 && !one_stage_) {
+      file_.fail(
+          "pp is {}, but the rows are those of one stage, and do not say when stages send to each other.\nTo "
+          "play one stage without the others' traffic, set traffic.ranks.one_stage: true. For a whole "
+          "pipeline, use traffic.training_step.",
+          stages_);
+    }
     if (gpus_ != 0) trace_.ranks = gpus_ / stages_;
     if (tensor_ == 0) tensor_ = trace_.ranks;
     if (trace_.ranks % (uint64_t{tensor_} * experts_) != 0) {
@@ -193,6 +203,7 @@ class SimaiReader {
 
   DataFile& file_;
   Trace trace_;
+  bool one_stage_;
   uint32_t tensor_ = 0, experts_ = 1, stages_ = 1, gpus_ = 0;
   Duration computing_{};  // of every rank, since its last step
   bool raises_forward_ = false;
@@ -211,6 +222,8 @@ bool is_simai_workload(DataFile& file) {
                             (second.size() == 1 && third.size() >= 12 && third[1] == "-1"));
 }
 
-Trace read_simai_workload(DataFile& file, uint32_t ranks) { return SimaiReader(file, ranks).read(); }
+Trace read_simai_workload(DataFile& file, uint32_t ranks, bool one_stage) {
+  return SimaiReader(file, ranks, one_stage).read();
+}
 
 }  // namespace slowlight

@@ -8,7 +8,7 @@ uint64_t Trace::require_room(const TraceStep& step, uint64_t count, uint64_t wei
   uint64_t each = 1;
   if (step.kind == StepKind::kCollective) {
     const auto members = static_cast<uint32_t>(groups[step.peer].size());
-    each += schedule_of(CollectiveAlgorithm{step.shape, members})->transfers() / members;
+    each += schedule_of(CollectiveAlgorithm{step.shape, members, step.bytes})->transfers() / members;
   }
   if (weight_before + count * each > kTraceStepsMax) {
     fail(step,

@@ -75,7 +75,7 @@ bool is_simai_workload(DataFile& file);
 
 Trace read_goal_schedule(DataFile& file);
 
-// `ranks` counts only if the file does not say how many it has.
-Trace read_simai_workload(DataFile& file, uint32_t ranks);
+// `ranks` counts only if the file does not say how many it has. A pipeline needs `one_stage`.
+Trace read_simai_workload(DataFile& file, uint32_t ranks, bool one_stage);
 
 }  // namespace slowlight

@@ -13,7 +13,7 @@ class RankPlaces {
   RankPlaces(const Setting& section, const Experiment& experiment, const Topology& topology)
       : section_(section), topology_(topology), choice_(topology), network_(experiment, topology) {
     const Setting ranks = section["ranks"].or_map();
-    ranks.allow_keys({"hosts", "nics"});
+    ranks.allow_keys({"hosts", "nics", "one_stage"});
     places_.hosts = ranks["hosts"].or_default("all").hosts_in_order(topology.hosts());
     if (ranks["nics"]) put_ranks_on_nics(ranks["nics"], topology, places_);
   }
@@ -66,9 +66,13 @@ OrderedFlows read_trace_file(const Setting& section, DataFile* text, const Exper
                              const Topology& topology, TrafficSettings& traffic) {
   const Setting file = section["file"];
   RankPlaces places(section, experiment, topology);
+  const Setting one_stage = section["ranks"]["one_stage"];
+  if (one_stage && (text == nullptr || is_goal_schedule(*text)))
+    one_stage.fail("is only for a SimAI workload.\nRemove it.");
   const Trace trace = text == nullptr ? read_chakra_trace(file, section["process_groups"], experiment.folder)
-                      : is_goal_schedule(*text) ? read_goal_schedule(*text)
-                                                : read_simai_workload(*text, places.size());
+                      : is_goal_schedule(*text)
+                          ? read_goal_schedule(*text)
+                          : read_simai_workload(*text, places.size(), one_stage && one_stage.boolean());
   if (trace.ranks > places.size()) {
     file.fail(
         "has {} ranks, but there are places for {}.\nAdd hosts, or give each NIC a rank with "

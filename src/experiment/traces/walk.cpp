@@ -202,6 +202,9 @@ class TraceWalk {
       link(awaited.empty() && !is_wide ? entry : entry + 1, task);
       link(task, first + 3 * transfer.to + 2);
     }
+    // A root receives nothing, so it ends when it has sent all.
+    if (step.shape == CollectiveShape::kBroadcast) schedule->add_last(0, awaited);
+    for (const uint64_t last : awaited) link(first_transfer + last, first + 2);
     return first;
   }
 

@@ -6,6 +6,7 @@ import pytest
 from harness import Output, experiment, fat_tree, program, slowlight
 
 BYTE_NS = (4200 + 38) / (4200 - 60) * 8 / 100  # with the player's headers
+BROADCAST, ALL_TO_ALL = 5, 6  # in Chakra's schema
 
 # Rank 1 computes for 900 us on what comes first, and for 100 us on what comes later.
 JOIN = """num_ranks 3
@@ -57,7 +58,8 @@ def test_a_workloads_gradients_overlap_its_computation_and_each_collective_has_a
     file.write_text(f"HYBRID_TRANSFORMER model_parallel_NPU_group: {nics} pp: {nics} "
                     f"all_gpus: {4 * nics * nics}\n3\n"
                     + 3 * "layer -1 500000 ALLGATHER 8000 700000 NONE 0 300000 ALLREDUCE 4000000 0\n")
-    output = play(lab, file, "rdma", {"ranks": {"nics": "all"}}, host={"nics": nics, "rdma": {}})
+    output = play(lab, file, "rdma", {"ranks": {"nics": "all", "one_stage": nics > 1}},
+                  host={"nics": nics, "rdma": {}})
     ring_ns = 6 * (4000 + 1e6 * BYTE_NS)
     job, = output.summary["jobs"]
     assert job["completion_ns"] == pytest.approx(4_500_000 + ring_ns, rel=0.01)
@@ -68,24 +70,41 @@ def test_a_workloads_gradients_overlap_its_computation_and_each_collective_has_a
     assert len(rows) - len(rings) == 12 * (nics - 1)
 
 
-def all_to_all_trace(size):
-    """Empty metadata, and one COMM_COLL_NODE. Each length and number fits one byte."""
-    def sized(content):
-        return bytes([len(content)]) + content
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + varint(number // 128)
 
+
+def sized(content):
+    return varint(len(content)) + content
+
+
+def collective_trace(kind, size):
+    """Empty metadata, and one COMM_COLL_NODE."""
     def attribute(name, number):
-        return b"\x52" + sized(b"\x0a" + sized(name) + bytes([0x48, number]))
+        return b"\x52" + sized(b"\x0a" + sized(name) + b"\x48" + varint(number))
 
-    return sized(b"") + sized(b"\x18\x07" + attribute(b"comm_type", 6) + attribute(b"comm_size", size))
+    return sized(b"") + sized(b"\x18\x07" + attribute(b"comm_type", kind) + attribute(b"comm_size", size))
+
+
+def test_a_broadcast_is_pipelined_and_its_root_goes_on_once_it_has_sent_all(lab):
+    then_compute_2_ms = sized(b"\x08\x01\x18\x04\x28\x00\x38" + varint(2000))
+    for rank in range(4):
+        (lab.path / f"t.{rank}.et").write_bytes(
+            collective_trace(BROADCAST, 20_000_000) + then_compute_2_ms * (rank == 0))
+    output = play(lab, lab.path / "t.0.et", "rdma", host={"rdma": {}})
+    row, = output.table("collectives.csv")
+    assert (row["algorithm"], row["bytes"], row["flows"]) == ("broadcast", "20000000", "60")
+    assert 22e6 * BYTE_NS < int(row["completion_ns"]) < 26e6 * BYTE_NS
+    assert 20e6 * BYTE_NS < output.summary["jobs"][0]["completion_ns"] - 2e6 < 22e6 * BYTE_NS
 
 
 def test_every_ranks_file_is_stored_and_is_part_of_the_identity(lab):
     folder = lab.path / "trace"
     folder.mkdir()
     for rank in range(3):
-        (folder / f"t.{rank}.et").write_bytes(all_to_all_trace(90))
+        (folder / f"t.{rank}.et").write_bytes(collective_trace(ALL_TO_ALL, 90))
     first = play(lab, folder / "t.0.et")
-    (folder / "t.2.et").write_bytes(all_to_all_trace(120))
+    (folder / "t.2.et").write_bytes(collective_trace(ALL_TO_ALL, 120))
     assert play(lab, folder / "t.0.et").summary["identity"] != first.summary["identity"]
     shutil.rmtree(folder)
     slowlight("run", first.path / "experiment.yaml", "-o", lab.path / "again", "--set", "seed=5")
