@@ -13,3 +13,17 @@ The price is that a pack does not bring the system's libraries, nor files that a
 Two runs of a Chakra trace with a transport in C went from 7.3 MB to 35 kB, and two of a Python program from 24 MB to 34 kB. All had their digests again.
 
 The first try renamed an absolute path only in runs that had read that file. The evaluation example was then refused, since every variant has `vars.mine` and only one uses it.
+
+## A second trial
+
+Of 16 small projects, 3 were packed without their author's name and ran again. The rest taught this:
+
+| Found | Now |
+|---|---|
+| Included files were packed, with their comments and the paths of variants that never ran | The settings have what they gave, so they stay out |
+| A path that no run had opened stayed, as in `PYTHONPATH` or an unused variable | It is made relative if it lies in the same home or names `$USER` |
+| A path into a scratch folder of the user's became `../../scratch/NAME` | It goes to `outside-N`, or is refused if it was relative already |
+| Absolute links were dropped, and a link by way of the home's name dangled | Each link is written anew from its place to its target's |
+| A `show` that nobody used, or a transport's own header, had the pack refused | The first is dropped. A run stores the second. |
+
+A file that is only listed is still missing, since no run has a copy of it.

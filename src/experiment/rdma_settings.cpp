@@ -2,6 +2,7 @@
 
 #include "base/codec.hpp"
 #include "experiment/experiment.hpp"
+#include "experiment/limits.hpp"
 #include "experiment/transport_builder.hpp"
 #include "experiment/units.hpp"
 #include "rdma/common.hpp"
@@ -83,6 +84,10 @@ std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Pat
     transport.files().text(settings.transport, 1 << 20);  // so that the run keeps the source too
     settings.code = decode<rdma::OwnCode>(transport.files().answer(
         "transport " + settings.transport, [&] { return encode(build_transport(settings.transport)); }));
+    const Bytes headers = transport.files().answer(
+        "headers of " + settings.transport, [&] { return encode(headers_of_transport(settings.transport)); });
+    for (const std::string& header : decode<std::vector<std::string>>(headers))
+      transport.files().text(header, kDataFileBytesMax);
   } else {
     transport.choice<int>({"dcqcn", "hpcc", "swift", "nscc"});
   }

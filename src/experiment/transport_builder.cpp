@@ -1,6 +1,7 @@
 #include "experiment/transport_builder.hpp"
 
 #include <regex>
+#include <sstream>
 
 #include "base/codec.hpp"
 #include "base/error.hpp"
@@ -137,6 +138,19 @@ rdma::OwnCode build_transport(const Path& source) {
                          own, {"-O0", "-gdwarf-4", kOwnDraws, "-Wl,--defsym=__assert_fail=nic_trap"})};
   replace_file_durably(built, encode(code));
   return code;
+}
+
+std::vector<std::string> headers_of_transport(const Path& source) {
+  const Path folder = build_cache("transports", "a transport");
+  std::istringstream lines(run_tool(clang_with({"--target=wasm32-wasi", "-isystem", folder, "-include",
+                                                folder / "slowlight_nic.h"},
+                                               {"-Xclang", "-H", "-E", "-w", "-o", "/dev/null", source}))
+                               .output);
+  std::vector<std::string> headers;
+  for (std::string line; getline(lines, line);) {
+    if (line.starts_with('.')) headers.push_back(line.substr(line.find(' ') + 1));
+  }
+  return headers;
 }
 
 }  // namespace slowlight

@@ -10,4 +10,7 @@ namespace slowlight {
 // Or takes it from the cache. Throws InputError with what the compiler said.
 rdma::OwnCode build_transport(const Path& source);
 
+// The user's own files that a source includes, once it has been built.
+std::vector<std::string> headers_of_transport(const Path& source);
+
 }  // namespace slowlight
