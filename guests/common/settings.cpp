@@ -105,6 +105,7 @@ Settings::Settings(int argc, char** argv, std::initializer_list<Option> own_opti
       network_round_trip(static_cast<Nanos>(hint("SLOWLIGHT_RTT_NS", 100'000, 0)) + 1),
       switches(hint("SLOWLIGHT_SWITCHES", 0, 0)),
       lossless(hint("SLOWLIGHT_LOSSLESS", 0, 0)),
+      unmarked(hint("SLOWLIGHT_UNMARKED", 0, 0)),
       spraying(extent_hint("SLOWLIGHT_SPRAY")),
       marking(extent_hint("SLOWLIGHT_ECN")),
       trimming(extent_hint("SLOWLIGHT_TRIM")),

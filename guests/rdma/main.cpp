@@ -181,6 +181,8 @@ int main(int argc, char** argv) {
         "paths)",
         &options.timeout, 1, 31},
        {"--priority", "of all packets (0)", &options.priority, 0, 7}});
+  if ((settings.unmarked >> options.priority & 1) != 0)
+    guest::die("no switch marks priority %u; add it to ecn.priorities, or give --priority", options.priority);
   const bool is_default = options.timeout == 0;
   if (is_default) {  // it outlasts the queue of an incast, in which each sender has a round trip
     constexpr uint64_t kRoundTrips = 150;

@@ -59,7 +59,8 @@ void refuse_dctcp(int fd) {
   socklen_t size = name.size() - 1;
   must(getsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size), "getsockopt");
   if (std::string_view(name.data()) == "dctcp")
-    die("DCTCP needs switches that mark packets, and none does; set switch.ecn, as in {min: 100kB}");
+    die("DCTCP needs switches that mark packets, and none does at this priority; set switch.ecn, as in {min: "
+        "100kB}");
 }
 
 class TcpPlayer {

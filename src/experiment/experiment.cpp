@@ -159,18 +159,36 @@ void add_lossless_hint(Experiment& experiment) {
     program.env.try_emplace("SLOWLIGHT_LOSSLESS", std::to_string(priorities));
 }
 
-// Says how many of the switches' ports do the things that transports rely on.
+// Only the player knows at which priority it will send.
+void add_unmarked_hint(Experiment& experiment) {
+  uint8_t unmarked = UINT8_MAX;
+  for (const TierSettings& tier : experiment.switches.tiers) {
+    for (const PortSettings& port : tier.ports) {
+      for (uint32_t priority = 0; priority < kPriorities; ++priority) {
+        if (port.ecn_at(priority)) unmarked &= ~(1U << priority);
+      }
+    }
+  }
+  if (!experiment.traffic || unmarked == 0 || unmarked == UINT8_MAX) return;
+  for (ProgramSettings& program : experiment.programs)
+    program.env.try_emplace("SLOWLIGHT_UNMARKED", std::to_string(unmarked));
+}
+
+// Says how many of the switches' ports do the things that transports rely on, at each program's priority.
 void add_switch_hints(Experiment& experiment) {
   const auto add = [&](const char* name, const auto& does) {
-    bool some = false, all = true;
+    std::array<bool, kPriorities> some_do{}, some_do_not{};
     for (const TierSettings& tier : experiment.switches.tiers) {
       for (const PortSettings& port : tier.ports) {
         for (uint32_t priority = 0; priority < kPriorities; ++priority)
-          does(tier, port, priority) ? some = true : all = false;
+          (does(tier, port, priority) ? some_do : some_do_not)[priority] = true;
       }
     }
-    for (ProgramSettings& program : experiment.programs)
-      program.env.try_emplace(name, all ? "all" : some ? "some" : "none");
+    for (ProgramSettings& program : experiment.programs) {
+      program.env.try_emplace(name, !some_do_not[program.priority] ? "all"
+                                    : some_do[program.priority]    ? "some"
+                                                                   : "none");
+    }
   };
   add("SLOWLIGHT_ECN",
       [](auto&, const PortSettings& port, uint32_t priority) { return port.ecn_at(priority).has_value(); });
@@ -223,7 +241,8 @@ Experiment resolve_experiment(Document& document, const Path& file,
   experiment.base_round_trip = wire_round_trip + 2 * (net.tx_delay + net.rx_delay);
   read_faults(root["faults"], topology, experiment);
   add_cable_losses(topology, experiment);
-  if (experiment.host.rdma) check_rdma_settings(root["host"]["rdma"], experiment, topology);
+  const bool nics_need_marks =
+      experiment.host.rdma && check_rdma_settings(root["host"]["rdma"], experiment, topology);
   experiment.measure = read_measure_settings(root["measure"], topology, experiment.host);
   experiment.trace = read_trace_settings(root["trace"], topology);
   for (const char* section : {"measure", "trace"}) {
@@ -236,6 +255,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   read_program_classes(root, experiment);
   add_telemetry_hint(topology, experiment);
   add_lossless_hint(experiment);
+  if (nics_need_marks) add_unmarked_hint(experiment);
   if (experiment.traffic) add_switch_hints(experiment);
   for (const std::string& name : added_vars) {
     if (!uses_placeholder(experiment.programs, name))

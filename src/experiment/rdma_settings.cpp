@@ -99,7 +99,7 @@ std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Pat
   return settings;
 }
 
-void check_rdma_settings(const Setting& section, const Experiment& experiment, const Topology& topology) try {
+bool check_rdma_settings(const Setting& section, const Experiment& experiment, const Topology& topology) try {
   const RdmaSettings& settings = *experiment.host.rdma;
   const contract::NetSettings& net = experiment.host.net;
   if (topology.mtu() < rdma::kMtuMin)
@@ -110,11 +110,12 @@ void check_rdma_settings(const Setting& section, const Experiment& experiment, c
                             .round_trip = experiment.base_round_trip - 2 * (net.tx_delay + net.rx_delay),
                             .mtu = topology.mtu()};
   rdma::ParameterKinds kinds;
-  check_switches_for(common.start_transport(0, topology.uplink(0).rate, &kinds).format(), experiment,
-                     topology);
+  const auto format = common.start_transport(0, topology.uplink(0).rate, &kinds).format();
+  check_switches_for(format, experiment, topology);
   for (const Setting& parameter : section["parameters"].entries()) {
     if (parameter) check_parameter_kind(parameter, kinds.at(parameter.key()));
   }
+  return format.needs_ecn || asks_for_dcqcn(section);
 } catch (const rdma::TransportError& error) {
   section.fail("is refused, since its transport {} {}.", experiment.host.rdma->transport, error.what());
 }

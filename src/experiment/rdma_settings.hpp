@@ -30,7 +30,7 @@ std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Pat
 bool asks_for_dcqcn(const Setting& section);
 
 // Starts the transport as h0's would be, to refuse parameters that it does not take, and switches that lack
-// what it needs.
-void check_rdma_settings(const Setting& section, const Experiment& experiment, const Topology& topology);
+// what it needs. Returns whether it relies on marks.
+bool check_rdma_settings(const Setting& section, const Experiment& experiment, const Topology& topology);
 
 }  // namespace slowlight

@@ -23,7 +23,8 @@ def test_a_tight_switch_alone_drops_and_causal_sync_agrees(lab, tight):
 def test_each_priority_is_marked_as_if_its_threshold_were_the_only_one(lab):
     flows = "".join(f"{src},{src // 3 * 3 + 2},20000000,0\n" for src in (0, 1, 3, 4, 6, 7))
     (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n" + flows)
-    players = [program(f"{3 * rack}-{3 * rack + 2}", "tcp", "{index}", "{flows}", priority=rack)
+    players = [program(f"{3 * rack}-{3 * rack + 2}", "tcp", "{index}", "{flows}", priority=rack,
+                       env={"SLOWLIGHT_ECN": "some"})  # or the unmarked one would not start
                for rack in range(3)]
 
     def ports_under(ecn, workers):
@@ -38,3 +39,15 @@ def test_each_priority_is_marked_as_if_its_threshold_were_the_only_one(lab):
     assert ports["tor1>h5"] == ports_under({"min": "60kB"}, 1)["tor1>h5"]
     assert float(ports["tor0>h2"]["queue_mean_bytes"]) == pytest.approx(200_000, rel=0.15)
     assert int(ports["tor2>h8"]["marks"]) == 0 and int(ports["tor2>h8"]["queue_max_bytes"]) > 200_000
+
+
+@pytest.mark.parametrize("host", [{"tcp": {"congestion": "dctcp"}}, {"rdma": {}},
+                                  {"rdma": {"transport": "nscc"}}])
+def test_a_transport_that_needs_marks_does_not_run_at_a_priority_without_them(lab, host):
+    def marking(priority):
+        return experiment(program("all", *host, "{index}", "{flows}"), topology=fat_tree(1, 1, 2), host=host,
+                          traffic={"permutation": {"size": "9kB"}},
+                          switch={"ecn": {"priorities": priority, "min": "50kB"}})
+
+    lab.run(marking(0))
+    assert "priority" in (lab.run(marking(3), status=1).path / "hosts/h0/stderr").read_text()
