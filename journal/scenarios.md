@@ -18,3 +18,6 @@ experiment's folder, since a program's arguments are paths too and cannot be tol
 **ECN by priority costs nothing below the threshold.** A port's quick test uses the lowest minimum, and only a queue above that looks up its own priority.
 
 One guess was wrong. DCTCP was expected to hold a mean queue near each priority's threshold, and at 60 kB it held 45 kB. The test now compares with a run that has that threshold alone.
+
+**Marks at the wrong priority.** With `ecn: {priorities: 3}` and traffic at the default 0, DCTCP and NSCC passed their checks for marking switches, and they and DCQCN ran without a mark.
+Only a program knows its priority, so the hints now say what is marked, and `tcp` and `rdma` stop.

@@ -213,7 +213,7 @@ void forget_drawn_faults(Experiment& experiment) {
         hint->second == std::to_string(most_switches_ever(experiment.faults, Topology(experiment.topology))))
       program.env.erase(hint);
   }
-  std::erase_if(experiment.faults, [](const Fault& fault) { return fault.is_drawn; });
+  std::erase_if(experiment.faults, [](const Fault& fault) { return fault.drawn_by.has_value(); });
 }
 
 Experiment resolve_experiment(Document& document, const Path& file,

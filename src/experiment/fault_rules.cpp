@@ -82,7 +82,6 @@ FaultRule read_rule(const Setting& entry, const Topology& topology, VirtualTime 
   read_fault(entry, topology, stop, rule.fault);
   if (rule.among) rule.fault.links = {};
   if (entry["every"]) read_repetition(entry, rule);
-  rule.fault.is_drawn = rule.among || entry["every"];
   return rule;
 }
 
@@ -94,7 +93,7 @@ class FaultDrawer {
   // A larger share keeps the cables of a smaller one, and a longer time the episodes of a shorter one.
   void draw(const FaultRule& rule, const Setting& entry) {
     constexpr uint64_t kFaultStreams = 0x6661'756c'7473;  // "faults"
-    const uint64_t key = mix(experiment_.seed, kFaultStreams, rule.place);
+    const uint64_t key = mix(experiment_.seed, kFaultStreams, rule.fault.drawn_by.value());
     if (!rule.among) return add_episodes(rule, entry, key, [&] { return rule.fault.links; });
     if (rule.cables == 0) return;
     std::vector<LinkId> cables = cables_of_kind(topology_, *rule.among);
@@ -157,8 +156,8 @@ void read_faults(const Setting& section, const Topology& topology, Experiment& e
   FaultDrawer drawer(topology, experiment);
   for (uint32_t place = 0; place < entries.size(); ++place) {
     FaultRule rule = read_rule(entries[place], topology, experiment.stop);
-    rule.place = place;
-    if (rule.fault.is_drawn) {
+    if (rule.among || rule.every > 0s) {
+      rule.fault.drawn_by = place;
       drawer.draw(experiment.fault_rules.emplace_back(std::move(rule)), entries[place]);
     } else {
       experiment.faults.push_back(std::move(rule.fault));

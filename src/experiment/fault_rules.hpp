@@ -11,7 +11,6 @@ enum class CableKind : uint8_t { kHost, kAggregation, kCore, kFabric, kAll };
 
 struct FaultRule {
   Fault fault;                     // its effect, the time in which it holds, and its links if it names them
-  uint32_t place = 0;              // in the section; it keys the draws
   std::optional<CableKind> among;  // if it draws its cables
   uint32_t cables = 0;             // and how many
   Duration every{};                // from one episode's start to the next; zero for a single one
@@ -19,7 +18,7 @@ struct FaultRule {
   bool is_random = false;          // the gaps are exponential, and `every` is a mean
   bool redraws = false;            // each episode has other cables
 
-  void serialize(auto& archive) { archive(fault, place, among, cables, every, length, is_random, redraws); }
+  void serialize(auto& archive) { archive(fault, among, cables, every, length, is_random, redraws); }
 };
 
 struct Experiment;

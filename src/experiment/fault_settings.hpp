@@ -14,17 +14,17 @@ struct Fault {
   Kind kind{};
   VirtualTime from;
   VirtualTime until = kNever;
-  std::vector<LinkId> links;  // for a switch, all of its links, both ways
-  NodeId node = 0;            // kSwitchDown
-  Rate rate;                  // kSlow
-  double loss = 0;            // kLoss: the chance of each packet
-  Duration reroute{};         // when down: how long routing takes to notice either change
-  bool is_drawn = false;      // by a FaultRule
+  std::vector<LinkId> links;         // for a switch, all of its links, both ways
+  NodeId node = 0;                   // kSwitchDown
+  Rate rate;                         // kSlow
+  double loss = 0;                   // kLoss: the chance of each packet
+  Duration reroute{};                // when down: how long routing takes to notice either change
+  std::optional<uint32_t> drawn_by;  // the place of its FaultRule in the section, which keys the draws
 
   bool covers(VirtualTime time) const { return from <= time && time < until; }
   bool is_down() const { return kind == Kind::kLinkDown || kind == Kind::kSwitchDown; }
   bool reroutes() const { return is_down() && kTimeZero + reroute < kNever; }
-  void serialize(auto& archive) { archive(kind, from, until, links, node, rate, loss, reroute, is_drawn); }
+  void serialize(auto& archive) { archive(kind, from, until, links, node, rate, loss, reroute, drawn_by); }
 };
 
 // Reads an entry's time and effect, and its `link` or `switch` unless `fault` has links already.

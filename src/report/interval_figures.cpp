@@ -155,7 +155,8 @@ void add_ports(const Path& folder, const verify::Settings& settings, const json&
   std::map<std::string, PortCurves, std::less<>> drawn;
   for (const std::string& port : greatest(depths, depths.size())) {
     if (drawn.size() < kDeepestPorts ||
-        (drawn.size() < kDeepestPorts + kFaultyPortsMax && is_struck(port, figures["faults"])))
+        (drawn.size() < kDeepestPorts + kFaultyPortsMax &&
+         (is_struck(port, figures["faults"]) || network.drawn_ports.contains(port))))
       drawn.try_emplace(port, time, measured);
   }
   const auto add = [&](std::string_view port, auto... values) {
@@ -195,7 +196,19 @@ void add_ports(const Path& folder, const verify::Settings& settings, const json&
   if (!paused_ns.empty()) figures["pauses"] = paused_shares.figure();
 }
 
-json faults_of(const verify::Settings& settings) {
+// Those that overlap are joined. Nothing if there are more than a figure could tell apart.
+json episodes_to_draw(const std::set<std::pair<int64_t, int64_t>>& episodes_ns, int64_t end_ns) {
+  constexpr size_t kDrawnEpisodesMax = 100;
+  std::vector<std::pair<int64_t, int64_t>> joined;
+  for (const auto& [from_ns, until_ns] : episodes_ns) {
+    if (from_ns >= end_ns) break;
+    if (joined.empty() || from_ns > joined.back().second) joined.emplace_back(from_ns, until_ns);
+    joined.back().second = std::max(joined.back().second, until_ns);
+  }
+  return joined.size() > kDrawnEpisodesMax ? json() : json(joined);
+}
+
+json faults_of(const verify::Settings& settings, const RunNetwork& network, int64_t end_ns) {
   const YAML::Node section = settings.at("faults");
   json faults = json::array();
   for (const YAML::Node& fault :
@@ -208,6 +221,8 @@ json faults_of(const verify::Settings& settings) {
                       {"place", fault["link"].as<std::string>("") + fault["switch"].as<std::string>("")},
                       {"from_ns", ns_of("at", 0)},
                       {"until_ns", ns_of("until", {})}});
+    if (const auto drawn = network.episodes_ns.find(faults.size() - 1); drawn != network.episodes_ns.end())
+      faults.back()["episodes_ns"] = episodes_to_draw(drawn->second, end_ns);
   }
   return faults;
 }
@@ -218,7 +233,7 @@ void add_interval_figures(const Path& folder, const verify::Settings& settings, 
                           const RunNetwork& network, json& figures) {
   const int64_t end_ns = std::min(summary.at("virtual_ns").get<int64_t>(),
                                   settings.time_ps("measure.to").value_or(INT64_MAX) / 1000);
-  figures["faults"] = faults_of(settings);
+  figures["faults"] = faults_of(settings, network, summary.at("virtual_ns"));
   figures["queues"] = figures["tier_curves"] = json::array();
   if (exists(folder / "ports.csv")) add_ports(folder, settings, summary, network, end_ns, figures);
   if (exists(folder / "goodput.csv"))

@@ -49,8 +49,16 @@ RunNetwork network_of(const Path& folder) try {
   if (!run) return {};
   const Experiment experiment = decode_inputs(run->inputs).experiment;
   RunNetwork network{std::make_unique<Topology>(experiment.topology)};
-  for (const LinkId port : experiment.measure.ports)
+  std::vector<bool> is_drawn(network.topology->links().size());
+  for (const Fault& fault : experiment.faults) {
+    if (!fault.drawn_by) continue;
+    network.episodes_ns[*fault.drawn_by].emplace(to_ns(fault.from), to_ns(fault.until));
+    for (const LinkId link : fault.links) is_drawn[link] = true;
+  }
+  for (const LinkId port : experiment.measure.ports) {
     network.measured_ports.push_back(network.topology->link_name(port));
+    if (is_drawn[port]) network.drawn_ports.insert(network.measured_ports.back());
+  }
   network.measured_receivers.insert(experiment.measure.goodput_hosts.begin(),
                                     experiment.measure.goodput_hosts.end());
   return network;

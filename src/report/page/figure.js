@@ -132,29 +132,31 @@ function csvOf(panels, isShown) {
   return rows.join('\n') + '\n';
 }
 
-// A band and a name for each that is in view. A brief one shows by its edges. One that lasts throughout would
-// only tint the whole figure.
+// A name for each that is in view, and a band for it or for each of its episodes. A brief one shows by its
+// edges. One that lasts throughout would only tint the whole figure.
 function markFaults(marks, faults, id, [first, last]) {
-  const shown = Array.from(new Map(faults.map(fault => [fault.text, fault])).values())
-                    .map(
-                        ({text, from_ns, until_ns}) =>
-                            ({text, from: from_ns / 1e6, until: (until_ns ?? Infinity) / 1e6}))
-                    .filter(({from, until}) => from < last && until > first);
-  shown.forEach(({text, from, until}, i) => {
-    const at = {xref: 'x' + id, yref: `y${id} domain`},
-          [x0, x1] = [Math.max(from, first), Math.min(until, last)];
-    if (x0 > first || x1 < last)
+  const inView = spans =>
+      spans.map(([from, until]) => [Math.max(from / 1e6, first), Math.min((until ?? Infinity) / 1e6, last)])
+          .filter(([x0, x1]) => x0 < last && x1 > first);
+  const wholeOf = fault => inView([[fault.from_ns, fault.until_ns]])[0];
+  const shown = Array.from(new Map(faults.map(fault => [fault.text, fault])).values()).filter(wholeOf);
+  shown.forEach((fault, i) => {
+    const at = {xref: 'x' + id, yref: `y${id} domain`}, {text, episodes_ns} = fault,
+          [x0, x1] = wholeOf(fault);
+    for (const [from, until] of episodes_ns ? inView(episodes_ns) : [[x0, x1]]) {
+      if (from <= first && until >= last) continue;
       marks.shapes.push({
         ...at,
         type: 'rect',
-        x0,
-        x1,
+        x0: from,
+        x1: until,
         y0: 0,
         y1: 1,
         layer: 'below',
         fillcolor: '#b3261e1c',
         line: {width: 1.5, color: '#b3261e80'}
       });
+    }
     if (i >= FAULTS_NAMED) return;
     const isLate = x0 > (first + last) / 2, more = i === FAULTS_NAMED - 1 ? shown.length - FAULTS_NAMED : 0;
     marks.annotations.push({

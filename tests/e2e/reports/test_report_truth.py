@@ -137,6 +137,18 @@ def test_a_brief_fault_has_a_mark_that_shows(lab):
         assert float(band.value_of_css_property("stroke-width").removesuffix("px")) >= 1
 
 
+def test_a_rule_shows_each_episode_and_the_ports_that_it_drew(lab):
+    rule = {"links": "core", "share": "13%", "down": True, "at": "200us", "every": "200us", "for": "20us",
+            "until": "700us"}
+    run = lab.run({**one_flow(lab, faults=[rule], measure={"goodput": 1, "ports": "all"}),
+                   "topology": fat_tree(2, 2, 4)})
+    struck = {f"{row['from']}>{row['to']}" for row in run.table("links.csv.zst") if row["faults"] != "0"}
+    queues = data_of_report(lab, run.path)["groups"][0]["runs"][0]["queues"]
+    assert struck and struck <= {queue["name"] for queue in queues}
+    with report_in_browser([run], lab.path) as page:
+        assert len(figure(page, "Total goodput").find_elements(By.CSS_SELECTOR, ".shapelayer path")) == 3
+
+
 def test_ticks_stay_apart_at_any_zoom(lab):
     title = "Completion time, background"
     with report_in_browser([lab.run(flow_experiment("300us"))], lab.path) as page:
