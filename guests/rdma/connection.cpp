@@ -30,11 +30,12 @@ uint32_t window_for(const Settings& settings, uint32_t message_bytes) {
 
 }  // namespace
 
-Messages::Messages(const Settings& settings, uint32_t bytes)
+Messages::Messages(const Settings& settings, uint32_t bytes, uint32_t priority)
     : are_fresh(settings.fresh_payload),
       bytes(bytes),
       window(window_for(settings, bytes)),
-      untouched(map_zeros(bytes)) {}
+      untouched(map_zeros(bytes)),
+      untouched_key(priority == 0 ? kLowestKey : (1 << 24) - priority) {}
 
 std::span<char> Messages::take_ring() {
   if (spare_rings.empty()) return map_zeros(size_t{window + 1} * bytes);
@@ -90,14 +91,14 @@ void Connection::post_writes() {
     const Flow& flow = unposted_.front();
     const Message message = next_message(posted_, flow);
     if (is_fresh) fill_payload(payload_key(flow.id, message.index), &ring_[message.offset], message.bytes);
-    ibv_sge piece{message.offset, message.bytes, is_fresh ? ends_.number : Messages::kUntouchedKey};
+    ibv_sge piece{message.offset, message.bytes, is_fresh ? ends_.number : messages_.untouched_key};
     ibv_send_wr write{
         .sg_list = &piece,
         .num_sge = 1,
         .opcode = is_fresh || message.is_last ? IBV_WR_RDMA_WRITE_WITH_IMM : IBV_WR_RDMA_WRITE,
         .send_flags = is_signaled(message) ? unsigned{IBV_SEND_SIGNALED} : 0,
         .imm_data = htonl(flow.id),
-        .wr = {.rdma = {message.offset, is_fresh ? ends_.peer_number : Messages::kUntouchedKey}}};
+        .wr = {.rdma = {message.offset, is_fresh ? ends_.peer_number : messages_.untouched_key}}};
     ibv_send_wr* refused = nullptr;
     must_succeed(ibv_post_send(pair_, &write, &refused), "ibv_post_send");
     ++requests_;

@@ -15,9 +15,9 @@ namespace guest {
 
 // What all of a host's connections share.
 struct Messages {
-  static constexpr uint32_t kUntouchedKey = 2;
+  static constexpr uint32_t kLowestKey = 2;
 
-  Messages(const Settings& settings, uint32_t bytes);
+  Messages(const Settings& settings, uint32_t bytes, uint32_t priority);
 
   std::span<char> take_ring();
 
@@ -25,6 +25,7 @@ struct Messages {
   const uint32_t bytes;
   const uint32_t window;  // how many of that size a connection may have under way: more than any path holds
   const std::span<char> untouched;
+  const uint32_t untouched_key;  // by priority, since a host may have a player for each
   std::vector<std::span<char>> spare_rings;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cerrno>
 #include <cstring>
 #include <string>
 
@@ -19,6 +20,8 @@ constexpr int kAccess = IBV_ACCESS_LOCAL_WRITE | IBV_ACCESS_REMOTE_WRITE;
 
 template <class T>
 T* made_by(T* object, const char* call) {
+  if (object == nullptr && errno == EEXIST)
+    die("%s: another player on this host has that number; give each its own --priority", call);
   if (object == nullptr) must(-1, call);
   return object;
 }

@@ -38,7 +38,7 @@ class RdmaPlayer {
         options_(options),
         polls_(polls),
         player_(settings),
-        messages_(settings, message_bytes) {
+        messages_(settings, message_bytes, options.priority) {
     for (FlowList::Cursor flows = later_; in_use_.size() < player_.list().own_nic_count();) {
       const Flow flow = flows.next().value();
       if (flow.src == host_) open_device(flow.src_nic);
@@ -66,12 +66,14 @@ class RdmaPlayer {
   // A NIC's index, above the number of a queue pair there.
   using End = uint32_t;
 
-  static End end_of(const Flow& flow, bool sends) {
-    constexpr uint32_t kFirstOwn = Messages::kUntouchedKey + 1, kShared = 1 << 23, kSending = 1 << 22;
+  // The priority tells apart the shared connections of a host's players, among up to 32,768 hosts.
+  End end_of(const Flow& flow, bool sends) const {
+    constexpr uint32_t kFirstOwn = Messages::kLowestKey + 1, kShared = 1 << 23, kSending = 1 << 22;
     const uint32_t peer =
         sends ? kSending | flow.dst_nic << kHostBits | flow.dst : flow.src_nic << kHostBits | flow.src;
-    const uint32_t number =
-        has_own_connection(flow) ? kFirstOwn + flow.id % (kShared - kFirstOwn) : kShared | peer;
+    const uint32_t number = has_own_connection(flow)
+                                ? kFirstOwn + flow.id % (kShared - kFirstOwn)
+                                : kShared | (peer ^ options_.priority << (kHostBits - 3));
     return (sends ? flow.src_nic : flow.dst_nic) << 24 | number;
   }
   static uint32_t number_of(End end) { return end % (1 << 24); }
@@ -80,7 +82,7 @@ class RdmaPlayer {
     if (devices_.at(nic)) return;
     Device& device = *(devices_[nic] = std::make_unique<Device>(nic, !polls_));
     in_use_.push_back(&device);
-    device.register_memory(messages_.untouched, Messages::kUntouchedKey);
+    device.register_memory(messages_.untouched, messages_.untouched_key);
     epoll_event event{EPOLLIN, {.ptr = &device}};
     if (!polls_) must(epoll_ctl(epoll_, EPOLL_CTL_ADD, device.event_fd(), &event), "epoll_ctl");
   }

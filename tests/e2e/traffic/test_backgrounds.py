@@ -73,3 +73,14 @@ def test_the_background_of_higher_priority_goes_first(lab, first, second):
            request_reply={"request": "1kB", "reply": "1kB", "load": 0.1}), "wait for those of request")])
 def test_a_division_that_cannot_be_played_is_refused(lab, settings, named):
     assert named in lab.run(settings, status=2).process.stderr
+
+
+@pytest.mark.parametrize("payload", ["reused", "fresh"])
+def test_rdma_players_share_a_host_if_their_priorities_differ(lab, payload):
+    def beside(priority):
+        second = player("rdma", "--priority", priority, classes=["far", "all_gather"])
+        return {**mixed(player("rdma"), second, ring_all_reduce={"size": "80kB"}, all_gather={"size": "80kB"},
+                        payload=payload), "host": {"rdma": {}}, "topology": fat_tree(1, 2, 4)}
+
+    assert lab.run(beside(3)).summary["reason"] == "every flow finished"
+    assert "its own --priority" in lab.run(beside(0), status=1).process.stderr
