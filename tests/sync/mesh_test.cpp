@@ -79,6 +79,26 @@ TEST(Mesh, all_agree_on_a_shape_and_then_on_every_total) {
   });
 }
 
+// Equal shapes lose narrowly, so some are timed again. One that was out of step would wait for ever.
+TEST(Mesh, all_take_part_in_the_same_rematches_on_a_slow_network) {
+  using enum window::Shape::Kind;
+  constexpr uint32_t kCount = 4;
+  Machines machines(kCount);
+  machines.meshes[1]->on_record(transport::RecordKind::kFiller, [](auto, transport::CompactReader& in) {
+    in.bytes();
+    std::this_thread::sleep_for(2ms);
+  });
+  std::vector<window::Shape> shapes(5, {kAllToAll});
+  shapes[2] = {kStar};
+  machines.each([&](PartitionId id) {
+    window::Exchange& exchange = machines.exchanges[id];
+    exchange.tune(shapes, std::array{PartitionId{(id + 1) % kCount}});
+    EXPECT_EQ(exchange.round({.next = time_from_ns(7 + id)}).next, time_from_ns(7));
+  });
+  for (const auto& exchange : machines.exchanges)
+    EXPECT_EQ(exchange.shape_name(), machines.exchanges[0].shape_name());
+}
+
 TEST(Mesh, peers_that_flood_each_other_do_not_deadlock) {
   constexpr size_t kBytes = 30'000'000;
   Machines machines(3);
