@@ -1,5 +1,6 @@
 #include "earlier/verify.hpp"
 
+#include "base/model.hpp"
 #include "earlier/load_check.hpp"
 
 namespace slowlight::earlier {
@@ -44,6 +45,7 @@ std::vector<verify::Finding> verify_any_folder(const Path& folder) {
   const nlohmann::json summary = verify::read_summary(folder).json;
   const nlohmann::json model = summary.value("model", nlohmann::json(1));
   if (!model.is_number_integer()) throw BadRecord("summary.json: the model is not a number");
+  if (model > kModel) throw InputError("{} was made by a later Slowlight. Use that.", folder.string());
   if (model > 5) return verify::verify_folder(folder, {});
   return verify::verify_folder(folder, Rules(folder, summary, model));
 }

@@ -113,3 +113,9 @@ def test_rows_missing_from_the_end_of_a_table(sampled, tmp_path):
 
 def test_a_folder_without_a_run_is_bad_input(tmp_path):
     assert "no summary.json" in slowlight("verify", tmp_path, status=2).stderr
+
+
+def test_a_later_models_folder_is_refused_and_not_judged_by_todays_rules(sampled, tmp_path):
+    copy = shutil.copytree(sampled.path, tmp_path / "copy")
+    (copy / "summary.json").write_text(json.dumps(sampled.summary | {"model": sampled.summary["model"] + 1}))
+    assert "made by a later Slowlight" in slowlight("verify", copy, status=2).stderr
