@@ -221,6 +221,16 @@ def test_a_flow_whose_bytes_did_not_all_arrive_fails_the_run(lab, completion, ho
     assert lab.run({**settings, "faults": []}).summary["flows"]["finished"] == 1
 
 
+@pytest.mark.parametrize("last, exit_status", [("true", 0), ("false", 1)])
+def test_a_silent_receiver_is_blamed_unless_the_run_was_aborted(lab, last, exit_status):
+    settings = rack(lab, program(1, COUNTER, "read", 0), 2, [(0, 1, 4000, 0)], stop="5ms")
+    settings["programs"] += [program(0, COUNTER, "udp", "198.18.0.2", 9001, 4000, 1, start="10us"),
+                             program(0, last, start="2ms")]
+    output = lab.run(settings, status=exit_status)
+    assert column(output.table("loads.csv"), "run_goodput_bytes") == [0, 4000]
+    assert ("h1 never reported flow 0" in str(output.summary["warnings"])) == (exit_status == 0)
+
+
 @pytest.mark.parametrize("options", [[], ["--local", 2], ["--local", 2, "--set", "sync=causal"]])
 def test_a_report_is_held_to_what_had_arrived_when_it_was_written(lab, options):
     settings = rack(lab, reporting(1, "1001us"), 2, [(0, 1, 4000, 0)], topology=fat_tree(1, 2, 1))
