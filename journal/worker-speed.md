@@ -75,8 +75,20 @@ With tasks that slept for a modelled cost, rack units took 28% less time for dai
 | Rack units from one rack a thread on | 1.80, 1.76, 2.22 | 1.05, 1.00, 1.03 |
 | **Both** | 1.59, 1.59, 1.73 | 0.92, 0.90, 0.93 |
 
-The timed spin had the sixteen pauses, which were not kept. Its cost to sparse or paced runs was not measured. Daily still had its hosts cut by work in five of six runs with rack units, which ends those.
+The timed spin had the sixteen pauses, which were not kept. Daily still had its hosts cut by work in five of six runs with rack units, which ends those.
 Without either change, opaque took 10.0, 9.7 and 9.5 s in 4.5 GB, against the release's 10.7, 10.5 and 9.9 in 4.2. So the fix for cuts by work showed no gain there.
+
+The spin's cost was measured later, with daily's network on four cores of a busy machine. Other runs had claimed those cores, so the build was changed to spin for 1 ms regardless. Three alternating runs each:
+
+| | Wall s, 0.1 ms | Wall s, 1 ms | CPU s, 0.1 ms | CPU s, 1 ms |
+|---|---|---|---|---|
+| 0.1% load | 2.40, 2.57, 2.67 | 1.85, 1.83, 1.91 | 2.95, 3.10, 3.05 | 3.20, 3.42, 3.38 |
+| 0.05% load, paced at 20 | 2.40, 2.47, 2.63 | 2.41, 2.44, 2.67 | 1.50, 1.67, 1.80 | 1.59, 1.72, 2.00 |
+| 0.2% load, paced at 100 | 2.78, 2.63, 2.58 | 2.64, 2.59, 2.62 | 1.75, 1.32, 1.33 | 1.85, 1.58, 1.55 |
+| Two busy runs on the same cores | 2.20, 2.39, 2.32 | 2.45, 2.19, 2.34 | 6.57, 6.34, 6.99 | 6.51, 5.82, 7.00 |
+
+So it stays. A spinning thread yields, so an idle machine may show more CPU time than this. Split runs have their own spin, which did not change.
+With PFC, 80 hosts in five racks on those cores took 2.07, 2.21 and 2.20 s with a pack for each rack, and 2.38, 3.01 and 2.94 without.
 
 ## Not built
 
