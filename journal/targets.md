@@ -94,6 +94,7 @@ Noticed, and left alone:
 - **Promises need whole pods.** With 32 machines or more on 16 pods, a run with PFC gains one link. One upper switch that pauses, or one packet on a detour, joins them all.
 - One thread reads a whole round. A move restores everybody. Every worker draws all of a pattern with a `load`. A worker keeps its peak memory for bodies.
 - One move between machines took 8.1 s against an estimate of 2.6, and 4.8 s of that was fetching. Recoveries fetch alike. Moves without a restore would gain 7 to 9%, by replayed traces.
+- The probe of a machine's speed (57979b2f), 0676161a and 16940ad3 were read by a second reader, but have no tests of their own.
 - With 32,768 hosts the coordinator takes 0.7 of a core, and slows a worker beside it. The projection in `docs/scaling.md` is `plan`'s.
 - The training step's load moves from pod to pod, so with a pod on each of 16 machines, 4× is borderline by arithmetic.
 
@@ -116,6 +117,7 @@ Busy single runs of 20 to 120 s, but for the quiet ones. [The note](cost-of-a-re
 Noticed, and left alone:
 
 - A recovery keeps flows, shares and the exchange's shape, but no connections, topology or translations. Compression is inside a checkpoint's pause.
+- `tests/faults` has no RDMA or counted load, and its checker knows neither PCIe delay nor counted time. Thirteen such runs under faults had one worker's results.
 - The wait for room on the output disk has real tests, but is not in the simulation. A slow machine in a sweep is only simulated.
 - The standby's cost to a calm run is not measured. Slurm's scripts start none. With two workers, losing the standby and one of them aborts the run.
 - **What is shown is that no new epoch is ordered or committed on both sides of a cut.** A paused worker may still run an order from before a takeover; the simulation's check was narrowed to allow that.
@@ -141,6 +143,7 @@ Noticed, and left alone:
 - Go-back-N's timer runs during a pause, so a program's own short timeout repeats. A machine with swap in use is not tested.
 - Without PFC, DCQCN's incasts take 2 to 20 times their ideal, and with late marks flows can run out of retries, which the summary says.
 - One Swift incast with 60 kB buffers went from 1.00 to 1.35 with a fix that gained 8% over 168 incasts. It is not traced.
+- With PFC the player's receiver lingers for one timeout, so a last acknowledgement that is lost might fail its sender (read, not tried).
 - All hosts have the same number of NICs, and Linux's stack has no rate inside a host.
 
 ## A paper's evaluation
@@ -157,8 +160,10 @@ Noticed, and left alone:
 A peak is that of one port's queue, and not of a shared buffer's sum. Whether calls limited a host is judged by a threshold.
 
 - A trace's markers are never early, but can be late: 48 random jobs ended at most 0.5% after a plain interpreter's. Orders that a trace leaves open are fixed before the run.
-- SimAI's `pp` above 1 plays one stage. No trace was timed against ASTRA-sim or SimAI, and none recorded from PyTorch on several ranks was at hand.
+- Of a SimAI workload with `pp` above 1, only one stage can be played. No trace was timed against ASTRA-sim or SimAI, and none recorded from PyTorch on several ranks was at hand.
 - Jain's index is drawn, but is not in `sweep.csv`. NICs' pauses are only totals. No sanitizer covers `src/report` or `src/sweep`.
+- A pack lacks files that guests only listed, and its rerun then reports another digest. Packing a kernel module is not tried.
+- Two programs with one class on a host abort the run, and are not refused at load. Thousands of fault episodes took a short run from 3.8 s to 5.5–11.6 s.
 - Not built: a switch of one's own.
 
 ## Counted CPU
@@ -176,4 +181,5 @@ A peak is that of one port's queue, and not of a shared buffer's sum. Whether ca
 
 ## The manual and the last check
 
+The manual has 44,000 words, so the target of 28,000 is **missed**. It has a tutorial and a page for contributors, but no list of settings made from the schema.
 The last check of the promises is not made.
