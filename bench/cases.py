@@ -81,6 +81,12 @@ CASES = {
     "rdma-rpcs": Case("100-byte RDMA writes, each on a new connection", RDMA,
                       {"traffic.sizes": "100B", "traffic.load": "0.01"}, 1),
     "training-256": Case("a small training step on 256 NICs", "examples/training-16384.yaml", SMALL_STEP),
+    "step-256": Case("the flows of step_flows.py, given as traffic.file", REFERENCE,
+                     {"topology.fat_tree": "{pods: 4, racks_per_pod: 4, hosts_per_rack: 16}",
+                      "traffic": "{payload: reused}"}, long=True),
+    "counted-10ms": Case("a tenth of the reference, with counted instructions and the free CPU's other costs",
+                         REFERENCE, cut("10ms", host__cpu="counted", host__call_cost="10ns",
+                                        host__packet_cost="0ns", host__byte_cost="0ns")),
     **{f"hosts-131072-on-{workers}":
        Case("a permutation of 64 kB on 131,072 hosts, which needs 35 GB", REFERENCE, MANY_HOSTS, long=True,
             workers=workers, same_as="hosts-131072-on-1") for workers in (1, 4)},
