@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints the flows of a pipeline and data-parallel training step on 256 hosts, as a CSV that every release plays.
+"""Prints a pipeline and data-parallel training step on 256 hosts, as flows that release 0.2.0 plays too.
 
     bench/step_flows.py > /tmp/step.csv
     bench/run.py step-256 --set traffic.file=/tmp/step.csv
@@ -28,7 +28,8 @@ def main() -> None:
                                    (hosts[REPLICAS:][::-1], -REPLICAS, 2 * FORWARD_NS)):
         for host, batch in itertools.product(senders, range(MICROBATCHES)):
             after = sent[host] + received.get((host, batch), [])
-            sent[host] = received[host + hop, batch] = send(host, host + hop, ACTIVATION_BYTES, after, delay_ns)
+            sent[host] = send(host, host + hop, ACTIVATION_BYTES, after, delay_ns)
+            received[host + hop, batch] = sent[host]
     ready = {host: sent[host] + received[host, MICROBATCHES - 1] for host in hosts}
     ring = {host: host - host % REPLICAS + (host + 1) % REPLICAS for host in hosts}
     for _ in range(2 * (REPLICAS - 1)):

@@ -1,10 +1,44 @@
 # The speed of earlier builds
 
-[The manual](../docs/performance.md) has the figures of model 7. All but the first section here are of models 2 to 5.
+[The manual](../docs/performance.md) has the figures of model 7. All but the first two sections here are of models 2 to 5.
 
 ## Release 0.2.0 against model 7
 
-The release (b8686d2) alternated with eb2e51d6 in the sitting that the manual describes. A gain is the ratio of the medians.
+The release (b8686d2) alternated with d82e4f76 in the sitting that the manual describes, with no warm-up. A gain is the ratio of the medians.
+Other tenants took 4% of the cores' time in the release's first round, and 0.2% at most in all others. The two builds gave the same digests, except for TCP.
+**Every target for a gain is missed.**
+
+| Case | The release: wall, s | Core-µs | GB | Gain | In the worst pair | Target |
+|---|---|---|---|---|---|---|
+| `reference` | 142.7, 115.4, 110.1 | 5.76, 5.12, 4.89 | 2.7 | 1.53 | 1.46 | 2 |
+| `tcp-10ms` | 20.4, 20.8, 20.1 | 8.82, 9.05, 8.79 | 5.7 | 1.49 | 1.42 | 1.8 |
+| `rpcs` | 9.5, 9.8, 9.1 | 36.9, 38.0, 35.9 | 2.2 | 1.30 | 1.24 | 2 |
+| `daily`, 20 ms | 5.4, 5.1, 5.3 | 3.91, 3.77, 3.80 | 0.28 | 1.66 | 1.42 | 2 |
+| `opaque`, 5 ms | 10.0, 10.2, 10.4 | 8.00, 8.20, 8.36 | 4.2 | 1.17 | 1.15 | 1.6 |
+| `hpcc-2ms` | 10.6, 11.3, 11.0 | 18.8, 19.9, 19.5 | 2.1 | 2.04 | 1.93 | 2.5 |
+| `step-256` | 5.8, 6.0, 5.7 | 3.90, 3.95, 3.80 | 0.42 | 1.16 | 1.12 | 2 |
+
+The training step takes as much CPU time as in the release. It is a list of dependent flows played by `transport`, since the release has neither `training_step` nor RDMA.
+`opaque` takes more memory than in the release, 4.4 GB. TCP meets its target of under 5 GB. RDMA meets 1.3 core-µs a packet, and 1.5 times that with polling, but misses 2.5 with fresh payloads.
+
+Counting instructions takes 1.19, 1.19 and 1.21 times the CPU of a free run on 10 ms of the reference, which **misses** the target of 1.15. It also takes 1.9 times the memory; the cause was not looked for.
+
+## Release 0.2.0 against eb2e51d6
+
+This earlier build of model 7 was timed by the same method in another sitting, with seed 60913.
+
+| Case | Million packets | Wall, s | Core-µs | GB |
+|---|---|---|---|---|
+| `reference`: 100 ms of web search | 652 | 83.4, 81.8, 77.9 | 3.62, 3.57, 3.39 | 2.6 |
+| `tcp-10ms`: the TCP flow player | 65 | 15.7, 14.7, 14.9 | 6.45, 6.16, 6.19 | 4.8 |
+| `rpcs`: 100-byte flows | 5.1 | 8.52, 8.17, 8.09 | 28.1, 26.1, 26.5 | 2.1 |
+| `daily`, cut to 20 ms: 320 hosts on 16 cores | 16 | 3.58, 3.32, 3.19 | 3.04, 2.78, 2.66 | 0.25 |
+| `opaque`, cut to 5 ms: fresh payloads | 32 | 9.36, 9.01, 9.37 | 7.11, 6.85, 6.93 | 4.9 |
+| `hpcc-2ms`: telemetry and PFC | 13 | 6.66, 6.05, 6.24 | 12.0, 11.0, 11.4 | 1.8 |
+| `rdma`: large writes, 128 hosts on one core | 6.3 | 5.58, 5.45, 5.56 | 0.87, 0.85, 0.87 | 0.10 |
+| `rdma-polling`: that with players that never sleep | 6.3 | 6.07, 5.91, 6.01 | 0.95, 0.93, 0.95 | 0.10 |
+| `rdma-fresh`: `rdma` with fresh payloads | 6.3 | 26.9, 25.9, 26.5 | 4.25, 4.07, 4.17 | 3.6 |
+
 Other tenants took 2% of the cores' time in the release's first round, and under 0.2% in all others. The two builds gave the same digests, except for TCP.
 **Every target for a gain is missed.**
 
@@ -17,7 +51,7 @@ Other tenants took 2% of the cores' time in the release's first round, and under
 | `opaque`, 5 ms | 10.64, 9.93, 9.86 | 8.51, 8.08, 8.00 | 4.2 | 1.06 | 1.6 |
 | `hpcc-2ms` | 10.68, 10.48, 10.83 | 19.1, 19.1, 19.7 | 2.1 | 1.71 | 2.5 |
 
-`opaque` now takes more memory, 4.9 GB. TCP meets its target of under 5 GB. RDMA meets 1.3 core-µs a packet, and 1.5 times that with polling, but misses 2.5 with fresh payloads.
+`opaque` takes more memory, 4.9 GB. TCP meets its target of under 5 GB. RDMA meets 1.3 core-µs a packet, and 1.5 times that with polling, but misses 2.5 with fresh payloads.
 
 | Local workers | The release: dilation | Gain | Target |
 |---|---|---|---|
