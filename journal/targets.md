@@ -17,6 +17,8 @@ Each target of this round beside its result. The release is b8686d2. *Quiet* fig
 
 Noticed, and left alone:
 
+- **An open wrong answer, also in the release, with no test yet.** With `cool_down`, if every program exits before `measure.from`, the warm-up's flows count as never due, and `verify` calls the run broken.
+  `FlowResults::retire_oldest` raises `due_by` only at the first awaited flow. It should be settled before `finish` retires any, except for folders of earlier models.
 - `tcp` and `sctp` time out in incasts of 1,000 at 10 Gb/s (1.24 and 1.43 times), where the queue outlasts their timers. Linux's TCP takes 1.19 times with the same least timeout.
 - `sctp` cannot keep up at 800 Gb/s, since its calls take longer than its packets. The closing table now says so for 32 flows of one pair; its incast was not tried again.
 - `transport`, sprayed over a link at a tenth of its rate, ends 1.25 times later than the release's, and 2.9 times if nothing is dropped. [That is the price](bugs/transport-left-its-link-idle.md) of repeating only what was lost.
@@ -42,16 +44,16 @@ A few tolerances for old folders lie outside `src/earlier`: in `identity.cpp`, `
 
 ## The translator, and the speed of a core
 
-It is the only way to run guests, and the patcher is gone. Gains are of eb2e51d6 over the release, with its guests: quiet, from launch to verified, by [medians of three](../docs/performance.md).
+It is the only way to run guests, and the patcher is gone. Gains are of d82e4f76 over the release, with its guests: quiet, from launch to verified, by [medians of three](../docs/performance.md).
 
 | Target | Result |
 |---|---|
-| The whole reference, 2×, or 2.3 core-µs | **Missed:** 1.44×, and 3.57 |
-| `hpcc`, 2.5× | **Missed:** 1.71×, on 2 ms |
-| Daily and `rpcs`, 2× | **Missed:** 1.50×, on 20 ms, and 1.14× |
-| The TCP player, 1.8× in under 5 GB | **Missed:** 1.40×, in 4.8 GB |
-| Opaque, 1.6× | **Missed:** 1.06×, on 5 ms. Its memory rose from 4.2 to 4.9 GB, which is not traced. |
-| A dependent training step on 256 hosts, 2× | Not measured |
+| The whole reference, 2×, or 2.3 core-µs | **Missed:** 1.53×, and 3.37 |
+| `hpcc`, 2.5× | **Missed:** 2.04×, on 2 ms |
+| Daily and `rpcs`, 2× | **Missed:** 1.66×, on 20 ms, and 1.30× |
+| The TCP player, 1.8× in under 5 GB | **Missed:** 1.49×, in 4.6 GB |
+| Opaque, 1.6× | **Missed:** 1.17×, on 5 ms. Its memory rose from 4.2 to 4.4 GB. |
+| A dependent training step on 256 hosts, 2× | **Missed:** 1.16×, with no gain in CPU time |
 | Linux's stack, usrsctp and ngtcp2 no slower | Linux 0.99 to 1.00 times the CPU, and usrsctp 1.03, on 128 hosts, busy. ngtcp2 is not measured. |
 | `examples/programs/`, Java and Node.js at most 2× slower | Met: 0.5 to 1.3, 0.1 to 1.1, and 0.8 to 1.5, in single busy runs. Pure computation is slower: Python 2.1, SQLite 2.1, Go 2.8. |
 | 65,536 hosts with 32,768 process ids and 4,096 descriptors | Ran, in 29 s on four cores, before it was the default |
@@ -131,7 +133,7 @@ Noticed, and left alone:
 | Every byte under 1% loss; tshark decodes | Met |
 | Within 10% of the published simulators | Met for all four, within 3.4%, on 128 hosts at 100 Gb/s with [equal parameters, paths and sizes](../docs/peers.md). Swift is compared only without loss. NSCC's tail is 17% lower at 10 Gb/s (cause inferred), and 16% higher at 800 with our default `header_buffer`. |
 | 15 times their speed | At 1,024 hosts, in single busy runs: 16 to 18 times ns-3. **Missed** for htsim: 3.5 to 5.6 times with equal settings, or 7 to 12 with each side's own acknowledgements. Half of our time starts hosts. |
-| 1.3 core-µs a packet; 2.5 with fresh bytes; polling 1.5 times | Quiet: 0.87; **4.17**, in 3.6 GB; 1.09 times |
+| 1.3 core-µs a packet; 2.5 with fresh bytes; polling 1.5 times | Quiet: 0.70; **3.70**, in 3.6 GB; 1.11 times |
 | 131,072 NICs verify in under 32 GB | Met: 18.6 GB for the first 120 µs of a step, and 9.9 GB for a whole step of tiny flows |
 | One NIC without RDMA is unchanged | The digests are. Speed fell by 4 to 6%, which was won back. |
 
@@ -171,7 +173,7 @@ A peak is that of one port's queue, and not of a shared buffer's sum. Whether ca
 | Target | Result |
 |---|---|
 | Within 2× of native user time | Quiet: QUIC 0.75 and 0.86, Python 1.38, Go 1.13, AES-GCM 1.30, pipelined Redis 1.13. **Missed** for plain Redis: 0.42. |
-| The counted reference takes at most 1.15 times the CPU | 1.10 to 1.12 on 128 hosts, busy |
+| The counted reference takes at most 1.15 times the CPU | **Missed:** 1.21, on 10 ms, quiet. It also takes 4.0 GB against 2.1, which is not traced. |
 | Skipping on and off give one digest | Met, for 48 seeds |
 | Four threads on four cores take as long as one, and eight twice | Met, within 2% |
 
