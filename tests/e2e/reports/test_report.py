@@ -108,7 +108,8 @@ def test_text_of_users_stays_text(page):
 
 def test_a_figure_is_saved_as_svg(page, downloads):
     page.find_element(By.TAG_NAME, "button").click()
-    saved = wait_until(lambda: list(downloads.glob("*.svg")))[0]
+    # The browser holds the name with an empty file until the download is whole.
+    saved = wait_until(lambda: [file for file in downloads.glob("*.svg") if file.stat().st_size])[0]
     assert "Mean slowdown against variant, background" in ElementTree.parse(saved).getroot().itertext()
 
 
