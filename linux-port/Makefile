@@ -12,6 +12,7 @@ KBUILD_CFLAGS += -mmemset-strategy=unrolled_loop:256:noalign,libcall:-1:noalign
 KBUILD_CFLAGS += -mmemcpy-strategy=unrolled_loop:256:noalign,libcall:-1:noalign
 ifdef CONFIG_LIBRARY_COUNTED
 KBUILD_CFLAGS += -ffixed-r11 -wrapper sh,$(srctree)/arch/library/counting.sh
+LDFLAGS_vmlinux += --wrap=schedule
 endif
 LDFLAGS_vmlinux += -pie --no-dynamic-linker -z notext -z norelro -z max-page-size=4096
 LDFLAGS_vmlinux += --wrap=kernel_execve --wrap=__request_module --wrap=alloc_large_system_hash

@@ -1,6 +1,6 @@
 /* SPDX-License-Identifier: GPL-2.0-only */
 /* What the files of the port share. */
-#include <linux/types.h>
+#include <linux/sched.h>
 #include "../interface.h"
 
 struct net_device;
@@ -29,6 +29,7 @@ void library_stop_spinning(void);
 void library_stack_overflow(unsigned long ip, unsigned long bp);
 
 /* tasks.c */
+WRAPPED(schedule);
 void library_submit(struct library_call *call);
 void library_resume(struct library_call *call);
 void library_interrupt(struct library_call *call);

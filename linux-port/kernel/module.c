@@ -27,6 +27,8 @@ int apply_relocate_add(Elf_Shdr *sections, const char *names, unsigned int symbo
 		Elf_Sym *symbol = (Elf_Sym *)sections[symbols].sh_addr + ELF64_R_SYM(entry->r_info);
 		u64 value = symbol->st_value + entry->r_addend;
 
+		if (IS_ENABLED(CONFIG_LIBRARY_COUNTED) && symbol->st_value == (u64)__real_schedule)
+			value = (u64)__wrap_schedule + entry->r_addend;
 		switch (ELF64_R_TYPE(entry->r_info)) {
 		case R_NONE:
 			break;

@@ -59,6 +59,18 @@ static bool reach(const void __user *address, unsigned long bytes, bool writes)
 	return false;
 }
 
+#ifdef CONFIG_LIBRARY_COUNTED
+/* What a woken call does is its thread's work, and not that of the interrupt which woke it. */
+void __wrap_schedule(void)
+{
+	__real_schedule();
+	while (current->thread.call && HOST(reach)(current->thread.call, NULL, 0, false) == LIBRARY_LATER) {
+		set_current_state(TASK_UNINTERRUPTIBLE);
+		__real_schedule();
+	}
+}
+#endif
+
 unsigned long raw_copy_from_user(void *to, const void __user *from, unsigned long bytes)
 {
 	if (!reach(from, bytes, false))

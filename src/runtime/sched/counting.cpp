@@ -120,7 +120,10 @@ Duration cost_of(Price price) {
   const auto offloaded = [](size_t bytes) { return (bytes + kOffloadBytes - 1) / kOffloadBytes; };
   if (this_host().is_counted && to != 0) count = offloaded(to) - offloaded(from);
   const Duration cost = this_host().port->config.net.cost_of(count, static_cast<int64_t>(to - from));
-  if (cost != Duration{}) spend(cost);
+  if (cost == Duration{}) return;
+  this_thread().pays_for_packets = true;
+  spend(cost);
+  this_thread().pays_for_packets = false;
 }
 
 VirtualTime end_of_call(const Thread& thread, Price price) {

@@ -131,6 +131,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
 
   uint32_t stand_ins = 0;      // see guest_memory.hpp
   void* linux_call = nullptr;  // which may hold its kernel's locks, and so must end before the thread stops
+  bool pays_for_packets = false;  // likewise, on the model's stack
 
   ResidentState resident;  // stale while the thread runs
   Atomics atomics;

@@ -47,7 +47,7 @@ namespace {
 }
 
 bool must_park(const Thread& thread) {
-  return thread.process->state == Process::State::kStopped && !thread.linux_call;
+  return thread.process->state == Process::State::kStopped && !thread.linux_call && !thread.pays_for_packets;
 }
 
 // Runs events until a thread is due.

@@ -37,7 +37,7 @@ void change_state(Process& process, State state, int status) {
 }
 
 // Its threads stay where they are, inside their calls, and are no longer chosen. Only Linux's calls are left,
-// and the waits that a stop ends.
+// those that are moving packets, and the waits that a stop ends.
 void stop(Process& process, int signal) {
   if (process.state != State::kRunning) return;
   for (Thread& thread : process.threads) thread.attention = thread.was_stopped = true;

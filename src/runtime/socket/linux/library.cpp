@@ -32,9 +32,13 @@ struct ThreadCall : library_call {
   bool was_stopped = false;
 };
 
+// No thread closes a descriptor and waits, except to linger.
+constexpr int kInBackground = 2;
+
 // The task of a blocked call may be woken while another of the host's processes runs. Under a counted
 // CPU it waits for its own thread, whose core must do the work.
 library_reach reach(library_call* asking, const void* address, unsigned long bytes, int writes) {
+  if (asking->awaited == kInBackground) return LIBRARY_REACHED;
   auto& call = static_cast<ThreadCall&>(*asking);
   if (!call.thread) return LIBRARY_REACHED;  // the runtime's own
   if (call.space != current.space || (this_host().is_counted && !is_acting(call.thread))) [[unlikely]] {
@@ -52,9 +56,6 @@ library_reach reach(library_call* asking, const void* address, unsigned long byt
     return call.thread->stand_ins != 0 ? LIBRARY_REACHED : LIBRARY_FAULT;
   return (writes ? may_write(guest, bytes) : may_read(guest, bytes)) ? LIBRARY_REACHED : LIBRARY_FAULT;
 }
-
-// No thread closes a descriptor and waits, except to linger.
-constexpr int kInBackground = 2;
 
 void finish(library_call* call) {
   if (call->awaited == kInBackground) return arena().destroy(static_cast<KernelDescriptor*>(call));
@@ -186,12 +187,14 @@ void Library::run() {
 }
 
 long Library::call_for_guest(long number, const CallWords& words, OwnMemory own, int nonblocking,
-                             uint8_t tos) {
+                             uint8_t tos, VirtualTime* locked_until) {
   ThreadCall call{{.number = number, .nonblocking = nonblocking, .tos = tos}, own};
   std::ranges::copy(words, call.arguments);
   const auto run_after = [&](void (*library_kernel::*function)(library_call*)) {
+    while (locked_until && now() < *locked_until) sleep_with(call.thread->timeout, *locked_until);
     enter([&](library_kernel& kernel) { (kernel.*function)(&call); });
     run();
+    if (locked_until) *locked_until = time_reached(*call.thread);
   };
   for (run_after(&library_kernel::submit); !call.done;) {
     call.awaited = !booting_;

@@ -59,8 +59,9 @@ class Library {
 
   // Blocks the calling thread as long as the kernel does, and passes signals on. Results are a handler's.
   // Its pointers, and those that they lead to, are checked as a guest's unless they point into `own`.
+  // Calls that share `locked_until` work one at a time: the kernel frees its locks before the work is paid.
   long call_for_guest(long number, const CallWords& words, OwnMemory own, int nonblocking = kNoDescriptor,
-                      uint8_t tos = 0);
+                      uint8_t tos = 0, VirtualTime* locked_until = nullptr);
 
   // Likewise, with pointers that are all the runtime's.
   long call(long number, const CallWords& words) { return call_for_guest(number, words, {{0, UINT64_MAX}}); }

@@ -18,12 +18,17 @@ bool is_peeling_off(int level, int name) {
   return level == IPPROTO_SCTP && (name == kPeelOff || name == kPeelOffWithFlags);
 }
 
+bool is_write(long number) {
+  return number == __NR_writev || number == __NR_sendto || number == __NR_sendmsg || number == __NR_sendmmsg;
+}
+
 class LinuxSocket final : public File {
  public:
-  LinuxSocket(int fd, uint8_t program_tos)
+  LinuxSocket(int fd, uint8_t program_tos, bool orders_writes)
       : File(FileKind::kLinuxSocket, O_RDWR),
         descriptor_(arena().create<KernelDescriptor>(fd, this)),
-        program_tos_(program_tos) {
+        program_tos_(program_tos),
+        orders_writes_(orders_writes) {
     library().call(LIBRARY_WATCH, words_of(fd, descriptor_, &watched_));
   }
 
@@ -113,7 +118,8 @@ class LinuxSocket final : public File {
 
   long forward(long number, CallWords words, OwnMemory own = {}) {
     words[0] = descriptor_->fd;
-    return library().call_for_guest(number, words, own, nonblocking(), program_tos_);
+    return library().call_for_guest(number, words, own, nonblocking(), program_tos_,
+                                    orders_writes_ && is_write(number) ? &written_until_ : nullptr);
   }
 
   long transfer(long number, const Buffers& buffers) {
@@ -129,7 +135,7 @@ class LinuxSocket final : public File {
       descriptors().give_back(new_fd);
       return fd;
     }
-    File* accepted = new LinuxSocket(static_cast<int>(fd), program_tos_);
+    File* accepted = new LinuxSocket(static_cast<int>(fd), program_tos_, orders_writes_);
     accepted->flags |= new_flags & SOCK_NONBLOCK;
     return descriptors().install_aside(accepted, new_flags & SOCK_CLOEXEC, new_fd);
   }
@@ -156,6 +162,8 @@ class LinuxSocket final : public File {
   library_watched watched_{};
   uint8_t program_tos_;
   uint8_t asked_tos_ = 0;
+  bool orders_writes_;
+  VirtualTime written_until_;
 };
 
 }  // namespace
@@ -168,7 +176,7 @@ long LinuxStack::make_socket(int domain, int type, int protocol, File*& made) {
   if (fd < 0) return fd;
   const uint8_t tos =
       is_inet || domain == AF_PACKET ? link::port().config.programs[this_process().program].priority << 5 : 0;
-  auto* socket = new LinuxSocket(static_cast<int>(fd), tos);
+  auto* socket = new LinuxSocket(static_cast<int>(fd), tos, type == SOCK_STREAM && this_host().is_counted);
   if (is_inet && tos != 0) socket->write_tos(0);
   made = socket;
   return 0;

@@ -239,11 +239,12 @@ long TcpSocket::write_what_fits(Outgoing& message) {
     const size_t bytes = std::min(room, message.data.piece().bytes);
     if (!write_piece(message.data, bytes)) error = -EFAULT;
     if (!costs_time || (bytes < room && message.data.left() != 0)) continue;
-    const bool is_amid = is_amid_write_ = message.data.left() != 0;
+    const bool is_amid = message.data.left() != 0;
     const bool pays_first = this_host().is_counted;  // as for a datagram, so that the cost delays the segment
     if (!pays_first) connection_->push(is_amid || message.flags & MSG_MORE);
+    is_amid_write_ = true;
     charge_packets(1, std::exchange(paid, message.data.done()), message.data.done());
-    if (is_amid) is_amid_write_ = false;
+    is_amid_write_ = false;
     if (!connection_ || connection_->is_send_shut()) return 0;
     if (pays_first) connection_->push(is_amid || message.flags & MSG_MORE);
   }
