@@ -4,6 +4,8 @@ from contextlib import closing
 
 import pytest
 
+from execution.test_drawn_threads import SEEDS, check_everywhere, drawn_experiment
+from execution.test_shared_sockets import ns_of_four_writers, run_sender
 from execution.test_skipped_polling import build
 from harness import GUESTS, TEST_GUESTS, Lab, experiment, fat_tree, program, slowlight
 from stock import run_everywhere
@@ -81,6 +83,23 @@ def test_a_call_that_has_blocked_is_paid_for_by_its_own_thread(lab):
     copy_ns = 20e6 / 2 * 0.135
     used = [int(word) for host in (0, 1) for word in output.text(host).split()[::2]]
     assert len(used) == 4 and all(copy_ns < ns < 2 * copy_ns for ns in used)
+
+
+def test_so_is_one_that_copies_nothing(lab):
+    """It frees over 600 buffers."""
+    used_ns = run_sender(lab, """start = ns(CLOCK_THREAD_CPUTIME_ID);
+        if (recv(stream, data, 40 << 20, MSG_TRUNC | MSG_WAITALL) != 40 << 20) return 1;
+        printf("%ld", ns(CLOCK_THREAD_CPUTIME_ID) - start);""", answer_mib=40, **THREE_CORES)
+    assert int(used_ns) > 10_000
+
+
+def test_writes_to_one_socket_follow_one_another(lab):
+    assert 1 < ns_of_four_writers(lab, 1, 10**6, stack="linux") / (4e6 / 2 * 0.135) < 1.5
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_drawn_threads_do_the_same_everywhere(lab, seed):
+    check_everywhere(lab, drawn_experiment(lab, seed, **COUNTED_LINUX))
 
 
 def test_threads_leave_the_last_core_to_interrupts_while_another_is_idle(lab):

@@ -7,6 +7,7 @@
 #include "runtime/exec/joint_skipper.hpp"
 #include "runtime/exec/pieces.hpp"
 #include "runtime/exec/poll_skipper.hpp"
+#include "runtime/exec/rehearsal.hpp"
 #include "runtime/exec/slices.hpp"
 #include "runtime/exec/spin_watch.hpp"
 #include "runtime/fs/blobs.hpp"
@@ -48,7 +49,7 @@ void* pointer_to(uint64_t address) { return reinterpret_cast<void*>(address); }
 bool is_traced(const Thread& thread) { return thread.steps.for_debugger; }
 
 [[noreturn]] void enter_code(Thread& thread, uint64_t entry, const Effect* stepped = nullptr) {
-  if (this_host().is_counted) {
+  if (this_host().is_counted && !is_rehearsing(thread)) {
     grant_instructions(thread);
     rest_of_copy = {thread.registers.rip, stepped ? repetitions_beyond_grant(thread, *stepped) : 0};
     thread.registers.rcx -= rest_of_copy.repetitions;
@@ -58,12 +59,15 @@ bool is_traced(const Thread& thread) { return thread.steps.for_debugger; }
 
 // The thread, once it has left translated code.
 Thread& with_count_taken(Thread& thread) {
-  if (this_host().is_counted) collect_instructions(thread);
+  if (this_host().is_counted && !is_rehearsing(thread)) collect_instructions(thread);
   thread.registers.rcx += std::exchange(rest_of_copy.repetitions, 0);
   return thread;
 }
 
+[[noreturn]] void rehearse(Thread& thread, bool gives_up = false);
+
 [[noreturn]] void stop_with(const Fault& fault) {
+  if (is_rehearsing(this_thread())) rehearse(this_thread(), true);
   state().count =
       std::min<int64_t>(state().count, INT32_MAX);  // a string instruction may have been cut short
   this_thread().atomics.forget_step();
@@ -98,6 +102,18 @@ pieces::Step fetch_step(uint64_t rip) {
   state().rip = rip;
   state().step = translation::kCacheAddress + step.entry;
   enter_code(thread, translation::kEnterStep, &step.effect);
+}
+
+void rehearse(Thread& thread, bool gives_up) {
+  Rehearsal& rehearsal = *thread.rehearsal;
+  if (!rehearsal.has_begun()) rehearsal.begin();
+  if (gives_up) rehearsal.give_up();
+  while (!rehearsal.is_over()) {
+    const pieces::Step step = fetch_step(thread.registers.rip);
+    if (rehearsal.before_step(step.effect, thread.registers.rip + step.length)) take_step(thread, step);
+  }
+  rehearsal.answer();
+  current.space->executor().run(thread);
 }
 
 // False if other threads may have run instead, after which the step must be fetched again.
@@ -173,6 +189,7 @@ void Executor::consider_skipping(Thread& thread, const void* polled_queue) {
 
 void Executor::run(Thread& thread) {
   if (std::exchange(debug::has_changed_code, false)) pieces::distrust_files();
+  if (thread.rehearsal) rehearse(thread);
   thread.steps.for_debugger = thread.registers.flags & kTrapFlag;
   thread.registers.flags &= ~kTrapFlag;
   thread.starving.after_step();
@@ -295,7 +312,7 @@ void Executor::handle_fault(Thread& thread) {
     if (found.cause != Cause::kStrayFsBase) stop_with(fault_of_stray(found));
     current.space->note_stray_fs_base();
   }
-  if (is_proving()) take_step(thread);  // the proof has followed the instruction already
+  if (is_proving() || is_rehearsing(thread)) take_step(thread);  // it has been followed already
   go_on(thread);
 }
 
@@ -310,6 +327,10 @@ void Executor::stop_amid_copy(Thread& thread) {
 }
 
 void Executor::handle_stop(Thread& thread) {
+  if (is_rehearsing(thread)) [[unlikely]] {
+    thread.registers.rip = state().rip;
+    rehearse(thread, state().stop > Stop::kPause);
+  }
   if (rest_of_copy.repetitions != 0) stop_amid_copy(thread);
   if (!translation::is_canonical(state().rip)) [[unlikely]] {
     translation::undo_transfer(thread.registers.rsp);

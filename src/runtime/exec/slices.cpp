@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "runtime/exec/rehearsal.hpp"
 #include "runtime/exec/spin_watch.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/sched/computing.hpp"
@@ -24,9 +25,14 @@ bool has_overflowed(const Thread& thread) {
 }
 
 void note_end_of_computation(Thread& thread) {
-  if (thread.stalled_instructions == 0 || has_overflowed(thread)) return;
+  if (thread.stalled_instructions == 0) return;
   const bool has_grown = thread.stalled_instructions >= thread.timed.instructions * 3 / 2;
-  thread.timed = {has_grown ? thread.timed.growths + 1 : 0, thread.stalled_instructions, now()};
+  if (!has_overflowed(thread))
+    thread.timed = {has_grown ? thread.timed.growths + 1 : 0, thread.stalled_instructions, now()};
+  if (!has_overflowed(thread)) return;
+  Rehearsal::ask(
+      thread, Rehearsal::Question::kTimesItself,
+      [](Thread& asked, const Rehearsal::Answer& answer) { asked.timed.is_in_vain = answer.is_yes; });
 }
 
 // Brent's search for a cycle, with a bound on the distance between marks. True at most once for each mark.
@@ -49,11 +55,10 @@ bool has_recurred(Stall& stall, const Registers& registers) {
 }  // namespace
 
 void fail_if_timing_in_vain(const Thread& thread, Duration patience) {
-  if (!has_overflowed(thread) || now() - thread.timed.end < patience) return;
+  if (!has_overflowed(thread) || !thread.timed.is_in_vain || now() - thread.timed.end < patience) return;
   fail_host(
       "a thread timed ever longer computations, and has done nothing since but read the clock. Computation "
-      "takes "
-      "no time, so a loop that waits for its own work to take some never ends. Set host.cpu: counted");
+      "takes no time, so a loop that waits for its own work to take some never ends. Set host.cpu: counted");
 }
 
 void count_instructions(int64_t instructions) {

@@ -33,7 +33,8 @@ struct AfterSlice {
 AfterSlice end_slice(Thread& thread);
 
 // A loop that doubles its work until that takes some time meets the watchdog, unless its count overflows
-// first. It then only reads the clock, for ever. This fails the run once that has lasted so long.
+// first. It then only reads the clock, for ever. If a rehearsal has shown that it is still in
+// that loop, this fails the run once that has lasted so long.
 void fail_if_timing_in_vain(const Thread& thread, Duration patience);
 
 // Leaves the count at its place in a slice, with no stop for those that have ended.

@@ -132,7 +132,7 @@ void SpinWatch::search(const Registers& registers) {
     lot_of_point_ = lot;
   }
   const State state{changes_, std::bit_cast<decltype(State::registers)>(registers)};
-  if (state == mark_ && hash_of_resident(resident_state()) == vectors_at_mark_) {
+  if (state == mark_ && hash_of_resident_state() == vectors_at_mark_) {
     this_thread().spinning.round_steps = steps_;
     is_closed_ = is_on_ = point_ != 0;
     point_ %= std::exchange(steps_, 0);
@@ -141,7 +141,7 @@ void SpinWatch::search(const Registers& registers) {
   } else if (!mark_ || steps_ == steps_to_next_mark_) {
     if (mark_) steps_to_next_mark_ *= 2;
     mark_ = state;
-    vectors_at_mark_ = hash_of_resident(resident_state());
+    vectors_at_mark_ = hash_of_resident_state();
     steps_ = point_ = 0;
     lot_of_point_ = UINT64_MAX;
   }
@@ -154,6 +154,8 @@ bool SpinWatch::proves_spin(const Registers& registers) {
   end();
   return watches_device() || could_be_ended();
 }
+
+uint64_t hash_of_resident_state() { return hash_of_resident(resident_state()); }
 
 uint64_t lot_of(Registers registers) { return mix(now().time_since_epoch().count(), hash_of(registers)); }
 

@@ -67,4 +67,7 @@ class SpinWatch {
 // Drawn from the time and the registers, but for the flags, which CPUs set differently.
 uint64_t lot_of(Registers registers);
 
+// The running thread's.
+uint64_t hash_of_resident_state();
+
 }  // namespace slowlight::runtime

@@ -1,5 +1,6 @@
 #include "runtime/process/ending.hpp"
 
+#include "runtime/exec/rehearsal.hpp"
 #include "runtime/exec/slices.hpp"
 #include "runtime/fs/mapped_files.hpp"
 #include "runtime/link/link.hpp"
@@ -16,11 +17,12 @@ namespace {
 // the bound. journal/end-of-a-program.md has the reasons.
 constexpr Duration kWorkMax = 60s;
 constexpr Duration kCallWork = 320ns, kPacketWork = 1500ns, kOutputByteWork = 60ns, kThreadWork = 3ms;
-constexpr Duration kInstructionWork{135};
+constexpr Duration kClockWork = 20ns, kInstructionWork{135};
 
 // Past so many, each vain poll of a thread sleeps a step longer than its last.
 constexpr int64_t kExactPollsMax = 5'000'000;
 constexpr Duration kBackOffStep = 100ns;
+constexpr int64_t kPollsBetweenRehearsalsMin = 1024;
 
 // So much of its program's work, or of its own instructions, shows that one poll was not in vain.
 constexpr Duration kWorkPerPoll = kCallWork / 10;
@@ -32,6 +34,16 @@ Duration work_beside_calls(const Host& host) {
     packets += host.devices[0].nic.sent(index).packets;
   return packets * kPacketWork + static_cast<int64_t>(host.port->output_bytes) * kOutputByteWork +
          static_cast<int64_t>(host.threads_created) * kThreadWork;
+}
+
+void forgive_polls_that_count(Thread& thread, const Rehearsal::Answer& answer) {
+  if (!answer.is_yes) return;
+  const int64_t calls = answer.clock_reads + answer.other_calls;
+  const Duration work = answer.clock_reads * kClockWork + answer.other_calls * kCallWork +
+                        answer.instructions * kInstructionWork;
+  auto& own = thread.after_end;
+  own.work_of_polls += std::exchange(own.vain_polls, 0) * (calls != 0 ? work / calls : kCallWork);
+  own.late_polls = own.next_rehearsal = 0;
 }
 
 void name_survivor(const Process& process) {
@@ -85,12 +97,17 @@ void terminate_programs() {
 
 [[gnu::noinline]] void note_poll_after_end() {
   Thread& thread = this_thread();
-  auto& [instructions, vain_polls, earned_polls] = thread.after_end;
+  auto& [instructions, vain_polls, earned_polls, late_polls, next_rehearsal, work_of_polls] =
+      thread.after_end;
   const int64_t earned =
       this_host().ending.work[this_process().program] / kWorkPerPoll + instructions / kInstructionsPerPoll;
   vain_polls = std::max<int64_t>(vain_polls + 1 - (earned - std::exchange(earned_polls, earned)), 0);
-  if (vain_polls > kExactPollsMax && !thread.attention)
-    back_off_until(now() + (vain_polls - kExactPollsMax) * kBackOffStep);
+  if (vain_polls <= kExactPollsMax) return;
+  if (late_polls++ == next_rehearsal && work_of_polls < kWorkMax) {
+    next_rehearsal += kPollsBetweenRehearsalsMin + next_rehearsal / 2;  // it may go on to another loop
+    Rehearsal::ask(thread, Rehearsal::Question::kCounts, forgive_polls_that_count);
+  }
+  if (!thread.attention) back_off_until(now() + (vain_polls - kExactPollsMax) * kBackOffStep);
 }
 
 void bound_instructions_after_end() {

@@ -30,6 +30,7 @@ namespace slowlight::runtime {
 class AddressSpace;
 class Cores;
 class JointSkipper;
+class Rehearsal;
 struct FileOwner;
 struct FutexWaiter;
 struct Process;
@@ -72,10 +73,11 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   void* stack_pointer = nullptr;  // while another thread runs; null before its first turn
   void (*start)();                // what it does on its first turn; never returns
 
-  bool uses_sockets = false;           // see CallMeter
-  VirtualTime worked_at;               // likewise: its last useful call
-  RecentStops stops;                   // likewise
-  uint64_t idleness = 0;               // likewise
+  bool uses_sockets = false;  // see CallMeter
+  VirtualTime worked_at;      // likewise: its last useful call
+  RecentStops stops;          // likewise
+  uint64_t idleness = 0;      // likewise
+  Rehearsal* rehearsal = nullptr;
   bool may_spin = false;               // see exec/spin_watch.hpp
   const void* polled_queue = nullptr;  // if a loop that polls it is worth a proof now; likewise
   bool is_computing = false;           // see computing.hpp
@@ -91,8 +93,9 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
     uint32_t growths = 0;  // in a row, with no call between but clock reads
     uint64_t instructions = 0;
     VirtualTime end;
-  } timed;              // its last computation
-  uint32_t pauses = 0;  // since its last call of any kind
+    bool is_in_vain = false;  // the loop that timed it goes on
+  } timed;                    // its last computation
+  uint32_t pauses = 0;        // since its last call of any kind
   VirtualTime last_pause = kNever;
   struct {
     bool for_debugger = false;
@@ -127,6 +130,8 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   stack_t signal_stack{.ss_flags = SS_DISABLE};
   struct {
     int64_t instructions = 0, vain_polls = 0, earned_polls = 0;
+    int64_t late_polls = 0, next_rehearsal = 0;  // beyond those that are exact
+    Duration work_of_polls{};
   } after_end;  // see process/ending.hpp
 
   uint32_t stand_ins = 0;      // see guest_memory.hpp

@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "runtime/exec/joint_skipper.hpp"
+#include "runtime/exec/rehearsal.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/network_stack.hpp"
@@ -180,6 +181,7 @@ Thread::Thread(Process& process, int tid, void (*start)())
 
 Thread::~Thread() {
   if (skipper) arena().destroy(skipper);
+  if (rehearsal) arena().destroy(rehearsal);
 }
 
 Thread& create_thread(Process& process, int tid, void (*start)()) {

@@ -102,3 +102,12 @@ def test_small_writes_count_by_their_bytes_towards_the_bound_at_the_end(lab):
         for (int i = 0; i < 900; ++i) pwrite(file, bytes, sizeof bytes, 0);
         for (int i = 0; i < 2000000; ++i) write(1, "x", 1);"""
     assert run(lab, AWAIT_END + work, stop="1ms").text(0) == "x" * 2_000_000
+
+
+@pytest.mark.parametrize("work, host", [
+    ("for (int i = 0; i < 11000000; ++i) ns(CLOCK_MONOTONIC);", {}),
+    ("while (++memory.wide < 6000000) recv(fd, &byte, 1, 0);", COUNTED),
+    ("for (start = us(); us() < start + 1000000;); while (++own < 100000) __rdtsc();", {"cores": 2})])
+def test_a_loop_that_counts_its_polls_at_the_end_gets_to_its_report(lab, work, host):
+    output = run(lab, AWAIT_END + work + 'puts("report");', stop="1ms", **host)
+    assert output.text(0) == "report\n" and output.summary["unsupported_calls"] == {}

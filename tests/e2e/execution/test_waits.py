@@ -155,6 +155,18 @@ def test_a_loop_that_waits_for_its_own_work_to_take_time_fails_the_run(lab):
     assert "Set host.cpu: counted" in run(lab, tune, status=1, stop="1ms").summary["reason"]
 
 
+@pytest.mark.parametrize("wait, stop, words", [
+    ("while (ns(CLOCK_MONOTONIC) * 1e-9 < start * 1e-9 + 2);", "9s", ["begun", "done"]),
+    ("while (++own < 2000000) ns(CLOCK_MONOTONIC);", "9s", ["begun", "done"]),
+    ("for (;;) for (start = us(); us() < start + 10;);", "1ms", ["begun"])])
+def test_a_benchmark_of_doubling_sizes_may_poll_the_clock_once_it_is_over(lab, wait, stop, words):
+    series = """dprintf(1, "begun ");
+        for (long batch = 1 << 16; batch <= 1 << 25; batch += batch) {
+          start = ns(CLOCK_MONOTONIC);
+          for (long left = batch; left > 0; --left) asm volatile(".rept 32; nop; .endr"); }"""
+    assert run(lab, series + wait + 'puts("done");', stop=stop, call_cost="1us").text(0).split() == words
+
+
 @pytest.mark.parametrize("wait", ["while (memory.low == i) _mm_pause();", "while (memory.low == i);"])
 def test_a_worker_that_spins_between_requests_is_not_called_overloaded(lab, wait):
     build(lab, f"""if (getenv("ASKS")) {{

@@ -186,8 +186,8 @@ void Library::run() {
   if (due != timer_.when()) timers().arm(timer_, due);
 }
 
-long Library::call_for_guest(long number, const CallWords& words, OwnMemory own, int nonblocking,
-                             uint8_t tos, VirtualTime* locked_until) {
+long Library::call_for_guest(long number, const CallWords& words, OwnMemory own, int nonblocking, uint8_t tos,
+                             VirtualTime* locked_until) {
   ThreadCall call{{.number = number, .nonblocking = nonblocking, .tos = tos}, own};
   std::ranges::copy(words, call.arguments);
   const auto run_after = [&](void (*library_kernel::*function)(library_call*)) {

@@ -1,0 +1,128 @@
+#include "runtime/exec/rehearsal.hpp"
+
+#include "contract/translation.hpp"
+#include "runtime/cpu/fixed_cpu.hpp"
+#include "runtime/cpu/operand_address.hpp"
+#include "runtime/exec/spin_watch.hpp"
+#include "runtime/sched/polling.hpp"
+#include "runtime/time/clocks.hpp"
+
+namespace slowlight::runtime {
+namespace {
+
+constexpr int64_t kCallsOfShortTake = 120;  // whole rounds of most loops
+constexpr int64_t kStepsMax = 1 << 20;
+
+// Each pair of takes has the leap before another of the first so many reads.
+constexpr int64_t kLeaps = 6;
+constexpr Duration kLeap = 3600s + 500ms;
+
+}  // namespace
+
+void Rehearsal::ask(Thread& thread, Question question, OnAnswer on_answer) {
+  if (!thread.rehearsal) thread.rehearsal = arena().create<Rehearsal>(thread, question, on_answer);
+  thread.attention = true;
+}
+
+void Rehearsal::begin() {
+  has_begun_ = true;
+  registers_ = thread_.registers;
+  count_ = translation::state().count;
+  thread_.resident.save();
+}
+
+bool Rehearsal::is_over() const { return take_ == 2 * (question_ == Question::kCounts ? 1 : kLeaps); }
+
+void Rehearsal::answer() {
+  answer_.is_yes = question_ == Question::kCounts ? steady_pairs_ == 0 : steady_pairs_ % kLeaps != 0;
+  on_answer_(thread_, answer_);
+  arena().destroy(std::exchange(thread_.rehearsal, nullptr));
+}
+
+int64_t Rehearsal::calls_of_take() const { return (1 + take_ % 2) * kCallsOfShortTake; }
+
+Duration Rehearsal::clock_ahead() const {
+  if (question_ == Question::kCounts) return {};
+  const Duration each = std::max(this_host().port->config.call_cost, kFruitlessCostMin);
+  return calls_ < take_ / 2 ? (calls_ + 1) * each : kLeap + (calls_ - calls_of_take()) * each;
+}
+
+bool Rehearsal::will_write(Region place) {
+  constexpr size_t kWordsMax = 1 << 14;
+  if (words_.size() + place.bytes / 8 > kWordsMax || !may_write(GuestPtr<void>(place.offset), place.bytes))
+    return false;
+  for (uint64_t at = place.offset; at < place.end(); at += 8 - at % 8) {
+    auto* word = reinterpret_cast<uint64_t*>(at - at % 8);
+    const Word* next = std::ranges::lower_bound(words_, word, {}, &Word::place);
+    if (next == words_.end() || next->place != word) words_.insert(next - words_.begin(), {word, *word});
+  }
+  return true;
+}
+
+bool Rehearsal::store(uint64_t address, const auto& value) {
+  return will_write({address, sizeof value}) && write_guest(GuestPtr<void>(address), value);
+}
+
+bool Rehearsal::feign_call() {
+  const SyscallArguments& words = thread_.registers.arguments;
+  const bool would_block = thread_.registers.rax == __NR_read || is_call_on_socket(thread_);
+  const uint64_t number = std::exchange(thread_.registers.rax, would_block ? -EAGAIN : 0);
+  const timespec real = realtime_at(now() + clock_ahead());
+  if (number != __NR_clock_gettime && number != __NR_gettimeofday) {
+    ++answer_.other_calls;
+    return question_ == Question::kCounts;
+  }
+  ++answer_.clock_reads;
+  if (number == __NR_gettimeofday) return store(words[0], timeval{real.tv_sec, real.tv_nsec / 1000});
+  const auto clock = static_cast<clockid_t>(words[0]);
+  const ClockKind kind = kind_of_clock(clock);
+  const Duration shown = kind == ClockKind::kCpuTime ? read_cpu_clock(clock).value_or(0s) : since_boot();
+  return store(words[1], kind == ClockKind::kRealtime ? real : to_timespec(shown + clock_ahead()));
+}
+
+bool Rehearsal::before_step(const Effect& effect, uint64_t next_rip) {
+  Registers& registers = thread_.registers;
+  bool goes_on = ++steps_ < kStepsMax && effect.kind != Effect::Kind::kUnknown && effect.indices.count == 0;
+  const bool is_call = effect.kind == Effect::Kind::kCall || effect.kind == Effect::Kind::kReadCounter;
+  if (effect.kind == Effect::Kind::kReadCounter) {
+    const uint64_t ticks = tsc_at(since_boot() + clock_ahead());
+    registers.rax = static_cast<uint32_t>(ticks);
+    registers.rdx() = ticks >> 32;
+    ++answer_.clock_reads;
+  } else if (is_call) {
+    goes_on = goes_on && feign_call();
+  }
+  for (const Operand& operand : effect.operands) {
+    if (operand.is_memory() && operand.is_written)
+      goes_on = goes_on && will_write(operand_reach(effect, operand, next_rip, registers));
+  }
+  if (!goes_on) {
+    give_up();
+  } else if (is_call) {
+    registers.rip = next_rip;
+    if (++calls_ == calls_of_take()) end_take(hash_of_state());
+  }
+  return goes_on && !is_call;
+}
+
+uint64_t Rehearsal::hash_of_state() const {
+  uint64_t hash = mix(hash_of(thread_.registers), hash_of_resident_state());
+  for (const Word& word : words_) {
+    if (*word.place != word.original) hash = mix(hash, reinterpret_cast<uint64_t>(word.place), *word.place);
+  }
+  return hash;
+}
+
+void Rehearsal::end_take(std::optional<uint64_t> state) {
+  for (const Word& word : words_) *word.place = word.original;
+  words_.clear();
+  thread_.registers = registers_;
+  translation::state().count = count_;
+  thread_.resident.load();
+  steady_pairs_ += take_++ % 2 == 1 && state && state == last_state_;
+  last_state_ = state;
+  answer_.instructions += std::exchange(steps_, 0);
+  calls_ = 0;
+}
+
+}  // namespace slowlight::runtime
