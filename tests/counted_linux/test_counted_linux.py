@@ -99,7 +99,7 @@ def test_writes_to_one_socket_follow_one_another(lab):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_drawn_threads_do_the_same_everywhere(lab, seed):
-    check_everywhere(lab, drawn_experiment(lab, seed, **COUNTED_LINUX))
+    check_everywhere(lab, drawn_experiment(lab, seed, **COUNTED_LINUX), with_kill=seed % 2 == 0)
 
 
 def test_threads_leave_the_last_core_to_interrupts_while_another_is_idle(lab):

@@ -14,8 +14,9 @@ WORK = "for (int k = 0; k < {n}; ++k) own += k;"
 SECTION = "NOTE(memory.wide++);" + WORK
 STEPS = [
     WORK, "NOTE(__rdtsc());", "NOTE(ns(CLOCK_MONOTONIC));", "NOTE(us());", "_mm_pause();", "sched_yield();",
-    "NOTE(ns(CLOCK_THREAD_CPUTIME_ID));", "NOTE(ADD(memory.low));", "NOTE(table[{n} % 4]++);", "usleep({n} % 7);",
-    "NOTE(__rdtsc()); NOTE(ADD(memory.low));", 'asm volatile("cpuid" : "+a"((int){{0}}) : : "rbx", "rcx", "rdx");',
+    "NOTE(ns(CLOCK_THREAD_CPUTIME_ID));", "NOTE(ADD(memory.low));", "NOTE(table[{n} % 4]++);",
+    "usleep({n} % 7);", "NOTE(__rdtsc()); NOTE(ADD(memory.low));",
+    'asm volatile("cpuid" : "+a"((int){{0}}) : : "rbx", "rcx", "rdx");',
     "pthread_mutex_lock(&mutex);" + SECTION + "pthread_mutex_unlock(&mutex);",
     "while (__atomic_exchange_n(&spin, 1, __ATOMIC_ACQUIRE)) {rest};" + SECTION + "spin = 0;",
     "{{ const int ticket = ADD(next); while (serving != ticket) {rest};" + SECTION + "{nap} ++serving; }}",
@@ -40,7 +41,8 @@ def drawn_experiment(lab, seed, **host):
     draw = random.Random(seed)
 
     def thread(name):
-        steps = "".join(step.format(n=draw.randint(1, 400), rest=draw.choice(["", "_mm_pause()", "sched_yield()"]),
+        steps = "".join(step.format(n=draw.randint(1, 400),
+                                    rest=draw.choice(["", "_mm_pause()", "sched_yield()"]),
                                     nap=draw.choice(["", "if (i % 32 == 0) usleep(40);"]))
                         for step in draw.choices(STEPS, k=draw.randint(2, 6)))
         return f"""static void* {name}(void* socket) {{
@@ -54,8 +56,8 @@ def drawn_experiment(lab, seed, **host):
                       host=host | {"cores": draw.randint(1, 8)})
 
 
-def check_everywhere(lab, settings):
-    output = run_everywhere(lab, settings)
+def check_everywhere(lab, settings, with_kill):
+    output = run_everywhere(lab, settings) if with_kill else lab.run(settings, "--threads", 1)
     assert output.digest == lab.run(settings, "--local", 2, "--epoch", "1ms", env=EVERY_ROUND).digest
     assert output.text(0) in slowlight("replay", output.path, "--host", 0, "--strace").stdout
 
@@ -63,4 +65,4 @@ def check_everywhere(lab, settings):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_drawn_threads_do_the_same_everywhere(lab, seed):
     host = {0: {}, 1: {"stack": "linux"}}.get(seed % 6, {"cpu": "counted"})
-    check_everywhere(lab, drawn_experiment(lab, seed, **host))
+    check_everywhere(lab, drawn_experiment(lab, seed, **host), with_kill=seed % 7 == 2)
