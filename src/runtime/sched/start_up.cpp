@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include "runtime/memory/address_space.hpp"
 #include "runtime/sched/polling.hpp"
@@ -34,6 +35,33 @@ bool is_in_loader(const Thread& thread) {
   return loader && loader == current.space->find(thread.registers.rip);
 }
 
+bool has_live_child(const Process& parent) {
+  for (const Process& process : this_host().processes) {
+    if (process.parent == &parent && process.state != Process::State::kZombie) return true;
+  }
+  return false;
+}
+
+// A polling loop may hold these calls, but they wait for nothing that takes time, and shells make them.
+bool only_prepares(const Thread& thread) {
+  const Registers& registers = thread.registers;
+  switch (registers.rax) {
+    case SYS_getpid:
+    case SYS_getppid:
+    case SYS_gettid:
+    case SYS_getcpu:
+    case SYS_clock_getres:
+    case SYS_rt_sigprocmask:
+      return true;
+    case SYS_wait4:
+      return !(registers.arguments[2] & WNOHANG) || !has_live_child(*thread.process);
+    case SYS_waitid:
+      return !(registers.arguments[3] & WNOHANG) || !has_live_child(*thread.process);
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 void begin_start_up(Process& process, bool plays_flows) {
@@ -52,7 +80,8 @@ void begin_start_up(Process& process, bool plays_flows) {
   StartUp& start_up = thread.process->start_up;
   // Libraries draw numbers from it, as libnl does, and no flow is timed in whole seconds.
   const bool only_seeds = start_up.is_timeless && thread.registers.rax == SYS_time;
-  if (start_up.is_timeless && ((polls && !only_seeds) || std::exchange(start_up.called_at, now()) < now()))
+  const bool may_wait = polls && !only_seeds && !only_prepares(thread);
+  if (start_up.is_timeless && (may_wait || std::exchange(start_up.called_at, now()) < now()))
     end_timeless_calls(thread);
   if ((start_up.credit -= kInstructionsPerCall) <= 0) return end_start_up(thread);
   const auto first = static_cast<int>(thread.registers.arguments[0]);

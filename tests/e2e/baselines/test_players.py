@@ -1,8 +1,10 @@
 """What a player does for its own sake costs its flows nothing."""
+import shutil
+
 import pytest
 
 from baselines.test_fair_baselines import player, write_flows
-from harness import experiment, fat_tree
+from harness import GUESTS, experiment, fat_tree, program
 
 LOSSLESS = {"shared_buffer": {"size": "32MB"}, "pfc": {}}
 
@@ -19,6 +21,15 @@ def test_a_flow_at_time_zero_does_not_wait_for_its_player_to_start(lab, guest, h
     early, late = (times(lab.run(experiment(player(guest), host=host, topology=topology,
                                             traffic=write_flows(lab, [f"0,1,4000,{start}"]))))[0]
                    for start in (0, 1_000_000))
+    assert early == pytest.approx(late, abs=25)
+
+
+@pytest.mark.parametrize("script", ["exec ./rdma", "mkdir logs; ./rdma"])
+def test_nor_for_the_shell_that_starts_its_player(lab, script):
+    shutil.copy(GUESTS / "rdma", lab.inputs)
+    early, late = times(lab.run(experiment(
+        program("all", "sh", "-c", script + " {index} {flows}"), host={"rdma": {}, "nics": 4},
+        topology=fat_tree(1, 1, 4), traffic=write_flows(lab, ["0,1,1000,0", "2,3,1000,1000000"]))))
     assert early == pytest.approx(late, abs=25)
 
 
