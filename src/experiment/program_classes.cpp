@@ -95,12 +95,13 @@ class ClassDivision {
  private:
   std::string_view name_of(FlowClass kind) const { return traffic_.classes.name_of(kind); }
 
-  // Each host has one player; or the whole run has at most one, which cannot be meant to play the traffic.
+  // Each host has one program with a list, or else some that may find it. Or no program of the run has one.
   bool is_plain() const {
-    size_t players = 0;
-    for (const auto& places : by_host_) players += places.size();
-    return players <= 1 ||
-           std::ranges::all_of(by_host_, [](const auto& places) { return places.size() == 1; });
+    if (!uses_placeholder(programs_, "flows")) return true;
+    for (size_t host = 0; host < by_host_.size(); ++host) {
+      if (!has_program_[host] || by_host_[host].size() > 1) return false;
+    }
+    return true;
   }
 
   bool plays(uint32_t place, FlowClass kind, HostId host) const {

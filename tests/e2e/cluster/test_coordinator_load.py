@@ -58,8 +58,8 @@ def test_a_list_of_flows_costs_the_coordinator_as_much_for_many_workers_as_for_f
     rows = (f"{(source := draw(HOSTS))},{(source + draw(1, HOSTS)) % HOSTS},{draw(1, 200_000)},{flow * 500}\n"
             for flow in range(300_000))
     (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n" + "".join(rows))
-    settings = experiment(program(0, "/bin/cat", "{flows}"), topology=fat_tree(4, 4, 4), stop="1s",
-                          traffic={"file": "flows.csv"})
+    settings = experiment(program(0, "/bin/cat", "{flows}"), program("all", "true"),
+                          topology=fat_tree(4, 4, 4), stop="1s", traffic={"file": "flows.csv"})
 
     def costs_on(workers):
         machines = Machines(lab)

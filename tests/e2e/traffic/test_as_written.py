@@ -26,6 +26,7 @@ def refusal(lab, traffic, *programs, options=(), **settings):
 
 def test_each_flow_has_one_player(lab):
     assert "has none on h3" in refusal(lab, LOAD, player(hosts="0-2"))
+    assert "has none on h" in refusal(lab, LOAD, player(hosts=0))
     assert "another program on h" in refusal(lab, LOAD, player(), player("tcp"))
     assert "all_reduce" in refusal(lab, LOAD, player(), player("tcp", classes=["all_reduce"]))
     lab.run(experiment(player(), program("all", "cp", "{flows}", "copy.csv"), traffic=LOAD))

@@ -9,7 +9,7 @@ def test_a_run_with_many_flows_on_a_large_graph_ends_at_sigterm(lab):
     links = [[host, tor] for host, tor in enumerate(sum(tors, []))]
     links += [[tors[i], aggs[i]] for i in side] + [[[pod[i] for pod in aggs], cores[i]] for i in side]
     graph = {"hosts": 1024, "switches": sum(tors + aggs + cores, []), "links": links}
-    output = lab.start(experiment(program(0, GUESTS / "transport", "{index}", "{flows}"),
+    output = lab.start(experiment(program(0, GUESTS / "transport", "{index}", "/slowlight/flows.csv"),
                                   program(1, "sleep", "100"), topology={"graph": graph},
                                   switch={"routing": "spray"}, host={"per_process": 64}, dilation=10_000,
                                   traffic={"sizes": "websearch", "load": 0.5, "duration": "400ms"}))
