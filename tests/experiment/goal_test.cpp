@@ -80,8 +80,8 @@ TEST_F(Goal, a_long_chain_has_few_waits_for_each_flow) {
 struct RandomSchedule {
   static constexpr uint32_t kRanks = 4;
 
-  RandomSchedule(uint32_t seed, Duration unit) : random(seed) {
-    for (uint64_t bytes = 2; bytes < 150; ++bytes) {
+  RandomSchedule(uint32_t seed, Duration unit, uint64_t length = 150) : random(seed) {
+    for (uint64_t bytes = 2; bytes < length; ++bytes) {
       const uint32_t rank = random() % kRanks, peer = (rank + 1 + random() % (kRanks - 1)) % kRanks;
       if (random() % 2 == 0) {
         const Duration time = unit * static_cast<int>(random() % 5);
@@ -120,12 +120,9 @@ struct RandomSchedule {
   std::map<uint64_t, Duration> begins, times;
 };
 
-TEST_F(Goal, no_flow_is_early_and_all_are_on_time_if_computations_outlast_a_round_trip) {
-  size_t markers = 0;
-  for (uint32_t seed = 0; seed < 200; ++seed) {
-    const bool is_coarse = seed % 2 == 0;
-    const RandomSchedule schedule(seed, is_coarse ? 100us : 1us);
-    const Experiment experiment = load_with(text(schedule.whole()));
+// Its flows, played by their waits, against that meaning.
+struct Lateness {
+  Lateness(const RandomSchedule& schedule, const Experiment& experiment) {
     const TrafficSettings traffic = experiment.traffic.value_or(TrafficSettings{});
     const Topology topology(experiment.topology);
     EmptyNetwork network(experiment, topology);
@@ -144,10 +141,25 @@ TEST_F(Goal, no_flow_is_early_and_all_are_on_time_if_computations_outlast_a_roun
       markers += flow.bytes == 1 ? 1 : 0;
       if (flow.bytes == 1) continue;
       const int64_t late_ns = to_ns(begin) - to_ns(schedule.begins.at(flow.bytes));
-      ASSERT_TRUE(is_coarse ? late_ns == 0 : late_ns >= 0) << "seed " << seed << ": " << late_ns;
+      least_ns = std::min(least_ns, late_ns);
+      most_ns = std::max(most_ns, late_ns);
     }
-    ASSERT_EQ(std::ranges::count_if(all, [](const Flow& flow) { return flow.bytes > 1; }),
-              schedule.begins.size());
+    EXPECT_EQ(all.size() - markers, schedule.begins.size());
+  }
+
+  int64_t least_ns = 0, most_ns = 0;
+  size_t markers = 0;
+};
+
+TEST_F(Goal, no_flow_is_early_and_all_are_on_time_if_computations_outlast_a_round_trip) {
+  size_t markers = 0;
+  for (uint32_t seed = 0; seed < 200; ++seed) {
+    const bool is_coarse = seed % 2 == 0;
+    const RandomSchedule schedule(seed, is_coarse ? 100us : 1us);
+    const Lateness late(schedule, load_with(text(schedule.whole())));
+    markers += late.markers;
+    ASSERT_EQ(late.least_ns, 0) << "seed " << seed;
+    ASSERT_TRUE(!is_coarse || late.most_ns == 0) << "seed " << seed << ": " << late.most_ns;
   }
   EXPECT_GT(markers, 1000);
 }
