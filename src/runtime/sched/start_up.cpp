@@ -102,6 +102,7 @@ void begin_start_up(Process& process, bool plays_flows) {
     case SYS_sched_yield:
       return end_start_up(thread);
     case SYS_exit_group:  // a run that fails at time zero would keep none of the program's output
+      return thread.process->parent ? void() : end_timeless_calls(thread);
     case SYS_tgkill:
       return end_timeless_calls(thread);
     case SYS_socket:  // libraries use other kinds to learn about the machine
