@@ -123,7 +123,7 @@ void Connection::post_write() {
       .num_sge = 1,
       .opcode = is_fresh || message.is_last ? IBV_WR_RDMA_WRITE_WITH_IMM : IBV_WR_RDMA_WRITE,
       .send_flags = (is_signaled(message) ? unsigned{IBV_SEND_SIGNALED} : 0) | (tells ? kTellDeparture : 0),
-      .imm_data = htonl(flow.id),
+      .imm_data = htonl(earlier_flow_.value_or(flow.id)),
       .wr = {.rdma = {message.offset, is_fresh ? ends_.peer_number : messages_.untouched_key}}};
   ibv_send_wr* refused = nullptr;
   must_succeed(ibv_post_send(pair_, &write, &refused), "ibv_post_send");
@@ -135,15 +135,16 @@ void Connection::post_write() {
 void Connection::expect(const Flow& flow) {
   constexpr uint64_t kCoveredBytes = 1 << 20, kReceivesMin = 8;
   need_memory();
+  if (has_own_connection(flow)) only_flow_ = flow.id;
   const uint64_t each = messages_.are_fresh ? std::min<uint64_t>(flow.bytes, messages_.bytes) : flow.bytes;
   receives_expected_ += (flow.bytes + each - 1) / each;
   const uint64_t wanted =
       messages_.are_fresh ? messages_.window_bytes() / each : kCoveredBytes / each + kReceivesMin;
   receives_max_ = std::clamp<uint64_t>(wanted, receives_max_, kWindowMax);
-  owe_receives();
+  replace_receives();
 }
 
-void Connection::owe_receives() {
+void Connection::replace_receives() {
   const uint32_t count = std::min<uint64_t>(receives_expected_, receives_max_ - requests_);
   receives_expected_ -= count;
   requests_ += count;
@@ -165,8 +166,9 @@ std::optional<Flow> Connection::complete(const ibv_wc& completion, FlowPlayer& p
     post_window();
     return done;
   }
-  Flow* flow = player.find_incoming(ntohl(completion.imm_data));
-  if (flow == nullptr) die("flow %u has come, but is not awaited here", ntohl(completion.imm_data));
+  const uint32_t id = only_flow_.value_or(ntohl(completion.imm_data));
+  Flow* flow = player.find_incoming(id);
+  if (flow == nullptr) die("flow %u has come, but is not awaited here", id);
   return on_received(*flow) ? std::optional(*flow) : std::nullopt;
 }
 
@@ -183,10 +185,8 @@ std::optional<Flow> Connection::on_acknowledged() {
 
 // Returns whether that is all of it.
 bool Connection::on_received(const Flow& flow) {
-  const bool is_all = !messages_.are_fresh || check_next(flow);
   --requests_;
-  owe_receives();
-  return is_all;
+  return !messages_.are_fresh || check_next(flow);
 }
 
 // Where flows of unlike sizes share a connection, long messages can take the receives that were meant for

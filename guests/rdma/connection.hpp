@@ -1,5 +1,6 @@
 // One end of a reliable connection, which carries flows one way, one after another, as RDMA writes. A flow's
-// last write has its id as an immediate, which tells the receiver.
+// last write has an immediate, which tells the receiver. That is the flow's id, or else, where the connection
+// names the flow, the id of an earlier one whose receiver need answer no more repeats.
 //
 // Fresh bytes go round a ring at each end, and every write has the immediate, so that the receiver checks it.
 // A sender's ring holds only what has not left the NIC, so it is no window. A receiver posts only as many
@@ -33,6 +34,9 @@ struct Messages {
   std::vector<std::span<char>> spare_rings;
 };
 
+// A short reply must not wait behind a long one.
+inline bool has_own_connection(const Flow& flow) { return flow.after.empty() || flow.is_reply; }
+
 class Connection {
  public:
   Connection(Device& device, Messages& messages, const PairEnds& ends, const PairOptions& options);
@@ -41,6 +45,16 @@ class Connection {
 
   void send(const Flow& flow);
   void expect(const Flow& flow);
+
+  // Call it before send(), and only for a flow that has the connection to itself.
+  void tell_of_end(uint32_t earlier_flow) { earlier_flow_ = earlier_flow; }
+
+  // Of a receiver that has one flow: its id, and whether the sender is known to have finished with it.
+  std::optional<uint32_t> only_flow() const { return only_flow_; }
+  bool has_sender_left = false;
+
+  // After completions. One call for each would take longer than a short message does.
+  void replace_receives();
 
   // Beyond a window, writes are posted a few at a time, so that no other flow's start waits for them.
   bool can_post_ahead() const;
@@ -82,7 +96,6 @@ class Connection {
   bool can_post(uint64_t bytes_max) const;
   void post_write();
   void post_window();
-  void owe_receives();
   std::optional<Flow> on_acknowledged();
   bool on_received(const Flow& flow);
   bool check_next(const Flow& flow);
@@ -94,6 +107,7 @@ class Connection {
   std::span<char> ring_;
   ibv_mr* ring_registration_ = nullptr;
   bool has_failed_ = false;
+  std::optional<uint32_t> only_flow_, earlier_flow_;
   Cursor posted_, completed_;
 
   // Copies, since the player forgets a flow inside the host as soon as it has been received.

@@ -19,7 +19,8 @@ struct PairOptions {
   uint32_t packet_bytes;
   uint32_t timeout = 0;
   uint32_t priority = 0;
-  int64_t lingering_ns = 0;  // a receiver stays so long, in case its last acknowledgement is lost
+
+  int64_t timeout_ns() const { return int64_t{4096} << timeout; }
 };
 
 // Slowlight's own: a write with this flag gets a further completion, with this opcode, once it has left the

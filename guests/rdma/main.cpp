@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cerrno>
+#include <map>
 #include <memory>
 #include <set>
 #include <utility>
@@ -18,6 +19,11 @@ namespace guest {
 namespace {
 
 constexpr uint32_t kNicsMax = 16, kHostBits = 18;
+constexpr uint32_t kFirstOwn = Messages::kLowestKey + 1, kShared = 1 << 23;  // numbers of queue pairs
+
+// In case its last acknowledgement is lost, a receiver stays until a later flow says that it was not, or else
+// for the sender's eight tries, of up to two timeouts each.
+constexpr int kLingeringTimeouts = 16;
 
 // Connections are made in batches, from this long to twice as long before they are needed.
 constexpr Nanos kAhead = 200'000;
@@ -28,9 +34,6 @@ uint32_t source_address(const Flow& flow) {
   constexpr uint32_t kFirstSubnet = 0xc612'0000, kFirstSubnetHosts = 131'070, kSecondSubnet = 0xf000'0000;
   return htonl((flow.src < kFirstSubnetHosts ? kFirstSubnet : kSecondSubnet) + flow.src + 1);
 }
-
-// A short reply must not wait behind a long one.
-bool has_own_connection(const Flow& flow) { return flow.after.empty() || flow.is_reply; }
 
 class RdmaPlayer {
  public:
@@ -54,10 +57,7 @@ class RdmaPlayer {
     for (;;) {
       const Nanos now = clock_now();
       bool was_busy = prepare(now, now);
-      for (; const Flow* flow = player_.take_due(now); was_busy = true) {
-        connections_.at(end_of(*flow, true)).send(*flow);
-        note_unposted(end_of(*flow, true));
-      }
+      for (; const Flow* flow = player_.take_due(now); was_busy = true) start(*flow);
       was_busy |= post_ahead();
       const Nanos next =
           was_busy ? now : std::min(player_.next_start(), foreseen_ ? foreseen_->start - kAhead : kNever);
@@ -69,13 +69,24 @@ class RdmaPlayer {
   // A NIC's index, above the number of a queue pair there.
   using End = uint32_t;
 
+  // A receiver whose flow is done.
+  struct Lingering {
+    Nanos look_at, leaves_by;
+    End end;
+  };
+
+  static uint32_t own_number(uint32_t flow) { return kFirstOwn + flow % (kShared - kFirstOwn); }
+  static uint32_t nics_of(const Flow& flow) {
+    return (flow.src_nic * kNicsMax + flow.dst_nic) << kHostBits | flow.dst;
+  }
+
   // The priority tells apart the shared connections of a host's players, among up to 32,768 hosts.
   End end_of(const Flow& flow, bool sends) const {
-    constexpr uint32_t kFirstOwn = Messages::kLowestKey + 1, kShared = 1 << 23, kSending = 1 << 22;
+    constexpr uint32_t kSending = 1 << 22;
     const uint32_t peer =
         sends ? kSending | flow.dst_nic << kHostBits | flow.dst : flow.src_nic << kHostBits | flow.src;
     const uint32_t number = has_own_connection(flow)
-                                ? kFirstOwn + flow.id % (kShared - kFirstOwn)
+                                ? own_number(flow.id)
                                 : kShared | (peer ^ options_.priority << (kHostBits - 3));
     return (sends ? flow.src_nic : flow.dst_nic) << 24 | number;
   }
@@ -95,12 +106,26 @@ class RdmaPlayer {
     const PairEnds ends{number_of(end), number_of(end_of(flow, !sends)),
                         sends ? flow.dst_address : source_address(flow)};
     if (has_own_connection(flow) && connections_.contains(end)) {  // the numbers have gone round
-      if (std::erase_if(lingering_, [&](const auto& entry) { return entry.second == end; }) == 0)
+      if (std::erase_if(lingering_, [&](const auto& entry) { return entry.end == end; }) == 0)
         die("flow %u needs the queue pair of one that is eight million flows older, and still under way",
             flow.id);
       connections_.erase(end);
     }
     return connections_.try_emplace(end, *devices_[end >> 24], messages_, ends, options_).first->second;
+  }
+
+  void start(const Flow& flow) {
+    Connection& connection = connections_.at(end_of(flow, true));
+    if (const auto ended = untold_.find(nics_of(flow)); ended != untold_.end() && has_own_connection(flow))
+      connection.tell_of_end(untold_.extract(ended).mapped());
+    connection.send(flow);
+    note_unposted(end_of(flow, true));
+  }
+
+  void hear_of_end(uint32_t nic, uint32_t flow) {
+    const auto found = connections_.find(nic << 24 | own_number(flow));
+    if (found != connections_.end() && found->second.only_flow() == flow)
+      found->second.has_sender_left = true;
   }
 
   void note_unposted(End end) {
@@ -128,8 +153,19 @@ class RdmaPlayer {
     const Flow flow = *std::exchange(foreseen_, later_.next());
     if (flow.dst == host_) connection_for(flow, false).expect(flow);
     if (flow.src == host_) connection_for(flow, true);
-    for (; !lingering_.empty() && lingering_.front().first <= now; lingering_.pop_front())
-      connections_.erase(lingering_.front().second);
+    dismiss_receivers(now);
+  }
+
+  // Each stays for a timeout at least, since a needless repeat may be under way.
+  void dismiss_receivers(Nanos now) {
+    for (; !lingering_.empty() && lingering_.front().look_at <= now; lingering_.pop_front()) {
+      const auto [look_at, leaves_by, end] = lingering_.front();
+      if (now >= leaves_by || connections_.at(end).has_sender_left) {
+        connections_.erase(end);
+      } else {
+        lingering_.push_back({now + options_.timeout_ns(), leaves_by, end});
+      }
+    }
   }
 
   void finish(const Flow& flow, bool sends, Nanos now) {
@@ -137,15 +173,21 @@ class RdmaPlayer {
       const End end = end_of(flow, sends);
       connections_.at(end).release_memory();
       unposted_.erase(end);
-      sends ? void(connections_.erase(end)) : lingering_.push_back({now + options_.lingering_ns, end});
+      if (const Nanos timeout = options_.timeout_ns(); !sends) {
+        lingering_.push_back({now + timeout, now + kLingeringTimeouts * timeout, end});
+      } else {
+        connections_.erase(end);
+        untold_.emplace(nics_of(flow), flow.id);
+      }
     }
     if (!flow.is_inside() || !sends) player_.finish(flow, now);
   }
 
   // Returns whether there were any.
   bool take_completions(Device& device) {
-    std::array<ibv_wc, 16> room;
+    std::array<ibv_wc, 256> room;
     std::vector<End> doubted;
+    std::vector<Connection*> receivers;
     bool found = false;
     for (std::span<ibv_wc> completions; !(completions = device.poll(room)).empty();) {
       found = true;
@@ -155,9 +197,15 @@ class RdmaPlayer {
         Connection& connection = connections_.at(end);
         const std::optional<Flow> done = connection.complete(completion, player_);
         if (connection.has_doubt()) doubted.push_back(end);
+        if (completion.status == IBV_WC_SUCCESS && completion.opcode == IBV_WC_RECV_RDMA_WITH_IMM) {
+          receivers.push_back(&connection);
+          const uint32_t named = ntohl(completion.imm_data);
+          if (named != connection.only_flow().value_or(named)) hear_of_end(device.nic, named);
+        }
         note_unposted(end);
         if (done) finish(*done, completion.opcode == IBV_WC_RDMA_WRITE, now);
       }
+      for (Connection* receiver : std::exchange(receivers, {})) receiver->replace_receives();
       if (completions.size() < room.size() && doubted.empty()) break;
     }
     for (const End end : doubted) connections_.at(end).judge();
@@ -195,8 +243,9 @@ class RdmaPlayer {
   std::array<std::unique_ptr<Device>, kNicsMax> devices_;
   std::vector<Device*> in_use_;
   std::unordered_map<End, Connection> connections_;
-  std::set<End> unposted_;                      // senders that can post ahead
-  std::list<std::pair<Nanos, End>> lingering_;  // receivers whose flows are done, and when each may go
+  std::set<End> unposted_;  // senders that can post ahead
+  std::list<Lingering> lingering_;
+  std::multimap<uint32_t, uint32_t> untold_;  // by nics_of(): finished flows, of which no later one has told
 };
 
 }  // namespace
@@ -232,7 +281,6 @@ int main(int argc, char** argv) {
   // Where nothing is lost, only a paused queue can outlast a timeout, and repeats would lengthen it.
   if (is_default && (settings.lossless >> options.priority & 1) != 0)
     options.timeout = std::min(options.timeout + 4, 31U);
-  options.lingering_ns = int64_t{16} * 4096 << options.timeout;  // eight tries, of up to two timeouts each
   options.packet_bytes = settings.payload_bytes;
   guest::RdmaPlayer(settings, options, message_bytes, polls != 0).run();
 }

@@ -7,10 +7,10 @@ static void law_setup(struct nic_device* d) {
   if (!law.open && !law.send && !law.ack && !law.cnp && !law.loss && !law.silence)
     nic_fail("it has no `static const struct law law` that names a hook for flows");
   d->device_bytes = sizeof(struct law_nic) + law.settings_bytes;
-  d->connection_bytes = sizeof(struct law_connection) + (law.state_bytes + 7) / 8 * sizeof(uint64_t) +
-                        (law.delivery == LAW_SELECTIVE
-                             ? sizeof(struct law_any_order) + sr_blocks_for(d) * sizeof(struct sr_block)
-                             : sizeof(struct law_in_order));
+  d->connection_bytes =
+      sizeof(struct law_connection) + (law.state_bytes + 7) / 8 * sizeof(uint64_t) +
+      (law.delivery == LAW_SELECTIVE ? sizeof(struct law_any_order) + SR_BLOCKS_MIN * sizeof(struct sr_block)
+                                     : sizeof(struct law_in_order));
   d->extended = d->data_words = law.delivery != LAW_ROCE;
   d->needs_ecn = law.needs_ecn;
   d->wants_ecn = law.delivery == LAW_ROCE && law.cnp;
@@ -45,7 +45,8 @@ static void law_open(struct nic_device* d, struct nic_connection* c) {
   flow->packet_time = 8.0 * NIC_SECOND * flow->packet_bytes / (double)c->rate;
   if (law.delivery == LAW_SELECTIVE) {
     struct law_any_order* any = law_delivery(c);
-    any->sender.blocks = sr_blocks_for(d);
+    any->sender.blocks = SR_BLOCKS_MIN;
+    any->sender.blocks_max = sr_blocks_for(d);
     any->round_trip_peak = d->round_trip;
   }
   law_tell(law.open, d, c, &(struct law_event){0});
@@ -117,6 +118,7 @@ static void law_transmit(struct nic_device* d, struct nic_connection* c) {
     any->may_reorder |= packet.path != 0;
     packet.flags |= NIC_MAY_TRIM | (any->sender.lost != 0 ? NIC_WANTS_ACK : 0);
     if (any->sender.lost == 0) any->shortfall += sr_shortfall(c, any->sender.next, any->sender.next + 1);
+    sr_grow(&any->sender, c);
     packet.number = sr_take(&any->sender);
     wire_bytes = nic_send(&packet);
   } else {

@@ -58,6 +58,7 @@ void Nic::call(Hook hook, Stream& stream) {
   transport_.device().now = to_ps(now_);
   calling_ = &stream;
   transport_.call(this, hook, stream.id);
+  transport_.fit_connection(stream.id);
   read_times(stream);
   device_timer_at_ =
       connections_ == 0 ? kNever : std::clamp(time_from_ps(transport_.device().timer_at), now_, kNever);

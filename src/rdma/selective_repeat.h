@@ -44,7 +44,9 @@ struct sr_block {
   uint64_t flying, noted, lost;  // a bit for each of 64 packets; the noted are flying too
 };
 
-// A ring of `blocks` blocks follows it in memory.
+enum { SR_BLOCKS_MIN = 2 };
+
+// A ring of `blocks` blocks follows it, and ends the connection's state. It grows with what is under way.
 struct sr_sender {
   int64_t next;   // the first that was never sent
   int64_t acked;  // as last seen
@@ -52,11 +54,11 @@ struct sr_sender {
   int64_t repeated;             // 1 + the highest that was sent again
   int64_t passed, passed_at;    // the packets before this one had been overtaken by then; or 0
   int32_t flying, noted, lost;  // counts of those bits
-  uint32_t blocks;              // a power of two
+  uint32_t blocks, blocks_max;  // powers of two
 };
 
 // Enough to go on sending while a repeated packet is lost again, and to fill a window with the shortest.
-// Every connection has one, so on a long path it is only for four round trips of full packets.
+// On a long path it is only for four round trips of full packets.
 static inline uint32_t sr_blocks_for(const struct nic_device* d) {
   const double bytes = (double)d->round_trip * (double)d->rate / (8.0 * NIC_SECOND), shortest_bytes = 110;
   const double full = 12 * bytes / d->mtu, shortest = 2 * bytes / shortest_bytes;
@@ -72,14 +74,30 @@ static inline struct sr_block* sr_block(struct sr_sender* s, int64_t index) {
   return (struct sr_block*)(s + 1) + (index & (s->blocks - 1));
 }
 
+// Before each packet. The room that it asks for is there for the next, which is the first that can need it.
+static inline void sr_grow(struct sr_sender* s, struct nic_connection* c) {
+  const int64_t first = s->acked / 64;
+  const int64_t doubled = (2 * s->blocks - SR_BLOCKS_MIN) * (int64_t)sizeof(struct sr_block);
+  if (c->extra_bytes < doubled) {
+    if (s->next / 64 + 1 >= first + s->blocks && s->blocks < s->blocks_max) c->extra_bytes = doubled;
+    return;
+  }
+  for (int64_t index = first; index < first + s->blocks; ++index) {
+    if (!(index & s->blocks)) continue;
+    sr_block(s, index)[s->blocks] = *sr_block(s, index);
+    *sr_block(s, index) = (struct sr_block){0};
+  }
+  s->blocks *= 2;
+}
+
 static inline bool sr_has_more(const struct sr_sender* s, const struct nic_connection* c) {
-  return s->lost != 0 || (s->next < c->posted && s->next / 64 < s->acked / 64 + s->blocks);
+  return s->lost != 0 || (s->next < c->posted && s->next / 64 < s->acked / 64 + s->blocks_max);
 }
 
 // Whether the ring holds back a flow that has not filled a path of so many packets.
 static inline bool sr_is_too_small(const struct sr_sender* s, const struct nic_connection* c,
                                    double packets) {
-  return s->next < c->posted && s->flying >= (int64_t)s->blocks * 64 - 64 && s->blocks * 64 < packets;
+  return s->next < c->posted && s->flying >= (int64_t)s->blocks_max * 64 - 64 && s->blocks_max * 64 < packets;
 }
 
 // Which packet is to leave now, if there is more.

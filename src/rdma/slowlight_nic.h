@@ -127,6 +127,9 @@ struct nic_connection {
   // the switches one way. Within a host they are the device's `round_trip` and 0.
   int64_t round_trip;
   int64_t switches;
+
+  // Its own hooks may raise this. From the next on, `state` has so many bytes beyond `connection_bytes`.
+  int64_t extra_bytes;
   uint64_t state[];
 };
 

@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include <bit>
+#include <utility>
+
 #include "rdma/wire.hpp"
 
 extern "C" const nic_transport dcqcn_transport, hpcc_transport, swift_transport, nscc_transport;
@@ -91,6 +94,7 @@ TransportInstance::TransportInstance(const Transport& transport, const Parameter
                                      const nic_device& facts, ParameterKinds* kinds)
     : transport_(transport),
       memory_(transport.image().begin(), transport.image().end()),
+      vacant_(std::bit_width(kStateBytesMax) + 1),
       device_(memory_.size()) {
   ParameterKinds unwanted;
   Starting start{parameters, kinds ? *kinds : unwanted};
@@ -112,8 +116,7 @@ TransportInstance::TransportInstance(const Transport& transport, const Parameter
   format_ = {chosen.extended != 0, uint8_t(chosen.data_words), uint8_t(chosen.telemetry_hops),
              chosen.needs_ecn != 0, chosen.wants_ecn != 0};
   connection_bytes_ = sizeof(nic_connection) + (chosen.connection_bytes + 7) / 8 * 8;
-  connections_ = memory_.size() + (chosen.device_bytes + 7) / 8 * 8;
-  memory_.resize(connections_);
+  memory_.resize(memory_.size() + (chosen.device_bytes + 7) / 8 * 8);
   call(nullptr, Hook::kStart);
   starting = nullptr;
   for (const auto& [name, value] : parameters) {
@@ -125,16 +128,42 @@ TransportInstance::TransportInstance(const Transport& transport, const Parameter
   }
 }
 
+TransportInstance::Place TransportInstance::take_place(uint32_t extra_bytes) {
+  std::vector<uint32_t>& vacant = vacant_[std::bit_width(extra_bytes)];
+  const size_t bytes = connection_bytes_ + extra_bytes;
+  if (vacant.empty()) {
+    if (memory_.size() + bytes > UINT32_MAX) throw TransportError("needs over 4 GiB for its connections");
+    vacant.push_back(memory_.size());
+    memory_.resize(memory_.size() + bytes);
+  }
+  const Place place{vacant.back(), extra_bytes};
+  vacant.pop_back();
+  std::fill_n(&memory_[place.offset], bytes, 0);
+  return place;
+}
+
+void TransportInstance::leave(Place place) {
+  if (place.offset != 0) vacant_[std::bit_width(place.extra_bytes)].push_back(place.offset);
+}
+
 void TransportInstance::clear_connection(uint32_t id) {
-  if (offset_of(id + 1) > UINT32_MAX) throw TransportError("needs over 4 GiB for its connections");
-  memory_.resize(std::max(memory_.size(), offset_of(id + 1)));
-  std::fill_n(&memory_[offset_of(id)], connection_bytes_, 0);
+  if (id >= places_.size()) places_.resize(id + 1);
+  leave(places_[id]);
+  places_[id] = take_place(0);
+}
+
+void TransportInstance::grow_connection(uint32_t id) {
+  const auto wanted = static_cast<uint64_t>(connection(id).extra_bytes);
+  if (wanted > kStateBytesMax) throw TransportError("needs `extra_bytes` to be from 0 to {}", kStateBytesMax);
+  const Place old = std::exchange(places_[id], take_place(std::bit_ceil(std::max<uint32_t>(wanted, 8))));
+  std::copy_n(&memory_[old.offset], connection_bytes_ + old.extra_bytes, &memory_[places_[id].offset]);
+  leave(old);
 }
 
 void TransportInstance::call(Services* services, Hook hook, uint32_t id) {
   Running call{*this, services};
   running = &call;
-  guarded([&] { transport_.call(hook, memory_, device_, offset_of(id)); });
+  guarded([&] { transport_.call(hook, memory_, device_, hook < Hook::kOpen ? 0 : places_[id].offset); });
   running = nullptr;
   if (call.error) std::rethrow_exception(call.error);
 }

@@ -94,22 +94,38 @@ class TransportInstance {
   const Format& format() const { return format_; }
   nic_device& device() { return *reinterpret_cast<nic_device*>(&memory_[device_]); }
   nic_connection& connection(uint32_t id) {
-    return *reinterpret_cast<nic_connection*>(&memory_[offset_of(id)]);
+    return *reinterpret_cast<nic_connection*>(&memory_[places_[id].offset]);
   }
 
   // Makes it all zeros. The memory may move, so not during a hook.
   void clear_connection(uint32_t id);
 
+  // Gives it its `extra_bytes`. Likewise.
+  void fit_connection(uint32_t id) {
+    if (static_cast<uint64_t>(connection(id).extra_bytes) > places_[id].extra_bytes) grow_connection(id);
+  }
+
   void call(Services* services, Hook hook, uint32_t id = 0);
 
-  void serialize(auto& archive) { archive(memory_); }
+  void serialize(auto& archive) { archive(memory_, places_, vacant_); }
 
  private:
-  size_t offset_of(uint32_t id) const { return connections_ + size_t{id} * connection_bytes_; }
+  struct Place {
+    uint32_t offset = 0;       // 0 if there is none yet
+    uint32_t extra_bytes = 0;  // 0 or a power of two
+
+    void serialize(auto& archive) { archive(offset, extra_bytes); }
+  };
+
+  Place take_place(uint32_t extra_bytes);  // all zeros
+  void leave(Place place);
+  void grow_connection(uint32_t id);
 
   const Transport& transport_;
   std::vector<char> memory_;
-  uint32_t device_ = 0, connections_ = 0;  // offsets
+  std::vector<Place> places_;                  // by connection
+  std::vector<std::vector<uint32_t>> vacant_;  // offsets, by the bit width of their extra bytes
+  uint32_t device_ = 0;                        // an offset
   uint32_t connection_bytes_ = 0;
   Format format_;
 };

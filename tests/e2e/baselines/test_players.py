@@ -115,3 +115,35 @@ def test_an_rdma_receiver_stays_as_long_as_its_sender_retries(lab):
                                 traffic={**traffic, "completion": "sender"},
                                 faults=[{"link": "tor0>h0", "loss": "100%", "until": "400ms"}]))
     assert max(times(output)) < 1e9
+
+
+def rdma_peak(lab, transport, traffic, *options, **settings):
+    return lab.run_for_peak(experiment(player("rdma", *options), topology=fat_tree(1, 1, 2, **settings),
+                                       host={"rdma": {"transport": transport}}, traffic=traffic),
+                            "--threads", 1)[1]
+
+
+def test_a_short_rdma_flow_has_no_ring_for_a_full_window(lab):
+    traffic = write_flows(lab, [f"0,1,100,{100_000 + 1000 * flow}" for flow in range(5000)])
+    swift, dcqcn = (rdma_peak(lab, name, traffic, rate="800Gbps", latency="5us")
+                    for name in ("swift", "dcqcn"))
+    assert swift < dcqcn + 50e6
+
+
+def test_an_rdma_receiver_leaves_once_a_later_flow_tells_of_its_senders_end(lab):
+    (lab.inputs / "count.c").write_text("""#include "slowlight_law.h"
+        static void on_open(const struct law_event* e) { nic_log("id", e->connection->id); }
+        static const struct law law = {.open = on_open};""")
+    traffic = write_flows(lab, [f"0,1,100,{1_000_000 * flow}" for flow in range(1, 500)])
+    output = lab.run(experiment(player("rdma"), topology=fat_tree(1, 1, 2), switch=LOSSLESS, traffic=traffic,
+                                host={"rdma": {"transport": "./count.c"}}))
+    rows = (output.path / "hosts/h1/nic-series.csv").read_text().splitlines()
+    assert 60 < max(float(row.split(",")[2]) for row in rows) < 80  # a timeout is 67 ms
+
+
+def test_fresh_bytes_do_not_slow_small_writes(lab):
+    reused, fresh = (times(lab.run(experiment(
+        player("rdma", "--message", 256), topology=fat_tree(1, 1, 2, rate="800Gbps"), host={"rdma": {}},
+        traffic={**write_flows(lab, ["0,1,10000000,1000000"]), "payload": payload})))[0]
+        for payload in ("reused", "fresh"))
+    assert fresh == pytest.approx(reused, rel=0.05)
