@@ -37,7 +37,7 @@ void take_request(const Connection& listener, const rdma::ManagerDatagram& datag
   made.state = Connection::State::kRequestReceived;
   made.listener = listener.number;
   made.device = datagram.nic;
-  made.address = address_of_device(datagram.nic);
+  made.address = request.to_address;
   made.port = request.to_port;
   made.peer_address = datagram.source_address;
   made.peer_port = request.from_port;
@@ -58,7 +58,11 @@ Connection::Connection(ManagerFile& file, uint64_t user_handle, uint16_t port_sp
 Connection::~Connection() {
   timers().cancel(timer_);
   connections().table.remove(*this);
-  if (peer_number != 0) connections().note_ended(peer_address, peer_number, kByProgram);
+  if (peer_number != 0) connections().note_ended(peer_address, peer_number, rejection());
+}
+
+Rejection Connection::rejection() const {
+  return rejected_for_ != 0 ? Rejection{rejected_for_, offer_} : Rejection{kByProgram};
 }
 
 void Connection::send(Kind kind, uint16_t reason) const {
@@ -140,7 +144,8 @@ long Connection::reject(const rdma_ucm_conn_param& words, uint16_t reason) {
     return -EINVAL;
   offer_ = words;
   enter(State::kEnded);
-  send(Kind::kReject, reason != 0 ? reason : kByProgram);
+  rejected_for_ = reason != 0 ? reason : kByProgram;
+  send(Kind::kReject, rejected_for_);
   return 0;
 }
 
@@ -174,7 +179,6 @@ void Connection::receive(const ManagerMessage& message) {
   switch (message.kind) {
     case Kind::kRequest:
       if (state == State::kRequestReceived) send(Kind::kWait);
-      if (state == State::kEnded) send(Kind::kReject, kByProgram);
       return;
     case Kind::kWait:
       repeats_ = std::min<uint8_t>(repeats_, kSendsMax - 4);
@@ -229,7 +233,7 @@ Connection* Connections::find(uint32_t number) const {
   return connection;
 }
 
-void Connections::note_ended(uint32_t peer_address, uint32_t peer_number, uint16_t reason) {
+void Connections::note_ended(uint32_t peer_address, uint32_t peer_number, const Rejection& rejection) {
   while (!ended.empty() && ended.front()->until < now()) {
     ended_table.remove(*ended.front());
     arena().destroy(ended.pop_front());
@@ -238,7 +242,7 @@ void Connections::note_ended(uint32_t peer_address, uint32_t peer_number, uint16
   request.until = now() + kFirstWait * (1 << kSendsMax);
   request.peer_address = peer_address;
   request.peer_number = peer_number;
-  request.reason = reason;
+  request.rejection = rejection;
   ended_table.insert(arena(), request);
   ended.push_back(request);
 }
@@ -254,35 +258,46 @@ void Connections::receive(const rdma::ManagerDatagram& datagram) {
   using Kind = ManagerMessage::Kind;
   const auto message = ManagerMessage::decode({after(datagram), datagram.bytes - sizeof datagram});
   if (!message) return;
-  const auto answer = [&](Kind kind, uint16_t reason) {
-    send_message(datagram.nic, datagram.source_address, {kind, message->to, message->from, 0, reason});
+  const auto answer = [&](Kind kind, const Rejection& rejection) {
+    send_message(datagram.nic, datagram.source_address,
+                 {.kind = kind,
+                  .from = message->to,
+                  .to = message->from,
+                  .reason = rejection.reason,
+                  .offer = rejection.words});
   };
+  const auto hand_to = [&](Connection& connection) {
+    const bool awaits_consent = message->kind == Kind::kRequest || message->kind == Kind::kReply;
+    awaits_consent&& connection.state == Connection::State::kEnded
+        ? answer(Kind::kReject, connection.rejection())
+        : connection.receive(*message);
+  };
+  const EndedRequest* earlier = find_ended(datagram.source_address, message->from);
   const auto is_meant = [&](const Connection& connection) {
     return connection.state >= Connection::State::kRequestSent &&
            connection.peer_address == datagram.source_address &&
            (connection.peer_number == message->from || (connection.peer_number == 0 && message->to != 0));
   };
-  if (message->kind == Kind::kLeave) answer(Kind::kLeft, 0);
+  if (message->kind == Kind::kLeave) answer(Kind::kLeft, {});
   if (message->to != 0) {
-    if (Connection* known = find(message->to); known && is_meant(*known)) return known->receive(*message);
-    if (message->kind == Kind::kReply) answer(Kind::kReject, kNoSuchConnection);
+    if (Connection* known = find(message->to); known && is_meant(*known)) return hand_to(*known);
+    if (message->kind == Kind::kReply)
+      answer(Kind::kReject, earlier ? earlier->rejection : Rejection{kNoSuchConnection});
     return;
   }
   const Connection* listener = nullptr;
   for (Connection& connection : all) {
-    if (is_meant(connection)) return connection.receive(*message);
+    if (is_meant(connection)) return hand_to(connection);
     if (connection.state == Connection::State::kListening && connection.port == message->to_port &&
         connection.port_space == message->port_space && !connection.is_only_ipv6() &&
-        (connection.address == 0 || connection.address == message->to_address ||
-         connection.device == datagram.nic))
+        (connection.address == 0 || connection.address == message->to_address))
       listener = &connection;
   }
   if (message->kind != Kind::kRequest) return;
-  if (const EndedRequest* earlier = find_ended(datagram.source_address, message->from))
-    return answer(Kind::kReject, earlier->reason);
+  if (earlier) return answer(Kind::kReject, earlier->rejection);
   if (listener) return take_request(*listener, datagram, *message);
-  note_ended(datagram.source_address, message->from, kNoListener);
-  answer(Kind::kReject, kNoListener);
+  note_ended(datagram.source_address, message->from, {kNoListener});
+  answer(Kind::kReject, {kNoListener});
 }
 
 }  // namespace slowlight::runtime::verbs

@@ -27,6 +27,11 @@ enum class ManagerEvent : uint32_t {
 
 class ManagerFile;
 
+struct Rejection {
+  uint16_t reason = 0;
+  rdma_ucm_conn_param words{};
+};
+
 // What librdmacm calls an id.
 struct Connection : ListNode<> {
   enum class State : uint8_t {
@@ -62,6 +67,9 @@ struct Connection : ListNode<> {
   void take_offer(const ManagerMessage& message);
   void report(ManagerEvent event, int status = 0, const rdma_ucm_conn_param& peer_offer = {});
 
+  // Of a request that comes again after its end.
+  Rejection rejection() const;
+
   ib_uverbs_qp_attr attributes_for(uint32_t pair_state) const;
 
   ManagerFile* file;  // null once it is abandoned
@@ -92,6 +100,7 @@ struct Connection : ListNode<> {
   uint32_t peer_pair_ = 0, peer_psn_ = 0;
   uint8_t retries_ = 7, not_ready_retries_ = 7, reads_out_ = 0, reads_in_ = 0;
   uint8_t repeats_ = 0;
+  uint16_t rejected_for_ = 0;  // if the program has rejected the peer; `offer_` then has its words
   Timer timer_ = Timer::calling<&Connection::on_timer>(this);
   rdma_ucm_conn_param offer_{};
 };
@@ -128,7 +137,7 @@ struct EndedRequest : ListNode<> {
   EndedRequest* chained = nullptr;
   VirtualTime until;
   uint32_t peer_address = 0, peer_number = 0;
-  uint16_t reason = 0;  // for which a repeat is rejected
+  Rejection rejection;  // of a repeat
 };
 
 // Of the whole host.
@@ -136,7 +145,7 @@ struct Connections {
   Connection* find(uint32_t number) const;
   void receive(const rdma::ManagerDatagram& datagram);
 
-  void note_ended(uint32_t peer_address, uint32_t peer_number, uint16_t reason);
+  void note_ended(uint32_t peer_address, uint32_t peer_number, const Rejection& rejection);
   const EndedRequest* find_ended(uint32_t peer_address, uint32_t peer_number) const;
 
   ChainTable<EndedRequest> ended_table;

@@ -62,22 +62,25 @@ std::optional<uint8_t> device_with(uint32_t address) {
   return std::nullopt;
 }
 
+bool is_port_taken(const Connection& connection, uint32_t address, int port, bool shares) {
+  for (const Connection& other : connections().all) {
+    const bool may_share = shares && other.shares_port && other.state != ConnectionState::kListening;
+    if (&other != &connection && other.owns_port && other.file && other.port == port &&
+        other.port_space == connection.port_space &&
+        (other.is_ipv6 == connection.is_ipv6 || !(other.is_only_ipv6() || connection.is_only_ipv6())) &&
+        (address == 0 || other.address == 0 || other.address == address) && !may_share)
+      return true;
+  }
+  return false;
+}
+
 long bind_to(Connection& connection, uint32_t address, uint16_t port) {
   constexpr int kLowestPort = 32768, kHighestPort = 60999;
   if (connection.port != 0) return -EINVAL;
   const std::optional<uint8_t> device = device_with(address);
   if (address != 0 && !device && !is_on_loopback(address)) return -EADDRNOTAVAIL;
   const auto is_taken = [&](int wanted) {
-    for (const Connection& other : connections().all) {
-      const bool may_share = port != 0 && connection.shares_port && other.shares_port &&
-                             other.state != ConnectionState::kListening;
-      if (other.owns_port && other.file && other.port == wanted &&
-          other.port_space == connection.port_space &&
-          (other.is_ipv6 == connection.is_ipv6 || !(other.is_only_ipv6() || connection.is_only_ipv6())) &&
-          (address == 0 || other.address == 0 || other.address == address) && !may_share)
-        return true;
-    }
-    return false;
+    return is_port_taken(connection, address, wanted, port != 0 && connection.shares_port);
   };
   int chosen = port;
   if (port == 0) {
@@ -119,6 +122,7 @@ long begin_listening(Connection& connection, const rdma_ucm_listen&) {
   if (connection.state > ConnectionState::kListening) return -EINVAL;
   if (const long error = refuse_unless_reliable(connection)) return error;
   if (const long error = connection.port == 0 ? bind_to(connection, 0, 0) : 0) return error;
+  if (is_port_taken(connection, connection.address, connection.port, false)) return -EADDRINUSE;
   connection.state = ConnectionState::kListening;
   return 0;
 }
@@ -162,7 +166,7 @@ rdma_ucm_query_route_resp route_of(const Connection& connection) {
   route.port_num = 1;
   route.num_paths = connection.state >= ConnectionState::kRouted;
   ib_user_path_rec& path = route.ib_route[0];
-  write_gid(path.sgid, connection.address);
+  write_gid(path.sgid, address_of_device(*connection.device));
   path.pkey = 0xffff;
   path.mtu = active_mtu();
   path.traffic_class = connection.tos;

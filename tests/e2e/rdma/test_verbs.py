@@ -17,7 +17,8 @@ def server_and_client(*command, **settings):
     "errors", "misuse", "atomics_and_fences", "shared_receives_and_events", "sparse", "unmapping",
     "first_writes", "fork_safety", "shared_memory", "deregistering", "moving", "protecting",
     "protecting_and_unmapping", "freeing", "truncating", "revoking", "leaving", "establishing",
-    "counting_shared_receives", "time_wait", "listening_on_loopback", "listening_on_both_families"])
+    "counting_shared_receives", "time_wait", "listening_on_loopback", "listening_on_both_families",
+    "listening_on_two_addresses", "listening_on_a_shared_port"])
 def test_within_a_host(lab, case):
     output = lab.run(experiment(program(0, CASES, case), host=RDMA))
     assert output.text(0) == "right\n"
@@ -71,6 +72,13 @@ def test_a_request_that_is_repeated_on_a_long_path_is_shown_once(lab):
     output = lab.run(server_and_client(CASES, "rejecting", topology=topology))
     assert output.text(0) == output.text(7) == "right\n"
     assert output.summary["packets"]["sent"] == 6
+
+
+def test_a_repeated_rejection_has_the_programs_words(lab):
+    faults = [{"link": "h0>tor0", "loss": "100%", "until": "500us"}]
+    output = lab.run(server_and_client(CASES, "rejecting_with_words", faults=faults))
+    assert output.text(0) == output.text(7) == "right\n"
+    assert output.summary["packets"]["dropped"] == 1
 
 
 def test_another_plane_and_a_static_rate_are_refused(lab):

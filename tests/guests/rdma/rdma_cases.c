@@ -337,6 +337,9 @@ int main(int count, char** words) {
   CASE(time_wait)
   CASE(listening_on_loopback)
   CASE(listening_on_both_families)
+  CASE(listening_on_two_addresses)
+  CASE(listening_on_a_shared_port)
+  CASE(rejecting_with_words, words[2])
   CASE(rejecting, words[2])
   CASE(connections, words[2])
   CASE(waits, words[2]) exit(2);

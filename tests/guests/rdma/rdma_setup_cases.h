@@ -68,11 +68,13 @@ static void counting_shared_receives(void) {
 }
 
 static struct rdma_event_channel* manager;
+static char rejection[5];  // the last one's first words
 
 static struct rdma_cm_id* await_event(enum rdma_cm_event_type wanted) {
   struct rdma_cm_event* event;
   MUST(poll(&(struct pollfd){manager->fd, POLLIN}, 1, 1000) == 1 && !rdma_get_cm_event(manager, &event));
   struct rdma_cm_id* id = event->id;
+  if (wanted == RDMA_CM_EVENT_REJECTED) memcpy(rejection, event->param.conn.private_data, sizeof rejection);
   MUST(event->event == wanted && !rdma_ack_cm_event(event));
   return id;
 }
@@ -131,6 +133,38 @@ static void listening_on_loopback(void) {
   listen_at("127.0.0.1", 0);
   MUST(dial("198.18.0.1") && await_event(RDMA_CM_EVENT_REJECTED));
   connect_and_leave("127.0.0.1");
+}
+
+static void listening_on_two_addresses(void) {
+  static char* const hosts[] = {"127.0.0.1", "198.18.0.1"};
+  for (int i = 0; i < 2; ++i) listen_at(hosts[i], 0)->context = hosts[i];
+  for (int i = 0; i < 2; ++i) {
+    dial(hosts[i]);
+    struct rdma_cm_id* id = await_event(RDMA_CM_EVENT_CONNECT_REQUEST);
+    MUST(id->context == hosts[i] &&
+         !memcmp(rdma_get_local_addr(id), port_7_at(hosts[i]), sizeof(struct sockaddr_in)));
+  }
+}
+
+static void listening_on_a_shared_port(void) {
+  struct rdma_cm_id* ids[] = {make_id(), make_id()};
+  for (int i = 0; i < 2; ++i) {
+    MUST(!rdma_set_option(ids[i], RDMA_OPTION_ID, RDMA_OPTION_ID_REUSEADDR, &(int){1}, sizeof(int)));
+    MUST(!rdma_bind_addr(ids[i], port_7_at("0.0.0.0")));
+  }
+  MUST(rdma_listen(ids[0], 4) && errno == EADDRINUSE && !rdma_destroy_id(ids[1]) && !rdma_listen(ids[0], 4));
+}
+
+// The first rejection is lost.
+static void rejecting_with_words(const char* server) {
+  if (server) {
+    MUST(dial(server) && await_event(RDMA_CM_EVENT_REJECTED) && !strcmp(rejection, "busy"));
+    return;
+  }
+  listen_at("0.0.0.0", 0);
+  struct rdma_cm_id* id = await_event(RDMA_CM_EVENT_CONNECT_REQUEST);
+  MUST(!rdma_reject(id, "busy", 5) && !rdma_destroy_id(id));
+  usleep(10000);
 }
 
 static void listening_on_both_families(void) {
