@@ -24,6 +24,7 @@ struct Outbound {
   Nanos last_trip = round_trip;  // how long that took
   Nanos turn_time = 0;           // as the receiver last told
   uint64_t turn = 0;             // rises whenever a flow begins or sends
+  Nanos path_until = 0;          // when `round_trip` may change
   uint32_t send_place = kUnranked, probe_place = kUnranked;
 
   bool can_send() const { return board.sent() < credit && board.has_next(); }
@@ -42,6 +43,7 @@ struct Inbound {
   Lateness lateness;     // no packet was overtaken, at its own priority, by one sent more than this later
   std::array<Nanos, kPriorities> latest_times{};  // at which anything that arrived was sent
   RecentWords recent;
+  Nanos path_until = 0;  // when the path's round trip may change
 
   uint32_t missing() const { return packets - received.size(); }
   bool needs_ack() const { return probed != 0 || recent.must_be_told(); }

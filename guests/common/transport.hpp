@@ -8,7 +8,9 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
+#include "common/detours.hpp"
 #include "common/endpoint.hpp"
 
 namespace guest {
@@ -24,7 +26,8 @@ class Transport {
   // After the last flow: how long the peers may need to ask again for a lost kDone.
   Nanos linger() const {
     if (settings_.is_ended_by_the_run()) return kNever / 2;
-    return std::max(kLingerMin, kLingerProbes * longest_wait(settings_.longest_round_trip()));
+    return std::max(kLingerMin,
+                    kLingerProbes * longest_wait(settings_.longest_round_trip() + detours_.longest()));
   }
 
   BatchSocket& socket() { return endpoint_.socket(); }
@@ -32,6 +35,7 @@ class Transport {
   void start(Flow& flow, Nanos now) {
     Out& out = outbound_.emplace(flow.id, Out{endpoint_.open_outbound(flow)}).first->second;
     out.turn = ++turns_;
+    follow_path(out, out.round_trip, now);
     on_start(out, now);
     line_up(out);
   }
@@ -57,6 +61,10 @@ class Transport {
 
   // Data or a probe, after which the flow is still incomplete. If it needs_ack(), one must be sent.
   virtual void on_arrival(In& in, const Datagram& datagram, Nanos now) = 0;
+
+  // Its path's round trip has changed, perhaps before its first arrival. An outbound flow's may have at any
+  // on_feedback().
+  virtual void on_reroute(In& /*in*/) {}
 
   // The flow is about to leave inbound_.
   virtual void on_received(In& /*in*/) {}
@@ -100,6 +108,7 @@ class Transport {
 
   const Settings& settings_;
   Endpoint endpoint_;
+  const Detours detours_{settings_};
   std::map<uint32_t, Out> outbound_;  // by flow id
   std::map<uint32_t, In> inbound_;
 
@@ -115,6 +124,14 @@ class Transport {
   // A sender whose receiver has left probes for ever, so that takes the loss of so many probes in a row.
   static constexpr Nanos kLingerProbes = 32;
   static constexpr Nanos kLingerMin = 1'000'000'000;
+
+  // Returns whether the round trip has changed.
+  bool follow_path(auto& end, Nanos& round_trip, Nanos now) const {
+    if (now < end.path_until) return false;
+    const auto [time, until] = detours_.round_trip(*end.flow, now);
+    end.path_until = until;
+    return std::exchange(round_trip, time) != time;
+  }
 
   void line_up(Out& out) { out.can_send() ? senders_.put(out, {rank(out), out.turn}) : senders_.remove(out); }
 
@@ -192,6 +209,7 @@ class Transport {
       outbound_.erase(found);
       return;
     }
+    follow_path(out, out.round_trip, now);
     if (header.kind == Kind::kAck) take_ack(out, datagram, now);
     if (header.kind == Kind::kNack) out.board.on_nack(header.packet, header.time, header.priority);
     out.turn_time = header.turn_time();
@@ -221,6 +239,7 @@ class Transport {
       found = inbound_.emplace(id, In{endpoint_.open_inbound(*flow, datagram.from)}).first;
     }
     In& in = found->second;
+    if (follow_path(in, in.path.round_trip, now)) on_reroute(in);
     endpoint_.accept(in, datagram, now);
     if (in.missing() != 0) return on_arrival(in, datagram, now);
     on_received(in);

@@ -50,6 +50,17 @@ static inline void hpcc_start(struct hpcc* h, int64_t now, int64_t round_trip, d
   h->steps = 0;
 }
 
+// For a flow that enters or leaves a detour. Its rate and its step stay as they are.
+static inline void hpcc_set_round_trip(struct hpcc* h, int64_t round_trip) {
+  if (round_trip == h->round_trip) return;
+  const double scale = (double)round_trip / (double)h->round_trip;
+  h->round_trip = round_trip;
+  h->window *= scale;
+  h->window_max *= scale;
+  h->reference_window *= scale;
+  h->increase *= scale;
+}
+
 // False if the `earlier` hops cannot be of the same ports.
 static inline bool hpcc_measure(struct hpcc* h, const struct hpcc_hop* hops, const struct hpcc_hop* earlier,
                                 uint32_t count) {

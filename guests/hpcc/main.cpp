@@ -5,7 +5,8 @@
 // below capacity. So queues stay empty, at the price of the headroom. It is meant for ECMP: a flow that is
 // sprayed hears less often of each path, and slows down for any of them.
 //
-// As in the paper, all flows take one round trip for their own: the longest that any of them has.
+// As in the paper, all flows take one round trip for their own: the longest that any of them has. Only one
+// on a longer detour takes that.
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -55,7 +56,7 @@ class Hpcc : public Transport<Windowed, Inbound> {
  private:
   void on_start(Windowed& out, Nanos now) override {
     out.tos = tos_of(priority_);
-    const Nanos round_trip = std::max(out.round_trip, settings_.flows_round_trip);
+    const Nanos round_trip = std::max(path_of(settings_, *out.flow).round_trip, settings_.flows_round_trip);
     const double step = hpcc_step(settings_.slowest_bps, static_cast<double>(round_trip));
     hpcc_start(&out.law, now, round_trip, endpoint_.packet_time(), step * settings_.ns_per_byte / 8e9);
     if (increase_ != 0) out.law.increase = increase_;
@@ -108,7 +109,8 @@ class Hpcc : public Transport<Windowed, Inbound> {
     if (write(series_, row, bytes) != bytes) die("cannot write series.csv: %s", strerror(errno));
   }
 
-  static void grant(Windowed& out) {
+  void grant(Windowed& out) const {
+    hpcc_set_round_trip(&out.law, std::max(out.round_trip, settings_.flows_round_trip));
     out.credit = out.arrived + static_cast<uint32_t>(std::ceil(out.law.window));
   }
 

@@ -45,6 +45,8 @@ class Ndp : public Transport<Outbound, Pulled> {
           out.flow->id);
   }
 
+  void on_reroute(Pulled& in) override { in.window = window_for(in.path.round_trip); }
+
   void on_arrival(Pulled& in, const Datagram& datagram, Nanos now) override {
     const Header& header = datagram.header;
     if (in.window == 0) in.window = window_for(in.path.round_trip);

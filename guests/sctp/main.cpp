@@ -22,6 +22,7 @@
 #include <vector>
 
 #include "common/addresses.hpp"
+#include "common/detours.hpp"
 #include "common/payload.hpp"
 #include "common/reports.hpp"
 #include "sctp/tunnel.hpp"
@@ -137,8 +138,8 @@ class SctpPlayer {
     fill_payload(settings.index, message_.data(), message_.size());
     configure_stack();
     report_at_the_end(settings, report_counters);
-    listener_ = open_socket(sctp_address(nullptr, kSctpPort), settings.longest_round_trip(),
-                            least_ns_per_byte(settings));
+    listener_ = open_socket(sctp_address(nullptr, kSctpPort),
+                            settings.longest_round_trip() + detours_.longest(), least_ns_per_byte(settings));
     if (usrsctp_listen(listener_, SOMAXCONN) != 0) die("listen: %s", strerror(errno));
   }
 
@@ -148,7 +149,7 @@ class SctpPlayer {
         require_equal_nics(*flow);
         Peer& peer = peers_[flow->dst_nic << 24 | flow->dst];
         peer.queued.push_back(flow);
-        start_queued(peer);
+        start_queued(peer, now);
       }
       while (usrsctp_get_events(listener_) & SCTP_EVENT_READ) accept();
       while (!stirred_.empty()) advance_next(now);
@@ -174,6 +175,7 @@ class SctpPlayer {
     Flow* flow;             // null once it is finished, and at the receiver until the first message names it
     Peer* receiver;         // null at the receiver
     double path_bytes = 0;  // that the sender's link carries in a round trip
+    Nanos path_until = 0;   // when that may change
     uint64_t moved = 0;
     bool is_stirred = false;
     bool is_held = false;  // by its link
@@ -211,18 +213,18 @@ class SctpPlayer {
     return socket;
   }
 
-  void start_queued(Peer& peer) {
+  void start_queued(Peer& peer, Nanos now) {
     for (; !peer.queued.empty() && peer.associations < associations_max_; peer.queued.pop_front()) {
       ++peer.associations;
-      start(*peer.queued.front(), peer);
+      start(*peer.queued.front(), peer, now);
     }
   }
 
-  void start(Flow& flow, Peer& receiver) {
+  void start(Flow& flow, Peer& receiver, Nanos now) {
     tunnel_.note_way(flow, true);
     void* path =
         tunnel_.take_path_to(flow.dst, socket_address(flow.dst_address, settings_.port_of(flow.dst)));
-    const Nanos round_trip = path_of(settings_, flow).round_trip;
+    const auto [round_trip, until] = detours_.round_trip(flow, now);
     const double ns_per_byte = settings_.ns_per_byte_of(flow.src_nic);
     Socket* socket = open_socket(sctp_address(path, 0), round_trip, ns_per_byte);
     sockaddr_conn peer = sctp_address(path, kSctpPort);
@@ -230,7 +232,15 @@ class SctpPlayer {
         errno != EINPROGRESS) {
       die("cannot connect to host %u: %s", flow.dst, strerror(errno));
     }
-    add({socket, &flow, &receiver, static_cast<double>(round_trip) / ns_per_byte});
+    add({socket, &flow, &receiver, static_cast<double>(round_trip) / ns_per_byte, until});
+  }
+
+  void follow_path(Transfer& transfer, Nanos now) const {
+    const auto [round_trip, until] = detours_.round_trip(*transfer.flow, now);
+    const double ns_per_byte = settings_.ns_per_byte_of(transfer.flow->src_nic);
+    fit_to_path(transfer.socket, round_trip, ns_per_byte);
+    transfer.path_bytes = static_cast<double>(round_trip) / ns_per_byte;
+    transfer.path_until = until;
   }
 
   void accept() {
@@ -260,6 +270,7 @@ class SctpPlayer {
     Socket* socket = stirred_.front();
     stirred_.pop_front();
     Transfer& transfer = transfers_.at(socket);
+    if (transfer.receiver != nullptr && now >= transfer.path_until) follow_path(transfer, now);
     if (transfer.receiver != nullptr && !transfer.is_held) send(transfer);
     if (!receive(transfer, now)) {
       transfer.is_stirred = false;
@@ -272,7 +283,7 @@ class SctpPlayer {
     transfers_.erase(socket);
     if (receiver == nullptr) return;
     --receiver->associations;
-    start_queued(*receiver);
+    start_queued(*receiver, now);
   }
 
   void send(Transfer& transfer) {
@@ -342,6 +353,7 @@ class SctpPlayer {
 
   const Settings& settings_;
   const uint32_t associations_max_;
+  const Detours detours_{settings_};
   FlowPlayer player_;
   Tunnel tunnel_;
   std::vector<char> message_;

@@ -29,6 +29,8 @@ struct Granted : Inbound {
   uint32_t batch = 0;   // what it can send in the time of kBatchPackets here
   Nanos patience = 0;   // a round trip and a half, or one and a batch
   int64_t weight = 0;   // of one packet
+  uint32_t first_usable = 1,
+           first_own = 1;  // the packets of its first round trip, at its sender's rate and at ours
   bool is_active = false;
   uint32_t gapless_sent = 0;                                // `sent`, when last nothing had been overtaken
   std::array<uint32_t, kFirstRankPriority> last_credits{};  // given at each lower priority
@@ -74,10 +76,19 @@ class ReceiverDriven : public Transport<Outbound, Granted> {
 
   // A flow's first credit is a round trip of its sender's link. If that is slower, more would only lie
   // unused.
-  void set_window(Granted& in, uint32_t first_credit) const {
+  void note_first_credit(Granted& in, const Header& first) const {
+    if (unscheduled_ == 0 && first.credit < in.packets) {
+      in.first_own = endpoint_.packets_per(detours_.round_trip(*in.flow, first.time).time);
+      in.first_usable = std::min(in.first_own, first.credit);
+    }
+    set_window(in);
+  }
+
+  void on_reroute(Granted& in) override { set_window(in); }
+
+  void set_window(Granted& in) const {
     const uint32_t own = endpoint_.packets_per(in.path.round_trip);
-    const uint32_t usable =
-        unscheduled_ == 0 && first_credit < in.packets ? std::min(own, first_credit) : own;
+    const uint32_t usable = (uint64_t{own} * in.first_usable + in.first_own - 1) / in.first_own;
     in.batch = (kBatchPackets * usable + own - 1) / own;
     in.window = usable + in.batch;
     in.weight = kWindowWeight / (own + kBatchPackets);
@@ -88,7 +99,7 @@ class ReceiverDriven : public Transport<Outbound, Granted> {
   void on_arrival(Granted& in, const Datagram& datagram, Nanos now) override {
     const bool is_new = in.credit == 0;
     const bool is_probe = datagram.header.kind == Kind::kProbe;
-    if (is_new) set_window(in, datagram.header.credit);
+    if (is_new) note_first_credit(in, datagram.header);
     in.credit = std::max(in.credit, datagram.header.credit);
     // A probe comes behind all the data, so whatever is still missing is yet to be sent.
     in.demand = std::max(in.demand, is_probe ? in.sent + in.missing() : datagram.header.demand);

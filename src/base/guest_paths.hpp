@@ -28,6 +28,9 @@ inline constexpr std::string_view kFlowsPath = "/slowlight/flows.csv";
 // The round trips to the other ends of those flows.
 inline constexpr std::string_view kPathsPath = "/slowlight/paths.csv";
 
+// When faults make those longer.
+inline constexpr std::string_view kDetoursPath = "/slowlight/detours.csv";
+
 // The file in the working folder to which programs report their flows.
 inline constexpr std::string_view kCompletionsFile = "completions.csv";
 

@@ -207,6 +207,9 @@ std::map<std::string, std::string> base_environment(const Experiment& experiment
     env["SLOWLIGHT_PAYLOAD"] = traffic->payload == Payload::kFresh ? "fresh" : "reused";
     env["SLOWLIGHT_MTU"] = std::to_string(experiment.topology.mtu);
     env["SLOWLIGHT_PATHS"] = kPathsPath;
+    if (std::ranges::any_of(experiment.faults, &Fault::reroutes) ||
+        std::ranges::any_of(experiment.fault_rules, &Fault::reroutes, &FaultRule::fault))
+      env["SLOWLIGHT_DETOURS"] = kDetoursPath;
     env["SLOWLIGHT_RATE_BPS"] = std::to_string(experiment.topology.host_rate(host).bits_per_second);
     for (uint32_t index = 1; index < experiment.topology.host_nics(); ++index) {
       env[fmt::format("SLOWLIGHT_RATE_BPS_{}", index)] =

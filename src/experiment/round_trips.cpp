@@ -29,24 +29,44 @@ struct SlowestNics {
   End ends[2];
 };
 
-}  // namespace
-
-Duration slowest_round_trip(const Topology& topology, const SwitchSettings& switches, NicId from, NicId to,
-                            RoundTripBytes bytes) {
+std::optional<Crossings> walk(const Topology& topology, NicId from, const NextLinks& next_links,
+                              const auto& time_on) {
   const Link& first = topology.uplink(from);
-  std::map<NodeId, Duration> reached{{first.to, there_and_back(topology, switches, first, bytes)}};
+  std::map<NodeId, Crossings> reached{{first.to, {time_on(first), time_on(first)}}};
   while (reached.begin()->first >= topology.hosts()) {
-    std::map<NodeId, Duration> next;
-    for (const auto& [at, time] : reached) {
-      const std::span<const LinkId> ways = topology.next_links(at, to);
-      for (const LinkId id : topology.fat_tree() ? ways.first(1) : ways) {  // a tree's are all alike
-        const Link& link = topology.link(id);
-        next[link.to] = std::max(next[link.to], time + there_and_back(topology, switches, link, bytes));
+    std::map<NodeId, Crossings> next;
+    for (const auto& [at, here] : reached) {
+      for (const LinkId id : next_links(at)) {
+        const Duration time = time_on(topology.link(id));
+        Crossings& there = next[topology.link(id).to];
+        there = {std::min(there.quickest, here.quickest + time),
+                 std::max(there.slowest, here.slowest + time)};
       }
     }
+    if (next.empty()) return std::nullopt;
     reached = std::move(next);
   }
   return reached.begin()->second;
+}
+
+}  // namespace
+
+std::optional<Crossings> one_way_crossings(const Topology& topology, const SwitchSettings& switches,
+                                           NicId from, uint32_t ip_bytes, const NextLinks& next_links) {
+  return walk(topology, from, next_links,
+              [&](const Link& link) { return link_crossing(topology, switches, link, ip_bytes); });
+}
+
+std::span<const LinkId> unlike_next_links(const Topology& topology, NodeId at, NicId to) {
+  const std::span<const LinkId> ways = topology.next_links(at, to);
+  return topology.fat_tree() ? ways.first(1) : ways;
+}
+
+Duration slowest_round_trip(const Topology& topology, const SwitchSettings& switches, NicId from, NicId to,
+                            RoundTripBytes bytes) {
+  const auto next_links = [&](NodeId at) { return unlike_next_links(topology, at, to); };
+  const auto time_on = [&](const Link& link) { return there_and_back(topology, switches, link, bytes); };
+  return walk(topology, from, next_links, time_on).value().slowest;
 }
 
 NicId remotest_nic(const Topology& topology, const SwitchSettings& switches, RoundTripBytes bytes) {
@@ -104,15 +124,6 @@ std::vector<Rate> slowest_nics(const Topology& topology) {
     }
   }
   return rates;
-}
-
-Duration longest_hop(const Topology& topology, const SwitchSettings& switches) {
-  Duration longest{};
-  for (const Link& link : topology.links()) {
-    if (link.from >= topology.hosts() && link.to >= topology.hosts())
-      longest = std::max(longest, link_crossing(topology, switches, link, topology.mtu()));
-  }
-  return longest;
 }
 
 }  // namespace slowlight

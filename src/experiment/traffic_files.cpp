@@ -78,6 +78,7 @@ FlowPath TrafficFiles::path_of(HostId host, const Flow& flow, Surveys& surveys) 
 
 HeldBytes TrafficFiles::text(HostId host, std::string_view path) {
   if (path == kPathsPath) return paths_csv(host);
+  if (path == kDetoursPath) return detours_csv(host);
   const bool is_exact = path.ends_with(kExactListSuffix);
   if (is_exact) path.remove_suffix(kExactListSuffix.size());
   Surveys surveys;
@@ -85,9 +86,8 @@ HeldBytes TrafficFiles::text(HostId host, std::string_view path) {
                                    classes_left_out(experiment_, host, path), is_exact});
 }
 
-// Where flows reach a host by several NICs, it gives the longest of their paths.
-std::string TrafficFiles::paths_csv(HostId host) {
-  std::vector<std::tuple<HostId, NicId, NicId>> ways;
+std::vector<TrafficFiles::Way> TrafficFiles::ways_of(HostId host) const {
+  std::vector<Way> ways;
   for (size_t position = 0; position < traffic_.flow_count(host); ++position) {
     const Flow& flow = traffic_.flow(host, position);
     const std::tuple way = host_of(flow.src) == host ? std::tuple(host_of(flow.dst), flow.src, flow.dst)
@@ -96,7 +96,34 @@ std::string TrafficFiles::paths_csv(HostId host) {
   }
   std::ranges::sort(ways);
   ways.erase(std::unique(ways.begin(), ways.end()), ways.end());
+  return ways;
+}
 
+std::string TrafficFiles::detours_csv(HostId host) {
+  std::call_once(finding_detours_, [&] { detours_.emplace(experiment_, topology_); });
+  const auto nics_of = [](const Way& way) {
+    return std::pair(index_of(std::get<1>(way)), index_of(std::get<2>(way)));
+  };
+  std::vector<Way> ways = ways_of(host);
+  std::ranges::stable_sort(ways, {}, nics_of);
+  std::string csv = "nic,peer_nic,first_host,last_host,from_ns,longer_ns\n";
+  for (auto way = ways.begin(); way != ways.end();) {
+    const Way first = *way;
+    const auto& [peer, nic, peer_nic] = first;
+    while (way != ways.end() && nics_of(*way) == nics_of(first) &&
+           topology_.rack_of(std::get<2>(*way)) == topology_.rack_of(peer_nic))
+      ++way;
+    for (const auto& [time, longer] : detours_->between(nic, peer_nic)) {
+      csv += fmt::format("{},{},{},{},{},{}\n", index_of(nic), index_of(peer_nic), peer, std::get<0>(way[-1]),
+                         to_ns(time + experiment_.host.uptime), to_ns(longer));
+    }
+  }
+  return csv;
+}
+
+// Where flows reach a host by several NICs, it gives the longest of their paths.
+std::string TrafficFiles::paths_csv(HostId host) {
+  const std::vector<Way> ways = ways_of(host);
   std::string csv = "first_host,rtt_ns,switches\n";
   Surveys surveys;
   FlowPath last;

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/guest_paths.hpp"
+#include "experiment/detour_times.hpp"
 #include "experiment/ideal_time.hpp"
 #include "traffic/traffic.hpp"
 
@@ -21,20 +22,26 @@ class TrafficFiles {
   TrafficFiles(const Experiment& experiment, const Topology& topology, const Traffic& traffic)
       : experiment_(experiment), topology_(topology), traffic_(traffic) {}
 
-  // `path` is kPathsPath, kFlowsPath, or one of class_list_paths().
+  // `path` is kPathsPath, kDetoursPath, kFlowsPath, or one of class_list_paths().
   HeldBytes text(HostId host, std::string_view path);
 
  private:
   using ByRack = std::vector<LongestPaths>;
   using Surveys = std::array<std::shared_ptr<const ByRack>, kHostNicsMax>;  // from one host's NICs
 
+  using Way = std::tuple<HostId, NicId, NicId>;  // a peer, the host's own NIC, and the peer's
+
+  std::vector<Way> ways_of(HostId host) const;  // ascending
   std::string paths_csv(HostId host);
+  std::string detours_csv(HostId host);
   std::shared_ptr<const ByRack> survey_from(NicId nic);
   FlowPath path_of(HostId host, const Flow& flow, Surveys& surveys);
 
   const Experiment& experiment_;
   const Topology& topology_;
   const Traffic& traffic_;
+  std::once_flag finding_detours_;
+  std::optional<DetourTimes> detours_;
   std::mutex mutex_;                                           // guards the next
   std::map<uint32_t, std::shared_ptr<const ByRack>> surveys_;  // by the rack that they start from
 };

@@ -9,7 +9,7 @@
 namespace slowlight {
 namespace {
 
-constexpr std::array kFlowsFiles = {kFlowsPath, kPathsPath};
+constexpr std::array kFlowsFiles = {kFlowsPath, kPathsPath, kDetoursPath};
 
 Bytes reply_for(const Pin& pin) {
   Bytes reply(sizeof(contract::FileReply), '\0');  // zeroed, padding too: it is copied into the host's block
@@ -59,7 +59,8 @@ void FileCache::provide(BlobId blob, std::optional<HostId> host) {
   present_.get(blob, [&] {
     const auto gives = [&](std::string_view path) { return derive(blob, host, path); };
     if (!blobs_.holds(blob) && !gives(kFlowsPath) &&
-        !(host && std::ranges::any_of(further_lists_(*host), gives)) && !obtain(blob) && !gives(kPathsPath)) {
+        !(host && std::ranges::any_of(further_lists_(*host), gives)) && !obtain(blob) && !gives(kPathsPath) &&
+        !gives(kDetoursPath)) {
       throw Error("the run's copy of a file ({}) is missing or damaged in the output folder",
                   blob.name().data());
     }

@@ -14,10 +14,19 @@ namespace slowlight::rdma {
 // Room for the least path MTU, behind the longest headers.
 inline constexpr uint32_t kMtuMin = 512;
 
+// A full packet and its reply.
+struct Exchange {
+  NicId from, to;
+  uint32_t ip_bytes, reply_ip_bytes;
+  std::optional<uint16_t> port, reply_port;  // their sources, or any
+  uint16_t service_port;
+};
+
 // See nic_connection.
-struct UsualPath {
-  Duration round_trip{};
-  uint32_t switches = 0;
+struct PathTimes {
+  std::optional<Duration> round_trip;  // none while faults leave no path
+  Duration slowest_round_trip{};       // may be 0 if the paths are the usual ones
+  VirtualTime until = kNever;          // routes change
 };
 
 struct Common {
@@ -25,18 +34,22 @@ struct Common {
   Parameters parameters;
   Duration bus_delay{};
   Duration round_trip{};
-  Duration hop_time{};
   Rate internal_rate;
   uint32_t mtu = 0;
   uint64_t seed = 0;
   std::function<bool(NicId from, NicId to)> reaches;  // `to` may be any number
-  std::function<UsualPath(NicId from, NicId to, uint32_t ip_bytes, uint32_t reply_ip_bytes)> survey;
+  std::function<PathTimes(const Exchange&, VirtualTime now)> survey;
   std::function<Rate(NicId)> slowest_peer;  // see nic_device::slowest_mbps
   Frames frames;
 
-  UsualPath path(NicId from, NicId to, uint32_t ip_bytes, uint32_t reply_ip_bytes) const {
-    if (host_of(from) == host_of(to) || !reaches(from, to)) return {round_trip};
-    return survey(from, to, ip_bytes, reply_ip_bytes);
+  uint16_t first_path(NicId nic, uint32_t pair, uint16_t chosen_port) const {
+    return chosen_port != 0 ? chosen_port : mix(seed, nic.number, pair);
+  }
+
+  PathTimes path(const Exchange& exchange, VirtualTime now) const {
+    if (host_of(exchange.from) == host_of(exchange.to) || !reaches(exchange.from, exchange.to))
+      return {round_trip};
+    return survey(exchange, now);
   }
 
   TransportInstance start_transport(NicId nic, Rate rate, ParameterKinds* kinds = nullptr) const {
@@ -44,7 +57,6 @@ struct Common {
             parameters,
             {.rate = static_cast<int64_t>(rate.bits_per_second),
              .round_trip = to_ps(round_trip),
-             .hop_time = to_ps(hop_time),
              .seed = mix(seed, nic_address(nic)),
              .address = nic_address(nic),
              .mtu = mtu,

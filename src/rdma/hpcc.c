@@ -1,11 +1,13 @@
 // HPCC over go-back-N: each acknowledgement echoes the switches' telemetry. As in the paper, all flows take
-// the network's longest round trip for their own, and are paced at a window in that time.
+// the network's longest round trip for their own, and are paced at a window in that time. Only one on a
+// longer detour takes that.
 #include "hpcc_law.h"
 #include "slowlight_law.h"
 
 struct settings {
   double target, step_share;
   int64_t round_trip_ns;
+  bool follows_detours;
 };
 
 struct state {
@@ -18,14 +20,17 @@ struct state {
 static void start(const struct nic_device* d, void* settings) {
   struct settings* p = settings;
   p->target = nic_parameter("target", 0.95, 0.01, 1);
-  p->round_trip_ns =
-      (int64_t)nic_time_parameter("round_trip", (double)d->round_trip, 1000, NIC_SECOND) / 1000;
+  const int64_t given = (int64_t)nic_time_parameter("round_trip", 0, 1000, NIC_SECOND);
+  p->follows_detours = given == 0;
+  p->round_trip_ns = (given != 0 ? given : d->round_trip) / 1000;
   const double step = hpcc_step(1e6 * d->slowest_mbps, (double)p->round_trip_ns);
   p->step_share = nic_rate_parameter("additive_increase", step, 0, 1e15) / (double)d->rate;
 }
 
 static void obey(const struct law_event* e) {
-  const struct hpcc* h = &((struct state*)e->state)->hpcc;
+  struct hpcc* h = &((struct state*)e->state)->hpcc;
+  if (((const struct settings*)e->settings)->follows_detours)
+    hpcc_set_round_trip(h, e->connection->longest_round_trip / 1000);
   e->flow->window = h->window;
   e->flow->rate = (double)e->connection->rate * h->window / h->window_max;
 }

@@ -39,16 +39,10 @@ static void law_open(struct nic_device* d, struct nic_connection* c) {
   struct law_flow* flow = &law_of(c)->flow;
   flow->window = INT32_MAX;
   flow->review_at = NIC_NEVER;
-  flow->round_trip_min = c->round_trip;
-  law_of(c)->switches = 2 * c->switches;
+  law_follow_path(d, c);
   flow->packet_bytes = law_min(c->payload_bytes + headers, d->mtu) + framing;
   flow->packet_time = 8.0 * NIC_SECOND * flow->packet_bytes / (double)c->rate;
-  if (law.delivery == LAW_SELECTIVE) {
-    struct law_any_order* any = law_delivery(c);
-    any->sender.blocks = SR_BLOCKS_MIN;
-    any->sender.blocks_max = sr_blocks_for(d);
-    any->round_trip_peak = d->round_trip;
-  }
+  if (law.delivery == LAW_SELECTIVE) ((struct law_any_order*)law_delivery(c))->sender.blocks = SR_BLOCKS_MIN;
   law_tell(law.open, d, c, &(struct law_event){0});
 }
 
@@ -99,6 +93,7 @@ static void law_transmit(struct nic_device* d, struct nic_connection* c) {
   struct law_connection* own = law_of(c);
   struct law_flow* flow = &own->flow;
   const uint32_t ack_every = law_nic(d)->ack_every;
+  law_follow_path(d, c);
   if (flow->review_at <= d->now) {
     flow->review_at = NIC_NEVER;
     law_tell(law.review, d, c, &(struct law_event){0});
@@ -110,6 +105,7 @@ static void law_transmit(struct nic_device* d, struct nic_connection* c) {
   struct nic_packet packet = {
       .flags = NIC_ECN_CAPABLE, .path = flow->path % NIC_PATHS, .word_count = law.delivery != LAW_ROCE};
   packet.words[0] = sr_stamp(d->now, packet.path);
+  law_take_path(d, c, packet.path);
   if (flow->window < 3 * ack_every) packet.flags |= NIC_WANTS_ACK;
   if (law.delivery == LAW_SELECTIVE) {
     struct law_any_order* any = law_delivery(c);
@@ -131,21 +127,13 @@ static void law_transmit(struct nic_device* d, struct nic_connection* c) {
   law_plan(d, c);
 }
 
-// Adds what the acknowledgement that has come says of its packet. Another count of switches means another
-// path, of which the old one's measurements say nothing.
+// Adds what the acknowledgement that has come says of its packet.
 static inline void law_read_ack(const struct nic_device* d, struct nic_connection* c,
                                 struct law_event* event) {
-  struct law_flow* flow = &law_of(c)->flow;
-  const uint32_t switches = d->switches + (d->in.words[SR_FACTS] >> SR_SWITCHES_SHIFT & SR_SWITCHES_MASK);
-  if (switches != law_of(c)->switches) {
-    law_of(c)->switches = switches;
-    flow->round_trip_min = c->round_trip + (switches - 2 * c->switches) * d->hop_time;
-  }
   event->round_trip = sr_age(d->in.words[SR_STAMP], d->now);
   event->path = sr_path(d->in.words[SR_STAMP]);
   event->is_marked = d->in.words[SR_FACTS] & SR_MARKED;
-  if (d->in.words[SR_FACTS] & SR_FULL && event->round_trip < flow->round_trip_min)
-    flow->round_trip_min = event->round_trip;
+  if (d->in.words[SR_FACTS] & SR_FULL) law_measure(d, c, event->round_trip, event->round_trip);
 }
 
 // An event for the packets of which the `ack` hook has not been told.
@@ -208,8 +196,8 @@ static inline void law_receive_in_any_order(struct nic_device* d, struct nic_con
 
   const int32_t lost_before = sender->lost;
   if (in->kind == SR_TRIMMED) {  // a header passes the queue, which in an incast no whole packet does
-    const int64_t round_trip = sr_age(in->words[SR_STAMP], d->now) + (int64_t)flow->packet_time;
-    if (round_trip < flow->round_trip_min) flow->round_trip_min = round_trip;
+    const int64_t age = sr_age(in->words[SR_STAMP], d->now);
+    law_measure(d, c, age, age + (int64_t)flow->packet_time);
   }
   if (is_trimmed) {
     const int64_t number = in->kind == NIC_DATA ? in->number : (int64_t)in->words[1];
@@ -286,6 +274,7 @@ static inline void law_receive_in_order(struct nic_device* d, struct nic_connect
 }
 
 static void law_receive(struct nic_device* d, struct nic_connection* c) {
+  law_follow_path(d, c);
   law.delivery == LAW_SELECTIVE ? law_receive_in_any_order(d, c) : law_receive_in_order(d, c);
   if (law.delivery == LAW_SELECTIVE) law_tell_untold(d, c);
   law_plan(d, c);
@@ -317,6 +306,7 @@ static inline void law_probe(struct nic_device* d, struct nic_connection* c) {
 }
 
 static void law_timer(struct nic_device* d, struct nic_connection* c) {
+  law_follow_path(d, c);
   if (law.delivery == LAW_SELECTIVE) {
     struct sr_receiver* receiver = &((struct law_any_order*)law_delivery(c))->receiver;
     if (d->now >= receiver->latest_at + law_nic(d)->ack_delay)

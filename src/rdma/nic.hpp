@@ -184,6 +184,7 @@ class alignas(64) Nic final : private Services {
   void call(Hook hook, Stream& stream);
   void describe(const Stream& stream);
   [[gnu::noinline]] void introduce(Stream& stream);
+  [[gnu::noinline]] void survey_path(Stream& stream);
   void settle(Stream& stream);
   void read_times(Stream& stream);
   void touch(Stream& stream) { touched_.push_back(stream.id); }
@@ -246,7 +247,7 @@ class alignas(64) Nic final : private Services {
   std::optional<DropReason> take(const Arrival& arrival);
   [[gnu::noinline]] Pair* sender_of_returned(const Incoming& packet);
   void show(Stream& stream, uint16_t kind, int64_t number);
-  void take_reply(Pair& pair, const Header& header);
+  void take_reply(Pair& pair, const Header& header, uint16_t port);
   [[gnu::noinline]] void take_refusal(Pair& pair, uint8_t syndrome);
   [[gnu::noinline]] void take_roce_response(Pair& pair, const Incoming& packet);
   [[gnu::noinline]] bool take_response(Pair& pair, const Header& header, const Payload& payload);

@@ -110,8 +110,7 @@ void Nic::connect(Pair& pair) {
   }
   pair.peer = nic_of_address(settings.peer_address);
   pair.lane = lane_for(pair.peer, settings.tos);
-  pair.first_path =
-      settings.source_port != 0 ? settings.source_port : mix(bus_.common.seed, id_.number, pair.number);
+  pair.first_path = bus_.common.first_path(id_, pair.number, settings.source_port);
   open(pair.requests);
 }
 

@@ -72,9 +72,8 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
   device.in.flags = header.wants_ack * NIC_WANTS_ACK | is_marked * NIC_MARKED | is_trimmed * NIC_TRIMMED |
                     is_returned * NIC_RETURNED;
   device.payload_bytes = header.payload_bytes;
-  device.switches = contract::kDefaultTtl - arrival.ttl;
   if (is_reply) {
-    take_reply(*pair, header);
+    take_reply(*pair, header, udp.source_port);
   } else if (is_response(header.operation) && !is_extended()) {
     take_roce_response(*pair, packet);
   } else {
@@ -107,7 +106,7 @@ void Nic::show(Stream& stream, uint16_t kind, int64_t number) {
   call(Hook::kReceive, stream);
 }
 
-void Nic::take_reply(Pair& pair, const Header& header) {
+void Nic::take_reply(Pair& pair, const Header& header, uint16_t port) {
   if (header.is_about_responses && !pair.responses) return;
   Stream& stream = header.is_about_responses ? *pair.responses : pair.requests;
   if (header.operation == Operation::kCongestion) {
@@ -127,6 +126,7 @@ void Nic::take_reply(Pair& pair, const Header& header) {
   const int64_t number = unwrap(header.psn + is_ack - first_psn, stream.acked);
   if (number > stream.sent) return;
   note_acked(stream, number);
+  if (stream.path != NIC_PATHS && std::exchange(stream.reply_port, port) != port) stream.path_until = now_;
   const bool is_gap = !is_ack && header.syndrome == kOutOfSequence;
   const bool is_about_read = header.syndrome > kOutOfSequence && pair.reads != 0;  // it may be acknowledged
   if (!is_ack && !is_gap && number == stream.acked && (number < stream.sent || is_about_read))

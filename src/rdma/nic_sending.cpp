@@ -12,8 +12,6 @@ constexpr uint32_t kFetchBytes = 1 << 20;
 
 constexpr uint32_t kNumberMask = 0xff'ffff;
 
-uint16_t port_for(uint32_t path) { return 0xc000 | path % NIC_PATHS; }
-
 // RoCE keeps its DSCP, unless a switch would take that for leave to trim.
 uint8_t untrimmable(uint8_t tos) {
   return tos & ~contract::kEcnMask & (tos & contract::kTosTrimmed ? 0xff : ~contract::kTosMayTrim);

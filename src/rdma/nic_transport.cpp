@@ -54,7 +54,31 @@ void Nic::read_times(Stream& stream) {
   schedule(stream);
 }
 
+void Nic::survey_path(Stream& stream) {
+  nic_connection& seen = transport_.connection(stream.id);
+  if (seen.path < 0 || seen.path > NIC_PATHS)
+    throw TransportError("set a connection's `path` to {}, which is not from 0 to NIC_PATHS", seen.path);
+  stream.path = seen.path;
+  const Pair& pair = stream.pair;
+  const auto& format = transport_.format();
+  constexpr uint32_t kRoceHeaderBytes = 44;
+  const uint32_t headers =
+      is_extended() ? extended_header_bytes(format.data_words, format.telemetry_hops) : kRoceHeaderBytes;
+  Exchange exchange{id_, pair.peer, headers + pair.payload_bytes, headers};
+  exchange.service_port = is_extended() ? kExtendedPort : kRocePort;
+  if (stream.path != NIC_PATHS) {
+    exchange.port = port_for(pair.first_path + stream.path);
+    exchange.reply_port = stream.reply_port;
+  }
+  const PathTimes times = bus_.common.path(exchange, now_);
+  stream.path_until = times.until;
+  if (!times.round_trip) return;
+  seen.round_trip = to_ps(*times.round_trip);
+  seen.longest_round_trip = to_ps(std::max(bus_.common.round_trip, times.slowest_round_trip));
+}
+
 void Nic::call(Hook hook, Stream& stream) {
+  if (now_ >= stream.path_until || transport_.connection(stream.id).path != stream.path) survey_path(stream);
   transport_.device().now = to_ps(now_);
   calling_ = &stream;
   transport_.call(this, hook, stream.id);
@@ -70,14 +94,12 @@ void Nic::introduce(Stream& stream) {
   transport_.clear_connection(stream.id);
   transport_.connection(stream.id).send_at = transport_.connection(stream.id).timer_at = NIC_NEVER;
   describe(stream);
-  const auto& format = transport_.format();
-  constexpr uint32_t kRoceHeaderBytes = 44;
-  const uint32_t headers =
-      is_extended() ? extended_header_bytes(format.data_words, format.telemetry_hops) : kRoceHeaderBytes;
-  const UsualPath path = bus_.common.path(id_, nic_of_address(stream.pair.settings.peer_address),
-                                          headers + stream.pair.payload_bytes, headers);
-  transport_.connection(stream.id).round_trip = to_ps(path.round_trip);
-  transport_.connection(stream.id).switches = path.switches;
+  nic_connection& seen = transport_.connection(stream.id);
+  seen.round_trip = seen.longest_round_trip = to_ps(bus_.common.round_trip);
+  const Pair& pair = stream.pair;
+  // Until a reply shows its port, the peer is taken to choose that as this end does.
+  stream.reply_port =
+      port_for(bus_.common.first_path(pair.peer, pair.settings.peer_pair, pair.settings.source_port));
   call(Hook::kOpen, stream);
 }
 

@@ -65,6 +65,10 @@ struct StreamFields {
   uint8_t timeouts = 0, refusals = 0, queries = 0;  // since the last progress
   Status given_up{};                                // see Nic::give_up()
 
+  // What the connection's round trip was found for.
+  uint16_t path = 0, reply_port = 0;
+  VirtualTime path_until;
+
   // Numbers of packets.
   int64_t delivered = 0;
   int64_t acked = 0;

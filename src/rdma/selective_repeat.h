@@ -23,9 +23,9 @@ enum {
   SR_WORDS
 };
 enum { SR_MARKED = 1, SR_FULL = 2, SR_REORDERED = 4 };  // the last stays once a packet has been overtaken
-// The facts also count the switches that it passed, and end with the paths of the three packets before it.
-// Two bits tell how many of those had not been acknowledged.
-enum { SR_EARLIER_SHIFT = 3, SR_SWITCHES_SHIFT = 16, SR_SWITCHES_MASK = 63, SR_PATHS_SHIFT = 22 };
+// The facts end with the paths of the three packets before it. Two bits tell how many of those had not been
+// acknowledged.
+enum { SR_EARLIER_SHIFT = 3, SR_PATHS_SHIFT = 22 };
 
 // A data packet's word holds when it left, modulo 2^50, and its path.
 static inline uint64_t sr_stamp(int64_t now, uint32_t path) { return (uint64_t)now * NIC_PATHS + path; }
@@ -34,8 +34,7 @@ static inline int64_t sr_age(uint64_t stamp, int64_t now) {
   return (int64_t)((sr_stamp(now, sr_path(stamp)) - stamp) / NIC_PATHS);
 }
 static inline uint64_t sr_facts(const struct nic_device* d, const struct nic_connection* c) {
-  return (d->in.flags & NIC_MARKED ? SR_MARKED : 0) | (d->payload_bytes == c->payload_bytes ? SR_FULL : 0) |
-         d->switches << SR_SWITCHES_SHIFT;
+  return (d->in.flags & NIC_MARKED ? SR_MARKED : 0) | (d->payload_bytes == c->payload_bytes ? SR_FULL : 0);
 }
 
 // ---- The sender.
@@ -59,8 +58,8 @@ struct sr_sender {
 
 // Enough to go on sending while a repeated packet is lost again, and to fill a window with the shortest.
 // On a long path it is only for four round trips of full packets.
-static inline uint32_t sr_blocks_for(const struct nic_device* d) {
-  const double bytes = (double)d->round_trip * (double)d->rate / (8.0 * NIC_SECOND), shortest_bytes = 110;
+static inline uint32_t sr_blocks_for(const struct nic_device* d, int64_t round_trip) {
+  const double bytes = (double)round_trip * (double)d->rate / (8.0 * NIC_SECOND), shortest_bytes = 110;
   const double full = 12 * bytes / d->mtu, shortest = 2 * bytes / shortest_bytes;
   const double packets = full > shortest ? full : shortest;
   uint32_t blocks = 4;

@@ -77,7 +77,6 @@ struct nic_hop {
 struct nic_device {
   int64_t rate;        // of the link
   int64_t round_trip;  // the network's longest when it is empty
-  int64_t hop_time;    // the longest that a full packet takes from one switch to the next
   uint64_t seed;       // differs between NICs, and with the experiment's seed
   uint32_t address;
   uint32_t mtu;
@@ -96,7 +95,6 @@ struct nic_device {
   struct nic_hop hops[NIC_HOPS_MAX];
   uint32_t hop_count;
   uint32_t payload_bytes;
-  uint32_t switches;  // that it has passed, by its TTL
 
   uint32_t slowest_mbps;  // the link's rate of the slowest NIC that this one can reach, itself included
 
@@ -123,13 +121,14 @@ struct nic_connection {
   uint32_t peer_address;
   uint32_t payload_bytes;  // of a full packet
   uint32_t priority;
-  // Of the slowest usual path to the peer, when it is empty: the time of a full packet and a short reply, and
-  // the switches one way. Within a host they are the device's `round_trip` and 0.
+  // Of a full packet and a short reply on the empty network, by the routes that now hold for `path`. Where
+  // packets may take several ways, it is the quickest. Within a host it is the device's `round_trip`.
   int64_t round_trip;
-  int64_t switches;
+  int64_t longest_round_trip;  // the device's `round_trip`, or this connection's on a longer detour
 
-  // Its own hooks may raise this. From the next on, `state` has so many bytes beyond `connection_bytes`.
-  int64_t extra_bytes;
+  // Its own hooks may set these, which take effect with the next.
+  int64_t path;         // that its packets take, or NIC_PATHS for all
+  int64_t extra_bytes;  // that `state` has beyond `connection_bytes`; it never shrinks
   uint64_t state[];
 };
 

@@ -1,14 +1,15 @@
 // Swift (Kumar et al., SIGCOMM 2020) on one path: the window grows while the round trip is below a target,
 // and shrinks by how far it is above. Smaller windows have higher targets, which makes shares converge.
 //
-// The round trip of the flow's path, which follows its count of hops, is the paper's term for each hop. A NIC
-// here has no queue towards its host, so there is no second window for that.
+// The round trip of the flow's path is the paper's term for each hop. A NIC here has no queue towards its
+// host, so there is no second window for that.
 #include <math.h>
 
 #include "slowlight_law.h"
 
 struct settings {
-  double target_delay, increase, beta, max_decrease, min_window;
+  double target_delay, beta, max_decrease, min_window;
+  double increase;  // negative for the default
   double scaling_range, scaling_slope, scaling_offset;
 };
 
@@ -16,12 +17,16 @@ struct state {
   int64_t round_trip, decreased_at;
 };
 
+static double packets_in(const struct nic_device* d, int64_t time) {
+  return (double)time * (double)d->rate / (8.0 * NIC_SECOND * d->mtu);
+}
+
 static void start(const struct nic_device* d, void* settings) {
   struct settings* p = settings;
   const double round_trip = (double)d->round_trip;
-  const double packets = round_trip * (double)d->rate / (8.0 * NIC_SECOND * d->mtu);
+  const double packets = packets_in(d, d->round_trip);
   p->target_delay = nic_time_parameter("target_delay", round_trip / 2, 1000, NIC_SECOND);
-  p->increase = nic_parameter("additive_increase", law_max(1, packets / 100), 0, 1e6);
+  p->increase = nic_parameter("additive_increase", -1, 0, 1e6);
   p->beta = nic_parameter("beta", 0.8, 0, 1);
   p->max_decrease = nic_parameter("max_decrease", 0.5, 0, 1);
   p->min_window = nic_parameter("min_window", 0.001, 1e-6, 1e6);
@@ -62,7 +67,10 @@ static void on_ack(const struct law_event* e) {
                         law_clamp(p->scaling_slope / sqrt(window) - p->scaling_offset, 0, p->scaling_range);
   ((struct state*)e->state)->round_trip = e->round_trip;
   if (delay < target) {
-    set_window(e, window + law_min(p->increase / window, 1) * e->size);
+    const double increase = p->increase >= 0
+                                ? p->increase
+                                : law_max(1, packets_in(e->device, e->connection->longest_round_trip) / 100);
+    set_window(e, window + law_min(increase / window, 1) * e->size);
   } else {
     decrease(e, p->beta * (delay - target) / delay);
   }

@@ -15,6 +15,8 @@ namespace slowlight::rdma {
 
 inline constexpr uint16_t kRocePort = 4791, kExtendedPort = 4792;
 
+constexpr uint16_t port_for(uint32_t path) { return 0xc000 | path % NIC_PATHS; }
+
 enum class Operation : uint8_t {
   kNone,
   kSend,

@@ -1,12 +1,34 @@
 #include "supervisor/host_rdma.hpp"
 
-#include "experiment/round_trips.hpp"
+#include "experiment/ideal_time.hpp"
+#include "fabric/present_paths.hpp"
 #include "supervisor/process/raw.hpp"
 
 namespace slowlight::supervisor {
 
 // The engine looks for no name before a slice's tail. That of zeros() is always the same, as its bytes are.
 static_assert(rdma::kHeadBytes == Body::kHeadBytes && contract::PoolLayout::is_slice(rdma::Frames::kOwnTail));
+
+namespace {
+
+rdma::PathTimes survey_exchange(PresentPaths& paths, const rdma::Exchange& exchange, VirtualTime now) {
+  const FaultPlan::Period period = paths.period_at(now);
+  const auto round_trip = [&](const rdma::Exchange& of,
+                              Duration Crossings::*which) -> std::optional<Duration> {
+    const auto out = paths.crossings({of.from, of.to, of.ip_bytes, of.port, of.service_port}, period.number);
+    const auto back =
+        paths.crossings({of.to, of.from, of.reply_ip_bytes, of.reply_port, of.service_port}, period.number);
+    return out && back ? std::optional(*out.*which + *back.*which) : std::nullopt;
+  };
+  rdma::PathTimes times{.round_trip = round_trip(exchange, &Crossings::quickest), .until = period.until};
+  if (period.number != 0 && times.round_trip) {
+    times.slowest_round_trip =
+        round_trip({exchange.from, exchange.to, paths.mtu(), kUdpHeaderBytes}, &Crossings::slowest).value();
+  }
+  return times;
+}
+
+}  // namespace
 
 std::unique_ptr<rdma::Common> make_rdma_common(const Experiment& experiment, const Topology& topology) {
   const std::optional<RdmaSettings>& settings = experiment.host.rdma;
@@ -17,18 +39,14 @@ std::unique_ptr<rdma::Common> make_rdma_common(const Experiment& experiment, con
       .parameters = settings->parameters,
       .bus_delay = settings->pcie_delay,
       .round_trip = experiment.base_round_trip - 2 * (net.tx_delay + net.rx_delay),
-      .hop_time = longest_hop(topology, experiment.switches),
       .internal_rate = net.internal_rate,
       .mtu = topology.mtu(),
       .seed = experiment.seed,
       .reaches = [&topology](NicId from,
                              NicId to) { return topology.has(to) && topology.connects(from, to); },
-      .survey =
-          [&](NicId from, NicId to, uint32_t ip_bytes, uint32_t reply_ip_bytes) {
-            return rdma::UsualPath{
-                slowest_round_trip(topology, experiment.switches, from, to, {ip_bytes, reply_ip_bytes}),
-                topology.hops(topology.uplink(from).to, to)};
-          },
+      .survey = [paths = std::make_shared<PresentPaths>(experiment, topology)](
+                    const rdma::Exchange& exchange,
+                    VirtualTime now) { return survey_exchange(*paths, exchange, now); },
       .slowest_peer =
           [&topology, rates = slowest_nics(topology)](NicId nic) { return rates[topology.island_of(nic)]; }});
 }

@@ -53,6 +53,7 @@ CHANGES = [
     (r"^bench/scaling\.py(?: (?!-- )\S+)*", r"\g<0> --stop-us 300 --hosts 512"),
     (r"^bench/(run|sweep)\.py .*", r"\g<0> --set traffic.duration=100us"),
     (r"^bench/baseline_grid\.py .*", r"\g<0> --stacks model --patterns lone --megabytes 10 --sample 2"),
+    (r"^bench/baseline_shares\.py .*", r"\g<0> --patterns both-ways --stop-ms 1"),
     (r"^bench/fabric_papers\.py .*", r"\g<0> --packets 1000 --others 1 --runs 1"),
     (r"^bench/tcp_papers\.py .*", r"\g<0> --servers 2 --blocks 1 --k 20 --stop-ms 20"),
     (r"^bench/linux_papers\.py .*", r"\g<0> --racks 2 --runs 1 --duration 200us"),

@@ -13,7 +13,7 @@ foreach(source IN LISTS sources)
 endforeach()
 
 # These use the machine's own RDMA libraries.
-foreach(name IN ITEMS beacon rdma_bytes rdma_cases rdma_mixture)
+foreach(name IN ITEMS beacon rdma_bytes rdma_cases rdma_mixture rdma_upheavals)
   add_executable(guest_${name} rdma/${name}.c)
   target_compile_definitions(guest_${name} PRIVATE _GNU_SOURCE)
   target_link_libraries(guest_${name} rdmacm ibverbs)

@@ -183,10 +183,7 @@ Testbed::Testbed(Conditions conditions)
                   [this](NicId, NicId to) {
                     return host_of(to) < conditions_.hosts && index_of(to) < conditions_.nics;
                   },
-              .survey =
-                  [](auto...) {
-                    return UsualPath{2 * kLatency, 3};
-                  }} {
+              .survey = [](auto...) { return PathTimes{2 * kLatency}; }} {
   for (HostId id = 0; id < conditions_.hosts; ++id) hosts_.emplace_back(*this, id);
 }
 

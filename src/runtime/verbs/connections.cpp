@@ -159,7 +159,7 @@ void Connection::abandon() {
   file = nullptr;
   if (state == State::kEstablished) enter(State::kLeaving);
   if (state == State::kLeaving) return;
-  offer_ = {};
+  if (rejected_for_ == 0) offer_ = {};
   if (state >= State::kRequestSent && state != State::kEnded)
     send(Kind::kReject, state == State::kRequestSent ? kGaveUp : kByProgram);
   arena().destroy(this);

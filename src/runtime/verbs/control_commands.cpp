@@ -106,7 +106,7 @@ long query_port(Context& context, const ib_uverbs_query_port& command) {
   const auto [width, speed] = width_and_speed(context.device);
   return respond(command.response,
                  ib_uverbs_query_port_resp{.port_cap_flags = IBV_PORT_CM_SUP | IBV_PORT_IP_BASED_GIDS,
-                                           .max_msg_sz = rdma::kMessageBytesMax / 2,
+                                           .max_msg_sz = rdma::kMessageBytesMax,
                                            .gid_tbl_len = kGids,
                                            .pkey_tbl_len = 1,
                                            .state = IBV_PORT_ACTIVE,

@@ -131,6 +131,8 @@ static void errors(void) {
 }
 
 static void misuse(void) {
+  struct ibv_port_attr port;
+  MUST(!ibv_query_port(context, 1, &port) && port.max_msg_sz == 1U << 31);
   MUST(ibv_dealloc_pd(domain) == EBUSY && ibv_destroy_cq(queue) == EBUSY);
   MUST(!ibv_reg_mr(domain, memory, kPage, IBV_ACCESS_REMOTE_WRITE) && errno == EINVAL);
   MUST(!munmap(memory + kHalf, kPage));
