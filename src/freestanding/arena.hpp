@@ -37,6 +37,10 @@ class Arena {
     list = new (memory) FreeChunk{list};
   }
 
+  // Whole pages, aligned, and not rounded up to a class. Not zeroed, and never null.
+  void* allocate_pages(size_t bytes);
+  void free_pages(void* memory, size_t bytes) { add_span(free_pages_, memory, bytes); }
+
   template <class T, class... Arguments>
   T* create(Arguments&&... arguments) {
     return new (allocate(sizeof(T))) T(std::forward<Arguments>(arguments)...);
@@ -62,6 +66,7 @@ class Arena {
     Span* next;
     size_t bytes;
   };
+  using Spans = Span* [34];  // by the width of their size
 
   // Steps of 16 bytes up to 256, then four steps to each doubling, up to 4 GiB.
   static constexpr unsigned kSmallClasses = 17;
@@ -74,8 +79,10 @@ class Arena {
   }
   static size_t bytes_of(unsigned size_class);
   void* carve(unsigned size_class);
-  void add_span(void* memory, size_t bytes);
-  void* cut_from_span(size_t bytes, size_t tries);
+  void* carve(size_t bytes, size_t alignment);
+  static size_t width_of(size_t bytes);
+  static void add_span(Spans& spans, void* memory, size_t bytes);
+  void* cut_from_span(size_t bytes, size_t alignment, size_t tries);
   Span* sort_all_free();
   void merge_all_free();
 
@@ -84,8 +91,9 @@ class Arena {
   std::byte* end_;
   ExhaustionHandler on_exhaustion_;
   FreeChunk* free_[kClasses] = {};
-  size_t merge_at_;       // a high water
-  Span* spans_[34] = {};  // by the width of their size
+  size_t merge_at_;  // a high water
+  Spans spans_ = {};
+  Spans free_pages_ = {};  // kept for their own size until all is merged
 };
 
 }  // namespace slowlight

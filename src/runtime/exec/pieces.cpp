@@ -120,7 +120,9 @@ bool provide_from_file(uint64_t address) {
 
 void watch_writes(uint64_t page) {
   for_each_view(page, [](uint64_t view) {
-    if (current.space->find(view)->protection & PROT_WRITE) protect_page(view, PROT_WRITE | PROT_EXEC);
+    if (!(current.space->find(view)->protection & PROT_WRITE)) return;
+    current.space->note_cut_for_code();
+    protect_page(view, PROT_WRITE | PROT_EXEC);
   });
 }
 
@@ -133,6 +135,10 @@ bool provide_generated(uint64_t address) {
     return false;
   }
   if (known.piece == Piece::kNone || !is_listed(page)) {
+    if (!current.space->has_real_room()) {
+      current.space->make_real_room();
+      return true;
+    }
     const bool overhangs =
         allows(page + kPageBytes, PROT_EXEC) && !current.space->find(page + kPageBytes)->is_view;
     const uint32_t bytes = kPageBytes + (overhangs ? translation::kOverhangBytes : 0);

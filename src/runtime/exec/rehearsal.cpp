@@ -76,8 +76,9 @@ bool Rehearsal::feign_call() {
   if (number == __NR_gettimeofday) return store(words[0], timeval{real.tv_sec, real.tv_nsec / 1000});
   const auto clock = static_cast<clockid_t>(words[0]);
   const ClockKind kind = kind_of_clock(clock);
-  const Duration shown = kind == ClockKind::kCpuTime ? read_cpu_clock(clock).value_or(0s) : since_boot();
-  return store(words[1], kind == ClockKind::kRealtime ? real : to_timespec(shown + clock_ahead()));
+  const LongDuration shown =
+      kind == ClockKind::kCpuTime ? read_cpu_clock(clock).value_or(0s) : LongDuration{since_boot()};
+  return store(words[1], kind == ClockKind::kRealtime ? real : long_timespec(shown + clock_ahead()));
 }
 
 bool Rehearsal::before_step(const Effect& effect, uint64_t next_rip) {

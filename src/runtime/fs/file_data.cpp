@@ -31,10 +31,6 @@ uint64_t start_of(size_t extent) {
 
 uint64_t bytes_of(size_t extent) { return start_of(extent + 1) - start_of(extent); }
 
-char* aligned(char* memory) {
-  return reinterpret_cast<char*>(page_ceil(reinterpret_cast<uintptr_t>(memory)));
-}
-
 uint64_t checksum_bytes_of(size_t extent) { return bytes_of(extent) / kPageBytes * sizeof(uint64_t); }
 
 // Whole pages, which then read as zeros and take no memory.
@@ -47,7 +43,7 @@ void punch(char* pages, uint64_t bytes) {
 std::span<char> FileData::find(uint64_t offset) const {
   const size_t extent = extent_at(offset);
   const bool is_hole = extent >= extents_.size() || extents_[extent].memory == nullptr;
-  return {is_hole ? nullptr : aligned(extents_[extent].memory) + (offset - start_of(extent)),
+  return {is_hole ? nullptr : extents_[extent].memory + (offset - start_of(extent)),
           start_of(extent + 1) - offset};
 }
 
@@ -67,9 +63,9 @@ std::span<char> FileData::claim(uint64_t offset, uint64_t bytes) {
   if (end > charged) written_bytes += page_ceil(end) - std::exchange(charged, page_ceil(end));
   if (memory == nullptr) {
     const size_t high_water = arena().high_water_bytes();
-    memory = static_cast<char*>(arena().allocate(bytes_of(extent) + kPageBytes));
+    memory = static_cast<char*>(arena().allocate_pages(bytes_of(extent)));
     // Memory that was never handed out is zero, and takes no room until it is written.
-    if (arena().high_water_bytes() == high_water) punch(aligned(memory), bytes_of(extent));
+    if (arena().high_water_bytes() == high_water) punch(memory, bytes_of(extent));
   }
   return find(offset).first(end - within);
 }
@@ -92,13 +88,13 @@ void FileData::clear_from(uint64_t offset) {
     auto& [memory, checksums, charged] = extents_[extent];
     if (memory == nullptr) continue;
     const uint64_t within = offset - std::min(offset, start_of(extent)), kept = page_ceil(within);
-    std::memset(aligned(memory) + within, 0, kept - within);
-    punch(aligned(memory) + kept, bytes_of(extent) - kept);
+    std::memset(memory + within, 0, kept - within);
+    punch(memory + kept, bytes_of(extent) - kept);
     if (checksums != nullptr)
       std::fill(checksums + kept / kPageBytes, checksums + bytes_of(extent) / kPageBytes, 0);
     if (charged > kept) current.host->files->written_bytes -= std::exchange(charged, kept) - kept;
     if (kept != 0) continue;
-    arena().free(std::exchange(memory, nullptr), bytes_of(extent) + kPageBytes);
+    arena().free_pages(std::exchange(memory, nullptr), bytes_of(extent));
     arena().free(std::exchange(checksums, nullptr), checksum_bytes_of(extent));
   }
 }

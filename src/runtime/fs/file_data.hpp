@@ -43,7 +43,7 @@ class FileData {
 
  private:
   struct Extent {
-    char* memory;         // as allocated, which is before alignment; null for a hole
+    char* memory;         // null for a hole
     uint64_t* checksums;  // one for each page, 0 for zeros; null until one is noted
     uint64_t charged;     // the pages from its start that count toward kWrittenBytesMax, in bytes
   };

@@ -79,6 +79,18 @@ bool Locks::would_deadlock(const Lock& wanted) const {
   return false;
 }
 
+// As in Linux, an owner's locks on a file lie together, the lowest first. F_GETLK shows that order.
+void Locks::add(const Lock& lock) {
+  size_t place = locks_.size();
+  for (size_t i = 0; i < locks_.size(); ++i) {
+    const Lock& held = locks_[i];
+    if (held.owner != lock.owner || held.node != lock.node || held.by_flock != lock.by_flock) continue;
+    place = held.start < lock.start ? i + 1 : i;
+    if (place == i) break;
+  }
+  locks_.insert(place, lock);
+}
+
 long Locks::set(const Lock& wanted, bool may_wait) {
   while (obstacle(wanted) != nullptr) {
     if (!may_wait) return -EAGAIN;
@@ -95,8 +107,8 @@ long Locks::set(const Lock& wanted, bool may_wait) {
     Lock after = held;
     before.end = wanted.start;
     after.start = wanted.end;
-    if (before.start < before.end) locks_.push_back(before);
-    if (after.start < after.end) locks_.push_back(after);
+    if (before.start < before.end) add(before);
+    if (after.start < after.end) add(after);
     released_.notify();
   }
   if (wanted.type == F_UNLCK) return 0;
@@ -107,7 +119,7 @@ long Locks::set(const Lock& wanted, bool may_wait) {
     whole.end = std::max(whole.end, locks_[i].end);
     locks_.erase(i);
   }
-  locks_.push_back(whole);
+  add(whole);
   return 0;
 }
 

@@ -44,6 +44,7 @@ class Locks {
     const Lock& lock;
   };
 
+  void add(const Lock& lock);
   bool would_deadlock(const Lock& wanted) const;
 
   Vector<Lock> locks_{arena()};

@@ -91,6 +91,7 @@ AddressSpace* AddressSpace::fork() {
   copy->has_run_shared_code = has_run_shared_code;
   copy->has_stray_fs_base_ = has_stray_fs_base_;
   copy->view_cuts_ = view_cuts_;
+  copy->code_cuts_ = code_cuts_;
   copy->zeros = zeros;
   copy->heap_end = heap_end;
   copy->stack_bottom = stack_bottom;
@@ -121,14 +122,16 @@ const Mapping* AddressSpace::find(uint64_t address) const {
   return index < mappings_.size() && mappings_[index].begin <= address ? &mappings_[index] : nullptr;
 }
 
-bool AddressSpace::is_mapped(uint64_t begin, uint64_t end) const {
+uint64_t AddressSpace::first_gap(uint64_t begin, uint64_t end) const {
   while (begin < end) {
     const Mapping* mapping = find(begin);
-    if (!mapping) return false;
+    if (!mapping) return begin;
     begin = mapping->end;
   }
-  return true;
+  return end;
 }
+
+bool AddressSpace::is_mapped(uint64_t begin, uint64_t end) const { return first_gap(begin, end) == end; }
 
 bool AddressSpace::is_free(uint64_t begin, uint64_t end) const {
   if (!layout::is_open(begin, end)) return false;
@@ -208,7 +211,9 @@ bool AddressSpace::may_unmap(uint64_t begin, uint64_t end) const {
   return !cuts_at(begin) || find(begin)->end <= end || is_within_limit(mappings_.size() + 1);
 }
 
-bool AddressSpace::has_real_room() const { return mappings_.size() + view_cuts_ < kRealMappingsMax; }
+bool AddressSpace::has_real_room() const {
+  return mappings_.size() + view_cuts_ + code_cuts_ < kRealMappingsMax;
+}
 
 void AddressSpace::leave_if_crowding() const {
   if (mappings_.size() + view_cuts_ + seams_ >= kSharingMappingsMax) link::take_own_process();
@@ -216,7 +221,15 @@ void AddressSpace::leave_if_crowding() const {
 
 void AddressSpace::make_real_room() {
   leave_if_crowding();
-  if (!has_real_room()) hide_views();
+  if (has_real_room()) return;
+  hide_views();
+  if (std::exchange(code_cuts_, 0) == 0) return;
+  for (Mapping& mapping : mappings_) {
+    if (mapping.is_view || !(mapping.protection & PROT_EXEC) || !(mapping.protection & PROT_WRITE)) continue;
+    zeros.unseal(mapping.begin, mapping.end);
+    pieces::forget(mapping.begin, mapping.end);
+    protect_real(mapping);
+  }
 }
 
 long AddressSpace::map(Mapping mapping) {
@@ -256,7 +269,9 @@ void AddressSpace::discard(uint64_t begin, uint64_t end) {
 }
 
 long AddressSpace::protect(uint64_t begin, uint64_t end, int protection) {
-  if (!is_mapped(begin, end)) return -ENOMEM;
+  // As in Linux, what lies before a gap is changed.
+  if (const uint64_t gap = first_gap(begin, end); gap != end)
+    return gap == begin ? -ENOMEM : protect(begin, gap, protection) ?: -ENOMEM;
   zeros.unseal(begin, end);
   const size_t cuts = cuts_at(begin) + cuts_at(end);
   if (cuts != 0 && !is_within_limit(mappings_.size() + cuts)) return -ENOMEM;
@@ -342,7 +357,7 @@ void AddressSpace::clear() {
   link::clear_lookup();
   translation::state().count = -kSliceInstructions;
   locks_new_mappings = has_mapped_shared = has_run_shared_code = has_stray_fs_base_ = false;
-  view_cuts_ = seams_ = 0;
+  view_cuts_ = code_cuts_ = seams_ = 0;
   heap_end = layout::heap();
 }
 

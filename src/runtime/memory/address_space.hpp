@@ -140,6 +140,11 @@ class AddressSpace : public ListNode<> {
   //
   // After a fault, this adds the pages from `begin` to the byte `last`, as far as the file goes.
   void fill_holes(uint64_t begin, uint64_t last);
+
+  // A real process has only so many mappings. Making room hides views, and stops watching generated code.
+  bool has_real_room() const;
+  void make_real_room();
+  void note_cut_for_code() { code_cuts_ += 2; }
   // For a fault of the runtime itself: brings back a page that was dropped after it had been checked.
   bool restore_view(uint64_t address);
 
@@ -172,10 +177,9 @@ class AddressSpace : public ListNode<> {
   void drop_uninherited();
   void record(const Mapping& mapping);
   void merge_around(size_t index);
+  uint64_t first_gap(uint64_t begin, uint64_t end) const;  // or `end`
   bool cuts_at(uint64_t address) const;
-  bool has_real_room() const;
   void leave_if_crowding() const;
-  void make_real_room();
   uint64_t show_extent(const Mapping& view, uint64_t address);
   void show_extents(const Mapping& view);
   void hide(const Mapping& view);
@@ -184,6 +188,7 @@ class AddressSpace : public ListNode<> {
   link::ProcessId real_process_;
   uint32_t users_ = 0;
   uint32_t view_cuts_ = 0;  // at most this many real mappings have been added by cutting views into extents
+  uint32_t code_cuts_ = 0;  // likewise, by protecting single pages of generated code
   uint32_t moves_ = 0;
   uint32_t seams_ =
       0;  // at most this many more, where a mapping has joined two that the real kernel keeps apart

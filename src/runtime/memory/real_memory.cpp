@@ -83,28 +83,29 @@ bool is_best_copied(const Mapping& mapping, uint64_t blob_bytes) {
 class SharedMemory final : public File {
  public:
   explicit SharedMemory(uint64_t bytes)
-      : File(FileKind::kOther, O_RDWR), bytes_(bytes), allocation_(arena().allocate(bytes + kPageBytes)) {
+      : File(FileKind::kOther, O_RDWR),
+        bytes_(bytes),
+        pages_(static_cast<char*>(arena().allocate_pages(page_ceil(bytes)))) {
     punch();
   }
 
   ~SharedMemory() override {
     punch();
-    arena().free(allocation_, bytes_ + kPageBytes);
+    arena().free_pages(pages_, page_ceil(bytes_));
   }
 
   long backing(uint64_t offset, bool, Backing& backing) override {
-    if (offset < bytes_) backing = {.memory = pages() + offset, .bytes = bytes_ - offset};
+    if (offset < bytes_) backing = {.memory = pages_ + offset, .bytes = bytes_ - offset};
     return 0;
   }
 
   bool fill_hole(uint64_t offset) override { return offset < bytes_; }
 
  private:
-  char* pages() const { return reinterpret_cast<char*>(page_ceil(reinterpret_cast<uint64_t>(allocation_))); }
-  void punch() { require(real_syscall(SYS_madvise, pages(), bytes_, MADV_REMOVE)); }
+  void punch() { require(real_syscall(SYS_madvise, pages_, bytes_, MADV_REMOVE)); }
 
   uint64_t bytes_;
-  void* allocation_;
+  char* pages_;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "runtime/process/lifecycle.hpp"
 #include "runtime/sched/scheduler.hpp"
+#include "runtime/sched/start_up.hpp"
 #include "runtime/signal/signals.hpp"
 #include "runtime/time/clocks.hpp"
 
@@ -17,12 +18,13 @@ constexpr int kThreadOptions = __WNOTHREAD | __WALL | __WCLONE;
 struct Change {
   int status = 0;
   siginfo_t info = make_signal(0, 0);  // si_pid is 0 if nothing has changed
-  Duration cpu_time{};
+  LongDuration cpu_time{};
 };
 
 // All of it counts as user time.
-bool write_usage(GuestPtr<rusage> guest_usage, Duration cpu_time) {
-  return !guest_usage || write_guest(guest_usage, rusage{.ru_utime = to_timeval(cpu_time)});
+bool write_usage(GuestPtr<rusage> guest_usage, LongDuration cpu_time) {
+  if (guest_usage) note_time_shown();
+  return !guest_usage || write_guest(guest_usage, rusage{.ru_utime = to_timeval(long_timespec(cpu_time))});
 }
 
 bool is_selected(const Process& child, idtype_t type, int id, int options) {
@@ -87,15 +89,15 @@ long sys_waitid(int type, int id, GuestPtr<siginfo_t> guest_info, int options, G
 
 long sys_getrusage(int who, GuestPtr<rusage> guest_usage) {
   if (who != RUSAGE_SELF && who != RUSAGE_CHILDREN && who != RUSAGE_THREAD) return -EINVAL;
-  const Duration used = who == RUSAGE_SELF     ? cpu_time_of(this_process())
-                        : who == RUSAGE_THREAD ? cpu_time_of(this_thread())
-                                               : this_process().children_cpu_time;
+  const LongDuration used = who == RUSAGE_SELF     ? cpu_time_of(this_process())
+                            : who == RUSAGE_THREAD ? LongDuration{cpu_time_of(this_thread())}
+                                                   : this_process().children_cpu_time;
   return guest_usage && write_usage(guest_usage, used) ? 0 : -EFAULT;
 }
 
 long sys_times(GuestPtr<tms> guest_times) {
-  const tms used{.tms_utime = cpu_time_of(this_process()) / kClockTick,
-                 .tms_cutime = this_process().children_cpu_time / kClockTick};
+  const tms used{.tms_utime = static_cast<clock_t>(cpu_time_of(this_process()) / kClockTick),
+                 .tms_cutime = static_cast<clock_t>(this_process().children_cpu_time / kClockTick)};
   return !guest_times || write_guest(guest_times, used) ? since_boot() / kClockTick : -EFAULT;
 }
 

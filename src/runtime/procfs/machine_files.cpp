@@ -7,6 +7,7 @@
 #include "runtime/procfs/core_files.hpp"
 #include "runtime/sched/cores.hpp"
 #include "runtime/sched/scheduler.hpp"
+#include "runtime/sched/start_up.hpp"
 #include "runtime/time/clocks.hpp"
 
 namespace slowlight::runtime {
@@ -90,16 +91,14 @@ Duration idle_since_boot(uint32_t core) {
   return cores ? since_boot() - cores->busy_time(core) : config().uptime + this_core().idle_time;
 }
 
-// Of all cores, for which 64 bits are too few.
-using Total = std::chrono::duration<__int128_t, Duration::period>;
-
-Total idle_since_boot() {
-  Total idle{};
+LongDuration idle_since_boot() {
+  LongDuration idle{};
   for (uint32_t core = 0; core < core_count(); ++core) idle += idle_since_boot(core);
   return idle;
 }
 
 void print_uptime(Printer& out) {
+  note_time_shown();
   print_hundredths(out, since_boot() / 10ms);
   out << " ";
   print_hundredths(out, idle_since_boot() / 10ms);
@@ -110,7 +109,8 @@ uint64_t running_threads() { return this_core().runnable.count() + 1; }
 
 // As for each process, all CPU time counts as user time.
 void print_statistics(Printer& out) {
-  const auto print_times = [&](Total all, Total idle) {
+  note_time_shown();
+  const auto print_times = [&](LongDuration all, LongDuration idle) {
     out << " " << static_cast<uint64_t>((all - idle) / kClockTick) << " 0 0 "
         << static_cast<uint64_t>(idle / kClockTick) << " 0 0 0 0 0 0\n";
   };
@@ -128,6 +128,7 @@ void print_statistics(Printer& out) {
 }
 
 void print_load(Printer& out) {
+  note_time_shown();
   for (const uint64_t load : load_average().loads()) {
     print_hundredths(out, (load * 100 + LoadAverage::kOne / 2) / LoadAverage::kOne);
     out << " ";

@@ -8,6 +8,7 @@
 #include "runtime/procfs/core_files.hpp"
 #include "runtime/sched/cores.hpp"
 #include "runtime/sched/scheduler.hpp"
+#include "runtime/sched/start_up.hpp"
 #include "runtime/time/clocks.hpp"
 
 namespace slowlight::runtime {
@@ -62,11 +63,12 @@ void print_status(Printer& out, const Thread& thread) {
 }
 
 // Linux's 52 fields. Those about memory in use would depend on the machine, and are 0.
-void print_statistics(Printer& out, const Thread& thread, Duration cpu_time, Duration born) {
+void print_statistics(Printer& out, const Thread& thread, LongDuration cpu_time, Duration born) {
+  note_time_shown();
   const Process& process = *thread.process;
   out << thread.tid << " (" << thread.name << ") " << std::string_view(state_of(thread).data(), 1);
   out << " " << process.parent_pid() << " " << process.group << " " << process.session;
-  const auto ticks = [](Duration time) { return static_cast<uint64_t>(time / kClockTick); };
+  const auto ticks = [](LongDuration time) { return static_cast<uint64_t>(time / kClockTick); };
   out << " 0 -1 0 0 0 0 0 " << ticks(cpu_time) << " 0 " << ticks(process.children_cpu_time) << " 0 ";
   out << PRIO_MAX + process.nice << (process.nice < 0 ? " -" : " ") << std::abs(process.nice);
   out << " " << process.threads.count() << " 0 " << ticks(born);

@@ -24,6 +24,7 @@
 #include "runtime/sched/spinning.hpp"
 #include "runtime/sched/starving.hpp"
 #include "runtime/signal/pending.hpp"
+#include "runtime/time/clocks.hpp"
 
 namespace slowlight::runtime {
 
@@ -124,6 +125,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   SignalSet mask_before_call = 0;  // see use_signal_mask_during_call
   bool has_call_mask = false;
   PendingSignals pending;
+  Duration old_cpu_time{};  // the rest is recent: see user_of_clock
   struct {
     uint32_t trap = 0, error = 0;
   } last_fault;  // as the CPU describes it
@@ -182,8 +184,8 @@ struct Process : ProcessCommon, ListNode<> {
   List<Thread, RunQueueTag> parked;   // threads that would run if the process were not stopped
   StartUp start_up;
   WaitQueue thread_exited;
-  Duration cpu_time{};  // of threads that have exited
-  Duration children_cpu_time{};
+  LongDuration cpu_time{};  // of threads that have exited
+  LongDuration children_cpu_time{};
   Duration born = since_boot();
 
   uint32_t program = 0;     // the experiment's entry that it descends from

@@ -366,8 +366,8 @@ Duration cpu_time_of(const Thread& thread) {
   return used;
 }
 
-Duration cpu_time_of(const Process& process) {
-  Duration total = process.cpu_time;
+LongDuration cpu_time_of(const Process& process) {
+  LongDuration total = process.cpu_time;
   for (const Thread& thread : process.threads) total += cpu_time_of(thread);
   return total;
 }

@@ -77,7 +77,7 @@ void run_in(AddressSpace& space, const Action& action) {
 Wake sleep_with(Timer& timer, VirtualTime deadline);
 
 Duration cpu_time_of(const Thread& thread);
-Duration cpu_time_of(const Process& process);
+LongDuration cpu_time_of(const Process& process);
 
 // Up to date, for the running thread to read.
 const LoadAverage& load_average();

@@ -25,10 +25,6 @@ void cut_start_up(uint32_t program, bool may_last) {
   }
 }
 
-void note_look_at_clock(Thread& thread) {
-  this_host().port->config.cpu.is_free_until_network ? end_timeless_calls(thread) : end_start_up(thread);
-}
-
 // The dynamic loader times itself, and shows the program none of that.
 bool is_in_loader(const Thread& thread) {
   const Mapping* loader = current.space->find(thread.process->start_up.loader_entry);
@@ -78,8 +74,10 @@ void begin_start_up(Process& process, bool plays_flows) {
 
 [[gnu::noinline]] void note_call_in_start_up(Thread& thread, bool polls) {
   StartUp& start_up = thread.process->start_up;
-  // Libraries draw numbers from it, as libnl does, and no flow is timed in whole seconds.
-  const bool only_seeds = start_up.is_timeless && thread.registers.rax == SYS_time;
+  // libnl draws numbers from the first, qsort asks the second for the memory, and no flow is timed in whole
+  // seconds.
+  const bool only_seeds =
+      start_up.is_timeless && (thread.registers.rax == SYS_time || thread.registers.rax == SYS_sysinfo);
   const bool may_wait = polls && !only_seeds && !only_prepares(thread);
   if (start_up.is_timeless && (may_wait || std::exchange(start_up.called_at, now()) < now()))
     end_timeless_calls(thread);
@@ -87,12 +85,15 @@ void begin_start_up(Process& process, bool plays_flows) {
   const auto first = static_cast<int>(thread.registers.arguments[0]);
   switch (thread.registers.rax) {
     case SYS_time:
+    case SYS_sysinfo:
       return only_seeds ? void() : note_look_at_clock(thread);
     case SYS_clock_gettime:
     case SYS_gettimeofday:
     case SYS_getrusage:
     case SYS_times:
       return note_look_at_clock(thread);
+    case SYS_utimensat:  // without times, it stamps a file with the present one
+      return thread.registers.arguments[2] == 0 ? note_look_at_clock(thread) : void();
     case SYS_alarm:
     case SYS_setitimer:
     case SYS_timer_settime:
@@ -116,6 +117,10 @@ void begin_start_up(Process& process, bool plays_flows) {
 [[gnu::noinline]] void note_wait_in_start_up(Thread& thread) {
   constexpr uint64_t kWaitsForChild[] = {SYS_wait4, SYS_waitid, SYS_vfork, SYS_clone, SYS_clone3};
   if (std::ranges::count(kWaitsForChild, thread.registers.rax) == 0) end_start_up(thread);
+}
+
+void note_look_at_clock(Thread& thread) {
+  this_host().port->config.cpu.is_free_until_network ? end_timeless_calls(thread) : end_start_up(thread);
 }
 
 void note_rdtsc_in_start_up(Thread& thread) {

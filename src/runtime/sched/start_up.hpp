@@ -22,6 +22,7 @@ void end_timeless_calls(Thread& thread);
 void note_call_in_start_up(Thread& thread, bool polls);
 void note_wait_in_start_up(Thread& thread);
 void note_rdtsc_in_start_up(Thread& thread);
+void note_look_at_clock(Thread& thread);
 
 // ---- At any time.
 
@@ -32,6 +33,11 @@ inline bool is_timeless(const Thread& thread) {
 inline void end_start_up(Thread& thread) {
   if (thread.process->start_up.lasts) [[unlikely]]
     end_programs_start_up(thread.process->program);
+}
+
+// For a file or a result that shows the running thread a time.
+inline void note_time_shown() {
+  if (this_process().start_up.lasts) note_look_at_clock(this_thread());
 }
 
 }  // namespace slowlight::runtime

@@ -63,10 +63,14 @@ void take_default_action(Process& process, int signal) {
   }
 }
 
+bool accepts(const Thread& thread, int signal) {
+  return !thread.killed && !(thread.signal_mask & set_of(signal));
+}
+
 // The oldest thread that does not block the signal, or null.
 Thread* receiver_of(Process& process, int signal) {
   for (Thread& thread : process.threads) {
-    if (!thread.killed && !(thread.signal_mask & set_of(signal))) return &thread;
+    if (accepts(thread, signal)) return &thread;
   }
   return nullptr;
 }
@@ -137,8 +141,10 @@ bool is_ignored(Process& process, int signal) {
   return action.ignores() || (action.is_default() && (set_of(signal) & kHarmless));
 }
 
-bool send_signal(Process& process, const siginfo_t& info) {
-  return post(process, process.pending, receiver_of(process, info.si_signo), info);
+bool send_signal(Process& process, const siginfo_t& info, Thread* preferred) {
+  const int signal = info.si_signo;
+  return post(process, process.pending,
+              preferred && accepts(*preferred, signal) ? preferred : receiver_of(process, signal), info);
 }
 
 bool send_signal(Thread& thread, const siginfo_t& info) {

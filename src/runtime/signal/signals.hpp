@@ -10,8 +10,9 @@ namespace slowlight::runtime {
 // Zeroed but for these two fields.
 siginfo_t make_signal(int signal, int code);
 
-// These may be called from a timer. False if too many signals are queued.
-bool send_signal(Process& process, const siginfo_t& info);
+// These may be called from a timer. False if too many signals are queued. The `preferred` thread
+// takes the process's signal unless it blocks it.
+bool send_signal(Process& process, const siginfo_t& info, Thread* preferred = nullptr);
 bool send_signal(Thread& thread, const siginfo_t& info);
 
 // A fault of the calling thread: it kills the process unless a handler can run.

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "runtime/sched/cores.hpp"
 #include "runtime/sched/scheduler.hpp"
 
 namespace slowlight::runtime {
@@ -15,6 +16,23 @@ constexpr int kDeviceClock = 3;
 
 clockid_t cpu_clock(int id, int scope) { return ~id << kCpuClockBits | scope | kScheduledTime; }
 int owner_of(clockid_t clock) { return ~(clock >> kCpuClockBits); }
+
+// How much of a core the thread uses now, in a unit that only serves to compare.
+uint64_t present_share(const Thread& thread) {
+  constexpr uint64_t kWhole = 1 << 20;
+  Host& host = this_host();
+  if (host.cores) return thread.blocked ? 0 : kWhole / host.cores->sharers(thread);
+  if (host.joint_wait.spinners != 0 && thread.spinning.is_waiting) return kWhole;
+  if (current.thread && !current.thread->blocked) return &thread == current.thread ? kWhole : 0;
+  const auto* poller = static_cast<const ThreadWaiter*>(host.backing_off.first());
+  return poller && poller->thread == &thread ? kWhole : 0;
+}
+
+[[gnu::noinline]] long show_cpu_clock(clockid_t clock, GuestPtr<timespec> guest_time) {
+  const std::optional<LongDuration> used = read_cpu_clock(clock);
+  if (!used) return -EINVAL;
+  return write_guest(guest_time, long_timespec(*used)) ? 0 : -EFAULT;
+}
 
 long sys_clock_getres(clockid_t clock, GuestPtr<timespec> guest_resolution) {
   const ClockKind kind = kind_of_clock(clock);
@@ -80,11 +98,7 @@ long sys_nanosleep(GuestPtr<const timespec> time, GuestPtr<timespec> left) {
       time = realtime_at(now());
       break;
     case ClockKind::kCpuTime:
-      if (const std::optional<Duration> used = read_cpu_clock(clock)) {
-        time = to_timespec(*used);
-        break;
-      }
-      [[fallthrough]];
+      return show_cpu_clock(clock, guest_time);
     default:
       return -EINVAL;
   }
@@ -118,7 +132,7 @@ clockid_t pinned_clock(clockid_t clock) {
   return per_thread ? cpu_clock(this_thread().tid, kPerThread) : cpu_clock(this_process().pid, 0);
 }
 
-[[gnu::noinline]] std::optional<Duration> read_cpu_clock(clockid_t clock) {
+[[gnu::noinline]] std::optional<LongDuration> read_cpu_clock(clockid_t clock) {
   clock = pinned_clock(clock);
   if (clock & kPerThread) {
     if (const Thread* thread = find_thread(owner_of(clock))) return cpu_time_of(*thread);
@@ -126,6 +140,23 @@ clockid_t pinned_clock(clockid_t clock) {
     return cpu_time_of(*process);
   }
   return std::nullopt;
+}
+
+Thread* user_of_clock(clockid_t clock, Process& process) {
+  if (kind_of_clock(clock) != ClockKind::kCpuTime) return nullptr;
+  Thread* user = nullptr;
+  uint64_t shares = 0;
+  Duration recent_max{};
+  for (Thread& thread : process.threads) {
+    if (owner_of(clock) != (clock & kPerThread ? thread.tid : process.pid)) continue;
+    const uint64_t share = present_share(thread);
+    shares += share;
+    const Duration recent = cpu_time_of(thread) - thread.old_cpu_time;
+    thread.old_cpu_time += recent / 2;  // not all, since another timer may be due now
+    recent_max = std::max(recent_max, recent);
+    if (shares != 0 ? draw_for(thread, to_ns(now())) % shares < share : recent == recent_max) user = &thread;
+  }
+  return user;
 }
 
 LongDuration since_time_zero(clockid_t clock, const timespec& shown) {

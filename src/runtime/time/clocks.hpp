@@ -11,6 +11,8 @@
 
 namespace slowlight::runtime {
 
+struct Process;
+
 inline constexpr int kClockTicksPerSecond = 100;  // for times() and /proc
 inline constexpr Duration kClockTick = Duration{1s} / kClockTicksPerSecond;
 
@@ -21,6 +23,7 @@ ClockKind kind_of_clock(clockid_t clock);
 long sys_clock_gettime(clockid_t clock, GuestPtr<timespec> guest_time);
 
 // For times that a guest sets and may read back. They can lie centuries ahead, or before the run began.
+// Also for the CPU time of several cores.
 using LongDuration = std::chrono::duration<__int128, std::pico>;
 
 constexpr LongDuration to_long_duration(const timespec& time) {
@@ -46,7 +49,11 @@ constexpr VirtualTime bounded_time(LongDuration since_zero) {
 LongDuration since_time_zero(clockid_t clock, const timespec& shown);
 
 // Empty if the clock's thread or process is gone.
-std::optional<Duration> read_cpu_clock(clockid_t clock);
+std::optional<LongDuration> read_cpu_clock(clockid_t clock);
+
+// The thread of `process` that advances this pinned clock: one of those that use the CPU, drawn by their
+// shares, or else the one that used most of late. Null if it is no CPU-time clock of that process.
+Thread* user_of_clock(clockid_t clock, Process& process);
 
 // The same clock, by a name that does not depend on who asks.
 clockid_t pinned_clock(clockid_t clock);

@@ -25,7 +25,7 @@ SignalTimer* find_posix_timer(int id) { return id < 0 ? nullptr : find_timer(thi
 
 // An armed timer never shows less than `resolution`.
 LongDuration time_left(const SignalTimer& timer, LongDuration resolution) {
-  const std::optional<Duration> reading = timer.reading();
+  const std::optional<LongDuration> reading = timer.reading();
   return timer.expiry && reading ? std::max(*timer.expiry - *reading, resolution) : LongDuration{};
 }
 
@@ -138,12 +138,12 @@ SignalTimer::SignalTimer(Process& process, int id, clockid_t clock, const sigeve
   process.timers.push_back(*this);
 }
 
-std::optional<Duration> SignalTimer::reading() const {
+std::optional<LongDuration> SignalTimer::reading() const {
   return kind_of_clock(clock) == ClockKind::kCpuTime ? read_cpu_clock(clock) : now().time_since_epoch();
 }
 
 void SignalTimer::arm() {
-  const std::optional<Duration> shown = reading();
+  const std::optional<LongDuration> shown = reading();
   if (!expiry || !shown) return timers().cancel(timer);
   LongDuration wait = *expiry - *shown;
   if (kind_of_clock(clock) == ClockKind::kCpuTime)  // which all cores may advance at once
@@ -152,7 +152,7 @@ void SignalTimer::arm() {
 }
 
 void SignalTimer::expire(VirtualTime) {
-  const std::optional<Duration> shown = reading();
+  const std::optional<LongDuration> shown = reading();
   if (shown && expiry && *shown >= *expiry) {
     const bool repeats = interval != Duration{};
     const __int128 missed = repeats ? (*shown - *expiry) / interval : 0;
@@ -176,7 +176,7 @@ void SignalTimer::send(int missed) {
     info.si_overrun = missed;
     info.si_value = event.sigev_value;
   }
-  thread ? send_signal(*thread, info) : send_signal(process, info);
+  thread ? send_signal(*thread, info) : send_signal(process, info, user_of_clock(clock, process));
 }
 
 void note_timer_signal_taken(Process& process, const siginfo_t& info) {

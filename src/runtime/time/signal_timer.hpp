@@ -13,7 +13,7 @@ struct SignalTimer : ListNode<> {
   ~SignalTimer() { timers().cancel(timer); }
 
   // What its clock shows, counted from virtual time zero. Empty once a CPU-time clock's owner is gone.
-  std::optional<Duration> reading() const;
+  std::optional<LongDuration> reading() const;
   void arm();
   void expire(VirtualTime now);
   void send(int missed);

@@ -184,6 +184,19 @@ void Library::run() {
                               ? time_from_ns(to_ns(now()) + static_cast<int64_t>(ahead))
                               : kNever;
   if (due != timer_.when()) timers().arm(timer_, due);
+  if (has_stopped_a_caller_) [[unlikely]]
+    interrupt_stopped();
+}
+
+// Their own threads will not run to do it.
+[[gnu::noinline]] void Library::interrupt_stopped() {
+  has_stopped_a_caller_ = false;
+  for (Process& process : this_host().processes) {
+    for (Thread& thread : process.threads) {
+      if (thread.linux_call && process.state == Process::State::kStopped)
+        interrupt(*static_cast<library_call*>(thread.linux_call));
+    }
+  }
 }
 
 long Library::call_for_guest(long number, const CallWords& words, OwnMemory own, int nonblocking, uint8_t tos,
@@ -221,7 +234,10 @@ void Library::interrupt(library_call& call) {
   if (call.done || call.interrupted) return;
   auto& own = static_cast<ThreadCall&>(call);
   own.was_stopped |= own.thread->process->state == Process::State::kStopped;
-  if (current.host->in_kernel) return wake(*own.thread, Wake::kSignal);
+  if (current.host->in_kernel) {
+    has_stopped_a_caller_ |= own.was_stopped;
+    return wake(*own.thread, Wake::kSignal);
+  }
   enter([&](library_kernel& kernel) { kernel.interrupt(&call); });
   run();
 }

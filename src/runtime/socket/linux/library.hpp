@@ -101,12 +101,14 @@ class Library {
   };
 
   void take_count();
+  void interrupt_stopped();
   void on_timer(VirtualTime) { run(); }
   void skip_to_deadline();
 
   library_kernel& kernel_;
   Card& card_;
   bool booting_ = true;
+  bool has_stopped_a_caller_ = false;  // the kernel has, by a signal, and the call is yet to be interrupted
   const bool is_counted_ = current.host->port->config.cpu.is_counted();
   Timer timer_ = Timer::calling<&Library::on_timer>(this);
   library_host host_;

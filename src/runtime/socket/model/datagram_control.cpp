@@ -24,9 +24,8 @@ void DatagramSocket::request_stamps(Stamps& stamps, uint32_t flags) const {
   if (interface == kLoopbackIndex && !endpoint_.ip().is_local(dispatch.envelope.destination))
     return -ENETUNREACH;
   const uint32_t source = __builtin_bswap32(network_source);
-  if (source == 0) return 0;
-  dispatch.envelope.source = source;
-  return endpoint_.ip().is_local(source) ? 0 : -ENETUNREACH;
+  dispatch.envelope.source = source;  // as in Linux, even a zero replaces the socket's address
+  return source == 0 || endpoint_.ip().is_local(source) ? 0 : -ENETUNREACH;
 }
 
 [[gnu::hot]] long DatagramSocket::read_control(ControlReader& control, Dispatch& dispatch,

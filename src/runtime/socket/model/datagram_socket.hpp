@@ -100,8 +100,8 @@ class DatagramSocket : public InetSocket {
   long finish_receive(Incoming& message, uint32_t packets, size_t whole_bytes, long error) {
     if (!(message.flags & MSG_PEEK)) {
       for (uint32_t i = 0; i < packets; ++i) endpoint_.pop();
-      charge_packets(packets, 0, message.data.done());
     }
+    charge_packets(packets, 0, message.data.done());
     return error != 0 ? error : message.flags & MSG_TRUNC ? whole_bytes : message.data.done();
   }
 
