@@ -34,8 +34,10 @@ void keep_probing(const Fd& socket) {
 
 // Bytes in flight count as a probe, since none is sent beside them. The kernel may not time out on them for
 // many seconds: a leg whose SYN was answered after an outage takes that outage for its round trip.
+// If only acknowledgements are lost, the leg is never quiet: the other end's timeouts show as its repeats.
 bool is_stalled(const Stream::Health& health) {
-  return health.backing_off || (health.resending && health.quiet >= kResendingQuietMax) ||
+  return health.backing_off || health.repeated_for >= kResendingQuietMax ||
+         (health.resending && health.quiet >= kResendingQuietMax) ||
          ((health.probing || health.in_flight) && health.quiet >= kProbingQuietMax);
 }
 

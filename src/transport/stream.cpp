@@ -47,6 +47,8 @@ union TcpInfo {
   std::array<uint32_t, 58> words{};
   tcp_info head;
 
+  uint32_t received_bytes() const { return words[32]; }     // the low half
+  uint32_t received_segments() const { return words[38]; }  // with data, be it new or not
   uint32_t unsent_bytes() const { return words[36]; }
   uint32_t peers_window_bytes() const { return words[57]; }
 };
@@ -79,6 +81,7 @@ void Stream::add_leg(Fd socket, ByteView greeting) {
     probes_after_ = probes_after(socket);
     socket_ = legs_.emplace_back(Leg{std::move(socket)}).socket.get();
     answered_ = false;
+    intake_ = {};
     written_ = writing_from_ = kept_from_;
     writing_ = 0;
     preamble_.assign(greeting).append(reinterpret_cast<const char*>(&written_), sizeof written_);
@@ -213,9 +216,15 @@ Stream::Health Stream::health() {
   if (closed_ || getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &whole, &size) < 0 ||
       info.tcpi_state != TCP_ESTABLISHED)
     return {};
+  const Intake before = std::exchange(intake_, {whole.received_bytes(), whole.received_segments()});
+  if (intake_.bytes == before.bytes) {
+    const std::chrono::milliseconds span(int64_t{info.tcpi_last_data_recv} - info.tcpi_last_ack_recv);
+    intake_.repeated_for = intake_.segments == before.segments ? before.repeated_for : span;
+  }
   const Health health{
       .acknowledged = acknowledged(),
       .quiet = std::chrono::milliseconds(info.tcpi_last_ack_recv),
+      .repeated_for = intake_.repeated_for,
       .in_flight = info.tcpi_unacked > 0,
       .resending = info.tcpi_retransmits > 0,
       .probing = info.tcpi_probes > 0,

@@ -38,10 +38,12 @@ class Stream {
   struct Health {
     uint64_t acknowledged = 0;          // bytes of the stream
     std::chrono::milliseconds quiet{};  // since any acknowledgement came
-    bool in_flight = false;             // it has sent bytes that are not acknowledged
-    bool resending = false;             // and has timed out on them
-    bool probing = false;               // it has sent a probe that is not answered
-    bool backing_off = false;           // it has timed out twice in a row, whatever else has come
+    // From the last new bytes to the last packet, if the other end has sent old ones again in between.
+    std::chrono::milliseconds repeated_for{};
+    bool in_flight = false;    // it has sent bytes that are not acknowledged
+    bool resending = false;    // and has timed out on them
+    bool probing = false;      // it has sent a probe that is not answered
+    bool backing_off = false;  // it has timed out twice in a row, whatever else has come
     bool awaiting = false;  // it has unacknowledged bytes, sent or not, and the other end has room for them
   };
 
@@ -101,6 +103,11 @@ class Stream {
     bool has_offset() const { return offset_read == sizeof offset; }
   };
 
+  struct Intake {
+    uint32_t bytes = 0, segments = 0;
+    std::chrono::milliseconds repeated_for{};
+  };
+
   void hear_again();
   bool write_until(uint64_t end);
   uint64_t acknowledged() const;
@@ -124,6 +131,7 @@ class Stream {
   uint64_t written_ = 0;                 // the offset of that byte
   std::chrono::seconds probes_after_{};  // of quiet, on the newest leg
   std::chrono::steady_clock::time_point idle_until_;
+  Intake intake_;  // of the newest leg, when the kernel was last asked
 
   std::atomic<uint64_t> queued_ = 0, taken_ = 0;
   std::atomic<uint64_t> idle_at_ = kBusy;  // how many bytes had been queued

@@ -164,5 +164,23 @@ TEST(Stream, a_deaf_leg_hears_once_something_that_it_has_sent_since_has_arrived)
   EXPECT_TRUE(soon([&] { return accepted.health().acknowledged > 0; }));
 }
 
+TEST(Stream, a_receiver_sees_that_its_acknowledgements_are_lost) {
+  if (tcp_filters_are_forbidden()) GTEST_SKIP() << "this user may not filter a TCP socket";
+  using Tcp = asio::ip::tcp;
+  asio::io_context io;
+  Tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
+  Tcp::socket dialed(io);
+  dialed.connect(acceptor.local_endpoint());
+  const int far = acceptor.accept().release();
+  Stream dialer{Fd(dialed.release())}, accepted{Fd(far)};
+  sock_filter drop_all{.code = BPF_RET | BPF_K, .k = 0};
+  const sock_fprog filter{1, &drop_all};
+  ASSERT_EQ(setsockopt(far, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  accepted.queue("heard, and repeated");
+  accepted.flush();
+  EXPECT_EQ(dialer.health().repeated_for, 0ms);
+  EXPECT_TRUE(soon([&] { return dialer.health().repeated_for >= 600ms; }));
+}
+
 }  // namespace
 }  // namespace slowlight::transport
