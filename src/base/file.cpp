@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <array>
 #include <csignal>
@@ -40,16 +42,21 @@ void sync_name(const Path& path) {
   or_throw(fsync(open_file(absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).get()), action);
 }
 
-// As `chattr +D` does. A file system without that attribute refuses.
-void make_renames_synchronous(const Path& folder) {
+// As `chattr +D` does. Returns whether a rename is then as durable as it will ever be when it is first seen.
+// Some file systems refuse the attribute, and others take it and do nothing.
+bool make_renames_synchronous(const Path& folder) {
   const Fd fd = open_file(folder, O_RDONLY | O_DIRECTORY);
   int flags = 0;
   ioctl(fd.get(), FS_IOC_GETFLAGS, &flags);
   flags |= FS_DIRSYNC_FL;
-  ioctl(fd.get(), FS_IOC_SETFLAGS, &flags);
+  const bool is_set = ioctl(fd.get(), FS_IOC_SETFLAGS, &flags) == 0;
+  struct statfs system {};
+  fstatfs(fd.get(), &system);
+  return (is_set && system.f_type == EXT4_SUPER_MAGIC) || system.f_type == TMPFS_MAGIC;
 }
 
-// Whoever opens the file waits until this is closed. A file system without leases refuses.
+// Whoever opens the file waits until this is closed, or fails if it will not wait, as GNU tar does. A file
+// system without leases refuses.
 Fd hold_off_readers(const Path& path) {
   Fd fd = open_file(path, O_RDONLY);
   fcntl(fd.get(), F_SETSIG, SIGURG);  // which is ignored, whereas SIGIO would end the process
@@ -104,9 +111,10 @@ void replace_file_once_durable(const Path& path, ByteView bytes) {
   or_throw(RoomWait::write(path, [&] { return mkdir(folder.c_str(), 0777); }), action);
   Fd lease;
   try {
-    make_renames_synchronous(folder);
-    replace_by_draft(path, folder / "draft", bytes, O_DSYNC,
-                     [&] { lease = hold_off_readers(folder / "draft"); });
+    const bool is_synchronous = make_renames_synchronous(folder);
+    replace_by_draft(path, folder / "draft", bytes, O_DSYNC, [&] {
+      if (!is_synchronous) lease = hold_off_readers(folder / "draft");
+    });
   } catch (const Error&) {
     rmdir(folder.c_str());
     throw;

@@ -18,10 +18,6 @@ using Json = nlohmann::ordered_json;
 
 void print(const Json& json) { fmt::print("{}\n", json.dump(2, ' ', false, Json::error_handler_t::replace)); }
 
-nlohmann::json summary_at_hand(const Path& run) {
-  return is_summary_withheld(run) ? nlohmann::json::object() : read_summary(run);
-}
-
 void print_json(const RunStatus& status, const nlohmann::json& summary) {
   Json partitions = Json::array();
   for (const auto& [machine, answer, times] : status.partitions) {

@@ -231,6 +231,16 @@ def test_a_power_cut_at_the_first_sight_of_complete_takes_nothing_back(stage, ki
     assert stage.exit_status() == 0 and not list(stage.output.glob("*.tmp"))
 
 
+def test_on_ext4_the_last_summary_is_open_to_a_reader_that_will_not_wait(stage):
+    """Such as GNU tar."""
+    stage.real_disk("head")
+    stage.run(1, "--set", "stop=500us")
+    stage.wait_for((stage.output / "summary.json").exists)
+    while stage.running["head"].poll() is None:
+        os.close(os.open(stage.output / "summary.json", os.O_RDONLY | os.O_NONBLOCK))
+    assert stage.exit_status() == 0
+
+
 @pytest.mark.parametrize("damaged", [[1], [0, 1, 2]], ids=["one", "all"])
 @pytest.mark.parametrize("damage", [flip_a_bit, lambda path: os.truncate(path, path.stat().st_size // 2)],
                          ids=["flipped", "halved"])

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -168,14 +167,11 @@ std::optional<Roster> survey(ReadableDisk& folder, std::vector<RunStatus::Partit
 }
 
 void read_summary(const Path& output, RunStatus& status) {
-  if (is_summary_withheld(output)) return;
-  std::ifstream file(output / "summary.json");
-  // A disk that fails, or goes away, while the workers are asked does not say that nothing is committed.
-  if (!file && (errno != ENOENT || !is_directory(output / kLedgerFolder)))
+  const nlohmann::json summary = summary_at_hand(output);
+  // A disk that goes away while the workers are asked does not say that nothing is committed.
+  if (summary.empty() && !is_directory(output / kLedgerFolder))
     throw Error("cannot read {}: {}", (output / "summary.json").string(),
-                std::generic_category().message(errno));
-  const auto summary = nlohmann::json::parse(file, nullptr, false);
-  if (!summary.is_object()) return;
+                std::generic_category().message(ENOENT));
   status.state = summary.value("status", "");
   if (summary.contains("reason") && summary["reason"].is_string()) status.reason = summary["reason"];
   status.committed_ns = summary.value("virtual_ns", int64_t{0});
@@ -198,12 +194,17 @@ void catch_up(Disk& ledger, RunStatus& status) {
 
 }  // namespace
 
-bool is_summary_withheld(const Path& output) {
-  const Path summary = output / "summary.json";
-  const int error = Fd(open(summary.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)) ? 0 : errno;
-  if (error == EIO)
-    throw Error("cannot read {}: {}", summary.string(), std::generic_category().message(error));
-  return error == EWOULDBLOCK;
+nlohmann::json summary_at_hand(const Path& output) {
+  const Path path = output / "summary.json";
+  const std::string action = "read " + path.string();
+  const int fd = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (fd < 0 && (errno == EWOULDBLOCK || errno == ENOENT || errno == ENOTDIR))
+    return nlohmann::json::object();
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(fdopen(or_throw(fd, action), "r"), fclose);
+  if (!file) or_throw(-1, action);
+  auto summary = nlohmann::json::parse(file.get(), nullptr, false);
+  if (ferror(file.get()) != 0) or_throw(-1, action);
+  return summary.is_object() ? summary : nlohmann::json::object();
 }
 
 RunStatus ask_status(const Path& output) {

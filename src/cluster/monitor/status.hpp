@@ -2,6 +2,7 @@
 // from the workers themselves, so they can be had while the coordinator is stopped or gone.
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
@@ -56,8 +57,8 @@ struct RunStatus {
   std::vector<Partition> partitions;
 };
 
-// A run's last summary cannot be opened until it is durable, however long its coordinator takes over that.
-bool is_summary_withheld(const Path& output);
+// Empty if there is none, or if its coordinator withholds it until it is durable, however long that takes.
+nlohmann::json summary_at_hand(const Path& output);
 
 // Returns within two seconds. Throws InputError if the folder holds no run.
 RunStatus ask_status(const Path& output);

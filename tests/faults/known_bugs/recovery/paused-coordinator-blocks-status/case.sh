@@ -1,7 +1,11 @@
 #!/bin/bash
 # The coordinator is paused while it puts the final summary.json in place. `status` answers, and tar too must be able to read the folder.
 # CONTROL=1 pauses it earlier. The pause is aimed by /proc/locks; a build that takes no lease there is never paused, and passes.
+# It takes one only off ext4, so the folder is on XFS.
+[ -n "${OWN_MOUNTS:-}" ] || OWN_MOUNTS=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$(realpath "$0")")/../../lib.sh"
+mkdir disk && truncate -s 400M image && PATH=$PATH:/usr/sbin mkfs.xfs -q image && mount -o loop image disk && cd disk || unfit mount
+trap 'umount -l "$D/disk"; finish' EXIT
 mkdir x && cat >x/e.yaml <<END
 stop: 500ms
 dilation: 1
