@@ -94,7 +94,9 @@ void Committer::start(Incarnation incarnation, EpochNumber first, uint32_t parti
 void Committer::check_ledger(std::function<void(bool)> then) {
   auto is_whole = std::make_shared<bool>();
   const auto check = [this, is_whole, epochs = history_.epochs.size()] {
-    *is_whole = load_history(ledger_).value_or(History{}).epochs.size() >= epochs;
+    const History stored = load_history(ledger_).value_or(History{});
+    require_stored(ledger_, stored.pins());
+    *is_whole = stored.epochs.size() >= epochs;
   };
   executor_.run(JobQueue::kCommit, check,
                 [is_whole, then = std::move(then)](const JobResult&) { then(*is_whole); });

@@ -291,8 +291,12 @@ std::optional<History> survey_history(ReadableDisk& ledger) {
 void require_whole(ReadableDisk& ledger) {
   const auto history = survey_history(ledger);
   if (!history || !history->is_complete()) throw Error("{}/ was damaged during the run", kLedgerFolder);
+  require_stored(ledger, history->pins());
+}
+
+void require_stored(ReadableDisk& ledger, const Pins& pins) {
   std::set<BlobId> seen;
-  for (const Pin& pin : history->pins()) {
+  for (const Pin& pin : pins) {
     if (!pin.blob || !seen.insert(pin.blob).second) continue;
     if (!holds_blob(ledger, pin.blob))
       throw Error("the copy of {} in {}/ was damaged during the run", pin.path, kLedgerFolder);

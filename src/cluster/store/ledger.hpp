@@ -65,6 +65,8 @@ History survey_history(ReadableDisk& ledger, RunRecord run);
 
 // Reads all of it, with the stored files. Throws Error unless that is a complete run with no damage.
 void require_whole(ReadableDisk& ledger);
+// Reads the copies of these files. Throws Error unless all are sound.
+void require_stored(ReadableDisk& ledger, const Pins& pins);
 
 // The same without checking the segments, which is quick.
 std::optional<History> load_manifests(ReadableDisk& ledger);

@@ -155,3 +155,12 @@ def test_notice_may_reach_all_of_a_worker_s_processes(lab, expected):
     assert machines.workers[0].wait(PATIENCE_S) == 0
     assert_whole(output, expected)
     assert_no_replay(output)
+
+
+def test_the_last_worker_fails_if_it_has_the_only_sound_copy_of_a_stored_file(lab):
+    machines = Machines(lab)
+    output = start(machines, 1, 0)
+    max(output.path.glob("committed/files/" + "?" * 32), key=lambda file: file.stat().st_size).unlink()
+    machines.workers[0].terminate()
+    assert machines.workers[0].wait(PATIENCE_S) == 1
+    while_alive(output, lambda: "nobody could take its commits" in events(output))
