@@ -91,11 +91,13 @@ class CheckpointCopierTest : public testing::Test, WorkerNetwork, Borrower, Exec
 
   void send(WorkerId worker, const Message& message) override { sent_.emplace_back(worker, message); }
   void close(WorkerId) override {}
+  void notify(const std::string& text) override { told_.push_back(text); }
   WallDuration now() const override { return {}; }
   void run(JobQueue, std::function<void()>, std::function<void(const JobResult&)>) override {}
   void on_message(WorkerId, Message) override {}
   void on_lost(WorkerId, const std::string&, WallDuration) override {}
 
+  std::vector<std::string> told_;
   std::mt19937 random_{1};
   WorkerId next_ = 0;
   std::deque<std::pair<WorkerId, Message>> sent_;
@@ -178,6 +180,20 @@ TEST_F(CheckpointCopierTest, a_spare_whose_copy_failed_is_asked_for_the_next_che
   checkpoints_.begin({2, {1}}, kWorkers);
   copier_.on_part_stored({}, 7, {{2, {1}}, 7});
   EXPECT_EQ(sent_.front().first, kWorkers);
+}
+
+TEST_F(CheckpointCopierTest, a_checkpoint_is_said_to_lack_a_second_copy_only_once_both_have_failed) {
+  const CheckpointId next{2, {1}};
+  checkpoints_.on_valid({kCheckpoint});
+  ASSERT_TRUE(copier_.conclude({}));
+  sent_.clear();
+  checkpoints_.begin(next, kWorkers);
+  copier_.on_part_stored({}, 7, {next, 7});
+  ASSERT_EQ(sent_.size(), 2);
+  copier_.on_part_stored({}, sent_[0].first, {.checkpoint = next, .part = 7, .problem = "full"});
+  copier_.on_deposited(sent_[1].first, {next, 7, "full too"});
+  EXPECT_EQ(told_, (std::vector<std::string>{"a checkpoint's third copy was skipped: full",
+                                             "a checkpoint has no second copy: full too"}));
 }
 
 // It has no disk to copy from, and says so if it gets as far as to look for one.

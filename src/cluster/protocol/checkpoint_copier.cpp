@@ -110,7 +110,7 @@ void CheckpointCopier::on_part_stored(Incarnation incarnation, WorkerId worker, 
   if (!checkpoints_.awaits_first_copy(stored)) {
     const auto ordered = settle(part, worker, stored.problem.empty());
     if (!stored.problem.empty()) {
-      ordered ? on_failed(part, worker, *ordered, stored.problem)
+      ordered ? on_failed(part, worker, stored.problem)
               : services_.log.notify("a checkpoint was skipped: " + stored.problem);
     }
     // A third copy costs what the second did.
@@ -266,7 +266,7 @@ std::optional<CheckpointCopier::Copy> CheckpointCopier::settle(Part part, Worker
   const Copy ordered = std::exchange(holders.at(holder), Copy::kMade);
   if (!is_made) holders.erase(holder);
   if (is_made && !is_barred(holder)) failed_.erase(holder);
-  do_copies_succeed_ |= is_made;
+  if (is_made) copies_told_ = SIZE_MAX;
   --under_way_;
   return ordered;
 }
@@ -276,21 +276,28 @@ void CheckpointCopier::on_deposited(WorkerId worker, const message::Deposited& d
   const bool has_failed = !deposited.problem.empty();
   const auto ordered = settle(part, worker, !has_failed);
   if (!ordered) return void(overdue_.extract(worker));
-  if (has_failed) on_failed(part, worker, *ordered, deposited.problem);
+  if (has_failed) on_failed(part, worker, deposited.problem);
   // The roll call may still be under way.
   if (!has_failed && renewed_ && is_other(worker)) depots_[worker][part.first].push_back(part.second);
   if (ordered == Copy::kSecond) checkpoints_.on_stored({deposited.checkpoint, deposited.part}, false);
   report_renewal();
 }
 
-void CheckpointCopier::on_failed(Part part, WorkerId holder, Copy copy, const std::string& problem) {
+void CheckpointCopier::on_failed(Part part, WorkerId holder, const std::string& problem) {
   if (!is_barred(holder)) failed_[holder].barred_from = ++failed_[holder].in_a_row;
   if (is_only_with_leavers(part)) present_.clear();  // so that follow_pool() tries another
-  if (!std::exchange(do_copies_succeed_, false)) return;
-  const bool is_second = copy == Copy::kSecond || copies_.at(part).size() < 2;
+  // Whichever copy has failed, another that is made or under way takes its rank.
+  const size_t left = std::clamp<size_t>(staying_copies(part), 1, kCopies - 1);
+  if (left >= copies_told_) return;
+  copies_told_ = left;
   services_.log.notify(
-      (is_second ? "a checkpoint has no second copy: " : "a checkpoint's third copy was skipped: ") +
+      (left == 1 ? "a checkpoint has no second copy: " : "a checkpoint's third copy was skipped: ") +
       problem);
+}
+
+size_t CheckpointCopier::staying_copies(Part part) const {
+  return std::ranges::count_if(copies_.at(part),
+                               [this](const auto& holder) { return is_staying(holder.first); });
 }
 
 bool CheckpointCopier::is_only_with_leavers(Part part) const {
@@ -311,9 +318,7 @@ bool CheckpointCopier::needs_leavers() const {
 void CheckpointCopier::report_renewal() {
   if (under_way_ > 0 || !renewed_) return;
   size_t fewest = copies_.empty() ? 0 : kCopies;
-  const auto counts = [this](const auto& holder) { return is_staying(holder.first); };
-  for (const auto& [part, holders] : copies_)
-    fewest = std::min<size_t>(fewest, std::ranges::count_if(holders, counts));
+  for (const auto& [part, holders] : copies_) fewest = std::min(fewest, staying_copies(part));
   if (fewest > 1)
     services_.log.notify(
         fmt::format("the checkpoint has {} copies; {} of its parts were copied again", fewest, *renewed_));

@@ -129,7 +129,8 @@ class CheckpointCopier : private CheckpointDepot::Network {
   void order(Incarnation incarnation, Part part, WorkerId source, WorkerId holder, Copy copy);
   // Returns which copy that was, if it was under way.
   std::optional<Copy> settle(Part part, WorkerId holder, bool is_made);
-  void on_failed(Part part, WorkerId holder, Copy copy, const std::string& problem);
+  void on_failed(Part part, WorkerId holder, const std::string& problem);
+  size_t staying_copies(Part part) const;  // made or under way
   bool is_only_with_leavers(Part part) const;
   void report_renewal();
 
@@ -160,7 +161,7 @@ class CheckpointCopier : private CheckpointDepot::Network {
   WallDuration disk_patience_ = WallDuration::max();
   bool is_used_ = false;
   bool is_short_handed_ = false;
-  bool do_copies_succeed_ = true;  // as far as the user has been told
+  size_t copies_told_ = SIZE_MAX;  // the fewest of which the user has heard since a copy last succeeded
 };
 
 }  // namespace slowlight
