@@ -26,6 +26,8 @@ RoomWait::Optional::Optional() { ++optional_scopes; }
 
 RoomWait::Optional::~Optional() { --optional_scopes; }
 
+bool RoomWait::Optional::is_on() { return optional_scopes > 0; }
+
 RoomWait::RoomWait(const std::string& folder) : prefix_(Path(folder) / "") {
   const std::lock_guard lock(room_waits_mutex);
   room_waits.push_back(this);
@@ -48,6 +50,11 @@ uint64_t RoomWait::refusals() const {
   return refusals_;
 }
 
+uint64_t RoomWait::successes() const {
+  const std::lock_guard lock(room_waits_mutex);
+  return successes_;
+}
+
 void RoomWait::let_writes_wait(bool may_wait) {
   const std::lock_guard lock(room_waits_mutex);
   may_wait_ = may_wait;
@@ -59,7 +66,7 @@ int64_t RoomWait::write(const std::string& path, const std::function<int64_t()>&
   int64_t result = call();
   int error = errno;
   const auto lacks_room = [&] { return result < 0 && std::ranges::count(kNoRoom, error) > 0; };
-  if (!lacks_room() || optional_scopes > 0) return result;
+  if (!lacks_room() || Optional::is_on()) return result;
 
   std::unique_lock lock(room_waits_mutex);
   const auto found = std::ranges::find_if(
@@ -77,6 +84,7 @@ int64_t RoomWait::write(const std::string& path, const std::function<int64_t()>&
       error = errno;
       lock.lock();
     }
+    wait.successes_ += result >= 0;
     wait.complaints_.erase(complaint);
     wait.changed_.notify_all();
   }

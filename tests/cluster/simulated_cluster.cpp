@@ -38,6 +38,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
         pool_(*this, kTimeout),
         policy_{kTimeout, 20s, true, 100ms, cluster.spaces_checkpoints ? 0s : 1ms + world_.up_to(400ms)},
         resumer_(policy_, pool_, *this, executor_, *this, *this) {
+    executor_.advance = std::bind_front(&SimulatedRoom::advance, &*cluster.machines_[kHead].room);
     world_.every(kTick, life, [this] { tick(); });
   }
 
@@ -46,6 +47,8 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     resumer_.tick(kTick);
     if (life->is_over || !coordinator) return;
     coordinator->tick(kTick);
+    cluster_.may_fill_output_ = cluster_.fills_output && coordinator->has_run();
+    cluster_.machines_[kHead].room->let_writes_wait(cluster_.may_fill_output_);
     check_shown_recoveries();
     if (!std::exchange(had_all_answers_, resumer_.all_answered()) && had_all_answers_) {
       std::vector<MachineId> joined;
@@ -128,6 +131,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
             .own_depot =
                 CheckpointCopier::Own{&ledger_in_place(), "head",
                                       !world_.one_in(4) || (cluster_.gives_notice && cluster_.is_gentle_)},
+            .await_room = [this] { return cluster_.await_room(); },
             .calendar = std::chrono::system_clock::time_point(
                 1h + std::chrono::floor<std::chrono::seconds>(world_.now()))},
         std::move(history), ledger_in_place(), pool_, executor_, services());
@@ -136,6 +140,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
   }
   uint32_t nonce() const override { return coordinator->incarnation().nonce; }
   bool halt() override {
+    if (std::exchange(cluster_.may_fill_output_, false)) cluster_.set_output(false);
     coordinator->end({Status::kAborted, "halted"});
     if (coordinator->phase() != Coordinator::Phase::kEnded) return false;
     ++cluster_.report_.halts;
@@ -174,6 +179,8 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     if (text.ends_with("second copy again")) is_refilled_ = true;
     if (text.starts_with("restoring")) is_refilled_ = cluster_.damaged_since_restore_ = false;
     cluster_.note(text);
+    require(!cluster_.shares_output_disk || text.find("): the disk is full") == text.npos,
+            "a worker is blamed for the full output disk");
   }
   Pins take_new_pins() override {
     return {pins_[coordinator->history().epochs.size()].emplace_back(
@@ -222,6 +229,7 @@ class SimulatedCluster::WorkerLife final : Worker::Machine {
                                 .boot_id = std::to_string(id),
                                 .disk = disk}},
                 cluster.machines_[id].disk, executor_, static_cast<Worker::Machine&>(*this)) {
+    executor_.advance = std::bind_front(&SimulatedRoom::advance, &*cluster.machines_[id].room);
     world_.every(kTick, life_, [this] {
       worker_->tick(kTick);
       if (!wire_ && !worker_->has_given_notice()) join();
@@ -281,6 +289,9 @@ class SimulatedCluster::WorkerLife final : Worker::Machine {
     cluster_.report_.handovers += success;
     world_.after({}, life_, [this] { cluster_.crash(life_->machine, false); });
   }
+  WaitingWrites* waiting_writes() override {
+    return cluster_.fills_output ? &*cluster_.machines_[life_->machine].room : nullptr;
+  }
   size_t checkpoint_bytes_held(size_t) override { return world_.random.below(400); }
 
   SimulatedCluster& cluster_;
@@ -313,7 +324,11 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, PlantedBug bug)
   };
 }
 
-SimulatedCluster::~SimulatedCluster() = default;
+SimulatedCluster::~SimulatedCluster() {
+  for (Machine& machine : machines_) {
+    if (machine.room) machine.room->abandon();
+  }
+}
 
 void SimulatedCluster::note(const std::string& text) {
   report_.log += fmt::format("{:8.3f} {}\n", to_seconds(world_.now()), text);
@@ -322,6 +337,7 @@ void SimulatedCluster::note(const std::string& text) {
 LifePtr SimulatedCluster::begin_life(MachineId id) {
   machines_[id].disk.ignores_sync =
       bug_ == (id == kHead ? PlantedBug::kCommitBeforeFsync : PlantedBug::kSegmentSentBeforeFsync);
+  machines_[id].room.emplace(machines_[id].disk);
   return machines_[id].life = std::make_shared<Life>(Life{id});
 }
 
@@ -332,6 +348,7 @@ void SimulatedCluster::die_if_stopped(MachineId id) {
 void SimulatedCluster::start_worker(MachineId id) {
   machines_[id].disk.restart();
   machines_[id].disk.is_full = false;
+  machines_[id].disk.on_append = nullptr;
   worker_lives_.push_back(
       std::make_unique<WorkerLife>(*this, id, mix(identify(machines_[id].disk, world_.random.next()), id)));
 }
@@ -343,7 +360,7 @@ void SimulatedCluster::give_notice(MachineId id) {
 
 void SimulatedCluster::start_coordinator() {
   machines_[kHead].disk.restart();
-  machines_[kHead].disk.is_full = false;
+  set_output(false);
   check_ledger();
   report_.resumes += !coordinator_lives_.empty();
   coordinator_lives_.push_back(std::make_unique<CoordinatorLife>(*this));

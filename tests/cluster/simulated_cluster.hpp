@@ -4,13 +4,13 @@
 //
 // It checks that what was published is never lost while a disk that joins holds it, nor changed, repeated or
 // spliced; that the result equals the undisturbed one; that the run ends once the faults do; and that mere
-// slowness, or notice in good time, costs no recovery and no replay.
+// slowness, a full output disk, or notice in good time, costs no recovery and no replay.
 #pragma once
 
 #include <list>
 
 #include "cluster/protocol/coordinator.hpp"
-#include "cluster/simulated_disk.hpp"
+#include "cluster/simulated_room.hpp"
 #include "cluster/toy_session.hpp"
 
 namespace slowlight {
@@ -33,8 +33,9 @@ struct SimulationReport {
   uint32_t resumes = 0;
   uint32_t handovers = 0;  // by workers that gave notice, and were dismissed in time
   uint32_t resizes = 0;
-  uint32_t reliefs = 0;   // of a slow worker by a spare
-  uint32_t retreats = 0;  // from a size that failed
+  uint32_t reliefs = 0;         // of a slow worker by a spare
+  uint32_t retreats = 0;        // from a size that failed
+  uint32_t waits_for_room = 0;  // of workers, that the coordinator has allowed
   uint32_t imports = 0;
   uint32_t halts = 0;  // for a latecomer that had more
   uint32_t forks = 0;  // that were adopted
@@ -56,6 +57,8 @@ class SimulatedCluster {
   bool spaces_checkpoints = false;  // as without --checkpoint-every
   bool has_laggards = false;        // workers that seem slow
   bool gives_notice = false;        // to workers, also in gentle schedules
+  bool fills_output = false;        // likewise, at any write once the run has begun
+  bool shares_output_disk = false;  // with all the workers' state folders
 
  private:
   class WorkerLife;
@@ -66,8 +69,9 @@ class SimulatedCluster {
     SimulatedDisk disk;
     std::optional<SimulatedDisk> backup;
     LifePtr life;
-    int32_t starts = 0;          // of its worker
-    bool dies_by_power = false;  // when its disk stops
+    std::optional<SimulatedRoom> room;  // of that life
+    int32_t starts = 0;                 // of its worker
+    bool dies_by_power = false;         // when its disk stops
   };
 
   // simulated_cluster.cpp: the programs.
@@ -101,6 +105,9 @@ class SimulatedCluster {
   void plan_stale_return();
   void heal(std::set<MachineId>& machines);
   void tamper_with_disk(MachineId id);
+  void fill_output_soon();
+  void set_output(bool is_full, const std::function<void()>& on_append = {});
+  bool await_room();
   void cut(MachineId id);
   void end_wires(MachineId id);
 
@@ -125,6 +132,7 @@ class SimulatedCluster {
   std::map<MachineId, decltype(World::cuts)::iterator> stale_cuts_;
   std::set<uint32_t> nonces_;       // of all coordinators
   std::set<uint32_t> lost_nonces_;  // of those whose history was lost or displaced afterwards
+  bool may_fill_output_ = false;    // the present coordinator has begun
   bool awaits_rebuild_ = false;
   bool copies_are_damaged_ = false;  // and have not been made again
   bool damaged_since_restore_ = false;

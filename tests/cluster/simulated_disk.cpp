@@ -45,6 +45,9 @@ std::vector<std::string> SimulatedDisk::list(const std::string& folder) {
 void SimulatedDisk::make_folder(const std::string& name) { make(name, true); }
 
 void SimulatedDisk::append(const std::string& name, ByteView bytes) {
+  if (const auto notice = on_append) notice();  // a copy, since it may remove itself
+  while (is_full && await_room && await_room()) {
+  }
   make(name, false).bytes += bytes.substr(0, is_full ? bytes.size() / 2 : bytes.size());
   if (is_full) throw Error("the disk is full");
 }

@@ -2,6 +2,7 @@
 // folder is old or new at random, and each file keeps a random part of what was not synced.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -34,8 +35,10 @@ class SimulatedDisk final : public Disk {
   void corrupt(std::string_view part, Random& random);
 
   bool is_full = false;
-  bool fails_to_serve = false;  // the coordinator
-  bool ignores_sync = false;    // as if the code had left it out
+  std::function<void()> on_append;   // which may fill it
+  std::function<bool()> await_room;  // returns whether the write is to be tried again
+  bool fails_to_serve = false;       // the coordinator
+  bool ignores_sync = false;         // as if the code had left it out
   size_t largest_read = 0;
 
  private:

@@ -22,6 +22,7 @@ void SimulatedCluster::inject_fault() {
     machine.life->paused_until = std::max(machine.life->paused_until, world_.now() + world_.up_to(most));
     note(fmt::format("* machine {} pauses until {:.3f}", id, to_seconds(machine.life->paused_until)));
   };
+  if (fills_output && world_.one_in(2)) return fill_output_soon();
   if (gives_notice && (is_gentle_ || world_.one_in(2))) {
     const uint64_t others = 1 + world_.random.below(8);  // one in so many goes too
     for (MachineId each = kHead + 1; each < machines_.size(); ++each) {
@@ -61,6 +62,7 @@ void SimulatedCluster::inject_fault() {
       note(fmt::format("* machine {}'s connections are reset", id));
       return end_wires(id);
     case 8:
+      if (fills_output && (id == kHead || shares_output_disk)) return fill_output_soon();
       note(fmt::format("* machine {}'s disk is full", id));
       machine.disk.is_full = true;
       return world_.after(world_.up_to(2s), nullptr, [&machine] { machine.disk.is_full = false; });
@@ -69,6 +71,35 @@ void SimulatedCluster::inject_fault() {
       if (id != kHead) machine.backup = machine.disk.clone();
       return machine.disk.corrupt(world_.one_in(2) ? "checkpoints/" : "pages/", world_.random);
   }
+}
+
+// At one of the next writes, whoever makes it.
+void SimulatedCluster::fill_output_soon() {
+  if (!may_fill_output_ || machines_[kHead].disk.is_full) return;
+  set_output(false, [this, writes_left = std::make_shared<uint64_t>(1 + world_.random.below(12))] {
+    if (--*writes_left > 0) return;
+    const WallDuration length = world_.up_to(5 * kTimeout);
+    note(fmt::format("* the output disk is full for {:.3f} s", to_seconds(length)));
+    set_output(true);
+    world_.after(length, nullptr, [this] { set_output(false); });
+  });
+}
+
+void SimulatedCluster::set_output(bool is_full, const std::function<void()>& on_append) {
+  for (MachineId id = kHead; id < (shares_output_disk ? machines_.size() : kHead + 1); ++id) {
+    machines_[id].disk.is_full = is_full;
+    machines_[id].disk.on_append = on_append;
+  }
+}
+
+bool SimulatedCluster::await_room() {
+  Machine& head = machines_[kHead];
+  const uint64_t refusals = head.room->refusals();
+  head.disk.append("room", "probe");
+  head.disk.remove("room");
+  const bool was_full = head.room->refusals() > refusals;
+  report_.waits_for_room += was_full;
+  return was_full;
 }
 
 // The time may not be enough.
@@ -152,6 +183,8 @@ void SimulatedCluster::crash(MachineId id, bool by_power, WallDuration late) {
   note(fmt::format("* machine {} {}", id, by_power ? "loses power" : "is killed"));
   if (!by_power) end_wires(id);
   machine.life->is_over = true;
+  machine.room->abandon();
+  may_fill_output_ &= id != kHead;
   if (by_power) {
     machine.disk.lose_power(world_.random.next());
     tamper_with_disk(id);

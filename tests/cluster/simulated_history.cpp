@@ -173,7 +173,11 @@ void SimulatedCluster::on_rebuild_failed(const Outcome& outcome) {
   SimulatedDisk& ledger = machines_[kHead].disk;
   if (is_over_) {
     report_.mismatches = 1;
-    check_results();
+    // Two histories that differ leave a lost folder empty.
+    const bool is_rebuilt = load_run(ledger).has_value();
+    require(is_rebuilt || (published_.empty() && outcome.reason.ends_with("the output folder has neither")),
+            "the output folder is said to have a history that it lacks");
+    if (is_rebuilt) check_results();
   }
   if (outcome.reason == "no run") {
     ledger = SimulatedDisk();

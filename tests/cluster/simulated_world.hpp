@@ -118,18 +118,24 @@ class SimulatedExecutor final : public Executor {
   WallDuration now() const override { return world_.now(); }
 
   void run(JobQueue queue, std::function<void()> work, std::function<void(const JobResult&)> done) override {
-    queues_.at(static_cast<size_t>(queue))->push([this, work = std::move(work), done = std::move(done)] {
-      JobResult result;
-      try {
-        work();
-      } catch (const std::exception&) {
-        result.error = std::current_exception();
-      }
-      results_->push([done, result] { return done(result), true; });
-      after_work_();
-      return true;
-    });
+    queues_.at(static_cast<size_t>(queue))
+        ->push([this, queue, work = std::move(work), done = std::move(done)] {
+          JobResult result;
+          try {
+            if (!advance(static_cast<size_t>(queue), work)) return false;
+          } catch (const std::exception&) {
+            result.error = std::current_exception();
+          }
+          results_->push([done, result] { return done(result), true; });
+          after_work_();
+          return true;
+        });
   }
+
+  // Returns whether the job has ended. If not, it is called again.
+  std::function<bool(size_t queue, const std::function<void()>& work)> advance = [](size_t, auto& work) {
+    return work(), true;
+  };
 
  private:
   World& world_;

@@ -132,6 +132,30 @@ TEST(Simulation, so_does_a_run_whose_slow_workers_give_way_to_spares) {
   EXPECT_TRUE(count < 150 || reliefs > count / 4);
 }
 
+TEST(Simulation, so_does_a_run_whose_output_disk_fills) {
+  const auto [first, count] = seeds(120);
+  uint32_t waits = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    SimulatedCluster cluster(seed, PlantedBug::kNone);
+    cluster.fills_output = true;
+    cluster.shares_output_disk = seed % 3 != 0;
+    cluster.gives_notice = seed % 4 == 0;
+    const SimulationReport report = cluster.run();
+    if (count == 1) fmt::print("{}", report.log);
+    EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
+    waits += report.waits_for_room;
+  }
+  fmt::print("{} times a worker waited for room\n", waits);
+  EXPECT_TRUE(count < 120 || waits > count / 4);
+}
+
+TEST(Simulation, a_lost_folder_is_not_said_to_hold_one_of_two_histories) {
+  SimulatedCluster cluster(1065, PlantedBug::kNone);
+  cluster.loses_sites = true;
+  const SimulationReport report = cluster.run();
+  EXPECT_EQ(report.violation, "") << report.log;
+}
+
 TEST(Simulation, a_seed_replays_exactly) {
   for (uint64_t seed = 0; seed < 20; ++seed) EXPECT_EQ(simulate(seed).log, simulate(seed).log);
 }

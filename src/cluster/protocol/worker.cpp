@@ -89,7 +89,18 @@ bool Worker::hears_coordinator() const {
   return connected_ && silence_ <= 4 * heartbeat_interval(failure_timeout_);
 }
 
+void Worker::mind_room(bool has_partition) {
+  WaitingWrites* const writes = machine_.waiting_writes();
+  if (writes && room_.update(*writes, has_partition ? incarnation_ : Incarnation{}))
+    reply(message::LacksRoom{});
+}
+
+void Worker::on(message::RoomChecked& answer) {
+  if (const WaitingWrites* writes = machine_.waiting_writes()) room_.on_answer(*writes, answer);
+}
+
 void Worker::tick(WallDuration elapsed) {
+  mind_room(stage_ == Stage::kAssigned);
   if (!connected_) return;
   const auto before =
       std::exchange(activity_, stage_ == Stage::kAssigned ? session_->activity() : decltype(activity_){});
@@ -220,6 +231,7 @@ void Worker::on(message::Prepare& prepare) {
 void Worker::on(message::Assign& assign) {
   briefing_ = std::make_shared<Briefing>(decode<Briefing>(unseal(assign.briefing).value_or("")));
   partition_ = assign.partition;
+  mind_room(true);  // before the first write
   session_ = machine_.open_session(*briefing_, incarnation_, partition_);
   stage_ = Stage::kAssigned;
   stopping_ = false;

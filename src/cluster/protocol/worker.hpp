@@ -10,6 +10,7 @@
 #include "cluster/protocol/checkpoint_depot.hpp"
 #include "cluster/protocol/executor.hpp"
 #include "cluster/protocol/messages.hpp"
+#include "cluster/protocol/room_asker.hpp"
 #include "cluster/protocol/round_trip.hpp"
 #include "cluster/store/fetched_checkpoint.hpp"
 #include "cluster/store/part_writer.hpp"
@@ -79,6 +80,8 @@ class Worker {
     virtual void exit(bool success) = 0;
     // For how long a call to its disk has been under way.
     virtual WallDuration disk_stalled() const { return {}; }
+    // Those to its disk, if they can wait for room.
+    virtual WaitingWrites* waiting_writes() { return nullptr; }
     // How much of a checkpoint of so many elements may wait in memory. The usual host's part is within that,
     // so the run need not wait for a disk.
     virtual size_t checkpoint_bytes_held(size_t elements) { return (32 << 20) + elements * (48 << 10); }
@@ -109,8 +112,6 @@ class Worker {
 
   WallDuration failure_timeout() const { return failure_timeout_; }
   bool hears_coordinator() const;
-  // The one for which it has a partition, if any.
-  Incarnation at_work_for() const { return stage_ == Stage::kAssigned ? incarnation_ : Incarnation{}; }
   bool has_lease() const { return executor_.now() < lease_end_.load(); }
   // It has finished what it was told to do, and has had no new order for the failure timeout.
   bool is_held_up() const { return activity_.first == Activity::kResting && unchanged_ > failure_timeout_; }
@@ -130,10 +131,12 @@ class Worker {
   void on(message::Prune& prune);
   void on(message::Probe& probe);
   void on(message::FileAnswer& answer);
+  void on(message::RoomChecked& answer);
   void on(message::Release& release);
   void on(message::Dismiss& dismiss) { quit(dismiss.success); }
   void on(auto&) {}
 
+  void mind_room(bool has_partition);
   void store_results(const message::RunEpoch& run, const std::shared_ptr<EpochResult>& result);
   void store_part_by(CheckpointId checkpoint, PartitionId part, std::function<void()> work);
   void reply(auto body) { machine_.send({incarnation_, std::move(body)}); }
@@ -160,6 +163,7 @@ class Worker {
   WallDuration silence_{};
   std::atomic<WallDuration> lease_end_{};  // read by the session
   RoundTrip round_trip_;
+  RoomAsker room_;
   WallDuration since_heartbeat_{};
   std::pair<Activity, uint64_t> activity_{};
   WallDuration unchanged_{};  // the activity

@@ -263,9 +263,12 @@ class HistoryImport {
     if (difference && !is_lone) {
       findings_.conflict = fmt::format(
           "the run was committed twice from epoch {} on, and the two differ: {}. A program is not "
-          "deterministic, or an input has changed. Both are kept: the output folder has one, and {} the "
-          "other",
-          fork, *difference, is_set_aside ? "its `.aside` files name" : "the workers' state folders");
+          "deterministic, or an input has changed. Both are kept: {}",
+          fork, *difference,
+          is_set_aside ? "the output folder has one, and its `.aside` files name the other"
+          : fork < history_.epochs.size()
+              ? "the output folder has one, and the workers' state folders the other"
+              : "the workers' state folders have them, and the output folder has neither");
       return;
     }
     if (until == tip.end) ledger_.append(mark_of(tip), "");

@@ -19,7 +19,6 @@
 #include "cluster/worker/allegiance.hpp"
 #include "cluster/worker/claim.hpp"
 #include "cluster/worker/partition_session.hpp"
-#include "cluster/worker/room_asker.hpp"
 #include "cluster/worker/siblings.hpp"
 #include "cluster/worker/state_place.hpp"
 #include "cluster/worker/thrifty_disk.hpp"
@@ -104,8 +103,7 @@ class WorkerProcess final : private Worker::Machine {
     siblings_.reap();
     patience_ = worker_.failure_timeout();
     if (const auto links = links_.lock()) links->tick(elapsed);
-    room_.tick(worker_.at_work_for());
-    if (!room_.is_waiting()) watch_.tick(elapsed, worker_.failure_timeout());
+    if (room_.complaint().empty()) watch_.tick(elapsed, worker_.failure_timeout());
     if (!joined_ && worker_.has_given_notice()) {  // It is quitting, which a disk that hangs would prevent.
       if (watch_.stalled() >= 1s) die();
       return;
@@ -172,7 +170,6 @@ class WorkerProcess final : private Worker::Machine {
 
   void on_message(Message message) {
     if (!allegiance_.admit(message)) return;
-    room_.on_message(message);
     const auto& body = message.body;
     if (std::holds_alternative<message::Survey>(body)) survey();
     if (std::holds_alternative<message::AddWorker>(body) && !worker_.has_given_notice()) siblings_.add();
@@ -313,6 +310,7 @@ class WorkerProcess final : private Worker::Machine {
   }
 
   WallDuration disk_stalled() const override { return watch_.stalled(); }
+  WaitingWrites* waiting_writes() override { return &room_; }
   void forget_inputs() override { inputs_.clear(); }
 
   void probe(const std::string& address, std::function<void()> reached) override {
@@ -358,7 +356,7 @@ class WorkerProcess final : private Worker::Machine {
                   std::bind_front(&Allegiance::on_heir_failed, &allegiance_)}};
   StateUse use_{disk_};
   MachineClaim claim_;
-  RoomAsker room_{state_, [this](const Message& question) { send(question); }};  // ends before the threads
+  RoomWait room_{state_};  // ends before the threads
   Ticker ticker_{io_, kTick, [this](WallDuration elapsed) { tick(elapsed); }};
   std::list<transport::Listener> listeners_;  // the last is announced
   std::shared_ptr<transport::DatagramSocket> datagrams_;

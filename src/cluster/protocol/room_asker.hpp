@@ -12,20 +12,15 @@ namespace slowlight {
 
 class RoomAsker {
  public:
-  RoomAsker(const Path& state, std::function<void(const Message&)> send)
-      : room_(state), send_(std::move(send)) {}
-
-  // Writes wait only while the worker has a partition.
-  void tick(Incarnation at_work_for);
-  void on_message(const Message& message);
-  bool is_waiting() const { return !room_.complaint().empty(); }
+  // Writes wait only while the worker has a partition. Returns whether the coordinator is to be asked.
+  bool update(WaitingWrites& writes, Incarnation at_work_for);
+  void on_answer(const WaitingWrites& writes, const message::RoomChecked& answer);
 
  private:
-  RoomWait room_;
-  std::function<void(const Message&)> send_;
   Incarnation incarnation_;
   bool has_asked_ = false;  // and has no answer yet
   uint64_t refusals_ = 0;   // at the last answer
+  uint64_t successes_ = 0;  // at the last update
   uint32_t denials_ = 0;    // answers in a row, during this wait, that the output disk was not full
 };
 
