@@ -73,3 +73,30 @@ def test_linuxs_sctp_joins_the_first_nic_and_another(lab):
         client.connect(("240.8.0.2", 7))
         print(client.recv(5).decode())""")
     assert lab.run(two_nics(server, client, stack="linux", linux={"modules": ["sctp"]})).text(0) == "hello\n"
+
+
+def test_linuxs_sctp_keeps_to_the_plane_of_its_address(lab):
+    server = python(1, """
+        import socket, time
+        listener = socket.socket(proto=socket.IPPROTO_SCTP)
+        listener.bind(("", 7))
+        listener.listen()
+        time.sleep(0.1)""")
+    client = python(0, """
+        import socket, time
+        time.sleep(0.01)
+        def sent():
+            return {nic: open(f"/sys/class/net/{nic}/statistics/tx_packets").read()
+                    for nic in ("eth0", "eth1")}
+        for own in "198.18.0.1", "240.8.0.1", "":
+            for peer in "198.18.0.2", "240.8.0.2":
+                before = sent()
+                with socket.socket(proto=socket.IPPROTO_SCTP) as client:
+                    client.settimeout(0.005)
+                    client.bind((own, 0))
+                    error = client.connect_ex((peer, 7))
+                time.sleep(0.001)
+                print("no" if error else "yes",
+                      *(nic for nic in before if own and sent()[nic] != before[nic]))""")
+    output = lab.run(two_nics(server, client, wiring="planes", stack="linux", linux={"modules": ["sctp"]}))
+    assert output.text(0).splitlines() == ["yes eth0", "no", "no", "yes eth1", "yes", "yes"]
