@@ -16,6 +16,7 @@ namespace {
 struct {
   Nanos from = 0, to = 0;
   Counter bytes;
+  std::function<uint64_t()> bytes_of_run;
   void (*report_counters)() = nullptr;
   std::atomic<bool> is_reported = false;
   sighandler_t earlier_handler = SIG_DFL;
@@ -35,7 +36,8 @@ void append_row(const char* file, std::string_view name, uint64_t value) {
 
 void report() {
   if (carried.is_reported.exchange(true)) return;
-  append_row("carried.csv", "", carried.bytes.value());
+  carried.bytes_of_run ? append_row("carried.csv", "run", carried.bytes_of_run())
+                       : append_row("carried.csv", "", carried.bytes.value());
   if (carried.report_counters != nullptr) carried.report_counters();
 }
 
@@ -59,6 +61,11 @@ void report_at_the_end(const Settings& settings, void (*report_counters)()) {
   carried.report_counters = report_counters;
   carried.earlier_handler = signal(SIGTERM, report_and_end);
   atexit(report_undisturbed);
+}
+
+void report_whole_run_at_the_end(const Settings& settings, std::function<uint64_t()> bytes_of_run) {
+  carried.bytes_of_run = std::move(bytes_of_run);
+  report_at_the_end(settings);
 }
 
 void report_counter(std::string_view name, uint64_t value) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <string_view>
 
 #include "common/settings.hpp"
@@ -23,6 +24,10 @@ class Counter {
 // end, perhaps by a signal's handler, to call report_counter().
 void report_at_the_end(const Settings& settings, void (*report_counters)() = nullptr);
 void report_counter(std::string_view name, uint64_t value);
+
+// In place of report_at_the_end() and count_carried(), for a program that cannot tell when bytes arrive.
+// `bytes_of_run` gives all that have, perhaps to a signal's handler.
+void report_whole_run_at_the_end(const Settings& settings, std::function<uint64_t()> bytes_of_run);
 
 // Count each byte once.
 void count_carried(uint64_t bytes, Nanos now);

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
-#include <vector>
 
 namespace guest {
 namespace {
@@ -22,11 +21,13 @@ struct CallState {
   sockaddr_storage peer;
   uint64_t cookie;
   int32_t outgoing_bytes;  // negative until there is a reply
-  uint32_t unused[4];
+  uint32_t unused[3];
   int32_t incoming_bytes;
   uint32_t missing_bytes;
   uint32_t more[4];
 };
+
+static_assert(sizeof(CallState) == 184);
 
 struct SocketState {
   CallState* calls;
@@ -35,12 +36,16 @@ struct SocketState {
   char error[104];
 };
 
+void* map_region() {
+  return mmap(nullptr, kRegionBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1,
+              0);
+}
+
 }  // namespace
 
 HomaSocket::HomaSocket(const sockaddr_in& address)
     : fd_(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, kProtocolHoma)),
-      region_(static_cast<char*>(mmap(nullptr, kRegionBytes, PROT_READ | PROT_WRITE,
-                                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {
+      region_(static_cast<char*>(map_region())) {
   if (fd_ < 0) die("this kernel has no Homa sockets; load HomaModule");
   const iovec region{region_, kRegionBytes};
   if (region_ == MAP_FAILED || setsockopt(fd_, kProtocolHoma, kOptionRegion, &region, sizeof region) != 0 ||
@@ -60,7 +65,15 @@ std::optional<HomaSocket::Message> HomaSocket::receive() {
   receipt_.call = receipt_.cookie = 0;
   msghdr header{&from, sizeof from, nullptr, 0, &receipt_, sizeof receipt_};
   const ssize_t bytes = recvmsg(fd_, &header, MSG_DONTWAIT);
-  if (bytes >= 0) return Message{receipt_.call, receipt_.cookie, from, static_cast<size_t>(bytes)};
+  if (bytes >= 0) {
+    const Message message{receipt_.call, receipt_.cookie, from, static_cast<size_t>(bytes)};
+    if (const int old = present_tally_; message.is_request()) {
+      tallies_[1 - old] = {tallies_[old].requests + 1, tallies_[old].bytes + message.bytes, message.call,
+                           from.sin_addr.s_addr};
+      present_tally_ = 1 - old;
+    }
+    return message;
+  }
   if (errno != EAGAIN) die("a Homa request failed: %s", strerror(errno));
   receipt_.page_count = 0;
   return std::nullopt;
@@ -73,19 +86,19 @@ void HomaSocket::read(void* to, size_t bytes) const {
   }
 }
 
-uint64_t HomaSocket::unreceived_bytes() const {
-  std::vector<CallState> calls;
-  SocketState state{};
-  do {
-    calls.resize(2 * state.call_count + 64);
-    state = {calls.data(), calls.size() * sizeof(CallState)};
-    must(ioctl(fd_, _IOWR('h', 0x90, SocketState), &state), "HOMAIOCINFO");
-  } while (state.call_count > calls.size());
-  uint64_t bytes = 0;
-  for (const CallState& call : std::span(calls).first(state.call_count)) {
-    if (call.call % 2 != 0 && call.outgoing_bytes < 0 && call.incoming_bytes > 0)
-      bytes += call.incoming_bytes - call.missing_bytes;
+uint64_t HomaSocket::arrived_bytes(uint32_t head_bytes) const {
+  SocketState state{static_cast<CallState*>(map_region()), kRegionBytes};
+  must(ioctl(fd_, _IOWR('h', 0x90, SocketState), &state), "HOMAIOCINFO");
+  const Tally& received = tallies_[present_tally_];
+  uint64_t bytes = received.bytes - received.requests * head_bytes;
+  for (const CallState& call : std::span(state.calls, state.call_count)) {
+    const bool is_received =
+        call.call == received.last_call &&
+        reinterpret_cast<const sockaddr_in&>(call.peer).sin_addr.s_addr == received.last_peer;
+    if (call.call % 2 != 0 && !is_received && call.outgoing_bytes < 0 && call.incoming_bytes > 0)
+      bytes += std::max(call.incoming_bytes - call.missing_bytes, head_bytes) - head_bytes;
   }
+  munmap(state.calls, kRegionBytes);
   return bytes;
 }
 

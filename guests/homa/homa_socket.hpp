@@ -5,6 +5,7 @@
 #include <netinet/in.h>
 #include <sys/uio.h>
 
+#include <atomic>
 #include <optional>
 #include <span>
 
@@ -40,8 +41,9 @@ class HomaSocket {
   // Copies the first bytes of the last message.
   void read(void* to, size_t bytes) const;
 
-  // What has arrived of the requests that have not been received yet. Each must be answered at once.
-  uint64_t unreceived_bytes() const;
+  // What has arrived of all requests, whole or not, after the first `head_bytes` of each. A signal's handler
+  // may ask. Each request must be answered before the next is received.
+  uint64_t arrived_bytes(uint32_t head_bytes) const;
 
   // False if no message came in that time.
   bool await(Nanos time) const;
@@ -63,6 +65,14 @@ class HomaSocket {
   int fd_;
   char* region_;
   Receipt receipt_{};
+
+  // Of the requests received. The next is made in the other place, so that a handler sees no half of one.
+  struct Tally {
+    uint64_t requests, bytes, last_call;
+    in_addr_t last_peer;
+  };
+  Tally tallies_[2] = {};
+  std::atomic<int> present_tally_ = 0;
 };
 
 }  // namespace guest

@@ -2,8 +2,10 @@
 //
 // A flow is one request with a reply of one byte. One that is longer than Homa allows is cut into several, of
 // which a few are under way at a time, so Homa ranks it by what is left of those and not of the whole.
+//
+// Only whole messages are received. Asking the kernel for the parts of others takes time and would move
+// packets, so that is done once, after the run's end.
 #include <algorithm>
-#include <utility>
 #include <vector>
 
 #include "common/addresses.hpp"
@@ -39,7 +41,7 @@ class HomaPlayer {
         socket_(own_address(settings, player_)),
         bytes_(settings.fresh_payload ? HomaSocket::kMessageBytesMax : kReusedBytes) {
     fill_payload(settings.index, bytes_.data(), kReusedBytes);
-    report_at_the_end(settings);
+    report_whole_run_at_the_end(settings, [this] { return socket_.arrived_bytes(sizeof(Label)); });
   }
 
   void run() {
@@ -47,12 +49,9 @@ class HomaPlayer {
       while (const auto message = socket_.receive())
         message->is_request() ? take_request(*message) : take_reply(message->cookie);
       const Nanos now = clock_now();
-      count(now);
       while (Flow* flow = player_.take_due(now)) start(*flow);
       const bool is_done = player_.all_finished() && !settings_.is_ended_by_the_run();
-      if (!socket_.await(is_done ? kLinger
-                                 : std::max<Nanos>(std::min(player_.next_start(), next_edge_) - now, 0)) &&
-          is_done)
+      if (!socket_.await(is_done ? kLinger : std::max<Nanos>(player_.next_start() - now, 0)) && is_done)
         return;
     }
   }
@@ -63,21 +62,6 @@ class HomaPlayer {
     uint32_t sent = 0;  // pieces
     uint32_t answered = 0;
   };
-
-  // Only whole messages are received, so the kernel is asked for the parts at each edge of the load's period.
-  // The run may end with that, so the last look is a little early.
-  void count(Nanos now) {
-    constexpr Nanos kLook = 1000;
-    if (now >= next_edge_) {
-      const auto parts = static_cast<int64_t>(socket_.unreceived_bytes());
-      const bool begins = next_edge_ == settings_.load_from && !is_counting_;
-      uncounted_ = begins ? -parts : uncounted_ + parts;
-      next_edge_ = begins ? settings_.load_to - kLook : kNever;
-      is_counting_ = true;
-    }
-    if (is_counting_ && uncounted_ > 0) count_carried(std::exchange(uncounted_, 0), settings_.load_from);
-    is_counting_ &= next_edge_ != kNever;
-  }
 
   void start(Flow& flow) {
     Sending& sending = sending_[flow.id] = {&flow};
@@ -118,7 +102,6 @@ class HomaPlayer {
                            request.bytes - sizeof label))
         die("flow %u does not hold the bytes that were sent", label.flow);
     }
-    uncounted_ += static_cast<int64_t>(request.bytes - sizeof label);
     if (++pieces_received_[label.flow] == pieces_of(*flow)) {
       pieces_received_.erase(label.flow);
       player_.finish(*flow, clock_now());
@@ -129,9 +112,6 @@ class HomaPlayer {
 
   const Settings& settings_;
   const uint32_t window_;  // or 0 for each flow's own
-  int64_t uncounted_ = 0;  // bytes received, less the parts that came before the period
-  Nanos next_edge_ = settings_.is_ended_by_the_run() ? settings_.load_from : kNever;
-  bool is_counting_ = false;
   FlowPlayer player_;
   HomaSocket socket_;
   std::vector<char> bytes_;

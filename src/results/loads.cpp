@@ -16,14 +16,27 @@ constexpr uint64_t kHeadersDivisor = 10;   // headers and answers, which are tak
 
 uint64_t excess(uint64_t bytes, uint64_t over) { return bytes - std::min(over, bytes); }
 
-// Nothing unless all the rows are whole numbers, whose sum is at most `bytes_max`.
-std::optional<uint64_t> sum_of_rows(const Bytes& text, uint64_t bytes_max) {
+uint64_t share_of(uint64_t bytes, uint64_t part, uint64_t whole) {
+  return part >= whole ? bytes : static_cast<uint64_t>(__uint128_t{bytes} * part / whole);
+}
+
+struct Report {
+  uint64_t in_period = 0;
+  uint64_t in_run = 0;  // by other players, which cannot tell when their bytes came
+};
+
+// Nothing unless all the rows are whole numbers, alone or after "run,", whose sum is at most `bytes_max`.
+std::optional<Report> sum_of_rows(const Bytes& text, uint64_t bytes_max) {
   std::istringstream stream(text);
-  uint64_t sum = 0;
-  for (uint64_t bytes = 0; !(stream >> std::ws).eof(); sum += bytes) {
-    if (!(stream >> bytes) || bytes > bytes_max - sum) return std::nullopt;
+  Report sums;
+  while (!(stream >> std::ws).eof()) {
+    std::string label;
+    if (stream.peek() == 'r' && std::getline(stream, label, ',') && label != "run") return std::nullopt;
+    uint64_t bytes = 0;
+    if (!(stream >> bytes) || bytes > bytes_max - sums.in_period - sums.in_run) return std::nullopt;
+    (label.empty() ? sums.in_period : sums.in_run) += bytes;
   }
-  return sum;
+  return sums;
 }
 
 // By host: the places among its programs of those that are given the flows.
@@ -56,9 +69,17 @@ uint64_t Loads::Host::carried_min() const {
 
 // A program counts bytes when it reads them, a moment after they came, so its report may lie just outside.
 uint64_t Loads::Host::carried() const {
-  const uint64_t by_share =
-      due_to >= run_goodput ? goodput : static_cast<uint64_t>(__uint128_t{goodput} * due_to / run_goodput);
-  return std::clamp(reported.value_or(by_share), carried_min(), carried_max());
+  return std::clamp(reported.value_or(share_of(goodput, due_to, run_goodput)), carried_min(), carried_max());
+}
+
+// What those who report the period got in the whole run is known only if they use streams.
+void Loads::Host::take_report(uint64_t in_period, uint64_t in_run) {
+  if (in_run == 0 || goodput == run_goodput) {
+    reported = in_period + in_run;
+  } else if (in_period + run_opaque <= run_goodput && in_run <= run_opaque) {
+    reported = in_period + share_of(excess(goodput, in_period), in_run, run_opaque);
+    is_apportioned = true;
+  }
 }
 
 Loads::Loads(const OutputContext& context)
@@ -107,9 +128,9 @@ std::optional<std::string> Loads::read_reports() {
     const auto has_written = [&](uint32_t place) {
       return exists(file.parent_path() / fmt::format("{}{}", kCarriedByFile, place));
     };
-    host.reported_by_some = rows.value_or(0);
-    if (!counts_reports || players[id].size() < 2 || std::ranges::all_of(players[id], has_written))
-      host.reported = rows;
+    host.reported_by_some = rows.value_or(Report{}).in_period;
+    if (rows && (!counts_reports || players[id].size() < 2 || std::ranges::all_of(players[id], has_written)))
+      host.take_report(rows->in_period, rows->in_run);
     if (rows || warning) continue;
     warning = fmt::format(
         "The carried load ignores h{}'s {}. Write only whole numbers, one on each line and with no header, "
@@ -127,6 +148,8 @@ bool Loads::is_in_doubt() const {
     const uint64_t doubt = host.reported ? 0 : host.carried_max() - host.carried_min();
     repeats += streams_are_flows ? std::min(doubt, host.run_opaque) : doubt;
     headers += std::min(doubt, excess(host.run_goodput, host.due_to));
+    if (host.is_apportioned)
+      headers += std::min(host.carried_max() - host.carried_min(), host.goodput - host.carried());
   }
   return repeats > carried / kRepeatsDivisor || headers > carried / kHeadersDivisor;
 }

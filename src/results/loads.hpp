@@ -30,7 +30,9 @@ class Loads final : public LoadFigures {
     uint64_t run_goodput = 0, run_opaque = 0;
     std::optional<uint64_t> reported;  // by all its players
     uint64_t reported_by_some = 0;
+    bool is_apportioned = false;  // `reported` is the period's share of a report on the whole run
 
+    void take_report(uint64_t in_period, uint64_t in_run);
     uint64_t carried_min() const;
     uint64_t carried_max() const { return std::min(goodput, under_way_to); }
     uint64_t carried() const;

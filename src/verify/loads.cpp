@@ -33,16 +33,33 @@ std::unique_ptr<Loads> Rules::loads(const Record& record) const { return std::ma
 
 namespace {
 
-std::optional<int64_t> reported_by(const Path& folder, size_t host, uint64_t received) {
+struct Report {
+  int64_t in_period = 0, in_run = 0;
+
+  bool is_exact(const LoadRow& row) const { return in_run == 0 || row.goodput == row.run_goodput; }
+
+  std::optional<int64_t> carried(const LoadRow& row) const {
+    if (is_exact(row)) return in_period + in_run;
+    if (in_run > row.run_opaque || row.run_opaque > row.run_goodput - in_period) return {};
+    const __int128_t rest = std::max(row.goodput, in_period) - in_period;
+    return in_period + static_cast<int64_t>(rest * in_run / row.run_opaque);
+  }
+};
+
+std::optional<Report> reported_by(const Path& folder, size_t host, uint64_t received) {
   const Path file = folder / fmt::format("hosts/h{}/carried.csv", host);
   if (!is_regular_file(symlink_status(file)) || is_empty(file)) return {};
   std::ifstream rows(file);
-  __uint128_t sum = 0;
-  for (uint64_t bytes = 0; !(rows >> std::ws).eof(); sum += bytes) {
+  __uint128_t in_period = 0, in_run = 0;
+  while (!(rows >> std::ws).eof()) {
+    const bool is_of_run = rows.peek() == 'r';
+    if (std::string label; is_of_run && std::getline(rows, label, ',') && label != "run") return {};
+    uint64_t bytes = 0;
     if (!(rows >> bytes)) return {};
+    (is_of_run ? in_run : in_period) += bytes;
   }
-  if (sum > received) return {};
-  return static_cast<int64_t>(sum);
+  if (in_period + in_run > received) return {};
+  return Report{static_cast<int64_t>(in_period), static_cast<int64_t>(in_run)};
 }
 
 bool plays_flows(const YAML::Node& program) {
@@ -251,19 +268,21 @@ void Loads::check_carried(const Settings& settings) const {
     const LoadRow& row = rows[id];
     const Host& host = hosts_[id];
     const int64_t most = std::min(row.goodput, host.under_way_to);
-    const std::optional<int64_t> report = reported_by(record_.folder, id, row.run_goodput);
-    const int64_t least = std::min(
-        std::max({host.inside_to, report.value_or(0), row.goodput + host.finished_to - row.run_goodput}),
-        most);
+    const std::optional<Report> report = reported_by(record_.folder, id, row.run_goodput);
+    const int64_t least = std::min(std::max({host.inside_to, report.value_or(Report{}).in_period,
+                                             row.goodput + host.finished_to - row.run_goodput}),
+                                   most);
     const auto by_share = host.due_to >= row.run_goodput
                               ? most
                               : static_cast<int64_t>(__int128_t{row.goodput} * host.due_to / row.run_goodput);
-    const std::optional<int64_t> reported =
-        !record_.rules.counts_reports || have_all_reported(record_.folder, id, players[id]) ? report
-                                                                                            : std::nullopt;
+    const bool is_complete =
+        !record_.rules.counts_reports || have_all_reported(record_.folder, id, players[id]);
+    const std::optional<int64_t> reported = report && is_complete ? report->carried(row) : std::nullopt;
     if (row.offered != offered[id] || row.carried != std::clamp(reported.value_or(by_share), least, most))
       throw BadRecord("loads.csv and flows.csv disagree on the bytes for h{}", id);
     carried += row.carried;
+    if (report && reported && !report->is_exact(row))
+      headers += std::min(most - least, row.goodput - row.carried);
     if (reported) continue;
     doubt += most - least;
     opaque_doubt += std::min(most - least, row.run_opaque);
