@@ -124,7 +124,12 @@ bool is_in_order(Thread& thread, const pieces::Step& step) {
     if (thread.attention) return_to_guest();
     return false;
   }
-  if (!step.effect.is_atomic || !this_host().orders_atomics) return true;
+  if (!this_host().orders_atomics) return true;
+  if (!step.effect.is_atomic) {
+    if (!thread.atomics.await_loads(thread, step.effect, thread.registers.rip + step.length)) return true;
+    if (thread.attention) return_to_guest();
+    return false;
+  }
   const Region place = operand_reach(step.effect, step.effect.operands[0], thread.registers.rip + step.length,
                                      thread.registers);
   if (!Atomics::await_order(thread, place)) {
@@ -193,6 +198,7 @@ void Executor::run(Thread& thread) {
   thread.steps.for_debugger = thread.registers.flags & kTrapFlag;
   thread.registers.flags &= ~kTrapFlag;
   thread.starving.after_step();
+  thread.atomics.forget_step();
   if (watch_) watch_->end();
   if (proof()) proof()->end();
   if (std::exchange(thread.may_spin, false)) begin_watch(SpinWatch::kStepsMin, true);
@@ -218,7 +224,7 @@ void Executor::try_to_go_on(Thread& thread) {
     watch_->before_step(step.effect, next_rip, thread.registers);
     take_step(thread, step);
   }
-  if (thread.starving.is_stepped() || is_traced(thread) || thread.atomics.is_next)
+  if (thread.starving.is_stepped() || is_traced(thread) || thread.atomics.is_next || thread.atomics.orders_loads(thread))
     return take_step_in_order(thread);
   state().rip = thread.registers.rip;
   enter_code(thread, translation::kEnter);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "runtime/cpu/operand_address.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/sched/counting.hpp"
 #include "runtime/sched/scheduler.hpp"
@@ -10,6 +11,9 @@
 
 namespace slowlight::runtime {
 namespace {
+
+// From an atomic instruction to the second round of a wait that follows it, in code that is not optimized.
+constexpr uint32_t kStepsToWait = 32;
 
 // A hash, since it may have 16 bytes.
 uint64_t value_at(Region place) {
@@ -36,16 +40,59 @@ bool may_be_same(const Thread& thread, Region place, const Thread& other, Region
 
 }  // namespace
 
-bool Atomics::await_order(Thread& thread, Region place) {
-  VirtualTime due = time_reached(thread);
-  if (due <= now()) {
-    for (const Thread& other : this_core().runnable) {
-      for (const Word& word : other.atomics.words_) {
-        if (word.stored_by > now() && may_be_same(thread, place, other, word.place))
-          due = std::max(due, std::min(word.stored_by, other.due));
-      }
-    }
+VirtualTime Atomics::latest_store(const Thread& thread, Region place) {
+  const Word& awaited = thread.atomics.awaited_;
+  VirtualTime latest = awaited.place.offset == place.offset ? awaited.stored_by : kTimeZero;
+  for (const Thread& other : this_core().runnable) {
+    const auto consider = [&](const Word& word) {
+      if (word.stored_by > now() && may_be_same(thread, place, other, word.place))
+        latest = std::max(latest, std::min(word.stored_by, other.due));
+    };
+    std::ranges::for_each(other.atomics.words_, consider);
+    std::ranges::for_each(other.atomics.loads_, consider);
   }
+  return latest;
+}
+
+bool Atomics::orders_loads(const Thread& thread) const {
+  return steps_left_ != 0 || (awaited_.stored_by > now() && thread.owed < (kStepsToWait + kPauseInstructions) * this_host().instruction_cost);
+}
+
+Atomics::Load& Atomics::load_of(Region place) {
+  Load* old = std::ranges::find(loads_, place.offset, [](const Load& one) { return one.place.offset; });
+  if (old == std::end(loads_)) *--old = {{place, value_at(place)}};
+  std::rotate(loads_, old, old + 1);
+  return loads_[0];
+}
+
+void Atomics::note_load(Region place, uint64_t rip) {
+  Load& load = load_of(place);
+  const uint64_t value = value_at(place);
+  if (load.rip == rip && load.seen == value && awaited_.place.offset != place.offset) awaited_ = {place};
+  load.rip = rip;
+  load.seen = value;
+  if (load.is_handed_over && load.stored_by != kTimeZero && held_ == 0) held_ = place.offset;
+}
+
+bool Atomics::await_loads(Thread& thread, const Effect& effect, uint64_t next_rip) {
+  if (has_looked_ || effect.kind == Effect::Kind::kCall || !orders_loads(thread)) return false;
+  for (const Operand& operand : effect.operands) {
+    if (!operand.is_memory() || operand.is_written || effect.kind == Effect::Kind::kAddress) continue;
+    const Region place = operand_reach(effect, operand, next_rip, thread.registers);
+    if (const VirtualTime due = latest_store(thread, place); due > time_reached(thread) && !is_in_restartable_sequence(thread)) {
+      load_of(place).is_handed_over = true;
+      pay_until(due);
+      return true;
+    }
+    if (steps_left_ != 0) note_load(place, next_rip);
+  }
+  steps_left_ -= steps_left_ != 0;
+  has_looked_ = true;
+  return false;
+}
+
+bool Atomics::await_order(Thread& thread, Region place) {
+  const VirtualTime due = time_reached(thread) > now() ? time_reached(thread) : latest_store(thread, place);
   if (due <= now() || is_in_restartable_sequence(thread)) return false;
   pay_until(due);
   return true;
@@ -55,7 +102,8 @@ void Atomics::before_step(Region place) { stepped_ = {place, value_at(place)}; }
 
 void Atomics::after_step(Thread& thread) {
   constexpr uint64_t kFenceBytes = 128;  // on either side of the stack pointer, where compilers aim theirs
-  Word word = std::exchange(stepped_, {});
+  Word word = stepped_;
+  forget_step();
   const uint64_t address = word.place.offset;
   if (word.place.bytes == 0) return;
   const uint64_t before = std::exchange(word.value, value_at(word.place));
@@ -66,6 +114,10 @@ void Atomics::after_step(Thread& thread) {
   }
   Word* old = std::ranges::find(words_, address, [](const Word& one) { return one.place.offset; });
   word.may_be_held = before == kZero || word.value == kZero;
+  awaited_ = {};
+  steps_left_ = word.may_be_held || this_core().runnable.empty() ? 0 : kStepsToWait;
+  for (Load& load : loads_) load.rip = 0;
+  if (held_ == 0) held_since_ = now();
   if (old == std::end(words_)) {
     const auto worth = [](const Word& one) { return std::pair(one.may_be_held, one.stored_by != kTimeZero); };
     old = &*std::ranges::min_element(std::rbegin(words_), std::rend(words_), {}, worth);
@@ -82,27 +134,42 @@ void Atomics::after_step(Thread& thread) {
 
 void Atomics::resume() {
   if (std::exchange(is_running_, true)) return;
-  for (Word& word : words_) {
+  const auto refresh = [](Word& word) {
     if (word.place.bytes != 0) word.value = value_at(word.place);
+  };
+  std::ranges::for_each(words_, refresh);
+  std::ranges::for_each(loads_, refresh);
+  for (Thread& other : this_core().runnable) {
+    if (other.process->space == current.space) refresh(other.atomics.awaited_);
   }
+}
+
+void Atomics::note_store(Word& word, const Thread& thread) {
+  if (word.place.bytes == 0 || word.value == value_at(word.place)) return;
+  word.stored_by = time_reached(thread);
+  word.may_be_held = false;
+  if (word.place.offset == held_) held_ = 0;
 }
 
 // A lone thread also stops for horizons, which must leave no trace.
 void Atomics::suspend(const Thread& thread) {
   if (!std::exchange(is_running_, false)) return;
-  if (this_core().runnable.empty()) return void(held_ = 0);
-  for (Word& word : words_) {
-    if (word.place.bytes == 0 || word.value == value_at(word.place)) continue;
-    word.stored_by = time_reached(thread);
-    word.may_be_held = false;
-    if (word.place.offset == held_) held_ = 0;
+  if (this_core().runnable.empty()) {
+    held_ = 0;
+    awaited_ = {};
+    return;
+  }
+  for (Word& word : words_) note_store(word, thread);
+  for (Load& load : loads_) note_store(load, thread);
+  for (Thread& other : this_core().runnable) {
+    if (other.process->space == current.space) note_store(other.atomics.awaited_, thread);
   }
 }
 
 // About a sixteenth of the time so far apart.
 VirtualTime Atomics::next_stop() const {
   constexpr int64_t kInstructionsMin = 32, kParts = 16;
-  if (held_ == 0 || this_core().runnable.empty()) return kNever;
+  if ((held_ == 0 && awaited_.place.bytes == 0) || this_core().runnable.empty()) return kNever;
   const Duration held = now() - held_since_;
   const Duration step(std::bit_floor<uint64_t>(
       to_ps(std::max(held / kParts, kInstructionsMin * this_host().instruction_cost))));

@@ -1,14 +1,18 @@
 // On several counted cores a thread runs ahead of the others (counting.hpp), so a rival could take a lock
-// that is freed only in its future. Two rules keep a lock to one holder at a time:
+// that is freed only in its future. These rules keep a lock to one holder at a time:
 //
 //   - A thread pays what it owes before each atomic instruction, so those happen in the order of their times.
 //   - A spin lock is freed by a plain store. So a thread remembers the last words that it has changed
 //     atomically, and when it stops it notes which it has changed again. Another's atomic instruction on such
 //     a word waits until that time. To keep that close, the holder of such a lock stops more often.
+//   - A ticket or queue lock is also taken by a plain load, soon after an atomic instruction. So the next
+//     instructions are single steps, and the words that they load are remembered and ordered in the same way.
+//     One that they load twice in vain is *awaited*: the thread notices who changes it, and when.
 #pragma once
 
 #include "base/time.hpp"
 #include "contract/abi.hpp"
+#include "contract/effect.hpp"
 
 namespace slowlight::runtime {
 
@@ -23,13 +27,20 @@ class Atomics {
   // Around its single step. The second may be called after any step.
   void before_step(contract::Region place);
   void after_step(Thread& thread);
-  void forget_step() { stepped_ = {}; }
+  void forget_step() {
+    stepped_ = {};
+    has_looked_ = false;
+  }
+
+  // Whether its next instruction is to be a single step, and what comes before that. As await_order.
+  bool orders_loads(const Thread& thread) const;
+  bool await_loads(Thread& thread, const contract::Effect& effect, uint64_t next_rip);
 
   // Before the thread's code runs, and before other threads may.
   void resume();
   void suspend(const Thread& thread);
 
-  // The next of the instants at which it stops since it holds a spin lock, or kNever.
+  // The next of the instants at which it stops since it holds or awaits a lock, or kNever.
   VirtualTime next_stop() const;
 
   bool is_next = false;  // the thread stands before an atomic instruction
@@ -43,11 +54,26 @@ class Atomics {
         false;  // it was changed as a lock is taken, and not since. Others are forgotten first.
   };
 
+  struct Load : Word {
+    uint64_t rip = 0, seen = 0;  // of the last one since an atomic instruction
+    bool is_handed_over = false;  // a load has had to wait for another's store
+  };
+
+  static VirtualTime latest_store(const Thread& thread, contract::Region place);
+  void note_load(contract::Region place, uint64_t rip);
+  Load& load_of(contract::Region place);
+  void note_store(Word& word, const Thread& thread);
+
   Word stepped_;
   Word words_[16];     // the latest first
-  uint64_t held_ = 0;  // the address of a spin lock
+  uint64_t held_ = 0;  // the address of a lock that a plain store frees
   VirtualTime held_since_;
   bool is_running_ = false;
+
+  Load loads_[8];  // the latest first
+  Word awaited_;   // other threads keep its value and the time of their store
+  uint32_t steps_left_ = 0;
+  bool has_looked_ = false;  // at the next step, which may be tried several times
 };
 
 }  // namespace slowlight::runtime
