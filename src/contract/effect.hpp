@@ -45,6 +45,8 @@ struct Effect {
   Operand operands[4];
   bool tests_parity;  // or the half-carry flag
   bool is_atomic;
+  bool pushes_flags, pops_flags;
+  bool borrows_fs;   // its step must run with the guest's GS base as the FS base
   bool numbers_bit;  // its second operand, a register, is the number of a bit from the first one on
   bool repeats;      // rcx times, moving on through memory
   bool holds_state;  // its memory is an area such as XSAVE's, of more bytes than an operand can say

@@ -336,6 +336,7 @@ struct Port {
   CallTimes call_times;              // set once its programs are gone, or the run has ended
   uint64_t has_sent_datagram;        // to another host, so that it may hold a repeat which no stack can see
   uint32_t traps, slices;            // handled and ended so far, for the watchdog to allow for. They wrap.
+  VirtualTime computing_since;       // of the oldest free computation at the last slice's end; or time zero
   VirtualTime in_vain_from;          // another host has failed by then, so this one need compute no longer
   uint32_t wide_features;            // all that any WideState of the host has had, and so its CPU must have
   uint64_t output_bytes;             // of the journal since time zero, without measurements

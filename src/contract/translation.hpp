@@ -139,9 +139,9 @@ enum class Stop : uint32_t {
   kBreakpoint,  // int3
   kLegacyCall,  // int 0x80
   // At the instruction.
-  kEmulate,  // as State::emulated says. It is counted already.
-  kToStep,   // only if that was requested: it is atomic, or a copy or fill of kCopyPart repetitions or more
-  kCutOff,   // it reaches beyond the piece's bytes: step it, or else its fetch faults
+  kEmulate,      // as State::emulated says. It is counted already.
+  kToStep,       // it borrows FS; or, if requested, is atomic or copies or fills kCopyPart times or more
+  kCutOff,       // it reaches beyond the piece's bytes: step it, or else its fetch faults
   kUnsupported,  // one that no compiler writes, such as a transfer of 16 bits
 };
 inline constexpr uint32_t kStopCount = static_cast<uint32_t>(Stop::kUnsupported) + 1;

@@ -29,6 +29,8 @@ class Host {
     uint32_t traps = 0, slices = 0;
     double cpu_s = 0;      // used by its programs since the clock first showed that
     double counted_s = 0;  // likewise, but while the runtime counted their instructions
+    VirtualTime
+        computing_since;  // on several cores a computation moves the clock, and counted_s outlasts that
     double fired_cpu_s = 0;
     unsigned looks_asleep = 0;
     bool fired = false;

@@ -63,9 +63,11 @@ void examine(Host& host, Context& context) {
   // The process's time is the pack's. A look vouches for who has used it only since the one before.
   const double cpu_s = cpu_seconds_of(host);
   const double used_s = cpu_s - std::exchange(host.pack().cpu_s, cpu_s);
+  const VirtualTime since = host.block().port().computing_since;
   if (clock != watch.clock) {
-    watch = {clock, traps, slices};
-    return;
+    const bool goes_on = since != kTimeZero && since == watch.computing_since;
+    watch = {clock, traps, goes_on ? watch.slices : slices, 0, goes_on ? watch.counted_s : 0, since};
+    if (slices == watch.slices) return;
   }
   const double slack = clock < context.passed_until ? kSlowerMax : 1;
   const double limit_s = to_seconds(context.experiment.host.of(host.id()).watchdog) * slack;
@@ -73,8 +75,7 @@ void examine(Host& host, Context& context) {
   if (watch.counted_s > limit_s * kSlowerMax &&
       (watch.counted_s > kPatienceSecondsMin || !may_use("patience"))) {
     throw Error(
-        "h{} has computed for {:.0f} s of this machine's time while its clock stood still, which is over {} "
-        "times "
+        "h{} has computed for {:.0f} s of this machine's time without a call, which is over {} times "
         "host.watchdog. If that is no endless loop, raise host.watchdog, or resume on a faster machine",
         host.id(), watch.counted_s, kSlowerMax);
   }

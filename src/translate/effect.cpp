@@ -220,6 +220,8 @@ Effect effect_of(ByteView text) {
     return {};
   Effect effect = Describer(found, operands).effect();
   effect.tests_parity = found.cpu_flags->tested & (ZYDIS_CPUFLAG_PF | ZYDIS_CPUFLAG_AF);
+  effect.pushes_flags = found.mnemonic == ZYDIS_MNEMONIC_PUSHF || found.mnemonic == ZYDIS_MNEMONIC_PUSHFQ;
+  effect.pops_flags = found.mnemonic == ZYDIS_MNEMONIC_POPF || found.mnemonic == ZYDIS_MNEMONIC_POPFQ;
   effect.is_atomic = is_atomic(found, operands);
   return effect;
 }

@@ -20,7 +20,7 @@ std::vector<Instruction> scan(const Piece& piece, uint32_t offset) {
   std::vector<Instruction> instructions;
   for (int64_t reach = offset;;) {
     Instruction& last = instructions.emplace_back(decode(piece.text(), offset));
-    if (last.is_atomic && piece.style().stops_at_atomics)
+    if ((last.is_atomic && piece.style().stops_at_atomics) || (last.borrows_fs() && !piece.style().is_step))
       last = {last.offset, last.bytes, Action::kRefuse, Stop::kToStep};
     offset = last.end();
     if (last.jumps_directly() && last.target < offset + kLookAheadBytes) reach = std::max(reach, last.target);

@@ -195,7 +195,7 @@ class Reader {
     const bool is_movable = indices.kind == Indices::Kind::kNone ||
                             (indices.kind == Indices::Kind::kBitNumber && !address.is_short);
     if (address.segment == Segment::kGs && (!is_named || !is_movable))
-      result_.action = stop(Stop::kUnsupported);
+      result_.gs_prefixes_end = found_.raw.prefix_count;
     if (operand.mem.type == ZYDIS_MEMOP_TYPE_AGEN || operand.mem.type == ZYDIS_MEMOP_TYPE_MIB ||
         is_in(ZYDIS_CATEGORY_PREFETCH, ZYDIS_CATEGORY_PREFETCHWT1, ZYDIS_CATEGORY_CLDEMOTE))
       return;

@@ -90,7 +90,8 @@ struct Instruction {
   bool names_high_byte = false;  // such as ah, and so cannot have a REX prefix
   bool replaces_flags = false;   // all six, without reading one, and it cannot fault
   bool is_atomic = false;
-  RegisterSet read, written;  // what is partly or perhaps written is also read
+  uint8_t gs_prefixes_end = 0;  // among its bytes, if it uses GS for an operand that no other can replace
+  RegisterSet read, written;    // what is partly or perhaps written is also read
   Move move;
   std::optional<Address> operand;  // that its ModRM byte names
   Layout layout{};
@@ -99,6 +100,7 @@ struct Instruction {
 
   uint32_t end() const { return offset + bytes.size(); }
   bool uses(Register which) const { return read.has(which) || written.has(which); }
+  bool borrows_fs() const { return gs_prefixes_end != 0; }
   bool transfers() const { return action >= Action::kRepeated; }
   // One with 32-bit addresses, which no compiler writes, counts as one.
   bool counts_repetitions() const { return action == Action::kRepeated && !all_accesses[0].address.is_short; }

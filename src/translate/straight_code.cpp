@@ -16,6 +16,14 @@ constexpr int kUncountedMax = 120;
 
 Cause cause_of(const Access& access) { return access.writes ? Cause::kStrayWrite : Cause::kStrayRead; }
 
+// The real GS base belongs to the checks.
+Bytes bytes_to_run(const Instruction& instruction) {
+  constexpr char kFsPrefix = 0x64, kGsPrefix = 0x65;
+  Bytes bytes(instruction.bytes);
+  std::replace(bytes.begin(), bytes.begin() + instruction.gs_prefixes_end, kGsPrefix, kFsPrefix);
+  return bytes;
+}
+
 }  // namespace
 
 void StraightCode::add_site(uint32_t offset, Cause cause, int uncounted, int16_t displacement) {
@@ -221,7 +229,7 @@ void StraightCode::check_accesses(const Instruction& instruction) {
 
 // What stands in for an operand that is relative to rip or GS.
 std::optional<Address> StraightCode::replace_operand(const Instruction& instruction) {
-  if (!instruction.operand) return std::nullopt;
+  if (!instruction.operand || instruction.borrows_fs()) return std::nullopt;
   Address address = *instruction.operand;
   if (address.segment == Segment::kGs) {
     if (instruction.uses(kR10)) lend_r10();
@@ -257,7 +265,7 @@ void StraightCode::copy(const Instruction& instruction) {
   mark(instruction);
   replaced
       ? code_.copy_with_operand(instruction, replaced->base, static_cast<int32_t>(replaced->displacement))
-      : code_.copy(instruction.bytes);
+      : code_.copy(bytes_to_run(instruction));
   give_back();
 }
 
@@ -280,7 +288,7 @@ void StraightCode::repeat(const Instruction& instruction) {
   count_rcx();
   code_.load_address(kCount, {.base = kCount, .index = kScratch});
   add_site(instruction.offset, instruction.copies_bytes() ? Cause::kCopying : Cause::kRepeating, uncounted_);
-  code_.copy(instruction.bytes);
+  code_.copy(bytes_to_run(instruction));
   count_rcx();
   code_.complement(kScratch);
   code_.load_address(kCount, {kCount, 1, kScratch});

@@ -51,7 +51,9 @@ translation::Reply Translator::serve(const Asker& asker, const Request& request,
   if (!piece.style().is_step) return reply;
   reply.length = length_of(piece.text());
   reply.effect = effect_of(piece.text());
-  reply.fixed_bytes = decode(piece.text(), 0).constant_at ?: reply.length;
+  const Instruction instruction = decode(piece.text(), 0);
+  reply.effect.borrows_fs = instruction.borrows_fs();
+  reply.fixed_bytes = instruction.constant_at ?: reply.length;
   return reply;
 }
 

@@ -5,6 +5,7 @@
 #include "runtime/debug/report.hpp"
 #include "runtime/exec/code_pages.hpp"
 #include "runtime/exec/joint_skipper.hpp"
+#include "runtime/exec/own_trap_flag.hpp"
 #include "runtime/exec/pieces.hpp"
 #include "runtime/exec/poll_skipper.hpp"
 #include "runtime/exec/rehearsal.hpp"
@@ -44,9 +45,12 @@ struct {
   uint64_t rip, repetitions;
 } rest_of_copy;
 
+// During a step that borrows the FS base.
+std::optional<uint64_t> lent_fs_base;
+
 void* pointer_to(uint64_t address) { return reinterpret_cast<void*>(address); }
 
-bool is_traced(const Thread& thread) { return thread.steps.for_debugger; }
+bool is_traced(const Thread& thread) { return thread.steps.for_debugger || thread.steps.for_program; }
 
 [[noreturn]] void enter_code(Thread& thread, uint64_t entry, const Effect* stepped = nullptr) {
   if (this_host().is_counted && !is_rehearsing(thread)) {
@@ -59,6 +63,7 @@ bool is_traced(const Thread& thread) { return thread.steps.for_debugger; }
 
 // The thread, once it has left translated code.
 Thread& with_count_taken(Thread& thread) {
+  if (const auto base = std::exchange(lent_fs_base, std::nullopt)) asm volatile("wrfsbase %0" : : "r"(*base));
   if (this_host().is_counted && !is_rehearsing(thread)) collect_instructions(thread);
   thread.registers.rcx += std::exchange(rest_of_copy.repetitions, 0);
   return thread;
@@ -75,7 +80,8 @@ Thread& with_count_taken(Thread& thread) {
   return_to_guest();
 }
 
-[[noreturn]] void stop_after_trace(const Thread& thread) {
+void stop_if_traced(Thread& thread) {
+  if (!own_trap_flag::traps_after_step(thread) && !thread.steps.for_debugger) return;
   stop_with({SIGTRAP, TRAP_TRACE, pointer_to(thread.registers.rip), kDebugTrap});
 }
 
@@ -99,6 +105,11 @@ pieces::Step fetch_step(uint64_t rip) {
 
 [[noreturn]] void take_step(Thread& thread, const pieces::Step& step) {
   const uint64_t rip = thread.registers.rip;
+  if (step.effect.borrows_fs) [[unlikely]] {
+    if (!translation::is_canonical(guest_gs_base())) stop_with(kNotCanonical);
+    asm volatile("rdfsbase %0; wrfsbase %1" : "=&r"(lent_fs_base.emplace()) : "r"(guest_gs_base()));
+  }
+  own_trap_flag::before_step(thread, step.effect);
   state().rip = rip;
   state().step = translation::kCacheAddress + step.entry;
   enter_code(thread, translation::kEnterStep, &step.effect);
@@ -197,6 +208,7 @@ void Executor::run(Thread& thread) {
   if (thread.rehearsal) rehearse(thread);
   thread.steps.for_debugger = thread.registers.flags & kTrapFlag;
   thread.registers.flags &= ~kTrapFlag;
+  thread.steps.traps = false;
   thread.starving.after_step();
   thread.atomics.forget_step();
   if (watch_) watch_->end();
@@ -214,7 +226,7 @@ void Executor::go_on(Thread& thread) {
 void Executor::try_to_go_on(Thread& thread) {
   if (!translation::is_canonical(thread.registers.rip)) stop_with(kNotCanonical);
   for (;; step_for_proof(thread)) {
-    if (this_host().is_counted) JointSkipper::consider(thread);
+    if (this_host().is_counted && !is_traced(thread)) JointSkipper::consider(thread);
     if (!is_proving()) break;
   }
   if (is_watching()) {
@@ -224,7 +236,8 @@ void Executor::try_to_go_on(Thread& thread) {
     watch_->before_step(step.effect, next_rip, thread.registers);
     take_step(thread, step);
   }
-  if (thread.starving.is_stepped() || is_traced(thread) || thread.atomics.is_next || thread.atomics.orders_loads(thread))
+  if (thread.starving.is_stepped() || is_traced(thread) || thread.atomics.is_next ||
+      thread.atomics.orders_loads(thread))
     return take_step_in_order(thread);
   state().rip = thread.registers.rip;
   enter_code(thread, translation::kEnter);
@@ -248,7 +261,7 @@ void Executor::after_counted_instruction(Thread& thread, bool ends_grant) {
   thread.atomics.after_step(thread);
   if (is_proving()) proof()->after_step(thread);
   if (ends_grant) pay_if_due(thread);
-  if (is_traced(thread)) stop_after_trace(thread);
+  stop_if_traced(thread);
   if (thread.attention) return_to_guest();
   go_on(thread);
 }
@@ -269,7 +282,7 @@ void Executor::after_instruction(Thread& thread, bool ends_slice) {
   } else if (next.action == AfterSlice::kWatch && !is_watching() && !is_proving()) {
     begin_watch(next.steps, false);
   }
-  if (is_traced(thread)) stop_after_trace(thread);
+  stop_if_traced(thread);
   if (spins || yields) return_to_guest();
   go_on(thread);
 }
@@ -311,7 +324,9 @@ void Executor::handle_fault(Thread& thread) {
   if (found.cause == Cause::kInstruction) {
     if (!fill_hole(fault)) stop_with(fault);
   } else if (found.cause == Cause::kTrapFlag) {
-    thread.steps.for_debugger = true;
+    own_trap_flag::note_popped(thread);
+    stop_if_traced(thread);
+    run(thread);
   } else if (found.cause == Cause::kStrayStack) {
     if (!link::window::widen()) take_step(thread);
   } else if (found.cause != Cause::kReturn && !link::window::widen()) {
@@ -327,14 +342,14 @@ void Executor::stop_amid_copy(Thread& thread) {
   with_count_taken(thread).registers.rip = rest_of_copy.rip;
   if (is_proving()) proof()->end();
   pay_if_due(thread);
-  if (thread.attention && is_traced(thread)) thread.registers.flags |= kTrapFlag;
+  if (thread.attention && thread.steps.for_debugger) thread.registers.flags |= kTrapFlag;
   if (thread.attention) return_to_guest();
   go_on(thread);
 }
 
 void Executor::handle_stop(Thread& thread) {
   if (is_rehearsing(thread)) [[unlikely]] {
-    thread.registers.rip = state().rip;
+    with_count_taken(thread).registers.rip = state().rip;
     rehearse(thread, state().stop > Stop::kPause);
   }
   if (rest_of_copy.repetitions != 0) stop_amid_copy(thread);
@@ -361,7 +376,8 @@ void Executor::handle_stop(Thread& thread) {
       if (stop == Stop::kPause && watch_) watch_->end();
       thread.stalled_instructions += kEmulationInstructions;
       carry_out(thread, stop == Stop::kPause ? pause_in_loop : emulate_instruction);
-      if (is_traced(thread) && this_host().debugged && !(thread.registers.flags & kTrapFlag))
+      if (thread.steps.traps && (stop == Stop::kPause || thread.registers.rip != rip)) stop_if_traced(thread);
+      if (thread.steps.for_debugger && this_host().debugged && !(thread.registers.flags & kTrapFlag))
         debug::report(DebugEvent::Kind::kReturn);
       if (is_watching() && !thread.attention && !is_traced(thread)) after_instruction(thread, false);
       return_to_guest();

@@ -83,7 +83,8 @@ bool Rehearsal::feign_call() {
 
 bool Rehearsal::before_step(const Effect& effect, uint64_t next_rip) {
   Registers& registers = thread_.registers;
-  bool goes_on = ++steps_ < kStepsMax && effect.kind != Effect::Kind::kUnknown && effect.indices.count == 0;
+  bool goes_on = ++steps_ < kStepsMax && effect.kind != Effect::Kind::kUnknown && effect.indices.count == 0 &&
+                 !effect.pops_flags;
   const bool is_call = effect.kind == Effect::Kind::kCall || effect.kind == Effect::Kind::kReadCounter;
   if (effect.kind == Effect::Kind::kReadCounter) {
     const uint64_t ticks = tsc_at(since_boot() + clock_ahead());

@@ -35,6 +35,14 @@ void note_end_of_computation(Thread& thread) {
       [](Thread& asked, const Rehearsal::Answer& answer) { asked.timed.is_in_vain = answer.is_yes; });
 }
 
+VirtualTime start_of_oldest_computation(const Thread& running) {
+  VirtualTime start = running.computing_since;
+  for (const Thread& other : this_core().runnable) {
+    if (other.stalled_at == kNever) start = std::min(start, other.computing_since);
+  }
+  return start;
+}
+
 // Brent's search for a cycle, with a bound on the distance between marks. True at most once for each mark.
 bool has_recurred(Stall& stall, const Registers& registers) {
   constexpr uint64_t kMarkDistanceMax = 1024;
@@ -80,7 +88,9 @@ AfterSlice end_slice(Thread& thread) {
     note_end_of_computation(thread);
     fail_if_timing_in_vain(thread, 1s);
     thread.next_long_watch = 2 * SpinWatch::kStepsMin * kInstructionsPerStep;
+    thread.computing_since = now();
   }
+  if (host.cores) host.port->computing_since = start_of_oldest_computation(thread);
   thread.stalled_instructions = has_stalled ? thread.stalled_instructions + slices * kSliceInstructions
                                             : (slices - 1) * kSliceInstructions;
   const uint64_t stalled_ns = thread.stalled_instructions / kInstructionsPerNs;

@@ -73,6 +73,7 @@ void copy_thread(Thread& thread, const clone_args& request) {
   const Thread& parent = this_thread();
   thread.registers = parent.registers;
   thread.registers.rax = 0;
+  thread.steps.for_program = parent.steps.for_program;
   if (request.stack != 0) thread.registers.rsp = request.stack + request.stack_size;
   thread.resident.save();
   if (!(request.flags & CLONE_VM)) thread.restartable_sequence = this_thread().restartable_sequence;

@@ -120,6 +120,7 @@ bool load(const Arguments& arguments, ElfImage& program, ElfImage& loader) {
   space.stack_bottom = layout::stack_top() - stack_bytes(process);
   space.map({space.stack_bottom, layout::stack_top(), stack_protection});
   if (!program.map(space) || (loader.file() && !loader.map(space))) return false;
+  thread.steps.for_program = false;
   thread.registers = {.rip = (loader.file() ? loader : program).entry(),
                       .rsp = build_initial_stack(arguments, program, loader.bias()),
                       .flags = kInitialFlags};

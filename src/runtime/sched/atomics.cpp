@@ -55,7 +55,9 @@ VirtualTime Atomics::latest_store(const Thread& thread, Region place) {
 }
 
 bool Atomics::orders_loads(const Thread& thread) const {
-  return steps_left_ != 0 || (awaited_.stored_by > now() && thread.owed < (kStepsToWait + kPauseInstructions) * this_host().instruction_cost);
+  return steps_left_ != 0 ||
+         (awaited_.stored_by > now() &&
+          thread.owed < (kStepsToWait + kPauseInstructions) * this_host().instruction_cost);
 }
 
 Atomics::Load& Atomics::load_of(Region place) {
@@ -79,7 +81,8 @@ bool Atomics::await_loads(Thread& thread, const Effect& effect, uint64_t next_ri
   for (const Operand& operand : effect.operands) {
     if (!operand.is_memory() || operand.is_written || effect.kind == Effect::Kind::kAddress) continue;
     const Region place = operand_reach(effect, operand, next_rip, thread.registers);
-    if (const VirtualTime due = latest_store(thread, place); due > time_reached(thread) && !is_in_restartable_sequence(thread)) {
+    if (const VirtualTime due = latest_store(thread, place);
+        due > time_reached(thread) && !is_in_restartable_sequence(thread)) {
       load_of(place).is_handed_over = true;
       pay_until(due);
       return true;
@@ -117,6 +120,9 @@ void Atomics::after_step(Thread& thread) {
   awaited_ = {};
   steps_left_ = word.may_be_held || this_core().runnable.empty() ? 0 : kStepsToWait;
   for (Load& load : loads_) load.rip = 0;
+  if (uint64_t node = 0; steps_left_ != 0 && word.place.bytes == sizeof node &&
+                         read_guest(node, GuestPtr<const uint64_t>(address)) && current.space->find(node))
+    load_of({node, 2 * sizeof node});  // a queue lock's, which the next in line will await
   if (held_ == 0) held_since_ = now();
   if (old == std::end(words_)) {
     const auto worth = [](const Word& one) { return std::pair(one.may_be_held, one.stored_by != kTimeZero); };

@@ -55,7 +55,7 @@ class Atomics {
   };
 
   struct Load : Word {
-    uint64_t rip = 0, seen = 0;  // of the last one since an atomic instruction
+    uint64_t rip = 0, seen = 0;   // of the last one since an atomic instruction
     bool is_handed_over = false;  // a load has had to wait for another's store
   };
 

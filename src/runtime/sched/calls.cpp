@@ -164,7 +164,9 @@ const SyscallEntry* entry_of_call(uint64_t number) {
   const Host& host = this_host();
   if (host.is_counted) collect_instructions(thread);
   call_on_cores(thread);
-  if (thread.starving.is_stepped() || thread.atomics.orders_loads(thread) || now() >= host.skipping.next_look || host.debugged) return_to_guest();
+  if (thread.starving.is_stepped() || thread.atomics.orders_loads(thread) ||
+      now() >= host.skipping.next_look || host.debugged)
+    return_to_guest();
   if (host.is_counted) grant_instructions(thread);
 }
 

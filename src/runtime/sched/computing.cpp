@@ -39,6 +39,7 @@ void yield_while_computing() {
   Host& host = this_host();
   if (host.cores) {
     const int64_t calls = std::max<uint64_t>(calls_of_rest(this_thread()) / kCallsOfRestPerPaid, 1);
+    this_thread().stalled_at = kNever;
     spend(calls * std::max(host.call_cost, kFruitlessCostMin));
     this_thread().stalled_at = now();  // for the watchdog, the clock has not moved
     return;

@@ -79,17 +79,18 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   RecentStops stops;          // likewise
   uint64_t idleness = 0;      // likewise
   Rehearsal* rehearsal = nullptr;
-  bool may_spin = false;               // see exec/spin_watch.hpp
-  const void* polled_queue = nullptr;  // if a loop that polls it is worth a proof now; likewise
-  bool is_computing = false;           // see computing.hpp
-  Duration unpaid{};                   // likewise
-  Duration idle_deducted{};            // the core's idle time, as far as that allows for it
-  uint64_t rests_until = 0;            // by Computing::effort
-  Duration computed_at{-1};            // its CPU time when it last was computing
-  uint32_t long_turns = 0;             // since it was last proven to spin: see exec/slices.hpp
-  VirtualTime stalled_at = kNever;     // when its last slice ended
-  uint64_t stalled_instructions = 0;   // since the first that ended then
-  uint64_t next_long_watch = 0;        // by that count
+  bool may_spin = false;                 // see exec/spin_watch.hpp
+  const void* polled_queue = nullptr;    // if a loop that polls it is worth a proof now; likewise
+  bool is_computing = false;             // see computing.hpp
+  Duration unpaid{};                     // likewise
+  Duration idle_deducted{};              // the core's idle time, as far as that allows for it
+  uint64_t rests_until = 0;              // by Computing::effort
+  Duration computed_at{-1};              // its CPU time when it last was computing
+  uint32_t long_turns = 0;               // since it was last proven to spin: see exec/slices.hpp
+  VirtualTime stalled_at = kNever;       // when its last slice ended; kNever while it rests on a core
+  uint64_t stalled_instructions = 0;     // since the first that ended then
+  VirtualTime computing_since = kNever;  // when that one ended
+  uint64_t next_long_watch = 0;          // by that count
   struct {
     uint32_t growths = 0;  // in a row, with no call between but clock reads
     uint64_t instructions = 0;
@@ -100,6 +101,9 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   VirtualTime last_pause = kNever;
   struct {
     bool for_debugger = false;
+    bool for_program = false;                       // its own trap flag, which `registers` lack
+    bool traps = false;                             // that was set as the present step began
+    bool pushes_flags = false, pops_flags = false;  // that step does
   } steps;
 
   // See cores.hpp and counting.hpp.

@@ -92,6 +92,7 @@ long sys_rt_sigreturn() {
       (!context.machine.fpregs || read_guest(vectors, GuestPtr<void>(context.machine.fpregs))) &&
       (!wide_state_of(vectors) || read_guest(wide, wide_state_of(vectors)))) {
     thread.registers.load(context.machine.gregs);
+    thread.steps.for_program = context.machine.gregs[REG_EFL] & kTrapFlag;
     vectors.normalize();
     vectors.load();
     wide.load();
@@ -137,6 +138,7 @@ bool push_signal_frame(Thread& thread, const SignalAction& action, const siginfo
   describe_signal_stack(thread, frame.context.stack);
   mcontext_t& machine = frame.context.machine;
   registers.store(machine.gregs);
+  if (std::exchange(thread.steps.for_program, false)) machine.gregs[REG_EFL] |= kTrapFlag;
   machine.gregs[REG_CSGSFS] = kSegments;
   const auto [trap, error] = std::exchange(thread.last_fault, {});
   machine.gregs[REG_TRAPNO] = trap;

@@ -87,8 +87,9 @@ bool transfer_far(const Operands& operands) {
     registers.rsp += 2 * bytes + instruction.first.number;
   } else if (is_whole) {
     registers.rsp = words[kRsp];
-    registers.flags = kInitialFlags |
-                      (words[kFlags] & (kArithmeticFlags | kDirectionFlag | kAlignmentCheckFlag | kTrapFlag));
+    registers.flags =
+        kInitialFlags | (words[kFlags] & (kArithmeticFlags | kDirectionFlag | kAlignmentCheckFlag));
+    this_thread().steps.for_program = words[kFlags] & kTrapFlag;
   }
   registers.rip = words[kRip];
   return true;

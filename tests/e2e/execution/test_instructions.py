@@ -7,6 +7,8 @@ import pytest
 from harness import TEST_GUESTS, experiment, program
 from stock import run_everywhere
 
+from .test_skipped_polling import build
+
 GUEST = TEST_GUESTS / "instructions"
 PLACES = ["unknown", "protected_later", "rewritten", "across_pages", "aliased", "read_in", "self_modifying"]
 FIXED = {"rdpid": "0", "rdtscp": "0", "xgetbv": "7", "cpuid": "10800", "lsl": "0", "lsl_memory": "ffffffff",
@@ -59,3 +61,45 @@ def test_a_stripped_program_draws_seeded_numbers_and_then_runs_at_full_speed(lab
                    check=True)
     first, again, other = (lab.run(experiment(program(0, "./draw"), seed=seed)) for seed in (1, 1, 2))
     assert first.digest == again.digest and first.text(0) != other.text(0)
+
+
+def check_against_this_cpu(lab, host):
+    native = subprocess.run(lab.inputs / "poll", capture_output=True, text=True, check=True).stdout
+    output = lab.run(experiment(program("0-1", "./poll"), host=host), "--threads", 1)
+    assert native and output.text(0) == output.text(1) == native
+
+
+HOSTS = [{"per_process": 1}, {"per_process": 2}, {"cpu": "counted", "cores": 2}]
+
+
+@pytest.mark.parametrize("host", HOSTS, ids=str)
+def test_a_program_can_step_itself(lab, host):
+    build(lab, """sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = note, .sa_flags = SA_SIGINFO}, 0);
+        asm volatile("first: pushfq; orq $0x100, (%%rsp); popfq; mov $3, %%ecx; 1: loop 1b; lock incl (%1);"
+                     "pushfq; pop %0; pushfq; popfq; call 2f; jmp 3f; 2: ret;"
+                     "3: mov $39, %%eax; syscall; nop; nop; pushfq; andq $~0x100, (%%rsp); popfq; nop; nop;"
+                     "int3; nop; nop; pushfq; andq $~0x100, (%%rsp); popfq; nop"
+                     : "=&r"(wide) : "r"(table) : "rax", "rcx", "r11", "memory");
+        printf("%ld", wide & 0x100);""", functions="""
+        extern char first[];
+        static void note(int signal, siginfo_t* info, ucontext_t* context) {
+          enum { kRip = 16, kFlags };
+          greg_t* registers = context->uc_mcontext.gregs;
+          printf("%ld:%d:%lld ", (char*)registers[kRip] - first, info->si_code, registers[kFlags] & 0x100);
+          if (info->si_code == SI_KERNEL) registers[kFlags] |= 0x100; }""")
+    check_against_this_cpu(lab, host)
+
+
+@pytest.mark.parametrize("host", HOSTS, ids=str)
+def test_strings_tables_and_gathers_can_lie_in_the_gs_segment(lab, host):
+    uses = ["rep movsb %gs:(%rsi), (%rdi)", "lodsq %gs:(%rsi)", "repe cmpsb (%rdi), %gs:(%rsi)", "xlat %gs:(%rbx)",
+            "vpgatherdd %xmm2, %gs:(%rsi, %xmm1), %xmm0",
+            "mov $20, %edi; gs maskmovdqu %xmm1, %xmm2; mov %gs:18, %rax"]
+    build(lab, 'own = 7; syscall(158, 0x1001, text);' + "".join(f"""
+        asm volatile("mov $5, %%ecx; mov $3, %%esi; mov $2, %%ebx; mov $1, %%eax; pxor %%xmm0, %%xmm0;"
+                     "pcmpeqb %%xmm1, %%xmm1; pcmpeqb %%xmm2, %%xmm2; {use.replace("%", "%%")};"
+                     "movq %%xmm0, %%rdx" : "=a"(wide), "=S"(start), "=d"(ticks), "+D"((char*){{copy}})
+                     : : "rbx", "rcx", "xmm0", "xmm1", "xmm2", "memory");
+        printf("%lx %lx %lx %s %ld;", wide, start, ticks, copy, own);""" for use in uses),
+          functions='static char text[64] = "abcdefghijklmnopqrstuvwxyz", copy[8];')
+    check_against_this_cpu(lab, host)

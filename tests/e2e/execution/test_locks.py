@@ -9,23 +9,48 @@ from .test_skipped_polling import EVERY_ROUND, build
 SPIN = "while (__atomic_exchange_n(&rang, 1, __ATOMIC_ACQUIRE));"
 LOOP = 'long n = 250; asm volatile("1: crc32q %0, %%rax; dec %0; jnz 1b" : "+r"(n) : : "rax", "memory");'
 STRAIGHT = 'asm volatile(".rept 750; crc32q %%rax, %%rax; .endr" : : : "rax", "memory");'
+TICKET = """const int ticket = __atomic_fetch_add(table + 40, 1, __ATOMIC_SEQ_CST);
+    while (rang != ticket) {wait}; {work} rang = ticket + 1;"""
+MCS = """static volatile struct node {{ volatile struct node* next; long waits; }} *tail;
+    volatile struct node node = {{0, 1}}, *last = __atomic_exchange_n(&tail, &node, __ATOMIC_SEQ_CST);
+    if (last) for (last->next = &node; node.waits;);
+    {work}
+    if (node.next || !__sync_bool_compare_and_swap(&tail, &node, 0)) {{
+      while (!node.next);
+      node.next->waits = 0; }}"""
+CLH = """static volatile long nodes[16001], *tail = nodes, threads;
+    if (i == 0) own = 1 + 1000 * __atomic_fetch_add(&threads, 1, __ATOMIC_SEQ_CST);
+    nodes[own + i] = 1;
+    for (volatile long* last = __atomic_exchange_n(&tail, nodes + own + i, __ATOMIC_SEQ_CST); *last;);
+    {work} nodes[own + i] = 0;"""
 
 
 @pytest.mark.parametrize("section", [
     "pthread_mutex_lock(&mutex);" + LOOP + "pthread_mutex_unlock(&mutex);",
     SPIN + LOOP + "rang = 0;", SPIN + STRAIGHT + "rang = 0;"], ids=["mutex", "spin", "straight"])
 def test_critical_sections_on_counted_cores_follow_one_another(lab, section):
+    check_one_holder(lab, section, 1000)
+
+
+@pytest.mark.parametrize("section", [
+    TICKET.format(wait="", work=STRAIGHT), TICKET.format(wait="_mm_pause()", work=LOOP),
+    CLH.format(work=STRAIGHT), MCS.format(work=STRAIGHT)], ids=["ticket", "pausing", "clh", "mcs"])
+def test_so_they_do_if_the_lock_is_taken_by_a_plain_load(lab, section):
+    check_one_holder(lab, section, 80)
+
+
+def check_one_holder(lab, section, rounds):
     build(lab, """pthread_t threads[16]; start = ns(CLOCK_MONOTONIC);
         for (int i = 0; i < 16; ++i) pthread_create(threads + i, 0, work, 0);
         for (int i = 0; i < 16; ++i) pthread_join(threads[i], 0);
         printf("%ld", ns(CLOCK_MONOTONIC) - start);""", functions=f"""static pthread_mutex_t mutex;
         static void* work(void* unused) {{
-          for (int i = 0; i < 1000; ++i) {{ {section} for (int k = 0; k < 4; ++k) {{ {LOOP} }} }}
+          for (int i = 0; i < {rounds}; ++i) {{ {section} for (int k = 0; k < 4; ++k) {{ {LOOP} }} }}
           return 0; }}""")
     ticker = program(7, "bash", "-c", "for i in {1..20}; do sleep 0.00001; done")
     settings = experiment(program(0, "./poll"), ticker, host=COUNTED | {"cores": 16})
     output = lab.run(settings)
-    assert 1 < int(output.text(0)) / (16_000 * 750 * 0.135) < 3
+    assert 1 < int(output.text(0)) / (16 * rounds * 750 * 0.135) < 3
     assert output.digest == lab.run(settings, "--local", 2, env=EVERY_ROUND).digest
     assert output.text(0) in slowlight("replay", output.path, "--host", 0, "--strace").stdout
 

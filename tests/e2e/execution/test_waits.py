@@ -1,4 +1,6 @@
 """A thread that waits for another lets it go on, in whatever way it waits."""
+import os
+
 import pytest
 
 from harness import experiment, program, slowlight
@@ -183,3 +185,11 @@ def test_a_worker_that_spins_between_requests_is_not_called_overloaded(lab, wait
     output = lab.run(experiment(program(0, "./poll", env={"ASKS": "1"}), program(1, "./poll"),
                                 host=COUNTED | {"cores": 2}))
     assert not any("could not keep up" in warning for warning in output.summary["warnings"])
+
+
+def test_a_machine_gives_up_on_a_slow_endless_loop_though_another_core_moves_the_clock(lab):
+    build(lab, START + """for (;;) asm volatile("clflush (%0); mfence; incl (%0)" : : "r"(table) : "memory");""",
+          functions="static void* beside(void* unused) { for (;;) close(dup(0)); }")
+    output = lab.run(experiment(program(0, "./poll"), host={"cores": 2, "watchdog": "50ms"}), status=1,
+                     env={**os.environ, "SLOWLIGHT_TEST_WITHOUT": "patience"})
+    assert "times host.watchdog" in output.summary["reason"]
