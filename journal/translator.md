@@ -35,7 +35,7 @@ This entry is about `src/translate`, the worker's cache and confinement. `contra
 transfer. Each runs natively by single steps, and then translated as a file, by pages and by steps, with checks and without. At every fault, call and end of a budget,
 registers, flags, vectors, memory and the count must agree. A neighbour's memory is mapped only for confined code, so a missing check shows as a missing fault.
 `SLOWLIGHT_SEEDS=300` runs 900 programs, and passes. It found three bugs before any real program ran: a return that missed left its address on the stack, `rdfsbase` lacked its prefix,
-and `bt` through GS with a 32-bit address did not wrap (it is now refused). x87, MMX and mask registers are not compared.
+and `bt` through GS with a 32-bit address did not wrap (it now borrows FS). x87, MMX and mask registers are not compared.
 Two further differences were the CPU's own: just after a push, Zen 5's `vcvtsi2sd` reads a stale `esp` if its EVEX prefix has the idle X bit set. A native program
 shows the same, so that encoding is left out.
 
@@ -121,4 +121,4 @@ The stack pointer's checks, the way back from a call and the test of a loop's bu
 - A guest executes `rcpps`, `vrsqrt14pd` or their kind, or the x87's `fsin`, `fyl2x` or theirs, as `long double` functions and `-ffast-math` code do: It gets the true value, rounded, since makers of CPUs estimate these differently. Each goes through the runtime.
 - A guest executes `fxsave`, `xsave`, `xsaveopt`, `xsavec`, `fnstenv` or `fnsave`: It sees the fixed CPU. `xsave` and `xrstor` keep AVX-512's registers where Intel does.
 - A guest executes `xbegin`: The transaction aborts at once.
-- A guest jumps to 32-bit code, or executes a jump of 16 bits, a string instruction or gather through GS, `wrpkru`, or an instruction of AMX or APX: It gets SIGILL.
+- A guest jumps to 32-bit code, or executes a jump of 16 bits, `wrpkru`, or an instruction of AMX or APX: It gets SIGILL.

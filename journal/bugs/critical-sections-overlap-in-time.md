@@ -6,4 +6,11 @@
 - **Fix:** On several counted cores translated code stops at each atomic instruction, and those are made in the order of their times. A release by a plain store is noticed at the holder's next stop, and rivals wait until then. `sched/atomics.hpp` has the rules. An atomic instruction that changes nothing costs as much as `pause`, as a cache line's trip does; at one instruction's cost a bare spin would switch threads every 0.4 ns.
 - **Test:** `test_critical_sections_on_counted_cores_follow_one_another` in `tests/e2e/execution/test_locks.py`.
 - **Cost:** Two stops for each atomic instruction on such hosts.
-- **Left as it is:** A hand-over by plain stores and loads alone, as in a ticket lock or a ring, can still be seen up to a quantum early. A ticket lock around 101 ns of straight code passed 4,860 µs of work in 1,237.
+
+## Ticket and queue locks
+
+- **How it showed:** A ticket lock around 101 ns of straight code passed 4,860 µs of work in 1,237. No thread ever spun: each found the lock freed, in its future.
+- **Fix:** The 32 instructions after an atomic one are single steps, unless it changed its word from or to zero. Their loads wait for other threads' stores as atomic instructions do. That work now takes 4,908 µs. The first version missed a CLH lock, whose holder stores to a word that nobody has loaded, so the node that an exchange publishes is remembered too.
+- **Test:** `test_so_they_do_if_the_lock_is_taken_by_a_plain_load`, in the same file.
+- **Cost:** Those steps, and more stops for a thread that waits. Such a load waits until the writer's next stop, which may be up to a quantum after its store.
+- **Left as it is:** A store to a word that neither its writer nor a waiter has loaded after an atomic instruction, as in an array lock or a ring, can still be seen up to a quantum early. An array lock passed that work in 1,241 µs. Translated code would have to log every store.

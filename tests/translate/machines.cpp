@@ -168,7 +168,7 @@ void TranslatedMachine::find(uint64_t address) {
   directory().add(address, page.piece, origin);
 }
 
-std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine) {
+std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine, bool lends_fs) {
   translation::State& state = translation::state();
   auto& registers = event.state.registers;
   state.count = event.count;
@@ -176,7 +176,10 @@ std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine) {
   state.gs_base =
       std::exchange(event.state.gs_base,
                     translation::gs_base_for(kWindow.offset, reinterpret_cast<uint64_t>(probes_.data())));
+  const uint64_t fs_base = event.state.fs_base;
+  if (lends_fs) event.state.fs_base = state.gs_base;
   const RealSignal signal = run_until_signal(event.state);
+  if (lends_fs) event.state.fs_base = fs_base;
   const auto* place = reinterpret_cast<const char*>(registers[REG_RIP]);
   translation::Fault fault{};
   if (place == test_on_syscall) {
@@ -197,6 +200,7 @@ std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine) {
   if (place == test_on_syscall) return Kind::kSyscall;
   if (place == test_on_stop) {
     if (state.stop == Stop::kMiss || state.stop == Stop::kStepped) return std::nullopt;
+    if (state.stop == Stop::kToStep) return step(event, is_confined_);
     event.number = static_cast<int>(state.stop);
     return Kind::kStop;
   }
@@ -217,9 +221,9 @@ std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine) {
 std::optional<Kind> TranslatedMachine::step(Event& event, bool is_confined) {
   const ByteView text =
       code().substr(event.state.registers[REG_RIP] - kGuestCode.offset, translation::kInstructionBytesMax);
-  translation::state().step = translation::kCacheAddress +
-                              ask({.kind = Request::Kind::kStep, .is_confined = is_confined}, text).entry;
-  return enter(event, translation::kEnterStep);
+  const translation::Reply reply = ask({.kind = Request::Kind::kStep, .is_confined = is_confined}, text);
+  translation::state().step = translation::kCacheAddress + reply.entry;
+  return enter(event, translation::kEnterStep, reply.effect.borrows_fs);
 }
 
 void TranslatedMachine::advance(Event& event) {

@@ -92,7 +92,7 @@ class TranslatedMachine final : public Machine {
 
   void advance(Event& event) override;
   // These two return nothing if the guest can just go on.
-  std::optional<Event::Kind> enter(Event& event, uint64_t routine);
+  std::optional<Event::Kind> enter(Event& event, uint64_t routine, bool lends_fs = false);
   std::optional<Event::Kind> step(Event& event, bool is_confined);
   void find(uint64_t address);
   translation::Reply ask(translation::Request request, ByteView bytes);

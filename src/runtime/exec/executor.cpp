@@ -4,6 +4,7 @@
 #include "runtime/cpu/operand_address.hpp"
 #include "runtime/debug/report.hpp"
 #include "runtime/exec/code_pages.hpp"
+#include "runtime/exec/faults.hpp"
 #include "runtime/exec/joint_skipper.hpp"
 #include "runtime/exec/own_trap_flag.hpp"
 #include "runtime/exec/pieces.hpp"
@@ -31,11 +32,6 @@ using translation::Cause, translation::state, translation::Stop;
 static_assert(translation::kEnterAtRcx == 0x7000'8000'0000 + 512, "as in entry.S and link/runtime.ld");
 [[gnu::section(".data.translation_state"), gnu::used]] constinit translation::State room_for_state{};
 
-// The CPU's numbers for its exceptions.
-constexpr uint32_t kDebugTrap = 1, kBreakpointTrap = 3, kOpcodeTrap = 6, kProtectionTrap = 13, kPageTrap = 14;
-constexpr uint32_t kUserFault = 4;
-constexpr Fault kNotCanonical{SIGSEGV, SI_KERNEL, nullptr, kProtectionTrap};
-
 // Left by stop_at_fault for handle_fault, with nothing in between.
 Fault last_fault;
 translation::Fault last_cause;
@@ -47,8 +43,6 @@ struct {
 
 // During a step that borrows the FS base.
 std::optional<uint64_t> lent_fs_base;
-
-void* pointer_to(uint64_t address) { return reinterpret_cast<void*>(address); }
 
 bool is_traced(const Thread& thread) { return thread.steps.for_debugger || thread.steps.for_program; }
 
@@ -85,21 +79,10 @@ void stop_if_traced(Thread& thread) {
   stop_with({SIGTRAP, TRAP_TRACE, pointer_to(thread.registers.rip), kDebugTrap});
 }
 
-[[noreturn]] void fail_to_fetch(uint64_t address) {
-  const Mapping* mapping = current.space->find(address);
-  Fault fault{SIGSEGV, mapping ? SEGV_ACCERR : SEGV_MAPERR, pointer_to(address), kPageTrap,
-              kUserFault | kFetchFault};
-  if (mapping && (mapping->protection & PROT_EXEC)) {  // beyond the end of its file
-    fault.signal = SIGBUS;
-    fault.code = BUS_ADRERR;
-  }
-  stop_with(fault);
-}
-
 pieces::Step fetch_step(uint64_t rip) {
-  if (!pieces::is_executable(rip)) fail_to_fetch(rip);
+  if (!pieces::is_executable(rip)) stop_with(fault_of_fetch(rip));
   const pieces::Step step = pieces::step_at(rip);
-  if (step.length == 0) fail_to_fetch(page_floor(rip) + kPageBytes);
+  if (step.length == 0) stop_with(fault_of_fetch(page_floor(rip) + kPageBytes));
   return step;
 }
 
@@ -158,13 +141,6 @@ bool is_in_order(Thread& thread, const pieces::Step& step) {
 void take_step_in_order(Thread& thread) {
   const pieces::Step step = fetch_step(thread.registers.rip);
   if (is_in_order(thread, step)) take_step(thread, step);
-}
-
-// As if nothing were mapped there.
-Fault fault_of_stray(const translation::Fault& stray) {
-  if (!translation::is_canonical(stray.address)) return kNotCanonical;
-  return {SIGSEGV, SEGV_MAPERR, pointer_to(stray.address), kPageTrap,
-          kUserFault | (stray.cause == Cause::kStrayWrite ? kWriteFault : 0)};
 }
 
 void emulate_instruction(Thread& thread) {

@@ -92,8 +92,8 @@ def test_a_program_can_step_itself(lab, host):
 
 @pytest.mark.parametrize("host", HOSTS, ids=str)
 def test_strings_tables_and_gathers_can_lie_in_the_gs_segment(lab, host):
-    uses = ["rep movsb %gs:(%rsi), (%rdi)", "lodsq %gs:(%rsi)", "repe cmpsb (%rdi), %gs:(%rsi)", "xlat %gs:(%rbx)",
-            "vpgatherdd %xmm2, %gs:(%rsi, %xmm1), %xmm0",
+    uses = ["rep movsb %gs:(%rsi), (%rdi)", "lodsq %gs:(%rsi)", "repe cmpsb (%rdi), %gs:(%rsi)",
+            "xlat %gs:(%rbx)", "vpgatherdd %xmm2, %gs:(%rsi, %xmm1), %xmm0",
             "mov $20, %edi; gs maskmovdqu %xmm1, %xmm2; mov %gs:18, %rax"]
     build(lab, 'own = 7; syscall(158, 0x1001, text);' + "".join(f"""
         asm volatile("mov $5, %%ecx; mov $3, %%esi; mov $2, %%ebx; mov $1, %%eax; pxor %%xmm0, %%xmm0;"

@@ -188,7 +188,7 @@ def test_a_worker_that_spins_between_requests_is_not_called_overloaded(lab, wait
 
 
 def test_a_machine_gives_up_on_a_slow_endless_loop_though_another_core_moves_the_clock(lab):
-    build(lab, START + """for (;;) asm volatile("clflush (%0); mfence; incl (%0)" : : "r"(table) : "memory");""",
+    build(lab, START + 'for (;;) asm volatile("clflush (%0); mfence; incl (%0)" : : "r"(table) : "memory");',
           functions="static void* beside(void* unused) { for (;;) close(dup(0)); }")
     output = lab.run(experiment(program(0, "./poll"), host={"cores": 2, "watchdog": "50ms"}), status=1,
                      env={**os.environ, "SLOWLIGHT_TEST_WITHOUT": "patience"})
