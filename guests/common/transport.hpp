@@ -66,6 +66,9 @@ class Transport {
   // on_feedback().
   virtual void on_reroute(In& /*in*/) {}
 
+  // A datagram without a whole header.
+  virtual void on_garbled() {}
+
   // The flow is about to leave inbound_.
   virtual void on_received(In& /*in*/) {}
 
@@ -197,7 +200,7 @@ class Transport {
 
   void dispatch(const Datagram& datagram, Nanos now) {
     const Header& header = datagram.header;
-    if (header.version != Header::kVersion) return;
+    if (header.version != Header::kVersion) return on_garbled();
     if (header.kind == Kind::kData || header.kind == Kind::kProbe) return receive(datagram, now);
     const auto found = outbound_.find(header.flow);
     if (found == outbound_.end()) return;

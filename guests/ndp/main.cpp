@@ -45,6 +45,12 @@ class Ndp : public Transport<Outbound, Pulled> {
           out.flow->id);
   }
 
+  void on_garbled() override {
+    if (settings_.trimming == Extent::kSome || settings_.trimming == Extent::kAll)
+      die("a packet came without NDP's whole header; set switch.trim.size to at least %zuB",
+          kIpAndUdpBytes + sizeof(Header));
+  }
+
   void on_reroute(Pulled& in) override { in.window = window_for(in.path.round_trip); }
 
   void on_arrival(Pulled& in, const Datagram& datagram, Nanos now) override {

@@ -6,4 +6,4 @@
 - **Fix:** `SLOWLIGHT_DETOURS` tells when each is longer, and windows follow it: 1.07, 1.07 and 1.16. `sctp`'s buffers do too, though after the outage's losses its window grows only by a packet a round trip.
   The longest detour for the whole run would have given too large a window before the fault, and a measured round trip cannot tell a detour from a queue. `minimal` keeps its fixed window.
 - **Test:** `tests/e2e/baselines/test_detours.py`, `test_a_flow_over_sockets_follows_a_reroute` and its neighbours
-- **Cost:** A search for detours at each change of routes, once in each worker; not measured.
+- **Cost:** A search for detours at each change of routes, once in each worker. With 128 racks and a tenth of the links flapping at random for 3 ms, a run took 1.7 s of CPU for 0.7.

@@ -6,6 +6,7 @@
 static void law_setup(struct nic_device* d) {
   if (!law.open && !law.send && !law.ack && !law.cnp && !law.loss && !law.silence)
     nic_fail("it has no `static const struct law law` that names a hook for flows");
+  if (law.cnp && law.delivery != LAW_ROCE) nic_fail("a `cnp` hook needs `.delivery = LAW_ROCE`");
   d->device_bytes = sizeof(struct law_nic) + law.settings_bytes;
   d->connection_bytes =
       sizeof(struct law_connection) + (law.state_bytes + 7) / 8 * sizeof(uint64_t) +
@@ -24,9 +25,9 @@ static void law_start(struct nic_device* d) {
   nic->ack_every = nic_whole_parameter("ack_every", law.ack_every != 0 ? law.ack_every : 1, 1, 1024);
   if (law.delivery == LAW_ROCE) {
     nic->cnp_interval = nic_time_parameter("cnp_interval", 4 * NIC_MICROSECOND, 0, NIC_SECOND);
-    nic->reply_priority = nic_whole_parameter("cnp_priority", 6, 0, 7);
+    nic->reply_priority = nic_whole_parameter("cnp_priority", -1, 0, 7);
   } else if (law.delivery == LAW_SELECTIVE) {
-    nic->reply_priority = nic_whole_parameter("ack_priority", 6, 0, 7);
+    nic->reply_priority = nic_whole_parameter("ack_priority", -1, 0, 7);
     nic->ack_delay = nic_time_parameter("ack_delay", (double)d->round_trip / 4, 1000, NIC_SECOND);
     nic->reordering = nic_time_parameter("reordering", (double)d->round_trip, 1000, NIC_SECOND);
   }
@@ -163,7 +164,7 @@ static inline void law_receive_in_any_order(struct nic_device* d, struct nic_con
   struct law_flow* flow = &law_of(c)->flow;
   const struct nic_packet* in = &d->in;
   if (in->kind == NIC_DATA && !(in->flags & NIC_RETURNED)) {
-    sr_receive_data(&any->receiver, d, c, law_nic(d)->ack_every, law_nic(d)->reply_priority);
+    sr_receive_data(&any->receiver, d, c, law_nic(d)->ack_every, law_reply_priority(d, c));
     return;
   }
   // Every reply raises `acked`, the peer's own probe too.
@@ -174,7 +175,7 @@ static inline void law_receive_in_any_order(struct nic_device* d, struct nic_con
   const bool is_ack = in->kind == NIC_ACK && in->word_count == SR_WORDS;
   if (!is_ack) law_count(c);
   if (in->kind == SR_PROBE) {
-    sr_answer(&any->receiver, d, c, law_nic(d)->reply_priority);
+    sr_answer(&any->receiver, d, c, law_reply_priority(d, c));
     return;
   }
   if (in->kind != NIC_ACK) any->active_at = d->now;
@@ -242,7 +243,7 @@ static inline void law_receive_in_order(struct nic_device* d, struct nic_connect
   const struct nic_packet* in = &d->in;
   if (law.delivery == LAW_ROCE && in->flags & NIC_MARKED && d->now >= ordered->quiet_until) {
     ordered->quiet_until = d->now + law_nic(d)->cnp_interval;
-    nic_reply(c->id, &(struct nic_packet){.kind = NIC_CNP, .priority = law_nic(d)->reply_priority});
+    nic_reply(c->id, &(struct nic_packet){.kind = NIC_CNP, .priority = law_reply_priority(d, c)});
   }
   if (in->kind == NIC_DATA) {
     const uint16_t kind = gbn_receive_data(&ordered->reliable, d, c);
@@ -310,7 +311,7 @@ static void law_timer(struct nic_device* d, struct nic_connection* c) {
   if (law.delivery == LAW_SELECTIVE) {
     struct sr_receiver* receiver = &((struct law_any_order*)law_delivery(c))->receiver;
     if (d->now >= receiver->latest_at + law_nic(d)->ack_delay)
-      sr_acknowledge(receiver, d, c, law_nic(d)->reply_priority);
+      sr_acknowledge(receiver, d, c, law_reply_priority(d, c));
     if (d->now >= law_probe_at(d, c)) law_probe(d, c);
   } else {
     struct go_back_n* reliable = &((struct law_in_order*)law_delivery(c))->reliable;

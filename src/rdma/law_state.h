@@ -12,7 +12,8 @@ static const struct law law;
 struct law_nic {
   int64_t cnp_interval, ack_delay, reordering;
   struct pacers pacers;
-  uint32_t ack_every, reply_priority;
+  uint32_t ack_every;
+  int32_t reply_priority;  // negative for the default
   uint64_t settings[];
 };
 
@@ -58,6 +59,12 @@ static inline struct law_connection* law_of(struct nic_connection* c) {
 }
 static inline void* law_delivery(struct nic_connection* c) {
   return law_of(c)->state + (law.state_bytes + 7) / 8;
+}
+
+// Below their data's priority, replies would starve.
+static inline uint8_t law_reply_priority(struct nic_device* d, const struct nic_connection* c) {
+  if (law_nic(d)->reply_priority >= 0) return law_nic(d)->reply_priority;
+  return c->priority > 6 ? c->priority : 6;
 }
 
 // Before anything uses `round_trip_min`, since routes may have changed.

@@ -118,7 +118,9 @@ class alignas(64) Nic final : private Services {
   };
 
   // A query and its answer pass the data's queues and pauses, which may be why the response is late.
-  static constexpr nic_packet kUrgentReply{.kind = NIC_ACK, .priority = 6};
+  static nic_packet urgent_reply(const Pair& pair) {
+    return {.kind = NIC_ACK, .priority = std::max<uint8_t>(6, contract::tos_priority(pair.settings.tos))};
+  }
 
   struct Timer {
     VirtualTime time;

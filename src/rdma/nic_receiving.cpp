@@ -118,7 +118,7 @@ void Nic::take_reply(Pair& pair, const Header& header, uint16_t port) {
     return await_response(pair);
   if (header.operation == Operation::kAcknowledge && header.syndrome == kQuery) {
     if (pair.responses && !pair.responses->messages.empty())
-      send_reply(stream, kUrgentReply, kStillResponding);
+      send_reply(stream, urgent_reply(pair), kStillResponding);
     return;
   }
   const bool is_own = header.operation == Operation::kOwn, is_ack = is_own || header.syndrome < kNotReady;

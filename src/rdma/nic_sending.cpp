@@ -256,7 +256,7 @@ void Nic::query_responder(Pair& pair) {
   Stream& stream = pair.requests;
   stream.query_at = kNever;
   if (stream.queries > pair.settings.retries) return doom(pair, {.of_request = Status::kRetriesExceeded});
-  send_reply(stream, kUrgentReply, kQuery);
+  send_reply(stream, urgent_reply(pair), kQuery);
   await_response(pair, stream.queries + 1);
 }
 

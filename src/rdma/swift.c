@@ -60,6 +60,13 @@ static void on_open(const struct law_event* e) {
   set_window(e, 1 + (double)e->flow->round_trip_min / e->flow->packet_time);
 }
 
+// The default grows with the path, so it is held to doubling a window in a round trip.
+static double increase_for_a_packet(const struct law_event* e) {
+  const double given = ((const struct settings*)e->settings)->increase, window = law_max(e->flow->window, 1);
+  if (given >= 0) return given / window;
+  return law_clamp(packets_in(e->device, e->connection->longest_round_trip) / 100, 1, window) / window;
+}
+
 static void on_ack(const struct law_event* e) {
   const struct settings* p = e->settings;
   const double window = e->flow->window, delay = (double)e->round_trip;
@@ -67,10 +74,7 @@ static void on_ack(const struct law_event* e) {
                         law_clamp(p->scaling_slope / sqrt(window) - p->scaling_offset, 0, p->scaling_range);
   ((struct state*)e->state)->round_trip = e->round_trip;
   if (delay < target) {
-    const double increase = p->increase >= 0
-                                ? p->increase
-                                : law_max(1, packets_in(e->device, e->connection->longest_round_trip) / 100);
-    set_window(e, window + law_min(increase / window, 1) * e->size);
+    set_window(e, window + increase_for_a_packet(e) * e->size);
   } else {
     decrease(e, p->beta * (delay - target) / delay);
   }

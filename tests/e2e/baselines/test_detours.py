@@ -55,3 +55,9 @@ def test_a_host_is_told_when_its_detours_begin_and_end(lab):
     rows = lab.run({**settings, "host": {"uptime": "1s"}}).text(1).split()[1:]
     six_hops_ns = int(6 * (2 * 2000 + (4200 + 38 + 84) * 0.08))
     assert rows == [f"0,0,0,0,1001100000,{six_hops_ns}", "0,0,0,0,1002100000,0"]
+
+
+def test_sctps_buffers_cover_a_detour_of_many_times_the_usual_length(lab):
+    settings = listing(lab, [(1, 0, 40_000_000, 200)], "sctp", faults=[{"link": "l<>r", "down": True}],
+                       topology=diamond("12us", "12us", 2, ["l", "r"]))
+    assert first_slowdown(lab, settings) < 1.3
