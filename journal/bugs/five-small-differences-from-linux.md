@@ -6,3 +6,5 @@
 - **Fix:** `mprotect` changes what lies before the gap. An owner's locks lie together, the lowest first.
 - **Test:** `test_calls_agree_with_linux` in `tests/e2e/programs/test_fine_print.py`.
 - **Cost:** None.
+
+`int1` and `int $4` now stop translated code with their own traps. The `vsyscall` page still faults, as under `vsyscall=none`, and is listed as unsupported. The same file tests both.

@@ -137,6 +137,8 @@ enum class Stop : uint32_t {
   // After the instruction, which is counted.
   kPause,
   kBreakpoint,  // int3
+  kDebugTrap,   // int1
+  kOverflow,    // int 4
   kLegacyCall,  // int 0x80
   // At the instruction.
   kEmulate,      // as State::emulated says. It is counted already.

@@ -57,9 +57,15 @@ bool continues(const FileOp& first, size_t bytes_so_far, const FileOp& next) {
 // Writes the first operation, joined with those that continue it. Returns how many that was.
 size_t write_run(DerivedFiles& files, const std::string& name, std::span<const FileOp> ops) {
   const FileOp& first = ops.front();
-  Bytes data = first.data;
+  constexpr size_t kJoinedBytesMax = 1 << 20;
+  Bytes joined;
+  ByteView data = first.data;
   size_t count = 1;
-  while (count < ops.size() && continues(first, data.size(), ops[count])) data += ops[count++].data;
+  while (count < ops.size() && continues(first, data.size(), ops[count]) &&
+         data.size() + ops[count].data.size() <= kJoinedBytesMax) {
+    if (count == 1) joined = first.data;
+    data = joined += ops[count++].data;
+  }
   if (data.empty()) return count;
   files.write(name, first.kind == FileOp::Kind::kAppend ? std::nullopt : std::optional(first.offset), data);
   return count;

@@ -152,6 +152,9 @@ void put_in_order(Segment& segment) {
 
 Bytes pack_segment(const Segment& segment) {
   Bytes content;
+  size_t file_bytes = 0;
+  for (const FileOp& op : segment.file_ops) file_bytes += op.data.size();
+  content.reserve(file_bytes + file_bytes / 8);  // growing would hold them twice
   Encoder encoder(content);
   LinkColumns links(segment.links);
   const_cast<Segment&>(segment).serialize_with(encoder, links);  // as the library itself does to save

@@ -90,6 +90,7 @@ class Reader {
       case ZYDIS_MNEMONIC_PAUSE:
         return stop(Stop::kPause);
       case ZYDIS_MNEMONIC_INT1:
+        return stop(Stop::kDebugTrap);
       case ZYDIS_MNEMONIC_INT3:
         return stop(Stop::kBreakpoint);
       case ZYDIS_MNEMONIC_INT:
@@ -122,8 +123,9 @@ class Reader {
 
   // Linux answers any other with SIGSEGV.
   Action interrupt(uint8_t vector) const {
-    constexpr uint8_t kBreakpoint = 3, kLegacyCall = 0x80;
+    constexpr uint8_t kBreakpoint = 3, kOverflow = 4, kLegacyCall = 0x80;
     if (vector == kBreakpoint) return stop(Stop::kBreakpoint);
+    if (vector == kOverflow) return stop(Stop::kOverflow);
     return vector == kLegacyCall ? stop(Stop::kLegacyCall) : Action::kForbidden;
   }
 

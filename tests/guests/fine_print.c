@@ -1,4 +1,4 @@
-// Rare uses of memory, locks and datagram sockets.
+// Rare uses of instructions, memory, locks and datagram sockets.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <signal.h>
@@ -115,5 +115,27 @@ static void sparse_code(void) {
   printf("%ld\n", sum);
 }
 
-MAIN_WITH_CASES(CASE(zero_source), CASE(peek_cost), CASE(knock), CASE(stopped_by_a_knock),
-                CASE(protect_across_a_gap), CASE(order_of_locks), CASE(large_segments), CASE(sparse_code))
+static void print_trap(int signal, siginfo_t* info, void* context) {
+  printf("%s %d %lld\n", sigabbrev_np(signal), info->si_code,
+         ((ucontext_t*)context)->uc_mcontext.gregs[REG_TRAPNO]);
+}
+
+static void interrupts(void) {
+  const struct sigaction action = {.sa_sigaction = print_trap, .sa_flags = SA_SIGINFO | SA_RESETHAND};
+  sigaction(SIGTRAP, &action, NULL);
+  sigaction(SIGSEGV, &action, NULL);
+  __asm__ volatile(".byte 0xf1; int $4");
+}
+
+static void call_vsyscall(void) { ((long (*)(void*))0xffffffffff600400)(NULL); }
+static void vsyscall(void) { in_child(call_vsyscall); }
+
+static void estimate_roots(void) {
+  float value = 2;
+  for (int i = 0; i < 5000000; ++i) __asm__ volatile("rsqrtss %0, %0" : "+x"(value));
+  puts("done");
+}
+
+MAIN_WITH_CASES(CASE(interrupts), CASE(vsyscall), CASE(estimate_roots), CASE(zero_source), CASE(peek_cost),
+                CASE(knock), CASE(stopped_by_a_knock), CASE(protect_across_a_gap), CASE(order_of_locks),
+                CASE(large_segments), CASE(sparse_code))

@@ -147,6 +147,7 @@ void emulate_instruction(Thread& thread) {
   Emulated instruction;  // a copy, since the cache may be emptied while it waits
   __builtin_memcpy(&instruction, pointer_to(translation::kCacheAddress + state().emulated),
                    sizeof instruction);
+  if (instruction.kind < Emulated::Kind::kReciprocal) thread.stalled_instructions += kEmulationInstructions;
   emulate(instruction, thread);
 }
 
@@ -350,7 +351,7 @@ void Executor::handle_stop(Thread& thread) {
     case Stop::kPause:
     case Stop::kEmulate:
       if (stop == Stop::kPause && watch_) watch_->end();
-      thread.stalled_instructions += kEmulationInstructions;
+      if (stop == Stop::kPause) thread.stalled_instructions += kEmulationInstructions;
       carry_out(thread, stop == Stop::kPause ? pause_in_loop : emulate_instruction);
       if (thread.steps.traps && (stop == Stop::kPause || thread.registers.rip != rip)) stop_if_traced(thread);
       if (thread.steps.for_debugger && this_host().debugged && !(thread.registers.flags & kTrapFlag))
@@ -359,6 +360,10 @@ void Executor::handle_stop(Thread& thread) {
       return_to_guest();
     case Stop::kBreakpoint:
       stop_with({SIGTRAP, SI_KERNEL, nullptr, kBreakpointTrap});
+    case Stop::kDebugTrap:
+      stop_with({SIGTRAP, TRAP_BRKPT, pointer_to(rip), kDebugTrap});
+    case Stop::kOverflow:
+      stop_with({SIGSEGV, SI_KERNEL, nullptr, kOverflowTrap});
     case Stop::kLegacyCall:
       stop_with({SIGSYS});
     case Stop::kUnsupported:

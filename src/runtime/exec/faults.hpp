@@ -8,8 +8,8 @@
 namespace slowlight::runtime {
 
 // The CPU's numbers for its exceptions.
-inline constexpr uint32_t kDebugTrap = 1, kBreakpointTrap = 3, kOpcodeTrap = 6, kProtectionTrap = 13,
-                          kPageTrap = 14;
+inline constexpr uint32_t kDebugTrap = 1, kBreakpointTrap = 3, kOverflowTrap = 4, kOpcodeTrap = 6,
+                          kProtectionTrap = 13, kPageTrap = 14;
 inline constexpr uint32_t kUserFault = 4;
 inline constexpr Fault kNotCanonical{SIGSEGV, SI_KERNEL, nullptr, kProtectionTrap};
 

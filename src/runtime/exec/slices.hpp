@@ -23,6 +23,7 @@ inline constexpr uint64_t kTurnSlices = 64;  // about half a millisecond of a re
 inline constexpr uint64_t kInstructionsPerNs = 10;
 
 // What the watchdog adds for each emulated instruction. Or an endless loop of those would take hours to end.
+// Estimates are plain computation, and count as one.
 inline constexpr uint64_t kEmulationInstructions = 256;
 
 struct AfterSlice {

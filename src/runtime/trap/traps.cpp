@@ -35,6 +35,11 @@ uint32_t error_code_of(const Fault& fault) {
 }
 
 void pass_on(const Fault& fault, int signal, int code) {
+  constexpr uint64_t kVsyscallPage = 0xffff'ffff'ff60'0000;
+  if (page_floor(this_thread().registers.rip) == kVsyscallPage) {
+    pay_for_instructions();
+    note_unsupported("a call of the vsyscall page");
+  }
   this_thread().last_fault = {fault.trap, error_code_of(fault)};
   force_signal(signal, code, fault.address);
 }

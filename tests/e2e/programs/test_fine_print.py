@@ -1,4 +1,4 @@
-"""Rare uses of memory, locks and datagram sockets."""
+"""Rare uses of instructions, memory, locks and datagram sockets."""
 import pytest
 
 from harness import TEST_GUESTS, experiment, program
@@ -39,3 +39,15 @@ def test_shared_memory_counts_by_its_size(lab):
 
 def test_generated_code_may_lie_on_any_number_of_separate_pages(lab):
     assert printed(lab, "sparse_code") == ["34680"]
+
+
+def test_software_interrupts_have_their_own_traps(lab):
+    assert printed(lab, "interrupts") == ["TRAP 1 1", "SEGV 128 4"]
+
+
+def test_a_call_of_the_vsyscall_page_is_named(lab):
+    assert "vsyscall" in str(lab.run(experiment(program(0, GUEST, "vsyscall"))).summary["unsupported_calls"])
+
+
+def test_an_estimate_counts_as_one_instruction_for_the_watchdog(lab):
+    assert printed(lab, "estimate_roots", watchdog="100ms") == ["done"]
