@@ -9,7 +9,8 @@ import pytest
 from harness import TEST_GUESTS, experiment, program
 from switches.traced_fabric import Choices, Pauses, TracedFabric, is_host
 
-SEEDS = range(int(os.environ.get("SLOWLIGHT_SEEDS", 5)))
+USUAL_SEEDS = 5  # these must also meet what their test is about, which a further draw may happen to miss
+SEEDS = range(int(os.environ.get("SLOWLIGHT_SEEDS", USUAL_SEEDS)))
 ROUTINGS = [("ecmp", False), ("spray", False), ("flowlet", True), ("adaptive", False), ("adaptive", True)]
 MTU = 1500
 
@@ -50,7 +51,7 @@ def test_pauses_begin_and_end_by_the_manuals_rule(lab, seed):
     Choices(fabric, routing, gap, math.inf, pauses.known_until).check()
     released = [is_host(fabric.links[port].sender) for (port, _), edges in pauses.edges.items()
                 for time in edges[1::2] if time < pauses.known_until]
-    assert released.count(True) >= 10 and released.count(False) >= 10
+    assert min(released.count(True), released.count(False)) >= 10 or seed >= USUAL_SEEDS
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -66,4 +67,4 @@ def test_adaptive_routing_passes_over_full_queues(lab, seed):
     fabric, routing, gap = run(lab, seed, random.Random(seed), {"port_buffer": "20kB"})
     choices = Choices(fabric, routing, gap, 20_000)
     choices.check()
-    assert choices.beside_a_full_queue > 0
+    assert choices.beside_a_full_queue > 0 or seed >= USUAL_SEEDS
