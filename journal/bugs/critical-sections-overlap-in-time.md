@@ -12,5 +12,5 @@
 - **How it showed:** A ticket lock around 101 ns of straight code passed 4,860 µs of work in 1,237. No thread ever spun: each found the lock freed, in its future.
 - **Fix:** The 32 instructions after an atomic one are single steps, unless it changed its word from or to zero. Their loads wait for other threads' stores as atomic instructions do. That work now takes 4,908 µs. The first version missed a CLH lock, whose holder stores to a word that nobody has loaded, so the node that an exchange publishes is remembered too.
 - **Test:** `test_so_they_do_if_the_lock_is_taken_by_a_plain_load`, in the same file.
-- **Cost:** Those steps, and more stops for a thread that waits. Such a load waits until the writer's next stop, which may be up to a quantum after its store.
+- **Cost:** Those steps, and more stops for a thread that waits. Four threads that add to one counter every 400 instructions ran 5 to 8 times slower. Such a load waits until the writer's next stop, which may be up to a quantum after its store.
 - **Left as it is:** A store to a word that neither its writer nor a waiter has loaded after an atomic instruction, as in an array lock or a ring, can still be seen up to a quantum early. An array lock passed that work in 1,241 µs. Translated code would have to log every store.

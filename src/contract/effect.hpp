@@ -49,6 +49,7 @@ struct Effect {
   bool borrows_fs;   // its step must run with the guest's GS base as the FS base
   bool numbers_bit;  // its second operand, a register, is the number of a bit from the first one on
   bool repeats;      // rcx times, moving on through memory
+  bool ends_if_equal, ends_if_unequal;  // before that
   bool holds_state;  // its memory is an area such as XSAVE's, of more bytes than an operand can say
   struct {
     uint8_t vector, bytes, count;

@@ -105,6 +105,9 @@ class Describer {
     Effect effect{Effect::Kind::kOpaque};
     effect.repeats =
         found_.attributes & (ZYDIS_ATTRIB_HAS_REP | ZYDIS_ATTRIB_HAS_REPE | ZYDIS_ATTRIB_HAS_REPNE);
+    const bool compares = found_.cpu_flags->modified & ZYDIS_CPUFLAG_ZF;
+    effect.ends_if_equal = compares && found_.attributes & ZYDIS_ATTRIB_HAS_REPNE;
+    effect.ends_if_unequal = compares && found_.attributes & ZYDIS_ATTRIB_HAS_REPE;
     size_t count = 0;
     for (size_t i = 0; i < operands_.size(); ++i) {
       const ZydisDecodedOperand& operand = operands_[i];

@@ -39,10 +39,17 @@ translation::Fault last_cause;
 // While a step makes only a part of a copy.
 struct {
   uint64_t rip, repetitions;
+  bool ends_if_equal, ends_if_unequal;
 } rest_of_copy;
 
 // During a step that borrows the FS base.
 std::optional<uint64_t> lent_fs_base;
+
+bool is_amid_copy(const Thread& thread) {
+  constexpr uint64_t kZeroFlag = 0x40;
+  return rest_of_copy.repetitions != 0 &&
+         !(thread.registers.flags & kZeroFlag ? rest_of_copy.ends_if_equal : rest_of_copy.ends_if_unequal);
+}
 
 bool is_traced(const Thread& thread) { return thread.steps.for_debugger || thread.steps.for_program; }
 
@@ -50,8 +57,12 @@ bool is_traced(const Thread& thread) { return thread.steps.for_debugger || threa
   if (this_host().is_counted && !is_rehearsing(thread)) {
     grant_instructions(thread);
     rest_of_copy = {thread.registers.rip, stepped ? repetitions_beyond_grant(thread, *stepped) : 0};
-    thread.registers.rcx -= rest_of_copy.repetitions;
   }
+  if (thread.steps.traps && stepped && stepped->repeats && !stepped->operands[0].is_short &&
+      thread.registers.rcx != 0)
+    rest_of_copy = {thread.registers.rip, thread.registers.rcx - 1, stepped->ends_if_equal,
+                    stepped->ends_if_unequal};
+  thread.registers.rcx -= rest_of_copy.repetitions;
   slowlight_resume(thread.registers, entry);
 }
 
@@ -318,7 +329,8 @@ void Executor::stop_amid_copy(Thread& thread) {
   --state().count;  // the instruction itself counts once it is complete
   with_count_taken(thread).registers.rip = rest_of_copy.rip;
   if (is_proving()) proof()->end();
-  pay_if_due(thread);
+  if (this_host().is_counted) pay_if_due(thread);
+  if (thread.steps.traps) stop_if_traced(thread);
   if (thread.attention && thread.steps.for_debugger) thread.registers.flags |= kTrapFlag;
   if (thread.attention) return_to_guest();
   go_on(thread);
@@ -329,7 +341,7 @@ void Executor::handle_stop(Thread& thread) {
     with_count_taken(thread).registers.rip = state().rip;
     rehearse(thread, state().stop > Stop::kPause);
   }
-  if (rest_of_copy.repetitions != 0) stop_amid_copy(thread);
+  if (is_amid_copy(thread)) stop_amid_copy(thread);
   if (!translation::is_canonical(state().rip)) [[unlikely]] {
     translation::undo_transfer(thread.registers.rsp);
     with_count_taken(thread).registers.rip = state().rip;

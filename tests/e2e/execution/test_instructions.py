@@ -91,6 +91,17 @@ def test_a_program_can_step_itself(lab, host):
 
 
 @pytest.mark.parametrize("host", HOSTS, ids=str)
+def test_it_then_traps_after_each_repetition(lab, host):
+    build(lab, "signal(SIGTRAP, count);" + "".join(f"""own = -3;
+        asm volatile("pushfq; orq $0x100, (%%rsp); popfq; {use}; pushfq; andq $~0x100, (%%rsp); popfq"
+                     : "+S"((char*){{"abcdef"}}), "+D"((char*){{text}}), "+c"((long){{5}})
+                     : "a"('b') : "memory");
+        printf("%ld ", own);""" for use in ["repe cmpsb", "repne scasb", "rep movsb"]),
+          functions='static char text[] = "abXdef"; static void count(int signal) { ++own; }')
+    assert lab.run(experiment(program(0, "./poll"), host=host)).text(0) == "3 2 5 "
+
+
+@pytest.mark.parametrize("host", HOSTS, ids=str)
 def test_strings_tables_and_gathers_can_lie_in_the_gs_segment(lab, host):
     uses = ["rep movsb %gs:(%rsi), (%rdi)", "lodsq %gs:(%rsi)", "repe cmpsb (%rdi), %gs:(%rsi)",
             "xlat %gs:(%rbx)", "vpgatherdd %xmm2, %gs:(%rsi, %xmm1), %xmm0",
