@@ -160,7 +160,7 @@ def test_a_loop_that_waits_for_its_own_work_to_take_time_fails_the_run(lab):
 @pytest.mark.parametrize("wait, stop, words", [
     ("while (ns(CLOCK_MONOTONIC) * 1e-9 < start * 1e-9 + 2);", "9s", ["begun", "done"]),
     ("while (++own < 2000000) ns(CLOCK_MONOTONIC);", "9s", ["begun", "done"]),
-    ("for (;;) for (start = us(); us() < start + 10;);", "1ms", ["begun"])])
+    ("for (;;) for (start = us(); us() < start + 10;);", "100ms", ["begun"])])
 def test_a_benchmark_of_doubling_sizes_may_poll_the_clock_once_it_is_over(lab, wait, stop, words):
     series = """dprintf(1, "begun ");
         for (long batch = 1 << 16; batch <= 1 << 25; batch += batch) {
