@@ -5,4 +5,5 @@
 - **Cause:** The host name was all that told a machine from a clone of its image.
 - **Fix:** The launch also names the machine by the inode and birth time of a folder that it made on a local disk. A clone from before the launch lacks that folder. Either name will do, with the same machine id and mounts.
 - **Test:** `tests/e2e/inputs/test_launching_machine.py`, `test_a_machine_with_a_new_name_knows_its_own_disk`. `test_an_old_date_proves_nothing_on_another_machine` took a new name alone for another machine, which is this very bug. Its clone now has a restored copy of the folder too.
-- **Cost:** None. With the output on a file server, or after disks have swapped names, the run still aborts.
+- **Fix, later:** With the output on a file server or copied, nothing on the machine was the launch's. Now each launch leaves a token in `/var/tmp`. The test's clone had this very disk, so it now lacks the token, as a true one does.
+- **Cost:** Eight bytes and one sync for each launch. After disks have swapped names, or in a new container, the run still aborts by name.

@@ -5,4 +5,4 @@
 - **Cause:** A recording that had failed counted as covering every time, though its own early stop had caused the failure.
 - **Fix:** Such a recording is reused only as far as it reaches.
 - **Test:** `tests/e2e/results/test_cut_recording.py`
-- **Cost:** None. Programs in a cut recording still get a SIGTERM that the run did not send.
+- **Cost:** None.

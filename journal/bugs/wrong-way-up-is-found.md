@@ -9,3 +9,5 @@
   would tell them apart, but would take `/experiment` from the manual's plainest example. `/traces` itself is what becomes of `$HOME/../traces` under either name.
 - **Fix, later:** [one rule for paths above the experiment](../paths-above-the-experiment.md).
 - **Test:** `test_a_path_means_what_it_does_natively` in `tests/e2e/inputs/test_paths_above.py`.
+- **Fix, last:** `cd /traces` still found `../traces`, since a shell makes the same call for `cd /experiment/../traces`. No answer is right for both, so both stop the run by name. The test is in `tests/e2e/inputs/test_paths_of_two_meanings.py`.
+- **Cost:** a script that goes up from `/experiment` must go up from `$HOME`. Stored runs keep their answers.

@@ -81,7 +81,8 @@ void print_table(const Plan& plan, bool projected) {
 }
 
 int plan(Options& options) {
-  const Experiment experiment = load_experiment(options.experiment.file, options.experiment.overrides);
+  const LoadedExperiment loaded =
+      ExperimentSource(options.experiment.file).load(options.experiment.overrides);
   ClusterOptions& cluster = options.cluster;
   if (options.round_trip) {
     options.plan.network = NetworkCosts::described(*options.round_trip, *options.nic);
@@ -94,7 +95,7 @@ int plan(Options& options) {
   cluster.policy.rebalance = false;
   const Scratch scratch;
   Cluster workers(cluster, scratch.path / "state");
-  (options.json ? print_json : print_table)(make_plan(experiment, workers, options.plan, scratch.path),
+  (options.json ? print_json : print_table)(make_plan(loaded, workers, options.plan, scratch.path),
                                             options.round_trip.has_value());
   return kExitComplete;
 }

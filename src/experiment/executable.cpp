@@ -69,10 +69,38 @@ Path behind_shim(const Setting& run, const Path& file, const Path& folder) {
   return chosen.lexically_normal();
 }
 
+Path find_standard(const Path& name) {
+  const auto folders = split(kSystemPath, ":");
+  return find_in(std::vector<Path>(folders.begin(), folders.end()), name);
+}
+
+// In the launching shell's order, so that the program and its children find by a name what they would there.
+OwnFolder choose_place(const Path& executable) {
+  const Path name = executable.filename();
+  if (find_in(bundled_folders(), name) == executable) return OwnFolder::kNowhere;
+  if (const Path namesake = find_standard(name); !namesake.empty()) {
+    std::error_code gone;
+    return fs::equivalent(namesake.parent_path(), executable.parent_path(), gone) ? OwnFolder::kNowhere
+                                                                                  : OwnFolder::kFirst;
+  }
+  OwnFolder place = OwnFolder::kFirst;
+  for (const Path& folder : program_folders()) {
+    if ((folder / name).lexically_normal() == executable) return place;
+    if (folder == "/usr/bin" || folder == "/bin") place = OwnFolder::kLast;
+  }
+  return OwnFolder::kFirst;  // where a shim puts it
+}
+
+Path find_by_name(const InputFiles& files, const Path& name) {
+  const Path found = find_in(program_folders(), name), standard = find_standard(name);
+  return files.follows_shell() || standard.empty() || choose_place(found) == OwnFolder::kNowhere ? found
+                                                                                                 : standard;
+}
+
 Path locate(const Setting& run, const std::string& name, const Path& folder) {
   Path local = (folder / name).lexically_normal();
   if (name.find('/') == name.npos) {
-    if (Path found = find_in(program_folders(), name); !found.empty()) return behind_shim(run, found, folder);
+    if (Path found = find_by_name(run.files(), name); !found.empty()) return behind_shim(run, found, folder);
     run.fail("names the program {}, which is not found among the bundled guests or on the PATH.\n{}",
              quoted_text(name),
              is_file(local) ? fmt::format("For the one in the experiment's folder, write ./{}.", name)
@@ -113,25 +141,6 @@ void require_startable(const Setting& run, const Path& file, const Path& folder)
     run.fail("names {}, whose interpreter {} is not found.\nInstall it, or correct the script's first line.",
              file.string(), quoted_text(words[0]));
   }
-}
-
-// In the launching shell's order, so that the program and its children find by a name what they would there.
-OwnFolder choose_place(const Path& executable) {
-  const Path name = executable.filename();
-  const auto words = split(kSystemPath, ":");
-  const std::vector<Path> standard(words.begin(), words.end());
-  if (find_in(bundled_folders(), name) == executable) return OwnFolder::kNowhere;
-  if (const Path namesake = find_in(standard, name); !namesake.empty()) {
-    std::error_code gone;
-    return fs::equivalent(namesake.parent_path(), executable.parent_path(), gone) ? OwnFolder::kNowhere
-                                                                                  : OwnFolder::kFirst;
-  }
-  OwnFolder place = OwnFolder::kFirst;
-  for (const Path& folder : program_folders()) {
-    if ((folder / name).lexically_normal() == executable) return place;
-    if (folder == "/usr/bin" || folder == "/bin") place = OwnFolder::kLast;
-  }
-  return OwnFolder::kFirst;  // where a shim puts it
 }
 
 std::string with_folder_of(const Path& program, OwnFolder place, const std::string& path) {
@@ -187,6 +196,7 @@ void add_interpreter(const Setting& run, const Path& folder, ProgramSettings& pr
   if (program.env.contains("PATH")) return;
   const Path copy = run.files().copy_of(program.executable);
   const Path interpreter = run.files().answer(interpreter_question(program), [&] {
+    if (!run.files().follows_shell()) return std::string();
     for (const Path& found : interpreters_of(run, folder, program, first_line(copy))) {
       const bool is_on_path = program.own_folder != OwnFolder::kNowhere &&
                               found.parent_path() == Path(program.executable).parent_path();

@@ -21,6 +21,9 @@ class InputFiles {
   // `lookup` asks the machine, and may throw InputError. `question` says all that its answer depends on.
   virtual std::string answer(const std::string& /*question*/, const Lookup& lookup) { return lookup(); }
 
+  // Whether the launching shell's PATH may put folders before the standard ones.
+  virtual bool follows_shell() const { return true; }
+
   // Where the bytes of a program that an answer names can be read.
   virtual Path copy_of(const Path& file) const { return file; }
 

@@ -138,8 +138,7 @@ Pins FileStore::take_new_pins() {
     if (!made.contains({pin.question, pin.path})) pins.push_back(std::move(pin));
   }
   if (std::exchange(owes_survey_, false)) {
-    std::ranges::move(originals_->survey(), std::back_inserter(pins));
-    std::ranges::move(Survey::mounts_pins(blobs_.folder()), std::back_inserter(pins));
+    std::ranges::move(originals_->survey(blobs_), std::back_inserter(pins));
     for (const Survey& earlier : pinner_.earlier()) pins.push_back(earlier.as_earlier_pin());
   }
   lock.unlock();

@@ -39,6 +39,26 @@ std::string id_of_machine() {
   return id;
 }
 
+Path tokens_file() { return fmt::format("/var/tmp/slowlight-{}.launches", geteuid()); }
+
+// None unless it is this user's own, since anyone may put something there.
+Fd open_tokens(int flags) {
+  Fd file(open(tokens_file().c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
+  struct stat status {};
+  const bool is_own = file && fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+                      status.st_uid == geteuid() && status.st_nlink == 1;
+  return is_own ? std::move(file) : Fd();
+}
+
+bool has_token(int64_t launch_ns) {
+  const Fd file = open_tokens(O_RDONLY);
+  std::array<int64_t, 4096> tokens{};
+  for (ssize_t bytes = 0; file && (bytes = read(file.get(), tokens.data(), sizeof tokens)) > 0;) {
+    if (std::count(tokens.begin(), tokens.begin() + bytes / sizeof launch_ns, launch_ns) > 0) return true;
+  }
+  return false;
+}
+
 // The kernel writes a space, and the like, as a backslash and three octal digits.
 std::string unescaped(std::string text) {
   for (size_t at = 0; (at = text.find('\\', at)) != text.npos; ++at)
@@ -87,14 +107,28 @@ std::string Mounts::name_by_host() {
   return id_of_machine() + system.nodename;
 }
 
-std::string Mounts::name_by_folder(const Path& folder) const {
+bool Mounts::is_local(const Path& path) const {
   std::error_code absent;
-  Path point = canonical(folder, absent);
-  if (absent) return "";
+  Path point = canonical(path, absent);
+  if (absent) return false;
   while (!points_.contains(point)) point = point.parent_path();
+  return std::ranges::count(kLocalTypes, points_.at(point).type) > 0;
+}
+
+void Mounts::leave_token(int64_t launch_ns) {
+  if (has_token(launch_ns)) return;  // a sweep's runs share theirs
+  const Fd file = open_tokens(O_WRONLY | O_APPEND | O_CREAT);
+  if (file && write(file.get(), &launch_ns, sizeof launch_ns) > 0) fdatasync(file.get());
+}
+
+std::string Mounts::name_by_token(int64_t launch_ns) const {
+  return is_local(tokens_file()) && has_token(launch_ns) ? fmt::format("{} {}", id_of_machine(), launch_ns)
+                                                         : "";
+}
+
+std::string Mounts::name_by_folder(const Path& folder) const {
   struct statx facts {};
-  if (std::ranges::count(kLocalTypes, points_.at(point).type) == 0 ||
-      statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0 ||
+  if (!is_local(folder) || statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0 ||
       (facts.stx_mask & STATX_BTIME) == 0 || facts.stx_btime.tv_sec == 0)
     return "";
   return fmt::format("{} {} {} {}", id_of_machine(), facts.stx_ino, facts.stx_btime.tv_sec,

@@ -28,6 +28,11 @@ class Mounts {
   static std::string name_by_host();
   std::string name_by_folder(const Path& folder) const;
 
+  // A third, for when the output lies elsewhere. Each launch leaves a token on the machine's own disk, which
+  // an earlier clone lacks too. The name is empty without that.
+  static void leave_token(int64_t launch_ns);
+  std::string name_by_token(int64_t launch_ns) const;
+
   // Whether `path` lies on the file system on which it lay then.
   bool is_as_in(const Marks& then, const std::string& machine, Path path) const;
 
@@ -37,6 +42,7 @@ class Mounts {
     std::string origin;  // tells it from this machine's others
   };
 
+  bool is_local(const Path& path) const;
   static uint64_t mark_of(const Mount& mount, const std::string& machine);
 
   std::map<Path, Mount> points_;

@@ -5,6 +5,8 @@
 
 #include <ctime>
 
+#include "base/side_by_side.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -46,14 +48,23 @@ bool Originals::is_to_survey(const Path& folder) {
   return is_launching_ && surveyed_.insert(folder).second;
 }
 
-Pins Originals::survey() {
+Pins Originals::survey(const BlobFolder& blobs) {
   const std::lock_guard lock(mutex_);
-  return survey_.as_pins();
+  return survey_.as_pins(blobs);
 }
 
-void Originals::note_content(const Path& file) {
+void Originals::note_contents(const std::map<Path, bool>& entries) {
   const std::lock_guard lock(mutex_);
-  survey_.note_content(file);
+  std::vector<Path> paths;
+  for (const auto& [path, is_private] : entries) {
+    if (is_launching_ && survey_.lacks_content(path)) paths.push_back(path);
+  }
+  std::vector<std::optional<uint64_t>> hashes(paths.size());
+  side_by_side(paths.size(), [&](size_t index) { hashes[index] = hash_of_entry(paths[index]); });
+  for (size_t index = 0; const auto& hash : hashes) {
+    const Path& path = paths[index++];
+    if (hash) survey_.note_content(path, *hash, entries.at(path));
+  }
 }
 
 void Originals::note_unlisted(const Path& path) {

@@ -44,10 +44,12 @@ class Originals {
 
   // Whether the launch is under way, and nobody has asked this about `folder` before.
   bool is_to_survey(const Path& folder);
-  Pins survey();
+  Pins survey(const BlobFolder& blobs);
+
+  // Hashes these files and links, each with whether it is private, if the launch is under way.
+  void note_contents(const std::map<Path, bool>& entries);
 
   // As Survey's.
-  void note_content(const Path& file);
   void note_unlisted(const Path& path);
   bool had_name(const Path& path);
 

@@ -43,6 +43,10 @@ inline bool is_fixed_at_launch(const Pin& pin) {
 // Whether it answers no guest's question, and only travels with the run's record.
 inline bool is_note(const Pin& pin) { return pin.question > FileQuestion::kContent; }
 
+inline Pin note_pin(std::string name, std::string text) {
+  return {.question = FileQuestion::kBlob, .path = std::move(name), .link_target = std::move(text)};
+}
+
 using Pins = std::vector<Pin>;
 
 inline std::vector<BlobId> blobs_of(const Pins& pins) {

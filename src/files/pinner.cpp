@@ -107,14 +107,6 @@ Pin Pinner::look_up(const std::string& path) {
   if (path.starts_with(contract::kBeside))
     return {.path = path, .link_target = std::string(mark_beside(path.substr(contract::kBeside.size())))};
   if (!is_plain(path) || entry(Path(path).parent_path()).kind != EntryKind::kFolder) return {.path = path};
-  // Shells and Python shorten /experiment/../NAME to /NAME.
-  if (Path(path).parent_path() == "/" && !originals_.entry(path).exists() &&
-      is_offered_beside(path.substr(1))) {
-    return {.path = path,
-            .kind = EntryKind::kLink,
-            .size = contract::kStandInSize,
-            .link_target = fmt::format(".{}{}", contract::kWayUp, path)};
-  }
   Pin pin = look_at(path);
   if (!earlier_.empty() && may_differ_from_stored(pin)) note_fresh(visibility_.real_path(path));
   return pin;
@@ -131,14 +123,6 @@ bool Pinner::may_differ_from_stored(const Pin& pin) const {
 }
 
 // Pins nothing, since a real place would enter the run's identity.
-bool Pinner::is_offered_beside(const Path& name) const {
-  const Path place = visibility_.launch_folder().parent_path() / name;
-  if (place == visibility_.launch_folder() || !visibility_.leads_to_offered(visibility_.real_path(place)))
-    return false;
-  const auto known = entries_.find(place);
-  return (known != entries_.end() ? known->second : look_at(place)).kind != EntryKind::kMissing;
-}
-
 std::string_view Pinner::mark_beside(const Path& relative) {
   const std::string absolute = '/' + relative.string();
   // What the experiment offers under that very path is meant as it is written.
@@ -148,7 +132,8 @@ std::string_view Pinner::mark_beside(const Path& relative) {
     return {};
   const Path place = visibility_.launch_folder().parent_path() / relative,
              real = visibility_.real_path(place);
-  if (is_within(real, absolute) || real == visibility_.experiment_folder()) return {};
+  const bool is_on_way = Visibility::is_private(absolute) ? real == absolute : is_within(real, absolute);
+  if (is_on_way || real == visibility_.experiment_folder()) return {};
   const Originals::Entry& original = originals_.entry(real);
   if (!original.exists()) {
     const Pin* known = known_entry(place);

@@ -72,7 +72,6 @@ class Pinner {
   const Pin* known_entry(const std::string& path) const;
   Pin look_up(const std::string& path);
   Pin look_at(const std::string& path) const;
-  bool is_offered_beside(const Path& name) const;
   std::string_view mark_beside(const Path& relative);
 
   struct Listing {
@@ -89,9 +88,12 @@ class Pinner {
   void require_never_there(const std::string& path, const Path& real) const;
 
   void pin_dependencies(const Pin& file, const std::vector<std::string>& library_folders);
+  std::vector<std::string> commands_in(ByteView text);
+  void pin_commands(uint64_t bytes_max, std::vector<std::string>& failures);
   void pin_listings();
   void pin_program(const std::string& path, const std::vector<std::string>& library_folders);
-  void survey_below(const Path& top);
+  void survey_below(const Path& top, std::vector<Path>& listed);
+  void hash_contents(const std::vector<Path>& paths);
   void survey_ways();
   void survey_packages(const Path& library_folder);
 

@@ -16,7 +16,6 @@ constexpr uint64_t kArgumentBytesMax = 64 << 20;
 constexpr size_t kListingsMax = 32;
 constexpr size_t kSurveyedEntriesMax = 10'000;    // below each folder that is shown
 constexpr off_t kSurveyedFileBytesMax = 1 << 20;  // a larger one is not read to see whether it is a key
-constexpr off_t kHashedBytesMax = 64 << 20;       // below each folder that is shown, the smallest files first
 
 constexpr int kLinksMax = 40;
 
@@ -67,8 +66,13 @@ void Pinner::pin_launch_files() {
   }
   pin_program(kLibraryCache, folders);
   if (earlier_.empty()) pin_listings();
-  survey_below(visibility_.experiment_folder());
-  for (const std::string& shown : policy_.shown) survey_below(shown);
+  std::vector<Path> seen(policy_.shown.begin(), policy_.shown.end());
+  survey_below(visibility_.experiment_folder(), seen);
+  for (const std::string& shown : policy_.shown) survey_below(shown, seen);
+  for (const auto& [path, pin] : entries_) {
+    if (is_file(pin) && !contents_.contains(path)) seen.push_back(real_path(path));
+  }
+  hash_contents(seen);
   survey_ways();
   for (const char* folder : kPackageFolders) survey_packages(folder);
   for (const Path& folder : visibility_.installed()) survey_packages(folder);
@@ -128,11 +132,10 @@ void Pinner::pin_listings() {
   }
 }
 
-void Pinner::survey_below(const Path& top) {
+void Pinner::survey_below(const Path& top, std::vector<Path>& listed) {
   if (!originals_.is_to_survey(top)) return;
   const Mounts mounts;
   std::deque<Path> folders = {top};
-  std::multimap<off_t, Path> files;  // by size
   for (size_t left = kSurveyedEntriesMax; left > 0 && !folders.empty(); folders.pop_front()) {
     as_precaution([&] {
       for (const std::string& name : originals_.names(folders.front()).names) {
@@ -146,17 +149,30 @@ void Pinner::survey_below(const Path& top) {
           if (is_large ? !visibility_.could_list(path) : visibility_.sight(path, status) != Sight::kListed)
             return originals_.note_unlisted(path);
           if (S_ISDIR(status.st_mode)) folders.push_back(path);
-          // The record's readers could guess a short text from its hash.
-          const bool is_private = (originals_.entry(top).status.st_mode & ~status.st_mode & 0044) != 0;
-          if (S_ISREG(status.st_mode) && !is_private) files.emplace(status.st_size, path);
+          listed.push_back(path);
         });
       }
     });
   }
-  for (off_t bytes = 0; const auto& [size, file] : files) {
-    if ((bytes += size) > kHashedBytesMax) break;
-    as_precaution([&, &path = file] { originals_.note_content(path); });
+}
+
+// An entry is private if it has fewer readers than the experiment's folder.
+void Pinner::hash_contents(const std::vector<Path>& paths) {
+  std::map<Path, mode_t> folders;
+  const auto readers_of = [&](const Path& folder) {
+    if (!folders.contains(folder)) folders[folder] = slowlight::mode_for_copy(folder, blobs_.folder()) & 0044;
+    return folders.at(folder);
+  };
+  std::map<Path, bool> entries;
+  for (const Path& path : paths) {
+    as_precaution([&] {
+      const mode_t mode = originals_.entry(path).status.st_mode;
+      if (!S_ISREG(mode) && !S_ISLNK(mode)) return;
+      entries[path] =
+          (readers_of(visibility_.experiment_folder()) & ~(mode & readers_of(path.parent_path()))) != 0;
+    });
   }
+  originals_.note_contents(entries);
 }
 
 // Guests miss files in the folders that lead to their own, and others write there.

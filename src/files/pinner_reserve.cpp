@@ -1,4 +1,5 @@
 // What the Pinner puts by for a machine that will not have the originals.
+#include <algorithm>
 #include <deque>
 
 #include "files/mounts.hpp"
@@ -18,7 +19,68 @@ void try_to_pin(std::vector<std::string>& failures, const auto& pin) try {
   failures.emplace_back(error.what());
 }
 
+constexpr const char* kCommandFolders[] = {"/usr/local/sbin", "/usr/local/bin", "/usr/sbin",
+                                           "/usr/bin",        "/sbin",          "/bin"};
+
+// Each could be a command's name.
+std::set<std::string_view> words_in(std::string_view text) {
+  const auto is_letter = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '_' || c == '-' || c == '.' || c == '+';
+  };
+  std::set<std::string_view> words;
+  for (const auto* at = text.begin(); at != text.end();) {
+    const auto* start = std::find_if(at, text.end(), [](unsigned char c) { return std::isalpha(c); });
+    at = std::find_if_not(start, text.end(), is_letter);
+    words.emplace(start, at);
+  }
+  return words;
+}
+
+// One that a shell is given needs no #! line, and often has no ending.
+bool may_be_script(const Path& path, ByteView bytes) {
+  const Path ending = path.extension();
+  return bytes.starts_with("#!") ||
+         ((ending.empty() || ending == ".sh" || ending == ".bash" || ending == ".py") &&
+          bytes.find('\0') == bytes.npos);
+}
+
 }  // namespace
+
+std::vector<std::string> Pinner::commands_in(ByteView text) {
+  const std::set<std::string_view> words = words_in(text);
+  std::vector<std::string> commands;
+  for (const Path folder : kCommandFolders) {
+    const Pin& found = resolve(folder);
+    if (found.kind != EntryKind::kFolder) continue;
+    for (const std::string& name : originals_.names(found.path).names) {
+      if (words.contains(name)) commands.push_back(folder / name);
+    }
+  }
+  return commands;
+}
+
+// The machine's software is too large to put by, so this takes the commands that arguments and the scripts
+// pinned so far name. Those may be scripts too.
+void Pinner::pin_commands(uint64_t bytes_max, std::vector<std::string>& failures) {
+  std::string text;
+  for (const std::string& word : policy_.words) text.append(word).append(" ");
+  std::set<BlobId> read;
+  do {
+    for (const auto& [path, pin] : contents_) {
+      if (!is_file(pin) || !read.insert(pin.blob).second) continue;
+      const Bytes bytes = blobs_.read(pin.blob).value_or("");
+      if (may_be_script(path, bytes)) text.append(bytes).append(" ");
+    }
+    for (const std::string& command : commands_in(text)) {
+      try_to_pin(failures, [&] {
+        const Pin& file = resolve(command);
+        if (programs_.contains(file.path) || file.size > bytes_max) return;
+        bytes_max -= file.size;
+        pin_program(command, {});
+      });
+    }
+  } while (!std::exchange(text, {}).empty());
+}
 
 std::vector<std::string> Pinner::pin_reserve(const std::vector<Path>& ways, uint64_t bytes_max) {
   const Mounts mounts;
@@ -44,10 +106,12 @@ std::vector<std::string> Pinner::pin_reserve(const std::vector<Path>& ways, uint
       folders.push_back(found.path);
     });
   }
-  for (uint64_t bytes = 0; const auto& [size, file] : files) {
-    if ((bytes += size) > bytes_max) break;
+  for (const auto& [size, file] : files) {
+    if (size > bytes_max) break;
+    bytes_max -= size;
     try_to_pin(failures, [&, &pin = *file] { pin_program(pin.path, {}); });
   }
+  try_to_pin(failures, [&] { pin_commands(bytes_max, failures); });
   // Last, since today's listing must not vouch for a miss.
   for (const std::string& folder : folders) try_to_pin(failures, [&] { content(folder); });
   return failures;

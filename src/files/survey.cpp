@@ -1,6 +1,5 @@
 #include "files/survey.hpp"
 
-#include <fcntl.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -12,7 +11,7 @@ constexpr const char* kPinName = "survey";
 constexpr const char* kElsewherePinName = "elsewhere";
 constexpr const char* kMountsPinName = "mounts";
 constexpr const char* kWitnessedPinName = "mounts by witness";
-constexpr const char* kContentsPinName = "hashes";
+constexpr const char* kTokenMountsPinName = "mounts by token";
 constexpr const char* kEarlierPinName = "earlier survey";
 
 // Every machine has its own, under another inode, and a run may be resumed on any.
@@ -28,22 +27,7 @@ uint64_t mark_of(const struct stat& status) {
   return XXH3_64bits(parts, sizeof parts);
 }
 
-// Nothing if it cannot be read.
-std::optional<uint64_t> hash_of_file(const Path& file) {
-  const Fd fd(open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  char piece[1 << 14];
-  for (uint64_t hash = 0; fd;) {
-    const ssize_t count = TEMP_FAILURE_RETRY(read(fd.get(), piece, sizeof piece));
-    if (count == 0) return hash;
-    if (count < 0) break;
-    hash = XXH3_64bits_withSeed(piece, count, hash);
-  }
-  return std::nullopt;
-}
-
-Pin note(const char* name, const auto& value) {
-  return {.question = FileQuestion::kBlob, .path = name, .link_target = encode(value)};
-}
+Pin note(const char* name, const auto& value) { return note_pin(name, encode(value)); }
 
 }  // namespace
 
@@ -63,25 +47,30 @@ struct stat status_of(const Path& path) {
   throw Error("{}", why);
 }
 
-Survey::Survey(int64_t launch_ns, const Pins& pins, const Path& witness) : launch_ns_(launch_ns) {
+Survey::Survey(int64_t launch_ns, const Pins& pins, const Path& witness)
+    : launch_ns_(launch_ns), contents_(pins, witness) {
   for (const Pin& pin : pins) {
     if (!is_note(pin)) continue;
     if (pin.path == kPinName) seen_ = decode<Seen>(pin.link_target);
-    if (pin.path == kContentsPinName) contents_ = decode<decltype(contents_)>(pin.link_target);
     if (pin.path == kMountsPinName) mounts_[Mounts::name_by_host()] = decode<Mounts::Marks>(pin.link_target);
     if (pin.path == kWitnessedPinName)
       mounts_[Mounts().name_by_folder(witness)] = decode<Mounts::Marks>(pin.link_target);
+    if (pin.path == kTokenMountsPinName)
+      mounts_[Mounts().name_by_token(launch_ns)] = decode<Mounts::Marks>(pin.link_target);
     is_elsewhere_ |= pin.path == kElsewherePinName;
   }
 }
 
-Pins Survey::as_pins() const { return {note(kPinName, seen_), note(kContentsPinName, contents_)}; }
-
-Pins Survey::mounts_pins(const Path& witness) {
+Pins Survey::as_pins(const BlobFolder& blobs) const {
+  Pins pins = contents_.store(blobs, launch_ns_);
+  pins.push_back(note(kPinName, seen_));
   const Mounts mounts;
-  Pins pins = {note(kMountsPinName, mounts.marks(Mounts::name_by_host()))};
-  if (const std::string name = mounts.name_by_folder(witness); !name.empty())
+  pins.push_back(note(kMountsPinName, mounts.marks(Mounts::name_by_host())));
+  if (const std::string name = mounts.name_by_folder(blobs.folder()); !name.empty())
     pins.push_back(note(kWitnessedPinName, mounts.marks(name)));
+  Mounts::leave_token(launch_ns_);
+  if (const std::string name = mounts.name_by_token(launch_ns_); !name.empty())
+    pins.push_back(note(kTokenMountsPinName, mounts.marks(name)));
   return pins;
 }
 
@@ -102,12 +91,13 @@ void Survey::note_entry(const Path& path, const struct stat& status) {
   if (status.st_mode != 0) seen_.stamps[key_of(path.native())] = {mark_of(status), ns_of(status.st_ctim)};
 }
 
-void Survey::note_content(const Path& file) {
-  const uint64_t key = key_of(file.native());
-  if (contents_.contains(key)) return;
-  const auto hash = hash_of_file(file);
-  const Stamp* stamp = stamp_of(file);
-  if (hash && stamp != nullptr && stamp->changed_ns == ns_of(status_of(file).st_ctim)) contents_[key] = *hash;
+bool Survey::lacks_content(const Path& path) const { return !contents_.find(key_of(path.native())); }
+
+void Survey::note_content(const Path& path, uint64_t hash, bool is_private) {
+  const Stamp* stamp = stamp_of(path);
+  struct stat now {};
+  if (stamp != nullptr && lstat(path.c_str(), &now) == 0 && stamp->changed_ns == ns_of(now.st_ctim))
+    contents_.add(key_of(path.native()), hash, is_private);
 }
 
 void Survey::note_folder(const Path& path, ino_t inode) {
@@ -155,7 +145,7 @@ std::optional<bool> Survey::had(const Path& path) const {
 
 bool Survey::has_same_content(const Path& file, const struct stat& status) const {
   const auto known = contents_.find(key_of(file.native()));
-  return known != contents_.end() && S_ISREG(status.st_mode) && hash_of_file(file) == known->second;
+  return known && (S_ISREG(status.st_mode) || S_ISLNK(status.st_mode)) && hash_of_entry(file) == known;
 }
 
 // The mounts are read afresh, since looking at the path may have added one.

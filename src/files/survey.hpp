@@ -14,6 +14,7 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "files/content_hashes.hpp"
 #include "files/mounts.hpp"
 #include "files/pin.hpp"
 
@@ -50,27 +51,25 @@ class Survey {
   explicit Survey(int64_t launch_ns) : launch_ns_(launch_ns) {}
 
   // That which `pins` hold. Without one, as in an earlier release's run, only files' own times tell.
-  // `witness` is as for mounts_pins().
+  // `witness` is the run's folder of blobs.
   Survey(int64_t launch_ns, const Pins& pins, const Path& witness = {});
 
-  // For the run's record. No guest's question gets them.
-  Pins as_pins() const;
+  // For the run's record. No guest's question gets them. They include the file systems that the launch has.
+  // On any other a date proves nothing, so only what the launch saw can be unchanged. The launch made
+  // `blobs`.
+  Pins as_pins(const BlobFolder& blobs) const;
 
   // The same for those of the stored runs that a run stands for. They tell only what there was.
   Pin as_earlier_pin() const;
   static std::vector<Survey> earlier_in(const Pins& pins);
 
-  // For the record too: the file systems that the launch has. On any other a date proves nothing, so only
-  // what the launch saw can be unchanged. `witness` is a folder that the launch made.
-  static Pins mounts_pins(const Path& witness);
-
-  // Among the pins, it says that of all file systems.
+  // Among the pins, it says that no file system is the launch's.
   static Pin elsewhere_pin();
 
   void note_entry(const Path& path, const struct stat& status);
-  // Of a file whose status has been noted. A new link, owner or mode dates a file too, and only this tells
-  // that from an edit.
-  void note_content(const Path& file);
+  // Of a file or link whose status was noted before it was hashed.
+  void note_content(const Path& path, uint64_t hash, bool is_private);
+  bool lacks_content(const Path& path) const;
   void note_folder(const Path& path, ino_t inode);
   void note_presence(const Path& path) { note_folder(path, 0); }
   void note_names(const Path& folder, const std::vector<std::string>& names);
@@ -116,7 +115,7 @@ class Survey {
 
   int64_t launch_ns_;
   Seen seen_;
-  std::map<uint64_t, uint64_t> contents_;  // hashes
+  ContentHashes contents_;
   // By a name of this machine. None, unless the launch was another process's and noted them.
   std::map<std::string, Mounts::Marks> mounts_;
   bool is_elsewhere_ = false;

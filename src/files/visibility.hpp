@@ -51,9 +51,8 @@ class Visibility {
   // Whether it is such a place, or leads to one.
   bool is_offered(const Path& path) const;
 
-  // The same, for where its links lead; and for either.
+  // The same, for where its links lead.
   bool ends_at_offered(const Path& path) const { return is_offered(follow(path).path); }
-  bool leads_to_offered(const Path& path) const { return is_offered(path) || ends_at_offered(path); }
 
   // Whether guests of a moved project can only have meant `then`, which would lie at `now` had it moved too.
   bool has_stayed(const Path& then, const Path& now) const;

@@ -17,7 +17,7 @@ constexpr double kCloseToBest = 1.1;
 constexpr double kUnseenBytesPerHost = 185e3;
 
 // One machine, two, all of them, and a size in between; but none that cannot hold the hosts.
-std::vector<Sample> take_samples(const Experiment& trial, Cluster& cluster, Duration length,
+std::vector<Sample> take_samples(const LoadedExperiment& trial, Cluster& cluster, Duration length,
                                  const Path& scratch) {
   const std::vector<MachineInfo> machines = cluster.machines();
   const auto count = static_cast<uint32_t>(machines.size());
@@ -34,13 +34,13 @@ std::vector<Sample> take_samples(const Experiment& trial, Cluster& cluster, Dura
                                 kSampleSecondsMax)
       break;
     const Path output = scratch / fmt::format("sample-{}", size);
-    const Outcome outcome = cluster.run(
-        {.output = output, .load = [&] { return LoadedExperiment{trial}; }, .workers = size, .quiet = true});
+    const Outcome outcome =
+        cluster.run({.output = output, .load = [&] { return trial; }, .workers = size, .quiet = true});
     if (outcome.status == Outcome::Status::kRefused && !samples.empty()) break;
     if (outcome.status == Outcome::Status::kRefused) throw InputError("{}", outcome.reason);
     if (outcome.status != Outcome::Status::kComplete)
       throw Error("the sample on {} machines was aborted: {}", size, outcome.reason);
-    samples.push_back(read_sample(output, std::max(kTimeZero, trial.stop - length), threads));
+    samples.push_back(read_sample(output, std::max(kTimeZero, trial.experiment.stop - length), threads));
   }
   return samples;
 }
@@ -135,18 +135,20 @@ Partitioning partitioning_of(const Layout& layout, SyncMode sync, uint32_t machi
           to_seconds(placement.stride)};
 }
 
-Plan make_plan(const Experiment& experiment, Cluster& cluster, const PlanOptions& options,
+Plan make_plan(const LoadedExperiment& loaded, Cluster& cluster, const PlanOptions& options,
                const Path& scratch) {
   const std::vector<MachineInfo> machines = cluster.machines();
   const uint32_t most = options.up_to > 0 ? options.up_to : machines.size();
   if (most > 1 && machines.size() == 1)
     throw InputError("one worker has no boundary to measure. Give two or more, such as --local 2.");
+  const Experiment& experiment = loaded.experiment;
   Plan plan{estimate_workload(experiment)};
   const Duration length = options.sample > 0s ? options.sample : sample_length(experiment, plan.workload);
   plan.profile = profile_load(experiment, plan.workload, length);
-  const Experiment trial = sample_of(experiment, plan.profile.typical, length);
+  LoadedExperiment trial = loaded;
+  trial.experiment = sample_of(std::move(trial.experiment), plan.profile.typical, length);
   plan.samples = take_samples(trial, cluster, length, scratch);
-  const Predictor predictor(experiment, trial, plan);
+  const Predictor predictor(experiment, trial.experiment, plan);
   plan.network = options.network.value_or(predictor.model().measured_network());
   const double memory_bytes = std::ranges::min(machines, {}, &MachineInfo::memory_bytes).memory_bytes;
   double best_s = INFINITY;

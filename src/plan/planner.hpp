@@ -48,7 +48,7 @@ Partitioning partitioning_of(const Layout& layout, SyncMode sync, uint32_t machi
                              std::span<const double> placed_by, std::span<const double> loads);
 
 // The samples' output goes into `scratch`. Throws Error if one fails.
-Plan make_plan(const Experiment& experiment, Cluster& cluster, const PlanOptions& options,
+Plan make_plan(const LoadedExperiment& loaded, Cluster& cluster, const PlanOptions& options,
                const Path& scratch);
 
 }  // namespace slowlight

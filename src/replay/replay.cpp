@@ -57,9 +57,20 @@ void substitute_program(const StoredRun& run, FileStore& store, const Options& o
   for (const Pin& pin : run.pins()) {
     if (pin.blob && is_file(pin)) candidates.emplace_back(pin.path);
   }
+  for (const Pin& pin : run.pins()) {  // a library is mostly loaded by a link's name
+    if (pin.kind == EntryKind::kLink && Path(pin.path).filename() == options.program.filename() &&
+        store.content_at(pin.path))
+      candidates.emplace_back(pin.path);
+  }
   const auto namesake = std::ranges::find(candidates, options.program.filename(), &Path::filename);
   if (namesake == candidates.end() && programs.empty())
     throw InputError("h{} runs no program.", options.host);
+  const std::string name = options.program.filename();
+  if (namesake == candidates.end() && (name.ends_with(".so") || name.find(".so.") != name.npos)) {
+    throw InputError(
+        "the run used no library named {}. Give the rebuilt one under the name by which it was loaded.",
+        name);
+  }
   const Path original = namesake != candidates.end() ? *namesake : candidates.front();
   store.substitute(original, read_file(options.program));
   fmt::print(stderr, "Running {} in place of {}.\n", options.program.string(), original.string());

@@ -96,8 +96,8 @@ StoredRun StoredRun::record(HostId host, VirtualTime until, const Path& output,
     if (model() != kModel && (compared.empty() || compared.back().end < until)) compared.push_back(manifest);
   }
   const bool compares_all = !compared.empty() && compared.back().ending;
-  if (!compares_all && (until < end() || (!is_complete() && !crash_)))
-    experiment.stop = compared.empty() ? until : std::max(until, compared.back().end + 1ns);
+  const bool is_cut = !compares_all && (until < end() || (!is_complete() && !crash_));
+  if (is_cut) experiment.stop = compared.empty() ? until : std::max(until, compared.back().end + 1ns);
 
   fs::remove_all(output);
   fs::create_directories(output / kLedgerFolder);
@@ -117,9 +117,12 @@ StoredRun StoredRun::record(HostId host, VirtualTime until, const Path& output,
       commit_epoch(ledger, copy.epochs.emplace_back(std::move(manifest)), segments);
     }
   }
-  const Outcome outcome =
-      Cluster(placement, output / "state")
-          .run({.output = output, .resumes = true, .repeats = folder_, .quiet = isatty(STDOUT_FILENO) == 0});
+  const Outcome outcome = Cluster(placement, output / "state")
+                              .run({.output = output,
+                                    .resumes = true,
+                                    .repeats = folder_,
+                                    .is_cut = is_cut,
+                                    .quiet = isatty(STDOUT_FILENO) == 0});
   if (outcome.status == Outcome::Status::kRefused) {
     fs::remove_all(output);
     throw InputError("{}", outcome.reason);

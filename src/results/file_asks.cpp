@@ -26,15 +26,16 @@ void FileAsks::close_epoch(Segment& segment) {
   if (!unrecorded_.empty()) segment.measurements[kAsksKind] += std::exchange(unrecorded_, {});
 }
 
-void FileAsks::add_epoch(const Segment& segment) {
+bool FileAsks::add_epoch(const Segment& segment) {
   const auto found = segment.measurements.find(kAsksKind);
-  if (found == segment.measurements.end()) return;
+  if (found == segment.measurements.end()) return false;
   const std::lock_guard lock(mutex_);
   for (Decoder decoder(found->second); decoder.remaining() != 0;) {
     Ask ask;
     decoder(ask);
     keep_if_first(ask);
   }
+  return true;
 }
 
 bool FileAsks::was_asked_by(VirtualTime time, contract::FileQuestion question,

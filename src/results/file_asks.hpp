@@ -1,7 +1,8 @@
 // When the guests first asked about each of the launching machine's files.
 //
 // A pin has no time, and is committed with whichever epoch is next. So only these tell what a failed run had
-// read by its failure, beyond which other hosts may have run as far as their placement let them.
+// read by its failure, beyond which other hosts may have run as far as their placement let them; and what an
+// unfinished one has read by its last commit.
 #pragma once
 
 #include <map>
@@ -31,7 +32,8 @@ class FileAsks {
 
   // ---- From the segments.
 
-  void add_epoch(const Segment& segment);
+  // Returns whether the segment has any.
+  bool add_epoch(const Segment& segment);
   bool was_asked_by(VirtualTime time, contract::FileQuestion question, const std::string& path) const;
 
  private:

@@ -110,13 +110,17 @@ bool EarlierRuns::takes_path_of(const Path& folder, const LoadedExperiment& load
 
 std::optional<std::string> EarlierRuns::change_since(const Path& folder, const Identity& identity,
                                                      const LoadedExperiment& loaded) const {
-  if (const auto changed = files_.first_change(identity, folder, loaded))
+  std::optional<History> begun;
+  if (is_directory(folder / kLedgerFolder) && read_summary(folder).value("status", "") != "complete") {
+    LocalDisk ledger(folder / kLedgerFolder);
+    begun = load_manifests(ledger);
+  }
+  // An unfinished run also keeps what it pinned just after its last commit's end.
+  Identity pinned = identity;
+  if (begun) pinned.read.merge(Identity::of(decode_inputs(begun->run.inputs), *begun, &identity).read);
+  if (const auto changed = files_.first_change(pinned, folder, loaded))
     return fmt::format("read {}, which has changed since", *changed);
-  if (!is_directory(folder / kLedgerFolder) || read_summary(folder).value("status", "") == "complete")
-    return std::nullopt;
-  LocalDisk ledger(folder / kLedgerFolder);
-  const auto begun = load_run(ledger);
-  const auto changed = begun ? files_.first_launch_change(*begun, loaded) : std::nullopt;
+  const auto changed = begun ? files_.first_launch_change(begun->run, loaded) : std::nullopt;
   if (changed) return fmt::format("began with {}, which has changed since", *changed);
   return std::nullopt;
 }

@@ -77,19 +77,20 @@ class Pack {
   // The search along a PATH takes virtual time. So where the author's shell added a folder in which nothing
   // was found, the reader gets one whose name is as long, and tells nothing.
   static void write_paths(const StoredInputs& run, const Path& folder, Document& settings) {
+    const auto refuse_folder_of = [&](const Path& file) {
+      throw InputError(
+          "{} cannot be packed, since it depends on {}, which the launching shell put on its PATH. Give the "
+          "path of {} in `run` and PATH under `env`, and sweep again.",
+          folder.string(), file.parent_path().string(), file.filename().string());
+    };
     auto entry = settings.entry("programs").children.begin();
     for (const ProgramSettings& program : run.inputs.experiment.programs) {
       Document& env = (entry++)->entry("env");
       Document& path = env.entry("PATH");
+      if (program.own_folder != OwnFolder::kNowhere) refuse_folder_of(program.executable);
       if (!program.env.contains("PATH") || path.kind != Document::Kind::kAbsent) continue;
       const Path interpreter = run.answers.at(interpreter_question(program));
-      if (run.has_used_folder_of(interpreter) || program.own_folder != OwnFolder::kNowhere) {
-        throw InputError(
-            "{} cannot be packed, since it depends on {}, which the launching shell put on its PATH. Name "
-            "its "
-            "interpreter in `run`, give PATH under `env`, and sweep again.",
-            folder.string(), interpreter.parent_path().string());
-      }
+      if (run.has_used_folder_of(interpreter)) refuse_folder_of(interpreter);
       std::string blank = interpreter.parent_path();
       std::ranges::replace_if(
           blank, [](char c) { return c != '/'; }, 'x');

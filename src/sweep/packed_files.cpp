@@ -43,6 +43,11 @@ constexpr std::string_view kUnfollowedTarget = "no-run-followed-this-link";
 
 constexpr std::string_view kStandInText = "No run read this file, so only its size was packed.\n";
 
+bool is_true_link(const Pin& pin) {
+  return pin.kind == EntryKind::kLink && pin.size != contract::kStandInSize &&
+         Path(pin.path).has_filename() && Path(pin.path).lexically_normal() == pin.path;
+}
+
 // With each program and the links to it, since the settings need even one that never started. They need no
 // interpreter that was only put on the PATH.
 Pins pins_to_pack(const StoredInputs& run) {
@@ -157,7 +162,10 @@ Path PackedFiles::write(const Path& root) {
     if (path.is_relative() && path != text.target) keep(path, std::move(text));
   }
   for (const auto& [path, file] : files_) {
-    if (is_file(file.pin)) note_ways_down(bytes_of(file));
+    if (!is_file(file.pin)) continue;
+    const Bytes bytes = bytes_of(file);
+    note_ways_down(bytes);
+    refuse_fixed_paths(path, bytes);
   }
   Path home = place_of_folder();
   const auto place_of = [&](const Path& path) { return (root / home / path).lexically_normal(); };
@@ -179,8 +187,10 @@ Path PackedFiles::write(const Path& root) {
   for (const auto& [path, file] : files_) {
     const Path place = place_of(path);
     if (file.pin.kind != EntryKind::kLink || exists(place)) continue;
-    create_symlink(file.target.is_absolute() ? file.target
-                                             : place_of(file.target).lexically_relative(place.parent_path()),
+    create_symlink(file.keeps_text ? Path(file.pin.link_target)
+                   : file.target.is_absolute()
+                       ? file.target
+                       : place_of(file.target).lexically_relative(place.parent_path()),
                    place);
   }
   for (const Path& folder : folders) {
@@ -305,15 +315,39 @@ bool PackedFiles::belongs(const StoredInputs& run, const Pin& pin) const {
   return is_within(path, folder_) || (is_near && !is_installed(path));
 }
 
-// Its text may go by way of the owner's folders, so only the place that it leads to is kept.
+// A ".." undoes the name before it only if that is no link.
+Path PackedFiles::target_of(const StoredInputs& run, const Pin& link, bool& stays_within, int& links) const {
+  Path at = real_path(link).parent_path();
+  for (const Path& part : Path(link.link_target)) {
+    if (part != "..") {
+      if (!part.empty() && part != ".") at /= part;
+      continue;
+    }
+    while (links < kPackedLinksMax) {
+      const auto step = std::ranges::find_if(
+          run.pins, [&](const Pin& pin) { return is_true_link(pin) && real_path(pin) == at; });
+      if (step == run.pins.end()) break;
+      at = target_of(run, *step, stays_within, ++links);
+    }
+    at = at.parent_path();
+    stays_within &= is_within(at, folder_);
+  }
+  return at;
+}
+
+// A text that leaves the experiment's folder may name the owner's, so only the place that it leads to is
+// kept.
 void PackedFiles::add_link(const StoredInputs& run, const Pin& pin) {
-  const bool is_link = pin.kind == EntryKind::kLink && pin.size != contract::kStandInSize &&
-                       Path(pin.path).has_filename() && Path(pin.path).lexically_normal() == pin.path;
-  if (!is_link || !belongs(run, pin)) return;
-  const Path path = real_path(pin),
-             target = (path.parent_path() / pin.link_target / "").lexically_normal().parent_path();
+  if (!is_true_link(pin) || !belongs(run, pin)) return;
+  const Path path = real_path(pin);
+  if (path == pin.path) by_real_path_.insert(path);
+  bool stays_within = is_within(path, folder_) && !pin.link_target.starts_with('/');
+  int links = 0;
+  const Path target = target_of(run, pin, stays_within, links);
   if (pin.link_target.starts_with('/') && !is_installed(target)) note_absolute(target);
-  keep(packed_name(path), {.pin = pin, .target = is_installed(target) ? target : packed_name(target)});
+  keep(packed_name(path), {.pin = pin,
+                           .target = is_installed(target) ? target : packed_name(target),
+                           .keeps_text = stays_within});
 }
 
 void PackedFiles::keep(const Path& name, File file) {
@@ -327,6 +361,7 @@ void PackedFiles::add_pin(const StoredInputs& run, const Pin& pin) {
                                (is_within(path, folder_) || is_within_any(path, run.inputs.experiment.show));
   if (!is_shown_folder && !is_file(pin)) return;
   if (belongs(run, pin)) {
+    if (is_file(pin) && path == pin.path) by_real_path_.insert(path);
     keep(packed_name(path),
          {pin.blob ? Known::kAll : Known::kSize, run.blob_folder / pin.blob.name().data(), pin});
   } else if (!is_software(path)) {

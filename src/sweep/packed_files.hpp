@@ -32,8 +32,9 @@ class PackedFiles {
     Known known = Known::kAll;
     Path copy;  // in a run's folder
     Pin pin;
-    Bytes text;   // as a setting read it
-    Path target;  // of a link: as it is packed, or the absolute path of some software
+    Bytes text;               // as a setting read it
+    Path target;              // of a link: as it is packed, or the absolute path of some software
+    bool keeps_text = false;  // of a link
   };
 
   std::optional<Path> owners_home() const;
@@ -48,6 +49,8 @@ class PackedFiles {
   Path place_of_folder() const;
   bool belongs(const StoredInputs& run, const Pin& pin) const;
   void add_texts(const StoredInputs& run, const std::set<std::string>& places);
+  Path target_of(const StoredInputs& run, const Pin& link, bool& stays_within, int& links) const;
+  void refuse_fixed_paths(const Path& name, ByteView bytes) const;
   void add_link(const StoredInputs& run, const Pin& pin);
   void add_pin(const StoredInputs& run, const Pin& pin);
   void add_listed(const StoredInputs& run, const Pin& listing);
@@ -55,10 +58,11 @@ class PackedFiles {
   static Bytes bytes_of(const File& file);
 
   Path folder_;
-  std::vector<Path> outside_;  // the folders of files that settings name by absolute paths
-  std::set<Path> renamed_;     // those paths
-  std::set<Path> left_out_;    // the folders of other files that were read and are no software
-  std::set<Path> ways_down_;   // the folder and those above it, as far as the pack's texts name them
+  std::vector<Path> outside_;    // the folders of files that settings name by absolute paths
+  std::set<Path> renamed_;       // those paths
+  std::set<Path> left_out_;      // the folders of other files that were read and are no software
+  std::set<Path> ways_down_;     // the folder and those above it, as far as the pack's texts name them
+  std::set<Path> by_real_path_;  // packed files that were read so, or by going up
   std::map<Path, File> files_;
   std::map<Path, File> texts_;  // by the names that settings give them
 };

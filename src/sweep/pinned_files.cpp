@@ -1,7 +1,6 @@
 #include "sweep/pinned_files.hpp"
 
 #include "experiment/document.hpp"
-#include "experiment/executable.hpp"
 
 namespace slowlight {
 namespace {
@@ -16,13 +15,15 @@ std::optional<std::string> launch_folder_of(const Path& output) try {
 }
 
 // A pack has each program's whole PATH, so the reader's shell adds nothing to it.
-class WithoutInterpreters final : public InputFiles {
+class WithoutShell final : public InputFiles {
  public:
-  explicit WithoutInterpreters(InputFiles& machine) : machine_(machine) {}
+  explicit WithoutShell(InputFiles& machine) : machine_(machine) {}
 
   std::string answer(const std::string& question, const Lookup& lookup) override {
-    return asks_for_interpreter(question) ? "" : machine_.answer(question, lookup);
+    return machine_.answer(question, lookup);
   }
+
+  bool follows_shell() const override { return false; }
 
  private:
   InputFiles& machine_;
@@ -58,7 +59,7 @@ void PinnedFiles::settle(const std::string& question, const std::string& answer)
 }
 
 LoadedExperiment PinnedFiles::load(const Combination& run) {
-  WithoutInterpreters for_stored(*this);
+  WithoutShell for_stored(*this);
   LoadedExperiment loaded =
       run.file.empty() ? source_.load(run.overrides, *this) : ExperimentSource(run.file).load({}, for_stored);
   loaded.launch_ns = source_.launch_ns();

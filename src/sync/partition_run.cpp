@@ -49,7 +49,7 @@ void PartitionRun::close_epoch(EpochResult& result) {
     times_.next_ns = to_ns(engine_->next());
     times_.clock_ns = to_ns(end);
     engine_->close_epoch(result.segment);
-    if (result.ending == Ending::kStop || result.ending == Ending::kFlowsReported) {
+    if ((result.ending == Ending::kStop && signals_at_stop_) || result.ending == Ending::kFlowsReported) {
       hosts_->finish(end);
       result.failure = hosts_->failure();
       if (result.failure) result.segment.measurements[Segment::kFailedAtEnd] = "yes";

@@ -50,6 +50,9 @@ class PartitionRun {
   // All partitions at once. `pages` is given if the order asks for a checkpoint.
   EpochResult run_epoch(const EpochOrder& order, PageStore* pages = nullptr);
 
+  // Programs will get no SIGTERM at `stop`.
+  void end_without_signal() { signals_at_stop_ = false; }
+
   supervisor::HostPool& hosts() { return *hosts_; }
   const window::Exchange& exchange() const { return driver_.exchange(); }
   const FormKeeper* forms() const { return windows_->forms(); }
@@ -72,6 +75,7 @@ class PartitionRun {
   std::unique_ptr<WindowLoop> windows_;
   std::unique_ptr<CostMeter> costs_;
   UnchangedHosts unchanged_hosts_;
+  bool signals_at_stop_ = true;
 };
 
 }  // namespace slowlight

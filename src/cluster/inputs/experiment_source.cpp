@@ -4,6 +4,7 @@
 
 #include "base/guest_paths.hpp"
 #include "base/shell_word.hpp"
+#include "cluster/inputs/identity.hpp"
 #include "cluster/inputs/stored_transport.hpp"
 #include "earlier/inputs.hpp"
 #include "experiment/executable.hpp"
@@ -31,6 +32,8 @@ class RecordedFiles final : public InputFiles {
     if (stored_ != nullptr) note_unstored(question, answer);
     return record[question] = std::move(answer);
   }
+
+  bool follows_shell() const override { return machine_.follows_shell(); }
 
   Path copy_of(const Path& file) const override {
     if (stored_ == nullptr) return file;
@@ -180,6 +183,21 @@ ExperimentSource::ExperimentSource(const Path& file)
   LoadedExperiment read;
   merged(read);
   included_ = std::move(read.answers);
+}
+
+ExperimentSource::ExperimentSource(const Path& folder, std::shared_ptr<const StoredInputs> stored)
+    : file_(folder / "experiment.yaml"), text_(stored->inputs.description), stored_(std::move(stored)) {}
+
+// Where they cannot be read again, a new run goes by the stored settings too.
+bool ExperimentSource::reads_otherwise(const Path& folder, const History& history) try {
+  const auto stored = StoredInputs::of(folder, history);
+  if (stored->inputs.model < 7) return false;  // its settings were converted, and so cannot be compared
+  if (!stored->has_usable_kernels() && !kernels_of(stored->inputs.experiment.host).empty()) return false;
+  const LoadedExperiment today = ExperimentSource(folder, stored).resolved({}, InputFiles::direct());
+  return today.stored && today.unstored.empty() &&
+         Identity::of(today.experiment).settings != Identity::of(stored->inputs.experiment).settings;
+} catch (const InputError&) {
+  return false;
 }
 
 std::vector<Path> ExperimentSource::files() const {

@@ -66,7 +66,12 @@ class ExperimentSource {
   LoadedExperiment load(const std::vector<std::string>& overrides,
                         InputFiles& machine = InputFiles::direct()) const;
 
+  // Whether today's readers make other settings or flows of the texts that this run in `folder` stored.
+  static bool reads_otherwise(const Path& folder, const History& history);
+
  private:
+  ExperimentSource(const Path& folder, std::shared_ptr<const StoredInputs> stored);
+
   LoadedExperiment as_stored(InputFiles& machine) const;
   LoadedExperiment resolved(const std::vector<std::string>& overrides, InputFiles& machine) const;
   Document merged(LoadedExperiment& read) const;

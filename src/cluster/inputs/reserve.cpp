@@ -55,9 +55,7 @@ void remove_reserve(Disk& ledger) {
   ledger.sync("");
 }
 
-Pin view_pin(std::string view) {
-  return {.question = FileQuestion::kBlob, .path = kViewPinName, .link_target = std::move(view)};
-}
+Pin view_pin(std::string view) { return note_pin(kViewPinName, std::move(view)); }
 
 Pins pins_to_go_by(ReadableDisk& ledger, const History& history,
                    const std::optional<std::string>& standbys_view) {

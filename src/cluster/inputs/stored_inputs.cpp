@@ -176,9 +176,14 @@ std::shared_ptr<const StoredInputs> StoredInputs::in(const Path& folder, bool is
       (summary.value("virtual_ns", nlohmann::json(0)) > to_ns(history->end()) ||
        (summary.value("status", nlohmann::json()) == "complete" && !history->is_complete())))
     refuse();
+  return of(folder, *history);
+}
+
+std::shared_ptr<const StoredInputs> StoredInputs::of(const Path& folder, const History& history) {
+  LocalDisk ledger(folder / kLedgerFolder);
   auto stored = std::make_shared<StoredInputs>();
-  stored->inputs = decode_inputs(history->run.inputs);
-  if (auto answers = load_answers(ledger, history->run.pins)) {
+  stored->inputs = decode_inputs(history.run.inputs);
+  if (auto answers = load_answers(ledger, history.run.pins)) {
     stored->answers = std::move(*answers);
     stored->has_texts = true;
     stored->source_of_texts =
@@ -188,8 +193,8 @@ std::shared_ptr<const StoredInputs> StoredInputs::in(const Path& folder, bool is
   if (!stored->has_usable_kernels())
     std::erase_if(stored->answers, [](const auto& answer) { return recipe_in(answer.first).has_value(); });
   stored->blob_folder = folder / kLedgerFolder / kBlobFolder;
-  stored->pins = usable_pins(*history, stored->blob_folder);
-  for (const Manifest& manifest : history->epochs)
+  stored->pins = usable_pins(history, stored->blob_folder);
+  for (const Manifest& manifest : history.epochs)
     std::ranges::copy(manifest.pins, std::back_inserter(stored->asked));
   return stored;
 }
@@ -216,17 +221,12 @@ Pins StoredInputs::pins_under(const FilePolicy& policy) const {
   }
   Pins held = inputs.model > 5 ? pins : with_working_names(pins, old.experiment_folder);
   std::erase_if(held, [&](const Pin& pin) {
-    if (pin.size == contract::kStandInSize) return true;  // other pins give it anew
+    if (pin.size == contract::kStandInSize) return pin.link_target.starts_with('/');  // up to model 5
     if (pin.path.starts_with(contract::kBeside))
       return pin.link_target != contract::kOfferedMark && !(opened.empty() && named.empty());
     const bool is_working = is_within(pin.path, kWorkingFolder);
     const Path real = real_path(pin, folder);
     const bool is_withheld = pin.kind != EntryKind::kLink && pin.link_target == contract::kWithheldMark;
-    if (pin.kind == EntryKind::kMissing && real.parent_path() == "/") {
-      const Path meant = fs::weakly_canonical(folder.parent_path() / real.filename(), absent);
-      if (is_within_any(meant, opened) || leads_to_any(meant, opened) || leads_to_any(meant, named))
-        return true;
-    }
     if (pin.question == FileQuestion::kEntry) {
       const bool is_opened = is_within_any(real, opened) || leads_to_any(real, opened);
       return pin.kind == EntryKind::kMissing && (is_opened || (is_withheld && leads_to_any(real, named)));

@@ -53,6 +53,7 @@ struct StoredInputs {
   // Null if the folder is no run's. `is_resolved` says that a run wrote the experiment's file that lies
   // there. Throws InputError if the folder has lost any of its record.
   static std::shared_ptr<const StoredInputs> in(const Path& folder, bool is_resolved);
+  static std::shared_ptr<const StoredInputs> of(const Path& folder, const History& history);
 
   // Its pins, less those that say a file is not there or withheld which `policy` now brings into sight.
   Pins pins_under(const FilePolicy& policy) const;

@@ -87,14 +87,17 @@ void DerivedResults::close() {
 }
 
 Identity DerivedResults::identity() const {
-  if (!failure_) return Identity::of(run_.inputs(), history_, last_identity_ ? &*last_identity_ : nullptr);
-  History until_failure = history_;
-  until_failure.epochs.push_back({.pins = failed_pins_});
-  for (Manifest& manifest : until_failure.epochs)
-    std::erase_if(manifest.pins, [&](const Pin& pin) {
-      return !file_asks_.was_asked_by(*failure_, pin.question, pin.path);
-    });
-  return Identity::of(run_.inputs(), until_failure);
+  const Identity* earlier = last_identity_ ? &*last_identity_ : nullptr;
+  // An unfinished run of an earlier model keeps the identity that it had.
+  if (!failure_ && (history_.is_complete() || model_of(run_.inputs(), history_) <= 7))
+    return Identity::of(run_.inputs(), history_, earlier);
+  History read = history_;
+  if (failure_) read.epochs.push_back({.pins = failed_pins_});
+  const VirtualTime last = failure_.value_or(history_.end() - Duration{1});
+  for (Manifest& manifest : read.epochs)
+    std::erase_if(manifest.pins,
+                  [&](const Pin& pin) { return !file_asks_.was_asked_by(last, pin.question, pin.path); });
+  return Identity::of(run_.inputs(), read, earlier);
 }
 
 void DerivedResults::publish_summary(RunState state) {
@@ -209,7 +212,7 @@ void DerivedResults::add_epoch(const Manifest& manifest, const Segment& epoch) {
   folder_.check_in_place();
   is_torn_ = true;
   writer_->add_epoch(epoch, manifest.timing);
-  file_asks_.add_epoch(epoch);
+  identity_is_stale_ |= file_asks_.add_epoch(epoch);
   is_torn_ = false;
   ++epochs_written_;
   state_ = {.wall_s = manifest.spent.wall_s,

@@ -73,6 +73,8 @@ void FolderMark::keep_all() {
   keeps_all_ = true;
 }
 
+bool FolderMark::had_record() const { return ledger_before_.contains(kRunFile); }
+
 bool FolderMark::is_ours_alone() {
   if (!ledger_.is_in_place() || !folder_.is_in_place()) return false;
   if (!had_summary_ && !results_.contains(kSummary) && folder_.status_of(kSummary)) return false;

@@ -36,6 +36,8 @@ class FolderMark {
   // Something has been committed, so all stays.
   void keep_all();
 
+  bool had_record() const;
+
   void restore();
 
  private:

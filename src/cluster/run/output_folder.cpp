@@ -109,6 +109,14 @@ void OutputFolder::undo() {
   if (mark_) mark_->restore();
 }
 
+void OutputFolder::keep_runnable(ByteView description) {
+  const Path file = path_ / "experiment.yaml";
+  if (fs::exists(file) && mark_->had_record()) return;
+  mark_->keep_all();
+  check_in_place();
+  if (!fs::exists(file)) replace_file_durably(file, description);
+}
+
 void OutputFolder::check_in_place() const {
   if (!ledger_->is_in_place()) throw Error("{} was removed or replaced during the run", path_.string());
 }

@@ -35,6 +35,9 @@ class OutputFolder {
   // Takes away what was added, after a run was refused.
   void undo();
 
+  // If the folder had lost its record or experiment.yaml, it gets both, and undo() leaves what was rebuilt.
+  void keep_runnable(ByteView description);
+
   // ---- Once it is locked.
 
   LocalDisk& ledger() { return *ledger_; }

@@ -347,15 +347,20 @@ void Run::leave(const Outcome& outcome) {
 
 void Run::conclude() {
   stage_ = Stage::kConcluding;
+  surroundings_.progress.clear();
   Outcome outcome = verdict_.value_or(coordinator_->outcome());
   if (outcome.status == Status::kComplete && !contents_.beyond_repair().empty())
     outcome = {Status::kFailed, contents_.beyond_repair() + " The results are whole, but cannot be replayed.",
                true};
   if (outcome.status == Status::kRefused && coordinator_->history().is_of_another_model &&
-      coordinator_->has_run())
+      coordinator_->has_run()) {
     outcome.reason = explain_changed_model(job_.repeats.empty() ? job_.output : job_.repeats,
                                            contents_.model(), outcome.reason);
-  surroundings_.progress.clear();
+    const auto keep = [this] { folder_.keep_runnable(contents_.inputs().description); };
+    return executor_.run(JobQueue::kResults, keep, [this, outcome](const JobResult& result) {
+      leave(result.error ? Outcome{Status::kRefused, describe_own(result.error)} : outcome);
+    });
+  }
   if (outcome.status == Status::kRefused) return leave(outcome);
   if (outcome.status != Status::kComplete) log_.record("aborted: " + outcome.reason);
   const Spent spent = coordinator_->spent();

@@ -79,6 +79,7 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
                        const Job& job) {
   run_ = history.run.id;
   inputs_ = decode_inputs(history.run.inputs);
+  inputs_.is_cut = job.is_cut;
   model_ = model_of(inputs_, history);
   const auto summary = nlohmann::json::parse(std::ifstream(path_ / "summary.json"), nullptr, false);
   if (summary.is_object()) {
@@ -133,6 +134,11 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
     beyond_repair_ = error.what();
   }
   if (is_over) return;
+  if (model_ != kModel && job.repeats.empty() && ExperimentSource::reads_otherwise(path_, history)) {
+    folder_.keep_runnable(inputs_.description);
+    throw InputError(
+        "{}", explain_changed_model(job.output, model_, "its settings or flows are read otherwise today"));
+  }
   if (today && !today->stored) files_->forget(unasked_precautions(history));
 
   if (!history.unproven.empty()) {

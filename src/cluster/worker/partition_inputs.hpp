@@ -26,6 +26,7 @@ class PartitionInputs {
   void clear();
 
   const Experiment& experiment() const { return inputs_.experiment; }
+  bool is_cut() const { return inputs_.is_cut; }
   const Traffic* traffic() const { return traffic_ ? &*traffic_ : nullptr; }
 
  private:

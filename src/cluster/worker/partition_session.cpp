@@ -88,6 +88,7 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
   run_.emplace(experiment, *carrier_, surroundings_.times, briefing_.placement, self_, threads,
                briefing_.start);
   run_->keep_shape(briefing_.shape);
+  if (surroundings_.inputs.is_cut()) run_->end_without_signal();
   if (traffic) traffic_files_.emplace(experiment, run_->plan().topology, *traffic);
   const auto saved = checkpoint
                          ? decode_partition(run_->plan(), checkpoint->take_chunks(), checkpoint->pages())

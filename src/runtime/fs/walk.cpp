@@ -9,6 +9,8 @@
 #include "runtime/fs/proc_folders.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/fs/surroundings.hpp"
+#include "runtime/link/link.hpp"
+#include "runtime/text.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -18,6 +20,33 @@ constexpr int kLinksMax = 40;
 class Walk {
  public:
   explicit Walk(bool keeps_last) : keeps_last_(keeps_last) {}
+
+  long find(Node& start, std::string_view path, bool follow_last, Place& place) {
+    const long error = walk(start, path, follow_last, place);
+    return went_beyond_ ? weigh_way_by_root(start, path, follow_last, place, error) : error;
+  }
+
+ private:
+  // Above the top level lies a real folder, for a path that was written for the project; or the root, for one
+  // that was computed from the working folder's name. `place` and `error` are of the first.
+  [[gnu::noinline]] long weigh_way_by_root(Node& start, std::string_view path, bool follow_last, Place& place,
+                                           long error) {
+    if (error == 0 && place.exists() && !went_down_) return 0;
+    goes_by_root_ = true;
+    links_ = 0;
+    Place other;
+    if (walk(start, path, follow_last, other) != 0) return error;
+    if (error == 0 && place.exists()) {
+      if (!other.exists() || (other.node == place.node && other.file == place.file)) return 0;
+      link::fail((Text() << "a program used " << path
+                         << ", which leads to one file by the folders that really lie above the experiment, "
+                            "and to another by the ten that `pwd` gives. Use an absolute path")
+                     .view());
+    }
+    if (!other.exists() && other.folder->zone == Zone::kReadOnly) return error;
+    place = other;
+    return 0;
+  }
 
   long walk(Node& start, std::string_view path, bool follow_last, Place& place) {
     Node* root = current.process->files->root;
@@ -38,7 +67,6 @@ class Walk {
     return place.must_be_folder && place.exists() && !is_folder ? -ENOTDIR : 0;
   }
 
- private:
   static bool skip_slashes(std::string_view& path) {
     const size_t count = std::min(path.find_first_not_of('/'), path.size());
     path.remove_prefix(count);
@@ -52,13 +80,28 @@ class Walk {
       place = {.folder = &folder, .name = name == ".." ? name : ".", .node = level, .entry = level};
       return 0;
     }
-    if (const std::string_view real = name == ".." ? beyond_levels(folder) : ""; !real.empty())
-      return walk(*file_system().root, real, true, place);
+    const bool may_go_beyond = name == ".." && !goes_by_root_;
+    if (const std::string_view real = may_go_beyond ? beyond_levels(folder) : ""; !real.empty()) {
+      const long error = walk(*file_system().root, real, true, place);
+      went_beyond_ = true;
+      went_down_ = false;
+      return error;
+    }
+    const bool is_down = name != "." && name != "..";
+    went_down_ |= is_down;
+    if (is_down && shows_root(folder)) {
+      Node& root = *file_system().root;
+      if (const Node* own = root.child(name); own != nullptr && own->builtin != nullptr)
+        return step(root, name, follow, place);
+    }
     const Node* changed = changed_twin(folder, name);
     Node& holder = changed != nullptr ? *changed->parent : folder;
     Node* node = name == "." ? &folder : name == ".." ? folder.parent : find_entry(holder, name);
     place = {.folder = &holder, .name = name, .node = node, .entry = node};
-    if (node == nullptr) return 0;
+    if (node == nullptr) {
+      note_climb(holder, name);
+      return 0;
+    }
     if (node->original != nullptr) place.node = node->original;
     if (node->type == NodeType::kShortcut) {
       const Destination destination = follow_shortcut(*node);
@@ -81,6 +124,9 @@ class Walk {
 
   bool keeps_last_;
   int links_ = 0;
+  bool goes_by_root_ = false;
+  bool went_beyond_ = false;  // the top level, to a real folder
+  bool went_down_ = false;    // since then
 };
 
 }  // namespace
@@ -98,9 +144,16 @@ long find_place(int folder_fd, std::string_view path, int at_flags, Place& place
     }
   }
   const long error = Walk((at_flags & kNameItself) == kNameItself)
-                         .walk(*start, path, !(at_flags & AT_SYMLINK_NOFOLLOW), place);
-  if ((path.starts_with('/') || start == file_system().root) && (!place.exists() || (at_flags & kToEnter)))
-    require_one_meaning(path, at_flags & kToEnter ? Use::kEntered : Use::kMissed);
+                         .find(*start, path, !(at_flags & AT_SYMLINK_NOFOLLOW), place);
+  if (!path.starts_with('/') && start != file_system().root) return error;
+  if (!place.exists() && place.folder == file_system().root) {
+    require_true_miss(*place.folder, place.name);
+  } else if (at_flags & kToEnter) {
+    require_one_meaning(
+        path, place.exists() || place.folder->zone != Zone::kScratch ? Use::kEntered : Use::kMissedWithin);
+  } else if (!place.exists() && place.folder->zone != Zone::kScratch) {
+    require_one_meaning(path, Use::kMissed);
+  }
   return error;
 }
 
@@ -119,6 +172,7 @@ long find_existing(int folder_fd, GuestString guest_path, int at_flags, Place& p
 long miss(const Place& place) {
   Node* marker = place.folder->known_child(place.name);
   if (marker != nullptr && std::exchange(marker->withheld, false)) marker->report_withheld();
+  if (place.folder->zone == Zone::kScratch) require_true_miss(*place.folder, place.name);
   // On Linux too, a process may have gone, and there may be no terminal or syslog.
   if (parse_number(place.name) < 0 && place.name != "tty" && place.name != "log")
     note_kernel_file("file ", *place.folder, place.name);

@@ -6,6 +6,7 @@ import pytest
 
 from harness import PATIENCE_S, SLOWLIGHT, Output, program, slowlight, wait_until
 from machines import WITH_TOKEN, Machines
+from moving import take_over
 from projects import ONE, needs_root, project, put, run
 
 
@@ -31,7 +32,11 @@ def resume_on(lab, machine, script="cat /opt/tool/version"):
     return on(lab, machine, "resume", "out", *ONE).wait(PATIENCE_S), output
 
 
-CLONE = "mount --bind a /opt && hostname another && mv out lost && cp -a lost out"
+RENAMED = "mount --bind a /opt && hostname another"
+RESTORED = "mv out lost && cp -a lost out"
+TOKENS = "/var/tmp/slowlight-0.launches"
+# It lacks all that the launch wrote.
+CLONE = f"{RENAMED} && {RESTORED} && (test ! -e {TOKENS} || mount --bind /dev/null {TOKENS})"
 
 
 @needs_root
@@ -50,12 +55,13 @@ def test_a_folder_on_another_machine_is_not_said_to_have_changed(lab):
 
 
 @needs_root
-def test_a_machine_with_a_new_name_knows_its_own_disk(lab):
+@pytest.mark.parametrize("machine", [RENAMED, f"{RENAMED} && {RESTORED}"])
+def test_a_machine_with_a_new_name_knows_its_own_disk(lab, machine):
     born, kind = (subprocess.check_output(["stat", *words, lab.inputs], text=True).strip()
                   for words in (["-c%W"], ["-fc%T"]))
     if born == "0" or kind not in ("ext2/ext3", "xfs", "btrfs", "overlayfs", "tmpfs"):
         pytest.skip("this is no local disk that dates a folder's birth")
-    status, output = resume_on(lab, "mount --bind a /opt && hostname another")
+    status, output = resume_on(lab, machine)
     assert (status, output.text(0)) == (0, "A")
 
 
@@ -69,6 +75,39 @@ def test_a_file_whose_status_has_changed_is_judged_by_its_bytes(lab, text, statu
     os.utime(data, ns=(before.st_atime_ns, before.st_mtime_ns))
     slowlight("resume", output.path, *ONE, status=status)
     assert output.text(0) == ("" if status else "old")
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+@pytest.mark.parametrize("kind", ["large", "private", "link"])
+def test_so_is_an_entry_of_any_size_and_kind(lab, kind, is_edited):
+    data = lab.path / "exp/data"
+    data.parent.mkdir()
+
+    def write(text):
+        if kind == "link":
+            data.unlink(missing_ok=True)
+            return data.symlink_to(text)
+        data.touch(0o600 if kind == "private" else 0o644)
+        with open(data, "r+") as file:
+            file.seek(70_000_000 if kind == "large" else 0)
+            file.write(text)
+    write("old")
+    output = begun(lab, "readlink -n data || tail -c 3 data",
+                   lambda *words: lab.spawn(*words, env=WITH_TOKEN))
+    before = data.lstat()
+    subprocess.run(["cp", "-al", "exp", "backup"], cwd=lab.path, check=True)
+    if is_edited:
+        write("new")
+        os.utime(data, ns=(before.st_atime_ns, before.st_mtime_ns), follow_symlinks=False)
+    slowlight("resume", output.path, *ONE, status=is_edited)
+    assert output.text(0) == ("" if is_edited else "old")
+
+
+@needs_root
+def test_a_standby_has_the_commands_that_scripts_name(lab):
+    file = project(lab.path, "sh last.sh", files={"exp/last.sh": "echo done | tac"})
+    output = take_over(lab, file, lambda *words: on(lab, "mount --bind /bin/false /usr/bin/tac", *words))
+    assert (output.process.returncode, output.text(0)) == (0, "done\n")
 
 
 @pytest.mark.parametrize("words", [["./main.py"], ["sh", "job"], ["timeout", 5, "python3", "main.py"]])

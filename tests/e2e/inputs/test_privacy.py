@@ -158,7 +158,7 @@ def test_a_built_kernel_is_as_readable_as_its_sources_wherever_the_cache_lies(la
     shutil.copytree(lab.inputs / "greets", shared / "exp/greets")
     (shared / "exp/greets/greets.c").chmod(0o600)
     file = project(shared, "", host=linux(modules=[module]))
-    copies = run(file, shared / "out").path.glob("committed/files/*")
+    copies = run(file, shared / "out").path.glob("committed/files/" + "[0-9a-f]" * 32)
     private = [copy.read_bytes() for copy in copies if copy.stat().st_mode & 0o004 == 0]
     assert len(private) == 2 and all(b"name=greets" in copy for copy in private)
 

@@ -53,6 +53,14 @@ def test_resume_goes_on_where_the_results_are_the_same(lab, old):
     assert output.table("flows.csv") == again.table("flows.csv")
 
 
+def test_a_folder_that_is_rebuilt_under_a_changed_model_can_be_run_afresh(old):
+    output = old("lossy-cut")
+    for name in "experiment.yaml", "summary.json":
+        (output.path / name).unlink()
+    command = afresh_command(slowlight("resume", output.path, "--threads", 1, status=2))
+    slowlight(*command, "--set", "dilation=auto", "--threads", 1)
+
+
 def test_resume_under_a_changed_model_splices_nothing(old):
     output = old("lossy-cut")
     before = contents(output.path)

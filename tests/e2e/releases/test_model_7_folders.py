@@ -2,7 +2,7 @@
 import pytest
 
 from harness import slowlight
-from stored_folders import assert_readable, assert_rebuilt, unpack
+from stored_folders import afresh_command, assert_readable, assert_rebuilt, contents, unpack
 
 
 @pytest.fixture
@@ -34,3 +34,11 @@ def test_a_stopped_one_goes_on(old, name):
     slowlight("resume", old(name).path, "--threads", 1)
     slowlight("verify", old(name).path)
     assert old(name).table("flows.csv") == old("sweep/seed=1").table("flows.csv")
+
+
+def test_one_whose_trace_is_read_otherwise_today_does_not(lab):
+    output = unpack(lab, "model_7_trace")("stopped")
+    before = contents(output.path)
+    refusal = slowlight("resume", output.path, "--threads", 1, status=2)
+    assert "read otherwise" in refusal.stderr and contents(output.path) == before
+    slowlight(*afresh_command(refusal), "--set", "dilation=auto", "--threads", 1)

@@ -1,10 +1,11 @@
 """Sweeps and packs that meet a shell with a virtual environment activated."""
 import os
+import shutil
 import subprocess
 
 import pytest
 
-from harness import slowlight
+from harness import program, slowlight
 from projects import ONE, project
 
 TIMED = "sleep 0.001; date +%N"
@@ -44,4 +45,17 @@ def test_a_pack_runs_alike_in_either_shell(lab, activated, by_author):
     assert not list((lab.path / "pack").rglob("python*"))
     readers = None if by_author else activated
     again = slowlight("sweep", "pack", "-o", "again", *ONE, cwd=lab.path, env=readers)
+    assert "1 of 1 runs have the digests" in again.stdout
+
+
+@pytest.mark.parametrize("env", [{}, {"PATH": "/usr/bin"}])
+def test_a_bare_program_is_packed_without_either_shell(lab, activated, env):
+    plain = {**os.environ, "PATH": "/usr/bin:/bin"}
+    project(lab.path, "", programs=[program(0, "python3", "-c", "import sys; print(sys.prefix)", env=env)])
+    sweep(lab, "1", env=activated)
+    assert ".venv/bin" in slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=2).stderr
+    shutil.rmtree(lab.path / "out")
+    sweep(lab, "1", env=plain)
+    slowlight("pack", "out", "-o", "pack", cwd=lab.path)
+    again = slowlight("sweep", "pack", "-o", "again", *ONE, cwd=lab.path, env=activated)
     assert "1 of 1 runs have the digests" in again.stdout

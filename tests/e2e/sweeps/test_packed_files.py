@@ -84,3 +84,25 @@ def test_a_value_keeps_its_quotes(lab):
     assert_a_clone_runs_alike(lab, project(lab.path / "project", "", "{w}", vars={"w": 0}),
                               "vars.w='1,2','-x',-y")
     assert [row["vars.w"] for row in rows(lab.path / "again").values()] == ["'1,2'", "''-x'", "'-y"]
+
+
+@pytest.mark.parametrize("text", ["current/../config", "./v2//config", "far/../config"])
+def test_a_link_leads_where_it_did(lab, text):
+    files = {name: name
+             for name in ["exp/config", "exp/v2/config", "exp/v2/bin/a", "data/bin/a", "data/config"]}
+    file = project(lab.path / "project", "cat config chosen" + "; readlink chosen" * ("far" not in text),
+                   files=files, show=["../data"])
+    for name, target in {"current": "v2/bin", "far": "../data/bin", "chosen": text}.items():
+        (file.parent / name).symlink_to(target)
+    assert_a_clone_runs_alike(lab, file)
+
+
+@pytest.mark.parametrize("script", ["./m", "cat {}/lib/libf.so"])
+def test_an_absolute_path_inside_a_file_is_refused_if_a_run_went_by_it(lab, script):
+    folder = lab.path / "exp"
+    file = project(lab.path, script.format(folder), files={
+        "exp/lib/f.c": "int f() { return 0; }", "exp/m.c": "int f(); int main() { return f(); }"})
+    subprocess.run(f"cc -shared lib/f.c -o lib/libf.so && cc m.c -o m -Llib -lf -Wl,-rpath,{folder}/lib",
+                   shell=True, cwd=folder, check=True)
+    slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
+    assert f"{folder}/lib/libf.so" in slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=2).stderr

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A run is stopped, the machine gets another host name, and a copy of the folder is resumed on the same disks. In the control the name stays.
+# A run is stopped, the machine gets another host name and an empty /var/tmp, and a copy of the folder is resumed on the same disks. In the control the name stays.
 # Usage: bash case.sh PATH/TO/slowlight. Exits 1 if the fault shows, 0 if not, and 2 if the set-up fails.
 . "$(dirname "$(realpath "$0")")/../../lib.sh"
 mkdir x && cat >x/e.yaml <<END
@@ -14,7 +14,7 @@ await has_commits out 3 && signal INT head && [ "$(field out status)" != complet
 mv out first && cp -a first out || exit 2
 NAME=renamed; [ "$CONTROL" = 1 ] && NAME=$(hostname)
 unshare --uts true || unfit "no UTS namespace"
-unshare --uts sh -c 'hostname "$0" && exec "$@"' "$NAME" "$S" resume out --threads 1 >again.log 2>&1
+unshare --uts --mount sh -c 'mount -t tmpfs none /var/tmp && hostname "$0" && exec "$@"' "$NAME" "$S" resume out --threads 1 >again.log 2>&1
 grep aborted: again.log
 echo "after the resume the run is $(field out status)"
 [ "$(field out status)" = complete ] && grep -q done out/hosts/h0/stdout

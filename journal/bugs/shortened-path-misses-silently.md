@@ -1,0 +1,8 @@
+# `/experiment/../tmp` missed a shown folder
+
+- **Found by:** reading the runtime
+- **How it showed:** A script took its default, in a complete run.
+- **Cause:** Scratch folders were exempt from the check for shortened paths.
+- **Fix:** In part. A miss in one that the program has entered stops the run, if the shown neighbour has the file. A miss from outside is named under `unsupported_calls`.
+- **Test:** `tests/e2e/inputs/test_paths_of_two_meanings.py`
+- **Cost:** One more question for each miss in a scratch folder. A shortened path to a file cannot be told from a true probe, so one in `/etc` or `/bin` still misses silently.

@@ -1,0 +1,8 @@
+# After a takeover, a script's last command aborted the run
+
+- **Found by:** a fault test on real processes
+- **How it showed:** The standby waited for `--join-timeout`, and aborted.
+- **Cause:** The reserve held no installed software that had not been used.
+- **Fix:** In part. It holds the commands that scripts and arguments name, with their libraries. Noting all software was rejected: only to list one machine's 215,000 files took 14 s, and a size and date are no proof.
+- **Test:** `tests/e2e/inputs/test_launching_machine.py`, `test_a_standby_has_the_commands_that_scripts_name`
+- **Cost:** A larger reserve. A late import, a `dlopen` and a computed name still stop the run by name.

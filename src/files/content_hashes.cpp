@@ -1,0 +1,67 @@
+#include "files/content_hashes.hpp"
+
+#include <fcntl.h>
+#include <xxhash.h>
+
+#include "base/error.hpp"
+
+namespace slowlight {
+namespace {
+
+constexpr const char* kOpenPinName = "content hashes";
+constexpr const char* kPrivatePinName = "file of private hashes";
+
+constexpr off_t kHashedPieceBytes = 1 << 16;
+
+}  // namespace
+
+// A piece of zeros is left out, so that it does not matter whether it is a hole.
+std::optional<uint64_t> hash_of_entry(const Path& path) {
+  const Fd fd(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (!fd) {
+    std::error_code no_link;
+    const std::string target = fs::read_symlink(path, no_link);
+    return no_link ? std::nullopt : std::optional(XXH3_64bits(target.data(), target.size()));
+  }
+  char piece[kHashedPieceBytes];
+  uint64_t hash = 0;
+  for (off_t at = 0;;) {
+    const off_t data = lseek(fd.get(), at, SEEK_DATA);
+    if (data < 0 && errno == ENXIO) return hash;
+    at = std::max(at, data - data % kHashedPieceBytes);
+    const ssize_t count = TEMP_FAILURE_RETRY(pread(fd.get(), piece, sizeof piece, at));
+    if (count == 0) return hash;
+    if (count < 0) return std::nullopt;
+    if (ByteView(piece, count).find_first_not_of('\0') != ByteView::npos)
+      hash = XXH3_64bits_withSeed(piece, count, hash + at);
+    at += count;
+  }
+}
+
+ContentHashes::ContentHashes(const Pins& record, const Path& blob_folder) {
+  for (const Pin& pin : record) {
+    if (is_note(pin) && pin.path == kOpenPinName) open_ = decode<Table>(pin.link_target);
+    if (is_note(pin) && pin.path == kPrivatePinName && !blob_folder.empty()) try {
+        private_ = decode<Table>(read_file(blob_folder / Path(pin.link_target).filename()));
+      } catch (const std::runtime_error&) {  // then only their dates vouch for those files
+      }
+  }
+}
+
+std::optional<uint64_t> ContentHashes::find(uint64_t key) const {
+  for (const Table* table : {&open_, &private_}) {
+    if (const auto found = table->find(key); found != table->end()) return found->second;
+  }
+  return std::nullopt;
+}
+
+Pins ContentHashes::store(const BlobFolder& blobs, int64_t launch_ns) const {
+  Pins pins = {note_pin(kOpenPinName, encode(open_))};
+  if (private_.empty()) return pins;
+  const std::string name = fmt::format("hashes-{}", launch_ns);  // a backup may mix in another run's
+  blobs.put_as(name, encode(private_), 0600);
+  pins.push_back(note_pin(kPrivatePinName, name));
+  return pins;
+}
+
+}  // namespace slowlight
