@@ -14,6 +14,7 @@ struct Restated {
       : experiment(todays.experiment), context{todays.files, experiment, Topology(experiment.topology)} {
     TrafficSettings& traffic = experiment.traffic.value();
     traffic.follow({.relays_follow_entry = false,
+                    .steps_await_sends = false,
                     .permutations_leave_hosts = false,
                     .links_keep_every_backlog = false,
                     .nics_may_spread = false,

@@ -143,6 +143,9 @@ class CollectiveSchedule {
   // Adds the transfers that end the iteration for this rank.
   virtual void add_last(uint64_t rank, Indices& last) const = 0;
 
+  // Adds those of its own that may still be under way then. Only a training step's algorithms have any.
+  virtual void add_last_sent(uint64_t /*rank*/, Indices& /*sent*/) const {}
+
   // Adds those that this rank sends or receives, in any order, and perhaps twice.
   virtual void add_own(uint64_t rank, Indices& own) const = 0;
 

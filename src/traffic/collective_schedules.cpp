@@ -44,6 +44,12 @@ class Ring : public CollectiveSchedule {
       last.push_back(received(rank, step));
   }
 
+  // Earlier ones have come round the ring to it.
+  void add_last_sent(uint64_t rank, Indices& sent) const override {
+    for (uint64_t step = steps_ - std::min(steps_, ranks_ - 1); step < steps_; ++step)
+      sent.push_back(step * ranks_ + rank);
+  }
+
   void add_own(uint64_t rank, Indices& own) const override {
     for (uint64_t step = 0; step < steps_; ++step)
       own.insert(own.end(), {step * ranks_ + rank, received(rank, step)});
@@ -119,6 +125,10 @@ class AllToAll : public CollectiveSchedule {
       last.push_back(received(rank, step));
       if (step + window_ >= ranks_ - 1) last.push_back(step * ranks_ + rank);
     }
+  }
+
+  void add_last_sent(uint64_t rank, Indices& sent) const override {
+    for (uint64_t step = 0; window_ == 0 && step < ranks_ - 1; ++step) sent.push_back(step * ranks_ + rank);
   }
 
   void add_own(uint64_t rank, Indices& own) const override {
@@ -349,7 +359,7 @@ std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveAlgorithm& algor
 
 std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveSettings& collective) {
   return collective.phases.empty() ? schedule_of(collective.algorithm(), collective.rules)
-                                   : schedule_of(collective.phases);
+                                   : schedule_of(collective.phases, collective.rules);
 }
 
 }  // namespace slowlight

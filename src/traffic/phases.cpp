@@ -16,10 +16,14 @@ uint64_t end_of(const CollectivePhase& phase) {
   return phase.first_index + groups_of(phase) * phase.schedule->transfers();
 }
 
+bool is_collective(const CollectivePhase& phase) { return phase.algorithm.shape != CollectiveShape::kPermutation; }
+
 // In a phase, the groups take turns: each has its first transfer, then each its second.
 class PhasedSchedule : public CollectiveSchedule {
  public:
-  explicit PhasedSchedule(const Phases& phases) : phases_(phases) {}
+  // Only a training step begins with markers.
+  explicit PhasedSchedule(const Phases& phases, const TrafficRules& rules = {})
+      : phases_(phases), awaits_sends_(rules.steps_await_sends && !phases.empty() && !is_collective(phases.front())) {}
 
   uint64_t transfers() const override { return end_of(phases_.back()); }
   uint64_t pieces() const override { return 1; }
@@ -29,6 +33,8 @@ class PhasedSchedule : public CollectiveSchedule {
     for (const CollectivePhase& phase : phases_) {
       for (const uint32_t earlier : phase.after)
         most = std::max(most, end_of(phase) - phases_[earlier].first_index);
+      if (!awaits_sends_ || phase.delay == 0ns) continue;
+      for_each_since_computing(phase, [&](const CollectivePhase& own) { most = std::max(most, end_of(phase) - own.first_index); });
     }
     return most;
   }
@@ -48,6 +54,7 @@ class PhasedSchedule : public CollectiveSchedule {
     if (awaited.size() == known) {
       const uint64_t rank = place.rank_of(place.phase.schedule->at(place.index).from);
       for (const uint32_t earlier : place.phase.after) add_last_of(phases_[earlier], rank, awaited);
+      if (awaits_sends_ && place.phase.delay != 0ns) add_sent_before(place.phase, rank, awaited);
       return;
     }
     renumber(place.phase, place.group, known, awaited);
@@ -115,6 +122,20 @@ class PhasedSchedule : public CollectiveSchedule {
     add_in(phase, &CollectiveSchedule::add_last, rank, last);
   }
 
+  // The phases in which its ranks have sent since they last computed, the latest first.
+  void for_each_since_computing(const CollectivePhase& phase, const auto& visit) const {
+    for (const CollectivePhase* own = &phase; !own->after.empty();) {
+      visit(*(own = &phases_[own->after.front()]));
+      if (own->delay != 0ns) return;
+    }
+  }
+
+  void add_sent_before(const CollectivePhase& phase, uint64_t rank, Indices& sent) const {
+    for_each_since_computing(phase, [&](const CollectivePhase& own) {
+      if (is_collective(own)) add_in(own, &CollectiveSchedule::add_last_sent, rank, sent);
+    });
+  }
+
   // Asks the schedule of the rank's group.
   static void add_in(const CollectivePhase& phase, void (CollectiveSchedule::*add)(uint64_t, Indices&) const,
                      uint64_t rank, Indices& indices) {
@@ -125,6 +146,7 @@ class PhasedSchedule : public CollectiveSchedule {
   }
 
   const Phases& phases_;
+  bool awaits_sends_;  // a rank computes only once all its flows are acknowledged
 };
 
 void assign_iteration(Phases& phases, size_t first, uint32_t iteration) {
@@ -280,8 +302,8 @@ Phases training_phases(const TrainingShape& shape) {
   return phases;
 }
 
-std::unique_ptr<CollectiveSchedule> schedule_of(const Phases& phases) {
-  return std::make_unique<PhasedSchedule>(phases);
+std::unique_ptr<CollectiveSchedule> schedule_of(const Phases& phases, const TrafficRules& rules) {
+  return std::make_unique<PhasedSchedule>(phases, rules);
 }
 
 double expected_waits(const Phases& phases) {

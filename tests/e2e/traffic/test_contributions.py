@@ -131,3 +131,22 @@ def test_shuffling_the_rows_of_a_random_file_changes_no_ideal(lab, seed):
                        **{job["class"]: job["ideal_ns"] for job in output.summary["jobs"]}})
         dice.shuffle(rows)
     assert len(ideals[0]) == 62 and ideals[0] == ideals[1] == ideals[2]
+
+
+@pytest.mark.parametrize("parts", [
+    {"expert": {"ranks": 2, "size": "200kB"}, "data": {"size": "2B"}}, {"data": {"size": "400kB"}},
+    {"tensor": {"ranks": 2, "size": "400kB"}}])
+def test_no_rank_of_a_training_step_computes_while_it_sends(lab, parts):
+    step = {"forward": "1ms", "backward": "1ms", "iterations": 2, **parts}
+    output = run(lab, {"training_step": step}, player="tcp", hosts=2, switch={"port_buffer": "10MB"},
+                 faults=[{"link": "tor0>h1", "rate": "10Gbps"}])
+    sent, entered, computations = {"0": 0, "1": 0}, {}, 0
+    for flow, wait in zip(output.table("flows.csv"), output.table("job_flows.csv")):
+        if wait["delay_ns"] != "0":
+            begun = int(wait["told_ns"] or wait["due_ns"]) - int(flow["start_ns"]) - int(wait["delay_ns"])
+            assert begun >= sent[flow["src"]] or wait["after"] == entered.get(flow["src"])
+            entered[flow["src"]] = wait["after"]
+            computations += 1
+        if wait["after"]:  # and so not the markers of its start
+            sent[flow["src"]] = max(sent[flow["src"]], int(flow["fct_ns"]))
+    assert computations >= 4
