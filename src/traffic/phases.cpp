@@ -16,14 +16,17 @@ uint64_t end_of(const CollectivePhase& phase) {
   return phase.first_index + groups_of(phase) * phase.schedule->transfers();
 }
 
-bool is_collective(const CollectivePhase& phase) { return phase.algorithm.shape != CollectiveShape::kPermutation; }
+bool is_collective(const CollectivePhase& phase) {
+  return phase.algorithm.shape != CollectiveShape::kPermutation;
+}
 
 // In a phase, the groups take turns: each has its first transfer, then each its second.
 class PhasedSchedule : public CollectiveSchedule {
  public:
   // Only a training step begins with markers.
   explicit PhasedSchedule(const Phases& phases, const TrafficRules& rules = {})
-      : phases_(phases), awaits_sends_(rules.steps_await_sends && !phases.empty() && !is_collective(phases.front())) {}
+      : phases_(phases),
+        awaits_sends_(rules.steps_await_sends && !phases.empty() && !is_collective(phases.front())) {}
 
   uint64_t transfers() const override { return end_of(phases_.back()); }
   uint64_t pieces() const override { return 1; }
@@ -34,7 +37,8 @@ class PhasedSchedule : public CollectiveSchedule {
       for (const uint32_t earlier : phase.after)
         most = std::max(most, end_of(phase) - phases_[earlier].first_index);
       if (!awaits_sends_ || phase.delay == 0ns) continue;
-      for_each_since_computing(phase, [&](const CollectivePhase& own) { most = std::max(most, end_of(phase) - own.first_index); });
+      for_each_since_computing(
+          phase, [&](const CollectivePhase& own) { most = std::max(most, end_of(phase) - own.first_index); });
     }
     return most;
   }
@@ -125,7 +129,9 @@ class PhasedSchedule : public CollectiveSchedule {
   // The phases in which its ranks have sent since they last computed, the latest first.
   void for_each_since_computing(const CollectivePhase& phase, const auto& visit) const {
     for (const CollectivePhase* own = &phase; !own->after.empty();) {
-      visit(*(own = &phases_[own->after.front()]));
+      own = &phases_[own->after.front()];
+      if (own->first_sender != phase.first_sender) return;  // a stage's first input
+      visit(*own);
       if (own->delay != 0ns) return;
     }
   }
