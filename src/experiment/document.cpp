@@ -292,6 +292,8 @@ void apply_override(Document& root, const std::string& assignment) {
   if (equals == std::string::npos || keys.empty() || keys.size() > kNestingMax) {
     throw InputError("{}: this is not KEY=VALUE.\nWrite, for example, --set traffic.duration=5ms.", origin);
   }
+  if (trim(std::string_view(assignment).substr(equals + 1)).empty())
+    throw InputError("{}: the value is missing.\nGive one, or null to remove the key.", origin);
   Document value = Converter(origin, false).parse(assignment.substr(equals + 1));
   if (value.kind == Kind::kAbsent && keys.size() == 2 && holds_choices(keys[0])) {
     remove_choice(root.entry(keys[0]), keys[1]);

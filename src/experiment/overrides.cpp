@@ -16,6 +16,7 @@ std::string_view key_of(std::string_view assignment) {
 }
 
 bool gives(const std::string& assignment, std::span<const std::string_view> keys) {
+  if (trim(assignment).ends_with('=')) return false;  // which is refused under its own name
   Document root;
   apply_override(root, "value" + assignment.substr(key_of(assignment).data() - assignment.data() +
                                                    key_of(assignment).size()));

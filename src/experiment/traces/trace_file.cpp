@@ -20,16 +20,22 @@ class RankPlaces {
 
   uint32_t size() const { return places_.hosts.size(); }
 
-  // One of the same host if there is one. Otherwise ranks pair off, since racks mostly hold an even number.
+  // The adjacent rank, or else the nearest to which it has a route.
   uint32_t neighbour(uint32_t rank, uint32_t ranks) const {
-    if (rank + 1 == ranks || (rank > 0 && places_.hosts[rank - 1] == places_.hosts[rank])) return rank - 1;
-    return places_.hosts[rank + 1] == places_.hosts[rank] ? rank + 1 : rank ^ 1;
+    const uint32_t usual = adjacent(rank, ranks);
+    if (has_route(ends(rank, usual, kBestNic))) return usual;
+    for (uint32_t distance = 1; distance < ranks; ++distance) {
+      for (const uint32_t other : {rank - distance, rank + distance}) {
+        if (other < ranks && has_route(ends(rank, other, kBestNic))) return other;
+      }
+    }
+    return usual;
   }
 
   RankWay way(uint32_t from, uint32_t to, uint8_t nic) {
     const auto [src, dst] = ends(from, to, nic);
     const bool is_inside = host_of(src) == host_of(dst);
-    if (!is_inside && !topology_.connects(src, dst)) {
+    if (!has_route({src, dst})) {
       section_["file"].fail(
           "has flows from {} to {}, but no route joins their planes.\nKeep traffic.ranks within one plane.",
           topology_.nic_name(src), topology_.nic_name(dst));
@@ -39,6 +45,16 @@ class RankPlaces {
   }
 
  private:
+  // One of the same host if there is one. Otherwise ranks pair off, since racks mostly hold an even number.
+  uint32_t adjacent(uint32_t rank, uint32_t ranks) const {
+    if (rank + 1 == ranks || (rank > 0 && places_.hosts[rank - 1] == places_.hosts[rank])) return rank - 1;
+    return places_.hosts[rank + 1] == places_.hosts[rank] ? rank + 1 : rank ^ 1;
+  }
+
+  bool has_route(std::pair<NicId, NicId> nics) const {
+    return host_of(nics.first) == host_of(nics.second) || topology_.connects(nics.first, nics.second);
+  }
+
   std::pair<NicId, NicId> ends(uint32_t from, uint32_t to, uint8_t nic) const {
     const HostId source = places_.hosts[from], destination = places_.hosts[to];
     if (nic != kBestNic && nic >= (places_.nics.empty() ? topology_.host_nics() : 1)) {

@@ -129,3 +129,17 @@ def test_a_player_may_know_the_path_of_its_list(lab):
                program("4-7", "transport", "{index}", "/slowlight/flows.csv")]
     flows = lab.run(experiment(*players, traffic={"permutation": {"size": "1kB"}})).summary["flows"]
     assert flows["finished"] == flows["total"] == 8
+
+
+@pytest.mark.parametrize("assignment", ["seed=", "traffic.load= "])
+def test_a_set_without_a_value_does_not_give_the_default(lab, assignment):
+    assert "the value is missing" in refusal(lab, LOAD, player(), options=["--set", assignment])
+
+
+def test_a_lone_ranks_markers_stay_in_its_plane(lab):
+    trace = listed(lab, "num_ranks 3", "rank 0 {", "send 1000b to 2", "}", "rank 1 {", "calc 1000", "}",
+                   "rank 2 {", "a: recv 1000b from 0", "b: calc 200000", "b requires a", "}")
+    planes = {"fat_tree": {"racks_per_pod": 1, "hosts_per_rack": 2, "wiring": "planes"}}
+    job, = lab.run(experiment(player(), topology=planes, host={"nics": 2},
+                              traffic={**trace, "ranks": {"nics": "all"}})).summary["jobs"]
+    assert 200_000 < job["completion_ns"] < 210_000
