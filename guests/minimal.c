@@ -36,6 +36,8 @@ struct flow {
   char* after;                  // the ids of the flows that it still waits for, or null
   int after_count;              // how many of them will do; 0 for all
   int64_t waited_ns, delay_ns;  // when the last of those was done, and the further wait
+  char* timing;                 // of a trace: the span, and the leads
+  int64_t span_end_ns;          // of a trace's marker: when it counts as done
 };
 
 struct packet {
@@ -106,6 +108,7 @@ static void read_flows(const char* path) {
     if (sscanf(line, "%u,%u,%u,%15[^,],%ld,%ld,%*[^,],%m[0-9 ],%ld,%d", &flow.id, &flow.src, &flow.dst,
                address, &flow.bytes, &flow.start_ns, &flow.after, &flow.delay_ns, &flow.after_count) < 6)
       errx(1, "bad flow: %s", line);
+    if (strstr(line, ",@")) flow.timing = strdup(strstr(line, ",@") + 2);
     flow.rate_bps = rate_of_nic(line);
     inet_pton(AF_INET, address, &flow.receiver.sin_addr);
     flow.rtt_ns = rtt_ns_to(flow.dst, paths);
@@ -127,19 +130,24 @@ static struct flow* find_flow(uint32_t id) {
 // When its wait for other flows is over, or INT64_MAX if that is not known yet.
 static int64_t wait_ends(struct flow* flow) {
   int done = 0;
+  char* leads = flow->after ? flow->timing : NULL;
+  const int64_t span_ns = leads ? strtol(leads, &leads, 10) : -1;
   for (char* ids = flow->after; ids && ids[strspn(ids, " ")];) {
     const int is_on_begin = ids[0] == ' ' && ids[1] == '0' && ids[2] > ' ';  // a leading zero
     const struct flow* awaited = find_flow(strtoul(ids, &ids, 10));
-    if (awaited && (awaited->done_ns || (is_on_begin && awaited->sent_bytes_max))) {
-      flow->waited_ns = MAX(flow->waited_ns, awaited->done_ns);
+    const int64_t lead_ns = leads ? strtol(leads, &leads, 10) : 0;
+    const int64_t done_ns = !awaited ? 0 : awaited->span_end_ns ? awaited->span_end_ns : awaited->done_ns;
+    if (done_ns || (awaited && is_on_begin && awaited->sent_bytes_max)) {
+      flow->waited_ns = MAX(flow->waited_ns, done_ns - lead_ns);
       ++done;
     } else if (flow->after_count == 0) {
       return INT64_MAX;
     }
   }
   if (flow->after && done < flow->after_count) return INT64_MAX;
-  if (flow->after && wait_ends_file)
-    fprintf(wait_ends_file, "%u,%ld\n", flow->id, MAX(flow->start_ns, flow->waited_ns + flow->delay_ns));
+  const int64_t due_ns = MAX(flow->start_ns, flow->waited_ns + flow->delay_ns);
+  if (flow->after && wait_ends_file) fprintf(wait_ends_file, "%u,%ld\n", flow->id, due_ns);
+  if (span_ns >= 0) flow->span_end_ns = due_ns + span_ns;
   flow->after = NULL;
   return flow->waited_ns + flow->delay_ns;
 }

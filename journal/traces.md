@@ -19,6 +19,8 @@ network picks whichever is less late: a marker, or the longer delay. A seeded te
 Three bounds keep the waits linear, and each can cost a round trip. More than 32 terms that are long past become a marker; with 16, the seeded test met that in its eleventh schedule.
 More than four different delays are joined. And an all-to-all of over 32 ranks waits for one marker: before that, three of 1,024 ranks were refused after 20 s and 16 GB, and now they are read in 13 s and 1.8 GB.
 
+The exact list has since been given what makes this exact: see [the bug](bugs/short-computations-add-up-in-a-trace.md).
+
 A ring's later steps must not begin before their rank has. Waiting for the rank's first acknowledgement, as the built-in trees do, would add a latency to each collective, so they wait for a marker.
 
 ## Against LogGOPSim

@@ -38,11 +38,16 @@ bool take_address(std::string_view& row, uint32_t& address) {
     flow.after = flow.after.substr(0, blank);
     flow.awaited -= flow.awaited != 0;
   }
-  if (!row.empty() && !(take_number(row, flow.src_nic) && take_number(row, flow.dst_nic) &&
-                        take_address(row, flow.src_address) && take_number(row, flow.path.round_trip) &&
-                        take_number(row, flow.path.switches))) {
+  if (!row.empty() && row[0] != '@' &&
+      !(take_number(row, flow.src_nic) && take_number(row, flow.dst_nic) &&
+        take_address(row, flow.src_address) && take_number(row, flow.path.round_trip) &&
+        take_number(row, flow.path.switches))) {
     return {};
   }
+  if (!row.starts_with('@')) return flow;
+  flow.has_timing = true;
+  flow.leads = row.substr(1);
+  if (!take_number(flow.leads, flow.span, ' ')) return {};
   return flow;
 }
 
@@ -84,7 +89,8 @@ FlowList::FlowList(const char* path, uint32_t host) : rows_(map_file(path)) {
     if (!flow || !std::ranges::all_of(flow->after, [](char c) { return c == ' ' || (c >= '0' && c <= '9'); }))
       die("%s:%zu is not flow,src,dst,dst_address,bytes,start_ns,class[,after[,delay_ns[,after_count]]]",
           path, number);
-    longest_delay_ = std::max(longest_delay_, flow->delay);
+    longest_delay_ = std::max(longest_delay_, flow->delay + std::max<Nanos>(flow->span, 0));
+    has_timing_ |= flow->has_timing;
     own_count_ += flow->src == host || flow->dst == host;
     if (flow->src_address != 0) note_nics(*flow, host);
     if (flow->src == host) own_nics_.set(flow->src_nic);

@@ -23,6 +23,9 @@ struct Flow {
   std::string_view after;         // the ids of the flows that must be done at `src` before this one begins
   Nanos delay = 0;                // a further wait after those
   std::optional<uint32_t> entry;  // a flow of `src` that must have begun too
+  std::string_view leads;         // empty, or for each of `after`, by how much its own delay is shorter
+  Nanos span = -1;                // of a trace's marker: it counts as done so long after its wait
+  bool has_timing = false;        // the column of those two
   bool has_begun = false;
   const char* row = nullptr;  // in the list's text
 
@@ -83,7 +86,8 @@ class FlowList {
   const std::vector<uint32_t>& own_addresses() const { return own_addresses_; }
   bool has_inside() const { return has_inside_; }
 
-  Nanos longest_delay() const { return longest_delay_; }
+  Nanos longest_delay() const { return longest_delay_; }  // with its span
+  bool has_timing() const { return has_timing_; }
 
  private:
   static constexpr size_t kRowBytesMin = sizeof "0,0,0,0.0.0.0,1,0";  // with its line end
@@ -99,7 +103,7 @@ class FlowList {
       by_id_;  // only if the ids do not rise, as they do in the emulator's lists
   Nanos longest_delay_ = 0;
   std::vector<uint32_t> own_addresses_;
-  bool has_inside_ = false;
+  bool has_inside_ = false, has_timing_ = false;
 };
 
 }  // namespace guest

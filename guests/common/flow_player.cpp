@@ -10,6 +10,8 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "common/rows.hpp"
+
 namespace guest {
 namespace {
 
@@ -18,8 +20,9 @@ constexpr uint32_t kNoId = UINT32_MAX;
 // Every finished flow looks at each backlog, so there are few, and only where they save much.
 constexpr size_t kBacklogRowsMin = 64, kBacklogsMax = 256;
 
-void delay_from(Nanos done, Flow& waiter) {
-  if (waiter.delay != 0) waiter.start = std::max(waiter.start, done + waiter.delay);
+void delay_from(Nanos done, Nanos lead, Flow& waiter) {
+  if (waiter.delay != 0 || waiter.has_timing)
+    waiter.start = std::max(waiter.start, done + waiter.delay - lead);
 }
 
 // The row cannot begin until this flow, or one with a greater id, is done.
@@ -71,6 +74,12 @@ std::optional<Flow> FlowPlayer::find_finished(uint32_t id) const {
   return flow && is_finished_[list_.place_of(*flow)] ? flow : std::nullopt;
 }
 
+bool FlowPlayer::counts_as_done(uint32_t id) const {
+  const std::optional<Flow> flow =
+      id <= last_finished_ && !waiters_.contains(id) ? list_.find(id) : std::nullopt;
+  return flow && counts_as_done_[list_.place_of(*flow)];
+}
+
 bool FlowPlayer::has_received(uint32_t id) const {
   const std::optional<Flow> flow = find_finished(id);
   return flow && flow->dst == host_;
@@ -91,12 +100,14 @@ bool FlowPlayer::admit(const Flow& row) {
   Flow& flow = hold(row);
   uint32_t listed = 0, done = 0;
   for (std::string_view ids = flow.after; const std::optional<uint32_t> id = take_id(ids); ++listed) {
-    if (!has_finished(*id)) {
-      waiters_[*id].push_back(flow.id);
+    Nanos lead = 0;
+    take_number(flow.leads, lead, ' ');
+    if (!counts_as_done(*id)) {
+      waiters_[*id].push_back({flow.id, lead});
       continue;
     }
     ++done;
-    if (const auto timed = done_at_.find(*id); timed != done_at_.end()) delay_from(timed->second, flow);
+    if (const auto timed = done_at_.find(*id); timed != done_at_.end()) delay_from(timed->second, lead, flow);
   }
   const uint32_t needed = flow.awaited != 0 ? flow.awaited : listed;
   flow.awaited = needed - std::min(done, needed);
@@ -125,7 +136,7 @@ void FlowPlayer::put_off_next_rows() {
     uint32_t most = 0;
     for (std::string_view ids = fits ? row->after : ""; const std::optional<uint32_t> id = take_id(ids);) {
       most = std::max(most, *id);
-      fits = fits && !has_finished(*id);
+      fits = fits && !counts_as_done(*id);
     }
     const uint32_t key = key_of(*row);
     if (!fits || key == kNoId || key < key_before) break;
@@ -148,21 +159,24 @@ void FlowPlayer::admit_from(Backlog& backlog, uint32_t id) {
   }
 }
 
-void FlowPlayer::keep_time(uint32_t id, Nanos now) {
-  done_at_.emplace(id, now);
+// With one delay for all that a row awaits, only the last counts, and that finds the row read.
+void FlowPlayer::keep_time(uint32_t id, Nanos done, Nanos now) {
+  done_at_.emplace(id, done);
   timed_.push_back(id);
-  for (; !timed_.empty() && done_at_[timed_.front()] + list_.longest_delay() <= read_until_;
+  const Nanos unread_from = list_.has_timing() ? std::min(read_until_, now) : read_until_;
+  for (; !timed_.empty() && done_at_[timed_.front()] + list_.longest_delay() <= unread_from;
        timed_.pop_front())
     done_at_.erase(timed_.front());
 }
 
-Flow* FlowPlayer::take_next() {
+Flow* FlowPlayer::take_next(Nanos now) {
   Flow* flow = ready_.top();
   ready_.pop();
   flow->has_begun = true;
   if (const auto followers = followers_.extract(flow->id)) {
     for (Flow* follower : followers.mapped()) ready_.push(follower);
   }
+  if (flow->span >= 0) count_as_done(*flow, std::max(now, flow->start + flow->span), now, true);
   look_ahead();
   return flow;
 }
@@ -172,27 +186,33 @@ void FlowPlayer::finish(const Flow& flow, Nanos now) {
   --unfinished_;
   const bool is_reporter = flow.is_inside() || (flow.src == host_) == sender_reports_;
   if (is_reporter) report(completions_, id, now);
+  if (flow.span < 0) count_as_done(flow, now, now, sender_reports_ || !is_reporter);
+  is_finished_[list_.place_of(flow)] = true;
+  last_finished_ = std::max(last_finished_, id);
+  held_.erase(id);
+  look_ahead();
+}
+
+void FlowPlayer::count_as_done(const Flow& flow, Nanos done, Nanos now, bool reports_waits) {
+  const uint32_t id = flow.id;
   for (Backlog& backlog : backlogs_) {
     if (backlog.next_awaited <= id && id <= backlog.last_awaited) admit_from(backlog, id);
   }
   std::erase_if(backlogs_, [](const Backlog& backlog) { return backlog.count == 0; });
-  is_finished_[list_.place_of(flow)] = true;
+  counts_as_done_[list_.place_of(flow)] = true;
   last_finished_ = std::max(last_finished_, id);
-  if (list_.longest_delay() != 0) keep_time(id, now);
+  if (list_.longest_delay() != 0) keep_time(id, done, now);
   if (const auto waiters = waiters_.extract(id)) {
-    for (const uint32_t waiter : waiters.mapped()) {
+    for (const auto& [waiter, lead] : waiters.mapped()) {
       // One that needed only some of its flows may have begun, or even ended.
       const auto held = held_.find(waiter);
       if (held == held_.end() || held->second.awaited == 0) continue;
-      delay_from(now, held->second);
+      delay_from(done, lead, held->second);
       if (--held->second.awaited != 0) continue;
-      if (wait_ends_ >= 0 && (sender_reports_ || !is_reporter))
-        report(wait_ends_, waiter, std::max(now, held->second.start));
+      if (wait_ends_ >= 0 && reports_waits) report(wait_ends_, waiter, std::max(now, held->second.start));
       release(held->second);
     }
   }
-  held_.erase(id);
-  look_ahead();
 }
 
 }  // namespace guest

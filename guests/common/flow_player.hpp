@@ -26,7 +26,7 @@ class FlowPlayer {
   Nanos next_start() const { return next_start_; }
 
   // A flow that this host should now begin to send, or null.
-  Flow* take_due(Nanos now) { return now < next_start_ ? nullptr : take_next(); }
+  Flow* take_due(Nanos now) { return now < next_start_ ? nullptr : take_next(now); }
 
   // The last byte has been read, or at the sender, acknowledged. Reports it if that falls to this end, and
   // destroys `flow`. A flow inside the host is finished once, for both its ends.
@@ -49,16 +49,22 @@ class FlowPlayer {
     uint32_t next_awaited = 0, last_awaited = 0;  // the least id and the greatest that may release one
   };
 
+  struct Waiter {
+    uint32_t id;
+    Nanos lead;
+  };
+
   Flow& hold(const Flow& flow) { return held_.emplace(flow.id, flow).first->second; }
   std::optional<Flow> find_finished(uint32_t id) const;
-  bool has_finished(uint32_t id) const { return !waiters_.contains(id) && find_finished(id); }
-  Flow* take_next();
+  bool counts_as_done(uint32_t id) const;
+  Flow* take_next(Nanos now);
   void look_ahead();
   bool admit(const Flow& row);
   bool release(Flow& flow);
   void put_off_next_rows();
   void admit_from(Backlog& backlog, uint32_t id);
-  void keep_time(uint32_t id, Nanos now);
+  void keep_time(uint32_t id, Nanos done, Nanos now);
+  void count_as_done(const Flow& flow, Nanos done, Nanos now, bool reports_waits);
 
   uint32_t host_;
   bool sender_reports_;
@@ -68,9 +74,10 @@ class FlowPlayer {
   FlowList::Cursor sending_ = list_.begin();  // has passed the flows that were held or put off
   std::vector<Backlog> backlogs_;
   std::vector<bool> is_finished_ = std::vector<bool>(list_.places());
-  uint32_t last_finished_ = 0;  // no greater id is
+  std::vector<bool> counts_as_done_ = is_finished_;  // a marker does from when it begins
+  uint32_t last_finished_ = 0;                       // no greater id is, or counts as done
   std::unordered_map<uint32_t, Flow> held_;
-  std::unordered_map<uint32_t, std::vector<uint32_t>> waiters_;  // by the id that they wait for
+  std::unordered_map<uint32_t, std::vector<Waiter>> waiters_;   // by the id that they wait for
   std::unordered_map<uint32_t, std::vector<Flow*>> followers_;  // by their entry, which is all that they lack
   std::unordered_map<uint32_t, Nanos>
       done_at_;                 // while a delay from then could put off a row that is not yet read

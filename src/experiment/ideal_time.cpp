@@ -257,19 +257,24 @@ Duration IdealTimes::latency(const Flow& flow) {
 VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
   SharedLink in(topology_.uplink(flow.src).rate, traffic_.rules), out = in;
   std::vector<VirtualTime> known;
-  for (const FlowId id : waits.after) {
-    const auto& [begins, arrives, wire_bytes, source, destination] = passages_.of(id, flow);
+  for (size_t place = 0; const FlowId id : waits.after) {
+    const auto& [begins, arrives, wire_bytes, source, destination, span_ends] = passages_.of(id, flow);
+    const Duration delay = waits.delay_after(place++);
+    if (span_ends != kNever) {
+      known.push_back(later_by(span_ends, delay));
+      continue;
+    }
     const bool is_sent = host_of(source) == host_of(flow.src);
     const Duration answer = is_sent ? network_.acknowledgement(destination, source) : 0ns;
-    known.push_back(later_by(arrives, answer));
+    known.push_back(later_by(arrives, answer + delay));
     const bool shares_link =
         host_of(source) != host_of(destination) && (is_sent ? source : destination) == flow.src;
     if (shares_link && waits.after.size() > 1 && waits.enough == 0)
-      (is_sent ? out : in).add(begins, wire_bytes, latency(source, destination) + answer);
+      (is_sent ? out : in).add(begins, wire_bytes, latency(source, destination) + answer + delay);
   }
   const auto last = known.begin() + static_cast<ptrdiff_t>(waits.needed() - 1);
   std::ranges::nth_element(known, last);
-  return later_by(std::max({*last, in.all_done(), out.all_done()}), waits.delay);
+  return std::max({*last, in.all_done(), out.all_done()});
 }
 
 // A transport may spread a flow over ports that ECMP hashes apart, and only its times show that. A flow that
@@ -303,7 +308,8 @@ IdealFlow IdealTimes::next(const Flow& flow, const Waits& waits, std::optional<u
                               !waits.after.empty()));
   const Train train(flow.bytes, topology_.mtu());
   const uint64_t all_wire_bytes = wire_bytes(train.first_ip_bytes) + train.further_bytes;
-  passages_.add(flow, {begins, arrives, all_wire_bytes, flow.src, flow.dst});
+  passages_.add(flow, {begins, arrives, all_wire_bytes, flow.src, flow.dst,
+                       waits.span ? later_by(begins, *waits.span) : kNever});
   return {later_by(arrives, answer) - flow.start, begins, all_wire_bytes};
 }
 

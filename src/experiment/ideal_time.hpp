@@ -118,6 +118,7 @@ class IdealTimes {
     VirtualTime begins, arrives;
     uint64_t wire_bytes = 0;
     NicId source = 0, destination = 0;
+    VirtualTime span_ends = kNever;  // of a marker
   };
 
   Duration latency(NicId source, NicId destination);

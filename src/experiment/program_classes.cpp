@@ -224,7 +224,7 @@ std::vector<std::string> class_list_paths(const Experiment& experiment, HostId h
   for (const ProgramSettings& program : experiment.programs) {
     if (has_classes_on(program, host)) paths.push_back(flows_path(experiment, program));
   }
-  if (!experiment.traffic || !experiment.traffic->has_entries()) return paths;
+  if (!experiment.traffic || !experiment.traffic->has_exact_lists()) return paths;
   for (size_t place = 0, plain = paths.size(); place <= plain; ++place)
     paths.push_back(fmt::format("{}{}", place < plain ? paths[place] : kFlowsPath, kExactListSuffix));
   return paths;

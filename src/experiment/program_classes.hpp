@@ -12,7 +12,7 @@ void read_program_classes(const Setting& root, Experiment& experiment);
 // What {flows} is for one of the experiment's programs.
 std::string flows_path(const Experiment& experiment, const ProgramSettings& program);
 
-// After a list's path, it gives that of the exact form. Only traffic that has_entries() has such.
+// After a list's path, it gives that of the exact form. Only traffic that has_exact_lists() has such.
 inline constexpr std::string_view kExactListSuffix = ".exact";
 
 // A host's lists but for kFlowsPath: those of its programs that name their classes, and the exact forms.

@@ -260,7 +260,7 @@ bool uses_placeholder(const std::vector<ProgramSettings>& programs, std::string_
 
 std::vector<Launch> launch_for(const Experiment& experiment, HostId host) {
   std::vector<Launch> launches;
-  const bool has_entries = experiment.traffic && experiment.traffic->has_entries();
+  const bool has_exact_lists = experiment.traffic && experiment.traffic->has_exact_lists();
   for (const ProgramSettings& program : experiment.programs) {
     if (!std::ranges::binary_search(program.hosts, host)) continue;
     Launch& launch = launches.emplace_back(Launch{.executable = program.executable,
@@ -271,7 +271,7 @@ std::vector<Launch> launch_for(const Experiment& experiment, HostId host) {
     for (const std::string& word : program.argv)
       launch.argv.push_back(fill_for_host(word, experiment, program, host));
     auto env = base_environment(experiment, host);
-    if (has_entries && uses_placeholder({program}, "flows"))
+    if (has_exact_lists && uses_placeholder({program}, "flows"))
       env["SLOWLIGHT_EXACT_FLOWS"] = flows_path(experiment, program).append(kExactListSuffix);
     launch.name = launch.argv.at(0);
     if (program.own_folder != OwnFolder::kNowhere) {

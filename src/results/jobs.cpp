@@ -59,25 +59,35 @@ Duration Jobs::lag_of(const Ending& awaited, const Flow& flow) const {
   return traffic_.completion == CompletionRule::kSender ? -awaited.trip : awaited.trip;
 }
 
+Jobs::Term Jobs::term_of(const Flow& flow, const Waits& waits, size_t place) const {
+  const Term own{waits.after[place], waits.delay_after(place)},
+      meant = endings_.of(own.flow, flow).stands_for;
+  return meant.flow == kNoFlow ? own : Term{meant.flow, meant.delay + own.delay};
+}
+
 // The one that ended its wait, or that it still waits for.
-FlowId Jobs::last_awaited(const Flow& flow, const Waits& waits) const {
-  std::vector<FlowId> ids = waits.after;
-  const auto last = ids.begin() + static_cast<ptrdiff_t>(waits.needed() - 1);
-  std::ranges::nth_element(ids, last, {}, [&](FlowId id) {
+Jobs::Term Jobs::last_awaited(const Flow& flow, const Waits& waits) const {
+  std::vector<std::pair<VirtualTime, size_t>> ends(waits.after.size());
+  for (size_t place = 0; place < ends.size(); ++place) {
+    const auto [id, delay] = term_of(flow, waits, place);
     const Ending& awaited = endings_.of(id, flow);
-    return std::pair(awaited.done + (traffic_.rules.bounds_estimates ? lag_of(awaited, flow) : 0ns), id);
-  });
-  return *last;
+    ends[place] = {awaited.done + delay + (traffic_.rules.bounds_estimates ? lag_of(awaited, flow) : 0ns),
+                   place};
+  }
+  const auto last = ends.begin() + static_cast<ptrdiff_t>(waits.needed() - 1);
+  std::ranges::nth_element(ends, last);
+  return term_of(flow, waits, last->second);
 }
 
 // A flow that its entry held up waited for what that did.
 Jobs::Beginning Jobs::beginning_of(const Flow& flow, const Waits& waits) const {
   if (waits.after.empty()) return {{flow.start, flow.start}, {flow.start}, waits.delay};
-  const FlowId last = last_awaited(flow, waits);
+  const auto [last, own_delay] = last_awaited(flow, waits);
+  const Duration delay = std::max(own_delay, Duration{});
   const Ending& before = endings_.of(last, flow);
   const Duration lag = lag_of(before, flow);
-  const VirtualTime due = std::clamp(before.done + waits.delay, flow.start, kNever);
-  const VirtualTime heard = before.done + waits.delay + lag;
+  const VirtualTime due = std::clamp(before.done + delay, flow.start, kNever);
+  const VirtualTime heard = before.done + delay + lag;
   const VirtualTime known = due == kNever ? kNever : std::max(heard, flow.start);
   if (waits.entry != kNoFlow) {
     const Beginning& entry = endings_.of(waits.entry, flow).beginning;
@@ -86,16 +96,17 @@ Jobs::Beginning Jobs::beginning_of(const Flow& flow, const Waits& waits) const {
   Chain chain{known};
   if (const Chain& earlier = before.beginning.chain;
       before.kind == flow.kind && due != kNever && heard >= flow.start)
-    chain = {earlier.from, earlier.compute + waits.delay, earlier.ideal + before.alone + lag};
-  return {{due, known}, chain, waits.delay, last, lag < 0ns};
+    chain = {earlier.from, earlier.compute + delay, earlier.ideal + before.alone + lag};
+  return {{due, known}, chain, delay, last, lag < 0ns};
 }
 
 // Only the sender's own reports show what it knew.
 void Jobs::check_wait(const Flow& flow, const Waits& waits, VirtualTime done) {
   size_t spare = waits.after.size() - waits.needed();
-  for (const FlowId id : waits.after) {
+  for (size_t place = 0; place < waits.after.size(); ++place) {
+    const auto [id, delay] = term_of(flow, waits, place);
     const Ending& before = endings_.of(id, flow);
-    if (before.reporter != host_of(flow.src) || before.done == kNever || before.done + waits.delay <= done)
+    if (before.reporter != host_of(flow.src) || before.done == kNever || before.done + delay <= done)
       continue;
     if (spare-- != 0) continue;
     broken_wait_ = fmt::format(
@@ -103,7 +114,7 @@ void Jobs::check_wait(const Flow& flow, const Waits& waits, VirtualTime done) {
         "flow {} "
         "was done and any delay had passed, at {} ns. Follow the flow list's columns after, delay_ns and "
         "after_count",
-        host_of(flow.src), flow.id, to_ns(done), kCompletionsFile, id, to_ns(before.done + waits.delay));
+        host_of(flow.src), flow.id, to_ns(done), kCompletionsFile, id, to_ns(before.done + delay));
     return;
   }
 }
@@ -116,10 +127,11 @@ VirtualTime Jobs::check_chain(const Flow& flow, const Waits& waits, VirtualTime 
   if (!waits.after.empty()) {
     std::vector<VirtualTime> ends;
     ends.reserve(waits.after.size());
-    for (const FlowId id : waits.after) ends.push_back(endings_.of(id, flow).earliest);
+    for (size_t place = 0; const FlowId id : waits.after)
+      ends.push_back(later(endings_.of(id, flow).earliest, waits.delay_after(place++)));
     const auto last = ends.begin() + static_cast<ptrdiff_t>(waits.needed() - 1);
     std::ranges::nth_element(ends, last);
-    begins = std::max(begins, later(*last, waits.delay));
+    begins = std::max(begins, *last);
   }
   const VirtualTime earliest = later(begins, topology_.transfer_time_min(flow.src, flow.dst, flow.bytes));
   if (to_ns(done) < to_ns(earliest) && !broken_wait_ && !broken_chain_) {
@@ -129,7 +141,7 @@ VirtualTime Jobs::check_chain(const Flow& flow, const Waits& waits, VirtualTime 
         "it waits for before {} ns. Follow the flow list's columns after, delay_ns and after_count",
         host_of(flow.src), flow.id, to_ns(done), to_ns(earliest));
   }
-  return earliest;
+  return waits.span ? std::min(earliest, later(begins, *waits.span)) : earliest;
 }
 
 // On an empty network, from job_flows.csv's latency_ns.
@@ -169,8 +181,10 @@ Jobs::Release Jobs::add(const Flow& flow, const Waits& waits, VirtualTime done, 
   if (due == kNever || !traffic_.rules.bounds_estimates) told.reset();
   if (told) row.told_ns = to_ns(known = *told);
   const VirtualTime earliest = checks_chains_ ? check_chain(flow, waits, done) : flow.start;
+  Term stands_for = waits.span ? last_awaited(flow, waits) : Term{};
+  stands_for.delay += waits.span.value_or(0ns);
   endings_.add(flow, {beginning, done, earliest, alone, acknowledgement_trip(latency),
-                      reporter(flow, traffic_.completion), flow.kind, told});
+                      reporter(flow, traffic_.completion), flow.kind, told, stands_for});
   Chain chain = beginning.chain;
   chain.ideal += alone;
 

@@ -98,6 +98,12 @@ class Jobs {
     bool is_reported_later = false;  // than its sender knew of `after`, which may be out of reach by now
   };
 
+  // A wait is over so long after a flow is done.
+  struct Term {
+    FlowId flow = kNoFlow;
+    Duration delay{};
+  };
+
   struct Ending {
     Beginning beginning;
     VirtualTime done;
@@ -107,6 +113,7 @@ class Jobs {
     HostId reporter = 0;
     FlowClass kind{};
     std::optional<VirtualTime> told;  // the end of its wait, by wait_ends.csv
+    Term stands_for;                  // if it is a trace's marker
   };
 
   struct Row {
@@ -118,7 +125,8 @@ class Jobs {
   Duration acknowledgement_trip(Duration latency) const;
   Duration lag_of(const Ending& awaited, const Flow& flow) const;
   Beginning beginning_of(const Flow& flow, const Waits& waits) const;
-  FlowId last_awaited(const Flow& flow, const Waits& waits) const;
+  Term term_of(const Flow& flow, const Waits& waits, size_t place) const;
+  Term last_awaited(const Flow& flow, const Waits& waits) const;
   void check_wait(const Flow& flow, const Waits& waits, VirtualTime done);
   VirtualTime check_chain(const Flow& flow, const Waits& waits, VirtualTime done);
 

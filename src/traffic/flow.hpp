@@ -97,6 +97,15 @@ struct Waits {
   // Only a collective's flows have one, and they are never stored.
   FlowId entry = kNoFlow;
 
+  // These two are a trace's. A player that ignores them is late, and never early.
+  std::vector<Duration> leads;  // empty, or for each of `after`, by how much its own delay is shorter
+  // Of a marker: to the flows that await it, it is done this long after its wait, however it travels.
+  std::optional<Duration> span;
+
+  // Only a marker's can be negative.
+  Duration delay_after(size_t place) const { return leads.empty() ? delay : delay - leads[place]; }
+  bool has_timing() const { return span || !leads.empty(); }
+
   size_t needed() const { return enough != 0 ? enough : after.size(); }
 
   // Keeps the memory.
@@ -105,6 +114,8 @@ struct Waits {
     delay = {};
     enough = 0;
     entry = kNoFlow;
+    leads.clear();
+    span.reset();
   }
 
   bool operator==(const Waits&) const = default;

@@ -54,10 +54,14 @@ Flow take_flow(ByteView& packed) {
 }
 
 void pack_waits(Bytes& packed, FlowId flow, const Waits& waits) {
-  const bool has_more = waits.delay != 0ns || waits.enough != 0;
+  const bool has_more = waits.delay != 0ns || waits.enough != 0 || waits.has_timing();
   put_packed(packed, 2 * waits.after.size() + (has_more ? 1 : 0));
   for (const FlowId awaited : waits.after) put_packed(packed, flow - awaited);
-  if (has_more) put_packed(packed, to_ps(waits.delay), waits.enough);
+  if (!has_more) return;
+  put_packed(packed, to_ps(waits.delay),
+             uint64_t{waits.enough} << 2 | (waits.span ? 2 : 0) | (waits.leads.empty() ? 0 : 1));
+  if (waits.span) put_packed(packed, to_ps(*waits.span));
+  for (const Duration lead : waits.leads) put_packed(packed, to_ps(lead));
 }
 
 void take_waits(ByteView& packed, FlowId flow, Waits& waits) {
@@ -66,7 +70,10 @@ void take_waits(ByteView& packed, FlowId flow, Waits& waits) {
   while (waits.after.size() < head / 2) waits.after.push_back(flow - take_packed(packed));
   if (head % 2 == 0) return;
   waits.delay = Duration(take_packed(packed));
-  waits.enough = take_packed(packed);
+  const uint64_t more = take_packed(packed);
+  waits.enough = more >> 2;
+  if (more & 2) waits.span = Duration(take_packed(packed));
+  while ((more & 1) && waits.leads.size() < waits.after.size()) waits.leads.emplace_back(take_packed(packed));
 }
 
 }  // namespace slowlight

@@ -28,10 +28,10 @@ VirtualTime TrafficSettings::last_start() const {
   return last;
 }
 
-bool TrafficSettings::has_entries() const {
-  return std::ranges::any_of(collectives, [](const CollectiveSettings& collective) {
-    return collective.relays() && (collective.iterations > 1 || !collective.phases.empty());
-  });
+bool TrafficSettings::has_exact_lists() const {
+  return has_timing() || std::ranges::any_of(collectives, [](const CollectiveSettings& collective) {
+           return collective.relays() && (collective.iterations > 1 || !collective.phases.empty());
+         });
 }
 
 WaitColumns TrafficSettings::wait_columns() const {

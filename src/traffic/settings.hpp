@@ -59,8 +59,9 @@ struct WithheldList {
   VirtualTime from, to;  // when they offer their load
   WaitColumns wait_columns{};
   bool has_file = false;  // if so, the coordinator gives out the parts
+  bool has_timing = false;
 
-  void serialize(auto& archive) { archive(from, to, wait_columns, has_file); }
+  void serialize(auto& archive) { archive(from, to, wait_columns, has_file, has_timing); }
 };
 
 struct TrafficSettings {
@@ -114,7 +115,8 @@ struct TrafficSettings {
   bool has_backgrounds() const { return background || !named_backgrounds.empty(); }
   bool has_jobs() const { return !collectives.empty() || !listed.empty(); }
 
-  bool has_entries() const;  // whether any flow's Waits may have one
+  bool has_timing() const { return withheld ? withheld->has_timing : listed_waits.has_timing(); }
+  bool has_exact_lists() const;  // whether any flow's Waits may have that, or an entry
   WaitColumns wait_columns() const;
   Waits waits_of(const Flow& flow) const;
 

@@ -35,6 +35,12 @@ char* put_waits(char* out, const Waits& waits, WaitColumns columns) {
   return out;
 }
 
+char* put_timing(char* out, const Waits& waits) {
+  out = fmt::format_to(out, FMT_COMPILE(",@{}"), waits.span ? to_ns(*waits.span) : -1);
+  for (const Duration lead : waits.leads) out = fmt::format_to(out, FMT_COMPILE(" {}"), to_ns(lead));
+  return out;
+}
+
 }  // namespace
 
 Traffic::Traffic(const TrafficSettings& settings, const Path& folder)
@@ -117,12 +123,14 @@ std::optional<size_t> Traffic::find(HostId host, uint64_t id, size_t near) const
 HeldBytes Traffic::flows_csv(HostId host, const ListForm& form) const {
   const auto& [path_of, left_out, is_exact] = form;
   const bool names_nics = path_of && settings_.nics.host_nics() > 1;
+  const bool has_timing = is_exact && settings_.has_timing();
+  const WaitColumns columns = has_timing ? WaitColumns::kCount : wait_columns_;
   constexpr std::array kWaitHeaders = {"", ",after", ",after,delay_ns", ",after,delay_ns,after_count"};
-  constexpr size_t kNumbersBytesMax = 256, kIdBytesMax = 11;
+  constexpr size_t kNumbersBytesMax = 288, kIdBytesMax = 32;  // with its lead
   const auto csv = std::make_shared<ScratchFile>(folder_);
-  csv->append(fmt::format("flow,src,dst,dst_address,bytes,start_ns,class{}{}\n",
-                          kWaitHeaders[static_cast<size_t>(wait_columns_)],
-                          names_nics ? ",src_nic,dst_nic,src_address,rtt_ns,switches" : ""));
+  csv->append(fmt::format(
+      "flow,src,dst,dst_address,bytes,start_ns,class{}{}{}\n", kWaitHeaders[static_cast<size_t>(columns)],
+      names_nics ? ",src_nic,dst_nic,src_address,rtt_ns,switches" : "", has_timing ? ",timing" : ""));
   Bytes fetched_waits;
   if (settings_.is_fetched()) waits_.copy(host, 0, waits_.size(host), fetched_waits);
   ByteView unread = fetched_waits;
@@ -149,12 +157,13 @@ HeldBytes Traffic::flows_csv(HostId host, const ListForm& form) const {
                                host_of(flow.dst).number);
     out = fmt::format_to(put_address(out, flow.dst), FMT_COMPILE(",{},{},{}"), flow.bytes,
                          clock_ns(flow.start), kind);
-    out = put_waits(out, waits, wait_columns_);
+    out = put_waits(out, waits, columns);
     if (names_nics) {
       const FlowPath path = path_of(flow);
       out = fmt::format_to(out, FMT_COMPILE(",{},{},"), index_of(flow.src), index_of(flow.dst));
       out = fmt::format_to(put_address(out, flow.src), FMT_COMPILE(",{},{}"), path.rtt_ns, path.switches);
     }
+    if (has_timing) out = put_timing(out, waits);
     *out++ = '\n';
     csv->append({row.data(), out});
   }

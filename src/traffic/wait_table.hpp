@@ -30,19 +30,22 @@ class WaitTable {
   FlowId end() const { return places_.size(); }  // above every flow that waits or is awaited
   bool has_delays() const { return has_delays_; }
   bool has_counts() const { return has_counts_; }
+  bool has_timing() const { return has_timing_; }
 
   void save(Encoder& encoder) const;
   void load(Decoder& decoder);
 
  private:
   static constexpr uint32_t kNowhere = UINT32_MAX;
-  static constexpr uint32_t kHasMore = 1U << 31;
+  static constexpr uint32_t kHasMore = 1U << 31, kHasSpan = 1U << 30, kHasLeads = 1U << 29;
+  static constexpr uint64_t kStoresTiming = uint64_t{1} << 63;  // in the stored size
 
   std::vector<uint32_t> places_;  // by flow, in the next
   // For each flow: how many it awaits, and their ids. With kHasMore, `enough` and the delay's halves follow.
+  // Then come those of any span, and of any leads.
   std::vector<uint32_t> words_;
   uint64_t size_ = 0;
-  bool has_delays_ = false, has_counts_ = false;
+  bool has_delays_ = false, has_counts_ = false, has_timing_ = false;
 };
 
 }  // namespace slowlight

@@ -122,7 +122,7 @@ struct RandomSchedule {
 
 // Its flows, played by their waits, against that meaning.
 struct Lateness {
-  Lateness(const RandomSchedule& schedule, const Experiment& experiment) {
+  Lateness(const RandomSchedule& schedule, const Experiment& experiment, bool is_exact = false) {
     const TrafficSettings traffic = experiment.traffic.value_or(TrafficSettings{});
     const Topology topology(experiment.topology);
     EmptyNetwork network(experiment, topology);
@@ -130,14 +130,16 @@ struct Lateness {
       return std::chrono::floor<std::chrono::nanoseconds>(network.acknowledgement(flow.dst, flow.src));
     };
     const std::vector<Flow> all = all_flows(traffic);
-    std::vector<Duration> received;
+    std::vector<Duration> received, acknowledged;
     for (const Flow& flow : all) {
       Duration begin = flow.start - kTimeZero;
       const Waits waits = traffic.waits_of(flow);
-      for (const FlowId id : waits.after)
-        begin =
-            std::max(begin, received[id] + (all[id].src == flow.src ? latency(all[id]) : 0ns) + waits.delay);
+      for (size_t place = 0; const FlowId id : waits.after) {
+        const Duration done = all[id].src == flow.src ? acknowledged[id] : received[id];
+        begin = std::max(begin, done + (is_exact ? waits.delay_after(place++) : waits.delay));
+      }
       received.push_back(begin + (flow.bytes == 1 ? latency(flow) : schedule.times.at(flow.bytes)));
+      acknowledged.push_back(is_exact && waits.span ? begin + *waits.span : received.back() + latency(flow));
       markers += flow.bytes == 1 ? 1 : 0;
       if (flow.bytes == 1) continue;
       const int64_t late_ns = to_ns(begin) - to_ns(schedule.begins.at(flow.bytes));
@@ -162,6 +164,17 @@ TEST_F(Goal, no_flow_is_early_and_all_are_on_time_if_computations_outlast_a_roun
     ASSERT_TRUE(!is_coarse || late.most_ns == 0) << "seed " << seed << ": " << late.most_ns;
   }
   EXPECT_GT(markers, 1000);
+}
+
+TEST_F(Goal, by_the_exact_list_a_trace_of_any_length_is_on_time) {
+  for (uint32_t seed = 0; const uint64_t length : {300, 3000}) {
+    for (const Duration unit : std::array<Duration, 4>{50ns, 1us, 5us, 20us}) {
+      const RandomSchedule schedule(++seed, unit, length);
+      const Lateness late(schedule, load_with(text(schedule.whole())), true);
+      EXPECT_EQ(late.least_ns, 0) << "seed " << seed;
+      EXPECT_EQ(late.most_ns, 0) << "seed " << seed;
+    }
+  }
 }
 
 TEST_F(Goal, tags_differ_beyond_32_bits) {

@@ -59,7 +59,8 @@ FlowShares::FlowShares(const RunInputs& inputs, Path folder) : inputs_(inputs), 
   if (auto& traffic = lean.inputs.experiment.traffic;
       traffic && (!traffic->listed.empty() || traffic->duration == 0s)) {
     const Period span = span_of_list(inputs.experiment, Topology(inputs.experiment.topology));
-    lean.list = {span.from, span.to, traffic->wait_columns(), !traffic->listed.empty()};
+    lean.list = {span.from, span.to, traffic->wait_columns(), !traffic->listed.empty(),
+                 traffic->has_timing()};
     traffic->listed.clear();
     traffic->listed_waits = {};
   }

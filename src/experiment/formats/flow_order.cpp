@@ -73,12 +73,19 @@ WaitTable table_of(size_t flows, std::span<Wait> waits) {
   table.reserve(flows, waits.size());
   Waits own;
   for (auto wait = waits.begin(); wait != waits.end(); own.clear()) {
-    const Wait& first = *wait;
+    const Wait first = *wait;
     own.delay = first.delay;
     own.enough = first.enough;
-    for (; wait != waits.end() && wait->flow == first.flow; ++wait) own.after.push_back(wait->awaited);
-    std::ranges::sort(own.after);
-    own.after.erase(std::unique(own.after.begin(), own.after.end()), own.after.end());
+    if (first.span != Wait::kNoSpan) own.span = first.span;
+    const auto end =
+        std::find_if(wait, waits.end(), [&](const Wait& next) { return next.flow != first.flow; });
+    std::ranges::sort(wait, end, {}, &Wait::awaited);
+    const bool has_leads = std::any_of(wait, end, [](const Wait& each) { return each.lead != 0ns; });
+    for (; wait != end; ++wait) {
+      if (!own.after.empty() && own.after.back() == wait->awaited) continue;
+      own.after.push_back(wait->awaited);
+      if (has_leads) own.leads.push_back(wait->lead);
+    }
     table.add(first.flow, own);
   }
   return table;

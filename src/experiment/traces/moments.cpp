@@ -40,12 +40,6 @@ bool has_many_delays(const Moment& moment, const auto& counts) {
   return false;
 }
 
-std::vector<uint32_t> flows_in(const Moment& moment) {
-  std::vector<uint32_t> flows(moment.terms.size());
-  std::ranges::transform(moment.terms, flows.begin(), &Term::flow);
-  return flows;
-}
-
 }  // namespace
 
 void MomentFlows::count_work(size_t terms) {
@@ -100,14 +94,19 @@ Duration MomentFlows::estimate_at(uint32_t rank, uint32_t flow) const {
   return made.received_estimate + (rank == made.to ? Duration{} : made.round_trip - made.latency);
 }
 
-uint32_t MomentFlows::add(uint32_t from, uint32_t to, uint8_t nic, uint64_t bytes, const Ids& after,
-                          Duration delay, Duration earliest) {
+// The terms' delays include any span, and `delay` does not.
+uint32_t MomentFlows::add(uint32_t from, uint32_t to, uint8_t nic, uint64_t bytes, const Terms& after,
+                          Duration delay, Duration earliest, Duration span) {
   const RankWay& there = way(from, to, nic);
   const auto flow = static_cast<uint32_t>(flows_.size()), first_wait = static_cast<uint32_t>(waits_.size());
   has_flow_at_start_ |= after.empty() && earliest == 0ns;
   Moment received{.estimate = earliest};
-  for (const uint32_t awaited : after) {
-    waits_.push_back({.flow = flow, .awaited = awaited, .delay = delay});
+  for (const auto& [awaited, own] : after) {
+    waits_.push_back({.flow = flow,
+                      .awaited = awaited,
+                      .delay = delay,
+                      .span = span,
+                      .lead = delay + not_negative(span) - own});
     received.estimate = std::max(received.estimate, estimate_at(from, awaited) + delay);
   }
   const bool is_too_long = 8 * bytes / there.rate.bits_per_second > static_cast<uint64_t>(kDurationMax / 1s);
@@ -118,10 +117,11 @@ uint32_t MomentFlows::add(uint32_t from, uint32_t to, uint8_t nic, uint64_t byte
   return flow;
 }
 
-uint32_t MomentFlows::marker(uint32_t rank, const Ids& after, Duration done_after) {
+uint32_t MomentFlows::marker(uint32_t rank, const Terms& after, Duration done_after) {
   const Duration delay = not_negative(done_after - marker_trip(rank));
-  const auto [entry, is_new] = markers_.try_emplace({rank, delay, after});
-  if (is_new) entry->second = add(rank, network_.neighbour(rank), kBestNic, 1, after, delay, {});
+  const auto [entry, is_new] = markers_.try_emplace({rank, after});
+  if (is_new)
+    entry->second = add(rank, network_.neighbour(rank), kBestNic, 1, after, delay, {}, done_after - delay);
   return entry->second;
 }
 
@@ -135,9 +135,10 @@ Duration MomentFlows::lateness_by_marker(const Moment& moment, uint32_t rank, co
 // The new terms have `delay`.
 void MomentFlows::replace_by_markers(Moment& moment, uint32_t rank, Duration delay,
                                      const std::function<bool(const Term&)>& is_chosen) {
-  std::map<Duration, Ids> by_delay;
+  std::map<Duration, Terms> by_delay;
   for (const Term& term : std::exchange(moment.terms, {}))
-    is_chosen(term) ? by_delay[term.delay].push_back(term.flow) : moment.terms.push_back(term);
+    is_chosen(term) ? by_delay[term.delay].push_back({term.flow, term.delay - delay})
+                    : moment.terms.push_back(term);
   for (const auto& [own, flows] : by_delay) raise_to(moment, {{{marker(rank, flows, own - delay), delay}}});
 }
 
@@ -156,12 +157,12 @@ void MomentFlows::drop_implied(Moment& moment, uint32_t rank) {
   size_t left = kSearchedWaitsMax + 2 * terms.size();
   for (size_t next = 0; next < bounds.size(); ++next) {
     const Made& made = made_[bounds[next].flow];
-    const Duration since_begin =
-        bounds[next].lag + (bounds[next].end == made.to ? made.latency : made.round_trip);
+    const Duration way = bounds[next].end == made.to ? made.latency : made.round_trip;
     for (uint32_t index = made.end_wait; index > made.first_wait && left > 0; --left) {
       const Wait& wait = waits_[--index];
       if (wait.awaited < terms.front().flow) break;
-      bounds.push_back({wait.awaited, made.from, since_begin + wait.delay});
+      const Duration since_begin = bounds[next].lag + (wait.span == Wait::kNoSpan ? way : wait.span);
+      bounds.push_back({wait.awaited, made.from, since_begin + wait.delay - wait.lead});
       // That another rank has received a flow does not show that its acknowledgement is here.
       if (made.from != rank && made_[wait.awaited].to != rank) continue;
       const auto term = std::ranges::lower_bound(terms, wait.awaited, {}, &Term::flow);
@@ -192,7 +193,7 @@ MomentFlows::Sent MomentFlows::send(Moment& moment, uint32_t from, uint32_t to, 
   drop_implied(moment, from);
   Moment own = moment;
   const Duration delay = common_delay(own, from);
-  const uint32_t flow = add(from, to, nic, std::max<uint64_t>(bytes, 1), flows_in(own), delay, own.earliest);
+  const uint32_t flow = add(from, to, nic, std::max<uint64_t>(bytes, 1), own.terms, delay, own.earliest);
   return {{.terms = {{flow}}, .estimate = estimate_at(to, flow)},
           {.terms = {{flow}}, .estimate = estimate_at(from, flow)}};
 }
@@ -241,7 +242,7 @@ void MomentFlows::shorten(Moment& moment, uint32_t rank) {
 void MomentFlows::reduce_to_one_term(Moment& moment, uint32_t rank) {
   drop_implied(moment, rank);
   const Duration delay = common_delay(moment, rank);
-  if (delay > 0ns || moment.terms.size() > 1) moment.terms = {{marker(rank, flows_in(moment), delay)}};
+  if (delay > 0ns || moment.terms.size() > 1) moment.terms = {{marker(rank, moment.terms, delay)}};
 }
 
 void MomentFlows::last_until(Moment moment, uint32_t rank) {
@@ -257,14 +258,16 @@ void MomentFlows::last_until(Moment moment, uint32_t rank) {
 OrderedFlows MomentFlows::finish(VirtualTime start, FlowClass kind) && {
   if (flows_.empty())
     throw InputError("{}: no rank of this trace sends to another.\nCheck that it has all its ranks.", name_);
-  const auto mark_end = [&](uint32_t rank, const Ids& after, Duration delay, Duration earliest) {
+  const auto mark_end = [&](uint32_t rank, Terms after, Duration delay, Duration earliest) {
     const uint32_t neighbour = network_.neighbour(rank);
     const Duration latency = way(rank, neighbour).latency;
-    add(rank, neighbour, kBestNic, 1, after, not_negative(delay - latency), not_negative(earliest - latency));
+    delay = not_negative(delay - latency);
+    for (Term& term : after) term.delay = delay;
+    add(rank, neighbour, kBestNic, 1, after, delay, not_negative(earliest - latency));
   };
   for (const auto& [rank, delays] : ends_) {
-    std::map<Duration, Ids> by_delay;
-    for (const auto& [flow, delay] : delays) by_delay[delay].push_back(flow);
+    std::map<Duration, Terms> by_delay;
+    for (const auto& [flow, delay] : delays) by_delay[delay].push_back({flow});
     for (const auto& [delay, flows] : by_delay) mark_end(rank, flows, delay, {});
   }
   if (kTimeZero + end_earliest_ > std::ranges::max(flows_, {}, &Flow::start).start)

@@ -3,6 +3,7 @@
 // A rank acts at the latest of several flows' ends, each followed by its own computation. A flow has only one
 // delay. So a term that another implies is dropped, and the rest of a longer delay goes to a *marker*: a flow
 // of one byte, sent a round trip early, whose acknowledgement is awaited instead. Nothing is ever early.
+// Where that is late, the waits also say by how much, for the players that read the exact list.
 // journal/traces.md has the alternatives.
 #pragma once
 
@@ -32,6 +33,8 @@ struct Moment {
   struct Term {
     uint32_t flow = 0;
     Duration delay{};  // after it is done at this rank
+
+    auto operator<=>(const Term&) const = default;
   };
 
   std::vector<Term> terms;  // by flow, each once
@@ -66,7 +69,7 @@ class MomentFlows {
   OrderedFlows finish(VirtualTime start, FlowClass kind) &&;
 
  private:
-  using Ids = std::vector<uint32_t>;
+  using Terms = std::vector<Moment::Term>;
 
   struct Made {
     uint32_t from = 0, to = 0;
@@ -78,9 +81,9 @@ class MomentFlows {
   const RankWay& way(uint32_t from, uint32_t to, uint8_t nic = kBestNic);
   Duration marker_trip(uint32_t rank);
   Duration estimate_at(uint32_t rank, uint32_t flow) const;
-  uint32_t add(uint32_t from, uint32_t to, uint8_t nic, uint64_t bytes, const Ids& after, Duration delay,
-               Duration earliest);
-  uint32_t marker(uint32_t rank, const Ids& after, Duration done_after);
+  uint32_t add(uint32_t from, uint32_t to, uint8_t nic, uint64_t bytes, const Terms& after, Duration delay,
+               Duration earliest, Duration span = Wait::kNoSpan);
+  uint32_t marker(uint32_t rank, const Terms& after, Duration done_after);
   Duration lateness_by_marker(const Moment& moment, uint32_t rank, const Moment::Term& term, Duration delay);
   void replace_by_markers(Moment& moment, uint32_t rank, Duration delay,
                           const std::function<bool(const Moment::Term&)>& is_chosen);
@@ -95,8 +98,8 @@ class MomentFlows {
   std::vector<Flow> flows_;
   std::vector<Made> made_;  // by flow
   std::vector<Wait> waits_;
-  std::map<std::tuple<uint32_t, Duration, Ids>, uint32_t> markers_;  // by rank and waits
-  std::map<uint32_t, std::map<uint32_t, Duration>> ends_;            // by rank and flow, the longest delay
+  std::map<std::pair<uint32_t, Terms>, uint32_t> markers_;  // by rank and waits
+  std::map<uint32_t, std::map<uint32_t, Duration>> ends_;   // by rank and flow, the longest delay
   Duration end_earliest_{};
   bool has_flow_at_start_ = false;
   uint64_t work_ = 0;
