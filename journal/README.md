@@ -71,6 +71,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [TCP at less cost: streams that repeat](tcp-repeats.md)
 - [The RDMA NIC runs in the worker](rdma-nic.md)
 - [RDMA transports as laws, and a researcher's own in a sandbox](own-rdma-transports.md)
+- [The leads on RDMA and the baselines](leads-rdma.md)
 
 ## Switches and traffic
 

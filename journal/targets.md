@@ -15,8 +15,7 @@ there are still two recoveries, but it also counts the lines of checkpoint copie
 The commits of 05d98b26 are gone; f92a4793 keeps its tree.
 
 - **Open regressions of model 8:** `finished-benchmark-called-endless`, `finished-flows-hold-12kB-each`, and parts of `renamed-machine-cannot-resume` and `paused-coordinator-blocks-status`.
-- **Worse, and not yet judged:** `sctp` at half load with Hadoop's sizes has 822 to 1,101 drops (were 28 to 86), and a mean slowdown of 19 to 31 (was 8 to 10), since its windows changed.
-  With `payload: fresh`, `rdma`'s slowdown for 256 bytes at 800 Gb/s is 6.4 (was 3.9). No test has a disk image that is cloned after the launch, which may pass for the same machine.
+- **Worse, and not yet judged:** No test has a disk image that is cloned after the launch, which may pass for the same machine.
 - **Failed attempts:** `shortened-path-misses-silently`. The other open bugs, and the open parts, have had no attempt.
 - **No independent test yet:** the fixes of `rdma_cm`, Homa, and the report (dc5c6104, 738f3898) and of single calls (67c42778), and the fixes of the last regressions (7eaa89ae, 875f7273, and those of `verify-rejects-a-files-error-rate` and `player-with-the-lists-path-refused`).
 - **No second reader yet:** the changes to `tests/cluster/simulated_succession.cpp`, where a standby keeps its identity through a reboot and workers may know dead terms.

@@ -1,0 +1,42 @@
+# The leads on RDMA and the baselines
+
+| Lead | Verdict |
+|---|---|
+| `rdma --priority 7` starves acknowledgements | [Fixed](bugs/top-priority-starves-its-replies.md) |
+| Below one packet, Swift's increase differs from htsim's | [Fixed](bugs/swift-ignores-its-increase-below-a-packet.md) |
+| A `cnp` hook without `LAW_ROCE` is accepted | [Fixed](bugs/cnp-hook-is-never-called.md) |
+| A `trim.size` that cuts `ndp`'s header is accepted | [Fixed](bugs/ndp-ignores-headers-that-are-cut.md) |
+| `max_msg_sz` is 1 GiB | [Fixed](bugs/port-tells-half-its-message-size.md) |
+| The rules for `nic_log`'s names are on no page | The manual has them. |
+| `ibv_query_qp` gives the first packet numbers for ever | A bug, and open: `query-gives-the-first-packet-numbers`. Linux's `rdmavt` gives the next ones. No fix was tried. |
+| Posting until `ENOMEM` overflows the completion queue | By reading, as in Linux's `rdmavt`, whose device ours poses as: a request's place is free once it completes, polled or not. |
+| An NSCC incast of 500 at 10 Gb/s finishes no flow | The law's: no window is below a packet, and so many trimmed headers fill the link. With 100 kB each, 470 flows took nine times too long, and 30 ran out of retries, of which the summary warns. htsim had finished 51 after twice the time that all need, with 133 repeats for each new packet. |
+| NSCC over paths of unequal latency takes 1.76 times | By reading, the law's: htsim's `update_base_rtt` also holds the window to 1.5 of the least round trip. |
+| One idle far host slows a short flow under the NIC's `hpcc` | Repeated, with 55 for about 1. All flows take the network's longest round trip, as the manual says and as ns-3's script sets with `GLOBAL_T`. `round_trip` gives another. |
+| `transport` keeps credit for flows behind a slow link | Repeated: a longer local flow had 2.6. It grants to the shortest flows, up to `--overcommit`, on Homa's assumption that only the last link is full. Left. |
+| NSCC has 256 rows of `goodput.csv` | As the manual says; `goodput_by: pair` joins them. |
+| Timeouts of whole milliseconds lock onto a flapping link | Repeated: with an outage every 1 ms, an `sctp` flow had not ended after 3 s, and with one every 1.037 ms it had a slowdown of 41. That follows from exact clocks and an exact period. Left. |
+| An unreached cool-down moves DCTCP's tail | Not repeated in one try: 20 and 40 ms gave the same figures. |
+| `sctp` on Linux drops packets in an all-to-all | Not tried |
+
+## `sctp` at half load
+
+Its drops and slowdown rose when [its buffers grew](bugs/sctp-slows-when-both-ways-are-busy.md) from 1.25 to 4 round trips. That is the protocol's: the small buffers were a window which kept it from filling any queue.
+These are drops and mean slowdowns on 16 hosts, with Hadoop's sizes for 5 ms:
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| `sctp` | 3,674; 21.3 | 1,968; 12.5 | 3,052; 17.4 |
+| With the library's limit on bursts | 2,362; 15.7 | 1,991; 16.0 | 2,193; 16.6 |
+| With that and the small buffers | 624; 11.9 | | |
+| `tcp` with Reno and a connection for each flow | 2,995; 8.4 | 2,435; 7.4 | 2,782; 8.0 |
+
+So it drops about what Reno does. We first suspected the limit on bursts, which changes less than the seed does. The library repeats about twice what is lost:
+in a capture it sent two of five chunks a third time, one round trip after the second.
+
+Four round trips are still a window that the protocol lacks, and beside a deeper queue they decide the shares. That is open, as `sctp-shares-follow-its-buffers`.
+With 64 round trips the three seeds had slowdowns of 27.9, 18.4 and 19.6. That was not kept, since the grid was not played with it.
+
+## Seeded verbs
+
+`tests/e2e/rdma/test_upheavals.py` passed with the seeds 3 to 502, under each of the four transports. On 0.3.0, all eight runs of the seeds 1 and 2 fail.
