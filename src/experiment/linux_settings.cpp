@@ -70,6 +70,7 @@ void add_sysctls(const Setting& section, const std::string& prefix, Sysctls& sys
 // Those of Linux's own limits that would keep a link from being filled are raised.
 Sysctls raised_limits(const LinkDemand& demand, Duration interrupt_delay) {
   constexpr uint64_t kBytesMax = 256 << 20;  // a quarter of a kernel's memory
+  constexpr uint64_t kLinuxsBuffer = 212'992;
   Sysctls sysctls;
   const auto raise = [&](const char* path, std::initializer_list<std::pair<uint64_t, Duration>> fields) {
     std::vector<uint64_t> values;
@@ -79,10 +80,13 @@ Sysctls raised_limits(const LinkDemand& demand, Duration interrupt_delay) {
   };
   // Packets come and go once in an interrupt, count up to twice their bytes, and wake a writer at half.
   for (const char* path : {"net/core/rmem_max", "net/core/rmem_default"})
-    raise(path, {{212'992, 8 * interrupt_delay}});
+    raise(path, {{kLinuxsBuffer, 8 * interrupt_delay}});
   // The byte queue limit takes up to 20 interrupts to open. A receiver whose answers block does not read.
   for (const char* path : {"net/core/wmem_max", "net/core/wmem_default"})
-    raise(path, {{212'992, 20 * interrupt_delay}});
+    raise(path, {{kLinuxsBuffer, 20 * interrupt_delay}});
+  // A writer must still block before its qdisc overflows.
+  const uint64_t scale = (demand.bytes_in(20 * interrupt_delay, 1, kBytesMax) - 1) / kLinuxsBuffer + 1;
+  if (scale > 1) sysctls.emplace_back("net/core/default_qdisc_scale", fmt::to_string(scale));
   raise("net/ipv4/tcp_limit_output_bytes", {{1 << 20, 4 * interrupt_delay}});
   // A first window that arrives within one interrupt may never grow.
   const Duration round_trip = demand.round_trip + 2 * interrupt_delay;
