@@ -140,16 +140,18 @@ void DatagramEndpoint::stamp(const Draft& draft, Stamps wanted) {
   pending_stamps_.push_back(ip_.arena(), pending);
 }
 
+void DatagramEndpoint::on_first_fragment(TransmitPool::Buffer buffer) {
+  pending_stamps_[pending_stamps_.size() - 1].buffer = buffer;
+}
+
 void DatagramEndpoint::on_departure(TransmitPool::Buffer buffer) {
-  for (const TransmitPool::Buffer wanted : {buffer, TransmitPool::kNone}) {
-    for (uint32_t i = 0; i < pending_stamps_.size(); ++i) {
-      PendingStamp& pending = pending_stamps_[i];
-      if (pending.buffer != wanted || pending.ticket != 0) continue;
-      pending.ticket = ip_.nic().await_stamp(*this, pending.egress, pending.priority);
-      if (pending.ticket != 0) return;
-      finish_stamp(pending, ip_.now());
-      return pending_stamps_.erase(i);
-    }
+  for (uint32_t i = 0; i < pending_stamps_.size(); ++i) {
+    PendingStamp& pending = pending_stamps_[i];
+    if (pending.buffer != buffer || pending.ticket != 0) continue;
+    pending.ticket = ip_.nic().await_stamp(*this, pending.egress, pending.priority);
+    if (pending.ticket != 0) return;
+    finish_stamp(pending, ip_.now());
+    return pending_stamps_.erase(i);
   }
 }
 

@@ -182,7 +182,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
 
  private:
   struct PendingStamp {
-    TransmitPool::Buffer buffer;  // kNone for a packet that is fragmented
+    TransmitPool::Buffer buffer;  // the packet's, or its first fragment's
     Stamps stamps;
     Report report;
     uint32_t egress = 0, priority = 0;
@@ -191,6 +191,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
 
   void keep_borrowed() override;
   void on_room() override;
+  void on_first_fragment(TransmitPool::Buffer buffer) override;
   void on_departure(TransmitPool::Buffer buffer) override;
   void on_stamp(uint64_t ticket, VirtualTime first_bit) override;
 

@@ -69,6 +69,7 @@ void Ip::send_fragments(const Draft& whole, SendOptions options) {
     piece_header.total_bytes = piece.bytes;
     piece_header.fragment = offset / 8 | (offset + bytes < body_bytes ? IpHeader::kMoreFragments : 0);
     std::memcpy(piece.body(), whole.body() + offset, bytes);
+    if (options.stamped) options.sender->on_first_fragment(name_of(piece));
     send(piece, options);
     options.stamped = false;
   }

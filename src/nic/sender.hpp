@@ -33,6 +33,9 @@ class Sender : public ListNode<Sender> {
   // The room that it waited for has come, by `room_below` or by Egress::await_room.
   virtual void on_room() = 0;
 
+  // The stamped packet that it is sending leaves in fragments, and on_departure() will be given this one.
+  virtual void on_first_fragment(TransmitPool::Buffer) {}
+
   // A packet that was sent with Outbound::stamped is starting to leave.
   virtual void on_departure(TransmitPool::Buffer) {}
 

@@ -312,6 +312,19 @@ TEST(Datagrams, the_numbers_of_timestamps_wrap) {
   EXPECT_THAT(numbers, ElementsAre(UINT32_MAX, 0, 1));
 }
 
+TEST(Datagrams, fragmented_ones_that_overtake_each_other_keep_their_own_timestamps) {
+  UdpHost host(config_for(0));
+  host.socket.stamps = {.software = true, .without_payload = true, .numbered = true};
+  for (const uint32_t priority : {0, 0, 3, 7}) host.send(0, 4000, priority);
+  host.run_until(kTimeZero + 1ms);
+  std::vector<uint32_t> numbers;
+  for (; !host.socket.reports().empty(); host.socket.pop_report()) {
+    EXPECT_EQ(host.socket.reports().front().time == kTimeZero, numbers.empty());
+    numbers.push_back(host.socket.reports().front().data);
+  }
+  EXPECT_THAT(numbers, ElementsAre(0, 3, 2, 1));
+}
+
 // A raw socket can send any bytes, so every host must take any.
 TEST(Stack, survives_damaged_packets) {
   Random random(1);
