@@ -140,7 +140,10 @@ long sys_renameat2(int from_fd, GuestString from_path, int to_fd, GuestString to
   if (to.entry != nullptr) announce_gone(*to.entry);
   node.retain();
   node.detach();
+  if (to.entry != nullptr) to.entry->retain();
   to.folder->adopt(node, to.name);
+  mark_mover(node, to.node);
+  if (to.entry != nullptr) to.entry->release();
   announce(node, IN_MOVED_TO, cookie);
   announce(node, IN_MOVE_SELF);
   node.release();

@@ -121,6 +121,25 @@ long write_data(Node& file, Buffers& buffers, uint64_t offset) {
 
 }  // namespace
 
+void mark_mover(const Node& entry, const Node* replaced) {
+  const Node& file = entry.original != nullptr ? *entry.original : entry;
+  if (file.type != NodeType::kFile || (entry.name != kCountersFile && entry.name != kCarriedFile)) return;
+  char own[256], earlier[sizeof own];
+  const auto piece = [](const Node& from, char* to, uint64_t offset, uint64_t end) {
+    const size_t size = std::min(end - offset, sizeof own);
+    copy_out(from, to, size, offset);
+    return std::string_view(to, size);
+  };
+  const bool may_extend = replaced != nullptr && replaced->type == NodeType::kFile &&
+                          !replaced->from_launcher && replaced->size <= file.size;
+  uint64_t copied = may_extend ? replaced->size : 0;
+  for (uint64_t offset = 0; offset < copied; offset += sizeof own) {
+    if (piece(file, own, offset, copied) != piece(*replaced, earlier, offset, copied)) copied = 0;
+  }
+  for (uint64_t offset = copied; offset < file.size; offset += sizeof own)
+    mark_writer(entry, piece(file, own, offset, file.size));
+}
+
 NodeFile::NodeFile(Node& node, int flags) : File(FileKind::kNode, flags), node(node) {
   node.retain();
   if (!(flags & O_PATH)) announce(node, IN_OPEN);

@@ -42,6 +42,9 @@ Node& make_written_node(NodeType type, Zone zone, uint32_t mode);
 // Does nothing to a written file. Returns 0 or an error.
 long make_writable(Node& file, uint64_t kept_bytes);
 
+// A report that was renamed into place is its mover's, but for the rows that it copied from `replaced`.
+void mark_mover(const Node& entry, const Node* replaced);
+
 long resize_file(Node& file, uint64_t size);
 
 }  // namespace slowlight::runtime

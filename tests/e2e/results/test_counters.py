@@ -236,3 +236,15 @@ def test_a_sweeps_tables_have_the_counters_and_means(lab):
     for name in figures[0]:
         assert [float(row[name]) for row in runs] == [each[name] for each in figures]
         assert float(means[0][name]) == pytest.approx((figures[0][name] + figures[1][name]) / 2)
+
+
+@pytest.mark.parametrize("first, second, expected", [
+    ("echo $R,1 > t; mv t $F", "echo $R,2 >> $F", 3),
+    ("echo $R,1 >> $F", "cp $F t; echo $R,2 >> t; mv t $F", 3),
+    ("echo $R,1 > t; echo $R,2 >> t; mv t $F", "true", None),
+    ("echo $R,1 >> $F; echo $R,2 >> $F", "cp $F t; echo timeouts,2 >> t; mv t $F", None)])
+def test_counters_that_are_renamed_into_place_are_their_movers(lab, first, second, expected):
+    start = "R=retransmissions F=program_counters.csv; echo > /dev/udp/198.18.0.2/9; "
+    output = lab.run(experiment(program(0, "bash", "-c", start + first),
+                                program(0, "bash", "-c", start + second, start="100ms")))
+    assert output.summary["counters"]["retransmissions"] == expected
