@@ -18,9 +18,21 @@ constexpr Duration kSwitchLatencyMax = 1ms;
 constexpr uint32_t kTrimBytesMin = 28;  // the IP and UDP headers
 
 // A feature is a map of its settings, perhaps empty. `off` lets a narrower layer or --set take it away.
+bool is_off(const Setting& feature) {
+  return !feature.is_map() && !feature.is_list() && (feature.text() == "off" || feature.text() == "false");
+}
+
+// For a feature that has no keys.
+bool asks_for_defaults(const Setting& feature) {
+  if (!feature.is_map()) return false;
+  if (!feature.entries().empty()) feature.fail("has no keys of its own.\nRemove them.");
+  feature.allow_keys({});
+  return true;
+}
+
 bool is_on(const Setting& feature) {
   if (!feature || feature.is_map()) return feature.is_map();
-  if (feature.is_list() || (feature.text() != "off" && feature.text() != "false")) {
+  if (!is_off(feature)) {
     feature.fail("is not a map.\nGive its settings, `{{}}` for their defaults, or `off`.");
   }
   return false;
@@ -71,7 +83,7 @@ TrimSettings read_trim(const Setting& section, uint32_t mtu) {
 
 std::array<uint8_t, kPriorities> read_weights(const Setting& list) {
   std::array<uint8_t, kPriorities> weights{};
-  if (!list) return weights;
+  if (!list || is_off(list) || asks_for_defaults(list)) return weights;
   const std::vector<Setting> items = list.items();
   if (items.size() != kPriorities) {
     list.fail("has {} entries.\nGive one for each priority from 0 to 7: a weight, or `strict`.",
@@ -92,7 +104,7 @@ PortSettings read_port(const Layers& keys, Rate rate, uint32_t mtu) {
   if (keys["ecn"].is_list() || is_on(keys["ecn"])) read_marking(keys["ecn"], port);
   if (is_on(keys["trim"])) port.trim = read_trim(keys["trim"], mtu);
   port.weights = read_weights(keys["weights"]);
-  port.telemetry = keys["telemetry"] && keys["telemetry"].boolean();
+  port.telemetry = keys["telemetry"] && (asks_for_defaults(keys["telemetry"]) || keys["telemetry"].boolean());
   return port;
 }
 

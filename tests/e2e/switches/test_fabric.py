@@ -278,3 +278,13 @@ def test_bad_settings_are_refused_beforehand(lab, settings, complaint):
     output = lab.run(incast(**settings), status=2)
     assert complaint in output.process.stderr and "experiment.yaml:" in output.process.stderr
     assert not output.path.exists()
+
+
+def test_features_without_keys_are_turned_on_and_off_like_the_others(lab):
+    def seen(**switch):
+        return heard(lab.run(incast(hops=6, switch=switch)))
+    assert seen(weights="off") == seen(weights={}) == seen()
+    assert seen(telemetry={}) == seen(telemetry=True) != seen(telemetry="off")
+    shares = {"weights": [1] * 8}
+    assert seen(**shares, **{tier: {"weights": "off"} for tier in ("tor", "aggregation", "core")}) == seen()
+    assert seen(**shares) != seen()
