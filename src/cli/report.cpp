@@ -58,9 +58,10 @@ std::vector<Path> listed_runs(const std::vector<std::string>& folders) {
 }
 
 // Gives each run its row in the table beside it, if it has one. Returns the keys that those sweeps vary.
-std::set<std::string> take_rows(std::vector<ReportedRun>& runs) {
-  std::map<Path, std::map<std::string, ReportedRun*>> places;
-  for (ReportedRun& run : runs) {
+template <class Run>
+std::set<std::string> take_rows(std::vector<Run>& runs) {
+  std::map<Path, std::map<std::string, Run*>> places;
+  for (Run& run : runs) {
     const Path own = (fs::absolute(run.folder) / "").lexically_normal().parent_path();
     places[fs::proximate(own.parent_path())][own.filename()] = &run;
   }
@@ -113,6 +114,8 @@ Action define(CLI::App& parser) {
       missing.push_back(run);
     }
     const std::set<std::string> varied = take_rows(runs);
+    take_rows(missing);
+    const bool has_damage = set_damaged_apart(runs, missing) || !damaged.empty();
     keep_private(runs,
                  (fs::is_regular_file(output) ? fs::canonical(output) : fs::absolute(output)).parent_path());
     if (figures) {
@@ -128,7 +131,7 @@ Action define(CLI::App& parser) {
     if (figures && create_directories(*figures) && is_empty(*figures))
       replace_file(*figures / kFiguresMarker, "");
     if (figures) fmt::print("Its {} figures are in {}\n", write_figures(data, *figures), figures->string());
-    return damaged.empty() ? kExitComplete : kExitFailed;
+    return has_damage ? kExitFailed : kExitComplete;
   };
 }
 

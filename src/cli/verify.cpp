@@ -6,15 +6,20 @@
 
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "report/audit.hpp"
 #include "sweep/listing.hpp"
 #include "sweep/table.hpp"
 
 namespace slowlight::verify_command {
 namespace {
 
+std::vector<verify::Finding> findings_of(const Path& folder) {
+  return earlier::verify_any_folder(folder, job_sizes(recorded_experiment(folder)));
+}
+
 int print_findings(const Path& folder) {
   int status = kExitComplete;
-  for (const verify::Finding& finding : earlier::verify_any_folder(folder)) {
+  for (const verify::Finding& finding : findings_of(folder)) {
     fmt::print("{:<41}{}: {}\n", finding.promise, name_of(finding.verdict), finding.detail);
     if (finding.fails()) status = kExitFailed;
   }
@@ -29,7 +34,7 @@ int check_sweep(const Path& folder) {
     std::string faults;
     try {
       if (read_summary(folder / run).value("status", "") != "complete") throw Error("it is not complete");
-      for (const verify::Finding& finding : earlier::verify_any_folder(folder / run)) {
+      for (const verify::Finding& finding : findings_of(folder / run)) {
         if (finding.fails())
           faults +=
               fmt::format("{}: {}: {}: {}\n", run, finding.promise, name_of(finding.verdict), finding.detail);

@@ -45,13 +45,17 @@ class Rules final : public Model7Rules {
 
 }  // namespace
 
-std::vector<verify::Finding> verify_any_folder(const Path& folder) {
+std::vector<verify::Finding> verify_any_folder(const Path& folder, const verify::JobSizes& jobs) {
   const nlohmann::json summary = verify::read_summary(folder).json;
   const nlohmann::json model = summary.value("model", nlohmann::json(1));
   if (!model.is_number_integer()) throw BadRecord("summary.json: the model is not a number");
   if (model > kModel) throw InputError("{} was made by a later Slowlight. Use that.", folder.string());
-  if (model > 7) return verify::verify_folder(folder, {});
-  if (model > 5) return verify::verify_folder(folder, Model7Rules());
+  const auto verify_by = [&](auto rules) {
+    rules.job_sizes = jobs;
+    return verify::verify_folder(folder, rules);
+  };
+  if (model > 7) return verify_by(verify::Rules());
+  if (model > 5) return verify_by(Model7Rules());
   return verify::verify_folder(folder, Rules(folder, summary, model));
 }
 

@@ -65,15 +65,6 @@ std::string text_of(const std::string& key, const std::string& value) {
   return speaks_for_itself && !value.empty() ? value : key + '=' + (value.empty() ? "none" : value);
 }
 
-std::optional<double> amount_of(std::string_view value) {
-  if (const auto number = parse_number(value)) return number;
-  if (const auto bytes = parse_bytes(value)) return *bytes;
-  if (const auto time = parse_duration(value)) return to_ps(*time);
-  if (const auto rate = parse_rate(value)) return rate->bits_per_second;
-  const auto percent = value.ends_with('%') ? parse_number(value.substr(0, value.size() - 1)) : std::nullopt;
-  return percent ? std::optional(*percent / 100) : std::nullopt;
-}
-
 // Which groups are alike: for each, the first that has the same mark.
 using Division = std::vector<size_t>;
 
@@ -258,6 +249,15 @@ class Labeller {
 };
 
 }  // namespace
+
+std::optional<double> amount_of(std::string_view value) {
+  if (const auto number = parse_number(value)) return number;
+  if (const auto bytes = parse_bytes(value)) return *bytes;
+  if (const auto time = parse_duration(value)) return to_ps(*time);
+  if (const auto rate = parse_rate(value)) return rate->bits_per_second;
+  const auto percent = value.ends_with('%') ? parse_number(value.substr(0, value.size() - 1)) : std::nullopt;
+  return percent ? std::optional(*percent / 100) : std::nullopt;
+}
 
 RunSettings settings_in(const YAML::Node& experiment) {
   RunSettings settings{{"variant", ""}, {"scenario", ""}};

@@ -38,11 +38,14 @@ inline std::string version_key(const std::string& file) { return "version of " +
 // As in "tor0<>agg0.1 down at 5ms until 8ms".
 std::string describe_fault(const YAML::Node& fault);
 
+// Of a setting that is a number, a size, a time or a rate.
+std::optional<double> amount_of(std::string_view value);
+
 struct LabelPart {
   std::string key;
   std::string text;  // as in "traffic.load=0.5", or a variant's name
   std::string value;
-  std::optional<double> amount;      // of a setting that is a number, a size, a time or a rate
+  std::optional<double> amount;
   std::vector<std::string> in_step;  // other keys that change with it, and that no sweep shows it to cause
 };
 

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <future>
 
+#include "report/audit.hpp"
 #include "report/flow_figures.hpp"
 #include "report/job_figures.hpp"
-#include "report/run_figures.hpp"
 #include "report/sweep_figures.hpp"
 
 extern "C" const char slowlight_report_head[], slowlight_report_script[], slowlight_report_plotly[];
@@ -44,7 +44,45 @@ json differences(const std::vector<RunGroup>& groups) {
   return values;
 }
 
-json comparison_of(const std::vector<RunGroup>& groups, const char* lone_label, bool needs_rates) {
+// Where sweeps' runs that have nothing to draw would lie on the lines of the others.
+class Gaps {
+ public:
+  explicit Gaps(const std::vector<MissingRun>& missing) {
+    for (const MissingRun& run : missing) {
+      for (const auto& [key, value] : run.row) {
+        if (const auto amount = amount_of(value)) amounts_[line_of(run, key)].insert(*amount);
+      }
+    }
+  }
+
+  // By the key on the axis.
+  json beside(const RunGroup& group) const {
+    std::map<std::string, std::set<double>> gaps;
+    for (const auto* runs : {&group.runs, &group.repeats}) {
+      for (const ReportedRun& run : *runs) {
+        for (const auto& [key, value] : run.row) {
+          if (const auto found = amounts_.find(line_of(run, key)); found != amounts_.end())
+            gaps[key].insert(found->second.begin(), found->second.end());
+        }
+      }
+    }
+    return gaps;
+  }
+
+ private:
+  using Line = std::pair<std::optional<Path>, RunSettings>;  // a sweep, and a row with one value left open
+
+  static Line line_of(const auto& run, const std::string& key) {
+    Line line(run.sweep, run.row);
+    line.second[key].clear();
+    return line;
+  }
+
+  std::map<Line, std::set<double>> amounts_;
+};
+
+json comparison_of(const std::vector<RunGroup>& groups, const Gaps& gaps, const char* lone_label,
+                   bool needs_rates) {
   auto classes = std::async(std::launch::async, flow_figures, std::cref(groups));
   json data;
   for (const RunGroup& group : groups) {
@@ -62,8 +100,11 @@ json comparison_of(const std::vector<RunGroup>& groups, const char* lone_label, 
       label += (label.empty() || text.empty() ? "" : ", ") + text;
     }
     if (label.empty()) label = groups.size() == 1 ? lone_label : "complete runs";
-    data["groups"].push_back(
-        {{"label", label}, {"parts", parts}, {"runs", runs}, {"means", sweep_figures(group, needs_rates)}});
+    data["groups"].push_back({{"label", label},
+                              {"parts", parts},
+                              {"runs", runs},
+                              {"means", sweep_figures(group, needs_rates)},
+                              {"gaps", gaps.beside(group)}});
   }
   data["differences"] = differences(groups);
   data["jobs"] = job_figures(groups);
@@ -71,7 +112,9 @@ json comparison_of(const std::vector<RunGroup>& groups, const char* lone_label, 
   return data;
 }
 
-json audit_of_damaged(const Path& folder) try { return audit_of(folder); } catch (const std::exception&) {
+json audit_of_damaged(const Path& folder) try {
+  return audit_of(folder, job_sizes(recorded_experiment(folder)));
+} catch (const std::exception&) {
   return json::array();  // the reason why it could not be read is all that is known
 }
 
@@ -106,22 +149,25 @@ json report_data(std::vector<ReportedRun> all, const std::vector<MissingRun>& mi
     run.take_keys(varied);
     variants.insert(run.settings.at("variant"));
   }
-  const bool needs_rates = std::ranges::any_of(all, &ReportedRun::has_cool_down);
+  const bool needs_rates = std::ranges::any_of(all, &PlayedLoad::has_cool_down, &ReportedRun::load);
+  const Gaps gaps(missing);
   json::array_t scenarios;
   for (std::vector<ReportedRun>& runs : by_scenario(std::move(all))) {
     const std::string name = runs.front().settings.at("scenario");
     std::vector<RunGroup> groups = group_runs(std::move(runs), varied);
     if (variants.size() > 1 || !missing.empty()) std::ranges::for_each(groups, name_variant);
-    scenarios.push_back(comparison_of(groups, missing.empty() ? "all runs" : "complete runs", needs_rates));
+    scenarios.push_back(
+        comparison_of(groups, gaps, missing.empty() ? "all runs" : "complete runs", needs_rates));
     scenarios.back()["name"] = name;
   }
   json data =
       scenarios.size() == 1 ? std::move(scenarios.front()) : json{{"scenarios", std::move(scenarios)}};
   data["missing"] = json::array();
-  for (const auto& [folder, status, reason] : missing)
+  for (const auto& [folder, status, reason, sweep, row, warnings] : missing)
     data["missing"].push_back({{"folder", folder.string()},
                                {"status", status},
                                {"reason", reason},
+                               {"warnings", warnings},
                                {"audit", status == "BROKEN" ? audit_of_damaged(folder) : json::array()}});
   return data;
 }

@@ -8,14 +8,13 @@
 #include "base/error.hpp"
 #include "base/guest_paths.hpp"
 #include "base/percent_escape.hpp"
-#include "cluster/inputs/run_inputs.hpp"
-#include "cluster/store/ledger.hpp"
-#include "cluster/store/local_disk.hpp"
 #include "experiment/units.hpp"
+#include "report/audit.hpp"
 #include "report/run_figures.hpp"
 #include "report/snapshot.hpp"
 #include "traffic/generator.hpp"
 #include "verify/record.hpp"
+#include "verify/verify.hpp"
 
 namespace slowlight {
 namespace {
@@ -34,15 +33,18 @@ std::vector<Path> run_folders(const Path& folder) {
   return runs;
 }
 
-// The identity knows a program that was found by its name only by its place among the programs.
+// The identity knows a program that was found by its name only by its place among the programs. What a
+// look-up found is a version of its own, since a file that is missing, or only tested for, has no content.
 void note_versions(ReportedRun& run, const YAML::Node& description) {
-  const std::string content = "content ", own = std::string(kWorkingFolder) + '/';
+  const std::string own = std::string(kWorkingFolder) + '/';
   for (const auto& [question, hash] : run.identity.read) {
-    if (!question.starts_with(content)) continue;
-    std::string name = percent_unescaped(question.substr(content.size()));
+    const bool is_look_up = question.starts_with("entry ");
+    if (!is_look_up && !question.starts_with("content ")) continue;
+    std::string name = percent_unescaped(question.substr(question.find(' ') + 1));
     if (name.starts_with("programs.") && name.find('/') == name.npos)
       name = setting_at(description, fmt::format("{}.run.0", name));
     if (name == kWorkingFolder) name = "the list of files";
+    if (is_look_up) name += " found";
     run.versions[name.starts_with(own) ? "./" + name.substr(own.size()) : name] = hash;
   }
 }
@@ -59,15 +61,6 @@ void identify(ReportedRun& run) {
   run.identity = Identity::of_folder(run.folder)
                      .value_or(Identity{.seed = description["seed"].as<uint64_t>(1), .settings = known});
   note_versions(run, description);
-}
-
-void note_load(ReportedRun& run) {
-  const verify::Settings settings(run.folder);
-  run.has_cool_down = settings.time_ps("traffic.cool_down") > 0;
-  const auto end = "/flows/load_end_ns"_json_pointer;
-  if (!run.summary.contains(end) || run.summary[end].is_null()) return;
-  run.load_ns = std::min(run.summary[end].get<int64_t>(), run.summary.at("virtual_ns").get<int64_t>()) -
-                settings.time_ps("traffic.start").value_or(0) / 1000;
 }
 
 // Flow, size, topology and transport files are part of the identity's settings, and so are known only by what
@@ -103,16 +96,6 @@ void note_data_files(ReportedRun& run, Experiment experiment) {
   note("traffic.file", encode(traffic.listed) + encode(traffic.listed_waits));
 }
 
-std::optional<Experiment> recorded_experiment(const Path& folder) try {
-  if (!is_directory(folder / kLedgerFolder)) return {};
-  LocalDisk ledger(folder / kLedgerFolder);
-  const std::optional<RunRecord> run = load_run(ledger);
-  if (!run) return {};
-  return decode_inputs(run->inputs).experiment;
-} catch (const Error&) {
-  return {};  // the tables can be drawn without a record that is closed to this user, or of a later release
-}
-
 RunNetwork network_of(const Experiment& experiment) {
   RunNetwork network{std::make_unique<Topology>(experiment.topology)};
   std::vector<bool> is_drawn(network.topology->links().size());
@@ -130,15 +113,38 @@ RunNetwork network_of(const Experiment& experiment) {
   return network;
 }
 
+RunSettings row_of(const std::vector<std::string>& keys, const std::vector<std::string>& values) {
+  RunSettings row;
+  for (size_t key = 0; key < keys.size(); ++key) {
+    if (keys[key] != "seed" && !values.at(key).empty()) row[keys[key]] = values[key];
+  }
+  return row;
+}
+
+// The figures do not rest on committed/, and the page says what they lack without it.
+std::optional<std::string> damage_to_tables(const ReportedRun& run) {
+  if (run.is_aborted()) return {};
+  for (const nlohmann::json& finding : run.figures.at("audit")) {
+    if (finding.at("verdict") == "BROKEN" && finding.at("promise") != verify::kCommittedPromise)
+      return finding.at("detail").get<std::string>();
+  }
+  return {};
+}
+
 }  // namespace
+
+void MissingRun::take_row(const Path& of_sweep, const std::vector<std::string>& keys,
+                          const std::vector<std::string>& values) {
+  sweep = of_sweep;
+  row = row_of(keys, values);
+}
 
 void ReportedRun::take_row(const Path& of_sweep, const std::vector<std::string>& keys,
                            const std::vector<std::string>& values) {
   sweep = of_sweep;
-  for (size_t key = 0; key < keys.size(); ++key) {
-    if (keys[key] == "seed" || values.at(key).empty()) continue;
-    row[keys[key]] = values[key];
-    if (!is_told_whole(keys[key])) settings[keys[key]] = values[key];
+  row = row_of(keys, values);
+  for (const auto& [key, value] : row) {
+    if (!is_told_whole(key)) settings[key] = value;
   }
 }
 
@@ -162,15 +168,36 @@ ReportedRun read_run(const Path& folder, std::optional<int64_t> flow) try {
   const RunNetwork network = experiment ? network_of(*experiment) : RunNetwork();
   auto figures =
       std::async(std::launch::async, [&] { return run_figures(tables, run.summary, network, flow); });
+  auto audit = std::async(std::launch::async, [&, jobs = job_sizes(experiment)] {
+    return snapshot ? nlohmann::json::array() : audit_of(folder, jobs);
+  });
   identify(run);
   if (experiment) note_data_files(run, std::move(*experiment));
-  note_load(run);
+  run.load = played_load(folder, run.summary);
   if (!run.is_aborted()) run.flows = read_flow_samples(tables, run.summary);
   run.figures = figures.get();
+  run.figures["audit"] = audit.get();
   run.figures["folder"] = folder.string();
   return run;
 } catch (const YAML::Exception& error) {
   throw InputError("{} is damaged: {}", (folder / "experiment.yaml").string(), error.what());
+}
+
+bool set_damaged_apart(std::vector<ReportedRun>& runs, std::vector<MissingRun>& missing) {
+  std::vector<MissingRun> damaged;
+  for (const ReportedRun& run : runs) {
+    if (const auto damage = damage_to_tables(run)) {
+      damaged.push_back({run.folder, "BROKEN", *damage, run.sweep, run.row, run.summary.at("warnings")});
+      if (run.figures.at("has_network") == false)
+        damaged.back().warnings.emplace_back("committed/ cannot be read.");
+      std::fprintf(stderr, "%s is damaged: %s\n", run.folder.c_str(), damage->c_str());
+    }
+  }
+  if (damaged.size() < runs.size()) {
+    std::erase_if(runs, [](const ReportedRun& run) { return damage_to_tables(run).has_value(); });
+    missing.insert(missing.end(), damaged.begin(), damaged.end());
+  }
+  return !damaged.empty();
 }
 
 std::vector<ReportedRun> read_runs(const std::vector<Path>& folders, std::optional<int64_t> flow,

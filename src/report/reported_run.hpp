@@ -7,6 +7,7 @@
 #include "cluster/inputs/identity.hpp"
 #include "report/flow_samples.hpp"
 #include "report/labels.hpp"
+#include "report/played_load.hpp"
 
 namespace slowlight {
 
@@ -21,8 +22,7 @@ struct ReportedRun {
   std::map<std::string, std::string> versions;  // a hash of each file that it read, by the file's name
   std::optional<Path> sweep;                    // whose table lists it
   RunSettings row;                              // its values there, but for the seed
-  bool has_cool_down = false;
-  int64_t load_ns = 0;     // for how long it played its load, with any cool-down; 0 for a burst
+  PlayedLoad load;
   nlohmann::json figures;  // its own part of the page
   std::map<std::string, FlowSamples>
       flows;  // by class. An aborted run has none: they were cut short by chance
@@ -48,7 +48,17 @@ struct MissingRun {
   Path folder;
   std::string status;  // empty if it has not begun
   std::string reason;
+  std::optional<Path> sweep;  // these are as in ReportedRun
+  RunSettings row;
+  std::vector<std::string> warnings;
+
+  void take_row(const Path& of_sweep, const std::vector<std::string>& keys,
+                const std::vector<std::string>& values);
 };
+
+// Names the complete runs whose tables fail their audit, and moves them to `missing` unless that leaves
+// nothing to draw. Returns whether there are any.
+bool set_damaged_apart(std::vector<ReportedRun>& runs, std::vector<MissingRun>& missing);
 
 // Each of `folders` is a run's or a sweep's. Runs that cannot be read are added to `damaged`, unless all are
 // such. Throws InputError if a folder holds no run, or none has `flow`.

@@ -8,7 +8,6 @@
 #include "base/frame_reader.hpp"
 #include "base/side_by_side.hpp"
 #include "base/table_reader.hpp"
-#include "earlier/verify.hpp"
 #include "report/flow_story.hpp"
 #include "report/greatest.hpp"
 #include "report/job_timelines.hpp"
@@ -126,20 +125,8 @@ json epochs(const Path& folder) {
 
 }  // namespace
 
-json audit_of(const Path& folder) {
-  json rows = json::array();
-  for (const verify::Finding& finding : earlier::verify_any_folder(folder)) {
-    rows.push_back(
-        {{"promise", finding.promise}, {"verdict", name_of(finding.verdict)}, {"detail", finding.detail}});
-  }
-  return rows;
-}
-
 json run_figures(const Path& folder, const json& summary, const RunNetwork& network,
                  std::optional<int64_t> flow) {
-  auto audited = std::async(std::launch::async, [&] {
-    return summary.at("status") == "running" ? json::array() : audit_of(folder);
-  });
   const bool is_complete = summary.at("status") == "complete";
   auto story = std::async(std::launch::async, [&] {
     return is_complete ? flow_story(folder, summary, network.topology.get(), flow) : json();
@@ -158,7 +145,6 @@ json run_figures(const Path& folder, const json& summary, const RunNetwork& netw
   figures["tiers"] = network.topology ? tier_totals(folder, *network.topology) : json::array();
   figures["timelines"] = is_complete ? job_timelines(folder, summary) : json::array();
   figures["story"] = story.get();
-  figures["audit"] = audited.get();
   return figures;
 }
 

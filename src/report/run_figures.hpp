@@ -1,5 +1,5 @@
-// The numbers behind one run's part of a report: what it measured over time, its drops and marks, its epochs
-// and its audit.
+// The numbers behind one run's part of a report: what it measured over time, its drops and marks, and its
+// epochs.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -11,8 +11,5 @@ namespace slowlight {
 // The story is of `flow`, or else of the slowest.
 nlohmann::json run_figures(const Path& folder, const nlohmann::json& summary, const RunNetwork& network,
                            std::optional<int64_t> flow);
-
-// What `verify` finds. Throws Error.
-nlohmann::json audit_of(const Path& folder);
 
 }  // namespace slowlight

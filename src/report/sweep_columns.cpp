@@ -46,7 +46,7 @@ json flow_groups(const json& summary) {
   return groups.empty() || summary.value("status", "") != "complete" ? json::array({json::object()}) : groups;
 }
 
-void SeedFigures::add(const json& written) {
+void SeedFigures::add(const json& written, const std::map<std::string, double>& further_figures) {
   const json summary = with_infinite_incasts(written);
   ++seeds_;
   const auto add_figure = [&](const auto& column) {
@@ -58,6 +58,7 @@ void SeedFigures::add(const json& written) {
   std::ranges::for_each(counter_columns(), add_figure);
   for (const auto& [name, count] : program_counters(summary))
     of_runs_[name].push_back(static_cast<double>(count));
+  for (const auto& [name, value] : further_figures) of_runs_[name].push_back(value);
   for (const json& group : flow_groups(summary)) {
     const std::string kind = group.value("class", ""), size = group.value("size", "");
     const auto [place, is_new] = places_.try_emplace({kind, size}, rows_.size());

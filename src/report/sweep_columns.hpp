@@ -77,7 +77,7 @@ class SeedFigures {
     Values values;
   };
 
-  void add(const nlohmann::json& written);
+  void add(const nlohmann::json& written, const std::map<std::string, double>& further_figures = {});
 
   const std::vector<Row>& rows() const { return rows_; }  // new ones are appended
   Values of_row(size_t place) const;

@@ -34,12 +34,12 @@ bool grows_with_time(const std::string& column) {
 }
 
 SeedFigures::Values and_rates(SeedFigures::Values totals, const std::vector<ReportedRun>& runs) {
-  if (std::ranges::any_of(runs, [](const ReportedRun& run) { return run.load_ns <= 0; })) return totals;
+  if (std::ranges::any_of(runs, [](const ReportedRun& run) { return run.load.ns <= 0; })) return totals;
   SeedFigures::Values rates;
   for (const auto& [column, values] : totals) {
     if (!grows_with_time(column) || values.size() != runs.size()) continue;
     for (size_t run = 0; run < runs.size(); ++run)
-      rates[column + "_per_load_ms"].push_back(values[run] * 1e6 / static_cast<double>(runs[run].load_ns));
+      rates[column + kRateEnding].push_back(runs[run].load.rate_of(values[run]));
   }
   totals.merge(rates);
   return totals;
@@ -71,7 +71,7 @@ json sweep_figures(const RunGroup& group, bool with_rates) {
     rows.push_back(row_of_means({{"class", row.kind}, {"size", row.size}}, row.seeds, figures));
   }
   const auto add_counts = [&](json row, const SeedFigures::Values& totals) {
-    row["has_cool_down"] = group.runs.front().has_cool_down;
+    row["has_cool_down"] = group.runs.front().load.has_cool_down;
     rows.push_back(
         row_of_means(std::move(row), group.runs.size(), with_rates ? and_rates(totals, group.runs) : totals));
   };

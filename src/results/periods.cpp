@@ -32,6 +32,15 @@ class Backlogs {
   bool has_any_ = false;
 };
 
+bool has_waiting_flow(const TrafficSettings& traffic) {
+  if (traffic.wait_columns() == WaitColumns::kNone) return false;
+  bool has_one = !traffic.rules.bursts_go_by_flows;
+  for (FlowStream stream(traffic); !has_one;) {
+    if (!stream.advance([&](const Flow& flow) { has_one |= !traffic.waits_of(flow).after.empty(); })) break;
+  }
+  return has_one;
+}
+
 }  // namespace
 
 ListShape shape_of_list(const TrafficSettings& traffic, const Topology& topology) {
@@ -66,7 +75,7 @@ Period span_of_list(const Experiment& experiment, const Topology& topology) {
   const TrafficSettings& traffic = experiment.traffic.value();
   if (traffic.withheld) return {traffic.withheld->from, traffic.withheld->to};
   const auto is_endless = [&](const Flow& flow) { return flow.is_endless() && flow.start < traffic.stop; };
-  if (traffic.wait_columns() != WaitColumns::kNone && std::ranges::none_of(traffic.listed, is_endless)) {
+  if (std::ranges::none_of(traffic.listed, is_endless) && has_waiting_flow(traffic)) {
     Period burst{kNever, kNever};
     for (FlowStream stream(traffic); burst.from == kNever;) {
       if (!stream.advance([&](const Flow& flow) { burst.from = flow.start; })) break;

@@ -1,5 +1,8 @@
 #include "sweep/live_table.hpp"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <set>
 
 #include "base/error.hpp"
@@ -10,6 +13,13 @@ namespace {
 
 constexpr int kRestPerWrite = 20;
 constexpr WallDuration kRestMax = 10s;
+
+std::string cells_in(const std::set<std::string>& columns, const auto& values) {
+  std::string text;
+  for (const std::string& column : columns)
+    text += values.contains(column) ? fmt::format(",{}", values.at(column)) : ",";
+  return text;
+}
 
 }  // namespace
 
@@ -47,17 +57,18 @@ void LiveTable::keep_up(const std::stop_token& stop) {
 }
 
 std::string table_text(const std::string& header, const std::vector<RunRows>& runs) {
-  std::set<std::string> columns;
+  std::set<std::string> columns, rate_columns;
   for (const RunRows& rows : runs) {
     for (const auto& [column, value] : rows.further_cells) columns.insert(column);
+    for (const auto& [column, value] : rows.rates) rate_columns.insert(column);
   }
+  if (std::ranges::none_of(runs, &RunRows::has_cool_down)) rate_columns.clear();
   std::string text = header.substr(0, header.size() - 1);
   for (const std::string& column : columns) text += ',' + column;
+  for (const std::string& column : rate_columns) text += ',' + column;
   text += '\n';
-  for (const auto& [lines, cells] : runs) {
-    std::string end;
-    for (const std::string& column : columns)
-      end += cells.contains(column) ? ',' + std::to_string(cells.at(column)) : ",";
+  for (const auto& [lines, cells, rates, has_cool_down] : runs) {
+    const std::string end = cells_in(columns, cells) + cells_in(rate_columns, rates);
     for (const std::string& line : lines) text.append(line).append(end) += '\n';
   }
   return text;

@@ -17,6 +17,8 @@ namespace slowlight {
 struct RunRows {
   std::vector<std::string> lines;                // without their newlines
   std::map<std::string, int64_t> further_cells;  // for the end of each line, by columns that runs may bring
+  std::map<std::string, double> rates;           // these follow, if any run has a cool-down
+  bool has_cool_down = false;
 };
 
 std::string table_text(const std::string& header, const std::vector<RunRows>& runs);

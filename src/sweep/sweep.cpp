@@ -108,7 +108,7 @@ class Sweep {
     Means means(sweep_);
     if (!means.has_seeds()) return;
     for (const auto& [index, run] : begun_) {
-      if (run.is_complete) means.add(sweep_.at(index), complete_summary(run.folder));
+      if (run.is_complete) means.add(sweep_.at(index), complete_summary(run.folder), output_ / run.folder);
     }
     replace_file_durably(output_ / kMeansTable, means.table());
   }
@@ -122,25 +122,29 @@ class Sweep {
       const auto add = [&](ReportedRun run) {
         runs.emplace_back(std::move(run)).take_row(output_, sweep_.keys, listed.values);
       };
+      const auto miss = [&](MissingRun run) {
+        missing.emplace_back(std::move(run)).take_row(output_, sweep_.keys, listed.values);
+      };
       if (const auto complete = reported_.find(index); complete != reported_.end()) {
         try {
           add(complete->second.get());
         } catch (const Error& error) {
-          missing.push_back({folder, "BROKEN", error.what()});
+          miss({folder, "BROKEN", error.what()});
           std::fprintf(stderr, "%s is damaged: %s\n", folder.c_str(), error.what());
           ++failures_;
         }
       } else if (!begun_.contains(index)) {
-        missing.push_back({folder});
+        miss({folder});
       } else {
         try {
           add(read_run(folder));
         } catch (const Error&) {  // Whatever ended it may have left no results.
-          missing.push_back({folder, "aborted", begun_.at(index).reason});
+          miss({folder, "aborted", begun_.at(index).reason});
         }
       }
     }
     if (runs.empty()) return;
+    if (set_damaged_apart(runs, missing)) ++failures_;
     replace_file_durably(
         output_ / kReport,
         render_report(report_data(std::move(runs), missing, {sweep_.keys.begin(), sweep_.keys.end()})));
@@ -235,7 +239,7 @@ class Sweep {
         summary.erase("status");
         summary.erase("reason");
       }
-      first_rows_.push_back(table_rows(run, summary));
+      first_rows_.push_back(table_rows(run, summary, output_ / run.name));
       if (is_complete) continue;
       files_->pin_launch_files(loaded);
       pending_.push_back(index);
@@ -262,7 +266,7 @@ class Sweep {
   }
 
   void show_status(size_t index, const char* status) {
-    table().set(index, table_rows(combination(index), {{"status", status}}));
+    table().set(index, table_rows(combination(index), {{"status", status}}, {}));
   }
 
   Job job_for(size_t index) {
@@ -330,7 +334,7 @@ class Sweep {
     failures_ += !complete;
     const bool never_began = summary.empty() && outcome.status == Outcome::Status::kInterrupted;
     if (!complete && !never_began) summary.update({{"status", "aborted"}, {"reason", outcome.reason}});
-    table().set(index, table_rows(run, summary));
+    table().set(index, table_rows(run, summary, output_ / run.name));
     if (never_began) return;
     if (note(index, run, summary).is_complete) read_for_report(index);
     const std::string end = complete ? fmt::format("complete in {:.1f} s", summary.value("wall_s", 0.0))

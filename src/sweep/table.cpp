@@ -7,6 +7,7 @@
 
 #include "files/survey.hpp"
 #include "report/mean.hpp"
+#include "report/played_load.hpp"
 #include "sweep/listing.hpp"
 
 namespace slowlight {
@@ -34,6 +35,13 @@ std::string fields(const Json& object, const auto& columns, const char* if_null)
   return text;
 }
 
+// A run whose settings are damaged has no rates, and the report names it.
+PlayedLoad load_if_complete(const Path& folder, const Json& summary) try {
+  return summary.value("status", "") == "complete" ? played_load(folder, summary) : PlayedLoad();
+} catch (const std::exception&) {
+  return {};
+}
+
 }  // namespace
 
 Json read_summary(const Path& run) {
@@ -52,7 +60,7 @@ std::string table_header(const Combinations& sweep) {
   return text + '\n';
 }
 
-RunRows table_rows(const Combination& run, const Json& summary) {
+RunRows table_rows(const Combination& run, const Json& summary, const Path& folder) {
   std::string start = csv_cell(run.name);
   for (const std::string& value : run.values) start += field(value);
   start += fields(summary, kRunColumns, "");
@@ -60,7 +68,8 @@ RunRows table_rows(const Combination& run, const Json& summary) {
   const std::string end = fields(with_infinite_incasts(summary), counter_columns(), "");
   for (const Json& group : flow_groups(summary))
     lines.emplace_back(start).append(fields(group, kFlowColumns, "inf")).append(end);
-  return {lines, program_counters(summary)};
+  const PlayedLoad load = load_if_complete(folder, summary);
+  return {lines, program_counters(summary), load.rates_in(summary), load.has_cool_down};
 }
 
 std::vector<std::string> wrong_tables(const Path& folder) {
@@ -71,8 +80,8 @@ std::vector<std::string> wrong_tables(const Path& folder) {
     const Json summary = read_summary(folder / listed.name);
     if (listed.status != "complete" || summary.value("model", 1U) != kModel) return {};
     const Combination run{listed.name, listed.values};
-    rows.push_back(table_rows(run, summary));
-    if (means.has_seeds()) means.add(run, summary);
+    rows.push_back(table_rows(run, summary, folder / run.name));
+    if (means.has_seeds()) means.add(run, summary, folder / run.name);
   }
   std::vector<std::string> wrong;
   if (read_file(folder / kSweepTable) != table_text(table_header(sweep), rows))
@@ -85,12 +94,16 @@ std::vector<std::string> wrong_tables(const Path& folder) {
 Means::Means(const Combinations& sweep)
     : keys_(sweep.keys), seed_(std::ranges::find(keys_, "seed") - keys_.begin()) {}
 
-void Means::add(const Combination& run, const Json& summary) {
+void Means::add(const Combination& run, const Json& summary, const Path& folder) {
   std::string start;
   for (size_t key = 0; key < keys_.size(); ++key) start += key == seed_ ? "" : field(run.values[key]);
   SeedFigures& setting = settings_[start];
   size_t place = setting.rows().size();
-  setting.add(summary);
+  const PlayedLoad load = load_if_complete(folder, summary);
+  const std::map<std::string, double> rates = load.rates_in(summary);
+  setting.add(summary, rates);
+  has_cool_down_ |= load.has_cool_down;
+  for (const auto& [name, rate] : rates) rate_columns_.insert(name);
   for (; place < setting.rows().size(); ++place) rows_.emplace_back(start, place);
   for (const auto& [name, count] : program_counters(summary)) program_columns_.insert(name);
 }
@@ -101,6 +114,7 @@ std::string Means::table() const {
   for (const SweepColumn& column : kFlowFigures) columns.emplace_back(column.name);
   for (const CounterColumn& column : counter_columns()) columns.push_back(column.name);
   columns.insert(columns.end(), program_columns_.begin(), program_columns_.end());
+  if (has_cool_down_) columns.insert(columns.end(), rate_columns_.begin(), rate_columns_.end());
   std::string text;
   for (const std::string& key : keys_) text += key == "seed" ? "" : csv_cell(key) + ',';
   text += "class,size,seeds";

@@ -17,7 +17,7 @@ namespace slowlight {
 nlohmann::json read_summary(const Path& run);
 
 std::string table_header(const Combinations& sweep);
-RunRows table_rows(const Combination& run, const nlohmann::json& summary);
+RunRows table_rows(const Combination& run, const nlohmann::json& summary, const Path& folder);
 
 // Those of a complete sweep that its runs' summaries do not give. An earlier model's had other columns, and
 // are not compared.
@@ -29,14 +29,15 @@ class Means {
   explicit Means(const Combinations& sweep);
 
   bool has_seeds() const { return seed_ < keys_.size(); }
-  void add(const Combination& run, const nlohmann::json& summary);  // of a complete run
+  void add(const Combination& run, const nlohmann::json& summary, const Path& folder);  // of a complete run
   std::string table() const;
 
  private:
   std::vector<std::string> keys_;
   size_t seed_;                                  // its place among them
   std::map<std::string, SeedFigures> settings_;  // by the values but for the seed
-  std::set<std::string> program_columns_;
+  std::set<std::string> program_columns_, rate_columns_;
+  bool has_cool_down_ = false;
   std::vector<std::pair<std::string, size_t>> rows_;  // each is a setting, and a place among its rows
 };
 

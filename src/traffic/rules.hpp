@@ -14,6 +14,8 @@ struct TrafficRules {
   bool bounds_estimates = true;  // of when a sender learnt that its wait was over
   bool draws_nics_by_own_hosts = true;
   bool ideals_leave_out_bus_inside = true;
+  // By flows that wait, and not by kinds of traffic that may. One model brought both rules.
+  bool bursts_go_by_flows = bounds_estimates;
   bool marks_cut_jobs =
       true;  // that have flows after `stop`: no ideal, and a row for each traced collective begun
 };

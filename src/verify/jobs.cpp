@@ -209,6 +209,12 @@ size_t Jobs::check() const {
     throw BadRecord("the summary has {} jobs, but the tables show {}", claimed.size() - late, jobs_.size());
   std::map<std::string, json::const_iterator> rows;
   for (auto row = claimed.begin(); row != claimed.end(); ++row) rows.emplace(row->at("class"), row);
+  const JobSizes& sizes = record_.rules.job_sizes;
+  for (const auto& [kind, row] : rows) {
+    if (sizes.empty()) break;
+    if (!sizes.contains(kind)) throw BadRecord("the summary has a job {}, but the experiment has none", kind);
+    expect_claim(summary, fmt::format("/jobs/{}/flows", row - claimed.begin()), sizes.at(kind));
+  }
   for (const auto& [kind, job] : jobs_) {
     if (!rows.contains(kind)) throw BadRecord("the summary has no job {}", kind);
     const auto found = rows.at(kind);

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <string>
 #include <vector>
 
 namespace slowlight::verify {
@@ -18,6 +20,8 @@ struct LoadRow {
   int64_t run_goodput = 0, run_opaque = 0;
 };
 
+using JobSizes = std::map<std::string, int64_t>;  // how many flows each has, by its class
+
 struct Rules {
   virtual ~Rules() = default;
 
@@ -28,6 +32,8 @@ struct Rules {
   virtual int64_t load_to_ns(const Summary& summary) const;
 
   virtual std::unique_ptr<Loads> loads(const Record& record) const;
+
+  JobSizes job_sizes;  // with the flows after `stop`, which are in no table; empty if they are not known
 
   bool lists_jobs = true;
   bool names_periods = true;  // of its loads, and leaves out the flows that were never due

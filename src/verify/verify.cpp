@@ -39,7 +39,7 @@ std::vector<Finding> verify_folder(const Path& folder, const Rules& rules) {
   auto network = beside("The network is the experiment's", check_network);
   auto rates = beside("No rate exceeds its link's", check_rates);
   auto summary = std::async(std::launch::async, [&] { return check_summary(record); });
-  auto committed = beside("The committed records are whole", check_committed);
+  auto committed = beside(kCommittedPromise, check_committed);
   DropLog drops(record);
   // The counters need the drops, which one thread reads.
   const auto check_all_of_summary = [&] {

@@ -9,6 +9,8 @@
 
 namespace slowlight::verify {
 
+inline constexpr const char* kCommittedPromise = "The committed records are whole";
+
 struct Finding {
   enum class Verdict { kHolds, kNotChecked, kBroken };
 

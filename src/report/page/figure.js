@@ -14,7 +14,7 @@ const DASHES = ['solid', 'dash', 'dot', 'dashdot', 'longdash'];
 // Plotly reads a few HTML tags in its labels.
 const plain = text => text.replaceAll('&', '&amp;').replaceAll('<', '&lt;').replaceAll('>', '&gt;');
 const count = number => String(number).replace(/\d+/, whole => whole.replace(/\B(?=(\d{3})+$)/g, ','));
-const decimal = number => count(number.toFixed(9).replace(/\.?0+$/, ''));
+const decimal = number => count(Number(number.toPrecision(15)));
 const rounded = number => number === null ? '' : decimal(Number(number.toPrecision(3)));
 const percent = share => share == null ? '' : `${(100 * share).toFixed(1)}%`;
 const distinct = items => Array.from(new Set(items));

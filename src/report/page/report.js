@@ -69,25 +69,44 @@ function addRuns(main, {scenarios, missing}) {
         `Warning for ${bare[0].folder}${others}: committed/ cannot be read, so the figures lack the tiers, ` +
             'a flow’s queues, and the measured ports and receivers that got nothing.');
   }
-  for (const {folder, reason, audit} of missing) {
+  for (const {folder, reason, audit, warnings} of missing) {
+    warnings.forEach(warning => add(main, 'p', `Warning for ${folder}: ${warning}`));
     if (reason) add(main, 'p', `${folder} has no results: ${reason}`);
     if (audit.length) addAudit(main, audit.filter(row => row.verdict === 'BROKEN'));
   }
 }
 
+// Of each group, the run whose seed most groups have.
+function runsToCompare() {
+  const tally = new Map(), chosen = [];
+  runs.forEach(({seed, group}) => tally.set(seed, (tally.get(seed) ?? new Set()).add(group)));
+  const seeds = Array.from(tally.keys());
+  const order = (a, b) => tally.get(b).size - tally.get(a).size || seeds.indexOf(a) - seeds.indexOf(b);
+  for (const run of runs) {
+    if (!chosen[run.group] || order(run.seed, chosen[run.group].seed) < 0) chosen[run.group] = run;
+  }
+  return chosen.filter(hasTimeFigures);
+}
+
 function addTimeSection(parent) {
-  const firsts = data.groups.map((_, group) => runs.find(run => run.group === group)).filter(hasTimeFigures);
+  const firsts = runsToCompare(), seeds = distinct(firsts.map(run => run.seed));
   if (!firsts.length) return;
   add(parent, 'h2', 'Over time');
   if (runs.length > firsts.length) {
     add(parent, 'p',
-        `One run of each group, with seed ${distinct(firsts.map(run => run.seed)).join(' or ')}.` +
+        `One run of each group, with seed ${seeds.join(' or ')}.` +
             ' The others are at the end of the page.');
   }
+  const fill = section => {
+    const usual = titleEnding;
+    if (seeds.length > 1) titleEnding += ' (unlike seeds)';
+    addOverTime(section, firsts);
+    titleEnding = usual;
+  };
   if (firsts.length <= OPEN_GROUPS)
-    addOverTime(parent, firsts);
+    fill(parent);
   else
-    addFolded(parent, `Figures of ${count(firsts.length)} groups`, false, details => addOverTime(details, firsts));
+    addFolded(parent, `Figures of ${count(firsts.length)} groups`, false, fill);
 }
 
 // Goodput is measured for its own sake. A few ports are often watched beside a study of flows.
@@ -229,13 +248,14 @@ function acrossScenarios(scenarios) {
   return scenarios.flatMap(
       ({name, groups}) =>
           groups
-              .map(({parts, means}) => {
+              .map(({parts, means, gaps}) => {
                 const own = parts.filter(part => !isCommon(part));
                 const text =
                     joined([name, ...own.map(part => part.amount === null ? part.text : part.value)]);
                 return {
                   parts: [{key: 'scenario', text, amount: null}, ...parts.filter(isCommon)],
                   means,
+                  gaps,
                   order: own[0]?.amount ?? 0
                 };
               })

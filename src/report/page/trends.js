@@ -76,7 +76,7 @@ function arrangeAgainst(all, key) {
   const gaps = unfinished.filter(group => partOf(group, key)?.amount != null).map(group => ({
     label: labels[rests.indexOf(restOf(group))],
     amount: partOf(group, key).amount
-  }));
+  })).concat(groups.flatMap((group, i) => (group.gaps[key] ?? []).map(amount => ({label: labels[i], amount}))));
   const [least, most] = extent(amounts), margin = (most - least) / 20 || 1;
   const xaxis = least > 0 && most >= 16 * least ? logAxis(plain(key), amounts) :
                                                   {title: plain(key), range: [least - margin, most + margin]};

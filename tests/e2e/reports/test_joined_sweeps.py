@@ -3,6 +3,7 @@ import pytest
 
 from harness import fat_tree, program, slowlight
 from report_data import data_of_report
+from reports.test_paper_figures import drawn, table
 from reports.test_report_figures import TRANSPORT
 from reports.test_sweep_figures import LOAD, labels_in, swept
 
@@ -78,3 +79,34 @@ def test_a_damaged_run_is_named_and_the_others_are_drawn(lab, name, tail):
         file.write(tail)
     assert "seed=1 is damaged" in slowlight("report", sweep, "-o", page, status=1).stderr
     assert '"status":"BROKEN"' in page.read_text() and "seed=2" in page.read_text()
+
+
+def test_a_run_that_fails_its_audit_is_named_and_not_compared(lab):
+    sweep = swept(lab, "sweep", "traffic.load=0.5,0.6,0.7", traffic=LOAD)
+    flows = sweep / "traffic.load=0.6/flows.csv"
+    flows.write_text("".join(flows.read_text().splitlines(True)[:5]))
+    for folder in flows.parent, sweep:
+        said = slowlight("report", folder, "-o", lab.path / "r.html", "--figures", lab.path / "f", status=1)
+        assert "traffic.load=0.6 is damaged" in said.stderr
+    file, = lab.path.glob("f/against-*/mean-slowdown-*.csv")
+    assert list(table(file)["traffic.load"]) == [0.5, 0.7]
+
+
+@pytest.mark.parametrize("script", ["cat tuning; true", "test -e tuning; true"])
+def test_no_line_joins_runs_with_and_without_a_file(lab, script):
+    settings = {"traffic": LOAD, "programs": [TRANSPORT, program(0, "sh", "-c", script)]}
+    old = swept(lab, "old", "traffic.load=0.5,0.7", **settings)
+    (lab.inputs / "tuning").write_text("1")
+    new = swept(lab, "new", "traffic.load=0.6,0.8", **settings)
+    assert lines_of(lab, old, new) == [f"./tuning found as in {name}" for name in ["old"] * 2 + ["new"] * 2]
+
+
+@pytest.mark.parametrize("seeds, is_shared", [("2,1", True), ("3,2", True), ("3,4", False)])
+def test_figures_over_time_are_of_one_seed_or_say_so(lab, seeds, is_shared):
+    figures = drawn(lab, *(swept(lab, buffer, f"seed={own}", traffic=LOAD, switch={"port_buffer": buffer},
+                                 measure={"goodput": "all"})
+                           for buffer, own in (("5MB", "1,2"), ("6MB", seeds))))
+    first, second = (list(rows.iloc[:, -1])
+                     for _, rows in table(figures / "total-goodput.csv").groupby("series"))
+    assert (first == second) == is_shared
+    assert ("unlike seeds" in (figures / "total-goodput.svg").read_text()) != is_shared

@@ -95,3 +95,20 @@ def test_the_paused_hosts_are_named(lab):
     assert sorted(host["name"] for host in run["paused_hosts"]) == ["h1", "h2", "h3"]
     assert sum(host["counts"]["paused"] for host in run["paused_hosts"]) == pytest.approx(
         run["summary"]["counters"]["paused_ns"])
+
+
+def test_a_line_breaks_at_a_value_whose_runs_left_nothing(lab):
+    sweep = swept(lab, "sweep", "switch.latency=1us,2us,3us", traffic=LOAD,
+                  variants={"a": {"stop": "1s"}, "b": {"stop": "2s"}})
+    runs = table(sweep / "sweep.csv")
+    shutil.rmtree(sweep / runs[(runs.variant == "a") & (runs["switch.latency"] == "2us")].run.iloc[0])
+    with report_in_browser([Output(sweep)], lab.path) as page:
+        lines = part_of(page, "Mean slowdown against switch.latency, background", "data")
+    assert {line["name"]: line["x"] for line in lines} == {"a": [1e6, None, 3e6], "b": [1e6, 2e6, 3e6]}
+
+
+def test_a_tiny_series_has_true_ticks_in_its_file(lab):
+    rows = "for i in 1 2 3 4; do echo 100000${i}000000,ber,${i}e-12 >> series.csv; done; sleep 0.01"
+    (lab.inputs / "log").write_text(rows)
+    file, = drawn(lab, lab.run(experiment(program(0, "sh", "log"))).path).glob("*ber.svg")
+    assert all(f">{i}e-12</text>" in file.read_text() for i in range(1, 5))

@@ -38,8 +38,8 @@ def downloads(tmp_path_factory):
 
 
 @contextmanager
-def report_in_browser(runs, downloads):
-    slowlight("report", *(run.path for run in runs), "-o", downloads / "report.html")
+def report_in_browser(runs, downloads, status=0):
+    slowlight("report", *(run.path for run in runs), "-o", downloads / "report.html", status=status)
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     for flag in ["headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking",
@@ -133,7 +133,7 @@ def test_a_warning_or_a_broken_promise_of_any_run_is_shown_at_the_top(lab, runs)
     hosts = other.path / "hosts.csv"
     hosts.write_text(hosts.read_text().replace("\n0,", "\n0,1", 1))
     shutil.rmtree(other.path / "committed")
-    with report_in_browser([runs[0], other], lab.path) as page:
+    with report_in_browser([runs[0], other], lab.path, status=1) as page:
         assert f"{other.path}: committed/ cannot be read" in page.find_element(By.TAG_NAME, "main").text
         rows = page.find_element(By.TAG_NAME, "table").text.splitlines()[1:]
         assert ["BROKEN" in row for row in rows] == [False, True]

@@ -94,3 +94,15 @@ def test_with_a_cool_down_counts_are_compared_as_rates(lab):
     assert list(table(file).marks_per_load_ms) == pytest.approx(list(runs.marks / played_ms))
     totals = [file.name for file in against.glob("against-*/columns/marks/*.svg")]
     assert totals and all("own-cool-down" in name for name in totals)
+
+
+def test_with_a_cool_down_the_tables_have_rates(lab):
+    sweep = swept(lab, "sweep", "traffic.cool_down=0s,1us", "seed=1,2", traffic={**LOAD, "start": "1ms"},
+                  faults=[{"switch": "tor0", "loss": "5%"}])
+    runs, means = (table(sweep / name).query("size == 'all'") for name in ("sweep.csv", "means.csv"))
+    assert runs.packets_dropped.all()
+    for column in "packets_dropped", "retransmissions":
+        rates = list(runs[column] / [0.03, 0.03, 0.031, 0.031])
+        assert list(runs[column + "_per_load_ms"]) == pytest.approx(rates)
+        assert list(means[column + "_per_load_ms"]) == pytest.approx([sum(rates[:2]) / 2, sum(rates[2:]) / 2])
+    slowlight("verify", sweep)

@@ -1,0 +1,32 @@
+"""`verify` accepts the jobs of sound runs, and no other count of their flows."""
+import json
+
+import pytest
+
+from harness import experiment, fat_tree, program, slowlight
+
+PLAYER = program("all", "transport", "{index}", "{flows}")
+
+
+@pytest.mark.parametrize("kind, more", [("all_gather", {}), ("reduce_scatter", {}),
+                                        ("all_to_all", {"window": 1})])
+def test_collectives_that_start_apart_and_wait_for_nothing_are_a_load(lab, kind, more):
+    jobs = [{"hosts": hosts, "size": "100kB", "start": start, **more}
+            for hosts, start in (("0-1", "100us"), ("2-3", "1ms"))]
+    output = lab.run(experiment(PLAYER, topology=fat_tree(1, 1, 4), traffic={kind: jobs}))
+    assert output.summary["flows"]["load_end_ns"] == 1_900_000
+    slowlight("verify", output.path)
+
+
+def test_the_flows_of_a_job_after_the_stop_are_counted(lab):
+    (lab.inputs / "f.csv").write_text("src,dst,bytes,start_ns,class\n"
+                                      "0,1,1000,100000,cut\n0,1,1000,9000000,cut\n0,1,1000,9000000,late\n")
+    output = lab.run(experiment(PLAYER, topology=fat_tree(1, 1, 2), traffic={"file": "f.csv"}, stop="1ms"))
+    slowlight("verify", output.path)
+    file = output.path / "summary.json"
+    sound = file.read_text()
+    for job in 0, 1:
+        summary = json.loads(sound)
+        summary["jobs"][job]["flows"] += 1
+        file.write_text(json.dumps(summary))
+        assert f"jobs/{job}/flows" in slowlight("verify", output.path, status=1).stdout
