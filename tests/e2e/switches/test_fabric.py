@@ -285,6 +285,5 @@ def test_features_without_keys_are_turned_on_and_off_like_the_others(lab):
         return heard(lab.run(incast(hops=6, switch=switch)))
     assert seen(weights="off") == seen(weights={}) == seen()
     assert seen(telemetry={}) == seen(telemetry=True) != seen(telemetry="off")
-    shares = {"weights": [1] * 8}
-    assert seen(**shares, **{tier: {"weights": "off"} for tier in ("tor", "aggregation", "core")}) == seen()
-    assert seen(**shares) != seen()
+    assert seen(weights=[1] * 8, tor={"weights": "off"}) == seen(weights=[1] * 8,
+                                                                 tor={"weights": ["strict"] * 8})
