@@ -1,4 +1,4 @@
-"""For sweeps that a seed draws, the figures have every row of means.csv under its name, and no other point."""
+"""For seeded sweeps, the figures have every row of means.csv under its name, and no other point."""
 import math
 import random
 
