@@ -4,5 +4,5 @@
 - **How it showed:** The standby waited for `--join-timeout`, and aborted.
 - **Cause:** The reserve held no installed software that had not been used.
 - **Fix:** In part. It holds the commands that scripts and arguments name, with their libraries. Noting all software was rejected: only to list one machine's 215,000 files took 14 s, and a size and date are no proof.
-- **Test:** `tests/e2e/inputs/test_launching_machine.py`, `test_a_standby_has_the_commands_that_scripts_name`
+- **Test:** `tests/e2e/inputs/test_launching_machine.py`, `test_a_standby_has_the_commands_that_scripts_name`. `test_a_file_that_the_standby_cannot_prove_is_named` expected this very abort, so its script now hides the name.
 - **Cost:** A larger reserve. A late import, a `dlopen` and a computed name still stop the run by name.

@@ -368,7 +368,7 @@ def test_a_file_that_no_guest_had_read_comes_from_the_reserve(stage):
 
 def test_a_file_that_the_standby_cannot_prove_is_named(stage):
     """An old date says nothing about another machine's file."""
-    settings = run_late(stage, "/usr/bin/tac data/late")
+    settings = run_late(stage, "/usr/bin/t''ac data/late")  # a command that is plainly named is reserved
     start(stage, 2, *settings, "--join-timeout", "5s")
     stage.destroy("head")
     assert stage.exit_status("standby") == 1
