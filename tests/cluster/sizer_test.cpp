@@ -142,6 +142,23 @@ TEST(Sizer, it_goes_to_whole_pods_where_their_longer_stride_pays) {
   EXPECT_EQ(play(slow, 64, 0.1).sizes, (std::vector<uint32_t>{64, 16}));
 }
 
+TEST(Sizer, it_asks_for_no_stride_on_machines_that_are_gone) {
+  Sizer sizer(0);
+  for (const auto& [size, count] : {std::pair(16U, 16U), std::pair(2U, 12U)}) {
+    const std::vector<MachineInfo> machines(count, {.threads = 8, .memory_bytes = 32'000'000'000});
+    const std::vector<EpochCosts> costs(
+        size, {.wall_s = 1, .compute_s = 0.9, .critical_s = 0.9, .exchange_s = 0.1});
+    uint32_t most = 0;
+    const auto stride_on = [&](uint32_t asked) {
+      most = std::max(most, asked);
+      return 1.0;
+    };
+    for (int epoch = 0; epoch < 10; ++epoch) sizer.observe(1ms, costs, {machines, 1s, 1, stride_on});
+    EXPECT_EQ(most, count);
+    sizer.restart();
+  }
+}
+
 TEST(Sizer, it_follows_a_load_that_changes) {
   const Laws laws{.alone = 30'000, .load = [](double done) { return done > 0.5 && done < 0.7 ? 1 : 0.002; }};
   const Played played = play(laws, 64, 1);

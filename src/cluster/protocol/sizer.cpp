@@ -129,8 +129,9 @@ Sizer::Forecast Sizer::forecast(uint32_t size, const Sample& now, const Outlook&
     if (scaled.size > 0 && distance(scaled) < distance(nearest)) nearest = scaled;
   }
   const bool is_guess = nearest.size != size;
+  const uint32_t still_here = std::min<size_t>(nearest.size, outlook.machines.size());
   if (is_guess && std::min(size, nearest.size) > 1)
-    nearest.latency *= outlook.stride_on(nearest.size) / outlook.stride_on(size);
+    nearest.latency *= outlook.stride_on(still_here) / outlook.stride_on(size);
   const double dilation =
       is_guess ? nearest.dilation_on(size, capacity_of(outlook.machines.first(size))) : nearest.dilation();
   const bool is_next_to_lone = size == 1 && nearest.size <= kFewMachines;
