@@ -148,7 +148,7 @@ const History& Run::begin(History history) {
           .likely_left = job_.chooses_workers ? std::bind_front(&Divider::likely_left, &*divider_)
                                               : std::function<Duration(VirtualTime)>(),
           .borrows = surroundings_.alone,
-          .resumed = job_.resumes,
+          .resumed = job_.resumes && !job_.ended,
           .last_commit = contents_.shown().last_commit,
           .recoveries = recoveries_before_.value_or(contents_.shown().recoveries),
           .dilation = contents_.experiment().dilation,

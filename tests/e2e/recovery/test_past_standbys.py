@@ -219,3 +219,8 @@ def test_workers_end_with_a_coordinator_that_has_no_standby_any_more(lab, by_ssh
     await_commits(output)
     output.process.kill()
     wait_until(lambda: not is_listening(port))
+
+
+def test_a_standby_that_is_stopped_with_its_run_counts_no_recovery(lab):
+    pair = Pair(lab).begin().stop()
+    assert json.loads((pair.copy.path / "summary.json").read_text())["recoveries"] == 0
