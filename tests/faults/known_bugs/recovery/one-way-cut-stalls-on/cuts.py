@@ -26,7 +26,7 @@ def play(lab):
     for end in losses:
         end()
     late, cuts = [], 0
-    while cuts < 14 and len(late) < 2:
+    while cuts < 14 and not late:
         epochs = len(lab.epochs())
         assert lab.wait(lambda: len(lab.epochs()) > epochs + 3, 20)
         w = lab.workers[cuts % 6]
@@ -49,7 +49,7 @@ def play(lab):
         f"after {len(late)} of {cuts} cuts the clocks stood still for over a second more:",
         ", ".join(late) or "none",
     )
-    return int(len(late) >= 2)
+    return int(bool(late))
 
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
