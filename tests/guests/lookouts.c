@@ -90,4 +90,32 @@ static void first_clock(void) {
   printf("%ld\n", clock_ns(CLOCK_PROCESS_CPUTIME_ID));
 }
 
-MAIN_WITH_CASES(CASE(profile), CASE(profile_bursts), CASE(cpu_hours), CASE(first_clock))
+static void* seek_own_folder(void* unused) {
+  char path[40];
+  snprintf(path, sizeof path, "/proc/%d/stat", gettid());
+  SHOW(first_number(open(path, O_RDONLY)) == gettid());
+  snprintf(path, sizeof path, "/proc/*%d", gettid());
+  SHOW(glob(path, 0, NULL, &(glob_t){0}) == GLOB_NOMATCH);
+  return unused;
+}
+
+static void inherited_files(void) {
+  const pid_t opener = getpid();
+  char folder[40];
+  snprintf(folder, sizeof folder, "/proc/%d", opener);
+  SHOW(strcmp(realpath("/proc/self", NULL), folder) == 0);
+  const int self = open("/proc/self/stat", O_RDONLY), thread = open("/proc/thread-self/stat", O_RDONLY);
+  const int numbered = open(folder, O_RDONLY);
+  if (fork() == 0) {
+    SHOW(first_number(self) == opener);
+    SHOW(first_number(thread) == opener);
+    SHOW(first_number(openat(numbered, "stat", O_RDONLY)) == opener);
+    SHOW(first_number(open("/proc/self/stat", O_RDONLY)) == getpid());
+    exit(0);
+  }
+  wait(NULL);
+  pthread_join(start_thread(seek_own_folder, 0), NULL);
+}
+
+MAIN_WITH_CASES(CASE(inherited_files), CASE(profile), CASE(profile_bursts), CASE(cpu_hours),
+                CASE(first_clock))

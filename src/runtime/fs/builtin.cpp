@@ -49,7 +49,7 @@ constexpr Builtin kLayout[] = {
 };
 
 constexpr Builtin kFolderOnTheWay{.type = NodeType::kFolder};
-constexpr Builtin kDescriptor{.type = NodeType::kShortcut};
+constexpr Builtin kMadeShortcut{.type = NodeType::kShortcut};
 
 void for_each_builtin(const auto& visit) {
   const auto of_rdma = current.host->rdma ? current.host->rdma->files() : std::span<const Builtin>();
@@ -67,11 +67,11 @@ std::string_view below(std::string_view folder, std::string_view path) {
   return path;
 }
 
-// Takes `folder`/NUMBER or /proc/self from the front of `path`, if that is how it starts.
+// Takes `folder`/NUMBER from the front of `path`, if that is how it starts.
 bool skip_numbered(std::string_view folder, std::string_view& path) {
   const std::string_view rest = below(folder, path);
   const std::string_view name(rest.data(), std::min(rest.find('/'), rest.size()));
-  if (parse_number(name) < 0 && (folder != "/proc" || name != "self")) return false;
+  if (parse_number(name) < 0) return false;
   path = {name.end(), rest.end()};
   return true;
 }
@@ -84,7 +84,8 @@ std::string_view listed_path(std::string_view path, Text& storage) {
 }
 
 const Builtin* find_builtin(const Node& folder, std::string_view path, std::string_view name) {
-  if (folder.builtin->path == kDescriptorFolder) return parse_number(name) >= 0 ? &kDescriptor : nullptr;
+  if (folder.builtin->path == kDescriptorFolder) return parse_number(name) >= 0 ? &kMadeShortcut : nullptr;
+  if (path == kOwnFolder) return &kMadeShortcut;
   Text storage;
   path = listed_path(path, storage);
   const Builtin* found = nullptr;

@@ -45,7 +45,7 @@ void for_each_entry(Node& folder, const auto& visit) {
   std::string_view previous;
   for (const Listed& entry : entries) {
     if (std::exchange(previous, entry.name) == entry.name) continue;
-    if (is_vacant(folder, entry.name)) continue;
+    if (is_unlisted(folder, entry.name)) continue;
     // A host's /tmp looks the same wherever the experiment lies.
     if (folder.builtin != nullptr && folder.zone == Zone::kScratch && is_real_folder(folder, entry.name))
       continue;

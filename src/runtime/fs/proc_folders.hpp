@@ -21,6 +21,12 @@ bool is_proc(const Node& folder);
 // Whether `name` in `folder` is the number of a process, thread or descriptor that is not there.
 bool is_vacant(const Node& folder, std::string_view name);
 
+// Likewise, or that of a further thread in /proc, which is found only by name.
+bool is_unlisted(const Node& folder, std::string_view name);
+
+// Frees the nodes of a process that is gone.
+void forget_folder_of(int pid);
+
 // Makes the nodes of such a folder's current entries.
 void make_numbered_entries(Node& folder);
 

@@ -123,7 +123,8 @@ void print_destination(const Destination& destination, Printer& text) {
 
 void print_shortcut(const Node& shortcut, Printer& text) {
   if (!is_proc(*shortcut.parent)) return print_destination(follow_shortcut(shortcut), text);
-  text << current.process->pid << "/task/" << follow_shortcut(shortcut).node->name;  // thread-self
+  text << current.process->pid;
+  if (shortcut.name == "thread-self") text << "/task/" << follow_shortcut(shortcut).node->name;
 }
 
 long sys_readlinkat(int fd, GuestString path, GuestPtr<char> guest, int capacity) {

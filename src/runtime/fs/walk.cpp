@@ -116,10 +116,8 @@ class Walk {
     return ++links_ > kLinksMax ? -ELOOP : walk(folder, node->target, follow, place);
   }
 
-  // A process's own number stands for "self" in /proc.
   static Node* find_entry(Node& folder, std::string_view name) {
-    if (is_vacant(folder, name)) return nullptr;
-    return folder.child(is_proc(folder) && parse_number(name) == current.process->pid ? "self" : name);
+    return is_vacant(folder, name) ? nullptr : folder.child(name);
   }
 
   bool keeps_last_;

@@ -6,6 +6,7 @@
 #include "runtime/debug/report.hpp"
 #include "runtime/fs/file_system.hpp"
 #include "runtime/fs/mapped_files.hpp"
+#include "runtime/fs/proc_folders.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/process/futex.hpp"
@@ -205,7 +206,10 @@ void release_vfork_parent(Process& child) {
   if (std::exchange(child.holds_parent, false) && child.parent) child.parent->children_changed.notify();
 }
 
-void reap(Process& process) { arena().destroy(&process); }
+void reap(Process& process) {
+  forget_folder_of(process.pid);
+  arena().destroy(&process);
+}
 
 SYSCALL(exit, sys_exit);
 SYSCALL(exit_group, sys_exit_group);

@@ -15,8 +15,8 @@ bool is_thread_folder(const Node& folder) { return folder.builtin->path == kThre
 // What `name` stands for in /proc or in a folder of threads.
 Thread* thread_named(const Node& folder, std::string_view name) {
   if (is_proc(folder)) {
-    const Process* process = name == "self" ? &this_process() : find_process(parse_number(name));
-    return process != nullptr ? process->threads.front() : nullptr;
+    const Process* process = find_process(parse_number(name));
+    return process != nullptr ? process->threads.front() : find_thread(parse_number(name));
   }
   const Thread* oldest = thread_of(folder);
   Thread* thread = find_thread(parse_number(name));
@@ -26,6 +26,16 @@ Thread* thread_named(const Node& folder, std::string_view name) {
 File* descriptor_in(const Node& folder, int fd) {
   const Thread* thread = thread_of(folder);
   return thread != nullptr ? thread->process->files->descriptors.find(fd) : nullptr;
+}
+
+Node* numbered_entry(Node& folder, long number) { return folder.child((Text() << number).view()); }
+
+// But for what is still open, and the folders above that.
+void forget(Node& node) {
+  for (size_t i = node.children.size(); i-- > 0;) forget(*node.children[i]);
+  if (node.references > 1 || !node.children.empty()) return;
+  node.covers = false;
+  node.detach();
 }
 
 }  // namespace
@@ -51,9 +61,20 @@ bool is_vacant(const Node& folder, std::string_view name) {
                                                    : thread_named(folder, name) == nullptr;
 }
 
+bool is_unlisted(const Node& folder, std::string_view name) {
+  const int id = is_proc(folder) ? parse_number(name) : -1;
+  return is_vacant(folder, name) || (id >= 0 && find_process(id) == nullptr);
+}
+
+void forget_folder_of(int pid) {
+  const Node* proc = file_system().root->known_child("proc");
+  if (Node* folder = proc != nullptr ? proc->known_child((Text() << pid).view()) : nullptr) forget(*folder);
+}
+
 void make_numbered_entries(Node& folder) {
-  const auto make = [&](long number) { folder.child((Text() << number).view()); };
+  const auto make = [&](long number) { numbered_entry(folder, number); };
   if (is_proc(folder)) {
+    folder.child("self");
     for (const int pid : kAncestorPids) make(pid);
     for (const Process& process : this_host().processes) make(process.pid);
     return;
@@ -71,8 +92,10 @@ void make_numbered_entries(Node& folder) {
 }
 
 Destination follow_shortcut(const Node& shortcut) {
-  if (is_proc(*shortcut.parent))  // thread-self
-    return {shortcut.parent->child("self")->child("task")->child((Text() << this_thread().tid).view())};
+  if (is_proc(*shortcut.parent)) {
+    Node* own = numbered_entry(*shortcut.parent, this_process().pid);
+    return {shortcut.name == "self" ? own : numbered_entry(*own->child("task"), this_thread().tid)};
+  }
   const Thread* thread = thread_of(shortcut);
   if (thread == nullptr) return {};
   const Process* process = thread->process;

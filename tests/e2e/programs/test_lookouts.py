@@ -29,3 +29,8 @@ def test_any_look_at_the_time_ends_a_free_start_up(lab):
     programs = [program(host, GUEST, "first_clock", env={"CLOCK": name}) for host, name in enumerate(clocks)]
     output = lab.run(experiment(*programs, host=COUNTED))
     assert [name for host, name in enumerate(clocks) if int(output.text(host)) < 1_000_000] == ["none"]
+
+
+def test_an_open_file_of_proc_stays_with_its_process(lab):
+    lines = lab.run(experiment(program(0, GUEST, "inherited_files"))).text(0).splitlines()
+    assert len(lines) == 7 and all(line.endswith(" = 1") for line in lines), lines
