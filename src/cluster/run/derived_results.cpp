@@ -246,8 +246,11 @@ void DerivedResults::record_crash(const supervisor::HostFailure& failure, const 
   RoomWait::make_folders(crash);
   // After the SIGTERM that ends a run, the others have run to their ends on any placement.
   const bool is_at_end = epoch.measurements.contains(Segment::kFailedAtEnd);
-  std::vector<FileOp> ops = epoch.file_ops;
-  std::erase_if(ops, [&](const FileOp& op) { return !is_at_end && op.host != failure.host; });
+  std::span<const FileOp> ops = epoch.file_ops;
+  if (!is_at_end) {
+    ops = {std::ranges::lower_bound(ops, failure.host, {}, &FileOp::host),
+           std::ranges::upper_bound(ops, failure.host, {}, &FileOp::host)};
+  }
   std::set<std::string> kept = {host};
   for (const FileOp& op : ops) kept.insert(fmt::format("h{}", op.host));
   for (const std::string& name : kept) {
