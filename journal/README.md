@@ -72,6 +72,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The RDMA NIC runs in the worker](rdma-nic.md)
 - [RDMA transports as laws, and a researcher's own in a sandbox](own-rdma-transports.md)
 - [The leads on RDMA and the baselines](leads-rdma.md)
+- [The leads on settings and traffic](leads-traffic.md)
 
 ## Switches and traffic
 

@@ -41,9 +41,9 @@ class HostOverrides : public ExperimentFolder {
   UnbuiltKernels files_;
 };
 
-// Without the four limits that are raised at 100 Gb/s, which come first.
+// Without the five limits that are raised at 100 Gb/s, which come first.
 auto own_sysctls(const HostSettings& host) {
-  return std::vector(host.kernel->sysctls.begin() + 4, host.kernel->sysctls.end());
+  return std::vector(host.kernel->sysctls.begin() + 5, host.kernel->sysctls.end());
 }
 
 TEST_F(HostOverrides, later_ones_lie_over_earlier_ones_key_by_key) {
