@@ -20,7 +20,9 @@ rdma::PathTimes survey_exchange(PresentPaths& paths, const rdma::Exchange& excha
         paths.crossings({of.to, of.from, of.reply_ip_bytes, of.reply_port, of.service_port}, period.number);
     return out && back ? std::optional(*out.*which + *back.*which) : std::nullopt;
   };
-  rdma::PathTimes times{.round_trip = round_trip(exchange, &Crossings::quickest), .until = period.until};
+  // Switches may keep one port's packets on any of its paths, and measuring can only lower a round trip.
+  const auto at_first = exchange.port ? &Crossings::slowest : &Crossings::quickest;
+  rdma::PathTimes times{.round_trip = round_trip(exchange, at_first), .until = period.until};
   if (period.number != 0 && times.round_trip) {
     times.slowest_round_trip =
         round_trip({exchange.from, exchange.to, paths.mtu(), kUdpHeaderBytes}, &Crossings::slowest).value();

@@ -9,6 +9,9 @@ namespace slowlight {
 // A path inside a file stays, while what it names moves. Debugging information leads no run to a file.
 void PackedFiles::refuse_fixed_paths(const Path& name, ByteView bytes) const {
   std::string text(bytes.find('\0') == bytes.npos ? bytes : "");
+  // There venv records the command that made it, which nothing reads.
+  if (const size_t line = text.find("\ncommand = "); name.filename() == "pyvenv.cfg" && line != text.npos)
+    text.erase(line, text.find('\n', line + 1) - line);
   const ElfFile::Dependencies needs = ElfFile(bytes).dependencies();
   text += needs.interpreter;
   for (const std::string& library : needs.libraries) {

@@ -97,6 +97,18 @@ def test_writes_to_one_socket_follow_one_another(lab):
     assert 1 < ns_of_four_writers(lab, 1, 10**6, stack="linux") / (4e6 / 2 * 0.135) < 1.5
 
 
+def test_writers_that_share_a_core_keep_it_busy(lab):
+    percent = run_sender(lab, """pthread_t threads[8]; start = ns(CLOCK_MONOTONIC);
+        const long used = ns(CLOCK_PROCESS_CPUTIME_ID);
+        for (int i = 0; i < 8; ++i) pthread_create(threads + i, 0, work, 0);
+        for (int i = 0; i < 8; ++i) pthread_join(threads[i], 0);
+        printf("%ld", 100 * (ns(CLOCK_PROCESS_CPUTIME_ID) - used) / (ns(CLOCK_MONOTONIC) - start));""", """
+        static void* work(void* unused) {
+          for (int i = 0; i < 50; ++i) if (write(stream, data, 30000) != 30000) exit(1);
+          return 0; }""", stack="linux")
+    assert int(percent) > 60
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_drawn_threads_do_the_same_everywhere(lab, seed):
     check_everywhere(lab, drawn_experiment(lab, seed, **COUNTED_LINUX), with_kill=seed % 2 == 0)

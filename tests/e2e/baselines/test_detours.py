@@ -61,3 +61,13 @@ def test_sctps_buffers_cover_a_detour_of_many_times_the_usual_length(lab):
     settings = listing(lab, [(1, 0, 40_000_000, 200)], "sctp", faults=[{"link": "l<>r", "down": True}],
                        topology=diamond("12us", "12us", 2, ["l", "r"]))
     assert first_slowdown(lab, settings) < 1.3
+
+
+def test_a_flowlet_on_the_slower_path_is_not_taken_to_be_queued(lab):
+    cables = [("h0", "a", 1), ("h1", "b", 1), ("a", "c", 1), ("c", "b", 1), ("a", "d", 10), ("d", "b", 10)]
+    links = [{"between": ends, "rate": "100Gbps", "latency": f"{us}us"} for *ends, us in cables]
+    (lab.inputs / "f.csv").write_text("src,dst,bytes,start_ns\n0,1,20000000,0\n")
+    output = lab.run({"topology": {"graph": {"hosts": 2, "switches": list("abcd"), "links": links}},
+                      "switch": {"routing": "flowlet"}, "host": {"rdma": {"transport": "swift"}},
+                      "programs": [{"run": ["rdma", "{index}", "{flows}"]}], "traffic": {"file": "f.csv"}})
+    assert float(output.table("flows.csv")[0]["fct_ns"]) < 1_800_000

@@ -58,3 +58,12 @@ def test_verify_compares_its_tables_with_its_runs(lab, name):
     table = file.parent / "out" / name
     table.write_text(table.read_text().replace(",1.", ",7."))
     assert name in slowlight("verify", file.parent / "out", status=1).stdout
+
+
+def test_a_projects_virtual_environment_can_be_packed(lab):
+    file = project(lab.path, "", programs=[program(0, "./venv/bin/python", "-c", "pass")])
+    subprocess.run(["/usr/bin/python3", "-m", "venv", "--without-pip", file.parent / "venv"], check=True)
+    sweep(file, "1")
+    packed = subprocess.run([SLOWLIGHT, "pack", file.parent / "out", "-o", lab.path / "packed"],
+                            capture_output=True, text=True, timeout=PATIENCE_S)
+    assert packed.returncode == 0, packed.stderr

@@ -207,7 +207,8 @@ long Library::call_for_guest(long number, const CallWords& words, OwnMemory own,
     while (locked_until && now() < *locked_until) sleep_with(call.thread->timeout, *locked_until);
     enter([&](library_kernel& kernel) { (kernel.*function)(&call); });
     run();
-    if (locked_until) *locked_until = time_reached(*call.thread);
+    // Not time_reached(): writers that share the core now will sleep, and leave it to this one.
+    if (locked_until) *locked_until = now() + call.thread->owed;
   };
   for (run_after(&library_kernel::submit); !call.done;) {
     call.awaited = !booting_;
