@@ -36,3 +36,12 @@ Counted CPUs, spinning threads and Linux's stack were not timed.
 - `job_flows.csv` has `told_ns`. Hosts may have `wait_ends.csv`, and with several programs `carried.by.N` and `counters.by.N`.
 - The headers of own RDMA transports have changed, so each is built once more.
 - The wire has new messages. Machines of one run have one build, as before.
+
+## Model 9
+
+Times are of single runs on a busy machine.
+
+- A launch reads every file that it notes, whatever its size, and says nothing meanwhile. It appends 8 bytes to `/var/tmp/slowlight-UID.launches`.
+- Atomic counters on several counted cores run 5 to 8 times slower. With 128 racks and flapping links, a run took 1.7 s of CPU for 0.7.
+- The last workers that leave wait for one reading of the stored files.
+- New in the formats: `committed/files/hashes-*`, leads and spans in a trace's stored waits, the exact list's `timing`, and `run,BYTES` in `carried.csv`.
