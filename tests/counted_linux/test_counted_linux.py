@@ -109,6 +109,16 @@ def test_writers_that_share_a_core_keep_it_busy(lab):
     assert int(percent) > 60
 
 
+def test_sendfile_does_not_wait_for_its_own_pieces(lab):
+    took_ns = run_sender(lab, """const int file = open("/tmp/zeros", O_RDWR | O_CREAT, 0600);
+        if (ftruncate(file, 8 << 20)) return 1;
+        start = ns(CLOCK_MONOTONIC);
+        if (sendfile(stream, file, 0, 8 << 20) != 8 << 20) return 1;
+        printf("%ld", ns(CLOCK_MONOTONIC) - start);""", "\n#include <fcntl.h>\n#include <sys/sendfile.h>\n",
+                         stack="linux")
+    assert int(took_ns) < 3_000_000
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_drawn_threads_do_the_same_everywhere(lab, seed):
     check_everywhere(lab, drawn_experiment(lab, seed, **COUNTED_LINUX), with_kill=seed % 2 == 0)

@@ -204,6 +204,8 @@ long Library::call_for_guest(long number, const CallWords& words, OwnMemory own,
   ThreadCall call{{.number = number, .nonblocking = nonblocking, .tos = tos}, own};
   std::ranges::copy(words, call.arguments);
   const auto run_after = [&](void (*library_kernel::*function)(library_call*)) {
+    // The lock may be for this thread's own last piece of a sendfile, which sleeping would not pay for.
+    if (locked_until && now() < *locked_until) pay_until(time_reached(*call.thread));
     while (locked_until && now() < *locked_until) sleep_with(call.thread->timeout, *locked_until);
     enter([&](library_kernel& kernel) { (kernel.*function)(&call); });
     run();
