@@ -2,6 +2,7 @@
 import fcntl
 import json
 import os
+import resource
 import select
 import socket
 import struct
@@ -106,6 +107,16 @@ def outlast_time_wait():
         time.sleep(pause)
         errors.append(failure(socket.socket().bind, ("", PORT)))
     return errors
+
+
+def accept_without_a_descriptor():
+    with socket.create_server(("", PORT)) as server, socket.create_connection(("127.0.0.1", PORT)) as client:
+        client.send(b"kept")
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (client.fileno() + 1, limits[1]))
+        error = failure(server.accept)
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        return error, server.accept()[0].recv(9).decode()
 
 
 def list_filtered():

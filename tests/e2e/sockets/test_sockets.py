@@ -69,6 +69,10 @@ def test_time_wait_holds_a_port_for_a_minute(lab):
     assert alone(lab, "outlast_time_wait", stop="100s")[1] == ["EADDRINUSE", None]
 
 
+def test_a_client_stays_in_the_backlog_while_descriptors_are_short(lab):
+    assert alone(lab, "accept_without_a_descriptor")[1] == ["EMFILE", "kept"]
+
+
 def test_a_list_of_sockets_obeys_its_filter(lab):
     assert alone(lab, "list_filtered")[1] == [[3, 4], [2]]
 

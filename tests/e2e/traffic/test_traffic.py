@@ -193,6 +193,7 @@ def test_a_long_report_reaches_the_output_whole_but_is_not_kept_on_its_host(lab)
     settings = experiment(program(0, "/bin/sh", "-c", script), traffic={"permutation": {"size": "1kB"}})
     output = lab.run(settings)
     assert (output.path / "hosts/h0/completions.csv").read_text() == "flow,done_ns\n" * 5000
+    assert "reading completions.csv beyond its first 16 KiB" in output.summary["unsupported_calls"]
     size, first, last = (output.path / "hosts/h0/stdout").read_text().splitlines()
     assert (size, first) == ("65000", "flow,done_ns") and "Input/output error" in last
     assert any("completions.csv" in call for call in output.summary["unsupported_calls"])

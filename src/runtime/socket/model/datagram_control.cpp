@@ -183,7 +183,7 @@ void DatagramSocket::put_ip_options(const Datagram& datagram, ControlWriter& con
   if (bytes == 0) return;
   if (switches_ & kReceiveOptions)
     control.put(SOL_IP, IP_RECVOPTS, datagram.packet + sizeof(IpHeader), bytes);
-  if (switches_ & kReturnOptions) note_unsupported("IP_RETOPTS of a packet with options");
+  if (switches_ & kReturnOptions) note_unsupported("IP_RETOPTS (returns no options)");
 }
 
 [[gnu::noinline]] long DatagramSocket::receive_report(Incoming& message) {
