@@ -12,7 +12,7 @@ answers were left: [a stale file](bugs/own-folder-from-above-is-stale.md), [the 
 - `pwd` and `$HOME` are always the deep name.
 - Its levels are read-only folders of their own, which show the real ones. The way back down by real names leads to the working folder.
 - The experiment's real path leads to a read-only folder, in which a name that the host has changed leads to the changed file.
-- `/NAME` stops the run if the machine lacks it and the experiment offers `../NAME`, unless a search upwards has just passed the top level.
+- Where the experiment offers `../NAME`, [what the host has in writing](bugs/upward-search-stops-a-sound-run.md) decides what `/NAME` means.
 
 ## Options
 
@@ -23,7 +23,7 @@ None of the others was built in full; 869c9a8 is the exception.
 | The real path as another name of the working folder (869c9a8) | It [broke five things](bugs/copied-sweep-mixes-absolute-input.md), which now have tests. |
 | Levels as other names of the real folders' nodes, as before | `cd ..; echo x >exp/result` wrote into the real folder, which fails, or under `/tmp` is lost. `cd -P ..; pwd` told where the project lies. Every `realpath` would pin all folders above, and change how the identity names absolute paths. |
 | Stopping the run where the real path meets a changed file | A listing is stale too, and Python lists the folder of an editable package, so any host that had written a result would stop. Giving the changed file is as short, and is what Linux does. It makes the folder's place a part of the identity, so that a copied sweep is refused. |
-| `/NAME` as a name for a shown `../NAME` | It was built, for `cd /experiment/../traces`. But `cd /traces` is the same call, and natively fails. |
+| `/NAME` always as a name for a shown `../NAME` | It was built, for `cd /experiment/../traces`. But `cd /traces` is the same call, and natively fails. |
 
 ## What it costs
 
@@ -32,7 +32,7 @@ None of the others was built in full; 869c9a8 is the exception.
 - A program that searches upwards now looks into the real folders above, as natively, so its identity has one miss for each.
 - `/experiment/../lib`, once shortened, is the machine's `/lib`. The loader never changes its folder, so entering such a name stops the run if the neighbour is shown,
   and draws the usual warning if it is not. Stopping at a miss too was built, and refused a correct program: `cmp hosts /lib/hosts` must miss, as natively. So a miss is only named.
-- `cd /traces` and `cd /experiment/../traces` both stop beside a shown `../traces`: dash makes the same single call for both.
+- `cd /traces` and `cd /experiment/../traces` on one host stop it beside a shown `../traces`: dash makes the same single call for both.
 
 ## Tests
 
@@ -50,10 +50,9 @@ N above the experiment's. Relative paths then mean what they do natively, wherev
 | `../lib`, `$HOME/../lib` | `/home/me/project/lib`, as far as it is shown |
 | `../exp/state` | `state` in the working folder |
 | `/home/me/project/exp/state` | The same, if the host has made, changed or removed `state`. Otherwise the original, where a write fails with `EROFS`. |
-| `/traces`, which is what a shell makes of `cd /experiment/../traces` | Nothing. The run stops if `../traces` is shown or named. |
-| `/lib`, which is what a shell makes of `cd /experiment/../lib` | The machine's. If `../lib` is shown, `cd /lib` fails the run and names both, and a miss of `/lib/FILE` that `../lib` has is named under `unsupported_calls`. |
+| `/traces`, which is what a shell makes of `cd /experiment/../traces` | `../traces`, if that is shown or named, and the host has `/experiment` in writing but not `/traces` |
+| `/lib`, which is what a shell makes of `cd /experiment/../lib` | The machine's. If `../lib` is shown and the host knows `/experiment`, `cd /lib` fails the run and names both, and a miss of `/lib/FILE` that `../lib` has is named under `unsupported_calls`. |
 
 The last two are limits, since the program has shortened the path before Slowlight sees it. Going up from `$HOME` or the working folder has neither.
-Nothing is said of a miss in `/etc` or `/bin` or of a library, since programs look for those unasked.
 
 Once a program has seen its host's changes by the real path, the folder's place is a part of the run's identity, and a sweep does not go on from a copy.

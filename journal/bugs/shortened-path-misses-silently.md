@@ -5,4 +5,5 @@
 - **Cause:** Scratch folders were exempt from the check for shortened paths.
 - **Fix:** In part. A miss in one that the program has entered stops the run, if the shown neighbour has the file. A miss from outside is named under `unsupported_calls`.
 - **Test:** `tests/e2e/inputs/test_paths_of_two_meanings.py`
-- **Cost:** One more question for each miss in a scratch folder. A shortened path to a file cannot be told from a true probe, so one in `/etc` or `/bin` still misses silently.
+- **Cost:** One more question for each miss in a scratch folder.
+- **Fix, later:** [by what the host has in writing](upward-search-stops-a-sound-run.md). A miss in `/etc` or `/bin`, or of a library, stops the run where the path is written from `/experiment`. Where it is computed, or written both ways, the miss is only named.

@@ -196,7 +196,6 @@ void add_interpreter(const Setting& run, const Path& folder, ProgramSettings& pr
   if (program.env.contains("PATH")) return;
   const Path copy = run.files().copy_of(program.executable);
   const Path interpreter = run.files().answer(interpreter_question(program), [&] {
-    if (!run.files().follows_shell()) return std::string();
     for (const Path& found : interpreters_of(run, folder, program, first_line(copy))) {
       const bool is_on_path = program.own_folder != OwnFolder::kNowhere &&
                               found.parent_path() == Path(program.executable).parent_path();

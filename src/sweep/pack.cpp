@@ -39,7 +39,7 @@ class Pack {
       for (size_t at = 0; from != to && (at = table.find(from, row)) != table.npos; row = at + 1)
         table.replace(at, from.size(), to);
       const Path file = Path(run.name) / "experiment.yaml";
-      write_text(output, file, emit_document(run.settings));
+      write_text(output, file, fmt::format("{}\n{}", kPackedHeading, emit_document(run.settings)));
       try {
         require_todays_guests(ExperimentSource(output / kPackedRuns / file).load({}));
       } catch (const InputError& error) {

@@ -1,6 +1,10 @@
 #include "sweep/pinned_files.hpp"
 
 #include "experiment/document.hpp"
+#include "experiment/executable.hpp"
+#include "experiment/limits.hpp"
+#include "experiment/text.hpp"
+#include "sweep/stored_sweep.hpp"
 
 namespace slowlight {
 namespace {
@@ -14,20 +18,28 @@ std::optional<std::string> launch_folder_of(const Path& output) try {
   return std::nullopt;
 }
 
-// A pack has each program's whole PATH, so the reader's shell adds nothing to it.
-class WithoutShell final : public InputFiles {
+// A run of a stored sweep has each program's whole PATH, so the reader's shell adds no interpreter to it.
+class StoredRunFiles final : public InputFiles {
  public:
-  explicit WithoutShell(InputFiles& machine) : machine_(machine) {}
+  StoredRunFiles(InputFiles& machine, const Path& file)
+      : machine_(machine),
+        follows_shell_(!read_text(file, kExperimentFileBytesMax).starts_with(kPackedHeading)) {}
 
   std::string answer(const std::string& question, const Lookup& lookup) override {
-    return machine_.answer(question, lookup);
+    return asks_for_interpreter(question) ? "" : machine_.answer(question, lookup);
   }
 
-  bool follows_shell() const override { return false; }
+  bool follows_shell() const override { return follows_shell_; }
 
  private:
   InputFiles& machine_;
+  bool follows_shell_;
 };
+
+LoadedExperiment load_stored(const Path& file, InputFiles& machine) {
+  StoredRunFiles files(machine, file);
+  return ExperimentSource(file).load({}, files);
+}
 
 }  // namespace
 
@@ -59,9 +71,8 @@ void PinnedFiles::settle(const std::string& question, const std::string& answer)
 }
 
 LoadedExperiment PinnedFiles::load(const Combination& run) {
-  WithoutShell for_stored(*this);
   LoadedExperiment loaded =
-      run.file.empty() ? source_.load(run.overrides, *this) : ExperimentSource(run.file).load({}, for_stored);
+      run.file.empty() ? source_.load(run.overrides, *this) : load_stored(run.file, *this);
   loaded.launch_ns = source_.launch_ns();
   loaded.originals = originals_;
   return loaded;

@@ -3,7 +3,9 @@
 
 #include "runtime/fs/locks.hpp"
 #include "runtime/fs/node.hpp"
+#include "runtime/fs/shortened_paths.hpp"
 #include "runtime/fs/watches.hpp"
+#include "runtime/fs/written_paths.hpp"
 
 namespace slowlight::runtime {
 
@@ -18,6 +20,11 @@ struct FileSystem {
   std::string_view real_folder;
   bool has_gone_up = false;
   bool has_used_place = false;
+
+  // See shortened_paths.hpp.
+  bool has_used_short_name = false;
+  Climbs climbs;
+  WrittenPaths written_paths;
 
   List<NodeFile, FileSystem> mapped_for_writing;  // a mapping keeps its file open
   Vector<Watch> watches{arena()};

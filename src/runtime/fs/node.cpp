@@ -6,6 +6,7 @@
 #include "base/random.hpp"
 #include "runtime/fs/blobs.hpp"
 #include "runtime/fs/builtin.hpp"
+#include "runtime/fs/file_system.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/fs/surroundings.hpp"
 #include "runtime/link/link.hpp"
@@ -234,6 +235,7 @@ bool Node::find_blob() {
   blob = answer.blob;
   size = answer.size;
   if (answer.link_target == kWithheldMark && builtin == nullptr) report_withheld();
+  if (blob && type == NodeType::kFile) file_system().written_paths.add(*this);
   return static_cast<bool>(blob);
 }
 

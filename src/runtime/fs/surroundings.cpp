@@ -6,14 +6,11 @@
 #include "runtime/fs/blobs.hpp"
 #include "runtime/fs/file_system.hpp"
 #include "runtime/fs/process_files.hpp"
-#include "runtime/link/link.hpp"
-#include "runtime/text.hpp"
 
 namespace slowlight::runtime {
 namespace {
 
 constexpr size_t kLevelBytes = sizeof "/_0" - 1;
-constexpr size_t kMissedPathBytesMax = 384;  // with kBeside it fits a Text
 
 constexpr std::string_view deep_path(int level) {
   return {kDeepWorkingFolder.data(), kDeepWorkingFolder.size() - level * kLevelBytes};
@@ -77,24 +74,6 @@ bool strip_name(std::string_view& path, std::string_view name) {
   return true;
 }
 
-std::string_view mark_beside(std::string_view path) {
-  return ask_about(FileQuestion::kEntry, (Text() << kBeside << path).view()).link_target;
-}
-
-void warn_of_withheld_beside(std::string_view name) {
-  link::journal(JournalRecord::Kind::kWithheld, (Text() << kBeside << name).view(), 0, {});
-}
-
-void fail_for_two_meanings(std::string_view path) {
-  link::fail(
-      (Text() << "a program used /" << path << ", which may mean ../" << path
-              << ", since shells and Python take \"..\" out of a path's text. Go up from $HOME instead of "
-                 "/experiment, or rename ../"
-              << std::string_view(path.data(), std::min(path.find('/'), path.size()))
-              << " if the path is meant as it is")
-          .view());
-}
-
 }  // namespace
 
 Node* level_at(const Node& folder, std::string_view name) {
@@ -119,11 +98,6 @@ bool shows_root(const Node& folder) {
   return level > 0 && real_path_of(level).empty();
 }
 
-void note_climb(Node& folder, std::string_view name) {
-  if (&folder == file_system().levels[kDeepLevels - 1] && folder.known_child(name) == nullptr)
-    folder.adopt(Node::make(NodeType::kRemoved, folder.zone, 0), name);
-}
-
 std::string_view as_pinned(std::string_view path, std::span<char> buffer) {
   for (int level = 1; level <= kDeepLevels; ++level) {
     const size_t bytes = deep_path(level).size();
@@ -141,46 +115,6 @@ std::string_view as_told(const Node& node, std::string_view path, std::span<char
     return path;
   const std::string_view deep = replace_start(path, kWorkingFolder.size(), kDeepWorkingFolder, buffer);
   return deep.empty() ? path : deep;
-}
-
-[[gnu::noinline]] void require_one_meaning(std::string_view path, Use use) {
-  if (path.starts_with('/')) path.remove_prefix(1);
-  const Node& root = *file_system().root;
-  const std::string_view name(path.data(), std::min(path.find('/'), path.size()));
-  if (name.empty() || current.process->files->root != &root || level_at(root, name) != nullptr) return;
-  const Node* top = root.known_child(name);
-  if (top == nullptr || top->size == kStandInSize) return;
-  const bool is_scratch = top->zone == Zone::kScratch;
-  // Programs search for these unasked.
-  const bool is_searched =
-      top->builtin != nullptr || name == "bin" || name == "sbin" || path.find(".so") != path.npos;
-  if (is_scratch ? use == Use::kEntered : use != Use::kEntered && is_searched) return;
-
-  if (path.ends_with('/')) path.remove_suffix(1);
-  const std::string_view mark = mark_beside(name);
-  if (mark == kWithheldMark && use == Use::kEntered) return warn_of_withheld_beside(name);
-  if (mark != kOfferedMark || mark_beside(path) != kOfferedMark) return;
-  if (use != Use::kMissed) return fail_for_two_meanings(path);
-  note_unsupported((Text() << "/" << path << " as a name for ../" << path << " (go up from $HOME)").view());
-}
-
-[[gnu::noinline]] void require_true_miss(const Node& folder, std::string_view name) {
-  const FileSystem& system = file_system();
-  if (current.process->files->root != system.root) return;
-  if (&folder == system.root) {
-    const Node* top = system.levels[kDeepLevels - 1];
-    if (folder.known_child(name) != nullptr || (top != nullptr && top->known_child(name) != nullptr)) return;
-    const std::string_view mark = mark_beside(name);
-    if (mark == kWithheldMark) return warn_of_withheld_beside(name);
-    if (mark == kOfferedMark) fail_for_two_meanings(name);
-    return;
-  }
-  Use use = Use::kMissed;
-  for (const Node* at = &folder; at != nullptr && at != system.root; at = at->parent) {
-    if (at == current.process->files->folder) use = Use::kMissedWithin;
-  }
-  char path[kMissedPathBytesMax];
-  require_one_meaning(folder.path(path, name), use);
 }
 
 bool is_real_folder(const Node& parent, std::string_view name) {

@@ -22,24 +22,11 @@ std::string_view beyond_levels(const Node& folder);
 // Whether this level shows the machine's root, where the host has its own /dev and the like.
 bool shows_root(const Node& folder);
 
-// Call it for a name that was not found. A search that has climbed through the top level means the true root
-// next.
-void note_climb(Node& folder, std::string_view name);
-
 // The launching machine's name for a node's `path`, which lies in `buffer`. Empty if it does not fit there.
 std::string_view as_pinned(std::string_view path, std::span<char> buffer);
 
 // The node's `path`, by the name that programs are told for the working folder. It may lie in `buffer`.
 std::string_view as_told(const Node& node, std::string_view path, std::span<char> buffer);
-
-// Shells and Python shorten /experiment/../lib to /lib, which the machine has too. So where the experiment
-// offers a path from the root beside its folder as well, entering it fails the host, and a miss is named.
-// Every program may enter a scratch folder, so there it is a miss from within that fails the host.
-enum class Use { kEntered, kMissed, kMissedWithin };
-void require_one_meaning(std::string_view path, Use use);
-
-// The same for a name that is missing from the root, which fails the host, or from a scratch folder.
-void require_true_miss(const Node& folder, std::string_view name);
 
 bool is_real_folder(const Node& parent, std::string_view name);
 

@@ -8,6 +8,7 @@
 #include "runtime/fs/node_file.hpp"
 #include "runtime/fs/proc_folders.hpp"
 #include "runtime/fs/process_files.hpp"
+#include "runtime/fs/shortened_paths.hpp"
 #include "runtime/fs/surroundings.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/text.hpp"
@@ -99,7 +100,7 @@ class Walk {
     Node* node = name == "." ? &folder : name == ".." ? folder.parent : find_entry(holder, name);
     place = {.folder = &holder, .name = name, .node = node, .entry = node};
     if (node == nullptr) {
-      note_climb(holder, name);
+      if (is_top_folder(holder)) note_climb(name, false);
       return 0;
     }
     if (node->original != nullptr) place.node = node->original;
@@ -116,6 +117,11 @@ class Walk {
     return ++links_ > kLinksMax ? -ELOOP : walk(folder, node->target, follow, place);
   }
 
+  static bool is_top_folder(const Node& folder) {
+    const Node* root = file_system().root;
+    return folder.parent == root && &folder != root && folder.zone != Zone::kWorking;
+  }
+
   static Node* find_entry(Node& folder, std::string_view name) {
     return is_vacant(folder, name) ? nullptr : folder.child(name);
   }
@@ -126,6 +132,20 @@ class Walk {
   bool went_beyond_ = false;  // the top level, to a real folder
   bool went_down_ = false;    // since then
 };
+
+std::string_view from_first_name(std::string_view path) {
+  while (path.starts_with('/') || path.starts_with("./")) path.remove_prefix(1);
+  return path;
+}
+
+bool begins_with_name(std::string_view way, std::string_view name) {
+  return way.starts_with(name) && (way.size() == name.size() || way[name.size()] == '/');
+}
+
+void note_shortened_climb(std::string_view way, const Place& place) {
+  way.remove_prefix(std::min(way.find('/'), way.size()));
+  if (!place.exists() && from_first_name(way).data() == place.name.data()) note_climb(place.name, true);
+}
 
 }  // namespace
 
@@ -141,14 +161,27 @@ long find_place(int folder_fd, std::string_view path, int at_flags, Place& place
       return path.empty() ? 0 : -ENOTDIR;
     }
   }
-  const long error = Walk((at_flags & kNameItself) == kNameItself)
-                         .find(*start, path, !(at_flags & AT_SYMLINK_NOFOLLOW), place);
-  if (!path.starts_with('/') && start != file_system().root) return error;
-  if (!place.exists() && place.folder == file_system().root) {
-    require_true_miss(*place.folder, place.name);
+  const auto walk_from = [&](Node& folder, std::string_view way) {
+    return Walk((at_flags & kNameItself) == kNameItself)
+        .find(folder, way, !(at_flags & AT_SYMLINK_NOFOLLOW), place);
+  };
+  long error = walk_from(*start, path);
+  FileSystem& system = file_system();
+  if (!path.starts_with('/') && start != system.root) return error;
+  const std::string_view way = from_first_name(path);
+  if (begins_with_name(way, system.working_folder->name)) {
+    system.has_used_short_name = true;
+    note_shortened_climb(way, place);
+  }
+  if (!place.exists() && place.folder == system.root) {
+    if (begins_with_name(way, place.name) &&
+        means_neighbour(place.name, at_flags & kToEnter ? Use::kEntered : Use::kMissed)) {
+      error = walk_from(*level_at(*system.working_folder, ".."), way);
+      note_shortened_climb(way, place);
+    }
   } else if (at_flags & kToEnter) {
     require_one_meaning(
-        path, place.exists() || place.folder->zone != Zone::kScratch ? Use::kEntered : Use::kMissedWithin);
+        path, place.exists() || place.folder->zone != Zone::kScratch ? Use::kEntered : Use::kMissedOnEntry);
   } else if (!place.exists() && place.folder->zone != Zone::kScratch) {
     require_one_meaning(path, Use::kMissed);
   }

@@ -176,7 +176,7 @@ def test_a_path_means_what_it_does_natively(lab, script):
 
 def test_the_short_name_still_leads_to_the_working_folder_and_its_neighbours(lab):
     script = ("echo 1 >/experiment/a; find /experiment -name a; cat $(realpath /experiment/../lib/b);"
-              "cd -P /experiment/../traces && cat c")
+              "cd /experiment/../traces && cat c")
     outputs = [run(project(lab.path / at, script, show=["../lib", "../traces"],
                            files={"lib/b": "2", "traces/c": "3"}), lab.path / at / "out")
                for at in ("a", "b/c")]

@@ -3,17 +3,63 @@ import os
 
 import pytest
 
+from harness import program
 from projects import project, put, run
+
+NEIGHBOURS = dict.fromkeys(["traces/a", "tmp/a", "var/conf/a", "etc/a", "bin/a", "lib/a.so"], "beside\n")
+SEARCH = """import pathlib
+assert "/traces/" not in __file__
+for name in "a", "optional":
+    print(sum((up / "traces" / name).exists() for up in pathlib.Path(__file__).absolute().parents))
+"""
+
+
+def beside_neighbours(lab, script, status=0, files={}, **settings):
+    file = project(lab.path / "project", script, show=[".."], files={**NEIGHBOURS, **files}, **settings)
+    (file.parent / "job").chmod(0o755)
+    return run(file, lab.path / "out", status=status)
 
 
 @pytest.mark.parametrize("script, meant", [
-    ("cd /traces", "traces"), ("cd /experiment/../traces", "traces"), ("cat /traces/a", "traces"),
-    ("cd /experiment/..; test -e ./traces", "traces"), ("cd /experiment/../tmp; cat a", "tmp/a"),
-    ("cd /experiment/../var/conf", "var/conf")])
+    ("cd /experiment/../traces; cd /traces", "traces"), ("cd /experiment; cat '/traces/a'", "traces"),
+    ("cd /experiment/../tmp; cat a", "tmp/a"), ("ls /tmp; cd /experiment; cd ../tmp; cat a", "tmp/a"),
+    ("cd /experiment/../var/conf", "var/conf"),
+    ("at=/experiment/../etc; cat $(realpath -sm $at/a)", "etc/a"),
+    *((f"cat $(realpath -sm /experiment/../{path})", path) for path in ["tmp/a", "bin/a", "lib/a.so"])])
 def test_a_shortened_one_that_may_mean_a_neighbour_stops_the_run(lab, script, meant):
-    file = project(lab.path, f"{script}; true", show=["../traces", "../tmp", "../var"],
-                   files=dict.fromkeys(["traces/a", "tmp/a", "var/conf/a"], ""))
-    assert f"may mean ../{meant}," in run(file, lab.path / "out", status=1).summary["reason"]
+    assert f"may mean ../{meant}," in beside_neighbours(lab, f"{script}; true", status=1).summary["reason"]
+
+
+@pytest.mark.parametrize("script", [
+    "cd /experiment/../traces; cat a", "cd /experiment/..; cat ./traces/a",
+    "cd /experiment; cd ../traces; cat a",
+    'top=$(dirname /experiment); cat "$top"/traces/a', "python3 -B up.py",
+    pytest.param("#" * 16375 + "\ncd /experiment/../traces; cat a", id="across two pieces")])
+def test_one_that_can_only_have_been_shortened_reaches_the_neighbour(lab, script):
+    code = "import os; print(open(os.path.abspath('/experiment/..' + '/traces/a')).read(), end='')"
+    assert beside_neighbours(lab, script, files={"exp/up.py": code}).text(0) == "beside\n"
+
+
+def test_without_the_short_name_each_means_what_it_says(lab):
+    script = ("#!/bin/sh\ncd $(dirname $0)/../traces && cat a; name=traces; cd /$name || cat /traces/a ||"
+              "cat /etc/a || cat /tmp/a || echo none; cd /etc && cd /tmp && rm -f a && echo done")
+    output = beside_neighbours(lab, script, programs=[program(0, "./job")])
+    assert output.text(0) == "beside\nnone\ndone\n" and output.summary["unsupported_calls"] == {}
+
+
+@pytest.mark.parametrize("home", ["$HOME", "/experiment"])
+def test_a_scratch_file_may_have_a_namesake(lab, home):
+    script = f"cd /tmp; rm -rf a; echo own >b; cp b a; cd /var; mkdir -p conf/a; cp /tmp/a {home}/result"
+    script += f"; cd /tmp; rm a; cp {home}/../tmp/a .; cat a >>{home}/result"
+    assert beside_neighbours(lab, script).text(0, "result") == "own\nbeside\n"
+
+
+@pytest.mark.parametrize("script", ["python3 {}/exp/s.py >found", "python3 {}/exp/s.py >/experiment/found",
+                                    "python3 s.py >/experiment/found",
+                                    "python3 s.py; python3 /experiment/s.py >found"])
+def test_a_search_upwards_ends_at_the_root_by_any_way(lab, script):
+    output = beside_neighbours(lab, script.format(lab.path / "project"), files={"exp/s.py": SEARCH})
+    assert output.text(0, "found") == "1\n0\n"
 
 
 def test_a_search_upwards_finds_a_neighbour_once(lab):

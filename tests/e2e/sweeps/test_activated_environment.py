@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from harness import program, slowlight
-from projects import ONE, project
+from projects import ONE, attempt, project
 
 TIMED = "sleep 0.001; date +%N"
 
@@ -59,3 +59,14 @@ def test_a_bare_program_is_packed_without_either_shell(lab, activated, env):
     slowlight("pack", "out", "-o", "pack", cwd=lab.path)
     again = slowlight("sweep", "pack", "-o", "again", *ONE, cwd=lab.path, env=activated)
     assert "1 of 1 runs have the digests" in again.stdout
+
+
+def test_an_earlier_releases_pack_finds_its_bare_program_in_the_shell(lab, activated):
+    code = "import sys; print(sys.prefix)"
+    project(lab.path, "", programs=[program(0, "python3", "-c", code)])
+    sweep(lab, "1", env={**os.environ, "PATH": "/usr/bin:/bin"})
+    slowlight("pack", "out", "-o", "pack", cwd=lab.path)
+    file = lab.path / "pack/runs/seed=1/experiment.yaml"
+    file.write_text("".join(line for line in file.read_text().splitlines(True) if line[0] != "#"))
+    attempt("sweep", "pack", "-o", "again", *ONE, cwd=lab.path, env=activated)
+    assert (lab.path / "again/seed=1/hosts/h0/stdout").read_text().endswith("/.venv\n")
