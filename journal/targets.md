@@ -36,6 +36,5 @@ On 05e8f988 the whole reference on four workers went through a kill, a notice an
 - Two HPCC flows can settle at 2 to 1. DCQCN's increases follow each NIC's own rate. Under lossy faults a late sprayed packet can be repeated. A transport's default `parameters` are not in `experiment.yaml`.
 - Inside a host, sockets can lead their share beside RDMA by 64 KiB and four bus delays' bytes. An interface counts a packet when it hands it to the RDMA NIC.
 - Spinners that share a lock make every round. `shm_nattch` does not count the pieces into which `mprotect` has cut an attachment.
-- By reading, `verify` rejects earlier releases' folders of collectives that start apart and wait for nothing, and `report` now calls those damaged.
 - At half load `sctp` drops about as much as Reno, but its mean slowdown is 12 to 21 against 8. A disk image that is cloned after the launch may pass for the same machine.
 - `resume` does not check that a stopped run of model 6 or before had read its trace as today's readers do.

@@ -1,5 +1,6 @@
 #include "earlier/figures.hpp"
 
+#include "base/model.hpp"
 #include "earlier/flows.hpp"
 #include "earlier/model_1_flows.hpp"
 #include "earlier/model_7_flows.hpp"
@@ -13,16 +14,19 @@ struct Restated {
   Restated(const OutputContext& todays, uint32_t model)
       : experiment(todays.experiment), context{todays.files, experiment, Topology(experiment.topology)} {
     TrafficSettings& traffic = experiment.traffic.value();
-    traffic.follow({.relays_follow_entry = false,
-                    .steps_await_sends = false,
-                    .permutations_leave_hosts = false,
-                    .links_keep_every_backlog = false,
-                    .nics_may_spread = false,
-                    .counts_reports = false,
-                    .bounds_estimates = false,
-                    .draws_nics_by_own_hosts = false,
-                    .ideals_leave_out_bus_inside = false,
-                    .marks_cut_jobs = false});
+    traffic.follow({.relays_follow_entry = model > 7,
+                    .steps_await_sends = model > 8,
+                    .permutations_leave_hosts = model > 7,
+                    .links_keep_every_backlog = model > 7,
+                    .nics_may_spread = model > 7,
+                    .spreading_holds_throughout = model > 9,
+                    .offers_replies_when_due = model > 9,
+                    .counts_reports = model > 7,
+                    .bounds_estimates = model > 7,
+                    .draws_nics_by_own_hosts = model > 7,
+                    .ideals_leave_out_bus_inside = model > 7,
+                    .bursts_go_by_flows = model > 8,
+                    .marks_cut_jobs = model > 7});
     if (model == 1) traffic.stop = kNever;  // it gave its guests the flows that start after the stop, too
   }
 
@@ -35,6 +39,18 @@ class RestatedFlows final : private Restated, public Results {
  public:
   RestatedFlows(const OutputContext& todays, uint32_t model, auto... more)
       : Restated(todays, model), Results(context, more...) {}
+};
+
+class Model8To9Figures final : public Figures {
+ public:
+  explicit Model8To9Figures(uint32_t model) : model_(model) {}
+
+  std::unique_ptr<FlowResults> flows(const OutputContext& context) const override {
+    return std::make_unique<RestatedFlows<FlowResults>>(context, model_);
+  }
+
+ private:
+  uint32_t model_;
 };
 
 class Model7Figures final : public Figures {
@@ -91,6 +107,7 @@ std::unique_ptr<Figures> figures_of(uint32_t model) {
   if (model == 1) return std::make_unique<Model1Figures>();
   if (model <= 5) return std::make_unique<Model2To5Figures>(model);
   if (model <= 7) return std::make_unique<Model7Figures>();
+  if (model < kModel) return std::make_unique<Model8To9Figures>(model);
   return std::make_unique<Figures>();
 }
 

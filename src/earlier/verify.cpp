@@ -6,7 +6,15 @@
 namespace slowlight::earlier {
 namespace {
 
-struct Model7Rules : verify::Rules {
+struct Model9Rules : verify::Rules {
+  Model9Rules() { offers_replies_when_due = false; }
+};
+
+struct Model8Rules : Model9Rules {
+  Model8Rules() { bursts_go_by_flows = false; }
+};
+
+struct Model7Rules : Model8Rules {
   Model7Rules() { links_keep_every_backlog = counts_reports = bounds_estimates = sums_up_skew = false; }
 };
 
@@ -54,7 +62,9 @@ std::vector<verify::Finding> verify_any_folder(const Path& folder, const verify:
     rules.job_sizes = jobs;
     return verify::verify_folder(folder, rules);
   };
-  if (model > 7) return verify_by(verify::Rules());
+  if (model == kModel) return verify_by(verify::Rules());
+  if (model > 8) return verify_by(Model9Rules());
+  if (model > 7) return verify_by(Model8Rules());
   if (model > 5) return verify_by(Model7Rules());
   return verify::verify_folder(folder, Rules(folder, summary, model));
 }

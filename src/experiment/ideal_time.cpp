@@ -234,12 +234,12 @@ VirtualTime SharedLink::all_done() const {
 }
 
 IdealTimes::IdealTimes(const Experiment& experiment, const Topology& topology)
-    : traffic_(experiment.traffic.value()),
+    : experiment_(experiment),
+      traffic_(experiment.traffic.value()),
       topology_(topology),
       network_(experiment, topology),
       spread_network_(experiment, topology, true),
       has_reroutes_(std::ranges::any_of(experiment.faults, &Fault::reroutes)),
-      spreads_(traffic_.classes.names.size()),
       passages_(traffic_) {}
 
 // A minimal packet's time, but for one of the hosts' links.
@@ -279,7 +279,7 @@ VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
 
 // A transport may spread a flow over ports that ECMP hashes apart, and only its times show that. A flow that
 // beats its ideal by more than the headers' share has had other paths. One that beats all that one path
-// allows proves it for its class, unless it waits: its beginning is then only an ideal.
+// allows proves it for its transport, unless it waits: its beginning is then only an ideal.
 Duration IdealTimes::way_of(const Flow& flow, std::optional<uint32_t> packet_bytes, Duration taken,
                             bool waits) {
   const auto way_in = [&](EmptyNetwork& network) {
@@ -288,13 +288,11 @@ Duration IdealTimes::way_of(const Flow& flow, std::optional<uint32_t> packet_byt
     return std::min(way, network.one_way(flow.src, flow.dst, flow.bytes, *packet_bytes));
   };
   const Duration way = way_in(network_);
-  auto spreads = spreads_.at(static_cast<size_t>(flow.kind));
-  if (!spreads) {
-    const Duration headers = way / wire_bytes(topology_.mtu()) * wire_bytes(kUdpHeaderBytes);
-    if (!traffic_.rules.nics_may_spread || flow.is_inside() || taken >= way - headers) return way;
-    spreads = !has_reroutes_ && !waits && taken < network_.one_way_min(flow.src, flow.dst, flow.bytes);
-  }
-  return std::min(way, way_in(spread_network_));
+  if (!traffic_.rules.nics_may_spread || flow.is_inside()) return way;
+  const bool beats_it = taken < way - way / wire_bytes(topology_.mtu()) * wire_bytes(kUdpHeaderBytes);
+  if (beats_it && !has_reroutes_ && !waits && taken < network_.one_way_min(flow.src, flow.dst, flow.bytes))
+    has_learnt_late_ |= spreaders_.add(experiment_, flow) && flow.id != 0;
+  return beats_it || spreaders_.send(experiment_, flow) ? std::min(way, way_in(spread_network_)) : way;
 }
 
 IdealFlow IdealTimes::next(const Flow& flow, const Waits& waits, std::optional<uint32_t> packet_bytes,

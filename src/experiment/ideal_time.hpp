@@ -11,6 +11,7 @@
 
 #include "experiment/experiment.hpp"
 #include "experiment/path_survey.hpp"
+#include "experiment/spreaders.hpp"
 #include "topology/topology.hpp"
 #include "traffic/awaited.hpp"
 
@@ -113,6 +114,11 @@ class IdealTimes {
   // For a SharedLink: until the flow would be reported.
   Duration latency(const Flow& flow);
 
+  // A flow has shown that its transport spreads, but others had come before it. Their ideals may be wrong, so
+  // all flows must go to a new object, which first learns from this one.
+  bool has_learnt_late() const { return has_learnt_late_; }
+  void learn_from(const IdealTimes& earlier) { spreaders_ = earlier.spreaders_; }
+
  private:
   struct Passage {
     VirtualTime begins, arrives;
@@ -125,11 +131,13 @@ class IdealTimes {
   Duration way_of(const Flow& flow, std::optional<uint32_t> packet_bytes, Duration taken, bool waits);
   VirtualTime end_of_waits(const Flow& flow, const Waits& waits);
 
+  const Experiment& experiment_;
   const TrafficSettings& traffic_;
   const Topology& topology_;
   EmptyNetwork network_, spread_network_;
-  const bool has_reroutes_;    // at which a flow may be on two paths for a moment
-  std::vector<bool> spreads_;  // by class: a flow has shown that its transport does
+  const bool has_reroutes_;  // at which a flow may be on two paths for a moment
+  Spreaders spreaders_;
+  bool has_learnt_late_ = false;
   Awaited<Passage> passages_;
 };
 

@@ -214,6 +214,15 @@ void read_program_classes(const Setting& root, Experiment& experiment) {
   if (experiment.traffic) ClassDivision(root, experiment, is_divided).settle();
 }
 
+bool is_listed_for(const std::vector<ProgramSettings>& programs, const ProgramSettings& program,
+                   FlowClass kind, HostId host) {
+  const auto names_it = [&](const ProgramSettings& each) {
+    return names_class(each, kind) && has_classes_on(each, host);
+  };
+  if (!program.classes.empty()) return names_it(program);
+  return std::ranges::binary_search(program.hosts, host) && std::ranges::none_of(programs, names_it);
+}
+
 std::string flows_path(const Experiment& experiment, const ProgramSettings& program) {
   if (program.classes.empty()) return std::string(kFlowsPath);
   return Path(kFlowsPath).replace_extension(fmt::format("{}.csv", &program - experiment.programs.data()));

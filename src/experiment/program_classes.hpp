@@ -9,6 +9,10 @@ namespace slowlight {
 // under which some flow could not be played.
 void read_program_classes(const Setting& root, Experiment& experiment);
 
+// Whether one of the programs runs on the host, and would find the class in its {flows} there.
+bool is_listed_for(const std::vector<ProgramSettings>& programs, const ProgramSettings& program,
+                   FlowClass kind, HostId host);
+
 // What {flows} is for one of the experiment's programs.
 std::string flows_path(const Experiment& experiment, const ProgramSettings& program);
 

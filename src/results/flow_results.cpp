@@ -175,7 +175,7 @@ void FlowResults::count(const Flow& flow, VirtualTime done) {
                                 : Jobs::Release{flow.start, flow.start};
   const bool was_due = measured_.was_due(due, finished);
   if (rounds_) rounds_->add(flow, known, done, was_due && measured_.starts.covers(flow.start));
-  const bool may_wait = flow.is_in_job() || flow.is_endless();
+  const bool may_wait = flow.is_in_job() || flow.is_endless() || traffic_.rules.offers_replies_when_due;
   loads_->add(flow, may_wait ? time_from_ns(to_ns(ideal.begins)) : flow.start, done, was_due);
   add_row(flow, waits, done, ideal.time);
   if (flow.is_endless()) {

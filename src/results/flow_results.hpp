@@ -30,6 +30,8 @@ class FlowResults : public Output {
   // finish() then keeps in `rows_left`, for another thread, how many rows it has yet to write.
   void count_down_in(std::atomic<uint64_t>& rows_left) { rows_left_ = &rows_left; }
 
+  IdealTimes& ideal_times() { return ideal_times_; }
+
   const FlowSummary& summary() const { return summary_; }
 
   std::span<const HostFlows> by_host() const { return by_host_; }  // after finish()

@@ -20,7 +20,7 @@ struct Load {
 
 // Counts what is offered, and leaves it to a subclass to say what was carried.
 //
-// A flow is offered at its start or, in a job, when it could begin on an empty network. One without an end
+// A flow is offered at its start or, if it waits, when it could begin on an empty network. One without an end
 // offers all that its sender's link could carry.
 class LoadFigures {
  public:

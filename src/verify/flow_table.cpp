@@ -11,6 +11,7 @@ namespace slowlight::verify {
 namespace {
 
 constexpr const char* kName = "flows.csv";
+constexpr const char* kColumns = "flow,src,dst,bytes,class,start_ns,fct_ns,ideal_ns,slowdown";
 constexpr size_t kBlockBytes = 256 << 10;  // it stays in a core's cache
 
 FlowRow parse_row(const Record& record, const TableReader& row, int64_t id, size_t columns) {
@@ -68,6 +69,10 @@ ByteView read_block(const Fd& file, size_t index, Bytes& buffer) {
 
 }  // namespace
 
+bool marks_waits(const Record& record) {
+  return TableReader(record.folder / kName, kColumns).line().find(",waited") != ByteView::npos;
+}
+
 size_t flow_parts(const Record& record) {
   std::error_code missing;
   const uint64_t bytes = file_size(record.folder / kName, missing);
@@ -77,7 +82,7 @@ size_t flow_parts(const Record& record) {
 void read_flows(const Record& record, size_t part, size_t parts,
                 const std::function<void(const FlowRow&)>& take) {
   const Path path = record.folder / kName;
-  const TableReader header(path, "flow,src,dst,bytes,class,start_ns,fct_ns,ideal_ns,slowdown");
+  const TableReader header(path, kColumns);
   const size_t columns = std::ranges::count(header.line(), ',') + 1;
   const Fd file = open_file(path, O_RDONLY);
   const size_t blocks = file_size(path) / kBlockBytes + 1;

@@ -26,6 +26,9 @@ struct FlowRow {
   }
 };
 
+// It has the column `waited` if the traffic is of a kind whose flows may wait.
+bool marks_waits(const Record& record);
+
 // Into how many parts the table is worth dividing.
 size_t flow_parts(const Record& record);
 

@@ -50,8 +50,9 @@ class Flows {
                            quantity(settings.at("traffic.incast.senders")));
     Jobs jobs(record_, settings);
     const bool has_duration = settings.time_ps("traffic.duration").has_value();
-    if (jobs.has_any() || !has_duration || !take_in_parts())
-      read_flows(record_, 0, 1, [&](const FlowRow& flow) { take(flow, jobs.take(flow)); });
+    const bool has_replies =
+        record_.rules.offers_replies_when_due && settings.text("traffic.request_reply.load");
+    if (jobs.has_any() || has_replies || !has_duration || !take_in_parts()) take_in_order(jobs, has_replies);
     const size_t job_count = jobs.check();
     expect_claim(summary_, "/flows/total", total_ - not_awaited_ - endless_);
     expect_claim(summary_, "/flows/finished", finished_);
@@ -90,6 +91,18 @@ class Flows {
     // A cool-down ends the measuring by itself.
     if (const int64_t to_ns = ns_of("traffic.measure.to", kNoEnd); ns_of("traffic.cool_down", 0) == 0)
       expect_claim(summary_, "/flows/measure_to_ns", to_ns == kNoEnd ? json() : json(to_ns));
+  }
+
+  // A reply is the row after its request, which its receiver reports.
+  void take_in_order(Jobs& jobs, bool has_replies) {
+    int64_t ideal_done_ns = 0;
+    read_flows(record_, 0, 1, [&](const FlowRow& flow) {
+      Wait wait = jobs.take(flow);
+      if (has_replies && flow.kind == "reply" && !wait.is_in_job && flow.bytes != 0)
+        wait.earliest_ns = ideal_done_ns;
+      ideal_done_ns = flow.start_ns + flow.ideal_ns;
+      take(flow, wait);
+    });
   }
 
   // Does nothing, and returns false, if anything is amiss. Reading the table in order then tells where.

@@ -187,7 +187,8 @@ void Loads::check_deliveries() const {
 
 int64_t Loads::end_of_list_ns(const Settings& settings) const {
   if (has_endless_) return ns_rounded_up(settings.time_ps("stop").value_or(0));
-  if (instants_ < 2 || has_waits_) return kNoEnd;
+  if (instants_ < 2 || has_waits_ || (!record_.rules.bursts_go_by_flows && marks_waits(record_)))
+    return kNoEnd;
   const int64_t end_ns =
       last_start_ns_ + ns_rounded_up((last_start_ns_ - first_start_ns_) * 1000 / (instants_ - 1));
   double senders_bps = 0;

@@ -47,9 +47,11 @@ struct Rules {
   bool loads_leave_out_icmp = true;
   bool has_counters_and_means = true;
   bool links_keep_every_backlog = true;
-  bool counts_reports = true;    // of a host's players, in carried.csv
-  bool bounds_estimates = true;  // of when a collective began
-  bool has_rounds = true;        // and critical paths
+  bool offers_replies_when_due = true;  // on an empty network
+  bool bursts_go_by_flows = true;       // that wait, and not by kinds of traffic that may
+  bool counts_reports = true;           // of a host's players, in carried.csv
+  bool bounds_estimates = true;         // of when a collective began
+  bool has_rounds = true;               // and critical paths
 };
 
 }  // namespace slowlight::verify

@@ -280,7 +280,11 @@ void DerivedResults::record_crash(const supervisor::HostFailure& failure, const 
 void DerivedResults::finish(RunState::Status status) {
   if (is_torn_) throw Error("the results could not be written");
   make_whole();
-  writer_->finish(status);
+  finish_tables(status);
+}
+
+void DerivedResults::finish_tables(RunState::Status status) {
+  writer_->finish(status, [&](uint64_t epoch) { return load_epoch(ledger(), history_.epochs.at(epoch)); });
 }
 
 // A write has failed half-way, most likely for lack of room. Starting afresh frees all that the results took,
@@ -295,7 +299,7 @@ void DerivedResults::finish_with_fewer_epochs() {
       start_afresh(history);
       for (const Manifest& manifest : std::exchange(backlog_, {}))
         add_epoch(manifest, load_epoch(ledger(), manifest));
-      return writer_->finish(RunState::Status::kAborted);
+      return finish_tables(RunState::Status::kAborted);
     } catch (const std::exception&) {
       if (epochs == 0) throw;
       epochs = std::min(epochs, epochs_written_ + step);

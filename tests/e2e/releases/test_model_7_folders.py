@@ -20,6 +20,13 @@ def test_they_rebuild_their_own_figures_and_identity(old, name):
     assert_rebuilt(old(name))
 
 
+@pytest.mark.parametrize("name", ["apart", "replies"])
+def test_they_keep_the_loads_that_later_models_count_otherwise(lab, name):
+    output = unpack(lab, "model_7_loads")(name)
+    assert_readable(lab, output)
+    assert_rebuilt(output)
+
+
 @pytest.mark.parametrize("name", ["jobs", "step"])
 def test_those_with_rdma_lack_nothing_but_their_player(lab, old, name):
     slowlight("report", old(name).path, "-o", lab.path / "report.html")

@@ -45,6 +45,20 @@ def test_a_window_that_cuts_a_burst_shows_its_rates(lab):
     assert cut["offered_load"] == pytest.approx(1) and 0.93 < cut["carried_load"] < 0.98
 
 
+@pytest.mark.parametrize("latency_us", [20, 200])
+def test_a_reply_is_offered_once_its_request_could_have_come(lab, latency_us):
+    traffic = {"request_reply": {"request": "100B", "reply": "10kB", "load": 0.2}, "duration": "300us",
+               "measure": {"from": "120us"}}
+    output = play(lab, traffic, topology={**fat_tree(1, 1, 4), "latency": f"{latency_us}us"})
+    flows, offered = output.table("flows.csv"), 0
+    way_ns = int(flows[0]["ideal_ns"])
+    assert 2000 * latency_us < way_ns < 2000 * latency_us + 3000
+    for flow in flows:
+        time_ns = int(flow["start_ns"]) + (way_ns if flow["class"] == "reply" else 0)
+        offered += int(flow["bytes"]) if 120_000 <= time_ns < 400_000 else 0
+    assert sum(int(host["offered_bytes"]) for host in output.table("loads.csv")) == offered > 0
+
+
 def test_jobs_that_start_apart_load_the_time_between_them(lab):
     jobs = loads(play(lab, {"permutation": [{"size": "1MB"}, {"size": "1MB", "start": "10100us"}]}))
     assert jobs["offered_load"] == pytest.approx(2 * 80 / 20_000)

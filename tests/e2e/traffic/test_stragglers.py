@@ -182,12 +182,35 @@ def test_several_rows_of_one_player_do_not_pass_for_a_silent_one(lab):
     assert output.summary["flows"]["carried_load"] == pytest.approx(0.485, abs=0.01)
 
 
-def test_a_transport_that_spreads_a_flow_unannounced_does_not_beat_its_ideal(lab):
+def spread_unannounced(lab, *rows, **settings):
     source = (Path(__file__).parents[3] / "src/rdma/nscc.c").read_text()
     (lab.inputs / "own.c").write_text(source.replace('"paths"', '"ports"'))
     topology = {"fat_tree": {"racks_per_pod": 2, "hosts_per_rack": 1, "rack_uplinks": 4},
                 "rate": {"host": "100Gbps", "aggregation": "25Gbps"}}
     switch = {"port_buffer": "330kB", "trim": {}, "ecn": {"min": "66kB", "max": "264kB", "probability": 1}}
-    flow, = run(lab, listed(lab, "src,dst,bytes,start_ns", "0,1,10000000,10000"), player="rdma",
-                topology=topology, switch=switch, host={"rdma": {"transport": "./own.c"}}).table("flows.csv")
+    return run(lab, listed(lab, "src,dst,bytes,start_ns,class", *rows), player="rdma", topology=topology,
+               switch=switch, host={"rdma": {"transport": "./own.c"}}, **settings)
+
+
+def test_a_transport_that_spreads_a_flow_unannounced_does_not_beat_its_ideal(lab):
+    flow, = spread_unannounced(lab, "0,1,10000000,10000,lone").table("flows.csv")
     assert 1 <= float(flow["slowdown"]) < 2
+
+
+@pytest.mark.parametrize("kind", ["lone", "crowded"])
+def test_flows_before_the_one_that_shows_the_spreading_have_its_ideal(lab, kind):
+    output = spread_unannounced(lab, *[f"0,1,2000000,10000,{kind}"] * 6, "0,1,2000000,5000000,lone")
+    flows = output.table("flows.csv")
+    assert len({flow["ideal_ns"] for flow in flows}) == 1 and float(flows[-1]["slowdown"]) >= 1
+    (output.path / "flows.csv").unlink()
+    slowlight("resume", output.path)
+    assert output.table("flows.csv") == flows
+
+
+def test_another_programs_flows_keep_the_ideal_of_one_path(lab):
+    programs = [program("all", "rdma", "{index}", "{flows}"),
+                {**program("all", "tcp", "{index}", "{flows}"), "classes": ["plain"]}]
+    rows = "0,1,2000000,10000,plain", "0,1,2000000,30000000,spread", "0,1,2000000,31000000,plain"
+    flows = spread_unannounced(lab, *rows, programs=programs).table("flows.csv")
+    before, spread, after = (int(flow["ideal_ns"]) for flow in flows)
+    assert before == after > 3 * spread
