@@ -37,7 +37,7 @@ No file changes, so a copy fetches those that it lacks, and pruning removes thos
 - A file is given up when under a quarter of it is live, or after 32 checkpoints. At a half, the reference would never have been incremental:
   its first file is 45% live, and so would be each rewrite of it.
 - A checkpoint builds on the last only if the coordinator says that it is kept. Otherwise a prune could take a file from under it.
-- The two kept checkpoints now share pages, so one damaged file can spoil both on that disk. The other machine's copy, and the limit on age, are the cover.
+- The two kept checkpoints share files only where another disk has a copy. [Otherwise they stand apart](bugs/shared-page-spoils-both-checkpoints.md).
 
 A restore first fetches and checks all that it needs, so that a bad or unreachable holder is passed over before any host exists. Beyond the limit of
 memory, bundles from elsewhere go to a scratch file. A new process gets its pages over a socket, while the worker still unpacks the next.
@@ -92,4 +92,4 @@ files too. Each restore must give back exactly the pages of that instant. In 6,0
 | Spacing | By their measured cost: under 2% of the run where they are then at most 3 s apart, and otherwise under 4%. The first goes by an estimate, so a short run's share may be higher |
 | After failures | They come closer, whatever their share: every √(2 × cost × *T*) − cost, and at least twice in *T*, where *T* is the mean time at work between the last three failures. Epochs shorten to match, down to 0.1 s. *T* grows again in a calm. A replay also ends in a checkpoint, unless it was quicker than one |
 | Memory | About 100 MB for each worker, 50 kB for each host and 2% of what the guests hold, to save or to restore. A larger checkpoint is written during the pause. |
-| Disk | A changed page is written once. A checkpoint, with the earlier pages that it needs, takes at most about four times its own size. |
+| Disk | A changed page is written once, or twice if it lasts and the workers have only one state folder. A checkpoint, with the earlier pages that it needs, takes at most about four times its own size. |

@@ -18,9 +18,3 @@ Suspicions that had no case, as of 6ecff5a6. A verdict comes from reading the co
 | A standby whose disk fills exits with 2; a coordinator out of descriptors leaves `running`; state stays after a takeover | Not examined |
 | The coordinator's memory for each checkpoint; copies at 200 Mb/s; overload by results never raises a paced factor | Not examined |
 | The Slurm script hides a refused worker's status | Not examined |
-
-## Two fixes that were designed, and not built
-
-- **Forked memory after a restore.** Each process could be forked from one that is restored already, and be sent only the pages that differ. But Linux does not merge
-  inherited mappings with later ones, so it must first be shown that no guest can tell, as by `mremap`.
-- **One page file in both kept checkpoints.** Two page stores, used in turn, would share no file. That doubles the pages on disk and their table in memory, for both of which the manual gives bounds.

@@ -97,6 +97,9 @@ struct RestoreStep {
     kMapFile,   // from `offset` in `file`
     kFill,      // from the `bytes` that follow this step
     kProtect,
+    kUnmap,
+    kDiscard,  // as MADV_DONTNEED
+    kFork,  // for the slot `offset`, which gets its id or minus an errno. The child takes the steps to a kEnd
   };
 
   Kind kind;

@@ -10,6 +10,7 @@
 #include "base/codec.hpp"
 #include "supervisor/checkpoint_image.hpp"
 #include "supervisor/process/machine.hpp"
+#include "supervisor/restore_steps.hpp"
 #include "supervisor/watchdog.hpp"
 
 namespace slowlight::supervisor {
@@ -176,8 +177,7 @@ Bytes HostSaver::save(Host& host) {
   return pack_image(image);
 }
 
-std::vector<RestoredProcess> restore_host(ByteView checkpoint, PageReader& pages, Host& host,
-                                          Context& context) {
+RestoredProcess restore_host(ByteView checkpoint, PageReader& pages, Host& host, Context& context) {
   HostImage image = unpack_image(checkpoint);
   if (image.host != host.id()) throw Error("the checkpoint given for h{} is h{}'s", host.id(), image.host);
   Decoder(image.worker_side)(host);
@@ -185,19 +185,13 @@ std::vector<RestoredProcess> restore_host(ByteView checkpoint, PageReader& pages
     read_extent(extent, pages, [&](uint64_t at, ByteView bytes) { host.block().write(at, bytes); });
   check_wide_features(host.id(), host.block().port().wide_features);
   std::ranges::fill(host.block().port().processes, contract::ProcessSlot{});
-  std::vector<RestoredProcess> processes;
-  for (ProcessImage& process : image.processes) {
+  for (const ProcessImage& process : image.processes) {
     for (const MappingImage& mapping : process.mappings) {
       if (mapping.kind == MappingImage::Kind::kFile)
         context.files.fetch(host.id(), blob_named(mapping.file).value());
     }
-    processes.push_back({process.slot});
-    processes.back().steps.emplace_back(
-        [&pages, id = host.id(), process = std::move(process)](const auto& send) {
-          send_restore_steps(id, process, pages, send);
-        });
   }
-  return processes;
+  return plan_processes(host.id(), std::move(image.processes), pages);
 }
 
 }  // namespace slowlight::supervisor

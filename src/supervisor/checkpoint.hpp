@@ -44,13 +44,7 @@ class HostSaver {
   std::vector<ProcessMemory::Area> areas_;
 };
 
-struct RestoredProcess {
-  uint32_t slot = 0;
-  std::vector<RestoreSteps> steps;  // none for a new host
-};
-
-// Fills the host's block, and returns the processes that are yet to be spawned. `pages` outlives those.
-std::vector<RestoredProcess> restore_host(ByteView checkpoint, PageReader& pages, Host& host,
-                                          Context& context);
+// Fills the host's block, and returns the process that is yet to be spawned. `pages` outlives that.
+RestoredProcess restore_host(ByteView checkpoint, PageReader& pages, Host& host, Context& context);
 
 }  // namespace slowlight::supervisor

@@ -5,14 +5,10 @@
 #include "base/codec.hpp"
 #include "base/compress.hpp"
 #include "contract/port.hpp"
-#include "contract/protocol.hpp"
 #include "files/blob_folder.hpp"
-#include "supervisor/process/raw.hpp"
 
 namespace slowlight::supervisor {
 namespace {
-
-using contract::protocol::RestoreStep;
 
 constexpr std::string_view kMagic = "slowlight host 2\n";
 constexpr size_t kImageBytesMax = 4ULL << 30;
@@ -41,6 +37,11 @@ void check(const MappingImage& mapping) {
   require(mapping.kind == Kind::kFile ? blob_named(mapping.file).has_value() : mapping.file.empty(),
           "a file that is no blob");
   check(mapping.changes, mapping.range);
+  for (const Extent& change : mapping.changes) {
+    require(change.at % contract::kPageBytes == 0 &&
+                size_of(change.pages) == change.pages.size() * contract::kPageBytes,
+            "a change to part of a page");
+  }
 }
 
 }  // namespace
@@ -74,30 +75,6 @@ void read_extent(const Extent& extent, PageReader& pages,
     pages.read(std::span(extent.pages).subspan(first, std::min(kPagesAtOnce, extent.pages.size() - first)),
                bytes);
     take(at, bytes);
-  }
-}
-
-void send_restore_steps(HostId host, const ProcessImage& process, PageReader& pages,
-                        const std::function<void(ByteView)>& send) {
-  using Step = RestoreStep::Kind;
-  for (const MappingImage& mapping : process.mappings) {
-    const int while_filling = mapping.changes.empty() ? mapping.protection : PROT_READ | PROT_WRITE;
-    RestoreStep whole{Step::kMapZeros, while_filling, mapping.range.begin, mapping.range.bytes(),
-                      mapping.offset};
-    mapping.file.copy(whole.file.data(), whole.file.size() - 1);
-    if (mapping.kind == MappingImage::Kind::kBlock) {
-      whole.kind = Step::kMapBlock;
-      whole.offset += contract::plot::block_address(host);
-    }
-    if (mapping.kind == MappingImage::Kind::kFile) whole.kind = Step::kMapFile;
-    send(bytes_of(whole));
-    for (const Extent& change : mapping.changes) {
-      send(bytes_of(RestoreStep{Step::kFill, 0, change.at, size_of(change.pages)}));
-      read_extent(change, pages, [&](uint64_t, ByteView bytes) { send(bytes); });
-    }
-    whole.kind = Step::kProtect;
-    whole.protection = mapping.protection;
-    if (mapping.protection != while_filling) send(bytes_of(whole));
   }
 }
 

@@ -61,8 +61,4 @@ HostImage unpack_image(ByteView bytes);
 void read_extent(const Extent& extent, PageReader& pages,
                  const std::function<void(uint64_t at, ByteView)>& take);
 
-// Gives `send` the protocol::RestoreSteps that give a new process this host's memory, less the last.
-void send_restore_steps(HostId host, const ProcessImage& process, PageReader& pages,
-                        const std::function<void(ByteView)>& send);
-
 }  // namespace slowlight::supervisor

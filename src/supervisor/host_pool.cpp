@@ -206,20 +206,20 @@ class ProcessPool final : public HostPool {
       Host& host = *hosts_[ids_[i]];
       host.runner = runner.number();
       blocks_[ids_[i]] = host.block().view();
-      std::vector<RestoredProcess> processes(1);
+      RestoredProcess process;
       if (options.images.empty()) {
         host.configure();
       } else {
-        processes = restore_host(options.images[i], *options.pages, host, context_);
+        process = restore_host(options.images[i], *options.pages, host, context_);
       }
       host.report_to(context_.progress);
       if (host.block().port().solitary) {
         Pack& own = context_.new_pack();
         own.assign({&host});
-        for (const RestoredProcess& process : processes) runner.spawn(own, process.slot, process.steps);
+        runner.spawn(own, process.slot, process.steps);
       } else {
         sharing.push_back(&host);
-        for (RestoredProcess& process : processes) std::ranges::move(process.steps, back_inserter(steps));
+        std::ranges::move(process.steps, back_inserter(steps));
       }
     }
     if (sharing.empty()) return;

@@ -256,10 +256,13 @@ void HostRunner::spawn(const Pack& pack, uint32_t slot, std::span<const RestoreS
   const pid_t pid =
       context_.processes.spawn(number_, request, std::span(attached).first(steps.empty() ? 1 : 2));
   for (Host* member : hosts) member->note_process(slot, pid);
-  plan.send();
-  while (await_pause(*hosts.back())) {
+  const auto check = [&] {
+    if (const pid_t error = std::ranges::min(host.claimed_pids()); error < 0)
+      throw_exhausted(fmt::format("make a process for h{}", host.id()), -error);
     if (has_lost_process(host, context_)) throw Error("a process of h{} died as it started", host.id());
-  }
+  };
+  plan.send(check);
+  while (await_pause(*hosts.back())) check();
   for (const Host* member : hosts) note_activity(*member);
 }
 

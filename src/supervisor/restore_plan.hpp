@@ -4,13 +4,21 @@
 
 #include <functional>
 #include <span>
+#include <vector>
 
 #include "base/file.hpp"
 
 namespace slowlight::supervisor {
 
+using SendSteps = std::function<void(ByteView)>;
 // Gives `send` the steps for one host.
-using RestoreSteps = std::function<void(const std::function<void(ByteView)>& send)>;
+using RestoreSteps = std::function<void(const SendSteps& send)>;
+
+// It forks its host's other processes.
+struct RestoredProcess {
+  uint32_t slot = 0;
+  std::vector<RestoreSteps> steps;  // none for a new host
+};
 
 class RestorePlan {
  public:
@@ -21,7 +29,8 @@ class RestorePlan {
   int far_end() const { return far_.get(); }
 
   // Once the process has its end. If it dies meanwhile, this returns, and whoever awaits it learns why.
-  void send();
+  // The death of one that it has forked leaves the stream open, so `check` is called while that stands still.
+  void send(const std::function<void()>& check);
 
  private:
   std::span<const RestoreSteps> hosts_;

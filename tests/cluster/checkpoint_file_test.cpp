@@ -31,8 +31,8 @@ class CheckpointFile : public testing::TestWithParam<size_t> {
 
   PartName name(EpochNumber epoch) const { return {folder_, {epoch, {1, 1}}, 4}; }
 
-  void save(EpochNumber epoch, const Memories& memories) {
-    PageStore& store = writer_.begin(name(epoch).checkpoint, name(epoch - 1).checkpoint);
+  void save(EpochNumber epoch, const Memories& memories, bool stands_apart = false) {
+    PageStore& store = writer_.begin(name(epoch).checkpoint, name(epoch - 1).checkpoint, stands_apart);
     Chunks chunks;
     for (const auto& [element, memory] : memories) {
       PageStore::Writer writer(store, element);
@@ -115,6 +115,55 @@ TEST_P(CheckpointFile, the_room_and_the_files_stay_bounded_however_long_the_run)
       ASSERT_LE(folder_.page_files(*disk).size(), 33);
     }
   }
+}
+
+TEST_P(CheckpointFile, of_two_that_stand_apart_neither_needs_a_file_of_the_other) {
+  Memories memories{{1, noise(60)}};
+  std::set<std::string> last_files;
+  for (EpochNumber epoch = 1; epoch < 80; ++epoch) {
+    memories[1].replace(random_.below(60) * kPage, kPage, noise(1));
+    memories[2] = noise(epoch % 50 < 25 ? 0 : 40);
+    save(epoch, memories, true);
+    prune_checkpoints(disk_, folder_, name(epoch).checkpoint,
+                      {name(epoch - 1).checkpoint, name(epoch).checkpoint});
+    if (epoch > 2 && epoch < 25) {
+      ASSERT_LE(pages_written_in(epoch), 2);
+    }
+    ASSERT_LE(folder_.page_files(disk_).size(), 35);
+
+    SimulatedDisk alone;
+    folder_.make(alone);
+    copy_part(disk_, alone, name(epoch));
+    ASSERT_EQ(restore(alone, epoch, {1, 2}), memories);
+    ASSERT_LE(pages_on(alone), 4 * 100);
+    const auto others = std::exchange(last_files, {});
+    for (const auto& file : folder_.page_files(alone)) {
+      ASSERT_FALSE(others.contains(file.name));
+      last_files.insert(file.name);
+    }
+  }
+}
+
+TEST_P(CheckpointFile, they_may_begin_and_cease_to_stand_apart_at_any_time) {
+  Memories memories{{1, noise(20)}};
+  for (EpochNumber epoch = 1; epoch < 80; ++epoch) {
+    const Memories last = memories;
+    memories[1].replace(random_.below(20) * kPage, kPage, noise(1));
+    save(epoch, memories, random_.below(3) > 0);
+    prune_checkpoints(disk_, folder_, name(epoch).checkpoint,
+                      {name(epoch - 1).checkpoint, name(epoch).checkpoint});
+    ASSERT_EQ(restore(disk_, epoch, {1}), memories);
+    ASSERT_TRUE(epoch == 1 || restore(disk_, epoch - 1, {1}) == last);
+  }
+}
+
+TEST_P(CheckpointFile, one_that_stands_apart_copies_no_damage) {
+  const Memories memories{{1, noise(20)}};
+  save(1, memories, true);
+  disk_.corrupt("pages/", random_);
+  EXPECT_THROW(save(2, memories, true), Error);
+  save(3, memories, true);
+  EXPECT_EQ(restore(disk_, 3, {1}), memories);
 }
 
 TEST_P(CheckpointFile, one_that_follows_a_failure_builds_on_nothing) {

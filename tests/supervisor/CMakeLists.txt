@@ -1,4 +1,4 @@
 slowlight_test(supervisor rig)
 target_compile_definitions(supervisor_test PRIVATE TEST_GUESTS="${PROJECT_BINARY_DIR}/tests/guests")
 add_dependencies(supervisor_test guest_misbehave guest_misbehave_static guest_stateful guest_stateful_static
-  guest_repeats guest_wide_registers guest_long_lives bundled_transport)
+  guest_family_memory_static guest_repeats guest_wide_registers guest_long_lives bundled_transport)

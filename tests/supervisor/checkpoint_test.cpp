@@ -1,6 +1,6 @@
 #include "base/codec.hpp"
 #include "base/compress.hpp"
-#include "supervisor/checkpoint_image.hpp"
+#include "supervisor/restore_steps.hpp"
 #include "supervisor/rigged.hpp"
 
 namespace slowlight::supervisor {
@@ -68,6 +68,20 @@ TEST_F(Checkpoint, only_a_host_that_has_used_avx512_needs_it_again) {
 }
 
 TEST_F(Checkpoint, hosts_go_on_as_if_nothing_had_happened) { expect_moves_change_nothing(17'013ns); }
+
+TEST_F(Checkpoint, forked_processes_each_get_their_own_view_of_memory_back) {
+  constexpr std::string_view kFamily = "[{hosts: 0, run: [./family_memory_static, ./family_memory_static]}]";
+  const auto undisturbed = rig(kFamily);
+  undisturbed->run();
+  ASSERT_EQ(failure_of(*undisturbed), "");
+  ASSERT_EQ(std::ranges::count(undisturbed->text(0), '\n'), 1 + 2 * (2 + 4 + 8) + 5 * 16);
+
+  const auto moved = rig(kFamily);
+  for (VirtualTime limit; moved->run_until(limit); limit += 1100us) moved->move_hosts();
+  moved->run();
+  EXPECT_EQ(failure_of(*moved), "");
+  EXPECT_EQ(moved->text(0), undisturbed->text(0));
+}
 
 TEST_F(Checkpoint, payloads_that_repeat_or_nearly_do_arrive_whole_across_moves) {
   const auto moved = rig("[{hosts: 0, run: [./repeats, send_all]}, {hosts: 1, run: [./repeats, check_all]}]");
@@ -187,7 +201,7 @@ TEST_F(Checkpoint, the_parser_accepts_nothing_out_of_bounds) {
     damaged[random.below(damaged.size())] = static_cast<char>(round % 2 == 0 ? random.next() : 0xff);
     try {
       for (const ProcessImage& process : unpack_image(magic + compress(damaged)).processes) {
-        send_restore_steps(0, process, running->pages().reader, [](ByteView) {});
+        plan_processes(0, {process}, running->pages().reader).steps.front()([](ByteView) {});
         for (const MappingImage& mapping : process.mappings) {
           ASSERT_EQ(mapping.file.find('/'), std::string::npos);
           for (const Extent& change : mapping.changes) ASSERT_TRUE(mapping.range.contains(change.at));

@@ -84,6 +84,7 @@ void EpochDriver::order() {
       is_due || run_.checkpoints.is_prudent(likely_s, run.epoch + 1 == replay_until_);
   run.order.checkpoint_s = run_.checkpoints.cost_s();
   run.base = run_.checkpoints.newest();
+  run.has_one_disk = ends_in_checkpoint_ && run_.workers.one_for_each_disk().size() == 1;
 
   ++next_epoch_;
   awaited_ = run_.workers.assigned().size();

@@ -138,7 +138,8 @@ struct RunEpoch {
   EpochOrder order;
   bool replay = false;               // it is committed already: its segment is only compared
   std::optional<CheckpointId> base;  // the newest whole checkpoint, which is kept until the next is
-  void serialize(auto& archive) { archive(epoch, order, replay, base); }
+  bool has_one_disk = false;         // the run's workers, if the epoch ends in a checkpoint
+  void serialize(auto& archive) { archive(epoch, order, replay, base, has_one_disk); }
 };
 
 // Store this, and the files that it pins.

@@ -262,7 +262,9 @@ void Worker::on(message::Assign& assign) {
 void Worker::on(message::RunEpoch& run) {
   run.order.lease_end = &lease_end_;
   auto result = std::make_shared<EpochResult>();
-  PageStore* pages = run.order.checkpoint ? &parts_->begin({run.epoch + 1, incarnation_}, run.base) : nullptr;
+  PageStore* pages = run.order.checkpoint
+                         ? &parts_->begin({run.epoch + 1, incarnation_}, run.base, run.has_one_disk)
+                         : nullptr;
   session_->run_epoch(
       run.order, pages, result, unless_stopped([this, run, result] {
         reply(message::Finished{run.epoch, result->segment.end, result->ending, result->failure,

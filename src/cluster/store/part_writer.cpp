@@ -16,11 +16,15 @@ constexpr uint32_t kAgeMax = 32;
 
 }  // namespace
 
-PageStore& PartWriter::begin(CheckpointId checkpoint, const std::optional<CheckpointId>& base) {
+PageStore& PartWriter::begin(CheckpointId checkpoint, const std::optional<CheckpointId>& base,
+                             bool stands_apart) {
   if (!store_ || base != name_.checkpoint) {
     store_ = std::make_unique<PageStore>(name_.part, std::bind_front(&PartWriter::keep, this));
     files_.clear();
+    last_files_.clear();
   }
+  stands_apart ? files_.swap(last_files_) : last_files_.clear();
+  for (PageFile& file : last_files_) ++file.age;
   new_ = std::make_unique<NewPages>();
   new_->file.whole.checkpoint = name_.checkpoint = checkpoint;
   return *store_;
@@ -28,9 +32,8 @@ PageStore& PartWriter::begin(CheckpointId checkpoint, const std::optional<Checkp
 
 // A disk's error waits for finish(), since it only costs this checkpoint.
 void PartWriter::keep(BundleId id, size_t plain_bytes, Bytes bytes) {
-  Bundle bundle{id.number, checksum(bytes), std::move(bytes)};
+  Bundle bundle{id.number, plain_bytes, checksum(bytes), std::move(bytes)};
   const std::lock_guard lock(mutex_);
-  new_->file.plain_bytes += plain_bytes;
   if (new_->held_bytes + bundle.bytes.size() <= held_bytes_max_) {
     new_->held_bytes += bundle.bytes.size();
     return new_->held.push_back(std::move(bundle));
@@ -47,7 +50,9 @@ void PartWriter::write(const Bundle& bundle) {
   if (!new_->written)
     new_->written.emplace(disk_, name_.folder.pages(name_.checkpoint, name_.part), /*in_haste=*/true);
   PageFile& file = new_->file;
-  file.bundles.push_back({bundle.number, 0, file.whole.bytes, bundle.bytes.size(), bundle.checksum});
+  file.bundles.push_back(
+      {{bundle.number, 0, file.whole.bytes, bundle.bytes.size(), bundle.checksum}, bundle.plain_bytes});
+  file.plain_bytes += bundle.plain_bytes;
   file.whole.bytes += bundle.bytes.size();
   new_->checksum.add(bundle.bytes);
   new_->written->append(bundle.bytes);
@@ -56,9 +61,10 @@ void PartWriter::write(const Bundle& bundle) {
 void PartWriter::finish(const Chunks& chunks) try {
   if (new_->error) std::rethrow_exception(new_->error);
   for (const Bundle& bundle : std::exchange(new_->held, {})) write(bundle);
+  const PageStore::Usage usage = store_->end_checkpoint();
+  copy_from_last(usage);
   if (!new_->file.bundles.empty()) finish_page_file();
   new_.reset();
-  const PageStore::Usage usage = store_->end_checkpoint();
   store_part(disk_, name_, index_of_live(usage), chunks, usage.bundles);
   retire_page_files(usage);
 } catch (const std::exception&) {
@@ -69,6 +75,22 @@ void PartWriter::finish(const Chunks& chunks) try {
 void PartWriter::abandon() {
   new_.reset();
   store_.reset();
+}
+
+void PartWriter::copy_from_last(const PageStore::Usage& usage) {
+  std::unordered_set<uint32_t> held;
+  for (const PageFile& file : files_) {
+    for (const StoredBundle& bundle : file.bundles) held.insert(bundle.number);
+  }
+  for (const PageFile& file : last_files_) {
+    const std::string name = name_.folder.pages(file.whole.checkpoint, name_.part);
+    for (const StoredBundle& bundle : file.bundles) {
+      if (!usage.live_bytes.contains(bundle.number) || held.contains(bundle.number)) continue;
+      Bytes bytes = disk_.read(name, bundle.offset, bundle.bytes).value_or("");
+      if (checksum(bytes) != bundle.checksum) throw Error("{} is missing or damaged", name);
+      write({bundle.number, bundle.plain_bytes, bundle.checksum, std::move(bytes)});
+    }
+  }
 }
 
 void PartWriter::finish_page_file() {

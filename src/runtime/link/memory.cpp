@@ -78,6 +78,13 @@ bool carry_out(const RestoreStep& step, int plan_fd) {
       return receive(plan_fd, reinterpret_cast<void*>(step.address), step.bytes);
     case RestoreStep::Kind::kProtect:
       return real_syscall(SYS_mprotect, step.address, step.bytes, step.protection) == 0;
+    case RestoreStep::Kind::kUnmap:
+      return real_syscall(SYS_munmap, step.address, step.bytes) == 0;
+    case RestoreStep::Kind::kDiscard:
+      return real_syscall(SYS_madvise, step.address, step.bytes, MADV_DONTNEED) == 0;
+    case RestoreStep::Kind::kFork:
+      fork_to_restore(static_cast<ProcessId>(step.offset));
+      return true;
     default:
       return false;
   }

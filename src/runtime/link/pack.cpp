@@ -224,12 +224,13 @@ void take_own_process() {
     pack.members[pack.count++] = {&port, member.host, port.config.kernel != nullptr};
   }
   name_process();
+  self.port = pack.members[0].port;
   if (fds.size() > 1) carry_out_plan(fds[1]);
   for (const int fd : fds) real_syscall(SYS_close, fd);
   const bool has_turn = pack.members[0].port->holder == self.process;
   for (Member& member : members()) {
     select(member);
-    announce(Pause::kDone);
+    self.process == spawn.process ? announce(Pause::kDone) : release_forker(spawn.process);
   }
   if (!has_turn) {
     pack.awaits_turn = true;

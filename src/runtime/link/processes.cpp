@@ -17,12 +17,16 @@ struct Birth {
 // A global, because the parent's stack may be shared memory, which the child must not touch.
 Birth birth;
 
-void give_turn(ProcessId next, ProcessSlot::Turn purpose) {
-  asm volatile("sfence" ::: "memory");  // for stream_lines
-  if (purpose == ProcessSlot::kRun) self.port->holder = next;
+void wake(ProcessId next, ProcessSlot::Turn purpose) {
   uint32_t* turn = &self.port->processes[next].turn;
   __atomic_store_n(turn, purpose, __ATOMIC_RELEASE);
   real_syscall(SYS_futex, turn, FUTEX_WAKE, 1);
+}
+
+void give_turn(ProcessId next, ProcessSlot::Turn purpose) {
+  asm volatile("sfence" ::: "memory");  // for stream_lines
+  if (purpose == ProcessSlot::kRun) self.port->holder = next;
+  wake(next, purpose);
 }
 
 void run_child(ProcessId slot) {
@@ -75,6 +79,17 @@ ProcessId fork(void (*entry)(void*), void* argument) {
   park_for_turn(kNoProcess);
   return child;
 }
+
+void fork_to_restore(ProcessId child) {
+  int32_t& pid = self.port->processes[child].pid;
+  const long result = real_syscall(SYS_clone, protocol::kCloneFlags, 0, &pid);
+  if (result < 0) pid = static_cast<int32_t>(result);
+  if (result != 0) return await_turn(kNoProcess);
+  self.process = child;
+  adopt_process();
+}
+
+void release_forker(ProcessId forker) { wake(forker, ProcessSlot::kRun); }
 
 void switch_to(ProcessId next) { park_for_turn(next); }
 

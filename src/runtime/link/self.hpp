@@ -59,8 +59,12 @@ void stream_lines(void* to, const void* from, uint64_t lines) asm("slowlight_str
 void route_copy_request();
 void copy_requested_memory();
 
-// Maps and fills memory as a restore plan says.
+// Maps and fills memory as a restore plan says. It also returns in each process that the plan forks.
 void carry_out_plan(int plan_fd);
+
+// Returns in the child, and in the parent once the child has released it. Never, if there is no child.
+void fork_to_restore(ProcessId child);
+void release_forker(ProcessId forker);
 
 [[noreturn]] inline void exit_process(int status) {
   for (;;) real_syscall(SYS_exit_group, status);

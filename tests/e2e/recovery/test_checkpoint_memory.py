@@ -106,13 +106,21 @@ time.sleep(900)
 """
 
 
-def test_a_checkpoint_leaves_forked_memory_shared(lab):
+def assert_table_is_shared(worker):
+    guests = family(worker)[1:]
+    kilobytes = [int(re.search(r"Pss_Anon:\s*(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())[1])
+                 for pid in guests]
+    assert len(guests) > 8 and 32_000 < sum(kilobytes) < 4 * 32_000
+
+
+def test_a_checkpoint_and_its_restore_leave_forked_memory_shared(lab):
     (lab.inputs / "fork.py").write_text(FORKER)
     output = lab.start(experiment(program(0, "/usr/bin/python3", "fork.py"), stop="1000s", dilation=1),
                        "--threads", 1, "--epoch", "100ms", "--checkpoint-every", "200ms")
     worker, = await_progress(output, 100_000_000)
     while_alive(output, lambda: len(list(output.path.glob(".state/run-*/checkpoints/*-0"))) >= 2)
-    guests = family(worker)[1:]
-    kilobytes = [int(re.search(r"Pss_Anon:\s*(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())[1])
-                 for pid in guests]
-    assert len(guests) > 8 and 32_000 < sum(kilobytes) < 4 * 32_000
+    assert_table_is_shared(worker)
+    kill(worker)
+    worker, = await_progress(output, output.virtual_ns + 500_000_000, recoveries=1)
+    assert "restoring the checkpoint" in events(output) and "falling back" not in events(output)
+    assert_table_is_shared(worker)
