@@ -13,4 +13,12 @@
 - **Fix:** The 32 instructions after an atomic one are single steps, unless it changed its word from or to zero. Their loads wait for other threads' stores as atomic instructions do. That work now takes 4,908 µs. The first version missed a CLH lock, whose holder stores to a word that nobody has loaded, so the node that an exchange publishes is remembered too.
 - **Test:** `test_so_they_do_if_the_lock_is_taken_by_a_plain_load`, in the same file.
 - **Cost:** Those steps, and more stops for a thread that waits. Four threads that add to one counter every 400 instructions ran 5 to 8 times slower. Such a load waits until the writer's next stop, which may be up to a quantum after its store.
-- **Left as it is:** A store to a word that neither its writer nor a waiter has loaded after an atomic instruction, as in an array lock or a ring, can still be seen up to a quantum early. An array lock passed that work in 1,241 µs. Translated code would have to log every store.
+
+## Array locks, and waits that back off
+
+- **How it showed:** An array lock passed that work in 1,241 µs. A ticket lock with proportional back-off passed 810 µs of work in 578.
+- **Cause:** The holder of the first stores to a word that nobody has loaded. A waiter of the second loads again only after the 32 steps.
+- **Fix:** The host follows the addresses that each load takes after atomic instructions on one word, and a thread also remembers the next and the lowest of them. The rehearsal of [a load](load-after-atomic-waits-for-a-stranger.md) measures its wait's round, and the steps then cover that. The two now take 4,908 and 820 µs.
+- **Test:** The last three kinds of `test_so_they_do_if_the_lock_is_taken_by_a_plain_load`.
+- **Cost:** A contended wait that backs off runs in single steps.
+- **Left as it is:** A hand-over with no atomic instruction at all, as of a token round a ring, can be seen up to a quantum early. Translated code would have to log every store, or every spinning thread be stepped. Neither was tried.

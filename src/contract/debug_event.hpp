@@ -18,6 +18,8 @@ struct DebugEvent {
     kTrap,    // `number` is SIGTRAP's si_code
     kSignal,  // `number` is about to be handled
     kFatalSignal,
+    kHideBreakpoints,  // for code that is run and then undone
+    kShowBreakpoints,
 
     // These are of the host's Linux, and name no process or thread.
     kKernelSection,  // the text names a module and its section, and `registers` is where that lies

@@ -15,7 +15,7 @@ std::string format_instant(VirtualTime time) {
 void CallLog::add(const Report& report) {
   using Kind = contract::DebugEvent::Kind;
   print_arrivals(report.time);
-  if (report.kind == Kind::kTrap || report.kind >= Kind::kKernelSection) return;
+  if (report.kind == Kind::kTrap || report.kind >= Kind::kHideBreakpoints) return;
   if (report.kind == Kind::kReturn) return print_return(report);
   begin_line(report);
   if (report.kind == Kind::kCall) {

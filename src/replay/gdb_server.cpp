@@ -110,6 +110,8 @@ bool GdbServer::on_report(const Report& report) {
     say_exited(fmt::format("X{:02x}", gdb_signal(report.number)));
   }
   if (report.kind >= Kind::kKernelSection) return report.kind == Kind::kKernelTrap && on_trap(report);
+  if (report.kind >= Kind::kHideBreakpoints)
+    return show_breakpoints(report, report.kind == Kind::kShowBreakpoints);
   note_image(report);
   if (pid_ == 0) pid_ = report.pid;
   if (report.kind == Kind::kTrap) return on_trap(report);
@@ -126,6 +128,16 @@ bool GdbServer::on_report(const Report& report) {
   } else if (report.kind == Kind::kCall && report.number == SYS_exit_group) {
     say_exited(
         fmt::format("W{:02x}", report.from.load<contract::Registers>(report.registers).arguments[0] & 0xff));
+  }
+  return false;
+}
+
+bool GdbServer::show_breakpoints(const Report& report, bool shows) {
+  for (const auto& [place, original] : breakpoints_) {
+    if (shows ? hidden_.erase(place) == 0 : report.from.read(place, 1) != kBreakInstruction) continue;
+    if (!shows) hidden_.insert(place);
+    report.from.write(place, shows ? kBreakInstruction : original);
+    report.from.store(report.changed, true);
   }
   return false;
 }

@@ -8,6 +8,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "replay/gdb_connection.hpp"
 #include "replay/guest_process.hpp"
@@ -54,6 +55,7 @@ class GdbServer {
   Bytes answer_query(ByteView packet);
   Bytes run_command(const std::string& command);
   Bytes change_breakpoint(bool insert, uint64_t address);
+  bool show_breakpoints(const Report& report, bool shows);
   void set_stepping(int tid);
   std::vector<GuestThread> threads() const;
   std::optional<GuestThread> find_thread(int tid) const;
@@ -72,7 +74,8 @@ class GdbServer {
   int selected_tid_ = 0;
   int stepping_tid_ = 0;
   std::map<uint64_t, Bytes>
-      breakpoints_;  // the bytes that they replaced; kept after removal, for forked copies
+      breakpoints_;            // the bytes that they replaced; kept after removal, for forked copies
+  std::set<uint64_t> hidden_;  // among those
 };
 
 }  // namespace slowlight::replay

@@ -117,28 +117,29 @@ void rehearse(Thread& thread, bool gives_up) {
     const pieces::Step step = fetch_step(thread.registers.rip);
     if (rehearsal.before_step(step.effect, thread.registers.rip + step.length)) take_step(thread, step);
   }
+  const bool was_step = rehearsal.question() == Rehearsal::Question::kAwaitsStore;
   rehearsal.answer();
-  current.space->executor().run(thread);
+  was_step ? current.space->executor().go_on(thread) : current.space->executor().run(thread);
 }
 
 // False if other threads may have run instead, after which the step must be fetched again.
 bool is_in_order(Thread& thread, const pieces::Step& step) {
   thread.atomics.is_next = false;
-  if (thread.starving.is_stepped() &&
-      thread.starving.before_step(thread, step.effect, thread.registers.rip + step.length, true)) {
+  const uint64_t next_rip = thread.registers.rip + step.length;
+  if (thread.starving.is_stepped() && thread.starving.before_step(thread, step.effect, next_rip, true)) {
     if (thread.attention) return_to_guest();
     return false;
   }
   if (!this_host().orders_atomics) return true;
   if (!step.effect.is_atomic) {
-    if (!thread.atomics.await_loads(thread, step.effect, thread.registers.rip + step.length)) return true;
+    if (!thread.atomics.await_loads(thread, step.effect, next_rip)) return true;
+    if (thread.rehearsal) rehearse(thread);
     if (thread.attention) return_to_guest();
     return false;
   }
-  const Region place = operand_reach(step.effect, step.effect.operands[0], thread.registers.rip + step.length,
-                                     thread.registers);
+  const Region place = operand_reach(step.effect, step.effect.operands[0], next_rip, thread.registers);
   if (!Atomics::await_order(thread, place)) {
-    thread.atomics.before_step(place);
+    thread.atomics.before_step(thread, place);
     return true;
   }
   if (thread.attention) return_to_guest();

@@ -247,6 +247,8 @@ void distrust_files() {
   distrusts_files = true;
 }
 
+bool are_files_distrusted() { return distrusts_files; }
+
 bool allow_write(uint64_t page, uint64_t origin) {
   bool voids_origin = false;
   for_each_view(page, [&](uint64_t view) {

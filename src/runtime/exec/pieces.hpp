@@ -33,6 +33,7 @@ void forget(uint64_t begin, uint64_t end);
 
 // For code that a debugger may have changed. From now on all code counts as generated.
 void distrust_files();
+bool are_files_distrusted();
 
 // After a write to a generated page has faulted. True if the piece that starts at `origin` is now void.
 bool allow_write(uint64_t page, uint64_t origin);

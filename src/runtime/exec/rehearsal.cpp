@@ -3,6 +3,8 @@
 #include "contract/translation.hpp"
 #include "runtime/cpu/fixed_cpu.hpp"
 #include "runtime/cpu/operand_address.hpp"
+#include "runtime/debug/report.hpp"
+#include "runtime/exec/pieces.hpp"
 #include "runtime/exec/spin_watch.hpp"
 #include "runtime/sched/polling.hpp"
 #include "runtime/time/clocks.hpp"
@@ -11,30 +13,51 @@ namespace slowlight::runtime {
 namespace {
 
 constexpr int64_t kCallsOfShortTake = 120;  // whole rounds of most loops
-constexpr int64_t kStepsMax = 1 << 20;
+
+// A wait loads its word so often within so many steps, and within the last number unless it backs off.
+constexpr int64_t kLoadsOfWait = 4, kStepsOfWaitMax = 1 << 14, kStepsOfTightWaitMax = 160;
+constexpr int64_t kStepsOfBareRoundMax = 8;
 
 // Each pair of takes has the leap before another of the first so many reads.
 constexpr int64_t kLeaps = 6;
 constexpr Duration kLeap = 3600s + 500ms;
 
+// A debugger's breakpoints would end the takes.
+void tell_debugger(DebugEvent::Kind kind) {
+  if (pieces::are_files_distrusted()) debug::report(kind);
+  if (std::exchange(debug::has_changed_code, false)) pieces::distrust_files();
+}
+
 }  // namespace
 
 void Rehearsal::ask(Thread& thread, Question question, OnAnswer on_answer) {
   if (!thread.rehearsal) thread.rehearsal = arena().create<Rehearsal>(thread, question, on_answer);
-  thread.attention = true;
+  thread.attention |= question != Question::kAwaitsStore;
 }
 
 void Rehearsal::begin() {
+  tell_debugger(DebugEvent::Kind::kHideBreakpoints);
   has_begun_ = true;
   registers_ = thread_.registers;
   count_ = translation::state().count;
   thread_.resident.save();
+  if (question_ != Question::kAwaitsStore) return;
+  const Atomics::Doubt& doubt = thread_.atomics.doubt();
+  steps_max_ = doubt.is_likely ? kStepsOfWaitMax : kStepsOfTightWaitMax;
+  if (!will_write(doubt.place) ||
+      !copy_to_guest(GuestPtr<void>(doubt.place.offset), &doubt.old, doubt.place.bytes))
+    end_take({});
 }
 
-bool Rehearsal::is_over() const { return take_ == 2 * (question_ == Question::kCounts ? 1 : kLeaps); }
+bool Rehearsal::is_over() const {
+  if (question_ == Question::kAwaitsStore) return take_ > (answer_.is_yes ? 1 : 0);
+  return take_ == 2 * (question_ == Question::kCounts ? 1 : kLeaps);
+}
 
 void Rehearsal::answer() {
-  answer_.is_yes = question_ == Question::kCounts ? steady_pairs_ == 0 : steady_pairs_ % kLeaps != 0;
+  if (question_ != Question::kAwaitsStore)
+    answer_.is_yes = question_ == Question::kCounts ? steady_pairs_ == 0 : steady_pairs_ % kLeaps != 0;
+  tell_debugger(DebugEvent::Kind::kShowBreakpoints);
   on_answer_(thread_, answer_);
   arena().destroy(std::exchange(thread_.rehearsal, nullptr));
 }
@@ -42,7 +65,7 @@ void Rehearsal::answer() {
 int64_t Rehearsal::calls_of_take() const { return (1 + take_ % 2) * kCallsOfShortTake; }
 
 Duration Rehearsal::clock_ahead() const {
-  if (question_ == Question::kCounts) return {};
+  if (question_ != Question::kTimesItself) return {};
   const Duration each = std::max(this_host().port->config.call_cost, kFruitlessCostMin);
   return calls_ < take_ / 2 ? (calls_ + 1) * each : kLeap + (calls_ - calls_of_take()) * each;
 }
@@ -70,7 +93,7 @@ bool Rehearsal::feign_call() {
   const timespec real = realtime_at(now() + clock_ahead());
   if (number != __NR_clock_gettime && number != __NR_gettimeofday) {
     ++answer_.other_calls;
-    return question_ == Question::kCounts;
+    return question_ != Question::kTimesItself;
   }
   ++answer_.clock_reads;
   if (number == __NR_gettimeofday) return store(words[0], timeval{real.tv_sec, real.tv_nsec / 1000});
@@ -81,9 +104,44 @@ bool Rehearsal::feign_call() {
   return store(words[1], kind == ClockKind::kRealtime ? real : long_timespec(shown + clock_ahead()));
 }
 
+// False once that is settled. A thread has gone on if it writes the word, or comes back to its atomic
+// instruction, unless that is all that it does between loads.
+bool Rehearsal::may_be_waiting(const Effect& effect, uint64_t next_rip) {
+  if (steps_ >= steps_max_) return false;
+  if (take_ == 0 && effect.is_atomic && thread_.atomics.is_back_at_atomic(thread_)) {
+    const uint64_t last = std::exchange(at_atomic_, hash_of(thread_.registers));
+    if ((last != 0 && last != at_atomic_) || steps_ - loaded_at_ > kStepsOfBareRoundMax) return false;
+  }
+  const Region word = thread_.atomics.doubt().place;
+  for (const Operand& operand : effect.operands) {
+    if (!operand.is_memory() || effect.kind == Effect::Kind::kAddress) continue;
+    const Region place = operand_reach(effect, operand, next_rip, thread_.registers);
+    if (place.offset >= word.end() || word.offset >= place.end()) continue;
+    if (operand.is_written) return false;
+    if (++loads_ == kLoadsOfWait && take_ == 0) answer_.steps_of_round = steps_ - loaded_at_;
+    loaded_at_ = steps_;
+    if (take_ == 0 || loads_ < kLoadsOfWait - 1) break;
+    const uint64_t last = std::exchange(at_load_, hash_of_state());
+    is_idle_ = last == at_load_ && answer_.other_calls == 0;
+    break;
+  }
+  return loads_ < kLoadsOfWait;
+}
+
+// For kAwaitsStore it has not been seen to go on, as when its first yield calls the dynamic linker.
+void Rehearsal::give_up() {
+  loads_ = kLoadsOfWait;
+  end_take({});
+}
+
 bool Rehearsal::before_step(const Effect& effect, uint64_t next_rip) {
   Registers& registers = thread_.registers;
-  bool goes_on = ++steps_ < kStepsMax && effect.kind != Effect::Kind::kUnknown && effect.indices.count == 0 &&
+  ++steps_;
+  if (question_ == Question::kAwaitsStore && !may_be_waiting(effect, next_rip)) {
+    end_take({});
+    return false;
+  }
+  bool goes_on = steps_ < steps_max_ && effect.kind != Effect::Kind::kUnknown && effect.indices.count == 0 &&
                  !effect.pops_flags;
   const bool is_call = effect.kind == Effect::Kind::kCall || effect.kind == Effect::Kind::kReadCounter;
   if (effect.kind == Effect::Kind::kReadCounter) {
@@ -121,6 +179,11 @@ void Rehearsal::end_take(std::optional<uint64_t> state) {
   thread_.registers = registers_;
   translation::state().count = count_;
   thread_.resident.load();
+  if (question_ == Question::kAwaitsStore) {  // the second take has the new value
+    answer_.is_yes = (std::exchange(loads_, 0) == kLoadsOfWait) == (take_ == 0) || is_idle_;
+    answer_.has_spun |= answer_.is_yes;
+    steps_max_ = 2 * steps_;
+  }
   steady_pairs_ += take_++ % 2 == 1 && state && state == last_state_;
   last_state_ = state;
   answer_.instructions += std::exchange(steps_, 0);

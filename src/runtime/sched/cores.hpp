@@ -41,6 +41,8 @@ class Cores {
   // Lists a running thread as due then, or moves it if it is listed.
   static void enqueue(Thread& thread, VirtualTime due);
 
+  Atomics::Trail trails[64];  // the latest first
+
  private:
   struct One {
     List<Thread, CoreTag> threads;

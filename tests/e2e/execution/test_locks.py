@@ -23,6 +23,10 @@ CLH = """static volatile long nodes[16001], *tail = nodes, threads;
     nodes[own + i] = 1;
     for (volatile long* last = __atomic_exchange_n(&tail, nodes + own + i, __ATOMIC_SEQ_CST); *last;);
     {work} nodes[own + i] = 0;"""
+ARRAY = """static volatile int slots[{slots}][{words}] = {{1}};
+    const int slot = __atomic_fetch_add(table + 40, 1, __ATOMIC_SEQ_CST) % {slots};
+    while (!slots[slot][0]);
+    slots[slot][0] = 0; {work} slots[(slot + 1) % {slots}][0] = 1;"""
 
 
 @pytest.mark.parametrize("section", [
@@ -34,9 +38,33 @@ def test_critical_sections_on_counted_cores_follow_one_another(lab, section):
 
 @pytest.mark.parametrize("section", [
     TICKET.format(wait="", work=STRAIGHT), TICKET.format(wait="_mm_pause()", work=LOOP),
-    CLH.format(work=STRAIGHT), MCS.format(work=STRAIGHT)], ids=["ticket", "pausing", "clh", "mcs"])
+    CLH.format(work=STRAIGHT), MCS.format(work=STRAIGHT),
+    TICKET.format(wait="for (volatile int k = 0; k < 20; ++k)", work=STRAIGHT), ARRAY.format(slots=16, words=16, work=STRAIGHT),
+    ARRAY.format(slots=2000, words=1, work=STRAIGHT)],
+    ids=["ticket", "pausing", "clh", "mcs", "backing off", "array", "long array"])
 def test_so_they_do_if_the_lock_is_taken_by_a_plain_load(lab, section):
     check_one_holder(lab, section, 80)
+
+
+@pytest.mark.parametrize("use", ["own += memory.wide;", "if (memory.wide != own) own = memory.wide;",
+                                 "for (int k = 0; k < 5; ++k) own += memory.wide;"])
+def test_a_load_after_an_atomic_instruction_waits_for_no_store_that_it_can_do_without(lab, use):
+    rounds = f"""start = ns(CLOCK_MONOTONIC);
+        for (int i = 0; i < 5000; ++i) {{
+          __atomic_fetch_add(table + 40, 1, __ATOMIC_SEQ_CST); {use} asm volatile(".rept 50; nop; .endr"); }}
+        printf("%ld", (ns(CLOCK_MONOTONIC) - start) / 5000);"""
+    write = "for (;;) { __atomic_fetch_add(table, 1, __ATOMIC_SEQ_CST); ++memory.wide;" + LOOP + "}"
+    assert 7 <= int(run(lab, START + rounds, write, **COUNTED, cores=2).text(0)) <= 11
+
+
+def test_a_breakpoint_in_a_wait_for_a_lock_changes_no_time(lab):
+    section = TICKET.format(wait="relax()", work=STRAIGHT)
+    build(lab, START + 'beside(0); pthread_join(other, 0); printf("at %ld", ns(CLOCK_MONOTONIC));',
+          functions=f"""__attribute__((noipa)) void relax(void) {{}}
+          static void* beside(void* unused) {{ for (int i = 0; i < 40; ++i) {{ {section} }} return 0; }}""")
+    output = lab.run(experiment(program(0, "./poll"), host=COUNTED | {"cores": 2}))
+    done = slowlight("replay", output.path, "--host", 0, "--gdb", input="break relax\nignore 1 9999\ncontinue\n")
+    assert output.text(0) in done.stdout + done.stderr
 
 
 def check_one_holder(lab, section, rounds):
