@@ -1,5 +1,7 @@
 #include "runtime/exec/rehearsal.hpp"
 
+#include <bit>
+
 #include "contract/translation.hpp"
 #include "runtime/cpu/fixed_cpu.hpp"
 #include "runtime/cpu/operand_address.hpp"
@@ -12,7 +14,8 @@
 namespace slowlight::runtime {
 namespace {
 
-constexpr int64_t kCallsOfShortTake = 120;  // whole rounds of most loops
+constexpr int64_t kCallsOfShortTake = 120;                                // whole rounds of most loops
+constexpr int64_t kStepsOfLongRounds = 1 << 16, kCallsOfLongRounds = 16;  // as an interpreter has
 
 // A wait loads its word so often within so many steps, and within the last number unless it backs off.
 constexpr int64_t kLoadsOfWait = 4, kStepsOfWaitMax = 1 << 14, kStepsOfTightWaitMax = 160;
@@ -51,20 +54,27 @@ void Rehearsal::begin() {
 
 bool Rehearsal::is_over() const {
   if (question_ == Question::kAwaitsStore) return take_ > (answer_.is_yes ? 1 : 0);
-  return take_ == 2 * (question_ == Question::kCounts ? 1 : kLeaps);
+  if (question_ == Question::kCounts) return take_ == 1;
+  return take_ == 2 * (question_ == Question::kTimesItself ? kLeaps : 1);
 }
 
 void Rehearsal::answer() {
-  if (question_ != Question::kAwaitsStore)
-    answer_.is_yes = question_ == Question::kCounts ? steady_pairs_ == 0 : steady_pairs_ % kLeaps != 0;
+  if (question_ == Question::kCounts) answer_.is_yes = !is_idle_;
+  if (question_ == Question::kEndsInLead) answer_.is_yes = answer_.clock_reads < first_clock_reads_ * 3 / 2;
+  if (question_ == Question::kTimesItself) answer_.is_yes = steady_pairs_ % kLeaps != 0;
   tell_debugger(DebugEvent::Kind::kShowBreakpoints);
+  thread_.rehearsal = nullptr;  // the answer may raise another question
   on_answer_(thread_, answer_);
-  arena().destroy(std::exchange(thread_.rehearsal, nullptr));
+  arena().destroy(this);
 }
 
-int64_t Rehearsal::calls_of_take() const { return (1 + take_ % 2) * kCallsOfShortTake; }
+int64_t Rehearsal::calls_of_take() const {
+  if (question_ == Question::kTimesItself) return (1 + take_ % 2) * kCallsOfShortTake;
+  return steps_ < kStepsOfLongRounds ? kCallsOfShortTake : kCallsOfLongRounds;
+}
 
 Duration Rehearsal::clock_ahead() const {
+  if (question_ == Question::kEndsInLead) return take_ * thread_.after_end.lead;
   if (question_ != Question::kTimesItself) return {};
   const Duration each = std::max(this_host().port->config.call_cost, kFruitlessCostMin);
   return calls_ < take_ / 2 ? (calls_ + 1) * each : kLeap + (calls_ - calls_of_take()) * each;
@@ -90,6 +100,7 @@ bool Rehearsal::feign_call() {
   const SyscallArguments& words = thread_.registers.arguments;
   const bool would_block = thread_.registers.rax == __NR_read || is_call_on_socket(thread_);
   const uint64_t number = std::exchange(thread_.registers.rax, would_block ? -EAGAIN : 0);
+  if (number == __NR_write && !would_block) thread_.registers.rax = words[2];
   const timespec real = realtime_at(now() + clock_ahead());
   if (number != __NR_clock_gettime && number != __NR_gettimeofday) {
     ++answer_.other_calls;
@@ -121,8 +132,8 @@ bool Rehearsal::may_be_waiting(const Effect& effect, uint64_t next_rip) {
     if (++loads_ == kLoadsOfWait && take_ == 0) answer_.steps_of_round = steps_ - loaded_at_;
     loaded_at_ = steps_;
     if (take_ == 0 || loads_ < kLoadsOfWait - 1) break;
-    const uint64_t last = std::exchange(at_load_, hash_of_state());
-    is_idle_ = last == at_load_ && answer_.other_calls == 0;
+    const uint64_t last = std::exchange(mark_, hash_of_state());
+    is_idle_ = last == mark_ && answer_.other_calls == 0;
     break;
   }
   return loads_ < kLoadsOfWait;
@@ -160,7 +171,12 @@ bool Rehearsal::before_step(const Effect& effect, uint64_t next_rip) {
     give_up();
   } else if (is_call) {
     registers.rip = next_rip;
-    if (++calls_ == calls_of_take()) end_take(hash_of_state());
+    ++calls_;
+    if (question_ == Question::kCounts) {
+      is_idle_ = calls_ > 1 && mark_ == hash_of_state();
+      if (std::has_single_bit<uint64_t>(calls_)) mark_ = hash_of_state();
+    }
+    if (is_idle_ || calls_ >= calls_of_take()) end_take(hash_of_state());
   }
   return goes_on && !is_call;
 }
@@ -184,6 +200,8 @@ void Rehearsal::end_take(std::optional<uint64_t> state) {
     answer_.has_spun |= answer_.is_yes;
     steps_max_ = 2 * steps_;
   }
+  if (question_ == Question::kEndsInLead) steps_max_ = steps_ + kStepsOfLongRounds;
+  if (take_ == 0) first_clock_reads_ = answer_.clock_reads;
   steady_pairs_ += take_++ % 2 == 1 && state && state == last_state_;
   last_state_ = state;
   answer_.instructions += std::exchange(steps_, 0);

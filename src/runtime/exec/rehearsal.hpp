@@ -16,7 +16,8 @@ namespace slowlight::runtime {
 class Rehearsal {
  public:
   enum class Question : uint8_t {
-    kCounts,       // it is not steady though the clock stands still
+    kCounts,       // its state never comes again, though the clock stands still
+    kEndsInLead,   // it ceases to read the clock once that is ahead by Thread::after_end.lead
     kTimesItself,  // a leap of the clock ends it between two of its reads, but not between two others
     kAwaitsStore,  // it keeps loading the word of Atomics::doubt at its old value; not at its new, or idly
   };
@@ -75,9 +76,10 @@ class Rehearsal {
   int64_t take_ = 0, steady_pairs_ = 0;
   int64_t steps_ = 0, calls_ = 0, loads_ = 0;  // of this take
   int64_t loaded_at_ = 0;
-  uint64_t at_atomic_ = 0;  // the hash of the registers
-  uint64_t at_load_ = 0;    // that of the state
-  bool is_idle_ = false;    // its last round changed nothing, so a wait takes nothing from it
+  uint64_t at_atomic_ = 0;         // the hash of the registers
+  int64_t first_clock_reads_ = 0;  // of the first take
+  uint64_t mark_ = 0;              // that of the state at an earlier load or call
+  bool is_idle_ = false;           // that state has come again
   int64_t steps_max_ = 1 << 20;
   std::optional<uint64_t> last_state_;
 };

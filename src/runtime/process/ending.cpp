@@ -36,14 +36,24 @@ Duration work_beside_calls(const Host& host) {
          static_cast<int64_t>(host.threads_created) * kThreadWork;
 }
 
+void forgive_polls_unless_overdue(Thread& thread, const Rehearsal::Answer& answer) {
+  if (answer.is_yes) return;
+  auto& own = thread.after_end;
+  own.work_of_polls += own.work_of_vain_polls;
+  own.vain_polls = own.late_polls = own.next_rehearsal = 0;
+}
+
+// Unless the loop's time would be up by now on a real host. A counted CPU keeps that pace anyway.
 void forgive_polls_that_count(Thread& thread, const Rehearsal::Answer& answer) {
   if (!answer.is_yes) return;
   const int64_t calls = answer.clock_reads + answer.other_calls;
   const Duration work = answer.clock_reads * kClockWork + answer.other_calls * kCallWork +
                         answer.instructions * kInstructionWork;
   auto& own = thread.after_end;
-  own.work_of_polls += std::exchange(own.vain_polls, 0) * (calls != 0 ? work / calls : kCallWork);
-  own.late_polls = own.next_rehearsal = 0;
+  own.work_of_vain_polls = own.vain_polls * (calls != 0 ? work / calls : kCallWork);
+  own.lead = own.work_of_polls + own.work_of_vain_polls - own.time_of_polls;
+  if (this_host().is_counted || own.lead <= Duration{}) return forgive_polls_unless_overdue(thread, {});
+  Rehearsal::ask(thread, Rehearsal::Question::kEndsInLead, forgive_polls_unless_overdue);
 }
 
 void name_survivor(const Process& process) {
@@ -97,17 +107,22 @@ void terminate_programs() {
 
 [[gnu::noinline]] void note_poll_after_end() {
   Thread& thread = this_thread();
-  auto& [instructions, vain_polls, earned_polls, late_polls, next_rehearsal, work_of_polls] =
-      thread.after_end;
-  const int64_t earned =
-      this_host().ending.work[this_process().program] / kWorkPerPoll + instructions / kInstructionsPerPoll;
-  vain_polls = std::max<int64_t>(vain_polls + 1 - (earned - std::exchange(earned_polls, earned)), 0);
-  if (vain_polls <= kExactPollsMax) return;
-  if (late_polls++ == next_rehearsal && work_of_polls < kWorkMax) {
-    next_rehearsal += kPollsBetweenRehearsalsMin + next_rehearsal / 2;  // it may go on to another loop
+  auto& own = thread.after_end;
+  const int64_t earned = this_host().ending.work[this_process().program] / kWorkPerPoll +
+                         own.instructions / kInstructionsPerPoll;
+  own.vain_polls =
+      std::max<int64_t>(own.vain_polls + 1 - (earned - std::exchange(own.earned_polls, earned)), 0);
+  own.time_of_polls += this_host().call_cost;
+  if (own.vain_polls <= kExactPollsMax) return;
+  if (own.late_polls++ == own.next_rehearsal && own.work_of_polls < kWorkMax) {
+    own.next_rehearsal +=
+        kPollsBetweenRehearsalsMin + own.next_rehearsal / 2;  // it may go on to another loop
     Rehearsal::ask(thread, Rehearsal::Question::kCounts, forgive_polls_that_count);
   }
-  if (!thread.attention) back_off_until(now() + (vain_polls - kExactPollsMax) * kBackOffStep);
+  if (thread.attention) return;
+  const VirtualTime start = now();
+  back_off_until(start + (own.vain_polls - kExactPollsMax) * kBackOffStep);
+  own.time_of_polls += now() - start;
 }
 
 void bound_instructions_after_end() {

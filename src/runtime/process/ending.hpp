@@ -4,7 +4,7 @@
 // and all that it writes counts. These rules count what is done, and so are the same on every machine:
 // - A thread that polls far more than its program works sleeps ever longer, and so reaches the grace's end.
 //   Its polls take nothing from any other thread. A loop that counts its polls may end by itself, so it first
-//   has as many as a real host makes in a minute.
+//   has as many as a real host makes in a minute, or before the time at which the loop ends.
 // - The work of a program and its descendants has a bound, and so have a thread's counted instructions. There
 //   it is cut off, which fails the run unless its `expect` allows that. So it is if it works as the grace
 //   ends.

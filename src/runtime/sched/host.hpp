@@ -137,8 +137,9 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   struct {
     int64_t instructions = 0, vain_polls = 0, earned_polls = 0;
     int64_t late_polls = 0, next_rehearsal = 0;  // beyond those that are exact
-    Duration work_of_polls{};
-  } after_end;  // see process/ending.hpp
+    Duration work_of_polls{}, work_of_vain_polls{};
+    Duration time_of_polls{}, lead{};  // the second is how much longer a real host would have taken
+  } after_end;                         // see process/ending.hpp
 
   uint32_t stand_ins = 0;      // see guest_memory.hpp
   void* linux_call = nullptr;  // which may hold its kernel's locks, and so must end before the thread stops

@@ -111,3 +111,17 @@ def test_small_writes_count_by_their_bytes_towards_the_bound_at_the_end(lab):
 def test_a_loop_that_counts_its_polls_at_the_end_gets_to_its_report(lab, work, host):
     output = run(lab, AWAIT_END + work + 'puts("report");', stop="1ms", **host)
     assert output.text(0) == "report\n" and output.summary["unsupported_calls"] == {}
+
+
+@pytest.mark.parametrize("work", ["++own;", "if (wide > 49000000) for (volatile int i = 0; i < 2000; ++i);"])
+def test_one_that_drains_for_a_set_time_backs_off_though_it_counts_or_has_long_rounds(lab, work):
+    drain = f"""for (start = ns(CLOCK_MONOTONIC); (wide = ns(CLOCK_MONOTONIC) - start) < 52000000;) {work}
+        printf("%ld", wide);"""
+    assert 52_000_100 < int(run(lab, AWAIT_END + drain, stop="1ms").text(0)) < 52_100_000
+
+
+def test_but_not_before_a_real_host_would_have_met_its_timeout(lab):
+    count = """for (start = ns(CLOCK_MONOTONIC); ++own < 6000000 && wide < 1000000000;)
+          wide = ns(CLOCK_MONOTONIC) - start;
+        printf("%ld", wide);"""
+    assert run(lab, AWAIT_END + count, stop="1ms").text(0) == "59999990"
