@@ -131,7 +131,7 @@ void Atomics::follow_trail(Region place, uint64_t rip) {
   if (address > trail.last) trail.stride = std::gcd(trail.stride, address - trail.last);
   trail.last = address;
   trail.lowest = std::min(trail.lowest, address);
-  if (trail.stride == 0) return;
+  if (trail.stride == 0 || trail.stride > kPageBytes) return;
   for (const Region next : {Region{address + trail.stride, place.bytes}, Region{trail.lowest, place.bytes}})
     put_first(successors_, next.offset, kAddressOf, [&] { return Word{next, value_at(next)}; });
 }
