@@ -60,7 +60,8 @@ bool Rehearsal::is_over() const {
 
 void Rehearsal::answer() {
   if (question_ == Question::kCounts) answer_.is_yes = !is_idle_;
-  if (question_ == Question::kEndsInLead) answer_.is_yes = answer_.clock_reads < first_clock_reads_ * 3 / 2;
+  if (question_ == Question::kEndsInLead)
+    answer_.is_yes = (last_state_ ? answer_.clock_reads : 0) < first_clock_reads_ * 3 / 2;
   if (question_ == Question::kTimesItself) answer_.is_yes = steady_pairs_ % kLeaps != 0;
   tell_debugger(DebugEvent::Kind::kShowBreakpoints);
   thread_.rehearsal = nullptr;  // the answer may raise another question
@@ -201,7 +202,7 @@ void Rehearsal::end_take(std::optional<uint64_t> state) {
     steps_max_ = 2 * steps_;
   }
   if (question_ == Question::kEndsInLead) steps_max_ = steps_ + kStepsOfLongRounds;
-  if (take_ == 0) first_clock_reads_ = answer_.clock_reads;
+  if (take_ == 0 && state) first_clock_reads_ = answer_.clock_reads;
   steady_pairs_ += take_++ % 2 == 1 && state && state == last_state_;
   last_state_ = state;
   answer_.instructions += std::exchange(steps_, 0);

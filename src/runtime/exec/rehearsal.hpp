@@ -77,7 +77,7 @@ class Rehearsal {
   int64_t steps_ = 0, calls_ = 0, loads_ = 0;  // of this take
   int64_t loaded_at_ = 0;
   uint64_t at_atomic_ = 0;         // the hash of the registers
-  int64_t first_clock_reads_ = 0;  // of the first take
+  int64_t first_clock_reads_ = 0;  // of the first take, unless it gave up
   uint64_t mark_ = 0;              // that of the state at an earlier load or call
   bool is_idle_ = false;           // that state has come again
   int64_t steps_max_ = 1 << 20;

@@ -133,7 +133,8 @@ void Atomics::follow_trail(Region place, uint64_t rip) {
   trail.lowest = std::min(trail.lowest, address);
   if (trail.stride == 0 || trail.stride > kPageBytes) return;
   for (const Region next : {Region{address + trail.stride, place.bytes}, Region{trail.lowest, place.bytes}})
-    put_first(successors_, next.offset, kAddressOf, [&] { return Word{next, value_at(next)}; });
+    if (may_read(GuestPtr<const void>(next.offset), next.bytes))
+      put_first(successors_, next.offset, kAddressOf, [&] { return Word{next, value_at(next)}; });
 }
 
 void Atomics::note_load(Region place, uint64_t rip) {
