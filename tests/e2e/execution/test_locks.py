@@ -39,8 +39,8 @@ def test_critical_sections_on_counted_cores_follow_one_another(lab, section):
 @pytest.mark.parametrize("section", [
     TICKET.format(wait="", work=STRAIGHT), TICKET.format(wait="_mm_pause()", work=LOOP),
     CLH.format(work=STRAIGHT), MCS.format(work=STRAIGHT),
-    TICKET.format(wait="for (volatile int k = 0; k < 20; ++k)", work=STRAIGHT), ARRAY.format(slots=16, words=16, work=STRAIGHT),
-    ARRAY.format(slots=2000, words=1, work=STRAIGHT)],
+    TICKET.format(wait="for (volatile int k = 0; k < 20; ++k)", work=STRAIGHT),
+    ARRAY.format(slots=16, words=16, work=STRAIGHT), ARRAY.format(slots=2000, words=1, work=STRAIGHT)],
     ids=["ticket", "pausing", "clh", "mcs", "backing off", "array", "long array"])
 def test_so_they_do_if_the_lock_is_taken_by_a_plain_load(lab, section):
     check_one_holder(lab, section, 80)
@@ -63,7 +63,8 @@ def test_a_breakpoint_in_a_wait_for_a_lock_changes_no_time(lab):
           functions=f"""__attribute__((noipa)) void relax(void) {{}}
           static void* beside(void* unused) {{ for (int i = 0; i < 40; ++i) {{ {section} }} return 0; }}""")
     output = lab.run(experiment(program(0, "./poll"), host=COUNTED | {"cores": 2}))
-    done = slowlight("replay", output.path, "--host", 0, "--gdb", input="break relax\nignore 1 9999\ncontinue\n")
+    done = slowlight("replay", output.path, "--host", 0, "--gdb",
+                     input="break relax\nignore 1 9999\ncontinue\n")
     assert output.text(0) in done.stdout + done.stderr
 
 
