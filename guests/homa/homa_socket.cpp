@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <climits>
 #include <cstring>
 
 namespace guest {
@@ -54,10 +55,27 @@ HomaSocket::HomaSocket(const sockaddr_in& address)
 }
 
 // Homa reads and writes its arguments through msg_control, whose length must be 0.
-void HomaSocket::send(sockaddr_in to, std::span<iovec> content, uint64_t call, uint64_t cookie) const {
+bool HomaSocket::send(sockaddr_in to, std::span<iovec> content, uint64_t call, uint64_t cookie) const {
   uint64_t arguments[] = {call, cookie, 0};
   const msghdr header{&to, sizeof to, content.data(), content.size(), arguments};
-  if (sendmsg(fd_, &header, 0) < 0) die("cannot send a Homa message: %s", strerror(errno));
+  if (sendmsg(fd_, &header, MSG_DONTWAIT) >= 0) return true;
+  if (errno != EAGAIN) die("cannot send a Homa message: %s", strerror(errno));
+  return false;
+}
+
+// A reply passes the socket's limit. If it waited for room, two hosts that are full of requests to each other
+// would wait for ever.
+void HomaSocket::reply(const Message& request, std::span<iovec> content) const {
+  if (send(request.from, content, request.call, 0)) return;
+  const auto set_limit = [&](int bytes) {
+    bytes /= 2;  // Linux doubles it
+    return setsockopt(fd_, SOL_SOCKET, SO_SNDBUFFORCE, &bytes, sizeof bytes) == 0;
+  };
+  int limit = 0;
+  socklen_t size = sizeof limit;
+  must(getsockopt(fd_, SOL_SOCKET, SO_SNDBUF, &limit, &size), "SO_SNDBUF");
+  if (!set_limit(INT_MAX) || !send(request.from, content, request.call, 0) || !set_limit(limit))
+    die("cannot make room for a reply in a full Homa socket: %s; raise net.homa.wmem_max", strerror(errno));
 }
 
 std::optional<HomaSocket::Message> HomaSocket::receive() {
@@ -65,15 +83,9 @@ std::optional<HomaSocket::Message> HomaSocket::receive() {
   receipt_.call = receipt_.cookie = 0;
   msghdr header{&from, sizeof from, nullptr, 0, &receipt_, sizeof receipt_};
   const ssize_t bytes = recvmsg(fd_, &header, MSG_DONTWAIT);
-  if (bytes >= 0) {
-    const Message message{receipt_.call, receipt_.cookie, from, static_cast<size_t>(bytes)};
-    if (const int old = present_tally_; message.is_request()) {
-      tallies_[1 - old] = {tallies_[old].requests + 1, tallies_[old].bytes + message.bytes, message.call,
-                           from.sin_addr.s_addr};
-      present_tally_ = 1 - old;
-    }
-    return message;
-  }
+  if (bytes >= 0 || errno == ETIMEDOUT)
+    return Message{receipt_.call, receipt_.cookie, from, bytes < 0 ? 0 : static_cast<size_t>(bytes),
+                   bytes < 0};
   if (errno != EAGAIN) die("a Homa request failed: %s", strerror(errno));
   receipt_.page_count = 0;
   return std::nullopt;
@@ -86,26 +98,39 @@ void HomaSocket::read(void* to, size_t bytes) const {
   }
 }
 
+void HomaSocket::count(const Message& request, uint32_t head_bytes) {
+  counted_.push_back({last_counted_, request.call, request.from.sin_addr.s_addr,
+                      static_cast<uint32_t>(request.bytes - head_bytes)});
+  last_counted_ = &counted_.back();
+}
+
 uint64_t HomaSocket::arrived_bytes(uint32_t head_bytes) const {
   SocketState state{static_cast<CallState*>(map_region()), kRegionBytes};
   must(ioctl(fd_, _IOWR('h', 0x90, SocketState), &state), "HOMAIOCINFO");
-  const Tally& received = tallies_[present_tally_];
-  uint64_t bytes = received.bytes - received.requests * head_bytes;
-  for (const CallState& call : std::span(state.calls, state.call_count)) {
-    const bool is_received =
-        call.call == received.last_call &&
-        reinterpret_cast<const sockaddr_in&>(call.peer).sin_addr.s_addr == received.last_peer;
-    if (call.call % 2 != 0 && !is_received && call.outgoing_bytes < 0 && call.incoming_bytes > 0)
+  const auto name_of = [](const CallState& call) {
+    return std::pair(call.call, reinterpret_cast<const sockaddr_in&>(call.peer).sin_addr.s_addr);
+  };
+  const std::span calls(state.calls, state.call_count);
+  std::ranges::sort(calls, {}, name_of);
+  uint64_t bytes = 0;
+  for (const Counted* counted = last_counted_; counted != nullptr; counted = counted->earlier) {
+    bytes += counted->bytes;
+    const std::pair name(counted->call, counted->peer);
+    const auto same = std::ranges::lower_bound(calls, name, {}, name_of);
+    if (same != calls.end() && name_of(*same) == name) same->incoming_bytes = 0;
+  }
+  for (const CallState& call : calls) {
+    if (call.call % 2 != 0 && call.outgoing_bytes < 0 && call.incoming_bytes > 0)
       bytes += std::max(call.incoming_bytes - call.missing_bytes, head_bytes) - head_bytes;
   }
   munmap(state.calls, kRegionBytes);
   return bytes;
 }
 
-bool HomaSocket::await(Nanos time) const {
-  pollfd readable{fd_, POLLIN};
+bool HomaSocket::await(Nanos time, bool wants_room) const {
+  pollfd wanted{fd_, static_cast<int16_t>(wants_room ? POLLIN | POLLOUT : POLLIN)};
   const timespec timeout{time / 1'000'000'000, time % 1'000'000'000};
-  return ppoll(&readable, 1, &timeout, nullptr) != 0;
+  return ppoll(&wanted, 1, &timeout, nullptr) != 0;
 }
 
 }  // namespace guest

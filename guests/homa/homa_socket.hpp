@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 
 #include <atomic>
+#include <deque>
 #include <optional>
 #include <span>
 
@@ -24,16 +25,16 @@ class HomaSocket {
     uint64_t cookie;  // of a reply: what its request was sent with
     sockaddr_in from;
     size_t bytes;
+    bool has_timed_out;  // in place of a reply: its request may or may not have arrived
   };
 
   explicit HomaSocket(const sockaddr_in& address);
 
-  void request(const sockaddr_in& to, std::span<iovec> content, uint64_t cookie) {
-    send(to, content, 0, cookie);
+  // False if the socket is full. A request takes room until its reply has been received.
+  bool request(const sockaddr_in& to, std::span<iovec> content, uint64_t cookie) const {
+    return send(to, content, 0, cookie);
   }
-  void reply(const Message& request, std::span<iovec> content) {
-    send(request.from, content, request.call, 0);
-  }
+  void reply(const Message& request, std::span<iovec> content) const;
 
   // Does not wait. The last message's bytes go back to the kernel.
   std::optional<Message> receive();
@@ -41,12 +42,15 @@ class HomaSocket {
   // Copies the first bytes of the last message.
   void read(void* to, size_t bytes) const;
 
-  // What has arrived of all requests, whole or not, after the first `head_bytes` of each. A signal's handler
-  // may ask. Each request must be answered before the next is received.
+  // Call it for each request that is no repeat, before it is answered.
+  void count(const Message& request, uint32_t head_bytes);
+
+  // What has arrived of those, and of the requests still under way, after the first `head_bytes` of each. A
+  // signal's handler may ask.
   uint64_t arrived_bytes(uint32_t head_bytes) const;
 
-  // False if no message came in that time.
-  bool await(Nanos time) const;
+  // False if no message came in that time, nor any room that was wanted.
+  bool await(Nanos time, bool wants_room) const;
 
  private:
   static constexpr size_t kPageBytes = 64 << 10;
@@ -60,19 +64,22 @@ class HomaSocket {
     uint32_t pages[(kMessageBytesMax + kPageBytes - 1) / kPageBytes];  // offsets in the region
   };
 
-  void send(sockaddr_in to, std::span<iovec> content, uint64_t call, uint64_t cookie) const;
+  bool send(sockaddr_in to, std::span<iovec> content, uint64_t call, uint64_t cookie) const;
 
   int fd_;
   char* region_;
   Receipt receipt_{};
 
-  // Of the requests received. The next is made in the other place, so that a handler sees no half of one.
-  struct Tally {
-    uint64_t requests, bytes, last_call;
-    in_addr_t last_peer;
+  // Late packets make the module begin a call again that has ended, and only its number then tells so. A
+  // handler follows the chain, in which it sees no half of a link.
+  struct Counted {
+    const Counted* earlier;
+    uint64_t call;
+    in_addr_t peer;
+    uint32_t bytes;
   };
-  Tally tallies_[2] = {};
-  std::atomic<int> present_tally_ = 0;
+  std::deque<Counted> counted_;
+  std::atomic<const Counted*> last_counted_ = nullptr;
 };
 
 }  // namespace guest

@@ -3,12 +3,19 @@
 // A flow is one request with a reply of one byte. One that is longer than Homa allows is cut into several, of
 // which a few are under way at a time, so Homa ranks it by what is left of those and not of the whole.
 //
+// Requests for which the socket has no room wait here, and leave in Homa's order, the shortest first. One
+// that times out is sent again, and the module itself may deliver one twice, so the receiver goes by their
+// labels.
+//
 // Only whole messages are received. Asking the kernel for the parts of others takes time and would move
 // packets, so that is done once, after the run's end.
 #include <algorithm>
+#include <bit>
+#include <map>
 #include <vector>
 
 #include "common/addresses.hpp"
+#include "common/packet_set.hpp"
 #include "common/payload.hpp"
 #include "common/reports.hpp"
 #include "homa/homa_socket.hpp"
@@ -32,6 +39,10 @@ uint32_t pieces_of(const Flow& flow) {
   return std::max<uint64_t>((flow.bytes + kPieceBytes - 1) / kPieceBytes, 1);
 }
 
+size_t bytes_of(const Flow& flow, uint32_t piece) {
+  return std::min(kPieceBytes, flow.bytes - piece * kPieceBytes);
+}
+
 class HomaPlayer {
  public:
   HomaPlayer(const Settings& settings, uint32_t window)
@@ -46,13 +57,15 @@ class HomaPlayer {
 
   void run() {
     for (;;) {
-      while (const auto message = socket_.receive())
-        message->is_request() ? take_request(*message) : take_reply(message->cookie);
+      take_messages();
       const Nanos now = clock_now();
       while (Flow* flow = player_.take_due(now)) start(*flow);
+      if (!waiting_.empty())
+        take_messages();  // the module frees what has ended only when it is asked for more
       const bool is_done = player_.all_finished() && !settings_.is_ended_by_the_run();
-      if (!socket_.await(is_done ? kLinger : std::max<Nanos>(player_.next_start() - now, 0)) && is_done)
-        return;
+      const Nanos wait = is_done ? kLinger : std::max<Nanos>(player_.next_start() - now, 0);
+      if (!socket_.await(wait, !waiting_.empty()) && is_done) return;
+      send_waiting();
     }
   }
 
@@ -63,6 +76,11 @@ class HomaPlayer {
     uint32_t answered = 0;
   };
 
+  void take_messages() {
+    while (const auto message = socket_.receive())
+      message->is_request() ? take_request(*message) : take_reply(*message);
+  }
+
   void start(Flow& flow) {
     Sending& sending = sending_[flow.id] = {&flow};
     const double path_bytes =
@@ -71,20 +89,36 @@ class HomaPlayer {
     while (sending.sent < std::min(window, pieces_of(flow))) send_piece(sending);
   }
 
-  void send_piece(Sending& sending) {
-    const Flow& flow = *sending.flow;
-    Label label{flow.id, sending.sent++};
-    size_t left = std::min(kPieceBytes, flow.bytes - label.piece * kPieceBytes);
+  void send_piece(Sending& sending) { submit(*sending.flow, sending.sent++); }
+
+  void submit(const Flow& flow, uint32_t piece) {
+    if (!waiting_.empty() || !send(flow, piece))
+      waiting_.emplace(bytes_of(flow, piece), Label{flow.id, piece});
+  }
+
+  void send_waiting() {
+    for (; !waiting_.empty(); waiting_.erase(waiting_.begin())) {
+      const Label label = waiting_.begin()->second;
+      if (!send(*sending_.at(label.flow).flow, label.piece)) return;
+    }
+  }
+
+  bool send(const Flow& flow, uint32_t piece) {
+    Label label{flow.id, piece};
+    size_t left = bytes_of(flow, piece);
     if (settings_.fresh_payload) fill_payload(payload_key(flow.id, label.piece), bytes_.data(), left);
     content_ = {{&label, sizeof label}};
     for (; left != 0; left -= content_.back().iov_len)
       content_.push_back({bytes_.data(), std::min(left, bytes_.size())});
     require_equal_nics(flow);
-    socket_.request(socket_address(flow.dst_address, settings_.port_of(flow.dst)), content_, flow.id);
+    return socket_.request(socket_address(flow.dst_address, settings_.port_of(flow.dst)), content_,
+                           std::bit_cast<uint64_t>(label));
   }
 
-  void take_reply(uint32_t id) {
+  void take_reply(const HomaSocket::Message& reply) {
+    const auto [id, piece] = std::bit_cast<Label>(reply.cookie);
     Sending& sending = sending_.at(id);
+    if (reply.has_timed_out) return submit(*sending.flow, piece);
     if (sending.sent < pieces_of(*sending.flow)) send_piece(sending);
     if (++sending.answered < pieces_of(*sending.flow)) return;
     player_.finish(*sending.flow, clock_now());
@@ -95,16 +129,20 @@ class HomaPlayer {
     Label label{};
     socket_.read(&label, sizeof label);
     const Flow* flow = player_.find_incoming(label.flow);
-    if (flow == nullptr) die("flow %u is not in the list; give every host the same flows", label.flow);
+    if (flow == nullptr && !player_.has_received(label.flow))
+      die("flow %u is not in the list; give every host the same flows", label.flow);
     if (settings_.fresh_payload) {
       socket_.read(bytes_.data(), request.bytes);
       if (!payload_matches(payload_key(label.flow, label.piece), &bytes_[sizeof label],
                            request.bytes - sizeof label))
         die("flow %u does not hold the bytes that were sent", label.flow);
     }
-    if (++pieces_received_[label.flow] == pieces_of(*flow)) {
-      pieces_received_.erase(label.flow);
-      player_.finish(*flow, clock_now());
+    if (flow != nullptr && pieces_received_[label.flow].insert(label.piece)) {
+      socket_.count(request, sizeof label);
+      if (pieces_received_[label.flow].size() == pieces_of(*flow)) {
+        pieces_received_.erase(label.flow);
+        player_.finish(*flow, clock_now());
+      }
     }
     iovec answer{&label, 1};
     socket_.reply(request, {&answer, 1});
@@ -117,7 +155,8 @@ class HomaPlayer {
   std::vector<char> bytes_;
   std::vector<iovec> content_;
   std::unordered_map<uint32_t, Sending> sending_;  // both by flow
-  std::unordered_map<uint32_t, uint32_t> pieces_received_;
+  std::unordered_map<uint32_t, PacketSet> pieces_received_;
+  std::multimap<size_t, Label> waiting_;  // by their bytes
 };
 
 }  // namespace
@@ -129,5 +168,7 @@ int main(int argc, char** argv) {
       argc, argv,
       {{"--window", "how many requests of a flow of over 1 MB are under way at once (a round trip's, and 2)",
         &window}});
-  guest::HomaPlayer(settings, window).run();
+  guest::HomaPlayer player(settings, window);
+  player.run();
+  exit(0);  // the report at the end needs the player
 }

@@ -19,3 +19,12 @@ foreach(name IN ITEMS beacon rdma_bytes rdma_cases rdma_mixture rdma_upheavals)
   target_link_libraries(guest_${name} rdmacm ibverbs)
   set_target_properties(guest_${name} PROPERTIES OUTPUT_NAME ${name})
 endforeach()
+
+# The bundled `homa`, over a stand-in for its kernel module.
+add_executable(guest_homa homa/stand_in.cpp $<TARGET_OBJECTS:bundled_homa>)
+add_dependencies(guest_homa bundled_homa)
+target_link_libraries(guest_homa guests_common)
+foreach(call IN ITEMS socket setsockopt getsockopt ioctl sendmsg recvmsg ppoll)
+  target_link_options(guest_homa PRIVATE -Wl,--wrap=${call})
+endforeach()
+set_target_properties(guest_homa PROPERTIES OUTPUT_NAME homa_over_udp)

@@ -1,0 +1,165 @@
+// Linked into the bundled `homa`, this takes the place of HomaModule, whose source tests do not have. A
+// message's bulk goes over UDP to a thread that discards it, and then its length and first bytes to the
+// program. Like the module, it refuses replies too when it is full.
+//
+// With REPEAT set, each request arrives twice, and a part of it once more at the end. With TIME_OUT, every
+// second request times out, and half of those have arrived.
+#include <netinet/in.h>
+#include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+#include <map>
+#include <span>
+#include <thread>
+#include <vector>
+
+namespace {
+
+struct Datagram {
+  uint64_t call, bytes, head;
+};
+
+struct Arguments {
+  uint64_t call, cookie;
+};
+
+struct Request {
+  uint64_t cookie, bytes;
+};
+
+struct CallState {
+  uint64_t call;
+  sockaddr_in peer;
+  char unused[120];
+  int32_t outgoing_bytes, more[3], incoming_bytes, missing_bytes, rest[4];
+};
+
+struct SocketState {
+  CallState* calls;
+  uint64_t unused[2];
+  uint32_t port, call_count;
+};
+
+void* region;
+int limit_bytes = 10'000'000;
+int64_t held_bytes;
+uint64_t last_call;
+std::map<uint64_t, Request> requests;
+std::vector<uint64_t> timed_out;
+std::vector<CallState> begun_again;
+
+int fail(int error) {
+  errno = error;
+  return -1;
+}
+
+constexpr uint16_t kBulkPort = 9009;
+
+void discard_bulk(int fd) {
+  const sockaddr_in address{AF_INET, htons(kBulkPort)};
+  if (bind(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) abort();
+  std::thread([fd] {
+    for (char bytes[4000];;) recv(fd, bytes, sizeof bytes, 0);
+  }).detach();
+}
+
+void send_bulk(int fd, sockaddr_in to, uint64_t bytes) {
+  const char zeros[4000] = {};
+  to.sin_port = htons(kBulkPort);
+  for (uint64_t sent = 0; sent < bytes; sent += sizeof zeros) {
+    sendto(fd, zeros, sizeof zeros, 0, reinterpret_cast<sockaddr*>(&to), sizeof to);
+    usleep(1);  // lets this host's own thread run
+  }
+}
+
+bool end_request(uint64_t call, Arguments& arguments) {
+  const auto request = requests.extract(call);
+  if (!request) return false;
+  held_bytes -= request.mapped().bytes;
+  arguments = {call, request.mapped().cookie};
+  return true;
+}
+
+}  // namespace
+
+// NOLINTBEGIN: the linker chooses these names.
+extern "C" {
+
+int __wrap_socket(int family, int type, int) {
+  discard_bulk(syscall(SYS_socket, family, type, 0));
+  return syscall(SYS_socket, family, type, 0);
+}
+
+int __wrap_setsockopt(int, int level, int, const void* value, socklen_t) {
+  if (level == SOL_SOCKET) {
+    limit_bytes = 2 * *static_cast<const int*>(value);
+  } else {
+    region = static_cast<const iovec*>(value)->iov_base;
+  }
+  return 0;
+}
+
+int __wrap_getsockopt(int, int, int, int* value, socklen_t*) {
+  *value = limit_bytes;
+  return 0;
+}
+
+int __wrap_ioctl(int, unsigned long, SocketState* state) {
+  for (const CallState& call : begun_again) state->calls[state->call_count++] = call;
+  return 0;
+}
+
+ssize_t __wrap_sendmsg(int fd, const msghdr* header, int flags) {
+  if (held_bytes >= limit_bytes) return flags & MSG_DONTWAIT ? fail(EAGAIN) : pause();
+  const Arguments& arguments = *static_cast<Arguments*>(header->msg_control);
+  Datagram datagram{arguments.call};
+  for (const iovec& part : std::span(header->msg_iov, header->msg_iovlen)) datagram.bytes += part.iov_len;
+  int copies = 1;
+  if (arguments.call == 0) {
+    memcpy(&datagram.head, header->msg_iov->iov_base, sizeof datagram.head);
+    datagram.call = last_call += 2;
+    requests[last_call] = {arguments.cookie, datagram.bytes};
+    held_bytes += datagram.bytes;
+    if (getenv("REPEAT")) copies = 2;
+    if (getenv("TIME_OUT") && last_call % 4 == 0) {
+      timed_out.push_back(last_call);
+      copies = last_call % 8 == 0;
+    }
+  }
+  send_bulk(fd, *static_cast<sockaddr_in*>(header->msg_name), datagram.bytes);
+  while (copies-- != 0)
+    sendto(fd, &datagram, sizeof datagram, 0, static_cast<sockaddr*>(header->msg_name), header->msg_namelen);
+  return 0;
+}
+
+ssize_t __wrap_recvmsg(int fd, msghdr* header, int flags) {
+  Arguments& arguments = *static_cast<Arguments*>(header->msg_control);
+  while (!timed_out.empty()) {
+    const uint64_t call = timed_out.back();
+    timed_out.pop_back();
+    if (end_request(call, arguments)) return fail(ETIMEDOUT);
+  }
+  auto* from = static_cast<sockaddr*>(header->msg_name);
+  for (Datagram datagram; recvfrom(fd, &datagram, sizeof datagram, flags, from, &header->msg_namelen) > 0;) {
+    arguments = {datagram.call ^ 1};
+    if (arguments.call % 2 == 0 && !end_request(arguments.call, arguments)) continue;
+    memcpy(region, &datagram.head, sizeof datagram.head);
+    if (getenv("REPEAT"))
+      begun_again.push_back({arguments.call, *reinterpret_cast<sockaddr_in*>(from), {}, -1, {}, 1000, 500});
+    return datagram.bytes;
+  }
+  return -1;
+}
+
+int __real_ppoll(pollfd*, nfds_t, const timespec*, const sigset_t*);
+int __wrap_ppoll(pollfd* wanted, nfds_t count, const timespec* timeout, const sigset_t* mask) {
+  if (!timed_out.empty() || (wanted->events & POLLOUT && held_bytes < limit_bytes)) return 1;
+  wanted->events = POLLIN;
+  return __real_ppoll(wanted, count, timeout, mask);
+}
+}
+// NOLINTEND
