@@ -44,6 +44,8 @@ spec:
     metadata: {labels: {app: slowlight-worker}}
     spec:
       restartPolicy: OnFailure
+      # An evicted worker exits as soon as it has handed on its work. The default would kill it after 30 s.
+      terminationGracePeriodSeconds: 600
       # Workers on one node would compete for its cores, and fail together.
       topologySpreadConstraints:
         - maxSkew: 1

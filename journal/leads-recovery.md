@@ -6,14 +6,14 @@ Suspicions that had no case, as of 6ecff5a6. A verdict comes from reading the co
 |---|---|
 | `plan_size` takes more machines than there are | A bug, [fixed](bugs/sizer-reads-past-its-machines.md) |
 | Slowlight signals an id that it has reaped | Not in the launcher, a worker's siblings or the probe of mounts, which forget a child as they reap it. Guests are reaped on another thread, so a moment remains between the check and the signal. The two vanished processes are unexplained. |
-| `restate_summary` shows `running` with `partial: false` | True, and open: it changes only `status` and `reason` |
+| `restate_summary` shows `running` with `partial: false` | A bug, [fixed](bugs/running-summary-keeps-closing-table.md) |
 | `LedgerReceiver::begin` reads the whole history in one job | True. Whether that drops a standby was not tried. |
-| `Resumer::wait` demands all `--workers` | True, and open: it refuses by name after `--join-timeout`. Not tried after a takeover. |
+| `Resumer::wait` demands all `--workers` | As documented for `resume`. After a takeover it was a bug, [fixed](bugs/takeover-awaits-lost-workers.md) |
 | `retreat` bars a size for good | True. It costs only speed. |
 | `take_turn` turns a handler's exception into a lost peer | True, and the cause is named. Lack of memory is told apart. |
-| `seal` takes over 2 GiB, which `unseal` calls damaged | True, and open. No run with so large a record was tried. |
-| On NFS a link that was made may report failure | True, and open: `LocalDisk::rename` believes `EEXIST`. There was no NFS to try it on. |
-| The Kubernetes manifest sets no grace | True, and open: a hand-over of over 30 s ends as an ordinary failure |
+| `seal` takes over 2 GiB, which `unseal` calls damaged | A bug, [fixed](bugs/large-record-reads-as-damaged.md) |
+| On NFS a link that was made may report failure | A bug, [fixed](bugs/own-link-taken-for-a-rival.md) |
+| The Kubernetes manifest sets no grace | True: a hand-over of over 30 s ended as an ordinary failure. Workers now get 600 s. There was no Kubernetes to try it on. |
 | A backup of two runs gave a false "committed twice"; a torn input reaches the standby | Not examined |
 | A standby whose disk fills exits with 2; a coordinator out of descriptors leaves `running`; state stays after a takeover | Not examined |
 | The coordinator's memory for each checkpoint; copies at 200 Mb/s; overload by results never raises a paced factor | Not examined |

@@ -29,6 +29,16 @@ std::string text_of(const Json& summary) {
   return summary.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
+// Those of a run that goes on would count its unfinished flows as ones that never finish.
+void withdraw_closing_figures(Json& summary) {
+  const auto flows = summary.find("flows");
+  if (flows == summary.end() || !flows->is_object() || flows->value("partial", Json()) == true) return;
+  for (const char* key : {"offered_load", "carried_load"}) (*flows)[key] = nullptr;
+  flows->update({{"partial", true}, {"partial_to_ns", 0}, {"slowdown", Json::array()}});
+  flows->erase("incasts");
+  summary["jobs"] = Json::array();
+}
+
 // Withdraws what an earlier end left in the folder.
 const Path& reopened(const Path& folder) {
   if (exists(folder)) remove_drafts_of(folder / kSummaryName);
@@ -125,6 +135,7 @@ void restate_summary(const Path& folder, RunState::Status status, const std::str
   const Json before = summary;
   summary["status"] = name_of(status);
   summary["reason"] = reason;
+  if (status == RunState::Status::kRunning) withdraw_closing_figures(summary);
   // On a full disk, the results must go before there is room to write anything.
   if (summary != before) replace_file_durably(folder / kSummaryName, text_of(summary));
 }

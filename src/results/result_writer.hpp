@@ -84,7 +84,8 @@ class ResultWriter {
   std::vector<uint64_t> recovered_in_epochs_;  // one entry a recovery
 };
 
-// Changes only the status and the reason in a folder's summary.json, durably.
+// Changes the status and the reason in a folder's summary.json, durably. A run that goes on again loses the
+// figures that only an end gives.
 void restate_summary(const Path& folder, RunState::Status status, const std::string& reason);
 
 }  // namespace slowlight

@@ -56,13 +56,16 @@ struct Accepted {
 void look_at(const std::shared_ptr<Accepted>& accepted) {
   const auto stream = accepted->stream.lock();
   if (!stream || stream->is_closed()) return;
-  const bool is_stuck = stream->health().backing_off;
+  const Stream::Health health = stream->health();
+  const bool is_stuck = health.backing_off;
   if (stream->is_deaf()) {
     if (!is_stuck || ++accepted->deaf_looks == Accepted::kDeafLooksMax) stream->set_deaf(false);
   } else if (!is_stuck || accepted->deaf_looks < Accepted::kDeafLooksMax) {
     accepted->deaf_looks = 0;
     if (is_stuck) stream->set_deaf(true);
   }
+  const bool cannot_turn_deaf = is_stuck && !stream->is_deaf() && accepted->deaf_looks == 0;
+  stream->set_insistent(cannot_turn_deaf && health.resending && health.in_flight && health.awaiting);
   set_for_next_look(accepted->timer);
   accepted->timer.async_wait([accepted](asio::error_code) { look_at(accepted); });
 }

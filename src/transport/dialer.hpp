@@ -4,7 +4,8 @@
 // The other end cannot always dial back, so this one watches for both. If it has nothing to send, its
 // kernel's probes show the outage in which the other's bytes may be stuck. A path may lose long packets
 // and carry those probes, so the other end stops answering them when its own kernel backs off, until one of
-// that kernel's tries gets through.
+// that kernel's tries gets through. Where an ordinary user may not do that, it has its kernel back off no
+// further instead.
 //
 // It never gives up by itself: how long a silence may last is for the stream's users to say.
 #pragma once

@@ -77,6 +77,7 @@ void Stream::add_leg(Fd socket, ByteView greeting) {
     const std::scoped_lock lock(receiving_, sending_);
     if (closed_) return;
     hear_again();
+    insist(false);
     idle_at_ = kBusy;
     probes_after_ = probes_after(socket);
     socket_ = legs_.emplace_back(Leg{std::move(socket)}).socket.get();
@@ -254,6 +255,29 @@ void Stream::hear_again() {
   if (is_deaf_.exchange(false)) setsockopt(socket_, SOL_SOCKET, SO_DETACH_FILTER, &unused, sizeof unused);
 }
 
+void Stream::set_insistent(bool is_insistent) {
+  const std::lock_guard lock(sending_);
+  if (!closed_) insist(is_insistent);
+}
+
+void Stream::insist(bool is_insistent) {
+  constexpr int kWaitMax = 44;  // TCP_RTO_MAX_MS
+  constexpr int kLeastWaitMs = 1000;
+  constexpr int kUsualPatienceMs = 925'000;  // which the kernel would otherwise shorten to match
+  if (is_insistent == (usual_wait_ms_max_ != 0)) return;
+  const auto set = [this](int name, int value) {
+    setsockopt(socket_, IPPROTO_TCP, name, &value, sizeof value);
+  };
+  if (!is_insistent) {
+    set(kWaitMax, std::exchange(usual_wait_ms_max_, 0));
+    return set(TCP_USER_TIMEOUT, 0);
+  }
+  socklen_t size = sizeof usual_wait_ms_max_;
+  if (getsockopt(socket_, IPPROTO_TCP, kWaitMax, &usual_wait_ms_max_, &size) < 0) return;
+  set(TCP_USER_TIMEOUT, kUsualPatienceMs);
+  set(kWaitMax, kLeastWaitMs);
+}
+
 std::pair<asio::ip::udp::endpoint, size_t> Stream::path() {
   const std::lock_guard lock(sending_);
   asio::ip::udp::endpoint address;
@@ -268,6 +292,7 @@ std::pair<asio::ip::udp::endpoint, size_t> Stream::path() {
 void Stream::close() {
   const std::scoped_lock lock(receiving_, sending_);
   hear_again();
+  insist(false);
   closed_ = true;
   watcher_ = nullptr;
   legs_.clear();

@@ -86,6 +86,10 @@ class Stream {
   void set_deaf(bool is_deaf);
   bool is_deaf() const { return is_deaf_; }
 
+  // While it is insistent, the newest leg's kernel tries again each second, if it is Linux 6.15 or later.
+  // Not for a leg that probes, which the kernel would give up after 15 tries.
+  void set_insistent(bool is_insistent);
+
   // Where the newest leg leads, and how many bytes fit in each of its packets.
   std::pair<asio::ip::udp::endpoint, size_t> path();
 
@@ -109,6 +113,7 @@ class Stream {
   };
 
   void hear_again();
+  void insist(bool is_insistent);
   bool write_until(uint64_t end);
   uint64_t acknowledged() const;
   void forget_acknowledged(std::vector<Bytes>* spares);
@@ -131,7 +136,8 @@ class Stream {
   uint64_t written_ = 0;                 // the offset of that byte
   std::chrono::seconds probes_after_{};  // of quiet, on the newest leg
   std::chrono::steady_clock::time_point idle_until_;
-  Intake intake_;  // of the newest leg, when the kernel was last asked
+  int usual_wait_ms_max_ = 0;  // of the newest leg, while it is insistent
+  Intake intake_;              // of the newest leg, when the kernel was last asked
 
   std::atomic<uint64_t> queued_ = 0, taken_ = 0;
   std::atomic<uint64_t> idle_at_ = kBusy;  // how many bytes had been queued

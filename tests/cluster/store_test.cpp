@@ -52,6 +52,25 @@ TEST(Ledger, a_second_coordinator_cannot_replace_a_manifest) {
   EXPECT_EQ(load_history(disk)->head(), first.head());
 }
 
+TEST(LocalDisk, a_rename_that_finds_its_own_link_has_succeeded) {
+  const ScratchFolder folder;
+  LocalDisk disk(folder.path());
+  disk.append("passing", "ours");
+  disk.append("other", "ours");
+  create_hard_link(folder / "passing", folder / "placed");
+  EXPECT_FALSE(disk.rename("passing", "other"));
+  EXPECT_TRUE(disk.rename("passing", "placed"));
+  EXPECT_THAT(disk.list(""), testing::UnorderedElementsAre("other", "placed"));
+}
+
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // which multiply the memory
+TEST(Stored, a_record_of_over_2_GiB_is_read_back) {
+  constexpr size_t kBytes = (size_t{1} << 31) + 1;
+  const std::unique_ptr<char, decltype(&free)> zeros(static_cast<char*>(calloc(kBytes, 1)), free);
+  EXPECT_EQ(unseal(seal({zeros.get(), kBytes})).value_or("").size(), kBytes);
+}
+#endif
+
 TEST(LocalDisk, a_long_write_or_read_counts_as_many_calls_so_that_a_slow_disk_does_not_seem_hung) {
   const ScratchFolder folder;
   LocalDisk disk(folder.path());

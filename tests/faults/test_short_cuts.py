@@ -2,6 +2,7 @@
 import signal
 import time
 from itertools import pairwise
+from pathlib import Path
 
 import pytest
 
@@ -55,7 +56,9 @@ def test_a_cut_is_ridden_out_after_one_that_made_a_handshake_slow(stage):
 
 @pytest.mark.parametrize("name, wrapper", [
     (0, ()), ("head", ()),
-    pytest.param(0, PLAIN, marks=pytest.mark.xfail(reason="long-packets-wait-for-backoff", strict=False))
+    pytest.param(0, PLAIN, marks=pytest.mark.xfail(
+        not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists(), reason="long-packets-wait-for-backoff",
+        strict=False))
 ], ids=["0", "head", "plain"])
 def test_losing_only_long_packets_is_ridden_out(stage, name, wrapper):
     """Those to this machine, for 7 s from the first, while heartbeats are still acknowledged. Left alone,

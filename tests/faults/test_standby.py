@@ -104,6 +104,23 @@ def test_the_coordinator_s_machine_is_lost_for_good(stage, expected, silently):
     assert not list(stage.path.glob("disk-?/run-*"))
 
 
+def test_a_standby_that_lacks_a_stored_file_takes_it_from_the_workers_that_are_left(stage):
+    project = stage.path / "project"
+    project.mkdir()
+    program = (BUILD / "tests/guests/witness").read_bytes()
+    shutil.copy(BUILD / "tests/guests/witness", project)
+    start(stage, 3, "--set", f"folder={project}")
+    shutil.rmtree(project)
+    copies = [path for path in stage.disk("standby").glob("committed/*/*")
+              if path.is_file() and path.read_bytes() == program]
+    assert copies
+    for path in copies:
+        path.unlink()
+    stage.destroy("head", 0)
+    until(stage, lambda: "new progress" in stage.log("standby"))
+    assert all(path.read_bytes() == program for path in copies)
+
+
 def test_a_coordinator_that_was_cut_off_with_some_workers_comes_back(stage, expected):
     start(stage, 3)
     split(stage, ["head", 0], ["standby", 1, 2])

@@ -84,5 +84,15 @@ TEST_F(ResultWriterTest, a_new_writer_keeps_the_counts_of_the_summary_until_it_p
   EXPECT_EQ(shown["virtual_ns"], 1000);
 }
 
+TEST_F(ResultWriterTest, a_summary_that_says_running_again_has_no_closing_table) {
+  replace_file_durably(folder_ / "summary.json", R"({"status": "aborted", "jobs": [{}], "flows":
+      {"total": 7, "partial": false, "partial_to_ns": null, "carried_load": 0.5, "slowdown": [{}]}})");
+  restate_summary(folder_.path(), RunState::Status::kRunning, "");
+  EXPECT_EQ(nlohmann::json::parse(read_file(folder_ / "summary.json")),
+            nlohmann::json::parse(R"({"status": "running", "reason": "", "jobs": [], "flows":
+      {"total": 7, "partial": true, "partial_to_ns": 0, "offered_load": null, "carried_load": null,
+       "slowdown": []}})"));
+}
+
 }  // namespace
 }  // namespace slowlight

@@ -85,7 +85,8 @@ class Run final : private Resumer::Listener {
   bool halt() override;
   void fail(Outcome outcome) override;
   void notify(const std::string& text) override { log_.notify(text); }
-  uint32_t workers_wanted() const override { return job_.workers; }
+  // Some may have been lost with the coordinator.
+  uint32_t workers_wanted() const override { return job_.takes_over ? 1 : job_.workers; }
   Latecomers latecomers() const override { return surroundings_.latecomers(); }
 
   Surroundings surroundings_;

@@ -24,6 +24,10 @@ constexpr size_t kCopiedBytes = 4 << 20;
 constexpr size_t kFilesPerRemover = 128;
 constexpr size_t kRemoversMax = 7;
 
+bool are_one_file(const std::optional<struct stat>& a, const std::optional<struct stat>& b) {
+  return a && b && a->st_ino != 0 && a->st_ino == b->st_ino && a->st_dev == b->st_dev;
+}
+
 }  // namespace
 
 class LocalDisk::Call {
@@ -177,6 +181,11 @@ bool LocalDisk::rename(const std::string& from, const std::string& to) {
     if (result == 0) unlinkat(root, from.c_str(), 0);
   }
   if (result < 0 && errno != EEXIST) fail("save", to);
+  // NFS repeats a request whose answer was lost, and then finds the link that it has made.
+  if (result < 0 && are_one_file(status_of(from), status_of(to))) {
+    unlinkat(root, from.c_str(), 0);
+    result = 0;
+  }
   if (result == 0 && on_written) on_written(to);
   return result == 0;
 }

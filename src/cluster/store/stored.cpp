@@ -7,8 +7,8 @@
 namespace slowlight {
 namespace {
 
-constexpr uint32_t kMagic = 0x776f6c53;  // "Slow"
-constexpr size_t kRecordBytesMax = size_t{1} << 31;
+constexpr uint32_t kMagic = 0x776f6c53;     // "Slow"
+constexpr size_t kExpansionMax = 32 << 10;  // Zstandard needs four bytes for a block of 128 KiB
 constexpr size_t kBufferBytes = 512 << 10;
 
 struct Header {
@@ -57,7 +57,7 @@ std::optional<Bytes> unseal(ByteView record) {
         header.version, kStoreVersion);
   }
   try {
-    return decompress(body, kRecordBytesMax);
+    return decompress(body, body.size() * kExpansionMax);
   } catch (const Error&) {
     return std::nullopt;
   }
