@@ -25,13 +25,14 @@ class Detour {
   // Whether the switch has lost all its shortest paths.
   bool is_farther(NodeId at) const { return farther_.contains(at); }
 
+  bool is_down(LinkId link) const;
+
   // How many switches it keeps an entry for.
   size_t size() const { return farther_.size(); }
 
  private:
   void find_farther();
   void measure_farther();
-  bool is_down(LinkId link) const;
   bool leads_on(LinkId link) const { return !is_down(link) && !farther_.contains(topology_.link(link).to); }
   uint32_t hops_from(NodeId at) const;
 

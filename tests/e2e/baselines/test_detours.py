@@ -57,6 +57,17 @@ def test_a_host_is_told_when_its_detours_begin_and_end(lab):
     assert rows == [f"0,0,0,0,1001100000,{six_hops_ns}", "0,0,0,0,1002100000,0"]
 
 
+def test_flapping_links_do_not_hold_up_a_large_run(lab):
+    """A look at each of 1,024 racks at each of the thousands of changes would take minutes."""
+    tree = {"pods": 32, "racks_per_pod": 32, "hosts_per_rack": 1, "rack_uplinks": 16}
+    flapping = {"links": "fabric", "share": "10%", "down": True, "every": "100ms", "for": "10ms",
+                "timing": "random"}
+    settings = listing(lab, [(0, 1000, 1_000_000, 0)], "transport", topology={"fat_tree": tree},
+                       faults=[flapping], stop="200ms")
+    settings["programs"][0]["hosts"] = [0, 1000]
+    assert first_slowdown(lab, settings) < 1.2
+
+
 def test_sctps_buffers_cover_a_detour_of_many_times_the_usual_length(lab):
     settings = listing(lab, [(1, 0, 40_000_000, 200)], "sctp", faults=[{"link": "l<>r", "down": True}],
                        topology=diamond("12us", "12us", 2, ["l", "r"]))
