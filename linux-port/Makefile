@@ -25,3 +25,6 @@ LDFLAGS_vmlinux += --wrap=tcp_timewait_state_process --wrap=tcp_rcv_established 
 LDFLAGS_vmlinux += --wrap=tcp_try_fastopen --wrap=mptcp_subflow_data_available --wrap=lock_sock_nested --wrap=skb_copy
 LDFLAGS_vmlinux += --wrap=__kmalloc_noprof --wrap=krealloc_noprof --wrap=ksize --wrap=kfree
 LDFLAGS_vmlinux += --wrap=vmalloc_user_noprof --wrap=vmalloc_32_user_noprof
+ifdef CONFIG_IP_SCTP
+LDFLAGS_vmlinux += --wrap=__ip_queue_xmit --wrap=iptunnel_xmit
+endif

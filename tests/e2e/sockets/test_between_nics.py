@@ -100,3 +100,30 @@ def test_linuxs_sctp_keeps_to_the_plane_of_its_address(lab):
                       *(nic for nic in before if own and sent()[nic] != before[nic]))""")
     output = lab.run(two_nics(server, client, wiring="planes", stack="linux", linux={"modules": ["sctp"]}))
     assert output.text(0).splitlines() == ["yes eth0", "no", "no", "yes eth1", "yes", "yes"]
+
+
+@pytest.mark.parametrize("udp_port", [0, 9899])
+def test_linuxs_sctp_on_a_lone_nic_keeps_its_mtu_and_uses_no_other(lab, udp_port):
+    server = python(1, """
+        import socket, time
+        listener = socket.socket(proto=socket.IPPROTO_SCTP)
+        listener.bind(("", 7))
+        listener.listen()
+        time.sleep(0.1)""")
+    client = python(0, """
+        import socket, struct, time
+        SCTP_MAXSEG = 13
+        time.sleep(0.01)
+        for peer in "198.18.0.2", "240.16.0.2":
+            client = socket.socket(proto=socket.IPPROTO_SCTP)
+            client.settimeout(0.005)
+            client.bind(("240.16.0.1", 0))
+            print("no" if client.connect_ex((peer, 7)) else "yes")
+        print(struct.unpack("ii", client.getsockopt(socket.IPPROTO_SCTP, SCTP_MAXSEG, 8))[1])
+        for nic in "eth0", "eth1":
+            print(open(f"/sys/class/net/{nic}/statistics/tx_packets").read())""")
+    graph = {"hosts": 2, "switches": ["a", "b"], "links": [{"between": ["0-1", "a"], "count": 2}, ["0-1", "b"]]}
+    linux = {"modules": ["sctp"], "sysctl": {"net.sctp.udp_port": udp_port, "net.sctp.encap_port": udp_port}}
+    output = lab.run(experiment(server, client, topology={"graph": graph, "mtu": 4200},
+                                host={"stack": "linux", "linux": linux}))
+    assert output.text(0).split() == ["no", "yes", "4144" if udp_port else "4152", "0", "0"]

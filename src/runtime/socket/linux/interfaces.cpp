@@ -16,8 +16,6 @@
 namespace slowlight::runtime {
 namespace {
 
-constexpr uint32_t kFirstTable = 100, kRulePriority = 1000;
-
 void put_address(sockaddr& place, uint32_t address) {
   const sockaddr_in inet{AF_INET, 0, {__builtin_bswap32(address)}};
   memcpy(&place, &inet, sizeof inet);
@@ -59,11 +57,10 @@ void add_by_netlink(long fd, uint16_t type, const rtmsg& fixed,
     struct {
       rtattr header;
       uint32_t value;
-    } attributes[5];
+    } attributes[3];
   } request{{NLMSG_LENGTH(sizeof fixed), type, NLM_F_REQUEST | NLM_F_CREATE | NLM_F_ACK}, fixed};
   for (auto* next = request.attributes; const auto& [name, value] : attributes) {
-    const bool is_byte = type == RTM_NEWRULE && name == FRA_IP_PROTO;
-    *next++ = {{static_cast<uint16_t>(RTA_LENGTH(is_byte ? 1 : sizeof value)), name}, value};
+    *next++ = {{sizeof *next, name}, value};
     request.header.nlmsg_len += sizeof *next;
   }
   set_up(__NR_write, fd, &request, request.header.nlmsg_len);
@@ -79,15 +76,9 @@ void add_by_netlink(long fd, uint16_t type, const rtmsg& fixed,
                   .view());
 }
 
-// Those of all hosts' NICs of that index.
-void for_each_subnet(uint32_t index, auto visit) {
-  const HostConfig& config = link::port().config;
-  if (index != 0) return visit(subnet_of(nic_of(config.id, index)));
-  std::ranges::for_each(subnets_of_run(config.host_count), visit);
-}
-
 // A packet leaves by the NIC that has its source address, as on a server with source routing.
 void route_by_source(long fd, NicId nic) {
+  constexpr uint32_t kFirstTable = 100, kRulePriority = 1000;
   const HostConfig& config = link::port().config;
   const uint8_t table = kFirstTable + index_of(nic);
   ifreq device{};
@@ -98,32 +89,16 @@ void route_by_source(long fd, NicId nic) {
                    {AF_INET, subnet.prefix_bits, 0, 0, table, RTPROT_BOOT, RT_SCOPE_LINK, RTN_UNICAST},
                    {{RTA_DST, __builtin_bswap32(subnet.address)}, {RTA_OIF, device.ifr_ifindex}});
   };
-  for (uint32_t index = 0; index < config.nics; ++index) {
-    if (config.has_route(index_of(nic), index)) for_each_subnet(index, add_subnet);
+  if (config.has_route(index_of(nic), 0))
+    std::ranges::for_each(subnets_of_run(config.host_count), add_subnet);
+  for (uint32_t index = 1; index < config.nics; ++index) {
+    if (config.has_route(index_of(nic), index)) add_subnet(subnet_of(nic_of(config.id, index)));
   }
   for (const uint8_t action : {FR_ACT_TO_TBL, FR_ACT_UNREACHABLE}) {
     add_by_netlink(fd, RTM_NEWRULE,
                    {AF_INET, 0, 32, 0, action == FR_ACT_TO_TBL ? table : uint8_t{0}, 0, 0, action},
                    {{FRA_SRC, __builtin_bswap32(nic_address(nic))}, {FRA_PRIORITY, kRulePriority}});
   }
-}
-
-// If none of its own addresses has a route, SCTP asks for one from no address, and sends from whatever that
-// gives. Where one NIC alone leads, it has no need to ask so. Raw sockets have, and they name no port.
-void keep_sctp_to_its_addresses(long fd, uint32_t index) {
-  constexpr uint32_t kAnyPort = 1 | 0xfffeU << 16;  // the widest range that a rule may have
-  const HostConfig& config = link::port().config;
-  for (uint32_t other = 0; other < config.nics; ++other) {
-    if (other != index && config.has_route(other, index)) return;
-  }
-  for_each_subnet(index, [&](const Subnet& subnet) {
-    add_by_netlink(fd, RTM_NEWRULE, {AF_INET, subnet.prefix_bits, 32, 0, 0, 0, 0, FR_ACT_UNREACHABLE},
-                   {{FRA_SRC, 0},
-                    {FRA_DST, __builtin_bswap32(subnet.address)},
-                    {FRA_IP_PROTO, IPPROTO_SCTP},
-                    {FRA_SPORT_RANGE, kAnyPort},
-                    {FRA_PRIORITY, kRulePriority}});
-  });
 }
 
 }  // namespace
@@ -137,10 +112,7 @@ void bring_up_interfaces() {
   set_up(__NR_close, fd);
   if (config.nics == 1) return;
   const long netlink = set_up(__NR_socket, AF_NETLINK, SOCK_RAW, NETLINK_ROUTE);
-  for (uint32_t index = 0; index < config.nics; ++index) {
-    route_by_source(netlink, nic_of(config.id, index));
-    keep_sctp_to_its_addresses(netlink, index);
-  }
+  for (uint32_t index = 0; index < config.nics; ++index) route_by_source(netlink, nic_of(config.id, index));
   set_up(__NR_close, netlink);
 }
 
