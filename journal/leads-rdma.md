@@ -8,7 +8,7 @@
 | A `trim.size` that cuts `ndp`'s header is accepted | [Fixed](bugs/ndp-ignores-headers-that-are-cut.md) |
 | `max_msg_sz` is 1 GiB | [Fixed](bugs/port-tells-half-its-message-size.md) |
 | The rules for `nic_log`'s names are on no page | The manual has them. |
-| `ibv_query_qp` gives the first packet numbers for ever | A bug, and open: `query-gives-the-first-packet-numbers`. Linux's `rdmavt` gives the next ones. No fix was tried. |
+| `ibv_query_qp` gives the first packet numbers for ever | [Fixed](bugs/query-gives-the-first-packet-numbers.md) |
 | Posting until `ENOMEM` overflows the completion queue | By reading, as in Linux's `rdmavt`, whose device ours poses as: a request's place is free once it completes, polled or not. |
 | An NSCC incast of 500 at 10 Gb/s finishes no flow | The law's: no window is below a packet, and so many trimmed headers fill the link. With 100 kB each, 470 flows took nine times too long, and 30 ran out of retries, of which the summary warns. htsim had finished 51 after twice the time that all need, with 133 repeats for each new packet. |
 | NSCC over paths of unequal latency takes 1.76 times | By reading, the law's: htsim's `update_base_rtt` also holds the window to 1.5 of the least round trip. |

@@ -92,6 +92,9 @@ enum class Kind : uint8_t {
   kManagerDatagram,
   kPacketStamp,
   kPauseInside,
+
+  kQueryPair,
+  kPacketNumbers,
 };
 
 // How each command and event begins. The next one follows at `bytes`, rounded up to 8.
@@ -164,6 +167,12 @@ struct SetPair : Record {
 // Like a reset, it drops the pair's work without completions, but for a shared receive that it has taken.
 struct DestroyPair : Record {
   static constexpr Kind kKind = Kind::kDestroyPair;
+  uint32_t pair;
+};
+
+// PacketNumbers answers it, if the pair exists.
+struct QueryPair : Record {
+  static constexpr Kind kKind = Kind::kQueryPair;
   uint32_t pair;
 };
 
@@ -292,6 +301,13 @@ struct Notice : Record {
   uint32_t number;  // of the pair or the shared queue
   uint32_t epoch;
   Alarm alarm;
+};
+
+// The number that a pair expects next from its peer, and the first that none of its own requests has taken.
+struct PacketNumbers : Record {
+  static constexpr Kind kKind = Kind::kPacketNumbers;
+  uint32_t pair, epoch;
+  uint32_t receive_psn, send_psn;  // only 24 bits count
 };
 
 // Followed by its payload.

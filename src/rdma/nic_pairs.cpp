@@ -38,6 +38,11 @@ void Nic::obey(VirtualTime time, Command command) {
     case Kind::kDestroyPair:
       destroy_pair(command.as<DestroyPair>().pair);
       break;
+    case Kind::kQueryPair:
+      if (const Pair* pair = find_pair(command.as<QueryPair>().pair))
+        tell_host(PacketNumbers{
+            {}, pair->number, pair->settings.epoch, pair->next_receive_psn(), pair->next_send_psn()});
+      break;
     case Kind::kSetShared:
       shared_[command.as<SetShared>().shared].limit = command.as<SetShared>().limit;
       shared_[command.as<SetShared>().shared].domain = command.as<SetShared>().domain;
@@ -239,6 +244,8 @@ void Nic::fail(Pair& pair, const Failure& failure) {
     complete_receive(pair, Status::kFlushed);
   }
   if (pair.settings.shared != 0) raise(Alarm::kLastReceive);
+  pair.settings.receive_psn = pair.next_receive_psn();  // a closed stream counts nothing
+  pair.settings.send_psn = pair.next_send_psn();
   close(pair.requests);
   if (pair.responses) close(*pair.responses);
   pair.responses = nullptr;

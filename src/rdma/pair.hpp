@@ -170,6 +170,9 @@ struct Pair : PairFields {
   // RoCE's acknowledgements must not overtake responses. The last that has to wait: its syndrome, and packet.
   std::optional<std::pair<uint8_t, int64_t>> held_reply;
 
+  uint32_t next_receive_psn() const { return settings.receive_psn + requests.delivered; }
+  uint32_t next_send_psn() const { return settings.send_psn + requests.numbered; }
+
   std::optional<Duration> timeout_of(const Stream& stream) const {
     const uint8_t power = &stream == &requests ? settings.timeout : peers_timeout;
     return power == 0 ? std::nullopt : std::optional(Duration{to_ps(4096ns) << power % 32});

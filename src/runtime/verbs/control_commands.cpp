@@ -234,7 +234,12 @@ long modify_pair(Context& context, const ib_uverbs_modify_qp& command) {
   return pair ? pair->modify(command) : -EINVAL;
 }
 
+// Only the NIC knows the packet numbers. Another thread may destroy the pair while they are on their way.
 long query_pair(Context& context, const ib_uverbs_query_qp& command) {
+  if (command.attr_mask & (IBV_QP_RQ_PSN | IBV_QP_SQ_PSN) && context.find<Pair>(command.qp_handle)) {
+    verbs::command<rdma::QueryPair>(context.device).pair = command.qp_handle;
+    await_nics();
+  }
   const Pair* pair = context.find<Pair>(command.qp_handle);
   return pair ? respond(command.response, pair->attributes()) : -EINVAL;
 }

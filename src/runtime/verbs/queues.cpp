@@ -345,4 +345,11 @@ void Pair::notice(const rdma::Notice& notice) {
   pair->raise_alarm(type);
 }
 
+void Pair::take_numbers(const rdma::PacketNumbers& numbers) {
+  Pair* pair = objects().find<Pair>(numbers.nic, numbers.pair);
+  if (!pair || pair->epoch_ != numbers.epoch) return;
+  pair->attributes_->rq_psn = numbers.receive_psn & kNumberMax;
+  pair->attributes_->sq_psn = numbers.send_psn & kNumberMax;
+}
+
 }  // namespace slowlight::runtime::verbs

@@ -57,6 +57,7 @@ class Pair final : public ObjectOf<ObjectKind::kPair> {
 
   static void complete(const rdma::Completion& completion);
   static void notice(const rdma::Notice& notice);
+  static void take_numbers(const rdma::PacketNumbers& numbers);
 
  private:
   void set_state(uint8_t state) { attributes_->qp_state = attributes_->cur_qp_state = state; }

@@ -18,7 +18,7 @@ def server_and_client(*command, **settings):
     "first_writes", "fork_safety", "shared_memory", "deregistering", "moving", "protecting",
     "protecting_and_unmapping", "freeing", "truncating", "revoking", "leaving", "establishing",
     "counting_shared_receives", "time_wait", "listening_on_loopback", "listening_on_both_families",
-    "listening_on_two_addresses", "listening_on_a_shared_port"])
+    "listening_on_two_addresses", "listening_on_a_shared_port", "packet_numbers"])
 def test_within_a_host(lab, case):
     output = lab.run(experiment(program(0, CASES, case), host=RDMA))
     assert output.text(0) == "right\n"

@@ -335,6 +335,7 @@ int main(int count, char** words) {
   CASE(shared_memory)
   CASE(paths)
   CASE(establishing)
+  CASE(packet_numbers)
   CASE(counting_shared_receives)
   CASE(time_wait)
   CASE(listening_on_loopback)

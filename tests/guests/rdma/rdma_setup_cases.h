@@ -42,6 +42,29 @@ static void establishing(void) {
   MUST(!run((struct Work){IBV_WR_RDMA_WRITE, 0, kHalf, 100}) && poll(&alarms, 1, 1) == 0);
 }
 
+static int has_numbers(struct ibv_qp* pair, uint32_t sending, uint32_t receiving) {
+  struct ibv_qp_attr has;
+  MUST(!ibv_query_qp(pair, &has, IBV_QP_SQ_PSN | IBV_QP_RQ_PSN, &(struct ibv_qp_init_attr){0}));
+  return has.sq_psn == sending && has.rq_psn == receiving;
+}
+
+// In RoCE a read takes a number for each packet of its response.
+static void packet_numbers(void) {
+  MUST(has_numbers(near, 0, 0) && has_numbers(make_pair(IBV_QPT_RC), 0, 0));
+  MUST(!run((struct Work){IBV_WR_RDMA_WRITE, 0, kHalf, 5000}));
+  MUST(has_numbers(near, 5, 0) && has_numbers(far, 0, 5));
+  struct ibv_qp_attr to = {.qp_state = IBV_QPS_ERR, .min_rnr_timer = 2};
+  MUST(!ibv_modify_qp(near, &to, IBV_QP_MIN_RNR_TIMER) && !ibv_modify_qp(far, &to, IBV_QP_MIN_RNR_TIMER));
+  MUST(!run((struct Work){IBV_WR_RDMA_READ, 0, kHalf, 3000}));
+  MUST(has_numbers(near, 8, 0) && has_numbers(far, 0, 8));
+  MUST(!ibv_modify_qp(near, &to, IBV_QP_STATE) && !ibv_modify_qp(far, &to, IBV_QP_STATE));
+  MUST(has_numbers(near, 8, 0) && has_numbers(far, 0, 8));
+  to.qp_state = IBV_QPS_RESET;
+  MUST(!ibv_modify_qp(near, &to, IBV_QP_STATE));
+  connect_to(near, near->qp_num);
+  MUST(!run((struct Work){IBV_WR_RDMA_WRITE, 0, kHalf, 1}) && has_numbers(near, 1, 1));
+}
+
 static int refill_shared(void) {
   struct ibv_sge room = {(uintptr_t)memory + kHalf, kHalf, region->lkey};
   struct ibv_recv_wr *refused, receive = {.sg_list = &room, .num_sge = 1};
