@@ -122,7 +122,8 @@ def test_linuxs_sctp_on_a_lone_nic_keeps_its_mtu_and_uses_no_other(lab, udp_port
         print(struct.unpack("ii", client.getsockopt(socket.IPPROTO_SCTP, SCTP_MAXSEG, 8))[1])
         for nic in "eth0", "eth1":
             print(open(f"/sys/class/net/{nic}/statistics/tx_packets").read())""")
-    graph = {"hosts": 2, "switches": ["a", "b"], "links": [{"between": ["0-1", "a"], "count": 2}, ["0-1", "b"]]}
+    graph = {"hosts": 2, "switches": ["a", "b"],
+             "links": [{"between": ["0-1", "a"], "count": 2}, ["0-1", "b"]]}
     linux = {"modules": ["sctp"], "sysctl": {"net.sctp.udp_port": udp_port, "net.sctp.encap_port": udp_port}}
     output = lab.run(experiment(server, client, topology={"graph": graph, "mtu": 4200},
                                 host={"stack": "linux", "linux": linux}))
