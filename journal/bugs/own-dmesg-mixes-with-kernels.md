@@ -1,8 +1,8 @@
-# A program's file `dmesg` and the kernel's log overwrote each other
+# A program's `dmesg` and the kernel's log overwrote each other
 
-- **Found by:** a tester, comparing with Linux
-- **How it showed:** On Linux's stack, `echo mine > dmesg` erased the log.
-- **Cause:** The name was not reserved.
-- **Fix:** In part: on Linux's stack, making it fails with `EACCES`. A `dmesg` that the experiment's folder already holds can still be written, and `nic-series.csv` is not reserved.
-- **Test:** `tests/e2e/linux/test_linux_settings.py`, `test_a_program_cannot_take_the_name_of_the_kernels_log`
-- **Cost:** Such a program needs another name for its file.
+- **Found by:** an independent test of the fixes.
+- **How it showed:** writing to a `dmesg` that the experiment's folder held erased the log.
+- **Cause:** the name was refused only to a new file, and `nic-series.csv` not at all.
+- **Fix:** `is_reserved` also guards opening for writing, resizing and renaming, and such a folder is read-only.
+- **Test:** `test_nor_change_the_experiments_own_file_of_that_name`, `test_the_name_of_an_rdma_transports_log_is_reserved`.
+- **Cost:** those calls give `EACCES`.

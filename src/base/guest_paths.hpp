@@ -54,4 +54,7 @@ inline constexpr std::string_view kCountersByFile = "counters.by.";
 // The file in a host's output folder that has what its Linux printed.
 inline constexpr std::string_view kKernelLogFile = "dmesg";
 
+// And that which has what its RDMA transport logs.
+inline constexpr std::string_view kNicSeriesFile = "nic-series.csv";
+
 }  // namespace slowlight

@@ -77,7 +77,7 @@ Path find_standard(const Path& name) {
 // In the launching shell's order, so that the program and its children find by a name what they would there.
 OwnFolder choose_place(const Path& executable) {
   const Path name = executable.filename();
-  if (find_in(bundled_folders(), name) == executable) return OwnFolder::kNowhere;
+  if (bundled_guest(name) == executable) return OwnFolder::kNowhere;
   if (const Path namesake = find_standard(name); !namesake.empty()) {
     std::error_code gone;
     return fs::equivalent(namesake.parent_path(), executable.parent_path(), gone) ? OwnFolder::kNowhere
@@ -182,6 +182,22 @@ std::vector<Path> interpreters_of(const Setting& run, const Path& folder, const 
 
 }  // namespace
 
+Path bundled_guest(const Path& name) { return find_in(bundled_folders(), name); }
+
+// Any other program that is found by its name has its folder on its PATH, as a standard one or its own.
+bool names_bundled_guest(const ProgramSettings& program) {
+  return program.argv.at(0).find('/') == std::string::npos && program.own_folder == OwnFolder::kNowhere &&
+         may_hold_bundled_guests(Path(program.executable).parent_path().native());
+}
+
+Path told_interpreter(const ProgramSettings& program, const Path& interpreter) {
+  const std::string& word = program.argv.at(0);
+  const Path told =
+      (Path(kDeepWorkingFolder) / word).lexically_normal().replace_filename(interpreter.filename());
+  const bool is_beside = interpreter.parent_path() == Path(program.executable).parent_path();
+  return is_beside && word.find('/') != word.npos && word.find('{') == word.npos ? told : interpreter;
+}
+
 std::string path_of(const ProgramSettings& program) {
   return with_folder_of(program.executable, program.own_folder, std::string(kSystemPath));
 }
@@ -204,15 +220,15 @@ void add_interpreter(const Setting& run, const Path& folder, ProgramSettings& pr
     return std::string();
   });
   if (!interpreter.empty())
-    program.env["PATH"] =
-        with_folder_of(interpreter, place_on_path(run.files(), interpreter), path_of(program));
+    program.env["PATH"] = with_folder_of(told_interpreter(program, interpreter),
+                                         place_on_path(run.files(), interpreter), path_of(program));
 }
 
 OwnFolder place_of_interpreter(const ProgramSettings& program, const Path& interpreter) {
   const auto path = program.env.find("PATH");
   for (const OwnFolder place : {OwnFolder::kFirst, OwnFolder::kLast}) {
     if (path != program.env.end() && !interpreter.empty() &&
-        path->second == with_folder_of(interpreter, place, path_of(program)))
+        path->second == with_folder_of(told_interpreter(program, interpreter), place, path_of(program)))
       return place;
   }
   return OwnFolder::kNowhere;

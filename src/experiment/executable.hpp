@@ -17,6 +17,10 @@ inline constexpr std::string_view kSystemPath =
 // `name` is the first word of `run`, which takes the blame. A relative path starts from `folder`.
 Path find_executable(const Setting& run, const std::string& name, const Path& folder);
 
+// Empty if this release has none of that name.
+Path bundled_guest(const Path& name);
+bool names_bundled_guest(const ProgramSettings& program);
+
 // For one that was found by a bare name.
 OwnFolder place_on_path(InputFiles& files, const Path& executable);
 
@@ -28,6 +32,9 @@ void add_interpreter(const Setting& run, const Path& folder, ProgramSettings& pr
 // What that asks of InputFiles. The answer is the interpreter's path, or empty.
 std::string interpreter_question(const ProgramSettings& program);
 bool asks_for_interpreter(const std::string& question);
+
+// Its name on that PATH. Beside a program that is given by a relative path, it moves with the project.
+Path told_interpreter(const ProgramSettings& program, const Path& interpreter);
 
 // Where it has put the folder of `interpreter`.
 OwnFolder place_of_interpreter(const ProgramSettings& program, const Path& interpreter);

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "base/error.hpp"
 
 namespace slowlight {
@@ -38,14 +40,20 @@ std::optional<uint64_t> hash_of_entry(const Path& path) {
   }
 }
 
+std::string private_hashes_file(const Pins& record) {
+  const auto pin = std::ranges::find_if(
+      record, [](const Pin& each) { return is_note(each) && each.path == kPrivatePinName; });
+  return pin != record.end() ? Path(pin->link_target).filename() : "";
+}
+
 ContentHashes::ContentHashes(const Pins& record, const Path& blob_folder) {
   for (const Pin& pin : record) {
     if (is_note(pin) && pin.path == kOpenPinName) open_ = decode<Table>(pin.link_target);
-    if (is_note(pin) && pin.path == kPrivatePinName && !blob_folder.empty()) try {
-        private_ = decode<Table>(read_file(blob_folder / Path(pin.link_target).filename()));
-      } catch (const std::runtime_error&) {  // then only their dates vouch for those files
-      }
   }
+  if (const std::string file = private_hashes_file(record); !file.empty() && !blob_folder.empty()) try {
+      private_ = decode<Table>(read_file(blob_folder / file));
+    } catch (const std::runtime_error&) {  // then only their dates vouch for those files
+    }
 }
 
 std::optional<uint64_t> ContentHashes::find(uint64_t key) const {
@@ -58,7 +66,8 @@ std::optional<uint64_t> ContentHashes::find(uint64_t key) const {
 Pins ContentHashes::store(const BlobFolder& blobs, int64_t launch_ns) const {
   Pins pins = {note_pin(kOpenPinName, encode(open_))};
   if (private_.empty()) return pins;
-  const std::string name = fmt::format("hashes-{}", launch_ns);  // a backup may mix in another run's
+  const std::string name =
+      fmt::format("{}{}", kPrivateHashesPrefix, launch_ns);  // a backup may mix in another run's
   blobs.put_as(name, encode(private_), 0600);
   pins.push_back(note_pin(kPrivatePinName, name));
   return pins;

@@ -229,7 +229,8 @@ void HostRdma::close_epoch(HostTotals& totals, Segment& segment) {
   }
   if (nics_.exhausted_pairs() != 0) add_measurement(segment, ExhaustedPairs{id_, nics_.exhausted_pairs()});
   if (!series_.empty())
-    segment.file_ops.push_back({id_, FileOp::Kind::kAppend, "nic-series.csv", 0, std::exchange(series_, {})});
+    segment.file_ops.push_back(
+        {id_, FileOp::Kind::kAppend, std::string(kNicSeriesFile), 0, std::exchange(series_, {})});
 }
 
 }  // namespace slowlight::supervisor

@@ -4,6 +4,7 @@
 #include "cluster/store/ledger.hpp"
 #include "experiment/document.hpp"
 #include "experiment/executable.hpp"
+#include "files/paths.hpp"
 #include "files/secrets.hpp"
 #include "sweep/packed_files.hpp"
 #include "sweep/stored_sweep.hpp"
@@ -39,7 +40,8 @@ class Pack {
       for (size_t at = 0; from != to && (at = table.find(from, row)) != table.npos; row = at + 1)
         table.replace(at, from.size(), to);
       const Path file = Path(run.name) / "experiment.yaml";
-      write_text(output, file, fmt::format("{}\n{}", kPackedHeading, emit_document(run.settings)));
+      const std::string heading = run.needs_shell ? "" : fmt::format("{}\n", kPackedHeading);
+      write_text(output, file, heading + emit_document(run.settings));
       try {
         require_todays_guests(ExperimentSource(output / kPackedRuns / file).load({}));
       } catch (const InputError& error) {
@@ -57,6 +59,7 @@ class Pack {
     std::string stored_name;
     Document settings;
     size_t folder;
+    bool needs_shell;  // to find a program
   };
 
   // The reader gets those of this release.
@@ -74,6 +77,18 @@ class Pack {
     }
   }
 
+  static bool needs_shell(const ProgramSettings& program) {
+    return program.own_folder != OwnFolder::kNowhere;
+  }
+
+  // Not if it is the project's own, or an environment's, of which its hash says nothing.
+  static bool can_be_installed(const StoredInputs& run, const Path& program) {
+    const Path settings = program.parent_path().parent_path() / "pyvenv.cfg";
+    return !is_within(program, run.inputs.experiment.folder) &&
+           std::ranges::none_of(run.asked,
+                                [&](const Pin& pin) { return is_file(pin) && pin.path == settings; });
+  }
+
   // The search along a PATH takes virtual time. So where the author's shell added a folder in which nothing
   // was found, the reader gets one whose name is as long, and tells nothing.
   static void write_paths(const StoredInputs& run, const Path& folder, Document& settings) {
@@ -87,16 +102,19 @@ class Pack {
     for (const ProgramSettings& program : run.inputs.experiment.programs) {
       Document& env = (entry++)->entry("env");
       Document& path = env.entry("PATH");
-      if (program.own_folder != OwnFolder::kNowhere) refuse_folder_of(program.executable);
+      if (needs_shell(program) && !can_be_installed(run, program.executable))
+        refuse_folder_of(program.executable);
       if (!program.env.contains("PATH") || path.kind != Document::Kind::kAbsent) continue;
       const Path interpreter = run.answers.at(interpreter_question(program));
-      if (run.has_used_folder_of(interpreter)) refuse_folder_of(interpreter);
-      std::string blank = interpreter.parent_path();
-      std::ranges::replace_if(
-          blank, [](char c) { return c != '/'; }, 'x');
+      std::string added = told_interpreter(program, interpreter).parent_path();
+      if (added == interpreter.parent_path()) {
+        if (run.has_used_folder_of(interpreter)) refuse_folder_of(interpreter);
+        std::ranges::replace_if(
+            added, [](char c) { return c != '/'; }, 'x');
+      }
       path.text = place_of_interpreter(program, interpreter) == OwnFolder::kFirst
-                      ? blank + ':' + path_of(program)
-                      : path_of(program) + ':' + blank;
+                      ? added + ':' + path_of(program)
+                      : path_of(program) + ':' + added;
       path.kind = Document::Kind::kText;
       env.kind = Document::Kind::kMap;
     }
@@ -126,7 +144,8 @@ class Pack {
     const size_t number = folders_.emplace(stored->inputs.experiment.folder, folders_.size()).first->second;
     files_.resize(folders_.size());
     files_[number].add(*stored, settings);
-    runs_.push_back({packed_name.empty() ? run.name : packed_name, run.name, std::move(settings), number});
+    runs_.push_back({packed_name.empty() ? run.name : packed_name, run.name, std::move(settings), number,
+                     std::ranges::any_of(stored->inputs.experiment.programs, needs_shell)});
   }
 
   static void drop_unused_shows(Document& settings, const Path& folder) {

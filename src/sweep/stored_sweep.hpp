@@ -9,8 +9,7 @@ namespace slowlight {
 // In a packed sweep, this has the table and the runs.
 inline constexpr const char* kPackedRuns = "runs";
 
-// Begins a packed run's experiment.yaml. Up to release 0.3.0 a pack lacked it, and might need the PATH of the
-// shell in which it was made.
+// Begins a packed run's experiment.yaml, if it is true. Up to release 0.3.0 no pack had it.
 inline constexpr const char* kPackedHeading = "# Packed by slowlight. Its programs need no shell's PATH.";
 
 class StoredSweep {

@@ -9,6 +9,7 @@
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
 #include "earlier/inputs.hpp"
+#include "experiment/executable.hpp"
 #include "traffic/generator.hpp"
 
 namespace slowlight {
@@ -42,12 +43,6 @@ std::string answer_in(const Pin& pin, const Path& folder) {
                      pin.modified_s == 0 ? "" : fmt::format(", dated {}", pin.modified_s));
 }
 
-// Any other program that is found by its name has its folder on its PATH, as a standard one or its own.
-bool is_bundled(const ProgramSettings& found) {
-  return found.own_folder == OwnFolder::kNowhere &&
-         may_hold_bundled_guests(Path(found.executable).parent_path().native());
-}
-
 // Guests name most files in a way that moves with the experiment. They learn a real place in two ways: from a
 // program that was found by its name, and by going up from their working folder.
 class Places {
@@ -57,7 +52,8 @@ class Places {
       const ProgramSettings& program = experiment.programs[index];
       if (program.argv.at(0).find('/') == std::string::npos) {
         found_.emplace_back(fmt::format("programs.{}", index), program.executable);
-        if (model > kLastModelWithoutPlaces && !is_bundled(program)) told_.insert(program.executable);
+        if (model > kLastModelWithoutPlaces && !names_bundled_guest(program))
+          told_.insert(program.executable);
       }
       if (program.own_folder != OwnFolder::kNowhere)
         searched_.emplace_back(fmt::format("programs.{}/../", index),

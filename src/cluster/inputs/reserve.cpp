@@ -43,6 +43,9 @@ Pins load_reserve(LocalDisk& ledger, RunId run) {
 void remove_reserve(Disk& ledger) {
   std::vector<std::string> reserves = ledger.list("");
   std::erase_if(reserves, [](const std::string& name) { return !name.ends_with(kUnreadFile); });
+  for (const std::string& name : ledger.list(kBlobFolder)) {
+    if (name.starts_with(kPrivateHashesPrefix)) reserves.push_back(fmt::format("{}/{}", kBlobFolder, name));
+  }
   const auto history = reserves.empty() ? std::nullopt : load_manifests(ledger);
   if (!history || !history->is_complete()) return;
   const std::vector<BlobId> read = blobs_of(history->pins());

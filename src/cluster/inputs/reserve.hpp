@@ -18,7 +18,7 @@ std::vector<std::string> store_reserve(LocalDisk& ledger, const FilePolicy& poli
 
 Pins load_reserve(LocalDisk& ledger, RunId run);
 
-// With the copies that no guest has read.
+// Of a complete run, with the copies that no guest has read, and the hashes of private files.
 void remove_reserve(Disk& ledger);
 
 // For the run's record. `view` is the same for processes that find the same file under each path.

@@ -24,6 +24,7 @@ constexpr size_t kAnswersInRecordBytesMax = 256 << 20;
 constexpr int kStoredLinksMax = 40;
 
 constexpr const char* kPrivateAnswersPinName = "private answers";
+constexpr const char* kPrivateHashesPinName = "private hashes";
 
 // Those that the resolved experiment itself tells, whichever release stored it.
 InputAnswers answers_implied_by(const RunInputs& inputs) {
@@ -54,6 +55,17 @@ InputAnswers answers_implied_by(const RunInputs& inputs) {
   for (const LinuxSettings* kernel : kernels_of(experiment.host))
     answers[kernel_question(kernel->recipe)] = encode(kernel->built);
   return answers;
+}
+
+// The bundled guests are a part of the model.
+void take_todays_guests(StoredInputs& stored) {
+  for (ProgramSettings& program : stored.inputs.experiment.programs) {
+    const Path then = program.executable, today = bundled_guest(then.filename());
+    if (!names_bundled_guest(program) || today.empty()) continue;
+    stored.answers[InputFiles::program_question(then.filename(), stored.inputs.experiment.folder)] = today;
+    std::erase_if(stored.pins, [&](const Pin& pin) { return pin.path == then; });
+    program.executable = today;
+  }
 }
 
 // Of `now`, those that `before` lacks.
@@ -111,22 +123,32 @@ void store_answers(const Path& ledger, const InputAnswers& answers, const std::v
     record.push_back({.question = FileQuestion::kBytes, .path = kAnswersFile, .link_target = sealed});
 }
 
-bool carry_private_answers(const Path& ledger, RunRecord& run) {
+bool carry_private_files(const Path& ledger, RunRecord& run) {
   LocalDisk disk(ledger), closed(ledger, 0, 0600);
-  const auto copy = std::ranges::find(run.pins, FileQuestion::kBytes, &Pin::question);
-  if (copy == run.pins.end()) {
-    const Path file = ledger / kAnswersFile;
-    if (access(file.c_str(), R_OK) != 0 || file_size(file) > kAnswersInRecordBytesMax) return false;
-    if (Bytes sealed = disk.read_or_none(kAnswersFile); unseal(sealed))
-      run.pins.push_back({.question = FileQuestion::kBytes,
-                          .path = kPrivateAnswersPinName,
-                          .link_target = std::move(sealed)});
+  const auto has_moved = [&](FileQuestion kind, const char* name, const std::string& file) {
+    const auto copy = std::ranges::find_if(
+        run.pins, [&](const Pin& pin) { return pin.question == kind && pin.path == name; });
+    if (copy != run.pins.end()) {
+      make_durable_folder(disk, kBlobFolder);
+      mend_file(closed, file, copy->link_target);
+      return true;
+    }
+    if (access((ledger / file).c_str(), R_OK) != 0 || file_size(ledger / file) > kAnswersInRecordBytesMax)
+      return false;
+    if (Bytes bytes = disk.read_or_none(file); file != kAnswersFile || unseal(bytes))
+      run.pins.push_back({.question = kind, .path = name, .link_target = std::move(bytes)});
     return false;
-  }
-  if (copy->path != kPrivateAnswersPinName) return false;
-  mend_file(closed, kAnswersFile, copy->link_target);
+  };
+  const std::string hashes = private_hashes_file(run.pins);
+  bool moved = std::ranges::count(run.pins, kAnswersFile, &Pin::path) == 0 &&
+               has_moved(FileQuestion::kBytes, kPrivateAnswersPinName, kAnswersFile);
+  moved |=
+      !hashes.empty() && has_moved(FileQuestion::kBlob, kPrivateHashesPinName, Path(kBlobFolder) / hashes);
+  if (!moved) return false;
   RunRecord without = run;
-  without.pins.erase(without.pins.begin() + (copy - run.pins.begin()));
+  std::erase_if(without.pins, [](const Pin& pin) {
+    return is_note(pin) && (pin.path == kPrivateAnswersPinName || pin.path == kPrivateHashesPinName);
+  });
   mend_file(disk, kRunFile, seal(encode(without)));
   return true;
 }
@@ -176,10 +198,12 @@ std::shared_ptr<const StoredInputs> StoredInputs::in(const Path& folder, bool is
       (summary.value("virtual_ns", nlohmann::json(0)) > to_ns(history->end()) ||
        (summary.value("status", nlohmann::json()) == "complete" && !history->is_complete())))
     refuse();
-  return of(folder, *history);
+  auto stored = of(folder, *history);
+  if (stored->inputs.model != kModel) take_todays_guests(*stored);
+  return stored;
 }
 
-std::shared_ptr<const StoredInputs> StoredInputs::of(const Path& folder, const History& history) {
+std::shared_ptr<StoredInputs> StoredInputs::of(const Path& folder, const History& history) {
   LocalDisk ledger(folder / kLedgerFolder);
   auto stored = std::make_shared<StoredInputs>();
   stored->inputs = decode_inputs(history.run.inputs);

@@ -21,10 +21,10 @@ using InputAnswers = std::map<std::string, std::string>;
 void store_answers(const Path& ledger, const InputAnswers& answers, const std::vector<Path>& sources,
                    Pins& record);
 
-// Private ones reach the workers too, whose state is closed, but the ledger's record does not hold them. So
-// `run`, which is that record, gets them here. If it has them, since it was rebuilt from a worker's, they
-// move to their own file. Returns whether they did.
-bool carry_private_answers(const Path& ledger, RunRecord& run);
+// Private ones, and the hashes of private files, reach the workers too, whose state is closed, but the
+// ledger's record does not hold them. So `run`, which is that record, gets them here. If it has them, since
+// it was rebuilt from a worker's, they move to their own files. Returns whether they did.
+bool carry_private_files(const Path& ledger, RunRecord& run);
 
 // Nothing if they are lost, or closed to this user.
 std::optional<InputAnswers> load_answers(LocalDisk& ledger, const Pins& record);
@@ -51,9 +51,10 @@ struct StoredInputs {
   Path blob_folder;
 
   // Null if the folder is no run's. `is_resolved` says that a run wrote the experiment's file that lies
-  // there. Throws InputError if the folder has lost any of its record.
+  // there. Throws InputError if the folder has lost any of its record. In an earlier model's, today's bundled
+  // guests take the place of its own.
   static std::shared_ptr<const StoredInputs> in(const Path& folder, bool is_resolved);
-  static std::shared_ptr<const StoredInputs> of(const Path& folder, const History& history);
+  static std::shared_ptr<StoredInputs> of(const Path& folder, const History& history);
 
   // Its pins, less those that say a file is not there or withheld which `policy` now brings into sight.
   Pins pins_under(const FilePolicy& policy) const;

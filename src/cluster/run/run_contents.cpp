@@ -53,7 +53,7 @@ History RunContents::create(LoadedExperiment loaded) {
   store_answers(folder_.ledger().path(), loaded.answers, loaded.sources_of_texts(), history.run.pins);
   folder_.mark().note_written(kAnswersFile);
   store_run(folder_.ledger(), history.run);
-  carry_private_answers(folder_.ledger().path(), history.run);
+  carry_private_files(folder_.ledger().path(), history.run);
   run_ = history.run.id;
   fs::remove(path_ / kStartingFile);
   return history;
@@ -100,7 +100,7 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
   if (!is_over && !job.takes_over) require_own_transport(inputs_.experiment, path_, history.run);
 
   folder_.mark().note_storing_files();
-  if (carry_private_answers(folder_.ledger().path(), history.run)) {
+  if (carry_private_files(folder_.ledger().path(), history.run)) {
     for (const char* name : {kAnswersFile, kRunFile}) folder_.mark().note_written(name);
   }
   shown_.last_commit =

@@ -6,7 +6,7 @@
 #include "cluster/inputs/stored_inputs.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/stored_blob.hpp"
-#include "files/blob_folder.hpp"
+#include "files/content_hashes.hpp"
 
 namespace slowlight {
 namespace {
@@ -31,7 +31,8 @@ std::vector<std::string> copied_files(ReadableDisk& ledger) {
   };
   for (const char* name : {kRunFile, kElsewhereFile, kAnswersFile}) add(name);
   for (const std::string& name : ledger.list(kBlobFolder)) {
-    if (blob_named(name)) files.push_back(fmt::format("{}/{}", kBlobFolder, name));
+    if (blob_named(name) || name.starts_with(kPrivateHashesPrefix))
+      files.push_back(fmt::format("{}/{}", kBlobFolder, name));
   }
   for (const char* ending : {kUnreadFile, ".incarnation", ".segments", ".replaced", ".manifest"}) add(ending);
   return files;

@@ -34,7 +34,7 @@ long change_attribute(int fd, GuestString path, int flags, const auto& change) {
 
 long resize(Node& node, int64_t size) {
   if (node.type != NodeType::kFile || size < 0) return node.type == NodeType::kFolder ? -EISDIR : -EINVAL;
-  return resize_file(node, size);
+  return is_reserved(node.parent, node.name) ? -EACCES : resize_file(node, size);
 }
 
 long sys_truncate(GuestString path, int64_t size) {

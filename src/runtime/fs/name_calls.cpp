@@ -102,6 +102,7 @@ long sys_unlinkat(int fd, GuestString path, int flags) {
 
 long check_rename(const Place& from, const Place& to) {
   if (from.folder->zone != to.folder->zone) return -EXDEV;
+  if (is_reserved(from.folder, from.name) || is_reserved(to.folder, to.name)) return -EACCES;
   if (const long error = check_removable(from)) return error;
   if (const long error = to.exists() ? check_removable(to) : check_creatable(to)) return error;
   if (!is_folder(from.node)) return is_folder(to.node) ? -EISDIR : to.must_be_folder ? -ENOTDIR : 0;

@@ -9,6 +9,7 @@
 #include "runtime/fs/file_system.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/fs/surroundings.hpp"
+#include "runtime/fs/walk.hpp"
 #include "runtime/link/link.hpp"
 
 namespace slowlight::runtime {
@@ -115,6 +116,7 @@ Node* Node::child(std::string_view sought) {
     found->way = Way::kByRealPath;
     found->zone = Zone::kReadOnly;
   }
+  if (found->type == NodeType::kFolder && is_reserved(this, sought)) found->zone = Zone::kReadOnly;
   found->inode = inode_of(*this, sought);
   adopt(*found, sought);
   found->covers = true;

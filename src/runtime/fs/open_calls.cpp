@@ -80,6 +80,7 @@ long open_node(Node& node, int flags, FileRef& file) {
   }
   if (node.type != NodeType::kDevice) {
     if (changes && node.zone == Zone::kReadOnly) return -EROFS;
+    if (changes && is_reserved(node.parent, node.name)) return -EACCES;
     if (changes && node.runners != 0) return -ETXTBSY;
     if (const long error = flags & O_TRUNC ? resize_file(node, 0) : 0) return error;
     if (node.from_launcher && !node.find_blob()) return -EACCES;

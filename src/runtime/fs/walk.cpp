@@ -216,12 +216,17 @@ long check_depth(const Place& place, const Node* moved) {
   return -ENAMETOOLONG;
 }
 
+bool is_reserved(const Node* folder, std::string_view name) {
+  const contract::HostConfig& host = current.host->port->config;
+  return folder == file_system().working_folder &&
+         (names_a_stream(name) || (name == kKernelLogFile && host.kernel != nullptr) ||
+          (name == kNicSeriesFile && host.rdma_poll_cost != Duration{}));
+}
+
 long check_creatable(const Place& place) {
   if (place.folder->parent == nullptr) return -ENOENT;
   if (place.folder->zone == Zone::kReadOnly) return -EROFS;
-  const bool is_taken = names_a_stream(place.name) ||
-                        (place.name == kKernelLogFile && current.host->port->config.kernel != nullptr);
-  return place.folder == file_system().working_folder && is_taken ? -EACCES : check_depth(place);
+  return is_reserved(place.folder, place.name) ? -EACCES : check_depth(place);
 }
 
 Node& create_at(const Place& place, NodeType type, uint32_t mode) {

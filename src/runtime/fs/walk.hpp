@@ -36,6 +36,9 @@ long find_existing(int folder_fd, GuestString guest_path, int at_flags, Place& p
 // or one of the kernel's that is not built in.
 long miss(const Place& place);
 
+// Whether the emulator writes this file of the host's output. One that the experiment holds is only read.
+bool is_reserved(const Node* folder, std::string_view name);
+
 // Whether a guest may put something under this name. Returns 0 or the error.
 long check_creatable(const Place& place);
 

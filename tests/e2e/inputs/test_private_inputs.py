@@ -1,9 +1,13 @@
 """What is private stays from guests, and what is made of it from other users."""
+import os
+import shutil
+
 import pytest
 
-from harness import program, wait_until
+from harness import program, slowlight, wait_until
 from machines import WITH_TOKEN
-from projects import project, run
+from moving import take_over
+from projects import OFTEN, ONE, interrupt, project, run
 
 
 def test_settings_that_are_named_like_secrets_need_an_argument(lab):
@@ -31,3 +35,27 @@ def test_the_folder_of_a_standby_that_waits_is_not_shown(lab):
               env=WITH_TOKEN)
     wait_until((lab.path / "exp/copy/committed/lock").exists)
     assert run(file, lab.path / "out").text(0) == "e.yaml job\n"
+
+
+def with_private_data(lab, script, **settings):
+    file = project(lab.path, script, files={"exp/data": "right"}, **settings)
+    (lab.path / "exp/data").chmod(0o600)
+    return file
+
+
+def test_a_rebuilt_folder_knows_a_private_file_by_its_hash_until_it_is_complete(lab):
+    file, output = with_private_data(lab, "sleep 1; cat data", dilation=1), lab.path / "out"
+    options = *ONE, *OFTEN, "--state", lab.path / "state"
+    interrupt(lab.spawn("run", file, "-o", output, *options), output)
+    shutil.rmtree(output)
+    os.link(lab.path / "exp/data", lab.path / "backup")
+    slowlight("resume", output, *options)
+    assert (output / "hosts/h0/stdout").read_text() == "right" and not any(output.rglob("hashes-*"))
+
+
+def test_so_does_a_standby(lab):
+    file = with_private_data(lab, "test -s data && echo found")
+    os.truncate(lab.path / "exp/data", 1 << 30)  # too large for the reserve
+    output = take_over(lab, file, lambda *words: lab.spawn(*words, env=WITH_TOKEN),
+                       lambda: os.link(lab.path / "exp/data", lab.path / "backup"))
+    assert (output.process.returncode, output.text(0)) == (0, "found\n")

@@ -96,3 +96,9 @@ def test_large_mappings_cost_no_other_program_its_last_words(lab):
     output = lab.run(experiment(*programs, stop="1ms"))
     assert output.text(0, "trace") == "t" * (16 << 20)
     assert [text for name, text in output.host_files().items() if "stdout" in name] == [b"half\n"]
+
+
+@pytest.mark.parametrize("host, printed", [({}, ""), ({"rdma": {"transport": "dcqcn"}}, "refused\n")])
+def test_the_name_of_an_rdma_transports_log_is_reserved(lab, host, printed):
+    output = lab.run(experiment(program(0, "sh", "-c", "echo 1 >nic-series.csv || echo refused"), host=host))
+    assert output.text(0) == printed

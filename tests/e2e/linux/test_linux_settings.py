@@ -12,6 +12,13 @@ def test_a_program_cannot_take_the_name_of_the_kernels_log(lab):
     assert output.text(0) == "refused\n" and "Linux version" in output.text(0, "dmesg")
 
 
+def test_nor_change_the_experiments_own_file_of_that_name(lab):
+    (lab.inputs / "dmesg").write_text("old\n")
+    script = "echo 1 >a; echo 1 >dmesg; echo 1 >>dmesg; mv a dmesg; mv dmesg b; cat dmesg; rm dmesg"
+    output = lab.run(on_linux(program(0, "sh", "-c", script)))
+    assert output.text(0) == "old\n" and "Linux version" in output.text(0, "dmesg").splitlines()[0]
+
+
 def test_a_built_in_module_has_its_parameters_when_it_starts(lab):
     host = linux(parameters={"tcp_cubic": {"bic_scale": 50}})
     assert lab.run(on_linux(shell(0, "cat /sys/module/tcp_cubic/*/bic_scale"), host=host)).text(0) == "50\n"

@@ -49,3 +49,8 @@ def test_one_whose_trace_is_read_otherwise_today_does_not(lab):
     refusal = slowlight("resume", output.path, "--threads", 1, status=2)
     assert "read otherwise" in refusal.stderr and contents(output.path) == before
     slowlight(*afresh_command(refusal), "--set", "dilation=auto", "--threads", 1)
+
+
+def test_one_that_is_run_afresh_gets_todays_bundled_programs(lab, old):
+    slowlight("sweep", old("sweep").path, "-o", lab.path / "again", "--threads", 1)
+    slowlight("pack", lab.path / "again", "-o", lab.path / "pack")  # which refuses another release's

@@ -70,3 +70,13 @@ def test_an_earlier_releases_pack_finds_its_bare_program_in_the_shell(lab, activ
     file.write_text("".join(line for line in file.read_text().splitlines(True) if line[0] != "#"))
     attempt("sweep", "pack", "-o", "again", *ONE, cwd=lab.path, env=activated)
     assert (lab.path / "again/seed=1/hosts/h0/stdout").read_text().endswith("/.venv\n")
+
+
+def test_one_whose_python_is_given_by_its_path_is_packed_with_the_project(lab, activated):
+    code = "import os; os.system('echo $PATH; command -v python3')"
+    project(lab.path, "", programs=[program(0, ".venv/bin/python3", "a.py")], files={"exp/a.py": code})
+    sweep(lab, "1", env=activated)
+    assert (lab.path / "out/seed=1/hosts/h0/stdout").read_text().endswith("/.venv/bin/python3\n")
+    slowlight("pack", "out", "-o", "pack", cwd=lab.path)
+    shutil.rmtree(lab.path / "exp")
+    assert "1 of 1 runs have" in slowlight("sweep", "pack", "-o", "again", *ONE, cwd=lab.path).stdout

@@ -106,3 +106,29 @@ def test_an_absolute_path_inside_a_file_is_refused_if_a_run_went_by_it(lab, scri
                    shell=True, cwd=folder, check=True)
     slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
     assert f"{folder}/lib/libf.so" in slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=2).stderr
+
+
+@pytest.mark.parametrize("script", ["./m", "cat ${{F:-{}/lib/libf.so}}"])
+def test_so_is_a_plugins_and_a_default_value(lab, script):
+    folder = lab.path / "exp"
+    file = project(lab.path, script.format(folder), files={
+        "exp/lib/f.c": "", "exp/m.c": '#include <dlfcn.h>\nint main() { return !dlopen("libf.so", 2); }'})
+    subprocess.run(f"cc -shared lib/f.c -o lib/libf.so && cc m.c -o m -ldl -Wl,-rpath,{folder}/lib",
+                   shell=True, cwd=folder, check=True)
+    slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
+    assert f"{folder}/lib/libf.so" in slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=2).stderr
+
+
+def test_one_in_a_comment_is_not(lab):
+    file = project(lab.path / "project", f"#!/bin/sh\n# usage: {lab.path}/project/exp/job\necho hi",
+                   programs=[program(0, "./job")])
+    (file.parent / "job").chmod(0o755)
+    assert_a_clone_runs_alike(lab, file)
+
+
+def test_a_program_that_is_installed_in_a_folder_of_the_path_is_the_readers(lab, monkeypatch):
+    (lab.path / "software").mkdir()
+    shutil.copy("/bin/echo", lab.path / "software/true")
+    monkeypatch.setenv("PATH", str(lab.path / "software"), prepend=":")
+    file = project(lab.path / "project", "", programs=[program(0, "true")])
+    assert "true" not in assert_a_clone_runs_alike(lab, file)
