@@ -31,10 +31,9 @@ On 05e8f988 the whole reference on four workers went through a kill, a notice an
 
 - A standby that returns with an empty disk while the votes are in doubt must wait, for safety. One that is away for over a failure timeout after the end aborts in its own folder.
 - When all workers leave on notice, the output folder is the only copy until one joins. After a cut in a move, the newcomer rests for ten failure timeouts.
-- With a player that reads only `{flows}`, a lagging rank passes on a ring's first pieces while it computes, and a tree after a computation can be a round trip late.
+- With a player that reads only `{flows}`, a lagging rank passes on a ring's first pieces while it computes, and a tree after a computation can be a round trip late. After a late acknowledgement, a pipeline's first stage skips backward passes.
 - Receives with a few nanoseconds of computation between them can pass the limit on waits.
 - Two HPCC flows can settle at 2 to 1. DCQCN's increases follow each NIC's own rate. Under lossy faults a late sprayed packet can be repeated. A transport's default `parameters` are not in `experiment.yaml`.
 - Inside a host, sockets can lead their share beside RDMA by 64 KiB and four bus delays' bytes. An interface counts a packet when it hands it to the RDMA NIC.
 - Spinners that share a lock make every round. `shm_nattch` does not count the pieces into which `mprotect` has cut an attachment.
 - At half load `sctp` drops about as much as Reno, but its mean slowdown is 12 to 21 against 8. A disk image that is cloned after the launch may pass for the same machine.
-- `resume` does not check that a stopped run of model 6 or before had read its trace as today's readers do.

@@ -7,7 +7,8 @@ A phase names the earlier ones that it follows, and has one delay. The large ste
 
 **Computation is a flow's delay.** The released contract gives a flow one delay, after all that it awaits. A rank that overlaps sending with computing would need a delay for each awaited flow,
 which no user's player would know. So sends block, as Megatron's do by default. One case remains: the first stage's last backward passes send nothing, and each awaits a new gradient.
-The earlier pass's delay is dropped there. That is exact unless an acknowledgement is later than a whole forward pass, since the second stage takes as long for each gradient.
+`{flows}` drops the earlier pass's delay there. That is exact unless an acknowledgement is later than a whole forward pass, since the second stage takes as long for each gradient.
+[The exact list keeps it](bugs/first-stage-skips-backward-passes.md).
 
 **Flows of one byte mark the ends.** A delay needs a flow to count from, and a job ends with a flow. Without them, a step of plain data parallelism would have been timed without any of its computation.
 

@@ -51,6 +51,13 @@ bool take_address(std::string_view& row, uint32_t& address) {
   return flow;
 }
 
+Nanos longest_delay_of(const Flow& flow) {
+  Nanos least_lead = 0, lead = 0;
+  for (std::string_view leads = flow.leads; take_number(leads, lead, ' ');)
+    least_lead = std::min(least_lead, lead);
+  return flow.delay - least_lead + std::max<Nanos>(flow.span, 0);
+}
+
 }  // namespace
 
 std::optional<uint32_t> take_id(std::string_view& ids) {
@@ -89,7 +96,7 @@ FlowList::FlowList(const char* path, uint32_t host) : rows_(map_file(path)) {
     if (!flow || !std::ranges::all_of(flow->after, [](char c) { return c == ' ' || (c >= '0' && c <= '9'); }))
       die("%s:%zu is not flow,src,dst,dst_address,bytes,start_ns,class[,after[,delay_ns[,after_count]]]",
           path, number);
-    longest_delay_ = std::max(longest_delay_, flow->delay + std::max<Nanos>(flow->span, 0));
+    longest_delay_ = std::max(longest_delay_, longest_delay_of(*flow));
     has_timing_ |= flow->has_timing;
     own_count_ += flow->src == host || flow->dst == host;
     if (flow->src_address != 0) note_nics(*flow, host);

@@ -99,9 +99,10 @@ void FlowPlayer::look_ahead() {
 bool FlowPlayer::admit(const Flow& row) {
   Flow& flow = hold(row);
   uint32_t listed = 0, done = 0;
+  std::string_view leads = flow.leads;
   for (std::string_view ids = flow.after; const std::optional<uint32_t> id = take_id(ids); ++listed) {
     Nanos lead = 0;
-    take_number(flow.leads, lead, ' ');
+    take_number(leads, lead, ' ');
     if (!counts_as_done(*id)) {
       waiters_[*id].push_back({flow.id, lead});
       continue;
@@ -209,7 +210,8 @@ void FlowPlayer::count_as_done(const Flow& flow, Nanos done, Nanos now, bool rep
       if (held == held_.end() || held->second.awaited == 0) continue;
       delay_from(done, lead, held->second);
       if (--held->second.awaited != 0) continue;
-      if (wait_ends_ >= 0 && reports_waits) report(wait_ends_, waiter, std::max(now, held->second.start));
+      if (wait_ends_ >= 0 && (reports_waits || !held->second.leads.empty()))
+        report(wait_ends_, waiter, std::max(now, held->second.start));
       release(held->second);
     }
   }

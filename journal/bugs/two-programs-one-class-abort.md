@@ -4,5 +4,6 @@
 - **How it showed:** Exit 1 at the first duplicate row of `completions.csv`.
 - **Cause:** Only whether some program played a class was checked. A first fix refused two that both name it.
 - **Fix:** Two without `classes` are refused too, if both are bundled or they are the same command. **Not refused:** a user's program beside another, since a sender and a receiver, or a player and an observer, may share a list. The duplicate's message now names `classes`.
+- **Why that is not known at load:** `./own {index} {flows}` is the same entry whether it plays or only reads the list, which the test below does with `cp`. Only its reports tell, and the first duplicate fails the run, so no figure is wrong.
 - **Test:** `tests/e2e/traffic/test_as_written.py`, `test_each_flow_has_one_player`
 - **Cost:** None

@@ -16,6 +16,7 @@ struct Restated {
     TrafficSettings& traffic = experiment.traffic.value();
     traffic.follow({.relays_follow_entry = model > 7,
                     .steps_await_sends = model > 8,
+                    .steps_keep_every_pass = model > 9,
                     .permutations_leave_hosts = model > 7,
                     .links_keep_every_backlog = model > 7,
                     .nics_may_spread = model > 7,

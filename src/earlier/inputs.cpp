@@ -19,7 +19,7 @@ Inputs decode_inputs(ByteView stored) {
   if (decoder.remaining() != 0) throw DecodeError("the run's inputs are followed by something else");
   if (format == 1) {
     Document resolved = parse_document(inputs.experiment.resolved_yaml, "experiment.yaml");
-    add_defaults(resolved);
+    add_defaults(resolved, inputs.description);
     inputs.experiment.resolved_yaml = emit_document(resolved);
   }
   return inputs;
@@ -35,7 +35,9 @@ Bytes encode_settings(const Experiment& settings, uint32_t model) {
   return bytes;
 }
 
-void add_defaults(Document& root) {
+void add_defaults(Document& root, std::string_view text) {
+  if (text.starts_with("# Resolved by slowlight ") && !text.starts_with("# Resolved by slowlight 0.1.0."))
+    return;
   const Setting host = Setting(root)["host"];
   if (host["stack"]) return;  // which only model 1 left out
   host["uptime"].or_default("0s");

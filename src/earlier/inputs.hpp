@@ -23,8 +23,8 @@ Inputs decode_inputs(ByteView stored);
 // The bytes that a model's identities are a hash of, so that its runs keep theirs. Also for today's model.
 Bytes encode_settings(const Experiment& settings, uint32_t model);
 
-// Adds to a run's experiment.yaml the settings that its release left unsaid.
-void add_defaults(Document& root);
+// Adds to a run's experiment.yaml, parsed from `text`, the settings that its release left unsaid.
+void add_defaults(Document& root, std::string_view text);
 
 // For the same file, if the size files that it names are the copies that a run of `model` stored. Up to model
 // 5, one without a `unit` was in bytes, whatever its comments said.

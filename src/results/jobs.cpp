@@ -104,7 +104,8 @@ Jobs::Beginning Jobs::beginning_of(const Flow& flow, const Waits& waits) const {
 void Jobs::check_wait(const Flow& flow, const Waits& waits, VirtualTime done) {
   size_t spare = waits.after.size() - waits.needed();
   for (size_t place = 0; place < waits.after.size(); ++place) {
-    const auto [id, delay] = term_of(flow, waits, place);
+    const auto [id, exact_delay] = term_of(flow, waits, place);
+    const Duration delay = exact_delay - waits.unlisted_after(place);
     const Ending& before = endings_.of(id, flow);
     if (before.reporter != host_of(flow.src) || before.done == kNever || before.done + delay <= done)
       continue;
@@ -127,8 +128,10 @@ VirtualTime Jobs::check_chain(const Flow& flow, const Waits& waits, VirtualTime 
   if (!waits.after.empty()) {
     std::vector<VirtualTime> ends;
     ends.reserve(waits.after.size());
-    for (size_t place = 0; const FlowId id : waits.after)
-      ends.push_back(later(endings_.of(id, flow).earliest, waits.delay_after(place++)));
+    for (size_t place = 0; place < waits.after.size(); ++place) {
+      const Duration delay = waits.delay_after(place) - waits.unlisted_after(place);
+      ends.push_back(later(endings_.of(waits.after[place], flow).earliest, delay));
+    }
     const auto last = ends.begin() + static_cast<ptrdiff_t>(waits.needed() - 1);
     std::ranges::nth_element(ends, last);
     begins = std::max(begins, *last);

@@ -57,6 +57,10 @@ struct CollectivePhase {
 
   void make_schedule(const TrafficRules& rules = {});
 
+  // A first stage's last backward passes send nothing. Each awaits an input, and `delay` follows the last.
+  // These lie between the stage's own phase, which is the first of `after`, and that input.
+  size_t silent_passes() const { return std::max<size_t>(after.size(), 2) - 2; }
+
   void serialize(auto& archive) {
     archive(algorithm, ranks, stride, first_sender, first_receiver, after, delay, first_index, iteration);
     if (!schedule) make_schedule();
@@ -86,6 +90,8 @@ struct CollectiveSettings {
   bool has_delays() const {
     return compute > 0ns || std::ranges::any_of(phases, [](const auto& phase) { return phase.delay > 0ns; });
   }
+
+  bool has_leads() const { return std::ranges::any_of(phases, &CollectivePhase::silent_passes); }
 
   // Whether hosts pass on what they receive.
   bool relays() const {
@@ -129,6 +135,12 @@ class CollectiveSchedule {
 
   // From the end of what it awaits in its own iteration.
   virtual Duration delay_of(uint64_t /*index*/) const { return {}; }
+
+  struct LongerDelay {
+    uint64_t after = 0;  // one of the transfers that it awaits
+    Duration by{};
+  };
+  virtual LongerDelay longer_delay_of(uint64_t /*index*/) const { return {}; }
 
   // Adds the earlier transfers that must be done at its sender. Without any, it opens the iteration there.
   virtual void add_awaited(uint64_t index, Indices& awaited) const = 0;

@@ -190,6 +190,9 @@ Waits CollectiveSettings::waits_of(const Flow& flow) const {
   if (!std::ranges::is_sorted(awaited)) std::ranges::sort(awaited);
   waits.after.reserve(awaited.size());
   for (const uint64_t other : awaited) waits.after.push_back(iteration_id + other);
+  if (const auto longer = schedule->longer_delay_of(index); longer.by != 0ns && rules.steps_keep_every_pass) {
+    for (const uint64_t other : awaited) waits.leads.push_back(other == longer.after ? -longer.by : 0ns);
+  }
   return waits;
 }
 

@@ -97,13 +97,16 @@ struct Waits {
   // Only a collective's flows have one, and they are never stored.
   FlowId entry = kNoFlow;
 
-  // These two are a trace's. A player that ignores them is late, and never early.
+  // These two are a trace's, and a player that ignores them is late. A training step has only negative leads,
+  // so there it can be early.
   std::vector<Duration> leads;  // empty, or for each of `after`, by how much its own delay is shorter
   // Of a marker: to the flows that await it, it is done this long after its wait, however it travels.
   std::optional<Duration> span;
 
   // Only a marker's can be negative.
   Duration delay_after(size_t place) const { return leads.empty() ? delay : delay - leads[place]; }
+  // By how much a player that reads only {flows} may fall short of that.
+  Duration unlisted_after(size_t place) const { return std::max(delay_after(place) - delay, Duration{}); }
   bool has_timing() const { return span || !leads.empty(); }
 
   size_t needed() const { return enough != 0 ? enough : after.size(); }

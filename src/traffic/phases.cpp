@@ -85,6 +85,16 @@ class PhasedSchedule : public CollectiveSchedule {
     return awaited.empty() ? place.phase.delay : 0ns;
   }
 
+  LongerDelay longer_delay_of(uint64_t index) const override {
+    const Place place = place_of(index);
+    const auto passes = static_cast<int64_t>(place.phase.silent_passes());
+    if (passes == 0 || delay_of(index) == 0ns) return {};
+    const uint64_t rank = place.rank_of(place.phase.schedule->at(place.index).from);
+    Indices sent;
+    add_last_of(phases_[place.phase.after.front()], rank, sent);
+    return {sent.front(), passes * backward_pass_before(phases_[place.phase.after.back()])};
+  }
+
   void add_last(uint64_t rank, Indices& last) const override {
     const auto is_own = [&](const CollectivePhase& phase) { return rank - phase.first_sender < phase.ranks; };
     const CollectivePhase& phase = *std::find_if(phases_.rbegin(), phases_.rend(), is_own);
@@ -124,6 +134,12 @@ class PhasedSchedule : public CollectiveSchedule {
 
   static void add_last_of(const CollectivePhase& phase, uint64_t rank, Indices& last) {
     add_in(phase, &CollectiveSchedule::add_last, rank, last);
+  }
+
+  // The last stage makes a forward pass before it too, as long as that with which the job begins.
+  Duration backward_pass_before(const CollectivePhase& gradient) const {
+    const bool is_last_stages = phases_[gradient.after.back()].first_sender == gradient.first_receiver;
+    return gradient.delay - (is_last_stages ? phases_[1].delay : 0ns);
   }
 
   // The phases in which its ranks have sent since they last computed, the latest first.
@@ -174,7 +190,7 @@ class Stage {
     return after_.front();
   }
 
-  // A flow has one delay, after all that it awaits, so what is being computed must end before this arrives.
+  // What is being computed becomes one of the next phase's silent_passes().
   void receive(uint32_t phase) {
     after_.push_back(phase);
     delay_ = 0ns;

@@ -5,8 +5,9 @@
 namespace slowlight {
 
 struct TrafficRules {
-  bool relays_follow_entry = true;  // and a ring ends with all its pieces
-  bool steps_await_sends = true;    // a training step's rank, before it computes
+  bool relays_follow_entry = true;    // and a ring ends with all its pieces
+  bool steps_await_sends = true;      // a training step's rank, before it computes
+  bool steps_keep_every_pass = true;  // after a late acknowledgement
   bool permutations_leave_hosts = true;
   bool links_keep_every_backlog = true;
   bool nics_may_spread = true;

@@ -36,7 +36,7 @@ char* put_waits(char* out, const Waits& waits, WaitColumns columns) {
 }
 
 char* put_timing(char* out, const Waits& waits) {
-  out = fmt::format_to(out, FMT_COMPILE(",@{}"), waits.span ? to_ns(*waits.span) : -1);
+  out = fmt::format_to(out, FMT_COMPILE("@{}"), waits.span ? to_ns(*waits.span) : -1);
   for (const Duration lead : waits.leads) out = fmt::format_to(out, FMT_COMPILE(" {}"), to_ns(lead));
   return out;
 }
@@ -123,7 +123,9 @@ std::optional<size_t> Traffic::find(HostId host, uint64_t id, size_t near) const
 HeldBytes Traffic::flows_csv(HostId host, const ListForm& form) const {
   const auto& [path_of, left_out, is_exact] = form;
   const bool names_nics = path_of && settings_.nics.host_nics() > 1;
-  const bool has_timing = is_exact && settings_.has_timing();
+  const bool has_timing =
+      is_exact &&
+      (settings_.has_timing() || std::ranges::any_of(settings_.collectives, &CollectiveSettings::has_leads));
   const WaitColumns columns = has_timing ? WaitColumns::kCount : wait_columns_;
   constexpr std::array kWaitHeaders = {"", ",after", ",after,delay_ns", ",after,delay_ns,after_count"};
   constexpr size_t kNumbersBytesMax = 288, kIdBytesMax = 32;  // with its lead
@@ -163,7 +165,8 @@ HeldBytes Traffic::flows_csv(HostId host, const ListForm& form) const {
       out = fmt::format_to(out, FMT_COMPILE(",{},{},"), index_of(flow.src), index_of(flow.dst));
       out = fmt::format_to(put_address(out, flow.src), FMT_COMPILE(",{},{}"), path.rtt_ns, path.switches);
     }
-    if (has_timing) out = put_timing(out, waits);
+    if (has_timing) *out++ = ',';
+    if (has_timing && (settings_.has_timing() || waits.has_timing())) out = put_timing(out, waits);
     *out++ = '\n';
     csv->append({row.data(), out});
   }

@@ -324,7 +324,7 @@ Experiment ExperimentSource::resolve(const std::string& text, const std::vector<
     if (const auto record = std::ranges::find(document.children, "program_hashes", &Document::key);
         record != document.children.end()) {
       for (const Document& program : record->children) loaded.program_hashes[program.key] = program.text;
-      earlier::add_defaults(document);
+      earlier::add_defaults(document, text);
       if (stored_) earlier::add_size_units(document, stored_->inputs.model);
     }
   }

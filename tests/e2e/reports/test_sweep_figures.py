@@ -106,3 +106,15 @@ def test_with_a_cool_down_the_tables_have_rates(lab):
         assert list(runs[column + "_per_load_ms"]) == pytest.approx(rates)
         assert list(means[column + "_per_load_ms"]) == pytest.approx([sum(rates[:2]) / 2, sum(rates[2:]) / 2])
     slowlight("verify", sweep)
+
+
+def test_a_rate_leaves_out_the_idle_time_before_the_first_flow(lab):
+    (lab.inputs / "f.csv").write_text("src,dst,bytes,start_ns\n0,1,500000,50000000\n0,1,500000,50100000\n")
+    scenarios = {"cooled": {**LOAD, "cool_down": "1us"}, "file": {"file": "f.csv"},
+                 "warmed": {"file": "f.csv", "measure": {"from": "50050us"}}}
+    sweep = swept(lab, "sweep", scenarios={name: {"traffic": each} for name, each in scenarios.items()},
+                  faults=[{"switch": "tor0", "loss": "5%"}])
+    runs = table(sweep / "sweep.csv").query("size == 'all' and scenario != 'cooled'")
+    played_ms = runs.virtual_ns.clip(upper=50_200_000) / 1e6 - 50
+    assert len(runs) == 2 and runs.packets_dropped.all()
+    assert list(runs.packets_dropped_per_load_ms) == pytest.approx(list(runs.packets_dropped / played_ms))

@@ -52,6 +52,18 @@ def test_variant_and_set_reach_the_program(lab):
     assert output.text(3) == "h3 of 4 at 198.18.0.4, salut\n"
 
 
+def test_a_resolved_file_without_its_host_section_has_todays_defaults(lab):
+    first = lab.run(GOOD)
+    text = (first.path / "experiment.yaml").read_text()
+    again = lab.run(text[:text.index("\nhost:")] + text[text.index("\nswitch:"):])
+    resolved = yaml.safe_load((again.path / "experiment.yaml").read_text())
+    assert resolved["host"] == yaml.safe_load(text)["host"]
+
+
+def test_a_bare_variant_or_scenario_fits_the_schema():
+    jsonschema.validate({**yaml.safe_load(GOOD), "variants": {"a": None}, "scenarios": {"b": None}}, SCHEMA)
+
+
 def test_resolved_file_repeats_the_run_and_fits_the_schema(lab):
     first = lab.run(flow_experiment("200us"), "--set", "seed=7")
     resolved = first.path / "experiment.yaml"

@@ -182,6 +182,35 @@ def test_several_rows_of_one_player_do_not_pass_for_a_silent_one(lab):
     assert output.summary["flows"]["carried_load"] == pytest.approx(0.485, abs=0.01)
 
 
+def ns_after_lost_acknowledgement(lab, stages, batches, *command):
+    """From that of the first stage's last forward flow until the job's end."""
+    step = {"forward": "7us", "backward": "100us", "microbatches": batches,
+            "pipeline": {"ranks": stages, "size": "1kB"}}
+
+    def times_ns(*faults):
+        output = run(lab, {"completion": "sender", "training_step": step}, hosts=stages, faults=list(faults),
+                     programs=[program("all", *command, "{index}", "{flows}")])
+        sent = [fct_ns for src, _, size, fct_ns in flows_of(output) if (src, size) == (0, 1000)]
+        return max(sent), completion_ns(output)
+
+    punctual_ns, _ = times_ns()
+    late_ns, end_ns = times_ns({"link": "tor0>h0", "loss": 1, "at": f"{punctual_ns + 95_000}ns",
+                                "until": f"{punctual_ns + 100_000}ns"})
+    assert late_ns > punctual_ns + 100_000 * stages
+    return end_ns - late_ns
+
+
+@pytest.mark.parametrize("stages, batches", [(4, 4), (2, 2), (4, 2), (4, 5)])
+def test_a_late_acknowledgement_holds_up_all_of_the_last_backward_passes(lab, stages, batches):
+    passes_ns = 100_000 * min(stages, batches)
+    assert passes_ns < ns_after_lost_acknowledgement(lab, stages, batches, "tcp") < passes_ns + 10_000
+
+
+def test_a_player_of_the_plain_list_does_not_fail_for_those_passes(lab):
+    shutil.copy(GUESTS / "tcp", lab.inputs)
+    assert ns_after_lost_acknowledgement(lab, 4, 4, "env", "-u", "SLOWLIGHT_EXACT_FLOWS", "./tcp") > 100_000
+
+
 def spread_unannounced(lab, *rows, **settings):
     source = (Path(__file__).parents[3] / "src/rdma/nscc.c").read_text()
     (lab.inputs / "own.c").write_text(source.replace('"paths"', '"ports"'))
