@@ -63,6 +63,8 @@ Json sweep_status(const Path& folder) {
     // A run that was refused, or given up as it waited, has not said so in its own folder.
     if (listed_status == "aborted" && summary.value("status", "") != "complete")
       summary.update({{"status", listed_status}, {"reason", listed_reason}});
+    if (listed_status == kDamagedStatus)
+      summary.update({{"status", "aborted"}, {"reason", "the sweep found it damaged: " + listed_reason}});
     std::string state = summary.value("status", "waiting");
     // One that is back in the queue still has the summary of its last attempt.
     if (state == "aborted" && is_going && (listed_status.empty() || listed_status == "running"))

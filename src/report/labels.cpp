@@ -108,7 +108,9 @@ class Labeller {
     telling_ = named_.size();
     if (std::ranges::max(sources_) == 0) return;
     for (const Difference& difference : differences_) {
-      if (!is_in_a_named_whole(difference) && is_hidden(difference)) named_.push_back(&difference);
+      if (is_in_a_named_whole(difference) || !is_hidden(difference)) continue;
+      if (is_version(difference.key)) name_absence(difference);
+      named_.push_back(&difference);
     }
   }
 
@@ -127,6 +129,7 @@ class Labeller {
           const std::string& value = groups_[group].at(each);
           if (each == key || !value.empty()) texts.push_back(text_of(each, value));
         }
+        if (unread_.contains({group, key})) texts.front() = key.substr(version_key("").size()) + " not read";
         const std::string& value = groups_[group].at(key);
         labels[group].push_back(
             {key, fmt::to_string(fmt::join(texts, ", ")), value, amount_of(value), in_step});
@@ -174,7 +177,8 @@ class Labeller {
   // A varied key's value says all that was given of it, and of what holds it.
   bool is_companion(const Difference& other, const Difference& named) const {
     const std::string& key = named.key;
-    if (&other == &named || other.division != named.division || other.key == kRunKey) return false;
+    if (other.division != named.division || other.key == kRunKey) return false;
+    if (std::ranges::count(named_, &other) != 0) return false;
     if (is_version(other.key) || other.is_piece != named.is_piece) return false;
     if (varied_.contains(key) && (is_part_of(other.key, key) || is_part_of(key, other.key))) return false;
     return !is_given_name(key) || is_load(other.key);
@@ -218,17 +222,38 @@ class Labeller {
     return !showing.empty() && unshown.empty();
   }
 
-  // Whether groups of two sources differ in it, though they agree in all that accounts for it.
-  bool is_hidden(const Difference& difference) const {
-    const bool is_code = is_version(difference.key) || difference.key == "model";
+  // By the named keys that account for it.
+  Division explained(const Difference& difference) const {
     Division alike(groups_.size());
     for (size_t place = 0; place < named_.size(); ++place) {
       const Difference& named = *named_[place];
-      if (&named == &difference || (!is_code && named.division == difference.division)) return false;
       if ((place >= telling_ && is_version(named.key) == is_version(difference.key)) ||
           causes(named, difference))
         alike = refined(alike, named.division);
     }
+    return alike;
+  }
+
+  // A group says that it did not read a file, unless that follows from its label, as from a variant's name.
+  void name_absence(const Difference& version) {
+    const Division alike = explained(version);
+    std::set<size_t> reading;
+    for (size_t group = 0; group < groups_.size(); ++group) {
+      if (!groups_[group].at(version.key).empty()) reading.insert(alike[group]);
+    }
+    for (size_t group = 0; group < groups_.size(); ++group) {
+      const std::string& value = groups_[group].at(version.key);
+      if (value.empty() && reading.contains(alike[group])) unread_.emplace(group, version.key);
+    }
+  }
+
+  // Whether groups of two sources differ in it, though they agree in all that accounts for it.
+  bool is_hidden(const Difference& difference) const {
+    const bool is_code = is_version(difference.key) || difference.key == "model";
+    for (const Difference* named : named_) {
+      if (named == &difference || (!is_code && named->division == difference.division)) return false;
+    }
+    const Division alike = explained(difference);
     std::map<size_t, std::pair<std::set<size_t>, std::set<size_t>>> seen;
     for (size_t group = 0; group < groups_.size(); ++group) {
       if (is_version(difference.key) && groups_[group].at(difference.key).empty()) continue;
@@ -245,7 +270,8 @@ class Labeller {
   Division sources_;
   std::vector<Difference> differences_;
   std::vector<const Difference*> named_;
-  size_t telling_ = 0;  // the first so many of those tell all groups apart
+  std::set<std::pair<size_t, std::string>> unread_;  // groups, and the versions that they say they lack
+  size_t telling_ = 0;                               // the first so many of those tell all groups apart
 };
 
 }  // namespace

@@ -121,6 +121,8 @@ RunSettings row_of(const std::vector<std::string>& keys, const std::vector<std::
   return row;
 }
 
+}  // namespace
+
 // The figures do not rest on committed/, and the page says what they lack without it.
 std::optional<std::string> damage_to_tables(const ReportedRun& run) {
   if (run.is_aborted()) return {};
@@ -130,8 +132,6 @@ std::optional<std::string> damage_to_tables(const ReportedRun& run) {
   }
   return {};
 }
-
-}  // namespace
 
 void MissingRun::take_row(const Path& of_sweep, const std::vector<std::string>& keys,
                           const std::vector<std::string>& values) {

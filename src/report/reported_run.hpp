@@ -56,6 +56,9 @@ struct MissingRun {
                 const std::vector<std::string>& values);
 };
 
+// The first fault that its audit found in them.
+std::optional<std::string> damage_to_tables(const ReportedRun& run);
+
 // Names the complete runs whose tables fail their audit, and moves them to `missing` unless that leaves
 // nothing to draw. Returns whether there are any.
 bool set_damaged_apart(std::vector<ReportedRun>& runs, std::vector<MissingRun>& missing);

@@ -105,4 +105,13 @@ std::vector<std::string> runs_of_sweep(const Path& folder) {
   return names;
 }
 
+std::set<std::string> runs_listed_as(std::string_view status, const Path& folder) {
+  std::set<std::string> names;
+  if (!read_file(folder / kSweepTable).starts_with("run,")) return names;
+  for (const ListedRun& run : table_of_sweep(folder)) {
+    if (run.status == status) names.insert(run.name);
+  }
+  return names;
+}
+
 }  // namespace slowlight

@@ -1,6 +1,7 @@
 // A sweep's folder, as the commands that look at one see it.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,9 @@
 namespace slowlight {
 
 inline constexpr const char* kMeansTable = "means.csv";
+
+// Of a complete run whose results could not be read, or failed their audit. Only the table says so.
+inline constexpr const char* kDamagedStatus = "damaged";
 
 bool holds_sweep(const Path& folder);
 
@@ -28,6 +32,9 @@ std::vector<ListedRun> table_of_sweep(const Path& folder);
 
 // Only their names.
 std::vector<std::string> runs_of_sweep(const Path& folder);
+
+// Those of one status. None if the table has lost its header.
+std::set<std::string> runs_listed_as(std::string_view status, const Path& folder);
 
 // The settings that it varies.
 std::vector<std::string> keys_of_sweep(const Path& folder);

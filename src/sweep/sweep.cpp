@@ -104,18 +104,9 @@ class Sweep {
 
   bool has_failures() const { return failures_ > 0; }
 
-  void write_means() const {
-    Means means(sweep_);
-    if (!means.has_seeds()) return;
-    for (const auto& [index, run] : begun_) {
-      if (run.is_complete) means.add(sweep_.at(index), complete_summary(run.folder), output_ / run.folder);
-    }
-    replace_file_durably(output_ / kMeansTable, means.table());
-  }
-
-  void write_report() try {
+  // Takes the damaged ones out of the table, and so out of the means.
+  std::vector<ReportedRun> audit_runs(std::vector<MissingRun>& missing) {
     std::vector<ReportedRun> runs;
-    std::vector<MissingRun> missing;
     for (size_t index = 0; index < sweep_.count; ++index) {
       const Combination listed = combination(index);
       const Path folder = output_ / listed.name;
@@ -128,10 +119,11 @@ class Sweep {
       if (const auto complete = reported_.find(index); complete != reported_.end()) {
         try {
           add(complete->second.get());
-        } catch (const Error& error) {
+          if (const auto damage = damage_to_tables(runs.back())) mark_damaged(index, *damage);
+        } catch (const std::exception& error) {
           miss({folder, "BROKEN", error.what()});
           std::fprintf(stderr, "%s is damaged: %s\n", folder.c_str(), error.what());
-          ++failures_;
+          mark_damaged(index, error.what());
         }
       } else if (!begun_.contains(index)) {
         miss({folder});
@@ -143,6 +135,20 @@ class Sweep {
         }
       }
     }
+    table().close();
+    return runs;
+  }
+
+  void write_means() const {
+    Means means(sweep_);
+    if (!means.has_seeds()) return;
+    for (const auto& [index, run] : begun_) {
+      if (run.is_complete) means.add(sweep_.at(index), complete_summary(run.folder), output_ / run.folder);
+    }
+    replace_file_durably(output_ / kMeansTable, means.table());
+  }
+
+  void write_report(std::vector<ReportedRun> runs, std::vector<MissingRun> missing) try {
     if (runs.empty()) return;
     if (set_damaged_apart(runs, missing)) ++failures_;
     replace_file_durably(
@@ -166,6 +172,15 @@ class Sweep {
     keep_earlier_table();
     for (const char* name : {kMeansTable, kReport}) folder_->remove(name);  // they are of the earlier table
     return table_.emplace(output_ / kSweepTable, table_header(sweep_), std::move(first_rows_));
+  }
+
+  // A folder that was cleared out cannot be rebuilt. It keeps its figures if the last table had the same.
+  void mark_damaged(size_t index, const std::string& reason) {
+    ++failures_;
+    const Path folder = output_ / begun_.at(index).folder;
+    if (!exists(folder / kLedgerFolder) && has_figures_of(last_table_, read_summary(folder))) return;
+    begun_.at(index).is_complete = false;
+    show_status(index, kDamagedStatus, reason);
   }
 
   nlohmann::json complete_summary(const std::string& run) const {
@@ -193,13 +208,7 @@ class Sweep {
   // If it has results that the new one leaves out. Once their inputs have changed, no command could write it
   // again.
   void keep_earlier_table() const {
-    const std::set<std::string> used = folders_in_use();
-    const auto is_left_out = [&](const ListedRun& run) {
-      return run.status == "complete" && !used.contains(run.name);
-    };
-    if (!read_file(output_ / kSweepTable).starts_with("run,") ||
-        std::ranges::none_of(table_of_sweep(output_), is_left_out))
-      return;
+    if (std::ranges::includes(folders_in_use(), runs_listed_as("complete", output_))) return;
     const auto numbered = [&](const Path& name, int number) {
       return output_ / fmt::format("{}.{}{}", name.stem().string(), number, name.extension().string());
     };
@@ -217,6 +226,8 @@ class Sweep {
     EarlierRuns earlier(output_, sweep_, *files_);
     std::map<uint64_t, std::string> seeds;  // as each is written
     std::set<Path> sources;
+    last_table_ = read_file(output_ / kSweepTable);
+    const std::set<std::string> damaged = runs_listed_as(kDamagedStatus, output_);
     const size_t seed_key = std::ranges::find(sweep_.keys, "seed") - sweep_.keys.begin();
     for (size_t index = 0; index < sweep_.count; ++index) {
       Combination run = sweep_.at(index);
@@ -234,6 +245,7 @@ class Sweep {
       const auto folder = earlier.claim(run, loaded);
       if (folder) run.name = *folder;
       nlohmann::json summary = read_summary(output_ / run.name);
+      if (damaged.contains(run.name)) summary.clear();  // Resuming it writes its results again.
       const bool is_complete = folder && note(index, run, summary).is_complete;
       if (summary.value("status", "") != "complete") {  // It waits.
         summary.erase("status");
@@ -265,8 +277,8 @@ class Sweep {
     return run;
   }
 
-  void show_status(size_t index, const char* status) {
-    table().set(index, table_rows(combination(index), {{"status", status}}, {}));
+  void show_status(size_t index, const char* status, const std::string& reason = "") {
+    table().set(index, table_rows(combination(index), {{"status", status}, {"reason", reason}}, {}));
   }
 
   Job job_for(size_t index) {
@@ -352,6 +364,7 @@ class Sweep {
   std::vector<size_t> pending_;      // the combinations that are not complete
   std::vector<Demand> demands_;      // of those
   std::vector<RunRows> first_rows_;  // of the table, until that is made
+  std::string last_table_;           // as this command found it
   std::optional<LiveTable> table_;
   std::map<size_t, std::shared_future<LoadedExperiment>> resumed_;  // the experiments of those under way
   SweepSize size_;
@@ -369,8 +382,10 @@ bool run_sweep(const ExperimentSource& source, const Combinations& sweep, const 
                ClusterOptions options, uint32_t workers_each) {
   Sweep state(source, sweep, output, std::move(options));
   state.run(workers_each);
+  std::vector<MissingRun> missing;
+  std::vector<ReportedRun> runs = state.audit_runs(missing);
   state.write_means();
-  state.write_report();
+  state.write_report(std::move(runs), std::move(missing));
   return !state.has_failures();
 }
 

@@ -72,6 +72,11 @@ RunRows table_rows(const Combination& run, const Json& summary, const Path& fold
   return {lines, program_counters(summary), load.rates_in(summary), load.has_cool_down};
 }
 
+bool has_figures_of(std::string_view table, const Json& summary) {
+  return std::ranges::all_of(table_rows({}, summary, {}).lines,
+                             [&](const std::string& line) { return table.find(line) != table.npos; });
+}
+
 std::vector<std::string> wrong_tables(const Path& folder) {
   const Combinations sweep{.keys = keys_of_sweep(folder)};
   std::vector<RunRows> rows;

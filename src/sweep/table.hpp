@@ -19,6 +19,9 @@ nlohmann::json read_summary(const Path& run);
 std::string table_header(const Combinations& sweep);
 RunRows table_rows(const Combination& run, const nlohmann::json& summary, const Path& folder);
 
+// Whether the text of a table has those rows, under whatever name and values.
+bool has_figures_of(std::string_view table, const nlohmann::json& summary);
+
 // Those of a complete sweep that its runs' summaries do not give. An earlier model's had other columns, and
 // are not compared.
 std::vector<std::string> wrong_tables(const Path& folder);

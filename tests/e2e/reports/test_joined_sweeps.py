@@ -101,6 +101,15 @@ def test_no_line_joins_runs_with_and_without_a_file(lab, script):
     assert lines_of(lab, old, new) == [f"./tuning found as in {name}" for name in ["old"] * 2 + ["new"] * 2]
 
 
+def test_beside_two_versions_of_a_file_the_runs_without_it_say_so(lab):
+    settings = {"traffic": LOAD, "programs": [TRANSPORT, program(0, "sh", "-c", "cat tuning; true")]}
+    sweeps = []
+    for name, load in ("none", 0.4), ("old", 0.5), ("new", 0.6):
+        sweeps.append(swept(lab, name, f"traffic.load={load}", **settings))
+        (lab.inputs / "tuning").write_text(str(load))
+    assert lines_of(lab, *sweeps) == ["./tuning not read", "./tuning as in old", "./tuning as in new"]
+
+
 @pytest.mark.parametrize("seeds, is_shared", [("2,1", True), ("3,2", True), ("3,4", False)])
 def test_figures_over_time_are_of_one_seed_or_say_so(lab, seeds, is_shared):
     figures = drawn(lab, *(swept(lab, buffer, f"seed={own}", traffic=LOAD, switch={"port_buffer": buffer},

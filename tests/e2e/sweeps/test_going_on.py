@@ -1,4 +1,5 @@
 """A complete sweep that is extended or checked after something has happened to it."""
+import shutil
 import subprocess
 
 import pytest
@@ -48,6 +49,40 @@ def test_a_damaged_run_is_named_and_costs_no_report(lab):
     table.write_bytes(table.read_bytes()[:-7])
     assert "seed=1 is damaged" in sweep(file, "1,2", status=1).stderr
     assert (file.parent / "out/report.html").read_text().count(':"BROKEN"') > 0
+
+
+@pytest.mark.parametrize("name, old, new", [("summary.json", '"p99": ', '"p99": 9'),
+                                            ("flows.csv", "\n1,", "\n")])
+def test_a_damaged_run_leaves_the_tables_until_it_is_rebuilt(lab, name, old, new):
+    file = project(lab.path, "", **FLOWS)
+    out = file.parent / "out"
+    sweep(file, "2")
+    means_of_one = (out / "means.csv").read_text()
+    sweep(file, "1,2")
+    damaged = out / "seed=1" / name
+    means_of_both = (out / "means.csv").read_text()
+    damaged.write_text(damaged.read_text().replace(old, new))
+    sweep(file, "1,2", status=1)
+    assert (out / "means.csv").read_text() == means_of_one
+    assert "\nseed=1,1,damaged," in (out / "sweep.csv").read_text()
+    slowlight("pack", out, "-o", lab.path / "pack", status=2)
+    assert "1 are already complete" in sweep(file, "1,2").stderr
+    assert (out / "means.csv").read_text() == means_of_both
+    slowlight("verify", out)
+
+
+def test_a_run_that_was_cleared_out_counts_while_its_summary_is_the_same(lab):
+    file = project(lab.path, "", **FLOWS)
+    sweep(file, "1,2")
+    run, means = file.parent / "out/seed=1", file.parent / "out/means.csv"
+    before = means.read_text()
+    shutil.rmtree(run / "committed")
+    (run / "drops.csv.zst").unlink()
+    sweep(file, "1,2", status=1)
+    assert means.read_text() == before
+    (run / "summary.json").write_text((run / "summary.json").read_text().replace('"p99": ', '"p99": 9'))
+    sweep(file, "1,2", status=1)
+    assert {line.split(",")[2] for line in means.read_text().splitlines()} == {"seeds", "1"}
 
 
 @pytest.mark.parametrize("name", ["sweep.csv", "means.csv"])
