@@ -3,6 +3,14 @@
 - **Found by:** a model's test of programs, written to break a promise.
 - **How it showed:** A worker got none of 20 samples, and the thread in `pthread_join` all.
 - **Cause:** The signal went to the process, and so to its oldest thread.
-- **Fix:** A CPU-time clock's timer prefers a thread that uses the CPU, drawn by its share; or else the one that used most of late. A part remains: the clock is looked at once in a millisecond, so a thread that works in shorter bursts may be asleep by then. Two such threads got 2 and 58 samples, and their test asks only that the idle thread gets none. Holding the signal until a look finds a thread at work could hold it for ever.
+- **Fix:** A CPU-time clock's timer prefers a thread that uses the CPU, drawn by its share; or else the one that used most of late.
 - **Test:** `test_a_profilers_signals_*` in `tests/e2e/programs/test_lookouts.py`.
 - **Cost:** None.
+
+## Short bursts
+
+- **How it showed:** A thread that worked for 130 µs at a time got its samples while it slept.
+- **Cause:** The clock was looked at once in a millisecond at most, since it may stand still.
+- **Fix:** That holds only while its threads sleep. A wake-up aims the timer anew, and it is then at most 1 µs late. Linux's tick is kept as a limit of one expiry in each millisecond of the clock itself.
+- **Test:** `test_they_do_so_too_if_those_work_in_short_bursts`, in the same file.
+- **Cost:** A test of a flag at each wake-up. A timer on another process's clock can still be 1 ms late.

@@ -51,6 +51,19 @@ static void profile_bursts(void) {
   profile();
 }
 
+static void profile_sleeps(void) {
+  int cut_short = 0;
+  signal(SIGPROF, take_sample);
+  setitimer(ITIMER_PROF, &(struct itimerval){{0, 1700}, {0, 1700}}, NULL);
+  for (const long end = clock_ns(CLOCK_THREAD_CPUTIME_ID) + 68500000;
+       clock_ns(CLOCK_THREAD_CPUTIME_ID) < end;) {
+    const long rest = clock_ns(CLOCK_THREAD_CPUTIME_ID) + 133000;
+    while (clock_ns(CLOCK_THREAD_CPUTIME_ID) < rest) compute(1000);
+    cut_short += usleep(2770) != 0;
+  }
+  printf("%d %d\n", samples[0], cut_short);
+}
+
 static void* spin(void* unused) {
   while (!samples[0]) continue;
   return unused;
@@ -117,5 +130,5 @@ static void inherited_files(void) {
   pthread_join(start_thread(seek_own_folder, 0), NULL);
 }
 
-MAIN_WITH_CASES(CASE(inherited_files), CASE(profile), CASE(profile_bursts), CASE(cpu_hours),
-                CASE(first_clock))
+MAIN_WITH_CASES(CASE(inherited_files), CASE(profile), CASE(profile_bursts), CASE(profile_sleeps),
+                CASE(cpu_hours), CASE(first_clock))

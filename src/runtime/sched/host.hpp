@@ -291,7 +291,8 @@ struct Host : HostCommon {
   bool is_counted = port->config.cpu.is_counted();
   bool orders_atomics = is_counted && port->config.cpu.cores > 1;  // see atomics.hpp
   bool debugged = port->config.debugged;
-  bool terminated = false;  // the run has ended and SIGTERM has been sent
+  bool has_cpu_timers = false;  // or has had
+  bool terminated = false;      // the run has ended and SIGTERM has been sent
   WaitQueue backing_off;
   uint32_t programs_alive = 0;
   bool has_drained = false;  // see HostConfig::drains

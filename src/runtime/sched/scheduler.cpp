@@ -14,6 +14,7 @@
 #include "runtime/sched/events.hpp"
 #include "runtime/sched/start_up.hpp"
 #include "runtime/signal/signals.hpp"
+#include "runtime/time/signal_timer.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -208,6 +209,8 @@ void make_runnable(Thread& thread) {
   thread.blocked = false;
   thread.woken_by = reason;
   thread.waited_at = host.core.now();
+  if (host.has_cpu_timers) [[unlikely]]
+    resume_cpu_timers(*thread.process);
   if (host.cores) [[unlikely]]
     return host.cores->admit(thread);
   thread.woken_at = host.core.now();

@@ -28,6 +28,10 @@ uint64_t present_share(const Thread& thread) {
   return poller && poller->thread == &thread ? kWhole : 0;
 }
 
+bool advances(const Thread& thread, clockid_t clock) {
+  return owner_of(clock) == (clock & kPerThread ? thread.tid : thread.process->pid);
+}
+
 [[gnu::noinline]] long show_cpu_clock(clockid_t clock, GuestPtr<timespec> guest_time) {
   const std::optional<LongDuration> used = read_cpu_clock(clock);
   if (!used) return -EINVAL;
@@ -148,7 +152,7 @@ Thread* user_of_clock(clockid_t clock, Process& process) {
   uint64_t shares = 0;
   Duration recent_max{};
   for (Thread& thread : process.threads) {
-    if (owner_of(clock) != (clock & kPerThread ? thread.tid : process.pid)) continue;
+    if (!advances(thread, clock)) continue;
     const uint64_t share = present_share(thread);
     shares += share;
     const Duration recent = cpu_time_of(thread) - thread.old_cpu_time;
@@ -157,6 +161,13 @@ Thread* user_of_clock(clockid_t clock, Process& process) {
     if (shares != 0 ? draw_for(thread, to_ns(now())) % shares < share : recent == recent_max) user = &thread;
   }
   return user;
+}
+
+bool is_advancing(clockid_t clock, const Process& process) {
+  for (const Thread& thread : process.threads) {
+    if (advances(thread, clock) && !thread.blocked) return process.state == Process::State::kRunning;
+  }
+  return false;
 }
 
 LongDuration since_time_zero(clockid_t clock, const timespec& shown) {

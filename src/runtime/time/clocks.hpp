@@ -55,6 +55,9 @@ std::optional<LongDuration> read_cpu_clock(clockid_t clock);
 // shares, or else the one that used most of late. Null if it is no CPU-time clock of that process.
 Thread* user_of_clock(clockid_t clock, Process& process);
 
+// Whether a thread of `process` that advances this pinned CPU-time clock is awake.
+bool is_advancing(clockid_t clock, const Process& process);
+
 // The same clock, by a name that does not depend on who asks.
 clockid_t pinned_clock(clockid_t clock);
 

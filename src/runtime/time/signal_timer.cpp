@@ -11,8 +11,9 @@
 namespace slowlight::runtime {
 namespace {
 
-// A CPU-time clock stands still while its owner sleeps, so it is looked at no more often than Linux's tick.
-constexpr Duration kCpuClockTick = 1ms;
+// A timer on a CPU-time clock expires once in Linux's tick at most. The clock stands still while its owner
+// sleeps, and is then looked at no more often than that.
+constexpr Duration kCpuClockTick = 1ms, kCpuClockLookMin = 1us;
 
 SignalTimer* find_timer(Process& process, int id) {
   for (SignalTimer& timer : process.timers) {
@@ -145,15 +146,19 @@ std::optional<LongDuration> SignalTimer::reading() const {
 void SignalTimer::arm() {
   const std::optional<LongDuration> shown = reading();
   if (!expiry || !shown) return timers().cancel(timer);
-  LongDuration wait = *expiry - *shown;
-  if (kind_of_clock(clock) == ClockKind::kCpuTime)  // which all cores may advance at once
-    wait = std::max<LongDuration>(wait / core_count(), kCpuClockTick);
+  LongDuration wait = std::max(*expiry, next_tick) - *shown;
+  if (kind_of_clock(clock) == ClockKind::kCpuTime) {  // which all cores may advance at once
+    rests = !is_advancing(clock, process);
+    this_host().has_cpu_timers = true;
+    wait = std::max<LongDuration>(wait / core_count(), rests ? kCpuClockTick : kCpuClockLookMin);
+  }
   timers().arm(timer, bounded_time(now().time_since_epoch() + std::max(wait, LongDuration{})));
 }
 
 void SignalTimer::expire(VirtualTime) {
   const std::optional<LongDuration> shown = reading();
-  if (shown && expiry && *shown >= *expiry) {
+  if (shown && expiry && *shown >= std::max(*expiry, next_tick)) {
+    if (kind_of_clock(clock) == ClockKind::kCpuTime) next_tick = (*shown / kCpuClockTick + 1) * kCpuClockTick;
     const bool repeats = interval != Duration{};
     const __int128 missed = repeats ? (*shown - *expiry) / interval : 0;
     expiry = repeats ? std::optional(*expiry + (missed + 1) * interval) : std::nullopt;
@@ -177,6 +182,12 @@ void SignalTimer::send(int missed) {
     info.si_value = event.sigev_value;
   }
   thread ? send_signal(*thread, info) : send_signal(process, info, user_of_clock(clock, process));
+}
+
+[[gnu::cold, gnu::noinline]] void resume_cpu_timers(Process& process) {
+  for (SignalTimer& timer : process.timers) {
+    if (timer.rests && is_advancing(timer.clock, process)) timer.arm();
+  }
 }
 
 void note_timer_signal_taken(Process& process, const siginfo_t& info) {

@@ -24,9 +24,14 @@ struct SignalTimer : ListNode<> {
   sigevent event;
   std::optional<LongDuration> expiry;  // as reading() counts; empty if disarmed
   LongDuration interval{};
-  int overrun = 0;  // of the signal that was taken last
+  LongDuration next_tick{};  // of a CPU-time clock: it does not expire again before that
+  bool rests = false;        // that clock stood still at the last look
+  int overrun = 0;           // of the signal that was taken last
   Timer timer = Timer::calling<&SignalTimer::expire>(this);
 };
+
+// One of its threads has woken.
+void resume_cpu_timers(Process& process);
 
 void note_timer_signal_taken(Process& process, const siginfo_t& info);
 void delete_posix_timers(Process& process);

@@ -19,6 +19,12 @@ def test_a_profilers_signals_go_to_the_threads_that_work(lab, host):
     assert sleeper == 0 and min(workers) >= 15, workers
 
 
+@pytest.mark.parametrize("host", CPUS)
+def test_they_do_so_too_if_those_work_in_short_bursts(lab, host):
+    samples = lab.run(experiment(program(0, GUEST, "profile_sleeps"), host=host)).text(0).split()
+    assert samples[0] == "40" and int(samples[1]) <= 4
+
+
 def test_the_cpu_time_of_many_cores_does_not_overflow(lab):
     output = lab.run(experiment(program(0, GUEST, "cpu_hours"), stop="50h", host={**COUNTED, "cores": 64}))
     assert output.text(0).split() == ["3072", "927", "3072", "3072"]
