@@ -198,7 +198,6 @@ void Rehearsal::end_take(std::optional<uint64_t> state) {
   thread_.resident.load();
   if (question_ == Question::kAwaitsStore) {  // the second take has the new value
     answer_.is_yes = (std::exchange(loads_, 0) == kLoadsOfWait) == (take_ == 0) || is_idle_;
-    answer_.has_spun |= answer_.is_yes;
     steps_max_ = 2 * steps_;
   }
   if (question_ == Question::kEndsInLead) steps_max_ = steps_ + kStepsOfLongRounds;

@@ -24,8 +24,7 @@ class Rehearsal {
 
   struct Answer {
     bool is_yes = false;
-    bool has_spun = false;                                       // with the old value
-    int64_t steps_of_round = 0;                                  // then
+    int64_t steps_of_round = 0;                                  // of a spin at the old value
     int64_t instructions = 0, clock_reads = 0, other_calls = 0;  // of all takes
   };
   using OnAnswer = void (*)(Thread&, const Answer&);

@@ -82,7 +82,10 @@ VirtualTime Atomics::latest_store(const Thread& thread, Region place) {
 
 void Atomics::raise_doubt(Thread& thread, Region place, VirtualTime stored_by) {
   place.bytes = std::min(place.bytes, sizeof(Value));
-  doubt_ = {place, value_at(place), stored_by, std::ranges::count(idle_loads_, site_of(thread)) == 0};
+  constexpr uint32_t kDoubtsToRetry = 256;
+  const bool is_likely = ++doubts_ % kDoubtsToRetry == 0 || last_site_ == slow_site_ ||
+                         std::ranges::count(idle_loads_, site_of(thread)) == 0;
+  doubt_ = {place, value_at(place), stored_by, is_likely};
   const Value present = doubt_.old;
   for_stores_ahead(thread, place, [&](const Word& word, VirtualTime) {
     for (size_t i = 0; i < place.bytes; ++i) {
@@ -94,19 +97,19 @@ void Atomics::raise_doubt(Thread& thread, Region place, VirtualTime stored_by) {
   });
   Rehearsal::ask(thread, Rehearsal::Question::kAwaitsStore,
                  [](Thread& asked, const Rehearsal::Answer& answer) {
-                   asked.atomics.settle_doubt(asked, answer.has_spun, answer.steps_of_round, answer.is_yes);
+                   asked.atomics.settle_doubt(asked, answer.steps_of_round, answer.is_yes);
                  });
 }
 
-void Atomics::settle_doubt(const Thread& thread, bool has_spun, int64_t steps_of_round, bool waits) {
-  if (steps_of_round > kStepsToWait / 2) {
+void Atomics::settle_doubt(const Thread& thread, int64_t steps_of_round, bool waits) {
+  if (waits && steps_of_round > kStepsToWait / 2) {
     slow_steps_ = std::max<int64_t>(steps_to_wait(), kStepsToWait + steps_of_round);
     slow_site_ = last_site_;
   }
   doubt_.waits = waits;
   const uint64_t site = site_of(thread);
   waiting_site_ = waits ? site : 0;
-  put_first(idle_loads_, site, std::identity(), [&] { return site; }) = has_spun ? 0 : site;
+  put_first(idle_loads_, site, std::identity(), [&] { return site; }) = waits ? 0 : site;
 }
 
 uint32_t Atomics::steps_to_wait() const {

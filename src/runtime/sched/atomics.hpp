@@ -84,7 +84,7 @@ class Atomics {
   static void for_stores_ahead(const Thread& thread, contract::Region place, auto visit);
   static VirtualTime latest_store(const Thread& thread, contract::Region place);
   void raise_doubt(Thread& thread, contract::Region place, VirtualTime stored_by);
-  void settle_doubt(const Thread& thread, bool has_spun, int64_t steps_of_round, bool waits);
+  void settle_doubt(const Thread& thread, int64_t steps_of_round, bool waits);
   uint32_t steps_to_wait() const;
   void follow_trail(contract::Region place, uint64_t rip);
   void note_load(contract::Region place, uint64_t rip);
@@ -106,6 +106,7 @@ class Atomics {
   uint64_t idle_loads_[8] = {};  // a cache of those that waited for nothing
   uint64_t slow_site_ = 0;       // of an atomic instruction whose wait backs off
   uint32_t slow_steps_ = 0;      // to the second round of that wait
+  uint32_t doubts_ = 0;
   uint32_t steps_left_ = 0;
   bool has_looked_ = false;  // at the next step, which may be tried several times
 };
