@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "cli/options.hpp"
 #include "cluster/cluster.hpp"
+#include "cluster/launch/scratch_state.hpp"
 #include "cluster/monitor/launch_watch.hpp"
 #include "cluster/net/event_loop.hpp"
 #include "cluster/standby_process.hpp"
@@ -53,6 +54,10 @@ int run_job(const ClusterOptions& options, Job job) {
     hidden_paths(options);
   }
   const Outcome outcome = Cluster(options, output / kLocalStateFolder).run(std::move(job));
+  // Local workers may have begun a run that others have completed.
+  ScratchState left(output / kLocalStateFolder);
+  left.note_end(/*resumed=*/true, outcome);
+  if (left.existed()) left.remove_if_unneeded();
   return report_outcome(outcome, output);
 }
 

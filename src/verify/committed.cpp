@@ -89,6 +89,7 @@ class Committed {
       check_copies(last.pins);
     }
     check_copies(without_closed_precautions(run.pins));
+    check_answers(run);
     if (record_.summary.status == "complete" && !last.ending)
       throw BadRecord("the summary says complete, but the committed epochs do not");
     if (!closed_.empty()) throw Closed("this user may not read the copy of {}", closed_);
@@ -117,13 +118,13 @@ class Committed {
 
   // A record is "Slow", a version, a checksum that is seeded with the version, and a Zstandard frame.
   Bytes content_of(const std::string& name) const {
-    constexpr size_t kHeaderBytes = 16;
+    constexpr size_t kHeaderBytes = 16, kExpansionMax = 32 << 10;
     const Bytes file = read(name);
     expect_whole(file.size() > kHeaderBytes && file.starts_with("Slow"), name);
     const auto [version, expected] = parse<std::pair<uint32_t, uint64_t>>(ByteView(file).substr(4));
     const ByteView frame = ByteView(file).substr(kHeaderBytes);
     expect_whole(checksum(frame, version) == expected, name);
-    return decompress(frame, size_t{1} << 31);
+    return decompress(frame, frame.size() * kExpansionMax);
   }
 
   ChainedManifest manifest_in(const std::string& name) const {
@@ -158,6 +159,14 @@ class Committed {
       rest.remove_prefix(bytes);
     }
     expect_whole(rest.empty(), name);
+  }
+
+  // The experiment's texts. The record has them too, unless they are private or long.
+  void check_answers(const StoredRun& run) const {
+    const std::string name = "answers";
+    if (std::ranges::count(run.pins, name, &StoredPin::path) == 0 &&
+        access((folder_ / name).c_str(), R_OK) == 0)
+      content_of(name);
   }
 
   // The launch copies some of the experiment's folder in case a guest should ask, which an epoch then

@@ -5,6 +5,7 @@
 #include "cluster/inputs/reserve.hpp"
 #include "cluster/monitor/launch_watch.hpp"
 #include "cluster/monitor/machine_facts.hpp"
+#include "cluster/run/private_answers.hpp"
 
 namespace slowlight {
 namespace {
@@ -292,14 +293,14 @@ void Run::tick(WallDuration elapsed) {
   }
 }
 
-// Whoever starts a run is still there to be told, so only one that has begun waits.
+// Whoever starts a run is still there to be told, so only one that has begun waits, or a standby's.
 void Run::watch_room(WallDuration elapsed) {
   const std::string complaint = folder_.room().complaint();
   without_room_ = complaint.empty() ? 0s : without_room_ + elapsed;
   may_await_room_ &= without_room_ <= surroundings_.policy.join_timeout;
   const bool is_wanted =
-      has_run() && (coordinator_->phase() < Phase::kEnding || coordinator_->outcome().ends_for_good());
-  const bool may_wait = may_await_room_ && is_wanted && has_derived_;
+      coordinator_ && (coordinator_->phase() < Phase::kEnding || coordinator_->outcome().ends_for_good());
+  const bool may_wait = may_await_room_ && is_wanted && (job_.takes_over || (has_run() && has_derived_));
   folder_.room().let_writes_wait(may_wait);
   if (complaint.empty() == lack_of_room_.empty()) return;
   lack_of_room_ = complaint;
@@ -379,7 +380,11 @@ void Run::conclude() {
                        .recoveries = coordinator_->recoveries()};
   auto table = std::make_shared<std::string>();
   executor_.run(
-      JobQueue::kResults, [this, state, table] { *table = results_.conclude(state); },
+      JobQueue::kResults,
+      [this, state, table] {
+        mend_private_answers(folder_, coordinator_->history().run);
+        *table = results_.conclude(state);
+      },
       [this, outcome, complete, table](const JobResult& result) mutable {
         if (result.error && complete) outcome = {Status::kAborted, describe_own(result.error)};
         surroundings_.progress.clear();

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from harness import program, slowlight, wait_until
+from harness import PATIENCE_S, program, slowlight, wait_until
 from machines import WITH_TOKEN
 from moving import take_over
 from projects import OFTEN, ONE, interrupt, project, run
@@ -27,6 +27,35 @@ def test_a_stored_text_stays_private_when_a_public_one_takes_its_name(lab, optio
     (lab.path / "exp/flows.csv").chmod(0o644)
     again = run(first.path / "experiment.yaml", lab.path / "again", *options, umask=0o022)
     assert [(again.path / name).stat().st_mode & 0o077 for name in (".", "committed/answers")] == [0, 0]
+
+
+@pytest.mark.parametrize("end", ["terminate", "kill"])
+def test_a_private_text_that_is_damaged_during_the_run_is_mended(lab, end):
+    flows = "src,dst,bytes,start_ns\n0,1,9000,0\n0,1,9000,900000000000\n"
+    file = project(lab.path, "", files={"exp/flows.csv": flows}, traffic={"file": "flows.csv"},
+                   programs=[program("all", "transport", "{index}", "{flows}")])
+    (lab.path / "exp/flows.csv").chmod(0o600)
+    out, pace = lab.path / "out", ("--threads", 1, "--epoch", "50ms")
+
+    def await_commits():
+        before = len(list(out.glob("committed/*.manifest")))
+        wait_until(lambda: len(list(out.glob("committed/*.manifest"))) > before + 4)
+
+    process = lab.spawn("run", file, "-o", out, "--set", "dilation=1", "--set", "stop=1000s", *pace)
+    await_commits()
+    answers = out / "committed/answers"
+    sound = answers.read_bytes()
+    answers.write_bytes(sound[:-1])
+    getattr(process, end)()
+    process.wait(PATIENCE_S)
+    if end == "kill":
+        process = lab.spawn("resume", out, *pace)
+        await_commits()
+        process.terminate()
+        process.wait(PATIENCE_S)
+    assert answers.read_bytes() == sound and answers.stat().st_mode & 0o077 == 0
+    answers.write_bytes(sound[:-1])
+    assert "committed/answers is missing or damaged" in slowlight("verify", out, status=1).stdout
 
 
 def test_the_folder_of_a_standby_that_waits_is_not_shown(lab):

@@ -64,6 +64,18 @@ def test_resume_uses_the_programs_that_the_run_started_with(lab, expected):
     assert "restoring time zero" in events(output)
 
 
+def test_a_local_run_that_other_workers_complete_leaves_no_state(lab):
+    output = lab.start(experiment(program(0, "sleep", "9"), stop="2s", dilation=1), "--threads", 1, *BRISK)
+    await_progress(output, MS)
+    output.process.terminate()
+    output.process.wait(PATIENCE_S)
+    machines = Machines(lab)
+    machines.add(0)
+    machines.resume(output, 1)
+    assert output.process.wait(PATIENCE_S) == 0
+    assert not (output.path / ".state").exists()
+
+
 def test_a_damaged_epoch_is_run_again(lab, expected):
     output = interrupted(lab, signal.SIGINT)
     segments, = output.path.glob("committed/000007-*.segments")

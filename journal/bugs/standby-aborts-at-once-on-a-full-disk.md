@@ -1,0 +1,9 @@
+# A standby did not wait for room for the results
+
+- **Found by:** filling a standby's disk
+- **How it showed:** It exited with 1, and its summary called a complete run aborted.
+- **Cause:** Writes waited only once this process had run an epoch, so that whoever starts a run is told at once. Nobody attends a standby, and it may run none.
+- **Fix:** A standby's writes wait from when it has opened its copy, unless the run was aborted.
+- **Test:** `tests/faults/test_standby.py`, `test_a_standby_waits_for_room_for_the_results`
+- **Cost:** None.
+- **What remains:** A standby that has no room even for its term does not take over.
