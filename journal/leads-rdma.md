@@ -34,8 +34,17 @@ These are drops and mean slowdowns on 16 hosts, with Hadoop's sizes for 5 ms:
 So it drops about what Reno does. We first suspected the limit on bursts, which changes less than the seed does. The library repeats about twice what is lost:
 in a capture it sent two of five chunks a third time, one round trip after the second.
 
-Four round trips are still a window that the protocol lacks, and beside a deeper queue they decide the shares. That is open, as `sctp-shares-follow-its-buffers`.
-With 64 round trips the three seeds had slowdowns of 27.9, 18.4 and 19.6. That was not kept, since the grid was not played with it.
+The converse settles it: Reno with 0.3.0's small window drops as little as `sctp` did then. These runs had four racks of four hosts, and count the flows below 100 kB that took over 1 ms:
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| `sctp` of 0.3.0 | 466; 10.2; 6 | 227; 9.6; 11 | 385; 9.7; 4 |
+| Reno with a `buffer` of 280 kB | 307; 6.3; 10 | 254; 4.8; 2 | 143; 4.6; 1 |
+| `sctp` with [its present buffers](bugs/sctp-shares-follow-its-buffers.md) | 3,022; 24.8; 57 | 2,141; 18.6; 50 | 3,482; 23.3; 59 |
+| Reno | 3,010; 8.6; 28 | 2,378; 8.9; 37 | 2,918; 9.6; 40 |
+| Reno with `sctp`'s least timeout of 2 ms, and no tail probes | 2,859; 11.6; 30 | 2,335; 13.4; 39 | 2,977; 12.1; 36 |
+
+`sctp`'s median slowdown is 6 to 7 with either window. The mean rises by the short flows that wait for a timeout.
 
 ## Seeded verbs
 

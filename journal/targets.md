@@ -24,7 +24,7 @@ On 05e8f988 the whole reference on four workers went through a kill, a notice an
 - **Less strict, by a second reader:** `test_paths_above.py` now uses `cd -P`, and `test_pauses_and_paths.py` waives two checks of coverage beyond its five seeds. Tests that changed after f273be25 may have had no second reader.
 - **Repeats:** many new tests ran fewer than 20 times, and some unit tests were not seen to fail without their fix.
 - **Not done:** the training step through a kill, a notice and a takeover; the manual's conflicts and lost promises; the leads that the three pages on them mark so;
-  the peers of `hpcc` and `swift`; the 199 ms of `docs/training.md`; model 9's cost in speed.
+  the peers of `hpcc` and `swift`, though our side was measured again; the 199 ms of `docs/training.md`; model 9's cost in speed.
   The simulation passed 10,000 new seeds of each of eight schedules, but under the sanitizer only 2,000 of each of two.
 
 ## Remainders without a script
@@ -36,4 +36,4 @@ On 05e8f988 the whole reference on four workers went through a kill, a notice an
 - Two HPCC flows can settle at 2 to 1. DCQCN's increases follow each NIC's own rate. Under lossy faults a late sprayed packet can be repeated. A transport's default `parameters` are not in `experiment.yaml`.
 - Inside a host, sockets can lead their share beside RDMA by 64 KiB and four bus delays' bytes. An interface counts a packet when it hands it to the RDMA NIC.
 - Spinners that share a lock make every round. `shm_nattch` does not count the pieces into which `mprotect` has cut an attachment.
-- At half load `sctp` drops about as much as Reno, but its mean slowdown is 12 to 21 against 8. A disk image that is cloned after the launch may pass for the same machine.
+- A disk image that is cloned after the launch may pass for the same machine.

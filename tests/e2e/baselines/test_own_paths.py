@@ -118,3 +118,11 @@ def test_tcp_does_not_wait_for_a_handshake_that_was_lost_before_its_flow(lab):
                        traffic={"permutation": {"size": "1MB"}},
                        faults=[{"links": "core", "share": "25%", "down": True}])
     assert max(float(row["fct_ns"]) for row in lab.run(settings).table("flows.csv")) < 1e6
+
+
+def test_an_sctp_sender_with_a_slow_nic_gets_its_share(lab):
+    links = [["0-2", "s"], {"between": [3, "s"], "rate": "25Gbps"}]
+    topology = {"graph": {"hosts": 4, "switches": ["s"], "links": links}, "latency": "1us"}
+    flows = [(source, 0, "endless", 100) for source in (1, 2, 3)]
+    rates = shares(lab, listing(lab, flows, "sctp", topology=topology))
+    assert len(rates) == 3 and sum(rates) > 90 and min(rates) > 18
