@@ -26,6 +26,9 @@ class PresentPaths {
   uint32_t mtu() const { return topology_.mtu(); }
   FaultPlan::Period period_at(VirtualTime time) const { return faults_.period_at(time); }
 
+  // The shortest pause after which some switch may give a flow another path. Nothing if all keep to ECMP.
+  std::optional<Duration> flowlet_gap() const;
+
   // Nothing while faults leave it no path.
   std::optional<Crossings> crossings(const Datagram& datagram, uint32_t period);
 

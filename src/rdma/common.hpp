@@ -27,6 +27,8 @@ struct PathTimes {
   std::optional<Duration> round_trip;  // none while faults leave no path
   Duration slowest_round_trip{};       // may be 0 if the paths are the usual ones
   VirtualTime until = kNever;          // routes change
+  std::optional<Duration> flowlet_gap;
+  Duration payload_time{};
 };
 
 struct Common {

@@ -1,7 +1,7 @@
 // The transport that runs a law. It is the second half of slowlight_law.h, which alone includes it.
 #pragma once
 
-#include "law_state.h"
+#include "law_path.h"
 
 static void law_setup(struct nic_device* d) {
   if (!law.open && !law.send && !law.ack && !law.cnp && !law.loss && !law.silence)
@@ -56,7 +56,7 @@ static void law_close(struct nic_device* d, struct nic_connection* c) {
 static inline int64_t law_reordering(struct nic_device* d, struct nic_connection* c) {
   const struct law_any_order* any = law_delivery(c);
   return law_nic(d)->reordering + law_nic(d)->ack_delay +
-         (any->may_reorder ? 2 * (any->round_trip_peak - law_of(c)->flow.round_trip_min) : 0);
+         (any->may_reorder ? 2 * (any->round_trip_peak - law_of(c)->quickest) : 0);
 }
 
 static inline int64_t law_probe_at(struct nic_device* d, struct nic_connection* c) {
@@ -95,6 +95,7 @@ static void law_transmit(struct nic_device* d, struct nic_connection* c) {
   struct law_flow* flow = &own->flow;
   const uint32_t ack_every = law_nic(d)->ack_every;
   law_follow_path(d, c);
+  law_note_departure(d, c);
   if (flow->review_at <= d->now) {
     flow->review_at = NIC_NEVER;
     law_tell(law.review, d, c, &(struct law_event){0});
@@ -129,11 +130,11 @@ static void law_transmit(struct nic_device* d, struct nic_connection* c) {
 }
 
 // Adds what the acknowledgement that has come says of its packet.
-static inline void law_read_ack(const struct nic_device* d, struct nic_connection* c,
-                                struct law_event* event) {
+static inline void law_read_ack(struct nic_device* d, struct nic_connection* c, struct law_event* event) {
   event->round_trip = sr_age(d->in.words[SR_STAMP], d->now);
   event->path = sr_path(d->in.words[SR_STAMP]);
   event->is_marked = d->in.words[SR_FACTS] & SR_MARKED;
+  law_note_ack(d, c, event);
   if (d->in.words[SR_FACTS] & SR_FULL) law_measure(d, c, event->round_trip, event->round_trip);
 }
 
@@ -178,6 +179,10 @@ static inline void law_receive_in_any_order(struct nic_device* d, struct nic_con
     sr_answer(&any->receiver, d, c, law_reply_priority(d, c));
     return;
   }
+  if (in->kind == SR_SOUNDING || in->kind == SR_ECHO) {
+    in->kind == SR_SOUNDING ? law_echo(d, c) : law_take_echo(d, c);
+    return;
+  }
   if (in->kind != NIC_ACK) any->active_at = d->now;
   any->silent_since = d->now;
   any->probes = 0;
@@ -188,9 +193,10 @@ static inline void law_receive_in_any_order(struct nic_device* d, struct nic_con
     for (uint64_t i = 0, paths = in->words[SR_FACTS] >> SR_PATHS_SHIFT; i < 3; ++i, paths /= NIC_PATHS)
       ack.earlier_paths[i] = sr_path(paths);
     any->round_trip_last = ack.round_trip;
-    if (any->round_trip_peak < flow->round_trip_min) any->round_trip_peak = flow->round_trip_min;
+    const int64_t quickest = law_of(c)->quickest;
+    if (any->round_trip_peak < quickest) any->round_trip_peak = quickest;
     if (in->words[SR_FACTS] & SR_REORDERED) any->may_reorder = true;
-    any->round_trip_peak -= (any->round_trip_peak - flow->round_trip_min) / (16 + 4 * sender->flying);
+    any->round_trip_peak -= (any->round_trip_peak - quickest) / (16 + 4 * sender->flying);
     if (ack.round_trip > any->round_trip_peak) any->round_trip_peak = ack.round_trip;
     law_tell(law.ack, d, c, &ack);
   }

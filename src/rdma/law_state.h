@@ -21,9 +21,12 @@ struct law_nic {
 struct law_connection {
   struct law_flow flow;
   struct pacer pacer;
-  int64_t round_trip, longest_round_trip;  // the connection's, as last seen
-  int64_t path_since;                      // what left before then says nothing of `round_trip_min`
-  int64_t moving_until;                    // a round trip after the law last chose another path
+  int64_t round_trip, longest_round_trip, routed_at;  // the connection's, as last seen
+  int64_t quickest;                                   // round trip, by any way that it has taken
+  int64_t routes_since, way_since;  // what left before says nothing of that, or of `round_trip_min`
+  int64_t acked_at;                 // when the last acknowledgement came
+  int64_t moving_until;             // a round trip after the law last chose another path
+  int64_t sound_at;                 // the earliest time for the next sounding
   uint64_t state[];
 };
 
@@ -65,34 +68,6 @@ static inline void* law_delivery(struct nic_connection* c) {
 static inline uint8_t law_reply_priority(struct nic_device* d, const struct nic_connection* c) {
   if (law_nic(d)->reply_priority >= 0) return law_nic(d)->reply_priority;
   return c->priority > 6 ? c->priority : 6;
-}
-
-// Before anything uses `round_trip_min`, since routes may have changed.
-static inline void law_follow_path(const struct nic_device* d, struct nic_connection* c) {
-  struct law_connection* own = law_of(c);
-  if (own->round_trip == c->round_trip && own->longest_round_trip == c->longest_round_trip) return;
-  own->flow.round_trip_min = own->round_trip = c->round_trip;
-  own->longest_round_trip = c->longest_round_trip;
-  own->path_since = d->now;
-  if (law.delivery != LAW_SELECTIVE) return;
-  struct law_any_order* any = law_delivery(c);
-  const uint32_t blocks = sr_blocks_for(d, c->longest_round_trip);
-  if (any->sender.blocks_max < blocks) any->sender.blocks_max = blocks;
-  if (any->round_trip_peak < c->longest_round_trip) any->round_trip_peak = c->longest_round_trip;
-}
-
-// A flow that moves again before it has heard of its last move has no one path.
-static inline void law_take_path(const struct nic_device* d, struct nic_connection* c, uint16_t path) {
-  if (c->path == path || c->path == NIC_PATHS) return;
-  c->path = d->now < law_of(c)->moving_until ? NIC_PATHS : path;
-  law_of(c)->moving_until = d->now + c->round_trip;
-}
-
-static inline void law_measure(const struct nic_device* d, struct nic_connection* c, int64_t age,
-                               int64_t round_trip) {
-  struct law_connection* own = law_of(c);
-  if (round_trip < own->flow.round_trip_min && d->now - age >= own->path_since)
-    own->flow.round_trip_min = round_trip;
 }
 
 static inline void law_tell(void (*hook)(const struct law_event*), struct nic_device* d,

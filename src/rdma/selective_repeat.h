@@ -10,7 +10,7 @@
 
 #include "slowlight_nic.h"
 
-enum { SR_TRIMMED = NIC_OWN, SR_PROBE, SR_ANSWER };
+enum { SR_TRIMMED = NIC_OWN, SR_PROBE, SR_ANSWER, SR_SOUNDING, SR_ECHO };
 
 // The words of an acknowledgement or an answer.
 enum {

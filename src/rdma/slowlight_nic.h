@@ -121,10 +121,14 @@ struct nic_connection {
   uint32_t peer_address;
   uint32_t payload_bytes;  // of a full packet
   uint32_t priority;
-  // Of a full packet and a short reply on the empty network, by the routes that now hold for `path`. Where
-  // packets may take several ways, it is the quickest. Within a host it is the device's `round_trip`.
+  // Of a full packet and a short reply on the empty network, by the routes that now hold for `path`: the
+  // slowest way that switches may give it, or the quickest of NIC_PATHS. Within a host it is the device's.
   int64_t round_trip;
   int64_t longest_round_trip;  // the device's `round_trip`, or this connection's on a longer detour
+  // Where switches choose among ways of unequal times for `path`, they keep to one until its packets pause
+  // for `flowlet_gap`, which is 0 if they spray, or until routes change. Elsewhere these two are NIC_NEVER.
+  int64_t flowlet_gap, routed_at;
+  int64_t payload_time;  // there, by how much a packet without payload is quicker than a full one
 
   // Its own hooks may set these, which take effect with the next.
   int64_t path;         // that its packets take, or NIC_PATHS for all
