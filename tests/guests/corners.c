@@ -90,6 +90,20 @@ static void long_command_line(void) {
   end(child);
 }
 
+static void reaped_process(void) {
+  const char* names[] = {"stat", "status", "comm", "cmdline"};
+  for (int i = 0; i < 4; i++) {
+    char path[32];
+    const pid_t child = start_resting("/proc/self/exe", NULL);
+    sprintf(path, "/proc/%d/%s", child, names[i]);
+    const int file = open(path, O_RDONLY | O_CLOEXEC);
+    SHOW(pread(file, bytes, 1, 0));
+    end(child);
+    SHOW(pread(file, bytes, 1, 0));
+    close(file);
+  }
+}
+
 static void sparse_file(void) {
   const int file = open("sparse", O_RDWR | O_CREAT, 0644);
   struct stat status;
@@ -224,6 +238,22 @@ static void sendfile_ends(void) {
 
 static int sender, receiver, source[2];
 
+static void* reset_amid_data(void* unused) {
+  recv(receiver, bytes, 1, 0);
+  close(receiver);
+  return unused;
+}
+
+static void reset_sendfile(void) {
+  pthread_t thread;
+  const int file = open("file", O_RDWR | O_CREAT, 0644);
+  signal(SIGPIPE, SIG_IGN);
+  sender = connect_to_self(&receiver);
+  SHOW(ftruncate(file, 64 << 20) + pthread_create(&thread, NULL, reset_amid_data, NULL));
+  const long sent = sendfile(sender, file, NULL, 64 << 20);
+  SHOW(sent > 0 && send(sender, "more", 4, 0) == -1 && errno == EPIPE);
+}
+
 static void* tick(void* unused) {
   while (usleep(10) == 0) continue;
   return unused;
@@ -302,4 +332,4 @@ static void splices_into_one_pipe(void) {
 MAIN_WITH_CASES(CASE(splices_into_one_pipe), CASE(rest), CASE(busy_text), CASE(deleted_program),
                 CASE(long_command_line), CASE(sparse_file), CASE(orphaned_group), CASE(lingering),
                 CASE(datagram_senders), CASE(splice_more), CASE(sendfile_ends), CASE(waits_beside_a_thread),
-                CASE(rival_splices))
+                CASE(rival_splices), CASE(reaped_process), CASE(reset_sendfile))

@@ -1,4 +1,5 @@
 // Copying between files: sendfile, copy_file_range and splice.
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -47,6 +48,8 @@ long check(End& from, End& to, size_t size) {
   return to.read_offset(size);
 }
 
+bool is_reset(File& socket) { return (socket.poll() & (POLLERR | POLLHUP)) == (POLLERR | POLLHUP); }
+
 // Reads at an offset, so that whatever `to` does not take is not lost. Returns the bytes moved.
 long copy_range(const End& from, const End& to, size_t size) {
   const int64_t start = from.start();
@@ -64,7 +67,8 @@ long copy_range(const End& from, const End& to, size_t size) {
     const size_t end = done + result;
     if ((result = to.write(vector, done, end == size || start + end >= source.size)) <= 0) break;
     done += result;
-    if (static_cast<size_t>(result) < vector.bytes) break;
+    // Linux tries again after a short write, and so takes the error of a socket that was reset meanwhile.
+    if (static_cast<size_t>(result) < vector.bytes && !(to.file->is_socket() && is_reset(*to.file))) break;
   }
   arena().free(chunk, kChunkBytes);
   if (done == 0) return result;

@@ -28,6 +28,9 @@ class GeneratedFile final : public NodeFile {
   long read_at(Buffers& buffers, uint64_t offset) override {
     const bool never_varies = node.size != 0;
     if (!never_varies && (offset == 0 || text_.empty())) {
+      // Linux's `environ` goes by the memory, and only ends.
+      if (node.builtin->describe != nullptr && node.name != "environ" && is_reaped(*node.parent))
+        return -ESRCH;
       text_.resize(printed_bytes(node));
       const StandIns stand_ins;
       const GuestVector whole{GuestPtr(text_.data()), text_.size()};

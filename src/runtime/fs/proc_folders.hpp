@@ -14,6 +14,9 @@ struct Thread;
 // exited.
 Thread* thread_of(const Node& node);
 
+// Whether not even a zombie is left of the process or thread whose folder this is.
+bool is_reaped(const Node& folder);
+
 // Whether `folder` is /proc, or a folder of threads or of descriptors.
 bool has_numbered_entries(const Node& folder);
 bool is_proc(const Node& folder);

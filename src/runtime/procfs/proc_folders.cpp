@@ -45,6 +45,10 @@ Thread* thread_of(const Node& node) {
   return is_proc(folder) || is_thread_folder(folder) ? thread_named(folder, node.name) : thread_of(folder);
 }
 
+bool is_reaped(const Node& folder) {
+  return thread_of(folder) == nullptr && find_process(parse_number(folder.name)) == nullptr;
+}
+
 bool is_proc(const Node& folder) { return folder.parent == file_system().root && folder.name == "proc"; }
 
 bool has_numbered_entries(const Node& folder) {
