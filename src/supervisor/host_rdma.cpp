@@ -13,19 +13,26 @@ namespace {
 
 rdma::PathTimes survey_exchange(PresentPaths& paths, const rdma::Exchange& exchange, VirtualTime now) {
   const FaultPlan::Period period = paths.period_at(now);
-  const auto round_trip = [&](const rdma::Exchange& of,
-                              Duration Crossings::*which) -> std::optional<Duration> {
+  const auto round_trips = [&](const rdma::Exchange& of) -> std::optional<Crossings> {
     const auto out = paths.crossings({of.from, of.to, of.ip_bytes, of.port, of.service_port}, period.number);
     const auto back =
         paths.crossings({of.to, of.from, of.reply_ip_bytes, of.reply_port, of.service_port}, period.number);
-    return out && back ? std::optional(*out.*which + *back.*which) : std::nullopt;
+    if (!out || !back) return std::nullopt;
+    return Crossings{out->quickest + back->quickest, out->slowest + back->slowest};
   };
-  // Switches may keep one port's packets on any of its paths, and measuring can only lower a round trip.
-  const auto at_first = exchange.port ? &Crossings::slowest : &Crossings::quickest;
-  rdma::PathTimes times{.round_trip = round_trip(exchange, at_first), .until = period.until};
-  if (period.number != 0 && times.round_trip) {
+  rdma::PathTimes times{.until = period.until};
+  const std::optional<Crossings> full = round_trips(exchange);
+  if (!full) return times;
+  times.round_trip = exchange.port ? full->slowest : full->quickest;
+  if (period.number != 0)
     times.slowest_round_trip =
-        round_trip({exchange.from, exchange.to, paths.mtu(), kUdpHeaderBytes}, &Crossings::slowest).value();
+        round_trips({exchange.from, exchange.to, paths.mtu(), kUdpHeaderBytes}).value().slowest;
+  if (exchange.port && full->quickest != full->slowest) {
+    rdma::Exchange without_payload = exchange;
+    without_payload.ip_bytes = exchange.reply_ip_bytes;
+    const Crossings bare = round_trips(without_payload).value();
+    times.payload_time = std::max(full->quickest - bare.quickest, full->slowest - bare.slowest);
+    times.flowlet_gap = paths.flowlet_gap();
   }
   return times;
 }
