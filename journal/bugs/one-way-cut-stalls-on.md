@@ -6,4 +6,10 @@
 - **Fix:** The dialer also asks for one if the kernel counts new segments but no new bytes, 0.6 s after the last. Dropping its keepalives instead would, by arithmetic, have come too late.
 - **Test:** `Stream.a_receiver_sees_that_its_acknowledgements_are_lost`
 - **Cost:** A cut that has just healed may be followed by a needless new leg.
-- **What remains:** 3 of 42 cuts still stall, for 1.1 to 1.7 s (16 of 42 did). The cause was not found. A guess is that new bytes and the last repeat fall between the same two looks.
+
+## 3 of 42 cuts still stalled
+
+- **Cause:** `ss` showed that the dialer had received every repeat. But a stream that only receives is idle, and its kernel is asked once a second. If the link's watch asked first, the dialer
+  got the answer for an idle stream, which left the repeats out. The earlier guess, that new bytes and the last repeat fell between the same two looks, was wrong.
+- **Fix:** That answer has them too. None of 84 cuts then stalled.
+- **Test:** The same, which now asks again once the stream is idle.

@@ -209,7 +209,8 @@ size_t Stream::receive(std::span<char> space) {
 Stream::Health Stream::health() {
   const std::lock_guard lock(sending_);
   const auto now = std::chrono::steady_clock::now();
-  if (is_idle() && now < idle_until_ && !closed_) return {queued_};
+  if (is_idle() && now < idle_until_ && !closed_)
+    return {.acknowledged = queued_, .repeated_for = intake_.repeated_for};
   idle_at_ = kBusy;
   TcpInfo whole;
   const tcp_info& info = whole.head;

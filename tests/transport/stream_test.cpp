@@ -180,6 +180,11 @@ TEST(Stream, a_receiver_sees_that_its_acknowledgements_are_lost) {
   accepted.flush();
   EXPECT_EQ(dialer.health().repeated_for, 0ms);
   EXPECT_TRUE(soon([&] { return dialer.health().repeated_for >= 600ms; }));
+
+  // Its link's watch may be the first to ask, after which it counts as idle.
+  std::array<char, 64> space{};
+  EXPECT_TRUE(soon([&] { return dialer.receive(space), dialer.health(), dialer.is_idle(); }));
+  EXPECT_GE(dialer.health().repeated_for, 600ms);
 }
 
 }  // namespace
