@@ -23,11 +23,11 @@ constexpr size_t kDropPlacesMax = 7;
 
 class Story {
  public:
-  Story(const Path& folder, const FlowSpan& flow)
+  Story(const Path& folder, const FlowSpan& flow, int64_t run_end_ns)
       : folder_(folder),
         flow_(flow),
         settings_(folder),
-        intervals_(settings_),
+        intervals_(settings_, run_end_ns),
         step_ns_((flow.to_ns - flow.from_ns) / kStorySteps + 1) {
     intervals_.cover(flow.from_ns - flow.from_ns % intervals_.interval_ns());
     intervals_.cover(flow.to_ns - 1);
@@ -80,7 +80,7 @@ class Story {
       if (row.integer(2) != flow_.destination) continue;
       is_measured = true;
       if (row.integer(1) == flow_.source && intervals_.covers(row.integer(0)))
-        sums[point_of(row)] += row.real(7);
+        sums[point_of(row)] += row.real(7) * intervals_.weight_at(row.integer(0));
     }
     if (!is_measured) return {};
     json figure = intervals_.axis(), means = intervals_.means(sums);
@@ -202,7 +202,7 @@ json flow_story(const Path& folder, const json& summary, const Topology* topolog
                 {"slowdown", flow->slowdown},
                 {"is_chosen", chosen.has_value()}};
   if (flow->from_ns >= flow->to_ns) return story;
-  const Story around(folder, *flow);
+  const Story around(folder, *flow, summary.at("virtual_ns"));
   story.update({{"from_ns", flow->from_ns},
                 {"to_ns", flow->to_ns},
                 {"after", flow->after},

@@ -57,7 +57,7 @@ json fairness_over_time(const Path& folder, const Timeline& time, const PairSpan
     const size_t point = time.point_of(time.index_of(row.integer(0)));
     auto& own = rates[hosts];
     if (own.empty() || own.back().first != point) own.emplace_back(point, 0);
-    own.back().second += row.real(7);
+    own.back().second += row.real(7) * time.weight_at(row.integer(0));
   }
   const int64_t first_ns = time.start_ns(0), step_ns = time.axis().at("step_ns");
   std::vector<Fairness> shares(time.points());
@@ -97,7 +97,7 @@ void add_goodput(const Path& folder, const verify::Settings& settings, const jso
       if (const Conversation which(row); !pairs || pairs->contains(which.hosts())) visit(which, row);
     }
   };
-  Timeline time(settings);
+  Timeline time(settings, end_ns);
   std::map<Conversation, int64_t> bytes;
   for_each_row([&](const Conversation& which, const TableReader& row) {
     bytes[which] += row.integer(6);
@@ -114,8 +114,9 @@ void add_goodput(const Path& folder, const verify::Settings& settings, const jso
   }
   for_each_row([&](const Conversation& which, const TableReader& row) {
     const size_t point = time.point_of(time.index_of(row.integer(0)));
-    total[point] += row.real(7);
-    if (const auto own = drawn.find(which); own != drawn.end()) own->second[point] += row.real(7);
+    const double gbps = row.real(7) * time.weight_at(row.integer(0));
+    total[point] += gbps;
+    if (const auto own = drawn.find(which); own != drawn.end()) own->second[point] += gbps;
   });
   json& goodput = figures["goodput"] = time.axis();
   goodput.update({{"total", time.means(total)}, {"count", bytes.size()}, {"is_unfiltered", is_running}});

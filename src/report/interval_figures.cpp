@@ -44,9 +44,9 @@ class PortCurves {
       : time_(time), measured_(measured), peaks_(time.points()), busy_(time.points()) {}
 
   void add(IntervalRange stretch, int64_t mean_bytes, int64_t peak_bytes, double utilization) {
-    time_.for_each_point(stretch, [&](size_t point, double count) {
+    time_.for_each_point(stretch, [&](size_t point, double weight) {
       if (json& peak = peaks_[point]; peak.is_null() || peak < peak_bytes) peak = peak_bytes;
-      busy_[point] += count * utilization;
+      busy_[point] += weight * utilization;
     });
     const int64_t from_ns = std::max(time_.start_ns(stretch.first), measured_.from_ns),
                   to_ns = std::min(time_.start_ns(stretch.end), measured_.to_ns);
@@ -130,7 +130,8 @@ class PauseCurves {
 
   void add(std::string_view port, IntervalRange stretch, double share) {
     if (const auto own = shares_.find(port); own != shares_.end())
-      time_.for_each_point(stretch, [&](size_t point, double count) { own->second[point] += count * share; });
+      time_.for_each_point(stretch,
+                           [&](size_t point, double weight) { own->second[point] += weight * share; });
   }
 
   json figure() const {
@@ -150,7 +151,7 @@ class PauseCurves {
 // Reads the table twice, so as to hold the rows of only the ports that are drawn.
 void add_ports(const Path& folder, const verify::Settings& settings, const json& summary,
                const RunNetwork& network, int64_t end_ns, json& figures) {
-  Timeline time(settings);
+  Timeline time(settings, end_ns);
   std::unordered_map<std::string, std::array<int64_t, 3>>
       depths;  // the highest peak, the sum of all, and bytes
   std::unordered_map<std::string, int64_t> paused_ns;

@@ -58,12 +58,12 @@ TierCurves::Curves& TierCurves::curves_of(std::string_view port) {
 void TierCurves::add(std::string_view port, IntervalRange stretch, const Sample& sample) {
   if (topology_ == nullptr) return;
   Curves& curves = curves_of(port);
-  time_.for_each_point(stretch, [&](size_t point, double count) {
-    curves.marks[point] += count * sample.marks;
-    curves.trims[point] += count * sample.trims;
-    curves.drops[point] += count * sample.drops;
+  time_.for_each_point(stretch, [&](size_t point, double weight) {
+    curves.marks[point] += sample.marks;  // only a stretch of one interval has counts
+    curves.trims[point] += sample.trims;
+    curves.drops[point] += sample.drops;
     curves.queue_bytes[point] = std::max(curves.queue_bytes[point], sample.queue_bytes);
-    curves.paused[point] += count * sample.paused_share;
+    curves.paused[point] += weight * sample.paused_share;
   });
 }
 

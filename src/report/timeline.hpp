@@ -17,8 +17,10 @@ struct IntervalRange {
 // The intervals from a table's first row to its last, and the points that they are drawn as.
 class Timeline {
  public:
-  explicit Timeline(const verify::Settings& settings)
-      : interval_ns_(std::max<int64_t>(settings.time_ps("measure.interval").value_or(0) / 1000, 1)) {}
+  Timeline(const verify::Settings& settings, int64_t run_end_ns)
+      : interval_ns_(std::max<int64_t>(settings.time_ps("measure.interval").value_or(0) / 1000, 1)),
+        from_ns_(settings.time_ps("measure.from").value_or(0) / 1000),
+        to_ns_(std::min(run_end_ns, settings.time_ps("measure.to").value_or(INT64_MAX) / 1000)) {}
 
   void cover(int64_t start_ns) {
     first_ns_ = std::min(first_ns_, start_ns);
@@ -51,22 +53,32 @@ class Timeline {
     return interval < fine ? interval / fine_stride_ : fine_points_ + (interval - fine) / stride();
   }
 
-  // Calls `visit(point, count)` for each point that has some of the intervals.
+  // How many they are. One that the start or the end of measuring cuts counts by what is left of it.
+  double weight_of(IntervalRange range) const {
+    const int64_t begin_ns = start_ns(range.first), end_ns = start_ns(range.end);
+    int64_t ns = end_ns - begin_ns;
+    if (begin_ns < from_ns_ && from_ns_ < end_ns) ns -= (from_ns_ - begin_ns) % interval_ns_;
+    if (begin_ns < to_ns_ && to_ns_ < end_ns) ns -= (end_ns - to_ns_) % interval_ns_;
+    return static_cast<double>(std::max<int64_t>(ns, 1)) / static_cast<double>(interval_ns_);
+  }
+  double weight_at(int64_t start_ns) const { return weight_of({index_of(start_ns), index_of(start_ns) + 1}); }
+
+  // Calls `visit(point, weight)` for each point that has some of the intervals.
   void for_each_point(IntervalRange stretch, const auto& visit) const {
     for (size_t interval = stretch.first; interval < stretch.end;) {
       const size_t point = point_of(interval), end = std::min(first_interval_of(point + 1), stretch.end);
-      visit(point, static_cast<double>(end - interval));
+      visit(point, weight_of({interval, end}));
       interval = end;
     }
   }
 
-  // Turns each point's sum over its intervals into their mean.
+  // Turns each point's weighted sum over its intervals into their mean.
   std::vector<double> means(const std::vector<double>& sums) const {
     std::vector<double> means;
     for (size_t point = 0; point < sums.size(); ++point) {
-      const auto count =
-          static_cast<double>(std::min(first_interval_of(point + 1), intervals()) - first_interval_of(point));
-      means.push_back(std::round(sums[point] / count * 1e6) / 1e6);
+      const double weight =
+          weight_of({first_interval_of(point), std::min(first_interval_of(point + 1), intervals())});
+      means.push_back(std::round(sums[point] / weight * 1e6) / 1e6);
     }
     return means;
   }
@@ -88,6 +100,7 @@ class Timeline {
   }
 
   int64_t interval_ns_;
+  int64_t from_ns_, to_ns_;                   // of measuring
   size_t fine_points_ = 0, fine_stride_ = 1;  // of the first points, where those are finer than the rest
   int64_t first_ns_ = INT64_MAX, last_ns_ = 0;
 };
