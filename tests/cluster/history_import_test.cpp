@@ -20,7 +20,7 @@ const RunRecord kImportedRun{.id = 3};
 
 // A program prints a letter of `text` in each nanosecond.
 void commit(Disk& ledger, Disk& worker, uint32_t nonce, const std::string& text, size_t epoch_ns,
-            uint64_t input = 1) {
+            uint64_t input = 1, uint64_t first_stands_for = 0) {
   const RunFolder folder(kImportedRun.id);
   folder.make(worker);
   store_run(ledger, kImportedRun);
@@ -29,10 +29,12 @@ void commit(Disk& ledger, Disk& worker, uint32_t nonce, const std::string& text,
     Segment segment{history.end(), history.end() + static_cast<int64_t>(epoch_ns) * 1ns};
     segment.file_ops = {
         {HostId(0), FileOp::Kind::kAppend, "stdout", 0, text.substr(epoch * epoch_ns, epoch_ns)}};
+    segment.hosts = {{.digest = checksum(text.substr(0, (epoch + 1) * epoch_ns))}};
     const std::vector<Bytes> segments{pack_segment(segment)};
     Manifest manifest{epoch, {1, nonce}, history.head(), segment.end};
     manifest.segments = {{segments[0].size(), checksum(segments[0])}};
     manifest.pins = {{.path = "in", .size = input}};
+    if (epoch == 0) manifest.stands_for = first_stands_for;
     store_file(worker, folder.segment(epoch, manifest.incarnation, 0), segments[0]);
     keep_manifests(worker, folder, std::array{ManifestCopy{manifest}});
     commit_epoch(ledger, history.epochs.emplace_back(manifest), segments);
@@ -95,6 +97,30 @@ TEST_F(Fork, a_shorter_one_that_printed_something_else_is_a_conflict) {
 TEST_F(Fork, a_longer_one_that_read_another_file_is_not_adopted) {
   EXPECT_THAT(meet("abcdefghijkl", 2).conflict, HasSubstr("read another in"));
   EXPECT_EQ(reach_ns(), 8);
+}
+
+TEST_F(Fork, what_follows_a_rerun_is_joined_to_the_original_only_if_the_two_agree) {
+  for (const std::string original : {"a", "X"}) {
+    ledger = SimulatedDisk();
+    worker = SimulatedDisk();
+    SimulatedDisk lost_ledger, lost_worker;
+    commit(ledger, lost_worker, 1, original, 1);
+    commit(lost_ledger, worker, 2, "abc", 1, 1, load_history(ledger)->head());
+    EXPECT_EQ(take().conflict.empty(), original == "a");
+    EXPECT_EQ(reach_ns(), original == "a" ? 3 : 1);
+  }
+}
+
+TEST_F(Fork, what_follows_an_original_is_joined_to_its_rerun_only_if_the_two_agree) {
+  const uint64_t name = load_manifest(ledger, 0)->identity();
+  for (const std::string rerun : {"a", "X"}) {
+    SimulatedDisk rebuilt, lost_ledger, late;
+    commit(lost_ledger, late, 2, rerun, 1, 1, name);
+    const Findings findings = import_history(std::array{Holder{"w", &other_worker}, Holder{"late", &late}},
+                                             rebuilt, History{kImportedRun}, true, false);
+    EXPECT_EQ(findings.conflict.empty(), rerun == "a");
+    EXPECT_EQ(load_history(rebuilt).has_value(), rerun == "a");
+  }
 }
 
 TEST_F(Fork, a_standby_compares_what_it_had_mirrored_with_what_took_its_place) {

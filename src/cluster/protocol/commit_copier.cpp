@@ -125,6 +125,7 @@ void CommitCopier::send_batch() {
   }
   if (batch.empty()) {
     is_done_ = refilled_ == wanted_;
+    has_met_damage_ = !is_done_;
     checked_.merge(checking_);
     if (refilled_ > 0) on_done_(refilled_);
     return;

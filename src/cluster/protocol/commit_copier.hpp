@@ -9,6 +9,7 @@
 
 #include <functional>
 #include <set>
+#include <utility>
 
 #include "cluster/protocol/executor.hpp"
 #include "cluster/protocol/run_workers.hpp"
@@ -30,13 +31,15 @@ class CommitCopier {
   void start(Incarnation incarnation, const RunWorkers& workers);
   void abandon() {
     incarnation_ = {};
-    is_done_ = false;
+    is_done_ = has_met_damage_ = false;
   }
 
   // After a failure: every worker is to read its copies through again.
   void doubt_all() { checked_.clear(); }
   // The assigned workers hold every commit.
   bool is_done() const { return is_done_; }
+  // They never will, since the output folder cannot give what they lack. True only once.
+  bool take_damage() { return std::exchange(has_met_damage_, false); }
 
   void on_holdings(PartitionId partition, const message::Holdings& holdings);
   void on_held();
@@ -63,6 +66,7 @@ class CommitCopier {
   size_t wanted_ = 0;  // segments
   size_t refilled_ = 0;
   bool is_done_ = false;
+  bool has_met_damage_ = false;
   std::set<WorkerId> checking_;
   std::set<WorkerId> checked_;  // and made good
 };

@@ -211,8 +211,15 @@ void Committer::record_crash(const std::shared_ptr<Epoch>& epoch) {
                                    epoch->manifest.pins);
   };
   const auto end = [this, epoch, incarnation = incarnation_] {
-    if (incarnation == incarnation_)
-      listener_.end({Outcome::Status::kFailed, epoch->report->failure->reason});
+    check_ledger([this, epoch, incarnation](bool is_whole) {  // before the workers' copies go
+      if (incarnation != incarnation_) return;
+      if (!is_whole) {
+        services_.log.notify(fmt::format(
+            "{}/ was damaged during the run, so the workers keep their copies. `slowlight resume` mends it",
+            kLedgerFolder));
+      }
+      listener_.end({Outcome::Status::kFailed, epoch->report->failure->reason, /*keeps_state=*/!is_whole});
+    });
   };
   in_background(
       pacing::Holdup::kOutputDisk, [this, epoch] { epoch->manifest.pins = uncommitted_pins(); },

@@ -188,6 +188,11 @@ void Coordinator::on_notice(WorkerId worker) {
 // commits with the output folder and the checkpoint with a depot, since a launcher replaces only those that
 // have gone.
 void Coordinator::release_leavers() {
+  if (commit_copier_.take_damage()) {
+    services_.log.notify(
+        "a commit is damaged in the output folder, so workers that gave notice stay with their copies until "
+        "the run ends. `slowlight resume` mends it");
+  }
   if (phase_ == Phase::kRunning && commit_copier_.is_done() && !checkpoint_copier_.is_copying() &&
       !checkpoint_copier_.needs_leavers())
     leavers_.release_spares();

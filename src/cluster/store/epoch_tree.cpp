@@ -130,6 +130,14 @@ const EpochTree::Attempt* EpochTree::original_of(const Manifest& replacement) co
   return nullptr;
 }
 
+std::vector<const EpochTree::Attempt*> EpochTree::namesakes_of(const Attempt& attempt) const {
+  std::vector<const Attempt*> others;
+  for (auto [each, last] = attempts_.equal_range(attempt.manifest.identity()); each != last; ++each) {
+    if (&each->second != &attempt) others.push_back(&each->second);
+  }
+  return others;
+}
+
 std::vector<PartitionId> EpochTree::lacking_parts(const Manifest& manifest) const {
   std::vector<PartitionId> lacking;
   for (PartitionId part = 0; part < manifest.segments.size(); ++part) {

@@ -40,6 +40,8 @@ class EpochTree {
 
   // The manifest that one of the ledger's replacements stands for, if it is known.
   const Attempt* original_of(const Manifest& replacement) const;
+  // The others of its identity.
+  std::vector<const Attempt*> namesakes_of(const Attempt& attempt) const;
 
   // The partitions whose segments no file's name promises.
   std::vector<PartitionId> lacking_parts(const Manifest& manifest) const;

@@ -8,6 +8,7 @@
 #include "cluster/store/lost_run.hpp"
 #include "cluster/store/stored.hpp"
 #include "results/branches.hpp"
+#include "results/segment.hpp"
 
 namespace slowlight {
 namespace {
@@ -205,6 +206,29 @@ class HistoryImport {
     }
     while (!originals.empty() && originals.back() == best_[originals.size() - 1]) originals.pop_back();
     if (!originals.empty()) compare(originals);
+    for (size_t next = 1; next < best_.size() && findings_.conflict.empty(); ++next) {
+      if (best_[next - 1] && best_[next]) check_joint(*best_[next - 1], *best_[next]);
+    }
+  }
+
+  // An epoch that was run again has kept its name, so `next` may have gone on from any that bears it.
+  void check_joint(const Attempt& before, const Attempt& next) {
+    const Manifest& chosen = before.manifest;
+    if ((before.is_own && next.is_own) || chosen.incarnation.nonce == next.manifest.incarnation.nonce) return;
+    for (const Attempt* other : tree_.namesakes_of(before)) {
+      const auto [earlier, later] = std::ranges::minmax(chosen, other->manifest, {}, &Manifest::incarnation);
+      if (const auto difference = difference_of_rerun(earlier, later))
+        return name_conflict(chosen.epoch, *difference, other->is_set_aside);
+    }
+  }
+
+  std::optional<std::string> difference_of_rerun(const Manifest& earlier, const Manifest& later) const {
+    std::set<std::string> used;
+    const auto first = tree_.segments(earlier, used);
+    const auto second = first ? tree_.segments(later, used) : std::nullopt;
+    if (!second) return std::nullopt;
+    const Segment a = merge_packed(*first), b = merge_packed(*second);
+    return a.start == b.start && a.end == b.end ? first_difference(a, b) : std::nullopt;
   }
 
   // From `first`, as far as there are segments.
@@ -260,17 +284,7 @@ class HistoryImport {
     // A single manifest of a worker's or a standby's need not have been committed, and so decides nothing.
     const bool is_set_aside = other.back()->is_set_aside;
     const bool is_lone = fork + 1 == other.size() && (other.back()->holder || is_set_aside);
-    if (difference && !is_lone) {
-      findings_.conflict = fmt::format(
-          "the run was committed twice from epoch {} on, and the two differ: {}. A program is not "
-          "deterministic, or an input has changed. Both are kept: {}",
-          fork, *difference,
-          is_set_aside ? "the output folder has one, and its `.aside` files name the other"
-          : fork < history_.epochs.size()
-              ? "the output folder has one, and the workers' state folders the other"
-              : "the workers' state folders have them, and the output folder has neither");
-      return;
-    }
+    if (difference && !is_lone) return name_conflict(fork, *difference, is_set_aside);
     if (until == tip.end) ledger_.append(mark_of(tip), "");
     if (difference) {
       findings_.notes.push_back(fmt::format("{} holds another attempt at epoch {}, in which {}",
@@ -292,6 +306,17 @@ class HistoryImport {
           "took {} epochs, up to {}, from the workers' copies on {} to compare. The run keeps its own, {}",
           other.size(), show_instant(tip.end), fmt::join(used, ", "), verdict(until, tip.end)));
     }
+  }
+
+  void name_conflict(size_t fork, const std::string& difference, bool is_set_aside) {
+    findings_.conflict = fmt::format(
+        "the run was committed twice from epoch {} on, and the two differ: {}. A program is not "
+        "deterministic, or an input has changed. Both are kept: {}",
+        fork, difference,
+        is_set_aside ? "the output folder has one, and its `.aside` files name the other"
+        : fork < history_.epochs.size()
+            ? "the output folder has one, and the workers' state folders the other"
+            : "the workers' state folders have them, and the output folder has neither");
   }
 
   static std::string verdict(VirtualTime until, VirtualTime end) {

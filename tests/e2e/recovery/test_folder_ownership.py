@@ -110,6 +110,22 @@ def test_damage_during_the_run_is_found_before_the_workers_forget_it(lab):
     slowlight("verify", output.path)
 
 
+def test_a_crash_leaves_the_workers_their_copy_of_a_damaged_input(lab):
+    (lab.inputs / "data").write_text("x" * 12345)
+    script = "wc -c data; sleep 4; kill -SEGV $$"
+    output = lab.start(experiment(program(0, "sh", "-c", script), stop="3600s", dilation=1),
+                       "--epoch", "30ms", *ONE)
+    wait_until(lambda: output.virtual_ns > 100_000_000)
+    next(path for path in output.path.glob("committed/files/" + "?" * 32)
+         if path.stat().st_size == 12345).unlink()
+    (lab.inputs / "data").write_text("edited")
+    assert output.process.wait(PATIENCE_S) == 1
+    slowlight("verify", output.path, status=1)
+    assert "SIGSEGV" in slowlight("resume", output.path, status=1).stderr
+    slowlight("verify", output.path)
+    assert not (output.path / ".state").exists()
+
+
 def test_an_unreadable_epoch_is_run_again(lab):
     output = lab.run(endless(stop="300ms"), "--epoch", "30ms", *ONE)
     digest = output.digest

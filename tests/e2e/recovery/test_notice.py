@@ -8,6 +8,7 @@ import yaml
 from harness import PATIENCE_S, Output, slowlight, wait_until
 from machines import (MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, family, kill, loaded,
                       log_of, while_alive)
+from rebuilding import endless
 
 pytest_plugins = ["machines"]
 
@@ -164,3 +165,15 @@ def test_the_last_worker_fails_if_it_has_the_only_sound_copy_of_a_stored_file(la
     machines.workers[0].terminate()
     assert machines.workers[0].wait(PATIENCE_S) == 1
     while_alive(output, lambda: "nobody could take its commits" in events(output))
+
+
+def test_the_run_says_why_a_worker_stays_with_the_only_sound_copy_of_a_commit(lab):
+    machines = Machines(lab)
+    for name in range(2):
+        machines.add(name)
+    output = lab.start(endless(), "--listen", machines.address, "--workers", 2, *CALM, env=WITH_TOKEN)
+    await_progress(output, MS)
+    next(output.path.glob("committed/000000-*.segments")).unlink()
+    machines.workers[0].terminate()
+    while_alive(output, lambda: "stay with their copies" in events(output))
+    assert machines.workers[0].poll() is None
