@@ -7,3 +7,4 @@
 - **Test:** `tests/e2e/inputs/test_launching_machine.py`, `test_a_machine_with_a_new_name_knows_its_own_disk`. `test_an_old_date_proves_nothing_on_another_machine` took a new name alone for another machine, which is this very bug. Its clone now has a restored copy of the folder too.
 - **Fix, later:** With the output on a file server or copied, nothing on the machine was the launch's. Now each launch leaves a token in `/var/tmp`. The test's clone had this very disk, so it now lacks the token, as a true one does.
 - **Cost:** Eight bytes and one sync for each launch. After disks have swapped names, or in a new container, the run still aborts by name.
+- **Fix, last:** The launch keeps one hash of the statuses in each folder of commands, libraries and Python, so those files need no name for the machine. The test is `test_a_machine_that_nothing_else_names_knows_its_software_by_its_statuses`. It costs up to about 10,000 `lstat` calls. Other software, as in `/opt`, still stops such a run by name.

@@ -9,8 +9,11 @@ constexpr size_t kPieceCacheBytesMax = 256 << 20;
 
 namespace {
 
-std::shared_ptr<Originals> own_originals(const Path& blob_folder, int64_t launch_ns, const Pins& committed) {
-  auto originals = std::make_shared<Originals>(blob_folder, Survey(launch_ns, committed, blob_folder));
+std::shared_ptr<Originals> own_originals(const Path& blob_folder, int64_t launch_ns, const Pins& committed,
+                                         const Pins& reserve) {
+  Survey survey(launch_ns, committed, blob_folder);
+  survey.software().load(reserve);
+  auto originals = std::make_shared<Originals>(blob_folder, std::move(survey));
   if (!committed.empty()) originals->end_launch();
   return originals;
 }
@@ -20,7 +23,7 @@ std::shared_ptr<Originals> own_originals(const Path& blob_folder, int64_t launch
 FileStore::FileStore(FilePolicy policy, const Path& blob_folder, const Pins& committed,
                      const std::shared_ptr<Originals>& originals, const Pins& reserve)
     : blobs_(blob_folder),
-      originals_(originals ? originals : own_originals(blob_folder, policy.launch_ns, committed)),
+      originals_(originals ? originals : own_originals(blob_folder, policy.launch_ns, committed, reserve)),
       owes_survey_(committed.empty()),
       pinner_(std::move(policy), blobs_, committed, *originals_, reserve) {
   if (committed.empty()) pinner_.pin_launch_files();

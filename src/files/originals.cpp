@@ -67,6 +67,18 @@ void Originals::note_contents(const std::map<Path, bool>& entries) {
   }
 }
 
+bool Originals::is_unchanged(const Path& path) {
+  const std::lock_guard lock(mutex_);
+  const Entry now = look_at(path);
+  return now.change == Change::kNone &&
+         (!S_ISDIR(now.status.st_mode) || survey_.change_within(path) == Change::kNone);
+}
+
+void Originals::note_software(const std::map<Path, SoftwareNotes::Entries>& folders) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [folder, entries] : folders) survey_.software().note_statuses(folder, entries);
+}
+
 void Originals::note_unlisted(const Path& path) {
   const std::lock_guard lock(mutex_);
   survey_.note_unlisted(path);

@@ -49,7 +49,11 @@ class Originals {
   // Hashes these files and links, each with whether it is private, if the launch is under way.
   void note_contents(const std::map<Path, bool>& entries);
 
+  // Now, and for a folder with all its names.
+  bool is_unchanged(const Path& path);
+
   // As Survey's.
+  void note_software(const std::map<Path, SoftwareNotes::Entries>& folders);
   void note_unlisted(const Path& path);
   bool had_name(const Path& path);
 

@@ -95,6 +95,10 @@ class Pinner {
   void survey_below(const Path& top, std::vector<Path>& listed);
   void hash_contents(const std::vector<Path>& paths);
   void survey_ways();
+  void survey_software();
+  bool may_load_more() const;
+  bool may_run_python() const;
+  static std::map<Path, SoftwareNotes::Entries> late_software(bool with_python);
   void survey_packages(const Path& library_folder);
 
   FilePolicy policy_;

@@ -75,6 +75,7 @@ void Pinner::pin_launch_files() {
   }
   hash_contents(seen);
   survey_ways();
+  survey_software();
   for (const char* folder : kPackageFolders) survey_packages(folder);
   for (const Path& folder : visibility_.installed()) survey_packages(folder);
   new_pins_.clear();

@@ -11,6 +11,9 @@ namespace {
 // The experiment may lie in a home folder.
 constexpr size_t kReservedEntriesMax = 10'000;
 
+// The standby waits for it.
+constexpr uint64_t kHashedSoftwareBytesMax = 128 << 20;
+
 // What has changed since the launch stays unpinned, and so is refused to a guest here or there.
 void try_to_pin(std::vector<std::string>& failures, const auto& pin) try {
   pin();
@@ -114,6 +117,13 @@ std::vector<std::string> Pinner::pin_reserve(const std::vector<Path>& ways, uint
   try_to_pin(failures, [&] { pin_commands(bytes_max, failures); });
   // Last, since today's listing must not vouch for a miss.
   for (const std::string& folder : folders) try_to_pin(failures, [&] { content(folder); });
+  if (may_load_more()) {
+    try_to_pin(failures, [&] {
+      new_pins_.push_back(
+          SoftwareNotes::contents_pin(late_software(may_run_python()), kHashedSoftwareBytesMax,
+                                      std::bind_front(&Originals::is_unchanged, &originals_)));
+    });
+  }
   return failures;
 }
 

@@ -49,6 +49,7 @@ struct stat status_of(const Path& path) {
 
 Survey::Survey(int64_t launch_ns, const Pins& pins, const Path& witness)
     : launch_ns_(launch_ns), contents_(pins, witness) {
+  software_.load(pins);
   for (const Pin& pin : pins) {
     if (!is_note(pin)) continue;
     if (pin.path == kPinName) seen_ = decode<Seen>(pin.link_target);
@@ -64,6 +65,7 @@ Survey::Survey(int64_t launch_ns, const Pins& pins, const Path& witness)
 Pins Survey::as_pins(const BlobFolder& blobs) const {
   Pins pins = contents_.store(blobs, launch_ns_);
   pins.push_back(note(kPinName, seen_));
+  pins.push_back(software_.statuses_pin());
   const Mounts mounts;
   pins.push_back(note(kMountsPinName, mounts.marks(Mounts::name_by_host())));
   if (const std::string name = mounts.name_by_folder(blobs.folder()); !name.empty())
@@ -156,6 +158,11 @@ bool Survey::is_elsewhere(const Path& path) const {
          }));
 }
 
+// Whether its date proves nothing. It is `folder`, or lies there.
+bool Survey::is_foreign(const Path& path, const Path& folder) const {
+  return (is_elsewhere_ || !mounts_.empty()) && !software_.has_same_statuses(folder) && is_elsewhere(path);
+}
+
 bool Survey::is_postdated(const struct stat& status) const { return ns_of(status.st_ctim) > launch_ns_; }
 
 // A renaming dates both the folder and the one above. Another inode alone proves nothing, since some file
@@ -169,10 +176,10 @@ bool Survey::is_same_folder(const Path& folder, const struct stat& status) const
   return !(is_postdated(status) && is_postdated(above)) && is_same_folder(folder.parent_path(), above);
 }
 
-// Of a folder whose names the launch did not take.
 Change Survey::change_within(const Path& folder) const {
-  if (had(folder) != false && is_elsewhere(folder)) return Change::kElsewhere;
   const struct stat status = look_at(folder);
+  if (had(folder) != false && is_foreign(folder, folder))
+    return software_.has_same_content(folder, status) ? Change::kNone : Change::kElsewhere;
   const bool is_same = S_ISDIR(status.st_mode) ? !is_postdated(status) && is_same_folder(folder, status)
                                                : change_of(folder, status) == Change::kNone;
   return is_same ? Change::kNone : Change::kUnsure;
@@ -191,8 +198,9 @@ Change Survey::change_of(const Path& path, const struct stat& status) const {
   if (stamp != nullptr && stamp->changed_ns != ns_of(status.st_ctim) && stamp->mark == mark_of(status) &&
       has_same_content(path, status))
     return Change::kNone;
-  if ((stamp == nullptr || (!is_folder && stamp->changed_ns != ns_of(status.st_ctim))) && is_elsewhere(path))
-    return Change::kElsewhere;
+  if ((stamp == nullptr || (!is_folder && stamp->changed_ns != ns_of(status.st_ctim))) &&
+      is_foreign(path, path.parent_path()))
+    return software_.has_same_content(path, status) ? Change::kNone : Change::kElsewhere;
   if (is_folder) {
     if (is_same_folder(path, status)) return Change::kNone;
     return stamp != nullptr ? Change::kChanged : Change::kUnsure;

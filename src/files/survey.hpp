@@ -17,6 +17,7 @@
 #include "files/content_hashes.hpp"
 #include "files/mounts.hpp"
 #include "files/pin.hpp"
+#include "files/software_notes.hpp"
 
 namespace slowlight {
 
@@ -92,6 +93,11 @@ class Survey {
   // The same for a folder's names, from which it takes those that were added.
   Change change_of_names(const Path& folder, std::vector<std::string>& names) const;
 
+  // The same without the names that the launch took.
+  Change change_within(const Path& folder) const;
+
+  SoftwareNotes& software() { return software_; }
+
  private:
   struct Stamp {
     using Plain = void;
@@ -109,13 +115,14 @@ class Survey {
   const Stamp* stamp_of(const Path& path) const;
   bool has_same_content(const Path& file, const struct stat& status) const;
   bool is_elsewhere(const Path& path) const;
+  bool is_foreign(const Path& path, const Path& folder) const;
   bool is_postdated(const struct stat& status) const;
   bool is_same_folder(const Path& folder, const struct stat& status) const;
-  Change change_within(const Path& folder) const;
 
   int64_t launch_ns_;
   Seen seen_;
   ContentHashes contents_;
+  SoftwareNotes software_;
   // By a name of this machine. None, unless the launch was another process's and noted them.
   std::map<std::string, Mounts::Marks> mounts_;
   bool is_elsewhere_ = false;

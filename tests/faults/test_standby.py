@@ -386,7 +386,10 @@ def test_a_file_that_no_guest_had_read_comes_from_the_reserve(stage):
 def test_a_file_that_the_standby_cannot_prove_is_named(stage):
     """An old date says nothing about another machine's file."""
     settings = run_late(stage, "/usr/bin/t''ac data/late")  # a command that is plainly named is reserved
-    start(stage, 2, *settings, "--join-timeout", "5s")
+    stage.run(2, *TIMEOUT, *SLOW, *settings, "--join-timeout", "5s")
+    stage.stand_by("standby", wrapper=("sh", "-c", 'mount --bind /bin/cat /usr/bin/tac && exec "$@"', "-"))
+    stage.wait_for(lambda: "is following" in stage.log())
+    await_commits(stage)
     stage.destroy("head")
     assert stage.exit_status("standby") == 1
     assert "Waiting up to 5 s" in stage.log("standby")

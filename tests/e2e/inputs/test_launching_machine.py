@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from harness import PATIENCE_S, SLOWLIGHT, Output, program, slowlight, wait_until
-from machines import WITH_TOKEN, Machines
+from machines import WITH_TOKEN, Machines, events
 from moving import take_over
 from projects import ONE, needs_root, project, put, run
 
@@ -108,6 +108,27 @@ def test_a_standby_has_the_commands_that_scripts_name(lab):
     file = project(lab.path, "sh last.sh", files={"exp/last.sh": "echo done | tac"})
     output = take_over(lab, file, lambda *words: on(lab, "mount --bind /bin/false /usr/bin/tac", *words))
     assert (output.process.returncode, output.text(0)) == (0, "done\n")
+
+
+LATE = "echo done | t''ac; /usr/bin/python3 -ISc 'import json; print(json.dumps(1))'"
+OTHER_TAC = "mount --bind /bin/false /usr/bin/tac"
+
+
+@needs_root
+@pytest.mark.parametrize("is_same", [True, False])
+def test_a_standby_knows_further_software_by_its_bytes(lab, is_same):
+    twins = ("cp -a /usr/bin/tac . && mount --bind tac /usr/bin/tac && for at in /usr/lib/python3*/json; do "
+             "cp -a --parents $at . && mount --bind .$at $at; done")
+    output = take_over(lab, project(lab.path, LATE),
+                       lambda *words: on(lab, twins if is_same else OTHER_TAC, *words))
+    assert output.text(0) == "done\n1\n" if is_same else "a guest needs /usr/bin/tac" in events(output)
+
+
+@needs_root
+@pytest.mark.parametrize("is_same", [True, False])
+def test_a_machine_that_nothing_else_names_knows_its_software_by_its_statuses(lab, is_same):
+    status, output = resume_on(lab, CLONE if is_same else f"{CLONE} && {OTHER_TAC}", LATE)
+    assert (status, output.text(0)) == ((0, "done\n1\n") if is_same else (1, ""))
 
 
 @pytest.mark.parametrize("words", [["./main.py"], ["sh", "job"], ["timeout", 5, "python3", "main.py"]])
