@@ -28,6 +28,7 @@ constexpr const char* kLateFolders[] = {"/usr/bin",
                                         "/usr/lib/x86_64-linux-gnu/gconv",
                                         "/usr/lib64/gconv",
                                         "/usr/lib/locale",
+                                        "/usr/share/locale",
                                         "/usr/lib/locale/C.utf8",
                                         "/usr",
                                         "/usr/local"};

@@ -110,7 +110,7 @@ def test_a_standby_has_the_commands_that_scripts_name(lab):
     assert (output.process.returncode, output.text(0)) == (0, "done\n")
 
 
-LATE = "echo done | t''ac; /usr/bin/python3 -ISc 'import json; print(json.dumps(1))'"
+LATE = "echo done | t''ac; LC_ALL=C /usr/bin/python3 -ISc 'import json; print(json.dumps(1))'"
 OTHER_TAC = "mount --bind /bin/false /usr/bin/tac"
 
 

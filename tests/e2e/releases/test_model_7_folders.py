@@ -2,6 +2,7 @@
 import pytest
 
 from harness import slowlight
+from projects import attempt
 from stored_folders import afresh_command, assert_readable, assert_rebuilt, contents, unpack
 
 
@@ -52,5 +53,5 @@ def test_one_whose_trace_is_read_otherwise_today_does_not(lab):
 
 
 def test_one_that_is_run_afresh_gets_todays_bundled_programs(lab, old):
-    slowlight("sweep", old("sweep").path, "-o", lab.path / "again", "--threads", 1)
+    attempt("sweep", old("sweep").path, "-o", lab.path / "again", "--threads", 1)  # its digests may differ
     slowlight("pack", lab.path / "again", "-o", lab.path / "pack")  # which refuses another release's
