@@ -7,3 +7,4 @@
   A transport's default `parameters` may differ between NICs, and stay unwritten.
 - **Test:** `tests/e2e/baselines/test_laws.py`, `test_the_default_marks_of_dcqcn_are_recorded`
 - **Cost:** An override that names switches of several tiers gets the least of their thresholds.
+- **What remains is shown by:** `tests/faults/known_bugs/rdma/default-parameters-not-recorded`

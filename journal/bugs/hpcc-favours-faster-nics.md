@@ -7,3 +7,4 @@
   either can settle at 2 to 1, perhaps by the phase of its readings. DCQCN's increases still follow each NIC's link, as its page says.
 - **Test:** `tests/e2e/baselines/test_laws.py`, `test_the_hpcc_guest_gives_a_faster_nic_the_same_step` and its like for the NIC
 - **Cost:** Fast flows converge more slowly if their network also has a slow NIC.
+- **What remains is shown by:** `tests/faults/known_bugs/baselines/hpcc-favours-faster-nics`

@@ -7,3 +7,4 @@
   With faults that lose packets, or a queue that a higher priority starves for longer, a late packet can still pass for lost.
 - **Test:** `tests/e2e/baselines/test_players.py`, `test_a_packet_that_is_sprayed_into_a_longer_queue_is_not_lost`
 - **Cost:** Under spraying and deep buffers, a loss in a host's socket is repaired later.
+- **What remains is shown by:** `tests/faults/known_bugs/baselines/late-packets-pass-for-lost`

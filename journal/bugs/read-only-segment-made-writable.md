@@ -7,3 +7,4 @@
 - **Test:** `tests/guests/memory_calls.c`, the case of System V segments
 - **Cost:** None.
 - **Also seen:** The test first changed one page. Linux then counts each piece in `shm_nattch`, even once they are alike again, and Slowlight does not. That difference remains.
+- **What remains is shown by:** `tests/faults/known_bugs/programs/shm-nattch-misses-pieces`

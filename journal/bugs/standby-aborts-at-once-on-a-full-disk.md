@@ -7,3 +7,4 @@
 - **Test:** `tests/faults/test_standby.py`, `test_a_standby_waits_for_room_for_the_results`
 - **Cost:** None.
 - **What remains:** A standby that has no room even for its term does not take over.
+- **What remains is shown by:** `tests/faults/known_bugs/recovery/standby-aborts-at-once-on-a-full-disk`
