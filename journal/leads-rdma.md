@@ -40,7 +40,7 @@ The converse settles it: Reno with 0.3.0's small window drops as little as `sctp
 |---|---|---|---|
 | `sctp` of 0.3.0 | 466; 10.2; 6 | 227; 9.6; 11 | 385; 9.7; 4 |
 | Reno with a `buffer` of 280 kB | 307; 6.3; 10 | 254; 4.8; 2 | 143; 4.6; 1 |
-| `sctp` with [its present buffers](bugs/sctp-shares-follow-its-buffers.md) | 3,022; 24.8; 57 | 2,141; 18.6; 50 | 3,482; 23.3; 59 |
+| `sctp` with [a send buffer of 4 MB, since undone](bugs/sctp-shares-follow-its-buffers.md) | 3,022; 24.8; 57 | 2,141; 18.6; 50 | 3,482; 23.3; 59 |
 | Reno | 3,010; 8.6; 28 | 2,378; 8.9; 37 | 2,918; 9.6; 40 |
 | Reno with `sctp`'s least timeout of 2 ms, and no tail probes | 2,859; 11.6; 30 | 2,335; 13.4; 39 | 2,977; 12.1; 36 |
 

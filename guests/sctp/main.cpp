@@ -41,9 +41,6 @@ constexpr Nanos kLinger = 1'000'000'000;
 
 constexpr int kWindowBytesMax = 1 << 29;
 
-// As TCP's, so that a sender with a slow link or a short path has no smaller window than those beside it.
-constexpr int kSendBufferBytesMin = 4'000'000;
-
 // Acknowledgements that come together release all of these at once.
 constexpr uint64_t kUnsentMessagesMax = 16;
 
@@ -85,9 +82,8 @@ sockaddr_conn sctp_address(void* path, uint16_t port) {
 void fit_to_path(Socket* socket, Nanos round_trip, double ns_per_byte) {
   const double path_bytes = static_cast<double>(round_trip) / ns_per_byte;
   const auto window_bytes = static_cast<int>(std::clamp<double>(4 * path_bytes, 64 << 10, kWindowBytesMax));
-  const int sending_bytes = std::max(window_bytes, kSendBufferBytesMin);
-  must(usrsctp_setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &sending_bytes, sizeof sending_bytes), "setsockopt");
-  must(usrsctp_setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &window_bytes, sizeof window_bytes), "setsockopt");
+  for (const int buffer : {SO_SNDBUF, SO_RCVBUF})
+    must(usrsctp_setsockopt(socket, SOL_SOCKET, buffer, &window_bytes, sizeof window_bytes), "setsockopt");
   const uint32_t least_ms = 2 + 3 * round_trip / Tunnel::kTick;  // one tick may be almost over
   const uint32_t most_ms = std::max(4 * least_ms, kTimeoutMaxMs);
   set_option(socket, SCTP_RTOINFO,

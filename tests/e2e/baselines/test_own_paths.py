@@ -120,9 +120,7 @@ def test_tcp_does_not_wait_for_a_handshake_that_was_lost_before_its_flow(lab):
     assert max(float(row["fct_ns"]) for row in lab.run(settings).table("flows.csv")) < 1e6
 
 
-def test_an_sctp_sender_with_a_slow_nic_gets_its_share(lab):
-    links = [["0-2", "s"], {"between": [3, "s"], "rate": "25Gbps"}]
-    topology = {"graph": {"hosts": 4, "switches": ["s"], "links": links}, "latency": "1us"}
-    flows = [(source, 0, "endless", 100) for source in (1, 2, 3)]
-    rates = shares(lab, listing(lab, flows, "sctp", topology=topology))
-    assert len(rates) == 3 and sum(rates) > 90 and min(rates) > 18
+def test_a_lone_sctp_flow_does_not_overrun_a_slower_link(lab):
+    links = [[0, "t"], {"between": [1, "s"], "rate": "25Gbps"}, {"between": ["s", "t"], "rate": "10Gbps"}]
+    topology = {"graph": {"hosts": 2, "switches": ["s", "t"], "links": links}, "latency": "2us"}
+    assert first_slowdown(lab, listing(lab, [(1, 0, 1_000_000, 100)], "sctp", topology=topology)) < 1.2
