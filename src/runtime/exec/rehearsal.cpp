@@ -8,6 +8,7 @@
 #include "runtime/debug/report.hpp"
 #include "runtime/exec/pieces.hpp"
 #include "runtime/exec/spin_watch.hpp"
+#include "runtime/sched/counting.hpp"
 #include "runtime/sched/polling.hpp"
 #include "runtime/time/clocks.hpp"
 
@@ -75,6 +76,7 @@ int64_t Rehearsal::calls_of_take() const {
 }
 
 Duration Rehearsal::clock_ahead() const {
+  if (question_ == Question::kAwaitsStore) return calls_ * cost_of(Price::kCounter);  // the least they take
   if (question_ == Question::kEndsInLead) return take_ * thread_.after_end.lead;
   if (question_ != Question::kTimesItself) return {};
   const Duration each = std::max(this_host().port->config.call_cost, kFruitlessCostMin);
@@ -132,6 +134,7 @@ bool Rehearsal::may_be_waiting(const Effect& effect, uint64_t next_rip) {
     if (operand.is_written) return false;
     if (++loads_ == kLoadsOfWait && take_ == 0) answer_.steps_of_round = steps_ - loaded_at_;
     loaded_at_ = steps_;
+    calls_ = 0;  // so each round reads the same times
     if (take_ == 0 || loads_ < kLoadsOfWait - 1) break;
     const uint64_t last = std::exchange(mark_, hash_of_state());
     is_idle_ = last == mark_ && answer_.other_calls == 0;

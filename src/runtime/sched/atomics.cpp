@@ -149,6 +149,13 @@ void Atomics::note_load(Region place, uint64_t rip) {
   if (load.is_handed_over && load.stored_by != kTimeZero && held_ == 0) held_ = place.offset;
 }
 
+// The steps outlast a delay on rdtsc, but not the margin that a skipped loop leaves (exec/joint_skipper.hpp).
+void Atomics::note_counter_read(const Thread& thread) {
+  if (steps_left_ == 0 || std::exchange(counter_site_, site_of(thread)) != site_of(thread)) return;
+  if (awaited_.place.bytes == 0 && time_reached(thread) < changed_at_ + 2 * quantum_of(thread))
+    steps_left_ = std::max(steps_left_, kStepsToWait);
+}
+
 bool Atomics::await_loads(Thread& thread, const Effect& effect, uint64_t next_rip) {
   if (has_looked_ || effect.kind == Effect::Kind::kCall || !orders_loads(thread)) return false;
   for (const Operand& operand : effect.operands) {
@@ -172,6 +179,7 @@ bool Atomics::await_loads(Thread& thread, const Effect& effect, uint64_t next_ri
     note_load(place, next_rip);
     if (!is_at_top_of_stack(thread, place.offset)) follow_trail(place, next_rip);
   }
+  if (effect.kind == Effect::Kind::kReadCounter) note_counter_read(thread);
   steps_left_ -= steps_left_ != 0;
   has_looked_ = true;
   return false;
@@ -205,7 +213,8 @@ void Atomics::after_step(Thread& thread) {
   word.may_be_held = before == kZero || word.value == kZero;
   awaited_ = {};
   last_site_ = stepped_site_;
-  waiting_site_ = 0;
+  waiting_site_ = counter_site_ = 0;
+  changed_at_ = time_reached(thread);
   steps_left_ = word.may_be_held || this_core().runnable.empty() ? 0 : steps_to_wait();
   for (Load& load : loads_) load.rip = 0;
   if (uint64_t node = 0; steps_left_ != 0 && word.place.bytes == sizeof node &&

@@ -88,11 +88,14 @@ class Atomics {
   uint32_t steps_to_wait() const;
   void follow_trail(contract::Region place, uint64_t rip);
   void note_load(contract::Region place, uint64_t rip);
+  void note_counter_read(const Thread& thread);
   Load& load_of(contract::Region place);
   void note_store(Word& word, const Thread& thread);
 
   Word stepped_;
   uint64_t waiting_site_ = 0;  // of a load that has been found to wait, since the last atomic instruction
+  uint64_t counter_site_ = 0;  // of the last rdtsc, likewise
+  VirtualTime changed_at_;     // of that atomic instruction
   uint64_t stepped_site_ = 0, last_site_ = 0;
   Word words_[16];     // the latest first
   uint64_t held_ = 0;  // the address of a lock that a plain store frees

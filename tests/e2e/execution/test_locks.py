@@ -46,6 +46,12 @@ def test_so_they_do_if_the_lock_is_taken_by_a_plain_load(lab, section):
     check_one_holder(lab, section, 80)
 
 
+@pytest.mark.parametrize("rest", ["", "_mm_pause()"])
+def test_and_if_its_wait_backs_off_by_rdtsc(lab, rest):
+    check_no_gain(lab, TICKET.format(wait=f"for (long end = __rdtsc() + 300; __rdtsc() < end;) {rest}",
+                                     work='for (int k = 0; k < 1500; ++k) asm volatile("nop");'))
+
+
 @pytest.mark.parametrize("use", ["own += memory.wide;", "if (memory.wide != own) own = memory.wide;",
                                  "for (int k = 0; k < 5; ++k) own += memory.wide;"])
 def test_a_load_after_an_atomic_instruction_waits_for_no_store_that_it_can_do_without(lab, use):
@@ -149,6 +155,12 @@ def test_a_signal_amid_a_copy_comes_at_the_same_byte_in_every_placement(lab):
 
 
 def test_a_spin_lock_is_not_forgotten_among_other_atomic_words(lab):
+    check_no_gain(lab, f"""{SPIN}
+        for (int k = 0; k < 40; ++k) __atomic_fetch_add(table + k, 1, __ATOMIC_RELAXED);
+        {LOOP} rang = 0;""")
+
+
+def check_no_gain(lab, section):
     build(lab, """pthread_t threads[4]; start = ns(CLOCK_MONOTONIC);
         work((void*)2000);
         const long middle = ns(CLOCK_MONOTONIC);
@@ -156,10 +168,7 @@ def test_a_spin_lock_is_not_forgotten_among_other_atomic_words(lab):
         for (int i = 0; i < 4; ++i) pthread_join(threads[i], 0);
         printf("%ld %ld", middle - start, ns(CLOCK_MONOTONIC) - middle);""", functions=f"""
         static void* work(void* rounds) {{
-          for (long i = 0; i < (long)rounds; ++i) {{
-            {SPIN}
-            for (int k = 0; k < 40; ++k) __atomic_fetch_add(table + k, 1, __ATOMIC_RELAXED);
-            {LOOP} rang = 0; }}
+          for (long i = 0; i < (long)rounds; ++i) {{ {section} }}
           return 0; }}""")
     output = lab.run(experiment(program(0, "./poll"), host=COUNTED | {"cores": 4}))
     alone, together = map(int, output.text(0).split())
