@@ -21,4 +21,23 @@
 - **Fix:** The host follows the addresses that each load takes after atomic instructions on one word, and a thread also remembers the next and the lowest of them. The rehearsal of [a load](load-after-atomic-waits-for-a-stranger.md) measures its wait's round, and the steps then cover that. The two now take 4,908 and 820 µs.
 - **Test:** The last three kinds of `test_so_they_do_if_the_lock_is_taken_by_a_plain_load`.
 - **Cost:** A contended wait that backs off runs in single steps.
-- **Left as it is:** A hand-over with no atomic instruction at all, as of a token round a ring, can be seen up to a quantum early. Translated code would have to log every store, or every spinning thread be stepped. Neither was tried.
+
+## A ring with no atomic instruction: tried, and still open
+
+- **How it shows:** A token that goes round by plain loads and stores passes 9,720 µs of work in 6,770.
+- **What was built:** A thread whose registers were the same at two deadlines in a row counted as spinning. It took the 32 single steps that follow an atomic instruction, which found its awaited word, and the rules above did the rest. That was about 20 lines.
+- **What it gave:** The bug's script passed, with 9,778 µs or more. So did `test_locks.py`, `test_hot_code.py` and 24 seeds of `test_drawn_threads.py`. Other rings, in µs:
+
+| Four threads, 202 ns of straight code each | Least possible | Without | With |
+|---|---|---|---|
+| A bare wait | 810 | 575 | 825 |
+| It pauses | 810 | 540 | 825 |
+| It also reads a flag for stopping | 810 | 575 | 558 |
+| It calls an empty function | 810 | 575 | 557 |
+| It counts its rounds | 810 | 575 | 575 |
+| It reads the clock | 810 | 223 | 223 |
+| Two threads, a loop of 40 ns each | 162 | 684 | 211 |
+
+- **Why it was dropped:** It mended only the barest waits, and it made results depend on skipping. A wait with 12 calls in each round, in a ring whose holders sometimes sleep, ended at 8,110,612 ns with skipping and at 8,117,912 without. Such a loop has many places to stop, so two stops agree only by chance, which may fall into a stretch that is skipped.
+- **What a fix needs:** The time of each store, whatever the reader does. So translated code would have to log its stores. That was not tried.
+- **Test:** `tests/faults/known_bugs/programs/critical-sections-overlap-in-time` still fails.
