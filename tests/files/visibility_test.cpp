@@ -50,6 +50,12 @@ TEST_F(Visibility, an_argument_shows_its_file_but_no_neighbour_or_secret) {
   for (const char* name : {"data/other", "data/id_rsa", "data/log"}) EXPECT_FALSE(sees(root / name)) << name;
 }
 
+TEST_F(Visibility, an_argument_that_goes_up_from_the_short_name_leads_to_no_real_folder) {
+  policy.words = {"/experiment/../dev/pts/input"};
+  launch();
+  EXPECT_FALSE(sees("/dev/pts"));  // as in /tmp, only what the experiment names is there
+}
+
 TEST_F(Visibility, show_opens_a_folder) {
   write("data/notes.txt", "shared");
   policy.shown = {root / "data"};

@@ -23,7 +23,7 @@ struct FileSystem {
 
   // See shortened_paths.hpp.
   bool has_used_short_name = false;
-  Climbs climbs;
+  Searches searches;
   WrittenPaths written_paths;
 
   List<NodeFile, FileSystem> mapped_for_writing;  // a mapping keeps its file open

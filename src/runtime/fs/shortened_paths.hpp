@@ -10,22 +10,41 @@ namespace slowlight::runtime {
 // kMissedWithin: in or below the process's own folder.
 enum class Use { kEntered, kMissed, kMissedWithin, kMissedOnEntry };
 
-// Searches upwards, as Node's for its modules. Names are kept as hashes.
-struct Climbs {
-  struct Step {
-    uint32_t name;
-    bool is_shortened;  // it came by /experiment or a neighbour, so its root is the folder above those
+// The latest lookups of one kind, by which a search is known when it reaches a path with two meanings.
+class Probes {
+ public:
+  struct Probe {
+    uint64_t key;
+    const Node* folder;
+    uint32_t count;  // of those that no later step of a search has matched
+    bool came_from_below;
   };
 
-  Step latest[16] = {};             // names that were missed in a folder of the root, the latest first
-  Vector<uint32_t> found{arena()};  // the neighbours that they have led to
+  Probe& note(uint64_t key);
+  Probe* find(uint64_t key);  // null if there is none, or its count is 0
+
+ private:
+  Probe latest_[32] = {};
 };
 
-// Call it for a name that was missed in a folder of the root. A search upwards tries the root next.
-void note_climb(std::string_view name, bool is_shortened);
+struct Searches {
+  Probes two_below_root;  // by the folder between, and the name
+  Probes one_below_root;  // misses, by the path from there on
+  Probes along_lists;     // misses, by the path that the standard PATH or the linker tries later
+};
 
-// For a name that the root lacks: whether it stands for the one beside the experiment's folder.
-bool means_neighbour(std::string_view name, Use use);
+// Call it for each step of a walk. `way` is the rest of the path, and begins with the name that was sought.
+void note_step(const Node& folder, std::string_view way, bool was_found);
+
+// Call it for a path from the root that was missed.
+void note_miss(std::string_view way);
+
+// For a path from the root whose first name the root lacks: whether that stands for the one beside the
+// experiment's folder.
+enum class Meaning { kPlain, kNeighbour, kEither };
+Meaning meaning_of(std::string_view way);
+
+void fail_for_two_meanings(std::string_view path);
 
 // For a path from the root whose first name the root has.
 void require_one_meaning(std::string_view path, Use use);

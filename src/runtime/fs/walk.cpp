@@ -56,12 +56,15 @@ class Walk {
     for (skip_slashes(path); !path.empty();) {
       if (!place.exists()) return miss(place);
       if (place.node == nullptr || place.node->type != NodeType::kFolder) return -ENOTDIR;
+      Node& folder = *place.node;
+      const std::string_view way = path;
       const std::string_view name(path.data(), std::min(path.find('/'), path.size()));
       path.remove_prefix(name.size());
       const bool slash_follows = skip_slashes(path);
-      if (const long error = step(*place.node, name,
-                                  follow_last || (slash_follows && !(path.empty() && keeps_last_)), place))
+      if (const long error =
+              step(folder, name, follow_last || (slash_follows && !(path.empty() && keeps_last_)), place))
         return error;
+      note_step(folder, way, place.exists());
       place.must_be_folder |= slash_follows;
     }
     const bool is_folder = place.node != nullptr && place.node->type == NodeType::kFolder;
@@ -99,10 +102,7 @@ class Walk {
     Node& holder = changed != nullptr ? *changed->parent : folder;
     Node* node = name == "." ? &folder : name == ".." ? folder.parent : find_entry(holder, name);
     place = {.folder = &holder, .name = name, .node = node, .entry = node};
-    if (node == nullptr) {
-      if (is_top_folder(holder)) note_climb(name, false);
-      return 0;
-    }
+    if (node == nullptr) return 0;
     if (node->original != nullptr) place.node = node->original;
     if (node->type == NodeType::kShortcut) {
       const Destination destination = follow_shortcut(*node);
@@ -115,11 +115,6 @@ class Walk {
     if (node->type != NodeType::kLink) return 0;
     if (!follow && node->size != contract::kStandInSize) return 0;
     return ++links_ > kLinksMax ? -ELOOP : walk(folder, node->target, follow, place);
-  }
-
-  static bool is_top_folder(const Node& folder) {
-    const Node* root = file_system().root;
-    return folder.parent == root && &folder != root && folder.zone != Zone::kWorking;
   }
 
   static Node* find_entry(Node& folder, std::string_view name) {
@@ -140,11 +135,6 @@ std::string_view from_first_name(std::string_view path) {
 
 bool begins_with_name(std::string_view way, std::string_view name) {
   return way.starts_with(name) && (way.size() == name.size() || way[name.size()] == '/');
-}
-
-void note_shortened_climb(std::string_view way, const Place& place) {
-  way.remove_prefix(std::min(way.find('/'), way.size()));
-  if (!place.exists() && from_first_name(way).data() == place.name.data()) note_climb(place.name, true);
 }
 
 }  // namespace
@@ -169,21 +159,20 @@ long find_place(int folder_fd, std::string_view path, int at_flags, Place& place
   FileSystem& system = file_system();
   if (!path.starts_with('/') && start != system.root) return error;
   const std::string_view way = from_first_name(path);
-  if (begins_with_name(way, system.working_folder->name)) {
-    system.has_used_short_name = true;
-    note_shortened_climb(way, place);
-  }
+  if (begins_with_name(way, system.working_folder->name)) system.has_used_short_name = true;
   if (!place.exists() && place.folder == system.root) {
-    if (begins_with_name(way, place.name) &&
-        means_neighbour(place.name, at_flags & kToEnter ? Use::kEntered : Use::kMissed)) {
-      error = walk_from(*level_at(*system.working_folder, ".."), way);
-      note_shortened_climb(way, place);
-    }
+    const std::string_view name = place.name;
+    const Meaning meaning = begins_with_name(way, name) ? meaning_of(way) : Meaning::kPlain;
+    if (meaning == Meaning::kPlain) return error;
+    system.has_used_short_name = true;
+    error = walk_from(*level_at(*system.working_folder, ".."), way);
+    if (meaning == Meaning::kEither && place.exists()) fail_for_two_meanings(name);
   } else if (at_flags & kToEnter) {
     require_one_meaning(
         path, place.exists() || place.folder->zone != Zone::kScratch ? Use::kEntered : Use::kMissedOnEntry);
   } else if (!place.exists() && place.folder->zone != Zone::kScratch) {
     require_one_meaning(path, Use::kMissed);
+    note_miss(way);
   }
   return error;
 }

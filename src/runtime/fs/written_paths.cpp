@@ -40,7 +40,8 @@ bool writes(std::string_view text, std::string_view start, size_t from = 0, size
     const size_t end = at + start.size();
     if (before.ends_with(static_cast<char>(start.size()))) return true;  // compiled Python counts its strings
     if (end < text.size() && is_in_name(text[end])) continue;
-    if (!start.starts_with('/') || start.starts_with(kWorkingFolder) || !leads_into(before)) return true;
+    const bool goes_up = std::string_view(text.data() + at, text.size() - at).starts_with(kWayUp);
+    if (!start.starts_with('/') || goes_up || !leads_into(before)) return true;
   }
   return false;
 }

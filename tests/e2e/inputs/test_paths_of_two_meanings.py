@@ -8,9 +8,9 @@ from projects import project, put, run
 
 NEIGHBOURS = dict.fromkeys(["traces/a", "tmp/a", "var/conf/a", "etc/a", "bin/a", "lib/a.so"], "beside\n")
 SEARCH = """import pathlib
-assert "/traces/" not in __file__
+assert "/node_modules/" not in __file__
 for name in "a", "optional":
-    print(sum((up / "traces" / name).exists() for up in pathlib.Path(__file__).absolute().parents))
+    print(sum((up / "node_modules" / name).exists() for up in pathlib.Path(__file__).absolute().parents))
 """
 
 
@@ -24,6 +24,9 @@ def beside_neighbours(lab, script, status=0, files={}, **settings):
     ("cd /experiment/../traces; cd /traces", "traces"), ("cd /experiment; cat '/traces/a'", "traces"),
     ("cd /experiment/../tmp; cat a", "tmp/a"), ("ls /tmp; cd /experiment; cd ../tmp; cat a", "tmp/a"),
     ("cd /experiment/../var/conf", "var/conf"),
+    ("own=/experiment; for at in $own/traces /traces; do test -f $at/a; done", "traces"),
+    ("cd /experiment; for at in /tmp ''; do test -d $at/traces; done", "traces"),
+    ("command -v a || cat $(realpath -sm /experiment/../bin/a)", "bin/a"),
     ("at=/experiment/../etc; cat $(realpath -sm $at/a)", "etc/a"),
     *((f"cat $(realpath -sm /experiment/../{path})", path) for path in ["tmp/a", "bin/a", "lib/a.so"])])
 def test_a_shortened_one_that_may_mean_a_neighbour_stops_the_run(lab, script, meant):
@@ -38,6 +41,33 @@ def test_a_shortened_one_that_may_mean_a_neighbour_stops_the_run(lab, script, me
 def test_one_that_can_only_have_been_shortened_reaches_the_neighbour(lab, script):
     code = "import os; print(open(os.path.abspath('/experiment/..' + '/traces/a')).read(), end='')"
     assert beside_neighbours(lab, script, files={"exp/up.py": code}).text(0) == "beside\n"
+
+
+@pytest.mark.parametrize("before", [
+    "at=/tmp; mkdir $at/traces", "test -d /opt/traces", "at=/tmp; test -f $at/traces/b",
+    'at=$PWD; while [ "$at" ]; do at=${at%/*}; test -f $at/traces; test -d $at/traces; done',
+    'at=$PWD; while [ "$at" ]; do test -f $at/traces/b; at=${at%/*}; done',
+    ": /experiment/sub/../../traces"])
+def test_a_namesake_elsewhere_does_not_hide_the_neighbour(lab, before):
+    assert beside_neighbours(lab, f"{before}; ls $(dirname /experiment)/traces").text(0) == "a\n"
+
+
+@pytest.mark.parametrize("script", ["command -v a; command -v a; cat /experiment/../bin/a",
+                                    "LD_PRELOAD=a.so cat /experiment/../lib/a.so"])
+def test_the_machine_may_be_searched_before_the_neighbour(lab, script):
+    assert beside_neighbours(lab, script).text(0) == "beside\n"
+
+
+@pytest.mark.parametrize("script", ["cd /experiment/../../traces", "cd /experiment; cd ../../traces"])
+def test_one_from_two_levels_up_does_not_reach_the_nearer_folder(lab, script):
+    file = project(lab.path / "top/project", script, show=["../traces", "../../traces"], files=NEIGHBOURS)
+    put(lab.path, {"top/traces/a": "far"})
+    assert "../traces, or ../../traces" in run(file, lab.path / "out", status=1).summary["reason"]
+
+
+def test_another_folder_named_experiment_is_not_the_short_name(lab):
+    script = "# docs/experiment/notes\ncat /traces/a || cat ../traces/a"
+    assert beside_neighbours(lab, script).text(0) == "beside\n"
 
 
 def test_without_the_short_name_each_means_what_it_says(lab):
@@ -58,7 +88,8 @@ def test_a_scratch_file_may_have_a_namesake(lab, home):
                                     "python3 s.py >/experiment/found",
                                     "python3 s.py; python3 /experiment/s.py >found"])
 def test_a_search_upwards_ends_at_the_root_by_any_way(lab, script):
-    output = beside_neighbours(lab, script.format(lab.path / "project"), files={"exp/s.py": SEARCH})
+    files = {"exp/s.py": SEARCH, "node_modules/a": ""}
+    output = beside_neighbours(lab, script.format(lab.path / "project"), files=files)
     assert output.text(0, "found") == "1\n0\n"
 
 
