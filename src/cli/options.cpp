@@ -67,7 +67,7 @@ void add_placement_options(CLI::App& parser, ClusterOptions& options) {
   parser
       .add_flag_callback(
           "--no-rebalance", [&options] { options.policy.rebalance = false; },
-          "Move no work between workers, except after a failure")
+          "Move no work between workers for the sake of speed")
       ->group(kPlacementGroup);
   local->excludes(machines, listen, workers);
   add_policy_options(parser, options.policy);
