@@ -14,3 +14,5 @@
 - **Fix:** That holds only while its threads sleep. A wake-up aims the timer anew, and it is then at most 1 µs late. Linux's tick is kept as a limit of one expiry in each millisecond of the clock itself.
 - **Test:** `test_they_do_so_too_if_those_work_in_short_bursts`, in the same file.
 - **Cost:** A test of a flag at each wake-up. A timer on another process's clock can still be 1 ms late.
+
+`test_a_timer_on_a_spinners_cpu_clock_counts_only_its_share` had expected a timer of 900 µs to take 1,000, which was this bug. It now demands 900, as exactly.

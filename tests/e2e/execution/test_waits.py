@@ -77,7 +77,7 @@ def test_a_timer_on_a_spinners_cpu_clock_counts_only_its_share(lab):
           start = ns(clock);
           timer_settime(timer, 0, &(struct itimerspec){{0}, {0, 900000}}, 0); sigwaitinfo(&set, 0);
           printf("%ld ", (ns(clock) - start + 50000) / 100000 * 100); }"""
-    assert run(lab, body, "while (!rang);").text(0).split() == ["1000"] * 8
+    assert run(lab, body, "while (!rang);").text(0).split() == ["900"] * 8
 
 
 @pytest.mark.parametrize("cores", CORES)
