@@ -116,8 +116,8 @@ uint64_t HomaSocket::arrived_bytes(uint32_t head_bytes) const {
   for (const Counted* counted = last_counted_; counted != nullptr; counted = counted->earlier) {
     bytes += counted->bytes;
     const std::pair name(counted->call, counted->peer);
-    const auto same = std::ranges::lower_bound(calls, name, {}, name_of);
-    if (same != calls.end() && name_of(*same) == name) same->incoming_bytes = 0;
+    auto same = std::ranges::lower_bound(calls, name, {}, name_of);
+    for (; same != calls.end() && name_of(*same) == name; ++same) same->incoming_bytes = 0;
   }
   for (const CallState& call : calls) {
     if (call.call % 2 != 0 && call.outgoing_bytes < 0 && call.incoming_bytes > 0)
