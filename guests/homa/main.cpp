@@ -5,7 +5,7 @@
 //
 // Requests for which the socket has no room wait here, and leave in Homa's order, the shortest first. One
 // that times out is sent again, and the module itself may deliver one twice, so the receiver goes by their
-// labels.
+// labels. Until a peer answers again, only one of its requests is repeated, or they would fill the socket.
 //
 // Only whole messages are received. Asking the kernel for the parts of others takes time and would move
 // packets, so that is done once, after the run's end.
@@ -76,6 +76,12 @@ class HomaPlayer {
     uint32_t answered = 0;
   };
 
+  // The requests that have timed out since a peer's last reply.
+  struct Outage {
+    uint64_t probe;  // the cookie of the one that is repeated
+    std::vector<Label> held;
+  };
+
   void take_messages() {
     while (const auto message = socket_.receive())
       message->is_request() ? take_request(*message) : take_reply(*message);
@@ -115,10 +121,23 @@ class HomaPlayer {
                            std::bit_cast<uint64_t>(label));
   }
 
+  void take_timeout(const Flow& flow, uint64_t cookie) {
+    const auto label = std::bit_cast<Label>(cookie);
+    Outage& outage = outages_.try_emplace(flow.dst_address, Outage{cookie}).first->second;
+    outage.probe == cookie ? submit(flow, label.piece) : outage.held.push_back(label);
+  }
+
+  void end_outage(uint32_t address) {
+    const auto outage = outages_.extract(address);
+    if (!outage) return;
+    for (const Label label : outage.mapped().held) submit(*sending_.at(label.flow).flow, label.piece);
+  }
+
   void take_reply(const HomaSocket::Message& reply) {
-    const auto [id, piece] = std::bit_cast<Label>(reply.cookie);
+    const uint32_t id = std::bit_cast<Label>(reply.cookie).flow;
     Sending& sending = sending_.at(id);
-    if (reply.has_timed_out) return submit(*sending.flow, piece);
+    if (reply.has_timed_out) return take_timeout(*sending.flow, reply.cookie);
+    end_outage(sending.flow->dst_address);
     if (sending.sent < pieces_of(*sending.flow)) send_piece(sending);
     if (++sending.answered < pieces_of(*sending.flow)) return;
     player_.finish(*sending.flow, clock_now());
@@ -157,6 +176,7 @@ class HomaPlayer {
   std::unordered_map<uint32_t, Sending> sending_;  // both by flow
   std::unordered_map<uint32_t, PacketSet> pieces_received_;
   std::multimap<size_t, Label> waiting_;  // by their bytes
+  std::map<uint32_t, Outage> outages_;    // by the peer's address
 };
 
 }  // namespace

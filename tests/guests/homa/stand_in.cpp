@@ -3,7 +3,8 @@
 // program. Like the module, it refuses replies too when it is full.
 //
 // With REPEAT set, each request arrives twice, and a part of it once more at the end. With TIME_OUT, every
-// second request times out, and half of those have arrived.
+// second request times out, and half of those have arrived. With CUT_OFF, requests to host 0 are lost, and
+// time out together after a millisecond of silence. The tenth time is the last.
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/syscall.h>
@@ -49,7 +50,8 @@ int limit_bytes = 10'000'000;
 int64_t held_bytes;
 uint64_t last_call;
 std::map<uint64_t, Request> requests;
-std::vector<uint64_t> timed_out;
+std::vector<uint64_t> lost, timed_out;
+int silences;
 std::vector<CallState> begun_again;
 
 int fail(int error) {
@@ -124,6 +126,11 @@ ssize_t __wrap_sendmsg(int fd, const msghdr* header, int flags) {
     datagram.call = last_call += 2;
     requests[last_call] = {arguments.cookie, datagram.bytes};
     held_bytes += datagram.bytes;
+    const bool is_to_host_0 = static_cast<sockaddr_in*>(header->msg_name)->sin_port == htons(10000);
+    if (getenv("CUT_OFF") && is_to_host_0 && silences < 10) {
+      lost.push_back(last_call);
+      return 0;
+    }
     if (getenv("REPEAT")) copies = 2;
     if (getenv("TIME_OUT") && last_call % 4 == 0) {
       timed_out.push_back(last_call);
@@ -159,7 +166,13 @@ int __real_ppoll(pollfd*, nfds_t, const timespec*, const sigset_t*);
 int __wrap_ppoll(pollfd* wanted, nfds_t count, const timespec* timeout, const sigset_t* mask) {
   if (!timed_out.empty() || (wanted->events & POLLOUT && held_bytes < limit_bytes)) return 1;
   wanted->events = POLLIN;
-  return __real_ppoll(wanted, count, timeout, mask);
+  if (lost.empty()) return __real_ppoll(wanted, count, timeout, mask);
+  const timespec silence{0, 1'000'000};
+  if (__real_ppoll(wanted, count, &silence, mask) == 0) {
+    timed_out.swap(lost);
+    ++silences;
+  }
+  return 1;
 }
 }
 // NOLINTEND
