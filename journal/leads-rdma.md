@@ -46,6 +46,20 @@ The converse settles it: Reno with 0.3.0's small window drops as little as `sctp
 
 `sctp`'s median slowdown is 6 to 7 with either window. The mean rises by the short flows that wait for a timeout.
 
+## Latecomers over sprayed cables of unequal lengths
+
+[The rule for a flow's base round trip](bugs/swift-collapses-on-its-next-flowlet.md) seemed to make `nscc` with `paths: 1` unfair, and Swift lossy. Release 0.3.0 does both where all cables are long.
+Two flows cross two sprayed paths, and a third joins after 0.9 ms. These are their Gb/s and the drops, for the first of four like seeds:
+
+| | Cables of 1 and 50 µs, 0.3.0 | The same, now | Both of 50 µs, 0.3.0 |
+|---|---|---|---|
+| `nscc`, 8 to 12 ms | 18, 18, 18; 0 | 9, 8, 81; 1,138 | 6, 6, 86; 360 |
+| `nscc`, 96 to 100 ms | | 28, 37, 33; 1,138 | 32, 31, 35; 360 |
+| `swift`, 16 to 20 ms | 6, 6, 85; 0 | 32, 33, 32; 766 | 33, 33, 33; 124 |
+| `swift`, 96 to 100 ms | | 33, 33, 32; 766 | 32, 32, 33; 124 |
+
+The even shares of 0.3.0 were those of a window that was too small: a lone `nscc` flow got 19 Gb/s too, and now gets 98. The law converges slowly over 200 µs, and the drops end early. Nothing was changed.
+
 ## Seeded verbs
 
 `tests/e2e/rdma/test_upheavals.py` passed with the seeds 3 to 502, under each of the four transports. On 0.3.0, all eight runs of the seeds 1 and 2 fail.
