@@ -4,7 +4,7 @@
 //   programs: [{hosts: all, run: [./my-transport, "{index}", "{flows}"]}]
 //
 // It is an ordinary Linux program. It reads the flow list, sends each flow from its start time, and appends a
-// row to completions.csv when one is done. The run ends it with SIGTERM.
+// row to completions.csv when one is done. The run ends it with SIGTERM. Elsewhere it exits by itself.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <err.h>
@@ -19,7 +19,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { kPort = 7000, kPayloadBytes = 1400, kBatchPackets = 16, kTimeoutNsMin = 200000 };
+enum { kPayloadBytes = 1400, kBatchPackets = 16, kTimeoutNsMin = 200000 };
 
 // A sender that hears nothing sends a probe behind its data, and goes back only if that finds a gap.
 enum { kData, kProbe, kAck, kGap };
@@ -49,7 +49,7 @@ enum { kHeaderBytes = sizeof(struct packet) - kPayloadBytes };
 
 static struct flow* flows;  // by start time, and so by id
 static size_t flow_count;
-static int sock, sender_reports;
+static int sock, sender_reports, first_port = 7000, is_on_loopback;
 static FILE *completions, *wait_ends_file;
 static int64_t load_from_ns, load_to_ns;
 static _Atomic int64_t carried_bytes;  // received between those times
@@ -64,6 +64,13 @@ static int64_t now_ns(void) {
   struct timespec time;
   clock_gettime(CLOCK_MONOTONIC, &time);
   return time.tv_sec * 1000000000 + time.tv_nsec;
+}
+
+// Hosts that share a machine need a port each.
+static in_port_t port_of(uint32_t host) {
+  const int64_t port = (int64_t)first_port + (is_on_loopback ? host : 0);
+  if (port > UINT16_MAX) errx(2, "--port %d leaves host %u no port", first_port, host);
+  return htons(port);
 }
 
 static int64_t rtt_ns_to(uint32_t peer, const char* paths) {
@@ -104,13 +111,15 @@ static void read_flows(const char* path) {
   size_t room = 0;
   if (!file || getline(&line, &room, file) < 0) err(1, "%s", path);
   while (getline(&line, &room, file) > 0) {
-    struct flow flow = {.receiver = {.sin_family = AF_INET, .sin_port = htons(kPort)}};
+    struct flow flow = {.receiver = {.sin_family = AF_INET}};
     if (sscanf(line, "%u,%u,%u,%15[^,],%ld,%ld,%*[^,],%m[0-9 ],%ld,%d", &flow.id, &flow.src, &flow.dst,
                address, &flow.bytes, &flow.start_ns, &flow.after, &flow.delay_ns, &flow.after_count) < 6)
       errx(1, "bad flow: %s", line);
     if (strstr(line, ",@")) flow.timing = strdup(strstr(line, ",@") + 2);
     flow.rate_bps = rate_of_nic(line);
     inet_pton(AF_INET, address, &flow.receiver.sin_addr);
+    is_on_loopback |= ntohl(flow.receiver.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+    flow.receiver.sin_port = port_of(flow.dst);
     flow.rtt_ns = rtt_ns_to(flow.dst, paths);
     if (!(flows = reallocarray(flows, flow_count + 1, sizeof flow))) err(1, "flows");
     flows[flow_count++] = flow;
@@ -198,7 +207,7 @@ static void take_packet(const struct packet* packet, int64_t size, struct sockad
     if (load_from_ns <= now && now < load_to_ns) carried_bytes += flow->done_bytes - before;
     const int has_gap = packet->kind == kProbe && packet->offset > before;
     const struct packet ack = {.flow = flow->id, .kind = has_gap ? kGap : kAck, .offset = flow->done_bytes};
-    from.sin_port = htons(kPort);
+    from.sin_port = port_of(flow->src);
     sendto(sock, &ack, kHeaderBytes, 0, &from, sizeof from);
   }
   if (before == flow->bytes || flow->done_bytes < flow->bytes) return;
@@ -249,8 +258,23 @@ static void report(int number) {
   raise(number);
 }
 
+static int has_received_all(uint32_t host) {
+  for (size_t i = 0; i < flow_count; ++i)
+    if (flows[i].dst == host && flows[i].done_bytes < flows[i].bytes) return 0;
+  return 1;
+}
+
+static int read_port(const char* text) {
+  char* end;
+  const int64_t port = strtol(text, &end, 10);
+  if (*end || port < 1 || port > UINT16_MAX) errx(2, "--port must be from 1 to 65535, not %s", text);
+  return (int)port;
+}
+
 int main(int argc, char** argv) {
-  if (argc != 3) errx(2, "usage: %s INDEX FLOWS.csv", argv[0]);
+  const int has_port = argc == 5 && strcmp(argv[3], "--port") == 0;
+  if (argc != 3 && !has_port) errx(2, "usage: %s INDEX FLOWS.csv [--port PORT]", argv[0]);
+  if (has_port) first_port = read_port(argv[4]);
   const uint32_t host = strtoul(argv[1], NULL, 10);
   const char* rule = getenv("SLOWLIGHT_COMPLETION");
   sender_reports = rule && strcmp(rule, "sender") == 0;
@@ -262,7 +286,7 @@ int main(int argc, char** argv) {
   if (!(completions = fopen("completions.csv", "a"))) err(1, "completions.csv");
   if (hint("SLOWLIGHT_WAIT_ENDS", 0) && (wait_ends_file = fopen("wait_ends.csv", "a")))
     setlinebuf(wait_ends_file);
-  const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(kPort)};
+  const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = port_of(host)};
   sock = socket(AF_INET, SOCK_DGRAM, 0);
   if (bind(sock, &address, sizeof address) != 0) err(1, "bind");
 
@@ -281,6 +305,8 @@ int main(int argc, char** argv) {
     }
     struct pollfd readable = {sock, POLLIN, 0};
     const struct timespec timeout = {(wake - now) / 1000000000, (wake - now) % 1000000000};
-    if (ppoll(&readable, 1, &timeout, NULL) > 0) receive();
+    const int ready = ppoll(&readable, 1, &timeout, NULL);
+    if (ready > 0) receive();
+    if (ready == 0 && !load_to_ns && oldest == flow_count && has_received_all(host)) return 0;
   }
 }

@@ -81,6 +81,14 @@ def test_a_list_need_not_be_in_order_of_start(tmp_path, start, program):
     assert [reported(tmp_path, host) for host in range(2)] == [list(range(1, 40, 2)), list(range(0, 40, 2))]
 
 
+def test_minimal_plays_on_one_machine_and_exits(tmp_path, start):
+    port = free_ports(2)
+    hosts = [start("minimal", host, [(0, 1, 50_000), (1, 0, 50_000)], port) for host in range(2)]
+    wait_until(lambda: all(host.poll() is not None for host in hosts) or any(host.poll() for host in hosts))
+    assert [host.returncode for host in hosts] == [0, 0]
+    assert [reported(tmp_path, host) for host in range(2)] == [[1], [0]]
+
+
 class Relay(threading.Thread):
     """Stands between host 0, on `port`, and host 1, on `port` + 3, and passes on what `change` returns."""
 
