@@ -10,6 +10,7 @@
 #include "experiment/includes.hpp"
 #include "experiment/limits.hpp"
 #include "experiment/program_classes.hpp"
+#include "experiment/rdma_defaults.hpp"
 #include "experiment/round_trips.hpp"
 #include "experiment/text.hpp"
 #include "experiment/topology_section.hpp"
@@ -269,13 +270,15 @@ Experiment resolve_experiment(Document& document, const Path& file,
   merge_includes(document, file);
   const Setting root(document);
   const std::vector<std::string> added_vars = apply_changes(document, overrides);
-  root.allow_keys({"seed",     "stop",   "dilation", "sync",    "topology",  "switch",         "host",
-                   "programs", "vars",   "variants", "variant", "scenarios", "scenario",       "traffic",
-                   "trace",    "faults", "measure",  "show",    "folder",    "program_hashes", "include"});
+  root.allow_keys({"seed",     "stop",           "dilation", "sync",          "topology", "switch",
+                   "host",     "programs",       "vars",     "variants",      "variant",  "scenarios",
+                   "scenario", "traffic",        "trace",    "faults",        "measure",  "show",
+                   "folder",   "program_hashes", "include",  kRdmaDefaultsKey});
   if (root["include"])
     root["include"].fail(
         "cannot be given in a variant, a scenario or a --set.\nMove it to the top of the file.");
-  document.entry("program_hashes") = {.key = "program_hashes"};  // an earlier run's record
+  for (const char* record : {"program_hashes", kRdmaDefaultsKey})
+    document.entry(record) = {.key = record};  // an earlier run's
 
   Experiment experiment;
   read_run_settings(root, file, experiment);
@@ -314,7 +317,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   }
   root.refuse_unread();
   fill_in_kernels(experiment.host, root.files());
-  experiment.resolved_yaml = emit_document(document);
+  experiment.resolved_yaml = emit_document(document) + record_rdma_defaults(experiment, topology);
   return experiment;
 }
 

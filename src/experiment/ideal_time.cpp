@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "experiment/rdma_defaults.hpp"
 #include "experiment/round_trips.hpp"
 
 namespace slowlight {
@@ -85,7 +86,9 @@ bool nics_spread(const Experiment& experiment) {
     return false;
   const RdmaSettings& nic = *experiment.host.rdma;
   const auto paths = nic.parameters.find("paths");
-  return paths != nic.parameters.end() ? paths->second > 1 : nic.transport == "nscc";
+  if (paths != nic.parameters.end()) return paths->second > 1;
+  const auto recorded = RdmaDefaults::greatest(experiment.resolved_yaml, "paths");
+  return recorded ? *recorded > 1 : nic.transport == "nscc";  // earlier models went by the name
 }
 
 // These two are of a sender and a receiver together.

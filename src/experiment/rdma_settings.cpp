@@ -3,6 +3,8 @@
 #include "base/codec.hpp"
 #include "experiment/experiment.hpp"
 #include "experiment/limits.hpp"
+#include "experiment/rdma_defaults.hpp"
+#include "experiment/round_trips.hpp"
 #include "experiment/transport_builder.hpp"
 #include "experiment/units.hpp"
 #include "rdma/common.hpp"
@@ -89,23 +91,51 @@ std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Pat
   return settings;
 }
 
+std::unique_ptr<rdma::Common> common_for_starting(const Experiment& experiment, const Topology& topology) {
+  const RdmaSettings& settings = experiment.host.rdma.value();
+  const contract::NetSettings& net = experiment.host.net;
+  return std::unique_ptr<rdma::Common>(
+      new rdma::Common{.transport = rdma::load_transport(settings.transport, settings.code),
+                       .parameters = settings.parameters,
+                       .bus_delay = settings.pcie_delay,
+                       .round_trip = experiment.base_round_trip - 2 * (net.tx_delay + net.rx_delay),
+                       .internal_rate = net.internal_rate,
+                       .mtu = topology.mtu(),
+                       .seed = experiment.seed,
+                       .slowest_peer = [&topology, rates = slowest_nics(topology)](NicId nic) {
+                         return rates[topology.island_of(nic)];
+                       }});
+}
+
+std::string record_rdma_defaults(const Experiment& experiment, const Topology& topology) {
+  if (!experiment.host.rdma) return "";
+  const auto common = common_for_starting(experiment, topology);
+  RdmaDefaults defaults;
+  for (LinkId link = 0; link < topology.first_switch_port(); ++link) {
+    const NicId nic = topology.nic_on(link);
+    rdma::AskedParameters asked;
+    try {
+      common->start_transport(nic, topology.uplink(nic).rate, &asked);
+    } catch (const rdma::TransportError&) {
+      continue;  // the run reports it, with the host's name
+    }
+    defaults.add(asked);
+  }
+  return defaults.to_yaml();
+}
+
 bool fit_switches_to_rdma(const Setting& section, const Setting& switches, Experiment& experiment,
                           const Topology& topology) try {
-  const RdmaSettings& settings = *experiment.host.rdma;
-  const contract::NetSettings& net = experiment.host.net;
   if (topology.mtu() < rdma::kMtuMin)
     section.fail("needs an MTU of at least {}, and topology.mtu is {}.\nRaise that.", rdma::kMtuMin,
                  topology.mtu());
-  const rdma::Common common{.transport = rdma::load_transport(settings.transport, settings.code),
-                            .parameters = settings.parameters,
-                            .round_trip = experiment.base_round_trip - 2 * (net.tx_delay + net.rx_delay),
-                            .mtu = topology.mtu()};
-  rdma::ParameterKinds kinds;
-  const auto format = common.start_transport(0, topology.uplink(0).rate, &kinds).format();
+  rdma::AskedParameters asked;
+  const auto format =
+      common_for_starting(experiment, topology)->start_transport(0, topology.uplink(0).rate, &asked).format();
   check_switches_for(format, experiment, topology);
   if (format.wants_ecn) mark_by_default(switches, topology, experiment.switches);
   for (const Setting& parameter : section["parameters"].entries()) {
-    if (parameter) check_parameter_kind(parameter, kinds.at(parameter.key()));
+    if (parameter) check_parameter_kind(parameter, asked.at(parameter.key()).kind);
   }
   return format.needs_ecn || format.wants_ecn;
 } catch (const rdma::TransportError& error) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "experiment/setting.hpp"
@@ -11,6 +12,10 @@
 namespace slowlight {
 
 struct Experiment;
+
+namespace rdma {
+struct Common;
+}
 
 struct RdmaSettings {
   std::string transport = "dcqcn";    // a built-in one's name, or the absolute path of a C file
@@ -26,6 +31,12 @@ struct RdmaSettings {
 
 // Nothing if the section is absent. Paths start from `folder`.
 std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Path& folder);
+
+// All but `reaches` and `survey`. The topology must outlive it.
+std::unique_ptr<rdma::Common> common_for_starting(const Experiment& experiment, const Topology& topology);
+
+// Starts the transport as each NIC's would be. See rdma_defaults.hpp.
+std::string record_rdma_defaults(const Experiment& experiment, const Topology& topology);
 
 // Starts the transport as h0's would be, to refuse parameters that it does not take, and switches that lack
 // what it needs. Gives them default marks if it wants those. Returns whether it relies on marks.

@@ -54,7 +54,7 @@ struct Common {
     return survey(exchange, now);
   }
 
-  TransportInstance start_transport(NicId nic, Rate rate, ParameterKinds* kinds = nullptr) const {
+  TransportInstance start_transport(NicId nic, Rate rate, AskedParameters* asked = nullptr) const {
     return {*transport,
             parameters,
             {.rate = static_cast<int64_t>(rate.bits_per_second),
@@ -64,7 +64,7 @@ struct Common {
              .mtu = mtu,
              .slowest_mbps = static_cast<uint32_t>((slowest_peer ? slowest_peer(nic) : rate).bits_per_second /
                                                    1'000'000)},
-            kinds};
+            asked};
   }
 };
 

@@ -36,7 +36,7 @@ class NativeTransport final : public Transport {
 
 struct Starting {
   const Parameters& parameters;
-  ParameterKinds& asked;
+  AskedParameters& asked;
 };
 
 // The hook that this thread is in.
@@ -67,8 +67,12 @@ Services& services() {
 
 double parameter(uint32_t kind, const char* name, double fallback, double least, double most) {
   if (running->services) throw TransportError("asked for the parameter {} after `start`", name);
-  const auto found = starting->parameters.find(starting->asked.emplace(name, kind).first->first);
-  if (found == starting->parameters.end()) return fallback;
+  auto& [key, asked] = *starting->asked.try_emplace(name, AskedParameter{kind}).first;
+  const auto found = starting->parameters.find(key);
+  if (found == starting->parameters.end()) {
+    if (fallback >= least && fallback <= most) asked.default_taken = fallback;
+    return fallback;
+  }
   if (found->second >= least && found->second <= most) return found->second;
   throw TransportError(
       "needs {} to be from {} to {}, and it is {}. Times count in picoseconds, and rates in bits a second",
@@ -91,13 +95,13 @@ std::unique_ptr<Transport> load_transport(const std::string& name, const std::op
 }
 
 TransportInstance::TransportInstance(const Transport& transport, const Parameters& parameters,
-                                     const nic_device& facts, ParameterKinds* kinds)
+                                     const nic_device& facts, AskedParameters* asked)
     : transport_(transport),
       memory_(transport.image().begin(), transport.image().end()),
       vacant_(std::bit_width(kStateBytesMax) + 1),
       device_(memory_.size()) {
-  ParameterKinds unwanted;
-  Starting start{parameters, kinds ? *kinds : unwanted};
+  AskedParameters unwanted;
+  Starting start{parameters, asked ? *asked : unwanted};
   starting = &start;
   memory_.resize(device_ + sizeof facts);
   device() = facts;
@@ -122,7 +126,7 @@ TransportInstance::TransportInstance(const Transport& transport, const Parameter
   for (const auto& [name, value] : parameters) {
     if (start.asked.contains(name)) continue;
     std::vector<std::string> names;
-    for (const auto& asked : start.asked) names.push_back(asked.first);
+    for (const auto& known : start.asked) names.push_back(known.first);
     throw TransportError("has no parameter {}. It has {}", name,
                          start.asked.empty() ? "none" : fmt::to_string(fmt::join(names, ", ")));
   }

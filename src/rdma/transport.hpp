@@ -25,7 +25,12 @@ class TransportError : public Error {
 
 // Times are in picoseconds, sizes in bytes, and rates in bits a second.
 using Parameters = std::map<std::string, double>;
-using ParameterKinds = std::map<std::string, uint32_t>;  // as NIC_TIME
+
+struct AskedParameter {
+  uint32_t kind = 0;                    // as NIC_TIME
+  std::optional<double> default_taken;  // one outside the parameter's range stands for none
+};
+using AskedParameters = std::map<std::string, AskedParameter>;
 
 enum class Hook : uint8_t {
   kSetup,
@@ -86,9 +91,9 @@ class TransportInstance {
   };
 
   // Calls `setup` and `start`. Throws TransportError, also for a parameter that is unknown or out of range.
-  // `kinds` is told what the transport asked for.
+  // `asked` is told what the transport asked for.
   TransportInstance(const Transport& transport, const Parameters& parameters, const nic_device& facts,
-                    ParameterKinds* kinds = nullptr);
+                    AskedParameters* asked = nullptr);
 
   bool is_sandboxed() const { return device_ != 0; }  // only then do globals come first
   const Format& format() const { return format_; }

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/guest_paths.hpp"
 #include "base/percent_escape.hpp"
+#include "experiment/rdma_defaults.hpp"
 #include "experiment/units.hpp"
 #include "report/audit.hpp"
 #include "report/run_figures.hpp"
@@ -50,7 +51,8 @@ void note_versions(ReportedRun& run, const YAML::Node& description) {
 }
 
 void identify(ReportedRun& run) {
-  const YAML::Node description = YAML::Load(read_file(run.folder / "experiment.yaml"));
+  YAML::Node description = YAML::Load(read_file(run.folder / "experiment.yaml"));
+  description.remove(kRdmaDefaultsKey);
   run.settings = settings_in(description);
   run.pieces = pieces_in(description);
   run.settings["model"] = std::to_string(run.summary.value("model", 1));

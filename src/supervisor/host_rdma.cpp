@@ -40,24 +40,16 @@ rdma::PathTimes survey_exchange(PresentPaths& paths, const rdma::Exchange& excha
 }  // namespace
 
 std::unique_ptr<rdma::Common> make_rdma_common(const Experiment& experiment, const Topology& topology) {
-  const std::optional<RdmaSettings>& settings = experiment.host.rdma;
-  if (!settings) return nullptr;
-  const contract::NetSettings& net = experiment.host.net;
-  return std::unique_ptr<rdma::Common>(new rdma::Common{
-      .transport = rdma::load_transport(settings->transport, settings->code),
-      .parameters = settings->parameters,
-      .bus_delay = settings->pcie_delay,
-      .round_trip = experiment.base_round_trip - 2 * (net.tx_delay + net.rx_delay),
-      .internal_rate = net.internal_rate,
-      .mtu = topology.mtu(),
-      .seed = experiment.seed,
-      .reaches = [&topology](NicId from,
-                             NicId to) { return topology.has(to) && topology.connects(from, to); },
-      .survey = [paths = std::make_shared<PresentPaths>(experiment, topology)](
-                    const rdma::Exchange& exchange,
-                    VirtualTime now) { return survey_exchange(*paths, exchange, now); },
-      .slowest_peer =
-          [&topology, rates = slowest_nics(topology)](NicId nic) { return rates[topology.island_of(nic)]; }});
+  if (!experiment.host.rdma) return nullptr;
+  auto common = common_for_starting(experiment, topology);
+  common->reaches = [&topology](NicId from, NicId to) {
+    return topology.has(to) && topology.connects(from, to);
+  };
+  common->survey = [paths = std::make_shared<PresentPaths>(experiment, topology)](
+                       const rdma::Exchange& exchange, VirtualTime now) {
+    return survey_exchange(*paths, exchange, now);
+  };
+  return common;
 }
 
 namespace {

@@ -246,6 +246,13 @@ static void segments(void) {
   wait(NULL);
   SHOW(second[2 * kPage]);
   show_segment(id);
+  SHOW(mprotect(memory + kPage, kPage, PROT_READ | PROT_WRITE));
+  show_segment(id);
+  for (int round = 0; round < 2; ++round) {
+    SHOW(mprotect(memory + kPage, kPage, PROT_READ));
+    SHOW(mprotect(memory, 3 * kPage, PROT_READ | PROT_WRITE));
+    show_segment(id);
+  }
   SHOW(mprotect(memory + kPage, kPage, PROT_READ));
   SHOW(shmdt(memory + kPage));
   SHOW(shmdt(memory));

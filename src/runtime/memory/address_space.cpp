@@ -39,13 +39,16 @@ bool is_within_limit(size_t mappings) {
   return false;
 }
 
+bool is_alike(const Mapping& first, const Mapping& second) {
+  return first.protection == second.protection && first.shared == second.shared &&
+         first.is_inherited == second.is_inherited && first.is_locked == second.is_locked &&
+         first.is_view == second.is_view && first.is_copy == second.is_copy &&
+         first.is_read_only == second.is_read_only && first.file == second.file &&
+         first.copied_end == second.copied_end && first.piece_number == second.piece_number;
+}
+
 bool continues(const Mapping& first, const Mapping& second) {
-  return first.end == second.begin && first.protection == second.protection &&
-         first.shared == second.shared && first.is_inherited == second.is_inherited &&
-         first.is_locked == second.is_locked && first.is_view == second.is_view &&
-         first.is_copy == second.is_copy && first.is_read_only == second.is_read_only &&
-         first.file == second.file && first.copied_end == second.copied_end &&
-         first.move_number == second.move_number &&
+  return first.end == second.begin && is_alike(first, second) &&
          (!first.file || first.offset + first.bytes() == second.offset);
 }
 
@@ -95,7 +98,7 @@ AddressSpace* AddressSpace::fork() {
   copy->zeros = zeros;
   copy->heap_end = heap_end;
   copy->stack_bottom = stack_bottom;
-  copy->moves_ = moves_;
+  copy->pieces_numbered_ = pieces_numbered_;
   return copy;
 }
 
@@ -198,6 +201,20 @@ void AddressSpace::record(const Mapping& mapping) {
   seams_ += mappings_.size() + 2 == unmerged && seams_ < kSharingMappingsMax;
 }
 
+// Linux moves the border between two pieces of an attachment, but never makes one of two.
+void AddressSpace::record_change(Mapping piece) {
+  if (!piece.is_attached) return record(piece);
+  const Mapping& old = *find(piece.begin);
+  if (is_alike(old, piece)) return;
+  for (const Mapping* neighbour : {find(piece.begin - 1), find(piece.end)}) {
+    if (!neighbour || piece.bytes() == old.bytes()) continue;
+    piece.piece_number = neighbour->piece_number;
+    if (continues(*neighbour, piece) || continues(piece, *neighbour)) return record(piece);
+  }
+  piece.piece_number = ++pieces_numbered_;
+  record(piece);
+}
+
 bool AddressSpace::cuts_at(uint64_t address) const {
   const Mapping* mapping = find(address);
   return mapping && mapping->begin != address;
@@ -282,7 +299,7 @@ long AddressSpace::protect(uint64_t begin, uint64_t end, int protection) {
     if (piece.shared && (protection & PROT_WRITE) && (piece.is_read_only || !piece.file->writable()))
       return -EACCES;
     protect_real(piece);
-    record(piece);
+    record_change(piece);
     show_extents(piece);
     begin = piece.end;
   }
@@ -294,7 +311,7 @@ long AddressSpace::set_flag(uint64_t begin, uint64_t end, bool Mapping::*flag, b
   while (begin < end) {
     Mapping piece = find(begin)->part(begin, end, find(begin)->protection);
     piece.*flag = value;
-    record(piece);
+    record_change(piece);
     begin = piece.end;
   }
   return 0;
@@ -324,7 +341,7 @@ void AddressSpace::move(uint64_t begin, uint64_t end, uint64_t destination) {
   pieces::forget(moved.begin, moved.end);
   move_real(begin, end, destination);
   if (moved.file) moved.file->retain();
-  if (!moved.file && !(moved.protection & PROT_EXEC)) moved.move_number = ++moves_;
+  if (!moved.file && !(moved.protection & PROT_EXEC)) moved.piece_number = ++pieces_numbered_;
   forget(begin, end);
   record(moved);
   if (moved.file) moved.file->release();

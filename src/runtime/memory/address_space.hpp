@@ -66,11 +66,13 @@ struct Mapping {
   bool was_writable = false;  // or some of it, at any time
   bool is_inherited = true;   // by a child of fork
   bool is_locked = false;     // by mlock, which only keeps it from being discarded
+  bool is_attached = false;   // by shmat
   bool is_read_only = false;  // for good, though its file is writable: attached with SHM_RDONLY
   // Of a private copy of a written file: where the file ended. The pages from there on are really PROT_NONE.
   uint64_t copied_end = kNoEnd;
-  // Of anonymous memory that mremap has moved: Linux joins it to no neighbour, here as in the real process.
-  uint32_t move_number = 0;
+  // Linux keeps neighbours apart that differ in this: anonymous memory that mremap has moved, here as in the
+  // real process, and the pieces of an attachment.
+  uint32_t piece_number = 0;
 
   static constexpr uint64_t kNoEnd = UINT64_MAX;
 
@@ -176,6 +178,7 @@ class AddressSpace : public ListNode<> {
   void forget(uint64_t begin, uint64_t end);
   void drop_uninherited();
   void record(const Mapping& mapping);
+  void record_change(Mapping piece);  // of all or a part of one mapping
   void merge_around(size_t index);
   uint64_t first_gap(uint64_t begin, uint64_t end) const;  // or `end`
   bool cuts_at(uint64_t address) const;
@@ -189,7 +192,7 @@ class AddressSpace : public ListNode<> {
   uint32_t users_ = 0;
   uint32_t view_cuts_ = 0;  // at most this many real mappings have been added by cutting views into extents
   uint32_t code_cuts_ = 0;  // likewise, by protecting single pages of generated code
-  uint32_t moves_ = 0;
+  uint32_t pieces_numbered_ = 0;
   uint32_t seams_ =
       0;  // at most this many more, where a mapping has joined two that the real kernel keeps apart
   uint64_t last_restored_ = 0;

@@ -73,6 +73,7 @@ long sys_shmat(int id, uint64_t address, int flags) {
   const Mapping attachment{.protection = protection,
                            .shared = true,
                            .file = segment->memory.get(),
+                           .is_attached = true,
                            .is_read_only = (flags & SHM_RDONLY) != 0};
   const long result = place_and_map(attachment, flags & SHM_RND ? page_floor(address) : address,
                                     page_ceil(segment->status.shm_segsz), placing);

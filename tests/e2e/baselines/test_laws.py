@@ -106,6 +106,21 @@ def test_the_default_marks_of_dcqcn_are_recorded(lab, rate):
     assert lab.run(resolved).digest == first.digest
 
 
+def test_a_transports_defaults_are_recorded_and_bind_no_later_run(lab):
+    graph = {"hosts": 3, "switches": ["s"],
+             "links": [[0, "s"], [1, "s"], {"between": [2, "s"], "rate": "400Gbps"}]}
+    first = lab.run(experiment(RDMA, topology={"graph": graph},
+                               host={"rdma": {"parameters": {"ack_every": 2}}},
+                               traffic={"incast": {"senders": 2, "size": "100kB"}}))
+    resolved = yaml.safe_load((first.path / "experiment.yaml").read_text())
+    defaults = resolved["rdma_defaults"]
+    assert defaults["cnp_interval"] == "4us" and "ack_every" not in defaults
+    assert defaults["additive_increase"] == "20Mbps to 80Mbps"
+    assert lab.run(resolved).digest == first.digest
+    other = lab.run(resolved, "--set", "host.rdma.transport=swift")
+    assert "cnp_interval" not in (other.path / "experiment.yaml").read_text()
+
+
 def test_headers_do_not_starve_the_data_on_the_examples_degraded_link(lab):
     settings = yaml.safe_load((ROOT / "examples/papers/degraded-link.yaml").read_text())
     job = lab.run(settings, "--set", "variant=ecmp").summary["jobs"][0]

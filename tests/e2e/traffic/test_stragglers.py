@@ -211,14 +211,24 @@ def test_a_player_of_the_plain_list_does_not_fail_for_those_passes(lab):
     assert ns_after_lost_acknowledgement(lab, 4, 4, "env", "-u", "SLOWLIGHT_EXACT_FLOWS", "./tcp") > 100_000
 
 
-def spread_unannounced(lab, *rows, **settings):
+def spread_unannounced(lab, *rows, asks='"ports", 256', **settings):
     source = (Path(__file__).parents[3] / "src/rdma/nscc.c").read_text()
-    (lab.inputs / "own.c").write_text(source.replace('"paths"', '"ports"'))
+    (lab.inputs / "own.c").write_text(source.replace('"paths", 256', asks))
     topology = {"fat_tree": {"racks_per_pod": 2, "hosts_per_rack": 1, "rack_uplinks": 4},
                 "rate": {"host": "100Gbps", "aggregation": "25Gbps"}}
     switch = {"port_buffer": "330kB", "trim": {}, "ecn": {"min": "66kB", "max": "264kB", "probability": 1}}
     return run(lab, listed(lab, "src,dst,bytes,start_ns,class", *rows), player="rdma", topology=topology,
                switch=switch, host={"rdma": {"transport": "./own.c"}}, **settings)
+
+
+@pytest.mark.parametrize("default, uplinks", [("256", 4), ("1", 1), ("d->address % 2 ? 1 : 256", 4)])
+def test_an_own_transports_default_paths_count_though_no_flow_shows_them(lab, default, uplinks):
+    output = spread_unannounced(lab, *["1,0,2000000,10000,crowded"] * 6, asks=f'"paths", {default}')
+    flows = output.table("flows.csv")
+    assert [int(flow["ideal_ns"]) for flow in flows] == [pytest.approx(670_000 / uplinks, rel=0.1)] * 6
+    (output.path / "flows.csv").unlink()
+    slowlight("resume", output.path)
+    assert output.table("flows.csv") == flows
 
 
 def test_a_transport_that_spreads_a_flow_unannounced_does_not_beat_its_ideal(lab):
