@@ -7,4 +7,8 @@
   either can settle at 2 to 1, perhaps by the phase of its readings. DCQCN's increases still follow each NIC's link, as its page says.
 - **Test:** `tests/e2e/baselines/test_laws.py`, `test_the_hpcc_guest_gives_a_faster_nic_the_same_step` and its like for the NIC
 - **Cost:** Fast flows converge more slowly if their network also has a slow NIC.
+- **A second attempt:** In the published simulator's law a NIC's rate gives only the first rate and the greatest, and HPCC's draft claims fairness, so 2 to 1 counts as a bug. The paper itself was not opened.
+  It is a lock of phases. At 2 µs, the shares are 62.49 and 31.25 Gb/s if the flows start together, 51 and 43 if the slower starts 37 µs later, and 46 and 47 if 900 µs later. Equal NICs stayed within 1.19 in 28 settings.
+  A trial varied each gap between packets at random. By up to 10%, eight settings had ratios of at most 1.23. By up to 50%, they had 1.6 to 4.9.
+  It was dropped: the amount would be fitted to this case, and would move every HPCC result.
 - **What remains is shown by:** `tests/faults/known_bugs/baselines/hpcc-favours-faster-nics`
