@@ -100,6 +100,11 @@ void PackedFiles::add(const StoredInputs& run, const Document& settings) {
     add_pin(run, pin);
     if (pin.kind == EntryKind::kFolder && pin.blob && !searched.contains(pin.path)) add_listed(run, pin);
   }
+  // The settings know a program by its real path, which no guest need have used.
+  for (const Pin& pin : run.asked) {
+    if ((is_file(pin) || is_true_link(pin)) && real_path(pin) == pin.path && belongs(run, pin))
+      by_real_path_.insert(pin.path);
+  }
 }
 
 void PackedFiles::rename_in(Document& setting) {
@@ -340,7 +345,6 @@ Path PackedFiles::target_of(const StoredInputs& run, const Pin& link, bool& stay
 void PackedFiles::add_link(const StoredInputs& run, const Pin& pin) {
   if (!is_true_link(pin) || !belongs(run, pin)) return;
   const Path path = real_path(pin);
-  if (path == pin.path) by_real_path_.insert(path);
   bool stays_within = is_within(path, folder_) && !pin.link_target.starts_with('/');
   int links = 0;
   const Path target = target_of(run, pin, stays_within, links);
@@ -361,7 +365,6 @@ void PackedFiles::add_pin(const StoredInputs& run, const Pin& pin) {
                                (is_within(path, folder_) || is_within_any(path, run.inputs.experiment.show));
   if (!is_shown_folder && !is_file(pin)) return;
   if (belongs(run, pin)) {
-    if (is_file(pin) && path == pin.path) by_real_path_.insert(path);
     keep(packed_name(path),
          {pin.blob ? Known::kAll : Known::kSize, run.blob_folder / pin.blob.name().data(), pin});
   } else if (!is_software(path)) {

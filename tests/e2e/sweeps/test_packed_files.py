@@ -126,6 +126,14 @@ def test_one_in_a_comment_is_not(lab):
     assert_a_clone_runs_alike(lab, file)
 
 
+@pytest.mark.parametrize("line, status", [("true  # see", 0), (": usage", 0), ("cat", 2)])
+def test_a_programs_own_path_is_refused_only_if_a_run_went_by_it(lab, line, status):
+    file = project(lab.path, f"#!/bin/sh\n{line} {lab.path}/exp/job", programs=[program(0, "./job")])
+    (file.parent / "job").chmod(0o755)
+    slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
+    slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=status)
+
+
 def test_a_program_that_is_installed_in_a_folder_of_the_path_is_the_readers(lab, monkeypatch):
     (lab.path / "software").mkdir()
     shutil.copy("/bin/echo", lab.path / "software/true")
