@@ -1,10 +1,10 @@
 # The speed of earlier builds
 
-[The manual](../docs/performance.md) has the figures of model 7. All but the first two sections here are of models 2 to 5.
+[The manual](../docs/performance.md) has the current figures. All but the first two sections here are of models 2 to 5.
 
 ## Release 0.2.0 against model 7
 
-The release (b8686d2) alternated with d82e4f76 in the sitting that the manual describes, with no warm-up. A gain is the ratio of the medians.
+The release (b8686d2) alternated with d82e4f76 by the manual's method, with the release's `transport`, `tcp` and `hpcc` and no warm-up. A gain is the ratio of the medians.
 Other tenants took 4% of the cores' time in the release's first round, and 0.2% at most in all others. The two builds gave the same digests, except for TCP.
 **Every target for a gain is missed.**
 
@@ -17,6 +17,23 @@ Other tenants took 4% of the cores' time in the release's first round, and 0.2% 
 | `opaque`, 5 ms | 10.0, 10.2, 10.4 | 8.00, 8.20, 8.36 | 4.2 | 1.17 | 1.15 | 1.6 |
 | `hpcc-2ms` | 10.6, 11.3, 11.0 | 18.8, 19.9, 19.5 | 2.1 | 2.04 | 1.93 | 2.5 |
 | `step-256` | 5.8, 6.0, 5.7 | 3.90, 3.95, 3.80 | 0.42 | 1.16 | 1.12 | 2 |
+
+These are the runs of d82e4f76:
+
+| Case | Million packets | Wall, s | Core-µs | GB |
+|---|---|---|---|---|
+| `reference`: 100 ms of web search | 651 | 71.4, 78.5, 75.5 | 3.17, 3.50, 3.37 | 2.5 |
+| `reference-10ms` | 65 | 8.8, 8.3, 8.3 | 3.48, 3.34, 3.35 | 2.1 |
+| `counted-10ms`: that with [counted instructions](cpu.md), and the same cost of calls | 65 | 10.6, 10.2, 10.5 | 4.13, 3.99, 4.06 | 4.0 |
+| `tcp-10ms`: the TCP flow player | 64 | 13.7, 14.6, 13.4 | 5.85, 6.22, 5.72 | 4.6 |
+| `rpcs`: 100-byte flows | 5.1 | 7.3, 7.9, 6.9 | 25.4, 29.1, 22.4 | 2.1 |
+| `daily`, cut to 20 ms: 320 hosts on 16 cores | 18 | 3.2, 3.6, 2.5 | 2.59, 2.86, 1.97 | 0.28 |
+| `opaque`, cut to 5 ms: fresh payloads | 33 | 8.7, 8.8, 8.1 | 6.72, 6.86, 6.36 | 4.4 |
+| `hpcc-2ms`: telemetry and PFC | 14 | 5.5, 5.4, 5.1 | 9.83, 9.60, 9.12 | 1.8 |
+| `step-256`: the training step of `bench/step_flows.py`, on 256 hosts | 35 | 4.8, 5.0, 5.1 | 3.83, 3.82, 4.02 | 0.41 |
+| `rdma`: large writes, 128 hosts on one core | 6.3 | 4.5, 4.5, 4.5 | 0.70, 0.70, 0.71 | 0.11 |
+| `rdma-polling`: that with players that never sleep | 6.3 | 4.8, 5.0, 5.0 | 0.75, 0.78, 0.79 | 0.11 |
+| `rdma-fresh`: `rdma` with fresh payloads | 6.3 | 23.1, 23.5, 23.6 | 3.63, 3.70, 3.71 | 3.6 |
 
 The training step takes as much CPU time as in the release. It is a list of dependent flows played by `transport`, since the release has neither `training_step` nor RDMA.
 `opaque` takes more memory than in the release, 4.4 GB. TCP meets its target of under 5 GB. RDMA meets 1.3 core-µs a packet, and 1.5 times that with polling, but misses 2.5 with fresh payloads.

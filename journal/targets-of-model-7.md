@@ -44,7 +44,7 @@ A few tolerances for old folders lie outside `src/earlier`: in `identity.cpp`, `
 
 ## The translator, and the speed of a core
 
-It is the only way to run guests, and the patcher is gone. Gains are of d82e4f76 over the release, with its guests: quiet, from launch to verified, by [medians of three](../docs/performance.md).
+It is the only way to run guests, and the patcher is gone. Gains are of d82e4f76 over the release, with its guests: quiet, from launch to verified, by [medians of three](speed-of-earlier-builds.md).
 
 | Target | Result |
 |---|---|
