@@ -6,3 +6,5 @@
 - **Fix:** The coordinator writes it again from memory as it ends, `resume` of an unfinished run takes it from the workers' records, and `verify` checks it.
 - **Test:** `tests/e2e/inputs/test_private_inputs.py`, `test_a_private_text_that_is_damaged_during_the_run_is_mended`
 - **Cost:** One more reading of that file.
+- **What remains:** If the file is removed, and its coordinator is then killed or has ended, nobody misses it: early releases' folders have none.
+- **What remains is shown by:** `tests/faults/known_bugs/recovery/removed-private-texts-go-unnoticed`

@@ -7,7 +7,7 @@ namespace slowlight::earlier {
 namespace {
 
 struct Model9Rules : verify::Rules {
-  Model9Rules() { stores_answers = offers_replies_when_due = false; }
+  Model9Rules() { offers_replies_when_due = false; }
 };
 
 struct Model8Rules : Model9Rules {

@@ -31,11 +31,10 @@ struct StoredPin {
 
 struct StoredRun {
   uint64_t id = 0;
-  std::string output;
   std::vector<StoredPin> pins;
 
   void serialize(auto& archive) {
-    std::string inputs;
+    std::string output, inputs;
     int64_t launch_ns = 0;
     archive(id, output, launch_ns, inputs, pins);
   }
@@ -90,9 +89,9 @@ class Committed {
       check_copies(last.pins);
     }
     check_copies(without_closed_precautions(run.pins));
+    check_answers(run);
     if (record_.summary.status == "complete" && !last.ending)
       throw BadRecord("the summary says complete, but the committed epochs do not");
-    check_answers(run);
     if (!closed_.empty()) throw Closed("this user may not read the copy of {}", closed_);
     return fmt::format("{} epochs and {} stored files can be read back", epochs, copies_.size());
   }
@@ -165,14 +164,9 @@ class Committed {
   // The experiment's texts. The record has them too, unless they are private or long.
   void check_answers(const StoredRun& run) const {
     const std::string name = "answers";
-    if (std::ranges::count(run.pins, name, &StoredPin::path) != 0) return;
-    if (access((folder_ / name).c_str(), R_OK) == 0) {
+    if (std::ranges::count(run.pins, name, &StoredPin::path) == 0 &&
+        access((folder_ / name).c_str(), R_OK) == 0)
       content_of(name);
-    } else if (errno == ENOENT && record_.rules.stores_answers) {
-      std::error_code absent;
-      expect_whole(!equivalent(record_.folder, Path(run.output), absent), name);
-      throw Closed("committed/{} is missing, as in a copy by a user who may not read it", name);
-    }
   }
 
   // The launch copies some of the experiment's folder in case a guest should ask, which an epoch then

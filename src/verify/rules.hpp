@@ -38,7 +38,6 @@ struct Rules {
   bool lists_jobs = true;
   bool names_periods = true;  // of its loads, and leaves out the flows that were never due
   bool records_skew = true;
-  bool stores_answers = true;     // in every folder, a rebuilt one too
   bool sums_up_skew = true;       // by its widest bound, and not its last
   bool slows_both_ways = true;    // a `rate` fault of a switch
   bool cuts_intervals = true;     // where the measuring begins and ends
