@@ -48,16 +48,16 @@ int report_outcome(const Outcome& outcome, const Path& output) {
 
 int run_job(const ClusterOptions& options, Job job) {
   const Path output = job.output;
+  std::optional<ScratchState> left;  // by local workers that began a run which others may now complete
   {
     // The Cluster looks these up on the thread that handles its signals, so a mount that hangs is met here.
     const LaunchWatch watch(options.policy.failure_timeout);
     hidden_paths(options);
+    if (std::error_code unseen; job.resumes && exists(output / kLocalStateFolder, unseen))
+      left.emplace(output / kLocalStateFolder).note_launch();
   }
   const Outcome outcome = Cluster(options, output / kLocalStateFolder).run(std::move(job));
-  // Local workers may have begun a run that others have completed.
-  ScratchState left(output / kLocalStateFolder);
-  left.note_end(/*resumed=*/true, outcome);
-  if (left.existed()) left.remove_if_unneeded();
+  if (left && outcome.status == Outcome::Status::kComplete) left->remove_if_unneeded();
   return report_outcome(outcome, output);
 }
 
