@@ -9,6 +9,7 @@
 #include "cluster/net/event_loop.hpp"
 #include "cluster/standby_process.hpp"
 #include "experiment/text.hpp"
+#include "sweep/local_state.hpp"
 
 namespace slowlight::run_command {
 namespace {
@@ -46,13 +47,15 @@ int report_outcome(const Outcome& outcome, const Path& output) {
   return kExitFailed;
 }
 
-int run_job(const ClusterOptions& options, Job job) {
+int run_job(ClusterOptions options, Job job) {
   const Path output = job.output;
   std::optional<ScratchState> left;  // by local workers that began a run which others may now complete
   {
     // The Cluster looks these up on the thread that handles its signals, so a mount that hangs is met here.
     const LaunchWatch watch(options.policy.failure_timeout);
     hidden_paths(options);
+    if (job.resumes && options.state.empty() && options.machines.empty() && options.listen.empty())
+      options.state = state_in_sweep_of(output);
     if (std::error_code unseen; job.resumes && exists(output / kLocalStateFolder, unseen))
       left.emplace(output / kLocalStateFolder).note_launch();
   }

@@ -14,7 +14,6 @@
 #include "cluster/monitor/launch_watch.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
-#include "cluster/store/state_folder.hpp"
 #include "files/secrets.hpp"
 #include "report/report.hpp"
 #include "results/result_writer.hpp"
@@ -22,6 +21,7 @@
 #include "sweep/earlier_runs.hpp"
 #include "sweep/listing.hpp"
 #include "sweep/live_table.hpp"
+#include "sweep/local_state.hpp"
 #include "sweep/table.hpp"
 
 namespace slowlight {
@@ -32,13 +32,6 @@ constexpr const char* kReport = "report.html";
 
 // The thread that reads runs for the report gives way to those that keep the workers busy.
 constexpr int kReaderNiceness = 19;
-
-std::optional<RunId> id_of_run(const Path& folder) {
-  if (!is_directory(folder / kLedgerFolder)) return std::nullopt;
-  LocalDisk ledger(folder / kLedgerFolder);
-  const auto record = load_run(ledger);
-  return record ? std::optional(record->id) : std::nullopt;
-}
 
 class Sweep {
  public:
@@ -91,7 +84,7 @@ class Sweep {
         .run_all(
             {.demands = std::move(demands_),
              .workers_each = workers_each,
-             .has_other_runs = has_other_runs(),
+             .has_other_runs = is_local && has_state_of_other_runs(output_, folders_in_use()),
              .job_for = [this](JobId job) { return job_for(pending_[job]); },
              .on_queued_again = [this](JobId job) { show_status(pending_[job], ""); },
              .on_end = [this](JobId job, const Outcome& outcome) { on_end(pending_[job], outcome); },
@@ -194,15 +187,6 @@ class Sweep {
     std::set<std::string> names;
     for (const auto& [index, run] : begun_) names.insert(run.folder);
     return names;
-  }
-
-  bool has_other_runs() {
-    const std::set<std::string> used = folders_in_use();
-    return std::ranges::any_of(folder_->list(""), [&](const std::string& name) {
-      const auto id = used.contains(name) ? std::nullopt : id_of_run(output_ / name);
-      return id && exists(output_ / kLocalStateFolder / RunFolder(*id).root()) &&
-             read_summary(output_ / name).value("status", "") != "complete";
-    });
   }
 
   // If it has results that the new one leaves out. Once their inputs have changed, no command could write it

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from harness import PATIENCE_S, SLOWLIGHT, program, slowlight
+from harness import PATIENCE_S, SLOWLIGHT, program, slowlight, wait_until
 from projects import ONE, project
 
 FLOWS = {"programs": [program("all", "transport", "{index}", "{flows}"), program(0, "ls")],
@@ -102,3 +102,27 @@ def test_a_projects_virtual_environment_can_be_packed(lab):
     packed = subprocess.run([SLOWLIGHT, "pack", file.parent / "out", "-o", lab.path / "packed"],
                             capture_output=True, text=True, timeout=PATIENCE_S)
     assert packed.returncode == 0, packed.stderr
+
+
+@pytest.mark.parametrize("lost, is_moved", [("input", False), ("record", False), ("input", True)])
+def test_resume_mends_a_run_from_the_copies_that_its_sweep_kept(lab, lost, is_moved):
+    file = project(lab.path, "wc -c data; sleep 9000", files={"exp/data": "x" * 12345})
+    out, pace = lab.path / "out", (*ONE, "--epoch", "30ms")
+    command, run = ("sweep", file, "--vary", "seed=1", "-o", out), out / "seed=1"
+
+    def go_on(*words):
+        before = len(list(run.glob("committed/*.manifest")))
+        process = lab.spawn(*words, *pace)
+        wait_until(lambda: process.poll() or len(list(run.glob("committed/*.manifest"))) > before + 3)
+        process.terminate()
+        assert process.wait(PATIENCE_S) == 1
+
+    go_on(*command, "--set", "dilation=1", "--set", "stop=9000s")
+    stored, = (path for path in run.glob("committed/files/" + "?" * 32) if path.stat().st_size == 12345)
+    (stored if lost == "input" else run / "committed/run").unlink()
+    (file.parent / "data").write_text("edited")
+    if is_moved:
+        run = run.rename(lab.path / "moved")
+        slowlight(*command, "--set", "stop=1ms", *ONE)
+    go_on("resume", run, *(("--state", out / ".state") if is_moved else ()))
+    slowlight("verify", run)
