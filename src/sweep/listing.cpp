@@ -93,6 +93,18 @@ std::vector<ListedRun> table_of_sweep(const Path& folder) {
   return runs;
 }
 
+std::string text_of_all_tables(const Path& folder) {
+  const Path table = kSweepTable;
+  std::string text = read_file(folder / table);
+  for (const auto& entry : fs::directory_iterator(folder)) {
+    const Path& file = entry.path();
+    const std::string number = file.stem().extension();
+    if (number.size() < 2 || number.find_first_not_of("0123456789", 1) != number.npos) continue;
+    if (file.stem().stem() == table.stem() && file.extension() == table.extension()) text += read_file(file);
+  }
+  return text;
+}
+
 std::vector<std::string> keys_of_sweep(const Path& folder) {
   const std::string table = read_file(folder / kSweepTable);
   const Row header = rows_in(table.substr(0, table.find('\n')))[0];

@@ -36,6 +36,9 @@ std::vector<std::string> runs_of_sweep(const Path& folder);
 // Those of one status. None if the table has lost its header.
 std::set<std::string> runs_listed_as(std::string_view status, const Path& folder);
 
+// Its table, and those that were kept of earlier sweeps, one after another.
+std::string text_of_all_tables(const Path& folder);
+
 // The settings that it varies.
 std::vector<std::string> keys_of_sweep(const Path& folder);
 

@@ -128,6 +128,9 @@ class Sweep {
         }
       }
     }
+    for (const auto& [index, rows] : withheld_) {
+      if (begun_.at(index).is_complete) table().set(index, rows);
+    }
     table().close();
     return runs;
   }
@@ -167,11 +170,11 @@ class Sweep {
     return table_.emplace(output_ / kSweepTable, table_header(sweep_), std::move(first_rows_));
   }
 
-  // A folder that was cleared out cannot be rebuilt. It keeps its figures if the last table had the same.
+  // A folder that was cleared out cannot be rebuilt. It keeps its figures if an earlier table had the same.
   void mark_damaged(size_t index, const std::string& reason) {
     ++failures_;
     const Path folder = output_ / begun_.at(index).folder;
-    if (!exists(folder / kLedgerFolder) && has_figures_of(last_table_, read_summary(folder))) return;
+    if (!exists(folder / kLedgerFolder) && has_figures_of(old_tables_, read_summary(folder))) return;
     begun_.at(index).is_complete = false;
     show_status(index, kDamagedStatus, reason);
   }
@@ -210,7 +213,7 @@ class Sweep {
     EarlierRuns earlier(output_, sweep_, *files_);
     std::map<uint64_t, std::string> seeds;  // as each is written
     std::set<Path> sources;
-    last_table_ = read_file(output_ / kSweepTable);
+    old_tables_ = text_of_all_tables(output_);
     const std::set<std::string> damaged = runs_listed_as(kDamagedStatus, output_);
     const size_t seed_key = std::ranges::find(sweep_.keys, "seed") - sweep_.keys.begin();
     for (size_t index = 0; index < sweep_.count; ++index) {
@@ -229,13 +232,18 @@ class Sweep {
       const auto folder = earlier.claim(run, loaded);
       if (folder) run.name = *folder;
       nlohmann::json summary = read_summary(output_ / run.name);
-      if (damaged.contains(run.name)) summary.clear();  // Resuming it writes its results again.
+      const bool was_damaged = damaged.contains(run.name);
+      // Resuming it writes its results again.
+      if (was_damaged && exists(output_ / run.name / kLedgerFolder)) summary.clear();
       const bool is_complete = folder && note(index, run, summary).is_complete;
       if (summary.value("status", "") != "complete") {  // It waits.
         summary.erase("status");
         summary.erase("reason");
       }
       first_rows_.push_back(table_rows(run, summary, output_ / run.name));
+      if (is_complete && was_damaged)
+        withheld_[index] =
+            std::exchange(first_rows_.back(), table_rows(run, {{"status", kDamagedStatus}}, {}));
       if (is_complete) continue;
       files_->pin_launch_files(loaded);
       pending_.push_back(index);
@@ -348,7 +356,9 @@ class Sweep {
   std::vector<size_t> pending_;      // the combinations that are not complete
   std::vector<Demand> demands_;      // of those
   std::vector<RunRows> first_rows_;  // of the table, until that is made
-  std::string last_table_;           // as this command found it
+  std::string old_tables_;           // as this command found them
+  // The rows of cleared-out runs that were damaged, which no table may vouch for before their audit.
+  std::map<size_t, RunRows> withheld_;
   std::optional<LiveTable> table_;
   std::map<size_t, std::shared_future<LoadedExperiment>> resumed_;  // the experiments of those under way
   SweepSize size_;

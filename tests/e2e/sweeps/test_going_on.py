@@ -85,6 +85,25 @@ def test_a_run_that_was_cleared_out_counts_while_its_summary_is_the_same(lab):
     assert {line.split(",")[2] for line in means.read_text().splitlines()} == {"seeds", "1"}
 
 
+def test_a_run_that_was_cleared_out_counts_by_any_table_that_was_kept(lab):
+    file = project(lab.path, "", **FLOWS)
+    out = file.parent / "out"
+    sweep(file, "1,2")
+    tables = {path: path.read_text() for path in (out / "sweep.csv", out / "means.csv")}
+    shutil.rmtree(out / "seed=1/committed")
+    (out / "seed=1/drops.csv.zst").unlink()
+    sweep(file, "2")
+    summary = out / "seed=1/summary.json"
+    sound = summary.read_text()
+    summary.write_text(sound.replace('"p99": ', '"p99": 9'))
+    for _ in range(2):
+        sweep(file, "1,2", status=1)
+        assert "\nseed=1,1,damaged," in (out / "sweep.csv").read_text()
+    summary.write_text(sound)
+    sweep(file, "1,2", status=1)
+    assert {path: path.read_text() for path in tables} == tables
+
+
 @pytest.mark.parametrize("name", ["sweep.csv", "means.csv"])
 def test_verify_compares_its_tables_with_its_runs(lab, name):
     file = project(lab.path, "", **FLOWS)
