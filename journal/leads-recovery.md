@@ -6,9 +6,9 @@ Suspicions that had no case, as of 6ecff5a6. A verdict comes from reading the co
 |---|---|
 | `plan_size` takes more machines than there are | A bug, [fixed](bugs/sizer-reads-past-its-machines.md) |
 | Slowlight signals an id that it has reaped | Not in the launcher, a worker's siblings or the probe of mounts, which forget a child as they reap it. Guests are reaped on another thread, so a moment remains between the check and the signal. The two vanished processes are unexplained. |
-| `restate_summary` shows `running` with `partial: false` | A bug, [fixed](bugs/running-summary-keeps-closing-table.md) |
+| `restate_summary` shows `running` with `partial: false` | A bug, [fixed](bugs/resumed-summary-is-not-partial.md) |
 | `LedgerReceiver::begin` reads the whole history in one job | True. Whether that drops a standby was not tried. |
-| `Resumer::wait` demands all `--workers` | As documented for `resume`. After a takeover it was a bug, [fixed](bugs/takeover-awaits-lost-workers.md) |
+| `Resumer::wait` demands all `--workers` | As documented for `resume`. After a takeover it was a bug, [fixed](bugs/takeover-waits-for-a-lost-worker.md) |
 | `retreat` bars a size for good | True. It costs only speed. |
 | `take_turn` turns a handler's exception into a lost peer | True, and the cause is named. Lack of memory is told apart. |
 | `seal` takes over 2 GiB, which `unseal` calls damaged | A bug, [fixed](bugs/large-record-reads-as-damaged.md) |

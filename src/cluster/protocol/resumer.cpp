@@ -130,7 +130,7 @@ void Resumer::tick(WallDuration elapsed) {
 void Resumer::wait(bool is_due) {
   const Latecomers latecomers = listener_.latecomers();
   const bool is_over = waited_ >= policy_.join_timeout || latecomers == Latecomers::kNone;
-  const uint32_t wanted = listener_.workers_wanted();
+  const uint32_t wanted = listener_.takes_over() ? 1 : listener_.workers_wanted();
   if (pool_.size() < wanted && !has_halted_) {
     if (waited_ >= policy_.join_timeout)
       fail({Status::kRefused, fmt::format("only {} of {} workers joined", pool_.size(), wanted)});
@@ -215,7 +215,7 @@ void Resumer::on_taken(Round& round, const JobResult& result) {
   if (round.history) return;
 
   const auto has_failed = [](const AskedDisk& disk) { return disk.cannot_list && !disk.is_out_of_reach; };
-  if (!round.asked.empty() && std::ranges::all_of(round.asked, has_failed))
+  if (!listener_.takes_over() && !round.asked.empty() && std::ranges::all_of(round.asked, has_failed))
     return fail(
         {Status::kRefused, fmt::format("no worker's copies can be listed: {}", round.asked.front().problem)});
   if (!round.asked.empty()) {

@@ -52,6 +52,8 @@ class Resumer final : private DiskReader {
     virtual void fail(Outcome outcome) = 0;
     virtual void notify(const std::string& text) = 0;
     virtual uint32_t workers_wanted() const = 0;
+    // Any number of those may then have been lost with the coordinator, or be still on their way.
+    virtual bool takes_over() const { return false; }
     virtual Latecomers latecomers() const = 0;
   };
 

@@ -85,8 +85,8 @@ class Run final : private Resumer::Listener {
   bool halt() override;
   void fail(Outcome outcome) override;
   void notify(const std::string& text) override { log_.notify(text); }
-  // Some may have been lost with the coordinator.
-  uint32_t workers_wanted() const override { return job_.takes_over ? 1 : job_.workers; }
+  uint32_t workers_wanted() const override { return job_.workers; }
+  bool takes_over() const override { return job_.takes_over; }
   Latecomers latecomers() const override { return surroundings_.latecomers(); }
 
   Surroundings surroundings_;

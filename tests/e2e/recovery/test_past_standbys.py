@@ -9,7 +9,7 @@ import time
 import pytest
 
 from harness import PATIENCE_S, Output, experiment, fat_tree, program, slowlight, wait_until
-from machines import BRISK, WITH_TOKEN, Machines, events, free_port, status, while_alive
+from machines import BRISK, WITH_TOKEN, Machines, events, free_port, log_of, status, while_alive
 
 ENDLESS = experiment(program("all", "sleep", 9000), stop="9000s", dilation=1, topology=fat_tree(1, 3, 1))
 SHORT = {**ENDLESS, "stop": "1ms"}
@@ -224,3 +224,23 @@ def test_workers_end_with_a_coordinator_that_has_no_standby_any_more(lab, by_ssh
 def test_a_standby_that_is_stopped_with_its_run_counts_no_recovery(lab):
     pair = Pair(lab).begin().stop()
     assert json.loads((pair.copy.path / "summary.json").read_text())["recoveries"] == 0
+
+
+def test_a_takeover_waits_on_if_its_first_worker_cannot_list_its_disk(lab):
+    (lab.inputs / "data").write_text("x" * 12345)
+    pair = Pair(lab).begin()
+    stored, = (path for path in pair.copy.path.glob("committed/files/*") if path.stat().st_size == 12345)
+    stored.unlink()
+    (lab.inputs / "data").unlink()
+    held, = pair.disk(0).glob("run-*")
+    moved = pair.disk(1) / held.name / "files"
+    moved.parent.mkdir(parents=True)
+    (held / "files").rename(moved)
+    pair.head.process.send_signal(signal.SIGSTOP)
+    (held / "manifests").rename(lab.path / "manifests")
+    (held / "manifests").symlink_to("manifests")
+    pair.head.process.kill()
+    while_alive(pair.copy, lambda: "for more workers" in log_of(pair.copy))
+    assert "left out for now" in log_of(pair.copy)
+    pair.add(1, join=pair.other)
+    while_alive(pair.copy, stored.exists)
