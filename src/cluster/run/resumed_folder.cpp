@@ -158,13 +158,14 @@ RunRecord ResumedFolder::find_record(std::span<ReadableDisk* const> workers) {
 void ResumedFolder::open(History& history, std::span<ReadableDisk* const> workers, bool may_wait) {
   shares_state_ = history.run.output != path_ && holds_run(history.run.id, history.run.output) &&
                   !is_complete_in(history.run.output);
-  if (!history.is_complete() && has_damaged_answers(folder_, history.run)) {
-    if (workers.empty() && may_wait) throw Resumer::Lacking("the stored texts of the experiment are damaged");
+  if (has_damaged_answers(folder_, history.run)) {
     for (ReadableDisk* worker : workers) {
       if (const auto copy = load_record<RunRecord>(*worker, RunFolder(history.run.id).record()))
         mend_private_answers(folder_, *copy);
     }
   }
+  lacks_texts_ = has_damaged_answers(folder_, history.run);
+  if (lacks_texts_ && may_wait) throw Resumer::Lacking("{}", kLackOfTexts);
   open_(history, workers, may_wait);
   if (named_) folder_.ledger().remove(kFoundByPathFile);
 }

@@ -29,6 +29,12 @@ class ResumedFolder final : public Resumer::Folder {
   // Whether the folder in which the run was launched is another, and still needs the workers' state.
   bool shares_state() const { return shares_state_; }
 
+  // Whether the experiment's private texts are still damaged. A worker that was not asked may have them.
+  bool lacks_texts() const { return lacks_texts_; }
+  static constexpr const char* kLackOfTexts =
+      "committed/answers is damaged, and no worker that was asked has a copy, so the folder cannot be run "
+      "again with other settings.";
+
  private:
   void require_named(RunId held) const;
   std::string doubt_about(RunId run, std::span<ReadableDisk* const> workers);
@@ -40,6 +46,7 @@ class ResumedFolder final : public Resumer::Folder {
   bool may_be_shared_;
   Open open_;
   bool shares_state_ = false;
+  bool lacks_texts_ = false;
 };
 
 }  // namespace slowlight

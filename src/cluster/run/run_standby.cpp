@@ -58,7 +58,8 @@ void Run::part_if_due() {
 
 // An earlier coordinator that is known to be there will want the workers' copies for its `resume`.
 bool Run::may_forget() const {
-  return !resumed_folder_.shares_state() && !(job_.takes_over && leader() && leader()->has_met_predecessor());
+  if (resumed_folder_.shares_state() || resumed_folder_.lacks_texts()) return false;
+  return !(job_.takes_over && leader() && leader()->has_met_predecessor());
 }
 
 }  // namespace slowlight

@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 
-from harness import PATIENCE_S, program, slowlight, wait_until
-from machines import WITH_TOKEN
+from harness import PATIENCE_S, Output, program, slowlight, wait_until
+from machines import WITH_TOKEN, Machines, log_of, while_alive
 from moving import take_over
 from projects import OFTEN, ONE, interrupt, project, run
 
@@ -56,6 +56,51 @@ def test_a_private_text_that_is_damaged_during_the_run_is_mended(lab, end):
     assert answers.read_bytes() == sound and answers.stat().st_mode & 0o077 == 0
     answers.write_bytes(sound[:-1])
     assert "committed/answers is missing or damaged" in slowlight("verify", out, status=1).stdout
+
+
+
+
+def test_a_private_text_that_is_removed_is_missed(lab):
+    file = project(lab.path, "", files={"exp/flows.csv": "src,dst,bytes,start_ns\n0,1,9000,0\n"},
+                   programs=[program("all", "transport", "{index}", "{flows}")],
+                   traffic={"file": "flows.csv"})
+    (lab.path / "exp/flows.csv").chmod(0o600)
+    out = run(file, lab.path / "out").path
+    (out / "committed/answers").unlink()
+    assert "committed/answers is missing or damaged" in slowlight("verify", out, status=1).stdout
+    copy = shutil.copytree(out, lab.path / "copy")
+    assert "committed/answers is missing, as in a copy" in slowlight("verify", copy, status=1).stdout
+
+
+def test_a_damaged_private_text_is_awaited_from_a_later_worker(lab):
+    flows = "src,dst,bytes,start_ns\n0,1,9000,0\n0,1,9000,900000000000\n"
+    file = project(lab.path, "", files={"exp/flows.csv": flows}, traffic={"file": "flows.csv"},
+                   programs=[program("all", "transport", "{index}", "{flows}")])
+    (lab.path / "exp/flows.csv").chmod(0o600)
+    machines, out = Machines(lab), Output(lab.path / "out")
+    machines.add("old")
+    out.process = lab.spawn("run", file, "-o", out.path, "--set", "dilation=1", "--set", "stop=1000s",
+                            *machines.placement(1), env=WITH_TOKEN)
+    while_alive(out, lambda: len(list(out.path.glob("committed/*.manifest"))) > 2)
+    out.process.kill()
+    out.process.wait()
+    machines.crash("old")
+    answers = out.path / "committed/answers"
+    sound = answers.read_bytes()
+    answers.write_bytes(sound[:-1])
+    machines.resume(out, 1)
+    machines.add("new")
+    while_alive(out, lambda: "for more workers" in log_of(out) or "restoring" in log_of(out))
+    assert "committed/answers is damaged" in log_of(out)
+    machines.add("old")
+    while_alive(out, lambda: "restoring" in log_of(out))
+    assert answers.read_bytes() == sound
+
+    done = lab.path / "done"
+    slowlight("run", file, "-o", done, "--set", "stop=1000s", *ONE)
+    (done / "committed/answers").write_bytes(sound[:-1])
+    assert "committed/answers is damaged" in slowlight("resume", done, *ONE, status=1).stderr
+    assert Output(done).summary["status"] == "complete"
 
 
 def test_the_folder_of_a_standby_that_waits_is_not_shown(lab):
