@@ -142,6 +142,7 @@ const History& Run::begin(History history) {
                     : "resumed");
   }
   log_.release();
+  if (!was_complete_ && resumed_folder_.lacks_texts()) notify(ResumedFolder::kLackOfTexts);
   coordinator_.emplace(
       Coordinator::Settings{
           .policy = surroundings_.policy,
@@ -353,14 +354,8 @@ void Run::conclude() {
   if (outcome.status == Status::kComplete && !contents_.beyond_repair().empty())
     outcome = {Status::kFailed, contents_.beyond_repair() + " The results are whole, but cannot be replayed.",
                true};
-  if (resumed_folder_.lacks_texts() && outcome.status == Status::kComplete) {
-    if (was_complete_) {
-      outcome = {Status::kFailed, fmt::format("{} The results are whole.", ResumedFolder::kLackOfTexts),
-                 true};
-    } else {
-      notify(ResumedFolder::kLackOfTexts);
-    }
-  }
+  if (outcome.status == Status::kComplete && was_complete_ && resumed_folder_.lacks_texts())
+    outcome = {Status::kFailed, fmt::format("{} The results are whole.", ResumedFolder::kLackOfTexts), true};
   if (outcome.status == Status::kRefused && coordinator_->history().is_of_another_model &&
       coordinator_->has_run()) {
     outcome.reason = explain_changed_model(job_.repeats.empty() ? job_.output : job_.repeats,

@@ -1,5 +1,6 @@
 """Terms, addresses and locks outlast the standbys that they were about, and must then hinder nothing."""
 import json
+import os
 import re
 import shutil
 import signal
@@ -48,8 +49,8 @@ class Pair(Machines):
         while_alive(leader, lambda: events(leader).count("is following") > before)
         await_commits(leader)
 
-    def begin(self):
-        self.head = self.start(ENDLESS, 1, *PATIENT)
+    def begin(self, settings=ENDLESS):
+        self.head = self.start(settings, 1, *PATIENT)
         self.stand_by(self.head)
         return self
 
@@ -228,19 +229,24 @@ def test_a_standby_that_is_stopped_with_its_run_counts_no_recovery(lab):
 
 def test_a_takeover_waits_on_if_its_first_worker_cannot_list_its_disk(lab):
     (lab.inputs / "data").write_text("x" * 12345)
-    pair = Pair(lab).begin()
-    stored, = (path for path in pair.copy.path.glob("committed/files/*") if path.stat().st_size == 12345)
+    pair = Pair(lab).begin({**ENDLESS, "programs": [program(0, "sh", "-c", "cksum data; sleep 9000")]})
+    while_alive(pair.head, lambda: pair.head.virtual_ns > 100_000_000)
+    stored, = (path for path in pair.copy.path.glob("committed/files/" + "?" * 32)
+               if path.stat().st_size == 12345)
     stored.unlink()
     (lab.inputs / "data").unlink()
-    held, = pair.disk(0).glob("run-*")
-    moved = pair.disk(1) / held.name / "files"
-    moved.parent.mkdir(parents=True)
-    (held / "files").rename(moved)
     pair.head.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, pair.head.process.pid, os.WSTOPPED)
+    held, = pair.disk(0).glob("run-*")
+    (pair.disk(1) / held.name).mkdir(parents=True)
+    (held / "files").rename(pair.disk(1) / held.name / "files")
+    pair.workers[0].send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, pair.workers[0].pid, os.WSTOPPED)
     (held / "manifests").rename(lab.path / "manifests")
     (held / "manifests").symlink_to("manifests")
     pair.head.process.kill()
+    pair.workers[0].send_signal(signal.SIGCONT)
     while_alive(pair.copy, lambda: "for more workers" in log_of(pair.copy))
     assert "left out for now" in log_of(pair.copy)
     pair.add(1, join=pair.other)
-    while_alive(pair.copy, stored.exists)
+    wait_until(stored.exists)

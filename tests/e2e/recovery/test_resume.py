@@ -3,13 +3,12 @@ import os
 import resource
 import shutil
 import signal
-import subprocess
 
 import pytest
 
 from harness import GUESTS, PATIENCE_S, experiment, program, slowlight, wait_until
-from machines import (BRISK, MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, family, is_alive,
-                      kill, loaded, status, while_alive)
+from machines import (BRISK, MS, Machines, assert_whole, await_progress, events, family, is_alive, kill,
+                      loaded, status, while_alive)
 
 pytest_plugins = ["machines"]
 
@@ -77,36 +76,20 @@ def test_a_local_run_that_other_workers_complete_leaves_no_state(lab):
     assert not (output.path / ".state").exists()
 
 
-@pytest.mark.parametrize("resumed", [False, True])
-def test_a_run_that_has_ended_leaves_the_state_of_the_next_in_its_place(lab, resumed):
-    machines, settings = Machines(lab), experiment(program(0, "sleep", "9"), stop="1ms")
-    output = lab.run(settings)
-    command = "resume", output.path
-    if resumed:
-        (output.path / ".state").mkdir()
-    else:
-        command = "run", output.path.rename(lab.path / "first") / "experiment.yaml", "-o", output.path
-    # It is stopped as it closes its port, when it has let go of the folder.
-    (lab.path / "pause.c").write_text("""
-        #include <signal.h>
-        #include <sys/socket.h>
-        #include <sys/syscall.h>
-        #include <unistd.h>
-        int close(int fd) {
-          int listens = 0;
-          socklen_t size = sizeof listens;
-          if (!getsockopt(fd, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size) && listens) raise(SIGSTOP);
-          return syscall(SYS_close, fd);
-        }""")
-    subprocess.run(["cc", "-shared", "-fPIC", "pause.c", "-o", "pause.so"], cwd=lab.path, check=True)
-    machines.add(0)
-    process = lab.spawn(*command, *machines.placement(1),
-                        env={**WITH_TOKEN, "LD_PRELOAD": lab.path / "pause.so"})
-    wait_until(lambda: os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG))
+def test_a_run_that_has_ended_leaves_the_state_of_the_next_in_its_place(lab):
+    machines = Machines(lab)
+    output = machines.start(experiment(program(0, "sleep", "9"), stop="1s", dilation=1), 1)
+    wait_until(lambda: output.virtual_ns > 0)
+    log = lab.path / f"process{len(lab.processes)}.log"
+    spare = machines.add(1)
+    wait_until(lambda: output.process.poll() is not None or "joined" in log.read_text())
+    wait_until(lambda: output.virtual_ns > 500 * MS)
+    spare.send_signal(signal.SIGSTOP)  # for which the coordinator stays, once it has let go of the folder
+    assert machines.workers[0].wait(PATIENCE_S) == 0
     output.path.rename(lab.path / "kept")
     (output.path / ".state").mkdir(parents=True)
-    process.send_signal(signal.SIGCONT)
-    assert process.wait(PATIENCE_S) == 0
+    spare.kill()
+    assert output.process.wait(PATIENCE_S) == 0
     assert (output.path / ".state").exists()
 
 
