@@ -1,15 +1,15 @@
 """Terms, addresses and locks outlast the standbys that they were about, and must then hinder nothing."""
 import json
-import os
 import re
 import shutil
 import signal
 import socket
+import subprocess
 import time
 
 import pytest
 
-from harness import PATIENCE_S, Output, experiment, fat_tree, program, slowlight, wait_until
+from harness import PATIENCE_S, SLOWLIGHT, Output, experiment, fat_tree, program, slowlight, wait_until
 from machines import BRISK, WITH_TOKEN, Machines, events, free_port, log_of, status, while_alive
 
 ENDLESS = experiment(program("all", "sleep", 9000), stop="9000s", dilation=1, topology=fat_tree(1, 3, 1))
@@ -235,18 +235,17 @@ def test_a_takeover_waits_on_if_its_first_worker_cannot_list_its_disk(lab):
                if path.stat().st_size == 12345)
     stored.unlink()
     (lab.inputs / "data").unlink()
-    pair.head.process.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, pair.head.process.pid, os.WSTOPPED)
     held, = pair.disk(0).glob("run-*")
-    (pair.disk(1) / held.name).mkdir(parents=True)
-    (held / "files").rename(pair.disk(1) / held.name / "files")
-    pair.workers[0].send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, pair.workers[0].pid, os.WSTOPPED)
-    (held / "manifests").rename(lab.path / "manifests")
-    (held / "manifests").symlink_to("manifests")
+    (pair.disk(1) / held.name / "files").mkdir(parents=True)
+    (held / "files" / stored.name).rename(pair.disk(1) / held.name / "files" / stored.name)
     pair.head.process.kill()
-    pair.workers[0].send_signal(signal.SIGCONT)
     while_alive(pair.copy, lambda: "for more workers" in log_of(pair.copy))
-    assert "left out for now" in log_of(pair.copy)
+    pair.crash(0)
+    lab.processes.append(subprocess.Popen(
+        ["strace", "-D", "-f", "-o", "/dev/null", "-P", held / "manifests", "-e",
+         "inject=getdents64:error=EIO", SLOWLIGHT, "worker", "--join", pair.other, "--state", pair.disk(0)],
+        env=WITH_TOKEN))
+    while_alive(pair.copy, lambda: "Input/output error" in log_of(pair.copy))
     pair.add(1, join=pair.other)
-    wait_until(stored.exists)
+    wait_until(lambda: stored.exists() or pair.copy.process.poll())
+    assert stored.exists()
