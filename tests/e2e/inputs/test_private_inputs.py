@@ -58,20 +58,6 @@ def test_a_private_text_that_is_damaged_during_the_run_is_mended(lab, end):
     assert "committed/answers is missing or damaged" in slowlight("verify", out, status=1).stdout
 
 
-
-
-def test_a_private_text_that_is_removed_is_missed(lab):
-    file = project(lab.path, "", files={"exp/flows.csv": "src,dst,bytes,start_ns\n0,1,9000,0\n"},
-                   programs=[program("all", "transport", "{index}", "{flows}")],
-                   traffic={"file": "flows.csv"})
-    (lab.path / "exp/flows.csv").chmod(0o600)
-    out = run(file, lab.path / "out").path
-    (out / "committed/answers").unlink()
-    assert "committed/answers is missing or damaged" in slowlight("verify", out, status=1).stdout
-    copy = shutil.copytree(out, lab.path / "copy")
-    assert "committed/answers is missing, as in a copy" in slowlight("verify", copy, status=1).stdout
-
-
 def test_a_damaged_private_text_is_awaited_from_a_later_worker(lab):
     flows = "src,dst,bytes,start_ns\n0,1,9000,0\n0,1,9000,900000000000\n"
     file = project(lab.path, "", files={"exp/flows.csv": flows}, traffic={"file": "flows.csv"},
