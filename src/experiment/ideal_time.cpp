@@ -242,7 +242,7 @@ IdealTimes::IdealTimes(const Experiment& experiment, const Topology& topology)
       topology_(topology),
       network_(experiment, topology),
       spread_network_(experiment, topology, true),
-      has_reroutes_(std::ranges::any_of(experiment.faults, &Fault::reroutes)),
+      routing_changes_(routing_changes(experiment.faults)),
       passages_(traffic_) {}
 
 // A minimal packet's time, but for one of the hosts' links.
@@ -280,6 +280,12 @@ VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
   return std::max({*last, in.all_done(), out.all_done()});
 }
 
+bool IdealTimes::routes_change_in(const Flow& flow, Duration taken) const {
+  if (!traffic_.rules.spreading_holds_throughout) return !routing_changes_.empty();
+  const auto change = std::ranges::lower_bound(routing_changes_, flow.start);
+  return change != routing_changes_.end() && *change - flow.start <= taken;
+}
+
 // A transport may spread a flow over ports that ECMP hashes apart, and only its times show that. A flow that
 // beats its ideal by more than the headers' share has had other paths. One that beats all that one path
 // allows proves it for its transport, unless it waits: its beginning is then only an ideal.
@@ -293,7 +299,8 @@ Duration IdealTimes::way_of(const Flow& flow, std::optional<uint32_t> packet_byt
   const Duration way = way_in(network_);
   if (!traffic_.rules.nics_may_spread || flow.is_inside()) return way;
   const bool beats_it = taken < way - way / wire_bytes(topology_.mtu()) * wire_bytes(kUdpHeaderBytes);
-  if (beats_it && !has_reroutes_ && !waits && taken < network_.one_way_min(flow.src, flow.dst, flow.bytes))
+  if (beats_it && !waits && !routes_change_in(flow, taken) &&
+      taken < network_.one_way_min(flow.src, flow.dst, flow.bytes))
     has_learnt_late_ |= spreaders_.add(experiment_, flow) && flow.id != 0;
   return beats_it || spreaders_.send(experiment_, flow) ? std::min(way, way_in(spread_network_)) : way;
 }

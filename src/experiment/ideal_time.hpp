@@ -128,6 +128,7 @@ class IdealTimes {
   };
 
   Duration latency(NicId source, NicId destination);
+  bool routes_change_in(const Flow& flow, Duration taken) const;
   Duration way_of(const Flow& flow, std::optional<uint32_t> packet_bytes, Duration taken, bool waits);
   VirtualTime end_of_waits(const Flow& flow, const Waits& waits);
 
@@ -135,7 +136,7 @@ class IdealTimes {
   const TrafficSettings& traffic_;
   const Topology& topology_;
   EmptyNetwork network_, spread_network_;
-  const bool has_reroutes_;  // at which a flow may be on two paths for a moment
+  const std::vector<VirtualTime> routing_changes_;  // at which a flow may be on two paths for a moment
   Spreaders spreaders_;
   bool has_learnt_late_ = false;
   Awaited<Passage> passages_;
