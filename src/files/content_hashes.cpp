@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/side_by_side.hpp"
+#include "base/stop_signal.hpp"
 
 namespace slowlight {
 namespace {
@@ -14,11 +16,10 @@ constexpr const char* kOpenPinName = "content hashes";
 constexpr const char* kPrivatePinName = "file of private hashes";
 
 constexpr off_t kHashedPieceBytes = 1 << 16;
-
-}  // namespace
+constexpr uint64_t kSilentBytesMax = 1 << 30;  // about a second's reading
 
 // A piece of zeros is left out, so that it does not matter whether it is a hole.
-std::optional<uint64_t> hash_of_entry(const Path& path) {
+std::optional<uint64_t> read_and_hash(const Path& path, bool heeds_signals) {
   const Fd fd(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   if (!fd) {
     std::error_code no_link;
@@ -28,6 +29,7 @@ std::optional<uint64_t> hash_of_entry(const Path& path) {
   char piece[kHashedPieceBytes];
   uint64_t hash = 0;
   for (off_t at = 0;;) {
+    if (heeds_signals && stop_signal != 0) return std::nullopt;
     const off_t data = lseek(fd.get(), at, SEEK_DATA);
     if (data < 0 && errno == ENXIO) return hash;
     at = std::max(at, data - data % kHashedPieceBytes);
@@ -38,6 +40,24 @@ std::optional<uint64_t> hash_of_entry(const Path& path) {
       hash = XXH3_64bits_withSeed(piece, count, hash + at);
     at += count;
   }
+}
+
+}  // namespace
+
+std::optional<uint64_t> hash_of_entry(const Path& path) { return read_and_hash(path, false); }
+
+std::vector<std::optional<uint64_t>> hashes_for_launch(const std::vector<Path>& paths) {
+  uint64_t bytes = 0;  // without holes
+  for (const Path& path : paths) {
+    struct stat status {};
+    if (lstat(path.c_str(), &status) == 0) bytes += std::min(status.st_size, status.st_blocks * S_BLKSIZE);
+  }
+  if (bytes > kSilentBytesMax)
+    fmt::print(stderr, "Reading the {} MB of files that programs can see, to notice changes later.\n",
+               bytes / 1'000'000);
+  std::vector<std::optional<uint64_t>> hashes(paths.size());
+  side_by_side(paths.size(), [&](size_t index) { hashes[index] = read_and_hash(paths[index], true); });
+  return hashes;
 }
 
 std::string private_hashes_file(const Pins& record) {

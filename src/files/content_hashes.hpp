@@ -12,6 +12,10 @@ namespace slowlight {
 // Of a regular file's bytes, or a link's text. Nothing if it cannot be read. Holes cost no time.
 std::optional<uint64_t> hash_of_entry(const Path& path);
 
+// The same for many, side by side. It says on standard error if that takes long, and leaves out those that it
+// has not finished once a signal asks for the end.
+std::vector<std::optional<uint64_t>> hashes_for_launch(const std::vector<Path>& paths);
+
 // The closed file's name in the run's folder of blobs. Empty if there is none.
 inline constexpr const char* kPrivateHashesPrefix = "hashes-";
 std::string private_hashes_file(const Pins& record);

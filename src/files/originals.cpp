@@ -5,8 +5,6 @@
 
 #include <ctime>
 
-#include "base/side_by_side.hpp"
-
 namespace slowlight {
 namespace {
 
@@ -59,9 +57,7 @@ void Originals::note_contents(const std::map<Path, bool>& entries) {
   for (const auto& [path, is_private] : entries) {
     if (is_launching_ && survey_.lacks_content(path)) paths.push_back(path);
   }
-  std::vector<std::optional<uint64_t>> hashes(paths.size());
-  side_by_side(paths.size(), [&](size_t index) { hashes[index] = hash_of_entry(paths[index]); });
-  for (size_t index = 0; const auto& hash : hashes) {
+  for (size_t index = 0; const auto& hash : hashes_for_launch(paths)) {
     const Path& path = paths[index++];
     if (hash) survey_.note_content(path, *hash, entries.at(path));
   }

@@ -16,7 +16,6 @@ constexpr uint64_t kArgumentBytesMax = 64 << 20;
 constexpr size_t kListingsMax = 32;
 constexpr size_t kSurveyedEntriesMax = 10'000;    // below each folder that is shown
 constexpr off_t kSurveyedFileBytesMax = 1 << 20;  // a larger one is not read to see whether it is a key
-constexpr uint64_t kHashedBytesMax = 1 << 30;
 
 constexpr int kLinksMax = 40;
 
@@ -160,22 +159,15 @@ void Pinner::survey_below(const Path& top, std::vector<Path>& listed) {
 
 // An entry is private unless all may read it, since the run's record may be open to all.
 void Pinner::hash_contents(const std::vector<Path>& paths) {
-  std::set<std::pair<uint64_t, Path>> by_size;  // without their holes
-  for (const Path& path : paths) {
-    as_precaution([&] {
-      const struct stat& status = originals_.entry(path).status;
-      if (S_ISREG(status.st_mode) || S_ISLNK(status.st_mode))
-        by_size.emplace(std::min(status.st_size, status.st_blocks * S_BLKSIZE), path);
-    });
-  }
   std::map<Path, mode_t> folders;
   std::map<Path, bool> entries;
-  for (uint64_t total = 0; const auto& sized : by_size) {
-    if ((total += sized.first) > kHashedBytesMax) break;
-    as_precaution([&, &path = sized.second] {
+  for (const Path& path : paths) {
+    as_precaution([&] {
+      const mode_t mode = originals_.entry(path).status.st_mode;
+      if (!S_ISREG(mode) && !S_ISLNK(mode)) return;
       const Path folder = path.parent_path();
       if (!folders.contains(folder)) folders[folder] = slowlight::mode_for_copy(folder, blobs_.folder());
-      entries[path] = (originals_.entry(path).status.st_mode & folders.at(folder) & S_IROTH) == 0;
+      entries[path] = (mode & folders.at(folder) & S_IROTH) == 0;
     });
   }
   originals_.note_contents(entries);

@@ -7,27 +7,26 @@
 #include <unistd.h>
 
 #include <array>
-#include <atomic>
 #include <csignal>
 #include <cstring>
 
 #include "base/error.hpp"
+#include "base/stop_signal.hpp"
 
 namespace slowlight {
 namespace {
 
 // asio's signal_set does not say who sent a signal, and gives up its handlers when it goes.
-std::atomic<int> first_signal = 0;
 int bell = -1;  // readable from then on
 pid_t owner = 0;
 
 void on_signal(int signal, siginfo_t* info, void* /*context*/) {
   if (getpid() != owner) _exit(1);  // a child, before its exec
-  if (int none = 0; first_signal.compare_exchange_strong(none, signal)) return void(eventfd_write(bell, 1));
+  if (int none = 0; stop_signal.compare_exchange_strong(none, signal)) return void(eventfd_write(bell, 1));
   if (signal == SIGINT && info->si_code == SI_KERNEL) _exit(1);
 }
 
-std::string reason() { return fmt::format("interrupted by SIG{}", sigabbrev_np(first_signal)); }
+std::string reason() { return fmt::format("interrupted by SIG{}", sigabbrev_np(stop_signal)); }
 
 // As nohup leaves SIGHUP.
 bool is_ignored(int signal) {
@@ -49,7 +48,7 @@ StopSignals::StopSignals(asio::io_context& io) : bell_(io), caught_{SIGINT, SIGT
 }
 
 StopSignals::~StopSignals() {
-  if (first_signal != 0) return;
+  if (stop_signal != 0) return;
   for (const int signal : caught_) std::signal(signal, SIG_DFL);
 }
 
@@ -63,7 +62,7 @@ void StopSignals::await(std::function<void(const std::string& reason)> on_stop) 
 void StopSignals::await_input(int fd) {
   std::array<pollfd, 2> either{{{fd, POLLIN, 0}, {bell, POLLIN, 0}}};
   while (poll(either.data(), either.size(), -1) < 0 && errno == EINTR) continue;
-  if (first_signal != 0) throw Error("{}", reason());
+  if (stop_signal != 0) throw Error("{}", reason());
 }
 
 }  // namespace slowlight
