@@ -23,9 +23,6 @@ constexpr size_t kAnswersInRecordBytesMax = 256 << 20;
 
 constexpr int kStoredLinksMax = 40;
 
-constexpr const char* kPrivateAnswersPinName = "private answers";
-constexpr const char* kPrivateHashesPinName = "private hashes";
-
 // Those that the resolved experiment itself tells, whichever release stored it.
 InputAnswers answers_implied_by(const RunInputs& inputs) {
   const Experiment& experiment = inputs.experiment;
@@ -146,9 +143,7 @@ bool carry_private_files(const Path& ledger, RunRecord& run) {
       !hashes.empty() && has_moved(FileQuestion::kBlob, kPrivateHashesPinName, Path(kBlobFolder) / hashes);
   if (!moved) return false;
   RunRecord without = run;
-  std::erase_if(without.pins, [](const Pin& pin) {
-    return is_note(pin) && (pin.path == kPrivateAnswersPinName || pin.path == kPrivateHashesPinName);
-  });
+  std::erase_if(without.pins, carries_private_file);
   mend_file(disk, kRunFile, seal(encode(without)));
   return true;
 }

@@ -53,6 +53,9 @@ class Disk : public ReadableDisk {
   // The same, for a caller that must not wait for the device: that is left to sync().
   virtual void append_in_haste(const std::string& name, ByteView bytes) { append(name, bytes); }
 
+  // An empty file that only its owner may read, if the disk has modes.
+  virtual void make_closed_file(const std::string& name) { append(name, ""); }
+
   // Makes a file's bytes durable, or the names in a folder.
   virtual void sync(const std::string& name) = 0;
 

@@ -174,9 +174,16 @@ bool matches(const SegmentRef& reference, ByteView segment) {
   return segment.size() == reference.bytes && checksum(segment) == reference.checksum;
 }
 
+bool carries_private_file(const Pin& pin) {
+  return is_note(pin) && (pin.path == kPrivateAnswersPinName || pin.path == kPrivateHashesPinName);
+}
+
 void store_run(Disk& ledger, const RunRecord& run) {
   ledger.remove(kRunFile);  // if it is damaged
-  store_record(ledger, kRunFile, run);
+  NewFile file(ledger, kRunFile);
+  if (std::ranges::any_of(run.pins, carries_private_file)) file.close_to_others();
+  file.append(seal(encode(run)));
+  file.finish();
 }
 
 std::optional<RunRecord> load_run(ReadableDisk& ledger) { return load_record<RunRecord>(ledger, kRunFile); }

@@ -24,6 +24,11 @@ inline constexpr const char* kLedgerFolder = "committed";
 inline constexpr const char* kBlobFolder = "files";  // in the ledger, and in a worker's folder for a run
 inline constexpr const char* kRunFile = "run";       // in the ledger
 
+// Copies of the folder's closed files travel in the record. One that is stored with them is closed too.
+inline constexpr const char* kPrivateAnswersPinName = "private answers";
+inline constexpr const char* kPrivateHashesPinName = "private hashes";
+bool carries_private_file(const Pin& pin);
+
 void store_run(Disk& ledger, const RunRecord& run);
 std::optional<RunRecord> load_run(ReadableDisk& ledger);
 

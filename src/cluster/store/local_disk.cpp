@@ -133,6 +133,8 @@ void LocalDisk::append(const std::string& name, ByteView bytes) { write(name, by
 
 void LocalDisk::append_in_haste(const std::string& name, ByteView bytes) { write(name, bytes, false); }
 
+void LocalDisk::make_closed_file(const std::string& name) { LocalDisk(path_, 0, 0600).append(name, ""); }
+
 void LocalDisk::write(const std::string& name, ByteView bytes, bool keeps_pace) {
   Call call(*this);
   if (spared_bytes_ > 0) check_room(name, bytes.size());

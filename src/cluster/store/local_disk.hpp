@@ -23,6 +23,7 @@ class LocalDisk final : public Disk {
   std::vector<std::string> list(const std::string& folder) override;
   void make_folder(const std::string& name) override;
   void append(const std::string& name, ByteView bytes) override;
+  void make_closed_file(const std::string& name) override;
   void append_in_haste(const std::string& name, ByteView bytes) override;
   void sync(const std::string& name) override;
   bool rename(const std::string& from, const std::string& to) override;

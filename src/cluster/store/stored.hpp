@@ -60,6 +60,7 @@ class NewFile {
   NewFile(const NewFile&) = delete;
   ~NewFile();
 
+  void close_to_others() { disk_.make_closed_file(passing_name_); }  // before any append
   void append(ByteView bytes);
 
   // The file is durable on return. False if there was one of that name already, which stays.
