@@ -40,13 +40,22 @@ struct Pool {
 
 std::string name_of(const Path& folder) { return canonical(folder).filename().string(); }
 
+bool differ_in_a_version(const ReportedRun& a, const ReportedRun& b) {
+  return std::ranges::any_of(a.versions, [&](const auto& version) {
+    return b.versions.contains(version.first) && b.versions.at(version.first) != version.second;
+  });
+}
+
 // Where the written settings are the same, what was read differs, or the run was made twice. Such pools go by
-// their folders' names, or by their paths if the names are the same too.
-std::vector<RunSettings> settings_that_tell(const std::vector<Pool>& pools) {
+// their folders' names, or by their paths if the names are the same too. Between two sweeps, a file's version
+// tells more.
+std::vector<RunSettings> settings_that_tell(const std::vector<Pool>& pools,
+                                            const std::vector<RunGroup>& groups) {
   const auto written = [](RunSettings settings) {
     std::erase_if(settings, [](const auto& entry) { return entry.first.starts_with("program_hashes."); });
     return settings;
   };
+  const auto first_run = [&](const Pool& pool) -> auto& { return groups[&pool - pools.data()].runs.front(); };
   std::vector<RunSettings> all, each_written;
   for (const Pool& pool : pools) each_written.push_back(written(pool.settings));
   for (const Pool& pool : pools) {
@@ -54,8 +63,11 @@ std::vector<RunSettings> settings_that_tell(const std::vector<Pool>& pools) {
     for (const Pool& other : pools) {
       if (pool.is_aborted || other.is_aborted) continue;
       if (&other == &pool || each_written[&other - pools.data()] != each_written[all.size() - 1]) continue;
-      if (name_of(other.folder) == name_of(pool.folder)) settings[kRunKey] = pool.folder;
-      settings.emplace(kRunKey, name_of(pool.folder));
+      const bool are_of_two_sweeps = pool.sweep && other.sweep && pool.sweep != other.sweep;
+      if (!are_of_two_sweeps || !differ_in_a_version(first_run(pool), first_run(other))) {
+        if (name_of(other.folder) == name_of(pool.folder)) settings[kRunKey] = pool.folder;
+        settings.emplace(kRunKey, name_of(pool.folder));
+      }
       if (other.identity.settings != pool.identity.settings) {
         settings["inputs"] = "the flow, size or topology file of " + name_of(pool.folder);
       } else if (const auto file = pool.identity.first_conflict(other.identity)) {
@@ -166,7 +178,7 @@ std::vector<RunGroup> group_runs(std::vector<ReportedRun> runs, const std::set<s
     }
   }
   check_one_completion_rule(groups);
-  label(groups, settings_that_tell(pools), varied);
+  label(groups, settings_that_tell(pools, groups), varied);
   return groups;
 }
 

@@ -101,6 +101,15 @@ def test_no_line_joins_runs_with_and_without_a_file(lab, script):
     assert lines_of(lab, old, new) == [f"./tuning found as in {name}" for name in ["old"] * 2 + ["new"] * 2]
 
 
+def test_sweeps_of_the_same_loads_and_two_versions_of_a_file_make_two_lines(lab):
+    settings = {"traffic": LOAD, "programs": [TRANSPORT, program(0, "cat", "tuning")]}
+    sweeps = []
+    for name in "old", "new":
+        (lab.inputs / "tuning").write_text(name)
+        sweeps.append(swept(lab, name, "traffic.load=0.5,0.7", **settings))
+    assert sorted(lines_of(lab, *sweeps)) == ["./tuning as in new"] * 2 + ["./tuning as in old"] * 2
+
+
 def test_beside_two_versions_of_a_file_the_runs_without_it_say_so(lab):
     settings = {"traffic": LOAD, "programs": [TRANSPORT, program(0, "sh", "-c", "cat tuning; true")]}
     sweeps = []

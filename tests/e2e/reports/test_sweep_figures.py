@@ -118,3 +118,13 @@ def test_a_rate_leaves_out_the_idle_time_before_the_first_flow(lab):
     played_ms = runs.virtual_ns.clip(upper=50_200_000) / 1e6 - 50
     assert len(runs) == 2 and runs.packets_dropped.all()
     assert list(runs.packets_dropped_per_load_ms) == pytest.approx(list(runs.packets_dropped / played_ms))
+
+
+def test_a_rate_leaves_out_the_idle_time_between_a_file_and_a_later_load(lab):
+    (lab.inputs / "f.csv").write_text("src,dst,bytes,start_ns\n0,1,1000,100000\n")
+    sweep = swept(lab, "sweep", "traffic.cool_down=1us", traffic={**LOAD, "file": "f.csv", "start": "50ms"},
+                  faults=[{"switch": "tor0", "loss": "5%", "at": "50ms"}])
+    run = table(sweep / "sweep.csv").query("size == 'all'").iloc[0]
+    played_ns = table(next(sweep.rglob("flows.csv"))).fct_ns[0] + min(run.virtual_ns - 50_000_000, 31_000)
+    assert run.packets_dropped > 0
+    assert run.packets_dropped_per_load_ms == pytest.approx(run.packets_dropped * 1e6 / played_ns)
