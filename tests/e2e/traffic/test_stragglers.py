@@ -246,10 +246,10 @@ def test_flows_before_the_one_that_shows_the_spreading_have_its_ideal(lab, kind)
     assert output.table("flows.csv") == flows
 
 
-@pytest.mark.parametrize("at, ideals", [("4ms", 1), ("4950us", 2), ("900ms", 1)])
+@pytest.mark.parametrize("at, ideals", [(4000, 1), (4950, 2), (900_000, 1)])
 def test_only_a_change_of_routes_during_a_flow_explains_its_speed(lab, at, ideals):
     rows = ["0,1,2000000,10000,bulk"] * 6 + ["0,1,2000000,5000000,bulk"]
-    faults = [{"link": "tor0<>agg0", "down": True, "at": at, "for": "10us"}]
+    faults = [{"link": "tor0<>agg0.0", "down": True, "at": f"{at}us", "until": f"{at + 10}us"}]
     flows = spread_unannounced(lab, *rows, faults=faults, stop="1s").table("flows.csv")
     assert len({flow["ideal_ns"] for flow in flows}) == ideals
 
