@@ -1,6 +1,7 @@
 #include "files/content_hashes.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <algorithm>
