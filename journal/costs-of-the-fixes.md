@@ -1,4 +1,4 @@
-# What the fixes of model 8 cost
+# What the fixes cost
 
 Each bug's page has its own cost. These are the ones that a user will notice.
 
@@ -32,7 +32,7 @@ In an earlier sitting the reference took 81.1, 71.2 and 66.5 s with the release,
 - A coordinator exits only once its standbys hold the results, and waits one more timeout for a silent one. A slow standby slows the run, where it was dropped.
 - Whoever knows a run's random id can end a standby that has neither coordinator nor majority.
 - A run that no remaining machine can bear aborts after `--join-timeout`, and not after seconds.
-- A worker needs two descriptors for each other worker. A launch hashes up to 64 MiB below each shown folder.
+- A worker needs two descriptors for each other worker.
 - One computation of over ten real minutes needs a higher `host.watchdog`.
 - `resume` on another machine stops at a system file that the run has not stored.
 
@@ -52,7 +52,16 @@ In an earlier sitting the reference took 81.1, 71.2 and 66.5 s with the release,
 
 Times are of single runs on a busy machine.
 
-- A launch reads every file that it notes, whatever its size, and says nothing meanwhile. It appends 8 bytes to `/var/tmp/slowlight-UID.launches`.
+- A launch reads every file that it notes, whatever its size. It appends 8 bytes to `/var/tmp/slowlight-UID.launches`.
 - Atomic counters on several counted cores run 5 to 8 times slower. With 128 racks and flapping links, a run took 1.7 s of CPU for 0.7.
 - The last workers that leave wait for one reading of the stored files.
 - New in the formats: `committed/files/hashes-*`, leads and spans in a trace's stored waits, the exact list's `timing`, and `run,BYTES` in `carried.csv`.
+
+## Model 10
+
+- With one state folder, a page that outlasts a checkpoint is on disk twice. A run that fails waits for one reading of `committed/`.
+- A launch makes up to about 10,000 more `lstat` calls, hashes 128 MiB of software for a standby, and starts an RDMA transport once for each NIC.
+- A takeover waits `--join-timeout` if no worker has a damaged private text. A local sweep keeps the state of an unfinished run that was moved away.
+- A contended lock that backs off runs in single steps on counted cores: twelve such programs took 14 s for 2, on a busy machine.
+- Some ambiguous uses of `/NAME` beside a shown `../NAME`, which 0.3.0 served, stop the run by name.
+- New in the formats: `rdma_defaults` in `experiment.yaml`, which earlier releases refuse; the status `damaged` in `sweep.csv`; three fields of `nic_connection`.

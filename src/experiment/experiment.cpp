@@ -269,6 +269,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
                               const std::vector<std::string>& overrides) {
   merge_includes(document, file);
   const Setting root(document);
+  document.entry(kRdmaDefaultsKey) = {.key = kRdmaDefaultsKey};  // an earlier run's record
   const std::vector<std::string> added_vars = apply_changes(document, overrides);
   root.allow_keys({"seed",     "stop",           "dilation", "sync",          "topology", "switch",
                    "host",     "programs",       "vars",     "variants",      "variant",  "scenarios",
@@ -277,8 +278,9 @@ Experiment resolve_experiment(Document& document, const Path& file,
   if (root["include"])
     root["include"].fail(
         "cannot be given in a variant, a scenario or a --set.\nMove it to the top of the file.");
-  for (const char* record : {"program_hashes", kRdmaDefaultsKey})
-    document.entry(record) = {.key = record};  // an earlier run's
+  if (root[kRdmaDefaultsKey])
+    root[kRdmaDefaultsKey].fail("is a record, and no setting.\nGive the number under host.rdma.parameters.");
+  document.entry("program_hashes") = {.key = "program_hashes"};  // an earlier run's record
 
   Experiment experiment;
   read_run_settings(root, file, experiment);
