@@ -42,9 +42,9 @@ class RestatedFlows final : private Restated, public Results {
       : Restated(todays, model), Results(context, more...) {}
 };
 
-class Model8To9Figures final : public Figures {
+class Model8To10Figures final : public Figures {
  public:
-  explicit Model8To9Figures(uint32_t model) : model_(model) {}
+  explicit Model8To10Figures(uint32_t model) : model_(model) {}
 
   std::unique_ptr<FlowResults> flows(const OutputContext& context) const override {
     return std::make_unique<RestatedFlows<FlowResults>>(context, model_);
@@ -108,7 +108,7 @@ std::unique_ptr<Figures> figures_of(uint32_t model) {
   if (model == 1) return std::make_unique<Model1Figures>();
   if (model <= 5) return std::make_unique<Model2To5Figures>(model);
   if (model <= 7) return std::make_unique<Model7Figures>();
-  if (model < kModel) return std::make_unique<Model8To9Figures>(model);
+  if (model < kModel) return std::make_unique<Model8To10Figures>(model);
   return std::make_unique<Figures>();
 }
 

@@ -1,5 +1,6 @@
 #include "earlier/inputs.hpp"
 
+#include "base/model.hpp"
 #include "earlier/stored_layout.hpp"
 #include "experiment/setting.hpp"
 #include "experiment/units.hpp"
@@ -7,15 +8,17 @@
 namespace slowlight::earlier {
 
 Inputs decode_inputs(ByteView stored) {
-  constexpr ByteView kHeading = "slowlight inputs 2\n";  // format 1 has none
-  const int format = stored.starts_with(kHeading) ? 2 : 1;
+  const auto heading = [](int format) { return fmt::format("slowlight inputs {}\n", format); };
+  int format = kInputsFormat - 1;
+  while (format > 1 && !stored.starts_with(heading(format))) --format;  // format 1 has none
   if (format == 1 && stored.starts_with("slowlight inputs "))
     throw InputError("the run was made by a later Slowlight. Use that.");
-  Decoder decoder(stored.substr(format == 2 ? kHeading.size() : 0));
+  Decoder decoder(stored.substr(format > 1 ? heading(format).size() : 0));
   StoredLayout layout(decoder, format);
   Inputs inputs;
   layout.all(inputs.experiment, inputs.policy, inputs.description);
   layout.since_2(inputs.model);
+  layout.since_3(inputs.is_private);
   if (decoder.remaining() != 0) throw DecodeError("the run's inputs are followed by something else");
   if (format == 1) {
     Document resolved = parse_document(inputs.experiment.resolved_yaml, "experiment.yaml");
@@ -26,12 +29,14 @@ Inputs decode_inputs(ByteView stored) {
 }
 
 // Model 1 had no identities. Its runs were given theirs in format 2.
-Bytes encode_settings(const Experiment& settings, uint32_t model) {
-  if (model > 5) return encode(settings);
+Bytes encode_settings(Experiment settings, uint32_t model) {
+  if (model == kModel) {
+    settings.retired.clear();
+    return encode(settings);
+  }
   Bytes bytes;
   Encoder encoder(bytes);
-  Experiment copy = settings;
-  StoredLayout(encoder, 2).all(copy);
+  StoredLayout(encoder, model > 5 ? 3 : 2).all(settings);
   return bytes;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "contract/tcp_sample.hpp"
+#include "results/link_columns.hpp"
 #include "results/measurements.hpp"
 #include "results/polling.hpp"
 #include "results/segment.hpp"
@@ -14,7 +15,7 @@ namespace {
 
 // These are stored as they are today. One that changes needs its old layout below.
 static_assert(sizeof(HostTotals) == 40 && sizeof(LinkAudit) == 56 && sizeof(WindowRecord) == 24 &&
-              sizeof(FlowDone) == 16);
+              sizeof(FlowDone) == 16 && sizeof(Drop) == 32 && sizeof(TraceEvent) == 48);
 static_assert(sizeof(PortSample) == 88 && sizeof(PendingGoodput) == 8 && sizeof(UnsentDrops) == 16 &&
               sizeof(LargestPacket) == 16 && sizeof(CaptureRecord) == 24 && sizeof(PollingRecord) == 24 &&
               sizeof(SkewRecord) == 40);
@@ -154,14 +155,25 @@ struct StoredPortSample {
   }
 };
 
+struct StoredFileOp {
+  FileOp op;
+
+  void serialize(auto& archive) { archive(op.host, op.kind, op.path, op.offset, op.data); }
+};
+
+// A field of today's Segment that is not listed stays empty.
+template <class Links, class AnyDrop, class AnyTraceEvent>
 struct StoredSegment {
   Segment rest;
-  std::vector<StoredDrop> drops;
-  std::vector<StoredTraceEvent> trace;
+  Links links;
+  std::vector<AnyDrop> drops;
+  std::vector<AnyTraceEvent> trace;
 
   void serialize(auto& archive) {
-    archive(rest.start, rest.end, rest.packets_queued, rest.hosts, rest.links, drops, trace, rest.windows,
-            rest.file_ops, rest.completions, rest.unsupported_calls, rest.measurements);
+    std::vector<StoredFileOp> file_ops;
+    archive(rest.start, rest.end, rest.packets_queued, rest.hosts, links, drops, trace, rest.windows,
+            file_ops, rest.completions, rest.unsupported_calls, rest.measurements);
+    for (StoredFileOp& stored : file_ops) rest.file_ops.push_back(std::move(stored.op));
   }
 };
 
@@ -172,12 +184,18 @@ void convert(Segment& segment, const char* stored_kind, const char* kind) {
   for (const Stored& record : records) add_measurement(segment, record.today(), kind);
 }
 
-}  // namespace
+Segment decode_format_2(ByteView content) {
+  auto [segment, links, drops, trace] = decode<StoredSegment<LinkColumns, Drop, TraceEvent>>(content);
+  segment.links = links.audits();
+  segment.drops = std::move(drops);
+  segment.trace = std::move(trace);
+  return std::move(segment);
+}
 
-Segment unpack_any_segment(ByteView bytes) {
-  const auto content = bytes.starts_with("slowlight segment 1 ") ? segment_content(bytes, 1) : std::nullopt;
-  if (!content) return unpack_segment(bytes);
-  auto [segment, drops, trace] = decode<StoredSegment>(*content);
+Segment decode_format_1(ByteView content) {
+  auto [segment, links, drops, trace] =
+      decode<StoredSegment<std::vector<LinkAudit>, StoredDrop, StoredTraceEvent>>(content);
+  segment.links = std::move(links);
   for (const StoredDrop& drop : drops) segment.drops.push_back(drop.today());
   for (const StoredTraceEvent& event : trace) segment.trace.push_back(event.today());
   convert<StoredGoodput>(segment, "goodput", GoodputSample::kKind);
@@ -187,6 +205,17 @@ Segment unpack_any_segment(ByteView bytes) {
   convert<StoredPortSample>(segment, "ports", PortSample::kKind);
   convert<StoredPortSample>(segment, "ports.open", PortSample::kOpenKind);
   return std::move(segment);
+}
+
+}  // namespace
+
+Segment unpack_any_segment(ByteView bytes) {
+  for (const int format : {1, 2}) {
+    if (!bytes.starts_with(fmt::format("slowlight segment {} ", format))) continue;
+    if (const auto content = segment_content(bytes, format))
+      return format == 1 ? decode_format_1(*content) : decode_format_2(*content);
+  }
+  return unpack_segment(bytes);
 }
 
 void restate_stalls(Segment& epoch) {

@@ -1,4 +1,4 @@
-// Reads the segments of models 1 to 5, which have format 1.
+// Reads the segments of earlier models: format 1 up to model 5, and format 2 up to model 10.
 #pragma once
 
 #include "results/records.hpp"

@@ -6,7 +6,9 @@
 namespace slowlight::earlier {
 namespace {
 
-struct Model9Rules : verify::Rules {
+struct Model10Rules : verify::Rules {};
+
+struct Model9Rules : Model10Rules {
   Model9Rules() { offers_replies_when_due = false; }
 };
 
@@ -63,6 +65,7 @@ std::vector<verify::Finding> verify_any_folder(const Path& folder, const verify:
     return verify::verify_folder(folder, rules);
   };
   if (model == kModel) return verify_by(verify::Rules());
+  if (model > 9) return verify_by(Model10Rules());
   if (model > 8) return verify_by(Model9Rules());
   if (model > 7) return verify_by(Model8Rules());
   if (model > 5) return verify_by(Model7Rules());

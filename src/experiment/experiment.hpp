@@ -43,10 +43,11 @@ struct Experiment {
   Duration base_round_trip{};  // the longest on an empty network, with every delay
   std::string folder;          // absolute: where the file lies, which programs see as their working folder
   std::string resolved_yaml;   // with defaults, variant and --set applied; loads again as it is
+  std::vector<Bytes> retired;  // what an earlier release stored in fields that are gone
 
   void serialize(auto& archive) {
     archive(seed, stop, dilation, sync, topology, switches, host, programs, vars, traffic, trace);
-    archive(faults, fault_rules, measure, show, base_round_trip, folder, resolved_yaml);
+    archive(faults, fault_rules, measure, show, base_round_trip, folder, resolved_yaml, retired);
   }
 };
 

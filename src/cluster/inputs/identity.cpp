@@ -167,7 +167,7 @@ Identity Identity::of(const Experiment& experiment, uint32_t model) {
     rdma->transport = std::exchange(rdma->code, {})->hash;
   return {.model = model,
           .seed = experiment.seed,
-          .settings = hash_of(earlier::encode_settings(settings, model))};
+          .settings = hash_of(earlier::encode_settings(std::move(settings), model))};
 }
 
 Identity Identity::of(const RunInputs& inputs, const History& history, const Identity* earlier) {

@@ -20,8 +20,8 @@ Bytes encode_inputs(const RunInputs& inputs) {
 
 RunInputs decode_inputs(ByteView stored) {
   if (stored.starts_with(heading())) return decode<RunInputs>(stored.substr(heading().size()));
-  auto [experiment, policy, description, model] = earlier::decode_inputs(stored);
-  return {std::move(experiment), std::move(policy), std::move(description), model};
+  auto [experiment, policy, description, model, is_private] = earlier::decode_inputs(stored);
+  return {std::move(experiment), std::move(policy), std::move(description), model, is_private};
 }
 
 }  // namespace slowlight
