@@ -22,9 +22,18 @@ constexpr std::pair<const char*, std::string_view> kTransportHeaders[] = {
 
 constexpr uint64_t kTransportBytesMax = 1 << 20;
 
-// See sandbox_entry.h.
-constexpr const char* kOwnDraws =
-    "-Wl,--wrap=rand,--wrap=random,--wrap=drand48,--wrap=srand,--wrap=srandom,--wrap=srand48";
+// The linker's option that puts sandbox_library.h in the place of the C library.
+std::string own_library() {
+  const std::string_view text =
+      std::ranges::find(kTransportHeaders, std::string_view("sandbox_library.h"), [](const auto& header) {
+        return header.first;
+      })->second;
+  const std::regex definition(R"(\n\w[\w *]* __wrap_(\w+))");
+  std::string option = "-Wl";
+  for (std::cregex_iterator found(text.begin(), text.end(), definition), end; found != end; ++found)
+    option += ",--wrap=" + found->str(1);
+  return option;
+}
 
 // No fused arithmetic, and no loop is assumed to end, so that a transport does what its source says.
 ToolWords clang_with(const ToolWords& some, const ToolWords& more) {
@@ -126,7 +135,7 @@ rdma::OwnCode build_transport(const Path& source, const std::map<Path, Bytes>& t
                                   "-fsanitize-minimal-runtime",
                                   "-fno-sanitize-recover=all",
                                   "-nostartfiles",
-                                  kOwnDraws,
+                                  own_library(),
                                   "-Wl,--no-entry,--import-undefined,--strip-all,--stack-first",
                                   "-Wl,--export=__heap_base,--export=nic_call_hook,--export=__assert_fail",
                                   fmt::format("-Wl,-z,stack-size={},--max-memory={}",
@@ -160,7 +169,7 @@ rdma::OwnCode build_transport(const Path& source, const std::map<Path, Bytes>& t
                      .sandboxed = shared_object({"-xc", folder / "sandbox_native.h"},
                                                 {"-O2", "-DNDEBUG", "-fvisibility=hidden", "-s"}),
                      .debuggable = shared_object(
-                         own, {"-O0", "-gdwarf-4", kOwnDraws, "-Wl,--defsym=__assert_fail=nic_trap"})};
+                         own, {"-O0", "-gdwarf-4", own_library(), "-Wl,--defsym=__assert_fail=nic_trap"})};
   replace_file_durably(built, encode(code));
   return code;
 }

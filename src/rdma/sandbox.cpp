@@ -88,8 +88,6 @@ const LoadedCode::Symbols& offered_symbols() {
                                            OFFER_MATH(fdim, Binary),
                                            OFFER_MATH(hypot, Binary),
                                            OFFER_MATH(atan2, Binary),
-                                           OFFER_MATH(lround, static_cast<long (*)(double)>),
-                                           OFFER_MATH(llround, static_cast<long long (*)(double)>),
                                            OFFER_MATH(ldexp, static_cast<double (*)(double, int)>),
                                            OFFER_MATH(fma, static_cast<double (*)(double, double, double)>)};
 #undef OFFER_MATH

@@ -1,28 +1,25 @@
 // The one way into a researcher's transport. It is compiled behind that file.
 #pragma once
 
+#include "sandbox_library.h"
 #include "slowlight_nic.h"
 
-// The linker puts these in the place of the C library's, which would draw the same in every NIC and with
-// every seed, and otherwise under gdb. The generator is SplitMix64.
-static uint64_t nic_draws;
-static uint64_t nic_draw(void) {
-  uint64_t bits = nic_draws += 0x9e3779b97f4a7c15;
-  bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
-  bits = (bits ^ bits >> 27) * 0x94d049bb133111eb;
-  return bits ^ bits >> 31;
+// Once for each NIC. Unless a module calls the first of these itself, wasm-ld has every export do so.
+#ifdef __wasm__
+void __wasm_call_ctors(void);
+static void nic_construct(void) { __wasm_call_ctors(); }
+#else
+extern void (*const __init_array_start[])(void), (*const __init_array_end[])(void);
+static void nic_construct(void) {
+  for (void (*const* next)(void) = __init_array_start; next != __init_array_end; ++next) (*next)();
 }
-int __wrap_rand(void) { return (int)(nic_draw() >> 33); }
-long __wrap_random(void) { return __wrap_rand(); }
-double __wrap_drand48(void) { return (double)(nic_draw() >> 11) * 0x1p-53; }
-void __wrap_srand(unsigned seed) { nic_draws = seed; }
-void __wrap_srandom(unsigned seed) { nic_draws = seed; }
-void __wrap_srand48(long seed) { nic_draws = (uint32_t)seed; }
+#endif
 
 // `hook` counts as the fields of nic_transport do.
 void nic_call_hook(uint32_t hook, struct nic_device* d, struct nic_connection* c) {
   const struct nic_transport* t = &transport;  // your file must define this, or include slowlight_law.h
-  if (hook == 0) nic_draws = d->seed;
+  if (hook == 0) nic_seed_draws(d->seed);
+  if (hook == 0) nic_construct();
   if (hook == 0 && t->setup) t->setup(d);
   if (hook == 1 && t->start) t->start(d);
   if (hook == 2 && t->device_timer) t->device_timer(d);

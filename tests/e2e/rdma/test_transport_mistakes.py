@@ -1,10 +1,14 @@
 """Ordinary mistakes in a transport or its parameters, none of which may pass for a result."""
+import ctypes
+
 import pytest
 
 from harness import fat_tree, slowlight
 from nic_transports import playing
 
-LAW = """#include "slowlight_law.h"
+LAW = """#include <math.h>
+#include <stdlib.h>
+#include "slowlight_law.h"
 static volatile int zero;
 static void on_ack(const struct law_event* e) { DEED; }
 static const struct law law = {.ack = on_ack};
@@ -31,6 +35,9 @@ def said(lab, source, status):
     ("static int few[4]; few[zero + 4] = 1", 1, "index outside its array"),
     ("zero = 1L << (zero + 40)", 1, "shifted an integer"),
     ("zero = 1e12 * e->packets", 1, "cannot hold it"),
+    ("zero = lround(50e9)", 1, "cannot hold it"),
+    ("zero = lrintf(3e9f * e->packets)", 1, "cannot hold it"),
+    ("zero = llround(1.0 / zero) > 0", 1, "cannot hold it"),
     ('for (;;) nic_log("x", 1)', 1, "over 100,000 rows"),
     ("for (;;) nic_reply(e->connection->id, &(struct nic_packet){.kind = NIC_ACK})", 1, "were waiting"),
     ("double unset; e->flow->window = unset", 2, "uninitialized"),
@@ -57,13 +64,39 @@ def test_flows_that_stall_halfway_are_not_blamed_on_the_player(lab):
 
 
 def test_draws_follow_the_seed_and_are_the_same_under_gdb(lab):
-    source = "#include <math.h>\n#include <stdlib.h>\n" + LAW.replace(".ack", ".send").replace(
-        "DEED", 'nic_log("path", e->flow->path = rand() ^ random() ^ lround(99 * log1p(drand48())))')
+    source = LAW.replace(".ack", ".send").replace(
+        "DEED", 'nic_log("path", e->flow->path = rand() ^ lrand48() ^ lround(99 * log1p(drand48())))')
     outputs = [run_own(lab, source, seed=seed) for seed in (1, 2)]
     sends = [(output.path / "hosts/h1/nic-series.csv").read_text() for output in outputs]
     assert sends[0].split(",")[-1] != sends[1].split(",")[-1]
     debugged = slowlight("replay", outputs[0].path, "--host", 1, "--gdb", input="continue\n")
     assert "sends are as recorded" in debugged.stdout + debugged.stderr
+
+
+def logged(output, host=1):
+    return [float(row.split(",")[2])
+            for row in (output.path / f"hosts/h{host}/nic-series.csv").read_text().split() if row[0].isdigit()]
+
+
+def test_a_constructor_runs_once_for_each_nic_and_under_gdb(lab):
+    source = LAW.replace(".ack", ".send").replace("DEED", 'nic_log("count", e->flow->path = zero++)')
+    output = run_own(lab, source + "__attribute__((constructor)) static void begin(void) { zero = 7; }")
+    assert logged(output) == list(range(7, 20))
+    debugged = slowlight("replay", output.path, "--host", 1, "--gdb", input="continue\n")
+    assert "sends are as recorded" in debugged.stdout + debugged.stderr
+
+
+def test_seeded_draws_are_those_of_posix(lab):
+    draws = ('nic_log("l", lrand48()); rand(); nic_log("m", mrand48()); nic_log("d", drand48());'
+             'nic_log("n", nrand48((unsigned short[]){1, 2, 3}));')
+    deed = f"srand48(-5); {draws} seed48((unsigned short[]){{7, 8, 9}}); {draws}"
+    libc, parts = ctypes.CDLL(None), ctypes.c_ushort * 3
+    libc.drand48.restype = ctypes.c_double
+    expected = []
+    for seed, value in (libc.srand48, ctypes.c_long(-5)), (libc.seed48, parts(7, 8, 9)):
+        seed(value)
+        expected += [libc.lrand48(), libc.mrand48(), libc.drand48(), libc.nrand48(parts(1, 2, 3))]
+    assert logged(run_own(lab, LAW.replace(".ack", ".open").replace("DEED", deed))) == expected
 
 
 def test_the_cache_may_have_a_space_in_its_path(lab, monkeypatch):
