@@ -31,6 +31,9 @@ constexpr size_t switch_groups_max(Coupling coupling) { return coupling == Coupl
 // The table of distances grows with the square of the groups.
 constexpr size_t kGroupsPerStageMax = 256;
 
+// More threads with short tasks queue at the lock, so sparing it even a sixth of the tasks is worth a change.
+constexpr unsigned kThreadsAtLockMax = 16;
+
 constexpr auto kReviewPeriod = 4ms;
 constexpr auto kLongPeriodMin = 40ms;
 constexpr int kLongPeriodCosts = 30;
@@ -121,16 +124,23 @@ bool GroupTuner::is_hot(uint32_t group) const {
   const auto stage = static_cast<size_t>(grouping_[group].stage);
   const StageLoad& load = stages_[stage];
   const size_t sharers = std::min<size_t>(threads_, load.wanted_max);
+  if (sharers < 2) return false;
   const uint64_t total_ns = std::reduce(long_ns_.begin(), long_ns_.end());
   const uint64_t all_ns = grouping_.coupling() == Coupling::kNone ? total_ns : load.long_ns;
-  return grouping_[group].elements.size() > 1 && 2 * long_ns_[group] * sharers > 3 * all_ns &&
+  uint64_t limit_ns = 3 * all_ns / (2 * sharers);
+  // A cut parts the hosts' processes for good, makes every group a task in every pass, and ends rack units.
+  if (grouping_[group].stage == Stage::kHost && grouping_.coupling() != Coupling::kNone) {
+    if (grouping_.units().front().is_racks()) limit_ns = 2 * all_ns / sharers;
+    limit_ns += sharers * task_ns(grouping_.coupling()) * load.long_passes;
+  }
+  return grouping_[group].elements.size() > 1 && long_ns_[group] > limit_ns &&
          long_ns_[group] > kHotNsMin * load.long_passes &&
          long_ns_[group] * threads_ * kHotPartsOfThread > total_ns;
 }
 
 std::optional<GroupCounts> GroupTuner::review_long() {
   GroupCounts counts;
-  size_t groups_after = 0;
+  size_t groups_before = 0, groups_after = 0;
   for (GroupId group = 0; group < grouping_.size(); ++group) {
     // Twice running, since a group also looks hot when the kernel has put its thread aside.
     const bool hot = is_hot(group);
@@ -140,11 +150,18 @@ std::optional<GroupCounts> GroupTuner::review_long() {
   for (size_t stage = 0; stage < kStages; ++stage) {
     StageLoad& load = stages_[stage];
     counts.by_stage[stage] = load.wanted_max;
-    groups_after += std::max(load.wanted_max, grouping_.stage(stage).groups_min);
+    const Grouping::StageShape& shape = grouping_.stage(stage);
+    groups_before += std::max(shape.groups, shape.groups_min);
+    groups_after += std::max(load.wanted_max, shape.groups_min);
     load = {.front = load.front, .gap = load.gap};
   }
   std::ranges::fill(long_ns_, 0);
-  const bool too_fine = 2 * groups_after < grouping_.units().size();
+  const size_t units = grouping_.units().size();
+  const bool is_crowded = threads_ > kThreadsAtLockMax && grouping_.coupling() != Coupling::kNone &&
+                          !grouping_.units().front().is_racks();
+  // A cut by work makes up to twice the groups that are asked for, and the next one would too.
+  const bool too_fine =
+      2 * groups_after < units || (is_crowded && 6 * groups_after < 5 * std::min(units, groups_before));
   if (counts.by_work.none() && !too_fine) return std::nullopt;
   if (counts.by_work.any() && grouping_.coupling() == Coupling::kNone) counts.by_work.set();
   counts.by_work |= grouping_.by_work();
