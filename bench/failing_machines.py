@@ -7,7 +7,7 @@
 The run has 512 hosts of the reference's kind, on four workers with two spares. Each worker has a state folder
 of its own, which is lost with it, and a new spare then joins. Checkpoints' pauses do not count as progress.
 With --local the run starts its own workers, and has no spare. With --slow one worker is paused for most of
-the time instead, and the virtual time is the figure to compare with that of --slow 1.
+the time instead, and the virtual time is the figure to compare with that of --slow 1, which is calm.
 """
 import argparse
 import csv
@@ -53,9 +53,13 @@ def throttle(pid: int, slowness: float, until: float) -> None:
             os.kill(pid, signal.SIGCONT)
 
 
-def measure(arguments: argparse.Namespace, scratch: Path, processes: list[subprocess.Popen[bytes]]) -> None:
+def free_address() -> str:
     with socket.create_server(("127.0.0.1", 0)) as server:
-        address = f"127.0.0.1:{server.getsockname()[1]}"
+        return f"127.0.0.1:{server.getsockname()[1]}"
+
+
+def measure(arguments: argparse.Namespace, scratch: Path, processes: list[subprocess.Popen[bytes]]) -> None:
+    address = free_address()
     os.environ["SLOWLIGHT_TOKEN"] = secrets.token_hex(16)
     output, draw = scratch / "out", random.Random(arguments.seed)
 
@@ -78,7 +82,11 @@ def measure(arguments: argparse.Namespace, scratch: Path, processes: list[subpro
     run = processes[0]
     for _ in range(WORKERS + SPARES):
         add_worker()
+    if arguments.standby:
+        start("standby", "--join", address, "--listen", free_address(), "-o", scratch / "standby")
     time.sleep(arguments.calm)
+    if arguments.standby and "is following" not in (output / "events.log").read_text():
+        raise SystemExit("the standby does not follow")
     before, began = committed(output), time.monotonic()
     struck: set[int] = set()
     for count in itertools.count(1):
@@ -107,7 +115,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--every", type=float, default=10, help="seconds between two signals")
     parser.add_argument("--slow", type=float, help="how many times as slow one worker is")
-    parser.add_argument("--local", action="store_true")
+    kind = parser.add_mutually_exclusive_group()
+    kind.add_argument("--local", action="store_true")
+    kind.add_argument("--standby", action="store_true", help="a standby follows the coordinator")
     parser.add_argument("--threads", type=int, default=1, help="of each worker")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--seconds", type=float, default=60)

@@ -103,3 +103,97 @@ A launch on 256 workers cost 240 ms of CPU each: 75 for flows, about 45 for timi
 Each worker still draws the gap before every flow of the run.
 
 With 128 Linux hosts a worker, 40% of a restore is the kernel filling shared memory, and a fifth is unpacking. That case was not timed against the release.
+
+## Fetching over a real network
+
+A move between machines had spent 4.8 s fetching. To reproduce that, the reference ran on four one-thread workers in network namespaces, joined by a relay with a round trip of 3 ms and 2 Gb/s.
+After a kill, the spare fetches 38 to 44 MB, which is 0.16 to 0.18 s on that wire.
+
+| Reads in flight | The fetch, s (three runs each, on four busy cores) |
+|---|---|
+| One of 512 kB | 0.72, 0.66, 0.63 |
+| Up to 8 MB, across all of a part's page files | 0.23, 0.28, 0.43 |
+
+Copies are read the same way. Larger reads were not chosen, since their page faults had been half of a copy's cost. A request is now cheap, so gaps of only 16 kB are read through, not 128.
+A worker still takes its sources one after the other, and the coordinator's own copy is still read a piece at a time. The move was not repeated between real machines.
+A leaver's copies took 1.8 s before and 1.6 s after, in one run each, so something else limits them here.
+
+## What is left of a kill, and of a pause
+
+17cbdbb9, with the changes of 31e373b5 and be78847d, alternated with b8686d2 on 32 quiet cores, with the release's guests, seed 6113 and `--local 4`. The reference was killed at twelve times
+from 10 to 20 s, and 1,024 hosts with Linux's DCTCP (`bench/recovery.py linux`, with four pods) at six from 29 to 42 s. Times are in seconds.
+
+| | Reference: release | Now | Linux: release | Now |
+|---|---|---|---|---|
+| From the kill to new progress: median | 4.25 | 1.92 | 11.2 | 6.9 |
+| Range | 1.09–8.39 | 0.69–3.07 | 4.9–16.8 | 4.1–10.0 |
+| Gathering | 0.13–0.19 | 0.08–0.12 | 0.35–0.58 | 0.29–0.34 |
+| Restore | 0.69–0.87 | 0.39–0.51 | 0.87–1.14 | 0.67–0.75 |
+| A pause | 0.08–0.12 | 0.05–0.08 | 0.31–0.39 | 0.19–0.35 |
+| The pauses' share | 0.7–1.3% | 1.6–2.3% | 1.3–2.3% | 2.5–2.7% |
+
+**That is 2.2 and 1.6 times as quick, so both miss three.** The earlier median of 6.35 s for the release came from six kills, of which few fell just after a checkpoint.
+
+The reference's times fall into three groups: 0.69 to 0.86 s with nothing to replay, 1.83 to 1.95 s with one epoch, and 2.69 to 3.07 s with two. Three times means 1.42 s.
+A replay of one epoch, up to the first new commit, alone takes 1.25 to 1.32 s. So a cheaper restore cannot reach that: most kills must find nothing to replay.
+That takes a checkpoint about every 1.6 s, whose pauses alone would be 3.8% of a calm run, before storing and copying (computed from the measured 0.06 s, not run).
+One every 2 s would leave the median in the middle group and cost every calm run 1%, so the spacing stays.
+
+For Linux, all but the replay takes 1.4 to 1.5 s, and three times means 3.7 s. That takes a checkpoint about every 5.5 s, whose pauses would be 3.5 to 6.4% (computed likewise).
+
+One restore of 1,024 hosts a worker had this timeline, with two threads each on busy cores:
+
+| Step | s |
+|---|---|
+| The dead worker's memory is freed, and its sockets then close | 0.11 |
+| The survivor ends its guests, while a new worker starts | 0.19 |
+| The newcomer draws its flows and checks its pages | 0.11 |
+| Topology, and the start of dialling | 0.005 |
+| Huge pages for staging | 0.03 |
+| Hosts, on all threads | 0.46 |
+| Bodies and switches, on one thread | 0.19 |
+| The first new epoch, with its translations and its commit | 0.16 |
+
+So keeping connections, topology or translations would save some tens of milliseconds, and none was built.
+
+| Tried for the pause | Result |
+|---|---|
+| A profile of one saving thread | Of 67 ms for 128 of the reference's hosts, LZ4 took 24 and hashing 5. Of 195 ms for 32 Linux hosts, LZ4 took 59, the kernel's copy 30 and hashing 23 |
+| XXH3 compiled for AVX2 (kept) | Hashing fell from 23 to 11 ms with Linux. The whole pause did not change beyond the noise |
+| A hastier LZ4, on one real checkpoint's pages | At 4, 16 and 64: 117, 104 and 81 ms, for 27, 30 and 40 MB. The copies would pay for that |
+| Pages of 1 kB, on the same | 63 of 102 MB would be new, for four times the lookups and references. Not built |
+
+## The other targets again
+
+These ran on four cores of a machine whose load was 80 to 170 on 32 cores, where a calm run's speed varies by a quarter.
+
+| Case | Result |
+|---|---|
+| A standby: virtual ms in 20 s, alternating | 21.7, 27.0 and 25.9 with one; 26.0, 24.2 and 28.3 without. The standby used 0.1 s of CPU in 23 s, and its coordinator 1.0 |
+| A worker at a quarter of its speed: virtual ms in 120 s | 126.8, and 119.6 in the calm run before it. This needs `--set traffic.duration=300ms --set stop=400ms`: a first pair ended early, and says nothing |
+| Silence every 30 s, over 120 s | 48, 45, 48 and 45% |
+| The same, with the silent worker killed after 10.5 s | 54 and 48% |
+
+**Silence misses its 55% under this load.** Detection takes 10.6 s of every 30, which leaves 65% at most. The restore takes 0.2 to 0.5 s, and the rest is replay.
+In the first four runs, the first replay took 9 to 15 s, and later ones under 4. Checkpoints with three copies are far apart until a failure has been seen.
+Also, a paused worker keeps its claim on a core. With only four, the spare was pinned beside another worker while that core stood idle, and the run went on at under half its speed.
+A silent worker on another machine holds no core here, which the last row imitates.
+
+## A paused worker's core
+
+A claim now names its holder, through a record lock beside the `flock`. A newcomer takes free cores first, then those whose holders are all stopped, and only then shares one.
+Looking for idle cores would not do, since every survivor is idle during a restore. A process that is frozen by its control group, or is in another process namespace, still counts as live.
+
+These are silences every 30 s, over 120 s, with `bench/failing_machines.py --every 30 --seconds 120 --signal STOP --set traffic.duration=400ms --set stop=500ms`. Each row has its own seed.
+
+| Cores; the machine's load | Before: share; virtual ms | After |
+|---|---|---|
+| Four; 200 to 300 | 54%; 42.5 | Void (59%): one paused worker's connection closed after 2.6 s, for a cause that we did not find |
+| Four; 100 to 120 | 53%; 50.8 | 57%; 66.0 |
+| Four; 30 to 60 | 54%; 74.2 | 57%; 87.2 |
+| Six that nothing else used | | 54%; 62.9 |
+| Four that nothing else used | | 52%; 65.1 |
+
+In the two pairs, a run got 30 and 18% further. The share shows less of that, since a slow epoch counts as progress too. The old build also did better than its 45 to 48% above, so most of that difference is not this change's.
+
+**The target of 55% is met in two runs of four, and missed in both quiet ones.** It allows 13.5 s for each silence. There, detecting and restoring took 10.9 s, and the replay 1.5 to 5.9, or 2.8 on average.

@@ -1,7 +1,6 @@
 #include "base/pages.hpp"
 
 #include <lz4.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <cstring>
@@ -33,7 +32,7 @@ Bytes pack_bundle(ByteView plain) {
   const size_t size =
       LZ4_compress_fast(plain.data(), block.get(), static_cast<int>(plain.size()), kRoom, kHaste);
   CHECK(size > 0);
-  const BundleHead head{XXH3_64bits_withSeed(block.get(), size, plain.size()), plain.size()};
+  const BundleHead head{hash_page({block.get(), size}, plain.size()).first, plain.size()};
   return Bytes(reinterpret_cast<const char*>(&head), sizeof head).append(block.get(), size);
 }
 
@@ -42,7 +41,7 @@ Bytes unpack_bundle(ByteView bundle) {
   bundle.remove_prefix(bundle.copy(reinterpret_cast<char*>(&head), sizeof head));
   Bytes plain(std::min(head.plain_bytes, kBundleBytes), '\0');
   const int size = static_cast<int>(plain.size());
-  if (XXH3_64bits_withSeed(bundle.data(), bundle.size(), head.plain_bytes) != head.checksum ||
+  if (hash_page(bundle, head.plain_bytes).first != head.checksum ||
       LZ4_decompress_safe(bundle.data(), plain.data(), static_cast<int>(bundle.size()), size) != size)
     throw DecodeError("a checkpoint's pages are damaged");
   return plain;
@@ -56,7 +55,7 @@ uint64_t size_of(std::span<const PageRef> pages) {
   return bytes;
 }
 
-PageStore::Known& PageStore::Shard::slot_of(Hash hash) {
+PageStore::Known& PageStore::Shard::slot_of(PageHash hash) {
   for (size_t place = hash.first;; ++place) {
     if (Known& slot = slots[place & (slots.size() - 1)]; slot.bytes == 0 || slot.hash == hash) return slot;
   }
@@ -80,17 +79,17 @@ void PageStore::Writer::put(ByteView bytes, Pages& pages) {
 }
 
 PageRef PageStore::Writer::put_page(ByteView page) {
-  const XXH128_hash_t hash = XXH3_128bits(page.data(), page.size());
-  Shard& shard = store_.shards_[hash.high64 % store_.shards_.size()];
+  const PageHash hash = hash_page(page);
+  Shard& shard = store_.shards_[hash.second % store_.shards_.size()];
   std::unique_lock lock(shard.mutex);
   if (4 * shard.count >= 3 * shard.slots.size())
     shard.rebuild(std::max<size_t>(2 * shard.slots.size(), 4), [](Known&) { return true; });
-  Known& known = shard.slot_of({hash.low64, hash.high64});
+  Known& known = shard.slot_of(hash);
   known.is_used = true;
   if (known.bytes != 0) return {{store_.partition_, known.bundle}, known.offset, known.bytes};
   if (!open_) open_ = {store_.partition_, store_.bundles_++};
   const PageRef added{*open_, static_cast<uint32_t>(plain_.size()), static_cast<uint32_t>(page.size())};
-  known = {{hash.low64, hash.high64}, open_->number, added.offset, added.bytes, true};
+  known = {hash, open_->number, added.offset, added.bytes, true};
   ++shard.count;
   lock.unlock();
   plain_.reserve(kBundleBytes);

@@ -19,6 +19,7 @@
 
 #include "base/bytes.hpp"
 #include "base/ids.hpp"
+#include "base/page_hash.hpp"
 
 namespace slowlight {
 
@@ -85,9 +86,8 @@ class PageStore {
   void forget(const std::function<bool(uint32_t bundle)>& is_unwanted);
 
  private:
-  using Hash = std::pair<uint64_t, uint64_t>;
   struct Known {
-    Hash hash;
+    PageHash hash;
     uint32_t bundle = 0;
     uint32_t offset = 0;
     uint32_t bytes = 0;  // none in a free slot
@@ -99,7 +99,7 @@ class PageStore {
     std::vector<Known> slots;  // a power of two, of which a quarter or more are free
     size_t count = 0;
 
-    Known& slot_of(Hash hash);  // or a free one
+    Known& slot_of(PageHash hash);  // or a free one
     void rebuild(size_t size, const auto& keeps);
   };
 

@@ -7,4 +7,8 @@ foreach(module IN ITEMS cluster plan replay report sweep verify)
   target_link_libraries(slowlight PRIVATE $<TARGET_NAME_IF_EXISTS:${module}>)
 endforeach()
 target_link_options(slowlight PRIVATE -static)
+# A static program registers its unwind tables at start-up, and then sorts them all at its first exception,
+# which in a worker is the first recovery. Without those two weak calls it searches the linker's index.
+target_link_options(slowlight PRIVATE
+  LINKER:--eh-frame-hdr,--wrap=__register_frame_info,--wrap=__deregister_frame_info)
 set_target_properties(slowlight PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

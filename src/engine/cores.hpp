@@ -4,6 +4,7 @@
 // Two threads pinned to one core would each run at half speed beside idle cores. So a core is claimed first,
 // machine-wide, with a lock on one of its entries in sysfs: that needs no rights, and ends with the process.
 // When all cores have one claim they get a second, and so on for a few levels; beyond that, chance decides.
+// A paused process keeps its locks but leaves its cores idle, so those are taken next after the free ones.
 #pragma once
 
 #include <pthread.h>
@@ -12,18 +13,19 @@
 #include <vector>
 
 #include "base/fd.hpp"
+#include "base/file.hpp"
 
 namespace slowlight {
 
 class Cores {
  public:
   // Chooses among the cores that the calling thread may use, for `count` threads.
-  explicit Cores(unsigned count);
+  explicit Cores(unsigned count, const Path& folder = "/sys/devices/system/cpu");
 
   // By thread. Empty if `count` was 0, or if the kernel does not tell.
   std::vector<int> chosen() const;
 
-  // Whether no other worker had claimed any of them.
+  // Whether no other worker had claimed any of them, except paused ones.
   bool are_own() const { return are_own_; }
 
   static void pin(pthread_t thread, int core);

@@ -22,7 +22,9 @@ class PeerPort : public testing::Test {
 
   void serve(const transport::ConnectionPtr& connection, const PeerRequest& request) {
     if (const auto* link = std::get_if<request::Link>(&request)) return links_->offer(*link, *connection);
-    connection->send(serve_disk(disk_, request));
+    held_.push_back(serve_disk(disk_, request));
+    if (requests_ < answers_from_) return;
+    for (Bytes& answer : std::exchange(held_, {})) connection->send(std::move(answer));
   }
 
   auto on_client_thread(const auto& client) {
@@ -49,6 +51,8 @@ class PeerPort : public testing::Test {
   const std::atomic<bool> never_ = false;
   SimulatedDisk disk_;
   size_t requests_ = 0;
+  size_t answers_from_ = 0;  // so many requests on
+  std::vector<Bytes> held_;
   asio::io_context io_;
   transport::Listener listener_{
       io_,
@@ -74,6 +78,32 @@ TEST_F(PeerPort, serves_the_files_of_runs_and_no_others) {
     EXPECT_EQ(remote.list(""), std::vector<std::string>{"run-1"});
     for (const char* name : {"id", "run-1/../id", "/id"}) EXPECT_THROW(remote.read_whole(name), Error);
   });
+}
+
+TEST_F(PeerPort, is_asked_for_many_ranges_before_it_has_answered_one) {
+  std::vector<ReadableDisk::Range> ranges;
+  for (uint64_t place = 0; place < 40; ++place) ranges.push_back({"run-1/long", place, (512 << 10) - place});
+  ranges.push_back({"run-1/other", 0, 1});
+  disk_.append("run-1/long", Bytes(512 << 10, 'y'));
+  answers_from_ = 16;
+  on_client_thread([&] {
+    size_t next = 0;
+    RemoteDisk(address_, token_, 60s, never_).read_each(ranges, [&](size_t place, const auto& bytes) {
+      EXPECT_EQ(place, next++);
+      EXPECT_TRUE(place < 40 ? bytes == Bytes(ranges[place].bytes, 'y') : !bytes);
+    });
+    EXPECT_EQ(next, ranges.size());
+  });
+}
+
+TEST_F(PeerPort, a_series_that_was_given_up_leaves_no_answer_to_the_next_read) {
+  const std::vector<ReadableDisk::Range> ranges(1000, {"run-1/part", big_.size() - 1, 512 << 10});
+  on_client_thread([&] {
+    RemoteDisk remote(address_, token_, 60s, never_);
+    EXPECT_THROW(remote.read_each(ranges, [](size_t, const auto&) { throw Error("damaged"); }), Error);
+    EXPECT_EQ(remote.read("run-1/part", 0, 2), "xx");
+  });
+  EXPECT_LT(requests_, 100);  // or the port would hold a whole checkpoint for each reader
 }
 
 TEST_F(PeerPort, hears_no_request_without_the_token) {

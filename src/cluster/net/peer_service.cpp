@@ -10,6 +10,9 @@ namespace {
 constexpr WallDuration kPollInterval = 50ms;
 constexpr size_t kProbeBytes = 32 << 10;
 
+// Fills 10 Gb/s over a round trip of 6 ms. The other end holds this much for each reader.
+constexpr uint64_t kBytesAheadMax = 8 << 20;
+
 struct DiskAnswer {
   std::string problem;
   std::optional<Bytes> bytes;
@@ -114,21 +117,48 @@ RemoteDisk::RemoteDisk(std::string address, const transport::Token& token, WallD
       cancelled_(cancelled),
       connection_(std::make_shared<transport::Connection>(io_.get_executor())) {
   connection_->handlers.on_heard = [this] { silence_ = {}; };
-  connection_->handlers.on_message = [this](Bytes message) { answer_ = std::move(message); };
+  connection_->handlers.on_message = [this](Bytes message) { answers_.push_back(std::move(message)); };
   connection_->handlers.on_closed = [this](const std::string& cause, bool) { closed_ = cause; };
   connection_->dial(locate(address_, coordinator_host), transport::Service::kPeer, token, patience);
 }
 
-Bytes RemoteDisk::ask(const PeerRequest& request) {
+void RemoteDisk::send(const PeerRequest& request) {
   connection_->send(encode(request));
+  ++owed_;
+}
+
+Bytes RemoteDisk::next_answer() {
   silence_ = {};
-  while (!answer_) {
+  while (answers_.empty()) {
     if (closed_) throw Unreachable(address_, *closed_);
     // The other's disk may be slow too. If the machine is gone, the coordinator says so sooner.
     if (cancelled_ || silence_ > 3 * patience_) throw Unreachable(address_, "no answer");
     if (io_.run_one_for(kPollInterval) == 0) silence_ += kPollInterval;
   }
-  return *std::exchange(answer_, std::nullopt);
+  Bytes answer = std::move(answers_.front());
+  answers_.pop_front();
+  --owed_;
+  return answer;
+}
+
+void RemoteDisk::skip_owed_answers() {
+  while (owed_ > 0) next_answer();
+}
+
+Bytes RemoteDisk::ask(const PeerRequest& request) {
+  skip_owed_answers();
+  send(request);
+  return next_answer();
+}
+
+void RemoteDisk::read_each(std::span<const Range> ranges, const TakeRange& take) {
+  skip_owed_answers();
+  uint64_t bytes_ahead = 0;
+  for (size_t taken = 0, asked = 0; taken < ranges.size(); bytes_ahead -= ranges[taken++].bytes) {
+    for (; asked < ranges.size() && bytes_ahead < kBytesAheadMax; bytes_ahead += ranges[asked++].bytes)
+      send(request::Read{ranges[asked].name, ranges[asked].offset, ranges[asked].bytes});
+    take(taken, open_answer(next_answer(), address_).bytes);
+  }
 }
 
 std::optional<Bytes> ServedDisk::read(const std::string& name, uint64_t offset, uint64_t bytes_max) {

@@ -5,6 +5,7 @@
 #include <asio/io_context.hpp>
 #include <atomic>
 #include <cereal/types/variant.hpp>
+#include <deque>
 #include <variant>
 
 #include "cluster/protocol/run_services.hpp"
@@ -93,14 +94,20 @@ class RemoteDisk final : public ServedDisk {
   RemoteDisk(std::string address, const transport::Token& token, WallDuration patience,
              const std::atomic<bool>& cancelled, const std::string& coordinator_host = kCoordinatorsMachine);
 
+  void read_each(std::span<const Range> ranges, const TakeRange& take) override;
+
  private:
   Bytes ask(const PeerRequest& request) override;
+  void send(const PeerRequest& request);
+  Bytes next_answer();
+  void skip_owed_answers();  // which an exception has left behind
 
   WallDuration patience_;
   const std::atomic<bool>& cancelled_;
   asio::io_context io_;
   transport::ConnectionPtr connection_;
-  std::optional<Bytes> answer_;
+  std::deque<Bytes> answers_;          // in the order of the requests
+  size_t owed_ = 0;                    // requests whose answers have not been taken
   std::optional<std::string> closed_;  // why
   WallDuration silence_{};
 };

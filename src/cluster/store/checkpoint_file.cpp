@@ -9,11 +9,10 @@
 namespace slowlight {
 namespace {
 
-// Large enough to hide a round trip, when the file is on another machine. Buffers of megabytes would be
-// mapped afresh each time, and their page faults were half of a copy's cost.
+// Buffers of megabytes would be mapped afresh each time, and their page faults were half of a copy's cost.
 constexpr uint64_t kReadBytes = 512 << 10;
 // Reading through a gap this long costs less than another request.
-constexpr uint64_t kGapBytes = 128 << 10;
+constexpr uint64_t kGapBytes = 16 << 10;
 
 struct ElementRecord {
   std::vector<uint32_t> bundles;
@@ -31,68 +30,89 @@ Bytes head_of(const PartIndex& index) {
   return encode(static_cast<uint32_t>(record.size())) + record;
 }
 
-struct File {
-  Bytes read(uint64_t offset, uint64_t bytes) const {
-    auto range = disk.read(name, offset, bytes);
-    if (!range) throw Error("{} is missing", name);
-    if (range->size() != bytes) damaged();
-    return std::move(*range);
-  }
-  [[noreturn]] void damaged() const { throw Error("{} is damaged", name); }
+using Range = ReadableDisk::Range;
 
-  // Checks the elements or bundles at `places`, which count from `start`. Neighbours are read together.
-  template <class Place>
-  void for_each(std::span<const Place> places, uint64_t start, const auto& take) const {
-    while (!places.empty()) {
-      const uint64_t first = places[0].offset;
-      uint64_t bytes = places[0].bytes;
-      size_t count = 1;
-      for (; count < places.size() && bytes < kReadBytes; ++count) {
-        if (places[count].offset - first - bytes > kGapBytes) break;
-        bytes = places[count].offset - first + places[count].bytes;
-      }
-      const Bytes range = read(start + first, bytes);
-      for (const Place& place : places.first(count)) {
-        if (place.offset - first > range.size()) damaged();
-        const ByteView content = ByteView(range).substr(place.offset - first, place.bytes);
-        if (checksum(content) != place.checksum) damaged();
-        take(place, content);
-      }
-      places = places.subspan(count);
+[[noreturn]] void throw_damaged(const std::string& file) { throw Error("{} is damaged", file); }
+
+Bytes in_full(const Range& range, std::optional<Bytes> bytes) {
+  if (!bytes) throw Error("{} is missing", range.name);
+  if (bytes->size() != range.bytes) throw_damaged(range.name);
+  return std::move(*bytes);
+}
+
+// Elements or bundles that are to be read and checked. Neighbours are read together.
+template <class Place>
+class PlaceReader {
+ public:
+  // Its offset counts from `start`.
+  void add(const std::string& file, uint64_t start, Place place) {
+    place.offset += start;
+    if (ranges_.empty() || ranges_.back().name != file || ranges_.back().bytes >= kReadBytes ||
+        place.offset - ranges_.back().offset - ranges_.back().bytes > kGapBytes) {
+      ranges_.push_back({file, place.offset});
+      places_.emplace_back();
     }
+    ranges_.back().bytes = place.offset - ranges_.back().offset + place.bytes;
+    places_.back().push_back(place);
   }
 
-  ReadableDisk& disk;
-  std::string name;
+  void read(ReadableDisk& disk, const auto& take) const {
+    disk.read_each(ranges_, [&](size_t i, std::optional<Bytes> answer) {
+      const Range& range = ranges_[i];
+      const Bytes bytes = in_full(range, std::move(answer));
+      for (const Place& place : places_[i]) {
+        if (place.offset - range.offset > bytes.size()) throw_damaged(range.name);
+        const ByteView content = ByteView(bytes).substr(place.offset - range.offset, place.bytes);
+        if (checksum(content) != place.checksum) throw_damaged(range.name);
+        take(place, content, range.name);
+      }
+    });
+  }
+
+ private:
+  std::vector<Range> ranges_;
+  std::vector<std::vector<Place>> places_;  // by range
 };
 
 struct PartReader {
-  PartReader(ReadableDisk& disk, std::string name) : file{disk, std::move(name)} {
-    const auto size = decode<uint32_t>(file.read(0, sizeof(uint32_t)));
-    const auto content = unseal(file.read(sizeof size, size));
-    if (!content) file.damaged();
+  PartReader(ReadableDisk& disk, const std::string& file) : disk(disk), file(file) {
+    const auto read = [&](uint64_t offset, uint64_t bytes) {
+      return in_full({file, offset, bytes}, disk.read(file, offset, bytes));
+    };
+    const auto size = decode<uint32_t>(read(0, sizeof(uint32_t)));
+    const auto content = unseal(read(sizeof size, size));
+    if (!content) throw_damaged(file);
     index = decode<PartIndex>(*content);
-    if (index.label.substr(0, index.label.find(' ')) != file.name) file.damaged();
-    if (index.label != label_of(file.name))
-      throw Error("{} was made by another build of Slowlight", file.name);
+    if (index.label.substr(0, index.label.find(' ')) != file) throw_damaged(file);
+    if (index.label != label_of(file)) throw Error("{} was made by another build of Slowlight", file);
     chunks_offset = sizeof size + size;
   }
 
-  File file;
+  void read_elements(const auto& take) const {
+    PlaceReader<PartIndex::Element> elements;
+    for (const PartIndex::Element& element : index.elements) elements.add(file, chunks_offset, element);
+    elements.read(disk, [&](const auto& entry, ByteView bytes, const auto&) { take(entry.element, bytes); });
+  }
+
+  ReadableDisk& disk;
+  std::string file;
   PartIndex index;
   uint64_t chunks_offset = 0;
 };
 
-void copy_page_file(const File& from, Disk& to, const PartIndex::PageFile& file) {
-  to.remove(from.name);  // if it was cut short
-  NewFile copy(to, from.name);
+void copy_page_file(ReadableDisk& from, Disk& to, const std::string& name, const PartIndex::PageFile& file) {
+  to.remove(name);  // if it was cut short
+  std::vector<Range> pieces;
+  for (uint64_t offset = 0; offset < file.bytes; offset += kReadBytes)
+    pieces.push_back({name, offset, std::min(kReadBytes, file.bytes - offset)});
+  NewFile copy(to, name);
   RunningChecksum sum;
-  for (uint64_t offset = 0; offset < file.bytes; offset += kReadBytes) {
-    const Bytes piece = from.read(offset, std::min(kReadBytes, file.bytes - offset));
+  from.read_each(pieces, [&](size_t i, std::optional<Bytes> answer) {
+    const Bytes piece = in_full(pieces[i], std::move(answer));
     sum.add(piece);
     copy.append(piece);
-  }
-  if (sum.value() != file.checksum) from.damaged();
+  });
+  if (sum.value() != file.checksum) throw_damaged(name);
   copy.finish();
 }
 
@@ -129,26 +149,24 @@ Chunks load_chunks(ReadableDisk& disk, const PartName& name, std::span<const Ele
                 [&](const auto& entry) { return !std::ranges::binary_search(elements, entry.element); });
   Chunks chunks;
   std::set<uint32_t> needed;
-  part.file.for_each<PartIndex::Element>(part.index.elements, part.chunks_offset,
-                                         [&](const auto& entry, ByteView bytes) {
-                                           auto record = decode<ElementRecord>(bytes);
-                                           needed.insert(record.bundles.begin(), record.bundles.end());
-                                           chunks.emplace(entry.element, std::move(record.chunk));
-                                         });
-  if (chunks.size() != elements.size()) throw Error("{} lacks some elements", part.file.name);
+  part.read_elements([&](ElementId element, ByteView bytes) {
+    auto record = decode<ElementRecord>(bytes);
+    needed.insert(record.bundles.begin(), record.bundles.end());
+    chunks.emplace(element, std::move(record.chunk));
+  });
+  if (chunks.size() != elements.size()) throw Error("{} lacks some elements", part.file);
 
-  std::map<uint32_t, std::vector<PartIndex::Bundle>> by_file;
+  std::vector<std::string> files;
+  for (const auto& file : part.index.files) files.push_back(name.folder.pages(file.checkpoint, name.part));
+  PlaceReader<PartIndex::Bundle> bundles;
   for (const PartIndex::Bundle& bundle : part.index.bundles) {
-    if (bundle.file < part.index.files.size() && needed.erase(bundle.number) > 0)
-      by_file[bundle.file].push_back(bundle);
+    if (bundle.file < files.size() && needed.erase(bundle.number) > 0)
+      bundles.add(files[bundle.file], 0, bundle);
   }
-  if (!needed.empty()) part.file.damaged();
-  for (const auto& [place, bundles] : by_file) {
-    const File file{disk, name.folder.pages(part.index.files[place].checkpoint, name.part)};
-    file.for_each<PartIndex::Bundle>(bundles, 0, [&](const auto& bundle, ByteView bytes) {
-      take({name.part, bundle.number}, bytes, file.name, bundle.offset);
-    });
-  }
+  if (!needed.empty()) throw_damaged(part.file);
+  bundles.read(disk, [&](const PartIndex::Bundle& bundle, ByteView bytes, const std::string& file) {
+    take({name.part, bundle.number}, bytes, file, bundle.offset);
+  });
   return chunks;
 }
 
@@ -156,12 +174,11 @@ void copy_part(ReadableDisk& from, Disk& to, const PartName& name) {
   const PartReader part(from, name.file());
   for (const PartIndex::PageFile& file : part.index.files) {
     if (!has_page_file(to, name, file))
-      copy_page_file({from, name.folder.pages(file.checkpoint, name.part)}, to, file);
+      copy_page_file(from, to, name.folder.pages(file.checkpoint, name.part), file);
   }
-  NewFile copy(to, part.file.name);
+  NewFile copy(to, part.file);
   copy.append(head_of(part.index));
-  part.file.for_each<PartIndex::Element>(part.index.elements, part.chunks_offset,
-                                         [&](const auto&, ByteView bytes) { copy.append(bytes); });
+  part.read_elements([&](ElementId, ByteView bytes) { copy.append(bytes); });
   copy.finish();
 }
 

@@ -5,7 +5,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -28,6 +30,19 @@ class ReadableDisk {
 
   // Fewer bytes at the file's end, and nothing if there is no such file.
   virtual std::optional<Bytes> read(const std::string& name, uint64_t offset, uint64_t bytes_max) = 0;
+
+  struct Range {
+    std::string name;
+    uint64_t offset = 0;
+    uint64_t bytes = 0;
+  };
+  using TakeRange = std::function<void(size_t place, std::optional<Bytes> bytes)>;
+
+  // As read() of each in turn, but a distant disk is asked ahead. `take` must not call this disk.
+  virtual void read_each(std::span<const Range> ranges, const TakeRange& take) {
+    for (size_t i = 0; i < ranges.size(); ++i)
+      take(i, read(ranges[i].name, ranges[i].offset, ranges[i].bytes));
+  }
 
   // In no order. Empty if there is no such folder. The root is "".
   virtual std::vector<std::string> list(const std::string& folder) = 0;

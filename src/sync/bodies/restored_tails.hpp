@@ -1,10 +1,9 @@
 // Many of a checkpoint's bodies end alike, and were references until it was taken. This makes them so again.
 #pragma once
 
-#include <xxhash.h>
-
 #include <unordered_map>
 
+#include "base/page_hash.hpp"
 #include "supervisor/host_pool.hpp"
 #include "sync/bodies/stored_body.hpp"
 
@@ -18,7 +17,7 @@ class RestoredTails {
     constexpr uint16_t kHead = supervisor::Body::kHeadBytes;
     if (body.size() <= kHead) return StoredBody::of(body);
     const ByteView rest = body.substr(kHead);
-    const auto [entry, is_new] = tails_.try_emplace(XXH3_64bits(rest.data(), rest.size()));
+    const auto [entry, is_new] = tails_.try_emplace(hash_page(rest).first);
     Bytes& tail = entry->second;
     if (!is_new && tail.empty()) tail = rest;
     if (tail != rest) return StoredBody::of(body);
