@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <optional>
 #include <span>
 
 #include "base/error.hpp"
@@ -13,6 +14,8 @@
 
 namespace slowlight {
 namespace {
+
+std::optional<uint64_t> inherited_hash;
 
 // From the file, since a debugger writes into the memory. The file's header says where its symbols are.
 uint64_t hash_program() {
@@ -36,8 +39,10 @@ uint64_t hash_program() {
 }  // namespace
 
 uint64_t build_hash() {
-  static const uint64_t hash = hash_program();
+  static const uint64_t hash = inherited_hash ? *inherited_hash : hash_program();
   return hash;
 }
+
+void inherit_build_hash(uint64_t hash) { inherited_hash = hash; }
 
 }  // namespace slowlight

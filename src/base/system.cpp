@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <fstream>
 #include <iterator>
@@ -20,6 +21,13 @@ std::optional<Path> own_group(const Path& root, bool is_version_2, const std::st
     if (is_version_2 ? names.empty() : (',' + options + ',').find(first) != options.npos) return group;
   }
   return std::nullopt;
+}
+
+// Version 1 has a dozen hierarchies.
+bool sets_limits(const std::string& options) {
+  return std::ranges::any_of(std::array{",cpu,", ",memory,", ",pids,"}, [&](const char* name) {
+    return (',' + options + ',').find(name) != options.npos;
+  });
 }
 
 }  // namespace
@@ -54,7 +62,9 @@ std::vector<Path> control_groups(const Path& root) {
     std::istringstream fields(line);
     const std::vector<std::string> words(std::istream_iterator<std::string>(fields), {});
     if (words.size() < 10 || !words[words.size() - 3].starts_with("cgroup")) continue;
-    const auto group = own_group(root, words[words.size() - 3] == "cgroup2", words.back());
+    const bool is_version_2 = words[words.size() - 3] == "cgroup2";
+    if (!is_version_2 && !sets_limits(words.back())) continue;
+    const auto group = own_group(root, is_version_2, words.back());
     if (!group) continue;
     folders.push_back(root / Path(words[4]).relative_path());
     for (const Path& part : group->lexically_relative(words[3])) {

@@ -19,8 +19,8 @@ std::optional<char> process_state(pid_t pid);
 // To the hard limit. Returns the new one.
 uint64_t raise_soft_limit(__rlimit_resource resource);
 
-// The folders of this process's control groups, of either version, and of all above them. `root` is where
-// /proc and the mounts are looked for.
+// The folders of this process's control groups, of either version, that may limit its cores, memory or
+// processes, and of all above them. `root` is where /proc and the mounts are looked for.
 std::vector<Path> control_groups(const Path& root = "/");
 
 // The tightest of those groups' limits, as a container or a batch system sets them.

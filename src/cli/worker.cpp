@@ -1,4 +1,5 @@
 // `slowlight worker`.
+#include "base/build.hpp"
 #include "base/huge_heap.hpp"
 #include "cli/command.hpp"
 #include "cli/options.hpp"
@@ -37,6 +38,7 @@ Action define(CLI::App& parser) {
   parser.add_option("--name", options->name)->group("");
   parser.add_option("--family", options->family)->group("");
   parser.add_option("--shipped", options->shipped)->group("");
+  parser.add_option_function<uint64_t>("--build", inherit_build_hash)->group("");
   return [options] {
     const std::jthread collapser = keep_heap_in_huge_pages();
     return run_worker(*options) ? kExitComplete : kExitFailed;

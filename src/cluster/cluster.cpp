@@ -67,7 +67,9 @@ class Cluster::Impl {
       run_.emplace(surroundings(true), std::move(job));
       while (!run_->outcome()) {
         io_.run_one();
-        // Each step of its start and end would otherwise wait for a tick.
+        // Each step of its start and end would otherwise wait for a tick. A tick looks at every worker, so
+        // one serves all that has come.
+        if (!run_->has_run()) io_.poll();
         const Coordinator* coordinator = run_->coordinator();
         if (!run_->has_run() || coordinator->phase() == Coordinator::Phase::kEnded) tick_run(0s);
       }

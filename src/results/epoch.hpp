@@ -53,11 +53,13 @@ struct EpochCosts {
   uint64_t packets = 0;          // that its hosts sent and received
   uint64_t memory_bytes = 0;     // of the worker and its hosts, at the end
   std::string shape;             // of the exchange, as chosen at start-up; empty with one partition
+  bool parks_bodies = false;     // chosen with it
   std::vector<float> element_s;  // compute for each of its elements, in their order
 
   void serialize(auto& archive) {
     archive(wall_s, compute_s, critical_s, exchange_s, pacing_s, checkpoint_s, latency_s, longest_s, on_pace);
     archive(windows, frames_sent, bytes_sent, bytes_received, packets, memory_bytes, shape, element_s, busy);
+    archive(parks_bodies);
   }
 };
 

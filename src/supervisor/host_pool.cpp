@@ -24,7 +24,7 @@ class ProcessPool final : public HostPool {
       : staging_file_(make_shared_memory("slowlight-staging",
                                          uint64_t{options.threads} * contract::staging::kThreadBytes)),
         staging_(staging_file_, {0, uint64_t{options.threads} * contract::staging::kThreadBytes},
-                 Mapped::Pages::kHuge),
+                 Mapped::pages_for(options.hosts.size())),
         translations_(files, options.threads),
         context_{experiment,
                  topology,

@@ -26,13 +26,14 @@ ExchangeDriver::ExchangeDriver(const PartitionPlan& plan, transport::Carrier& ca
 }
 
 window::Share ExchangeDriver::first_round(const window::Share& share) {
-  mesh_.flush_due(kNever);
-  const window::Share total = exchange_.round(share);
+  exchange_.round();  // One that is still connecting reads frames, but has no routes to relay them by.
+  exchange_.post(share, /*bodies_due=*/kNever);
+  const window::Share total = exchange_.finish();
   if (!plan_.alone()) {
     const uint32_t row = placement::grid_row(plan_.topology, plan_.placement.partitions);
     const std::vector<window::Shape> shapes = window::candidate_shapes(plan_.placement.partitions, row);
     const auto kept = std::ranges::find(shapes, kept_shape_, &window::Shape::name);
-    exchange_.tune(kept == shapes.end() ? std::span(shapes) : std::span(kept, 1), boundary_.targets());
+    kept == shapes.end() ? exchange_.tune(shapes, boundary_.targets()) : exchange_.keep(*kept, kept_parking_);
   }
   return total;
 }

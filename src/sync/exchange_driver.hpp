@@ -20,8 +20,11 @@ class ExchangeDriver {
   bodies::RemoteBodies& bodies() { return bodies_; }
   auto exporter() { return std::bind_front(&window::Boundary::send, &boundary_); }
 
-  // On all partitions alike. If it names a candidate, no other is timed.
-  void keep_shape(std::string name) { kept_shape_ = std::move(name); }
+  // On all partitions alike. If it names a candidate, nothing is timed.
+  void keep_shape(std::string name, bool parks_bodies) {
+    kept_shape_ = std::move(name);
+    kept_parking_ = parks_bodies;
+  }
 
   // ---- Between windows, on all partitions at once.
 
@@ -70,6 +73,7 @@ class ExchangeDriver {
   window::Boundary boundary_;
   bodies::RemoteBodies bodies_;
   std::string kept_shape_;
+  bool kept_parking_ = false;
 };
 
 }  // namespace slowlight

@@ -80,6 +80,7 @@ EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages) {
     windows_->wait_out(pacer, result.costs);
   costs_->end_epoch(result.segment, result.costs);
   result.costs.shape = exchange().shape_name();
+  result.costs.parks_bodies = exchange().parks_bodies();
   return result;
 }
 

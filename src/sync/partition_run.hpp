@@ -38,7 +38,7 @@ class PartitionRun {
   const PartitionPlan& plan() const { return plan_; }
 
   // Before begin(): the exchange's shape in the last incarnation, as its EpochCosts named it.
-  void keep_shape(std::string name) { driver_.keep_shape(std::move(name)); }
+  void keep_shape(std::string name, bool parks_bodies) { driver_.keep_shape(std::move(name), parks_bodies); }
 
   // Takes hosts that were started from `saved.images`, and restores the rest. It then times the exchanges, so
   // it returns on all partitions at about the same time. A simulation may have fewer `threads` than lanes.

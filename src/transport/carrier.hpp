@@ -49,6 +49,10 @@ class Carrier {
   // Waits until these peers can be reached, each of which names this one too. Others are sought on first use.
   virtual void connect(std::span<const PartitionId> peers) = 0;
 
+  // Whether a frame for this peer can leave at once, and a way to bring that about. Neither waits.
+  virtual bool has_found(PartitionId /*peer*/) { return true; }
+  virtual void seek(PartitionId /*peer*/) {}
+
   // Never waits. The frame has some content.
   virtual void send(PartitionId to, Frame frame) = 0;
 

@@ -10,6 +10,10 @@ constexpr size_t kBacklogBytes = 16 << 20;
 constexpr size_t kPeerBacklogBytesMin = 1 << 20;
 constexpr size_t kPeerBacklogBytesMax = 4 << 20;
 
+// A host at line rate sends 25 kB in a window. A new connection takes about a millisecond of processor time.
+constexpr size_t kUnfoundFrameBytesMax = 48 << 10;
+constexpr size_t kBytesBeforeSeeking = 128 << 10;
+
 }  // namespace
 
 Mesh::Mesh(Carrier& carrier, PartitionId self, uint32_t partitions)
@@ -57,15 +61,21 @@ void Mesh::number_frame(Peer& peer, Bytes& frame) {
   ++peer.frames_numbered;
 }
 
+bool Mesh::relays_instead(PartitionId to, size_t bytes) {
+  if (bytes > kUnfoundFrameBytesMax || carrier_.has_found(to)) return false;
+  if ((peers_[to].unfound_bytes += bytes) > kBytesBeforeSeeking) carrier_.seek(to);
+  return true;
+}
+
 bool Mesh::relay(PartitionId to, size_t bytes_max) {
   Peer& peer = peers_[to];
   std::unique_lock filling(peer.filling), sending(peer.sending);
   // The destination would wait for an earlier frame that is still unsent, and no round makes sure that it
   // leaves.
-  if (peer.prompt.size() + peer.bodies.size() > bytes_max || !peer.parked.empty() ||
-      peer.relayed_in == relay_turn_ || carrier_.unsent_bytes(to) > 0) {
+  if (!peer.parked.empty() || peer.relayed_in == relay_turn_ || carrier_.unsent_bytes(to) > 0) return false;
+  if (const size_t bytes = peer.prompt.size() + peer.bodies.size();
+      bytes > bytes_max && !relays_instead(to, bytes))
     return false;
-  }
   peer.relayed.resize(kRoomBytes);
   for (Bytes* buffer : {&peer.bodies, &peer.prompt}) {
     if (!buffer->empty()) peer.relayed.append(*buffer, kRoomBytes);
@@ -127,12 +137,6 @@ void Mesh::send_buffers(PartitionId to, Flush what, std::unique_lock<std::mutex>
   if (frame.empty()) return;
   number_frame(peer, frame);
   carrier_.send(to, {std::move(frame), prompt});
-}
-
-void Mesh::flush_due(VirtualTime time) {
-  for (PartitionId id = 0; id < peers_.size(); ++id) {
-    if (due(id) < time) flush(id);
-  }
 }
 
 void Mesh::keep_up(PartitionId to) {

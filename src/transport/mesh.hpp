@@ -11,6 +11,9 @@
 // A small frame costs more in system calls than in bytes, so it can be relayed instead: it becomes a record
 // for the next partition on its route, and travels in frames that are sent anyway. A peer's frames are
 // numbered, and read in that order whichever way they come.
+//
+// Finding a new peer takes several round trips, for which all partitions would wait. So larger frames are
+// relayed too until it is found, and it is sought only once they have cost about as much as that will.
 #pragma once
 
 #include <array>
@@ -68,7 +71,7 @@ class Mesh {
     return true;
   }
 
-  // From within `fill`: the record is needed by this virtual time. See flush_due().
+  // From within `fill`: the record is needed by this virtual time.
   void set_due(PartitionId to, VirtualTime time) {
     if (time < due(to)) peers_[to].due.store(time, std::memory_order_relaxed);
   }
@@ -83,7 +86,8 @@ class Mesh {
   // By destination, the peer to which a relayed frame goes next. Set while none is on its way.
   void set_routes(std::vector<PartitionId> next_hops) { next_hops_ = std::move(next_hops); }
 
-  // Relays all that waits for this peer, or returns false if that is over `bytes_max` or must go directly.
+  // Relays all that waits for this peer, or returns false if that must go directly, as what is over
+  // `bytes_max` must once the peer is found.
   // Nothing is flushed for it, here or on its way: the caller sees to it that all on the route flush in turn.
   bool relay(PartitionId to, size_t bytes_max);
 
@@ -100,9 +104,6 @@ class Mesh {
   // Ends that, and names the peers that had some. They stay parked until they are flushed.
   std::vector<PartitionId> stop_parking();
 
-  // Sends each buffer that holds something needed before `time`.
-  void flush_due(VirtualTime time);
-
   // Reads what has come, and waits while too much for this peer is still unsent.
   void keep_up(PartitionId to);
 
@@ -118,10 +119,11 @@ class Mesh {
     Bytes prompt, bodies;  // if not empty, each starts with room for a frame's header
     std::vector<Bytes> parked;
     std::atomic<VirtualTime> due = kNever;
-    std::mutex sending;  // keeps frames in order once `filling` is free again, and guards the next three
+    std::mutex sending;  // keeps frames in order once `filling` is free again, and guards the next four
     uint64_t frames_numbered = 0;
-    Bytes relayed;            // the last frame that was
-    uint64_t relayed_in = 0;  // which turn; zero once it has been sent directly too
+    size_t unfound_bytes = 0;  // relayed only because it was not found
+    Bytes relayed;             // the last frame that was
+    uint64_t relayed_in = 0;   // which turn; zero once it has been sent directly too
 
     uint64_t least_direct = 0;  // that the next frame from the carrier may bear
     Sequencer sequencer;
@@ -131,6 +133,7 @@ class Mesh {
   void read_relayed(CompactReader& in);
   void pass_on(PartitionId from, PartitionId to, ByteView content);
   static void number_frame(Peer& peer, Bytes& frame);
+  bool relays_instead(PartitionId to, size_t bytes);
   bool park(PartitionId to);
   void send_buffers(PartitionId to, Flush what, std::unique_lock<std::mutex> filling);
 

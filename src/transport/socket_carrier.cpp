@@ -66,6 +66,11 @@ void SocketCarrier::connect(std::span<const PartitionId> peers) {
   }
 }
 
+void SocketCarrier::seek(PartitionId peer) {
+  const std::lock_guard lock(peers_[peer].sending);
+  if (!std::exchange(peers_[peer].dialed, true)) door_.dial(peer);
+}
+
 void SocketCarrier::admit(PeerLink link) {
   if (link.peer >= peers_.size() || link.peer == self_) return;
   link.channel.set_frame_bytes_max(Frame::kBytesMax);
@@ -80,7 +85,7 @@ void SocketCarrier::admit(PeerLink link) {
   if (peer.connection == nullptr) {
     peer.datagram_bytes = datagram_bytes;
     peer.connection = &connection;
-    peer.dialed = true;
+    peer.is_found = peer.dialed = true;
     for (Frame& frame : std::exchange(peer.unconnected, {})) {
       peer.unsent_bytes -= frame.bytes.size();
       send_frame(peer, std::move(frame));

@@ -18,6 +18,8 @@ class SocketCarrier final : public Carrier {
   ~SocketCarrier() override;
 
   void connect(std::span<const PartitionId> peers) override;
+  bool has_found(PartitionId peer) override { return peers_[peer].is_found; }
+  void seek(PartitionId peer) override;
   void send(PartitionId to, Frame frame) override;
   Bytes spare(PartitionId to, size_t bytes) override;
   size_t unsent_bytes(PartitionId to) const override { return peers_[to].unsent_bytes; }
@@ -31,9 +33,10 @@ class SocketCarrier final : public Carrier {
  private:
   struct Connection;
   struct Peer {
-    std::mutex sending;                // guards the rest
-    std::vector<Bytes> spares;         // frames that have left, kept for their memory
-    Connection* connection = nullptr;  // the first: all frames take it, so they keep their order
+    std::mutex sending;                  // guards the rest
+    std::vector<Bytes> spares;           // frames that have left, kept for their memory
+    Connection* connection = nullptr;    // the first: all frames take it, so they keep their order
+    std::atomic<bool> is_found = false;  // it has one
     bool dialed = false;
     std::vector<Frame> unconnected;  // frames that wait for it
     std::atomic<size_t> unsent_bytes = 0;

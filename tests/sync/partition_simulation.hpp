@@ -109,6 +109,7 @@ class Simulation {
     const Duration bound = placement::skew_bound(experiment_, layout_.topology(), placement);
     const std::string kept_shape =
         checkpoint_.empty() ? "" : window::candidate_shapes(placement.partitions, 0).front().name();
+    const bool kept_parking = placement.partitions % 2 == 0;
     const auto check = [&] {
       if (placement.partitions > 1) check_skew(times, bound);
     };
@@ -118,13 +119,14 @@ class Simulation {
               runs[id].emplace(experiment_, network.carrier(id), times[id], placement, id, 1 + id % 3, now_);
           const auto saved = checkpoint_.empty() ? SavedPartition{}
                                                  : decode_partition(run.plan(), checkpoint_, pages_.reader);
-          run.keep_shape(kept_shape);
+          run.keep_shape(kept_shape, kept_parking);
           // Only one thread can have the turn, but it uses the lanes as several would.
           run.begin(std::make_unique<Pool>(hosts_, run.plan().hosts.size()), saved, 1, false);
         },
         check);
     if (!kept_shape.empty() && !runs[0]->plan().alone()) {
       EXPECT_EQ(runs[0]->exchange().shape_name(), kept_shape);
+      EXPECT_EQ(runs[0]->exchange().parks_bodies(), kept_parking);
     }
     outcome_.seen.insert({runs[0]->plan().alone()              ? "alone"
                           : runs[0]->exchange().parks_bodies() ? "parking"
@@ -135,6 +137,9 @@ class Simulation {
       const EpochOrder order = next_order();
       std::vector<EpochResult> results(runs.size());
       network.run([&](PartitionId id) { results[id] = runs[id]->run_epoch(order, stores[id]); }, check);
+      // The next incarnation gets them from here.
+      EXPECT_EQ(results[0].costs.shape, runs[0]->exchange().shape_name());
+      EXPECT_EQ(results[0].costs.parks_bodies, runs[0]->exchange().parks_bodies());
       commit(results);
     } while (now_ < experiment_.stop && (checkpoint_.empty() || random_.below(2) == 0));
     if (const FormKeeper* forms = runs[0]->forms(); forms != nullptr && forms->changes() > 2)

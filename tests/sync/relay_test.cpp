@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <set>
 
 #include "sync/window/exchange.hpp"
 
@@ -15,6 +16,8 @@ using transport::RecordKind;
 class HandCarrier : public transport::Carrier {
  public:
   void connect(std::span<const PartitionId>) override {}
+  bool has_found(PartitionId) override { return has_found_all; }
+  void seek(PartitionId peer) override { sought.insert(peer); }
   void send(PartitionId to, transport::Frame frame) override { sent[to].push_back(std::move(frame.bytes)); }
   size_t unsent_bytes(PartitionId) const override { return unsent; }
   bool has_sent_prompt_frames() const override { return true; }
@@ -27,6 +30,8 @@ class HandCarrier : public transport::Carrier {
 
   std::map<PartitionId, std::vector<Bytes>> sent;
   size_t unsent = 0;
+  bool has_found_all = true;
+  std::set<PartitionId> sought;
   std::function<void()> while_waiting;
 };
 
@@ -108,7 +113,24 @@ TEST_F(RelayTest, much_data_goes_directly) {
   EXPECT_THAT(machines[3].read, ElementsAre("xxxxxxxxxx from 0"));
 }
 
-TEST_F(RelayTest, so_does_data_behind_a_frame_that_is_unsent) {
+TEST_F(RelayTest, no_round_waits_for_a_new_peer_which_is_sought_only_after_much_data) {
+  machines[0].carrier.has_found_all = false;
+  for (size_t round = 1; round <= 10; ++round) {
+    write(0, 3, Bytes(25'000, 'x'));
+    machines[0].exchange.sent_data(3);
+    run_round(/*slow=*/3);
+    for (Machine& machine : machines) machine.exchange.finish();
+    EXPECT_EQ(machines[3].read.size(), round);
+    EXPECT_EQ(machines[0].carrier.sought.contains(3), round > 5);
+  }
+  EXPECT_EQ(deliver(0, 3), 0);
+  machines[0].carrier.has_found_all = true;
+  write(0, 3, Bytes(25'000, 'x'));
+  machines[0].exchange.sent_data(3);
+  EXPECT_EQ(deliver(0, 3), 1);
+}
+
+TEST_F(RelayTest, data_behind_a_frame_that_is_unsent_goes_directly) {
   machines[0].carrier.unsent = 1;
   write(0, 3, "behind");
   machines[0].exchange.sent_data(3);

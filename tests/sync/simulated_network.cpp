@@ -1,6 +1,7 @@
 #include "sync/simulated_network.hpp"
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/time.hpp"
@@ -40,7 +41,14 @@ class SimulatedNetwork::Machine final : public transport::Carrier {
         network_(network),
         self_(self) {}
 
-  void connect(std::span<const PartitionId> /*peers*/) override {}
+  // It reads meanwhile what those send that are quicker.
+  void connect(std::span<const PartitionId> /*peers*/) override {
+    sleep_until(network_.now_ + network_.up_to(20ms));
+  }
+
+  // So that large frames are relayed too.
+  bool has_found(PartitionId peer) override { return (self_ + peer) % 2 == 0 || sought_.contains(peer); }
+  void seek(PartitionId peer) override { sought_.insert(peer); }
 
   void send(PartitionId to, transport::Frame frame) override {
     network_.record_.datagram_frames += paths.send(to, std::move(frame), unsent_bytes(to) > 0);
@@ -120,6 +128,7 @@ class SimulatedNetwork::Machine final : public transport::Carrier {
 
   SimulatedNetwork& network_;
   PartitionId self_;
+  std::set<PartitionId> sought_;
 };
 
 SimulatedNetwork::SimulatedNetwork(uint32_t machines, uint64_t seed, Bug bug)

@@ -50,7 +50,9 @@ pid_t spawn(const Recipe& recipe, const Fd& input) {
   environment.push_back(nullptr);
   const pid_t parent = getpid();
 
-  const pid_t pid = fork();
+  // A fork would copy this process's page tables for each worker. posix_spawn cannot set a death signal.
+  // NOLINTBEGIN(clang-analyzer-*fork)
+  const pid_t pid = vfork();
   if (pid != 0) return pid;
   setsid();
   prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -58,6 +60,7 @@ pid_t spawn(const Recipe& recipe, const Fd& input) {
     execve(recipe.program.c_str(), argv.data(), environment.data());
   }
   _exit(127);
+  // NOLINTEND(clang-analyzer-*fork)
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "base/build.hpp"
 #include "base/shell_word.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/net/token_source.hpp"
@@ -64,7 +65,8 @@ std::vector<Recipe> local_recipes(const ClusterOptions& options, const Path& sta
     recipes.push_back({.name = "a local worker",
                        .program = kThisProgram,
                        .argv = {"slowlight", "worker", "--launched", "--join", coordinator.text(), "--state",
-                                absolute(state), "--threads", std::to_string(threads)},
+                                absolute(state), "--threads", std::to_string(threads), "--build",
+                                std::to_string(build_hash())},
                        .environment = {fmt::format("{}={}", kTokenVariable, secret)}});
   }
   return recipes;

@@ -39,8 +39,10 @@ ClockFile::ClockFile(const Path& state) : path_(state / name_of_clock(getpid(), 
     int pid = 0;
     unsigned tag = 0;
     std::error_code no_link;
-    const bool is_clock = std::sscanf(entry.path().filename().c_str(), "clock-%d-%4x", &pid, &tag) == 2 &&
-                          entry.path().filename() == name_of_clock(pid, tag) &&
+    // The cheap test comes first, since a thousand living workers may share the folder.
+    if (std::sscanf(entry.path().filename().c_str(), "clock-%d-%4x", &pid, &tag) != 2 || getsid(pid) >= 0)
+      continue;
+    const bool is_clock = entry.path().filename() == name_of_clock(pid, tag) &&
                           read_symlink(entry.path(), no_link).parent_path() == descriptors_of(pid);
     if (is_clock && !process_state(pid)) unlink(entry.path().c_str());
   }

@@ -2,12 +2,18 @@
 
 #include "base/check.hpp"
 #include "cluster/store/stored.hpp"
+#include "sync/window/schedule.hpp"
 
 namespace slowlight {
 
 void Assignment::set_origin(WallOrigin origin, Tenancy tenancy) {
   origin_ = origin;
   tenancy_ = std::move(tenancy);
+}
+
+void Assignment::keep_exchange(const EpochCosts& costs) {
+  shape_ = costs.shape;
+  parks_bodies_ = costs.parks_bodies;
 }
 
 Briefing Assignment::brief() const {
@@ -18,8 +24,11 @@ Briefing Assignment::brief() const {
                     .committed = history_.end(),
                     .origin = origin_,
                     .tenancy = tenancy_,
-                    .shape = shape_};
-  std::erase_if(briefing.run.pins, is_note);
+                    .shape = shape_,
+                    .parks_bodies = parks_bodies_};
+  // Workers fetch programs early, and ask for the rest, of which there may be a pin for every host.
+  std::erase_if(briefing.run.pins,
+                [](const Pin& pin) { return is_note(pin) || pin.kind != EntryKind::kProgram; });
   const std::vector<MachineInfo>& machines = workers_.assigned_machines();
   std::map<std::string, uint32_t> machine_threads;
   for (const MachineInfo& machine : machines) machine_threads[machine.boot_id] += machine.threads;
@@ -27,6 +36,10 @@ Briefing Assignment::brief() const {
     briefing.addresses.push_back(machine.address);
     briefing.threads.push_back(machine.threads);
     briefing.machine_threads.push_back(machine_threads[machine.boot_id]);
+  }
+  if (machine_threads.size() == 1 && machines.size() > window::kFullMeshUpTo && shape_.empty()) {
+    briefing.shape = window::shape_for_one_machine(machines.size()).name();
+    briefing.parks_bodies = false;
   }
   return briefing;
 }

@@ -19,7 +19,7 @@ class Assignment {
   // ---- For every later briefing.
 
   void set_origin(WallOrigin origin, Tenancy tenancy);
-  void set_shape(const std::string& shape) { shape_ = shape; }  // until the number of workers changes
+  void keep_exchange(const EpochCosts& costs);  // until the number of workers changes
 
   // From time zero, without a checkpoint.
   void give_out(Incarnation incarnation, Division division, std::optional<Checkpoints::Restore> checkpoint);
@@ -51,6 +51,7 @@ class Assignment {
   WallOrigin origin_;
   Tenancy tenancy_;
   std::string shape_;
+  bool parks_bodies_ = false;
 
   Incarnation incarnation_;
   Division division_;

@@ -93,7 +93,7 @@ void Coordinator::dispatch(WorkerId worker, PartitionId partition, Message& mess
   } else if (std::holds_alternative<message::Ready>(message.body)) {
     if (phase_ == Phase::kStarting && assignment_.on_ready()) on_ready();
   } else if (auto* finished = std::get_if<message::Finished>(&message.body)) {
-    assignment_.set_shape(finished->costs.shape);
+    assignment_.keep_exchange(finished->costs);
     if (!epochs_.on_finished(partition, std::move(*finished))) return;
     epochs_.conclude(spent(), recoveries());
     go_on();

@@ -64,10 +64,12 @@ struct Briefing {
   VirtualTime committed;  // the end of the history
   WallOrigin origin;      // for the segments of partition 0
   Tenancy tenancy;
-  std::string shape;  // of the exchange, if it has been chosen for as many partitions
+  std::string shape;          // of the exchange, if it has been chosen for as many partitions
+  bool parks_bodies = false;  // chosen with it
 
   void serialize(auto& archive) {
     archive(run, placement, addresses, threads, machine_threads, start, committed, origin, tenancy, shape);
+    archive(parks_bodies);
   }
 };
 

@@ -87,7 +87,7 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
   carrier_.emplace(links_->door(), self_, briefing_.placement.partitions);
   run_.emplace(experiment, *carrier_, surroundings_.times, briefing_.placement, self_, threads,
                briefing_.start);
-  run_->keep_shape(briefing_.shape);
+  run_->keep_shape(briefing_.shape, briefing_.parks_bodies);
   if (surroundings_.inputs.is_cut()) run_->end_without_signal();
   if (traffic) traffic_files_.emplace(experiment, run_->plan().topology, *traffic);
   const auto saved = checkpoint

@@ -17,6 +17,10 @@ class Mapped {
   // kHuge gives a part that is still empty its memory now, in huge pages where the system can.
   enum class Pages : uint8_t { kSmall, kHuge };
 
+  // For memory that all of a worker's hosts share. A huge page takes milliseconds to get, and interrupts
+  // every core of the machine, while the small pages of a few hosts all fit the TLB.
+  static Pages pages_for(size_t hosts) { return hosts < 32 ? Pages::kSmall : Pages::kHuge; }
+
   // On a huge page's boundary.
   Mapped(const Fd& file, contract::Region part, Pages pages = Pages::kSmall);
   Mapped(const Mapped&) = delete;

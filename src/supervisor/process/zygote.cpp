@@ -27,23 +27,27 @@ Fd reopen_for_reading(const Fd& file) {
   return open_file(fmt::format("/proc/self/fd/{}", file.get()), O_RDONLY);
 }
 
-Fd make_executable_runtime() {
+Fd make_executable_runtime(Mapped::Pages pages) {
   constexpr unsigned kExecutable = 0x10;  // MFD_EXEC, which kernels before 6.3 neither know nor need
   Fd file(memfd_create("slowlight-runtime", MFD_CLOEXEC | kExecutable));
   if (!file)
     file = Fd(or_throw(memfd_create("slowlight-runtime", MFD_CLOEXEC), "make the guest runtime's file"));
   write_all(file, runtime_image(), "the guest runtime");
   or_throw(ftruncate(file.get(), contract::abi::kCodeCopy.end()), "make the guest runtime's file");
-  const Mapped code(file, contract::abi::kCodeCopy, Mapped::Pages::kHuge);
+  const Mapped code(file, contract::abi::kCodeCopy, pages);
   runtime_code().copy(code.data(), contract::abi::kCodeCopy.bytes);
   // A descriptor that can write would make the file busy.
   return reopen_for_reading(file);
 }
 
 // One serves every incarnation, since its huge page is slow to come by.
-Fd executable_runtime() {
-  static const Fd file = make_executable_runtime();
-  return reopen_for_reading(file);
+Fd executable_runtime(Mapped::Pages pages) {
+  if (pages == Mapped::Pages::kHuge) {
+    static const Fd huge = make_executable_runtime(pages);
+    return reopen_for_reading(huge);
+  }
+  static const Fd small = make_executable_runtime(pages);
+  return reopen_for_reading(small);
 }
 
 // A group of its own keeps the terminal's Ctrl-C away. It gets no environment and no other descriptor.
@@ -77,7 +81,7 @@ pid_t start_runtime(const Fd& runtime, const Fd& socket, pid_t group) {
 }  // namespace
 
 ZygoteKit::ZygoteKit(const Path& blob_folder, CommonMemory common, uint32_t threads, uint32_t hosts)
-    : executable(executable_runtime()),
+    : executable(executable_runtime(Mapped::pages_for(hosts))),
       folder(open_file(blob_folder, O_PATH | O_DIRECTORY)),
       staging(reopen_for_reading(common.staging)),
       translations(reopen_for_reading(common.translations)),

@@ -111,6 +111,13 @@ void Exchange::tune(std::span<const Shape> candidates, std::span<const Partition
   round();
 }
 
+void Exchange::keep(Shape shape, bool parks_bodies) {
+  use(make_schedule(shape, mesh_.self(), mesh_.partitions()));
+  shape_name_ = shape.name();
+  parks_bodies_ = parks_bodies;
+  round();
+}
+
 void Exchange::write(const Reduction::Message& message) {
   mesh_.write(message.peer, transport::RecordKind::kNotice, [&](Bytes& out) { message.notice.write(out); });
 }

@@ -23,7 +23,10 @@ class Exchange {
   // All partitions at once. `neighbours` are the connected peers that this one may send packets to.
   void tune(std::span<const Shape> candidates, std::span<const PartitionId> neighbours);
 
-  // Instead of that: always this schedule. Connects to its peers.
+  // Instead of that: what an earlier timing chose. Likewise all partitions at once.
+  void keep(Shape shape, bool parks_bodies);
+
+  // Or else: always this schedule. Connects to its peers.
   void use(Schedule schedule);
 
   // Whether post() sends all that this partition has to send in the next round.

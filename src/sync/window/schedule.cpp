@@ -133,6 +133,8 @@ Schedule make_schedule(Shape shape, PartitionId self, uint32_t partitions) {
   }
 }
 
+Shape shape_for_one_machine(uint32_t partitions) { return {Shape::Kind::kTree, root_of(partitions, 2)}; }
+
 std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint) {
   using enum Shape::Kind;
   if (partitions < kShapesMatterFrom) return {{kAllToAll}};

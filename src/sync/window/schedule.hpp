@@ -60,4 +60,8 @@ inline constexpr uint32_t kFullMeshUpTo = 64;
 // length at which rows and columns are the peers that get packets anyway.
 std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint);
 
+// The candidate for more than kFullMeshUpTo partitions on one machine, where hops cost little and the total
+// of messages counts. Timing the others there costs more than it can gain (journal/a-thousand-workers.md).
+Shape shape_for_one_machine(uint32_t partitions);
+
 }  // namespace slowlight::window
