@@ -6,8 +6,9 @@
 
 namespace slowlight {
 
-CensusTaker::CensusTaker(Partition& partition)
+CensusTaker::CensusTaker(Partition& partition, ThreadPool& pool)
     : partition_(partition),
+      pool_(pool),
       lossless_(lossless_everywhere(partition.network.experiment.switches, partition.network.topology)),
       found_(partition.threads.size()) {
   const Layout& layout = partition.network.layout;
@@ -21,7 +22,6 @@ CensusTaker::CensusTaker(Partition& partition)
       is_sent_here_.push_back(partition.is_local(layout.sender(topology.link(port).reverse)));
   }
   counts_.resize(is_sent_here_.size());
-  held_.resize(is_sent_here_.size());
   are_counted_ = std::vector<std::atomic<bool>>(counts_.size() / kCablesAFlag + 1);
   for (const Element& element : layout.elements()) first_inputs_.push_back(first_cables_[element.node]);
 }
@@ -32,17 +32,31 @@ inline CensusTaker::Counts& CensusTaker::to_raise(size_t cable) {
   return counts_[cable];
 }
 
-inline void CensusTaker::note_coming(const Packet& packet, Found& found) {
-  if (packet.has(Packet::kPause)) return;
-  if ((lossless_ >> packet.priority() & 1) == 0) found.lossy.push_back(packet);
-  const uint32_t first = first_inputs_[packet.to.element()];
-  if (first == kNotUpper) return;
-  ++found.packets;
-  to_raise(first + packet.to.input()).coming_bytes += packet.bytes;
+// From any thread: the parts of a switch share its inputs.
+inline void CensusTaker::add(size_t cable, uint64_t Counts::*field, uint64_t bytes) {
+  if (bytes != 0) std::atomic_ref(to_raise(cable).*field).fetch_add(bytes, std::memory_order_relaxed);
+}
+
+// A link's packets mostly lie together, and are then added at once.
+void CensusTaker::note_coming(Found& found, const auto& visit_packets) {
+  size_t cable = 0;
+  uint64_t bytes = 0;
+  visit_packets([&](const Packet& packet) {
+    if (packet.has(Packet::kPause)) return;
+    const ElementId element = packet.to.element();
+    if ((lossless_ >> packet.priority() & 1) == 0 && !partition_.is_host(element))
+      found.lossy.emplace_back(partition_.network.layout.element(element).node, packet);
+    if (first_inputs_[element] == kNotUpper) return;
+    --found.uncounted;
+    if (const size_t its = first_inputs_[element] + packet.to.input(); its != cable)
+      add(std::exchange(cable, its), &Counts::coming_bytes, std::exchange(bytes, 0));
+    bytes += packet.bytes;
+  });
+  add(cable, &Counts::coming_bytes, bytes);
 }
 
 void CensusTaker::note_exports(unsigned thread, const Parcel& parcel) {
-  for (const Packet& packet : parcel.packets) note_coming(packet, found_[thread]);
+  note_coming(found_[thread], [&](const auto& note) { std::ranges::for_each(parcel.packets, note); });
 }
 
 // Counts it for each upper queue on its way from this switch on.
@@ -70,59 +84,90 @@ void CensusTaker::follow_lossy(NodeId at, const Packet& packet, Census& census) 
   }
 }
 
-void CensusTaker::count_switches(Census& census) {
-  const Layout& layout = partition_.network.layout;
-  const std::function follow = [&](NodeId next, const Packet& packet) { follow_lossy(next, packet, census); };
-  for (GroupId id = 0; id < partition_.groups.size(); ++id) {
-    const Grouping::Group& group = (*partition_.grouping)[id];
-    if (group.stage == Stage::kHost) continue;
-    for (const ElementId element : group.elements) {
-      SwitchElement& each = *partition_.switches[element];
-      census.uncounted += each.upper_balance();
-      if (lossless_ != UINT8_MAX) each.visit_leaving(~lossless_, follow);
-      if (is_upper(group.stage))
-        stocks_[layout.element(element).node - layout.topology().hosts()].add(
-            each.take_stock(lossless_, std::span(held_).subspan(first_inputs_[element])));
-    }
-    if (!is_upper(group.stage) && lossless_ == UINT8_MAX) continue;
-    partition_.collect_mail(id);
-    partition_.groups[id].inbox.visit([&](const Packet& packet) { note_coming(packet, found_.front()); });
-  }
+void CensusTaker::count_queues(ElementId id, Found& found) {
+  const NodeId node = partition_.network.layout.element(id).node;
+  std::vector<uint64_t>& held = found.held_by_input;
+  held.resize(partition_.network.topology.node(node).link_count);
+  const Stock stock = partition_.switches[id]->take_stock(lossless_, held);
+  if (stock == Stock{}) return;
+  found.stocks.emplace_back(node, stock);
+  for (size_t input = 0; input < held.size(); ++input)
+    add(first_inputs_[id] + input, &Counts::held_bytes, std::exchange(held[input], 0));
 }
 
+void CensusTaker::count_group(GroupId id, Found& found) {
+  const Grouping::Group& group = (*partition_.grouping)[id];
+  const std::function note_lossy = [&](NodeId next, const Packet& packet) {
+    found.lossy.emplace_back(next, packet);
+  };
+  for (const ElementId element : group.elements) partition_.switches[element]->prefetch_for_census();
+  for (const ElementId element : group.elements) {
+    SwitchElement& each = *partition_.switches[element];
+    found.uncounted += each.upper_balance();
+    if (!each.has_queued()) continue;
+    if (lossless_ != UINT8_MAX) each.visit_leaving(~lossless_, note_lossy);
+    if (is_upper(group.stage)) count_queues(element, found);
+  }
+  if (!is_upper(group.stage) && lossless_ == UINT8_MAX) return;
+  partition_.collect_mail(id);
+  note_coming(found, [&](const auto& note) { partition_.groups[id].inbox.visit(note); });
+}
+
+// Leaves the switch's counts at zero.
+Stock CensusTaker::sum_up(NodeId node) {
+  const Topology& topology = partition_.network.topology;
+  const size_t first = first_cables_[node], end = first + topology.node(node).link_count;
+  const auto flags =
+      std::span(are_counted_).first((end + kCablesAFlag - 1) / kCablesAFlag).subspan(first / kCablesAFlag);
+  Stock& queued = stocks_[node - topology.hosts()];
+  if (queued == Stock{} && std::ranges::none_of(flags, [](const auto& flag) { return flag.load(); }))
+    return {};
+  Stock stock = std::exchange(queued, {});
+  uint64_t held_max = 0, bound_max = 0;
+  for (size_t cable = first; cable < end; ++cable) {
+    const Counts counts = std::exchange(counts_[cable], {});
+    stock.bytes += counts.coming_bytes;
+    const uint64_t sent = is_sent_here_[cable] != 0 ? counts.coming_bytes : 0;
+    stock.sent_on_input_max = std::max(stock.sent_on_input_max, sent);
+    held_max = std::max(held_max, counts.held_bytes + counts.coming_bytes - sent);
+    bound_max = std::max(bound_max, counts.lossy_bound_bytes);
+  }
+  stock.held_of_input_max += held_max;
+  stock.lossy_bound_max += bound_max;
+  return stock;
+}
+
+// Every other partition waits for this, so all threads take part.
 Census CensusTaker::take() {
-  const Layout& layout = partition_.network.layout;
-  const Topology& topology = layout.topology();
+  std::vector<GroupId> groups;
+  for (GroupId id = 0; id < partition_.groups.size(); ++id) {
+    if ((*partition_.grouping)[id].stage != Stage::kHost) groups.push_back(id);
+  }
+  pool_.parallel_for(groups.size(),
+                     [&](unsigned thread, size_t i) { count_group(groups[i], found_[thread]); });
+
   Census census;
   census.uncounted = -opening_balance_;
-  count_switches(census);
   for (Found& found : found_) {
-    census.uncounted -= std::exchange(found.packets, 0);
-    for (const Packet& packet : found.lossy) {
-      if (!partition_.is_host(packet.to.element()))
-        follow_lossy(layout.element(packet.to.element()).node, packet, census);
-    }
+    census.uncounted += std::exchange(found.uncounted, 0);
+    for (const auto& [node, packet] : found.lossy) follow_lossy(node, packet, census);
+    for (const auto& [node, stock] : found.stocks)
+      stocks_[node - partition_.network.topology.hosts()].add(stock);
     found.lossy.clear();
+    found.stocks.clear();
   }
-  for (const NodeId node : upper_switches_) {
-    const size_t first = first_cables_[node], end = first + topology.node(node).link_count;
-    const auto flags =
-        std::span(are_counted_).first((end + kCablesAFlag - 1) / kCablesAFlag).subspan(first / kCablesAFlag);
-    Stock stock = std::exchange(stocks_[node - topology.hosts()], {});
-    if (stock == Stock{} && std::ranges::none_of(flags, [](const auto& flag) { return flag.load(); }))
-      continue;
-    uint64_t held_max = 0, bound_max = 0;
-    for (size_t cable = first; cable < end; ++cable) {
-      const Counts counts = std::exchange(counts_[cable], {});
-      stock.bytes += counts.coming_bytes;
-      const uint64_t sent = is_sent_here_[cable] != 0 ? counts.coming_bytes : 0;
-      stock.sent_on_input_max = std::max(stock.sent_on_input_max, sent);
-      held_max = std::max(held_max, std::exchange(held_[cable], 0) + counts.coming_bytes - sent);
-      bound_max = std::max(bound_max, counts.lossy_bound_bytes);
+
+  const size_t parts = found_.size(), switches = upper_switches_.size();
+  pool_.parallel_for(parts, [&](unsigned, size_t part) {
+    for (size_t i = part * switches / parts; i < (part + 1) * switches / parts; ++i) {
+      const Stock stock = sum_up(upper_switches_[i]);
+      if (stock.bytes != 0 || stock.lossy_bound_max != 0)
+        found_[part].stocks.emplace_back(upper_switches_[i], stock);
     }
-    stock.held_of_input_max += held_max;
-    stock.lossy_bound_max += bound_max;
-    if (stock.bytes != 0 || stock.lossy_bound_max != 0) census.stocks.emplace_back(node, stock);
+  });
+  for (Found& found : found_) {
+    census.stocks.insert(census.stocks.end(), found.stocks.begin(), found.stocks.end());
+    found.stocks.clear();
   }
   for (std::atomic<bool>& flag : are_counted_) flag.store(false, std::memory_order_relaxed);
   return census;

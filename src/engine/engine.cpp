@@ -44,6 +44,32 @@ void Engine::advance(VirtualTime cap, VirtualTime floor, const Imports& imports)
   progress_.clear();
 }
 
+// Whole switches send on the cables that they hear on, so the groups that are fed are all that export. Those
+// behind them run a link or two ahead, on packets that the border will need only in the next window.
+bool Engine::advance_border(VirtualTime cap, VirtualTime floor, const Imports& imports) {
+  if (shards_ || !form().whole_switches()) {
+    advance(cap, floor, imports);
+    return false;
+  }
+  find_entries(floor);
+  VirtualTime border_end = floor;
+  for (const VirtualTime entry : entries_) {
+    if (entry < kNever) border_end = std::max(border_end, entry);
+  }
+  advance(std::min(cap, border_end), floor, imports);
+  if (next() >= cap) return false;
+
+  // Work that is put off holds the next floor down, so idle time would be jumped a window later. That costs
+  // nothing if the border has work within such a part of a link's delay anyway.
+  constexpr int kDelayParts = 8;
+  for (GroupId id = 0; id < entries_.size(); ++id) {
+    const Duration delay = (*partition_->grouping)[id].feed_delay_min;
+    if (entries_[id] < kNever && partition_->nexts[id] - next() <= delay / kDelayParts) return true;
+  }
+  advance(cap, floor);
+  return false;
+}
+
 void Engine::find_entries(VirtualTime floor) {
   const Grouping& grouping = *partition_->grouping;
   entries_.assign(grouping.size(), kNever);

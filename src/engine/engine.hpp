@@ -62,9 +62,15 @@ class Engine {
   // said if that is later.
   void advance(VirtualTime cap, VirtualTime floor, const Imports& imports = {});
 
-  // The same for a partition that owns all, but moves the cap on while the threads work, so that they need
-  // not meet. Well before the cap, any one of them gives `extend` the earliest unfinished work while the
-  // others wait. It returns a later cap, or else is not asked again. It must not throw, nor use the engine.
+  // The same, but it may stop once the elements that border on other partitions can go no further. It then
+  // returns true, and an advance() with the same times does the rest, for which no peer waits. That comes
+  // before any new remote progress.
+  bool advance_border(VirtualTime cap, VirtualTime floor, const Imports& imports);
+
+  // The same as advance() for a partition that owns all, but moves the cap on while the threads work, so that
+  // they need not meet. Well before the cap, any one of them gives `extend` the earliest unfinished work
+  // while the others wait. It returns a later cap, or else is not asked again. It must not throw, nor use the
+  // engine.
   using Extender = std::function<VirtualTime(VirtualTime floor)>;
   void advance_alone(VirtualTime cap, VirtualTime floor, const Extender& extend);
 

@@ -77,7 +77,7 @@ Census Engine::census() {
 Census Engine::survey(VirtualTime floor) {
   Partition& partition = *partition_;
   CHECK(partition.clock <= floor && floor <= next());
-  if (!partition.census_taker) partition.census_taker = std::make_unique<CensusTaker>(partition);
+  if (!partition.census_taker) partition.census_taker = std::make_unique<CensusTaker>(partition, *pool_);
   const bool needs_joined = partition.census_taker->needs_joined(floor);
   Census census = partition.census_taker->take();
   census.reached.fill(floor);

@@ -7,8 +7,10 @@
 namespace slowlight {
 namespace {
 
-// Patience doubles while surveys are in vain, so that a lasting storm pays for few of them.
-constexpr uint32_t kPatienceMin = 2, kPatienceMax = 32;
+// Patience grows while surveys are in vain, so that a lasting storm pays for few of them. It doubles at
+// first. Then it grows by one part in so many, and the switches stay joined for at most that part of a storm
+// too long.
+constexpr uint32_t kPatienceMin = 2, kPatienceDoubledTo = 32, kPatienceParts = 8, kPatienceMax = 256;
 
 // Splitting and joining again cost about as much as this many split windows save.
 constexpr uint32_t kWorthwhileWindows = 8;
@@ -50,7 +52,8 @@ void FormRule::on_survey(const Census& census, VirtualTime floor) {
     limit_ = until;
   } else {
     if (was_split && windows_ >= kWorthwhileWindows) patience_ = 0;
-    patience_ = std::clamp(2 * patience_, kPatienceMin, kPatienceMax);
+    const uint32_t more = patience_ < kPatienceDoubledTo ? patience_ : patience_ / kPatienceParts;
+    patience_ = std::clamp(patience_ + more, kPatienceMin, kPatienceMax);
   }
   if (!was_split || !is_split_) windows_ = 0;
 }

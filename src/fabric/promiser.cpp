@@ -37,13 +37,12 @@ Promiser::Promiser(const SwitchSettings& settings, const Layout& layout)
       ++feeds[{layout.element(layout.sender(id)).stage, input.rate, input.latency + layout.latency_at(node),
                from_hosts[height(input.from)]}];
     }
-    Switch each{
-        node, BufferRule(settings, topology_, node), tier.pfc.has_value(), {feeds.begin(), feeds.end()}};
-    const auto traits = [](const Switch& of) {
+    Kind kind{BufferRule(settings, topology_, node), tier.pfc.has_value(), {feeds.begin(), feeds.end()}};
+    const auto traits = [](const Kind& of) {
       return std::tie(of.buffer.alpha, of.buffer.all_bytes, of.has_pfc, of.feeds);
     };
-    each.is_like_last = !switches_.empty() && traits(each) == traits(switches_.back());
-    switches_.push_back(std::move(each));
+    if (kinds_.empty() || traits(kind) != traits(kinds_.back())) kinds_.push_back(std::move(kind));
+    kinds_.back().nodes.push_back(node);
   }
 }
 
@@ -69,42 +68,54 @@ uint64_t Promiser::carry(const Feed& feed, VirtualTime from, VirtualTime until) 
   return on_wire / wire_bytes(mtu) * mtu + rest - std::min(rest, kFramingBytes);
 }
 
-// It is asked only if the switch before does.
-bool Promiser::admits_all(const Switch& each, VirtualTime until) const {
-  const Stock& stock = stocks_[each.node - topology_.hosts()];
-  if (each.is_like_last && stock == Stock{}) return true;
+Promiser::Inflow Promiser::inflow(const Kind& kind, VirtualTime until) const {
   const VirtualTime hosts_reached = reached_[static_cast<size_t>(Stage::kHost)];
-  uint64_t on_all = 0, on_one = 0, from_hosts = 0;
-  for (const auto& [feed, count] : each.feeds) {
+  Inflow most;
+  uint64_t from_hosts = 0;
+  for (const auto& [feed, count] : kind.feeds) {
     const uint64_t bytes = carry(feed, reached_[static_cast<size_t>(feed.sender)], until);
-    on_all += count * bytes;
-    on_one = std::max(on_one, bytes);
+    most.on_all += count * bytes;
+    most.on_one = std::max(most.on_one, bytes);
     if (hosts_reached < until) from_hosts += count * carry(feed, hosts_reached + feed.from_hosts, until);
   }
-  const uint64_t account = each.has_pfc ? stock.held_of_input_max + stock.sent_on_input_max + on_one : 0;
-  const uint64_t queue = lossless_ == UINT8_MAX ? 0
-                                                : stock.lossy_queue_max + stock.lossy_bound_max +
-                                                      std::min(on_all, unrouted_lossy_bytes_ + from_hosts);
-  const uint64_t total = stock.bytes + on_all;
-  return total <= each.buffer.all_bytes &&
-         std::max(account, queue) <= each.buffer.threshold_with(each.buffer.all_bytes - total);
+  most.lossy = std::min(most.on_all, unrouted_lossy_bytes_ + from_hosts);
+  return most;
+}
+
+bool Promiser::admits_all(const Kind& kind, NodeId node, const Inflow& inflow) const {
+  const Stock& stock = stocks_[node - topology_.hosts()];
+  const uint64_t account =
+      kind.has_pfc ? stock.held_of_input_max + stock.sent_on_input_max + inflow.on_one : 0;
+  const uint64_t queue =
+      lossless_ == UINT8_MAX ? 0 : stock.lossy_queue_max + stock.lossy_bound_max + inflow.lossy;
+  const uint64_t total = stock.bytes + inflow.on_all;
+  return total <= kind.buffer.all_bytes &&
+         std::max(account, queue) <= kind.buffer.threshold_with(kind.buffer.all_bytes - total);
 }
 
 VirtualTime Promiser::promise(VirtualTime latest) const {
-  for (const Switch& each : switches_) {
-    if (latest == floor_ || admits_all(each, latest)) continue;
-    for (VirtualTime unsafe = std::exchange(latest, floor_); unsafe - latest > Duration{1};) {
-      const VirtualTime middle = latest + (unsafe - latest) / 2;
-      (admits_all(each, middle) ? latest : unsafe) = middle;
+  for (const Kind& kind : kinds_) {
+    Inflow most = inflow(kind, latest);
+    for (const NodeId node : kind.nodes) {
+      if (latest == floor_ || admits_all(kind, node, most)) continue;
+      for (VirtualTime unsafe = std::exchange(latest, floor_); unsafe - latest > Duration{1};) {
+        const VirtualTime middle = latest + (unsafe - latest) / 2;
+        (admits_all(kind, node, inflow(kind, middle)) ? latest : unsafe) = middle;
+      }
+      most = inflow(kind, latest);
     }
   }
   return latest;
 }
 
 void Promiser::verify(VirtualTime until) const {
-  for (const Switch& each : switches_) {
-    if (until > floor_ && !admits_all(each, until))
-      throw BrokenSwitchPromise(topology_.name(each.node), "may fill its buffer", until);
+  if (until <= floor_) return;
+  for (const Kind& kind : kinds_) {
+    const Inflow most = inflow(kind, until);
+    for (const NodeId node : kind.nodes) {
+      if (!admits_all(kind, node, most))
+        throw BrokenSwitchPromise(topology_.name(node), "may fill its buffer", until);
+    }
   }
 }
 

@@ -51,20 +51,27 @@ class Promiser {
     auto operator<=>(const Feed&) const = default;
   };
 
-  struct Switch {
-    NodeId node = 0;
+  // Switches that are alike in all but their stocks.
+  struct Kind {
     BufferRule buffer;
     bool has_pfc = false;
     std::vector<std::pair<Feed, uint32_t>> feeds;  // with their counts
-    bool is_like_last = false;                     // in all but its node
+    std::vector<NodeId> nodes;
+  };
+
+  // The most bytes that can still come to one switch before some time.
+  struct Inflow {
+    uint64_t on_all = 0, on_one = 0;
+    uint64_t lossy = 0;  // beyond those that the census has followed
   };
 
   uint64_t carry(const Feed& feed, VirtualTime from, VirtualTime until) const;
-  bool admits_all(const Switch& each, VirtualTime until) const;
+  Inflow inflow(const Kind& kind, VirtualTime until) const;
+  bool admits_all(const Kind& kind, NodeId node, const Inflow& inflow) const;
 
   const Topology& topology_;
   uint8_t lossless_;
-  std::vector<Switch> switches_;  // those above the ToRs that share a buffer
+  std::vector<Kind> kinds_;  // of the switches above the ToRs that share a buffer
 
   VirtualTime floor_;
   decltype(Census::reached) reached_;

@@ -14,11 +14,6 @@ namespace {
 // senders send in pairs and more. Many would bring marks noticeably sooner: see journal/marks-and-phase.md.
 constexpr int kOverlapPackets = 4;
 
-bool can_take_mark(const Packet& packet) {
-  const uint8_t codepoint = packet.tos & contract::kEcnMask;
-  return codepoint != 0 && codepoint != contract::kEcnCongested;
-}
-
 // Nothing is sent to it, and it has no ports.
 class VacantElement final : public SwitchElement {
  public:

@@ -44,6 +44,13 @@ class SwitchElement {
 
   // ---- At rest, in a layout with two forms.
 
+  // Starts to load what has_queued() and upper_balance() usually need.
+  void prefetch_for_census() const {
+    prefetch_bytes(&queues_, sizeof queues_);
+    prefetch_line(&balance_);
+  }
+  bool has_queued() const { return queues_.size() != 0; }
+
   // Of its queues. All but the `lossless` priorities count as lossy. What an input holds is either in the
   // stock, or added to `held_by_input`.
   Stock take_stock(uint8_t lossless, std::span<uint64_t> held_by_input) const;
@@ -140,6 +147,11 @@ class SwitchElement {
     }
     workspace.drop(packet, node_, DropReason::kTtlExpired);
     return false;
+  }
+
+  static bool can_take_mark(const Packet& packet) {
+    const uint8_t codepoint = packet.tos & contract::kEcnMask;
+    return codepoint != 0 && codepoint != contract::kEcnCongested;
   }
 
   // Sets Congestion Experienced, by the queue without the packet itself. True if that changed a packet.

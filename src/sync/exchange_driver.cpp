@@ -56,7 +56,7 @@ void ExchangeDriver::end_sending(RunningWindow& window, const Engine& engine) {
   window.own = window::Synchronizer::share(window.own, boundary_.end_sending(engine));
 }
 
-void ExchangeDriver::hold_round(RunningWindow& window, Engine& engine) {
+void ExchangeDriver::post_round(const RunningWindow& window, Engine& engine) {
   window::Exchange::Spread spread;
   if (engine.threads() > 1) {
     spread = [&](size_t count, const auto& job) {
@@ -65,11 +65,17 @@ void ExchangeDriver::hold_round(RunningWindow& window, Engine& engine) {
   }
   exchange_.post(window.own, bodies_due(window), spread);
   if (exchange_.has_one_step()) send_parked(engine);
+}
 
-  // Under causal sync the next window needs a round's bodies, so they are decoded as they come. Under strict
-  // sync it does not, and they are left to the next wait.
+// Under causal sync the next window needs a round's bodies, so they are decoded as they come. Under strict
+// sync it does not, and they are left to the next wait.
+void ExchangeDriver::finish_round(RunningWindow& window, Engine& engine,
+                                  const std::function<void()>& meanwhile) {
   if (plan_.is_causal()) {
-    window.total = exchange_.finish([&] { read_bodies(engine); });
+    window.total = exchange_.finish([&] {
+      read_bodies(engine);
+      meanwhile();
+    });
   } else {
     read_bodies(engine, [&] { window.total = exchange_.finish(); });
   }

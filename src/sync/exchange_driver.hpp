@@ -41,7 +41,7 @@ class ExchangeDriver {
   void take_imports(Engine& engine) { engine.take(boundary_.imports(engine)); }
   void follow(const Layout& form) { boundary_.follow(form); }
 
-  // ---- A spell of windows. Each goes through the middle three, in order.
+  // ---- A spell of windows. Each goes through the middle four, in order.
 
   void begin_windows();
 
@@ -52,8 +52,11 @@ class ExchangeDriver {
   // `earliest_imported`.
   void end_sending(RunningWindow& window, const Engine& engine);
 
-  // Fills in the window's `total`.
-  void hold_round(RunningWindow& window, Engine& engine);
+  // Sends this partition's part of the round. If that has one step, the engine may go on working meanwhile.
+  void post_round(const RunningWindow& window, Engine& engine);
+
+  // Fills in the window's `total`, and calls `meanwhile` now and then while it waits under causal sync.
+  void finish_round(RunningWindow& window, Engine& engine, const std::function<void()>& meanwhile);
 
   // Gives the engine what the last round brought.
   void end_windows(Engine& engine);

@@ -5,44 +5,6 @@
 #include "base/codec.hpp"
 
 namespace slowlight {
-namespace {
-
-// Bytes are rounded up to this, which makes most numbers one byte long.
-constexpr uint64_t kCensusUnitBytes = 1024;
-
-Bytes write_census(const Census& census) {
-  Bytes out;
-  for (const VirtualTime reached : census.reached)
-    transport::put_number(out, to_ps(std::min(reached, kNever)));
-  transport::put_number(out, census.unrouted_lossy_bytes);
-  transport::put_change(out, census.uncounted, 0);
-  transport::put_number(out, census.needs_joined);
-  for (NodeId previous = 0; const auto& [node, stock] : census.stocks) {
-    transport::put_number(out, node - std::exchange(previous, node));
-    for (const auto field : Stock::kFields)
-      transport::put_number(out, (stock.*field + kCensusUnitBytes - 1) / kCensusUnitBytes);
-  }
-  return out;
-}
-
-Census read_census(ByteView bytes, const Topology& topology) {
-  transport::CompactReader in(bytes);
-  Census census;
-  for (VirtualTime& reached : census.reached) reached = time_from_ps(in.number_below(to_ps(kNever) + 1ULL));
-  census.unrouted_lossy_bytes = in.number();
-  census.uncounted = in.change(0);
-  census.needs_joined = in.number() != 0;
-  census.stocks.reserve(bytes.size() / Stock::kFields.size());
-  for (NodeId node = 0; !in.empty();) {
-    node += in.number_below(topology.nodes().size() - node);
-    transport::CompactReader::require(node >= topology.hosts());
-    Stock& stock = census.stocks.emplace_back(node, Stock{}).second;
-    for (const auto field : Stock::kFields) stock.*field = in.number_below(UINT32_MAX) * kCensusUnitBytes;
-  }
-  return census;
-}
-
-}  // namespace
 
 VirtualTime FormKeeper::limit(VirtualTime floor) {
   if (rule_.wants_survey(floor)) {
@@ -68,20 +30,32 @@ void FormKeeper::join() {
   follow_rule();
 }
 
+// Its own is read like the others, so that all partitions round alike.
 void FormKeeper::tell(const Census& census) {
   own_census_ = write_census(census);
   for (PartitionId peer = 0; peer < plan_.placement.partitions; ++peer) {
-    if (peer != plan_.self) driver_.letters().send(peer, own_census_);
+    if (peer == plan_.self) continue;
+    driver_.letters().send(peer, *own_census_);
+    unheard_.push_back(peer);
   }
 }
 
-// Its own is read like the others, so that all partitions round alike.
-Census FormKeeper::hear() {
-  Census all = read_census(own_census_, plan_.topology);
-  for (PartitionId peer = 0; peer < plan_.placement.partitions; ++peer) {
-    if (peer != plan_.self) all.add(read_census(driver_.letters().take(peer), plan_.topology));
+void FormKeeper::hear_arrivals() {
+  if (const std::optional<Bytes> own = std::exchange(own_census_, std::nullopt)) {
+    sum_.clear();
+    sum_.add(*own);
   }
-  return all;
+  std::erase_if(unheard_, [&](PartitionId peer) {
+    if (!driver_.letters().has_come(peer)) return false;
+    sum_.add(driver_.letters().take(peer));
+    return true;
+  });
+}
+
+const Census& FormKeeper::hear() {
+  hear_arrivals();
+  transport::CompactReader::require(unheard_.empty());
+  return sum_.total();
 }
 
 void FormKeeper::follow_rule() {

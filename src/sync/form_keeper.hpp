@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fabric/form_rule.hpp"
+#include "sync/census_codec.hpp"
 #include "sync/exchange_driver.hpp"
 
 namespace slowlight {
@@ -20,8 +21,9 @@ class FormKeeper {
   // partitions.
   VirtualTime limit(VirtualTime floor);
 
-  // Before and after the round that ends a window.
+  // Before, while waiting for, and after the round that ends a window.
   void send_census();
+  void hear_arrivals();
   void hear_census(VirtualTime floor);
 
   // Between epochs, for a checkpoint.
@@ -29,14 +31,16 @@ class FormKeeper {
 
  private:
   void tell(const Census& census);
-  Census hear();
+  const Census& hear();
   void follow_rule();
 
   const PartitionPlan& plan_;
   ExchangeDriver& driver_;
   Engine& engine_;
   FormRule rule_;
-  Bytes own_census_;
+  CensusSum sum_{plan_.topology};
+  std::optional<Bytes> own_census_;   // until it is in the sum
+  std::vector<PartitionId> unheard_;  // the peers whose censuses are not
   uint64_t changes_ = 0;
 };
 

@@ -56,6 +56,7 @@ class PartitionRun {
   supervisor::HostPool& hosts() { return *hosts_; }
   const window::Exchange& exchange() const { return driver_.exchange(); }
   const FormKeeper* forms() const { return windows_->forms(); }
+  uint64_t overlaps() const { return windows_->overlaps(); }
 
  private:
   void close_epoch(EpochResult& result);

@@ -92,7 +92,7 @@ std::optional<RunningWindow> WindowLoop::open(const pacing::Pacer& pacer, EpochC
 void WindowLoop::note_computed(RunningWindow& window, VirtualTime reached, const pacing::Pacer& pacer) const {
   window.computed_at = transport::WallClock::now();
   window.own = local_share();
-  window.own.compute_us = window.compute_time() / 1us;
+  window.own.compute_us = (window.compute_time() + untold_time_) / 1us;
   if (pacer.over_budget(reached, window.computed_at)) window.own.flags |= window::Share::kOverBudget;
 }
 
@@ -108,25 +108,46 @@ void WindowLoop::close(const RunningWindow& window, EpochResult& result) {
   costs.longest_s = std::max(costs.longest_s, to_seconds(transport::WallClock::now() - window.opened_at));
 }
 
+// True if work is left for the round. Not if this partition has to pass the round's messages on.
+bool WindowLoop::compute(const RunningWindow& window) {
+  const Engine::Imports imports = driver_.open(window, engine_);
+  if (driver_.exchange().has_one_step()) return engine_.advance_border(window.cap, window.floor, imports);
+  engine_.advance(window.cap, window.floor, imports);
+  return false;
+}
+
+void WindowLoop::compute_rest(RunningWindow& window) {
+  const auto start = transport::WallClock::now();
+  engine_.advance(window.cap, window.floor);
+  window.overlap_time = transport::WallClock::now() - start;
+  ++overlaps_;
+}
+
 // Each window is computed, shipped, and ended by a round.
 void WindowLoop::run_together(const pacing::Pacer& pacer, SkewRecord& skew, EpochResult& result) {
   driver_.begin_windows();
   while (auto opened = open(pacer, result.costs)) {
     RunningWindow& window = *opened;
-    engine_.advance(window.cap, window.floor, driver_.open(window, engine_));
+    const bool has_rest = compute(window);
     note_computed(window, window.cap, pacer);
     driver_.end_sending(window, engine_);
     skew.add_window(window.floor, window.cap, std::min(next_, window.earliest_imported));
     times_.next_ns = to_ns(next_ = window.own.next);
 
     if (forms_) forms_->send_census();
-    driver_.hold_round(window, engine_);
+    driver_.post_round(window, engine_);
+    if (has_rest) compute_rest(window);
+    untold_time_ = window.overlap_time;
+    driver_.finish_round(window, engine_, [this] {
+      if (forms_) forms_->hear_arrivals();
+    });
     if (forms_) forms_->hear_census(window.total.next);
     // None of what has come is earlier than the next window's floor.
     if (driver_.has_imports()) times_.next_ns = to_ns(window.total.next);
     stride_.on_window(window.total.compute_us * 1us, pacer.is_paced());
     result.costs.critical_s += window.total.compute_us * 1e-6;
-    result.costs.exchange_s += to_seconds(transport::WallClock::now() - window.computed_at);
+    result.costs.exchange_s +=
+        to_seconds(transport::WallClock::now() - window.computed_at - window.overlap_time);
     close(window, result);
   }
   driver_.end_windows(engine_);

@@ -21,7 +21,10 @@ class WindowLoop {
   void run_epoch(const pacing::Pacer& pacer, EpochResult& result);
   const window::Synchronizer& synchronizer() const { return synchronizer_; }
 
-  // Likewise, after an epoch that ends in a checkpoint.
+  // The windows so far that were partly computed during their rounds.
+  uint64_t overlaps() const { return overlaps_; }
+
+  // All partitions at once, after an epoch that ends in a checkpoint.
   void join_switches();
   const FormKeeper* forms() const { return forms_.get(); }
 
@@ -38,6 +41,8 @@ class WindowLoop {
 
   // The steps of a window. The first waits for its wall time, and publishes its cap.
   std::optional<RunningWindow> open(const pacing::Pacer& pacer, EpochCosts& costs);
+  bool compute(const RunningWindow& window);
+  void compute_rest(RunningWindow& window);
   void note_computed(RunningWindow& window, VirtualTime reached, const pacing::Pacer& pacer) const;
   void close(const RunningWindow& window, EpochResult& result);
 
@@ -53,7 +58,9 @@ class WindowLoop {
   const supervisor::HostPool& hosts_;
   PublishedTimes& times_;
   pacing::Stride stride_;
-  VirtualTime next_ = kNever;  // as published when the last window had ended
+  VirtualTime next_ = kNever;                     // as published when the last window had ended
+  transport::WallClock::duration untold_time_{};  // computed since the last share, so it counts in the next
+  uint64_t overlaps_ = 0;
   window::Synchronizer synchronizer_;
   std::unique_ptr<FormKeeper> forms_;  // null unless the plan changes_form()
 };

@@ -121,6 +121,23 @@ TEST(Forms, a_deadlock_comes_and_goes_as_among_whole_switches) {
   }
 }
 
+TEST(Forms, joined_switches_leave_racks_and_hosts_for_after_the_exchange_and_lose_few_windows_by_it) {
+  uint64_t overlaps = 0, windows = 0, plain_windows = 0;
+  for (uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    const Scenario scenario = random_scenario(seed, Features::kPromising);
+    SCOPED_TRACE(scenario.text);
+    ToyPlacement plain = kPodsApart;
+    plain.overlaps = false;
+    ToyResult expected = run_on_engines(scenario, plain), result = run_on_engines(scenario, kPodsApart);
+    overlaps += result.overlaps;
+    windows += result.advances;
+    plain_windows += expected.advances;
+    expect_same(std::move(expected), std::move(result));
+  }
+  EXPECT_GT(overlaps, windows / 2);
+  EXPECT_LE(windows, plain_windows + plain_windows / 20);
+}
+
 // A slow core link holds the packets that have come back from core0, long after the last stray.
 TEST(Forms, switches_stay_joined_while_a_packet_that_has_turned_up_is_queued) {
   Scenario scenario(R"(

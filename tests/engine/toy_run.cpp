@@ -97,8 +97,8 @@ class ToyRun {
   }
 
   void run_until(VirtualTime end) {
-    for (;; ++result_.advances) {
-      VirtualTime floor = kNever;
+    for (VirtualTime put_off = kNever;; ++result_.advances) {
+      VirtualTime floor = std::exchange(put_off, kNever);
       for (const auto& engine : engines_) floor = std::min(floor, engine->next());
       for (const auto& [peer, bytes] : sent_parcels_) {
         for (const Packet& packet : decode<Parcel>(bytes).packets) floor = std::min(floor, packet.time);
@@ -107,11 +107,22 @@ class ToyRun {
       if (floor >= end) break;
       const VirtualTime cap =
           std::min({end, floor + (placement_.causal ? kSkewBound : window_), limit_of_form(floor)});
+      std::vector<Engine*> unfinished;
       for (PartitionId id = 0; id < engines_.size(); ++id) {
-        engines_[id]->advance(cap, floor, imports(id));
-        EXPECT_LE(engines_[id]->clock(), end);
+        if (!placement_.overlaps) {
+          engines_[id]->advance(cap, floor, imports(id));
+        } else if (engines_[id]->advance_border(cap, floor, imports(id))) {
+          unfinished.push_back(engines_[id].get());
+        }
       }
-      exchange();
+      post_round();
+      for (Engine* engine : unfinished) {
+        put_off = std::min(put_off, engine->next());
+        engine->advance(cap, floor);
+        ++result_.overlaps;
+      }
+      hear_promises();
+      for (const auto& engine : engines_) EXPECT_LE(engine->clock(), end);
     }
     take_imports();
   }
@@ -145,16 +156,21 @@ class ToyRun {
     ++result_.changes_of_form;
   }
 
-  void exchange() {
+  void post_round() {
     if (rule_ && rule_->is_split()) {
       census_.emplace();
       for (const auto& engine : engines_) census_->add(engine->census());
     }
-    for (ElementId id = 0; placement_.causal && id < owners_.size(); ++id) {
-      for (const auto& engine : engines_)
-        engine->set_remote_progress(id, engines_[owners_[id]]->progress(id));
-    }
+    promises_.clear();
+    for (ElementId id = 0; placement_.causal && id < owners_.size(); ++id)
+      promises_.push_back(engines_[owners_[id]]->progress(id));
     sent_parcels_ = std::exchange(exports_, {});
+  }
+
+  void hear_promises() {
+    for (ElementId id = 0; id < promises_.size(); ++id) {
+      for (const auto& engine : engines_) engine->set_remote_progress(id, promises_[id]);
+    }
   }
 
   Engine::Imports imports(PartitionId id) {
@@ -196,7 +212,8 @@ class ToyRun {
   Owners owners_;
   Duration window_{};
   std::optional<FormRule> rule_;
-  std::optional<Census> census_;  // of the last window
+  std::optional<Census> census_;       // of the last window
+  std::vector<VirtualTime> promises_;  // likewise, by element
   ToyBodies bodies_;
   std::vector<std::unique_ptr<ToyPool>> pools_;
   std::vector<std::unique_ptr<Engine>> engines_;

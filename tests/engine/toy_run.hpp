@@ -17,11 +17,13 @@ struct ToyPlacement {
   bool short_windows = false;  // than any link, so that the engines run shards; not with `causal`
   bool whole_pods = false;
   const Experiment* promised_for = nullptr;  // the switches promise as if they had this one's settings
+  bool overlaps = true;                      // what no peer waits for is done after the exchange
 };
 
 struct ToyResult : Observed {
   uint64_t activations = 0;
   uint64_t advances = 0;  // by each engine
+  uint64_t overlaps = 0;  // by all
   uint64_t surveys = 0;
   uint64_t changes_of_form = 0;
 };

@@ -144,6 +144,7 @@ class Simulation {
     } while (now_ < experiment_.stop && (checkpoint_.empty() || random_.below(2) == 0));
     if (const FormKeeper* forms = runs[0]->forms(); forms != nullptr && forms->changes() > 2)
       outcome_.seen.insert("joined again");
+    if (runs[0]->overlaps() > 0) outcome_.seen.insert("overlap");
     add(network.record());
   }
 

@@ -25,6 +25,11 @@ void Letters::send(PartitionId peer, ByteView letter) {
   exchange_.sent_data(peer);
 }
 
+bool Letters::has_come(PartitionId peer) {
+  const std::lock_guard lock(mutex_);
+  return !boxes_[peer].letters.empty();
+}
+
 Bytes Letters::take(PartitionId peer) {
   const std::lock_guard lock(mutex_);
   std::deque<Bytes>& letters = boxes_[peer].letters;

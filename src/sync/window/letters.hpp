@@ -16,7 +16,9 @@ class Letters {
   // Before a round is posted. If any partition sends one, each sends one to every other.
   void send(PartitionId peer, ByteView letter);
 
-  // Once that round has finished. The peer may have sent its next by then.
+  bool has_come(PartitionId peer);
+
+  // Once it has come, as it has when that round has finished. The peer may have sent its next by then.
   Bytes take(PartitionId peer);
 
  private:
