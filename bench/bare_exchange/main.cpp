@@ -6,9 +6,10 @@
 // A case is PROTOCOL:SHAPE:MACHINES:BYTES:WAIT[:WORK_US], and runs for a second on the first MACHINES of the
 // file.
 //
-//   PROTOCOL  tcp, or udp and the size of a datagram, as in udp1472. Lost datagrams are repaired only
-//   crudely. SHAPE     all (to all), grid2 or grid3 (one hop for each dimension), or star BYTES     what a
-//   machine has for all others together. Bytes that are passed on count again. WAIT      spin or sleep
+//   PROTOCOL  tcp, or udp and the size of a datagram, as in udp1472. Losses are repaired only crudely.
+//   SHAPE     all (to all), grid2 or grid3 (one hop for each dimension), star, or tree (of three hops)
+//   BYTES     what a machine has for all others together. In a grid, bytes that are passed on count again.
+//   WAIT      spin or sleep
 #include <arpa/inet.h>
 #include <fmt/core.h>
 #include <netinet/tcp.h>
@@ -62,6 +63,18 @@ std::vector<Step> star(int rank, int machines, size_t bytes) {
   return {{{}, others, bytes}, {others, {}, bytes}};
 }
 
+// Stars, whose centres tell each other in between.
+std::vector<Step> tree(int rank, int machines, size_t bytes) {
+  const int side = static_cast<int>(std::ceil(std::sqrt(machines))), centre = rank - rank % side;
+  if (rank != centre) return {{{centre}, {}, bytes}, {{}, {}, bytes}, {{}, {centre}, bytes}};
+  std::vector<int> members, centres;
+  for (int peer = 0; peer < machines; ++peer) {
+    if (peer != rank && peer - peer % side == centre) members.push_back(peer);
+    if (peer != rank && peer % side == 0) centres.push_back(peer);
+  }
+  return {{{}, members, bytes}, {centres, centres, bytes}, {members, {}, bytes}};
+}
+
 std::vector<Step> grid(int rank, int machines, size_t bytes, int dimensions) {
   std::vector<Step> steps(dimensions);
   for (int stride = 1; Step & step : steps) {
@@ -77,9 +90,29 @@ std::vector<Step> grid(int rank, int machines, size_t bytes, int dimensions) {
   return steps;
 }
 
+std::vector<Step> steps_of(const Case& test, int rank) {
+  constexpr size_t kBytesMin = 8;  // to each machine
+  if (rank >= test.machines) return {};
+  if (test.shape == "star") return star(rank, test.machines, std::max(test.bytes, kBytesMin));
+  if (test.shape == "tree") return tree(rank, test.machines, std::max(test.bytes, kBytesMin));
+  return grid(rank, test.machines, std::max(test.bytes, kBytesMin * test.machines),
+              test.shape == "all" ? 1 : std::stoi(test.shape.substr(4)));
+}
+
+// Only these are connected, since hundreds of machines would take minutes to connect every pair.
+std::set<int> peers_of(std::span<char*> cases, int rank, int machines) {
+  std::set<int> peers;
+  const auto add = [&](const std::vector<Step>& steps) {
+    for (const Step& step : steps) peers.insert(step.to.begin(), step.to.end());
+  };
+  add(star(rank, machines, 0));
+  for (const char* text : cases) add(steps_of(Case(text), rank));
+  return peers;
+}
+
 class Machine {
  public:
-  Machine(std::vector<sockaddr_in> addresses, int rank);
+  Machine(std::vector<sockaddr_in> addresses, int rank, const std::set<int>& peers);
 
   // Prints the case's figures on the first machine.
   void run(const std::string& text);
@@ -122,7 +155,7 @@ Fd open_socket(int type) {
   return fd;
 }
 
-Machine::Machine(std::vector<sockaddr_in> addresses, int rank)
+Machine::Machine(std::vector<sockaddr_in> addresses, int rank, const std::set<int>& peers)
     : addresses_(std::move(addresses)),
       rank_(rank),
       streams_(addresses_.size()),
@@ -133,7 +166,8 @@ Machine::Machine(std::vector<sockaddr_in> addresses, int rank)
   or_throw(bind(listener.get(), address(rank), sizeof(sockaddr_in)), "bind");
   or_throw(listen(listener.get(), SOMAXCONN), "listen");
   const auto give_up_at = Clock::now() + 120s;
-  for (int peer = 0; peer < rank; ++peer) {
+  const std::vector<int> lower(peers.begin(), peers.lower_bound(rank));
+  for (const int peer : lower) {
     while (connect((streams_[peer] = open_socket(SOCK_STREAM)).get(), address(peer), sizeof(sockaddr_in)) !=
            0) {
       if (Clock::now() > give_up_at) throw Error("machine {} does not answer", peer);
@@ -141,7 +175,7 @@ Machine::Machine(std::vector<sockaddr_in> addresses, int rank)
     }
     or_throw(send(streams_[peer].get(), &rank, sizeof rank, 0), "greet");
   }
-  for (size_t left = addresses_.size() - 1 - rank; left > 0; --left) {
+  for (size_t left = peers.size() - lower.size(); left > 0; --left) {
     Fd stream(or_throw(accept(listener.get(), nullptr, nullptr), "accept"));
     int peer = 0;
     or_throw(recv(stream.get(), &peer, sizeof peer, MSG_WAITALL), "hear a greeting");
@@ -228,11 +262,7 @@ void Machine::run(const std::string& text) {
   if (rank_ >= test.machines) return;
   spins_ = test.wait == "spin";
   datagram_bytes_ = test.protocol == "tcp" ? 0 : std::stoul(test.protocol.substr(3));
-  const size_t bytes = std::max<size_t>(test.bytes, sizeof(Header) * test.machines);
-  const std::vector<Step> steps =
-      test.shape == "star"
-          ? star(rank_, test.machines, bytes)
-          : grid(rank_, test.machines, bytes, test.shape == "all" ? 1 : std::stoi(test.shape.substr(4)));
+  const std::vector<Step> steps = steps_of(test, rank_);
   std::vector<double> took_us;
   const auto time_rounds = [&](int rounds) {
     took_us.clear();
@@ -265,8 +295,10 @@ int main(int argc, char** argv) try {
   std::ifstream list(argv[1]);
   for (std::string host, port; std::getline(list, host, ':') && std::getline(list, port);)
     addresses.push_back({AF_INET, htons(std::stoi(port)), {inet_addr(host.c_str())}});
-  Machine machine(addresses, std::stoi(argv[2]));
-  for (const char* text : std::span(argv + 3, argv + argc)) machine.run(text);
+  const int rank = std::stoi(argv[2]);
+  const std::span cases(argv + 3, argv + argc);
+  Machine machine(addresses, rank, peers_of(cases, rank, static_cast<int>(addresses.size())));
+  for (const char* text : cases) machine.run(text);
   machine.agree(static_cast<int>(addresses.size()));
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
