@@ -36,6 +36,37 @@ The quieter machine may explain some of the training step's gain. The aim of 25%
 
 **Left open.** A sample has no waits and few flows, so it shows neither the set-up nor the memory of a list of millions. A job whose phases differ in their cost for a byte is judged by one of them.
 
+## Why a job's figure is a least time
+
+**Problem.** The prediction for [the whole training step](training-step.md) was 64% too short, and the aim is 25%. We suspected that one sampled phase was too few.
+
+The trials used a narrow copy: all 16 stages at their full sizes, with one rack of two hosts in each pod, under causal sync. It ran on four one-thread workers, and `plan` sampled one and two.
+The machine's load was 110 to 240 on 32 cores, so seconds are rough, while windows and virtual times hardly vary.
+
+**Several phases do not help.** A trial build took five samples, where 10, 30, 50, 70 and 90% of the bytes have begun, and we averaged their predictions. Three rounds alternated with three runs, which took 73, 64 and 88 s.
+
+| Predicted seconds on four workers | The middle phase | The mean of five |
+|---|---|---|
+| Four not sampled | 42, 49, 54 | 42, 40, 44 |
+| Four sampled | 61, 60, 55 | 75, 92, 74 |
+
+On the size that was not sampled, the medians' error grew from −33 to −42%. On a sampled one it fell from −18 to +3%. That takes five times the sampling, so it was not kept.
+
+**What no short sample knows.** The copy's ideal is 181 ms. We took away first its pauses, and then its collisions:
+
+| | Virtual ms | Pauses | Windows | Seconds: measured; predicted |
+|---|---|---|---|---|
+| What `plan` expects of the copy | 185, of which 147 are busy | | 37,400 to 41,800 | |
+| The copy | 255 | 1,577 | 73,400 | 64 to 88; 37 to 58 |
+| With buffers of 1 GB | 251 | 0 | 62,200 | 42; 43 to 63 |
+| Sprayed, with NSCC and no PFC, which lengthens the stride too | 183 | 0 | 25,000 | 59; 58 to 93 |
+
+So `plan` counts 46% too few windows. Two thirds of those are there without any pause, in a job that ECMP's collisions stretch by 39%, and the last third comes with the pauses.
+The two variants were not predicted too short, in one run each. The whole step has more of both causes: it lasts 307 ms where `plan` took 206, and pauses double its windows.
+
+**Chosen.** If flows wait for others, `plan` prints "At least" with the length on an empty network, and heads its seconds "least time". The predictions are as before.
+Only the length is a strict bound: the last two rows show that a busy machine can make the seconds too long. **The aim of 25% stays missed for jobs that congest.**
+
 ## `--workers auto`
 
 Its model took an exchange to gain as much on any number of machines. Under causal sync whole pods gain three or four times as much as parts of pods, so from 64 machines it saw too little

@@ -45,10 +45,12 @@ void print_json(const Plan& plan, bool projected) {
                     {"sampled", row.sampled},
                     {"limited_by", row.limited_by}});
   }
+  const auto& least = plan.workload.least_length;
   const nlohmann::ordered_json whole = {
       {"format", 1},
       {"projected", projected},
       {"virtual_ns", to_ns(plan.workload.length)},
+      {"least_virtual_ns", least ? nlohmann::ordered_json(to_ns(*least)) : nullptr},
       {"network",
        {{"hop_s", plan.network.hop_s},
         {"message_s", plan.network.message_s},
@@ -59,14 +61,19 @@ void print_json(const Plan& plan, bool projected) {
 }
 
 void print_table(const Plan& plan, bool projected) {
-  fmt::print("About {:.3g} ms of virtual time{}.\n", to_ns(plan.workload.length) / 1e6,
+  const auto& least = plan.workload.least_length;
+  fmt::print("{} {:.3g} ms of virtual time{}.\n", least ? "At least" : "About",
+             to_ns(least.value_or(plan.workload.length)) / 1e6,
              plan.workload.flow_bytes > 0 ? "" : ", if the programs go on as they began until `stop`");
+  if (least)
+    fmt::print("Collisions and pauses make a job longer, and a short sample cannot tell how much.\n");
   if (plan.predictions.size() > 1) {
     fmt::print("The network, as {}: {:.3g} ms a hop, {:.3g} ms a message, {:.3g} Gb/s.\n",
                projected ? "described (a projection)" : "measured", plan.network.hop_s * 1e3,
                plan.network.message_s * 1e3, 8e-9 / plan.network.byte_s);
   }
-  fmt::print("\n{:>8}  {:>10}  {:>9}  {:>11}  limited by\n", "machines", "time", "dilation", "memory each");
+  fmt::print("\n{:>8}  {:>10}  {:>9}  {:>11}  limited by\n", "machines", least ? "least time" : "time",
+             "dilation", "memory each");
   for (const Prediction& row : plan.predictions) {
     fmt::print("{:>8}  {:>8.1f} s  {:>9.0f}  {:>8.2f} GB  {}{}{}\n", row.machines, row.wall_s, row.dilation,
                row.memory_bytes / 1e9, row.limited_by, row.sampled ? " (sampled)" : "",

@@ -81,6 +81,12 @@ NetworkCosts NetworkCosts::described(Duration round_trip, Rate nic) {
   return {to_seconds(round_trip) / 2 + kWakeSeconds, kMessageSeconds, 8 / (kGoodput * nic.bits_per_second)};
 }
 
+// Sparse work lengthens any window. Switches that pause take away only what their promises would have added.
+void Partitioning::follow(const Sample& sample, const Partitioning& sampled) {
+  sparseness =
+      std::max(sample.stride_s / sampled.stride_s, std::min(lookahead_s, sample.stride_s) / stride_s);
+}
+
 CostModel::CostModel(std::span<const Sample> samples, std::span<const Partitioning> shapes) {
   fit_compute(samples, shapes);
   fit_network(samples);
@@ -89,7 +95,7 @@ CostModel::CostModel(std::span<const Sample> samples, std::span<const Partitioni
     const Sample& sample = samples[i];
     if (sample.machines == 1) continue;
     Partitioning shape = shapes[i];
-    shape.sparseness = sample.stride_s / shape.stride_s;
+    shape.follow(sample, shapes[i]);
     const WindowCost cost = modelled(shape, sample.threads, network_);
     compute_corrections_[shape.machines] = by_stride_[shape.stride_s][shape.machines] =
         sample.critical_s / cost.compute_s;

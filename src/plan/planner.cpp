@@ -73,7 +73,7 @@ class Predictor {
   const CostModel& model() const { return *model_; }
 
   Prediction predict(uint32_t machines, double threads, const std::optional<NetworkCosts>& network) const {
-    // The nearest sample corrects the stride, which is longer where work is sparse.
+    // The nearest sample corrects the stride.
     const auto distance = [&](const Sample& sample) {
       return (sample.machines == 1) != (machines == 1)
                  ? 1e9
@@ -81,7 +81,7 @@ class Predictor {
     };
     const auto nearest = std::ranges::min_element(plan_.samples, {}, distance);
     Partitioning shape = partitioning_of(layout_, experiment_.sync, machines, loads_, sample_loads_);
-    shape.sparseness = nearest->stride_s / shapes_[nearest - plan_.samples.begin()].stride_s;
+    shape.follow(*nearest, shapes_[nearest - plan_.samples.begin()]);
     const WindowCost window = model_->window(shape, threads, network);
 
     const double length_s = to_seconds(plan_.workload.length);
@@ -130,9 +130,12 @@ Partitioning partitioning_of(const Layout& layout, SyncMode sync, uint32_t machi
         pairs.emplace(placement.owners[input.from], placement.owners[id]);
     }
   }
-  return {machines, static_cast<double>(layout.topology().hosts()),
-          static_cast<double>(pairs.size()) / machines, placement.imbalance(capacities, loads),
-          to_seconds(placement.stride)};
+  return {machines,
+          static_cast<double>(layout.topology().hosts()),
+          static_cast<double>(pairs.size()) / machines,
+          placement.imbalance(capacities, loads),
+          to_seconds(placement.stride),
+          to_seconds(placement.lookahead.value_or(0s))};
 }
 
 Plan make_plan(const LoadedExperiment& loaded, Cluster& cluster, const PlanOptions& options,

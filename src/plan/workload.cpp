@@ -112,7 +112,9 @@ Workload estimate_workload(const Experiment& experiment) {
   LinkQueues queues(traffic, topology);
   double awaited_ps = to_ps(traffic.last_start());  // a cool-down ends once the measured flows are done
   double last_ps = 0;
-  for_each_unwaited_flow(experiment, [&](const Flow& flow, VirtualTime /*done*/) {
+  VirtualTime all_done;
+  for_each_unwaited_flow(experiment, [&](const Flow& flow, VirtualTime done) {
+    if (traffic.awaits(flow)) all_done = std::max(all_done, done);
     if (to_ps(flow.start) > awaited_ps && !traffic.awaits(flow)) return;
     if (!flow.is_inside()) workload.flow_bytes += flow.bytes;
     const double done_ps = queues.serve(flow);
@@ -126,6 +128,7 @@ Workload estimate_workload(const Experiment& experiment) {
     unsent[way % 2] += std::max(0.0, queues.free_ps[way] - end_ps) * queues.rate;
   workload.flow_bytes -= std::ranges::max(unsent);
   workload.length = Duration{static_cast<int64_t>(std::min(end_ps, last_ps))};
+  if (has_waits(traffic) && all_done < experiment.stop) workload.least_length = all_done - kTimeZero;
   return workload;
 }
 

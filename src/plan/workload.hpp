@@ -8,6 +8,10 @@ namespace slowlight {
 struct Workload {
   Duration length{};      // of virtual time, to the run's likely end
   double flow_bytes = 0;  // zero without traffic: the cost then follows the length alone
+
+  // The length on an empty network, if flows wait for others and would all be done before the stop.
+  // Congestion adds to it by an amount that only the run can tell.
+  std::optional<Duration> least_length;
 };
 
 // Without running it: each host's link serves its flows in turn, from when their waits could end.

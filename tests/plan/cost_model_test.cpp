@@ -68,6 +68,17 @@ TEST(CostModel, an_idle_exchange_grows_far_slower_than_the_cluster) {
             4 * model.window(partitioning_for(16), 2, kNetwork).idle_exchange_s);
 }
 
+TEST(CostModel, switches_that_pause_in_a_sample_shorten_no_window_below_its_lookahead) {
+  constexpr Partitioning kPods{.stride_s = 4e-6, .lookahead_s = 1e-6};
+  Partitioning racks{.stride_s = 1e-6, .lookahead_s = 1e-6}, pods = kPods;
+  pods.follow({.stride_s = 1.2e-6}, kPods);
+  EXPECT_DOUBLE_EQ(pods.window_s(), 1.2e-6);
+  racks.follow({.stride_s = 1.2e-6}, kPods);
+  EXPECT_DOUBLE_EQ(racks.window_s(), 1e-6);
+  racks.follow({.stride_s = 12e-6}, kPods);
+  EXPECT_DOUBLE_EQ(racks.window_s(), 3e-6);
+}
+
 Experiment web_search() {
   return parse_experiment(R"(
 stop: 1s
@@ -82,6 +93,7 @@ TEST(Workload, counts_the_offered_bytes_and_the_drain) {
   EXPECT_NEAR(workload.flow_bytes / (256 * 0.5 * 12.5e9 * 0.05), 1, 0.05);
   EXPECT_GT(workload.length, 52ms);
   EXPECT_LT(workload.length, 100ms);
+  EXPECT_FALSE(workload.least_length);
 }
 
 TEST(Workload, leaves_out_what_is_still_unsent_at_the_stop) {

@@ -22,3 +22,15 @@ def test_a_run_with_little_traffic_is_not_predicted_to_be_long(lab, settings):
     began = time.monotonic()
     answer = slowlight("plan", lab.inputs / "e.yaml", "--local", 2, "--threads", 1, "--json").stdout
     assert 0 < json.loads(answer)["predictions"][0]["wall_s"] < 30 * (time.monotonic() - began)
+
+
+def test_the_length_of_a_job_is_given_as_a_least_time_and_is_one(lab):
+    """A ring in one rack meets no congestion, so no job comes closer to that time."""
+    file = lab.inputs / "e.yaml"
+    file.write_text(yaml.safe_dump({**SLOW, "traffic": {"ring_all_reduce": {"size": "8MB", "hosts": "0-3"}}}))
+    table = slowlight("plan", file, "--threads", 1).stdout
+    assert table.startswith("At least") and "least time" in table
+    plan = json.loads(slowlight("plan", file, "--threads", 1, "--json").stdout)
+    slowlight("run", file, "--threads", 1, "-o", output := lab.inputs.parent / "whole")
+    measured = json.loads((output / "summary.json").read_text())["virtual_ns"]
+    assert 0.8 * measured < plan["least_virtual_ns"] <= measured
