@@ -11,6 +11,8 @@ from harness import ROOT, Output, slowlight
 from machines import free_port
 from manual import PAGES, blocks, can_run, commands, run_page
 
+SCHEMA = json.loads((ROOT / "docs/experiment.schema.json").read_text())
+
 # What a page says that its commands leave behind: files, and a text in each.
 OUTCOMES = {
     "README.md": {"out/hosts/h0/stdout": "3 received", "report.html": "Slowlight report",
@@ -59,11 +61,34 @@ def test_benchmarks_that_cannot_run_here_have_the_options_that_they_are_given():
 
 @pages_where(lambda page: blocks(page, "yaml"))
 def test_the_settings_of_a_page_fit_the_schema(page):
-    schema = {**json.loads((ROOT / "docs/experiment.schema.json").read_text()), "required": []}
     for block in blocks(page, "yaml"):
         for settings in yaml.safe_load_all(block):
             if "apiVersion" not in settings:  # Kubernetes'
-                jsonschema.validate(settings, schema)
+                jsonschema.validate(settings, {**SCHEMA, "required": []})
+
+
+def test_the_list_of_settings_is_made_from_the_schema():
+    made = subprocess.check_output([ROOT / "tools/settings_page.py"], text=True)
+    assert (ROOT / "docs/settings.md").read_text() == made, "run tools/settings_page.py > docs/settings.md"
+
+
+def test_the_defaults_in_the_schema_are_those_that_a_run_fills_in(tmp_path):
+    (tmp_path / "bare.yaml").write_text("""
+        topology: {fat_tree: {racks_per_pod: 2, hosts_per_rack: 2}}
+        switch: {ecn: {min: 10kB}, trim: {}, shared_buffer: {}, pfc: {}}
+        host: {rdma: {}}
+        programs: [{run: /bin/true}]
+        traffic: {tree_all_reduce: {size: 1kB}, training_step: {forward: 1us, data: {size: 1kB}}}
+        faults: [{link: tor0<>agg0.0, down: true}]
+        measure: {goodput: 0}""")
+    slowlight("run", tmp_path / "bare.yaml", "-o", tmp_path / "out")
+    compared = []
+    validator = jsonschema.validators.extend(
+        jsonschema.Draft202012Validator, {"default": lambda _, *values: compared.append(values[:2])})
+    validator(SCHEMA).validate(yaml.safe_load((tmp_path / "out/experiment.yaml").read_text()))
+    assert len(compared) > 50
+    for default, filled_in in compared:
+        assert default == "auto" or yaml.safe_load(str(default)) == filled_in
 
 
 @pages_where(lambda page: "](" in page.read_text())
