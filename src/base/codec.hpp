@@ -29,7 +29,12 @@ class DecodeError : public Error {
 class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
  public:
   explicit Encoder(Bytes& out) : OutputArchive(this), out_(out) {}
-  void write(const void* data, size_t size) { out_.append(static_cast<const char*>(data), size); }
+  void write(const void* data, size_t size) {
+    // A long block would fit exactly, and be copied again for the next field. Unused room takes no pages.
+    constexpr size_t kLongBytes = 1 << 20;
+    if (size >= kLongBytes && out_.size() + size > out_.capacity()) out_.reserve(2 * (out_.size() + size));
+    out_.append(static_cast<const char*>(data), size);
+  }
 
  private:
   Bytes& out_;

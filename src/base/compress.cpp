@@ -21,6 +21,9 @@ constexpr uint32_t kRepeatBytesMin = 4;
 constexpr uint32_t kRepeatBytesMax = 1024;
 constexpr uint32_t kDistanceMax = 256 << 10;  // within the window of Effort::kOrdinary
 
+// Four windows of Effort::kOrdinary, so that few repeats are lost at the cuts.
+constexpr size_t kPartBytes = 2 << 20;
+
 // `write` is given a context, and room for the frame.
 Bytes frame_of(ByteView bytes, Effort effort, const auto& write) {
   thread_local std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(nullptr, ZSTD_freeCCtx);
@@ -71,6 +74,16 @@ std::vector<ZSTD_Sequence> find_repeats(ByteView bytes, std::span<const RepeatHi
   return repeats;
 }
 
+void decompress_into(std::span<char> room, ByteView frames) {
+  // Making one asks the CPU for its features, which is slow in a virtual machine.
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  if (!context) throw std::bad_alloc();
+  const size_t result =
+      ZSTD_decompressDCtx(context.get(), room.data(), room.size(), frames.data(), frames.size());
+  if (ZSTD_isError(result)) throw Error("compressed data is damaged: {}", ZSTD_getErrorName(result));
+}
+
 }  // namespace
 
 Bytes compress(ByteView bytes, Effort effort) {
@@ -80,7 +93,6 @@ Bytes compress(ByteView bytes, Effort effort) {
 }
 
 Bytes compress_in_parts(ByteView bytes, Bytes head) {
-  constexpr size_t kPartBytes = 8 << 20;
   if (bytes.size() <= kPartBytes) return std::move(head) + compress(bytes);
   std::vector<Bytes> frames((bytes.size() - 1) / kPartBytes + 1);
   side_by_side(frames.size(),
@@ -108,13 +120,21 @@ Bytes decompress(ByteView frame, size_t bytes_max) {
   const unsigned long long size = ZSTD_findDecompressedSize(frame.data(), frame.size());
   if (size >= ZSTD_CONTENTSIZE_ERROR || size > bytes_max) throw Error("compressed data has a damaged header");
   Bytes bytes(size, '\0');
-  // Making one asks the CPU for its features, which is slow in a virtual machine.
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  if (!context) throw std::bad_alloc();
-  const size_t result =
-      ZSTD_decompressDCtx(context.get(), bytes.data(), bytes.size(), frame.data(), frame.size());
-  if (ZSTD_isError(result)) throw Error("compressed data is damaged: {}", ZSTD_getErrorName(result));
+  // That has checked every frame's header and length. A short frame makes one part with all that follow.
+  std::vector<std::pair<std::span<char>, ByteView>> parts;
+  std::span<char> room = bytes;
+  while (room.size() > kPartBytes) {
+    const size_t plain = ZSTD_getFrameContentSize(frame.data(), frame.size());
+    if (plain < kPartBytes || plain >= room.size()) break;
+    const size_t packed = ZSTD_findFrameCompressedSize(frame.data(), frame.size());
+    parts.emplace_back(room.first(plain), frame.substr(0, packed));
+    room = room.subspan(plain);
+    frame.remove_prefix(packed);
+  }
+  parts.emplace_back(room, frame);
+  side_by_side(
+      parts.size(), [&](size_t part) { decompress_into(parts[part].first, parts[part].second); },
+      parts.size() == 1 ? 1 : busy_threads());
   return bytes;
 }
 

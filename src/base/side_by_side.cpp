@@ -25,9 +25,9 @@ size_t busy_threads() {
 
 void side_by_side(size_t count, const std::function<void(size_t)>& work, size_t threads) {
   std::vector<std::exception_ptr> errors(count);
-  std::atomic<size_t> next = 0;
-  const auto take_turns = [&] {
-    for (size_t index = 0; (index = next++) < count;) {
+  std::atomic<size_t> next = 1;
+  const auto take_turns_from = [&](size_t first) {
+    for (size_t index = first; index < count; index = next++) {
       try {
         work(index);
       } catch (...) {
@@ -38,13 +38,13 @@ void side_by_side(size_t count, const std::function<void(size_t)>& work, size_t 
   };
   const auto help = [&] {
     const double before_s = thread_cpu_seconds();
-    take_turns();
+    take_turns_from(next++);
     return thread_cpu_seconds() - before_s;
   };
   std::vector<std::future<double>> helpers;
   while (helpers.size() + 1 < std::min(threads, count) && next < count)
     helpers.push_back(std::async(std::launch::async | std::launch::deferred, help));
-  take_turns();
+  take_turns_from(0);
   for (auto& helper : helpers) helpers_cpu_s += helper.get();
   for (const std::exception_ptr& error : errors) {
     if (error) std::rethrow_exception(error);

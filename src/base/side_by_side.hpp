@@ -10,9 +10,9 @@ namespace slowlight {
 // the serial parts dominate.
 size_t busy_threads();
 
-// Calls `work` once with each index below `count`, on up to `threads` threads. This one is among them, and
-// is alone if the system allows no more. After an exception no further call begins, and once all have ended,
-// that of the lowest index is thrown: the same that a plain loop would throw.
+// Calls `work` once with each index below `count`, on up to `threads` threads. This one takes index 0, and
+// all if the system allows no more threads. After an exception no higher index begins, and once all have
+// ended, that of the lowest index is thrown: the same that a plain loop would throw.
 void side_by_side(size_t count, const std::function<void(size_t)>& work, size_t threads = busy_threads());
 
 // Processor time of this thread, and of all that have worked side by side with it.

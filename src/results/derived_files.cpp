@@ -16,6 +16,16 @@
 namespace slowlight {
 namespace {
 
+constexpr size_t kFilesPerThread = 4;
+
+// A growing file goes to the disk in such pieces, or the run's end would wait for its last half minute.
+constexpr uint64_t kFlushedPieceBytes = 8 << 20;
+
+// Of all the rest if `bytes` is zero. This only hastens, so it may fail.
+void start_flush(const Fd& file, uint64_t from, uint64_t bytes) {
+  sync_file_range(file.get(), static_cast<off_t>(from), static_cast<off_t>(bytes), SYNC_FILE_RANGE_WRITE);
+}
+
 XXH64_state_t new_hash() {
   XXH64_state_t state;
   XXH64_reset(&state, 0);
@@ -96,7 +106,10 @@ void DerivedFiles::write(const std::string& name, std::optional<uint64_t> offset
             pwrite(file.get(), bytes.data() + done, bytes.size() - done, static_cast<off_t>(start + done)));
       });
     }
-    return std::max(size, start + bytes.size());
+    const uint64_t end = std::max(size, start + bytes.size());
+    const uint64_t from = size - size % kFlushedPieceBytes, to = end - end % kFlushedPieceBytes;
+    if (from != to) start_flush(file, from, to - from);
+    return end;
   });
 }
 
@@ -176,11 +189,22 @@ void DerivedFiles::write_list() const {
   replace_file(folder_ / kFileListName, rows);
 }
 
+// With all the data on its way first, the device gets long queues.
+void DerivedFiles::start_flushing() {
+  std::vector<std::string> paths;
+  std::unique_lock lock(mutex_);
+  for (const auto& [name, entry] : entries_) paths.push_back(folder_.native() + '/' + name);
+  lock.unlock();
+  const auto flush = [&](size_t index) {
+    if (const Fd file{open(ShortPath(paths[index]).c_str(), O_RDONLY | O_CLOEXEC)}) start_flush(file, 0, 0);
+  };
+  side_by_side(paths.size(), flush, std::min(busy_threads(), paths.size() / kFilesPerThread));
+}
+
 // Not by syncfs, which would wait for every other user's writes too. Side by side, so that the file system
 // can serve many with one flush.
 void DerivedFiles::make_durable() const {
   constexpr size_t kThreadsMax = 128;
-  constexpr size_t kFilesPerThread = 4;
   std::set<std::string> folders{""};
   std::vector<std::string> names{kFileListName};
   const auto add_folders_of = [&](const std::string& name) {
@@ -189,18 +213,12 @@ void DerivedFiles::make_durable() const {
   };
   for (const auto& [name, entry] : entries_) add_folders_of(names.emplace_back(name));
   for (const auto& [name, is_folder] : unlisted_) add_folders_of(is_folder ? name + '/' : name);
-  const auto for_each_name = [&](const auto& call, size_t threads) {
-    const auto open_and_call = [&](size_t index) {
-      const Path path = folder_ / names[index];
-      expect_success(call(open_file(ShortPath(path).path(), O_RDONLY).get()), path);
-    };
-    side_by_side(names.size(), open_and_call, std::min(threads, names.size() / kFilesPerThread));
-  };
-  // With all the data on its way first, the device gets long queues. This only hastens, so it may fail.
-  for_each_name([](int file) { return sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE), 0; },
-                busy_threads());
   names.insert(names.end(), folders.begin(), folders.end());
-  for_each_name(fsync, kThreadsMax);
+  const auto sync = [&](size_t index) {
+    const Path path = folder_ / names[index];
+    expect_success(fsync(open_file(ShortPath(path).path(), O_RDONLY).get()), path);
+  };
+  side_by_side(names.size(), sync, std::min(kThreadsMax, names.size() / kFilesPerThread));
 }
 
 }  // namespace slowlight

@@ -49,6 +49,10 @@ class DerivedFiles {
   // Writes every file's name, size and checksum to kFileListName.
   void write_list() const;
 
+  // Sends what the files hold so far on its way to the disk, which only hastens the next. They may change
+  // meanwhile.
+  void start_flushing();
+
   // Returns once these files, their list and their folders would survive a power cut.
   void make_durable() const;
 

@@ -188,8 +188,10 @@ void ResultWriter::finish(RunState::Status status, const Reread& reread) {
   if (std::exchange(is_finished_, true)) return;
   if (flows_ && status == RunState::Status::kComplete) flows_->note_complete();
   complete_host_folders();  // first, since the flows' table looks at them
-  side_by_side(
-      all_.size(), [&](size_t output) { all_[output]->finish(end_); }, kLongOutputs);
+  const auto step = [&](size_t index) {
+    index == 0 ? files_.start_flushing() : all_[index - 1]->finish(end_);
+  };
+  side_by_side(all_.size() + 1, step, kLongOutputs + 1);
   if (reread && flows_ && flows_->ideal_times().has_learnt_late()) restate_flows(status, reread);
   files_.write_list();
   files_.make_durable();  // a summary that says "complete" must not outlive its tables in a power cut

@@ -48,6 +48,16 @@ void gather(std::vector<Segment>& parts, std::vector<T> Segment::*kind) {
   }
 }
 
+// Nearly always enough for its encoding, which would otherwise be copied to fresh pages whenever it doubles.
+size_t room_for(const Segment& segment) {
+  const auto bytes_of = [](const auto&... records) { return (std::span(records).size_bytes() + ...); };
+  size_t bytes = bytes_of(segment.hosts, segment.links, segment.drops, segment.trace, segment.windows,
+                          segment.file_ops, segment.completions);
+  for (const FileOp& op : segment.file_ops) bytes += op.path.size() + op.data.size();
+  for (const auto& [kind, records] : segment.measurements) bytes += records.size();
+  return bytes + bytes / 16;
+}
+
 uint64_t number_of(VirtualTime time) { return to_ps(time); }
 uint64_t number_of(uint64_t number) { return number; }
 
@@ -152,13 +162,11 @@ void put_in_order(Segment& segment) {
 
 Bytes pack_segment(const Segment& segment) {
   Bytes content;
-  size_t file_bytes = 0;
-  for (const FileOp& op : segment.file_ops) file_bytes += op.data.size();
-  content.reserve(file_bytes + file_bytes / 8);  // growing would hold them twice
+  content.reserve(room_for(segment));
   Encoder encoder(content);
   LinkColumns links(segment.links);
   const_cast<Segment&>(segment).serialize_with(encoder, links);  // as the library itself does to save
-  const Bytes frame = compress(content);
+  const Bytes frame = compress_in_parts(content);
   return header_for(kSegmentFormat, frame) + frame;
 }
 

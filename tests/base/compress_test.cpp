@@ -87,5 +87,21 @@ TEST(Compress, a_lack_of_memory_is_no_internal_error) {
 }
 #endif
 
+TEST(Compress, frames_of_any_sizes_come_back_as_one_and_each_is_checked) {
+  Random random(6);
+  for (int round = 0; round < 8; ++round) {
+    Bytes text, frames;
+    std::vector<size_t> ends;
+    for (char letter = 'a'; letter < 'f'; ++letter) {
+      const Bytes part(random.below(4) == 0 ? random.below(2) : (2 << 20) + random.below(8) - 1, letter);
+      text += part;
+      ends.push_back((frames += compress(part)).size());
+    }
+    ASSERT_TRUE(decompress(frames, text.size()) == text) << round;
+    frames[ends[round % ends.size()] - 1] ^= 1;
+    EXPECT_THROW(decompress(frames, text.size()), Error) << round;
+  }
+}
+
 }  // namespace
 }  // namespace slowlight
