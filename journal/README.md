@@ -15,6 +15,8 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The roofline of a window on separate machines](window-roofline.md)
 - [Cheaper windows: probes, bodies, epochs and shapes](cheaper-windows.md)
 - [Where a window goes on sixteen separate machines](sixteen-machines.md)
+- [Eight hundred machines](eight-hundred-machines.md)
+- [Launching and restoring a thousand workers](a-thousand-workers.md)
 - [Overlapping causal rounds: built, and dropped](overlapping-rounds.md)
 - [Causal sync with shared buffers, PFC and rerouting](promises-of-switches.md)
 - [The switches' quick path](switch-speed.md)
@@ -84,6 +86,9 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Wide ids, and the descriptor's layout](wide-ids.md)
 - [Several NICs on a host](several-nics.md)
 - [Setting up millions of flows](millions-of-flows.md)
+- [The serial work behind millions of flows](serial-results.md)
+- [The floor under fresh payloads](fresh-payloads.md)
+- [When hosts are cut by work, and the floor of small experiments](cuts-by-work.md)
 - [The bundled transport](bundled-transport.md)
 - [The cost of open flows in the bundled transports](cost-of-open-flows.md)
 - [Jobs, and flows that wait](jobs-and-waits.md)
