@@ -27,7 +27,9 @@ constexpr const char* kRemoteScript =
     R"(rm -rf "$folder"; folder=; done 2>/dev/null; )"
     R"([ "$folder" ] || {{ echo "slowlight:" {name} "has no folder for the program: ${{TMPDIR:-/tmp}}, /var/tmp )"
     R"(and the home folder are all full, closed or mounted noexec. Set TMPDIR there to another." >&2; exit 2; }}; )"
-    R"(head -c {bytes} >"$program" && )"
+    R"(head -c {bytes} >"$program" || exit 1; )"
+    R"sh([ "$(wc -c <"$program")" -eq {bytes} ] || )sh"
+    R"({{ echo "slowlight:" {name} "got only a part of the program" >&2; exit 1; }}; )"
     R"("$program" {command} {family} --launched --shipped "$program" --name {name} --join {join} {options})";
 
 // A ~ that begins a path, $NAME and ${NAME} mean what they do on that machine. Nothing else is the shell's.
@@ -94,6 +96,10 @@ std::vector<Recipe> ssh_recipes(const ClusterOptions& options, const std::vector
                     fmt::arg("family", kFamilyMark), fmt::arg("name", shell_word(machine.name)),
                     fmt::arg("options", fmt::format("{}", fmt::join(words, " "))));
     std::vector<std::string> argv = destination_words(machine.destination);
+    // What the user's configuration sets up for their own logins is left out, as scp leaves it out.
+    for (const char* option :
+         {"ClearAllForwardings=yes", "ForwardX11=no", "PermitLocalCommand=no", "RemoteCommand=none"})
+      argv.insert(argv.begin(), {"-o", option});
     argv.insert(argv.begin(), {"sh", "-c", fmt::format(R"(exec {} "$@")", options.ssh), "ssh", "-T", "-o",
                                "BatchMode=yes", "-o", "ConnectTimeout=20", "-o", "ServerAliveCountMax=120",
                                "-o", fmt::format("ServerAliveInterval={}", alive_interval.count())});

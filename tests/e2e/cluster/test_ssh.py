@@ -52,6 +52,14 @@ def ssh(lab):
     server.wait()
 
 
+def test_what_is_configured_for_a_persons_own_logins_is_left_out(lab, ssh, expected):
+    with (lab.path / "ssh/client").open("a") as client:
+        client.write(f"LocalForward {free_port()} 127.0.0.1:9\nExitOnForwardFailure yes\nRemoteCommand tmux\n"
+                     f"PermitLocalCommand yes\nLocalCommand touch {lab.path}/greeted\n")
+    assert_whole(lab.start(loaded(), *ssh, "--workers", 3), expected)
+    assert not (lab.path / "greeted").exists()
+
+
 def test_workers_are_started_restarted_and_cleared_away(lab, ssh, expected):
     output = lab.start(loaded(), *ssh, "--workers", 3)
     pids = await_progress(output, 2 * MS)
