@@ -46,6 +46,7 @@ struct EpochCosts {
   double longest_s = 0;     // of one window, with its exchange
   double busy = 0;          // the share of wall_s in which its threads had a task
   bool on_pace = false;     // it held the ordered dilation, within 2%
+  bool is_raised = false;   // that was more than the experiment asks for
   uint64_t windows = 0;
   uint64_t frames_sent = 0;
   uint64_t bytes_sent = 0;
@@ -59,7 +60,7 @@ struct EpochCosts {
   void serialize(auto& archive) {
     archive(wall_s, compute_s, critical_s, exchange_s, pacing_s, checkpoint_s, latency_s, longest_s, on_pace);
     archive(windows, frames_sent, bytes_sent, bytes_received, packets, memory_bytes, shape, element_s, busy);
-    archive(parks_bodies);
+    archive(is_raised, parks_bodies);
   }
 };
 

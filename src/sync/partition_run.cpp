@@ -79,6 +79,7 @@ EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages) {
   if (pacer.is_paced() || order.checkpoint || result.ending != Ending::kNone)
     windows_->wait_out(pacer, result.costs);
   costs_->end_epoch(result.segment, result.costs);
+  result.costs.is_raised = order.dilation > plan_.experiment.dilation.value_or(0);
   result.costs.shape = exchange().shape_name();
   result.costs.parks_bodies = exchange().parks_bodies();
   return result;

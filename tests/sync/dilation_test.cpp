@@ -58,6 +58,21 @@ TEST(SizeAdvisor, speaks_once_and_only_if_exchanges_cost_more_than_they_save) {
   EXPECT_EQ(advice_in_twenty_epochs(0.3), 0);
 }
 
+TEST(SizeAdvisor, speaks_in_a_paced_run_only_if_its_factor_had_to_be_raised) {
+  for (const bool is_raised : {false, true}) {
+    const std::vector<EpochCosts> costs(16, {.wall_s = 1,
+                                             .compute_s = 0.02,
+                                             .critical_s = 0.02,
+                                             .exchange_s = 0.9,
+                                             .pacing_s = 0.08,
+                                             .is_raised = is_raised});
+    pacing::SizeAdvisor advisor;
+    int count = 0;
+    for (int epoch = 0; epoch < 20; ++epoch) count += advisor.observe(costs).has_value();
+    EXPECT_EQ(count, is_raised ? 1 : 0);
+  }
+}
+
 std::vector<std::string> causal_advice(double compute_s, double strides) {
   const std::vector<EpochCosts> costs(
       16, {.wall_s = 1, .compute_s = compute_s, .critical_s = compute_s, .exchange_s = 1 - compute_s});

@@ -219,7 +219,7 @@ std::optional<Sizer::Choice> Sizer::observe(Duration length, std::span<const Epo
   tried_[size] = now;
   if (is_settled) shrunk_from_.reset();
 
-  const bool is_steady = !rises && parts.pacing_s == 0;
+  const bool is_steady = !rises && !pacing::has_time_to_spare(costs);
   auto choice = is_steady && is_settled ? shun_straggler(now, outlook, memory_bytes) : std::nullopt;
   if (const auto best = fastest(now, outlook, memory_bytes); !choice && best && best->size != size) {
     const double gain = now.dilation() / best->dilation;

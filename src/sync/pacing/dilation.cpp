@@ -78,11 +78,15 @@ Diagnosis diagnose(std::span<const EpochCosts> costs, const Holdups& holdups) {
   return parts;
 }
 
+bool has_time_to_spare(std::span<const EpochCosts> costs) {
+  return most_paced(costs).pacing_s > 0 && !most_paced(costs).is_raised;
+}
+
 std::optional<Evidence::Gain> Evidence::add(Gain gain, std::span<const EpochCosts> costs) {
   constexpr double kGainMin = 1.25;
   constexpr double kAgreeSeconds = 5;
   constexpr size_t kAgreeEpochs = 5;
-  if (!(gain.factor >= kGainMin) || most_paced(costs).pacing_s > 0 || said_) {
+  if (!(gain.factor >= kGainMin) || has_time_to_spare(costs) || said_) {
     gains_.clear();
     agreed_s_ = 0;
     return std::nullopt;

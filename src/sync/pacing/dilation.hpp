@@ -39,6 +39,9 @@ struct Diagnosis {
 // `costs` has an entry for each partition.
 Diagnosis diagnose(std::span<const EpochCosts> costs, const Holdups& holdups = {});
 
+// Whether the run slept to hold the factor that was asked for. A raised one leaves time to sleep too.
+bool has_time_to_spare(std::span<const EpochCosts> costs);
+
 // Waits until several epochs in a row, over several seconds, say that some change would gain.
 class Evidence {
  public:
