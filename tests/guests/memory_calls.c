@@ -1,5 +1,6 @@
 // mmap and its relatives. The output must be the same natively and emulated.
 #include <fcntl.h>
+#include <linux/mempolicy.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/shm.h>
@@ -262,6 +263,23 @@ static void segments(void) {
   show_segment(id);
 }
 
-MAIN_WITH_CASES(CASE(bad_arguments), CASE(protection), CASE(refused_advice), CASE(remapping), CASE(heap),
-                CASE(sharing), CASE(mapping_ahead), CASE(mapping_ahead_of_polling),
+static void policies(void) {
+  unsigned long first = 1, absent = 1UL << 62, mask[2] = {9, 9};
+  int mode = -1;
+  memory = map_pages(2, kPrivate, -1);
+  munmap(memory + kPage, kPage);
+  SHOW(syscall(SYS_mbind, memory, kPage, MPOL_BIND, &first, 64, 0));
+  SHOW(syscall(SYS_mbind, memory, kPage, MPOL_BIND, &absent, 64, 0));
+  SHOW(syscall(SYS_mbind, memory, 2 * kPage, MPOL_BIND, &first, 64, 0));
+  SHOW(syscall(SYS_mbind, memory + 1, kPage, MPOL_BIND, &first, 64, 0));
+  SHOW(syscall(SYS_get_mempolicy, NULL, NULL, 0, NULL, 0));
+  SHOW(syscall(SYS_set_mempolicy, MPOL_DEFAULT, &first, 64));
+  SHOW(syscall(SYS_set_mempolicy, MPOL_INTERLEAVE, &first, 64));
+  SHOW(syscall(SYS_get_mempolicy, &mode, mask, 128, NULL, 0));
+  printf("%d %lu %lu\n", mode, mask[0], mask[1]);
+  SHOW(access("/sys/devices/system/node/node0/cpumap", R_OK));
+}
+
+MAIN_WITH_CASES(CASE(policies), CASE(bad_arguments), CASE(protection), CASE(refused_advice), CASE(remapping),
+                CASE(heap), CASE(sharing), CASE(mapping_ahead), CASE(mapping_ahead_of_polling),
                 CASE(mapped_files_give_their_room_back), CASE(random_changes), CASE(segments))

@@ -72,6 +72,16 @@ void print_all_cores(Printer& out) {
   out << "\n";
 }
 
+void print_mask_of_all_cores(Printer& out) {
+  print_core_mask(out, all_cores());
+  out << "\n";
+}
+
+void print_memory_of_node(Printer& out) {
+  for (const char* name : {"MemTotal:", "MemFree:"})
+    out << "Node 0 " << name << " " << kHostMemoryBytes / 1024 << " kB\n";
+}
+
 void print_memory(Printer& out) {
   for (const char* name : {"MemTotal:", "MemFree:", "MemAvailable:"}) {
     out << name << " " << kHostMemoryBytes / 1024 << " kB\n";
@@ -156,7 +166,8 @@ constexpr Builtin kMachineFiles[] = {
                "root:x:0:0:root:/experiment:/bin/sh\nwww-data:x:33:33:www-data:/var:/bin/false\n"
                "sshd:x:100:65534:sshd:/run/sshd:/bin/false\ntcpdump:x:101:65534:tcpdump:/var:/bin/false\n"
                "nobody:x:65534:65534:nobody:/var:/bin/false\n"),
-    fixed_file("/etc/resolv.conf", "# There is no name server: /etc/hosts lists every host.\n"),
+    fixed_file("/etc/resolv.conf",
+               "# Nothing answers here: /etc/hosts lists every host.\nnameserver 127.0.0.1\n"),
     printed_file("/proc/cpuinfo", print_cpus),
     fixed_file("/proc/filesystems", "nodev\ttmpfs\n"),
     printed_file("/proc/loadavg", print_load),
@@ -176,6 +187,14 @@ constexpr Builtin kMachineFiles[] = {
     printed_file("/sys/devices/system/cpu/online", print_all_cores),
     printed_file("/sys/devices/system/cpu/possible", print_all_cores),
     printed_file("/sys/devices/system/cpu/present", print_all_cores),
+    fixed_file("/sys/devices/system/node/has_cpu", "0\n"),
+    fixed_file("/sys/devices/system/node/has_memory", "0\n"),
+    printed_file("/sys/devices/system/node/node0/cpulist", print_all_cores),
+    printed_file("/sys/devices/system/node/node0/cpumap", print_mask_of_all_cores),
+    fixed_file("/sys/devices/system/node/node0/distance", "10\n"),
+    printed_file("/sys/devices/system/node/node0/meminfo", print_memory_of_node),
+    fixed_file("/sys/devices/system/node/online", "0\n"),
+    fixed_file("/sys/devices/system/node/possible", "0\n"),
     fixed_file("/sys/kernel/mm/transparent_hugepage/enabled", "always madvise [never]\n"),
     fixed_file("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size", "2097152\n"),
 };

@@ -86,3 +86,9 @@ def test_a_program_that_gives_up_root_owns_what_it_makes(lab):
             "print(made.st_uid, made.st_gid, *struct.unpack('3i', peer)[1:])")
     command = "setpriv", "--reuid", 33, "--regid", 65534, "--clear-groups", "/usr/bin/python3", "-c", code
     assert lab.run(experiment(program(0, *command))).text(0) == "33 65534 33 65534\n"
+
+
+def test_resolvers_find_a_name_server_and_names_come_from_the_hosts_file(lab):
+    script = "grep ^nameserver /etc/resolv.conf; getent hosts h1 nowhere; true"
+    output = lab.run(experiment(program(0, "sh", "-c", script)))
+    assert output.text(0).split() == ["nameserver", "127.0.0.1", "198.18.0.2", "h1"]
