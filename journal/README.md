@@ -46,6 +46,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Several hosts in one process](hosts-per-process.md)
 - [Sharing as the one way to run hosts](packs-for-all.md)
 - [Starting and ending 4,096 hosts](starting-hosts.md)
+- [What a program finds when it times its own work](timing-ones-own-work.md)
 - [The limit on mappings](mapping-limit.md)
 - [The end of a program: one grace, and one bound on work](end-of-a-program.md)
 - [Telling users what a guest did not get](refusals.md)

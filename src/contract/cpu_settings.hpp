@@ -14,15 +14,15 @@ struct CpuSettings {
   Duration instruction_cost{};
   // cores
   uint32_t cores = 1;
-  // free_until: `network`, and not `clock`
-  bool is_free_until_network = false;
+  // free_until
+  enum class FreeUntil : uint8_t { kClock, kNetwork, kStart } free_until = FreeUntil::kClock;
 
   bool is_counted() const { return instruction_cost != Duration{}; }
 
   // If not, a host's threads take turns.
   bool runs_side_by_side() const { return is_counted() || cores > 1; }
 
-  void serialize(auto& archive) { archive(instruction_cost, cores, is_free_until_network); }
+  void serialize(auto& archive) { archive(instruction_cost, cores, free_until); }
 };
 
 }  // namespace slowlight::contract

@@ -134,7 +134,7 @@ class StoredLayout {
     all(s.tx_delay, s.rx_delay, s.nic_queue_bytes, s.socket_buffer_bytes, s.tcp);
     since_3(s.internal_rate);
   }
-  void pass(contract::CpuSettings& s) { all(s.instruction_cost, s.cores, s.is_free_until_network); }
+  void pass(contract::CpuSettings& s) { all(s.instruction_cost, s.cores, s.free_until); }
   void pass(rdma::OwnCode& s) { all(s.hash, s.sandboxed, s.debuggable); }
   void pass(RdmaSettings& s) { all(s.transport, s.code, s.parameters, s.pcie_delay, s.poll_cost); }
   void pass(KernelRecipe& s) { all(s.source, s.config, s.modules, s.parameters); }

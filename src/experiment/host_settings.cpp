@@ -54,8 +54,8 @@ contract::CpuSettings read_cpu_settings(const Layers& section) {
   cpu.instruction_cost = cost.positive_duration();
   if (cpu.instruction_cost > 100ns)
     cost.fail("is {}, but must be at most 100ns.\nCheck its unit.", cost.text());
-  cpu.is_free_until_network =
-      section["free_until"].or_default("clock").choice<int>({"clock", "network"}) == 1;
+  cpu.free_until = section["free_until"].or_default("start").choice<contract::CpuSettings::FreeUntil>(
+      {"clock", "network", "start"});
   return cpu;
 }
 

@@ -59,7 +59,7 @@ void JointSkipper::join_try() {
   constexpr uint32_t kVisits[kVisitsMax + 1] = {1, 2, 3, 4, 12};
   aim(thread_, thread_.last_polled_queue, kVisits[skipping.failures % std::size(kVisits)]);
   begin_first_round(thread_);
-  slopes_.require(!thread_.process->start_up.lasts);
+  slopes_.require(!thread_.process->start_up.lasts && this_host().cores->shares_evenly(thread_));
   if (this_host().cores->running() > 1) slopes_.note_reads();
 }
 
@@ -86,7 +86,7 @@ void JointSkipper::hurry_to_deadline(int64_t proven) {
   const int64_t rounds = std::min(proven, (deadline_of(thread_) - position()) / period_) - kRealRounds - 1;
   if (now() != start_.clock || rounds <= 0) return;
   slopes_.advance(rounds);
-  thread_.owed += rounds * period_ / this_host().cores->sharers(thread_);
+  thread_.owed += this_host().cores->share_of(thread_, rounds * period_);
 }
 
 void JointSkipper::end_later_round(Thread& thread) {

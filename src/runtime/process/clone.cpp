@@ -60,7 +60,6 @@ Process* fork_process(const clone_args& request) {
   child.arguments_end = parent.arguments_end;
   child.environment_end = parent.environment_end;
   child.start_up = parent.start_up;
-  child.nice = parent.nice;
   child.without_huge_pages = parent.without_huge_pages;
   child.credentials = parent.credentials;
   std::ranges::copy(parent.limits, child.limits);
@@ -83,6 +82,8 @@ void copy_thread(Thread& thread, const clone_args& request) {
   if ((request.flags & (CLONE_VM | CLONE_VFORK)) != CLONE_VM) thread.signal_stack = parent.signal_stack;
   thread.affinity = parent.affinity;
   thread.core = parent.core;
+  thread.nice = parent.nice;
+  thread.memory_policy = parent.memory_policy;
   thread.signal_mask = parent.signal_mask;
   std::ranges::copy(parent.name, thread.name);
 }

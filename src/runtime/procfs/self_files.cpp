@@ -59,7 +59,7 @@ void print_status(Printer& out, const Thread& thread) {
   print_core_mask(out, affinity_of(thread));
   out << "\nCpus_allowed_list:\t";
   print_core_list(out, affinity_of(thread));
-  out << "\n";
+  out << "\nMems_allowed:\t00000001\nMems_allowed_list:\t0\n";
 }
 
 // Linux's 52 fields. Those about memory in use would depend on the machine, and are 0.
@@ -70,7 +70,7 @@ void print_statistics(Printer& out, const Thread& thread, LongDuration cpu_time,
   out << " " << process.parent_pid() << " " << process.group << " " << process.session;
   const auto ticks = [](LongDuration time) { return static_cast<uint64_t>(time / kClockTick); };
   out << " 0 -1 0 0 0 0 0 " << ticks(cpu_time) << " 0 " << ticks(process.children_cpu_time) << " 0 ";
-  out << PRIO_MAX + process.nice << (process.nice < 0 ? " -" : " ") << std::abs(process.nice);
+  out << PRIO_MAX + thread.nice << (thread.nice < 0 ? " -" : " ") << std::abs(thread.nice);
   out << " " << process.threads.count() << " 0 " << ticks(born);
   constexpr int kCoreField = 39;
   for (int field = 23; field <= 47; ++field) out << " " << (field == kCoreField ? thread.core : 0);

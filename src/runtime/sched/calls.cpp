@@ -111,7 +111,10 @@ const SyscallEntry* entry_of_call(uint64_t number) {
 [[gnu::hot, gnu::flatten, gnu::noinline]] void call_handler(Thread& thread) {
   const uint64_t number = thread.registers.rax;
   const SyscallEntry* entry = entry_of_call(number);
-  if (number != __NR_clock_gettime && number != __NR_gettimeofday) thread.timed.growths = 0;
+  if (number != __NR_clock_gettime && number != __NR_gettimeofday) {
+    thread.timed.growths = 0;
+    thread.calibration.note_other_call();
+  }
   if (this_host().debugged) debug::report(DebugEvent::Kind::kCall, number, name_of_call(number));
   this_host().repeats.begin_call();
   const long result = entry ? run_call(thread, number, *entry) : unknown_call(number);
@@ -140,6 +143,7 @@ const SyscallEntry* entry_of_call(uint64_t number) {
   if (!reads_clock && !repeated) return false;
   host.core.advance_to(end);
   count_fruitless_call(host);
+  if (repeated) thread.calibration.note_other_call();
   reads_clock ? read_clock(thread.registers) : void(thread.registers.rax = repeated->result);
   return true;
 }
@@ -221,6 +225,7 @@ void read_tsc(Thread& thread) {
   charge_fruitless_call(Intent::kUnknown);
   if (this_host().is_counted) note_counted_call(this_host().spin, thread.price);
   if (this_host().cores) thread.starving.draw_steps(thread);
+  thread.calibration.note(thread, CalibrationWatch::Read::kCounter, now());
   const uint64_t ticks = tsc_at(since_boot());
   thread.registers.rax = static_cast<uint32_t>(ticks);
   thread.registers.rdx() = ticks >> 32;

@@ -9,7 +9,7 @@
 namespace slowlight::runtime {
 namespace {
 
-constexpr int64_t kThreadWeight = 2;  // where interrupts weigh 1
+constexpr int64_t kInterruptsWeight = kUsualWeight / 2;
 
 bool is_due_before(const Thread& first, const Thread& second) {
   if (first.due != second.due) return first.due < second.due;
@@ -49,7 +49,7 @@ void Cores::enqueue(Thread& thread, VirtualTime due) {
 }
 
 int64_t Cores::weight_of(const One& core) const {
-  return core.load * kThreadWeight + (has_interrupts_ && &core == &cores_.back());
+  return core.weight + (has_interrupts_ && &core == &cores_.back() ? kInterruptsWeight : 0);
 }
 
 // It stays where it was, if that is as good as any.
@@ -82,53 +82,56 @@ Duration Cores::unbooked_busy_time(const One& core) const {
 void Cores::book(One& core) {
   core.busy += unbooked_busy_time(core);
   const Duration passed = now() - std::exchange(core.since, now());
-  for (Thread& thread : core.threads) thread.cpu_time += passed / core.load;
+  for (Thread& thread : core.threads) thread.cpu_time += share_of(thread, passed);
 }
 
-void Cores::change_load(One& core, int change) {
+void Cores::change_load(One& core, const Thread& changed, int change) {
   book(core);
   const VirtualTime from = free_from(core);
+  const int64_t weight = core.weight + change * weight_of_niceness(changed.nice);
   bool has_moved_any = false;
   for (Thread& thread : core.threads) {
     if (thread.due <= from) continue;
-    thread.due = from + (thread.due - from) / core.load * (core.load + change);
+    thread.due = from + weighed(share_of(thread, thread.due - from), weight, weight_of_niceness(thread.nice));
     has_moved_any = true;
   }
   core.load += change;
+  core.weight = weight;
   if (has_moved_any) restore_order();
   this_host().spin.is_calm = false;
 }
 
 void Cores::join(Thread& thread, uint32_t core) {
-  change_load(cores_[core], 1);
+  change_load(cores_[core], thread, 1);
   cores_[core].threads.push_back(thread);
   if (std::exchange(thread.core, core) != core) thread.has_moved = thread.attention = true;
 }
 
 void Cores::leave(Thread& thread) {
-  change_load(cores_[thread.core], -1);
+  change_load(cores_[thread.core], thread, -1);
   List<Thread, CoreTag>::remove(thread);
 }
 
 bool Cores::move_one() {
-  const int64_t least = std::ranges::min_element(cores_, {}, &One::load)->load;
+  const int64_t least = std::ranges::min_element(cores_, {}, &One::weight)->weight;
   for (const One& core : cores_) {
-    if (weight_of(core) - kThreadWeight <= least * kThreadWeight) continue;
+    if (weight_of(core) - (has_weights_ ? kLeastWeight : kUsualWeight) <= least) continue;
     for (Thread& thread : core.threads) {
-      if (weight_of(core) - kThreadWeight <= weight_of(cores_[best_for(thread)])) continue;
-      move(thread);
+      if (weight_of(core) - weight_of_niceness(thread.nice) <= weight_of(cores_[best_for(thread)])) continue;
+      move(thread, thread.nice);
       return true;
     }
   }
   return false;
 }
 
-void Cores::move(Thread& thread) {
-  const Duration left = std::max(thread.due - free_from(cores_[thread.core]), Duration{}) / sharers(thread);
+void Cores::move(Thread& thread, int8_t nice) {
+  const Duration left = share_of(thread, std::max(thread.due - free_from(cores_[thread.core]), Duration{}));
   leave(thread);
+  thread.nice = nice;
   join(thread, best_for(thread));
   if (List<Thread, RunQueueTag>::is_linked(thread))
-    enqueue(thread, free_from(cores_[thread.core]) + left * sharers(thread));
+    enqueue(thread, free_from(cores_[thread.core]) + stretch(thread, left));
 }
 
 void Cores::even_out() {
@@ -152,7 +155,14 @@ void Cores::even_out() {
 }
 
 void Cores::confine(Thread& thread) {
-  if (is_on_a_core(thread)) move(thread);
+  if (is_on_a_core(thread)) move(thread, thread.nice);
+  even_out();
+}
+
+void Cores::renice(Thread& thread, int8_t nice) {
+  if (nice == thread.nice) return;
+  has_weights_ = true;
+  is_on_a_core(thread) ? move(thread, nice) : void(thread.nice = nice);
   even_out();
 }
 
@@ -161,8 +171,8 @@ Duration Cores::busy_time(uint32_t core) const {
 }
 
 [[gnu::noinline]] Duration unbooked_cpu_time(const Thread& thread) {
-  const Cores::One& core = this_host().cores->cores_[thread.core];
-  return is_on_a_core(thread) ? (now() - core.since) / core.load : Duration{};
+  const Cores& cores = *this_host().cores;
+  return is_on_a_core(thread) ? cores.share_of(thread, now() - cores.cores_[thread.core].since) : Duration{};
 }
 
 void publish_core(Thread& thread) {

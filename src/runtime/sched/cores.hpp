@@ -1,6 +1,6 @@
 // The scheduler of a host that has several cores or a counted CPU. Its threads take no turns: all that are
-// not blocked are *running*, each on one core, and those of a core share it equally. So a cost lasts as many
-// times longer as the core has threads.
+// not blocked are *running*, each on one core, and those of a core share it by their weights. So among
+// equals a cost lasts as many times longer as the core has threads.
 //
 // The host still has one clock, and one thread acts at a time. The others are paying for something, and wait
 // in Core::runnable in the order of the times at which they are *due* to have paid. Events come before a
@@ -26,12 +26,29 @@ class Cores {
   // After its affinity has changed.
   void confine(Thread& thread);
 
+  void renice(Thread& thread, int8_t nice);
+
   // During an event: takes the last core from its threads for so long, after any earlier interrupt.
   void interrupt(Duration cost);
   VirtualTime interrupted_until() const { return interrupted_until_; }
 
   // How many threads its core has, with itself.
   int64_t sharers(const Thread& thread) const { return cores_[thread.core].load; }
+
+  // How long so much of its CPU time lasts, and the reverse.
+  Duration stretch(const Thread& thread, Duration cost) const {
+    return has_weights_ ? weighed(cost, cores_[thread.core].weight, weight_of_niceness(thread.nice))
+                        : cost * sharers(thread);
+  }
+  Duration share_of(const Thread& thread, Duration time) const {
+    return has_weights_ ? weighed(time, weight_of_niceness(thread.nice), cores_[thread.core].weight)
+                        : time / sharers(thread);
+  }
+
+  // If not, those two round, and so the whole of a cost does not last just as long as its parts.
+  bool shares_evenly(const Thread& thread) const {
+    return cores_[thread.core].weight % weight_of_niceness(thread.nice) == 0;
+  }
 
   int64_t last_load() const { return cores_.back().load; }
   uint32_t running() const { return running_; }
@@ -46,20 +63,25 @@ class Cores {
  private:
   struct One {
     List<Thread, CoreTag> threads;
-    int64_t load = 0;   // their number
-    VirtualTime since;  // up to which their CPU time is booked, and this:
+    int64_t load = 0;    // their number
+    int64_t weight = 0;  // and the sum of theirs
+    VirtualTime since;   // up to which their CPU time is booked, and this:
     Duration busy{};
   };
+
+  static Duration weighed(Duration time, int64_t times, int64_t over) {
+    return Duration{LongDuration{time} * times / over};
+  }
 
   int64_t weight_of(const One& core) const;
   Duration unbooked_busy_time(const One& core) const;
   void book(One& core);
   uint32_t best_for(const Thread& thread) const;
   VirtualTime free_from(const One& core) const;
-  void change_load(One& core, int change);
+  void change_load(One& core, const Thread& changed, int change);
   void join(Thread& thread, uint32_t core);
   void leave(Thread& thread);
-  void move(Thread& thread);
+  void move(Thread& thread, int8_t nice);  // to the best core for it, where it has that niceness
   bool move_one();
   void even_out();
 
@@ -67,6 +89,7 @@ class Cores {
 
   std::span<One> cores_;
   const bool has_interrupts_ = this_host().is_counted && this_host().port->config.kernel;
+  bool has_weights_ = false;  // other than the usual one, now or earlier
   uint32_t running_ = 0;
   uint64_t admissions_ = 0;
   VirtualTime interrupted_until_;
@@ -77,7 +100,7 @@ Duration unbooked_cpu_time(const Thread& thread);
 // The time that the acting thread has reached: the clock's, once it has paid what it owes and `more`.
 inline VirtualTime time_reached(const Thread& thread, Duration more = {}) {
   const Cores* cores = this_host().cores;
-  return now() + (thread.owed + more) * (cores ? cores->sharers(thread) : 1);
+  return now() + (cores ? cores->stretch(thread, thread.owed + more) : thread.owed + more);
 }
 
 inline bool is_acting(Thread* thread) {

@@ -21,7 +21,8 @@ Duration quantum_of(const Thread& thread) {
   const int64_t sharers = host.cores->sharers(thread);
   const bool is_seen =
       process.threads.front() != process.threads.back() || process.space->has_mapped_shared || host.rdma;
-  return (is_seen && host.cores->running() > sharers ? kShortQuantum : kLongQuantum) * sharers;
+  return host.cores->stretch(thread,
+                             is_seen && host.cores->running() > sharers ? kShortQuantum : kLongQuantum);
 }
 
 // After the run's end a thread may be cut off at any stop, so none may be for a horizon.
@@ -41,7 +42,7 @@ VirtualTime deadline_of(const Thread& thread) {
   if (thread.process->start_up.lasts) {
     thread.granted = std::clamp<int64_t>(thread.process->start_up.credit, 0, kGrantMax);
   } else {
-    const Duration each = host.instruction_cost * host.cores->sharers(thread);
+    const Duration each = host.cores->stretch(thread, host.instruction_cost);
     const Duration left = deadline_of(thread) - time_reached(thread);
     thread.granted = std::clamp<int64_t>((left + each - Duration{1}) / each, 0, kGrantMax);
   }

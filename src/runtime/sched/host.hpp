@@ -20,10 +20,12 @@
 #include "runtime/sched/call_meter.hpp"
 #include "runtime/sched/core.hpp"
 #include "runtime/sched/load_average.hpp"
+#include "runtime/sched/niceness.hpp"
 #include "runtime/sched/repeats.hpp"
 #include "runtime/sched/spinning.hpp"
 #include "runtime/sched/starving.hpp"
 #include "runtime/signal/pending.hpp"
+#include "runtime/time/calibration.hpp"
 #include "runtime/time/clocks.hpp"
 
 namespace slowlight::runtime {
@@ -66,6 +68,8 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   bool was_stopped = false;    // in its present call; see File::await
   bool polled_in_vain = false;  // likewise; see note_empty_poll
   Wake woken_by = Wake::kReady;
+  int8_t nice = 0;
+  CalibrationWatch calibration;
   Timer timeout;
   VirtualTime woken_at = kNever;  // while that is why it is runnable
   VirtualTime waited_at = now();  // when it last slept or was proven to spin; kNever during such a spin
@@ -118,6 +122,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   const void* last_polled_queue = nullptr;
 
   int tid;
+  int memory_policy = 0;
   Duration born = since_boot();
   GuestPtr<int> set_tid;    // the guest's word to store `tid` in at the start
   GuestPtr<int> clear_tid;  // the guest's word to clear and wake at exit
@@ -210,7 +215,6 @@ struct Process : ProcessCommon, ListNode<> {
   uint64_t arguments_begin = 0;  // argv's strings, in the guest's memory
   uint64_t arguments_end = 0;    // the environment's follow
   uint64_t environment_end = 0;
-  int nice = 0;
   bool without_huge_pages = false;
   Credentials credentials;
   rlimit limits[RLIM_NLIMITS] = {};

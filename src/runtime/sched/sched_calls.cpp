@@ -80,27 +80,34 @@ long sys_sched_rr_get_interval(int tid, GuestPtr<timespec> guest_turn) {
   return write_guest(guest_turn, to_timespec(kTurn)) ? 0 : -EFAULT;
 }
 
-Process* niceness_owner(int which, int who) {
-  if (which != PRIO_PROCESS) note_unsupported("niceness of a group or user (is the caller's)");
-  if (which != PRIO_PROCESS || who == 0) return &this_process();
-  const Thread* thread = find_thread(who);
-  return thread ? thread->process : nullptr;
+long for_each_named_thread(int which, int who, const auto& visit) {
+  if (which < PRIO_PROCESS || which > PRIO_USER) return -EINVAL;
+  const int own[] = {this_thread().tid, this_process().group,
+                     static_cast<int>(this_process().credentials.user.real)};
+  long result = -ESRCH;
+  for (Process& process : this_host().processes) {
+    for (Thread& thread : process.threads) {
+      const int names[] = {thread.tid, process.group, static_cast<int>(process.credentials.user.real)};
+      if (names[which] != (who == 0 ? own[which] : who)) continue;
+      visit(thread);
+      result = 0;
+    }
+  }
+  return result;
 }
 
 long sys_getpriority(int which, int who) {
-  if (which < PRIO_PROCESS || which > PRIO_USER) return -EINVAL;
-  const Process* process = niceness_owner(which, who);
-  return process ? PRIO_MAX - process->nice : -ESRCH;
+  int least = PRIO_MAX;
+  const long error = for_each_named_thread(
+      which, who, [&](const Thread& thread) { least = std::min<int>(least, thread.nice); });
+  return error != 0 ? error : PRIO_MAX - least;
 }
 
-// Remembered, and listed because it does not change the order in which threads run.
-long sys_setpriority(int which, int who, int nice) {
-  if (which < PRIO_PROCESS || which > PRIO_USER) return -EINVAL;
-  Process* process = niceness_owner(which, who);
-  if (!process) return -ESRCH;
-  if (nice != process->nice) note_unsupported("setpriority (has no effect)");
-  process->nice = std::clamp(nice, PRIO_MIN, PRIO_MAX - 1);
-  return 0;
+long sys_setpriority(int which, int who, int wanted) {
+  const auto nice = static_cast<int8_t>(std::clamp(wanted, PRIO_MIN, PRIO_MAX - 1));
+  Cores* cores = this_host().cores;
+  return for_each_named_thread(
+      which, who, [&](Thread& thread) { cores ? cores->renice(thread, nice) : void(thread.nice = nice); });
 }
 
 }  // namespace

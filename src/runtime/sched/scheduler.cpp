@@ -159,7 +159,7 @@ bool toss(Host& host) { return host.luck.below(2) != 0; }
 [[gnu::noinline]] void maybe_preempt(Host& host, Thread& self) {
   if (is_clock_held()) return pass_time(host, defer_cost_of_call(self));
   const Duration used = cpu_time_of(self);
-  if (used - self.turn_from < kTurn || !toss(host)) return;
+  if (used - self.turn_from < kTurn * weight_of_niceness(self.nice) / kUsualWeight || !toss(host)) return;
   self.turn_from = used;
   self.starving.note_vain_turn(self);
   yield_thread();

@@ -13,6 +13,10 @@ namespace {
 // What a call takes from StartUp::credit.
 constexpr int64_t kInstructionsPerCall = 1000;
 
+using FreeUntil = contract::CpuSettings::FreeUntil;
+
+FreeUntil free_until() { return this_host().port->config.cpu.free_until; }
+
 void cut_start_up(uint32_t program, bool may_last) {
   Host& host = this_host();
   host.may_be_timeless = false;
@@ -61,7 +65,7 @@ bool only_prepares(const Thread& thread) {
 }  // namespace
 
 void begin_start_up(Process& process, bool plays_flows) {
-  process.start_up.lasts = this_host().is_counted || plays_flows;
+  process.start_up.lasts = plays_flows || (this_host().is_counted && free_until() != FreeUntil::kStart);
   process.start_up.is_timeless = plays_flows;
   this_host().may_be_timeless |= plays_flows;
 }
@@ -120,7 +124,7 @@ void begin_start_up(Process& process, bool plays_flows) {
 }
 
 void note_look_at_clock(Thread& thread) {
-  this_host().port->config.cpu.is_free_until_network ? end_timeless_calls(thread) : end_start_up(thread);
+  free_until() == FreeUntil::kNetwork ? end_timeless_calls(thread) : end_start_up(thread);
 }
 
 void note_rdtsc_in_start_up(Thread& thread) {

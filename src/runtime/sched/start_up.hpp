@@ -1,9 +1,9 @@
-// Under a counted CPU a program's start-up is free, since real ones start long before their traffic does.
+// Under a counted CPU the start-up of a program that plays flows is free, since real ones start long before
+// their traffic does. That of others is only if host.free_until says so.
 // Free instructions take no time, and free calls a nanosecond.
 //
 // It *lasts* until one of the program's processes reads a clock, sets a timer, uses the network, starts a
-// thread, or waits for anything but a child. So no interval that a program can time has free work in it,
-// unless host.free_until says that a clock is not to end it.
+// thread, or waits for anything but a child. host.free_until may say that a clock is not to end it.
 //
 // Under any CPU, that of a program that plays flows is also *timeless*: its calls take no time at all, so
 // that it is ready for a flow that starts when it does. That ends as soon as it polls, or the clock moves.

@@ -21,7 +21,7 @@ int owner_of(clockid_t clock) { return ~(clock >> kCpuClockBits); }
 uint64_t present_share(const Thread& thread) {
   constexpr uint64_t kWhole = 1 << 20;
   Host& host = this_host();
-  if (host.cores) return thread.blocked ? 0 : kWhole / host.cores->sharers(thread);
+  if (host.cores) return thread.blocked ? 0 : host.cores->share_of(thread, Duration{kWhole}).count();
   if (host.joint_wait.spinners != 0 && thread.spinning.is_waiting) return kWhole;
   if (current.thread && !current.thread->blocked) return &thread == current.thread ? kWhole : 0;
   const auto* poller = static_cast<const ThreadWaiter*>(host.backing_off.first());
@@ -45,6 +45,7 @@ long sys_clock_getres(clockid_t clock, GuestPtr<timespec> guest_resolution) {
 }
 
 long sys_gettimeofday(GuestPtr<timeval> guest_time, GuestPtr<struct timezone> guest_zone) {
+  this_thread().calibration.note(this_thread(), CalibrationWatch::Read::kTimeOfDay, now());
   timeval time = to_timeval(now().time_since_epoch());
   time.tv_sec += kRealtimeStartSeconds;
   if (guest_time && !write_guest(guest_time, time)) return -EFAULT;
@@ -93,6 +94,7 @@ long sys_nanosleep(GuestPtr<const timespec> time, GuestPtr<timespec> left) {
 }  // namespace
 
 [[gnu::hot, gnu::flatten]] long sys_clock_gettime(clockid_t clock, GuestPtr<timespec> guest_time) {
+  this_thread().calibration.note(this_thread(), CalibrationWatch::Read::kClock, now());
   timespec time;
   switch (kind_of_clock(clock)) {
     case ClockKind::kMonotonic:

@@ -31,8 +31,9 @@ def test_a_tcp_message_is_delayed_by_the_costs_of_both_its_ends(lab):
     assert seen["byte"] == pytest.approx(2e6, rel=0.05)
 
 
-def test_start_up_is_free_and_no_interval_is_too_short(lab):
-    seen = times(lab, "start_up", **COUNTED, uptime="0s")
+def test_start_up_can_be_free_and_no_interval_is_too_short(lab):
+    assert times(lab, "start_up", **COUNTED, uptime="0s")["first"] > 135_000
+    seen = times(lab, "start_up", **COUNTED, uptime="0s", free_until="clock")
     assert seen["first"] < 200 and seen["later"] == pytest.approx(135_000, abs=100)
 
 

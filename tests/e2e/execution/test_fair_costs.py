@@ -32,7 +32,7 @@ def test_seconds_of_calls_at_the_end_are_within_the_bound(lab):
 def test_counted_computation_at_the_end_has_the_whole_grace(lab):
     work = COMPUTE.format(6_000_000)
     output = run(lab, AWAIT_END + START + work + JOIN + 'puts("report");', work, stop="1ms", **COUNTED,
-                 cores=2, instruction_cost="100ns")
+                 cores=2, instruction_cost="100ns", free_until="clock")
     assert output.text(0) == "report\n"
 
 

@@ -33,7 +33,7 @@ def test_the_cpu_time_of_many_cores_does_not_overflow(lab):
 def test_any_look_at_the_time_ends_a_free_start_up(lab):
     clocks = ["none", "/proc/uptime", "/proc/stat", "/proc/self/stat", "sysinfo", "wait4", "touch"]
     programs = [program(host, GUEST, "first_clock", env={"CLOCK": name}) for host, name in enumerate(clocks)]
-    output = lab.run(experiment(*programs, host=COUNTED))
+    output = lab.run(experiment(*programs, host=COUNTED | {"free_until": "clock"}))
     assert [name for host, name in enumerate(clocks) if int(output.text(host)) < 1_000_000] == ["none"]
 
 

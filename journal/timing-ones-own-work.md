@@ -1,0 +1,29 @@
+# What a program finds when it times its own work
+
+Three wrong answers had one root: work that is free, or shared by another rule than Linux's, while the program believes its clocks.
+
+## The rate of `rdtsc`
+
+**Problem.** eRPC reads a clock and `rdtsc`, computes, and reads `rdtsc` and the clock. On the free CPU only the reads take time, so it found 0.833 GHz for 2.5, and printed round trips three times too long.
+
+| Option | Why not |
+|---|---|
+| The second read of a pair shows the first one's instant | Right for that order. But a stray read before it shifts the pairs, `gettimeofday` still gives zero, and skipped polling loops would have to follow the pairing. |
+| Only the closing read is moved back | Makes `rdtsc, clock, rdtsc` on both sides wrong, which is right today. |
+| A computation between such reads takes its counted time | A guess about a program's intent would change virtual time, also in event loops that profile their work. |
+| **The run fails and names `host.cpu: counted`** | Chosen. |
+
+These were weighed on paper. The rule fires if a thread reads both in a row, computes for at least a slice at one instant, and reads both again, so that the rate could be off by 0.1%:
+the pairs are nested, or the clock is `gettimeofday`. The first version took a thread that had never ended a slice for one that had just done so, and stopped `ib_write_lat` on a counted CPU.
+
+A program that brackets long work in this way and never divides is stopped too. Computations of under 131,072 instructions may pass unseen; a real machine would measure those poorly as well.
+
+## Start-up
+
+A counted program's start-up was free until it read a clock. Each fix added a kind of clock, and files' stamps remained, since counting them ends start-up at a log's first line.
+Now only players of flows start free, and `host.free_until` opts in for others.
+
+## Niceness
+
+A core is shared by Linux's weights, and threads move so as to even out the cores' weights. With equal weights every time is as before. Unequal ones round, so a cost does not last exactly as long as its parts.
+A polling loop is therefore not skipped unless its weight divides its core's. Where threads take turns, the weight scales the turn.

@@ -1,0 +1,33 @@
+#include "runtime/time/calibration.hpp"
+
+#include "runtime/exec/slices.hpp"
+#include "runtime/sched/polling.hpp"
+
+namespace slowlight::runtime {
+
+[[gnu::noinline]] void CalibrationWatch::follow(const Thread& thread, Read before, VirtualTime time) {
+  constexpr int64_t kPrecision = 1000;  // a rate may be off by one part in so many, as on a real machine
+  const bool is_pair = before != Read::kNone && (before == Read::kCounter) != (last_ == Read::kCounter);
+  const bool has_stalled = thread.stalled_instructions >= kSliceInstructions &&
+                           thread.stalled_at >= paired_at_ && thread.stalled_at <= time;
+  if (has_pair_ && !has_computed_ && has_stalled) {
+    has_computed_ = true;
+    return;
+  }
+  if (std::exchange(has_computed_, false) && is_pair) {
+    const bool is_nested = (first_ == Read::kCounter) == (last_ == Read::kCounter);
+    Duration error = is_nested ? 2 * std::max(this_host().port->config.call_cost, kFruitlessCostMin) : 0s;
+    if (first_ == Read::kTimeOfDay || second_ == Read::kTimeOfDay) error += 1us;
+    if (time - paired_at_ < kPrecision * error) {
+      fail_host(
+          "a thread timed a computation by both rdtsc and a clock. Computation takes no time, so it would "
+          "find a wrong rate of rdtsc, and report wrong times. Set host.cpu: counted");
+    }
+  }
+  has_pair_ = is_pair;
+  first_ = before;
+  second_ = last_;
+  paired_at_ = time;
+}
+
+}  // namespace slowlight::runtime

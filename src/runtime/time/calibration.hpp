@@ -1,0 +1,41 @@
+// A program may find the rate of rdtsc by reading it and a clock on both sides of a computation. On a free
+// CPU only those four reads take time. If one pair lies inside the other, or the clock shows only whole
+// microseconds, the rate comes out several times wrong, and with it every time that the program converts.
+// No values of the reads could be right for all the ways to use them, so such a run fails.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "base/time.hpp"
+
+namespace slowlight::runtime {
+
+struct Thread;
+
+// Follows one thread's reads of the time.
+class CalibrationWatch {
+ public:
+  enum class Read : uint8_t { kNone, kCounter, kClock, kTimeOfDay };
+
+  void note_other_call() { last_ = Read::kNone; }
+
+  // Once the read has been paid for.
+  void note(const Thread& thread, Read read, VirtualTime time) {
+    const Read before = std::exchange(last_, read);
+    if (has_pair_ || (before != Read::kNone && (before == Read::kCounter) != (read == Read::kCounter)))
+        [[unlikely]]
+      follow(thread, before, time);
+  }
+
+ private:
+  void follow(const Thread& thread, Read before, VirtualTime time);
+
+  Read last_ = Read::kNone;
+  bool has_pair_ = false;      // of reads of both kinds in a row, since which there was at most one more
+  bool has_computed_ = false;  // and then made that one
+  Read first_ = Read::kNone, second_ = Read::kNone;
+  VirtualTime paired_at_;
+};
+
+}  // namespace slowlight::runtime
