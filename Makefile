@@ -1,5 +1,7 @@
 # The build itself is CMake's. These targets install what is missing and call it.
 JOBS ?= $(shell nproc)
+# Each suite leaves its tests' durations in build/durations/, and prints the longest.
+PYTEST = /usr/bin/python3 -m pytest -q --durations=10 --junitxml=build/durations/$@.xml
 QUICK := $(addprefix tests/e2e/,$(file <tests/e2e/quick.txt))
 
 .PHONY: all build-tests run test build-all test-e2e test-faults test-slurm test-counted-linux test-sanitized lint package clean
@@ -19,8 +21,8 @@ run: all
 
 # The unit tests, and a slice of every feature from end to end.
 test: build-tests
-	tools/isolated ctest --test-dir build -j $(JOBS) --output-on-failure
-	@tools/isolated /usr/bin/python3 -m pytest $(QUICK) -q -n $$(( $(JOBS) / 3 + 2 ))
+	tools/isolated ctest --test-dir build -j $(JOBS) --output-on-failure --output-junit durations/units.xml
+	@tools/isolated $(PYTEST) $(QUICK) -n $$(( $(JOBS) / 3 + 2 ))
 
 # What the other tests need: stock programs, and Linux, which is built on all cores so that no test waits for it.
 build-all: build-tests
@@ -29,20 +31,20 @@ build-all: build-tests
 
 # The end-to-end tests that `make test` leaves out.
 test-e2e: build-all
-	@tools/isolated /usr/bin/python3 -m pytest tests/e2e $(addprefix --ignore=,$(QUICK)) -q -n $$(( $(JOBS) / 3 + 2 ))
+	@tools/isolated $(PYTEST) tests/e2e $(addprefix --ignore=,$(QUICK)) -n $$(( $(JOBS) / 3 + 2 ))
 
 # Needs root, for namespaces and loop devices. These tests mostly wait, so many run at once.
 test-faults: build-all
-	/usr/bin/python3 -m pytest tests/faults -q -n $$(( ($(JOBS) + 1) / 2 ))
+	$(PYTEST) tests/faults -n $$(( ($(JOBS) + 1) / 2 ))
 
 # Needs root. These wait for Slurm's scheduler and for paced runs, so they are no part of `make test`.
 test-slurm: build-tests
 	@tools/install-packages tests/slurm/packages.txt
-	PYTHONPATH=tests/e2e tools/isolated /usr/bin/python3 -m pytest tests/slurm -q
+	PYTHONPATH=tests/e2e tools/isolated $(PYTEST) tests/slurm
 
 # The first run builds a second kernel, in 7 core-minutes, so these too are no part of `make test`.
 test-counted-linux: build-all
-	PYTHONPATH=tests/e2e tools/isolated /usr/bin/python3 -m pytest tests/counted_linux -q
+	PYTHONPATH=tests/e2e tools/isolated $(PYTEST) tests/counted_linux
 
 test-sanitized: build-tests
 	tools/sanitize $(JOBS) address,undefined $(sort $(notdir $(patsubst %/,%,$(dir $(wildcard tests/*/*_test.cpp)))))

@@ -21,7 +21,8 @@ def rates(output):
     return [float(output.text(host)) for host in range(len(PAIRS))]
 
 
-@pytest.mark.parametrize("between, host", [("w", COUNTED), ("s", {}), ("sw", {}), ("l", {"cores": 2})], ids=str)
+@pytest.mark.parametrize("between, host", [("w", COUNTED), ("s", {}), ("sw", {}), ("l", {"cores": 2})],
+                         ids=str)
 def test_the_rate_of_rdtsc_is_true_however_it_is_read(lab, between, host):
     output = lab.run(calibrating([between.join(pair) for pair in PAIRS], **host))
     assert rates(output) == pytest.approx([2500] * len(PAIRS), rel=0.001)
