@@ -13,7 +13,7 @@ These were judged on paper. Only the last was built.
 | The path that ECMP would hash the flow to | It depends on the ports that a transport picks, so two transports would get different ideals |
 | The hosts' links alone | A lone flow behind a 25 Gb/s spine would have a slowdown of 4 under ECMP |
 | Every path of the graph | A long fast path that routing never uses would make every flow look slow |
-| The quickest way that the configured routing could take | Chosen |
+| The quickest way that the configured routing could take | Chosen at first. See [the last section](#one-ideal-for-a-network). |
 
 Which path is quickest depends on the flow's size, so a pair of racks keeps the few paths that no other beats in both
 latency and time per byte. A fat tree has three kinds of pair, so a flow costs one look-up. Where a switch may spread a
@@ -52,3 +52,29 @@ look that much slower on an empty network.
 `tests/e2e/results/test_ideal_times.py` plays 960 lone flows of full datagrams over 24 random trees and graphs, with mixed routing
 and faults. None of one packet, or of whole packets, beats its ideal, and no other by more than its short packet's time. On
 each network some flow comes within 1%, so the bound is not idle.
+
+## One ideal for a network
+
+A bound that fits each variant is no yardstick between variants. Up to model 10 the ideal followed the routing, an RDMA transport's `paths`, the sender's largest packet, and at last the flows' own times:
+a flow that beat one path proved that its transport spread, and all rows were written again. Each of those repaired a slowdown far below 1, and each gave rivals other denominators.
+
+| Case, under model 10 | One ideal | The other |
+|---|---|---|
+| 2 MB over four uplinks of 25 Gb/s | 657 µs under ECMP | 174 µs sprayed |
+| 8.9 kB with an MTU of 9,000 | 12.9 µs under `transport` | 15.2 µs under `tcp` |
+
+Spraying cut a flow's time from 1,215 to 536 µs, and raised its slowdown from 1.84 to 3.09. A copy of `nscc` that called its `paths` otherwise had a slowdown of 1.5 for 5.7.
+
+| Option | Outcome |
+|---|---|
+| Record the ports of each flow | Mends the last case alone. Rivals still differ. |
+| One path for all | A sprayed flow has a slowdown of 0.28, as at the start |
+| The best packet size for all | Over 9% below what full packets can reach (above) |
+| Full packets over all paths of fewest hops | Chosen |
+
+The price is that a lone flow under ECMP behind four thin uplinks has a slowdown near 4, which is what ECMP costs it there, and that small packets can beat 1.
+Where no link is slower than the hosts', and packets are full, no ideal moves. The old rules only rebuild stored tables, in `src/earlier/ideal_times.cpp`. For model 10 that reads the epochs twice,
+so that no writer has to take rows back.
+
+`host.rdma` still changes the ideal, by its two `pcie_delay`s. They are a stated delay of the host, as `tx_delay` is, and hold for every player on it.
+A `rate` fault does not: a run with the fault and one without keep one yardstick.

@@ -5,7 +5,5 @@
 - **Cause:** Unless the experiment gave `paths`, the ideal went by the transport's name.
 - **Fix:** It goes by the [recorded default](default-parameters-not-recorded.md), the greatest of any NIC. Earlier folders have no such record, and keep their tables.
   Asking the transport when the tables are made would run a stored folder's code, which may be a stranger's. Putting the default among the `parameters` would bind all NICs to one, and change the run's identity.
-- **Test:** `tests/e2e/traffic/test_stragglers.py`, `test_an_own_transports_default_paths_count_though_no_flow_shows_them`
 - **Cost:** Sockets' flows beside such a transport get the ideal of all paths too, as they do beside `nscc`.
-- **What remains:** A program, or an RDMA transport without a `paths`, is known to spread only by a flow's time. Its ports would need a new kind of stored record, which was not built.
-- **What remains is shown by:** `tests/faults/known_bugs/traffic/unannounced-spreading-keeps-one-path`
+- **Since model 11:** A network gives a flow [one ideal](../ideal-times.md#one-ideal-for-a-network), which replaces this fix and leaves nothing open. `tests/e2e/results/test_ideal_times.py` has the tests.

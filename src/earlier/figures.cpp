@@ -2,6 +2,7 @@
 
 #include "base/model.hpp"
 #include "earlier/flows.hpp"
+#include "earlier/ideal_times.hpp"
 #include "earlier/model_1_flows.hpp"
 #include "earlier/model_7_flows.hpp"
 #include "results/fabric_tables.hpp"
@@ -19,13 +20,10 @@ struct Restated {
                     .steps_keep_every_pass = model > 9,
                     .permutations_leave_hosts = model > 7,
                     .links_keep_every_backlog = model > 7,
-                    .nics_may_spread = model > 7,
-                    .spreading_holds_throughout = model > 9,
                     .offers_replies_when_due = model > 9,
                     .counts_reports = model > 7,
                     .bounds_estimates = model > 7,
                     .draws_nics_by_own_hosts = model > 7,
-                    .ideals_leave_out_bus_inside = model > 7,
                     .bursts_go_by_flows = model > 8,
                     .marks_cut_jobs = model > 7});
     if (model == 1) traffic.stop = kNever;  // it gave its guests the flows that start after the stop, too
@@ -39,19 +37,62 @@ template <class Results>
 class RestatedFlows final : private Restated, public Results {
  public:
   RestatedFlows(const OutputContext& todays, uint32_t model, auto... more)
-      : Restated(todays, model), Results(context, more...) {}
-};
+      : Restated(todays, model), Results(context, more...), model_(model) {
+    start_with({});
+  }
 
-class Model8To10Figures final : public Figures {
- public:
-  explicit Model8To10Figures(uint32_t model) : model_(model) {}
+  // Model 10 wrote all rows again once it had learnt who spreads.
+  void learn_from(const StoredEpochs& epochs) try {
+    std::vector<VirtualTime> done;
+    for (size_t epoch = 0; epoch < epochs.count; ++epoch) {
+      const Segment records = epochs.read(epoch);
+      ideals_->add_epoch(records);
+      done.resize(Results::summary().total, kNever);
+      for (const FlowDone& report : records.completions) done.at(report.flow) = report.done;
+    }
+    const TrafficSettings& traffic = experiment.traffic.value();
+    for_each_flow(traffic, [&](const Flow& flow) {
+      ideals_->note_done(flow.id < done.size() ? done[flow.id] : kNever);
+      ideals_->next(flow, traffic.waits_of(flow));
+    });
+    start_with(ideals_->spreaders());
+  } catch (const std::exception&) {
+    start_with({});  // whoever adds that epoch meets its damage too
+  }
 
-  std::unique_ptr<FlowResults> flows(const OutputContext& context) const override {
-    return std::make_unique<RestatedFlows<FlowResults>>(context, model_);
+  void add_epoch(const CommittedEpoch& epoch) override {
+    ideals_->add_epoch(epoch.records);
+    Results::add_epoch(epoch);
   }
 
  private:
+  void start_with(Spreaders known) {
+    auto ideals = std::make_unique<RoutedIdeals>(experiment, context.topology, model_, std::move(known));
+    ideals_ = ideals.get();
+    Results::time_by(std::move(ideals));
+  }
+
+  void count(const Flow& flow, VirtualTime done) override {
+    ideals_->note_done(done);
+    Results::count(flow, done);
+  }
+
   uint32_t model_;
+  RoutedIdeals* ideals_ = nullptr;
+};
+
+class Model10Figures final : public Figures {
+ public:
+  explicit Model10Figures(StoredEpochs epochs) : epochs_(std::move(epochs)) {}
+
+  std::unique_ptr<FlowResults> flows(const OutputContext& context) const override {
+    auto flows = std::make_unique<RestatedFlows<FlowResults>>(context, 10);
+    flows->learn_from(epochs_);
+    return flows;
+  }
+
+ private:
+  StoredEpochs epochs_;
 };
 
 class Model7Figures final : public Figures {
@@ -104,11 +145,11 @@ class Model1Figures final : public Figures {
 
 }  // namespace
 
-std::unique_ptr<Figures> figures_of(uint32_t model) {
+std::unique_ptr<Figures> figures_of(uint32_t model, const StoredEpochs& epochs) {
   if (model == 1) return std::make_unique<Model1Figures>();
   if (model <= 5) return std::make_unique<Model2To5Figures>(model);
   if (model <= 7) return std::make_unique<Model7Figures>();
-  if (model < kModel) return std::make_unique<Model8To10Figures>(model);
+  if (model < kModel) return std::make_unique<Model10Figures>(epochs);
   return std::make_unique<Figures>();
 }
 

@@ -18,8 +18,10 @@ class Model1Flows : public FlowResults {
     return std::nullopt;
   }  // it looked for none
 
- private:
+ protected:
   void count(const Flow& flow, VirtualTime done) override;
+
+ private:
   void add_to_loads(const Flow& flow, VirtualTime done);
   Duration next_ideal_time(const Flow& flow);
   Duration one_way(NicId source, NicId destination, uint64_t bytes) const;

@@ -4,7 +4,6 @@
 #include <set>
 #include <utility>
 
-#include "experiment/rdma_defaults.hpp"
 #include "experiment/round_trips.hpp"
 
 namespace slowlight {
@@ -72,25 +71,6 @@ std::vector<std::vector<LinkId>> outages_of(const std::vector<Fault>& faults) {
   return {outages.begin(), outages.end()};
 }
 
-// A packet's time from NIC to NIC, less what it spends between their switches.
-Duration at_the_ends(const Experiment& experiment, const Topology& topology, NicId source, NicId destination,
-                     uint32_t ip_bytes) {
-  const Link &first = topology.uplink(source), &last = topology.uplink(destination);
-  return first.rate.serialization(ip_bytes) + first.latency + experiment.switches.latency_of(Tier::kTor) +
-         last.rate.serialization(ip_bytes) + last.latency;
-}
-
-// Over several source ports, which ECMP hashes to several paths.
-bool nics_spread(const Experiment& experiment) {
-  if (!experiment.host.rdma || (experiment.traffic && !experiment.traffic->rules.nics_may_spread))
-    return false;
-  const RdmaSettings& nic = *experiment.host.rdma;
-  const auto paths = nic.parameters.find("paths");
-  if (paths != nic.parameters.end()) return paths->second > 1;
-  const auto recorded = RdmaDefaults::greatest(experiment.resolved_yaml, "paths");
-  return recorded ? *recorded > 1 : nic.transport == "nscc";  // earlier models went by the name
-}
-
 // These two are of a sender and a receiver together.
 Duration socket_delays(const HostSettings& host) { return host.net.tx_delay + host.net.rx_delay; }
 Duration least_host_delays(const HostSettings& host) {
@@ -104,6 +84,13 @@ Duration time_between_switches(const PathSurvey& survey, uint64_t bytes, uint32_
   return time_between_switches(survey, Train(bytes, packet_bytes), host_rate);
 }
 
+Duration at_the_ends(const Experiment& experiment, const Topology& topology, NicId source, NicId destination,
+                     uint32_t ip_bytes) {
+  const Link &first = topology.uplink(source), &last = topology.uplink(destination);
+  return first.rate.serialization(ip_bytes) + first.latency + experiment.switches.latency_of(Tier::kTor) +
+         last.rate.serialization(ip_bytes) + last.latency;
+}
+
 Duration round_trip(const Experiment& experiment, const Topology& topology, NicId from, NicId to,
                     const LongestPaths& between) {
   return at_the_ends(experiment, topology, from, to, topology.mtu()) + between.out +
@@ -112,11 +99,9 @@ Duration round_trip(const Experiment& experiment, const Topology& topology, NicI
 }
 
 // A detour in a tree crosses the same tiers and more, so it is never quicker.
-EmptyNetwork::EmptyNetwork(const Experiment& experiment, const Topology& topology, bool hosts_spread)
-    : experiment_(experiment), topology_(topology) {
+EmptyNetwork::EmptyNetwork(const Experiment& experiment, const Topology& topology, Spreads spreads)
+    : experiment_(experiment), topology_(topology), spreads_(std::move(spreads)) {
   if (!topology.fat_tree()) outages_ = outages_of(experiment.faults);
-  if (!hosts_spread && !nics_spread(experiment)) return;
-  for (TierSettings& tier : spraying_.emplace(experiment.switches).tiers) tier.routing = Routing::kSpray;
 }
 
 const std::vector<PathSurvey>& EmptyNetwork::surveys(NicId source, NicId destination) {
@@ -127,7 +112,7 @@ const std::vector<PathSurvey>& EmptyNetwork::surveys(NicId source, NicId destina
                                             : uint64_t{from.rack} << 32 | to.rack;
   if (!surveyor_ || surveyor_->bytes_kept() > kSurveyorBytesMax) {
     surveys_.clear();
-    surveyor_.emplace(topology_, spraying_ ? *spraying_ : experiment_.switches, outages_);
+    surveyor_.emplace(topology_, experiment_.switches, outages_, spreads_);
   }
   if (surveys_.size() == kSurveysKeptMax) surveys_.clear();
   std::vector<PathSurvey>& found = surveys_[key];
@@ -141,12 +126,8 @@ const std::vector<PathSurvey>& EmptyNetwork::surveys(NicId source, NicId destina
 }
 
 Duration EmptyNetwork::one_way(NicId source, NicId destination, uint64_t bytes, uint32_t packet_bytes) {
+  if (host_of(source) == host_of(destination)) return topology_.transfer_time_min(source, destination, bytes);
   const Duration in_hosts = least_host_delays(experiment_.host);
-  if (host_of(source) == host_of(destination)) {
-    const bool has_bus = experiment_.host.rdma && experiment_.traffic &&
-                         !experiment_.traffic->rules.ideals_leave_out_bus_inside;
-    return saturating_sum(topology_.transfer_time_min(source, destination, bytes), has_bus ? in_hosts : 0ns);
-  }
   const Train train(bytes, packet_bytes);
   const Rate host_rate = std::min(topology_.uplink(source).rate, topology_.uplink(destination).rate);
   Duration between = Duration::max();
@@ -154,19 +135,6 @@ Duration EmptyNetwork::one_way(NicId source, NicId destination, uint64_t bytes, 
     between = std::min(between, time_between_switches(survey, train, host_rate));
   return saturating_sum(
       between, in_hosts + at_the_ends(experiment_, topology_, source, destination, train.first_ip_bytes));
-}
-
-Duration EmptyNetwork::one_way_min(NicId source, NicId destination, uint64_t bytes) {
-  const Rate host_rate = std::min(topology_.uplink(source).rate, topology_.uplink(destination).rate);
-  Duration least = Duration::max();
-  for (const PathSurvey& survey : surveys(source, destination)) {
-    for (const PathCost& path : survey.quickest) {
-      const Rate rate = std::min(survey.spread_rate.value_or(path.slowest), host_rate);
-      const uint64_t further = bytes - std::min<uint64_t>(bytes, wire_bytes(0));
-      least = std::min(least, saturating_sum(path.crossing(0), transfer_time(rate, further)));
-    }
-  }
-  return saturating_sum(least, at_the_ends(experiment_, topology_, source, destination, 0));
 }
 
 // An RDMA NIC answers while the byte is still on its way to memory.
@@ -236,13 +204,10 @@ VirtualTime SharedLink::all_done() const {
   return backlogs_.empty() ? kTimeZero : later_by(free_at(joined(backlogs_, kNever).back()), latency_);
 }
 
-IdealTimes::IdealTimes(const Experiment& experiment, const Topology& topology)
-    : experiment_(experiment),
-      traffic_(experiment.traffic.value()),
+IdealTimes::IdealTimes(const Experiment& experiment, const Topology& topology, Spreads spreads)
+    : traffic_(experiment.traffic.value()),
       topology_(topology),
-      network_(experiment, topology),
-      spread_network_(experiment, topology, true),
-      routing_changes_(routing_changes(experiment.faults)),
+      network_(experiment, topology, std::move(spreads)),
       passages_(traffic_) {}
 
 // A minimal packet's time, but for one of the hosts' links.
@@ -252,10 +217,11 @@ Duration IdealTimes::latency(NicId source, NicId destination) {
   return network_.one_way(source, destination, 0) - slower.serialization(kUdpHeaderBytes);
 }
 
-Duration IdealTimes::latency(const Flow& flow) {
-  const bool is_answered = traffic_.completion == CompletionRule::kSender;
-  return latency(flow.src, flow.dst) + (is_answered ? network_.acknowledgement(flow.dst, flow.src) : 0ns);
+Duration IdealTimes::answer_to(const Flow& flow) {
+  return traffic_.completion == CompletionRule::kSender ? network_.acknowledgement(flow.dst, flow.src) : 0ns;
 }
+
+Duration IdealTimes::latency(const Flow& flow) { return latency(flow.src, flow.dst) + answer_to(flow); }
 
 VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
   SharedLink in(topology_.uplink(flow.src).rate, traffic_.rules), out = in;
@@ -280,45 +246,19 @@ VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
   return std::max({*last, in.all_done(), out.all_done()});
 }
 
-bool IdealTimes::routes_change_in(const Flow& flow, Duration taken) const {
-  if (!traffic_.rules.spreading_holds_throughout) return !routing_changes_.empty();
-  const auto change = std::ranges::lower_bound(routing_changes_, flow.start);
-  return change != routing_changes_.end() && *change - flow.start <= taken;
+Duration IdealTimes::way_of(const Flow& flow, const Waits& /*waits*/, VirtualTime /*begins*/) {
+  return network_.one_way(flow.src, flow.dst, flow.bytes);
 }
 
-// A transport may spread a flow over ports that ECMP hashes apart, and only its times show that. A flow that
-// beats its ideal by more than the headers' share has had other paths. One that beats all that one path
-// allows proves it for its transport, unless it waits: its beginning is then only an ideal.
-Duration IdealTimes::way_of(const Flow& flow, std::optional<uint32_t> packet_bytes, Duration taken,
-                            bool waits) {
-  const auto way_in = [&](EmptyNetwork& network) {
-    const Duration way = network.one_way(flow.src, flow.dst, flow.bytes);
-    if (!packet_bytes || *packet_bytes <= kUdpHeaderBytes || *packet_bytes >= topology_.mtu()) return way;
-    return std::min(way, network.one_way(flow.src, flow.dst, flow.bytes, *packet_bytes));
-  };
-  const Duration way = way_in(network_);
-  if (!traffic_.rules.nics_may_spread || flow.is_inside()) return way;
-  const bool beats_it = taken < way - way / wire_bytes(topology_.mtu()) * wire_bytes(kUdpHeaderBytes);
-  if (beats_it && !waits && !routes_change_in(flow, taken) &&
-      taken < network_.one_way_min(flow.src, flow.dst, flow.bytes))
-    has_learnt_late_ |= spreaders_.add(experiment_, flow) && flow.id != 0;
-  return beats_it || spreaders_.send(experiment_, flow) ? std::min(way, way_in(spread_network_)) : way;
-}
-
-IdealFlow IdealTimes::next(const Flow& flow, const Waits& waits, std::optional<uint32_t> packet_bytes,
-                           VirtualTime done) {
+IdealFlow IdealTimes::next(const Flow& flow, const Waits& waits) {
   VirtualTime begins = waits.after.empty() ? flow.start : std::max(flow.start, end_of_waits(flow, waits));
   if (waits.entry != kNoFlow) begins = std::max(begins, passages_.of(waits.entry, flow).begins);
-  const bool is_answered = traffic_.completion == CompletionRule::kSender;
-  const Duration answer = is_answered ? network_.acknowledgement(flow.dst, flow.src) : 0ns;
-  const VirtualTime arrives =
-      later_by(begins, way_of(flow, packet_bytes, done == kNever ? Duration::max() : done - begins - answer,
-                              !waits.after.empty()));
+  const VirtualTime arrives = later_by(begins, way_of(flow, waits, begins));
   const Train train(flow.bytes, topology_.mtu());
   const uint64_t all_wire_bytes = wire_bytes(train.first_ip_bytes) + train.further_bytes;
   passages_.add(flow, {begins, arrives, all_wire_bytes, flow.src, flow.dst,
                        waits.span ? later_by(begins, *waits.span) : kNever});
-  return {later_by(arrives, answer) - flow.start, begins, all_wire_bytes};
+  return {later_by(arrives, answer_to(flow)) - flow.start, begins, all_wire_bytes};
 }
 
 }  // namespace slowlight

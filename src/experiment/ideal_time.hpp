@@ -1,9 +1,9 @@
-// How long a flow takes on an empty network: the yardstick of slowdown, the same for every transport.
+// How long a flow takes on an empty network: the yardstick of slowdown. It follows from the network and the
+// flow alone, and so is the same under every transport and every routing.
 //
-// The bytes travel as UDP datagrams of the full MTU, back to back, by the quickest way that routing could
-// give them. On one path the time is that of all of them on the slowest link, one packet on each other link,
-// and every latency and delay. With `completion: sender`, a minimal packet then comes back. If the sender's
-// packets were smaller, and such packets would be quicker, the time is theirs.
+// The bytes travel as UDP datagrams of the full MTU, back to back, over all paths of fewest hops together. On
+// one path the time is that of all of them on the slowest link, one packet on each other link, and every
+// latency and delay. With `completion: sender`, a minimal packet then comes back.
 #pragma once
 
 #include <unordered_map>
@@ -11,13 +11,16 @@
 
 #include "experiment/experiment.hpp"
 #include "experiment/path_survey.hpp"
-#include "experiment/spreaders.hpp"
 #include "topology/topology.hpp"
 #include "traffic/awaited.hpp"
 
 namespace slowlight {
 
 inline constexpr uint32_t kUdpHeaderBytes = 28;  // with IP's
+
+// A packet's time from NIC to NIC, less what it spends between their switches.
+Duration at_the_ends(const Experiment& experiment, const Topology& topology, NicId source, NicId destination,
+                     uint32_t ip_bytes);
 
 // Of a full packet and a minimal reply. `between` is of a survey from the first.
 Duration round_trip(const Experiment& experiment, const Topology& topology, NicId from, NicId to,
@@ -31,8 +34,7 @@ Duration time_between_switches(const PathSurvey& survey, uint64_t bytes, uint32_
 // Remembers what it has found of the paths, so each thread needs its own.
 class EmptyNetwork {
  public:
-  // With `hosts_spread`, a flow uses all paths at once even under ECMP.
-  EmptyNetwork(const Experiment& experiment, const Topology& topology, bool hosts_spread = false);
+  EmptyNetwork(const Experiment& experiment, const Topology& topology, Spreads spreads = {});
 
   // From the send call until the last byte can be read.
   Duration one_way(NicId source, NicId destination, uint64_t bytes) {
@@ -42,24 +44,20 @@ class EmptyNetwork {
   // In packets of this IP length.
   Duration one_way(NicId source, NicId destination, uint64_t bytes, uint32_t packet_bytes);
 
-  // No way of sending is quicker than this over the same paths: it has no headers, and the hosts take no
-  // time.
-  Duration one_way_min(NicId source, NicId destination, uint64_t bytes);
-
   // From when a flow's last byte can be read until its sender can know that.
   Duration acknowledgement(NicId receiver, NicId sender);
 
   // Of a full packet and a minimal reply, between the hosts that are farthest apart.
   Duration longest_round_trip();
 
- private:
   // The whole network's, and then those of the detours that faults bring about.
   const std::vector<PathSurvey>& surveys(NicId source, NicId destination);
 
+ private:
   const Experiment& experiment_;
   const Topology& topology_;
   std::vector<std::vector<LinkId>> outages_;  // each set of links that routing avoids at some time
-  std::optional<SwitchSettings> spraying_;    // if the NICs spread a flow: switches that would do the same
+  Spreads spreads_;
   std::optional<PathSurveyor> surveyor_;
   std::unordered_map<uint64_t, std::vector<PathSurvey>> surveys_;
 };
@@ -104,20 +102,23 @@ struct IdealFlow {
 class IdealTimes {
  public:
   // Only for an experiment with traffic.
-  IdealTimes(const Experiment& experiment, const Topology& topology);
+  IdealTimes(const Experiment& experiment, const Topology& topology, Spreads spreads = {});
+  virtual ~IdealTimes() = default;
 
-  // Takes every flow of the experiment, in order. `packet_bytes` is the IP length of its largest packets, if
-  // that is known, and `done` is when it was reported.
-  IdealFlow next(const Flow& flow, const Waits& waits, std::optional<uint32_t> packet_bytes = {},
-                 VirtualTime done = kNever);
+  // Takes every flow of the experiment, in order.
+  IdealFlow next(const Flow& flow, const Waits& waits);
 
   // For a SharedLink: until the flow would be reported.
   Duration latency(const Flow& flow);
 
-  // A flow has shown that its transport spreads, but others had come before it. Their ideals may be wrong, so
-  // all flows must go to a new object, which first learns from this one.
-  bool has_learnt_late() const { return has_learnt_late_; }
-  void learn_from(const IdealTimes& earlier) { spreaders_ = earlier.spreaders_; }
+ protected:
+  // From when it begins until its last byte can be read.
+  virtual Duration way_of(const Flow& flow, const Waits& waits, VirtualTime begins);
+
+  // And from then until it is reported.
+  Duration answer_to(const Flow& flow);
+
+  EmptyNetwork& network() { return network_; }
 
  private:
   struct Passage {
@@ -128,17 +129,11 @@ class IdealTimes {
   };
 
   Duration latency(NicId source, NicId destination);
-  bool routes_change_in(const Flow& flow, Duration taken) const;
-  Duration way_of(const Flow& flow, std::optional<uint32_t> packet_bytes, Duration taken, bool waits);
   VirtualTime end_of_waits(const Flow& flow, const Waits& waits);
 
-  const Experiment& experiment_;
   const TrafficSettings& traffic_;
   const Topology& topology_;
-  EmptyNetwork network_, spread_network_;
-  const std::vector<VirtualTime> routing_changes_;  // at which a flow may be on two paths for a moment
-  Spreaders spreaders_;
-  bool has_learnt_late_ = false;
+  EmptyNetwork network_;
   Awaited<Passage> passages_;
 };
 

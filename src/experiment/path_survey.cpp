@@ -5,10 +5,11 @@
 namespace slowlight {
 
 PathSurveyor::PathSurveyor(const Topology& topology, const SwitchSettings& switches,
-                           std::span<const std::vector<LinkId>> outages)
+                           std::span<const std::vector<LinkId>> outages, Spreads spreads)
     : topology_(topology),
       switches_(switches),
       outages_(outages),
+      spreads_(std::move(spreads)),
       usual_(topology.racks()),
       max_flow_(topology) {
   for (LinkId link = 0; link < topology.first_switch_port(); ++link)
@@ -80,8 +81,7 @@ const Paths& PathSurveyor::paths_from(Toward& routes, NodeId from) {
       }
     }
     if (pending_.back() != at) continue;
-    // Flowlets count, since a sender that pauses leaves packets queued on one path while it uses the next.
-    const bool spreads = links.size() > 1 && switches_.of(topology_, at).routing != Routing::kEcmp;
+    const bool spreads = links.size() > 1 && (!spreads_ || spreads_(at));
     routes.kinds[index_of(at)] = kinds_.join(branches_, spreads);
   }
   return kinds_[routes.kinds[index_of(from)]];

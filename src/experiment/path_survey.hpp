@@ -1,6 +1,7 @@
 // What the network offers to a lone flow between two switches: its paths, and what they carry together.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -15,10 +16,13 @@ namespace slowlight {
 struct PathSurvey {
   std::span<const PathCost> quickest;  // among them is the quickest for every size of flow
 
-  // If a switch on the way may spread one flow over several links: the most that it can then get. It is left
-  // at the rate of the fastest NIC or path, beyond which it makes no flow quicker.
+  // If there are several paths: the most that they carry together. It is left at the rate of the fastest NIC
+  // or path, beyond which it makes no flow quicker.
   std::optional<Rate> spread_rate;
 };
+
+// Whether a flow may leave a switch by several links at once. If this is empty, it may leave all so.
+using Spreads = std::function<bool(NodeId)>;
 
 // It looks at each switch once for a destination's rack, whatever the source. Its surveys last as long as it
 // does.
@@ -26,7 +30,7 @@ class PathSurveyor {
  public:
   // Each outage is a set of links, ascending, that routing avoids at some time. The arguments outlive it.
   PathSurveyor(const Topology& topology, const SwitchSettings& switches,
-               std::span<const std::vector<LinkId>> outages);
+               std::span<const std::vector<LinkId>> outages, Spreads spreads = {});
 
   // Of the paths of fewest hops between the switches of two NICs. The NICs' own links are left out.
   PathSurvey survey(NicId source, NicId destination);
@@ -56,6 +60,7 @@ class PathSurveyor {
   const Topology& topology_;
   const SwitchSettings& switches_;
   std::span<const std::vector<LinkId>> outages_;
+  Spreads spreads_;
   Rate fastest_nic_{0};
   PathKinds kinds_;
   std::vector<Toward> usual_;                              // by rack

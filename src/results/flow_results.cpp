@@ -33,8 +33,7 @@ FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigur
     : context_(context),
       traffic_(context.experiment.traffic.value()),
       stream_(traffic_),
-      packet_sizes_(context.topology),
-      ideal_times_(context.experiment, context.topology),
+      ideal_times_(std::make_unique<IdealTimes>(context.experiment, context.topology)),
       marks_waits_(extras.waited),
       table_(context.files, "flows.csv",
              fmt::format("flow,src,dst,bytes,class,start_ns,fct_ns,ideal_ns,slowdown{}{}",
@@ -60,7 +59,6 @@ void FlowResults::add_epoch(const CommittedEpoch& epoch) {
       throw Error("the records hold an unknown or repeated flow, {}", report.flow);
     ++summary_.finished;
   }
-  packet_sizes_.add_epoch(epoch.records);
   if (jobs_) jobs_->add_epoch(epoch.records);
   while (!done_.empty() && (done_.front() != kNever || oldest().is_endless())) retire_oldest();
   loads_->add_epoch(epoch.records);
@@ -167,11 +165,9 @@ void FlowResults::retire_oldest() {
 void FlowResults::count(const Flow& flow, VirtualTime done) {
   const bool finished = done != kNever;
   const Waits waits = traffic_.waits_of(flow);
-  const IdealFlow ideal = ideal_times_.next(
-      flow, waits,
-      finished ? std::optional(packet_sizes_.largest_before(host_of(flow.src), done)) : std::nullopt, done);
+  const IdealFlow ideal = ideal_times_->next(flow, waits);
   const auto [due, known] = flow.is_in_job()
-                                ? jobs_.value().add(flow, waits, done, ideal, ideal_times_.latency(flow))
+                                ? jobs_.value().add(flow, waits, done, ideal, ideal_times_->latency(flow))
                                 : Jobs::Release{flow.start, flow.start};
   const bool was_due = measured_.was_due(due, finished);
   if (rounds_) rounds_->add(flow, known, done, was_due && measured_.starts.covers(flow.start));

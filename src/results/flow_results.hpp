@@ -11,7 +11,6 @@
 #include "results/flow_summary.hpp"
 #include "results/host_flows.hpp"
 #include "results/output.hpp"
-#include "results/packet_sizes.hpp"
 #include "results/slowdown.hpp"
 #include "results/table_file.hpp"
 #include "traffic/generator.hpp"
@@ -29,8 +28,6 @@ class FlowResults : public Output {
 
   // finish() then keeps in `rows_left`, for another thread, how many rows it has yet to write.
   void count_down_in(std::atomic<uint64_t>& rows_left) { rows_left_ = &rows_left; }
-
-  IdealTimes& ideal_times() { return ideal_times_; }
 
   const FlowSummary& summary() const { return summary_; }
 
@@ -70,6 +67,7 @@ class FlowResults : public Output {
   std::optional<std::string> find_undelivered() const;
 
   FlowSummary& figures() { return summary_; }
+  void time_by(std::unique_ptr<IdealTimes> ideals) { ideal_times_ = std::move(ideals); }
 
  private:
   struct Row {
@@ -98,8 +96,7 @@ class FlowResults : public Output {
   VirtualTime retired_to_;  // the last one's start
   uint64_t tabled_ = 0;     // as many were retired when the partial table was made
   std::atomic<uint64_t>* rows_left_ = nullptr;
-  PacketSizes packet_sizes_;
-  IdealTimes ideal_times_;
+  std::unique_ptr<IdealTimes> ideal_times_;
   std::optional<Jobs> jobs_;
   std::optional<Rounds> rounds_;  // earlier models have neither these nor critical paths
   const bool marks_waits_;

@@ -174,17 +174,7 @@ void ResultWriter::add_epoch(const Segment& epoch, const EpochTiming& timing) {
   ++epochs_;
 }
 
-void ResultWriter::restate_flows(RunState::Status status, const Reread& reread) {
-  auto anew = std::make_unique<FlowResults>(context_);
-  anew->ideal_times().learn_from(flows_->ideal_times());
-  *std::ranges::find(all_, flows_.get()) = anew.get();
-  flows_ = std::move(anew);
-  for (uint64_t epoch = 0; epoch < epochs_; ++epoch) flows_->add_epoch({epoch, reread(epoch), {}});
-  if (status == RunState::Status::kComplete) flows_->note_complete();
-  flows_->finish(end_);
-}
-
-void ResultWriter::finish(RunState::Status status, const Reread& reread) {
+void ResultWriter::finish(RunState::Status status) {
   if (std::exchange(is_finished_, true)) return;
   if (flows_ && status == RunState::Status::kComplete) flows_->note_complete();
   complete_host_folders();  // first, since the flows' table looks at them
@@ -192,7 +182,6 @@ void ResultWriter::finish(RunState::Status status, const Reread& reread) {
     index == 0 ? files_.start_flushing() : all_[index - 1]->finish(end_);
   };
   side_by_side(all_.size() + 1, step, kLongOutputs + 1);
-  if (reread && flows_ && flows_->ideal_times().has_learnt_late()) restate_flows(status, reread);
   files_.write_list();
   files_.make_durable();  // a summary that says "complete" must not outlive its tables in a power cut
 }

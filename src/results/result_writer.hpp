@@ -41,9 +41,8 @@ class ResultWriter {
     if (flows_) flows_->count_down_in(flows_left);
   }
 
-  // Completes the tables and makes all of it durable, once. `reread` gives an epoch again, by its number.
-  using Reread = std::function<Segment(uint64_t)>;
-  void finish(RunState::Status status, const Reread& reread = {});
+  // Completes the tables and makes all of it durable, once.
+  void finish(RunState::Status status);
 
   // Replaces summary.json. When the run has ended, first finishes.
   void publish(const RunState& state);
@@ -63,7 +62,6 @@ class ResultWriter {
  private:
   nlohmann::ordered_json summary_json(const RunState& state) const;
   std::vector<std::string> warnings() const;
-  void restate_flows(RunState::Status status, const Reread& reread);
 
   DerivedFiles files_;
   OutputContext context_;

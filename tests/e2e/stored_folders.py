@@ -30,6 +30,11 @@ def derived(output):
     return {path: path.read_bytes() for path in paths if path.name != "partitions.csv"}
 
 
+def played(output):
+    """The rows of flows.csv, without the ideal that each model has its own rule for."""
+    return [{**flow, "ideal_ns": None, "slowdown": None} for flow in output.table("flows.csv")]
+
+
 def assert_readable(lab, output):
     before = contents(output.path)
     slowlight("verify", output.path)

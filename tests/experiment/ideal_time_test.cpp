@@ -29,8 +29,17 @@ TEST_F(IdealTime, one_packet_is_stored_and_forwarded_on_each_link) {
 
 TEST_F(IdealTime, further_packets_follow_at_the_slowest_rate) {
   EXPECT_EQ(one_way(slow(), 1, 3 * 972 + 100), 2 * (2us + 1038ns) + 2 * 1038ns + 166ns);
-  EXPECT_EQ(one_way(slow({"topology.rate={host: 8Gbps, aggregation: 4Gbps}"}), 2, 3 * 972),
-            8us + 6 * 1038ns + 4 * 1038ns);
+  const Experiment thin =
+      slow({"topology.rate={host: 8Gbps, aggregation: 4Gbps}", "topology.fat_tree.rack_uplinks=1"});
+  EXPECT_EQ(one_way(thin, 2, 3 * 972), 8us + 6 * 1038ns + 4 * 1038ns);
+}
+
+TEST_F(IdealTime, all_shortest_paths_carry_a_flow_together_under_any_routing) {
+  for (const std::string routing : {"ecmp", "spray", "flowlet", "adaptive"}) {
+    const Experiment two = slow({"topology.rate={host: 8Gbps, aggregation: 4Gbps}",
+                                 "topology.fat_tree.rack_uplinks=2", "switch.routing=" + routing});
+    EXPECT_EQ(one_way(two, 2, 3 * 972), 8us + 6 * 1038ns + 2 * 1038ns) << routing;
+  }
 }
 
 TEST_F(IdealTime, a_chain_adds_up_and_the_sender_waits_for_a_reply) {

@@ -63,7 +63,8 @@ TEST(PathSurveyor, gives_the_times_of_a_plain_survey_of_each_pair) {
     for (LinkId link = 0; link < topology.links().size(); ++link) {
       if (const size_t outage = random.below(5); outage < outages.size()) outages[outage].push_back(link);
     }
-    PathSurveyor surveyor(topology, switches, outages);
+    PathSurveyor surveyor(topology, switches, outages,
+                          [&](NodeId at) { return switches.of(topology, at).routing != Routing::kEcmp; });
     for (int pair = 0; pair < 60; ++pair) {
       const NicId from(random.below(topology.nics())), to(random.below(topology.nics()));
       if (from == to) continue;

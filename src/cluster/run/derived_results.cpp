@@ -141,8 +141,9 @@ void DerivedResults::start_afresh(const History& history) {
   identity_is_stale_ = true;
   epochs_written_ = 0;
   backlog_.assign(history.epochs.begin(), history.epochs.end());
+  const auto read = [&](size_t epoch) { return load_epoch(ledger(), history.epochs[epoch]); };
   writer_.emplace(path_, run_.inputs().experiment, run_.inputs().description,
-                  *earlier::figures_of(model_of(run_.inputs(), history)));
+                  *earlier::figures_of(model_of(run_.inputs(), history), {history.epochs.size(), read}));
   writer_->count_down_in(flows_left_);
   is_torn_ = false;
 }
@@ -280,11 +281,7 @@ void DerivedResults::record_crash(const supervisor::HostFailure& failure, const 
 void DerivedResults::finish(RunState::Status status) {
   if (is_torn_) throw Error("the results could not be written");
   make_whole();
-  finish_tables(status);
-}
-
-void DerivedResults::finish_tables(RunState::Status status) {
-  writer_->finish(status, [&](uint64_t epoch) { return load_epoch(ledger(), history_.epochs.at(epoch)); });
+  writer_->finish(status);
 }
 
 // A write has failed half-way, most likely for lack of room. Starting afresh frees all that the results took,
@@ -299,7 +296,7 @@ void DerivedResults::finish_with_fewer_epochs() {
       start_afresh(history);
       for (const Manifest& manifest : std::exchange(backlog_, {}))
         add_epoch(manifest, load_epoch(ledger(), manifest));
-      return finish_tables(RunState::Status::kAborted);
+      return writer_->finish(RunState::Status::kAborted);
     } catch (const std::exception&) {
       if (epochs == 0) throw;
       epochs = std::min(epochs, epochs_written_ + step);

@@ -48,7 +48,6 @@ class DerivedResults final : public ResultSink {
   void write(const Manifest& manifest, const Segment& epoch);
   void make_whole();
   void finish(RunState::Status status);
-  void finish_tables(RunState::Status status);
   void finish_with_fewer_epochs();
   void withdraw_results();
   // Derives all files again if something else has changed one. Returns whether it did.

@@ -2,16 +2,12 @@
 import pytest
 
 from harness import slowlight
-from stored_folders import MODEL, assert_readable, assert_rebuilt, contents, unpack
+from stored_folders import MODEL, assert_readable, assert_rebuilt, contents, played, unpack
 
 
 @pytest.fixture
 def old(lab):
     return unpack(lab, "model_10")
-
-
-def times(output):
-    return [(flow["flow"], flow["fct_ns"]) for flow in output.table("flows.csv")]
 
 
 @pytest.mark.parametrize("name", ["sweep", "stopped"])
@@ -38,7 +34,7 @@ def test_a_stopped_one_goes_on_under_todays_model(old):
     slowlight("resume", old("stopped").path, "--threads", 1)
     slowlight("verify", old("stopped").path)
     assert old("stopped").summary["model"] == MODEL
-    assert times(old("stopped")) == times(old("sweep/seed=1"))
+    assert played(old("stopped")) == played(old("sweep/seed=1"))
 
 
 def test_a_sweep_gets_no_runs_of_todays_model(lab, old):

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from harness import Output, slowlight
-from stored_folders import MODEL, assert_readable, assert_rebuilt, unpack
+from stored_folders import MODEL, assert_readable, assert_rebuilt, played, unpack
 
 COMPLETE = ["load", "unit", "burst", "endless", "waits", "jobs", "lossy", "tcp", "stubborn"]
 
@@ -44,7 +44,7 @@ def test_one_that_lost_its_ledger_is_known_by_its_identity_and_goes_on(lab, old)
     slowlight("resume", output.path, "--state", lab.path / "state", "--threads", 1)
     slowlight("verify", output.path)
     assert output.summary["model"] == MODEL
-    assert output.table("flows.csv") == old("load").table("flows.csv")
+    assert played(output) == played(old("load"))
 
 
 def test_a_size_file_is_not_read_again(lab, old):
@@ -52,14 +52,14 @@ def test_a_size_file_is_not_read_again(lab, old):
     again = Output(lab.path / "again")
     slowlight("run", old("unit").path / "experiment.yaml", "-o", again.path, "--threads", 1)
     slowlight("resume", old("unit-cut").path, "--threads", 1)
-    assert again.table("flows.csv") == old("unit-cut").table("flows.csv") == old("unit").table("flows.csv")
+    assert played(again) == played(old("unit-cut")) == played(old("unit"))
 
 
 def test_one_runs_again_with_another_setting_and_the_same_sizes(lab, old):
     again = Output(lab.path / "again")
     slowlight("run", old("unit").path / "experiment.yaml", "-o", again.path, "--threads", 1,
               "--set", "stop=6ms")
-    assert again.table("flows.csv") == old("unit").table("flows.csv")
+    assert played(again) == played(old("unit"))
 
 
 def test_one_that_was_run_afresh_repeats_itself_with_a_setting_that_changes_nothing(lab, old):

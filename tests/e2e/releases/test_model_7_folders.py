@@ -3,7 +3,7 @@ import pytest
 
 from harness import slowlight
 from projects import attempt
-from stored_folders import afresh_command, assert_readable, assert_rebuilt, contents, unpack
+from stored_folders import afresh_command, assert_readable, assert_rebuilt, contents, played, unpack
 
 
 @pytest.fixture
@@ -41,7 +41,7 @@ def test_those_with_rdma_lack_nothing_but_their_player(lab, old, name):
 def test_a_stopped_one_goes_on(old, name):
     slowlight("resume", old(name).path, "--threads", 1)
     slowlight("verify", old(name).path)
-    assert old(name).table("flows.csv") == old("sweep/seed=1").table("flows.csv")
+    assert played(old(name)) == played(old("sweep/seed=1"))
 
 
 def test_one_whose_trace_is_read_otherwise_today_does_not(lab):

@@ -1,9 +1,9 @@
-"""No ideal time is above what a lone flow achieves, under any routing, on any topology."""
+"""A network gives a flow one ideal time, and no lone flow of full packets is quicker, on any topology."""
 import random
 
 import pytest
 
-from harness import GUESTS, TEST_GUESTS, experiment, program
+from harness import GUESTS, ROOT, TEST_GUESTS, experiment, program
 
 RATES_GBPS = [5, 10, 25, 40, 100, 400]
 ROUTINGS = ["ecmp", "spray", "flowlet", "adaptive"]
@@ -70,12 +70,12 @@ def test_the_order_of_unequal_links_does_not_matter(lab, rates):
     assert flow["ideal_ns"] == "247479" and float(flow["slowdown"]) > 1
 
 
-@pytest.mark.parametrize("routing,ideal_ns", [("ecmp", 1_635_357), ("spray", 417_382), ("adaptive", 417_382)])
-def test_a_flow_that_is_spread_is_held_to_what_its_paths_carry_together(lab, routing, ideal_ns):
+@pytest.mark.parametrize("routing,slowdown", [("ecmp", 1_635_357 / 417_382), ("spray", 1), ("adaptive", 1)])
+def test_a_flow_is_held_to_what_its_paths_carry_together(lab, routing, slowdown):
     topology = {"fat_tree": {"racks_per_pod": 2, "hosts_per_rack": 1, "rack_uplinks": 4},
                 "rate": {"host": "100Gbps", "aggregation": "25Gbps"}}
     flow, = play(lab, TRANSPORT, ["0,1,5000000,100000"], topology=topology, switch={"routing": routing})
-    assert int(flow["ideal_ns"]) == ideal_ns and 1 < float(flow["slowdown"]) < 1.2
+    assert int(flow["ideal_ns"]) == 417_382 and 1 < float(flow["slowdown"]) / slowdown < 1.2
 
 
 def test_a_detour_that_is_quicker_than_the_usual_path_counts(lab):
@@ -85,7 +85,43 @@ def test_a_detour_that_is_quicker_than_the_usual_path_counts(lab):
     assert 1 < float(flow["slowdown"]) < 1.05
 
 
-def test_spraying_changes_no_ideal_in_a_tree_of_equal_links(lab):
-    rows = [f"0,{host},{size},0" for host in (1, 2, 4) for size in (1, 4172, 4173, 8344, 64_000, 1_000_000)]
-    ecmp, spray = (play(lab, TRANSPORT, rows, switch={"routing": routing}) for routing in ("ecmp", "spray"))
-    assert [flow["ideal_ns"] for flow in spray] == [flow["ideal_ns"] for flow in ecmp]
+def yardsticks(output):
+    return ([flow["ideal_ns"] for flow in output.table("flows.csv")],
+            [job["ideal_ns"] for job in output.summary["jobs"]],
+            [(flow["earliest_ns"], flow["latency_ns"]) for flow in output.table("job_flows.csv")])
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_every_routing_and_player_gets_the_same_ideals(lab, seed):
+    chance = random.Random(seed)
+    topology, _, faults = (random_graph if seed % 2 else random_tree)(chance)
+    sizes = [chance.randint(1, 10 ** chance.randint(2, 6)) for _ in range(12)]
+    rows = ["{},{},{},{}\n".format(*chance.sample(range(8), 2), size, 300_000 * i)
+            for i, size in enumerate(sizes)]
+    (lab.inputs / "list.csv").write_text("src,dst,bytes,start_ns\n" + "".join(rows))
+    shared = {"topology": {**topology, "mtu": chance.choice([4200, 9000])}, "seed": seed,
+              "faults": [{**fault, "at": "1ms"} for fault in faults], "stop": "20ms",
+              "traffic": {"file": "list.csv", "ring_all_reduce": {"size": "200kB"},
+                          "completion": chance.choice(["receiver", "sender"])}}
+    rivals = [["transport"], ["transport", "--payload", "512"], ["tcp"]]
+    nics = [{"transport": "dcqcn"}, {"transport": "nscc"}, {"transport": "nscc", "parameters": {"paths": 1}}]
+    hosts = [{"rdma": nic} for nic in nics] if seed % 3 == 0 else [{}] * 3
+    if seed % 3 == 0:
+        rivals = [["rdma"], ["rdma"], ["rdma"], ["transport"]]
+    found = []
+    for place, routing in enumerate(ROUTINGS):
+        name, *options = rivals[place % len(rivals)]
+        player = program("all", GUESTS / name, "{index}", "{flows}", *options)
+        switch = {"routing": routing, "port_buffer": "10MB", "ecn": {"min": "100kB"}, "trim": {}}
+        found.append(yardsticks(lab.run(experiment(player, switch=switch, host=hosts[place % 3], **shared))))
+    assert all(found[0]) and found == [found[0]] * len(ROUTINGS)
+
+
+def test_a_transport_that_spreads_unannounced_has_the_ideal_of_all_paths(lab):
+    (lab.inputs / "own.c").write_text((ROOT / "src/rdma/nscc.c").read_text().replace('"paths"', '"ports"'))
+    topology = {"fat_tree": {"racks_per_pod": 2, "hosts_per_rack": 1, "rack_uplinks": 4},
+                "rate": {"host": "100Gbps", "aggregation": "25Gbps"}}
+    flows = play(lab, program("all", "rdma", "{index}", "{flows}"), ["0,1,2000000,10000"] * 6,
+                 topology=topology, host={"rdma": {"transport": "./own.c"}},
+                 switch={"port_buffer": "330kB", "trim": {}, "ecn": {"min": "66kB", "max": "264kB"}})
+    assert [int(flow["ideal_ns"]) for flow in flows] == [pytest.approx(2e6 * 8 / 100, rel=0.1)] * 6

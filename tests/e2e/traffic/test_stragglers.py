@@ -2,7 +2,6 @@
 import csv
 import random
 import shutil
-from pathlib import Path
 
 import pytest
 
@@ -209,55 +208,3 @@ def test_a_late_acknowledgement_holds_up_all_of_the_last_backward_passes(lab, st
 def test_a_player_of_the_plain_list_does_not_fail_for_those_passes(lab):
     shutil.copy(GUESTS / "tcp", lab.inputs)
     assert ns_after_lost_acknowledgement(lab, 4, 4, "env", "-u", "SLOWLIGHT_EXACT_FLOWS", "./tcp") > 100_000
-
-
-def spread_unannounced(lab, *rows, asks='"ports", 256', **settings):
-    source = (Path(__file__).parents[3] / "src/rdma/nscc.c").read_text()
-    (lab.inputs / "own.c").write_text(source.replace('"paths", 256', asks))
-    topology = {"fat_tree": {"racks_per_pod": 2, "hosts_per_rack": 1, "rack_uplinks": 4},
-                "rate": {"host": "100Gbps", "aggregation": "25Gbps"}}
-    switch = {"port_buffer": "330kB", "trim": {}, "ecn": {"min": "66kB", "max": "264kB", "probability": 1}}
-    return run(lab, listed(lab, "src,dst,bytes,start_ns,class", *rows), player="rdma", topology=topology,
-               switch=switch, host={"rdma": {"transport": "./own.c"}}, **settings)
-
-
-@pytest.mark.parametrize("default, uplinks", [("256", 4), ("1", 1), ("d->address % 2 ? 1 : 256", 4)])
-def test_an_own_transports_default_paths_count_though_no_flow_shows_them(lab, default, uplinks):
-    output = spread_unannounced(lab, *["1,0,2000000,10000,crowded"] * 6, asks=f'"paths", {default}')
-    flows = output.table("flows.csv")
-    assert [int(flow["ideal_ns"]) for flow in flows] == [pytest.approx(670_000 / uplinks, rel=0.1)] * 6
-    (output.path / "flows.csv").unlink()
-    slowlight("resume", output.path)
-    assert output.table("flows.csv") == flows
-
-
-def test_a_transport_that_spreads_a_flow_unannounced_does_not_beat_its_ideal(lab):
-    flow, = spread_unannounced(lab, "0,1,10000000,10000,lone").table("flows.csv")
-    assert 1 <= float(flow["slowdown"]) < 2
-
-
-@pytest.mark.parametrize("kind", ["lone", "crowded"])
-def test_flows_before_the_one_that_shows_the_spreading_have_its_ideal(lab, kind):
-    output = spread_unannounced(lab, *[f"0,1,2000000,10000,{kind}"] * 6, "0,1,2000000,5000000,lone")
-    flows = output.table("flows.csv")
-    assert len({flow["ideal_ns"] for flow in flows}) == 1 and float(flows[-1]["slowdown"]) >= 1
-    (output.path / "flows.csv").unlink()
-    slowlight("resume", output.path)
-    assert output.table("flows.csv") == flows
-
-
-@pytest.mark.parametrize("at, ideals", [(4000, 1), (4950, 2), (900_000, 1)])
-def test_only_a_change_of_routes_during_a_flow_explains_its_speed(lab, at, ideals):
-    rows = ["0,1,2000000,10000,bulk"] * 6 + ["0,1,2000000,5000000,bulk"]
-    faults = [{"link": "tor0<>agg0.0", "down": True, "at": f"{at}us", "until": f"{at + 10}us"}]
-    flows = spread_unannounced(lab, *rows, faults=faults, stop="1s").table("flows.csv")
-    assert len({flow["ideal_ns"] for flow in flows}) == ideals
-
-
-def test_another_programs_flows_keep_the_ideal_of_one_path(lab):
-    programs = [program("all", "rdma", "{index}", "{flows}"),
-                {**program("all", "tcp", "{index}", "{flows}"), "classes": ["plain"]}]
-    rows = "0,1,2000000,10000,plain", "0,1,2000000,30000000,spread", "0,1,2000000,31000000,plain"
-    flows = spread_unannounced(lab, *rows, programs=programs).table("flows.csv")
-    before, spread, after = (int(flow["ideal_ns"]) for flow in flows)
-    assert before == after > 3 * spread
