@@ -7,5 +7,5 @@ topology:
   latency: 100us
 
 programs:
-  - {hosts: 0, run: [srt-file-transmit, "srt://:9000?mode=listener", "file:///experiment/"]}
+  - {hosts: 0, run: [srt-file-transmit, "srt://:9000?mode=listener", "file://{folder}/"]}
   - {hosts: 7, run: [srt-file-transmit, "file:///usr/bin/srt-file-transmit", "srt://h0:9000"], start: 1ms}

@@ -82,11 +82,18 @@ inline constexpr std::string_view kPlaceUsed = "/experiment/";
 // To the folder above that, once a guest has looked into it or any higher.
 inline constexpr std::string_view kWayUp = "/experiment/..";
 
-// kBeside + PATH asks what /PATH would mean if a program had shortened it from that. The answer is a miss
-// with this mark if the experiment offers the place, and with kWithheldMark if it only exists. It is in no
-// identity.
-inline constexpr std::string_view kBeside = "/experiment/../";
-inline constexpr std::string_view kOfferedMark = "offered";
+// These two, followed by a real path, only leave a record of how guests came to it, for `pack`. The answer is
+// a miss, and is in no identity. A guest used a file, or listed a folder, by that absolute path.
+inline constexpr std::string_view kUsedInFull = kOwnPlace;
+// It went up, and came back down through that folder by its real name.
+inline constexpr std::string_view kUsedOnWayDown = kWayUp;
+
+// The real path in such a question. Empty if it is none.
+constexpr std::string_view path_in(std::string_view start, std::string_view question) {
+  if (!question.starts_with(start)) return {};
+  question.remove_prefix(start.size());
+  return question.starts_with('/') ? question : "";
+}
 
 // The size of a link that guests do not see as one: it is always followed.
 inline constexpr uint64_t kStandInSize = UINT64_MAX;

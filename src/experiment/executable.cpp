@@ -98,7 +98,8 @@ Path find_by_name(const InputFiles& files, const Path& name) {
 }
 
 Path locate(const Setting& run, const std::string& name, const Path& folder) {
-  Path local = (folder / name).lexically_normal();
+  const auto within = after_working_folder(name);
+  Path local = (within ? Path(folder).concat(*within) : folder / name).lexically_normal();
   if (name.find('/') == name.npos) {
     if (Path found = find_by_name(run.files(), name); !found.empty()) return behind_shim(run, found, folder);
     run.fail("names the program {}, which is not found among the bundled guests or on the PATH.\n{}",
@@ -137,7 +138,8 @@ void require_startable(const Setting& run, const Path& file, const Path& folder)
   if (line.ends_with('\r')) {
     run.fail("names {0}, whose #! line ends as on Windows.\nRun: sed -i 's/\\r$//' '{0}'", file.string());
   }
-  if (!is_file(folder / words[0])) {
+  const auto within = after_working_folder(words[0]);
+  if (!is_file(within ? Path(folder).concat(*within) : folder / words[0])) {
     run.fail("names {}, whose interpreter {} is not found.\nInstall it, or correct the script's first line.",
              file.string(), quoted_text(words[0]));
   }
@@ -181,6 +183,13 @@ std::vector<Path> interpreters_of(const Setting& run, const Path& folder, const 
 }
 
 }  // namespace
+
+std::optional<std::string_view> after_working_folder(std::string_view word) {
+  for (const std::string_view name : {kWorkingFolder, kDeepWorkingFolder}) {
+    if (word.starts_with(name) && (word == name || word[name.size()] == '/')) return word.substr(name.size());
+  }
+  return std::nullopt;
+}
 
 Path bundled_guest(const Path& name) { return find_in(bundled_folders(), name); }
 

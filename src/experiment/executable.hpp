@@ -1,6 +1,7 @@
 // Finds the file that a program's entry names, and refuses one that could not start.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -13,6 +14,9 @@ namespace slowlight {
 // The PATH that guests get.
 inline constexpr std::string_view kSystemPath =
     "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
+// What follows a leading name of the working folder, the short or the full one. Nothing if it has none.
+std::optional<std::string_view> after_working_folder(std::string_view word);
 
 // `name` is the first word of `run`, which takes the blame. A relative path starts from `folder`.
 Path find_executable(const Setting& run, const std::string& name, const Path& folder);

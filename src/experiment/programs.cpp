@@ -55,20 +55,27 @@ std::string fill_placeholders(
 
 std::optional<std::string> var_value(const Experiment& experiment, std::string_view name) {
   const auto var = experiment.vars.find(std::string(name));
-  if (var == experiment.vars.end()) return {};
-  return var->second;
+  if (var != experiment.vars.end()) return var->second;
+  if (name == "folder") return std::string(kDeepWorkingFolder);
+  return {};
+}
+
+// Shells and Python would shorten /experiment/../a to /a.
+std::string with_full_name(const std::string& word) {
+  const auto within = after_working_folder(word);
+  return within ? std::string(kDeepWorkingFolder).append(*within) : word;
 }
 
 std::string fill_for_host(std::string_view text, const Experiment& experiment, const ProgramSettings& program,
                           HostId host) {
-  return fill_placeholders(text, [&](std::string_view name) -> std::optional<std::string> {
+  return with_full_name(fill_placeholders(text, [&](std::string_view name) -> std::optional<std::string> {
     if (name == "index") return std::to_string(host);
     if (name == "name") return fmt::format("h{}", host);
     if (name == "address") return address_text(nic_of(host));
     if (name == "hosts") return std::to_string(experiment.topology.hosts());
     if (name == "flows") return flows_path(experiment, program);
     return var_value(experiment, name);
-  });
+  }));
 }
 
 // Without quotes, YAML reads {index} as a map.
@@ -86,11 +93,12 @@ std::string read_word(const Setting& word, const Experiment& experiment, bool wi
     if (name == "flows" && !experiment.traffic)
       word.fail("uses {{flows}}, but there is no traffic.\nAdd a traffic section.");
     const bool known =
-        std::ranges::count(kHostPlaceholders, name) != 0 || experiment.vars.contains(std::string(name));
+        std::ranges::count(kHostPlaceholders, name) != 0 || var_value(experiment, name).has_value();
     // A word with blanks is a script, whose braces are its own.
     if (!known && (will_be_split || text.find_first_of(" \n") == text.npos)) {
       word.fail(
-          "uses the unknown placeholder {{{0}}}.\nUse {{{1}}}, define {0} under vars, or write {{{{{0}}}}} "
+          "uses the unknown placeholder {{{0}}}.\nUse {{{1}}}, {{folder}}, define {0} under vars, or write "
+          "{{{{{0}}}}} "
           "for the text itself.",
           name, fmt::join(kHostPlaceholders, "}, {"));
     }
@@ -151,8 +159,8 @@ ProgramSettings read_program(const Setting& entry, const Experiment& experiment)
   ProgramSettings program;
   program.hosts = entry["hosts"].or_default("all").hosts(experiment.topology.hosts());
   program.argv = read_command(entry["run"], experiment);
-  const std::string name =
-      fill_placeholders(program.argv[0], [&](auto var) { return var_value(experiment, var); });
+  const std::string name = with_full_name(
+      fill_placeholders(program.argv[0], [&](auto var) { return var_value(experiment, var); }));
   program.executable = find_executable(entry["run"], name, experiment.folder);
   if (name.find('/') == name.npos) program.own_folder = place_on_path(entry.files(), program.executable);
   std::tie(program.start, program.latest_start) = read_start(entry["start"]);

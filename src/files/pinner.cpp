@@ -104,8 +104,6 @@ Pin Pinner::look_up(const std::string& path) {
     return {.path = path,
             .kind = EntryKind::kLink,
             .link_target = path == contract::kWayUp ? own.parent_path() : own};
-  if (path.starts_with(contract::kBeside))
-    return {.path = path, .link_target = std::string(mark_beside(path.substr(contract::kBeside.size())))};
   if (!is_plain(path) || entry(Path(path).parent_path()).kind != EntryKind::kFolder) return {.path = path};
   Pin pin = look_at(path);
   if (!earlier_.empty() && may_differ_from_stored(pin)) note_fresh(visibility_.real_path(path));
@@ -120,32 +118,6 @@ bool Pinner::may_differ_from_stored(const Pin& pin) const {
     return had != false && !originals_.entry(real).exists() && visibility_.is_asked_for(real) &&
            visibility_.could_show(real);
   return pin.kind != EntryKind::kFolder || (had != true && visibility_.is_asked_for(real));
-}
-
-// Pins nothing, since a real place would enter the run's identity.
-std::string_view Pinner::mark_beside(const Path& relative) {
-  const std::string absolute = '/' + relative.string();
-  // What the experiment offers under that very path is meant as it is written.
-  if (!is_plain(absolute) || (relative.has_parent_path() && visibility_.is_offered(absolute))) return {};
-  if (relative.has_parent_path() &&
-      entry(contract::kBeside / relative.parent_path()).link_target != contract::kOfferedMark)
-    return {};
-  const Path place = visibility_.launch_folder().parent_path() / relative,
-             real = visibility_.real_path(place);
-  const bool is_on_way = Visibility::is_private(absolute) ? real == absolute : is_within(real, absolute);
-  if (is_on_way || real == visibility_.experiment_folder()) return {};
-  const Originals::Entry& original = originals_.entry(real);
-  if (!original.exists()) {
-    const Pin* known = known_entry(place);
-    const bool was_there = known != nullptr
-                               ? known->kind != EntryKind::kMissing
-                               : original.change == Change::kChanged && visibility_.could_show(real);
-    return was_there && visibility_.ends_at_offered(real) ? contract::kOfferedMark : "";
-  }
-  const Sight sight = visibility_.sight(real, original.status);
-  if (sight == Sight::kHidden) return {};
-  if (sight != Sight::kWithheld && visibility_.ends_at_offered(real)) return contract::kOfferedMark;
-  return relative.has_parent_path() ? "" : contract::kWithheldMark;
 }
 
 Pin Pinner::look_at(const std::string& path) const {

@@ -72,7 +72,6 @@ class Pinner {
   const Pin* known_entry(const std::string& path) const;
   Pin look_up(const std::string& path);
   Pin look_at(const std::string& path) const;
-  std::string_view mark_beside(const Path& relative);
 
   struct Listing {
     Bytes bytes;

@@ -82,7 +82,7 @@ Visibility::Visibility(const FilePolicy& policy, Originals& originals, Pinned pi
   for (const std::string& word : policy.words) {
     add_named(word, follow(word));
     for (const std::string& path : paths_in(word)) {
-      if (path.starts_with('/') && !is_within(path, contract::kWayUp)) add_anchor(path);
+      if (path.starts_with('/') && !is_within(path, kWorkingFolder)) add_anchor(path);
       if (path != word) add_named(path, follow(path));
     }
   }

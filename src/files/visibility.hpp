@@ -51,9 +51,6 @@ class Visibility {
   // Whether it is such a place, or leads to one.
   bool is_offered(const Path& path) const;
 
-  // The same, for where its links lead.
-  bool ends_at_offered(const Path& path) const { return is_offered(follow(path).path); }
-
   // Whether guests of a moved project can only have meant `then`, which would lie at `now` had it moved too.
   bool has_stayed(const Path& then, const Path& now) const;
 

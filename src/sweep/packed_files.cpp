@@ -251,7 +251,7 @@ void PackedFiles::note_paths(const StoredInputs& run, const Document& setting,
   for (const Document& child : setting.children) note_paths(run, child, places);
   places.insert(InputFiles::place_question(folder_ / setting.text));
   const Path path = Path(setting.text).lexically_normal();
-  if (!path.is_absolute() || is_installed(path)) return;
+  if (!path.is_absolute() || is_installed(path) || after_working_folder(setting.text)) return;
   const bool is_private = ((owners_home() && is_in_home(path)) || names_the_user(path)) &&
                           paths_in(setting.text) == std::vector{setting.text};
   if (!is_private && !run.answers.contains(InputFiles::place_question(setting.text)) &&

@@ -38,8 +38,6 @@ TEST_F(Reserve, follows_links_and_libraries_and_outlasts_a_removed_file) {
   EXPECT_EQ(store->content_at("../traces/late"), blob_id("as at the launch"));
   EXPECT_EQ(store->content_at(root / "lab/own"), blob_id("its own"));
   EXPECT_TRUE(store->content_at("/lib/x86_64-linux-gnu/libc.so.6"));
-  EXPECT_EQ(store->ask(FileQuestion::kEntry, std::string(contract::kBeside) + "store").link_target,
-            contract::kOfferedMark);
 }
 
 TEST_F(Reserve, keeps_to_its_room_and_a_lost_copy_matters_only_when_it_is_read) {

@@ -142,6 +142,14 @@ FilePolicy LoadedExperiment::policy(std::vector<std::string> hidden) const {
       }
     }
   }
+  for (const std::string& word : std::set(words)) {
+    if (word.find(kWorkingFolder) == word.npos && word.find(kDeepWorkingFolder) == word.npos) continue;
+    std::vector<std::string> paths = paths_in(word);
+    paths.push_back(word);
+    for (const std::string& path : paths) {
+      if (const auto within = after_working_folder(path)) words.insert(fmt::format(".{}", *within));
+    }
+  }
   for (const ProgramSettings& program : experiment.programs) {
     const auto interpreter = answers.find(interpreter_question(program));
     if (interpreter != answers.end() &&

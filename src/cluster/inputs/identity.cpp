@@ -72,8 +72,9 @@ class Places {
   // Nothing for a mere step on the way to such a place.
   std::optional<std::string> name_of(const Pin& pin) const {
     const bool is_step = pin.kind == EntryKind::kFolder && pin.question == FileQuestion::kEntry;
-    if (pin.path == contract::kWayUp || pin.path == contract::kOwnPlace ||
-        pin.path.starts_with(contract::kBeside) || (is_step && is_below(folder_ + '/', pin.path)))
+    if (is_below(pin.path + '/', std::string(contract::kWayUp)) ||
+        is_below(pin.path + '/', std::string(contract::kOwnPlace)) ||
+        (is_step && is_below(folder_ + '/', pin.path)))
       return std::nullopt;
     for (const auto& [name, path] : found_) {
       if (pin.path == path) return name;

@@ -241,8 +241,6 @@ Pins StoredInputs::pins_under(const FilePolicy& policy) const {
   Pins held = inputs.model > 5 ? pins : with_working_names(pins, old.experiment_folder);
   std::erase_if(held, [&](const Pin& pin) {
     if (pin.size == contract::kStandInSize) return pin.link_target.starts_with('/');  // up to model 5
-    if (pin.path.starts_with(contract::kBeside))
-      return pin.link_target != contract::kOfferedMark && !(opened.empty() && named.empty());
     const bool is_working = is_within(pin.path, kWorkingFolder);
     const Path real = real_path(pin, folder);
     const bool is_withheld = pin.kind != EntryKind::kLink && pin.link_target == contract::kWithheldMark;

@@ -19,7 +19,7 @@ constexpr Builtin device(std::string_view path, DeviceNumber number) {
 // Even /tmp shows the launcher's entries, since the experiment or its programs may lie there.
 constexpr Builtin kLayout[] = {
     folder("/", Zone::kReadOnly),
-    folder(kWorkingFolder, Zone::kWorking),
+    fixed_link(kWorkingFolder, kDeepWorkingFolder),
     folder("/slowlight", Zone::kReadOnly),
     folder("/etc", Zone::kReadOnly),
     folder("/tmp", Zone::kScratch),

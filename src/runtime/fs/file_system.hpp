@@ -3,9 +3,7 @@
 
 #include "runtime/fs/locks.hpp"
 #include "runtime/fs/node.hpp"
-#include "runtime/fs/shortened_paths.hpp"
 #include "runtime/fs/watches.hpp"
-#include "runtime/fs/written_paths.hpp"
 
 namespace slowlight::runtime {
 
@@ -14,17 +12,13 @@ struct SharedSegment;
 
 struct FileSystem {
   Node* root = nullptr;
-  Node* working_folder = nullptr;
+  Node* working_folder = nullptr;  // its path is that of its pins; the root holds only a link of that name
   // See surroundings.hpp. Each is filled when it is first needed.
   Node* levels[kDeepLevels] = {};  // from 1 up
   std::string_view real_folder;
+  bool was_named[kDeepLevels + 1] = {};  // from 0 up
   bool has_gone_up = false;
   bool has_used_place = false;
-
-  // See shortened_paths.hpp.
-  bool has_used_short_name = false;
-  Searches searches;
-  WrittenPaths written_paths;
 
   List<NodeFile, FileSystem> mapped_for_writing;  // a mapping keeps its file open
   Vector<Watch> watches{arena()};

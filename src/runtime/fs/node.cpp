@@ -107,7 +107,10 @@ Node* Node::child(std::string_view sought) {
   Node* found = with_pinned_path(*this, sought, [&](std::string_view full) -> Node* {
     if (full.empty()) return nullptr;
     if (Node* built_in = builtin != nullptr ? make_builtin(*this, full, sought) : nullptr) return built_in;
-    return from_launcher ? from_answer(ask_about(FileQuestion::kEntry, full), zone) : nullptr;
+    Node* node = from_launcher ? from_answer(ask_about(FileQuestion::kEntry, full), zone) : nullptr;
+    if (node != nullptr && (node->type == NodeType::kFile || node->type == NodeType::kLink))
+      note_use(*this, full);
+    return node;
   });
   if (found == nullptr) return nullptr;
   found->way = way;
@@ -232,12 +235,13 @@ void Node::stat(struct stat& status) const {
 
 bool Node::find_blob() {
   if (blob) return true;
-  const FileAnswer answer = with_pinned_path(
-      *this, {}, [](std::string_view full) { return ask_about(FileQuestion::kContent, full); });
+  const FileAnswer answer = with_pinned_path(*this, {}, [&](std::string_view full) {
+    if (type == NodeType::kFolder && builtin == nullptr) note_use(*this, full);
+    return ask_about(FileQuestion::kContent, full);
+  });
   blob = answer.blob;
   size = answer.size;
   if (answer.link_target == kWithheldMark && builtin == nullptr) report_withheld();
-  if (blob && type == NodeType::kFile) file_system().written_paths.add(*this);
   return static_cast<bool>(blob);
 }
 

@@ -156,9 +156,7 @@ long change_folder(Node*& held, int fd, GuestString path, int at_flags) {
 }
 
 long sys_chroot(GuestString path) { return change_folder(current.process->files->root, AT_FDCWD, path, 0); }
-long sys_chdir(GuestString path) {
-  return change_folder(current.process->files->folder, AT_FDCWD, path, kToEnter);
-}
+long sys_chdir(GuestString path) { return change_folder(current.process->files->folder, AT_FDCWD, path, 0); }
 long sys_fchdir(int fd) {
   return fd < 0 ? -EBADF : change_folder(current.process->files->folder, fd, nullptr, AT_EMPTY_PATH);
 }

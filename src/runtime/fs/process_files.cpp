@@ -58,7 +58,13 @@ FileSystem& make_file_system() {
   root.from_launcher = true;
   root.retain();
   system->root = &root;
-  system->working_folder = root.child({kWorkingFolder.data() + 1, kWorkingFolder.size() - 1});
+  Node& working = Node::make(NodeType::kFolder, Zone::kWorking, 0755);
+  working.parent = &root;
+  working.name = {kWorkingFolder.data() + 1, kWorkingFolder.size() - 1};
+  working.inode = inode_of(root, working.name);
+  working.from_launcher = true;
+  working.retain();
+  system->working_folder = &working;
   return *system;
 }
 

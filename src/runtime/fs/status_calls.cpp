@@ -7,7 +7,6 @@
 #include <climits>
 
 #include "runtime/fs/builtin.hpp"
-#include "runtime/fs/file_system.hpp"
 #include "runtime/fs/proc_folders.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/fs/surroundings.hpp"
@@ -132,13 +131,11 @@ long sys_readlinkat(int fd, GuestString path, GuestPtr<char> guest, int capacity
   Place place;
   const int flags = AT_SYMLINK_NOFOLLOW | (fd != AT_FDCWD ? AT_EMPTY_PATH : 0);
   if (const long error = find_existing(fd, path, flags, place)) return error;
-  // To realpath() the short name is a link, so that it agrees with getcwd(). To find and tar it is a folder.
-  const bool is_short_name = place.node == file_system().working_folder && place.folder == file_system().root;
-  if (place.node == nullptr || !(is_short_name || S_ISLNK(format_of(place.node->type)))) return -EINVAL;
+  if (place.node == nullptr || !S_ISLNK(format_of(place.node->type))) return -EINVAL;
   const GuestVector vector{guest, static_cast<size_t>(capacity)};
   Buffers buffers({&vector, 1});
   Printer text(buffers, 0);
-  text << (is_short_name ? kDeepWorkingFolder : place.node->target);
+  text << place.node->target;
   if (place.node->type == NodeType::kShortcut) print_shortcut(*place.node, text);
   return buffers.done_or(-EFAULT);
 }

@@ -57,6 +57,13 @@ void ask_once(bool& has_asked, std::string_view path) {
   if (!std::exchange(has_asked, true)) ask_about(FileQuestion::kEntry, path);
 }
 
+void leave_record(std::string_view start, std::string_view path) {
+  const size_t bytes = std::min(start.size() + path.size(), kPathBytesMax - 1);
+  char* question = static_cast<char*>(__builtin_alloca(bytes));
+  path.copy(question + start.copy(question, bytes), bytes - start.size());
+  ask_about(FileQuestion::kEntry, {question, bytes});
+}
+
 std::string_view replace_start(std::string_view path, size_t bytes, std::string_view start,
                                std::span<char> buffer) {
   path.remove_prefix(bytes);
@@ -85,6 +92,22 @@ Node* level_at(const Node& folder, std::string_view name) {
   while (below > 0 && real_path_of(below).empty()) --below;
   std::string_view path = real_path_of(below);
   return strip_name(path, name) ? level_node(below) : nullptr;
+}
+
+void note_step_to(Node& level, std::string_view name) {
+  const int number = level_of(level);
+  if (name != ".." && name != level_name(number) && !std::exchange(file_system().was_named[number], true))
+    leave_record(kUsedOnWayDown, real_path_of(number));
+}
+
+void note_use(const Node& folder, std::string_view path) {
+  constexpr std::string_view kOthers[] = {"/bin/", "/etc/", "/experiment/", "/lib/",       "/lib64/",
+                                          "/nix/", "/opt/", "/sbin/",       "/slowlight/", "/usr/"};
+  if (folder.way == Way::kFromAbove || folder.zone == Zone::kWorking || path.empty()) return;
+  for (const std::string_view top : kOthers) {
+    if (path.starts_with(top) && (top == "/experiment/" || !real_path_of(0).starts_with(top))) return;
+  }
+  leave_record(kUsedInFull, path);
 }
 
 std::string_view beyond_levels(const Node& folder) {

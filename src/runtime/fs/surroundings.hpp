@@ -16,6 +16,12 @@ namespace slowlight::runtime {
 // The level that this name leads to from `folder`, up or down. Null if none. Level 0 is the working folder.
 Node* level_at(const Node& folder, std::string_view name);
 
+// Leaves a record if that step went down by a real folder's name.
+void note_step_to(Node& level, std::string_view name);
+
+// Leaves a record if `folder` was reached by an absolute path, and `path` in it may be the user's.
+void note_use(const Node& folder, std::string_view path);
+
 // The real path of the folder above this one, if this is the top level and lies below another. Else empty.
 std::string_view beyond_levels(const Node& folder);
 

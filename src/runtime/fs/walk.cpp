@@ -8,7 +8,6 @@
 #include "runtime/fs/node_file.hpp"
 #include "runtime/fs/proc_folders.hpp"
 #include "runtime/fs/process_files.hpp"
-#include "runtime/fs/shortened_paths.hpp"
 #include "runtime/fs/surroundings.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/text.hpp"
@@ -57,14 +56,12 @@ class Walk {
       if (!place.exists()) return miss(place);
       if (place.node == nullptr || place.node->type != NodeType::kFolder) return -ENOTDIR;
       Node& folder = *place.node;
-      const std::string_view way = path;
       const std::string_view name(path.data(), std::min(path.find('/'), path.size()));
       path.remove_prefix(name.size());
       const bool slash_follows = skip_slashes(path);
       if (const long error =
               step(folder, name, follow_last || (slash_follows && !(path.empty() && keeps_last_)), place))
         return error;
-      note_step(folder, way, place.exists());
       place.must_be_folder |= slash_follows;
     }
     const bool is_folder = place.node != nullptr && place.node->type == NodeType::kFolder;
@@ -81,6 +78,7 @@ class Walk {
     if (name.size() > NAME_MAX) return -ENAMETOOLONG;
     if (name == ".." && &folder == current.process->files->root) name = ".";
     if (Node* level = level_at(folder, name)) {
+      if (links_within_ == 0) note_step_to(*level, name);
       place = {.folder = &folder, .name = name == ".." ? name : ".", .node = level, .entry = level};
       return 0;
     }
@@ -114,7 +112,11 @@ class Walk {
     }
     if (node->type != NodeType::kLink) return 0;
     if (!follow && node->size != contract::kStandInSize) return 0;
-    return ++links_ > kLinksMax ? -ELOOP : walk(folder, node->target, follow, place);
+    if (++links_ > kLinksMax) return -ELOOP;
+    ++links_within_;
+    const long error = walk(folder, node->target, follow, place);
+    --links_within_;
+    return error;
   }
 
   static Node* find_entry(Node& folder, std::string_view name) {
@@ -123,19 +125,11 @@ class Walk {
 
   bool keeps_last_;
   int links_ = 0;
+  int links_within_ = 0;  // whose text is being followed
   bool goes_by_root_ = false;
   bool went_beyond_ = false;  // the top level, to a real folder
   bool went_down_ = false;    // since then
 };
-
-std::string_view from_first_name(std::string_view path) {
-  while (path.starts_with('/') || path.starts_with("./")) path.remove_prefix(1);
-  return path;
-}
-
-bool begins_with_name(std::string_view way, std::string_view name) {
-  return way.starts_with(name) && (way.size() == name.size() || way[name.size()] == '/');
-}
 
 }  // namespace
 
@@ -151,30 +145,8 @@ long find_place(int folder_fd, std::string_view path, int at_flags, Place& place
       return path.empty() ? 0 : -ENOTDIR;
     }
   }
-  const auto walk_from = [&](Node& folder, std::string_view way) {
-    return Walk((at_flags & kNameItself) == kNameItself)
-        .find(folder, way, !(at_flags & AT_SYMLINK_NOFOLLOW), place);
-  };
-  long error = walk_from(*start, path);
-  FileSystem& system = file_system();
-  if (!path.starts_with('/') && start != system.root) return error;
-  const std::string_view way = from_first_name(path);
-  if (begins_with_name(way, system.working_folder->name)) system.has_used_short_name = true;
-  if (!place.exists() && place.folder == system.root) {
-    const std::string_view name = place.name;
-    const Meaning meaning = begins_with_name(way, name) ? meaning_of(way) : Meaning::kPlain;
-    if (meaning == Meaning::kPlain) return error;
-    system.has_used_short_name = true;
-    error = walk_from(*level_at(*system.working_folder, ".."), way);
-    if (meaning == Meaning::kEither && place.exists()) fail_for_two_meanings(name);
-  } else if (at_flags & kToEnter) {
-    require_one_meaning(
-        path, place.exists() || place.folder->zone != Zone::kScratch ? Use::kEntered : Use::kMissedOnEntry);
-  } else if (!place.exists() && place.folder->zone != Zone::kScratch) {
-    require_one_meaning(path, Use::kMissed);
-    note_miss(way);
-  }
-  return error;
+  return Walk((at_flags & kNameItself) == kNameItself)
+      .find(*start, path, !(at_flags & AT_SYMLINK_NOFOLLOW), place);
 }
 
 long find_place(int folder_fd, GuestString guest_path, int at_flags, Place& place) {
@@ -192,7 +164,6 @@ long find_existing(int folder_fd, GuestString guest_path, int at_flags, Place& p
 long miss(const Place& place) {
   Node* marker = place.folder->known_child(place.name);
   if (marker != nullptr && std::exchange(marker->withheld, false)) marker->report_withheld();
-  if (place.folder->zone == Zone::kScratch) require_true_miss(*place.folder, place.name);
   // On Linux too, a process may have gone, and there may be no terminal or syslog.
   if (parse_number(place.name) < 0 && place.name != "tty" && place.name != "log")
     note_kernel_file("file ", *place.folder, place.name);

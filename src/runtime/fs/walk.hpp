@@ -21,11 +21,7 @@ struct Place {
 // For a call that acts on the last name itself, which is then not followed even if a slash comes after it.
 inline constexpr int kNameItself = AT_SYMLINK_NOFOLLOW | 1 << 30;
 
-// For chdir. See shortened_paths.hpp.
-inline constexpr int kToEnter = 1 << 29;
-
-// `at_flags`: AT_SYMLINK_NOFOLLOW, kNameItself, kToEnter and AT_EMPTY_PATH count. A missing last name is no
-// error.
+// `at_flags`: AT_SYMLINK_NOFOLLOW, kNameItself and AT_EMPTY_PATH count. A missing last name is no error.
 long find_place(int folder_fd, std::string_view path, int at_flags, Place& place);
 long find_place(int folder_fd, GuestString guest_path, int at_flags, Place& place);
 

@@ -149,8 +149,14 @@ void print_load(Printer& out) {
 }
 
 void print_mounts(Printer& out) {
-  out << "root / tmpfs ro 0 0\nexperiment " << kWorkingFolder << " tmpfs rw 0 0\n";
+  out << "root / tmpfs ro 0 0\nexperiment " << kDeepWorkingFolder << " tmpfs rw 0 0\n";
   for (const char* path : {"/tmp", "/run", "/var", "/dev/shm"}) out << "tmpfs " << path << " tmpfs rw 0 0\n";
+}
+
+void print_users(Printer& out) {
+  out << "root:x:0:0:root:" << kDeepWorkingFolder << ":/bin/sh\n"
+      << "www-data:x:33:33:www-data:/var:/bin/false\nsshd:x:100:65534:sshd:/run/sshd:/bin/false\n"
+         "tcpdump:x:101:65534:tcpdump:/var:/bin/false\nnobody:x:65534:65534:nobody:/var:/bin/false\n";
 }
 
 constexpr Builtin kMachineFiles[] = {
@@ -162,10 +168,7 @@ constexpr Builtin kMachineFiles[] = {
     fixed_file(
         "/etc/nsswitch.conf",
         "passwd: files\ngroup: files\nhosts: files\nnetworks: files\nprotocols: files\nservices: files\n"),
-    fixed_file("/etc/passwd",
-               "root:x:0:0:root:/experiment:/bin/sh\nwww-data:x:33:33:www-data:/var:/bin/false\n"
-               "sshd:x:100:65534:sshd:/run/sshd:/bin/false\ntcpdump:x:101:65534:tcpdump:/var:/bin/false\n"
-               "nobody:x:65534:65534:nobody:/var:/bin/false\n"),
+    printed_file("/etc/passwd", print_users),
     fixed_file("/etc/resolv.conf",
                "# Nothing answers here: /etc/hosts lists every host.\nnameserver 127.0.0.1\n"),
     printed_file("/proc/cpuinfo", print_cpus),

@@ -175,28 +175,13 @@ def test_a_path_means_what_it_does_natively(lab, script):
 
 
 def test_the_short_name_still_leads_to_the_working_folder_and_its_neighbours(lab):
-    script = ("echo 1 >/experiment/a; find /experiment -name a; cat $(realpath /experiment/../lib/b);"
-              "cd /experiment/../traces && cat c")
+    script = ("echo 1 >/experiment/a; find /experiment/ -name a; cat $(realpath /experiment/../lib/b);"
+              "cd -P /experiment/../traces && cat c")
     outputs = [run(project(lab.path / at, script, show=["../lib", "../traces"],
                            files={"lib/b": "2", "traces/c": "3"}), lab.path / at / "out")
                for at in ("a", "b/c")]
     assert outputs[0].host_files() == {"h0/a": b"1\n", "h0/stdout": b"/experiment/a\n23"}
     assert outputs[0].summary["identity"] == outputs[1].summary["identity"]
-
-
-@pytest.mark.parametrize("script, meant", [
-    ("cd /experiment/../lib; cat a", "lib"), ("cd /experiment; cd ../etc", "etc")])
-def test_going_up_from_it_to_a_name_that_the_machine_has_too_stops_the_run(lab, script, meant):
-    file = project(lab.path, f"{script}; true", show=["../lib", "../etc"], files={"lib/a": "", "etc/a": ""})
-    assert f"may mean ../{meant}," in run(file, lab.path / "out", status=1).summary["reason"]
-
-
-@pytest.mark.parametrize("script", ["cd /experiment/..; cat lib/a",
-                                    "cat $(realpath -sm /experiment/../lib/a)"])
-def test_a_file_that_is_missed_so_is_named(lab, script):
-    file = project(lab.path, f"{script}; true", show=["../lib"], files={"lib/a": ""})
-    (named,) = run(file, lab.path / "out").summary["unsupported_calls"]
-    assert named.startswith("/lib/a as a name for ../lib/a")
 
 
 def test_the_machines_own_files_stop_no_run_beside_their_namesakes(lab):
@@ -209,8 +194,8 @@ def test_the_machines_own_files_stop_no_run_beside_their_namesakes(lab):
 
 @pytest.mark.parametrize("name", ["lib", "traces"])
 def test_going_up_from_it_to_what_is_not_shown_is_named(lab, name):
-    file = project(lab.path, f"cd /experiment/../{name}; true", files={f"{name}/a": ""})
-    assert run(file, lab.path / "out").summary["warnings"][0].endswith(f"../{name}")
+    file = project(lab.path, f"cat /experiment/../{name}/a; true", files={f"{name}/a": ""})
+    assert run(file, lab.path / "out").summary["warnings"][0].endswith(f"{name}/a")
 
 
 def test_nothing_above_tells_where_the_project_lies(lab):
