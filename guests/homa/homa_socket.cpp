@@ -55,27 +55,19 @@ HomaSocket::HomaSocket(const sockaddr_in& address)
 }
 
 // Homa reads and writes its arguments through msg_control, whose length must be 0.
-bool HomaSocket::send(sockaddr_in to, std::span<iovec> content, uint64_t call, uint64_t cookie) const {
+//
+// The socket's limit is lifted when it is met. All peers share it, so one that is silent would hold up the
+// others, and two hosts that are full of requests to each other could never reply.
+void HomaSocket::send(sockaddr_in to, std::span<iovec> content, uint64_t call, uint64_t cookie) const {
   uint64_t arguments[] = {call, cookie, 0};
   const msghdr header{&to, sizeof to, content.data(), content.size(), arguments};
-  if (sendmsg(fd_, &header, MSG_DONTWAIT) >= 0) return true;
+  if (sendmsg(fd_, &header, MSG_DONTWAIT) >= 0) return;
   if (errno != EAGAIN) die("cannot send a Homa message: %s", strerror(errno));
-  return false;
-}
-
-// A reply passes the socket's limit. If it waited for room, two hosts that are full of requests to each other
-// would wait for ever.
-void HomaSocket::reply(const Message& request, std::span<iovec> content) const {
-  if (send(request.from, content, request.call, 0)) return;
-  const auto set_limit = [&](int bytes) {
-    bytes /= 2;  // Linux doubles it
-    return setsockopt(fd_, SOL_SOCKET, SO_SNDBUFFORCE, &bytes, sizeof bytes) == 0;
-  };
-  int limit = 0;
-  socklen_t size = sizeof limit;
-  must(getsockopt(fd_, SOL_SOCKET, SO_SNDBUF, &limit, &size), "SO_SNDBUF");
-  if (!set_limit(INT_MAX) || !send(request.from, content, request.call, 0) || !set_limit(limit))
-    die("cannot make room for a reply in a full Homa socket: %s; raise net.homa.wmem_max", strerror(errno));
+  const int limit = INT_MAX / 2;  // Linux doubles it
+  if (setsockopt(fd_, SOL_SOCKET, SO_SNDBUFFORCE, &limit, sizeof limit) != 0)
+    die("cannot make room in a full Homa socket: %s; raise net.homa.wmem_max", strerror(errno));
+  if (sendmsg(fd_, &header, MSG_DONTWAIT) < 0)
+    die("cannot send a Homa message from a socket that may hold 2 GiB: %s", strerror(errno));
 }
 
 std::optional<HomaSocket::Message> HomaSocket::receive() {
@@ -99,8 +91,11 @@ void HomaSocket::read(void* to, size_t bytes) const {
 }
 
 void HomaSocket::count(const Message& request, uint32_t head_bytes) {
-  counted_.push_back({last_counted_, request.call, request.from.sin_addr.s_addr,
-                      static_cast<uint32_t>(request.bytes - head_bytes)});
+  note(request.call, request.from, request.bytes - head_bytes);
+}
+
+void HomaSocket::note(uint64_t call, const sockaddr_in& peer, uint32_t bytes) {
+  counted_.push_back({last_counted_, call, peer.sin_addr.s_addr, bytes});
   last_counted_ = &counted_.back();
 }
 
@@ -127,8 +122,8 @@ uint64_t HomaSocket::arrived_bytes(uint32_t head_bytes) const {
   return bytes;
 }
 
-bool HomaSocket::await(Nanos time, bool wants_room) const {
-  pollfd wanted{fd_, static_cast<int16_t>(wants_room ? POLLIN | POLLOUT : POLLIN)};
+bool HomaSocket::await(Nanos time) const {
+  pollfd wanted{fd_, POLLIN};
   const timespec timeout{time / 1'000'000'000, time % 1'000'000'000};
   return ppoll(&wanted, 1, &timeout, nullptr) != 0;
 }

@@ -30,11 +30,13 @@ class HomaSocket {
 
   explicit HomaSocket(const sockaddr_in& address);
 
-  // False if the socket is full. A request takes room until its reply has been received.
-  bool request(const sockaddr_in& to, std::span<iovec> content, uint64_t cookie) const {
-    return send(to, content, 0, cookie);
+  // Neither waits for room, so the caller must bound its requests. Each takes room until it has its reply.
+  void request(const sockaddr_in& to, std::span<iovec> content, uint64_t cookie) const {
+    send(to, content, 0, cookie);
   }
-  void reply(const Message& request, std::span<iovec> content) const;
+  void reply(const Message& request, std::span<iovec> content) const {
+    send(request.from, content, request.call, 0);
+  }
 
   // Does not wait. The last message's bytes go back to the kernel.
   std::optional<Message> receive();
@@ -45,12 +47,15 @@ class HomaSocket {
   // Call it for each request that is no repeat, before it is answered.
   void count(const Message& request, uint32_t head_bytes);
 
+  // The peer has given up its request of that number, so what has come of it will never be delivered.
+  void discount(const sockaddr_in& peer, uint64_t peers_call) { note(peers_call ^ 1, peer, 0); }
+
   // What has arrived of those, and of the requests still under way, after the first `head_bytes` of each. A
   // signal's handler may ask.
   uint64_t arrived_bytes(uint32_t head_bytes) const;
 
-  // False if no message came in that time, nor any room that was wanted.
-  bool await(Nanos time, bool wants_room) const;
+  // False if no message came in that time.
+  bool await(Nanos time) const;
 
  private:
   static constexpr size_t kPageBytes = 64 << 10;
@@ -64,7 +69,8 @@ class HomaSocket {
     uint32_t pages[(kMessageBytesMax + kPageBytes - 1) / kPageBytes];  // offsets in the region
   };
 
-  bool send(sockaddr_in to, std::span<iovec> content, uint64_t call, uint64_t cookie) const;
+  void send(sockaddr_in to, std::span<iovec> content, uint64_t call, uint64_t cookie) const;
+  void note(uint64_t call, const sockaddr_in& peer, uint32_t bytes);
 
   int fd_;
   char* region_;

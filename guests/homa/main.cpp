@@ -3,15 +3,19 @@
 // A flow is one request with a reply of one byte. One that is longer than Homa allows is cut into several, of
 // which a few are under way at a time, so Homa ranks it by what is left of those and not of the whole.
 //
-// Requests for which the socket has no room wait here, and leave in Homa's order, the shortest first. One
-// that times out is sent again, and the module itself may deliver one twice, so the receiver goes by their
-// labels. Until a peer answers again, only one of its requests is repeated, or they would fill the socket.
+// Each peer has its own queue, so no send waits for another peer. A request waits there only behind a window
+// of requests that are no longer than it, which Homa would serve first anyway.
+//
+// A request that times out may have arrived. So the receiver is asked, by a message of a few bytes, and gets
+// the piece again only if it lacks it. Until a silent peer answers, one such question is all that it is sent.
+// The module itself may deliver a request twice, so the receiver goes by their labels.
 //
 // Only whole messages are received. Asking the kernel for the parts of others takes time and would move
 // packets, so that is done once, after the run's end.
 #include <algorithm>
 #include <bit>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "common/addresses.hpp"
@@ -23,14 +27,18 @@
 namespace guest {
 namespace {
 
-// Begins each request.
+// Begins each request, and is its cookie.
 struct Label {
   uint32_t flow;
-  uint32_t piece;
+  uint32_t piece : 31;
+  uint32_t is_question : 1 = 0;  // then the number of the call that timed out follows, in place of the piece
 };
 
 constexpr size_t kPieceBytes = HomaSocket::kMessageBytesMax - sizeof(Label);
 constexpr size_t kReusedBytes = 16 << 10;
+
+// A peer's window, in those of one flow. With only one, replies that are late leave the link idle.
+constexpr size_t kPeerWindows = 4;
 
 // A lost reply is asked for again, so the socket stays open until nothing has come for this long.
 constexpr Nanos kLinger = 200'000'000;
@@ -42,6 +50,9 @@ uint32_t pieces_of(const Flow& flow) {
 size_t bytes_of(const Flow& flow, uint32_t piece) {
   return std::min(kPieceBytes, flow.bytes - piece * kPieceBytes);
 }
+
+// In a peer's window. Even an empty piece takes room in the kernel, and time on the wire.
+size_t weight_of(size_t bytes) { return std::max<size_t>(bytes, 128); }
 
 class HomaPlayer {
  public:
@@ -60,12 +71,9 @@ class HomaPlayer {
       take_messages();
       const Nanos now = clock_now();
       while (Flow* flow = player_.take_due(now)) start(*flow);
-      if (!waiting_.empty())
-        take_messages();  // the module frees what has ended only when it is asked for more
       const bool is_done = player_.all_finished() && !settings_.is_ended_by_the_run();
       const Nanos wait = is_done ? kLinger : std::max<Nanos>(player_.next_start() - now, 0);
-      if (!socket_.await(wait, !waiting_.empty()) && is_done) return;
-      send_waiting();
+      if (!socket_.await(wait) && is_done) return;
     }
   }
 
@@ -76,10 +84,25 @@ class HomaPlayer {
     uint32_t answered = 0;
   };
 
-  // The requests that have timed out since a peer's last reply.
-  struct Outage {
-    uint64_t probe;  // the cookie of the one that is repeated
-    std::vector<Label> held;
+  struct Question {
+    Label label;
+    uint64_t call;
+  };
+
+  struct Peer {
+    bool has_room_for(size_t bytes) const {
+      size_t ahead = 0;
+      for (auto each = under_way.begin(); each != under_way.end() && each->first <= bytes; ++each)
+        ahead += each->second;
+      return ahead < window_bytes;
+    }
+
+    size_t window_bytes = 0;
+    std::multimap<size_t, Label> waiting;    // by their bytes
+    std::map<size_t, size_t> under_way;      // by their bytes, the weight of the pieces that await an answer
+    std::map<uint64_t, Question> questions;  // that are not yet answered, by their cookies
+    std::optional<uint64_t> probe;           // while it is silent: the cookie of the one that is repeated
+    std::vector<uint64_t> held;              // and those of the others, which wait for its answer
   };
 
   void take_messages() {
@@ -87,58 +110,83 @@ class HomaPlayer {
       message->is_request() ? take_request(*message) : take_reply(*message);
   }
 
-  void start(Flow& flow) {
-    Sending& sending = sending_[flow.id] = {&flow};
+  uint32_t window_of(const Flow& flow) const {
     const double path_bytes =
         static_cast<double>(path_of(settings_, flow).round_trip) / settings_.ns_per_byte_of(flow.src_nic);
-    const uint32_t window = window_ != 0 ? window_ : 2 + static_cast<uint32_t>(path_bytes / kPieceBytes);
-    while (sending.sent < std::min(window, pieces_of(flow))) send_piece(sending);
+    return window_ != 0 ? window_ : 2 + static_cast<uint32_t>(path_bytes / kPieceBytes);
   }
 
-  void send_piece(Sending& sending) { submit(*sending.flow, sending.sent++); }
-
-  void submit(const Flow& flow, uint32_t piece) {
-    if (!waiting_.empty() || !send(flow, piece))
-      waiting_.emplace(bytes_of(flow, piece), Label{flow.id, piece});
+  void start(Flow& flow) {
+    require_equal_nics(flow);
+    Sending& sending = sending_[flow.id] = {&flow};
+    Peer& peer = peers_[flow.dst_address];
+    peer.window_bytes = kPeerWindows * window_of(flow) * kPieceBytes;
+    while (sending.sent < std::min(window_of(flow), pieces_of(flow))) line_up(peer, flow, sending.sent++);
+    send_waiting(peer);
   }
 
-  void send_waiting() {
-    for (; !waiting_.empty(); waiting_.erase(waiting_.begin())) {
-      const Label label = waiting_.begin()->second;
-      if (!send(*sending_.at(label.flow).flow, label.piece)) return;
+  static void line_up(Peer& peer, const Flow& flow, uint32_t piece) {
+    peer.waiting.emplace(bytes_of(flow, piece), Label{flow.id, piece});
+  }
+
+  void send_waiting(Peer& peer) {
+    for (; !peer.probe && !peer.waiting.empty(); peer.waiting.erase(peer.waiting.begin())) {
+      const auto [bytes, label] = *peer.waiting.begin();
+      if (!peer.has_room_for(bytes)) return;
+      peer.under_way[bytes] += weight_of(bytes);
+      send(*sending_.at(label.flow).flow, label);
     }
   }
 
-  bool send(const Flow& flow, uint32_t piece) {
-    Label label{flow.id, piece};
-    size_t left = bytes_of(flow, piece);
+  void send(const Flow& flow, Label label) {
+    size_t left = bytes_of(flow, label.piece);
     if (settings_.fresh_payload) fill_payload(payload_key(flow.id, label.piece), bytes_.data(), left);
     content_ = {{&label, sizeof label}};
     for (; left != 0; left -= content_.back().iov_len)
       content_.push_back({bytes_.data(), std::min(left, bytes_.size())});
-    require_equal_nics(flow);
-    return socket_.request(socket_address(flow.dst_address, settings_.port_of(flow.dst)), content_,
-                           std::bit_cast<uint64_t>(label));
+    request(flow, content_, label);
   }
 
-  void take_timeout(const Flow& flow, uint64_t cookie) {
-    const auto label = std::bit_cast<Label>(cookie);
-    Outage& outage = outages_.try_emplace(flow.dst_address, Outage{cookie}).first->second;
-    outage.probe == cookie ? submit(flow, label.piece) : outage.held.push_back(label);
+  void request(const Flow& flow, std::span<iovec> content, Label label) const {
+    socket_.request(socket_address(flow.dst_address, settings_.port_of(flow.dst)), content,
+                    std::bit_cast<uint64_t>(label));
   }
 
-  void end_outage(uint32_t address) {
-    const auto outage = outages_.extract(address);
-    if (!outage) return;
-    for (const Label label : outage.mapped().held) submit(*sending_.at(label.flow).flow, label.piece);
+  void ask(Question question) const {
+    iovec content{&question, sizeof question};
+    request(*sending_.at(question.label.flow).flow, {&content, 1}, question.label);
+  }
+
+  void take_timeout(Peer& peer, Label label, uint64_t call) const {
+    const bool was_piece = !label.is_question;
+    label.is_question = 1;
+    const auto cookie = std::bit_cast<uint64_t>(label);
+    if (was_piece) peer.questions[cookie] = {label, call};
+    if (!peer.probe) peer.probe = cookie;
+    peer.probe == cookie ? ask(peer.questions.at(cookie)) : peer.held.push_back(cookie);
   }
 
   void take_reply(const HomaSocket::Message& reply) {
-    const uint32_t id = std::bit_cast<Label>(reply.cookie).flow;
+    const auto label = std::bit_cast<Label>(reply.cookie);
+    const Flow& flow = *sending_.at(label.flow).flow;
+    Peer& peer = peers_.at(flow.dst_address);
+    if (!label.is_question) {
+      const auto same = peer.under_way.find(bytes_of(flow, label.piece));
+      if ((same->second -= weight_of(same->first)) == 0) peer.under_way.erase(same);
+    }
+    if (reply.has_timed_out) return take_timeout(peer, label, reply.call);
+    peer.questions.erase(reply.cookie);
+    peer.probe.reset();
+    for (const uint64_t cookie : std::exchange(peer.held, {})) ask(peer.questions.at(cookie));
+    bool has_piece = true;
+    if (label.is_question) socket_.read(&has_piece, sizeof has_piece);
+    has_piece ? take_answer(peer, flow.id) : line_up(peer, flow, label.piece);
+    send_waiting(peer);
+  }
+
+  void take_answer(Peer& peer, uint32_t id) {
     Sending& sending = sending_.at(id);
-    if (reply.has_timed_out) return take_timeout(*sending.flow, reply.cookie);
-    end_outage(sending.flow->dst_address);
-    if (sending.sent < pieces_of(*sending.flow)) send_piece(sending);
+    if (sending.sent < pieces_of(*sending.flow)) line_up(peer, *sending.flow, sending.sent++);
     if (++sending.answered < pieces_of(*sending.flow)) return;
     player_.finish(*sending.flow, clock_now());
     sending_.erase(id);
@@ -150,6 +198,7 @@ class HomaPlayer {
     const Flow* flow = player_.find_incoming(label.flow);
     if (flow == nullptr && !player_.has_received(label.flow))
       die("flow %u is not in the list; give every host the same flows", label.flow);
+    if (label.is_question) return take_question(request, flow == nullptr);
     if (settings_.fresh_payload) {
       socket_.read(bytes_.data(), request.bytes);
       if (!payload_matches(payload_key(label.flow, label.piece), &bytes_[sizeof label],
@@ -163,8 +212,21 @@ class HomaPlayer {
         player_.finish(*flow, clock_now());
       }
     }
-    iovec answer{&label, 1};
-    socket_.reply(request, {&answer, 1});
+    answer(request, true);
+  }
+
+  void take_question(const HomaSocket::Message& request, bool has_flow) {
+    Question question{};
+    socket_.read(&question, sizeof question);
+    socket_.discount(request.from, question.call);
+    const auto pieces = pieces_received_.find(question.label.flow);
+    answer(request,
+           has_flow || (pieces != pieces_received_.end() && pieces->second.contains(question.label.piece)));
+  }
+
+  void answer(const HomaSocket::Message& request, bool has_piece) const {
+    iovec content{&has_piece, sizeof has_piece};
+    socket_.reply(request, {&content, 1});
   }
 
   const Settings& settings_;
@@ -175,8 +237,7 @@ class HomaPlayer {
   std::vector<iovec> content_;
   std::unordered_map<uint32_t, Sending> sending_;  // both by flow
   std::unordered_map<uint32_t, PacketSet> pieces_received_;
-  std::multimap<size_t, Label> waiting_;  // by their bytes
-  std::map<uint32_t, Outage> outages_;    // by the peer's address
+  std::unordered_map<uint32_t, Peer> peers_;  // by address
 };
 
 }  // namespace
@@ -188,6 +249,7 @@ int main(int argc, char** argv) {
       argc, argv,
       {{"--window", "how many requests of a flow of over 1 MB are under way at once (a round trip's, and 2)",
         &window}});
+  settings.refuse_priority();
   guest::HomaPlayer player(settings, window);
   player.run();
   exit(0);  // the report at the end needs the player

@@ -16,9 +16,16 @@ def test_flows_both_ways_finish_and_each_byte_counts_once(lab, trouble, count):
     assert [output.text(host, "carried.csv") for host in (0, 1)] == [f"run,{count * size}\n"] * 2
 
 
-def test_repeats_to_a_host_that_is_cut_off_leave_room_for_other_flows(lab):
-    flows = [(1, 0, 900_000, 100)] * 15 + [(1, 2, 950_000, 200)]
-    settings = listing(lab, flows, TEST_GUESTS / "homa_over_udp", topology=fat_tree(1, 1, 3), stop="1s")
-    settings["programs"][0]["env"] = {"CUT_OFF": "1"}
-    *cut_off_ms, other_ms = (float(row["fct_ns"]) / 1e6 for row in lab.run(settings).table("flows.csv"))
-    assert other_ms < 3 and len(cut_off_ms) == 15 and min(cut_off_ms) > 10
+@pytest.mark.parametrize("silent", [1, 15])
+def test_hosts_that_are_cut_off_hold_up_no_other_flow(lab, silent):
+    """Their flows are more than the socket holds."""
+    others = [(15, 16, 950_000, 200), (15, 16, 3_000_000, 400)]
+
+    def times_ms(flows):
+        settings = listing(lab, flows, TEST_GUESTS / "homa_over_udp", topology=fat_tree(1, 1, 17), stop="1s")
+        settings["programs"][0]["env"] = {"CUT_OFF": str(silent)}
+        return [float(row["fct_ns"]) / 1e6 for row in lab.run(settings).table("flows.csv")]
+
+    times = times_ms([(15, flow % silent, 900_000, 100) for flow in range(15)] + others)
+    assert len(times) == 17 and min(times[:15]) > 10
+    assert times[15:] == pytest.approx(times_ms(others), rel=0.01)

@@ -3,8 +3,9 @@
 // program. Like the module, it refuses replies too when it is full.
 //
 // With REPEAT set, each request arrives twice, and a part of it once more at the end. With TIME_OUT, every
-// second request times out, and half of those have arrived. With CUT_OFF, requests to host 0 are lost, and
-// time out together after a millisecond of silence. The tenth time is the last.
+// second long request times out. Half of those have arrived, and the others only in part, as does a copy of
+// one that has. With CUT_OFF, requests to the hosts below that number are lost, and time out together after a
+// millisecond of silence. The tenth time is the last.
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/syscall.h>
@@ -14,14 +15,16 @@
 #include <cstdlib>
 #include <cstring>
 #include <map>
+#include <set>
 #include <span>
+#include <string>
 #include <thread>
 #include <vector>
 
 namespace {
 
 struct Datagram {
-  uint64_t call, bytes, head;
+  uint64_t call, bytes, is_partial, head[2];
 };
 
 struct Arguments {
@@ -48,7 +51,8 @@ struct SocketState {
 void* region;
 int limit_bytes = 10'000'000;
 int64_t held_bytes;
-uint64_t last_call;
+uint64_t last_call, long_requests;
+std::set<uint64_t> delivered;  // the heads of long requests
 std::map<uint64_t, Request> requests;
 std::vector<uint64_t> lost, timed_out;
 int silences;
@@ -60,6 +64,7 @@ int fail(int error) {
 }
 
 constexpr uint16_t kBulkPort = 9009;
+constexpr uint64_t kLongBytes = 1000;
 
 void discard_bulk(int fd) {
   const sockaddr_in address{AF_INET, htons(kBulkPort)};
@@ -105,11 +110,6 @@ int __wrap_setsockopt(int, int level, int, const void* value, socklen_t) {
   return 0;
 }
 
-int __wrap_getsockopt(int, int, int, int* value, socklen_t*) {
-  *value = limit_bytes;
-  return 0;
-}
-
 int __wrap_ioctl(int, unsigned long, SocketState* state) {
   for (const CallState& call : begun_again) state->calls[state->call_count++] = call;
   return 0;
@@ -121,20 +121,20 @@ ssize_t __wrap_sendmsg(int fd, const msghdr* header, int flags) {
   Datagram datagram{arguments.call};
   for (const iovec& part : std::span(header->msg_iov, header->msg_iovlen)) datagram.bytes += part.iov_len;
   int copies = 1;
+  memcpy(datagram.head, header->msg_iov->iov_base, std::min(header->msg_iov->iov_len, sizeof datagram.head));
   if (arguments.call == 0) {
-    memcpy(&datagram.head, header->msg_iov->iov_base, sizeof datagram.head);
     datagram.call = last_call += 2;
     requests[last_call] = {arguments.cookie, datagram.bytes};
     held_bytes += datagram.bytes;
-    const bool is_to_host_0 = static_cast<sockaddr_in*>(header->msg_name)->sin_port == htons(10000);
-    if (getenv("CUT_OFF") && is_to_host_0 && silences < 10) {
+    const int host = ntohs(static_cast<sockaddr_in*>(header->msg_name)->sin_port) - 10000;
+    if (getenv("CUT_OFF") && host < std::stoi(getenv("CUT_OFF")) && silences < 10) {
       lost.push_back(last_call);
       return 0;
     }
     if (getenv("REPEAT")) copies = 2;
-    if (getenv("TIME_OUT") && last_call % 4 == 0) {
+    if (getenv("TIME_OUT") && datagram.bytes >= kLongBytes && ++long_requests % 2 == 0) {
       timed_out.push_back(last_call);
-      copies = last_call % 8 == 0;
+      datagram.is_partial = long_requests % 4 == 0;
     }
   }
   send_bulk(fd, *static_cast<sockaddr_in*>(header->msg_name), datagram.bytes);
@@ -154,9 +154,12 @@ ssize_t __wrap_recvmsg(int fd, msghdr* header, int flags) {
   for (Datagram datagram; recvfrom(fd, &datagram, sizeof datagram, flags, from, &header->msg_namelen) > 0;) {
     arguments = {datagram.call ^ 1};
     if (arguments.call % 2 == 0 && !end_request(arguments.call, arguments)) continue;
-    memcpy(region, &datagram.head, sizeof datagram.head);
-    if (getenv("REPEAT"))
+    memcpy(region, datagram.head, sizeof datagram.head);
+    const bool is_cut = getenv("TIME_OUT") && datagram.bytes >= kLongBytes &&
+                        (datagram.is_partial || !delivered.insert(datagram.head[0]).second);
+    if (getenv("REPEAT") || is_cut)
       begun_again.push_back({arguments.call, *reinterpret_cast<sockaddr_in*>(from), {}, -1, {}, 1000, 500});
+    if (is_cut) continue;
     return datagram.bytes;
   }
   return -1;
@@ -164,10 +167,10 @@ ssize_t __wrap_recvmsg(int fd, msghdr* header, int flags) {
 
 int __real_ppoll(pollfd*, nfds_t, const timespec*, const sigset_t*);
 int __wrap_ppoll(pollfd* wanted, nfds_t count, const timespec* timeout, const sigset_t* mask) {
-  if (!timed_out.empty() || (wanted->events & POLLOUT && held_bytes < limit_bytes)) return 1;
-  wanted->events = POLLIN;
-  if (lost.empty()) return __real_ppoll(wanted, count, timeout, mask);
+  if (!timed_out.empty()) return 1;
   const timespec silence{0, 1'000'000};
+  if (lost.empty() || (timeout->tv_sec == 0 && timeout->tv_nsec < silence.tv_nsec))
+    return __real_ppoll(wanted, count, timeout, mask);
   if (__real_ppoll(wanted, count, &silence, mask) == 0) {
     timed_out.swap(lost);
     ++silences;
