@@ -7,13 +7,20 @@
 //
 // As in the paper, all flows take one round trip for their own: the longest that any of them has. Only one
 // on a longer detour takes that.
+//
+// The step that evens out shares is a thousandth of a window, so the least bias in a flow's readings decides
+// them. Two rules keep rhythm out of those (journal/bugs/hpcc-favours-faster-nics.md). A packet that shares a
+// port with others leaves late by a random part of a packet's time, and the next is due as if it had not. And
+// the first packets in a queue are not counted, since paced flows meet there on a link that is not full.
 #include <fcntl.h>
+#include <sys/auxv.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cmath>
 #include <cstdio>
 #include <cstring>
+#include <random>
 
 #include "common/transport_loop.hpp"
 #include "hpcc/readings.hpp"
@@ -23,11 +30,17 @@ namespace {
 
 constexpr uint8_t kDefaultPriority = 3;
 
+// In packets. More jitter makes queues of its own.
+constexpr double kJitterMax = 0.5;
+constexpr double kUncountedQueue = 2;
+
 struct Windowed : Outbound {
   hpcc law{};
   uint32_t round_ends_at = 0;  // a count of packets sent
   uint32_t arrived = 0;        // likewise
   FineTime last_send;          // when the last packet was due
+  double jitter_max = 0;       // by the slowest port that others use too, or 0 if there is none
+  double jitter = 0;           // of the next packet
   Readings readings;
 };
 
@@ -38,6 +51,13 @@ uint8_t records_in_packet(const Settings& settings) {
          kIpAndUdpBytes + Telemetry::bytes_for(records) + sizeof(Header) >= settings.mtu)
     --records;
   return records;
+}
+
+// From the kernel's bytes for each new process, which in Slowlight follow the run's seed.
+uint32_t random_seed() {
+  uint32_t seed = 0;
+  memcpy(&seed, reinterpret_cast<const void*>(getauxval(AT_RANDOM)), sizeof seed);  // NOLINT(*-int-to-ptr)
+  return seed;
 }
 
 class Hpcc : public Transport<Windowed, Inbound> {
@@ -88,9 +108,22 @@ class Hpcc : public Transport<Windowed, Inbound> {
   void on_feedback(Windowed& out, const Datagram& datagram, Nanos now) override {
     out.arrived = std::max(out.arrived, datagram.header.sent);
     if (out.readings.empty()) out.round_ends_at = out.board.sent();
-    const hpcc_hop* hops = out.readings.exchange(telemetry_of(datagram), before_);
-    if (!before_.empty() && hpcc_measure(&out.law, hops, before_.data(), before_.size())) react(out, now);
+    const hpcc_hop* hops = out.readings.exchange(
+        telemetry_of(datagram), static_cast<uint32_t>(kUncountedQueue * packet_bytes_), before_);
+    if (!before_.empty() && hpcc_measure(&out.law, hops, before_.data(), before_.size())) {
+      note_rivals(out, hops);
+      react(out, now);
+    }
     grant(out);
+  }
+
+  void note_rivals(Windowed& out, const hpcc_hop* hops) const {
+    const double own_bytes = out.readings.packets_apart() * packet_bytes_ + 1;
+    out.jitter_max = 0;
+    for (size_t i = 0; i < before_.size(); ++i) {
+      if (hops[i].bytes_sent - before_[i].bytes_sent > own_bytes)
+        out.jitter_max = std::max(out.jitter_max, kJitterMax * packet_bytes_ * 8000 / hops[i].rate_mbps);
+    }
   }
 
   void react(Windowed& out, Nanos now) const {
@@ -118,22 +151,27 @@ class Hpcc : public Transport<Windowed, Inbound> {
   static FineTime due(const Windowed& out) {
     return out.last_send + static_cast<double>(out.law.round_trip) / out.law.window;
   }
-  int64_t rank(const Windowed& out) const override { return due(out).whole; }
+  int64_t rank(const Windowed& out) const override { return (due(out) + out.jitter).whole; }
 
   // A flow that was held up may make good one packet's time, beside what the loop itself took.
   Nanos service(Nanos now) override {
     const Nanos earliest = now - late() - static_cast<Nanos>(endpoint_.packet_time());
-    return send_in_turn(now, [&](Windowed& out) { out.last_send = due(out).at_least(earliest); });
+    return send_in_turn(now, [&](Windowed& out) {
+      out.last_send = due(out).at_least(earliest - static_cast<Nanos>(out.jitter));
+      out.jitter = out.jitter_max == 0 ? 0 : std::uniform_real_distribution<>(0, out.jitter_max)(random_);
+    });
   }
 
   const uint8_t priority_ = settings_.priority.value_or(kDefaultPriority);
   const Telemetry request_;
-  const bool lacks_room_;  // for the longest path
+  const bool lacks_room_;                                                        // for the longest path
+  const double packet_bytes_ = endpoint_.packet_time() / settings_.ns_per_byte;  // on the wire
   Telemetry heard_;
   std::vector<hpcc_hop> before_;
   double target_;    // of utilization
   double increase_;  // in packets, or 0 for each flow's own
   int series_ = -1;
+  std::minstd_rand random_{random_seed() + settings_.nic_address};
 };
 
 }  // namespace
