@@ -49,9 +49,7 @@ uint32_t Endpoint::packets_in(const Flow& flow) const {
 Outbound Endpoint::open_outbound(Flow& flow) {
   const Peer peer{socket_address(flow.dst_address, settings_.port_of(flow.dst)),
                   socket_.ports().take_for_flow_to(flow.dst)};
-  const Path& path = path_of(settings_, flow);
-  return {&flow, peer, path.round_trip, Scoreboard(packets_in(flow)),
-          path.switches > 1 ? settings_.queue_time : 0};
+  return {&flow, peer, path_of(settings_, flow).round_trip, Scoreboard(packets_in(flow))};
 }
 
 Inbound Endpoint::open_inbound(Flow& flow, const sockaddr_in& from) {

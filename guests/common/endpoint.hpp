@@ -15,7 +15,6 @@ struct Outbound {
   Peer peer;
   Nanos round_trip;  // of its own path, when that is empty
   Scoreboard board;
-  Nanos queue_time;              // as in Settings, or 0 if it has only one path
   uint32_t credit = 0;           // how many packets it may have sent
   uint8_t tos = 0;               // of its data
   uint8_t probes = 0;            // since it last sent data, as far as they matter
@@ -24,6 +23,7 @@ struct Outbound {
   Nanos last_trip = round_trip;  // how long that took
   Nanos turn_time = 0;           // as the receiver last told
   uint64_t turn = 0;             // rises whenever a flow begins or sends
+  Nanos timeout = 0;             // no packet counts as lost that is overtaken by less
   Nanos path_until = 0;          // when `round_trip` may change
   uint32_t send_place = kUnranked, probe_place = kUnranked;
 

@@ -14,12 +14,15 @@ constexpr uint32_t kCountsMax = 1024;
 
 int open_socket() { return must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"); }
 
-void send_all(int fd, std::span<mmsghdr> messages) {
+// Returns those for which the socket had no room. One that the NIC refuses is lost.
+std::span<mmsghdr> send_all(int fd, std::span<mmsghdr> messages, int flags) {
   while (!messages.empty()) {
-    const int count = sendmmsg(fd, messages.data(), messages.size(), 0);
+    const int count = sendmmsg(fd, messages.data(), messages.size(), flags);
+    if (count < 0 && errno == EAGAIN) break;
     if (count < 0 && errno != ENOBUFS && errno != EINTR) die("cannot send: %s", strerror(errno));
     messages = messages.subspan(std::max(count, 1));
   }
+  return messages;
 }
 
 size_t receive_waiting(int fd, std::span<mmsghdr> messages) {
@@ -31,8 +34,9 @@ size_t receive_waiting(int fd, std::span<mmsghdr> messages) {
 }  // namespace
 
 // Ports choose no path on loopback, or where packets are sprayed.
-Ports::Ports(const Settings& settings, const sockaddr_in& own)
-    : has_one_(settings.spraying == Extent::kAll || ntohl(own.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET),
+Ports::Ports(const Settings& settings, const sockaddr_in& own, WhenFull when_full)
+    : when_full_(when_full),
+      has_one_(settings.spraying == Extent::kAll || ntohl(own.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET),
       nic_address_(settings.nic_address),
       sockets_{open_socket()} {
   if (bind(sockets_[kListening], reinterpret_cast<const sockaddr*>(&own), sizeof own) != 0)
@@ -49,24 +53,60 @@ Ports::Number Ports::take_for_flow_to(uint32_t host) {
 
 // Its first send binds it, unless it needs a NIC of its own.
 void Ports::open_another() {
-  if (epoll_ < 0) {
-    epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
-    watch(kListening);
-  }
+  open_epoll();
   sockets_.push_back(open_socket());
   const sockaddr_in own{.sin_family = AF_INET, .sin_addr = {nic_address_}};
   if (nic_address_ != 0)
     must(bind(sockets_.back(), reinterpret_cast<const sockaddr*>(&own), sizeof own), "bind");
-  watch(sockets_.size() - 1);
+  watch(sockets_.size() - 1, EPOLL_CTL_ADD, EPOLLIN);
 }
 
-void Ports::watch(Number port) const {
-  epoll_event event{EPOLLIN, {.u32 = port}};
-  must(epoll_ctl(epoll_, EPOLL_CTL_ADD, sockets_[port], &event), "epoll_ctl");
+void Ports::open_epoll() {
+  if (epoll_ >= 0) return;
+  epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
+  watch(kListening, EPOLL_CTL_ADD, EPOLLIN);
 }
 
-void Ports::send(std::span<mmsghdr> messages, std::span<const Number> ports) const {
-  if (epoll_ < 0) return send_all(sockets_[kListening], messages);
+void Ports::watch(Number port, int operation, uint32_t events) const {
+  epoll_event event{events, {.u32 = port}};
+  must(epoll_ctl(epoll_, operation, sockets_[port], &event), "epoll_ctl");
+}
+
+void Ports::send_from(Number port, std::span<mmsghdr> messages) {
+  if (!kept_.contains(port)) {
+    messages = send_all(sockets_[port], messages, when_full_ == WhenFull::kKeep ? MSG_DONTWAIT : 0);
+    if (messages.empty()) return;
+    open_epoll();
+    watch(port, EPOLL_CTL_MOD, EPOLLIN | EPOLLOUT);
+  }
+  for (const mmsghdr& message : messages) {
+    const iovec& part = *message.msg_hdr.msg_iov;
+    const char* bytes = static_cast<const char*>(part.iov_base);
+    kept_[port].push_back(
+        {*static_cast<sockaddr_in*>(message.msg_hdr.msg_name), {bytes, bytes + part.iov_len}});
+  }
+}
+
+void Ports::send_kept(Number port) {
+  std::deque<Kept>& kept = kept_.at(port);
+  while (!kept.empty()) {
+    std::array<iovec, kBatchMax> parts;
+    std::array<mmsghdr, kBatchMax> batch;
+    const size_t count = std::min(kept.size(), kBatchMax);
+    for (size_t i = 0; i < count; ++i) {
+      parts[i] = {kept[i].bytes.data(), kept[i].bytes.size()};
+      batch[i].msg_hdr = {&kept[i].to, sizeof(sockaddr_in), &parts[i], 1};
+    }
+    const size_t left = send_all(sockets_[port], std::span(batch).first(count), MSG_DONTWAIT).size();
+    kept.erase(kept.begin(), kept.begin() + static_cast<ptrdiff_t>(count - left));
+    if (left != 0) return;
+  }
+  kept_.erase(port);
+  watch(port, EPOLL_CTL_MOD, EPOLLIN);
+}
+
+void Ports::send(std::span<mmsghdr> messages, std::span<const Number> ports) {
+  if (epoll_ < 0) return send_from(kListening, messages);
   std::array<bool, kBatchMax> is_sent{};
   for (size_t first = 0; first < messages.size(); ++first) {
     if (is_sent[first]) continue;
@@ -77,7 +117,7 @@ void Ports::send(std::span<mmsghdr> messages, std::span<const Number> ports) con
       batch[count++] = messages[i];
       is_sent[i] = true;
     }
-    send_all(sockets_[ports[first]], std::span(batch).first(count));
+    send_from(ports[first], std::span(batch).first(count));
   }
 }
 
@@ -98,6 +138,7 @@ size_t Ports::receive(std::span<mmsghdr> messages, std::span<Number> ports, Nano
   size_t filled = 0;
   for (; filled < messages.size() && !unread_.empty(); unread_ = unread_.subspan(1)) {
     const Number port = unread_.front().data.u32;
+    if (unread_.front().events & EPOLLOUT) send_kept(port);
     const size_t count = receive_waiting(sockets_[port], messages.subspan(filled));
     std::ranges::fill(ports.subspan(filled, count), port);
     filled += count;

@@ -8,6 +8,8 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <deque>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -24,13 +26,17 @@ class Ports {
   static constexpr Number kListening = 0;
   static constexpr size_t kBatchMax = 16;
 
-  Ports(const Settings& settings, const sockaddr_in& own);
+  // What send() does at a socket that is full. Nothing is read while it waits, so that is for programs that
+  // pace all they send. What it keeps leaves in order during later calls of receive().
+  enum class WhenFull : uint8_t { kWait, kKeep };
+
+  Ports(const Settings& settings, const sockaddr_in& own, WhenFull when_full = WhenFull::kWait);
   Ports(const Ports&) = delete;
 
   Number take_for_flow_to(uint32_t host);
 
-  // Sends each message from the port beside it, in order for each port. One that does not fit is lost.
-  void send(std::span<mmsghdr> messages, std::span<const Number> ports) const;
+  // Sends each message from the port beside it, in order for each port. Those that may be kept have one part.
+  void send(std::span<mmsghdr> messages, std::span<const Number> ports);
 
   // Waits for at most `timeout`. Returns how many of the messages it filled. The ports beside them must
   // begin as kListening.
@@ -40,15 +46,25 @@ class Ports {
   int descriptor() const { return epoll_ < 0 ? sockets_[kListening] : epoll_; }
 
  private:
-  void open_another();
-  void watch(Number port) const;
+  struct Kept {
+    sockaddr_in to;
+    std::vector<char> bytes;
+  };
 
+  void open_another();
+  void open_epoll();
+  void watch(Number port, int operation, uint32_t events) const;
+  void send_from(Number port, std::span<mmsghdr> messages);
+  void send_kept(Number port);
+
+  const WhenFull when_full_;
   const bool has_one_;
   const uint32_t nic_address_;
   bool more_waiting_ = false;  // the last batch was full
-  int epoll_ = -1;             // once there are two
+  int epoll_ = -1;             // once there are two, or one was full
   std::vector<int> sockets_;
-  std::vector<Number> next_;  // by the low bits of a host's number
+  std::vector<Number> next_;                 // by the low bits of a host's number
+  std::map<Number, std::deque<Kept>> kept_;  // none is empty
   std::array<epoll_event, kBatchMax> events_{};
   std::span<const epoll_event> unread_;
 };

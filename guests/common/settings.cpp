@@ -93,6 +93,15 @@ double Settings::ns_per_byte_of(uint32_t nic) const {
   return rate != 0 ? 8e9 / static_cast<double>(rate) : ns_per_byte;
 }
 
+void Settings::refuse_priority() const {
+  if (priority) {
+    die("it chooses each packet's priority itself, and cannot send at priority %u; remove `priority` from "
+        "the "
+        "program and its backgrounds, or play those with tcp, sctp, ndp or hpcc",
+        *priority);
+  }
+}
+
 uint16_t Settings::port_of(uint32_t host) const {
   const uint32_t port = first_port + host % 20'000;
   if (port > UINT16_MAX)
@@ -116,7 +125,7 @@ Settings::Settings(int argc, char** argv, std::initializer_list<Option> own_opti
       ns_per_byte(8e9 / static_cast<double>(hint("SLOWLIGHT_RATE_BPS", 10'000'000'000, 1))),
       network_round_trip(static_cast<Nanos>(hint("SLOWLIGHT_RTT_NS", 100'000, 0)) + 1),
       flows_round_trip(static_cast<Nanos>(hint("SLOWLIGHT_FLOWS_RTT_NS", 0, 0))),
-      queue_time(static_cast<Nanos>(hint("SLOWLIGHT_QUEUE_NS", 0, 0))),
+      fastest_bps(static_cast<double>(hint("SLOWLIGHT_FASTEST_BPS", 0, 0))),
       slowest_bps(static_cast<double>(hint("SLOWLIGHT_SLOWEST_BPS", 0, 0))),
       switches(hint("SLOWLIGHT_SWITCHES", 0, 0)),
       lossless(hint("SLOWLIGHT_LOSSLESS", 0, 0)),

@@ -66,6 +66,9 @@ struct Settings {
   // Those of a transport that has one NIC to itself.
   Settings for_nic(uint32_t nic, uint32_t address, FlowPlayer& shared) const;
 
+  // Dies if the experiment gives the program one.
+  void refuse_priority() const;
+
   // Each host has its own port, so that many can share one machine's loopback.
   uint16_t port_of(uint32_t host) const;
 
@@ -97,12 +100,11 @@ struct Settings {
   double ns_per_byte;        // on this host's link
   Nanos network_round_trip;  // the longest between any two hosts
   Nanos flows_round_trip;    // the longest of any flow of the run, or 0 if that is not known
-  Nanos queue_time;    // if packets may take several paths and only overflows lose them: of the shortest full
-                       // queue
-  double slowest_bps;  // of any host's link, or 0 likewise
-  uint32_t switches;   // on the longest path, or 0 if that is not known
-  uint32_t lossless;   // a bit for each priority at which RDMA's packets all arrive, and in order
-  uint32_t unmarked;   // a bit for each at which the NIC's transport would get no marks, unlike others
+  double fastest_bps;        // of any host's link, or 0 likewise
+  double slowest_bps;        // the same
+  uint32_t switches;         // on the longest path, or 0 if that is not known
+  uint32_t lossless;  // a bit for each priority at which switches neither drop nor reorder RDMA's packets
+  uint32_t unmarked;  // a bit for each at which the NIC's transport would get no marks, unlike others
   std::optional<uint8_t> priority;  // if the experiment gives the program one
   Extent spraying, marking, trimming;
   Nanos load_from, load_to;  // see reports.hpp

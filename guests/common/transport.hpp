@@ -186,7 +186,7 @@ class Transport {
 
   // The reordering window is a round trip as it now is, queues included, and a quarter more than the worst
   // lateness that was seen: a path gets later by degrees, and each packet that it delivers tells of that.
-  // A new flow has seen none, but a packet that is late by less than a full queue has met no full one.
+  // A new flow has seen none, so it may repeat a packet that was only sprayed into a longer queue.
   void take_ack(Out& out, const Datagram& ack, Nanos now) const {
     const Header& header = ack.header;
     if (header.time > out.echoed) {
@@ -194,7 +194,7 @@ class Transport {
       out.last_trip = std::max(out.round_trip, now - header.time);
     }
     out.board.on_ack(header.packet, ack.body);
-    const Nanos window = std::max(out.last_trip + header.lateness.nanos() * 5 / 4, out.queue_time);
+    const Nanos window = std::max(out.last_trip + header.lateness.nanos() * 5 / 4, out.timeout);
     out.board.give_up_before(header.time - window, header.priority);
   }
 

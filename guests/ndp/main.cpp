@@ -3,6 +3,9 @@
 // A sender sends a first window at line rate, and then one packet for each pull. A full queue trims a packet
 // to its header, so the receiver learns of every loss at once and says so. It spaces its pulls at its link's
 // rate and deals them out in turn, so after the first round trip nothing queues for it.
+//
+// The order of arrivals tells it nothing. A packet of which not even the header comes is repeated after a
+// timeout, which outlasts the queues of switches that trim.
 #include <deque>
 
 #include "common/transport_loop.hpp"
@@ -23,8 +26,8 @@ struct Pulled : Inbound {
 
 class Ndp : public Transport<Outbound, Pulled> {
  public:
-  Ndp(const Settings& settings, uint32_t window)
-      : Transport(settings, {.trimmable = true}), window_(window) {}
+  Ndp(const Settings& settings, uint32_t window, uint32_t timeout_us)
+      : Transport(settings, {.trimmable = true}), window_(window), timeout_(Nanos{timeout_us} * 1000) {}
 
  private:
   uint32_t window_for(Nanos round_trip) const {
@@ -34,6 +37,7 @@ class Ndp : public Transport<Outbound, Pulled> {
   void on_start(Outbound& out, Nanos /*now*/) override {
     out.credit = std::min(out.board.packets(), window_for(out.round_trip));
     out.tos = tos_of(settings_.priority.value_or(0)) | kMayTrim;
+    out.timeout = timeout_;
   }
 
   void on_feedback(Outbound& out, const Datagram& datagram, Nanos /*now*/) override {
@@ -41,7 +45,7 @@ class Ndp : public Transport<Outbound, Pulled> {
     // Until a packet is lost, switches that trim would have done nothing else.
     const bool lacks_trimming = settings_.trimming == Extent::kNone || settings_.trimming == Extent::kSome;
     if (lacks_trimming && out.board.has_given_up())
-      die("flow %u lost a packet, and NDP needs every switch to trim instead; set switch.trim: {}",
+      die("a packet of flow %u timed out, and NDP needs every switch to trim; set switch.trim: {}",
           out.flow->id);
   }
 
@@ -88,7 +92,8 @@ class Ndp : public Transport<Outbound, Pulled> {
     return std::min(send_in_turn(now, [](Outbound&) {}), line_.empty() ? kNever : next_pull_.whole);
   }
 
-  uint32_t window_;            // or 0 for each flow's own
+  uint32_t window_;  // or 0 for each flow's own
+  Nanos timeout_;
   std::deque<uint32_t> line_;  // the flows that are owed a pull, of which some may be done by now
   FineTime next_pull_;
 };
@@ -97,9 +102,11 @@ class Ndp : public Transport<Outbound, Pulled> {
 }  // namespace guest
 
 int main(int argc, char** argv) {
-  uint32_t window = 0;
+  uint32_t window = 0, timeout_us = 1000;
   const guest::Settings settings(
       argc, argv,
-      {{"--window", "packets that a flow sends before its first pull (one round trip's)", &window}});
-  guest::TransportLoop<guest::Ndp>(settings, window).run();
+      {{"--window", "packets that a flow sends before its first pull (one round trip's)", &window},
+       {"--timeout", "microseconds after which a packet that was not trimmed counts as lost (1000)",
+        &timeout_us, 1, UINT32_MAX}});
+  guest::TransportLoop<guest::Ndp>(settings, window, timeout_us).run();
 }

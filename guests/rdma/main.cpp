@@ -266,6 +266,9 @@ int main(int argc, char** argv) {
         &options.timeout, 1, 31},
        {"--priority", "of all packets (the program's, or 0)", &options.priority, 0, 7}});
   if (options.priority == kNotGiven) options.priority = settings.priority.value_or(0);
+  if (settings.priority && *settings.priority != options.priority)
+    guest::die("--priority is %u, but the program's priority is %u; remove one of the two", options.priority,
+               *settings.priority);
   if (!std::has_single_bit(settings.payload_bytes) || settings.payload_bytes < 256 ||
       settings.payload_bytes > 4096)
     guest::die("--payload is %u, which is no path MTU of verbs; give 256, 512, 1024, 2048 or 4096",

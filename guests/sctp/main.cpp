@@ -39,7 +39,7 @@ constexpr uint32_t kMtuMin = kBytesBelowSctp + kSctpHeaderBytes + 512;  // the l
 // A peer may still need an answer to a packet that it repeats.
 constexpr Nanos kLinger = 1'000'000'000;
 
-constexpr int kWindowBytesMax = 1 << 29;
+constexpr int kBufferBytesMin = 256 << 10, kBufferBytesMax = 1 << 29;
 
 // Acknowledgements that come together release all of these at once.
 constexpr uint64_t kUnsentMessagesMax = 16;
@@ -78,12 +78,8 @@ sockaddr_conn sctp_address(void* path, uint16_t port) {
   return {.sconn_family = AF_CONN, .sconn_port = htons(port), .sconn_addr = path};
 }
 
-// Gives a socket the window and the timeouts that suit a round trip and a link.
-void fit_to_path(Socket* socket, Nanos round_trip, double ns_per_byte) {
-  const double path_bytes = static_cast<double>(round_trip) / ns_per_byte;
-  const auto window_bytes = static_cast<int>(std::clamp<double>(4 * path_bytes, 64 << 10, kWindowBytesMax));
-  for (const int buffer : {SO_SNDBUF, SO_RCVBUF})
-    must(usrsctp_setsockopt(socket, SOL_SOCKET, buffer, &window_bytes, sizeof window_bytes), "setsockopt");
+// Gives a socket the timeouts that suit a round trip.
+void set_timeouts(Socket* socket, Nanos round_trip) {
   const uint32_t least_ms = 2 + 3 * round_trip / Tunnel::kTick;  // one tick may be almost over
   const uint32_t most_ms = std::max(4 * least_ms, kTimeoutMaxMs);
   set_option(socket, SCTP_RTOINFO,
@@ -95,10 +91,16 @@ void fit_to_path(Socket* socket, Nanos round_trip, double ns_per_byte) {
                    .sinit_max_init_timeo = static_cast<uint16_t>(std::min<uint32_t>(most_ms, UINT16_MAX))});
 }
 
-double least_ns_per_byte(const Settings& settings) {
-  double least = settings.ns_per_byte;
-  for (uint32_t nic = 1; nic < Tunnel::kNicsMax; ++nic) least = std::min(least, settings.ns_per_byte_of(nic));
-  return least;
+// Where a queue holds all their windows, flows share a link as their send buffers do. So all have one size,
+// whatever their own NICs and paths: two of the longest round trips at the fastest NIC. Only a flow on a
+// still longer detour has more. The receive buffer is no limit, since a handshake does not name its flow.
+void set_buffers(Socket* socket, const Settings& settings, Nanos round_trip) {
+  const double bytes_per_ns = std::max(settings.fastest_bps / 8e9, 1 / settings.ns_per_byte);
+  const double path_bytes =
+      static_cast<double>(std::max(round_trip, settings.network_round_trip)) * bytes_per_ns;
+  const auto bytes = static_cast<int>(std::clamp<double>(2 * path_bytes, kBufferBytesMin, kBufferBytesMax));
+  must(usrsctp_setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes), "SO_SNDBUF");
+  must(usrsctp_setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &kBufferBytesMax, sizeof(int)), "SO_RCVBUF");
 }
 
 void configure_stack() {
@@ -138,8 +140,7 @@ class SctpPlayer {
     fill_payload(settings.index, message_.data(), message_.size());
     configure_stack();
     report_at_the_end(settings, report_counters);
-    listener_ = open_socket(sctp_address(nullptr, kSctpPort),
-                            settings.longest_round_trip() + detours_.longest(), least_ns_per_byte(settings));
+    listener_ = open_socket(sctp_address(nullptr, kSctpPort), settings.longest_round_trip());
     if (usrsctp_listen(listener_, SOMAXCONN) != 0) die("listen: %s", strerror(errno));
   }
 
@@ -198,13 +199,14 @@ class SctpPlayer {
     return payload_key(transfer.flow->id, transfer.moved / message_.size());
   }
 
-  Socket* open_socket(sockaddr_conn own, Nanos round_trip, double ns_per_byte) const {
+  Socket* open_socket(sockaddr_conn own, Nanos round_trip) const {
     Socket* socket = usrsctp_socket(AF_CONN, SOCK_STREAM, IPPROTO_SCTP, nullptr, nullptr, 0, nullptr);
     if (socket == nullptr) die("socket: %s", strerror(errno));
     usrsctp_set_non_blocking(socket, 1);
     set_option(socket, SCTP_NODELAY, 1);
     set_option(socket, SCTP_RECVRCVINFO, 1);
-    fit_to_path(socket, round_trip, ns_per_byte);
+    set_buffers(socket, settings_, round_trip);
+    set_timeouts(socket, round_trip);
     set_option(
         socket, SCTP_PEER_ADDR_PARAMS,
         sctp_paddrparams{.spp_pathmtu = chunk_bytes_max(), .spp_flags = SPP_PMTUD_DISABLE | SPP_HB_DISABLE});
@@ -226,7 +228,7 @@ class SctpPlayer {
         tunnel_.take_path_to(flow.dst, socket_address(flow.dst_address, settings_.port_of(flow.dst)));
     const auto [round_trip, until] = detours_.round_trip(flow, now);
     const double ns_per_byte = settings_.ns_per_byte_of(flow.src_nic);
-    Socket* socket = open_socket(sctp_address(path, 0), round_trip, ns_per_byte);
+    Socket* socket = open_socket(sctp_address(path, 0), round_trip);
     sockaddr_conn peer = sctp_address(path, kSctpPort);
     if (usrsctp_connect(socket, reinterpret_cast<sockaddr*>(&peer), sizeof peer) != 0 &&
         errno != EINPROGRESS) {
@@ -238,7 +240,8 @@ class SctpPlayer {
   void follow_path(Transfer& transfer, Nanos now) const {
     const auto [round_trip, until] = detours_.round_trip(*transfer.flow, now);
     const double ns_per_byte = settings_.ns_per_byte_of(transfer.flow->src_nic);
-    fit_to_path(transfer.socket, round_trip, ns_per_byte);
+    set_buffers(transfer.socket, settings_, round_trip);
+    set_timeouts(transfer.socket, round_trip);
     transfer.path_bytes = static_cast<double>(round_trip) / ns_per_byte;
     transfer.path_until = until;
   }

@@ -33,7 +33,7 @@ Tunnel::Batch::Batch(size_t datagram_bytes) : bytes(kBatch * datagram_bytes) {
 }
 
 Tunnel::Tunnel(const Settings& settings, const sockaddr_in& own, uint32_t datagram_bytes_max)
-    : ports_(settings, own),
+    : ports_(settings, own, Ports::WhenFull::kKeep),
       datagram_bytes_max_(datagram_bytes_max),
       outgoing_(datagram_bytes_max),
       incoming_(datagram_bytes_max) {

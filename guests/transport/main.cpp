@@ -245,5 +245,6 @@ int main(int argc, char** argv) {
        {"--overcommit", "credit that a receiver gives out, in percent of one flow's window (150)",
         &overcommit_percent},
        {"--spin", "1: poll the socket and the clock in a loop, and never sleep", &spins}});
+  settings.refuse_priority();
   guest::TransportLoop<guest::ReceiverDriven>(settings, unscheduled, overcommit_percent).run(spins != 0);
 }

@@ -143,37 +143,20 @@ void add_telemetry_hint(const Topology& topology, Experiment& experiment) {
   }
 }
 
-bool has_lossy_faults(const Experiment& experiment) {
-  const auto may_lose = [](const Fault& fault) {
-    return fault.is_down() || fault.kind == Fault::Kind::kLoss;
-  };
-  const auto may_ever_lose = [&](const FaultRule& rule) {
-    return may_lose(rule.fault) && (!rule.among || rule.cables != 0);
-  };
-  return std::ranges::any_of(experiment.faults, may_lose) ||
-         std::ranges::any_of(experiment.fault_rules, may_ever_lose);
-}
-
-// Where packets overtake each other and only overflows lose them, it tells a late packet from a lost one.
-void add_queue_hint(Experiment& experiment) {
-  bool reorders = false;
-  double seconds = INFINITY;
-  for (const TierSettings& tier : experiment.switches.tiers) {
-    for (const PortSettings& port : tier.ports) {
-      reorders |= tier.routing != Routing::kEcmp;
-      seconds = std::min(seconds, 8.0 * static_cast<double>(tier.longest_queue(port)) /
-                                      static_cast<double>(port.rate.bits_per_second));
-    }
+void add_fastest_hint(const Topology& topology, Experiment& experiment) {
+  Rate fastest{0};
+  for (HostId host = 0; host < topology.hosts(); ++host) {
+    for (const LinkId link : topology.links_of(node_of(host)))
+      fastest = std::max(fastest, topology.link(link).rate);
   }
-  if (!experiment.traffic || !reorders || has_lossy_faults(experiment)) return;
   for (ProgramSettings& program : experiment.programs)
-    program.env.try_emplace("SLOWLIGHT_QUEUE_NS", std::to_string(static_cast<int64_t>(seconds * 1e9)));
+    program.env.try_emplace("SLOWLIGHT_FASTEST_BPS", std::to_string(fastest.bits_per_second));
 }
 
-// The priorities at which the network neither loses nor reorders packets, so that RDMA needs no short
-// timeout.
+// The priorities at which switches pause and neither drop nor reorder, so that RDMA needs a long timeout.
+// Faults have no say: one that strikes no packet must change no flow.
 void add_lossless_hint(Experiment& experiment) {
-  if (!experiment.traffic || !experiment.host.rdma || has_lossy_faults(experiment)) return;
+  if (!experiment.traffic || !experiment.host.rdma) return;
   uint8_t priorities = UINT8_MAX;
   for (const TierSettings& tier : experiment.switches.tiers) {
     if (!tier.ports.empty())
@@ -308,7 +291,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   read_program_classes(root, experiment);
   add_telemetry_hint(topology, experiment);
   add_lossless_hint(experiment);
-  add_queue_hint(experiment);
+  if (experiment.traffic) add_fastest_hint(topology, experiment);
   if (nics_need_marks) add_unmarked_hint(experiment);
   if (experiment.traffic) add_switch_hints(experiment);
   if (experiment.traffic) add_players_hint(experiment);

@@ -82,24 +82,6 @@ def test_dcqcn_has_no_window_for_late_acknowledgements_to_close(lab, payload):
                                          traffic={"file": "flows.csv", "payload": payload})) < 1.15
 
 
-@pytest.mark.parametrize("guest, priority, settings", [
-    ("rdma", 3, {"host": {"rdma": {}}, "switch": LOSSLESS}), ("ndp", 5, {"switch": {"trim": {}}}),
-    ("hpcc", 0, {"switch": SWITCHES["hpcc"]})])
-def test_a_player_sends_at_its_programs_priority(lab, guest, priority, settings):
-    settings = listing(lab, [(host, 0, 200_000, 100) for host in (1, 2, 3)], guest, **settings)
-    settings["programs"][0]["priority"] = priority
-    counters = lab.run(settings).summary["counters"]
-    assert [p for p in range(8) if counters[f"peak_queue_bytes_{p}"] > 4200] == [priority]
-
-
-def test_ndp_sends_at_its_backgrounds_priority(lab):
-    background = {"name": "urgent", "hosts": "0-3", "to": 4, "sizes": "100kB", "load": 0.3, "priority": 6}
-    settings = listing(lab, [], "ndp", switch={"trim": {}},
-                       traffic={"duration": "200us", "backgrounds": [background]})
-    counters = lab.run(settings).summary["counters"]
-    assert [p for p in range(7) if counters[f"peak_queue_bytes_{p}"] > 4200] == [6]
-
-
 def test_a_payload_that_verbs_lacks_is_refused(lab):
     output = lab.run(over_rdma(lab, [(0, 1, 4000, 100)], "dcqcn", "--payload", 1000), status=1)
     assert "--payload is 1000" in output.process.stderr

@@ -76,13 +76,30 @@ def test_tcp_obeys_its_payload(lab):
     assert 2000 <= sum(int(row["packets"]) for row in output.table("ports.csv")) < 2020
 
 
-@pytest.mark.parametrize("guest", ["transport", "ndp"])
-def test_a_packet_that_is_sprayed_into_a_longer_queue_is_not_lost(lab, guest):
+@pytest.mark.parametrize("switch", [{"port_buffer": "50MB"}, {"port_buffer": "50MB", "trim": {}}])
+def test_ndp_takes_no_packet_for_lost_that_is_sprayed_into_a_longer_queue(lab, switch):
     tree = {"racks_per_pod": 2, "hosts_per_rack": 8, "rack_uplinks": 2}
-    summary = lab.run(experiment(player(guest), topology={"fat_tree": tree},
-                                 switch={"routing": "spray", "port_buffer": "50MB"},
+    summary = lab.run(experiment(player("ndp"), topology={"fat_tree": tree},
+                                 switch={"routing": "spray", **switch},
                                  traffic={"sizes": "hadoop", "load": 0.4, "duration": "10ms"})).summary
     assert summary["packets"]["dropped"] == summary["counters"]["retransmissions"] == 0
+
+
+@pytest.mark.parametrize("options, timeout_ns", [([], 1e6), (["--timeout", 100], 1e5)])
+def test_ndp_repeats_a_packet_that_vanished_after_its_timeout(lab, options, timeout_ns):
+    output = lab.run(experiment(player("ndp", *options), topology=fat_tree(1, 1, 2), switch={"trim": {}},
+                                traffic=write_flows(lab, ["0,1,100000,100000"]),
+                                faults=[{"link": "h0>tor0", "loss": "100%", "until": "103us"}]))
+    assert timeout_ns < times(output)[0] < 2.2 * timeout_ns
+    assert output.summary["counters"]["retransmissions"] == output.summary["packets"]["dropped"] > 0
+
+
+def test_sctp_reads_while_linux_has_no_room_for_its_sends(lab):
+    rows = [f"{src},{dst},2000000,0" for src in range(8) for dst in range(8) if src != dst]
+    output = lab.run(experiment(player("sctp"), topology=fat_tree(1, 1, 8), host={"stack": "linux"},
+                                switch={"port_buffer": "8MB"}, traffic=write_flows(lab, rows)))
+    assert output.summary["packets"]["dropped"] == output.summary["counters"]["drops_socket_full"] == 0
+    assert max(times(output)) < 1.2 * 7 * 2_000_000 * 0.08
 
 
 def test_sctp_counts_the_packets_that_it_repeats(lab):
@@ -108,7 +125,7 @@ def test_sctp_fills_a_link_each_way(lab):
 
 
 def test_an_rdma_receiver_stays_as_long_as_its_sender_retries(lab):
-    """The hint makes it take the network for lossless. The later flow makes it tidy up meanwhile."""
+    """The hint gives it the long timeout. The later flow makes it tidy up meanwhile."""
     rdma = {**player("rdma"), "env": {"SLOWLIGHT_LOSSLESS": "1"}}
     traffic = write_flows(lab, ["0,1,4000,10000000", "2,1,4000,350000000"])
     output = lab.run(experiment(rdma, topology=fat_tree(1, 1, 3), host={"rdma": {"transport": "swift"}},
