@@ -16,7 +16,8 @@ TEST_F(Programs, placeholders_are_filled_for_each_host) {
                  "programs.0.env={ID: '{index}', HOME: /tmp}"});
   const Launch launch = launch_for(experiment, 5).at(0);
   EXPECT_THAT(launch.argv, ElementsAre("/bin/echo", "5", "h5@198.18.0.6/8", "/slowlight/flows.csv", "-w23"));
-  EXPECT_THAT(launch.env, IsSupersetOf({"ID=5", "HOME=/tmp", "SLOWLIGHT_PAYLOAD=fresh", "SLOWLIGHT_MTU=4200",
+  EXPECT_THAT(launch.env, IsSupersetOf({"ID=5", "HOME=/tmp", "SLOWLIGHT_PAYLOAD=fresh",
+                                        "SLOWLIGHT_FASTEST_BPS=100000000000", "SLOWLIGHT_MTU=4200",
                                         "SLOWLIGHT_RATE_BPS=100000000000", "SLOWLIGHT_RTT_NS=26074"}));
 }
 
