@@ -38,6 +38,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Turns beside a computation](turns-beside-a-computation.md)
 - [Skipping polling loops exactly](skipping-polling-loops.md)
 - [A counted CPU, and several cores](counted-cpu.md)
+- [One order of memory on counted cores](one-order-of-memory.md)
 - [The verbs front](the-verbs-front.md)
 - [Patching guests' code](code-patching.md)
 - [Guarding code that the patcher cannot vouch for](guarded-code.md)

@@ -1,9 +1,11 @@
 # Counted cores held one lock at the same time
 
+[One order of memory](../one-order-of-memory.md) has replaced all the rules below, and mended the ring.
+
 - **Found by:** a model's test of the release.
 - **How it showed:** 4,860 µs of work under one lock took as little as 1,550.
 - **Cause:** A thread runs up to a quantum ahead, so another took a lock that was freed only in its future.
-- **Fix:** On several counted cores translated code stops at each atomic instruction, and those are made in the order of their times. A release by a plain store is noticed at the holder's next stop, and rivals wait until then. `sched/atomics.hpp` has the rules. An atomic instruction that changes nothing costs as much as `pause`, as a cache line's trip does; at one instruction's cost a bare spin would switch threads every 0.4 ns.
+- **Fix:** On several counted cores translated code stops at each atomic instruction, and those are made in the order of their times. A release by a plain store is noticed at the holder's next stop, and rivals wait until then. An atomic instruction that changes nothing costs as much as `pause`, as a cache line's trip does; at one instruction's cost a bare spin would switch threads every 0.4 ns.
 - **Test:** `test_critical_sections_on_counted_cores_follow_one_another` in `tests/e2e/execution/test_locks.py`.
 - **Cost:** Two stops for each atomic instruction on such hosts.
 
@@ -22,7 +24,7 @@
 - **Test:** The last three kinds of `test_so_they_do_if_the_lock_is_taken_by_a_plain_load`.
 - **Cost:** A contended wait that backs off runs in single steps.
 
-## A ring with no atomic instruction: tried, and still open
+## A ring with no atomic instruction: tried in vain
 
 - **How it shows:** A token that goes round by plain loads and stores passes 9,720 µs of work in 6,770.
 - **What was built:** A thread whose registers were the same at two deadlines in a row counted as spinning. It took the 32 single steps that follow an atomic instruction, which found its awaited word, and the rules above did the rest. That was about 20 lines.
@@ -40,4 +42,4 @@
 
 - **Why it was dropped:** It mended only the barest waits, and it made results depend on skipping. A wait with 12 calls in each round, in a ring whose holders sometimes sleep, ended at 8,110,612 ns with skipping and at 8,117,912 without. Such a loop has many places to stop, so two stops agree only by chance, which may fall into a stretch that is skipped.
 - **What a fix needs:** The time of each store, whatever the reader does. So translated code would have to log its stores. That was not tried.
-- **Test:** `tests/faults/known_bugs/programs/critical-sections-overlap-in-time` still fails.
+- **Test:** The rings of `tests/e2e/execution/test_drawn_threads.py`.

@@ -44,7 +44,7 @@ struct Effect {
   uint8_t condition;  // as instructions encode it
   Operand operands[4];
   bool tests_parity;  // or the half-carry flag
-  bool is_atomic;
+  bool accesses_memory, is_atomic;
   bool pushes_flags, pops_flags;
   bool borrows_fs;   // its step must run with the guest's GS base as the FS base
   bool numbers_bit;  // its second operand, a register, is the number of a bit from the first one on

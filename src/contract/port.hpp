@@ -131,6 +131,7 @@ struct HostConfig {
   uint32_t poll_backoff;  // a divisor; 0 for none
   bool debugged;          // by `slowlight replay`: see runtime/debug/
   bool skips_polling;     // false in tests that compare with every round being made
+  bool runs_ahead;        // false in tests that compare with single steps that pay before each access
   bool has_traffic;
   bool trims;   // some switch may
   bool drains;  // after its last program, it counts as running until it has nothing left to send

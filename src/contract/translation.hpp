@@ -84,12 +84,12 @@ struct Request {
   uint32_t bytes;
   BlobId blob;
   uint64_t blob_offset;
-  uint32_t is_confined;       // whether its loads and stores are checked: see below
-  uint32_t is_clear;          // nothing but the guest's own memory lies within kClearBytes of it
-  uint32_t checks_fs;         // its FS base may lie outside its window
-  uint32_t stops_at_atomics;  // see Stop::kToStep
-  uint32_t stops_at_copies;
-  uint64_t generation;  // in which it is asked; another host may have the cache emptied first
+  uint32_t is_confined;      // whether its loads and stores are checked: see below
+  uint32_t is_clear;         // nothing but the guest's own memory lies within kClearBytes of it
+  uint32_t checks_fs;        // its FS base may lie outside its window
+  uint32_t orders_accesses;  // see Stop::kAccess and Stop::kToStep
+  uint32_t stops_at_copies;  // see the second
+  uint64_t generation;       // in which it is asked; another host may have the cache emptied first
 };
 
 struct Reply {
@@ -143,6 +143,7 @@ enum class Stop : uint32_t {
   // At the instruction.
   kEmulate,      // as State::emulated says. It is counted already.
   kToStep,       // it borrows FS; or, if requested, is atomic or copies or fills kCopyPart times or more
+  kAccess,       // it touches memory: see State::access_lead
   kCutOff,       // it reaches beyond the piece's bytes: step it, or else its fetch faults
   kUnsupported,  // one that no compiler writes, such as a transfer of 16 bits
 };
@@ -186,6 +187,8 @@ struct State {
   Stop stop;
   uint32_t emulated;    // where in the cache an Emulated lies
   uint64_t indices[8];  // the translator's own, for the checks of a gather
+  // With Request::orders_accesses, the guest also stops before an access once `count` plus this is 0 or more.
+  int64_t access_lead;
 };
 inline constexpr uint64_t kStateAddress = abi::kRuntimeAddress;
 

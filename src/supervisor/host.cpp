@@ -63,6 +63,7 @@ void Host::configure() {
                               .poll_backoff = settings.poll_backoff,
                               .debugged = static_cast<bool>(context_.debugger),
                               .skips_polling = may_use("skipping"),
+                              .runs_ahead = may_use("quanta"),
                               .has_traffic = experiment.traffic.has_value(),
                               .trims = trims_anywhere(experiment.switches),
                               .drains = !kernel_files(experiment.host).empty() && !programs.empty(),

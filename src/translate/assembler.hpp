@@ -33,6 +33,7 @@ inline constexpr Address kAfterCall = in_state(offsetof(translation::State, afte
 inline constexpr Address kStop = in_state(offsetof(translation::State, stop));
 inline constexpr Address kEmulated = in_state(offsetof(translation::State, emulated));
 inline constexpr Address kLastTransfer = in_state(offsetof(translation::State, last_transfer));
+inline constexpr Address kAccessLead = in_state(offsetof(translation::State, access_lead));
 inline constexpr Address kIndices = in_state(offsetof(translation::State, indices));
 
 }  // namespace slot

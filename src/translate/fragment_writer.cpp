@@ -20,7 +20,7 @@ std::vector<Instruction> scan(const Piece& piece, uint32_t offset) {
   std::vector<Instruction> instructions;
   for (int64_t reach = offset;;) {
     Instruction& last = instructions.emplace_back(decode(piece.text(), offset));
-    if ((last.is_atomic && piece.style().stops_at_atomics) || (last.borrows_fs() && !piece.style().is_step))
+    if ((last.is_atomic && piece.style().orders_accesses) || (last.borrows_fs() && !piece.style().is_step))
       last = {last.offset, last.bytes, Action::kRefuse, Stop::kToStep};
     offset = last.end();
     if (last.jumps_directly() && last.target < offset + kLookAheadBytes) reach = std::max(reach, last.target);
@@ -48,6 +48,7 @@ class FragmentWriter {
     for (const Instruction& instruction : instructions_) {
       if (is_entry) write_entry(instruction.offset);
       if (labels_.contains(instruction.offset)) write_label(instruction.offset);
+      if (is_ordered(instruction)) stop_if_ahead(instruction);
       if (starts_block(instruction)) straight_.count_ahead(block_length(instruction));
       if (decides_loop(instruction)) test_budget_before(instruction);
       instruction.transfers() ? write_transfer(instruction) : straight_.write(instruction);
@@ -77,8 +78,13 @@ class FragmentWriter {
     add(instructions_.front().offset);
     for (const Instruction& instruction : instructions_) {
       if (instruction.jumps_directly()) add(instruction.target);
+      if (is_ordered(instruction)) add(instruction.offset);
       if (instruction.comes_back() || !instruction.goes_on()) add(instruction.end());
     }
+  }
+
+  bool is_ordered(const Instruction& instruction) const {
+    return piece_.style().orders_accesses && instruction.access_count != 0;
   }
 
   bool is_last(const Instruction& instruction) const { return &instruction == &instructions_.back(); }
@@ -188,6 +194,14 @@ class FragmentWriter {
     code_.store_32(slot::kLastTransfer, std::bit_cast<uint32_t>(LastTransfer{instruction.offset, words}));
   }
 
+  // At its label, where the guest can come back.
+  void stop_if_ahead(const Instruction& access) {
+    code_.move(kScratch, kRcx);
+    code_.load(kRcx, slot::kAccessLead);
+    code_.load_address(kRcx, {.base = kRcx, .index = kCount});
+    stop_unless_negative(kRcx, Stop::kAccess, access.offset);
+  }
+
   void stop_if_long(const Instruction& copy) {
     straight_.settle();
     code_.move(kScratch, kRcx);
@@ -204,13 +218,17 @@ class FragmentWriter {
     straight_.write(instruction);
     straight_.settle();
     code_.move(kScratch, kRcx);
-    code_.rotate_right(kRcx, kCount, 48);
-    code_.complement(kRcx);
-    code_.move_low_word(kRcx, kRcx);
-    stop_unless_rcx_is_zero(Stop::kBudget, instruction.end());
+    stop_unless_negative(kCount, Stop::kBudget, instruction.end());
   }
 
-  // The guest's rcx is in the scratch register.
+  // For both of these, the guest's rcx is in the scratch register.
+  void stop_unless_negative(Register number, Stop why, int64_t offset) {
+    code_.rotate_right(kRcx, number, 48);
+    code_.complement(kRcx);
+    code_.move_low_word(kRcx, kRcx);
+    stop_unless_rcx_is_zero(why, offset);
+  }
+
   void stop_unless_rcx_is_zero(Stop why, int64_t offset) {
     const Assembler::ShortJump goes_on = code_.jump_if_rcx_is_zero();
     code_.move(kRcx, kScratch);

@@ -18,7 +18,7 @@ struct Style {
   bool is_confined = false;
   bool is_clear = false;
   bool checks_fs = false;
-  bool stops_at_atomics = false;
+  bool orders_accesses = false;
   bool stops_at_copies = false;
 
   auto operator<=>(const Style&) const = default;

@@ -16,7 +16,7 @@ Style style_of(const Request& request) {
           request.is_confined != 0,
           request.is_clear != 0,
           request.checks_fs != 0,
-          request.stops_at_atomics != 0 && !is_step,
+          request.orders_accesses != 0 && !is_step,
           request.stops_at_copies != 0 && !is_step};
 }
 
@@ -53,6 +53,7 @@ translation::Reply Translator::serve(const Asker& asker, const Request& request,
   reply.effect = effect_of(piece.text());
   const Instruction instruction = decode(piece.text(), 0);
   reply.effect.borrows_fs = instruction.borrows_fs();
+  reply.effect.accesses_memory = instruction.access_count != 0;
   reply.fixed_bytes = instruction.constant_at ?: reply.length;
   return reply;
 }

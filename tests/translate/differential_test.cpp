@@ -17,6 +17,7 @@ constexpr size_t kEvents = 400;
 struct Disturbance {
   bool drops_cache = false;
   bool changes_code = false;
+  bool orders_accesses = false;
 };
 
 std::vector<Event> history(Machine& machine, const RandomProgram& program, uint64_t seed,
@@ -50,6 +51,7 @@ void compare(uint64_t first_seed, std::initializer_list<Pieces> ways, Disturbanc
     for (const Pieces pieces : ways) {
       for (const bool is_confined : {false, true}) {
         TranslatedMachine machine(program.code, program.data, pieces, is_confined);
+        if (disturbance.orders_accesses) machine.order_accesses(seed % 50);
         const std::vector<Event> events = history(machine, program, seed, disturbance);
         for (size_t i = 0; i < kEvents; ++i) {
           ASSERT_EQ(events[i], expected[i]) << "seed " << seed << ", event " << i << ", pieces "
@@ -66,6 +68,10 @@ TEST(Differential, files_pages_and_steps_run_as_the_cpu_does) {
 
 TEST(Differential, dropping_the_cache_changes_nothing) {
   compare(1 << 20, {Pieces::kFile, Pieces::kPage}, {.drops_cache = true});
+}
+
+TEST(Differential, stops_at_accesses_change_nothing) {
+  compare(3 << 20, {Pieces::kFile, Pieces::kPage}, {.orders_accesses = true});
 }
 
 TEST(Differential, changed_code_takes_effect) { compare(2 << 20, {Pieces::kPage}, {.changes_code = true}); }

@@ -161,7 +161,8 @@ void TranslatedMachine::find(uint64_t address) {
                           .offset = offset,
                           .piece = page.piece,
                           .bytes = kGuestCode.bytes,
-                          .is_confined = is_confined_};
+                          .is_confined = is_confined_,
+                          .orders_accesses = access_lead_.has_value()};
     const ByteView text = code().substr(origin - kGuestCode.offset, kPageBytes + translation::kOverhangBytes);
     page = {ask(request, text).piece, true};
   }
@@ -172,6 +173,7 @@ std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine, boo
   translation::State& state = translation::state();
   auto& registers = event.state.registers;
   state.count = event.count;
+  state.access_lead = access_lead_.value_or(0);
   state.rip = std::exchange(registers[REG_RIP], routine);
   state.gs_base =
       std::exchange(event.state.gs_base,
@@ -200,7 +202,8 @@ std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine, boo
   if (place == test_on_syscall) return Kind::kSyscall;
   if (place == test_on_stop) {
     if (state.stop == Stop::kMiss || state.stop == Stop::kStepped) return std::nullopt;
-    if (state.stop == Stop::kToStep) return step(event, is_confined_);
+    if (state.stop == Stop::kAccess) stopped_accesses_.push_back(state.rip - kGuestCode.offset);
+    if (state.stop == Stop::kToStep || state.stop == Stop::kAccess) return step(event, is_confined_);
     event.number = static_cast<int>(state.stop);
     return Kind::kStop;
   }

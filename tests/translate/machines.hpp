@@ -80,9 +80,12 @@ class TranslatedMachine final : public Machine {
 
   void change_code(uint64_t address, ByteView bytes) override;
   void drop_cache();
+  // Call it first. Accesses that stop are then stepped.
+  void order_accesses(int64_t lead) { access_lead_ = lead; }
 
   const std::vector<translation::Fault>& failed_checks() const { return failed_checks_; }
   int requests() const { return requests_; }
+  const std::vector<uint64_t>& stopped_accesses() const { return stopped_accesses_; }
 
  private:
   struct Page {
@@ -105,6 +108,8 @@ class TranslatedMachine final : public Machine {
   std::map<uint64_t, Page> pages_;
   std::vector<translation::Fault> failed_checks_;
   int requests_ = 0;
+  std::optional<int64_t> access_lead_;
+  std::vector<uint64_t> stopped_accesses_;  // their instructions' offsets
 };
 
 }  // namespace slowlight::translate

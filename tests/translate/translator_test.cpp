@@ -185,6 +185,17 @@ TEST(Checks, an_empty_string_may_lie_anywhere) {
   EXPECT_TRUE(machine.failed_checks().empty());
 }
 
+TEST(Accesses, stop_from_the_instruction_at_which_the_lead_is_used_up) {
+  // push %rax; inc %ebx; pop %rax; lea (%rsp), %rax; push %rax; syscall
+  for (const auto& [allowed, stopped] :
+       {std::pair<int64_t, std::vector<uint64_t>>{0, {0, 3, 8}}, {2, {3, 8}}, {3, {8}}, {5, {}}}) {
+    TranslatedMachine machine("\x50\xff\xc3\x58\x48\x8d\x04\x24\x50\x0f\x05", "", Request::Kind::kFile, true);
+    machine.order_accesses(1'000'000 - allowed);
+    EXPECT_EQ(run_from_start(machine).count, 6 - 1'000'000);
+    EXPECT_EQ(machine.stopped_accesses(), stopped);
+  }
+}
+
 TEST(Transfers, a_return_needs_no_stack_that_can_be_written) {
   const uint64_t target = kGuestCode.offset + 1;
   TranslatedMachine machine("\xc3\x0f\x05"s.append(reinterpret_cast<const char*>(&target), sizeof target), "",

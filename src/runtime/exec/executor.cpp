@@ -80,7 +80,7 @@ Thread& with_count_taken(Thread& thread) {
   if (is_rehearsing(this_thread())) rehearse(this_thread(), true);
   state().count =
       std::min<int64_t>(state().count, INT32_MAX);  // a string instruction may have been cut short
-  this_thread().atomics.forget_step();
+  this_thread().atomic.forget_step();
   raise_fault(fault);
   return_to_guest();
 }
@@ -117,34 +117,26 @@ void rehearse(Thread& thread, bool gives_up) {
     const pieces::Step step = fetch_step(thread.registers.rip);
     if (rehearsal.before_step(step.effect, thread.registers.rip + step.length)) take_step(thread, step);
   }
-  const bool was_step = rehearsal.question() == Rehearsal::Question::kAwaitsStore;
   rehearsal.answer();
-  was_step ? current.space->executor().go_on(thread) : current.space->executor().run(thread);
+  current.space->executor().run(thread);
 }
 
 // False if other threads may have run instead, after which the step must be fetched again.
 bool is_in_order(Thread& thread, const pieces::Step& step) {
-  thread.atomics.is_next = false;
   const uint64_t next_rip = thread.registers.rip + step.length;
   if (thread.starving.is_stepped() && thread.starving.before_step(thread, step.effect, next_rip, true)) {
     if (thread.attention) return_to_guest();
     return false;
   }
-  if (!this_host().orders_atomics) return true;
-  if (!step.effect.is_atomic) {
-    if (!thread.atomics.await_loads(thread, step.effect, next_rip)) return true;
-    if (thread.rehearsal) rehearse(thread);
+  if (!step.effect.accesses_memory || !current.space->is_ordered()) return true;
+  if (await_order(thread, is_seen(thread, step.effect, next_rip))) {
     if (thread.attention) return_to_guest();
     return false;
   }
-  const Region place = operand_reach(step.effect, step.effect.operands[0], next_rip, thread.registers);
-  if (!Atomics::await_order(thread, place)) {
-    thread.atomics.before_step(thread, place);
-    return true;
-  }
-  if (thread.attention) return_to_guest();
-  thread.atomics.is_next = true;
-  return false;
+  if (step.effect.is_atomic)
+    thread.atomic.before_step(
+        thread, operand_reach(step.effect, step.effect.operands[0], next_rip, thread.registers));
+  return true;
 }
 
 [[noreturn]] void take_step(Thread& thread) { take_step(thread, fetch_step(thread.registers.rip)); }
@@ -160,6 +152,8 @@ void emulate_instruction(Thread& thread) {
   __builtin_memcpy(&instruction, pointer_to(translation::kCacheAddress + state().emulated),
                    sizeof instruction);
   if (instruction.kind < Emulated::Kind::kReciprocal) thread.stalled_instructions += kEmulationInstructions;
+  if (current.space->is_ordered() && (instruction.first.is_memory() || instruction.second.is_memory()))
+    await_order(thread, true);
   emulate(instruction, thread);
 }
 
@@ -199,7 +193,7 @@ void Executor::run(Thread& thread) {
   thread.registers.flags &= ~kTrapFlag;
   thread.steps.traps = false;
   thread.starving.after_step();
-  thread.atomics.forget_step();
+  thread.atomic.forget_step();
   if (watch_) watch_->end();
   if (proof()) proof()->end();
   if (std::exchange(thread.may_spin, false)) begin_watch(SpinWatch::kStepsMin, true);
@@ -211,7 +205,7 @@ void Executor::go_on(Thread& thread) {
   for (;;) try_to_go_on(thread);
 }
 
-// Returns after a wait before an atomic instruction.
+// Returns after a wait before an access.
 void Executor::try_to_go_on(Thread& thread) {
   if (!translation::is_canonical(thread.registers.rip)) stop_with(kNotCanonical);
   for (;; step_for_proof(thread)) {
@@ -225,8 +219,8 @@ void Executor::try_to_go_on(Thread& thread) {
     watch_->before_step(step.effect, next_rip, thread.registers);
     take_step(thread, step);
   }
-  if (thread.starving.is_stepped() || is_traced(thread) || thread.atomics.is_next ||
-      thread.atomics.orders_loads(thread))
+  if (thread.starving.is_stepped() || is_traced(thread) ||
+      (current.space->is_ordered() && !this_host().port->config.runs_ahead))
     return take_step_in_order(thread);
   state().rip = thread.registers.rip;
   enter_code(thread, translation::kEnter);
@@ -247,7 +241,7 @@ void Executor::step_for_proof(Thread& thread) {
 }
 
 void Executor::after_counted_instruction(Thread& thread, bool ends_grant) {
-  thread.atomics.after_step(thread);
+  thread.atomic.after_step(thread);
   if (is_proving()) proof()->after_step(thread);
   if (ends_grant) pay_if_due(thread);
   stop_if_traced(thread);
@@ -317,7 +311,7 @@ void Executor::handle_fault(Thread& thread) {
     stop_if_traced(thread);
     run(thread);
   } else if (found.cause == Cause::kStrayStack) {
-    if (!link::window::widen()) take_step(thread);
+    if (!link::window::widen()) take_step_in_order(thread);
   } else if (found.cause != Cause::kReturn && !link::window::widen()) {
     if (found.cause != Cause::kStrayFsBase) stop_with(fault_of_stray(found));
     current.space->note_stray_fs_base();
@@ -357,6 +351,10 @@ void Executor::handle_stop(Thread& thread) {
     case Stop::kToStep:
     case Stop::kCutOff:
       take_step_in_order(thread);
+      go_on(thread);
+    case Stop::kAccess:
+      if (!shares_all_memory(thread) || !await_order(thread, true)) take_step_in_order(thread);
+      if (thread.attention) return_to_guest();
       go_on(thread);
     case Stop::kBudget:
     case Stop::kStepped:

@@ -1,5 +1,6 @@
 #include "runtime/exec/joint_skipper.hpp"
 
+#include "runtime/memory/address_space.hpp"
 #include "runtime/sched/counting.hpp"
 #include "runtime/sched/scheduler.hpp"
 
@@ -80,11 +81,11 @@ VirtualTime JointSkipper::position() const {
   return &thread_ == current.thread ? time_reached(thread_) : thread_.due;
 }
 
-// No other thread acts before then. This only spares steps. If the clock has moved in this round, others may
-// have changed what the proof has read.
+// No other thread acts before then, unless memory is ordered. This only spares steps. If the clock has moved
+// in this round, others may have changed what the proof has read.
 void JointSkipper::hurry_to_deadline(int64_t proven) {
   const int64_t rounds = std::min(proven, (deadline_of(thread_) - position()) / period_) - kRealRounds - 1;
-  if (now() != start_.clock || rounds <= 0) return;
+  if (current.space->is_ordered() || now() != start_.clock || rounds <= 0) return;
   slopes_.advance(rounds);
   thread_.owed += this_host().cores->share_of(thread_, rounds * period_);
 }

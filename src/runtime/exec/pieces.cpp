@@ -78,7 +78,7 @@ bool may_be_one_piece(const Mapping& mapping) {
 // For a piece that lies at `origin`.
 std::optional<translation::Reply> ask_for(Request request, uint64_t origin, std::string_view bytes = {}) {
   request.is_confined = true;
-  request.stops_at_atomics = this_host().orders_atomics;
+  request.orders_accesses = current.space->is_ordered();
   request.stops_at_copies = this_host().is_counted;
   request.checks_fs = current.space->has_stray_fs_base();
   request.is_clear = request.kind != Request::Kind::kStep &&

@@ -8,7 +8,6 @@
 #include "runtime/debug/report.hpp"
 #include "runtime/exec/pieces.hpp"
 #include "runtime/exec/spin_watch.hpp"
-#include "runtime/sched/counting.hpp"
 #include "runtime/sched/polling.hpp"
 #include "runtime/time/clocks.hpp"
 
@@ -17,10 +16,6 @@ namespace {
 
 constexpr int64_t kCallsOfShortTake = 120;                                // whole rounds of most loops
 constexpr int64_t kStepsOfLongRounds = 1 << 16, kCallsOfLongRounds = 16;  // as an interpreter has
-
-// A wait loads its word so often within so many steps, and within the last number unless it backs off.
-constexpr int64_t kLoadsOfWait = 4, kStepsOfWaitMax = 1 << 14, kStepsOfTightWaitMax = 160;
-constexpr int64_t kStepsOfBareRoundMax = 8;
 
 // Each pair of takes has the leap before another of the first so many reads.
 constexpr int64_t kLeaps = 6;
@@ -36,7 +31,7 @@ void tell_debugger(DebugEvent::Kind kind) {
 
 void Rehearsal::ask(Thread& thread, Question question, OnAnswer on_answer) {
   if (!thread.rehearsal) thread.rehearsal = arena().create<Rehearsal>(thread, question, on_answer);
-  thread.attention |= question != Question::kAwaitsStore;
+  thread.attention = true;
 }
 
 void Rehearsal::begin() {
@@ -45,16 +40,9 @@ void Rehearsal::begin() {
   registers_ = thread_.registers;
   count_ = translation::state().count;
   thread_.resident.save();
-  if (question_ != Question::kAwaitsStore) return;
-  const Atomics::Doubt& doubt = thread_.atomics.doubt();
-  steps_max_ = doubt.is_likely ? kStepsOfWaitMax : kStepsOfTightWaitMax;
-  if (!will_write(doubt.place) ||
-      !copy_to_guest(GuestPtr<void>(doubt.place.offset), &doubt.old, doubt.place.bytes))
-    end_take({});
 }
 
 bool Rehearsal::is_over() const {
-  if (question_ == Question::kAwaitsStore) return take_ > (answer_.is_yes ? 1 : 0);
   if (question_ == Question::kCounts) return take_ == 1;
   return take_ == 2 * (question_ == Question::kTimesItself ? kLeaps : 1);
 }
@@ -76,7 +64,6 @@ int64_t Rehearsal::calls_of_take() const {
 }
 
 Duration Rehearsal::clock_ahead() const {
-  if (question_ == Question::kAwaitsStore) return calls_ * cost_of(Price::kCounter);  // the least they take
   if (question_ == Question::kEndsInLead) return take_ * thread_.after_end.lead;
   if (question_ != Question::kTimesItself) return {};
   const Duration each = std::max(this_host().port->config.call_cost, kFruitlessCostMin);
@@ -118,44 +105,9 @@ bool Rehearsal::feign_call() {
   return store(words[1], kind == ClockKind::kRealtime ? real : long_timespec(shown + clock_ahead()));
 }
 
-// False once that is settled. A thread has gone on if it writes the word, or comes back to its atomic
-// instruction, unless that is all that it does between loads.
-bool Rehearsal::may_be_waiting(const Effect& effect, uint64_t next_rip) {
-  if (steps_ >= steps_max_) return false;
-  if (take_ == 0 && effect.is_atomic && thread_.atomics.is_back_at_atomic(thread_)) {
-    const uint64_t last = std::exchange(at_atomic_, hash_of(thread_.registers));
-    if ((last != 0 && last != at_atomic_) || steps_ - loaded_at_ > kStepsOfBareRoundMax) return false;
-  }
-  const Region word = thread_.atomics.doubt().place;
-  for (const Operand& operand : effect.operands) {
-    if (!operand.is_memory() || effect.kind == Effect::Kind::kAddress) continue;
-    const Region place = operand_reach(effect, operand, next_rip, thread_.registers);
-    if (place.offset >= word.end() || word.offset >= place.end()) continue;
-    if (operand.is_written) return false;
-    if (++loads_ == kLoadsOfWait && take_ == 0) answer_.steps_of_round = steps_ - loaded_at_;
-    loaded_at_ = steps_;
-    calls_ = 0;  // so each round reads the same times
-    if (take_ == 0 || loads_ < kLoadsOfWait - 1) break;
-    const uint64_t last = std::exchange(mark_, hash_of_state());
-    is_idle_ = last == mark_ && answer_.other_calls == 0;
-    break;
-  }
-  return loads_ < kLoadsOfWait;
-}
-
-// For kAwaitsStore it has not been seen to go on, as when its first yield calls the dynamic linker.
-void Rehearsal::give_up() {
-  loads_ = kLoadsOfWait;
-  end_take({});
-}
-
 bool Rehearsal::before_step(const Effect& effect, uint64_t next_rip) {
   Registers& registers = thread_.registers;
   ++steps_;
-  if (question_ == Question::kAwaitsStore && !may_be_waiting(effect, next_rip)) {
-    end_take({});
-    return false;
-  }
   bool goes_on = steps_ < steps_max_ && effect.kind != Effect::Kind::kUnknown && effect.indices.count == 0 &&
                  !effect.pops_flags;
   const bool is_call = effect.kind == Effect::Kind::kCall || effect.kind == Effect::Kind::kReadCounter;
@@ -199,10 +151,6 @@ void Rehearsal::end_take(std::optional<uint64_t> state) {
   thread_.registers = registers_;
   translation::state().count = count_;
   thread_.resident.load();
-  if (question_ == Question::kAwaitsStore) {  // the second take has the new value
-    answer_.is_yes = (std::exchange(loads_, 0) == kLoadsOfWait) == (take_ == 0) || is_idle_;
-    steps_max_ = 2 * steps_;
-  }
   if (question_ == Question::kEndsInLead) steps_max_ = steps_ + kStepsOfLongRounds;
   if (take_ == 0 && state) first_clock_reads_ = answer_.clock_reads;
   steady_pairs_ += take_++ % 2 == 1 && state && state == last_state_;

@@ -19,24 +19,21 @@ class Rehearsal {
     kCounts,       // its state never comes again, though the clock stands still
     kEndsInLead,   // it ceases to read the clock once that is ahead by Thread::after_end.lead
     kTimesItself,  // a leap of the clock ends it between two of its reads, but not between two others
-    kAwaitsStore,  // it keeps loading the word of Atomics::doubt at its old value; not at its new, or idly
   };
 
   struct Answer {
     bool is_yes = false;
-    int64_t steps_of_round = 0;                                  // of a spin at the old value
     int64_t instructions = 0, clock_reads = 0, other_calls = 0;  // of all takes
   };
   using OnAnswer = void (*)(Thread&, const Answer&);
 
-  // It is held when the thread next returns to its code; for kAwaitsStore, in place of its step.
+  // It is held when the thread next returns to its code.
   static void ask(Thread& thread, Question question, OnAnswer on_answer);
 
   Rehearsal(Thread& thread, Question question, OnAnswer on_answer)
       : thread_(thread), question_(question), on_answer_(on_answer) {}
 
   void begin();
-  Question question() const { return question_; }
   bool has_begun() const { return has_begun_; }
   bool is_over() const;
   void answer();  // and frees it
@@ -45,7 +42,7 @@ class Rehearsal {
   bool before_step(const Effect& effect, uint64_t next_rip);
 
   // The take has met what cannot be undone, and so has left the loop.
-  void give_up();
+  void give_up() { end_take({}); }
 
  private:
   struct Word {
@@ -58,7 +55,6 @@ class Rehearsal {
   bool will_write(Region place);
   bool store(uint64_t address, const auto& value);
   bool feign_call();
-  bool may_be_waiting(const Effect& effect, uint64_t next_rip);
   uint64_t hash_of_state() const;
   void end_take(std::optional<uint64_t> state);
 
@@ -73,11 +69,9 @@ class Rehearsal {
   Vector<Word> words_{arena()};  // by their places
 
   int64_t take_ = 0, steady_pairs_ = 0;
-  int64_t steps_ = 0, calls_ = 0, loads_ = 0;  // of this take
-  int64_t loaded_at_ = 0;
-  uint64_t at_atomic_ = 0;         // the hash of the registers
+  int64_t steps_ = 0, calls_ = 0;  // of this take
   int64_t first_clock_reads_ = 0;  // of the first take, unless it gave up
-  uint64_t mark_ = 0;              // that of the state at an earlier load or call
+  uint64_t mark_ = 0;              // that of the state at an earlier call
   bool is_idle_ = false;           // that state has come again
   int64_t steps_max_ = 1 << 20;
   std::optional<uint64_t> last_state_;

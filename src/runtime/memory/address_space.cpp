@@ -90,9 +90,10 @@ AddressSpace* AddressSpace::fork() {
     if (mapping.file) mapping.file->retain();
     mapping.is_locked = false;
   }
-  copy->has_mapped_shared = has_mapped_shared;
+  copy->has_shared_view = has_shared_view;
   copy->has_run_shared_code = has_run_shared_code;
   copy->has_stray_fs_base_ = has_stray_fs_base_;
+  copy->is_ordered_ = is_ordered_;
   copy->view_cuts_ = view_cuts_;
   copy->code_cuts_ = code_cuts_;
   copy->zeros = zeros;
@@ -257,7 +258,8 @@ long AddressSpace::map(Mapping mapping) {
   const long error = map_real(mapping);
   if (error != 0) return error;
   pieces::forget(mapping.begin, mapping.end);
-  has_mapped_shared |= mapping.shared;
+  has_shared_view |= mapping.shared && mapping.is_view;
+  if (has_shared_view) note_sharing();
   record(mapping);
   show_extents(mapping);
   return 0;
@@ -366,6 +368,11 @@ void AddressSpace::note_stray_fs_base() {
   if (!std::exchange(has_stray_fs_base_, true)) link::clear_lookup();
 }
 
+void AddressSpace::note_sharing() {
+  const contract::CpuSettings& cpu = link::port().config.cpu;
+  if (cpu.is_counted() && cpu.cores > 1 && !std::exchange(is_ordered_, true)) link::clear_lookup();
+}
+
 void AddressSpace::clear() {
   before_losing_all();
   unmap_real(link::own_addresses.offset, layout::top());
@@ -373,7 +380,7 @@ void AddressSpace::clear() {
   forget(0, layout::kTop);
   link::clear_lookup();
   translation::state().count = -kSliceInstructions;
-  locks_new_mappings = has_mapped_shared = has_run_shared_code = has_stray_fs_base_ = false;
+  locks_new_mappings = has_shared_view = has_run_shared_code = has_stray_fs_base_ = is_ordered_ = false;
   view_cuts_ = code_cuts_ = seams_ = 0;
   heap_end = layout::heap();
 }

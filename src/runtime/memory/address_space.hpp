@@ -165,10 +165,14 @@ class AddressSpace : public ListNode<> {
   void note_stray_fs_base();
   bool has_stray_fs_base() const { return has_stray_fs_base_; }
 
+  // From now on, several threads may use some of its memory. See sched/memory_order.hpp.
+  void note_sharing();
+  bool is_ordered() const { return is_ordered_; }
+
   uint64_t heap_end = layout::heap();  // brk's; any byte
   uint64_t stack_bottom = 0;           // of the main stack
   bool locks_new_mappings = false;
-  bool has_mapped_shared = false;
+  bool has_shared_view = false;      // or has had
   bool has_run_shared_code = false;  // so the executor must learn of every write to a view
   SealedZeros zeros;
 
@@ -196,7 +200,7 @@ class AddressSpace : public ListNode<> {
   uint32_t seams_ =
       0;  // at most this many more, where a mapping has joined two that the real kernel keeps apart
   uint64_t last_restored_ = 0;
-  bool has_stray_fs_base_ = false;
+  bool has_stray_fs_base_ = false, is_ordered_ = false;
   bool is_behind_ = false;  // some file
   Vector<Mapping> mappings_;
   Executor executor_;

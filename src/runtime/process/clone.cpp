@@ -115,6 +115,7 @@ long clone(const clone_args& request) {
   Process* process = is_thread ? &this_process() : fork_process(request);
   if (!process) return refuse_beyond("processes beyond a host's limit of", Port::kProcessesMax);
   if (is_thread) end_start_up(this_thread());
+  if ((request.flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM) current.space->note_sharing();
   const int tid = is_thread ? allocate_pid() : process->pid;
   Thread& thread = create_thread(*process, tid, start_clone);
   copy_thread(thread, request);

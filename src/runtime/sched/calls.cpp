@@ -154,6 +154,7 @@ const SyscallEntry* entry_of_call(uint64_t number) {
   thread.price = price_of_call(number);
   if (answer_in_calm(thread, end_of_call(thread, thread.price))) {
     thread.owed = {};
+    thread.carried = 0;
   } else {
     // Even a free call comes after its instructions.
     if (const SyscallEntry* entry = entry_of_call(number); entry && entry->kind == CallKind::kSelfCharging)
@@ -168,8 +169,8 @@ const SyscallEntry* entry_of_call(uint64_t number) {
   const Host& host = this_host();
   if (host.is_counted) collect_instructions(thread);
   call_on_cores(thread);
-  if (thread.starving.is_stepped() || thread.atomics.orders_loads(thread) ||
-      now() >= host.skipping.next_look || host.debugged)
+  if (thread.starving.is_stepped() || !host.port->config.runs_ahead || now() >= host.skipping.next_look ||
+      host.debugged)
     return_to_guest();
   if (host.is_counted) grant_instructions(thread);
 }
@@ -207,7 +208,7 @@ void pause_in_loop(Thread& thread) {
   if (this_host().is_counted) {
     end_start_up(thread);
     thread.idleness += CallMeter::kIdlenessOfCountedRead;
-    return owe_instructions(thread, kPauseInstructions - 1);
+    return owe_for_pause(thread);
   }
   if (thread.last_pause != now()) thread.pauses = 0;
   if (thread.pauses < kPausesFree) {

@@ -36,8 +36,8 @@ class Cores {
   int64_t sharers(const Thread& thread) const { return cores_[thread.core].load; }
 
   // How long so much of its CPU time lasts, and the reverse.
-  Duration stretch(const Thread& thread, Duration cost) const {
-    return has_weights_ ? weighed(cost, cores_[thread.core].weight, weight_of_niceness(thread.nice))
+  Duration stretch(const Thread& thread, Duration cost, int64_t carried = 0) const {
+    return has_weights_ ? weighed(cost, cores_[thread.core].weight, weight_of_niceness(thread.nice), carried)
                         : cost * sharers(thread);
   }
   Duration share_of(const Thread& thread, Duration time) const {
@@ -50,6 +50,20 @@ class Cores {
     return cores_[thread.core].weight % weight_of_niceness(thread.nice) == 0;
   }
 
+  // What stretch() rounds off all that it owes. A wait at an access carries that on, and so leaves no trace.
+  int64_t rest_of(const Thread& thread) const {
+    if (!has_weights_) return 0;
+    return (__int128{to_ps(thread.owed)} * cores_[thread.core].weight + thread.carried) %
+           weight_of_niceness(thread.nice);
+  }
+
+  // The least that it can owe, to have reached so far beyond the clock.
+  Duration cost_of_lasting(const Thread& thread, Duration time) const {
+    if (!has_weights_) return (time + Duration(sharers(thread) - 1)) / sharers(thread);
+    const int64_t all = cores_[thread.core].weight;
+    return weighed(time, weight_of_niceness(thread.nice), all, all - 1 - thread.carried);
+  }
+
   int64_t last_load() const { return cores_.back().load; }
   uint32_t running() const { return running_; }
   uint64_t admissions() const { return admissions_; }
@@ -57,8 +71,6 @@ class Cores {
 
   // Lists a running thread as due then, or moves it if it is listed.
   static void enqueue(Thread& thread, VirtualTime due);
-
-  Atomics::Trail trails[64];  // the latest first
 
  private:
   struct One {
@@ -69,8 +81,8 @@ class Cores {
     Duration busy{};
   };
 
-  static Duration weighed(Duration time, int64_t times, int64_t over) {
-    return Duration{LongDuration{time} * times / over};
+  static Duration weighed(Duration time, int64_t times, int64_t over, int64_t more = 0) {
+    return Duration{(LongDuration{time} * times + Duration(more)) / over};
   }
 
   int64_t weight_of(const One& core) const;
@@ -100,7 +112,7 @@ Duration unbooked_cpu_time(const Thread& thread);
 // The time that the acting thread has reached: the clock's, once it has paid what it owes and `more`.
 inline VirtualTime time_reached(const Thread& thread, Duration more = {}) {
   const Cores* cores = this_host().cores;
-  return now() + (cores ? cores->stretch(thread, thread.owed + more) : thread.owed + more);
+  return now() + (cores ? cores->stretch(thread, thread.owed + more, thread.carried) : thread.owed + more);
 }
 
 inline bool is_acting(Thread* thread) {

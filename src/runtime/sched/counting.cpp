@@ -13,41 +13,49 @@ constexpr Duration kShortQuantum = 250ns, kLongQuantum = 2us;
 
 constexpr int64_t kGrantMax = 1 << 22;
 
+// It idles for 65 to 140 cycles.
+constexpr int64_t kPauseInstructions = 200;
+
+// Those that the thread begins before then.
+int64_t instructions_until(const Thread& thread, VirtualTime end) {
+  const Duration each = this_host().instruction_cost;
+  const Duration left = this_host().cores->cost_of_lasting(thread, end - now()) - thread.owed;
+  return std::clamp<int64_t>((left + each - Duration{1}) / each, 0, kGrantMax);
+}
+
 }  // namespace
 
 Duration quantum_of(const Thread& thread) {
   const Host& host = this_host();
-  const Process& process = *thread.process;
   const int64_t sharers = host.cores->sharers(thread);
-  const bool is_seen =
-      process.threads.front() != process.threads.back() || process.space->has_mapped_shared || host.rdma;
+  const bool is_seen = thread.process->space->is_ordered() || host.rdma;
   return host.cores->stretch(thread,
                              is_seen && host.cores->running() > sharers ? kShortQuantum : kLongQuantum);
 }
 
 // After the run's end a thread may be cut off at any stop, so none may be for a horizon.
-VirtualTime deadline_of(const Thread& thread) {
+VirtualTime deadline_of(Thread& thread) {
   Host& host = this_host();
   if (host.core.runnable.empty() && !host.terminated)
     return std::min(host.next_event(), host.skipping.is_on ? kNever : host.skipping.next_look);
-  const uint64_t quantum = to_ps(quantum_of(thread));
-  for (uint64_t number = to_ps(now().time_since_epoch()) / quantum;; ++number) {
-    const VirtualTime drawn = kTimeZero + Duration(number * quantum + draw_for(thread, number) % quantum);
-    if (drawn > now()) return std::min(drawn, thread.atomics.next_stop());
+  const Duration quantum = quantum_of(thread);
+  if (std::exchange(thread.drawn.quantum, quantum) == quantum && thread.drawn.time > now())
+    return thread.drawn.time;
+  for (int64_t number = now().time_since_epoch() / quantum;; ++number) {
+    thread.drawn.time = kTimeZero + number * quantum + Duration(draw_for(thread, number) % to_ps(quantum));
+    if (thread.drawn.time > now()) return thread.drawn.time;
   }
 }
 
 [[gnu::noinline]] void grant_instructions(Thread& thread) {
-  const Host& host = this_host();
-  if (thread.process->start_up.lasts) {
-    thread.granted = std::clamp<int64_t>(thread.process->start_up.credit, 0, kGrantMax);
-  } else {
-    const Duration each = host.cores->stretch(thread, host.instruction_cost);
-    const Duration left = deadline_of(thread) - time_reached(thread);
-    thread.granted = std::clamp<int64_t>((left + each - Duration{1}) / each, 0, kGrantMax);
-  }
-  if (host.orders_atomics) thread.atomics.resume();
+  const StartUp& start_up = thread.process->start_up;
+  thread.granted = start_up.lasts ? std::clamp<int64_t>(start_up.credit, 0, kGrantMax)
+                                  : instructions_until(thread, deadline_of(thread));
   translation::state().count = -thread.granted;
+  translation::state().access_lead =
+      current.space->is_ordered() && !start_up.lasts
+          ? thread.granted - instructions_until(thread, end_of_free_accesses(thread))
+          : 0;
 }
 
 [[gnu::noinline]] void collect_instructions(Thread& thread) {
@@ -58,7 +66,7 @@ uint64_t repetitions_beyond_grant(const Thread& thread, const Effect& effect) {
   const Operand& target = effect.operands[0];
   if (!effect.repeats || !target.is_written || target.is_short) return 0;
   const unsigned shift = target.bytes == 1 ? translation::kBytesShift : 0;
-  const uint64_t all = thread.registers.rcx, granted = thread.granted;
+  const uint64_t all = thread.registers.rcx, granted = thread.granted - translation::state().access_lead;
   if (all >> shift <= granted) return 0;
   return std::min(((all >> shift) - granted) << shift, all - 1) / translation::kCopyPart *
          translation::kCopyPart;
@@ -71,6 +79,15 @@ void owe_instructions(Thread& thread, int64_t instructions) {
     thread.owed += this_host().instruction_cost * instructions;
     if (this_host().terminated) thread.after_end.instructions += instructions;
   }
+}
+
+// A part of an instruction, which differs between threads, keeps a waiter's tries from meeting a lock's
+// holder at the same place for ever.
+void owe_for_pause(Thread& thread) {
+  owe_instructions(thread, kPauseInstructions - 1);
+  if (current.space->is_ordered() && !thread.process->start_up.lasts)
+    thread.owed +=
+        Duration(1 + draw_for(thread, 0) % std::max<int64_t>(to_ps(this_host().instruction_cost) - 1, 1));
 }
 
 void owe_for_kernel(int64_t instructions) {

@@ -3,8 +3,10 @@
 //
 //   - If it runs alone, that is the host's next event. So it meets each event at the first such place after
 //     the event's time, and a further stop, as for a horizon, changes nothing.
-//   - Beside other threads, the order of their accesses to memory depends on where each stops. So the
-//     deadlines are then fixed instants, one drawn in each *quantum* of time.
+//   - Beside other threads, where it meets a signal depends on where it stops, and on one core so does the
+//     order of their accesses. So the deadlines are then fixed instants, one drawn in each *quantum* of time.
+//
+// On several cores it may also have to pay before an access to memory: see memory_order.hpp.
 //
 // Between two calls now() therefore depends on horizons, and only time_reached() may decide anything.
 //
@@ -16,9 +18,6 @@
 
 namespace slowlight::runtime {
 
-// It idles for 65 to 140 cycles. So does a failed try at a lock on several cores, which fetches a cache line.
-inline constexpr int64_t kPauseInstructions = 200;
-
 // Around each stretch of translated code. No other thread or host may run between it and either of them.
 void grant_instructions(Thread& thread);
 void collect_instructions(Thread& thread);
@@ -29,13 +28,16 @@ uint64_t repetitions_beyond_grant(const Thread& thread, const Effect& effect);
 
 void owe_instructions(Thread& thread, int64_t instructions);
 
+// Beyond the one that it is.
+void owe_for_pause(Thread& thread);
+
 // Those of a kernel are owed by the acting thread. During an event there is none, and they are an interrupt.
 void owe_for_kernel(int64_t instructions);
 
 // Where translated code has used up its grant. Events and other threads may run.
 void pay_if_due(Thread& thread);
 
-VirtualTime deadline_of(const Thread& thread);
+VirtualTime deadline_of(Thread& thread);
 
 // Two deadlines beside other threads are less than twice this apart.
 Duration quantum_of(const Thread& thread);

@@ -16,10 +16,10 @@
 #include "runtime/fs/process_files.hpp"
 #include "runtime/kernel.hpp"
 #include "runtime/rdma.hpp"
-#include "runtime/sched/atomics.hpp"
 #include "runtime/sched/call_meter.hpp"
 #include "runtime/sched/core.hpp"
 #include "runtime/sched/load_average.hpp"
+#include "runtime/sched/memory_order.hpp"
 #include "runtime/sched/niceness.hpp"
 #include "runtime/sched/repeats.hpp"
 #include "runtime/sched/spinning.hpp"
@@ -113,7 +113,12 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   // See cores.hpp and counting.hpp.
   VirtualTime due;
   Duration owed{};      // CPU time; below zero if it has paid ahead
+  int64_t carried = 0;  // see Cores::rest_of
   int64_t granted = 0;  // instructions, when it last entered translated code
+  struct {
+    VirtualTime time;
+    Duration quantum{};
+  } drawn;  // its last deadline beside others
   uint32_t core = 0;
   bool has_moved = false;      // to another core, and has not been told
   Price price = Price::kCall;  // of its present call
@@ -151,7 +156,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   bool pays_for_packets = false;  // likewise, on the model's stack
 
   ResidentState resident;  // stale while the thread runs
-  Atomics atomics;
+  AtomicInstruction atomic;
   Starving starving;
   Spinning spinning;
 };
@@ -293,7 +298,6 @@ struct Host : HostCommon {
   bool event_was_quiet = false;  // set by a timer that only ends a back-off
   bool may_be_timeless = false;  // true while any process's StartUp::is_timeless is
   bool is_counted = port->config.cpu.is_counted();
-  bool orders_atomics = is_counted && port->config.cpu.cores > 1;  // see atomics.hpp
   bool debugged = port->config.debugged;
   bool has_cpu_timers = false;  // or has had
   bool terminated = false;      // the run has ended and SIGTERM has been sent

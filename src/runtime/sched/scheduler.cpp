@@ -283,9 +283,9 @@ void move_to_own_process() { switch_to(this_thread(), this_thread()); }
 [[gnu::noinline]] void pay_until(VirtualTime due) {
   Host& host = this_host();
   Thread& self = this_thread();
-  self.atomics.suspend(self);
   if (due < now()) return;  // it has paid ahead
   self.owed = {};
+  self.carried = 0;
   const Thread* next = host.core.runnable.front();
   if (due < host.next_event() && (!next || due < next->due)) return host.core.advance_to(due);
   Cores::enqueue(self, due);

@@ -1,4 +1,4 @@
-"""Drawn programs of racing threads give one result, however they are run."""
+"""Drawn programs of racing threads give one result, however they are run, and it obeys arithmetic."""
 import os
 import random
 
@@ -10,6 +10,7 @@ from stock import run_everywhere
 from .test_skipped_polling import EVERY_ROUND, build
 
 SEEDS = range(int(os.environ.get("SLOWLIGHT_TEST_SEEDS", 6)))
+BY_STEPS = {**os.environ, "SLOWLIGHT_TEST_WITHOUT": "quanta"}
 WORK = "for (int k = 0; k < {n}; ++k) own += k;"
 SECTION = "NOTE(memory.wide++);" + WORK
 STEPS = [
@@ -22,17 +23,25 @@ STEPS = [
     "{{ const int ticket = ADD(next); while (serving != ticket) {rest};" + SECTION + "{nap} ++serving; }}",
     "if (i % 16 == 0) for (long end = ns(CLOCK_MONOTONIC) + {n}00; ns(CLOCK_MONOTONIC) < end;) ++own;",
     "sendto(fd, &hash, 8, 0, &peer, sizeof peer);", "NOTE(recv(fd, &word, 8, MSG_DONTWAIT)); NOTE(word);",
-    "memset(bytes, i, {n}0); NOTE(((volatile char*)bytes)[{n}]);"]
+    "memset(bytes, i, {n}0); NOTE(((volatile char*)bytes)[{n}]);",
+    "NOTE(flags[i]); flags[i] = 1;", "NOTE(mapped[{n} % 2]++);",
+    "if (i == 3) nice({n} % 5 + gettid() % 3);"]
 SHARED = """#include <stdlib.h>
     #include <string.h>
+    #include <sys/mman.h>
+    #include <sys/wait.h>
+    #define MAP() mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0)
     #define NOTE(value) (hash = hash * 31 + (value))
     #define ADD(word) __atomic_fetch_add(&word, 1, __ATOMIC_SEQ_CST)
     static pthread_mutex_t mutex;
-    static volatile int spin, next, serving;
+    static volatile int spin, next, serving, flags[100];
+    static volatile long* mapped;
     static char bytes[4000];
     static struct sockaddr_in peer;"""
 START = """pthread_t threads[{count}];
     peer = (struct sockaddr_in){{AF_INET, htons(9), {{inet_addr(getenv("PEER"))}}}};
+    mapped = MAP();
+    if (!fork()) for (int i = 0; i < 50 || (_exit(0), 0); ++i) mapped[i % 2] += ns(CLOCK_MONOTONIC);
     for (int i = 0; i < {count}; ++i) pthread_create(threads + i, 0, i % 3 ? first : second, (void*)(long)fd);
     for (int i = 0; i < {count}; ++i) pthread_join(threads[i], (void**)&wide), printf("%lx\\n", wide);"""
 
@@ -59,6 +68,7 @@ def drawn_experiment(lab, seed, **host):
 def check_everywhere(lab, settings, with_kill):
     output = run_everywhere(lab, settings) if with_kill else lab.run(settings, "--threads", 1)
     assert output.digest == lab.run(settings, "--local", 2, "--epoch", "1ms", env=EVERY_ROUND).digest
+    assert output.digest == lab.run(settings, env=BY_STEPS).digest
     assert output.text(0) in slowlight("replay", output.path, "--host", 0, "--strace").stdout
 
 
@@ -66,3 +76,61 @@ def check_everywhere(lab, settings, with_kill):
 def test_drawn_threads_do_the_same_everywhere(lab, seed):
     host = {0: {}, 1: {"stack": "linux"}}.get(seed % 6, {"cpu": "counted"})
     check_everywhere(lab, drawn_experiment(lab, seed, **host), with_kill=seed % 7 == 2)
+
+
+# Each party is a thread, or a process that shares only `mapped`. Times are in ns, and so is an instruction.
+PARTIES = {"threads": """pthread_t threads[{count}];
+               for (long i = 0; i < {count}; ++i) pthread_create(threads + i, 0, party, (void*)i);
+               for (long i = 0; i < {count}; ++i) pthread_join(threads[i], 0);""",
+           "processes": """for (long i = 0; i < {count}; ++i) if (!fork()) party((void*)i), _exit(0);
+               while (wait(0) > 0);"""}
+NOPS = 'asm volatile(".rept {}; nop; .endr" : : : "memory");'
+WORKS = [NOPS, 'asm volatile("mov ${} / 2, %%ecx; 1: dec %%ecx; jnz 1b" : : : "rcx", "memory");']
+# With the most that a round of each takes.
+WAITS = {";": 4, "_mm_pause();": 206, "if (mapped[9]) break;": 8, "relax();": 8, "++own;": 8,
+         "ns(CLOCK_MONOTONIC);": 60, "for (volatile int k = 0; k < 9; ++k);": 70}
+
+
+def run_parties(lab, kind, count, party, report):
+    build(lab, "mapped = MAP(); ns(CLOCK_MONOTONIC);" + PARTIES[kind].format(count=count) + report,
+          functions=SHARED + f"""__attribute__((noipa)) static void relax(void) {{}}
+          static void* party(void* number) {{
+            const long self = (long)number;
+            ns(CLOCK_MONOTONIC), ADD(mapped[8]);
+            while (mapped[8] != {count});
+            {party} return 0; }}""")
+    settings = experiment(program(0, "./poll"),
+                          host={"cpu": "counted", "cores": 4, "instruction_cost": "1ns"})
+    output = lab.run(settings)
+    assert output.digest == lab.run(settings, env=BY_STEPS).digest
+    return [int(word) for word in output.text(0).split()]
+
+
+@pytest.mark.parametrize("seed", range(len(WAITS) * len(SEEDS) // 6))
+@pytest.mark.parametrize("kind", PARTIES)
+def test_a_token_goes_round_a_drawn_ring_in_the_sum_of_its_work(lab, kind, seed):
+    draw = random.Random(f"{kind} {seed}")
+    wait, round_max = list(WAITS.items())[seed % len(WAITS)]
+    count, work, turns = draw.randint(2, 4), 2 * draw.randint(10, 300), 60
+    taken, = run_parties(lab, kind, count, f"""for (long turn = self; turn < {turns}; turn += {count}) {{
+          while (mapped[0] != turn) {wait}
+          if (turn == 0) mapped[1] = ns(CLOCK_MONOTONIC);
+          {draw.choice(WORKS).format(work)}
+          if (turn == {turns} - 1) mapped[2] = ns(CLOCK_MONOTONIC);
+          mapped[0] = turn + 1; }}""", 'printf("%ld", mapped[2] - mapped[1]);')
+    assert work <= taken / turns <= work + round_max + 16
+
+
+@pytest.mark.parametrize("seed", SEEDS[:len(SEEDS) // 2])
+@pytest.mark.parametrize("kind", PARTIES)
+def test_a_flag_that_is_set_once_is_seen_at_its_time_by_one_that_waits_and_one_that_looks(lab, kind, seed):
+    draw = random.Random(f"{kind} {seed}")
+    work = 2 * draw.randint(100, 900)
+    report = 'for (int i = 2; i < 5; ++i) printf("%ld ", mapped[i] - mapped[1]);'
+    waited, missed, seen = run_parties(lab, kind, 3, f"""
+        if (self == 0) {{ mapped[1] = ns(CLOCK_MONOTONIC); {draw.choice(WORKS).format(work)} mapped[0] = 1; }}
+        if (self == 1) {{ while (!mapped[0]); mapped[2] = ns(CLOCK_MONOTONIC); }}
+        for (long time; self == 2 && !mapped[4];)
+          time = ns(CLOCK_MONOTONIC), mapped[3 + mapped[0]] = time;""", report)
+    assert work + 20 <= waited <= work + 60
+    assert work - 60 <= missed <= work + 10 and work - 10 <= seen <= work + 60

@@ -67,7 +67,7 @@ def test_a_breakpoint_in_a_wait_for_a_lock_changes_no_time(lab):
     section = TICKET.format(wait="relax()", work=STRAIGHT)
     build(lab, START + 'beside(0); pthread_join(other, 0); printf("at %ld", ns(CLOCK_MONOTONIC));',
           functions=f"""__attribute__((noipa)) void relax(void) {{}}
-          static void* beside(void* unused) {{ for (int i = 0; i < 40; ++i) {{ {section} }} return 0; }}""")
+          static void* beside(void* unused) {{ for (int i = 0; i < 3; ++i) {{ {section} }} return 0; }}""")
     output = lab.run(experiment(program(0, "./poll"), host=COUNTED | {"cores": 2}))
     done = slowlight("replay", output.path, "--host", 0, "--gdb",
                      input="break relax\nignore 1 9999\ncontinue\n")

@@ -5,7 +5,7 @@ from harness import TEST_GUESTS, experiment, program
 
 GUEST = TEST_GUESTS / "lookouts"
 COUNTED = {"cpu": "counted"}
-CPUS = [COUNTED, {**COUNTED, "cores": 4}, {"call_cost": "5us"}]
+CPUS = [COUNTED, {**COUNTED, "cores": 4, "instruction_cost": "10ns"}, {"call_cost": "5us"}]
 
 
 @pytest.mark.parametrize("host", CPUS)

@@ -1,0 +1,47 @@
+// On several counted cores, memory has one order in time: each access takes effect at the time at which its
+// instruction begins. Events come first in a tie, and threads as in cores.hpp.
+//
+// A thread runs ahead of the clock (counting.hpp), but makes no access that others can see while an event or
+// another thread lies behind it. It pays first, and so lets those catch up. Only an *ordered* address space
+// has code that can stop before each access: one that has had a second thread, or memory that it shares.
+//
+// Such a wait changes nothing if nobody acts during it, so one for a horizon leaves no trace. For that, an
+// access is also a place at which a thread meets its deadline.
+//
+// journal/one-order-of-memory.md has the reasons and the costs.
+#pragma once
+
+#include "base/time.hpp"
+#include "contract/abi.hpp"
+#include "contract/effect.hpp"
+
+namespace slowlight::runtime {
+
+struct Thread;
+
+// All of these are for the acting thread of an ordered space.
+
+// An access from then on must stop.
+VirtualTime end_of_free_accesses(Thread& thread);
+
+// Whether others can see each of its accesses; and whether they can see this instruction's.
+bool shares_all_memory(const Thread& thread);
+bool is_seen(Thread& thread, const contract::Effect& effect, uint64_t next_rip);
+
+// Before an access. True if the thread has had to wait, and others may have run.
+bool await_order(Thread& thread, bool is_seen);
+
+// One that changes nothing is a failed try at a lock, which fetches a cache line, and so costs a pause.
+class AtomicInstruction {
+ public:
+  // Around its single step. The second may be called after any step.
+  void before_step(const Thread& thread, contract::Region place);
+  void after_step(Thread& thread);
+  void forget_step() { place_ = {}; }
+
+ private:
+  contract::Region place_{};
+  unsigned __int128 before_ = 0;
+};
+
+}  // namespace slowlight::runtime
