@@ -75,6 +75,8 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [TCP at less cost: streams that repeat](tcp-repeats.md)
 - [The RDMA NIC runs in the worker](rdma-nic.md)
 - [RDMA transports as laws, and a researcher's own in a sandbox](own-rdma-transports.md)
+- [Swift's base, where switches choose among unequal paths](swifts-base.md)
+- [The NIC alone orders, counts and slows a host's packets](the-nic-orders-and-counts.md)
 - [The leads on RDMA and the baselines](leads-rdma.md)
 - [The leads on settings and traffic](leads-traffic.md)
 

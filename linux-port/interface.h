@@ -9,7 +9,7 @@
 #ifndef LIBRARY_INTERFACE_H
 #define LIBRARY_INTERFACE_H
 
-#define LIBRARY_VERSION 8 /* goes up with every change to this file's meaning */
+#define LIBRARY_VERSION 9 /* goes up with every change to this file's meaning */
 #define LIBRARY_NEVER (~0ULL)
 #define LIBRARY_BYTES (1ULL << 30) /* the image and the zeroed, executable memory after it */
 #define LIBRARY_QUEUES 8 /* of each NIC; a packet's is the top three bits of its TOS */
@@ -90,6 +90,10 @@ struct library_data {
 	unsigned char protocol;
 };
 
+struct library_totals {
+	unsigned long long packets, ip_bytes;
+};
+
 /* What the kernel asks of its host, on the stack that called run(). None of these may call it back. */
 struct library_host {
 	/* Whether the call's memory can be used now. After LIBRARY_LATER its task sleeps until resume(). */
@@ -104,6 +108,7 @@ struct library_host {
 	void (*deliver)(unsigned long long stream, long long to); /* what was taken before this position can be read */
 	void (*forget)(unsigned long long stream); /* the rest never can */
 	int (*transmit)(const struct library_frame *frame); /* copies it, or refuses it with 0 */
+	void (*count_sent)(unsigned int nic, struct library_totals *totals); /* of what has begun to leave */
 	void (*discard)(void *pages, unsigned long bytes); /* they become zeros, and take no memory */
 	void (*print)(const char *text, unsigned int bytes);
 	void (*place_section)(const char *module, const char *section, unsigned long address); /* for a debugger */

@@ -7,4 +7,4 @@
   Sending the packets themselves through the NIC would have added two bus delays to a path that has no latency.
 - **Test:** `tests/e2e/rdma/test_beside_sockets.py`, `test_sockets_and_rdma_share_the_internal_rate`
 - **Cost:** A command for each such packet, on hosts with RDMA. Sockets can be ahead of their share by 64 KiB and four bus delays' bytes.
-- **What remains is shown by:** `tests/faults/known_bugs/rdma/sockets-lead-rdma-inside-a-host`
+- **Since then:** [The NIC alone orders and counts](../the-nic-orders-and-counts.md), which `tests/e2e/rdma/test_beside_sockets.py` tests.

@@ -7,4 +7,4 @@
 - **Test:** `tests/e2e/rdma/test_beside_sockets.py`, `test_a_transmit_stamp_has_the_time_at_which_the_packet_leaves_the_nic`. The first script for this bug waited for each stamp, and so relied on early ones:
   with right ones its run ended before it printed. With a second, late flow it shows 4,014 ns five times.
 - **Cost:** A stamp can be read a bus delay after its time, and wakes the host.
-- **What remains is shown by:** `tests/faults/known_bugs/rdma/interface-counts-waiting-packets`
+- **Since then:** [The NIC alone orders and counts](../the-nic-orders-and-counts.md), which `tests/e2e/rdma/test_beside_sockets.py` tests.

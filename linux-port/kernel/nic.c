@@ -76,9 +76,7 @@ static bool hand_over(struct sk_buff *skb, struct net_device *device, unsigned i
 	skb_tx_timestamp(skb);
 	if (!HOST(transmit)(&frame))
 		return false;
-	device->stats.tx_packets += max_t(u16, shared->gso_segs, 1);
 	SENT_BYTES(skb) = skb->len + (max_t(u16, shared->gso_segs, 1) - 1) * (ETH_HLEN + frame.header_bytes);
-	device->stats.tx_bytes += SENT_BYTES(skb);
 	return true;
 }
 
@@ -208,9 +206,20 @@ static int get_link_settings(struct net_device *device, struct ethtool_link_kset
 	return 0;
 }
 
+static void get_counts(struct net_device *device, struct rtnl_link_stats64 *counts)
+{
+	struct library_totals sent;
+
+	HOST(count_sent)(device->dev_port, &sent);
+	netdev_stats_to_stats64(counts, &device->stats);
+	counts->tx_packets = sent.packets;
+	counts->tx_bytes = sent.ip_bytes + sent.packets * ETH_HLEN;
+}
+
 static const struct net_device_ops operations = {
 	.ndo_start_xmit = transmit,
 	.ndo_select_queue = select_queue,
+	.ndo_get_stats64 = get_counts,
 	.ndo_set_mac_address = eth_mac_addr,
 };
 

@@ -33,4 +33,10 @@ struct Rate {
   void serialize(auto& archive) { archive(bits_per_second); }
 };
 
+// A link's rate for the packets that begin before some time, at which a fault begins or ends.
+struct RateSpell {
+  Rate rate;
+  VirtualTime until = kNever;
+};
+
 }  // namespace slowlight

@@ -144,6 +144,7 @@ struct HostConfig {
   uint32_t nics = 1;               // of each host
   Rate link_rates[kHostNicsMax];   // by the NIC's index
   uint16_t reaches[kHostNicsMax];  // likewise: a bit for each index of which the switches lead to some NIC
+  bool has_slowed_nics = false;    // see Port::sending_rates
 
   bool has_route(uint32_t from, uint32_t to) const { return from == to || (reaches[from] >> to & 1) != 0; }
   bool has(NicId nic) const { return host_of(nic) < host_count && index_of(nic) < nics; }
@@ -342,6 +343,7 @@ struct Port {
   uint32_t wide_features;            // all that any WideState of the host has had, and so its CPU must have
   uint64_t output_bytes;             // of the journal since time zero, without measurements
   VirtualTime goodput_pending_from;  // arrivals from this time on may yet add to goodput.csv
+  Rate sending_rates[kHostNicsMax];  // with `has_slowed_nics`: set by the worker for each activation
   HostConfig config;
   ProcessSlot processes[kProcessesMax];
   Receipt receipts[kReceiptsMax];

@@ -9,13 +9,13 @@
 // not listed here: the worker puts their departures on the cable among the NIC's own.
 //
 // An activation's list has all the events before its horizon that no earlier list had, and lasts until the
-// activation ends. Each event but a Placement wakes the host at its time, as an arrival does.
+// activation ends. Each event but a Placement or a PacketLeft wakes the host at its time, as an arrival does.
 //
 // A Placement wakes nobody, unless RdmaPort::watch says so. It may be listed long after its time, in an
 // activation that has nothing else to do, and joined with others that no guest could have seen apart. All
 // that depends on horizons. So it must change memory and nothing else: not the clock, a counter or a random
 // stream. Store it before any guest runs at or after its time, and before any later event of the list is
-// handled. Store those that are left when the activation ends.
+// handled. Store those that are left when the activation ends. A PacketLeft is counted in the same way.
 #pragma once
 
 #include <type_traits>
@@ -92,6 +92,8 @@ enum class Kind : uint8_t {
   kManagerDatagram,
   kPacketStamp,
   kPauseInside,
+  kPassedInside,
+  kPacketLeft,
 
   kQueryPair,
   kPacketNumbers,
@@ -199,7 +201,7 @@ struct StampPacket : Record {
   static constexpr Kind kKind = Kind::kStampPacket;
 };
 
-// The sockets have begun a packet to another NIC of the host. It takes its share of the NIC's internal rate.
+// The sockets have begun a packet to another NIC of the host. They keep it until PassedInside answers.
 struct SentInside : Record {
   static constexpr Kind kKind = Kind::kSentInside;
   uint32_t ip_bytes;
@@ -323,7 +325,19 @@ struct PacketStamp : Record {
   uint8_t priority;
 };
 
-// Whether the sockets are to stop sending to the host's other NICs, since they are ahead of their share.
+// A packet of the sockets has begun to leave by the cable.
+struct PacketLeft : Record {
+  static constexpr Kind kKind = Kind::kPacketLeft;
+  uint32_t ip_bytes;
+};
+
+// The oldest packet of SentInside has had its last turn, and arrives at a time that is yet to come.
+struct PassedInside : Record {
+  static constexpr Kind kKind = Kind::kPassedInside;
+  VirtualTime last_bit;
+};
+
+// Whether the sockets are to stop sending to the host's other NICs, since enough of their packets wait.
 struct PauseInside : Record {
   static constexpr Kind kKind = Kind::kPauseInside;
   bool is_paused;

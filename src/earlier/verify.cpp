@@ -6,7 +6,9 @@
 namespace slowlight::earlier {
 namespace {
 
-struct Model10Rules : verify::Rules {};
+struct Model10Rules : verify::Rules {
+  Model10Rules() { slows_nics = false; }
+};
 
 struct Model9Rules : Model10Rules {
   Model9Rules() { offers_replies_when_due = false; }

@@ -183,7 +183,8 @@ class GroupRun {
         .flow = draws::flow(source, sent.destination, sent.protocol, sent.source_port, sent.destination_port),
         .tos = sent.tos,
         .ttl = sent.ttl};
-    if (link.reads_body()) {
+    if (link.reads_body() || sent.is_timed) {
+      if (sent.is_timed) packet.flags = Packet::kTimed;
       const supervisor::Body body = partition_.bodies.in_pool(packet);
       const ByteView head(body.head, std::min<size_t>(packet.bytes, supervisor::Body::kHeadBytes));
       link.inspect(packet, link.reads_beyond(head) ? body.joined(packet.bytes) : head, sent.start,

@@ -28,14 +28,9 @@ std::vector<LinkId> cables_of_kind(const Topology& topology, CableKind kind) {
   return cables;
 }
 
-// Both directions, but a NIC's rate is fixed.
-std::vector<LinkId> links_struck(const Topology& topology, std::span<const LinkId> cables, bool slows) {
+std::vector<LinkId> both_directions(const Topology& topology, std::span<const LinkId> cables) {
   std::vector<LinkId> links;
-  for (const LinkId cable : cables) {
-    for (const LinkId link : {cable, topology.link(cable).reverse}) {
-      if (!slows || link >= topology.first_switch_port()) links.push_back(link);
-    }
-  }
+  for (const LinkId cable : cables) links.insert(links.end(), {cable, topology.link(cable).reverse});
   return links;
 }
 
@@ -50,7 +45,7 @@ std::vector<LinkId> read_share(const Setting& entry, const Topology& topology, F
     entry["share"].fail("is {} of {} links, which rounds to none.\nRaise it, or write 0 for no fault.",
                         entry["share"].text(), cables.size());
   }
-  return links_struck(topology, cables, static_cast<bool>(entry["rate"]));
+  return both_directions(topology, cables);
 }
 
 void read_repetition(const Setting& entry, FaultRule& rule) {
@@ -107,8 +102,7 @@ class FaultDrawer {
     const uint32_t together = rule.is_random && !rule.redraws ? 1 : rule.cables;
     for (uint32_t first = 0; first < rule.cables; first += together) {
       add_episodes(rule, entry, mix(key, first), [&] {
-        auto links = links_struck(topology_, std::span(cables).subspan(first, together),
-                                  rule.fault.kind == Fault::Kind::kSlow);
+        auto links = both_directions(topology_, std::span(cables).subspan(first, together));
         if (rule.redraws) deal(mix(key, kFaultStreams, ++redraws));
         return links;
       });

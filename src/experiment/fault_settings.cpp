@@ -28,20 +28,13 @@ void read_target(const Setting& entry, const Topology& topology, Fault& fault) {
   fault.node = node_named(entry["switch"], entry["switch"].text(), topology);
   if (fault.node < topology.hosts())
     entry["switch"].fail("names a host.\nName a switch, or the host's link.");
-  for (const LinkId link : topology.links_of(fault.node)) {
-    fault.links.push_back(link);
-    const LinkId inward = topology.link(link).reverse;
-    if (!entry["rate"] || inward >= topology.first_switch_port()) fault.links.push_back(inward);
-  }
+  for (const LinkId link : topology.links_of(fault.node))
+    fault.links.insert(fault.links.end(), {link, topology.link(link).reverse});
 }
 
 Rate read_slower_rate(const Setting& setting, const Topology& topology, const std::vector<LinkId>& links) {
   const Rate rate = setting.rate();
   for (const LinkId link : links) {
-    if (link < topology.first_switch_port()) {
-      setting.fail("would slow a host's NIC, whose rate is fixed.\nName the other direction alone: {}.",
-                   topology.link_name(topology.link(link).reverse));
-    }
     if (rate > topology.link(link).rate) {
       setting.fail("is above the {} of {}.\nA fault can only slow a link down.",
                    format_rate(topology.link(link).rate), topology.link_name(link));

@@ -60,6 +60,14 @@ Rate FaultPlan::rate(LinkId link, VirtualTime start) const {
   return touches(link) ? std::min(rate, state_of(link, start).rate_max) : rate;
 }
 
+RateSpell FaultPlan::rate_spell(LinkId link, VirtualTime start) const {
+  if (!touches(link)) return {rate(link, start)};
+  const LinkState *state = &state_of(link, start), *end = std::to_address(by_link_[link]->end());
+  const LinkState* next =
+      std::find_if(state, end, [&](const LinkState& later) { return later.rate_max != state->rate_max; });
+  return {rate(link, start), next == end ? kNever : next->from};
+}
+
 FaultPlan::Period FaultPlan::period_at(VirtualTime time) const {
   const auto later = std::ranges::upper_bound(changes_, time);
   return {static_cast<uint32_t>(later - changes_.begin()), later == changes_.end() ? kNever : *later};

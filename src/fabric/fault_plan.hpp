@@ -24,6 +24,9 @@ class FaultPlan {
   // For a packet that begins at `start`.
   Rate rate(LinkId link, VirtualTime start) const;
 
+  // The same, and how long that holds.
+  RateSpell rate_spell(LinkId link, VirtualTime start) const;
+
   // A stretch of time in which routing avoids the same links.
   struct Period {
     uint32_t number = 0;  // 0 is the one before any change

@@ -5,6 +5,7 @@
 
 #include "base/codec.hpp"
 #include "fabric/wire_form.hpp"
+#include "rdma/wire.hpp"
 
 namespace slowlight {
 
@@ -39,10 +40,6 @@ void HostLink::send(Packet& packet, VirtualTime start, VirtualTime end, Workspac
     packet.flags |= Packet::kTraced;
     trace_transmit(network_, workspace, packet, network_.topology.link_of(nic_), start, end);
   }
-  if (packet.bytes > largest_bytes_) [[unlikely]] {
-    largest_bytes_ = packet.bytes;
-    if (network_.experiment.traffic) largest_.push_back({start, host_of(nic_), largest_bytes_});
-  }
   transmitter_.send(packet, end, network_.layout.places(), workspace.outbox);
 }
 
@@ -59,7 +56,7 @@ void HostLink::inspect(Packet& packet, ByteView body, VirtualTime start, Workspa
   }
   if (captured_)
     capture(network_, workspace, packet, body, {.time = start, .port = network_.topology.link_of(nic_)});
-  if (extends_) extend(packet, body, start, workspace);
+  if (extends_ || packet.has(Packet::kTimed)) extend(packet, body, start, workspace);
 }
 
 void HostLink::extend(Packet& packet, ByteView body, VirtualTime start, Workspace& workspace) const {
@@ -68,7 +65,8 @@ void HostLink::extend(Packet& packet, ByteView body, VirtualTime start, Workspac
   const size_t offset = block.empty() ? 0 : block.data() - body.data();
   const size_t snap = measure.pcap_ports.empty() || start >= measure.to ? 0 : measure.snap_bytes;
   const size_t returned = packet.has(Packet::kTrimmable) ? returned_bytes_ : 0;
-  const size_t bytes = std::max({snap, returned, offset + block.size()});
+  const size_t timed = packet.has(Packet::kTimed) ? rdma::bytes_through_waits(body.data()) : 0;
+  const size_t bytes = std::max({snap, returned, timed, offset + block.size()});
   if (bytes == 0) return;
   network_.extensions.attach(packet, body.substr(0, bytes), offset, workspace.spare_extensions);
 }
@@ -89,8 +87,6 @@ void HostLink::capture_arrival(const Packet& packet, ByteView body, Workspace& w
 
 void HostLink::close_epoch(Segment& segment) {
   transmitter_.close_epoch(network_.topology.link_of(nic_), segment);
-  for (const LargestPacket& packet : std::exchange(largest_, {})) add_measurement(segment, packet);
-  largest_bytes_ = 0;
   counts_.close_epoch(node_of(host_of(nic_)), segment, index_of(nic_));
   if (received_.packets == 0) return;
   segment.links.push_back(

@@ -14,7 +14,7 @@ class HostLink {
  public:
   HostLink(Network& network, NicId nic);
 
-  // If this is true, a packet goes through inspect() before send().
+  // If this is true or the packet is timed, it goes through inspect() before send().
   bool reads_body() const { return trims_ || extends_ || captured_; }
 
   // If this is false of a packet's first bytes, which hold its headers, inspect() needs no more.
@@ -63,7 +63,6 @@ class HostLink {
   Tally received_;
   NicId nic_;
   uint32_t returned_bytes_ = 0;  // the most of a packet that some switch may send back
-  uint32_t largest_bytes_ = 0;   // that it has sent in this epoch
   bool traced_ = false;          // all that it sends
   bool traces_by_destination_ = false;
   bool trims_ = false;      // some switch does
@@ -71,9 +70,8 @@ class HostLink {
   bool telemetry_ = false;  // some switch adds it
   bool faulty_ = false;     // or in one of several planes
   bool captured_ = false;
-  uint8_t paused_ = 0;                  // the priorities that the switch holds
-  uint64_t arrivals_;                   // handed to the host, counted from host.first_seq
-  std::vector<LargestPacket> largest_;  // how largest_bytes_ grew
+  uint8_t paused_ = 0;  // the priorities that the switch holds
+  uint64_t arrivals_;   // handed to the host, counted from host.first_seq
   NodeCounts counts_;
 };
 

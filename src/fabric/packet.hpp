@@ -39,6 +39,7 @@ struct Packet {
     kTrimmed = 16,   // `bytes` is less than the body holds
     kPause = 32,     // no packet, but a PFC frame without a body: `tos` has a bit for each priority to hold
     kReturned = 64,  // on its way back to `source`; it has no body but its extension
+    kTimed = 128,    // ports add its waits to a field in its extension: see NIC_TIMED
   };
 
   VirtualTime time;  // when the next element handles it: its last bit's arrival plus that switch's latency

@@ -15,14 +15,6 @@ bool PresentPaths::has_usual_length(const Datagram& datagram, uint32_t period) {
   return true;
 }
 
-std::optional<Duration> PresentPaths::flowlet_gap() const {
-  std::optional<Duration> gap;
-  for (const TierSettings& tier : experiment_.switches.tiers) {
-    if (tier.routing != Routing::kEcmp) gap = std::min(gap.value_or(Duration::max()), tier.flowlet_gap);
-  }
-  return gap;
-}
-
 std::optional<Crossings> PresentPaths::crossings(const Datagram& datagram, uint32_t period) {
   const NicId to = datagram.to;
   std::unique_lock lock(mutex_, std::defer_lock);

@@ -24,10 +24,7 @@ class PresentPaths {
       : experiment_(experiment), topology_(topology), faults_(experiment.faults, topology, experiment.seed) {}
 
   uint32_t mtu() const { return topology_.mtu(); }
-  FaultPlan::Period period_at(VirtualTime time) const { return faults_.period_at(time); }
-
-  // The shortest pause after which some switch may give a flow another path. Nothing if all keep to ECMP.
-  std::optional<Duration> flowlet_gap() const;
+  const FaultPlan& faults() const { return faults_; }
 
   // Nothing while faults leave it no path.
   std::optional<Crossings> crossings(const Datagram& datagram, uint32_t period);

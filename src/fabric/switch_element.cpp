@@ -6,6 +6,7 @@
 #include "base/check.hpp"
 #include "fabric/full_switch.hpp"
 #include "fabric/plain_switch.hpp"
+#include "rdma/wire.hpp"
 
 namespace slowlight {
 namespace {
@@ -104,12 +105,18 @@ Duration SwitchElement::longest_backlog(const PortRules& rules, PortArrivals arr
   return Duration{longest_ps};
 }
 
-void SwitchElement::trace_leaving(const SwitchPort& port, std::span<const Booking> leaving,
-                                  Workspace& workspace) {
-  for (const Booking& booking : leaving) {
-    if (booking.packet->has(Packet::kTraced))
-      trace_transmit(network_, workspace, *booking.packet, link_of(port), booking.start, booking.end);
-  }
+void SwitchElement::note_leaving(const SwitchPort& port, const Packet& packet, Period sending,
+                                 Workspace& workspace) {
+  if (packet.has(Packet::kTraced))
+    trace_transmit(network_, workspace, packet, link_of(port), sending.from, sending.to);
+  if (packet.has(Packet::kTimed))
+    rdma::add_wait(network_.extensions.of(packet).data(), packet.time, sending.from);
+}
+
+void SwitchElement::note_leaving(const SwitchPort& port, std::span<const Booking> leaving,
+                                 Workspace& workspace) {
+  for (const Booking& booking : leaving)
+    note_leaving(port, *booking.packet, {booking.start, booking.end}, workspace);
 }
 
 bool SwitchElement::earns_mark(const Packet& packet, uint64_t queue_bytes, const EcnSettings& ecn) const {

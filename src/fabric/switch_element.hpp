@@ -176,9 +176,8 @@ class SwitchElement {
   [[gnu::always_inline]] void transmit(SwitchPort& port, const Packet& packet, VirtualTime start,
                                        Duration length, Workspace& workspace) {
     port.busy_until = start + length;
-    if (packet.has(Packet::kTraced)) [[unlikely]] {
-      trace_transmit(network_, workspace, packet, link_of(port), start, port.busy_until);
-    }
+    if (packet.has(kWatched)) [[unlikely]]
+      note_leaving(port, packet, {start, port.busy_until}, workspace);
     port.transmitter.send(packet, port.busy_until, places_, workspace.outbox);
   }
 
@@ -215,7 +214,9 @@ class SwitchElement {
   QueuePeaks::ByPriority recorded_peaks_{};
 
   static Duration longest_backlog(const PortRules& rules, PortArrivals arrivals, VirtualTime busy_until);
-  void trace_leaving(const SwitchPort& port, std::span<const Booking> leaving, Workspace& workspace);
+  static constexpr uint32_t kWatched = Packet::kTraced | Packet::kTimed;
+  void note_leaving(const SwitchPort& port, const Packet& packet, Period sending, Workspace& workspace);
+  void note_leaving(const SwitchPort& port, std::span<const Booking> leaving, Workspace& workspace);
   bool earns_mark(const Packet& packet, uint64_t queue_bytes, const EcnSettings& ecn) const;
   bool mark_above_minimum(Packet& packet, const SwitchPort& port, const PortRules& rules);
 };
@@ -273,8 +274,8 @@ bool SwitchElement::book(SwitchPort& port, const PortRules& rules, PortArrivals 
   const std::span<const Booking> leaving = timetable.starting_before(horizon);
   port.busy_until = leaving.data()[std::ssize(leaving) - 1].end;
   on_leaving(leaving);
-  if ((flags & Packet::kTraced) != 0) [[unlikely]]
-    trace_leaving(port, leaving, workspace);
+  if ((flags & kWatched) != 0) [[unlikely]]
+    note_leaving(port, leaving, workspace);
   port.transmitter.send(leaving, places_, workspace.outbox);
   for (auto booking = leaving.begin(); queued != 0 && booking != leaving.end(); ++booking) {
     if (booking->is_queued == 0) continue;

@@ -34,15 +34,19 @@ Egress::Egress(Nic& nic, uint32_t number, Outlet* outlet)
       slots_(context_.arena),
       held_(context_.arena) {
   const HostConfig& config = context_.port.config;
-  rate_ = outlet ? config.net.internal_rate : config.link_rates[number];
-  const uint64_t rate = rate_.bits_per_second;
-  ps_per_byte_ = kBitPicosecondsPerByte % rate == 0 ? kBitPicosecondsPerByte / rate : 0;
+  set_rate(outlet ? config.net.internal_rate : config.link_rates[number]);
   tx_delay_ = outlet ? Duration{} : config.net.tx_delay;
   pipeline_bytes_ = bytes_during(tx_delay_, rate_);
   queue_bytes_max_ = config.net.nic_queue_bytes + 2 * pipeline_bytes_;
   turn_bytes_ = wire_bytes(config.mtu);
   short_bytes_max_ = std::min(config.mtu + pipeline_bytes_, queue_bytes_max_ / 2);
   slots_.reserve(kSlotsAtStart);
+}
+
+void Egress::set_rate(Rate rate) {
+  rate_ = rate;
+  const uint64_t bits = rate.bits_per_second;
+  ps_per_byte_ = kBitPicosecondsPerByte % bits == 0 ? kBitPicosecondsPerByte / bits : 0;
 }
 
 [[gnu::hot]] void Egress::prefetch() {
@@ -202,14 +206,9 @@ void Egress::release_held(VirtualTime now) {
   free_at_ = context_.now() + (ps_per_byte_ != 0 ? Duration(wire_bytes(packet.bytes) * ps_per_byte_)
                                                  : rate_.serialization(packet.bytes));
   if (outlet_) [[unlikely]]
-    return start_inside(packet.copy());
+    return nic_.send_inside(packet.copy(), number_ - Sender::kInside, free_at_);
   nic_.depart(packet, number_, free_at_);
   sent_.add(packet.bytes);
-}
-
-[[gnu::noinline]] void Egress::start_inside(const Outbound& packet) {
-  if (nic_.relay_) nic_.relay_->note_sent_inside(number_ - Sender::kInside, packet.bytes);
-  outlet_->carry(packet, free_at_);
 }
 
 [[gnu::hot]] void Egress::schedule() {

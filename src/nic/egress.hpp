@@ -106,6 +106,9 @@ class Egress {
     schedule();
   }
 
+  // For the packets that start from now on.
+  void set_rate(Rate rate);
+
   // The first NIC's is to be run at this time, which is kNever if it has nothing. Any other has a Timer.
   VirtualTime next_start() const { return next_start_; }
   void start_next();
@@ -165,7 +168,6 @@ class Egress {
   void add_slot();
   void start_on_time(VirtualTime) { start_next(); }
   void start(const Outbound& packet);
-  void start_inside(const Outbound& packet);
   void schedule();
   void set_start_timer();
   void wake_waiting(const Outbound& departed);

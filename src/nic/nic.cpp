@@ -1,5 +1,7 @@
 #include "nic/nic.hpp"
 
+#include <array>
+
 namespace slowlight::nic {
 
 Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
@@ -7,6 +9,7 @@ Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
       cable_(cable),
       context_(context),
       pool_(context.port),
+      is_slowed_(context.port.config.has_slowed_nics),
       first_(*this, 0),
       further_(context.arena),
       hooks_(hooks) {}
@@ -17,6 +20,13 @@ Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
   arrival_ = cable_.arrivals;
   arrivals_end_ = arrival_ + cable_.arrival_count;
   next_arrival_ = arrival_ != arrivals_end_ ? arrival_->time : kNever;
+  if (is_slowed_) [[unlikely]]
+    follow_rates();
+}
+
+[[gnu::noinline]] void Nic::follow_rates() {
+  for (uint32_t index = 0; index < context_.port.config.nics; ++index)
+    egress(index).set_rate(context_.port.sending_rates[index]);
 }
 
 [[gnu::noinline]] void Nic::report_drop(const Arrival& arrival, DropReason reason) {
@@ -33,6 +43,21 @@ Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
     further_[number] =
         context_.arena.create<Egress>(*this, number, number >= Sender::kInside ? inside_ : nullptr);
   return *further_[number];
+}
+
+void Nic::set_relay(Relay& relay) {
+  relay_ = &relay;
+  relayed_ = context_.arena.create<std::array<Relayed, kHostNicsMax>>()->data();
+}
+
+[[gnu::noinline]] void Nic::send_inside(const Outbound& packet, uint32_t index, VirtualTime last_bit) {
+  if (!relay_) return inside_->carry(packet, last_bit);
+  relayed_[index].inside.push_back(context_.arena, {nullptr, packet.buffer, packet.bytes, packet.priority});
+  relay_->note_sent_inside(index, packet.bytes);
+}
+
+void Nic::pass_inside(uint32_t index, VirtualTime last_bit) {
+  inside_->carry(relayed_[index].inside.pop_front(), std::max(last_bit, context_.now()));
 }
 
 // After the run's end no packet gets as far as the relay.
@@ -73,7 +98,7 @@ bool Nic::holds_unsent() const {
          std::ranges::any_of(further_, [](const Egress* egress) { return egress && egress->holds_unsent(); });
 }
 
-PacketTotals Nic::sent(uint32_t index) const {
+PacketTotals Nic::handed_over(uint32_t index) const {
   if (index == 0) return first_.sent();
   return index < further_.size() && further_[index] ? further_[index]->sent() : PacketTotals{};
 }

@@ -24,7 +24,8 @@ struct HostHooks {
   void (*fail)(const char* reason);  // fails the run; must not return
 };
 
-// The RDMA NICs of a host that has them. Packets pass through them, and wait there again.
+// The RDMA NICs of a host that has them. Packets pass through them, and wait there again. So it is
+// they who say when a packet has left, or has reached another NIC of the host.
 class Relay {
  public:
   // These tell of the packet that starts now, by the NIC's index.
@@ -66,7 +67,11 @@ class Nic {
   Egress& egress(uint32_t number) { return number == 0 ? first_ : further_egress(number); }
   Egress& egress_of(const Sender& sender) { return egress(sender.egress); }
 
-  void set_relay(Relay& relay) { relay_ = &relay; }
+  void set_relay(Relay& relay);
+
+  // From the relay, by the NIC's index. The second is about the oldest packet that has been sent inside.
+  void count_left(uint32_t index, uint32_t ip_bytes) { relayed_[index].left.add(ip_bytes); }
+  void pass_inside(uint32_t index, VirtualTime last_bit);
 
   // The egresses inside the host lead here.
   void set_inside(Outlet& outlet) { inside_ = &outlet; }
@@ -102,8 +107,9 @@ class Nic {
   // To be told of every byte from the link that a socket gets.
   GoodputMeter& goodput() { return goodput_; }
 
-  // By the NIC's index.
-  PacketTotals sent(uint32_t index) const;
+  // By the NIC's index. The first counts what still waits in the relay too.
+  PacketTotals handed_over(uint32_t index) const;
+  PacketTotals sent(uint32_t index) const { return relay_ ? relayed_[index].left : handed_over(index); }
   const PacketTotals& received(uint32_t index) const {
     return index == 0 ? first_received_ : further_received_[index - 1];
   }
@@ -119,7 +125,14 @@ class Nic {
     uint32_t index, priority;
   };
 
+  struct Relayed {
+    PacketTotals left;
+    Ring<Outbound> inside;  // that wait for their turns
+  };
+
   Egress& further_egress(uint32_t number);
+  void send_inside(const Outbound& packet, uint32_t index, VirtualTime last_bit);
+  void follow_rates();
 
   void depart(const Outbound& packet, uint32_t index, VirtualTime last_bit) {
     if (cable_.departure_count == contract::NicPort::kDeparturesMax) [[unlikely]] {
@@ -138,12 +151,14 @@ class Nic {
   const HostContext context_;
   TransmitPool pool_;
   PacketTotals first_received_;
+  const bool is_slowed_;  // by a fault, at some time
   Egress first_;
 
   PacketTotals further_received_[kHostNicsMax - 1];
   Vector<Egress*> further_;  // by number, and null until used
   Outlet* inside_ = nullptr;
   Relay* relay_ = nullptr;
+  Relayed* relayed_ = nullptr;  // with it, by the NIC's index
   Ring<AwaitedStamp> awaited_stamps_;
   uint64_t last_ticket_ = 0;
   HostHooks hooks_;

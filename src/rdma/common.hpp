@@ -27,8 +27,7 @@ struct PathTimes {
   std::optional<Duration> round_trip;  // none while faults leave no path
   Duration slowest_round_trip{};       // may be 0 if the paths are the usual ones
   VirtualTime until = kNever;          // routes change
-  std::optional<Duration> flowlet_gap;
-  Duration payload_time{};
+  bool ways_differ = false;
 };
 
 struct Common {
@@ -41,7 +40,8 @@ struct Common {
   uint64_t seed = 0;
   std::function<bool(NicId from, NicId to)> reaches;  // `to` may be any number
   std::function<PathTimes(const Exchange&, VirtualTime now)> survey;
-  std::function<Rate(NicId)> slowest_peer;  // see nic_device::slowest_mbps
+  std::function<RateSpell(NicId, VirtualTime)> sending_rate;  // empty if no fault can slow a NIC
+  std::function<Rate(NicId)> slowest_peer;                    // see nic_device::slowest_mbps
   Frames frames;
 
   uint16_t first_path(NicId nic, uint32_t pair, uint16_t chosen_port) const {

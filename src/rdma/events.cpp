@@ -80,6 +80,7 @@ void Events::find_first_waking() {
   for (size_t at = joined_; at < used_ && first_waking_ == kNever;
        at += record_at(&records_[at]).padded_bytes()) {
     const Record& record = record_at(&records_[at]);
+    if (record.kind == Kind::kPacketLeft) continue;
     if (!as_placement(record) || watch_.covers(as_placement(record)->to, places_zeros(record)))
       first_waking_ = record.time;
   }

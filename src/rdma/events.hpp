@@ -21,7 +21,7 @@ class Events {
     char* place = append({time, bytes});
     static_cast<Record&>(event) = {last_, bytes, T::kKind, nic};
     more.copy(reinterpret_cast<char*>(new (place) T(event) + 1), more.size());
-    first_waking_ = std::min(first_waking_, event.time);
+    if (T::kKind != Kind::kPacketLeft) first_waking_ = std::min(first_waking_, event.time);
   }
 
   // Of the payload's bytes from `offset` on.

@@ -95,7 +95,6 @@ static void law_transmit(struct nic_device* d, struct nic_connection* c) {
   struct law_flow* flow = &own->flow;
   const uint32_t ack_every = law_nic(d)->ack_every;
   law_follow_path(d, c);
-  law_note_departure(d, c);
   if (flow->review_at <= d->now) {
     flow->review_at = NIC_NEVER;
     law_tell(law.review, d, c, &(struct law_event){0});
@@ -108,6 +107,7 @@ static void law_transmit(struct nic_device* d, struct nic_connection* c) {
       .flags = NIC_ECN_CAPABLE, .path = flow->path % NIC_PATHS, .word_count = law.delivery != LAW_ROCE};
   packet.words[0] = sr_stamp(d->now, packet.path);
   law_take_path(d, c, packet.path);
+  if (c->ways_differ) packet.flags |= NIC_TIMED;
   if (flow->window < 3 * ack_every) packet.flags |= NIC_WANTS_ACK;
   if (law.delivery == LAW_SELECTIVE) {
     struct law_any_order* any = law_delivery(c);
@@ -134,8 +134,7 @@ static inline void law_read_ack(struct nic_device* d, struct nic_connection* c, 
   event->round_trip = sr_age(d->in.words[SR_STAMP], d->now);
   event->path = sr_path(d->in.words[SR_STAMP]);
   event->is_marked = d->in.words[SR_FACTS] & SR_MARKED;
-  law_note_ack(d, c, event);
-  if (d->in.words[SR_FACTS] & SR_FULL) law_measure(d, c, event->round_trip, event->round_trip);
+  law_note_ack(d, c, event->round_trip);
 }
 
 // An event for the packets of which the `ack` hook has not been told.
@@ -177,10 +176,6 @@ static inline void law_receive_in_any_order(struct nic_device* d, struct nic_con
   if (!is_ack) law_count(c);
   if (in->kind == SR_PROBE) {
     sr_answer(&any->receiver, d, c, law_reply_priority(d, c));
-    return;
-  }
-  if (in->kind == SR_SOUNDING || in->kind == SR_ECHO) {
-    in->kind == SR_SOUNDING ? law_echo(d, c) : law_take_echo(d, c);
     return;
   }
   if (in->kind != NIC_ACK) any->active_at = d->now;
@@ -225,6 +220,8 @@ static inline void law_acknowledge_in_order(struct nic_device* d, struct nic_con
   struct nic_packet reply = {.kind = kind, .priority = c->priority};
   if (law.delivery != LAW_ROCE) {
     reply.word_count = LAW_FIRST_HOP + 2 * d->hop_count;
+    reply.flags = d->in.flags & NIC_TIMED;
+    reply.waited = d->in.waited;
     reply.words[SR_STAMP] = d->in.words[0];
     reply.words[SR_FACTS] =
         sr_facts(d, c) | d->hop_count << LAW_COUNT_SHIFT | (uint64_t)d->route << LAW_ROUTE_SHIFT;

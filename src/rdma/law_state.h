@@ -21,12 +21,10 @@ struct law_nic {
 struct law_connection {
   struct law_flow flow;
   struct pacer pacer;
-  int64_t round_trip, longest_round_trip, routed_at;  // the connection's, as last seen
-  int64_t quickest;                                   // round trip, by any way that it has taken
-  int64_t routes_since, way_since;  // what left before says nothing of that, or of `round_trip_min`
-  int64_t acked_at;                 // when the last acknowledgement came
-  int64_t moving_until;             // a round trip after the law last chose another path
-  int64_t sound_at;                 // the earliest time for the next sounding
+  int64_t round_trip, longest_round_trip, ways_differ;  // the connection's, as last seen
+  int64_t quickest;                                     // round trip, by any way that it has taken
+  int64_t routes_since;  // what left before says nothing of that, or of `round_trip_min`
+  int64_t moving_until;  // a round trip after the law last chose another path
   uint64_t state[];
 };
 

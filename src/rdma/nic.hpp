@@ -38,6 +38,7 @@ struct Outgoing {
   uint8_t protocol = contract::kProtocolUdp, tos = 0, ttl = contract::kDefaultTtl;
   uint8_t nic = 0;
   bool is_stamped = false;  // with the time that it leaves: a reply in its first word, a socket's in an event
+  bool is_timed = false;    // see NIC_TIMED
 
   void serialize(auto& archive) { archive(as_bytes(*this)); }
 };
@@ -276,6 +277,7 @@ class alignas(64) Nic final : private Services {
   VirtualTime free_at_;  // when the packet on the cable ends
   VirtualTime device_timer_at_ = kNever;
   const Rate rate_;
+  RateSpell sending_{rate_, bus_.common.sending_rate ? kTimeZero : kNever};
   const NicId id_;
   uint16_t occupied_ = 0;  // these three have a bit for each lane
   uint8_t paused_ = 0;
@@ -301,6 +303,7 @@ class alignas(64) Nic final : private Services {
   std::map<uint32_t, SharedReceives> shared_;
   uint64_t lives_ = 0;
   VirtualTime stamped_at_ = kNever;  // see StampPacket
+  Queue<uint32_t> unsent_inside_;    // of each packet that the sockets have sent there, its bytes on the wire
   bool pauses_inside_ = false;
 };
 

@@ -95,6 +95,7 @@ void Nic::serve(uint32_t lane) {
   if (!waiting.replies.empty()) {
     const Outgoing reply = waiting.replies.pop();
     if (reply.is_stamped) add_to_first_word(bus_.common.frames.head(reply.frame), to_ps(now_));
+    if (reply.is_timed) add_wait(bus_.common.frames.head(reply.frame), kTimeZero, now_);
     start(lane, reply);
   } else if (const uint32_t who = waiting.line.pop(); who != kSockets) {
     streams_[who]->is_in_line = false;
@@ -103,6 +104,7 @@ void Nic::serve(uint32_t lane) {
     serve_sockets_inside();
   } else {
     if (waiting.of_sockets.front().is_stamped) tell_host(PacketStamp{{}, now_, static_cast<uint8_t>(lane)});
+    tell_host(PacketLeft{{}, waiting.of_sockets.front().bytes});
     waiting.socket_bytes -= wire_bytes(waiting.of_sockets.front().bytes);
     start(lane, waiting.of_sockets.pop());
     if (!waiting.of_sockets.empty()) join_line(lane, kSockets);
@@ -116,7 +118,9 @@ void Nic::start(uint32_t lane, const Outgoing& packet) {
     inside_ = packet;
     inside_until_ = now_ + bus_.common.internal_rate.serialization(packet.bytes);
   } else {
-    free_at_ = now_ + rate_.serialization(packet.bytes);
+    if (now_ >= sending_.until) [[unlikely]]
+      sending_ = bus_.common.sending_rate(id_, now_);
+    free_at_ = now_ + sending_.rate.serialization(packet.bytes);
     bus_.observer.depart(packet, now_, free_at_);
   }
 }
@@ -154,18 +158,23 @@ void Nic::push_back_on_sockets(uint32_t lane) {
   bus_.pauses.push({now_ + bus_.common.bus_delay, static_cast<uint8_t>(index_of(id_)), pushing_back_});
 }
 
-// Inside the host, sockets deliver their own packets, which no bus delays. Only their time is taken here.
+// Inside the host, the sockets keep a packet's bytes. It gets its turns here, and they are told when it
+// arrives.
 void Nic::count_sent_inside(uint32_t ip_bytes) {
-  if (lanes_[kInnerLane].socket_bytes == 0) join_line(kInnerLane, kSockets);
-  lanes_[kInnerLane].socket_bytes += wire_bytes(ip_bytes);
+  if (unsent_inside_.empty()) join_line(kInnerLane, kSockets);
+  lanes_[kInnerLane].socket_bytes += unsent_inside_.push(wire_bytes(ip_bytes));
   push_back_inside();
 }
 
 void Nic::serve_sockets_inside() {
-  uint64_t& owed = lanes_[kInnerLane].socket_bytes;
-  const uint64_t turn = std::min<uint64_t>(owed, wire_bytes(bus_.common.mtu));
+  const uint32_t turn = std::min(unsent_inside_.front(), wire_bytes(bus_.common.mtu));
   inside_until_ = now_ + bus_.common.internal_rate.time_for(turn);
-  if ((owed -= turn) != 0) join_line(kInnerLane, kSockets);
+  lanes_[kInnerLane].socket_bytes -= turn;
+  if ((unsent_inside_.front() -= turn) == 0) {
+    unsent_inside_.pop();
+    tell_host(PassedInside{{}, inside_until_ + bus_.common.bus_delay});
+  }
+  if (!unsent_inside_.empty()) join_line(kInnerLane, kSockets);
   push_back_inside();
 }
 

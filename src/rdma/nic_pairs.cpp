@@ -280,7 +280,7 @@ void Nic::serialize_all_but_pairs(auto& archive) {
   uint64_t ids = streams_.size();
   archive(now_, next_, free_at_, device_timer_at_, occupied_, paused_, pushing_back_, connections_, inside_,
           inside_until_, timers_, ids, transport_, lanes_, free_ids_, regions_, shared_, lives_, stamped_at_,
-          pauses_inside_);
+          unsent_inside_, pauses_inside_);
   streams_.resize(ids);
 }
 

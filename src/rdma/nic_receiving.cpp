@@ -70,7 +70,7 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
 
   const bool is_marked = (arrival.tos & contract::kEcnMask) == contract::kEcnCongested;
   device.in.flags = header.wants_ack * NIC_WANTS_ACK | is_marked * NIC_MARKED | is_trimmed * NIC_TRIMMED |
-                    is_returned * NIC_RETURNED;
+                    is_returned * NIC_RETURNED | header.is_timed * NIC_TIMED;
   device.payload_bytes = header.payload_bytes;
   if (is_reply) {
     take_reply(*pair, header, udp.source_port);

@@ -100,7 +100,8 @@ Outgoing Nic::build(Envelope envelope, const Header& header, SharedBytes payload
           .source_port = envelope.source_port,
           .destination_port = envelope.is_extended ? kExtendedPort : kRocePort,
           .tos = envelope.tos,
-          .nic = static_cast<uint8_t>(index_of(id_))};
+          .nic = static_cast<uint8_t>(index_of(id_)),
+          .is_timed = envelope.waited.has_value()};
 }
 
 Envelope Nic::envelope_for(const Pair& pair, const nic_packet& packet) const {
@@ -109,7 +110,9 @@ Envelope Nic::envelope_for(const Pair& pair, const nic_packet& packet) const {
           .source_port = port_for(pair.first_path + packet.path),
           .tos = static_cast<uint8_t>(tos | (packet.flags & NIC_ECN_CAPABLE ? contract::kEcnCapable : 0)),
           .is_extended = is_extended(),
-          .words = {packet.words, packet.word_count}};
+          .words = {packet.words, packet.word_count},
+          .waited = packet.flags & NIC_TIMED && is_extended() ? std::optional(Duration{packet.waited})
+                                                              : std::nullopt};
 }
 
 uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
@@ -209,7 +212,10 @@ void Nic::send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome)
   if (packet.priority != contract::tos_priority(envelope.tos))
     envelope.tos = packet.priority << 5 | (envelope.tos & contract::kEcnMask);
   const uint32_t lane = reply_lane(pair, packet);
-  lanes_[lane].replies.push(build(envelope, header, {})).is_stamped = packet.flags & NIC_STAMPED;
+  Outgoing& reply = lanes_[lane].replies.push(build(envelope, header, {}));
+  reply.is_stamped = packet.flags & NIC_STAMPED;
+  if (reply.is_timed)
+    add_wait(bus_.common.frames.head(reply.frame), now_, kTimeZero);  // serve() does the rest
   occupied_ |= 1 << lane;
 }
 

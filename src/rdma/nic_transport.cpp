@@ -75,9 +75,7 @@ void Nic::survey_path(Stream& stream) {
   if (!times.round_trip) return;
   seen.round_trip = to_ps(*times.round_trip);
   seen.longest_round_trip = to_ps(std::max(bus_.common.round_trip, times.slowest_round_trip));
-  seen.flowlet_gap = times.flowlet_gap ? to_ps(*times.flowlet_gap) : NIC_NEVER;
-  seen.routed_at = times.flowlet_gap ? to_ps(now_) : NIC_NEVER;
-  seen.payload_time = to_ps(times.payload_time);
+  seen.ways_differ = times.ways_differ;
 }
 
 void Nic::call(Hook hook, Stream& stream) {
@@ -99,7 +97,6 @@ void Nic::introduce(Stream& stream) {
   describe(stream);
   nic_connection& seen = transport_.connection(stream.id);
   seen.round_trip = seen.longest_round_trip = to_ps(bus_.common.round_trip);
-  seen.flowlet_gap = seen.routed_at = NIC_NEVER;
   const Pair& pair = stream.pair;
   // Until a reply shows its port, the peer is taken to choose that as this end does.
   stream.reply_port =

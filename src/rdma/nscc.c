@@ -46,7 +46,7 @@ static void start(const struct nic_device* d, void* settings) {
 
 static double window_max(const struct law_event* e) {
   const struct settings* p = e->settings;
-  return law_max(p->max_window * (double)e->flow->round_trip_min / e->flow->packet_time, 1);
+  return law_max(p->max_window * (double)law_pipe_time(e) / e->flow->packet_time, 1);
 }
 
 static void set_window(const struct law_event* e, double window) {

@@ -10,7 +10,7 @@
 
 #include "slowlight_nic.h"
 
-enum { SR_TRIMMED = NIC_OWN, SR_PROBE, SR_ANSWER, SR_SOUNDING, SR_ECHO };
+enum { SR_TRIMMED = NIC_OWN, SR_PROBE, SR_ANSWER };
 
 // The words of an acknowledgement or an answer.
 enum {
@@ -223,17 +223,21 @@ struct sr_receiver {
   uint64_t stamp, facts;
   int64_t low, high;
   int64_t latest_at;
+  int64_t waited;    // of the latest packet, if it was timed
   int64_t asked;     // 1 + the highest packet that wanted an acknowledgement
   uint32_t waiting;  // packets that have had none
+  uint16_t timed;    // NIC_TIMED or 0
 };
 
 static inline void sr_reply(struct sr_receiver* r, const struct nic_connection* c, uint16_t kind,
                             uint64_t stamp, uint8_t priority) {
   nic_reply(c->id,
             &(struct nic_packet){.kind = kind,
+                                 .flags = r->timed,
                                  .path = sr_path(stamp),
                                  .priority = priority,
                                  .word_count = SR_WORDS,
+                                 .waited = r->waited,
                                  .words = {stamp, r->facts, r->low, r->high, nic_accepted(c->id, r->low),
                                            nic_accepted(c->id, r->high - 63)}});
 }
@@ -277,6 +281,8 @@ static inline void sr_receive_data(struct sr_receiver* r, const struct nic_devic
   r->facts =
       paths << SR_PATHS_SHIFT | sr_facts(d, c) | (was_overtaken ? SR_REORDERED : r->facts & SR_REORDERED);
   r->latest_at = d->now;
+  r->timed = d->in.flags & NIC_TIMED;
+  r->waited = d->in.waited;
   r->facts |= (r->waiting < 3 ? r->waiting : 3) << SR_EARLIER_SHIFT;
   if (++r->waiting >= ack_every || is_urgent || r->high - r->low >= 64) sr_acknowledge(r, d, c, priority);
 }

@@ -20,7 +20,8 @@ struct law_flow {
   int32_t in_flight;       // packets
   double size_in_flight;   // of those
   int64_t sent;            // packets, with repeats
-  int64_t round_trip_min;  // of a full packet, on the present path when that is empty
+  int64_t round_trip_min;  // of a full packet on the empty path; where `ways_differ`, of the last one
+                           // acknowledged
   double packet_bytes;     // of a full packet on the wire, about
   double packet_time;      // of that, at the link's rate
 

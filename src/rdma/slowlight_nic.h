@@ -50,6 +50,9 @@ enum {
   NIC_ECN_CAPABLE = 2,
   NIC_MAY_TRIM = 4,  // data in the extended format
   NIC_STAMPED = 8,   // a reply, to whose first word the NIC adds the time at which it starts to leave
+  // Of either, in the extended format: it has four more bytes, in which its NIC and each switch add up for
+  // how long it waited at their ports. They count nanoseconds, and wrap.
+  NIC_TIMED = 128,
   // Of one that has arrived.
   NIC_MARKED = 16,
   NIC_TRIMMED = 32,   // it cannot be accepted, and words that were cut off are zeros; 64 bytes hold three
@@ -66,6 +69,7 @@ struct nic_packet {
   uint16_t path;     // of one that leaves: below NIC_PATHS, and added to the UDP source port
   uint8_t priority;  // of a reply that leaves; data has its connection's
   uint8_t word_count;
+  int64_t waited;                 // with NIC_TIMED: the sum so far, which need not start at 0
   uint64_t words[NIC_WORDS_MAX];  // the transport's own header, in the extended format
 };
 
@@ -125,10 +129,7 @@ struct nic_connection {
   // slowest way that switches may give it, or the quickest of NIC_PATHS. Within a host it is the device's.
   int64_t round_trip;
   int64_t longest_round_trip;  // the device's `round_trip`, or this connection's on a longer detour
-  // Where switches choose among ways of unequal times for `path`, they keep to one until its packets pause
-  // for `flowlet_gap`, which is 0 if they spray, or until routes change. Elsewhere these two are NIC_NEVER.
-  int64_t flowlet_gap, routed_at;
-  int64_t payload_time;  // there, by how much a packet without payload is quicker than a full one
+  int64_t ways_differ;  // 1 while switches choose among ways of unequal times for `path`, and otherwise 0
 
   // Its own hooks may set these, which take effect with the next.
   int64_t path;         // that its packets take, or NIC_PATHS for all

@@ -43,7 +43,7 @@ static void set_window(const struct law_event* e, double window) {
   const struct state* s = e->state;
   struct law_flow* f = e->flow;
   f->window =
-      law_clamp(window, p->min_window, 1 + ((double)f->round_trip_min + p->target_delay) / f->packet_time);
+      law_clamp(window, p->min_window, 1 + ((double)law_pipe_time(e) + p->target_delay) / f->packet_time);
   f->rate = f->window < 1 ? 8.0 * NIC_SECOND * f->window * f->packet_bytes / (double)s->round_trip : 0;
 }
 

@@ -16,6 +16,9 @@ using contract::UdpHeader;
 
 constexpr uint32_t kOuterBytes = sizeof(IpHeader) + sizeof(UdpHeader);
 constexpr uint32_t kBaseBytes = 12, kAtomicBytes = 28, kIcrcBytes = 4;
+constexpr uint32_t kTimed = 1 << 29;  // in the base header's second word
+// They fit in what a packet with a payload never uses of kAtomicBytes.
+constexpr uint32_t kWaitsBytes = 4;
 constexpr uint8_t kFirstOwnOpcode = 0xc0;  // these are left to manufacturers
 
 // The headers that may follow the base one, in their order.
@@ -136,6 +139,11 @@ uint32_t telemetry_bytes(uint32_t hops) {
   return hops == 0 ? 0 : sizeof(TelemetryHeader) + hops * sizeof(TelemetryHop);
 }
 
+uint32_t place_of_base(const char* packet) {
+  const auto& block = *reinterpret_cast<const TelemetryHeader*>(packet + kOuterBytes);
+  return kOuterBytes + (block.magic == TelemetryHeader::kMagic ? telemetry_bytes(block.capacity) : 0);
+}
+
 }  // namespace
 
 Payload payload_of(const Frames& frames, Parts parts, uint32_t header_bytes, uint32_t bytes,
@@ -167,9 +175,7 @@ void Payload::copy(uint32_t offset, uint32_t count, char* to) const {
 
 uint32_t likely_pair_of(const char* packet, uint32_t bytes) {
   if (bytes < kOuterBytes + kBaseBytes) return 0;
-  const auto& block = *reinterpret_cast<const TelemetryHeader*>(packet + kOuterBytes);
-  const uint32_t base =
-      kOuterBytes + (block.magic == TelemetryHeader::kMagic ? telemetry_bytes(block.capacity) : 0);
+  const uint32_t base = place_of_base(packet);
   if (base + kBaseBytes > std::min(bytes, kHeadBytes)) return 0;
   const char* pair = packet + base + sizeof(uint32_t);
   return get<uint32_t>(pair) & 0xff'ffff;
@@ -195,10 +201,12 @@ Written write_headers(const Envelope& envelope, const Header& header, char* to) 
   }
   constexpr uint32_t kMigrated = 1 << 22, kDefaultPartition = 0xffff, kBecn = 1 << 30;
   put<uint32_t>(at, code << 24 | header.is_solicited << 23 | kMigrated | padding << 20 | kDefaultPartition);
-  put<uint32_t>(at, (opcode.extras & kCnp ? kBecn : 0) | envelope.words.size() << 24 | header.pair);
+  put<uint32_t>(at, (opcode.extras & kCnp ? kBecn : 0) | (envelope.waited ? kTimed : 0) |
+                        envelope.words.size() << 24 | header.pair);
   put<uint32_t>(at, header.wants_ack << 31 | header.timeout % 32 << 25 | header.is_about_responses << 24 |
                         (header.psn & 0xff'ffff));
   for (const uint64_t word : envelope.words) put(at, word);
+  if (envelope.waited) put<uint32_t>(at, *envelope.waited / 1ns);
   if (opcode.extras != 0) write_extras(opcode, header, at);
 
   const uint32_t header_bytes = at + opcode.extra_bytes - to;
@@ -225,6 +233,17 @@ void add_to_first_word(char* reply, uint64_t amount) {
   put(to, get<uint64_t>(from) + amount);
 }
 
+uint32_t bytes_through_waits(const char* packet) {
+  const uint32_t base = place_of_base(packet);
+  return base + kBaseBytes + 8 * (packet[base + sizeof(uint32_t)] & 31) + kWaitsBytes;
+}
+
+void add_wait(char* packet, VirtualTime from, VirtualTime to) {
+  char* field = packet + bytes_through_waits(packet) - kWaitsBytes;
+  const char* before = field;
+  put<uint32_t>(field, get<uint32_t>(before) + to_ns(to) - to_ns(from));
+}
+
 uint32_t read_headers(Parts parts, uint32_t bytes, bool is_trimmed, Header& header, nic_device& device) {
   if (bytes < kOuterBytes + kBaseBytes) return 0;
   const char* at = parts.head + kOuterBytes;
@@ -239,17 +258,20 @@ uint32_t read_headers(Parts parts, uint32_t bytes, bool is_trimmed, Header& head
             .has_immediate = (opcode.extras & kImm) != 0,
             .is_solicited = (lead >> 23 & 1) != 0,
             .wants_ack = psn >> 31 != 0,
+            .is_timed = (pair & kTimed) != 0,
             .is_about_responses = (psn >> 24 & 1) != 0,
             .syndrome = uint8_t((lead >> 24) - kFirstOwnOpcode),
             .timeout = static_cast<uint8_t>((psn >> 25) % 32),
             .pair = pair & 0xff'ffff,
             .psn = psn & 0xff'ffff};
   const uint32_t words = pair >> 24 & 31;
-  const uint32_t header_bytes = at - parts.head + 8 * words + opcode.extra_bytes;
+  const uint32_t header_bytes =
+      at - parts.head + 8 * words + kWaitsBytes * header.is_timed + opcode.extra_bytes;
   const uint32_t overhead = header_bytes + (lead >> 20 & 3) + kIcrcBytes;
   if (opcode.operation == Operation::kNone || words > NIC_WORDS_MAX) return 0;
   device.in.word_count = words;
   for (uint32_t i = 0; i < words; ++i) device.in.words[i] = end - at >= 8 ? get<uint64_t>(at) : 0;
+  device.in.waited = header.is_timed && end - at >= kWaitsBytes ? to_ps(get<uint32_t>(at) * 1ns) : 0;
   if (is_trimmed) return at - parts.head;
   if (overhead > bytes || header_bytes > kHeadBytes) return 0;
   if (opcode.extras != 0) read_extras(opcode, at, header);

@@ -1,12 +1,15 @@
 // An RDMA packet's bytes: RoCEv2, or the extended format that slowlight_nic.h offers.
 //
 // The extended format is RoCEv2 to another UDP port, with room for telemetry before the base header and the
-// transport's words after it. Two reserved fields of that header count the words and name the connection.
-// On the link a packet's ICRC is zero, as other checksums are, and a capture fills it in.
+// transport's words after it, and then the sum of the packet's waits. Reserved fields of that header count
+// the words, say whether there is such a sum, and name the connection. On the link a packet's ICRC is zero,
+// as other checksums are, and a capture fills it in.
 #pragma once
 
+#include <optional>
 #include <span>
 
+#include "base/time.hpp"
 #include "contract/headers.hpp"
 #include "rdma/frames.hpp"
 #include "rdma/slowlight_nic.h"
@@ -56,6 +59,7 @@ struct Header {
   Operation operation = Operation::kNone;
   bool is_first = true, is_last = true, has_immediate = false;
   bool is_solicited = false, wants_ack = false;
+  bool is_timed = false;            // of one that has arrived
   bool is_about_responses = false;  // an extended reply
   uint8_t syndrome = kAccepted;     // or which of the transport's own kinds it is
   uint8_t timeout = 0;              // of an extended read or atomic: the requester's, for the response
@@ -75,6 +79,7 @@ struct Envelope {
   bool is_extended = false;
   uint32_t telemetry_hops = 0;
   std::span<const uint64_t> words;
+  std::optional<Duration> waited;  // see NIC_TIMED
 };
 
 // Of an arrival. Both parts are empty if it is zeros.
@@ -106,8 +111,12 @@ Written write_headers(const Envelope& envelope, const Header& header, char* to);
 // For NIC_STAMPED.
 void add_to_first_word(char* reply, uint64_t amount);
 
-// Returns the headers' length, or 0 if they make no sense. Words and telemetry go to `device`. Of a trimmed
-// packet only those and the base header are read.
+// For NIC_TIMED. The first says how many of such a packet's bytes the second needs.
+uint32_t bytes_through_waits(const char* packet);
+void add_wait(char* packet, VirtualTime from, VirtualTime to);
+
+// Returns the headers' length, or 0 if they make no sense. Words, waits and telemetry go to `device`. Of a
+// trimmed packet only those and the base header are read.
 uint32_t read_headers(Parts parts, uint32_t bytes, bool is_trimmed, Header& header, nic_device& device);
 
 // Packets from another worker share one tail of zeros. `known_zeros` remembers it, to spare reading it again.

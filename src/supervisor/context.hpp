@@ -6,6 +6,7 @@
 
 #include "contract/transmit_pool.hpp"
 #include "experiment/experiment.hpp"
+#include "fabric/fault_plan.hpp"
 #include "files/file_cache.hpp"
 #include "rdma/common.hpp"
 #include "results/file_asks.hpp"
@@ -88,6 +89,7 @@ struct Context {
   const VirtualTime passed_until;
   const Period load_period =
       traffic ? slowlight::load_period(experiment, topology).measured : Period{kNever, kNever};
+  const FaultPlan faults{experiment.faults, topology, experiment.seed};
   const std::unique_ptr<rdma::Common> rdma = make_rdma_common(experiment, topology);
   std::atomic<size_t> packs_used = 0;
   SpilledBodies spilled;

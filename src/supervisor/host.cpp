@@ -75,6 +75,7 @@ void Host::configure() {
     config.link_rates[index] = context_.topology.uplink(nic_of(id_, index)).rate;
     config.reaches[index] = context_.topology.indices_reached(nic_of(id_, index));
   }
+  config.has_slowed_nics = packets_.is_slowed();
   if (settings.rdma) config.net.tx_delay -= settings.rdma->pcie_delay;  // the NICs add that
   block_.configure(config, programs, settings.kernel);
   port_.in_vain_from = kNever;
@@ -91,11 +92,21 @@ void Host::prefetch() const {
                           reinterpret_cast<const char*>(&output_) - reinterpret_cast<const char*>(this));
 }
 
+// An activation has one rate for each NIC: that of its first work. The rates of the run's end stay for good.
+VirtualTime Host::horizon_of_rates(VirtualTime first_arrival, VirtualTime horizon) {
+  const VirtualTime due = interval_.is_after_end() ? interval_.end : std::min(wake_, first_arrival);
+  if (due >= horizon) return horizon;
+  const VirtualTime until = packets_.follow_rates(due);
+  return interval_.is_after_end() ? horizon : std::min(horizon, until);
+}
+
 bool Host::stage(std::span<const Delivery>& arrivals, VirtualTime horizon, Staging& staging) {
   CHECK(horizon >= interval_.horizon);
-  const bool has_arrivals = packets_.choose(arrivals);
+  if (packets_.is_slowed()) [[unlikely]]
+    horizon = horizon_of_rates(arrivals.empty() ? horizon : arrivals.front().time, horizon);
+  const bool has_arrivals = packets_.choose(arrivals, horizon);
   interval_.start = interval_.horizon;
-  interval_.horizon = arrivals.empty() ? horizon : arrivals.front().time;
+  interval_.horizon = arrivals.empty() ? horizon : std::min(horizon, arrivals.front().time);
   if (!has_arrivals && wake_ >= interval_.horizon && !interval_.is_after_end() && !rdma_) return false;
 
   const uint32_t offset = packets_.stage(interval_, staging);

@@ -50,7 +50,7 @@ class Host {
   void prefetch_port(std::span<const Delivery> arrivals) const { packets_.prefetch_arrivals(arrivals); }
   void prefetch_departures() const { packets_.prefetch_departures(); }
 
-  // Takes as many arrivals as fit, and sets the horizon to match. False if the host need not run for that.
+  // Goes as far as arrivals fit and its NICs keep their rates. False if the host need not run for that.
   bool stage(std::span<const Delivery>& arrivals, VirtualTime horizon, Staging& staging);
 
   // Makes the next activation the last.
@@ -118,6 +118,7 @@ class Host {
  private:
   // The NICs serve the host through the grace too.
   Interval nics_interval() const { return {interval_.start, interval_.horizon}; }
+  VirtualTime horizon_of_rates(VirtualTime first_arrival, VirtualTime horizon);
   Segment close_nics_epoch();
   bool take_lists(std::vector<Sent>& departures);
   bool take_journal(ByteView journal);

@@ -46,6 +46,25 @@ HostPackets::HostPackets(Context& context, HostId id, const Block& block, HostOu
       first_cable_{context.topology.uplink(nic_of(id)).rate} {
   for (uint32_t index = 1; index < context.topology.host_nics(); ++index)
     further_cables_.push_back({context.topology.uplink(nic_of(id, index)).rate});
+  for (uint32_t index = 0; index < context.topology.host_nics() && !context.rdma; ++index) {
+    const RateSpell first = context.faults.rate_spell(context.topology.link_of(nic_of(id, index)), kTimeZero);
+    is_slowed_ |= first.rate != cable_of(index).rate || first.until != kNever;
+  }
+}
+
+VirtualTime HostPackets::follow_rates(VirtualTime time) {
+  VirtualTime until = kNever;
+  for (uint32_t index = 0; index < context_.topology.host_nics(); ++index) {
+    Cable& cable = cable_of(index);
+    if (time >= cable.rate_until) {
+      const RateSpell spell = context_.faults.rate_spell(context_.topology.link_of(nic_of(id_, index)), time);
+      cable.rate = spell.rate;
+      cable.rate_until = spell.until;
+    }
+    port_.sending_rates[index] = cable.rate;
+    until = std::min(until, cable.rate_until);
+  }
+  return until;
 }
 
 void HostPackets::prefetch_arrivals(std::span<const Delivery> arrivals) const {
@@ -70,8 +89,10 @@ void HostPackets::prefetch_departures() const {
   }
 }
 
-bool HostPackets::choose(std::span<const Delivery>& arrivals) {
+bool HostPackets::choose(std::span<const Delivery>& arrivals, VirtualTime horizon) {
   staged_ = arrivals.first(count_that_fits(arrivals));
+  while (is_slowed_ && !staged_.empty() && staged_.back().time >= horizon)
+    staged_ = staged_.first(staged_.size() - 1);
   arrivals = arrivals.subspan(staged_.size());
   return !staged_.empty();
 }
@@ -137,7 +158,7 @@ bool HostPackets::take(const contract::Departure& departure, const Interval& int
   }
   const contract::IpHeader header = read_once(*reinterpret_cast<const contract::IpHeader*>(packet));
   const NicId destination = nic_of_address(header.destination);
-  Cable& cable = departure.nic == 0 ? first_cable_ : further_cables_[departure.nic - 1];
+  Cable& cable = cable_of(departure.nic);
   const VirtualTime start = departure.time - cable.rate.serialization(departure.bytes);
   if (start < std::max(interval.start, cable.free) || start >= interval.horizon) return false;
   if (!context_.topology.has(destination) || host_of(destination) == id_) return false;

@@ -40,8 +40,14 @@ class HostPackets {
   void prefetch_arrivals(std::span<const Delivery> arrivals) const;
   void prefetch_departures() const;
 
-  // Takes off the front as many as fit one activation. False if there are none.
-  bool choose(std::span<const Delivery>& arrivals);
+  // Whether a fault ever slows what its sockets send. An RDMA NIC looks after that itself.
+  bool is_slowed() const { return is_slowed_; }
+
+  // Gives its NICs the rates that they have at a time. Returns when the next of them changes.
+  VirtualTime follow_rates(VirtualTime time);
+
+  // Takes off the front as many as come before the horizon and fit one activation. False if there are none.
+  bool choose(std::span<const Delivery>& arrivals, VirtualTime horizon);
 
   // Lists the chosen ones in the port, and copies them. Returns the offset after the last.
   uint32_t stage(const Interval& interval, const Staging& staging);
@@ -65,11 +71,13 @@ class HostPackets {
  private:
   struct Cable {
     Rate rate;
-    VirtualTime free;  // when its last packet had left
+    VirtualTime free;        // when its last packet had left
+    VirtualTime rate_until;  // with faults
 
-    void serialize(auto& archive) { archive(rate, free); }
+    void serialize(auto& archive) { archive(rate, free, rate_until); }
   };
 
+  Cable& cable_of(uint32_t index) { return index == 0 ? first_cable_ : further_cables_[index - 1]; }
   bool take(const contract::Departure& departure, const Interval& interval, std::vector<Sent>& departures);
   bool take(const contract::HostDrop& drop, const Interval& interval);
 
@@ -80,6 +88,7 @@ class HostPackets {
   HostOutput& output_;
   HostId id_;
   uint32_t first_seq_;
+  bool is_slowed_ = false;
   Cable first_cable_;
   std::vector<Cable> further_cables_;
   uint64_t sent_ = 0;

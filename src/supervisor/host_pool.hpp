@@ -83,7 +83,8 @@ struct Sent {
   uint8_t protocol;
   uint8_t tos;
   uint8_t ttl;
-  uint8_t nic = 0;  // the index of the one that sends it
+  uint8_t nic = 0;        // the index of the one that sends it
+  bool is_timed = false;  // see NIC_TIMED
 };
 
 struct Activation {

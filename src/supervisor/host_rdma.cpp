@@ -12,7 +12,7 @@ static_assert(rdma::kHeadBytes == Body::kHeadBytes && contract::PoolLayout::is_s
 namespace {
 
 rdma::PathTimes survey_exchange(PresentPaths& paths, const rdma::Exchange& exchange, VirtualTime now) {
-  const FaultPlan::Period period = paths.period_at(now);
+  const FaultPlan::Period period = paths.faults().period_at(now);
   const auto round_trips = [&](const rdma::Exchange& of) -> std::optional<Crossings> {
     const auto out = paths.crossings({of.from, of.to, of.ip_bytes, of.port, of.service_port}, period.number);
     const auto back =
@@ -27,13 +27,7 @@ rdma::PathTimes survey_exchange(PresentPaths& paths, const rdma::Exchange& excha
   if (period.number != 0)
     times.slowest_round_trip =
         round_trips({exchange.from, exchange.to, paths.mtu(), kUdpHeaderBytes}).value().slowest;
-  if (exchange.port && full->quickest != full->slowest) {
-    rdma::Exchange without_payload = exchange;
-    without_payload.ip_bytes = exchange.reply_ip_bytes;
-    const Crossings bare = round_trips(without_payload).value();
-    times.payload_time = std::max(full->quickest - bare.quickest, full->slowest - bare.slowest);
-    times.flowlet_gap = paths.flowlet_gap();
-  }
+  times.ways_differ = exchange.port && full->quickest != full->slowest;
   return times;
 }
 
@@ -45,9 +39,12 @@ std::unique_ptr<rdma::Common> make_rdma_common(const Experiment& experiment, con
   common->reaches = [&topology](NicId from, NicId to) {
     return topology.has(to) && topology.connects(from, to);
   };
-  common->survey = [paths = std::make_shared<PresentPaths>(experiment, topology)](
-                       const rdma::Exchange& exchange, VirtualTime now) {
+  const auto paths = std::make_shared<PresentPaths>(experiment, topology);
+  common->survey = [paths](const rdma::Exchange& exchange, VirtualTime now) {
     return survey_exchange(*paths, exchange, now);
+  };
+  common->sending_rate = [paths, &topology](NicId nic, VirtualTime now) {
+    return paths->faults().rate_spell(topology.link_of(nic), now);
   };
   return common;
 }
@@ -186,6 +183,7 @@ void HostRdma::depart(const rdma::Outgoing& packet, VirtualTime start, VirtualTi
   sent.tos = packet.tos;
   sent.ttl = packet.ttl;
   sent.nic = packet.nic;
+  sent.is_timed = packet.is_timed;
 }
 
 void HostRdma::drop(const rdma::Arrival& arrival, DropReason reason) {

@@ -99,7 +99,7 @@ void HostRunner::run_wave() {
     if (staging_.offset > full) return false;
     staging_.upcoming = job != unfinished_.back() ? job[1].arrivals : std::span<const Delivery>{};
     if (stage(*job)) running_.push_back(job);
-    return job->arrivals.empty();
+    return job->host->horizon() == job->horizon;
   });
   while (!running_.empty()) {
     woken_.clear();
@@ -188,7 +188,7 @@ void HostRunner::split(Pack& pack, size_t begin, size_t end) {
 bool HostRunner::stage(Job& job) {
   Host& host = *job.host;
   while (!host.stage(job.arrivals, job.horizon, staging_)) {
-    if (job.arrivals.empty()) return false;
+    if (host.horizon() == job.horizon) return false;
   }
   host.runner = number_;
   return true;

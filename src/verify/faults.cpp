@@ -8,6 +8,11 @@ namespace {
 
 bool has(const YAML::Node& entry, const char* key) { return entry[key] && !entry[key].IsNull(); }
 
+// Then a rule's links are not drawn.
+bool strikes_all(const YAML::Node& entry) {
+  return has(entry, "share") && (entry["share"].Scalar() == "100%" || entry["share"].as<double>(0) == 1);
+}
+
 uint32_t place_of_fault(const Record& record, std::string_view name) {
   std::string plain(trim(name, " \t"));
   while (!record.nodes.contains(plain) && plain.starts_with("h0")) plain.erase(1, 1);
@@ -51,8 +56,8 @@ std::vector<uint32_t> links_of(const YAML::Node& entry, const Record& record,
   std::vector<uint32_t> links;
   for (uint32_t id = 0; id < record.links.size(); ++id) {
     const LinkRow& link = record.links[id];
-    if (has(entry, "rate") && record.is_host(link.from)) continue;
-    if (kind ? link.has_faults && is_among(*kind, tiers[link.from], tiers[link.to])
+    if (has(entry, "rate") && record.is_host(link.from) && !record.rules.slows_nics) continue;
+    if (kind ? (link.has_faults || strikes_all(entry)) && is_among(*kind, tiers[link.from], tiers[link.to])
              : link.from == node || link.to == node)
       links.push_back(id);
   }
@@ -75,7 +80,7 @@ Faults::Fault Faults::read(const YAML::Node& entry) {
           .until_ps = value_or("until", INT64_MAX),
           .every_ps = is_random ? 0 : value_or("every", 0),
           .for_ps = value_or("for", 0),
-          .is_certain = !is_random && !has(entry, "links")};
+          .is_certain = !is_random && (!has(entry, "links") || strikes_all(entry))};
 }
 
 Faults::Faults(const Record& record)

@@ -40,6 +40,7 @@ struct Rules {
   bool records_skew = true;
   bool sums_up_skew = true;       // by its widest bound, and not its last
   bool slows_both_ways = true;    // a `rate` fault of a switch
+  bool slows_nics = true;         // a `rate` fault
   bool cuts_intervals = true;     // where the measuring begins and ends
   bool numbers_rise = true;       // of a host's packets, without wrapping
   bool awaits_jobs = true;        // in a cool-down

@@ -28,7 +28,7 @@ TEST_F(FaultRules, a_share_follows_the_seed_and_holds_the_smaller_ones) {
   for (const LinkId link : ever) EXPECT_THAT(topology.link_name(link), Says("core"));
   EXPECT_TRUE(faults_of("links: all, share: 0, down: true").empty());
   EXPECT_EQ(faults_of("links: fabric, share: 1, loss: 1%").at(0).links.size(), 32);
-  EXPECT_EQ(faults_of("links: all, share: 1, rate: 1Gbps").at(0).links.size(), 40);
+  EXPECT_EQ(faults_of("links: all, share: 1, rate: 1Gbps").at(0).links.size(), 48);
 }
 
 TEST_F(FaultRules, flapping_keeps_its_period_and_ends_at_until) {

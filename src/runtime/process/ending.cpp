@@ -31,7 +31,7 @@ constexpr int64_t kInstructionsPerPoll = 1500;
 Duration work_beside_calls(const Host& host) {
   int64_t packets = 0;
   for (uint32_t index = 0; index < host.port->config.nics; ++index)
-    packets += host.devices[0].nic.sent(index).packets;
+    packets += host.devices[0].nic.handed_over(index).packets;
   return packets * kPacketWork + static_cast<int64_t>(host.port->output_bytes) * kOutputByteWork +
          static_cast<int64_t>(host.threads_created) * kThreadWork;
 }

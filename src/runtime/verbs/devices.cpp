@@ -121,6 +121,8 @@ class Devices final : public Rdma, private nic::Relay {
   // Null unless it is a quiet event.
   static const rdma::Piece* accessed_by(const rdma::Record& event) {
     if (event.kind == rdma::Kind::kPlacement) return &static_cast<const rdma::Placement&>(event).to;
+    static constexpr rdma::Piece kNothing{};
+    if (event.kind == rdma::Kind::kPacketLeft) return &kNothing;
     if (event.kind == rdma::Kind::kFetch) return &static_cast<const rdma::Fetch&>(event).from;
     return event.kind == rdma::Kind::kAtomic ? &static_cast<const rdma::Atomic&>(event).at : nullptr;
   }
@@ -169,6 +171,10 @@ class Devices final : public Rdma, private nic::Relay {
         const auto& stamp = static_cast<const rdma::PacketStamp&>(event);
         return card().take_stamp(event.nic, stamp.priority, stamp.first_bit);
       }
+      case rdma::Kind::kPacketLeft:
+        return card().count_left(event.nic, static_cast<const rdma::PacketLeft&>(event).ip_bytes);
+      case rdma::Kind::kPassedInside:
+        return card().pass_inside(event.nic, static_cast<const rdma::PassedInside&>(event).last_bit);
       case rdma::Kind::kPauseInside:
         return card()
             .egress(nic::Sender::kInside + event.nic)

@@ -53,6 +53,7 @@ FEATURES = {
                            "reroute": "10us"},
                           {"switch": "core3", "down": True, "at": "50us", "reroute": "30us"},
                           {"link": "tor1>agg0.1", "rate": "10Gbps", "at": "30us", "until": "200us"},
+                          {"link": "h6<>tor3", "rate": "40Gbps", "at": "10us", "until": "100us"},
                           {"link": "h5<>tor2", "loss": 0.05}]},
     "graph": {"topology": ring(8), "switch": {"routing": "spray", "port_buffer": "50kB"}},
 }
@@ -270,7 +271,7 @@ def test_tshark_dissects_captures_with_nanosecond_times(lab):
     ({"switch": {"tor": {"by_rate": {"40Gbps": {"ecn": "off"}}}}}, "One that they have is 100Gbps"),
     ({"faults": [{"link": "tor0>core0", "down": True}]}, "no cable joins"),
     ({"faults": [{"switch": "tor9", "down": True}]}, "which this network lacks"),
-    ({"faults": [{"link": "h0<>tor0", "rate": "1Gbps"}]}, "tor0>h0"),
+    ({"faults": [{"link": "h0<>tor0", "rate": "1Tbps"}]}, "can only slow a link down"),
     ({"faults": [{"link": "tor0>h0"}]}, "needs one effect"),
     ({"measure": {"ports": "h0>tor0"}}, "no switch port"),
 ])

@@ -114,6 +114,11 @@ Library::Library(const KernelConfig& config, Card& card)
                           long long to) { library().card_.fates.streams.deliver(stream, to); },
             .forget = [](unsigned long long stream) { library().card_.fates.streams.forget(stream); },
             .transmit = [](const library_frame* frame) -> int { return library().card_.transmit(*frame); },
+            .count_sent =
+                [](unsigned index, library_totals* totals) {
+                  const nic::PacketTotals sent = this_host().devices[0].nic.sent(index);
+                  *totals = {sent.packets, sent.bytes};
+                },
             .discard = discard,
             .print =
                 [](const char* text, unsigned bytes) {
