@@ -70,18 +70,18 @@ def test_go_back_n_does_not_time_out_in_step_without_pfc(lab, transport, switch)
     assert max(times_over_ideal(output, transport, 62_000_000, 100)) < 10
 
 
-def test_the_players_timeout_outlasts_a_paused_queue_unless_packets_can_be_lost(lab):
+def test_the_players_timeout_outlasts_a_paused_queue_whatever_the_faults(lab):
     def run(senders, **more):
         return lab.run(playing(lab, [(h, 0, 4_000_000) for h in range(1, 1 + senders)], "dcqcn", 10, 2,
                                switch={"shared_buffer": {"size": "32MB"}, "pfc": {}}, **more))
 
     assert repeats(run(15)) == 0
     [flow] = run(1, faults=[{"link": "tor0>h0", "loss": 1, "until": "4ms"}]).table("flows.csv")
-    assert float(flow["fct_ns"]) < 20_000_000  # the long timeout would be 134 ms
+    assert 4096 << 15 < float(flow["fct_ns"]) < (4096 << 15) + 4_000_000
 
 
 def test_pairs_that_run_out_of_retries_are_pointed_out(lab):
-    settings = playing(lab, [(5, 0, 1), (3, 0, 1), (1, 2, 1)], "dcqcn", topology=fat_tree(), stop="1s",
+    settings = playing(lab, [(5, 0, 1), (3, 0, 1), (1, 2, 1)], "dcqcn", topology=fat_tree(), stop="2s",
                        faults=[{"link": "tor0>h0", "loss": 1}])
     assert "ran out of retries (2 in all, such as one of h3)" in lab.run(settings).summary["warnings"][0]
 
