@@ -127,7 +127,7 @@ costs and not violations, or broke a rule that we had not thought to check.
 
 - A spare is paused or cut off: After a second, no checkpoint, move or recovery waits for it.
 - Workers cannot reach each other, one way or both, but reach the coordinator: Recovery without the fewest workers that explain the cuts. This can take a second timeout. A spare gets work only once it has reached one that remains. If that leaves the run short-handed, it takes the other side if that has more.
-- A worker drops out twice in a row, and is back at once: It rests as a spare for ten timeouts, and for longer each time, unless no other is left.
+- A worker drops out twice in a row, and is back at once: It rests as a spare for ten timeouts, and for longer each time, unless no other is left. The count went by address and process id, so a worker that was started again began at zero, and ten deaths aborted the run. A newcomer now inherits the count of the likest worker that has dropped out and not been replaced: the same process, else the same machine, else the same state folder. Counting by state folder alone would rest all workers of `--local` or of Slurm, which share one.
 - A worker is heard from, but cannot end its earlier work: `status` names it after one timeout. After six the run goes on without it.
 - Such a cut heals: The pairs that were cut are probed with full packets every quarter of the timeout, and more rarely if cuts recur. Workers that were left out take a share again at the next checkpoint.
 - Several fail at once, or one fails during a recovery: Recovery again. If all copies of a part are gone, an older checkpoint or time zero is restored; if one comes back, or comes within reach again, the replay is cut short.

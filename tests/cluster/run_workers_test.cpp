@@ -27,6 +27,35 @@ TEST(RunWorkers, leaves_out_the_one_worker_that_explains_all_outages) {
   EXPECT_THAT(workers.usable(), ElementsAre(0, 1, 3));
 }
 
+TEST(RunWorkers, one_that_keeps_dropping_out_rests_however_it_is_started_again) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Random random(seed);
+    const bool share_machine = random.below(2) == 0, share_disk = random.below(2) == 0;
+    const auto machine_of = [&](uint32_t place, int32_t pid) {
+      return MachineInfo{.address = std::to_string(pid),
+                         .pid = pid,
+                         .boot_id = share_machine ? "all" : std::to_string(place),
+                         .disk = share_disk ? 9 : place};
+    };
+    RunWorkers workers;
+    for (WorkerId id = 0; id < 3; ++id) workers.add(id, machine_of(id, id));
+    MachineInfo sick = workers.machine(2);
+    for (WorkerId id = 2; id < 4; ++id) {
+      EXPECT_THAT(workers.usable(), ElementsAre(0, 1, id));
+      EXPECT_EQ(workers.note_dropout(id, 10s), id == 3);
+      workers.remove(id);
+      if (random.below(4) != 0) sick.address = std::to_string(sick.pid = 10 + id);
+      if (const uint64_t change = random.below(3); change > 0)
+        change == 1 ? void(sick.boot_id += '+') : void(sick.disk += 100);
+      workers.add(id + 1, sick);
+    }
+    workers.add(5, machine_of(2, 99));  // beside it, and not in its place
+    EXPECT_THAT(workers.usable(), ElementsAre(0, 1, 5)) << seed;
+    workers.tick(11s, 100s);
+    EXPECT_THAT(workers.usable(), ElementsAre(0, 1, 4, 5));
+  }
+}
+
 TEST(RunWorkers, keeps_a_worker_whose_outages_are_all_with_others_that_are_left_out) {
   RunWorkers workers = workers_on("abcdefg");
   for (const WorkerId id : {1, 2, 3}) {

@@ -30,8 +30,28 @@ bool holds_part(const RunWorkers::Member& member, PartitionId part) {
 
 }  // namespace
 
+// It takes the place of the likest one that has dropped out, and not been replaced. Workers may share a
+// machine or a state folder, and a restart may change either.
+RunWorkers::Process RunWorkers::lineage_of(const MachineInfo& newcomer) const {
+  const Process own{newcomer.address, newcomer.pid};
+  if (dropouts_.empty()) return own;
+  std::set<Process> present;
+  for (const auto& [id, member] : members_) {
+    if (Process(member.machine.address, member.machine.pid) == own) return member.lineage;
+    if (dropouts_.contains(member.lineage)) present.insert(member.lineage);
+  }
+  std::pair<int, Process> likest{0, own};
+  for (const auto& [lineage, dropouts] : dropouts_) {
+    const MachineInfo& last = dropouts.machine;
+    const int likeness = 4 * (Process(last.address, last.pid) == own) +
+                         2 * (last.boot_id == newcomer.boot_id) + (last.disk == newcomer.disk);
+    if (likeness > likest.first && !present.contains(lineage)) likest = {likeness, lineage};
+  }
+  return likest.second;
+}
+
 void RunWorkers::add(WorkerId id, const MachineInfo& machine) {
-  members_[id].machine = machine;
+  members_[id] = {.machine = machine, .lineage = lineage_of(machine)};
   missing_ -= missing_ > 0;
 }
 
@@ -137,7 +157,8 @@ bool RunWorkers::change_sides() {
 }
 
 bool RunWorkers::note_dropout(WorkerId id, WallDuration rest) {
-  Dropouts& dropouts = dropouts_[process_of(id)];
+  Dropouts& dropouts = dropouts_[members_.at(id).lineage];
+  dropouts.machine = machine(id);
   if (++dropouts.count < kStrikesMax) return false;
   dropouts.rests_until = now_ + lengthened(rest, dropouts.count - kStrikesMax);
   return true;
@@ -195,7 +216,7 @@ void RunWorkers::on_commit(bool was_full_length) {
   for (auto& [id, member] : members_) {
     member.is_proven = member.partition.has_value();
     if (!member.partition) continue;
-    dropouts_.erase(process_of(id));
+    dropouts_.erase(member.lineage);
     if (!was_full_length || !is_fit(id)) continue;
     member.strikes = 0;
     member.exclusion = {};
@@ -268,7 +289,7 @@ std::vector<WorkerId> RunWorkers::usable() const {
   std::vector<WorkerId> ids, resting;
   for (const auto& [id, member] : members_) {
     if (!is_fit(id) || left_out.contains(id) || is_untried(id)) continue;
-    const auto dropouts = dropouts_.find(process_of(id));
+    const auto dropouts = dropouts_.find(member.lineage);
     (dropouts != dropouts_.end() && now_ < dropouts->second.rests_until ? resting : ids).push_back(id);
   }
   return ids.empty() ? resting : ids;

@@ -29,6 +29,8 @@ class RunWorkers {
     bool is_for_cut = false;            // which may have healed, or have been the other worker's
   };
 
+  using Process = std::pair<std::string, int32_t>;  // an address and a pid, which outlast a connection
+
   struct Member {
     MachineInfo machine;
     std::optional<Inventory> inventory;       // its answer to the present roll call
@@ -49,6 +51,7 @@ class RunWorkers {
     bool has_failed_to_copy = false;          // the last part of a checkpoint that it was told to
     bool is_too_small = false;  // its memory, under `--workers auto`; it comes after the shunned
     Exclusion exclusion;
+    Process lineage;  // the first of those that were started in each other's place
   };
 
   // A machine with this many strikes gets no more work.
@@ -88,7 +91,7 @@ class RunWorkers {
   bool change_sides();
 
   // A worker that drops out whenever it has work, and is back at once, rests for ever longer as a spare.
-  // Returns whether it now does. `rest` is for the first time.
+  // So does one that is started in its place. Returns whether it now does. `rest` is for the first time.
   bool note_dropout(WorkerId id, WallDuration rest);
 
   // It has failed as one of so many workers. `rest` is for the first time.
@@ -138,9 +141,9 @@ class RunWorkers {
 
  private:
   std::set<WorkerId> cover_outages(bool spares_first) const;
-  using Process = std::pair<std::string, int32_t>;  // an address and a pid, which outlast a connection
   struct Dropouts {
-    uint32_t count = 0;  // since it last took part in a commit
+    MachineInfo machine;  // at the last
+    uint32_t count = 0;   // since it last took part in a commit
     WallDuration rests_until{};
   };
 
@@ -149,7 +152,7 @@ class RunWorkers {
     return member.strikes < kStrikesMax && !member.is_excused && !member.is_leaving && !member.is_quiet;
   }
   bool is_ruled_out(WorkerId id) const { return !is_fit(id) || (has_changed_sides_ && is_untried(id)); }
-  Process process_of(WorkerId id) const { return {machine(id).address, machine(id).pid}; }
+  Process lineage_of(const MachineInfo& newcomer) const;
   std::set<WorkerId> cut_off() const;
 
   std::map<WorkerId, Member> members_;
