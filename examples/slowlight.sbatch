@@ -34,12 +34,13 @@ SLOWLIGHT_TOKEN=$(head -c 32 /dev/urandom | base64)
 export SLOWLIGHT_TOKEN
 
 # The state lies beside the output, so that the next job finds the checkpoints on whichever nodes it gets.
-# A worker that is killed by a signal is started again.
+# A worker that is killed by a signal is started again. If all are refused, the job ends.
 export -f address_of
 export SLURM_EXPORT_ENV=ALL # or srun would pass on only what `sbatch --export` named
 end_job() { sleep 2 && kill $$ 2>/dev/null && echo "srun has ended, so this job has no workers." >&2; }
 srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none --whole bash -c '
-  while "$@" --advertise "$(address_of "$SLURMD_NODENAME")"; [ $? -gt 128 ]; do sleep 0.2; done
+  while "$@" --advertise "$(address_of "$SLURMD_NODENAME")"; status=$?; [ $status -gt 128 ]; do sleep 0.2; done
+  [ $status != 2 ]
 ' worker "$slowlight" worker --join "$head:$port" --state "$output.state" || end_job &
 
 placement=(--listen "[::]:$port" --workers "$SLURM_JOB_NUM_NODES")

@@ -58,3 +58,8 @@ def test_a_job_that_exports_only_the_program_s_path_has_workers(submit, script):
 def test_a_job_whose_srun_fails_gives_up_its_nodes(lab, submit, script):
     (lab.path / "srun").write_text("#!/bin/sh\nexit 1\n")
     assert submit(*SCRIPTS[script], script=script).wait(PATIENCE_S) != 0
+
+
+def test_a_job_whose_workers_are_refused_gives_up_its_nodes(lab, submit):
+    (lab.path / "srun").write_text(f"#!/bin/bash\n{SRUN} --no-such-option\n")
+    assert submit("--join-timeout", "1000s").wait(PATIENCE_S) != 0
