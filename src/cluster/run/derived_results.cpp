@@ -1,5 +1,7 @@
 #include "cluster/run/derived_results.hpp"
 
+#include <sys/eventfd.h>
+
 #include "base/short_path.hpp"
 #include "base/side_by_side.hpp"
 #include "cluster/net/event_loop.hpp"
@@ -16,6 +18,7 @@ namespace {
 // another for the summary.
 const std::string kReserveFile = "reserve";
 constexpr size_t kReserveShareBytes = 64 << 10;
+constexpr size_t kReserveShareDescriptors = 2;  // likewise, for a process that has run out of them
 
 constexpr int kMendingsMax = 3;
 
@@ -32,6 +35,12 @@ void copy_tree(const Path& from, const Path& to) {
 }
 
 }  // namespace
+
+DerivedResults::DerivedResults(OutputFolder& folder, const RunContents& run, Notify notify)
+    : folder_(folder), run_(run), notify_(std::move(notify)) {
+  while (spare_descriptors_.size() < 2 * kReserveShareDescriptors)
+    spare_descriptors_.emplace_back(eventfd(0, EFD_CLOEXEC));
+}
 
 History DerivedResults::tidy_ledger() {
   folder_.check_in_place();
@@ -319,6 +328,7 @@ std::string DerivedResults::conclude(RunState state) {
   const double start_cpu_s = thread_cpu_seconds();
   folder_.check_in_place();
   if (!has_begun_) return "";  // and the summary is as true as it was
+  spare_descriptors_.resize(kReserveShareDescriptors);
   std::error_code is_gone;
   fs::resize_file(ledger().path() / kReserveFile, kReserveShareBytes, is_gone);
   if (state.partitions == 0) {  // no workers were needed, or none came
@@ -341,10 +351,12 @@ std::string DerivedResults::conclude(RunState state) {
     }
     state.wall_s = run_.shown().final_wall_s.value_or(state.wall_s + to_seconds(wall_now() - start));
     state.cpu_s = run_.shown().final_cpu_s.value_or(state.cpu_s + thread_cpu_seconds() - start_cpu_s);
+    spare_descriptors_.clear();
     ledger().remove(kReserveFile);
     publish_summary(state);
   } catch (const std::exception& error) {
     flows_left_ = 0;
+    spare_descriptors_.clear();
     folder_.check_in_place();
     ledger().remove(kReserveFile);
     if (failure) withdraw_results();

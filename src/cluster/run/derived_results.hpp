@@ -16,8 +16,7 @@ namespace slowlight {
 class DerivedResults final : public ResultSink {
  public:
   // The references outlive it.
-  DerivedResults(OutputFolder& folder, const RunContents& run, Notify notify)
-      : folder_(folder), run_(run), notify_(std::move(notify)) {}
+  DerivedResults(OutputFolder& folder, const RunContents& run, Notify notify);
 
   // Returns what is committed, and removes what a crash left. It may be called beside the others, but not
   // beside a commit.
@@ -58,6 +57,7 @@ class DerivedResults final : public ResultSink {
   const Path& path_ = folder_.path();
   const RunContents& run_;
   Notify notify_;
+  std::vector<Fd> spare_descriptors_;
 
   bool has_begun_ = false;           // to derive
   bool may_hold_leftovers_ = false;  // in hosts/, of epochs that committed/ lacks

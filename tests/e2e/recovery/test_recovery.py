@@ -247,3 +247,14 @@ def test_a_failure_that_repeats_at_one_time_aborts(lab):
                 kill(each["pid"])
     assert output.process.returncode == 1 and "again and again" in output.summary["reason"]
     assert len(killed) >= 4
+
+
+def test_a_coordinator_that_runs_out_of_descriptors_says_so_in_the_summary(lab, expected):
+    output = lab.start(loaded(), "--threads", 1, *BRISK)
+    await_progress(output, MS)
+    taken = {int(name) for name in os.listdir(f"/proc/{output.process.pid}/fd")}
+    limit = min(set(range(len(taken) + 1)) - taken) - 2
+    resource.prlimit(output.process.pid, resource.RLIMIT_NOFILE, (limit, limit))
+    assert output.process.wait(PATIENCE_S) == 1
+    assert output.summary["status"] == "aborted" and "Too many open files" in output.summary["reason"]
+    assert_whole(output, expected, lab.spawn("resume", output.path, "--threads", 1))
