@@ -7,4 +7,4 @@
 - **Remains:** If the other attempt still lacks a part, or covers another time, the two cannot be compared and the epochs are joined as before. To run them again instead, a replacement would have to record which successors it was proven against, which is a new stored format.
 - **Test:** `Fork.what_follows_a_rerun_is_joined_to_the_original_only_if_the_two_agree`, and its reverse. They failed with the fix too, until their segments had a host's digest, as real ones do.
 - **Cost:** An import reads the attempts at each such joint once more.
-- **What remains is shown by:** `tests/faults/known_bugs/recovery/rerun-epoch-splices-with-old-successors`, which changes a byte of the guest's memory from outside.
+- **Since model 11:** that fix is gone, and nothing remains. [Epochs join by content](../epochs-join-by-content.md).

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "results/balance.hpp"
 
 namespace slowlight {
 
@@ -16,15 +17,6 @@ Audit::Audit(const OutputContext& context)
                          context.topology.host_nics() > 1 ? ",src_nic,dst_nic" : "")),
       drops_hash_(XXH3_createState(), XXH3_freeState) {
   XXH3_128bits_reset(drops_hash_.get());
-}
-
-void Audit::check_nodes(const Segment& records) const {
-  const bool all_known =
-      std::ranges::all_of(records.hosts, [&](const HostTotals& h) { return h.host < hosts_.size(); }) &&
-      std::ranges::all_of(records.links, [&](const LinkAudit& l) { return l.link < links_.size(); }) &&
-      std::ranges::all_of(records.trace, [&](const TraceEvent& e) { return e.link < links_.size(); }) &&
-      std::ranges::all_of(records.drops, [&](const Drop& d) { return d.node < context_.node_names.size(); });
-  if (!all_known) throw Error("an epoch's records belong to another network");
 }
 
 // A link without a record agrees as it did before, unless packets were then on its wire.
@@ -49,7 +41,8 @@ void Audit::check_links(const Segment& records) const {
 }
 
 void Audit::check(const Segment& records) {
-  check_nodes(records);
+  if (!NetworkExtent{hosts_.size(), context_.node_names.size(), links_.size()}.covers(records))
+    throw Error("an epoch's records belong to another network");
   check_links(records);
   std::vector<HostTotals> hosts = hosts_;
   for (const HostTotals& totals : records.hosts) hosts[totals.host] = totals;

@@ -1,5 +1,6 @@
 // The always-on audit: running totals of what hosts, links and switches each counted for themselves, which
-// must agree at the end of every epoch. It writes the tables that the digest covers.
+// must agree at the end of every epoch. It writes the tables that the digest covers. The workers' own sums of
+// these (balance.hpp) have agreed before the commit; this checks what was stored.
 #pragma once
 
 #include <xxhash.h>
@@ -40,7 +41,6 @@ class Audit : public Output {
  private:
   using HashState = std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)>;
 
-  void check_nodes(const Segment& records) const;
   void check_links(const Segment& records) const;
   std::string host_rows() const;
 

@@ -1,6 +1,6 @@
 // Reads committed/ far enough to tell that `resume` and `replay` would find all of it: the chain of
-// manifests, the segments that each lists, and the copies of the files that programs read. Its layout never
-// changes.
+// manifests, the segments that each lists, and the copies of the files that programs read. Each epoch must
+// start from the very state in which the last one ended, and the last end in that of hosts.csv.
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -10,6 +10,7 @@
 
 #include "base/codec.hpp"
 #include "base/compress.hpp"
+#include "base/random.hpp"
 #include "verify/checks.hpp"
 
 namespace slowlight::verify {
@@ -40,8 +41,19 @@ struct StoredRun {
   }
 };
 
+// The run's state between two epochs.
+struct StoredSeam {
+  using Plain = void;
+  int64_t time_ps = 0;
+  uint64_t hosts = 0, wires = 0, dropped = 0;
+
+  bool operator==(const StoredSeam&) const = default;
+};
+
 struct StoredManifest {
-  uint32_t epoch = 0, incarnation = 0, nonce = 0;
+  static constexpr uint32_t kHasSeams = 1U << 31;  // in `number`, from model 11 on
+
+  uint32_t number = 0, incarnation = 0, nonce = 0;
   uint64_t previous = 0;
   int64_t end_ps = 0;
   std::optional<std::string> ending;
@@ -50,9 +62,14 @@ struct StoredManifest {
   std::vector<StoredPin> pins;
   std::tuple<double, double, std::string, uint32_t, std::optional<int64_t>, int64_t, uint32_t> timing;
   std::array<double, 3> spent{};
+  StoredSeam at_start, at_end;
+
+  uint32_t epoch() const { return number & ~kHasSeams; }
+  bool has_seams() const { return (number & kHasSeams) != 0; }
 
   void serialize(auto& archive) {
-    archive(epoch, incarnation, nonce, previous, end_ps, ending, segments, checkpoints, pins, timing, spent);
+    archive(number, incarnation, nonce, previous, end_ps, ending, segments, checkpoints, pins, timing, spent);
+    if (has_seams()) archive(at_start, at_end);
   }
 };
 
@@ -81,13 +98,17 @@ class Committed {
       const auto replacement = replaced.find({epochs, previous});
       const ChainedManifest manifest =
           replacement != replaced.end() ? replacement->second : manifest_in(name);
-      last = manifest.first;
+      const StoredManifest before = std::exchange(last, manifest.first);
       expect_whole(last.previous == std::exchange(previous, manifest.second), name);
+      if (last.has_seams() && (epochs == 0 || before.has_seams()) && last.at_start != before.at_end)
+        throw BadRecord("epoch {} went on from another attempt than the one before it", epochs);
       row.expect(row.integer(2) == last.end_ps / 1000, "the committed epoch ends at {} ns",
                  last.end_ps / 1000);
       check_segments(last);
       check_copies(last.pins);
     }
+    if (last.has_seams() && last.at_end.hosts != hash_of_hosts())
+      throw BadRecord("hosts.csv is not what the committed epochs come to");
     check_copies(without_closed_precautions(run.pins));
     check_answers(run);
     if (record_.summary.status == "complete" && !last.ending)
@@ -143,15 +164,25 @@ class Committed {
     for (const auto& [incarnation, name] : files) {
       const auto [model, listed] = parse<std::pair<uint32_t, std::vector<ChainedManifest>>>(content_of(name));
       for (const auto& [manifest, stands_for] : listed)
-        manifests[{manifest.epoch, manifest.previous}] = {
+        manifests[{manifest.epoch(), manifest.previous}] = {
             manifest, stands_for != 0 ? stands_for : checksum(encode(manifest))};
     }
     return manifests;
   }
 
+  uint64_t hash_of_hosts() const {
+    uint64_t sum = 0;
+    for (TableReader row(record_.folder / "hosts.csv", "host,sent,delivered,bytes_delivered,digest");
+         row.next();) {
+      const uint64_t host = row.integer(0);
+      sum += mix(host, row.hex(4), row.integer(1), row.integer(2), row.integer(3)) - mix(host, 0, 0, 0, 0);
+    }
+    return sum;
+  }
+
   void check_segments(const StoredManifest& manifest) const {
     const std::string name =
-        fmt::format("{:06}-{}-{:08x}.segments", manifest.epoch, manifest.incarnation, manifest.nonce);
+        fmt::format("{:06}-{}-{:08x}.segments", manifest.epoch(), manifest.incarnation, manifest.nonce);
     const Bytes file = read(name);
     ByteView rest = file;
     for (const auto& [bytes, expected] : manifest.segments) {

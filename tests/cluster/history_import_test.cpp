@@ -8,6 +8,7 @@
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/second_copy.hpp"
 #include "cluster/store/stored.hpp"
+#include "cluster/store/stored_blob.hpp"
 #include "files/blob_folder.hpp"
 #include "results/segment.hpp"
 
@@ -20,7 +21,7 @@ const RunRecord kImportedRun{.id = 3};
 
 // A program prints a letter of `text` in each nanosecond.
 void commit(Disk& ledger, Disk& worker, uint32_t nonce, const std::string& text, size_t epoch_ns,
-            uint64_t input = 1, uint64_t first_stands_for = 0) {
+            uint64_t input = 1, uint64_t first_stands_for = 0, bool has_seams = true) {
   const RunFolder folder(kImportedRun.id);
   folder.make(worker);
   store_run(ledger, kImportedRun);
@@ -33,6 +34,9 @@ void commit(Disk& ledger, Disk& worker, uint32_t nonce, const std::string& text,
     const std::vector<Bytes> segments{pack_segment(segment)};
     Manifest manifest{epoch, {1, nonce}, history.head(), segment.end};
     manifest.segments = {{segments[0].size(), checksum(segments[0])}};
+    const auto seam = [&](VirtualTime time) { return Seam{time, checksum(text.substr(0, to_ns(time)))}; };
+    if (has_seams) manifest.seams = {seam(segment.start), seam(segment.end)};
+    if (!has_seams && epoch == 2) manifest.ending = "reached the stop time";
     manifest.pins = {{.path = "in", .size = input}};
     if (epoch == 0) manifest.stands_for = first_stands_for;
     store_file(worker, folder.segment(epoch, manifest.incarnation, 0), segments[0]);
@@ -123,6 +127,26 @@ TEST_F(Fork, what_follows_an_original_is_joined_to_its_rerun_only_if_the_two_agr
   }
 }
 
+TEST_F(Fork, an_earlier_models_history_is_reopened_if_it_may_go_on_from_either_of_two_attempts) {
+  for (const bool was_rerun : {false, true}) {
+    SimulatedDisk rebuilt, lost_ledger, first, second_ledger, second;
+    commit(lost_ledger, first, 1, "abc", 1, 1, 0, false);
+    if (was_rerun)
+      commit(second_ledger, second, 2, "X", 1, 1, load_manifest(lost_ledger, 0)->identity(), false);
+    import_history(std::array{Holder{"w", &first}, Holder{"late", &second}}, rebuilt, History{kImportedRun},
+                   true, false);
+    EXPECT_EQ(load_history(rebuilt)->is_complete(), !was_rerun);
+  }
+}
+
+TEST_F(Fork, an_epoch_of_the_folder_that_does_not_join_the_one_before_is_unproven) {
+  Manifest rerun = load_manifest(ledger, 2).value();
+  rerun.stands_for = rerun.identity();
+  ++rerun.seams->end.hosts;
+  commit_replacements(ledger, 2, std::array{rerun});
+  EXPECT_THAT(survey_history(ledger)->unproven, testing::ElementsAre(3));
+}
+
 TEST_F(Fork, a_standby_compares_what_it_had_mirrored_with_what_took_its_place) {
   EXPECT_THAT(follow("abcdefgXijkl").conflict, HasSubstr("h0 printed something else"));
 }
@@ -181,6 +205,21 @@ TEST_F(Fork, a_standby_is_sent_what_it_has_damaged_and_keeps_what_the_coordinato
       EXPECT_EQ(ledger.read_or_none(blob), "input");
     }
   }
+}
+
+TEST_F(Fork, a_standby_is_not_sent_a_torn_input_but_the_whole_one_when_an_epoch_reads_it) {
+  const Pin input{.path = "in", .blob = blob_id("input")};
+  other_ledger = ledger.clone();
+  other_ledger.make_folder(kBlobFolder);
+  store_file(other_ledger, blob_file(input.blob), "inp");
+  LedgerReceiver standby(ledger);
+  LedgerSender coordinator(other_ledger, standby.begin());
+  for (coordinator.add_missing(); coordinator.has_more();) standby.store(coordinator.take_batch());
+  EXPECT_EQ(ledger.read_whole(blob_file(input.blob)), std::nullopt);
+  mend_file(other_ledger, blob_file(input.blob), "input");
+  for (coordinator.add_epoch({.epoch = 8, .pins = {input}}, ""); coordinator.has_more();)
+    standby.store(coordinator.take_batch());
+  EXPECT_EQ(ledger.read_whole(blob_file(input.blob)), "input");
 }
 
 TEST_F(Fork, one_mirrored_epoch_may_never_have_been_committed_and_decides_nothing) {

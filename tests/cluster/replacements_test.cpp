@@ -36,7 +36,8 @@ void resume(Disk& ledger) {
   for (const EpochNumber epoch : history.unproven) {
     const VirtualTime start = epoch == 0 ? kTimeZero : history.epochs[epoch - 1].end;
     const std::vector<Bytes> segments(2, pack_segment({start, history.epochs[epoch].end}));
-    replacements.add(ledger, history.epochs[epoch], incarnation, {}, segments);
+    replacements.add(ledger, history.epochs[epoch], incarnation, {}, {{start}, {history.epochs[epoch].end}},
+                     segments);
   }
   if (!history.unproven.empty()) history.take_replacements(replacements.commit(ledger, incarnation, {}));
   remove_strays(ledger, history);

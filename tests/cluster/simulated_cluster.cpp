@@ -176,6 +176,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     cluster_.report_.resizes += text.starts_with("going on with");
     cluster_.report_.retreats += text.find("could not hold the run") != text.npos;
     cluster_.report_.comparisons += text.find("the two agree") != text.npos;
+    cluster_.report_.failed_audits += text.starts_with("the audit failed");
     if (text.ends_with("second copy again")) is_refilled_ = true;
     if (text.starts_with("restoring")) is_refilled_ = cluster_.damaged_since_restore_ = false;
     cluster_.note(text);

@@ -40,7 +40,9 @@ struct SimulationReport {
   uint32_t halts = 0;  // for a latecomer that had more
   uint32_t forks = 0;  // that were adopted
   uint32_t comparisons = 0;
-  uint32_t mismatches = 0;  // of a program that is not deterministic
+  uint32_t failed_audits = 0;
+  uint32_t refused_joints = 0;  // of two attempts that differ
+  uint32_t mismatches = 0;      // of a program that is not deterministic
 };
 
 class SimulatedCluster {
@@ -53,6 +55,9 @@ class SimulatedCluster {
   SimulationReport run();
 
   bool loses_sites = false;         // the output folder and all machines at once, which come back late
+  bool reruns_differ = false;       // with that: all epochs are run again, and then any copies are lost
+  bool flips_bits = false;          // in workers' memory, so that an audit fails, at once or later
+  bool has_audit_bug = false;       // which fails it at some time in every attempt
   bool chooses_workers = false;     // as with --workers auto
   bool spaces_checkpoints = false;  // as without --checkpoint-every
   bool has_laggards = false;        // workers that seem slow
@@ -103,6 +108,8 @@ class SimulatedCluster {
   void lose_site();
   void preempt(MachineId id);
   void plan_stale_return();
+  void plan_differing_rerun();
+  void lose_some_copies(MachineId id, EpochNumber joint);
   void heal(std::set<MachineId>& machines);
   void tamper_with_disk(MachineId id);
   void fill_output_soon();
@@ -137,6 +144,7 @@ class SimulatedCluster {
   bool copies_are_damaged_ = false;  // and have not been made again
   bool damaged_since_restore_ = false;
   uint32_t aborts_in_calm_ = 0;
+  uint32_t flips_ = 0;  // that were planned
   bool is_over_ = false;
   SimulationReport report_;
 };

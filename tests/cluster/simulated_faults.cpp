@@ -174,6 +174,50 @@ void SimulatedCluster::plan_stale_return() {
   });
 }
 
+// The folder loses its segments while the workers that have them are away, so others run them again, with
+// another result, and go on. Then it is lost, and all come back, early or late, with any of their copies.
+void SimulatedCluster::plan_differing_rerun() {
+  toys_.is_deterministic = is_gentle_ = false;
+  calm_at_ = {};
+  const size_t joint = 2 + world_.random.below(3);
+  auto away = std::make_shared<std::set<MachineId>>();
+  const auto lose_folder = [this, away, joint] {
+    note("* the output folder is lost, with some copies");
+    world_.after(world_.up_to(world_.one_in(2) ? 1ms : 4s), nullptr, [this, away] { heal(*away); });
+    crash(kHead, false);
+    on_folder_lost(true);
+    machines_[kHead].disk = SimulatedDisk();
+    for (MachineId id = kHead + 1; id < machines_.size(); ++id) lose_some_copies(id, joint);
+  };
+  milestones_.emplace(joint, [=, this] {
+    note("* the output folder loses its segments, and the workers are replaced");
+    for (MachineId id = kHead + 1; id < machines_.size(); ++id) {
+      if (RunFolder(kRunId).segment_files(machines_[id].disk).empty()) continue;
+      away->insert(id);
+      stale_cuts_[id] = world_.cuts.insert({id, kHead});
+    }
+    crash(kHead, false);
+    on_folder_lost(true);
+    for (const std::string& name : machines_[kHead].disk.list("")) {
+      if (name.ends_with(".segments")) machines_[kHead].disk.remove(name);
+    }
+    milestones_.emplace(joint + 3 + world_.random.below(4), lose_folder);
+  });
+}
+
+// Single files, or all of one kind up to some epoch.
+void SimulatedCluster::lose_some_copies(MachineId id, EpochNumber joint) {
+  SimulatedDisk& disk = machines_[id].disk;
+  const RunFolder folder(kRunId);
+  for (const auto& files : {folder.segment_files(disk), folder.manifest_files(disk)}) {
+    const EpochNumber until = world_.one_in(2) ? joint + world_.random.below(3) : 0;
+    const bool loses_any = world_.one_in(3);
+    for (const RunFolder::Listed& file : files) {
+      if (file.id.epoch < until || (loses_any && world_.one_in(4))) disk.remove(file.name);
+    }
+  }
+}
+
 void SimulatedCluster::heal(std::set<MachineId>& machines) {
   for (const MachineId id : std::exchange(machines, {})) world_.cuts.erase(stale_cuts_.extract(id).mapped());
 }

@@ -21,7 +21,18 @@ void SimulatedCluster::launch() {
     workers_ = 2 - workers_ % 2;
     calm_at_ += 20s;
     machines_.resize(std::max<size_t>(machines_.size(), 1 + 2 * workers_));
-    if (!is_gentle_ && !world_.one_in(3)) plan_stale_return();
+    if (reruns_differ) {
+      plan_differing_rerun();
+    } else if (!is_gentle_ && !world_.one_in(3)) {
+      plan_stale_return();
+    }
+  }
+  if (flips_bits || has_audit_bug) {
+    is_gentle_ = false;
+    toys_.is_deterministic = true;
+    toys_.flips_left = flips_ = flips_bits ? 1 + world_.random.below(2) : 0;
+    if (has_audit_bug)
+      toys_.audit_fails_at = kTimeZero + static_cast<int64_t>(world_.random.below(150)) * 1ns;
   }
   store_run(machines_[kHead].disk, kRun);
   for (MachineId id = kHead + 1; id < machines_.size(); ++id) {
@@ -173,6 +184,7 @@ void SimulatedCluster::on_rebuild_failed(const Outcome& outcome) {
   SimulatedDisk& ledger = machines_[kHead].disk;
   if (is_over_) {
     report_.mismatches = 1;
+    report_.refused_joints = outcome.reason.find("went on from another attempt") != std::string::npos;
     // Two histories that differ leave a lost folder empty.
     const bool is_rebuilt = load_run(ledger).has_value();
     require(is_rebuilt || (published_.empty() && outcome.reason.ends_with("the output folder has neither")),
@@ -196,8 +208,13 @@ void SimulatedCluster::on_ended(const Outcome& outcome, uint32_t recoveries) {
             "the run keeps aborting after the faults have ended");
     return crash(kHead, false);
   }
+  // A second flip may strike the last attempt to be rid of the first.
+  if (outcome.status == Status::kFailed && std::exchange(flips_, 0) - toys_.flips_left == 2)
+    return crash(kHead, false);
   report_.mismatches = outcome.status == Status::kFailed;
-  require(outcome.status == Status::kComplete || !toys_.is_deterministic, "a replay differed");
+  require(has_audit_bug == outcome.reason.starts_with("the audit failed"), "a bug and a flip were confused");
+  require(outcome.status == Status::kComplete || !toys_.is_deterministic || has_audit_bug,
+          "a replay differed");
   require(!is_gentle_ || recoveries == 0, "slowness was taken for a failure");
   check_results();
   is_over_ = true;
@@ -217,7 +234,8 @@ void SimulatedCluster::check_results() {
   }
   static const std::vector<uint64_t> expected = toy_result();
   require(report_.mismatches > 0 || log.reached == kToyStop, "the run ended early");
-  require(!toys_.is_deterministic || log.hashes == expected, "the results differ from the undisturbed run's");
+  require(!toys_.is_deterministic || has_audit_bug || log.hashes == expected,
+          "the results differ from the undisturbed run's");
 }
 
 }  // namespace slowlight

@@ -74,6 +74,38 @@ TEST(Simulation, so_does_a_run_whose_machines_return_late_to_a_lost_or_restored_
   EXPECT_TRUE(count < 400 || (total.halts > 0 && total.forks > 0 && total.comparisons > 0));
 }
 
+TEST(Simulation, a_result_is_one_attempts_though_reruns_differ_and_any_copies_are_lost) {
+  const auto [first, count] = seeds(300);
+  uint32_t refused = 0, complete = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    SimulatedCluster cluster(seed, PlantedBug::kNone);
+    cluster.loses_sites = cluster.reruns_differ = true;
+    const SimulationReport report = cluster.run();
+    if (count == 1) fmt::print("{}", report.log);
+    EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
+    refused += report.refused_joints;
+    complete += report.mismatches == 0;
+  }
+  fmt::print("{} joints were refused, and {} runs completed\n", refused, complete);
+  EXPECT_TRUE(count < 300 || (refused > 0 && complete > 0));
+}
+
+TEST(Simulation, an_epoch_that_fails_the_audit_is_run_again_unless_it_always_does) {
+  const auto [first, count] = seeds(300);
+  uint32_t failed_audits = 0, latent = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    SimulatedCluster cluster(seed, PlantedBug::kNone);
+    (seed % 4 == 0 ? cluster.has_audit_bug : cluster.flips_bits) = true;
+    const SimulationReport report = cluster.run();
+    if (count == 1) fmt::print("{}", report.log);
+    EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
+    failed_audits += report.failed_audits;
+    latent += cluster.flips_bits && report.failed_audits > 2;
+  }
+  fmt::print("{} audits failed; {} times a checkpoint had kept the cause\n", failed_audits, latent);
+  EXPECT_TRUE(count < 300 || latent > 0);
+}
+
 TEST(Simulation, so_does_a_run_that_spaces_its_checkpoints_by_its_failures) {
   const auto [first, count] = seeds(250);
   uint32_t restores = 0;

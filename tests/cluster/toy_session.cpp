@@ -97,6 +97,7 @@ void ToySession::start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done done)
       return later({}, [done, error = std::current_exception()] { done(error); });
     }
     hashes_[id] = element.hash;
+    flip_shows_at_ = std::min(flip_shows_at_, element.flip_shows_at);
     tokens_.insert(element.tokens.begin(), element.tokens.end());
   }
   if (!checkpoint) tokens_ = first_tokens();
@@ -217,17 +218,36 @@ void ToySession::go_on() {
   std::exchange(done_, {})(nullptr);
 }
 
+void ToySession::spoil_if_due(Segment& segment) {
+  if (network_.flips_left > 0 && flip_shows_at_ == kNever && world_.one_in(10)) {
+    --network_.flips_left;
+    flip_shows_at_ = segment.start + static_cast<int64_t>(world_.random.below(60)) * 1ns;
+  }
+  if (segment.end <= flip_shows_at_ && (self_ != 0 || segment.end <= network_.audit_fails_at)) return;
+  switch (world_.random.below(3)) {
+    case 0:
+      return segment.links.push_back(
+          {.sent = {1, world_.random.next()}, .received = {1, world_.random.next()}});
+    case 1:
+      return void(++segment.packets_queued);
+    default:  // It adds up, but for its source.
+      --segment.packets_queued;
+      return segment.drops.push_back({.source = nic_of(HostId(kToyElements))});
+  }
+}
+
 void ToySession::finish_epoch() {
   Segment& segment = result_->segment;
   segment.end = synchronizer_->epoch_end();
   segment.start = std::exchange(epoch_start_, segment.end);
+  spoil_if_due(segment);
   result_->ending = synchronizer_->ending();
   result_->costs = {.wall_s = to_seconds(world_.now() - epoch_began_),
                     .compute_s = 0.01,
                     .exchange_s = world_.now().count() % 2 == 0 ? 0.0 : 0.2};
   for (const auto& [id, hash] : hashes_) {
     segment.hosts.push_back({.host = id, .digest = hash});
-    Element element{hash};
+    Element element{.hash = hash, .flip_shows_at = flip_shows_at_};
     std::ranges::copy_if(tokens_, std::back_inserter(element.tokens),
                          [id = id](auto& token) { return token.element() == id; });
     if (!order_.checkpoint || result_->ending != Ending::kNone) continue;

@@ -40,6 +40,8 @@ struct ToyLog {
 
   void add(const Segment& epoch) {
     require(epoch.start == std::exchange(reached, epoch.end), "the epochs have a gap");
+    require(epoch.links.empty() && epoch.drops.empty() && epoch.packets_queued == 0,
+            "an epoch that fails the audit was committed");
     for (const FileOp& op : epoch.file_ops) {
       const auto entry = decode<ToyLogEntry>(op.data);
       require(entry.before == std::exchange(hashes.at(op.host), entry.after), "the results are spliced");
@@ -70,7 +72,9 @@ struct ToyNetwork {
   uint32_t files_from_peers = 0;
   uint32_t reads_of_coordinator = 0;  // for a checkpoint
   bool is_deterministic = true;
-  bool horizon_too_far = false;  // planted bugs
+  uint32_t flips_left = 0;              // of bits in workers' memory
+  VirtualTime audit_fails_at = kNever;  // in every attempt
+  bool horizon_too_far = false;         // planted bugs
   bool ignores_incarnation = false;
   std::map<std::pair<Incarnation, PartitionId>, ToySession*> sessions;  // those that are open
 };
@@ -84,6 +88,7 @@ class ToySession final : public Session {
   void start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done done) override;
   void run_epoch(const EpochOrder& order, PageStore* pages, std::shared_ptr<EpochResult> result,
                  Done done) override;
+  NetworkExtent extent() const override { return {kToyElements, kToyElements, 1}; }
   void on_answer(message::FileAnswer answer) override;
   std::pair<Activity, uint64_t> activity() const override;
   double take_cpu_seconds() override { return 0; }
@@ -97,7 +102,8 @@ class ToySession final : public Session {
     uint64_t hash = 0;
     std::vector<ToyToken> tokens;
     Pages memory;
-    void serialize(auto& archive) { archive(hash, tokens, memory); }
+    VirtualTime flip_shows_at = kNever;
+    void serialize(auto& archive) { archive(hash, tokens, memory, flip_shows_at); }
   };
 
   void later(WallDuration delay, std::function<void()> action);
@@ -107,6 +113,7 @@ class ToySession final : public Session {
   void post(window::Share share);
   void go_on();
   void finish_epoch();
+  void spoil_if_due(Segment& segment);
   void send(PartitionId peer, Frame frame);
   ToySession* find(PartitionId peer) const;
   void receive(const Frame& frame);
@@ -130,6 +137,7 @@ class ToySession final : public Session {
   std::map<ElementId, uint64_t> hashes_;
   std::set<ToyToken> tokens_;
   std::vector<ToyToken> inbound_;
+  VirtualTime flip_shows_at_ = kNever;  // until then it lies unseen, also in checkpoints
   uint64_t frames_ = 0;
   std::set<uint64_t> files_;  // that it has fetched
 

@@ -43,4 +43,22 @@ class Attempts {
   EpochNumber furthest_ = 0;
 };
 
+// A failed audit is most likely a flipped bit, which the next attempt lacks. But a checkpoint may have kept
+// the bit, so further attempts start ever earlier. What also fails from time zero would fail for ever.
+class FailedAudits {
+ public:
+  // Of an epoch that ends at `end`, in an attempt that began with epoch `first`. Returns the epoch from which
+  // on no checkpoint is to be trusted, or nothing if the run is to give up.
+  std::optional<EpochNumber> on_failure(VirtualTime end, EpochNumber first, VirtualTime committed) {
+    count_ = committed >= past_ ? 1 : count_ + 1;
+    past_ = std::max(end, committed + Duration{1});  // It may have been a replay.
+    if (count_ < 3) return count_ == 1 ? UINT32_MAX : first;
+    return count_ == 3 && first > 0 ? std::optional<EpochNumber>(0) : std::nullopt;
+  }
+
+ private:
+  uint32_t count_ = 0;  // since a commit last got past one
+  VirtualTime past_;    // the latest
+};
+
 }  // namespace slowlight

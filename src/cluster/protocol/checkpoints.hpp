@@ -79,6 +79,7 @@ class Checkpoints {
                                           std::span<const RunWorkers::Member> depots) const;
   bool has_any() const { return !valid_.empty(); }
   void condemn(CheckpointId id) { valid_.erase(id); }
+  void condemn_from(EpochNumber epoch) { valid_.erase(valid_.lower_bound({epoch}), valid_.end()); }
 
  private:
   struct Making {

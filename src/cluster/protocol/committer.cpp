@@ -11,6 +11,7 @@ namespace slowlight {
 namespace {
 
 constexpr size_t kUnpublishedMax = 3;
+constexpr const char* kOtherTotals = "a host sent, received or wrote something else";
 
 std::optional<std::string> reason_for(Ending ending) {
   switch (ending) {
@@ -85,6 +86,13 @@ void Committer::start(Incarnation incarnation, EpochNumber first, uint32_t parti
   partitions_ = partitions;
   keepers_ = std::move(keepers);
   keepers_have_record_ = false;
+  seam_ = Seam{};
+  if (reruns_.contains(first - 1)) {
+    seam_ = reruns_.at(first - 1);
+  } else if (first > 0) {
+    const std::optional<Seams>& before = history_.epochs[first - 1].seams;
+    seam_ = before ? std::optional(before->end) : std::nullopt;
+  }
 
   in_background(
       pacing::Holdup::kOutputDisk, [this, incarnation] { store_incarnation(ledger_, incarnation.number); },
@@ -129,6 +137,7 @@ void Committer::on_segment(PartitionId partition, message::SegmentStored stored)
   Epoch& epoch = *epochs_[stored.epoch - first_];
   if (epoch.missing == 0 || !epoch.segments.at(partition).empty()) return;
   epoch.segments[partition] = std::move(stored.segment);
+  epoch.balance += stored.balance;
   --epoch.missing;
   advance();
 }
@@ -138,32 +147,51 @@ void Committer::advance() {
   const std::shared_ptr<Epoch> epoch = epochs_.front();
   if (epoch->missing > 0 || !epoch->report || std::exchange(epoch->begun, true)) return;
   const auto& failure = epoch->report->failure;
+  if (!failure && !audit(*epoch)) return;
   if (first_ < history_.epochs.size()) return compare(epoch);
   if (failure) return on_failure(epoch);
   prepare(epoch);
+}
+
+bool Committer::audit(Epoch& epoch) {
+  const VirtualTime end = epoch.report->end;
+  epoch.seams = {seam_ ? *seam_ : epoch.balance.start_at(history_.epochs[first_ - 1].end),
+                 epoch.balance.end_at(end)};
+  seam_ = epoch.seams.end;
+  const auto objection = epoch.balance.objection(epoch.seams.start);
+  if (objection) listener_.on_failed_audit(end, *objection);
+  return !objection;
 }
 
 std::optional<std::string> Committer::difference_from(const Manifest& manifest, bool is_unproven,
                                                       const Epoch& epoch) {
   const Report& report = *epoch.report;
   if (report.failure) return report.failure->reason;
-  if (!is_unproven || load_segments(ledger_, manifest)) {
+  // The epoch before may have taken a stand-in's end.
+  const bool starts_alike = !manifest.seams || manifest.seams->start.time == epoch.seams.start.time;
+  if (!is_unproven || (starts_alike && load_segments(ledger_, manifest))) {
     if (auto difference = first_difference(load_epoch(ledger_, manifest), merge_packed(epoch.segments)))
       return difference;
   }
   if (report.end != manifest.end || reason_for(report.ending) != manifest.ending)
     return "the run ends at another time";
+  if (!is_unproven && manifest.seams && manifest.seams->end != epoch.seams.end) return kOtherTotals;
   return std::nullopt;
 }
 
 void Committer::compare(const std::shared_ptr<Epoch>& epoch) {
   auto difference = std::make_shared<std::optional<std::string>>();
   const bool proves_all = !history_.unproven.empty() && first_ + 1 == history_.epochs.size();
-  auto work = [this, epoch, difference, proves_all, incarnation = incarnation_,
-               manifest = history_.epochs[first_], is_unproven = history_.unproven.contains(first_)] {
-    if ((*difference = difference_from(manifest, is_unproven, *epoch))) return;
+  const bool is_unproven = history_.unproven.contains(first_);
+  // A lost epoch may come out otherwise than it did, but only in one way, since checkpoints follow from it.
+  if (is_unproven && !epoch->report->failure &&
+      reruns_.try_emplace(first_, epoch->seams.end).first->second != epoch->seams.end)
+    *difference = kOtherTotals;
+  auto work = [this, epoch, difference, proves_all, is_unproven, incarnation = incarnation_,
+               manifest = history_.epochs[first_]] {
+    if (*difference || (*difference = difference_from(manifest, is_unproven, *epoch))) return;
     if (is_unproven)
-      replacements_.add(ledger_, manifest, incarnation, epoch->report->timing, epoch->segments);
+      replacements_.add(ledger_, manifest, incarnation, epoch->report->timing, epoch->seams, epoch->segments);
     if (proves_all) epoch->replacements = replacements_.commit(ledger_, incarnation, uncommitted_pins());
   };
   in_background(pacing::Holdup::kResults, std::move(work), [this, epoch, difference, proves_all] {
@@ -185,6 +213,7 @@ void Committer::compare(const std::shared_ptr<Epoch>& epoch) {
     }
     if (proves_all) {
       history_.take_replacements(epoch->replacements);
+      reruns_.clear();
       listener_.on_proven();
     }
     if (epoch->report->checkpoint) checkpoints_.push_back(*epoch->report->checkpoint);
@@ -240,7 +269,8 @@ void Committer::prepare(const std::shared_ptr<Epoch>& epoch) {
                      .ending = reason_for(report.ending),
                      .checkpoints = checkpoints_,
                      .timing = report.timing,
-                     .spent = report.spent};
+                     .spent = report.spent,
+                     .seams = epoch->seams};
   if (report.checkpoint) epoch->manifest.checkpoints.push_back(*report.checkpoint);
   auto work = [this, epoch] {
     for (const Bytes& segment : epoch->segments) {

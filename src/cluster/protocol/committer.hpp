@@ -1,6 +1,6 @@
 // Takes finished epochs through the commit, one at a time and in order, while the workers run the next.
 //
-//   1. Each worker makes its segment durable, and only then sends it.
+//   1. Each worker makes its segment durable, and only then sends it, with its balance. Those must add up.
 //   2. The manifest goes to two workers, which make it durable with the files that it pins.
 //      A standby that is following then makes the whole epoch durable.
 //   3. The segments become durable in the output folder, and the manifest is renamed into place.
@@ -9,6 +9,8 @@
 //
 // So an epoch is whole in two places before anyone sees it. From the start of step 3 it belongs to the
 // history, whatever happens to the workers: if that step fails, the run ends.
+//
+// An epoch that fails the audit of step 1 goes no further, and no manifest ever names it or its checkpoint.
 //
 // An epoch that is replayed is compared with what was committed instead. Nothing new is committed until every
 // replayed epoch has matched, so a result is never spliced from two runs that differ. Unproven epochs are
@@ -49,6 +51,8 @@ class Committer {
     virtual void on_proven() = 0;
     // Abandons the incarnation, so that another commits what came before the failure: see latest_end().
     virtual void go_back() = 0;
+    // Abandons the incarnation too.
+    virtual void on_failed_audit(VirtualTime end, const std::string& objection) = 0;
     virtual void end(Outcome outcome) = 0;
   };
 
@@ -105,6 +109,8 @@ class Committer {
     uint32_t missing = 0;
     std::optional<Report> report;
     bool begun = false;
+    Balance balance;
+    Seams seams;  // once it has passed the audit
     Manifest manifest;
     std::set<PartitionId> keepers_left;
     bool awaits_standby = false;
@@ -113,6 +119,7 @@ class Committer {
 
   void send_to_keepers(const Manifest& manifest);
   void advance();
+  bool audit(Epoch& epoch);
   std::optional<std::string> difference_from(const Manifest& manifest, bool is_unproven, const Epoch& epoch);
   void compare(const std::shared_ptr<Epoch>& epoch);
   void on_failure(const std::shared_ptr<Epoch>& epoch);
@@ -156,6 +163,8 @@ class Committer {
 
   EpochNumber first_ = 0;  // the number of epochs_.front()
   std::deque<std::shared_ptr<Epoch>> epochs_;
+  std::optional<Seam> seam_;            // where that starts, if it is known
+  std::map<EpochNumber, Seam> reruns_;  // where unproven epochs ended, when they were first run again
 
   // Once the run has gone back: how far it is to commit, and the epoch that failed, until the next commit.
   std::optional<VirtualTime> before_failure_;

@@ -158,6 +158,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void recover_after_inquiry();
   void restart_if_shorter(const char* news);
   void go_back() override { call_roll(); }
+  void on_failed_audit(VirtualTime epoch_end, const std::string& objection) override;
 
   Settings settings_;
   WorkerPool& pool_;
@@ -186,6 +187,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   OutageProber prober_{settings_.policy.failure_timeout, pool_, workers_, services_.log};
   Recoveries recoveries_{history(), executor_};
   Attempts attempts_;
+  FailedAudits failed_audits_;
   Leavers leavers_{pool_, workers_, services_.log};
 
   Phase phase_ = Phase::kGathering;

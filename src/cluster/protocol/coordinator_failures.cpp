@@ -84,6 +84,22 @@ void Coordinator::on_trouble(WorkerId worker, const message::Trouble& trouble) {
   }
 }
 
+void Coordinator::on_failed_audit(VirtualTime epoch_end, const std::string& objection) {
+  const std::string what = fmt::format("the audit failed at {}: {}", show_instant(epoch_end), objection);
+  const auto distrusted = failed_audits_.on_failure(epoch_end, assignment_.first_epoch(), history().end());
+  if (!distrusted) {
+    return end(
+        {Status::kFailed,
+         what + ". It has failed in every attempt, also from time zero, so this is a bug in Slowlight, or a "
+                "machine's memory is faulty. The results end before that epoch.",
+         /*keeps_state=*/true});
+  }
+  checkpoints_.condemn_from(*distrusted);
+  suspect(what, true, 0s);
+  attempts_.on_lesson();
+  recover();
+}
+
 // A move is undone if a worker that it has brought in cannot do the work. Those that had it are still there.
 bool Coordinator::undo_move(WorkerId worker, const message::Trouble& trouble) {
   const auto newcomer = workers_.on_trial(worker, trouble.peer);

@@ -266,7 +266,8 @@ struct Finished {
 struct SegmentStored {
   EpochNumber epoch = 0;
   Bytes segment;
-  void serialize(auto& archive) { archive(epoch, segment); }
+  Balance balance;
+  void serialize(auto& archive) { archive(epoch, segment, balance); }
 };
 
 struct Kept {

@@ -237,6 +237,7 @@ void Worker::on(message::Assign& assign) {
   stopping_ = false;
   const size_t held_bytes =
       machine_.checkpoint_bytes_held(briefing_->placement.elements_of(partition_).size());
+  books_ = {};
   parts_.emplace(state_, folder_, partition_, held_bytes);
   auto fetched = std::make_shared<std::shared_ptr<FetchedCheckpoint>>();
   // No checkpoint ends epoch 0, so the name is free, and the incarnation's first prune covers it.
@@ -277,8 +278,9 @@ void Worker::store_results(const message::RunEpoch& run, const std::shared_ptr<E
   auto stored = std::make_shared<message::SegmentStored>(message::SegmentStored{run.epoch});
   const bool to_commit = !run.replay && result->ending != Ending::kGuestFailed;
   if (partition_ == 0) add_measurement(result->segment, briefing_->origin);
-  auto store = [this, stored, result, to_commit,
+  auto store = [this, stored, result, to_commit, network = session_->extent(),
                 name = folder_.segment(run.epoch, incarnation_, partition_)] {
+    stored->balance = books_.close(result->segment, network);
     put_in_order(result->segment);
     stored->segment = pack_segment(std::exchange(result->segment, {}));
     if (to_commit) store_file(state_, name, stored->segment);

@@ -46,6 +46,9 @@ class Session {
                          Done done) = 0;
   virtual void on_answer(message::FileAnswer answer) = 0;
 
+  // Between two epochs.
+  virtual NetworkExtent extent() const = 0;
+
   // What it is doing, and a count that rises whenever anything comes from a peer.
   virtual std::pair<Activity, uint64_t> activity() const = 0;
 
@@ -178,6 +181,7 @@ class Worker {
   enum class Stage : uint8_t { kNone, kIdle, kAssigned, kClosing };
   Stage stage_ = Stage::kNone;
   std::optional<PartWriter> parts_;  // used by the session, and in JobQueue::kBulk
+  Bookkeeper books_;                 // used in JobQueue::kCommit
   std::unique_ptr<Session> session_;
   std::shared_ptr<const Briefing> briefing_;
   PartitionId partition_ = 0;

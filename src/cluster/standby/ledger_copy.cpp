@@ -90,6 +90,13 @@ note::Files LedgerSender::take_batch() {
   note::Files batch{std::exchange(set_aside_, {})};
   for (size_t room = kBatchBytesMax; room > 0 && batch.pieces.size() < kBatchFilesMax && has_more();) {
     File& file = queue_.front();
+    // A power cut may have torn one that no commit names. It is stored again, and sent, if an epoch reads it.
+    if (const auto blob = file.sent == 0 ? blob_named(Path(file.name).filename()) : std::nullopt;
+        blob && !holds_blob(ledger_, *blob) && ledger_.read(file.name, 0, 1)) {
+      given_.erase(file.name);
+      queue_.pop_front();
+      continue;
+    }
     auto bytes = file.bytes ? file.bytes->substr(file.sent, room) : ledger_.read(file.name, file.sent, room);
     if (!bytes) throw Error("{}/{} has gone", kLedgerFolder, file.name);
     const bool is_last = bytes->size() < room;

@@ -130,14 +130,6 @@ const EpochTree::Attempt* EpochTree::original_of(const Manifest& replacement) co
   return nullptr;
 }
 
-std::vector<const EpochTree::Attempt*> EpochTree::namesakes_of(const Attempt& attempt) const {
-  std::vector<const Attempt*> others;
-  for (auto [each, last] = attempts_.equal_range(attempt.manifest.identity()); each != last; ++each) {
-    if (&each->second != &attempt) others.push_back(&each->second);
-  }
-  return others;
-}
-
 std::vector<PartitionId> EpochTree::lacking_parts(const Manifest& manifest) const {
   std::vector<PartitionId> lacking;
   for (PartitionId part = 0; part < manifest.segments.size(); ++part) {
@@ -170,6 +162,7 @@ std::optional<std::vector<Bytes>> EpochTree::segments(const Manifest& manifest,
 }
 
 std::optional<VirtualTime> EpochTree::start_of(const Manifest& manifest) const {
+  if (manifest.seams) return manifest.seams->start.time;
   std::set<std::string> used;
   const auto parts = segments(manifest, used);
   return parts ? std::optional(earlier::unpack_any_segment(parts->front()).start) : std::nullopt;

@@ -40,8 +40,10 @@ class EpochTree {
 
   // The manifest that one of the ledger's replacements stands for, if it is known.
   const Attempt* original_of(const Manifest& replacement) const;
-  // The others of its identity.
-  std::vector<const Attempt*> namesakes_of(const Attempt& attempt) const;
+  // Whether its epoch is known to have been run again under its name.
+  bool has_namesake(const Manifest& manifest) const {
+    return manifest.stands_for != 0 || attempts_.count(manifest.identity()) > 1;
+  }
 
   // The partitions whose segments no file's name promises.
   std::vector<PartitionId> lacking_parts(const Manifest& manifest) const;

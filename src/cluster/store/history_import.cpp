@@ -97,7 +97,7 @@ class HistoryImport {
         beyond_reach_ = std::max(beyond_reach_, tip->manifest.end);
         continue;
       }
-      best_ = std::move(chain);
+      reopen_if_in_doubt(best_ = std::move(chain));
       return;
     }
   }
@@ -206,29 +206,40 @@ class HistoryImport {
     }
     while (!originals.empty() && originals.back() == best_[originals.size() - 1]) originals.pop_back();
     if (!originals.empty()) compare(originals);
-    for (size_t next = 1; next < best_.size() && findings_.conflict.empty(); ++next) {
-      if (best_[next - 1] && best_[next]) check_joint(*best_[next - 1], *best_[next]);
+    for (const auto& [before, next] : new_joints(best_)) {
+      const Manifest& last = before->manifest;
+      // One that took a stand-in's end tells nothing, and the next is then run again.
+      if (findings_.conflict.empty() && !last.joins(next->manifest) &&
+          last.end == next->manifest.seams->start.time) {
+        name_conflict(last.epoch, fmt::format("epoch {} went on from another attempt at it", last.epoch + 1),
+                      before->is_set_aside || next->is_set_aside);
+      }
     }
   }
 
-  // An epoch that was run again has kept its name, so `next` may have gone on from any that bears it.
-  void check_joint(const Attempt& before, const Attempt& next) {
-    const Manifest& chosen = before.manifest;
-    if ((before.is_own && next.is_own) || chosen.incarnation.nonce == next.manifest.incarnation.nonce) return;
-    for (const Attempt* other : tree_.namesakes_of(before)) {
-      const auto [earlier, later] = std::ranges::minmax(chosen, other->manifest, {}, &Manifest::incarnation);
-      if (const auto difference = difference_of_rerun(earlier, later))
-        return name_conflict(chosen.epoch, *difference, other->is_set_aside);
+  // The neighbours that the ledger has yet to join.
+  static std::vector<std::pair<const Attempt*, const Attempt*>> new_joints(const Chain& chain) {
+    std::vector<std::pair<const Attempt*, const Attempt*>> joints;
+    for (size_t next = 1; next < chain.size(); ++next) {
+      if (chain[next - 1] && chain[next] && !(chain[next - 1]->is_own && chain[next]->is_own))
+        joints.emplace_back(chain[next - 1], chain[next]);
     }
+    return joints;
   }
 
-  std::optional<std::string> difference_of_rerun(const Manifest& earlier, const Manifest& later) const {
-    std::set<std::string> used;
-    const auto first = tree_.segments(earlier, used);
-    const auto second = first ? tree_.segments(later, used) : std::nullopt;
-    if (!second) return std::nullopt;
-    const Segment a = merge_packed(*first), b = merge_packed(*second);
-    return a.start == b.start && a.end == b.end ? first_difference(a, b) : std::nullopt;
+  // Nothing says which of several attempts an earlier model's epoch went on from. Without its end, that
+  // model's history is run again from time zero, and compared.
+  void reopen_if_in_doubt(Chain& chain) const {
+    const auto is_in_doubt = [this](const auto& joint) {
+      const Manifest &last = joint.first->manifest, &next = joint.second->manifest;
+      return !next.seams && last.incarnation.nonce != next.incarnation.nonce && tree_.has_namesake(last);
+    };
+    if (chain.back()->is_own || !chain.back()->manifest.ending ||
+        std::ranges::none_of(new_joints(chain), is_in_doubt))
+      return;
+    do {
+      chain.pop_back();
+    } while (!chain.back());
   }
 
   // From `first`, as far as there are segments.

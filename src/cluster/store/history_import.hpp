@@ -2,8 +2,8 @@
 // it if the folder was lost, the rest if it is a backup, or a damaged epoch.
 //
 // An epoch whose manifest is found, but not all its segments, is taken as unproven, and so run again. Where
-// the history forks, both branches are compared, whichever wins. The newest manifest may be one whose commit
-// was cut short. That is harmless, since it was complete.
+// the history forks, both branches are compared, whichever wins. Neighbours whose seams differ are never
+// joined. The newest manifest may be one whose commit was cut short. That is harmless, since it was complete.
 #pragma once
 
 #include "cluster/store/epoch_tree.hpp"

@@ -138,6 +138,7 @@ std::string segments_file(const Manifest& manifest) {
 }
 
 std::optional<VirtualTime> start_of(ReadableDisk& ledger, const Manifest& manifest) try {
+  if (manifest.seams) return manifest.seams->start.time;
   const auto segments = load_segments(ledger, manifest);
   return segments ? std::optional(earlier::unpack_any_segment(segments->front()).start) : std::nullopt;
 } catch (const Error&) {
@@ -264,7 +265,8 @@ History load_manifests(ReadableDisk& ledger, RunRecord run) {
     }
     if (next == rivals.end()) continue;
     if (after_gap) bridge_gap(ledger, history, next->manifest);
-    if (damaged_record && next->record <= *damaged_record) history.unproven.insert(epoch);
+    const bool is_spliced = epoch > 0 && !history.epochs.back().joins(next->manifest);
+    if (is_spliced || (damaged_record && next->record <= *damaged_record)) history.unproven.insert(epoch);
     if (next->model && next->record >= latest_record) {
       latest_record = next->record;
       history.model = *next->model;

@@ -63,8 +63,9 @@ void commit_replacements(Disk& ledger, uint32_t incarnation, std::span<const Man
 // The same for manifests from elsewhere, which leave the history `model`'s and prove nothing else.
 void store_replacements(Disk& ledger, uint32_t number, std::span<const Manifest> manifests, uint32_t model);
 
-// Up to the last sound manifest. Damaged epochs are among the unproven, and a lost manifest has a stand-in
-// without segments. Nothing if the run's own record is missing or damaged.
+// Up to the last sound manifest. Epochs that are damaged, or do not join the one before, are among the
+// unproven, and a lost manifest has a stand-in without segments. Nothing if the run's own record is missing
+// or damaged.
 std::optional<History> survey_history(ReadableDisk& ledger);
 History survey_history(ReadableDisk& ledger, RunRecord run);
 
@@ -92,7 +93,7 @@ std::optional<Manifest> load_manifest(ReadableDisk& ledger, EpochNumber epoch);
 // Of the chain. It seldom reads any that end before `known`. Nothing if there is none.
 std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger, VirtualTime known);
 
-// Nothing if its segments are damaged.
+// Nothing if only its segments could tell, and they are damaged.
 std::optional<VirtualTime> start_of(ReadableDisk& ledger, const Manifest& manifest);
 
 // Removes files that a crash left half written and, once the run is complete, uncommitted segments.

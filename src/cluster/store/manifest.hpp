@@ -1,7 +1,8 @@
 // What is recorded about a run: how it started, and one manifest for each committed epoch.
 //
 // Each manifest names the one before by checksum. Records from different attempts at an epoch can therefore
-// lie side by side, on any disk, and never be taken for one history.
+// lie side by side, on any disk, and never be taken for one history. An epoch that is run again keeps its
+// name, whatever comes of it, so neighbours must also agree on the seam between them.
 #pragma once
 
 #include <compare>
@@ -13,6 +14,7 @@
 #include "base/codec.hpp"
 #include "base/id_table.hpp"
 #include "files/pin.hpp"
+#include "results/balance.hpp"
 #include "results/run_state.hpp"
 
 namespace slowlight {
@@ -86,6 +88,13 @@ struct WallOrigin {
   std::chrono::system_clock::time_point time;
 };
 
+struct Seams {
+  using Plain = void;
+  Seam start, end;
+
+  bool operator==(const Seams&) const = default;
+};
+
 struct Manifest {
   EpochNumber epoch = 0;
   Incarnation incarnation;
@@ -97,14 +106,27 @@ struct Manifest {
   Pins pins;                            // likewise
   EpochTiming timing;
   Spent spent;
+  std::optional<Seams> seams;  // none in a stand-in, or from model 10 or earlier
 
   // In a replacement: the identity of the manifest that it replaces, by which the next one names it.
   uint64_t stands_for = 0;
 
   uint64_t identity() const;
   bool is_stand_in() const { return segments.empty(); }  // for one that was lost
-  void serialize(auto& archive) {
-    archive(epoch, incarnation, previous, end, ending, segments, checkpoints, pins, timing, spent);
+  // As far as both can tell.
+  bool joins(const Manifest& next) const { return !seams || !next.seams || seams->end == next.seams->start; }
+
+  // The top bit of the number says that seams follow, so one without keeps its bytes, and so its identity.
+  template <class Archive>
+  void serialize(Archive& archive) {
+    constexpr EpochNumber kHasSeams = 1U << 31;
+    EpochNumber number = seams ? epoch | kHasSeams : epoch;
+    archive(number, incarnation, previous, end, ending, segments, checkpoints, pins, timing, spent);
+    if constexpr (std::is_same_v<Archive, Decoder>) {
+      epoch = number & ~kHasSeams;
+      seams = number == epoch ? std::nullopt : std::optional(Seams{});
+    }
+    if (seams) archive(*seams);
   }
 };
 

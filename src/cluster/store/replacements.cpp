@@ -7,10 +7,11 @@
 namespace slowlight {
 
 void Replacements::add(Disk& ledger, const Manifest& original, Incarnation incarnation,
-                       const EpochTiming& timing, std::span<const Bytes> segments) {
+                       const EpochTiming& timing, const Seams& seams, std::span<const Bytes> segments) {
   Manifest manifest = original;
   manifest.stands_for = original.identity();
   manifest.incarnation = incarnation;
+  manifest.seams = seams;
   manifest.checkpoints.clear();                  // another model may have made them
   manifest.timing.lookahead = timing.lookahead;  // these three describe the new partitions
   manifest.timing.skew_bound = timing.skew_bound;

@@ -14,7 +14,7 @@ class Replacements {
  public:
   // Stores the segments that `incarnation` made of the epoch of `original`.
   void add(Disk& ledger, const Manifest& original, Incarnation incarnation, const EpochTiming& timing,
-           std::span<const Bytes> segments);
+           const Seams& seams, std::span<const Bytes> segments);
 
   // `pins` are those made meanwhile. Returns the new manifests.
   std::vector<Manifest> commit(Disk& ledger, Incarnation incarnation, const Pins& pins) const;

@@ -122,6 +122,11 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
       std::move(done));
 }
 
+NetworkExtent PartitionSession::extent() const {
+  const Topology& topology = run_->plan().topology;
+  return {topology.hosts(), topology.nodes().size(), topology.links().size()};
+}
+
 std::pair<Activity, uint64_t> PartitionSession::activity() const {
   const bool waiting = links_->door().is_waiting() && !links_->is_dialing();
   return {resting_  ? Activity::kResting

@@ -35,6 +35,7 @@ class PartitionSession final : public Session {
   void start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done done) override;
   void run_epoch(const EpochOrder& order, PageStore* pages, std::shared_ptr<EpochResult> result,
                  Done done) override;
+  NetworkExtent extent() const override;
   void on_answer(message::FileAnswer answer) override;
   std::pair<Activity, uint64_t> activity() const override;
   double take_cpu_seconds() override;
