@@ -9,7 +9,6 @@
 #include <set>
 
 #include "cli/command.hpp"
-#include "files/policy.hpp"
 #include "files/secrets.hpp"
 #include "report/figure_files.hpp"
 #include "sweep/listing.hpp"
@@ -123,14 +122,18 @@ Action define(CLI::App& parser) {
       while (!exists(existing)) existing = existing.parent_path();
       if (!is_directory(existing))
         throw InputError("--figures: {} is a file. Name a folder.", existing.string());
+      check_figures_folder(*figures);
       keep_private(runs, existing);
     }
     const nlohmann::json data = report_data(std::move(runs), missing, varied);
     write_page(output, render_report(data));
     fmt::print("The report is in {}\n", output);
-    if (figures && create_directories(*figures) && is_empty(*figures))
-      replace_file(*figures / kFiguresMarker, "");
-    if (figures) fmt::print("Its {} figures are in {}\n", write_figures(data, *figures), figures->string());
+    if (figures) {
+      const auto [count, kept] = write_figures(data, *figures);
+      fmt::print("Its {} figures are in {}\n", count, figures->string());
+      for (const Path& file : kept)
+        fmt::print(stderr, "{} is of an earlier report. It stays, since it was changed.\n", file.string());
+    }
     return has_damage ? kExitFailed : kExitComplete;
   };
 }

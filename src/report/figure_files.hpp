@@ -8,7 +8,15 @@
 
 namespace slowlight {
 
-// Writes an SVG and a CSV for each figure of report_data(), and returns the number of figures. Throws Error.
-size_t write_figures(const nlohmann::json& data, const Path& folder);
+struct WrittenFigures {
+  size_t count = 0;
+  std::vector<Path> kept;  // of the last report's files, those that someone has changed and none replaced
+};
+
+// Throws InputError if the folder has an earlier report's files that cannot be known.
+void check_figures_folder(const Path& folder);
+
+// Writes an SVG and a CSV for each figure of report_data(), in place of the last report's. Throws Error.
+WrittenFigures write_figures(const nlohmann::json& data, const Path& folder);
 
 }  // namespace slowlight

@@ -60,6 +60,7 @@ void take_apart(const YAML::Node& node, const std::string& key, RunSettings& pie
 
 std::string text_of(const std::string& key, const std::string& value) {
   if (is_version(key)) return value;
+  if (key == kStatusKey) return value == "partial" ? value : "";
   if (is_fault(key) && value.empty()) return key == "faults.0" ? "no fault" : "no further fault";
   const bool speaks_for_itself = is_overlay(key) || key == kRunKey || is_fault(key) || is_command(key);
   return speaks_for_itself && !value.empty() ? value : key + '=' + (value.empty() ? "none" : value);
@@ -130,6 +131,7 @@ class Labeller {
           if (each == key || !value.empty()) texts.push_back(text_of(each, value));
         }
         if (unread_.contains({group, key})) texts.front() = key.substr(version_key("").size()) + " not read";
+        std::erase(texts, "");
         const std::string& value = groups_[group].at(key);
         labels[group].push_back(
             {key, fmt::to_string(fmt::join(texts, ", ")), value, amount_of(value), in_step});

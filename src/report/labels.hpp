@@ -20,6 +20,9 @@ inline constexpr const char* kFeatureOn = "on";
 // The last resort, where all that is written down is the same: the name of a run's folder.
 inline constexpr const char* kRunKey = "run";
 
+// Among a run's settings, so that one which is still going is never pooled with one that has ended.
+inline constexpr const char* kStatusKey = "status";
+
 // Without the seed, or where the experiment lay.
 RunSettings settings_in(const YAML::Node& experiment);
 

@@ -11,9 +11,6 @@
 
 namespace slowlight {
 
-// Among its settings, so that a run which is still going is never pooled with one that has ended.
-inline constexpr const char* kStatusKey = "status";
-
 struct ReportedRun {
   Path folder;
   nlohmann::json summary;

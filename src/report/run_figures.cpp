@@ -100,7 +100,9 @@ json paused_hosts(const Path& folder, const Topology* topology) {
   if (topology == nullptr || !exists(folder / "counters.csv")) return places.top();
   for (TableReader row(folder / "counters.csv", "node,nic,marks,trims,pauses,paused_ns"); row.next();) {
     const std::optional<NodeId> node = topology->find(row.text(0));
-    if (node && topology->node(*node).tier == Tier::kHost) places.add(row.text(0), "paused", row.integer(5));
+    if (!node || topology->node(*node).tier != Tier::kHost) continue;
+    const std::string nic = row.text(1).empty() ? "" : fmt::format(" NIC {}", row.text(1));
+    places.add(std::string(row.text(0)) + nic, "paused", row.integer(5));
   }
   return places.top();
 }

@@ -42,10 +42,11 @@ function addFolded(parent, text, isOpen, fill) {
 }
 
 // Fills a section now, and anew whenever another of the options is chosen.
-function addChoice(parent, id, text, options, fill) {
+function addChoice(parent, id, text, options, fill, folderOf, first = 0) {
   const choice = add(add(parent, 'label', text + ' ', {hidden: options.length < 2}), 'select', '', {id});
   options.forEach(option => add(choice, 'option', option));
   const section = add(parent, 'section', '', {id: id + '-shown'});
+  choice.selectedIndex = first;
   choice.onchange = () => {
     choice.disabled = true;
     clear(section);
@@ -79,8 +80,7 @@ function followZoom(plot, panels, notes, ticksFor) {
     if (!Object.keys(changes).some(key => key.includes('range'))) return;
     const update = marksOf(panels, plot._fullLayout.xaxis.range, notes);
     for (const name of panels.flatMap((_, i) => ['xaxis' + idOf(i), 'yaxis' + idOf(i)])) {
-      const {type, range} = plot._fullLayout[name];
-      const ticks = ticksFor[name[0]]?.(range) ?? (type === 'log' ? {dtick: logStepOf(range)} : {});
+      const ticks = ticksFor[name[0]]?.(plot._fullLayout[name].range) ?? {};
       for (const key of Object.keys(ticks)) update[`${name}.${key}`] = ticks[key];
     }
     Plotly.relayout(plot, update);

@@ -59,10 +59,18 @@ function roundStep(least) {
   return unit * [1, 2, 2.5, 5, 10, 20].find(step => step * unit >= least);
 }
 
-// Ticks that neither miss a span of logarithms nor crowd it: at powers of ten, at 1, 2 and 5, or evenly.
-function logStepOf([least, most]) {
-  if (most - least > 0.7) return most - least > 2.4 ? 1 : 'D2';
-  return 'L' + roundStep((10 ** most - 10 ** least) / 4);
+const multiples = ([least, most], step) => Array.from(
+    {length: Math.floor(most / step) - Math.ceil(least / step) + 1},
+    (_, i) => (Math.ceil(least / step) + i) * step);
+
+// Ticks that neither miss a span of logarithms nor crowd it: at powers of ten, at 1, 2 and 5, or evenly. They
+// are listed, since Plotly would carry a zoom's small step over to the whole range when the zoom is undone.
+function logTicksFor([least, most]) {
+  const from = 10 ** least, to = 10 ** most, digits = most - least > 2.4 ? [1] : [1, 2, 5];
+  const values = most - least > 0.7 ?
+      multiples([least - 1, most], 1).flatMap(power => digits.map(digit => digit * 10 ** power)) :
+      multiples([from, to], roundStep((to - from) / 4));
+  return {tickvals: values.filter(value => from <= value && value <= to)};
 }
 
 // A place for each name, at 0, 1, 2 and so on.
@@ -96,7 +104,7 @@ function fitNames({names, ...axis}, pixels) {
 function logAxis(title, values, tickformat = '~s') {
   const [least, most] = extent(values).map(Math.log10);
   const margin = 0.05 * (most - least) + 0.01, range = [least - margin, most + margin];
-  return {title, type: 'log', tickformat, range, dtick: logStepOf(range)};
+  return {title, type: 'log', tickformat, range, ticksFor: logTicksFor};
 }
 
 // From zero. Plotly finds no range by itself for panels that share an axis. Faults' names get room at the

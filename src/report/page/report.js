@@ -127,11 +127,11 @@ function addComparisons(parent) {
   if (!isAboutTime) addTimeSection(parent);
 }
 
-function addPlaces(grid, title, caption, {group}, places, column = 'packets', axisTitle = 'Packets') {
+function addPlaces(grid, title, caption, {group}, places, column = 'packets', axisTitle = 'Packets', scale = 1) {
   if (places.length === 0) return null;
   const traces = distinct(places.flatMap(place => Object.keys(place.counts))).map(label => {
     const place = places.map(({name}) => name), y = places.map(({counts}) => counts[label] ?? 0);
-    return {type: 'bar', label, x: place.map(plain), y, numbers: {place, [column]: y}};
+    return {type: 'bar', label, x: place.map(plain), y: y.map(value => value / scale), numbers: {place, [column]: y}};
   });
   return addFigure(
       grid, title, caption, [{title: data.groups[group].label, traces}],
@@ -193,8 +193,8 @@ function addRun(section, index) {
       grid, 'Where packets were marked or trimmed', `The measured ports with the most, ${span}.`, run,
       run.marks);
   addPlaces(
-      grid, 'Which hosts were paused', 'Those that PFC held longest, over the whole run.', run, run.paused_hosts,
-      'paused_ns', 'Paused time, ns');
+      grid, 'Which hosts were paused', 'The NICs that PFC held longest, over the whole run.', run,
+      run.paused_hosts, 'paused_ns', 'Paused time, µs', 1e3);
   addTiers(grid, run);
   addDilation(grid, run);
   if (run.drops.length === 0) add(section, 'p', 'No packet was dropped.');

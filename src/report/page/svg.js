@@ -45,21 +45,13 @@ function tickText(value, {tickformat, exponentformat}, most) {
 
 // As [value, text].
 function ticksOf(axis) {
-  if (axis.tickvals) return axis.tickvals.map((value, i) => [value, axis.ticktext[i]]);
+  if (axis.ticktext) return axis.tickvals.map((value, i) => [value, axis.ticktext[i]]);
   if (axis.ticks === '') return [];
-  const multiples = ([least, most], step) => Array.from(
-      {length: Math.floor(most / step) - Math.ceil(least / step) + 1},
-      (_, i) => (Math.ceil(least / step) + i) * step);
-  const isLog = axis.type === 'log', range = isLog ? axis.range.map(end => 10 ** end) : axis.range;
-  const values = !isLog ?
-      multiples(range, axis.dtick ?? roundStep((range[1] - range[0]) / 6)) :
-      axis.dtick[0] === 'L' ?
-      multiples(range, Number(axis.dtick.slice(1))) :
-      multiples([axis.range[0] - 1, axis.range[1]], 1).flatMap(power => (axis.dtick === 1 ? [1] : [
-                                                                          1, 2, 5
-                                                                        ]).map(digit => digit * 10 ** power));
-  return values.filter(value => range[0] <= value && value <= range[1])
-      .map(value => [value, tickText(value, axis, range[1])]);
+  const [least, most] = axis.type === 'log' ? axis.range.map(end => 10 ** end) : axis.range;
+  const values = axis.tickvals ??
+      multiples([least, most], axis.dtick ?? roundStep((most - least) / 6))
+          .filter(value => least <= value && value <= most);
+  return values.map(value => [value, tickText(value, axis, most)]);
 }
 
 // From a value to its pixel, where the axis runs from pixel `from` to `to`.

@@ -258,11 +258,13 @@ function addTrends(parent, all) {
   const columns = distinct(rows.flatMap(row => Object.keys(row.figures))).sort();
   const isZero = column => rows.every(row => !row.figures[column] || row.figures[column][0] === 0);
   add(parent, 'h2', 'Against a setting');
+  let lastColumn = 0;  // it stays when the setting changes
   addChoice(parent, 'against', 'Setting', keys, (section, chosen) => {
     const against = arrangeAgainst(all, keys[chosen]);
     addChoice(
         section, 'column', 'Figure', ['the main ones', ...columns],
         (shown, index) => {
+          lastColumn = index;
           if (index)
             addColumn(addGrid(shown), against, columns[index - 1], classes);
           else
@@ -270,6 +272,7 @@ function addTrends(parent, all) {
         },
         index => index === 0           ? '' :
             isZero(columns[index - 1]) ? null :
-                                         'columns/' + fileNameOf(columns[index - 1]));
+                                         'columns/' + fileNameOf(columns[index - 1]),
+        lastColumn);
   }, chosen => 'against-' + fileNameOf(keys[chosen]));
 }

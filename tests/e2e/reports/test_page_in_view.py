@@ -3,14 +3,15 @@ import json
 import shutil
 
 import pytest
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
-from harness import Output, experiment, fat_tree, program
+from harness import Output, experiment, fat_tree, program, slowlight, wait_until
 from report_data import data_of_report
 from reports.test_paper_figures import drawn, table
 from reports.test_report import report_in_browser
 from reports.test_report_figures import TRANSPORT, figure, part_of, saved_numbers
-from reports.test_report_page import one_flow, texts, zoom
+from reports.test_report_page import choose, one_flow, texts, zoom
 from reports.test_run_figures import TCP, figures_of
 from reports.test_sweep_figures import LOAD, swept
 
@@ -70,6 +71,66 @@ def test_a_variant_has_one_colour_beside_an_unfinished_run(lab):
         above, below = ({trace["name"]: trace["line"]["color"] for trace in part_of(page, title, "data")}
                         for title in ("Job completion time against variant, background", "Total goodput"))
     assert above == {name: below[name] for name in "bc"}
+    assert set(below) == {"a, partial", "b", "c"}
+
+
+def test_a_killed_run_beside_its_complete_twin_is_named_in_plain_words(lab):
+    runs = [lab.run(one_flow(lab), "--set", f"seed={seed}") for seed in (1, 2)]
+    (runs[0].path / "summary.json").write_text(json.dumps({**runs[0].summary, "status": "running"}))
+    groups = data_of_report(lab, *(run.path for run in runs))["groups"]
+    assert {group["label"] for group in groups} == {"partial", "complete runs"}
+
+
+def test_a_narrow_zoom_on_a_logarithmic_axis_is_undone_without_its_fine_ticks(lab):
+    sizes = [100, 12_000, 25_000, 3_000_000]
+    (lab.inputs / "list.csv").write_text("src,dst,bytes,start_ns\n" + "".join(
+        f"0,1,{size},{i * 1000}\n" for i, size in enumerate(sizes * 5)))
+    run = lab.run(experiment(TRANSPORT, topology=fat_tree(1, 1, 2), traffic={"file": "list.csv"}))
+    with report_in_browser([run], lab.path) as page:
+        plot, title = page.execute_script(
+            "const plot = [...document.querySelectorAll('.js-plotly-plot')]"
+            ".find(plot => plot.layout.xaxis.title.text === 'Completion time, µs');"
+            "return [plot, plot.layout.title.text.replaceAll('<br>', '')]")
+        whole = texts(page, title, ".xtick text")
+        zoom(page, title, {"xaxis.range": [1, 1.3]})
+        wait_until(lambda: texts(page, title, ".xtick text") == ["10", "12.5", "15", "17.5"])
+        page.execute_script("window.most = 0; arguments[0].on('plotly_afterplot', () => window.most = "
+                            "Math.max(window.most, arguments[0].querySelectorAll('g.xtick').length));"
+                            "arguments[0].scrollIntoView()", plot)
+        ActionChains(page).double_click(plot.find_element(By.CSS_SELECTOR, ".nsewdrag")).perform()
+        wait_until(lambda: texts(page, title, ".xtick text") == whole)
+        assert page.execute_script("return window.most") <= max(4, len(whole))
+
+
+def test_another_setting_keeps_the_chosen_figure(lab):
+    sweep = swept(lab, "sweep", "switch.latency=1us,2us", "host.tx_delay=1us,2us", traffic=LOAD)
+    with report_in_browser([Output(sweep)], lab.path) as page:
+        choose(page, "column", "slowdown_p50")
+        for setting in ("host.tx_delay", "switch.latency", "host.tx_delay"):
+            choose(page, "against", setting)
+            assert page.find_element(By.ID, "column").get_attribute("value") == "slowdown_p50"
+            assert len(page.find_elements(By.CSS_SELECTOR, "#column-shown figure")) == 1
+
+
+def test_a_folder_of_figures_holds_one_report_and_the_users_files(lab):
+    def files(folder):
+        return {path.relative_to(folder): path.is_file() and path.read_bytes() for path in folder.rglob("*")
+                if not path.name.startswith(".")}
+
+    first = swept(lab, "sweep", "switch.latency=1us,2us", traffic=LOAD)
+    second = lab.run(one_flow(lab)).path
+    new = files(drawn(lab, second).rename(lab.path / "new"))
+    used = drawn(lab, first)
+    edited = next(used.glob("against-*/*.svg"))
+    own = {edited: b"<svg/>", used / "mine.svg": b"mine"}
+    for path, content in own.items():
+        path.write_bytes(content)
+    report = ["report", second, "-o", lab.path / "report.html", "--figures", used]
+    assert str(edited) in slowlight(*report).stderr
+    assert files(used) == {**new, edited.parent.relative_to(used): False,
+                           **{path.relative_to(used): content for path, content in own.items()}}
+    (used / ".slowlight-figures.list").unlink()
+    assert "earlier release" in slowlight(*report, status=2).stderr
 
 
 def test_a_variant_whose_counter_is_unknown_is_in_the_legend(lab):
@@ -88,11 +149,12 @@ def test_a_scenario_that_has_reached_one_variant_names_it(lab):
             for scenario in data_of_report(lab, sweep)["scenarios"]] == [["a", "b"], ["a"]]
 
 
-def test_the_paused_hosts_are_named(lab):
-    run = figures_of(lab, TCP, topology=fat_tree(1, 1, 4),
-                     switch={"shared_buffer": {"size": "700kB"}, "pfc": {"priorities": [0]}},
+@pytest.mark.parametrize("nics,name", [(1, "h{}"), (2, "h{} NIC 0")])
+def test_the_paused_nics_are_named(lab, nics, name):
+    run = figures_of(lab, TCP, topology=fat_tree(1, 1, 4), host={"nics": nics},
+                     switch={"shared_buffer": {"size": f"{700 * nics}kB"}, "pfc": {"priorities": [0]}},
                      traffic={"incast": {"senders": 3, "size": "1MB", "receiver": 0}})
-    assert sorted(host["name"] for host in run["paused_hosts"]) == ["h1", "h2", "h3"]
+    assert sorted(host["name"] for host in run["paused_hosts"]) == [name.format(i) for i in (1, 2, 3)]
     assert sum(host["counts"]["paused"] for host in run["paused_hosts"]) == pytest.approx(
         run["summary"]["counters"]["paused_ns"])
 

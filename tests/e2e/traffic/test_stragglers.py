@@ -121,7 +121,8 @@ def test_the_ideal_counts_the_paths_that_a_nic_spreads_a_flow_over(lab, paramete
     flow, = run(lab, listed(lab, "src,dst,bytes,start_ns", "0,1,10000000,10000"), player="rdma",
                 topology=topology, switch=switch,
                 host={"rdma": {"transport": "nscc", "parameters": parameters}}).table("flows.csv")
-    assert 1 <= float(flow["slowdown"]) < 2
+    least = 4 if parameters.get("paths") == 1 else 1
+    assert least <= float(flow["slowdown"]) < least + 1
 
 
 @pytest.mark.parametrize("wrapper", [[], ["env", "SLOWLIGHT_LOAD_TO_NS=0"]])
