@@ -39,6 +39,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Skipping polling loops exactly](skipping-polling-loops.md)
 - [A counted CPU, and several cores](counted-cpu.md)
 - [One order of memory on counted cores](one-order-of-memory.md)
+- [One way to watch a thread](observers.md)
 - [The verbs front](the-verbs-front.md)
 - [Patching guests' code](code-patching.md)
 - [Guarding code that the patcher cannot vouch for](guarded-code.md)

@@ -1,12 +1,10 @@
 #include "runtime/exec/executor.hpp"
 
 #include "contract/translation_faults.hpp"
-#include "runtime/cpu/operand_address.hpp"
 #include "runtime/debug/report.hpp"
 #include "runtime/exec/code_pages.hpp"
 #include "runtime/exec/faults.hpp"
 #include "runtime/exec/joint_skipper.hpp"
-#include "runtime/exec/own_trap_flag.hpp"
 #include "runtime/exec/pieces.hpp"
 #include "runtime/exec/poll_skipper.hpp"
 #include "runtime/exec/rehearsal.hpp"
@@ -51,8 +49,6 @@ bool is_amid_copy(const Thread& thread) {
          !(thread.registers.flags & kZeroFlag ? rest_of_copy.ends_if_equal : rest_of_copy.ends_if_unequal);
 }
 
-bool is_traced(const Thread& thread) { return thread.steps.for_debugger || thread.steps.for_program; }
-
 [[noreturn]] void enter_code(Thread& thread, uint64_t entry, const Effect* stepped = nullptr) {
   if (this_host().is_counted && !is_rehearsing(thread)) {
     grant_instructions(thread);
@@ -80,14 +76,17 @@ Thread& with_count_taken(Thread& thread) {
   if (is_rehearsing(this_thread())) rehearse(this_thread(), true);
   state().count =
       std::min<int64_t>(state().count, INT32_MAX);  // a string instruction may have been cut short
-  this_thread().atomic.forget_step();
   raise_fault(fault);
   return_to_guest();
 }
 
 void stop_if_traced(Thread& thread) {
-  if (!own_trap_flag::traps_after_step(thread) && !thread.steps.for_debugger) return;
-  stop_with({SIGTRAP, TRAP_TRACE, pointer_to(thread.registers.rip), kDebugTrap});
+  Tracing& steps = thread.steps;
+  const bool traps = std::exchange(steps.traps, false);
+  if (traps && steps.pushes_flags) *reinterpret_cast<uint16_t*>(thread.registers.rsp) |= kTrapFlag;
+  if (traps && steps.pops_flags) steps.for_program = false;
+  if (traps || steps.for_debugger)
+    stop_with({SIGTRAP, TRAP_TRACE, pointer_to(thread.registers.rip), kDebugTrap});
 }
 
 pieces::Step fetch_step(uint64_t rip) {
@@ -98,17 +97,16 @@ pieces::Step fetch_step(uint64_t rip) {
 }
 
 [[noreturn]] void take_step(Thread& thread, const pieces::Step& step) {
-  const uint64_t rip = thread.registers.rip;
   if (step.effect.borrows_fs) [[unlikely]] {
     if (!translation::is_canonical(guest_gs_base())) stop_with(kNotCanonical);
     asm volatile("rdfsbase %0; wrfsbase %1" : "=&r"(lent_fs_base.emplace()) : "r"(guest_gs_base()));
   }
-  own_trap_flag::before_step(thread, step.effect);
-  state().rip = rip;
+  state().rip = thread.registers.rip;
   state().step = translation::kCacheAddress + step.entry;
   enter_code(thread, translation::kEnterStep, &step.effect);
 }
 
+// It is undone, so no observer sees its steps.
 void rehearse(Thread& thread, bool gives_up) {
   Rehearsal& rehearsal = *thread.rehearsal;
   if (!rehearsal.has_begun()) rehearsal.begin();
@@ -121,31 +119,8 @@ void rehearse(Thread& thread, bool gives_up) {
   current.space->executor().run(thread);
 }
 
-// False if other threads may have run instead, after which the step must be fetched again.
-bool is_in_order(Thread& thread, const pieces::Step& step) {
-  const uint64_t next_rip = thread.registers.rip + step.length;
-  if (thread.starving.is_stepped() && thread.starving.before_step(thread, step.effect, next_rip, true)) {
-    if (thread.attention) return_to_guest();
-    return false;
-  }
-  if (!step.effect.accesses_memory || !current.space->is_ordered()) return true;
-  if (await_order(thread, is_seen(thread, step.effect, next_rip))) {
-    if (thread.attention) return_to_guest();
-    return false;
-  }
-  if (step.effect.is_atomic)
-    thread.atomic.before_step(
-        thread, operand_reach(step.effect, step.effect.operands[0], next_rip, thread.registers));
-  return true;
-}
-
+// For one that the observers have seen already.
 [[noreturn]] void take_step(Thread& thread) { take_step(thread, fetch_step(thread.registers.rip)); }
-
-// Returns if the thread has waited instead.
-void take_step_in_order(Thread& thread) {
-  const pieces::Step step = fetch_step(thread.registers.rip);
-  if (is_in_order(thread, step)) take_step(thread, step);
-}
 
 void emulate_instruction(Thread& thread) {
   Emulated instruction;  // a copy, since the cache may be emptied while it waits
@@ -158,6 +133,20 @@ void emulate_instruction(Thread& thread) {
 }
 
 }  // namespace
+
+bool Tracing::before_step(Thread& thread, const NextStep& step) {
+  traps = for_program;
+  pushes_flags = step.effect.pushes_flags;
+  pops_flags = step.effect.pops_flags;
+  if (!traps || step.effect.kind != Effect::Kind::kCall) return true;
+  thread.attention = true;  // a call does not trap, but must come back here
+  this_host().repeats.forget();
+  return true;
+}
+
+auto Executor::observers_of(Thread& thread) const {
+  return Observers(&thread.starving, &thread.order, proof(), watch_, &thread.steps);
+}
 
 Executor::~Executor() {
   if (watch_) arena().destroy(watch_);
@@ -179,7 +168,7 @@ void Executor::begin_watch(uint64_t steps, bool is_resumed) {
 }
 
 void Executor::consider_skipping(Thread& thread, const void* polled_queue) {
-  if (thread.starving.is_stepped() || is_watching() || is_traced(thread) ||
+  if (thread.starving.is_on() || is_watching() || thread.steps.is_on() ||
       !PollSkipper::is_polling(polled_queue))
     return;
   if (!skipper_) skipper_ = arena().create<PollSkipper>();
@@ -188,85 +177,53 @@ void Executor::consider_skipping(Thread& thread, const void* polled_queue) {
 
 void Executor::run(Thread& thread) {
   if (std::exchange(debug::has_changed_code, false)) pieces::distrust_files();
+  observers_of(thread).interrupt();
   if (thread.rehearsal) rehearse(thread);
   thread.steps.for_debugger = thread.registers.flags & kTrapFlag;
   thread.registers.flags &= ~kTrapFlag;
-  thread.steps.traps = false;
-  thread.starving.after_step();
-  thread.atomic.forget_step();
-  if (watch_) watch_->end();
-  if (proof()) proof()->end();
   if (std::exchange(thread.may_spin, false)) begin_watch(SpinWatch::kStepsMin, true);
   if (const void* queue = std::exchange(thread.polled_queue, nullptr)) consider_skipping(thread, queue);
   go_on(thread);
 }
 
 void Executor::go_on(Thread& thread) {
-  for (;;) try_to_go_on(thread);
-}
-
-// Returns after a wait before an access.
-void Executor::try_to_go_on(Thread& thread) {
   if (!translation::is_canonical(thread.registers.rip)) stop_with(kNotCanonical);
-  for (;; step_for_proof(thread)) {
-    if (this_host().is_counted && !is_traced(thread)) JointSkipper::consider(thread);
-    if (!is_proving()) break;
+  for (;; try_step(thread)) {
+    if (this_host().is_counted && !thread.steps.is_on()) JointSkipper::consider(thread);
+    if (!observers_of(thread).want_steps()) break;
   }
-  if (is_watching()) {
-    const pieces::Step step = fetch_step(thread.registers.rip);
-    const uint64_t next_rip = thread.registers.rip + step.length;
-    if (thread.starving.is_stepped()) thread.starving.before_step(thread, step.effect, next_rip, false);
-    watch_->before_step(step.effect, next_rip, thread.registers);
-    take_step(thread, step);
-  }
-  if (thread.starving.is_stepped() || is_traced(thread) ||
-      (current.space->is_ordered() && !this_host().port->config.runs_ahead))
-    return take_step_in_order(thread);
   state().rip = thread.registers.rip;
   enter_code(thread, translation::kEnter);
 }
 
-// Returns after a call, or such a wait.
-void Executor::step_for_proof(Thread& thread) {
+// Returns if an observer has had the thread wait, or has carried out the step.
+void Executor::try_step(Thread& thread) {
   const uint64_t rip = thread.registers.rip;
-  const pieces::Step step = proof()->stays_in_page(rip) ? pieces::step_at(rip) : fetch_step(rip);
-  const uint64_t next_rip = rip + step.length;
-  if (step.effect.kind != Effect::Kind::kCall) {
-    if (!is_in_order(thread, step)) return;
-    proof()->before_step(step.effect, next_rip);
+  const pieces::Step step =
+      is_proving() && proof()->stays_in_page(rip) ? pieces::step_at(rip) : fetch_step(rip);
+  if (observers_of(thread).before_step(thread, {step.effect, rip + step.length, !is_watching()}))
     take_step(thread, step);
-  }
-  proof()->make_call(thread, next_rip);
-  if (is_proving()) proof()->after_step(thread);
-}
-
-void Executor::after_counted_instruction(Thread& thread, bool ends_grant) {
-  thread.atomic.after_step(thread);
-  if (is_proving()) proof()->after_step(thread);
-  if (ends_grant) pay_if_due(thread);
-  stop_if_traced(thread);
   if (thread.attention) return_to_guest();
-  go_on(thread);
 }
 
 // An instruction is complete, which was a step or has ended a slice.
 void Executor::after_instruction(Thread& thread, bool ends_slice) {
-  thread.starving.after_step();
-  if (this_host().is_counted) after_counted_instruction(thread, ends_slice);
-  const AfterSlice next = ends_slice ? end_slice(thread) : AfterSlice{};
-  if (is_proving()) skipper_->after_step(thread);
-  if (ends_slice && next.action == AfterSlice::kGoOn) consider_skipping(thread, nullptr);
-  const bool spins = is_watching() && watch_->proves_spin(thread.registers);
+  const bool is_counted = this_host().is_counted, was_watching = is_watching();
+  const AfterSlice next = ends_slice && !is_counted ? end_slice(thread) : AfterSlice{};
+  observers_of(thread).after_step(thread);
+  const bool spins = was_watching && std::exchange(watch_->has_proven, false);
   const bool yields = next.action == AfterSlice::kYield && !is_watching();
-  if (spins) {
-    yield_in_spin();
-  } else if (yields) {
-    yield_while_computing();
+  if (ends_slice && is_counted) {
+    pay_if_due(thread);
+  } else if (spins || yields) {
+    spins ? yield_in_spin() : yield_while_computing();
   } else if (next.action == AfterSlice::kWatch && !is_watching() && !is_proving()) {
     begin_watch(next.steps, false);
+  } else if (ends_slice && next.action == AfterSlice::kGoOn && !was_watching) {
+    consider_skipping(thread, nullptr);
   }
   stop_if_traced(thread);
-  if (spins || yields) return_to_guest();
+  if (is_counted ? thread.attention : spins || yields) return_to_guest();
   go_on(thread);
 }
 
@@ -307,11 +264,12 @@ void Executor::handle_fault(Thread& thread) {
   if (found.cause == Cause::kInstruction) {
     if (!fill_hole(fault)) stop_with(fault);
   } else if (found.cause == Cause::kTrapFlag) {
-    own_trap_flag::note_popped(thread);
+    thread.steps.for_program = true;
+    thread.steps.pops_flags = false;
     stop_if_traced(thread);
     run(thread);
   } else if (found.cause == Cause::kStrayStack) {
-    if (!link::window::widen()) take_step_in_order(thread);
+    if (!link::window::widen()) try_step(thread);
   } else if (found.cause != Cause::kReturn && !link::window::widen()) {
     if (found.cause != Cause::kStrayFsBase) stop_with(fault_of_stray(found));
     current.space->note_stray_fs_base();
@@ -323,7 +281,7 @@ void Executor::handle_fault(Thread& thread) {
 void Executor::stop_amid_copy(Thread& thread) {
   --state().count;  // the instruction itself counts once it is complete
   with_count_taken(thread).registers.rip = rest_of_copy.rip;
-  if (is_proving()) proof()->end();
+  if (is_proving()) proof()->interrupt();
   if (this_host().is_counted) pay_if_due(thread);
   if (thread.steps.traps) stop_if_traced(thread);
   if (thread.attention && thread.steps.for_debugger) thread.registers.flags |= kTrapFlag;
@@ -350,10 +308,10 @@ void Executor::handle_stop(Thread& thread) {
       [[fallthrough]];
     case Stop::kToStep:
     case Stop::kCutOff:
-      take_step_in_order(thread);
+      try_step(thread);
       go_on(thread);
     case Stop::kAccess:
-      if (!shares_all_memory(thread) || !await_order(thread, true)) take_step_in_order(thread);
+      if (!shares_all_memory(thread) || !await_order(thread, true)) try_step(thread);
       if (thread.attention) return_to_guest();
       go_on(thread);
     case Stop::kBudget:
@@ -361,13 +319,13 @@ void Executor::handle_stop(Thread& thread) {
       after_instruction(thread, stop == Stop::kBudget);
     case Stop::kPause:
     case Stop::kEmulate:
-      if (stop == Stop::kPause && watch_) watch_->end();
+      if (stop == Stop::kPause && watch_) watch_->interrupt();
       if (stop == Stop::kPause) thread.stalled_instructions += kEmulationInstructions;
       carry_out(thread, stop == Stop::kPause ? pause_in_loop : emulate_instruction);
       if (thread.steps.traps && (stop == Stop::kPause || thread.registers.rip != rip)) stop_if_traced(thread);
       if (thread.steps.for_debugger && this_host().debugged && !(thread.registers.flags & kTrapFlag))
         debug::report(DebugEvent::Kind::kReturn);
-      if (is_watching() && !thread.attention && !is_traced(thread)) after_instruction(thread, false);
+      if (is_watching() && !thread.attention && !thread.steps.is_on()) after_instruction(thread, false);
       return_to_guest();
     case Stop::kBreakpoint:
       stop_with({SIGTRAP, SI_KERNEL, nullptr, kBreakpointTrap});

@@ -40,9 +40,6 @@ class Executor {
   // Continues the guest from the thread's registers. Abandons the runtime stack.
   [[noreturn]] void run(Thread& thread);
 
-  // Likewise, but it keeps any proof, watch or trace that is under way.
-  [[noreturn]] void go_on(Thread& thread);
-
   // Translated code has jumped to State::on_stop.
   [[noreturn]] void handle_stop(Thread& thread);
 
@@ -55,13 +52,13 @@ class Executor {
   static void stop_at_fault(const Fault& fault, greg_t* registers);
 
  private:
+  [[noreturn]] void go_on(Thread& thread);  // as run(), but it interrupts no observer
   [[noreturn]] void after_instruction(Thread& thread, bool ends_slice);
-  [[noreturn]] void after_counted_instruction(Thread& thread, bool ends_grant);
   [[noreturn]] void stop_amid_copy(Thread& thread);
   [[noreturn]] void handle_fault(Thread& thread);
-  void try_to_go_on(Thread& thread);
+  auto observers_of(Thread& thread) const;
+  void try_step(Thread& thread);
   void carry_out(Thread& thread, void (*instruction)(Thread&));
-  void step_for_proof(Thread& thread);
   void consider_skipping(Thread& thread, const void* polled_queue);
   void begin_watch(uint64_t steps, bool is_resumed);
   bool is_watching() const;

@@ -47,7 +47,7 @@ void JointSkipper::consider(Thread& thread) {
     await_calm(host);
   }
   if (skipping.is_on && !own) own = arena().create<JointSkipper>(thread);
-  if (own && !own->is_in_try()) skipping.is_on ? own->join_try() : own->end();
+  if (own && !own->is_in_try()) skipping.is_on ? own->join_try() : own->interrupt();
 }
 
 void JointSkipper::join_try() {
@@ -74,7 +74,7 @@ bool JointSkipper::is_ready() const {
 
 void JointSkipper::unless_disturbed(Thread& thread, void (*action)(Thread&)) {
   action(thread);
-  if (!is_in_try() || !this_host().spin.is_calm || thread.attention) end();
+  if (!is_in_try() || !this_host().spin.is_calm || thread.attention) interrupt();
 }
 
 VirtualTime JointSkipper::position() const {
@@ -93,9 +93,9 @@ void JointSkipper::hurry_to_deadline(int64_t proven) {
 void JointSkipper::end_later_round(Thread& thread) {
   Host& host = this_host();
   host.skipping.steps += steps_;
-  slopes_.require(pays_ ? !host.terminated : !thread.starving.is_stepped());  // after the end, calls back off
+  slopes_.require(pays_ ? !host.terminated : !thread.starving.is_on());  // after the end, calls back off
   const int64_t proven = conclude(thread);
-  if (proven == 0) return end();
+  if (proven == 0) return interrupt();
   if (began_after_all_) proven_until_ = position() + proven * period_;
   began_after_all_ = host.skipping.joined == host.cores->running();
   slopes_.assume();

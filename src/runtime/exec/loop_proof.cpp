@@ -86,7 +86,7 @@ bool LoopProof::before_poll(const Registers& registers) {
 
 void LoopProof::after_other_call(const Registers& before) {
   const Repeats::Call* call = this_host().repeats.find(before);
-  if (!call) return end();
+  if (!call) return interrupt();
   for (const unsigned number : std::span(kArgumentRegisters).first(call->argument_count))
     slopes_.require_steady(number);
   if (!call->guest_header) return;
@@ -112,6 +112,14 @@ void LoopProof::make_call(Thread& thread, uint64_t next_rip) {
   this_host().repeats.forget();  // what it has noted depends on horizons
   unless_disturbed(thread, carry_out_call);
   if (is_on() && !reads_clock && !polls) after_other_call(before);
+  if (is_on()) after_step(thread);
+}
+
+bool LoopProof::before_step(Thread& thread, const NextStep& step) {
+  const bool is_call = step.effect.kind == Effect::Kind::kCall;
+  reads_counter_ = step.effect.kind == Effect::Kind::kReadCounter;
+  is_call ? make_call(thread, step.next_rip) : slopes_.follow(step.effect, step.next_rip);
+  return !is_call;
 }
 
 void LoopProof::emulate(Thread& thread, void (*instruction)(Thread&)) {
@@ -125,7 +133,7 @@ void LoopProof::emulate(Thread& thread, void (*instruction)(Thread&)) {
 void LoopProof::after_step(Thread& thread) {
   if (slopes_.has_failed() ||
       ++steps_ > (reads_microseconds_ || queue_ ? kLongRoundStepsMax : kRoundStepsMax))
-    return end();
+    return interrupt();
   const Duration lasted = time_reached(thread) - start_.time;
   if (reads_microseconds_ && lasted % 1us != Duration{}) return;
   if (thread.registers.rip != rip_ || thread.registers.rsp != rsp_ || last_queue_ != queue_ ||

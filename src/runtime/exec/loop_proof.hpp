@@ -10,26 +10,20 @@ namespace slowlight::runtime {
 
 class LoopProof {
  public:
-  // Whether the next instruction is to be a single step.
+  // As an Observer. It makes calls itself, and may wait after a step.
   bool is_on() const { return phase_ != Phase::kOff; }
-  void end() { phase_ = Phase::kOff; }
+  bool before_step(Thread& thread, const NextStep& step);
+  void after_step(Thread& thread);
+  void interrupt() { phase_ = Phase::kOff; }
+
+  // For a step that has stopped to be emulated.
+  void emulate(Thread& thread, void (*instruction)(Thread&));
 
   // Whether the instruction lies within the page of the last one, which no proof's calls can have changed.
   bool stays_in_page(uint64_t rip) {
     constexpr uint64_t kBytesMax = 15;
     return std::exchange(page_, page_floor(rip)) == page_floor(rip) && page_floor(rip + kBytesMax) == page_;
   }
-
-  // For each step, one of these: the first before translated code runs it, the others to carry it out.
-  void before_step(const Effect& effect, uint64_t next_rip) {
-    slopes_.follow(effect, next_rip);
-    reads_counter_ = effect.kind == Effect::Kind::kReadCounter;
-  }
-  void make_call(Thread& thread, uint64_t next_rip);
-  void emulate(Thread& thread, void (*instruction)(Thread&));
-
-  // And then this, which may wait.
-  void after_step(Thread& thread);
 
  protected:
   enum class Phase : uint8_t { kOff, kFirstRound, kLaterRound };
@@ -69,6 +63,7 @@ class LoopProof {
   Slopes slopes_;
 
  private:
+  void make_call(Thread& thread, uint64_t next_rip);
   void before_clock_read(const Thread& thread);
   void before_time_of_day(const Thread& thread);
   bool before_poll(const Registers& registers);

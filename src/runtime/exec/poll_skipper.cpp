@@ -53,7 +53,7 @@ void PollSkipper::unless_disturbed(Thread& thread, void (*action)(Thread&)) {
 }
 
 void PollSkipper::end_later_round(Thread& thread) {
-  end();
+  interrupt();
   const int64_t proven = conclude(thread);
   has_proven_ = proven != 0;
   const OnlyWatchedAccesses only_watched;

@@ -47,20 +47,6 @@ int64_t index_of_lane(const ResidentState& state, const Effect& effect, size_t l
   return static_cast<int32_t>(word_of_vector(state, effect.indices.vector, lane / 2) >> lane % 2 * 32);
 }
 
-// Of the pages that are there: a mask may keep the instruction from the others.
-uint64_t hash_at(Region place) {
-  uint64_t hash = 0;
-  for (uint64_t done = 0; done < place.bytes;) {
-    uint64_t at = place.offset + done;
-    const uint64_t bytes = std::min(place.bytes - done, kPageBytes - at % kPageBytes);
-    done += bytes;
-    if (!may_read(GuestPtr<const void>(at), bytes)) continue;
-    for (const uint64_t end = at + bytes; at < end; ++at)
-      hash ^= mix(at, *reinterpret_cast<const uint8_t*>(at));
-  }
-  return hash;
-}
-
 bool could_be_ended() {
   Process& process = this_process();
   const SignalAction& at_end = process.action(SIGTERM);
@@ -91,7 +77,7 @@ void SpinWatch::will_touch(Region place, bool writes) {
   constexpr uint64_t kBytesPerStep = 32;  // that take as long to hash
   if (place.bytes == 0) return;
   if (writes && !is_closed_) {
-    if (place.bytes / kBytesPerStep >= work_left_) return end();
+    if (place.bytes / kBytesPerStep >= work_left_) return interrupt();
     work_left_ -= place.bytes / kBytesPerStep;
     written_[written_count_++] = {place, hash_at(place)};
   }
@@ -99,12 +85,13 @@ void SpinWatch::will_touch(Region place, bool writes) {
   this_thread().spinning.note_use(place);
 }
 
-void SpinWatch::before_step(const Effect& effect, uint64_t next_rip, Registers& registers) {
+bool SpinWatch::before_step(Thread& thread, const NextStep& step) {
+  const Effect& effect = step.effect;
   written_count_ = 0;
-  if (effect.kind < Effect::Kind::kOther && effect.kind != Effect::Kind::kOpaque) return end();
+  if (effect.kind < Effect::Kind::kOther && effect.kind != Effect::Kind::kOpaque) return interrupt(), true;
   for (const Operand& operand : effect.operands) {
     if (!operand.is_memory() || effect.kind == Effect::Kind::kAddress) continue;
-    const Region place = operand_reach(effect, operand, next_rip, registers);
+    const Region place = operand_reach(effect, operand, step.next_rip, thread.registers);
     if (effect.indices.count == 0) {
       will_touch(place, operand.is_written);
       continue;
@@ -115,6 +102,7 @@ void SpinWatch::before_step(const Effect& effect, uint64_t next_rip, Registers& 
       will_touch({place.offset + index * operand.scale, place.bytes}, operand.is_written);
     }
   }
+  return true;
 }
 
 void SpinWatch::search(const Registers& registers) {
@@ -137,7 +125,7 @@ void SpinWatch::search(const Registers& registers) {
     is_closed_ = is_on_ = point_ != 0;
     point_ %= std::exchange(steps_, 0);
   } else if (--work_left_ == 0) {
-    end();
+    interrupt();
   } else if (!mark_ || steps_ == steps_to_next_mark_) {
     if (mark_) steps_to_next_mark_ *= 2;
     mark_ = state;
@@ -147,12 +135,25 @@ void SpinWatch::search(const Registers& registers) {
   }
 }
 
-bool SpinWatch::proves_spin(const Registers& registers) {
+void SpinWatch::after_step(Thread& thread) {
   ++steps_;
-  if (!is_closed_) search(registers);
-  if (!is_closed_ || steps_ != point_) return false;
-  end();
-  return watches_device() || could_be_ended();
+  if (!is_closed_) search(thread.registers);
+  if (!is_closed_ || steps_ != point_) return;
+  interrupt();
+  has_proven = watches_device() || could_be_ended();
+}
+
+uint64_t hash_at(Region place) {
+  uint64_t hash = 0;
+  for (uint64_t done = 0; done < place.bytes;) {
+    uint64_t at = place.offset + done;
+    const uint64_t bytes = std::min(place.bytes - done, kPageBytes - at % kPageBytes);
+    done += bytes;
+    if (!may_read(GuestPtr<const void>(at), bytes)) continue;
+    for (const uint64_t end = at + bytes; at < end; ++at)
+      hash ^= mix(at, *reinterpret_cast<const uint8_t*>(at));
+  }
+  return hash;
 }
 
 uint64_t hash_of_resident_state() { return hash_of_resident(resident_state()); }

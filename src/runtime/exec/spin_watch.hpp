@@ -9,8 +9,8 @@
 #include <array>
 #include <optional>
 
-#include "contract/effect.hpp"
 #include "runtime/cpu/registers.hpp"
+#include "runtime/exec/observers.hpp"
 #include "runtime/sched/spinning.hpp"
 
 namespace slowlight::runtime {
@@ -25,14 +25,13 @@ class SpinWatch {
   // steps, or after twice the thread's last round.
   void begin(uint64_t steps);
 
-  // Whether the next instruction is to be a single step.
+  // As an Observer.
   bool is_on() const { return is_on_; }
-  void end() { is_on_ = false; }
+  bool before_step(Thread& thread, const NextStep& step);
+  void after_step(Thread& thread);
+  void interrupt() { is_on_ = false; }
 
-  void before_step(const contract::Effect& effect, uint64_t next_rip, Registers& registers);
-
-  // After each step. If true, call yield_in_spin.
-  bool proves_spin(const Registers& registers);
+  bool has_proven = false;  // at the last step. Clear it, and call yield_in_spin.
 
  private:
   struct State {
@@ -67,7 +66,8 @@ class SpinWatch {
 // Drawn from the time and the registers, but for the flags, which CPUs set differently.
 uint64_t lot_of(Registers registers);
 
-// The running thread's.
+// The running thread's. The first is of the pages that are there: a mask may keep an access from others.
+uint64_t hash_at(contract::Region place);
 uint64_t hash_of_resident_state();
 
 }  // namespace slowlight::runtime

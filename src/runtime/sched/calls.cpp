@@ -169,7 +169,7 @@ const SyscallEntry* entry_of_call(uint64_t number) {
   const Host& host = this_host();
   if (host.is_counted) collect_instructions(thread);
   call_on_cores(thread);
-  if (thread.starving.is_stepped() || !host.port->config.runs_ahead || now() >= host.skipping.next_look ||
+  if (thread.starving.is_on() || !host.port->config.runs_ahead || now() >= host.skipping.next_look ||
       host.debugged)
     return_to_guest();
   if (host.is_counted) grant_instructions(thread);
@@ -257,7 +257,7 @@ void identify_cpu(Thread& thread) {
     deliver_signals(std::exchange(interrupted_call, kNoCall));
   }
   thread.attention |= thread.unpaid != Duration{};
-  thread.attention |= thread.starving.is_stepped() && !this_host().cores;  // so that its calls come back here
+  thread.attention |= thread.starving.is_on() && !this_host().cores;  // so that its calls come back here
   thread.process->space->executor().run(thread);
   __builtin_unreachable();
 }

@@ -13,6 +13,7 @@
 #include "freestanding/vector.hpp"
 #include "runtime/cpu/registers.hpp"
 #include "runtime/device.hpp"
+#include "runtime/exec/tracing.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/kernel.hpp"
 #include "runtime/rdma.hpp"
@@ -103,12 +104,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   } timed;                    // its last computation
   uint32_t pauses = 0;        // since its last call of any kind
   VirtualTime last_pause = kNever;
-  struct {
-    bool for_debugger = false;
-    bool for_program = false;                       // its own trap flag, which `registers` lack
-    bool traps = false;                             // that was set as the present step began
-    bool pushes_flags = false, pops_flags = false;  // that step does
-  } steps;
+  Tracing steps;
 
   // See cores.hpp and counting.hpp.
   VirtualTime due;
@@ -156,7 +152,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   bool pays_for_packets = false;  // likewise, on the model's stack
 
   ResidentState resident;  // stale while the thread runs
-  AtomicInstruction atomic;
+  MemoryOrder order;
   Starving starving;
   Spinning spinning;
 };

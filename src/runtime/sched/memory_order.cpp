@@ -3,19 +3,13 @@
 #include <algorithm>
 
 #include "runtime/cpu/operand_address.hpp"
+#include "runtime/exec/spin_watch.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/sched/counting.hpp"
 #include "runtime/sched/scheduler.hpp"
 
 namespace slowlight::runtime {
 namespace {
-
-unsigned __int128 value_at(Region place) {
-  unsigned __int128 value = 0;
-  static_cast<void>(
-      copy_from_guest(&value, GuestPtr<const void>(place.offset), std::min(place.bytes, sizeof value)));
-  return value;
-}
 
 // Compilers aim their fences there.
 bool is_at_top_of_stack(const Thread& thread, uint64_t address) {
@@ -32,6 +26,17 @@ bool has_shared_part(Region place) {
   return false;
 }
 
+bool is_seen(Thread& thread, const NextStep& step) {
+  const Effect& effect = step.effect;
+  if (shares_all_memory(thread)) return true;
+  if (effect.kind == Effect::Kind::kUnknown || effect.indices.count != 0)
+    return current.space->has_shared_view;
+  return std::ranges::any_of(effect.operands, [&](const Operand& operand) {
+    return operand.is_memory() &&
+           has_shared_part(operand_reach(effect, operand, step.next_rip, thread.registers));
+  });
+}
+
 // When something else may next happen. A try at skipping begins at an access that follows from the program.
 VirtualTime next_of_others() {
   Host& host = this_host();
@@ -46,15 +51,6 @@ VirtualTime next_of_others() {
 bool shares_all_memory(const Thread& thread) {
   const Process& process = *thread.process;
   return process.threads.front() != process.threads.back() || process.space->has_other_users();
-}
-
-bool is_seen(Thread& thread, const Effect& effect, uint64_t next_rip) {
-  if (shares_all_memory(thread)) return true;
-  if (effect.kind == Effect::Kind::kUnknown || effect.indices.count != 0)
-    return current.space->has_shared_view;
-  return std::ranges::any_of(effect.operands, [&](const Operand& operand) {
-    return operand.is_memory() && has_shared_part(operand_reach(effect, operand, next_rip, thread.registers));
-  });
 }
 
 // A thread that has paid is the first of its instant.
@@ -77,14 +73,22 @@ bool await_order(Thread& thread, bool is_seen) {
   return true;
 }
 
-void AtomicInstruction::before_step(const Thread& thread, Region place) {
-  place_ = is_at_top_of_stack(thread, place.offset) ? Region{} : place;
-  before_ = value_at(place_);
+bool MemoryOrder::is_on() { return current.space->is_ordered(); }
+
+bool MemoryOrder::wants_steps() { return !this_host().port->config.runs_ahead; }
+
+bool MemoryOrder::before_step(Thread& thread, const NextStep& step) {
+  if (step.effect.accesses_memory && await_order(thread, is_seen(thread, step))) return false;
+  if (!step.effect.is_atomic) return true;
+  place_ = operand_reach(step.effect, step.effect.operands[0], step.next_rip, thread.registers);
+  if (is_at_top_of_stack(thread, place_.offset)) interrupt();
+  before_ = hash_at(place_);
+  return true;
 }
 
-void AtomicInstruction::after_step(Thread& thread) {
-  if (place_.bytes != 0 && value_at(place_) == before_) owe_for_pause(thread);
-  forget_step();
+void MemoryOrder::after_step(Thread& thread) {
+  if (place_.bytes != 0 && hash_at(place_) == before_) owe_for_pause(thread);
+  interrupt();
 }
 
 }  // namespace slowlight::runtime

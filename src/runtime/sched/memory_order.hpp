@@ -13,35 +13,34 @@
 
 #include "base/time.hpp"
 #include "contract/abi.hpp"
-#include "contract/effect.hpp"
+#include "runtime/exec/observers.hpp"
 
 namespace slowlight::runtime {
-
-struct Thread;
 
 // All of these are for the acting thread of an ordered space.
 
 // An access from then on must stop.
 VirtualTime end_of_free_accesses(Thread& thread);
 
-// Whether others can see each of its accesses; and whether they can see this instruction's.
+// Whether others can see each of its accesses.
 bool shares_all_memory(const Thread& thread);
-bool is_seen(Thread& thread, const contract::Effect& effect, uint64_t next_rip);
 
 // Before an access. True if the thread has had to wait, and others may have run.
 bool await_order(Thread& thread, bool is_seen);
 
-// One that changes nothing is a failed try at a lock, which fetches a cache line, and so costs a pause.
-class AtomicInstruction {
+// One thread's Observer. Translated code stops for it, at atomic instructions too: one that changes nothing
+// is a failed try at a lock, which fetches a cache line, and so costs a pause.
+class MemoryOrder {
  public:
-  // Around its single step. The second may be called after any step.
-  void before_step(const Thread& thread, contract::Region place);
+  static bool is_on();
+  static bool wants_steps();
+  bool before_step(Thread& thread, const NextStep& step);
   void after_step(Thread& thread);
-  void forget_step() { place_ = {}; }
+  void interrupt() { place_ = {}; }
 
  private:
-  contract::Region place_{};
-  unsigned __int128 before_ = 0;
+  contract::Region place_{};  // of the present step, if that is atomic
+  uint64_t before_ = 0;       // its hash
 };
 
 }  // namespace slowlight::runtime

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "runtime/cpu/operand_address.hpp"
+#include "runtime/exec/spin_watch.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/sched/computing.hpp"
 #include "runtime/sched/counting.hpp"
@@ -41,12 +42,7 @@ uint64_t key_of(uint64_t address) {
   return mapping && mapping->shared ? word % (kPageBytes / kWordBytes) : mix(word, this_process().pid);
 }
 
-uint64_t value_at(Region place) {
-  uint64_t value = 0;
-  static_cast<void>(
-      copy_from_guest(&value, GuestPtr<const void>(place.offset), std::min(place.bytes, sizeof value)));
-  return value;
-}
+uint64_t value_at(Region place) { return hash_at({place.offset, std::min<uint64_t>(place.bytes, 8)}); }
 
 // One that spins stops at every point of its round in time.
 Thread* draw_rival(const Thread& waiter) {
@@ -110,7 +106,7 @@ void Starving::begin_steps(Thread& self, uint32_t steps, bool learns) {
   constexpr uint32_t kCallsPerDraw = 32, kStepsMin = 16, kStepsAtTimeout = 256, kReadsAfterTimeout = 4;
   const Host& host = this_host();
   if (!host.is_counted && !host.core.runnable.empty()) note_vain_turn(self);
-  if (learns_ && is_stepped()) return;
+  if (learns_ && is_on()) return;
   steps_left_ = 0;
   if (self.process->start_up.lasts) return;
   const bool has_other = !host.core.runnable.empty();
@@ -182,9 +178,10 @@ bool Starving::show(Thread& self, Thread* waiter) {
   return true;
 }
 
-bool Starving::before_step(Thread& self, const Effect& effect, uint64_t next_rip, bool may_pause) {
+bool Starving::before_step(Thread& self, const NextStep& step) {
+  const auto& [effect, next_rip, may_pause] = step;
   constexpr uint64_t kOwnStackBytes = 1024;  // on either side of its pointer
-  if (std::exchange(has_looked_, true)) return false;
+  if (std::exchange(has_looked_, true)) return true;
   const bool is_counted = this_host().is_counted;
   if (first_step_ == kNever) {
     first_step_ = now();
@@ -198,7 +195,7 @@ bool Starving::before_step(Thread& self, const Effect& effect, uint64_t next_rip
   }
   if (--steps_left_ == 0 || (!is_counted && now() - first_step_ > time_of_calls(kCallsOfTry))) {
     steps_left_ = 0;
-    return false;
+    return true;
   }
   for (const Operand& operand : effect.operands) {
     if (!operand.is_memory() || effect.kind == Effect::Kind::kAddress) continue;
@@ -208,13 +205,13 @@ bool Starving::before_step(Thread& self, const Effect& effect, uint64_t next_rip
       learn(place, operand.is_written);
     } else if (operand.is_written && may_pause && is_counted) {
       const bool is_own = place.offset + kOwnStackBytes - self.registers.rsp < 2 * kOwnStackBytes;
-      return (effect.is_atomic || (!is_own && overwrites_hidden_value(place))) && show(self, nullptr);
+      return !(effect.is_atomic || (!is_own && overwrites_hidden_value(place))) || !show(self, nullptr);
     } else if (operand.is_written && may_pause) {
       Thread* waiter = thread_that_wants(place);
-      return waiter && overwrites_hidden_value(place) && show(self, waiter);
+      return !waiter || !overwrites_hidden_value(place) || !show(self, waiter);
     }
   }
-  return false;
+  return true;
 }
 
 void yield_while_waiting() {

@@ -17,14 +17,12 @@
 #pragma once
 
 #include "base/time.hpp"
-#include "contract/effect.hpp"
 #include "freestanding/list.hpp"
 #include "freestanding/vector.hpp"
+#include "runtime/exec/observers.hpp"
 #include "runtime/kernel.hpp"
 
 namespace slowlight::runtime {
-
-struct Thread;
 
 // Lists a thread that sleeps on a host with Cores, by its deadline.
 struct TimedSleep : ListNode<> {
@@ -45,12 +43,11 @@ class Starving {
   // On a host with Cores, after each call.
   void draw_steps(Thread& self);
 
-  // Whether its next instruction is to be a single step.
-  bool is_stepped() const { return steps_left_ != 0; }
-
-  // Before that, which is looked at once however often it is tried. True if other threads may have run.
-  bool before_step(Thread& self, const contract::Effect& effect, uint64_t next_rip, bool may_pause);
-  void after_step() { has_looked_ = false; }
+  // As an Observer. It looks at a step once, however often that is tried.
+  bool is_on() const { return steps_left_ != 0; }
+  bool before_step(Thread& self, const NextStep& step);
+  void after_step(Thread&) { interrupt(); }
+  void interrupt() { has_looked_ = false; }
 
  private:
   struct Word {
