@@ -27,17 +27,13 @@ enum { kData, kProbe, kAck, kGap };
 struct flow {
   uint32_t id, src, dst;
   struct sockaddr_in receiver;
-  int sock;  // while it sends: switches that hash ports give each socket its own path
+  int sock;   // while it sends: switches that hash ports give each socket its own path
+  int waits;  // for other flows: the list has no start_ns, and the host gives it later
   int64_t bytes, start_ns;
   int64_t done_bytes;  // acknowledged at the sender, or received in order at the receiver
   int64_t rtt_ns;      // of its path, when that is empty
   int64_t rate_bps;    // of its NIC
-  int64_t sent_bytes, sent_bytes_max, timeout_ns, probe_ns, done_ns;
-  char* after;                  // the ids of the flows that it still waits for, or null
-  int after_count;              // how many of them will do; 0 for all
-  int64_t waited_ns, delay_ns;  // when the last of those was done, and the further wait
-  char* timing;                 // of a trace: the span, and the leads
-  int64_t span_end_ns;          // of a trace's marker: when it counts as done
+  int64_t sent_bytes, sent_bytes_max, timeout_ns, probe_ns;
 };
 
 struct packet {
@@ -50,7 +46,7 @@ enum { kHeaderBytes = sizeof(struct packet) - kPayloadBytes };
 static struct flow* flows;  // by start time, and so by id
 static size_t flow_count;
 static int sock, sender_reports, first_port = 7000, is_on_loopback;
-static FILE *completions, *wait_ends_file;
+static FILE *completions, *starts;  // the second only if some flow of the run waits
 static int64_t load_from_ns, load_to_ns;
 static _Atomic int64_t carried_bytes;  // received between those times
 static _Atomic int64_t retransmissions, out_of_order;
@@ -95,7 +91,7 @@ static const char* read_paths(void) {
 // Where hosts have several NICs, the address picks the one that has the same index at both ends.
 static int64_t rate_of_nic(const char* line) {
   const char* rest = line;
-  for (int column = 0; column < 10 && rest; ++column) rest = strchr(rest + 1, ',');
+  for (int column = 0; column < (starts ? 7 : 10) && rest; ++column) rest = strchr(rest + 1, ',');
   unsigned from = 0, to = 0;
   if (rest && sscanf(rest, ",%u,%u", &from, &to) == 2 && from != to)
     errx(1, "src_nic and dst_nic must be equal: %s", line);
@@ -111,11 +107,11 @@ static void read_flows(const char* path) {
   size_t room = 0;
   if (!file || getline(&line, &room, file) < 0) err(1, "%s", path);
   while (getline(&line, &room, file) > 0) {
-    struct flow flow = {.receiver = {.sin_family = AF_INET}};
-    if (sscanf(line, "%u,%u,%u,%15[^,],%ld,%ld,%*[^,],%m[0-9 ],%ld,%d", &flow.id, &flow.src, &flow.dst,
-               address, &flow.bytes, &flow.start_ns, &flow.after, &flow.delay_ns, &flow.after_count) < 6)
-      errx(1, "bad flow: %s", line);
-    if (strstr(line, ",@")) flow.timing = strdup(strstr(line, ",@") + 2);
+    struct flow flow = {.receiver = {.sin_family = AF_INET}, .start_ns = INT64_MAX};
+    const int cells = sscanf(line, "%u,%u,%u,%15[^,],%ld,%ld", &flow.id, &flow.src, &flow.dst, address,
+                             &flow.bytes, &flow.start_ns);
+    if (cells < (starts ? 5 : 6)) errx(1, "bad flow: %s", line);
+    flow.waits = cells == 5;
     flow.rate_bps = rate_of_nic(line);
     inet_pton(AF_INET, address, &flow.receiver.sin_addr);
     is_on_loopback |= ntohl(flow.receiver.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
@@ -136,29 +132,11 @@ static struct flow* find_flow(uint32_t id) {
   return bsearch(&id, flows, flow_count, sizeof *flows, compare_id);
 }
 
-// When its wait for other flows is over, or INT64_MAX if that is not known yet.
-static int64_t wait_ends(struct flow* flow) {
-  int done = 0;
-  char* leads = flow->after ? flow->timing : NULL;
-  const int64_t span_ns = leads ? strtol(leads, &leads, 10) : -1;
-  for (char* ids = flow->after; ids && ids[strspn(ids, " ")];) {
-    const int is_on_begin = ids[0] == ' ' && ids[1] == '0' && ids[2] > ' ';  // a leading zero
-    const struct flow* awaited = find_flow(strtoul(ids, &ids, 10));
-    const int64_t lead_ns = leads ? strtol(leads, &leads, 10) : 0;
-    const int64_t done_ns = !awaited ? 0 : awaited->span_end_ns ? awaited->span_end_ns : awaited->done_ns;
-    if (done_ns || (awaited && is_on_begin && awaited->sent_bytes_max)) {
-      flow->waited_ns = MAX(flow->waited_ns, done_ns - lead_ns);
-      ++done;
-    } else if (flow->after_count == 0) {
-      return INT64_MAX;
-    }
-  }
-  if (flow->after && done < flow->after_count) return INT64_MAX;
-  const int64_t due_ns = MAX(flow->start_ns, flow->waited_ns + flow->delay_ns);
-  if (flow->after && wait_ends_file) fprintf(wait_ends_file, "%u,%ld\n", flow->id, due_ns);
-  if (span_ns >= 0) flow->span_end_ns = due_ns + span_ns;
-  flow->after = NULL;
-  return flow->waited_ns + flow->delay_ns;
+// The host writes a row once it knows when a waiting flow starts. Reading it takes no time.
+static void read_starts(void) {
+  uint32_t id;
+  for (int64_t start_ns; starts && fscanf(starts, "%u,%ld", &id, &start_ns) == 2;)
+    find_flow(id)->start_ns = start_ns;
 }
 
 static void send_packet(struct flow* flow, uint32_t kind, int64_t size) {
@@ -170,8 +148,6 @@ static void send_packet(struct flow* flow, uint32_t kind, int64_t size) {
 
 // Sends what the window allows. Returns when the flow next needs attention.
 static int64_t send_data(struct flow* flow, int64_t now) {
-  const int64_t begin_ns = wait_ends(flow);
-  if (now < begin_ns) return begin_ns;
   if (now >= flow->probe_ns) {
     if (flow->timeout_ns) send_packet(flow, kProbe, 0);
     flow->timeout_ns = MAX(kTimeoutNsMin, 2 * MAX(flow->rtt_ns, flow->timeout_ns));
@@ -211,9 +187,8 @@ static void take_packet(const struct packet* packet, int64_t size, struct sockad
     sendto(sock, &ack, kHeaderBytes, 0, &from, sizeof from);
   }
   if (before == flow->bytes || flow->done_bytes < flow->bytes) return;
-  flow->done_ns = now;
   if (is_sender && flow->sock != sock) close(flow->sock);
-  if (is_sender == sender_reports) {
+  if (starts || is_sender == sender_reports) {
     fprintf(completions, "%u,%ld\n", flow->id, now);
     fflush(completions);
   }
@@ -281,11 +256,10 @@ int main(int argc, char** argv) {
   load_from_ns = hint("SLOWLIGHT_LOAD_FROM_NS", 0);
   load_to_ns = hint("SLOWLIGHT_LOAD_TO_NS", 0);
   if (load_to_ns) signal(SIGTERM, report);
-  const char* exact = getenv("SLOWLIGHT_EXACT_FLOWS");  // {flows} with leading zeros: see wait_ends()
-  read_flows(exact && strncmp(exact, argv[2], strlen(argv[2])) == 0 ? exact : argv[2]);
+  const char* path = getenv("SLOWLIGHT_STARTS");
+  if (path && !(starts = fdopen(open(path, O_RDONLY | O_NONBLOCK), "r"))) err(1, "%s", path);
+  read_flows(argv[2]);
   if (!(completions = fopen("completions.csv", "a"))) err(1, "completions.csv");
-  if (hint("SLOWLIGHT_WAIT_ENDS", 0) && (wait_ends_file = fopen("wait_ends.csv", "a")))
-    setlinebuf(wait_ends_file);
   const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = port_of(host)};
   sock = socket(AF_INET, SOCK_DGRAM, 0);
   if (bind(sock, &address, sizeof address) != 0) err(1, "bind");
@@ -293,6 +267,7 @@ int main(int argc, char** argv) {
   for (size_t oldest = 0;;) {
     const int64_t now = now_ns();
     int64_t wake = now + 1000000000;
+    read_starts();
     for (size_t i = oldest; i < flow_count; ++i) {
       struct flow* flow = &flows[i];
       if (flow->src != host || flow->done_bytes == flow->bytes) {
@@ -301,12 +276,12 @@ int main(int argc, char** argv) {
       }
       const int64_t next = flow->start_ns > now ? flow->start_ns : send_data(flow, now);
       wake = MIN(wake, next);
-      if (flow->start_ns > now) break;
+      if (flow->start_ns > now && !flow->waits) break;
     }
-    struct pollfd readable = {sock, POLLIN, 0};
+    struct pollfd readable[] = {{sock, POLLIN, 0}, {starts ? fileno(starts) : -1, POLLIN, 0}};
     const struct timespec timeout = {(wake - now) / 1000000000, (wake - now) % 1000000000};
-    const int ready = ppoll(&readable, 1, &timeout, NULL);
-    if (ready > 0) receive();
+    const int ready = ppoll(readable, 2, &timeout, NULL);
+    if (readable[0].revents) receive();
     if (ready == 0 && !load_to_ns && oldest == flow_count && has_received_all(host)) return 0;
   }
 }

@@ -100,6 +100,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Collectives as schedules](collectives.md)
 - [A training step as phases](training-step.md)
 - [Traces as flows](traces.md)
+- [The host resolves waits](resolving-waits.md)
 - [A sweep as an artifact](packed-sweeps.md)
 - [Ideal times where paths differ](ideal-times.md)
 

@@ -116,7 +116,7 @@ opens each connection 1 ms, or four of its host's longest round trips if that is
 host (the last used first), and puts one flow on it at a time. Once its host's flows have begun it opens one at a time, after those that are due. One that is refused is tried again after four round trips.
 
 - It keeps as many ready as flows to that host start within four round trips. Against congestion it adds more, up to one for each flow of that millisecond: 64 at once, and then one for every eighth flow.
-- A flow that waits for others takes one from a reserve, which is filled up as it is used: 16 connections to a host, down to 2 where there are many such hosts, and up to 1,024 where flows have the same wait or start close together.
+- A flow that waits for others takes one from a reserve, which is filled up as it is used: 16 connections to a host, down to 2 where there are many such hosts, and up to 1,024 where such flows have consecutive ids, as those of a burst do, or follow rows that start close together. The list no longer says what they wait for.
 - A flow that finds none ready takes the first that opens or comes free.
 
 So a handshake is timed only in a burst or a backlog beyond that, and in a flow that starts before one can have ended: nothing is sent before the

@@ -3,7 +3,23 @@
 **Problem.** No recorded training workload could be played. GOAL, Chakra and SimAI all describe steps with dependencies, so each reader makes one `Trace`, and one walk turns that into a file's flows.
 Collectives use the existing schedules. Chakra's messages are decoded with protozero, which is only headers: libprotobuf would need a copy of Chakra's schema in the tree. The other two have no library.
 
+## Computations that the host resolves
+
+Since the host resolves waits, a trace is a graph of flows and computations, and the markers of the next section are gone.
+
+| Question | Options | Why |
+|---|---|---|
+| Who gets a processor | The order on an empty network, or **whichever is ready first** | With the fixed order, one lost message made a rank idle: 3.01 ms for 2.02 |
+| How waits stay linear | Drop implied terms and join delays, or **a node without a length wherever over four terms would be copied** | The search refused 20,000 receives with 1 ns after each. They now take 40,000 waits. A chain hands its terms on, so the ideal still sees which flows share a link. |
+| The last computations | A marker for each, or **a node that the host records** | A marker is a flow that can be lost, and cannot leave a latency early when nobody knows the end in advance |
+| The ideal | The walk's order, or **the same play on an empty network** | The walk's estimates leave out shared links. Its order could hold a ready computation behind a late one, and so give an ideal above the real time. |
+| The critical path | The coordinator replays the graph, or **the host records each start's cause** | The coordinator has only one end's report. The cause passes through a busy processor, or a message that came early would be blamed for a computation that it had no part in. So it can be a flow with a greater id, and such a chain is closed when the run ends. |
+
+Sends and receives of one tag are still paired before the run, since a flow's size and id must be in its receiver's list.
+
 ## One delay for several waits
+
+This is how it was up to model 10.
 
 A step begins at the latest of several terms, each a flow's end plus some computation. The flow contract has one delay.
 

@@ -22,58 +22,40 @@ bool take_address(std::string_view& row, uint32_t& address) {
 [[gnu::flatten]] std::optional<Flow> parse(std::string_view row) {
   Flow flow{.row = row.data()};
   if (!take_number(row, flow.id) || !take_number(row, flow.src) || !take_number(row, flow.dst) ||
-      !take_address(row, flow.dst_address) || !take_number(row, flow.bytes) ||
-      !take_number(row, flow.start) || flow.bytes == 0) {
+      !take_address(row, flow.dst_address) || !take_number(row, flow.bytes) || flow.bytes == 0) {
     return {};
   }
+  flow.waits = row.starts_with(',');
+  if (flow.waits) row.remove_prefix(1);
+  if (!flow.waits && !take_number(row, flow.start)) return {};
   flow.is_reply = take_until(row, ',') == "reply";
-  flow.after = take_until(row, ',');
-  if (!row.empty() && !take_number(row, flow.delay)) return {};
-  if (!row.empty() && !take_number(row, flow.awaited)) return {};
-  if (const size_t blank = flow.after.rfind(' ');
-      blank != row.npos && blank + 2 < flow.after.size() && flow.after[blank + 1] == '0') {
-    std::string_view last = flow.after.substr(blank);
-    flow.entry = take_id(last);
-    if (!flow.entry) return {};
-    flow.after = flow.after.substr(0, blank);
-    flow.awaited -= flow.awaited != 0;
-  }
-  if (!row.empty() && row[0] != '@' &&
-      !(take_number(row, flow.src_nic) && take_number(row, flow.dst_nic) &&
-        take_address(row, flow.src_address) && take_number(row, flow.path.round_trip) &&
-        take_number(row, flow.path.switches))) {
+  if (constexpr std::string_view kNoWaits = ",0,0,"; row.starts_with(kNoWaits))
+    row.remove_prefix(kNoWaits.size());
+  if (!row.empty() && !(take_number(row, flow.src_nic) && take_number(row, flow.dst_nic) &&
+                        take_address(row, flow.src_address) && take_number(row, flow.path.round_trip) &&
+                        take_number(row, flow.path.switches))) {
     return {};
   }
-  if (!row.starts_with('@')) return flow;
-  flow.has_timing = true;
-  flow.leads = row.substr(1);
-  if (!take_number(flow.leads, flow.span, ' ')) return {};
   return flow;
-}
-
-Nanos longest_delay_of(const Flow& flow) {
-  Nanos least_lead = 0, lead = 0;
-  for (std::string_view leads = flow.leads; take_number(leads, lead, ' ');)
-    least_lead = std::min(least_lead, lead);
-  return flow.delay - least_lead + std::max<Nanos>(flow.span, 0);
 }
 
 }  // namespace
 
-std::optional<uint32_t> take_id(std::string_view& ids) {
-  while (ids.starts_with(' ')) ids.remove_prefix(1);
-  uint32_t id = 0;
-  return take_number(ids, id, ' ') ? std::optional(id) : std::nullopt;
-}
-
 std::optional<Flow> FlowList::Cursor::next() {
   while (!rows_.empty()) {
-    if (const std::string_view row = take_row(rows_); !row.empty()) return parse(row);
+    const std::string_view row = take_row(rows_);
+    if (row.empty()) continue;
+    Flow flow = parse(row).value();
+    flow.waits ? flow.start = last_start_ : last_start_ = flow.start;
+    return flow;
   }
   return {};
 }
 
 std::optional<Flow> FlowList::Cursor::next_from(uint32_t host) {
+  while (has_waits_) {
+    if (const std::optional<Flow> flow = next(); !flow || flow->src == host) return flow;
+  }
   while (!rows_.empty()) {
     const std::string_view row = take_row(rows_);
     uint32_t id = 0, src = 0;
@@ -93,16 +75,15 @@ FlowList::FlowList(const char* path, uint32_t host) : rows_(map_file(path)) {
     const std::string_view row = take_row(rest);
     if (row.empty()) continue;
     const std::optional<Flow> flow = parse(row);
-    if (!flow || !std::ranges::all_of(flow->after, [](char c) { return c == ' ' || (c >= '0' && c <= '9'); }))
-      die("%s:%zu is not flow,src,dst,dst_address,bytes,start_ns,class[,after[,delay_ns[,after_count]]]",
-          path, number);
-    longest_delay_ = std::max(longest_delay_, longest_delay_of(*flow));
-    has_timing_ |= flow->has_timing;
+    if (!flow) die("%s:%zu is not flow,src,dst,dst_address,bytes,start_ns,class", path, number);
+    has_waits_ |= flow->waits;
+    own_waiting_count_ += flow->waits && flow->src == host;
     own_count_ += flow->src == host || flow->dst == host;
     if (flow->src_address != 0) note_nics(*flow, host);
     if (flow->src == host) own_nics_.set(flow->src_nic);
     if (flow->dst == host) own_nics_.set(flow->dst_nic);
-    by_start &= std::exchange(last_start, flow->start) <= flow->start;
+    if (!flow->waits && first_start_ == 0) first_start_ = flow->start;
+    if (!flow->waits) by_start &= std::exchange(last_start, flow->start) <= flow->start;
     ids_rise &= by_start && std::exchange(last_id, flow->id) < flow->id;
   }
   if (!by_start) sort_by_start();

@@ -16,17 +16,10 @@ struct Flow {
   uint32_t id = 0;
   uint32_t dst_address = 0;  // in network byte order
   uint32_t src = 0, dst = 0;
-  uint32_t awaited = 0;   // how many of `after` must be done, or 0 for all; FlowPlayer then counts it down
   bool is_reply = false;  // by its class
+  bool waits = false;     // for other flows, so the list has no start for it
   uint64_t bytes = 0;
-  Nanos start = 0;
-  std::string_view after;         // the ids of the flows that must be done at `src` before this one begins
-  Nanos delay = 0;                // a further wait after those
-  std::optional<uint32_t> entry;  // a flow of `src` that must have begun too
-  std::string_view leads;         // empty, or for each of `after`, by how much its own delay is shorter
-  Nanos span = -1;                // of a trace's marker: it counts as done so long after its wait
-  bool has_timing = false;        // the column of those two
-  bool has_begun = false;
+  Nanos start = 0;  // of one that waits and is not yet released: that of the rows above, which is no later
   const char* row = nullptr;  // in the list's text
 
   // Only where hosts have several NICs.
@@ -43,9 +36,6 @@ inline const Path& path_of(const Settings& settings, const Flow& flow) {
                                : settings.path_to(flow.src == settings.index ? flow.dst : flow.src);
 }
 
-// Takes the first of some ids that blanks separate.
-std::optional<uint32_t> take_id(std::string_view& ids);
-
 class FlowList {
  public:
   // Goes through the flows by start time.
@@ -58,16 +48,18 @@ class FlowList {
 
    private:
     friend FlowList;
-    explicit Cursor(std::string_view rows) : rows_(rows) {}
+    Cursor(std::string_view rows, bool has_waits) : rows_(rows), has_waits_(has_waits) {}
 
     std::string_view rows_;  // the rest
+    bool has_waits_;
+    Nanos last_start_ = 0;
   };
 
   // Checks every row, and ends the program at a bad one.
   FlowList(const char* path, uint32_t host);
   FlowList(const FlowList&) = delete;
 
-  Cursor begin() const { return Cursor(rows_); }
+  Cursor begin() const { return {rows_, has_waits_}; }
 
   std::optional<Flow> find(uint32_t id) const;
 
@@ -86,24 +78,27 @@ class FlowList {
   const std::vector<uint32_t>& own_addresses() const { return own_addresses_; }
   bool has_inside() const { return has_inside_; }
 
-  Nanos longest_delay() const { return longest_delay_; }  // with its span
-  bool has_timing() const { return has_timing_; }
+  // How many of those that it sends wait for others.
+  size_t own_waiting_count() const { return own_waiting_count_; }
+
+  // The first that the list gives, or 0.
+  Nanos first_start() const { return first_start_; }
 
  private:
-  static constexpr size_t kRowBytesMin = sizeof "0,0,0,0.0.0.0,1,0";  // with its line end
+  static constexpr size_t kRowBytesMin = sizeof "0,0,0,0.0.0.0,1,,";  // with its line end
 
   void note_nics(const Flow& flow, uint32_t host);
   void sort_by_start();
 
   std::string_view rows_;
   std::string sorted_;  // holds the rows if the file had them in another order
-  size_t own_count_ = 0;
+  size_t own_count_ = 0, own_waiting_count_ = 0;
   std::bitset<UINT8_MAX + 1> own_nics_;
   std::unordered_map<uint32_t, Cursor>
       by_id_;  // only if the ids do not rise, as they do in the emulator's lists
-  Nanos longest_delay_ = 0;
+  Nanos first_start_ = 0;
   std::vector<uint32_t> own_addresses_;
-  bool has_inside_ = false, has_timing_ = false;
+  bool has_inside_ = false, has_waits_ = false;
 };
 
 }  // namespace guest

@@ -3,7 +3,6 @@
 // for each other.
 #pragma once
 
-#include <deque>
 #include <queue>
 #include <unordered_map>
 #include <vector>
@@ -22,11 +21,19 @@ class FlowPlayer {
   Flow* find_incoming(uint32_t id);
   bool has_received(uint32_t id) const;
 
-  // When take_due() next has something.
+  // When take_due() next has something, as far as is known.
   Nanos next_start() const { return next_start_; }
 
+  // Sleep no longer than until this is readable, and then call take_due(). It is -1, which poll() passes
+  // over, if none of the host's flows waits.
+  int starts_descriptor() const { return starts_; }
+  bool awaits_starts() const { return unreleased_ != 0; }
+
   // A flow that this host should now begin to send, or null.
-  Flow* take_due(Nanos now) { return now < next_start_ ? nullptr : take_next(now); }
+  Flow* take_due(Nanos now) {
+    if (awaits_starts() && now != starts_read_at_) read_starts(now);
+    return now < next_start_ ? nullptr : take_next();
+  }
 
   // The last byte has been read, or at the sender, acknowledged. Reports it if that falls to this end, and
   // destroys `flow`. A flow inside the host is finished once, for both its ends.
@@ -41,51 +48,26 @@ class FlowPlayer {
     }
   };
 
-  // Rows that start together and wait for ever later flows, as a collective's do. A row is read once a flow
-  // is finished that is late enough to release it.
-  struct Backlog {
-    FlowList::Cursor rows;
-    size_t count = 0;
-    uint32_t next_awaited = 0, last_awaited = 0;  // the least id and the greatest that may release one
-  };
-
-  struct Waiter {
-    uint32_t id;
-    Nanos lead;
-  };
-
   Flow& hold(const Flow& flow) { return held_.emplace(flow.id, flow).first->second; }
-  std::optional<Flow> find_finished(uint32_t id) const;
-  bool counts_as_done(uint32_t id) const;
-  Flow* take_next(Nanos now);
+  Flow* take_next();
   void look_ahead();
-  bool admit(const Flow& row);
-  bool release(Flow& flow);
-  void put_off_next_rows();
-  void admit_from(Backlog& backlog, uint32_t id);
-  void keep_time(uint32_t id, Nanos done, Nanos now);
-  void count_as_done(const Flow& flow, Nanos done, Nanos now, bool reports_waits);
+  void read_starts(Nanos now);
 
   uint32_t host_;
-  bool sender_reports_;
+  bool sender_reports_, both_report_;
   int completions_;
-  const int wait_ends_;  // or -1
   FlowList list_;
-  FlowList::Cursor sending_ = list_.begin();  // has passed the flows that were held or put off
-  std::vector<Backlog> backlogs_;
+  FlowList::Cursor sending_ = list_.begin();  // has passed the flows that were held, and those that wait
   std::vector<bool> is_finished_ = std::vector<bool>(list_.places());
-  std::vector<bool> counts_as_done_ = is_finished_;  // a marker does from when it begins
-  uint32_t last_finished_ = 0;                       // no greater id is, or counts as done
+  uint32_t last_finished_ = 0;  // no greater id is
   std::unordered_map<uint32_t, Flow> held_;
-  std::unordered_map<uint32_t, std::vector<Waiter>> waiters_;   // by the id that they wait for
-  std::unordered_map<uint32_t, std::vector<Flow*>> followers_;  // by their entry, which is all that they lack
-  std::unordered_map<uint32_t, Nanos>
-      done_at_;                 // while a delay from then could put off a row that is not yet read
-  std::deque<uint32_t> timed_;  // those, the oldest first
   std::priority_queue<Flow*, std::vector<Flow*>, StartsLater> ready_;  // these wait only for their start
   Nanos next_start_ = kNever;
-  Nanos read_until_ = 0;  // no row that `sending_` has left starts earlier
+  Nanos read_until_ = 0;  // no row that `sending_` has left gives an earlier start
   size_t unfinished_ = list_.own_count();
+  size_t unreleased_ = list_.own_waiting_count();
+  int starts_ = -1;
+  Nanos starts_read_at_ = -1;
 };
 
 }  // namespace guest

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <utility>
 
 namespace guest {
 namespace {
@@ -124,12 +125,16 @@ void Ports::send(std::span<mmsghdr> messages, std::span<const Number> ports) {
 size_t Ports::receive(std::span<mmsghdr> messages, std::span<Number> ports, Nanos timeout) {
   const timespec limit = timespec_of(std::max<Nanos>(timeout, 0));
   if (epoll_ < 0) {
-    pollfd readable{sockets_[kListening], POLLIN, 0};
-    if (!more_waiting_ && timeout > 0 && ppoll(&readable, 1, &limit, nullptr) <= 0) return 0;
-    const size_t count = receive_waiting(readable.fd, messages);
+    pollfd readable[] = {{sockets_[kListening], POLLIN, 0}, {alarm_, POLLIN, 0}};
+    if (!more_waiting_ && timeout > 0 &&
+        (ppoll(readable, 1 + (alarm_ >= 0), &limit, nullptr) <= 0 || readable[0].revents == 0))
+      return 0;
+    const size_t count = receive_waiting(readable[0].fd, messages);
     more_waiting_ = count == messages.size();
     return count;
   }
+  if (epoll_event event{EPOLLIN, {.u32 = kListening}}; alarm_ >= 0)
+    must(epoll_ctl(epoll_, EPOLL_CTL_ADD, std::exchange(alarm_, -1), &event), "epoll_ctl");
   if (unread_.empty()) {
     const int ready = epoll_pwait2(epoll_, events_.data(), kBatchMax, &limit, nullptr);
     if (ready < 0 && errno != EINTR) must(ready, "epoll_pwait2");

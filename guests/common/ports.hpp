@@ -42,6 +42,9 @@ class Ports {
   // begin as kListening.
   size_t receive(std::span<mmsghdr> messages, std::span<Number> ports, Nanos timeout);
 
+  // From now on receive() also returns when this descriptor is readable, unless it is -1.
+  void wake_for(int descriptor) { alarm_ = descriptor; }
+
   // It is readable whenever one of the sockets is.
   int descriptor() const { return epoll_ < 0 ? sockets_[kListening] : epoll_; }
 
@@ -67,6 +70,7 @@ class Ports {
   std::map<Number, std::deque<Kept>> kept_;  // none is empty
   std::array<epoll_event, kBatchMax> events_{};
   std::span<const epoll_event> unread_;
+  int alarm_ = -1;  // of wake_for(), until `epoll_` has it
 };
 
 }  // namespace guest

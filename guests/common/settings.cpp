@@ -143,8 +143,7 @@ Settings::Settings(int argc, char** argv, std::initializer_list<Option> own_opti
   options.insert(options.end(), own_options);
   if (argc < 3 || argc % 2 == 0) show_usage(options);
   index = number("INDEX", argv[1], 0, UINT32_MAX);
-  const char* exact = getenv("SLOWLIGHT_EXACT_FLOWS");  // unless a script has made another list of {flows}
-  flows_path = exact != nullptr && std::string_view(exact).starts_with(argv[2]) ? exact : argv[2];
+  flows_path = argv[2];
   for (int i = 3; i < argc; i += 2) {
     const auto option = std::ranges::find(options, std::string_view(argv[i]), &Option::name);
     if (option == options.end()) show_usage(options);

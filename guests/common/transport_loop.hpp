@@ -26,6 +26,8 @@ class TransportLoop {
       nics_.push_back(by_nic_[nic].get());
     }
     if (player_.list().has_inside()) copies_ = std::make_unique<InsideCopies>(player_);
+    if (nics_.size() == 1 && !copies_)
+      nics_[0]->protocol.socket().ports().wake_for(player_.starts_descriptor());
     report_at_the_end(settings, Endpoint::report_counters);
   }
 
@@ -74,6 +76,7 @@ class TransportLoop {
     }
     polled_.clear();
     for (Nic* nic : nics_) polled_.push_back({nic->protocol.socket().ports().descriptor(), POLLIN, 0});
+    if (player_.awaits_starts()) polled_.push_back({player_.starts_descriptor(), POLLIN, 0});
     if (copies_) polled_.push_back({copies_->descriptor(), POLLIN, 0});
     const timespec limit = timespec_of(std::max<Nanos>(timeout, 0));
     ppoll(polled_.data(), polled_.size(), &limit, nullptr);

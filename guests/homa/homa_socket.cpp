@@ -122,10 +122,10 @@ uint64_t HomaSocket::arrived_bytes(uint32_t head_bytes) const {
   return bytes;
 }
 
-bool HomaSocket::await(Nanos time) const {
-  pollfd wanted{fd_, POLLIN};
+bool HomaSocket::await(Nanos time, int other) const {
+  pollfd wanted[] = {{fd_, POLLIN}, {other, POLLIN}};
   const timespec timeout{time / 1'000'000'000, time % 1'000'000'000};
-  return ppoll(&wanted, 1, &timeout, nullptr) != 0;
+  return ppoll(wanted, 2, &timeout, nullptr) != 0;
 }
 
 }  // namespace guest

@@ -54,8 +54,8 @@ class HomaSocket {
   // signal's handler may ask.
   uint64_t arrived_bytes(uint32_t head_bytes) const;
 
-  // False if no message came in that time.
-  bool await(Nanos time) const;
+  // False if no message came in that time, and the `other` descriptor did not become readable.
+  bool await(Nanos time, int other) const;
 
  private:
   static constexpr size_t kPageBytes = 64 << 10;

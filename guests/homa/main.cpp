@@ -73,7 +73,7 @@ class HomaPlayer {
       while (Flow* flow = player_.take_due(now)) start(*flow);
       const bool is_done = player_.all_finished() && !settings_.is_ended_by_the_run();
       const Nanos wait = is_done ? kLinger : std::max<Nanos>(player_.next_start() - now, 0);
-      if (!socket_.await(wait) && is_done) return;
+      if (!socket_.await(wait, player_.starts_descriptor()) && is_done) return;
     }
   }
 

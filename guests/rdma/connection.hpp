@@ -35,7 +35,7 @@ struct Messages {
 };
 
 // A short reply must not wait behind a long one.
-inline bool has_own_connection(const Flow& flow) { return flow.after.empty() || flow.is_reply; }
+inline bool has_own_connection(const Flow& flow) { return !flow.waits || flow.is_reply; }
 
 class Connection {
  public:

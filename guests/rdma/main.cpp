@@ -49,7 +49,10 @@ class RdmaPlayer {
       if (flow.dst == host_) open_device(flow.dst_nic);
     }
     foreseen_ = later_.next();
-    if (foreseen_) prepare(foreseen_->start, 0);  // start-up is free until the clock is read
+    epoll_event event{EPOLLIN, {.ptr = nullptr}};
+    if (const int starts = player_.starts_descriptor(); starts >= 0)
+      must(epoll_ctl(epoll_, EPOLL_CTL_ADD, starts, &event), "epoll_ctl");
+    prepare(player_.list().first_start(), 0);  // start-up is free until the clock is read
   }
 
   // It never ends by itself, since a peer may yet need an acknowledgement again.
@@ -214,8 +217,10 @@ class RdmaPlayer {
 
   void poll_until(Nanos time) {
     bool found = false;
+    epoll_event start{};
     do {
       for (Device* device : in_use_) found |= take_completions(*device);
+      found = found || (player_.awaits_starts() && epoll_wait(epoll_, &start, 1, 0) != 0);
     } while (!found && clock_now() < time);
   }
 
@@ -226,9 +231,10 @@ class RdmaPlayer {
         epoll_pwait2(epoll_, events.data(), events.size(), span < kNever / 2 ? &timeout : nullptr, nullptr);
     if (count < 0 && errno != EINTR) must(count, "epoll_pwait2");
     for (int i = 0; i < count; ++i) {
-      auto& device = *static_cast<Device*>(events[i].data.ptr);
-      device.take_event();
-      take_completions(device);
+      auto* device = static_cast<Device*>(events[i].data.ptr);
+      if (device == nullptr) continue;  // the starts
+      device->take_event();
+      take_completions(*device);
     }
   }
 

@@ -140,6 +140,7 @@ class SctpPlayer {
     fill_payload(settings.index, message_.data(), message_.size());
     configure_stack();
     report_at_the_end(settings, report_counters);
+    tunnel_.wake_for(player_.starts_descriptor());
     listener_ = open_socket(sctp_address(nullptr, kSctpPort), settings.longest_round_trip());
     if (usrsctp_listen(listener_, SOMAXCONN) != 0) die("listen: %s", strerror(errno));
   }

@@ -28,6 +28,8 @@ class Tunnel {
   // has passed. True if anything arrived.
   bool exchange(Nanos timeout);
 
+  void wake_for(int descriptor) { ports_.wake_for(descriptor); }
+
   // By which link the packets for that flow's other end leave. All others are taken to use the first.
   void note_way(const Flow& flow, bool sends);
 

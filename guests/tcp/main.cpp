@@ -63,10 +63,11 @@ class TcpPlayer {
     must(bind(listener_, reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
     must(listen(listener_, SOMAXCONN), "listen");
     watch(listener_, EPOLLIN);
+    if (player_.starts_descriptor() >= 0) watch(player_.starts_descriptor(), EPOLLIN);
     if (settings.marking == Extent::kNone) refuse_dctcp(listener_);
     for (FlowList::Cursor flows = later_; const std::optional<Flow> flow = flows.next_from(settings.index);)
       count(*flow, peers_[way_of(*flow)]);
-    if (const std::optional<Flow> first = FlowList::Cursor(later_).next()) first_start_ = first->start;
+    first_start_ = player_.list().first_start();
     if (!per_flow) foreseen_ = later_.next_from(settings.index);
   }
 
@@ -101,14 +102,14 @@ class TcpPlayer {
     uint32_t unstarted = 0;         // flows to it
     uint32_t expected = 0;          // those of them that start soon
     uint32_t waiting = 0;           // and those that may, but wait for others
-    uint32_t twins = 0;             // waiting flows so far with the same wait as the last
+    uint32_t twins = 0;             // waiting flows so far whose id follows the last one's, as in a burst
     uint32_t timed = 0;             // and the other ones with a start of their own
     std::list<Nanos> recent;        // the starts within `brief` of the last that was foreseen
     uint32_t crowd = 0;             // the most of those so far
     uint32_t open = 0, closed = 0;  // connections
     uint32_t asked = 0;             // its entries in to_top_up_
     Nanos last_start = 0;           // of the last waiting flow to be foreseen
-    std::string_view last_after;
+    uint32_t next_id = 0;           // after its id
     bool has_waits = false;
     std::list<int> opening;   // connections in their handshake, the oldest last
     std::list<int> spare;     // open ones without a flow, the last used last
@@ -134,13 +135,13 @@ class TcpPlayer {
     peer.own_address = flow.src_address;
     peer.way = way_of(flow);
     ++peer.unstarted;
-    if (!flow.after.empty() && !std::exchange(peer.has_waits, true)) ++peers_with_waits_;
+    if (flow.waits && !std::exchange(peer.has_waits, true)) ++peers_with_waits_;
   }
 
   void foresee(const Flow& flow, Peer& peer) {
-    ++(flow.after.empty() ? peer.expected : peer.waiting);
-    if (!flow.after.empty()) {
-      const bool is_twin = std::exchange(peer.last_after, flow.after) == flow.after;
+    ++(flow.waits ? peer.waiting : peer.expected);
+    if (flow.waits) {
+      const bool is_twin = std::exchange(peer.next_id, flow.id + 1) == flow.id;
       const bool is_timed = std::exchange(peer.last_start, flow.start) != flow.start && !is_twin;
       peer.twins += is_twin;
       peer.timed += is_timed;
@@ -203,7 +204,7 @@ class TcpPlayer {
     --peer.unstarted;
     find_connection(flow, peer, now);
     if (per_flow_) return;
-    --(flow.after.empty() ? peer.expected : peer.waiting);
+    --(flow.waits ? peer.waiting : peer.expected);
     extra_credit_ = std::min(extra_credit_ + 1, kExtrasAtOnce * kFlowsPerExtra);
     ask_to_top_up(peer);
   }
@@ -294,6 +295,7 @@ class TcpPlayer {
   }
 
   void handle(int fd, uint32_t events) {
+    if (fd == player_.starts_descriptor()) return;
     if (fd == listener_) {
       while ((fd = accept4(listener_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)) >= 0)
         watch(add_stream(fd).fd, EPOLLIN | EPOLLRDHUP);

@@ -6,4 +6,4 @@
 - **Fix:** The exact list gives the stage's own last flow a longer delay, by a negative lead. A marker after each pass would have served all players, but adds flows that can be lost, and round trips that the step lacks. **A player that reads only `{flows}`** is early as before, and does not fail for it.
 - **Test:** `tests/e2e/traffic/test_stragglers.py`, `test_a_late_acknowledgement_holds_up_all_of_the_last_backward_passes` and the test after it
 - **Cost:** Such a step's exact list has two more columns. The bundled players write a row of `wait_ends.csv` for each flow with leads.
-- **What remains is shown by:** `tests/faults/known_bugs/traffic/first-stage-skips-backward-passes`
+- **Since model 11:** The host resolves the longer delay, so every player has it.

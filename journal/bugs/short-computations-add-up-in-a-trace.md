@@ -7,3 +7,4 @@
 - **Why `{flows}` cannot be exact:** Let a flow begin at the later of *a* + *d* and *b*, where *a* and *b* are arrivals at its sender. A delay of *d* is late whenever *b* is last. Any other flow that follows *a* ends at that sender a round trip later at least, which is late if *d* is shorter. A marker from *a*'s sender does not follow *a*, so it is early whenever *a* queues, and hides what users measure.
 - **Test:** `tests/e2e/traffic/test_long_traces.py`, and `Goal.by_the_exact_list_a_trace_of_any_length_is_on_time`
 - **Cost:** A wait takes 16 bytes more while a file is read. Fewer terms are implied, so there can be more markers: two to five times as many in random traces with computations of a few microseconds, where `{flows}` alone is then up to 0.15% late, for 0.08%.
+- **Since model 11:** The host resolves [the trace's own computations](../traces.md#computations-that-the-host-resolves), so every player is on time. The test is `Goal.seeded_traces_have_only_their_messages_and_mean_what_they_say`.

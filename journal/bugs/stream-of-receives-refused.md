@@ -6,4 +6,4 @@
 - **Fix:** A step with one follower hands its moment on, and a long moment of one delay is searched only when it has grown by an eighth. Markers would have cost a round trip. Computations of a few nanoseconds between the receives still count their terms.
 - **Test:** `tests/experiment/goal_test.cpp`, `a_long_stream_of_receives_ends_with_all_its_messages`
 - **Cost:** None
-- **What remains is shown by:** `tests/faults/known_bugs/traffic/receives-between-computations-refused`
+- **What remained:** [Computations between the receives](receives-between-computations-refused.md)

@@ -31,6 +31,10 @@ inline constexpr std::string_view kPathsPath = "/slowlight/paths.csv";
 // When faults make those longer.
 inline constexpr std::string_view kDetoursPath = "/slowlight/detours.csv";
 
+// Only if some flow waits: what the runtime resolves, and where it tells each player of the flows' starts.
+inline constexpr std::string_view kWaitsPath = "/slowlight/waits";
+inline constexpr std::string_view kStartsPath = "/slowlight/starts";
+
 // The file in the working folder to which programs report their flows.
 inline constexpr std::string_view kCompletionsFile = "completions.csv";
 
@@ -40,9 +44,6 @@ inline constexpr std::string_view kCarriedFile = "carried.csv";
 // The emulator marks each program that writes to that, on a host that has several, by an empty file. Its name
 // is this and the program's place among the host's, from 0.
 inline constexpr std::string_view kCarriedByFile = "carried.by.";
-
-// That to which they append when their flows' waits were over.
-inline constexpr std::string_view kWaitEndsFile = "wait_ends.csv";
 
 // And that to which they append counters of their own. A plainer name would meet a monitor's own file.
 inline constexpr std::string_view kCountersFile = "program_counters.csv";

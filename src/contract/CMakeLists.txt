@@ -1,1 +1,1 @@
-slowlight_module(contract base)
+slowlight_module(contract base freestanding)

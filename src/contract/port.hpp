@@ -133,8 +133,9 @@ struct HostConfig {
   bool skips_polling;     // false in tests that compare with every round being made
   bool runs_ahead;        // false in tests that compare with single steps that pay before each access
   bool has_traffic;
-  bool trims;   // some switch may
-  bool drains;  // after its last program, it counts as running until it has nothing left to send
+  bool has_waits;  // some flow of the run does
+  bool trims;      // some switch may
+  bool drains;     // after its last program, it counts as running until it has nothing left to send
   NetSettings net;
   TcpWatch tcp_watch;
   GoodputWatch goodput_watch;
@@ -198,7 +199,7 @@ struct HostDrop {
 // Followed by the path and then the data, and padded to 8 bytes.
 struct JournalRecord {
   // The first eight are FileOp's (results/records.hpp). The next two name a call or a file in `path`, once
-  // per host. The data of the last is a TcpSample.
+  // per host. The data of the last two are a TcpSample and a Release.
   enum class Kind : uint8_t {
     kWrite,
     kAppend,
@@ -210,7 +211,8 @@ struct JournalRecord {
     kLink,
     kUnsupported,
     kWithheld,
-    kTcpSample
+    kTcpSample,
+    kRelease
   };
 
   VirtualTime time;
@@ -248,8 +250,9 @@ struct ProgramEnd {
   uint32_t program;
   int32_t status;    // as from wait()
   uint32_t process;  // the slot of the one that tells
-  uint32_t has_registers;
-  uint64_t registers[17];  // r8 to rip, in the order of gregset_t
+  uint16_t has_registers;
+  uint16_t ignores_starts;  // it has flows that wait, and never opened kStartsPath
+  uint64_t registers[17];   // r8 to rip, in the order of gregset_t
 };
 
 // Since time zero. See runtime/sched/polling.hpp.

@@ -1,6 +1,7 @@
 #include "earlier/figures.hpp"
 
 #include "base/model.hpp"
+#include "earlier/estimated_waits.hpp"
 #include "earlier/flows.hpp"
 #include "earlier/ideal_times.hpp"
 #include "earlier/model_1_flows.hpp"
@@ -17,12 +18,11 @@ struct Restated {
     TrafficSettings& traffic = experiment.traffic.value();
     traffic.follow({.relays_follow_entry = model > 7,
                     .steps_await_sends = model > 8,
-                    .steps_keep_every_pass = model > 9,
                     .permutations_leave_hosts = model > 7,
                     .links_keep_every_backlog = model > 7,
                     .offers_replies_when_due = model > 9,
                     .counts_reports = model > 7,
-                    .bounds_estimates = model > 7,
+                    .deals_equal_nics = false,
                     .draws_nics_by_own_hosts = model > 7,
                     .bursts_go_by_flows = model > 8,
                     .marks_cut_jobs = model > 7});
@@ -81,12 +81,19 @@ class RestatedFlows final : private Restated, public Results {
   RoutedIdeals* ideals_ = nullptr;
 };
 
+template <class Results>
+class Estimated : public Results {
+ public:
+  Estimated(const OutputContext& context, uint32_t model)
+      : Results(context, std::make_unique<EstimatedWaits>(context, model)) {}
+};
+
 class Model10Figures final : public Figures {
  public:
   explicit Model10Figures(StoredEpochs epochs) : epochs_(std::move(epochs)) {}
 
   std::unique_ptr<FlowResults> flows(const OutputContext& context) const override {
-    auto flows = std::make_unique<RestatedFlows<FlowResults>>(context, 10);
+    auto flows = std::make_unique<RestatedFlows<Estimated<FlowResults>>>(context, 10, 10);
     flows->learn_from(epochs_);
     return flows;
   }
@@ -98,7 +105,7 @@ class Model10Figures final : public Figures {
 class Model7Figures final : public Figures {
  public:
   std::unique_ptr<FlowResults> flows(const OutputContext& context) const override {
-    return std::make_unique<RestatedFlows<Model7Flows>>(context, 7);
+    return std::make_unique<RestatedFlows<Estimated<Model7Flows>>>(context, 7, 7);
   }
 };
 

@@ -1,13 +1,14 @@
 #include "earlier/flows.hpp"
 
+#include "earlier/estimated_waits.hpp"
 #include "earlier/loads.hpp"
 
 namespace slowlight::earlier {
 
 Flows::Flows(const OutputContext& context, uint32_t model)
     : FlowResults(context, std::make_unique<Loads>(context, model),
-                  model > 2 ? extras_of(context.experiment.traffic.value())
-                            : Extras{.jobs = context.experiment.traffic.value().has_jobs()}),
+                  std::make_unique<EstimatedWaits>(context, model),
+                  model > 2 ? extras_of(context.experiment.traffic.value()) : Extras{}),
       traffic_(context.experiment.traffic.value()),
       model_(model) {}
 
@@ -26,13 +27,6 @@ void Flows::finish(VirtualTime end) {
   FlowResults::finish(end);
   if (model_ <= 2) std::erase_if(figures().jobs, [](const JobSummary& job) { return !job.ideal; });
   for (SlowdownRow& row : figures().slowdown) row.mean.reset();
-}
-
-// What a model called complete stays so.
-std::optional<std::string> Flows::find_false_report() const {
-  if (model_ > 3) return FlowResults::find_false_report();
-  if (model_ == 3 && early_reply()) return early_reply();
-  return broken_wait() ? broken_wait() : find_undelivered();
 }
 
 }  // namespace slowlight::earlier

@@ -11,7 +11,6 @@ class Flows : public FlowResults {
 
   void note_complete() override;
   void finish(VirtualTime end) override;
-  std::optional<std::string> find_false_report() const override;
 
  private:
   bool awaits(const Flow& flow) const override;

@@ -73,6 +73,21 @@ bool RoutedIdeals::plays(size_t program, const Flow& flow) const {
          uses_placeholder({own}, "flows");
 }
 
+VirtualTime RoutedIdeals::end_of_waits(const Flow& flow, const Waits& untimed) {
+  const TimedWaits waits = timings_.of(flow, untimed);
+  VirtualTime marked = flow.start;
+  std::vector<AwaitedFlow> awaited;
+  for (size_t place = 0; const FlowId id : waits.after) {
+    const Duration delay = waits.delay_after(place++);
+    if (const auto span = timings_.span_of(id)) {
+      marked = std::max(marked, begin_of(id, flow) + *span + delay);
+    } else {
+      awaited.push_back({id, delay});
+    }
+  }
+  return awaited.empty() ? marked : std::max(marked, all_done(flow, waits, awaited));
+}
+
 Duration RoutedIdeals::way_of(const Flow& flow, const Waits& waits, VirtualTime begins) {
   const auto way_in = [&](EmptyNetwork& paths) {
     return std::min(paths.one_way(flow.src, flow.dst, flow.bytes),

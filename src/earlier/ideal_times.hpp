@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "earlier/timed_waits.hpp"
 #include "experiment/ideal_time.hpp"
 #include "results/measurements.hpp"
 
@@ -28,6 +29,7 @@ class RoutedIdeals final : public IdealTimes {
   const Spreaders& spreaders() const { return spreaders_; }
 
  private:
+  VirtualTime end_of_waits(const Flow& flow, const Waits& untimed) override;
   Duration way_of(const Flow& flow, const Waits& waits, VirtualTime begins) override;
   uint32_t packet_bytes_of(const Flow& flow) const;
   bool proves_spreading(const Flow& flow, Duration taken);
@@ -36,6 +38,7 @@ class RoutedIdeals final : public IdealTimes {
   const Experiment& experiment_;
   const Topology& topology_;
   uint32_t model_;
+  Timings timings_{experiment_.traffic.value(), model_};
   EmptyNetwork all_paths_;
   std::vector<VirtualTime> routing_changes_;        // at which a flow may be on two paths for a moment
   std::vector<std::vector<LargestPacket>> growth_;  // by host; ascending in time and size

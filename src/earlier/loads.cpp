@@ -61,7 +61,7 @@ LoadPeriod period_of(const OutputContext& context, uint32_t model) {
   }
   const ListShape list = shape_of_list(traffic, context.topology);
   Period span = list.span_unless_above(ListShape::kLoadMax);
-  if (model == 3 && !list.has_endless && traffic.wait_columns() != WaitColumns::kNone) span.to = kNever;
+  if (model == 3 && !list.has_endless && traffic.may_wait()) span.to = kNever;
   if (model <= 2 && traffic.listed.empty()) span = {traffic.first_pattern_start(), kNever};
   return {span.within(measured_starts(traffic)), span.to};
 }

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "earlier/estimated_waits.hpp"
 #include "earlier/loads.hpp"
 
 namespace slowlight::earlier {
@@ -16,7 +17,8 @@ double ratio(Duration part, Duration whole) {
 }  // namespace
 
 Model1Flows::Model1Flows(const OutputContext& context)
-    : FlowResults(context, std::make_unique<Loads>(context, 1), {}),
+    : FlowResults(context, std::make_unique<Loads>(context, 1), std::make_unique<EstimatedWaits>(context, 1),
+                  {}),
       context_(context),
       traffic_(context.experiment.traffic.value()),
       period_{std::max(traffic_.start, traffic_.measure_from),

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/codec.hpp"
+#include "earlier/timed_waits.hpp"
 #include "experiment/experiment.hpp"
 #include "files/policy.hpp"
 
@@ -52,7 +53,6 @@ class StoredLayout {
   void pass(T& value) { archive_(value); }
   void pass(Duration& value) { archive_(value); }
   void pass(VirtualTime& value) { archive_(value); }
-  void pass(WaitTable& value) { archive_(value); }
   void pass(NicChoice& value) { archive_(value); }
   void pass(std::string& value) { archive_(value); }
   void pass(std::pair<std::string, std::string>& value) { archive_(value); }
@@ -208,7 +208,8 @@ class StoredLayout {
     all(s.listed);
     since_2(s.uptime);
     since_3(s.named_backgrounds);
-    since_2(s.cool_down, s.stop, s.listed_waits);
+    since_2(s.cool_down, s.stop);
+    if (format_ >= 2) pass_listed_waits(archive_, s);
     since_3(s.nics, s.collective_places, s.listed_collectives);
     if (format_ == 1) s.uptime = 0s;
   }

@@ -1,6 +1,7 @@
 #include "earlier/verify.hpp"
 
 #include "base/model.hpp"
+#include "earlier/estimated_job_check.hpp"
 #include "earlier/load_check.hpp"
 
 namespace slowlight::earlier {
@@ -8,6 +9,13 @@ namespace {
 
 struct Model10Rules : verify::Rules {
   Model10Rules() { slows_nics = false; }
+
+  std::unique_ptr<verify::Jobs> jobs(const verify::Record& record,
+                                     const verify::Settings& settings) const override {
+    return estimated_job_check(record, settings, bounds_estimates);
+  }
+
+  bool bounds_estimates = true;  // of when a collective began
 };
 
 struct Model9Rules : Model10Rules {

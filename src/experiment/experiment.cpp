@@ -180,17 +180,6 @@ void add_players_hint(Experiment& experiment) {
     program.env.try_emplace("SLOWLIGHT_PLAYERS", std::to_string(most));
 }
 
-// The reports of flows show when a collective began only if its ranks report all that they wait for.
-void add_wait_ends_hint(Experiment& experiment) {
-  const TrafficSettings& traffic = experiment.traffic.value();
-  const auto needs_them = [&](const CollectiveSettings& each) {
-    return !each.phases.empty() ||
-           (each.iterations > 1 && (each.window != 0 || traffic.completion == CompletionRule::kSender));
-  };
-  if (traffic.listed_collectives.empty() && std::ranges::none_of(traffic.collectives, needs_them)) return;
-  for (ProgramSettings& program : experiment.programs) program.env.try_emplace("SLOWLIGHT_WAIT_ENDS", "1");
-}
-
 // Only the player knows at which priority it will send.
 void add_unmarked_hint(Experiment& experiment) {
   uint8_t unmarked = UINT8_MAX;
@@ -295,7 +284,6 @@ Experiment resolve_experiment(Document& document, const Path& file,
   if (nics_need_marks) add_unmarked_hint(experiment);
   if (experiment.traffic) add_switch_hints(experiment);
   if (experiment.traffic) add_players_hint(experiment);
-  if (experiment.traffic) add_wait_ends_hint(experiment);
   for (const std::string& name : added_vars) {
     if (!uses_placeholder(experiment.programs, name))
       root["vars"][name].fail("is set, but no program uses {{{}}}.\nCheck its spelling.", name);

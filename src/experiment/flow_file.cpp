@@ -74,12 +74,16 @@ FlowFileSetting::FlowFileSetting(const Setting& section, const Experiment& exper
     section["process_groups"].fail("applies only when traffic.file is a Chakra trace.\nRemove it.");
 }
 
-OrderedFlows FlowFileSetting::read(TrafficSettings& traffic) && {
+void FlowFileSetting::read(TrafficSettings& traffic) && {
   std::optional<DataFile> text = std::move(text_);
-  if (text && !is_trace_) return read_listed_flows(section_, *text, experiment_, topology_, traffic.classes);
+  if (text && !is_trace_) {
+    OrderedFlows listed = read_listed_flows(section_, *text, experiment_, topology_, traffic.classes);
+    traffic.listed = std::move(listed.flows);
+    traffic.listed_waits = std::move(listed.waits);
+    return;
+  }
   refuse_keys_of_other_formats(section_, std::nullopt);
-  if (!is_trace_) return {};
-  return read_trace_file(section_, text ? &*text : nullptr, experiment_, topology_, traffic);
+  if (is_trace_) read_trace_file(section_, text ? &*text : nullptr, experiment_, topology_, traffic);
 }
 
 }  // namespace slowlight

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "experiment/experiment.hpp"
-#include "experiment/formats/flow_order.hpp"
+#include "experiment/formats/data_file.hpp"
 #include "experiment/setting.hpp"
 
 namespace slowlight {
@@ -15,8 +15,8 @@ class FlowFileSetting {
   // A trace has no start of its own, and takes that of `traffic`.
   bool is_trace() const { return is_trace_; }
 
-  // Adds their classes to `traffic`. No flows if the section names no file.
-  OrderedFlows read(TrafficSettings& traffic) &&;
+  // Adds its flows, with their classes and waits, to `traffic`.
+  void read(TrafficSettings& traffic) &&;
 
  private:
   Setting section_;

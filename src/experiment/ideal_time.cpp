@@ -224,15 +224,16 @@ Duration IdealTimes::answer_to(const Flow& flow) {
 Duration IdealTimes::latency(const Flow& flow) { return latency(flow.src, flow.dst) + answer_to(flow); }
 
 VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
+  awaited_.clear();
+  for (const FlowId id : waits.after) awaited_.push_back({id, waits.delay_after(id)});
+  return all_done(flow, waits, awaited_);
+}
+
+VirtualTime IdealTimes::all_done(const Flow& flow, const Waits& waits, std::span<const AwaitedFlow> awaited) {
   SharedLink in(topology_.uplink(flow.src).rate, traffic_.rules), out = in;
   std::vector<VirtualTime> known;
-  for (size_t place = 0; const FlowId id : waits.after) {
-    const auto& [begins, arrives, wire_bytes, source, destination, span_ends] = passages_.of(id, flow);
-    const Duration delay = waits.delay_after(place++);
-    if (span_ends != kNever) {
-      known.push_back(later_by(span_ends, delay));
-      continue;
-    }
+  for (const auto& [id, delay] : awaited) {
+    const auto& [begins, arrives, wire_bytes, source, destination] = passages_.of(id, flow);
     const bool is_sent = host_of(source) == host_of(flow.src);
     const Duration answer = is_sent ? network_.acknowledgement(destination, source) : 0ns;
     known.push_back(later_by(arrives, answer + delay));
@@ -241,7 +242,7 @@ VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
     if (shares_link && waits.after.size() > 1 && waits.enough == 0)
       (is_sent ? out : in).add(begins, wire_bytes, latency(source, destination) + answer + delay);
   }
-  const auto last = known.begin() + static_cast<ptrdiff_t>(waits.needed() - 1);
+  const auto last = known.begin() + static_cast<ptrdiff_t>(std::min(waits.needed(), known.size()) - 1);
   std::ranges::nth_element(known, last);
   return std::max({*last, in.all_done(), out.all_done()});
 }
@@ -250,15 +251,35 @@ Duration IdealTimes::way_of(const Flow& flow, const Waits& /*waits*/, VirtualTim
   return network_.one_way(flow.src, flow.dst, flow.bytes);
 }
 
-IdealFlow IdealTimes::next(const Flow& flow, const Waits& waits) {
-  VirtualTime begins = waits.after.empty() ? flow.start : std::max(flow.start, end_of_waits(flow, waits));
-  if (waits.entry != kNoFlow) begins = std::max(begins, passages_.of(waits.entry, flow).begins);
-  const VirtualTime arrives = later_by(begins, way_of(flow, waits, begins));
+IdealTimes::Passage IdealTimes::pass(const Flow& flow, const Waits& waits, VirtualTime begins) {
   const Train train(flow.bytes, topology_.mtu());
-  const uint64_t all_wire_bytes = wire_bytes(train.first_ip_bytes) + train.further_bytes;
-  passages_.add(flow, {begins, arrives, all_wire_bytes, flow.src, flow.dst,
-                       waits.span ? later_by(begins, *waits.span) : kNever});
-  return {later_by(arrives, answer_to(flow)) - flow.start, begins, all_wire_bytes};
+  const Passage passage{begins, later_by(begins, way_of(flow, waits, begins)),
+                        wire_bytes(train.first_ip_bytes) + train.further_bytes, flow.src, flow.dst};
+  passages_.add(flow, passage);
+  return passage;
+}
+
+void IdealTimes::play_trace(FlowId first_id) {
+  const auto begin = [&](const Flow& flow, VirtualTime begins) { pass(flow, {}, begins); };
+  const auto done = [&](NicId nic, const Waits& waits) {
+    return end_of_waits({.src = nic, .origin = FlowOrigin::kFile}, waits);
+  };
+  trace_ = play_ideally(traffic_, first_id, {begin, done});
+}
+
+VirtualTime IdealTimes::find_begin(const Flow& flow, const Waits& waits) {
+  if (flow.origin == FlowOrigin::kFile && !traffic_.computations.all.empty()) {
+    if (trace_flows_taken_ == 0) play_trace(flow.id);
+    return trace_.begins[trace_flows_taken_++];
+  }
+  const VirtualTime begins =
+      waits.after.empty() ? flow.start : std::max(flow.start, end_of_waits(flow, waits));
+  return waits.entry == kNoFlow ? begins : std::max(begins, begin_of(waits.entry, flow));
+}
+
+IdealFlow IdealTimes::next(const Flow& flow, const Waits& waits) {
+  const Passage passage = pass(flow, waits, find_begin(flow, waits));
+  return {later_by(passage.arrives, answer_to(flow)) - flow.start, passage.begins, passage.wire_bytes};
 }
 
 }  // namespace slowlight

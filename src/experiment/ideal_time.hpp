@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "experiment/experiment.hpp"
+#include "experiment/ideal_trace.hpp"
 #include "experiment/path_survey.hpp"
 #include "topology/topology.hpp"
 #include "traffic/awaited.hpp"
@@ -111,7 +112,24 @@ class IdealTimes {
   // For a SharedLink: until the flow would be reported.
   Duration latency(const Flow& flow);
 
+  // Once a flow of the trace has been taken.
+  std::span<const IdealEnd> trace_ends() const { return trace_.ends; }
+
  protected:
+  struct AwaitedFlow {
+    FlowId id = 0;
+    Duration delay{};
+  };
+
+  // For a flow that awaits others.
+  virtual VirtualTime end_of_waits(const Flow& flow, const Waits& waits);
+
+  // When these are done at its sender, each with its delay. They are some of `waits`.
+  VirtualTime all_done(const Flow& flow, const Waits& waits, std::span<const AwaitedFlow> awaited);
+  VirtualTime begin_of(FlowId awaited, const Flow& waiter) const {
+    return passages_.of(awaited, waiter).begins;
+  }
+
   // From when it begins until its last byte can be read.
   virtual Duration way_of(const Flow& flow, const Waits& waits, VirtualTime begins);
 
@@ -125,16 +143,20 @@ class IdealTimes {
     VirtualTime begins, arrives;
     uint64_t wire_bytes = 0;
     NicId source = 0, destination = 0;
-    VirtualTime span_ends = kNever;  // of a marker
   };
 
   Duration latency(NicId source, NicId destination);
-  VirtualTime end_of_waits(const Flow& flow, const Waits& waits);
+  VirtualTime find_begin(const Flow& flow, const Waits& waits);
+  Passage pass(const Flow& flow, const Waits& waits, VirtualTime begins);
+  void play_trace(FlowId first_id);
 
   const TrafficSettings& traffic_;
   const Topology& topology_;
   EmptyNetwork network_;
   Awaited<Passage> passages_;
+  std::vector<AwaitedFlow> awaited_;  // kept only for its memory
+  IdealTrace trace_;
+  size_t trace_flows_taken_ = 0;
 };
 
 }  // namespace slowlight

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/guest_paths.hpp"
-#include "traffic/awaited.hpp"
 #include "traffic/generator.hpp"
 
 namespace slowlight {
@@ -80,15 +79,10 @@ class ClassDivision {
 
   void settle() {
     if (!is_divided_ && is_plain()) return;
-    Awaited<FlowClass> kinds(traffic_);
     for_each_flow(traffic_, [&](const Flow& flow) {
       for (const HostId host : {host_of(flow.src), host_of(flow.dst)}) {
         if (is_divided_ || !by_host_[host].empty() || !has_program_[host]) give(flow.kind, host);
       }
-      if (!is_divided_) return;
-      for (const FlowId id : traffic_.waits_of(flow).after)
-        require_together(flow.kind, kinds.of(id, flow), host_of(flow.src));
-      kinds.add(flow, flow.kind);
     });
   }
 
@@ -166,14 +160,6 @@ class ClassDivision {
         name_of(first->kind), name_of(kind));
   }
 
-  void require_together(FlowClass kind, FlowClass awaited, HostId host) const {
-    for (const uint32_t place : by_host_[host]) {
-      if (kind == awaited || !plays(place, kind, host) || plays(place, awaited, host)) continue;
-      entries_[place].fail("plays the class {}, whose flows wait for those of {}.\nGive both to one program.",
-                           name_of(kind), name_of(awaited));
-    }
-  }
-
   struct FirstPlayed {
     FlowClass kind;
     uint8_t own_priority;  // the program's, before it took that of the class
@@ -233,9 +219,7 @@ std::vector<std::string> class_list_paths(const Experiment& experiment, HostId h
   for (const ProgramSettings& program : experiment.programs) {
     if (has_classes_on(program, host)) paths.push_back(flows_path(experiment, program));
   }
-  if (!experiment.traffic || !experiment.traffic->has_exact_lists()) return paths;
-  for (size_t place = 0, plain = paths.size(); place <= plain; ++place)
-    paths.push_back(fmt::format("{}{}", place < plain ? paths[place] : kFlowsPath, kExactListSuffix));
+  if (experiment.traffic && experiment.traffic->has_waits()) paths.emplace_back(kWaitsPath);
   return paths;
 }
 

@@ -16,10 +16,7 @@ bool is_listed_for(const std::vector<ProgramSettings>& programs, const ProgramSe
 // What {flows} is for one of the experiment's programs.
 std::string flows_path(const Experiment& experiment, const ProgramSettings& program);
 
-// After a list's path, it gives that of the exact form. Only traffic that has_exact_lists() has such.
-inline constexpr std::string_view kExactListSuffix = ".exact";
-
-// A host's lists but for kFlowsPath: those of its programs that name their classes, and the exact forms.
+// A host's lists but for kFlowsPath: those of its programs that name their classes, and any kWaitsPath.
 std::vector<std::string> class_list_paths(const Experiment& experiment, HostId host);
 
 // By FlowClass, those that the host's list at `path` leaves out. Empty if it has all.

@@ -215,6 +215,7 @@ std::map<std::string, std::string> base_environment(const Experiment& experiment
     env["SLOWLIGHT_PAYLOAD"] = traffic->payload == Payload::kFresh ? "fresh" : "reused";
     env["SLOWLIGHT_MTU"] = std::to_string(experiment.topology.mtu);
     env["SLOWLIGHT_PATHS"] = kPathsPath;
+    if (traffic->has_waits()) env["SLOWLIGHT_STARTS"] = kStartsPath;
     if (std::ranges::any_of(experiment.faults, &Fault::reroutes) ||
         std::ranges::any_of(experiment.fault_rules, &Fault::reroutes, &FaultRule::fault))
       env["SLOWLIGHT_DETOURS"] = kDetoursPath;
@@ -268,7 +269,6 @@ bool uses_placeholder(const std::vector<ProgramSettings>& programs, std::string_
 
 std::vector<Launch> launch_for(const Experiment& experiment, HostId host) {
   std::vector<Launch> launches;
-  const bool has_exact_lists = experiment.traffic && experiment.traffic->has_exact_lists();
   for (const ProgramSettings& program : experiment.programs) {
     if (!std::ranges::binary_search(program.hosts, host)) continue;
     Launch& launch = launches.emplace_back(Launch{.executable = program.executable,
@@ -279,8 +279,6 @@ std::vector<Launch> launch_for(const Experiment& experiment, HostId host) {
     for (const std::string& word : program.argv)
       launch.argv.push_back(fill_for_host(word, experiment, program, host));
     auto env = base_environment(experiment, host);
-    if (has_exact_lists && uses_placeholder({program}, "flows"))
-      env["SLOWLIGHT_EXACT_FLOWS"] = flows_path(experiment, program).append(kExactListSuffix);
     launch.name = launch.argv.at(0);
     if (program.own_folder != OwnFolder::kNowhere) {
       env["PATH"] = path_of(program);

@@ -79,11 +79,27 @@ FlowPath TrafficFiles::path_of(HostId host, const Flow& flow, Surveys& surveys) 
 HeldBytes TrafficFiles::text(HostId host, std::string_view path) {
   if (path == kPathsPath) return paths_csv(host);
   if (path == kDetoursPath) return detours_csv(host);
-  const bool is_exact = path.ends_with(kExactListSuffix);
-  if (is_exact) path.remove_suffix(kExactListSuffix.size());
+  if (path == kWaitsPath) return waits_of(host);
   Surveys surveys;
   return traffic_.flows_csv(host, {[&](const Flow& flow) { return path_of(host, flow, surveys); },
-                                   classes_left_out(experiment_, host, path), is_exact});
+                                   classes_left_out(experiment_, host, path)});
+}
+
+// Where no program is given {flows}, any may have found the list by itself.
+HeldBytes TrafficFiles::waits_of(HostId host) const {
+  std::vector<const ProgramSettings*> programs;
+  for (const ProgramSettings& program : experiment_.programs) {
+    if (std::ranges::binary_search(program.hosts, host)) programs.push_back(&program);
+  }
+  const auto is_given_list = [](const ProgramSettings* each) { return uses_placeholder({*each}, "flows"); };
+  const bool has_any = std::ranges::any_of(programs, is_given_list);
+  WaitGraph graph = traffic_.wait_graph(host);
+  for (uint32_t place = 0; place < programs.size(); ++place) {
+    if (!has_any || is_given_list(programs[place]))
+      graph.add_player(place, classes_left_out(experiment_, host, flows_path(experiment_, *programs[place])));
+  }
+  const auto packed = std::make_shared<Bytes>(graph.pack());
+  return {*packed, packed};
 }
 
 std::vector<TrafficFiles::Way> TrafficFiles::ways_of(HostId host) const {

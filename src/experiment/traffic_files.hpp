@@ -32,6 +32,7 @@ class TrafficFiles {
   using Way = std::tuple<HostId, NicId, NicId>;  // a peer, the host's own NIC, and the peer's
 
   std::vector<Way> ways_of(HostId host) const;  // ascending
+  HeldBytes waits_of(HostId host) const;
   std::string paths_csv(HostId host);
   std::string detours_csv(HostId host);
   std::shared_ptr<const ByRack> survey_from(NicId nic);

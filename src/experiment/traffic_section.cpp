@@ -332,9 +332,7 @@ TrafficSettings read_traffic_section(const Setting& section, const Experiment& e
   traffic.request_reply = read_request_reply(section["request_reply"], experiment.folder);
   FlowFileSetting file(section, experiment, topology);
   traffic.start = read_start(section, experiment, traffic.incast || file.is_trace());
-  OrderedFlows listed = std::move(file).read(traffic);
-  traffic.listed = std::move(listed.flows);
-  traffic.listed_waits = std::move(listed.waits);
+  std::move(file).read(traffic);
   read_collectives(section, experiment, topology, traffic);
   read_named_backgrounds(section["backgrounds"], experiment.folder, topology, traffic);
   read_schedule(section, experiment, traffic);

@@ -23,15 +23,13 @@ double bytes_per_ps(const TrafficSettings& traffic) {
   return traffic.host_rate.bits_per_second / 8e12 / traffic.nics.host_nics();
 }
 
-bool has_waits(const TrafficSettings& traffic) { return traffic.wait_columns() != WaitColumns::kNone; }
-
 // Whether no one time stands for the whole run, as the middle of a load or the start of a lone burst does.
 bool is_uneven(const TrafficSettings& traffic) {
   std::set<VirtualTime> starts;
   if (!traffic.listed.empty()) starts = {traffic.listed.front().start, traffic.listed.back().start};
   for (const CollectiveSettings& collective : traffic.collectives) starts.insert(collective.start);
   if (traffic.incast && traffic.incast->load == 0) starts.insert(traffic.start);
-  return has_waits(traffic) || starts.size() > (traffic.duration > 0s ? 0 : 1);
+  return traffic.has_waits() || starts.size() > (traffic.duration > 0s ? 0 : 1);
 }
 
 // Each NIC's link serves its flows in turn, each way.
@@ -62,7 +60,7 @@ struct LinkQueues {
 // does not, and starts when it would begin on an empty network. `done` is when it would then end.
 void for_each_unwaited_flow(const Experiment& experiment, const auto& visit) {
   const TrafficSettings& traffic = experiment.traffic.value();
-  if (!has_waits(traffic)) return for_each_flow(traffic, [&](const Flow& flow) { visit(flow, flow.start); });
+  if (!traffic.has_waits()) return for_each_flow(traffic, [&](const Flow& flow) { visit(flow, flow.start); });
   const Topology topology(experiment.topology);
   IdealTimes ideals(experiment, topology);
   for_each_flow(traffic, [&](Flow flow) {
@@ -82,7 +80,7 @@ std::vector<Flow> flows_under_way(Experiment experiment, VirtualTime middle, Dur
   for (const BackgroundSettings& named : traffic.named_backgrounds)
     load += named.load * static_cast<double>(named.senders.size()) / traffic.hosts;
   const double service = bytes_per_ps(traffic) * std::max(kFlowShareMin, 1 - load);
-  if (!has_waits(traffic)) {  // which name flows by ids that depend on all the others
+  if (!traffic.has_waits()) {  // which name flows by ids that depend on all the others
     traffic.cool_down = {};
     traffic.duration = std::min(traffic.duration, middle - traffic.start + length);
   }
@@ -128,7 +126,7 @@ Workload estimate_workload(const Experiment& experiment) {
     unsent[way % 2] += std::max(0.0, queues.free_ps[way] - end_ps) * queues.rate;
   workload.flow_bytes -= std::ranges::max(unsent);
   workload.length = Duration{static_cast<int64_t>(std::min(end_ps, last_ps))};
-  if (has_waits(traffic) && all_done < experiment.stop) workload.least_length = all_done - kTimeZero;
+  if (traffic.has_waits() && all_done < experiment.stop) workload.least_length = all_done - kTimeZero;
   return workload;
 }
 
@@ -155,7 +153,7 @@ LoadProfile profile_load(const Experiment& experiment, const Workload& workload,
   std::map<int64_t, Slice> slices;  // the flows that begin in each `length`
   const Topology topology(experiment.topology);
   LinkQueues queues(traffic, topology);
-  const bool are_ends_known = has_waits(traffic);
+  const bool are_ends_known = traffic.has_waits();
   for_each_unwaited_flow(experiment, [&](const Flow& flow, VirtualTime done) {
     if (!are_ends_known)
       done = kTimeZero +

@@ -95,7 +95,8 @@ void note_data_files(ReportedRun& run, Experiment experiment) {
     note_sizes("traffic.request_reply.reply", traffic.request_reply->reply);
   }
   number_waits_by_position(traffic);
-  note("traffic.file", encode(traffic.listed) + encode(traffic.listed_waits));
+  note("traffic.file", encode(traffic.listed) + encode(traffic.listed_waits) + encode(traffic.computations) +
+                           traffic.retired_timing);
 }
 
 RunNetwork network_of(const Experiment& experiment) {

@@ -11,6 +11,7 @@
 #include "base/guest_paths.hpp"
 #include "experiment/formats/hpcc_export.hpp"
 #include "results/loads.hpp"
+#include "results/recorded_waits.hpp"
 #include "traffic/completion_reader.hpp"
 
 namespace slowlight {
@@ -21,19 +22,25 @@ constexpr size_t kRowsHeldMax = 1 << 17;
 }  // namespace
 
 FlowResults::Extras FlowResults::extras_of(const TrafficSettings& traffic) {
-  return {.waited = traffic.wait_columns() != WaitColumns::kNone, .jobs = traffic.has_jobs()};
+  return {.waited = traffic.may_wait()};
 }
 
 FlowResults::FlowResults(const OutputContext& context)
-    : FlowResults(context, std::make_unique<Loads>(context), extras_of(context.experiment.traffic.value())) {
+    : FlowResults(context, std::make_unique<RecordedWaits>(context)) {}
+
+FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<WaitFigures> waits)
+    : FlowResults(context, std::make_unique<Loads>(context), std::move(waits),
+                  extras_of(context.experiment.traffic.value())) {
   rounds_.emplace(context);
 }
 
-FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads, Extras extras)
+FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads,
+                         std::unique_ptr<WaitFigures> waits, Extras extras)
     : context_(context),
       traffic_(context.experiment.traffic.value()),
       stream_(traffic_),
       ideal_times_(std::make_unique<IdealTimes>(context.experiment, context.topology)),
+      waits_(std::move(waits)),
       marks_waits_(extras.waited),
       table_(context.files, "flows.csv",
              fmt::format("flow,src,dst,bytes,class,start_ns,fct_ns,ideal_ns,slowdown{}{}",
@@ -45,7 +52,6 @@ FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigur
       receipts_(traffic_.hosts),
       has_unfinished_(traffic_.hosts) {
   for_each_flow(traffic_, [&](const Flow&) { ++summary_.total; });
-  if (extras.jobs) jobs_.emplace(context);
   summary_.completion = traffic_.completion;
   summary_.measured = measured_;
   if (traffic_.export_hpcc) context.files.create(std::string(kHpccExportFile), "");
@@ -59,7 +65,7 @@ void FlowResults::add_epoch(const CommittedEpoch& epoch) {
       throw Error("the records hold an unknown or repeated flow, {}", report.flow);
     ++summary_.finished;
   }
-  if (jobs_) jobs_->add_epoch(epoch.records);
+  waits_->add_epoch(epoch.records);
   while (!done_.empty() && (done_.front() != kNever || oldest().is_endless())) retire_oldest();
   loads_->add_epoch(epoch.records);
   flush();
@@ -99,7 +105,8 @@ void FlowResults::finish(VirtualTime end) {
     warning_ = fmt::format("No flow was reported before the run ended, at {} ns.", to_ns(end));
   summary_.slowdown = slowdowns_.rows();
   summary_.partial_to.reset();
-  if (jobs_) summary_.jobs = jobs_->summaries();
+  summary_.jobs = waits_->finish(ideal_times_->trace_ends());
+  if (!warning_) warning_ = waits_->warning();
   if (rounds_) summary_.incasts = rounds_->incasts();
   summary_.has_paths = rounds_.has_value();
   if (!has_measured_ && summary_.total != 0)
@@ -166,9 +173,8 @@ void FlowResults::count(const Flow& flow, VirtualTime done) {
   const bool finished = done != kNever;
   const Waits waits = traffic_.waits_of(flow);
   const IdealFlow ideal = ideal_times_->next(flow, waits);
-  const auto [due, known] = flow.is_in_job()
-                                ? jobs_.value().add(flow, waits, done, ideal, ideal_times_->latency(flow))
-                                : Jobs::Release{flow.start, flow.start};
+  const auto [due, known] =
+      waits_->add(flow, waits, done, ideal, flow.is_in_job() ? ideal_times_->latency(flow) : 0ns);
   const bool was_due = measured_.was_due(due, finished);
   if (rounds_) rounds_->add(flow, known, done, was_due && measured_.starts.covers(flow.start));
   const bool may_wait = flow.is_in_job() || flow.is_endless() || traffic_.rules.offers_replies_when_due;
@@ -178,8 +184,6 @@ void FlowResults::count(const Flow& flow, VirtualTime done) {
     ++summary_.endless;
     return;
   }
-  if (flow.origin == FlowOrigin::kArrival && flow.kind == FlowClass::kRequest) request_bytes_ = flow.bytes;
-  if (flow.origin == FlowOrigin::kArrival && flow.kind == FlowClass::kReply) check_reply(flow, done);
   if (finished && !flow.is_inside())
     receipts_[host_of(flow.dst)] = {receipts_[host_of(flow.dst)].bytes + flow.bytes, flow};
   if (!was_due) {
@@ -214,22 +218,9 @@ void FlowResults::add_outcome(const Flow& flow, VirtualTime done) {
                    measured_.outlived_load(done));
 }
 
-// By the links alone, since a server may note its request's time after it has answered.
-void FlowResults::check_reply(const Flow& reply, VirtualTime done) {
-  const Topology& topology = context_.topology;
-  const int64_t earliest_ns =
-      to_ns(reply.start + topology.transfer_time_min(reply.dst, reply.src, request_bytes_) +
-            topology.transfer_time_min(reply.src, reply.dst, reply.bytes));
-  if (to_ns(done) >= earliest_ns || early_reply_) return;
-  early_reply_ = fmt::format(
-      "h{} did not wait: flow {} is reported done at {} ns, but it is the reply to flow {}, and the two "
-      "cannot be done before {} ns. Follow the flow list's column after",
-      host_of(reply.src), reply.id, to_ns(done), reply.after, earliest_ns);
-}
-
 void FlowResults::add_row(const Flow& flow, const Waits& waits, VirtualTime done, Duration ideal) {
   if (rows_.size() == kRowsHeldMax) flush();
-  Row& row = rows_.emplace_back(Row{.flow = flow, .slowdown = INFINITY, .waits = !waits.after.empty()});
+  Row& row = rows_.emplace_back(Row{.flow = flow, .slowdown = INFINITY, .waits = !waits.empty()});
   if (flow.is_endless()) {
     row.flow.bytes = 0;
     return;
@@ -248,9 +239,7 @@ void FlowResults::describe(nlohmann::ordered_json& summary) const {
 }
 
 std::optional<std::string> FlowResults::find_false_report() const {
-  if (early_reply_) return early_reply_;
-  if (jobs_ && jobs_->broken_chain()) return jobs_->broken_chain();
-  return broken_wait() ? broken_wait() : find_undelivered();
+  return waits_->false_report() ? waits_->false_report() : find_undelivered();
 }
 
 std::optional<std::string> FlowResults::find_undelivered() const {
@@ -281,7 +270,7 @@ void FlowResults::flush() {
     marks_waits_ ? add_with_nics(int{row.waits}) : add_with_nics();
   });
   rows_.clear();
-  if (jobs_) jobs_->flush();
+  waits_->flush();
   if (rounds_) rounds_->flush();
   if (!hpcc_rows_.empty()) context_.files.append(std::string(kHpccExportFile), std::exchange(hpcc_rows_, {}));
 }

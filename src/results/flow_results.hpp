@@ -13,6 +13,7 @@
 #include "results/output.hpp"
 #include "results/slowdown.hpp"
 #include "results/table_file.hpp"
+#include "results/wait_figures.hpp"
 #include "traffic/generator.hpp"
 
 namespace slowlight {
@@ -21,6 +22,7 @@ namespace slowlight {
 class FlowResults : public Output {
  public:
   explicit FlowResults(const OutputContext& context);
+  FlowResults(const OutputContext& context, std::unique_ptr<WaitFigures> waits);
   void add_epoch(const CommittedEpoch& epoch) override;
   virtual void note_complete() { is_complete_ = true; }  // before finish()
   void finish(VirtualTime end) override;
@@ -44,10 +46,10 @@ class FlowResults : public Output {
   // What is written beside the columns that flows.csv always has.
   struct Extras {
     bool waited = false;  // so that the table is not played again without its waits
-    bool jobs = false;
   };
 
-  FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads, Extras extras);
+  FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads,
+              std::unique_ptr<WaitFigures> waits, Extras extras);
   static Extras extras_of(const TrafficSettings& traffic);
 
   // Takes every flow once, in order. `done` is kNever if it did not finish.
@@ -60,11 +62,6 @@ class FlowResults : public Output {
   // The steps of count(). The second is for a flow that was due.
   void add_row(const Flow& flow, const Waits& waits, VirtualTime done, Duration ideal);
   void add_outcome(const Flow& flow, VirtualTime done);
-
-  // What find_false_report() chooses from.
-  const std::optional<std::string>& early_reply() const { return early_reply_; }
-  std::optional<std::string> broken_wait() const { return jobs_ ? jobs_->broken_wait() : std::nullopt; }
-  std::optional<std::string> find_undelivered() const;
 
   FlowSummary& figures() { return summary_; }
   void time_by(std::unique_ptr<IdealTimes> ideals) { ideal_times_ = std::move(ideals); }
@@ -81,7 +78,7 @@ class FlowResults : public Output {
   std::optional<FlowId> find_left_flow();
   const Flow& oldest();
   void retire_oldest();
-  void check_reply(const Flow& reply, VirtualTime done);
+  std::optional<std::string> find_undelivered() const;
   void add_flow_time(const Flow& flow, VirtualTime due, VirtualTime done);
   void flush();
   void update_partial_table();
@@ -97,7 +94,7 @@ class FlowResults : public Output {
   uint64_t tabled_ = 0;     // as many were retired when the partial table was made
   std::atomic<uint64_t>* rows_left_ = nullptr;
   std::unique_ptr<IdealTimes> ideal_times_;
-  std::optional<Jobs> jobs_;
+  std::unique_ptr<WaitFigures> waits_;
   std::optional<Rounds> rounds_;  // earlier models have neither these nor critical paths
   const bool marks_waits_;
   TableFile table_;
@@ -109,8 +106,6 @@ class FlowResults : public Output {
   bool has_measured_ = false;  // some flow starts within traffic.measure
   bool is_complete_ = false;
   FlowId due_until_stop_from_ = kNoFlow;
-  uint64_t request_bytes_ = 0;  // of the latest, whose reply comes next
-  std::optional<std::string> early_reply_;
   bool has_cut_waits_ = false;  // some flow was still waiting at the end
 
   struct Receipts {

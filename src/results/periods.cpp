@@ -33,10 +33,10 @@ class Backlogs {
 };
 
 bool has_waiting_flow(const TrafficSettings& traffic) {
-  if (traffic.wait_columns() == WaitColumns::kNone) return false;
+  if (!traffic.may_wait()) return false;
   bool has_one = !traffic.rules.bursts_go_by_flows;
   for (FlowStream stream(traffic); !has_one;) {
-    if (!stream.advance([&](const Flow& flow) { has_one |= !traffic.waits_of(flow).after.empty(); })) break;
+    if (!stream.advance([&](const Flow& flow) { has_one |= !traffic.waits_of(flow).empty(); })) break;
   }
   return has_one;
 }

@@ -25,6 +25,7 @@ namespace slowlight::runtime {
 class AddressSpace;
 class NetworkStack;
 class Rdma;
+class Starts;
 struct Thread;
 struct HostFiles;
 struct ProcessFiles;
@@ -38,6 +39,7 @@ struct HostCommon {
   Duration uptime;  // at time zero
   NetworkStack* stack;
   Rdma* rdma;
+  Starts* starts;  // null unless some flow of the run waits
   bool in_kernel;  // the code that runs is Linux's, or was called by it
   HostFiles* files;
   Arena arena;

@@ -65,6 +65,7 @@ void Host::configure() {
                               .skips_polling = may_use("skipping"),
                               .runs_ahead = may_use("quanta"),
                               .has_traffic = experiment.traffic.has_value(),
+                              .has_waits = experiment.traffic && experiment.traffic->has_waits(),
                               .trims = trims_anywhere(experiment.switches),
                               .drains = !kernel_files(experiment.host).empty() && !programs.empty(),
                               .net = settings.net,

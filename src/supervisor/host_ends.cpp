@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "contract/waits.hpp"
 #include "supervisor/process/ends.hpp"
 #include "supervisor/process/machine.hpp"
 #include "supervisor/process/raw.hpp"
@@ -46,6 +47,7 @@ std::optional<BadEnd> judge_end(const Experiment& experiment, HostId host, contr
                        host, who)
                  : fmt::format("h{}: {} {}{}", host, who, describe_end(status),
                                circumstances.is_after_end ? " after the SIGTERM that ends the run" : "");
+    if (ending.ignores_starts) reason += fmt::format(". It {}", contract::kIgnoredStartsComplaint);
   }
   return BadEnd{ending, std::move(reason),
                 std::string(lines.substr(std::min(text.size() + 1, lines.size())))};

@@ -6,6 +6,7 @@
 
 #include "base/guest_paths.hpp"
 #include "contract/file_request.hpp"
+#include "contract/waits.hpp"
 
 namespace slowlight::supervisor {
 namespace {
@@ -30,7 +31,7 @@ std::optional<HostOutput::Problem> HostOutput::read(ByteView journal, VirtualTim
     contract::JournalRecord record{};
     journal.copy(reinterpret_cast<char*>(&record), sizeof record);
     const auto damaged = [&] { return Problem{last_write_, overwritten(host_, "output journal")}; };
-    if (record.bytes() > journal.size() || record.kind > Kind::kTcpSample || record.time < last_write_) {
+    if (record.bytes() > journal.size() || record.kind > Kind::kRelease || record.time < last_write_) {
       return damaged();
     }
     const std::string_view path = journal.substr(sizeof record, record.path_bytes);
@@ -39,6 +40,10 @@ std::optional<HostOutput::Problem> HostOutput::read(ByteView journal, VirtualTim
     if (record.kind == Kind::kTcpSample) {
       if (data.size() != sizeof(contract::TcpSample)) return damaged();
       if (end == kNever) tcp_samples_ += data;
+      continue;
+    }
+    if (record.kind == Kind::kRelease) {
+      if (record.time <= end && !take_release(data, record.time, context)) return damaged();
       continue;
     }
     if (record.kind >= Kind::kUnsupported) {
@@ -91,10 +96,23 @@ std::optional<std::string> HostOutput::read_completions(ByteView rows, VirtualTi
     if (report.done <= end) flows_done_.push_back({report.flow, report.done});
   }
   if (const auto awaited = std::ranges::count_if(reports, &FlowReport::is_awaited); awaited != 0) {
-    last_report_ = now;
+    last_report_ = std::max(last_report_, now);
     context.progress.flows_reported(awaited, now);
   }
   return reason;
+}
+
+bool HostOutput::take_release(ByteView data, VirtualTime now, Context& context) {
+  contract::Release release{};
+  if (data.size() != sizeof release || !context.traffic) return false;
+  data.copy(reinterpret_cast<char*>(&release), sizeof release);
+  if (release.host != host_ || release.time_ns < 0 || release.time_ns > to_ns(kNever)) return false;
+  releases_ += data;
+  if (release.role != contract::WaitRole::kMark) return release.role == contract::WaitRole::kFlow;
+  if (!completions_.count_mark(*context.traffic)) return false;
+  last_report_ = std::max({last_report_, now, time_from_ns(release.time_ns)});
+  context.progress.flows_reported(1, last_report_);
+  return true;
 }
 
 void HostOutput::add(const Drop& drop) {
@@ -107,6 +125,7 @@ void HostOutput::close_epoch(Segment& segment) {
   std::ranges::copy(std::exchange(drops_, {}), std::back_inserter(segment.drops));
   std::ranges::copy(std::exchange(flows_done_, {}), std::back_inserter(segment.completions));
   for (const Refusal& refusal : std::exchange(refusals_, {})) add_refusal(segment, refusal);
+  if (!releases_.empty()) segment.measurements[contract::Release::kKind] += std::exchange(releases_, {});
   if (!tcp_samples_.empty())
     segment.measurements[contract::TcpSample::kKind] += std::exchange(tcp_samples_, {});
 }

@@ -55,6 +55,7 @@ class HostOutput {
   void add(FileOp::Kind kind, std::string_view path, uint64_t offset, ByteView data);
   std::optional<std::string> read_completions(ByteView rows, VirtualTime now, VirtualTime end,
                                               uint64_t delivered, Context& context);
+  bool take_release(ByteView data, VirtualTime now, Context& context);  // false if it makes no sense
 
   HostId host_;
   uint64_t files_hash_ = 0;
@@ -68,7 +69,7 @@ class HostOutput {
   std::vector<Drop> drops_;
   std::vector<FlowDone> flows_done_;
   std::vector<Refusal> refusals_;
-  Bytes tcp_samples_;  // in no digest
+  Bytes tcp_samples_, releases_;  // in no digest
 };
 
 }  // namespace slowlight::supervisor

@@ -1,1 +1,1 @@
-slowlight_module(traffic topology)
+slowlight_module(traffic contract topology)

@@ -194,7 +194,7 @@ class Incast : public DrawnPattern<Incast> {
       const HostId sender = skipping(receiver, others_[i]);
       offer(sender, receiver, [&] {
         const auto [from, to] = settings_.load == 0
-                                    ? traffic_.nics.best_between(sender, receiver)
+                                    ? traffic_.nics_between(sender, receiver, 0)
                                     : std::pair(nic_of(sender, index), nic_of(receiver, index));
         return make_flow(from, to, settings_.bytes, FlowClass::kIncast);
       });

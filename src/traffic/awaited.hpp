@@ -11,19 +11,23 @@ namespace slowlight {
 template <class Value>
 class Awaited {
  public:
-  explicit Awaited(const TrafficSettings& traffic)
-      : places_(traffic.listed_waits.end(), kUnawaited), reaches_(traffic.classes.names.size(), 1) {
+  explicit Awaited(const TrafficSettings& traffic) : reaches_(traffic.classes.names.size(), 1) {
     for (const CollectiveSettings& collective : traffic.collectives)
       reaches_[static_cast<size_t>(collective.kind)] = collective.wait_reach();
-    traffic.listed_waits.for_each([&](FlowId /*flow*/, const Waits& waits) {
+    const auto expect = [&](uint32_t /*waiter*/, const Waits& waits) {
+      if (!waits.after.empty() && waits.after.back() >= places_.size())
+        places_.resize(waits.after.back() + size_t{1}, kUnawaited);
       for (const FlowId id : waits.after) places_.at(id) = kToCome;
-    });
+    };
+    traffic.listed_waits.for_each(expect);
+    traffic.computations.waits.for_each(expect);
   }
 
-  // Takes the flows in order. Of each pattern, it takes all or none.
+  // Takes a pattern's flows in order, all or none of them, and a file's in any order. A flow's first value
+  // counts.
   void add(const Flow& flow, const Value& value) {
     if (flow.origin == FlowOrigin::kFile) {
-      if (flow.id >= places_.size() || places_[flow.id] == kUnawaited) return;
+      if (flow.id >= places_.size() || places_[flow.id] != kToCome) return;
       places_[flow.id] = listed_.size();
       listed_.push_back(value);
       return;
@@ -39,6 +43,11 @@ class Awaited {
   // `waiter` is the next to be added.
   const Value& of(FlowId awaited, const Flow& waiter) const {
     return waiter.origin == FlowOrigin::kFile ? listed_.at(places_[awaited]) : latest_.at(awaited - first_);
+  }
+
+  // Of a file's flow. Null if nothing awaits it, or it has not been added.
+  const Value* find_listed(FlowId id) const {
+    return id < places_.size() && places_[id] < kToCome ? &listed_[places_[id]] : nullptr;
   }
 
  private:

@@ -87,18 +87,13 @@ struct CollectiveSettings {
     return {shape, static_cast<uint32_t>(hosts.size()), bytes, window, chunk_bytes, iterations > 1};
   }
 
-  bool has_delays() const {
-    return compute > 0ns || std::ranges::any_of(phases, [](const auto& phase) { return phase.delay > 0ns; });
-  }
-
-  bool has_leads() const { return std::ranges::any_of(phases, &CollectivePhase::silent_passes); }
-
   // Whether hosts pass on what they receive.
   bool relays() const {
     return shape != CollectiveShape::kPermutation && shape != CollectiveShape::kAllToAll;
   }
 
   uint64_t flows() const;
+  bool has_waits() const;
 
   // No flow waits for one that is more than so many before it.
   uint64_t wait_reach() const;
@@ -133,6 +128,9 @@ class CollectiveSchedule {
     return (whole_bytes * transfer.pieces - 1) / pieces() + 1;
   }
 
+  // Of transfers between two ranks that may be under way together, each has the next.
+  virtual uint64_t turn_of(const Transfer& transfer) const { return transfer.first_piece; }
+
   // From the end of what it awaits in its own iteration.
   virtual Duration delay_of(uint64_t /*index*/) const { return {}; }
 
@@ -148,9 +146,6 @@ class CollectiveSchedule {
   // Of a transfer that awaits others, none of which shows that its sender has entered the iteration: one with
   // which that opens it.
   virtual std::optional<uint64_t> entry_of(uint64_t /*index*/) const { return {}; }
-
-  // Zero if it is in no ring.
-  virtual uint64_t ring_step_of(uint64_t /*index*/) const { return 0; }
 
   // Adds the transfers that end the iteration for this rank.
   virtual void add_last(uint64_t rank, Indices& last) const = 0;

@@ -116,9 +116,9 @@ class Collective : public Pattern {
     return own;
   }
 
-  std::pair<NicId, NicId> ends_of(size_t from, size_t to) const {
+  std::pair<NicId, NicId> ends_of(size_t from, size_t to, uint64_t turn) const {
     const HostId source = settings_.hosts[from], destination = settings_.hosts[to];
-    if (settings_.nics.empty()) return traffic_.nics.best_between(source, destination);
+    if (settings_.nics.empty()) return traffic_.nics_between(source, destination, turn);
     return {nic_of(source, settings_.nics[from]), nic_of(destination, settings_.nics[to])};
   }
 
@@ -128,7 +128,8 @@ class Collective : public Pattern {
     const size_t to = targets_.empty() ? transfer.to : size_t{targets_[transfer.from]};
     const uint64_t bytes =
         settings_.relays() ? schedule_->bytes_of(transfer, settings_.bytes) : settings_.bytes;
-    const auto [source, destination] = ends_of(members_[transfer.from], members_[to]);
+    const auto [source, destination] =
+        ends_of(members_[transfer.from], members_[to], schedule_->turn_of(transfer));
     Flow flow = make_flow(source, destination, bytes, settings_.kind);
     flow.id = first_id_ + position;
     flow.origin = FlowOrigin::kCollective;
@@ -165,6 +166,15 @@ void add_collective_patterns(const TrafficSettings& settings, Patterns& patterns
 
 uint64_t CollectiveSettings::flows() const { return iterations * schedule_of(*this)->transfers(); }
 
+// If any flow waits, the last one does.
+bool CollectiveSettings::has_waits() const {
+  if (iterations > 1) return true;
+  const auto schedule = schedule_of(*this);
+  Indices awaited;
+  schedule->add_awaited(schedule->transfers() - 1, awaited);
+  return !awaited.empty();
+}
+
 uint64_t CollectiveSettings::wait_reach() const { return schedule_of(*this)->reach(); }
 
 Waits CollectiveSettings::waits_of(const Flow& flow) const {
@@ -190,8 +200,9 @@ Waits CollectiveSettings::waits_of(const Flow& flow) const {
   if (!std::ranges::is_sorted(awaited)) std::ranges::sort(awaited);
   waits.after.reserve(awaited.size());
   for (const uint64_t other : awaited) waits.after.push_back(iteration_id + other);
-  if (const auto longer = schedule->longer_delay_of(index); longer.by != 0ns && rules.steps_keep_every_pass) {
-    for (const uint64_t other : awaited) waits.leads.push_back(other == longer.after ? -longer.by : 0ns);
+  if (const auto longer = schedule->longer_delay_of(index); longer.by != 0ns) {
+    waits.slower = iteration_id + longer.after;
+    waits.slower_by = longer.by;
   }
   return waits;
 }

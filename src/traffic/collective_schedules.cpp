@@ -36,8 +36,6 @@ class Ring : public CollectiveSchedule {
     return is_joined_ && index < ranks_ * ranks_ ? std::optional(index % ranks_) : std::nullopt;
   }
 
-  uint64_t ring_step_of(uint64_t index) const override { return index / ranks_; }
-
   // The last flow of each piece, since those of one hop may overtake each other.
   void add_last(uint64_t rank, Indices& last) const override {
     for (uint64_t step = steps_ - (is_joined_ ? std::min(steps_, ranks_) : 1); step < steps_; ++step)
@@ -168,6 +166,8 @@ class DoubleTree : public CollectiveSchedule {
     const uint64_t child = rank_at(lower, piece), parent = rank_at(parent_of(lower), piece);
     return is_up ? Transfer{child, parent, piece} : Transfer{parent, child, piece};
   }
+
+  uint64_t turn_of(const Transfer& transfer) const override { return transfer.first_piece / 2; }
 
   void add_awaited(uint64_t index, Indices& awaited) const override {
     const auto [piece, lower, is_up] = edge_at(index);

@@ -3,29 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
-
-#include "base/id_format.hpp"
-#include "base/trim.hpp"
 
 #include "base/guest_paths.hpp"
+#include "base/id_format.hpp"
+#include "base/trim.hpp"
+#include "contract/report_row.hpp"
 
 namespace slowlight {
 namespace {
 
-constexpr size_t kRowBytesMax = 200;
-
-// A language that keeps its times in floating point prints a fraction of a nanosecond.
-ByteView without_fraction(ByteView number) {
-  const size_t point = number.find_last_not_of("0123456789");
-  return point != ByteView::npos && number[point] == '.' ? number.substr(0, point) : number;
-}
-
-std::optional<uint64_t> whole_number(ByteView field) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(field.begin(), field.end(), value);
-  if (error != std::errc{} || end != field.end()) return {};
-  return value;
+bool note_first(std::vector<uint8_t>& bits, size_t position) {
+  bits.resize(std::max(bits.size(), position / 8 + 1));
+  const uint8_t before = bits[position / 8];
+  return (bits[position / 8] |= 1 << position % 8) != before;
 }
 
 }  // namespace
@@ -43,8 +33,8 @@ std::optional<std::string> CompletionReader::feed(const Traffic& traffic, const 
   while (!bytes.empty()) {
     const size_t end = bytes.find('\n');
     // The limit applies to the row however it is cut, so that the verdict does not depend on the cuts.
-    unfinished_row_ += bytes.substr(0, std::min(end, kRowBytesMax + 1 - unfinished_row_.size()));
-    const bool too_long = unfinished_row_.size() > kRowBytesMax;
+    unfinished_row_ += bytes.substr(0, std::min(end, contract::kReportBytesMax + 1 - unfinished_row_.size()));
+    const bool too_long = unfinished_row_.size() > contract::kReportBytesMax;
     if (end == ByteView::npos && !too_long) break;
     ++rows_;
     const ByteView row = trim(unfinished_row_, " \t\r");
@@ -61,13 +51,8 @@ std::optional<std::string> CompletionReader::feed(const Traffic& traffic, const 
 std::optional<std::string> CompletionReader::read_row(const Traffic& traffic, const Topology& topology,
                                                       ByteView row, VirtualTime now, uint64_t bytes_delivered,
                                                       std::vector<FlowReport>& reports) {
-  if (bare_cell(row).empty()) return {};
-  const size_t comma = std::min(row.find(','), row.size() - 1);
-  const ByteView first = bare_cell(row.substr(0, comma));
-  const ByteView second = bare_cell(row.substr(comma + 1));
-  if (first == "flow" && second == "done_ns") return {};
-  const auto id = whole_number(first);
-  const auto done_ns = whole_number(without_fraction(second));
+  const auto [id, done_ns, says_nothing] = contract::parse_report(row);
+  if (says_nothing) return {};
   if (!id || !done_ns) return "is not two whole numbers. Write flow,done_ns";
 
   const std::optional<size_t> position = traffic.find(host_, *id, last_position_);
@@ -76,13 +61,13 @@ std::optional<std::string> CompletionReader::read_row(const Traffic& traffic, co
   }
   last_position_ = *position;
   const Flow& flow = traffic.flow(host_, *position);
-  if (const HostId due_from = reporter(flow, traffic.completion()); due_from != host_) {
+  const HostId due_from = reporter(flow, traffic.completion());
+  if (due_from != host_ && !traffic.has_waits()) {
     return fmt::format("reports flow {}, which by traffic.completion is for its {}, h{}, to report", *id,
                        due_from == host_of(flow.src) ? "sender" : "receiver", due_from);
   }
-  seen_.resize(std::max(seen_.size(), *position / 8 + 1));
-  uint8_t& seen = seen_[*position / 8];
-  if (const uint8_t before = seen; (seen |= 1 << *position % 8) == before)
+  const bool is_first = note_first(seen_, *position);
+  if (!is_first && !(flow.is_inside() && traffic.has_waits() && note_first(seen_again_, *position)))
     return fmt::format(
         "is a duplicate: flow {} is already reported. Append each row once, and give `classes` to a host's "
         "second player",
@@ -94,7 +79,7 @@ std::optional<std::string> CompletionReader::read_row(const Traffic& traffic, co
         traffic.clock_ns(now));
   }
   Duration least = topology.transfer_time_min(flow.src, flow.dst, flow.bytes);
-  if (traffic.completion() == CompletionRule::kSender)
+  if (flow.is_inside() ? traffic.completion() == CompletionRule::kSender : host_of(flow.src) == host_)
     least += topology.transfer_time_min(flow.dst, flow.src, 0);
   if (const int64_t earliest_ns = traffic.clock_ns(flow.start) + to_ns(least);
       *done_ns < static_cast<uint64_t>(earliest_ns)) {
@@ -106,6 +91,7 @@ std::optional<std::string> CompletionReader::read_row(const Traffic& traffic, co
   if (host_of(flow.dst) == host_ && !flow.is_inside()) bytes_received_ += flow.bytes;
   if (bytes_received_ > bytes_delivered)
     return undelivered_complaint(host_, bytes_received_, bytes_delivered);
+  if (due_from != host_ || !is_first) return {};
   reported_ += traffic.awaits(flow);
   reports.push_back({flow.id, time_from_ns(static_cast<int64_t>(*done_ns) - traffic.clock_ns(kTimeZero)),
                      traffic.awaits(flow)});

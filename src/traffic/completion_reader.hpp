@@ -1,7 +1,8 @@
 // Reads what one host appends to completions.csv, as it is written, and checks every row.
 //
-// Only the end that the completion rule names may report a flow, so a duplicate is always within one host and
-// no check needs another machine. The state is small, and belongs in the host's checkpoint.
+// A flow is done when the end that the completion rule names reports it. The other end may report it only in
+// a run with waits, for its host's runtime. So no check needs another machine. The state is small, and
+// belongs in the host's checkpoint.
 #pragma once
 
 #include <optional>
@@ -37,7 +38,12 @@ class CompletionReader {
 
   uint32_t outstanding(const Traffic& traffic) const { return traffic.reports_due(host_) - reported_; }
 
-  void serialize(auto& archive) { archive(host_, rows_, reported_, bytes_received_, unfinished_row_, seen_); }
+  // A mark of the host's graph of waits is due like a report. False if none is.
+  bool count_mark(const Traffic& traffic) { return outstanding(traffic) != 0 && ++reported_ != 0; }
+
+  void serialize(auto& archive) {
+    archive(host_, rows_, reported_, bytes_received_, unfinished_row_, seen_, seen_again_);
+  }
 
  private:
   std::optional<std::string> read_row(const Traffic& traffic, const Topology& topology, ByteView row,
@@ -50,7 +56,8 @@ class CompletionReader {
   uint64_t bytes_received_ = 0;  // of the flows into this host that it has reported
   size_t last_position_ = 0;     // only a hint for the next search
   Bytes unfinished_row_;
-  std::vector<uint8_t> seen_;  // a bit for each position that Traffic::find gives
+  std::vector<uint8_t> seen_;        // a bit for each position that Traffic::find gives
+  std::vector<uint8_t> seen_again_;  // likewise, for the second end of a flow inside the host
 };
 
 }  // namespace slowlight

@@ -88,42 +88,64 @@ struct Flow {
   bool operator==(const Flow&) const = default;
 };
 
-// A flow begins at its start or, if that is later, `delay` after these are done at its sender.
+// The beginning or the end of one of a trace's computations.
+struct ComputationTime {
+  using Plain = void;
+
+  static ComputationTime begin_of(uint32_t number) { return {2 * number}; }
+  static ComputationTime end_of(uint32_t number) { return {2 * number + 1}; }
+
+  uint32_t number() const { return code / 2; }
+  bool is_end() const { return code % 2 == 1; }
+
+  auto operator<=>(const ComputationTime&) const = default;
+
+  uint32_t code = 0;
+};
+
+// A flow begins at its start or, if that is later, `delay` after all of these have come about at its sender.
 struct Waits {
-  std::vector<FlowId> after;  // earlier flows, ascending
-  Duration delay{};           // whole nanoseconds
-  uint32_t enough = 0;        // if not zero, any so many of them will do
-  // Nor does it begin before this flow of its sender's has begun, with which that entered their collective.
-  // Only a collective's flows have one, and they are never stored.
+  std::vector<FlowId> after;                  // earlier flows, ascending, which must be done there
+  Duration delay{};                           // whole nanoseconds
+  uint32_t enough = 0;                        // if not zero, any so many of `after` will do
+  std::vector<ComputationTime> computations;  // ascending
+
+  // Only a collective's flows have the others, and they are never stored.
+  // It does not begin before this flow of its sender's has, with which that entered their collective.
   FlowId entry = kNoFlow;
+  // After one of `after`, a training step may have more to compute than `delay`.
+  FlowId slower = kNoFlow;
+  Duration slower_by{};
 
-  // These two are a trace's, and a player that ignores them is late. A training step has only negative leads,
-  // so there it can be early.
-  std::vector<Duration> leads;  // empty, or for each of `after`, by how much its own delay is shorter
-  // Of a marker: to the flows that await it, it is done this long after its wait, however it travels.
-  std::optional<Duration> span;
-
-  // Only a marker's can be negative.
-  Duration delay_after(size_t place) const { return leads.empty() ? delay : delay - leads[place]; }
-  // By how much a player that reads only {flows} may fall short of that.
-  Duration unlisted_after(size_t place) const { return std::max(delay_after(place) - delay, Duration{}); }
-  bool has_timing() const { return span || !leads.empty(); }
-
+  bool empty() const { return after.empty() && computations.empty(); }
   size_t needed() const { return enough != 0 ? enough : after.size(); }
+  Duration delay_after(FlowId awaited) const { return awaited == slower ? delay + slower_by : delay; }
 
   // Keeps the memory.
   void clear() {
     after.clear();
-    delay = {};
+    computations.clear();
+    delay = slower_by = {};
     enough = 0;
-    entry = kNoFlow;
-    leads.clear();
-    span.reset();
+    entry = slower = kNoFlow;
   }
 
   bool operator==(const Waits&) const = default;
 
-  void serialize(auto& archive) { archive(after, delay, enough); }
+  void serialize(auto& archive) { archive(after, delay, enough, computations); }
+};
+
+// What a trace's rank does between its flows. It waits as a flow does, and the delay of its Waits is its
+// length. One without a length only joins several waits into one, or waits for its processor.
+struct Computation {
+  using Plain = void;
+  static constexpr uint32_t kNoProcessor = UINT32_MAX;
+
+  NicId nic = 0;                      // of its rank: the one that its flows share, if it awaits several
+  uint32_t processor = kNoProcessor;  // among the trace's. Each computes whatever is ready first, in turn.
+  uint32_t ends_job = 0;              // 1 if it follows all that its host computes after its flows
+
+  bool operator==(const Computation&) const = default;
 };
 
 // Which end reports a flow: when it has read the last byte, or when the last byte is acknowledged.

@@ -38,19 +38,24 @@ Patterns patterns_of(const TrafficSettings& settings) {
 // `new_number` is given the ids of the listed flows. kNoFlow leaves a flow out.
 void renumber_waits(TrafficSettings& settings, const auto& new_number) {
   const bool is_alone = patterns_of(settings).size() == 1;
-  if (settings.listed_waits.empty() || (is_alone && settings.listed.back().start < settings.stop)) return;
+  const bool has_waits = !settings.listed_waits.empty() || !settings.computations.all.empty();
+  if (!has_waits || (is_alone && settings.listed.back().start < settings.stop)) return;
   std::vector<FlowId> ids;
   for_each_flow(settings, [&](const Flow& flow) {
     if (flow.origin == FlowOrigin::kFile) ids.push_back(flow.id);
   });
-  WaitTable all;
-  settings.listed_waits.for_each([&](FlowId flow, Waits& waits) {
-    const FlowId number = new_number(ids, flow);
-    if (number == kNoFlow) return;
-    for (FlowId& awaited : waits.after) awaited = new_number(ids, awaited);
-    all.add(number, waits);
-  });
-  settings.listed_waits = std::move(all);
+  const auto renumber = [&](WaitTable& table, const auto& number_of_waiter) {
+    WaitTable all;
+    table.for_each([&](FlowId waiter, Waits& waits) {
+      const FlowId number = number_of_waiter(waiter);
+      if (number == kNoFlow) return;
+      for (FlowId& awaited : waits.after) awaited = new_number(ids, awaited);
+      all.add(number, waits);
+    });
+    table = std::move(all);
+  };
+  renumber(settings.listed_waits, [&](FlowId flow) { return new_number(ids, flow); });
+  renumber(settings.computations.waits, std::identity());
 }
 
 }  // namespace

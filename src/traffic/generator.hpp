@@ -43,7 +43,7 @@ void for_each_flow_of(const TrafficSettings& settings, std::span<const HostId> h
                       std::function<void(HostId, const Flow&)> visit);
 
 // A file's flows are numbered among those of the patterns, so their ids depend on the seed. These turn
-// `listed_waits` from positions in `listed` to ids, without the flows that start after `stop`, and back.
+// its waits from positions in `listed` to ids, without the flows that start after `stop`, and back.
 void number_waits_by_id(TrafficSettings& settings);
 void number_waits_by_position(TrafficSettings& settings);
 

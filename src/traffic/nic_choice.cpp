@@ -1,6 +1,7 @@
 #include "traffic/nic_choice.hpp"
 
 #include <algorithm>
+#include <array>
 #include <tuple>
 
 #include "topology/topology.hpp"
@@ -21,19 +22,25 @@ NicChoice::NicChoice(const Topology& topology) : host_nics_(topology.host_nics()
   }
 }
 
-std::pair<NicId, NicId> NicChoice::best_between(HostId source, HostId destination) const {
+std::pair<NicId, NicId> NicChoice::best_between(HostId source, HostId destination,
+                                                std::optional<uint64_t> turn) const {
+  if (!knows_pairs()) return {nic_of(source, 0), nic_of(destination, 0)};
   const auto merit = [&](uint32_t from, uint32_t to) {
     const Attachment &a = attachments_[source * host_nics_ + from],
                      &b = attachments_[destination * host_nics_ + to];
     return std::tuple(a.island == b.island, a.rack == b.rack, std::min(a.rate, b.rate), from == to);
   };
-  uint32_t best_from = 0, best_to = 0;
-  for (uint32_t from = 0; !attachments_.empty() && from < host_nics_; ++from) {
+  std::array<std::pair<uint8_t, uint8_t>, size_t{kHostNicsMax} * kHostNicsMax> best{};
+  size_t count = 0;
+  for (uint32_t from = 0; from < host_nics_; ++from) {
     for (uint32_t to = 0; to < host_nics_; ++to) {
-      if (merit(from, to) > merit(best_from, best_to)) std::tie(best_from, best_to) = std::pair(from, to);
+      const auto order = merit(from, to) <=> merit(best[0].first, best[0].second);
+      if (order > 0) count = 0;
+      if (order >= 0) best[count++] = {from, to};
     }
   }
-  return {nic_of(source, best_from), nic_of(destination, best_to)};
+  const auto [from, to] = best[turn ? (*turn + source + destination) % count : 0];
+  return {nic_of(source, from), nic_of(destination, to)};
 }
 
 NicChoice NicChoice::among(std::span<const HostId> hosts) const {

@@ -1,6 +1,7 @@
 // Which NICs a flow gets if nobody names them.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <utility>
@@ -21,9 +22,13 @@ class NicChoice {
 
   uint32_t host_nics() const { return host_nics_; }
 
-  // Of the pairs with a route, one on a single switch goes first, then the fastest, then one of equal
-  // indices, and then the lowest. In a fat tree that is always the first NIC of each.
-  std::pair<NicId, NicId> best_between(HostId source, HostId destination) const;
+  // Of the pairs with a route, one on a single switch goes first, then the fastest, and then one of equal
+  // indices. Equally good ones take turns: by the two hosts, so that a host's peers are dealt over them, and
+  // by `turn`, which counts the flows between the two. Without one, the lowest is taken. In a fat tree it is
+  // always the first NIC of each.
+  std::pair<NicId, NicId> best_between(HostId source, HostId destination, std::optional<uint64_t> turn) const;
+
+  bool knows_pairs() const { return !attachments_.empty(); }  // or else `turn` has no effect
 
   // An index, in proportion to the rates of its NICs. With one NIC it draws nothing.
   uint32_t draw_index(Random& random) const;
@@ -44,6 +49,21 @@ class NicChoice {
   uint32_t host_nics_ = 1;
   std::vector<uint64_t> rate_sums_;      // of the mean rates of the indices up to each
   std::vector<Attachment> attachments_;  // by link, in a graph
+};
+
+// Counts the flows between each two hosts of a file, for NicChoice::best_between().
+class NicTurns {
+ public:
+  explicit NicTurns(const Topology& topology) : choice_(topology) {}
+
+  std::pair<NicId, NicId> next_between(HostId source, HostId destination) {
+    return choice_.best_between(source, destination,
+                                choice_.knows_pairs() ? turns_[{source, destination}]++ : 0);
+  }
+
+ private:
+  NicChoice choice_;
+  std::map<std::pair<HostId, HostId>, uint64_t> turns_;
 };
 
 }  // namespace slowlight

@@ -1,4 +1,5 @@
-// Flows and their waits in a few bytes each, as the coordinator sorts them by host and sends them.
+// Flows, computations and their waits in a few bytes each, as the coordinator sorts them by host and sends
+// them.
 #pragma once
 
 #include "base/bytes.hpp"
@@ -6,11 +7,20 @@
 
 namespace slowlight {
 
-void pack_flow(Bytes& packed, const Flow& flow);
-void pack_waits(Bytes& packed, FlowId flow, const Waits& waits);
+struct NumberedComputation {
+  uint32_t number = 0;
+  Computation computation;
+};
 
-// Both take from the front, and throw DecodeError if it ends early.
+void pack_flow(Bytes& packed, const Flow& flow);
+void pack_computation(Bytes& packed, const NumberedComputation& numbered);
+void pack_waits(Bytes& packed, const Waits& waits);
+
+bool starts_with_computation(ByteView packed);  // rather than a flow
+
+// These take from the front, and throw DecodeError if it ends early.
 Flow take_flow(ByteView& packed);
-void take_waits(ByteView& packed, FlowId flow, Waits& waits);
+NumberedComputation take_computation(ByteView& packed);
+void take_waits(ByteView& packed, Waits& waits);
 
 }  // namespace slowlight

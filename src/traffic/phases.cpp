@@ -73,11 +73,6 @@ class PhasedSchedule : public CollectiveSchedule {
     return place.phase.first_index + *entry * groups_of(place.phase) + place.group;
   }
 
-  uint64_t ring_step_of(uint64_t index) const override {
-    const Place place = place_of(index);
-    return place.phase.schedule->ring_step_of(place.index);
-  }
-
   Duration delay_of(uint64_t index) const override {
     const Place place = place_of(index);
     Indices awaited;

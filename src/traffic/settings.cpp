@@ -28,25 +28,15 @@ VirtualTime TrafficSettings::last_start() const {
   return last;
 }
 
-bool TrafficSettings::has_exact_lists() const {
-  return has_timing() || std::ranges::any_of(collectives, [](const CollectiveSettings& collective) {
-           return collective.relays() && (collective.iterations > 1 || !collective.phases.empty());
-         });
+bool TrafficSettings::has_waits() const {
+  return (withheld && withheld->has_waits) || request_reply || !listed_waits.empty() ||
+         !computations.all.empty() || std::ranges::any_of(collectives, &CollectiveSettings::has_waits);
 }
 
-WaitColumns TrafficSettings::wait_columns() const {
-  WaitColumns last = withheld ? withheld->wait_columns : WaitColumns::kNone;
-  const auto need = [&](WaitColumns column, bool is_needed) {
-    if (is_needed) last = std::max(last, column);
-  };
-  need(WaitColumns::kAfter, request_reply || !listed_waits.empty());
-  for (const CollectiveSettings& collective : collectives) {
-    need(WaitColumns::kAfter, collective.relays() || collective.window != 0 || collective.iterations > 1);
-    need(WaitColumns::kDelay, collective.has_delays());
-  }
-  need(WaitColumns::kDelay, listed_waits.has_delays());
-  need(WaitColumns::kCount, listed_waits.has_counts());
-  return last;
+bool TrafficSettings::may_wait() const {
+  return has_waits() || std::ranges::any_of(collectives, [](const CollectiveSettings& each) {
+           return each.relays() || each.window != 0 || each.compute > 0ns;
+         });
 }
 
 Waits TrafficSettings::waits_of(const Flow& flow) const {

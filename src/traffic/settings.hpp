@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/bytes.hpp"
 #include "base/rate.hpp"
 #include "traffic/collective.hpp"
 #include "traffic/flow.hpp"
@@ -51,17 +52,13 @@ struct RequestReplySettings {
 
 enum class Payload : uint8_t { kReused, kFresh };
 
-// The last of the columns that a host's list needs for its flows' Waits.
-enum class WaitColumns : uint8_t { kNone, kAfter, kDelay, kCount };
-
 // What a worker must know of all flows, of which it gets or makes only its own hosts' part.
 struct WithheldList {
   VirtualTime from, to;  // when they offer their load
-  WaitColumns wait_columns{};
+  bool has_waits = false;
   bool has_file = false;  // if so, the coordinator gives out the parts
-  bool has_timing = false;
 
-  void serialize(auto& archive) { archive(from, to, wait_columns, has_file, has_timing); }
+  void serialize(auto& archive) { archive(from, to, has_waits, has_file); }
 };
 
 struct TrafficSettings {
@@ -91,12 +88,19 @@ struct TrafficSettings {
   std::vector<Flow> listed;                             // from a file, by start time
   WaitTable listed_waits;                               // of those that wait, by the run's ids
   std::vector<CollectiveAlgorithm> listed_collectives;  // of a trace
-  std::optional<WithheldList> withheld;                 // in a worker, in place of `listed`; never stored
+  Computations computations;                            // likewise
+  Bytes retired_timing;  // of `listed_waits`, as an earlier release stored it. Only src/earlier reads it.
+  std::optional<WithheldList> withheld;  // in a worker, in place of `listed`; never stored
   TrafficRules rules;
 
   void follow(const TrafficRules& earlier);
   void add(CollectiveSettings collective);
   const CollectiveSettings& collective_of(const Flow& flow) const;
+
+  std::pair<NicId, NicId> nics_between(HostId source, HostId destination, uint64_t turn) const {
+    return nics.best_between(source, destination,
+                             rules.deals_equal_nics ? std::optional(turn) : std::nullopt);
+  }
 
   bool measures(const Flow& flow) const { return flow.start >= measure_from && flow.start < measure_to; }
 
@@ -115,9 +119,8 @@ struct TrafficSettings {
   bool has_backgrounds() const { return background || !named_backgrounds.empty(); }
   bool has_jobs() const { return !collectives.empty() || !listed.empty(); }
 
-  bool has_timing() const { return withheld ? withheld->has_timing : listed_waits.has_timing(); }
-  bool has_exact_lists() const;  // whether any flow's Waits may have that, or an entry
-  WaitColumns wait_columns() const;
+  bool has_waits() const;  // whether the hosts have any to resolve
+  bool may_wait() const;   // whether it is of a kind that may have, as the tables' columns show
   Waits waits_of(const Flow& flow) const;
 
   void serialize(auto& archive) {
@@ -125,6 +128,7 @@ struct TrafficSettings {
             export_hpcc);
     archive(background, incast, request_reply, collectives, classes, listed, uptime);
     archive(named_backgrounds, cool_down, stop, listed_waits, nics, collective_places, listed_collectives);
+    archive(computations, retired_timing);
   }
 };
 

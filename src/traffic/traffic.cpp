@@ -9,7 +9,6 @@
 #include "base/side_by_side.hpp"
 #include "traffic/generator.hpp"
 #include "traffic/packed_flows.hpp"
-#include "traffic/plain_waits.hpp"
 
 namespace slowlight {
 namespace {
@@ -20,25 +19,22 @@ char* put_address(char* out, NicId nic) {
                         address >> 8 & 255, address & 255);
 }
 
-// fmt is several times as fast into a plain array.
-char* put_waits(char* out, const Waits& waits, WaitColumns columns) {
-  if (columns >= WaitColumns::kAfter) *out++ = ',';
-  for (const FlowId& id : waits.after) {
-    if (&id != waits.after.data()) *out++ = ' ';
-    out = fmt::format_to(out, FMT_COMPILE("{}"), id);
+// Calls `append(host, packed)` for each computation of these hosts, in order.
+void pack_computations(const TrafficSettings& settings, std::span<const HostId> hosts, const auto& append) {
+  if (settings.computations.all.empty()) return;
+  std::vector<bool> is_wanted(settings.hosts);
+  for (const HostId host : hosts) is_wanted[host] = true;
+  Bytes packed;
+  Waits waits;
+  for (uint32_t number = 0; number < settings.computations.all.size(); ++number) {
+    const Computation& computation = settings.computations.all[number];
+    if (!is_wanted[host_of(computation.nic)]) continue;
+    packed.clear();
+    pack_computation(packed, {number, computation});
+    settings.computations.waits.get(number, waits);
+    pack_waits(packed, waits);
+    append(host_of(computation.nic), packed);
   }
-  const bool has_entry = waits.entry != kNoFlow;
-  if (has_entry) out = fmt::format_to(out, FMT_COMPILE(" 0{}"), waits.entry);
-  if (columns >= WaitColumns::kDelay) out = fmt::format_to(out, FMT_COMPILE(",{}"), to_ns(waits.delay));
-  if (columns >= WaitColumns::kCount)
-    out = fmt::format_to(out, FMT_COMPILE(",{}"), waits.needed() + has_entry);
-  return out;
-}
-
-char* put_timing(char* out, const Waits& waits) {
-  out = fmt::format_to(out, FMT_COMPILE("@{}"), waits.span ? to_ns(*waits.span) : -1);
-  for (const Duration lead : waits.leads) out = fmt::format_to(out, FMT_COMPILE(" {}"), to_ns(lead));
-  return out;
 }
 
 }  // namespace
@@ -46,8 +42,9 @@ char* put_timing(char* out, const Waits& waits) {
 Traffic::Traffic(const TrafficSettings& settings, const Path& folder)
     : settings_(settings),
       folder_(folder),
-      wait_columns_(settings.nics.host_nics() > 1 ? WaitColumns::kCount : settings.wait_columns()),
       waits_(settings.is_fetched() ? settings.hosts : 0, folder),
+      has_computations_(settings.is_fetched() || !settings.computations.all.empty()),
+      computations_(has_computations_ ? settings.hosts : 0, folder),
       reports_due_(settings.hosts) {
   flows_.emplace_back(settings.hosts, folder);
 }
@@ -66,10 +63,13 @@ Traffic::Traffic(const TrafficSettings& settings, std::span<const HostId> hosts,
     if (!own.empty())
       for_each_flow_of(settings, own, [this](HostId host, const Flow& flow) { add(host, flow); });
   });
+  pack_computations(settings, hosts, [&](HostId host, ByteView packed) { add_packed(host, packed); });
   seal();
 }
 
 void pack_flows_of(const TrafficSettings& settings, std::span<const HostId> hosts, DiskBytes& lists) {
+  pack_computations(settings, hosts,
+                    [&](HostId host, ByteView packed) { lists.append_all(host - hosts.front(), packed); });
   Bytes packed;
   Waits waits;
   for_each_flow_of(settings, hosts, [&](HostId host, const Flow& flow) {
@@ -77,19 +77,24 @@ void pack_flows_of(const TrafficSettings& settings, std::span<const HostId> host
     pack_flow(packed, flow);
     if (flow.origin == FlowOrigin::kFile) {
       settings.listed_waits.get(flow.id, waits);
-      pack_waits(packed, flow.id, waits);
+      pack_waits(packed, waits);
     }
     lists.append_all(host - hosts.front(), packed);
   });
 }
 
 void Traffic::add_packed(HostId host, ByteView packed) {
-  for (Waits waits; !packed.empty();) {
+  Waits waits;
+  const char* const first = packed.data();
+  for (; starts_with_computation(packed); take_waits(packed, waits))
+    reports_due_[host] += take_computation(packed).computation.ends_job;
+  if (packed.data() != first) computations_.append_all(host, {first, packed.data()});
+  while (!packed.empty()) {
     const Flow flow = take_flow(packed);
     add(host, flow);
     if (flow.origin != FlowOrigin::kFile) continue;
     const char* const begin = packed.data();
-    take_waits(packed, flow.id, waits);
+    take_waits(packed, waits);
     waits_.append_all(host, {begin, packed.data()});
   }
 }
@@ -97,6 +102,7 @@ void Traffic::add_packed(HostId host, ByteView packed) {
 void Traffic::seal() {
   for (DiskLists<Flow>& part : flows_) part.seal();
   waits_.seal();
+  computations_.seal();
 }
 
 void Traffic::add(HostId host, const Flow& flow) {
@@ -120,56 +126,53 @@ std::optional<size_t> Traffic::find(HostId host, uint64_t id, size_t near) const
   return {};
 }
 
-HeldBytes Traffic::flows_csv(HostId host, const ListForm& form) const {
-  const auto& [path_of, left_out, is_exact] = form;
-  const bool names_nics = path_of && settings_.nics.host_nics() > 1;
-  const bool has_timing =
-      is_exact &&
-      (settings_.has_timing() || std::ranges::any_of(settings_.collectives, &CollectiveSettings::has_leads));
-  const WaitColumns columns = has_timing ? WaitColumns::kCount : wait_columns_;
-  constexpr std::array kWaitHeaders = {"", ",after", ",after,delay_ns", ",after,delay_ns,after_count"};
-  constexpr size_t kNumbersBytesMax = 288, kIdBytesMax = 32;  // with its lead
-  const auto csv = std::make_shared<ScratchFile>(folder_);
-  csv->append(fmt::format(
-      "flow,src,dst,dst_address,bytes,start_ns,class{}{}{}\n", kWaitHeaders[static_cast<size_t>(columns)],
-      names_nics ? ",src_nic,dst_nic,src_address,rtt_ns,switches" : "", has_timing ? ",timing" : ""));
-  Bytes fetched_waits;
-  if (settings_.is_fetched()) waits_.copy(host, 0, waits_.size(host), fetched_waits);
-  ByteView unread = fetched_waits;
+void Traffic::for_each_listed(HostId host,
+                              const std::function<void(const Flow&, const Waits&)>& visit) const {
+  Bytes fetched;
+  if (settings_.is_fetched()) waits_.copy(host, 0, waits_.size(host), fetched);
+  ByteView unread = fetched;
   Waits waits;
-  std::vector<char> row;
   for (size_t position = 0; position < flow_count(host); ++position) {
     const Flow& flow = this->flow(host, position);
-    if (flow.origin == FlowOrigin::kFile && settings_.is_fetched()) {
-      take_waits(unread, flow.id, waits);
+    if (flow.origin != FlowOrigin::kFile) {
+      waits.clear();
+    } else if (settings_.is_fetched()) {
+      take_waits(unread, waits);
     } else {
-      waits = settings_.waits_of(flow);
+      settings_.listed_waits.get(flow.id, waits);
     }
-    if (!left_out.empty() && left_out[static_cast<size_t>(flow.kind)]) continue;
-    if (waits.entry != kNoFlow && !is_exact) {
-      waits = plain_waits(settings_.collective_of(flow), flow, std::move(waits), [&] {
-        const double nic_bps =
-            static_cast<double>(settings_.host_rate.bits_per_second) / settings_.nics.host_nics();
-        return form.path_of ? static_cast<double>(form.path_of(flow).rtt_ns) * nic_bps / 8e9 : 0;
-      });
-    }
+    visit(flow, waits);
+  }
+}
+
+HeldBytes Traffic::flows_csv(HostId host, const ListForm& form) const {
+  const bool names_nics = form.path_of && settings_.nics.host_nics() > 1;
+  // Players of lists without waits were promised these columns before those of the NICs.
+  const bool has_blank_waits = settings_.nics.host_nics() > 1 && !has_waits_;
+  constexpr size_t kNumbersBytesMax = 288;
+  const auto csv = std::make_shared<ScratchFile>(folder_);
+  csv->append(fmt::format("flow,src,dst,dst_address,bytes,start_ns,class{}{}\n",
+                          has_blank_waits ? ",after,delay_ns,after_count" : "",
+                          names_nics ? ",src_nic,dst_nic,src_address,rtt_ns,switches" : ""));
+  std::vector<char> row;  // fmt is several times as fast into a plain array
+  for_each_listed(host, [&](const Flow& flow, const Waits& listed_waits) {
+    if (!form.left_out.empty() && form.left_out[static_cast<size_t>(flow.kind)]) return;
     const std::string_view kind = settings_.classes.name_of(flow.kind);
-    row.resize(std::max(row.size(), kNumbersBytesMax + kind.size() + kIdBytesMax * waits.after.size()));
+    row.resize(std::max(row.size(), kNumbersBytesMax + kind.size()));
     char* out = fmt::format_to(row.data(), FMT_COMPILE("{},{},{},"), flow.id, host_of(flow.src).number,
                                host_of(flow.dst).number);
-    out = fmt::format_to(put_address(out, flow.dst), FMT_COMPILE(",{},{},{}"), flow.bytes,
-                         clock_ns(flow.start), kind);
-    out = put_waits(out, waits, columns);
+    out = fmt::format_to(put_address(out, flow.dst), FMT_COMPILE(",{},"), flow.bytes);
+    if (flow.origin == FlowOrigin::kFile ? listed_waits.empty() : flow.after == kNoFlow)
+      out = fmt::format_to(out, FMT_COMPILE("{}"), clock_ns(flow.start));
+    out = fmt::format_to(out, FMT_COMPILE(",{}{}"), kind, has_blank_waits ? ",,0,0" : "");
     if (names_nics) {
-      const FlowPath path = path_of(flow);
+      const FlowPath path = form.path_of(flow);
       out = fmt::format_to(out, FMT_COMPILE(",{},{},"), index_of(flow.src), index_of(flow.dst));
       out = fmt::format_to(put_address(out, flow.src), FMT_COMPILE(",{},{}"), path.rtt_ns, path.switches);
     }
-    if (has_timing) *out++ = ',';
-    if (has_timing && (settings_.has_timing() || waits.has_timing())) out = put_timing(out, waits);
     *out++ = '\n';
     csv->append({row.data(), out});
-  }
+  });
   csv->seal();
   return {{csv->data(), csv->size()}, csv};
 }

@@ -11,6 +11,7 @@
 #include "base/held_bytes.hpp"
 #include "traffic/disk_lists.hpp"
 #include "traffic/settings.hpp"
+#include "traffic/wait_graph.hpp"
 
 namespace slowlight {
 
@@ -25,7 +26,6 @@ struct FlowPath {
 struct ListForm {
   std::function<FlowPath(const Flow&)> path_of;
   std::vector<bool> left_out;  // by FlowClass, or empty
-  bool is_exact = false;       // it marks entries, where the other has plain_waits()
 };
 
 // Immutable once it is sealed, so threads share it. Every `host` below is one of those that it was built for.
@@ -41,12 +41,14 @@ class Traffic {
   void seal();
 
   CompletionRule completion() const { return settings_.completion; }
+  bool has_waits() const { return has_waits_; }
   bool awaits(const Flow& flow) const { return settings_.awaits(flow); }
 
   // What a host's CLOCK_MONOTONIC shows at `time`.
   int64_t clock_ns(VirtualTime time) const { return to_ns(time + settings_.uptime); }
 
-  // How many flows this host must report before the run may end.
+  // How many flows this host must report before the run may end. The end of its part of a trace counts as
+  // one.
   uint32_t reports_due(HostId host) const { return reports_due_[host]; }
 
   // Among the flows that the host sends or receives: how many, the position of one, and the one at a
@@ -58,20 +60,29 @@ class Traffic {
   // A long one lies on the disk.
   HeldBytes flows_csv(HostId host, const ListForm& form = {}) const;
 
+  // What the flows that the host sends wait for. It has no players yet.
+  WaitGraph wait_graph(HostId host) const;
+
  private:
   // Neighbours are in one part, since their counts of reports share a cache line.
   size_t part_of(HostId host) const { return host / 64 % flows_.size(); }
   void add(HostId host, const Flow& flow);
 
+  // Calls `visit(flow, waits)` for each of the host's flows, in order. The Waits are empty but for a file's.
+  void for_each_listed(HostId host, const std::function<void(const Flow&, const Waits&)>& visit) const;
+
   const TrafficSettings& settings_;
   const Path folder_;
-  const WaitColumns wait_columns_;
+  const bool has_waits_ = settings_.has_waits();
   std::deque<DiskLists<Flow>> flows_;  // parts that are made side by side; by HostId, each ascending
   DiskBytes waits_;                    // by HostId, packed: those of a withheld list's flows
+  const bool has_computations_;
+  DiskBytes computations_;             // by HostId, packed, each with its waits
   std::vector<uint32_t> reports_due_;  // by HostId
 };
 
-// Appends to `lists` the flows of each of `hosts`, which are adjacent, by its place among them.
+// Appends to `lists` the computations and flows of each of `hosts`, which are adjacent, by its place among
+// them.
 void pack_flows_of(const TrafficSettings& settings, std::span<const HostId> hosts, DiskBytes& lists);
 
 // "198.18.0.1" for NIC 0.

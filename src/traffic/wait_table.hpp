@@ -1,5 +1,6 @@
-// What the flows of a file wait for. There may be millions, so they lie in two flat arrays. They are stored
-// as a map from FlowId to Waits is, on which a run's identity depends.
+// What the flows of a file, or the computations of a trace, wait for. There may be millions, so they lie in
+// two flat arrays. They are stored as a map from their numbers to Waits is, on which a run's identity
+// depends.
 #pragma once
 
 #include "traffic/flow.hpp"
@@ -26,26 +27,31 @@ class WaitTable {
     }
   }
 
+  bool has(FlowId flow) const { return flow < end() && places_[flow] != kNowhere; }
   bool empty() const { return size_ == 0; }
-  FlowId end() const { return places_.size(); }  // above every flow that waits or is awaited
-  bool has_delays() const { return has_delays_; }
-  bool has_counts() const { return has_counts_; }
-  bool has_timing() const { return has_timing_; }
+  uint64_t size() const { return size_; }
+  FlowId end() const { return places_.size(); }  // above every flow that waits
 
   void save(Encoder& encoder) const;
   void load(Decoder& decoder);
 
  private:
   static constexpr uint32_t kNowhere = UINT32_MAX;
-  static constexpr uint32_t kHasMore = 1U << 31, kHasSpan = 1U << 30, kHasLeads = 1U << 29;
-  static constexpr uint64_t kStoresTiming = uint64_t{1} << 63;  // in the stored size
+  static constexpr uint32_t kHasMore = 1U << 31, kHasComputations = 1U << 30;
 
   std::vector<uint32_t> places_;  // by flow, in the next
   // For each flow: how many it awaits, and their ids. With kHasMore, `enough` and the delay's halves follow.
-  // Then come those of any span, and of any leads.
+  // Then, with kHasComputations, come their count and their codes.
   std::vector<uint32_t> words_;
   uint64_t size_ = 0;
-  bool has_delays_ = false, has_counts_ = false, has_timing_ = false;
+};
+
+// A trace's. Each awaits only earlier ones, and no flow awaits one that follows a later flow.
+struct Computations {
+  std::vector<Computation> all;
+  WaitTable waits;  // of each, by its place
+
+  void serialize(auto& archive) { archive(all, waits); }
 };
 
 }  // namespace slowlight

@@ -33,7 +33,7 @@ FlowRow parse_row(const Record& record, const TableReader& row, int64_t id, size
   flow.source_link = link_of(flow.source, columns - 2);
   flow.destination_link = link_of(flow.destination, columns - 1);
   if (flow.bytes != 0) flow.ideal_ns = row.integer(7);
-  flow.is_endless_and_waited = flow.bytes == 0 && columns > 9 + nic_columns && row.integer(9) == 1;
+  flow.has_waited = columns > 9 + nic_columns && row.integer(9) == 1;
   if (row.text(6).empty()) {
     row.expect(row.text(8).empty(), "an unfinished flow has no slowdown");
     return flow;

@@ -15,7 +15,7 @@ struct FlowRow {
   std::string_view kind;
   int64_t start_ns = 0, ideal_ns = 0;
   int64_t done_ns = kNoEnd;
-  bool is_endless_and_waited = false;              // no table says for how long
+  bool has_waited = false;
   uint64_t source_link = 0, destination_link = 0;  // those that leave its NICs
 
   bool is_inside() const { return source == destination; }

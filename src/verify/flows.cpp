@@ -48,12 +48,13 @@ class Flows {
     if (record_.rules.has_rounds && settings.text("traffic.incast.senders") && !is_off)
       incasts = std::async(std::launch::async, check_incasts, std::cref(record_),
                            quantity(settings.at("traffic.incast.senders")));
-    Jobs jobs(record_, settings);
+    const std::unique_ptr<Jobs> jobs = record_.rules.jobs(record_, settings);
     const bool has_duration = settings.time_ps("traffic.duration").has_value();
     const bool has_replies =
         record_.rules.offers_replies_when_due && settings.text("traffic.request_reply.load");
-    if (jobs.has_any() || has_replies || !has_duration || !take_in_parts()) take_in_order(jobs, has_replies);
-    const size_t job_count = jobs.check();
+    if (jobs->has_any() || has_replies || !has_duration || !take_in_parts())
+      take_in_order(*jobs, has_replies);
+    const size_t job_count = jobs->check();
     expect_claim(summary_, "/flows/total", total_ - not_awaited_ - endless_);
     expect_claim(summary_, "/flows/finished", finished_);
     check_table();

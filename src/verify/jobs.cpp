@@ -19,6 +19,10 @@ int64_t wire_bytes_of(int64_t bytes, int64_t mtu) {
 
 }  // namespace
 
+std::unique_ptr<Jobs> Rules::jobs(const Record& record, const Settings& settings) const {
+  return std::make_unique<Jobs>(record, settings);
+}
+
 Jobs::Jobs(const Record& record, const Settings& settings)
     : record_(record),
       mtu_(quantity(settings.at("topology.mtu"))),
@@ -32,31 +36,87 @@ Jobs::Jobs(const Record& record, const Settings& settings)
                           "tree_all_reduce", "halving_doubling_all_reduce", "training_step"})
     has_collectives_ |= settings.at(fmt::format("traffic.{}", key)).size() != 0;
   if (!has_collectives_ && !has_file_) return;
-  row_.emplace(record.folder / "job_flows.csv",
-               fmt::format("flow,after,delay_ns,due_ns,earliest_ns,latency_ns{}",
-                           record.rules.bounds_estimates ? ",told_ns" : ""));
+  row_.emplace(record.folder / "job_flows.csv", "flow,after,delay_ns,due_ns,earliest_ns,latency_ns");
   if (!row_->next()) row_.reset();
 }
 
-int64_t Jobs::due_ns(const FlowRow& flow, const TableReader& row) const {
-  int64_t due_ns = flow.start_ns, earliest_ns = flow.start_ns;
-  if (!row.text(1).empty()) {
-    const auto before = std::ranges::lower_bound(past_, row.integer(1), {}, &Past::id);
-    row.expect(before != past_.end() && before->id == row.integer(1),
-               "it waits for no earlier flow of a job");
-    row.expect(before->source == flow.source || before->destination == flow.source,
-               "its sender is neither end of the flow that it waits for");
-    due_ns = before->done_ns == kNoEnd ? kNoEnd : std::max(due_ns, before->done_ns + row.integer(2));
-    if (row.integer(2) != 0) earliest_ns = std::max(earliest_ns, before->earliest_ns + row.integer(2));
-  } else {
-    row.expect(row.integer(2) == 0 && row.integer(4) == flow.start_ns, "it has a wait, but for no flow");
-  }
-  row.expect((row.text(3).empty() ? kNoEnd : row.integer(3)) == due_ns,
-             "due_ns is not when its wait was over");
+const Jobs::Past* Jobs::find(int64_t id) const {
+  const auto found = std::ranges::lower_bound(past_, id, {}, &Past::id);
+  return found != past_.end() && found->id == id ? &*found : nullptr;
+}
+
+int64_t Jobs::lag_ns_at(uint64_t host, const Past& awaited) const {
+  if ((sender_reports_ ? awaited.source : awaited.destination) == host) return 0;
+  return sender_reports_ ? -awaited.trip_ns : awaited.trip_ns;
+}
+
+Wait Jobs::read_wait(const FlowRow& flow, const TableReader& row, Past& own) {
+  own.link = link_in(row, 1);
+  const auto& [due_ns, after, delay_ns] = own.link;
   row.expect(
-      row.integer(4) >= earliest_ns && row.integer(4) + row.integer(5) <= flow.start_ns + flow.ideal_ns + 1,
-      "earliest_ns and latency_ns do not fit its wait and its ideal_ns");
-  return due_ns;
+      flow.has_waited || (after < 0 && delay_ns == 0 && own.earliest_ns == flow.start_ns && due_ns != kNoEnd),
+      "it has a wait, but for no flow");
+  if (due_ns == flow.start_ns && after >= 0) own.link = {due_ns};  // what it waited for was over by then
+  row.expect(due_ns == kNoEnd || (delay_ns >= 0 && due_ns >= flow.start_ns &&
+                                  (after >= 0 || due_ns == flow.start_ns + delay_ns)),
+             "due_ns is not when its wait was over");
+  row.expect(due_ns <= flow.done_ns, "its flow was done before it was due");
+  row.expect(own.earliest_ns >= flow.start_ns, "earliest_ns does not fit its wait");
+  own.begun_ns = due_ns;
+  return {due_ns, own.earliest_ns, true, flow.has_waited};
+}
+
+// Of the report that ended its wait, flows.csv has the time only if that end was the one to count.
+std::optional<const char*> Jobs::fault_in_link(const Past& own) const {
+  const auto& [due_ns, after, delay_ns] = own.link;
+  if (after < 0) return {};
+  const Past* before = find(after);
+  if (before == nullptr || before == &own) return "it waits for no other flow of a job";
+  if (before->source != own.source && before->destination != own.source)
+    return "its sender is neither end of the flow that it waits for";
+  const bool is_counted = (sender_reports_ ? before->source : before->destination) == own.source;
+  if (due_ns == kNoEnd ||
+      (is_counted ? due_ns - delay_ns == before->done_ns : due_ns - delay_ns >= before->begun_ns))
+    return {};
+  return "due_ns is not when its wait was over";
+}
+
+void Jobs::check_links() const {
+  for (const Past& own : past_) {
+    if (const auto fault = fault_in_link(own))
+      throw BadRecord("job_flows.csv: of flow {}, {}", own.id, *fault);
+  }
+}
+
+void Jobs::take_trace_ends() {
+  const Path path = record_.folder / "trace_ends.csv";
+  if (!has_trace_ || !exists(path)) return;
+  for (TableReader row(path, "class,host,after,delay_ns,end_ns,earliest_ns"); row.next();) {
+    const auto job = jobs_.find(row.text(0));
+    row.expect(job != jobs_.end(), "job_flows.csv has no such job");
+    const Link link = link_in(row, 2);
+    const Past end{.done_ns = link.due_ns,
+                   .source = static_cast<uint32_t>(row.integer(1)),
+                   .job = &job->second,
+                   .link = link};
+    const auto fault = fault_in_link(end);
+    row.expect(!fault, "{}", fault.value_or(""));
+    row.expect(
+        link.after >= 0 || link.due_ns == kNoEnd || link.due_ns == job->second.start_ns + link.delay_ns,
+        "end_ns is not when its computations were over");
+    job->second.add_end(end, row.integer(5));
+  }
+}
+
+void Jobs::Job::add_end(const Past& end, int64_t ideal_ns) {
+  if (end.done_ns > done_ns) last = end;
+  done_ns = std::max(done_ns, end.done_ns);
+  ideal_done_ns = std::max(ideal_done_ns, ideal_ns);
+}
+
+Jobs::Link Jobs::link_in(const TableReader& row, size_t column) {
+  return {row.text(column + 2).empty() ? kNoEnd : row.integer(column + 2),
+          row.text(column).empty() ? -1 : row.integer(column), row.integer(column + 1)};
 }
 
 __int128_t Jobs::free_ps(uint64_t way, int64_t from_ns, int64_t wire_bytes) const {
@@ -81,40 +141,24 @@ Wait Jobs::take(const FlowRow& flow) {
   if (!row_ || row_->integer(0) != flow.id) return Wait::none(flow);
   const TableReader& row = *row_;
   row.expect(flow.bytes != 0, "a flow without an end is in no job");
-  const Wait wait{due_ns(flow, row), row.integer(4), true, !row.text(1).empty()};
-  past_.push_back({flow.id, flow.done_ns, row.integer(4), static_cast<uint32_t>(flow.source),
-                   static_cast<uint32_t>(flow.destination)});
   auto found = jobs_.find(flow.kind);
   if (found == jobs_.end()) found = jobs_.try_emplace(std::string(flow.kind)).first;
   Job& job = found->second;
-  Past& own = past_.back();
-  own.known_ns = wait.due_ns;
-  own.delay_ns = row.integer(2);
-  own.trip_ns = std::max<int64_t>(row.integer(5) - bus_ns_, 0) / (sender_reports_ ? 2 : 1);
-  own.alone_ns = flow.start_ns + flow.ideal_ns - own.earliest_ns;
-  own.job = &job;
-  if (wait.is_for_flows && wait.due_ns != kNoEnd) {
-    const auto before = std::ranges::lower_bound(past_, row.integer(1), {}, &Past::id);
-    if ((sender_reports_ ? before->source : before->destination) != flow.source)
-      own.lag_ns = sender_reports_ ? -before->trip_ns : before->trip_ns;
-    const int64_t heard_ns = before->done_ns + own.delay_ns + own.lag_ns;
-    own.known_ns = std::max(heard_ns, flow.start_ns);
-    if (before->job == &job && heard_ns >= flow.start_ns) own.before = before - past_.begin();
-  }
-  if (own.known_ns != kNoEnd) own.begun_ns = std::min(own.known_ns, flow.done_ns);
-  if (record_.rules.bounds_estimates && own.lag_ns < 0 && flow.done_ns != kNoEnd)
-    own.begun_ns = std::min(own.begun_ns, std::max(flow.done_ns - own.alone_ns, flow.start_ns));
-  if (record_.rules.bounds_estimates && !row.text(6).empty()) {
-    own.begun_ns = row.integer(6);
-    row.expect(own.begun_ns >= flow.start_ns && own.begun_ns <= flow.done_ns,
-               "told_ns is not within its flow's time");
-  }
-  if (flow.done_ns > job.done_ns) job.last = past_.size() - 1;
+  Past own{.id = flow.id,
+           .done_ns = flow.done_ns,
+           .earliest_ns = row.integer(4),
+           .source = static_cast<uint32_t>(flow.source),
+           .destination = static_cast<uint32_t>(flow.destination),
+           .alone_ns = flow.start_ns + flow.ideal_ns - row.integer(4),
+           .trip_ns = std::max<int64_t>(row.integer(5) - bus_ns_, 0) / (sender_reports_ ? 2 : 1),
+           .job = &job};
+  const Wait wait = read_wait(flow, row, own);
+  row.expect(row.integer(5) <= own.alone_ns + 1, "earliest_ns and latency_ns do not fit its ideal_ns");
+  past_.push_back(own);
   ++job.flows;
   job.finished += flow.done_ns != kNoEnd ? 1 : 0;
   job.start_ns = std::min(job.start_ns, flow.start_ns);
-  job.done_ns = std::max(job.done_ns, flow.done_ns);
-  job.ideal_done_ns = std::max(job.ideal_done_ns, flow.start_ns + flow.ideal_ns);
+  job.add_end(own, flow.start_ns + flow.ideal_ns);
   for (const uint64_t way : {2 * flow.source_link, 2 * flow.destination_link + 1}) {
     if (flow.is_inside()) break;
     Way& link = job.ways[way];
@@ -128,13 +172,19 @@ Wait Jobs::take(const FlowRow& flow) {
 // Goes back from the job's last flow.
 void Jobs::check_path(const std::string& key, const Job& job, bool is_done) const {
   int64_t compute_ns = 0, ideal_ns = 0, from_ns = 0;
-  for (size_t place = job.last; is_done && place != SIZE_MAX; place = past_[place].before) {
-    const Past& flow = past_[place];
-    from_ns = flow.known_ns;
-    ideal_ns += flow.alone_ns;
-    if (flow.before == SIZE_MAX) break;
-    compute_ns += flow.delay_ns;
-    ideal_ns += flow.lag_ns;
+  size_t left = past_.size();
+  for (const Past* own = &job.last; is_done; --left) {
+    const auto& [due_ns, after, delay_ns] = own->link;
+    const Past* before = find(after);
+    ideal_ns += own->alone_ns;
+    from_ns = due_ns;
+    if (before != nullptr && before->job != &job) break;
+    compute_ns += delay_ns;
+    from_ns -= delay_ns;
+    if (before == nullptr) break;
+    if (left == 0) throw BadRecord("job_flows.csv has flows that wait for each other");
+    ideal_ns += lag_ns_at(own->source, *before);
+    own = before;
   }
   from_ns = std::min(from_ns, job.done_ns - compute_ns);
   const int64_t rest_ns = job.done_ns - compute_ns - from_ns;
@@ -148,8 +198,8 @@ void Jobs::check_path(const std::string& key, const Job& job, bool is_done) cons
 // Of a trace's collective, the tables name only the flows that begin first and end last.
 void Jobs::check_traced(const TableReader& row, size_t column) const {
   const auto named = [&](size_t place) {
-    const auto flow = std::ranges::lower_bound(past_, row.integer(place), {}, &Past::id);
-    row.expect(flow != past_.end() && flow->id == row.integer(place), "job_flows.csv has no such flows");
+    const Past* flow = find(row.integer(place));
+    row.expect(flow != nullptr, "job_flows.csv has no such flows");
     return *flow;
   };
   const Past first = named(column);
@@ -196,8 +246,10 @@ void Jobs::check_rounds(const char* name, const std::string& labels) const {
     throw BadRecord("{} does not have each flow of each collective once", name);
 }
 
-size_t Jobs::check() const {
+size_t Jobs::check() {
   if (row_) row_->expect(false, "flows.csv has no such flow, or it is out of order");
+  check_links();
+  take_trace_ends();
   const json& summary = record_.summary.json;
   const json claimed = record_.rules.lists_jobs ? summary.at("jobs") : json::array();
   // A file's job that would start after `stop` is in no table.
@@ -232,7 +284,7 @@ size_t Jobs::check() const {
       ideal_done_ns = std::max(ideal_done_ns, free_ns + link.latency_ns);
     }
     expect_claim(summary, key + "ideal_ns",
-                 is_cut && record_.rules.bounds_estimates ? json() : json(ideal_done_ns - job.start_ns));
+                 is_cut && marks_cut_jobs() ? json() : json(ideal_done_ns - job.start_ns));
     if (record_.rules.has_rounds) check_path(key, job, !is_cut && job.done_ns != kNoEnd);
   }
   const bool has_rounds = record_.rules.has_rounds && has_collectives_;

@@ -1,4 +1,5 @@
-// Works out the summary's `jobs` again, and which of their flows were due, from flows.csv and job_flows.csv.
+// Works out the summary's `jobs` again, and which of their flows were due, from flows.csv, job_flows.csv and
+// trace_ends.csv.
 #pragma once
 
 #include <map>
@@ -24,6 +25,7 @@ struct Wait {
 class Jobs {
  public:
   Jobs(const Record& record, const Settings& settings);
+  virtual ~Jobs() = default;
 
   bool has_any() const { return row_.has_value(); }  // before the first take()
 
@@ -31,9 +33,35 @@ class Jobs {
   Wait take(const FlowRow& flow);
 
   // Returns how many jobs there are.
-  size_t check() const;
+  size_t check();
 
- private:
+ protected:
+  struct Job;
+
+  // How a wait ended: `delay_ns` after a host's report of a flow, or else of computing since the job's start.
+  struct Link {
+    int64_t due_ns = kNoEnd, after = -1, delay_ns = 0;
+  };
+
+  struct Past {
+    int64_t id = 0, done_ns = 0, earliest_ns = 0;
+    uint32_t source = 0, destination = 0;
+    int64_t alone_ns = 0, trip_ns = 0;  // what it adds to a chain, and its acknowledgement's time
+    const Job* job = nullptr;
+    Link link;
+    int64_t begun_ns = kNoEnd;
+  };
+
+  // Gives `own` its link and beginning.
+  virtual Wait read_wait(const FlowRow& flow, const TableReader& row, Past& own);
+  virtual void check_links() const;  // once all flows are taken
+  virtual bool marks_cut_jobs() const { return true; }
+
+  const Past* find(int64_t id) const;
+
+  // From the report that flows.csv has until `host` knows, if no acknowledgement queues.
+  int64_t lag_ns_at(uint64_t host, const Past& awaited) const;
+
   // Bytes that a host's link cannot begin to carry sooner.
   struct Backlog {
     int64_t from_ns = 0, wire_bytes = 0;
@@ -45,24 +73,18 @@ class Jobs {
   };
 
   struct Job {
+    void add_end(const Past& end, int64_t ideal_ns);
+
     int64_t flows = 0, finished = 0;
     int64_t start_ns = kNoEnd, done_ns = 0, ideal_done_ns = 0;
-    size_t last = 0;                         // in past_: the first of its flows to be done then
+    Past last;  // the first of its flows, or of its trace's ends, to be done then
     std::unordered_map<uint64_t, Way> ways;  // twice the host, and one more for what it receives
   };
 
-  struct Past {
-    int64_t id = 0, done_ns = 0, earliest_ns = 0;
-    uint32_t source = 0, destination = 0;
-    int64_t known_ns = 0;       // when its sender learnt that its wait was over
-    int64_t begun_ns = kNoEnd;  // the same, as far as its own end allows
-    int64_t delay_ns = 0, trip_ns = 0;
-    int64_t alone_ns = 0, lag_ns = 0;  // what it adds to a chain, and what its wait does
-    const Job* job = nullptr;
-    size_t before = SIZE_MAX;  // the flow of its job that made it due
-  };
-
-  int64_t due_ns(const FlowRow& flow, const TableReader& row) const;
+ private:
+  static Link link_in(const TableReader& row, size_t column);  // from its `after` on
+  std::optional<const char*> fault_in_link(const Past& own) const;
+  void take_trace_ends();
   void check_path(const std::string& key, const Job& job, bool is_done) const;
   void check_rounds(const char* name, const std::string& labels) const;
   void check_traced(const TableReader& row, size_t column) const;

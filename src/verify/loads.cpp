@@ -143,7 +143,7 @@ void Loads::take(const FlowRow& flow, const Wait& wait, bool was_due) {
   if (flow.start_ns >= to_ns_) return;
   last_done_ns_ = std::max(last_done_ns_, flow.done_ns);
   const int64_t offered = flow.is_inside() ? 0 : offered_by(flow, offered_ns);
-  if (flow.bytes == 0 && flow.is_endless_and_waited) receiver.spent_waiting_max += offered;
+  if (flow.bytes == 0 && flow.has_waited) receiver.spent_waiting_max += offered;
   if (was_due && flow.done_ns > from_ns_) receiver.under_way_to += size;
   if (offered_ns >= from_ns_ && flow.done_ns < to_ns_) receiver.inside_to += size;
   sender.offered_from += offered;

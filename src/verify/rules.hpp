@@ -9,7 +9,9 @@
 
 namespace slowlight::verify {
 
+class Jobs;
 class Loads;
+class Settings;
 struct Record;
 struct Summary;
 
@@ -32,6 +34,7 @@ struct Rules {
   virtual int64_t load_to_ns(const Summary& summary) const;
 
   virtual std::unique_ptr<Loads> loads(const Record& record) const;
+  virtual std::unique_ptr<Jobs> jobs(const Record& record, const Settings& settings) const;
 
   JobSizes job_sizes;  // with the flows after `stop`, which are in no table; empty if they are not known
 
@@ -51,7 +54,6 @@ struct Rules {
   bool offers_replies_when_due = true;  // on an empty network
   bool bursts_go_by_flows = true;       // that wait, and not by kinds of traffic that may
   bool counts_reports = true;           // of a host's players, in carried.csv
-  bool bounds_estimates = true;         // of when a collective began
   bool has_rounds = true;               // and critical paths
 };
 

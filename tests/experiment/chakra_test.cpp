@@ -77,7 +77,7 @@ TEST_F(Chakra, a_late_rank_passes_nothing_on_before_it_has_begun) {
   Record late = collective(2);
   late.awaited = {1};
   write("t.1.et", encoded({{.id = 1, .duration_us = 900}, late}));
-  EXPECT_EQ(std::ranges::count(flows(trace), "1>2 400 @900000 +0"), 3);
+  EXPECT_EQ(std::ranges::count(flows(trace), "1>2 400 @900000"), 3);
 }
 
 TEST_F(Chakra, groups_of_the_same_ranks_do_not_wait_for_each_other) {
@@ -110,14 +110,14 @@ TEST_F(Chakra, a_trace_lasts_until_the_last_rank_of_its_broadcast_has_computed) 
   broadcast.awaited = {1};
   const Overrides trace = on_four_ranks({{.id = 1, .duration_us = 1}, broadcast});
   write("t.3.et", encoded({{.id = 1, .duration_us = 900}, broadcast}));
-  EXPECT_GT(all_flows(traffic_of(trace)).back().start, kTimeZero + 890us);
+  EXPECT_EQ(played(traffic_of(trace)).ends.back().time, kTimeZero + 900us);
 }
 
 TEST_F(Chakra, a_load_takes_its_recorded_time) {
   Record gather = collective(2);
   gather.awaited = {2};
   const auto all = flows(on_four_ranks({{2, kLoad, {}, {}, 34}, gather}));
-  EXPECT_THAT(all, testing::AllOf(testing::SizeIs(12), testing::Each(Says(" 400 @34000 "))));
+  EXPECT_THAT(all, testing::AllOf(testing::SizeIs(12), testing::Each(testing::EndsWith(" 400 @34000"))));
 }
 
 TEST_F(Chakra, a_broadcast_brings_its_bytes_to_each_rank_but_the_first) {
@@ -139,16 +139,16 @@ TEST_F(Chakra, no_rank_passes_a_barrier_before_the_last_has_come) {
   gather.awaited = {2};
   const Overrides trace = on_four_ranks({{.id = 1}, barrier, gather});
   write("t.2.et", encoded({{.id = 1, .duration_us = 900}, barrier, gather}));
-  const TrafficSettings traffic = traffic_of(trace);
-  std::vector<VirtualTime> earliest, gathered;
-  for (const Flow& flow : all_flows(traffic)) {
-    VirtualTime time = flow.start;
-    for (const Waits waits = traffic.waits_of(flow); const FlowId id : waits.after)
-      time = std::max(time, earliest.at(id));
-    earliest.push_back(time);
-    if (flow.bytes == 400) gathered.push_back(time);
-  }
-  EXPECT_EQ(gathered, std::vector<VirtualTime>(12, kTimeZero + 900us));
+  EXPECT_THAT(flows(trace),
+              testing::AllOf(testing::SizeIs(12), testing::Each(testing::EndsWith(" 400 @900000"))));
+}
+
+TEST_F(Chakra, the_cpus_half_of_a_send_or_receive_is_a_computation) {
+  write("t.0.et", encoded({{1, kSend, {{"is_cpu_op", 1}}, {}, 400},
+                           {2, kSend, {{"comm_dst", 1}, {"comm_size", 5}}, {1}}}));
+  write("t.1.et",
+        encoded({{1, kReceive, {{"is_cpu_op", 1}}, {}, 50}, {2, kReceive, {{"comm_src", 0}}, {1}}}));
+  EXPECT_THAT(flows(playing("t.0.et")), ElementsAre("0>1 5 @400000"));
 }
 
 TEST_F(Chakra, the_cpu_and_the_gpu_compute_side_by_side_and_a_file_may_be_compressed) {
@@ -162,7 +162,7 @@ TEST_F(Chakra, the_cpu_and_the_gpu_compute_side_by_side_and_a_file_may_be_compre
   gzFile zipped = gzopen((folder_ / "t.1.et").c_str(), "wb");
   gzwrite(zipped, second.data(), second.size());
   gzclose(zipped);
-  EXPECT_THAT(flows(playing("t.1.et")), ElementsAre("0>1 5 @0 +0", "1>0 6 @30000 +30000"));
+  EXPECT_THAT(flows(playing("t.1.et")), ElementsAre("0>1 5 @0", "1>0 6 @30000"));
   fs::resize_file(folder_ / "t.1.et", fs::file_size(folder_ / "t.1.et") - 6);
   EXPECT_THAT(refusal_with(playing("t.0.et")), Says("t.1.et", "incomplete gzip"));
 }
@@ -172,8 +172,7 @@ TEST_F(Chakra, groups_come_from_the_trace_or_from_a_file) {
     for (int rank = 0; rank < 4; ++rank)
       write(fmt::format("t.{}.et", rank), encoded({first, collective(2, rank % 2 == 0 ? "1" : "2")}));
   };
-  const auto pairs =
-      testing::UnorderedElementsAre("0>2 400 @0 +0", "2>0 400 @0 +0", "1>3 400 @0 +0", "3>1 400 @0 +0");
+  const auto pairs = testing::UnorderedElementsAre("0>2 400 @0", "2>0 400 @0", "1>3 400 @0", "3>1 400 @0");
   write_all({.type = kMetadata,
              .name = "## process_group:init ##",
              .inputs = R"(['[{"pg_name": "1", "ranks": [0, 2]}, {"pg_name": "2", "ranks": [1, 3]}]'])"});
@@ -191,15 +190,15 @@ TEST_F(Chakra, callers_are_no_order_once_they_make_a_circle) {
     const Record callee{.id = 1, .duration_us = 10, .caller = 2};
     return flows(on_four_ranks({callee, {2, kCompute, {}, std::move(awaited), 30}, gather})).front();
   };
-  EXPECT_EQ(first_flow({1}), "0>1 400 @10000 +0");
-  EXPECT_EQ(first_flow({}), "0>1 400 @40000 +0");
+  EXPECT_EQ(first_flow({1}), "0>1 400 @10000");
+  EXPECT_EQ(first_flow({}), "0>1 400 @40000");
 }
 
 TEST_F(Chakra, the_cpus_half_of_a_collective_only_takes_its_time) {
   Record gather = collective(2);
   gather.awaited = {2};
   EXPECT_THAT(flows(on_four_ranks({{2, kCollective, {{"is_cpu_op", 1}}, {}, 34}, gather})),
-              testing::AllOf(testing::SizeIs(12), testing::Each(Says(" 400 @34000 "))));
+              testing::AllOf(testing::SizeIs(12), testing::Each(testing::EndsWith(" 400 @34000"))));
 }
 
 TEST_F(Chakra, ranks_agree_on_their_collectives_whenever_each_is_ready) {

@@ -48,7 +48,7 @@ TEST_F(FlowFile, ids_in_after_follow_the_numbering_among_other_patterns) {
                           "0>1 30 @200000 [3]"));
 }
 
-TEST_F(FlowFile, programs_see_after_only_if_some_flow_waits) {
+TEST_F(FlowFile, a_waiting_flow_has_no_start_in_the_list) {
   const auto list_of_h1 = [&](std::string_view rows) {
     const TrafficSettings settings =
         load_with(table(rows, {"host.uptime=0s"})).traffic.value_or(TrafficSettings{});
@@ -57,7 +57,8 @@ TEST_F(FlowFile, programs_see_after_only_if_some_flow_waits) {
   EXPECT_EQ(list_of_h1("0,0,1,10,5,\n"),
             "flow,src,dst,dst_address,bytes,start_ns,class\n0,0,1,198.18.0.2,10,5,background\n");
   EXPECT_THAT(list_of_h1("0,0,1,10,5,\n1,1,2,10,5,\n2,1,0,10,5,0 1\n"),
-              Says("class,after\n", "10,5,background,\n", "2,1,0,198.18.0.1,10,5,background,0 1\n"));
+              Says("class\n", "10,5,background\n", "2,1,0,198.18.0.1,10,,background\n"));
+  EXPECT_THAT(list_of_h1("0,1,0,10,5,\n1,0,1,10,5,0\n"), Says("1,0,1,198.18.0.2,10,,background\n"));
 }
 
 TEST_F(FlowFile, an_ideal_includes_the_wait_until_the_sender_knows) {
@@ -147,8 +148,9 @@ TEST_F(FlowFile, a_delay_follows_the_wait_or_else_the_start) {
                      {"host.uptime=0s"}))
           .traffic.value_or(TrafficSettings{});
   EXPECT_EQ(Traffic(settings, std::array<HostId, 1>{1}, folder_).flows_csv(1).view,
-            "flow,src,dst,dst_address,bytes,start_ns,class,after,delay_ns\n"
-            "0,0,1,198.18.0.2,10,25,Stage-1,,0\n1,1,0,198.18.0.1,10,25,all_to_all,0,300\n");
+            "flow,src,dst,dst_address,bytes,start_ns,class\n0,0,1,198.18.0.2,10,25,Stage-1\n1,1,0,198.18.0.1,"
+            "10,,all_to_all\n");
+  EXPECT_EQ(settings.waits_of(all_flows(settings)[1]), (Waits{{0}, 300ns}));
   EXPECT_THAT(refusal_with(file("src,dst,bytes,start_ns,delay_ns\n0,1,10,5,-1\n")),
               Says("delay_ns is \"-1\""));
   EXPECT_THAT(refusal_with(file("src,dst,bytes,start_ns,class\n0,1,10,5,3\n")), Says("class is \"3\""));
@@ -177,8 +179,8 @@ TEST_F(FlowFile, a_multishot_trigger_starts_one_flow_at_each_activation) {
                "0->3 trigger 1 size 3 send_done_trigger 1\n0->4 trigger 1 size 4 send_done_trigger 1\n"
                "trigger id 1 multishot\n"))
           .traffic.value_or(TrafficSettings{});
-  EXPECT_THAT(Traffic(settings, std::array<HostId, 1>{0}, folder_).flows_csv(0).view,
-              Says("class,after,delay_ns,after_count\n", ",0 1,0,1\n3,", ",0 1 2,0,2\n"));
+  EXPECT_EQ(settings.waits_of(all_flows(settings)[2]), (Waits{{0, 1}, 0ns, 1}));
+  EXPECT_EQ(settings.waits_of(all_flows(settings)[3]), (Waits{{0, 1, 2}, 0ns, 2}));
 }
 
 TEST_F(FlowFile, a_trigger_that_cannot_be_followed_is_refused_with_its_cause) {

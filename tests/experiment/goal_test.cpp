@@ -1,5 +1,4 @@
 // GOAL schedules, and through them how any trace's dependencies become waits.
-#include "experiment/ideal_time.hpp"
 #include "experiment/trace_fixture.hpp"
 
 namespace slowlight {
@@ -20,9 +19,9 @@ TEST_F(Goal, a_processor_computes_one_thing_at_a_time) {
     return flows(pair(fmt::format("a: calc 70\nb: calc 50 cpu {}\nc: send 9b to 1 cpu 2\nc {} b", cpu, word),
                       "recv 9b from 0"));
   };
-  EXPECT_THAT(after_both("0", "requires"), ElementsAre("0>1 9 @120 +0"));
-  EXPECT_THAT(after_both("1", "requires"), ElementsAre("0>1 9 @50 +0"));
-  EXPECT_THAT(after_both("0", "irequires"), ElementsAre("0>1 9 @70 +0"));
+  EXPECT_THAT(after_both("0", "requires"), ElementsAre("0>1 9 @120"));
+  EXPECT_THAT(after_both("1", "requires"), ElementsAre("0>1 9 @50"));
+  EXPECT_THAT(after_both("0", "irequires"), ElementsAre("0>1 9 @70"));
 }
 
 TEST_F(Goal, only_a_long_send_waits_for_its_receiver) {
@@ -33,8 +32,8 @@ TEST_F(Goal, only_a_long_send_waits_for_its_receiver) {
                       "a: calc 700\nb: recv 1b from 0\nb requires a\nrecv 9b from 0 tag 1"))
         .back();
   };
-  EXPECT_EQ(second_after(65535), "0>1 9 @5 +0");
-  EXPECT_EQ(second_after(65536), "0>1 9 @705 +5");
+  EXPECT_EQ(second_after(65535), "0>1 9 @5");
+  EXPECT_EQ(second_after(65536), "0>1 9 @705");
 }
 
 TEST_F(Goal, reads_a_file_however_it_was_saved) {
@@ -42,7 +41,7 @@ TEST_F(Goal, reads_a_file_however_it_was_saved) {
        {"num_ranks 2\nrank 0 {\nl1: send 9b to 1 tag 0\n}\nrank 1 {\nl1: recv 9b from 0 tag 0\n}",
         "\ufeff/* a\r\nb */\r\nnum_ranks\t2 \r\nrank 1\r\n{\r\n recv 9 b from 0 // c\r\n}\r\nrank 0{x:send "
         "9b to 1}\r\n\r\n"})
-    EXPECT_THAT(flows(text(saved, {"traffic.ranks.hosts=[5, 2]"})), ElementsAre("5>2 9 @0 +0"));
+    EXPECT_THAT(flows(text(saved, {"traffic.ranks.hosts=[5, 2]"})), ElementsAre("5>2 9 @0"));
 }
 
 TEST_F(Goal, refuses_by_name) {
@@ -71,40 +70,75 @@ TEST_F(Goal, a_long_chain_has_few_waits_for_each_flow) {
   }
   const TrafficSettings traffic = traffic_of(
       text(fmt::format("num_ranks 3\nrank 0 {{{}}}\nrank 1 {{{}}}\nrank 2 {{{}}}", source, relay, sink)));
-  EXPECT_LT(traffic.listed.size(), 2.1 * kRounds);
-  traffic.listed_waits.for_each([](FlowId, const Waits& waits) { EXPECT_LT(waits.after.size(), 40); });
+  EXPECT_EQ(traffic.listed.size(), 2 * kRounds);
+  EXPECT_LT(waits_in(traffic), 10 * kRounds);
 }
 
-// A random schedule whose messages take random times, and when each is sent by its plain meaning. A message's
-// size is its name.
+// A random schedule whose messages take random times, and its plain meaning. A message's size is its name.
 struct RandomSchedule {
-  static constexpr uint32_t kRanks = 4;
+  static constexpr uint32_t kRanks = 4, kNone = UINT32_MAX;
 
-  RandomSchedule(uint32_t seed, Duration unit, uint64_t length = 150) : random(seed) {
+  struct Step {
+    uint32_t rank = 0, cpu = kNone;
+    Duration time{};
+    uint32_t send = kNone;  // of a receive
+    uint64_t bytes = 0;
+    std::vector<std::pair<uint32_t, bool>> awaited;  // each with whether its beginning will do
+    std::optional<Duration> begin, end;
+  };
+
+  // Only steps that are ready together depend on rules for ties, so here sends and first steps have no
+  // rivals.
+  RandomSchedule(uint32_t seed, Duration unit, uint64_t length) : random(seed) {
+    const auto drawn = [&](Duration most) { return 1ns * (1 + random() % to_ns(most)); };
     for (uint64_t bytes = 2; bytes < length; ++bytes) {
       const uint32_t rank = random() % kRanks, peer = (rank + 1 + random() % (kRanks - 1)) % kRanks;
       if (random() % 2 == 0) {
-        const Duration time = unit * static_cast<int>(random() % 5);
-        add(rank, fmt::format("calc {} cpu {}", to_ns(time), bytes)) += time;
+        const Step lead{.rank = rank, .time = drawn(10ms)};
+        add(lead, fmt::format("calc {} cpu {}", to_ns(lead.time), 3 + bytes), true);
+        const Step calc{.rank = rank,
+                        .cpu = static_cast<uint32_t>(random() % 2),
+                        .time = drawn(unit),
+                        .awaited = {{steps.size() - 1, false}}};
+        add(calc, fmt::format("calc {} cpu {}", to_ns(calc.time), calc.cpu), false);
         continue;
       }
-      begins[bytes] = add(rank, fmt::format("send {0}b to {1} tag {0}", bytes, peer));
-      times[bytes] = 20us * (1 << random() % 8);
-      Duration& end = add(peer, fmt::format("recv {0}b from {1} tag {0}", bytes, rank));
-      end = std::max(end, begins[bytes] + times[bytes]);
+      add({.rank = rank, .bytes = bytes}, fmt::format("send {0}b to {1} tag {0} cpu 2", bytes, peer), true);
+      times[bytes] = drawn(20ms);
+      add({.rank = peer, .send = static_cast<uint32_t>(steps.size() - 1)},
+          fmt::format("recv {0}b from {1} tag {0}", bytes, rank), true);
     }
+    while (begin_first_ready()) continue;
   }
 
-  Duration& add(uint32_t rank, const std::string& operation) {
-    const size_t label = ends[rank].size();
-    texts[rank] += fmt::format("l{}: {}\n", label, operation);
-    Duration ready{};
-    for (size_t count = label == 0 ? 0 : 1 + random() % 3; count > 0; --count) {
-      const size_t awaited = label - 1 - random() % std::min<size_t>(label, 6);
-      texts[rank] += fmt::format("l{} requires l{}\n", label, awaited);
-      ready = std::max(ready, ends[rank][awaited]);
+  void add(Step step, const std::string& operation, bool draws_waits) {
+    std::vector<uint32_t>& own = by_rank[step.rank];
+    for (size_t count = own.empty() || !draws_waits ? 0 : random() % 4; count > 0; --count)
+      step.awaited.emplace_back(own[own.size() - 1 - random() % std::min<size_t>(own.size(), 6)],
+                                random() % 5 == 0);
+    texts[step.rank] += fmt::format("l{}: {}\n", steps.size(), operation);
+    for (const auto& [other, begun] : step.awaited)
+      texts[step.rank] += fmt::format("l{} {}requires l{}\n", steps.size(), begun ? "i" : "", other);
+    own.push_back(steps.size());
+    steps.push_back(std::move(step));
+  }
+
+  bool begin_first_ready() {
+    Step* first = nullptr;
+    Duration first_ready = Duration::max();
+    for (Step& step : steps) {
+      if (step.begin && !step.end && steps[step.send].begin)
+        step.end = std::max(*step.begin, *steps[step.send].begin + times[steps[step.send].bytes]);
+      Duration ready = step.begin ? Duration::max() : 0ns;
+      for (const auto& [other, begun] : step.awaited)
+        ready = std::max(ready, (begun ? steps[other].begin : steps[other].end).value_or(Duration::max()));
+      if (ready < first_ready) std::tie(first, first_ready) = std::pair(&step, ready);
     }
-    return ends[rank].emplace_back(ready);
+    if (first == nullptr) return false;
+    first->begin = first->cpu == kNone ? first_ready : std::max(first_ready, free[first->rank][first->cpu]);
+    if (first->send == kNone) first->end = *first->begin + first->time;
+    if (first->cpu != kNone) free[first->rank][first->cpu] = *first->end;
+    return true;
   }
 
   std::string whole() const {
@@ -115,71 +149,60 @@ struct RandomSchedule {
   }
 
   std::mt19937 random;
+  std::vector<Step> steps;
+  std::array<std::vector<uint32_t>, kRanks> by_rank;
   std::array<std::string, kRanks> texts;
-  std::array<std::vector<Duration>, kRanks> ends;
-  std::map<uint64_t, Duration> begins, times;
+  std::array<std::array<Duration, 2>, kRanks> free{};
+  std::map<uint64_t, Duration> times;
 };
 
-// Its flows, played by their waits, against that meaning.
-struct Lateness {
-  Lateness(const RandomSchedule& schedule, const Experiment& experiment, bool is_exact = false) {
-    const TrafficSettings traffic = experiment.traffic.value_or(TrafficSettings{});
-    const Topology topology(experiment.topology);
-    EmptyNetwork network(experiment, topology);
-    const auto latency = [&](const Flow& flow) {
-      return std::chrono::floor<std::chrono::nanoseconds>(network.acknowledgement(flow.dst, flow.src));
-    };
-    const std::vector<Flow> all = all_flows(traffic);
-    std::vector<Duration> received, acknowledged;
-    for (const Flow& flow : all) {
-      Duration begin = flow.start - kTimeZero;
-      const Waits waits = traffic.waits_of(flow);
-      for (size_t place = 0; const FlowId id : waits.after) {
-        const Duration done = all[id].src == flow.src ? acknowledged[id] : received[id];
-        begin = std::max(begin, done + (is_exact ? waits.delay_after(place++) : waits.delay));
-      }
-      received.push_back(begin + (flow.bytes == 1 ? latency(flow) : schedule.times.at(flow.bytes)));
-      acknowledged.push_back(is_exact && waits.span ? begin + *waits.span : received.back() + latency(flow));
-      markers += flow.bytes == 1 ? 1 : 0;
-      if (flow.bytes == 1) continue;
-      const int64_t late_ns = to_ns(begin) - to_ns(schedule.begins.at(flow.bytes));
-      least_ns = std::min(least_ns, late_ns);
-      most_ns = std::max(most_ns, late_ns);
+TEST_F(Goal, seeded_traces_have_only_their_messages_and_mean_what_they_say) {
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    const RandomSchedule schedule(seed, std::array<Duration, 3>{50ns, 1ms, 30ms}[seed % 3],
+                                  seed < 95 ? 150 : 1500);
+    const TrafficSettings traffic = traffic_of(text(schedule.whole()));
+    expect_playable(traffic);
+    const IdealTrace trace = played(traffic, [&](const Flow& flow) { return schedule.times.at(flow.bytes); });
+    std::map<uint64_t, Duration> begins, meant;
+    Duration end{}, meant_end{};
+    for (const Flow& flow : all_flows(traffic)) {
+      begins[flow.bytes] = trace.begins[flow.id] - kTimeZero;
+      end = std::max(end, begins[flow.bytes] + schedule.times.at(flow.bytes));
     }
-    EXPECT_EQ(all.size() - markers, schedule.begins.size());
+    for (const IdealEnd& last : trace.ends) end = std::max(end, last.time - kTimeZero);
+    for (const RandomSchedule::Step& step : schedule.steps) {
+      if (step.bytes != 0) meant[step.bytes] = step.begin.value();
+      meant_end = std::max(meant_end, step.end.value());
+    }
+    ASSERT_TRUE(begins == meant) << "seed " << seed;
+    ASSERT_EQ(end, meant_end) << "seed " << seed;
   }
-
-  int64_t least_ns = 0, most_ns = 0;
-  size_t markers = 0;
-};
-
-TEST_F(Goal, no_flow_is_early_and_all_are_on_time_if_computations_outlast_a_round_trip) {
-  size_t markers = 0;
-  for (uint32_t seed = 0; seed < 200; ++seed) {
-    const bool is_coarse = seed % 2 == 0;
-    const RandomSchedule schedule(seed, is_coarse ? 100us : 1us);
-    const Lateness late(schedule, load_with(text(schedule.whole())));
-    markers += late.markers;
-    ASSERT_EQ(late.least_ns, 0) << "seed " << seed;
-    ASSERT_TRUE(!is_coarse || late.most_ns == 0) << "seed " << seed << ": " << late.most_ns;
-  }
-  EXPECT_GT(markers, 1000);
 }
 
-TEST_F(Goal, by_the_exact_list_a_trace_of_any_length_is_on_time) {
-  for (uint32_t seed = 0; const uint64_t length : {300, 3000}) {
-    for (const Duration unit : std::array<Duration, 4>{50ns, 1us, 5us, 20us}) {
-      const RandomSchedule schedule(++seed, unit, length);
-      const Lateness late(schedule, load_with(text(schedule.whole())), true);
-      EXPECT_EQ(late.least_ns, 0) << "seed " << seed;
-      EXPECT_EQ(late.most_ns, 0) << "seed " << seed;
-    }
+TEST_F(Goal, a_rank_without_messages_makes_the_trace_last) {
+  const TrafficSettings traffic =
+      traffic_of(text("num_ranks 3\nrank 0 {\nsend 9b to 1\n}\nrank 1 {\nrecv 9b from 0\n}\nrank 2 {\ncalc "
+                      "70\ncalc 50\n}\n"));
+  EXPECT_THAT(played(traffic).ends, ElementsAre(testing::FieldsAre(testing::_, 0, time_from_ns(120))));
+}
+
+TEST_F(Goal, computations_between_receives_have_few_waits) {
+  constexpr int kMessages = 20'000;
+  std::string sends, receives = "c0: calc 0\n";
+  for (int i = 1; i <= kMessages; ++i) {
+    sends += "send 8b to 1\n";
+    receives +=
+        fmt::format("r{0}: recv 8b from 0\nr{0} requires c{1}\nc{0}: calc 1\nc{0} requires r{0}\n", i, i - 1);
   }
+  const TrafficSettings traffic = traffic_of(pair(sends, receives));
+  EXPECT_EQ(traffic.listed.size(), kMessages);
+  EXPECT_EQ(waits_in(traffic), 2 * kMessages);
+  EXPECT_EQ(played(traffic).ends.at(0).time, time_from_ns(kMessages));
 }
 
 TEST_F(Goal, tags_differ_beyond_32_bits) {
   EXPECT_THAT(flows(pair("send 9b to 1 tag 4294967297", "recv 9b from 0 tag 4294967297")),
-              ElementsAre("0>1 9 @0 +0"));
+              ElementsAre("0>1 9 @0"));
   EXPECT_THAT(refusal_with(pair("send 9b to 1 tag 4294967297", "recv 9b from 0 tag 1")),
               Says("never gets to"));
 }

@@ -23,18 +23,18 @@ class Simai : public TraceFolder {
 };
 
 TEST_F(Simai, each_column_and_suffix_has_its_group) {
-  EXPECT_THAT(first_ranks_flows("a -1 7 ALLGATHER 10 0 NONE 0 0 NONE 0 0\n"), ElementsAre("0>1 2048 @7 +0"));
-  EXPECT_THAT(first_ranks_flows("a -1 0 NONE 0 0 ALLGATHER_EP 80 0 NONE 0 0\n"), ElementsAre("0>2 40 @0 +0"));
+  EXPECT_THAT(first_ranks_flows("a -1 7 ALLGATHER 10 0 NONE 0 0 NONE 0 0\n"), ElementsAre("0>1 2048 @7"));
+  EXPECT_THAT(first_ranks_flows("a -1 0 NONE 0 0 ALLGATHER_EP 80 0 NONE 0 0\n"), ElementsAre("0>2 40 @0"));
   EXPECT_THAT(first_ranks_flows("a -1 0 NONE 0 0 ALLREDUCE 0 0 REDUCESCATTER_DP_EP 80 0\n"),
-              ElementsAre("0>4 40 @0 +0"));
+              ElementsAre("0>4 40 @0"));
   EXPECT_THAT(first_ranks_flows("a\t-1\t0 NONE 0 0 NONE 0 0 ALLTOALL 80 0 \r\n"),
-              ElementsAre("0>2 20 @0 +0", "0>4 20 @0 +0", "0>6 20 @0 +0"));
+              ElementsAre("0>2 20 @0", "0>4 20 @0", "0>6 20 @0"));
 }
 
 TEST_F(Simai, goes_forward_and_then_back_and_only_weight_gradients_overlap) {
   EXPECT_THAT(first_ranks_flows("a -1 1 ALLGATHER 8000 20 ALLGATHER 60 0 NONE 0 0\n"
                                 "b -1 300 NONE 0 4000 NONE 0 50000 ALLGATHER_EP 80 600000\n"),
-              ElementsAre("0>1 4000 @1 +0", "0>2 40 @54301 +54300", "0>1 30 @54321 +54320"));
+              ElementsAre("0>1 4000 @1", "0>2 40 @54301", "0>1 30 @54321"));
 }
 
 TEST_F(Simai, a_pipelines_rows_are_played_by_one_stage_only_on_request) {
@@ -53,16 +53,14 @@ TEST_F(Simai, computations_between_two_collectives_are_one_step) {
   for (int layer = 0; layer < 60'000; ++layer) rows += "a -1 2 NONE 0 1 NONE 0 1 NONE 0 9\n";
   EXPECT_THAT(flows(text(workload(rows + "b -1 0 ALLGATHER 8000 0 NONE 0 0 NONE 0 0\n", ""),
                          {"topology.fat_tree.hosts_per_rack=32"})),
-              testing::AllOf(testing::SizeIs(128), testing::Each(Says(" 4000 @120000 "))));
+              testing::AllOf(testing::SizeIs(128), testing::Each(testing::EndsWith(" 4000 @120000"))));
 }
 
 TEST_F(Simai, wide_all_to_alls_have_few_waits_for_each_flow) {
   const TrafficSettings traffic =
       traffic_of(text(workload("a -1 9 ALLTOALL_EP 8000 9 ALLTOALL_EP 8000 0 NONE 0 0\n", "ep: 64"),
                       {"topology.fat_tree.hosts_per_rack=32"}));
-  size_t awaited = 0;
-  traffic.listed_waits.for_each([&](FlowId, const Waits& waits) { awaited += waits.after.size(); });
-  EXPECT_EQ(awaited, 2 * 128 * 63);
+  EXPECT_LT(waits_in(traffic), 3 * traffic.listed.size());
 }
 
 TEST_F(Simai, refuses_by_name) {
@@ -79,7 +77,13 @@ TEST_F(Simai, refuses_by_name) {
 
 TEST_F(Simai, plays_a_broadcast_and_an_inference_workload) {
   EXPECT_THAT(flows(text(workload("a -1 0 BROADCAST 8192 0 NONE 0 0 NONE 0 0\n", "all_gpus: 4 mode: 1"))),
-              testing::UnorderedElementsAre("0>1 8192 @0 +0", "2>3 8192 @0 +0"));
+              testing::UnorderedElementsAre("0>1 8192 @0", "2>3 8192 @0"));
+}
+
+TEST_F(Simai, passes_over_the_microbenchmarks_key) {
+  const std::string row = "a -1 0 ALLREDUCE 8192 0 NONE 0 0 NONE 0 0\n";
+  const auto plain = flows(text(workload(row, "all_gpus: 4")));
+  EXPECT_EQ(flows(text(workload(row, "expert_parallel_npu_group: 1 all_gpus: 4"))), plain);
 }
 
 TEST_F(Simai, survives_damage) {

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "experiment/fixture.hpp"
+#include "experiment/ideal_trace.hpp"
 #include "traffic/all_flows.hpp"
 
 namespace slowlight {
@@ -24,16 +25,41 @@ class TraceFolder : public ExperimentFolder {
     return load_with(overrides).traffic.value_or(TrafficSettings{});
   }
 
-  // "src>dst bytes @start_ns +delay_ns" of all but the markers.
+  // With these times for its flows, and none for acknowledgements.
+  static IdealTrace played(const TrafficSettings& traffic,
+                           const std::function<Duration(const Flow&)>& time_of) {
+    std::vector<VirtualTime> done(traffic.listed.size());
+    const auto begin = [&](const Flow& flow, VirtualTime time) { done[flow.id] = time + time_of(flow); };
+    const auto all_done = [&](NicId /*nic*/, const Waits& waits) {
+      return done[std::ranges::max(waits.after, {}, [&](FlowId id) { return done[id]; })];
+    };
+    return play_ideally(traffic, 0, {begin, all_done});
+  }
+
+  static IdealTrace played(const TrafficSettings& traffic) {
+    return played(traffic, [](const Flow&) { return 0ns; });
+  }
+
+  // "src>dst bytes @begin_ns" of all but the markers, if flows took no time.
   std::vector<std::string> flows(const Overrides& overrides) const {
     const TrafficSettings traffic = traffic_of(overrides);
+    const IdealTrace trace = played(traffic);
     std::vector<std::string> rows;
     for (const Flow& flow : all_flows(traffic)) {
       if (flow.bytes == 1) continue;
-      rows.push_back(fmt::format("{}>{} {} @{} +{}", host_of(flow.src), host_of(flow.dst), flow.bytes,
-                                 to_ns(flow.start), to_ns(traffic.waits_of(flow).delay)));
+      rows.push_back(fmt::format("{}>{} {} @{}", host_of(flow.src), host_of(flow.dst), flow.bytes,
+                                 to_ns(trace.begins[flow.id])));
     }
     return rows;
+  }
+
+  // How many flows and computations are awaited, over all that wait.
+  static size_t waits_in(const TrafficSettings& traffic) {
+    size_t count = 0;
+    for (const WaitTable* table : {&traffic.listed_waits, &traffic.computations.waits})
+      table->for_each(
+          [&](FlowId, const Waits& waits) { count += waits.after.size() + waits.computations.size(); });
+    return count;
   }
 
   // Each damaged copy must be refused, or give flows that can be played.
@@ -63,13 +89,22 @@ class TraceFolder : public ExperimentFolder {
 
   static void expect_playable(const TrafficSettings& traffic) {
     const std::vector<Flow> all = all_flows(traffic);
-    for (const Flow& flow : all) {
-      EXPECT_TRUE(flow.src != flow.dst && flow.bytes > 0 && flow.start >= kTimeZero);
-      const Waits waits = traffic.waits_of(flow);
+    const auto expect_known = [&](const Waits& waits, HostId host, FlowId flows, uint32_t computations) {
       EXPECT_GE(waits.delay, 0ns);
       for (const FlowId id : waits.after)
-        EXPECT_TRUE(id < flow.id && (all[id].src == flow.src || all[id].dst == flow.src));
+        EXPECT_TRUE(id < flows && (host_of(all[id].src) == host || host_of(all[id].dst) == host));
+      for (const ComputationTime time : waits.computations) {
+        EXPECT_TRUE(time.number() < computations &&
+                    host_of(traffic.computations.all[time.number()].nic) == host);
+      }
+    };
+    for (const Flow& flow : all) {
+      EXPECT_TRUE(flow.src != flow.dst && flow.bytes > 0 && flow.start >= kTimeZero);
+      expect_known(traffic.waits_of(flow), host_of(flow.src), flow.id, traffic.computations.all.size());
     }
+    traffic.computations.waits.for_each([&](uint32_t number, const Waits& waits) {
+      expect_known(waits, host_of(traffic.computations.all[number].nic), all.size(), number);
+    });
   }
 };
 

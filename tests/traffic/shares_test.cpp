@@ -112,11 +112,18 @@ TEST(Shares, packed_flows_give_the_same_files) {
   const ScratchFolder folder;
   for (uint64_t seed = 0; seed < 20; ++seed) {
     Random random(seed);
-    const TrafficSettings whole = drawn_traffic(random);
+    TrafficSettings whole = drawn_traffic(random);
+    for (uint32_t number = 0; number < 90; ++number) {
+      whole.computations.all.push_back({nic_of(HostId{number % 5}), number % 4 - 1, number >= 85});
+      Waits waits{{static_cast<FlowId>(random.below(100))}, random.below(1000) * 1ns};
+      if (number >= 5) waits.computations.push_back({2 * (number - 5) + number % 2});
+      whole.computations.waits.add(number, waits);
+    }
     TrafficSettings lean = whole;
-    lean.withheld = {.wait_columns = whole.wait_columns(), .has_file = true};
+    lean.withheld = {.has_waits = whole.has_waits(), .has_file = true};
     lean.listed = {};
     lean.listed_waits = {};
+    lean.computations = {};
     const std::vector<HostId> hosts{1, 2, 3};
     DiskBytes lists(hosts.size(), folder.path());
     pack_flows_of(whole, hosts, lists);
@@ -130,8 +137,11 @@ TEST(Shares, packed_flows_give_the_same_files) {
     }
     fetched.seal();
     const Traffic made(whole, hosts, folder.path());
-    for (const HostId host : hosts)
+    for (const HostId host : hosts) {
       ASSERT_TRUE(fetched.flows_csv(host).view == made.flows_csv(host).view) << seed;
+      ASSERT_TRUE(fetched.wait_graph(host).pack() == made.wait_graph(host).pack()) << seed;
+      ASSERT_EQ(fetched.reports_due(host), made.reports_due(host)) << seed;
+    }
   }
 }
 

@@ -93,7 +93,7 @@ Path folder_of(const Path& file) {
 Bytes what_files_gave(const Experiment& experiment) {
   const TrafficSettings traffic = experiment.traffic.value_or(TrafficSettings{});
   return encode(experiment.topology) + encode(traffic.listed) + encode(traffic.listed_waits) +
-         encode(traffic.background) + encode(traffic.request_reply);
+         encode(traffic.computations) + encode(traffic.background) + encode(traffic.request_reply);
 }
 
 }  // namespace

@@ -59,10 +59,10 @@ FlowShares::FlowShares(const RunInputs& inputs, Path folder) : inputs_(inputs), 
   if (auto& traffic = lean.inputs.experiment.traffic;
       traffic && (!traffic->listed.empty() || traffic->duration == 0s)) {
     const Period span = span_of_list(inputs.experiment, Topology(inputs.experiment.topology));
-    lean.list = {span.from, span.to, traffic->wait_columns(), !traffic->listed.empty(),
-                 traffic->has_timing()};
+    lean.list = {span.from, span.to, traffic->has_waits(), !traffic->listed.empty()};
     traffic->listed.clear();
     traffic->listed_waits = {};
+    traffic->computations = {};
   }
   inputs_for_workers_ = encode(lean);
 }

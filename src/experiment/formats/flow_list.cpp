@@ -92,8 +92,9 @@ NicId FlowList::nic(HostId host, std::string_view word, std::string_view what) c
 }
 
 void FlowList::add(HostId source, HostId destination, uint64_t bytes, VirtualTime start, FlowClass kind) {
-  const auto [from, to] = choice_.best_between(source, destination);
+  const auto [from, to] = choice_.best_between(source, destination, 0);
   add(from, to, bytes, start, kind);
+  flows_.back().position = kNamesNoNics;
 }
 
 void FlowList::add(NicId source, NicId destination, uint64_t bytes, VirtualTime start, FlowClass kind) {
@@ -176,6 +177,12 @@ void FlowList::set_wait(size_t index, const Wait& wait) {
 
 OrderedFlows FlowList::finish() && {
   if (flows_.empty()) file_.fail("there is no flow in this file.\nAdd at least one.");
+  // Parts of the file are read side by side, so only now can equally good NICs take turns.
+  NicTurns turns(topology_);
+  for (Flow& flow : flows_) {
+    if (std::exchange(flow.position, 0) == kNamesNoNics)
+      std::tie(flow.src, flow.dst) = turns.next_between(host_of(flow.src), host_of(flow.dst));
+  }
   return put_in_order(file_, std::move(flows_), waits_);
 }
 

@@ -81,6 +81,8 @@ class FlowList {
   OrderedFlows finish() &&;
 
  private:
+  static constexpr uint32_t kNamesNoNics = 1;  // a flow's `position`, until finish()
+
   void require_room(size_t flows) const;
 
   DataFile& file_;

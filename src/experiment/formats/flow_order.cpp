@@ -76,15 +76,12 @@ WaitTable table_of(size_t flows, std::span<Wait> waits) {
     const Wait first = *wait;
     own.delay = first.delay;
     own.enough = first.enough;
-    if (first.span != Wait::kNoSpan) own.span = first.span;
     const auto end =
         std::find_if(wait, waits.end(), [&](const Wait& next) { return next.flow != first.flow; });
     std::ranges::sort(wait, end, {}, &Wait::awaited);
-    const bool has_leads = std::any_of(wait, end, [](const Wait& each) { return each.lead != 0ns; });
     for (; wait != end; ++wait) {
       if (!own.after.empty() && own.after.back() == wait->awaited) continue;
       own.after.push_back(wait->awaited);
-      if (has_leads) own.leads.push_back(wait->lead);
     }
     table.add(first.flow, own);
   }

@@ -16,11 +16,6 @@ struct Wait {
   // As in Waits, and the same for all that `flow` waits for.
   Duration delay{};
   uint32_t enough = 0;
-  Duration span = kNoSpan;
-
-  Duration lead{};  // as in Waits, of this awaited flow
-
-  static constexpr Duration kNoSpan{-1};
 };
 
 struct OrderedFlows {

@@ -172,10 +172,13 @@ class ChakraReader {
   void read_node() {
     const std::string type = enumerator(kChakraTypes, node_.type);
     if (node_.name.find("process_group:init") != std::string_view::npos) read_groups();
-    // The converter once gave this type to the CPU's call too, beside the kernel that has the kind and the
-    // size.
-    const bool launches =
-        type == "COMM_COLL_NODE" && !node_.numbers.contains("comm_type") && attribute("is_cpu_op", 1, 0) != 0;
+    // The converter once gave these types to the CPU's call too, beside the kernel that has the kind or the
+    // peer.
+    static const std::map<std::string, std::string_view> kKernelsAttributes = {
+        {"COMM_COLL_NODE", "comm_type"}, {"COMM_SEND_NODE", "comm_dst"}, {"COMM_RECV_NODE", "comm_src"}};
+    const auto own = kKernelsAttributes.find(type);
+    const bool launches = own != kKernelsAttributes.end() && !node_.numbers.contains(own->second) &&
+                          attribute("is_cpu_op", 1, 0) != 0;
     if (type == "COMP_NODE" || launches) {
       read_computation();
     } else if (type == "COMM_SEND_NODE") {

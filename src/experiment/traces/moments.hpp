@@ -1,108 +1,89 @@
-// Turns the times at which a trace's ranks act into what a flow can wait for.
-//
-// A rank acts at the latest of several flows' ends, each followed by its own computation. A flow has only one
-// delay. So a term that another implies is dropped, and the rest of a longer delay goes to a *marker*: a flow
-// of one byte, sent a round trip early, whose acknowledgement is awaited instead. Nothing is ever early.
-// Where that is late, the waits also say by how much, for the players that read the exact list.
-// journal/traces.md has the alternatives.
+// Turns the times at which a trace's ranks act into flows and computations that wait for each other. Their
+// hosts resolve those waits as the run goes. journal/traces.md has the alternatives.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <unordered_map>
 
-#include "experiment/formats/flow_order.hpp"
 #include "experiment/traces/trace.hpp"
+#include "traffic/settings.hpp"
 
 namespace slowlight {
 
 // From one rank to another, on an empty network.
 struct RankWay {
-  NicId src = 0, dst = 0;
-  Duration latency{};  // whole nanoseconds; nothing arrives sooner
+  Duration latency{};  // nothing arrives sooner
   Rate rate;
 };
 
 struct RankNetwork {
-  std::function<RankWay(uint32_t from, uint32_t to, uint8_t nic)> way;
-  std::function<uint32_t(uint32_t)> neighbour;  // to which a rank sends its markers
+  using Ends = std::pair<NicId, NicId>;
+
+  std::function<NicId(uint32_t rank)> home;                           // its first NIC
+  std::function<Ends(uint32_t from, uint32_t to, uint8_t nic)> ends;  // of the next flow
+  std::function<RankWay(Ends)> way;
 };
 
-// A time at one rank: the latest of `earliest` and all terms. Times count from the trace's start.
+// A time at one rank: the latest of the trace's start and all of these, which may repeat.
 struct Moment {
-  struct Term {
-    uint32_t flow = 0;
-    Duration delay{};  // after it is done at this rank
+  size_t size() const { return flows.size() + computations.size(); }
+  void raise_to(const Moment& other);
 
-    auto operator<=>(const Term&) const = default;
-  };
-
-  std::vector<Term> terms;  // by flow, each once
-  Duration earliest{};
-  Duration estimate{};      // if no flow met another; it only chooses among schedules that are all valid
-  size_t shortened_to = 0;  // terms, when it was last shortened
+  std::vector<FlowId> flows;  // when they are done there
+  std::vector<ComputationTime> computations;
+  Duration
+      estimate{};  // from the start, if no flow met another; it only pairs steps that the trace leaves open
 };
 
 class MomentFlows {
  public:
-  // `name` is the file's, for complaints.
-  MomentFlows(std::string name, const RankNetwork& network) : name_(std::move(name)), network_(network) {}
+  // Fills the file's part of `traffic`, with flows of this class. `name` is the file's, for complaints.
+  MomentFlows(std::string name, const RankNetwork& network, TrafficSettings& traffic, FlowClass kind)
+      : name_(std::move(name)), network_(network), traffic_(traffic), kind_(kind) {}
 
-  void raise_to(Moment& moment, const Moment& other);
-  void postpone(Moment& moment, Duration time);
+  bool share_host(uint32_t rank, uint32_t other) const {
+    return host_of(network_.home(rank)) == host_of(network_.home(other));
+  }
 
   struct Sent {
     Moment received, acknowledged;
   };
 
-  // Each of these may put `moment` into other terms. A send keeps its markers to itself.
-  Sent send(Moment& moment, uint32_t from, uint32_t to, uint64_t bytes, uint8_t nic = kBestNic);
-  void shorten(Moment& moment, uint32_t rank);  // if it has many delays, or many long past
-  void reduce_to_one_term(Moment& moment, uint32_t rank);
-
-  // Of the flow that was sent last: see Flow::position.
-  void assign_collective(uint32_t number) { flows_.back().position = number; }
-
-  // The job is not over before this.
-  void last_until(Moment moment, uint32_t rank);
-
-  OrderedFlows finish(VirtualTime start, FlowClass kind) &&;
-
- private:
-  using Terms = std::vector<Moment::Term>;
-
-  struct Made {
-    uint32_t from = 0, to = 0;
-    uint32_t first_wait = 0, end_wait = 0;  // in `waits_`
-    Duration latency{}, round_trip{}, received_estimate{};
-    uint32_t level = 0;  // of a marker that shortened a moment: how many such follow each other up to it
+  struct Computed {
+    Moment begun, ended;
   };
 
-  const RankWay& way(uint32_t from, uint32_t to, uint8_t nic = kBestNic);
-  Duration marker_trip(uint32_t rank);
-  Duration estimate_at(uint32_t rank, uint32_t flow) const;
-  uint32_t add(uint32_t from, uint32_t to, uint8_t nic, uint64_t bytes, const Terms& after, Duration delay,
-               Duration earliest, Duration span = Wait::kNoSpan);
-  uint32_t marker(uint32_t rank, const Terms& after, Duration done_after);
-  Duration lateness_by_marker(const Moment& moment, uint32_t rank, const Moment::Term& term, Duration delay);
-  void replace_by_markers(Moment& moment, uint32_t rank, Duration delay,
-                          const std::function<bool(const Moment::Term&)>& is_chosen);
-  void join_level(Moment& moment, uint32_t rank, uint32_t level);
-  void drop_implied(Moment& moment, uint32_t rank);
-  Duration common_delay(Moment& moment, uint32_t rank);
-  void count_work(size_t terms);
+  // `collective` is as Flow::position.
+  Sent send(const Moment& moment, uint32_t from, uint32_t to, uint64_t bytes, uint8_t nic = kBestNic,
+            uint32_t collective = 0);
+  Computed compute(const Moment& moment, uint32_t rank, Duration time,
+                   uint16_t processor = TraceStep::kNoProcessor);
+
+  // Before a moment is copied: leaves it at most so many terms. So the waits grow only as the trace does.
+  void shorten(Moment& moment, uint32_t rank, size_t terms_max = 4);
+
+  void finish() &&;
+
+ private:
+  struct Processor {
+    uint32_t number = 0;
+    Duration free_estimate{};
+  };
+
+  static Waits waits_for(const Moment& moment);
+  const RankWay& way(RankNetwork::Ends ends);
+  Duration later(Duration estimate, Duration time) const;
+  uint32_t add(const Computation& computation, const Waits& waits);
+  std::vector<uint32_t> last_computations() const;
 
   std::string name_;
   const RankNetwork& network_;
+  TrafficSettings& traffic_;
+  FlowClass kind_;
   std::unordered_map<uint64_t, RankWay> ways_;
-  std::vector<Flow> flows_;
-  std::vector<Made> made_;  // by flow
-  std::vector<Wait> waits_;
-  std::map<std::pair<uint32_t, Terms>, uint32_t> markers_;  // by rank and waits
-  std::map<uint32_t, std::map<uint32_t, Duration>> ends_;   // by rank and flow, the longest delay
-  Duration end_earliest_{};
-  bool has_flow_at_start_ = false;
-  uint64_t work_ = 0;
+  std::map<std::pair<uint32_t, uint16_t>, Processor> processors_;  // by rank, and its own number
+  std::map<HostId, Duration> computed_until_;                      // by the estimates
 };
 
 }  // namespace slowlight

@@ -90,7 +90,8 @@ class SimaiReader {
   }
 
   // The rows are those of one stage, with every microbatch of `ga`. SimAI plays no more either: `vpp` and
-  // `pp_comm` only go into its formula for the pipeline's bubble. It passes over `mode`.
+  // `pp_comm` only go into its formula for the pipeline's bubble. It passes over `mode`, and over the
+  // `expert_parallel_npu_group` of AICB's microbenchmarks.
   void read_key(std::string_view key, std::string_view value) {
     const auto number = [&](uint64_t min) { return file_.integer(value, key, min, kTraceRanksMax); };
     if (key == "model_parallel_NPU_group") {
@@ -103,7 +104,8 @@ class SimaiReader {
       stages_ = number(1);
     } else if (key == "checkpoints" || key == "checkpoint_initiates") {
       if (number(0) != 0) file_.fail("{0} are not supported.\nUse a workload with {0}: 0.", key);
-    } else if (key != "ga" && key != "vpp" && key != "pp_comm" && key != "mode") {
+    } else if (key != "ga" && key != "vpp" && key != "pp_comm" && key != "mode" &&
+               key != "expert_parallel_npu_group") {
       file_.fail("the key {} is not supported.\nRemove it.", quoted_text(key));
     }
   }

@@ -2,13 +2,13 @@
 #pragma once
 
 #include "experiment/experiment.hpp"
-#include "experiment/formats/flow_order.hpp"
+#include "experiment/formats/data_file.hpp"
 #include "experiment/setting.hpp"
 
 namespace slowlight {
 
 // `text` is the file, or null for a Chakra trace.
-OrderedFlows read_trace_file(const Setting& section, DataFile* text, const Experiment& experiment,
-                             const Topology& topology, TrafficSettings& traffic);
+void read_trace_file(const Setting& section, DataFile* text, const Experiment& experiment,
+                     const Topology& topology, TrafficSettings& traffic);
 
 }  // namespace slowlight

@@ -3,6 +3,7 @@
 #include <deque>
 #include <list>
 #include <queue>
+#include <set>
 
 #include "experiment/traces/collective_order.hpp"
 
@@ -14,6 +15,10 @@ class TraceWalk {
   TraceWalk(const Trace& trace, MomentFlows& flows) : trace_(trace), flows_(flows), order_(trace) {
     for (uint32_t step = 0; step < trace.steps.size(); ++step) tasks_.push_back({.step = step});
     for (const TraceDependency& each : trace.dependencies) link(each.awaited, each.step, each.is_on_begin);
+    for (const TraceStep& step : trace.steps) {
+      if (step.time > 0ns && step.processor != TraceStep::kNoProcessor)
+        computing_.emplace(step.rank, step.processor);
+    }
   }
 
   std::vector<CollectiveAlgorithm> run() && {
@@ -32,12 +37,9 @@ class TraceWalk {
  private:
   static constexpr uint32_t kNone = UINT32_MAX;
 
-  // An all-to-all after another has cubic waits. A wider one than this waits for its rank's marker instead.
-  static constexpr size_t kDirectRanksMax = 32;
-
-  // A trace's steps are the first tasks. A collective adds its transfers, and three for each member: it
-  // enters, has entered, and leaves. The second is the same moment as the first, in one term.
-  enum class Role : uint8_t { kStep, kEnter, kEntered, kLeave, kTransfer };
+  // A trace's steps are the first tasks. A collective adds its transfers, and two for each member: it enters,
+  // and leaves.
+  enum class Role : uint8_t { kStep, kEnter, kLeave, kTransfer };
 
   struct Task {
     Moment moment;          // the latest of what it has awaited so far
@@ -77,46 +79,46 @@ class TraceWalk {
                    task);
   }
 
-  void meet(uint32_t waiter, const Moment& moment) {
-    flows_.raise_to(tasks_[waiter].moment, moment);
+  // A chain hands its moment on, since copies of a growing one would be quadratic.
+  void meet(uint32_t waiter, Moment moment) {
+    Moment& own = tasks_[waiter].moment;
+    if (own.size() < moment.size()) std::swap(own, moment);
+    own.raise_to(moment);
     if (--tasks_[waiter].unmet == 0) enqueue(waiter);
   }
 
-  // Returns whether any task awaited it.
-  bool announce(const Task& task, bool is_begin) {
-    bool is_awaited = false;
+  // A transfer's moment is one flow, and so is never shortened.
+  uint32_t rank_of(const Task& task) const {
+    return trace_.steps[task.role == Role::kTransfer ? tasks_[task.step].step : task.step].rank;
+  }
+
+  void announce(const Task& task, Moment& moment, bool is_begin) {
     for (uint32_t edge = task.first_edge; edge != kNone; edge = edges_[edge].next) {
       if (edges_[edge].is_on_begin != is_begin) continue;
-      meet(edges_[edge].waiter, task.moment);
-      is_awaited = true;
+      flows_.shorten(moment, rank_of(task));
+      meet(edges_[edge].waiter, moment);
     }
-    return is_awaited;
   }
 
   void end(Task& task) {
     task.is_done = true;
-    // A chain hands its moment on, since copies of a growing one would be quadratic.
-    if (task.role == Role::kStep && task.first_edge != kNone) {
+    const bool is_kept = task.role == Role::kLeave;  // for the group's next collective
+    if (task.first_edge != kNone && !is_kept) {
       const Edge& edge = edges_[task.first_edge];
-      Moment& next = tasks_[edge.waiter].moment;
-      if (edge.next == kNone && !edge.is_on_begin && next.terms.size() < task.moment.terms.size())
-        std::swap(next, task.moment);
+      if (edge.next == kNone && !edge.is_on_begin) return meet(edge.waiter, std::exchange(task.moment, {}));
     }
-    if (!announce(task, false) && (task.role == Role::kStep || task.role == Role::kLeave)) {
-      const TraceStep& step = trace_.steps[task.step];
-      if (step.kind != StepKind::kEagerSend) flows_.last_until(task.moment, step.rank);
-    }
-    if (task.role != Role::kLeave) task.moment = {};  // which the group's next collective needs
+    announce(task, task.moment, false);
+    if (!is_kept) task.moment = {};
   }
 
   void perform(uint32_t index) {
     Task& task = tasks_[index];
     if (task.role == Role::kStep) return perform_step(task);
-    if (task.role == Role::kEntered) flows_.reduce_to_one_term(task.moment, trace_.steps[task.step].rank);
+    if (task.role == Role::kEnter) flows_.shorten(task.moment, rank_of(task), 1);
     if (task.role == Role::kTransfer) {
       const TraceStep& step = trace_.steps[tasks_[task.step].step];
-      task.moment = flows_.send(task.moment, step.rank, task.to, (step.bytes - 1) / task.pieces + 1).received;
-      flows_.assign_collective(task.collective);
+      const uint64_t bytes = (step.bytes - 1) / task.pieces + 1;
+      task.moment = flows_.send(task.moment, step.rank, task.to, bytes, kBestNic, task.collective).received;
     }
     end(task);
   }
@@ -128,19 +130,18 @@ class TraceWalk {
       for (const CollectiveOrder::Turn& turn : order_.arrive(task.step)) enter(turn);
       return;
     }
+    // A send needs its processor too, but for no time. At the trace's start it gets that at once.
     const bool computes = step.kind == StepKind::kCompute;
-    Moment* processor = nullptr;
-    if (step.processor != TraceStep::kNoProcessor &&
-        (computes ? step.time > 0ns : step.kind != StepKind::kReceive)) {
-      processor = &processors_[{step.rank, step.processor}];
-      if (computes || processor->estimate > task.moment.estimate) flows_.raise_to(task.moment, *processor);
+    const bool may_find_it_busy = step.kind != StepKind::kReceive && task.moment.size() != 0 &&
+                                  computing_.contains({step.rank, step.processor});
+    if (computes ? step.time > 0ns : may_find_it_busy) {
+      auto [begun, ended] = flows_.compute(task.moment, step.rank, step.time, step.processor);
+      announce(task, begun, true);
+      task.moment = std::move(ended);
+    } else {
+      announce(task, task.moment, true);
     }
-    announce(task, true);
-    if (!computes) return post(task);
-    flows_.shorten(task.moment, step.rank);
-    flows_.postpone(task.moment, step.time);
-    if (processor != nullptr) *processor = task.moment;
-    end(task);
+    computes ? end(task) : post(task);
   }
 
   void post(Task& task) {
@@ -148,6 +149,8 @@ class TraceWalk {
     const bool receives = step.kind == StepKind::kReceive;
     Unmatched own{task.step, {}};
     if (!receives) {
+      if (step.kind == StepKind::kEagerSend && task.first_edge != kNone)
+        flows_.shorten(task.moment, step.rank);
       own.sent = step.peer == step.rank
                      ? MomentFlows::Sent{task.moment, task.moment}
                      : flows_.send(task.moment, step.rank, step.peer, step.bytes, step.nic);
@@ -168,14 +171,15 @@ class TraceWalk {
     const TraceStep& step = trace_.steps[message.task];
     if (step.kind == StepKind::kRendezvousSend) {
       Task& send = tasks_[message.task];
-      const bool is_known = receive.moment.terms.empty() || step.peer == step.rank;
-      flows_.raise_to(send.moment,
-                      is_known ? receive.moment
+      flows_.shorten(receive.moment, step.peer);
+      // Between hosts, a marker of one byte tells the sender that the receive has begun.
+      const bool is_known = receive.moment.size() == 0 || flows_.share_host(step.peer, step.rank);
+      send.moment.raise_to(is_known
+                               ? receive.moment
                                : flows_.send(receive.moment, step.peer, step.rank, 1, step.nic).received);
       end(send);
     }
-    flows_.raise_to(receive.moment, message.sent.received);
-    flows_.shorten(receive.moment, step.peer);
+    receive.moment.raise_to(message.sent.received);
     end(receive);
   }
 
@@ -185,21 +189,15 @@ class TraceWalk {
     collectives_.push_back({step.shape, static_cast<uint32_t>(ranks.size()), bytes});
     const auto schedule = schedule_of(collectives_.back());
     const auto first = static_cast<uint32_t>(tasks_.size());
-    for (uint32_t entry = first; entry < first + 3 * ranks.size(); entry += 3) {
-      tasks_.insert(tasks_.end(),
-                    {{.unmet = 1, .role = Role::kEnter}, {.role = Role::kEntered}, {.role = Role::kLeave}});
-      // A broadcast's last rank passes nothing on, so it needs no marker.
-      const bool is_silent =
-          step.shape == CollectiveShape::kBroadcast && entry + 3 == first + 3 * ranks.size();
-      if (!is_silent) link(entry, entry + 1);
-      link(is_silent ? entry : entry + 1, entry + 2);
+    for (uint32_t entry = first; entry < first + 2 * ranks.size(); entry += 2) {
+      tasks_.insert(tasks_.end(), {{.unmet = 1, .role = Role::kEnter}, {.role = Role::kLeave}});
+      link(entry, entry + 1);
     }
-    const bool is_wide = step.shape == CollectiveShape::kAllToAll && ranks.size() > kDirectRanksMax;
     const size_t first_transfer = tasks_.size();
     CollectiveSchedule::Indices awaited;
     for (uint64_t index = 0; index < schedule->transfers(); ++index, awaited.clear()) {
       const CollectiveSchedule::Transfer transfer = schedule->at(index);
-      const uint32_t entry = first + 3 * transfer.from, task = tasks_.size();
+      const uint32_t entry = first + 2 * transfer.from, task = tasks_.size();
       tasks_.push_back({.step = entry,
                         .to = ranks[transfer.to],
                         .pieces = static_cast<uint32_t>(schedule->pieces()),
@@ -207,12 +205,12 @@ class TraceWalk {
                         .role = Role::kTransfer});
       schedule->add_awaited(index, awaited);
       for (const uint64_t earlier : awaited) link(first_transfer + earlier, task);
-      link(awaited.empty() && !is_wide ? entry : entry + 1, task);
-      link(task, first + 3 * transfer.to + 2);
+      link(entry, task);
+      link(task, first + 2 * transfer.to + 1);
     }
     // A root receives nothing, so it ends when it has sent all.
     if (step.shape == CollectiveShape::kBroadcast) schedule->add_last(0, awaited);
-    for (const uint64_t last : awaited) link(first_transfer + last, first + 2);
+    for (const uint64_t last : awaited) link(first_transfer + last, first + 1);
     return first;
   }
 
@@ -225,14 +223,13 @@ class TraceWalk {
       group.places[trace_.members_of(step.peer)[place]] = place;
     if (turn.number == group.first_tasks.size())
       group.first_tasks.push_back(add_collective(step, turn.bytes));
-    const uint32_t own = 3 * group.places.at(step.rank), entry = group.first_tasks[turn.number] + own;
+    const uint32_t own = 2 * group.places.at(step.rank), entry = group.first_tasks[turn.number] + own;
     if (turn.number > 0) {
-      const uint32_t left = group.first_tasks[turn.number - 1] + own + 2;
-      tasks_[left].is_done ? flows_.raise_to(task.moment, std::exchange(tasks_[left].moment, {}))
-                           : link(left, entry);
+      const uint32_t left = group.first_tasks[turn.number - 1] + own + 1;
+      tasks_[left].is_done ? task.moment.raise_to(std::exchange(tasks_[left].moment, {})) : link(left, entry);
     }
-    tasks_[entry].step = tasks_[entry + 1].step = tasks_[entry + 2].step = task.step;
-    uint32_t& to_next = tasks_[entry + 2].first_edge;  // the group's next, if this rank came to that first
+    tasks_[entry].step = tasks_[entry + 1].step = task.step;
+    uint32_t& to_next = tasks_[entry + 1].first_edge;  // the group's next, if this rank came to that first
     (to_next == kNone ? to_next : edges_[to_next].next) = task.first_edge;
     task.is_done = true;
     meet(entry, std::exchange(task.moment, {}));
@@ -261,7 +258,7 @@ class TraceWalk {
   std::deque<Edge> edges_;
   using Turn = std::tuple<Duration, bool, uint32_t>;
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> ready_;
-  std::map<std::pair<uint32_t, uint16_t>, Moment> processors_;     // when each is free
+  std::set<std::pair<uint32_t, uint16_t>> computing_;              // the ranks' processors that ever do
   using Way = std::tuple<uint32_t, uint32_t, uint32_t, uint64_t>;  // ends, channel and tag
   std::map<Way, std::list<Unmatched>> unmatched_;
   std::map<uint32_t, Group> groups_;

@@ -1,5 +1,5 @@
 // Goes through a trace's steps in the order that they would have if no flow met another, and makes their
-// flows. That order pairs sends with receives, and decides who gets a processor or a group first.
+// flows. That order pairs sends with receives, and decides who gets a group first.
 #pragma once
 
 #include "experiment/traces/moments.hpp"

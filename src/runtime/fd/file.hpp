@@ -42,6 +42,7 @@ enum class FileKind : uint8_t {
   kTimer,
   kSignals,
   kNotifier,
+  kStarts,
   kVerbs,
   kVerbsEvents,
   kSocket,

@@ -11,6 +11,7 @@
 #include "runtime/fs/surroundings.hpp"
 #include "runtime/fs/walk.hpp"
 #include "runtime/link/link.hpp"
+#include "runtime/starts.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -255,6 +256,7 @@ void Node::record(JournalRecord::Kind kind, uint64_t offset, std::string_view by
   with_path_buffer(*this, {}, [&](std::span<char> buffer) {
     const std::string_view relative = output_path(*this, buffer);
     if (!relative.empty()) link::journal(kind, relative, offset, bytes);
+    if (kind <= JournalRecord::Kind::kAppend && relative == kCompletionsFile) take_reports(bytes);
   });
 }
 

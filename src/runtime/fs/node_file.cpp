@@ -26,7 +26,7 @@ constexpr uint64_t kKeptReportBytes = 16 << 10;
 
 bool is_report(const Node& file) {
   return link::port().config.has_traffic && file.parent == file_system().working_folder &&
-         (file.name == kCompletionsFile || file.name == kWaitEndsFile) && !file.data->mapped;
+         file.name == kCompletionsFile && !file.data->mapped;
 }
 
 // The rows of reports do not say whose they are.
@@ -47,8 +47,7 @@ void mark_writer(const Node& file, std::string_view bytes) {
 bool is_forgotten(const Node& file, uint64_t end) {
   if (file.from_launcher || !file.data->lacks_tail || std::min(end, file.size) <= kKeptReportBytes)
     return false;
-  note_unsupported(file.name == kCompletionsFile ? "reading completions.csv beyond its first 16 KiB"
-                                                 : "reading wait_ends.csv beyond its first 16 KiB");
+  note_unsupported("reading completions.csv beyond its first 16 KiB");
   return true;
 }
 

@@ -62,7 +62,8 @@ std::string_view ask_debugger(std::string_view event);
 // Reports that a program of the experiment has exited or been killed, with a status as from wait(). Does not
 // return if the experiment expects another end: the run then fails, with a backtrace from `registers` (a
 // gregset_t, or null). So call it while the program's memory is still there.
-void program_ended(uint32_t program, int status, const greg_t* registers, std::string_view descendant);
+void program_ended(uint32_t program, int status, const greg_t* registers, std::string_view descendant,
+                   bool ignores_starts = false);
 
 // Fails the run at Port::now. The worker puts the host's name before the reason.
 [[noreturn]] void fail(std::string_view reason, const greg_t* registers = nullptr);

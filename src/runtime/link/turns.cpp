@@ -60,7 +60,7 @@ void journal(JournalRecord::Kind kind, std::string_view path, uint64_t offset, s
     to += path.copy(to, path.size());
     data.copy(to, piece);
     port.journal_bytes += record.bytes();
-    if (kind != JournalRecord::Kind::kTcpSample) port.output_bytes += piece;
+    if (kind < JournalRecord::Kind::kTcpSample) port.output_bytes += piece;
     data.remove_prefix(piece);
     if (kind == JournalRecord::Kind::kWrite) offset += piece;
   } while (!data.empty());
@@ -77,8 +77,11 @@ std::optional<translation::Reply> ask_translator(translation::Request request, s
   return request.generation == translation::cache_header().generation ? std::optional(reply) : std::nullopt;
 }
 
-void program_ended(uint32_t program, int status, const greg_t* registers, std::string_view descendant) {
-  pause(Pause::kProgramEnded, bytes_of(ending(program, status, registers)), descendant);
+void program_ended(uint32_t program, int status, const greg_t* registers, std::string_view descendant,
+                   bool ignores_starts) {
+  ProgramEnd end = ending(program, status, registers);
+  end.ignores_starts = ignores_starts;
+  pause(Pause::kProgramEnded, bytes_of(end), descendant);
 }
 
 void fail(std::string_view reason, const greg_t* registers) {

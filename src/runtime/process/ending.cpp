@@ -8,6 +8,7 @@
 #include "runtime/sched/polling.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/signal/signals.hpp"
+#include "runtime/starts.hpp"
 #include "runtime/text.hpp"
 
 namespace slowlight::runtime {
@@ -84,6 +85,7 @@ bool is_working(const Thread& thread) {
 void terminate_programs() {
   Host& host = this_host();
   cancel_launches();
+  require_starts_opened(now() - Duration{1});
   for (const Process& process : host.processes) {
     for (const Thread& thread : process.threads) fail_if_timing_in_vain(thread, 1us);
   }

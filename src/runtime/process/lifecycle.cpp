@@ -15,6 +15,7 @@
 #include "runtime/sched/computing.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/signal/signals.hpp"
+#include "runtime/starts.hpp"
 #include "runtime/time/signal_timer.hpp"
 
 namespace slowlight::runtime {
@@ -41,7 +42,8 @@ void report_end(Process& process) {
   gregset_t registers = {};
   this_thread().registers.store(registers);
   link::program_ended(process.program, process.status, registers,
-                      process.is_program ? "" : process.threads.front()->name);
+                      process.is_program ? "" : process.threads.front()->name,
+                      ignores_starts(process.program));
 }
 
 // A group or a session keeps its number after its leader has gone.
@@ -111,7 +113,7 @@ void release_process(Process& process) {
   orphan_children(process);
   process.state = State::kZombie;
   if (is_under_job_control(process)) hang_up_if_stranded(process.group);
-  --this_host().programs_alive;
+  if (--this_host().programs_alive == 0 && !this_host().terminated) require_starts_opened(now());
   this_host().port->last_exit = now();
   notify_parent(process, process.status);
   if (!is_awaited(process)) reap(process);

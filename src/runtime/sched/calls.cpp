@@ -14,6 +14,7 @@
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/sched/start_up.hpp"
 #include "runtime/signal/signals.hpp"
+#include "runtime/starts.hpp"
 #include "runtime/time/clocks.hpp"
 
 namespace slowlight::runtime {
@@ -94,12 +95,16 @@ std::string_view name_of_call(uint64_t number) {
   return result;
 }
 
-const SyscallEntry* entry_of_call(uint64_t number) {
+const SyscallEntry* entry_of_call(const Thread& thread) {
+  const uint64_t number = thread.registers.rax;
+  if (this_host().starts != nullptr) [[unlikely]] {
+    if (const SyscallEntry* own = free_read(number, thread.registers.arguments[0])) return own;
+  }
   return number < kSyscallNumbers ? slowlight_syscall_table[number] : nullptr;
 }
 
 [[gnu::noinline]] void note_early_call(Thread& thread) {
-  const SyscallEntry* entry = entry_of_call(thread.registers.rax);
+  const SyscallEntry* entry = entry_of_call(thread);
   note_call_in_start_up(thread, entry && entry->kind == CallKind::kPolling);
 }
 
@@ -110,7 +115,7 @@ const SyscallEntry* entry_of_call(uint64_t number) {
 
 [[gnu::hot, gnu::flatten, gnu::noinline]] void call_handler(Thread& thread) {
   const uint64_t number = thread.registers.rax;
-  const SyscallEntry* entry = entry_of_call(number);
+  const SyscallEntry* entry = entry_of_call(thread);
   if (number != __NR_clock_gettime && number != __NR_gettimeofday) {
     thread.timed.growths = 0;
     thread.calibration.note_other_call();
@@ -157,7 +162,7 @@ const SyscallEntry* entry_of_call(uint64_t number) {
     thread.carried = 0;
   } else {
     // Even a free call comes after its instructions.
-    if (const SyscallEntry* entry = entry_of_call(number); entry && entry->kind == CallKind::kSelfCharging)
+    if (const SyscallEntry* entry = entry_of_call(thread); entry && entry->kind == CallKind::kSelfCharging)
       pay_until(time_reached(thread));
     call_handler(thread);
   }

@@ -10,6 +10,7 @@
 #include "runtime/process/programs.hpp"
 #include "runtime/sched/cores.hpp"
 #include "runtime/sched/scheduler.hpp"
+#include "runtime/starts.hpp"
 #include "runtime/text.hpp"
 
 namespace slowlight::runtime {
@@ -75,6 +76,7 @@ void host_main(Port& port) {
   if (port.config.cpu.runs_side_by_side()) host.cores = host.arena.create<Cores>(port.config.cpu.cores);
   if (host.is_counted && port.config.skips_polling && !host.debugged && host.call_cost >= kFruitlessCostMin)
     host.skipping.next_look = kTimeZero;
+  if (port.config.has_waits) begin_starts();
   schedule_programs();
   dispatch_threads();
 }

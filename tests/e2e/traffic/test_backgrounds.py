@@ -69,11 +69,16 @@ def test_the_background_of_higher_priority_goes_first(lab, first, second):
     (mixed(player("tcp"), backgrounds=[{**NEAR, "hosts": 3}]), "nobody to send to"),
     (mixed(player("tcp"), backgrounds=[NEAR, {**FAR, "priority": 1}]), "whose priorities differ"),
     (mixed(player("tcp", priority=2), backgrounds=[{**FAR, "priority": 1}]), "its class far has 1"),
-    ({**mixed(player("rdma"), backgrounds=[{**FAR, "priority": 1}]), "host": {"rdma": {}}}, "--priority"),
-    (mixed(player("tcp"), player("transport", classes="reply"),
-           request_reply={"request": "1kB", "reply": "1kB", "load": 0.1}), "wait for those of request")])
+    ({**mixed(player("rdma"), backgrounds=[{**FAR, "priority": 1}]), "host": {"rdma": {}}}, "--priority")])
 def test_a_division_that_cannot_be_played_is_refused(lab, settings, named):
     assert named in lab.run(settings, status=2).process.stderr
+
+
+def test_a_flow_may_wait_for_another_programs(lab):
+    output = lab.run(mixed(player("tcp"), player("transport", classes="reply"),
+                           request_reply={"request": "1kB", "reply": "1kB", "load": 0.001}))
+    times = [int(row["fct_ns"]) for row in output.table("flows.csv") if row["class"] in ("request", "reply")]
+    assert times and all(reply > request + 4000 for request, reply in zip(times[::2], times[1::2], strict=True))
 
 
 @pytest.mark.parametrize("payload", ["reused", "fresh"])

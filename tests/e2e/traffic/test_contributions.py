@@ -143,7 +143,7 @@ def test_no_rank_of_a_training_step_computes_while_it_sends(lab, parts):
     sent, entered, computations = {"0": 0, "1": 0}, {}, 0
     for flow, wait in zip(output.table("flows.csv"), output.table("job_flows.csv")):
         if wait["delay_ns"] != "0":
-            begun = int(wait["told_ns"] or wait["due_ns"]) - int(flow["start_ns"]) - int(wait["delay_ns"])
+            begun = int(wait["due_ns"]) - int(flow["start_ns"]) - int(wait["delay_ns"])
             assert begun >= sent[flow["src"]] or wait["after"] == entered.get(flow["src"])
             entered[flow["src"]] = wait["after"]
             computations += 1

@@ -88,17 +88,20 @@ def test_a_program_that_does_not_wait_fails_the_run(lab):
                      "1,2,1000,200000,0,1000000")
     player = program("all", TEST_GUESTS / "lone_flow_static", "{index}", "{flows}")
     output = lab.run(experiment(player, traffic=traffic), status=1)
-    assert output.summary["status"] == "aborted" and "h1 did not wait" in output.summary["reason"]
+    assert output.summary["status"] == "aborted" and "SLOWLIGHT_STARTS" in output.summary["reason"]
 
 
-@pytest.mark.parametrize("completion, second", [("receiver", "0,2"), ("sender", "1,2")])
-def test_a_wait_is_checked_though_the_other_end_reports(lab, completion, second):
+@pytest.mark.parametrize("completion", ["receiver", "sender"])
+@pytest.mark.parametrize("second", ["0,2", "1,2"])
+def test_a_flow_that_is_done_before_its_start_fails_the_run(lab, completion, second):
     traffic = listed(lab, "src,dst,bytes,start_ns,after,delay_ns", "0,1,1000,100000,,",
                      f"{second},1000,200000,0,1000000")
-    script = f'cut -d, -f1-7 "$1" > own.csv; exec {GUESTS / "transport"} "$0" own.csv'
+    script = f'sed s/,,/,1000000200000,/ "$1" > own.csv; exec {GUESTS / "minimal"} "$0" own.csv'
+    script = f'exec 9< "$SLOWLIGHT_STARTS"; unset SLOWLIGHT_STARTS; {script}'
     player = program("all", "sh", "-c", script, "{index}", "{flows}")
     output = lab.run(experiment(player, traffic={**traffic, "completion": completion}), status=1)
     assert f"h{second[0]} did not wait: flow 1" in output.summary["reason"]
+    assert "SLOWLIGHT_STARTS" in output.summary["reason"]
 
 
 def test_the_steps_of_a_ring_that_stop_cuts_off_were_never_due(lab):

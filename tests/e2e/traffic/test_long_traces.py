@@ -1,10 +1,9 @@
 """Seeded traces whose computations are shorter than a round trip, against their plain meaning."""
 import random
-import shutil
 
 import pytest
 
-from harness import GUESTS, experiment, fat_tree, program, slowlight
+from harness import fat_tree
 from traffic.test_jobs import listed, run
 
 RANKS = 4
@@ -32,22 +31,13 @@ def exchanges(seed, rounds, way_ns):
 @pytest.mark.parametrize("player, completion", [("transport", "receiver"), ("tcp", "sender"),
                                                 ("minimal", "receiver"), ("minimal", "sender")])
 @pytest.mark.parametrize("rounds", [10, 200])
-def test_a_trace_loses_no_time_to_its_markers_however_long_it_is(lab, player, completion, rounds):
+def test_a_trace_loses_no_time_however_long_it_is(lab, player, completion, rounds):
     traffic = {**listed(lab, *exchanges(player, rounds, 0)[0]), "completion": completion}
     output = run(lab, traffic, "--local", 2, player=player, topology=LONG_LINKS)
     first = int(output.table("flows.csv")[0]["ideal_ns"])
     way_ns = first / (2 if completion == "sender" else 1)
     end_ns = exchanges(player, rounds, way_ns)[1]
     job, = output.summary["jobs"]
-    # At the ends, a marker, its acknowledgement and TCP's handshake count. Calls and packets take time too.
+    # At the ends, a sender's report and TCP's handshake count. Calls and packets take time too.
     assert -20 * rounds <= job["ideal_ns"] - end_ns <= 2 * way_ns + 20 * rounds
     assert 0 <= job["completion_ns"] - end_ns <= 4 * way_ns + 500 * rounds
-
-
-def test_a_player_that_knows_only_the_plain_list_is_never_early(lab):
-    lines, end_ns = exchanges(1, 50, 203_000)
-    shutil.copy(GUESTS / "transport", lab.inputs)
-    plain = program("all", "env", "-u", "SLOWLIGHT_EXACT_FLOWS", "./transport", "{index}", "{flows}")
-    output = lab.run(experiment(plain, topology=LONG_LINKS, traffic=listed(lab, *lines)))
-    slowlight("verify", output.path)
-    assert output.summary["jobs"][0]["completion_ns"] >= end_ns

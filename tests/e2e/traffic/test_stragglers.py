@@ -1,5 +1,4 @@
 """A job plays the waits that were written: none is lost, none is added, and its figures follow from them."""
-import csv
 import random
 import shutil
 
@@ -21,36 +20,6 @@ def completion_ns(output):
 def flows_of(output):
     return [(int(flow["src"]), int(flow["dst"]), int(flow["bytes"]), int(flow["fct_ns"]))
             for flow in output.table("flows.csv")]
-
-
-def run_plainly(lab, traffic, **settings):
-    """With a player that knows only {flows}, of which each host keeps a copy."""
-    shutil.copy(GUESTS / "minimal", lab.inputs)
-    script = "cp {flows} list.csv; exec env -u SLOWLIGHT_EXACT_FLOWS ./minimal {index} {flows}"
-    output = lab.run(experiment(program("all", "sh", "-c", script), traffic=traffic, **settings))
-    slowlight("verify", output.path)
-    return output
-
-
-@pytest.mark.parametrize("key, size, compute", [
-    ("ring_all_reduce", "128B", "0s"), ("ring_all_reduce", "128B", "30us"), ("all_gather", "4kB", "1us"),
-    ("ring_all_reduce", "400kB", "30us"), ("halving_doubling_all_reduce", "128B", "0s")])
-def test_the_plain_list_has_plain_ids_and_adds_no_latency(lab, key, size, compute):
-    traffic = {"start": "1ms", key: {"size": size, "iterations": 3, "compute": compute}}
-    output = run_plainly(lab, traffic, topology=fat_tree(1, 2, 2))
-    seen = set()
-    for row in csv.DictReader(output.text(0, "list.csv").splitlines()):
-        assert row["src"] != "0" or set(row["after"].split()) <= seen
-        seen.add(row["flow"])
-    exact = run(lab, traffic, player="minimal", topology=fat_tree(1, 2, 2))
-    assert completion_ns(output) == pytest.approx(completion_ns(exact), rel=0.01)
-
-
-def test_a_step_of_the_plain_list_takes_as_long_as_its_slow_replica(lab):
-    traffic = {"start": "1ms", "training_step": SLOW_STEP}
-    exact = run(lab, traffic, player="minimal", topology=SLOW_REPLICA)
-    assert completion_ns(run_plainly(lab, traffic, topology=SLOW_REPLICA)) == pytest.approx(
-        completion_ns(exact), rel=0.01)
 
 
 @pytest.mark.parametrize("player", ["transport", "tcp", "minimal"])
@@ -91,7 +60,7 @@ def test_entering_a_collective_costs_no_latency(lab, key, latencies, player, for
 
 
 @pytest.mark.parametrize("calc_ns", [100, 1000, 9000])
-def test_the_markers_of_a_long_reduction_do_not_add_up(lab, calc_ns):
+def test_a_long_reduction_takes_the_sum_of_its_computations(lab, calc_ns):
     lines = ["num_ranks 64", "rank 0 {", "c0: calc 0"]
     for i in range(1, 64):
         lines += [f"r{i}: recv 100b from {i} tag 0", f"c{i}: calc {calc_ns}", f"r{i} requires c{i - 1}",
@@ -204,8 +173,3 @@ def ns_after_lost_acknowledgement(lab, stages, batches, *command):
 def test_a_late_acknowledgement_holds_up_all_of_the_last_backward_passes(lab, stages, batches):
     passes_ns = 100_000 * min(stages, batches)
     assert passes_ns < ns_after_lost_acknowledgement(lab, stages, batches, "tcp") < passes_ns + 10_000
-
-
-def test_a_player_of_the_plain_list_does_not_fail_for_those_passes(lab):
-    shutil.copy(GUESTS / "tcp", lab.inputs)
-    assert ns_after_lost_acknowledgement(lab, 4, 4, "env", "-u", "SLOWLIGHT_EXACT_FLOWS", "./tcp") > 100_000

@@ -52,6 +52,73 @@ def test_each_computation_follows_its_own_message(lab, player, later_ns):
     assert least_ns <= job["completion_ns"] < least_ns + (40_000 if player == "tcp" else 4000)
 
 
+# Rank 0 computes for 1 ms after each of two messages, of which rank 1's is sent first.
+RIVALS = """num_ranks 3
+rank 0 {
+a: recv 8b from 1
+b: recv 8b from 2
+x: calc 1000000
+y: calc 1000000
+x requires a
+y requires b
+s: send 8b to 1 cpu 1
+s requires x
+}
+rank 1 {
+send 8b to 0
+r: recv 8b from 0
+c: calc 5000
+c requires r
+}
+rank 2 {
+c: calc 20000
+s: send 8b to 0
+s requires c
+}
+"""
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_processor_takes_whichever_computation_is_ready_first(lab, is_lost):
+    (lab.path / "t.goal").write_text(RIVALS)
+    faults = [{"link": "h1>tor0", "loss": 1, "at": "2ms", "until": "2010us"}] * is_lost
+    output = play(lab, lab.path / "t.goal", "tcp", {"start": "2ms"}, faults=faults)
+    job, = output.summary["jobs"]
+    assert job["ideal_ns"] == pytest.approx(2_004_000, abs=200)
+    assert job["compute_ns"] == (2_025_000 if is_lost else 2_000_000)
+    assert 0 < job["queueing_ns"] < 30_000 and job["waiting_ns"] == 0
+    assert job["flows"] == 3 and len(output.table("trace_ends.csv")) == 2
+
+
+def test_a_trace_is_unfinished_until_its_last_computation_is(lab):
+    (lab.path / "t.goal").write_text(
+        "num_ranks 2\nrank 0 {\nsend 8b to 1\n}\nrank 1 {\nr: recv 8b from 0\nc: calc 9000000\nc requires r\n}\n")
+    output = play(lab, lab.path / "t.goal")
+    flow, = output.table("flows.csv")
+    assert output.summary["jobs"][0]["completion_ns"] == int(flow["fct_ns"]) + 9_000_000
+    assert output.summary["virtual_ns"] > 9_000_000
+
+
+@pytest.mark.parametrize("source", ["workload", "schedule", "list", "collective"])
+def test_equally_good_links_share_the_flows(lab, source):
+    pairs = [(a, b) for a in range(8) for b in range(8) if a != b]
+    texts = {"workload": "HYBRID_TRANSFORMER all_gpus: 8\n1\nx -1 0 ALLTOALL 1600000 0 NONE 0 0 NONE 0 0\n",
+             "schedule": "num_ranks 2\nrank 0 {\n" + "send 60000b to 1\n" * 24
+                         + "}\nrank 1 {\n" + "recv 60000b from 0\n" * 24 + "}\n",
+             "list": "src,dst,bytes,start_ns\n" + "".join(f"{a},{b},200000,100000\n" for a, b in pairs)}
+    traffic = {"all_to_all": {"size": "200kB"}}
+    if source in texts:
+        (lab.inputs / "flows.txt").write_text(texts[source])
+        traffic = {"file": "flows.txt"}
+    switches = ["a", "b", "c", "d"]
+    graph = {"hosts": 8, "switches": switches, "links": [["0-7", switch] for switch in switches]}
+    output = lab.run(experiment(program("all", "rdma", "{index}", "{flows}"), topology={"graph": graph},
+                                host={"rdma": {}}, switch={"port_buffer": "4MB"}, traffic=traffic))
+    slowlight("verify", output.path)
+    one_link_ns = 1_400_000 * BYTE_NS
+    assert output.summary["jobs"][0]["completion_ns"] < 0.4 * one_link_ns
+
+
 @pytest.mark.parametrize("nics", [1, 2])
 def test_a_workloads_gradients_overlap_its_computation_and_each_collective_has_a_row(lab, nics):
     file = lab.path / "workload.txt"

@@ -1,11 +1,10 @@
-#include "results/wait_ends.hpp"
+#include "earlier/wait_ends.hpp"
 
 #include <charconv>
 
-#include "base/guest_paths.hpp"
 #include "experiment/text.hpp"
 
-namespace slowlight {
+namespace slowlight::earlier {
 namespace {
 
 uint64_t key_of(HostId host, FlowId flow) { return uint64_t{host.number} << 32 | flow; }
@@ -14,7 +13,7 @@ uint64_t key_of(HostId host, FlowId flow) { return uint64_t{host.number} << 32 |
 
 void WaitEnds::add_epoch(const Segment& records) {
   for (const FileOp& op : records.file_ops) {
-    if (op.kind > FileOp::Kind::kAppend || op.path != kWaitEndsFile) continue;
+    if (op.kind > FileOp::Kind::kAppend || op.path != "wait_ends.csv") continue;
     Bytes& text = unfinished_rows_[op.host] += op.data;
     const size_t whole = text.rfind('\n') + 1;
     for (const std::string_view row : split(ByteView(text).substr(0, whole), "\n")) {
@@ -36,4 +35,4 @@ std::optional<VirtualTime> WaitEnds::take(const Flow& flow, VirtualTime done) {
   return time_from_ns(row.mapped() - to_ns(uptime_));
 }
 
-}  // namespace slowlight
+}  // namespace slowlight::earlier

@@ -1,5 +1,5 @@
-// What players append to wait_ends.csv: when a flow's wait was over, where the reports of flows cannot show
-// that.
+// What players up to model 10 appended to wait_ends.csv: when a flow's wait was over, where the reports of
+// flows cannot show that.
 #pragma once
 
 #include <optional>
@@ -8,7 +8,7 @@
 #include "results/records.hpp"
 #include "traffic/flow.hpp"
 
-namespace slowlight {
+namespace slowlight::earlier {
 
 class WaitEnds {
  public:
@@ -25,4 +25,4 @@ class WaitEnds {
   std::unordered_map<uint64_t, int64_t> ends_ns_;        // by host and flow
 };
 
-}  // namespace slowlight
+}  // namespace slowlight::earlier

@@ -1,0 +1,34 @@
+# The host resolves waits
+
+## The problem
+
+Players read the waits from their list. Three columns could not say all that a collective or a trace waits for, so a second, exact list grew beside the first, with leading
+zeros, leads and spans, and then a third file in which players told when their waits had ended. A player that read only the plain list was wrong by up to four times, and nothing
+said so. Five known issues had this one cause. [Traces](traces.md) has the coordinator's side.
+
+## The design
+
+A player reports flows at both ends, and reads starts from a file. The host's runtime holds a graph (`traffic/wait_graph.hpp`), resolves it (`contract/wait_resolver.hpp`),
+and records each start with the report that caused it.
+
+| Question | Chosen | Weighed, and not built |
+|---|---|---|
+| Where does it run? | In the runtime. Its state lies in the host's block, so checkpoints, moves and replay needed no code. | In the worker: every report would pause the host, and timers would need a second way to wake it. |
+| Which way do edges go? | From what is awaited, so a report finds its waiters by one search. The host keeps only nodes that are partly satisfied. | Backward edges, as in the list: the players' library had needed 100 lines of backlogs to read those lazily. |
+| How is the graph held? | As a blob, of which the host caches 64 pages of 1 KiB. Nodes share their shapes, so a collective's flow takes 24 to 28 bytes. | A copy in the block would be in every checkpoint, and grow with the run. |
+| Which time counts? | The `done_ns` that the player wrote, so the starts follow from `completions.csv` alone | The time of the write, which no file shows |
+| Who reads a row? | Each program has its own queue | One queue for a host loses rows to a second program with the same list. A log for each descriptor could never be dropped. |
+| What does a read cost? | Nothing, so a player that reads after each report is as fast as one that knew the waits | Always nothing: a loop of empty reads would stop the clock. So the second at one instant is a call. |
+
+## A processor's choice
+
+A player reads its clock, and reports a little later. If a processor took its next computation as soon as the clock reached its ready time, one that was ready earlier by a
+report still to come would lose its turn. So the choice is put off until a report has that time or a later one, or until an outcome is needed: mostly the computation's end.
+
+The first version put off each processor by itself. Against a plain simulation it differed at the 103rd drawn graph, where a step without length and a computation were ready at
+one instant. Now all earlier choices are made with the first that is needed, and 3,000 graphs agree.
+
+## What the players lost
+
+`tcp` sized its reserve of connections by flows with equal waits. It now goes by consecutive ids. `rdma` makes a waiting flow's connection by the start of the rows above it.
+`rdma --poll 1` looks at the file with `epoll_wait` in each round, since loops with that call can be skipped, and free reads cannot.
