@@ -1,5 +1,5 @@
 // Sends and receives UDP datagrams, each a Header and a body, in batches.
-// A transport may put a prefix of fixed size before every header, where switches can write to it.
+// A transport may put a prefix before every header, where switches can write to it.
 #pragma once
 
 #include <netinet/in.h>
@@ -26,11 +26,18 @@ struct Datagram {
   std::span<const char> prefix, body;
 };
 
+// A datagram whose body has at most kKeptBytes may have a longer prefix than usual.
+struct PrefixForm {
+  uint32_t bytes = 0;
+  uint32_t bytes_max = bytes;
+  size_t (*length_of)(const char* prefix) = nullptr;  // if those differ: by its usual bytes
+};
+
 class BatchSocket {
  public:
   // Unless payloads are fresh, received data may overwrite each other beyond their first kKeptBytes. That
   // keeps a transport which ignores its payload within a few pages of memory.
-  BatchSocket(const Settings& settings, const sockaddr_in& address, uint32_t prefix_bytes,
+  BatchSocket(const Settings& settings, const sockaddr_in& address, PrefixForm prefix,
               uint32_t body_bytes_max);
   BatchSocket(const BatchSocket&) = delete;
 
@@ -40,7 +47,8 @@ class BatchSocket {
   void send(const Peer& to, uint8_t tos, const Header& header, std::span<const char> body);
 
   // What the following sends begin with. Set it before the first.
-  void set_prefix(const void* prefix) { prefix_ = prefix; }
+  void set_prefix(const void* prefix, size_t bytes) { prefix_ = {static_cast<const char*>(prefix), bytes}; }
+  size_t prefix_bytes() const { return prefix_.size(); }
 
   // Room for the body of the next send(), which lasts long enough.
   std::span<char> scratch(size_t bytes);
@@ -63,8 +71,11 @@ class BatchSocket {
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control;
   };
 
-  size_t prefix_bytes_;
-  const void* prefix_ = nullptr;
+  void mend_long_prefix(size_t slot);
+
+  PrefixForm form_;
+  size_t prefix_room_;  // for each datagram
+  std::span<const char> prefix_;
   size_t queued_ = 0;
   size_t scratch_used_ = 0;
   std::array<Ports::Number, kSendBatch> send_ports_{};

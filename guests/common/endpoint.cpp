@@ -34,10 +34,10 @@ void Endpoint::report_counters() {
 Endpoint::Endpoint(const Settings& settings, WireForm form)
     : settings_(settings),
       trimmable_(form.trimmable),
-      head_bytes_(form.prefix_bytes + sizeof(Header)),
+      head_bytes_(form.prefix.bytes + sizeof(Header)),
       payload_bytes_(payload_that_fits(settings, head_bytes_)),
       player_(*settings.player),
-      socket_(settings, own_address(settings, player_), form.prefix_bytes, payload_bytes_),
+      socket_(settings, own_address(settings, player_), form.prefix, payload_bytes_),
       reused_payload_(settings.fresh_payload ? 0 : payload_bytes_) {
   if (!settings.fresh_payload) fill_payload(settings.index, reused_payload_.data(), reused_payload_.size());
 }

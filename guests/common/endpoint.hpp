@@ -54,8 +54,8 @@ constexpr uint8_t priority_of(uint8_t tos) { return tos >> 5; }
 
 // What a transport asks of the switches.
 struct WireForm {
-  uint32_t prefix_bytes = 0;  // see BatchSocket
-  bool trimmable = false;     // a packet may arrive without its payload
+  PrefixForm prefix;
+  bool trimmable = false;  // a packet may arrive without its payload
 };
 
 class Endpoint {
@@ -105,7 +105,7 @@ class Endpoint {
   uint32_t turn_time() const { return static_cast<uint32_t>(std::min(open_inbound_ * packet_time(), 1e9)); }
   void send(const Peer& peer, uint8_t tos, const Header& header, std::span<const char> body) {
     socket_.send(peer, tos, header, body);
-    link_free_at_ = link_free_at_ + settings_.wire_time(head_bytes_ + body.size());
+    link_free_at_ = link_free_at_ + settings_.wire_time(socket_.prefix_bytes() + sizeof header + body.size());
   }
   uint32_t packets_in(const Flow& flow) const;
   uint32_t bytes_in(const Flow& flow, uint32_t packet) const {

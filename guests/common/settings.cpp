@@ -128,6 +128,7 @@ Settings::Settings(int argc, char** argv, std::initializer_list<Option> own_opti
       fastest_bps(static_cast<double>(hint("SLOWLIGHT_FASTEST_BPS", 0, 0))),
       slowest_bps(static_cast<double>(hint("SLOWLIGHT_SLOWEST_BPS", 0, 0))),
       switches(hint("SLOWLIGHT_SWITCHES", 0, 0)),
+      usual_switches(hint("SLOWLIGHT_USUAL_SWITCHES", switches, 0)),
       lossless(hint("SLOWLIGHT_LOSSLESS", 0, 0)),
       unmarked(hint("SLOWLIGHT_UNMARKED", 0, 0)),
       spraying(extent_hint("SLOWLIGHT_SPRAY")),

@@ -103,6 +103,7 @@ struct Settings {
   double fastest_bps;        // of any host's link, or 0 likewise
   double slowest_bps;        // the same
   uint32_t switches;         // on the longest path, or 0 if that is not known
+  uint32_t usual_switches;   // the same, but for detours
   uint32_t lossless;  // a bit for each priority at which switches neither drop nor reorder RDMA's packets
   uint32_t unmarked;  // a bit for each at which the NIC's transport would get no marks, unlike others
   std::optional<uint8_t> priority;  // if the experiment gives the program one

@@ -8,6 +8,9 @@
 // As in the paper, all flows take one round trip for their own: the longest that any of them has. Only one
 // on a longer detour takes that.
 //
+// Packets have room for the longest usual path, so that a fault costs nothing to flows that it leaves alone.
+// Where a detour fills that room, probes with more go along, and the flow reads those.
+//
 // The step that evens out shares is a thousandth of a window, so the least bias in a flow's readings decides
 // them. Two rules keep rhythm out of those (journal/bugs/hpcc-favours-faster-nics.md). A packet that shares a
 // port with others leaves late by a random part of a packet's time, and the next is due as if it had not. And
@@ -34,6 +37,10 @@ constexpr uint8_t kDefaultPriority = 3;
 constexpr double kJitterMax = 0.5;
 constexpr double kUncountedQueue = 2;
 
+// A probe on a long detour goes with one in so many packets. That costs about what its records would in each.
+constexpr uint32_t kPacketsPerScout = 4;
+constexpr uint32_t kOfScout = 1;  // as the credit of the answer to one
+
 struct Windowed : Outbound {
   hpcc law{};
   uint32_t round_ends_at = 0;  // a count of packets sent
@@ -41,16 +48,26 @@ struct Windowed : Outbound {
   FineTime last_send;          // when the last packet was due
   double jitter_max = 0;       // by the slowest port that others use too, or 0 if there is none
   double jitter = 0;           // of the next packet
+  bool is_scouted = false;     // by such probes
+  uint32_t next_scout = 0;     // a count of packets sent
   Readings readings;
 };
 
-// For the network's longest path, or as many as the MTU has room for beside a byte of data.
-uint8_t records_in_packet(const Settings& settings) {
-  uint8_t records = Telemetry::capacity_for(settings.switches);
+// For so many switches, or as many as the MTU has room for beside a byte of data.
+uint8_t records_for(const Settings& settings, uint32_t switches) {
+  uint8_t records = Telemetry::capacity_for(switches);
   while (records > Telemetry::kHopsMin &&
          kIpAndUdpBytes + Telemetry::bytes_for(records) + sizeof(Header) >= settings.mtu)
     --records;
   return records;
+}
+
+PrefixForm prefix_form(const Settings& settings) {
+  return {Telemetry::bytes_for(records_for(settings, settings.usual_switches)),
+          Telemetry::bytes_for(records_for(settings, std::max(settings.usual_switches, settings.switches))),
+          [](const char* prefix) -> size_t {
+            return Telemetry::bytes_for(static_cast<uint8_t>(prefix[offsetof(Telemetry, capacity)]));
+          }};
 }
 
 // From the kernel's bytes for each new process, which in Slowlight follow the run's seed.
@@ -63,12 +80,12 @@ uint32_t random_seed() {
 class Hpcc : public Transport<Windowed, Inbound> {
  public:
   Hpcc(const Settings& settings, uint32_t target_percent, uint32_t increase_bytes, bool logs)
-      : Transport(settings, {.prefix_bytes = Telemetry::bytes_for(records_in_packet(settings))}),
-        request_{.capacity = records_in_packet(settings)},
-        lacks_room_(request_.capacity < Telemetry::capacity_for(settings.switches)),
+      : Transport(settings, {.prefix = prefix_form(settings)}),
+        request_{.capacity = records_for(settings, settings.usual_switches)},
+        scout_{.capacity = records_for(settings, std::max(settings.usual_switches, settings.switches))},
         target_(target_percent / 100.0),
         increase_(increase_bytes * settings.ns_per_byte / endpoint_.packet_time()) {
-    endpoint_.socket().set_prefix(&request_);
+    set_prefix(request_);
     if (logs && (series_ = open("series.csv", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666)) < 0)
       die("cannot open series.csv: %s", strerror(errno));
   }
@@ -83,38 +100,60 @@ class Hpcc : public Transport<Windowed, Inbound> {
     grant(out);
   }
 
+  void set_prefix(const Telemetry& prefix) {
+    endpoint_.socket().set_prefix(&prefix,
+                                  Telemetry::bytes_for(std::max(prefix.capacity, request_.capacity)));
+  }
+
+  // Whether the path may have had more switches, and no probe could have more room.
+  bool lacks_room(const Telemetry& telemetry, bool is_on_detour) const {
+    const uint32_t switches = is_on_detour ? settings_.switches : settings_.usual_switches;
+    return telemetry.count == scout_.capacity && telemetry.count < Telemetry::capacity_for(switches);
+  }
+
   // It lasts until the next call.
   Telemetry& telemetry_of(const Datagram& datagram) {
     memcpy(&heard_, datagram.prefix.data(), datagram.prefix.size());
-    heard_.count = std::min(heard_.count, request_.capacity);
+    heard_.count = std::min(heard_.count, scout_.capacity);
     return heard_;
   }
 
   void on_arrival(Inbound& in, const Datagram& datagram, Nanos /*now*/) override {
     Telemetry& echo = telemetry_of(datagram);
-    if (lacks_room_ && echo.count == request_.capacity)
+    if (lacks_room(echo, in.path.round_trip != path_of(settings_, *in.flow).round_trip))
       die("a packet has room for the telemetry of only %u switches, and a path fills it; raise the MTU",
           echo.count);
     if (echo.count < std::min<uint32_t>(in.path.switches, request_.capacity))
       die("%u of the %u switches from host %u wrote telemetry, and HPCC needs all to; set switch.telemetry: "
           "true",
           echo.count, in.path.switches, in.flow->src);
+    const bool is_scout = echo.capacity > request_.capacity;
     echo.capacity = echo.count;  // full, so that the way back adds nothing
-    endpoint_.socket().set_prefix(&echo);
-    endpoint_.send_ack(in, 0, priority_);
-    endpoint_.socket().set_prefix(&request_);
+    set_prefix(echo);
+    endpoint_.send_ack(in, is_scout ? kOfScout : 0, priority_);
+    set_prefix(request_);
   }
 
   void on_feedback(Windowed& out, const Datagram& datagram, Nanos now) override {
     out.arrived = std::max(out.arrived, datagram.header.sent);
     if (out.readings.empty()) out.round_ends_at = out.board.sent();
-    const hpcc_hop* hops = out.readings.exchange(
-        telemetry_of(datagram), static_cast<uint32_t>(kUncountedQueue * packet_bytes_), before_);
+    read(out, datagram, now);
+    grant(out);
+  }
+
+  void read(Windowed& out, const Datagram& datagram, Nanos now) {
+    const Telemetry& echo = telemetry_of(datagram);
+    if (datagram.header.credit != kOfScout && scout_.capacity > request_.capacity) {
+      out.is_scouted =
+          echo.count == request_.capacity && out.round_trip != path_of(settings_, *out.flow).round_trip;
+      if (out.is_scouted) return out.readings.skip();
+    }
+    const hpcc_hop* hops =
+        out.readings.exchange(echo, static_cast<uint32_t>(kUncountedQueue * packet_bytes_), before_);
     if (!before_.empty() && hpcc_measure(&out.law, hops, before_.data(), before_.size())) {
       note_rivals(out, hops);
       react(out, now);
     }
-    grant(out);
   }
 
   void note_rivals(Windowed& out, const hpcc_hop* hops) const {
@@ -153,18 +192,25 @@ class Hpcc : public Transport<Windowed, Inbound> {
   }
   int64_t rank(const Windowed& out) const override { return (due(out) + out.jitter).whole; }
 
+  void scout(Windowed& out, Nanos now) {
+    set_prefix(scout_);
+    endpoint_.send_probe(out, priority_, now);
+    set_prefix(request_);
+    out.next_scout = out.board.sent() + kPacketsPerScout;
+  }
+
   // A flow that was held up may make good one packet's time, beside what the loop itself took.
   Nanos service(Nanos now) override {
     const Nanos earliest = now - late() - static_cast<Nanos>(endpoint_.packet_time());
     return send_in_turn(now, [&](Windowed& out) {
+      if (out.is_scouted && out.board.sent() >= out.next_scout) scout(out, now);
       out.last_send = due(out).at_least(earliest - static_cast<Nanos>(out.jitter));
       out.jitter = out.jitter_max == 0 ? 0 : std::uniform_real_distribution<>(0, out.jitter_max)(random_);
     });
   }
 
   const uint8_t priority_ = settings_.priority.value_or(kDefaultPriority);
-  const Telemetry request_;
-  const bool lacks_room_;                                                        // for the longest path
+  const Telemetry request_, scout_;
   const double packet_bytes_ = endpoint_.packet_time() / settings_.ns_per_byte;  // on the wire
   Telemetry heard_;
   std::vector<hpcc_hop> before_;

@@ -15,6 +15,9 @@ class Readings {
   // How many packets the flow heard of between the two readings that were last exchanged.
   uint32_t packets_apart() const { return packets_apart_; }
 
+  // In place of exchange(), for a packet whose reading is of no use.
+  void skip() { ++count_; }
+
   // Keeps `telemetry`, and returns its hops, with so many bytes less in each queue. Leaves in `before` the
   // hops of the reading that it replaces, or none. One that comes too soon after the last is left out.
   const hpcc_hop* exchange(const Telemetry& telemetry, uint32_t uncounted_bytes,

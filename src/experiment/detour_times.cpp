@@ -126,7 +126,8 @@ DetourTimes::Finding DetourTimes::find_detours(std::span<const LinkId> down,
     const auto excess_of = [&](uint32_t bytes) {
       const auto now = one_way_crossings(topology_, experiment_.switches, racks_[rack].nic, bytes, present);
       const auto once = one_way_crossings(topology_, experiment_.switches, racks_[rack].nic, bytes, usual);
-      return now && once ? std::max(now->slowest - once->slowest, Duration{}) : Duration{};
+      // A detour over shorter cables is told of too, since it has more switches.
+      return now && once ? std::max<Duration>(now->slowest - once->slowest, 1ns) : Duration{};
     };
     if (const Excess excess{excess_of(topology_.mtu()), excess_of(kUdpHeaderBytes)}; excess != Excess{})
       found.excesses[rack] = excess;

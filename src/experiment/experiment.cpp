@@ -134,10 +134,12 @@ void add_telemetry_hint(const Topology& topology, Experiment& experiment) {
   };
   if (!experiment.traffic || std::ranges::none_of(experiment.switches.tiers, has_telemetry)) return;
   const std::string switches = std::to_string(most_switches_ever(experiment.faults, topology));
+  const std::string usual_switches = std::to_string(most_switches_ever({}, topology));
   const std::string round_trip = std::to_string(to_ns(longest_round_trip_of_flows(experiment, topology)) + 1);
   const std::string slowest = std::to_string(std::ranges::min(slowest_nics(topology)).bits_per_second);
   for (ProgramSettings& program : experiment.programs) {
     program.env.try_emplace("SLOWLIGHT_SWITCHES", switches);
+    program.env.try_emplace("SLOWLIGHT_USUAL_SWITCHES", usual_switches);
     program.env.try_emplace("SLOWLIGHT_FLOWS_RTT_NS", round_trip);
     program.env.try_emplace("SLOWLIGHT_SLOWEST_BPS", slowest);
   }

@@ -26,7 +26,8 @@ Changes find_plainly(const Experiment& experiment, const Topology& topology, Nic
     const std::vector<LinkId> down = links_avoided(experiment.faults, topology, time);
     const auto excess = [&](NicId start, NicId end, uint32_t bytes) {
       if (!Detour(topology, down, end).is_farther(topology.uplink(start).to)) return Duration{};
-      return std::max(slowest(start, end, bytes, down) - slowest(start, end, bytes, {}), Duration{});
+      const Duration now = slowest(start, end, bytes, down);
+      return now == Duration{} ? now : std::max<Duration>(now - slowest(start, end, bytes, {}), 1ns);
     };
     const Duration longer = excess(from, to, topology.mtu()) + excess(to, from, kUdpHeaderBytes);
     if (std::exchange(last, longer) != longer) changes.push_back({time, longer});

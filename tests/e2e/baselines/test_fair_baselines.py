@@ -37,8 +37,8 @@ def test_hpcc_keeps_its_rate_on_many_paths(lab, routing):
     assert least_gbps_of_hpcc_between_two_racks(lab, routing) > 85
 
 
-def assert_that_hpcc_controls_an_incast(lab, port, senders, switch=(), **settings):
-    traffic = write_flows(lab, [f"{host},0,endless,200000" for host in senders])
+def assert_that_hpcc_controls_an_incast(lab, port, senders, switch=(), payload="reused", **settings):
+    traffic = {**write_flows(lab, [f"{host},0,endless,200000" for host in senders]), "payload": payload}
     output = lab.run(experiment(player("hpcc"), stop="3ms", traffic=traffic,
                                 switch={"telemetry": True, "port_buffer": "32MB", **dict(switch)},
                                 measure={"ports": port, "interval": "1ms", "from": "2ms"}, **settings))
@@ -63,6 +63,17 @@ def test_hpcc_sees_the_last_port_of_a_detour(lab):
     topology = fat_tree(2, 2, 2, rate={"host": "100Gbps", "aggregation": "400Gbps", "core": "400Gbps"})
     faults = [{"link": link, "down": True} for link in ("tor0<>agg0.0", "tor2<>agg1.1")]
     assert_that_hpcc_controls_an_incast(lab, "tor0>h0", [4, 5], topology=topology, faults=faults)
+
+
+@pytest.mark.parametrize("latency, payload", [("1us", "reused"), ("40us", "fresh")])
+@pytest.mark.parametrize("switches", [6, 30])
+def test_hpcc_sees_the_end_of_a_detour_that_its_packets_have_no_room_for(lab, switches, latency, payload):
+    """The cable that fails is either shorter or longer than the detour."""
+    topology = chain(switches)
+    ends = ["s0", f"s{switches - 1}"]
+    topology["graph"]["links"].append({"between": ends, "latency": latency, "rate": "800Gbps"})
+    assert_that_hpcc_controls_an_incast(lab, f"{ends[1]}>h0", range(1, 9), topology=topology, payload=payload,
+                                        faults=[{"link": "<>".join(ends), "down": True, "at": "300us"}])
 
 
 def test_hpcc_controls_an_incast_that_is_sprayed(lab):

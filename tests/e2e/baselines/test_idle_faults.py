@@ -53,7 +53,7 @@ def test_on_a_tree(lab, name, routing):
 @pytest.mark.parametrize("name", PLAYERS)
 def test_on_a_ring_whose_detours_are_long(lab, name):
     draw = random.Random(name)
-    ring = [f"s{i}" for i in range(5 if name.endswith("hpcc") else 8)]  # which refuses longer ones
+    ring = [f"s{i}" for i in range(5 if name == "rdma-hpcc" else 8)]  # which refuses longer ones
     links = [[host, ring[host % len(ring)]] for host in range(8)]
     links += [[ring[i - 1], ring[i]] for i in range(len(ring))]
     settings = played_by(lab, name, draw_flows(draw, 8, 20), {},
