@@ -72,12 +72,14 @@ def settings_of(name: str, pattern: Pattern, stop_ms: int) -> Settings:
     links = [{"between": [host, ring[place]], "rate": f"{pattern.host_gbps.get(host, 100)}Gbps"}
              for host, place in enumerate([0, 0, 0, 0, 1, 2])]
     links += [{"between": [ring[i - 1], ring[i]]} for i in range(5)]
+    # At a lossless priority, the default timeout would outlast the run.
+    timeout = ["--timeout", 10] if law and pattern.faults else []
     half = f"{stop_ms * 500}us"
     return {"topology": {"graph": {"hosts": 6, "switches": ring, "links": links},
                          "latency": f"{pattern.latency_ns}ns", "mtu": MTU},
             "switch": SWITCHES[name], "faults": pattern.faults, "traffic": {"file": "flows.csv"},
             "host": {"rdma": {"transport": law}} if law else {"tcp": {"congestion": "dctcp"}},
-            "programs": [{"run": [guest, "{index}", "{flows}", "--payload", pattern.payload]}],
+            "programs": [{"run": [guest, "{index}", "{flows}", "--payload", pattern.payload, *timeout]}],
             "measure": {"goodput": "all", "goodput_by": "pair", "from": half, "interval": half},
             "stop": f"{stop_ms}ms"}
 

@@ -2,10 +2,11 @@
 import gzip
 import json
 import resource
+import shutil
 
 import pytest
 
-from harness import experiment, fat_tree, program, slowlight
+from harness import GUESTS, experiment, fat_tree, program, slowlight
 from traffic.test_jobs import listed, run
 
 LOAD = {"sizes": "10kB", "load": 0.1, "duration": "100us"}
@@ -30,6 +31,12 @@ def test_each_flow_has_one_player(lab):
     assert "another program on h" in refusal(lab, LOAD, player(), player("tcp"))
     assert "all_reduce" in refusal(lab, LOAD, player(), player("tcp", classes=["all_reduce"]))
     lab.run(experiment(player(), program("all", "cp", "{flows}", "copy.csv"), traffic=LOAD))
+
+
+def test_an_own_player_beside_another_of_its_class_fails_by_name(lab):
+    shutil.copy(GUESTS / "tcp", lab.inputs / "own")
+    error = lab.run(experiment(player(), player("./own"), traffic=LOAD), status=1).process.stderr
+    assert "is a duplicate" in error and "`classes`" in error
 
 
 @pytest.mark.parametrize("word", ["${cwnd}", "{{cwnd}}"])
