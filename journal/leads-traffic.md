@@ -7,7 +7,7 @@
 | Under `planes`, a lone last rank's markers have no route | [Fixed](bugs/lone-ranks-marker-crosses-planes.md) |
 | Replies are offered at their request's start | [Fixed](bugs/replies-offered-before-they-could-begin.md) |
 | A training step drops one pass's delay | [Fixed](bugs/first-stage-skips-backward-passes.md) |
-| Pipelined GOAL rings take 1.68 times LogGOPSim's time, and one `alltoallv` 0.65 | Not run again. [Short computations did add up](bugs/short-computations-add-up-in-a-trace.md). |
+| Pipelined GOAL rings take 1.68 times LogGOPSim's time, and one `alltoallv` 0.65 | No bug. [Both follow from how the two models share a link](traces.md#two-suspicions). |
 | A hierarchical all-to-all's ideal is 15% low | No bug. Flows inside a host share their NIC's `internal_rate`, and a job's ideal counts only the sharing of hosts' links, as the manual says. Four hosts of four NICs took 1.03 times theirs. |
 | `weights: off` and `telemetry: {}` are refused | No longer, by reading |
 | 100,000 vars load slowly | No longer: an unused one is refused after 2 s |

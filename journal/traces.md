@@ -15,6 +15,8 @@ Since the host resolves waits, a trace is a graph of flows and computations, and
 | The ideal | The walk's order, or **the same play on an empty network** | The walk's estimates leave out shared links. Its order could hold a ready computation behind a late one, and so give an ideal above the real time. |
 | The critical path | The coordinator replays the graph, or **the host records each start's cause** | The coordinator has only one end's report. The cause passes through a busy processor, or a message that came early would be blamed for a computation that it had no part in. So it can be a flow with a greater id, and such a chain is closed when the run ends. |
 
+A cut of the training step with tiny flows (4,096 NICs, 1.1 million flows) took 18 to 20 s on four busy cores, for 16 to 22 before, and as much memory. Its folder grew from 180 to 208 MB, since both ends now report.
+
 Sends and receives of one tag are still paired before the run, since a flow's size and id must be in its receiver's list.
 
 ## One delay for several waits
@@ -64,6 +66,24 @@ ResNet gave 1.064, LogGOPSim's `binary_tree_32.goal` 1.022, and htsim's 80 MB tr
 - With `rdma`, the large all-to-all takes 1.027, and the two large stencils that miss take 1.030 and 0.990.
 - The markers were suspected in the large stencil, since it takes 8.2 ms without computation and 10.2 ms with 60 µs of it. But a plain list of such flows, with no marker, takes 8.2 ms with equal delays
   and 10.0 to 10.1 ms with random ones. `transport` keeps the links full only while the ranks are in step.
+
+### Two suspicions
+
+A tester saw pipelined rings take 1.68 times LogGOPSim's time, and one `alltoallv` 0.65. Both were run again with the settings above, and LogGOPSim at 76451de. Our time over its:
+
+| Schedule, on 16 ranks | Ideal | `transport` | `rdma` |
+|---|---|---|---|
+| Schedgen's `pipelinedring` of 1 MB, in segments of 10 kB | 0.97 | 1.22 | 1.78 |
+| In segments of 100 kB | 0.99 | 1.18 | 1.40 |
+| The same, with each send requiring the one before | 1.02 | 1.06 | 1.08 |
+| Schedgen2's `alltoallv` of about 1 MB for each pair | 0.57 | 0.65 | 0.61 |
+| The same, with rank *r* sending to *r* + 1 first | 0.71 | 0.81 | 0.76 |
+| That, against a LogGOPSim whose receives leave the CPU free | 1.04 | 1.18 | 1.11 |
+
+The ring's root posts all its segments at once. LogGOPSim sends them in turn. A transport that shares its link finishes them later, and so pipelines less.
+
+In the `alltoallv`, the busiest link needs 15.5 ms, `transport` 17.2, and LogGOPSim 26.3. Every rank lists its sends from rank 0 up, so in LogGOPSim all queue at the same receivers in turn: shifting the order gives 21.2.
+And it charges a message's bytes to the receiver's CPU, which then cannot post its own sends: without that, 14.6.
 
 ## Size
 

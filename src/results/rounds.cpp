@@ -37,6 +37,8 @@ Rounds::Rounds(const OutputContext& context) : traffic_(context.experiment.traff
     iteration_table_.emplace(context.files, "iterations.csv",
                              fmt::format("class,iteration,{}", kRoundColumns));
   if (traffic_.collectives.empty() && traffic_.listed_collectives.empty()) return;
+  traced_flows_.resize(traffic_.listed_collectives.size() + 1);
+  for (const Flow& flow : traffic_.listed) ++traced_flows_.at(flow.position);
   collective_table_.emplace(context.files, "collectives.csv",
                             fmt::format("class,iteration,algorithm,ranks,bytes,{}", kRoundColumns));
 }
@@ -123,7 +125,7 @@ void Rounds::add_to_traced(const Flow& flow, VirtualTime due, VirtualTime done) 
   if (round.flows++ == 0 || due < round.start) std::tie(round.first, round.start) = std::pair(flow.id, due);
   if (done >= round.done) std::tie(round.last, round.done) = std::pair(flow.id, done);
   traced_kind_ = flow.kind;
-  if (round.flows < schedule_of(traffic_.listed_collectives.at(flow.position - 1))->transfers()) return;
+  if (round.flows < traced_flows_.at(flow.position)) return;
   write_traced(flow.position, round);
   traced_.erase(flow.position);
 }

@@ -49,7 +49,8 @@ class Rounds {
   std::optional<TableFile> iteration_table_, collective_table_, incast_table_;
   Round incast_;
   std::optional<IncastSummary> incast_summary_;
-  std::map<uint32_t, Round> traced_;  // a trace's collectives that have more flows to come
+  std::map<uint32_t, Round> traced_;    // a trace's collectives that have more flows to come
+  std::vector<uint32_t> traced_flows_;  // of each, by Flow::position
   FlowClass traced_kind_{};
 
   // A job's flows have no others between them. A *part* is one of its phases, or else one iteration.

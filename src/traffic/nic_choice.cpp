@@ -1,7 +1,6 @@
 #include "traffic/nic_choice.hpp"
 
 #include <algorithm>
-#include <array>
 #include <tuple>
 
 #include "topology/topology.hpp"
@@ -22,24 +21,28 @@ NicChoice::NicChoice(const Topology& topology) : host_nics_(topology.host_nics()
   }
 }
 
-std::pair<NicId, NicId> NicChoice::best_between(HostId source, HostId destination,
-                                                std::optional<uint64_t> turn) const {
-  if (!knows_pairs()) return {nic_of(source, 0), nic_of(destination, 0)};
+NicChoice::Pairs NicChoice::best_pairs(HostId source, HostId destination) const {
   const auto merit = [&](uint32_t from, uint32_t to) {
     const Attachment &a = attachments_[source * host_nics_ + from],
                      &b = attachments_[destination * host_nics_ + to];
     return std::tuple(a.island == b.island, a.rack == b.rack, std::min(a.rate, b.rate), from == to);
   };
-  std::array<std::pair<uint8_t, uint8_t>, size_t{kHostNicsMax} * kHostNicsMax> best{};
-  size_t count = 0;
+  Pairs best;
   for (uint32_t from = 0; from < host_nics_; ++from) {
     for (uint32_t to = 0; to < host_nics_; ++to) {
-      const auto order = merit(from, to) <=> merit(best[0].first, best[0].second);
-      if (order > 0) count = 0;
-      if (order >= 0) best[count++] = {from, to};
+      const auto order = merit(from, to) <=> merit(best.indices[0].first, best.indices[0].second);
+      if (order > 0) best.count = 0;
+      if (order >= 0) best.indices[best.count++] = {from, to};
     }
   }
-  const auto [from, to] = best[turn ? (*turn + source + destination) % count : 0];
+  return best;
+}
+
+std::pair<NicId, NicId> NicChoice::best_between(HostId source, HostId destination,
+                                                std::optional<uint64_t> turn) const {
+  if (!knows_pairs()) return {nic_of(source, 0), nic_of(destination, 0)};
+  const Pairs best = best_pairs(source, destination);
+  const auto [from, to] = best.indices[turn ? (*turn + source + destination) % best.count : 0];
   return {nic_of(source, from), nic_of(destination, to)};
 }
 

@@ -1,6 +1,7 @@
 // Which NICs a flow gets if nobody names them.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <span>
@@ -28,6 +29,10 @@ class NicChoice {
   // always the first NIC of each.
   std::pair<NicId, NicId> best_between(HostId source, HostId destination, std::optional<uint64_t> turn) const;
 
+  size_t count_best(HostId source, HostId destination) const {
+    return knows_pairs() ? best_pairs(source, destination).count : 1;
+  }
+
   bool knows_pairs() const { return !attachments_.empty(); }  // or else `turn` has no effect
 
   // An index, in proportion to the rates of its NICs. With one NIC it draws nothing.
@@ -46,6 +51,13 @@ class NicChoice {
     void serialize(auto& archive) { archive(rack, island, rate); }
   };
 
+  struct Pairs {
+    std::array<std::pair<uint8_t, uint8_t>, size_t{kHostNicsMax} * kHostNicsMax> indices{};
+    size_t count = 0;
+  };
+
+  Pairs best_pairs(HostId source, HostId destination) const;
+
   uint32_t host_nics_ = 1;
   std::vector<uint64_t> rate_sums_;      // of the mean rates of the indices up to each
   std::vector<Attachment> attachments_;  // by link, in a graph
@@ -55,6 +67,8 @@ class NicChoice {
 class NicTurns {
  public:
   explicit NicTurns(const Topology& topology) : choice_(topology) {}
+
+  const NicChoice& choice() const { return choice_; }
 
   std::pair<NicId, NicId> next_between(HostId source, HostId destination) {
     return choice_.best_between(source, destination,

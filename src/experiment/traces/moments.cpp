@@ -42,16 +42,12 @@ Duration MomentFlows::later(Duration estimate, Duration time) const {
 }
 
 MomentFlows::Sent MomentFlows::send(const Moment& moment, uint32_t from, uint32_t to, uint64_t bytes,
-                                    uint8_t nic, uint32_t collective) {
-  const auto [src, dst] = network_.ends(from, to, nic);
+                                    uint8_t nic) {
+  const auto [src, dst] =
+      network_.ends(from, to, nic, bytes > 1);  // or markers would leave every other link idle
   const auto flow = static_cast<FlowId>(traffic_.listed.size());
   bytes = std::max<uint64_t>(bytes, 1);
-  traffic_.listed.push_back({.src = src,
-                             .dst = dst,
-                             .kind = kind_,
-                             .position = collective,
-                             .bytes = bytes,
-                             .start = traffic_.start});
+  traffic_.listed.push_back({.src = src, .dst = dst, .kind = kind_, .bytes = bytes, .start = traffic_.start});
   if (moment.size() != 0) traffic_.listed_waits.add(flow, waits_for(moment));
   const RankWay& there = way({src, dst});
   const bool is_too_long = 8 * bytes / there.rate.bits_per_second > static_cast<uint64_t>(kDurationMax / 1s);
@@ -59,6 +55,23 @@ MomentFlows::Sent MomentFlows::send(const Moment& moment, uint32_t from, uint32_
       moment.estimate, there.latency + (is_too_long ? kDurationMax + 1s : transfer_time(there.rate, bytes)));
   return {{.flows = {flow}, .estimate = received},
           {.flows = {flow}, .estimate = received + way({dst, src}).latency}};
+}
+
+Moment MomentFlows::transfer(Moment moment, uint32_t from, uint32_t to, uint64_t bytes, uint32_t collective) {
+  constexpr uint64_t kPartBytesMin = 4096;  // a packet
+  const uint64_t parts = std::clamp<uint64_t>(bytes / kPartBytesMin, 1, network_.links(from, to));
+  if (traffic_.listed.size() + parts > kTraceStepsMax) {
+    throw InputError(
+        "{}: with a flow on each equally good link, it has more than the limit of {}.\nPlay a shorter trace.",
+        name_, kTraceStepsMax);
+  }
+  shorten(moment, from);
+  Moment done;
+  for (uint64_t part = 0; part < parts; ++part) {
+    done.raise_to(send(moment, from, to, (bytes + part) / parts).received);
+    traffic_.listed.back().position = collective;
+  }
+  return done;
 }
 
 uint32_t MomentFlows::add(const Computation& computation, const Waits& waits) {

@@ -20,8 +20,9 @@ struct RankWay {
 struct RankNetwork {
   using Ends = std::pair<NicId, NicId>;
 
-  std::function<NicId(uint32_t rank)> home;                           // its first NIC
-  std::function<Ends(uint32_t from, uint32_t to, uint8_t nic)> ends;  // of the next flow
+  std::function<NicId(uint32_t rank)> home;                 // its first NIC
+  std::function<size_t(uint32_t from, uint32_t to)> links;  // that are equally good, and take turns
+  std::function<Ends(uint32_t from, uint32_t to, uint8_t nic, bool takes_turn)> ends;  // of the next flow
   std::function<RankWay(Ends)> way;
 };
 
@@ -54,9 +55,12 @@ class MomentFlows {
     Moment begun, ended;
   };
 
-  // `collective` is as Flow::position.
-  Sent send(const Moment& moment, uint32_t from, uint32_t to, uint64_t bytes, uint8_t nic = kBestNic,
-            uint32_t collective = 0);
+  Sent send(const Moment& moment, uint32_t from, uint32_t to, uint64_t bytes, uint8_t nic = kBestNic);
+
+  // A piece of a collective, whose number is as Flow::position. Like the channels of NCCL, it uses all links
+  // that are equally good. Returns when it is done, at either end.
+  Moment transfer(Moment moment, uint32_t from, uint32_t to, uint64_t bytes, uint32_t collective);
+
   Computed compute(const Moment& moment, uint32_t rank, Duration time,
                    uint16_t processor = TraceStep::kNoProcessor);
 

@@ -24,6 +24,10 @@ class RankPlaces {
     return nic_of(places_.hosts[rank], places_.nics.empty() ? 0 : places_.nics[rank]);
   }
 
+  size_t links(uint32_t from, uint32_t to) const {
+    return places_.nics.empty() ? turns_.choice().count_best(places_.hosts[from], places_.hosts[to]) : 1;
+  }
+
   RankWay way(RankNetwork::Ends ends) {
     const auto [src, dst] = ends;
     const bool is_inside = host_of(src) == host_of(dst);
@@ -35,7 +39,7 @@ class RankPlaces {
     return {is_inside ? Duration{} : network_.acknowledgement(src, dst), topology_.uplink(src).rate};
   }
 
-  RankNetwork::Ends ends(uint32_t from, uint32_t to, uint8_t nic) {
+  RankNetwork::Ends ends(uint32_t from, uint32_t to, uint8_t nic, bool takes_turn) {
     const HostId source = places_.hosts[from], destination = places_.hosts[to];
     if (nic != kBestNic && nic >= (places_.nics.empty() ? topology_.host_nics() : 1)) {
       section_["file"].fail(
@@ -45,7 +49,8 @@ class RankPlaces {
     }
     if (!places_.nics.empty()) return {home(from), home(to)};
     if (nic != kBestNic) return {nic_of(source, nic), nic_of(destination, nic)};
-    return turns_.next_between(source, destination);
+    return takes_turn ? turns_.next_between(source, destination)
+                      : turns_.choice().best_between(source, destination, 0);
   }
 
  private:
@@ -75,9 +80,9 @@ void read_trace_file(const Setting& section, DataFile* text, const Experiment& e
         "traffic.ranks.nics: all.",
         trace.ranks, places.size());
   }
-  const RankNetwork network{std::bind_front(&RankPlaces::home, &places),
-                            std::bind_front(&RankPlaces::ends, &places),
-                            std::bind_front(&RankPlaces::way, &places)};
+  const RankNetwork network{
+      std::bind_front(&RankPlaces::home, &places), std::bind_front(&RankPlaces::links, &places),
+      std::bind_front(&RankPlaces::ends, &places), std::bind_front(&RankPlaces::way, &places)};
   MomentFlows flows(file.file(experiment.folder), network, traffic, traffic.classes.named(trace.job));
   traffic.listed_collectives = walk_trace(trace, flows);
   std::move(flows).finish();

@@ -87,15 +87,12 @@ class TraceWalk {
     if (--tasks_[waiter].unmet == 0) enqueue(waiter);
   }
 
-  // A transfer's moment is one flow, and so is never shortened.
-  uint32_t rank_of(const Task& task) const {
-    return trace_.steps[task.role == Role::kTransfer ? tasks_[task.step].step : task.step].rank;
-  }
+  uint32_t rank_of(const Task& task) const { return trace_.steps[task.step].rank; }
 
   void announce(const Task& task, Moment& moment, bool is_begin) {
     for (uint32_t edge = task.first_edge; edge != kNone; edge = edges_[edge].next) {
       if (edges_[edge].is_on_begin != is_begin) continue;
-      flows_.shorten(moment, rank_of(task));
+      if (task.role != Role::kTransfer) flows_.shorten(moment, rank_of(task));  // which both ends await
       meet(edges_[edge].waiter, moment);
     }
   }
@@ -118,7 +115,7 @@ class TraceWalk {
     if (task.role == Role::kTransfer) {
       const TraceStep& step = trace_.steps[tasks_[task.step].step];
       const uint64_t bytes = (step.bytes - 1) / task.pieces + 1;
-      task.moment = flows_.send(task.moment, step.rank, task.to, bytes, kBestNic, task.collective).received;
+      task.moment = flows_.transfer(std::move(task.moment), step.rank, task.to, bytes, task.collective);
     }
     end(task);
   }

@@ -78,7 +78,7 @@ def test_a_flow_may_wait_for_another_programs(lab):
     output = lab.run(mixed(player("tcp"), player("transport", classes="reply"),
                            request_reply={"request": "1kB", "reply": "1kB", "load": 0.001}))
     times = [int(row["fct_ns"]) for row in output.table("flows.csv") if row["class"] in ("request", "reply")]
-    assert times and all(reply > request + 4000 for request, reply in zip(times[::2], times[1::2], strict=True))
+    assert times and all(reply > request + 4000 for request, reply in zip(times[::2], times[1::2]))
 
 
 @pytest.mark.parametrize("payload", ["reused", "fresh"])

@@ -214,9 +214,10 @@ def test_a_job_in_the_cool_down_is_unfinished_if_the_programs_exited_before_it(l
 
 
 def test_a_reply_that_did_not_wait_for_its_request_fails_the_run(lab):
-    (lab.inputs / "hasty.sh").write_text('exec 9<"$SLOWLIGHT_STARTS"; unset SLOWLIGHT_STARTS\n'
-                                         'awk -F, -v OFS=, \'{ $6 = start = $6 ? $6 : start } 1\' "$2" >own.csv\n'
-                                         f'exec {GUESTS}/transport "$1" own.csv')
+    (lab.inputs / "hasty.sh").write_text(
+        'exec 9<"$SLOWLIGHT_STARTS"; unset SLOWLIGHT_STARTS\n'
+        'awk -F, -v OFS=, \'{ $6 = start = $6 ? $6 : start } 1\' "$2" >own.csv\n'
+        f'exec {GUESTS}/transport "$1" own.csv')
     traffic = {"request_reply": {"request": "1kB", "reply": "1kB", "load": 0.001}, "start": "100ms",
                "duration": "200us"}
     hasty = program("all", "sh", "hasty.sh", "{index}", "{flows}")

@@ -90,19 +90,60 @@ def test_a_processor_takes_whichever_computation_is_ready_first(lab, is_lost):
     assert job["flows"] == 3 and len(output.table("trace_ends.csv")) == 2
 
 
-def test_a_trace_is_unfinished_until_its_last_computation_is(lab):
-    (lab.path / "t.goal").write_text(
-        "num_ranks 2\nrank 0 {\nsend 8b to 1\n}\nrank 1 {\nr: recv 8b from 0\nc: calc 9000000\nc requires r\n}\n")
+def test_verify_holds_each_start_and_end_to_the_report_that_caused_it(lab):
+    (lab.path / "t.goal").write_text(RIVALS)
+    output = play(lab, lab.path / "t.goal")
+    for name, column in ("job_flows.csv", 3), ("trace_ends.csv", 4):
+        sound = (output.path / name).read_text()
+        header, *rows = (line.split(",") for line in sound.splitlines())
+        for row in rows:
+            late = [*row[:column], str(int(row[column]) + 1), *row[column + 1:]]
+            forged = [late if own is row else own for own in rows]
+            (output.path / name).write_text("".join(",".join(line) + "\n" for line in [header, *forged]))
+            assert "is not when its" in slowlight("verify", output.path, status=1).stdout
+        (output.path / name).write_text(sound)
+
+
+LAST_COMPUTATION = """num_ranks 2
+rank 0 {
+send 8b to 1
+}
+rank 1 {
+r: recv 8b from 0
+c: calc 9000000
+c requires r
+}
+"""
+
+
+def test_a_trace_lasts_until_its_last_computation_is_over(lab):
+    (lab.path / "t.goal").write_text(LAST_COMPUTATION)
     output = play(lab, lab.path / "t.goal")
     flow, = output.table("flows.csv")
     assert output.summary["jobs"][0]["completion_ns"] == int(flow["fct_ns"]) + 9_000_000
     assert output.summary["virtual_ns"] > 9_000_000
 
 
-@pytest.mark.parametrize("source", ["workload", "schedule", "list", "collective"])
+def test_a_trace_whose_computations_stop_cuts_off_is_unfinished_and_says_so(lab):
+    (lab.path / "t.goal").write_text(LAST_COMPUTATION.replace("c: calc", "d: calc 5\nd requires c\nc: calc"))
+    summary = play(lab, lab.path / "t.goal", stop="1ms").summary
+    assert summary["jobs"][0]["completion_ns"] is None and "last computations" in summary["warnings"][0]
+
+
+def test_ranks_of_one_host_need_no_marker_for_a_long_send(lab):
+    (lab.path / "t.goal").write_text(
+        "num_ranks 2\nrank 0 {\ns: send 70000b to 1\nc: calc 1000\nc requires s\n}\n"
+        "rank 1 {\nc: calc 500000\nr: recv 70000b from 0\nr requires c\n}\n")
+    output = play(lab, lab.path / "t.goal", traffic={"ranks": {"nics": "all"}}, host={"nics": 2})
+    job, = output.summary["jobs"]
+    assert (job["flows"], job["completion_ns"], job["compute_ns"]) == (1, 501_000, 501_000)
+
+
+@pytest.mark.parametrize("source", ["workload", "ring", "schedule", "list", "collective"])
 def test_equally_good_links_share_the_flows(lab, source):
     pairs = [(a, b) for a in range(8) for b in range(8) if a != b]
     texts = {"workload": "HYBRID_TRANSFORMER all_gpus: 8\n1\nx -1 0 ALLTOALL 1600000 0 NONE 0 0 NONE 0 0\n",
+             "ring": "HYBRID_TRANSFORMER all_gpus: 8\n1\nx -1 0 ALLGATHER 1600000 0 NONE 0 0 NONE 0 0\n",
              "schedule": "num_ranks 2\nrank 0 {\n" + "send 60000b to 1\n" * 24
                          + "}\nrank 1 {\n" + "recv 60000b from 0\n" * 24 + "}\n",
              "list": "src,dst,bytes,start_ns\n" + "".join(f"{a},{b},200000,100000\n" for a, b in pairs)}
@@ -111,7 +152,8 @@ def test_equally_good_links_share_the_flows(lab, source):
         (lab.inputs / "flows.txt").write_text(texts[source])
         traffic = {"file": "flows.txt"}
     switches = ["a", "b", "c", "d"]
-    graph = {"hosts": 8, "switches": switches, "links": [["0-7", switch] for switch in switches]}
+    graph = {"hosts": 8, "switches": switches,
+             "links": [{"between": ["0-7", switch], "latency": "100ns"} for switch in switches]}
     output = lab.run(experiment(program("all", "rdma", "{index}", "{flows}"), topology={"graph": graph},
                                 host={"rdma": {}}, switch={"port_buffer": "4MB"}, traffic=traffic))
     slowlight("verify", output.path)
