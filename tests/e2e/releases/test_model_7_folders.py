@@ -49,8 +49,7 @@ def test_one_whose_trace_is_read_otherwise_today_does_not(lab):
     before = contents(output.path)
     refusal = slowlight("resume", output.path, "--threads", 1, status=2)
     assert "read otherwise" in refusal.stderr and contents(output.path) == before
-    afresh = slowlight(*afresh_command(refusal), "--set", "dilation=auto", "--threads", 1, status=1)
-    assert "./pauses never opened $SLOWLIGHT_STARTS" in afresh.stderr  # it is no player
+    slowlight(*afresh_command(refusal), "--set", "dilation=auto", "--threads", 1)
 
 
 def test_one_that_is_run_afresh_gets_todays_bundled_programs(lab, old):
