@@ -84,6 +84,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 ## Switches and traffic
 
 - [The switch model, and the cost of a hop](switch-model.md)
+- [A switch's policies](switch-policies.md)
 - [A shared buffer at nearly the cost of plain ports](ports-apart.md)
 - [Who loses at a full queue](full-queues.md)
 - [Who gets the mark](marks-and-phase.md)

@@ -1,8 +1,8 @@
 #include "engine/census_taker.hpp"
 
 #include "engine/partition.hpp"
-#include "fabric/hashed_routing.hpp"
 #include "fabric/promiser.hpp"
+#include "fabric/router.hpp"
 
 namespace slowlight {
 
@@ -70,14 +70,13 @@ void CensusTaker::follow_lossy(NodeId at, const Packet& packet, Census& census) 
                      : detours.next_links(topology, network.faults, period_, at, packet.destination);
     const TierSettings& tier = network.experiment.switches.of(topology, at);
     const uint32_t first = first_cables_[at];
-    if (links.empty() || (links.size() > 1 && !routes_by_hash(tier))) {
+    if (links.empty() || (links.size() > 1 && Router::coupling(tier) != 0)) {
       if (first != kNotUpper) stocks_[at - topology.hosts()].lossy_bound_max += packet.bytes;
       census.unrouted_lossy_bytes += packet.bytes;
       return;
     }
-    const LinkId link = links[links.size() == 1 ? 0
-                                                : draw_path(tier, draws::salt(network.experiment.seed, at),
-                                                            packet, links.size())];
+    const uint64_t salt = draws::salt(network.experiment.seed, at);
+    const LinkId link = links[links.size() == 1 ? 0 : Router::draw(tier, salt, packet, links.size())];
     if (first != kNotUpper)
       to_raise(first + (link - topology.node(at).first_link)).lossy_bound_bytes += packet.bytes;
     at = topology.link(link).to;

@@ -52,7 +52,7 @@ void take_handover(Partition& partition, const Handover& handover) {
   partition.bodies.unpack(handover.queued, workspace, [&](const Packet& packet) {
     partition.validate(packet);
     const auto [heir, port] = find_heir(partition, handover.queued_for.at(index++));
-    heir.adopt_queued(port, packet);
+    heir.requeue(port, packet);
   });
   partition.bodies.unpack(handover.coming, workspace, [&](const Packet& packet) {
     partition.validate(packet);

@@ -185,12 +185,6 @@ uint64_t TierSettings::longest_queue(const PortSettings& port, uint64_t headroom
   return static_cast<uint64_t>(static_cast<double>(bytes - headroom) * alpha / (1 + alpha));
 }
 
-bool SwitchSettings::returns_headers() const {
-  const auto returns = [](const PortSettings& port) { return port.trim && port.trim->returns; };
-  return std::ranges::any_of(
-      tiers, [&](const TierSettings& tier) { return std::ranges::any_of(tier.ports, returns); });
-}
-
 uint8_t SwitchSettings::lossless_on(const Topology& topology, LinkId input) const {
   const auto at = [&](NodeId node) {
     return node < topology.hosts() ? uint8_t{UINT8_MAX}

@@ -109,9 +109,6 @@ struct SwitchSettings {
   // What a switch of this tier adds to every packet.
   Duration latency_of(Tier tier) const { return of(tier).latency; }
 
-  // Whether some port returns headers to their senders.
-  bool returns_headers() const;
-
   // A bit for each priority at which both ends of a link have PFC. A NIC has it at all.
   uint8_t lossless_on(const Topology& topology, LinkId input) const;
 

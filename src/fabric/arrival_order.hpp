@@ -38,14 +38,14 @@ inline Period period_of(std::span<const Packet> packets) {
   return {time_from_ps(first_ps), time_from_ps(last_ps + 1)};
 }
 
+inline constexpr uint32_t kNoPort = UINT32_MAX;
+
 // Some arrivals of one port, in order.
 using PortArrivals = std::span<Packet* const>;
 
 // Each result lasts until the next sort.
 class ArrivalSorter {
  public:
-  static constexpr uint32_t kNoPort = UINT32_MAX;
-
   PortArrivals sort(std::span<Packet> packets, Precedes precedes);
 
   // `find_port` is asked once about each packet, in no set order, and may say kNoPort.

@@ -11,27 +11,24 @@ namespace slowlight {
 
 FullSwitch::FullSwitch(Network& network, ElementId id)
     : SwitchElement(network, id),
-      tier_(network.experiment.switches.of(network.topology, node_)),
-      links_(network.topology.links_of(node_).subspan(first_port_ - network.topology.node(node_).first_link,
-                                                      ports_.size())),
       extras_(ports_.size()),
-      buffer_(network.experiment.switches, network.experiment.faults, network.topology, node_),
-      returns_headers_(network.experiment.switches.returns_headers()),
-      is_promising_(network.is_promising() && is_upper(network.layout.element(id).stage)),
-      may_pause_(buffer_.lossless() != 0 && !is_promising_),
+      admission_(view(), std::bind_front(&FullSwitch::push_out, this)),
+      router_(view(), admission_),
+      coupling_(coupling_of(view().tier_) | network.turns_back * kTurnsBack),
+      is_promising_(network.is_promising(id)),
+      may_pause_(admission_.buffer.lossless() != 0 && !is_promising_),
       paused_since_(ports_.size()),
       pausing_from_(ports_.size()) {
   if (may_pause_) outage_steps_ = outage_steps(network.experiment, network.topology, node_);
   const MeasureSettings& measure = network.experiment.measure;
   for (uint32_t port = 0; port < ports_.size(); ++port) {
     const LinkId link = first_port_ + port;
-    Extras& extras = extras_[port];
+    PortExtras& extras = extras_[port];
     extras.rules = rules_for(link);
     if (network.form->sender(link) != id) continue;
     const PortSettings& settings = *extras.rules.settings;
-    for (uint32_t priority = 0; priority < kPriorities; ++priority) {
-      if (settings.weights[priority] != 0) extras.weighted |= 1U << priority;
-    }
+    for (uint32_t priority = 0; priority < kPriorities; ++priority)
+      extras.weighted |= (settings.weights[priority] != 0) << priority;
     if (settings.trim) extras.header_queue = 1U << settings.trim->priority;
     extras.faulty = network.faults.touches(link);
     extras.captured = std::ranges::binary_search(measure.pcap_ports, link);
@@ -51,7 +48,7 @@ VirtualTime FullSwitch::run(std::span<Packet> arrivals, VirtualTime horizon, Wor
   } else {
     run_together(arrivals, horizon, workspace);
   }
-  if (is_promising_ && buffer_.has_refused())
+  if (is_promising_ && admission_.buffer.has_refused)
     throw BrokenSwitchPromise(network_.topology.name(node_), "filled its buffer", horizon);
   queues_.tidy(ports_);
   return next_work();
@@ -59,17 +56,18 @@ VirtualTime FullSwitch::run(std::span<Packet> arrivals, VirtualTime horizon, Wor
 
 VirtualTime FullSwitch::next_work() const {
   const VirtualTime turn = turns_.empty() ? kNever : turns_.front().time;
-  if (outage_steps_taken_ == outage_steps_.size() || !buffer_.pauses_any()) return turn;
+  if (outage_steps_taken_ == outage_steps_.size() || !admission_.buffer.pauses_any()) return turn;
   return std::min(turn, outage_steps_[outage_steps_taken_].time);
 }
 
 // And whether the batch is worth a visit to each. If so, `during` covers the arrivals.
 bool FullSwitch::are_ports_independent(std::span<const Packet> arrivals, Period& during,
                                        Workspace& workspace) {
-  if (2 * arrivals.size() < ports_.size() || !routes_by_hash(tier_) || returns_headers_) return false;
+  if (2 * arrivals.size() < ports_.size() || (coupling_ & (kComparesPorts | kKeepsFlows | kTurnsBack)))
+    return false;
   prefetch_all(extras_);
   prefetch_all(turns_);
-  buffer_.prefetch();
+  admission_.buffer.prefetch();
   std::vector<uint64_t>& by_input = workspace.bytes_by_input;
   by_input.assign(received_.size(), 0);
   int64_t first_ps = to_ps(kNever), last_ps = 0;
@@ -78,18 +76,17 @@ bool FullSwitch::are_ports_independent(std::span<const Packet> arrivals, Period&
     first_ps = std::min(first_ps, to_ps(packet.time));
     last_ps = std::max(last_ps, to_ps(packet.time));
     by_input[packet.to.input()] += packet.bytes;
-    lossy_bytes += packet.bytes * uint64_t{!is_lossless(packet)};
+    lossy_bytes += packet.bytes * uint64_t{!admission_.is_lossless(packet)};
   }
   during = {time_from_ps(first_ps), time_from_ps(last_ps + 1)};
-  follow_faults(during.from);
-  if (during.to > period_.until) return false;
-  if (!tier_.shared_buffer) return true;
+  if (during.to > router_.follow_faults(during.from)) return false;
+  if (!(coupling_ & kSharesBuffer)) return true;
   uint64_t queue_bytes_max = 0;
-  for (const Extras& extras : extras_) {
+  for (const PortExtras& extras : extras_) {
     if (extras.advertised != 0) return false;
     queue_bytes_max = std::max(queue_bytes_max, extras.lossy_bytes);
   }
-  return buffer_.surely_admits(by_input, queue_bytes_max + lossy_bytes);
+  return admission_.buffer.surely_admits(by_input, queue_bytes_max + lossy_bytes);
 }
 
 // Flattened, or the steps that an overflow also takes would be calls on every packet's way.
@@ -99,20 +96,10 @@ bool FullSwitch::are_ports_independent(std::span<const Packet> arrivals, Period&
   for (Packet* arrival : workspace.sorter.sort(arrivals, Precedes(network_))) {
     Packet& packet = *arrival;
     advance(packet.time + Duration{1}, workspace);
-    if (packet.time >= period_.until) follow_faults(packet.time);
+    router_.follow_faults(packet.time);
     if (const uint32_t port = find_port(packet, workspace); port != kNoPort) arrive(packet, port, workspace);
   }
   advance(horizon, workspace);
-}
-
-// Whether the buffer of trimmed packets, if the port has one, could hold all that come for it.
-inline bool FullSwitch::headers_fit(uint32_t port, PortArrivals arrivals) const {
-  if (extras_[port].header_queue == 0) return true;
-  const TrimSettings& trim = extras_[port].rules.settings->trim.value();
-  uint64_t bytes = ports_[port].bytes_at[trim.priority];
-  for (const Packet* packet : arrivals)
-    bytes += packet->bytes * uint64_t{packet->priority() == trim.priority};
-  return bytes <= trim.header_buffer_bytes;
 }
 
 void FullSwitch::run_apart(std::span<Packet> arrivals, Period during, VirtualTime horizon,
@@ -126,15 +113,15 @@ void FullSwitch::run_apart(std::span<Packet> arrivals, Period during, VirtualTim
     const PortArrivals pile = workspace.sorter.of(port);
     if (pile.empty() && ports_[port].occupied == 0) continue;
     Timetable::in_batches(pile, horizon, [&](PortArrivals batch, VirtualTime end) {
-      const Extras& extras = extras_[port];
-      if (!extras.is_plain || extras.paused != 0 || !headers_fit(port, batch) ||
+      const PortExtras& extras = extras_[port];
+      if (!extras.is_plain || extras.paused != 0 || !admission_.headers_fit(port, batch) ||
           !book(
               ports_[port], extras.rules, batch, end, workspace,
               [&](std::span<const Booking> leaving) {
                 if (extras.stamps) stamp_booked(port, batch, leaving);
               },
-              [&](const Packet& packet) { release(packet, port); },
-              [&](const Packet& packet) { hold(packet, port); }))
+              [&](const Packet& packet) { admission_.release(packet, port); },
+              [&](const Packet& packet) { admission_.take(packet, port); }))
         run_port(port, batch, end, workspace);
     });
   }
@@ -190,7 +177,7 @@ void FullSwitch::obey_pause(const Packet& frame, uint32_t port, Workspace& works
     }
   }
   if (!take_hop(packet, workspace)) return kNoPort;
-  const uint32_t port = route(packet, workspace);
+  const uint32_t port = router_.route(packet, workspace);
   if (port == kNoPort) workspace.drop(packet, node_, DropReason::kNoRoute);
   return port;
 }
@@ -201,7 +188,7 @@ inline bool FullSwitch::take_in(Packet& packet, uint32_t port, Workspace& worksp
     obey_pause(packet, port, workspace);
     return false;
   }
-  if (!admit(packet, port)) [[unlikely]] {
+  if (!admission_.admit(packet, port)) [[unlikely]] {
     overflow(packet, port, workspace);
     return false;
   }
@@ -219,34 +206,6 @@ inline void FullSwitch::arrive(Packet& packet, uint32_t port, Workspace& workspa
   give_turn(port, packet.time);
 }
 
-// What the port holds of the queue that a lossy packet counts against.
-inline uint64_t FullSwitch::bytes_against(const Packet& packet, uint32_t port) const {
-  if (has_pfc_priority(packet)) return buffer_.unpausable_bytes(port, packet.priority());
-  return extras_[port].rules.per_priority || is_header(packet, port)
-             ? ports_[port].bytes_at[packet.priority()]
-             : extras_[port].lossy_bytes;
-}
-
-// A lossless packet counts against its input, so no port is full for it.
-bool FullSwitch::has_room(const Packet& packet, uint32_t port) const {
-  if (is_lossless(packet)) return true;
-  const PortRules& rules = extras_[port].rules;
-  const uint64_t held = bytes_against(packet, port);
-  if (is_header(packet, port) && !has_pfc_priority(packet))
-    return held + packet.bytes <= rules.settings->trim.value().header_buffer_bytes;
-  return tier_.shared_buffer ? buffer_.has_room(held, packet.bytes)
-                             : held + packet.bytes <= rules.buffer_bytes;
-}
-
-// Takes room in the buffer, if there is any.
-bool FullSwitch::admit(const Packet& packet, uint32_t port) {
-  if (is_lossless(packet)) return buffer_.admit_lossless(packet.to.input(), packet.priority(), packet.bytes);
-  if (has_pfc_priority(packet)) return admit_unpausable(packet, port);
-  if (tier_.shared_buffer && !is_header(packet, port))
-    return buffer_.admit(bytes_against(packet, port), packet.bytes);
-  return has_room(packet, port);
-}
-
 // Queues a packet that has been given room.
 void FullSwitch::accept(Packet& packet, uint32_t port, Workspace& workspace) {
   PortSample* sample = measure(port, packet.time, workspace);
@@ -254,24 +213,14 @@ void FullSwitch::accept(Packet& packet, uint32_t port, Workspace& workspace) {
   if (!rules.marks_at_dequeue && mark(packet, ports_[port], rules) && sample != nullptr) ++sample->marks;
   note_accepted(packet, rules, workspace);
   if (extras_[port].paused != 0) workspace.note_end(packet.time);  // it may never leave
-  enqueue(packet, port);
-}
-
-inline void FullSwitch::enqueue(const Packet& packet, uint32_t port) {
   push(ports_[port], packet);
-  if (!has_pfc_priority(packet) && !is_header(packet, port)) extras_[port].lossy_bytes += packet.bytes;
 }
 
+// After a restore, load() replaces what this makes of the buffer.
 void FullSwitch::requeue(uint32_t port, const Packet& packet) {
   require_fit(port < ports_.size() && !packet.has(Packet::kPause));
-  enqueue(packet, port);
-}
-
-void FullSwitch::adopt_queued(uint32_t port, const Packet& packet) {
-  requeue(port, packet);
-  if (is_lossless(packet)) return buffer_.take_lossless(packet.to.input(), packet.priority(), packet.bytes);
-  if (has_pfc_priority(packet)) buffer_.unpausable_bytes(port, packet.priority()) += packet.bytes;
-  if (tier_.shared_buffer && !is_header(packet, port)) buffer_.take(packet.bytes);
+  push(ports_[port], packet);
+  admission_.take(packet, port);
 }
 
 VirtualTime FullSwitch::end_adoptions() {
@@ -279,28 +228,8 @@ VirtualTime FullSwitch::end_adoptions() {
   return next_work();
 }
 
-// Accounts for a packet that book() has queued, and that is sure to have room.
-inline void FullSwitch::hold(const Packet& packet, uint32_t port) {
-  if (is_lossless(packet)) return buffer_.take_lossless(packet.to.input(), packet.priority(), packet.bytes);
-  if (is_header(packet, port)) return;
-  extras_[port].lossy_bytes += packet.bytes;
-  if (tier_.shared_buffer) buffer_.take(packet.bytes);
-}
-
-void FullSwitch::release(const Packet& packet, uint32_t port) {
-  if (is_lossless(packet)) {
-    buffer_.release_lossless(packet.to.input(), packet.priority(), packet.bytes);
-  } else if (has_pfc_priority(packet)) {
-    buffer_.unpausable_bytes(port, packet.priority()) -= packet.bytes;
-    buffer_.release(packet.bytes);
-  } else if (!is_header(packet, port)) {
-    extras_[port].lossy_bytes -= packet.bytes;
-    if (tier_.shared_buffer) buffer_.release(packet.bytes);
-  }
-}
-
 [[gnu::noinline]] void FullSwitch::resume_senders(VirtualTime now) {
-  buffer_.resume_senders();
+  admission_.buffer.resume_senders();
   for (uint32_t port = 0; port < ports_.size(); ++port) {
     if (owes_pause(port)) give_turn(port, now);
   }
@@ -333,8 +262,12 @@ inline void FullSwitch::advance(VirtualTime horizon, Workspace& workspace) {
 [[gnu::noinline]] void FullSwitch::take_outage_step(Workspace& workspace) {
   const OutageStep& step = outage_steps_[outage_steps_taken_++];
   take_turns(step.time, workspace);
-  if (buffer_.pauses_any()) workspace.note_end(step.time);  // the run has waited for it
-  if (step.kind == OutageStep::Kind::kWitness) return witness_stalls(step.time, workspace.records);
+  if (admission_.buffer.pauses_any()) workspace.note_end(step.time);  // the run has waited for it
+  if (step.kind == OutageStep::Kind::kWitness) {
+    for (const Stall& stall : stalls(step.time))
+      add_measurement(workspace.records, StallAtOutage{step.time, stall});
+    return;
+  }
   extras_[step.port].is_cut = step.kind == OutageStep::Kind::kRelease;
   if (owes_pause(step.port)) give_turn(step.port, step.time);
 }
@@ -365,7 +298,7 @@ void FullSwitch::send_pause(uint32_t port, VirtualTime now, Workspace& workspace
 }
 
 // Strict priorities go first. The others take turns from high to low, each for its weight in packets.
-inline uint32_t FullSwitch::choose_priority(Extras& extras, uint32_t eligible) {
+inline uint32_t FullSwitch::choose_priority(PortExtras& extras, uint32_t eligible) {
   if (const uint32_t strict = eligible & ~uint32_t{extras.weighted}; strict != 0)
     return highest_priority(strict);
   if (extras.robin_left == 0 || (eligible >> extras.robin & 1) == 0) {
@@ -378,10 +311,10 @@ inline uint32_t FullSwitch::choose_priority(Extras& extras, uint32_t eligible) {
 }
 
 inline void FullSwitch::send_packet(uint32_t port, uint32_t eligible, VirtualTime now, Workspace& workspace) {
-  Extras& extras = extras_[port];
+  PortExtras& extras = extras_[port];
   PortSample* sample = measure(port, now, workspace);
   Packet& packet = queues_.pop(ports_[port], choose_priority(extras, eligible));
-  release(packet, port);
+  admission_.release(packet, port);
   const bool marked = extras.rules.marks_at_dequeue && mark(packet, ports_[port], extras.rules);
   if (sample != nullptr) {
     sample->marks += marked;
@@ -393,7 +326,50 @@ inline void FullSwitch::send_packet(uint32_t port, uint32_t eligible, VirtualTim
     capture(network_, workspace, packet, network_.extensions.of(packet).head(),
             {.time = now, .port = first_port_ + port});
   transmit(ports_[port], packet, now, serialization(port, packet.bytes, now), workspace);
-  if (buffer_.may_resume_senders()) resume_senders(now);
+  if (admission_.buffer.may_resume_senders()) resume_senders(now);
+}
+
+void FullSwitch::prefetch_queued_extensions() {
+  constexpr int kPacketsMax = 16;  // of one port: about what it sends in a batch
+  for (uint32_t port = 0; port < ports_.size(); ++port) {
+    if (!extras_[port].stamps) continue;
+    queues_.visit_while(ports_[port], [&, left = kPacketsMax](const Packet& packet) mutable {
+      network_.extensions.prefetch(packet);
+      return --left > 0;
+    });
+  }
+}
+
+// `queue_bytes` are those left behind the packet, as it starts at `now`.
+void FullSwitch::stamp(const Packet& packet, uint32_t port, VirtualTime now, uint64_t queue_bytes) {
+  PortExtras& extras = extras_[port];
+  const uint32_t sent_before = extras.wire_bytes_sent;
+  extras.wire_bytes_sent += wire_bytes(packet.bytes);
+  if (!packet.has(Packet::kExtended)) return;
+  const LinkId link = first_port_ + port;
+  const Rate rate = extras.faulty ? network_.faults.rate(link, now) : extras.rules.settings->rate;
+  add_telemetry(network_.extensions.of(packet), packet.bytes, link,
+                {.time_ns = static_cast<uint32_t>(to_ns(now)),
+                 .wire_bytes_sent = sent_before,
+                 .queue_bytes = static_cast<uint32_t>(queue_bytes),
+                 .rate_mbps = static_cast<uint32_t>(rate.bits_per_second / 1'000'000)});
+}
+
+// A packet starts before the arrivals of its picosecond. One that starts as it arrives finds no queue.
+[[gnu::flatten]] void FullSwitch::stamp_booked(uint32_t port, PortArrivals arrivals,
+                                               std::span<const Booking> leaving) {
+  const PortRules& rules = extras_[port].rules;
+  QueuePeaks::ByPriority queues = ports_[port].bytes_at;
+  queues[0] = rules.queue_bytes(ports_[port], 0);
+  const uint32_t mask = rules.per_priority ? kPriorities - 1 : 0;
+  auto next = arrivals.begin();
+  for (const Booking& booking : leaving) {
+    const Packet& packet = *booking.packet;
+    for (; next != arrivals.end() && (*next)->time < booking.start; ++next)
+      queues[(*next)->priority() & mask] += (*next)->bytes;
+    const uint32_t left = queues[packet.priority() & mask] -= packet.bytes;
+    stamp(packet, port, booking.start, packet.time == booking.start ? 0 : left);
+  }
 }
 
 }  // namespace slowlight

@@ -22,7 +22,7 @@ HostLink::HostLink(Network& network, NicId nic)
   for (const TierSettings& tier : experiment.switches.tiers) {
     for (const PortSettings& port : tier.ports) {
       trims_ |= port.trim.has_value();
-      if (port.trim && experiment.switches.returns_headers()) {
+      if (port.trim && network.turns_back) {
         returned_bytes_ = std::max({returned_bytes_, port.trim->bytes, kUdpHeadersBytesMax});
       }
       telemetry_ |= port.telemetry;

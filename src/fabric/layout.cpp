@@ -21,26 +21,22 @@ uint32_t racks_of_largest_pod(const Topology& topology, const Clos& clos) {
 
 // A route around a failure may go down and up again, which split switches have no inlet for.
 bool ports_interact(const Experiment& experiment) {
-  const auto reroutes = [](const Fault& fault) { return fault.reroutes(); };
-  const auto shares = [](const TierSettings& tier) { return tier.shared_buffer.has_value(); };
-  return std::ranges::any_of(experiment.faults, reroutes) ||
-         std::ranges::any_of(experiment.switches.tiers, shares);
+  return std::ranges::any_of(experiment.faults, &Fault::reroutes) ||
+         (coupling_of(experiment.switches) & kSharesBuffer);
 }
 
 // Nothing if the switches stay whole.
 std::optional<Clos> pods_to_split_by(const Experiment& experiment, const Topology& topology, SyncMode sync) {
-  // A header turns back whenever one port's queue is full, and no switch promises anything about that.
-  if (experiment.switches.returns_headers()) return std::nullopt;
+  if (coupling_of(experiment.switches) & kTurnsBack) return std::nullopt;
   const auto& tree = topology.fat_tree();
   if (sync == SyncMode::kCausal) {
     if (tree && tree->pods > 1) return pods_of_fat_tree(topology);
     std::optional<Clos> clos = find_clos(topology);
-    // Flows whose hashes collide share a flowlet, whichever ports they leave by.
-    const auto shares_flowlets = [&](Tier tier) {
-      return experiment.switches.of(tier).flowlet_gap != Duration{} &&
+    const auto shares_flows = [&](Tier tier) {
+      return (coupling_of(experiment.switches.of(tier)) & kKeepsFlows) &&
              has_choice_downward(topology, *clos, tier);
     };
-    if (clos && !shares_flowlets(Tier::kAggregation) && !shares_flowlets(Tier::kCore) &&
+    if (clos && !shares_flows(Tier::kAggregation) && !shares_flows(Tier::kCore) &&
         uint64_t{clos->pods} * racks_of_largest_pod(topology, *clos) <= kHostsMax)
       return clos;
   }

@@ -21,6 +21,7 @@
 #include "fabric/clos.hpp"
 #include "fabric/nic_divisor.hpp"
 #include "fabric/packet.hpp"
+#include "fabric/policies.hpp"
 #include "topology/topology.hpp"
 
 namespace slowlight {

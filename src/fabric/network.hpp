@@ -19,12 +19,14 @@ struct Network {
 
   // Whether the upper switches rely on their promise.
   bool is_promising() const { return form->has_two_forms(); }
+  bool is_promising(ElementId id) const { return is_promising() && is_upper(layout.element(id).stage); }
 
   const Experiment& experiment;
   const Layout& layout;
   const Layout* form;  // the present one of the layout's. It changes only while all elements rest.
   const Topology& topology;
   const FaultPlan faults;
+  const bool turns_back = coupling_of(experiment.switches) & kTurnsBack;  // some switch does
   Extensions extensions;
 };
 

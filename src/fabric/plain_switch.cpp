@@ -10,15 +10,11 @@ bool PlainSwitch::suffices(const Network& network, ElementId id) {
   const TierSettings& tier = network.experiment.switches.of(network.topology, element.node);
   const PortSettings& port = tier.port(network.topology.link(element.first_port).rate);
   const MeasureSettings& measure = network.experiment.measure;
-  if (tier.routing > Routing::kSpray || port.trim || port.weighted() || port.telemetry ||
-      measure.busiest != 0) {
-    return false;
-  }
+  if (coupling_of(tier, {&port, 1}) != 0 || measure.busiest != 0) return false;
   for (LinkId link = element.first_port; link < element.first_port + element.port_count; ++link) {
     if (network.faults.touches(link) || std::ranges::binary_search(measure.ports, link) ||
-        std::ranges::binary_search(measure.pcap_ports, link)) {
+        std::ranges::binary_search(measure.pcap_ports, link))
       return false;
-    }
   }
   return std::ranges::none_of(network.layout.inputs_of(id),
                               [&](const Input& input) { return network.faults.touches(input.link); });
@@ -26,8 +22,9 @@ bool PlainSwitch::suffices(const Network& network, ElementId id) {
 
 PlainSwitch::PlainSwitch(Network& network, ElementId id)
     : SwitchElement(network, id),
+      tree_(network, id),
       rules_(rules_for(first_port_)),
-      sprays_(network.experiment.switches.of(network.topology, node_).routing == Routing::kSpray) {}
+      sprays_(network.experiment.switches.of(network.topology, node_).routing != Routing::kEcmp) {}
 
 void PlainSwitch::drain(SwitchPort& port, VirtualTime horizon, Workspace& workspace) {
   while (port.next_start() < horizon) {
@@ -107,7 +104,7 @@ VirtualTime PlainSwitch::run(std::span<Packet> arrivals, VirtualTime horizon, Wo
   return wake;
 }
 
-Bytes PlainSwitch::save(VirtualTime now) const {
+Bytes PlainSwitch::save(VirtualTime now) {
   if (std::ranges::all_of(ports_, [&](const SwitchPort& port) { return port.busy_until < now; })) return {};
   std::vector<VirtualTime> busy_until;
   busy_until.reserve(ports_.size());

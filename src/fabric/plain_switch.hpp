@@ -2,6 +2,7 @@
 // or spraying. No port looks at another, so a batch is dealt out to the ports, and each then runs by itself.
 #pragma once
 
+#include "fabric/router.hpp"
 #include "fabric/switch_element.hpp"
 
 namespace slowlight {
@@ -14,7 +15,7 @@ class PlainSwitch final : public SwitchElement {
   PlainSwitch(Network& network, ElementId id);
 
   VirtualTime run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) override;
-  Bytes save(VirtualTime now) const override;
+  Bytes save(VirtualTime now) override;
   VirtualTime load(ByteView state) override;
 
  private:
@@ -32,6 +33,7 @@ class PlainSwitch final : public SwitchElement {
   // Starts every queued packet whose turn comes before `horizon`.
   void drain(SwitchPort& port, VirtualTime horizon, Workspace& workspace);
 
+  TreeRoute tree_;
   PortRules rules_;  // the ports are all alike
   bool sprays_;
 };

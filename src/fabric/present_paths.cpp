@@ -1,7 +1,7 @@
 #include "fabric/present_paths.hpp"
 
 #include "contract/headers.hpp"
-#include "fabric/hashed_routing.hpp"
+#include "fabric/router.hpp"
 
 namespace slowlight {
 
@@ -32,7 +32,7 @@ std::optional<Crossings> PresentPaths::crossings(const Datagram& datagram, uint3
                                              : detours_.next_links(topology_, faults_, period, at, to);
     const TierSettings& tier = experiment_.switches.of(topology_, at);
     if (ways.size() <= 1 || !datagram.source_port || tier.routing != Routing::kEcmp) return ways;
-    return ways.subspan(draw_path(tier, draws::salt(experiment_.seed, at), packet, ways.size()), 1);
+    return ways.subspan(Router::draw(tier, draws::salt(experiment_.seed, at), packet, ways.size()), 1);
   };
   return one_way_crossings(topology_, experiment_.switches, datagram.from, datagram.ip_bytes, next_links);
 }

@@ -18,13 +18,13 @@ SharedBuffer::SharedBuffer(const SwitchSettings& settings, const std::vector<Fau
       inputs_.emplace_back().headroom_bytes_max = std::min<uint64_t>(
           settings.headroom(topology, input) + late_pause_bytes(faults, topology, input), INT32_MAX);
       inputs_.back().lossless = settings.lossless_on(topology, input);
-      if (inputs_.back().lossless != lossless_) unpausable_bytes_.resize(topology.links_of(node).size());
+      if (inputs_.back().lossless != lossless_) unpausable_bytes.resize(topology.links_of(node).size());
     }
   }
 }
 
 bool SharedBuffer::surely_admits(std::span<const uint64_t> bytes_by_input, uint64_t queue_bytes_max) const {
-  if (has_unpausable()) return false;
+  if (!unpausable_bytes.empty()) return false;
   uint64_t bytes_max = queue_bytes_max;
   // The up ports of a split switch have only its first inputs.
   for (size_t index = 0; index < std::min(inputs_.size(), bytes_by_input.size()); ++index) {

@@ -16,7 +16,6 @@
 #include "base/prefetch.hpp"
 #include "experiment/buffer_rule.hpp"
 #include "experiment/fault_settings.hpp"
-#include "experiment/switch_settings.hpp"
 
 namespace slowlight {
 
@@ -29,7 +28,7 @@ class SharedBuffer {
   // A bit for each priority.
   uint32_t lossless() const { return lossless_; }
 
-  // What others must give up for a packet that admit() refused. Other ports move the threshold in a rhythm of
+  // What others must give up for a packet that has no room. Other ports move the threshold in a rhythm of
   // their own, so it is never more than the packet takes.
   uint64_t shortfall(uint64_t queue_bytes, uint32_t bytes) const {
     return bytes - std::min(free_bytes_, threshold() - std::min(threshold(), queue_bytes));
@@ -39,24 +38,10 @@ class SharedBuffer {
     return queue_bytes + bytes <= threshold() && bytes <= free_bytes_;
   }
 
-  // False if there is no room.
-  bool admit(uint64_t queue_bytes, uint32_t bytes) {
-    if (!has_room(queue_bytes, bytes)) [[unlikely]] {
-      has_refused_ = true;
-      return false;
-    }
-    take(bytes);
-    return true;
-  }
-
-  // Since it was made. That is not saved.
-  bool has_refused() const { return has_refused_; }
-
   // Adds each input's fullest account.
   void add_held(std::span<uint64_t> by_input) const;
 
-  void take(uint32_t bytes) { free_bytes_ -= bytes; }
-  void release(uint32_t bytes) { free_bytes_ += bytes; }
+  void take(int64_t bytes) { free_bytes_ -= bytes; }  // or gives back
 
   // Whether nobody is paused, and nobody would be paused or refused if all this came and nothing left.
   // `queue_bytes_max` is the most that a lossy queue could then hold.
@@ -70,29 +55,23 @@ class SharedBuffer {
   // False only if the headroom overflows.
   bool admit_lossless(uint32_t input, uint32_t priority, uint32_t bytes) {
     Account& account = inputs_[input].accounts[priority];
-    if (admit(account.shared_bytes, bytes)) [[likely]] {
-      account.shared_bytes += bytes;
-      return true;
-    }
+    if (has_room(account.shared_bytes, bytes)) [[likely]]
+      return take_lossless(input, priority, bytes), true;
+    has_refused = true;
     if (account.headroom_bytes + bytes > inputs_[input].headroom_bytes_max) return false;
     account.headroom_bytes += bytes;
     inputs_[input].to_pause |= 1U << priority;
     return true;
   }
 
-  bool has_unpausable() const { return !unpausable_bytes_.empty(); }
   bool can_pause(uint32_t input, uint32_t priority) const { return inputs_[input].lossless >> priority & 1; }
-  uint32_t unpausable_bytes(uint32_t port, uint32_t priority) const {
-    return unpausable_bytes_[port][priority];
-  }
-  uint32_t& unpausable_bytes(uint32_t port, uint32_t priority) { return unpausable_bytes_[port][priority]; }
 
   void release_lossless(uint32_t input, uint32_t priority, uint32_t bytes) {
     Account& account = inputs_[input].accounts[priority];
     const uint32_t from_headroom = std::min(bytes, account.headroom_bytes);
     account.headroom_bytes -= from_headroom;
     account.shared_bytes -= bytes - from_headroom;
-    release(bytes - from_headroom);
+    free_bytes_ += bytes - from_headroom;
     if (inputs_[input].to_pause >> priority & 1)
       resume_threshold_min_ = std::min(resume_threshold_min_, resume_threshold(account));
   }
@@ -118,8 +97,11 @@ class SharedBuffer {
   void serialize(auto& archive) {
     archive(free_bytes_, resume_threshold_min_);
     for (InputState& input : inputs_) archive(input.accounts, input.to_pause);
-    for (auto& queues : unpausable_bytes_) archive(queues);
+    for (auto& queues : unpausable_bytes) archive(queues);
   }
+
+  std::vector<std::array<uint32_t, kPriorities>> unpausable_bytes;  // by port; empty if there can be none
+  bool has_refused = false;                                         // since it was made; not saved
 
  private:
   struct Account {
@@ -153,9 +135,7 @@ class SharedBuffer {
   uint64_t resume_offset_bytes_ = 0;
   uint64_t resume_threshold_min_ = UINT64_MAX;  // no paused sender has a lower one
   uint32_t lossless_ = 0;
-  bool has_refused_ = false;
   std::vector<InputState> inputs_;
-  std::vector<std::array<uint32_t, kPriorities>> unpausable_bytes_;  // by port; empty if there can be none
 };
 
 }  // namespace slowlight

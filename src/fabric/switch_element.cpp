@@ -9,30 +9,6 @@
 #include "rdma/wire.hpp"
 
 namespace slowlight {
-namespace {
-
-// Packets compete for a mark if they come within so many packet times. One leaves a third of the bias, since
-// senders send in pairs and more. Many would bring marks noticeably sooner: see journal/marks-and-phase.md.
-constexpr int kOverlapPackets = 4;
-
-// Nothing is sent to it, and it has no ports.
-class VacantElement final : public SwitchElement {
- public:
-  VacantElement(Network& network, ElementId id) : SwitchElement(network, id) {}
-
-  VirtualTime run(std::span<Packet> arrivals, VirtualTime /*horizon*/, Workspace& /*workspace*/) override {
-    CHECK(arrivals.empty());
-    return kNever;
-  }
-  Bytes save(VirtualTime /*now*/) const override { return {}; }
-  VirtualTime load(ByteView state) override {
-    require_fit(state.empty());
-    return kNever;
-  }
-};
-
-}  // namespace
-
 SwitchElement::SwitchElement(Network& network, ElementId id)
     : network_(network),
       id_(id),
@@ -52,28 +28,9 @@ SwitchElement::SwitchElement(Network& network, ElementId id)
   }
   counts_as_upper_ = network.layout.has_two_forms() && is_upper(element.stage);
   received_.resize(element.input_count);
-  if (!network.topology.fat_tree()) return;
-
-  const Node& node = network.topology.node(node_);
-  const uint32_t ports_before = first_port_ - node.first_link;
-  if (ports_before < node.down_links) {
-    const Layout::NicRange below = network.layout.nics_below(node_);
-    const FatTree& tree = *network.topology.fat_tree();
-    if ((node.tier == Tier::kTor && tree.wiring == Wiring::kRack) ||
-        (node.tier == Tier::kAggregation && tree.wiring == Wiring::kRails)) {
-      tree_.host_ports = tree.host_nics;
-      tree_.index_mask = UINT16_MAX;
-    }
-    const uint32_t port_hosts = below.count * tree_.host_ports / node.down_links;
-    tree_.first_up = std::min(node.down_links, element.port_count);
-    tree_.below = {NicId{below.first.number + ports_before / tree_.host_ports * port_hosts},
-                   tree_.first_up / tree_.host_ports * port_hosts, below.mask};
-    tree_.port_hosts = NicDivisor(port_hosts);
-  }
-  tree_.up_ports = element.port_count - tree_.first_up;
 }
 
-SwitchElement::PortRules SwitchElement::rules_for(LinkId link) const {
+PortRules SwitchElement::rules_for(LinkId link) const {
   constexpr uint64_t kBitPicoseconds = 8'000'000'000'000;
   const Link& wire = network_.topology.link(link);
   const TierSettings& tier = network_.experiment.switches.of(network_.topology, node_);
@@ -113,42 +70,6 @@ void SwitchElement::note_leaving(const SwitchPort& port, const Packet& packet, P
     rdma::add_wait(network_.extensions.of(packet).data(), packet.time, sending.from);
 }
 
-void SwitchElement::note_leaving(const SwitchPort& port, std::span<const Booking> leaving,
-                                 Workspace& workspace) {
-  for (const Booking& booking : leaving)
-    note_leaving(port, *booking.packet, {booking.start, booking.end}, workspace);
-}
-
-bool SwitchElement::earns_mark(const Packet& packet, uint64_t queue_bytes, const EcnSettings& ecn) const {
-  if (queue_bytes <= ecn.bytes_min) return false;
-  if (queue_bytes > ecn.bytes_max && ecn.bytes_min != ecn.bytes_max) return true;
-  // A ramp of no width is a step, which holds its probability for every longer queue.
-  const uint64_t width = std::max<uint64_t>(ecn.bytes_max - ecn.bytes_min, 1);
-  const uint64_t height = std::min(queue_bytes - ecn.bytes_min, width);
-  return draws::mark(salt_, packet.id()) * width < draws::threshold(ecn.probability) * height;
-}
-
-// Of senders whose bursts overlap in time, the same one is always a moment later, and would meet the longer
-// queue for ever. So a mark that is owed to that order alone goes to a drawn one of them.
-bool SwitchElement::mark_above_minimum(Packet& packet, const SwitchPort& port, const PortRules& rules) {
-  const std::optional<EcnSettings>& own = rules.settings->ecn_at(packet.priority());
-  if (!own) return false;
-  const EcnSettings& ecn = *own;
-  const uint64_t queue_bytes = rules.queue_bytes(port, packet.priority());
-  if (!can_take_mark(packet) || !earns_mark(packet, queue_bytes, ecn)) return false;
-  const auto companion =
-      rules.marks_at_dequeue
-          ? std::nullopt
-          : draw_companion(packet, packet.time - kOverlapPackets * rules.serialization(packet.bytes), queues_,
-                           port, rules.sharing_with(packet), salt_);
-  Packet& other = companion ? queues_.at(companion->place) : packet;
-  const bool is_owed_to_order = other.flow != packet.flow && can_take_mark(other) &&
-                                !earns_mark(packet, queue_bytes - companion->bytes_ahead, ecn);
-  (is_owed_to_order ? other : packet).tos |= contract::kEcnCongested;
-  ++counts_.marks;
-  return true;
-}
-
 Packet SwitchElement::take_back(SwitchPort& port, uint32_t place, VirtualTime now, Workspace& workspace) {
   Packet packet = queues_.remove(port, place);
   packet.time = now;
@@ -161,6 +82,12 @@ Packet SwitchElement::take_back(SwitchPort& port, uint32_t place, VirtualTime no
     if (found != noted.end()) noted.erase(found);
   }
   return packet;
+}
+
+VirtualTime SwitchElement::run(std::span<Packet> arrivals, VirtualTime /*horizon*/,
+                               Workspace& /*workspace*/) {
+  CHECK(arrivals.empty());
+  return kNever;
 }
 
 void SwitchElement::close_epoch(VirtualTime /*end*/, Workspace& workspace) {
@@ -245,8 +172,19 @@ void SwitchElement::require_fit(bool fits) {
   if (!fits) throw DecodeError("a switch's checkpoint does not fit the switch");
 }
 
+uint32_t coupling_of(const TierSettings& tier, PortKinds ports) {
+  return Router::coupling(tier, ports) | Admission::coupling(tier, ports) | Marker::coupling(tier, ports) |
+         std::ranges::any_of(ports, &PortSettings::weighted) * kMoreThanQueues;
+}
+
+uint32_t coupling_of(const SwitchSettings& settings) {
+  uint32_t bits = 0;
+  for (const TierSettings& tier : settings.tiers) bits |= coupling_of(tier);
+  return bits;
+}
+
 std::unique_ptr<SwitchElement> make_switch_element(Network& network, ElementId id) {
-  if (network.form->element(id).is_vacant()) return std::make_unique<VacantElement>(network, id);
+  if (network.form->element(id).is_vacant()) return std::make_unique<SwitchElement>(network, id);
   if (PlainSwitch::suffices(network, id)) return std::make_unique<PlainSwitch>(network, id);
   return std::make_unique<FullSwitch>(network, id);
 }

@@ -2,7 +2,7 @@
 //
 // There are two kinds with one behaviour: one for ports that share nothing and use no optional feature
 // (plain_switch.hpp), and one for all others (full_switch.hpp). The choice is made per element, so a feature
-// that is off costs nothing. This class is what both do alike.
+// that is off costs nothing. This class is what both do alike, and by itself an element with no ports.
 #pragma once
 
 #include <functional>
@@ -10,20 +10,19 @@
 #include <span>
 
 #include "base/codec.hpp"
-#include "contract/headers.hpp"
 #include "fabric/census.hpp"
-#include "fabric/draws.hpp"
-#include "fabric/switch_port.hpp"
+#include "fabric/marker.hpp"
 
 namespace slowlight {
 
 class SwitchElement {
  public:
+  SwitchElement(Network& network, ElementId id);
   virtual ~SwitchElement() = default;
 
   // Does everything before `horizon`. `arrivals` are all that come before it, in any order, and are used up.
   // Returns when it next has work if nothing more arrives.
-  virtual VirtualTime run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) = 0;
+  virtual VirtualTime run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
 
   // Adds the epoch's tallies and the count of queued packets to the workspace's records.
   virtual void close_epoch(VirtualTime end, Workspace& workspace);
@@ -32,12 +31,12 @@ class SwitchElement {
   void visit_queued(const std::function<void(uint32_t, Packet&)>& visitor);
 
   // The state apart from the queued packets, right after close_epoch(now). Nothing if it is as at time zero.
-  virtual Bytes save(VirtualTime now) const = 0;
+  virtual Bytes save(VirtualTime /*now*/) { return {}; }
 
   // To restore a new element: requeue() each packet, and then load(), which returns what run() would.
   // They throw DecodeError if the state does not fit this element.
   virtual void requeue(uint32_t port, const Packet& packet);
-  virtual VirtualTime load(ByteView state) = 0;
+  virtual VirtualTime load(ByteView state) { return require_fit(state.empty()), kNever; }
 
   // Starts to bring the state into the cache, some time before run().
   void prefetch() const;
@@ -72,57 +71,13 @@ class SwitchElement {
 
   // An element that goes leaves its tallies, each port's state, and what visit_queued() gives.
   void record_tallies(Segment& records);
-  virtual Bytes save_port(uint32_t /*port*/) const { return {}; }
+  virtual Bytes save_port(uint32_t /*port*/) { return {}; }
 
-  // A new one takes those up. end_adoptions() returns what run() would.
+  // A new one takes those up, the packets by requeue(). end_adoptions() returns what run() would.
   virtual void adopt_port(uint32_t /*port*/, ByteView /*state*/) { require_fit(false); }
-  virtual void adopt_queued(uint32_t /*port*/, const Packet& /*packet*/) { require_fit(false); }
   virtual VirtualTime end_adoptions() { return kNever; }
 
  protected:
-  static constexpr uint32_t kNoPort = ArrivalSorter::kNoPort;
-
-  // Where a fat tree's switch sends a packet: down to the one port that leads to the host, or up to any.
-  struct TreeRoute {
-    Layout::NicRange below;   // none in an element of up ports
-    NicDivisor port_hosts;    // those behind each down port
-    uint16_t host_ports = 1;  // the down ports that lead to one host: one, or one for each NIC
-    uint16_t index_mask = 0;  // all ones in the second case
-    uint32_t first_up = 0, up_ports = 0;
-
-    bool is_below(NicId nic) const { return below.contains(nic); }
-    uint32_t down_port(NicId nic) const {
-      return port_hosts.divide(below.place_of(nic)) * host_ports + (index_of(nic) & index_mask);
-    }
-  };
-
-  // PortSettings in the form that is quickest to use.
-  struct PortRules {
-    const PortSettings* settings = nullptr;
-    uint64_t buffer_bytes = 0;             // all ones beside a shared buffer
-    uint64_t unmarked_bytes = UINT64_MAX;  // no queue of up to this gets a mark
-    uint32_t byte_ps = 0;                  // 0 if a byte does not take a whole number of picoseconds
-    uint32_t byte_ps_min = 0;              // rounded down, and below 2^31
-    uint32_t calm_bytes = 0;               // no queue of up to this marks, trims or drops
-    bool per_priority = false;
-    bool marks_at_dequeue = false;
-    bool faces_host = false;
-
-    Duration serialization(uint32_t bytes) const {
-      return byte_ps != 0 ? Duration{uint64_t{byte_ps} * wire_bytes(bytes)}
-                          : settings->rate.serialization(bytes);
-    }
-    uint64_t queue_bytes(const SwitchPort& port, uint32_t priority) const {
-      return per_priority ? port.bytes_at[priority] : port.queued_bytes;
-    }
-    // A bit for each priority whose bytes count for the packet's queue.
-    uint32_t sharing_with(const Packet& packet) const {
-      return per_priority ? 1U << packet.priority() : UINT8_MAX;
-    }
-  };
-
-  SwitchElement(Network& network, ElementId id);
-
   // Adds the most that each input has queued at one lossless priority.
   virtual void add_held(std::span<uint64_t> /*by_input*/) const {}
 
@@ -149,15 +104,8 @@ class SwitchElement {
     return false;
   }
 
-  static bool can_take_mark(const Packet& packet) {
-    const uint8_t codepoint = packet.tos & contract::kEcnMask;
-    return codepoint != 0 && codepoint != contract::kEcnCongested;
-  }
-
-  // Sets Congestion Experienced, by the queue without the packet itself. True if that changed a packet.
   bool mark(Packet& packet, const SwitchPort& port, const PortRules& rules) {
-    return rules.queue_bytes(port, packet.priority()) > rules.unmarked_bytes &&
-           mark_above_minimum(packet, port, rules);
+    return Marker::mark(packet, port, rules, queues_, salt_) && ++counts_.marks != 0;
   }
 
   void push(SwitchPort& port, const Packet& packet) {
@@ -190,13 +138,11 @@ class SwitchElement {
 
   // Throws DecodeError unless a restored time or count is one that this element could have had.
   static void require_fit(bool fits);
-  static bool is_time(VirtualTime time) { return time >= kTimeZero && time < kNever; }
 
   Network& network_;
   std::vector<SwitchPort> ports_;
   std::vector<Tally> received_;  // by input
   QueueStore queues_;
-  TreeRoute tree_;
   Layout::Places places_;
   Duration latency_;
   uint64_t salt_;
@@ -216,9 +162,6 @@ class SwitchElement {
   static Duration longest_backlog(const PortRules& rules, PortArrivals arrivals, VirtualTime busy_until);
   static constexpr uint32_t kWatched = Packet::kTraced | Packet::kTimed;
   void note_leaving(const SwitchPort& port, const Packet& packet, Period sending, Workspace& workspace);
-  void note_leaving(const SwitchPort& port, std::span<const Booking> leaving, Workspace& workspace);
-  bool earns_mark(const Packet& packet, uint64_t queue_bytes, const EcnSettings& ecn) const;
-  bool mark_above_minimum(Packet& packet, const SwitchPort& port, const PortRules& rules);
 };
 
 bool SwitchElement::book(SwitchPort& port, const PortRules& rules, PortArrivals arrivals, VirtualTime horizon,
@@ -274,8 +217,9 @@ bool SwitchElement::book(SwitchPort& port, const PortRules& rules, PortArrivals 
   const std::span<const Booking> leaving = timetable.starting_before(horizon);
   port.busy_until = leaving.data()[std::ssize(leaving) - 1].end;
   on_leaving(leaving);
-  if ((flags & kWatched) != 0) [[unlikely]]
-    note_leaving(port, leaving, workspace);
+  if ((flags & kWatched) != 0) [[unlikely]] {
+    for (const Booking& each : leaving) note_leaving(port, *each.packet, {each.start, each.end}, workspace);
+  }
   port.transmitter.send(leaving, places_, workspace.outbox);
   for (auto booking = leaving.begin(); queued != 0 && booking != leaving.end(); ++booking) {
     if (booking->is_queued == 0) continue;

@@ -32,6 +32,32 @@ struct alignas(64) SwitchPort {
 };
 static_assert(sizeof(SwitchPort) == 128);
 
+// PortSettings in the form that is quickest to use.
+struct PortRules {
+  const PortSettings* settings = nullptr;
+  uint64_t buffer_bytes = 0;             // all ones beside a shared buffer
+  uint64_t unmarked_bytes = UINT64_MAX;  // no queue of up to this gets a mark
+  uint32_t byte_ps = 0;                  // 0 if a byte does not take a whole number of picoseconds
+  uint32_t byte_ps_min = 0;              // rounded down, and below 2^31
+  uint32_t calm_bytes = 0;               // no queue of up to this marks, trims or drops
+  bool per_priority = false;
+  bool marks_at_dequeue = false;
+  bool faces_host = false;
+
+  Duration serialization(uint32_t bytes) const {
+    return byte_ps != 0 ? Duration{uint64_t{byte_ps} * wire_bytes(bytes)}
+                        : settings->rate.serialization(bytes);
+  }
+  uint64_t queue_bytes(const SwitchPort& port, uint32_t priority) const {
+    return per_priority ? port.bytes_at[priority] : port.queued_bytes;
+  }
+  // A bit for each priority whose bytes count for the packet's queue.
+  uint32_t sharing_with(const Packet& packet) const {
+    return per_priority ? 1U << packet.priority() : UINT8_MAX;
+  }
+};
+
+inline bool is_time(VirtualTime time) { return time >= kTimeZero && time < kNever; }
 inline uint32_t highest_priority(uint32_t mask) { return std::bit_width(mask) - 1; }
 
 // The queued packets of all of an element's ports, as circular lists. The slot freed last is used next, which

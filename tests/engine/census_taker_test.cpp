@@ -74,7 +74,7 @@ void fill_split_switches(Partition& partition, Random& random) {
     if (random.below(2) == 0) {
       partition.send(packet);
     } else {
-      partition.switches[id]->adopt_queued(random.below(layout.element(id).port_count), packet);
+      partition.switches[id]->requeue(random.below(layout.element(id).port_count), packet);
     }
   }
   partition.post_sent();

@@ -27,10 +27,10 @@ TEST(ArrivalSorter, agrees_with_a_comparison_sort_however_times_and_ports_bunch)
     std::vector<Packet> packets;
     std::set<std::pair<VirtualTime, uint32_t>> taken;
     for (uint64_t count = random.below(1 << random.below(11)); count > 0; --count) {
-      const Packet packet{.time = time_from_ps(random.below(random.below(50) == 0 ? far_ps : near_ps)),
-                          .to = Inlet::of(tor, random.below(kInputs)),
-                          .flow = random.below(10) == 0 ? ArrivalSorter::kNoPort
-                                                        : static_cast<uint32_t>(random.below(busy_ports))};
+      const Packet packet{
+          .time = time_from_ps(random.below(random.below(50) == 0 ? far_ps : near_ps)),
+          .to = Inlet::of(tor, random.below(kInputs)),
+          .flow = random.below(10) == 0 ? kNoPort : static_cast<uint32_t>(random.below(busy_ports))};
       if (taken.emplace(packet.time, packet.to.input()).second) packets.push_back(packet);
     }
     std::vector<Packet*> expected(packets.size());

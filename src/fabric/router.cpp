@@ -1,21 +1,45 @@
-// Choosing among equal-cost ports.
-#include <algorithm>
+#include "fabric/router.hpp"
 
-#include "fabric/full_switch.hpp"
 #include "fabric/promiser.hpp"
 
 namespace slowlight {
 
-void FullSwitch::follow_faults(VirtualTime now) {
-  if (now < period_.until) return;
-  period_ = network_.faults.period_at(now);
-  routes_by_tree_ = period_.number == 0 && network_.topology.fat_tree() && routes_by_hash(tier_);
+TreeRoute::TreeRoute(const Network& network, ElementId id) {
+  if (!network.topology.fat_tree()) return;
+  const Element& element = network.form->element(id);
+  const Node& node = network.topology.node(element.node);
+  const uint32_t ports_before = element.first_port - node.first_link;
+  if (ports_before < node.down_links) {
+    const Layout::NicRange all = network.layout.nics_below(element.node);
+    const FatTree& tree = *network.topology.fat_tree();
+    if ((node.tier == Tier::kTor && tree.wiring == Wiring::kRack) ||
+        (node.tier == Tier::kAggregation && tree.wiring == Wiring::kRails)) {
+      host_ports = tree.host_nics;
+      index_mask = UINT16_MAX;
+    }
+    const uint32_t hosts = all.count * host_ports / node.down_links;
+    first_up = std::min(node.down_links, element.port_count);
+    below = {NicId{all.first.number + ports_before / host_ports * hosts}, first_up / host_ports * hosts,
+             all.mask};
+    port_hosts = NicDivisor(hosts);
+  }
+  up_ports = element.port_count - first_up;
 }
 
-uint32_t FullSwitch::route_by_list(const Packet& packet, Workspace& workspace) {
-  const std::span<const LinkId> links = candidates(packet, workspace);
+inline std::span<const LinkId> Router::usual_candidates(const Packet& packet) const {
+  const Topology& topology = network_.topology;
+  if (!topology.fat_tree()) return topology.next_links(node_, packet.destination);
+  return tree_.is_below(packet.destination) ? links_.subspan(tree_.down_port(packet.destination), 1)
+                                            : links_.subspan(tree_.first_up);
+}
+
+uint32_t Router::route_by_list(const Packet& packet, Workspace& workspace) {
+  const std::span<const LinkId> links =
+      period_.number == 0 ? usual_candidates(packet)
+                          : workspace.detours.next_links(network_.topology, network_.faults, period_.number,
+                                                         node_, packet.destination);
   const auto is_own = [&](LinkId link) { return network_.form->sender(link) == id_; };
-  if (is_promising_ && period_.number != 0 && !std::ranges::all_of(links, is_own))
+  if (period_.number != 0 && network_.is_promising(id_) && !std::ranges::all_of(links, is_own))
     throw BrokenSwitchPromise(network_.topology.name(node_), "got a packet on a detour",
                               packet.time + Duration{1});
   if (links.empty()) return kNoPort;
@@ -27,28 +51,14 @@ uint32_t FullSwitch::route_by_list(const Packet& packet, Workspace& workspace) {
   const auto [entry, is_new] = flowlets_.try_emplace(packet.flow);
   Flowlet& flowlet = entry->second;
   if (is_new || packet.time - flowlet.last >= tier_.flowlet_gap ||
-      !std::ranges::binary_search(links, flowlet.link)) {
+      !std::ranges::binary_search(links, flowlet.link))
     flowlet.link = choose(packet, links);
-  }
   flowlet.last = packet.time;
   return flowlet.link - first_port_;
 }
 
-std::span<const LinkId> FullSwitch::candidates(const Packet& packet, Workspace& workspace) {
-  if (period_.number == 0) return usual_candidates(packet);
-  return workspace.detours.next_links(network_.topology, network_.faults, period_.number, node_,
-                                      packet.destination);
-}
-
-std::span<const LinkId> FullSwitch::usual_candidates(const Packet& packet) const {
-  const Topology& topology = network_.topology;
-  if (!topology.fat_tree()) return topology.next_links(node_, packet.destination);
-  return tree_.is_below(packet.destination) ? links_.subspan(tree_.down_port(packet.destination), 1)
-                                            : links_.subspan(tree_.first_up);
-}
-
-LinkId FullSwitch::choose(const Packet& packet, std::span<const LinkId> links) const {
-  const uint32_t drawn = draw_path(tier_, salt_, packet, links.size());
+LinkId Router::choose(const Packet& packet, std::span<const LinkId> links) const {
+  const uint32_t drawn = draw(tier_, salt_, packet, links.size());
   if (tier_.routing != Routing::kAdaptive) return links[drawn];
   // A gap that back-to-back packets reach makes each of them a flowlet.
   const bool is_for_flowlet =
@@ -59,9 +69,9 @@ LinkId FullSwitch::choose(const Packet& packet, std::span<const LinkId> links) c
 
 // A random one of the ports with room whose queue is within a drawn slack of the shortest. The very shortest
 // would always be the one that has just sent this flow's last packet, and the flow would stay on one path.
-LinkId FullSwitch::any_short(const Packet& packet, std::span<const LinkId> links) const {
+LinkId Router::any_short(const Packet& packet, std::span<const LinkId> links) const {
   const auto load = [&](LinkId link) {
-    return std::pair(!has_room(packet, link - first_port_),
+    return std::pair(!admission_.has_room(packet, link - first_port_),
                      uint64_t{ports_[link - first_port_].queued_bytes});
   };
   auto most = load(std::ranges::min(links, {}, load));
@@ -73,10 +83,10 @@ LinkId FullSwitch::any_short(const Packet& packet, std::span<const LinkId> links
 }
 
 // A port with room, then the shortest queue, then the one free soonest, then the first from the drawn one on.
-LinkId FullSwitch::least_loaded(const Packet& packet, std::span<const LinkId> links, uint32_t drawn) const {
+LinkId Router::least_loaded(const Packet& packet, std::span<const LinkId> links, uint32_t drawn) const {
   const auto load = [&](LinkId link) {
     const SwitchPort& port = ports_[link - first_port_];
-    return std::tuple(!has_room(packet, link - first_port_), uint64_t{port.queued_bytes},
+    return std::tuple(!admission_.has_room(packet, link - first_port_), uint64_t{port.queued_bytes},
                       std::max(port.busy_until, packet.time));
   };
   LinkId best = links[drawn];

@@ -1,0 +1,91 @@
+// The policy that chooses a packet's port. See policies.hpp.
+#pragma once
+
+#include <cereal/types/unordered_map.hpp>
+
+#include "fabric/admission.hpp"
+#include "fabric/draws.hpp"
+
+namespace slowlight {
+
+// Where a fat tree's switch sends a packet: down to the one port that leads to the host, or up to any.
+struct TreeRoute {
+  TreeRoute(const Network& network, ElementId id);
+
+  Layout::NicRange below;   // none in an element of up ports
+  NicDivisor port_hosts;    // those behind each down port
+  uint16_t host_ports = 1;  // the down ports that lead to one host: one, or one for each NIC
+  uint16_t index_mask = 0;  // all ones in the second case
+  uint32_t first_up = 0, up_ports = 0;
+
+  bool is_below(NicId nic) const { return below.contains(nic); }
+  uint32_t down_port(NicId nic) const {
+    return port_hosts.divide(below.place_of(nic)) * host_ports + (index_of(nic) & index_mask);
+  }
+};
+
+class Router : SwitchView {
+ public:
+  // Without any, a packet's whole way is known in advance: draw() gives one of a switch's equal paths.
+  static uint32_t coupling(const TierSettings& tier, PortKinds = {}) {
+    return (tier.routing == Routing::kAdaptive) * kComparesPorts |
+           (tier.flowlet_gap != Duration{}) * kKeepsFlows;
+  }
+  static uint32_t draw(const TierSettings& tier, uint64_t salt, const Packet& packet, uint32_t paths) {
+    return draws::pick(draws::path(salt, tier.routing == Routing::kEcmp ? packet.flow : packet.id()), paths);
+  }
+
+  Router(const SwitchView& view, const Admission& admission) : SwitchView(view), admission_(admission) {}
+
+  // Takes up the routes of a time. Returns how long they hold.
+  VirtualTime follow_faults(VirtualTime now) {
+    if (now < period_.until) [[likely]]
+      return period_.until;
+    period_ = network_.faults.period_at(now);
+    routes_by_tree_ = period_.number == 0 && network_.topology.fat_tree() && coupling(tier_) == 0;
+    return period_.until;
+  }
+
+  // After follow_faults() for the packet's time.
+  uint32_t route(const Packet& packet, Workspace& workspace) {
+    if (!routes_by_tree_) return route_by_list(packet, workspace);
+    // Without a branch, since half of all packets go up.
+    const uint32_t down = -uint32_t{tree_.is_below(packet.destination)};
+    const uint32_t port = (tree_.down_port(packet.destination) & down) |
+                          ((tree_.first_up + draw(tier_, salt_, packet, tree_.up_ports)) & ~down);
+    return port < tree_.first_up + tree_.up_ports ? port : kNoPort;
+  }
+
+  void close_epoch(VirtualTime end) {
+    std::erase_if(flowlets_, [&](const auto& entry) { return end - entry.second.last >= tier_.flowlet_gap; });
+  }
+  void serialize(auto& archive) { archive(flowlets_); }
+  bool is_sound() const {
+    return std::ranges::all_of(flowlets_, [](const auto& entry) { return is_time(entry.second.last); });
+  }
+
+ private:
+  struct Flowlet {
+    VirtualTime last;
+    LinkId link = 0;
+
+    void serialize(auto& archive) { archive(last, link); }
+  };
+
+  uint32_t route_by_list(const Packet& packet, Workspace& workspace);
+  std::span<const LinkId> usual_candidates(const Packet& packet) const;
+  LinkId choose(const Packet& packet, std::span<const LinkId> links) const;
+  LinkId least_loaded(const Packet& packet, std::span<const LinkId> links, uint32_t drawn) const;
+  LinkId any_short(const Packet& packet, std::span<const LinkId> links) const;
+
+  TreeRoute tree_{network_, id_};
+  bool routes_by_tree_ = false;  // in this period
+  FaultPlan::Period period_;
+  const Admission& admission_;
+  const std::span<const LinkId> links_ =  // by port
+      network_.topology.links_of(node_).subspan(first_port_ - network_.topology.node(node_).first_link,
+                                                ports_.size());
+  std::unordered_map<uint32_t, Flowlet> flowlets_;  // by flow
+};
+
+}  // namespace slowlight
