@@ -65,7 +65,7 @@ void HostLink::extend(Packet& packet, ByteView body, VirtualTime start, Workspac
   const size_t offset = block.empty() ? 0 : block.data() - body.data();
   const size_t snap = measure.pcap_ports.empty() || start >= measure.to ? 0 : measure.snap_bytes;
   const size_t returned = packet.has(Packet::kTrimmable) ? returned_bytes_ : 0;
-  const size_t timed = packet.has(Packet::kTimed) ? rdma::bytes_through_waits(body.data()) : 0;
+  const size_t timed = packet.has(Packet::kTimed) ? rdma::bytes_through_waits(body) : 0;
   const size_t bytes = std::max({snap, returned, timed, offset + block.size()});
   if (bytes == 0) return;
   network_.extensions.attach(packet, body.substr(0, bytes), offset, workspace.spare_extensions);

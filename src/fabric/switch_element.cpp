@@ -66,8 +66,9 @@ void SwitchElement::note_leaving(const SwitchPort& port, const Packet& packet, P
                                  Workspace& workspace) {
   if (packet.has(Packet::kTraced))
     trace_transmit(network_, workspace, packet, link_of(port), sending.from, sending.to);
-  if (packet.has(Packet::kTimed))
-    rdma::add_wait(network_.extensions.of(packet).data(), packet.time, sending.from);
+  if (!packet.has(Packet::kTimed) || !packet.has(Packet::kExtended)) return;
+  ExtensionSlot& extension = network_.extensions.of(packet);
+  rdma::add_wait(extension.data(), extension.head().size(), packet.time, sending.from);
 }
 
 Packet SwitchElement::take_back(SwitchPort& port, uint32_t place, VirtualTime now, Workspace& workspace) {

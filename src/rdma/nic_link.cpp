@@ -95,7 +95,7 @@ void Nic::serve(uint32_t lane) {
   if (!waiting.replies.empty()) {
     const Outgoing reply = waiting.replies.pop();
     if (reply.is_stamped) add_to_first_word(bus_.common.frames.head(reply.frame), to_ps(now_));
-    if (reply.is_timed) add_wait(bus_.common.frames.head(reply.frame), kTimeZero, now_);
+    if (reply.is_timed) add_wait(bus_.common.frames.head(reply.frame), reply.bytes, kTimeZero, now_);
     start(lane, reply);
   } else if (const uint32_t who = waiting.line.pop(); who != kSockets) {
     streams_[who]->is_in_line = false;

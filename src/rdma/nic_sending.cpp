@@ -215,7 +215,7 @@ void Nic::send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome)
   Outgoing& reply = lanes_[lane].replies.push(build(envelope, header, {}));
   reply.is_stamped = packet.flags & NIC_STAMPED;
   if (reply.is_timed)
-    add_wait(bus_.common.frames.head(reply.frame), now_, kTimeZero);  // serve() does the rest
+    add_wait(bus_.common.frames.head(reply.frame), reply.bytes, now_, kTimeZero);  // serve() does the rest
   occupied_ |= 1 << lane;
 }
 

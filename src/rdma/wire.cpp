@@ -233,13 +233,17 @@ void add_to_first_word(char* reply, uint64_t amount) {
   put(to, get<uint64_t>(from) + amount);
 }
 
-uint32_t bytes_through_waits(const char* packet) {
-  const uint32_t base = place_of_base(packet);
-  return base + kBaseBytes + 8 * (packet[base + sizeof(uint32_t)] & 31) + kWaitsBytes;
+uint32_t bytes_through_waits(ByteView packet) {
+  const uint32_t base = packet.size() < kOuterBytes + kBaseBytes ? kOuterBytes : place_of_base(packet.data());
+  if (base + kBaseBytes > packet.size()) return 0;
+  const uint32_t end = base + kBaseBytes + 8 * (packet[base + sizeof(uint32_t)] & 31) + kWaitsBytes;
+  return end <= packet.size() ? end : 0;
 }
 
-void add_wait(char* packet, VirtualTime from, VirtualTime to) {
-  char* field = packet + bytes_through_waits(packet) - kWaitsBytes;
+void add_wait(char* packet, uint32_t bytes, VirtualTime from, VirtualTime to) {
+  const uint32_t end = bytes_through_waits({packet, bytes});
+  if (end == 0) return;
+  char* field = packet + end - kWaitsBytes;
   const char* before = field;
   put<uint32_t>(field, get<uint32_t>(before) + to_ns(to) - to_ns(from));
 }

@@ -111,9 +111,9 @@ Written write_headers(const Envelope& envelope, const Header& header, char* to);
 // For NIC_STAMPED.
 void add_to_first_word(char* reply, uint64_t amount);
 
-// For NIC_TIMED. The first says how many of such a packet's bytes the second needs.
-uint32_t bytes_through_waits(const char* packet);
-void add_wait(char* packet, VirtualTime from, VirtualTime to);
+// For NIC_TIMED. The first says how many of such a packet's bytes the second needs, or 0 if it is too short.
+uint32_t bytes_through_waits(ByteView packet);
+void add_wait(char* packet, uint32_t bytes, VirtualTime from, VirtualTime to);
 
 // Returns the headers' length, or 0 if they make no sense. Words, waits and telemetry go to `device`. Of a
 // trimmed packet only those and the base header are read.

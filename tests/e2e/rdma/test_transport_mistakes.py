@@ -74,8 +74,8 @@ def test_draws_follow_the_seed_and_are_the_same_under_gdb(lab):
 
 
 def logged(output, host=1):
-    return [float(row.split(",")[2])
-            for row in (output.path / f"hosts/h{host}/nic-series.csv").read_text().split() if row[0].isdigit()]
+    return [float(row.split(",")[2]) for row in output.text(host, "nic-series.csv").split()
+            if row[0].isdigit()]
 
 
 def test_a_constructor_runs_once_for_each_nic_and_under_gdb(lab):
