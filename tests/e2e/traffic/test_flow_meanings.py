@@ -126,7 +126,7 @@ def test_a_switchs_rate_slows_the_links_into_it_too(lab):
     assert digest([{"switch": "agg0.0"}, {"switch": "agg0.1"}]) == digest(
         [{"link": f"tor{tor}<>agg0.{agg}"} for tor in (0, 1) for agg in (0, 1)])
     assert digest([{"switch": "tor0"}]) == digest(
-        [{"link": link} for link in ("tor0>h0", "tor0>h1", "tor0<>agg0.0", "tor0<>agg0.1")])
+        [{"link": link} for link in ("tor0<>h0", "tor0<>h1", "tor0<>agg0.0", "tor0<>agg0.1")])
 
 
 def test_losses_that_overlap_compound(lab):
