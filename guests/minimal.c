@@ -47,6 +47,7 @@ static struct flow* flows;  // by start time, and so by id
 static size_t flow_count;
 static int sock, sender_reports, first_port = 7000, is_on_loopback;
 static FILE *completions, *starts;  // the second only if some flow of the run waits
+static FILE* new_bytes;             // only if this host's goodput is measured
 static int64_t load_from_ns, load_to_ns;
 static _Atomic int64_t carried_bytes;  // received between those times
 static _Atomic int64_t retransmissions, out_of_order;
@@ -181,6 +182,9 @@ static void take_packet(const struct packet* packet, int64_t size, struct sockad
     if (packet->offset == before) flow->done_bytes += size;
     if (packet->kind == kData && packet->offset > before) ++out_of_order;
     if (load_from_ns <= now && now < load_to_ns) carried_bytes += flow->done_bytes - before;
+    if (new_bytes && flow->done_bytes > before)
+      fprintf(new_bytes, "%ld,%u,%u,%u,%ld\n", now, flow->src, ntohs(from.sin_port),
+              ntohs(flow->receiver.sin_port), size);
     const int has_gap = packet->kind == kProbe && packet->offset > before;
     const struct packet ack = {.flow = flow->id, .kind = has_gap ? kGap : kAck, .offset = flow->done_bytes};
     from.sin_port = port_of(flow->src);
@@ -260,6 +264,9 @@ int main(int argc, char** argv) {
   if (path && !(starts = fdopen(open(path, O_RDONLY | O_NONBLOCK), "r"))) err(1, "%s", path);
   read_flows(argv[2]);
   if (!(completions = fopen("completions.csv", "a"))) err(1, "completions.csv");
+  static char row[256];  // or stdio would make calls for a buffer, which take time
+  if (getenv("SLOWLIGHT_GOODPUT_STEP_NS") && (new_bytes = fopen("new_bytes.csv", "a")))
+    setvbuf(new_bytes, row, _IOLBF, sizeof row);
   const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = port_of(host)};
   sock = socket(AF_INET, SOCK_DGRAM, 0);
   if (bind(sock, &address, sizeof address) != 0) err(1, "bind");

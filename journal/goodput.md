@@ -77,3 +77,21 @@ So a host's figure is at least the size of the flows that lay within the period,
 | Reports the whole run's bytes, as `homa` does | Its goodput, times the share that those had of it over the whole run | If that takes out over a tenth, and the period is not the whole run |
 | Gets TCP, SCTP or reliable RDMA, and every program is given `{flows}` | Its goodput, times the share that its flows had of that over the whole run | If over a tenth could be headers and answers |
 | Gets UDP or a module's protocol, or runs in an experiment with other programs | The same | If the finished flows leave over 1% in doubt |
+
+## A player's datagrams
+
+`minimal` under 2% loss showed 14.5 MB of goodput for a flow of 5 MB: the stack counted every datagram, so the more a transport wasted, the better it looked beside TCP.
+Now the player reports its new bytes by ports and time, and each report is placed among what the stack saw come from those ports, from its own interval backward.
+
+| Weighed, and not built | Why not |
+|---|---|
+| The player's rows as the table | A batch that is read late shows more than the link carries. `homa` would show each message in one interval. |
+| Placing reports from the oldest bytes forward | Headers and repeats leave room in each interval, so the data drifts ever earlier. |
+| Final rows while the run goes on | A report may come at any time. A bound on that would lose a slow player's bytes, or depend on epochs. With no rows at all, a live report lost its figure, so the file has a draft until the end. |
+| Reporting the waste, and taking it off | It needs no owners, but a silent player's rows would look sound, and `homa` cannot count its waste. |
+| Asking each arrival's socket for its program | Linux's port does not tell it. The ports that others bind or connect to stand in; a client of theirs that does neither is missed beside a UDP player. |
+
+## A silent player beside one that reports
+
+With `rdma` beside `transport`, one report of two was no report, and the estimate for the whole host was in doubt by `transport`'s datagrams: the carried load was null.
+Each program's rows are now kept apart. Where all players of datagrams have reported, their sum is added to the estimate for the streams alone.

@@ -122,7 +122,10 @@ void Endpoint::accept(Inbound& in, const Datagram& datagram, Nanos now) {
   }
   const uint32_t base = in.received.base();
   if (header.packet > in.received.first_missing()) out_of_order.add(1);
-  if (in.received.insert(header.packet)) count_carried(datagram.body.size(), now);
+  if (in.received.insert(header.packet)) {
+    count_carried(datagram.body.size(), now);
+    count_new({in.flow->src, ntohs(datagram.from.sin_port), own_port_}, datagram.body.size(), now);
+  }
   in.recent.note(header.packet);
   if (in.received.base() != base) in.recent.forget_below(in.received.base());
 }

@@ -113,6 +113,7 @@ class Endpoint {
   }
 
   const Settings& settings_;
+  const uint16_t own_port_ = settings_.port_of(settings_.index);
   bool trimmable_;
   uint32_t head_bytes_;  // before the payload
   uint32_t payload_bytes_;

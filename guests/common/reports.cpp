@@ -8,6 +8,7 @@
 #include <charconv>
 #include <csignal>
 #include <cstdlib>
+#include <utility>
 
 namespace guest {
 namespace {
@@ -21,6 +22,31 @@ struct {
   std::atomic<bool> is_reported = false;
   sighandler_t earlier_handler = SIG_DFL;
 } carried;
+
+// The sums of the step that began at `step_from`. Origins that meet in the table only make more rows.
+struct {
+  int fd = -1;
+  Nanos from = 0, to = 0, step = 0, step_from = 0;
+  std::array<std::pair<Origin, uint64_t>, 61> sums{};
+} fresh;
+
+void write_new(std::pair<Origin, uint64_t>& sum) {
+  if (sum.second == 0) return;
+  std::array<char, 112> row{};
+  char* end = row.data();
+  const auto& [host, port, own_port] = sum.first;
+  for (const uint64_t cell : std::array<uint64_t, 5>{static_cast<uint64_t>(fresh.step_from), host, port,
+                                                     own_port, std::exchange(sum.second, 0)}) {
+    end = std::to_chars(end, end + 20, cell).ptr;
+    *end++ = ',';
+  }
+  end[-1] = '\n';
+  if (write(fresh.fd, row.data(), end - row.data()) != end - row.data()) die("cannot write new_bytes.csv");
+}
+
+void write_all_new() {
+  for (auto& sum : fresh.sums) write_new(sum);
+}
 
 // Without the library's streams, which a handler may not use.
 void append_row(const char* file, std::string_view name, uint64_t value) {
@@ -36,6 +62,7 @@ void append_row(const char* file, std::string_view name, uint64_t value) {
 
 void report() {
   if (carried.is_reported.exchange(true)) return;
+  write_all_new();
   carried.bytes_of_run ? append_row("carried.csv", "run", carried.bytes_of_run())
                        : append_row("carried.csv", "", carried.bytes.value());
   if (carried.report_counters != nullptr) carried.report_counters();
@@ -59,6 +86,10 @@ void report_at_the_end(const Settings& settings, void (*report_counters)()) {
   carried.from = settings.load_from;
   carried.to = settings.load_to;
   carried.report_counters = report_counters;
+  if (settings.goodput_step != 0) {
+    fresh = {must(open("new_bytes.csv", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666), "new_bytes.csv"),
+             settings.goodput_from, settings.goodput_to, settings.goodput_step};
+  }
   carried.earlier_handler = signal(SIGTERM, report_and_end);
   atexit(report_undisturbed);
 }
@@ -74,6 +105,17 @@ void report_counter(std::string_view name, uint64_t value) {
 
 void count_carried(uint64_t bytes, Nanos now) {
   if (carried.from <= now && now < carried.to) carried.bytes.add(bytes);
+}
+
+void count_new(const Origin& origin, uint64_t bytes, Nanos now) {
+  if (now >= fresh.to || now < fresh.from) return;
+  if (now >= fresh.step_from + fresh.step) {
+    write_all_new();
+    fresh.step_from = now - now % fresh.step;
+  }
+  auto& sum = fresh.sums[(origin.host * 7 + origin.port) % fresh.sums.size()];
+  if (sum.first != origin) write_new(sum);
+  sum = {origin, sum.second + bytes};
 }
 
 }  // namespace guest

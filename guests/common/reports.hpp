@@ -1,5 +1,6 @@
 // What a program tells the run when it exits or gets SIGTERM. carried.csv gets the bytes of flows that this
 // host received in the time over which the run reckons its load, and program_counters.csv its counters.
+// If its goodput is measured, new_bytes.csv gets those bytes too, as they come.
 #pragma once
 
 #include <atomic>
@@ -31,5 +32,16 @@ void report_whole_run_at_the_end(const Settings& settings, std::function<uint64_
 
 // Count each byte once.
 void count_carried(uint64_t bytes, Nanos now);
+
+// As its packets say. The ports are 0 unless they are UDP's.
+struct Origin {
+  uint32_t host = 0;
+  uint16_t port = 0, own_port = 0;
+
+  bool operator==(const Origin&) const = default;
+};
+
+// Likewise, for goodput.csv, of bytes that did not come over the stack's own streams.
+void count_new(const Origin& origin, uint64_t bytes, Nanos now);
 
 }  // namespace guest

@@ -108,8 +108,9 @@ struct Settings {
   uint32_t unmarked;  // a bit for each at which the NIC's transport would get no marks, unlike others
   std::optional<uint8_t> priority;  // if the experiment gives the program one
   Extent spraying, marking, trimming;
-  Nanos load_from, load_to;  // see reports.hpp
-  std::vector<Path> paths;   // by first host, from 0
+  Nanos load_from, load_to;                      // see reports.hpp
+  Nanos goodput_from, goodput_to, goodput_step;  // likewise
+  std::vector<Path> paths;                       // by first host, from 0
 
   // Set by for_nic().
   uint32_t nic_address = 0;  // in network byte order; 0 if hosts have one NIC

@@ -70,6 +70,8 @@ class HomaPlayer {
     for (;;) {
       take_messages();
       const Nanos now = clock_now();
+      for (const auto& [host, bytes] : uncounted_) count_new({host}, bytes, now);
+      uncounted_.clear();
       while (Flow* flow = player_.take_due(now)) start(*flow);
       const bool is_done = player_.all_finished() && !settings_.is_ended_by_the_run();
       const Nanos wait = is_done ? kLinger : std::max<Nanos>(player_.next_start() - now, 0);
@@ -207,6 +209,7 @@ class HomaPlayer {
     }
     if (flow != nullptr && pieces_received_[label.flow].insert(label.piece)) {
       socket_.count(request, sizeof label);
+      uncounted_.emplace_back(flow->src, request.bytes - sizeof label);
       if (pieces_received_[label.flow].size() == pieces_of(*flow)) {
         pieces_received_.erase(label.flow);
         player_.finish(*flow, clock_now());
@@ -233,6 +236,7 @@ class HomaPlayer {
   const uint32_t window_;  // or 0 for each flow's own
   FlowPlayer player_;
   HomaSocket socket_;
+  std::vector<std::pair<uint32_t, size_t>> uncounted_;  // new pieces since the clock was read, by sender
   std::vector<char> bytes_;
   std::vector<iovec> content_;
   std::unordered_map<uint32_t, Sending> sending_;  // both by flow

@@ -180,7 +180,8 @@ class SctpPlayer {
     Nanos path_until = 0;   // when that may change
     uint64_t moved = 0;
     bool is_stirred = false;
-    bool is_held = false;  // by its link
+    bool is_held = false;       // by its link
+    uint16_t senders_port = 0;  // known only at the receiver
   };
 
   // The library says which sockets have news, so that the others need not be asked.
@@ -248,10 +249,12 @@ class SctpPlayer {
   }
 
   void accept() {
-    Socket* socket = usrsctp_accept(listener_, nullptr, nullptr);
+    sockaddr_conn peer{};
+    socklen_t size = sizeof peer;
+    Socket* socket = usrsctp_accept(listener_, reinterpret_cast<sockaddr*>(&peer), &size);
     if (socket == nullptr) die("accept: %s", strerror(errno));
     usrsctp_set_non_blocking(socket, 1);
-    add({socket, nullptr, nullptr});
+    add({.socket = socket, .senders_port = Tunnel::udp_port_of(peer.sconn_addr)});
   }
 
   // Returns when a link next has room for a flow that it holds.
@@ -353,6 +356,7 @@ class SctpPlayer {
     }
     transfer.moved += bytes;
     count_carried(bytes, now);
+    count_new({transfer.flow->src, transfer.senders_port, settings_.port_of(settings_.index)}, bytes, now);
   }
 
   const Settings& settings_;

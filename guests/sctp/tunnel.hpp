@@ -24,6 +24,9 @@ class Tunnel {
     return path_of(ports_.take_for_flow_to(host), address);
   }
 
+  // The peer's, of such a path.
+  static uint16_t udp_port_of(void* path) { return ntohs(static_cast<Path*>(path)->address.sin_port); }
+
   // Sends what is queued, waits for at most `timeout`, and gives the library what arrived and the time that
   // has passed. True if anything arrived.
   bool exchange(Nanos timeout);

@@ -41,15 +41,21 @@ inline constexpr std::string_view kCompletionsFile = "completions.csv";
 // And that to which they append how many of their flows' bytes came in the load's period.
 inline constexpr std::string_view kCarriedFile = "carried.csv";
 
-// The emulator marks each program that writes to that, on a host that has several, by an empty file. Its name
-// is this and the program's place among the host's, from 0.
+// On a host with several programs, the emulator copies there what each writes to that. The name is this and
+// the program's place among the host's, from 0.
 inline constexpr std::string_view kCarriedByFile = "carried.by.";
+
+// Likewise named, an empty file marks each of several players that may get its flows' bytes outside streams.
+inline constexpr std::string_view kDatagramsByFile = "datagrams.by.";
+
+// That to which such players append which of their bytes were new, for goodput.csv.
+inline constexpr std::string_view kNewBytesFile = "new_bytes.csv";
 
 // And that to which they append counters of their own. A plainer name would meet a monitor's own file.
 inline constexpr std::string_view kCountersFile = "program_counters.csv";
 
-// On a host with several programs, the emulator copies there what each writes to that. Named like the marks
-// above.
+// On a host with several programs, the emulator copies there what each writes to that. Named like the
+// copies above.
 inline constexpr std::string_view kCountersByFile = "counters.by.";
 
 // The file in a host's output folder that has what its Linux printed.

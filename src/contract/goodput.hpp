@@ -37,9 +37,18 @@ struct GoodputWatch {
 
 // Since the last pause, and so no more than a host can hold.
 struct GoodputTotals {
-  uint32_t stream_bytes = 0;  // that a protocol of the stack has freed of repeats
-  uint32_t opaque_bytes = 0;  // that may hold a program's or a module's own headers and repeats
-  uint32_t load_bytes = 0;    // of both, in the load's period
+  uint32_t stream_bytes = 0;       // that a protocol of the stack has freed of repeats
+  uint32_t opaque_bytes = 0;       // that may hold a program's or a module's own headers and repeats
+  uint32_t load_bytes = 0;         // of both, in the load's period
+  uint32_t stream_load_bytes = 0;  // of those
+};
+
+// Who knows how many of a row's bytes are new. Stored.
+enum class GoodputBasis : uint8_t {
+  kStack,         // all count
+  kAwaitsReport,  // they are for a player, which tells
+  kUnknown,       // they are for a player, which does not
+  kReport,        // this is what a player has told. No host says so.
 };
 
 // With its receiver, a flow of goodput.csv.
@@ -47,6 +56,7 @@ struct FlowKey {
   NicId source;  // the first of its host, since that table goes by hosts
   uint16_t source_port = 0, destination_port = 0;
   uint8_t protocol = 0;
+  GoodputBasis basis{};
 
   bool operator==(const FlowKey&) const = default;
 };

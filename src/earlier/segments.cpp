@@ -80,7 +80,7 @@ struct StoredGoodput {
             .destination = NicId{destination},
             .source_port = source_port,
             .destination_port = destination_port,
-            .protocol = static_cast<uint32_t>(protocol),
+            .protocol = static_cast<uint16_t>(protocol),
             .bytes = bytes};
   }
 };

@@ -50,7 +50,7 @@ bool matches(const Path& name, const auto& patterns) {
 // Left by a native run in the experiment's folder. A guest that appended to it would report its rows again.
 bool is_result(const std::string& name) {
   return name == "completions.csv" || name == "carried.csv" || name == "program_counters.csv" ||
-         name == "series.csv" || contract::names_a_stream(name);
+         name == "series.csv" || name == "new_bytes.csv" || contract::names_a_stream(name);
 }
 
 // As a worker names a run's folder and its clock.

@@ -15,9 +15,17 @@ Period GoodputMeter::coming_in(const Bearer& bearer) const {
   return {bearer.time - port_.config.link_rates[bearer.nic].serialization(bearer.packet_bytes), bearer.time};
 }
 
-[[gnu::noinline]] void GoodputMeter::place_exactly(Bearer bearer, uint32_t bytes) {
-  port_.goodput.load_bytes += contract::share_during(watch_.load, coming_in(bearer), bytes);
+DatagramOwners& GoodputMeter::owners() {
+  if (owners_ == nullptr) owners_ = arena_.create<DatagramOwners>(arena_);
+  return *owners_;
+}
+
+[[gnu::noinline]] uint32_t GoodputMeter::place_exactly(Bearer bearer, uint32_t bytes, bool is_opaque) {
+  const auto in_load = static_cast<uint32_t>(contract::share_during(watch_.load, coming_in(bearer), bytes));
+  port_.goodput.load_bytes += in_load;
+  if (is_opaque && tabulates()) bearer.flow.basis = owners().basis_of(bearer.flow);
   tabulate(bearer, bytes);
+  return in_load;
 }
 
 [[gnu::noinline]] void GoodputMeter::tabulate(Bearer bearer, uint32_t bytes) {

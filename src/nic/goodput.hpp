@@ -8,6 +8,7 @@
 #include "contract/headers.hpp"
 #include "contract/port.hpp"
 #include "freestanding/ring.hpp"
+#include "nic/datagram_owners.hpp"
 
 namespace slowlight::nic {
 
@@ -57,14 +58,14 @@ class GoodputMeter {
   // For bytes that are sure to be no repeats.
   void count_stream(const Bearer& bearer, uint32_t bytes) {
     port_.goodput.stream_bytes += bytes;
-    place(bearer, bytes);
+    port_.goodput.stream_load_bytes += place(bearer, bytes, false);
   }
 
   void count_opaque(const Bearer& bearer, uint32_t bytes) {
     if (bearer.flow.protocol == contract::kProtocolIcmp) [[unlikely]]
       return tabulate(bearer, bytes);
     port_.goodput.opaque_bytes += bytes;
-    place(bearer, bytes);
+    place(bearer, bytes, true);
   }
 
   // Between these two, goodput.csv waits for what arrived at this time, which may yet count. It waits for
@@ -73,6 +74,7 @@ class GoodputMeter {
   void release(VirtualTime arrival);
 
   Arena& arena() const { return arena_; }
+  DatagramOwners& owners();
 
  private:
   struct Holds {
@@ -80,14 +82,14 @@ class GoodputMeter {
     uint64_t count;
   };
 
-  void place(const Bearer& bearer, uint32_t bytes) {
-    if (only_in_load_.covers(bearer.time)) {
-      port_.goodput.load_bytes += bytes;
-    } else if (watched_.covers(bearer.time)) {
-      place_exactly(bearer, bytes);
-    }
+  // Returns how many lie in the load's period.
+  uint32_t place(const Bearer& bearer, uint32_t bytes, bool is_opaque) {
+    if (!only_in_load_.covers(bearer.time))
+      return watched_.covers(bearer.time) ? place_exactly(bearer, bytes, is_opaque) : 0;
+    port_.goodput.load_bytes += bytes;
+    return bytes;
   }
-  void place_exactly(Bearer bearer, uint32_t bytes);
+  uint32_t place_exactly(Bearer bearer, uint32_t bytes, bool is_opaque);
   void tabulate(Bearer bearer, uint32_t bytes);
   void list(const contract::Receipt& receipt);
   Period coming_in(const Bearer& bearer) const;
@@ -99,7 +101,8 @@ class GoodputMeter {
   const contract::GoodputWatch watch_;
   Arena& arena_;
   void (*const flush_port_)();
-  Ring<Holds> holds_;  // by time
+  Ring<Holds> holds_;                 // by time
+  DatagramOwners* owners_ = nullptr;  // once there is anything to say
 
   // Last, beside what else every arrival touches.
   contract::Port& port_;

@@ -122,6 +122,15 @@ inline TableReader goodput_of(const Path& folder) {
   return {folder / "goodput.csv", "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps"};
 }
 
+// With an empty cell, every total and share would be too low.
+inline bool has_whole_goodput(const Path& folder) {
+  if (!exists(folder / "goodput.csv")) return false;
+  for (TableReader row = goodput_of(folder); row.next();) {
+    if (row.text(6).empty()) return false;
+  }
+  return true;
+}
+
 // The names of its two nodes.
 inline std::pair<std::string, std::string> ends_of_port(std::string_view port) {
   const size_t arrow = port.find('>');

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/guest_paths.hpp"
+#include "base/id_format.hpp"
+
 namespace slowlight {
 
 PortTable::PortTable(const OutputContext& context, Period window)
@@ -53,9 +56,11 @@ void PortTable::write(std::vector<PortSample> samples, VirtualTime end) {
 }
 
 GoodputTable::GoodputTable(const OutputContext& context)
-    : settings_(context.experiment.measure),
+    : context_(context),
+      settings_(context.experiment.measure),
       folder_(context.files.folder()),
-      table_(context.files, "goodput.csv", "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps") {
+      table_(context.files, kGoodputTableName, "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps"),
+      new_bytes_(context) {
   for (const HostId host : settings_.goodput_hosts) {
     for (const LinkId link : context.topology.links_of(node_of(host)))
       lag_ = std::max(lag_, context.topology.link(link).rate.serialization(context.topology.mtu()));
@@ -64,7 +69,11 @@ GoodputTable::GoodputTable(const OutputContext& context)
 }
 
 void GoodputTable::add_epoch(const CommittedEpoch& epoch) {
-  for (GoodputSample& sample : measurements_of<GoodputSample>(epoch.records)) {
+  std::vector<GoodputSample> samples = measurements_of<GoodputSample>(epoch.records);
+  std::ranges::copy(new_bytes_.reports_in(epoch.records), back_inserter(samples));
+  for (GoodputSample& sample : samples) {
+    if (sample.basis == contract::GoodputBasis::kAwaitsReport)
+      awaits_reports_from_ = std::min(awaits_reports_from_, sample.start);
     if (settings_.goodput_by_pair) sample.source_port = sample.destination_port = 0;
     if (const auto [row, is_new] = open_.try_emplace(sample.key(), sample); !is_new)
       row->second.bytes += sample.bytes;
@@ -72,41 +81,102 @@ void GoodputTable::add_epoch(const CommittedEpoch& epoch) {
   VirtualTime settled = epoch.records.end;
   for (const PendingGoodput& pending : measurements_of<PendingGoodput>(epoch.records))
     settled = std::min(settled, pending.first_arrival);
-  write_intervals_before(settings_.interval_start(std::max(settled - lag_, kTimeZero)), kNever);
-  park_intervals_before(settings_.interval_start(std::max(epoch.records.end - lag_, kTimeZero)));
+  if (!draft_offset_)
+    take_intervals_before(
+        std::min(settings_.interval_start(std::max(settled - lag_, kTimeZero)), awaits_reports_from_),
+        [&](const GoodputSample& sample) { add_to_row(sample, kNever); });
+  write_row(kNever);
+  table_.flush();
+  const VirtualTime whole_before = settings_.interval_start(std::max(epoch.records.end - lag_, kTimeZero));
+  park_intervals_before(whole_before);
+  if (awaits_reports_from_ == kNever) return;
+  undrafted_.insert(undrafted_.end(), samples.begin(), samples.end());
+  write_draft_before(whole_before -
+                     settings_.interval);  // a player reports an interval once the next has begun
 }
 
-void GoodputTable::finish(VirtualTime end) { write_intervals_before(kNever, end); }
+// It lacks what is reported or counted later.
+void GoodputTable::write_draft_before(VirtualTime limit) {
+  std::ranges::sort(undrafted_, {}, &GoodputSample::key);
+  const auto later = std::ranges::lower_bound(undrafted_, limit, {}, &GoodputSample::start);
+  DiskLists<GoodputSample> due(1, folder_);
+  for (const GoodputSample& sample : std::span(undrafted_.begin(), later)) {
+    if (sample.start >= std::max(drafted_before_, awaits_reports_from_)) due.append(0, sample);
+  }
+  undrafted_.erase(undrafted_.begin(), later);
+  drafted_before_ = limit;
+  if (due.size(0) == 0) return;
+  if (!draft_offset_) draft_offset_ = file_size(folder_ / kGoodputTableName);
+  due.seal();
+  NewBytes(context_, NewBytes::kDraft).settle(due, [&](const GoodputSample& sample) {
+    add_to_row(sample, kNever);
+  });
+  write_row(kNever);
+  table_.flush();
+}
+
+void GoodputTable::finish(VirtualTime end) {
+  if (draft_offset_) context_.files.resize(kGoodputTableName, *draft_offset_);
+  const auto write = [&](const GoodputSample& sample) { add_to_row(sample, end); };
+  take_intervals_before(awaits_reports_from_, write);
+  DiskLists<GoodputSample> rest(1, folder_);
+  take_intervals_before(kNever, [&](const GoodputSample& sample) { rest.append(0, sample); });
+  rest.seal();
+  new_bytes_.settle(rest, write);
+  write_row(end);
+  table_.flush();
+}
+
+std::optional<std::string> GoodputTable::warning() const {
+  if (!first_unknown_ || new_bytes_.warning()) return new_bytes_.warning();
+  return fmt::format(
+      "goodput.csv has empty cells, since only h{}'s player can tell its new bytes from repeats. Have it "
+      "append them to {}.",
+      *first_unknown_, kNewBytesFile);
+}
 
 Duration GoodputTable::measured_length(VirtualTime start, VirtualTime run_end) const {
   return interval_at(settings_, start).within(window_of(settings_)).within({.to = run_end}).length();
 }
 
-void GoodputTable::write_intervals_before(VirtualTime limit, VirtualTime run_end) {
-  const auto write_open_before = [&](const GoodputSample& next) {
-    while (!open_.empty() && open_.begin()->first < next.key())
-      write_row(open_.extract(open_.begin()).mapped(), run_end);
+void GoodputTable::take_intervals_before(VirtualTime limit,
+                                         const std::function<void(const GoodputSample&)>& take) {
+  const auto take_open_before = [&](const GoodputSample& next) {
+    while (!open_.empty() && open_.begin()->first < next.key()) take(open_.extract(open_.begin()).mapped());
   };
   if (parked_) parked_->seal();
   while (parked_ && parked_->at(0, parked_written_).start < limit) {
     GoodputSample row = parked_->at(0, parked_written_);
-    write_open_before(row);
+    take_open_before(row);
     if (const auto late = open_.extract(row.key())) row.bytes += late.mapped().bytes;
-    write_row(row, run_end);
+    take(row);
     if (++parked_written_ < parked_->size(0)) continue;
     parked_.reset();
     parked_written_ = 0;
   }
-  write_open_before({.start = limit});
-  table_.flush();
+  take_open_before({.start = limit});
 }
 
-void GoodputTable::write_row(const GoodputSample& row, VirtualTime run_end) {
+void GoodputTable::add_to_row(const GoodputSample& sample, VirtualTime run_end) {
+  if (sample.basis == contract::GoodputBasis::kReport) return;
+  if (row_ && row_->row() != sample.row()) write_row(run_end);
+  if (!row_) return void(row_ = sample);
+  row_->bytes += sample.bytes;
+  row_->basis = std::max(row_->basis, sample.basis);
+}
+
+void GoodputTable::write_row(VirtualTime run_end) {
   constexpr uint64_t kRowsPerFlush = 1 << 16;
-  if (static_cast<int64_t>(row.bytes) <= 0) return;  // models 4 and 5 took bytes back
-  table_.add_row("{},{},{},{},{},{},{},{:.6g}\n", to_ns(row.start), host_of(row.source),
-                 host_of(row.destination), row.protocol, row.source_port, row.destination_port, row.bytes,
-                 8000.0 * row.bytes / to_ps(measured_length(row.start, run_end)));
+  if (!row_) return;
+  const GoodputSample row = *std::exchange(row_, std::nullopt);
+  const bool is_known = row.basis != contract::GoodputBasis::kUnknown;
+  if (is_known && static_cast<int64_t>(row.bytes) <= 0) return;  // models 4 and 5 took bytes back
+  if (!is_known && !first_unknown_) first_unknown_ = host_of(row.destination);
+  table_.add_row("{},{},{},{},{},{},", to_ns(row.start), host_of(row.source), host_of(row.destination),
+                 row.protocol, row.source_port, row.destination_port);
+  is_known ? table_.add_row("{},{:.6g}\n", row.bytes,
+                            8000.0 * row.bytes / to_ps(measured_length(row.start, run_end)))
+           : table_.add_row(",\n");
   if (++rows_written_ % kRowsPerFlush == 0) table_.flush();
 }
 

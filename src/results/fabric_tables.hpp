@@ -4,6 +4,7 @@
 #include <map>
 
 #include "results/measurements.hpp"
+#include "results/new_bytes.hpp"
 #include "results/output.hpp"
 #include "results/periods.hpp"
 #include "results/table_file.hpp"
@@ -12,6 +13,7 @@
 namespace slowlight {
 
 inline constexpr const char* kMarkTableName = "marks.csv";
+inline constexpr const char* kGoodputTableName = "goodput.csv";
 
 // ports.csv and marks.csv
 class PortTable : public Output {
@@ -33,22 +35,27 @@ class PortTable : public Output {
 };
 
 // goodput.csv. A byte that waits behind a gap may yet add to its interval, so the table cannot go past it.
-// The gap may stay for the rest of the run, so the later rows wait on the disk.
+// The gap may stay for the rest of the run, so the later rows wait on the disk. So do all from the
+// first that awaits a player's report, which may come at any time. Meanwhile the file has a draft of those.
 class GoodputTable : public Output {
  public:
   explicit GoodputTable(const OutputContext& context);
   void add_epoch(const CommittedEpoch& epoch) override;
   void finish(VirtualTime end) override;
+  std::optional<std::string> warning() const override;
 
  protected:
   // The time over which the rate of the interval at `start` is taken.
   virtual Duration measured_length(VirtualTime start, VirtualTime run_end) const;
 
  private:
-  void write_intervals_before(VirtualTime limit, VirtualTime run_end);
-  void write_row(const GoodputSample& row, VirtualTime run_end);
+  void take_intervals_before(VirtualTime limit, const std::function<void(const GoodputSample&)>& take);
+  void add_to_row(const GoodputSample& sample, VirtualTime run_end);
+  void write_row(VirtualTime run_end);
+  void write_draft_before(VirtualTime limit);
   void park_intervals_before(VirtualTime limit);
 
+  const OutputContext& context_;
   const MeasureSettings& settings_;
   const Path folder_;
   TableFile table_;
@@ -58,6 +65,13 @@ class GoodputTable : public Output {
   std::optional<DiskLists<GoodputSample>> parked_;  // one list, in the table's order
   size_t parked_written_ = 0, rows_written_ = 0;
   VirtualTime parked_before_;
+  NewBytes new_bytes_;
+  VirtualTime awaits_reports_from_ = kNever;
+  std::vector<GoodputSample> undrafted_;  // samples and reports from `drafted_before_` on
+  VirtualTime drafted_before_;
+  std::optional<uint64_t> draft_offset_;  // in the file
+  std::optional<GoodputSample> row_;      // the samples so far of the next to be written
+  std::optional<HostId> first_unknown_;
 };
 
 }  // namespace slowlight

@@ -53,6 +53,21 @@ std::vector<std::vector<uint32_t>> players_of(const Experiment& experiment) {
   return players;
 }
 
+// Nothing unless some players have used datagrams, and each of those has reported the period.
+std::optional<uint64_t> reported_in_datagrams(const Path& folder, std::span<const uint32_t> players,
+                                              uint64_t bytes_max) {
+  std::optional<uint64_t> sum;
+  for (const uint32_t place : players) {
+    if (!exists(folder / fmt::format("{}{}", kDatagramsByFile, place))) continue;
+    const Path file = folder / fmt::format("{}{}", kCarriedByFile, place);
+    const auto rows =
+        is_regular_file(symlink_status(file)) ? sum_of_rows(read_file(file), bytes_max) : std::nullopt;
+    if (!rows || rows->in_run != 0) return std::nullopt;
+    sum = sum.value_or(0) + rows->in_period;
+  }
+  return sum;
+}
+
 // Beside those that are given the flows.
 bool has_other_programs(const Experiment& experiment) {
   return !std::ranges::all_of(experiment.programs, [](const ProgramSettings& program) {
@@ -67,9 +82,17 @@ uint64_t Loads::Host::carried_min() const {
                   carried_max());
 }
 
+uint64_t Loads::Host::estimate() const {
+  if (!in_datagrams) return share_of(goodput, due_to, run_goodput);
+  const uint64_t opaque = excess(goodput, stream_goodput);
+  const uint64_t due_in_streams = excess(due_to, share_of(run_opaque, *in_datagrams, opaque));
+  return std::min(*in_datagrams, opaque) +
+         share_of(stream_goodput, due_in_streams, excess(run_goodput, run_opaque));
+}
+
 // A program counts bytes when it reads them, a moment after they came, so its report may lie just outside.
 uint64_t Loads::Host::carried() const {
-  return std::clamp(reported.value_or(share_of(goodput, due_to, run_goodput)), carried_min(), carried_max());
+  return std::clamp(reported.value_or(estimate()), carried_min(), carried_max());
 }
 
 // What those who report the period got in the whole run is known only if they use streams.
@@ -95,6 +118,8 @@ void Loads::add_epoch(const Segment& records) {
     host_of(sample).goodput += sample.bytes;
     has_goodput_ = true;
   }
+  for (const StreamLoadSample& sample : measurements_of<StreamLoadSample>(records))
+    host_of(sample).stream_goodput += sample.bytes;
   for (const ReceiptSample& sample : measurements_of<ReceiptSample>(records)) {
     host_of(sample).run_goodput += sample.bytes;
     host_of(sample).run_opaque += sample.opaque_bytes;
@@ -131,6 +156,8 @@ std::optional<std::string> Loads::read_reports() {
     host.reported_by_some = rows.value_or(Report{}).in_period;
     if (rows && (!counts_reports || players[id].size() < 2 || std::ranges::all_of(players[id], has_written)))
       host.take_report(rows->in_period, rows->in_run);
+    if (rows && !host.reported)
+      host.in_datagrams = reported_in_datagrams(file.parent_path(), players[id], host.run_goodput);
     if (rows || warning) continue;
     warning = fmt::format(
         "The carried load ignores h{}'s {}. Write only whole numbers, one on each line and with no header, "
@@ -146,7 +173,7 @@ bool Loads::is_in_doubt() const {
   for (const Host& host : hosts_) {
     carried += host.carried();
     const uint64_t doubt = host.reported ? 0 : host.carried_max() - host.carried_min();
-    repeats += streams_are_flows ? std::min(doubt, host.run_opaque) : doubt;
+    repeats += streams_are_flows ? std::min(doubt, host.in_datagrams ? 0 : host.run_opaque) : doubt;
     headers += std::min(doubt, excess(host.run_goodput, host.due_to));
     if (host.is_apportioned)
       headers += std::min(host.carried_max() - host.carried_min(), host.goodput - host.carried());

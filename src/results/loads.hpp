@@ -3,7 +3,7 @@
 // Goodput and the finished flows bound them. Within those bounds they are what the host's players all say in
 // carried.csv, or else the share that flows had of its goodput in the whole run. That share is sound only
 // for streams, which hold no repeats. So without a report, other goodput gives a figure only if the bounds
-// all but meet.
+// all but meet. Where only the players of streams are silent, the two ways are joined.
 #pragma once
 
 #include "results/load_figures.hpp"
@@ -27,12 +27,15 @@ class Loads final : public LoadFigures {
     uint64_t inside_to = 0;                // of those that began and were done in the period
     uint64_t finished_to = 0, due_to = 0;  // of all flows
     uint64_t goodput = 0;                  // in the period
+    uint64_t stream_goodput = 0;           // of that; known only if it has several programs
     uint64_t run_goodput = 0, run_opaque = 0;
     std::optional<uint64_t> reported;  // by all its players
     uint64_t reported_by_some = 0;
-    bool is_apportioned = false;  // `reported` is the period's share of a report on the whole run
+    std::optional<uint64_t> in_datagrams;  // without `reported`: by all its players of those
+    bool is_apportioned = false;           // `reported` is the period's share of a report on the whole run
 
     void take_report(uint64_t in_period, uint64_t in_run);
+    uint64_t estimate() const;
     uint64_t carried_min() const;
     uint64_t carried_max() const { return std::min(goodput, under_way_to); }
     uint64_t carried() const;

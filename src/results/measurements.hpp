@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "contract/counts.hpp"
+#include "contract/goodput.hpp"
 #include "results/records.hpp"
 
 namespace slowlight {
@@ -136,10 +137,13 @@ struct GoodputSample {
   VirtualTime start;
   NicId source = 0, destination = 0;
   uint16_t source_port = 0, destination_port = 0;
-  uint32_t protocol = 0;
+  uint16_t protocol = 0;
+  contract::GoodputBasis basis{};
+  uint8_t unused = 0;
   uint64_t bytes = 0;
 
-  auto key() const { return std::tuple(start, source, destination, protocol, source_port, destination_port); }
+  auto row() const { return std::tuple(start, source, destination, protocol, source_port, destination_port); }
+  auto key() const { return std::tuple_cat(row(), std::tuple(basis)); }
 };
 
 // At an epoch's end, arrivals wait for their stack or for missing bytes. They may add to earlier intervals.
@@ -164,6 +168,15 @@ struct UnsentDrops {
 struct LoadSample {
   using Plain = void;
   static constexpr const char* kKind = "load";
+
+  uint64_t host = 0;
+  uint64_t bytes = 0;
+};
+
+// The part of that which came in streams. Only of a host with several programs.
+struct StreamLoadSample {
+  using Plain = void;
+  static constexpr const char* kKind = "load.streams";
 
   uint64_t host = 0;
   uint64_t bytes = 0;

@@ -1,6 +1,7 @@
 #include "supervisor/host.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.hpp"
 #include "base/prefetch.hpp"
@@ -34,6 +35,21 @@ void tell_of_load_period(std::vector<Launch>& programs, const Context& context) 
   }
 }
 
+// A player that sums its new bytes between multiples of the step keeps to the table's intervals.
+void tell_of_goodput_window(std::vector<Launch>& programs, const Context& context) {
+  const MeasureSettings& measure = context.experiment.measure;
+  const int64_t from_ns = context.traffic->clock_ns(measure.from), to = context.traffic->clock_ns(measure.to);
+  int64_t step_ns =
+      std::gcd(std::gcd(to_ns(measure.interval), context.traffic->clock_ns(kTimeZero)), from_ns);
+  if (measure.to < context.experiment.stop) step_ns = std::gcd(step_ns, to);
+  for (Launch& program : programs) {
+    if (!program.plays_flows) continue;
+    program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_STEP_NS={}", step_ns));
+    program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_FROM_NS={}", from_ns));
+    program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_TO_NS={}", to));
+  }
+}
+
 }  // namespace
 
 Host::Host(Context& context, HostId id, Block block)
@@ -50,6 +66,8 @@ void Host::configure() {
   const Experiment& experiment = context_.experiment;
   std::vector<Launch> programs = launch_for(experiment, id_);
   if (context_.traffic) tell_of_load_period(programs, context_);
+  if (context_.traffic && std::ranges::binary_search(experiment.measure.goodput_hosts, id_))
+    tell_of_goodput_window(programs, context_);
   const HostSettings& settings = experiment.host.of(id_);
   contract::HostConfig config{.id = id_,
                               .host_count = context_.topology.hosts(),

@@ -12,12 +12,13 @@ bool HostGoodput::take(contract::Port& port, const Context& context, HostId host
   totals_.stream_bytes += more.stream_bytes;
   totals_.opaque_bytes += more.opaque_bytes;
   totals_.load_bytes += more.load_bytes;
+  totals_.stream_load_bytes += more.stream_load_bytes;
   if (count > contract::Port::kReceiptsMax) return false;
   for (uint32_t i = 0; i < count; ++i) {
     const auto [start, bytes, flow] = read_once(port.receipts[i]);
-    if (!context.topology.has(flow.source)) return false;
+    if (!context.topology.has(flow.source) || flow.basis > contract::GoodputBasis::kUnknown) return false;
     const GoodputSample sample{
-        start, flow.source, nic_of(host), flow.source_port, flow.destination_port, flow.protocol};
+        start, flow.source, nic_of(host), flow.source_port, flow.destination_port, flow.protocol, flow.basis};
     samples_.try_emplace(sample.key(), sample).first->second.bytes += bytes;
   }
   return true;
@@ -33,9 +34,11 @@ void HostGoodput::count_for_flow(const contract::GoodputWatch& watch, Period who
 
 void HostGoodput::close_epoch(const contract::Port& port, const Context& context, HostId host,
                               Segment& segment) {
-  const auto [stream_bytes, opaque_bytes, load_bytes] = std::exchange(totals_, {});
+  const auto [stream_bytes, opaque_bytes, load_bytes, stream_load_bytes] = std::exchange(totals_, {});
   if (context.traffic) {
     add_measurement(segment, LoadSample{host, load_bytes});
+    if (stream_load_bytes != 0 && port.config.program_count > 1)
+      add_measurement(segment, StreamLoadSample{host, stream_load_bytes});
     if (stream_bytes + opaque_bytes != 0)
       add_measurement(segment, ReceiptSample{host, stream_bytes + opaque_bytes, opaque_bytes});
   }

@@ -18,7 +18,9 @@ class HostGoodput {
   // for the table.
   void count(const contract::GoodputWatch& watch, Period whole, uint32_t bytes, bool is_opaque) {
     (is_opaque ? totals_.opaque_bytes : totals_.stream_bytes) += bytes;
-    totals_.load_bytes += contract::share_during(watch.load, whole, bytes);
+    const uint64_t in_load = contract::share_during(watch.load, whole, bytes);
+    totals_.load_bytes += in_load;
+    if (!is_opaque) totals_.stream_load_bytes += in_load;
   }
   void count_for_flow(const contract::GoodputWatch& watch, Period whole, uint32_t bytes, GoodputSample flow);
 
@@ -27,7 +29,7 @@ class HostGoodput {
 
  private:
   struct Totals {
-    uint64_t stream_bytes = 0, opaque_bytes = 0, load_bytes = 0;
+    uint64_t stream_bytes = 0, opaque_bytes = 0, load_bytes = 0, stream_load_bytes = 0;
   };
 
   Totals totals_;  // of the epoch

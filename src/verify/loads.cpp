@@ -46,8 +46,7 @@ struct Report {
   }
 };
 
-std::optional<Report> reported_by(const Path& folder, size_t host, uint64_t received) {
-  const Path file = folder / fmt::format("hosts/h{}/carried.csv", host);
+std::optional<Report> reported_in(const Path& file, uint64_t received) {
   if (!is_regular_file(symlink_status(file)) || is_empty(file)) return {};
   std::ifstream rows(file);
   __uint128_t in_period = 0, in_run = 0;
@@ -95,6 +94,18 @@ bool have_all_reported(const Path& folder, size_t host, const std::vector<bool>&
     if (plays[place] && !exists(folder / fmt::format("hosts/h{}/carried.by.{}", host, place))) return false;
   }
   return true;
+}
+
+// Then only streams are left to estimate.
+bool are_datagrams_reported(const Path& folder, size_t host, size_t programs, uint64_t received) {
+  bool has_any = false;
+  for (size_t place = 0; place < programs; ++place) {
+    if (!exists(folder / fmt::format("hosts/h{}/datagrams.by.{}", host, place))) continue;
+    const auto report = reported_in(folder / fmt::format("hosts/h{}/carried.by.{}", host, place), received);
+    if (!report || report->in_run != 0) return false;
+    has_any = true;
+  }
+  return has_any;
 }
 
 }  // namespace
@@ -269,7 +280,8 @@ void Loads::check_carried(const Settings& settings) const {
     const LoadRow& row = rows[id];
     const Host& host = hosts_[id];
     const int64_t most = std::min(row.goodput, host.under_way_to);
-    const std::optional<Report> report = reported_by(record_.folder, id, row.run_goodput);
+    const std::optional<Report> report =
+        reported_in(record_.folder / fmt::format("hosts/h{}/carried.csv", id), row.run_goodput);
     const int64_t least = std::min(std::max({host.inside_to, report.value_or(Report{}).in_period,
                                              row.goodput + host.finished_to - row.run_goodput}),
                                    most);
@@ -279,14 +291,18 @@ void Loads::check_carried(const Settings& settings) const {
     const bool is_complete =
         !record_.rules.counts_reports || have_all_reported(record_.folder, id, players[id]);
     const std::optional<int64_t> reported = report && is_complete ? report->carried(row) : std::nullopt;
-    if (row.offered != offered[id] || row.carried != std::clamp(reported.value_or(by_share), least, most))
+    // No table tells the streams' part of the period's goodput, so such a figure is only held to its bounds.
+    const bool is_joined = report && !reported &&
+                           are_datagrams_reported(record_.folder, id, players[id].size(), row.run_goodput);
+    if (row.offered != offered[id] ||
+        row.carried != std::clamp(reported.value_or(is_joined ? row.carried : by_share), least, most))
       throw BadRecord("loads.csv and flows.csv disagree on the bytes for h{}", id);
     carried += row.carried;
     if (report && reported && !report->is_exact(row))
       headers += std::min(most - least, row.goodput - row.carried);
     if (reported) continue;
     doubt += most - least;
-    opaque_doubt += std::min(most - least, row.run_opaque);
+    opaque_doubt += is_joined ? 0 : std::min(most - least, row.run_opaque);
     headers += std::clamp<int64_t>(row.run_goodput - host.due_to, 0, most - least);
   }
   bool all_play = true;

@@ -113,6 +113,7 @@ class Rates {
       int64_t total = 0;
       int64_t within_load = 0;  // in the intervals that lie wholly in the load's period
       int64_t touching_load = 0;
+      bool has_unknown = false;
     };
     constexpr int64_t kProtocolIcmp = 1;
     std::vector<Host> hosts(record_.hosts.size());
@@ -122,9 +123,13 @@ class Rates {
       row.expect(id < hosts.size(), "there is no such host");
       Host& host = hosts[id];
       const Span part = part_of(row);
-      const int64_t bytes = row.integer(6);
       row.expect(row.integer(0) >= host.start_ns, "the interval is out of order");
       if (std::exchange(host.start_ns, row.integer(0)) != row.integer(0)) host.in_interval = 0;
+      if (row.text(6).empty() && row.text(7).empty()) {
+        host.has_unknown = true;
+        continue;
+      }
+      const int64_t bytes = row.integer(6);
       host.in_interval += bytes;
       row.expect(host.in_interval <= bytes_in(record_.host_rate_bps(id), part.length_ps()) + rounding_bytes_,
                  "h{} has more goodput than its link's rate allows", id);
@@ -142,8 +147,11 @@ class Rates {
     const bool covers_load = window_.from_ps <= load_.from_ps && window_.to_ps >= load_.to_ps;
     for (size_t id = 0; id < loads_.size(); ++id) {
       const Host& host = hosts[id];
+      // Of a player's datagrams the table has only what was new.
+      const bool is_sifted = exists(record_.folder / fmt::format("hosts/h{}/new_bytes.csv", id));
       if (loads_[id].goodput < host.within_load ||
-          (covers_load && host.total > 0 && loads_[id].goodput > host.touching_load))
+          (covers_load && host.total > 0 && !host.has_unknown &&
+           loads_[id].goodput - (is_sifted ? loads_[id].run_opaque : 0) > host.touching_load))
         throw BadRecord("goodput.csv and loads.csv disagree on the goodput of h{}", id);
     }
   }

@@ -48,7 +48,7 @@ TEST_F(Goodput, a_packet_counts_evenly_from_its_first_bit_to_its_last) {
                             {{kTimeZero + 1us, 0}, 64},
                             {{kTimeZero + 1us, 1}, 300},
                             {{kTimeZero + 1us, 2}, 350}}));
-  const auto [stream, opaque, load] = port_->goodput;
+  const auto [stream, opaque, load, in_streams] = port_->goodput;
   EXPECT_EQ(std::tuple(stream, opaque, load), std::tuple(1000, 500, 500 + 400));
 }
 

@@ -151,6 +151,7 @@ class File {
   WaitQueue waiters;
   int flags;
   const FileKind kind;
+  bool is_udp = false;
   uint16_t permissions = 0777;  // of a socket
 
  private:

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cstring>
 
 #include "base/guest_paths.hpp"
@@ -14,7 +13,9 @@
 #include "runtime/fs/mapped_files.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/link/link.hpp"
+#include "runtime/player_marks.hpp"
 #include "runtime/rdma.hpp"
+#include "runtime/text.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -26,28 +27,13 @@ constexpr uint64_t kKeptReportBytes = 16 << 10;
 
 bool is_report(const Node& file) {
   return link::port().config.has_traffic && file.parent == file_system().working_folder &&
-         file.name == kCompletionsFile && !file.data->mapped;
-}
-
-// The rows of reports do not say whose they are.
-void mark_writer(const Node& file, std::string_view bytes) {
-  const auto& config = link::port().config;
-  if (config.program_count < 2 || file.parent != file_system().working_folder) return;
-  const auto mark = [](Change change, std::string_view start, std::string_view data) {
-    char name[32];
-    char* const digits = name + start.copy(name, sizeof name);
-    link::journal(change,
-                  {name, std::to_chars(digits, std::end(name), current.process->files->program_index).ptr}, 0,
-                  data);
-  };
-  if (config.has_traffic && file.name == kCarriedFile) mark(Change::kCreate, kCarriedByFile, {});
-  if (file.name == kCountersFile) mark(Change::kAppend, kCountersByFile, bytes);
+         (file.name == kCompletionsFile || file.name == kNewBytesFile) && !file.data->mapped;
 }
 
 bool is_forgotten(const Node& file, uint64_t end) {
   if (file.from_launcher || !file.data->lacks_tail || std::min(end, file.size) <= kKeptReportBytes)
     return false;
-  note_unsupported("reading completions.csv beyond its first 16 KiB");
+  note_unsupported((Text() << "reading " << file.name << " beyond its first 16 KiB").view());
   return true;
 }
 
@@ -142,6 +128,7 @@ void mark_mover(const Node& entry, const Node* replaced) {
 NodeFile::NodeFile(Node& node, int flags) : File(FileKind::kNode, flags), node(node) {
   node.retain();
   if (!(flags & O_PATH)) announce(node, IN_OPEN);
+  if (writable()) mark_opener(node);
 }
 
 NodeFile::~NodeFile() {

@@ -1,7 +1,10 @@
 // The calls that make, name, connect and configure sockets.
+#include <netinet/in.h>
+
 #include "runtime/fd/descriptors.hpp"
 #include "runtime/kernel.hpp"
 #include "runtime/network_stack.hpp"
+#include "runtime/player_marks.hpp"
 #include "runtime/socket/socket.hpp"
 
 namespace slowlight::runtime {
@@ -20,11 +23,30 @@ long make_socket(int domain, int type, int protocol, File*& made) {
 
 bool is_valid_type(int type) { return static_cast<uint32_t>(type & ~kTypeFlags) <= SOCK_PACKET; }
 
+// Of an Internet socket whose arrivals count as they come, or else 0.
+int opaque_protocol(int domain, int type, int protocol) {
+  if ((domain != AF_INET && domain != AF_INET6) || protocol == IPPROTO_ICMP) return 0;
+  if (protocol == 0) return type == SOCK_DGRAM ? IPPROTO_UDP : 0;
+  const bool is_stream = protocol == IPPROTO_TCP || protocol == IPPROTO_MPTCP || protocol == IPPROTO_SCTP;
+  return is_stream && type != SOCK_RAW ? 0 : protocol;
+}
+
+// The port lies at the same place in both families' addresses.
+void note_port(int fd, GuestPtr<const void> address, bool is_peers) {
+  const File* file = descriptors().find(fd);
+  if (sockaddr_in named;
+      file != nullptr && file->is_udp && read_guest(named, address.as<const sockaddr_in>()))
+    mark_udp_port(__builtin_bswap16(named.sin_port), is_peers);
+}
+
 long sys_socket(int domain, int type, int protocol) {
   if (!is_valid_type(type)) return -EINVAL;
   File* made = nullptr;
   if (const long error = make_socket(domain, type & ~kTypeFlags, protocol, made)) return error;
   made->flags |= type & SOCK_NONBLOCK;
+  const int opaque = opaque_protocol(domain, type & ~kTypeFlags, protocol);
+  made->is_udp = opaque == IPPROTO_UDP;
+  if (opaque != 0) mark_datagram_user(opaque);
   return descriptors().install(made, type & SOCK_CLOEXEC);
 }
 
@@ -43,14 +65,18 @@ long sys_socketpair(int domain, int type, int protocol, GuestPtr<int> guest_fds)
   return descriptors().install_pair(first, second, type & SOCK_CLOEXEC, guest_fds);
 }
 
-template <long (Socket::*kMethod)(const SocketAddress&)>
+template <long (Socket::*kMethod)(const SocketAddress&), bool kIsPeers>
 long sys_with_address(int fd, GuestPtr<const void> guest_address, int bytes) {
   SocketRef socket;
   SocketAddress address;
+  note_port(fd, guest_address, kIsPeers);
   if (!socket.find(fd)) return socket.pass_on();
   if (const long error = address.read_from(guest_address, bytes)) return error;
   return (*socket.*kMethod)(address);
 }
+
+constexpr auto sys_bind = sys_with_address<&Socket::bind, false>;
+constexpr auto sys_connect = sys_with_address<&Socket::connect, true>;
 
 template <long (Socket::*kMethod)(SocketAddress&)>
 long sys_name(int fd, GuestPtr<void> guest_address, GuestPtr<socklen_t> guest_bytes) {
@@ -128,8 +154,8 @@ long sys_getsockopt(int fd, int level, int name, GuestPtr<void> guest_value,
 
 SYSCALL(socket, sys_socket);
 SYSCALL(socketpair, sys_socketpair);
-SYSCALL(bind, sys_with_address<&Socket::bind>);
-SYSCALL(connect, sys_with_address<&Socket::connect>);
+SYSCALL(bind, sys_bind);
+SYSCALL(connect, sys_connect);
 SYSCALL(getsockname, sys_name<&Socket::local_name>);
 SYSCALL(getpeername, sys_name<&Socket::peer_name>);
 SYSCALL(listen, sys_listen);

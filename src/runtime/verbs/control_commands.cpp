@@ -1,4 +1,5 @@
 #include "runtime/fd/descriptors.hpp"
+#include "runtime/player_marks.hpp"
 #include "runtime/text.hpp"
 #include "runtime/verbs/device_file.hpp"
 #include "runtime/verbs/registered_memory.hpp"
@@ -211,6 +212,7 @@ long make_queue_pair(Context& context, const ib_uverbs_create_qp& command) {
                        : command.qp_type == IBV_QPT_RAW_PACKET ? "IBV_QPT_RAW_PACKET"
                                                                : "XRC, or a driver's own queue pairs");
   }
+  if (command.qp_type == IBV_QPT_UD) mark_datagram_user(0);
   auto* domain = context.find<Domain>(command.pd_handle);
   auto* sent = context.find<Completions>(command.send_cq_handle);
   auto* received = context.find<Completions>(command.recv_cq_handle);

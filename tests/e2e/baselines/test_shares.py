@@ -27,7 +27,7 @@ def test_hpcc_flows_from_unequal_nics_do_not_fall_into_step(lab, latency):
     measure = {"goodput": 0, "interval": "20ms", "from": "20ms"}
     rows = lab.run({**settings, "stop": "40ms", "measure": measure}).table("goodput.csv")
     low, high = sorted(float(row["gbps"]) for row in rows)
-    assert high < 1.25 * low and high + low > 90
+    assert high < 1.25 * low and high + low > 90 * 4096 / (4096 + 32)
 
 
 def test_hpcc_paces_a_lone_flow_alike_under_every_seed(lab):

@@ -107,13 +107,13 @@ def test_an_overload_carries_what_arrived_within_the_period(lab, player):
     carried = verified(lab, settings).summary["flows"]["carried_load"]
     measured = verified(lab, {**settings, "measure": {"goodput": "all", "interval": "100us"}})
     assert 0.85 < carried < 0.98
-    # Each of the two hosts got its flows, and beside them the player's own headers and answers.
+    # Each of the two hosts got its flows, and over TCP the player's own headers and answers too.
     expected = 0
     for host in range(2):
         flows = [row for row in measured.table("flows.csv") if row["dst"] == str(host)]
         goodput = [row for row in measured.table("goodput.csv") if row["dst"] == str(host)]
         own = sum(column(flows, "bytes")) / sum(column(goodput, "bytes"))
-        assert 0.98 < own < 1
+        assert 0.98 < own < 1 if player == "tcp" else own == 1
         expected += own * sum(column([row for row in goodput if int(row["start_ns"]) < 1_100_000], "bytes"))
     assert carried == pytest.approx(expected / 25e6, rel=1e-6 if player == "tcp" else 0.01)  # it reports
 
