@@ -91,16 +91,19 @@ void set_timeouts(Socket* socket, Nanos round_trip) {
                    .sinit_max_init_timeo = static_cast<uint16_t>(std::min<uint32_t>(most_ms, UINT16_MAX))});
 }
 
-// Where a queue holds all their windows, flows share a link as their send buffers do. So all have one size,
+void set_buffer(Socket* socket, int name, int bytes) {
+  must(usrsctp_setsockopt(socket, SOL_SOCKET, name, &bytes, sizeof bytes), "setsockopt");
+}
+
+// Where a queue holds all their windows, flows share a link as their buffers do. So all have one size,
 // whatever their own NICs and paths: two of the longest round trips at the fastest NIC. Only a flow on a
-// still longer detour has more. The receive buffer is no limit, since a handshake does not name its flow.
+// still longer detour has more.
 void set_buffers(Socket* socket, const Settings& settings, Nanos round_trip) {
   const double bytes_per_ns = std::max(settings.fastest_bps / 8e9, 1 / settings.ns_per_byte);
   const double path_bytes =
       static_cast<double>(std::max(round_trip, settings.network_round_trip)) * bytes_per_ns;
   const auto bytes = static_cast<int>(std::clamp<double>(2 * path_bytes, kBufferBytesMin, kBufferBytesMax));
-  must(usrsctp_setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes), "SO_SNDBUF");
-  must(usrsctp_setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &kBufferBytesMax, sizeof(int)), "SO_RCVBUF");
+  for (const int name : {SO_SNDBUF, SO_RCVBUF}) set_buffer(socket, name, bytes);
 }
 
 void configure_stack() {
@@ -142,6 +145,8 @@ class SctpPlayer {
     report_at_the_end(settings, report_counters);
     tunnel_.wake_for(player_.starts_descriptor());
     listener_ = open_socket(sctp_address(nullptr, kSctpPort), settings.longest_round_trip());
+    // The handshake's window ends slow start, and a handshake does not tell whether its flow is on a detour.
+    set_buffer(listener_, SO_RCVBUF, kBufferBytesMax);
     if (usrsctp_listen(listener_, SOMAXCONN) != 0) die("listen: %s", strerror(errno));
   }
 
@@ -277,7 +282,7 @@ class SctpPlayer {
     Socket* socket = stirred_.front();
     stirred_.pop_front();
     Transfer& transfer = transfers_.at(socket);
-    if (transfer.receiver != nullptr && now >= transfer.path_until) follow_path(transfer, now);
+    if (transfer.flow != nullptr && now >= transfer.path_until) follow_path(transfer, now);
     if (transfer.receiver != nullptr && !transfer.is_held) send(transfer);
     if (!receive(transfer, now)) {
       transfer.is_stirred = false;
