@@ -96,6 +96,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The floor under fresh payloads](fresh-payloads.md)
 - [When hosts are cut by work, and the floor of small experiments](cuts-by-work.md)
 - [The bundled transport](bundled-transport.md)
+- [A fault that strikes no packet changes no flow](idle-faults.md)
 - [The cost of open flows in the bundled transports](cost-of-open-flows.md)
 - [Jobs, and flows that wait](jobs-and-waits.md)
 - [Collectives as schedules](collectives.md)

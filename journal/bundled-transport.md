@@ -75,10 +75,11 @@ overtakes queued data, so its timestamp must not count as proof that earlier pac
 |---|---|
 | Window | It follows the round trip of the flow's own path, and has no other limit. `transport` gives a slower sender only the credit that its link can use. |
 | Path | Each of 256 successive flows to one host leaves from another UDP port, so ECMP and flowlets place them independently. So do those of `sctp`. |
-| Loss | A packet is lost once another has arrived that was sent, at the same priority, later by the present round trip and two to four times the worst reordering that the flow has seen. Where packets take several paths and only overflows lose them, it is at least the time of the shallowest full queue. So on one path nothing is repeated that was not lost. A flow that is sprayed over one very slow path is as slow to repair its losses. |
+| Loss | A packet is lost once another has arrived that was sent, at the same priority, later by the present round trip and two to four times the worst reordering that the flow has seen. For `ndp` it is at least 1 ms. So on one path nothing is repeated that was not lost. A flow that is sprayed over one very slow path is as slow to repair its losses. |
 | Probes | A flow that cannot send probes after two round trips, and no sooner than the receiver's link could carry four packets of each of its flows. Each probe doubles the wait, up to 64 round trips or 100,000 times a probe's time on the link, if that is longer. |
 | End | In Slowlight a host serves until the run ends. Outside it, one whose flows are done exits after a silence of 32 such longest waits, and at least 1 s. |
 
 `hpcc` extends its paper to wide incasts, where a flow sends less than a packet in a round trip. It then spreads a queue over the time between two of its
 readings, counts the five additive steps in round trips, and keeps at least a thousandth of the link's rate. All flows have one base round trip, the longest of any of them,
 and one additive step: 80 bytes in that, and more beyond 13 µs or if the slowest NIC has over 100 Gb/s. It compares only readings that are 200 ns or more apart.
+The guest also [delays competing packets a little, and does not count the first two in a queue](bugs/hpcc-favours-faster-nics.md).

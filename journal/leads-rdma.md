@@ -17,7 +17,7 @@
 | NSCC has 256 rows of `goodput.csv` | As the manual says; `goodput_by: pair` joins them. |
 | Timeouts of whole milliseconds lock onto a flapping link | Repeated: with an outage every 1 ms, an `sctp` flow had not ended after 3 s, and with one every 1.037 ms it had a slowdown of 41. That follows from exact clocks and an exact period. Left. |
 | An unreached cool-down moves DCTCP's tail | Not repeated in one try: 20 and 40 ms gave the same figures. |
-| `sctp` on Linux drops packets in an all-to-all | [A bug, and open](bugs/sctp-overflows-its-socket-on-linux.md) |
+| `sctp` on Linux drops packets in an all-to-all | [A bug, since fixed](bugs/sctp-overflows-its-socket-on-linux.md) |
 
 ## `sctp` at half load
 

@@ -8,4 +8,4 @@ We have not measured a real NIC's spread. NVIDIA's manual of adaptive retransmis
 If marks begin at 400 kB of a 500 kB queue, two flows of 10 MB still fail on two seeds of three, where 16 did. Seven retries are all that verbs allow. The summary advised only to raise `stop`, and now names the cause.
 
 **With PFC,** a NIC's timer runs on through pauses, and ours still does. But the player's timeout of 4 ms was our choice, and a 1,023-to-1 incast at 25 Gb/s repeated 827,000 packets, lost none, and took 3.8 times too long.
-Where nothing can be lost or reordered, its default is now 16 times longer, which is perftest's 67 ms. A long timeout everywhere would make each lost last packet cost that much.
+Where switches neither drop nor reorder, [whatever the faults](../idle-faults.md), its default is now 16 times longer, which is perftest's 67 ms. A long timeout everywhere would make each lost last packet cost that much.

@@ -3,8 +3,9 @@
 - **Found by:** a test of the baselines against arithmetic and the manual
 - **How it showed:** With spraying and no drop, `transport` repeated hundreds of packets, and `ndp` failed the run.
 - **Cause:** A new flow has seen no reordering, and judged by the round trip of its quickest path.
-- **Fix:** Where only overflows lose packets, a hint gives the time of the shallowest full queue, and no packet is given up that is overtaken by less. After a real overflow the round trip is about that long anyway.
-  With faults that lose packets, or a queue that a higher priority starves for longer, a late packet can still pass for lost.
-- **Test:** `tests/e2e/baselines/test_players.py`, `test_a_packet_that_is_sprayed_into_a_longer_queue_is_not_lost`
-- **Cost:** Under spraying and deep buffers, a loss in a host's socket is repaired later.
-- **What remains is shown by:** `tests/faults/known_bugs/baselines/late-packets-pass-for-lost`
+- **First fix, undone:** A hint gave the time of the shallowest full queue, and no packet was given up that was overtaken by less. It was withheld beside a lossy fault, so a fault that struck nothing
+  changed the flows. Always giving it raised the 99th percentile of slowdown from 4.5 to 40, under 0.1% loss and deep buffers.
+- **Fix:** There is no hint. `transport`'s 377 repeats in 184,000 packets are its own, with or without a fault. `ndp` goes by a timeout of 1 ms, so it repeats none.
+  [Three more ways](../idle-faults.md) led from an idle fault to a player.
+- **Test:** `tests/e2e/baselines/test_idle_faults.py`, and in `test_players.py` `test_ndp_takes_no_packet_for_lost_that_is_sprayed_into_a_longer_queue`
+- **Cost:** `ndp` repairs a fault's loss after 1 to 2 ms. In the evaluation's failing link, its last flow takes 1.84 ms for 1.67.

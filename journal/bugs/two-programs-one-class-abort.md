@@ -7,3 +7,4 @@
 - **Why that is not known at load:** `./own {index} {flows}` is the same entry whether it plays or only reads the list, which the test below does with `cp`. Only its reports tell, and the first duplicate fails the run, so no figure is wrong.
 - **Test:** `tests/e2e/traffic/test_as_written.py`, `test_each_flow_has_one_player`
 - **Cost:** None
+- **So that is the rule,** and `test_an_own_player_beside_another_of_its_class_fails_by_name` holds it.
