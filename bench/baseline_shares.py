@@ -84,7 +84,8 @@ def settings_of(name: str, pattern: Pattern, stop_ms: int) -> Settings:
             "stop": f"{stop_ms}ms"}
 
 
-def play(name: str, pattern_name: str, pattern: Pattern, options: argparse.Namespace) -> Row:
+def play(name: str, pattern_name: str, patterns: dict[str, Pattern], options: argparse.Namespace) -> Row:
+    pattern = patterns[pattern_name]
     starts = itertools.chain(pattern.starts_us, itertools.repeat(100))
     flows = "".join(f"{source},{destination},endless,{start * 1000}\n"
                     for (source, destination), start in zip(pattern.fair_gbps, starts))
@@ -115,7 +116,7 @@ def main() -> None:
     patterns |= {f"seed-{seed}": draw_pattern(seed) for seed in seeds}
     cells = itertools.product(SWITCHES if options.figure == "all" else [options.figure], patterns)
     with ThreadPoolExecutor(options.jobs) as pool:
-        rows, judged = itertools.tee(pool.map(lambda cell: play(*cell, patterns[cell[1]], options), cells))
+        rows, judged = itertools.tee(pool.map(lambda cell: play(cell[0], cell[1], patterns, options), cells))
         print_table(rows)
     sys.exit(any(row["verdict"] != "right" for row in judged))
 
