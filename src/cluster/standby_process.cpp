@@ -41,8 +41,7 @@ std::string shown(const Path& folder, const char* key) {
 }
 
 // How the folder's run has ended, if that is for good.
-std::optional<Outcome> final_end_in(OutputFolder& folder) {
-  const std::string status = shown(folder.path(), "status");
+std::optional<Outcome> final_end_in(OutputFolder& folder, const std::string& status) {
   if (status != "complete" && status != "aborted") return std::nullopt;
   const auto history = survey_history(folder.ledger());
   if (!history) return std::nullopt;
@@ -90,14 +89,8 @@ class StandbyProcess final : private Follower::Network {
     return follower_.verdict().value();
   }
 
-  // The folder tells how its run ended, and no coordinator has said otherwise.
-  bool keeps_earlier_end() const {
-    const std::string status = shown(folder_.path(), "status");
-    return !was_welcomed_ && (status == "complete" || status == "aborted");
-  }
-
   bool has_run() { return folder_.ledger().status_of(kRunFile).has_value(); }
-  const std::optional<Outcome>& final_end() const { return final_end_; }
+  const std::optional<Outcome>& final_end() const { return settings_.final_end; }
   const transport::NetAddress& listen() const { return listen_; }
   const std::string& coordinator_host() const { return coordinator_host_; }
 
@@ -131,12 +124,15 @@ class StandbyProcess final : private Follower::Network {
       folder_.mark().note_storing_files();
     }
     fs::permissions(ledger.path(), fs::perms::owner_all);  // as of an earlier coordinator
+    const std::string status = shown(path, "status");
     return {identify_folder(ledger),
             static_cast<uint32_t>(random_word()),
             view_of_files(),
             term,
             options_.join_timeout > 0s ? std::optional(options_.join_timeout) : std::nullopt,
-            [&ledger] { return ledger.calls().begun; }};
+            [&ledger] { return ledger.calls().begun; },
+            status == "complete" || status == "aborted",
+            final_end_in(folder_, status)};
   }
 
   // Until it takes over, its port tells the next standby to be patient, and a `resume` what to expect.
@@ -186,32 +182,18 @@ class StandbyProcess final : private Follower::Network {
 
   void on_found(const transport::ConnectionPtr& connection, const transport::NetAddress& address) {
     coordinator_ = connection;
-    has_connected_ = true;
     connection->handlers.on_heard = [this] { follower_.on_heard(); };
     connection->handlers.on_closed = [this](const std::string& cause, bool) { follower_.disconnect(cause); };
     connection->handlers.on_message = [this, address](const Bytes& bytes) {
       auto note = decode<Note>(bytes);
-      if (std::holds_alternative<note::Welcome>(note)) {
-        coordinator_host_ = address.host;
-        was_welcomed_ = true;
-      }
+      if (std::holds_alternative<note::Welcome>(note)) coordinator_host_ = address.host;
       if (const auto* wait = std::get_if<note::Wait>(&note);
           wait && !wait->heir.empty() && wait->heir != own_address() &&
           places_.emplace(wait->heir, locate(wait->heir, address.host)).second)
         notify(fmt::format("waiting behind the standby at {}", wait->heir));
-      // That coordinator has this run, and is behind. To follow it would take a finished folder apart.
-      if (std::holds_alternative<note::Welcome>(note) && final_end_) return follower_.end(*final_end_);
       follower_.on_note(std::move(note));
     };
     follower_.on_connected(address.text(), own_address());
-  }
-
-  void on_failed(const std::string& address, const std::string& cause, bool refused) {
-    if (has_connected_) return;
-    if (refused)
-      return follower_.end({Outcome::Status::kRefused, fmt::format("cannot join {}: {}", address, cause)});
-    if (std::exchange(last_cause_, cause) != cause)
-      notify(fmt::format("waiting for a coordinator at {}: {}", address, cause));
   }
 
   void send(const Note& note) override { coordinator_->send(encode(note)); }
@@ -232,14 +214,13 @@ class StandbyProcess final : private Follower::Network {
   transport::Listener port_{io_, listen_, waiting_room()};
   OutputFolder folder_{options_.output};
   Follower::Settings settings_ = open_folder();
-  std::optional<Outcome> final_end_ = final_end_in(folder_);
   ThreadExecutor executor_{io_};
   Follower follower_{settings_, folder_.ledger(), executor_, *this};
-  Seeker seeker_{
-      io_,
-      transport::Service::kFollow,
-      token_,
-      {std::bind_front(&StandbyProcess::on_found, this), std::bind_front(&StandbyProcess::on_failed, this)}};
+  Seeker seeker_{io_,
+                 transport::Service::kFollow,
+                 token_,
+                 {std::bind_front(&StandbyProcess::on_found, this),
+                  std::bind_front(&Follower::on_call_failed, &follower_)}};
   Canvasser canvasser_{io_, token_, std::bind_front(&Follower::on_vote, &follower_)};
   DiskWatch watch_{io_, folder_.ledger()};
   StopSignals signals_{io_};
@@ -247,10 +228,7 @@ class StandbyProcess final : private Follower::Network {
 
   transport::ConnectionPtr coordinator_;
   std::string coordinator_host_;
-  bool has_connected_ = false;
-  bool was_welcomed_ = false;
   bool is_stopped_ = false;  // by a signal
-  std::string last_cause_;
 };
 
 // Tells the voters of the new term, since some may still be waiting for the old coordinator's orders.
@@ -283,8 +261,7 @@ Outcome run_standby(const StandbyOptions& options) {
                  end->status == Outcome::Status::kComplete ? "complete" : "failed");
     return *end;
   }
-  if (verdict.end && (verdict.end->status == Outcome::Status::kRefused || verdict.is_replaced ||
-                      process->keeps_earlier_end() || !process->has_run())) {
+  if (verdict.leaves_folder || (verdict.end && !process->has_run())) {
     if (verdict.end->status != Outcome::Status::kComplete) return *verdict.end;
     return {Outcome::Status::kRefused, "the run was over before this standby had a copy."};
   }

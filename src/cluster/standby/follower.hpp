@@ -2,9 +2,41 @@
 #pragma once
 
 #include "cluster/protocol/executor.hpp"
+#include "cluster/protocol/states.hpp"
 #include "cluster/standby/ledger_copy.hpp"
 
 namespace slowlight {
+namespace following {
+
+// It has yet to reach anyone.
+struct Calling {
+  std::string last_cause;
+};
+struct Alone {
+  using After = From<struct Connected, struct Welcomed, struct Summoned>;
+};
+struct Connected {
+  using After = From<Calling, Alone>;
+  std::string coordinator;
+  WallDuration silence{}, since_spoken{};
+  bool has_heard = false;  // anything, since it last spoke
+};
+struct Welcomed : Connected {
+  using After = From<Connected>;
+  bool has_agreed = false;
+  bool is_called = false;  // upon to take over, by a coordinator that has no workers
+};
+// It has won that vote, and waits out the leases.
+struct Summoned {
+  using After = From<Alone>;
+};
+struct Decided {
+  using After = From<Calling, Alone, Connected, Welcomed, Summoned>;
+  std::optional<Outcome> end;
+  bool is_replaced = false;  // by a `resume` that it cannot follow, and that may want its folder
+};
+
+}  // namespace following
 
 class Follower {
  public:
@@ -26,6 +58,8 @@ class Follower {
     Term term;                                                // that the ledger has
     std::optional<WallDuration> join_timeout;                 // in place of the coordinator's
     std::function<uint64_t()> disk_calls = [] { return 0; };  // a count that rises unless the disk hangs
+    bool shows_end = false;                                   // its folder tells how the run ended
+    std::optional<Outcome> final_end;                         // if that is for good
   };
 
   struct Verdict {
@@ -34,7 +68,7 @@ class Follower {
     Charter charter;
     note::Pact pact;  // that it has won
     Interregnum interregnum;
-    bool is_replaced = false;  // by a `resume` that it cannot follow, and that may want its folder
+    bool leaves_folder = false;  // as it is, and writes no results there
   };
 
   // The references outlive it, and it may be destroyed once it has a verdict.
@@ -42,6 +76,7 @@ class Follower {
 
   // ---- From the connection to the coordinator, which the caller makes again whenever it is lost.
   void on_connected(const std::string& coordinator, const std::string& own_address);
+  void on_call_failed(const std::string& coordinator, const std::string& cause, bool is_refused);
   void on_heard();
   void on_note(Note note);
   void disconnect(const std::string& cause);
@@ -57,21 +92,22 @@ class Follower {
   RunId run() const { return office_.term.run; }
   RunPolicy policy() const;
   bool has_pact() const { return ballot_.has_value(); }
-  bool wants_connection() const { return stage_ == Stage::kAlone && !is_called_ && !disk_hangs(); }
+  bool wants_connection() const { return state_.is<following::Calling, following::Alone>() && !disk_hangs(); }
   std::optional<Verdict> verdict() const;
 
  private:
-  enum class Stage : uint8_t { kAlone, kConnected, kWelcomed, kDecided };
-
+  following::Connected* line();  // null unless it has one
+  bool is_led() const;           // and not called upon
   void on_welcome(note::Welcome welcome);
   void on_beat(const note::Beat& beat);
   void await_leases(WallDuration delay);
+  void speak(const Note& note);
   void keep_alive(WallDuration elapsed);
   void canvass(WallDuration elapsed);
   bool has_won() const { return ballot_ && ballot_->is_won_by(Side::kStandby); }
   bool disk_hangs() const { return stalled_ >= charter_.policy.failure_timeout / 2; }
   void take_over_if_due();
-  void hang_up(Stage next);
+  void hang_up(auto next);
   // What it returns is sent, unless the connection has ended by then.
   void in_background(std::function<Note()> work);
   void store_office();
@@ -82,27 +118,21 @@ class Follower {
   Network& network_;
   LedgerReceiver receiver_{ledger_};  // used in JobQueue::kCommit only
 
-  Stage stage_ = Stage::kAlone;
+  States<following::Calling, following::Alone, following::Connected, following::Welcomed, following::Summoned,
+         following::Decided>
+      state_;
   uint64_t connections_ = 0;  // that have ended
-  std::string dialed_;
   Office office_{settings_.term};
   Charter charter_;
   std::optional<Ballot> ballot_;
-  bool has_agreed_ = false;  // on this connection
-  bool is_called_ = false;   // upon to take over, by a coordinator that has no workers
-  bool has_heard_ = false;   // anything, since it last spoke
-  bool is_replaced_ = false;
-  std::optional<Outcome> end_;
 
   // Instants, by the executor's clock.
   Interregnum interregnum_;
   WallDuration leased_until_{};
-  WallDuration left_at_{};                // when it last ceased to follow
+  std::optional<WallDuration> left_at_;   // when it last ceased to follow
   std::optional<WallDuration> asked_at_;  // by a `resume`
 
   uint64_t disk_calls_ = 0;
-  WallDuration silence_{};
-  WallDuration since_spoken_{};
   WallDuration alone_{};
   WallDuration stalled_{};  // since the disk last answered, while there is a job
   WallDuration since_canvass_{};
