@@ -18,6 +18,7 @@
 #include "cluster/store/local_disk.hpp"
 #include "cluster/worker/allegiance.hpp"
 #include "cluster/worker/claim.hpp"
+#include "cluster/worker/membership.hpp"
 #include "cluster/worker/partition_session.hpp"
 #include "cluster/worker/siblings.hpp"
 #include "cluster/worker/state_place.hpp"
@@ -29,10 +30,11 @@ namespace {
 
 constexpr WallDuration kTick = 50ms;
 
-class WorkerProcess final : private Worker::Machine {
+class WorkerProcess final : private Membership {
  public:
   explicit WorkerProcess(const WorkerOptions& options, const std::string& secret)
-      : options_(options),
+      : Membership(options.join, options.join_timeout),
+        options_(options),
         coordinator_address_(transport::NetAddress::parse(options.join)),
         token_(secret),
         siblings_(options, secret),
@@ -57,115 +59,71 @@ class WorkerProcess final : private Worker::Machine {
     }
     if (!options.or_join.empty()) allegiance_.add_heir(transport::NetAddress::parse(options.or_join));
     await_signal();
-    join();
+    call();
   }
 
   bool run() {
     io_.run();
     if (worker_.has_given_notice() && success_) siblings_.await_exits();
-    if (error_) std::rethrow_exception(error_);
+    if (failure()) std::rethrow_exception(failure());
     return success_ && !(options_.fails_after_notice && worker_.has_given_notice());
   }
 
  private:
-  void log(const std::string& text) const {
+  Worker& worker() override { return worker_; }
+  void seek_heirs() override { allegiance_.seek_heirs(seeker_); }
+
+  void log(const std::string& text) override {
     if (!options_.launched) std::fprintf(stderr, "slowlight worker: %s\n", text.c_str());
   }
 
   // Whatever is on the disk is safe at any instant, and the guests die with this process.
-  [[noreturn]] void die() const {
+  [[noreturn]] void die() override {
     if (watch_.stalled() < 1s) unlink(clock_.path().c_str());
     _exit(1);
   }
 
-  // SIGTERM is notice. A second changes nothing, since `timeout` and batch systems send two for one.
   void await_signal() {
     signals_.async_wait([this](asio::error_code, int signal) {
-      if (signal != SIGTERM || (!joined_ && !worker_.has_given_notice())) die();
-      if (!worker_.has_given_notice()) log("SIGTERM: handing on its work, and then leaving");
+      signal == SIGTERM ? on_notice() : die();
       siblings_.give_notice();
-      worker_.give_notice();
       await_signal();
     });
-  }
-
-  void give_up(const auto& error) {
-    error_ = std::make_exception_ptr(error);
-    worker_.quit(false);
   }
 
   void tick(WallDuration elapsed) {
     if (options_.launched && !worker_.has_given_notice() && has_login_ended() &&
         !allegiance_.outlives_login(worker_, elapsed))
       die();
-    if (allegiance_.is_to_leave(elapsed)) lose_coordinator("another has taken its run over");
+    if (allegiance_.is_to_leave(elapsed)) on_closed("another has taken its run over", true, false);
     worker_.tick(elapsed);
     siblings_.reap();
     patience_ = worker_.failure_timeout();
     if (const auto links = links_.lock()) links->tick(elapsed);
     if (room_.complaint().empty()) watch_.tick(elapsed, worker_.failure_timeout());
-    if (!joined_ && worker_.has_given_notice()) {  // It is quitting, which a disk that hangs would prevent.
-      if (watch_.stalled() >= 1s) die();
-      return;
-    }
-    if (watch_.hangs()) return stand_aside(elapsed);
-    if (joined_ || error_) return;
-    allegiance_.seek_heirs(seeker_);
-    if ((alone_ += elapsed) > options_.join_timeout) {
-      if (was_hung_up_on_ && !has_joined_) {
-        return give_up(InputError(
-            "what listens at {} hangs up on this worker ({}). It is no coordinator, or one of another "
-            "version. Check the address, and run one build of slowlight everywhere.",
-            options_.join, last_cause_));
-      }
-      give_up(
-          Error("no coordinator answered at {} for {:g} s ({}). Check the address, or raise --join-timeout.",
-                options_.join, to_seconds(options_.join_timeout), last_cause_));
-    } else if (!coordinator_ && wall_now() - dialed_ >= kJoinInterval) {
-      join();
-    }
+    keep_up(elapsed, watch_.hangs() ? watch_.complaint() : "");
   }
 
-  // Until the disk answers. It cannot wait for its own threads, so it gives up by dying.
-  void stand_aside(WallDuration elapsed) {
-    if (joined_ && !std::exchange(has_left_, true)) {
-      log(watch_.complaint());
-      send({.body = message::Leave{watch_.complaint(), watch_.stalled()}});
-    }
-    if (joined_ || (alone_ += elapsed) <= options_.join_timeout) return;
-    log(watch_.complaint() + ". Giving up.");
-    die();
-  }
-
-  void join() {
-    dialed_ = wall_now();
+  void dial() override {
     coordinator_ = std::make_shared<transport::Connection>(io_.get_executor());
-    coordinator_->handlers.on_established = [this] { on_joined(coordinator_address_); };
+    coordinator_->handlers.on_established = [this] { join(coordinator_address_); };
     hear_coordinator();
     coordinator_->dial(coordinator_address_, transport::Service::kJoin, token_, kDialPatience);
   }
 
   void on_heir(const transport::ConnectionPtr& connection, const transport::NetAddress& address) {
+    if (!is_seeking()) return connection->close();
     if (const auto attempt = std::exchange(coordinator_, connection)) attempt->close();
     hear_coordinator();
-    on_joined(address);
+    join(address);
   }
 
   void hear_coordinator() {
     coordinator_->handlers.on_heard = [this] { worker_.on_heard(); };
     coordinator_->handlers.on_message = [this](const Bytes& bytes) { on_message(decode<Message>(bytes)); };
     coordinator_->handlers.on_closed = [this](const std::string& cause, bool refused) {
-      was_hung_up_on_ |= coordinator_->remote().port() != 0;
-      lose_coordinator(cause);
-      // One that was accepted before has state worth keeping at hand, so it keeps trying.
-      if (refused && !has_joined_ && !error_) give_up(InputError("cannot join {}: {}", options_.join, cause));
+      on_closed(cause, coordinator_->remote().port() != 0, refused);
     };
-  }
-
-  void lose_coordinator(const std::string& cause) {
-    const bool was_joined = joined_;
-    disconnect(cause);
-    if (was_joined) worker_.on_disconnected();
   }
 
   void on_message(Message message) {
@@ -195,7 +153,7 @@ class WorkerProcess final : private Worker::Machine {
                      [this, answer](const JobResult&) { send({.body = std::move(*answer)}); });
   }
 
-  void on_joined(const transport::NetAddress& address) {
+  void join(const transport::NetAddress& address) {
     seeker_.stop();
     allegiance_.on_connected(address);
     // Other machines may join too, and then need to reach this one as they reach the coordinator.
@@ -220,9 +178,7 @@ class WorkerProcess final : private Worker::Machine {
          own.host == kCoordinatorsMachine ? transport::own_addresses() : std::vector{own.host})
       aliases.push_back(transport::NetAddress{host, own.port}.text());
     if (!options_.advertise.empty()) own = advertised(options_.advertise, own.port);
-    joined_ = has_joined_ = true;
-    has_left_ = false;
-    alone_ = {};
+    on_joined();
     log(fmt::format("joined {} as {}, with its state in {}", address.text(), own.text(), state_.string()));
     std::erase(aliases, own.text());
     worker_.on_connected(own.text(), std::move(aliases));
@@ -261,7 +217,7 @@ class WorkerProcess final : private Worker::Machine {
     if (const auto* echo = std::get_if<request::Echo>(&request)) return connection->send(echo->bytes);
     if (const auto* canvass = std::get_if<message::Canvass>(&request)) {
       const message::Vote vote = allegiance_.answer_standby(*canvass);
-      if (vote.side == Side::kStandby) alone_ = {};  // it is asked again only by a standby that has won
+      if (vote.side == Side::kStandby) keep_waiting();  // it is asked again only by a standby that has won
       return connection->send(encode(vote));
     }
     auto answer = std::make_shared<Bytes>();
@@ -270,16 +226,10 @@ class WorkerProcess final : private Worker::Machine {
   }
 
   void send(const Message& message) override {
-    if (joined_) coordinator_->send(encode(message));
+    if (is_joined()) coordinator_->send(encode(message));
   }
 
-  void disconnect(const std::string& cause) override {
-    if (std::exchange(joined_, false)) {
-      log(fmt::format("lost the coordinator: {}. Frozen, and trying to join again.", cause));
-    } else if (cause != last_cause_) {
-      log(fmt::format("waiting for a coordinator at {}: {}", options_.join, cause));
-    }
-    last_cause_ = cause;
+  void hang_up() override {
     allegiance_.on_disconnected();
     claim_.release();
     use_.begin();
@@ -364,18 +314,9 @@ class WorkerProcess final : private Worker::Machine {
   std::weak_ptr<MeshLinks> links_;
 
   transport::ConnectionPtr coordinator_;  // none between attempts
-  bool joined_ = false;
   std::optional<RunId> charged_run_;
   double cpu_reported_s_ = 0;
-  bool has_joined_ = false;
-  bool was_hung_up_on_ = false;  // some attempt to join reached a listener
-  bool has_left_ = false;        // it has asked to, on this connection
-  WallDuration dialed_{};
-  WallDuration alone_{};
-  std::string last_cause_;
-
   bool success_ = false;
-  std::exception_ptr error_;
 };
 
 }  // namespace
