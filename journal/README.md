@@ -122,6 +122,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Parting the coordinator from its folder](coordinator-and-folder.md)
 - [Recovering from a lost machine](recovery.md)
 - [Epochs join by content, and are audited before their commit](epochs-join-by-content.md)
+- [Named states for the run, the worker and the standby](named-states.md)
 - [The leads on recovery and the standby](leads-recovery.md)
 - [Checkpointing hosts](host-checkpoints.md)
 - [Incremental checkpoints](incremental-checkpoints.md)

@@ -47,7 +47,7 @@ void Dispatcher::tick(WallDuration elapsed) {
     hand_over(attempt);
     if (const Coordinator* coordinator = attempt.run->coordinator()) observe(entry.first, *coordinator);
     if (attempt.run->outcome()) conclude(entry.first, *attempt.run);
-    return attempt.run->outcome().has_value();
+    return attempt.run->outcome() != nullptr;
   });
   scheduler_.tick(elapsed);
   watch_.wait_or_exit(elapsed, surroundings_.policy, std::bind_front(&Dispatcher::notify, this),

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/protocol/run_services.hpp"
+#include "cluster/protocol/worker_pool.hpp"
 
 namespace slowlight {
 
@@ -9,7 +10,12 @@ struct AllServices : RunLog, Partitioner, InputSource, ResultSink, WorkerDisks {
   RunServices services() { return {*this, *this, *this, *this, *this}; }
 };
 
-// The same, doing nothing.
+// A base, so that it is made before a RunCourse.
+struct OwnPool {
+  WorkerPool own_pool;
+};
+
+// All services, doing nothing.
 class NoServices : public AllServices {
   Division divide(std::span<const MachineInfo>) override { return {}; }
   std::optional<Division> redivide(VirtualTime, VirtualTime, std::span<const EpochCosts>, double) override {

@@ -1,5 +1,8 @@
 #include "cluster/simulated_cluster.hpp"
 
+#include "cluster/run/run_course.hpp"
+#include "cluster/simulated_worker.hpp"
+
 #include "cluster/all_services.hpp"
 #include "cluster/protocol/resumer.hpp"
 #include "cluster/store/ledger.hpp"
@@ -9,7 +12,6 @@ namespace {
 
 using Status = Outcome::Status;
 
-constexpr WallDuration kTick = 50ms;
 constexpr WallDuration kTimeToFinish = 120s;  // after the last fault
 
 }  // namespace
@@ -26,49 +28,58 @@ void SimulatedCluster::Wire::send(World& world, const std::shared_ptr<Wire>& wir
 }
 
 class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
+                                                OwnPool,
+                                                public RunCourse,
                                                 AllServices,
-                                                Resumer::Folder,
-                                                Resumer::Listener {
+                                                Resumer::Folder {
  public:
-  explicit CoordinatorLife(SimulatedCluster& cluster)
-      : life(cluster.begin_life(kHead)),
+  CoordinatorLife(SimulatedCluster& cluster, const RunPolicy& policy)
+      : OwnPool{{*this, kTimeout}},
+        RunCourse({.resumes = true, .workers = cluster.workers_}, own_pool, policy, true),
+        life(cluster.begin_life(kHead)),
         cluster_(cluster),
         world_(cluster.world_),
         executor_(world_, life, [&cluster] { cluster.die_if_stopped(kHead); }),
-        pool_(*this, kTimeout),
-        policy_{kTimeout, 20s, true, 100ms, cluster.spaces_checkpoints ? 0s : 1ms + world_.up_to(400ms)},
-        resumer_(policy_, pool_, *this, executor_, *this, *this) {
+        policy_(policy) {
+    executor_.run(
+        JobQueue::kCommit, [] {}, [this](const JobResult&) { on_opened(std::nullopt); });
     executor_.advance = std::bind_front(&SimulatedRoom::advance, &*cluster.machines_[kHead].room);
     world_.every(kTick, life, [this] { tick(); });
   }
 
   void tick() {
     pool_.tick(kTick);
-    resumer_.tick(kTick);
-    if (life->is_over || !coordinator) return;
-    coordinator->tick(kTick);
-    cluster_.may_fill_output_ = cluster_.fills_output && coordinator->has_run();
+    advance(kTick);
+    if (life->is_over || !outcome()) return;
+    if (outcome()->status == Status::kInterrupted) {
+      ++cluster_.report_.interruptions;
+      return cluster_.crash(kHead, false);
+    }
+    has_failed_ ? cluster_.on_rebuild_failed(*outcome())
+                : cluster_.on_ended(*outcome(), coordinator_->recoveries());
+  }
+
+  void follow_coordinator() override {
+    cluster_.may_fill_output_ = cluster_.fills_output && coordinator_->has_run();
     cluster_.machines_[kHead].room->let_writes_wait(cluster_.may_fill_output_);
     check_shown_recoveries();
-    if (!std::exchange(had_all_answers_, resumer_.all_answered()) && had_all_answers_) {
+    if (!std::exchange(had_all_answers_, resumer_->all_answered()) && had_all_answers_) {
       std::vector<MachineId> joined;
       for (const MachineInfo& machine : pool_.machines()) {  // but not one that has since died, or come back
         const MachineId id = std::stoul(machine.address);
         const Machine& now = cluster_.machines_[id];
         if (!now.life->is_over && now.starts == machine.pid) joined.push_back(id);
       }
-      cluster_.check_nothing_is_left_behind(coordinator->history(), joined);
+      cluster_.check_nothing_is_left_behind(coordinator_->history(), joined);
     }
-    if (coordinator->phase() == Coordinator::Phase::kEnded && resumer_.is_settled())
-      cluster_.on_ended(coordinator->outcome(), coordinator->recoveries());
   }
 
   // `status` takes the state from the coordinator, and the count from the folder.
   void check_shown_recoveries() {
-    if (coordinator->phase() != Coordinator::Phase::kRunning || coordinator->is_recovering()) return;
-    if (std::exchange(checked_recoveries_, coordinator->recoveries()) == coordinator->recoveries()) return;
+    if (coordinator_->phase() != Coordinator::Phase::kRunning || coordinator_->is_recovering()) return;
+    if (std::exchange(checked_recoveries_, coordinator_->recoveries()) == coordinator_->recoveries()) return;
     const auto newest = load_newest_manifest(cluster_.machines_[kHead].disk, kNever);
-    require(!newest || newest->timing.recoveries >= coordinator->recoveries(),
+    require(!newest || newest->timing.recoveries >= coordinator_->recoveries(),
             "a recovery is over, and the output folder does not count it");
   }
 
@@ -76,8 +87,8 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     const WorkerId id = wires_.size();
     wires_.push_back(wire);
     auto on_message = [this, id](Message message) {
-      if (cluster_.bug_ == PlantedBug::kFenceMissing && coordinator)
-        message.incarnation = coordinator->incarnation();
+      if (cluster_.bug_ == PlantedBug::kFenceMissing && coordinator_)
+        message.incarnation = coordinator_->incarnation();
       pool_.on_message(id, std::move(message));
     };
     wire->coordinator = {life, std::make_shared<Pipe>(world_, life, 4ms), on_message,
@@ -89,12 +100,13 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
  private:
   void send(WorkerId id, const Message& message) override {
     const auto* release = std::get_if<message::Release>(&message.body);
-    if (release && release->forget) cluster_.copies_are_damaged_ = true;
+    if ((release && release->forget) || std::holds_alternative<message::Forget>(message.body))
+      cluster_.copies_are_damaged_ = true;
     const auto* run = std::get_if<message::RunEpoch>(&message.body);
     require(!run || !run->replay || !cluster_.is_gentle_,
             "an epoch is replayed, although nothing has failed");
     const auto* dismiss = std::get_if<message::Dismiss>(&message.body);
-    if (dismiss && dismiss->success) cluster_.check_dismissal(coordinator, pool_);
+    if (dismiss && dismiss->success) cluster_.check_dismissal(coordinator_, pool_);
     transmit(id, encode(message));
   }
   void close(WorkerId id) override {
@@ -113,42 +125,40 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     return "";
   }
   void open(History&, std::span<ReadableDisk* const>, bool) override {}
-  const History& begin(History history) override {
+  void make_resumer() override {
+    resumer_.emplace(policy_, pool_, services().disks, executor_, static_cast<Resumer::Folder&>(*this),
+                     static_cast<Resumer::Listener&>(*this));
+  }
+  void make_coordinator(Coordinator::Settings settings, History history, const course::Handover*) override {
     cluster_.on_begun(history);
     pins_.clear();
     checked_recoveries_ = 0;
-    coordinator.emplace(
-        Coordinator::Settings{
-            .policy = policy_,
-            .workers = cluster_.workers_,
-            .likely_left = cluster_.chooses_workers ? +[](VirtualTime) -> Duration { return 100s; }
-                                                    : nullptr,
-            .resumed = cluster_.coordinator_lives_.size() > 1,
-            .nonce = static_cast<uint32_t>(world_.random.next()),
-            .folder = "/out",
-            .may_start = [this] { return resumer_.may_start(); },
-            .may_forget = [this] { return resumer_.all_answered(); },
-            .own_depot =
-                CheckpointCopier::Own{&ledger_in_place(), "head",
-                                      !world_.one_in(4) || (cluster_.gives_notice && cluster_.is_gentle_)},
-            .await_room = [this] { return cluster_.await_room(); },
-            .calendar = std::chrono::system_clock::time_point(
-                1h + std::chrono::floor<std::chrono::seconds>(world_.now()))},
-        std::move(history), ledger_in_place(), pool_, executor_, services());
-    cluster_.nonces_.insert(nonce());
-    return coordinator->history();
+    if (cluster_.chooses_workers) settings.likely_left = [](VirtualTime) -> Duration { return 100s; };
+    settings.resumed = cluster_.coordinator_lives_.size() > 1;
+    settings.nonce = static_cast<uint32_t>(world_.random.next());
+    settings.folder = "/out";
+    settings.own_depot = {&ledger_in_place(), "head",
+                          !world_.one_in(4) || (cluster_.gives_notice && cluster_.is_gentle_)};
+    settings.await_room = [this] { return cluster_.await_room(); };
+    settings.calendar =
+        std::chrono::system_clock::time_point(1h + std::chrono::floor<std::chrono::seconds>(world_.now()));
+    cluster_.nonces_.insert(settings.nonce);
+    coordinator_.emplace(std::move(settings), std::move(history), ledger_in_place(), pool_, executor_,
+                         services());
   }
-  uint32_t nonce() const override { return coordinator->incarnation().nonce; }
   bool halt() override {
     if (std::exchange(cluster_.may_fill_output_, false)) cluster_.set_output(false);
-    coordinator->end({Status::kAborted, "halted"});
-    if (coordinator->phase() != Coordinator::Phase::kEnded) return false;
-    ++cluster_.report_.halts;
-    coordinator.reset();
-    return true;
+    return RunCourse::halt();
   }
-  void fail(Outcome outcome) override { cluster_.on_rebuild_failed(outcome); }
-  uint32_t workers_wanted() const override { return cluster_.workers_; }
+  void on_halted() override { ++cluster_.report_.halts; }
+  void fail(Outcome outcome) override {
+    has_failed_ = true;
+    RunCourse::fail(std::move(outcome));
+  }
+  void conclude(Outcome outcome, bool) override { leave(outcome); }
+  void tidy(std::optional<RunId>, std::function<void()> then) override {
+    world_.after(world_.lag(20ms), life, std::move(then));
+  }
   Latecomers latecomers() const override { return Latecomers::kPossible; }
 
   Bytes inputs_for_workers() override { return "less"; }
@@ -184,14 +194,14 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
             "a worker is blamed for the full output disk");
   }
   Pins take_new_pins() override {
-    return {pins_[coordinator->history().epochs.size()].emplace_back(
+    return {pins_[coordinator_->history().epochs.size()].emplace_back(
         Pin{.path = std::to_string(world_.random.next())})};
   }
   void publish(const Manifest& manifest, std::span<const Bytes> segments) override {
     require(manifest.pins == pins_[manifest.epoch], "a pin was not committed with the next epoch");
-    require(coordinator->history().epochs.size() < manifest.epoch + 10, "the results lag without bound");
+    require(coordinator_->history().epochs.size() < manifest.epoch + 10, "the results lag without bound");
     cluster_.on_published(manifest, merge_packed(segments));
-    const bool is_present = manifest.incarnation == coordinator->incarnation();
+    const bool is_present = manifest.incarnation == coordinator_->incarnation();
     if (is_refilled_ && is_present && !cluster_.damaged_since_restore_) cluster_.copies_are_damaged_ = false;
   }
   void record_crash(const supervisor::HostFailure&, const Segment&, const Pins&) override {}
@@ -204,103 +214,13 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
   SimulatedCluster& cluster_;
   World& world_;
   SimulatedExecutor executor_;
-  WorkerPool pool_;
   RunPolicy policy_;
-  Resumer resumer_;
+  bool has_failed_ = false;  // to rebuild the folder
   bool had_all_answers_ = false;
   std::vector<std::shared_ptr<Wire>> wires_;  // by WorkerId
   std::map<size_t, Pins> pins_;               // by the epoch that was to be committed next
   bool is_refilled_ = false;
   uint32_t checked_recoveries_ = 0;
-
- public:
-  std::optional<Coordinator> coordinator;
-};
-
-class SimulatedCluster::WorkerLife final : Worker::Machine {
- public:
-  WorkerLife(SimulatedCluster& cluster, MachineId id, DiskId disk)
-      : cluster_(cluster),
-        world_(cluster.world_),
-        life_(cluster.begin_life(id)),
-        executor_(world_, life_, [&cluster, id] { cluster.die_if_stopped(id); }),
-        worker_(std::in_place,
-                message::Hello{{.pid = ++cluster.machines_[id].starts,
-                                .threads = 1,
-                                .boot_id = std::to_string(id),
-                                .disk = disk}},
-                cluster.machines_[id].disk, executor_, static_cast<Worker::Machine&>(*this)) {
-    executor_.advance = std::bind_front(&SimulatedRoom::advance, &*cluster.machines_[id].room);
-    world_.every(kTick, life_, [this] {
-      worker_->tick(kTick);
-      if (!wire_ && !worker_->has_given_notice()) join();
-    });
-  }
-
-  void tell_if_on(MachineId id, const Message& message) {
-    if (life_->machine == id && !life_->is_over) send(message);
-  }
-
-  void give_notice_if_on(MachineId id) {
-    if (life_->machine == id) world_.after({}, life_, [this] { worker_->give_notice(); });
-  }
-
-  void bury_if_dead() {
-    if (life_->is_over) worker_.reset();
-  }
-
- private:
-  void join() {
-    if (cluster_.coordinator_lives_.empty()) return;
-    CoordinatorLife& head = *cluster_.coordinator_lives_.back();
-    if (head.life->is_over || world_.is_cut(life_->machine, kHead) || world_.is_cut(kHead, life_->machine))
-      return;
-    wire_ = cluster_.wires_.emplace_back(std::make_shared<Wire>());
-    wire_->worker = {life_, std::make_shared<Pipe>(world_, life_, 4ms),
-                     [this](Message message) { worker_->on_message(std::move(message)); },
-                     [this] {
-                       wire_.reset();
-                       worker_->on_disconnected();
-                     }};
-    head.accept(wire_);
-    worker_->on_connected(std::to_string(life_->machine));
-  }
-
-  void send(const Message& message) override {
-    if (wire_) Wire::send(world_, wire_, wire_->worker, wire_->coordinator, encode(message));
-  }
-  void disconnect(const std::string&) override {
-    Wire::send(world_, wire_, wire_->worker, wire_->coordinator, "");
-    std::exchange(wire_, nullptr)->worker.is_open = false;
-  }
-  std::unique_ptr<Session> open_session(const Briefing& briefing, Incarnation incarnation,
-                                        PartitionId partition) override {
-    return std::make_unique<ToySession>(cluster_.toys_, life_, *worker_, briefing, incarnation, partition);
-  }
-  void probe(const std::string& address, std::function<void()> reached) override {
-    const MachineId peer = std::stoul(address);
-    if (!world_.is_cut(life_->machine, peer) && !world_.is_cut(peer, life_->machine))
-      world_.after(world_.lag(8ms), life_, std::move(reached));
-  }
-  std::unique_ptr<ReadableDisk> reach(const std::string& address, const std::atomic<bool>&) override {
-    return std::make_unique<DiskView>(cluster_.toys_.disk_at(life_->machine, address));
-  }
-  void exit(bool success) override {
-    if (!worker_->has_given_notice()) return;
-    cluster_.report_.handovers += success;
-    world_.after({}, life_, [this] { cluster_.crash(life_->machine, false); });
-  }
-  WaitingWrites* waiting_writes() override {
-    return cluster_.fills_output ? &*cluster_.machines_[life_->machine].room : nullptr;
-  }
-  size_t checkpoint_bytes_held(size_t) override { return world_.random.below(400); }
-
-  SimulatedCluster& cluster_;
-  World& world_;
-  LifePtr life_;
-  SimulatedExecutor executor_;
-  std::shared_ptr<Wire> wire_;
-  std::optional<Worker> worker_;
 };
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, PlantedBug bug)
@@ -364,7 +284,22 @@ void SimulatedCluster::start_coordinator() {
   set_output(false);
   check_ledger();
   report_.resumes += !coordinator_lives_.empty();
-  coordinator_lives_.push_back(std::make_unique<CoordinatorLife>(*this));
+  const RunPolicy policy{kTimeout, 20s, true, 100ms, spaces_checkpoints ? 0s : 1ms + world_.up_to(400ms)};
+  coordinator_lives_.push_back(std::make_unique<CoordinatorLife>(*this, policy));
+}
+
+bool SimulatedCluster::accept(const std::shared_ptr<Wire>& wire) {
+  const MachineId id = wire->worker.life->machine;
+  CoordinatorLife& head = *coordinator_lives_.back();
+  if (head.life->is_over || world_.is_cut(id, kHead) || world_.is_cut(kHead, id)) return false;
+  head.accept(wires_.emplace_back(wire));
+  return true;
+}
+
+void SimulatedCluster::interrupt() {
+  note("* the coordinator is interrupted");
+  CoordinatorLife& head = *coordinator_lives_.back();
+  world_.after({}, head.life, [&head] { head.end({Status::kInterrupted, "a signal"}); });
 }
 
 SimulationReport SimulatedCluster::run() {

@@ -1,6 +1,6 @@
-// The real Coordinator, Resumer, Worker, ledger, checkpoint and import code, on simulated machines that a
-// seed crashes, pauses, cuts off and robs of their disks. An operator restarts what has died and resumes what
-// has stopped.
+// The real RunCourse, Coordinator, Resumer, Membership, Worker, ledger, checkpoint and import code, on
+// simulated machines that a seed crashes, pauses, cuts off and robs of their disks. An operator restarts what
+// has died and resumes what has stopped.
 //
 // It checks that what was published is never lost while a disk that joins holds it, nor changed, repeated or
 // spliced; that the result equals the undisturbed one; that the run ends once the faults do; and that mere
@@ -31,7 +31,9 @@ struct SimulationReport {
   uint32_t reads_of_coordinator = 0;  // for its copy of one
   uint32_t files_from_peers = 0;
   uint32_t resumes = 0;
-  uint32_t handovers = 0;  // by workers that gave notice, and were dismissed in time
+  uint32_t interruptions = 0;
+  uint32_t workers_given_up = 0;  // for want of a coordinator
+  uint32_t handovers = 0;         // by workers that gave notice, and were dismissed in time
   uint32_t resizes = 0;
   uint32_t reliefs = 0;         // of a slow worker by a spare
   uint32_t retreats = 0;        // from a size that failed
@@ -76,12 +78,15 @@ class SimulatedCluster {
     LifePtr life;
     std::optional<SimulatedRoom> room;  // of that life
     int32_t starts = 0;                 // of its worker
+    WallDuration seems_hung_until{};    // its disk, to the watch
     bool dies_by_power = false;         // when its disk stops
   };
 
   // simulated_cluster.cpp: the programs.
   void start_worker(MachineId id);
   void start_coordinator();
+  bool accept(const std::shared_ptr<Wire>& wire);
+  void interrupt();
   void give_notice(MachineId id);
   LifePtr begin_life(MachineId id);
   void die_if_stopped(MachineId id);
@@ -119,7 +124,7 @@ class SimulatedCluster {
   void end_wires(MachineId id);
 
   static constexpr MachineId kHead = 0;  // the coordinator's machine
-  static constexpr WallDuration kTimeout = 1s;
+  static constexpr WallDuration kTimeout = 1s, kTick = 50ms;
 
   std::deque<Machine> machines_;  // first, since the events that are left at the end hold files on them
   World world_;

@@ -54,7 +54,10 @@ void SimulatedCluster::inject_fault() {
       machine.dies_by_power = !world_.one_in(3);
       return machine.disk.stop_after(1 + world_.random.below(12));
     case 4:
-      return pause(3 * kTimeout);
+      if (!world_.one_in(3)) return pause(3 * kTimeout);
+      if (id == kHead) return interrupt();
+      note(fmt::format("* machine {}'s disk seems to hang", id));
+      return void(machine.seems_hung_until = world_.now() + world_.up_to(10s));
     case 5:
     case 6:
       return cut(id);

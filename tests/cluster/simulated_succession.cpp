@@ -1,5 +1,8 @@
 #include "cluster/simulated_succession.hpp"
 
+#include "cluster/run/run_course.hpp"
+#include "cluster/worker/membership.hpp"
+
 #include "cluster/all_services.hpp"
 #include "cluster/protocol/coordinator.hpp"
 #include "cluster/protocol/resumer.hpp"
@@ -10,13 +13,20 @@
 namespace slowlight {
 
 class SimulatedSuccession::Leading final : WorkerNetwork,
+                                           OwnPool,
+                                           RunCourse,
                                            NoServices,
                                            Resumer::Folder,
-                                           Resumer::Listener,
                                            Leader::Listener {
  public:
   Leading(SimulatedSuccession& all, MachineId id, bool takes_over)
-      : all_(all), id_(id), takes_over_(takes_over) {}
+      : OwnPool{{*this, kPolicy.failure_timeout}},
+        RunCourse({.resumes = true, .workers = all.workers_, .takes_over = takes_over}, own_pool, kPolicy,
+                  true),
+        all_(all),
+        id_(id) {
+    on_opened(std::nullopt);
+  }
 
   void accept_worker(Socket& socket) {
     const WorkerId worker = workers_.size();
@@ -33,9 +43,7 @@ class SimulatedSuccession::Leading final : WorkerNetwork,
     socket.on_message = [this, &socket](const Bytes& bytes) {
       const auto note = decode<Note>(bytes);
       if (&socket == standby_) return leader_.on_note(note);
-      const bool is_ready = coordinator_ && coordinator_->has_run() &&
-                            coordinator_->history().unproven.empty() &&
-                            coordinator_->phase() < Coordinator::Phase::kEnding;
+      const bool is_ready = has_run() && !is_ending() && coordinator_->history().unproven.empty();
       if (!std::holds_alternative<note::Follow>(note)) return;
       if (const auto objection = leader_.objection_to(std::get<note::Follow>(note), is_ready))
         return all_.send(socket, encode(*objection));
@@ -60,18 +68,11 @@ class SimulatedSuccession::Leading final : WorkerNetwork,
       const Leading* other = all_.can_dial(id_, rival) ? all_.machines_[rival].leading : nullptr;
       leader_.on_rival(place, other ? other->leader_.claim() : Term{});
     }
-    if (has_failed_) return all_.crash(id_);
-    if (!resumer_ && !leader_.is_asking()) {
-      resumer_.emplace(kPolicy, pool_, services().disks, executor_, static_cast<Resumer::Folder&>(*this),
-                       static_cast<Resumer::Listener&>(*this));
-    }
-    if (resumer_) resumer_->tick(kStep);
-    if (!coordinator_) return;
-    coordinator_->tick(kStep);
-    if (coordinator_->phase() != Coordinator::Phase::kEnded || !resumer_->is_settled()) return;
-    notify("ended: " + coordinator_->outcome().reason);
-    require(coordinator_->outcome().status != Outcome::Status::kFailed, "a replay differed");
-    coordinator_->outcome().status == Outcome::Status::kComplete ? all_.on_complete(id_) : all_.crash(id_);
+    advance(kStep);
+    if (!outcome()) return;
+    notify("ended: " + outcome()->reason);
+    require(outcome()->status != Outcome::Status::kFailed, "a replay differed, or two histories did");
+    outcome()->status == Outcome::Status::kComplete ? all_.on_complete(id_) : all_.crash(id_);
   }
 
   void send(WorkerId worker, const Message& message) override {
@@ -84,8 +85,8 @@ class SimulatedSuccession::Leading final : WorkerNetwork,
   void send(const Note& note) override { all_.send(*standby_, encode(note)); }
   void hang_up() override { all_.send(*std::exchange(standby_, nullptr), ""); }
   void notify(const std::string& text) override { all_.note(id_, text); }
-  void call_roll() override { coordinator_ ? coordinator_->regather() : void(); }
-  void stand_down(const std::string& reason) override { fail({.reason = reason}); }
+  void call_roll() override { coordinator() ? coordinator()->regather() : void(); }
+  void stand_down(const std::string& reason) override { RunCourse::stand_down(reason); }
 
   Disk& ledger_in_place() override { return ledger_; }
   RunRecord recognize(std::span<ReadableDisk* const>) override {
@@ -96,36 +97,22 @@ class SimulatedSuccession::Leading final : WorkerNetwork,
   }
   void open(History&, std::span<ReadableDisk* const>, bool) override {}
 
-  const History& begin(History history) override {
-    leader_.on_run_known(history.run.id);
-    coordinator_.emplace(Coordinator::Settings{.policy = kPolicy,
-                                               .workers = all_.workers_,
-                                               .resumed = true,
-                                               .nonce = static_cast<uint32_t>(all_.world_.random.next()),
-                                               .folder = fmt::format("/out{}", id_),
-                                               .may_start = [this] { return resumer_->may_start(); },
-                                               .may_forget = [this] { return resumer_->all_answered(); },
-                                               .leader = &leader_,
-                                               .takes_over = takes_over_},
-                         std::move(history), ledger_, pool_, executor_, services());
-    return coordinator_->history();
+  Leader* leader() const override { return &leader_; }
+  void make_resumer() override {
+    resumer_.emplace(kPolicy, pool_, services().disks, executor_, static_cast<Resumer::Folder&>(*this),
+                     static_cast<Resumer::Listener&>(*this));
   }
-
-  bool halt() override {
-    coordinator_->end({.reason = "halted"});
-    leader_.on_halted();
-    if (coordinator_->phase() == Coordinator::Phase::kEnded) coordinator_.reset();
-    return !coordinator_;
+  void make_coordinator(Coordinator::Settings settings, History history, const course::Handover*) override {
+    settings.nonce = static_cast<uint32_t>(all_.world_.random.next());
+    settings.folder = fmt::format("/out{}", id_);
+    coordinator_.emplace(std::move(settings), std::move(history), ledger_, pool_, executor_, services());
   }
-
-  void fail(Outcome outcome) override {
-    require(outcome.status != Outcome::Status::kFailed, "two histories differed");
-    notify("gives up: " + outcome.reason);
-    has_failed_ = true;
+  void follow_coordinator() override {}
+  void conclude(Outcome outcome, bool) override { leave(outcome); }
+  void tidy(std::optional<RunId>, std::function<void()> then) override {
+    executor_.run(
+        JobQueue::kBulk, [] {}, [then](const JobResult&) { then(); });
   }
-
-  uint32_t nonce() const override { return coordinator_->incarnation().nonce; }
-  uint32_t workers_wanted() const override { return all_.workers_; }
   Latecomers latecomers() const override { return Latecomers::kPossible; }
 
   Division divide(std::span<const MachineInfo> machines) override {
@@ -143,29 +130,24 @@ class SimulatedSuccession::Leading final : WorkerNetwork,
 
   SimulatedSuccession& all_;
   MachineId id_;
-  bool takes_over_;
   uint64_t reign_ = ++all_.reigns_;
   Disk& ledger_ = all_.machines_[id_].disk;
   SimulatedExecutor executor_{all_.world_, all_.begin_life(id_, [this] { tick(); }), [] {}};
-  WorkerPool pool_{*this, kPolicy.failure_timeout};
-  Leader leader_{{.charter = {kPolicy}},
-                 takes_over_ ? Leader::Origin::kTakeover : Leader::Origin::kResume,
-                 Office::in(ledger_),
-                 all_.world_.random.next(),
-                 ledger_,
-                 pool_,
-                 executor_,
-                 *this};
-  std::optional<Resumer> resumer_;
-  std::optional<Coordinator> coordinator_;
+  mutable Leader leader_{{.charter = {kPolicy}},
+                         job_.takes_over ? Leader::Origin::kTakeover : Leader::Origin::kResume,
+                         Office::in(ledger_),
+                         all_.world_.random.next(),
+                         ledger_,
+                         pool_,
+                         executor_,
+                         *this};
   std::vector<Socket*> workers_;
   Socket* standby_ = nullptr;
-  bool has_failed_ = false;
 };
 
-class SimulatedSuccession::Working final : Worker::Machine {
+class SimulatedSuccession::Working final : Membership {
  public:
-  Working(SimulatedSuccession& all, MachineId id) : all_(all), id_(id) {}
+  Working(SimulatedSuccession& all, MachineId id) : Membership("a head", 1h), all_(all), id_(id) {}
 
   void send(const Message& message) override { socket_ ? all_.send(*socket_, encode(message)) : void(); }
   Voter& voter() { return voter_; }
@@ -176,12 +158,18 @@ class SimulatedSuccession::Working final : Worker::Machine {
  private:
   void tick() {
     worker_->tick(kStep);
-    if (voter_.is_fenced() && all_.world_.one_in(20)) on_closed();
-    const MachineId head = all_.world_.random.below(kHeads);
+    if (voter_.is_fenced() && all_.world_.one_in(20)) on_closed("fenced", true, false);
+    keep_up(kStep, "");
+  }
+
+  void dial() override {
+    MachineId head = all_.world_.random.below(kHeads);
+    const auto answers = [&] { return all_.machines_[head].leading && all_.can_dial(id_, head); };
+    for (MachineId tried = 1; tried < kHeads && !answers(); ++tried) head = (head + 1) % kHeads;
+    if (!answers()) return on_closed("no answer", false, false);
     Leading* leading = all_.machines_[head].leading;
-    if (socket_ || !leading || !all_.can_dial(id_, head)) return;
     socket_ = &all_.connect(life_, head);
-    socket_->on_closed = [this] { on_closed(); };
+    socket_->on_closed = [this] { on_closed("closed", true, false); };
     reign_ = leading->reign();
     socket_->on_message = [this](const Bytes& bytes) {
       auto message = decode<Message>(bytes);
@@ -195,17 +183,16 @@ class SimulatedSuccession::Working final : Worker::Machine {
         require(!each.working || !each.working->may_run_late_order(), "time advances on both sides");
     };
     leading->accept_worker(*socket_->other);
+    on_joined();
     voter_.on_connected();
     worker_->on_connected(std::to_string(id_));
   }
 
-  void on_closed() {
-    disconnect("");
-    worker_->on_disconnected();
-  }
-
-  void disconnect(const std::string&) override {
-    all_.send(*std::exchange(socket_, nullptr), "");
+  Worker& worker() override { return *worker_; }
+  void log(const std::string&) override {}
+  void die() override { throw Violation{"a worker has given up"}; }
+  void hang_up() override {
+    if (socket_) all_.send(*std::exchange(socket_, nullptr), "");
     voter_.on_disconnected();
   }
   std::unique_ptr<Session> open_session(const Briefing& briefing, Incarnation incarnation,
@@ -249,7 +236,8 @@ class SimulatedSuccession::Following final : Follower::Network {
     }
     const MachineId head = all_.world_.random.below(kHeads);
     Leading* leading = all_.machines_[head].leading;
-    if (!follower_.wants_connection() || !leading || !all_.can_dial(id_, head)) return;
+    if (!follower_.wants_connection()) return;
+    if (!leading || !all_.can_dial(id_, head)) return follower_.on_call_failed("a head", "no answer", false);
     socket_ = &all_.connect(life_, head);
     socket_->on_closed = [this] { follower_.disconnect("closed"); };
     socket_->on_message = [this](const Bytes& bytes) { follower_.on_note(decode<Note>(bytes)); };

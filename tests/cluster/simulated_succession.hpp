@@ -1,4 +1,4 @@
-// Three heads, each a real Coordinator with its Leader or a real Follower, and real Workers with their
+// Three heads, each a real RunCourse with its Leader or a real Follower, and real Workers with their
 // Voters. A seed cuts them off from each other, one way or both, pauses and kills them, and gives them back
 // old or empty disks. A head that has ended comes back as a standby, and an operator resumes only when none
 // leads.

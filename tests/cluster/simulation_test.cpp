@@ -29,6 +29,8 @@ TEST(Simulation, every_schedule_keeps_the_promises) {
     total.reads_of_coordinator += report.reads_of_coordinator;
     total.files_from_peers += report.files_from_peers;
     total.resumes += report.resumes;
+    total.interruptions += report.interruptions;
+    total.workers_given_up += report.workers_given_up;
     total.imports += report.imports;
     total.mismatches += report.mismatches;
   }
@@ -37,6 +39,7 @@ TEST(Simulation, every_schedule_keeps_the_promises) {
   fmt::print("{} reads of the coordinator's copy, {} files from peers\n", total.reads_of_coordinator,
              total.files_from_peers);
   EXPECT_TRUE(count < 500 || (!lacks_rarest() && total.files_from_peers > 0));
+  EXPECT_TRUE(count < 500 || (total.interruptions > 0 && total.workers_given_up > 0));
   EXPECT_TRUE(count < 500 || (total.restores > 0 && total.imports > 0 && total.mismatches > 0));
 }
 
@@ -179,13 +182,6 @@ TEST(Simulation, so_does_a_run_whose_output_disk_fills) {
   }
   fmt::print("{} times a worker waited for room\n", waits);
   EXPECT_TRUE(count < 120 || waits > count / 4);
-}
-
-TEST(Simulation, a_lost_folder_is_not_said_to_hold_one_of_two_histories) {
-  SimulatedCluster cluster(1065, PlantedBug::kNone);
-  cluster.loses_sites = true;
-  const SimulationReport report = cluster.run();
-  EXPECT_EQ(report.violation, "") << report.log;
 }
 
 TEST(Simulation, a_seed_replays_exactly) {

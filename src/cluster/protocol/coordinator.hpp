@@ -68,6 +68,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void on_notice(WorkerId worker) override;
 
   // If it does not borrow: a free worker for it, and one that it is to leave after a checkpoint.
+  bool borrows() const { return settings_.borrows; }
   void take(WorkerId worker, uint32_t threads);
   void move_off(WorkerId worker);
 

@@ -141,10 +141,6 @@ void WorkerPool::remove_reader(const DiskReader& reader) {
   for (auto& [id, member] : workers_) member.has_handed_on &= !reader.needs(id);
 }
 
-size_t WorkerPool::free_workers() const {
-  return std::ranges::count_if(workers_, [](const auto& entry) { return !entry.second.borrower; });
-}
-
 std::vector<WorkerId> WorkerPool::ids() const {
   std::vector<WorkerId> all;
   all.reserve(workers_.size());

@@ -84,7 +84,6 @@ class WorkerPool {
   bool has(WorkerId worker) const { return workers_.contains(worker); }
   bool is_staying(WorkerId worker) const { return has(worker) && !workers_.at(worker).has_given_notice; }
   std::vector<WorkerId> ids() const;
-  size_t free_workers() const;
   size_t size() const { return workers_.size(); }
   std::vector<MachineInfo> machines() const;
 

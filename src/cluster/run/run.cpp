@@ -8,16 +8,13 @@
 #include "cluster/run/private_answers.hpp"
 
 namespace slowlight {
-namespace {
 
 using Phase = Coordinator::Phase;
 using Status = Outcome::Status;
 
-}  // namespace
-
 Run::Run(Surroundings surroundings, Job job)
-    : surroundings_(std::move(surroundings)),
-      job_(std::move(job)),
+    : RunCourse(std::move(job), surroundings.pool, surroundings.policy, surroundings.state_outlasts_output),
+      surroundings_(std::move(surroundings)),
       launched_(job_.launched == WallDuration{} ? wall_now() : job_.launched),
       resumed_folder_(folder_, job_.named_run, surroundings_.state_outlasts_output && !job_.takes_over,
                       [this](History& history, std::span<ReadableDisk* const> workers, bool may_wait) {
@@ -45,21 +42,16 @@ Run::Run(Surroundings surroundings, Job job)
         job_.output.string());
   };
   executor_.run(JobQueue::kCommit, std::move(work), [=, this](const JobResult& result) {
-    if (result.error)
-      return refuse(early_end_.value_or(Outcome{Status::kRefused, describe_own(result.error)}));
+    if (result.error) return on_opened(describe_own(result.error));
     open_office(*office);
     if (!job_.resumes) return void(begin(std::move(*history)));
-    if (early_end_) return refuse(*early_end_);
-    stage_ = Stage::kAskingRival;
-    if (!*has_record)
+    if (!*has_record && !is_ending())
       notify(fmt::format("{} holds no run; looking for the workers' copies", job_.output.string()));
-    start_resumer_if_due();
+    on_opened(std::nullopt);
   });
 }
 
-void Run::start_resumer_if_due() {
-  if (stage_ != Stage::kAskingRival || (leader() && leader()->is_asking())) return;
-  stage_ = Stage::kAwaitingCopies;
+void Run::make_resumer() {
   resumer_.emplace(surroundings_.policy, surroundings_.pool, worker_disks_, executor_, resumed_folder_,
                    static_cast<Resumer::Listener&>(*this));
 }
@@ -87,99 +79,46 @@ void Run::prepare() {
   folder_.write_roster({.state = job_.resumes ? "recovering" : "starting"});
 }
 
-void Run::refuse(Outcome outcome) {
-  folder_.undo();
-  outcome_ = std::move(outcome);
-}
-
-bool Run::halt() {
-  if (std::exchange(stage_, Stage::kHalting) != Stage::kHalting) {
-    if (coordinator_->has_run())
-      notify("a worker has joined with more of the run than the output folder has");
-    recoveries_before_.reset();
-    if (coordinator_->is_recovering() && coordinator_->recoveries() > 0)
-      recoveries_before_ = coordinator_->recoveries() - 1;
-    for (const auto& [worker, member] : coordinator_->workers().members())
-      lent_[worker] = member.machine.threads;
-    coordinator_->end({Status::kAborted, "the workers hold more of the run"});
-    if (leader()) leader()->on_halted();
-  }
-  if (coordinator_->phase() != Phase::kEnded || is_writing_ || reserve_ == Reserve::kUnderWay) return false;
+void Run::on_halted() {
   if (coordinator_->has_run()) {
     launched_ = wall_now();
     job_.interregnum.reset();
   }
-  coordinator_.reset();
   results_.close();
-  has_begun_results_ = false;
-  has_halted_ = true;
-  stage_ = Stage::kAwaitingCopies;
-  return true;
+  backlog_ = Work::kNone;
 }
 
-void Run::fail(Outcome outcome) {
-  if (outcome.status == Status::kRefused && has_run()) outcome.status = Status::kAborted;
-  verdict_ = outcome;
-  end(std::move(outcome));
-}
-
-const History& Run::begin(History history) {
-  stage_ = Stage::kRunning;
-  was_complete_ = history.is_complete();
-  is_about_to_begin_ = false;
-  if (early_end_ && resumer_) resumer_->stop();
-
+void Run::make_coordinator(Coordinator::Settings settings, History history, const course::Handover* halted) {
   if (!job_.resumes) begin_results();
-  if (leader()) leader()->on_run_known(history.run.id);
-  if (job_.ended && !was_complete_) {
-    const bool is_behind = job_.ended->status == Status::kComplete;
-    early_end_ = {Status::kAborted,
-                  is_behind ? "the run was over before this standby had all of it" : job_.ended->reason};
-  } else if (job_.resumes && !was_complete_ && !has_halted_) {
+  if (settings.resumed && !history.is_complete() && !halted) {
     log_.record(job_.takes_over ? "took over from the coordinator"
                 : contents_.shown().is_running
                     ? "resumed; the last coordinator was lost while the run was under way"
                     : "resumed");
   }
   log_.release();
-  if (!was_complete_ && resumed_folder_.lacks_texts()) notify(ResumedFolder::kLackOfTexts);
-  coordinator_.emplace(
-      Coordinator::Settings{
-          .policy = surroundings_.policy,
-          .workers = job_.workers,
-          .likely_left = job_.chooses_workers ? std::bind_front(&Divider::likely_left, &*divider_)
-                                              : std::function<Duration(VirtualTime)>(),
-          .borrows = surroundings_.alone,
-          .resumed = job_.resumes && !job_.ended,
-          .last_commit = contents_.shown().last_commit,
-          .recoveries = recoveries_before_.value_or(contents_.shown().recoveries),
-          .dilation = contents_.experiment().dilation,
-          .nonce = static_cast<uint32_t>(random_word()),
-          .status_secret = roster_.status_secret(),
-          .folder = folder_.path(),
-          .may_start = [this] { return !resumer_ || resumer_->may_start(); },
-          .may_forget = [this] { return !resumer_ || (resumer_->all_answered() && may_forget()); },
-          .leader = leader(),
-          .takes_over = job_.takes_over,
-          .interregnum = job_.interregnum,
-          .own_depot = CheckpointCopier::Own{&folder_.copies(), boot_id(), !surroundings_.workers_are_local},
-          .await_room = [this] { return folder_.await_room(); },
-          .process_cpu_s = surroundings_.alone ? process_cpu_seconds : std::function<double()>(),
-          .launched = launched_,
-          .calendar = std::chrono::system_clock::now()},
-      std::move(history), folder_.ledger(), surroundings_.pool, executor_,
-      RunServices{log_, *divider_, *inputs_, results_, worker_disks_});
-  if (early_end_) coordinator_->end(*early_end_);
-  for (const auto& [worker, threads] : std::exchange(lent_, {})) {
-    if (!surroundings_.alone && surroundings_.pool.has(worker)) coordinator_->take(worker, threads);
-  }
-  return coordinator_->history();
+  if (!history.is_complete() && resumed_folder_.lacks_texts()) notify(ResumedFolder::kLackOfTexts);
+  if (job_.chooses_workers) settings.likely_left = std::bind_front(&Divider::likely_left, &*divider_);
+  settings.borrows = surroundings_.alone;
+  settings.last_commit = contents_.shown().last_commit;
+  settings.recoveries = halted && halted->recoveries ? *halted->recoveries : contents_.shown().recoveries;
+  settings.dilation = contents_.experiment().dilation;
+  settings.nonce = static_cast<uint32_t>(random_word());
+  settings.status_secret = roster_.status_secret();
+  settings.folder = folder_.path();
+  settings.own_depot = {&folder_.copies(), boot_id(), !surroundings_.workers_are_local};
+  settings.await_room = [this] { return folder_.await_room(); };
+  if (surroundings_.alone) settings.process_cpu_s = process_cpu_seconds;
+  settings.launched = launched_;
+  settings.calendar = std::chrono::system_clock::now();
+  coordinator_.emplace(std::move(settings), std::move(history), folder_.ledger(), surroundings_.pool,
+                       executor_, RunServices{log_, *divider_, *inputs_, results_, worker_disks_});
 }
 
 // The history is read between two commits. So its epochs are published before the results begin, to no
 // effect, and all others after.
 void Run::begin_results() {
-  has_begun_results_ = is_writing_ = true;
+  backlog_ = Work::kUnderWay;
   auto history = std::make_shared<History>();
   executor_.run(
       JobQueue::kCommit, [this, history] { *history = results_.tidy_ledger(); },
@@ -193,10 +132,12 @@ void Run::begin_results() {
 }
 
 // A resumed run keeps the results that it has until it is known to go on, and can replace them.
-void Run::begin_results_if_due() {
+void Run::follow_coordinator() {
+  if (is_ending() && coordinator_->outcome().status != Status::kComplete) inputs_->give_up();
+  inputs_->watch(surroundings_.policy.failure_timeout, log_);
+  const auto& verdict = state_.in<course::Running>()->verdict;
   const bool has_ended = coordinator_->phase() == Phase::kEnded;
-  const bool is_refused = verdict_ && verdict_->status == Status::kRefused;
-  if (has_begun_results_ || is_refused ||
+  if (backlog_ != Work::kNone || (verdict && verdict->status == Status::kRefused) ||
       (has_ended ? coordinator_->outcome().status == Status::kRefused : !coordinator_->has_run()))
     return;
   if (!coordinator_->has_run() && contents_.shown().has_crashed_after(coordinator_->history())) return;
@@ -213,80 +154,29 @@ void Run::write_results(std::function<void()> first) {
         *has_more = results_.catch_up();
       },
       [this, has_more](const JobResult& result) {
-        is_writing_ = *has_more;
+        backlog_ = *has_more ? Work::kUnderWay : Work::kDone;
         has_derived_ = true;
         if (result.error) coordinator_->end({Status::kAborted, describe_own(result.error)});
         if (*has_more) write_results([] {});
       });
 }
 
-bool Run::is_ending() const {
-  if (stage_ == Stage::kRunning) return coordinator_->phase() >= Phase::kEnding;
-  return stage_ == Stage::kConcluding || early_end_ || outcome_;
-}
-
-bool Run::wants_workers() const {
-  if (stage_ == Stage::kAwaitingCopies) return resumer_->has_looked_at_folder();
-  return stage_ == Stage::kRunning && (coordinator_->phase() < Phase::kEnding || awaits_copies());
-}
-
-// The state of a run that has ended is compared and removed. Workers that are still waiting for its last
-// coordinator dial within the failure timeout, and any others keep theirs for the next `resume`, or `clean`.
-bool Run::awaits_copies() const {
-  if (!resumer_ || resumer_->is_stopped() || !coordinator_->outcome().ends_for_good()) return false;
-  return !resumer_->is_settled() ||
-         (was_complete_ && surroundings_.state_outlasts_output && latecomers() != Latecomers::kNone &&
-          surroundings_.pool.size() < job_.workers &&
-          complete_for_ < std::min(surroundings_.policy.failure_timeout, surroundings_.policy.join_timeout));
-}
-
-void Run::expect(uint32_t workers) {
-  job_.workers = workers;
-  if (coordinator_) coordinator_->expect(workers);
-}
-
 void Run::end(Outcome outcome) {
   may_await_room_ = false;
-  if (resumer_ && !is_about_to_begin_) resumer_->stop();
-  if (leader() && outcome.status == Status::kInterrupted) leader()->end(outcome);
   if (watch_ && outcome.status == Status::kInterrupted) watch_->stop_waiting();
-  if (stage_ == Stage::kHalting) {
-    stage_ = Stage::kRunning;
-    verdict_ = outcome;
-  }
-  if (coordinator_) return coordinator_->end(std::move(outcome));
-  if (!early_end_) early_end_ = std::move(outcome);
+  RunCourse::end(std::move(outcome));
 }
 
 void Run::tick(WallDuration elapsed) {
-  if (outcome_) return;
-  if (standby_) standby_->tick(elapsed);
-  part_if_due();
-  if (stage_ == Stage::kAskingRival && early_end_) return refuse(*early_end_);
-  start_resumer_if_due();
-  if (resumer_) resumer_->tick(elapsed);
-  if (stage_ == Stage::kAwaitingCopies && early_end_ && resumer_->is_quiet()) {
-    stage_ = Stage::kConcluding;
-    return leave(*early_end_);
-  }
+  if (standby_ && !outcome()) standby_->tick(elapsed);
+  advance(elapsed);
+  if (outcome()) return;
   if (folder_.is_locked()) watch_disk(elapsed);
   if (const uint64_t flows = results_.flows_left();
       flows > 0 && !job_.quiet && surroundings_.progress.is_due())
     surroundings_.progress.show(fmt::format("completing flows.csv: {} flows are left", flows));
-  if (stage_ == Stage::kConcluding) roster_.update_at_end(lack_of_room_);
-  if (stage_ != Stage::kRunning) return;
-  coordinator_->tick(elapsed);
-  if (coordinator_->phase() >= Phase::kEnding && coordinator_->outcome().status != Status::kComplete)
-    inputs_->give_up();
-  inputs_->watch(surroundings_.policy.failure_timeout, log_);
-  begin_results_if_due();
-  complete_for_ += elapsed;
-  if (coordinator_->phase() == Phase::kEnded && !awaits_copies()) {
-    if (resumer_) resumer_->stop();
-    if (leader()) leader()->end(verdict_.value_or(coordinator_->outcome()));
-    const bool awaits_standby = reserve_ == Reserve::kUnderWay || (leader() && leader()->holds_up_end());
-    if (!is_writing_ && !awaits_standby && (!resumer_ || resumer_->is_quiet())) return conclude();
-  }
+  if (state_.is<course::Concluding>()) roster_.update_at_end(lack_of_room_);
+  if (!state_.is<course::Running>()) return;
   roster_.update(*coordinator_, lack_of_room_.empty() ? inputs_->hindrance() : lack_of_room_);
   if (!job_.quiet && surroundings_.progress.is_due()) {
     surroundings_.progress.show(
@@ -319,42 +209,27 @@ void Run::watch_disk(WallDuration elapsed) {
                        "slowlight resume " + job_.output.string());
 }
 
-void Run::leave(const Outcome& outcome) {
-  if (!coordinator_ && !has_halted_) return refuse(outcome);
+void Run::tidy(std::optional<RunId> forgotten, std::function<void()> then) {
   may_await_room_ = false;
   folder_.room().let_writes_wait(false);
   roster_.close();
-  const RunId run = coordinator_ ? coordinator_->history().run.id : 0;
-  const bool forgets = coordinator_ && outcome.ends_for_good();
-  // A resumed run may have left state on machines that it no longer has.
-  if (forgets && resumer_ && may_forget()) {
-    for (const WorkerId worker : resumer_->answered())
-      surroundings_.pool.send(worker, {.body = message::Forget{run}});
-  }
-  const auto tidy = [this, forgets, run] {
+  const auto remove = [this, forgotten] {
     folder_.check_in_place();
-    if (forgets) folder_.copies().remove(RunFolder(run).root());
-    if (forgets) remove_reserve(folder_.ledger());
+    if (forgotten) folder_.copies().remove(RunFolder(*forgotten).root());
+    if (forgotten) remove_reserve(folder_.ledger());
   };
-  const auto close = [this, outcome](const JobResult&) {
-    if (outcome.status == Status::kRefused) return refuse(outcome);
-    parting_ = outcome;
-    part_if_due();
-  };
-  executor_.run(JobQueue::kBulk, tidy, [this, close](const JobResult&) {
+  executor_.run(JobQueue::kBulk, remove, [this, then = std::move(then)](const JobResult&) {
     executor_.run(
-        JobQueue::kRoster, [this] { folder_.remove_roster(); }, close);
+        JobQueue::kRoster, [this] { folder_.remove_roster(); }, [then](const JobResult&) { then(); });
   });
 }
 
-void Run::conclude() {
-  stage_ = Stage::kConcluding;
+void Run::conclude(Outcome outcome, bool was_complete) {
   surroundings_.progress.clear();
-  Outcome outcome = verdict_.value_or(coordinator_->outcome());
   if (outcome.status == Status::kComplete && !contents_.beyond_repair().empty())
     outcome = {Status::kFailed, contents_.beyond_repair() + " The results are whole, but cannot be replayed.",
                true};
-  if (outcome.status == Status::kComplete && was_complete_ && resumed_folder_.lacks_texts())
+  if (outcome.status == Status::kComplete && was_complete && resumed_folder_.lacks_texts())
     outcome = {Status::kFailed, fmt::format("{} The results are whole.", ResumedFolder::kLackOfTexts), true};
   if (outcome.status == Status::kRefused && coordinator_->history().is_of_another_model &&
       coordinator_->has_run()) {
@@ -371,7 +246,7 @@ void Run::conclude() {
   const Division& division = coordinator_->assignment().division();
   // The results of a run that had ended stand, whatever else is amiss.
   const bool complete =
-      outcome.status == Status::kComplete || (was_complete_ && outcome.status == Status::kFailed);
+      outcome.status == Status::kComplete || (was_complete && outcome.status == Status::kFailed);
   const RunState state{.status = complete ? RunState::Status::kComplete : RunState::Status::kAborted,
                        .reason = complete ? *coordinator_->history().epochs.back().ending : outcome.reason,
                        .wall_s = spent.wall_s,
@@ -394,6 +269,57 @@ void Run::conclude() {
         if (!job_.quiet || !complete) std::fputs(table->c_str(), complete ? stdout : stderr);
         leave(outcome);
       });
+}
+
+// ---- For the sake of a standby.
+
+void Run::open_office(const Office& office) {
+  if (job_.ended || !job_.repeats.empty() || (!surroundings_.alone && !job_.resumes)) return;
+  using enum Leader::Origin;
+  const Leader::Origin origin = !surroundings_.alone ? kSweep
+                                : job_.takes_over    ? kTakeover
+                                : job_.resumes       ? kResume
+                                                     : kLaunch;
+  standby_ = std::make_unique<StandbyLink>(
+      StandbyLink::Surroundings{surroundings_.io, surroundings_.token, folder_.ledger(), surroundings_.pool,
+                                executor_},
+      StandbyLink::Handlers{.notify = std::bind_front(&Run::notify, this),
+                            .call_roll = [this] { coordinator() ? coordinator()->regather() : void(); },
+                            .stand_down = [this](const std::string& reason) { stand_down(reason); },
+                            .is_ready = std::bind_front(&Run::is_ready_for_standby, this)},
+      surroundings_.charter, origin, office);
+}
+
+bool Run::is_ready_for_standby() {
+  if (!state_.is<course::Running>() || is_ending()) return false;
+  if ((job_.resumes && !has_run()) || !coordinator()->history().unproven.empty()) return false;
+  if (reserve_ == Work::kNone) {
+    reserve_ = Work::kUnderWay;
+    if (!reserve_due_) reserve_due_ = wall_now() + surroundings_.policy.failure_timeout;
+    const bool is_due = wall_now() >= *reserve_due_;
+    executor_.run(
+        JobQueue::kCopies,
+        [this, is_due, policy = contents_.policy()] {
+          folder_.check_in_place();
+          const auto failures = store_reserve(folder_.ledger(), policy, is_due);
+          for (const std::string& name : folder_.ledger().list("")) {
+            if (name.ends_with(kUnreadFile)) folder_.mark().note_written(name);
+          }
+          if (!failures.empty()) throw Error("{}", failures.front());
+        },
+        [this, is_due](const JobResult& result) {
+          reserve_ = result.error && !is_due ? Work::kNone : Work::kDone;
+          if (result.error && is_due)
+            notify("the standby lacks files that are yet to be read: " + describe(result.error));
+        });
+  }
+  return reserve_ == Work::kDone;
+}
+
+// An earlier coordinator that is known to be there will want the workers' copies for its `resume`.
+bool Run::may_forget() const {
+  if (resumed_folder_.shares_state() || resumed_folder_.lacks_texts()) return false;
+  return !(job_.takes_over && leader() && leader()->has_met_predecessor());
 }
 
 }  // namespace slowlight
