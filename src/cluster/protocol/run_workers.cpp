@@ -33,7 +33,7 @@ bool holds_part(const RunWorkers::Member& member, PartitionId part) {
 // It takes the place of the likest one that has dropped out, and not been replaced. Workers may share a
 // machine or a state folder, and a restart may change either.
 RunWorkers::Process RunWorkers::lineage_of(const MachineInfo& newcomer) const {
-  const Process own{newcomer.address, newcomer.pid};
+  Process own{newcomer.address, newcomer.pid};
   if (dropouts_.empty()) return own;
   std::set<Process> present;
   for (const auto& [id, member] : members_) {
