@@ -61,8 +61,16 @@ def test_on_a_ring_whose_detours_are_long(lab, name):
     assert_that_faults_change_nothing(lab, settings, draw_faults(draw, ["s0<>s1", "s2<>s3"]))
 
 
+@pytest.mark.parametrize("name", ["transport", "ndp"])
+def test_where_sprayed_packets_overtake_each_other_by_round_trips(lab, name):
+    tree = {"fat_tree": {"racks_per_pod": 2, "hosts_per_rack": 8, "rack_uplinks": 2}}
+    traffic = {"sizes": "hadoop", "load": 0.4, "start": "1ms", "duration": "10ms"}
+    settings = played_by(lab, name, [], {"routing": "spray"}, topology=tree, traffic=traffic)
+    assert_that_faults_change_nothing(lab, settings, [{"link": "tor0>h0", "loss": "1%", "until": "2us"}])
+
+
 def test_where_a_paused_queue_outlasts_a_short_timeout(lab):
-    flows = [(host, 0, 500_000, FIRST_START_US) for host in range(1, 16)]
-    tree = {"fat_tree": {"racks_per_pod": 1, "hosts_per_rack": 16}, "rate": "5Gbps"}
+    flows = [(host, 0, 4_000_000, FIRST_START_US + 500 * host) for host in range(1, 16)]
+    tree = {"fat_tree": {"racks_per_pod": 1, "hosts_per_rack": 16}, "rate": "10Gbps"}
     settings = played_by(lab, "rdma-dcqcn", flows, {"ecn": "off"}, topology=tree)
     assert_that_faults_change_nothing(lab, settings, [{"link": "tor0>h1", "loss": "1%", "until": "2us"}])

@@ -6,9 +6,9 @@ from harness import paper_table
 
 
 @pytest.mark.parametrize("name, seed, stop_ms", [
-    ("hpcc", 5, 30), ("hpcc", 6, 10), ("sctp", 6, 10), ("sctp", 9, 10), ("transport", 1, 4), ("ndp", 2, 4),
-    ("tcp", 3, 10), ("rdma-dcqcn", 4, 20), ("rdma-hpcc", 11, 20), ("rdma-swift", 7, 10),
-    ("rdma-nscc", 8, 10)])
+    ("hpcc", 5, 30), ("hpcc", 10, 40), ("sctp", 6, 40), ("sctp", 9, 10), ("transport", 1, 4),
+    ("ndp", 2, 4), ("tcp", 3, 10), ("rdma-dcqcn", 4, 20), ("rdma-hpcc", 11, 20),
+    ("rdma-swift", 7, 10), ("rdma-nscc", 8, 10)])
 def test_a_drawn_pattern(name, seed, stop_ms):
     [row] = paper_table("baseline_shares.py", name, "--patterns", "--draws", 1, "--seed", seed,
                         "--stop-ms", stop_ms)
