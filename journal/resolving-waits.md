@@ -32,3 +32,16 @@ one instant. Now all earlier choices are made with the first that is needed, and
 
 `tcp` sized its reserve of connections by flows with equal waits. It now goes by consecutive ids. `rdma` makes a waiting flow's connection by the start of the rows above it.
 `rdma --poll 1` looks at the file with `epoll_wait` in each round, since loops with that call can be skipped, and free reads cannot.
+
+## Measured
+
+A cut of the training step: 128 servers, 145,920 flows and 10.1 million packets on four cores of a busy machine, in turns, each build with its own `rdma`.
+
+| | Before | After |
+|---|---|---|
+| Wall time, s | 4.84, 3.83, 4.50 | 4.17, 3.52, 4.45 |
+| Largest process, MB | 144, 148, 148 | 164, 143, 158 |
+| The job, µs | 7,730.3 | 7,730.8 |
+| Output folder, MB | 25.1 | 28.5 |
+
+The folder grows by the second end's reports, and by about 10 bytes a flow for the recorded starts. The daily experiment, which has no waits, keeps its digest.

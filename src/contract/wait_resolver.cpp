@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <ranges>
 
 namespace slowlight::contract {
 
@@ -19,11 +18,12 @@ void WaitResolver::begin() {
 
 void WaitResolver::report(uint32_t flow, int64_t done_ns) {
   reported_until_ns_ = std::max(reported_until_ns_, done_ns);
-  const auto places = std::views::iota(uint64_t{0}, header_.flows.count);
-  const auto found =
-      std::ranges::lower_bound(places, flow, {}, [&](uint64_t place) { return at(header_.flows, place).id; });
-  if (found == places.end()) return;
-  const uint64_t place = *found;
+  uint64_t place = 0;
+  for (uint64_t end = header_.flows.count; place < end;) {
+    const uint64_t middle = (place + end) / 2;
+    at(header_.flows, middle).id < flow ? place = middle + 1 : end = middle;
+  }
+  if (place == header_.flows.count) return;
   const waits::Source source = at(header_.flows, place);
   if (source.id != flow || (reported_[place / 8] >> place % 8 & 1) != 0) return;
   reported_[place / 8] |= 1 << place % 8;
@@ -61,7 +61,8 @@ void WaitResolver::arrive(uint32_t node, Moment time) {
   if (shape.terms == 1) return make_ready(node, shape, time);
   Partial* partial = partials_.chain(node);
   while (partial != nullptr && partial->node != node) partial = partial->chained;
-  if (partial == nullptr) partials_.insert(arena_, *(partial = arena_.create<Partial>(node, 0U, time)));
+  if (partial == nullptr)
+    partials_.insert(arena_, *(partial = arena_.create<Partial>(Partial{node, 0, time})));
   partial->ready.raise_to(time);
   if (++partial->arrived == shape.needed) make_ready(node, shape, partial->ready);
   if (partial->arrived != shape.terms) return;

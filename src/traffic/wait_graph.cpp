@@ -67,8 +67,8 @@ std::vector<waits::Shape> WaitGraph::shapes_of_nodes(std::vector<uint32_t>& audi
   std::vector<waits::Shape> shapes;
   shapes.reserve(nodes_.size());
   for (const Node& node : nodes_) {
-    waits::Shape& shape =
-        shapes.emplace_back(node.earliest_ns, node.delay_ns, node.role, node.processor, 0, node.enough);
+    waits::Shape& shape = shapes.emplace_back(
+        waits::Shape{node.earliest_ns, node.delay_ns, node.role, node.processor, 0, node.enough});
     if (node.processor != kNoProcessor)
       shape.processor = processors.try_emplace(node.processor, processors.size()).first->second;
     if (node.role != Role::kFlow) continue;

@@ -42,6 +42,14 @@ def test_the_goodput_of_drawn_flows_under_loss_adds_up_to_them(lab, seed, guest,
     assert spread.table("goodput.csv") == output.table("goodput.csv")
 
 
+def test_hosts_with_several_nics_have_what_left_them_for_others(lab):
+    output = lab.run(experiment(player("transport"), topology=fat_tree(1, 1, 2), host={"nics": 2},
+                                traffic={"all_gather": {"size": "2MB", "nics": "all"}},
+                                measure={"goodput": "all", "interval": "10us"}))
+    between = [flow for flow in output.table("flows.csv") if flow["src"] != flow["dst"]]
+    assert sums_by_pair(output.table("goodput.csv")) == sums_by_pair(between)
+
+
 def test_a_window_has_the_rate_of_a_flow_that_fills_its_link(lab):
     (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n1,0,20000000,0\n")
     measure = {"goodput": 0, "interval": "100us", "from": "250us", "to": "930us"}

@@ -88,6 +88,17 @@ def test_a_drawn_collective_starts_each_flow_when_its_reports_say(lab, seed, gue
     slowlight("verify", output.path)
 
 
+def test_each_player_of_a_host_is_told_of_its_own_flows(lab):
+    rings = [{"name": name, "size": "100kB", "iterations": 3} for name in ("one", "other")]
+    settings = played("transport", {"ring_all_reduce": rings})
+    settings["programs"].append(program("all", "tcp", "{index}", "{flows}", classes=["other"]))
+    output = lab.run(settings)
+    assert all(flow["fct_ns"] for flow in output.table("flows.csv"))
+    host = Host(output, 0)
+    assert {flow["class"] for flow in host.sent} == {"one"}
+    assert [host.starts[int(flow["flow"])] for flow in host.sent] == ring_starts(host, 3, 0)
+
+
 def draw_trace(draw, messages):
     """By rank, steps of (verb, size or time, peer, cpu, awaited). Each awaited is (step, is_begin).
 
