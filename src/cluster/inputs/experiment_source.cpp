@@ -199,11 +199,19 @@ ExperimentSource::ExperimentSource(const Path& folder, std::shared_ptr<const Sto
 // Where they cannot be read again, a new run goes by the stored settings too.
 bool ExperimentSource::reads_otherwise(const Path& folder, const History& history) try {
   const auto stored = StoredInputs::of(folder, history);
+  // Its players resolved their own waits, from columns that the lists no longer have.
+  if (const auto& traffic = stored->inputs.experiment.traffic; traffic && traffic->has_waits()) return true;
   if (stored->inputs.model < 7) return false;  // its settings were converted, and so cannot be compared
   if (!stored->has_usable_kernels() && !kernels_of(stored->inputs.experiment.host).empty()) return false;
   const LoadedExperiment today = ExperimentSource(folder, stored).resolved({}, InputFiles::direct());
+  // The run's own programs go on with the hints that they were written for.
+  const auto unhinted = [](Experiment experiment) {
+    for (ProgramSettings& program : experiment.programs)
+      std::erase_if(program.env, [](const auto& entry) { return entry.first.starts_with("SLOWLIGHT_"); });
+    return Identity::of(experiment).settings;
+  };
   return today.stored && today.unstored.empty() &&
-         Identity::of(today.experiment).settings != Identity::of(stored->inputs.experiment).settings;
+         unhinted(today.experiment) != unhinted(stored->inputs.experiment);
 } catch (const InputError&) {
   return false;
 }
