@@ -12,7 +12,7 @@ EstimatedWaits::EstimatedWaits(const OutputContext& context, uint32_t model)
       topology_(context.topology),
       model_(model),
       timings_(traffic_, model),
-      jobs_(context.experiment, context.topology),
+      jobs_(context, model),
       endings_(traffic_),
       wait_ends_(traffic_.uptime) {
   if (model == 1 || !traffic_.has_jobs()) return;
@@ -181,7 +181,7 @@ std::vector<JobSummary> EstimatedWaits::finish(std::span<const IdealEnd> /*trace
 // What a model called complete stays so.
 std::optional<std::string> EstimatedWaits::false_report() const {
   if (model_ > 2 && early_reply_) return early_reply_;
-  return model_ > 3 && broken_chain_ ? broken_chain_ : broken_wait_;
+  return model_ > 2 && broken_chain_ ? broken_chain_ : broken_wait_;
 }
 
 }  // namespace slowlight::earlier

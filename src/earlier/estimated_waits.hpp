@@ -2,6 +2,7 @@
 // those that it awaited, and from wait_ends.csv.
 #pragma once
 
+#include "earlier/ideal_times.hpp"
 #include "earlier/timed_waits.hpp"
 #include "earlier/wait_ends.hpp"
 #include "results/output.hpp"
@@ -22,6 +23,18 @@ class EstimatedWaits final : public WaitFigures {
   std::optional<std::string> false_report() const override;
 
  private:
+  struct RestatedJobs final : Jobs {
+    RestatedJobs(const OutputContext& context, uint32_t number)
+        : Jobs(context.experiment, context.topology), model(number) {}
+
+    void note_added(SharedLink& link) const override { keep_one_backlog(link, model); }
+    void mark_cut(JobSummary& job) const override {
+      if (model == 10) job.ideal.reset();
+    }
+
+    uint32_t model;
+  };
+
   // How a flow's wait ended.
   struct Beginning {
     Begin release;
@@ -69,7 +82,7 @@ class EstimatedWaits final : public WaitFigures {
   const uint32_t model_;
   const bool bounds_estimates_ = model_ > 7;  // of when a sender learnt that its wait was over
   const Timings timings_;
-  Jobs jobs_;
+  RestatedJobs jobs_;
   std::map<FlowClass, Chain> paths_;
   Awaited<Ending> endings_;
   WaitEnds wait_ends_;

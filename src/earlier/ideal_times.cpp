@@ -22,6 +22,14 @@ Spreads spreads_by_routing(const Experiment& experiment, const Topology& topolog
 
 }  // namespace
 
+void keep_one_backlog(SharedLink& link, uint32_t model) {
+  if (model == 10 || link.backlogs.size() < 2) return;
+  const SharedLink::Backlog last = link.backlogs[0], added = link.backlogs[1],
+                            both{std::min(last.from, added.from), last.wire_bytes + added.wire_bytes};
+  const bool joins = added.from >= last.from || link.free_at(both) > link.free_at(last);
+  link.backlogs = {added.from >= link.free_at(last) ? added : joins ? both : last};
+}
+
 RoutedIdeals::RoutedIdeals(const Experiment& experiment, const Topology& topology, uint32_t model,
                            Spreaders known)
     : IdealTimes(experiment, topology, spreads_by_routing(experiment, topology, model)),

@@ -10,12 +10,25 @@
 
 namespace slowlight::earlier {
 
+// A host began a packet that was larger than any that it had sent in the epoch.
+struct LargestPacket {
+  using Plain = void;
+  static constexpr const char* kKind = "largest";
+
+  VirtualTime start;
+  uint32_t host = 0;
+  uint32_t bytes = 0;  // IP length
+};
+
 // The transports that a run has shown to spread a flow over several paths. Such a flow speaks for its class,
 // and for all that its sender's program plays.
 struct Spreaders {
   std::set<FlowClass> classes;
   std::set<size_t> programs;  // places in the experiment's
 };
+
+// Before model 10 a link knew one backlog: the last, the one just added, or both from the earlier start.
+void keep_one_backlog(SharedLink& link, uint32_t model);
 
 class RoutedIdeals final : public IdealTimes {
  public:
@@ -31,6 +44,7 @@ class RoutedIdeals final : public IdealTimes {
  private:
   VirtualTime end_of_waits(const Flow& flow, const Waits& untimed) override;
   Duration way_of(const Flow& flow, const Waits& waits, VirtualTime begins) override;
+  void note_added(SharedLink& link) const override { keep_one_backlog(link, model_); }
   uint32_t packet_bytes_of(const Flow& flow) const;
   bool proves_spreading(const Flow& flow, Duration taken);
   bool plays(size_t program, const Flow& flow) const;

@@ -7,6 +7,12 @@
 
 namespace slowlight::earlier {
 
+void require_known(uint32_t model) {
+  if (std::ranges::count(std::array{1U, 2U, 5U, 7U, 10U, kModel}, model) == 0)
+    throw InputError("the run is of model {}, which no release up to this one had. Use its own build.",
+                     model);
+}
+
 Inputs decode_inputs(ByteView stored) {
   const auto heading = [](int format) { return fmt::format("slowlight inputs {}\n", format); };
   int format = kInputsFormat - 1;

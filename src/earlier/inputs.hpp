@@ -19,6 +19,9 @@ struct Inputs {
   bool is_private = false;
 };
 
+// Throws InputError unless a release had it, or this one has.
+void require_known(uint32_t model);
+
 // Throws InputError for a later release's, and DecodeError.
 Inputs decode_inputs(ByteView stored);
 

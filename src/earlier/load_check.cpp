@@ -10,29 +10,25 @@ namespace slowlight::earlier {
 using verify::expect_claim;
 using verify::kNoEnd;
 
-std::vector<LoadRow> read_loads(const verify::Record& record, uint32_t model) {
-  std::vector<LoadRow> rows;
-  TableReader row(record.folder / "loads.csv",
-                  fmt::format("host,offered_bytes,goodput_bytes,carried_bytes{}",
-                              model >= 3 ? ",run_goodput_bytes,run_opaque_bytes" : ""));
+std::vector<verify::LoadRow> read_model_2_loads(const verify::Record& record) {
+  std::vector<verify::LoadRow> rows;
+  TableReader row(record.folder / "loads.csv", "host,offered_bytes,goodput_bytes,carried_bytes");
   while (row.next()) {
     row.expect(row.integer(0) == std::ssize(rows), "host {} should come next", rows.size());
-    rows.push_back({row.integer(1), row.integer(2), row.integer(3), model >= 3 ? row.integer(4) : 0,
-                    model >= 3 ? row.integer(5) : 0});
+    rows.push_back({row.integer(1), row.integer(2), row.integer(3)});
   }
   row.expect(rows.size() == record.hosts.size(), "the run has {} hosts", record.hosts.size());
   return rows;
 }
 
-LoadCheck::LoadCheck(const verify::Record& record, uint32_t model)
-    : Loads(record),
-      record_(record),
+LoadCheck::LoadCheck(const verify::Record& own, uint32_t model)
+    : Model7LoadCheck(own),
       model_(model),
       is_open_(model <= 2 ? to_ns() == kNoEnd : is_burst()),
       sums_(record.hosts.size()) {}
 
 void LoadCheck::take(const verify::FlowRow& flow, const verify::Wait& wait, bool was_due) {
-  const verify::Wait counted = model_ <= 2 ? verify::Wait::none(flow) : wait;
+  const verify::Wait counted = wait.is_in_job ? wait : verify::Wait::none(flow);
   Loads::take(flow, counted, was_due);
   Sums &sender = sums_[flow.source], &receiver = sums_[flow.destination];
   const int64_t size = flow.bytes != 0 ? flow.bytes : int64_t{1} << 40;
@@ -48,7 +44,7 @@ void LoadCheck::take(const verify::FlowRow& flow, const verify::Wait& wait, bool
   if (offered_ns >= from_ns() && flow.done_ns < to_ns()) receiver.inside_to += size;
   const bool is_cut =
       offered != 0 && to_ns() != kNoEnd && offered_ns + ns_to_send(flow.source, offered) > to_ns();
-  sender.sendable += is_cut ? verify::bytes_in(record_.links[flow.source].rate_bps,
+  sender.sendable += is_cut ? verify::bytes_in(record.links[flow.source].rate_bps,
                                                std::max<int64_t>(to_ns() - offered_ns, 0) * 1000)
                             : offered;
 }
@@ -65,31 +61,16 @@ void LoadCheck::add(const verify::Loads& part) {
   has_warm_up_ |= other.has_warm_up_;
 }
 
-void LoadCheck::check_span(const verify::Settings& settings) const {
-  if (model_ > 2 || settings.time_ps("traffic.duration")) Loads::check_span(settings);
-}
-
 std::vector<int64_t> LoadCheck::delivered_by_host() const {
   if (model_ > 2) return Loads::delivered_by_host();
   std::vector<int64_t> delivered(sums_.size());
-  std::ranges::transform(record_.hosts, delivered.begin(), &verify::HostRow::payload_delivered);
+  std::ranges::transform(record.hosts, delivered.begin(), &verify::HostRow::payload_delivered);
   return delivered;
 }
 
-int64_t LoadCheck::start_of_load_ns(int64_t traffic_start_ns) const {
-  return model_ > 2 ? Loads::start_of_load_ns(traffic_start_ns) : traffic_start_ns;
-}
-
-int LoadCheck::list_load_max() const { return model_ > 3 ? Loads::list_load_max() : 4; }
-
-int64_t LoadCheck::offered_until_ns(int64_t busiest_done_ns) const {
-  if (model_ > 2) return Loads::offered_until_ns(busiest_done_ns);
-  return is_open_ ? busiest_done_ns : to_ns();
-}
-
 int64_t LoadCheck::doubt_that_counts(const Doubts& doubts, const verify::Settings& settings) const {
-  const int64_t of_losses = std::min(doubts.opaque, record_.summary.dropped * 1'000'000);
-  if (model_ <= 3) return of_losses;
+  const int64_t of_losses = std::min(doubts.opaque, record.summary.dropped * 1'000'000);
+  if (model_ <= 2) return of_losses;
   bool keeps_order = true, all_play = true, may_time_out = false;
   for (const std::string tier : {"", "tor.", "aggregation.", "core."})
     keeps_order &= settings.choice("switch." + tier + "routing").value_or("ecmp") == "ecmp";
@@ -100,30 +81,29 @@ int64_t LoadCheck::doubt_that_counts(const Doubts& doubts, const verify::Setting
     if (!run.IsSequence()) std::istringstream(name) >> name;
     if (name.starts_with('{') && name.ends_with('}'))
       name = settings.text("vars." + name.substr(1, name.size() - 2)).value_or(name);
-    may_time_out |= model_ == 5 && name != "transport" && name != "ndp" && name != "hpcc" && name != "tcp";
+    may_time_out |= name != "transport" && name != "ndp" && name != "hpcc" && name != "tcp";
   }
   const int64_t repeats = keeps_order && !may_time_out ? of_losses : doubts.opaque;
-  return std::max(all_play ? repeats : doubts.unexplained,
-                  model_ == 5 ? std::abs(doubts.moved_by_answers) : 0);
+  return std::max(all_play ? repeats : doubts.unexplained, std::abs(doubts.moved_by_answers));
 }
 
 void LoadCheck::check_carried(const verify::Settings& settings) const {
-  const verify::Summary& summary = record_.summary;
+  const verify::Summary& summary = record.summary;
   int64_t until_ns = to_ns();
   if (is_open_ || last_done_ns_ == kNoEnd) {
-    const bool is_to_the_end = last_done_ns_ == kNoEnd || (has_warm_up_ && model_ <= 3);
+    const bool is_to_the_end = last_done_ns_ == kNoEnd || (has_warm_up_ && model_ <= 2);
     until_ns = std::min(until_ns, is_to_the_end ? summary.due_by_ns : last_done_ns_);
   }
   expect_claim(summary.json, "/flows/carried_to_ns", std::max(until_ns, from_ns()));
-  if ((model_ == 1 || summary.virtual_ns == 0) && !exists(record_.folder / "loads.csv"))
+  if ((model_ == 1 || summary.virtual_ns == 0) && !exists(record.folder / "loads.csv"))
     return expect_claim(summary.json, "/flows/carried_load", {});
 
   int64_t carried = 0;
   Doubts doubts;
-  const std::vector<LoadRow> rows = read_loads(record_, model_);
+  const std::vector<verify::LoadRow> rows = record.rules.read_loads(record);
   const std::vector<int64_t> offered = offered_by_host();
   for (size_t id = 0; id < rows.size(); ++id) {
-    const LoadRow& row = rows[id];
+    const verify::LoadRow& row = rows[id];
     const Sums& host = sums_[id];
     const int64_t most = std::min(row.goodput, host.under_way_to), least = std::min(host.inside_to, most);
     const auto of_flows = host.due_to >= row.run_goodput

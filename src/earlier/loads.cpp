@@ -2,26 +2,12 @@
 
 #include "base/error.hpp"
 #include "contract/headers.hpp"
+#include "results/loads.hpp"
 #include "results/measurements.hpp"
 #include "results/table_file.hpp"
 
 namespace slowlight::earlier {
 namespace {
-
-// A host's goodput in the epoch, as far as it lies in the measured part of the LoadPeriod.
-struct LoadSample {
-  static constexpr const char* kKind = "load";
-
-  uint64_t host, bytes;
-};
-
-// All of a host's goodput in the epoch.
-struct ReceiptSample {
-  static constexpr const char* kKind = "receipts";
-
-  uint64_t host, bytes;
-  uint64_t opaque_bytes;  // of those, in protocols whose repeats the fabric could not see
-};
 
 // What a sender may repeat for one lost packet: a few round trips' worth at 100 Gb/s.
 constexpr uint64_t kRepeatBytesMax = 1'000'000;
@@ -54,19 +40,73 @@ bool has_other_programs(const Experiment& experiment) {
 
 LoadPeriod period_of(const OutputContext& context, uint32_t model) {
   const TrafficSettings& traffic = context.experiment.traffic.value();
-  if (model > 3 || traffic.duration != Duration{}) {
-    LoadPeriod period = load_period(context.experiment, context.topology);
-    if (model <= 2) period.measured.from = std::max(traffic.start, measured_starts(traffic).from);
-    return period;
+  const Period starts = measured_starts(traffic);
+  if (model <= 2 && traffic.duration == 0ns) {
+    const Period span = traffic.listed.empty()
+                            ? Period{traffic.first_pattern_start(), kNever}
+                            : shape_of_list(traffic, context.topology).span_unless_above(ListShape::kLoadMax);
+    return {span.within(starts), span.to};
   }
-  const ListShape list = shape_of_list(traffic, context.topology);
-  Period span = list.span_unless_above(ListShape::kLoadMax);
-  if (model == 3 && !list.has_endless && traffic.may_wait()) span.to = kNever;
-  if (model <= 2 && traffic.listed.empty()) span = {traffic.first_pattern_start(), kNever};
-  return {span.within(measured_starts(traffic)), span.to};
+  LoadPeriod period = load_period(context.experiment, context.topology);
+  if (model <= 2) period.measured.from = std::max(traffic.start, starts.from);
+  // Before model 10, traffic of a kind that may wait was a burst even if no flow did.
+  const auto is_endless = [&](const Flow& flow) { return flow.is_endless() && flow.start < traffic.stop; };
+  if (model < 10 && traffic.duration == 0ns && traffic.may_wait() &&
+      std::ranges::none_of(traffic.listed, is_endless))
+    return {Period{period.measured.from, kNever}.within(starts), kNever};
+  return period;
 }
 
-}  // namespace
+// Up to model 5.
+class Loads final : public LoadFigures {
+ public:
+  Loads(const OutputContext& context, uint32_t model);
+
+  void add_epoch(const Segment& records) override;
+  uint64_t goodput_of(HostId host) const override {
+    return model_ <= 2 ? hosts_[host].delivered : hosts_[host].run_goodput;
+  }
+  void add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool was_due) override;
+  Load offered() const override;
+  Load carried(VirtualTime run_end) const override;
+  void write_table() const override;
+
+ private:
+  struct Host {
+    uint64_t sendable = 0;      // of the bytes that it offers, before the period ends
+    uint64_t under_way_to = 0;  // of the flows that were under way in the period
+    uint64_t inside_to = 0;     // of those that began and were done in the period
+    uint64_t finished_to = 0, due_to = 0, due_from = 0;  // of all flows
+    uint64_t goodput = 0;                                // in the period
+    uint64_t run_goodput = 0, run_opaque = 0;            // in model 5
+    uint64_t delivered = 0;                              // all but IP's headers
+
+    uint64_t carried_max() const { return std::min(goodput, under_way_to); }
+    uint64_t carried() const;
+    uint64_t carried_if_answers() const;  // if all that is not the flows' answered what this host sent
+    uint64_t doubt() const;               // how much of carried_max() may not be the flows'
+  };
+
+  bool is_in_doubt() const;
+
+  uint32_t model_;
+  bool is_open_;  // the period ends with the flows
+  std::vector<Host> hosts_;
+  uint64_t drops_ = 0;
+  VirtualTime last_done_;     // of the flows that start before the period ends
+  bool has_warm_up_ = false;  // some start before it
+  bool has_goodput_ = false;  // the records of model 1 hold none
+};
+
+// It offered a reply with its request, and took any player's report for its host's.
+struct Model7Loads final : slowlight::Loads {
+  using Loads::Loads;
+
+  void add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool was_due) override {
+    Loads::add(flow, flow.origin == FlowOrigin::kArrival ? flow.start : offered_at, done, was_due);
+  }
+  bool have_all_reported(const Path&, std::span<const uint32_t>) const override { return true; }
+};
 
 uint64_t Loads::Host::carried() const {
   if (due_to >= run_goodput) return carried_max();
@@ -111,7 +151,7 @@ void Loads::add_epoch(const Segment& records) {
 }
 
 void Loads::add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool was_due) {
-  if (model_ <= 2 || (model_ == 3 && flow.is_endless())) offered_at = flow.start;
+  if (model_ <= 2 || flow.origin == FlowOrigin::kArrival) offered_at = flow.start;
   hosts_[host_of(flow.src)].sendable += offer(flow, offered_at).sendable;
   const Period& period = this->period().measured;
   Host& receiver = hosts_[host_of(flow.dst)];
@@ -141,16 +181,15 @@ bool Loads::is_in_doubt() const {
   }
   const Experiment& experiment = context().experiment;
   const uint64_t apart = std::max(carried, if_answers) - std::min(carried, if_answers);
-  if (model_ >= 5 && apart > carried / kDoubtDivisor) return true;
-  const bool has_known_senders = model_ <= 4 || repeat_only_losses(experiment);
-  if (model_ <= 3 || (has_known_senders && !may_reorder(experiment)))
+  if (model_ == 5 && apart > carried / kDoubtDivisor) return true;
+  if (model_ <= 2 || (repeat_only_losses(experiment) && !may_reorder(experiment)))
     repeats = std::min(repeats, drops_ * kRepeatBytesMax);
-  return (model_ >= 4 && has_other_programs(experiment) ? doubt : repeats) > carried / kDoubtDivisor;
+  return (model_ == 5 && has_other_programs(experiment) ? doubt : repeats) > carried / kDoubtDivisor;
 }
 
 Load Loads::carried(VirtualTime run_end) const {
   Period period = this->period().measured;
-  if (last_done_ == kNever || (is_open_ && has_warm_up_ && model_ <= 3)) {
+  if (last_done_ == kNever || (is_open_ && has_warm_up_ && model_ <= 2)) {
     period.to = std::min(period.to, run_end);
   } else if (is_open_) {
     period.to = std::min(period.to, last_done_);
@@ -163,7 +202,7 @@ Load Loads::carried(VirtualTime run_end) const {
 void Loads::write_table() const {
   if (!has_goodput_) return;
   std::string header = "host,offered_bytes,goodput_bytes,carried_bytes";
-  if (model_ >= 3) header += ",run_goodput_bytes,run_opaque_bytes";
+  if (model_ == 5) header += ",run_goodput_bytes,run_opaque_bytes";
   TableFile table(context().files, kLoadTableName, header);
   for (HostId id = 0; id < hosts_.size(); ++id) {
     const Host& host = hosts_[id];
@@ -171,6 +210,14 @@ void Loads::write_table() const {
                   model_ <= 2 ? "" : fmt::format(",{},{}", host.run_goodput, host.run_opaque));
   }
   table.flush();
+}
+
+}  // namespace
+
+std::unique_ptr<LoadFigures> loads_of(const OutputContext& context, uint32_t model) {
+  if (model <= 5) return std::make_unique<Loads>(context, model);
+  if (model == 7) return std::make_unique<Model7Loads>(context, period_of(context, model));
+  return std::make_unique<slowlight::Loads>(context, period_of(context, model));
 }
 
 }  // namespace slowlight::earlier

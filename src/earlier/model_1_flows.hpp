@@ -3,32 +3,24 @@
 
 #include <vector>
 
-#include "results/flow_results.hpp"
+#include "earlier/flows.hpp"
 
 namespace slowlight::earlier {
 
-class Model1Flows : public FlowResults {
+class Model1Flows : public Flows {
  public:
-  explicit Model1Flows(const OutputContext& context);
+  explicit Model1Flows(const OutputContext& todays);
 
-  void note_complete() override {}
   void finish(VirtualTime end) override;
   void describe(nlohmann::ordered_json& summary) const override;
-  std::optional<std::string> find_false_report() const override {
-    return std::nullopt;
-  }  // it looked for none
-
- protected:
-  void count(const Flow& flow, VirtualTime done) override;
+  std::optional<std::string> find_false_report() const override { return {}; }  // it looked for none
 
  private:
-  void add_to_loads(const Flow& flow, VirtualTime done);
+  void count(const Flow& flow, VirtualTime done) override;
   Duration next_ideal_time(const Flow& flow);
   Duration one_way(NicId source, NicId destination, uint64_t bytes) const;
   Load load_of(double bytes) const;
 
-  const OutputContext& context_;
-  const TrafficSettings& traffic_;
   Period period_;
   VirtualTime run_end_ = kNever;
   VirtualTime start_;               // of the last flow

@@ -17,8 +17,7 @@ namespace {
 static_assert(sizeof(HostTotals) == 40 && sizeof(LinkAudit) == 56 && sizeof(WindowRecord) == 24 &&
               sizeof(FlowDone) == 16 && sizeof(Drop) == 32 && sizeof(TraceEvent) == 48);
 static_assert(sizeof(PortSample) == 88 && sizeof(PendingGoodput) == 8 && sizeof(UnsentDrops) == 16 &&
-              sizeof(LargestPacket) == 16 && sizeof(CaptureRecord) == 24 && sizeof(PollingRecord) == 24 &&
-              sizeof(SkewRecord) == 40);
+              sizeof(CaptureRecord) == 24 && sizeof(PollingRecord) == 24 && sizeof(SkewRecord) == 40);
 
 // The fields of these structs are the stored layout, and never change.
 

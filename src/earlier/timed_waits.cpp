@@ -16,7 +16,7 @@ void for_each_timed(const TrafficSettings& traffic, const auto& visit) {
 
 }  // namespace
 
-Timings::Timings(const TrafficSettings& traffic, uint32_t model) : keeps_every_pass_(model > 9) {
+Timings::Timings(const TrafficSettings& traffic, uint32_t model) : model_(model) {
   if (traffic.retired_timing.empty()) return;
   for_each_timed(traffic, [&](FlowId flow, const Waits& /*waits*/, const Timing& timing) {
     if (timing.span || !timing.leads.empty()) listed_.emplace(flow, timing);
@@ -26,7 +26,11 @@ Timings::Timings(const TrafficSettings& traffic, uint32_t model) : keeps_every_p
 TimedWaits Timings::of(const Flow& flow, const Waits& waits) const {
   const auto listed = listed_.find(flow.id);
   TimedWaits timed{waits, listed != listed_.end() ? listed->second : Timing{}};
-  if (waits.slower != kNoFlow && keeps_every_pass_) {
+  if (model_ < 10 && waits.entry != kNoFlow) {  // it awaited that flow's end
+    timed.after.insert(std::ranges::upper_bound(timed.after, waits.entry), waits.entry);
+    timed.entry = kNoFlow;
+  }
+  if (model_ == 10 && waits.slower != kNoFlow) {
     for (const FlowId id : waits.after) timed.leads.push_back(id == waits.slower ? -waits.slower_by : 0ns);
   }
   return timed;

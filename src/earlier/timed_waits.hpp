@@ -32,7 +32,7 @@ class Timings {
   std::optional<Duration> span_of(FlowId flow) const;
 
  private:
-  bool keeps_every_pass_;  // of a training step, after a late acknowledgement
+  uint32_t model_;
   std::unordered_map<FlowId, Timing> listed_;
 };
 

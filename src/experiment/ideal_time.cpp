@@ -163,14 +163,13 @@ Duration EmptyNetwork::longest_round_trip() {
 }
 
 VirtualTime SharedLink::free_at(const Backlog& backlog) const {
-  return later_by(backlog.from, transfer_time(rate_, backlog.wire_bytes));
+  return later_by(backlog.from, transfer_time(rate, backlog.wire_bytes));
 }
 
-std::vector<SharedLink::Backlog> SharedLink::joined(std::vector<Backlog> backlogs,
-                                                    VirtualTime settled) const {
-  std::ranges::sort(backlogs, {}, &Backlog::from);
+std::vector<SharedLink::Backlog> SharedLink::joined(std::vector<Backlog> all, VirtualTime settled) const {
+  std::ranges::sort(all, {}, &Backlog::from);
   std::vector<Backlog> apart;
-  for (const Backlog& next : backlogs) {
+  for (const Backlog& next : all) {
     if (!apart.empty() && next.from < free_at(apart.back())) {
       apart.back().wire_bytes += next.wire_bytes;
       continue;
@@ -181,27 +180,16 @@ std::vector<SharedLink::Backlog> SharedLink::joined(std::vector<Backlog> backlog
   return apart;
 }
 
-void SharedLink::add_to_only_backlog(const Backlog& flow) {
-  Backlog& only = backlogs_.front();
-  const Backlog both{std::min(only.from, flow.from), only.wire_bytes + flow.wire_bytes};
-  if (flow.from >= free_at(only)) {
-    only = flow;
-  } else if (flow.from >= only.from || free_at(both) > free_at(only)) {
-    only = both;
-  }
-}
-
-void SharedLink::add(VirtualTime begins, uint64_t wire_bytes, Duration latency, VirtualTime settled) {
-  latency_ = std::min(latency_, latency);
-  if (!keeps_all_ && !backlogs_.empty()) return add_to_only_backlog({begins, wire_bytes});
-  backlogs_.push_back({begins, wire_bytes});
-  if (backlogs_.size() < 2 * joined_ + 4) return;
-  backlogs_ = joined(std::move(backlogs_), settled);
-  joined_ = backlogs_.size();
+void SharedLink::add(const Backlog& flow, Duration beside, VirtualTime settled) {
+  latency = std::min(latency, beside);
+  backlogs.push_back(flow);
+  if (backlogs.size() < 2 * left + 4) return;
+  backlogs = joined(std::move(backlogs), settled);
+  left = backlogs.size();
 }
 
 VirtualTime SharedLink::all_done() const {
-  return backlogs_.empty() ? kTimeZero : later_by(free_at(joined(backlogs_, kNever).back()), latency_);
+  return backlogs.empty() ? kTimeZero : later_by(free_at(joined(backlogs, kNever).back()), latency);
 }
 
 IdealTimes::IdealTimes(const Experiment& experiment, const Topology& topology, Spreads spreads)
@@ -230,7 +218,7 @@ VirtualTime IdealTimes::end_of_waits(const Flow& flow, const Waits& waits) {
 }
 
 VirtualTime IdealTimes::all_done(const Flow& flow, const Waits& waits, std::span<const AwaitedFlow> awaited) {
-  SharedLink in(topology_.uplink(flow.src).rate, traffic_.rules), out = in;
+  SharedLink in{topology_.uplink(flow.src).rate}, out = in;
   std::vector<VirtualTime> known;
   for (const auto& [id, delay] : awaited) {
     const auto& [begins, arrives, wire_bytes, source, destination] = passages_.of(id, flow);
@@ -239,8 +227,9 @@ VirtualTime IdealTimes::all_done(const Flow& flow, const Waits& waits, std::span
     known.push_back(later_by(arrives, answer + delay));
     const bool shares_link =
         host_of(source) != host_of(destination) && (is_sent ? source : destination) == flow.src;
-    if (shares_link && waits.after.size() > 1 && waits.enough == 0)
-      (is_sent ? out : in).add(begins, wire_bytes, latency(source, destination) + answer + delay);
+    if (!shares_link || waits.after.size() < 2 || waits.enough != 0) continue;
+    (is_sent ? out : in).add({begins, wire_bytes}, latency(source, destination) + answer + delay);
+    note_added(is_sent ? out : in);
   }
   const auto last = known.begin() + static_cast<ptrdiff_t>(std::min(waits.needed(), known.size()) - 1);
   std::ranges::nth_element(known, last);

@@ -64,33 +64,25 @@ class EmptyNetwork {
 };
 
 // The earliest that some flows which share a host's link can all be done. It takes them in any order.
-class SharedLink {
- public:
-  SharedLink(Rate rate, const TrafficRules& rules)
-      : rate_(rate), keeps_all_(rules.links_keep_every_backlog) {}
-
-  // `latency` is the least time that the flow needs beside its time on this link. No flow that is still to
-  // come begins before `settled`, so what is over by then is forgotten.
-  void add(VirtualTime begins, uint64_t wire_bytes, Duration latency, VirtualTime settled = kTimeZero);
-  VirtualTime all_done() const;
-
- private:
+struct SharedLink {
   struct Backlog {
     VirtualTime from;
     uint64_t wire_bytes = 0;  // of flows that cannot begin sooner
   };
 
+  // `beside` is the least time that the flow needs beside its time on this link. No flow that is still to
+  // come begins before `settled`, so what is over by then is forgotten.
+  void add(const Backlog& flow, Duration beside, VirtualTime settled = kTimeZero);
+  VirtualTime all_done() const;
   VirtualTime free_at(const Backlog& backlog) const;
-  void add_to_only_backlog(const Backlog& flow);
 
   // In order, with a gap between any two.
-  std::vector<Backlog> joined(std::vector<Backlog> backlogs, VirtualTime settled) const;
+  std::vector<Backlog> joined(std::vector<Backlog> all, VirtualTime settled) const;
 
-  Rate rate_;
-  bool keeps_all_;
-  std::vector<Backlog> backlogs_;
-  size_t joined_ = 0;  // as many were left when they were last joined
-  Duration latency_ = Duration::max();
+  Rate rate;
+  std::vector<Backlog> backlogs;
+  size_t left = 0;  // as many as when they were last joined
+  Duration latency = Duration::max();
 };
 
 // A flow at its best. Its time counts from its start, and so includes its wait.
@@ -129,6 +121,8 @@ class IdealTimes {
   VirtualTime begin_of(FlowId awaited, const Flow& waiter) const {
     return passages_.of(awaited, waiter).begins;
   }
+
+  virtual void note_added(SharedLink& /*link*/) const {}
 
   // From when it begins until its last byte can be read.
   virtual Duration way_of(const Flow& flow, const Waits& waits, VirtualTime begins);

@@ -21,17 +21,10 @@ constexpr size_t kRowsHeldMax = 1 << 17;
 
 }  // namespace
 
-FlowResults::Extras FlowResults::extras_of(const TrafficSettings& traffic) {
-  return {.waited = traffic.may_wait()};
-}
-
 FlowResults::FlowResults(const OutputContext& context)
-    : FlowResults(context, std::make_unique<RecordedWaits>(context)) {}
-
-FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<WaitFigures> waits)
-    : FlowResults(context, std::make_unique<Loads>(context), std::move(waits),
-                  extras_of(context.experiment.traffic.value())) {
-  rounds_.emplace(context);
+    : FlowResults(context,
+                  std::make_unique<Loads>(context, load_period(context.experiment, context.topology)),
+                  std::make_unique<RecordedWaits>(context), {context.experiment.traffic.value().may_wait()}) {
 }
 
 FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads,
@@ -52,6 +45,7 @@ FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigur
       receipts_(traffic_.hosts),
       has_unfinished_(traffic_.hosts) {
   for_each_flow(traffic_, [&](const Flow&) { ++summary_.total; });
+  if (extras.rounds) rounds_.emplace(context);
   summary_.completion = traffic_.completion;
   summary_.measured = measured_;
   if (traffic_.export_hpcc) context.files.create(std::string(kHpccExportFile), "");
@@ -91,7 +85,7 @@ void FlowResults::finish(VirtualTime end) {
   }
   summary_.measured = measured_;
   summary_.total -= summary_.not_awaited + summary_.endless;
-  if (rounds_) rounds_->finish();
+  if (rounds_) finish_rounds();
   flush();
   // An aborted run may end between a flow's arrival and its report.
   for (size_t i = 0; is_complete_ && !warning_ && i < first_unfinished_.size(); ++i)
@@ -177,8 +171,7 @@ void FlowResults::count(const Flow& flow, VirtualTime done) {
       waits_->add(flow, waits, done, ideal, flow.is_in_job() ? ideal_times_->latency(flow) : 0ns);
   const bool was_due = measured_.was_due(due, finished);
   if (rounds_) rounds_->add(flow, known, done, was_due && measured_.starts.covers(flow.start));
-  const bool may_wait = flow.is_in_job() || flow.is_endless() || traffic_.rules.offers_replies_when_due;
-  loads_->add(flow, may_wait ? time_from_ns(to_ns(ideal.begins)) : flow.start, done, was_due);
+  loads_->add(flow, time_from_ns(to_ns(ideal.begins)), done, was_due);
   add_row(flow, waits, done, ideal.time);
   if (flow.is_endless()) {
     ++summary_.endless;

@@ -22,7 +22,6 @@ namespace slowlight {
 class FlowResults : public Output {
  public:
   explicit FlowResults(const OutputContext& context);
-  FlowResults(const OutputContext& context, std::unique_ptr<WaitFigures> waits);
   void add_epoch(const CommittedEpoch& epoch) override;
   virtual void note_complete() { is_complete_ = true; }  // before finish()
   void finish(VirtualTime end) override;
@@ -46,11 +45,11 @@ class FlowResults : public Output {
   // What is written beside the columns that flows.csv always has.
   struct Extras {
     bool waited = false;  // so that the table is not played again without its waits
+    bool rounds = true;   // and critical paths
   };
 
   FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads,
               std::unique_ptr<WaitFigures> waits, Extras extras);
-  static Extras extras_of(const TrafficSettings& traffic);
 
   // Takes every flow once, in order. `done` is kNever if it did not finish.
   virtual void count(const Flow& flow, VirtualTime done);
@@ -58,6 +57,7 @@ class FlowResults : public Output {
 
   // Once the programs have exited with the flow `left` unfinished, all flows are due until `stop`.
   virtual FlowId first_due_until_stop(FlowId /*left*/) const { return 0; }
+  virtual void finish_rounds() { rounds_->finish(); }
 
   // The steps of count(). The second is for a flow that was due.
   void add_row(const Flow& flow, const Waits& waits, VirtualTime done, Duration ideal);

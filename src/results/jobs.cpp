@@ -73,8 +73,10 @@ bool Jobs::add(const Flow& flow, VirtualTime done, const IdealFlow& ideal, Durat
     job.settled = std::exchange(job.stretch_begins, kNever);
   for (const uint32_t way : {2U * flow.src.number, 2U * flow.dst.number + 1}) {
     if (flow.is_inside()) break;
-    job.links.try_emplace(way, topology_.uplink(NicId(way / 2)).rate, traffic_.rules)
-        .first->second.add(earliest, ideal.wire_bytes, to_ns(latency) * 1ns, job.settled);
+    SharedLink& link =
+        job.links.try_emplace(way, SharedLink{topology_.uplink(NicId(way / 2)).rate}).first->second;
+    link.add({earliest, ideal.wire_bytes}, to_ns(latency) * 1ns, job.settled);
+    note_added(link);
   }
   return add_end(flow.kind, done, flow.start + std::max<Duration>(ideal.time, 1ns));
 }
@@ -101,7 +103,7 @@ std::vector<JobSummary> Jobs::summaries(const std::function<Chain(FlowClass)>& p
     summaries.push_back({std::string(traffic_.classes.name_of(kind)), job.start,
                          is_done ? std::optional(job.done - job.start) : std::nullopt, ideal_done - job.start,
                          job.flows, job.finished});
-    if (job.started != job.flows && traffic_.rules.marks_cut_jobs) summaries.back().ideal.reset();
+    if (job.started != job.flows) mark_cut(summaries.back());
     if (is_done) summaries.back().path = path_of(kind).parts(job.start, job.done);
   }
   std::ranges::stable_sort(summaries, {}, &JobSummary::start);

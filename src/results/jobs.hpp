@@ -51,6 +51,7 @@ Duration time_alone(const Flow& flow, const IdealFlow& ideal, VirtualTime done);
 class Jobs {
  public:
   Jobs(const Experiment& experiment, const Topology& topology);
+  virtual ~Jobs() = default;
 
   // Takes each flow that is in a job, in order, with kNever for one that is unfinished at the run's end.
   // `latency` is IdealTimes'. Both return whether it is its job's last so far.
@@ -66,6 +67,9 @@ class Jobs {
   std::vector<JobSummary> summaries(const std::function<Chain(FlowClass)>& path_of) const;
 
  private:
+  virtual void note_added(SharedLink& /*link*/) const {}
+  virtual void mark_cut(JobSummary& job) const { job.ideal.reset(); }  // a flow would start after `stop`
+
   struct Job {
     uint64_t flows = 0, started = 0, finished = 0;
     VirtualTime start = kNever, done, ideal_done;

@@ -105,9 +105,8 @@ void Loads::Host::take_report(uint64_t in_period, uint64_t in_run) {
   }
 }
 
-Loads::Loads(const OutputContext& context)
-    : LoadFigures(context, load_period(context.experiment, context.topology)),
-      hosts_(context.topology.hosts()) {}
+Loads::Loads(const OutputContext& context, const LoadPeriod& period)
+    : LoadFigures(context, period), hosts_(context.topology.hosts()) {}
 
 void Loads::add_epoch(const Segment& records) {
   const auto host_of = [&](const auto& sample) -> Host& {
@@ -141,20 +140,23 @@ void Loads::add(const Flow& whole, VirtualTime offered_at, VirtualTime done, boo
   if (offered_at >= period.from && done < period.to) receiver.inside_to += flow.bytes;
 }
 
+bool Loads::have_all_reported(const Path& folder, std::span<const uint32_t> places) const {
+  const auto has = [&](uint32_t place) {
+    return exists(folder / fmt::format("{}{}", kCarriedByFile, place));
+  };
+  return places.size() < 2 || std::ranges::all_of(places, has);
+}
+
 std::optional<std::string> Loads::read_reports() {
   std::optional<std::string> warning;
   const auto players = players_of(context().experiment);
-  const bool counts_reports = context().experiment.traffic.value().rules.counts_reports;
   for (HostId id = 0; id < hosts_.size(); ++id) {
     const Path file = context().files.folder() / "hosts" / fmt::format("h{}", id) / kCarriedFile;
     if (!is_regular_file(symlink_status(file)) || is_empty(file)) continue;
     Host& host = hosts_[id];
     const auto rows = sum_of_rows(read_file(file), host.run_goodput);
-    const auto has_written = [&](uint32_t place) {
-      return exists(file.parent_path() / fmt::format("{}{}", kCarriedByFile, place));
-    };
     host.reported_by_some = rows.value_or(Report{}).in_period;
-    if (rows && (!counts_reports || players[id].size() < 2 || std::ranges::all_of(players[id], has_written)))
+    if (rows && have_all_reported(file.parent_path(), players[id]))
       host.take_report(rows->in_period, rows->in_run);
     if (rows && !host.reported)
       host.in_datagrams = reported_in_datagrams(file.parent_path(), players[id], host.run_goodput);

@@ -10,9 +10,9 @@
 
 namespace slowlight {
 
-class Loads final : public LoadFigures {
+class Loads : public LoadFigures {
  public:
-  explicit Loads(const OutputContext& context);
+  Loads(const OutputContext& context, const LoadPeriod& period);
 
   void add_epoch(const Segment& records) override;
   uint64_t goodput_of(HostId host) const override { return hosts_[host].run_goodput; }
@@ -41,6 +41,8 @@ class Loads final : public LoadFigures {
     uint64_t carried() const;
   };
 
+  // `places` are those of its programs that play flows, and `folder` is the host's.
+  virtual bool have_all_reported(const Path& folder, std::span<const uint32_t> places) const;
   bool is_in_doubt() const;
 
   std::vector<Host> hosts_;

@@ -192,16 +192,6 @@ struct ReceiptSample {
   uint64_t opaque_bytes = 0;  // of those, in protocols whose repeats the stack cannot see
 };
 
-// A host began a packet that was larger than any that it had sent in the epoch.
-struct LargestPacket {
-  using Plain = void;
-  static constexpr const char* kKind = "largest";
-
-  VirtualTime start;
-  uint32_t host = 0;
-  uint32_t bytes = 0;  // IP length
-};
-
 // Followed by `captured` bytes of the packet.
 struct CaptureRecord {
   using Plain = void;

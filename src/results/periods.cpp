@@ -34,7 +34,7 @@ class Backlogs {
 
 bool has_waiting_flow(const TrafficSettings& traffic) {
   if (!traffic.may_wait()) return false;
-  bool has_one = !traffic.rules.bursts_go_by_flows;
+  bool has_one = false;
   for (FlowStream stream(traffic); !has_one;) {
     if (!stream.advance([&](const Flow& flow) { has_one |= !traffic.waits_of(flow).empty(); })) break;
   }

@@ -139,7 +139,6 @@ void Rounds::write_traced(uint32_t number, const Round& round) {
 }
 
 void Rounds::finish() {
-  if (!traffic_.rules.marks_cut_jobs) return;
   for (auto& [number, round] : traced_) {
     round.done = kNever;  // its other flows would start after `stop`
     write_traced(number, round);

@@ -128,10 +128,6 @@ uint32_t count_of(const TrafficSettings& traffic, const std::vector<HostId>& hos
   return hosts.empty() ? traffic.hosts : hosts.size();
 }
 
-NicChoice nics_among(const TrafficSettings& traffic, const std::vector<HostId>& hosts) {
-  return traffic.nics.among(traffic.rules.draws_nics_by_own_hosts ? hosts : std::span<const HostId>());
-}
-
 class Background : public DrawnPattern<Background> {
  public:
   Background(const TrafficSettings& traffic, const BackgroundSettings& settings)
@@ -140,7 +136,7 @@ class Background : public DrawnPattern<Background> {
                      settings.senders.empty() ? traffic.host_rate : settings.sender_rate,
                      count_of(traffic, settings.senders)),
         settings_(settings),
-        nics_(nics_among(traffic, settings.senders)),
+        nics_(traffic.ends->among(traffic.nics, settings.senders)),
         receivers_(count_of(traffic, settings.receivers)) {
     if (settings.zipf) hot_.emplace(*settings.zipf, receivers_, random_.next());
   }
@@ -180,8 +176,8 @@ class Incast : public DrawnPattern<Incast> {
       : DrawnPattern(traffic, FlowClass::kIncast, settings.load,
                      static_cast<double>(settings.bytes) * settings.senders),
         settings_(settings),
-        nics_(
-            nics_among(traffic, settings.receiver ? std::vector{*settings.receiver} : std::vector<HostId>())),
+        nics_(traffic.ends->among(
+            traffic.nics, settings.receiver ? std::vector{*settings.receiver} : std::vector<HostId>())),
         others_(traffic.hosts - 1) {
     std::iota(others_.begin(), others_.end(), 0);
   }

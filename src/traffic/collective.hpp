@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "traffic/flow.hpp"
-#include "traffic/rules.hpp"
 
 namespace slowlight {
 
@@ -39,8 +38,7 @@ struct CollectiveAlgorithm {
 class CollectiveSchedule;
 
 // A permutation's is a ring of one step, whose receivers the caller draws anew.
-std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveAlgorithm& algorithm,
-                                                const TrafficRules& rules = {});
+std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveAlgorithm& algorithm);
 
 // Adjacent ranks form groups, which each play one algorithm. A rank begins `delay` after some earlier phases
 // have ended for it.
@@ -55,7 +53,7 @@ struct CollectivePhase {
   std::shared_ptr<const CollectiveSchedule> schedule;  // of `algorithm`; never stored
   uint32_t iteration = 0;
 
-  void make_schedule(const TrafficRules& rules = {});
+  void make_schedule();
 
   // A first stage's last backward passes send nothing. Each awaits an input, and `delay` follows the last.
   // These lie between the stage's own phase, which is the first of `after`, and that input.
@@ -81,7 +79,7 @@ struct CollectiveSettings {
   uint64_t chunk_bytes = 0;             // of a tree: the most in one flow
   std::vector<uint8_t> nics;            // by rank, the index of its own; or empty if a rank is a whole host
   std::vector<CollectivePhase> phases;  // of kPhased, whose `bytes` and `iterations` are 1
-  TrafficRules rules;
+  std::unique_ptr<CollectiveSchedule> (*scheduler)(const CollectiveAlgorithm&) = schedule_of;  // never stored
 
   CollectiveAlgorithm algorithm() const {
     return {shape, static_cast<uint32_t>(hosts.size()), bytes, window, chunk_bytes, iterations > 1};

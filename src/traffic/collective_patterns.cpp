@@ -90,15 +90,7 @@ class Collective : public Pattern {
     do {
       shuffle_front(targets_, count_, random);  // about e times, until no rank is its own target
     } while (!std::ranges::equal(targets_, own, std::not_equal_to{}));
-    const std::vector<HostId>& hosts = settings_.hosts;
-    if (!settings_.rules.permutations_leave_hosts || hosts.front() == hosts.back()) return;
-    // With k ranks on a host, drawing anew would take e^k times. All hosts have as many, so some swap fits.
-    for (size_t rank = 0; rank < count_; ++rank) {
-      while (hosts[targets_[rank]] == hosts[rank]) {
-        const size_t other = random.below(count_);
-        if (hosts[other] != hosts[rank]) std::swap(targets_[rank], targets_[other]);
-      }
-    }
+    traffic_.ends->keep_apart(settings_.hosts, targets_, random);
   }
 
   // Ascending. `senders` is the inverse of `targets_`.
@@ -159,6 +151,17 @@ class Collective : public Pattern {
 
 }  // namespace
 
+// With k ranks on a host, drawing anew would take e^k times. All hosts have as many, so some swap fits.
+void FlowEnds::keep_apart(std::span<const HostId> hosts, std::span<HostId> targets, Random& random) const {
+  if (hosts.front() == hosts.back()) return;
+  for (size_t rank = 0; rank < hosts.size(); ++rank) {
+    while (hosts[targets[rank]] == hosts[rank]) {
+      const size_t other = random.below(hosts.size());
+      if (hosts[other] != hosts[rank]) std::swap(targets[rank], targets[other]);
+    }
+  }
+}
+
 void add_collective_patterns(const TrafficSettings& settings, Patterns& patterns) {
   for (const CollectiveSettings& collective : settings.collectives)
     patterns.push_back(std::make_unique<Collective>(settings, collective));
@@ -191,11 +194,7 @@ Waits CollectiveSettings::waits_of(const Flow& flow) const {
     waits.delay = compute;
   } else if (const auto entry = schedule->entry_of(index);
              entry && (index != flow.position || !phases.empty())) {
-    if (rules.relays_follow_entry) {
-      waits.entry = iteration_id + *entry;
-    } else {
-      awaited.push_back(*entry);
-    }
+    waits.entry = iteration_id + *entry;
   }
   if (!std::ranges::is_sorted(awaited)) std::ranges::sort(awaited);
   waits.after.reserve(awaited.size());

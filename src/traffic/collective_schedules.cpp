@@ -11,12 +11,8 @@ namespace {
 // before.
 class Ring : public CollectiveSchedule {
  public:
-  Ring(const CollectiveAlgorithm& settings, const TrafficRules& rules, uint64_t steps, uint64_t lag)
-      : ranks_(settings.ranks),
-        steps_(steps),
-        lag_(lag),
-        repeats_(settings.repeats),
-        is_joined_(rules.relays_follow_entry) {}
+  Ring(const CollectiveAlgorithm& settings, uint64_t steps, uint64_t lag)
+      : ranks_(settings.ranks), steps_(steps), lag_(lag), repeats_(settings.repeats) {}
 
   uint64_t transfers() const override { return steps_ * ranks_; }
   uint64_t pieces() const override { return ranks_; }
@@ -33,12 +29,12 @@ class Ring : public CollectiveSchedule {
 
   // A piece that has been round the ring shows that all have entered.
   std::optional<uint64_t> entry_of(uint64_t index) const override {
-    return is_joined_ && index < ranks_ * ranks_ ? std::optional(index % ranks_) : std::nullopt;
+    return index < ranks_ * ranks_ ? std::optional(index % ranks_) : std::nullopt;
   }
 
   // The last flow of each piece, since those of one hop may overtake each other.
   void add_last(uint64_t rank, Indices& last) const override {
-    for (uint64_t step = steps_ - (is_joined_ ? std::min(steps_, ranks_) : 1); step < steps_; ++step)
+    for (uint64_t step = steps_ - std::min(steps_, ranks_); step < steps_; ++step)
       last.push_back(received(rank, step));
   }
 
@@ -59,7 +55,7 @@ class Ring : public CollectiveSchedule {
   }
 
   uint64_t ranks_, steps_, lag_;
-  bool repeats_, is_joined_;
+  bool repeats_;
 };
 
 // The first rank's pieces go round the ring, as far as the last rank. Each hop has two under way, as in a
@@ -331,19 +327,18 @@ class HalvingDoubling : public CollectiveSchedule {
 
 }  // namespace
 
-std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveAlgorithm& algorithm,
-                                                const TrafficRules& rules) {
+std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveAlgorithm& algorithm) {
   using enum CollectiveShape;
   const uint64_t ranks = algorithm.ranks;
   switch (algorithm.shape) {
     case kAllToAll:
       return std::make_unique<AllToAll>(algorithm);
     case kRingAllReduce:
-      return std::make_unique<Ring>(algorithm, rules, 2 * (ranks - 1), 1);
+      return std::make_unique<Ring>(algorithm, 2 * (ranks - 1), 1);
     case kAllGather:
-      return std::make_unique<Ring>(algorithm, rules, ranks - 1, 0);
+      return std::make_unique<Ring>(algorithm, ranks - 1, 0);
     case kReduceScatter:
-      return std::make_unique<Ring>(algorithm, rules, ranks - 1, 1);
+      return std::make_unique<Ring>(algorithm, ranks - 1, 1);
     case kTreeAllReduce:
       return std::make_unique<DoubleTree>(algorithm);
     case kHalvingDoubling:
@@ -354,12 +349,12 @@ std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveAlgorithm& algor
     case kPhased:
       break;
   }
-  return std::make_unique<Ring>(algorithm, rules, 1, 0);
+  return std::make_unique<Ring>(algorithm, 1, 0);
 }
 
 std::unique_ptr<CollectiveSchedule> schedule_of(const CollectiveSettings& collective) {
-  return collective.phases.empty() ? schedule_of(collective.algorithm(), collective.rules)
-                                   : schedule_of(collective.phases, collective.rules);
+  return collective.phases.empty() ? collective.scheduler(collective.algorithm())
+                                   : schedule_of(collective.phases);
 }
 
 }  // namespace slowlight

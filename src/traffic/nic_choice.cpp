@@ -38,11 +38,10 @@ NicChoice::Pairs NicChoice::best_pairs(HostId source, HostId destination) const 
   return best;
 }
 
-std::pair<NicId, NicId> NicChoice::best_between(HostId source, HostId destination,
-                                                std::optional<uint64_t> turn) const {
+std::pair<NicId, NicId> NicChoice::best_between(HostId source, HostId destination, uint64_t turn) const {
   if (!knows_pairs()) return {nic_of(source, 0), nic_of(destination, 0)};
   const Pairs best = best_pairs(source, destination);
-  const auto [from, to] = best.indices[turn ? (*turn + source + destination) % best.count : 0];
+  const auto [from, to] = best.indices[(turn + source + destination) % best.count];
   return {nic_of(source, from), nic_of(destination, to)};
 }
 

@@ -3,7 +3,6 @@
 
 #include <array>
 #include <map>
-#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -25,9 +24,9 @@ class NicChoice {
 
   // Of the pairs with a route, one on a single switch goes first, then the fastest, and then one of equal
   // indices. Equally good ones take turns: by the two hosts, so that a host's peers are dealt over them, and
-  // by `turn`, which counts the flows between the two. Without one, the lowest is taken. In a fat tree it is
+  // by `turn`, which counts the flows between the two. In a fat tree it is
   // always the first NIC of each.
-  std::pair<NicId, NicId> best_between(HostId source, HostId destination, std::optional<uint64_t> turn) const;
+  std::pair<NicId, NicId> best_between(HostId source, HostId destination, uint64_t turn) const;
 
   size_t count_best(HostId source, HostId destination) const {
     return knows_pairs() ? best_pairs(source, destination).count : 1;

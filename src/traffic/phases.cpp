@@ -24,9 +24,8 @@ bool is_collective(const CollectivePhase& phase) {
 class PhasedSchedule : public CollectiveSchedule {
  public:
   // Only a training step begins with markers.
-  explicit PhasedSchedule(const Phases& phases, const TrafficRules& rules = {})
-      : phases_(phases),
-        awaits_sends_(rules.steps_await_sends && !phases.empty() && !is_collective(phases.front())) {}
+  explicit PhasedSchedule(const Phases& phases)
+      : phases_(phases), awaits_sends_(!phases.empty() && !is_collective(phases.front())) {}
 
   uint64_t transfers() const override { return end_of(phases_.back()); }
   uint64_t pieces() const override { return 1; }
@@ -286,7 +285,7 @@ class Pipeline {
 
 }  // namespace
 
-void CollectivePhase::make_schedule(const TrafficRules& rules) { schedule = schedule_of(algorithm, rules); }
+void CollectivePhase::make_schedule() { schedule = schedule_of(algorithm); }
 
 Phases hierarchical_phases(const CollectiveSettings& flat, uint32_t host_ranks) {
   using enum CollectiveShape;
@@ -319,8 +318,8 @@ Phases training_phases(const TrainingShape& shape) {
   return phases;
 }
 
-std::unique_ptr<CollectiveSchedule> schedule_of(const Phases& phases, const TrafficRules& rules) {
-  return std::make_unique<PhasedSchedule>(phases, rules);
+std::unique_ptr<CollectiveSchedule> schedule_of(const Phases& phases) {
+  return std::make_unique<PhasedSchedule>(phases);
 }
 
 double expected_waits(const Phases& phases) {

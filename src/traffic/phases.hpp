@@ -31,8 +31,7 @@ struct TrainingShape {
 std::vector<CollectivePhase> training_phases(const TrainingShape& shape);
 
 // `phases` must outlive it. A piece is a byte.
-std::unique_ptr<CollectiveSchedule> schedule_of(const std::vector<CollectivePhase>& phases,
-                                                const TrafficRules& rules = {});
+std::unique_ptr<CollectiveSchedule> schedule_of(const std::vector<CollectivePhase>& phases);
 
 // How often its flows wait for others, judged by the first and the last flow of each phase.
 double expected_waits(const std::vector<CollectivePhase>& phases);

@@ -2,14 +2,6 @@
 
 namespace slowlight {
 
-void TrafficSettings::follow(const TrafficRules& earlier) {
-  rules = earlier;
-  for (CollectiveSettings& collective : collectives) {
-    collective.rules = rules;
-    for (CollectivePhase& phase : collective.phases) phase.make_schedule(rules);
-  }
-}
-
 void TrafficSettings::add(CollectiveSettings collective) {
   collective_places.resize(classes.names.size());
   collective_places[static_cast<size_t>(collective.kind)] = collectives.size();

@@ -9,7 +9,7 @@
 #include "base/rate.hpp"
 #include "traffic/collective.hpp"
 #include "traffic/flow.hpp"
-#include "traffic/nic_choice.hpp"
+#include "traffic/flow_ends.hpp"
 #include "traffic/sizes.hpp"
 #include "traffic/wait_table.hpp"
 
@@ -91,15 +91,13 @@ struct TrafficSettings {
   Computations computations;                            // likewise
   Bytes retired_timing;  // of `listed_waits`, as an earlier release stored it. Only src/earlier reads it.
   std::optional<WithheldList> withheld;  // in a worker, in place of `listed`; never stored
-  TrafficRules rules;
+  const FlowEnds* ends = &kFlowEnds;     // never stored
 
-  void follow(const TrafficRules& earlier);
   void add(CollectiveSettings collective);
   const CollectiveSettings& collective_of(const Flow& flow) const;
 
   std::pair<NicId, NicId> nics_between(HostId source, HostId destination, uint64_t turn) const {
-    return nics.best_between(source, destination,
-                             rules.deals_equal_nics ? std::optional(turn) : std::nullopt);
+    return ends->between(nics, source, destination, turn);
   }
 
   bool measures(const Flow& flow) const { return flow.start >= measure_from && flow.start < measure_to; }

@@ -43,11 +43,8 @@ std::string check_digest(const Record& record, DropLog& drops);
 std::string check_summary(const Record& record);
 std::string check_flows(const Record& record);
 
-// The counters fit the summary, the links, the drops, the measured ports and what the programs wrote.
-void check_counters(const Record& record, DropLog& drops);
-
-// No rate exceeds its link's, and goodput.csv agrees with loads.csv.
-std::string check_rates(const Record& record);
+// No link carried more in all than its rate allows.
+std::string check_total_rates(const Record& record);
 
 // committed/ holds every epoch, and every file that the programs read.
 std::string check_committed(const Record& record);

@@ -70,8 +70,7 @@ using Limits = std::vector<int64_t>;  // of the bound, by epoch, in picoseconds;
 void expect_bound(const Record& record, const TableReader& row, int64_t skew_ps, int64_t bound_ps,
                   int64_t limit_ps) {
   row.expect(bound_ps <= limit_ps, "the bound exceeds the lookahead's, which is {} ps", limit_ps);
-  row.expect(bound_ps / 1000 <= record.summary.skew_bound_ns || !record.rules.sums_up_skew,
-             "the bound exceeds the summary's");
+  row.expect(bound_ps / 1000 <= record.summary.skew_bound_ns, "the bound exceeds the summary's");
   row.expect(skew_ps <= bound_ps, "a clock is {} ps ahead of unfinished work, and the bound is {} ps",
              skew_ps, bound_ps);
 }
@@ -81,37 +80,6 @@ std::string describe(int64_t windows, int64_t skew_max_ps) {
 }
 
 // Each partition measures against the floors, so its figures add to the others' only if all saw the same.
-std::string check_each_epoch(const Record& record, const Limits& limits_ps) {
-  std::vector<EpochSkew> epochs(limits_ps.size());
-  int64_t skew_max_ps = 0;
-  for (TableReader row(record.folder / "skew.csv.zst",
-                       "epoch,partition,partitions,windows,floors,ahead_ps,behind_ps,bound_ps");
-       row.next();) {
-    const int64_t number = row.integer(0);
-    row.expect(number >= 0 && number < std::ssize(epochs), "there is no such epoch");
-    EpochSkew& epoch = epochs[number];
-    if (epoch.rows == 0) epoch = {row.integer(2), 0, row.integer(3), std::string(row.text(4))};
-    row.expect(row.integer(1) == epoch.rows++, "a partition is missing or repeated");
-    row.expect(
-        row.integer(2) == epoch.partitions && row.integer(3) == epoch.windows && row.text(4) == epoch.floors,
-        "the partitions did not run the same windows");
-    epoch.ahead_ps = std::max(epoch.ahead_ps, row.integer(5));
-    epoch.behind_ps = std::max(epoch.behind_ps, row.integer(6));
-    row.expect(epoch.ahead_ps <= INT64_MAX - epoch.behind_ps, "the skew is out of range");
-    if (limits_ps[number] < 0) continue;
-    expect_bound(record, row, epoch.ahead_ps + epoch.behind_ps, row.integer(7), limits_ps[number]);
-    skew_max_ps = std::max(skew_max_ps, epoch.ahead_ps + epoch.behind_ps);
-  }
-  int64_t windows = 0;
-  for (size_t number = 0; number < epochs.size(); ++number) {
-    const EpochSkew& epoch = epochs[number];
-    if (limits_ps[number] >= 0 && (epoch.rows < 2 || epoch.rows != epoch.partitions))
-      throw BadRecord("skew.csv.zst lacks a partition of epoch {}", number);
-    windows += epoch.windows;
-  }
-  return describe(windows, skew_max_ps);
-}
-
 std::string check_each_window(const Record& record, const Limits& limits_ps) {
   // Until a partition finishes a window, its earliest work may still be what it published after the last one.
   // So each clock is held against the window before as well as against its own.
@@ -143,9 +111,40 @@ std::string check_each_window(const Record& record, const Limits& limits_ps) {
 
 }  // namespace
 
+std::string Rules::check_epoch_skews(const Record& record, const Limits& limits_ps) const {
+  std::vector<EpochSkew> epochs(limits_ps.size());
+  int64_t skew_max_ps = 0;
+  for (TableReader row(record.folder / "skew.csv.zst",
+                       "epoch,partition,partitions,windows,floors,ahead_ps,behind_ps,bound_ps");
+       row.next();) {
+    const int64_t number = row.integer(0);
+    row.expect(number >= 0 && number < std::ssize(epochs), "there is no such epoch");
+    EpochSkew& epoch = epochs[number];
+    if (epoch.rows == 0) epoch = {row.integer(2), 0, row.integer(3), std::string(row.text(4))};
+    row.expect(row.integer(1) == epoch.rows++, "a partition is missing or repeated");
+    row.expect(
+        row.integer(2) == epoch.partitions && row.integer(3) == epoch.windows && row.text(4) == epoch.floors,
+        "the partitions did not run the same windows");
+    epoch.ahead_ps = std::max(epoch.ahead_ps, row.integer(5));
+    epoch.behind_ps = std::max(epoch.behind_ps, row.integer(6));
+    row.expect(epoch.ahead_ps <= INT64_MAX - epoch.behind_ps, "the skew is out of range");
+    if (limits_ps[number] < 0) continue;
+    expect_bound(record, row, epoch.ahead_ps + epoch.behind_ps, row.integer(7), limits_ps[number]);
+    skew_max_ps = std::max(skew_max_ps, epoch.ahead_ps + epoch.behind_ps);
+  }
+  int64_t windows = 0;
+  for (size_t number = 0; number < epochs.size(); ++number) {
+    const EpochSkew& epoch = epochs[number];
+    if (limits_ps[number] >= 0 && (epoch.rows < 2 || epoch.rows != epoch.partitions))
+      throw BadRecord("skew.csv.zst lacks a partition of epoch {}", number);
+    windows += epoch.windows;
+  }
+  return describe(windows, skew_max_ps);
+}
+
 std::string check_skew(const Record& record) {
   const Bounds bounds(record);
-  if (record.summary.skew_bound_ns > bounds.widest() / 1000)
+  if (record.summary.json.at("skew_bound_ns") > bounds.widest() / 1000)
     throw BadRecord("the summary's skew_bound_ns is wider than the links allow");
   if (const auto& ns = record.summary.json.at("lookahead_ns"); !ns.is_null()) bounds.with_lookahead(ns);
   Limits limits_ps;
@@ -154,7 +153,8 @@ std::string check_skew(const Record& record) {
   if (std::ranges::all_of(limits_ps, [](int64_t ps) { return ps < 0; })) return "one partition has one clock";
   const std::string traced =
       exists(record.folder / "windows.csv.zst") ? check_each_window(record, limits_ps) : "";
-  return record.rules.records_skew ? check_each_epoch(record, limits_ps) : traced;
+  const std::string by_epoch = record.rules.check_epoch_skews(record, limits_ps);
+  return by_epoch.empty() ? traced : by_epoch;
 }
 
 std::string check_epochs(const Record& record) {

@@ -105,7 +105,7 @@ void check_counter_bounds(const TableReader& row, const CounterRow& own, const N
 
 }  // namespace
 
-void check_counters(const Record& record, DropLog& drops) {
+void Rules::check_counters(const Record& record, DropLog& drops) const {
   const std::vector<std::string> names = names_of_counters();
   const Summary& summary = record.summary;
   std::vector<NodeEvidence> nodes = evidence_of_network(record);

@@ -56,7 +56,7 @@ std::vector<uint32_t> links_of(const YAML::Node& entry, const Record& record,
   std::vector<uint32_t> links;
   for (uint32_t id = 0; id < record.links.size(); ++id) {
     const LinkRow& link = record.links[id];
-    if (has(entry, "rate") && record.is_host(link.from) && !record.rules.slows_nics) continue;
+    if (has(entry, "rate") && !record.rules.can_slow(record, link.from)) continue;
     if (kind ? (link.has_faults || strikes_all(entry)) && is_among(*kind, tiers[link.from], tiers[link.to])
              : link.from == node || link.to == node)
       links.push_back(id);
@@ -96,7 +96,7 @@ Faults::Faults(const Record& record)
   for (const YAML::Node& entry : entries) {
     const auto place = static_cast<uint32_t>(faults_.size());
     Fault& fault = faults_.emplace_back(read(entry));
-    if (fault.rate_bps != 0 && has(entry, "switch")) fault.is_certain &= record.rules.slows_both_ways;
+    if (fault.rate_bps != 0) fault.is_certain &= record.rules.is_certain(entry);
     for (const uint32_t link : links_of(entry, record, tiers)) {
       by_link_[link].push_back(place);
       is_struck[link] = is_struck[link] || fault.is_certain;

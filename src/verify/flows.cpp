@@ -6,11 +6,9 @@
 
 #include "base/side_by_side.hpp"
 #include "verify/checks.hpp"
-#include "verify/claims.hpp"
 #include "verify/jobs.hpp"
 #include "verify/loads.hpp"
 #include "verify/record.hpp"
-#include "verify/rounds.hpp"
 #include "verify/settings.hpp"
 
 namespace slowlight::verify {
@@ -45,53 +43,40 @@ class Flows {
     has_cool_down_ = settings.time_ps("traffic.cool_down") > 0;
     std::future<void> incasts;
     const bool is_off = std::strtod(settings.text("traffic.incast.load").value_or("1").c_str(), nullptr) == 0;
-    if (record_.rules.has_rounds && settings.text("traffic.incast.senders") && !is_off)
-      incasts = std::async(std::launch::async, check_incasts, std::cref(record_),
+    if (settings.text("traffic.incast.senders") && !is_off)
+      incasts = std::async(std::launch::async, &Rules::check_incasts, &record_.rules, std::cref(record_),
                            quantity(settings.at("traffic.incast.senders")));
     const std::unique_ptr<Jobs> jobs = record_.rules.jobs(record_, settings);
     const bool has_duration = settings.time_ps("traffic.duration").has_value();
-    const bool has_replies =
-        record_.rules.offers_replies_when_due && settings.text("traffic.request_reply.load");
+    const bool has_replies = settings.text("traffic.request_reply.load").has_value();
     if (jobs->has_any() || has_replies || !has_duration || !take_in_parts())
       take_in_order(*jobs, has_replies);
     const size_t job_count = jobs->check();
-    expect_claim(summary_, "/flows/total", total_ - not_awaited_ - endless_);
-    expect_claim(summary_, "/flows/finished", finished_);
+    expect("/flows/total", total_ - not_awaited_ - endless_);
+    expect("/flows/finished", finished_);
     check_table();
     loads_->check_deliveries();
-    if (!has_periods_) return fmt::format("and the percentiles of {} flows", total_);
-    expect_claim(summary_, "/flows/never_due", never_due_);
-    expect_claim(summary_, "/flows/not_awaited", not_awaited_);
-    expect_claim(summary_, "/flows/endless", endless_);
-    check_due_by(settings);
-    loads_->check_span(settings);
-    loads_->check(settings);
+    expect("/flows/never_due", never_due_);
+    expect("/flows/not_awaited", not_awaited_);
+    expect("/flows/endless", endless_);
+    const std::string loads = loads_->check(settings, left_ != 0 && record_.summary.status == "complete");
     if (incasts.valid()) incasts.get();
-    return fmt::format("loads, {}and the percentiles of {} flows", job_count != 0 ? "jobs, " : "", total_);
+    return fmt::format("{}{}and the percentiles of {} flows", loads, job_count != 0 ? "jobs, " : "", total_);
   }
 
  private:
-  void check_due_by(const Settings& settings) const {
-    const Summary& summary = record_.summary;
-    const bool was_left = left_ != 0 && summary.status == "complete" && record_.rules.is_due_until_stop;
-    const int64_t due_by_ns =
-        std::max(summary.virtual_ns, was_left ? settings.time_ps("stop").value_or(0) / 1000 : 0);
-    if (summary.due_by_ns != due_by_ns)
-      throw BadRecord("the summary counts the flows that were due by {} ns, and not by {}", summary.due_by_ns,
-                      due_by_ns);
-  }
+  void expect(const std::string& key, const json& found) const { record_.rules.expect(record_, key, found); }
 
   void check_settings(const Settings& settings) const {
-    expect_claim(summary_, "/flows/completion", settings.choice("traffic.completion").value_or(""));
-    if (!has_periods_) return;
+    expect("/flows/completion", settings.choice("traffic.completion").value_or(""));
     const auto ns_of = [&](const char* key, int64_t otherwise) {
       const std::optional<int64_t> ps = settings.time_ps(key);
       return ps ? ns_rounded_up(*ps) : otherwise;
     };
-    expect_claim(summary_, "/flows/measure_from_ns", ns_of("traffic.measure.from", 0));
+    expect("/flows/measure_from_ns", ns_of("traffic.measure.from", 0));
     // A cool-down ends the measuring by itself.
     if (const int64_t to_ns = ns_of("traffic.measure.to", kNoEnd); ns_of("traffic.cool_down", 0) == 0)
-      expect_claim(summary_, "/flows/measure_to_ns", to_ns == kNoEnd ? json() : json(to_ns));
+      expect("/flows/measure_to_ns", to_ns == kNoEnd ? json() : json(to_ns));
   }
 
   // A reply is the row after its request, which its receiver reports.
@@ -147,10 +132,10 @@ class Flows {
     finished_ += is_finished ? 1 : 0;
     never_due_ += was_due ? 0 : 1;
     const bool is_measured = flow.start_ns >= measure_from_ns_ && flow.start_ns < measure_to_ns_;
-    const bool is_awaited = !has_cool_down_ || is_measured || (wait.is_in_job && record_.rules.awaits_jobs);
+    const bool is_awaited = !has_cool_down_ || is_measured || wait.is_in_job;
     left_ += is_awaited && !is_finished ? 1 : 0;
     not_awaited_ += was_due && !is_awaited && !is_finished ? 1 : 0;
-    if (!is_measured || (!was_due && has_periods_)) return;
+    if (!is_measured || !was_due) return;
     auto kind = classes_.find(flow.kind);
     if (kind == classes_.end()) kind = classes_.try_emplace(std::string(flow.kind), kDecades).first;
     Group& group = kind->second[decade_of(flow.bytes)];
@@ -194,23 +179,20 @@ class Flows {
       slowdowns.insert(slowdowns.end(), group->slowdowns.begin(), group->slowdowns.end());
       outlived += group->outlived;
     }
-    expect_claim(summary_, key + "flows", slowdowns.size());
-    expect_claim(summary_, key + "unfinished", std::ranges::count(slowdowns, INFINITY));
-    if (has_periods_) expect_claim(summary_, key + "outlived", outlived);
+    expect(key + "flows", slowdowns.size());
+    expect(key + "unfinished", std::ranges::count(slowdowns, INFINITY));
+    expect(key + "outlived", outlived);
     auto unsorted = slowdowns.begin();
     for (const auto& [name, per_mille] : kPerMille) {
       const auto nearest_rank = slowdowns.begin() + (std::ssize(slowdowns) * per_mille - 1) / 1000;
       std::nth_element(std::exchange(unsorted, nearest_rank), nearest_rank, slowdowns.end());
-      expect_claim(summary_, key + name, *nearest_rank);
+      expect(key + name, *nearest_rank);
     }
-    if (record_.rules.has_counters_and_means)
-      expect_claim(summary_, key + "mean",
-                   std::reduce(slowdowns.begin(), slowdowns.end()) / static_cast<double>(count));
+    expect(key + "mean", std::reduce(slowdowns.begin(), slowdowns.end()) / static_cast<double>(count));
   }
 
   const Record& record_;
   const json& summary_;
-  const bool has_periods_ = record_.rules.names_periods;
   const int64_t measure_from_ns_ = claimed_ns(record_.summary, "measure_from_ns");
   const int64_t measure_to_ns_ = claimed_ns(record_.summary, "measure_to_ns");
   const int64_t load_end_ns_ = claimed_ns(record_.summary, "load_end_ns");

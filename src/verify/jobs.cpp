@@ -20,7 +20,9 @@ int64_t wire_bytes_of(int64_t bytes, int64_t mtu) {
 }  // namespace
 
 std::unique_ptr<Jobs> Rules::jobs(const Record& record, const Settings& settings) const {
-  return std::make_unique<Jobs>(record, settings);
+  auto jobs = std::make_unique<Jobs>(record, settings);
+  jobs->open(settings);
+  return jobs;
 }
 
 Jobs::Jobs(const Record& record, const Settings& settings)
@@ -30,13 +32,14 @@ Jobs::Jobs(const Record& record, const Settings& settings)
       bus_ns_(2 * settings.time_ps("host.rdma.pcie_delay").value_or(0) / 1000),
       sender_reports_(settings.choice("traffic.completion") == "sender"),
       has_file_(settings.text("traffic.file").has_value()),
-      has_trace_(settings.at("traffic.ranks").size() != 0) {
-  if (!record.rules.lists_jobs) return;
+      has_trace_(settings.at("traffic.ranks").size() != 0) {}
+
+void Jobs::open(const Settings& settings) {
   for (const char* key : {"permutation", "all_to_all", "ring_all_reduce", "all_gather", "reduce_scatter",
                           "tree_all_reduce", "halving_doubling_all_reduce", "training_step"})
     has_collectives_ |= settings.at(fmt::format("traffic.{}", key)).size() != 0;
   if (!has_collectives_ && !has_file_) return;
-  row_.emplace(record.folder / "job_flows.csv", "flow,after,delay_ns,due_ns,earliest_ns,latency_ns");
+  row_.emplace(record_.folder / "job_flows.csv", "flow,after,delay_ns,due_ns,earliest_ns,latency_ns");
   if (!row_->next()) row_.reset();
 }
 
@@ -124,9 +127,13 @@ __int128_t Jobs::free_ps(uint64_t way, int64_t from_ns, int64_t wire_bytes) cons
   return __int128_t{from_ns} * 1000 + __int128_t{wire_bytes} * 8'000'000'000'000 / rate_bps;
 }
 
+void Jobs::put_in_order(std::vector<Backlog>& flows) const {
+  std::ranges::sort(flows, {}, &Backlog::from_ns);
+}
+
 // Each flow begins a new backlog, joins the last, or moves its beginning forward: whichever ends last.
 __int128_t Jobs::all_carried_ps(uint64_t way, std::vector<Backlog> flows) const {
-  if (record_.rules.links_keep_every_backlog) std::ranges::sort(flows, {}, &Backlog::from_ns);
+  put_in_order(flows);
   Backlog backlog;
   for (const Backlog& flow : flows) {
     const __int128_t was_free_ps = free_ps(way, backlog.from_ns, backlog.wire_bytes);
@@ -192,7 +199,7 @@ void Jobs::check_path(const std::string& key, const Job& job, bool is_done) cons
   for (const auto& [name, ns] :
        {std::pair("waiting_ns", from_ns - job.start_ns), std::pair("compute_ns", compute_ns),
         std::pair("queueing_ns", queueing_ns), std::pair("transfer_ns", transfer_ns)})
-    expect_claim(record_.summary.json, key + name, is_done ? json(ns) : json());
+    record_.rules.expect(record_, key + name, is_done ? json(ns) : json());
 }
 
 // Of a trace's collective, the tables name only the flows that begin first and end last.
@@ -213,7 +220,7 @@ void Jobs::check_traced(const TableReader& row, size_t column) const {
 }
 
 // An iteration starts when the one before it is done, and a collective when its first flow can begin.
-void Jobs::check_rounds(const char* name, const std::string& labels) const {
+void Jobs::check_table(const char* name, const std::string& labels) const {
   const size_t at = std::ranges::count(labels, ',') + 1;
   const bool are_iterations = labels.ends_with("iteration");
   std::unordered_map<const Job*, int64_t> flows_listed;
@@ -246,12 +253,18 @@ void Jobs::check_rounds(const char* name, const std::string& labels) const {
     throw BadRecord("{} does not have each flow of each collective once", name);
 }
 
+void Jobs::check_rounds() const {
+  if (has_collectives_) check_table("iterations.csv", "class,iteration");
+  if (has_collectives_ || (has_trace_ && exists(record_.folder / "collectives.csv")))
+    check_table("collectives.csv", "class,iteration,algorithm,ranks,bytes");
+}
+
 size_t Jobs::check() {
   if (row_) row_->expect(false, "flows.csv has no such flow, or it is out of order");
   check_links();
   take_trace_ends();
   const json& summary = record_.summary.json;
-  const json claimed = record_.rules.lists_jobs ? summary.at("jobs") : json::array();
+  const json& claimed = summary.at("jobs");
   // A file's job that would start after `stop` is in no table.
   const size_t late = std::count_if(claimed.begin(), claimed.end(), [&](const json& row) {
     return has_file_ && row.at("start_ns").get<int64_t>() * 1000 >= stop_ps_ && row.at("finished") == 0 &&
@@ -285,12 +298,9 @@ size_t Jobs::check() {
     }
     expect_claim(summary, key + "ideal_ns",
                  is_cut && marks_cut_jobs() ? json() : json(ideal_done_ns - job.start_ns));
-    if (record_.rules.has_rounds) check_path(key, job, !is_cut && job.done_ns != kNoEnd);
+    check_path(key, job, !is_cut && job.done_ns != kNoEnd);
   }
-  const bool has_rounds = record_.rules.has_rounds && has_collectives_;
-  if (has_rounds) check_rounds("iterations.csv", "class,iteration");
-  if (has_rounds || (has_trace_ && exists(record_.folder / "collectives.csv")))
-    check_rounds("collectives.csv", "class,iteration,algorithm,ranks,bytes");
+  check_rounds();
   return jobs_.size();
 }
 

@@ -27,6 +27,7 @@ class Jobs {
   Jobs(const Record& record, const Settings& settings);
   virtual ~Jobs() = default;
 
+  void open(const Settings& settings);               // job_flows.csv
   bool has_any() const { return row_.has_value(); }  // before the first take()
 
   // Takes every flow, in order.
@@ -81,12 +82,15 @@ class Jobs {
     std::unordered_map<uint64_t, Way> ways;  // twice the host, and one more for what it receives
   };
 
+  virtual void put_in_order(std::vector<Backlog>& flows) const;
+  virtual void check_rounds() const;
+
  private:
   static Link link_in(const TableReader& row, size_t column);  // from its `after` on
   std::optional<const char*> fault_in_link(const Past& own) const;
   void take_trace_ends();
   void check_path(const std::string& key, const Job& job, bool is_done) const;
-  void check_rounds(const char* name, const std::string& labels) const;
+  void check_table(const char* name, const std::string& labels) const;
   void check_traced(const TableReader& row, size_t column) const;
   __int128_t free_ps(uint64_t way, int64_t from_ns, int64_t wire_bytes) const;
   __int128_t all_carried_ps(uint64_t way, std::vector<Backlog> flows) const;

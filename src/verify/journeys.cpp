@@ -151,9 +151,8 @@ class Journeys {
     Whereabouts& last = entry->second;
     if (record_.is_host(link.from)) {
       row_.expect(is_new && packet >> 32 == link.from, "the packet is sent twice, or by another host");
-      row_.expect(
-          std::exchange(seqs_[link_id], row_.integer(5)) < row_.integer(5) || !record_.rules.numbers_rise,
-          "the host has sent a later packet already");
+      row_.expect(record_.rules.follows(std::exchange(seqs_[link_id], row_.integer(5)), row_.integer(5)),
+                  "the host has sent a later packet already");
       sampled_ += is_sampled(packet) ? 1 : 0;
     } else if (is_new) {
       row_.expect(may_appear(packet), "the packet never arrived here");

@@ -88,14 +88,6 @@ std::vector<std::vector<bool>> players_by_host(const Settings& settings, size_t 
   return players;
 }
 
-bool have_all_reported(const Path& folder, size_t host, const std::vector<bool>& plays) {
-  if (std::ranges::count(plays, true) < 2) return true;
-  for (size_t place = 0; place < plays.size(); ++place) {
-    if (plays[place] && !exists(folder / fmt::format("hosts/h{}/carried.by.{}", host, place))) return false;
-  }
-  return true;
-}
-
 // Then only streams are left to estimate.
 bool are_datagrams_reported(const Path& folder, size_t host, size_t programs, uint64_t received) {
   bool has_any = false;
@@ -109,6 +101,15 @@ bool are_datagrams_reported(const Path& folder, size_t host, size_t programs, ui
 }
 
 }  // namespace
+
+bool Loads::have_all_reported(size_t host, const std::vector<bool>& plays) const {
+  if (std::ranges::count(plays, true) < 2) return true;
+  for (size_t place = 0; place < plays.size(); ++place) {
+    if (plays[place] && !exists(record_.folder / fmt::format("hosts/h{}/carried.by.{}", host, place)))
+      return false;
+  }
+  return true;
+}
 
 Loads::Loads(const Record& record)
     : record_(record),
@@ -198,8 +199,7 @@ void Loads::check_deliveries() const {
 
 int64_t Loads::end_of_list_ns(const Settings& settings) const {
   if (has_endless_) return ns_rounded_up(settings.time_ps("stop").value_or(0));
-  if (instants_ < 2 || has_waits_ || (!record_.rules.bursts_go_by_flows && marks_waits(record_)))
-    return kNoEnd;
+  if (instants_ < 2 || has_waits()) return kNoEnd;
   const int64_t end_ns =
       last_start_ns_ + ns_rounded_up((last_start_ns_ - first_start_ns_) * 1000 / (instants_ - 1));
   double senders_bps = 0;
@@ -288,9 +288,8 @@ void Loads::check_carried(const Settings& settings) const {
     const auto by_share = host.due_to >= row.run_goodput
                               ? most
                               : static_cast<int64_t>(__int128_t{row.goodput} * host.due_to / row.run_goodput);
-    const bool is_complete =
-        !record_.rules.counts_reports || have_all_reported(record_.folder, id, players[id]);
-    const std::optional<int64_t> reported = report && is_complete ? report->carried(row) : std::nullopt;
+    const std::optional<int64_t> reported =
+        report && have_all_reported(id, players[id]) ? report->carried(row) : std::nullopt;
     // No table tells the streams' part of the period's goodput, so such a figure is only held to its bounds.
     const bool is_joined = report && !reported &&
                            are_datagrams_reported(record_.folder, id, players[id].size(), row.run_goodput);
@@ -311,9 +310,17 @@ void Loads::check_carried(const Settings& settings) const {
   expect_claim(summary_, "/flows/carried_load", is_known ? load_of(carried, to_ns) : json());
 }
 
-void Loads::check(const Settings& settings) const {
+std::string Loads::check(const Settings& settings, bool was_left) const {
+  const Summary& summary = record_.summary;
+  const int64_t by_ns =
+      std::max(summary.virtual_ns, was_left ? settings.time_ps("stop").value_or(0) / 1000 : 0);
+  if (summary.due_by_ns != by_ns)
+    throw BadRecord("the summary counts the flows that were due by {} ns, and not by {}", summary.due_by_ns,
+                    by_ns);
+  check_span(settings);
   check_offered();
   check_carried(settings);
+  return "loads, ";
 }
 
 }  // namespace slowlight::verify

@@ -20,13 +20,15 @@ class Loads {
   // That hosts got the bytes of their finished flows.
   void check_deliveries() const;
 
-  // Without a duration, it must have taken all the flows itself, in order.
-  virtual void check_span(const Settings& settings) const;
-
-  void check(const Settings& settings) const;
+  // Without a duration, it must have taken all the flows itself, in order. `was_left` is whether the programs
+  // exited with one unfinished. Returns a word for what it has checked.
+  virtual std::string check(const Settings& settings, bool was_left) const;
 
  protected:
   // The steps of those checks.
+  virtual void check_span(const Settings& settings) const;
+  virtual bool has_waits() const { return has_waits_; }
+  virtual bool have_all_reported(size_t host, const std::vector<bool>& plays) const;
   virtual std::vector<int64_t> delivered_by_host() const;
   virtual int64_t start_of_load_ns(int64_t traffic_start_ns) const {
     return std::min(first_start_ns_, traffic_start_ns);

@@ -28,29 +28,15 @@ class Rates {
   explicit Rates(const Record& record) : record_(record), settings_(record.folder) {}
 
   std::string check() {
-    check_totals();
-    if (!record_.rules.cuts_intervals)
-      return fmt::format("the totals of {} links; its model's intervals are not held to them",
-                         record_.links.size());
+    const std::string totals = check_totals();
     if (exists(record_.folder / "loads.csv")) check_loads();
     if (exists(record_.folder / "ports.csv")) check_ports();
     if (exists(record_.folder / "goodput.csv")) check_goodput();
     if (settings_.at("measure.tcp").IsScalar() || settings_.at("measure.tcp").IsSequence()) check_tcp();
-    return fmt::format("the totals of {} links, and {} measured intervals", record_.links.size(), rows_);
+    return fmt::format("{}, and {} measured intervals", totals, rows_);
   }
 
- private:
-  // What is left of the interval that starts there. The run's end is taken as late as it can be.
-  Span part_of(const TableReader& row) const {
-    const int64_t start_ps = row.integer(0) * 1000;
-    const Span part{std::max(start_ps, window_.from_ps),
-                    std::min({start_ps + interval_ps_, window_.to_ps, latest_end_ps_})};
-    row.expect(start_ps % interval_ps_ == 0 && part.length_ps() > 0,
-               "the interval is not one that was measured");
-    return part;
-  }
-
-  void check_totals() const {
+  std::string check_totals() const {
     for (const LinkRow& link : record_.links) {
       if (link.received.packets * kWireBytesMin <= bytes_in(link.rate_bps, latest_end_ps_)) continue;
       throw BadRecord("the link from {} to {} carried more packets than its rate allows",
@@ -62,6 +48,18 @@ class Rates {
           bytes_in(record_.host_rate_bps(id), latest_end_ps_))
         throw BadRecord("h{} was delivered more bytes than its link's rate allows", id);
     }
+    return fmt::format("the totals of {} links", record_.links.size());
+  }
+
+ private:
+  // What is left of the interval that starts there. The run's end is taken as late as it can be.
+  Span part_of(const TableReader& row) const {
+    const int64_t start_ps = row.integer(0) * 1000;
+    const Span part{std::max(start_ps, window_.from_ps),
+                    std::min({start_ps + interval_ps_, window_.to_ps, latest_end_ps_})};
+    row.expect(start_ps % interval_ps_ == 0 && part.length_ps() > 0,
+               "the interval is not one that was measured");
+    return part;
   }
 
   void check_loads() {
@@ -115,7 +113,6 @@ class Rates {
       int64_t touching_load = 0;
       bool has_unknown = false;
     };
-    constexpr int64_t kProtocolIcmp = 1;
     std::vector<Host> hosts(record_.hosts.size());
     TableReader row(record_.folder / "goodput.csv", "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps");
     for (; row.next(); ++rows_) {
@@ -140,7 +137,7 @@ class Rates {
       host.total += bytes;
       row.expect(host.total <= record_.hosts[id].payload_delivered(),
                  "h{} has more goodput than it was delivered", id);
-      if (row.integer(3) == kProtocolIcmp && record_.rules.loads_leave_out_icmp) continue;
+      if (!record_.rules.is_in_loads(row.integer(3))) continue;
       if (part.from_ps >= load_.from_ps && part.to_ps <= load_.to_ps) host.within_load += bytes;
       if (part.to_ps > load_.from_ps && part.from_ps < load_.to_ps) host.touching_load += bytes;
     }
@@ -189,6 +186,7 @@ class Rates {
 
 }  // namespace
 
-std::string check_rates(const Record& record) { return Rates(record).check(); }
+std::string check_total_rates(const Record& record) { return Rates(record).check_totals(); }
+std::string Rules::check_rates(const Record& record) const { return Rates(record).check(); }
 
 }  // namespace slowlight::verify

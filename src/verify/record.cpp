@@ -1,6 +1,7 @@
 #include "verify/record.hpp"
 
 #include "base/table_reader.hpp"
+#include "verify/claims.hpp"
 #include "verify/settings.hpp"
 
 namespace slowlight::verify {
@@ -48,8 +49,14 @@ Summary read_summary(const Path& folder) try {
   throw BadRecord("summary.json: {}", error.what());
 }
 
+Summary Rules::summary_of(const Path& folder) const { return read_summary(folder); }
+
+void Rules::expect(const Record& record, const std::string& key, const nlohmann::json& found) const {
+  expect_claim(record.summary.json, key, found);
+}
+
 Record::Record(const Path& folder, const Rules& rules)
-    : folder(folder), rules(rules), summary(read_summary(folder)), first_seq(read_first_seq(folder)) {
+    : folder(folder), rules(rules), summary(rules.summary_of(folder)), first_seq(read_first_seq(folder)) {
   const auto node_named = [&](std::string_view name) {
     const auto [entry, is_new] = nodes.emplace(name, nodes.size());
     if (is_new) node_names.emplace_back(name);

@@ -11,7 +11,7 @@ void expect_round_times(const TableReader& row, size_t column, int64_t start_ns,
              "its times are not those of its flows");
 }
 
-void check_incasts(const Record& record, int64_t senders) {
+void Rules::check_incasts(const Record& record, int64_t senders) const {
   using nlohmann::json;
   const Summary& summary = record.summary;
   const int64_t from_ns = claimed_ns(summary, "measure_from_ns"),

@@ -11,7 +11,4 @@ inline constexpr const char* kRoundColumns = "first_flow,last_flow,flows,start_n
 // `column` is that of start_ns. Either time may be kNoEnd.
 void expect_round_times(const TableReader& row, size_t column, int64_t start_ns, int64_t done_ns);
 
-// incasts.csv and the summary's `flows.incasts`, against flows.csv.
-void check_incasts(const Record& record, int64_t senders);
-
 }  // namespace slowlight::verify

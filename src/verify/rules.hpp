@@ -1,14 +1,20 @@
-// What a folder is held to. These are today's rules; whoever knows an earlier model's gives those instead.
+// What a folder is held to. These are today's steps; whoever knows an earlier model's gives those instead.
 #pragma once
+
+#include <yaml-cpp/yaml.h>
 
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
+#include "base/file.hpp"
+
 namespace slowlight::verify {
 
+class DropLog;
 class Jobs;
 class Loads;
 class Settings;
@@ -27,6 +33,10 @@ using JobSizes = std::map<std::string, int64_t>;  // how many flows each has, by
 struct Rules {
   virtual ~Rules() = default;
 
+  virtual Summary summary_of(const Path& folder) const;
+  virtual void expect(const Record& record, const std::string& key,
+                      const nlohmann::json& found) const;  // of that
+
   // loads.csv, by host.
   virtual std::vector<LoadRow> read_loads(const Record& record) const;
 
@@ -36,25 +46,25 @@ struct Rules {
   virtual std::unique_ptr<Loads> loads(const Record& record) const;
   virtual std::unique_ptr<Jobs> jobs(const Record& record, const Settings& settings) const;
 
-  JobSizes job_sizes;  // with the flows after `stop`, which are in no table; empty if they are not known
+  // incasts.csv and the summary's `flows.incasts`, against flows.csv.
+  virtual void check_incasts(const Record& record, int64_t senders) const;
 
-  bool lists_jobs = true;
-  bool names_periods = true;  // of its loads, and leaves out the flows that were never due
-  bool records_skew = true;
-  bool sums_up_skew = true;       // by its widest bound, and not its last
-  bool slows_both_ways = true;    // a `rate` fault of a switch
-  bool slows_nics = true;         // a `rate` fault
-  bool cuts_intervals = true;     // where the measuring begins and ends
-  bool numbers_rise = true;       // of a host's packets, without wrapping
-  bool awaits_jobs = true;        // in a cool-down
-  bool is_due_until_stop = true;  // a flow that the programs left undone
-  bool loads_leave_out_icmp = true;
-  bool has_counters_and_means = true;
-  bool links_keep_every_backlog = true;
-  bool offers_replies_when_due = true;  // on an empty network
-  bool bursts_go_by_flows = true;       // that wait, and not by kinds of traffic that may
-  bool counts_reports = true;           // of a host's players, in carried.csv
-  bool has_rounds = true;               // and critical paths
+  // The counters fit the summary, the links, the drops, the measured ports and what the programs wrote.
+  virtual void check_counters(const Record& record, DropLog& drops) const;
+
+  // No rate exceeds its link's, and goodput.csv agrees with loads.csv.
+  virtual std::string check_rates(const Record& record) const;
+
+  virtual std::string check_epoch_skews(const Record& record, const std::vector<int64_t>& limits_ps) const;
+
+  virtual bool can_slow(const Record& /*record*/, uint32_t /*sender*/) const {
+    return true;
+  }                                                                              // a `rate` fault
+  virtual bool is_certain(const YAML::Node& /*slowing*/) const { return true; }  // to strike all its links
+  virtual bool follows(int64_t last_seq, int64_t seq) const { return last_seq < seq; }  // of a host's packets
+  virtual bool is_in_loads(int64_t protocol) const { return protocol != 1; }            // ICMP is not
+
+  JobSizes job_sizes;  // with the flows after `stop`, which are in no table; empty if they are not known
 };
 
 }  // namespace slowlight::verify

@@ -37,14 +37,15 @@ std::vector<Finding> verify_folder(const Path& folder, const Rules& rules) {
   auto dilation = beside("5. Dilation is reported", check_dilation);
   auto files = beside("Every file is whole", check_files);
   auto network = beside("The network is the experiment's", check_network);
-  auto rates = beside("No rate exceeds its link's", check_rates);
+  auto rates =
+      beside("No rate exceeds its link's", [](const Record& own) { return own.rules.check_rates(own); });
   auto summary = std::async(std::launch::async, [&] { return check_summary(record); });
   auto committed = beside(kCommittedPromise, check_committed);
   DropLog drops(record);
   // The counters need the drops, which one thread reads.
   const auto check_all_of_summary = [&] {
     std::string detail = summary.get();
-    if (rules.has_counters_and_means) check_counters(record, drops);
+    rules.check_counters(record, drops);
     return detail;
   };
   return {judge("1. Packets arrive on time and in order", check_journeys, record, drops),

@@ -1,4 +1,6 @@
 """Folders that the release of model 10 wrote. model_10/make.sh says what each holds."""
+import json
+
 import pytest
 
 from harness import slowlight
@@ -28,6 +30,12 @@ def test_those_of_bundled_players_lack_nothing_but_their_player(lab, old, name):
     findings = slowlight("verify", old(name).path, status=1).stdout.splitlines()
     [broken] = [line for line in findings if "BROKEN" in line]
     assert "committed/files" in broken and len(findings) > 5
+
+
+def test_a_model_that_no_release_had_is_refused(old):
+    output = old("sprayed")
+    (output.path / "summary.json").write_text(json.dumps({**output.summary, "model": 9}))
+    assert "model 9" in slowlight("verify", output.path, status=2).stderr
 
 
 def test_a_stopped_one_goes_on_under_todays_model(old):
