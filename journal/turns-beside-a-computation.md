@@ -29,3 +29,16 @@ A stopped process does not hold the clock.
 ## What changes
 
 A loop that counts while it awaits a time now always meets the watchdog, as it did patched. Beside a poller it had crept on.
+
+## Waits that count, and hand over often
+
+Two threads that count while they wait for each other used a whole turn for each handover, so the watchdog failed a sound queue after 72,000.
+
+| Rule | Against it |
+|---|---|
+| The watchdog starts afresh at each turn | Two endless loops would never end. |
+| A proven loop yields at once, or pays for a call as a spin does | A long sum is proven too. It would take time, and 64 times as much on cores. |
+| Shorter turns for a thread whose inputs have changed meanwhile | A guess, which would move the times of computations. |
+| **The rounds to the turn's end are skipped, and the watchdog counts only those that are made.** | A loop that is not simple gains nothing. |
+
+Only the last was built. It uses the proof for polling loops, and counters end as if every round were made. A turn then costs about two slices for 65.

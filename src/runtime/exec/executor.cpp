@@ -169,7 +169,7 @@ void Executor::begin_watch(uint64_t steps, bool is_resumed) {
 
 void Executor::consider_skipping(Thread& thread, const void* polled_queue) {
   if (thread.starving.is_on() || is_watching() || thread.steps.is_on() ||
-      !PollSkipper::is_polling(polled_queue))
+      !(PollSkipper::is_polling(polled_queue) || (!polled_queue && PollSkipper::holds_up_rival(thread))))
     return;
   if (!skipper_) skipper_ = arena().create<PollSkipper>();
   skipper_->consider(thread, polled_queue);

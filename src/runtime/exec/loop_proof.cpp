@@ -142,7 +142,7 @@ void LoopProof::after_step(Thread& thread) {
   if (phase_ == Phase::kLaterRound) return end_later_round(thread);
   phase_ = Phase::kLaterRound;
   period_ = lasted;
-  slopes_.require(period_ != Duration{});
+  slopes_.require(period_ != Duration{} || !(this_host().is_counted || this_core().runnable.empty()));
   slopes_.assume();
   begin_round(thread);
 }

@@ -26,6 +26,11 @@ bool PollSkipper::is_polling(const void* queue) {
   return has_polled(queue ? 1 : kPollsBeforeProof) && this_host().port->config.skips_polling;
 }
 
+bool PollSkipper::holds_up_rival(const Thread& thread) {
+  return !this_core().runnable.empty() && thread.stalled_instructions != 0 &&
+         instructions_left_in_turn() > kSliceInstructions;
+}
+
 void PollSkipper::consider(Thread& thread, const void* queue) {
   if (is_on() || (!queue && slices_to_pass_-- != 0)) return;
   // Unless it succeeds.
@@ -52,8 +57,19 @@ void PollSkipper::unless_disturbed(Thread& thread, void (*action)(Thread&)) {
   if (this_core().turns() == turn && has_polled(start_.fruitless_calls)) phase_ = phase;
 }
 
+// A round that changes nothing is left to the spin watch.
+void PollSkipper::skip_rest_of_turn(Thread& thread) {
+  const uint64_t proven = slopes_.conclude();
+  const int64_t rounds = instructions_left_in_turn() / steps_ - kRealRounds - 1;
+  if (rounds <= 0 || proven == UINT64_MAX || proven <= uint64_t(rounds + kRealRounds)) return;
+  slopes_.advance(rounds);
+  skip_instructions(thread, rounds * steps_);
+  failures_ = slices_to_pass_ = 0;
+}
+
 void PollSkipper::end_later_round(Thread& thread) {
   interrupt();
+  if (period_ == Duration{}) return skip_rest_of_turn(thread);
   const int64_t proven = conclude(thread);
   has_proven_ = proven != 0;
   const OnlyWatchedAccesses only_watched;

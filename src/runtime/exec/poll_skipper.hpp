@@ -3,6 +3,9 @@
 // A thread that has polled for a whole slice, alone on its host, takes two rounds by single steps. If they
 // prove what later ones do, the host sleeps until shortly before the last of those or its next event, and the
 // thread is given the state that it would then have. When that is tried follows from the program alone.
+//
+// So it is with a loop that only counts while another thread waits for its turn: the rounds up to that turn's
+// end are skipped. They cost this machine nothing, and so do not count for the watchdog.
 // journal/skipping-polling-loops.md has what it gains.
 #pragma once
 
@@ -16,12 +19,17 @@ class PollSkipper final : public LoopProof {
   // that it has just found empty, if that is why it has stopped (see note_empty_poll).
   static bool is_polling(const void* queue);
 
-  // At such a stop or the end of a slice, if it has. After a failure, it lets more and more of those pass.
+  // Whether it has made no call for a slice, and keeps another thread waiting.
+  static bool holds_up_rival(const Thread& thread);
+
+  // At such a stop or the end of a slice, if one of those holds. After a failure, it lets more and more of
+  // those pass.
   void consider(Thread& thread, const void* queue);
 
  private:
   void unless_disturbed(Thread& thread, void (*action)(Thread&)) override;
   void end_later_round(Thread& thread) override;
+  void skip_rest_of_turn(Thread& thread);
 
   bool has_proven_ = false;                    // at its last try
   uint32_t failures_ = 0, poll_failures_ = 0;  // in a row, after slices and after polls

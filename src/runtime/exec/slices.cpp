@@ -25,10 +25,10 @@ bool has_overflowed(const Thread& thread) {
 }
 
 void note_end_of_computation(Thread& thread) {
-  if (thread.stalled_instructions == 0) return;
-  const bool has_grown = thread.stalled_instructions >= thread.timed.instructions * 3 / 2;
-  if (!has_overflowed(thread))
-    thread.timed = {has_grown ? thread.timed.growths + 1 : 0, thread.stalled_instructions, now()};
+  const uint64_t made = thread.stalled_instructions + std::exchange(thread.skipped_instructions, 0);
+  if (made == 0) return;
+  const bool has_grown = made >= thread.timed.instructions * 3 / 2;
+  if (!has_overflowed(thread)) thread.timed = {has_grown ? thread.timed.growths + 1 : 0, made, now()};
   if (!has_overflowed(thread)) return;
   Rehearsal::ask(
       thread, Rehearsal::Question::kTimesItself,
@@ -72,6 +72,19 @@ void fail_if_timing_in_vain(const Thread& thread, Duration patience) {
 void count_instructions(int64_t instructions) {
   int64_t& count = translation::state().count;
   count = (count + kSliceInstructions + instructions) % kSliceInstructions - kSliceInstructions;
+}
+
+int64_t instructions_left_in_turn() {
+  const auto whole_slices = static_cast<int64_t>(kTurnSlices - this_host().stall.turn_slices);
+  return whole_slices * kSliceInstructions - translation::state().count;
+}
+
+void skip_instructions(Thread& thread, int64_t instructions) {
+  const int64_t slices =
+      (translation::state().count + kSliceInstructions + instructions) / kSliceInstructions;
+  count_instructions(instructions);
+  this_host().stall.turn_slices += slices;
+  thread.skipped_instructions += slices * kSliceInstructions;
 }
 
 AfterSlice end_slice(Thread& thread) {

@@ -7,7 +7,8 @@
 //   - If its registers are what they were at an earlier stop, it is watched. See spin_watch.hpp. So it is
 //     whenever the length of that computation has doubled, and then for longer, so that no round is too long.
 //   - After kTurnSlices, it lets any other runnable thread go first. See sched/computing.hpp.
-//   - After host.watchdog, at kInstructionsPerNs, the run fails. Other threads' instructions do not count.
+//   - After host.watchdog, at kInstructionsPerNs, the run fails. Other threads' instructions do not count,
+//     nor do those that are skipped.
 //
 // All of that follows from the program alone, so it is the same on every machine.
 #pragma once
@@ -37,6 +38,12 @@ AfterSlice end_slice(Thread& thread);
 // first. It then only reads the clock, for ever. If a rehearsal has shown that it is still in
 // that loop, this fails the run once that has lasted so long.
 void fail_if_timing_in_vain(const Thread& thread, Duration patience);
+
+// Until the running thread lets a rival go first.
+int64_t instructions_left_in_turn();
+
+// Fewer than those, of a loop that is proven to go round so often.
+void skip_instructions(Thread& thread, int64_t instructions);
 
 // Leaves the count at its place in a slice, with no stop for those that have ended.
 void count_instructions(int64_t instructions);

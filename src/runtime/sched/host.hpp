@@ -94,6 +94,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   uint32_t long_turns = 0;               // since it was last proven to spin: see exec/slices.hpp
   VirtualTime stalled_at = kNever;       // when its last slice ended; kNever while it rests on a core
   uint64_t stalled_instructions = 0;     // since the first that ended then
+  uint64_t skipped_instructions = 0;     // besides
   VirtualTime computing_since = kNever;  // when that one ended
   uint64_t next_long_watch = 0;          // by that count
   struct {

@@ -193,3 +193,26 @@ def test_a_machine_gives_up_on_a_slow_endless_loop_though_another_core_moves_the
     output = lab.run(experiment(program(0, "./poll"), host={"cores": 2, "watchdog": "50ms"}), status=1,
                      env={**os.environ, "SLOWLIGHT_TEST_WITHOUT": "patience"})
     assert "times host.watchdog" in output.summary["reason"]
+
+
+@pytest.mark.parametrize("cores", CORES)
+@pytest.mark.parametrize("count", ["++own", "++stalls", "stalls += 3, --memory.wide"])
+def test_threads_that_count_while_they_wait_for_each_other_may_hand_over_often(lab, cores, count):
+    """Their turns add up to eight times the watchdog's instructions."""
+    turns = """int stalls = 0;
+        for (int i = {}; i < 4000; i += 2) {{ while (rang != i) {}; rang = i + 1; }}
+        dprintf(1, "%d", stalls || own);"""
+    first, second = (turns.format(start, count) for start in (0, 1))
+    assert run(lab, START + first + JOIN, second, cores=cores, watchdog="100ms").text(0) == "11"
+
+
+@pytest.mark.parametrize("cores", CORES)
+def test_but_not_wait_for_each_other_for_ever(lab, cores):
+    wait = "while (!rang) ++own;"
+    output = run(lab, START + wait, wait, status=1, cores=cores, watchdog="10ms")
+    assert "without a system call" in output.summary["reason"]
+
+
+def test_a_computation_that_only_counts_gets_its_sum_beside_another(lab):
+    count = 'for (volatile long i = 0; i < 300000007; ++i) own += 3; dprintf(1, "%ld ", own);'
+    assert run(lab, START + count + JOIN, count).text(0) == "900000021 " * 2
