@@ -42,3 +42,13 @@ Two threads that count while they wait for each other used a whole turn for each
 | **The rounds to the turn's end are skipped, and the watchdog counts only those that are made.** | A loop that is not simple gains nothing. |
 
 Only the last was built. It uses the proof for polling loops, and counters end as if every round were made. A turn then costs about two slices for 65.
+
+## Logging in a long turn
+
+Writes to files are free, so 20,000 added lines were a computation, which ended a turn and swapped two threads' sends. Nothing tells a program's own instructions from those that format its lines.
+
+- Starting the count afresh at each write was not built. It mends that case and breaks the opposite one, in which the original's turn does end and the logged one then does not.
+- So a rebuilt program's replay asks, at the end of each long turn, whether the original ended one of that thread at that time, and as often. No result moves.
+  The original is replayed only at the first such question, and nothing is stored for it.
+
+Two new runs, with and without such logging, can still differ in the order of their threads.

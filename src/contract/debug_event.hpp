@@ -20,6 +20,7 @@ struct DebugEvent {
     kFatalSignal,
     kHideBreakpoints,  // for code that is run and then undone
     kShowBreakpoints,
+    kLongTurn,  // is about to end, for want of a call. One byte says that it goes on.
 
     // These are of the host's Linux, and name no process or thread.
     kKernelSection,  // the text names a module and its section, and `registers` is where that lies

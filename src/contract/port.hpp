@@ -130,6 +130,7 @@ struct HostConfig {
   Duration watchdog;
   uint32_t poll_backoff;  // a divisor; 0 for none
   bool debugged;          // by `slowlight replay`: see runtime/debug/
+  bool reports_turns;     // to that too: see DebugEvent::Kind::kLongTurn
   bool skips_polling;     // false in tests that compare with every round being made
   bool runs_ahead;        // false in tests that compare with single steps that pay before each access
   bool has_traffic;

@@ -26,8 +26,11 @@ void speed_up_logging() {
 }  // namespace
 
 LoneHost::LoneHost(const Experiment& experiment, FileStore& store, const Path& folder, const Options& options,
-                   VirtualTime passed_until)
-    : host_(options.host), hosts_folder_(folder / "hosts"), topology_(experiment.topology) {
+                   VirtualTime passed_until, TurnJudge ends_turn)
+    : host_(options.host),
+      hosts_folder_(folder / "hosts"),
+      ends_turn_(std::move(ends_turn)),
+      topology_(experiment.topology) {
   supervisor::HostPool::Options pool_options{.hosts = {host_}, .passed_until = passed_until};
   FlowsSource flows;
   if (experiment.traffic) {
@@ -45,7 +48,8 @@ LoneHost::LoneHost(const Experiment& experiment, FileStore& store, const Path& f
     store.write_tree(root);
     gdb_.emplace(root, options.pid, KernelSymbols(experiment.host.of(host_).kernel, host_));
   }
-  if (log_ || gdb_)
+  pool_options.debugs_calls = log_ || gdb_;
+  if (log_ || gdb_ || ends_turn_)
     pool_options.debugger = [this](ByteView message, pid_t pid) { return on_report(message, pid); };
   pool_ =
       supervisor::start_hosts(experiment, topology_, traffic_ ? &*traffic_ : nullptr, *cache_, pool_options);
@@ -111,7 +115,7 @@ void LoneHost::write_output() {
   if (!records.hosts.empty()) totals_ = records.hosts.back();
   apply_file_ops(hosts_folder_, records.file_ops);
   for (const FileOp& change : records.file_ops) {
-    if (!contract::names_a_stream(change.path)) continue;
+    if (is_muted_ || !contract::names_a_stream(change.path)) continue;
     if (log_) log_->break_line();
     std::fflush(stderr);
     std::fwrite(change.data.data(), 1, change.data.size(),
@@ -123,6 +127,8 @@ void LoneHost::write_output() {
 Bytes LoneHost::on_report(ByteView message, pid_t real_pid) {
   contract::DebugEvent event{};
   Decoder(message).read(&event, sizeof event);
+  if (event.kind == contract::DebugEvent::Kind::kLongTurn)
+    return !ends_turn_ || ends_turn_(event.time, event.tid) ? "" : "1";
   if (!reporter_ || reporter_->real_pid() != real_pid) reporter_.emplace(real_pid);
   const Report report{event, std::string(message.substr(sizeof event)), *reporter_};
   if (log_) log_->add(report);

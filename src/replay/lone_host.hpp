@@ -9,6 +9,7 @@
 #include "files/file_store.hpp"
 #include "replay/call_log.hpp"
 #include "replay/gdb_server.hpp"
+#include "replay/recorded_turns.hpp"
 #include "replay/replay.hpp"
 #include "replay/send_checker.hpp"
 #include "traffic/traffic.hpp"
@@ -17,15 +18,18 @@ namespace slowlight::replay {
 
 class LoneHost {
  public:
-  // What the host writes goes to `folder`/hosts/h<i>, and its standard streams to ours too.
+  // What the host writes goes to `folder`/hosts/h<i>, and its standard streams to ours too, unless it is
+  // muted.
   LoneHost(const Experiment& experiment, FileStore& store, const Path& folder, const Options& options,
-           VirtualTime passed_until);
+           VirtualTime passed_until, TurnJudge ends_turn = {});
 
   // Plays the next recorded epoch, but nothing from `until` on.
   void play(const Segment& epoch, VirtualTime until);
 
   // `run_ends`: the programs get SIGTERM, as they did in the run.
   void finish(bool run_ends);
+
+  void mute() { is_muted_ = true; }
 
   VirtualTime now() const { return now_; }
   const SendChecker& sends() const { return sends_; }
@@ -39,6 +43,8 @@ class LoneHost {
 
   HostId host_;
   Path hosts_folder_;
+  TurnJudge ends_turn_;
+  bool is_muted_ = false;
   Topology topology_;
   std::optional<Traffic> traffic_;
   std::optional<TrafficFiles> traffic_files_;

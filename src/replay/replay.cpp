@@ -131,17 +131,31 @@ bool replay_host(const Options& options) {
     debug_transport(*rdma->code, output);
     for_host.gdb = false;
   }
-  // A failure lies in the last nanosecond.
-  LoneHost host(experiment, store, output, for_host, options.program.empty() ? run.end() - 1ns : kTimeZero);
   const bool is_whole = run.is_complete() && until == run.end();
-  try {
+  const auto play = [&](LoneHost& host) {
     for (size_t i = 0; i < recording.segment_count() && host.now() < until; ++i)
       host.play(recording.segment(i), until);
     host.finish(is_whole || (run.has_failed_at_end() && until == run.end()));
+  };
+  const VirtualTime passed = run.end() - 1ns;  // a failure lies in the last nanosecond
+  const auto play_original = [&](TurnJudge judge) {
+    const Path folder = output / "original";
+    FileStore files(policy, folder / kBlobFolder, pins);
+    run.provide_blobs(files);
+    LoneHost original(run.inputs().experiment, files, folder, {.host = options.host}, passed,
+                      std::move(judge));
+    original.mute();
+    play(original);
+  };
+  const bool is_rebuilt = !options.program.empty();
+  LoneHost host(experiment, store, output, for_host, is_rebuilt ? kTimeZero : passed,
+                is_rebuilt ? judge_as_in(play_original) : nullptr);
+  try {
+    play(host);
   } catch (const DebuggerLeft&) {
     return true;
   }
-  return print_findings(host, is_whole && options.program.empty() ? run.totals(options.host) : std::nullopt);
+  return print_findings(host, is_whole && !is_rebuilt ? run.totals(options.host) : std::nullopt);
 }
 
 }  // namespace slowlight::replay

@@ -81,6 +81,7 @@ struct Context {
   const Traffic* traffic;
   FileCache& files;
   const Debugger debugger;
+  const bool debugs_calls;
   const contract::PoolLayout pool;
   TranslationCache& translations;
   ProcessGroup processes;

@@ -31,6 +31,7 @@ class ProcessPool final : public HostPool {
                  traffic,
                  files,
                  options.debugger,
+                 options.debugs_calls,
                  contract::PoolLayout(topology.mtu()),
                  translations_,
                  ProcessGroup(files.blobs().folder(), {staging_file_, translations_.file()}, options.threads,

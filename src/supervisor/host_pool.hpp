@@ -133,6 +133,7 @@ class HostPool {
     std::span<const Bytes> images;  // to go on from a checkpoint: one for each of `hosts`
     PageReader* pages = nullptr;    // and what they refer to
     Debugger debugger;
+    bool debugs_calls = true;                     // or else it hears only of long turns
     std::vector<contract::BlobId> programs;       // that hosts will run: fetched while they start
     const std::atomic<bool>* given_up = nullptr;  // once it is set, a call that waits for a host throws
     VirtualTime passed_until;  // some machine has got this far, so the watchdog is more patient before it

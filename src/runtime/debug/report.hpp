@@ -11,7 +11,7 @@ namespace slowlight::runtime::debug {
 using contract::DebugEvent;
 
 // Pauses for the debugger, which may change the thread's registers. True if it has dealt with a trap.
-// Call it only on a host that is being debugged.
+// Call it only on a host that is being debugged, or for kLongTurn on one that reports turns.
 [[gnu::cold]] bool report(DebugEvent::Kind kind, int number = 0, std::string_view text = {});
 
 void report_started();

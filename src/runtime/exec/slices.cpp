@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "runtime/debug/report.hpp"
 #include "runtime/exec/rehearsal.hpp"
 #include "runtime/exec/spin_watch.hpp"
 #include "runtime/link/link.hpp"
@@ -53,6 +54,18 @@ bool has_recurred(Stall& stall, const Registers& registers) {
   return recurs;
 }
 
+// A rebuilt program may also have a new wait, so a replay extends no turn for ever.
+bool ends_long_turn(Stall& stall) {
+  constexpr uint64_t kSilentSlicesMax = 2 * kTurnSlices, kExtendedSlicesMax = 4096 * kTurnSlices;
+  if (!stall.is_extended && this_host().port->config.reports_turns)
+    stall.is_extended = debug::report(DebugEvent::Kind::kLongTurn);
+  if (stall.is_extended && ++stall.silent_slices <= kSilentSlicesMax &&
+      stall.turn_slices <= kExtendedSlicesMax)
+    return false;
+  stall.is_extended = false;
+  return true;
+}
+
 [[noreturn]] void fail_as_overdue(Thread& thread) {
   gregset_t registers{};
   thread.registers.store(registers);
@@ -95,7 +108,8 @@ AfterSlice end_slice(Thread& thread) {
   ++host.port->slices;
   note_slice_beside_computing();
   if (stall.time != now()) stall = {now()};
-  if (std::exchange(stall.turn, host.core.turns()) != host.core.turns()) stall.turn_slices = 0;
+  if (std::exchange(stall.turn, host.core.turns()) != host.core.turns())
+    stall = {now(), stall.turn, stall.mark};
   const bool has_stalled = std::exchange(thread.stalled_at, now()) == now();
   if (!has_stalled) {
     note_end_of_computation(thread);
@@ -112,7 +126,8 @@ AfterSlice end_slice(Thread& thread) {
     fail_as_overdue(thread);
   const bool recurs = has_recurred(stall, thread.registers);
   const bool has_rival = !host.core.runnable.empty();
-  if (++stall.turn_slices > kTurnSlices && has_rival && !is_in_restartable_sequence(thread))
+  if (++stall.turn_slices > kTurnSlices && has_rival && !is_in_restartable_sequence(thread) &&
+      ends_long_turn(stall))
     return {AfterSlice::kYield};
   if (thread.stalled_instructions >= thread.next_long_watch) {
     thread.next_long_watch = 2 * thread.stalled_instructions;

@@ -6,7 +6,8 @@
 //
 //   - If its registers are what they were at an earlier stop, it is watched. See spin_watch.hpp. So it is
 //     whenever the length of that computation has doubled, and then for longer, so that no round is too long.
-//   - After kTurnSlices, it lets any other runnable thread go first. See sched/computing.hpp.
+//   - After kTurnSlices, it lets any other runnable thread go first. See sched/computing.hpp. In a
+//     rebuilt program's replay it does so only where the original did: see replay/recorded_turns.hpp.
 //   - After host.watchdog, at kInstructionsPerNs, the run fails. Other threads' instructions do not count,
 //     nor do those that are skipped.
 //

@@ -89,6 +89,7 @@ std::string_view name_of_call(uint64_t number) {
   } else {
     if (this_host().terminated) [[unlikely]]
       note_work_after_end();
+    this_host().stall.silent_slices = 0;
     return result;  // a write to a file, which is always free
   }
   if (calls_are_nearly_free()) keep_time_moving(start, is_fruitless);

@@ -259,8 +259,10 @@ struct Skipping {
 struct Stall {
   VirtualTime time = kNever;
   uint64_t turn = 0;
-  uint64_t turn_slices = 0;
   uint64_t mark = 0;  // a hash of the registers at the end of an earlier slice
+  uint64_t turn_slices = 0;
+  bool is_extended = false;    // that turn, by a replay
+  uint64_t silent_slices = 0;  // in it, since the last write to a file
 };
 
 // See computing.hpp.

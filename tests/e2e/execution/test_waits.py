@@ -216,3 +216,27 @@ def test_but_not_wait_for_each_other_for_ever(lab, cores):
 def test_a_computation_that_only_counts_gets_its_sum_beside_another(lab):
     count = 'for (volatile long i = 0; i < 300000007; ++i) own += 3; dprintf(1, "%ld ", own);'
     assert run(lab, START + count + JOIN, count).text(0) == "900000021 " * 2
+
+
+@pytest.mark.parametrize("cores", CORES)
+@pytest.mark.parametrize("rounds, other_rounds", [(0, 0), (100, 0), (100, 400), (300, 100)])
+def test_added_logging_ends_no_turn_and_prolongs_none(lab, cores, rounds, other_rounds):
+    def work(count, log):
+        return f"for (int k = 0; k < 20000; ++k) {{ {COMPUTE.format(count)} {log} }} {SEND}"
+
+    def build_with(log):
+        build(lab, START + work(rounds, log) + JOIN, functions=f"""static void* beside(void* unused) {{
+            long fd = 3, wide = 2; {work(other_rounds, "")} return 0; }}""")
+
+    build_with("")
+    output = lab.run(experiment(program(0, "./poll"), host={"cores": cores}, trace={"arrivals": [0]}))
+    build_with('fprintf(stderr, "%d %d %d %f\\n", k, k, k, k * 0.1);')
+    replay = slowlight("replay", output.path, "--host", 0, "--program", lab.inputs / "poll")
+    assert "all 2 sends are as recorded" in replay.stderr and replay.stderr.count("19999 19999") == 1
+
+
+def test_a_rebuilt_program_may_add_a_wait_that_counts(lab):
+    output = run(lab, START + JOIN, "rang = 1;")
+    build(lab, START + 'while (!rang) own = own * 5 + 1; puts("done");',
+          functions="static void* beside(void* unused) { rang = 1; return 0; }")
+    assert "done" in slowlight("replay", output.path, "--host", 0, "--program", lab.inputs / "poll").stdout
