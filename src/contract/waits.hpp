@@ -33,7 +33,7 @@ struct Release {
 
 // Follows the name of a program.
 inline constexpr const char* kIgnoredStartsComplaint =
-    "never opened $SLOWLIGHT_STARTS, though some of its flows wait for others. Report each flow at both "
+    "never read $SLOWLIGHT_STARTS, though some of its flows wait for others. Report each flow at both "
     "ends, and begin one that has no start_ns when that file says so: see docs/own-transport.md";
 
 // The file at kWaitsPath. Edges lead from what is awaited to what awaits it, so a host reads only the parts

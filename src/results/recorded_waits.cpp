@@ -43,7 +43,7 @@ void RecordedWaits::add_epoch(const Segment& records) {
   for (const contract::Release& release : measurements_of<contract::Release>(records)) {
     const Start start{time_from_ns(release.time_ns), release.delay_ns * 1ns, release.after};
     if (release.role == contract::WaitRole::kMark) {
-      ends_[release.id] = start;
+      if (start.time <= traffic_.stop) ends_[release.id] = start;  // it may be certain long before
     } else if (release.id >= first_open_) {
       starts_.resize(std::max<size_t>(starts_.size(), release.id - first_open_ + size_t{1}));
       starts_[release.id - first_open_] = start;
@@ -224,8 +224,8 @@ void RecordedWaits::add_trace_ends(std::span<const IdealEnd> ends) {
     if (jobs_.add_end(kind, end.time, earliest)) paths_[kind] = way;
     if (end.time == kNever && !warning_ && jobs_.has_finished_flows(kind)) {
       warning_ = fmt::format(
-          "The run ended before h{} was through with the trace's last computations. Raise stop, and keep its "
-          "player running.",
+          "The run ended before h{} was through with the trace's last computations. Raise stop, and check that "
+          "its player reports each flow at both ends.",
           host);
     }
   }

@@ -24,10 +24,14 @@ std::span<const Builtin> starts_files();
 // Of all that is written to kCompletionsFile, cut anywhere. The worker judges the rows.
 void take_reports(std::string_view bytes);
 
+// Whether a trace's processor has yet to take one that is ready. That needs no program, but time.
+bool has_queued_computations();
+
 // If this call reads the file, its handler as one that is not charged. Otherwise null.
 const SyscallEntry* free_read(uint64_t number, uint64_t first_argument);
 
-// Whether the program is given flows that wait, and nobody has opened the file for them.
+// Whether the program is given flows that wait, and nobody has opened the file for them, or ever read an
+// overdue row.
 bool ignores_starts(uint32_t program);
 
 // At the run's end, or that of the host's last process: fails the run if a program that has started does.

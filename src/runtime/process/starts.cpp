@@ -50,6 +50,8 @@ class BlobPages {
   Ring<uint32_t> held_;           // the oldest first
 };
 
+int64_t clock_ns() { return to_ns(since_boot()); }
+
 struct StartsFile;
 
 // What one program has yet to read.
@@ -62,8 +64,13 @@ struct Inbox {
   Ring<Row> rows;
   uint32_t bytes_taken = 0;          // of the first
   VirtualTime found_empty = kNever;  // when, if there has been no report since
-  bool was_opened = false;
+  bool was_opened = false, was_read = false;
   List<StartsFile> files;
+
+  // One that polls need not have read before it has a row, and a busy one not at once.
+  bool is_heeded() const {
+    return was_opened && (was_read || rows.empty() || rows.front().start_ns > clock_ns() - to_ns(1s));
+  }
 };
 
 struct StartsFile final : File, ListNode<> {
@@ -86,6 +93,7 @@ struct StartsFile final : File, ListNode<> {
       if (nonblocking()) return find_nothing();
       if (const long error = await(POLLIN)) return error;
     }
+    inbox.was_read = true;
     while (!inbox.rows.empty()) {
       Text text;
       std::string_view row =
@@ -110,8 +118,6 @@ struct StartsFile final : File, ListNode<> {
   Inbox& inbox;
 };
 
-int64_t clock_ns() { return to_ns(since_boot()); }
-
 }  // namespace
 
 class Starts final : WaitResolver::Client {
@@ -124,6 +130,8 @@ class Starts final : WaitResolver::Client {
   }
 
   Inbox& inbox_of(uint32_t program) { return *inboxes_[program]; }
+
+  bool has_queued_computations() const { return timer_.armed(); }
 
   void take_reports(std::string_view bytes) {
     for (const char letter : bytes) {
@@ -142,12 +150,12 @@ class Starts final : WaitResolver::Client {
   bool is_ignored_by(uint32_t program) {
     bool is_ignored = false;
     resolver_.for_each_audience([&](uint32_t audience) {
-      bool is_among = false, was_opened = false;
+      bool is_among = false, is_heeded = false;
       resolver_.for_each_program(audience, [&](uint32_t each) {
         is_among |= each == program;
-        was_opened |= inbox_of(each).was_opened;
+        is_heeded |= inbox_of(each).is_heeded();
       });
-      is_ignored |= is_among && !was_opened;
+      is_ignored |= is_among && !is_heeded;
     });
     return is_ignored;
   }
@@ -209,6 +217,10 @@ std::span<const Builtin> starts_files() { return {kFiles, current.host->starts !
 
 void take_reports(std::string_view bytes) {
   if (current.host->starts != nullptr) current.host->starts->take_reports(bytes);
+}
+
+bool has_queued_computations() {
+  return current.host->starts != nullptr && current.host->starts->has_queued_computations();
 }
 
 const SyscallEntry* free_read(uint64_t number, uint64_t first_argument) {

@@ -4,6 +4,7 @@
 #include "runtime/link/link.hpp"
 #include "runtime/process/ending.hpp"
 #include "runtime/sched/footprint.hpp"
+#include "runtime/starts.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -63,7 +64,8 @@ void drain(Host& host) {
   host.meter.rest(host.core.now());
   host.has_drained = true;
   host.programs_alive = 1;
-  while (!host.terminated && std::ranges::any_of(host.devices, &Device::holds_unsent)) {
+  while (!host.terminated &&
+         (has_queued_computations() || std::ranges::any_of(host.devices, &Device::holds_unsent))) {
     step(host, kNever);
     host.port->last_exit = host.core.now();
   }

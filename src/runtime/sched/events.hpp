@@ -36,7 +36,7 @@ void reach_limit(Host& host, VirtualTime next_work);
 // shows outside the host.
 VirtualTime look_ahead(VirtualTime until);
 
-// What its programs have left to send counts as one more, which ends once.
+// What its programs have left to send, or its ranks to compute, counts as one more, which ends once.
 void drain(Host& host);
 
 }  // namespace slowlight::runtime

@@ -279,11 +279,12 @@ def test_a_loop_of_reads_lets_time_pass(lab):
 
 @pytest.mark.parametrize("code", ["sock.recv(1); report(0)", "sock.recv(1); report(0); sys.exit()",
                                   "int(open(os.environ['LIST']).read().split()[2].split(',')[5])",
-                                  "sock.recv(1); report(0); time.sleep(1); send(1); send(1)"],
-                         ids=["stays", "exits", "stumbles", "guesses"])
-def test_a_player_that_never_opens_the_file_fails_the_run_by_name(lab, code):
+                                  "sock.recv(1); report(0); time.sleep(1); send(1); send(1)",
+                                  "file = open(os.environ['SLOWLIGHT_STARTS']); sock.recv(1); report(0)"],
+                         ids=["stays", "exits", "stumbles", "guesses", "only opens"])
+def test_a_player_that_never_reads_the_file_fails_the_run_by_name(lab, code):
     reason = by_hand(lab, code, status=1).summary["reason"]
-    assert "h0: /usr/bin/python3" in reason and "never opened $SLOWLIGHT_STARTS" in reason
+    assert "h0: /usr/bin/python3" in reason and "never read $SLOWLIGHT_STARTS" in reason
 
 
 def test_a_player_that_reports_only_one_end_fails_the_run_by_name(lab):

@@ -114,6 +114,7 @@ c: calc 9000000
 c requires r
 }
 """
+LAST_COMPUTATIONS = LAST_COMPUTATION.replace("c: calc", "d: calc 5\nd requires c\nc: calc")
 
 
 def test_a_trace_lasts_until_its_last_computation_is_over(lab):
@@ -124,8 +125,17 @@ def test_a_trace_lasts_until_its_last_computation_is_over(lab):
     assert output.summary["virtual_ns"] > 9_000_000
 
 
-def test_a_trace_whose_computations_stop_cuts_off_is_unfinished_and_says_so(lab):
-    (lab.path / "t.goal").write_text(LAST_COMPUTATION.replace("c: calc", "d: calc 5\nd requires c\nc: calc"))
+@pytest.mark.parametrize("stack", ["model", "linux"])
+def test_a_rank_goes_on_computing_after_its_player_has_exited(lab, stack):
+    (lab.path / "t.goal").write_text(LAST_COMPUTATIONS)
+    output = play(lab, lab.path / "t.goal", "tcp", host={"stack": stack})
+    flow, = output.table("flows.csv")
+    assert output.summary["jobs"][0]["completion_ns"] == int(flow["fct_ns"]) + 9_000_005
+
+
+@pytest.mark.parametrize("text", [LAST_COMPUTATION, LAST_COMPUTATIONS], ids=["one", "two"])
+def test_a_trace_whose_computations_stop_cuts_off_is_unfinished_and_says_so(lab, text):
+    (lab.path / "t.goal").write_text(text)
     summary = play(lab, lab.path / "t.goal", stop="1ms").summary
     assert summary["jobs"][0]["completion_ns"] is None and "last computations" in summary["warnings"][0]
 
