@@ -224,8 +224,8 @@ void RecordedWaits::add_trace_ends(std::span<const IdealEnd> ends) {
     if (jobs_.add_end(kind, end.time, earliest)) paths_[kind] = way;
     if (end.time == kNever && !warning_ && jobs_.has_finished_flows(kind)) {
       warning_ = fmt::format(
-          "The run ended before h{} was through with the trace's last computations. Raise stop, and check that "
-          "its player reports each flow at both ends.",
+          "The run ended before h{} was through with the trace's last computations. Raise stop, and check "
+          "that its player reports each flow at both ends.",
           host);
     }
   }
