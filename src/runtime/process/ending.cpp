@@ -10,6 +10,7 @@
 #include "runtime/signal/signals.hpp"
 #include "runtime/starts.hpp"
 #include "runtime/text.hpp"
+#include "runtime/time/signal_timer.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -44,6 +45,14 @@ void forgive_polls_unless_overdue(Thread& thread, const Rehearsal::Answer& answe
   own.vain_polls = own.late_polls = own.next_rehearsal = 0;
 }
 
+// One that repeats is no deadline.
+bool has_alarm_by(const Process& process, VirtualTime time) {
+  for (const SignalTimer& alarm : process.timers) {
+    if (alarm.interval == LongDuration{} && alarm.timer.when() <= time) return true;
+  }
+  return false;
+}
+
 // Unless the loop's time would be up by now on a real host. A counted CPU keeps that pace anyway.
 void forgive_polls_that_count(Thread& thread, const Rehearsal::Answer& answer) {
   if (!answer.is_yes) return;
@@ -54,6 +63,7 @@ void forgive_polls_that_count(Thread& thread, const Rehearsal::Answer& answer) {
   own.work_of_vain_polls = own.vain_polls * (calls != 0 ? work / calls : kCallWork);
   own.lead = own.work_of_polls + own.work_of_vain_polls - own.time_of_polls;
   if (this_host().is_counted || own.lead <= Duration{}) return forgive_polls_unless_overdue(thread, {});
+  if (has_alarm_by(*thread.process, now() + own.lead)) return;
   Rehearsal::ask(thread, Rehearsal::Question::kEndsInLead, forgive_polls_unless_overdue);
 }
 

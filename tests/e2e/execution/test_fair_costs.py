@@ -125,3 +125,12 @@ def test_but_not_before_a_real_host_would_have_met_its_timeout(lab):
           wide = ns(CLOCK_MONOTONIC) - start;
         printf("%ld", wide);"""
     assert run(lab, AWAIT_END + count, stop="1ms").text(0) == "59999990"
+
+
+@pytest.mark.parametrize("polls", [10**12, 5_500_000])
+def test_one_that_drains_until_an_alarm_backs_off_and_one_that_outlasts_it_goes_on(lab, polls):
+    until = "!rang" if polls > 10**9 else f"own < {polls}"
+    drain = f"""for (alarm(1); {until}; ++own) recv(fd, &byte, 1, 0);
+        printf("%d %ld", rang, own);"""
+    rang, made = map(int, run(lab, AWAIT_END + drain, stop="1ms").text(0).split())
+    assert rang and (5_000_000 < made < 5_100_000 if polls > 10**9 else made == polls)
