@@ -29,7 +29,7 @@ LoadCheck::LoadCheck(const verify::Record& own, uint32_t model)
 
 void LoadCheck::take(const verify::FlowRow& flow, const verify::Wait& wait, bool was_due) {
   const verify::Wait counted = wait.is_in_job ? wait : verify::Wait::none(flow);
-  Loads::take(flow, counted, was_due);
+  Model7LoadCheck::take(flow, wait, was_due);
   Sums &sender = sums_[flow.source], &receiver = sums_[flow.destination];
   const int64_t size = flow.bytes != 0 ? flow.bytes : int64_t{1} << 40;
   if (was_due) receiver.due_to += size;

@@ -66,4 +66,4 @@ def test_resume_under_a_changed_model_splices_nothing(old):
     before = contents(output.path)
     command = afresh_command(slowlight("resume", output.path, "--threads", 1, status=2))
     assert contents(output.path) == before
-    slowlight(*command, "--threads", 1)
+    slowlight(*command, "--set", "dilation=auto", "--threads", 1)
