@@ -59,6 +59,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Reading experiments and making flows](reading-inputs.md)
 - [The guests' file system](guest-files.md)
 - [Paths above the experiment: always the deep name](paths-above-the-experiment.md)
+- [A path means what it says](paths-mean-what-they-say.md)
 - [Keeping only an epoch's net writes](net-file-changes.md)
 - [A run's identity, and a resume that destroys nothing](run-identity.md)
 

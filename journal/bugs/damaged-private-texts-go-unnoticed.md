@@ -7,4 +7,4 @@
 - **Test:** `tests/e2e/inputs/test_private_inputs.py`, `test_a_private_text_that_is_damaged_during_the_run_is_mended`
 - **Cost:** One more reading of that file.
 - **What remains:** If the file is removed, and its coordinator is then killed or has ended, nobody misses it: early releases' folders have none.
-- **What remains is shown by:** `tests/faults/known_bugs/recovery/removed-private-texts-go-unnoticed`
+- **The rest** is [fixed too](removed-private-texts-go-unnoticed.md).

@@ -1,7 +1,6 @@
 # After `/usr/local` and `/usr`, the project's own `../traces` silently misses
 
 - **Found by:** an independent test of the fixes of shortened paths.
-- **How it showed, and cause:** see [its case](../../tests/faults/known_bugs/inputs/list-of-prefixes-hides-a-shown-folder/README.md).
-- **Fix:** None was tried. It is open.
-- **Test:** That case, which is expected to fail.
+- **How it showed, and cause:** `bash /experiment/job.sh` tried three prefixes, and the guess took that for a search upwards.
 - **Cost:** None.
+- **Fix, in model 11:** [A path means what it says](../paths-mean-what-they-say.md). See `tests/e2e/inputs/test_short_name.py`.

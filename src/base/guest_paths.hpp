@@ -18,10 +18,6 @@ inline constexpr int kDeepLevels = 9;
 inline constexpr std::string_view kBuiltGuests = "/guests", kInstalledGuests = "/libexec/slowlight";
 inline constexpr std::string_view kToldGuests = "/usr/local/libexec/slowlight";
 
-constexpr bool may_hold_bundled_guests(std::string_view folder) {
-  return folder.ends_with(kBuiltGuests) || folder.ends_with(kInstalledGuests);
-}
-
 // What `{flows}` expands to.
 inline constexpr std::string_view kFlowsPath = "/slowlight/flows.csv";
 

@@ -72,6 +72,8 @@ constexpr void for_each_listed(std::string_view listing, const auto& visit) {
 // In place of a link's target: this missing file exists, or this listing leaves out files, and `show` could
 // name them.
 inline constexpr std::string_view kWithheldMark = "withheld";
+// The same, for a missing file that is the user's data, and none of the machine's own.
+inline constexpr std::string_view kWithheldDataMark = "withheld data";
 
 // Three links that are asked for by paths that no guest's walk gives. See runtime/fs/surroundings.hpp.
 // To the experiment's real folder. It is in no identity.
@@ -101,6 +103,7 @@ inline constexpr uint64_t kStandInSize = UINT64_MAX;
 // For a link, followed by its target; for kBytes, by those.
 struct FileReply {
   EntryKind kind;
+  uint16_t mode;       // 0 unless the file or folder is private
   uint64_t size;       // of a file, or of the blob
   BlobId blob;         // for kContent
   int64_t modified_s;  // 0 unless the true time must show

@@ -113,6 +113,7 @@ struct ProgramConfig {
   const char* const* envp;
   uint8_t priority;  // of the sockets that set none
   bool plays_flows;
+  bool is_bundled;
 };
 
 struct KernelConfig;
@@ -199,7 +200,7 @@ struct HostDrop {
 
 // Followed by the path and then the data, and padded to 8 bytes.
 struct JournalRecord {
-  // The first eight are FileOp's (results/records.hpp). The next two name a call or a file in `path`, once
+  // The first nine are FileOp's (results/records.hpp). The next two name a call or a file in `path`, once
   // per host. The data of the last two are a TcpSample and a Release.
   enum class Kind : uint8_t {
     kWrite,
@@ -210,6 +211,7 @@ struct JournalRecord {
     kCreate,
     kFolder,
     kLink,
+    kMode,
     kUnsupported,
     kWithheld,
     kTcpSample,

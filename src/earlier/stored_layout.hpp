@@ -164,6 +164,11 @@ class StoredLayout {
     since_2(s.priority);
     since_3(s.own_folder, s.classes);
     if (format_ == 1) s.latest_start = s.start;
+    // Any other program that was found by its name has its folder on its PATH, as a standard one or its own.
+    const std::string folder = Path(s.executable).parent_path();
+    s.is_bundled = !s.argv.empty() && s.argv[0].find('/') == std::string::npos &&
+                   s.own_folder == OwnFolder::kNowhere &&
+                   (folder.ends_with("/guests") || folder.ends_with("/libexec/slowlight"));
   }
 
   void pass(CdfPoint& s) { all(s.bytes, s.probability); }

@@ -193,10 +193,10 @@ std::optional<std::string_view> after_working_folder(std::string_view word) {
 
 Path bundled_guest(const Path& name) { return find_in(bundled_folders(), name); }
 
-// Any other program that is found by its name has its folder on its PATH, as a standard one or its own.
-bool names_bundled_guest(const ProgramSettings& program) {
-  return program.argv.at(0).find('/') == std::string::npos && program.own_folder == OwnFolder::kNowhere &&
-         may_hold_bundled_guests(Path(program.executable).parent_path().native());
+bool is_bundled(InputFiles& files, const Path& executable) {
+  return decode<bool>(files.answer(InputFiles::bundled_question(executable), [&] {
+    return encode(bundled_guest(executable.filename()) == executable);
+  }));
 }
 
 Path told_interpreter(const ProgramSettings& program, const Path& interpreter) {

@@ -23,9 +23,9 @@ Path find_executable(const Setting& run, const std::string& name, const Path& fo
 
 // Empty if this release has none of that name.
 Path bundled_guest(const Path& name);
-bool names_bundled_guest(const ProgramSettings& program);
 
-// For one that was found by a bare name.
+// These two are for one that was found by a bare name.
+bool is_bundled(InputFiles& files, const Path& executable);
 OwnFolder place_on_path(InputFiles& files, const Path& executable);
 
 // A script finds its interpreter by a name, as `#!/usr/bin/env python3` and a shell do. If the launching

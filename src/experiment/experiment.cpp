@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "experiment/document.hpp"
+#include "experiment/executable.hpp"
 #include "experiment/ideal_time.hpp"
 #include "experiment/includes.hpp"
 #include "experiment/limits.hpp"
@@ -109,7 +110,16 @@ void read_run_settings(const Setting& root, const Path& file, Experiment& experi
   if (!folder.files().is_folder(folder.rewrite(experiment.folder).file("/")))
     folder.fail("is a file.\nName a folder.");
   for (const Setting& shown : root["show"].items()) {
-    experiment.show.push_back(shown.file(experiment.folder));
+    const auto within = after_working_folder(shown.text());
+    experiment.show.push_back(
+        (within ? shown.rewrite(fmt::format(".{}", *within)) : shown).file(experiment.folder));
+  }
+  for (const Setting& hidden : root["hide"].items()) {
+    if (hidden.text().empty()) hidden.fail("is empty.\nName a file or a folder.");
+    const auto within = after_working_folder(hidden.text());
+    const Path path =
+        within ? Path(experiment.folder).concat(*within) : Path(experiment.folder) / hidden.text();
+    experiment.hide.push_back((path / "").lexically_normal().parent_path());
   }
 }
 
@@ -245,10 +255,10 @@ Experiment resolve_experiment(Document& document, const Path& file,
   const Setting root(document);
   document.entry(kRdmaDefaultsKey) = {.key = kRdmaDefaultsKey};  // an earlier run's record
   const std::vector<std::string> added_vars = apply_changes(document, overrides);
-  root.allow_keys({"seed",     "stop",           "dilation", "sync",          "topology", "switch",
-                   "host",     "programs",       "vars",     "variants",      "variant",  "scenarios",
-                   "scenario", "traffic",        "trace",    "faults",        "measure",  "show",
-                   "folder",   "program_hashes", "include",  kRdmaDefaultsKey});
+  root.allow_keys({"seed",     "stop",     "dilation",       "sync",     "topology",      "switch",
+                   "host",     "programs", "vars",           "variants", "variant",       "scenarios",
+                   "scenario", "traffic",  "trace",          "faults",   "measure",       "show",
+                   "hide",     "folder",   "program_hashes", "include",  kRdmaDefaultsKey});
   if (root["include"])
     root["include"].fail(
         "cannot be given in a variant, a scenario or a --set.\nMove it to the top of the file.");

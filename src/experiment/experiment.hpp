@@ -39,6 +39,7 @@ struct Experiment {
   std::vector<FaultRule> fault_rules;  // what they drew is among the faults
   MeasureSettings measure;
   std::vector<std::string> show;  // absolute: further files and folders that programs may read
+  std::vector<std::string> hide;  // absolute: those that they may look for, and must miss
 
   Duration base_round_trip{};  // the longest on an empty network, with every delay
   std::string folder;          // absolute: where the file lies, which programs see as their working folder
@@ -47,7 +48,7 @@ struct Experiment {
 
   void serialize(auto& archive) {
     archive(seed, stop, dilation, sync, topology, switches, host, programs, vars, traffic, trace);
-    archive(faults, fault_rules, measure, show, base_round_trip, folder, resolved_yaml, retired);
+    archive(faults, fault_rules, measure, show, hide, base_round_trip, folder, resolved_yaml, retired);
   }
 };
 

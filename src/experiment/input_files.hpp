@@ -38,6 +38,8 @@ class InputFiles {
   }
   // Its answer is an encoded OwnFolder.
   static std::string path_question(const Path& program) { return "PATH of " + program.string(); }
+  // Its answer is an encoded bool.
+  static std::string bundled_question(const Path& program) { return "bundled " + program.string(); }
   // Of an RDMA transport's source: its encoded OwnCode; and the encoded names of its headers, or nothing at
   // all if only the code is left.
   static std::string transport_question(const Path& source) { return "transport " + source.string(); }

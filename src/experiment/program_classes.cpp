@@ -17,14 +17,9 @@ bool has_classes_on(const ProgramSettings& program, HostId host) {
   return !program.classes.empty() && std::ranges::binary_search(program.hosts, host);
 }
 
-bool is_bundled(const ProgramSettings& program) {
-  return program.argv[0].find('/') == std::string::npos &&
-         may_hold_bundled_guests(Path(program.executable).parent_path().string());
-}
-
 // Two programs of a user's may be a sender and a receiver, or a player and an observer. These are not.
 bool must_collide(const ProgramSettings& one, const ProgramSettings& other) {
-  return !one.classes.empty() || (is_bundled(one) && is_bundled(other)) ||
+  return !one.classes.empty() || (one.is_bundled && other.is_bundled) ||
          (one.argv == other.argv && one.env == other.env);
 }
 

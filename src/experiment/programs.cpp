@@ -162,7 +162,10 @@ ProgramSettings read_program(const Setting& entry, const Experiment& experiment)
   const std::string name = with_full_name(
       fill_placeholders(program.argv[0], [&](auto var) { return var_value(experiment, var); }));
   program.executable = find_executable(entry["run"], name, experiment.folder);
-  if (name.find('/') == name.npos) program.own_folder = place_on_path(entry.files(), program.executable);
+  if (name.find('/') == name.npos) {
+    program.own_folder = place_on_path(entry.files(), program.executable);
+    program.is_bundled = is_bundled(entry.files(), program.executable);
+  }
   std::tie(program.start, program.latest_start) = read_start(entry["start"]);
   require_before_stop(entry["start"], program.latest_start, experiment);
   for (const Setting& variable : entry["env"].entries()) {
@@ -280,6 +283,7 @@ std::vector<Launch> launch_for(const Experiment& experiment, HostId host) {
       launch.argv.push_back(fill_for_host(word, experiment, program, host));
     auto env = base_environment(experiment, host);
     launch.name = launch.argv.at(0);
+    launch.is_bundled = program.is_bundled;
     if (program.own_folder != OwnFolder::kNowhere) {
       env["PATH"] = path_of(program);
       // Python and its like find their libraries by looking for themselves.

@@ -36,6 +36,7 @@ struct ProgramSettings {
   ExpectedEnd expect;
   uint8_t priority = 0;  // of the sockets that set none
   OwnFolder own_folder = OwnFolder::kNowhere;
+  bool is_bundled = false;         // it was found by its name among Slowlight's own guests
   std::vector<FlowClass> classes;  // ascending; if empty, it has those that its host's others leave
 
   // The hint is for players that have no sockets, or that give each packet its own TOS.
@@ -45,7 +46,8 @@ struct ProgramSettings {
   }
 
   void serialize(auto& archive) {
-    archive(hosts, executable, argv, env, start, latest_start, expect, priority, own_folder, classes);
+    archive(hosts, executable, argv, env, start, latest_start, expect, priority, own_folder, classes,
+            is_bundled);
   }
 };
 
@@ -59,6 +61,7 @@ struct Launch {
   ExpectedEnd expect;
   uint8_t priority = 0;
   bool plays_flows = false;
+  bool is_bundled = false;
 };
 
 struct Experiment;

@@ -18,7 +18,8 @@ Bytes reply_for(const Pin& pin) {
   fields->size = pin.size;
   fields->blob = pin.blob;
   fields->modified_s = pin.modified_s;
-  return reply + pin.link_target;
+  fields->mode = private_mode(pin);
+  return fields->mode != 0 ? reply : reply + pin.link_target;
 }
 
 }  // namespace

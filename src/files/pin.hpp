@@ -2,6 +2,7 @@
 // Every later asker gets the same answer, on any worker and after any failure.
 #pragma once
 
+#include <cstdlib>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,7 @@ struct Pin {
   uint64_t size = 0;
   BlobId blob;
   int64_t modified_s = 0;
-  std::string link_target;  // or what tells of a miss
+  std::string link_target;  // or what tells of a miss, or of a private mode
 
   bool operator==(const Pin&) const = default;
   void serialize(auto& archive) { archive(question, path, kind, size, blob, modified_s, link_target); }
@@ -29,6 +30,19 @@ struct Pin {
 
 inline bool is_file(const Pin& pin) {
   return pin.kind == EntryKind::kFile || pin.kind == EntryKind::kProgram;
+}
+
+inline bool is_withheld(const Pin& pin) {
+  return pin.kind != EntryKind::kLink && pin.link_target.starts_with(contract::kWithheldMark);
+}
+
+// Followed by an octal mode, in the pin of a file or folder that not all may read.
+inline constexpr std::string_view kPrivateMark = "of mode ";
+
+// 0 if it has none.
+inline uint16_t private_mode(const Pin& pin) {
+  if (pin.kind == EntryKind::kLink || !pin.link_target.starts_with(kPrivateMark)) return 0;
+  return std::strtoul(pin.link_target.c_str() + kPrivateMark.size(), nullptr, 8) & 0777;
 }
 
 // It is pinned at every launch, though a static program never reads it.

@@ -135,7 +135,9 @@ Pin Pinner::look_at(const std::string& path) const {
   }
   const struct stat& status = original.status;
   const Sight sight = visibility_.sight(real, status);
-  if (sight == Sight::kWithheld) pin.link_target = contract::kWithheldMark;
+  if (sight == Sight::kWithheld)
+    pin.link_target =
+        visibility_.is_users(real, status) ? contract::kWithheldDataMark : contract::kWithheldMark;
   if (sight == Sight::kWithheld || sight == Sight::kHidden) {
     require_hidden_at_launch(path, real);
     return pin;
@@ -145,10 +147,11 @@ Pin Pinner::look_at(const std::string& path) const {
   if (original.change != Change::kNone && (S_ISREG(status.st_mode) || !visibility_.is_machines_state(real)))
     Originals::refuse(real, original);
   pin.kind = kind_of(status);
+  const uint32_t mode = visibility_.private_mode(real, status);
+  pin.link_target = mode != 0 ? fmt::format("{}{:o}", kPrivateMark, mode) : original.link_target;
   if (pin.kind == EntryKind::kFolder) return pin;
   pin.size = status.st_size;
   if (keeps_its_time(path)) pin.modified_s = status.st_mtime;
-  pin.link_target = original.link_target;
   return pin;
 }
 
@@ -264,13 +267,13 @@ Pinner::Listing Pinner::list(const Path& path) const {
   std::set<std::string> all = visibility_.offered_in(folder);
   all.insert(found.names.begin(), found.names.end());
   std::map<std::string, EntryKind> names;
-  bool is_cut = false;
+  bool is_cut = false, lacks_folder = false;
   for (const std::string& name : all) try {
       const Path real = folder / name;
       const bool is_wanted = is_passage ? visibility_.is_asked_for(real) : visibility_.could_list(real);
       if (const Pin* pin = known_entry(path / name); is_passage && is_wanted && pin != nullptr) {
         if (pin->kind != EntryKind::kMissing) names.emplace(name, pin->kind);
-        is_cut |= pin->link_target == contract::kWithheldMark;
+        is_cut |= is_withheld(*pin);
         continue;
       }
       const Originals::Entry& original = originals_.entry(real);
@@ -280,12 +283,13 @@ Pinner::Listing Pinner::list(const Path& path) const {
       if (sight == Sight::kListed) names.emplace(name, kind_of(original.status));
       if (sight != Sight::kListed && is_wanted) require_hidden_at_launch(path / name, real);
       is_cut |= is_passage && sight == Sight::kWithheld;
+      lacks_folder |= is_passage && sight == Sight::kReachable && S_ISDIR(original.status.st_mode);
     } catch (const DeadMount&) {  // that is for a guest that goes into it
       if (!found.folders.contains(name)) throw;
       if (is_passage ? visibility_.is_asked_for(folder / name) : visibility_.could_list(folder / name))
         names.emplace(name, EntryKind::kFolder);
     }
-  Listing listing{.is_cut = is_cut};
+  Listing listing{.is_cut = is_cut || (lacks_folder && names.empty())};
   for (const auto& [name, kind] : names) listing.bytes += static_cast<char>(kind) + name + '\0';
   return listing;
 }

@@ -42,8 +42,8 @@ bool Pinner::may_load_more() const {
   return std::ranges::any_of(contents_, [&](const auto& each) {
     const Path path = each.first;
     const std::string name = path.filename();
-    if (!is_file(each.second) || may_hold_bundled_guests(path.parent_path().native()) ||
-        path == kLibraryCache || name.starts_with("libc.so") || name.starts_with("ld-"))
+    if (!is_file(each.second) || policy_.bundled.contains(path) || path == kLibraryCache ||
+        name.starts_with("libc.so") || name.starts_with("ld-"))
       return false;
     const Bytes bytes = blobs_.read(each.second.blob).value_or("");
     return std::ranges::any_of(kLoadingCalls,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,14 +32,18 @@ struct FilePolicy {
   std::vector<std::string> words;     // the programs' arguments: files that they name are shown and pinned
   std::vector<std::string> shown;     // further files and folders that the experiment asks to show
   std::vector<std::string> hidden;    // the output folder, state folders and the token file
+  std::vector<std::string> to_miss;   // the experiment's `hide`
   int64_t launch_ns = 0;              // CLOCK_REALTIME
 
-  // These two are not stored. The first is where the experiment's folder lay when the run began.
+  // These three are not stored. The first is where the experiment's folder lay when the run began.
   std::string launch_folder;
   // A file that Slowlight built lies in a private cache. Its copy is for whoever can read its sources.
   std::map<std::string, std::vector<std::string>> sources;
+  std::set<std::string> bundled;  // of the programs
 
-  void serialize(auto& archive) { archive(experiment_folder, programs, words, shown, hidden, launch_ns); }
+  void serialize(auto& archive) {
+    archive(experiment_folder, programs, words, shown, hidden, to_miss, launch_ns);
+  }
 };
 
 }  // namespace slowlight

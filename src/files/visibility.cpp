@@ -86,6 +86,14 @@ Visibility::Visibility(const FilePolicy& policy, Originals& originals, Pinned pi
       if (path != word) add_named(path, follow(path));
     }
   }
+  for (const Path path : policy.to_miss)
+    to_miss_.push_back(follow(path.parent_path()).path / path.filename());
+  if (!to_miss_.empty()) {
+    wanted_ = shown_;
+    wanted_.insert(wanted_.end(), named_.begin(), named_.end());
+    wanted_.insert(wanted_.end(), policy.shown.begin(), policy.shown.end());
+    wanted_.insert(wanted_.end(), policy.programs.begin(), policy.programs.end());
+  }
   for (const Path path : policy.hidden) {
     // One that is made within another, during a sweep, may take the inode of an input that was deleted.
     if (is_within_any(path, hidden_)) continue;
@@ -247,6 +255,24 @@ bool Visibility::is_data(const Path& path) const {
   return is_within(path, experiment_folder_) || (!is_software(path) && !is_within_any(path, installed_));
 }
 
+bool Visibility::is_users(const Path& path, const struct stat& status) const {
+  const Path folder = path.parent_path();
+  const auto is_around = [&](const Path& part) { return is_within(path, part.parent_path()); };
+  if (is_within(path, experiment_folder_)) return true;
+  return is_data(path) && folder.has_filename() && !is_private(folder) && !is_within(path, "/etc") &&
+         !is_within(path, "/run") && !is_machines_state(path) && !has_secret_name(path) &&
+         (status.st_mode & S_IROTH) != 0 && std::ranges::none_of(installed_, is_around);
+}
+
+// The group's rights are left out where a copy would get another group.
+uint32_t Visibility::private_mode(const Path& path, const struct stat& status) const {
+  if ((status.st_mode & S_IROTH) != 0 || S_ISLNK(status.st_mode) || path == experiment_folder_ ||
+      is_within(experiment_folder_, path) || !is_asked_for(path) || !is_data(path))
+    return 0;
+  const bool is_for_group = (mode_for_copy(path, path.parent_path()) & S_IRGRP) != 0;
+  return (status.st_mode & (is_for_group ? ACCESSPERMS : S_IRWXU)) | S_IRUSR;
+}
+
 bool Visibility::is_private(const Path& folder) {
   return matches(folder, kMachineFolders) || matches(folder, kScratchFolders);
 }
@@ -259,7 +285,9 @@ bool Visibility::is_passage(const Path& folder) const {
 std::optional<Sight> Visibility::sight_by_place(const Path& path) const {
   if (is_within_any(path, hidden_) || is_within(path, "/proc") || is_within(path, "/sys"))
     return Sight::kHidden;
-  if (path.parent_path() == experiment_folder_ && is_result(path.filename())) return Sight::kHidden;
+  if (must_be_missed(path, to_miss_, wanted_)) return Sight::kHidden;
+  if (path.parent_path() == experiment_folder_ && is_result(path.filename()) && !leads_to_any(path, shown_))
+    return Sight::kWithheld;
   if (path.filename() == kEmptyFolderMarker) return Sight::kHidden;
   if (matches(path.filename(), kJobLogs) && !named_.contains(path)) return Sight::kHidden;
   if (is_asked_for(path) || is_software(path) || leads_to_any(path, shown_) || leads_to_any(path, anchors_))
@@ -288,7 +316,8 @@ Sight Visibility::sight(const Path& path, const struct stat& status) const {
   if (is_own(path, status)) return Sight::kHidden;
   if (const auto sight = sight_by_place(path)) return *sight;
   if (is_state(path, status)) return Sight::kHidden;
-  if (!leads_to_any(path, shown_) && is_secret(path, status)) return Sight::kWithheld;
+  if (!leads_to_any(path, shown_) && is_secret(path, status))
+    return must_be_missed(path, to_miss_, shown_) ? Sight::kHidden : Sight::kWithheld;
   if (is_asked_for(path)) return is_passing(path) ? Sight::kReachable : Sight::kListed;
   if (is_software(path))
     return (status.st_mode & S_IROTH) != 0 || leads_to_any(path, shown_) ? Sight::kListed : Sight::kWithheld;
@@ -303,6 +332,15 @@ Sight Visibility::sight(const Path& path, const struct stat& status) const {
   const bool is_program = nature == Nature::kBinary || (nature == Nature::kScript && is_executable) ||
                           (may_have_been && !is_machines_state(path));
   return is_program ? Sight::kReachable : Sight::kWithheld;
+}
+
+bool must_be_missed(const Path& path, const std::vector<Path>& to_miss, const std::vector<Path>& wanted) {
+  return std::ranges::any_of(to_miss, [&](const Path& hidden) {
+    return is_within(path, hidden) && std::ranges::none_of(wanted, [&](const Path& place) {
+             return place != hidden && is_within(place, hidden) &&
+                    (is_within(path, place) || is_within(place, path));
+           });
+  });
 }
 
 std::vector<Path> installation_of(const Path& folder) {

@@ -19,8 +19,8 @@
 namespace slowlight {
 
 enum class Sight {
-  kHidden,     // this run's own files, or the machine's own state
-  kWithheld,   // `show` could name it, so a guest that misses it is reported
+  kHidden,     // this run's own files, the machine's own state, or what `hide` names
+  kWithheld,   // `show` could name it, so a guest that misses it is stopped or reported
   kReachable,  // found by name, but left out of listings
   kListed,
 };
@@ -62,6 +62,13 @@ class Visibility {
 
   // Whether it is this user's file, and none of the system's software or of a program's installation.
   bool is_data(const Path& path) const;
+
+  // Whether a program that names it outright can only mean this very file: it is data, and lies neither where
+  // each host has its own, nor among the user's secrets and private files, nor in a program's installation.
+  bool is_users(const Path& path, const struct stat& status) const;
+
+  // The mode that guests see, if it is data that not all may read. Else 0.
+  uint32_t private_mode(const Path& path, const struct stat& status) const;
 
   // Whether each host has its own in place of this real folder.
   static bool is_private(const Path& folder);
@@ -105,12 +112,18 @@ class Visibility {
   std::vector<Path> installed_;  // those of them that hold a program's libraries
   std::vector<Path> anchors_;
   std::set<Path> named_;  // files that arguments name
+  std::vector<Path> to_miss_;
+  std::vector<Path> wanted_;  // the shown, the named and the ways to them, if any are to be missed
   std::vector<Path> hidden_;
   std::vector<std::pair<dev_t, ino_t>> hidden_files_;  // under any other name too
 };
 
 // Whether this real path is among the system's software, or its settings.
 bool is_software(const Path& path);
+
+// Whether `path` lies in one of `to_miss`, and neither in nor on the way to a place below that one that is
+// `wanted`.
+bool must_be_missed(const Path& path, const std::vector<Path>& to_miss, const std::vector<Path>& wanted);
 
 // What a program in this real folder sees of the installation around it.
 std::vector<Path> installation_of(const Path& folder);

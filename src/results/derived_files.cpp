@@ -121,6 +121,18 @@ void DerivedFiles::resize(const std::string& name, uint64_t bytes) {
   });
 }
 
+void DerivedFiles::set_mode(const std::string& name, mode_t mode) {
+  S_ISDIR(mode) ? make_folder(name) : append(name, {});
+  const mode_t kept = (mode & 0755) | (S_ISDIR(mode) ? S_IRWXU : S_IRUSR | S_IWUSR);
+  const Path path = folder_ / name;
+  struct stat status {};
+  expect_success(stat(ShortPath(path).c_str(), &status), path);
+  // Some file systems have no modes.
+  if (chmod(ShortPath(path).c_str(), kept | (status.st_mode & S_ISGID)) < 0 && errno != EPERM &&
+      errno != ENOTSUP)
+    expect_success(-1, path);
+}
+
 void DerivedFiles::make_folder(const std::string& name) {
   make_parents(folder_ / name / "");
   const std::lock_guard lock(mutex_);

@@ -35,6 +35,10 @@ class DerivedFiles {
   void write(const std::string& name, std::optional<uint64_t> offset, ByteView bytes);
   void resize(const std::string& name, uint64_t bytes);
 
+  // `mode` has the type: a file or a folder, which is made if it is missing. Its owner keeps the rights that
+  // further changes need, and nobody else may write.
+  void set_mode(const std::string& name, mode_t mode);
+
   // These two are made durable with the files, but are not in their list.
   void make_folder(const std::string& name);
   void make_link(const std::string& name, const std::string& target);

@@ -94,11 +94,15 @@ void apply_below(DerivedFiles& files, const std::string& prefix, std::span<const
       files.create(prefix + name, {});
     } else if (op.kind == FileOp::Kind::kFolder) {
       files.make_folder(prefix + name);
+    } else if (op.kind == FileOp::Kind::kMode) {
+      files.set_mode(prefix + name, op.offset);
     } else if (op.kind == FileOp::Kind::kLink) {
       files.make_link(prefix + name, op.data);
     } else {
       files.remove(prefix + name);
-      remove_empty_parents(root, name);
+      // One that is only emptied keeps its folders, and so their modes.
+      const bool goes_on = ops.size() > 1 && ops[1].host == op.host && ops[1].path == op.path;
+      if (op.kind == FileOp::Kind::kRemove || !goes_on) remove_empty_parents(root, name);
     }
     ops = ops.subspan(count);
   }
@@ -119,7 +123,8 @@ HostFolders::HostFolders(DerivedFiles& files, size_t hosts) : files_(files), hos
 
 void WrittenNames::add(const Segment& epoch) {
   for (const FileOp& op : epoch.file_ops) {
-    const bool is_folder = op.kind == FileOp::Kind::kFolder;
+    const bool is_folder =
+        op.kind == FileOp::Kind::kFolder || (op.kind == FileOp::Kind::kMode && S_ISDIR(op.offset));
     const std::string name =
         is_folder && op.path.empty() ? fmt::format("h{}", op.host) : name_of(op.host, op.path);
     names_[name] |= !is_folder;

@@ -125,6 +125,7 @@ struct FileOp {
     kCreate,  // an empty file, replacing what is there
     kFolder,  // makes it, unless it is there; with no path, the host's own
     kLink,    // a symbolic link to `data`
+    kMode,    // `offset` is the type and mode of a file or folder, which is made unless it is there
   };
 
   HostId host = 0;

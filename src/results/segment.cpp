@@ -1,10 +1,12 @@
 #include "results/segment.hpp"
 
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <set>
 #include <span>
 #include <tuple>
 
@@ -27,8 +29,26 @@ struct PackedSegment {
   void serialize(auto& archive) { segment.serialize_with(archive, links); }
 };
 
-Bytes header_for(int format, ByteView frame) {
-  return fmt::format("slowlight segment {} {:016x}\n", format, XXH3_64bits(frame.data(), frame.size()));
+constexpr ByteView kPrivateEnding = " private\n";
+
+Bytes header_for(int format, ByteView frame, bool is_private) {
+  return fmt::format("slowlight segment {} {:016x}{}", format, XXH3_64bits(frame.data(), frame.size()),
+                     is_private ? kPrivateEnding : "\n");
+}
+
+// A closed file's or folder's mode comes before the writes to it, in each epoch that has any.
+bool writes_private_bytes(std::span<const FileOp> ops) {
+  std::set<std::pair<HostId, std::string_view>> all_closed;
+  for (const FileOp& op : ops) {
+    if (op.kind == FileOp::Kind::kMode && (op.offset & (S_ISDIR(op.offset) ? S_IXOTH : S_IROTH)) == 0)
+      all_closed.emplace(op.host, op.path);
+    if (all_closed.empty() || op.kind > FileOp::Kind::kAppend) continue;
+    for (std::string_view path = op.path;; path = path.substr(0, path.rfind('/'))) {
+      if (all_closed.contains({op.host, path})) return true;
+      if (path.find('/') == path.npos) break;
+    }
+  }
+  return false;
 }
 
 template <class T>
@@ -119,7 +139,8 @@ std::optional<HostId> first_different_writer(const Segment& a, const Segment& b)
   const auto writers = [](const Segment& segment) {
     std::vector<HostId> hosts;
     for (const FileOp& op : segment.file_ops) {
-      if (op.kind == FileOp::Kind::kCreate) continue;  // earlier models have none
+      if (op.kind == FileOp::Kind::kCreate || op.kind == FileOp::Kind::kMode)
+        continue;  // earlier models have none
       if (hosts.empty() || hosts.back() != op.host) hosts.push_back(op.host);
     }
     hosts.emplace_back(kHostsMax);
@@ -167,12 +188,16 @@ Bytes pack_segment(const Segment& segment) {
   LinkColumns links(segment.links);
   const_cast<Segment&>(segment).serialize_with(encoder, links);  // as the library itself does to save
   const Bytes frame = compress_in_parts(content);
-  return header_for(kSegmentFormat, frame) + frame;
+  return header_for(kSegmentFormat, frame, writes_private_bytes(segment.file_ops)) + frame;
+}
+
+bool is_private_segment(ByteView bytes) {
+  return bytes.substr(0, bytes.find('\n') + 1).ends_with(kPrivateEnding);
 }
 
 std::optional<Bytes> segment_content(ByteView bytes, int format) {
   const ByteView frame = bytes.substr(bytes.find('\n') + 1);
-  if (!bytes.starts_with(header_for(format, frame))) return std::nullopt;
+  if (!bytes.starts_with(header_for(format, frame, is_private_segment(bytes)))) return std::nullopt;
   return decompress(frame, kSegmentBytesMax);
 }
 

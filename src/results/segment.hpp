@@ -16,6 +16,9 @@ void put_in_order(Segment& segment);
 // Versioned, compressed and checksummed.
 Bytes pack_segment(const Segment& segment);
 
+// Whether a packed one holds bytes of a file that not all may read.
+bool is_private_segment(ByteView bytes);
+
 // Throws Error if the bytes are damaged or of another format than today's.
 Segment unpack_segment(ByteView bytes);
 

@@ -1,5 +1,7 @@
 #include "supervisor/file_changes.hpp"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -61,6 +63,11 @@ void FileChanges::add(Kind kind, std::string_view path, uint64_t offset, ByteVie
   auto found = files_.find(path);
   if (found == files_.end()) found = files_.emplace(path, File{.is_new = kind == Kind::kCreate}).first;
   File& file = found->second;
+  if (kind == Kind::kMode) {
+    if (S_ISDIR(offset)) file.made_by = Kind::kFolder;
+    file.mode = offset;
+    return;
+  }
   if (kind == Kind::kCreate) return file.resize(0);
   if (kind == Kind::kResize) return file.resize(offset);
   file.write(kind == Kind::kAppend ? std::max(offset, file.known_end()) : offset, data);
@@ -107,6 +114,7 @@ void FileChanges::move_to(std::vector<FileOp>& ops) {
     } else if (file.cut && !file.is_new) {
       ops.push_back({host_, Kind::kResize, path, *file.cut});
     }
+    if (file.mode != 0) ops.push_back({host_, Kind::kMode, path, file.mode});
     if (file.cut && file.size != *file.cut) ops.push_back({host_, Kind::kResize, path, file.size});
     for (auto& [offset, data] : file.runs)
       ops.push_back({host_, Kind::kWrite, path, offset, std::move(data)});

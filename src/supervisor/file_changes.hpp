@@ -32,6 +32,7 @@ class FileChanges {
 
     bool is_new = false;  // no earlier epoch or operation in order has left it in the output
     FileOp::Kind made_by = FileOp::Kind::kCreate;
+    uint32_t mode = 0;               // if it was given one
     Bytes target;                    // of a link
     std::optional<uint64_t> cut;     // the least size that it was given
     uint64_t size = 0;               // the last

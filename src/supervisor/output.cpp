@@ -82,6 +82,7 @@ void HostOutput::add(FileOp::Kind kind, std::string_view path, uint64_t offset, 
   // A file counts once it is written, or closed empty. So a run that earlier models got right keeps its
   // digest.
   if (kind == FileOp::Kind::kCreate) return;
+  if (kind == FileOp::Kind::kMode) return;  // it depends on how the inputs were copied
   // These follow what is measured, which must change no digest.
   if (path == kCarriedFile || path == kNewBytesFile || path.starts_with(kCarriedByFile)) return;
   files_hash_ = XXH3_64bits_withSeed(path.data(), path.size(), mix(files_hash_, offset, kind));

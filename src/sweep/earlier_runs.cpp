@@ -41,7 +41,8 @@ bool never_began(const Path& folder) {
 EarlierRuns::EarlierRuns(const Path& output, const Combinations& sweep, PinnedFiles& files)
     : output_(output), files_(files) {
   varies_places_ = std::ranges::any_of(sweep.keys, [](const std::string& key) {
-    return key == "folder" || key == "variant" || key == "scenario" || key.starts_with("show");
+    return key == "folder" || key == "variant" || key == "scenario" || key.starts_with("show") ||
+           key.starts_with("hide");
   });
   std::set<std::string> names;
   for (const auto& entry : std::filesystem::directory_iterator(output)) {

@@ -1,11 +1,11 @@
 #include "sweep/pack.hpp"
 
-#include "base/guest_paths.hpp"
 #include "cluster/store/ledger.hpp"
 #include "experiment/document.hpp"
 #include "experiment/executable.hpp"
 #include "files/paths.hpp"
 #include "files/secrets.hpp"
+#include "files/visibility.hpp"
 #include "sweep/packed_files.hpp"
 #include "sweep/stored_sweep.hpp"
 
@@ -66,7 +66,7 @@ class Pack {
   static void require_todays_guests(const LoadedExperiment& packed) {
     for (const ProgramSettings& program : packed.experiment.programs) {
       const Path file = program.executable;
-      if (!may_hold_bundled_guests(file.parent_path().native())) continue;
+      if (!program.is_bundled) continue;
       const std::string hash = blob_id_of_file(file).name().data();
       if (std::ranges::none_of(packed.program_hashes,
                                [&](const auto& entry) { return entry.second == hash; }))
@@ -77,16 +77,34 @@ class Pack {
     }
   }
 
-  static bool needs_shell(const ProgramSettings& program) {
-    return program.own_folder != OwnFolder::kNowhere;
+  // One that the shell found outside the system's folders is packed, and so the reader needs none.
+  static bool is_packed(const StoredInputs& run, const ProgramSettings& program) {
+    return program.own_folder != OwnFolder::kNowhere && !PackedFiles::is_installed_python(run, program) &&
+           (!is_software(program.executable) || is_within(program.executable, run.inputs.experiment.folder));
   }
 
-  // Not if it is the project's own, or an environment's, of which its hash says nothing.
-  static bool can_be_installed(const StoredInputs& run, const Path& program) {
+  static bool needs_shell(const StoredInputs& run) {
+    return std::ranges::any_of(run.inputs.experiment.programs, [&](const ProgramSettings& program) {
+      return program.own_folder != OwnFolder::kNowhere && !is_packed(run, program);
+    });
+  }
+
+  // It is tied to its place, and its hash says nothing of it.
+  static bool is_of_environment(const StoredInputs& run, const Path& program) {
     const Path settings = program.parent_path().parent_path() / "pyvenv.cfg";
-    return !is_within(program, run.inputs.experiment.folder) &&
-           std::ranges::none_of(run.asked,
-                                [&](const Pin& pin) { return is_file(pin) && pin.path == settings; });
+    return std::ranges::any_of(run.asked,
+                               [&](const Pin& pin) { return is_file(pin) && pin.path == settings; });
+  }
+
+  static void give_by_path(const ProgramSettings& program, Document& run) {
+    run.kind = Document::Kind::kList;
+    run.text.clear();
+    run.children.clear();
+    for (const std::string& word : program.argv) {
+      Document& item = run.children.emplace_back();
+      item.kind = Document::Kind::kText;
+      item.text = run.children.size() == 1 ? program.executable : word;
+    }
   }
 
   // The search along a PATH takes virtual time. So where the author's shell added a folder in which nothing
@@ -100,11 +118,17 @@ class Pack {
     };
     auto entry = settings.entry("programs").children.begin();
     for (const ProgramSettings& program : run.inputs.experiment.programs) {
+      if (is_packed(run, program)) give_by_path(program, entry->entry("run"));
       Document& env = (entry++)->entry("env");
       Document& path = env.entry("PATH");
-      if (needs_shell(program) && !can_be_installed(run, program.executable))
+      if (program.own_folder != OwnFolder::kNowhere && is_of_environment(run, program.executable))
         refuse_folder_of(program.executable);
-      if (!program.env.contains("PATH") || path.kind != Document::Kind::kAbsent) continue;
+      if (path.kind != Document::Kind::kAbsent || !(program.env.contains("PATH") || is_packed(run, program)))
+        continue;
+      path.kind = Document::Kind::kText;
+      env.kind = Document::Kind::kMap;
+      path.text = path_of(program);
+      if (!program.env.contains("PATH")) continue;
       const Path interpreter = run.answers.at(interpreter_question(program));
       std::string added = told_interpreter(program, interpreter).parent_path();
       if (added == interpreter.parent_path()) {
@@ -115,8 +139,6 @@ class Pack {
       path.text = place_of_interpreter(program, interpreter) == OwnFolder::kFirst
                       ? added + ':' + path_of(program)
                       : path_of(program) + ':' + added;
-      path.kind = Document::Kind::kText;
-      env.kind = Document::Kind::kMap;
     }
   }
 
@@ -145,7 +167,7 @@ class Pack {
     files_.resize(folders_.size());
     files_[number].add(*stored, settings);
     runs_.push_back({packed_name.empty() ? run.name : packed_name, run.name, std::move(settings), number,
-                     std::ranges::any_of(stored->inputs.experiment.programs, needs_shell)});
+                     needs_shell(*stored)});
   }
 
   static void drop_unused_shows(Document& settings, const Path& folder) {

@@ -43,11 +43,6 @@ constexpr std::string_view kUnfollowedTarget = "no-run-followed-this-link";
 
 constexpr std::string_view kStandInText = "No run read this file, so only its size was packed.\n";
 
-bool is_true_link(const Pin& pin) {
-  return pin.kind == EntryKind::kLink && pin.size != contract::kStandInSize &&
-         Path(pin.path).has_filename() && Path(pin.path).lexically_normal() == pin.path;
-}
-
 // With each program and the links to it, since the settings need even one that never started. They need no
 // interpreter that was only put on the PATH.
 Pins pins_to_pack(const StoredInputs& run) {
@@ -88,7 +83,12 @@ std::set<Path> searched_by_python(const Pins& pins) {
 void PackedFiles::add(const StoredInputs& run, const Document& settings) {
   folder_ = run.inputs.experiment.folder;
   std::set<std::string> places;
-  note_paths(run, settings, places);
+  used_ = recorded(run, contract::kUsedInFull);
+  used_.insert(used_.end(), run.inputs.policy.programs.begin(), run.inputs.policy.programs.end());
+  std::erase_if(used_, [&](const Path& path) { return is_readers(run, path); });
+  std::vector<Path> told, untold;
+  for (const Document& setting : settings.children)
+    note_paths(run, setting, places, setting.key == "programs" || setting.key == "vars" ? told : untold);
   add_texts(run, places);
   const Pins pins = pins_to_pack(run);
   // A link may lead to an outside folder with further links.
@@ -100,22 +100,17 @@ void PackedFiles::add(const StoredInputs& run, const Document& settings) {
     add_pin(run, pin);
     if (pin.kind == EntryKind::kFolder && pin.blob && !searched.contains(pin.path)) add_listed(run, pin);
   }
-  // The settings know a program by its real path, which no guest need have used.
-  for (const Pin& pin : run.asked) {
-    if ((is_file(pin) || is_true_link(pin)) && real_path(pin) == pin.path && belongs(run, pin))
-      by_real_path_.insert(pin.path);
+  refuse_fixed_paths(run, std::move(told));
+  for (const Path& folder : recorded(run, contract::kUsedOnWayDown)) {
+    refuse_users_name(".." / folder.filename());
+    ways_down_.insert(folder);
   }
 }
 
-void PackedFiles::rename_in(Document& setting) {
-  for (Document& child : setting.children) rename_in(child);
-  if (renamed_.contains(setting.text)) setting.text = "." / packed_name(setting.text);
-  note_ways_down(setting.text);
-}
-
-// A path may go up, and come back by a folder's name. A name that is in the pack anyway gives nothing away.
+// A setting's path may go up, and come back by a folder's name. A name that is in the pack anyway gives
+// nothing away.
 void PackedFiles::note_ways_down(std::string_view text) {
-  if (text.find("..") == text.npos || text.find('\0') != text.npos) return;
+  if (text.find("..") == text.npos) return;
   std::string words(text);
   std::ranges::replace(words, '/', ' ');
   const std::vector<std::string> names = paths_in(words);
@@ -165,12 +160,6 @@ Path PackedFiles::write(const Path& root) {
   for (auto& [name, text] : texts_) {
     const Path path = behind_links(name);
     if (path.is_relative() && path != text.target) keep(path, std::move(text));
-  }
-  for (const auto& [path, file] : files_) {
-    if (!is_file(file.pin)) continue;
-    const Bytes bytes = bytes_of(file);
-    note_ways_down(bytes);
-    refuse_fixed_paths(path, bytes);
   }
   Path home = place_of_folder();
   const auto place_of = [&](const Path& path) { return (root / home / path).lexically_normal(); };
@@ -245,21 +234,17 @@ bool PackedFiles::is_installed(const Path& path) const {
   return is_software(path) && !is_within(path, project);
 }
 
-// `places` gets the question that each setting would ask if it named a file.
-void PackedFiles::note_paths(const StoredInputs& run, const Document& setting,
-                             std::set<std::string>& places) {
-  for (const Document& child : setting.children) note_paths(run, child, places);
-  places.insert(InputFiles::place_question(folder_ / setting.text));
-  const Path path = Path(setting.text).lexically_normal();
-  if (!path.is_absolute() || is_installed(path) || after_working_folder(setting.text)) return;
-  const bool is_private = ((owners_home() && is_in_home(path)) || names_the_user(path)) &&
-                          paths_in(setting.text) == std::vector{setting.text};
-  if (!is_private && !run.answers.contains(InputFiles::place_question(setting.text)) &&
-      std::ranges::none_of(run.asked, [&](const Pin& pin) { return is_file(pin) && pin.path == path; }) &&
-      !run.answers.contains(InputFiles::program_question(setting.text, folder_)))
-    return;
-  renamed_.insert(setting.text);
+// Returns whether it is to be replaced.
+bool PackedFiles::note_path(const StoredInputs& run, const std::string& text) {
+  const Path path = (Path(text) / "").lexically_normal().parent_path();
+  if (!path.is_absolute() || is_installed(path) || after_working_folder(text)) return false;
+  const bool is_private =
+      ((owners_home() && is_in_home(path)) || names_the_user(path)) && paths_in(text) == std::vector{text};
+  const bool was_used = path.has_filename() && !Visibility::is_private(path) && leads_to_any(path, used_);
+  if (!is_private && !was_used && !run.answers.contains(InputFiles::place_question(text))) return false;
+  renamed_.insert(text);
   note_absolute(path);
+  return true;
 }
 
 void PackedFiles::note_absolute(const Path& path) {
@@ -310,11 +295,10 @@ Path PackedFiles::real_path(const Pin& pin) const {
                                              : pin.path;
 }
 
-// The system's software and programs that are found by their names are the reader's to install.
+// The system's software, an installed Python and the bundled guests are the reader's to install.
 bool PackedFiles::belongs(const StoredInputs& run, const Pin& pin) const {
   const Path path = real_path(pin);
-  const auto found = run.answers.find(InputFiles::program_question(path.filename(), folder_));
-  if (found != run.answers.end() && found->second == pin.path) return false;
+  if (is_readers(run, pin.path)) return false;
   const bool is_near =
       is_within(path, "/" / *std::next((folder_ / ".").begin())) || is_within_any(path, outside_);
   return is_within(path, folder_) || (is_near && !is_installed(path));

@@ -13,6 +13,9 @@ class PackedFiles {
  public:
   void add(const StoredInputs& run, const Document& settings);
 
+  // Such as pyenv's or conda's, found by its name. It is tied to its place, so the reader installs their own.
+  static bool is_installed_python(const StoredInputs& run, const ProgramSettings& program);
+
   // ---- Once all runs are added, in this order.
 
   // For each run's settings, since one may have a variable that only others use.
@@ -40,7 +43,9 @@ class PackedFiles {
   std::optional<Path> owners_home() const;
   bool is_in_home(const Path& path) const;
   bool is_installed(const Path& path) const;
-  void note_paths(const StoredInputs& run, const Document& setting, std::set<std::string>& places);
+  void note_paths(const StoredInputs& run, const Document& setting, std::set<std::string>& places,
+                  std::vector<Path>& renamed);
+  bool note_path(const StoredInputs& run, const std::string& text);
   void note_absolute(const Path& path);
   void note_ways_down(std::string_view text);
   Path packed_name(const Path& named) const;
@@ -50,19 +55,25 @@ class PackedFiles {
   bool belongs(const StoredInputs& run, const Pin& pin) const;
   void add_texts(const StoredInputs& run, const std::set<std::string>& places);
   Path target_of(const StoredInputs& run, const Pin& link, bool& stays_within, int& links) const;
-  void refuse_fixed_paths(const Path& name, ByteView bytes) const;
   void add_link(const StoredInputs& run, const Pin& pin);
   void add_pin(const StoredInputs& run, const Pin& pin);
   void add_listed(const StoredInputs& run, const Pin& listing);
   void keep(const Path& name, File file);
   static Bytes bytes_of(const File& file);
+  static bool is_true_link(const Pin& pin);
+  static bool is_readers(const StoredInputs& run, const Path& path);
+
+  // `use` is kUsedInFull or kUsedOnWayDown.
+  static std::vector<Path> recorded(const StoredInputs& run, std::string_view use);
+  std::vector<Path> led_to_by(const StoredInputs& run, const Pin& pin) const;
+  void refuse_fixed_paths(const StoredInputs& run, std::vector<Path> told) const;
 
   Path folder_;
-  std::vector<Path> outside_;    // the folders of files that settings name by absolute paths
-  std::set<Path> renamed_;       // those paths
-  std::set<Path> left_out_;      // the folders of other files that were read and are no software
-  std::set<Path> ways_down_;     // the folder and those above it, as far as the pack's texts name them
-  std::set<Path> by_real_path_;  // packed files that were read so, or by going up
+  std::vector<Path> outside_;  // the folders of files that settings name by absolute paths
+  std::set<Path> renamed_;     // those paths
+  std::set<Path> left_out_;    // the folders of other files that were read and are no software
+  std::set<Path> ways_down_;   // the folder and those above it, as far as settings or guests name them
+  std::vector<Path> used_;     // by the guests of the run that is being added, by these absolute paths
   std::map<Path, File> files_;
   std::map<Path, File> texts_;  // by the names that settings give them
 };

@@ -180,9 +180,13 @@ class Committed {
     return sum;
   }
 
-  void check_segments(const StoredManifest& manifest) const {
+  void check_segments(const StoredManifest& manifest) {
     const std::string name =
         fmt::format("{:06}-{}-{:08x}.segments", manifest.epoch(), manifest.incarnation, manifest.nonce);
+    if (access((folder_ / name).c_str(), R_OK) != 0 && errno == EACCES) {
+      closed_ = "a private file that a program wrote";
+      return;
+    }
     const Bytes file = read(name);
     ByteView rest = file;
     for (const auto& [bytes, expected] : manifest.segments) {
@@ -192,12 +196,15 @@ class Committed {
     expect_whole(rest.empty(), name);
   }
 
-  // The experiment's texts. The record has them too, unless they are private or long.
+  // The experiment's texts. Since model 11 the record lists their file. It has them too, unless they are
+  // private or long.
   void check_answers(const StoredRun& run) const {
     const std::string name = "answers";
-    if (std::ranges::count(run.pins, name, &StoredPin::path) == 0 &&
-        access((folder_ / name).c_str(), R_OK) == 0)
-      content_of(name);
+    const bool is_listed = std::ranges::any_of(run.pins, [&](const StoredPin& pin) {
+      return pin.path == "stored beside" && pin.link_target == name;
+    });
+    if (access((folder_ / name).c_str(), R_OK) != 0) return expect_whole(!is_listed || errno == EACCES, name);
+    if (is_listed || std::ranges::count(run.pins, name, &StoredPin::path) == 0) content_of(name);
   }
 
   // The launch copies some of the experiment's folder in case a guest should ask, which an epoch then

@@ -1,4 +1,7 @@
+#include <unistd.h>
+
 #include <algorithm>
+#include <atomic>
 #include <charconv>
 
 #include "base/file_checksum.hpp"
@@ -34,6 +37,7 @@ std::string check_files(const Record& record) {
     lines.push_back(Bytes(list.line()) + '\n');
     bytes += list.integer(1);
   }
+  std::atomic<size_t> closed = 0;
   side_by_side(lines.size(), [&](size_t index) {
     TableReader row("files.csv", lines[index], columns, index + 1);
     row.next();
@@ -41,6 +45,7 @@ std::string check_files(const Record& record) {
     const Path path = place.path();
     std::error_code error;
     const auto size = static_cast<int64_t>(file_size(path, error));
+    if (access(path.c_str(), R_OK) != 0 && errno == EACCES) return void(++closed);
     row.expect(!error, "{} is missing", row.text(0));
     row.expect(size == row.integer(1), "{} has {} bytes, not {}", row.text(0), size, row.integer(1));
     row.expect(checksum_of_file(path) == row.hex(2), "{} has been changed", row.text(0));
@@ -48,6 +53,7 @@ std::string check_files(const Record& record) {
   const int64_t files = std::ssize(lines);
   if (files != record.summary.files)
     throw BadRecord("files.csv lists {} files, but the summary counts {}", files, record.summary.files);
+  if (closed != 0) throw Closed("this user may not read {} of the files", closed.load());
   return fmt::format("{} files of {} bytes are as the run wrote them", files, bytes);
 }
 

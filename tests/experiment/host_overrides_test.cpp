@@ -41,9 +41,17 @@ class HostOverrides : public ExperimentFolder {
   UnbuiltKernels files_;
 };
 
-// Without the five limits that are raised at 100 Gb/s, which come first.
+// Without the limits that are raised at 100 Gb/s, which must come first.
 auto own_sysctls(const HostSettings& host) {
-  return std::vector(host.kernel->sysctls.begin() + 5, host.kernel->sysctls.end());
+  std::vector raised(host.kernel->sysctls.begin(), host.kernel->sysctls.end()), own = raised;
+  const auto first_own = std::min<ptrdiff_t>(5, std::ssize(own));
+  raised.erase(raised.begin() + first_own, raised.end());
+  own.erase(own.begin(), own.begin() + first_own);
+  EXPECT_THAT(raised,
+              ElementsAre(Pair("net/core/rmem_max", "800000"), Pair("net/core/rmem_default", "800000"),
+                          Pair("net/core/wmem_max", "2000000"), Pair("net/core/wmem_default", "2000000"),
+                          Pair("net/core/default_qdisc_scale", "10")));
+  return own;
 }
 
 TEST_F(HostOverrides, later_ones_lie_over_earlier_ones_key_by_key) {

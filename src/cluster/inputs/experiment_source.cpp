@@ -89,11 +89,9 @@ Path folder_of(const Path& file) {
   return (no_place ? absolute(file) : real).parent_path();
 }
 
-// All that flow, size and topology files give.
+// All that flow, size and topology files can have given.
 Bytes what_files_gave(const Experiment& experiment) {
-  const TrafficSettings traffic = experiment.traffic.value_or(TrafficSettings{});
-  return encode(experiment.topology) + encode(traffic.listed) + encode(traffic.listed_waits) +
-         encode(traffic.computations) + encode(traffic.background) + encode(traffic.request_reply);
+  return encode(experiment.topology) + encode(experiment.traffic) + encode(experiment.faults);
 }
 
 }  // namespace
@@ -131,10 +129,12 @@ FilePolicy LoadedExperiment::policy(std::vector<std::string> hidden) const {
   for (const ProgramSettings& program : experiment.programs)
     hosts.insert(program.hosts.begin(), program.hosts.end());
   std::set<std::string> programs;
+  std::set<std::string> bundled;
   std::set<std::string> words;
   for (const HostId host : hosts) {
     for (const Launch& launch : launch_for(experiment, host)) {
       programs.insert(launch.executable);
+      if (launch.is_bundled) bundled.insert(launch.executable);
       words.insert(launch.argv.begin() + 1, launch.argv.end());
       for (const std::string& variable : launch.env) {
         if (variable.starts_with("LD_LIBRARY_PATH=") || variable.starts_with("LD_PRELOAD="))
@@ -164,8 +164,10 @@ FilePolicy LoadedExperiment::policy(std::vector<std::string> hidden) const {
           .words = {words.begin(), words.end()},
           .shown = experiment.show,
           .hidden = std::move(hidden),
+          .to_miss = experiment.hide,
           .launch_ns = launch_ns != 0 ? launch_ns : realtime_ns(),
-          .sources = sources_of_kernels(experiment.host)};
+          .sources = sources_of_kernels(experiment.host),
+          .bundled = std::move(bundled)};
 }
 
 std::unique_ptr<FileStore> LoadedExperiment::open_files(

@@ -38,9 +38,10 @@ std::string answer_in(const Pin& pin, const Path& folder) {
   if (is_earlier_stand_in(pin))
     return percent_escaped(Path(pin.link_target).lexically_relative(folder).string());
   if (pin.kind == EntryKind::kLink) return "a link to " + percent_escaped(pin.link_target);
-  if (!is_file(pin)) return pin.kind == EntryKind::kFolder ? "a folder" : "missing";
-  return fmt::format("a {} of {} bytes{}", pin.kind == EntryKind::kProgram ? "program" : "file", pin.size,
-                     pin.modified_s == 0 ? "" : fmt::format(", dated {}", pin.modified_s));
+  const std::string mode = private_mode(pin) != 0 ? ' ' + pin.link_target : "";
+  if (!is_file(pin)) return pin.kind == EntryKind::kFolder ? "a folder" + mode : "missing";
+  return fmt::format("a {}{} of {} bytes{}", pin.kind == EntryKind::kProgram ? "program" : "file", mode,
+                     pin.size, pin.modified_s == 0 ? "" : fmt::format(", dated {}", pin.modified_s));
 }
 
 // Guests name most files in a way that moves with the experiment. They learn a real place in two ways: from a
@@ -52,8 +53,7 @@ class Places {
       const ProgramSettings& program = experiment.programs[index];
       if (program.argv.at(0).find('/') == std::string::npos) {
         found_.emplace_back(fmt::format("programs.{}", index), program.executable);
-        if (model > kLastModelWithoutPlaces && !names_bundled_guest(program))
-          told_.insert(program.executable);
+        if (model > kLastModelWithoutPlaces && !program.is_bundled) told_.insert(program.executable);
       }
       if (program.own_folder != OwnFolder::kNowhere)
         searched_.emplace_back(fmt::format("programs.{}/../", index),
@@ -162,6 +162,7 @@ Identity Identity::of(const Experiment& experiment, uint32_t model) {
   }
   settings.folder = settings.resolved_yaml = "";
   settings.show.clear();
+  settings.hide.clear();
   for (ProgramSettings& program : settings.programs) program.executable.clear();
   forget_kernels_places(settings.host);
   if (auto& rdma = settings.host.rdma; rdma && rdma->code)

@@ -21,6 +21,9 @@ namespace {
 // The record must fit in a message.
 constexpr size_t kAnswersInRecordBytesMax = 256 << 20;
 
+// Its text names a file of the ledger that `verify` demands.
+constexpr const char* kStoredBesidePinName = "stored beside";
+
 constexpr int kStoredLinksMax = 40;
 
 // Those that the resolved experiment itself tells, whichever release stored it.
@@ -33,8 +36,10 @@ InputAnswers answers_implied_by(const RunInputs& inputs) {
   for (const ProgramSettings& program : experiment.programs) {
     for (const Launch& launch : launch_for(experiment, program.hosts.at(0)))
       answers[InputFiles::program_question(launch.name, experiment.folder)] = launch.executable;
-    if (program.argv.at(0).find('/') == std::string::npos)
+    if (program.argv.at(0).find('/') == std::string::npos) {
       answers[InputFiles::path_question(program.executable)] = encode(program.own_folder);
+      answers[InputFiles::bundled_question(program.executable)] = encode(program.is_bundled);
+    }
     std::string& interpreter = answers[interpreter_question(program)];
     for (const std::string& other : inputs.policy.programs) {
       const OwnFolder place = place_of_interpreter(program, other);
@@ -58,7 +63,7 @@ InputAnswers answers_implied_by(const RunInputs& inputs) {
 void take_todays_guests(StoredInputs& stored) {
   for (ProgramSettings& program : stored.inputs.experiment.programs) {
     const Path then = program.executable, today = bundled_guest(then.filename());
-    if (!names_bundled_guest(program) || today.empty()) continue;
+    if (!program.is_bundled || today.empty()) continue;
     stored.answers[InputFiles::program_question(then.filename(), stored.inputs.experiment.folder)] = today;
     std::erase_if(stored.pins, [&](const Pin& pin) { return pin.path == then; });
     program.executable = today;
@@ -116,6 +121,7 @@ void store_answers(const Path& ledger, const InputAnswers& answers, const std::v
   const Bytes sealed = seal(encode(answers));
   LocalDisk disk(ledger, 0, mode);
   store_file(disk, kAnswersFile, sealed);
+  record.push_back(note_pin(kStoredBesidePinName, kAnswersFile));
   if ((mode & S_IROTH) != 0 && sealed.size() <= kAnswersInRecordBytesMax)
     record.push_back({.question = FileQuestion::kBytes, .path = kAnswersFile, .link_target = sealed});
 }
@@ -238,20 +244,40 @@ Pins StoredInputs::pins_under(const FilePolicy& policy) const {
       if (exists(folder / path, absent)) named.push_back(fs::weakly_canonical(folder / path, absent));
     }
   }
+  std::vector<Path> wanted(policy.shown.begin(), policy.shown.end());
+  wanted.insert(wanted.end(), policy.programs.begin(), policy.programs.end());
+  wanted.push_back(folder);
+  std::vector<Path> changed, relisted;  // by `hide`
+  for (const Path path : added(policy.to_miss, old.to_miss)) relisted.push_back(changed.emplace_back(path));
+  for (const Path path : added(old.to_miss, policy.to_miss)) {
+    changed.push_back(path);
+    const auto was_withheld = [&](const Pin& pin) {
+      return is_withheld(pin) && real_path(pin, folder) == path;
+    };
+    if (std::ranges::none_of(pins, was_withheld)) relisted.push_back(path);
+  }
+  const auto is_hidden_otherwise = [&](const Pin& pin, const Path& real) {
+    const bool is_listing = pin.question == FileQuestion::kContent && pin.kind == EntryKind::kFolder;
+    if (is_note(pin) || real.lexically_normal() != real) return false;
+    return must_be_missed(real, changed, wanted) ||
+           (is_listing && ((is_withheld(pin) && is_within_any(real, changed)) ||
+                           std::ranges::count(relisted, real, &Path::parent_path) > 0));
+  };
   Pins held = inputs.model > 5 ? pins : with_working_names(pins, old.experiment_folder);
   std::erase_if(held, [&](const Pin& pin) {
     if (pin.size == contract::kStandInSize) return pin.link_target.starts_with('/');  // up to model 5
     const bool is_working = is_within(pin.path, kWorkingFolder);
     const Path real = real_path(pin, folder);
-    const bool is_withheld = pin.kind != EntryKind::kLink && pin.link_target == contract::kWithheldMark;
+    if (is_hidden_otherwise(pin, real)) return true;
     if (pin.question == FileQuestion::kEntry) {
       const bool is_opened = is_within_any(real, opened) || leads_to_any(real, opened);
-      return pin.kind == EntryKind::kMissing && (is_opened || (is_withheld && leads_to_any(real, named)));
+      return pin.kind == EntryKind::kMissing &&
+             (is_opened || (is_withheld(pin) && leads_to_any(real, named)));
     }
     if (pin.kind != EntryKind::kFolder || is_working || is_within_any(real, old.shown)) return false;
     const auto is_in_it = [&](const Path& place) { return place.parent_path() == real; };
-    return is_within_any(real, opened) ||
-           (is_withheld && (std::ranges::any_of(opened, is_in_it) || std::ranges::any_of(named, is_in_it)));
+    return is_within_any(real, opened) || (is_withheld(pin) && (std::ranges::any_of(opened, is_in_it) ||
+                                                                std::ranges::any_of(named, is_in_it)));
   });
   return held;
 }
@@ -280,7 +306,7 @@ bool StoredInputs::has_used_folder_of(const Path& program) const {
 Survey StoredInputs::survey() const {
   Survey survey(inputs.policy.launch_ns, pins);
   for (const Pin& pin : pins) {
-    if (pin.kind == EntryKind::kMissing && pin.link_target == contract::kWithheldMark)
+    if (pin.kind == EntryKind::kMissing && is_withheld(pin))
       survey.note_presence(real_path(pin, inputs.policy.experiment_folder));
   }
   return survey;

@@ -9,6 +9,7 @@
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/stored.hpp"
 #include "earlier/figures.hpp"
+#include "files/secrets.hpp"
 #include "results/segment.hpp"
 
 namespace slowlight {
@@ -26,7 +27,10 @@ void copy_tree(const Path& from, const Path& to) {
   RoomWait::make_folders(to);
   walk_tree(from, [&](const Path& path, fs::file_type type) {
     const Path copy = to / path.lexically_relative(from);
-    if (type == fs::file_type::directory) return RoomWait::make_folders(copy);
+    if (type == fs::file_type::directory) {
+      RoomWait::make_folders(copy);
+      return close_like(path, copy);
+    }
     RoomWait::change(copy, [&](std::error_code& error) {
       fs::remove(ShortPath(copy).path(), error);  // what the last try has left
       fs::copy(ShortPath(path).path(), ShortPath(copy).path(), fs::copy_options::copy_symlinks, error);
@@ -267,7 +271,9 @@ void DerivedResults::record_crash(const supervisor::HostFailure& failure, const 
     if (fs::exists(path_ / "hosts" / name)) copy_tree(path_ / "hosts" / name, crash / name);
   }
   apply_file_ops(crash, ops);
-  replace_file(crash / "segment", pack_segment(epoch));  // these two are for `replay`
+  const Bytes segment = pack_segment(epoch);  // this and the pins are for `replay`
+  if (is_private_segment(segment)) fs::permissions(crash, fs::perms::owner_all);
+  replace_file(crash / "segment", segment);
   replace_file(crash / "pins", encode(pins));
 
   std::string report = fmt::format(

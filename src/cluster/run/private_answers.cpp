@@ -12,12 +12,10 @@ bool has_damaged_answers(OutputFolder& folder, const RunRecord& run) {
 
 void mend_private_answers(OutputFolder& folder, const RunRecord& run) {
   const auto copy = std::ranges::find(run.pins, FileQuestion::kBytes, &Pin::question);
-  if (copy == run.pins.end() || copy->path == kAnswersFile ||
-      folder.ledger().read_or_none(kAnswersFile) == copy->link_target)
-    return;
+  if (copy == run.pins.end() || folder.ledger().read_or_none(kAnswersFile) == copy->link_target) return;
   folder.check_in_place();
-  LocalDisk closed(folder.ledger().path(), 0, 0600);
-  mend_file(closed, kAnswersFile, copy->link_target);
+  LocalDisk disk(folder.ledger().path(), 0, copy->path == kAnswersFile ? 0644 : 0600);
+  mend_file(disk, kAnswersFile, copy->link_target);
   folder.mark().note_written(kAnswersFile);
 }
 

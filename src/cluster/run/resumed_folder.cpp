@@ -158,7 +158,8 @@ RunRecord ResumedFolder::find_record(std::span<ReadableDisk* const> workers) {
 void ResumedFolder::open(History& history, std::span<ReadableDisk* const> workers, bool may_wait) {
   shares_state_ = history.run.output != path_ && holds_run(history.run.id, history.run.output) &&
                   !is_complete_in(history.run.output);
-  if (has_damaged_answers(folder_, history.run)) {
+  mend_private_answers(folder_, history.run);
+  if (has_damaged_answers(folder_, history.run) || !folder_.ledger().status_of(kAnswersFile)) {
     for (ReadableDisk* worker : workers) {
       if (const auto copy = load_record<RunRecord>(*worker, RunFolder(history.run.id).record()))
         mend_private_answers(folder_, *copy);

@@ -195,6 +195,7 @@ void store_incarnation(Disk& ledger, uint32_t number) {
 
 void store_segments(Disk& ledger, const Manifest& manifest, std::span<const Bytes> segments) {
   NewFile file(ledger, segments_file(manifest));
+  if (std::ranges::any_of(segments, is_private_segment)) file.close_to_others();
   for (const Bytes& segment : segments) file.append(segment);
   file.finish();
 }

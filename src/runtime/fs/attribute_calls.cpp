@@ -65,7 +65,9 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes) {
 }
 
 long change_mode(int fd, GuestString path, uint32_t mode, int flags) {
-  return change_attribute(fd, path, flags, [&](Node& node) { node.permissions = mode & ALLPERMS; });
+  return change_attribute(fd, path, flags, [&](Node& node) {
+    if (std::exchange(node.permissions, mode & ALLPERMS) != (mode & ALLPERMS)) node.record_modes(true);
+  });
 }
 
 long sys_chmod(GuestString path, uint32_t mode) { return change_mode(AT_FDCWD, path, mode, 0); }

@@ -143,6 +143,7 @@ long sys_renameat2(int from_fd, GuestString from_path, int to_fd, GuestString to
   node.detach();
   if (to.entry != nullptr) to.entry->retain();
   to.folder->adopt(node, to.name);
+  node.record_modes();
   mark_mover(node, to.node);
   if (to.entry != nullptr) to.entry->release();
   announce(node, IN_MOVED_TO, cookie);

@@ -54,17 +54,26 @@ void lose_place(Node& node) {
   node.release();
 }
 
+void journal_change(const Node& node, JournalRecord::Kind kind, uint64_t offset, std::string_view bytes) {
+  with_path_buffer(node, {}, [&](std::span<char> buffer) {
+    const std::string_view relative = output_path(node, buffer);
+    if (!relative.empty()) link::journal(kind, relative, offset, bytes);
+    if (kind <= JournalRecord::Kind::kAppend && relative == kCompletionsFile) take_reports(bytes);
+  });
+}
+
 Node* from_answer(const FileAnswer& answer, Zone zone) {
   if (answer.kind == EntryKind::kMissing) {
-    if (answer.link_target != kWithheldMark) return nullptr;
+    if (!answer.link_target.starts_with(kWithheldMark)) return nullptr;
     Node& marker = Node::make(NodeType::kRemoved, zone, 0);
     marker.withheld = marker.from_launcher = true;
+    marker.is_data = answer.link_target == kWithheldDataMark;
     return &marker;
   }
   const uint32_t permissions = answer.kind == EntryKind::kLink   ? 0777
                                : answer.kind == EntryKind::kFile ? 0644
                                                                  : 0755;
-  Node& node = Node::make(type_of(answer.kind), zone, permissions);
+  Node& node = Node::make(type_of(answer.kind), zone, answer.mode != 0 ? answer.mode : permissions);
   node.from_launcher = true;
   node.size = answer.size;
   node.target = keep_text(answer.link_target);
@@ -242,22 +251,31 @@ bool Node::find_blob() {
   });
   blob = answer.blob;
   size = answer.size;
-  if (answer.link_target == kWithheldMark && builtin == nullptr) report_withheld();
+  if (answer.link_target == kWithheldMark && builtin == nullptr) report_withheld(size == 0);
   return static_cast<bool>(blob);
 }
 
-void Node::report_withheld() const {
+void Node::report_withheld(bool is_whole) const {
   with_pinned_path(*this, {},
                    [](std::string_view full) { link::journal(JournalRecord::Kind::kWithheld, full, 0, {}); });
+  if (is_whole && (is_data || way != Way::kPlain || zone == Zone::kWorking)) fail_for_withheld(*this);
+}
+
+void Node::record_modes(bool is_new) const {
+  for (const Node* at = this; at->zone == Zone::kWorking && at->parent != nullptr; at = at->parent) {
+    const bool is_folder = at->type == NodeType::kFolder;
+    if (!is_folder && (at->type != NodeType::kFile || at->from_launcher)) continue;
+    if (at->permissions == (is_folder ? 0755 : 0644) && !(is_new && at == this)) continue;
+    journal_change(*at, JournalRecord::Kind::kMode, format_of(at->type) | at->permissions, {});
+  }
 }
 
 void Node::record(JournalRecord::Kind kind, uint64_t offset, std::string_view bytes) const {
   if (zone != Zone::kWorking || parent == nullptr) return;
-  with_path_buffer(*this, {}, [&](std::span<char> buffer) {
-    const std::string_view relative = output_path(*this, buffer);
-    if (!relative.empty()) link::journal(kind, relative, offset, bytes);
-    if (kind <= JournalRecord::Kind::kAppend && relative == kCompletionsFile) take_reports(bytes);
-  });
+  journal_change(*this, kind, offset, bytes);
+  // With each change, so that every epoch says which of its bytes are private.
+  const bool is_gone = kind == JournalRecord::Kind::kRemove || kind == JournalRecord::Kind::kRename;
+  (is_gone ? parent : this)->record_modes();
 }
 
 }  // namespace slowlight::runtime

@@ -81,8 +81,13 @@ struct Node {
   // Adds a change to the output, if this node is in the working folder.
   void record(JournalRecord::Kind kind, uint64_t offset = 0, std::string_view data = {}) const;
 
-  // Tells the user that a guest went without this file, or without part of this folder.
-  void report_withheld() const;
+  // Adds its mode, and those of the folders above it, where they are not the usual ones. With `is_new`, its
+  // own in any case.
+  void record_modes(bool is_new = false) const;
+
+  // Tells the user that a guest went without this file, or without part of this folder. That fails the host
+  // if it is the project's, and `is_whole`.
+  void report_withheld(bool is_whole) const;
 
   void retain() { ++references; }
   void release();
@@ -95,6 +100,7 @@ struct Node {
   bool has_own_attributes = false;  // a guest has set its mode, owner or times
   bool from_launcher = false;  // a file's bytes are still the blob's; a folder shows the launcher's entries
   bool withheld = false;       // a marker for a file that guests may not see, until that has been reported
+  bool is_data = false;        // that file is the user's, wherever it lies
   bool covers = false;         // a layer below has this name, so its removal must leave a marker
   uint16_t permissions;
   uint32_t references = 0;  // its folder's, and each open file's

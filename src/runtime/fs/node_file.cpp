@@ -245,6 +245,7 @@ long make_writable(Node& file, uint64_t kept_bytes) {
   file.data = data;
   file.size = kept_bytes;
   file.from_launcher = false;
+  file.record_modes();
   update_mappings(file, FileChange::kCopied);
   return 0;
 }

@@ -6,6 +6,7 @@
 #include "runtime/fs/blobs.hpp"
 #include "runtime/fs/file_system.hpp"
 #include "runtime/fs/process_files.hpp"
+#include "runtime/text.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -138,6 +139,24 @@ std::string_view as_told(const Node& node, std::string_view path, std::span<char
     return path;
   const std::string_view deep = replace_start(path, kWorkingFolder.size(), kDeepWorkingFolder, buffer);
   return deep.empty() ? path : deep;
+}
+
+[[gnu::noinline]] void fail_for_withheld(const Node& node) {
+  char buffer[kPathBytesMax];
+  std::string_view path = node.zone == Zone::kWorking ? output_path(node, buffer) : node.path(buffer);
+  Text text;
+  text << (node.type == NodeType::kFolder ? "a program listed " : "a program looked for ");
+  if (node.way == Way::kFromAbove) {
+    const Node* level = &node;
+    while (level_of(*level) < 0) level = level->parent;
+    for (int step = 0; step < level_of(*level); ++step) text << (step == 0 ? ".." : "/..");
+    path.remove_prefix(std::min(path.size(), deep_path(level_of(*level)).size()));
+  }
+  link::fail(
+      (text << path << (node.type == NodeType::kFolder ? ", whose files are" : ", which exists but is")
+            << " not shown. List it under `show` if programs may read it, or under `hide` if they must "
+               "miss it")
+          .view());
 }
 
 bool is_real_folder(const Node& parent, std::string_view name) {

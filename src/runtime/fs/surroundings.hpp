@@ -34,6 +34,9 @@ std::string_view as_pinned(std::string_view path, std::span<char> buffer);
 // The node's `path`, by the name that programs are told for the working folder. It may lie in `buffer`.
 std::string_view as_told(const Node& node, std::string_view path, std::span<char> buffer);
 
+// A program would otherwise take its default, and the run complete with another answer than natively.
+[[noreturn]] void fail_for_withheld(const Node& node);
+
 bool is_real_folder(const Node& parent, std::string_view name);
 
 // For a folder in the real one: the same in the working folder, if the host has been there.

@@ -5,18 +5,12 @@
 
 namespace slowlight::runtime {
 
-// Any other program that was found by a bare name has its folder on its PATH.
 std::string_view told_program_path(std::string_view path, Text& room) {
   const contract::ProgramConfig& program =
       link::port().config.programs[current.process->files->program_index];
-  if (path != program.executable || std::string_view(program.argv[0]).find('/') != path.npos) return path;
-  const std::string_view folder(path.data(), path.rfind('/'));
-  if (!may_hold_bundled_guests(folder)) return path;
-  for (const char* const* variable = program.envp; *variable != nullptr; ++variable) {
-    if (const std::string_view text = *variable; text.starts_with("PATH=") && text.find(folder) != text.npos)
-      return path;
-  }
-  return (room << kToldGuests << std::string_view(folder.end(), path.end())).view();
+  if (!program.is_bundled || path != program.executable) return path;
+  path.remove_prefix(path.rfind('/'));
+  return (room << kToldGuests << path).view();
 }
 
 }  // namespace slowlight::runtime

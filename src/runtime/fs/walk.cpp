@@ -163,7 +163,7 @@ long find_existing(int folder_fd, GuestString guest_path, int at_flags, Place& p
 
 long miss(const Place& place) {
   Node* marker = place.folder->known_child(place.name);
-  if (marker != nullptr && std::exchange(marker->withheld, false)) marker->report_withheld();
+  if (marker != nullptr && std::exchange(marker->withheld, false)) marker->report_withheld(true);
   // On Linux too, a process may have gone, and there may be no terminal or syslog.
   if (parse_number(place.name) < 0 && place.name != "tty" && place.name != "log")
     note_kernel_file("file ", *place.folder, place.name);

@@ -29,7 +29,7 @@ long find_place(int folder_fd, GuestString guest_path, int at_flags, Place& plac
 long find_existing(int folder_fd, GuestString guest_path, int at_flags, Place& place);
 
 // The error of a call that needs something at a free place: ENOENT. Reports a file that was withheld there,
-// or one of the kernel's that is not built in.
+// which may fail the host, or one of the kernel's that is not built in.
 long miss(const Place& place);
 
 // Whether the emulator writes this file of the host's output. One that the experiment holds is only read.

@@ -215,7 +215,7 @@ void Block::configure(contract::HostConfig config, std::span<const Launch> progr
   std::vector<contract::ProgramConfig> configs;
   for (const Launch& program : programs) {
     configs.push_back({program.start, writer.put(program.executable), writer.put(program.argv),
-                       writer.put(program.env), program.priority, program.plays_flows});
+                       writer.put(program.env), program.priority, program.plays_flows, program.is_bundled});
   }
   config.program_count = configs.size();
   config.programs = writer.put<contract::ProgramConfig>(configs);

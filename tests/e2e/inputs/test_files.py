@@ -123,7 +123,8 @@ def test_guests_neither_read_private_files_nor_write_outside_their_folders(lab):
     address = f"127.0.0.1:{free_port()}"
     token = "--token-file", lab.inputs / "key"
     lab.spawn("worker", "--join", address, "--state", lab.path / "state", "--threads", 1, *token)
-    settings = experiment(shell(script), show=["../shown"])
+    settings = experiment(shell(script), show=["../shown"], hide=["../private", "earlier"])
+    assert "looked for ../private" in lab.run({**settings, "hide": []}, status=1).summary["reason"]
     output = lab.run(settings, "--listen", address, "--workers", 1, *token)
     assert output.text(0) == "shown"
     assert output.text(0, "stderr").count("No such file") == 5

@@ -119,6 +119,16 @@ def test_a_program_on_the_path_knows_its_place_so_that_is_in_the_identity(lab, f
     assert f"the place of {lab.path}/a/{folder}/tool" in attempt(*sweep, "seed=1,3", **with_path("b")).stderr
 
 
+def test_own_programs_in_a_folder_named_guests_are_not_bundled_ones(lab):
+    file = project(lab.path, "", files={f"guests/{name}": "#!/bin/sh\necho $0" for name in "ab"}, stop="1ms",
+                   traffic={"permutation": {"size": "9kB"}},
+                   programs=[program("all", name, "{flows}") for name in "ab"])
+    for tool in lab.path.glob("guests/*"):
+        tool.chmod(0o755)
+    output = run(file, lab.path / "out", env={**os.environ, "PATH": f"/usr/bin:{lab.path}/guests"})
+    assert output.text(0) == f"{lab.path}/guests/a\n"
+
+
 def test_shown_files_are_found_as_natively_wherever_the_project_lies(lab):
     outputs = []
     for root in lab.path / "a/project", lab.path / "b/project":
@@ -134,8 +144,9 @@ def test_shown_files_are_found_as_natively_wherever_the_project_lies(lab):
 @pytest.mark.parametrize("folder, named", [("neighbour", ""), ("home", "/a")])  # the machine has a /home
 def test_what_is_not_shown_stays_hidden_and_is_named(lab, folder, named):
     file = project(lab.path, f"ls /; cd ../{folder} && cat a; true", files={f"{folder}/a": "private"})
-    output = run(file, lab.path / "out")
-    assert not {"private", folder, "exp"} & set(output.text(0).split())
+    output = run(file, lab.path / "out", status=1)
+    printed = (output.path / "crash/h0/stdout").read_text().split()
+    assert "usr" in printed and not {"private", folder, "exp"} & set(printed)
     assert f"{lab.path}/{folder}{named}" in output.summary["warnings"][0]
 
 
@@ -195,7 +206,7 @@ def test_the_machines_own_files_stop_no_run_beside_their_namesakes(lab):
 @pytest.mark.parametrize("name", ["lib", "traces"])
 def test_going_up_from_it_to_what_is_not_shown_is_named(lab, name):
     file = project(lab.path, f"cat /experiment/../{name}/a; true", files={f"{name}/a": ""})
-    assert run(file, lab.path / "out").summary["warnings"][0].endswith(f"{name}/a")
+    assert f"looked for ../{name}/a," in run(file, lab.path / "out", status=1).summary["reason"]
 
 
 def test_nothing_above_tells_where_the_project_lies(lab):
@@ -255,12 +266,12 @@ def test_a_probe_finds_nothing_that_is_not_shown(lab):
 def test_a_miss_in_a_neighbour_with_a_system_folders_name_is_named(lab, script):
     name = script[6:9]
     file = project(lab.path, f"{script}; true", files={f"{name}/a": ""})
-    assert f"{lab.path}/{name}" in run(file, lab.path / "out").summary["warnings"][0]
+    assert f" ../{name}" in run(file, lab.path / "out", status=1).summary["reason"]
 
 
 def test_a_miss_further_up_is_named_and_show_mends_the_stored_run(lab):
     file = project(lab.path / "project", "cd ../../far && cat a; true", files={"../far/a": "a"})
-    first = run(file, lab.path / "first")
+    first = run(file, lab.path / "first", status=1)
     assert f"{lab.path}/far" in first.summary["warnings"][0]
     again = run(first.path / "experiment.yaml", lab.path / "out", "--set", f"show=[{lab.path}/far]")
     assert again.text(0) == "a"
@@ -326,8 +337,8 @@ def test_the_deep_name_is_the_working_folder_wherever_the_project_lies_and_once_
 
 
 def test_show_mends_a_miss_in_a_lib_for_a_stored_run_and_a_sweep_notices(lab):
-    file = project(lab.path, "cd ../lib; cat a || pwd", files={"lib/a": "a"})
-    first, shown = run(file, lab.path / "first"), ["--set", f"show=[{lab.path}/lib]"]
+    file = project(lab.path, "cd ../lib; cat a || pwd", files={"lib/a": "a"}, hide=["../lib/a"])
+    first, shown = run(file, lab.path / "first"), ["--set", f"show=[{lab.path}/lib]", "--set", "hide=[]"]
     assert first.text(0) == "/_9/_8/_7/_6/_5/_4/_3/_2/_1/lib\n"
     assert run(first.path / "experiment.yaml", lab.path / "out", *shown).text(0) == "a"
     sweep = ["sweep", file, "-o", lab.path / "s", *ONE, "--vary"]

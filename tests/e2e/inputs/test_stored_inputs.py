@@ -41,8 +41,8 @@ def test_another_argument_gets_the_stored_listings_and_misses(lab):
 def test_what_was_withheld_can_be_named_or_shown(lab):
     file = project(lab.path, "cat ../data/a; ls ../data; true", "{word}", vars={"word": 1},
                    files={"data/a": "text ", "data/b": ""})
-    first = run(file, lab.path / "first")
-    assert first.text(0) == ""
+    first = run(file, lab.path / "first", status=1)
+    assert "looked for ../data/a" in first.summary["reason"]
     assert again(lab, first, "--set", "vars.word=../data/a").text(0) == "text a\n"
     assert again(lab, first, "--set", "show=[../data]").text(0) == "text a\nb\n"
 
@@ -116,18 +116,18 @@ def test_control_characters_in_arguments_are_stored_as_they_are(lab):
     assert again(lab, first, "--set", "seed=1").host_files()["h0/stdout"] == ",".join([*words, ""]).encode()
 
 
-def stored_without_originals(lab, script, *words, **settings):
+def stored_without_originals(lab, script, *words, status=0, **settings):
     """The stored run read ../data/a, and ../data/b lay beside that."""
     file = project(lab.path / "p", script, *words, vars={"f": "a"}, files={"data/a": "A", "data/b": "B"},
                    **settings)
-    first = run(file, lab.path / "first")
+    first = run(file, lab.path / "first", status=status)
     shutil.rmtree(lab.path / "p")
     return first
 
 
-@pytest.mark.parametrize("script", ["cat $1; true", "cat $1 ../data/b; true"])
-def test_a_file_that_only_the_new_argument_names_and_that_is_gone_is_refused(lab, script):
-    first = stored_without_originals(lab, script, "../data/{f}")
+@pytest.mark.parametrize("script, status", [("cat $1; true", 0), ("cat $1 ../data/b; true", 1)])
+def test_a_file_that_only_the_new_argument_names_and_that_is_gone_is_refused(lab, script, status):
+    first = stored_without_originals(lab, script, "../data/{f}", status=status)
     assert "data/b is not on this machine" in again(lab, first, "--set", "vars.f=b", status=2).process.stderr
 
 

@@ -41,23 +41,24 @@ def test_a_file_that_an_argument_names_is_shown(lab):
     assert (output.text(0), output.summary["warnings"]) == ("window = 64\nlinked\n", [])
 
 
-def test_a_complete_run_warns_of_every_other_file_that_was_withheld(lab):
+def test_a_complete_run_warns_of_the_machines_files_and_of_listings_that_lack_some(lab):
     (lab.path / "outside").write_text("x")
-    (lab.inputs / ".env").write_text("x")
-    output = lab.run(experiment(reader(lab, "../outside", ".env", "../absent")), "--local", 2)
+    (lab.path / "named").write_text("x")
+    settings = experiment(reader(lab, "/etc/shadow", "../absent"), program(0, "ls", "..", "../named"))
+    output = lab.run(settings, "--local", 2)
     [warning] = output.summary["warnings"]
-    assert warning.endswith(f"under `show`: .env, {lab.path}/outside") and warning in output.process.stdout
+    assert warning.endswith(f"under `show`: /etc/shadow, {lab.path}") and warning in output.process.stdout
     os.remove(output.path / "summary.json")
     os.remove(lab.path / "outside")
     slowlight("resume", output.path)
     assert output.summary["warnings"] == [warning]
 
 
-def test_listing_a_withheld_folder_is_warned_of(lab):
+def test_listing_a_withheld_folder_stops_the_run(lab):
     (lab.path / "traces").mkdir()
     (lab.path / "traces" / "one").write_text("x")
     settings = experiment(program(0, "ls", "../traces"))
-    assert lab.run(settings).summary["warnings"][0].endswith(f"`show`: {lab.path}/traces")
+    assert "listed ../traces" in lab.run(settings, status=1).summary["reason"]
     shown = lab.run({**settings, "show": ["../traces"]})
     assert (shown.text(0), shown.summary["warnings"]) == ("one\n", [])
 

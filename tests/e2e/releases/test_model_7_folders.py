@@ -1,8 +1,8 @@
 """Folders that the release of model 7 wrote. model_7/make.sh says what each holds."""
 import pytest
 
-from harness import slowlight
-from projects import attempt
+from harness import Output, slowlight
+from projects import attempt, rows
 from stored_folders import afresh_command, assert_readable, assert_rebuilt, contents, played, unpack
 
 
@@ -53,5 +53,11 @@ def test_one_whose_trace_is_read_otherwise_today_does_not(lab):
 
 
 def test_one_that_is_run_afresh_gets_todays_bundled_programs(lab, old):
-    attempt("sweep", old("sweep").path, "-o", lab.path / "again", "--threads", 1)  # its digests may differ
+    done = attempt("sweep", old("sweep").path, "-o", lab.path / "again", "--threads", 1)
+    before, after = rows(old("sweep").path), rows(lab.path / "again")
+    assert after.keys() == before.keys() and {row["status"] for row in after.values()} == {"complete"}
+    changed = [name for name in before if after[name]["digest"] != before[name]["digest"]]
+    assert done.returncode == bool(changed) and all(f"{name} differs" in done.stdout for name in changed)
+    for name in before:
+        assert played(Output(lab.path / "again" / name)) == played(old(f"sweep/{name}"))
     slowlight("pack", lab.path / "again", "-o", lab.path / "pack")  # which refuses another release's

@@ -1,4 +1,5 @@
 """A pack holds what the runs asked for and no more, and gives their digests without the project."""
+import os
 import random
 import shutil
 import subprocess
@@ -134,9 +135,57 @@ def test_a_programs_own_path_is_refused_only_if_a_run_went_by_it(lab, line, stat
     slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=status)
 
 
-def test_a_program_that_is_installed_in_a_folder_of_the_path_is_the_readers(lab, monkeypatch):
-    (lab.path / "software").mkdir()
-    shutil.copy("/bin/echo", lab.path / "software/true")
-    monkeypatch.setenv("PATH", str(lab.path / "software"), prepend=":")
-    file = project(lab.path / "project", "", programs=[program(0, "true")])
-    assert "true" not in assert_a_clone_runs_alike(lab, file)
+@pytest.mark.parametrize("place", ["software", "project/build", "project/exp/bin"])
+def test_a_program_on_the_path_is_packed_with_its_helpers(lab, place):
+    put(lab.path / place, {"mine": "#!/bin/sh\nhelper $1", "helper": "#!/bin/sh\necho $1"})
+    for tool in (lab.path / place).iterdir():
+        tool.chmod(0o755)
+    file = project(lab.path / "project", "", programs=[{"hosts": 0, "run": "mine {index}"}])
+    slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE,
+              env={**os.environ, "PATH": f"{lab.path / place}:/usr/bin"})
+    slowlight("pack", "out", "-o", "pack", cwd=lab.path)
+    shutil.rmtree(lab.path / place)
+    slowlight("sweep", "pack", "-o", "again", *ONE, cwd=lab.path)
+    assert (lab.path / "again/seed=1/hosts/h0/stdout").read_text() == "0\n"
+
+
+@pytest.mark.parametrize("run, env, rpath", [
+    ("./m", "/usr/lib:{}/far/lib", "/none"), ("./m", "{}/far/lib", "/none"),
+    ("{}/far/m", "/usr/lib", "$ORIGIN/lib")])
+def test_a_library_that_a_setting_leads_to_is_packed(lab, run, env, rpath):
+    root = lab.path / "project"
+    settings = program(0, run.format(root), env={"LD_LIBRARY_PATH": env.format(root)})
+    file = project(root, "", programs=[settings], files={
+        "far/lib/f.c": "int f() { return 0; }", "far/m.c": "int f(); int main() { return f(); }"})
+    subprocess.run(f"cc -shared lib/f.c -o lib/libf.so && cc m.c -o m -Llib -lf '-Wl,-rpath,{rpath}' && "
+                   "cp m ../exp", shell=True, cwd=root / "far", check=True)
+    assert "libf.so" in assert_a_clone_runs_alike(lab, file)
+    assert str(root) not in (lab.path / "pack/runs/seed=1/experiment.yaml").read_text()
+
+
+def test_a_script_that_is_given_by_its_absolute_path_keeps_its_modules(lab):
+    root = lab.path / "project"
+    assert_a_clone_runs_alike(lab, project(
+        root, "", files={"exp/a.py": "import mine.b", "exp/mine/b.py": "print(1)"},
+        programs=[program(0, "python3", "-B", root / "exp/a.py")]))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_random_pack_is_refused_just_if_a_run_went_by_a_real_path(lab, seed):
+    """No text holds a whole path or a folder's name, but for those that nothing uses."""
+    draw, root = random.Random(seed), lab.path / "project"
+    half = len(str(root)) // 2
+    lines = [f"a='{str(root)[:half]}' b='{str(root)[half:]}' e=ex  # {root}/exp/f", f": {root}/data/f",
+             f"test -e {root}/exp/none"]
+    moving = ["f", "../data/f", "../${e}p/f", "/experiment/f", "$HOME/../data/f", "$1/f", "link/f"]
+    lines += [f"cat {path}" for path in draw.sample(moving, 5)]
+    fixed = ["cat $a$b/exp/f", "(cd $a$b/exp; test -s f)", "ls $a$b/exp/sub"][seed // 2] if seed % 2 else ""
+    lines.insert(draw.randrange(1, len(lines)), fixed)
+    file = project(root, "\n".join(lines), "{folder}", show=["../data"],
+                   files={"exp/f": "1", "data/f": "2", "exp/sub/g": "3"})
+    (root / "exp/link").symlink_to(root / "data")
+    if not fixed:
+        assert_a_clone_runs_alike(lab, file)
+        return
+    slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
+    assert f"used {root}/exp/" in slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=2).stderr

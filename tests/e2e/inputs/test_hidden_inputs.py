@@ -1,0 +1,82 @@
+"""A file that exists gives a program its native answer or stops the run by name, unless `hide` lists it."""
+import random
+import shutil
+
+import pytest
+
+from harness import program
+from projects import ONE, attempt, project, put, run
+
+HIDDEN = ["series.csv", "completions.csv", "params.env", ".env", "sub/token", "../sizes.txt", "../data/rate",
+          "../../far"]
+READERS = ["[ -f {0} ] && cat {0} || echo default", "cat {0} 2>/dev/null || echo default",
+           "cat $HOME/{0} 2>/dev/null || echo default", "cat /experiment/{0} 2>/dev/null || echo default"]
+
+
+@pytest.mark.parametrize("seed", range(len(HIDDEN)))
+def test_the_native_answer_or_a_named_stop(lab, seed):
+    draw, sought = random.Random(seed), HIDDEN[seed]
+    listed = {name: draw.choice(["show", "hide"]) for name in HIDDEN}
+    script = "\n".join(draw.choice(READERS).format(name) for name in HIDDEN)
+
+    def launch(output, unlisted, status):
+        lists = {key: [name for name in HIDDEN if listed[name] == key and name != unlisted]
+                 for key in ("show", "hide")}
+        file = project(lab.path / "top/project", script, files={f"exp/{name}": "42\n" for name in HIDDEN},
+                       **lists)
+        return run(file, lab.path / output, status=status)
+
+    assert f"looked for {sought}, which exists" in launch("stopped", sought, 1).summary["reason"]
+    output = launch("out", None, 0)
+    assert output.text(0).split() == ["42" if listed[name] == "show" else "default" for name in HIDDEN]
+    assert output.summary["warnings"] == []
+
+
+@pytest.mark.parametrize("script, named", [
+    ("cat link/rate", "{}/data/rate"), ("cat {}/data/rate", "{}/data/rate"), ("ls ../data", "listed ../data"),
+    ("cat ../deep/*/rate", "listed ../deep"), ("cat {}/exp/.env", "{}/exp/.env")])
+def test_so_by_any_other_way(lab, script, named):
+    file = project(lab.path, script.format(lab.path) + "; true",
+                   files={"data/rate": "1", "deep/a/rate": "2", "exp/.env": ""})
+    (file.parent / "link").symlink_to(lab.path / "data")
+    assert named.format(lab.path) in run(file, lab.path / "out", status=1).summary["reason"]
+
+
+def test_the_machines_own_files_are_only_warned_of(lab):
+    output = run(project(lab.path, "cat /etc/shadow || echo none"), lab.path / "out")
+    assert output.text(0) == "none\n" and "/etc/shadow" in output.summary["warnings"][0]
+
+
+def test_what_is_shown_within_a_hidden_folder_stays(lab):
+    file = project(lab.path / "p", "ls . ../data; cat ../data/a own ../named; cat ../b plain; true",
+                   "../named", show=["/experiment/../data"], hide=["..", "plain", "never-there"],
+                   files={"data/a": "a", "b": "b", "named": "n", "exp/own": "o", "exp/plain": "p"})
+    output = run(file, lab.path / "out")
+    assert output.text(0).split() == [".:", "e.yaml", "job", "own", "../data:", "a", "aon"]
+
+
+def test_a_stored_run_follows_a_change_of_either_list(lab):
+    file = project(lab.path / "p", "cat .env plain; ls; true", files={"exp/.env": "e", "exp/plain": "p"})
+    stopped = run(file, lab.path / "stopped", status=1).path / "experiment.yaml"
+    assert run(stopped, lab.path / "shown", "--set", "show=[.env]").text(0).startswith("ep")
+    hidden = run(stopped, lab.path / "hidden", "--set", "hide=[.env, plain]")
+    assert hidden.text(0) == "e.yaml\njob\n"
+    stored = hidden.path / "experiment.yaml"
+    assert run(stored, lab.path / "less", "--set", "hide=[.env]").text(0) == "pe.yaml\njob\nplain\n"
+    shutil.rmtree(lab.path / "p")
+    assert run(stored, lab.path / "again").summary["identity"] == hidden.summary["identity"]
+
+
+def test_a_sweep_notices_that_what_it_read_is_hidden_now(lab):
+    file = project(lab.path, "cat a; true", files={"exp/a": "1"})
+    sweep = "sweep", file, "-o", lab.path / "s", *ONE, "--vary"
+    assert attempt(*sweep, "seed=1").returncode == 0
+    assert attempt(*sweep, "seed=1,2", "--set", "hide=[other]").returncode == 0
+    assert "exp/a" in attempt(*sweep, "seed=1,2,3", "--set", "hide=[a]").stderr
+
+
+def test_a_native_runs_leftovers_do_not_stop_a_player(lab):
+    file = project(lab.path, "", traffic={"permutation": {"size": "9kB"}},
+                   programs=[program("all", "transport", "{index}", "{flows}")])
+    put(file.parent, dict.fromkeys(["completions.csv", "carried.csv", "program_counters.csv"], "stale\n"))
+    assert run(file, lab.path / "out").summary["flows"]["finished"] == 2
