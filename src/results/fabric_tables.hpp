@@ -41,6 +41,7 @@ class GoodputTable : public Output {
  public:
   explicit GoodputTable(const OutputContext& context);
   void add_epoch(const CommittedEpoch& epoch) override;
+  void note_complete() override { new_bytes_.note_complete(); }
   void finish(VirtualTime end) override;
   std::optional<std::string> warning() const override;
 

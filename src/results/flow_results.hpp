@@ -23,7 +23,7 @@ class FlowResults : public Output {
  public:
   explicit FlowResults(const OutputContext& context);
   void add_epoch(const CommittedEpoch& epoch) override;
-  virtual void note_complete() { is_complete_ = true; }  // before finish()
+  void note_complete() override { is_complete_ = true; }
   void finish(VirtualTime end) override;
   std::optional<std::string> warning() const override { return warning_; }
 

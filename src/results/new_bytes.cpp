@@ -65,7 +65,8 @@ std::vector<GoodputSample> NewBytes::reports_in(const Segment& records) {
     for (std::string_view row : split(ByteView(text).substr(0, whole), "\n")) {
       row = trim(row, " \t\r");
       if (row.empty() || row == kNewBytesHeader) continue;
-      if (const auto report = read_row(op.host, row)) reports.push_back(*report);
+      if (const auto report = read_row(op.host, row))
+        newest_[op.host] = std::max(newest_[op.host], reports.emplace_back(*report).start);
     }
     text.erase(0, whole);
   }
@@ -105,8 +106,12 @@ void NewBytes::settle(const DiskLists<GoodputSample>& sorted,
   backward.seal();
   for (size_t place = backward.size(0); place-- != 0;) {
     GoodputSample row = backward.at(0, place);
-    if (row.basis == Basis::kAwaitsReport && distrusted_.contains(host_of(row.destination)))
+    const HostId host = host_of(row.destination);
+    if (row.basis == Basis::kAwaitsReport &&
+        (distrusted_.contains(host) || (extent_ == kCutShort && row.start >= newest_[host]))) {
       row.basis = Basis::kUnknown;
+      if (!warning_) warning_ = "goodput.csv has empty cells for what the players had yet to report.";
+    }
     write(row);
   }
 }

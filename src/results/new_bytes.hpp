@@ -19,10 +19,14 @@ namespace slowlight {
 class NewBytes {
  public:
   // A draft has only some intervals, so it doubts no report for bytes that it cannot place.
-  enum Extent : bool { kWhole, kDraft };
+  // A player may hold reports back until it ends. It makes them in order, so in a run that is cut short only
+  // the intervals before its host's newest report are known.
+  enum Extent : uint8_t { kCutShort, kWhole, kDraft };
 
-  explicit NewBytes(const OutputContext& context, Extent extent = kWhole)
+  explicit NewBytes(const OutputContext& context, Extent extent = kCutShort)
       : context_(context), extent_(extent) {}
+
+  void note_complete() { extent_ = kWhole; }
 
   // The epoch's reports. In the order of their keys they follow all else of their interval and hosts.
   std::vector<GoodputSample> reports_in(const Segment& records);
@@ -38,7 +42,8 @@ class NewBytes {
   void distrust(HostId host, std::string_view reason);
 
   const OutputContext& context_;
-  const Extent extent_;
+  Extent extent_;
+  std::map<HostId, VirtualTime> newest_;  // interval with a report
   std::map<HostId, Bytes> unfinished_rows_;
   std::set<HostId> distrusted_;
   std::optional<std::string> warning_;  // of the first of those

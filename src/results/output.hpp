@@ -35,6 +35,9 @@ class Output {
   virtual ~Output() = default;
   virtual void add_epoch(const CommittedEpoch& epoch) = 0;
 
+  // Before finish(), unless the run was aborted.
+  virtual void note_complete() {}
+
   // The run has ended, or was aborted, at `end`.
   virtual void finish(VirtualTime /*end*/) {}
 

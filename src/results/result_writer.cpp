@@ -176,7 +176,7 @@ void ResultWriter::add_epoch(const Segment& epoch, const EpochTiming& timing) {
 
 void ResultWriter::finish(RunState::Status status) {
   if (std::exchange(is_finished_, true)) return;
-  if (flows_ && status == RunState::Status::kComplete) flows_->note_complete();
+  if (status == RunState::Status::kComplete) std::ranges::for_each(all_, &Output::note_complete);
   complete_host_folders();  // first, since the flows' table looks at them
   const auto step = [&](size_t index) {
     index == 0 ? files_.start_flushing() : all_[index - 1]->finish(end_);

@@ -58,6 +58,20 @@ def test_a_window_has_the_rate_of_a_flow_that_fills_its_link(lab):
     assert rates == pytest.approx([100 * 4096 / (4096 + 32 + 28 + 38)] * 8, rel=0.01)
 
 
+def test_an_aborted_run_has_the_whole_run_s_cells_or_empty_ones(lab):
+    """h0 holds its last report until it ends."""
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n1,0,2000000,0\n2,3,1000,9000000\n")
+    settings = experiment(player("transport"), traffic={"file": "flows.csv"},
+                          measure={"goodput": 0, "interval": "50us"})
+    whole = lab.run(settings).table("goodput.csv")
+    settings["programs"].append(program(2, "sh", "-c", "sleep 0.005; exit 1"))
+    aborted = lab.run(settings, status=1)
+    assert len(whole) > 2 and "yet to report" in str(aborted.summary["warnings"])
+    unknown = [row | {"bytes": "", "gbps": ""} for row in whole[-2:]]
+    assert aborted.table("goodput.csv") == whole[:-2] + unknown
+    slowlight("verify", aborted.path)
+
+
 OWN_PLAYER = """
 import socket, sys, time
 sock = socket.socket(type=socket.SOCK_DGRAM)
