@@ -34,7 +34,11 @@ UNWITNESSED = {
 WIDE = beacons("sockets", 5000, "", beside=playing("transport")) + sets(
     "topology.fat_tree={pods: 9, racks_per_pod: 8, hosts_per_rack: 2}", "vars.until_ns=900000", "stop=1ms",
     "traffic={sizes: hadoop, load: 0.1, start: 200us, duration: 800us, payload: fresh}", "faults.0.loss=20%")
-ALL = WITNESSED | UNWITNESSED
+# Flows that wait for others, beside flows that do not.
+JOBS = sets("sync=causal", "traffic.load=0.1", "traffic.payload=fresh",
+            "traffic.ring_all_reduce={size: 400kB, order: random, iterations: 6, compute: 100us}",
+            "traffic.all_to_all={size: 20kB, window: 2, iterations: 8, compute: 200us}")
+ALL = WITNESSED | UNWITNESSED | {"causal-jobs": JOBS}
 SHARING = "counted", "counted-verbs", "counted-racks"
 LENGTH_MS = 4
 

@@ -120,8 +120,10 @@ def logs_have_no_gap(record):
 
 
 def flows_are_what_the_guests_reported(folder):
-    """Each row of each completions.csv is in flows.csv once, with its time, and nothing else is."""
-    uptime_ns = quantity(Network(folder).settings["host"]["uptime"])
+    """Each receiver's row of completions.csv is in flows.csv once, with its time, and nothing else is. Where
+    flows wait, a sender reports too: once, and when an acknowledgement can have come."""
+    network = Network(folder)
+    uptime_ns = quantity(network.settings["host"]["uptime"])
     reported = Counter()
     for path in folder.glob("hosts/h*/completions.csv"):
         lines = (line.split(",") for line in path.read_text().splitlines())
@@ -130,7 +132,14 @@ def flows_are_what_the_guests_reported(folder):
     flows = list(rows(folder / "flows.csv"))
     listed = Counter((int(row["flow"]), int(row["dst"]), int(row["start_ns"]) + int(row["fct_ns"]))
                      for row in flows if row["fct_ns"])
-    yield from (f"{report} was reported, and is not in flows.csv" for report in reported - listed)
+    acknowledged = {}
+    for row in flows:
+        if "waited" in row and row["fct_ns"]:
+            src, dst, done = int(row["src"]), int(row["dst"]), int(row["start_ns"]) + int(row["fct_ns"])
+            acknowledged[int(row["flow"]), src] = done + network.empty_path_ns(dst, src, 0) - ROUNDING_NS
+    yield from (f"{flow, host, done} was reported, and is not in flows.csv"
+                for flow, host, done in (reported - listed).elements()
+                if done < acknowledged.pop((flow, host), float("inf")))
     yield from (f"{row} is in flows.csv, and was not reported" for row in listed - reported)
     if not listed or [int(row["flow"]) for row in flows] != list(range(len(flows))):
         yield "flows.csv lacks a flow, or repeats one"

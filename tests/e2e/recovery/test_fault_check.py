@@ -1,5 +1,6 @@
 """The check of tests/faults/, in short: one run through several faults, and proof that it can fail."""
 import copy
+import re
 import signal
 import sys
 
@@ -10,8 +11,8 @@ from harness import ROOT
 sys.path.append(str(ROOT / "tests" / "faults"))
 import beacons  # noqa: E402
 import promises  # noqa: E402
-from loads import BEACON_LOADS  # noqa: E402
-from record import Record, Timeline, fingerprint  # noqa: E402
+from loads import BEACON_LOADS, sets  # noqa: E402
+from record import Record, Timeline, fingerprint, rows  # noqa: E402
 from stage import Stage, undisturbed  # noqa: E402
 
 
@@ -140,6 +141,18 @@ def test_the_promises_hold_through_faults_and_doctored_records_are_rejected(stag
     assert_rejected(promises.OF_THE_TIMELINE, Timeline(stage.output, stage.watched), DOCTORED_TIMELINES)
     (stage.output / "hosts" / "h3" / "completions.csv").write_text("")
     assert list(promises.results_are_the_undisturbed_run_s(fingerprint(stage.output), expected))
+
+
+def test_a_sender_s_report_may_be_neither_early_nor_repeated(tmp_path):
+    undisturbed(folder := tmp_path / "out", *sets("stop=300us", "traffic.ring_all_reduce={size: 16kB}"))
+    assert not list(promises.flows_are_what_the_guests_reported(folder))
+    flow = next(row for row in rows(folder / "flows.csv") if row["waited"] == "1")
+    path, other = (folder / f"hosts/h{flow[end]}/completions.csv" for end in ("src", "dst"))
+    own, receivers = (re.search(rf"(?m)^{flow['flow']},.*\n", file.read_text())[0] for file in (path, other))
+    text = path.read_text()
+    for doctored in text + own, text.replace(own, receivers):
+        path.write_text(doctored)
+        assert list(promises.flows_are_what_the_guests_reported(folder))
 
 
 def test_doctored_logs_of_beacons_are_rejected(tmp_path):
