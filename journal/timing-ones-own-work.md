@@ -16,6 +16,10 @@ Three wrong answers had one root: work that is free, or shared by another rule t
 These were weighed on paper. The rule fires if a thread reads both in a row, computes for at least a slice at one instant, and reads both again, so that the rate could be off by 0.1%:
 the pairs are nested, or the clock is `gettimeofday`. The first version took a thread that had never ended a slice for one that had just done so, and stopped `ib_write_lat` on a counted CPU.
 
+The second stopped Java with its default collector on one core, and Go under its tracer. Both stamp events with `rdtsc` and read clocks besides, so sooner or later four reads are nested around a computation.
+They have one `rdtsc` instruction, and have used it often by then, whereas a program finds the rate before it uses the counter. So only an instruction's first eight pairs are followed.
+Counting for the whole process would let one library's loop of reads hide another's computation.
+
 A program that brackets long work in this way and never divides is stopped too. Computations of under 131,072 instructions may pass unseen; a real machine would measure those poorly as well.
 
 ## Start-up
@@ -27,3 +31,5 @@ Now only players of flows start free, and `host.free_until` opts in for others.
 
 A core is shared by Linux's weights, and threads move so as to even out the cores' weights. With equal weights every time is as before. Unequal ones round, so a cost does not last exactly as long as its parts.
 A polling loop is therefore not skipped unless its weight divides its core's. Where threads take turns, the weight scales the turn.
+It first did so against the usual weight, and `nice -n -20` for a whole program made each wait behind a poller 87 times longer. Now it does so against the heaviest thread that waits.
+A counted kernel's interrupts first weighed half a usual thread, so that two threads of niceness 19 shared one core beside an idle one. Now they only break ties.

@@ -12,8 +12,8 @@ static void execute(long instructions) {
   asm volatile("1: dec %0; jnz 1b" : "+r"(rounds) : : "cc");
 }
 
-// STEPS has two reads of each kind: r for rdtsc, and c for a clock or t for the time of day. Between them w
-// works, s sleeps, p makes a call, and l loops on the clock. Prints the rate in MHz.
+// STEPS has two reads of each kind, if the rate matters: r for rdtsc, and c for a clock or t for the time of
+// day. Between them w works, s sleeps, p makes a call, and l loops on the clock. Prints the rate in MHz.
 static void calibrating(void) {
   long cycles = 0, ns = 0;
   for (const char* step = getenv("STEPS"); *step; ++step) {

@@ -97,6 +97,7 @@ AddressSpace* AddressSpace::fork() {
   copy->view_cuts_ = view_cuts_;
   copy->code_cuts_ = code_cuts_;
   copy->zeros = zeros;
+  copy->paired_reads = paired_reads;
   copy->heap_end = heap_end;
   copy->stack_bottom = stack_bottom;
   copy->pieces_numbered_ = pieces_numbered_;
@@ -382,6 +383,7 @@ void AddressSpace::clear() {
   translation::state().count = -kSliceInstructions;
   locks_new_mappings = has_shared_view = has_run_shared_code = has_stray_fs_base_ = is_ordered_ = false;
   view_cuts_ = code_cuts_ = seams_ = 0;
+  paired_reads = {};
   heap_end = layout::heap();
 }
 

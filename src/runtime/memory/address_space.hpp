@@ -20,6 +20,7 @@
 #include "runtime/link/link.hpp"
 #include "runtime/link/window.hpp"
 #include "runtime/memory/sealed_zeros.hpp"
+#include "runtime/time/calibration.hpp"
 
 namespace slowlight::runtime {
 
@@ -175,6 +176,7 @@ class AddressSpace : public ListNode<> {
   bool has_shared_view = false;      // or has had
   bool has_run_shared_code = false;  // so the executor must learn of every write to a view
   SealedZeros zeros;
+  PairedReads paired_reads;
 
  private:
   size_t first_ending_after(uint64_t address) const;

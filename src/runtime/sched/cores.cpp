@@ -9,7 +9,7 @@
 namespace slowlight::runtime {
 namespace {
 
-constexpr int64_t kInterruptsWeight = kUsualWeight / 2;
+constexpr int64_t kInterruptsWeight = 1;  // only breaks ties, even among the nicest threads
 
 bool is_due_before(const Thread& first, const Thread& second) {
   if (first.due != second.due) return first.due < second.due;
@@ -115,7 +115,7 @@ void Cores::leave(Thread& thread) {
 bool Cores::move_one() {
   const int64_t least = std::ranges::min_element(cores_, {}, &One::weight)->weight;
   for (const One& core : cores_) {
-    if (weight_of(core) - (has_weights_ ? kLeastWeight : kUsualWeight) <= least) continue;
+    if (weight_of(core) - (this_host().has_niceness ? kLeastWeight : kUsualWeight) <= least) continue;
     for (Thread& thread : core.threads) {
       if (weight_of(core) - weight_of_niceness(thread.nice) <= weight_of(cores_[best_for(thread)])) continue;
       move(thread, thread.nice);
@@ -161,7 +161,6 @@ void Cores::confine(Thread& thread) {
 
 void Cores::renice(Thread& thread, int8_t nice) {
   if (nice == thread.nice) return;
-  has_weights_ = true;
   is_on_a_core(thread) ? move(thread, nice) : void(thread.nice = nice);
   even_out();
 }

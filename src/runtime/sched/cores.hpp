@@ -37,12 +37,14 @@ class Cores {
 
   // How long so much of its CPU time lasts, and the reverse.
   Duration stretch(const Thread& thread, Duration cost, int64_t carried = 0) const {
-    return has_weights_ ? weighed(cost, cores_[thread.core].weight, weight_of_niceness(thread.nice), carried)
-                        : cost * sharers(thread);
+    return this_host().has_niceness
+               ? weighed(cost, cores_[thread.core].weight, weight_of_niceness(thread.nice), carried)
+               : cost * sharers(thread);
   }
   Duration share_of(const Thread& thread, Duration time) const {
-    return has_weights_ ? weighed(time, weight_of_niceness(thread.nice), cores_[thread.core].weight)
-                        : time / sharers(thread);
+    return this_host().has_niceness
+               ? weighed(time, weight_of_niceness(thread.nice), cores_[thread.core].weight)
+               : time / sharers(thread);
   }
 
   // If not, those two round, and so the whole of a cost does not last just as long as its parts.
@@ -52,14 +54,14 @@ class Cores {
 
   // What stretch() rounds off all that it owes. A wait at an access carries that on, and so leaves no trace.
   int64_t rest_of(const Thread& thread) const {
-    if (!has_weights_) return 0;
+    if (!this_host().has_niceness) return 0;
     return (__int128{to_ps(thread.owed)} * cores_[thread.core].weight + thread.carried) %
            weight_of_niceness(thread.nice);
   }
 
   // The least that it can owe, to have reached so far beyond the clock.
   Duration cost_of_lasting(const Thread& thread, Duration time) const {
-    if (!has_weights_) return (time + Duration(sharers(thread) - 1)) / sharers(thread);
+    if (!this_host().has_niceness) return (time + Duration(sharers(thread) - 1)) / sharers(thread);
     const int64_t all = cores_[thread.core].weight;
     return weighed(time, weight_of_niceness(thread.nice), all, all - 1 - thread.carried);
   }
@@ -101,7 +103,6 @@ class Cores {
 
   std::span<One> cores_;
   const bool has_interrupts_ = this_host().is_counted && this_host().port->config.kernel;
-  bool has_weights_ = false;  // other than the usual one, now or earlier
   uint32_t running_ = 0;
   uint64_t admissions_ = 0;
   VirtualTime interrupted_until_;

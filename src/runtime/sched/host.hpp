@@ -299,6 +299,7 @@ struct Host : HostCommon {
   bool is_counted = port->config.cpu.is_counted();
   bool debugged = port->config.debugged;
   bool has_cpu_timers = false;  // or has had
+  bool has_niceness = false;    // likewise
   bool terminated = false;      // the run has ended and SIGTERM has been sent
   WaitQueue backing_off;
   uint32_t programs_alive = 0;

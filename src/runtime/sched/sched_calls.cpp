@@ -105,6 +105,7 @@ long sys_getpriority(int which, int who) {
 
 long sys_setpriority(int which, int who, int wanted) {
   const auto nice = static_cast<int8_t>(std::clamp(wanted, PRIO_MIN, PRIO_MAX - 1));
+  this_host().has_niceness |= nice != 0;
   Cores* cores = this_host().cores;
   return for_each_named_thread(
       which, who, [&](Thread& thread) { cores ? cores->renice(thread, nice) : void(thread.nice = nice); });

@@ -156,10 +156,18 @@ bool toss(Host& host) { return host.luck.below(2) != 0; }
   next ? host.core.runnable.insert_before(*next, thread) : host.core.runnable.push_back(thread);
 }
 
+// Niceness only counts against that of the threads that wait, so none has more than kTurn.
+Duration turn_of(Host& host, const Thread& self) {
+  if (!host.has_niceness) return kTurn;
+  int8_t least = self.nice;
+  for (const Thread& rival : host.core.runnable) least = std::min(least, rival.nice);
+  return kTurn * weight_of_niceness(self.nice) / weight_of_niceness(least);
+}
+
 [[gnu::noinline]] void maybe_preempt(Host& host, Thread& self) {
   if (is_clock_held()) return pass_time(host, defer_cost_of_call(self));
   const Duration used = cpu_time_of(self);
-  if (used - self.turn_from < kTurn * weight_of_niceness(self.nice) / kUsualWeight || !toss(host)) return;
+  if (used - self.turn_from < turn_of(host, self) || !toss(host)) return;
   self.turn_from = used;
   self.starving.note_vain_turn(self);
   yield_thread();

@@ -10,7 +10,7 @@
 // the same thread would always have the lock or the connection, so wherever threads compete a seeded coin
 // decides:
 //
-//   - After kTurn of CPU time, or as much as its niceness weighs, each call may be the turn's last.
+//   - After kTurn of CPU time, or less if it is nicer than a rival, each call may be the turn's last.
 //   - Threads that are woken at the same instant line up in a drawn order.
 //   - A thread that was woken in vain, and is woken again, may run as soon as the waker's call is over.
 //     Otherwise a loop that unlocks and locks again without a call between would never let go.

@@ -1,12 +1,14 @@
 #include "runtime/time/calibration.hpp"
 
 #include "runtime/exec/slices.hpp"
+#include "runtime/memory/address_space.hpp"
 #include "runtime/sched/polling.hpp"
 
 namespace slowlight::runtime {
 
 [[gnu::noinline]] void CalibrationWatch::follow(const Thread& thread, Read before, VirtualTime time) {
   constexpr int64_t kPrecision = 1000;  // a rate may be off by one part in so many, as on a real machine
+  if (last_ == Read::kCounter) instruction_ = thread.registers.rip;
   const bool is_pair = before != Read::kNone && (before == Read::kCounter) != (last_ == Read::kCounter);
   const bool has_stalled = thread.stalled_instructions >= kSliceInstructions &&
                            thread.stalled_at >= paired_at_ && thread.stalled_at <= time;
@@ -24,7 +26,7 @@ namespace slowlight::runtime {
           "find a wrong rate of rdtsc, and report wrong times. Set host.cpu: counted");
     }
   }
-  has_pair_ = is_pair;
+  has_pair_ = is_pair && thread.process->space->paired_reads.count(instruction_);
   first_ = before;
   second_ = last_;
   paired_at_ = time;

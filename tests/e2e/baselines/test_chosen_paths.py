@@ -67,7 +67,9 @@ def test_shares_differ_by_no_more_than_round_trips_do(lab, seed):
     rates = shares(lab, over_rdma(lab, flows, "swift", **settings))
     assert len(rates) == len(flows) and sum(rates) > 23.5
     queue = max(round_trips) / 2
-    assert max(rates) / min(rates) < 1.2 * (max(round_trips) + queue) / (min(round_trips) + queue)
+    widest = 1.2 * (max(round_trips) + queue) / (min(round_trips) + queue)
+    # Where the choice is made for each packet, all flows have the same round trips.
+    assert max(rates) / min(rates) < (widest if settings["switch"]["routing"] == "flowlet" else 1.1)
 
 
 def test_a_latecomer_beside_a_slower_link_gets_no_more_than_its_share(lab):

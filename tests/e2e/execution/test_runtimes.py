@@ -99,12 +99,14 @@ JDK = Path("/usr/lib/jvm/java-17-openjdk-amd64")
 GAPS = """public class Gaps { public static void main(String[] words) {
   double sum = 0;
   for (int i = 1; i <= 100000; i++) sum += Math.log(i) + Math.sin(i) + Math.exp(1.0 / i);
+  byte[][] kept = new byte[20000][];  // the collector reads both rdtsc and clocks around its work
+  for (int i = 0; i < 200000; i++) kept[i % kept.length] = new byte[200];
   System.out.println((long) sum); } }"""
 
 
 def test_java_starts_and_computes(lab):
     (lab.inputs / "Gaps.java").write_text(GAPS)
     subprocess.run([JDK / "bin/javac", "Gaps.java"], cwd=lab.inputs, check=True)
-    command = [JDK / "bin/java", "-XX:-UsePerfData", "-cp", ".", "Gaps"]
+    command = [JDK / "bin/java", "-XX:-UsePerfData", "-Xmx32m", "-cp", ".", "Gaps"]
     native = subprocess.check_output(command, cwd=lab.inputs, text=True)
     assert lab.run(experiment(program(0, *command))).text(0) == native

@@ -39,6 +39,12 @@ def test_across_a_free_computation_it_is_true_or_the_run_names_the_remedy(lab, s
         assert "Set host.cpu: counted" in lab.run(settings, status=1).summary["reason"]
 
 
+@pytest.mark.parametrize("steps, status", [("rcrc" * 4 + "rcwcr", 0), ("crsrccrwrc", 1),
+                                           ("ccrwrc", 1), ("crcwcr", 1)])
+def test_an_instruction_that_stamps_events_is_not_suspected(lab, steps, status):
+    lab.run(calibrating([steps]), status=status)
+
+
 def sharing(niceness, microseconds=40_000, **host):
     env = {"NICENESS": " ".join(map(str, niceness)), "MICROSECONDS": str(microseconds)}
     return experiment(program(0, TIMING, "sharing", env=env), host=host)
@@ -69,6 +75,13 @@ def test_nice_threads_leave_the_others_a_core_each(lab):
 
 def test_turns_follow_the_weights_where_computation_is_free(lab):
     assert shares(lab.run(sharing([0, 5], 2000))) == pytest.approx([0.753, 0.247], abs=0.02)
+
+
+@pytest.mark.parametrize("host", [{}, {**COUNTED, "cores": 2, "stack": "linux"}], ids=str)
+def test_equal_niceness_changes_nothing(lab, host):
+    usual, *others = (sorted(map(int, lab.run(sharing([nice] * 2, 100, **host)).text(0).split()))
+                      for nice in (0, -20, 19))
+    assert others == [pytest.approx(usual, rel=0.03)] * 2
 
 
 def test_all_clocks_agree_on_work_in_a_start_up(lab):
