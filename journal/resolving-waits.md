@@ -18,6 +18,7 @@ and records each start with the report that caused it.
 | How is the graph held? | As a blob, of which the host caches 64 pages of 1 KiB. Nodes share their shapes, so a collective's flow takes 24 to 28 bytes. | A copy in the block would be in every checkpoint, and grow with the run. |
 | Which time counts? | The `done_ns` that the player wrote, so the starts follow from `completions.csv` alone | The time of the write, which no file shows |
 | Who reads a row? | Each program has its own queue | One queue for a host loses rows to a second program with the same list. A log for each descriptor could never be dropped. |
+| How much does a read give? | One row | All that fit, as a pipe does. A player with one `fgets` after each `poll` left the rest in its buffer: an all-to-all took 411 µs for 388 with no warning, and a tree and a trace stalled. |
 | What does a read cost? | Nothing, so a player that reads after each report is as fast as one that knew the waits | Always nothing: a loop of empty reads would stop the clock. So the second at one instant is a call. |
 
 ## A processor's choice

@@ -70,21 +70,19 @@ void FlowPlayer::look_ahead() {
   next_start_ = ready_.empty() ? kNever : ready_.top()->start;
 }
 
-// That takes no time, and gives whole rows.
+// A read takes no time, and gives one row.
 void FlowPlayer::read_starts(Nanos now) {
   starts_read_at_ = now;
-  std::array<char, 32 * kRowBytesMax> text;
-  for (size_t bytes = text.size(); bytes + kRowBytesMax > text.size();) {
-    bytes = std::max<ssize_t>(read(starts_, text.data(), text.size()), 0);
-    for (std::string_view rows(text.data(), bytes); !rows.empty(); --unreleased_) {
-      uint32_t id = 0;
-      take_number(rows, id);
-      const std::optional<Flow> listed = list_.find(id);
-      if (!listed) die("flow %u is released, but is not in the list; give the program {flows}", id);
-      Flow& flow = hold(*listed);
-      take_number(rows, flow.start, '\n');
-      ready_.push(&flow);
-    }
+  std::array<char, kRowBytesMax> text;
+  for (ssize_t bytes = 0; (bytes = read(starts_, text.data(), text.size())) > 0; --unreleased_) {
+    std::string_view row(text.data(), bytes);
+    uint32_t id = 0;
+    take_number(row, id);
+    const std::optional<Flow> listed = list_.find(id);
+    if (!listed) die("flow %u is released, but is not in the list; give the program {flows}", id);
+    Flow& flow = hold(*listed);
+    take_number(row, flow.start, '\n');
+    ready_.push(&flow);
   }
   look_ahead();
 }

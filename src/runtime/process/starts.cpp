@@ -86,7 +86,7 @@ struct StartsFile final : File, ListNode<> {
     status.st_mode = S_IFCHR | 0444;
   }
 
-  // Only whole rows, if the first fits.
+  // One row at a time, or a reader's buffer would hide the others from its poll.
   long read(Buffers& buffers) override {
     if (buffers.left() == 0) return 0;
     while (inbox.rows.empty()) {
@@ -94,17 +94,15 @@ struct StartsFile final : File, ListNode<> {
       if (const long error = await(POLLIN)) return error;
     }
     inbox.was_read = true;
-    while (!inbox.rows.empty()) {
-      Text text;
-      std::string_view row =
-          (text << inbox.rows.front().flow << "," << inbox.rows.front().start_ns << "\n").view();
-      row.remove_prefix(inbox.bytes_taken);
-      if (row.size() > buffers.left() && buffers.done() != 0) break;
-      const size_t size = std::min<size_t>(row.size(), buffers.left());
-      if (!buffers.put(row.data(), size)) return buffers.done_or(-EFAULT);
-      inbox.bytes_taken = size < row.size() ? inbox.bytes_taken + size : 0;
-      if (inbox.bytes_taken == 0) inbox.rows.pop_front();
-    }
+    Text text;
+    std::string_view row =
+        (text << inbox.rows.front().flow << "," << inbox.rows.front().start_ns << "\n").view();
+    row.remove_prefix(inbox.bytes_taken);
+    const size_t size = std::min<size_t>(row.size(), buffers.left());
+    if (!buffers.put(row.data(), size)) return buffers.done_or(-EFAULT);
+    inbox.bytes_taken = size < row.size() ? inbox.bytes_taken + size : 0;
+    if (inbox.bytes_taken == 0) inbox.rows.pop_front();
+    if (!inbox.rows.empty()) notify(POLLIN);  // one that waits for edges may take a short read for the last
     return buffers.done_or(0);
   }
 

@@ -260,6 +260,19 @@ send(1); time.sleep(1e-5); send(1)
     assert with_reads == without or host == COUNTED
 
 
+@pytest.mark.parametrize("events", ["select.EPOLLIN", "select.EPOLLIN | select.EPOLLET"])
+def test_a_player_that_takes_one_line_for_each_wakeup_misses_none(lab, events):
+    output = by_hand(lab, f"""
+starts, epoll = open(os.environ["SLOWLIGHT_STARTS"]), select.epoll()
+epoll.register(starts, {events})
+sock.recv(1); report(0)
+for flow in "12":
+    assert epoll.poll(0) and starts.readline().startswith(flow + ",")
+send(1); time.sleep(1e-5); send(1)
+""")
+    assert all(flow["fct_ns"] for flow in output.table("flows.csv"))
+
+
 def test_a_loop_of_reads_lets_time_pass(lab):
     (lab.inputs / "spin.c").write_text("""
         #include <fcntl.h>
