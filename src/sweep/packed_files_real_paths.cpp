@@ -1,6 +1,6 @@
 // What PackedFiles makes of the real paths that settings give and guests used. The pins record the latter, so
 // no text is searched.
-#include <ranges>
+#include <sstream>
 
 #include "experiment/input_files.hpp"
 #include "experiment/text.hpp"
@@ -32,8 +32,8 @@ void PackedFiles::rename_in(Document& setting) {
   for (Document& child : setting.children) rename_in(child);
   if (is_list_of_paths(setting)) {
     std::string list;
-    for (const auto& part : std::views::split(setting.text, ':')) {
-      const std::string path(part.begin(), part.end());
+    std::istringstream parts(setting.text + ':');  // an empty part means the current folder, and stays
+    for (std::string path; std::getline(parts, path, ':');) {
       list += (renamed_.contains(path) ? (kDeepWorkingFolder / packed_name(path)).string() : path) + ':';
     }
     setting.text = list.substr(0, list.size() - 1);

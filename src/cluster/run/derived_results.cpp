@@ -9,7 +9,6 @@
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/stored.hpp"
 #include "earlier/figures.hpp"
-#include "files/secrets.hpp"
 #include "results/segment.hpp"
 
 namespace slowlight {
@@ -29,7 +28,9 @@ void copy_tree(const Path& from, const Path& to) {
     const Path copy = to / path.lexically_relative(from);
     if (type == fs::file_type::directory) {
       RoomWait::make_folders(copy);
-      return close_like(path, copy);
+      std::error_code no_modes;
+      return fs::permissions(ShortPath(copy).path(), fs::status(ShortPath(path).path()).permissions(),
+                             no_modes);
     }
     RoomWait::change(copy, [&](std::error_code& error) {
       fs::remove(ShortPath(copy).path(), error);  // what the last try has left

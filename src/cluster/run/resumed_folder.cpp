@@ -5,6 +5,7 @@
 
 #include "base/shell_word.hpp"
 #include "cluster/inputs/identity.hpp"
+#include "cluster/inputs/stored_inputs.hpp"
 #include "cluster/run/private_answers.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/stored.hpp"
