@@ -95,3 +95,8 @@ Now the player reports its new bytes by ports and time, and each report is place
 
 With `rdma` beside `transport`, one report of two was no report, and the estimate for the whole host was in doubt by `transport`'s datagrams: the carried load was null.
 Each program's rows are now kept apart. Where all players of datagrams have reported, their sum is added to the estimate for the streams alone.
+
+## Messages that are not whole at the end
+
+`homa` at first reported only whole messages, of up to 1 MB. With the real module, a lone endless flow had 11% too few bytes in a window of 1 ms, and a run that `stop` cut short showed 1.45 MB of the 5.35 that had come.
+It now asks the module for the parts, once: at the window's end, or else at SIGTERM. Asking at every step would move the flows throughout, and an estimate from the stack's bytes would bring the repeats back.

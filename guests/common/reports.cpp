@@ -62,9 +62,9 @@ void append_row(const char* file, std::string_view name, uint64_t value) {
 
 void report() {
   if (carried.is_reported.exchange(true)) return;
-  write_all_new();
   carried.bytes_of_run ? append_row("carried.csv", "run", carried.bytes_of_run())
                        : append_row("carried.csv", "", carried.bytes.value());
+  write_all_new();
   if (carried.report_counters != nullptr) carried.report_counters();
 }
 

@@ -27,7 +27,7 @@ void report_at_the_end(const Settings& settings, void (*report_counters)() = nul
 void report_counter(std::string_view name, uint64_t value);
 
 // In place of report_at_the_end() and count_carried(), for a program that cannot tell when bytes arrive.
-// `bytes_of_run` gives all that have, perhaps to a signal's handler.
+// `bytes_of_run` gives all that have, perhaps to a signal's handler. It may still call count_new().
 void report_whole_run_at_the_end(const Settings& settings, std::function<uint64_t()> bytes_of_run);
 
 // Count each byte once.

@@ -99,7 +99,8 @@ void HomaSocket::note(uint64_t call, const sockaddr_in& peer, uint32_t bytes) {
   last_counted_ = &counted_.back();
 }
 
-uint64_t HomaSocket::arrived_bytes(uint32_t head_bytes) const {
+uint64_t HomaSocket::arrived_bytes(uint32_t head_bytes,
+                                   const std::function<void(uint16_t, uint32_t)>& note_part) const {
   SocketState state{static_cast<CallState*>(map_region()), kRegionBytes};
   must(ioctl(fd_, _IOWR('h', 0x90, SocketState), &state), "HOMAIOCINFO");
   const auto name_of = [](const CallState& call) {
@@ -115,8 +116,10 @@ uint64_t HomaSocket::arrived_bytes(uint32_t head_bytes) const {
     for (; same != calls.end() && name_of(*same) == name; ++same) same->incoming_bytes = 0;
   }
   for (const CallState& call : calls) {
-    if (call.call % 2 != 0 && call.outgoing_bytes < 0 && call.incoming_bytes > 0)
-      bytes += std::max(call.incoming_bytes - call.missing_bytes, head_bytes) - head_bytes;
+    if (call.call % 2 == 0 || call.outgoing_bytes >= 0 || call.incoming_bytes <= 0) continue;
+    const uint32_t part = std::max(call.incoming_bytes - call.missing_bytes, head_bytes) - head_bytes;
+    note_part(ntohs(reinterpret_cast<const sockaddr_in&>(call.peer).sin_port), part);
+    bytes += part;
   }
   munmap(state.calls, kRegionBytes);
   return bytes;

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -50,9 +51,10 @@ class HomaSocket {
   // The peer has given up its request of that number, so what has come of it will never be delivered.
   void discount(const sockaddr_in& peer, uint64_t peers_call) { note(peers_call ^ 1, peer, 0); }
 
-  // What has arrived of those, and of the requests still under way, after the first `head_bytes` of each. A
-  // signal's handler may ask.
-  uint64_t arrived_bytes(uint32_t head_bytes) const;
+  // What has arrived of those, and of the requests still under way, after the first `head_bytes` of each.
+  // `note_part` hears of each of the latter. A signal's handler may ask.
+  uint64_t arrived_bytes(uint32_t head_bytes,
+                         const std::function<void(uint16_t peers_port, uint32_t bytes)>& note_part) const;
 
   // False if no message came in that time, and the `other` descriptor did not become readable.
   bool await(Nanos time, int other) const;

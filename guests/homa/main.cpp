@@ -10,8 +10,8 @@
 // the piece again only if it lacks it. Until a silent peer answers, one such question is all that it is sent.
 // The module itself may deliver a request twice, so the receiver goes by their labels.
 //
-// Only whole messages are received. Asking the kernel for the parts of others takes time and would move
-// packets, so that is done once, after the run's end.
+// Only whole messages are received. Asking the kernel for the parts of others takes time and could move
+// packets, so that is done only after the run's end, and at that of a window of goodput.
 #include <algorithm>
 #include <bit>
 #include <map>
@@ -63,18 +63,20 @@ class HomaPlayer {
         socket_(own_address(settings, player_)),
         bytes_(settings.fresh_payload ? HomaSocket::kMessageBytesMax : kReusedBytes) {
     fill_payload(settings.index, bytes_.data(), kReusedBytes);
-    report_whole_run_at_the_end(settings, [this] { return socket_.arrived_bytes(sizeof(Label)); });
+    report_whole_run_at_the_end(settings, [this] { return take_stock(clock_now()); });
   }
 
   void run() {
     for (;;) {
       take_messages();
       const Nanos now = clock_now();
-      for (const auto& [host, bytes] : uncounted_) count_new({host}, bytes, now);
+      for (const auto& [host, bytes] : uncounted_) count_goodput(host, bytes, now);
       uncounted_.clear();
+      if (now >= goodput_until()) take_stock(now);
       while (Flow* flow = player_.take_due(now)) start(*flow);
       const bool is_done = player_.all_finished() && !settings_.is_ended_by_the_run();
-      const Nanos wait = is_done ? kLinger : std::max<Nanos>(player_.next_start() - now, 0);
+      const Nanos wait =
+          is_done ? kLinger : std::max<Nanos>(std::min(player_.next_start(), goodput_until()) - now, 0);
       if (!socket_.await(wait, player_.starts_descriptor()) && is_done) return;
     }
   }
@@ -106,6 +108,22 @@ class HomaPlayer {
     std::optional<uint64_t> probe;           // while it is silent: the cookie of the one that is repeated
     std::vector<uint64_t> held;              // and those of the others, which wait for its answer
   };
+
+  // What is learnt just after the window's end came within it.
+  void count_goodput(uint32_t host, size_t bytes, Nanos now) const {
+    if (is_counting_goodput_) count_new({host}, bytes, std::min(now, settings_.goodput_to - 1));
+  }
+
+  // Ends the goodput with the parts of the requests that are under way. Returns the whole run's new bytes.
+  uint64_t take_stock(Nanos now) {
+    const uint64_t bytes = socket_.arrived_bytes(sizeof(Label), [this, now](uint16_t port, uint32_t part) {
+      count_goodput(port - settings_.first_port, part, now);
+    });
+    is_counting_goodput_ = false;
+    return bytes;
+  }
+
+  Nanos goodput_until() const { return is_counting_goodput_ ? settings_.goodput_to : kNever; }
 
   void take_messages() {
     while (const auto message = socket_.receive())
@@ -234,6 +252,7 @@ class HomaPlayer {
 
   const Settings& settings_;
   const uint32_t window_;  // or 0 for each flow's own
+  bool is_counting_goodput_ = settings_.goodput_step != 0;
   FlowPlayer player_;
   HomaSocket socket_;
   std::vector<std::pair<uint32_t, size_t>> uncounted_;  // new pieces since the clock was read, by sender

@@ -29,3 +29,12 @@ def test_hosts_that_are_cut_off_hold_up_no_other_flow(lab, silent):
     times = times_ms([(15, flow % silent, 900_000, 100) for flow in range(15)] + others)
     assert len(times) == 17 and min(times[:15]) > 10
     assert times[15:] == pytest.approx(times_ms(others), rel=0.01)
+
+
+@pytest.mark.parametrize("window", [{}, {"to": "3ms"}])
+def test_goodput_ends_with_what_has_come_of_unfinished_requests(lab, window):
+    settings = listing(lab, [(1, 0, 5000, 100), (1, 0, "endless", 4000)], TEST_GUESTS / "homa_over_udp",
+                       topology=fat_tree(1, 1, 2), stop="4100us", measure={"goodput": 0, **window})
+    settings["programs"][0]["env"] = {"UNDER_WAY": "1"}
+    rows = [row.split(",")[1:] for row in lab.run(settings).text(0, "new_bytes.csv").split()]
+    assert rows == [["1", "0", "0", "5000"], ["1", "0", "0", "492"]]  # less the label

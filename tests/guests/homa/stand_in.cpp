@@ -5,7 +5,8 @@
 // With REPEAT set, each request arrives twice, and a part of it once more at the end. With TIME_OUT, every
 // second long request times out. Half of those have arrived, and the others only in part, as does a copy of
 // one that has. With CUT_OFF, requests to the hosts below that number are lost, and time out together after a
-// millisecond of silence. The tenth time is the last.
+// millisecond of silence. The tenth time is the last. With UNDER_WAY, half of a request of 1,000 bytes has
+// come from h1.
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/syscall.h>
@@ -112,6 +113,8 @@ int __wrap_setsockopt(int, int level, int, const void* value, socklen_t) {
 
 int __wrap_ioctl(int, unsigned long, SocketState* state) {
   for (const CallState& call : begun_again) state->calls[state->call_count++] = call;
+  if (getenv("UNDER_WAY"))
+    state->calls[state->call_count++] = {UINT64_MAX, {AF_INET, htons(10001)}, {}, -1, {}, 1000, 500};
   return 0;
 }
 
