@@ -6,10 +6,10 @@
 namespace guest {
 
 BatchSocket::BatchSocket(const Settings& settings, const sockaddr_in& address, PrefixForm form,
-                         uint32_t body_bytes_max)
+                         uint32_t body_bytes_max, Ports::WhenFull when_full)
     : form_(form),
       prefix_room_(form.bytes_max == form.bytes ? form.bytes : form.bytes_max + sizeof(Header)),
-      ports_(settings, address),
+      ports_(settings, address, when_full),
       prefixes_((kSendBatch + kReceiveBatch) * prefix_room_) {
   const size_t first_part = form.bytes == 0 ? 1 : 0;
   for (size_t i = 0; i < kSendBatch; ++i) {

@@ -38,7 +38,7 @@ class BatchSocket {
   // Unless payloads are fresh, received data may overwrite each other beyond their first kKeptBytes. That
   // keeps a transport which ignores its payload within a few pages of memory.
   BatchSocket(const Settings& settings, const sockaddr_in& address, PrefixForm prefix,
-              uint32_t body_bytes_max);
+              uint32_t body_bytes_max, Ports::WhenFull when_full);
   BatchSocket(const BatchSocket&) = delete;
 
   Ports& ports() { return ports_; }

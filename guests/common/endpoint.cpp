@@ -31,13 +31,16 @@ void Endpoint::report_counters() {
   report_counter("out_of_order", out_of_order.value());
 }
 
+// Trimmed headers can come faster than their answers leave, and a receiver that waited to send would lose
+// them.
 Endpoint::Endpoint(const Settings& settings, WireForm form)
     : settings_(settings),
       trimmable_(form.trimmable),
       head_bytes_(form.prefix.bytes + sizeof(Header)),
       payload_bytes_(payload_that_fits(settings, head_bytes_)),
       player_(*settings.player),
-      socket_(settings, own_address(settings, player_), form.prefix, payload_bytes_),
+      socket_(settings, own_address(settings, player_), form.prefix, payload_bytes_,
+              form.trimmable ? Ports::WhenFull::kKeep : Ports::WhenFull::kWait),
       reused_payload_(settings.fresh_payload ? 0 : payload_bytes_) {
   if (!settings.fresh_payload) fill_payload(settings.index, reused_payload_.data(), reused_payload_.size());
 }

@@ -26,6 +26,10 @@ std::span<mmsghdr> send_all(int fd, std::span<mmsghdr> messages, int flags) {
   return messages;
 }
 
+void append(std::vector<char>& to, const void* bytes, size_t count) {
+  to.insert(to.end(), static_cast<const char*>(bytes), static_cast<const char*>(bytes) + count);
+}
+
 size_t receive_waiting(int fd, std::span<mmsghdr> messages) {
   const int count = recvmmsg(fd, messages.data(), messages.size(), MSG_DONTWAIT, nullptr);
   if (count < 0 && errno != EAGAIN && errno != EINTR) die("cannot receive: %s", strerror(errno));
@@ -81,10 +85,11 @@ void Ports::send_from(Number port, std::span<mmsghdr> messages) {
     watch(port, EPOLL_CTL_MOD, EPOLLIN | EPOLLOUT);
   }
   for (const mmsghdr& message : messages) {
-    const iovec& part = *message.msg_hdr.msg_iov;
-    const char* bytes = static_cast<const char*>(part.iov_base);
-    kept_[port].push_back(
-        {*static_cast<sockaddr_in*>(message.msg_hdr.msg_name), {bytes, bytes + part.iov_len}});
+    const msghdr& header = message.msg_hdr;
+    Kept& copy = kept_[port].emplace_back(Kept{*static_cast<sockaddr_in*>(header.msg_name)});
+    for (const iovec& part : std::span(header.msg_iov, header.msg_iovlen))
+      append(copy.bytes, part.iov_base, part.iov_len);
+    append(copy.control, header.msg_control, header.msg_controllen);
   }
 }
 
@@ -96,7 +101,8 @@ void Ports::send_kept(Number port) {
     const size_t count = std::min(kept.size(), kBatchMax);
     for (size_t i = 0; i < count; ++i) {
       parts[i] = {kept[i].bytes.data(), kept[i].bytes.size()};
-      batch[i].msg_hdr = {&kept[i].to, sizeof(sockaddr_in), &parts[i], 1};
+      batch[i].msg_hdr = {&kept[i].to, sizeof(sockaddr_in),    &parts[i],
+                          1,           kept[i].control.data(), kept[i].control.size()};
     }
     const size_t left = send_all(sockets_[port], std::span(batch).first(count), MSG_DONTWAIT).size();
     kept.erase(kept.begin(), kept.begin() + static_cast<ptrdiff_t>(count - left));

@@ -35,7 +35,7 @@ class Ports {
 
   Number take_for_flow_to(uint32_t host);
 
-  // Sends each message from the port beside it, in order for each port. Those that may be kept have one part.
+  // Sends each message from the port beside it, in order for each port.
   void send(std::span<mmsghdr> messages, std::span<const Number> ports);
 
   // Waits for at most `timeout`. Returns how many of the messages it filled. The ports beside them must
@@ -51,7 +51,7 @@ class Ports {
  private:
   struct Kept {
     sockaddr_in to;
-    std::vector<char> bytes;
+    std::vector<char> bytes, control;
   };
 
   void open_another();

@@ -9,3 +9,5 @@
   [Three more ways](../idle-faults.md) led from an idle fault to a player.
 - **Test:** `tests/e2e/baselines/test_idle_faults.py`, and in `test_players.py` `test_ndp_takes_no_packet_for_lost_that_is_sprayed_into_a_longer_queue`
 - **Cost:** `ndp` repairs a fault's loss after 1 to 2 ms. In the evaluation's failing link, its last flow takes 1.84 ms for 1.67.
+  On Linux it also lost packets in incasts: its answers to trimmed headers filled its socket, and while that send waited, its receive buffer overflowed. The timeout made such a case 14% slower.
+  It now keeps what the socket refuses and reads on, so six such cases drop nothing and meet their bounds, where three did not.

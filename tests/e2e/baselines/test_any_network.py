@@ -195,3 +195,9 @@ def test_sprayed_flows_soon_repeat_what_a_slow_link_dropped(lab):
                                 faults=[{"link": "tor0<>agg0.1", "rate": "10Gbps"}],
                                 traffic=write_flows(lab, [f"{i},{8 + i},10000000,0" for i in range(4)])))
     assert max(slowdowns(output)) < 2.1  # the slow link's full queue takes as long again as a flow
+
+
+def test_ndp_on_linux_reads_on_while_its_answers_to_trimmed_packets_wait(lab):
+    [row] = paper_table("baseline_grid.py", "ndp", "--stacks", "linux", "--gbps", 100, "--mtus", 1500,
+                        "--rtts-us", 200, "--patterns", "incast-16", "--megabytes", 30)
+    assert (row["dropped"], row["time"]) == ("0", "1.000")
