@@ -71,13 +71,18 @@ def test_go_back_n_does_not_time_out_in_step_without_pfc(lab, transport, switch)
 
 
 def test_the_players_timeout_outlasts_a_paused_queue_whatever_the_faults(lab):
-    def run(senders, **more):
-        return lab.run(playing(lab, [(h, 0, 4_000_000) for h in range(1, 1 + senders)], "dcqcn", 10, 2,
-                               switch={"shared_buffer": {"size": "32MB"}, "pfc": {}}, **more))
+    def run(senders, *options, **more):
+        settings = playing(lab, [(h, 0, 4_000_000) for h in range(1, 1 + senders)], "dcqcn", 10, 2,
+                           switch={"shared_buffer": {"size": "32MB"}, "pfc": {}}, **more)
+        settings["programs"][0]["run"] += options
+        return lab.run(settings)
 
     assert repeats(run(15)) == 0
-    [flow] = run(1, faults=[{"link": "tor0>h0", "loss": 1, "until": "4ms"}]).table("flows.csv")
+    outage = [{"link": "tor0>h0", "loss": 1, "until": "4ms"}]
+    [flow] = run(1, faults=outage).table("flows.csv")
     assert 4096 << 15 < float(flow["fct_ns"]) < (4096 << 15) + 4_000_000
+    [flow] = run(1, "--timeout", "10", faults=outage).table("flows.csv")
+    assert float(flow["fct_ns"]) < 20_000_000
 
 
 def test_pairs_that_run_out_of_retries_are_pointed_out(lab):
