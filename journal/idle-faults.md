@@ -24,6 +24,10 @@ A probe with each packet of a small window would cost 5% of the link.
 Against room for all in every packet, on a detour of 7 switches, 1, 8 and 64 flows carry from 1.0% less to 1.7% more. On one of 30 they carry 6 to 10% more.
 The queue of 64 flows was 1.2 to 2.3 times as long in five settings, and in two that had not settled 16 times and a fifth as long.
 
-## Left as it is
+## The players' own instructions
 
-`pfc.headroom: auto` allows for a `rate` fault that slows the pause frames, and so takes more of the shared buffer. A stated headroom does not move.
+On a counted CPU, an idle `down` fault on a ring still moved nearly every flow of `transport`, `ndp`, `hpcc` and `sctp`, by up to 0.6%. The table of detours lay on the heap, was searched by its size,
+and was read after the first socket had ended the free start-up. `hpcc` also took another path for each datagram if any detour was long.
+The table is now read first, into a mapping of its own, and searched in a fixed number of steps. `hpcc`'s buffers always allow for the longest prefix. A flow of `sctp` that starts at time zero on a counted CPU can still move, by 0.02%.
+
+PFC's headroom is no such way. A `rate` fault raises only the point at which it would overflow, which is never reached without the fault, and takes nothing from the shared buffer.

@@ -110,8 +110,8 @@ class Transport {
   }
 
   const Settings& settings_;
-  Endpoint endpoint_;
   const Detours detours_{settings_};
+  Endpoint endpoint_;
   std::map<uint32_t, Out> outbound_;  // by flow id
   std::map<uint32_t, In> inbound_;
 

@@ -55,17 +55,17 @@ struct Windowed : Outbound {
 
 // For so many switches, or as many as the MTU has room for beside a byte of data.
 uint8_t records_for(const Settings& settings, uint32_t switches) {
-  uint8_t records = Telemetry::capacity_for(switches);
+  uint8_t records = Telemetry::kHopsMax;
   while (records > Telemetry::kHopsMin &&
          kIpAndUdpBytes + Telemetry::bytes_for(records) + sizeof(Header) >= settings.mtu)
     --records;
-  return records;
+  return std::min(records, Telemetry::capacity_for(switches));
 }
 
+// It allows for any detour. On a counted CPU, an idle fault would otherwise move the flows.
 PrefixForm prefix_form(const Settings& settings) {
   return {Telemetry::bytes_for(records_for(settings, settings.usual_switches)),
-          Telemetry::bytes_for(records_for(settings, std::max(settings.usual_switches, settings.switches))),
-          [](const char* prefix) -> size_t {
+          Telemetry::bytes_for(records_for(settings, Telemetry::kHopsMax)), [](const char* prefix) -> size_t {
             return Telemetry::bytes_for(static_cast<uint8_t>(prefix[offsetof(Telemetry, capacity)]));
           }};
 }
@@ -108,13 +108,13 @@ class Hpcc : public Transport<Windowed, Inbound> {
   // Whether the path may have had more switches, and no probe could have more room.
   bool lacks_room(const Telemetry& telemetry, bool is_on_detour) const {
     const uint32_t switches = is_on_detour ? settings_.switches : settings_.usual_switches;
-    return telemetry.count == scout_.capacity && telemetry.count < Telemetry::capacity_for(switches);
+    return telemetry.count == records_max_ && telemetry.count < Telemetry::capacity_for(switches);
   }
 
   // It lasts until the next call.
   Telemetry& telemetry_of(const Datagram& datagram) {
     memcpy(&heard_, datagram.prefix.data(), datagram.prefix.size());
-    heard_.count = std::min(heard_.count, scout_.capacity);
+    heard_.count = std::min(heard_.count, records_max_);
     return heard_;
   }
 
@@ -143,9 +143,9 @@ class Hpcc : public Transport<Windowed, Inbound> {
 
   void read(Windowed& out, const Datagram& datagram, Nanos now) {
     const Telemetry& echo = telemetry_of(datagram);
-    if (datagram.header.credit != kOfScout && scout_.capacity > request_.capacity) {
-      out.is_scouted =
-          echo.count == request_.capacity && out.round_trip != path_of(settings_, *out.flow).round_trip;
+    if (datagram.header.credit != kOfScout) {
+      out.is_scouted = out.round_trip != path_of(settings_, *out.flow).round_trip &&
+                       echo.count == request_.capacity && scout_.capacity > request_.capacity;
       if (out.is_scouted) return out.readings.skip();
     }
     const hpcc_hop* hops =
@@ -210,6 +210,7 @@ class Hpcc : public Transport<Windowed, Inbound> {
   }
 
   const uint8_t priority_ = settings_.priority.value_or(kDefaultPriority);
+  const uint8_t records_max_ = records_for(settings_, Telemetry::kHopsMax);
   const Telemetry request_, scout_;
   const double packet_bytes_ = endpoint_.packet_time() / settings_.ns_per_byte;  // on the wire
   Telemetry heard_;

@@ -50,15 +50,27 @@ def test_on_a_tree(lab, name, routing):
     assert_that_faults_change_nothing(lab, settings, faults)
 
 
-@pytest.mark.parametrize("name", PLAYERS)
-def test_on_a_ring_whose_detours_are_long(lab, name):
-    draw = random.Random(name)
+def on_a_ring(lab, name, flows):
     ring = [f"s{i}" for i in range(5 if name == "rdma-hpcc" else 8)]  # which refuses longer ones
     links = [[host, ring[host % len(ring)]] for host in range(8)]
     links += [[ring[i - 1], ring[i]] for i in range(len(ring))]
-    settings = played_by(lab, name, draw_flows(draw, 8, 20), {},
-                         topology={"graph": {"hosts": 8, "switches": ring, "links": links}})
+    return played_by(lab, name, flows, {}, topology={"graph": {"hosts": 8, "switches": ring, "links": links}})
+
+
+@pytest.mark.parametrize("name, host", [
+    *((name, {}) for name in PLAYERS), ("hpcc", {"stack": "linux"}),
+    *((name, {"cpu": "counted"}) for name in ("transport", "ndp", "hpcc", "sctp"))])
+def test_on_a_ring_whose_detours_are_long(lab, name, host):
+    draw = random.Random(name)
+    settings = on_a_ring(lab, name, draw_flows(draw, 8, 20))
+    settings["host"] |= host
     assert_that_faults_change_nothing(lab, settings, draw_faults(draw, ["s0<>s1", "s2<>s3"]))
+
+
+@pytest.mark.parametrize("cpu", ["free", "counted"])
+def test_where_a_flow_starts_with_its_player(lab, cpu):
+    settings = on_a_ring(lab, "transport", [(0, 1, 100_000, 0)]) | {"host": {"cpu": cpu}}
+    assert_that_faults_change_nothing(lab, settings, [{"link": "s0<>s1", "down": True, "at": "900ms"}])
 
 
 @pytest.mark.parametrize("name", ["transport", "ndp"])
@@ -73,4 +85,6 @@ def test_where_a_paused_queue_outlasts_a_short_timeout(lab):
     flows = [(host, 0, 4_000_000, FIRST_START_US + 500 * host) for host in range(1, 16)]
     tree = {"fat_tree": {"racks_per_pod": 1, "hosts_per_rack": 16}, "rate": "10Gbps"}
     settings = played_by(lab, "rdma-dcqcn", flows, {"ecn": "off"}, topology=tree)
-    assert_that_faults_change_nothing(lab, settings, [{"link": "tor0>h1", "loss": "1%", "until": "2us"}])
+    faults = [{"link": "tor0>h1", "loss": "1%", "until": "2us"},
+              {"link": "tor0>h2", "rate": "10Mbps", "until": "2us"}]  # which would make pause frames late
+    assert_that_faults_change_nothing(lab, settings, faults)
