@@ -31,7 +31,7 @@ build-all: build-tests
 
 # The end-to-end tests that `make test` leaves out.
 test-e2e: build-all
-	@tools/isolated $(PYTEST) tests/e2e $(addprefix --ignore=,$(QUICK)) -n $$(( $(JOBS) / 3 + 2 ))
+	@tools/isolated $(PYTEST) tests/e2e $(addprefix --ignore=,$(QUICK)) -n $$(( $(JOBS) / 2 + 1 ))
 
 # Needs root, for namespaces and loop devices. These tests mostly wait, so many run at once.
 test-faults: build-all
