@@ -96,6 +96,23 @@ double best_fixed_s(const Laws& laws, uint32_t count, double virtual_s) {
   return best_s;
 }
 
+TEST(Sizer, a_paced_run_that_had_to_raise_its_factor_changes_its_size) {
+  const std::vector<MachineInfo> machines(4, {.threads = 8, .memory_bytes = 32'000'000'000});
+  for (const bool is_raised : {false, true}) {
+    const std::vector<EpochCosts> costs(4, {.wall_s = 1,
+                                            .compute_s = 0.01,
+                                            .critical_s = 0.01,
+                                            .exchange_s = 0.9,
+                                            .pacing_s = 0.09,
+                                            .is_raised = is_raised});
+    Sizer sizer(100);
+    std::optional<Sizer::Choice> choice;
+    for (int epoch = 0; epoch < 10 && !choice; ++epoch)
+      choice = sizer.observe(100us, costs, {machines, 1s, 1.5, [](uint32_t) { return 1.0; }});
+    EXPECT_EQ(choice.has_value(), is_raised);
+  }
+}
+
 TEST(Sizer, a_run_of_a_minute_comes_within_a_fifth_of_the_best_size) {
   std::vector<double> ratios;
   for (uint64_t seed = 0; seed < 600; ++seed) {
