@@ -18,6 +18,7 @@ the pairs are nested, or the clock is `gettimeofday`. The first version took a t
 
 The second stopped Java with its default collector on one core, and Go under its tracer. Both stamp events with `rdtsc` and read clocks besides, so sooner or later four reads are nested around a computation.
 They have one `rdtsc` instruction, and have used it often by then, whereas a program finds the rate before it uses the counter. So only an instruction's first eight pairs are followed.
+A call between the two reads of a pair then still hid a rate of 0.6 GHz, so up to four may part them, and the error follows from the real gaps.
 Counting for the whole process would let one library's loop of reads hide another's computation.
 
 A program that brackets long work in this way and never divides is stopped too. Computations of under 131,072 instructions may pass unseen; a real machine would measure those poorly as well.

@@ -9,7 +9,10 @@ namespace slowlight::runtime {
 [[gnu::noinline]] void CalibrationWatch::follow(const Thread& thread, Read before, VirtualTime time) {
   constexpr int64_t kPrecision = 1000;  // a rate may be off by one part in so many, as on a real machine
   if (last_ == Read::kCounter) instruction_ = thread.registers.rip;
-  const bool is_pair = before != Read::kNone && (before == Read::kCounter) != (last_ == Read::kCounter);
+  const Duration cost = std::max(this_host().port->config.call_cost, kFruitlessCostMin);
+  const Duration gap = calls_ == 0 ? cost : time - last_at_;
+  const bool is_pair = before != Read::kNone && (before == Read::kCounter) != (last_ == Read::kCounter) &&
+                       gap <= (kCallsInPairMax + 1) * cost;
   const bool has_stalled = thread.stalled_instructions >= kSliceInstructions &&
                            thread.stalled_at >= paired_at_ && thread.stalled_at <= time;
   if (has_pair_ && !has_computed_ && has_stalled) {
@@ -18,7 +21,7 @@ namespace slowlight::runtime {
   }
   if (std::exchange(has_computed_, false) && is_pair) {
     const bool is_nested = (first_ == Read::kCounter) == (last_ == Read::kCounter);
-    Duration error = is_nested ? 2 * std::max(this_host().port->config.call_cost, kFruitlessCostMin) : 0s;
+    Duration error = is_nested ? gap_ + gap : std::chrono::abs(gap_ - gap);
     if (first_ == Read::kTimeOfDay || second_ == Read::kTimeOfDay) error += 1us;
     if (time - paired_at_ < kPrecision * error) {
       fail_host(
@@ -30,6 +33,7 @@ namespace slowlight::runtime {
   first_ = before;
   second_ = last_;
   paired_at_ = time;
+  gap_ = gap;
 }
 
 }  // namespace slowlight::runtime

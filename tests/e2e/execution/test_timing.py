@@ -45,6 +45,11 @@ def test_an_instruction_that_stamps_events_is_not_suspected(lab, steps, status):
     lab.run(calibrating([steps]), status=status)
 
 
+@pytest.mark.parametrize("steps", ["cprwrc", "crwrpc", "cpprwcr", "rcwrpc"])
+def test_so_it_does_if_calls_part_the_reads(lab, steps):
+    assert "Set host.cpu: counted" in lab.run(calibrating([steps]), status=1).summary["reason"]
+
+
 def sharing(niceness, microseconds=40_000, **host):
     env = {"NICENESS": " ".join(map(str, niceness)), "MICROSECONDS": str(microseconds)}
     return experiment(program(0, TIMING, "sharing", env=env), host=host)
