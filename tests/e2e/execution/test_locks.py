@@ -1,4 +1,6 @@
 """A lock has one holder at a time, and a wait for it ends."""
+import re
+
 import pytest
 
 from harness import experiment, program, slowlight
@@ -65,13 +67,15 @@ def test_a_load_after_an_atomic_instruction_waits_for_no_store_that_it_can_do_wi
 
 def test_a_breakpoint_in_a_wait_for_a_lock_changes_no_time(lab):
     section = TICKET.format(wait="relax()", work=STRAIGHT)
-    build(lab, START + 'beside(0); pthread_join(other, 0); printf("at %ld", ns(CLOCK_MONOTONIC));',
+    build(lab, START + """while (!table[40]);
+        beside(0); pthread_join(other, 0); printf("at %ld", ns(CLOCK_MONOTONIC));""",
           functions=f"""__attribute__((noipa)) void relax(void) {{}}
           static void* beside(void* unused) {{ for (int i = 0; i < 3; ++i) {{ {section} }} return 0; }}""")
     output = lab.run(experiment(program(0, "./poll"), host=COUNTED | {"cores": 2}))
     done = slowlight("replay", output.path, "--host", 0, "--gdb",
-                     input="break relax\nignore 1 9999\ncontinue\n")
+                     input="break relax\nignore 1 9999\ncontinue\ninfo breakpoints\n")
     assert output.text(0) in done.stdout + done.stderr
+    assert int(re.search(r"already hit (\d+) times", done.stdout)[1]) >= 300
 
 
 def check_one_holder(lab, section, rounds):
