@@ -116,6 +116,9 @@ void read_run_settings(const Setting& root, const Path& file, Experiment& experi
   }
   for (const Setting& hidden : root["hide"].items()) {
     if (hidden.text().empty()) hidden.fail("is empty.\nName a file or a folder.");
+    if (hidden.text().find_first_of("*{") != std::string::npos || hidden.text().starts_with("~/"))
+      hidden.fail(
+          "takes no wildcard, variable or ~.\nName each file or folder, from the experiment's folder.");
     const auto within = after_working_folder(hidden.text());
     const Path path =
         within ? Path(experiment.folder).concat(*within) : Path(experiment.folder) / hidden.text();

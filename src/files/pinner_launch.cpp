@@ -4,6 +4,7 @@
 
 #include "files/elf_file.hpp"
 #include "files/mounts.hpp"
+#include "files/paths.hpp"
 #include "files/pinner.hpp"
 
 namespace slowlight {
@@ -147,14 +148,27 @@ void Pinner::survey_below(const Path& top, std::vector<Path>& listed) {
         as_precaution([&] {
           const struct stat& status = originals_.entry(path).status;
           const bool is_large = S_ISREG(status.st_mode) && status.st_size > kSurveyedFileBytesMax;
-          if (is_large ? !visibility_.could_list(path) : visibility_.sight(path, status) != Sight::kListed)
-            return originals_.note_unlisted(path);
+          if (is_large ? !visibility_.could_list(path) : visibility_.sight(path, status) != Sight::kListed) {
+            originals_.note_unlisted(path);
+            if (earlier_.empty() && visibility_.sight(path, status) == Sight::kWithheld) pin_withheld(path);
+            return;
+          }
           if (S_ISDIR(status.st_mode)) folders.push_back(path);
           listed.push_back(path);
         });
       }
     });
   }
+}
+
+// No listing holds it, so a machine that lacks the project would take it for missing.
+void Pinner::pin_withheld(const Path& real) {
+  const Path& own = visibility_.experiment_folder();
+  // The run's record would name what a closed folder holds.
+  if ((slowlight::mode_for_copy(own, blobs_.folder()) &
+       ~slowlight::mode_for_copy(real.parent_path(), blobs_.folder())) != 0)
+    return;
+  entry(is_within(real, own) ? kWorkingFolder / real.lexically_relative(own) : real);
 }
 
 // An entry is private unless all may read it, since the run's record may be open to all.

@@ -292,6 +292,8 @@ std::optional<Sight> Visibility::sight_by_place(const Path& path) const {
   if (matches(path.filename(), kJobLogs) && !named_.contains(path)) return Sight::kHidden;
   if (is_asked_for(path) || is_software(path) || leads_to_any(path, shown_) || leads_to_any(path, anchors_))
     return std::nullopt;
+  // Python compiles a module anew if it misses this, so no answer depends on it.
+  if (path.filename() == "__pycache__") return Sight::kHidden;
   if (matches(path.parent_path(), kMachineFolders)) return Sight::kHidden;
   if (matches(path.parent_path(), kScratchFolders)) return Sight::kWithheld;
   if (path.parent_path() == "/etc")

@@ -251,7 +251,10 @@ bool Node::find_blob() {
   });
   blob = answer.blob;
   size = answer.size;
-  if (answer.link_target == kWithheldMark && builtin == nullptr) report_withheld(size == 0);
+  // Listings leave out programs that are not shown, and Python lists its script's folder unasked.
+  const auto is_file = [](const Node* child) { return child->type == NodeType::kFile; };
+  if (answer.link_target == kWithheldMark && builtin == nullptr)
+    report_withheld(size == 0 && std::ranges::none_of(children, is_file));
   return static_cast<bool>(blob);
 }
 

@@ -1,6 +1,7 @@
 """A file that exists gives a program its native answer or stops the run by name, unless `hide` lists it."""
 import random
 import shutil
+import subprocess
 
 import pytest
 
@@ -40,6 +41,22 @@ def test_so_by_any_other_way(lab, script, named):
                    files={"data/rate": "1", "deep/a/rate": "2", "exp/.env": ""})
     (file.parent / "link").symlink_to(lab.path / "data")
     assert named.format(lab.path) in run(file, lab.path / "out", status=1).summary["reason"]
+
+
+def test_what_python_looks_for_unasked_stops_nothing(lab):
+    file = project(lab.path, "../tools/tool.py", show=["../lib/rate.py"], files={
+        "tools/tool.py": "#!/usr/bin/python3\nimport sys\nsys.path.append('../lib')\n"
+                         "import json, rate\nprint(json.dumps(rate.GBPS))\n",
+        "tools/README": "", "lib/rate.py": "GBPS = 42\n"})
+    (lab.path / "tools/tool.py").chmod(0o755)
+    subprocess.run(["/usr/bin/python3", "-m", "compileall", "-q", lab.path / "lib"], check=True, env={})
+    assert run(file, lab.path / "out").text(0) == "42\n"
+
+
+@pytest.mark.parametrize("name", ["*.key", "{folder}/a.key", "~/a.key"])
+def test_a_name_that_would_hide_nothing_is_refused(lab, name):
+    refused = attempt("run", project(lab.path, "", hide=[name]), "-o", lab.path / "out")
+    assert refused.returncode == 2 and "hide.0 takes no wildcard" in refused.stderr
 
 
 def test_the_machines_own_files_are_only_warned_of(lab):

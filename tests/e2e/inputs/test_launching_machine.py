@@ -55,6 +55,15 @@ def test_a_folder_on_another_machine_is_not_said_to_have_changed(lab):
 
 
 @needs_root
+@pytest.mark.parametrize("name", [".env", "series.csv", "sub/params.env"])
+def test_a_hidden_input_also_stops_a_machine_that_lacks_the_project(lab, name):
+    output = begun(lab, f"test -f {name} || echo default", lambda *words: on(lab, "true", *words),
+                   **{f"exp/{name}": "42"})
+    assert on(lab, "mount -t tmpfs none exp", "resume", "out", *ONE).wait(PATIENCE_S) == 1
+    assert f"looked for {name}, which exists" in output.summary["reason"]
+
+
+@needs_root
 @pytest.mark.parametrize("machine", [RENAMED, f"{RENAMED} && {RESTORED}"])
 def test_a_machine_with_a_new_name_knows_its_own_disk(lab, machine):
     born, kind = (subprocess.check_output(["stat", *words, lab.inputs], text=True).strip()
