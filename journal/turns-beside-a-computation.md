@@ -52,3 +52,5 @@ Writes to files are free, so 20,000 added lines were a computation, which ended 
   The original is replayed only at the first such question, and nothing is stored for it.
 
 Two new runs, with and without such logging, can still differ in the order of their threads.
+
+At first both kinds of try shared one back-off. A traced replay skips no polls, so it then skipped other turns than the run had, paid another price for a long computation, and diverged. Each kind now has its own.

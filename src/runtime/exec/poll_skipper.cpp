@@ -32,17 +32,18 @@ bool PollSkipper::holds_up_rival(const Thread& thread) {
 }
 
 void PollSkipper::consider(Thread& thread, const void* queue) {
-  if (is_on() || (!queue && slices_to_pass_-- != 0)) return;
+  Tries& tries = holds_up_rival(thread) ? in_turns_ : in_polling_;
+  if (is_on() || (!queue && tries.slices_to_pass-- != 0)) return;
   // Unless it succeeds.
   if (queue) {
     this_host().spin.polls_to_pass = kPollsToPassMin << std::min(poll_failures_++ / 2, kPollDoublingsMax);
   } else {
-    slices_to_pass_ = 1 << std::min(++failures_ / 2, kDoublingsMax);
+    tries.slices_to_pass = 1 << std::min(++tries.failures / 2, kDoublingsMax);
   }
   const bool is_known = std::exchange(has_proven_, false) && queue && queue == queue_ &&
                         rip_ == thread.registers.rip && rsp_ == thread.registers.rsp;
   if (Rdma* rdma = this_host().rdma) rdma->begin_watch();
-  aim(thread, queue, queue ? 1 : (failures_ - 1) % kVisitsMax + 1);
+  aim(thread, queue, queue ? 1 : (tries.failures - 1) % kVisitsMax + 1);
   if (!is_known) return begin_first_round(thread);
   phase_ = Phase::kLaterRound;
   slopes_.assume_again(thread.registers);
@@ -64,7 +65,7 @@ void PollSkipper::skip_rest_of_turn(Thread& thread) {
   if (rounds <= 0 || proven == UINT64_MAX || proven <= uint64_t(rounds + kRealRounds)) return;
   slopes_.advance(rounds);
   skip_instructions(thread, rounds * steps_);
-  failures_ = slices_to_pass_ = 0;
+  in_turns_ = {};
 }
 
 void PollSkipper::end_later_round(Thread& thread) {
@@ -82,9 +83,10 @@ void PollSkipper::end_later_round(Thread& thread) {
   host.spin.calls += rounds * (host.spin.calls - start_.fruitless_calls);
   host.core.advance_to(now() + rounds * period_);
   count_instructions(rounds % kSliceInstructions * steps_);
-  if (rounds >= kSliceInstructions / steps_) failures_ = slices_to_pass_ = 0;
+  if (rounds >= kSliceInstructions / steps_) in_polling_ = {};
   if (polls_ == 0 || rounds * period_ < steps_ * kSkipMinForStep) return;
-  poll_failures_ = failures_ = slices_to_pass_ = 0;
+  poll_failures_ = 0;
+  in_polling_ = {};
   host.spin.polls_to_pass = (kRealRounds + 2) * polls_;  // those that are left before the event
 }
 

@@ -31,9 +31,15 @@ class PollSkipper final : public LoopProof {
   void end_later_round(Thread& thread) override;
   void skip_rest_of_turn(Thread& thread);
 
-  bool has_proven_ = false;                    // at its last try
-  uint32_t failures_ = 0, poll_failures_ = 0;  // in a row, after slices and after polls
-  uint32_t slices_to_pass_ = 0;
+  // After slices. Results depend on which turns are skipped, and a debugger stops the skipping of polls. So
+  // the two share nothing.
+  struct Tries {
+    uint32_t failures = 0;  // in a row
+    uint32_t slices_to_pass = 0;
+  } in_polling_, in_turns_;
+
+  bool has_proven_ = false;     // at its last try
+  uint32_t poll_failures_ = 0;  // in a row, after polls
 };
 
 }  // namespace slowlight::runtime

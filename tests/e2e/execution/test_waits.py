@@ -240,3 +240,13 @@ def test_a_rebuilt_program_may_add_a_wait_that_counts(lab):
     build(lab, START + 'while (!rang) own = own * 5 + 1; puts("done");',
           functions="static void* beside(void* unused) { rang = 1; return 0; }")
     assert "done" in slowlight("replay", output.path, "--host", 0, "--program", lab.inputs / "poll").stdout
+
+
+def test_earlier_polling_does_not_decide_which_turns_are_skipped(lab):
+    """The price of a computation depends on those, and a traced replay skips no polls."""
+    poll = "for (int i = 0; i < 2000; ++i) for (int k = us() & 1; k < 3000; ++k) own = own * 5 + 1;"
+    work = """for (volatile long i = 0; i < 20000000; ++i);
+        for (long i = 0; i < 600000000; ++i) asm volatile("xor %0, %%rax" : : "r"(i) : "rax");
+        dprintf(1, "%ld ", ns(CLOCK_MONOTONIC));"""
+    output = run(lab, poll + START + work + JOIN, work, cores=2)
+    assert output.text(0) in slowlight("replay", output.path, "--host", 0, "--strace").stdout
