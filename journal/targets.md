@@ -1,65 +1,83 @@
 # Targets
 
-| Bugs | Known | Fixed | Open |
-|---|---|---|---|
-| Listed, rank 1 | 98 | 95 | 3, each fixed in part |
-| Listed, rank 2 | 151 | 145 | 6 |
-| Listed, rank 3 | 42 | 38 | 4 |
-| Listed, rank 4: speed alone | 6 | 0 | 6 |
-| Found since, remainders with a script included | 185 | 161 | 24 |
+Of model 11. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md) and [0efd1d1c](targets-of-model-7.md).
 
-The README lists the open ones, with four older known issues. Of those, `long-packets-wait-for-backoff` is mended in part, and the others were only read again.
-Some listed cases show only the fixed part of an open bug. What remains of `nscc-beats-its-ideal` is `unannounced-spreading-keeps-one-path`.
-`transmit-stamp-precedes-the-wire` and `pack-swaps-the-old-bundled-program` give no verdict once they are fixed; their pages say why.
-The commits of 05d98b26 are gone; f92a4793 keeps its tree.
+## No known wrong answer
 
-## Left open
+| Target | Result |
+|---|---|
+| A path means what it says | [Met](paths-mean-what-they-say.md). Drawn paths give what they do on Linux beside such a link. |
+| The host resolves waits | [Met](resolving-waits.md). Independent interpreters reproduce every start under loss. A job's output folder is 14 to 15% larger, since both ends report. |
+| One ideal for a network | Met: equal on drawn networks under four routings and all players. The release differs on five of six. |
+| Memory has one order in time | [Met](one-order-of-memory.md): 9,786 µs for 9,720 of work, where it was 6,770. It takes 46 s for 0.7. |
+| Epochs join by content, and a failed audit is not committed | [Met](epochs-join-by-content.md). In 4,000 schedules each, 464 joints were refused and none spliced, and none of 7,140 failed audits was committed. |
+| Swift beside a slower link | [32.9, 31.6 and 33.2 Gb/s](swifts-base.md), for 11, 11 and 76 |
+| `sctp`'s slow sender; its all-to-all on Linux | 23.1 Gb/s; 1,338 µs for 1,846 |
+| `homa` beside a host that is cut off | 0.10 and 0.44 ms, for 100 |
+| `hpcc`'s rhythm | Within 1.22 to 1 in 40 patterns. Jitter alone gave 4.6, so it also leaves two queued packets uncounted. |
+| A fault that strikes no packet changes no flow | [Met](idle-faults.md) for all players and NIC transports, on both stacks. On a counted CPU one `sctp` flow of 16 moved by 0.02%, for no known cause. |
+| `rdtsc` | [The run fails by name](timing-ones-own-work.md) |
+| The four less strict tests | All are as strict as they were. |
+| Folders of all five releases verify, report and rebuild | Met for the kept folders, and for 218 drawn runs of models 7 and 10 |
+@CASES@
+@MAIN@
 
-Each bug's page in `bugs/` tells its attempt.
+### Cases that demand what was replaced
 
-- **No fix is possible:** `collective-start-off-by-ack`. Two runs with one digest and one packet trace had true starts 20 µs apart.
-- **Tried in code, in vain:** `critical-sections-overlap-in-time` for rings, `sctp-shares-follow-its-buffers`, `swift-latecomer-beside-a-slower-link`, `hpcc-favours-faster-nics`,
-  `receives-between-computations-refused` and `removed-private-texts-go-unnoticed`. A fix of `interface-counts-waiting-packets` passed its case, but was not finished.
-- **No fix found, by reading alone:** `two-programs-one-class-abort`, the four bugs of players that read only `{flows}`, `refusals-not-named`, `endless-loop-takes-hours`, `uptime-times-work-as-zero`,
-  `watchdog-follows-machine-in-kernel` and `paused-coordinator-blocks-status`.
-- **No attempt at what remains:** the README's others. Among them are the wrong answers `unannounced-spreading-keeps-one-path`, `list-of-prefixes-hides-a-shown-folder`, `late-packets-pass-for-lost`,
-  `sctp-overflows-its-socket-on-linux` and `rerun-epoch-splices-with-old-successors`.
-- **Worse than 0.3.0:** `list-of-prefixes-hides-a-shown-folder` and `drain-until-an-alarm-takes-minutes`. Some ambiguous shortened paths stop the run by name.
-  `sctp` gives a slower receiver 11.6 Gb/s for 19.4, and the worst flow of one 3-to-1 incast had a slowdown of 38 for 3.2. [The costs](costs-of-the-fixes.md) have the rest.
-- **Shortened paths are still decided by a guess,** from the texts that a host has read. Each of three fixes was broken by the next independent test.
+| Case | In its place |
+|---|---|
+| `late-packets-pass-for-lost` | `test_idle_faults.py` demands equal flows, and `ndp` still repeats nothing. |
+| `slowdown-far-below-one` | `test_every_routing_and_player_gets_the_same_ideals`, and `test_packets_that_fill_the_mtu_do_not_beat_the_ideal`, whose bound is 0.99 |
+| `shortened-path-misses-silently` | `test_short_name.py` compares with Linux. |
+@REPLACED@
+
+## The shelf and the seams
+
+| Target | Result |
+|---|---|
+| Pieces 1 to 6, and the safe parts of 10 | Taken. Each one's own gain is on its page, as measured on f92a4793's tree: [cuts](cuts-by-work.md), [restores](cost-of-a-recovery.md), [launches](a-thousand-workers.md), [causal rounds](training-step.md), [results](serial-results.md). None was timed alone again. |
+| A switch's policies | [Met](switch-policies.md). 20 digests stay, and instructions are 0.986 to 1.005 of what they were. |
+| One way to watch a thread | [Met](observers.md). 346 digests stay. The rehearsal remains outside, since its steps are undone. |
+| Named states | [Built](named-states.md) for the run, the worker and the standby. `Leader`, `Coordinator`, `Resumer` and `Worker` keep their flags. The run's results and room, and `Allegiance`, are not simulated. |
+| Old models live in `src/earlier` | The flags are gone. A few virtual steps remain for it to override. |
+| Those four leave `src/` no longer | **Missed** by about 280 lines, all of them the named states'. The other three give 0, 0 and −3. |
+| `--machines` uploads 26 MB | 26.1 MB, for 107 |
+@CI@
+@SPEED@
+
+## Not begun
+
+Issues 65 to 71: many machines, the engine's batches, waves of failures, dear hosts, real transports, own switches, and the last check. Of them, a paced run under `--workers auto` now changes its size,
+a host has one memory node, and all settings have a page. What 64 machines gain over 16 was not measured again; abcc1e7c gains 0.2 to 0.5 times.
 
 ## Checks
 
-| Check | On | Result |
-|---|---|---|
-| All 484 listed cases | 48fac25b | 473 right, one without a verdict, and ten known issues |
-| The test of the spare's checkpoint, on a crowded machine | 48fac25b | 400 of 400 |
-| 10,000 new seeds of each of ten schedules, under the address sanitizer | 48fac25b | One failed, as `rerun-epoch-splices-with-old-successors`. That seed now passes. |
-| The whole reference through a kill, a notice and a takeover | 05e8f988 | The undisturbed digest |
-| A training step on 128 NICs, likewise | 8b7cf01e | The undisturbed digest |
-| 132 variants of a flow list, a size file and an experiment, as people save them | 48fac25b | Each was read as expected or refused |
+Each change of the first table but the shelf's pieces 1, 5 and 6 was read and tried by a model that did not write it. That found these, which are fixed:
 
-Independent checks covered the promises as follows, most of them in some clauses only. Each that broke has a page in `bugs/`.
+- A player with one `fgets` after each `poll` left starts in its buffer. A trace lost its time if its players exited early, and was called complete if its last computation ran past `stop`.
+- The rule for `rdtsc` stopped Java and Go, and missed reads that a call parts. Equal niceness changed results.
+- `homa`'s goodput lacked unfinished messages. `ndp` overflowed its own buffer on Linux. An idle fault moved flows on counted CPUs.
+@FOUND@
 
-| Check | On | Promises | Broke |
-|---|---|---|---|
-| A record of clusters under faults | 48fac25b | B1–6, B12; T1–3, T6, T9, T10; F but 4, 6, 7 and 19; Y; C but 4, 11, 14, 15 and 17; most of R | F18, F22, Y4, Y8, C12, R12, R13, R23 |
-| Tools and readers | 48fac25b | Most of S, R, U, E and W | R8, R25, R26, R30, S7, S9–12, U3, U7, U8, U10, W20; and W14, whose figures were measured again |
-| Programs and transports | 48fac25b | Parts of N, P, K, G and D | G5, G14, K26, D13, D16 |
-| One small case for each of 143 more | 8b7cf01e | The rest of T, S, R, U, E, W, N, P, K, G and D | G15, P6 |
+**No independent test** has tried those fixes themselves, `plan`'s least times, the page of settings, or the report's zoom.
 
-None covered B7–11, T16, F4, F6, F7, F19, C4, C11, C14, C15, C17, S19, W29, P34 or D17.
+## Noticed and left alone
 
-- **No independent test:** the fixes after e1af7022, which are of packs, sweeps' state, private texts, takeovers, the launch's hashing, ideals under faults and the report; and f9c7209e, 2ad0f7c3 and 386d5253.
-- **Less strict, by a second reader:** a test in `test_model_7_folders.py` takes any status of `sweep` if `pack` then works. The upward search in `test_paths_of_two_meanings.py` seeks `node_modules`,
-  which the code exempts by name. `host_overrides_test.cpp` skips one more setting. `test_pauses_and_paths.py` waives two checks of coverage beyond its five seeds.
-- **Repeats:** many new tests ran fewer than 20 times, and some were not seen to fail without their fix.
-- **Leads:** the three pages on them mark those that were not examined. Not followed either: `memory_bytes` counts mapped files, which a sweep or `plan` may take for need;
-  and Go's `select` that counts until `time.After` at the final SIGTERM did not end within 100 s, in 0.3.0 too.
+- **Ideals** ignore `rate` faults, which show as slowdown. `host.rdma` adds its stated delays, so variants must agree on it. Where a detour is quicker than the paths of fewest hops, a `down` fault lowers the ideal.
+- **Baselines.** Among NICs of unequal rates `dcqcn` and `nscc` favour the faster, and the NIC's `hpcc` can settle at 2 to 1, as their published laws do. Swift's base does not follow a `rate` fault.
+  Not measured again: `ndp` against htsim, `homa` against DCTCP, and `sctp`'s largest incast.
+- **Waits.** A training step still begins with flows of one byte. A flow uses one pair of NICs, so a built-in ring gains nothing from equal links. With several NICs, an old player on a host without waiting flows exits with no word of `SLOWLIGHT_STARTS`.
+  A flow that starts early is caught only if it ends sooner than the links allow. A host that reports one end only can be a mere warning beside faults.
+- **Goodput.** `tcp` counts its header of 5 bytes a flow. Beside a UDP player, another program's UDP counts only on ports that it binds or connects to. On a counted CPU, reporting costs the player instructions.
+- **Files.** A listing that lacks hidden files, and a miss by an absolute path of a secret or a machine's file, are only warnings. `pack` refuses a script that is given by its absolute path and reads a file beside itself,
+  and can miss a hard-coded path below a folder that a setting also names. `verify` does not miss `spare-manifests`.
+- **Threads.** Spinners do not sleep until a store. A counting wait that is not simple meets the watchdog after 72,000 handovers. Accesses in a restartable sequence do not wait.
+  On one free core, loops that only spin or yield get equal time whatever their niceness. A rate of `rdtsc` is not followed across a computation of under 131,072 instructions, or after an instruction's eighth pair.
+- **Recovery.** A flipped bit that a checkpoint keeps, and that crashes the worker, still aborts the run. Ids in measurements and completions are not checked before the commit.
+@LEFT@
 
 ## Remainders without a script
 
-- Over 100 MB for a host that is cut off delay `homa`'s other flows until the module's first timeout. By reading, a repeated piece that `stop` cuts can count twice as carried.
-- By reading, a computed `/experiment/../../NAME` that a program shortens reads a nearer shown `../NAME`, and a literal `/node_modules` reaches a shown neighbour. A wildcard at the shortened root finds nothing.
 - A worker that has the last sound copy of a commit stays after its notice until the run ends.
 - A timer on another process's CPU clock can be 1 ms late.
+- Go's `select` that counts until `time.After` at the final SIGTERM takes minutes.
