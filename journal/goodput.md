@@ -87,7 +87,7 @@ Now the player reports its new bytes by ports and time, and each report is place
 |---|---|
 | The player's rows as the table | A batch that is read late shows more than the link carries. `homa` would show each message in one interval. |
 | Placing reports from the oldest bytes forward | Headers and repeats leave room in each interval, so the data drifts ever earlier. |
-| Final rows while the run goes on | A report may come at any time. A bound on that would lose a slow player's bytes, or depend on epochs. With no rows at all, a live report lost its figure, so the file has a draft until the end. |
+| Final rows while the run goes on | A report may come at any time. A bound on that would lose a slow player's bytes, or depend on epochs. With no rows at all, a live report lost its figure, so there is a draft until the end. It was up to 23% too low, and so is a file of its own: every row of `goodput.csv` is final. |
 | Reporting the waste, and taking it off | It needs no owners, but a silent player's rows would look sound, and `homa` cannot count its waste. |
 | Asking each arrival's socket for its program | Linux's port does not tell it. The ports that others bind or connect to stand in; a client of theirs that does neither is missed beside a UDP player. |
 

@@ -73,7 +73,7 @@ class Story {
 
   // Between its two hosts.
   json goodput() const {
-    if (!has_whole_goodput(folder_)) return {};
+    if (goodput_unknown_from(folder_)) return {};
     std::vector<double> sums(intervals_.points());
     bool is_measured = false;
     for (TableReader row = goodput_of(folder_); row.next();) {

@@ -9,6 +9,7 @@
 #include "report/flow_spans.hpp"
 #include "report/greatest.hpp"
 #include "report/timeline.hpp"
+#include "results/fabric_tables.hpp"
 
 namespace slowlight {
 namespace {
@@ -48,9 +49,9 @@ std::optional<PairSpans> pairs_with_flows(const Path& folder, const json& summar
 // Jain's index at each point, among the pairs that had a flow under way throughout it. So a pair that starves
 // counts, and one that begins or ends within the point does not.
 json fairness_over_time(const Path& folder, const Timeline& time, const PairSpans& pairs,
-                        std::set<int64_t> receivers) {
+                        std::set<int64_t> receivers, int64_t known_ns) {
   std::map<std::pair<int64_t, int64_t>, std::vector<std::pair<size_t, double>>> rates;  // by ascending point
-  for (TableReader row = goodput_of(folder); row.next();) {
+  for (TableReader row = goodput_of(folder); row.next() && row.integer(0) < known_ns;) {
     receivers.insert(row.integer(2));
     const std::pair hosts(row.integer(1), row.integer(2));
     if (!pairs.contains(hosts)) continue;
@@ -90,11 +91,18 @@ json fairness_over_time(const Path& folder, const Timeline& time, const PairSpan
 void add_goodput(const Path& folder, const verify::Settings& settings, const json& summary,
                  const std::set<int64_t>& receivers, int64_t end_ns, json& figures) {
   const bool is_running = summary.at("status") == "running";
+  const int64_t known_ns = goodput_unknown_from(folder).value_or(INT64_MAX);
+  if (known_ns != INT64_MAX && summary.at("status") != "aborted") return;
+  end_ns = std::min(end_ns, known_ns);
   const auto pairs =
       is_running ? std::nullopt : pairs_with_flows(folder, summary);  // flows.csv is behind then
+  std::vector names{"goodput.csv"};
+  if (is_running && !goodput_unknown_from(folder, kGoodputDraftName)) names.push_back(kGoodputDraftName);
   const auto for_each_row = [&](const auto& visit) {
-    for (TableReader row = goodput_of(folder); row.next();) {
-      if (const Conversation which(row); !pairs || pairs->contains(which.hosts())) visit(which, row);
+    for (const char* name : names) {
+      for (TableReader row = goodput_of(folder, name); row.next() && row.integer(0) < known_ns;) {
+        if (const Conversation which(row); !pairs || pairs->contains(which.hosts())) visit(which, row);
+      }
     }
   };
   Timeline time(settings, end_ns);
@@ -120,7 +128,7 @@ void add_goodput(const Path& folder, const verify::Settings& settings, const jso
   });
   json& goodput = figures["goodput"] = time.axis();
   goodput.update({{"total", time.means(total)}, {"count", bytes.size()}, {"is_unfiltered", is_running}});
-  if (pairs) goodput["fairness"] = fairness_over_time(folder, time, *pairs, receivers);
+  if (pairs) goodput["fairness"] = fairness_over_time(folder, time, *pairs, receivers, known_ns);
   for (const auto& [which, sums] : drawn) {
     std::string name = fmt::format("h{} to h{}", which.source, which.destination);
     if (drawn_pairs.count(which.hosts()) > 1 && which.ports.first != 0)

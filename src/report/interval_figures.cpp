@@ -269,7 +269,7 @@ void add_interval_figures(const Path& folder, const verify::Settings& settings, 
   figures["faults"] = faults_of(settings, network, summary.at("virtual_ns"));
   figures["queues"] = figures["tier_curves"] = json::array();
   if (exists(folder / "ports.csv")) add_ports(folder, settings, summary, network, end_ns, figures);
-  if (has_whole_goodput(folder))
+  if (exists(folder / "goodput.csv"))
     add_goodput(folder, settings, summary, network.measured_receivers, end_ns, figures);
 }
 

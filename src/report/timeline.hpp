@@ -118,17 +118,17 @@ inline TableReader ports_of(const Path& folder) {
       "start_ns,port,utilization,bytes,packets,queue_mean_bytes,queue_max_bytes,marks,trims,drops,paused_ns"};
 }
 
-inline TableReader goodput_of(const Path& folder) {
-  return {folder / "goodput.csv", "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps"};
+inline TableReader goodput_of(const Path& folder, const char* name = "goodput.csv") {
+  return {folder / name, "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps"};
 }
 
-// With an empty cell, every total and share would be too low.
-inline bool has_whole_goodput(const Path& folder) {
-  if (!exists(folder / "goodput.csv")) return false;
-  for (TableReader row = goodput_of(folder); row.next();) {
-    if (row.text(6).empty()) return false;
+// The first interval with an empty cell, where every total and share would be too low.
+inline std::optional<int64_t> goodput_unknown_from(const Path& folder, const char* name = "goodput.csv") {
+  if (!exists(folder / name)) return 0;
+  for (TableReader row = goodput_of(folder, name); row.next();) {
+    if (row.text(6).empty()) return row.integer(0);
   }
-  return true;
+  return std::nullopt;
 }
 
 // The names of its two nodes.

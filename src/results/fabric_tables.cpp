@@ -55,11 +55,13 @@ void PortTable::write(std::vector<PortSample> samples, VirtualTime end) {
   table_.flush();
 }
 
+constexpr const char* kGoodputHeader = "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps";
+
 GoodputTable::GoodputTable(const OutputContext& context)
     : context_(context),
       settings_(context.experiment.measure),
       folder_(context.files.folder()),
-      table_(context.files, kGoodputTableName, "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps"),
+      table_(context.files, kGoodputTableName, kGoodputHeader),
       new_bytes_(context) {
   for (const HostId host : settings_.goodput_hosts) {
     for (const LinkId link : context.topology.links_of(node_of(host)))
@@ -81,11 +83,10 @@ void GoodputTable::add_epoch(const CommittedEpoch& epoch) {
   VirtualTime settled = epoch.records.end;
   for (const PendingGoodput& pending : measurements_of<PendingGoodput>(epoch.records))
     settled = std::min(settled, pending.first_arrival);
-  if (!draft_offset_)
-    take_intervals_before(
-        std::min(settings_.interval_start(std::max(settled - lag_, kTimeZero)), awaits_reports_from_),
-        [&](const GoodputSample& sample) { add_to_row(sample, kNever); });
-  write_row(kNever);
+  take_intervals_before(
+      std::min(settings_.interval_start(std::max(settled - lag_, kTimeZero)), awaits_reports_from_),
+      [&](const GoodputSample& sample) { add_to_row(table_, sample, kNever); });
+  write_row(table_, kNever);
   table_.flush();
   const VirtualTime whole_before = settings_.interval_start(std::max(epoch.records.end - lag_, kTimeZero));
   park_intervals_before(whole_before);
@@ -106,24 +107,24 @@ void GoodputTable::write_draft_before(VirtualTime limit) {
   undrafted_.erase(undrafted_.begin(), later);
   drafted_before_ = limit;
   if (due.size(0) == 0) return;
-  if (!draft_offset_) draft_offset_ = file_size(folder_ / kGoodputTableName);
+  if (!draft_) draft_.emplace(context_.files, kGoodputDraftName, kGoodputHeader);
   due.seal();
   NewBytes(context_, NewBytes::kDraft).settle(due, [&](const GoodputSample& sample) {
-    add_to_row(sample, kNever);
+    add_to_row(*draft_, sample, kNever);
   });
-  write_row(kNever);
-  table_.flush();
+  write_row(*draft_, kNever);
+  draft_->flush();
 }
 
 void GoodputTable::finish(VirtualTime end) {
-  if (draft_offset_) context_.files.resize(kGoodputTableName, *draft_offset_);
-  const auto write = [&](const GoodputSample& sample) { add_to_row(sample, end); };
+  if (draft_) context_.files.remove(kGoodputDraftName);
+  const auto write = [&](const GoodputSample& sample) { add_to_row(table_, sample, end); };
   take_intervals_before(awaits_reports_from_, write);
   DiskLists<GoodputSample> rest(1, folder_);
   take_intervals_before(kNever, [&](const GoodputSample& sample) { rest.append(0, sample); });
   rest.seal();
   new_bytes_.settle(rest, write);
-  write_row(end);
+  write_row(table_, end);
   table_.flush();
 }
 
@@ -157,27 +158,27 @@ void GoodputTable::take_intervals_before(VirtualTime limit,
   take_open_before({.start = limit});
 }
 
-void GoodputTable::add_to_row(const GoodputSample& sample, VirtualTime run_end) {
+void GoodputTable::add_to_row(TableFile& table, const GoodputSample& sample, VirtualTime run_end) {
   if (sample.basis == contract::GoodputBasis::kReport) return;
-  if (row_ && row_->row() != sample.row()) write_row(run_end);
+  if (row_ && row_->row() != sample.row()) write_row(table, run_end);
   if (!row_) return void(row_ = sample);
   row_->bytes += sample.bytes;
   row_->basis = std::max(row_->basis, sample.basis);
 }
 
-void GoodputTable::write_row(VirtualTime run_end) {
+void GoodputTable::write_row(TableFile& table, VirtualTime run_end) {
   constexpr uint64_t kRowsPerFlush = 1 << 16;
   if (!row_) return;
   const GoodputSample row = *std::exchange(row_, std::nullopt);
   const bool is_known = row.basis != contract::GoodputBasis::kUnknown;
   if (is_known && static_cast<int64_t>(row.bytes) <= 0) return;  // models 4 and 5 took bytes back
   if (!is_known && !first_unknown_) first_unknown_ = host_of(row.destination);
-  table_.add_row("{},{},{},{},{},{},", to_ns(row.start), host_of(row.source), host_of(row.destination),
-                 row.protocol, row.source_port, row.destination_port);
-  is_known ? table_.add_row("{},{:.6g}\n", row.bytes,
-                            8000.0 * row.bytes / to_ps(measured_length(row.start, run_end)))
-           : table_.add_row(",\n");
-  if (++rows_written_ % kRowsPerFlush == 0) table_.flush();
+  table.add_row("{},{},{},{},{},{},", to_ns(row.start), host_of(row.source), host_of(row.destination),
+                row.protocol, row.source_port, row.destination_port);
+  is_known ? table.add_row("{},{:.6g}\n", row.bytes,
+                           8000.0 * row.bytes / to_ps(measured_length(row.start, run_end)))
+           : table.add_row(",\n");
+  if (++rows_written_ % kRowsPerFlush == 0) table.flush();
 }
 
 void GoodputTable::park_intervals_before(VirtualTime limit) {

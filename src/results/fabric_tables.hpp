@@ -14,6 +14,7 @@ namespace slowlight {
 
 inline constexpr const char* kMarkTableName = "marks.csv";
 inline constexpr const char* kGoodputTableName = "goodput.csv";
+inline constexpr const char* kGoodputDraftName = "goodput-draft.csv";
 
 // ports.csv and marks.csv
 class PortTable : public Output {
@@ -36,7 +37,8 @@ class PortTable : public Output {
 
 // goodput.csv. A byte that waits behind a gap may yet add to its interval, so the table cannot go past it.
 // The gap may stay for the rest of the run, so the later rows wait on the disk. So do all from the
-// first that awaits a player's report, which may come at any time. Meanwhile the file has a draft of those.
+// first that awaits a player's report, which may come at any time. Meanwhile another file has a draft of
+// those.
 class GoodputTable : public Output {
  public:
   explicit GoodputTable(const OutputContext& context);
@@ -51,8 +53,8 @@ class GoodputTable : public Output {
 
  private:
   void take_intervals_before(VirtualTime limit, const std::function<void(const GoodputSample&)>& take);
-  void add_to_row(const GoodputSample& sample, VirtualTime run_end);
-  void write_row(VirtualTime run_end);
+  void add_to_row(TableFile& table, const GoodputSample& sample, VirtualTime run_end);
+  void write_row(TableFile& table, VirtualTime run_end);
   void write_draft_before(VirtualTime limit);
   void park_intervals_before(VirtualTime limit);
 
@@ -70,8 +72,8 @@ class GoodputTable : public Output {
   VirtualTime awaits_reports_from_ = kNever;
   std::vector<GoodputSample> undrafted_;  // samples and reports from `drafted_before_` on
   VirtualTime drafted_before_;
-  std::optional<uint64_t> draft_offset_;  // in the file
-  std::optional<GoodputSample> row_;      // the samples so far of the next to be written
+  std::optional<TableFile> draft_;
+  std::optional<GoodputSample> row_;  // the samples so far of the next to be written
   std::optional<HostId> first_unknown_;
 };
 

@@ -45,7 +45,7 @@ const Path& reopened(const Path& folder) {
   if (exists(folder / kSummaryName)) restate_summary(folder, RunState::Status::kRunning, "");
   // These would describe other epochs than the files that now start afresh.
   for (const char* name : {kFileListName, "flows.csv", kJobFlowsName, kLoadTableName, kMarkTableName,
-                           kCounterTableName, "hosts.csv", "links.csv.zst"})
+                           kCounterTableName, kGoodputDraftName, "hosts.csv", "links.csv.zst"})
     remove(folder / name);
   remove(folder / kHpccExportFile);
   return folder;

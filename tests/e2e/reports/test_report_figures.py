@@ -241,7 +241,11 @@ def test_a_run_under_way_has_the_goodput_of_its_unfinished_flows(lab):
     (lab.inputs / "f.csv").write_text("src,dst,bytes,start_ns\n0,1,1000,0\n2,3,endless,0\n4,5,1000000000,0\n")
     output = lab.start(experiment(TRANSPORT, topology=fat_tree(1, 1, 6), traffic={"file": "f.csv"},
                                   measure={"goodput": "all", "interval": "100us"}, dilation=1000))
-    table = output.path / "goodput.csv"
-    wait_until(lambda: table.exists() and "\n300000," in table.read_text())
+    draft = output.path / "goodput-draft.csv"
+    wait_until(lambda: draft.exists() and "\n300000," in draft.read_text())
+    assert output.table("goodput.csv") == []
     goodput = data_of_report(lab, output.path)["groups"][0]["runs"][0]["goodput"]
     assert 190 < goodput["total"][1] < 200 and goodput["is_unfiltered"]
+    output.process.terminate()
+    output.process.wait()
+    assert not draft.exists() and output.table("goodput.csv")
