@@ -330,11 +330,14 @@ void DerivedResults::withdraw_results() try {
   notify_(error.what());
 }
 
-std::string DerivedResults::conclude(RunState state) {
+std::string DerivedResults::conclude(RunState state, const std::function<void()>& mend) {
   const WallDuration start = wall_now();
   const double start_cpu_s = thread_cpu_seconds();
   folder_.check_in_place();
-  if (!has_begun_) return "";  // and the summary is as true as it was
+  if (!has_begun_) {  // and the summary is as true as it was
+    mend();
+    return "";
+  }
   spare_descriptors_.resize(kReserveShareDescriptors);
   std::error_code is_gone;
   fs::resize_file(ledger().path() / kReserveFile, kReserveShareBytes, is_gone);
@@ -346,6 +349,7 @@ std::string DerivedResults::conclude(RunState state) {
   std::exception_ptr failure;
   try {
     try {
+      mend();
       finish(state.status);
       if (state.status == RunState::Status::kComplete && epochs_written_ != history_.epochs.size())
         throw Error("the results could not be written");

@@ -33,7 +33,8 @@ class DerivedResults final : public ResultSink {
   void record_crash(const supervisor::HostFailure& failure, const Segment& epoch, const Pins& pins) override;
 
   // Returns the closing table. The summary says how the run ended, even if the disk is full.
-  std::string conclude(RunState state);
+  // `mend` comes first, and if it throws, the summary says so.
+  std::string conclude(RunState state, const std::function<void()>& mend);
   // How many flows it has yet to list, while it does that. Any thread may ask.
   uint64_t flows_left() const { return flows_left_; }
 

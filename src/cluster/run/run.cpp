@@ -260,8 +260,8 @@ void Run::conclude(Outcome outcome, bool was_complete) {
   executor_.run(
       JobQueue::kResults,
       [this, state, table] {
-        mend_private_answers(folder_, coordinator_->history().run);
-        *table = results_.conclude(state);
+        *table =
+            results_.conclude(state, [this] { mend_private_answers(folder_, coordinator_->history().run); });
       },
       [this, outcome, complete, table](const JobResult& result) mutable {
         if (result.error && complete) outcome = {Status::kAborted, describe_own(result.error)};
