@@ -4,7 +4,7 @@ JOBS ?= $(shell nproc)
 PYTEST = /usr/bin/python3 -m pytest -q --durations=10 --junitxml=build/durations/$@.xml
 QUICK := $(addprefix tests/e2e/,$(file <tests/e2e/quick.txt))
 
-.PHONY: all build-tests run test build-all test-e2e test-faults test-slurm test-counted-linux test-sanitized lint package clean
+.PHONY: all build-tests run test build-all test-e2e test-faults test-slurm test-counted-linux test-sanitized test-address test-threads lint package clean
 
 all:
 	@tools/install-packages tools/packages.txt
@@ -46,8 +46,12 @@ test-slurm: build-tests
 test-counted-linux: build-all
 	PYTHONPATH=tests/e2e tools/isolated $(PYTEST) tests/counted_linux
 
-test-sanitized: build-tests
+test-sanitized: test-address test-threads
+
+test-address: build-tests
 	tools/sanitize $(JOBS) address,undefined $(sort $(notdir $(patsubst %/,%,$(dir $(wildcard tests/*/*_test.cpp)))))
+
+test-threads: build-tests
 	tools/sanitize $(JOBS) thread cluster engine sync transport
 
 lint: build-tests
