@@ -18,6 +18,13 @@ bool is_plain(const std::string& path) {
          Path(path).lexically_normal().native() == path;
 }
 
+// In the pin of a shown folder's listing that leaves out what is withheld.
+constexpr std::string_view kPartialMark = "partial";
+
+std::string_view withheld_mark(bool is_users) {
+  return is_users ? contract::kWithheldDataMark : contract::kWithheldMark;
+}
+
 [[noreturn]] void refuse_unstored(const Path& real) {
   throw Error("{} is not on this machine, and the stored run has no copy, since it never read it.",
               real.string());
@@ -131,13 +138,12 @@ Pin Pinner::look_at(const std::string& path) const {
   const Originals::Entry& original = originals_.entry(real);
   if (!original.exists()) {
     require_never_there(path, real);
+    if (was_withheld(path, real)) pin.link_target = withheld_mark(visibility_.is_users(real, S_IROTH));
     return pin;
   }
   const struct stat& status = original.status;
   const Sight sight = visibility_.sight(real, status);
-  if (sight == Sight::kWithheld)
-    pin.link_target =
-        visibility_.is_users(real, status) ? contract::kWithheldDataMark : contract::kWithheldMark;
+  if (sight == Sight::kWithheld) pin.link_target = withheld_mark(visibility_.is_users(real, status.st_mode));
   if (sight == Sight::kWithheld || sight == Sight::kHidden) {
     require_hidden_at_launch(path, real);
     return pin;
@@ -176,6 +182,17 @@ void Pinner::require_never_there(const std::string& path, const Path& real) cons
     Originals::refuse(real, original);
 }
 
+// Of an entry that is not here, and that guests were not to see. Throws if nothing tells.
+bool Pinner::was_withheld(const std::string& path, const Path& real) const {
+  const Originals::Entry& original = originals_.entry(real);
+  if (original.change == Change::kNone || !visibility_.could_withhold(real)) return false;
+  if (original.change == Change::kChanged) return true;
+  const Pin* listing = listing_of(Path(path).parent_path());
+  if (visibility_.is_asked_for(real) && (listing == nullptr || listing->link_target == kPartialMark))
+    Originals::refuse(real, original);
+  return false;
+}
+
 const Pin& Pinner::content(const std::string& path) {
   if (const auto known = contents_.find(path); known != contents_.end()) return known->second;
   Pin pin{.question = FileQuestion::kContent, .path = path, .kind = entry(path).kind};
@@ -190,7 +207,7 @@ const Pin& Pinner::content(const std::string& path) {
   if (pin.kind == EntryKind::kFolder) {
     Listing listing = list(path);
     bytes = std::move(listing.bytes);
-    if (listing.is_cut) pin.link_target = contract::kWithheldMark;
+    pin.link_target = listing.mark;
   } else if (is_file(pin)) {
     if (!earlier_.empty() && !originals_.entry(real).exists()) refuse_unstored(real);
     auto original = originals_.content(real, policy_.sources.contains(path) ? mode_for_copy(pin) : 0644);
@@ -282,23 +299,29 @@ Pinner::Listing Pinner::list(const Path& path) const {
       const Sight sight = visibility_.sight(real, original.status);
       if (sight == Sight::kListed) names.emplace(name, kind_of(original.status));
       if (sight != Sight::kListed && is_wanted) require_hidden_at_launch(path / name, real);
-      is_cut |= is_passage && sight == Sight::kWithheld;
+      is_cut |= sight == Sight::kWithheld;
       lacks_folder |= is_passage && sight == Sight::kReachable && S_ISDIR(original.status.st_mode);
     } catch (const DeadMount&) {  // that is for a guest that goes into it
       if (!found.folders.contains(name)) throw;
       if (is_passage ? visibility_.is_asked_for(folder / name) : visibility_.could_list(folder / name))
         names.emplace(name, EntryKind::kFolder);
     }
-  Listing listing{.is_cut = is_cut || (lacks_folder && names.empty())};
+  Listing listing;
+  if (is_cut || (lacks_folder && names.empty()))
+    listing.mark = is_passage ? contract::kWithheldMark : kPartialMark;
   for (const auto& [name, kind] : names) listing.bytes += static_cast<char>(kind) + name + '\0';
   return listing;
 }
 
-// Nothing if its folder was not. A reserve lists what there is today, and not what a stored run had.
+// A reserve lists what there is today, and not what a stored run had.
+const Pin* Pinner::listing_of(const Path& folder) const {
+  if (const auto pinned = contents_.find(folder); pinned != contents_.end()) return &pinned->second;
+  return earlier_.empty() ? reserved(FileQuestion::kContent, folder) : nullptr;
+}
+
+// Nothing if its folder was not.
 std::optional<bool> Pinner::was_listed(const Path& path) const {
-  const Pin* folder = earlier_.empty() ? reserved(FileQuestion::kContent, path.parent_path()) : nullptr;
-  if (const auto pinned = contents_.find(path.parent_path()); pinned != contents_.end())
-    folder = &pinned->second;
+  const Pin* folder = listing_of(path.parent_path());
   const auto listing = folder != nullptr ? blobs_.read(folder->blob) : std::nullopt;
   if (!listing) return std::nullopt;
   bool found = false;

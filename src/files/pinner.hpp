@@ -75,16 +75,18 @@ class Pinner {
 
   struct Listing {
     Bytes bytes;
-    bool is_cut = false;  // it is a passage that holds withheld files
+    std::string_view mark;  // for its pin, if the folder holds withheld files
   };
 
   Listing list(const Path& path) const;
+  const Pin* listing_of(const Path& folder) const;
   std::optional<bool> was_listed(const Path& path) const;
   std::optional<bool> had_earlier(const Path& real) const;
   bool may_differ_from_stored(const Pin& pin) const;
   void note_fresh(const Path& real);
   void require_hidden_at_launch(const std::string& path, const Path& real) const;
   void require_never_there(const std::string& path, const Path& real) const;
+  bool was_withheld(const std::string& path, const Path& real) const;
 
   void pin_dependencies(const Pin& file, const std::vector<std::string>& library_folders);
   std::vector<std::string> commands_in(ByteView text);

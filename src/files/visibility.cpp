@@ -255,13 +255,13 @@ bool Visibility::is_data(const Path& path) const {
   return is_within(path, experiment_folder_) || (!is_software(path) && !is_within_any(path, installed_));
 }
 
-bool Visibility::is_users(const Path& path, const struct stat& status) const {
+bool Visibility::is_users(const Path& path, mode_t mode) const {
   const Path folder = path.parent_path();
   const auto is_around = [&](const Path& part) { return is_within(path, part.parent_path()); };
   if (is_within(path, experiment_folder_)) return true;
   return is_data(path) && folder.has_filename() && !is_private(folder) && !is_within(path, "/etc") &&
          !is_within(path, "/run") && !is_machines_state(path) && !has_secret_name(path) &&
-         (status.st_mode & S_IROTH) != 0 && std::ranges::none_of(installed_, is_around);
+         (mode & S_IROTH) != 0 && std::ranges::none_of(installed_, is_around);
 }
 
 // The group's rights are left out where a copy would get another group.
@@ -304,6 +304,13 @@ std::optional<Sight> Visibility::sight_by_place(const Path& path) const {
 bool Visibility::could_show(const Path& path) const {
   return !sight_by_place(path) && !is_machines_state(path) &&
          (leads_to_any(path, shown_) || !has_secret_name(path));
+}
+
+bool Visibility::could_withhold(const Path& path) const {
+  const std::optional<Sight> sight = sight_by_place(path);
+  return is_data(path) && !is_machines_state(path) && !is_passing(path) &&
+         !must_be_missed(path, to_miss_, shown_) &&
+         (!sight || (sight == Sight::kWithheld && is_asked_for(path)));
 }
 
 bool Visibility::could_list(const Path& path) const { return could_show(path) && !is_passing(path); }

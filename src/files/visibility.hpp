@@ -42,6 +42,9 @@ class Visibility {
   // Whether guests might be given an entry there, for all that its name says.
   bool could_show(const Path& path) const;
 
+  // Whether one of the user's own there might be withheld, for all that its name says.
+  bool could_withhold(const Path& path) const;
+
   // Whether listings hold an entry there, for all that its name says.
   bool could_list(const Path& path) const;
 
@@ -65,7 +68,7 @@ class Visibility {
 
   // Whether a program that names it outright can only mean this very file: it is data, and lies neither where
   // each host has its own, nor among the user's secrets and private files, nor in a program's installation.
-  bool is_users(const Path& path, const struct stat& status) const;
+  bool is_users(const Path& path, mode_t mode) const;
 
   // The mode that guests see, if it is data that not all may read. Else 0.
   uint32_t private_mode(const Path& path, const struct stat& status) const;

@@ -78,5 +78,24 @@ TEST_F(Reserve, does_not_vouch_for_the_lack_of_a_file_that_a_stored_run_saw) {
   EXPECT_THROW(store->content_at("../settings/late"), Error);
 }
 
+TEST_F(Reserve, is_not_needed_for_a_later_run_of_a_sweep_to_know_what_was_withheld) {
+  for (const char* name : {"lab/.env", "lab/params.env", "lab/series.csv", "lab/unwanted.env"})
+    write(name, "42");
+  policy.to_miss = {root / "lab/unwanted.env"};
+  policy.launch_ns = INT64_MAX;
+  const auto shared = std::make_shared<Originals>(root / "lab/out/files", Survey(policy.launch_ns));
+  const FileStore first(policy, root / "lab/out/files", {}, shared);
+  shared->end_launch();
+  record = FileStore(policy, root / "lab/out/files", {}, shared).take_new_pins();
+  for (const char* name : {".env", "params.env", "series.csv", "unwanted.env"})
+    fs::remove(root / "lab" / name);
+  take_over();
+  const auto stops = [&](const char* name) {
+    return is_withheld(store->ask(FileQuestion::kEntry, Path(kWorkingFolder) / name));
+  };
+  for (const char* name : {".env", "params.env", "series.csv"}) EXPECT_TRUE(stops(name)) << name;
+  for (const char* name : {"unwanted.env", "never.env", "token"}) EXPECT_FALSE(stops(name)) << name;
+}
+
 }  // namespace
 }  // namespace slowlight

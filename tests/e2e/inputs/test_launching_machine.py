@@ -64,6 +64,33 @@ def test_a_hidden_input_also_stops_a_machine_that_lacks_the_project(lab, name):
 
 
 @needs_root
+@pytest.mark.parametrize("name", ["closed/.env", "closed/params.env", "{}/exp/.env", "../.env"])
+def test_so_does_one_that_the_record_does_not_name(lab, name):
+    name = name.format(lab.path)
+    (lab.path / "exp/closed").mkdir(0o700, parents=True)
+    output = begun(lab, f"test -f closed/none || test -f {name} || echo default",
+                   lambda *words: on(lab, "true", *words),
+                   **{os.path.normpath(lab.path / "exp" / name): "42"})
+    assert b"closed/.env" not in (lab.path / "out/committed/run").read_bytes()
+    lacking = "mount -t tmpfs none exp/closed" if name.startswith("closed") else "rm -f .env exp/.env"
+    assert on(lab, lacking, "resume", "out", *ONE).wait(PATIENCE_S) == 1
+    assert f"{os.path.basename(name)}, which exists" in output.summary["reason"]
+
+
+@needs_root
+@pytest.mark.parametrize("name, stops", [("a/params.env", True), ("a/b/params.env", True), ("a/b/.env", True),
+                                         ("a/none", False), ("a/c/none", False)])
+def test_so_does_one_in_a_project_too_large_to_survey(lab, name, stops):
+    files = [*(f"many{number}" for number in range(10_000)),
+             "a/params.env", "a/b/params.env", "a/b/.env", "a/c/x"]
+    output = begun(lab, f"test -f {name} || echo default", lambda *words: on(lab, "true", *words),
+                   **{f"exp/{file}": "" for file in files})
+    lacking = "mount -t tmpfs none exp && mkdir -p exp/a/b exp/a/c"
+    assert on(lab, lacking, "resume", "out", *ONE).wait(PATIENCE_S) == stops
+    assert name in output.summary["reason"] if stops else output.text(0) == "default\n"
+
+
+@needs_root
 @pytest.mark.parametrize("machine", [RENAMED, f"{RENAMED} && {RESTORED}"])
 def test_a_machine_with_a_new_name_knows_its_own_disk(lab, machine):
     born, kind = (subprocess.check_output(["stat", *words, lab.inputs], text=True).strip()
