@@ -185,8 +185,9 @@ void Pinner::require_never_there(const std::string& path, const Path& real) cons
 // Of an entry that is not here, and that guests were not to see. Throws if nothing tells.
 bool Pinner::was_withheld(const std::string& path, const Path& real) const {
   const Originals::Entry& original = originals_.entry(real);
-  if (original.change == Change::kNone || !visibility_.could_withhold(real)) return false;
-  if (original.change == Change::kChanged) return true;
+  if (!visibility_.could_withhold(real)) return false;
+  if (original.change == Change::kChanged || had_earlier(real) == true) return true;
+  if (original.change == Change::kNone) return false;
   const Pin* listing = listing_of(Path(path).parent_path());
   if (visibility_.is_asked_for(real) && (listing == nullptr || listing->link_target == kPartialMark))
     Originals::refuse(real, original);

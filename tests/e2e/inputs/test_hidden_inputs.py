@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import program
+from harness import experiment, program
 from projects import ONE, attempt, project, put, run
 
 HIDDEN = ["series.csv", "completions.csv", "params.env", ".env", "sub/token", "../sizes.txt", "../data/rate",
@@ -41,6 +41,17 @@ def test_so_by_any_other_way(lab, script, named):
                    files={"data/rate": "1", "deep/a/rate": "2", "exp/.env": ""})
     (file.parent / "link").symlink_to(lab.path / "data")
     assert named.format(lab.path) in run(file, lab.path / "out", status=1).summary["reason"]
+
+
+def test_so_in_a_stored_run_that_is_changed_and_lacks_its_project(lab):
+    (lab.inputs / "closed").mkdir(0o700)
+    (lab.inputs / "closed/params.env").write_text("42")
+    script = "test -f closed/{name} || echo default"
+    stored = lab.run(experiment(program(0, "sh", "-c", script), vars={"name": "none"})).path
+    shutil.rmtree(lab.inputs)
+    again = attempt("run", stored / "experiment.yaml", "-o", lab.path / "again",
+                    "--set", "vars.name=params.env")
+    assert again.returncode == 1 and "closed/params.env, which exists" in again.stderr
 
 
 def test_what_python_looks_for_unasked_stops_nothing(lab):
