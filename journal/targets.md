@@ -19,8 +19,8 @@ Of model 11. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md)
 | `rdtsc` | [The run fails by name](timing-ones-own-work.md) |
 | The four less strict tests | All are as strict as they were. |
 | Folders of all five releases verify, report and rebuild | Met for the kept folders, and for 218 drawn runs of models 7 and 10 |
-@CASES@
-@MAIN@
+| The listed cases | Not yet counted |
+| The whole reference on four workers loses one | Met on f1e615ce, seed 40817, with a kill at 40 ms: it verifies, and has the digest and the flows of one worker's run. They took 165 and 93 s on a busy machine. |
 
 ### Cases that demand what was replaced
 
@@ -28,8 +28,7 @@ Of model 11. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md)
 |---|---|
 | `late-packets-pass-for-lost` | `test_idle_faults.py` demands equal flows, and `ndp` still repeats nothing. |
 | `slowdown-far-below-one` | `test_every_routing_and_player_gets_the_same_ideals`, and `test_packets_that_fill_the_mtu_do_not_beat_the_ideal`, whose bound is 0.99 |
-| `shortened-path-misses-silently` | `test_short_name.py` compares with Linux. |
-@REPLACED@
+| `shortened-path-misses-silently`, `takeover-loses-the-guard-on-shortened-paths` | `test_short_name.py` compares with Linux. |
 
 ## The shelf and the seams
 
@@ -42,8 +41,11 @@ Of model 11. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md)
 | Old models live in `src/earlier` | The flags are gone. A few virtual steps remain for it to override. |
 | Those four leave `src/` no longer | **Missed** by about 280 lines, all of them the named states'. The other three give 0, 0 and −3. |
 | `--machines` uploads 26 MB | 26.1 MB, for 107 |
-@CI@
-@SPEED@
+| CI takes under 25 minutes | Not yet timed on an idle machine |
+| No digest moves | Met for each seam by itself, as above, and for the shelf by the pinned results |
+| The reference and 25 ms of the training step are no slower | [Met](speed-of-model-11.md): 0.91 and 0.77 of the time. `tcp-10ms` takes 0.90, and `rdma` 0.98. |
+| 1,000 workers launch twice as fast | Met: 6.1 times |
+| They restore five times as fast | **Missed:** 2.4 times, from 2.12 s to 0.88. The shelf's 20 was against b8686d2. Dialling is about half of what is left. New progress came no sooner. |
 
 ## Not begun
 
@@ -52,14 +54,18 @@ a host has one memory node, and all settings have a page. What 64 machines gain 
 
 ## Checks
 
-Each change of the first table but the shelf's pieces 1, 5 and 6 was read and tried by a model that did not write it. That found these, which are fixed:
+The changes above were read and tried by models that did not write them. That found these, which are fixed:
 
 - A player with one `fgets` after each `poll` left starts in its buffer. A trace lost its time if its players exited early, and was called complete if its last computation ran past `stop`.
 - The rule for `rdtsc` stopped Java and Go, and missed reads that a call parts. Equal niceness changed results.
 - `homa`'s goodput lacked unfinished messages. `ndp` overflowed its own buffer on Linux. An idle fault moved flows on counted CPUs.
-@FOUND@
+- An aborted run's goodput was too low, and so was a running table's. `replay --strace` could diverge after skipped turns.
+- A hidden input read as missing on a machine without the project, in seven ways. Python's own probes stopped sound runs.
 
-**No independent test** has tried those fixes themselves, `plan`'s least times, the page of settings, or the report's zoom.
+The record check under faults held in 19 cases on builds up to 9a075ce7, for B1–6, T1–3, T6, F1–3, F5, F9, F10, F12, F13, F17, F23–26, F30, Y1, Y4–8, Y11, Y13 and Y14.
+Every changed fault test had a second reader. They are as strict as before, but that `Forget` now excuses lost copies in the simulation, as `Release` did.
+
+**No independent test** has tried those fixes themselves, the fewer regroupings, `plan`'s least times, the page of settings, or the report's zoom. The changes to ssh, Slurm and paced runs' advice were only read by a second model.
 
 ## Noticed and left alone
 
@@ -74,7 +80,8 @@ Each change of the first table but the shelf's pieces 1, 5 and 6 was read and tr
 - **Threads.** Spinners do not sleep until a store. A counting wait that is not simple meets the watchdog after 72,000 handovers. Accesses in a restartable sequence do not wait.
   On one free core, loops that only spin or yield get equal time whatever their niceness. A rate of `rdtsc` is not followed across a computation of under 131,072 instructions, or after an instruction's eighth pair.
 - **Recovery.** A flipped bit that a checkpoint keeps, and that crashes the worker, still aborts the run. Ids in measurements and completions are not checked before the commit.
-@LEFT@
+- **Hidden inputs on another machine.** By reading, a secret in a folder that is neither shown nor surveyed can still read as missing after a takeover, and so can one past the launch's 10,000 entries when a stored run is changed.
+  Neither was reproduced. git stops its upward search at the working folder, as it did. A killed writer can leave `identity.json.N.tmp`.
 
 ## Remainders without a script
 
