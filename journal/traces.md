@@ -69,7 +69,7 @@ ResNet gave 1.064, LogGOPSim's `binary_tree_32.goal` 1.022, and htsim's 80 MB tr
 
 ### Two suspicions
 
-A tester saw pipelined rings take 1.68 times LogGOPSim's time, and one `alltoallv` 0.65. Both were run again with the settings above, and LogGOPSim at 76451de. Our time over its:
+An earlier test saw pipelined rings take 1.68 times LogGOPSim's time, and one `alltoallv` 0.65. Both were run again with the settings above, and LogGOPSim at 76451de. Our time over its:
 
 | Schedule, on 16 ranks | Ideal | `transport` | `rdma` |
 |---|---|---|---|

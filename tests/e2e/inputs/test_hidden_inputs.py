@@ -46,11 +46,11 @@ def test_so_by_any_other_way(lab, script, named):
 def test_so_in_a_stored_run_that_is_changed_and_lacks_its_project(lab):
     (lab.inputs / "closed").mkdir(0o700)
     (lab.inputs / "closed/params.env").write_text("42")
-    script = "test -f closed/{name} || echo default"
-    stored = lab.run(experiment(program(0, "sh", "-c", script), vars={"name": "none"})).path
+    script = "test -f closed/{file} || echo default"
+    stored = lab.run(experiment(program(0, "sh", "-c", script), vars={"file": "none"})).path
     shutil.rmtree(lab.inputs)
     again = attempt("run", stored / "experiment.yaml", "-o", lab.path / "again",
-                    "--set", "vars.name=params.env")
+                    "--set", "vars.file=params.env")
     assert again.returncode == 1 and "closed/params.env, which exists" in again.stderr
 
 
