@@ -19,7 +19,7 @@ Of model 11. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md)
 | `rdtsc` | [The run fails by name](timing-ones-own-work.md) |
 | The four less strict tests | All are as strict as they were. |
 | Folders of all five releases verify, report and rebuild | Met for the kept folders, and for 218 drawn runs of models 7 and 10 |
-| The listed cases | Not yet counted |
+| The listed cases | 498 of 503 are right on 25897074, all 30 open ones among them. Four demand what was replaced. `folders-of-682950d` shows one fault, as it did with abcc1e7c: it compares a resumed run with a fresh one, which has today's player. |
 | The whole reference on four workers loses one | Met on f1e615ce, seed 40817, with a kill at 40 ms: it verifies, and has the digest and the flows of one worker's run. They took 165 and 93 s on a busy machine. |
 
 ### Cases that demand what was replaced
@@ -41,7 +41,7 @@ Of model 11. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md)
 | Old models live in `src/earlier` | The flags are gone. A few virtual steps remain for it to override. |
 | Those four leave `src/` no longer | **Missed** by about 280 lines, all of them the named states'. The other three give 0, 0 and −3. |
 | `--machines` uploads 26 MB | 26.1 MB, for 107 |
-| CI takes under 25 minutes | Not yet timed on an idle machine |
+| CI takes under 25 minutes | The checks now run side by side, slow tests go last, and each suite records its durations. Beside other work, all but the fault tests took 17.5 minutes, and those take 6. No check was moved into a unit test. |
 | No digest moves | Met for each seam by itself, as above, and for the shelf by the pinned results |
 | The reference and 25 ms of the training step are no slower | [Met](speed-of-model-11.md): 0.91 and 0.77 of the time. `tcp-10ms` takes 0.90, and `rdma` 0.98. |
 | 1,000 workers launch twice as fast | Met: 6.1 times |

@@ -16,6 +16,11 @@ def pytest_xdist_setupnodes(specs):
         spec.python = shlex.join([str(ROOT / "tools" / "isolated"), sys.executable])
 
 
+def pytest_collection_modifyitems(items):
+    """pytest-xdist deals ever shorter runs of tests, so slow ones go last, or one process has them all."""
+    items.sort(key=lambda item: item.path.parent.name == "recovery")
+
+
 @pytest.fixture
 def lab(tmp_path):
     lab = Lab(tmp_path)
