@@ -16,10 +16,11 @@ Of model 11. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md)
 | `homa` beside a host that is cut off | 0.10 and 0.44 ms, for 100 |
 | `hpcc`'s rhythm | Within 1.22 to 1 in 40 patterns. Jitter alone gave 4.6, so it also leaves two queued packets uncounted. |
 | A fault that strikes no packet changes no flow | [Met](idle-faults.md) for all players and NIC transports, on both stacks. On a counted CPU one `sctp` flow of 16 moved by 0.02%, for no known cause. |
+| No known wrong answer | **Missed by one,** which was found late: see [below](#noticed-and-left-alone) |
 | `rdtsc` | [The run fails by name](timing-ones-own-work.md) |
 | The four less strict tests | All are as strict as they were. |
 | Folders of all five releases verify, report and rebuild | Met for the kept folders, and for 218 drawn runs of models 7 and 10 |
-| The listed cases | 498 of 503 are right on 25897074, all 30 open ones among them. Four demand what was replaced. `folders-of-682950d` shows one fault, as it did with abcc1e7c: it compares a resumed run with a fresh one, which has today's player. |
+| The listed cases | 498 of 503 are right on 25897074, all 30 open ones among them. Four demand what was replaced. `folders-of-682950d` shows one fault, as it did with abcc1e7c: it compares a resumed run with a fresh one, which has today's player. Compared with that release's own run, it is right. |
 | The whole reference on four workers loses one | Met on f1e615ce, seed 40817, with a kill at 40 ms: it verifies, and has the digest and the flows of one worker's run. They took 165 and 93 s on a busy machine. |
 
 ### Cases that demand what was replaced
@@ -80,8 +81,8 @@ Every changed fault test had a second reader. They are as strict as before, but 
 - **Threads.** Spinners do not sleep until a store. A counting wait that is not simple meets the watchdog after 72,000 handovers. Accesses in a restartable sequence do not wait.
   On one free core, loops that only spin or yield get equal time whatever their niceness. A rate of `rdtsc` is not followed across a computation of under 131,072 instructions, or after an instruction's eighth pair.
 - **Recovery.** A flipped bit that a checkpoint keeps, and that crashes the worker, still aborts the run. Ids in measurements and completions are not checked before the commit.
-- **Hidden inputs on another machine.** By reading, a secret in a folder that is neither shown nor surveyed can still read as missing after a takeover, and so can one past the launch's 10,000 entries when a stored run is changed.
-  Neither was reproduced. git stops its upward search at the working folder, as it did. A killed writer can leave `identity.json.N.tmp`.
+- **Hidden inputs on another machine.** **`hidden-neighbour-is-missed-after-resume` is open, and is a wrong answer.** By reading, a takeover has it too. The launch surveys no folder that is not shown, so nothing tells that the file was there.
+  Refusing every miss in such a folder that may have changed was not tried, since it could stop sound takeovers. git stops its upward search at the working folder, as it did. A killed writer can leave `identity.json.N.tmp`.
 
 ## Remainders without a script
 
