@@ -182,9 +182,10 @@ def test_threads_lose_their_cores_and_guests_are_stopped_and_killed(stage, expec
         stage.reach(ms)
         hog = stage.hog(draw.choice(cores))
         for guest in draw.choices(guests_of(stage.running[0]), k=10):
-            os.kill(guest, signal.SIGSTOP)
-            time.sleep(0.03)
-            os.kill(guest, signal.SIGCONT)
+            with contextlib.suppress(ProcessLookupError):  # some children only ask for huge pages, and exit
+                os.kill(guest, signal.SIGSTOP)
+                time.sleep(0.03)
+                os.kill(guest, signal.SIGCONT)
         hog.kill()
     assert stage.statuses()[-1]["recoveries"] == 0
     os.kill(guests_of(stage.running[0])[-1], signal.SIGKILL)
