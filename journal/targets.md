@@ -42,7 +42,7 @@ Of model 11. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md)
 | Old models live in `src/earlier` | The flags are gone. A few virtual steps remain for it to override. |
 | Those four leave `src/` no longer | **Missed** by about 280 lines, all of them the named states'. The other three give 0, 0 and −3. |
 | `--machines` uploads 26 MB | 26.1 MB, for 107 |
-| CI takes under 25 minutes | The checks now run side by side, slow tests go last, and each suite records its durations. Beside other work, all but the fault tests took 17.5 minutes, and those take 6. No check was moved into a unit test. |
+| CI takes under 25 minutes | The checks now run side by side, slow tests go last, and each suite records its durations. It took 19.6 minutes on b4e2bc81. No check was moved into a unit test. |
 | No digest moves | Met for each seam by itself, as above, and for the shelf by the pinned results |
 | The reference and 25 ms of the training step are no slower | [Met](speed-of-model-11.md): 0.91 and 0.77 of the time. `tcp-10ms` takes 0.90, and `rdma` 0.98. |
 | 1,000 workers launch twice as fast | Met: 6.1 times |
@@ -64,7 +64,7 @@ The changes above were read and tried by models that did not write them. That fo
 - A hidden input read as missing on a machine without the project, in seven ways. Python's own probes stopped sound runs.
 
 The record check under faults held in 19 cases on builds up to 9a075ce7, for B1–6, T1–3, T6, F1–3, F5, F9, F10, F12, F13, F17, F23–26, F30, Y1, Y4–8, Y11, Y13 and Y14.
-Every changed fault test had a second reader. They are as strict as before, but that `Forget` now excuses lost copies in the simulation, as `Release` did.
+Every changed fault test had a second reader, but for `test_loads.py`, which now lets a paused child end. They are as strict as before, but that `Forget` now excuses lost copies in the simulation, as `Release` did.
 
 **No independent test** has tried those fixes themselves, the fewer regroupings, `plan`'s least times, the page of settings, or the report's zoom. The changes to ssh, Slurm and paced runs' advice were only read by a second model.
 
