@@ -23,6 +23,9 @@ A miss of a file that exists stops the run, unless `hide` lists it. Stopping at 
 conda's Python looks for `ssl/openssl.cnf` in its prefix. Stopping at every listing that lacks a file was rejected too: Python lists the folder of `../tools/a.py` unasked. So only a listing
 that would be empty stops. A wildcard over a folder of which some files are shown is still only warned of.
 
+The launch surveys no neighbouring folder that is not shown. A miss there was already refused if the folder might have changed, but not for a secret's name, since guests could never have been given that file.
+Yet it would have stopped the run, so after a `resume` a removed `../other/.env` read as missing. All names now have the one rule.
+
 ## `pack`
 
 The runtime asks one more question where a guest finds a user's file by an absolute path, or comes back down by a real folder's name. Its pin is the record. `pack` refuses an absolute use

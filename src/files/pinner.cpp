@@ -188,9 +188,9 @@ bool Pinner::was_withheld(const std::string& path, const Path& real) const {
   if (!visibility_.could_withhold(real)) return false;
   if (original.change == Change::kChanged || had_earlier(real) == true) return true;
   if (original.change == Change::kNone) return false;
-  const Pin* listing = listing_of(Path(path).parent_path());
-  if (visibility_.is_asked_for(real) && (listing == nullptr || listing->link_target == kPartialMark))
-    Originals::refuse(real, original);
+  // Only the whole listing of a shown folder vouches for a miss.
+  const Pin* listing = visibility_.is_asked_for(real) ? listing_of(Path(path).parent_path()) : nullptr;
+  if (listing == nullptr || listing->link_target == kPartialMark) Originals::refuse(real, original);
   return false;
 }
 

@@ -78,6 +78,17 @@ def test_so_does_one_that_the_record_does_not_name(lab, name):
 
 
 @needs_root
+@pytest.mark.parametrize("name, machine, stops", [
+    (".env", "rm other/.env", True), ("token", "rm other/token", True), ("data", "rm other/data", True),
+    (".env", "mount -t tmpfs none other", True), (".envrc", "true", False)])
+def test_so_does_one_in_a_neighbouring_folder(lab, name, machine, stops):
+    output = begun(lab, f"test -f ../other/{name} || echo default", lambda *words: on(lab, "true", *words),
+                   **{f"other/{file}": "42" for file in (".env", "token", "data")})
+    assert on(lab, f"hostname another && {machine}", "resume", "out", *ONE).wait(PATIENCE_S) == stops
+    assert "/other" in output.summary["reason"] if stops else output.text(0) == "default\n"
+
+
+@needs_root
 @pytest.mark.parametrize("name, stops", [("a/params.env", True), ("a/b/params.env", True), ("a/b/.env", True),
                                          ("a/none", False), ("a/c/none", False)])
 def test_so_does_one_in_a_project_too_large_to_survey(lab, name, stops):
