@@ -28,6 +28,9 @@ The queue of 64 flows was 1.2 to 2.3 times as long in five settings, and in two 
 
 On a counted CPU, an idle `down` fault on a ring still moved nearly every flow of `transport`, `ndp`, `hpcc` and `sctp`, by up to 0.6%. The table of detours lay on the heap, was searched by its size,
 and was read after the first socket had ended the free start-up. `hpcc` also took another path for each datagram if any detour was long.
-The table is now read first, into a mapping of its own, and searched in a fixed number of steps. `hpcc`'s buffers always allow for the longest prefix. A flow of `sctp` that starts at time zero on a counted CPU can still move, by 0.02%.
+The table is now read first, into a mapping of its own, and searched in a fixed number of steps. `hpcc`'s buffers always allow for the longest prefix.
+
+A flow of `sctp` that starts at time zero still moved, by 40 ns. usrsctp reads a clock early, so most of its start-up is paid for. `SLOWLIGHT_DETOURS` was set only beside a fault, which moved the stack by 48 bytes,
+and the C library's routines take other paths at other alignments. The variable is now always set.
 
 PFC's headroom is no such way. A `rate` fault raises only the point at which it would overflow, which is never reached without the fault, and takes nothing from the shared buffer.

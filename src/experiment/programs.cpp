@@ -218,10 +218,9 @@ std::map<std::string, std::string> base_environment(const Experiment& experiment
     env["SLOWLIGHT_PAYLOAD"] = traffic->payload == Payload::kFresh ? "fresh" : "reused";
     env["SLOWLIGHT_MTU"] = std::to_string(experiment.topology.mtu);
     env["SLOWLIGHT_PATHS"] = kPathsPath;
+    // Without faults too: one more variable would move a program's stack, and so its counted instructions.
+    env["SLOWLIGHT_DETOURS"] = kDetoursPath;
     if (traffic->has_waits()) env["SLOWLIGHT_STARTS"] = kStartsPath;
-    if (std::ranges::any_of(experiment.faults, &Fault::reroutes) ||
-        std::ranges::any_of(experiment.fault_rules, &Fault::reroutes, &FaultRule::fault))
-      env["SLOWLIGHT_DETOURS"] = kDetoursPath;
     env["SLOWLIGHT_RATE_BPS"] = std::to_string(experiment.topology.host_rate(host).bits_per_second);
     for (uint32_t index = 1; index < experiment.topology.host_nics(); ++index) {
       env[fmt::format("SLOWLIGHT_RATE_BPS_{}", index)] =

@@ -116,13 +116,14 @@ std::vector<TrafficFiles::Way> TrafficFiles::ways_of(HostId host) const {
 }
 
 std::string TrafficFiles::detours_csv(HostId host) {
+  std::string csv = "nic,peer_nic,first_host,last_host,from_ns,longer_ns\n";
+  if (experiment_.faults.empty() && experiment_.fault_rules.empty()) return csv;
   std::call_once(finding_detours_, [&] { detours_.emplace(experiment_, topology_); });
   const auto nics_of = [](const Way& way) {
     return std::pair(index_of(std::get<1>(way)), index_of(std::get<2>(way)));
   };
   std::vector<Way> ways = ways_of(host);
   std::ranges::stable_sort(ways, {}, nics_of);
-  std::string csv = "nic,peer_nic,first_host,last_host,from_ns,longer_ns\n";
   for (auto way = ways.begin(); way != ways.end();) {
     const Way first = *way;
     const auto& [peer, nic, peer_nic] = first;

@@ -67,9 +67,11 @@ def test_on_a_ring_whose_detours_are_long(lab, name, host):
     assert_that_faults_change_nothing(lab, settings, draw_faults(draw, ["s0<>s1", "s2<>s3"]))
 
 
+@pytest.mark.parametrize("name", ["transport", "sctp"])
 @pytest.mark.parametrize("cpu", ["free", "counted"])
-def test_where_a_flow_starts_with_its_player(lab, cpu):
-    settings = on_a_ring(lab, "transport", [(0, 1, 100_000, 0)]) | {"host": {"cpu": cpu}}
+def test_where_a_flow_starts_with_its_player(lab, name, cpu):
+    flows = [(host, (host + 1 + host % 3) % 8, 100_000 * (host + 1), 0) for host in range(8)]
+    settings = on_a_ring(lab, name, flows) | {"host": {"cpu": cpu}}
     assert_that_faults_change_nothing(lab, settings, [{"link": "s0<>s1", "down": True, "at": "900ms"}])
 
 
