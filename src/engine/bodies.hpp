@@ -15,7 +15,7 @@ class Bodies {
       : hosts_(hosts), foreign_(foreign), extensions_(extensions) {}
 
   static bool is_pooled(const Packet& packet) {
-    return !packet.has(Packet::kForeignBody | Packet::kPause | Packet::kReturned);
+    return !packet.has(Packet::kForeignBody | Packet::kPause | Packet::kReturned | Packet::kBrief);
   }
 
   // For delivery. The bytes last until forget() and end_deliveries().

@@ -12,8 +12,8 @@
 namespace slowlight {
 
 struct alignas(64) Bundle {
-  // With the header a cache line short of 4 kB, so that neighbours' first lines do not compete for one set.
-  static constexpr uint32_t kCapacity = 4000 / sizeof(Packet);
+  // With the header it has an odd number of cache lines, so that neighbours' first lines use all sets.
+  static constexpr uint32_t kCapacity = 99;
 
   std::span<Packet> packets() { return {storage, count}; }
 

@@ -1,6 +1,6 @@
-// What switches forward: a 40-byte descriptor. The body stays where its sender put it until it is delivered.
-// The fabric's speed depends on its size, and journal/wide-ids.md compares some. Eight flags and the top byte
-// of `flow` are free.
+// What switches forward: a 48-byte descriptor. The body stays where its sender put it until it is delivered.
+// The fabric's speed depends on its size, and journal/wide-ids.md compares some. The top byte of `flow` is
+// free.
 #pragma once
 
 #include <cstddef>
@@ -40,6 +40,7 @@ struct Packet {
     kPause = 32,     // no packet, but a PFC frame without a body: `tos` has a bit for each priority to hold
     kReturned = 64,  // on its way back to `source`; it has no body but its extension
     kTimed = 128,    // ports add its waits to a field in its extension: see NIC_TIMED
+    kBrief = 256,    // it has no body: `brief` and the number in `body` give all its bytes (rdma/brief.hpp)
   };
 
   VirtualTime time;  // when the next element handles it: its last bit's arrival plus that switch's latency
@@ -53,6 +54,7 @@ struct Packet {
   uint8_t tos = 0;
   uint8_t ttl = 0;
   uint16_t flags = 0;
+  uint64_t brief = 0;  // 0 without kBrief
 
   // packet_id(source, sequence), in one load.
   uint64_t id() const {
@@ -64,7 +66,7 @@ struct Packet {
   uint32_t priority() const { return tos >> 5; }
   bool has(uint32_t any_of) const { return (flags & any_of) != 0; }
 };
-static_assert(sizeof(Packet) == 40);
+static_assert(sizeof(Packet) == 48);
 
 // What only some packets carry: the bytes that switches read or write beyond the descriptor.
 struct Extension {

@@ -25,6 +25,7 @@ Parcel random_parcel(Random& random, size_t packets) {
     packet.source = NicId{packet.source.number % kNicsMax};
     packet.destination = NicId{packet.destination.number % kNicsMax};
     packet.flow >>= 8;
+    if (!packet.has(Packet::kBrief)) packet.brief = 0;
     if (packet.has(Packet::kExtended))
       parcel.extensions.push_back({random_bytes(random, random.below(200)), 7});
   }

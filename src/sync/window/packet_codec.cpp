@@ -15,7 +15,7 @@ constexpr uint16_t kNewFlow = 1 << 13;
 constexpr uint16_t kNewShape = 1 << 14;
 constexpr uint16_t kNewInlet = 1 << 15;
 
-constexpr size_t kPacketBytesMax = 56;
+constexpr size_t kPacketBytesMax = 66;
 
 static_assert(kHostBits + kNicBits + 24 <= 64);
 
@@ -36,7 +36,7 @@ uint64_t shape_of(const Packet& packet) {
 // It may lie in two cache lines.
 void prefetch(const Packet& entry) {
   __builtin_prefetch(&entry.time, 1);
-  __builtin_prefetch(&entry.flags, 1);
+  __builtin_prefetch(&entry.brief, 1);
 }
 
 }  // namespace
@@ -69,6 +69,7 @@ uint16_t PacketCodec::encode(const Packet& packet, Bytes& record) {
     transport::put_change(out, packet.to.element().number, last.to.element().number);
     transport::put_number(out, packet.to.input());
   }
+  if (packet.has(Packet::kBrief)) transport::put_change(out, packet.brief, last.brief);
   transport::put_change(out, packet.sequence, last.sequence);
   transport::put_change(out, to_ps(packet.time), to_ps(time_));
   record.append(out.view());
@@ -98,6 +99,7 @@ Packet PacketCodec::decode(uint16_t lead, transport::CompactReader& in) {
     const ElementId element(in.change(packet.to.element().number));
     packet.to = Inlet::of(element, in.number_below(UINT16_MAX + 1));
   }
+  packet.brief = packet.has(Packet::kBrief) ? in.change(packet.brief) : 0;
   packet.sequence = in.change(packet.sequence);
   packet.time = time_ = time_from_ps(in.change(to_ps(time_)));
   transport::CompactReader::require(time_ >= kTimeZero && time_ < kNever);

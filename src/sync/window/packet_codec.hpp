@@ -1,4 +1,4 @@
-// Descriptors between two machines, at about 8 bytes in place of 40. Both ends keep the same small table of
+// Descriptors between two machines, at about 8 bytes in place of 48. Both ends keep the same small table of
 // each flow's last packet, and only what differs from it is sent. It performs no I/O.
 #pragma once
 
