@@ -11,6 +11,7 @@ class Case:
     payload_bytes: int = 4096  # of a full data packet
     long: bool = False  # runs only when it is named
     workers: int = 1
+    cut_short: bool = False  # by `stop`; only the flows that finished count
     same_as: str | None = None  # a case whose digest it must have, if that runs first
 
 
@@ -32,9 +33,22 @@ MANY_HOSTS = {"topology.fat_tree": "{pods: 64, racks_per_pod: 64, hosts_per_rack
 RDMA = "examples/rdma.yaml"
 MEGABYTES = {"topology.fat_tree": "{pods: 4, racks_per_pod: 4, hosts_per_rack: 8}",
              "topology.rate": "400Gbps", "traffic": "{permutation: {size: 200MB}}"}
+TRAINING = "examples/training-16384.yaml"
 SMALL_STEP = {"topology.fat_tree": "{pods: 4, racks_per_pod: 2, hosts_per_rack: 4, wiring: rails}",
               "traffic.training_step.pipeline": "{ranks: 4, size: 7MB}",
               "traffic.training_step.data.size": "84MB"}
+TENTH_OF_STEP = {"traffic.training_step.forward": "140us", "traffic.training_step.pipeline.size": "2800kB",
+                 "traffic.training_step.data.size": "84MB"}
+# One core's share of the NICs, with the large step's transfers and a sixteenth of its length.
+NARROW_STEP = {"topology.fat_tree": "{pods: 4, racks_per_pod: 1, hosts_per_rack: 16, wiring: rails}",
+               "traffic.training_step.microbatches": "1", "traffic.training_step.pipeline.ranks": "4",
+               "traffic.training_step.data.size": "52MB"}
+# Queues of 12 packets, so that spraying alone fills them.
+SPRAYED = {"host.rdma.transport": "nscc",
+           "switch": "{port_buffer: 50kB, trim: {}, "
+                     "ecn: {min: 10kB, max: 40kB, probability: 1, at: dequeue}}"}
+EXPERTS = {"traffic.training_step": "{forward: 100us, microbatches: 1, tensor: {ranks: 8}, "
+                                    "data: {size: 64kB}, expert: {ranks: 32, size: 512kB}}"}
 
 
 def cut(duration: str, **more: str) -> dict[str, str]:
@@ -80,7 +94,16 @@ CASES = {
                          MEGABYTES | {"programs": '[{run: [rdma, "{index}", "{flows}", --poll, 1]}]'}, 1),
     "rdma-rpcs": Case("100-byte RDMA writes, each on a new connection", RDMA,
                       {"traffic.sizes": "100B", "traffic.load": "0.01"}, 1),
-    "training-256": Case("a small training step on 256 NICs", "examples/training-16384.yaml", SMALL_STEP),
+    "training-256": Case("a small training step on 256 NICs", TRAINING, SMALL_STEP),
+    "training-narrow": Case("a sixteenth of the step on 512 NICs and one core", TRAINING, NARROW_STEP, 1),
+    "training-sprayed": Case("that with NSCC, sprayed and trimmed", TRAINING, NARROW_STEP | SPRAYED, 1),
+    "training-experts": Case("all-to-alls among 32 experts, on 512 NICs and one core", TRAINING,
+                             {"topology.fat_tree": NARROW_STEP["topology.fat_tree"]} | EXPERTS, 1),
+    "training-25ms": Case("the first 25 ms of the step on 16,384 NICs", TRAINING, {"stop": "25ms"},
+                          cut_short=True),
+    "training-tenth": Case("that step with a tenth of its sizes and times", TRAINING, TENTH_OF_STEP,
+                           long=True),
+    "training": Case("the whole step on 16,384 NICs", TRAINING, long=True),
     "step-256": Case("the flows of step_flows.py, given as traffic.file", REFERENCE,
                      {"topology.fat_tree": "{pods: 4, racks_per_pod: 4, hosts_per_rack: 16}",
                       "traffic": "{payload: reused}"}, long=True),

@@ -88,13 +88,18 @@ def run_to_end(command: list[str], cores: list[int], log: Path,
     return seconds, watched.result()
 
 
-def data_packets(folder: Path, payload_bytes: int) -> int:
+def data_packets(folder: Path, payload_bytes: int, cut_short: bool = False) -> int:
     """What the flows needed, so that retransmissions and control packets earn nothing."""
     with (folder / "flows.csv").open() as file:
         rows = csv.reader(file)
         size, fct = map(next(rows).index, ("bytes", "fct_ns"))
-        return sum(-(-int(row[size]) // payload_bytes) if row[fct] else sys.exit("some flows did not finish")
-                   for row in rows)
+        packets = 0
+        for row in rows:
+            if row[fct]:
+                packets += -(-int(row[size]) // payload_bytes)
+            elif not cut_short:
+                sys.exit("some flows did not finish")
+        return packets
 
 
 def measure(case: Case, build: Path, options: list[str], timeline_s: float | None) -> Measurement:
@@ -109,7 +114,7 @@ def measure(case: Case, build: Path, options: list[str], timeline_s: float | Non
         wall_s, memory_gb = run_to_end(command, cores, log, lambda run: watch_memory(run, folder, timeline_s))
         verify_s, _ = run_to_end([program, "verify", str(folder)], cores, log)
         summary = json.loads((folder / "summary.json").read_text())
-        packets = data_packets(folder, case.payload_bytes)
+        packets = data_packets(folder, case.payload_bytes, case.cut_short)
         return Measurement(wall_s, summary["setup_s"], verify_s, summary["cpu_s"], memory_gb, packets,
                            summary["digest"])
 
