@@ -5,13 +5,13 @@
 #include <deque>
 #include <memory>
 
+#include "base/spin_lock.hpp"
 #include "engine/agenda.hpp"
 #include "engine/bodies.hpp"
 #include "engine/census_taker.hpp"
 #include "engine/engine.hpp"
 #include "engine/horizon_tracker.hpp"
 #include "engine/inbox.hpp"
-#include "engine/spin_lock.hpp"
 #include "fabric/host_link.hpp"
 #include "fabric/switch_element.hpp"
 

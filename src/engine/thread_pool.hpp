@@ -18,8 +18,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/spin_lock.hpp"
 #include "engine/cores.hpp"
-#include "engine/spin_lock.hpp"
 
 namespace slowlight {
 

@@ -41,7 +41,7 @@ Bytes TranslationCache::serve(const translate::Asker& asker, ByteView message) {
   const auto answer = [&] {
     return Bytes(bytes_of(translator_->serve(asker, request, message.substr(sizeof request), read_blob)));
   };
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(lock_);
   if (request.generation != generation_) return Bytes(bytes_of(translation::Reply{}));
   try {
     if (drop_odds_ == 0 || drops_.below(drop_odds_) != 0) return answer();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/random.hpp"
+#include "base/spin_lock.hpp"
 #include "files/file_cache.hpp"
 #include "supervisor/process/block.hpp"
 #include "translate/translator.hpp"
@@ -42,7 +43,8 @@ class TranslationCache {
   // SLOWLIGHT_TEST_DROP_CACHE=N has it emptied before one request in N.
   const uint64_t drop_odds_;
 
-  std::mutex mutex_;  // guards the rest
+  // Guards the rest. Hosts that start side by side all ask for the same code, and most only look it up.
+  SpinLock lock_;
   Random drops_;
   uint64_t generation_ = 1;
   std::unique_ptr<translate::Translator> translator_;

@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "engine/spin_lock.hpp"
+#include "base/spin_lock.hpp"
 #include "transport/mesh.hpp"
 
 namespace slowlight::window {
