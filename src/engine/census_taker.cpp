@@ -15,7 +15,7 @@ CensusTaker::CensusTaker(Partition& partition, ThreadPool& pool)
   const Topology& topology = layout.topology();
   stocks_.resize(topology.nodes().size() - topology.hosts());
   for (NodeId node = 0; node < topology.nodes().size(); ++node) {
-    first_cables_.push_back(topology.node(node).tier > Tier::kTor ? is_sent_here_.size() : kNotUpper);
+    first_cables_.push_back(layout.promises(topology.node(node).tier) ? is_sent_here_.size() : kNotUpper);
     if (first_cables_.back() == kNotUpper) continue;
     upper_switches_.push_back(node);
     for (const LinkId port : topology.links_of(node))
@@ -96,6 +96,7 @@ void CensusTaker::count_queues(ElementId id, Found& found) {
 
 void CensusTaker::count_group(GroupId id, Found& found) {
   const Grouping::Group& group = (*partition_.grouping)[id];
+  const bool promises = partition_.network.layout.promises(group.stage);
   const std::function note_lossy = [&](NodeId next, const Packet& packet) {
     found.lossy.emplace_back(next, packet);
   };
@@ -105,9 +106,9 @@ void CensusTaker::count_group(GroupId id, Found& found) {
     found.uncounted += each.upper_balance();
     if (!each.has_queued()) continue;
     if (lossless_ != UINT8_MAX) each.visit_leaving(~lossless_, note_lossy);
-    if (is_upper(group.stage)) count_queues(element, found);
+    if (promises) count_queues(element, found);
   }
-  if (!is_upper(group.stage) && lossless_ == UINT8_MAX) return;
+  if (!promises && lossless_ == UINT8_MAX) return;
   partition_.collect_mail(id);
   note_coming(found, [&](const auto& note) { partition_.groups[id].inbox.visit(note); });
 }
@@ -173,14 +174,14 @@ Census CensusTaker::take() {
 }
 
 bool CensusTaker::needs_joined(VirtualTime floor) {
-  const Layout& form = *partition_.network.form;
+  const Layout &layout = partition_.network.layout, &form = *partition_.network.form;
   bool pauses = false;
   for (GroupId id = 0; id < partition_.groups.size(); ++id) {
     const Grouping::Group& group = (*partition_.grouping)[id];
-    if (!is_upper(group.stage)) continue;
+    if (!layout.promises(group.stage)) continue;
     partition_.collect_mail(id);
     partition_.groups[id].inbox.visit([&](const Packet& packet) {
-      pauses |= packet.has(Packet::kPause) && is_upper(form.element(form.input(packet.to).from).stage);
+      pauses |= packet.has(Packet::kPause) && layout.promises(form.element(form.input(packet.to).from).stage);
     });
     for (const ElementId element : group.elements) pauses |= partition_.switches[element]->pauses_anybody();
   }

@@ -1,4 +1,5 @@
-// Counts a partition's packets for the promise of the upper switches (fabric/promiser.hpp).
+// Counts a partition's packets for the promise of the upper switches (fabric/promiser.hpp). Only those that
+// promise count as upper here.
 #pragma once
 
 #include <atomic>

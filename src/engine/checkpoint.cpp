@@ -75,7 +75,7 @@ void validate(const Partition& partition, ElementId id, const Chunk& chunk) {
 
 std::vector<Bytes> Engine::save(std::span<const ElementId> elements, PageStore& pages) {
   Partition& partition = *partition_;
-  CHECK(!partition.network.is_promising());
+  CHECK(!form().has_two_forms());
   ThreadPool& pool = *pool_;
   std::vector<Bytes> chunks(elements.size());
   std::vector<std::vector<Bytes*>> outputs(partition.groups.size());

@@ -39,6 +39,7 @@ void Engine::advance(VirtualTime cap, VirtualTime floor, const Imports& imports)
   if (shards_) return shards_->run(cap, floor, {});
   do {
     find_entries(floor);
+    if (holds_hosts_) hold_hosts();
     partition_->horizons->begin(cap, entries_);
   } while (!assigner_->run(cap));
   progress_.clear();
@@ -47,10 +48,11 @@ void Engine::advance(VirtualTime cap, VirtualTime floor, const Imports& imports)
 // Whole switches send on the cables that they hear on, so the groups that are fed are all that export. Those
 // behind them run a link or two ahead, on packets that the border will need only in the next window.
 bool Engine::advance_border(VirtualTime cap, VirtualTime floor, const Imports& imports) {
-  if (shards_ || !form().whole_switches()) {
+  if (shards_ || !form().whole_tors()) {
     advance(cap, floor, imports);
     return false;
   }
+  if (!form().whole_switches()) return advance_switches(cap, floor, imports);
   find_entries(floor);
   VirtualTime border_end = floor;
   for (const VirtualTime entry : entries_) {
@@ -68,6 +70,51 @@ bool Engine::advance_border(VirtualTime cap, VirtualTime floor, const Imports& i
   }
   advance(cap, floor);
   return false;
+}
+
+// Behind whole ToRs, the hosts' last step before an exchange makes packets that are needed only after it.
+bool Engine::advance_switches(VirtualTime cap, VirtualTime floor, const Imports& imports) {
+  holds_hosts_ = true;
+  advance(cap, floor, imports);
+  holds_hosts_ = false;
+  // As above, hosts that are put off must not be all that holds the next floor down.
+  const Grouping& grouping = *partition_->grouping;
+  VirtualTime hosts_next = kNever, switches_next = kNever;
+  Duration step{};
+  for (GroupId id = 0; id < grouping.size(); ++id) {
+    const bool is_hosts = grouping[id].stage == Stage::kHost;
+    VirtualTime& next = is_hosts ? hosts_next : switches_next;
+    next = std::min(next, partition_->nexts[id]);
+    if (is_hosts) step = std::max(step, grouping.distances_to(grouping[id].unit)[grouping[id].unit]);
+  }
+  if (hosts_next >= cap) return false;
+  if (switches_next - hosts_next <= step) return true;
+  advance(cap, floor);
+  return false;
+}
+
+// Lets hosts that border on no other partition go only as far as some switch needs them. No switch's horizon
+// or promise is then earlier than without this.
+void Engine::hold_hosts() {
+  const Grouping& grouping = *partition_->grouping;
+  const auto distance = [&](GroupId from, GroupId to) {
+    return grouping.distances_to(grouping[to].unit)[grouping[from].unit];
+  };
+  const auto is_held = [&](GroupId id) {
+    return grouping[id].stage == Stage::kHost && grouping[id].feed_delay_min == Grouping::kUnreachable;
+  };
+  std::vector<VirtualTime> needed(grouping.size());
+  for (GroupId to = 0; to < grouping.size(); ++to) {
+    if (is_held(to)) continue;
+    VirtualTime horizon = entries_[to];
+    for (GroupId from = 0; from < grouping.size(); ++from)
+      horizon = std::min(horizon, entries_[from] + distance(from, to));
+    for (GroupId from = 0; from < grouping.size(); ++from)
+      needed[from] = std::max(needed[from], horizon - distance(from, to));
+  }
+  for (GroupId id = 0; id < grouping.size(); ++id) {
+    if (is_held(id)) entries_[id] = needed[id];
+  }
 }
 
 void Engine::find_entries(VirtualTime floor) {
@@ -145,7 +192,13 @@ VirtualTime Engine::progress(ElementId local) const {
   return *known;
 }
 
-std::span<const uint64_t> Engine::work_ns() const { return partition_->work_ns; }
+std::span<const uint64_t> Engine::work_ns() const {
+  const Layout& layout = partition_->network.layout;
+  IdTable<ElementId, uint64_t>& work_ns = partition_->work_ns;
+  for (ElementId id = layout.first_rack_part(); id < work_ns.size(); ++id)
+    work_ns[layout.fed_by(id)] += std::exchange(work_ns[id], 0);
+  return work_ns;
+}
 
 unsigned Engine::threads() const { return partition_->options.threads; }
 

@@ -128,6 +128,7 @@ class Engine {
   void restore(ElementId id, ByteView bytes, PageReader& pages);
 
   // Wall nanoseconds spent on each element so far, shared out within a batch by packets. By ElementId.
+  // A rack part's count for the element that it feeds.
   std::span<const uint64_t> work_ns() const;
 
   unsigned threads() const;
@@ -141,6 +142,8 @@ class Engine {
                     const std::function<void()>& meanwhile = {});
 
  private:
+  bool advance_switches(VirtualTime cap, VirtualTime floor, const Imports& imports);
+  void hold_hosts();
   void find_entries(VirtualTime floor);
 
   std::unique_ptr<Partition> partition_;
@@ -150,6 +153,7 @@ class Engine {
   IdTable<ElementId, VirtualTime> remote_progress_;           // empty until one is set
   std::vector<VirtualTime> entries_;                          // by group, for the horizon tracker
   mutable std::vector<std::optional<VirtualTime>> progress_;  // by group, once asked for
+  bool holds_hosts_ = false;
 };
 
 }  // namespace slowlight

@@ -37,7 +37,7 @@ void hand_over_ports(Partition& partition, ElementId id, const Layout& next, std
 std::pair<SwitchElement&, uint32_t> find_heir(Partition& partition, LinkId link) {
   const Layout& form = *partition.network.form;
   if (link >= form.topology().links().size() || !partition.is_local(form.sender(link)) ||
-      !is_upper(form.element(form.sender(link)).stage))
+      !partition.network.layout.changes(form.element(form.sender(link)).stage))
     throw DecodeError("a port was handed to a partition that does not have it");
   return {*partition.switches[form.sender(link)], link - form.element(form.sender(link)).first_port};
 }
@@ -77,6 +77,7 @@ Census Engine::census() {
 Census Engine::survey(VirtualTime floor) {
   Partition& partition = *partition_;
   CHECK(partition.clock <= floor && floor <= next());
+  if (!partition.network.layout.has_promises()) return {};
   if (!partition.census_taker) partition.census_taker = std::make_unique<CensusTaker>(partition, *pool_);
   const bool needs_joined = partition.census_taker->needs_joined(floor);
   Census census = partition.census_taker->take();
@@ -92,7 +93,7 @@ std::vector<Handover> Engine::hand_over(const Layout& next, uint32_t partitions)
   std::vector<Handover> handovers(partitions);
   for (GroupId id = 0; id < partition.groups.size(); ++id) {
     const Grouping::Group& group = (*partition.grouping)[id];
-    if (!is_upper(group.stage)) continue;
+    if (!partition.network.layout.changes(group.stage)) continue;
     for (const ElementId element : group.elements) hand_over_ports(partition, element, next, handovers);
     GroupState& state = partition.groups[id];
     partition.collect_mail(id);
@@ -114,7 +115,7 @@ void Engine::take_over(const Layout& next, std::span<const Handover> handovers) 
   std::vector<ElementId> heirs;
   for (ElementId id{next.topology().hosts()}; id < partition.switches.size(); ++id) {
     if (!partition.is_local(id)) continue;
-    if (is_upper(next.element(id).stage)) {
+    if (partition.network.layout.changes(next.element(id).stage)) {
       partition.switches[heirs.emplace_back(id)] = make_switch_element(partition.network, id);
     } else {
       partition.switches[id]->aim_ports();
@@ -125,7 +126,7 @@ void Engine::take_over(const Layout& next, std::span<const Handover> handovers) 
   remote_progress_.clear();  // it relied on the old form's paths
   for (const Handover& handover : handovers) take_handover(partition, handover);
   for (const ElementId id : heirs) partition.set_wake(id, partition.switches[id]->end_adoptions());
-  partition.census_taker->open_books();
+  if (partition.census_taker) partition.census_taker->open_books();
 }
 
 }  // namespace slowlight

@@ -44,7 +44,7 @@ class GroupRun {
     const auto prefetch_rest = [&](size_t i) {
       if (i < slots.size()) elements[i]->prefetch();
     };
-    const bool has_census = partition_.network.layout.has_two_forms();
+    const bool has_census = partition_.network.layout.has_promises();
     prefetch_first(0);
     prefetch_first(1);
     prefetch_rest(0);

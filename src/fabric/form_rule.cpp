@@ -32,6 +32,7 @@ FormRule::FormRule(const Experiment& experiment, const Layout& layout, Duration 
 }
 
 VirtualTime FormRule::promise(const Census& census, VirtualTime floor) {
+  if (!layout_.has_promises()) return kNever;
   // An export that its receiver took in early is counted twice, which does no harm.
   if (is_split_ && static_cast<int64_t>(census.uncounted) > 0)
     throw BrokenSwitchPromise("a census", "missed packets", floor);

@@ -3,7 +3,9 @@
 //
 //   if (rule.wants_survey(floor)) { rule.on_survey(...); change the engines to rule.form(); }
 //   run a window whose cap is at most rule.open_window(floor);
-//   if (rule.is_split()) rule.on_census(...);
+//   if (rule.wants_census()) rule.on_census(...);
+//
+// Switches whose ports share nothing need no promise. They split at the first survey, which counts nothing.
 #pragma once
 
 #include "fabric/promiser.hpp"
@@ -16,6 +18,7 @@ class FormRule {
   FormRule(const Experiment& experiment, const Layout& layout, Duration skew_bound);
 
   bool is_split() const { return is_split_; }
+  bool wants_census() const { return is_split_ && layout_.has_promises(); }
   const Layout& form() const { return is_split_ ? layout_ : layout_.joined(); }
 
   // If so, no element is beyond the floor.

@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <set>
 
+#include "base/check.hpp"
 #include "experiment/experiment.hpp"
 #include "experiment/limits.hpp"
 
 namespace slowlight {
 namespace {
 
-// An element is a host, a core's end of a cable, or a half of a switch.
+// An element is a host, the upper end of a cable between switches, or a half of a switch.
 static_assert(kCablesMax + 2 * kSwitchesMax + kHostsMax < 1 << Layout::Exit::kElementBits);
 static_assert(Layout::Exit{.input = kSwitchPortsMax}.input == kSwitchPortsMax);
 
@@ -46,10 +47,10 @@ std::optional<Clos> pods_to_split_by(const Experiment& experiment, const Topolog
 
 }  // namespace
 
-Layout::Layout(const Experiment& experiment, const Topology& topology)
-    : Layout(experiment, topology, experiment.sync) {}
+Layout::Layout(const Experiment& experiment, const Topology& topology, Cut cut)
+    : Layout(experiment, topology, experiment.sync, cut) {}
 
-Layout::Layout(const Experiment& experiment, const Topology& topology, SyncMode sync)
+Layout::Layout(const Experiment& experiment, const Topology& topology, SyncMode sync, Cut cut)
     : topology_(topology),
       clos_(pods_to_split_by(experiment, topology, sync)),
       whole_tors_(!clos_ || ports_interact(experiment)),
@@ -65,33 +66,63 @@ Layout::Layout(const Experiment& experiment, const Topology& topology, SyncMode 
   }
   if (clos_) find_places(*clos_);
   add_elements();
-  for (ElementId id = 0; id < elements_.size(); ++id) connect(id);
-  for (NodeId id = 0; id < topology.nodes().size(); ++id) find_exits_into(id);
-  if (whole_tors_ == whole_switches_) return;
-  auto joined = std::make_shared<Layout>(*this);
-  joined->join();
-  joined_ = std::move(joined);
+  first_rack_part_ = ElementId(elements_.size());
+  can_be_cut_by_planes_ = sync == SyncMode::kCausal && clos_ && !place_table_ && pods() > 1;
+  CHECK(cut == Cut::kPods || can_be_cut_by_planes_);
+  if (cut == Cut::kPlanes) add_rack_parts();
+  if (cut == Cut::kPlanes || whole_tors_ != whole_switches_) {
+    auto joined = std::make_shared<Layout>(*this);
+    if (whole_tors_) {
+      joined->whole_switches_ = true;
+      joined->make_whole(Stage::kCoreDown);
+      joined->make_whole(Stage::kAggregationDown);
+    }
+    joined->connect_all();
+    joined_ = std::move(joined);
+  }
+  cut_ = cut;
+  if (cut == Cut::kPlanes) make_whole(Stage::kCoreDown);
+  for (ElementId id = first_rack_part_; id < elements_.size(); ++id)
+    give_ports(id, elements_[id].first_port, elements_[id].port_count);
+  connect_all();
+}
+
+// They have no ports yet.
+void Layout::add_rack_parts() {
+  const FatTree& tree = topology_.fat_tree().value();
+  const uint32_t ports = tree.aggregation_down_links() / tree.racks_per_pod;
+  for (ElementId id = 0; id < first_rack_part_; ++id) {
+    if (elements_[id].stage != Stage::kAggregationDown) continue;
+    for (uint32_t rack = 0; rack < tree.racks_per_pod; ++rack) {
+      Element part = elements_[id];
+      part.first_port = part.first_port + rack * ports;
+      part.port_count = ports;
+      part.rack = part.pod * tree.racks_per_pod + rack;
+      elements_.push_back(part);
+    }
+  }
+}
+
+void Layout::give_ports(ElementId id, LinkId first, uint32_t count) {
+  elements_[id].first_port = first;
+  elements_[id].port_count = count;
+  std::fill_n(senders_.begin() + first, count, id);
 }
 
 // An aggregation switch goes to its down ports. The cores are spread over the pods.
-void Layout::join() {
-  whole_switches_ = true;
-  std::vector<ElementId> occupied;
-  for (ElementId id = 0; id < elements_.size(); ++id) {
-    Element& element = elements_[id];
-    element.first_input = element.input_count = 0;
-    if (element.stage == Stage::kAggregationUp ||
-        (element.stage == Stage::kCoreDown && element.pod != element.node % pods()))
-      continue;
-    element.first_port = topology_.node(element.node).first_link;
-    element.port_count = topology_.node(element.node).link_count;
-    std::fill_n(senders_.begin() + element.first_port, element.port_count, id);
-    occupied.push_back(id);
+void Layout::make_whole(Stage stage) {
+  for (ElementId id = 0; id < first_rack_part_; ++id) {
+    const Element& element = elements_[id];
+    const Node& node = topology_.node(element.node);
+    if (element.stage == stage && (stage != Stage::kCoreDown || element.pod == element.node % pods()))
+      give_ports(id, node.first_link, node.link_count);
   }
-  inputs_ = {};
-  inputs_.shrink_to_fit();
-  for (const ElementId id : occupied) connect(id);
-  for (const ElementId id : occupied) find_exits_into(elements_[id].node);
+}
+
+Owners Layout::with_rack_parts(Owners placed) const {
+  for (ElementId id(placed.size()); id < elements_.size(); ++id)
+    placed.push_back(PartitionId{placed[fed_by(id)]});
+  return placed;
 }
 
 Layout::NicRange Layout::nics_below(NodeId id) const {
@@ -141,13 +172,6 @@ NicId Layout::nic_below(NodeId tor) const {
   return topology_.nic_on(topology_.link(topology_.node(tor).first_link).reverse);
 }
 
-// Only a ToR pauses a split switch, and the port that it means is the one toward its own hosts.
-Inlet Layout::pause_inlet(LinkId link) const {
-  const NodeId sender = topology_.link(link).from;
-  return exits_[link].toward(topology_.node(sender).tier == Tier::kTor ? places_.of(nic_below(sender))
-                                                                       : NicId{0});
-}
-
 void Layout::add_elements() {
   const auto add_each = [&](Tier tier, Stage stage, auto has_port, uint32_t pod = kNowhere) {
     for (NodeId id{tier == Tier::kHost ? 0 : topology_.hosts()}; id < topology_.nodes().size(); ++id) {
@@ -191,20 +215,31 @@ void Layout::add_element(NodeId id, Stage stage, uint32_t pod, const auto& has_p
   if (element.port_count != 0) elements_.push_back(element);
 }
 
-// Input i of an element is the reverse of its node's link i. An up element has only those from below. Where a
-// graph lists another link among them, its place repeats the first of them, and nothing arrives there.
+void Layout::connect_all() {
+  for (const Link& port : topology_.links()) inputs_.push_back({port.reverse, senders_[port.reverse]});
+  for (ElementId id = 0; id < elements_.size(); ++id) connect(id);
+  for (NodeId id = 0; id < topology_.nodes().size(); ++id) find_exits_into(id);
+}
+
+// Input i of an element is the reverse of its node's link i. Up ports that nobody can pause have only those
+// from below. Where a graph lists another link among them, its place repeats the first of them, and nothing
+// arrives there.
 void Layout::connect(ElementId id) {
   Element& element = elements_[id];
   std::span<const LinkId> links = topology_.links_of(element.node);
-  const bool up = element.stage == Stage::kTorUp || element.stage == Stage::kAggregationUp;
+  element.first_input = links.front();
+  if (senders_[element.first_port] != id) return;
+  const bool up =
+      element.stage == Stage::kTorUp || (element.stage == Stage::kAggregationUp && changes(Stage::kCoreDown));
   const auto feeds = [&](LinkId link) { return !up || !rises(link); };
   while (!feeds(links.back())) links = links.first(links.size() - 1);
-  element.first_input = inputs_.size();
   element.input_count = links.size();
   if (element.input_count > kSwitchPortsMax) {
     throw InputError("{} has {} ports, and the limit is {}.\nSpread them over more switches.",
                      topology_.name(element.node), element.input_count, kSwitchPortsMax);
   }
+  if (std::ranges::all_of(links, feeds)) return;
+  element.first_input = inputs_.size();
   for (const LinkId port : links) {
     const LinkId link = topology_.link(feeds(port) ? port : *std::ranges::find_if(links, feeds)).reverse;
     inputs_.push_back({link, senders_[link]});
@@ -215,17 +250,18 @@ void Layout::find_exits_into(NodeId id) {
   const std::span<const LinkId> links = topology_.links_of(id);
   std::set<ElementId> parts;  // the up ports before the down ports, or a top switch's by pod
   for (const LinkId link : links) parts.insert(senders_[link]);
-  const int64_t first = *parts.begin(), last = *parts.rbegin();
+  const int64_t first = *parts.begin(), second = *std::next(parts.begin(), parts.size() > 1);
   const bool is_top = elements_[*parts.begin()].stage == Stage::kCoreDown;
   for (uint32_t input = 0; input < links.size(); ++input) {
     Exit& exit =
-        exits_[topology_.link(links[input]).reverse] = {.element = is_top ? first : last, .input = input};
+        exits_[topology_.link(links[input]).reverse] = {.element = is_top ? first : second, .input = input};
     if (parts.size() == 1) continue;
     if (is_top) {
-      exit.stride = *std::next(parts.begin()) - first;
-      exit.pod_hosts = NicDivisor(pod_places_).packed();
-    } else if (!rises(links[input])) {
-      exit.stride = first - last;
+      exit.stride = second - first;
+      exit.part_hosts = NicDivisor(pod_places_).packed();
+    } else if (!rises(links[input]) || parts.size() > 2) {
+      exit.stride = first - second;
+      if (parts.size() > 2) exit.part_hosts = NicDivisor(topology_.fat_tree()->hosts_per_rack).packed();
       const NicRange below = places_below(id);
       exit.first_below = below.first.number;
       exit.hosts_below = below.count;

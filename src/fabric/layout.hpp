@@ -10,6 +10,11 @@
 // with the same elements: this layout, and joined(), in which one part of each has all its ports. They run
 // split while they can promise that it makes no difference (promiser.hpp).
 //
+// That is the cut by pods. A fat tree of three tiers can also be cut by planes: the cores are whole, and an
+// aggregation switch's down ports are one *rack part* for each rack. So each of its ports can lie with the
+// switch that it feeds. Rack parts come after all other elements, and are vacant in joined(). Placements and
+// checkpoints leave them out, and so are the same under both cuts. See journal/cut-by-planes.md.
+//
 // The sender of a packet decides which element of the next switch gets it.
 #pragma once
 
@@ -32,6 +37,8 @@ enum class SyncMode : uint8_t;
 // A whole switch has the `Down` stage of its tier. The split top of a Clos of two tiers counts as cores.
 enum class Stage : uint8_t { kHost, kTorUp, kAggregationUp, kCoreDown, kAggregationDown, kTorDown };
 
+enum class Cut : uint8_t { kPods, kPlanes };
+
 // Whether it is above the ToRs.
 constexpr bool is_upper(Stage stage) { return stage > Stage::kTorUp && stage < Stage::kTorDown; }
 
@@ -43,7 +50,7 @@ struct Element {
   Stage stage = Stage::kHost;
   LinkId first_port = 0;  // it sends on these links; in a graph, on those of them whose sender() it is
   uint32_t port_count = 0;
-  uint32_t first_input = 0;  // in Layout::inputs()
+  uint32_t first_input = 0;  // in the layout's list
   uint32_t input_count = 0;
 
   // Where it belongs, as far as the topology says; otherwise kNowhere. A whole core has no pod.
@@ -59,28 +66,53 @@ struct Input {
 class Layout {
  public:
   // `topology` must outlive the layout. Throws InputError if a switch has too many ports.
-  Layout(const Experiment& experiment, const Topology& topology);
-  Layout(const Experiment& experiment, const Topology& topology, SyncMode sync);  // in place of its own
+  Layout(const Experiment& experiment, const Topology& topology, Cut cut = Cut::kPods);
+  // With this `sync` in place of its own.
+  Layout(const Experiment& experiment, const Topology& topology, SyncMode sync, Cut cut = Cut::kPods);
 
   const Topology& topology() const { return topology_; }
   bool whole_switches() const { return whole_switches_; }
   bool whole_tors() const { return whole_tors_; }
   uint32_t pods() const { return clos_ ? clos_->pods : 0; }  // that the top switches are split by
 
+  bool can_be_cut_by_planes() const { return can_be_cut_by_planes_; }
+  Cut cut() const { return cut_; }
+
   // The form in which engines start and are saved. It is this layout itself if there is only one.
   bool has_two_forms() const { return joined_ != nullptr; }
   const Layout& joined() const { return joined_ ? *joined_ : *this; }
 
-  // Ordered by stage, and in a fat tree within a stage by pod.
+  // Whether some switches are split although their ports interact, and whether those of a stage or tier are.
+  bool has_promises() const { return has_two_forms() && whole_tors_; }
+  bool promises(Stage stage) const { return has_promises() && changes(stage); }
+  bool promises(Tier tier) const {
+    return tier > Tier::kTor && promises(tier == Tier::kCore ? Stage::kCoreDown : Stage::kAggregationDown);
+  }
+
+  // Whether the elements of a stage are made anew when the form changes.
+  bool changes(Stage stage) const {
+    return is_upper(stage) && !(stage == Stage::kCoreDown && cut_ == Cut::kPlanes && whole_tors_);
+  }
+
+  // The elements from this one on are rack parts. Each lies with the element that it feeds.
+  ElementId first_rack_part() const { return first_rack_part_; }
+  ElementId fed_by(ElementId rack_part) const {
+    return ElementId(exits_[elements_[rack_part].first_port].element);
+  }
+  Owners with_rack_parts(Owners placed) const;
+
+  // Ordered by stage, but for rack parts, and in a fat tree within a stage by pod.
   const IdTable<ElementId, Element>& elements() const { return elements_; }
   const Element& element(ElementId id) const { return elements_[id]; }
 
   // The edges of the element graph, by receiver. Parallel links give parallel edges.
-  std::span<const Input> inputs() const { return inputs_; }
   std::span<const Input> inputs_of(ElementId id) const {
-    return inputs().subspan(elements_[id].first_input, elements_[id].input_count);
+    return std::span(inputs_).subspan(elements_[id].first_input, elements_[id].input_count);
   }
-  const Input& input(Inlet inlet) const { return inputs_of(inlet.element())[inlet.input()]; }
+  // Its link is the same in both forms, even if the element is vacant in this one.
+  const Input& input(Inlet inlet) const {
+    return inputs_[elements_[inlet.element()].first_input + inlet.input()];
+  }
 
   // The element that sends on a link.
   ElementId sender(LinkId link) const { return senders_[link]; }
@@ -110,20 +142,21 @@ class Layout {
     static constexpr int kElementBits = 21;
 
     int64_t element : kElementBits + 1 = 0;
-    int64_t stride : kElementBits + 1 = 0;             // in a split switch: from one element to the next
+    int64_t stride : kElementBits + 1 = 0;             // to the up ports, or a core's next part
     uint64_t hosts_below : kHostBits + 1 = kHostsMax;  // if that is no core
     int64_t rail : 1 = 0;                              // -1 if it is a rail's ToR
     uint64_t first_below : kNicBits = 0;
     uint64_t input : 16 = 0;
-    uint64_t pod_hosts : NicDivisor::kBits = 0;  // if it is a core
+    uint64_t part_hosts : NicDivisor::kBits = 0;  // below each part of a core, or each rack part
 
     // `destination` is a place.
     Inlet toward(NicId destination) const {
       const NicRange below{NicId(first_below), static_cast<uint32_t>(hosts_below),
                            static_cast<uint32_t>(rail) | (kHostsMax - 1)};
-      const uint32_t steps =
-          NicDivisor::unpack(pod_hosts).divide(host_of(destination)) + !below.contains(destination);
-      return Inlet::of(ElementId(element + steps * stride), input);
+      const int64_t down = NicDivisor::unpack(part_hosts).divide(below.place_of(destination)) *
+                           (hosts_below == kHostsMax ? stride : 1);
+      const int64_t is_below = -int64_t{below.contains(destination)};  // without a branch
+      return Inlet::of(ElementId(element + ((down & is_below) | (stride & ~is_below))), input);
     }
   };
   const Exit& exit(LinkId link) const { return exits_[link]; }
@@ -138,7 +171,9 @@ class Layout {
   Places places() const { return places_; }
 
   // Where a packet or a pause frame on this link arrives.
-  Inlet pause_inlet(LinkId link) const;
+  Inlet pause_inlet(LinkId link) const {
+    return Inlet::of(senders_[topology_.link(link).reverse], exits_[link].input);
+  }
   Inlet inlet(LinkId link, const Packet& packet) const {
     return packet.has(Packet::kPause) ? pause_inlet(link)
                                       : exits_[link].toward(places_.of(packet.destination));
@@ -153,9 +188,12 @@ class Layout {
   void find_places(const Clos& clos);
   void add_elements();
   void add_element(NodeId id, Stage stage, uint32_t pod, const auto& has_port);
+  void add_rack_parts();
+  void give_ports(ElementId id, LinkId first, uint32_t count);
+  void make_whole(Stage stage);
+  void connect_all();
   void connect(ElementId id);
   void find_exits_into(NodeId id);
-  void join();
 
   const Topology& topology_;
   std::optional<Clos> clos_;  // if switches are ever split
@@ -164,10 +202,13 @@ class Layout {
   uint32_t pod_places_ = 0;
   bool whole_tors_;
   bool whole_switches_;
+  bool can_be_cut_by_planes_ = false;
+  Cut cut_ = Cut::kPods;  // of this form
+  ElementId first_rack_part_ = 0;
   std::shared_ptr<const Layout> joined_;
   std::array<Duration, 4> latencies_{};  // by tier
   IdTable<ElementId, Element> elements_;
-  std::vector<Input> inputs_;
+  std::vector<Input> inputs_;  // by the link that is their reverse, and then those of up ports
   IdTable<LinkId, ElementId> senders_;
   IdTable<LinkId, Duration> delays_;
   IdTable<LinkId, Exit> exits_;

@@ -17,9 +17,9 @@ struct Network {
         topology(layout.topology()),
         faults(experiment.faults, topology, experiment.seed) {}
 
-  // Whether the upper switches rely on their promise.
-  bool is_promising() const { return form->has_two_forms(); }
-  bool is_promising(ElementId id) const { return is_promising() && is_upper(layout.element(id).stage); }
+  // Whether any switch, and whether this element, relies on its promise.
+  bool is_promising() const { return form->has_promises(); }
+  bool is_promising(ElementId id) const { return form->promises(layout.element(id).stage); }
 
   const Experiment& experiment;
   const Layout& layout;

@@ -11,13 +11,12 @@ bool PlainSwitch::suffices(const Network& network, ElementId id) {
   const PortSettings& port = tier.port(network.topology.link(element.first_port).rate);
   const MeasureSettings& measure = network.experiment.measure;
   if (coupling_of(tier, {&port, 1}) != 0 || measure.busiest != 0) return false;
-  for (LinkId link = element.first_port; link < element.first_port + element.port_count; ++link) {
-    if (network.faults.touches(link) || std::ranges::binary_search(measure.ports, link) ||
-        std::ranges::binary_search(measure.pcap_ports, link))
-      return false;
-  }
-  return std::ranges::none_of(network.layout.inputs_of(id),
-                              [&](const Input& input) { return network.faults.touches(input.link); });
+  // By the whole switch, so that a port has the same kind of state in every form.
+  return std::ranges::none_of(network.topology.links_of(element.node), [&](LinkId link) {
+    return network.faults.touches(link) || network.faults.touches(network.topology.link(link).reverse) ||
+           std::ranges::binary_search(measure.ports, link) ||
+           std::ranges::binary_search(measure.pcap_ports, link);
+  });
 }
 
 PlainSwitch::PlainSwitch(Network& network, ElementId id)
@@ -116,11 +115,19 @@ VirtualTime PlainSwitch::load(ByteView state) {
   const auto busy_until =
       state.empty() ? std::vector<VirtualTime>(ports_.size()) : decode<std::vector<VirtualTime>>(state);
   require_fit(busy_until.size() == ports_.size() && std::ranges::all_of(busy_until, is_time));
+  for (size_t index = 0; index < ports_.size(); ++index) ports_[index].busy_until = busy_until[index];
+  return end_adoptions();
+}
+
+Bytes PlainSwitch::save_port(uint32_t port) { return encode(ports_[port].busy_until); }
+
+void PlainSwitch::adopt_port(uint32_t port, ByteView state) {
+  require_fit(is_time(ports_[port].busy_until = decode<VirtualTime>(state)));
+}
+
+VirtualTime PlainSwitch::end_adoptions() {
   VirtualTime wake = kNever;
-  for (size_t index = 0; index < ports_.size(); ++index) {
-    ports_[index].busy_until = busy_until[index];
-    if (ports_[index].occupied != 0) wake = std::min(wake, busy_until[index]);
-  }
+  for (const SwitchPort& port : ports_) wake = std::min(wake, port.next_start());
   return wake;
 }
 

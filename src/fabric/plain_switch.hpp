@@ -17,6 +17,9 @@ class PlainSwitch final : public SwitchElement {
   VirtualTime run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) override;
   Bytes save(VirtualTime now) override;
   VirtualTime load(ByteView state) override;
+  Bytes save_port(uint32_t port) override;
+  void adopt_port(uint32_t port, ByteView state) override;
+  VirtualTime end_adoptions() override;
 
  private:
   // Leaves each port's packets in the workspace's sorter.

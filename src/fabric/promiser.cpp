@@ -29,7 +29,7 @@ Promiser::Promiser(const SwitchSettings& settings, const Layout& layout)
 
   for (NodeId node{topology_.hosts()}; node < topology_.nodes().size(); ++node) {
     const TierSettings& tier = settings.of(topology_, node);
-    if (topology_.node(node).tier == Tier::kTor || !(coupling_of(tier) & kSharesBuffer)) continue;
+    if (!layout.promises(topology_.node(node).tier) || !(coupling_of(tier) & kSharesBuffer)) continue;
     std::map<Feed, uint32_t> feeds;
     for (const LinkId port : topology_.links_of(node)) {
       const LinkId id = topology_.link(port).reverse;

@@ -1,5 +1,6 @@
 // Finds how long no switch above the ToRs can refuse a packet or pause a sender, whatever the hosts do.
 //
+// Under the cut by planes the cores stay whole, and only the aggregation switches are asked.
 // Until then its ports do not affect each other, so it may run split (layout.hpp). The bound takes the
 // packets that a census has found, adds all that each input can still carry, and lets nothing leave.
 // journal/promises-of-switches.md has the proof. No I/O: partitions that give it the same census agree.
@@ -71,7 +72,7 @@ class Promiser {
 
   const Topology& topology_;
   uint8_t lossless_;
-  std::vector<Kind> kinds_;  // of the switches above the ToRs that share a buffer
+  std::vector<Kind> kinds_;  // of the switches that promise, and share a buffer
 
   VirtualTime floor_;
   decltype(Census::reached) reached_;

@@ -22,11 +22,10 @@ SwitchElement::SwitchElement(Network& network, ElementId id)
   ports_.reserve(element.port_count);
   for (uint32_t port = 0; port < element.port_count; ++port) {
     ports_.emplace_back(*network.form, first_port_ + port);
-    if (network.layout.has_two_forms() &&
-        network.topology.node(network.topology.link(first_port_ + port).to).tier > Tier::kTor)
+    if (network.layout.promises(network.topology.node(network.topology.link(first_port_ + port).to).tier))
       ports_to_upper_.push_back(port);
   }
-  counts_as_upper_ = network.layout.has_two_forms() && is_upper(element.stage);
+  counts_as_upper_ = network.layout.promises(element.stage);
   received_.resize(element.input_count);
 }
 

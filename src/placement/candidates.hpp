@@ -13,6 +13,12 @@ std::vector<Owners> divide_fat_tree(const Layout& layout, std::span<const double
                                     std::span<const double> loads);
 std::vector<Owners> divide_graph(const Layout& layout, std::span<const double> capacities,
                                  std::span<const double> loads);
+// Keeps each rack and each plane of a fat tree whole. A partition's racks are neighbours, unless they are
+// `dealt`: from pods that lie far apart.
+Owners divide_by_planes(const Layout& layout, std::span<const double> capacities,
+                        std::span<const double> loads, bool dealt);
+bool keeps_racks_and_planes(const Layout& layout, const Owners& owners);
+
 // Hands pods, racks or single elements of the slowest partitions to the fastest, and leaves the rest.
 std::vector<Owners> divide_by_shedding(const Layout& layout, const Placement& placement,
                                        std::span<const double> capacities, std::span<const double> loads);

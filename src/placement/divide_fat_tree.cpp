@@ -1,4 +1,6 @@
+#include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "placement/candidates.hpp"
 
@@ -41,7 +43,49 @@ Owners divide(const Layout& layout, std::span<const double> capacities, std::spa
   return owners;
 }
 
+// The racks are numbered first, and then the planes.
+uint32_t rack_or_plane(const FatTree& tree, const Element& element) {
+  return element.rack != kNowhere ? element.rack : tree.pods * tree.racks_per_pod + element.plane;
+}
+
 }  // namespace
+
+// The racks stand in a row, with the planes at even distances among them, and each partition gets a stretch.
+Owners divide_by_planes(const Layout& layout, std::span<const double> capacities,
+                        std::span<const double> loads, bool dealt) {
+  const FatTree& tree = layout.topology().fat_tree().value();
+  const uint32_t racks = tree.pods * tree.racks_per_pod;
+  std::vector<std::pair<double, uint32_t>> row;
+  for (uint32_t rack = 0; rack < racks; ++rack) {
+    const uint32_t in_pod = rack % tree.racks_per_pod;
+    const uint32_t shift = dealt ? in_pod * std::max(tree.pods / tree.racks_per_pod, 1U) : 0;
+    row.emplace_back((rack + shift * tree.racks_per_pod) % racks + 0.5, rack);
+  }
+  for (uint32_t plane = 0; plane < tree.planes(); ++plane)
+    row.emplace_back((plane + 0.5) * racks / tree.planes(), racks + plane);
+  std::ranges::sort(row);
+  std::vector<uint32_t> places(row.size());
+  for (uint32_t place = 0; place < row.size(); ++place) places[row[place].second] = place;
+
+  std::vector<double> row_loads(row.size());
+  for (ElementId id = 0; id < loads.size(); ++id)
+    row_loads[places[rack_or_plane(tree, layout.element(id))]] += loads[id];
+  const std::vector<PartitionId> stretches = deal(row_loads, capacities);
+  Owners owners;
+  for (const Element& element : layout.elements())
+    owners.push_back(stretches[places[rack_or_plane(tree, element)]]);
+  return owners;
+}
+
+bool keeps_racks_and_planes(const Layout& layout, const Owners& owners) {
+  const FatTree& tree = layout.topology().fat_tree().value();
+  std::vector<std::optional<PartitionId>> known(tree.pods * tree.racks_per_pod + tree.planes());
+  for (ElementId id = 0; id < owners.size(); ++id) {
+    const auto before = std::exchange(known[rack_or_plane(tree, layout.element(id))], owners[id]);
+    if (before && *before != owners[id]) return false;
+  }
+  return true;
+}
 
 std::vector<PartitionId> deal(std::span<const double> loads, std::span<const double> capacities) {
   double load_left = std::reduce(loads.begin(), loads.end());

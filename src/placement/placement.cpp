@@ -24,6 +24,10 @@ constexpr Duration kCausalBoundMin = 32us;
 constexpr double kExchangeCost = 0.5, kCausalExchangeCost = 1;
 constexpr double kFinerCost = 1.08;
 
+// From so many partitions on, a moving load gains more by dealt racks than by whole pods with twice their
+// stride. See journal/cut-by-planes.md.
+constexpr uint32_t kDealtFrom = 4;
+
 // In units of a busy host.
 constexpr double kIdleHostLoad = 0.01;
 constexpr double kPortLoad = 0.03;
@@ -47,6 +51,29 @@ Duration way_through_pod(const Layout& layout) {
   return way;
 }
 
+// A link with no latency still takes the time to send a frame.
+Duration lookahead_of(const Layout& layout, LinkId link) {
+  const Duration latency = layout.topology().link(link).latency;
+  return latency > Duration::zero() ? latency : layout.delay(link);
+}
+
+// Under the cut by planes, a packet crosses once on its way between two racks of a pod, and twice between
+// pods. Each crossing gains its share of the way.
+void try_planes(const Layout& layout, Placement& placement) {
+  if (!layout.can_be_cut_by_planes() || !keeps_racks_and_planes(layout, placement.owners)) return;
+  const Topology& topology = layout.topology();
+  const Duration host = layout.whole_tors() ? Duration{} : lookahead_of(layout, 0);
+  const Duration rack = lookahead_of(layout, topology.links_of(topology.tor(0)).back());
+  const Duration core = lookahead_of(layout, LinkId(topology.links().size() - 1));
+  const Duration least = std::min(rack, core);
+  const Duration stride =
+      std::min({2 * (host + rack), host + rack + core, causal_bound(topology, least) / 2});
+  if (stride <= placement.stride) return;
+  placement.lookahead = least;
+  placement.stride = stride;
+  placement.cut = Cut::kPlanes;
+}
+
 // Under causal sync, a packet's whole way through a partition is gained in one exchange: six links if only
 // pods are apart, and two if racks are. Whole ToRs make that four and one. Whole switches feed each other
 // both ways, as do a host and its switch, and gain nothing.
@@ -57,8 +84,7 @@ Placement judge(const Layout& layout, uint32_t partitions, Owners owners, SyncMo
   for (ElementId element = 0; element < owners.size(); ++element) {
     for (const Input& input : layout.inputs_of(element)) {
       if (owners[input.from] == owners[element]) continue;
-      const Duration latency = topology.link(input.link).latency;
-      least = std::min(least, latency > Duration::zero() ? latency : layout.delay(input.link));
+      least = std::min(least, lookahead_of(layout, input.link));
       whole_pods &= layout.element(element).stage == Stage::kCoreDown;
       whole_racks &= std::min(element, input.from) >= topology.hosts();
     }
@@ -66,7 +92,7 @@ Placement judge(const Layout& layout, uint32_t partitions, Owners owners, SyncMo
   Placement placement{partitions, std::move(owners), least, sync, least};
   if (sync == SyncMode::kStrict || layout.whole_switches() || !whole_racks) return placement;
   if (!layout.whole_tors()) placement.stride = 2 * least;
-  if (!whole_pods) return placement;
+  if (!whole_pods) return try_planes(layout, placement), placement;
   // The stages lie a stride apart, and each gains another within the bound.
   placement.stride = std::max(least, std::min(way_through_pod(layout), causal_bound(topology, least) / 2));
   return placement;
@@ -152,21 +178,28 @@ double Placement::imbalance(std::span<const double> capacities, std::span<const 
 }
 
 Placement place(const Layout& layout, std::span<const double> capacities, std::span<const double> loads,
-                SyncMode sync) {
+                SyncMode sync, bool is_moving) {
   CHECK(loads.size() == layout.elements().size() && std::ranges::min(capacities) > 0);
   const auto partitions = static_cast<uint32_t>(capacities.size());
   if (partitions == 1)
     return {.owners = Owners(loads.size()), .sync = sync, .stride = settle_time(layout.topology())};
 
   std::vector<Placement> candidates;
+  std::optional<Placement> by_planes;
+  if (sync == SyncMode::kCausal && layout.can_be_cut_by_planes())
+    by_planes = judge(layout, partitions, divide_by_planes(layout, capacities, loads, is_moving), sync);
   if (sync == SyncMode::kCausal && layout.pods() > 1 && partitions < 2 * layout.pods()) {
     const auto divide = partitions <= layout.pods() ? divide_by_pods : whole_pods_on_fewer;
     candidates.push_back(judge(layout, partitions, divide(layout, capacities, loads), sync));
   }
+  if (by_planes) candidates.push_back(*by_planes);
   for (Owners& owners :
        (layout.topology().fat_tree() ? divide_fat_tree : divide_graph)(layout, capacities, loads))
     candidates.push_back(judge(layout, partitions, std::move(owners), sync));
-  return best_of(candidates, capacities, loads);
+  const Placement& best = best_of(candidates, capacities, loads);
+  const bool is_worth_dealing = is_moving && partitions >= kDealtFrom && by_planes &&
+                                best.stride > by_planes->stride && best.stride <= 2 * by_planes->stride;
+  return is_worth_dealing ? *by_planes : best;
 }
 
 Placement relieve(const Layout& layout, const Placement& placement, std::span<const double> capacities,
@@ -201,6 +234,15 @@ std::vector<double> expected_loads(const Experiment& experiment, const Layout& l
   for (ElementId id{hosts}; id < loads.size(); ++id)
     loads[id] = mean * kPortLoad * layout.element(id).port_count;
   return loads;
+}
+
+bool has_moving_load(const Experiment& experiment) {
+  const auto passes_on = [](const CollectivePhase& phase) {
+    return phase.first_sender != phase.first_receiver;
+  };
+  return experiment.traffic && std::ranges::any_of(experiment.traffic->collectives, [&](const auto& job) {
+           return std::ranges::any_of(job.phases, passes_on);
+         });
 }
 
 Duration settle_time(const Topology& topology) {

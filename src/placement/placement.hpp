@@ -23,6 +23,7 @@ struct Placement {
 
   SyncMode sync = SyncMode::kStrict;  // that it was made for
   Duration stride{};                  // the virtual time that a busy exchange is likely to gain
+  Cut cut = Cut::kPods;               // that gains most under these owners
 
   // Both ascending.
   std::vector<ElementId> elements_of(PartitionId partition) const;
@@ -34,14 +35,14 @@ struct Placement {
   // The slowest partition's time over what a perfect spread would take: 1 or more. See place().
   double imbalance(std::span<const double> capacities, std::span<const double> loads) const;
 
-  void serialize(auto& archive) { archive(partitions, owners, lookahead, sync, stride); }
+  void serialize(auto& archive) { archive(partitions, owners, lookahead, sync, stride, cut); }
 };
 
 // `capacities` has one entry for each partition, in any unit: threads times speed. `loads` is the work of
 // each element, in any unit. Any number of partitions will do; those beyond the hosts stay empty. Under
-// causal sync so may those beyond the pods.
+// causal sync so may those beyond the pods. For `is_moving`, see has_moving_load().
 Placement place(const Layout& layout, std::span<const double> capacities, std::span<const double> loads,
-                SyncMode sync = SyncMode::kStrict);
+                SyncMode sync = SyncMode::kStrict, bool is_moving = false);
 
 // Evens out a placement under measured `loads`, with a window no shorter. What an element will cost on
 // another machine is a guess, so it moves as few as it can.
@@ -53,6 +54,10 @@ uint32_t grid_row(const Topology& topology, uint32_t partitions);
 
 // What each element is likely to cost, judging by the programs and the traffic.
 std::vector<double> expected_loads(const Experiment& experiment, const Layout& layout);
+
+// Whether the busy hosts are now here and now there, as the stages of a pipeline are. An even share of
+// `expected_loads` then makes no window even.
+bool has_moving_load(const Experiment& experiment);
 
 // How far the clocks of two partitions may differ: the lookahead, or more with `sync: causal`.
 Duration skew_bound(const Experiment& experiment, const Topology& topology, const Placement& placement);

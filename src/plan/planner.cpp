@@ -65,8 +65,7 @@ class Predictor {
                           ? loads_
                           : placement::expected_loads(trial, layout_)) {
     for (const Sample& sample : plan.samples)
-      shapes_.push_back(
-          partitioning_of(layout_, experiment.sync, sample.machines, sample_loads_, sample_loads_));
+      shapes_.push_back(partitioning_of(experiment, layout_, sample.machines, sample_loads_, sample_loads_));
     model_.emplace(plan.samples, shapes_);
   }
 
@@ -80,7 +79,7 @@ class Predictor {
                  : std::abs(std::log2(sample.machines) - std::log2(machines));
     };
     const auto nearest = std::ranges::min_element(plan_.samples, {}, distance);
-    Partitioning shape = partitioning_of(layout_, experiment_.sync, machines, loads_, sample_loads_);
+    Partitioning shape = partitioning_of(experiment_, layout_, machines, loads_, sample_loads_);
     shape.follow(*nearest, shapes_[nearest - plan_.samples.begin()]);
     const WindowCost window = model_->window(shape, threads, network);
 
@@ -119,15 +118,17 @@ class Predictor {
 
 }  // namespace
 
-Partitioning partitioning_of(const Layout& layout, SyncMode sync, uint32_t machines,
+Partitioning partitioning_of(const Experiment& experiment, const Layout& layout, uint32_t machines,
                              std::span<const double> placed_by, std::span<const double> loads) {
   const std::vector<double> capacities(machines, 1);
-  const placement::Placement placement = placement::place(layout, capacities, placed_by, sync);
+  const placement::Placement placement = placement::place(layout, capacities, placed_by, experiment.sync,
+                                                          placement::has_moving_load(experiment));
+  const Layout form(experiment, layout.topology(), placement.cut);
+  const Owners owners = form.with_rack_parts(placement.owners);
   std::set<std::pair<PartitionId, PartitionId>> pairs;
-  for (ElementId id = 0; id < placement.owners.size(); ++id) {
-    for (const Input& input : layout.inputs_of(id)) {
-      if (placement.owners[input.from] != placement.owners[id])
-        pairs.emplace(placement.owners[input.from], placement.owners[id]);
+  for (ElementId id = 0; id < owners.size(); ++id) {
+    for (const Input& input : form.inputs_of(id)) {
+      if (owners[input.from] != owners[id]) pairs.emplace(owners[input.from], owners[id]);
     }
   }
   return {machines,

@@ -44,7 +44,7 @@ struct Plan {
 
 // A run is placed by its elements' loads over all its length. In one phase of a job, `loads` may be far less
 // even.
-Partitioning partitioning_of(const Layout& layout, SyncMode sync, uint32_t machines,
+Partitioning partitioning_of(const Experiment& experiment, const Layout& layout, uint32_t machines,
                              std::span<const double> placed_by, std::span<const double> loads);
 
 // The samples' output goes into `scratch`. Throws Error if one fails.

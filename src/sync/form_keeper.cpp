@@ -18,11 +18,11 @@ VirtualTime FormKeeper::limit(VirtualTime floor) {
 }
 
 void FormKeeper::send_census() {
-  if (rule_.is_split()) tell(engine_.census());
+  if (rule_.wants_census()) tell(engine_.census());
 }
 
 void FormKeeper::hear_census(VirtualTime floor) {
-  if (rule_.is_split()) rule_.on_census(hear(), floor);
+  if (rule_.wants_census()) rule_.on_census(hear(), floor);
 }
 
 void FormKeeper::join() {

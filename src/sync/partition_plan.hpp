@@ -14,7 +14,7 @@ struct PartitionPlan {
         self(self),
         placement(std::move(placed)),
         topology(experiment.topology),
-        layout(experiment, topology),
+        layout(experiment, topology, placement.cut),
         skew_bound(alone() ? placement::settle_time(topology)
                            : placement::skew_bound(experiment, topology, placement)),
         elements(placement.elements_of(self)),
@@ -24,9 +24,10 @@ struct PartitionPlan {
   bool alone() const { return placement.partitions == 1; }
   bool is_causal() const { return experiment.sync == SyncMode::kCausal; }
 
-  // Splitting the upper switches gains nothing unless the placement keeps pods whole.
+  // Splitting the upper switches gains nothing unless the placement keeps pods whole, or racks and planes.
   bool changes_form() const {
-    return layout.has_two_forms() && !alone() && placement.stride > placement.lookahead;
+    return layout.has_two_forms() && !alone() &&
+           (placement.cut == Cut::kPlanes || placement.stride > placement.lookahead);
   }
 
   const Experiment& experiment;

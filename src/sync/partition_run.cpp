@@ -25,14 +25,14 @@ void PartitionRun::begin(std::unique_ptr<supervisor::HostPool> pool, const Saved
   hosts_ = std::move(pool);
   if (pin_threads) carrier_.allow_spinning();
   const bool is_strict = !plan_.alone() && !plan_.is_causal();
-  engine_ =
-      std::make_unique<Engine>(plan_.experiment, plan_.layout, *hosts_, driver_.bodies(),
-                               EngineOptions{.owners = plan_.alone() ? Owners() : plan_.placement.owners,
-                                             .self = plan_.self,
-                                             .threads = threads,
-                                             .pin = pin_threads,
-                                             .window_max = is_strict ? plan_.skew_bound : Duration::max(),
-                                             .exporter = driver_.exporter()});
+  engine_ = std::make_unique<Engine>(
+      plan_.experiment, plan_.layout, *hosts_, driver_.bodies(),
+      EngineOptions{.owners = plan_.alone() ? Owners() : plan_.layout.with_rack_parts(plan_.placement.owners),
+                    .self = plan_.self,
+                    .threads = threads,
+                    .pin = pin_threads,
+                    .window_max = is_strict ? plan_.skew_bound : Duration::max(),
+                    .exporter = driver_.exporter()});
   restore(saved);
   windows_ = std::make_unique<WindowLoop>(plan_, carrier_, driver_, *engine_, *hosts_, times_, start_);
   costs_ = std::make_unique<CostMeter>(plan_, carrier_, *engine_, *hosts_);

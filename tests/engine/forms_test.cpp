@@ -61,6 +61,37 @@ TEST(Forms, tight_buffers_pause_storms_and_flapping_links_change_no_result) {
   EXPECT_THAT(seen, testing::IsSupersetOf({"pause a ToR", "pause a core", "refuse", "turn up"}));
 }
 
+// Cores pause while the aggregation switches are split, and a restore may bring the other cut.
+TEST(Forms, nor_do_they_under_the_cut_by_planes) {
+  const char* more = std::getenv("SLOWLIGHT_SEEDS");
+  std::set<std::string> seen;
+  for (uint64_t seed = 0; seed < (more != nullptr ? std::stoull(more) : 120) && !HasFailure(); ++seed) {
+    Scenario scenario = random_scenario(seed, seed % 3 != 0   ? Features::kPromising
+                                              : seed % 2 == 0 ? Features::kPlain
+                                                              : Features::kAll);
+    scenario.experiment.sync = SyncMode::kCausal;
+    if (!Layout(scenario.experiment, scenario.topology).can_be_cut_by_planes()) continue;
+    SCOPED_TRACE(scenario.text);
+    Random random(seed);
+    const ToyPlacement placement{.seed = seed,
+                                 .partitions = static_cast<uint32_t>(2 + random.below(4)),
+                                 .threads = static_cast<unsigned>(1 + random.below(2)),
+                                 .causal = true,
+                                 .jitter = random.below(3) == 0,
+                                 .restores = random.below(3) == 0,
+                                 .cut = Cut::kPlanes,
+                                 .whole_planes = random.below(3) != 0};
+    ToyResult result = run_on_engines(scenario, placement);
+    Observed expected = simulate_naively(scenario);
+    if (result.changes_of_form > 2 && !placement.restores)
+      seen.merge(deeds_of_upper_switches(scenario, expected));
+    expect_same(std::move(expected), std::move(result));
+  }
+  EXPECT_THAT(seen, testing::IsSupersetOf({"pause a ToR", "pause a core", "refuse", "turn up"}));
+}
+
+constexpr ToyPlacement kPlanesApart{
+    .partitions = 8, .causal = true, .epochs = false, .cut = Cut::kPlanes, .whole_planes = true};
 constexpr ToyPlacement kPodsApart{.partitions = 4, .causal = true, .epochs = false, .whole_pods = true};
 
 TEST(Forms, one_tight_switch_among_roomy_ones_changes_no_result) {
@@ -171,9 +202,11 @@ Scenario steady_load(const std::string& network, const std::string& rest) {
   return scenario;
 }
 
-double links_per_exchange(const std::string& network, const std::string& rest) {
-  const ToyResult result = run_on_engines(steady_load(network, rest), kPodsApart);
+double links_per_exchange(const ToyResult& result) {
   return 800.0 / static_cast<double>(result.advances + result.surveys + result.changes_of_form);
+}
+double links_per_exchange(const std::string& network, const std::string& rest) {
+  return links_per_exchange(run_on_engines(steady_load(network, rest), kPodsApart));
 }
 
 constexpr const char* kFourPods = "fat_tree: {pods: 4, racks_per_pod: 2, hosts_per_rack: 2}";
@@ -189,6 +222,23 @@ TEST(Forms, an_exchange_gains_the_way_through_a_pod_with_pfc_and_with_a_rerouted
         fmt::format("{{at: 50us, until: 300us, link: {}, down: true, reroute: 5us}}", link);
     EXPECT_GT(links_per_exchange(kFourPods, "switch: {routing: spray}\nfaults: [" + fault + "]\n"), 3.5);
   }
+}
+
+TEST(Forms, with_a_rack_on_each_partition_an_exchange_gains_three_links) {
+  const Scenario scenario = steady_load(kFourPods, "switch: {routing: spray}\n");
+  EXPECT_GT(links_per_exchange(run_on_engines(scenario, kPlanesApart)), 2.9);
+}
+
+TEST(Forms, and_two_while_cores_pause_with_the_hosts_left_for_after_it) {
+  Scenario scenario = steady_load(kFourPods, std::string(kOneLosslessPriority) + "trace: {packets: all}\n");
+  SwitchSettings& switches = scenario.experiment.switches;
+  switches.tiers[static_cast<size_t>(Tier::kCore)].shared_buffer.value().alpha = 0.002;
+  ToyResult result = run_on_engines(scenario, kPlanesApart);
+  EXPECT_GT(result.totals[scenario.topology.find("agg0.0").value()].pauses, 20);
+  EXPECT_EQ(result.changes_of_form, 1);
+  EXPECT_GT(links_per_exchange(result), 1.95);
+  EXPECT_GT(result.overlaps, 7 * result.advances);
+  expect_same(simulate_naively(scenario), std::move(result));
 }
 
 TEST(Forms, a_graph_that_is_a_clos_gains_what_a_fat_tree_does) {
@@ -209,10 +259,12 @@ TEST(Forms, a_promise_that_does_not_hold_stops_the_run) {
   Scenario tight = steady_load(kFourPods, kOneLosslessPriority);
   tight.experiment.switches.tiers[static_cast<size_t>(Tier::kAggregation)].shared_buffer.value().alpha =
       0.002;
-  ToyPlacement placement = kPodsApart;
-  placement.promised_for = &roomy.experiment;
-  EXPECT_THAT([&] { run_on_engines(tight, placement); },
-              testing::ThrowsMessage<BrokenSwitchPromise>(testing::HasSubstr("broken switch promise: agg")));
+  for (ToyPlacement placement : {kPodsApart, kPlanesApart}) {
+    placement.promised_for = &roomy.experiment;
+    EXPECT_THAT(
+        [&] { run_on_engines(tight, placement); },
+        testing::ThrowsMessage<BrokenSwitchPromise>(testing::HasSubstr("broken switch promise: agg")));
+  }
 }
 
 }  // namespace

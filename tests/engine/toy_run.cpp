@@ -18,7 +18,7 @@ class ToyRun {
   ToyRun(const Scenario& scenario, const ToyPlacement& placement)
       : experiment_(scenario.experiment),
         placement_(placement),
-        layout_(experiment_, scenario.topology),
+        by_pods_(experiment_, scenario.topology),
         hosts_(scenario.make_hosts()),
         random_(placement.seed),
         observer_(scenario, hosts_) {
@@ -54,30 +54,41 @@ class ToyRun {
  private:
   static constexpr Duration kSkewBound = 50us;
 
+  // After a restore, the cut may be another.
   void choose_owners() {
-    owners_.resize(layout_.elements().size());
+    const bool by_planes = placement_.cut == Cut::kPlanes && by_pods_.can_be_cut_by_planes() &&
+                           (engines_.empty() || random_.below(4) != 0);
+    engines_.clear();
+    rule_.reset();
+    layout_.emplace(experiment_, by_pods_.topology(), by_planes ? Cut::kPlanes : Cut::kPods);
+    owners_.resize(by_pods_.elements().size());
     for (PartitionId& owner : owners_) owner = PartitionId(random_.below(placement_.partitions));
     for (ElementId id = 0; placement_.whole_racks && id < owners_.size(); ++id) {
-      const uint32_t rack_hosts = layout_.topology().fat_tree().value().hosts_per_rack;
-      if (layout_.element(id).rack != kNowhere)
-        owners_[id] = owners_[element_of(HostId{layout_.element(id).rack * rack_hosts})];
+      const uint32_t rack_hosts = layout_->topology().fat_tree().value().hosts_per_rack;
+      if (layout_->element(id).rack != kNowhere)
+        owners_[id] = owners_[element_of(HostId{layout_->element(id).rack * rack_hosts})];
     }
     for (ElementId id = 0; placement_.whole_pods && id < owners_.size(); ++id)
-      owners_[id] = PartitionId{layout_.element(id).pod % placement_.partitions};
+      owners_[id] = PartitionId{layout_->element(id).pod % placement_.partitions};
+    for (ElementId id = 0; placement_.whole_planes && by_planes && id < owners_.size(); ++id) {
+      const Element& element = layout_->element(id);
+      owners_[id] =
+          PartitionId{(element.rack != kNowhere ? element.rack : element.plane) % placement_.partitions};
+    }
+    owners_ = layout_->with_rack_parts(std::move(owners_));
     window_ = 1s;
     for (ElementId id = 0; id < owners_.size(); ++id) {
-      for (const Input& input : layout_.inputs_of(id)) {
+      for (const Input& input : layout_->inputs_of(id)) {
         if (placement_.short_windows || owners_[input.from] != owners_[id])
-          window_ = std::min(window_, layout_.delay(input.link));
+          window_ = std::min(window_, layout_->delay(input.link));
       }
     }
   }
 
   void start_engines() {
-    engines_.clear();
     pools_.clear();
-    if (placement_.causal && layout_.has_two_forms())
-      rule_.emplace(placement_.promised_for != nullptr ? *placement_.promised_for : experiment_, layout_,
+    if (placement_.causal && layout_->has_two_forms())
+      rule_.emplace(placement_.promised_for != nullptr ? *placement_.promised_for : experiment_, *layout_,
                     kSkewBound);
     for (PartitionId id = 0; id < placement_.partitions; ++id) {
       pools_.push_back(std::make_unique<ToyPool>(hosts_));
@@ -92,7 +103,7 @@ class ToyRun {
                                         exports_.emplace_back(peer, encode(parcel));
                                       },
                                   .jitter = placement_.jitter ? random_.next() : 0};
-      engines_.push_back(std::make_unique<Engine>(experiment_, layout_, *pools_.back(), bodies_, options));
+      engines_.push_back(std::make_unique<Engine>(experiment_, *layout_, *pools_.back(), bodies_, options));
     }
   }
 
@@ -157,7 +168,7 @@ class ToyRun {
   }
 
   void post_round() {
-    if (rule_ && rule_->is_split()) {
+    if (rule_ && rule_->wants_census()) {
       census_.emplace();
       for (const auto& engine : engines_) census_->add(engine->census());
     }
@@ -192,7 +203,7 @@ class ToyRun {
     HeldPages pages;
     for (PartitionId id = 0; id < engines_.size(); ++id) {
       std::vector<ElementId> elements;
-      for (ElementId element = 0; element < owners_.size(); ++element) {
+      for (ElementId element = 0; element < layout_->first_rack_part(); ++element) {
         if (owners_[element] == id) elements.push_back(element);
       }
       std::vector<Bytes> saved = engines_[id]->save(elements, pages.new_store());
@@ -206,7 +217,8 @@ class ToyRun {
 
   const Experiment& experiment_;
   ToyPlacement placement_;
-  Layout layout_;
+  Layout by_pods_;
+  std::optional<Layout> layout_;
   std::vector<ToyHost> hosts_;
   Random random_;
   Owners owners_;

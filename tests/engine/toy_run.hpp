@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/scenario.hpp"
+#include "fabric/layout.hpp"
 
 namespace slowlight {
 
@@ -16,6 +17,8 @@ struct ToyPlacement {
   bool whole_racks = false;    // have one owner each
   bool short_windows = false;  // than any link, so that the engines run shards; not with `causal`
   bool whole_pods = false;
+  Cut cut = Cut::kPods;  // if the network allows it
+  bool whole_planes = false;
   const Experiment* promised_for = nullptr;  // the switches promise as if they had this one's settings
   bool overlaps = true;                      // what no peer waits for is done after the exchange
 };

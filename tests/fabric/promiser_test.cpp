@@ -11,13 +11,19 @@ namespace {
 
 constexpr uint32_t kPromisedMtu = 1500;
 
-// One core, which alone shares a buffer. Its port to the first pod is paused, and all packets go there.
-class BlockedCore {
+// The switch whose promise is tried.
+NodeId tight_switch(const Topology& topology, Cut cut) {
+  return cut == Cut::kPods ? topology.links().back().from : topology.find("agg0.0").value();
+}
+
+// Its first port is paused, and all packets go there.
+class BlockedSwitch {
  public:
-  explicit BlockedCore(const Scenario& scenario)
-      : layout_(scenario.experiment, scenario.topology),
+  BlockedSwitch(const Scenario& scenario, Cut cut)
+      : layout_(scenario.experiment, scenario.topology, cut),
         network_(scenario.experiment, layout_),
-        id_(layout_.joined().sender(LinkId(scenario.topology.links().size() - 1))),
+        id_(layout_.joined().sender(scenario.topology.node(tight_switch(scenario.topology, cut)).first_link)),
+        inputs_(layout_.joined().element(id_).input_count),
         positions_(layout_.elements().size()),
         element_(make_switch_element(network_, id_)) {
     workspace_.outbox.set_groups(positions_, 1, stock_);
@@ -31,7 +37,7 @@ class BlockedCore {
     const auto send = [&](uint16_t bytes) {
       if (time + link.rate.serialization(bytes) >= until) return false;
       time += link.rate.serialization(bytes);
-      for (uint32_t input = 0; input < layout_.pods(); ++input) add(time, input, bytes);
+      for (uint32_t input = 0; input < inputs_; ++input) add(time, input, bytes);
       return true;
     };
     send(first_bytes);
@@ -43,14 +49,13 @@ class BlockedCore {
 
   // Queues so many packets from each input.
   Census fill(uint32_t packets) {
-    for (uint32_t i = 0; i < packets * layout_.pods(); ++i)
-      add(kTimeZero + 1ns * (i + 1), i % layout_.pods(), 1000);
+    for (uint32_t i = 0; i < packets * inputs_; ++i) add(kTimeZero + 1ns * (i + 1), i % inputs_, 1000);
     element_->run(arrivals_, kTimeZero + 1us, workspace_);
     arrivals_.clear();
     Census census;
     census.reached.fill(kTimeZero);
     const uint8_t lossless = lossless_everywhere(network_.experiment.switches, network_.topology);
-    std::vector<uint64_t> held(layout_.pods());
+    std::vector<uint64_t> held(inputs_);
     Stock stock = element_->take_stock(lossless, held);
     stock.held_of_input_max += std::ranges::max(held);
     census.stocks.emplace_back(layout_.element(id_).node, stock);
@@ -66,6 +71,7 @@ class BlockedCore {
   Layout layout_;
   Network network_;
   ElementId id_;
+  uint32_t inputs_;
   std::vector<Position> positions_;
   BundleStock stock_;
   Workspace workspace_;
@@ -74,7 +80,7 @@ class BlockedCore {
   uint32_t sequence_ = 0;
 };
 
-Scenario with_one_tight_core(Random& random) {
+Scenario with_one_tight_tier(Random& random, Cut cut) {
   const auto among = [&](std::initializer_list<const char*> options) {
     return options.begin()[random.below(options.size())];
   };
@@ -86,27 +92,28 @@ Scenario with_one_tight_core(Random& random) {
   Scenario scenario(yaml + among({"", "  pfc: {priorities: all}\n"}));
   SwitchSettings& switches = scenario.experiment.switches;
   const double alpha = random.below(4) == 0 ? 0.125 * (1 << random.below(6)) : 1.0 / 1024;
-  switches.tiers.back().shared_buffer = {
-      switches.headroom_total(scenario.topology, scenario.topology.links().back().from) +
+  const NodeId node = tight_switch(scenario.topology, cut);
+  switches.tiers[static_cast<size_t>(scenario.topology.node(node).tier)].shared_buffer = {
+      switches.headroom_total(scenario.topology, node) +
           static_cast<uint64_t>(static_cast<double>(100'000 + random.below(200'000)) * (1 + 1 / alpha)),
       alpha};
   return scenario;
 }
 
-TEST(Promiser, no_flood_is_refused_before_the_promised_time_and_many_are_in_that_picosecond) {
+void expect_exact_promises(Cut cut) {
   constexpr VirtualTime kFloor = kTimeZero + 5us;
   uint32_t tight = 0;
   for (uint64_t seed = 0; seed < 1000; ++seed) {
     Random random(seed);
-    const Scenario scenario = with_one_tight_core(random);
+    const Scenario scenario = with_one_tight_tier(random, cut);
     SCOPED_TRACE(scenario.text);
     const uint32_t queued = random.below(2) * 8;
-    const Layout layout(scenario.experiment, scenario.topology);
+    const Layout layout(scenario.experiment, scenario.topology, cut);
     Promiser promiser(scenario.experiment.switches, layout);
-    Census census = BlockedCore(scenario).fill(queued);
+    Census census = BlockedSwitch(scenario, cut).fill(queued);
     // A lossy flood either waits in the queues below, or has yet to leave the hosts.
     VirtualTime from = kFloor;
-    if (random.below(2) == 0) {
+    if (random.below(2) == 0 || cut == Cut::kPlanes) {
       census.unrouted_lossy_bytes += 1 << 30;
     } else if (!scenario.experiment.switches.of(Tier::kCore).pfc) {
       from += layout.delay(0) + layout.delay(scenario.link("tor0", "agg0.0"));
@@ -115,9 +122,9 @@ TEST(Promiser, no_flood_is_refused_before_the_promised_time_and_many_are_in_that
     const VirtualTime promised = promiser.promise(kFloor + 1s);
 
     const auto refuses_before = [&](VirtualTime until, uint16_t first_bytes = kPromisedMtu) {
-      BlockedCore core(scenario);
-      core.fill(queued);
-      return core.refuses_flood(from, until, first_bytes);
+      BlockedSwitch blocked(scenario, cut);
+      blocked.fill(queued);
+      return blocked.refuses_flood(from, until, first_bytes);
     };
     EXPECT_FALSE(refuses_before(promised));
     // Full packets may leave a rest that is too short for another. After a shorter one, that rest is used.
@@ -127,6 +134,14 @@ TEST(Promiser, no_flood_is_refused_before_the_promised_time_and_many_are_in_that
     EXPECT_THROW(promiser.verify(promised + Duration{1}), BrokenSwitchPromise);
   }
   EXPECT_GE(tight, 100);
+}
+
+TEST(Promiser, no_flood_is_refused_before_the_promised_time_and_many_are_in_that_picosecond) {
+  expect_exact_promises(Cut::kPods);
+}
+
+TEST(Promiser, so_it_is_at_an_aggregation_switch_under_the_cut_by_planes) {
+  expect_exact_promises(Cut::kPlanes);
 }
 
 // A switch with any stock is worked out in full, and without PFC what an input holds changes no promise.

@@ -106,6 +106,64 @@ TEST(Placement, causal_sync_keeps_racks_whole_on_uneven_machines) {
   EXPECT_EQ(placement.stride, 4us);
 }
 
+// The reference under causal sync, with these further settings.
+struct CausalNetwork {
+  explicit CausalNetwork(std::string_view more = "")
+      : experiment(parse_experiment(fmt::format("stop: 1s\nsync: causal\nprograms: [{{run: [/bin/true]}}]\n"
+                                                "topology: {{{}, rate: 100Gbps, latency: 2us}}\n{}",
+                                                kReference, more),
+                                    "/test.yaml")) {}
+
+  Placement on(size_t partitions) const {
+    return place(layout, std::vector<double>(partitions, 1), loads, SyncMode::kCausal,
+                 has_moving_load(experiment));
+  }
+
+  Experiment experiment;
+  Topology topology{experiment.topology};
+  Layout layout{experiment, topology};
+  std::vector<double> loads = expected_loads(experiment, layout);
+};
+
+constexpr std::string_view kPfc = "switch: {shared_buffer: {size: 32MB}, pfc: {priorities: all}}\n";
+
+TEST(Placement, causal_sync_cuts_by_planes_only_where_pods_cannot_stay_whole) {
+  for (const std::string_view switches : {std::string_view(), kPfc}) {
+    const CausalNetwork network(switches);
+    for (const size_t count : {2, 8, 16, 17}) EXPECT_EQ(network.on(count).cut, Cut::kPods) << count;
+    for (const size_t count : {32, 64, 100, 272}) {
+      const Placement placement = network.on(count);
+      EXPECT_EQ(placement.cut, Cut::kPlanes) << count;
+      EXPECT_EQ(placement.stride, switches.empty() ? 6us : 4us);
+      EXPECT_LE(placement.imbalance(std::vector<double>(count, 1), network.loads), 1.4) << count;
+    }
+  }
+}
+
+TEST(Placement, a_pipelines_racks_are_dealt_and_an_even_loads_stay_together) {
+  const auto pods_on_first = [](const Placement& placement) {
+    std::set<uint32_t> pods;
+    for (const HostId host : placement.hosts_of(0, 4096)) pods.insert(host / 256);
+    return pods.size();
+  };
+  const CausalNetwork pipeline(
+      "traffic: {training_step: {forward: 1ms, pipeline: {ranks: 16, size: 1MB}, data: {size: 16MB}}}");
+  EXPECT_EQ(pipeline.on(16).cut, Cut::kPlanes);
+  EXPECT_EQ(pods_on_first(pipeline.on(16)), 16U);
+  EXPECT_EQ(pods_on_first(pipeline.on(64)), 4U);
+  EXPECT_EQ(pods_on_first(CausalNetwork().on(64)), 1U);
+}
+
+TEST(Placement, relief_keeps_the_cut_by_planes) {
+  CausalNetwork network(kPfc);
+  const std::vector<double> capacities(32, 1);
+  const Placement before = network.on(32);
+  for (const ElementId id : before.elements_of(6)) network.loads[id] *= 3;
+  const Placement after = relieve(network.layout, before, capacities, network.loads);
+  EXPECT_EQ(after.cut, Cut::kPlanes);
+  EXPECT_LE(after.imbalance(capacities, network.loads), 1.15);
+}
+
 TEST(Placement, the_hosts_with_programs_are_shared_out) {
   const Placement placement = Network(kSmall, "2us", "0-15").on(2);
   EXPECT_NE(placement.owners[0], placement.owners[15]);

@@ -150,7 +150,7 @@ traffic: {training_step: {forward: 10ms, pipeline: {ranks: 4, size: 1kB}, data: 
       sample_of(whole, profile_load(whole, estimate_workload(whole), 600us).typical, 600us);
   const Topology topology(whole.topology);
   const Layout layout(whole, topology);
-  EXPECT_GT(partitioning_of(layout, whole.sync, 4, placement::expected_loads(whole, layout),
+  EXPECT_GT(partitioning_of(whole, layout, 4, placement::expected_loads(whole, layout),
                             placement::expected_loads(sample, layout))
                 .imbalance,
             3);

@@ -12,7 +12,8 @@ TEST(FormKeeper, changes_of_form_change_no_result_under_any_schedule) {
         expect_promises_kept(random_scenario(seed, Features::kPromising), seed, 1);
     if (now.contains("joined again")) seen.insert(now.begin(), now.end());
   }
-  EXPECT_THAT(seen, testing::IsSupersetOf({"restore", "one step", "several steps", "reordering", "overlap"}));
+  EXPECT_THAT(seen, testing::IsSupersetOf(
+                        {"restore", "one step", "several steps", "reordering", "overlap", "planes"}));
 }
 
 }  // namespace

@@ -84,6 +84,10 @@ class Simulation {
       }
     }
     placement.stride = 2 * placement.lookahead.value();  // so that switches are split wherever they lie
+    if (layout_.can_be_cut_by_planes() && random_.below(2) == 0) {
+      placement.cut = Cut::kPlanes;
+      outcome_.seen.insert("planes");
+    }
     return placement;
   }
 

@@ -50,7 +50,8 @@ Division Divider::divide(std::span<const MachineInfo> machines) {
   const std::vector<double> capacities = capacities_of(machines);
   machines_.assign(machines.begin(), machines.end());
   if (!laggards_.restart() && suits(capacities)) return with_bound(rebalancer_->placement());
-  Division division = with_bound(placement::place(layout_, capacities, loads_, experiment_.sync));
+  Division division = with_bound(placement::place(layout_, capacities, loads_, experiment_.sync,
+                                                  placement::has_moving_load(experiment_)));
   rebalancer_.emplace(layout_, division.placement, capacities, loads_);
   if (experiment_.sync == SyncMode::kStrict && machines.size() > 1) {
     const Layout causal(experiment_, topology_, SyncMode::kCausal);
@@ -70,7 +71,9 @@ double Divider::stride_on(std::span<const MachineInfo> machines) {
   if (experiment_.sync == SyncMode::kStrict) return 1;
   const auto [known, is_new] = strides_.try_emplace(machines.size());
   if (is_new)
-    known->second = placement::place(layout_, capacities_of(machines), loads_, SyncMode::kCausal).stride;
+    known->second = placement::place(layout_, capacities_of(machines), loads_, SyncMode::kCausal,
+                                     placement::has_moving_load(experiment_))
+                        .stride;
   return to_seconds(known->second);
 }
 

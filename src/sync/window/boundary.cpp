@@ -13,11 +13,12 @@ Boundary::Boundary(transport::Mesh& mesh, Exchange& exchange, const Layout& layo
                    const placement::Placement& placement, bool with_promises, unsigned threads)
     : mesh_(mesh),
       exchange_(exchange),
-      placement_(placement),
+      partitions_(placement.partitions),
+      owners_(layout.with_rack_parts(placement.owners)),
       senders_(threads),
       lanes_(mesh, transport::RecordKind::kPackets, threads, [this](PartitionId peer, uint32_t) {
         require_source(peer);
-        return Reader{PacketCodec(placement_.partitions)};
+        return Reader{PacketCodec(partitions_)};
       }) {
   if (layout.has_two_forms()) add_neighbours(layout);
   add_neighbours(layout.joined());
@@ -28,10 +29,10 @@ Boundary::Boundary(transport::Mesh& mesh, Exchange& exchange, const Layout& layo
 
 void Boundary::add_neighbours(const Layout& form) {
   std::set<std::pair<PartitionId, ElementId>> feeders;
-  for (ElementId element = 0; element < placement_.owners.size(); ++element) {
-    const PartitionId to = placement_.owners[element];
+  for (ElementId element = 0; element < owners_.size(); ++element) {
+    const PartitionId to = owners_[element];
     for (const Input& input : form.inputs_of(element)) {
-      const PartitionId from = placement_.owners[input.from];
+      const PartitionId from = owners_[input.from];
       if (from == to) continue;
       if (from == mesh_.self()) feeders.emplace(to, input.from);
       if (to == mesh_.self()) sources_.insert(from);
@@ -67,7 +68,7 @@ void Boundary::require_source(PartitionId peer) const {
 
 void Boundary::send(unsigned thread, PartitionId peer, const Parcel& parcel) {
   Sender& sender = senders_[thread];
-  if (peer >= sender.lanes.size()) sender.lanes.resize(peer + 1, {PacketCodec(placement_.partitions)});
+  if (peer >= sender.lanes.size()) sender.lanes.resize(peer + 1, {PacketCodec(partitions_)});
   PeerLane& lane = sender.lanes[peer];
   if (!std::exchange(lane.is_used, true)) sender.used.push_back(peer);
   for (const Packet& packet : parcel.packets) sender.earliest = std::min(sender.earliest, packet.time);
@@ -126,8 +127,7 @@ void Boundary::read_promises(PartitionId peer, transport::CompactReader& in) {
   for (uint64_t left = in.number(); left > 0; --left) {
     promise.element = ElementId(in.change(promise.element));
     promise.reached = time_from_ps(in.change(to_ps(promise.reached)));
-    transport::CompactReader::require(promise.element < placement_.owners.size() &&
-                                      placement_.owners[promise.element] == peer &&
+    transport::CompactReader::require(promise.element < owners_.size() && owners_[promise.element] == peer &&
                                       promise.reached <= kNever);
     promises_.push_back(promise);
   }

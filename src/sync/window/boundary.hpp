@@ -75,7 +75,8 @@ class Boundary {
 
   transport::Mesh& mesh_;
   Exchange& exchange_;
-  const placement::Placement& placement_;
+  uint32_t partitions_;
+  Owners owners_;
   std::map<PartitionId, Target> targets_;
   std::set<PartitionId> sources_;
   std::map<const Layout*, std::vector<std::pair<PartitionId, ElementId>>>
