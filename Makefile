@@ -4,7 +4,7 @@ JOBS ?= $(shell nproc)
 PYTEST = /usr/bin/python3 -m pytest -q --durations=10 --junitxml=build/durations/$@.xml
 QUICK := $(addprefix tests/e2e/,$(file <tests/e2e/quick.txt))
 
-.PHONY: all build-tests run test build-all test-e2e test-faults test-slurm test-counted-linux test-sanitized test-address test-threads lint package clean
+.PHONY: all transport-dpdk build-tests run test build-all test-e2e test-faults test-slurm test-counted-linux test-sanitized test-address test-threads lint package clean
 
 all:
 	@tools/install-packages tools/packages.txt
@@ -16,6 +16,10 @@ build-tests:
 	@cmake -S . -B build -G Ninja -DSLOWLIGHT_TESTS=ON
 	@cmake --build build -j $(JOBS)
 
+transport-dpdk: all
+	@tools/install-packages guests/dpdk/packages.txt
+	@cmake --build build -j $(JOBS) --target bundled_transport_dpdk
+
 run: all
 	@tools/first-run
 
@@ -26,7 +30,8 @@ test: build-tests
 
 # What the other tests need: stock programs, and Linux, which is built on all cores so that no test waits for it.
 build-all: build-tests
-	@tools/install-packages $(wildcard tests/*/*.packages)
+	@tools/install-packages $(wildcard tests/*/*.packages) guests/dpdk/packages.txt
+	@cmake --build build -j $(JOBS) --target bundled_transport_dpdk
 	build/slowlight kernel examples/kernel-module/experiment.yaml >/dev/null
 
 # The end-to-end tests that `make test` leaves out.
@@ -55,7 +60,7 @@ test-threads: build-tests
 	tools/sanitize $(JOBS) thread cluster engine sync transport
 
 lint: build-tests
-	@tools/install-packages tools/packages-lint.txt
+	@tools/install-packages tools/packages-lint.txt guests/dpdk/packages.txt
 	tools/lint
 
 package: all

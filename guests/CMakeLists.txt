@@ -23,3 +23,17 @@ endforeach()
 
 target_link_libraries(bundled_sctp PRIVATE usrsctp)
 target_link_libraries(bundled_rdma PRIVATE hfi1verbs-rdmav34 ibverbs nl-route-3 nl-3)
+
+# `transport` over DPDK. It needs libdpdk-dev, so `make transport-dpdk` builds it. DPDK's shared libraries would
+# load every installed driver on each host.
+list(FILTER common EXCLUDE REGEX "/ports.cpp$")
+add_executable(bundled_transport_dpdk EXCLUDE_FROM_ALL transport/main.cpp dpdk/ports.cpp ${common})
+target_include_directories(bundled_transport_dpdk PRIVATE .)
+target_include_directories(bundled_transport_dpdk SYSTEM PRIVATE
+  /usr/include/dpdk /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}/dpdk)
+set_source_files_properties(dpdk/ports.cpp PROPERTIES COMPILE_OPTIONS "-msse4.2;-include;rte_config.h")
+set(dpdk net_af_packet bus_vdev mempool_ring ethdev net meter mbuf mempool ring eal telemetry kvargs)
+list(TRANSFORM dpdk REPLACE ".+" "-l:librte_\\0.a")
+target_link_libraries(bundled_transport_dpdk PRIVATE -Wl,--whole-archive ${dpdk} -Wl,--no-whole-archive numa bsd md)
+target_link_options(bundled_transport_dpdk PRIVATE -static-pie -Wl,--gc-sections)
+set_target_properties(bundled_transport_dpdk PROPERTIES OUTPUT_NAME transport-dpdk)

@@ -119,6 +119,15 @@ struct ProgramConfig {
 struct KernelConfig;
 
 // Written once, before the first activation.
+inline constexpr uint64_t kGuestHugePageBytes = 2 << 20;
+
+// Who gets what arrives at a host's NICs.
+enum class NicOwner : uint8_t {
+  kStack,
+  kDpdk,          // the program that drives each as a PCI device
+  kPacketSocket,  // the packet sockets that have rings
+};
+
 struct HostConfig {
   HostId id;
   uint32_t host_count;  // in the experiment
@@ -148,6 +157,8 @@ struct HostConfig {
   Rate link_rates[kHostNicsMax];   // by the NIC's index
   uint16_t reaches[kHostNicsMax];  // likewise: a bit for each index of which the switches lead to some NIC
   bool has_slowed_nics = false;    // see Port::sending_rates
+  NicOwner nic_owner = NicOwner::kStack;
+  uint32_t huge_pages = 0;  // of kGuestHugePageBytes
 
   bool has_route(uint32_t from, uint32_t to) const { return from == to || (reaches[from] >> to & 1) != 0; }
   bool has(NicId nic) const { return host_of(nic) < host_count && index_of(nic) < nics; }

@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kHostBufferBytesMax = 256 << 20;
 constexpr uint64_t kWindowBytesMax = 1 << 30;  // that TCP can offer
 constexpr uint32_t kUsualPollBackoff = 128;
+constexpr uint32_t kHugePagesMax = 1024;  // they lie in the 3 GiB that hold a host's state
 
 Duration read_cost(const Setting& setting, std::string_view fallback) {
   const Duration cost = setting.or_default(fallback).duration();
@@ -105,6 +106,21 @@ bool uses_linux(const Layers& section) {
   return section["stack"].or_default("model").choice<int>({"model", "linux"}) == 1;
 }
 
+void read_bypass_settings(const Layers& section, HostSettings& settings) {
+  using contract::NicOwner;
+  if (const Setting owner = section["nic_owner"]) {
+    settings.nic_owner = owner.choice<NicOwner>({"stack", "dpdk", "af_packet"});
+    if (settings.nic_owner != NicOwner::kStack && uses_linux(section))
+      owner.fail("is {}, which leaves nothing for Linux's stack to do.\nGive these hosts stack: model.",
+                 owner.text());
+    if (settings.nic_owner != NicOwner::kStack && settings.rdma)
+      owner.fail("is {}, but host.rdma needs the same NICs.\nRemove one of them.", owner.text());
+  }
+  if (section["huge_pages"] || settings.nic_owner != NicOwner::kStack)
+    settings.huge_pages =
+        section["huge_pages"].or_default(std::to_string(kHugePagesMax)).integer(0, kHugePagesMax);
+}
+
 HostSettings read_one_kind(const Layers& section, const Topology& topology, LinkDemand demand,
                            const Path& folder, bool cpus_differ) {
   HostSettings settings;
@@ -120,6 +136,7 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
     settings.per_process = section["per_process"].integer(1, contract::kPackHostsMax);
   if (section["first_seq"]) settings.first_seq = section["first_seq"].integer(0, UINT32_MAX);
   settings.rdma = read_rdma_settings(section["rdma"], folder);
+  read_bypass_settings(section, settings);
 
   contract::NetSettings& net = settings.net;
   const Duration bus_delay = settings.rdma ? settings.rdma->pcie_delay : 0ns;
@@ -193,7 +210,7 @@ void check_override(const Setting& entry) {
   }
   entry.allow_keys({"hosts", "cpu", "cores", "instruction_cost", "free_until", "call_cost", "packet_cost",
                     "byte_cost", "nic_queue", "socket_buffer", "poll_backoff", "watchdog", "tcp", "stack",
-                    "linux"});
+                    "linux", "nic_owner", "huge_pages"});
 }
 
 // Hosts, by the numbers of the layers that apply to them. The section itself is layer 0.
@@ -232,7 +249,8 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
       {"uptime",       "cpu",       "cores",       "instruction_cost", "free_until", "call_cost",
        "packet_cost",  "byte_cost", "tx_delay",    "rx_delay",         "nic_queue",  "socket_buffer",
        "poll_backoff", "watchdog",  "per_process", "first_seq",        "tcp",        "stack",
-       "linux",        "rdma",      "nics",        "internal_rate",    "overrides"});
+       "linux",        "rdma",      "nics",        "internal_rate",    "nic_owner",  "huge_pages",
+       "overrides"});
   std::vector<Setting> layers = section["overrides"].items();
   const bool cpus_differ = std::ranges::any_of(layers, [](const Setting& layer) {
     return layer.is_map() && std::ranges::count(layer.entries(), "cpu", &Setting::key) != 0;

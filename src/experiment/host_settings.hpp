@@ -5,6 +5,7 @@
 
 #include "contract/cpu_settings.hpp"
 #include "contract/net_settings.hpp"
+#include "contract/port.hpp"
 #include "experiment/linux_settings.hpp"
 #include "experiment/rdma_settings.hpp"
 #include "topology/topology.hpp"
@@ -20,6 +21,8 @@ struct HostSettings {
   Duration watchdog = 30s;    // CPU time that a host may use without its clock moving
   uint32_t per_process = kAutomatic;  // the most hosts that share a real process
   uint32_t first_seq = 0;             // the number of a host's first packet, sent or received
+  uint32_t huge_pages = 0;
+  contract::NicOwner nic_owner = contract::NicOwner::kStack;
   contract::CpuSettings cpu;
   contract::NetSettings net;            // its two delays include an RDMA NIC's bus
   std::optional<LinuxSettings> kernel;  // if the stack is Linux's
@@ -33,7 +36,7 @@ struct HostSettings {
 
   void serialize(auto& archive) {
     archive(uptime, call_cost, poll_backoff, watchdog, per_process, first_seq, cpu, net, kernel, rdma, others,
-            hosts);
+            hosts, huge_pages, nic_owner);
   }
 };
 

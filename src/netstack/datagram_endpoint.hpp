@@ -231,6 +231,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   uint32_t next_stamp_number = 0;
   uint32_t icmp_filter = 0;      // a raw socket does not get the ICMP types whose bits are set
   bool header_included = false;  // a raw socket's program writes the IP header
+  bool is_nic_queue = false;     // a packet socket gets its packets from NicQueues, and no copies
   uint16_t ether_type = 0;       // what a packet socket listens for
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "netstack/nic_driver.hpp"
+
 namespace slowlight::netstack {
 
 using Kind = DatagramEndpoint::Kind;
@@ -22,7 +24,16 @@ void Datagrams::remove(DatagramEndpoint& endpoint) {
   auto& sockets = endpoint.kind == Kind::kRaw ? raw_sockets_ : packet_sockets_;
   sockets.erase(std::ranges::find(sockets, &endpoint) - sockets.begin());
   eavesdroppers_ = !raw_sockets_.empty() || !packet_sockets_.empty();
-  if (packet_sockets_.empty()) ip_.tap = nullptr;
+  drop_unused_tap();
+}
+
+void Datagrams::make_nic_queue(DatagramEndpoint& socket) {
+  socket.is_nic_queue = true;
+  drop_unused_tap();
+}
+
+void Datagrams::drop_unused_tap() {
+  if (std::ranges::all_of(packet_sockets_, &DatagramEndpoint::is_nic_queue)) ip_.tap = nullptr;
 }
 
 namespace {
@@ -64,7 +75,9 @@ Verdict Datagrams::copy_to_packet_sockets(const Inbound& packet, const Endpoint*
           : kEthernetIndex + ip_.nic_for(outgoing ? packet.ip().source : packet.ip().destination);
   Verdict verdict = DropReason::kPortClosed;
   for (DatagramEndpoint* socket : packet_sockets_) {
-    if (socket == sender || (socket->interface != 0 && socket->interface != interface)) continue;
+    if (socket == sender || socket->is_nic_queue ||
+        (socket->interface != 0 && socket->interface != interface))
+      continue;
     if (socket->ether_type == EthernetHeader::kEverything ||
         (socket->ether_type == EthernetHeader::kIp && !outgoing))
       offer(*socket, packet, outgoing, verdict);
@@ -76,19 +89,12 @@ void Datagrams::on_sent(const Inbound& packet, const Endpoint* sender) {
   copy_to_packet_sockets(packet, sender, true);
 }
 
-void Datagrams::answer_arp(const ArpPacket& request) {
-  const uint32_t target = request.target_ip;
-  if (request.operation != ArpPacket::kRequest || ip_.is_local(target) || ip_.check_route(0, target) != 0)
-    return;
-  ArpPacket reply = request;
-  reply.operation = ArpPacket::kReply;
-  reply.sender_mac = mac_of(target);
-  reply.sender_ip = target;
-  reply.target_mac = request.sender_mac;
-  reply.target_ip = request.sender_ip;
-  const Inbound packet{reinterpret_cast<const uint8_t*>(&reply), sizeof reply, Inbound::Origin::kLink};
+void Datagrams::answer_arp(const ArpPacket& request, const DatagramEndpoint& asker) {
+  const std::optional<ArpPacket> reply = answer_to(request, ip_);
+  if (!reply) return;
+  const Inbound packet{reinterpret_cast<const uint8_t*>(&*reply), sizeof *reply, Inbound::Origin::kLink};
   for (DatagramEndpoint* socket : packet_sockets_) {
-    if (socket->interface == kLoopbackIndex) continue;
+    if (socket->interface == kLoopbackIndex || (socket->is_nic_queue && socket != &asker)) continue;
     if (socket->ether_type == EthernetHeader::kEverything || socket->ether_type == EthernetHeader::kArp)
       socket->enqueue_copy(packet, {.arp = true});
   }

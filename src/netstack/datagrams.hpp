@@ -43,9 +43,14 @@ class Datagrams final : private Tap {
                                  bool outgoing = false);
 
   // The fabric carries no ARP, so a packet socket's request is answered here, for any other host.
-  void answer_arp(const ArpPacket& request);
+  void answer_arp(const ArpPacket& request, const DatagramEndpoint& asker);
+
+  // From now on this packet socket gets no copies.
+  void make_nic_queue(DatagramEndpoint& socket);
 
  private:
+  void drop_unused_tap();
+
   // A datagram that a switch has trimmed is shorter than its UDP header says, and is delivered all the same.
   bool may_be_trimmed(const Inbound& packet) const {
     return ip_.config().trims && packet.origin != Inbound::Origin::kLoopback;

@@ -24,6 +24,17 @@ Ip::Ip(nic::Nic& nic, DelayLine& loopback)
   nic.set_inside(*this);
 }
 
+Draft Ip::draft_copy(uint32_t destination, const uint8_t* packet, uint32_t bytes) {
+  std::optional<Draft> head;
+  if (bytes >= PoolLayout::kSmallBytes + nic::SharedTails::kBytesMin) {
+    distrust_tails();
+    head = draft_head(destination, bytes, packet + PoolLayout::kSmallBytes);
+  }
+  const Draft made = head ? *head : draft(destination, bytes);
+  std::memcpy(made.packet, packet, head ? PoolLayout::kSmallBytes : bytes);
+  return made;
+}
+
 [[gnu::noinline]] void Ip::discard(const Draft& draft) {
   if (draft.buffer == TransmitPool::kNone) return arena().free(draft.packet, draft.bytes);
   nic_.pool().discard(draft.buffer);

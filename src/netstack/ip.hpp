@@ -159,17 +159,22 @@ class Ip final : private nic::Outlet {
 
   // Likewise for a packet of which only the first PoolLayout::kSmallBytes are to be written, since the rest
   // equals `tail`. Nothing if that is not worth it, or if the host itself will need the packet.
-  std::optional<Draft> draft_head(const Envelope& envelope, uint32_t body_bytes, const uint8_t* tail) {
-    const uint32_t bytes = sizeof(IpHeader) + body_bytes;
-    if (bytes > mtu_ || is_local(envelope.destination) || tap) return std::nullopt;
+  std::optional<Draft> draft_head(uint32_t destination, uint32_t bytes, const uint8_t* tail) {
+    if (bytes > mtu_ || is_local(destination) || tap) return std::nullopt;
     const std::optional<uint32_t> place = tails_.find(nic_.pool(), tail, bytes - PoolLayout::kSmallBytes);
     if (!place) return std::nullopt;
     TransmitPool& pool = nic_.pool();
     const TransmitPool::Buffer small = nic_.allocate(PoolLayout::kSmallBytes, true);
-    const Draft made{pool.small_data(small), bytes, pool.split(small, *place % PoolLayout::kTails)};
-    write_header(made.packet, envelope, bytes);
+    return Draft{pool.small_data(small), bytes, pool.split(small, *place % PoolLayout::kTails)};
+  }
+  std::optional<Draft> draft_head(const Envelope& envelope, uint32_t body_bytes, const uint8_t* tail) {
+    const std::optional<Draft> made = draft_head(envelope.destination, sizeof(IpHeader) + body_bytes, tail);
+    if (made) write_header(made->packet, envelope, made->bytes);
     return made;
   }
+
+  // For a packet that a program has written whole: a copy, which shares its tail if that is worth it.
+  Draft draft_copy(uint32_t destination, const uint8_t* packet, uint32_t bytes);
 
   // Call before draft_head(), unless no `tail` that it has been given can have changed since.
   void distrust_tails() { tails_.distrust(); }

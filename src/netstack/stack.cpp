@@ -6,7 +6,8 @@ using Origin = Inbound::Origin;
 
 Stack::Stack(nic::Nic& nic)
     : port_(nic.context().port),
-      delays_arrivals_(port_.config.net.rx_delay != Duration{}),
+      diverts_arrivals_(port_.config.net.rx_delay != Duration{} ||
+                        port_.config.nic_owner != NicOwner::kStack),
       costs_time_(port_.config.net.cost_of(1, 1) != Duration{}),
       datagrams_(ip_, nic.context().arena),
       ip_(nic, loopback_),
@@ -15,14 +16,27 @@ Stack::Stack(nic::Nic& nic)
       receive_delay_(nic.context(), port_.config.net.rx_delay, take_delayed<Origin::kLink>, this),
       reassembly_(ip_) {}
 
-[[gnu::noinline]] void Stack::delay(const Arrival& arrival) {
+[[gnu::noinline]] void Stack::divert(const Arrival& arrival) {
+  if (port_.config.net.rx_delay == Duration{})
+    return give_to_driver({port_.bytes_of(arrival), arrival.bytes, Origin::kStaging, port_.tail_of(arrival)},
+                          arrival);
   receive_delay_.push({arrival, ip_.copy(port_.bytes_of(arrival), arrival.bytes, port_.tail_of(arrival))});
+}
+
+[[gnu::noinline]] void Stack::give_to_driver(Inbound packet, const Arrival& arrival) {
+  if (packet.bytes < sizeof(IpHeader) || !packet.ip().fits(packet.bytes) ||
+      !ip_.is_local(packet.ip().destination))
+    return settle(packet, arrival, {DropReason::kBadPacket});
+  packet.bytes = packet.ip().total_bytes;
+  settle(packet, arrival, {driver_ ? driver_->receive(packet, arrival.nic) : DropReason::kPortClosed});
 }
 
 template <Origin kOrigin>
 void Stack::take_delayed(void* stack, const DelayLine::Item& item) {
   auto& self = *static_cast<Stack*>(stack);
   if (kOrigin == Origin::kLoopback) self.looped_back_.add(item.arrival.bytes);
+  if (kOrigin == Origin::kLink && self.port_.config.nic_owner != NicOwner::kStack)
+    return self.give_to_driver({item.packet, item.arrival.bytes, kOrigin}, item.arrival);
   self.receive({item.packet, item.arrival.bytes, kOrigin}, item.arrival);
 }
 

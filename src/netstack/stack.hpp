@@ -7,6 +7,7 @@
 #pragma once
 
 #include "netstack/datagrams.hpp"
+#include "netstack/nic_driver.hpp"
 #include "netstack/reassembly.hpp"
 #include "netstack/tcp/tcp.hpp"
 
@@ -19,8 +20,8 @@ class Stack {
   // These three are as in runtime::NetworkStack.
   void begin_activation() { tcp_.prefetch(port_); }
   void receive(const Arrival& arrival) {
-    if (delays_arrivals_) [[unlikely]]
-      return delay(arrival);
+    if (diverts_arrivals_) [[unlikely]]
+      return divert(arrival);
     receive({port_.bytes_of(arrival), arrival.bytes, Inbound::Origin::kStaging, port_.tail_of(arrival)},
             arrival);
   }
@@ -28,6 +29,10 @@ class Stack {
     ip_.recall_loans();
     tcp_.end_activation();
   }
+
+  // For a host whose NICs a program owns. Until this is called, all that arrives is dropped.
+  void set_driver(NicDriver& driver) { driver_ = &driver; }
+  NicDriver* driver() const { return driver_; }
 
   Ip& ip() { return ip_; }
   tcp::Tcp& tcp() { return tcp_; }
@@ -39,7 +44,8 @@ class Stack {
   const nic::PacketTotals& looped_back() const { return looped_back_; }
 
  private:
-  void delay(const Arrival& arrival);
+  void divert(const Arrival& arrival);
+  void give_to_driver(Inbound packet, const Arrival& arrival);
   template <Inbound::Origin kOrigin>
   static void take_delayed(void* stack, const DelayLine::Item& item);
   void receive(Inbound packet, const Arrival& arrival);
@@ -50,7 +56,7 @@ class Stack {
   void settle(const Inbound& packet, const Arrival& arrival, Outcome outcome);
 
   Port& port_;
-  const bool delays_arrivals_;
+  const bool diverts_arrivals_;  // to a delay, or to a driver
   const bool costs_time_;
   Datagrams datagrams_;
   Ip ip_;
@@ -59,6 +65,7 @@ class Stack {
   DelayLine receive_delay_;
   Reassembly reassembly_;
   nic::PacketTotals looped_back_;
+  NicDriver* driver_ = nullptr;
 };
 
 }  // namespace slowlight::netstack

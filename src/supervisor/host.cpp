@@ -90,7 +90,9 @@ void Host::configure() {
                               .net = settings.net,
                               .tcp_watch = experiment.measure.tcp_watch_of(id_),
                               .goodput_watch = experiment.measure.goodput_watch_of(id_, context_.load_period),
-                              .nics = context_.topology.host_nics()};
+                              .nics = context_.topology.host_nics(),
+                              .nic_owner = settings.nic_owner,
+                              .huge_pages = settings.huge_pages};
   for (uint32_t index = 0; index < config.nics; ++index) {
     config.link_rates[index] = context_.topology.uplink(nic_of(id_, index)).rate;
     config.reaches[index] = context_.topology.indices_reached(nic_of(id_, index));

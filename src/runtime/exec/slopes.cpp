@@ -5,8 +5,10 @@
 #include <cstring>
 
 #include "runtime/cpu/operand_address.hpp"
+#include "runtime/fs/node_file.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/rdma.hpp"
+#include "runtime/sched/host.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -33,6 +35,19 @@ VectorState present_vectors() {
   vectors.save();
   vectors.normalize();
   return vectors;
+}
+
+// DPDK keeps all its state in shared mappings of scratch files, which mostly nothing else maps.
+bool is_shared_with_none(const Mapping& mapping, uint64_t address) {
+  const Node* file = node_of(mapping.file);
+  if (!file || file->zone != Zone::kScratch || current.host->rdma) return false;
+  const uint64_t offset = mapping.offset + (address - mapping.begin);
+  size_t views = 0;
+  for (const AddressSpace& space : this_host().spaces) {
+    for (const Mapping& view : space.mappings())
+      views += offset - view.offset < view.bytes() && node_of(view.file) == file;
+  }
+  return views == 1;
 }
 
 }  // namespace
@@ -106,8 +121,9 @@ Slopes::Cell* Slopes::word_cell(uint64_t address, bool is_written) {
     return nullptr;
   }
   const Mapping* mapping = current.space->find(address);
-  require(count_ < std::size(cells_) && mapping && !mapping->shared && !(mapping->protection & PROT_EXEC) &&
-          may_write(GuestPtr<void>(address), 1));
+  require(count_ < std::size(cells_) && mapping &&
+          (!mapping->shared || is_shared_with_none(*mapping, address)) &&
+          !(mapping->protection & PROT_EXEC) && may_write(GuestPtr<void>(address), 1));
   return has_failed() ? nullptr : &(cells_[count_++] = {place, *place});
 }
 

@@ -1,5 +1,6 @@
 #include "runtime/fs/builtin.hpp"
 
+#include "runtime/fs/huge_pages.hpp"
 #include "runtime/fs/proc_folders.hpp"
 #include "runtime/network_stack.hpp"
 #include "runtime/rdma.hpp"
@@ -55,7 +56,7 @@ constexpr Builtin kMadeShortcut{.type = NodeType::kShortcut};
 void for_each_builtin(const auto& visit) {
   const auto of_rdma = current.host->rdma ? current.host->rdma->files() : std::span<const Builtin>();
   for (const auto table : {layout_files(), machine_files(), core_files(), current.host->stack->files(),
-                           self_files(), of_rdma, starts_files()}) {
+                           self_files(), of_rdma, starts_files(), huge_page_files()}) {
     for (const Builtin& entry : table) visit(entry);
   }
 }
@@ -91,6 +92,8 @@ const Builtin* find_builtin(const Node& folder, std::string_view path, std::stri
   path = listed_path(path, storage);
   const Builtin* found = nullptr;
   for_each_builtin([&](const Builtin& entry) {
+    // Paths differ most at their ends. DPDK's start looks for 5,000 that are missing.
+    if (entry.path.size() < path.size() || entry.path[path.size() - 1] != path.back()) return;
     if (entry.path == path) found = &entry;
     if (found == nullptr && !below(path, entry.path).empty()) found = &kFolderOnTheWay;
   });

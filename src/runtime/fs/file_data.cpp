@@ -9,6 +9,7 @@
 #include <bit>
 #include <cstring>
 
+#include "runtime/fs/huge_pages.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/link/link.hpp"
 
@@ -18,27 +19,36 @@ namespace {
 constexpr size_t kDoublings = 8;
 constexpr uint64_t kExtentBytesMax = kPageBytes << kDoublings;
 
-// Extent 0 is the first page, and each of the next kDoublings doubles the file.
-size_t extent_at(uint64_t offset) {
-  return offset < kExtentBytesMax ? std::bit_width(offset / kPageBytes)
-                                  : kDoublings + offset / kExtentBytesMax;
-}
-
-uint64_t start_of(size_t extent) {
-  if (extent > kDoublings) return (extent - kDoublings) * kExtentBytesMax;
-  return extent == 0 ? 0 : kPageBytes << (extent - 1);
-}
-
-uint64_t bytes_of(size_t extent) { return start_of(extent + 1) - start_of(extent); }
-
-uint64_t checksum_bytes_of(size_t extent) { return bytes_of(extent) / kPageBytes * sizeof(uint64_t); }
-
 // Whole pages, which then read as zeros and take no memory.
 void punch(char* pages, uint64_t bytes) {
   if (link::real_syscall(SYS_madvise, pages, bytes, MADV_REMOVE) < 0) std::memset(pages, 0, bytes);
 }
 
 }  // namespace
+
+// Extent 0 is the first page, and each of the next kDoublings doubles the file.
+size_t FileData::extent_at(uint64_t offset) const {
+  if (is_huge) return offset / kGuestHugePageBytes;
+  return offset < kExtentBytesMax ? std::bit_width(offset / kPageBytes)
+                                  : kDoublings + offset / kExtentBytesMax;
+}
+
+uint64_t FileData::start_of(size_t extent) const {
+  if (is_huge) return extent * kGuestHugePageBytes;
+  if (extent > kDoublings) return (extent - kDoublings) * kExtentBytesMax;
+  return extent == 0 ? 0 : kPageBytes << (extent - 1);
+}
+
+bool FileData::reserve(uint64_t size) {
+  if (!is_huge) return true;
+  const uint64_t pages = (size + kGuestHugePageBytes - 1) / kGuestHugePageBytes;
+  if (pages > huge_pages_ + free_huge_pages()) {
+    note_unsupported("more huge pages than host.huge_pages");
+    return false;
+  }
+  current.host->files->used_huge_pages += pages - std::exchange(huge_pages_, pages);
+  return true;
+}
 
 std::span<char> FileData::find(uint64_t offset) const {
   const size_t extent = extent_at(offset);
@@ -54,13 +64,14 @@ std::span<char> FileData::claim(uint64_t offset, uint64_t bytes) {
   auto& [memory, checksums, charged] = extents_[extent];
   uint64_t& written_bytes = current.host->files->written_bytes;
   const uint64_t within = offset - start_of(extent);
-  const uint64_t end = std::min({within + std::min(bytes, kExtentBytesMax), bytes_of(extent),
-                                 charged + kWrittenBytesMax - written_bytes});
+  if (is_huge && extent >= huge_pages_ && !reserve(offset + 1)) return {};
+  const uint64_t room = is_huge ? kGuestHugePageBytes : charged + kWrittenBytesMax - written_bytes;
+  const uint64_t end = std::min({within + std::min(bytes, bytes_of(extent)), bytes_of(extent), room});
   if (end <= within) {
     note_unsupported("written files beyond a host's 1 GiB");
     return {};
   }
-  if (end > charged) written_bytes += page_ceil(end) - std::exchange(charged, page_ceil(end));
+  if (end > charged && !is_huge) written_bytes += page_ceil(end) - std::exchange(charged, page_ceil(end));
   if (memory == nullptr) {
     const size_t high_water = arena().high_water_bytes();
     memory = static_cast<char*>(arena().allocate_pages(bytes_of(extent)));
@@ -78,7 +89,7 @@ bool FileData::claim_all(uint64_t offset, uint64_t end) {
 }
 
 uint64_t FileData::charged_bytes() const {
-  uint64_t bytes = 0;
+  uint64_t bytes = huge_pages_ * kGuestHugePageBytes;
   for (const Extent& extent : extents_) bytes += extent.charged;
   return bytes;
 }

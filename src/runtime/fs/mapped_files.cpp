@@ -23,6 +23,7 @@ void visit_changed_pages(Node& file, uint64_t offset, uint64_t bytes, const auto
 }  // namespace
 
 void watch_stores(Node& file) {
+  if (file.data->is_huge) return;  // as in hugetlbfs, stores do not change its time
   if (!std::exchange(file.data->is_watched, true)) accept_change(file, 0, file.size);
 }
 

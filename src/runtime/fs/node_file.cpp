@@ -254,6 +254,7 @@ long resize_file(Node& file, uint64_t size) {
   if (size > kFileBytesMax) return -EFBIG;
   if (Rdma* rdma = current.host->rdma; rdma && size < file.size) rdma->keep_pages(file, page_ceil(size));
   if (const long error = make_writable(file, std::min(size, file.size))) return error;
+  if (!file.data->reserve(size)) return -ENOMEM;
   file.touch();
   announce(file, IN_MODIFY);
   if (size == file.size) return 0;

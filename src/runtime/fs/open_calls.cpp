@@ -1,9 +1,12 @@
 // open and its relatives, and the working folder.
 #include <sys/mman.h>
 
+#include <sys/mman.h>
+
 #include "runtime/fd/pipe.hpp"
 #include "runtime/fs/builtin.hpp"
 #include "runtime/fs/folder_file.hpp"
+#include "runtime/fs/huge_pages.hpp"
 #include "runtime/fs/proc_folders.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/fs/surroundings.hpp"
@@ -138,11 +141,14 @@ long sys_open(GuestString path, int flags, uint32_t mode) { return sys_openat(AT
 long sys_creat(GuestString path, uint32_t mode) { return sys_open(path, O_CREAT | O_WRONLY | O_TRUNC, mode); }
 
 long sys_memfd_create(GuestString name, uint32_t flags) {
+  const bool is_huge = (flags & MFD_HUGETLB) && has_huge_pages(flags);
+  if (is_huge) flags &= ~(MFD_HUGETLB | uint32_t{MAP_HUGE_MASK} << MAP_HUGE_SHIFT);
   if (flags & MFD_HUGETLB) note_unsupported("memfd_create MFD_HUGETLB (huge pages)");
   if ((flags & ~(MFD_CLOEXEC | MFD_ALLOW_SEALING)) != 0) return -EINVAL;
   std::string_view unused;
   if (const long error = view_guest_string(name, 250, unused)) return error == -EFAULT ? error : -EINVAL;
   Node& node = make_written_node(NodeType::kFile, Zone::kScratch, 0777);
+  node.data->is_huge = is_huge;
   return descriptors().install(new NodeFile(node, O_RDWR | kLargeFile), flags & MFD_CLOEXEC);
 }
 

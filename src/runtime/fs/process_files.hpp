@@ -13,6 +13,7 @@ struct HostFiles {
   FileSystem* system = nullptr;  // made on first use
   uint64_t last_inode = 1000;    // netstat overlooks a socket whose number has one digit
   uint64_t written_bytes = 0;
+  uint64_t used_huge_pages = 0;
 };
 
 // A member of Process, named `files`.

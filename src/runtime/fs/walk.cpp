@@ -5,6 +5,7 @@
 #include "base/guest_paths.hpp"
 #include "runtime/fs/builtin.hpp"
 #include "runtime/fs/file_system.hpp"
+#include "runtime/fs/huge_pages.hpp"
 #include "runtime/fs/node_file.hpp"
 #include "runtime/fs/proc_folders.hpp"
 #include "runtime/fs/process_files.hpp"
@@ -191,6 +192,7 @@ long check_creatable(const Place& place) {
 
 Node& create_at(const Place& place, NodeType type, uint32_t mode) {
   Node& node = make_written_node(type, place.folder->zone, mode & ~current.process->files->umask);
+  if (node.data) node.data->is_huge = holds_huge_pages(*place.folder);
   place.folder->adopt(node, place.name);
   place.folder->touch();
   if (type == NodeType::kFile) node.record(JournalRecord::Kind::kCreate);

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "runtime/cpu/fixed_cpu.hpp"
+#include "runtime/fs/huge_pages.hpp"
 #include "runtime/fs/mapped_files.hpp"
 #include "runtime/fs/node_file.hpp"
 #include "runtime/memory/real_memory.hpp"
@@ -34,16 +35,22 @@ long check_flags(int flags) {
   constexpr int kKnown = MAP_TYPE | MAP_FIXED | MAP_ANONYMOUS | MAP_32BIT | MAP_GROWSDOWN | MAP_DENYWRITE |
                          MAP_EXECUTABLE | MAP_LOCKED | MAP_NORESERVE | MAP_POPULATE | MAP_NONBLOCK |
                          MAP_STACK | MAP_HUGETLB | MAP_FIXED_NOREPLACE;
-  if (flags & MAP_HUGETLB) return refuse("mmap MAP_HUGETLB (huge pages)", -ENOMEM);
+  if ((flags & MAP_HUGETLB) && !has_huge_pages(flags))
+    return refuse("mmap MAP_HUGETLB (huge pages)", -ENOMEM);
   if (flags & MAP_GROWSDOWN) note_unsupported("mmap MAP_GROWSDOWN (does not grow)");
   if ((flags & MAP_TYPE) != MAP_SHARED_VALIDATE) return 0;
   return flags & MAP_ANONYMOUS ? -EINVAL : flags & ~kKnown ? -EOPNOTSUPP : 0;
 }
 
+uint64_t page_bytes_for(int flags) { return flags & MAP_HUGETLB ? kGuestHugePageBytes : kPageBytes; }
+uint64_t whole_pages(uint64_t bytes, int flags) {
+  return (bytes + page_bytes_for(flags) - 1) & -page_bytes_for(flags);
+}
+
 // The address, or a negated errno.
 long place(uint64_t hint, uint64_t bytes, int flags) {
   if (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) {
-    if (hint % kPageBytes != 0) return -EINVAL;
+    if (hint % page_bytes_for(flags) != 0) return -EINVAL;
     if (hint < layout::kBottom) return -EPERM;
     if (!is_range(hint, bytes)) return -ENOMEM;
     if (!layout::is_open(hint, hint + bytes))
@@ -52,12 +59,13 @@ long place(uint64_t hint, uint64_t bytes, int flags) {
           -ENOMEM);
     return (flags & MAP_FIXED_NOREPLACE) && !space().is_free(hint, hint + bytes) ? -EEXIST : hint;
   }
-  hint = page_floor(hint);
+  const uint64_t alignment = page_bytes_for(flags), padded = bytes + alignment - kPageBytes;
+  hint &= -alignment;
   if (space().is_free(hint, hint + bytes)) return hint;
   const uint64_t address = flags & MAP_32BIT
-                               ? space().find_room(bytes, layout::kMappingsBottom, uint64_t{1} << 31)
-                               : space().find_room(bytes);
-  return address != 0 ? address : -ENOMEM;
+                               ? space().find_room(padded, layout::kMappingsBottom, uint64_t{1} << 31)
+                               : space().find_room(padded);
+  return address != 0 ? (address + alignment - 1) & -alignment : -ENOMEM;
 }
 
 long find_file(int fd, const Mapping& mapping, FileRef& file) {
@@ -73,16 +81,27 @@ long find_file(int fd, const Mapping& mapping, FileRef& file) {
   return 0;
 }
 
+// As in hugetlbfs, a file of huge pages is mapped in whole ones, and grows to cover what may be written.
+long fit_to_huge_pages(Node* file, const Mapping& mapping, uint64_t& bytes, int& flags) {
+  if (!file || !file->data || !file->data->is_huge) return flags & MAP_HUGETLB ? -EINVAL : 0;
+  if (mapping.offset % kGuestHugePageBytes != 0) return -EINVAL;
+  flags |= MAP_HUGETLB;
+  bytes = whole_pages(bytes, flags);
+  const bool grows = (mapping.protection & PROT_WRITE) && mapping.offset + bytes > file->size;
+  return grows ? resize_file(*file, mapping.offset + bytes) : 0;
+}
+
 long sys_mmap(uint64_t hint, uint64_t bytes, int protection, int flags, int fd, uint64_t offset) {
   const int type = flags & MAP_TYPE;
   if (bytes == 0 || offset % kPageBytes != 0 || type == 0 || type > MAP_SHARED_VALIDATE) return -EINVAL;
   if (const long error = check_flags(flags)) return error;
   if (bytes > layout::kTop) return -ENOMEM;
-  bytes = page_ceil(bytes);
+  bytes = whole_pages(bytes, flags);
   Mapping mapping{.protection = protection & kAnyAccess, .shared = type != MAP_PRIVATE, .offset = offset};
   FileRef file;
   if (!(flags & MAP_ANONYMOUS)) {
     if (const long error = find_file(fd, mapping, file)) return error;
+    if (const long error = fit_to_huge_pages(node_of(file.get()), mapping, bytes, flags)) return error;
   }
   if (!file) {
     const bool commits = (protection & PROT_WRITE) && !(flags & MAP_NORESERVE);

@@ -4,6 +4,7 @@
 #include "base/random.hpp"
 #include "runtime/cpu/fixed_cpu.hpp"
 #include "runtime/fs/builtin.hpp"
+#include "runtime/fs/huge_pages.hpp"
 #include "runtime/procfs/core_files.hpp"
 #include "runtime/sched/cores.hpp"
 #include "runtime/sched/scheduler.hpp"
@@ -86,9 +87,8 @@ void print_memory(Printer& out) {
   for (const char* name : {"MemTotal:", "MemFree:", "MemAvailable:"}) {
     out << name << " " << kHostMemoryBytes / 1024 << " kB\n";
   }
-  out << "Buffers: 0 kB\nCached: 0 kB\nSwapTotal: 0 kB\nSwapFree: 0 kB\nHugePages_Total: 0\nHugePages_Free: "
-         "0\n"
-         "Hugepagesize: 2048 kB\n";
+  out << "Buffers: 0 kB\nCached: 0 kB\nSwapTotal: 0 kB\nSwapFree: 0 kB\nHugePages_Total: "
+      << config().huge_pages << "\nHugePages_Free: " << free_huge_pages() << "\nHugepagesize: 2048 kB\n";
 }
 
 void print_hundredths(Printer& out, uint64_t hundredths) {
@@ -151,6 +151,7 @@ void print_load(Printer& out) {
 void print_mounts(Printer& out) {
   out << "root / tmpfs ro 0 0\nexperiment " << kDeepWorkingFolder << " tmpfs rw 0 0\n";
   for (const char* path : {"/tmp", "/run", "/var", "/dev/shm"}) out << "tmpfs " << path << " tmpfs rw 0 0\n";
+  if (config().huge_pages != 0) out << "hugetlbfs " << kHugePageFolder << " hugetlbfs rw,pagesize=2M 0 0\n";
 }
 
 void print_users(Printer& out) {
@@ -200,6 +201,7 @@ constexpr Builtin kMachineFiles[] = {
     fixed_file("/sys/devices/system/node/possible", "0\n"),
     fixed_file("/sys/kernel/mm/transparent_hugepage/enabled", "always madvise [never]\n"),
     fixed_file("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size", "2097152\n"),
+    {"/sys/module", NodeType::kFolder},  // DPDK gives up if it cannot look for VFIO here
 };
 
 }  // namespace

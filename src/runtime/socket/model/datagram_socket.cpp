@@ -149,17 +149,22 @@ void DatagramSocket::defer_error(int error) { endpoint_.error = error; }
   }
 }
 
-long DatagramSocket::send_packet(IpHeader header, Outgoing& message, Dispatch& dispatch, bool by_loopback) {
-  const uint32_t bytes = header.total_bytes;
+long DatagramSocket::route_packet(IpHeader& header, Dispatch& dispatch, bool by_loopback) const {
   const uint32_t next_hop = by_loopback ? kLoopbackAddress : uint32_t{header.destination};
   if (const long error = endpoint_.ip().check_route(0, next_hop)) return explain_route(next_hop, error);
-  if (bytes > endpoint_.ip().mtu_to(header.destination)) return -EMSGSIZE;
+  if (header.total_bytes > endpoint_.ip().mtu_to(header.destination)) return -EMSGSIZE;
   dispatch.envelope.destination = next_hop;
   if (by_loopback) dispatch.egress = 0;
   dispatch.envelope.tos = header.tos = with_priority(header.tos);
+  return 0;
+}
+
+long DatagramSocket::send_packet(IpHeader header, Outgoing& message, Dispatch& dispatch, bool by_loopback) {
+  const uint32_t bytes = header.total_bytes;
+  if (const long error = route_packet(header, dispatch, by_loopback)) return error;
   if (const long error = await_room(dispatch, message.flags)) return error;
   charge_packets(1, 0, bytes);
-  const Draft draft = endpoint_.ip().draft(next_hop, bytes);
+  const Draft draft = endpoint_.ip().draft(dispatch.envelope.destination, bytes);
   header.checksum = 0;  // see IpHeader
   header_at<IpHeader>(draft.packet) = header;
   if (!fill(draft, draft.body(), message, bytes - sizeof header)) return -EFAULT;

@@ -57,6 +57,8 @@ class DatagramSocket : public InetSocket {
   // Sends a packet whose header the program wrote; the message holds the rest. With `by_loopback` it stays on
   // this host whatever the header says.
   long send_packet(IpHeader header, Outgoing& message, Dispatch& dispatch, bool by_loopback);
+  // Its first step. Returns 0 or an error.
+  long route_packet(IpHeader& header, Dispatch& dispatch, bool by_loopback) const;
 
   // Decides whether a packet of this size may be fragmented. Returns 0 or -EMSGSIZE.
   long check_size(Dispatch& dispatch, size_t ip_bytes) {

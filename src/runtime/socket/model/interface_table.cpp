@@ -96,12 +96,18 @@ long describe_neighbour(GuestPtr<void> guest_request) {
   return -ENODEV;
 }
 
-// Those that answer() knows. The argument of any other need not begin with an interface's name.
-constexpr uint32_t kQuestions[] = {SIOCGIFNAME,    SIOCGIFINDEX,   SIOCGIFFLAGS,   SIOCGIFADDR,
-                                   SIOCGIFDSTADDR, SIOCGIFBRDADDR, SIOCGIFNETMASK, SIOCGIFHWADDR,
-                                   SIOCGIFMTU,     SIOCGIFMETRIC,  SIOCGIFTXQLEN,  SIOCGIFMAP,
-                                   SIOCETHTOOL,    SIOCSHWTSTAMP,  SIOCGHWTSTAMP};
+long refuse_ioctl(uint32_t what) {
+  note_unsupported("interface ioctl", what);
+  return -EOPNOTSUPP;
+}
 
+// Those that answer() knows. The argument of any other need not begin with an interface's name.
+constexpr uint32_t kQuestions[] = {
+    SIOCGIFNAME,    SIOCGIFINDEX,  SIOCGIFFLAGS,  SIOCGIFADDR,   SIOCGIFDSTADDR, SIOCGIFBRDADDR,
+    SIOCGIFNETMASK, SIOCGIFHWADDR, SIOCGIFMTU,    SIOCGIFMETRIC, SIOCGIFTXQLEN,  SIOCGIFMAP,
+    SIOCETHTOOL,    SIOCSHWTSTAMP, SIOCGHWTSTAMP, SIOCSIFFLAGS,  SIOCSIFMTU,     SIOCSIFHWADDR};
+
+// A program may set what is set already, as DPDK does when it starts a port.
 long answer(uint32_t what, const Interface& interface, ifreq& request) {
   switch (what) {
     case SIOCGIFNAME:
@@ -139,6 +145,15 @@ long answer(uint32_t what, const Interface& interface, ifreq& request) {
     case SIOCGIFMAP:
       std::memset(&request.ifr_map, 0, sizeof request.ifr_map);
       return 0;
+    case SIOCSIFFLAGS:  // a link delivers a host's own packets only, so it sees all that there is
+      return static_cast<uint16_t>(request.ifr_flags ^ interface.flags) & ~IFF_PROMISC ? refuse_ioctl(what)
+                                                                                       : 0;
+    case SIOCSIFHWADDR:
+      return std::memcmp(request.ifr_hwaddr.sa_data, &interface.mac, sizeof interface.mac) != 0
+                 ? refuse_ioctl(what)
+                 : 0;
+    case SIOCSIFMTU:
+      return static_cast<uint32_t>(request.ifr_mtu) != interface.mtu ? refuse_ioctl(what) : 0;
     case SIOCETHTOOL:
       return ask_ethtool(interface, GuestPtr(request.ifr_data));
     case SIOCSHWTSTAMP:
@@ -191,10 +206,7 @@ long ModelStack::ioctl(uint32_t what, uintptr_t argument) {
   }
   if (what == SIOCGIFCONF) return list_addresses(guest_argument);
   if (what == SIOCGARP) return describe_neighbour(guest_argument);
-  if (std::ranges::count(kQuestions, what) == 0) {
-    note_unsupported("interface ioctl", what);
-    return -EOPNOTSUPP;
-  }
+  if (std::ranges::count(kQuestions, what) == 0) return refuse_ioctl(what);
   ifreq request;
   if (!read_guest(request, guest_argument)) return -EFAULT;
   request.ifr_name[IFNAMSIZ - 1] = 0;

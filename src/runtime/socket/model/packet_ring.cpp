@@ -14,7 +14,7 @@ constexpr uint32_t kPacketOffset = TPACKET_ALIGN(TPACKET2_HDRLEN + 16);
 
 }  // namespace
 
-long PacketRing::make(const tpacket_req& shape) {
+long RingMemory::make(const tpacket_req& shape, uint32_t reserved_bytes) {
   if (exists()) return -EBUSY;
   if (shape.tp_block_nr == 0) return shape.tp_frame_nr == 0 ? 0 : -EINVAL;
   const bool fits = shape.tp_frame_size >= uint64_t{kPacketOffset} + reserved_bytes &&
@@ -29,27 +29,27 @@ long PacketRing::make(const tpacket_req& shape) {
   return 0;
 }
 
-long PacketRing::backing(uint64_t offset, Backing& backing) const {
+long RingMemory::backing(uint64_t offset, Backing& backing) const {
   return exists() ? memory_->backing(offset, true, backing) : -EINVAL;
 }
 
-tpacket2_hdr& PacketRing::frame(uint32_t index) const {
+tpacket2_hdr& RingMemory::frame(uint32_t index) const {
   const uint32_t per_block = shape_.tp_block_size / shape_.tp_frame_size;
   Backing block;
   backing(uint64_t{index / per_block} * shape_.tp_block_size, block);
   return *reinterpret_cast<tpacket2_hdr*>(block.memory + size_t{index % per_block} * shape_.tp_frame_size);
 }
 
-bool PacketRing::add(VirtualTime time, const sockaddr_ll& sender, std::span<const uint8_t> link_header,
-                     std::span<const uint8_t> packet) {
+std::optional<std::span<uint8_t>> PacketRing::add(VirtualTime time, const sockaddr_ll& sender,
+                                                  std::span<const uint8_t> link_header, size_t packet_bytes) {
+  if (!has_room()) return std::nullopt;
   tpacket2_hdr& header = frame(next_);
-  if (header.tp_status != TP_STATUS_KERNEL) return false;
-  next_ = (next_ + 1) % shape_.tp_frame_nr;
+  next_ = (next_ + 1) % frames();
   const uint32_t offset = kPacketOffset + reserved_bytes;
-  const size_t kept = std::min<size_t>(packet.size(), shape_.tp_frame_size - offset);
+  const size_t kept = std::min<size_t>(packet_bytes, frame_bytes() - offset);
   const timespec shown = realtime_at(time);
   header = {.tp_status = TP_STATUS_USER | TP_STATUS_TS_SOFTWARE,
-            .tp_len = static_cast<uint32_t>(link_header.size() + packet.size()),
+            .tp_len = static_cast<uint32_t>(link_header.size() + packet_bytes),
             .tp_snaplen = static_cast<uint32_t>(link_header.size() + kept),
             .tp_mac = static_cast<uint16_t>(offset - link_header.size()),
             .tp_net = static_cast<uint16_t>(offset),
@@ -57,13 +57,12 @@ bool PacketRing::add(VirtualTime time, const sockaddr_ll& sender, std::span<cons
             .tp_nsec = static_cast<uint32_t>(shown.tv_nsec)};
   auto* start = reinterpret_cast<uint8_t*>(&header);
   __builtin_memcpy(start + TPACKET_ALIGN(sizeof header), &sender, sizeof sender);
-  std::ranges::copy(link_header, start + header.tp_mac);
-  std::ranges::copy(packet.first(kept), start + offset);
-  return true;
+  __builtin_memcpy(start + header.tp_mac, link_header.data(), link_header.size());
+  return std::span(start + offset, kept);
 }
 
 bool PacketRing::has_unread() const {
-  return frame((next_ + shape_.tp_frame_nr - 1) % shape_.tp_frame_nr).tp_status != TP_STATUS_KERNEL;
+  return frame((next_ + frames() - 1) % frames()).tp_status != TP_STATUS_KERNEL;
 }
 
 }  // namespace slowlight::runtime

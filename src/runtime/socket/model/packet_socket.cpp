@@ -1,11 +1,16 @@
 // AF_PACKET sockets, for a network stack that lives in a program. Links carry IPv4 alone, so a frame's
 // Ethernet header is dropped when it is sent and made up when it is received, and ARP is answered on the
 // spot.
+//
+// Under host.nic_owner: af_packet, one with a receive ring is a queue of its NIC (netstack/nic_queues.hpp),
+// and there are transmit rings. They stand for a card's, so their packets have no packet_cost or byte_cost.
 #include <linux/if_packet.h>
 #include <net/if_arp.h>
 
+#include "netstack/nic_queues.hpp"
 #include "runtime/socket/model/datagram_socket.hpp"
 #include "runtime/socket/model/packet_ring.hpp"
+#include "runtime/socket/model/transmit_ring.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -36,19 +41,52 @@ sockaddr_ll sender_of(const Datagram& datagram) {
                       datagram.outgoing ? PACKET_OUTGOING : PACKET_HOST, frame.source);
 }
 
-class PacketSocket final : public DatagramSocket, private Waiter {
+long check_ether_type(uint16_t ether_type) {
+  if (ether_type == EthernetHeader::kIp || ether_type == EthernetHeader::kArp) return 0;
+  note_unsupported("Ethernet type", ether_type);
+  return -EPROTONOSUPPORT;
+}
+
+// `header` is looked at only if there are enough bytes for one.
+long check_ip_frame(const IpHeader& header, size_t bytes) {
+  if (bytes >= sizeof header && header.fits(bytes)) return 0;
+  note_unsupported("frame of type IPv4 with no such packet in it");
+  return -EINVAL;
+}
+
+bool rings_own_nics() { return stack().ip().config().nic_owner == NicOwner::kPacketSocket; }
+
+NicQueues& nic_queues() {
+  if (!stack().driver()) stack().set_driver(*arena().create<NicQueues>(stack().ip()));
+  return static_cast<NicQueues&>(*stack().driver());
+}
+
+// A frame of the transmit ring, checked.
+struct RingFrame {
+  std::span<const uint8_t> packet;
+  bool is_arp;
+  IpHeader header;
+  Dispatch dispatch;
+};
+
+class PacketSocket final : public DatagramSocket, private Waiter, private NicQueue {
  public:
   PacketSocket(int type, uint16_t protocol)
       : DatagramSocket(AF_PACKET, type, protocol, DatagramEndpoint::Kind::kPacket),
-        Waiter(on_readable, POLLIN) {
+        Waiter(on_ready, POLLIN | POLLOUT),
+        NicQueue(endpoint_) {
     endpoint_.ether_type = __builtin_bswap16(protocol);
     waiters.add(*this);
   }
-  ~PacketSocket() override { timers().cancel(ring_timer_); }
+  ~PacketSocket() override {
+    timers().cancel(ring_timer_);
+    timers().cancel(transmit_timer_);
+    if (endpoint_.is_nic_queue) nic_queues().remove(*this);
+  }
 
   long bind(const SocketAddress& address) override {
     const auto link = address.as<sockaddr_ll>();
-    if (address.bytes < sizeof link || address.family() != AF_PACKET) return -EINVAL;
+    if (address.bytes < sizeof link || address.family() != AF_PACKET || group) return -EINVAL;
     if (!endpoint_.ip().has_interface(link.sll_ifindex)) return -ENODEV;
     endpoint_.interface = link.sll_ifindex;
     if (link.sll_protocol != 0) endpoint_.ether_type = __builtin_bswap16(link.sll_protocol);
@@ -73,6 +111,7 @@ class PacketSocket final : public DatagramSocket, private Waiter {
   }
 
   long send(Outgoing& message) override {
+    if (transmit_ring_.exists()) return send_ring(message);
     const size_t bytes = message.data.left();
     int interface = endpoint_.interface;
     uint16_t ether_type = endpoint_.ether_type;
@@ -89,10 +128,7 @@ class PacketSocket final : public DatagramSocket, private Waiter {
       if (!message.data.take(&frame, sizeof frame)) return -EFAULT;
       ether_type = frame.type;
     }
-    if (ether_type != EthernetHeader::kIp && ether_type != EthernetHeader::kArp) {
-      note_unsupported("Ethernet type", ether_type);
-      return -EPROTONOSUPPORT;
-    }
+    if (const long error = check_ether_type(ether_type)) return error;
     const long result = ether_type == EthernetHeader::kIp ? send_ip(message, interface) : send_arp(message);
     return result < 0 ? result : bytes;
   }
@@ -115,19 +151,22 @@ class PacketSocket final : public DatagramSocket, private Waiter {
   }
 
   uint32_t poll() override {
-    return DatagramSocket::poll() | (ring_.exists() && ring_.has_unread() ? POLLIN : 0);
+    const uint32_t events = DatagramSocket::poll() | (ring_.exists() && ring_.has_unread() ? POLLIN : 0);
+    if (!transmit_ring_.exists()) return events;
+    return transmit_ring_.is_full() ? events & ~(POLLOUT | POLLWRBAND) : events | POLLOUT;
   }
-  long backing(uint64_t offset, bool, Backing& backing) override { return ring_.backing(offset, backing); }
+  long backing(uint64_t offset, bool, Backing& backing) override {
+    if (transmit_ring_.exists() && offset >= ring_.bytes())
+      return transmit_ring_.backing(offset - ring_.bytes(), backing);
+    return ring_.backing(offset, backing);
+  }
 
  private:
   long send_ip(Outgoing& message, int interface) {
     IpHeader header;
     const size_t bytes = message.data.left();
     if (bytes >= sizeof header && !message.data.take(&header, sizeof header)) return -EFAULT;
-    if (bytes < sizeof header || !header.fits(bytes)) {
-      note_unsupported("frame of type IPv4 with no such packet in it");
-      return -EINVAL;
-    }
+    if (const long error = check_ip_frame(header, bytes)) return error;
     Dispatch dispatch = endpoint_.dispatch();
     uint16_t unused = 0;
     if (const long error = read_control(message.control, dispatch, unused)) return error;
@@ -139,9 +178,96 @@ class PacketSocket final : public DatagramSocket, private Waiter {
     ArpPacket request;
     if (message.data.left() < sizeof request) return -EINVAL;
     if (!message.data.take(&request, sizeof request)) return -EFAULT;
-    stack().datagrams().answer_arp(request);
+    stack().datagrams().answer_arp(request, endpoint_);
     finish_send(0);
     return 0;
+  }
+
+  long send_ring(const Outgoing& message) {
+    if (message.to || !message.control.empty()) {
+      note_unsupported("address or control message in a send from a transmit ring");
+      return -EINVAL;
+    }
+    if (endpoint_.interface == 0) return -ENXIO;
+    long result = 0;
+    for (; transmit_ring_.has_filled(); transmit_ring_.hand_over()) {
+      RingFrame frame;
+      const long error = read_frame(transmit_ring_.filled(), frame);
+      if (error == 0) result += transmit_ring_.filled().size();
+      if (error == 0 || skips_bad_frames_) continue;
+      transmit_ring_.reject();
+      result = error;
+      break;
+    }
+    transmit(now());
+    if (result < 0 || message.flags & MSG_DONTWAIT) return result;
+    for (const VirtualTime deadline = send_deadline(); transmit_ring_.has_handed();) {
+      if (const long error = await(POLLOUT, deadline)) return error;
+    }
+    return result;
+  }
+
+  long read_frame(std::span<const uint8_t> bytes, RingFrame& frame) const {
+    uint16_t ether_type = endpoint_.ether_type;
+    if (bytes.size() <= added_bytes()) return refuse_frame("frame of impossible length in a transmit ring");
+    if (type == SOCK_RAW) ether_type = header_at<EthernetHeader>(bytes.data()).type;
+    if (const long error = check_ether_type(ether_type)) return error;
+    frame = {bytes.subspan(added_bytes()), ether_type == EthernetHeader::kArp, {}, endpoint_.dispatch()};
+    if (frame.is_arp)
+      return frame.packet.size() < sizeof(ArpPacket) ? refuse_frame("short ARP frame in a transmit ring") : 0;
+    if (frame.packet.size() >= sizeof(IpHeader)) frame.header = header_at<IpHeader>(frame.packet.data());
+    if (const long error = check_ip_frame(frame.header, frame.packet.size())) return error;
+    if (endpoint_.interface >= kEthernetIndex) frame.dispatch.egress = endpoint_.interface - kEthernetIndex;
+    const long error = route_packet(frame.header, frame.dispatch, endpoint_.interface == kLoopbackIndex);
+    if (error == -EMSGSIZE) return refuse_frame("frame beyond the MTU in a transmit ring", error);
+    return error == 0 ? 0 : refuse_frame("frame for no host's address in a transmit ring", error);
+  }
+
+  // Under PACKET_LOSS the program is not told, so the user must be.
+  static long refuse_frame(std::string_view what, long error = -EINVAL) {
+    note_unsupported(what);
+    return error;
+  }
+
+  // False if the NIC has no room for it yet.
+  bool transmit_frame(const RingFrame& frame) {
+    if (frame.is_arp) {
+      stack().datagrams().answer_arp(header_at<ArpPacket>(frame.packet.data()), endpoint_);
+      return true;
+    }
+    if (!endpoint_.can_send(frame.dispatch)) return false;
+    const Draft draft = endpoint_.ip().draft_copy(frame.dispatch.envelope.destination, frame.packet.data(),
+                                                  frame.header.total_bytes);
+    header_at<IpHeader>(draft.packet) = frame.header;
+    // The program has asked for no offload, and may keep anything where TCP's checksum would be.
+    header_at<IpHeader>(draft.packet).checksum = IpHeader::kAsSent;
+    endpoint_.send(draft, frame.dispatch);
+    return true;
+  }
+
+  void transmit(VirtualTime) {
+    const FileRef held = std::exchange(while_sending_, {});
+    bool has_freed = false;
+    for (; transmit_ring_.has_handed(); transmit_ring_.give_back(), has_freed = true) {
+      RingFrame frame;
+      if (read_frame(transmit_ring_.handed(), frame) == 0 && !transmit_frame(frame)) break;
+    }
+    if (has_freed) notify(POLLOUT);
+    if (transmit_ring_.has_handed()) while_sending_ = FileRef(this);
+  }
+
+  bool has_room() const override { return ring_.has_room(); }
+
+  // Unlike fill_ring() this works at once, so that a packet which finds the ring full counts as dropped.
+  bool take(const Inbound& packet) override {
+    const auto kept = add_to_ring({.packet = packet.packet,
+                                   .tail = packet.tail,
+                                   .time = now(),
+                                   .bytes = static_cast<uint16_t>(packet.bytes)});
+    if (!kept) return false;
+    if (kept->size() >= sizeof(IpHeader)) finish_checksums(kept->data(), kept->size());
+    notify(POLLIN);
+    return true;
   }
 
   uint32_t hidden_bytes(const Datagram&) const override { return 0; }
@@ -158,7 +284,6 @@ class PacketSocket final : public DatagramSocket, private Waiter {
 
   long set_packet_option(int name, OptionValue value) {
     uint32_t number = 0;
-    tpacket_req shape;
     switch (name) {
       case PACKET_ADD_MEMBERSHIP:  // a link delivers a host's own packets only, so it sees all that there is
       case PACKET_DROP_MEMBERSHIP:
@@ -170,17 +295,55 @@ class PacketSocket final : public DatagramSocket, private Waiter {
         return 0;
       case PACKET_RESERVE:
         if (!value.read(number) || number > INT16_MAX) return -EINVAL;
-        if (ring_.exists()) return -EBUSY;
+        if (ring_.exists() || transmit_ring_.exists()) return -EBUSY;
         ring_.reserved_bytes = number;
         return 0;
       case PACKET_RX_RING:
-        if (!has_ring_version_) return refuse_ring_version();
-        if (const long error = value.read(shape) ? ring_.make(shape) : -EINVAL) return error;
+        if (const long error = make_ring(ring_, value)) return error;
         while (!endpoint_.queue().empty()) endpoint_.pop();  // as in Linux
         return 0;
+      case PACKET_TX_RING:
+        return rings_own_nics() ? make_ring(transmit_ring_, value) : refuse_without_owner();
+      case PACKET_LOSS:
+        if (!rings_own_nics()) return refuse_without_owner();
+        if (!value.read(number)) return -EINVAL;
+        if (ring_.exists() || transmit_ring_.exists()) return -EBUSY;
+        skips_bad_frames_ = number != 0;
+        return 0;
+      case PACKET_QDISC_BYPASS:  // there is no queue before the NIC's own
+        if (!rings_own_nics()) return refuse_option(SOL_PACKET, name);
+        return value.read(number) ? 0 : -EINVAL;
+      case PACKET_FANOUT:
+        if (!endpoint_.is_nic_queue) return refuse_option(SOL_PACKET, name);
+        return value.read(number) ? join_group(number & 0xffff, number >> 16) : -EINVAL;
       default:
         return refuse_option(SOL_PACKET, name);
     }
+  }
+
+  long make_ring(RingMemory& ring, OptionValue value) {
+    tpacket_req shape;
+    if (!has_ring_version_) return refuse_ring_version();
+    if (const long error = value.read(shape) ? ring.make(shape, ring_.reserved_bytes) : -EINVAL) return error;
+    if (ring_.exists() && rings_own_nics() && !endpoint_.is_nic_queue) {
+      stack().datagrams().make_nic_queue(endpoint_);
+      nic_queues().add(*this);
+    }
+    return 0;
+  }
+
+  // DPDK always asks for PACKET_FANOUT_FLAG_DEFRAG, but expects fragments as a card gives them.
+  long join_group(uint16_t id, uint32_t mode) {
+    if ((mode & ~(PACKET_FANOUT_FLAG_ROLLOVER | PACKET_FANOUT_FLAG_DEFRAG)) != PACKET_FANOUT_HASH) {
+      note_unsupported("PACKET_FANOUT mode", mode);
+      return -EINVAL;
+    }
+    return nic_queues().join(*this, {id, (mode & PACKET_FANOUT_FLAG_ROLLOVER) != 0});
+  }
+
+  static long refuse_without_owner() {
+    note_unsupported("a packet socket's transmit ring, without host.nic_owner: af_packet");
+    return -ENOPROTOOPT;
   }
 
   static long refuse_ring_version() {
@@ -188,27 +351,34 @@ class PacketSocket final : public DatagramSocket, private Waiter {
     return -EINVAL;
   }
 
-  // The stack is in the middle of a delivery, so the packet moves to the ring just after.
-  static void on_readable(Waiter& waiter, uint32_t) {
+  // The stack is in the middle of its work, so packets move to or from the rings just after.
+  static void on_ready(Waiter& waiter, uint32_t events) {
     auto& self = static_cast<PacketSocket&>(waiter);
+    if (self.while_sending_ && events & POLLOUT) timers().arm(self.transmit_timer_, now());
     if (self.ring_.exists() && !self.endpoint_.queue().empty()) timers().arm(self.ring_timer_, now());
   }
 
+  std::optional<std::span<uint8_t>> add_to_ring(const Datagram& datagram) {
+    const EthernetHeader frame = frame_of(datagram);
+    const auto kept = ring_.add(datagram.time, sender_of(datagram),
+                                {reinterpret_cast<const uint8_t*>(&frame), added_bytes()}, datagram.bytes);
+    if (kept) join(kept->data(), datagram.packet, datagram.tail, kept->size());
+    ++counts_.tp_packets;
+    counts_.tp_drops += !kept;
+    return kept;
+  }
+
   void fill_ring(VirtualTime) {
-    for (; !endpoint_.queue().empty(); endpoint_.pop()) {
-      const Datagram& datagram = endpoint_.queue().front();
-      const EthernetHeader frame = frame_of(datagram);
-      const bool added = ring_.add(datagram.time, sender_of(datagram),
-                                   {reinterpret_cast<const uint8_t*>(&frame), added_bytes()},
-                                   {datagram.packet, datagram.bytes});
-      ++counts_.tp_packets;
-      counts_.tp_drops += !added;
-    }
+    for (; !endpoint_.queue().empty(); endpoint_.pop()) add_to_ring(endpoint_.queue().front());
     notify(POLLIN);
   }
 
   PacketRing ring_;
   Timer ring_timer_ = Timer::calling<&PacketSocket::fill_ring>(this);
+  TransmitRing transmit_ring_;
+  Timer transmit_timer_ = Timer::calling<&PacketSocket::transmit>(this);
+  FileRef while_sending_;          // this socket, so that what was handed over leaves even if it is closed
+  bool skips_bad_frames_ = false;  // PACKET_LOSS
   bool has_ring_version_ = false;
   tpacket_stats counts_{};  // of the ring, since they were last asked for
 };
