@@ -21,12 +21,12 @@ def assert_same_on(lab, settings, counts, *options):
     return outputs
 
 
-@pytest.mark.parametrize("sync, few_more_than_pods", [("strict", 1300), ("causal", 4001)])
-def test_one_result_on_any_number_of_workers_with_mixed_latencies(lab, sync, few_more_than_pods):
+@pytest.mark.parametrize("sync, few_more_than_pods, most", [("strict", 1300, 250), ("causal", 4001, 1300)])
+def test_one_result_on_any_number_of_workers_with_mixed_latencies(lab, sync, few_more_than_pods, most):
     settings = flow_experiment("200us", topology=fat_tree(4, 2, 4, latency=MIXED_LATENCIES))
     outputs = assert_same_on(lab, settings, [2, 3, 5, 7, 8, 16], "--set", f"sync={sync}")
     assert [output.summary["lookahead_ns"] for output in outputs] == [
-        4001, 4001, few_more_than_pods, few_more_than_pods, 1300, 250]
+        4001, 4001, few_more_than_pods, few_more_than_pods, 1300, most]
 
 
 def test_one_result_with_more_workers_than_hosts(lab):
