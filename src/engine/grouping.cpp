@@ -235,6 +235,8 @@ void Grouping::find_paths() {
       }
     }
   }
+  sources_.resize(count);
+  for (const auto& [from, to, delay] : links) sources_[to].push_back({from, distances_[to * count + from]});
 }
 
 }  // namespace slowlight

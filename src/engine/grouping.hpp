@@ -57,6 +57,12 @@ class Grouping {
     auto operator<=>(const Feed&) const = default;
   };
 
+  // A unit with a link to another, and the distance from it.
+  struct Source {
+    UnitId unit = 0;
+    Duration distance{};
+  };
+
   struct StageShape {
     size_t groups = 0;            // as asked for; more come of a limit on their size
     size_t groups_min = 0;        // by that limit
@@ -86,7 +92,9 @@ class Grouping {
     return {&distances_[to * units_.size()], units_.size()};
   }
 
-  std::span<const Feed> feeds() const { return feeds_; }  // only with coupling
+  // Only with coupling.
+  std::span<const Source> sources_of(UnitId to) const { return sources_[to]; }
+  std::span<const Feed> feeds() const { return feeds_; }
 
  private:
   using Stages = std::array<std::vector<ElementId>, kStages>;
@@ -112,6 +120,7 @@ class Grouping {
   std::vector<WorkUnit> units_;
   std::vector<Position> positions_;
   std::vector<Duration> distances_;
+  std::vector<std::vector<Source>> sources_;  // by unit
   std::vector<Feed> feeds_;
 };
 

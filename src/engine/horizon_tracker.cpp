@@ -12,11 +12,13 @@ HorizonTracker::HorizonTracker(const Grouping& grouping, std::span<VirtualTime> 
       limits_(entries_.size()),
       nexts_(entries_.size(), kNever),
       dues_(entries_.size(), kNever),
+      horizons_(entries_.size()),
       states_(entries_.size(), kIdle) {}
 
 void HorizonTracker::begin(VirtualTime cap, std::span<const VirtualTime> entries) {
   cap_ = cap;
   std::ranges::fill(entries_, kNever);
+  std::ranges::fill(horizons_, kTimeZero - Grouping::kUnreachable);
   for (GroupId group = 0; group < entries.size(); ++group) {
     VirtualTime& entry = entries_[grouping_[group].unit];
     if (entries[group] < kNever) entry = std::min(entry, entries[group] - grouping_[group].lead);
@@ -69,19 +71,36 @@ VirtualTime HorizonTracker::local_horizon(UnitId unit) const {
   return horizon;
 }
 
+// The local horizon of a ready unit, or a little less.
+VirtualTime HorizonTracker::usable_horizon(UnitId unit) const {
+  constexpr int kDistanceParts = 8;
+  VirtualTime sure = kNever, most = kNever;
+  for (const auto& [from, distance] : grouping_.sources_of(unit)) {
+    sure = std::min(sure, std::min(nexts_[from], horizons_[from]) + distance);
+    most = std::min(most, nexts_[from] + distance - distance / kDistanceParts);
+  }
+  return sure >= std::max(most, goal(unit)) ? sure : local_horizon(unit);
+}
+
 // Of the units that keep this one from its goal, the one that does so least; or kReady. Earlier units run
 // first, so that one tends to finish last, and the waiting unit is not looked at again for each other one.
 uint32_t HorizonTracker::blocker(UnitId unit) const {
-  const std::span<const Duration> distances = grouping_.distances_to(unit);
-  const VirtualTime last = std::min(steps_.goal(unit, dues_[unit]), limits_[unit]) - Duration{1};
+  const VirtualTime last = goal(unit) - Duration{1};
   uint64_t least = INT64_MAX;
   uint32_t found = kReady;
-  for (UnitId from = 0; from < distances.size(); ++from) {
-    const uint64_t shortfall = to_ps(last - nexts_[from] - distances[from]);  // huge if there is none
-    if (shortfall > least) continue;
+  const auto consider = [&](UnitId from, Duration distance) {
+    const uint64_t shortfall = to_ps(last - nexts_[from] - distance);  // huge if there is none
+    if (shortfall > least) return;
     least = shortfall;
     found = from;
+  };
+  bool is_shielded = true;
+  for (const auto& [from, distance] : grouping_.sources_of(unit)) {
+    consider(from, distance);
+    is_shielded &= horizons_[from] + distance > last;
   }
+  if (found != kReady || is_shielded) return found;
+  for (UnitId from = 0; const Duration distance : grouping_.distances_to(unit)) consider(from++, distance);
   return found;
 }
 
@@ -89,8 +108,8 @@ void HorizonTracker::prefetch(UnitId unit) const {
   prefetch_all(nexts_);
   prefetch_all(dues_);
   prefetch_all(states_);
-  prefetch_all(limits_);
-  prefetch_all(grouping_.distances_to(unit));
+  prefetch_all(horizons_);
+  prefetch_all(grouping_.sources_of(unit));
 }
 
 VirtualTime HorizonTracker::remote_horizon(UnitId unit) const {
@@ -107,12 +126,10 @@ void HorizonTracker::review(UnitId unit) {
   if (states_[unit] == kReady) ready_.push_back(unit);
 }
 
-VirtualTime HorizonTracker::start(size_t index) {
-  const UnitId unit = ready_[index];
-  ready_[index] = ready_.back();
-  ready_.pop_back();
+VirtualTime HorizonTracker::start(UnitId unit) {
   states_[unit] = kRunning;
-  return std::min({limits_[unit], local_horizon(unit), steps_.stop(unit, dues_[unit])});
+  horizons_[unit] = std::min(limits_[unit], usable_horizon(unit));
+  return std::min(horizons_[unit], steps_.stop(unit, dues_[unit]));
 }
 
 // A unit that is ready or running gets nothing before its horizon, which lies beyond what is due.

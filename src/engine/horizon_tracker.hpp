@@ -10,6 +10,10 @@
 // when it can move by its shortest input's delay. Then some unit can always run: the hosts whose step ends
 // first wait for no other hosts, nor do the switches that they wait for, and of those switches in the
 // earliest step the one with the least `next` waits for no other.
+//
+// All this happens under one lock, and a large network has hundreds of units. But whatever reaches a unit
+// comes through one of its few sources, and a source that has run lately gets nothing before its last
+// horizon. So in a busy network a look at the sources is enough.
 #pragma once
 
 #include <vector>
@@ -31,10 +35,12 @@ class HorizonTracker {
 
   // ---- Until nothing is ready and nothing runs.
 
+  // The units that have become ready since the last forget_ready(). Each stays so until it is started.
   std::span<const UnitId> ready() const { return ready_; }
+  void forget_ready() { ready_.clear(); }
 
-  // Starts the unit at this index of ready(), and returns its horizon. The cap holds for each member too.
-  VirtualTime start(size_t index);
+  // Starts a ready unit, and returns its horizon. The cap holds for each member too.
+  VirtualTime start(UnitId unit);
 
   // Raises the cap, if nothing can come from another partition. Running units keep the old one.
   void extend(VirtualTime cap);
@@ -64,6 +70,8 @@ class HorizonTracker {
   enum State : uint32_t { kIdle = UINT16_MAX, kPosted, kReady, kRunning };
 
   VirtualTime local_horizon(UnitId unit) const;
+  VirtualTime usable_horizon(UnitId unit) const;
+  VirtualTime goal(UnitId unit) const { return std::min(steps_.goal(unit, dues_[unit]), limits_[unit]); }
   uint32_t blocker(UnitId unit) const;
   VirtualTime remote_horizon(UnitId unit) const;
   VirtualTime own_cap(UnitId unit) const;
@@ -80,6 +88,7 @@ class HorizonTracker {
   std::vector<VirtualTime> limits_;  // what the cap and other partitions allow
   std::vector<VirtualTime> nexts_;   // stays as it is while the unit runs
   std::vector<VirtualTime> dues_;
+  std::vector<VirtualTime> horizons_;  // the latest since begin()
   std::vector<uint32_t> states_;
 
   std::vector<UnitId> ready_;

@@ -1,5 +1,6 @@
 #include "engine/thread_assigner.hpp"
 
+#include <algorithm>
 #include <chrono>
 #include <numeric>
 #include <utility>
@@ -12,24 +13,24 @@ namespace {
 // Less work than this is done sooner than another thread is woken and has it in its cache.
 constexpr uint32_t kHandOverNs = 40'000;
 
+// Hosts are no load once all units could have run so many times without them.
+constexpr uint32_t kIdlePasses = 4;
+
 }  // namespace
 
 ThreadAssigner::ThreadAssigner(Partition& partition, ThreadPool& pool)
-    : partition_(partition),
-      pool_(pool),
-      regrouper_(partition),
-      tasks_(pool.size()),
-      occupations_(pool.size()),
-      backlogs_ns_(pool.size()) {
+    : partition_(partition), pool_(pool), regrouper_(partition), tasks_(pool.size()), desks_(pool.size()) {
   adopt_groups();
 }
 
 void ThreadAssigner::adopt_groups() {
   const Grouping& grouping = *partition_.grouping;
   assignments_.clear();
-  loads_ns_.assign(pool_.size(), 0);
+  desks_.assign(pool_.size(), {});
+  waiting_ = 0;
   for (const Grouping::WorkUnit& unit : grouping.units()) {
-    assignments_.push_back({.home = static_cast<uint16_t>(unit.home), .has_hosts = unit.has_hosts});
+    assignments_.push_back(
+        {.home = static_cast<uint16_t>(unit.home), .has_hosts = unit.has_hosts, .is_racks = unit.is_racks()});
   }
   for (UnitId to = 0; const Grouping::WorkUnit& unit : grouping.units()) {
     const Duration lead = grouping[unit.groups.front()].lead;
@@ -77,49 +78,68 @@ uint32_t ThreadAssigner::cost_ns(UnitId unit) const {
   return switches_cost_ns(0, std::min<size_t>(packets, UINT16_MAX));
 }
 
-// Whether a ready unit is not worth waking its home for.
-bool ThreadAssigner::is_stray(UnitId unit) const {
-  return pool_.is_resting(assignments_[unit].home) && cost_ns(unit) < kHandOverNs / 2;
-}
-
-// Switches come before hosts, because others wait for them sooner. Hosts that are held up far behind come
-// before the thread's own: were they helped only by threads with nothing left to do, all the others would
-// first run as far ahead as they may, and from then on wait for them as at a barrier. But switches
-// that nothing in this window waits for come after hosts: they are short and move freely, so they fill the
-// gaps at its end.
-std::pair<ThreadAssigner::Rank, VirtualTime> ThreadAssigner::rank(UnitId unit, unsigned thread) const {
-  const HorizonTracker& horizons = *partition_.horizons;
-  const Assignment& assignment = assignments_[unit];
-  const VirtualTime due = horizons.due(unit);
-  const bool is_last = due + assignment.delay_min >= horizons.cap();
-  const Rank as_switches = is_last ? kLastSwitches : kSwitches;
-  if (assignment.home == thread) {
-    if (!runs_hosts(unit)) return {as_switches, due};
-    if (!is_last) return {kHosts, due};
-    // The hosts that ended one window begin the next, while they are in the cache.
-    const Duration place(goes_backwards_ ? unit : assignments_.size() - unit);
-    return {kHosts, horizons.cap() - assignment.delay_min - place};
+// Switches come before hosts, because others wait for them sooner. But switches that nothing in this window
+// waits for come after hosts: they are short and move freely, so they fill the gaps at its end.
+void ThreadAssigner::lay_out_ready() {
+  HorizonTracker& horizons = *partition_.horizons;
+  for (const UnitId unit : horizons.ready()) {
+    const Assignment& assignment = assignments_[unit];
+    Ready ready{horizons.due(unit), cost_ns(unit), static_cast<uint16_t>(unit), kHosts, assignment.is_racks};
+    const bool is_last = ready.due + assignment.delay_min >= horizons.cap();
+    if (!runs_hosts(unit)) {
+      ready.rank = is_last ? kLastSwitches : kSwitches;
+    } else if (is_last) {
+      // The hosts that ended one window begin the next, while they are in the cache.
+      const Duration place(goes_backwards_ ? unit : assignments_.size() - unit);
+      ready.due = horizons.cap() - assignment.delay_min - place;
+    }
+    Desk& desk = desks_[assignment.home];
+    desk.waiting.insert(std::ranges::lower_bound(desk.waiting, ready.wish(), std::greater{}, &Ready::wish),
+                        ready);
+    desk.first = desk.waiting.back();
+    desk.backlog_ns += ready.cost_ns;
+    ++waiting_;
   }
-  const bool late = pool_.is_late(assignment.home);
-  const bool held_up = assignment.held_up && occupations_[assignment.home].hosts;
-  if (!runs_hosts(unit)) return {late || held_up || is_stray(unit) ? as_switches : kSpareSwitches, due};
-
-  const VirtualTime lagging = due + horizons.steps().slack() / 2;
-  if (late || (held_up && loads_ns_[thread] + assignment.usual_ns <= loads_ns_[assignment.home]))
-    return {kHosts, lagging};
-  return {(held_up && assignment.held_long) || is_stray(unit) ? kSpareHosts : kNone, lagging};
+  horizons.forget_ready();
 }
 
-// An index into the ready units.
-std::optional<size_t> ThreadAssigner::choose(unsigned thread) const {
-  const std::span<const UnitId> ready = partition_.horizons->ready();
-  std::optional<size_t> best;
-  auto best_rank = std::pair(kNone, VirtualTime::min());
-  for (size_t index = 0; index < ready.size(); ++index) {
-    const auto its_rank = rank(ready[index], thread);
-    if (its_rank >= best_rank) continue;
-    best = index;
-    best_rank = its_rank;
+// Whether the first unit on a desk is not worth waking its thread for.
+bool ThreadAssigner::is_stray(unsigned home) const {
+  return pool_.is_resting(home) && desks_[home].first.cost_ns < kHandOverNs / 2;
+}
+
+// For the first unit on a desk. Hosts that are held up far behind come before the thread's own: were they
+// helped only by threads with nothing left to do, all the others would first run as far ahead as they may,
+// and from then on wait for them as at a barrier.
+ThreadAssigner::Wish ThreadAssigner::wish(unsigned home, unsigned thread) const {
+  const Desk& desk = desks_[home];
+  const Ready& first = desk.first;
+  if (home == thread) return first.wish();
+  const bool late = pool_.is_late(home);
+  // A task that is overdue may well take as long again.
+  const uint64_t running_ns = desk.free_at == Clock::time_point{} ? 0 : abs(desk.free_at - pool_.now()) / 1ns;
+  if (first.rank != kHosts)
+    return {late || running_ns >= kHandOverNs || is_stray(home) ? first.rank : kSpareSwitches, first.due};
+
+  const VirtualTime lagging = first.due + partition_.horizons->steps().slack() / 2;
+  const uint64_t others_ns = running_ns + desk.backlog_ns - first.cost_ns;
+  const bool held_up = others_ns >= kHandOverNs;
+  if (late || (held_up && desks_[thread].load_ns + first.cost_ns <= desk.load_ns)) return {kHosts, lagging};
+  // While racks wait, those of the other half of the pods keep the threads busy.
+  const bool held_long = held_up && others_ns >= (first.is_racks ? 2 * first.cost_ns : first.cost_ns / 2);
+  return {held_long || is_stray(home) ? kSpareHosts : kNone, lagging};
+}
+
+// A desk.
+std::optional<unsigned> ThreadAssigner::choose(unsigned thread) const {
+  std::optional<unsigned> best;
+  Wish best_wish(kNone, VirtualTime::min());
+  for (unsigned home = 0; home < desks_.size(); ++home) {
+    if (desks_[home].waiting.empty()) continue;
+    const Wish its_wish = wish(home, thread);
+    if (its_wish >= best_wish) continue;
+    best = home;
+    best_wish = its_wish;
   }
   return best;
 }
@@ -127,61 +147,70 @@ std::optional<size_t> ThreadAssigner::choose(unsigned thread) const {
 // Wakes threads for what is still ready once `thread` has chosen, but for the strays that it will soon be
 // back for. It takes a stray whenever it has nothing else, so none is left if it has no task.
 void ThreadAssigner::wake_threads(unsigned thread) {
-  std::ranges::transform(occupations_, backlogs_ns_.begin(), &Occupation::cost_ns);
-  if (pool_.is_late(thread)) backlogs_ns_[thread] = kHandOverNs;
-  unsigned helpers = 0;
-  for (const UnitId unit : partition_.horizons->ready()) {
-    Assignment& assignment = assignments_[unit];
-    const uint64_t cost = cost_ns(unit);
-    if (is_stray(unit) && backlogs_ns_[thread] + cost < kHandOverNs) {
-      backlogs_ns_[thread] += cost;
-      continue;
-    }
-    pool_.wake(assignment.home);
-    uint64_t& backlog = backlogs_ns_[assignment.home];
-    assignment.held_long = backlog >= 2 * cost;
-    backlog += cost;
-    if ((backlog >= kHandOverNs && occupations_[assignment.home].hosts) || pool_.is_late(assignment.home)) {
-      helpers += !std::exchange(assignment.held_up, true);
+  lay_out_ready();
+  if (waiting_ == 0) return;
+  std::optional<unsigned> helper = least_loaded_at_rest();
+  if (!helper) return;
+  uint64_t own_ns = pool_.is_late(thread) ? kHandOverNs : tasks_[thread].cost_ns + desks_[thread].backlog_ns;
+  int helpers = 0;
+  for (unsigned home = 0; home < desks_.size(); ++home) {
+    const Desk& desk = desks_[home];
+    if (desk.waiting.empty()) {
+      helpers -= pool_.is_coming(home);
+    } else if (is_stray(home) && own_ns + desk.backlog_ns < kHandOverNs) {
+      own_ns += desk.backlog_ns;
+    } else {
+      pool_.wake(home);
+      const Rank rank = home == *helper ? kNone : wish(home, *helper).first;
+      helpers +=
+          rank != kNone && (rank != kSpareSwitches || desk.backlog_ns - desk.first.cost_ns >= kHandOverNs);
     }
   }
-  while (helpers-- > 0 && wake_least_loaded()) {
-  }
+  for (; helpers > 0 && (helper = least_loaded_at_rest()); --helpers) pool_.wake(*helper);
 }
 
-// False if no thread rests.
-bool ThreadAssigner::wake_least_loaded() {
+std::optional<unsigned> ThreadAssigner::least_loaded_at_rest() const {
   std::optional<unsigned> least;
   for (unsigned thread = 0; thread < pool_.size(); ++thread) {
-    if (pool_.is_resting(thread) && (!least || loads_ns_[thread] < loads_ns_[*least])) least = thread;
+    if (pool_.is_resting(thread) && (!least || desks_[thread].load_ns < desks_[*least].load_ns))
+      least = thread;
   }
-  if (least) pool_.wake(*least);
-  return least.has_value();
+  return least;
 }
 
-void ThreadAssigner::reassign(Assignment& assignment, unsigned home, uint32_t usual_ns) {
-  loads_ns_[std::exchange(assignment.home, home)] -= std::exchange(assignment.usual_ns, usual_ns);
-  loads_ns_[home] += usual_ns;
+void ThreadAssigner::reassign(Assignment& assignment, unsigned home, uint32_t load_ns) {
+  desks_[std::exchange(assignment.home, home)].load_ns -= std::exchange(assignment.load_ns, load_ns);
+  desks_[home].load_ns += load_ns;
+}
+
+bool ThreadAssigner::has_tasks() const {
+  return !regrouper_.is_due() && (waiting_ != 0 || !partition_.horizons->ready().empty());
 }
 
 bool ThreadAssigner::take(unsigned thread) {
-  if (regrouper_.is_due()) return false;
-  const std::optional<size_t> index = choose(thread);
-  if (index) start(thread, *index);
+  if (!has_tasks()) return false;
+  lay_out_ready();
+  const std::optional<unsigned> home = choose(thread);
+  if (home) start(thread, desks_[*home]);
   if (pool_.size() > 1) wake_threads(thread);
-  return index.has_value();
+  return home.has_value();
 }
 
-void ThreadAssigner::start(unsigned thread, size_t index) {
+void ThreadAssigner::start(unsigned thread, Desk& desk) {
   HorizonTracker& horizons = *partition_.horizons;
   Task& task = tasks_[thread];
-  task.unit = horizons.ready()[index];
-  Assignment& assignment = assignments_[task.unit];
-  assignment.held_up = false;
-  if (runs_hosts(task.unit)) reassign(assignment, thread, assignment.usual_ns);
-  occupations_[thread] = {cost_ns(task.unit), runs_hosts(task.unit)};
+  task.unit = desk.first.unit;
+  task.cost_ns = desk.first.cost_ns;
+  task.runs_hosts = runs_hosts(task.unit);
+  --waiting_;
+  desk.backlog_ns -= task.cost_ns;
+  desk.waiting.pop_back();
+  if (!desk.waiting.empty()) desk.first = desk.waiting.back();
+  desks_[thread].free_at = pool_.now() + std::chrono::nanoseconds(task.cost_ns);
+  if (task.runs_hosts) reassign(assignments_[task.unit], thread, assignments_[task.unit].usual_ns);
+
   task.cap = horizons.cap();
-  task.horizon = regrouper_.jitter(horizons.due(task.unit), horizons.start(index));
+  task.horizon = regrouper_.jitter(horizons.due(task.unit), horizons.start(task.unit));
   for (size_t member = 0; const GroupId id : partition_.grouping->units()[task.unit].members()) {
     task.nexts[member] = partition_.nexts[id];
     task.reached[member++] = partition_.posted[id].reached;
@@ -191,7 +220,7 @@ void ThreadAssigner::start(unsigned thread, size_t index) {
 }
 
 std::optional<ThreadPool::Clock::duration> ThreadAssigner::expected(unsigned thread) const {
-  return std::chrono::nanoseconds(occupations_[thread].cost_ns);
+  return std::chrono::nanoseconds(tasks_[thread].cost_ns);
 }
 
 // Units stay with their cores, but for the one that is running.
@@ -199,11 +228,12 @@ void ThreadAssigner::trade(unsigned helper, unsigned stalled) {
   for (Assignment& assignment : assignments_) {
     if (assignment.home == helper || assignment.home == stalled) assignment.home ^= helper ^ stalled;
   }
-  std::swap(loads_ns_[helper], loads_ns_[stalled]);
+  std::swap(desks_[helper], desks_[stalled]);
+  std::swap(desks_[helper].free_at, desks_[stalled].free_at);
   tasks_[helper].stalled_hosts = {};
-  if (occupations_[stalled].hosts) {
+  if (tasks_[stalled].runs_hosts) {
     Assignment& running = assignments_[tasks_[stalled].unit];
-    reassign(running, stalled, running.usual_ns);
+    reassign(running, stalled, running.load_ns);
     for (const GroupId id : partition_.grouping->units()[tasks_[stalled].unit].members()) {
       const Grouping::Group& member = (*partition_.grouping)[id];
       if (member.stage == Stage::kHost) tasks_[helper].stalled_hosts = member.elements;
@@ -222,8 +252,8 @@ void ThreadAssigner::perform(unsigned thread) {
 
   // Guests have emptied this core's caches, and a miss under the lock holds up every thread.
   partition_.horizons->prefetch(task.unit);
-  prefetch_all(assignments_);
-  prefetch_all(occupations_);
+  prefetch_line(&assignments_[task.unit]);
+  prefetch_all(desks_);
   for (const NewMail& mail : partition_.threads[thread].new_mail)
     __builtin_prefetch(&partition_.posted[mail.group]);
 }
@@ -239,10 +269,16 @@ void ThreadAssigner::finish(unsigned thread) {
     ++member;
   }
   partition_.horizons->finish(task.unit, task.nexts);
-  if (!std::exchange(occupations_[thread], {}).hosts) return;
+  desks_[thread].free_at = {};
+  task.cost_ns = 0;
+  Assignment& in_turn = assignments_[++tasks_done_ % assignments_.size()];
+  if (tasks_done_ - in_turn.last_task > kIdlePasses * assignments_.size()) reassign(in_turn, in_turn.home, 0);
+  if (!std::exchange(task.runs_hosts, false)) return;
   Assignment& assignment = assignments_[task.unit];
-  reassign(assignment, assignment.home,
-           usual_after(assignment.usual_ns, std::reduce(task.took_ns.begin(), task.took_ns.end())));
+  assignment.last_task = tasks_done_;
+  assignment.usual_ns =
+      usual_after(assignment.usual_ns, std::reduce(task.took_ns.begin(), task.took_ns.end()));
+  reassign(assignment, assignment.home, assignment.usual_ns);
 }
 
 }  // namespace slowlight

@@ -71,10 +71,12 @@ class ThreadPool {
   // For Job::take(). A resting thread takes no task until it is woken.
   bool is_resting(unsigned thread) const { return dues_[thread] == kResting; }
   void wake(unsigned thread);
+  Clock::time_point now() const { return now_; }
 
   // The thread was woken a good while ago and has not come: its core is busy with something else. A thread
   // that leaves tasks to others looks again after that long, in case one of them is late.
   bool is_late(unsigned thread) const { return dues_[thread] < now_; }
+  bool is_coming(unsigned thread) const { return now_ <= dues_[thread] && dues_[thread] < kWorking; }
 
   // The caller is pinned from its next run() on, and so is any thread that it starts. This undoes that.
   void unpin_caller();
