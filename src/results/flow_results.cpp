@@ -44,7 +44,11 @@ FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigur
       measured_{measured_starts(traffic_), loads_->period().end, kNever, kNever},
       receipts_(traffic_.hosts),
       has_unfinished_(traffic_.hosts) {
-  for_each_flow(traffic_, [&](const Flow&) { ++summary_.total; });
+  for_each_flow(traffic_, [&](const Flow& flow) {
+    ++summary_.total;
+    endless_ += flow.is_endless();
+    if (!flow.is_inside()) bytes_ += static_cast<double>(flow.bytes);
+  });
   if (extras.rounds) rounds_.emplace(context);
   summary_.completion = traffic_.completion;
   summary_.measured = measured_;
@@ -64,6 +68,15 @@ void FlowResults::add_epoch(const CommittedEpoch& epoch) {
   loads_->add_epoch(epoch.records);
   flush();
   update_partial_table();
+}
+
+double FlowResults::share_done() const {
+  if (endless_ != 0 || bytes_ == 0)
+    return static_cast<double>(summary_.finished) /
+           std::max(static_cast<double>(summary_.total - endless_), 1.0);
+  uint64_t delivered = 0;
+  for (HostId host = 0; host < traffic_.hosts; ++host) delivered += loads_->goodput_of(host);
+  return std::min(static_cast<double>(delivered) / bytes_, 1.0);
 }
 
 // Each update reads all flows so far. So a large table waits until there are a good share more.

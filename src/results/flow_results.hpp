@@ -30,6 +30,9 @@ class FlowResults : public Output {
   // finish() then keeps in `rows_left`, for another thread, how many rows it has yet to write.
   void count_down_in(std::atomic<uint64_t>& rows_left) { rows_left_ = &rows_left; }
 
+  // How much of the traffic is through, by its bytes, or by its flows if some have no end.
+  double share_done() const;
+
   const FlowSummary& summary() const { return summary_; }
 
   std::span<const HostFlows> by_host() const { return by_host_; }  // after finish()
@@ -90,6 +93,8 @@ class FlowResults : public Output {
   std::deque<Flow> drawn_;        // from the stream, and not yet written
   std::deque<VirtualTime> done_;  // of the flows from `retired_` on; kNever while unfinished
   uint64_t retired_ = 0;
+  double bytes_ = 0;  // of all flows that leave their hosts
+  uint64_t endless_ = 0;
   VirtualTime retired_to_;  // the last one's start
   uint64_t tabled_ = 0;     // as many were retired when the partial table was made
   std::atomic<uint64_t>* rows_left_ = nullptr;

@@ -174,6 +174,11 @@ void ResultWriter::add_epoch(const Segment& epoch, const EpochTiming& timing) {
   ++epochs_;
 }
 
+JobProgress ResultWriter::job_progress() const {
+  if (!flows_ || !context_.experiment.traffic.value().has_jobs()) return {};
+  return {static_cast<float>(flows_->share_done()), static_cast<float>(epochs_wall_s_)};
+}
+
 void ResultWriter::finish(RunState::Status status) {
   if (std::exchange(is_finished_, true)) return;
   if (status == RunState::Status::kComplete) std::ranges::for_each(all_, &Output::note_complete);

@@ -41,6 +41,8 @@ class ResultWriter {
     if (flows_) flows_->count_down_in(flows_left);
   }
 
+  JobProgress job_progress() const;
+
   // Completes the tables and makes all of it durable, once.
   void finish(RunState::Status status);
 

@@ -42,4 +42,10 @@ struct RunState {
   uint32_t model = 0;
 };
 
+// Of a run with jobs, whose waits hide when its flows will start.
+struct JobProgress {
+  float share = 0;   // of the traffic that is through
+  float wall_s = 0;  // that the epochs have taken for it
+};
+
 }  // namespace slowlight

@@ -230,6 +230,7 @@ void DerivedResults::add_epoch(const Manifest& manifest, const Segment& epoch) {
   identity_is_stale_ |= file_asks_.add_epoch(epoch);
   is_torn_ = false;
   ++epochs_written_;
+  job_progress_ = writer_->job_progress();
   state_ = {.wall_s = manifest.spent.wall_s,
             .setup_s = manifest.spent.setup_s,
             .cpu_s = manifest.spent.cpu_s,

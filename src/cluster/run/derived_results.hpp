@@ -37,6 +37,8 @@ class DerivedResults final : public ResultSink {
   std::string conclude(RunState state, const std::function<void()>& mend);
   // How many flows it has yet to list, while it does that. Any thread may ask.
   uint64_t flows_left() const { return flows_left_; }
+  // As of the last epoch that was written. Any thread may ask.
+  JobProgress job_progress() const { return job_progress_; }
 
  private:
   LocalDisk& ledger() { return folder_.ledger(); }
@@ -65,6 +67,7 @@ class DerivedResults final : public ResultSink {
   bool holds_old_crash_ = false;     // which stays until the run fails again, or gets further
   bool has_told_of_polling_ = false;
   std::atomic<uint64_t> flows_left_ = 0;
+  std::atomic<JobProgress> job_progress_;
   std::optional<ResultWriter> writer_;
   bool is_torn_ = false;     // it failed half-way through something
   uint32_t recoveries_ = 0;  // when it began

@@ -26,18 +26,6 @@ double recent_dilation(const std::vector<Manifest>& epochs) {
   return wall_s / std::max(to_seconds(covered), 1e-12);
 }
 
-// With traffic a run ends soon after the last flow has started, which is mostly long before `stop`.
-std::string time_left(const Experiment& experiment, VirtualTime now, double dilation) {
-  const auto until = [&](VirtualTime end) { return show_wall(to_seconds(end - now) * dilation); };
-  if (experiment.traffic) {
-    const VirtualTime last_start = experiment.traffic->last_start();
-    if (now < last_start && last_start < experiment.stop)
-      return fmt::format("{} left, then the last flows", until(last_start));
-    if (now >= last_start) return "finishing the last flows";
-  }
-  return fmt::format("at most {} left", until(experiment.stop));
-}
-
 }  // namespace
 
 std::string show_wall(double seconds) {
@@ -46,8 +34,30 @@ std::string show_wall(double seconds) {
   return whole < 7200 ? fmt::format("{} min", (whole + 30) / 60) : fmt::format("{:.1f} h", seconds / 3600);
 }
 
+// With traffic a run ends soon after the last flow has started, which is mostly long before `stop`. A job's
+// time goes with its bytes, since the computations between them cost nothing.
+std::string describe_time_left(const Experiment& experiment, VirtualTime now, double dilation,
+                               JobProgress job) {
+  constexpr float kTellingShare = 0.005F;  // less is mostly the hosts' start
+  const auto until = [&](VirtualTime end) { return to_seconds(end - now) * dilation; };
+  const std::string at_most = fmt::format("at most {} left", show_wall(until(experiment.stop)));
+  if (!experiment.traffic) return at_most;
+  const VirtualTime last_start = experiment.traffic->last_start();
+  if (now < last_start && last_start >= experiment.stop) return at_most;
+  const double until_last_start = std::max(until(last_start), 0.0);
+  if (experiment.traffic->has_jobs() && job.share < 1) {
+    const std::string done = fmt::format("{}% of the traffic is through", static_cast<int>(job.share * 100));
+    if (job.share < kTellingShare) return done;
+    const double left_s = std::max<double>(job.wall_s * (1 - job.share) / job.share, until_last_start);
+    return done + ", " +
+           (left_s < until(experiment.stop) ? fmt::format("about {} left", show_wall(left_s)) : at_most);
+  }
+  if (now >= last_start) return "finishing the last flows";
+  return fmt::format("{} left, then the last flows", show_wall(until_last_start));
+}
+
 std::string describe_progress(const Coordinator& coordinator, const Experiment& experiment,
-                              const WorkerPool& pool, uint32_t workers_wanted) {
+                              const WorkerPool& pool, uint32_t workers_wanted, JobProgress job) {
   using Phase = Coordinator::Phase;
   const History& history = coordinator.history();
   const RunWorkers& workers = coordinator.workers();
@@ -72,7 +82,7 @@ std::string describe_progress(const Coordinator& coordinator, const Experiment& 
   const double dilation = recent_dilation(history.epochs);
   const EpochTiming& last = history.epochs.back().timing;
   return fmt::format("{}, dilation {:.{}f}x, {}; slowest partition {} ({})", committed, dilation,
-                     dilation < 10 ? 2 : 0, time_left(experiment, history.end(), dilation),
+                     dilation < 10 ? 2 : 0, describe_time_left(experiment, history.end(), dilation, job),
                      last.slowest_partition, last.limited_by);
 }
 

@@ -5,15 +5,20 @@
 
 #include "cluster/protocol/coordinator.hpp"
 #include "experiment/experiment.hpp"
+#include "results/run_state.hpp"
 
 namespace slowlight {
 
 // Rounded up, in seconds, minutes or hours.
 std::string show_wall(double seconds);
 
+// `dilation` is that of the last few epochs.
+std::string describe_time_left(const Experiment& experiment, VirtualTime now, double dilation,
+                               JobProgress job);
+
 // One line about a run that is under way.
 std::string describe_progress(const Coordinator& coordinator, const Experiment& experiment,
-                              const WorkerPool& pool, uint32_t workers_wanted);
+                              const WorkerPool& pool, uint32_t workers_wanted, JobProgress job);
 
 class ProgressLine {
  public:

@@ -179,8 +179,8 @@ void Run::tick(WallDuration elapsed) {
   if (!state_.is<course::Running>()) return;
   roster_.update(*coordinator_, lack_of_room_.empty() ? inputs_->hindrance() : lack_of_room_);
   if (!job_.quiet && surroundings_.progress.is_due()) {
-    surroundings_.progress.show(
-        describe_progress(*coordinator_, contents_.experiment(), surroundings_.pool, job_.workers));
+    surroundings_.progress.show(describe_progress(*coordinator_, contents_.experiment(), surroundings_.pool,
+                                                  job_.workers, results_.job_progress()));
   }
 }
 
