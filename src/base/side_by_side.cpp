@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <atomic>
 #include <ctime>
-#include <future>
 #include <vector>
 
 namespace slowlight {
@@ -23,6 +22,18 @@ size_t busy_threads() {
   return std::min(CPU_COUNT(&mask), kBusyThreadsMax);
 }
 
+void Aside::start(std::function<void()> work) {
+  cpu_s_ = std::async(std::launch::async | std::launch::deferred, [work = std::move(work)] {
+    const double before_s = thread_cpu_seconds();
+    work();
+    return thread_cpu_seconds() - before_s;
+  });
+}
+
+void Aside::join() {
+  if (cpu_s_.valid()) helpers_cpu_s += cpu_s_.get();
+}
+
 void side_by_side(size_t count, const std::function<void(size_t)>& work, size_t threads) {
   std::vector<std::exception_ptr> errors(count);
   std::atomic<size_t> next = 1;
@@ -36,16 +47,11 @@ void side_by_side(size_t count, const std::function<void(size_t)>& work, size_t 
       }
     }
   };
-  const auto help = [&] {
-    const double before_s = thread_cpu_seconds();
-    take_turns_from(next++);
-    return thread_cpu_seconds() - before_s;
-  };
-  std::vector<std::future<double>> helpers;
+  std::vector<Aside> helpers;
   while (helpers.size() + 1 < std::min(threads, count) && next < count)
-    helpers.push_back(std::async(std::launch::async | std::launch::deferred, help));
+    helpers.emplace_back().start([&] { take_turns_from(next++); });
   take_turns_from(0);
-  for (auto& helper : helpers) helpers_cpu_s += helper.get();
+  for (Aside& helper : helpers) helper.join();
   for (const std::exception_ptr& error : errors) {
     if (error) std::rethrow_exception(error);
   }

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <future>
 
 namespace slowlight {
 
@@ -14,6 +15,18 @@ size_t busy_threads();
 // all if the system allows no more threads. After an exception no higher index begins, and once all have
 // ended, that of the lowest index is thrown: the same that a plain loop would throw.
 void side_by_side(size_t count, const std::function<void(size_t)>& work, size_t threads = busy_threads());
+
+// One piece of work at a time on another thread, or else within join(). Its destructor waits for that thread.
+class Aside {
+ public:
+  void start(std::function<void()> work);
+
+  // Throws what the work threw. Without any, it does nothing.
+  void join();
+
+ private:
+  std::future<double> cpu_s_;
+};
 
 // Processor time of this thread, and of all that have worked side by side with it.
 double thread_cpu_seconds();

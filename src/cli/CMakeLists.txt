@@ -11,7 +11,7 @@ target_link_options(slowlight PRIVATE -static)
 # which in a worker is the first recovery. Without those two weak calls it searches the linker's index.
 target_link_options(slowlight PRIVATE
   LINKER:--eh-frame-hdr,--wrap=__register_frame_info,--wrap=__deregister_frame_info)
-# --machines uploads this very file, so its symbols lie beside it, where gdb and perf find them.
+# --machines uploads this very file, so its symbols lie beside it, where gdb finds them. perf needs eu-unstrip.
 add_custom_command(TARGET slowlight POST_BUILD WORKING_DIRECTORY ${PROJECT_BINARY_DIR}
   COMMAND ${CMAKE_OBJCOPY} --only-keep-debug slowlight slowlight.debug
   COMMAND ${CMAKE_OBJCOPY} --strip-all --add-gnu-debuglink=slowlight.debug slowlight

@@ -29,9 +29,10 @@ class Flows : protected Restated, public FlowResults {
   void finish(VirtualTime end) override;
 
  private:
-  void count(const Flow& flow, VirtualTime done) override {
+  void count(ExpectedFlow& expected, VirtualTime done) override {
     ideals_->note_done(done);
-    FlowResults::count(flow, done);
+    expected.time_by(*ideals_);
+    FlowResults::count(expected, done);
   }
   bool awaits(const Flow& flow) const override;
 

@@ -41,7 +41,8 @@ Duration Model1Flows::one_way(NicId source, NicId destination, uint64_t bytes) c
 
 // Every flow was due, and none was in a job. A finished one counted as carried evenly from its start to its
 // end.
-void Model1Flows::count(const Flow& flow, VirtualTime done) {
+void Model1Flows::count(ExpectedFlow& expected, VirtualTime done) {
+  const Flow& flow = expected.flow;
   const auto bytes = static_cast<double>(flow.bytes);
   last_done_ = std::max(last_done_, done);
   if (period_.within({.to = run_end_}).covers(flow.start)) offered_bytes_ += bytes;

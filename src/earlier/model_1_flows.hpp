@@ -16,7 +16,7 @@ class Model1Flows : public Flows {
   std::optional<std::string> find_false_report() const override { return {}; }  // it looked for none
 
  private:
-  void count(const Flow& flow, VirtualTime done) override;
+  void count(ExpectedFlow& expected, VirtualTime done) override;
   Duration next_ideal_time(const Flow& flow);
   Duration one_way(NicId source, NicId destination, uint64_t bytes) const;
   Load load_of(double bytes) const;

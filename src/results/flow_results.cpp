@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "base/check.hpp"
 #include "base/error.hpp"
 #include "base/guest_paths.hpp"
 #include "experiment/formats/hpcc_export.hpp"
@@ -25,13 +24,13 @@ FlowResults::FlowResults(const OutputContext& context)
     : FlowResults(context,
                   std::make_unique<Loads>(context, load_period(context.experiment, context.topology)),
                   std::make_unique<RecordedWaits>(context), {context.experiment.traffic.value().may_wait()}) {
+  feed_.emplace(traffic_, ideal_times_.get());
 }
 
 FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads,
                          std::unique_ptr<WaitFigures> waits, Extras extras)
     : context_(context),
       traffic_(context.experiment.traffic.value()),
-      stream_(traffic_),
       ideal_times_(std::make_unique<IdealTimes>(context.experiment, context.topology)),
       waits_(std::move(waits)),
       marks_waits_(extras.waited),
@@ -53,6 +52,11 @@ FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigur
   summary_.completion = traffic_.completion;
   summary_.measured = measured_;
   if (traffic_.export_hpcc) context.files.create(std::string(kHpccExportFile), "");
+}
+
+void FlowResults::time_by(std::unique_ptr<IdealTimes> ideals) {
+  ideal_times_ = std::move(ideals);
+  feed_.emplace(traffic_, nullptr);
 }
 
 void FlowResults::add_epoch(const CommittedEpoch& epoch) {
@@ -96,6 +100,7 @@ void FlowResults::finish(VirtualTime end) {
     retire_oldest();
     if (rows_left_) rows_left_->store(summary_.total - retired_, std::memory_order_relaxed);
   }
+  feed_.reset();
   summary_.measured = measured_;
   summary_.total -= summary_.not_awaited + summary_.endless;
   if (rounds_) finish_rounds();
@@ -112,7 +117,7 @@ void FlowResults::finish(VirtualTime end) {
     warning_ = fmt::format("No flow was reported before the run ended, at {} ns.", to_ns(end));
   summary_.slowdown = slowdowns_.rows();
   summary_.partial_to.reset();
-  summary_.jobs = waits_->finish(ideal_times_->trace_ends());
+  summary_.jobs = waits_->finish(has_listed_ ? ideal_times_->trace_ends() : std::span<const IdealEnd>());
   if (!warning_) warning_ = waits_->warning();
   if (rounds_) summary_.incasts = rounds_->incasts();
   summary_.has_paths = rounds_.has_value();
@@ -153,14 +158,9 @@ std::optional<FlowId> FlowResults::find_left_flow() {
   return left;
 }
 
-const Flow& FlowResults::oldest() {
-  while (drawn_.empty()) CHECK(stream_.advance([&](const Flow& flow) { drawn_.push_back(flow); }));
-  return drawn_.front();
-}
-
 void FlowResults::retire_oldest() {
   if (done_.empty()) done_.push_back(kNever);
-  const Flow flow = oldest();
+  const Flow& flow = oldest();
   const VirtualTime done = done_.front();
   if (flow.id >= due_until_stop_from_)
     measured_.due_by = std::max(measured_.run_end, time_from_ns(to_ns(context_.experiment.stop)));
@@ -168,20 +168,19 @@ void FlowResults::retire_oldest() {
     summary_.total = retired_;  // the rest of the cool-down was not needed
     return;
   }
-  drawn_.pop_front();
   done_.pop_front();
   ++retired_;
   retired_to_ = flow.start;
   has_measured_ |= !flow.is_endless() && measured_.starts.covers(flow.start);
-  count(flow, done);
+  has_listed_ |= flow.origin == FlowOrigin::kFile;
+  count(feed_->front(), done);
+  feed_->pop();
 }
 
-void FlowResults::count(const Flow& flow, VirtualTime done) {
+void FlowResults::count(ExpectedFlow& expected, VirtualTime done) {
   const bool finished = done != kNever;
-  const Waits waits = traffic_.waits_of(flow);
-  const IdealFlow ideal = ideal_times_->next(flow, waits);
-  const auto [due, known] =
-      waits_->add(flow, waits, done, ideal, flow.is_in_job() ? ideal_times_->latency(flow) : 0ns);
+  const auto& [flow, waits, ideal, latency] = expected;
+  const auto [due, known] = waits_->add(flow, waits, done, ideal, latency);
   const bool was_due = measured_.was_due(due, finished);
   if (rounds_) rounds_->add(flow, known, done, was_due && measured_.starts.covers(flow.start));
   loads_->add(flow, time_from_ns(to_ns(ideal.begins)), done, was_due);

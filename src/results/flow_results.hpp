@@ -7,14 +7,13 @@
 #include <atomic>
 #include <deque>
 
-#include "experiment/ideal_time.hpp"
+#include "results/flow_feed.hpp"
 #include "results/flow_summary.hpp"
 #include "results/host_flows.hpp"
 #include "results/output.hpp"
 #include "results/slowdown.hpp"
 #include "results/table_file.hpp"
 #include "results/wait_figures.hpp"
-#include "traffic/generator.hpp"
 
 namespace slowlight {
 
@@ -55,7 +54,7 @@ class FlowResults : public Output {
               std::unique_ptr<WaitFigures> waits, Extras extras);
 
   // Takes every flow once, in order. `done` is kNever if it did not finish.
-  virtual void count(const Flow& flow, VirtualTime done);
+  virtual void count(ExpectedFlow& expected, VirtualTime done);
   virtual bool awaits(const Flow& flow) const { return traffic_.awaits(flow); }
 
   // Once the programs have exited with the flow `left` unfinished, all flows are due until `stop`.
@@ -67,7 +66,9 @@ class FlowResults : public Output {
   void add_outcome(const Flow& flow, VirtualTime done);
 
   FlowSummary& figures() { return summary_; }
-  void time_by(std::unique_ptr<IdealTimes> ideals) { ideal_times_ = std::move(ideals); }
+
+  // Before any epoch. These may depend on the run, so count() must itself time each flow by them.
+  void time_by(std::unique_ptr<IdealTimes> ideals);
 
  private:
   struct Row {
@@ -79,7 +80,7 @@ class FlowResults : public Output {
   };
 
   std::optional<FlowId> find_left_flow();
-  const Flow& oldest();
+  const Flow& oldest() { return feed_->front().flow; }
   void retire_oldest();
   std::optional<std::string> find_undelivered() const;
   void add_flow_time(const Flow& flow, VirtualTime due, VirtualTime done);
@@ -89,8 +90,6 @@ class FlowResults : public Output {
 
   const OutputContext& context_;
   const TrafficSettings& traffic_;
-  FlowStream stream_;
-  std::deque<Flow> drawn_;        // from the stream, and not yet written
   std::deque<VirtualTime> done_;  // of the flows from `retired_` on; kNever while unfinished
   uint64_t retired_ = 0;
   double bytes_ = 0;  // of all flows that leave their hosts
@@ -99,6 +98,8 @@ class FlowResults : public Output {
   uint64_t tabled_ = 0;     // as many were retired when the partial table was made
   std::atomic<uint64_t>* rows_left_ = nullptr;
   std::unique_ptr<IdealTimes> ideal_times_;
+  std::optional<FlowFeed> feed_;  // from the oldest flow that is not written on, until finish()
+  bool has_listed_ = false;       // one of a file's flows has been counted
   std::unique_ptr<WaitFigures> waits_;
   std::optional<Rounds> rounds_;  // earlier models have neither these nor critical paths
   const bool marks_waits_;

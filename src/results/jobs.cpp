@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/side_by_side.hpp"
 #include "results/slowdown.hpp"
 
 namespace slowlight {
 namespace {
+
+constexpr size_t kFlowsBookedTogether = 1 << 17;
 
 std::string microseconds(Duration time) {
   return fmt::format("{:.1f}", static_cast<double>(to_ns(time)) / 1000);
@@ -73,12 +76,28 @@ bool Jobs::add(const Flow& flow, VirtualTime done, const IdealFlow& ideal, Durat
     job.settled = std::exchange(job.stretch_begins, kNever);
   for (const uint32_t way : {2U * flow.src.number, 2U * flow.dst.number + 1}) {
     if (flow.is_inside()) break;
+    shares_[way % shares_.size()].unbooked.push_back(
+        {{flow.kind, way}, {earliest, ideal.wire_bytes}, to_ns(latency) * 1ns, job.settled});
+  }
+  if (++flows_added_ % kFlowsBookedTogether == 0) for_each_share([this](LinkShare& share) { book(share); });
+  return add_end(flow.kind, done, flow.start + std::max<Duration>(ideal.time, 1ns));
+}
+
+void Jobs::for_each_share(const std::function<void(LinkShare&)>& work) {
+  side_by_side(
+      shares_.size(), [&](size_t index) { work(shares_[index]); },
+      flows_added_ < kFlowsBookedTogether ? 1 : busy_threads());
+}
+
+void Jobs::book(LinkShare& share) const {
+  for (const LinkShare::Use& use : share.unbooked) {
+    const auto [kind, way] = use.link;
     SharedLink& link =
-        job.links.try_emplace(way, SharedLink{topology_.uplink(NicId(way / 2)).rate}).first->second;
-    link.add({earliest, ideal.wire_bytes}, to_ns(latency) * 1ns, job.settled);
+        share.links[kind].try_emplace(way, SharedLink{topology_.uplink(NicId(way / 2)).rate}).first->second;
+    link.add(use.flow, use.latency, use.settled);
     note_added(link);
   }
-  return add_end(flow.kind, done, flow.start + std::max<Duration>(ideal.time, 1ns));
+  share.unbooked.clear();
 }
 
 bool Jobs::add_end(FlowClass kind, VirtualTime end, VirtualTime earliest) {
@@ -87,7 +106,18 @@ bool Jobs::add_end(FlowClass kind, VirtualTime end, VirtualTime earliest) {
   return std::exchange(job.done, std::max(job.done, end)) < end;
 }
 
-std::vector<JobSummary> Jobs::summaries(const std::function<Chain(FlowClass)>& path_of) const {
+std::vector<JobSummary> Jobs::summaries(const std::function<Chain(FlowClass)>& path_of) {
+  for_each_share([this](LinkShare& share) {
+    book(share);
+    for (const auto& [kind, links] : std::exchange(share.links, {})) {
+      VirtualTime& done = share.all_done[kind];
+      for (const auto& [way, link] : links) done = std::max(done, link.all_done());
+    }
+  });
+  for (const LinkShare& share : shares_) {
+    for (const auto& [kind, done] : share.all_done)
+      jobs_.at(kind).ideal_done = std::max(jobs_.at(kind).ideal_done, done);
+  }
   std::vector<JobSummary> summaries;
   for (const auto& [kind, job] : jobs_) {
     if (job.start == kNever) {
@@ -97,12 +127,10 @@ std::vector<JobSummary> Jobs::summaries(const std::function<Chain(FlowClass)>& p
                              .flows = job.flows});
       continue;
     }
-    VirtualTime ideal_done = job.ideal_done;
-    for (const auto& [way, link] : job.links) ideal_done = std::max(ideal_done, link.all_done());
     const bool is_done = job.finished == job.flows && job.done != kNever;
     summaries.push_back({std::string(traffic_.classes.name_of(kind)), job.start,
-                         is_done ? std::optional(job.done - job.start) : std::nullopt, ideal_done - job.start,
-                         job.flows, job.finished});
+                         is_done ? std::optional(job.done - job.start) : std::nullopt,
+                         job.ideal_done - job.start, job.flows, job.finished});
     if (job.started != job.flows) mark_cut(summaries.back());
     if (is_done) summaries.back().path = path_of(kind).parts(job.start, job.done);
   }

@@ -6,6 +6,7 @@
 // wait.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
@@ -63,8 +64,9 @@ class Jobs {
   // On an empty network, from job_flows.csv's latency_ns.
   Duration acknowledgement_trip(Duration latency) const;
 
-  // In the order of their starts. `path_of` gives the chain that ends with a finished job's last.
-  std::vector<JobSummary> summaries(const std::function<Chain(FlowClass)>& path_of) const;
+  // Once all is added, in the order of their starts. `path_of` gives the chain that ends with a finished
+  // job's last.
+  std::vector<JobSummary> summaries(const std::function<Chain(FlowClass)>& path_of);
 
  private:
   virtual void note_added(SharedLink& /*link*/) const {}
@@ -74,7 +76,6 @@ class Jobs {
     uint64_t flows = 0, started = 0, finished = 0;
     VirtualTime start = kNever, done, ideal_done;
     VirtualTime listed_start = kNever;
-    std::unordered_map<uint32_t, SharedLink> links;  // by host and direction
 
     // A collective's flows wait only for those within its reach. So after each stretch of so many, none is to
     // come that could begin before all of them.
@@ -82,10 +83,29 @@ class Jobs {
     VirtualTime settled, stretch_begins = kNever;
   };
 
+  // Each job's use of the hosts' links, of which threads take a share each. It is booked a batch at a time.
+  struct LinkShare {
+    struct Use {
+      std::pair<FlowClass, uint32_t> link;  // twice the NIC, and one more for what it receives
+      SharedLink::Backlog flow;
+      Duration latency{};
+      VirtualTime settled;
+    };
+
+    std::vector<Use> unbooked;
+    std::map<FlowClass, std::unordered_map<uint32_t, SharedLink>> links;
+    std::map<FlowClass, VirtualTime> all_done;
+  };
+
+  void book(LinkShare& share) const;
+  void for_each_share(const std::function<void(LinkShare&)>& work);
+
   const TrafficSettings& traffic_;
   const Topology& topology_;
   const Duration bus_delays_;  // which an RDMA NIC's acknowledgement is spared
   std::map<FlowClass, Job> jobs_;
+  std::array<LinkShare, 13> shares_;  // a prime, so that no pattern of NICs favours one
+  size_t flows_added_ = 0;
 };
 
 // The summary's `jobs`.

@@ -67,6 +67,25 @@ ByteView read_block(const Fd& file, size_t index, Bytes& buffer) {
   return ByteView(buffer).substr(begin + 1, end - begin);
 }
 
+struct Blocks {
+  explicit Blocks(const Record& whole) : record(whole) {}
+
+  // `id` is the one that should come next. Without it, the first row's is trusted.
+  void read(size_t block, Bytes& buffer, std::optional<int64_t>& id, const auto& take) const {
+    const ByteView text = read_block(file, block, buffer);
+    if (text.empty()) return;
+    if (!id) id = std::clamp<int64_t>(std::strtoll(text.data(), nullptr, 10), 0, kNoEnd / 2);
+    for (TableReader row(kName, text, columns, *id + 1); row.next();)
+      take(parse_row(record, row, (*id)++, columns));
+  }
+
+  const Record& record;
+  const Path path = record.folder / kName;
+  const size_t columns = std::ranges::count(TableReader(path, kColumns).line(), ',') + 1;
+  const Fd file = open_file(path, O_RDONLY);
+  const size_t count = file_size(path) / kBlockBytes + 1;
+};
+
 }  // namespace
 
 bool marks_waits(const Record& record) {
@@ -81,20 +100,47 @@ size_t flow_parts(const Record& record) {
 
 void read_flows(const Record& record, size_t part, size_t parts,
                 const std::function<void(const FlowRow&)>& take) {
-  const Path path = record.folder / kName;
-  const TableReader header(path, kColumns);
-  const size_t columns = std::ranges::count(header.line(), ',') + 1;
-  const Fd file = open_file(path, O_RDONLY);
-  const size_t blocks = file_size(path) / kBlockBytes + 1;
+  const Blocks blocks(record);
   std::optional<int64_t> id;
   if (part == 0) id = 0;
   Bytes buffer;
-  for (size_t block = part * blocks / parts; block < (part + 1) * blocks / parts; ++block) {
-    const ByteView text = read_block(file, block, buffer);
-    if (text.empty()) continue;
-    if (!id) id = std::clamp<int64_t>(std::strtoll(text.data(), nullptr, 10), 0, kNoEnd / 2);
-    for (TableReader row(kName, text, columns, *id + 1); row.next();)
-      take(parse_row(record, row, (*id)++, columns));
+  for (size_t block = part * blocks.count / parts; block < (part + 1) * blocks.count / parts; ++block)
+    blocks.read(block, buffer, id, take);
+}
+
+void read_all_flows(const Record& record, const std::function<void(const FlowRow&)>& take) {
+  constexpr size_t kBlocksAhead = 8;
+  const Blocks blocks(record);
+  struct Ahead {
+    Bytes buffer;
+    std::vector<FlowRow> rows;  // none if anything is amiss
+    Aside reading;
+  };
+  std::vector<Ahead> ahead(std::min(kBlocksAhead, blocks.count));
+  const auto read_ahead = [&](size_t block) {
+    Ahead& own = ahead[block % ahead.size()];
+    own.reading.start([&own, &blocks, block] {
+      own.rows.clear();
+      try {
+        std::optional<int64_t> id;
+        blocks.read(block, own.buffer, id, [&](const FlowRow& row) { own.rows.push_back(row); });
+      } catch (const BadRecord&) {
+        own.rows.clear();
+      }
+    });
+  };
+  for (size_t block = 0; block < ahead.size(); ++block) read_ahead(block);
+  std::optional<int64_t> id = 0;
+  for (size_t block = 0; block < blocks.count; ++block) {
+    Ahead& own = ahead[block % ahead.size()];
+    own.reading.join();
+    if (own.rows.empty() || own.rows.front().id != id) {
+      blocks.read(block, own.buffer, id, take);  // which names the row
+    } else {
+      std::ranges::for_each(own.rows, std::cref(take));
+      id = own.rows.back().id + 1;
+    }
+    if (block + ahead.size() < blocks.count) read_ahead(block + ahead.size());
   }
 }
 

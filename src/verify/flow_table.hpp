@@ -37,4 +37,7 @@ size_t flow_parts(const Record& record);
 void read_flows(const Record& record, size_t part, size_t parts,
                 const std::function<void(const FlowRow&)>& take);
 
+// The same for the whole table, which other threads read ahead.
+void read_all_flows(const Record& record, const std::function<void(const FlowRow&)>& take);
+
 }  // namespace slowlight::verify

@@ -82,7 +82,7 @@ class Flows {
   // A reply is the row after its request, which its receiver reports.
   void take_in_order(Jobs& jobs, bool has_replies) {
     int64_t ideal_done_ns = 0;
-    read_flows(record_, 0, 1, [&](const FlowRow& flow) {
+    read_all_flows(record_, [&](const FlowRow& flow) {
       Wait wait = jobs.take(flow);
       if (has_replies && flow.kind == "reply" && !wait.is_in_job && flow.bytes != 0)
         wait.earliest_ns = ideal_done_ns;

@@ -1,7 +1,9 @@
 #include "verify/jobs.hpp"
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/side_by_side.hpp"
 #include "verify/claims.hpp"
 #include "verify/rounds.hpp"
 
@@ -9,6 +11,8 @@ namespace slowlight::verify {
 namespace {
 
 using nlohmann::json;
+
+constexpr size_t kFlowsWorthAThread = 1 << 16;
 
 // As UDP datagrams of the full MTU, in Ethernet frames.
 int64_t wire_bytes_of(int64_t bytes, int64_t mtu) {
@@ -41,9 +45,15 @@ void Jobs::open(const Settings& settings) {
   if (!has_collectives_ && !has_file_) return;
   row_.emplace(record_.folder / "job_flows.csv", "flow,after,delay_ns,due_ns,earliest_ns,latency_ns");
   if (!row_->next()) row_.reset();
+  // Room that is never written costs nothing, and growing would copy all.
+  constexpr uintmax_t kUsualRowBytesMin = 24, kReservedMax = 1 << 25;
+  past_.reserve(std::min(file_size(record_.folder / "job_flows.csv") / kUsualRowBytesMin, kReservedMax));
 }
 
 const Jobs::Past* Jobs::find(int64_t id) const {
+  if (past_.empty() || id < past_.front().id) return nullptr;
+  if (const int64_t place = id - past_.front().id; place < std::ssize(past_) && past_[place].id == id)
+    return &past_[place];  // no other flows lie between
   const auto found = std::ranges::lower_bound(past_, id, {}, &Past::id);
   return found != past_.end() && found->id == id ? &*found : nullptr;
 }
@@ -85,10 +95,13 @@ std::optional<const char*> Jobs::fault_in_link(const Past& own) const {
 }
 
 void Jobs::check_links() const {
-  for (const Past& own : past_) {
-    if (const auto fault = fault_in_link(own))
-      throw BadRecord("job_flows.csv: of flow {}, {}", own.id, *fault);
-  }
+  side_by_side(past_.size() / kFlowsWorthAThread + 1, [&](size_t part) {
+    for (const Past& own :
+         past_ | std::views::drop(part * kFlowsWorthAThread) | std::views::take(kFlowsWorthAThread)) {
+      if (const auto fault = fault_in_link(own))
+        throw BadRecord("job_flows.csv: of flow {}, {}", own.id, *fault);
+    }
+  });
 }
 
 void Jobs::take_trace_ends() {
@@ -144,6 +157,18 @@ __int128_t Jobs::all_carried_ps(uint64_t way, std::vector<Backlog> flows) const 
   return free_ps(way, backlog.from_ns, backlog.wire_bytes);
 }
 
+int64_t Jobs::all_carried_ns(const Job& job) const {
+  std::vector<const decltype(job.ways)::value_type*> ways;
+  for (const auto& way : job.ways) ways.push_back(&way);
+  std::vector<int64_t> done_ns(ways.size() + 1);
+  const auto carry = [&](size_t index) {
+    const auto& [way, link] = *ways[index];
+    done_ns[index] = static_cast<int64_t>(all_carried_ps(way, link.flows) / 1000) + link.latency_ns;
+  };
+  side_by_side(ways.size(), carry, std::min(busy_threads(), job.flows / kFlowsWorthAThread));
+  return std::ranges::max(done_ns);
+}
+
 Wait Jobs::take(const FlowRow& flow) {
   if (!row_ || row_->integer(0) != flow.id) return Wait::none(flow);
   const TableReader& row = *row_;
@@ -151,16 +176,18 @@ Wait Jobs::take(const FlowRow& flow) {
   auto found = jobs_.find(flow.kind);
   if (found == jobs_.end()) found = jobs_.try_emplace(std::string(flow.kind)).first;
   Job& job = found->second;
+  const int64_t earliest_ns = row.integer(4), latency_ns = row.integer(5);
+  const int64_t wire_bytes = wire_bytes_of(flow.bytes, mtu_);
   Past own{.id = flow.id,
            .done_ns = flow.done_ns,
-           .earliest_ns = row.integer(4),
+           .earliest_ns = earliest_ns,
            .source = static_cast<uint32_t>(flow.source),
            .destination = static_cast<uint32_t>(flow.destination),
-           .alone_ns = flow.start_ns + flow.ideal_ns - row.integer(4),
-           .trip_ns = std::max<int64_t>(row.integer(5) - bus_ns_, 0) / (sender_reports_ ? 2 : 1),
+           .alone_ns = flow.start_ns + flow.ideal_ns - earliest_ns,
+           .trip_ns = std::max<int64_t>(latency_ns - bus_ns_, 0) / (sender_reports_ ? 2 : 1),
            .job = &job};
   const Wait wait = read_wait(flow, row, own);
-  row.expect(row.integer(5) <= own.alone_ns + 1, "earliest_ns and latency_ns do not fit its ideal_ns");
+  row.expect(latency_ns <= own.alone_ns + 1, "earliest_ns and latency_ns do not fit its ideal_ns");
   past_.push_back(own);
   ++job.flows;
   job.finished += flow.done_ns != kNoEnd ? 1 : 0;
@@ -169,8 +196,8 @@ Wait Jobs::take(const FlowRow& flow) {
   for (const uint64_t way : {2 * flow.source_link, 2 * flow.destination_link + 1}) {
     if (flow.is_inside()) break;
     Way& link = job.ways[way];
-    link.flows.push_back({own.earliest_ns, wire_bytes_of(flow.bytes, mtu_)});
-    link.latency_ns = std::min(link.latency_ns, row.integer(5));
+    link.flows.push_back({own.earliest_ns, wire_bytes});
+    link.latency_ns = std::min(link.latency_ns, latency_ns);
   }
   if (!row_->next()) row_.reset();
   return wait;
@@ -291,11 +318,7 @@ size_t Jobs::check() {
     expect_claim(summary, key + "start_ns", job.start_ns);
     expect_claim(summary, key + "completion_ns",
                  is_cut || job.done_ns == kNoEnd ? json() : json(job.done_ns - job.start_ns));
-    int64_t ideal_done_ns = job.ideal_done_ns;
-    for (const auto& [way, link] : job.ways) {
-      const auto free_ns = static_cast<int64_t>(all_carried_ps(way, link.flows) / 1000);
-      ideal_done_ns = std::max(ideal_done_ns, free_ns + link.latency_ns);
-    }
+    const int64_t ideal_done_ns = std::max(job.ideal_done_ns, all_carried_ns(job));
     expect_claim(summary, key + "ideal_ns",
                  is_cut && marks_cut_jobs() ? json() : json(ideal_done_ns - job.start_ns));
     check_path(key, job, !is_cut && job.done_ns != kNoEnd);

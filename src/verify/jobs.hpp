@@ -94,6 +94,7 @@ class Jobs {
   void check_traced(const TableReader& row, size_t column) const;
   __int128_t free_ps(uint64_t way, int64_t from_ns, int64_t wire_bytes) const;
   __int128_t all_carried_ps(uint64_t way, std::vector<Backlog> flows) const;
+  int64_t all_carried_ns(const Job& job) const;
 
   const Record& record_;
   const int64_t mtu_;
