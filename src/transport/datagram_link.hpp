@@ -77,6 +77,9 @@ class DatagramLink {
   // Returns whether it asked.
   bool repair();
 
+  // The peer has missed datagrams lately.
+  bool is_lossy() const { return adds_parity_; }
+
   // Gives up on the frames that are not acknowledged. With `distrust`, also on the path for a while.
   std::deque<Frame> take_back(bool distrust);
 

@@ -100,11 +100,12 @@ void DualPath::read_frame(PartitionId from, ByteView frame) {
                              [&](ByteView content) { ways_.deliver(from, content); });
 }
 
-void DualPath::repair() {
+void DualPath::repair(Suspects suspects) {
   for (PartitionId id = 0; id < peers_.size(); ++id) {
     if (!awaits_answer_[id]) continue;
     const std::lock_guard lock(peers_[id].mutex);
-    awaits_answer_[id] = peers_[id].link->repair();
+    DatagramLink& link = *peers_[id].link;
+    if (suspects == Suspects::kAll || link.is_lossy()) awaits_answer_[id] = link.repair();
   }
 }
 

@@ -15,6 +15,9 @@
 
 namespace slowlight::transport {
 
+// The paths that a long wait asks about: those that have lost something lately, or all.
+enum class Suspects : uint8_t { kLossy, kAll };
+
 class DualPath {
  public:
   // The first two may be called with the peer's lock held, and so must not call back.
@@ -44,7 +47,7 @@ class DualPath {
   void on_datagram(std::span<char> datagram, const std::function<void(PartitionId)>& is_from);
 
   // For a wait that lasts unusually long, and for one that lasts so long that the streams should take over.
-  void repair();
+  void repair(Suspects suspects);
   void fall_back() { hand_over(/*distrust=*/true); }
 
  private:

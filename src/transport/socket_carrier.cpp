@@ -183,18 +183,18 @@ void SocketCarrier::wait_until(const std::function<bool()>& done, Wait how) {
   const auto start = WallClock::now();
   const WallClock::duration usual = usual_wait_;
   LongWait wait(usual);
-  const WallClock::duration unusual = wait.due();
   WallClock::duration waited{};
   for (; !done(); waited = WallClock::now() - start) {
-    if (wait.tend(waited, paths_)) probe_for_losses();
+    if (const auto suspects = wait.tend(waited, paths_)) probe_for_losses(*suspects);
     const auto timeout =
         how == Wait::kShared ? 1ms : std::chrono::ceil<std::chrono::milliseconds>(wait.due() - waited);
     handle_events(spinner_.spin(start) ? 0 : static_cast<int>(timeout.count()));
   }
-  if (how == Wait::kAlone) usual_wait_ = usual + (std::min(waited, unusual) - usual) / 8;
+  if (how == Wait::kAlone && waited.count() > 0)
+    usual_wait_ = usual + (std::min(waited, wait.unusual()) - usual) / 8;
 }
 
-void SocketCarrier::probe_for_losses() {
+void SocketCarrier::probe_for_losses(Suspects suspects) {
   std::vector<PartitionId> busy;
   std::unique_lock admitting(admitting_);
   for (const auto& connection : connections_) {
@@ -204,8 +204,9 @@ void SocketCarrier::probe_for_losses() {
   for (const PartitionId id : busy) {
     Peer& peer = peers_[id];
     const std::lock_guard lock(peer.sending);
-    if (peer.connection != nullptr && peer.unsent_bytes == 0 &&
-        peer.connection->link.stream->health().in_flight)
+    if (peer.connection == nullptr || peer.unsent_bytes > 0) continue;
+    const Stream::Health health = peer.connection->link.stream->health();
+    if (health.in_flight && (suspects == Suspects::kAll || health.has_resent))
       send_frame(peer, {Bytes(Channel::kHeaderBytes, '\0')});
   }
 }

@@ -51,7 +51,7 @@ class SocketCarrier final : public Carrier {
   void receive_datagrams();
   void send_frame(Peer& peer, Frame frame);
   void transmit(Peer& peer);
-  void probe_for_losses();
+  void probe_for_losses(Suspects suspects);
   void handle_events(int timeout_ms);  // waits so long for one
   void receive(Connection& connection, bool to_the_end);
   void read_frames(Connection& connection);

@@ -229,6 +229,7 @@ Stream::Health Stream::health() {
       .repeated_for = intake_.repeated_for,
       .in_flight = info.tcpi_unacked > 0,
       .resending = info.tcpi_retransmits > 0,
+      .has_resent = info.tcpi_total_retrans > 0,
       .probing = info.tcpi_probes > 0,
       .backing_off = info.tcpi_retransmits > 1 || info.tcpi_probes > 1,
       .awaiting = (info.tcpi_unacked > 0 || whole.unsent_bytes() > 0) && whole.peers_window_bytes() > 0};

@@ -42,6 +42,7 @@ class Stream {
     std::chrono::milliseconds repeated_for{};
     bool in_flight = false;    // it has sent bytes that are not acknowledged
     bool resending = false;    // and has timed out on them
+    bool has_resent = false;   // ever
     bool probing = false;      // it has sent a probe that is not answered
     bool backing_off = false;  // it has timed out twice in a row, whatever else has come
     bool awaiting = false;  // it has unacknowledged bytes, sent or not, and the other end has room for them

@@ -102,7 +102,32 @@ TEST_F(DualPathTest, the_last_frame_is_repaired_by_a_long_wait) {
   find_the_path();
   ASSERT_TRUE(a.send(2000));
   a.datagrams.clear();
-  a.paths.repair();
+  a.paths.repair(Suspects::kAll);
+  settle();
+  EXPECT_EQ(b.read, a.sent);
+}
+
+TEST_F(DualPathTest, a_slow_peer_is_asked_nothing_until_the_wait_is_far_longer_than_usual) {
+  find_the_path();
+  ASSERT_TRUE(a.send(2000));
+  a.datagrams.clear();
+  const auto usual = std::chrono::milliseconds(60);
+  LongWait wait(usual);
+  while (wait.due() < 8 * usual) wait.tend(wait.due(), a.paths);
+  EXPECT_THAT(a.datagrams, testing::IsEmpty());
+  EXPECT_THAT(a.stream, testing::IsEmpty());
+  for (; wait.due() < 12 * usual; settle()) wait.tend(wait.due(), a.paths);
+  EXPECT_EQ(b.read, a.sent);
+}
+
+TEST_F(DualPathTest, a_path_that_has_lost_datagrams_is_repaired_early) {
+  lose_a_frame();
+  ASSERT_TRUE(a.send(2000));
+  a.datagrams.clear();
+  const auto usual = std::chrono::milliseconds(10);
+  LongWait wait(usual);
+  EXPECT_LT(wait.due(), 3 * usual);
+  wait.tend(wait.due(), a.paths);
   settle();
   EXPECT_EQ(b.read, a.sent);
 }
