@@ -11,6 +11,11 @@ namespace slowlight {
 void Bodies::make_foreign(unsigned thread, Packet& packet) {
   if (!is_pooled(packet)) return;
   const Packet bare = extensions_.bare(packet);
+  if (const std::optional<uint32_t> handle = foreign_.borrow(bare, hosts_)) {
+    extensions_.handle(packet) = *handle;
+    packet.flags |= Packet::kForeignBody;
+    return;
+  }
   supervisor::Body body = in_pool(packet);
   if (contract::PoolLayout::is_slice(bare.body)) body = {body.joined(bare.bytes).data()};  // it has no name
   extensions_.handle(packet) = foreign_.adopt(thread, bare, body);

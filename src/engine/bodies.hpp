@@ -32,7 +32,7 @@ class Bodies {
     if (is_pooled(packet)) hosts_.release(host_of(packet.source), packet.body);
   }
 
-  // Takes the body out of its sender's pool, if it is there.
+  // Gives the body to ForeignBodies, if it is pooled.
   void make_foreign(unsigned thread, Packet& packet);
 
   // Deals with the workspace's dropped and approaching packets.

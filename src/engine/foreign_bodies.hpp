@@ -5,6 +5,7 @@
 // they throw comes out of the Engine's call. Each packet's `body` is the handle last returned for it.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "fabric/packet.hpp"
@@ -22,7 +23,13 @@ class ForeignBodies {
   // Takes a copy of a body, whose destination may be in any partition, this one too. Returns its handle.
   virtual uint32_t adopt(unsigned thread, const Packet& packet, supervisor::Body body) = 0;
 
-  // The same on thread 0, for a body from a checkpoint.
+  // In place of that, may leave the body in `pool`, and release it there when it is done with it. That is for
+  // a descriptor that will come back.
+  virtual std::optional<uint32_t> borrow(const Packet& /*packet*/, supervisor::HostPool& /*pool*/) {
+    return {};
+  }
+
+  // adopt() on thread 0, for a body from a checkpoint.
   virtual uint32_t adopt_restored(const Packet& packet, ByteView body) {
     return adopt(0, packet, {body.data()});
   }

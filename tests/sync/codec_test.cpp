@@ -219,6 +219,9 @@ TEST_F(BodyCodec, stored_bodies_outlast_the_chunks_that_they_came_with) {
     retired.free_if_many(store);
     dictionary.clear_if_full();
   }
+  // A checkpoint files each under its destination.
+  store.for_each(
+      [](bodies::BodyKey key, const bodies::StoredBody&) { EXPECT_EQ(key.destination.number, 1); });
   size_t references = 0;
   for (uint32_t number = 0; const Bytes& body : sent) {
     const bodies::StoredBody stored = store.take({++number, 0, 1}).value();

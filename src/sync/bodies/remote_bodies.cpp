@@ -60,7 +60,7 @@ RemoteBodies::RemoteBodies(transport::Mesh& mesh, const Topology& topology,
     const auto key = in.fixed<BodyKey>();
     transport::CompactReader::require(topology_.has(key.source) && topology_.has(key.destination));
     if (news == News::kUseless) {
-      if (store_.take(key)) return;
+      if (discard(key)) return;
       inbound_.catch_up(peer);  // the body is still in its lane
     }
     hear(news, key, news == News::kTrimmed ? in.fixed<uint16_t>() : UINT16_MAX);
@@ -182,6 +182,22 @@ uint32_t RemoteBodies::adopt(unsigned thread, const Packet& packet, supervisor::
   return mesh_.self();
 }
 
+std::optional<uint32_t> RemoteBodies::borrow(const Packet& packet, supervisor::HostPool& pool) {
+  const BodyKey key = key_of(packet);
+  if (home_of(key) != mesh_.self()) return std::nullopt;
+  if (pool_ == nullptr) pool_ = &pool;
+  store_.put(key, StoredBody::of(StoredBody::Loan{packet.body, packet.bytes}));
+  return mesh_.self();
+}
+
+// False if it is not here.
+bool RemoteBodies::discard(BodyKey key) {
+  const std::optional<StoredBody> body = store_.take(key);
+  if (const auto loan = body ? body->loan() : std::nullopt)
+    pool_.load()->release(host_of(key.source), loan->handle);
+  return body.has_value();
+}
+
 void RemoteBodies::end_adoptions(unsigned thread) {
   Thread& mine = threads_[thread];
   for (Lane* lane : mine.lanes) {
@@ -212,7 +228,7 @@ void RemoteBodies::hear(News news, BodyKey key, uint16_t bytes) {
   const PartitionId home = home_of(key);
   const bool lost = news == News::kDropped || news == News::kUseless;
   if (home == mesh_.self()) {
-    if (lost) store_.take(key);
+    if (lost) discard(key);
     return;
   }
   if (news == News::kWanted) {
@@ -290,8 +306,13 @@ supervisor::Body RemoteBodies::fetch(unsigned thread, const Packet& packet) {
   for (const BodyKey key : mine.expected) store_.prefetch_body(key);
   mine.expected.clear();
   StoredBody body = await(packet);
-  if (body.bytes() < packet.bytes)
+  const std::optional<StoredBody::Loan> loan = body.loan();
+  if ((loan ? loan->bytes : body.bytes()) < packet.bytes)
     throw Error("the body of packet {} of h{} is too short", packet.sequence, host_of(packet.source));
+  if (loan) {
+    mine.loans.emplace_back(host_of(packet.source), loan->handle);
+    return pool_.load()->body(host_of(packet.source), loan->handle);
+  }
   if (body.copy_count() == 0) return {mine.literals.emplace_back(std::move(body)).literal()};
   const char* tail = body.split_off(supervisor::Body::kHeadBytes);
   if (mine.used % kBlockBytes + body.bytes() > kBlockBytes)
@@ -307,6 +328,8 @@ void RemoteBodies::release_fetched(unsigned thread) {
   Thread& mine = threads_[thread];
   for (const StoredBody& body : mine.literals) prefetch_line(body.address());
   mine.literals.clear();
+  for (const auto& [host, handle] : mine.loans) pool_.load()->release(host, handle);
+  mine.loans.clear();
   mine.used = 0;
 }
 
@@ -320,7 +343,12 @@ std::map<HostId, RemoteBodies::Waiting> RemoteBodies::gather(window::Exchange& e
   }
   for (PartitionId peer = 0; peer < peers_.size(); ++peer) inbound_.catch_up(peer);
   std::map<HostId, Waiting> waiting;
-  store_.for_each([&](BodyKey key, const StoredBody& body) {
+  store_.for_each([&](BodyKey key, StoredBody& body) {
+    if (const auto loan = body.loan()) {
+      body = StoredBody::of(pool_.load()->body(host_of(key.source), loan->handle).joined(loan->bytes));
+      body.set_destination(key.destination);
+      pool_.load()->release(host_of(key.source), loan->handle);
+    }
     waiting[host_of(home_of(key) == mesh_.self() ? key.destination : key.source)].emplace_back(key, &body);
   });
   return waiting;

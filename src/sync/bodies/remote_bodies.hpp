@@ -7,6 +7,8 @@
 // Neighbouring hosts share a lane (lanes.hpp), whichever thread runs them, so that a codec's history and
 // chunks stay with the flows. A body is in the mesh before its descriptor goes on, so no news overtakes it.
 //
+// A body for a host of its own partition stays in its sender's pool while the descriptor is away.
+//
 // The holder hears of every drop. While packets for some host keep being dropped, it holds their bodies back,
 // and sends only those that the destination asks for once they have reached its last queue.
 #pragma once
@@ -32,6 +34,7 @@ class RemoteBodies : public ForeignBodies {
 
   void expect_departures(std::span<const supervisor::Activation> batch) override;
   uint32_t adopt(unsigned thread, const Packet& packet, supervisor::Body body) override;
+  std::optional<uint32_t> borrow(const Packet& packet, supervisor::HostPool& pool) override;
   uint32_t adopt_restored(const Packet& packet, ByteView body) override;
   void end_adoptions(unsigned thread) override;
   void expect(unsigned thread, std::span<const Packet> packets) override;
@@ -55,7 +58,7 @@ class RemoteBodies : public ForeignBodies {
   void begin_window(VirtualTime floor);
 
   // All partitions at once: lets the bodies on their way arrive, and lists the live ones here under a host of
-  // this partition: their destination, or their source if they are held back.
+  // this partition: their destination, or their source if they are held back. None is then in a pool.
   // The lists last until the mesh is next read, and no partition may send a body before another round.
   using Waiting = std::vector<std::pair<BodyKey, const StoredBody*>>;
   std::map<HostId, Waiting> gather(window::Exchange& exchange);
@@ -95,6 +98,7 @@ class RemoteBodies : public ForeignBodies {
     std::vector<BodyKey> expected;  // whose slots are being loaded
 
     // What it has fetched.
+    std::vector<std::pair<HostId, supervisor::BodyHandle>> loans;
     std::vector<StoredBody> literals;
     std::vector<std::unique_ptr<char[]>> blocks;  // in which the others are put together
     size_t used = 0;
@@ -113,6 +117,7 @@ class RemoteBodies : public ForeignBodies {
   void keep_up(Thread& thread);
   void tell(PartitionId peer, News news, BodyKey key, Duration delay, uint16_t bytes = UINT16_MAX);
   void hear(News news, BodyKey key, uint16_t bytes);
+  bool discard(BodyKey key);
   void note_congestion(NicId nic);
   bool congested(NicId nic) const;
   StoredBody await(const Packet& packet);
@@ -122,6 +127,7 @@ class RemoteBodies : public ForeignBodies {
   const placement::Placement& placement_;
   Duration spell_;  // drops that are no further apart are of one spell
   VirtualTime now_;
+  std::atomic<supervisor::HostPool*> pool_ = nullptr;  // from which it has borrowed
   Dictionary dictionary_;
   KnownTails tails_;
   BodyStore store_;  // those for this partition's hosts, and those held back

@@ -18,8 +18,10 @@ void RetiredChunks::free_if_many(BodyStore& store) {
     return chunk != chunks_.end() && std::less_equal()(chunk->data(), place);
   };
   // A body's copies were all decoded at once, so their chunks retire together.
-  store.for_each([&](BodyKey, StoredBody& body) {
-    if (body.copy_count() > 0 && is_retired(body.copy(0).from)) body = StoredBody::of(body.assembled());
+  store.for_each([&](BodyKey key, StoredBody& body) {
+    if (body.copy_count() == 0 || !is_retired(body.copy(0).from)) return;
+    body = StoredBody::of(body.assembled());
+    body.set_destination(key.destination);
   });
   chunks_.clear();
   bytes_ = 0;

@@ -10,7 +10,7 @@ StoredBody::StoredBody(uint16_t bytes, std::span<const Copy> copies) {
   size_t literal_bytes = bytes;
   for (const Copy& copy : copies) literal_bytes -= copy.bytes;
   const SizeClass size = class_for(sizeof(Label) + copies.size_bytes() + literal_bytes);
-  label_.reset(new (take_buffer(size)) Label{0, bytes, static_cast<uint8_t>(copies.size()), size});
+  label_.reset(new (take_buffer(size)) Label{0, bytes, static_cast<uint8_t>(copies.size()), false, size});
   for (Copy* place = this->copies(); const Copy& copy : copies)
     new (place++) Copy{copy.from, copy.at, copy.bytes};
 }
@@ -19,6 +19,20 @@ StoredBody StoredBody::of(ByteView body) {
   StoredBody stored(body.size(), {});
   body.copy(stored.literal(), body.size());
   return stored;
+}
+
+StoredBody StoredBody::of(Loan loan) {
+  StoredBody stored(sizeof loan, {});
+  stored.label_->is_loan = true;
+  std::memcpy(stored.literal(), &loan, sizeof loan);
+  return stored;
+}
+
+std::optional<StoredBody::Loan> StoredBody::loan() const {
+  if (!label_->is_loan) return std::nullopt;
+  Loan loan{};
+  std::memcpy(&loan, literal(), sizeof loan);
+  return loan;
 }
 
 const char* StoredBody::split_off(uint16_t at) {

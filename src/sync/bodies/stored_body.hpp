@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/ids.hpp"
@@ -39,6 +40,14 @@ class StoredBody {
 
   static StoredBody of(ByteView body);
 
+  // Stands for a body that is still in its sender's pool. It has no bytes of its own.
+  struct Loan {
+    uint32_t handle;
+    uint16_t bytes;
+  };
+  static StoredBody of(Loan loan);
+  std::optional<Loan> loan() const;
+
   uint16_t bytes() const { return label_->bytes; }
   size_t copy_count() const { return label_->copy_count; }
   Copy copy(size_t index) const { return copies()[index]; }
@@ -61,7 +70,8 @@ class StoredBody {
   struct Label {
     NicId destination;
     uint16_t bytes;
-    uint8_t copy_count;
+    uint8_t copy_count : 7;
+    bool is_loan : 1;
     SizeClass size;
   };
   struct Free {
