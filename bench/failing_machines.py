@@ -3,11 +3,15 @@
 
     bench/failing_machines.py --every 10 --seconds 60 [--signal TERM] [--program OTHER/slowlight]
     bench/failing_machines.py --slow 4 --seconds 120
+    bench/failing_machines.py --workers 32 --spares 16 --hosts 256 --wave 16 --every 1 --seconds 40
+    bench/failing_machines.py --workers 32 --spares 16 --hosts 256 --signal STOP --every 14 --seconds 56
 
 The run has 512 hosts of the reference's kind, on four workers with two spares. Each worker has a state folder
 of its own, which is lost with it, and a new spare then joins. Checkpoints' pauses do not count as progress.
 With --local the run starts its own workers, and has no spare. With --slow one worker is paused for most of
 the time instead, and the virtual time is the figure to compare with that of --slow 1, which is calm.
+A --wave strikes only so many of the first workers, and no spare joins. Its figure is the time that is lost.
+With --finish the run then goes on to its end, and its digest is printed: give it a near one, by --set stop=.
 """
 import argparse
 import csv
@@ -24,9 +28,11 @@ import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-SETTINGS = ["topology.fat_tree.pods=4", "topology.fat_tree.racks_per_pod=8",
-            "topology.fat_tree.pod_uplinks=128"]
-WORKERS, SPARES = 4, 2
+
+
+def network_of(hosts: int) -> list[str]:
+    shape = {"pods": 4, "racks_per_pod": 8, "hosts_per_rack": hosts // 32, "pod_uplinks": hosts // 4}
+    return [f"topology.fat_tree.{key}={value}" for key, value in shape.items()]
 
 
 def committed(output: Path) -> tuple[float, float]:
@@ -75,22 +81,29 @@ def measure(arguments: argparse.Namespace, scratch: Path, processes: list[subpro
     experiment = (ROOT / "examples/fattree-4096.yaml").read_text()
     (scratch / "in").mkdir()
     (scratch / "in/e.yaml").write_text(experiment.replace("[transport,", f"[{arguments.guest},"))
-    placement = (["--local", WORKERS, "--threads", arguments.threads] if arguments.local
-                 else ["--listen", address, "--workers", WORKERS])
+    placement = (["--local", arguments.workers, "--threads", arguments.threads] if arguments.local
+                 else ["--listen", address, "--workers", arguments.workers])
     start("run", scratch / "in/e.yaml", "-o", output, *placement,
-          *(f"--set={each}" for each in [*SETTINGS, f"seed={arguments.seed}", *arguments.set]))
+          *(f"--set={each}" for each in [*network_of(arguments.hosts), f"seed={arguments.seed}",
+                                         *arguments.set]))
     run = processes[0]
-    for _ in range(WORKERS + SPARES):
+    for _ in range(arguments.workers + arguments.spares):
         add_worker()
     if arguments.standby:
         start("standby", "--join", address, "--listen", free_address(), "-o", scratch / "standby")
+    while not at_work(arguments.program, output) and run.poll() is None:
+        time.sleep(0.1)
     time.sleep(arguments.calm)
     if arguments.standby and "is following" not in (output / "events.log").read_text():
         raise SystemExit("the standby does not follow")
     before, began = committed(output), time.monotonic()
     struck: set[int] = set()
+    wave = draw.sample(at_work(arguments.program, output), arguments.wave)
     for count in itertools.count(1):
-        if victims := sorted(set(at_work(arguments.program, output)) - struck):
+        if arguments.wave:
+            if wave:
+                os.kill(wave.pop(), signal.Signals["SIG" + arguments.signal])
+        elif victims := sorted(set(at_work(arguments.program, output)) - struck):
             struck.add(victim := draw.choice(victims))
             if arguments.slow:
                 throttle(victim, arguments.slow, began + arguments.seconds)
@@ -107,14 +120,23 @@ def measure(arguments: argparse.Namespace, scratch: Path, processes: list[subpro
     fault = (f"{arguments.slow:g} times as slow" if arguments.slow
              else f"SIG{arguments.signal} every {arguments.every:g} s")
     print(f"{fault}: {(after[0] - before[0]) / wall:.0%} of "
-          f"{wall:.0f} s, {after[1] - before[1]:.1f} virtual ms, {events.count('restoring time zero')} "
-          f"replays from time zero{'' if run.poll() is None else f', exit status {run.returncode}'}")
+          f"{wall:.0f} s, {wall - after[0] + before[0]:.1f} s lost, {after[1] - before[1]:.1f} virtual ms, "
+          f"{events.count('restoring time zero')} replays from time zero"
+          f"{'' if run.poll() is None else f', exit status {run.returncode}'}", flush=True)
+    if arguments.finish and run.wait() == 0:
+        subprocess.run([arguments.program, "verify", output], check=True, stdout=subprocess.DEVNULL)
+        print("verified, with the digest", json.loads((output / "summary.json").read_text())["digest"])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--every", type=float, default=10, help="seconds between two signals")
     parser.add_argument("--slow", type=float, help="how many times as slow one worker is")
+    parser.add_argument("--wave", type=int, default=0, help="how many workers are struck in all")
+    parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--spares", type=int, default=2)
+    parser.add_argument("--hosts", type=int, default=512)
+    parser.add_argument("--finish", action="store_true")
     kind = parser.add_mutually_exclusive_group()
     kind.add_argument("--local", action="store_true")
     kind.add_argument("--standby", action="store_true", help="a standby follows the coordinator")

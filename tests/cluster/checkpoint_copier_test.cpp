@@ -15,7 +15,7 @@ namespace {
 
 class CheckpointCopierTest : public testing::Test, WorkerNetwork, Borrower, Executor, NoServices {
  protected:
-  static constexpr uint32_t kWorkers = 256;
+  static constexpr uint32_t kWorkers = 256, kCopies = 4;
   static constexpr CheckpointId kCheckpoint{1, {1}};
 
   CheckpointCopierTest() {
@@ -114,7 +114,7 @@ TEST_F(CheckpointCopierTest, all_hold_as_much_and_half_of_the_ring_may_be_lost) 
     for (const WorkerId holder : holders) ++held[holder];
   }
   for (WorkerId first = 0; first < kWorkers; ++first) {
-    EXPECT_EQ(held[first], 3);
+    EXPECT_EQ(held[first], kCopies);
     std::set<WorkerId> lost;
     while (lost.size() < kWorkers / 2) lost.insert((first + lost.size()) % kWorkers);
     EXPECT_TRUE(survives(lost));
@@ -124,12 +124,68 @@ TEST_F(CheckpointCopierTest, all_hold_as_much_and_half_of_the_ring_may_be_lost) 
 TEST_F(CheckpointCopierTest, two_are_lost_again_and_again_and_then_eight) {
   for (int losses = 0; losses < 300; ++losses) {
     replace(draw(2));
-    for (const auto& [part, holders] : holders_) ASSERT_EQ(holders.size(), 3);
+    for (const auto& [part, holders] : holders_) ASSERT_EQ(holders.size(), kCopies);
   }
   int survived = 0;
   for (int draws = 0; draws < 10'000; ++draws) survived += survives(draw(8));
   fmt::print("{} of 10,000 losses of eight leave the checkpoint whole\n", survived);
   EXPECT_GE(survived, 9900);
+}
+
+TEST(CopyGroups, hold_as_much_each_and_survive_the_loss_of_a_tenth_or_of_any_half_of_the_ring) {
+  std::mt19937 random(1);
+  for (const uint32_t workers : {6, 7, 8, 11, 32, 62, 65, 67, 319, 321, 324, 999, 1000}) {
+    std::vector<std::vector<PartitionId>> holders;
+    std::vector<size_t> held(workers), ring(workers);
+    for (PartitionId part = 0; part < workers; ++part) {
+      holders.push_back(copy_group(part, workers));
+      holders.back().resize(copies_among(workers));
+      ASSERT_EQ(holders.back().front(), part);
+      for (const PartitionId holder : holders.back()) ++held.at(holder);
+      ring[part] = part;
+    }
+    EXPECT_EQ(held, std::vector(workers, copies_among(workers)));
+    // Those whose places in the ring come first are lost.
+    const auto survives = [&](size_t lost) {
+      return std::ranges::all_of(holders, [&](const auto& some) {
+        return std::ranges::any_of(some, [&](PartitionId holder) { return ring[holder] >= lost; });
+      });
+    };
+    for (uint32_t turn = 0; turn < workers; ++turn, std::ranges::rotate(ring, ring.begin() + 1))
+      ASSERT_TRUE(survives(workers / 2 - 1)) << workers;
+    int survived = 0;
+    for (int draw = 0; draw < 10'000; ++draw) {
+      std::ranges::shuffle(ring, random);
+      survived += survives(workers / 10);
+    }
+    if (workers == 1000) fmt::print("{} of 10,000 losses of 100 leave the checkpoint whole\n", survived);
+    EXPECT_GE(survived, workers < 1000 ? 9850 : 9900) << workers;
+  }
+}
+
+TEST_F(CheckpointCopierTest, copies_are_renewed_in_the_roll_call_and_go_on_unless_their_source_is_lost) {
+  checkpoints_.on_valid({kCheckpoint});
+  ASSERT_TRUE(copier_.conclude({}));
+  const auto lose = [this](WorkerId worker, uint32_t incarnation) {
+    sent_.clear();
+    pool_.on_closed(worker, "");
+    workers_.remove(worker);
+    for (auto& [part, holders] : holders_) holders.erase(worker);
+    copier_.abandon(/*goes_on=*/true);
+    copier_.carry_over({incarnation});
+    const size_t carried = sent_.size();
+    copier_.follow_pool({incarnation});
+    return carried;
+  };
+  EXPECT_EQ(lose(7, 2), 0);
+  ASSERT_EQ(sent_.size(), kCopies);
+  const WorkerId source = std::stoul(std::get<message::Deposit>(sent_.front().second.body).holder);
+  EXPECT_EQ(lose(8, 3), kCopies);
+  EXPECT_EQ(lose(source, 4), kCopies);
+  obey();
+  for (const auto& [part, holders] : holders_) EXPECT_EQ(holders.size(), kCopies);
+  EXPECT_EQ(copier_.whole_without({0, 64, 128}), kCheckpoint);
+  EXPECT_EQ(copier_.whole_without(holders_[0]), std::nullopt);
 }
 
 TEST_F(CheckpointCopierTest, a_move_waits_for_copies_only_if_the_last_checkpoint_still_lacks_them) {
@@ -182,14 +238,15 @@ TEST_F(CheckpointCopierTest, a_spare_whose_copy_failed_is_asked_for_the_next_che
   EXPECT_EQ(sent_.front().first, kWorkers);
 }
 
-TEST_F(CheckpointCopierTest, a_checkpoint_is_said_to_lack_a_second_copy_only_once_both_have_failed) {
+TEST_F(CheckpointCopierTest, a_checkpoint_is_said_to_lack_a_second_copy_only_once_all_have_failed) {
   const CheckpointId next{2, {1}};
   checkpoints_.on_valid({kCheckpoint});
   ASSERT_TRUE(copier_.conclude({}));
   sent_.clear();
   checkpoints_.begin(next, kWorkers);
   copier_.on_part_stored({}, 7, {next, 7});
-  ASSERT_EQ(sent_.size(), 2);
+  ASSERT_EQ(sent_.size(), 3);
+  copier_.on_deposited(sent_[2].first, {next, 7, "three are left"});
   copier_.on_part_stored({}, sent_[0].first, {.checkpoint = next, .part = 7, .problem = "full"});
   copier_.on_deposited(sent_[1].first, {next, 7, "full too"});
   EXPECT_EQ(told_, (std::vector<std::string>{"a checkpoint's third copy was skipped: full",
@@ -226,6 +283,17 @@ TEST(CheckpointDepot, a_roll_call_cancels_only_the_copies_of_another_incarnation
     EXPECT_THROW(spare.copy(), Error);
     EXPECT_EQ(spare.has_looked, caller == 1);
   }
+}
+
+TEST(CheckpointDepot, a_copy_that_is_ordered_again_goes_on_through_the_roll_call) {
+  LoneWorker spare;
+  spare.worker.on_message({{1}, message::Deposit{.run = 5}});
+  const auto first = std::exchange(spare.copy, nullptr);
+  spare.worker.on_message({{2}, message::Deposit{.run = 5}});
+  spare.worker.on_message({{2}, message::RollCall{.run = 5}});
+  EXPECT_FALSE(spare.copy);
+  EXPECT_THROW(first(), Error);
+  EXPECT_TRUE(spare.has_looked);
 }
 
 }  // namespace

@@ -67,6 +67,23 @@ class CoordinatorTest : public testing::Test, WorkerNetwork, Executor, NoService
 
   void report_outage() { say(0, Trouble{Trouble::Kind::kUnreachable, "outage", "1"}); }
 
+  void get_ready() {
+    for (const WorkerId id : std::vector(assigned())) say(id, Ready{});
+  }
+
+  // It answers no roll call either.
+  void keep_silent(WorkerId worker, WallDuration time) {
+    stuck_ = worker;
+    for (WallDuration passed{}; passed < time; passed += 100ms) {
+      pool_.tick(100ms);
+      for (const WorkerId id : pool_.ids()) {
+        if (id != worker) pool_.on_heard(id);
+      }
+      pass(0s);
+    }
+  }
+
+  size_t elements_ = 2;
   bool is_split_ = false;
   WorkerId far_from_ = 100;        // these reach nobody
   std::set<WorkerId> isolated_;    // nor do these, and nobody reaches them
@@ -86,7 +103,9 @@ class CoordinatorTest : public testing::Test, WorkerNetwork, Executor, NoService
   void run(JobQueue, std::function<void()>, std::function<void(const JobResult&)>) override {}
   Division divide(std::span<const MachineInfo> machines) override {
     placement::Placement placement{.partitions = static_cast<uint32_t>(machines.size())};
-    placement.owners = {0, PartitionId{placement.partitions - 1}};
+    for (size_t element = 0; element < elements_; ++element)
+      placement.owners.emplace_back(
+          std::min<size_t>(element * machines.size() / (elements_ - 1), machines.size() - 1));
     return {placement};
   }
 };
@@ -154,6 +173,82 @@ TEST_F(CoordinatorTest, a_spare_gets_ready_for_a_silent_worker_and_a_silent_spar
   pool_.on_closed(1, "it was silent");
   pass(0s);
   EXPECT_THAT(assigned(), testing::ElementsAre(0, 3));
+}
+
+TEST_F(CoordinatorTest, a_pause_is_ridden_out_and_a_longer_silence_is_not_waited_for_until_the_timeout) {
+  for (const WorkerId workers : {2, 3}) {
+    stuck_.reset();
+    start({.workers = 2}, workers);
+    get_ready();
+    keep_silent(1, 2s + heartbeat_interval(10s));
+    EXPECT_EQ(coordinator_->recoveries(), 0);
+    keep_silent(1, 600ms);
+    EXPECT_EQ(coordinator_->phase(), Coordinator::Phase::kStarting);
+    EXPECT_EQ(assigned(), (workers == 2 ? std::vector<WorkerId>{0} : std::vector<WorkerId>{0, 2}));
+    ASSERT_TRUE(pool_.has(1));
+    pool_.on_message(1, {{coordinator_->incarnation().number - 1}, Trouble{Trouble::Kind::kModel}});
+    say(1, Idle{});
+    pass(0s);
+    EXPECT_THAT(coordinator_->workers().usable(), testing::Contains(1));
+    EXPECT_EQ(coordinator_->phase(), Coordinator::Phase::kStarting);
+    EXPECT_EQ(coordinator_->recoveries(), 1);
+  }
+}
+
+TEST_F(CoordinatorTest, a_silent_worker_gets_the_whole_timeout_if_nothing_is_quicker_or_allowed) {
+  for (const auto& settings :
+       {Coordinator::Settings{.workers = 1}, {.policy = {.recover = false}, .workers = 2}}) {
+    stuck_.reset();
+    start(settings, settings.workers);
+    get_ready();
+    keep_silent(0, 10s);
+    EXPECT_EQ(coordinator_->phase(), Coordinator::Phase::kRunning);
+  }
+}
+
+TEST_F(CoordinatorTest, so_does_one_that_alone_holds_a_part_of_the_checkpoint) {
+  get_ready();
+  keep_silent(1, 10s);
+  EXPECT_EQ(coordinator_->phase(), Coordinator::Phase::kRunning);
+}
+
+TEST_F(CoordinatorTest, so_does_one_whose_work_has_silenced_another) {
+  start({.workers = 2}, 4);
+  get_ready();
+  keep_silent(1, 3s);
+  ASSERT_THAT(assigned(), testing::ElementsAre(0, 2));
+  keep_silent(2, 10s);
+  EXPECT_EQ(coordinator_->recoveries(), 1);
+}
+
+TEST_F(CoordinatorTest, a_wave_of_failures_does_not_abort_the_run_in_whatever_order_it_comes) {
+  elements_ = 256;
+  for (const WorkerId workers : {32, 48}) {
+    for (const WorkerId step : {1, 31, 7}) {
+      start({.workers = 32}, workers);
+      for (WorkerId count = 0; count < 16; ++count) {
+        if (coordinator_->phase() == Coordinator::Phase::kStarting) get_ready();
+        pool_.on_closed((31 + count * step) % 32, "killed");
+        pass(1s);
+        ASSERT_LT(coordinator_->phase(), Coordinator::Phase::kEnding) << coordinator_->outcome().reason;
+      }
+      EXPECT_EQ(assigned().size(), workers - 16);
+    }
+  }
+}
+
+TEST_F(CoordinatorTest, a_fault_that_follows_one_element_to_other_machines_does) {
+  elements_ = 256;
+  for (const WorkerId workers : {32, 48}) {
+    start({.workers = 32}, workers);
+    for (int count = 0; count < 4; ++count) {
+      ASSERT_EQ(coordinator_->phase(), Coordinator::Phase::kStarting);
+      get_ready();
+      pool_.on_closed(assigned()[coordinator_->assignment().division().placement.owners[100]], "killed");
+      pass(1s);
+    }
+    EXPECT_THAT(coordinator_->outcome().reason, testing::HasSubstr("again and again"));
+  }
 }
 
 TEST_F(CoordinatorTest, after_a_cut_only_a_spare_that_reaches_the_others_gets_work) {

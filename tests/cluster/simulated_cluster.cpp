@@ -184,6 +184,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     cluster_.report_.restores += text.starts_with("restoring the checkpoint");
     cluster_.report_.reliefs += text.ends_with("takes its place");
     cluster_.report_.resizes += text.starts_with("going on with");
+    cluster_.report_.passed_over += text.ends_with("so the run goes on without it");
     cluster_.report_.retreats += text.find("could not hold the run") != text.npos;
     cluster_.report_.comparisons += text.find("the two agree") != text.npos;
     cluster_.report_.failed_audits += text.starts_with("the audit failed");
@@ -284,7 +285,8 @@ void SimulatedCluster::start_coordinator() {
   set_output(false);
   check_ledger();
   report_.resumes += !coordinator_lives_.empty();
-  const RunPolicy policy{kTimeout, 20s, true, 100ms, spaces_checkpoints ? 0s : 1ms + world_.up_to(400ms)};
+  RunPolicy policy{kTimeout, 20s, true, 100ms, spaces_checkpoints ? 0s : 1ms + world_.up_to(400ms)};
+  policy.pause_max = kTimeout / 2;
   coordinator_lives_.push_back(std::make_unique<CoordinatorLife>(*this, policy));
 }
 

@@ -34,6 +34,7 @@ struct SimulationReport {
   uint32_t interruptions = 0;
   uint32_t workers_given_up = 0;  // for want of a coordinator
   uint32_t handovers = 0;         // by workers that gave notice, and were dismissed in time
+  uint32_t passed_over = 0;       // silent workers, before the timeout
   uint32_t resizes = 0;
   uint32_t reliefs = 0;         // of a slow worker by a spare
   uint32_t retreats = 0;        // from a size that failed

@@ -77,8 +77,11 @@ class SimulatedSuccession {
 
   static constexpr MachineId kHeads = 3;
   static constexpr WallDuration kStep = 50ms;
-  static constexpr RunPolicy kPolicy{
-      .failure_timeout = 1s, .join_timeout = 5s, .epoch = 100ms, .checkpoint_interval = 300ms};
+  static constexpr RunPolicy kPolicy{.failure_timeout = 1s,
+                                     .join_timeout = 5s,
+                                     .epoch = 100ms,
+                                     .checkpoint_interval = 300ms,
+                                     .pause_max = 500ms};
 
   std::deque<Machine> machines_;  // first, since the events that are left at the end hold files on them
   World world_;

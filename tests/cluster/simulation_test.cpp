@@ -29,6 +29,7 @@ TEST(Simulation, every_schedule_keeps_the_promises) {
     total.reads_of_coordinator += report.reads_of_coordinator;
     total.files_from_peers += report.files_from_peers;
     total.resumes += report.resumes;
+    total.passed_over += report.passed_over;
     total.interruptions += report.interruptions;
     total.workers_given_up += report.workers_given_up;
     total.imports += report.imports;
@@ -39,7 +40,8 @@ TEST(Simulation, every_schedule_keeps_the_promises) {
   fmt::print("{} reads of the coordinator's copy, {} files from peers\n", total.reads_of_coordinator,
              total.files_from_peers);
   EXPECT_TRUE(count < 500 || (!lacks_rarest() && total.files_from_peers > 0));
-  EXPECT_TRUE(count < 500 || (total.interruptions > 0 && total.workers_given_up > 0));
+  EXPECT_TRUE(count < 500 ||
+              (total.interruptions > 0 && total.workers_given_up > 0 && total.passed_over > 0));
   EXPECT_TRUE(count < 500 || (total.restores > 0 && total.imports > 0 && total.mismatches > 0));
 }
 

@@ -1,14 +1,21 @@
 // Counts a run's attempts since its last progress, so that it neither starts again for ever nor gives up
 // while it is getting somewhere.
 //
+// A failure counts against the work that the failed worker had, element by element, or against all work if no
+// one worker is at fault. An attempt in which some work does not fail clears its count. So a fault that
+// follows the work to other machines adds up, and a wave of failures of different machines does not, unless
+// it has gone round all of them twice.
+//
 // Progress is a new commit, or a stored checkpoint that is further than any since that. A move needs no
 // counting, as it follows such a checkpoint. Nor does an attempt that has ruled something out for good: a
 // checkpoint, a pair of machines, a size, or a host's sharing of its process.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/store/manifest.hpp"
+#include "placement/placement.hpp"
 
 namespace slowlight {
 
@@ -16,12 +23,42 @@ class Attempts {
  public:
   // One in new work weighs most: epochs start short after a recovery, so if it recurs with nothing committed,
   // it has the same cause.
-  void on_failure(bool in_new_work) { setbacks_ += last_weight_ = in_new_work ? kWeightInNewWork : 1; }
+  void on_failure(bool in_new_work) {
+    weight_ = in_new_work ? kWeightInNewWork : 1;
+    ++failures_;
+  }
 
   // The last failure has shown something new, which the next attempt avoids.
-  void on_lesson() { setbacks_ -= std::exchange(last_weight_, 0); }
+  void on_lesson() { lessons_ += std::exchange(weight_, 0) > 0; }
 
-  bool is_hopeless() const { return setbacks_ >= kSetbacksMax; }
+  // Counts the last failure against that partition's elements, or all. None is charged with it twice.
+  void charge(const placement::Placement& placement, std::optional<PartitionId> culprit) {
+    records_.resize(placement.owners.size());
+    partitions_ = std::max(partitions_, placement.partitions);
+    for (ElementId element = 0; element < records_.size(); ++element) {
+      Record& record = records_[element];
+      if (record.last == failures_ || (culprit && placement.owners[element] != *culprit)) continue;
+      record = {(record.last + 1 == failures_ ? record.setbacks : 0) + weight_, failures_};
+      worst_ = std::max(worst_, record.setbacks);
+      if (record.setbacks >= kSetbacksMax / 2) suspect_ = culprit;
+    }
+  }
+
+  // Whether any of that partition's work has been charged.
+  bool has_failed(const placement::Placement& placement, PartitionId partition) const {
+    for (ElementId element = 0; element < records_.size(); ++element) {
+      if (records_[element].last > 0 && placement.owners[element] == partition) return true;
+    }
+    return false;
+  }
+
+  // The partition that has just failed, if its work keeps doing so. It should go to a worker that is drawn by
+  // lot, or machines that fail in the order of their numbers would look like a fault that follows it.
+  std::optional<PartitionId> take_suspect() { return std::exchange(suspect_, std::nullopt); }
+
+  bool is_hopeless() const {
+    return worst_ >= kSetbacksMax || failures_ - lessons_ >= kSetbacksMax + 2 * partitions_;
+  }
 
   // Whether a replay may be given up for a shorter one. It is counted if so.
   bool take_short_cut() { return short_cuts_++ < kShortCutsMax; }
@@ -37,8 +74,18 @@ class Attempts {
  private:
   static constexpr uint32_t kSetbacksMax = 12, kWeightInNewWork = 3, kShortCutsMax = 12;
 
-  uint32_t setbacks_ = 0;
-  uint32_t last_weight_ = 0;
+  struct Record {
+    uint32_t setbacks = 0;
+    uint32_t last = 0;  // the failure with which it was charged, from 1
+  };
+
+  IdTable<ElementId, Record> records_;
+  uint32_t worst_ = 0;
+  uint32_t failures_ = 0;
+  uint32_t lessons_ = 0;     // among those
+  uint32_t weight_ = 0;      // of the last
+  uint32_t partitions_ = 0;  // the most
+  std::optional<PartitionId> suspect_;
   uint32_t short_cuts_ = 0;
   EpochNumber furthest_ = 0;
 };

@@ -7,9 +7,6 @@
 namespace slowlight {
 namespace {
 
-// Of 256 workers, eight that are lost at once then take a whole part with them in one case of 200.
-constexpr size_t kCopies = 3;
-
 // How much a copy there survives: nothing, the loss of a disk, or that of a machine.
 enum Distance : uint8_t { kSameDisk, kOtherDisk, kOtherMachine };
 
@@ -60,13 +57,26 @@ void CheckpointCopier::tell(WorkerId worker, const Message& message) {
   worker == kOwn ? void(own_->take(message)) : pool_.send(worker, message);
 }
 
-void CheckpointCopier::abandon() {
+void CheckpointCopier::abandon(bool goes_on) {
   if (own_) own_->cancel();
-  copies_.clear();
-  under_way_ = 0;
+  if (!goes_on) tended_.reset();
+  std::erase_if(copies_, [this](const auto& entry) { return entry.first.first != tended_; });
+  std::erase_if(sources_, [this](const auto& entry) { return entry.first.first.first != tended_; });
+  if (sources_.empty()) renewed_.reset();
   overdue_.clear();
-  renewed_.reset();
+  is_renewed_ = false;
   failed_.clear();  // The fault may have been that of a source which is now lost.
+  present_.clear();
+}
+
+// Another run's worker must not keep its answer to the roll call waiting behind a copy.
+void CheckpointCopier::carry_over(Incarnation incarnation) {
+  for (const auto& [copy, source] : std::exchange(sources_, {})) {
+    const auto& [part, holder] = copy;
+    copies_.at(part).erase(holder);
+    if (answers(source) && answers(holder) && !is_other(holder) && !workers_.has_outage(holder, source))
+      order(incarnation, part, source, holder, Copy::kFurther);
+  }
 }
 
 void CheckpointCopier::ask_others(Incarnation incarnation, bool afresh) {
@@ -113,8 +123,8 @@ void CheckpointCopier::on_part_stored(Incarnation incarnation, WorkerId worker, 
       ordered ? on_failed(part, worker, stored.problem)
               : services_.log.notify("a checkpoint was skipped: " + stored.problem);
     }
-    // A third copy costs what the second did.
-    if (ordered && copies_.at(part).size() >= kCopies) stored.cost_s *= 2;
+    // Each further copy costs what the second did.
+    if (ordered) stored.cost_s *= std::clamp<double>(copies_.at(part).size(), 2, copies_wanted()) - 1;
     return void(checkpoints_.on_stored(stored, false));
   }
   if (std::ranges::none_of(copies_, [&](const auto& entry) { return entry.first.first == part.first; })) {
@@ -134,7 +144,14 @@ void CheckpointCopier::on_part_stored(Incarnation incarnation, WorkerId worker, 
   top_up(incarnation, part);
 }
 
-void CheckpointCopier::renew(Incarnation incarnation, CheckpointId checkpoint) {
+void CheckpointCopier::renew(Incarnation incarnation, std::optional<CheckpointId> newest) {
+  is_renewed_ = true;
+  tended_ = newest;
+  for (auto& [part, holders] : copies_)
+    std::erase_if(holders, [](const auto& holder) { return holder.second == Copy::kMade; });
+  std::erase_if(copies_, [](const auto& entry) { return entry.second.empty(); });
+  if (!newest) return renewed_.reset();
+  const CheckpointId checkpoint = *newest;
   const auto add = [&](WorkerId worker, const Inventory& inventory) {
     if (!inventory.contains(checkpoint)) return;
     if (!workers_.assigned().empty() && workers_.has_outage(workers_.assigned().front(), worker)) return;
@@ -147,7 +164,7 @@ void CheckpointCopier::renew(Incarnation incarnation, CheckpointId checkpoint) {
   for (const auto& [worker, inventory] : depots_) {
     if (can_serve(worker)) add(worker, inventory);
   }
-  renewed_ = 0;
+  renewed_ = renewed_.value_or(0);
   top_up_all(incarnation);
   report_renewal();
 }
@@ -188,30 +205,29 @@ void CheckpointCopier::top_up_all(Incarnation incarnation) {
 bool CheckpointCopier::top_up(Incarnation incarnation, Part part) {
   std::optional<WorkerId> source;  // A depot cannot read the coordinator's disk.
   for (const auto& [holder, copy] : copies_.at(part)) {
-    if (copy == Copy::kMade && holder != kOwn && is_here(holder) && !pool_.is_quiet(holder) &&
-        (!source || is_at_work(holder)))
+    if (copy == Copy::kMade && holder != kOwn && answers(holder) && (!source || is_at_work(holder)))
       source = holder;
   }
   if (!source) return false;
-  const size_t before = under_way_;
+  const size_t before = sources_.size();
   while (const auto holder = choose_holder(part, *source, Copy::kFurther))
     order(incarnation, part, *source, *holder, Copy::kFurther);
-  return under_way_ > before;
+  return sources_.size() > before;
 }
 
 std::optional<WorkerId> CheckpointCopier::choose_holder(Part part, WorkerId source, Copy copy) const {
   Spread spread;
   for (const auto& [holder, copy] : copies_.at(part)) {
-    if (is_staying(holder)) spread.add(machine(holder));
+    if (is_staying(holder) && answers(holder)) spread.add(machine(holder));
   }
   const auto is_able = [&](WorkerId worker) {
-    return is_staying(worker) && !is_away(worker) && !overdue_.contains(worker) &&
+    return is_staying(worker) && answers(worker) && !is_away(worker) && !overdue_.contains(worker) &&
            !workers_.has_outage(worker, source);
   };
   if (const auto heir = workers_.understudy(part.second);
       heir && is_able(*heir) && !is_barred(*heir) && spread.distance_to(machine(*heir)) > kSameDisk)
     return heir;
-  if (spread.disks() >= kCopies && spread.width() == kOtherMachine) return std::nullopt;
+  if (spread.disks() >= copies_wanted() && spread.width() == kOtherMachine) return std::nullopt;
 
   // Other runs' workers and the coordinator take no third copy. One at work may always try for the second.
   const auto gain = [&](WorkerId worker) {
@@ -219,16 +235,14 @@ std::optional<WorkerId> CheckpointCopier::choose_holder(Part part, WorkerId sour
     if (!may_try || !is_able(worker)) return kSameDisk;
     const Distance apart = spread.distance_to(machine(worker));
     const bool takes_third =
-        spread.disks() < kCopies && (is_short_handed_ ? is_at_work(worker) : !is_other(worker));
+        spread.disks() < copies_wanted() && (is_short_handed_ ? is_at_work(worker) : !is_other(worker));
     return takes_third || apart > spread.width() ? apart : kSameDisk;
   };
 
-  // Neighbours in the ring of partitions are often lost together. Fixed steps give each as many copies.
   std::vector<WorkerId> across;
   const std::vector<WorkerId>& ring = workers_.assigned();
-  for (const size_t quarters : {0, 2, 1, 3}) {
-    if (ring.empty()) break;
-    across.push_back(ring[(part.second + quarters * ring.size() / 4) % ring.size()]);
+  for (const PartitionId mate : copy_group(part.second, ring.size())) {
+    across.push_back(ring[mate]);
     if (gain(across.back()) == kOtherMachine && !failed_.contains(across.back())) return across.back();
   }
 
@@ -250,7 +264,7 @@ std::optional<WorkerId> CheckpointCopier::choose_holder(Part part, WorkerId sour
 void CheckpointCopier::order(Incarnation incarnation, Part part, WorkerId source, WorkerId holder,
                              Copy copy) {
   copies_.at(part)[holder] = copy;
-  ++under_way_;
+  sources_[{part, holder}] = source;
   const std::string& address = machine(source).address;
   if (copy == Copy::kSecond && is_at_work(holder))
     return pool_.send(holder, {incarnation, message::CopyPart{part.first, part.second, address}});
@@ -267,16 +281,19 @@ std::optional<CheckpointCopier::Copy> CheckpointCopier::settle(Part part, Worker
   if (!is_made) holders.erase(holder);
   if (is_made && !is_barred(holder)) failed_.erase(holder);
   if (is_made) copies_told_ = SIZE_MAX;
-  --under_way_;
+  sources_.erase({part, holder});
   return ordered;
 }
 
 void CheckpointCopier::on_deposited(WorkerId worker, const message::Deposited& deposited) {
   const Part part{deposited.checkpoint, deposited.part};
   const bool has_failed = !deposited.problem.empty();
+  const auto source = sources_.find({part, worker});
+  const bool has_lost_source = source != sources_.end() && !is_here(source->second);
   const auto ordered = settle(part, worker, !has_failed);
   if (!ordered) return void(overdue_.extract(worker));
-  if (has_failed) on_failed(part, worker, deposited.problem);
+  if (has_failed && has_lost_source) present_.clear();  // so that follow_pool() tries another
+  if (has_failed && !has_lost_source) on_failed(part, worker, deposited.problem);
   // The roll call may still be under way.
   if (!has_failed && renewed_ && is_other(worker)) depots_[worker][part.first].push_back(part.second);
   if (ordered == Copy::kSecond) checkpoints_.on_stored({deposited.checkpoint, deposited.part}, false);
@@ -287,8 +304,8 @@ void CheckpointCopier::on_failed(Part part, WorkerId holder, const std::string& 
   if (!is_barred(holder)) failed_[holder].barred_from = ++failed_[holder].in_a_row;
   if (is_only_with_leavers(part)) present_.clear();  // so that follow_pool() tries another
   // Whichever copy has failed, another that is made or under way takes its rank.
-  const size_t left = std::clamp<size_t>(staying_copies(part), 1, kCopies - 1);
-  if (left >= copies_told_) return;
+  const size_t left = std::clamp<size_t>(staying_copies(part), 1, copies_wanted() - 1);
+  if (left > 2 || left >= copies_told_) return;
   copies_told_ = left;
   services_.log.notify(
       (left == 1 ? "a checkpoint has no second copy: " : "a checkpoint's third copy was skipped: ") +
@@ -315,10 +332,27 @@ bool CheckpointCopier::needs_leavers() const {
                              [this](const auto& entry) { return is_only_with_leavers(entry.first); });
 }
 
+std::optional<CheckpointId> CheckpointCopier::whole_without(const std::set<WorkerId>& absent) const {
+  std::set<DiskId> disks;
+  if (own_) disks.insert(own_machine_.disk);
+  for (const WorkerId worker : pool_.ids()) {
+    if (!absent.contains(worker)) disks.insert(machine(worker).disk);
+  }
+  const auto is_at_hand = [&](const auto& copy) {
+    return copy.second == Copy::kMade && is_here(copy.first) && disks.contains(machine(copy.first).disk);
+  };
+  for (const auto& [part, holders] : copies_) {
+    if (part.first == tended_ && std::ranges::none_of(holders, is_at_hand)) return std::nullopt;
+  }
+  return tended_;
+}
+
 void CheckpointCopier::report_renewal() {
-  if (under_way_ > 0 || !renewed_) return;
-  size_t fewest = copies_.empty() ? 0 : kCopies;
-  for (const auto& [part, holders] : copies_) fewest = std::min(fewest, staying_copies(part));
+  if (is_copying() || !renewed_ || !is_renewed_) return;
+  size_t fewest = copies_.empty() ? 0 : copies_wanted();
+  for (const auto& [part, holders] : copies_) {
+    if (!tended_ || part.first >= *tended_) fewest = std::min(fewest, staying_copies(part));
+  }
   if (fewest > 1)
     services_.log.notify(
         fmt::format("the checkpoint has {} copies; {} of its parts were copied again", fewest, *renewed_));
@@ -326,10 +360,11 @@ void CheckpointCopier::report_renewal() {
 }
 
 bool CheckpointCopier::conclude(Incarnation incarnation) {
-  if (under_way_ > 0) return false;  // or the pages of a copy that is half made would be removed
+  if (is_copying()) return false;  // or the pages of a copy that is half made would be removed
   const auto prune = checkpoints_.conclude();
   if (!prune) return false;
-  std::erase_if(copies_, [this](const auto& entry) { return entry.first.first != checkpoints_.newest(); });
+  tended_ = checkpoints_.newest();
+  std::erase_if(copies_, [this](const auto& entry) { return entry.first.first != tended_; });
   for (const WorkerId worker : workers_.one_for_each_disk()) {
     if (!overdue_.contains(worker)) pool_.send(worker, {incarnation, *prune});
   }

@@ -1,8 +1,10 @@
-// Keeps each part of the newest checkpoint on three of the run's machines, spares included, and has old
-// checkpoints removed. A run with only one machine has its second copy with another run's worker, or else
-// with the coordinator. Whoever makes a copy beside its own work is a *depot* (checkpoint_depot.hpp).
+// Keeps each part of the newest checkpoint on three to five of the run's machines (copy_groups.hpp), spares
+// included, and has old checkpoints removed. A run with only one machine has its second copy with another
+// run's worker, or else with the coordinator. Whoever makes a copy beside its own work is a *depot*
+// (checkpoint_depot.hpp).
 //
-// What is missing is copied again after a restore, and whenever a worker has come or gone. One that has
+// What is missing is copied again whenever a worker has come, gone or fallen silent. That goes on through a
+// recovery, however often it starts again, so that a wave of failures does not overtake it. A worker that has
 // given notice still serves its copies, but they no longer count.
 //
 // No epoch waits for a copy. If a depot fails, the checkpoint has one copy less, and the next goes elsewhere
@@ -16,6 +18,7 @@
 
 #include "cluster/protocol/checkpoint_depot.hpp"
 #include "cluster/protocol/checkpoints.hpp"
+#include "cluster/protocol/copy_groups.hpp"
 #include "cluster/protocol/run_services.hpp"
 
 namespace slowlight {
@@ -43,7 +46,10 @@ class CheckpointCopier : private CheckpointDepot::Network {
 
   // ---- At a roll call, which reaches only the run's own workers.
 
-  void abandon();
+  // If it `goes_on`, only the copies of the checkpoint under way are given up.
+  void abandon(bool goes_on = false);
+  // Before the workers are called, which cancels the copies of earlier incarnations: orders those again.
+  void carry_over(Incarnation incarnation);
 
   // Unless `afresh`, the answers to the last call stand, and only those that owe one are asked.
   void ask_others(Incarnation incarnation, bool afresh);
@@ -60,8 +66,9 @@ class CheckpointCopier : private CheckpointDepot::Network {
 
   // A depot whose disk has not answered for longer counts as silent.
   void set_disk_patience(WallDuration patience) { disk_patience_ = patience; }
-  // Once that checkpoint has been restored, or if all who could restore it are leaving.
-  void renew(Incarnation incarnation, CheckpointId checkpoint);
+  // From now on it looks after that checkpoint, by what the workers have found on their disks: the one that
+  // is restored, or the newest if all who could restore it are leaving.
+  void renew(Incarnation incarnation, std::optional<CheckpointId> checkpoint);
 
   // ---- For each checkpoint.
 
@@ -76,8 +83,10 @@ class CheckpointCopier : private CheckpointDepot::Network {
 
   // Returns whether a worker has come, gone, given notice or fallen silent.
   bool follow_pool(Incarnation incarnation);
-  bool tends_any() const { return !copies_.empty(); }
-  bool is_copying() const { return under_way_ > 0; }
+  bool tends_any() const { return is_renewed_ && !copies_.empty(); }  // since the roll call
+  // The checkpoint that it looks after, if each part has a copy that can be had without those workers.
+  std::optional<CheckpointId> whole_without(const std::set<WorkerId>& absent) const;
+  bool is_copying() const { return !sources_.empty(); }
   // Some part would go with those that have given notice.
   bool needs_leavers() const;
   bool shares_workers_disk() const { return !takes_copies_; }
@@ -107,7 +116,8 @@ class CheckpointCopier : private CheckpointDepot::Network {
     return failed_.contains(depot) && failed_.at(depot).barred_from > 0;
   }
   bool is_at_work(WorkerId worker) const {
-    return workers_.members().contains(worker) && workers_.members().at(worker).partition;
+    const auto member = workers_.members().find(worker);
+    return member != workers_.members().end() && member->second.partition && !member->second.is_quiet;
   }
   bool is_here(WorkerId worker) const { return worker == kOwn || pool_.has(worker); }
   bool is_staying(WorkerId worker) const { return worker == kOwn || pool_.is_staying(worker); }
@@ -118,6 +128,8 @@ class CheckpointCopier : private CheckpointDepot::Network {
   const MachineInfo& machine(WorkerId worker) const {
     return worker == kOwn ? own_machine_ : pool_.machine(worker);
   }
+  bool answers(WorkerId worker) const { return is_here(worker) && !pool_.is_quiet(worker); }
+  size_t copies_wanted() const { return copies_among(workers_.assigned().size()); }
   bool can_serve(WorkerId depot) const;
   void tell(WorkerId worker, const Message& message);
 
@@ -154,7 +166,9 @@ class CheckpointCopier : private CheckpointDepot::Network {
   std::map<WorkerId, Failures> failed_;              // at their last copy
   std::set<std::string> unreachable_;                // since the last checkpoint
   std::map<Part, std::map<WorkerId, Copy>> copies_;  // of the newest checkpoint, and of the one under way
-  size_t under_way_ = 0;                             // those that are not kMade
+  std::map<std::pair<Part, WorkerId>, WorkerId> sources_;  // of those that are not kMade, by their holders
+  std::optional<CheckpointId> tended_;                     // the newest
+  bool is_renewed_ = false;
   std::vector<std::tuple<WorkerId, bool, bool>> present_;  // as last followed: who stays, who is quiet
   std::multiset<WorkerId> overdue_;                        // once for each copy that is no longer waited for
   std::optional<size_t> renewed_;                          // parts, until the user has been told

@@ -19,18 +19,25 @@ bool CheckpointDepot::take(const Message& message) {
 }
 
 void CheckpointDepot::copy(Incarnation incarnation, const message::Deposit& order) {
-  auto& cancelled = cancelled_[{order.run, incarnation}];
-  if (!cancelled) cancelled = std::make_shared<std::atomic<bool>>();
-  auto work = [this, order, cancelled] {
-    if (*cancelled) throw Error("the copy was cancelled");
-    const RoomWait::Optional optional;
-    const RunFolder folder(order.run);
-    folder.make(state_);
-    copy_part(*network_.reach(order.holder, *cancelled), state_, {folder, order.checkpoint, order.part});
+  const auto key = [](const message::Deposit& of) {
+    return std::tie(of.run, of.checkpoint, of.part, of.holder);
   };
-  executor_.run(JobQueue::kDepot, std::move(work), [this, incarnation, order](const JobResult& result) {
-    network_.send({incarnation, message::Deposited{order.checkpoint, order.part,
-                                                   result.error ? describe(result.error) : ""}});
+  for (const auto& job : jobs_) {
+    if (key(job->order) == key(order) && std::exchange(job->incarnation, incarnation) != incarnation) return;
+  }
+  const auto job = jobs_.emplace_back(std::make_shared<Job>(order, incarnation));
+  auto work = [this, job] {
+    if (job->cancelled) throw Error("the copy was cancelled");
+    const RoomWait::Optional optional;
+    const RunFolder folder(job->order.run);
+    folder.make(state_);
+    copy_part(*network_.reach(job->order.holder, job->cancelled), state_,
+              {folder, job->order.checkpoint, job->order.part});
+  };
+  executor_.run(JobQueue::kDepot, std::move(work), [this, job](const JobResult& result) {
+    jobs_.remove(job);
+    network_.send({job->incarnation, message::Deposited{job->order.checkpoint, job->order.part,
+                                                        result.error ? describe(result.error) : ""}});
   });
 }
 
@@ -59,14 +66,12 @@ void CheckpointDepot::prune(const message::Prune& prune) {
 }
 
 void CheckpointDepot::cancel(RunId run, Incarnation present) {
-  for (const auto& [orderer, cancelled] : cancelled_) {
-    if (orderer.first == run && orderer.second != present) *cancelled = true;
-  }
-  std::erase_if(cancelled_, [](const auto& entry) { return entry.second->load(); });
+  jobs_.remove_if(
+      [&](const auto& job) { return job->cancelled = job->order.run == run && job->incarnation != present; });
 }
 
 void CheckpointDepot::cancel() {
-  for (const auto& [run, cancelled] : std::exchange(cancelled_, {})) *cancelled = true;
+  for (const auto& job : std::exchange(jobs_, {})) job->cancelled = true;
 }
 
 }  // namespace slowlight

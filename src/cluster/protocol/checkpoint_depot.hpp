@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <functional>
+#include <list>
 #include <memory>
 
 #include "cluster/protocol/executor.hpp"
@@ -30,7 +31,7 @@ class CheckpointDepot {
   CheckpointDepot(Disk& state, Executor& executor, Network& network, std::function<void()> on_quiet)
       : state_(state), executor_(executor, std::move(on_quiet)), network_(network) {}
 
-  // False if the message is not for it.
+  // False if the message is not for it. A copy that a later incarnation orders again goes on as that one's.
   bool take(const Message& message);
 
   // Not by take(): a worker prunes in turn with its own checkpoints.
@@ -42,6 +43,12 @@ class CheckpointDepot {
   bool is_quiet() const { return executor_.is_quiet(); }
 
  private:
+  struct Job {
+    message::Deposit order;
+    Incarnation incarnation;
+    std::atomic<bool> cancelled = false;
+  };
+
   void copy(Incarnation incarnation, const message::Deposit& order);
   void list(Incarnation incarnation, RunId run);
   void forget(RunId run);
@@ -49,7 +56,7 @@ class CheckpointDepot {
   Disk& state_;
   CountingExecutor executor_;
   Network& network_;
-  std::map<std::pair<RunId, Incarnation>, std::shared_ptr<std::atomic<bool>>> cancelled_;
+  std::list<std::shared_ptr<Job>> jobs_;  // under way or waiting, unless cancelled
 };
 
 }  // namespace slowlight

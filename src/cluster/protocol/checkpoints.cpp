@@ -35,11 +35,14 @@ struct CopyHolder {
 };
 using Holders = std::map<PartitionId, std::vector<CopyHolder>>;  // by part
 
-// One worker for each disk. Those with partitions come first, since the others may be out of reach.
-Holders holders_of(CheckpointId id, const RunWorkers& workers, std::span<const RunWorkers::Member> depots) {
+// One worker for each disk. Those with partitions come first, since the others may be out of reach, and
+// silent ones last.
+Holders holders_of(CheckpointId id, const RunWorkers& workers, std::span<const RunWorkers::Member> depots,
+                   const std::set<WorkerId>& absent = {}) {
   Holders holders;
   std::set<DiskId> disks;
   const auto add = [&](const RunWorkers::Member& member, std::optional<WorkerId> worker) {
+    if (worker && absent.contains(*worker)) return;
     if (!member.inventory || !member.inventory->contains(id) || !disks.insert(member.machine.disk).second)
       return;
     for (const PartitionId part : member.inventory->at(id)) holders[part].push_back({member.machine, worker});
@@ -47,8 +50,11 @@ Holders holders_of(CheckpointId id, const RunWorkers& workers, std::span<const R
   for (const WorkerId worker : workers.assigned()) {
     if (workers.members().contains(worker)) add(workers.members().at(worker), worker);
   }
-  for (const auto& [worker, member] : workers.members()) add(member, worker);
+  for (const auto& [worker, member] : workers.members()) {
+    if (!member.is_quiet) add(member, worker);
+  }
   for (const RunWorkers::Member& depot : depots) add(depot, std::nullopt);
+  for (const auto& [worker, member] : workers.members()) add(member, worker);
   return holders;
 }
 
@@ -204,9 +210,10 @@ std::optional<message::Prune> Checkpoints::conclude() {
 }
 
 std::optional<CheckpointId> Checkpoints::newest_held(const RunWorkers& workers,
-                                                     std::span<const RunWorkers::Member> depots) const {
+                                                     std::span<const RunWorkers::Member> depots,
+                                                     const std::set<WorkerId>& absent) const {
   for (auto entry = valid_.rbegin(); entry != valid_.rend(); ++entry) {
-    const Holders holders = holders_of(entry->first, workers, depots);
+    const Holders holders = holders_of(entry->first, workers, depots, absent);
     if (std::ranges::all_of(entry->second.parts, [&](PartitionId part) { return holders.contains(part); }))
       return entry->first;
   }

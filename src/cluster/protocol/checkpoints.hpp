@@ -74,9 +74,10 @@ class Checkpoints {
   // The newest that gives every assigned worker its elements. Costs elements plus parts, not their product.
   std::optional<Restore> best(const RunWorkers& workers, std::span<const RunWorkers::Member> depots,
                               const placement::Placement& placement) const;
-  // The newest of which somebody holds each part.
+  // The newest of which somebody who is not `absent` holds each part.
   std::optional<CheckpointId> newest_held(const RunWorkers& workers,
-                                          std::span<const RunWorkers::Member> depots) const;
+                                          std::span<const RunWorkers::Member> depots,
+                                          const std::set<WorkerId>& absent = {}) const;
   bool has_any() const { return !valid_.empty(); }
   void condemn(CheckpointId id) { valid_.erase(id); }
   void condemn_from(EpochNumber epoch) { valid_.erase(valid_.lower_bound({epoch}), valid_.end()); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/random.hpp"
 #include "cluster/protocol/understudies.hpp"
 
 namespace slowlight {
@@ -49,6 +50,8 @@ void Coordinator::tick(WallDuration elapsed) {
   if (phase_ == Phase::kRunning) epochs_.tick(elapsed);
   const std::vector<WorkerId> overdue = gathering_.tick(elapsed);
   borrow();
+  pass_over_silent();
+  if (phase_ >= Phase::kEnding) return;
   review_spares();
   if (checkpoint_copier_.follow_pool(incarnation_)) go_on();
   if (awaits_vote_) go_on();
@@ -128,8 +131,14 @@ void Coordinator::on_depot_message(WorkerId worker, const Message& message) {
     checkpoint_copier_.on_listed(worker, listed->inventory);
     phase_ == Phase::kGathering ? start_if_gathered() : restart_if_shorter("another run's worker has");
   } else if (const auto* deposited = std::get_if<message::Deposited>(&message.body)) {
-    if (workers_.members().contains(worker))
-      workers_.members().at(worker).has_failed_to_copy = !deposited->problem.empty();
+    if (const auto member = workers_.members().find(worker); member != workers_.members().end()) {
+      member->second.has_failed_to_copy = !deposited->problem.empty();
+      if (auto& inventory = member->second.inventory;
+          inventory && phase_ == Phase::kGathering && deposited->problem.empty()) {
+        std::vector<PartitionId>& parts = (*inventory)[deposited->checkpoint];
+        if (std::ranges::count(parts, deposited->part) == 0) parts.push_back(deposited->part);
+      }
+    }
     checkpoint_copier_.on_deposited(worker, *deposited);
     go_on();
   }
@@ -222,7 +231,7 @@ void Coordinator::release_last_leavers() {
 void Coordinator::abandon_incarnation() {
   committer_.abandon();
   commit_copier_.abandon();
-  checkpoint_copier_.abandon();
+  checkpoint_copier_.abandon(/*goes_on=*/phase_ < Phase::kEnding && recoveries_.is_under_way());
 }
 
 void Coordinator::call_roll(bool asks_depots_afresh) {
@@ -231,10 +240,12 @@ void Coordinator::call_roll(bool asks_depots_afresh) {
   ++incarnation_.number;
   ledger_ = Ledger::kUnchecked;
   abandon_incarnation();
+  checkpoint_copier_.carry_over(incarnation_);
   gathering_.call_all(incarnation_);
   borrow();
   workers_.choose_anchor();
   if (checkpoints_.has_any()) checkpoint_copier_.ask_others(incarnation_, asks_depots_afresh);
+  checkpoint_copier_.follow_pool(incarnation_);
 }
 
 void Coordinator::start_if_gathered() {
@@ -253,7 +264,8 @@ void Coordinator::start_if_gathered() {
 
 void Coordinator::assign() {
   const std::vector<WorkerId> before = workers_.assigned();
-  workers_.assign(moves_.workers_wanted());
+  workers_.assign(moves_.workers_wanted(), attempts_.take_suspect(),
+                  mix(incarnation_.nonce, incarnation_.number));
   Division division;
   try {
     division = moves_.divide(before == workers_.assigned());
@@ -264,6 +276,7 @@ void Coordinator::assign() {
     if (!member.partition && before.empty()) pool_.send(worker, {incarnation_, message::StandBy{tenancy_}});
   }
   auto checkpoint = checkpoints_.best(workers_, checkpoint_copier_.holders(), division.placement);
+  if (recoveries_.is_under_way()) renew_copies(checkpoint ? std::optional(checkpoint->id) : std::nullopt);
   assignment_.give_out(incarnation_, std::move(division), std::move(checkpoint));
   epochs_.on_assigned();
   committer_.start(incarnation_, assignment_.first_epoch(), workers_.assigned().size(), workers_.keepers());
@@ -275,12 +288,17 @@ void Coordinator::assign() {
   if (recoveries_.is_under_way() || epochs_.has_replay_left()) services_.log.notify(assignment_.describe());
 }
 
+// After a failure that comes first, since more may follow. A move has it done once the run goes on.
+void Coordinator::renew_copies(const std::optional<CheckpointId>& checkpoint) {
+  checkpoint_copier_.set_short_handed(workers_.assigned().size() < moves_.workers_wanted());
+  checkpoint_copier_.renew(incarnation_, checkpoint);
+}
+
 void Coordinator::on_ready() {
   phase_ = Phase::kRunning;
   if (!std::exchange(has_run_, true)) spent_.setup_s += to_seconds(executor_.now() - settings_.launched);
   checkpoints_.start(assignment_.checkpoint());
-  checkpoint_copier_.set_short_handed(workers_.assigned().size() < moves_.workers_wanted());
-  if (assignment_.checkpoint()) checkpoint_copier_.renew(incarnation_, *assignment_.checkpoint());
+  if (!recoveries_.is_under_way()) renew_copies(assignment_.checkpoint());
   moves_.on_ready();
   epochs_.on_ready();
   if (history().unproven.empty()) on_proven();

@@ -134,6 +134,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void call_roll(bool asks_depots_afresh = true);
   void start_if_gathered();
   void assign();
+  void renew_copies(const std::optional<CheckpointId>& checkpoint);
   void on_ready();
   void go_on();
   void on_settled(bool replay, const std::optional<Checkpoint>& checkpoint) override;
@@ -154,7 +155,11 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void check_room_for(WorkerId worker);
   void on_unanswered(WorkerId worker, const std::string& what, WallDuration unnoticed);
   bool needs_in_move(WorkerId worker) const;
-  void suspect(const std::string& what, bool is_cause, WallDuration unnoticed);
+  void note_dropout(WorkerId worker);
+  void pass_over_silent();
+  bool is_quicker_without(const std::set<WorkerId>& silent, WallDuration waited) const;
+  void suspect(const std::string& what, bool is_cause, WallDuration unnoticed,
+               std::optional<PartitionId> culprit = {});
   void recover();
   void recover_after_inquiry();
   void restart_if_shorter(const char* news);
@@ -201,6 +206,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   Ledger ledger_ = Ledger::kUnchecked;  // in this roll call
   bool awaits_vote_ = false;            // to order the next epoch
   std::string last_cause_;              // of a failure
+  std::optional<PartitionId> culprit_;  // whose worker that was, if it was one's
   WallDuration suspected_for_{};        // in kSuspecting
 };
 

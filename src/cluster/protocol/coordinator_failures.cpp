@@ -24,24 +24,86 @@ bool Coordinator::needs_in_move(WorkerId worker) const {
 
 void Coordinator::on_unanswered(WorkerId worker, const std::string& what, WallDuration unnoticed) {
   if (!needs_in_move(worker)) return services_.log.notify(last_cause_ = what);
-  suspect(what, true, unnoticed);
+  suspect(what, true, unnoticed, workers_.members().at(worker).partition);
   recover();
+}
+
+void Coordinator::note_dropout(WorkerId worker) {
+  if (workers_.note_dropout(worker, kTimeoutsOfFirstRest * settings_.policy.failure_timeout))
+    services_.log.notify(workers_.name(worker) + " keeps dropping out, so the others go first for a while");
+}
+
+// Waiting until that has cost as much as going on would loses at most twice what foresight could. The silent
+// workers stay members until the timeout, and the roll call that awaits them fences them if they wake.
+// Work that has failed since the last progress gets the whole timeout, as it may be what stalls its machines.
+void Coordinator::pass_over_silent() {
+  const RunPolicy& policy = settings_.policy;
+  if (!has_run_ || !policy.recover || !may_advance()) return;
+  const WallDuration slack = silence_max(policy.failure_timeout) - policy.failure_timeout;
+  const WallDuration patience = std::max(policy.pause_max, policy.failure_timeout / 5) + slack;
+  const placement::Placement& placement = assignment_.division().placement;
+  std::set<WorkerId> silent;
+  std::vector<WorkerId> overdue;
+  WallDuration waited{};
+  for (const auto& [worker, member] : workers_.members()) {
+    if (!pool_.is_quiet(worker)) continue;
+    silent.insert(worker);
+    if (!member.partition || member.is_passed_over || pool_.silence(worker) <= patience) continue;
+    if (attempts_.has_failed(placement, *member.partition)) return;
+    overdue.push_back(worker);
+    waited = std::max(waited, pool_.silence(worker));
+  }
+  if (overdue.empty() || !is_quicker_without(silent, waited)) return;
+
+  const bool is_failure = phase_ != Phase::kGathering || needs_in_move(overdue.front());
+  for (const WorkerId worker : overdue) {
+    RunWorkers::Member& member = workers_.members().at(worker);
+    const std::string what = fmt::format("{} has been silent for {:.1f} s, so the run goes on without it",
+                                         workers_.name(worker), to_seconds(pool_.silence(worker)));
+    member.is_passed_over = member.is_quiet = true;
+    note_dropout(worker);
+    if (is_failure && worker == overdue.front()) {
+      suspect(what, true, waited, member.partition);
+      recover();
+      if (phase_ >= Phase::kEnding) return;
+    } else {
+      services_.log.notify(what);
+      attempts_.charge(placement, member.partition);
+    }
+  }
+  gathering_.expect_no_return();
+}
+
+// To get back to where the run stands. In a recovery's roll call that is only its newest checkpoint.
+bool Coordinator::is_quicker_without(const std::set<WorkerId>& silent, WallDuration waited) const {
+  if (std::ranges::all_of(workers_.usable(), [&](WorkerId worker) { return silent.contains(worker); }))
+    return false;
+  const auto held = std::max(checkpoints_.newest_held(workers_, checkpoint_copier_.holders(), silent),
+                             checkpoint_copier_.whole_without(silent));
+  const bool is_restarting = phase_ == Phase::kGathering && recoveries_.is_under_way();
+  const size_t until = is_restarting ? checkpoints_.newest().value_or(CheckpointId{}).epoch : SIZE_MAX;
+  double left_s = to_seconds(waited) - (is_restarting ? 0 : assignment_.restore_s());
+  const std::vector<Manifest>& epochs = history().epochs;
+  for (size_t epoch = held ? held->epoch : 0;
+       epoch < std::min(until, epochs.size()) && epochs[epoch].end <= reached() && left_s > 0; ++epoch)
+    left_s -= epochs[epoch].timing.wall_s;
+  return left_s > 0;
 }
 
 void Coordinator::on_lost(WorkerId worker, const std::string& cause, WallDuration silence) {
   const std::string what = fmt::format("lost {}: {}", workers_.name(worker), cause);
-  const bool assigned = workers_.members().at(worker).partition.has_value();
-  const bool is_failure = phase_ == Phase::kGathering ? needs_in_move(worker) : assigned;
-  if (is_failure && phase_ < Phase::kEnding &&
-      workers_.note_dropout(worker, kTimeoutsOfFirstRest * settings_.policy.failure_timeout))
-    services_.log.notify(workers_.name(worker) + " keeps dropping out, so the others go first for a while");
+  const std::optional<PartitionId> assigned = workers_.members().at(worker).partition;
+  const bool is_failure = phase_ == Phase::kGathering ? needs_in_move(worker) : assigned.has_value();
+  if (is_failure && phase_ < Phase::kEnding) note_dropout(worker);
   workers_.remove(worker);
   if (phase_ >= Phase::kEnding) return;
-  if (assigned && phase_ == Phase::kGathering && recoveries_.is_under_way())
+  if (assigned && phase_ == Phase::kGathering && recoveries_.is_under_way()) {
     recoveries_.on_failure(silence, false);
+    attempts_.charge(assignment_.division().placement, assigned);
+  }
   if (!is_failure) return services_.log.notify(what);
   if (phase_ != Phase::kGathering) moves_.retreat();
-  suspect(what, true, silence);
+  suspect(what, true, silence, assigned);
   recover();
 }
 
@@ -78,7 +140,8 @@ void Coordinator::on_trouble(WorkerId worker, const message::Trouble& trouble) {
     services_.log.notify(what + "; falling back to an earlier state");
     call_roll();
   } else {
-    suspect(what, trouble.kind != Kind::kLinkBroken, is_cut ? settings_.policy.failure_timeout : 0s);
+    suspect(what, trouble.kind != Kind::kLinkBroken, is_cut ? settings_.policy.failure_timeout : 0s,
+            is_machines ? member.partition : std::nullopt);
     if (is_lesson) attempts_.on_lesson();
     if (is_machines) recover();
   }
@@ -132,7 +195,8 @@ void Coordinator::review_spares() {
   const WallDuration disk_patience = has_enough ? pool_.quiet_after() : settings_.policy.failure_timeout;
   checkpoint_copier_.set_disk_patience(disk_patience);
   for (auto& [worker, member] : workers_.members())
-    member.is_quiet = has_run_ && !member.partition && pool_.is_quiet(worker, disk_patience);
+    member.is_quiet =
+        has_run_ && (!member.partition || member.is_passed_over) && pool_.is_quiet(worker, disk_patience);
   if (!has_run_) return;
   for (const WorkerId worker : workers_.pardon(moves_.workers_wanted(), recoveries_.is_under_way()))
     services_.log.notify(workers_.name(worker) + " was left out, and may now be tried again");
@@ -151,8 +215,9 @@ void Coordinator::check_room_for(WorkerId worker) {
 }
 
 // A broken link is often only the first sign of a lost worker, which is then the cause to name.
-void Coordinator::suspect(const std::string& what, bool is_cause, WallDuration unnoticed) {
-  if (phase_ != Phase::kSuspecting || is_cause) last_cause_ = what;
+void Coordinator::suspect(const std::string& what, bool is_cause, WallDuration unnoticed,
+                          std::optional<PartitionId> culprit) {
+  if (phase_ != Phase::kSuspecting || is_cause) std::tie(last_cause_, culprit_) = std::tie(what, culprit);
   recoveries_.on_failure(unnoticed, is_given_out());
   if (phase_ == Phase::kSuspecting) return;
   attempts_.on_failure(phase_ == Phase::kRunning && epochs_.is_in_new_work());
@@ -168,6 +233,7 @@ void Coordinator::recover_after_inquiry() {
 
 void Coordinator::recover() {
   if (!settings_.policy.recover) return end({Status::kAborted, last_cause_});
+  attempts_.charge(assignment_.division().placement, culprit_);
   if (attempts_.is_hopeless()) {
     return end({Status::kAborted, fmt::format("the run fails again and again at {}; the last time, {}",
                                               show_instant(history().end()), last_cause_)});

@@ -12,6 +12,7 @@ constexpr int kTimeoutsToAnswer = 6;
 
 void Gathering::call_all(Incarnation incarnation) {
   waited_ = {};
+  expects_return_ = true;
   newcomers_.clear();
   for (auto& [worker, member] : workers_.members()) {
     member.inventory.reset();
@@ -39,7 +40,9 @@ Gathering::Verdict Gathering::judge(uint32_t wanted, bool has_had_all, bool awai
   if (!workers_.all_answered()) return Verdict::kWait;
   const size_t usable = workers_.usable().size();
   const bool may_lack_some = has_had_all && is_patience_over();
-  if (usable >= wanted || (usable > 0 && may_lack_some)) return Verdict::kGoOn;
+  // While a cut is known, the spares need the time to find out which side they are on.
+  const bool has_waited = has_had_all && !expects_return_ && !workers_.may_be_cut();
+  if (usable >= wanted || (usable > 0 && (may_lack_some || has_waited))) return Verdict::kGoOn;
   const bool is_undecided = std::ranges::any_of(workers_.members(), [](const auto& entry) {
     return entry.second.is_excused || entry.second.is_leaving || entry.second.is_quiet;
   });

@@ -28,6 +28,8 @@ class Gathering {
   std::string describe_overdue(WorkerId worker) const;
 
   bool is_patience_over() const { return waited_ >= kPatience; }
+  // In this roll call: the missing workers have been waited for already.
+  void expect_no_return() { expects_return_ = false; }
 
   // Only a run that `has_had_all` the workers that it wanted goes on with fewer. One that `awaits_return` of
   // a worker does not give up early because all others are unfit.
@@ -43,6 +45,7 @@ class Gathering {
   const RunPolicy& policy_;
   WorkerPool& pool_;
   RunWorkers& workers_;
+  bool expects_return_ = true;
   WallDuration waited_{};  // since the call, or since a worker last came that had not come already
   // Each by its disk, and how many workers then shared that, since a new start has another address and pid.
   std::set<std::pair<DiskId, size_t>> newcomers_;

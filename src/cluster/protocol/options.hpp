@@ -19,6 +19,7 @@ struct RunPolicy {
   WallDuration epoch = 1s;
   WallDuration checkpoint_interval{};  // zero: spaced by their cost
   bool rebalance = true;               // move work off a partition that keeps the others waiting
+  WallDuration pause_max = 2s;  // that is always ridden out; or a fifth of the timeout, if that is more
 };
 
 struct ListedMachine {

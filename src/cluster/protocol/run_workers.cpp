@@ -320,7 +320,7 @@ std::optional<WorkerId> RunWorkers::understudy(PartitionId partition) const {
   return std::nullopt;
 }
 
-void RunWorkers::assign(uint32_t wanted) {
+void RunWorkers::assign(uint32_t wanted, std::optional<PartitionId> suspect, uint64_t lot) {
   std::vector<WorkerId> left = ranked();
   if (!doubted_.empty()) {  // The run may have changed sides.
     std::set<WorkerId> untried;
@@ -345,8 +345,13 @@ void RunWorkers::assign(uint32_t wanted) {
   fill([](const Member& member, PartitionId partition) { return member.understudies == partition; });
   fill(holds_part);
   fill([](const Member&, PartitionId) { return true; });
+  if (suspect && !chosen.empty())
+    std::swap(chosen[std::min<size_t>(*suspect, chosen.size() - 1)], chosen[lot % chosen.size()]);
 
-  for (auto& [id, member] : members_) member.partition = member.understudies = std::nullopt;
+  for (auto& [id, member] : members_) {
+    member.partition = member.understudies = std::nullopt;
+    member.is_passed_over = false;
+  }
   assigned_.clear();
   std::vector<MachineInfo>& machines = assigned_machines_;
   machines.clear();

@@ -43,6 +43,7 @@ class RunWorkers {
     WallDuration unanswered{};                // since it was first called, if it has no inventory
     bool is_excused = false;                  // from the roll call, and from work, until it answers
     bool is_quiet = false;                    // a spare that is not heard from, and so is not waited for
+    bool is_passed_over = false;              // it had work, and is now waited for no more than a spare
     bool is_leaving = false;                  // it has given notice, and gets no more work
     std::optional<PartitionId> understudies;  // a spare: it gets ready to take over this one
     std::optional<WorkerId> probed;           // the anchor that it was last told to reach
@@ -123,7 +124,8 @@ class RunWorkers {
 
   // Gives out at most `wanted` partitions. A worker keeps its number if it can, since the checkpoint of that
   // partition is on its disk.
-  void assign(uint32_t wanted);
+  // But the `suspect` partition changes places with one that `lot` draws.
+  void assign(uint32_t wanted, std::optional<PartitionId> suspect = {}, uint64_t lot = 0);
   const std::vector<WorkerId>& assigned() const { return assigned_; }
 
   // As they were when assigned, whether or not they are still here.
