@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/random.hpp"
+#include "cluster/protocol/checkpoint_fetcher.hpp"
 #include "cluster/simulated_disk.hpp"
-#include "cluster/store/fetched_checkpoint.hpp"
 #include "cluster/store/part_writer.hpp"
 
 namespace slowlight {
@@ -49,7 +49,7 @@ class CheckpointFile : public testing::TestWithParam<size_t> {
     FetchedCheckpoint fetched(disk_, "scratch", GetParam());
     fetched.fetch(from, name(epoch), elements);
     Memories memories;
-    for (const auto& [element, chunk] : fetched.take_chunks())
+    for (const auto& [element, chunk] : fetched.chunks())
       fetched.pages().read(decode<Pages>(chunk), memories[element]);
     return memories;
   }
@@ -82,6 +82,34 @@ TEST_P(CheckpointFile, gives_just_the_elements_asked_for_also_from_a_copy) {
   copy_.rename(name(1).file(), name(2).file());
   EXPECT_THROW(restore(copy_, 2, {1}), Error);
   EXPECT_FALSE(disk_.read_whole("scratch"));
+}
+
+TEST_P(CheckpointFile, a_restore_that_starts_again_fetches_only_what_it_lacks_or_finds_damaged) {
+  const Memories memories{{1, noise(50)}, {2, noise(50)}};
+  save(1, memories);
+  CheckpointFetcher fetcher(copy_);
+  int reached = 0;
+  const auto restore = [&](const std::vector<ElementId>& elements) {
+    const auto fetched =
+        fetcher.fetch(folder_, name(1).checkpoint, std::array{RestoreSource{4, elements, {"a"}}},
+                      {fmt::format("scratch{}", reached), GetParam()}, [&](const std::string&) {
+                        ++reached;
+                        return std::make_unique<SimulatedDisk>(disk_.clone());
+                      });
+    for (const ElementId element : elements) {
+      Bytes memory;
+      fetched->pages().read(decode<Pages>(fetched->chunks().at(element)), memory);
+      EXPECT_EQ(memory, memories.at(element));
+    }
+    return reached;
+  };
+  EXPECT_EQ(restore({1}), 1);
+  EXPECT_EQ(restore({1}), 1);
+  EXPECT_EQ(restore({1, 2}), 2);
+  EXPECT_EQ(restore({2}), 2);
+  const bool has_spilled = copy_.read_whole("scratch0").has_value();
+  copy_.corrupt("scratch", random_);
+  EXPECT_EQ(restore({1, 2}), 2 + has_spilled);
 }
 
 TEST_P(CheckpointFile, a_page_is_written_and_copied_once) {

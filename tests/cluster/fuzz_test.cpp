@@ -130,7 +130,7 @@ TEST(Fuzz, checkpoint_files_give_their_chunks_or_an_error) {
     disk.append(name.file(), bytes);
     FetchedCheckpoint fetched(disk, "scratch", 0);
     fetched.fetch(disk, name, std::vector<ElementId>{0, 3});
-    EXPECT_EQ(fetched.take_chunks(), chunks);
+    EXPECT_EQ(fetched.chunks(), chunks);
     Bytes memory;
     fetched.pages().read(pages, memory);
     EXPECT_EQ(memory, "some memory");

@@ -84,7 +84,7 @@ std::pair<Activity, uint64_t> ToySession::activity() const {
 }
 
 void ToySession::start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done done) {
-  const Chunks chunks = checkpoint ? checkpoint->take_chunks() : Chunks();
+  const Chunks chunks = checkpoint ? checkpoint->chunks() : Chunks();
   done_ = done;
   for (const ElementId id : briefing_.placement.elements_of(self_)) {
     const auto element = checkpoint ? decode<Element>(chunks.at(id)) : Element{};

@@ -11,26 +11,6 @@ namespace {
 
 using Kind = message::Trouble::Kind;
 
-// From the first holder whose copy is sound. If one could not be asked, the checkpoint may yet be good.
-void fetch(const RestoreSource& source, const PartName& name, FetchedCheckpoint& checkpoint, Disk& own_disk,
-           const std::function<std::unique_ptr<ReadableDisk>(const std::string&)>& reach) {
-  std::exception_ptr unreachable;
-  std::string problem = name.file() + " is missing";
-  for (const std::string& holder : source.holders) {
-    try {
-      if (holder == kOwnDisk) return checkpoint.fetch(own_disk, name, source.elements);
-      return checkpoint.fetch(*reach(holder), name, source.elements);
-    } catch (const Unreachable&) {
-      unreachable = std::current_exception();
-    } catch (const Error& error) {
-      if (checkpoint.has_failed_to_write()) throw;
-      problem = error.what();
-    }
-  }
-  if (unreachable) std::rethrow_exception(unreachable);
-  throw BadCheckpoint("the checkpoint {}", problem);
-}
-
 message::Trouble classify(const std::exception_ptr& error) {
   try {
     std::rethrow_exception(error);
@@ -240,27 +220,35 @@ void Worker::on(message::Assign& assign) {
   books_ = {};
   parts_.emplace(state_, folder_, partition_, held_bytes);
   auto fetched = std::make_shared<std::shared_ptr<FetchedCheckpoint>>();
-  // No checkpoint ends epoch 0, so the name is free, and the incarnation's first prune covers it.
-  auto restore = [this, fetched, held_bytes, folder = folder_,
-                  scratch = folder_.pages({0, incarnation_}, partition_), id = assign.checkpoint,
-                  sources = assign.sources, tenancy = briefing_->tenancy] {
+  auto restore = [this, fetched, folder = folder_, id = assign.checkpoint, sources = assign.sources,
+                  tenancy = briefing_->tenancy,
+                  // No checkpoint ends epoch 0, so the name is free, and the next prune covers it.
+                  room = CheckpointFetcher::Room{folder_.pages({0, incarnation_}, partition_), held_bytes}] {
     folder.make(state_);
     note_tenancy(state_, tenancy);
-    if (!id) return;
-    auto checkpoint = std::make_shared<FetchedCheckpoint>(state_, scratch, held_bytes);
-    const auto reach = [this](const std::string& holder) {
+    if (!id) return fetcher_.forget();
+    *fetched = fetcher_.fetch(folder, *id, sources, room, [this](const std::string& holder) {
       return holder == kCoordinatorsDisk ? session_->reach_coordinator() : machine_.reach(holder, stopping_);
-    };
-    for (const RestoreSource& source : sources)
-      fetch(source, {folder, *id, source.part}, *checkpoint, state_, reach);
-    *fetched = std::move(checkpoint);
+    });
   };
   in_background(JobQueue::kBulk, std::move(restore), [this, fetched] {
-    session_->start(std::move(*fetched), unless_stopped([this] { reply(message::Ready{}); }));
+    const std::weak_ptr checkpoint = *fetched;
+    session_->start(std::move(*fetched), unless_stopped([this, checkpoint] {
+                      if (const auto kept = checkpoint.lock()) kept->free_unpacked_pages();
+                      reply(message::Ready{});
+                    }));
   });
+  has_fetched_ = true;
+}
+
+void Worker::forget_fetched() {
+  if (std::exchange(has_fetched_, false))
+    executor_.run(
+        JobQueue::kBulk, [this] { fetcher_.forget(); }, [](const JobResult&) {});
 }
 
 void Worker::on(message::RunEpoch& run) {
+  if (!run.replay || run.order.checkpoint) forget_fetched();
   run.order.lease_end = &lease_end_;
   auto result = std::make_shared<EpochResult>();
   PageStore* pages = run.order.checkpoint
@@ -353,6 +341,7 @@ void Worker::on(message::Hold& hold) {
 
 // What cannot be removed now is tried again at the next checkpoint.
 void Worker::on(message::Prune& prune) {
+  forget_fetched();
   executor_.run(
       JobQueue::kBulk,
       [this, prune, folder = RunFolder(prune.run)] {
@@ -377,6 +366,7 @@ void Worker::on(message::Release& release) {
         JobQueue::kBulk, [this, folder = RunFolder(release.run)] { state_.remove(folder.root()); },
         [](const JobResult&) {});
   };
+  forget_fetched();
   forget();
   stop([this, forget] {
     machine_.forget_inputs();

@@ -1,5 +1,6 @@
 // A worker's side of the protocol: it does as its coordinator says, and reports. It decides nothing, and
-// keeps no state of the run in memory beyond an incarnation. See messages.hpp, and executor.hpp on I/O.
+// keeps no state of the run in memory beyond an incarnation, but what it has fetched of a checkpoint. See
+// messages.hpp, and executor.hpp on I/O.
 #pragma once
 
 #include <deque>
@@ -8,29 +9,15 @@
 #include <optional>
 
 #include "cluster/protocol/checkpoint_depot.hpp"
+#include "cluster/protocol/checkpoint_fetcher.hpp"
 #include "cluster/protocol/executor.hpp"
 #include "cluster/protocol/messages.hpp"
 #include "cluster/protocol/room_asker.hpp"
 #include "cluster/protocol/round_trip.hpp"
-#include "cluster/store/fetched_checkpoint.hpp"
 #include "cluster/store/part_writer.hpp"
 #include "sync/partition_run.hpp"
 
 namespace slowlight {
-
-// Nothing gets through to another worker.
-class Unreachable : public Error {
- public:
-  Unreachable(std::string address, std::string_view cause)
-      : Error("cannot reach {}: {}", address, cause), address(std::move(address)) {}
-  std::string address;
-};
-
-// No machine could restore it.
-class BadCheckpoint : public Error {
- public:
-  using Error::Error;
-};
 
 // One partition in one incarnation. Callbacks come on the worker's thread, never from within the call.
 class Session {
@@ -140,6 +127,7 @@ class Worker {
   void on(auto&) {}
 
   void mind_room(bool has_partition);
+  void forget_fetched();
   void store_results(const message::RunEpoch& run, const std::shared_ptr<EpochResult>& result);
   void store_part_by(CheckpointId checkpoint, PartitionId part, std::function<void()> work);
   void reply(auto body) { machine_.send({incarnation_, std::move(body)}); }
@@ -180,6 +168,8 @@ class Worker {
 
   enum class Stage : uint8_t { kNone, kIdle, kAssigned, kClosing };
   Stage stage_ = Stage::kNone;
+  CheckpointFetcher fetcher_{state_};  // used in JobQueue::kBulk
+  bool has_fetched_ = false;
   std::optional<PartWriter> parts_;  // used by the session, and in JobQueue::kBulk
   Bookkeeper books_;                 // used in JobQueue::kCommit
   std::unique_ptr<Session> session_;

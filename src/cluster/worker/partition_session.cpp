@@ -90,9 +90,8 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
   run_->keep_shape(briefing_.shape, briefing_.parks_bodies);
   if (surroundings_.inputs.is_cut()) run_->end_without_signal();
   if (traffic) traffic_files_.emplace(experiment, run_->plan().topology, *traffic);
-  const auto saved = checkpoint
-                         ? decode_partition(run_->plan(), checkpoint->take_chunks(), checkpoint->pages())
-                         : SavedPartition{};
+  const auto saved = checkpoint ? decode_partition(run_->plan(), checkpoint->chunks(), checkpoint->pages())
+                                : SavedPartition{};
   auto hosts =
       supervisor::start_hosts(experiment, run_->plan().topology, traffic, *files_,
                               {.hosts = run_->plan().hosts,
