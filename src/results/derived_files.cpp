@@ -1,6 +1,8 @@
 #include "results/derived_files.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include <set>
 #include <vector>
@@ -17,6 +19,10 @@ namespace slowlight {
 namespace {
 
 constexpr size_t kFilesPerThread = 4;
+constexpr size_t kStatusesPerThread = 1024;
+
+// Syncing more than these one by one takes longer than waiting for other users' writes too.
+constexpr size_t kFilesSyncedApartMax = 40'000;
 
 // A growing file goes to the disk in such pieces, or the run's end would wait for its last half minute.
 constexpr uint64_t kFlushedPieceBytes = 8 << 20;
@@ -172,17 +178,25 @@ void DerivedFiles::rename(const std::string& from, const std::string& to) {
             [&] { return ::rename(ShortPath(folder_ / from).c_str(), ShortPath(folder_ / to).c_str()); });
 }
 
+bool DerivedFiles::differs(const std::string& name, const Entry& entry, bool if_in_doubt) const {
+  const ShortPath path(folder_.native() + '/' + name);
+  struct stat status {};
+  if (stat(path.c_str(), &status) < 0 || Stamp(status).bytes != entry.stamp.bytes) return true;
+  if (!entry.was_touched && Stamp(status).modified_ns == entry.stamp.modified_ns) return false;
+  return entry.hash ? XXH64_digest(&*entry.hash) != checksum_of_file(path.path()) : if_in_doubt;
+}
+
 std::optional<std::string> DerivedFiles::find_damaged(bool if_in_doubt) const {
   if (damaged_) return damaged_;
-  for (const auto& [name, entry] : entries_) {
-    struct stat status {};
-    if (stat(ShortPath(folder_ / name).c_str(), &status) < 0 || Stamp(status).bytes != entry.stamp.bytes)
-      return name;
-    if (!entry.was_touched && Stamp(status).modified_ns == entry.stamp.modified_ns) continue;
-    if (entry.hash ? XXH64_digest(&*entry.hash) != checksum_of_file(ShortPath(folder_ / name).path())
-                   : if_in_doubt)
-      return name;
-  }
+  std::vector<const Entries::value_type*> files;
+  for (const auto& file : entries_) files.push_back(&file);
+  std::vector<char> is_damaged(files.size());
+  const auto look_at = [&](size_t index) {
+    is_damaged[index] = differs(files[index]->first, files[index]->second, if_in_doubt) ? 1 : 0;
+  };
+  side_by_side(files.size(), look_at, std::min(busy_threads(), files.size() / kStatusesPerThread));
+  if (const auto first = std::ranges::find(is_damaged, 1); first != is_damaged.end())
+    return files[first - is_damaged.begin()]->first;
   for (const auto& [name, is_folder] : unlisted_) {
     if (!is_folder && !is_symlink(symlink_status(ShortPath(folder_ / name).path()))) return name;
   }
@@ -201,10 +215,18 @@ void DerivedFiles::write_list() const {
   replace_file(folder_ / kFileListName, rows);
 }
 
+// FUSE does not pass a syncfs on to its server.
+bool DerivedFiles::is_synced_whole() const {
+  struct statfs system {};
+  return entries_.size() > kFilesSyncedApartMax && statfs(folder_.c_str(), &system) == 0 &&
+         system.f_type != FUSE_SUPER_MAGIC;
+}
+
 // With all the data on its way first, the device gets long queues.
 void DerivedFiles::start_flushing() {
   std::vector<std::string> paths;
   std::unique_lock lock(mutex_);
+  if (is_synced_whole()) return;
   for (const auto& [name, entry] : entries_) paths.push_back(folder_.native() + '/' + name);
   lock.unlock();
   const auto flush = [&](size_t index) {
@@ -213,9 +235,9 @@ void DerivedFiles::start_flushing() {
   side_by_side(paths.size(), flush, std::min(busy_threads(), paths.size() / kFilesPerThread));
 }
 
-// Not by syncfs, which would wait for every other user's writes too. Side by side, so that the file system
-// can serve many with one flush.
+// Side by side, so that the file system can serve many with one flush.
 void DerivedFiles::make_durable() const {
+  if (is_synced_whole()) return expect_success(syncfs(open_file(folder_, O_RDONLY).get()), folder_);
   constexpr size_t kThreadsMax = 128;
   std::set<std::string> folders{""};
   std::vector<std::string> names{kFileListName};

@@ -78,6 +78,8 @@ class DerivedFiles {
   // Opens the file and holds it to its stamp, lets `action` change it, and stamps it anew.
   void change(const std::string& name, const auto& action);
   void note_damage(const std::string& name);
+  bool differs(const std::string& name, const Entry& entry, bool if_in_doubt) const;
+  bool is_synced_whole() const;
   uint64_t checksum_of(const std::string& name, const Entry& entry) const;
 
   Path folder_;

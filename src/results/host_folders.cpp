@@ -235,6 +235,14 @@ void HostFolders::catch_up() {
 void HostFolders::apply(std::span<const HostId> hosts) {
   std::vector<std::vector<FileOp>> ops;
   for (const HostId host : hosts) ops.push_back(std::move(waiting_.extract(host).mapped().ops));
+  // Threads that make folders side by side in one parent only hold up each other, and those that make files.
+  for (const std::vector<FileOp>& own : ops) {
+    const FileOp& first = own.front();
+    const bool makes_file = first.kind == FileOp::Kind::kCreate || (is_write(first) && !first.data.empty());
+    if (makes_file && begun_.insert(first.host).second)
+      mkdir(fmt::format("{}/hosts/h{}", files_.folder().native(), first.host).c_str(),
+            0777);  // or else later
+  }
   side_by_side(
       ops.size(), [&](size_t host) { apply_below(files_, "hosts/", ops[host]); },
       std::min(busy_threads(), (ops.size() + kHostsPerShare - 1) / kHostsPerShare));

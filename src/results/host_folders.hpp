@@ -31,6 +31,7 @@ class HostFolders : public Output {
   DerivedFiles& files_;
   size_t hosts_;
   std::map<HostId, Waiting> waiting_;
+  std::set<HostId> begun_;
   HostId next_ = 0;  // in turn
 };
 
