@@ -67,6 +67,16 @@ BlobId BlobFolder::put(ByteView bytes, mode_t mode) const {
   return blob;
 }
 
+BlobId BlobFolder::put(ByteView bytes, mode_t mode, const BlobFolder& other) const {
+  const BlobId blob = blob_id(bytes);
+  struct stat theirs {};
+  std::error_code is_copied;
+  if (stat(other.path(blob).c_str(), &theirs) == 0 && (theirs.st_mode & ALLPERMS & ~mode) == 0)
+    fs::create_hard_link(other.path(blob), path(blob), is_copied);
+  put_as(blob.name().data(), bytes, mode);
+  return blob;
+}
+
 void BlobFolder::put_as(std::string_view name, ByteView bytes, mode_t mode) const {
   const Path place = folder_ / name;
   struct stat status {};

@@ -38,6 +38,9 @@ class BlobFolder {
   // `mode` is for a new blob, less the umask.
   BlobId put(ByteView bytes, mode_t mode = 0600) const;
 
+  // The same, as a hard link if `other` has the blob for no more readers, and the file system allows.
+  BlobId put(ByteView bytes, mode_t mode, const BlobFolder& other) const;
+
   // Likewise for a file whose name says in some other way what it holds.
   void put_as(std::string_view name, ByteView bytes, mode_t mode = 0600) const;
 

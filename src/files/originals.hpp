@@ -40,6 +40,9 @@ class Originals {
   // Copies are kept in `blob_folder`. Until end_launch(), whatever it sees is the truth, and is surveyed.
   Originals(const Path& blob_folder, Survey survey) : blobs_(blob_folder), survey_(std::move(survey)) {}
 
+  // Where content() keeps its copies. The runs of a sweep share them.
+  const BlobFolder& blobs() const { return blobs_; }
+
   void end_launch();
 
   // Whether the launch is under way, and nobody has asked this about `folder` before.

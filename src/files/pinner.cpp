@@ -220,7 +220,7 @@ const Pin& Pinner::content(const std::string& path) {
   }
   note_fresh(real);
   pin.size = bytes.size();
-  pin.blob = blobs_.put(bytes, mode_for_copy(pin));
+  pin.blob = blobs_.put(bytes, mode_for_copy(pin), originals_.blobs());
   return remember(pin);
 }
 

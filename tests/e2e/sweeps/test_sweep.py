@@ -1,4 +1,5 @@
 import csv
+import shutil
 import signal
 import time
 
@@ -34,6 +35,17 @@ def test_every_combination_equals_the_run_on_its_own(lab):
     alone = lab.run(FLOWS, "--set", "variant=sprayed", "--set", "traffic.load=0.6", "--set", "seed=2")
     assert alone.digest == rows[-1]["digest"] == Output(lab.path / "sweep" / rows[-1]["run"]).digest
     assert not (lab.path / "sweep" / ".state").exists() and (lab.path / "sweep" / "report.html").exists()
+
+
+def test_runs_share_one_copy_of_their_program_and_each_stands_alone(lab):
+    slowlight(*command(lab, FLOWS, "--set", "variant=hashed", "--vary", "seed=1..3", "--local", 1))
+    runs = [lab.path / "sweep" / run for run in sorted({row["run"] for row in table(lab)})]
+    largest = [max((file.stat() for file in (run / "committed/files").iterdir()), key=lambda s: s.st_size)
+               for run in runs]
+    assert len(runs) == 3 and len({status.st_ino for status in largest}) == 1
+    runs[0].rename(lab.path / "kept")
+    shutil.rmtree(lab.path / "sweep")
+    slowlight("verify", lab.path / "kept")
 
 
 def test_a_failed_run_stops_no_other_and_finished_runs_are_skipped(lab):
