@@ -1,11 +1,38 @@
 # DPDK
 
-DPDK stopped at a missing `/sys/module`. Its `af_packet` driver also needs a transmit ring, `PACKET_LOSS`, `PACKET_QDISC_BYPASS`, `PACKET_FANOUT`, and ioctls that set what is set already.
-All figures are from four cores of a busy machine.
+DPDK stopped at a missing `/sys/module`. It first ran through its `af_packet` driver, which needs `--vdev` and has no RSS and no offloads. So TAS ran only with three features off, and programs that pass no
+options found no port. All figures are from four cores of a busy machine.
+
+## A card that DPDK finds
+
+| Option | For | Against |
+|---|---|---|
+| A driver of ours in DPDK's plug-in folder | No faults, and any design of ring | Debian ships no headers for drivers. It would fit one version of DPDK, and no program that is linked statically. |
+| virtio-net | Small | Its driver has no offload of IPv4's checksum, which TAS asks for |
+| Intel's 82599 | Most old code knows it | Hundreds of registers, some of which change when read. It says 10 Gb/s, and filters that we lack would be accepted in silence. |
+| **Intel's Adaptive Virtual Function** | Set up by messages, so what we lack is refused. No read has an effect. It states its speed, key and table. | The driver sleeps 1 ms in each control call |
+
+Only the last was built, and the others were judged from their drivers or from memory. It is `netstack/vf`, which does no I/O, behind VFIO in `runtime/vfio`.
+
+**Registers** are a read-only mapping, and a store's fault is the doorbell. So the translator knows nothing of devices, and other programs pay nothing. A driver stores once for each burst, and for each 32
+buffers that it gives back.
+
+**DMA** reaches only shared memory, which lies in the host's block. So an arrival is written by whichever process has the turn, and checkpoints needed no change. Private memory would need the log of stores
+that RDMA's registered memory has, and DPDK allocates none.
+
+**Counters** were first answered at once. `dpdk-testpmd` then told of 74,041 frames where the run had 74,527, since it asks just after its last burst, with 486 still in the ring. A real function's counters are
+read later, by another driver. Ours are read after 900 µs, within the driver's own sleep. Counting at the doorbell would hide a ring that a pause holds.
+
+TASFIG
+
+## Ownership is stated
+
+The first version took a packet socket with both rings for a card. That guess changed virtual time, since it took the NIC from the stack and spared the packets their costs. Now `host.nic_owner` says so, and
+without it a transmit ring is refused.
 
 ## The rings stand for a card
 
-A researcher who runs DPDK wants a card's behaviour, and `af_packet` is only the way in. So a socket with both rings departs from Linux on purpose. No program could have a transmit ring before.
+A researcher who runs DPDK wants a card's behaviour, and `af_packet` is only the way in. So such a host's rings depart from Linux on purpose.
 The left column was rejected by reasoning, and not built.
 
 | Linux | Here | Why |
@@ -15,13 +42,16 @@ The left column was rejected by reasoning, and not built.
 | Each packet costs the kernel's work | Only the call is charged | `packet_cost` alone would hold a core to 8 Gb/s of 1,500-byte frames |
 | The driver's fanout joins fragments | They stay apart | A card does not join them |
 
-A socket with only a receive ring, as libpcap's, is filled by a timer just after the delivery, when the packet already counts as delivered. A queue is filled at once, so a full ring is a drop in the run's accounts.
+On any other host a receive ring, as libpcap's, is filled by a timer just after the delivery, when the packet already counts as delivered. A queue is filled at once, so a full ring is a drop in the run's accounts.
 
 `dpdk-testpmd` sent 33,408 frames across pods, and its peer counted as many, at 98.44 Gb/s by its own clock. A first try sent 704: `start` spends 20 ms emptying the receive queues, so `stop` was already waiting.
 
-## Huge pages are a setting
+## Huge pages are a setting, and a pool
 
 Showing them on every host would change `/proc/mounts` and the path of each library that tries `MAP_HUGETLB` first, and so move results. `/sys/module` is on every host, as an empty folder.
+
+At first their files counted toward a host's 1 GiB of files, and TAS, which fills 1 GiB at its start, got SIGBUS. Now a file takes its size from a pool when it grows. Charging at the first touch was
+rejected: DPDK touches one byte of a page, and would have been told of free pages that it could not have. Anonymous `MAP_HUGETLB` memory is not counted.
 
 ## DPDK's loops were not skipped
 
@@ -31,6 +61,8 @@ It now counts the host's mappings of that word. On 32 hosts, with 20 idle ms and
 An idle `dpdk-testpmd --stats-period=1`, whose main thread spins beside the worker, now takes 1.8 core-seconds for 2 s, with its start-up.
 
 ## The bundled transport
+
+The figures from here on are of f92a4793, through packet rings.
 
 `guests/dpdk/ports.cpp` replaces `Ports` at link time. DPDK is linked statically, since its shared libraries load every installed driver.
 It was to play 2 ms of the reference in under 16 GB, at no more than three times the CPU of its socket form. These are alternating runs on all 4,096 hosts, with the traffic from 120 ms on:
@@ -52,7 +84,7 @@ These are three rounds on 128 hosts, each with all rows side by side on the same
 | `--base-virtaddr`. DPDK's heap at 4 GiB gave each host a process of its own. | 7.4, 8.0, 9.0 | 5.0 |
 | Rings of 128 frames for 256 | 7.0, 9.7, 10.2 | 3.9 |
 | One copy less on receiving, shared tails on sending, no checksum to fill in, and a quicker search of the built-in files | 5.9, 6.3, 6.5 | 3.6 |
-| [Early proofs](skipping-polling-loops.md#early-proofs) | 4.4, 5.9, 7.3 | 3.6 |
+| Proofs that begin earlier in a wait, which were not kept | 4.4, 5.9, 7.3 | 3.6 |
 
 By profiles before and after the fourth row, the ring's part of it is about 1.1 core-seconds and the search's 0.5. DPDK's start looks for 5,000 missing files in `/sys`.
 Rings of 64 frames need 11.9 GB, but on 128 counted hosts they dropped 748 packets, where 128 frames dropped 252 and 256 none. With a free CPU none drops any.
@@ -81,7 +113,7 @@ In a run of 2.2 s it finished 873 flows of 161 MB, with no drop, and reported a 
 Its headers travel under TCP's protocol number, and reading that led to [a bug of ours](bugs/ring-frames-got-checksums.md).
 It spins for 2 s before its first flow. Three threads on each host read the counter in every round, with floating point, so nothing is skipped, and the run took 325 s on four cores.
 
-eRPC, Machnet and TAS were not built. `dpdk-testpmd` showed that `--legacy-mem` got SIGBUS: it never sets its files' sizes, since hugetlbfs grows a file that is mapped for writing. Now ours does too.
+`dpdk-testpmd` showed that `--legacy-mem` got SIGBUS: it never sets its files' sizes, since hugetlbfs grows a file that is mapped for writing. Now ours does too.
 
 ## Ultra Ethernet's reference provider
 

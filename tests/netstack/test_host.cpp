@@ -115,10 +115,13 @@ void TestHost::flush() {
   for (const Departure& departure :
        std::span(port_.nics[0].departures, std::exchange(port_.nics[0].departure_count, 0))) {
     uint8_t* bytes = port_.at(layout.data_offset(departure.buffer));
-    const uint32_t own = PoolLayout::is_slice(departure.buffer) ? PoolLayout::kSmallBytes : departure.bytes;
-    const uint8_t* slice = port_.at(PoolLayout::slice_offset(departure.buffer));
+    const uint32_t mark = PoolLayout::tail_mark(departure.buffer);
+    const uint32_t own = mark != 0 ? PoolLayout::kSmallBytes : departure.bytes;
+    const uint8_t* rest = port_.at(mark == 0 || PoolLayout::is_slice(departure.buffer)
+                                       ? PoolLayout::slice_offset(departure.buffer)
+                                       : layout.tail_offset(mark - 1));
     sent_.push_back({departure.time, {bytes, bytes + own}});
-    sent_.back().bytes.insert(sent_.back().bytes.end(), slice, slice + (departure.bytes - own));
+    sent_.back().bytes.insert(sent_.back().bytes.end(), rest, rest + (departure.bytes - own));
     if (*port_.at(PoolLayout::kept_offset(PoolLayout::plain(departure.buffer))) == 0)
       std::memset(bytes, kWiped, own);
     *port_.at(PoolLayout::state_offset(departure.buffer)) = PoolLayout::kFree;

@@ -15,6 +15,7 @@
 #include "runtime/sched/calls.hpp"
 #include "runtime/sched/computing.hpp"
 #include "runtime/sched/counting.hpp"
+#include "runtime/trap/device_stores.hpp"
 #include "runtime/trap/emulation.hpp"
 #include "runtime/trap/traps.hpp"
 
@@ -121,6 +122,14 @@ void rehearse(Thread& thread, bool gives_up) {
 
 // For one that the observers have seen already.
 [[noreturn]] void take_step(Thread& thread) { take_step(thread, fetch_step(thread.registers.rip)); }
+
+[[noreturn]] void finish_store_to_device(Thread& thread, const Fault& fault) {
+  if (is_rehearsing(thread)) rehearse(thread, true);
+  const pieces::Step step = fetch_step(thread.registers.rip);
+  if (!store_to_device(fault, step.effect, step.length)) stop_with(fault);
+  stop_if_traced(thread);
+  return_to_guest();
+}
 
 void emulate_instruction(Thread& thread) {
   Emulated instruction;  // a copy, since the cache may be emptied while it waits
@@ -237,7 +246,7 @@ void Executor::carry_out(Thread& thread, void (*instruction)(Thread&)) {
 bool Executor::absorb_signal(int signal, const siginfo_t& info, greg_t* registers) {
   const auto address = reinterpret_cast<uint64_t>(info.si_addr);
   if (signal != SIGSEGV || info.si_code != SEGV_ACCERR || !(registers[REG_ERR] & kWriteFault) ||
-      !allows(address, PROT_WRITE))
+      !allows(address, PROT_WRITE) || current.space->find(address)->is_of_device())
     return false;
   if (current.space->zeros.unseal(address, address + 1)) return true;
   if (pieces::allow_write(page_floor(address), state().origin) &&
@@ -262,6 +271,7 @@ void Executor::handle_fault(Thread& thread) {
   const Fault fault = last_fault;
   const translation::Fault found = last_cause;
   if (found.cause == Cause::kInstruction) {
+    if (is_store_to_device(fault)) finish_store_to_device(thread, fault);
     if (!fill_hole(fault)) stop_with(fault);
   } else if (found.cause == Cause::kTrapFlag) {
     thread.steps.for_program = true;

@@ -1,3 +1,5 @@
+#include "runtime/fd/eventfd.hpp"
+
 #include <sys/eventfd.h>
 
 #include "runtime/fd/descriptors.hpp"
@@ -9,7 +11,7 @@ namespace {
 class EventFile final : public File {
  public:
   EventFile(uint64_t count, int flags)
-      : File(FileKind::kOther, O_RDWR | (flags & EFD_NONBLOCK)),
+      : File(FileKind::kEvents, O_RDWR | (flags & EFD_NONBLOCK)),
         count_(count),
         semaphore_(flags & EFD_SEMAPHORE) {}
 
@@ -37,6 +39,11 @@ class EventFile final : public File {
     return sizeof added;
   }
 
+  void count_one() {
+    count_ += count_ < kCountMax;
+    notify(POLLIN);
+  }
+
   uint32_t poll() override { return (count_ > 0 ? POLLIN : 0) | (count_ < kCountMax ? POLLOUT : 0); }
 
  private:
@@ -54,6 +61,8 @@ long sys_eventfd2(uint32_t count, int flags) {
 long sys_eventfd(uint32_t count) { return sys_eventfd2(count, 0); }
 
 }  // namespace
+
+void count_event(File& events) { static_cast<EventFile&>(events).count_one(); }
 
 SYSCALL(eventfd, sys_eventfd);
 SYSCALL(eventfd2, sys_eventfd2);

@@ -45,6 +45,9 @@ enum class FileKind : uint8_t {
   kStarts,
   kVerbs,
   kVerbsEvents,
+  kEvents,
+  kDmaContainer,
+  kRegisters,
   kSocket,
   kUnixSocket,
   kLinuxSocket
@@ -112,6 +115,9 @@ class File {
   virtual long backing(uint64_t /*offset*/, bool /*shared_write*/, Backing&) { return -ENODEV; }
   // Gives memory to the hole at `offset`, if that is one. False beyond the end, or if there is no room.
   virtual bool fill_hole(uint64_t /*offset*/) { return false; }
+
+  // Of a kRegisters file, whose mappings are really read-only. See trap/device_stores.hpp.
+  virtual void store_register(uint64_t /*offset*/, uint32_t /*value*/) {}
 
   // Writes to files and standard streams take no virtual time, so that logging does not move a bug.
   virtual bool writes_are_free() const { return false; }

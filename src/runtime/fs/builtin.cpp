@@ -3,6 +3,7 @@
 #include "runtime/fs/huge_pages.hpp"
 #include "runtime/fs/proc_folders.hpp"
 #include "runtime/network_stack.hpp"
+#include "runtime/pci.hpp"
 #include "runtime/rdma.hpp"
 #include "runtime/starts.hpp"
 #include "runtime/text.hpp"
@@ -56,7 +57,7 @@ constexpr Builtin kMadeShortcut{.type = NodeType::kShortcut};
 void for_each_builtin(const auto& visit) {
   const auto of_rdma = current.host->rdma ? current.host->rdma->files() : std::span<const Builtin>();
   for (const auto table : {layout_files(), machine_files(), core_files(), current.host->stack->files(),
-                           self_files(), of_rdma, starts_files(), huge_page_files()}) {
+                           self_files(), of_rdma, starts_files(), huge_page_files(), pci_files()}) {
     for (const Builtin& entry : table) visit(entry);
   }
 }

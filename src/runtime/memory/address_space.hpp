@@ -90,6 +90,7 @@ struct Mapping {
   // The address at which `copied_end` lies, as far as the mapping goes.
   uint64_t shown_end() const { return begin + std::min(bytes(), copied_end - std::min(copied_end, offset)); }
   bool is_accessible_view() const { return is_view && protection != PROT_NONE; }
+  bool is_of_device() const { return file && file->kind == FileKind::kRegisters; }
   bool may_have_holes() const { return (is_view || copied_end != kNoEnd) && protection != PROT_NONE; }
 };
 

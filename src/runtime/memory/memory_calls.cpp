@@ -73,6 +73,7 @@ long find_file(int fd, const Mapping& mapping, FileRef& file) {
   if (!file || (file->flags & O_PATH)) return -EBADF;
   const bool stores = mapping.shared && (mapping.protection & PROT_WRITE);
   if (!file->readable() || (stores && !file->writable())) return -EACCES;
+  if (file->kind == FileKind::kRegisters && !mapping.shared) return -EINVAL;
   Backing backing;
   if (const long error = file->backing(mapping.offset, stores, backing)) return error;
   struct stat status {};

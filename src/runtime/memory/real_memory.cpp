@@ -145,8 +145,8 @@ uint64_t map_extent(const Mapping& mapping, uint64_t address) {
   const Backing backing = backing_at(mapping, address);
   if (backing.bytes == 0) return mapping.end;
   const uint64_t bytes = std::min<uint64_t>(backing.bytes, mapping.end - address);
-  const int protection =
-      real_protection(mapping.protection) & ~(current.space->has_run_shared_code ? PROT_WRITE : 0);
+  const int protection = real_protection(mapping.protection) &
+                         ~(current.space->has_run_shared_code || mapping.is_of_device() ? PROT_WRITE : 0);
   if (backing.memory) require(link::map_block(address, bytes, protection, backing.memory));
   return address + bytes;
 }

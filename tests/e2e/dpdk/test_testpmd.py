@@ -1,10 +1,14 @@
 """Debian's dpdk-testpmd, which never runs outside a host."""
 import re
 
+import pytest
+
 from harness import experiment, fat_tree, program, slowlight
 from stock import run_everywhere
 
-START_S = 0.3  # by when it has measured its clock, and started its port
+START_S = 0.2  # by when it has measured its clock, and started its port
+TOPOLOGY = fat_tree(latency="50us")  # so that its start takes few windows
+KEY = bytes(range(7, 247, 6))
 
 
 def typist(commands):
@@ -14,45 +18,92 @@ def typist(commands):
 
 
 def pmd(host, options, commands, queues=1, eal=""):
-    return program(host, "sh", "-c", f"/usr/bin/perl -e '{typist(commands)}' | dpdk-testpmd {eal} "
-                   f"--vdev=net_af_packet0,iface=eth0,qpairs={queues} -- -i --no-flush-rx "
-                   f"--total-num-mbufs=4096 --rxq={queues} --txq={queues} --nb-cores={queues} {options}")
+    return program(host, "sh", "-c", f"/usr/bin/perl -e '{typist(commands)}' | dpdk-testpmd {eal} -- -i "
+                   f"--no-flush-rx --total-num-mbufs=8192 --rxq={queues} --txq={queues} {options}")
 
 
-def across_pods(for_s, queues=1, eal="", sender=""):
-    sends = f"--forward-mode=txonly --txpkts=1500 --tx-ip=198.18.0.1,198.18.0.5 {sender}"
-    receives = [(START_S, "start"), (0.001 + for_s / 4, "show port stats 0"),
-                (for_s / 2, "show port stats 0"), (for_s + 0.002, "stop"), (0, "quit")]
-    return experiment(pmd(0, sends, [(START_S + 0.001, "start"), (for_s, "stop"), (0.002, "quit")],
-                          eal=eal),
-                      pmd(4, "--forward-mode=rxonly", receives, queues, eal),
-                      topology=fat_tree(latency="50us"),  # so that its start takes few windows
-                      host={"cpu": "counted", "cores": queues + 1, "nic_owner": "af_packet"})
+def across_pods(for_s, owner="dpdk", eal=""):
+    sends = "--forward-mode=txonly --txpkts=1500 --tx-ip=198.18.0.1,198.18.0.5"
+    receives = [(START_S, "start"), (0.004, "show port stats 0"), (for_s / 4, "show port stats 0"),
+                (for_s + 0.003, "stop"), (0, "quit")]
+    return experiment(pmd(0, sends, [(START_S + 0.002, "start"), (for_s, "stop"), (0.002, "quit")], eal=eal),
+                      pmd(4, "--forward-mode=rxonly", receives, eal=eal), topology=TOPOLOGY,
+                      host={"cpu": "counted", "cores": 2, "nic_owner": owner})
+
+
+def beside_sockets(server, script, **host):
+    """h0 runs DPDK, and h1 a script on its own stack."""
+    start = f"import socket, time; time.sleep({START_S + 0.05})\n"
+    owner = {"hosts": 0, "cpu": "counted", "cores": 2, "nic_owner": "dpdk"}
+    return experiment(server, program(1, "/usr/bin/python3", "-c", start + script), topology=TOPOLOGY,
+                      host={"overrides": [owner], **host})
 
 
 def total(output, host, name):
     return int(re.search(rf"Accumulated.*?{name}: (\d+)", output.text(host), re.S)[1])
 
 
-def gigabits_received(output):
-    """By the receiver's own clock, between its two looks."""
-    return int(re.findall(r"Rx-bps: +(\d+)", output.text(4))[1]) / 1e9
-
-
-def test_fills_a_link_across_pods_with_the_runs_own_counts_on_any_placement(lab):
-    output = run_everywhere(lab, across_pods(0.004), kill_ns=(START_S + 0.002) * 1e9)
+def assert_link_was_full(output):
     sent = total(output, 0, "TX-packets")
     assert total(output, 4, "RX-packets") == sent > 30_000
     assert output.summary["packets"] == {"sent": sent, "delivered": sent, "dropped": 0, "in_flight": 0}
-    assert gigabits_received(output) >= 95
+    # By the receiver's own clock, between its two looks.
+    assert 95e9 <= int(re.findall(r"Rx-bps: +(\d+)", output.text(4))[1]) < 100e9
     slowlight("verify", output.path)
 
 
-def test_each_core_has_a_queue(lab):
-    output = lab.run(across_pods(0.001, queues=2, eal="--in-memory", sender="--txonly-multi-flow"))
-    shares = [int(count) for count in re.findall(r"Queue= \d -+\s+RX-packets: (\d+)", output.text(4))]
-    assert len(shares) == 2 and min(shares) > sum(shares) / 3
-    assert sum(shares) == total(output, 0, "TX-packets") == output.summary["packets"]["delivered"]
+def test_finds_its_port_and_fills_a_link_across_pods_on_any_placement(lab):
+    assert_link_was_full(run_everywhere(lab, across_pods(0.008), kill_ns=(START_S + 0.004) * 1e9))
+
+
+def test_fills_it_through_packet_rings_too(lab):
+    assert_link_was_full(lab.run(across_pods(0.008, "af_packet", "--in-memory --vdev=net_af_packet0,iface=eth0")))
+
+
+def toeplitz(data):
+    key, bits = int.from_bytes(KEY, "big"), int.from_bytes(data, "big")
+    result = 0
+    for place in range(8 * len(data)):
+        if bits >> (8 * len(data) - 1 - place) & 1:
+            result ^= key >> (8 * len(KEY) - 32 - place) & 0xffffffff
+    return result
+
+
+def test_a_packets_queue_follows_from_the_programs_key(lab):
+    commands = [(START_S, f"port config 0 rss-hash-key ipv4-udp {KEY.hex()}"), (0, "set verbose 1"), (0, "start"),
+                (0.06, "stop"), (0, "quit")]
+    output = lab.run(beside_sockets(pmd(0, "--forward-mode=rxonly --rss-udp", commands, 4, "--no-huge -m 256"), """
+for port in range(2000, 2024):
+    with socket.socket(type=socket.SOCK_DGRAM) as s:
+        s.bind(("", port)); s.sendto(bytes(port - 1990), ("h0", 9)); time.sleep(1e-4)"""))
+    found = re.findall(r"RSS hash=0x(\w+) - RSS queue=0x(\d)", output.text(0))
+    hashes = [toeplitz(bytes([198, 18, 0, 2, 198, 18, 0, 1, port >> 8, port & 255, 0, 9])) for port in range(2000, 2024)]
+    assert [(int(word, 16), int(queue)) for word, queue in found] == [(word, word % 4) for word in hashes]
+    assert output.text(0).count("RTE_MBUF_F_RX_L4_CKSUM_GOOD RTE_MBUF_F_RX_IP_CKSUM_GOOD") == 24
+
+
+@pytest.mark.parametrize("delay", ["0ns", "3us"])
+def test_answers_a_socket_at_the_same_times_whether_or_not_its_loop_is_skipped(lab, request, delay):
+    server = pmd(0, "--forward-mode=5tswap", [(START_S + 0.048, "start"), (0.004, "stop"), (0, "quit")])
+    settings = beside_sockets(server, """s = socket.socket(type=socket.SOCK_DGRAM)
+for size in 1, 1400, 1401:
+    start = time.monotonic_ns(); s.sendto(b"x" * size, ("h0", 9))
+    print(s.recv(2000) == b"x" * size, (time.monotonic_ns() - start) // 1000)""", rx_delay=delay)
+    skipped = lab.run(settings)
+    assert skipped.text(1) == f"True {200 + 2 * int(delay[0])}\n" * 3
+    request.getfixturevalue("every_round")
+    assert lab.run(settings).digest == skipped.digest
+
+
+def test_each_nic_is_a_port(lab):
+    forward = [(START_S, "start"), (0.001, "stop"), (0, "quit")]
+    sends = "--forward-mode=txonly --tx-ip=198.18.0.1,198.18.0.2"
+    output = lab.run(experiment(pmd(0, sends, forward, eal="-a 0000:10:00.0"),
+                                pmd(1, "--forward-mode=rxonly", [(START_S - 0.001, "start"), (0.004, "stop"), (0, "quit")]),
+                                topology=TOPOLOGY, host={"cpu": "counted", "cores": 2, "nic_owner": "dpdk", "nics": 2}))
+    counts = re.findall(r"statistics for port (\d).*?RX-packets: (\d+)", output.text(1), re.S)
+    assert counts == [("0", str(output.summary["packets"]["delivered"])), ("1", "0")]
+    assert output.summary["packets"]["delivered"] > 1000
 
 
 def test_starts_without_huge_pages_and_with_the_pcap_driver(lab):

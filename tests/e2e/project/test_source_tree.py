@@ -79,7 +79,7 @@ def test_the_verifier_shares_only_the_base():
 
 
 def test_the_models_stack_stays_behind_its_sockets():
-    stack = {"netstack", "netstack/tcp", "runtime/socket/model"}
+    stack = {"netstack", "netstack/tcp", "netstack/vf", "runtime/socket/model", "runtime/vfio"}
     for path in sources("src"):
         assert folder_of(path) in stack or folders_used_by(path).isdisjoint(stack), path
 

@@ -1,4 +1,5 @@
-// The model as a host's stack. This folder puts netstack/ behind sockets and files, and no other uses it.
+// The model as a host's stack. This folder puts netstack/ behind sockets and files, and only vfio/ uses it
+// too.
 #pragma once
 
 #include <netinet/in.h>
