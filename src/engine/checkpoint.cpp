@@ -93,6 +93,21 @@ std::vector<Bytes> Engine::save(std::span<const ElementId> elements, PageStore& 
   return chunks;
 }
 
+std::shared_ptr<ThreadPool> Engine::retire() {
+  Partition& partition = *partition_;
+  const auto release = [&](Packet packet) {
+    partition.bodies.forget(packet, partition.threads.front().workspace);
+  };
+  for (GroupId group = 0; group < partition.groups.size(); ++group) {
+    partition.collect_mail(group);
+    partition.groups[group].inbox.visit(release);
+  }
+  for (const auto& element : partition.switches) {
+    if (element) element->visit_queued([&](uint32_t /*port*/, const Packet& packet) { release(packet); });
+  }
+  return pool_;
+}
+
 void Engine::restore(ElementId id, ByteView bytes, PageReader& pages) {
   Partition& partition = *partition_;
   CHECK(partition.is_local(id));

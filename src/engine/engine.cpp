@@ -10,9 +10,11 @@ namespace slowlight {
 Engine::Engine(const Experiment& experiment, const Layout& layout, supervisor::HostPool& hosts,
                ForeignBodies& bodies, EngineOptions options)
     : partition_(std::make_unique<Partition>(experiment, layout, hosts, bodies, std::move(options))),
-      pool_(std::make_unique<ThreadPool>(
-          partition_->options.threads, partition_->options.pin,
-          partition_->owns_all() ? ThreadPool::Rhythm::kLongJobs : ThreadPool::Rhythm::kWindows)) {
+      pool_(partition_->options.pool
+                ? partition_->options.pool
+                : std::make_shared<ThreadPool>(partition_->options.threads, partition_->options.pin,
+                                               partition_->owns_all() ? ThreadPool::Rhythm::kLongJobs
+                                                                      : ThreadPool::Rhythm::kWindows)) {
   if (partition_->coupling == Coupling::kNone) {
     shards_ = std::make_unique<Shards>(*partition_, *pool_);
   } else {

@@ -42,6 +42,9 @@ struct EngineOptions {
   // For tests: if not 0, seeds a random shortening of horizons, which must change no result.
   // The environment variable SLOWLIGHT_JITTER does the same.
   uint64_t jitter = 0;
+
+  // If set: those of an earlier engine with the same options, which keep their cores.
+  std::shared_ptr<ThreadPool> pool;
 };
 
 class Engine {
@@ -127,6 +130,10 @@ class Engine {
   // to ForeignBodies::adopt(). Throws Error if the chunk is damaged.
   void restore(ElementId id, ByteView bytes, PageReader& pages);
 
+  // Releases the bodies that its packets have in the hosts' pools, and gives its threads for the next engine.
+  // It is then good only to be destroyed.
+  std::shared_ptr<ThreadPool> retire();
+
   // Wall nanoseconds spent on each element so far, shared out within a batch by packets. By ElementId.
   // A rack part's count for the element that it feeds.
   std::span<const uint64_t> work_ns() const;
@@ -147,7 +154,7 @@ class Engine {
   void find_entries(VirtualTime floor);
 
   std::unique_ptr<Partition> partition_;
-  std::unique_ptr<ThreadPool> pool_;
+  std::shared_ptr<ThreadPool> pool_;
   std::unique_ptr<Shards> shards_;  // either this or the next
   std::unique_ptr<ThreadAssigner> assigner_;
   IdTable<ElementId, VirtualTime> remote_progress_;           // empty until one is set

@@ -8,6 +8,11 @@
 
 namespace slowlight::placement {
 
+// The racks are numbered first, and then the planes.
+inline uint32_t rack_or_plane(const FatTree& tree, const Element& element) {
+  return element.rack != kNowhere ? element.rack : tree.pods * tree.racks_per_pod + element.plane;
+}
+
 // All give their candidates with the fewest cut links first.
 std::vector<Owners> divide_fat_tree(const Layout& layout, std::span<const double> capacities,
                                     std::span<const double> loads);
@@ -19,7 +24,8 @@ Owners divide_by_planes(const Layout& layout, std::span<const double> capacities
                         std::span<const double> loads, bool dealt);
 bool keeps_racks_and_planes(const Layout& layout, const Owners& owners);
 
-// Hands pods, racks or single elements of the slowest partitions to the fastest, and leaves the rest.
+// Hands pods, racks and planes, or single elements of the slowest partitions to the fastest, and leaves the
+// rest.
 std::vector<Owners> divide_by_shedding(const Layout& layout, const Placement& placement,
                                        std::span<const double> capacities, std::span<const double> loads);
 

@@ -43,11 +43,6 @@ Owners divide(const Layout& layout, std::span<const double> capacities, std::spa
   return owners;
 }
 
-// The racks are numbered first, and then the planes.
-uint32_t rack_or_plane(const FatTree& tree, const Element& element) {
-  return element.rack != kNowhere ? element.rack : tree.pods * tree.racks_per_pod + element.plane;
-}
-
 }  // namespace
 
 // The racks stand in a row, with the planes at even distances among them, and each partition gets a stretch.

@@ -207,7 +207,9 @@ Placement relieve(const Layout& layout, const Placement& placement, std::span<co
   std::vector<Placement> candidates = {placement};
   for (Owners& owners : divide_by_shedding(layout, placement, capacities, loads)) {
     Placement candidate = judge(layout, placement.partitions, std::move(owners), placement.sync);
-    if (candidate.stride >= placement.stride) candidates.push_back(std::move(candidate));
+    if (candidate.stride >= placement.stride && candidate.lookahead == placement.lookahead &&
+        candidate.cut == placement.cut)
+      candidates.push_back(std::move(candidate));
   }
   return best_of(candidates, capacities, loads);
 }

@@ -44,7 +44,7 @@ struct Placement {
 Placement place(const Layout& layout, std::span<const double> capacities, std::span<const double> loads,
                 SyncMode sync = SyncMode::kStrict, bool is_moving = false);
 
-// Evens out a placement under measured `loads`, with a window no shorter. What an element will cost on
+// Evens out a placement under measured `loads`, with the same window and cut. What an element will cost on
 // another machine is a guess, so it moves as few as it can.
 Placement relieve(const Layout& layout, const Placement& placement, std::span<const double> capacities,
                   std::span<const double> loads);

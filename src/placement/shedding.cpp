@@ -62,7 +62,7 @@ std::vector<Owners> divide_by_shedding(const Layout& layout, const Placement& pl
   const Topology& topology = layout.topology();
   // In any graph, a rack is a switch with the hosts whose first link leads to it.
   const auto rack_of = [&](ElementId id) -> uint32_t {
-    if (topology.fat_tree()) return layout.element(id).rack;
+    if (topology.fat_tree()) return rack_or_plane(*topology.fat_tree(), layout.element(id));
     return id < topology.hosts() ? topology.uplink(nic_of(host_of_element(id))).to : layout.element(id).node;
   };
   return {shed(placement, capacities, loads, [&](ElementId id) { return layout.element(id).pod; }),

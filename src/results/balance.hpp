@@ -54,7 +54,7 @@ struct Balance {
 
 class Bookkeeper {
  public:
-  // For each of one partition's segments in turn, from an incarnation's first, which lists all its hosts.
+  // For each of one partition's segments in turn, from a placement's first, which lists all its hosts.
   Balance close(const Segment& segment, const NetworkExtent& network);
 
  private:

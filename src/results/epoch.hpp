@@ -42,6 +42,7 @@ struct EpochCosts {
   double exchange_s = 0;    // sending, and waiting for the others
   double pacing_s = 0;      // holding the dilation
   double checkpoint_s = 0;  // taking one, if it did
+  double move_s = 0;        // handing elements over afterwards; zero if it did not
   double latency_s = 0;     // of one exchange that carries nothing
   double longest_s = 0;     // of one window, with its exchange
   double busy = 0;          // the share of wall_s in which its threads had a task
@@ -56,11 +57,12 @@ struct EpochCosts {
   std::string shape;             // of the exchange, as chosen at start-up; empty with one partition
   bool parks_bodies = false;     // chosen with it
   std::vector<float> element_s;  // compute for each of its elements, in their order
+  std::vector<float> awaited_s;  // by partition: in the rounds in which this one waited for it last
 
   void serialize(auto& archive) {
     archive(wall_s, compute_s, critical_s, exchange_s, pacing_s, checkpoint_s, latency_s, longest_s, on_pace);
     archive(windows, frames_sent, bytes_sent, bytes_received, packets, memory_bytes, shape, element_s, busy);
-    archive(is_raised, parks_bodies);
+    archive(is_raised, parks_bodies, move_s, awaited_s);
   }
 };
 

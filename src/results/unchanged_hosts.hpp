@@ -22,7 +22,7 @@ struct OmittedHosts {
 
 class UnchangedHosts {
  public:
-  // For each of one incarnation's segments in turn. The first stays whole.
+  // For each of one placement's segments in turn. The first stays whole.
   void remove_from(Segment& segment);
 
  private:

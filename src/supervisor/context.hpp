@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 
 #include "contract/transmit_pool.hpp"
@@ -26,6 +27,9 @@ class Progress {
     raise(last_exit_, last_exit);
     programs_alive_ += change;
   }
+
+  // Before the hosts report afresh.
+  void forget_counts() { programs_alive_ = flows_outstanding_ = 0; }
 
   void add_flows_due(uint64_t flows) { flows_outstanding_ += flows; }
 
@@ -85,7 +89,7 @@ struct Context {
   const contract::PoolLayout pool;
   TranslationCache& translations;
   ProcessGroup processes;
-  std::vector<Pack> packs;  // as many as hosts
+  std::deque<Pack> packs;  // enough for each host to get its own
   const std::atomic<bool>* given_up;
   const VirtualTime passed_until;
   const Period load_period =

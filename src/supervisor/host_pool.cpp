@@ -36,7 +36,7 @@ class ProcessPool final : public HostPool {
                  translations_,
                  ProcessGroup(files.blobs().folder(), {staging_file_, translations_.file()}, options.threads,
                               options.hosts.size(), packs.size()),
-                 std::vector<Pack>(options.hosts.size()),
+                 std::deque<Pack>(options.hosts.size()),
                  options.given_up,
                  options.passed_until},
         recorder_(experiment.trace.arrivals),
@@ -48,13 +48,11 @@ class ProcessPool final : public HostPool {
       runners_.emplace_back(context_, hosts_, number, staging_.data());
     nudger_ = std::jthread([this](const std::stop_token& stop) { nudge_runners(stop); });
     // What goes wrong here goes wrong again, and is reported, when a host asks.
-    preparing_ = std::async(std::launch::async | std::launch::deferred, [this, programs = options.programs] {
-      for (const BlobId program : programs) context_.files.fetch(ids_.at(0), program);
-    });
-    // On one thread: several would only queue for the kernel's lock on this process's mappings.
-    for (const std::vector<size_t>& pack : packs) make_hosts(pack);
-    on_each_runner(even_shares(packs.size()),
-                   [&](HostRunner& runner, size_t i) { start(runner, packs[i], options); });
+    preparing_ = std::async(std::launch::async | std::launch::deferred,
+                            [this, programs = options.programs, ids = ids_] {
+                              for (const BlobId program : programs) context_.files.fetch(ids.at(0), program);
+                            });
+    start_packs(packs, options.images, options.pages);
     context_.processes.dismiss_zygotes();
   }
 
@@ -100,8 +98,9 @@ class ProcessPool final : public HostPool {
 
   void finish(VirtualTime end) override {
     std::vector<std::vector<size_t>> shares(runners_.size());
-    for (size_t i = 0; i < context_.packs_used; ++i)
-      shares[context_.packs[i].hosts.front()->runner].push_back(i);
+    for (size_t i = 0; i < context_.packs_used; ++i) {
+      if (const Host* host = context_.packs[i].first) shares[host->runner].push_back(i);
+    }
     const auto finish_pack = [&](HostRunner& runner, size_t i) {
       using contract::Port;
       const std::vector<Host*> hosts = context_.packs[i].hosts;  // a copy, since the pack may be split
@@ -135,21 +134,47 @@ class ProcessPool final : public HostPool {
     context_.file_asks.close_epoch(segment);
   }
 
-  void checkpoint(PageStore& pages, const TakeImage& take) override {
+  void checkpoint(std::span<const HostId> hosts, PageStore& pages, const TakeImage& take) override {
     std::deque<HostSaver> savers;
     for (HostRunner& runner : runners_) savers.emplace_back(runner, context_, pages);
     std::vector<std::vector<size_t>> shares(runners_.size());
-    for (size_t i = 0; i < ids_.size(); ++i) shares[hosts_[ids_[i]]->runner].push_back(i);
+    for (size_t i = 0; i < hosts.size(); ++i) shares[hosts_[hosts[i]]->runner].push_back(i);
     const auto save = [&](HostRunner& runner, size_t i) {
-      take(i, savers[runner.number()].save(*hosts_[ids_[i]]));
+      take(i, savers[runner.number()].save(*hosts_[hosts[i]]));
     };
     on_each_runner(shares, save, Sharing::kHelpOthers);
   }
 
+  void change_hosts(std::span<const HostId> hosts, std::span<const Bytes> images, PageReader& pages,
+                    const Traffic* traffic) override {
+    context_.packs.resize(context_.packs_used + ids_.size() + hosts.size());
+    drop_all_but(hosts);
+    ids_.assign(hosts.begin(), hosts.end());
+    exact_ = {};
+    context_.traffic = traffic;
+    context_.progress.forget_counts();
+    std::vector<HostId> newcomers;
+    std::vector<size_t> places;  // in ids_
+    for (size_t i = 0; i < ids_.size(); ++i) {
+      if (const auto& host = hosts_[ids_[i]]) {
+        host->report_to(context_.progress);
+      } else {
+        newcomers.push_back(ids_[i]);
+        places.push_back(i);
+      }
+    }
+    if (newcomers.empty()) return;
+    auto packs = plan_packs(context_.experiment, context_.topology, newcomers, runners_.size());
+    for (std::vector<size_t>& pack : packs) {
+      for (size_t& index : pack) index = places[index];
+    }
+    start_packs(packs, images, &pages);
+  }
+
   double cpu_seconds() const override {
     double seconds = context_.processes.reaped_cpu_seconds();
-    for (const Pack& pack : std::span(context_.packs).first(context_.packs_used)) {
-      if (const Host* host = pack.first) seconds += cpu_seconds_of(*host);
+    for (size_t i = 0; i < context_.packs_used; ++i) {
+      if (const Host* host = context_.packs[i].first) seconds += cpu_seconds_of(*host);
     }
     return seconds;
   }
@@ -192,6 +217,26 @@ class ProcessPool final : public HostPool {
   // The last exact measure of memory, the rough one of the same hosts then, and the calls since.
   mutable struct { uint64_t bytes = 0, rough = 0, age = 0; } exact_;
 
+  void drop_all_but(std::span<const HostId> hosts) {
+    const auto leaves = [&](const Host* host) { return !std::ranges::binary_search(hosts, host->id()); };
+    for (size_t i = 0; i < context_.packs_used; ++i) runners_.front().dismiss(context_.packs[i], leaves);
+    for (const HostId id : ids_) {
+      if (!leaves(hosts_[id].get())) continue;
+      hosts_[id]->block().discard({0, contract::block::kBytes});
+      hosts_[id].reset();
+    }
+    std::erase_if(block_files_, [](const auto& file) { return file.use_count() == 1; });
+  }
+
+  // `packs` has indices into ids_, and into `images` if there are any.
+  void start_packs(std::span<const std::vector<size_t>> packs, std::span<const Bytes> images,
+                   PageReader* pages) {
+    // On one thread: several would only queue for the kernel's lock on this process's mappings.
+    for (const std::vector<size_t>& pack : packs) make_hosts(pack);
+    on_each_runner(even_shares(packs.size()),
+                   [&](HostRunner& runner, size_t i) { start(runner, packs[i], images, pages); });
+  }
+
   void make_hosts(std::span<const size_t> indices) {
     const auto& file = block_files_.emplace_back(std::make_shared<const BlockFile>(indices.size()));
     for (uint32_t place = 0; const size_t i : indices) {
@@ -200,7 +245,8 @@ class ProcessPool final : public HostPool {
   }
 
   // Restored hosts that have needed processes of their own get them at once.
-  void start(HostRunner& runner, std::span<const size_t> indices, const Options& options) {
+  void start(HostRunner& runner, std::span<const size_t> indices, std::span<const Bytes> images,
+             PageReader* pages) {
     std::vector<Host*> sharing;
     std::vector<RestoreSteps> steps;
     for (const size_t i : indices) {
@@ -208,10 +254,10 @@ class ProcessPool final : public HostPool {
       host.runner = runner.number();
       blocks_[ids_[i]] = host.block().view();
       RestoredProcess process;
-      if (options.images.empty()) {
+      if (images.empty()) {
         host.configure();
       } else {
-        process = restore_host(options.images[i], *options.pages, host, context_);
+        process = restore_host(images[i], *pages, host, context_);
       }
       host.report_to(context_.progress);
       if (host.block().port().solitary) {

@@ -176,10 +176,15 @@ class HostPool {
   // Adds the epoch's host totals, drops, file operations, completions, unsupported calls.
   virtual void close_epoch(Segment& segment) = 0;
 
-  // Puts each host's memory into `pages`, and gives its image with its index in Options::hosts, from several
-  // threads at once. Follows close_epoch(). Throws NoCheckpoint, after which the hosts can go on.
+  // Puts the memory of each of `hosts` into `pages`, and gives its image with its index among them, from
+  // several threads at once. Follows close_epoch(). Throws NoCheckpoint, after which the hosts can go on.
   using TakeImage = std::function<void(size_t index, Bytes image)>;
-  virtual void checkpoint(PageStore& pages, const TakeImage& take) = 0;
+  virtual void checkpoint(std::span<const HostId> hosts, PageStore& pages, const TakeImage& take) = 0;
+
+  // Makes `hosts` its own: ends those that are not among them, and starts those that it lacks from their
+  // `images`. The others go on undisturbed. All bodies have been released. `traffic` replaces the last.
+  virtual void change_hosts(std::span<const HostId> hosts, std::span<const Bytes> images, PageReader& pages,
+                            const Traffic* traffic) = 0;
 
   // Begins to kill the processes and free the hosts' memory, in the background. The pool is then good only to
   // be destroyed.

@@ -184,6 +184,22 @@ void HostRunner::split(Pack& pack, size_t begin, size_t end) {
   pack.assign(std::move(staying));
 }
 
+// A run of them is first split off, unless it is all that is left.
+void HostRunner::dismiss(Pack& pack, const std::function<bool(const Host*)>& leaves) {
+  for (auto first = pack.hosts.end();
+       (first = std::ranges::find_if(pack.hosts, leaves)) != pack.hosts.end();) {
+    const Host& host = **first;
+    const size_t begin = first - pack.hosts.begin();
+    const size_t end = std::find_if_not(first, pack.hosts.end(), leaves) - pack.hosts.begin();
+    if (end - begin < pack.hosts.size()) split(pack, begin, end);
+    locks_.clear();
+    if (host.has_failed()) throw Error("h{} failed as it was leaving this worker", host.id());
+    for (const auto& [slot, pid] : host.processes()) context_.processes.end(pid);
+    host.pack().first = nullptr;
+    host.pack().hosts.clear();
+  }
+}
+
 // False if the host has reached the job's horizon without running.
 bool HostRunner::stage(Job& job) {
   Host& host = *job.host;

@@ -34,6 +34,9 @@ class alignas(64) HostRunner {
   // Between activations: has the host carry out a command that serves a checkpoint.
   void ask(Host& host, contract::Command command);
 
+  // Between activations: ends the processes of those of a pack's hosts that leave, and takes them out of it.
+  void dismiss(Pack& pack, const std::function<bool(const Host*)>& leaves);
+
   // Makes the calling thread a stand-in for this runner's own, which must be idle.
   void stand_in() const;
 

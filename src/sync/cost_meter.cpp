@@ -21,7 +21,12 @@ uint64_t resident_bytes() {
 
 CostMeter::CostMeter(const PartitionPlan& plan, transport::Carrier& carrier, const Engine& engine,
                      const supervisor::HostPool& hosts)
-    : plan_(plan), carrier_(carrier), engine_(engine), hosts_(hosts), work_ns_(plan.elements.size()) {
+    : plan_(plan),
+      carrier_(carrier),
+      engine_(engine),
+      hosts_(hosts),
+      work_ns_(plan.elements.size()),
+      busy_time_(engine.busy_time()) {
   carrier.frames_sent = carrier.bytes_sent = carrier.bytes_received = 0;  // they were no epoch's
 }
 

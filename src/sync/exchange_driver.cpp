@@ -4,11 +4,12 @@
 
 namespace slowlight {
 
-ExchangeDriver::ExchangeDriver(const PartitionPlan& plan, transport::Carrier& carrier, unsigned threads,
+ExchangeDriver::ExchangeDriver(const PartitionPlan& plan, PeerLinks& links, unsigned threads,
                                VirtualTime start)
     : plan_(plan),
-      mesh_(carrier, plan.self, plan.placement.partitions),
-      exchange_(mesh_),
+      mesh_(links.mesh),
+      exchange_(links.exchange),
+      letters_(links.letters),
       boundary_(mesh_, exchange_, plan.layout, plan.placement, plan.is_causal(), threads),
       bodies_(mesh_, plan.topology, plan.placement, plan.skew_bound, threads) {
   const uint32_t partitions = plan.placement.partitions;
@@ -20,7 +21,8 @@ ExchangeDriver::ExchangeDriver(const PartitionPlan& plan, transport::Carrier& ca
     std::iota(peers.begin(), peers.end(), 0);
     std::erase(peers, plan.self);
   }
-  carrier.connect(peers);
+  mesh_.carrier().connect(peers);
+  if (!exchange_.shape_name().empty()) return;  // it goes on after a shift
   exchange_.use(
       window::make_schedule(window::candidate_shapes(partitions, 0).front(), plan.self, partitions));
 }
@@ -29,7 +31,7 @@ window::Share ExchangeDriver::first_round(const window::Share& share) {
   exchange_.round();  // One that is still connecting reads frames, but has no routes to relay them by.
   exchange_.post(share, /*bodies_due=*/kNever);
   const window::Share total = exchange_.finish();
-  if (!plan_.alone()) {
+  if (!plan_.alone() && exchange_.shape_name().empty()) {
     const uint32_t row = placement::grid_row(plan_.topology, plan_.placement.partitions);
     const std::vector<window::Shape> shapes = window::candidate_shapes(plan_.placement.partitions, row);
     const auto kept = std::ranges::find(shapes, kept_shape_, &window::Shape::name);

@@ -11,10 +11,20 @@
 
 namespace slowlight {
 
+// What a partition keeps of its peers when its elements change.
+struct PeerLinks {
+  PeerLinks(transport::Carrier& carrier, PartitionId self, uint32_t partitions)
+      : mesh(carrier, self, partitions) {}
+
+  transport::Mesh mesh;
+  window::Exchange exchange{mesh};
+  window::Letters letters{mesh, exchange};
+};
+
 class ExchangeDriver {
  public:
   // Connects to the peers, with lanes for so many threads. The references outlive it.
-  ExchangeDriver(const PartitionPlan& plan, transport::Carrier& carrier, unsigned threads, VirtualTime start);
+  ExchangeDriver(const PartitionPlan& plan, PeerLinks& links, unsigned threads, VirtualTime start);
 
   // The engine sends through these two.
   bodies::RemoteBodies& bodies() { return bodies_; }
@@ -70,9 +80,9 @@ class ExchangeDriver {
   void read_bodies(Engine& engine, const std::function<void()>& meanwhile = {});
 
   const PartitionPlan& plan_;
-  transport::Mesh mesh_;
-  window::Exchange exchange_;
-  window::Letters letters_{mesh_, exchange_};
+  transport::Mesh& mesh_;
+  window::Exchange& exchange_;
+  window::Letters& letters_;
   window::Boundary boundary_;
   bodies::RemoteBodies bodies_;
   std::string kept_shape_;

@@ -1,6 +1,7 @@
 #include "sync/partition_run.hpp"
 
 #include "base/codec.hpp"
+#include "base/side_by_side.hpp"
 
 namespace slowlight {
 namespace {
@@ -30,25 +31,38 @@ SavedPartition::Bodies save_bodies(const bodies::RemoteBodies::Waiting& waiting,
 }  // namespace
 
 std::map<ElementId, Bytes> PartitionRun::save(PageStore& pages) {
-  auto bodies = driver_.gather_bodies();
-  std::vector<Bytes> chunks = engine_->save(plan_.elements, pages);
-  for (const HostId host : plan_.hosts) bodies.try_emplace(host);
-  hosts_->checkpoint(pages, [&](size_t i, Bytes image) {
-    const HostChunk chunk{
-        std::move(image), std::move(chunks[i]),
-        save_bodies(std::exchange(bodies.at(plan_.hosts[i]), {}), pages, plan_.elements[i])};
+  Bodies bodies = driver_->gather_bodies();
+  return save(plan_.elements, bodies, pages, /*with_images=*/true);
+}
+
+std::map<ElementId, Bytes> PartitionRun::save(std::span<const ElementId> elements, Bodies& bodies,
+                                              PageStore& pages, bool with_images) {
+  std::vector<Bytes> chunks = engine_->save(elements, pages);
+  std::vector<HostId> hosts;
+  for (const ElementId element : elements) {
+    if (element < plan_.topology.hosts()) bodies.try_emplace(hosts.emplace_back(host_of_element(element)));
+  }
+  const auto take = [&](size_t i, Bytes image) {
+    const HostChunk chunk{std::move(image), std::move(chunks[i]),
+                          save_bodies(std::exchange(bodies.at(hosts[i]), {}), pages, elements[i])};
     chunks[i] = encode(chunk);
     chunks[i].shrink_to_fit();
-  });
+  };
+  if (with_images) {
+    hosts_->checkpoint(hosts, pages, take);
+  } else {
+    side_by_side(
+        hosts.size(), [&](size_t i) { take(i, {}); }, engine_->threads());
+  }
   std::map<ElementId, Bytes> checkpoint;
-  for (size_t i = 0; i < chunks.size(); ++i) checkpoint.emplace(plan_.elements[i], std::move(chunks[i]));
+  for (size_t i = 0; i < chunks.size(); ++i) checkpoint.emplace(elements[i], std::move(chunks[i]));
   return checkpoint;
 }
 
 void PartitionRun::restore(const SavedPartition& saved) {
   for (const SavedPartition::Bodies& list : saved.bodies) {
     SavedBodies::Reader reader(list.bytes, *saved.pages);
-    for (const auto& [key, bytes] : list.keys) driver_.bodies().restore(key, reader.next(bytes));
+    for (const auto& [key, bytes] : list.keys) driver_->bodies().restore(key, reader.next(bytes));
   }
   for (size_t i = 0; i < saved.elements.size(); ++i)
     engine_->restore(plan_.elements[i], saved.elements[i], *saved.pages);

@@ -1,4 +1,4 @@
-// What a partition is: the network, and its own share of it. Immutable, and it needs no peer and no host.
+// What a partition is: the network, and its own share of it. It needs no peer and no host.
 #pragma once
 
 #include "experiment/experiment.hpp"
@@ -12,14 +12,20 @@ struct PartitionPlan {
   PartitionPlan(const Experiment& experiment, placement::Placement placed, PartitionId self)
       : experiment(experiment),
         self(self),
-        placement(std::move(placed)),
         topology(experiment.topology),
-        layout(experiment, topology, placement.cut),
-        skew_bound(alone() ? placement::settle_time(topology)
-                           : placement::skew_bound(experiment, topology, placement)),
-        elements(placement.elements_of(self)),
-        hosts(placement.hosts_of(self, topology.hosts())) {}
+        layout(experiment, topology, placed.cut) {
+    follow(std::move(placed));
+  }
   PartitionPlan(const PartitionPlan&) = delete;
+
+  // Only while nothing but the hosts is made from it. The cut stays.
+  void follow(placement::Placement placed) {
+    placement = std::move(placed);
+    skew_bound =
+        alone() ? placement::settle_time(topology) : placement::skew_bound(experiment, topology, placement);
+    elements = placement.elements_of(self);
+    hosts = placement.hosts_of(self, topology.hosts());
+  }
 
   bool alone() const { return placement.partitions == 1; }
   bool is_causal() const { return experiment.sync == SyncMode::kCausal; }
@@ -32,12 +38,12 @@ struct PartitionPlan {
 
   const Experiment& experiment;
   const PartitionId self;
-  const placement::Placement placement;
+  placement::Placement placement;
   const Topology topology;
   const Layout layout;
-  const Duration skew_bound;
-  const std::vector<ElementId> elements;  // of this partition, ascending, so its hosts come first
-  const std::vector<HostId> hosts;
+  Duration skew_bound{};
+  std::vector<ElementId> elements;  // of this partition, ascending, so its hosts come first
+  std::vector<HostId> hosts;
 };
 
 }  // namespace slowlight

@@ -18,24 +18,29 @@ PartitionRun::PartitionRun(const Experiment& experiment, transport::Carrier& car
       carrier_(carrier),
       times_(published_from(times, start)),
       start_(start),
-      driver_(plan_, carrier, threads, start) {}
+      lanes_(threads),
+      links_(carrier, self, plan_.placement.partitions),
+      driver_(std::in_place, plan_, links_, threads, start) {}
 
 void PartitionRun::begin(std::unique_ptr<supervisor::HostPool> pool, const SavedPartition& saved,
                          unsigned threads, bool pin_threads) {
   hosts_ = std::move(pool);
   if (pin_threads) carrier_.allow_spinning();
-  const bool is_strict = !plan_.alone() && !plan_.is_causal();
-  engine_ = std::make_unique<Engine>(
-      plan_.experiment, plan_.layout, *hosts_, driver_.bodies(),
-      EngineOptions{.owners = plan_.alone() ? Owners() : plan_.layout.with_rack_parts(plan_.placement.owners),
-                    .self = plan_.self,
-                    .threads = threads,
-                    .pin = pin_threads,
-                    .window_max = is_strict ? plan_.skew_bound : Duration::max(),
-                    .exporter = driver_.exporter()});
+  engine_options_ = {.self = plan_.self, .threads = threads, .pin = pin_threads};
+  start_engine(saved, start_);
+}
+
+void PartitionRun::start_engine(const SavedPartition& saved, VirtualTime start) {
+  EngineOptions options = engine_options_;
+  if (!plan_.alone()) options.owners = plan_.layout.with_rack_parts(plan_.placement.owners);
+  if (!plan_.alone() && !plan_.is_causal()) options.window_max = plan_.skew_bound;
+  options.exporter = driver_->exporter();
+  engine_ = std::make_unique<Engine>(plan_.experiment, plan_.layout, *hosts_, driver_->bodies(),
+                                     std::move(options));
   restore(saved);
-  windows_ = std::make_unique<WindowLoop>(plan_, carrier_, driver_, *engine_, *hosts_, times_, start_);
+  windows_ = std::make_unique<WindowLoop>(plan_, carrier_, *driver_, *engine_, *hosts_, times_, start);
   costs_ = std::make_unique<CostMeter>(plan_, carrier_, *engine_, *hosts_);
+  links_.exchange.take_awaited_s();  // they were no epoch's
 }
 
 void PartitionRun::close_epoch(EpochResult& result) {
@@ -59,12 +64,13 @@ void PartitionRun::close_epoch(EpochResult& result) {
   unchanged_hosts_.remove_from(result.segment);
 }
 
-EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages) {
+EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages, const Shift* shift) {
   EpochResult result;
   result.segment.start = windows_->synchronizer().epoch_end();
   const pacing::Pacer pacer(order, result.segment.start, costs_->epoch_start(), transport::WallClock::now());
   windows_->run_epoch(pacer, result);
-  if (order.checkpoint && windows_->synchronizer().ending() == Ending::kNone) windows_->join_switches();
+  if ((order.checkpoint || shift) && windows_->synchronizer().ending() == Ending::kNone)
+    windows_->join_switches();
   close_epoch(result);
   if (order.checkpoint && result.ending == Ending::kNone) {
     const auto start = transport::WallClock::now();
@@ -82,6 +88,12 @@ EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages) {
   result.costs.is_raised = order.dilation > plan_.experiment.dilation.value_or(0);
   result.costs.shape = exchange().shape_name();
   result.costs.parks_bodies = exchange().parks_bodies();
+  result.costs.awaited_s = links_.exchange.take_awaited_s();
+  if (const auto start = costs_->epoch_start();
+      shift && result.ending == Ending::kNone && shift_to(*shift, result.segment.end)) {
+    result.costs.move_s = std::max(to_seconds(costs_->epoch_start() - start), 1e-9);
+    result.costs.wall_s += result.costs.move_s;
+  }
   return result;
 }
 

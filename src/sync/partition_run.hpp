@@ -38,7 +38,7 @@ class PartitionRun {
   const PartitionPlan& plan() const { return plan_; }
 
   // Before begin(): the exchange's shape in the last incarnation, as its EpochCosts named it.
-  void keep_shape(std::string name, bool parks_bodies) { driver_.keep_shape(std::move(name), parks_bodies); }
+  void keep_shape(std::string name, bool parks_bodies) { driver_->keep_shape(std::move(name), parks_bodies); }
 
   // Takes hosts that were started from `saved.images`, and restores the rest. It then times the exchanges, so
   // it returns on all partitions at about the same time. A simulation may have fewer `threads` than lanes.
@@ -47,30 +47,50 @@ class PartitionRun {
 
   // ---- From then on.
 
-  // All partitions at once. `pages` is given if the order asks for a checkpoint.
-  EpochResult run_epoch(const EpochOrder& order, PageStore* pages = nullptr);
+  // A change of placement among the same partitions. Only the hosts that change hands are saved and started.
+  struct Shift {
+    placement::Placement placement;
+    std::function<const Traffic*()> traffic;  // called once it is certain: the flows of the hosts to come
+  };
+
+  // All partitions at once. `pages` is given if the order asks for a checkpoint. The `shift` follows the
+  // epoch, unless the run ends or some host cannot be saved. Its time is then in the costs.
+  EpochResult run_epoch(const EpochOrder& order, PageStore* pages = nullptr, const Shift* shift = nullptr);
 
   // Programs will get no SIGTERM at `stop`.
   void end_without_signal() { signals_at_stop_ = false; }
 
   supervisor::HostPool& hosts() { return *hosts_; }
-  const window::Exchange& exchange() const { return driver_.exchange(); }
+  const window::Exchange& exchange() const { return links_.exchange; }
   const FormKeeper* forms() const { return windows_->forms(); }
   uint64_t overlaps() const { return windows_->overlaps(); }
 
  private:
+  void start_engine(const SavedPartition& saved, VirtualTime start);
   void close_epoch(EpochResult& result);
 
   // The state between two epochs, as a chunk for each element, so that any placement can take it up. All
   // partitions save at once, which may throw NoCheckpoint. A round must follow.
   std::map<ElementId, Bytes> save(PageStore& pages);
+  using Bodies = std::map<HostId, bodies::RemoteBodies::Waiting>;
+  // Of some `elements`, ascending. Without `with_images`, the hosts themselves are left out.
+  std::map<ElementId, Bytes> save(std::span<const ElementId> elements, Bodies& bodies, PageStore& pages,
+                                  bool with_images);
   void restore(const SavedPartition& saved);
 
-  const PartitionPlan plan_;
+  // partition_shift.cpp. Both are for all partitions at once.
+  struct Luggage;
+  std::optional<Luggage> hand_over(const placement::Placement& next);
+  bool shift_to(const Shift& shift, VirtualTime now);
+
+  PartitionPlan plan_;
   transport::Carrier& carrier_;
   PublishedTimes& times_;
   const VirtualTime start_;
-  ExchangeDriver driver_;
+  const unsigned lanes_;
+  PeerLinks links_;
+  std::optional<ExchangeDriver> driver_;
+  EngineOptions engine_options_;
   std::unique_ptr<supervisor::HostPool> hosts_;
   std::unique_ptr<Engine> engine_;
   std::unique_ptr<WindowLoop> windows_;

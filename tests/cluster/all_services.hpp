@@ -18,7 +18,8 @@ struct OwnPool {
 // All services, doing nothing.
 class NoServices : public AllServices {
   Division divide(std::span<const MachineInfo>) override { return {}; }
-  std::optional<Division> redivide(VirtualTime, VirtualTime, std::span<const EpochCosts>, double) override {
+  placement::Balancer::Remedy review(VirtualTime, VirtualTime, std::span<const EpochCosts>,
+                                     const Prospects&) override {
     return {};
   }
   void note_costs(EpochNumber, VirtualTime, VirtualTime, std::span<const EpochCosts>) override {}

@@ -163,15 +163,17 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
 
   Bytes inputs_for_workers() override { return "less"; }
   Division divide(std::span<const MachineInfo> machines) override { return any_division(machines.size()); }
-  std::optional<Division> redivide(VirtualTime, VirtualTime, std::span<const EpochCosts> costs,
-                                   double) override {
-    return world_.one_in(25) ? std::optional(any_division(costs.size())) : std::nullopt;
+  placement::Balancer::Remedy review(VirtualTime, VirtualTime, std::span<const EpochCosts> costs,
+                                     const Prospects&) override {
+    placement::Balancer::Remedy remedy;
+    if (world_.one_in(8)) remedy.shares = any_division(costs.size()).placement;
+    // A differing rerun needs spares that have never worked.
+    if (!cluster_.reruns_differ && world_.one_in(cluster_.has_laggards ? 5 : 25))
+      remedy.laggard = {PartitionId(world_.random.below(costs.size())), costs.size() == 1 || world_.one_in(2),
+                        !cluster_.is_gentle_ && world_.one_in(2)};
+    return remedy;
   }
-  std::optional<PartitionId> find_laggard(VirtualTime, VirtualTime, std::span<const EpochCosts> costs, double,
-                                          const MachineInfo*) override {
-    if (!cluster_.has_laggards || !world_.one_in(5)) return std::nullopt;
-    return PartitionId(world_.random.below(costs.size()));
-  }
+  void on_shifted(const placement::Placement&) override { ++cluster_.report_.shifts; }
   Division any_division(uint32_t partitions) {
     placement::Placement placement{.partitions = partitions};
     while (placement.owners.size() < kToyElements)

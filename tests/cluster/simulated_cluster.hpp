@@ -36,6 +36,7 @@ struct SimulationReport {
   uint32_t handovers = 0;         // by workers that gave notice, and were dismissed in time
   uint32_t passed_over = 0;       // silent workers, before the timeout
   uint32_t resizes = 0;
+  uint32_t shifts = 0;
   uint32_t reliefs = 0;         // of a slow worker by a spare
   uint32_t retreats = 0;        // from a size that failed
   uint32_t waits_for_room = 0;  // of workers, that the coordinator has allowed

@@ -155,7 +155,7 @@ TEST(Simulation, so_does_a_run_whose_workers_are_given_notice_while_its_folder_i
 
 TEST(Simulation, so_does_a_run_whose_slow_workers_give_way_to_spares) {
   const auto [first, count] = seeds(150);
-  uint32_t reliefs = 0;
+  uint32_t reliefs = 0, shifts = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     SimulatedCluster cluster(seed, PlantedBug::kNone);
     cluster.has_laggards = true;
@@ -164,9 +164,10 @@ TEST(Simulation, so_does_a_run_whose_slow_workers_give_way_to_spares) {
     if (count == 1) fmt::print("{}", report.log);
     EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
     reliefs += report.reliefs;
+    shifts += report.shifts;
   }
-  fmt::print("{} workers gave way\n", reliefs);
-  EXPECT_TRUE(count < 150 || reliefs > count / 4);
+  fmt::print("{} workers gave way, and there were {} shifts\n", reliefs, shifts);
+  EXPECT_TRUE(count < 150 || (reliefs > count / 4 && shifts > count / 4));
 }
 
 TEST(Simulation, so_does_a_run_whose_output_disk_fills) {

@@ -27,8 +27,6 @@ struct Laws {
   double noise = 0;
   double least_dilation = 0;
   uint32_t fails_below = 0;
-  double straggling = 1;          // how many times as long the last machine takes
-  bool straggling_stays = false;  // since the cause is a host, and not its machine
   std::function<double(double)> load = [](double) { return 1; };  // by the share of the run that is done
   std::function<double(double)> growth = [](double) { return 1; };
 
@@ -53,26 +51,22 @@ Played play(const Laws& laws, uint32_t count, double virtual_s, bool chooses = t
   Sizer sizer(laws.least_dilation);
   Played played{.sizes = {count}};
   double budget_s = 0.25;
-  double straggling = laws.straggling;
   for (double done_s = 0; done_s < virtual_s; budget_s = std::min(2 * budget_s, 1.0)) {
     const uint32_t size = played.sizes.back();
     const double load = laws.load(done_s / virtual_s);
     const double noise = 1 + laws.noise * (static_cast<double>(random() % 2001) / 1000 - 1);
     const double compute = laws.compute(size) * load * noise;
-    const double critical = size > 1 ? compute * straggling : compute;
-    const double busy = critical + laws.waiting(size) * noise, dilation = std::max(busy, laws.least_dilation);
+    const double busy = compute + laws.waiting(size) * noise, dilation = std::max(busy, laws.least_dilation);
     const double length_s = std::min(budget_s / dilation, virtual_s * 1.000001 - done_s);
     const double memory_bytes = laws.memory_bytes * laws.growth(done_s / virtual_s) / size;
     EXPECT_TRUE(!chooses || memory_bytes < 32 * kGB);
     std::vector<EpochCosts> costs(size, {.wall_s = dilation * length_s,
                                          .compute_s = compute * length_s,
-                                         .critical_s = critical * length_s,
+                                         .critical_s = compute * length_s,
                                          .exchange_s = (busy - compute) * length_s,
                                          .pacing_s = (dilation - busy) * length_s,
                                          .packets = static_cast<uint64_t>(load * 1e9 * length_s / size),
                                          .memory_bytes = static_cast<uint64_t>(memory_bytes)});
-    costs.back().compute_s = critical * length_s;
-    costs.back().exchange_s = (busy - critical) * length_s;
     played.wall_s += dilation * length_s;
     done_s += length_s;
     const auto choice = sizer.observe(
@@ -81,7 +75,6 @@ Played play(const Laws& laws, uint32_t count, double virtual_s, bool chooses = t
     if (!choice || !chooses) continue;
     played.sizes.push_back(choice->size);
     played.wall_s += laws.move_s;
-    if (choice->straggler == size - 1 && !laws.straggling_stays) straggling = 1;
     if (choice->size < laws.fails_below) played.sizes.push_back(sizer.retreat().value());
     sizer.restart();
     budget_s = 0.125;
@@ -188,13 +181,6 @@ TEST(Sizer, moves_stay_few_under_a_load_that_wavers) {
                   .load = [](double done) { return std::fmod(done * 100, 1) < 0.5 ? 1 : 0.05; }};
   const Played played = play(laws, 16, 0.5);
   EXPECT_LT(played.sizes.size() * laws.move_s, 0.12 * played.wall_s);
-}
-
-TEST(Sizer, it_leaves_out_a_machine_that_holds_up_the_others_if_that_helps) {
-  Laws laws{.alone = 30'000, .exchange = 10, .straggling = 4};
-  EXPECT_EQ(play(laws, 16, 0.1).sizes, (std::vector<uint32_t>{16, 15}));
-  laws.straggling_stays = true;
-  EXPECT_LE(play(laws, 16, 0.1).sizes.size(), 3);
 }
 
 TEST(Sizer, it_keeps_the_machines_that_the_memory_needs) {

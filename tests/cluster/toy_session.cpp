@@ -200,6 +200,7 @@ void ToySession::go_on() {
   for (auto& message : reduction_.take_messages()) send(message.peer, std::move(message.notice));
   const auto total = reduction_.unfinished() > 0 ? reduction_.finish() : std::nullopt;
   if (!total) return;
+  if (std::exchange(is_shifting_, false)) return take_over(!total->has(window::Share::kCannotShift));
   for (const ToyToken& token : std::exchange(inbound_, {})) {
     require(token.time >= clock_ && token.time >= total->next, "a packet arrived in a partition's past");
     require(hashes_.contains(token.element()), "a packet went to the wrong partition");
@@ -247,15 +248,50 @@ void ToySession::finish_epoch() {
                     .exchange_s = world_.now().count() % 2 == 0 ? 0.0 : 0.2};
   for (const auto& [id, hash] : hashes_) {
     segment.hosts.push_back({.host = id, .digest = hash});
-    Element element{.hash = hash, .flip_shows_at = flip_shows_at_};
-    std::ranges::copy_if(tokens_, std::back_inserter(element.tokens),
-                         [id = id](auto& token) { return token.element() == id; });
+    Element element = element_at(id);
     if (!order_.checkpoint || result_->ending != Ending::kNone) continue;
     PageStore::Writer writer(*pages_, id);
     for (const Bytes& page : memory_of(id, hash, segment.end)) writer.put(page, element.memory);
     writer.flush();
     result_->checkpoint[id] = encode(element);
   }
+  if (shift_ && result_->ending == Ending::kNone) return later(world_.lag(100ms), [this] { hand_over(); });
+  std::exchange(done_, {})(nullptr);
+}
+
+ToySession::Element ToySession::element_at(ElementId id) const {
+  Element element{.hash = hashes_.at(id), .flip_shows_at = flip_shows_at_};
+  std::ranges::copy_if(tokens_, std::back_inserter(element.tokens),
+                       [id](auto& token) { return token.element() == id; });
+  return element;
+}
+
+// Now and then a host cannot be saved.
+void ToySession::hand_over() {
+  for (const auto& [id, hash] : hashes_) {
+    if (const PartitionId heir = shift_->owners[id]; heir != self_) {
+      send(heir, std::pair(id, element_at(id)));
+      reduction_.sent_data(schedule_, heir);
+    }
+  }
+  is_shifting_ = true;
+  post({.flags = world_.one_in(20) ? uint32_t{window::Share::kCannotShift} : 0U});
+}
+
+void ToySession::take_over(bool is_certain) {
+  if (is_certain) {
+    briefing_.placement = *shift_;
+    for (const auto& [id, element] : luggage_) {
+      hashes_[id] = element.hash;
+      flip_shows_at_ = std::min(flip_shows_at_, element.flip_shows_at);
+      tokens_.insert(element.tokens.begin(), element.tokens.end());
+    }
+    std::erase_if(hashes_, [this](const auto& each) { return shift_->owners[each.first] != self_; });
+    std::erase_if(tokens_, [this](const ToyToken& token) { return !hashes_.contains(token.element()); });
+    result_->costs.move_s = 0.1;
+  }
+  luggage_.clear();
+  shift_.reset();
   std::exchange(done_, {})(nullptr);
 }
 
@@ -292,6 +328,7 @@ void ToySession::send(PartitionId peer, Frame frame) {
 void ToySession::receive(const Frame& frame) {
   ++frames_;
   if (const auto* token = std::get_if<ToyToken>(&frame)) return inbound_.push_back(*token);
+  if (const auto* element = std::get_if<Luggage>(&frame)) return void(luggage_.insert(*element));
   reduction_.receive(std::get<window::Notice>(frame));
   go_on();
 }

@@ -89,6 +89,7 @@ class ToySession final : public Session {
   void run_epoch(const EpochOrder& order, PageStore* pages, std::shared_ptr<EpochResult> result,
                  Done done) override;
   NetworkExtent extent() const override { return {kToyElements, kToyElements, 1}; }
+  void expect_shift(placement::Placement placement) override { shift_ = std::move(placement); }
   void on_answer(message::FileAnswer answer) override;
   std::pair<Activity, uint64_t> activity() const override;
   double take_cpu_seconds() override { return 0; }
@@ -97,7 +98,6 @@ class ToySession final : public Session {
   std::unique_ptr<ReadableDisk> reach_coordinator() override;
 
  private:
-  using Frame = std::variant<ToyToken, window::Notice>;
   struct Element {
     uint64_t hash = 0;
     std::vector<ToyToken> tokens;
@@ -105,6 +105,8 @@ class ToySession final : public Session {
     VirtualTime flip_shows_at = kNever;
     void serialize(auto& archive) { archive(hash, tokens, memory, flip_shows_at); }
   };
+  using Luggage = std::pair<ElementId, Element>;
+  using Frame = std::variant<ToyToken, window::Notice, Luggage>;
 
   void later(WallDuration delay, std::function<void()> action);
   void want_file(uint64_t number);
@@ -113,6 +115,9 @@ class ToySession final : public Session {
   void post(window::Share share);
   void go_on();
   void finish_epoch();
+  Element element_at(ElementId id) const;
+  void hand_over();
+  void take_over(bool is_certain);
   void spoil_if_due(Segment& segment);
   void send(PartitionId peer, Frame frame);
   ToySession* find(PartitionId peer) const;
@@ -140,6 +145,10 @@ class ToySession final : public Session {
   VirtualTime flip_shows_at_ = kNever;  // until then it lies unseen, also in checkpoints
   uint64_t frames_ = 0;
   std::set<uint64_t> files_;  // that it has fetched
+
+  std::optional<placement::Placement> shift_;
+  bool is_shifting_ = false;
+  std::map<ElementId, Element> luggage_;
 
   Done done_;  // of the call under way
   bool has_started_ = false;

@@ -11,7 +11,10 @@ class PacketsOnlyPool : public supervisor::HostPool {
   std::optional<supervisor::HostFailure> failure() const override { return std::nullopt; }
   void finish(VirtualTime /*end*/) override {}
   void close_epoch(Segment& /*segment*/) override {}
-  void checkpoint(PageStore& /*pages*/, const TakeImage& /*take*/) override {}
+  void checkpoint(std::span<const HostId> hosts, PageStore& /*pages*/, const TakeImage& take) override {
+    for (size_t i = 0; i < hosts.size(); ++i) take(i, {});
+  }
+  void change_hosts(std::span<const HostId>, std::span<const Bytes>, PageReader&, const Traffic*) override {}
   double cpu_seconds() const override { return 0; }
 };
 

@@ -5,47 +5,14 @@
 #include <set>
 
 #include "base/random.hpp"
-#include "experiment/experiment.hpp"
-#include "placement/rebalancer.hpp"
+#include "placement/network.hpp"
 
 namespace slowlight::placement {
 namespace {
 
-using testing::AllOf;
-using testing::ElementsAre;
-using testing::Ge;
-using testing::IsEmpty;
-using testing::Le;
-using testing::SizeIs;
-
-constexpr std::string_view kReference =
-    "fat_tree: {pods: 16, racks_per_pod: 16, hosts_per_rack: 16, rack_uplinks: 16, pod_uplinks: 256}";
-constexpr std::string_view kSmall =
-    "fat_tree: {pods: 4, racks_per_pod: 4, hosts_per_rack: 4, rack_uplinks: 4, pod_uplinks: 16}";
-
-struct Network {
-  explicit Network(std::string_view shape, std::string_view latency = "2us", std::string_view hosts = "all")
-      : experiment(parse_experiment(fmt::format("stop: 1s\ntopology: {{{}, rate: 100Gbps, latency: "
-                                                "{}}}\nprograms: [{{hosts: {}, run: [/bin/true]}}]",
-                                                shape, latency, hosts),
-                                    "/test.yaml")) {}
-
-  Placement on(size_t partitions) const { return place(layout, std::vector<double>(partitions, 1), loads); }
-
-  size_t neighbours_max(const Placement& placement) const {
-    std::vector<std::set<PartitionId>> sources(placement.partitions);
-    for (ElementId id = 0; id < placement.owners.size(); ++id) {
-      for (const Input& input : layout.inputs_of(id))
-        sources[placement.owners[id]].insert(placement.owners[input.from]);
-    }
-    return std::ranges::max(sources, {}, &std::set<PartitionId>::size).size() - 1;
-  }
-
-  Experiment experiment;
-  Topology topology{experiment.topology};
-  Layout layout{experiment, topology};
-  std::vector<double> loads = expected_loads(experiment, layout);
-};
+using testbed::kReference;
+using testbed::kSmall;
+using testbed::Network;
 
 TEST(Placement, the_reference_is_spread_evenly_over_any_number_of_machines) {
   const Network network(kReference);
@@ -213,123 +180,6 @@ TEST(Placement, relief_never_shortens_the_window) {
     EXPECT_EQ(relieve(network.layout, before, std::array{1.0, 1.0}, network.loads).lookahead,
               before.lookahead);
   }
-}
-
-// The reference on 16 machines, in epochs of about a second. A move costs 3 s.
-struct Imagined {
-  // Runs `epochs`, and says in which of them elements moved.
-  std::vector<int> run(int epochs, double left_s = 1000) {
-    std::vector<int> moves;
-    for (int epoch = 0; epoch < epochs; ++epoch) {
-      if (auto better = rebalancer.observe(costs(), {3, left_s})) {
-        placement = *better;
-        moves.push_back(epoch);
-      }
-    }
-    return moves;
-  }
-
-  std::vector<EpochCosts> costs() const {
-    std::vector<EpochCosts> costs(placement.partitions);
-    for (ElementId id = 0; id < loads.size(); ++id) {
-      EpochCosts& owner = costs[placement.owners[id]];
-      owner.compute_s += owner.element_s.emplace_back(loads[id] / 1000 * slowness[placement.owners[id]]);
-      owner.packets += 1000 * (heat_is_packets ? loads : network.loads)[id];
-    }
-    const double critical_s = scatter * std::ranges::max(costs, {}, &EpochCosts::compute_s).compute_s;
-    for (EpochCosts& part : costs) part.wall_s = (part.critical_s = critical_s) + exchange_s;
-    return costs;
-  }
-
-  void heat_pod(uint32_t pod, double load) {
-    loads = network.loads;
-    std::fill_n(loads.begin() + 256L * pod, 256, load);
-  }
-
-  const Network network{kReference};
-  Placement placement = network.on(16);
-  Rebalancer rebalancer{network.layout, placement, std::vector<double>(16, 1), network.loads};
-  std::vector<double> loads = network.loads;
-  std::vector<double> slowness = std::vector<double>(16, 1);
-  bool heat_is_packets = true;  // or else costly programs
-  double exchange_s = 0;
-  double scatter = 1;  // each window's slowest, over the highest mean
-};
-
-TEST(Rebalancer, moves_a_lasting_hot_spot_once_and_only_when_that_pays) {
-  Imagined run;
-  EXPECT_THAT(run.run(20), IsEmpty());
-  run.heat_pod(0, 4);
-  EXPECT_THAT(run.run(40), ElementsAre(Ge(3)));
-  EXPECT_LE(run.placement.imbalance(std::vector<double>(16, 1), run.loads), 1.15);
-}
-
-TEST(Rebalancer, one_move_evens_out_machines_that_are_slower_than_was_thought) {
-  Imagined run;
-  for (const size_t slow : {2, 3, 9, 15}) run.slowness[slow] = 2;
-  const double before_s = run.costs()[0].wall_s;
-  EXPECT_THAT(run.run(25), SizeIs(1));
-  EXPECT_LE(run.costs()[0].wall_s, 0.61 * before_s);
-}
-
-TEST(Rebalancer, one_move_nearly_empties_a_machine_that_is_far_slower) {
-  Imagined run;
-  run.slowness[7] = 30;
-  EXPECT_THAT(run.run(25), SizeIs(1));
-  EXPECT_LE(run.costs()[0].wall_s, 1.2 * Imagined().costs()[0].wall_s);
-}
-
-TEST(Rebalancer, costly_programs_that_pass_for_a_slow_machine_are_spread_all_the_same) {
-  Imagined run{.heat_is_packets = false};
-  run.heat_pod(3, 8);
-  EXPECT_THAT(run.run(100), SizeIs(Le(2U)));
-  EXPECT_LE(run.placement.imbalance(std::vector<double>(16, 1), run.loads), 1.2);
-}
-
-TEST(Rebalancer, finds_the_lasting_part_of_speeds_that_drift) {
-  Imagined run{.scatter = 1.1};
-  Random random(1);
-  size_t moves = 0;
-  for (int spell = 0; spell < 50; ++spell) {
-    for (double& slowness : run.slowness) slowness = 2 + random.below(100) / 100.0;
-    run.slowness[5] *= 1.5;
-    moves += run.run(4).size();
-  }
-  EXPECT_THAT(moves, AllOf(Ge(1U), Le(2U)));
-  EXPECT_LE(run.placement.hosts_of(5, 4096).size(), 192U);
-}
-
-TEST(Rebalancer, a_stall_moves_nothing) {
-  Imagined run;
-  run.run(5);
-  run.heat_pod(0, 100);
-  EXPECT_THAT(run.run(1), IsEmpty());
-  run.heat_pod(0, 1);
-  EXPECT_THAT(run.run(20), IsEmpty());
-}
-
-TEST(Rebalancer, an_imbalance_that_exchanges_or_chance_dwarf_moves_nothing) {
-  Imagined slow_network{.exchange_s = 100}, noisy{.scatter = 2};
-  slow_network.heat_pod(0, 4);
-  noisy.heat_pod(0, 1.8);
-  EXPECT_THAT(slow_network.run(50), IsEmpty());
-  EXPECT_THAT(noisy.run(50), IsEmpty());
-}
-
-TEST(Rebalancer, nothing_moves_near_the_end_of_a_run) {
-  Imagined run;
-  run.heat_pod(0, 4);
-  EXPECT_THAT(run.run(40, 5), IsEmpty());
-}
-
-TEST(Rebalancer, a_hot_spot_that_keeps_shifting_is_soon_left_alone) {
-  Imagined run;
-  size_t moves = 0;
-  for (uint32_t phase = 0; phase < 12; ++phase) {
-    run.heat_pod(phase, 4);
-    moves += run.run(8).size();
-  }
-  EXPECT_LE(moves, 1U);
 }
 
 }  // namespace

@@ -103,7 +103,8 @@ void Rig::run() {
 
 std::vector<Bytes> Rig::checkpoint() {
   std::vector<Bytes> images(hosts_.size());
-  pool_->checkpoint(page_store_, [&](size_t index, Bytes image) { images[index] = std::move(image); });
+  pool_->checkpoint(hosts_, page_store_,
+                    [&](size_t index, Bytes image) { images[index] = std::move(image); });
   page_store_.end_checkpoint();
   return images;
 }

@@ -38,12 +38,12 @@ TEST(PartitionRun, every_schedule_of_a_random_network_keeps_the_promises) {
   for (uint64_t seed = 0; seed < seeds_or(10); ++seed)
     seen.merge(expect_promises_kept(random_scenario(seed, Features::kAll), seed, 1));
   EXPECT_THAT(seen, testing::IsSupersetOf({"alone", "one step", "several steps", "restore", "loss",
-                                           "reordering", "pause", "lost datagrams"}));
+                                           "reordering", "pause", "lost datagrams", "shift"}));
 }
 
 TEST(PartitionRun, every_schedule_of_a_flood_keeps_the_promises) {
   EXPECT_THAT(expect_promises_kept(flood(), 0, seeds_or(20)),
-              testing::IsSupersetOf({"parking", "no parking", "restore", "full connection"}));
+              testing::IsSupersetOf({"parking", "no parking", "restore", "full connection", "shift"}));
 }
 
 TEST(PartitionRun, so_does_every_schedule_of_repeated_payloads_that_take_turns_in_their_places) {

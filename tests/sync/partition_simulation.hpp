@@ -22,15 +22,12 @@ using Bug = SimulatedNetwork::Bug;
 // The toy hosts outlive it, so their images can be empty.
 class Pool : public ToyPool {
  public:
-  Pool(std::vector<ToyHost>& hosts, size_t own) : ToyPool(hosts), own_(own) {}
+  using ToyPool::ToyPool;
 
   supervisor::HostsStatus status() const override { return {.programs_alive = 1}; }
-  void checkpoint(PageStore& /*pages*/, const TakeImage& take) override {
-    for (size_t i = 0; i < own_; ++i) take(i, {});
+  void change_hosts(std::span<const HostId>, std::span<const Bytes>, PageReader&, const Traffic*) override {
+    if (bodies_held() > 0) throw BrokenPromise("a shift has left bodies in the pools");
   }
-
- private:
-  size_t own_;
 };
 
 struct Outcome {
@@ -44,6 +41,7 @@ class Simulation {
  public:
   Simulation(const Scenario& scenario, uint64_t seed, Bug bug)
       : random_(seed),
+        shifts_(mix(seed, 1)),
         experiment_(with_any_sync(scenario.experiment)),
         layout_(experiment_, scenario.topology),
         hosts_(scenario.make_hosts()),
@@ -64,11 +62,10 @@ class Simulation {
 
   // Every element anywhere, so that descriptors cross many boundaries. Short links stay whole, to save
   // windows.
-  placement::Placement place() {
-    placement::Placement placement{
-        static_cast<uint32_t>(random_.below(4) == 0 ? 8 + random_.below(2) : 1 + random_.below(4))};
+  placement::Placement place(uint32_t partitions, Random& random) const {
+    placement::Placement placement{partitions};
     for (size_t i = 0; i < layout_.elements().size(); ++i)
-      placement.owners.emplace_back(random_.below(placement.partitions));
+      placement.owners.emplace_back(random.below(placement.partitions));
     if (placement.partitions == 1) return placement;
     for (bool moved = true; std::exchange(moved, false);) {
       placement.lookahead = placement::settle_time(layout_.topology());
@@ -84,10 +81,6 @@ class Simulation {
       }
     }
     placement.stride = 2 * placement.lookahead.value();  // so that switches are split wherever they lie
-    if (layout_.can_be_cut_by_planes() && random_.below(2) == 0) {
-      placement.cut = Cut::kPlanes;
-      outcome_.seen.insert("planes");
-    }
     return placement;
   }
 
@@ -103,14 +96,19 @@ class Simulation {
 
   // From the last checkpoint to a later one, or to the end.
   void run_incarnation() {
-    const placement::Placement placement = place();
+    placement::Placement placement =
+        place(random_.below(4) == 0 ? 8 + random_.below(2) : 1 + random_.below(4), random_);
+    if (placement.partitions > 1 && layout_.can_be_cut_by_planes() && random_.below(2) == 0) {
+      placement.cut = Cut::kPlanes;
+      outcome_.seen.insert("planes");
+    }
     SimulatedNetwork network(placement.partitions, random_.next(), bug_);
     std::vector<PublishedTimes> times(placement.partitions);
     std::vector<std::optional<PartitionRun>> runs(placement.partitions);
     std::vector<PageStore*> stores(placement.partitions);
     for (PageStore*& store : stores) store = &pages_.new_store();
     for (PublishedTimes& each : times) each.clock_ns = each.next_ns = to_ns(now_);
-    const Duration bound = placement::skew_bound(experiment_, layout_.topology(), placement);
+    Duration bound = placement::skew_bound(experiment_, layout_.topology(), placement);
     const std::string kept_shape =
         checkpoint_.empty() ? "" : window::candidate_shapes(placement.partitions, 0).front().name();
     const bool kept_parking = placement.partitions % 2 == 0;
@@ -125,7 +123,7 @@ class Simulation {
                                                  : decode_partition(run.plan(), checkpoint_, pages_.reader);
           run.keep_shape(kept_shape, kept_parking);
           // Only one thread can have the turn, but it uses the lanes as several would.
-          run.begin(std::make_unique<Pool>(hosts_, run.plan().hosts.size()), saved, 1, false);
+          run.begin(std::make_unique<Pool>(hosts_), saved, 1, false);
         },
         check);
     if (!kept_shape.empty() && !runs[0]->plan().alone()) {
@@ -140,7 +138,20 @@ class Simulation {
     do {
       const EpochOrder order = next_order();
       std::vector<EpochResult> results(runs.size());
-      network.run([&](PartitionId id) { results[id] = runs[id]->run_epoch(order, stores[id]); }, check);
+      std::optional<PartitionRun::Shift> shift;
+      if (placement.partitions > 1 && shifts_.below(3) == 0)
+        shift = {place(placement.partitions, shifts_), [] { return nullptr; }};
+      if (shift) shift->placement.cut = placement.cut;
+      network.run(
+          [&](PartitionId id) {
+            results[id] = runs[id]->run_epoch(order, stores[id], shift ? &*shift : nullptr);
+          },
+          check);
+      if (shift && results[0].ending == Ending::kNone) {
+        for (const auto& run : runs) EXPECT_EQ(run->plan().placement.owners, shift->placement.owners);
+        bound = runs[0]->plan().skew_bound;
+        outcome_.seen.insert("shift");
+      }
       // The next incarnation gets them from here.
       EXPECT_EQ(results[0].costs.shape, runs[0]->exchange().shape_name());
       EXPECT_EQ(results[0].costs.parks_bodies, runs[0]->exchange().parks_bodies());
@@ -187,7 +198,7 @@ class Simulation {
     if (record.full_connections > 0) outcome_.seen.insert("full connection");
   }
 
-  Random random_;
+  Random random_, shifts_;
   Experiment experiment_;
   Layout layout_;
   std::vector<ToyHost> hosts_;

@@ -66,6 +66,13 @@ void Assignment::give_out(Incarnation incarnation, Division division,
   given_out_ = clock_.now();
 }
 
+void Assignment::on_shifted(placement::Placement placement) {
+  CHECK(placement.partitions == division_.placement.partitions &&
+        placement.lookahead == division_.placement.lookahead);
+  division_.placement = std::move(placement);
+  sealed_briefing_ = seal(encode(brief()));
+}
+
 bool Assignment::on_ready() {
   CHECK(unready_ > 0);
   if (--unready_ > 0) return false;

@@ -24,6 +24,9 @@ class Assignment {
   // From time zero, without a checkpoint.
   void give_out(Incarnation incarnation, Division division, std::optional<Checkpoints::Restore> checkpoint);
 
+  // The workers have changed to it, which has the same window.
+  void on_shifted(placement::Placement placement);
+
   const Bytes& sealed_briefing() const { return sealed_briefing_; }
 
   // Returns whether that worker was the last.

@@ -71,6 +71,14 @@ pacing::Holdup Committer::holdup() const {
   return {jobs_.empty() ? pacing::Holdup::kResults : jobs_.front()};
 }
 
+std::optional<PartitionId> Committer::sole_holdup() const {
+  const pacing::Holdup late = holdup();
+  if (late.kind != pacing::Holdup::kWorkerDisk) return std::nullopt;
+  const Epoch& epoch = *epochs_.front();
+  return epoch.missing + epoch.keepers_left.size() == 1 && partitions_ > 1 ? std::optional(late.partition)
+                                                                           : std::nullopt;
+}
+
 void Committer::abandon() {
   incarnation_ = {};
   epochs_.clear();

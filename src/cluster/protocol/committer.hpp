@@ -97,6 +97,8 @@ class Committer {
 
   // What the earliest of them is waiting for.
   pacing::Holdup holdup() const;
+  // The worker that it waits for, if that is the only one.
+  std::optional<PartitionId> sole_holdup() const;
 
   // For the latest epoch.
   void on_report(Report report);

@@ -137,6 +137,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void renew_copies(const std::optional<CheckpointId>& checkpoint);
   void on_ready();
   void go_on();
+  void leave_behind(WorkerId worker);
   void on_settled(bool replay, const std::optional<Checkpoint>& checkpoint) override;
   void pass_on(const Manifest& manifest, std::span<const Bytes> segments,
                std::function<void()> held) override {
@@ -176,12 +177,12 @@ class Coordinator final : public Borrower, private Committer::Listener {
   Checkpoints checkpoints_{history(), settings_.policy.checkpoint_interval};
   Gathering gathering_{{history().run.id, settings_.status_secret}, settings_.policy, pool_, workers_};
   Assignment assignment_{history(), workers_, services_.inputs, executor_, sender()};
-  MovePlanner moves_{
-      {settings_.workers, settings_.likely_left, settings_.dilation, settings_.policy.rebalance},
-      workers_,
-      checkpoints_,
-      services_.partitioner,
-      services_.log};
+  MovePlanner moves_{{settings_.workers, settings_.likely_left, settings_.dilation,
+                      settings_.policy.rebalance, settings_.borrows},
+                     workers_,
+                     checkpoints_,
+                     services_.partitioner,
+                     services_.log};
   EpochDriver epochs_{settings_.policy.epoch,
                       settings_.dilation,
                       {assignment_, workers_, committer_, checkpoints_, moves_, services_, executor_},

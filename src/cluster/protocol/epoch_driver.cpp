@@ -15,6 +15,12 @@ constexpr WallDuration kBudgetOfOldSize = 50ms;   // for the epoch that ends in 
 // to that length, and running it once, takes about as long.
 constexpr double kFullEpochsOfShortOnes = 3;
 
+// Where shares follow the machines' speeds, the first epoch of a placement gets this part of the budget.
+constexpr int kFirstEpochsPerFull = 4;
+
+// A choked machine is left without a checkpoint only if the last one lies no further back.
+constexpr double kReplaySecondsMax = 30;
+
 // A disk that holds up one epoch for this long is named on the terminal too.
 constexpr double kSlowDiskSeconds = 0.5;
 
@@ -26,11 +32,13 @@ void EpochDriver::on_assigned() {
   reached_ = run_.assignment.start();
   is_over_ = false;
   holdups_.clear();
+  awaited_s_.clear();
   awaited_ = 0;
 }
 
 void EpochDriver::on_ready() {
   if (run_.moves.chooses_size()) budget_ = std::min(budget_, kBudgetOfNewSize);
+  if (run_.moves.is_watchful()) budget_ = std::min(budget_, full_budget_ / kFirstEpochsPerFull);
 }
 
 void EpochDriver::on_recovery() {
@@ -46,7 +54,9 @@ void EpochDriver::hurry_move() {
 
 void EpochDriver::tick(WallDuration elapsed) {
   run_.checkpoints.tick(elapsed);
-  if (awaited_ == 0 && run_.committer.is_busy()) holdups_[run_.committer.holdup()] += to_seconds(elapsed);
+  if (awaited_ > 0 || !run_.committer.is_busy()) return;
+  holdups_[run_.committer.holdup()] += to_seconds(elapsed);
+  if (const auto late = run_.committer.sole_holdup()) awaited_s_[*late] += to_seconds(elapsed);
 }
 
 double EpochDriver::replay_s_until(EpochNumber epoch) const {
@@ -54,6 +64,15 @@ double EpochDriver::replay_s_until(EpochNumber epoch) const {
   for (EpochNumber each = next_epoch_; each < epoch; ++each)
     wall_s += run_.committer.history().epochs[each].timing.wall_s;
   return wall_s;
+}
+
+bool EpochDriver::is_replay_short() const {
+  const auto& epochs = run_.committer.history().epochs;
+  double wall_s = 0;
+  for (size_t each = run_.checkpoints.newest().value_or(CheckpointId{}).epoch; each < epochs.size(); ++each) {
+    if ((wall_s += epochs[each].timing.wall_s) > kReplaySecondsMax) return false;
+  }
+  return true;
 }
 
 bool EpochDriver::has_committed_full_length() const {
@@ -82,6 +101,7 @@ void EpochDriver::order() {
   const bool is_due = run_.moves.on_order() || run_.checkpoints.is_due();
   ends_in_checkpoint_ = run.order.checkpoint =
       is_due || run_.checkpoints.is_prudent(likely_s, run.epoch + 1 == replay_until_);
+  run.shift = run_.moves.shift();
   run.order.checkpoint_s = run_.checkpoints.cost_s();
   run.base = run_.checkpoints.newest();
   run.has_one_disk = ends_in_checkpoint_ && run_.workers.one_for_each_disk().size() == 1;
@@ -114,7 +134,10 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
     }
     pause_s = std::max(pause_s, finished->costs.checkpoint_s);
     costs.push_back(std::move(finished->costs));
+    costs.back().awaited_s.resize(finished_.size());
+    for (const auto& [late, seconds] : awaited_s_) costs.back().awaited_s[late] += seconds;
   }
+  awaited_s_.clear();
   const pacing::Diagnosis diagnosis = pacing::diagnose(costs, holdups_);
   name_slow_disk(diagnosis);
   holdups_.clear();
@@ -129,13 +152,17 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
                    recoveries};
 
   run_.checkpoints.add_work(report.timing.wall_s, costs, run_.workers.assigned_machines());
-  run_.moves.on_epoch(report.timing, !is_in_new_work(), run_.clock.now());
+  auto shifted = run_.moves.on_epoch(report.timing, costs, !is_in_new_work(), run_.clock.now());
   is_over_ = report.ending != Ending::kNone;
   if (ends_in_checkpoint_ && !is_over_) {
     run_.checkpoints.note_pause(pause_s);
     report.checkpoint = {{next_epoch_, run_.assignment.incarnation()}, division.placement.owners};
   }
   if (is_in_new_work()) learn_from(report.end, costs);
+  if (shifted) {
+    run_.assignment.on_shifted(std::move(*shifted));
+    budget_ = std::max(budget_, full_budget_ / kFirstEpochsPerFull);
+  }
   reached_ = report.end;
   run_.committer.on_report(std::move(report));
 }
@@ -145,7 +172,7 @@ void EpochDriver::learn_from(VirtualTime end, std::span<const EpochCosts> costs)
   if (const auto advice = run_.services.partitioner.advise(costs)) run_.services.log.notify(*advice);
   if (is_over_) return;
   dilation_.observe(end - reached_, costs);
-  if (run_.moves.plan(reached_, end, costs, run_.assignment.restore_s()))
+  if (run_.moves.plan(reached_, end, costs, {run_.assignment.restore_s(), is_replay_short()}))
     budget_ = std::min(budget_, kBudgetOfOldSize);
 }
 

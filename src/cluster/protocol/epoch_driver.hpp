@@ -12,7 +12,7 @@ class EpochDriver {
  public:
   // All of these outlive it.
   struct Parts {
-    const Assignment& assignment;
+    Assignment& assignment;
     const RunWorkers& workers;
     Committer& committer;
     Checkpoints& checkpoints;
@@ -52,6 +52,7 @@ class EpochDriver {
 
  private:
   void name_slow_disk(const pacing::Diagnosis& diagnosis);
+  bool is_replay_short() const;
   void learn_from(VirtualTime end, std::span<const EpochCosts> costs);
 
   Parts run_;
@@ -69,7 +70,8 @@ class EpochDriver {
   EpochNumber next_epoch_ = 0;  // to be ordered
   VirtualTime reached_;
   bool is_over_ = false;
-  pacing::Holdups holdups_;  // since the last epoch finished
+  pacing::Holdups holdups_;                  // since the last epoch finished
+  std::map<PartitionId, double> awaited_s_;  // likewise: for one worker's records alone
 
   // The epoch under way.
   size_t awaited_ = 0;

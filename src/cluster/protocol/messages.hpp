@@ -138,10 +138,11 @@ struct Assign {
 struct RunEpoch {
   EpochNumber epoch = 0;
   EpochOrder order;
-  bool replay = false;               // it is committed already: its segment is only compared
-  std::optional<CheckpointId> base;  // the newest whole checkpoint, which is kept until the next is
-  bool has_one_disk = false;         // the run's workers, if the epoch ends in a checkpoint
-  void serialize(auto& archive) { archive(epoch, order, replay, base, has_one_disk); }
+  bool replay = false;                        // it is committed already: its segment is only compared
+  std::optional<CheckpointId> base;           // the newest whole checkpoint, which is kept until the next is
+  bool has_one_disk = false;                  // the run's workers, if the epoch ends in a checkpoint
+  std::optional<placement::Placement> shift;  // to change to afterwards, among the same workers
+  void serialize(auto& archive) { archive(epoch, order, replay, base, has_one_disk, shift); }
 };
 
 // Store this, and the files that it pins.

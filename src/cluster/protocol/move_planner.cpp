@@ -1,6 +1,7 @@
 #include "cluster/protocol/move_planner.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace slowlight {
 namespace {
@@ -9,6 +10,13 @@ namespace {
 constexpr double kMoveSecondsMin = 1;
 // A machine that was too small must have this much to spare, since a run's memory varies with its size.
 constexpr double kMemoryToReturn = 1.25;
+// Until a shift has been timed: how much of a worker's memory one thread deals with in a second.
+constexpr double kShiftBytesPerSecond = 2e9;
+// What one costs besides, in cold caches and short epochs.
+constexpr double kShiftSecondsMin = 0.1;
+// A machine that has given way gets no work for so many times a move's cost, and four times as long each
+// time.
+constexpr double kRestMoves = 40;
 
 }  // namespace
 
@@ -22,6 +30,30 @@ MovePlanner::MovePlanner(Settings settings, RunWorkers& workers, const Checkpoin
   if (settings_.likely_left) sizer_.emplace(settings_.dilation.value_or(0));
 }
 
+bool MovePlanner::is_resting(WorkerId worker) const {
+  return rests_.contains(worker) && workers_.members().at(worker).is_shunned;
+}
+
+uint32_t MovePlanner::workers_wanted() const {
+  const auto is_out = [this](const auto& rest) {
+    return workers_.members().contains(rest.first) && is_resting(rest.first);
+  };
+  const uint32_t resting = settings_.may_leave_idle ? std::ranges::count_if(rests_, is_out) : 0;
+  if (resting == 0) return settings_.workers;
+  const uint32_t others =
+      std::ranges::count_if(workers_.usable(), [this](WorkerId id) { return !is_resting(id); });
+  return std::clamp(std::max(others, settings_.workers - std::min(settings_.workers, resting)), 1U,
+                    settings_.workers);
+}
+
+void MovePlanner::end_rests() {
+  std::erase_if(rests_, [this](const auto& rest) { return !workers_.members().contains(rest.first); });
+  for (const auto& [worker, rest] : rests_) {
+    RunWorkers::Member& member = workers_.members().at(worker);
+    member.is_shunned &= now_ < rest.until && !member.partition;
+  }
+}
+
 bool MovePlanner::retreat() {
   if (!sizer_ || workers_.assigned().size() != settings_.workers) return false;
   const auto size = sizer_->retreat();
@@ -32,11 +64,11 @@ bool MovePlanner::retreat() {
   return true;
 }
 
-Division MovePlanner::divide(bool has_same_workers) {
+Division MovePlanner::divide() {
   course_ = Course::kOn;
   laggard_.reset();
-  const auto planned = std::exchange(next_division_, std::nullopt);
-  return planned && has_same_workers ? *planned : partitioner_.divide(workers_.assigned_machines());
+  shift_.reset();
+  return partitioner_.divide(workers_.assigned_machines());
 }
 
 void MovePlanner::on_ready() {
@@ -48,6 +80,7 @@ void MovePlanner::want_move() {
 }
 
 MovePlanner::Step MovePlanner::next_step() {
+  if (course_ == Course::kGoingBack) return Step::kGoBack;
   if (course_ != Course::kMoving) return Step::kRunOn;
   if (checkpoints_.is_under_way()) return Step::kAwaitCheckpoint;
   if (checkpoints_.just_stored()) return Step::kMove;
@@ -60,37 +93,46 @@ MovePlanner::Step MovePlanner::next_step() {
 bool MovePlanner::on_order() {
   if (course_ == Course::kMoveWanted && !checkpoints_.is_under_way()) course_ = Course::kMoving;
   if (course_ == Course::kMovePutOff && checkpoints_.is_due()) course_ = Course::kMoving;
+  if (course_ != Course::kOn) shift_.reset();
   return course_ == Course::kMoving;
 }
 
-void MovePlanner::on_epoch(EpochTiming& timing, bool is_replay, WallDuration now) {
+std::optional<placement::Placement> MovePlanner::on_epoch(EpochTiming& timing,
+                                                          std::span<const EpochCosts> costs, bool is_replay,
+                                                          WallDuration now) {
+  now_ = now;
   if (moved_ && !is_replay) {
     const double with_move_s = to_seconds(now - *std::exchange(moved_, std::nullopt));
     if (with_move_s > 2 * timing.wall_s) timing.limited_by = "move";
     timing.wall_s = std::max(timing.wall_s, with_move_s);
   }
   if (course_ == Course::kMoving) moved_ = now;
+  auto shifted = std::exchange(shift_, std::nullopt);
+  const double took_s = costs.front().move_s;
+  if (!shifted || took_s == 0) return std::nullopt;
+  if (2 * took_s > timing.wall_s) timing.limited_by = "move";
+  shift_s_ = (shift_s_.value_or(took_s) + took_s) / 2;
+  partitioner_.on_shifted(*shifted);
+  return shifted;
 }
 
 bool MovePlanner::plan(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
-                       double restore_s) {
+                       Recovery recovery) {
+  if (course_ != Course::kOn || costs.front().move_s > 0) return false;
   if (const auto advice = sizer_ ? std::nullopt : advisor_.observe(costs)) log_.notify(*advice);
-  if (course_ != Course::kOn) return false;
+  end_rests();
   const size_t assigned = workers_.assigned().size();
-  const double move_s = checkpoints_.cost_s() + restore_s + kMoveSecondsMin;
-  if (settings_.rebalances &&
-      (sizer_ ? plan_size(start, end, costs, move_s) : plan_relief(start, end, costs, move_s))) {
+  const double move_s = checkpoints_.cost_s() + recovery.restore_s + kMoveSecondsMin;
+  if (settings_.rebalances && sizer_ && plan_size(start, end, costs, move_s)) {
     want_move();
     return true;
   }
-  if (assigned < settings_.workers && workers_.usable().size() > assigned && checkpoints_.is_due()) {
+  if (assigned < workers_wanted() && workers_.usable().size() > assigned && checkpoints_.is_due()) {
     log_.notify("a worker has joined, and takes its share at the next checkpoint");
     want_move();
-  } else if (settings_.rebalances && (next_division_ = partitioner_.redivide(start, end, costs, move_s))) {
-    log_.notify("the load is uneven, so elements move at the next checkpoint");
-    want_move();
+    return false;
   }
-  return false;
+  return settings_.rebalances && plan_remedy(start, end, costs, move_s, recovery.is_replay_short);
 }
 
 // Marks the machines that are too small, and returns whether any of them has work.
@@ -124,7 +166,8 @@ bool MovePlanner::plan_size(VirtualTime start, VirtualTime end, std::span<const 
   if (plan_for_memory(costs)) return true;
   std::vector<MachineInfo> machines;
   for (const WorkerId worker : workers_.ranked()) {
-    if (!workers_.members().at(worker).is_too_small) machines.push_back(workers_.machine(worker));
+    if (!workers_.members().at(worker).is_too_small && !is_resting(worker))
+      machines.push_back(workers_.machine(worker));
   }
   const auto stride_on = [&](uint32_t size) {
     return partitioner_.stride_on(std::span(machines).first(size));
@@ -135,29 +178,42 @@ bool MovePlanner::plan_size(VirtualTime start, VirtualTime end, std::span<const 
   log_.notify(
       fmt::format("going on with {} of the {} machines: {}", choice->size, machines.size(), choice->why));
   settings_.workers = choice->size;
-  if (choice->straggler) workers_.members().at(workers_.assigned()[*choice->straggler]).is_shunned = true;
   return true;
 }
 
-bool MovePlanner::plan_relief(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
-                              double move_s) {
+bool MovePlanner::plan_remedy(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
+                              double move_s, bool may_go_back) {
   std::vector<WorkerId> spares = workers_.ranked();
-  std::erase_if(spares,
-                [this](WorkerId worker) { return workers_.members().at(worker).partition.has_value(); });
-  const auto slow = partitioner_.find_laggard(start, end, costs, move_s,
-                                              spares.empty() ? nullptr : &workers_.machine(spares.front()));
-  laggard_ = slow ? std::optional(workers_.assigned()[*slow]) : std::nullopt;
-  if (!laggard_ || spares.empty() || workers_.assigned().size() < settings_.workers) return false;
-  log_.notify(fmt::format("{} is slow, so {} takes its place", workers_.name(*laggard_),
-                          workers_.name(spares.front())));
+  std::erase_if(spares, [this](WorkerId worker) {
+    const RunWorkers::Member& member = workers_.members().at(worker);
+    return member.partition || member.is_too_small || is_resting(worker);
+  });
+  const bool has_spare = !spares.empty() && workers_.assigned().size() >= workers_wanted();
+  const double guess_s = costs.front().memory_bytes / kShiftBytesPerSecond /
+                         std::max(workers_.assigned_machines().front().threads, 1U);
+  auto [shares, laggard] =
+      partitioner_.review(start, end, costs,
+                          {shift_s_.value_or(guess_s) + kShiftSecondsMin, move_s,
+                           has_spare ? &workers_.machine(spares.front()) : nullptr, chooses_size()});
+  laggard_ = laggard ? std::optional(workers_.assigned()[laggard->partition]) : std::nullopt;
+  if (!laggard || (!has_spare && (laggard->needs_spare || !settings_.may_leave_idle))) {
+    if ((shift_ = std::move(shares))) log_.notify("the load is uneven, so elements move");
+    return shift_.has_value();
+  }
+  log_.notify(fmt::format(
+      "{} is slow, so {}", workers_.name(*laggard_),
+      has_spare ? workers_.name(spares.front()) + " takes its place" : "the others go on without it"));
   workers_.members().at(*laggard_).is_shunned = true;
-  workers_.members().at(spares.front()).is_shunned = false;
+  Rest& rest = rests_[*laggard_];
+  rest.until = now_ + from_seconds(kRestMoves * move_s * std::pow(4, std::min(rest.count++, 5U)));
+  course_ = laggard->is_choked && may_go_back ? Course::kGoingBack : Course::kMoveWanted;
+  if (course_ == Course::kGoingBack) moved_ = now_;
   return true;
 }
 
 void MovePlanner::on_failure() {
   moved_.reset();
-  next_division_.reset();
+  shift_.reset();
 }
 
 }  // namespace slowlight

@@ -1,5 +1,8 @@
-// Decides how many workers a run has, and when it is divided afresh although nothing has failed. Such a
-// *move* ends an epoch in a checkpoint and then calls the roll, so it costs no replay.
+// Decides how many workers a run has, and how it changes although nothing has failed.
+//
+// A *shift* hands elements from worker to worker between two epochs, within the incarnation. A *move* changes
+// the workers: it ends an epoch in a checkpoint and then calls the roll, so it costs no replay. Only a
+// machine that would be too slow to give up its state is left behind without one.
 #pragma once
 
 #include "cluster/protocol/checkpoints.hpp"
@@ -17,9 +20,10 @@ class MovePlanner {
     std::function<Duration(VirtualTime)> likely_left;
     std::optional<double> dilation;
     bool rebalances = true;
+    bool may_leave_idle = true;  // a slow worker, though no other takes its place
   };
 
-  enum class Step : uint8_t { kRunOn, kAwaitCheckpoint, kMove };
+  enum class Step : uint8_t { kRunOn, kAwaitCheckpoint, kMove, kGoBack };
 
   // The references outlive it.
   MovePlanner(Settings settings, RunWorkers& workers, const Checkpoints& checkpoints,
@@ -27,7 +31,8 @@ class MovePlanner {
 
   // ---- The number of workers.
 
-  uint32_t workers_wanted() const { return settings_.workers; }
+  // Without those that rest because they were slow, unless others can take their places.
+  uint32_t workers_wanted() const;
   void want_workers(uint32_t workers) { settings_.workers = workers; }
   bool chooses_size() const { return sizer_.has_value(); }
 
@@ -37,7 +42,7 @@ class MovePlanner {
   // ---- At an incarnation's start.
 
   // For the workers that are now assigned. Throws Error.
-  Division divide(bool has_same_workers);
+  Division divide();
   void on_ready();
 
   // ---- Between its epochs.
@@ -48,27 +53,50 @@ class MovePlanner {
   bool wants_move() const { return course_ != Course::kOn; }
   bool is_moving() const { return course_ == Course::kMoving; }
 
-  // A slow worker that would give way, if the run had a spare.
+  // Whether epochs should start short, so that what they show can soon be acted on.
+  bool is_watchful() const {
+    return settings_.rebalances && !settings_.dilation && workers_.assigned().size() > 1;
+  }
+
+  // A slow worker that gives way, or would if the run had a spare.
   std::optional<WorkerId> laggard() const { return laggard_; }
 
   // For each epoch that is ordered. Returns whether it is the last before a move.
   bool on_order();
 
-  // For each that has ended. The first new one after a move is charged with its time.
-  void on_epoch(EpochTiming& timing, bool is_replay, WallDuration now);
+  // What that epoch is to shift to.
+  const std::optional<placement::Placement>& shift() const { return shift_; }
 
-  // After an epoch of new work. Returns whether the workers are to change.
-  bool plan(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs, double restore_s);
+  // For each that has ended. The first new one after a move is charged with its time. Returns the placement
+  // that holds from now on, if it is new.
+  std::optional<placement::Placement> on_epoch(EpochTiming& timing, std::span<const EpochCosts> costs,
+                                               bool is_replay, WallDuration now);
+
+  struct Recovery {
+    double restore_s = 0;
+    bool is_replay_short = false;  // from the last checkpoint
+  };
+
+  // After an epoch of new work. Returns whether the workers or their shares are to change.
+  bool plan(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs, Recovery recovery);
 
   // What was planned no longer holds.
   void on_failure();
 
  private:
-  enum class Course : uint8_t { kOn, kMoveWanted, kMoving, kMovePutOff };
+  enum class Course : uint8_t { kOn, kMoveWanted, kMoving, kMovePutOff, kGoingBack };
+
+  struct Rest {
+    uint32_t count = 0;
+    WallDuration until{};
+  };
 
   bool plan_for_memory(std::span<const EpochCosts> costs);
   bool plan_size(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs, double move_s);
-  bool plan_relief(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs, double move_s);
+  bool plan_remedy(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs, double move_s,
+                   bool may_go_back);
+  bool is_resting(WorkerId worker) const;
+  void end_rests();
 
   Settings settings_;
   RunWorkers& workers_;
@@ -80,8 +108,11 @@ class MovePlanner {
 
   Course course_ = Course::kOn;
   std::optional<WorkerId> laggard_;
-  std::optional<WallDuration> moved_;      // when the last epoch before a move ended
-  std::optional<Division> next_division_;  // for the same workers, after the move
+  std::optional<WallDuration> moved_;  // when the last epoch before a move ended
+  std::optional<placement::Placement> shift_;
+  std::optional<double> shift_s_;   // what the last ones took
+  std::map<WorkerId, Rest> rests_;  // of those that have given way
+  WallDuration now_{};              // at the last epoch's end
 };
 
 }  // namespace slowlight

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "cluster/protocol/messages.hpp"
+#include "placement/balancer.hpp"
 #include "results/records.hpp"
 
 namespace slowlight {
@@ -38,17 +39,20 @@ class Partitioner {
   // One partition for each machine.
   virtual Division divide(std::span<const MachineInfo> machines) = 0;
 
-  // After an epoch: a division among the same machines that is worth a move of `move_s`.
-  virtual std::optional<Division> redivide(VirtualTime start, VirtualTime end,
-                                           std::span<const EpochCosts> costs, double move_s) = 0;
+  struct Prospects {
+    double shift_s = 0;  // what each kind of change costs
+    double move_s = 0;
+    const MachineInfo* spare = nullptr;  // the best
+    bool seeks_strongest = false;        // as in placement::Balancer
+  };
 
-  // After an epoch: a partition whose machine is so slow that giving its place to `spare` is worth such a
-  // move. Without one, that is a machine like what the slow one claims to be.
-  virtual std::optional<PartitionId> find_laggard(VirtualTime /*start*/, VirtualTime /*end*/,
-                                                  std::span<const EpochCosts> /*costs*/, double /*move_s*/,
-                                                  const MachineInfo* /*spare*/) {
-    return std::nullopt;
-  }
+  // After an epoch: what would make the run faster.
+  virtual placement::Balancer::Remedy review(VirtualTime start, VirtualTime end,
+                                             std::span<const EpochCosts> costs,
+                                             const Prospects& prospects) = 0;
+
+  // The shares that review() gave now hold.
+  virtual void on_shifted(const placement::Placement& /*placement*/) {}
 
   // After an epoch: a sentence for the user, if other settings would be much faster.
   virtual std::optional<std::string> advise(std::span<const EpochCosts> /*costs*/) { return std::nullopt; }

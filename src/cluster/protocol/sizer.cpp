@@ -7,7 +7,6 @@
 #include <bit>
 #include <cmath>
 
-#include "base/median.hpp"
 #include "base/seconds.hpp"
 #include "sync/pacing/dilation.hpp"
 
@@ -37,9 +36,6 @@ constexpr double kDoubt = 0.25;
 constexpr double kLoneDoubt = 0.7;
 constexpr uint32_t kFewMachines = 16;
 
-// A straggler takes this many times as long as the usual machine.
-constexpr double kStragglerFactor = 2.5;
-
 // Room for growth and for checkpoints. A run leaves a size sooner than it would fail there.
 constexpr double kMemoryToEnter = 1.75;
 constexpr double kMemoryToStay = 1.25;
@@ -63,14 +59,6 @@ bool hold(std::span<const MachineInfo> machines, double memory_bytes) {
   return std::ranges::all_of(machines, [&](const MachineInfo& machine) {
     return each_thread * machine.threads <= machine.memory_bytes;
   });
-}
-
-std::optional<PartitionId> straggler_of(std::span<const EpochCosts> costs) {
-  std::vector<double> seconds;
-  for (const EpochCosts& part : costs) seconds.push_back(part.compute_s);
-  const auto slowest = std::ranges::max_element(seconds);
-  if (*slowest <= kStragglerFactor * median(seconds)) return std::nullopt;
-  return PartitionId(slowest - seconds.begin());
 }
 
 }  // namespace
@@ -166,23 +154,6 @@ bool Sizer::pays(const Forecast& other, const Sample& now, const Outlook& outloo
   return sure_gain_s > move_s || gain_s > 2 * (2 * move_s + kSampleSeconds);
 }
 
-// One busy host looks the same, and would be as slow anywhere. So this is done again only if it has helped.
-std::optional<Sizer::Choice> Sizer::shun_straggler(const Sample& now, const Outlook& outlook,
-                                                   double memory_bytes) {
-  if (!now.straggler ||
-      2 * std::ranges::count(recent_, now.straggler, &Sample::straggler) <= std::ssize(recent_))
-    return {};
-  if (before_shunning_ && before_shunning_->at_load_of(now).dilation() < kGainMin * now.dilation()) return {};
-  const uint32_t size = now.size - (now.size == outlook.machines.size());
-  const Forecast without{size, std::max(now.dilation() - now.imbalance, least_dilation_)};
-  if (size < least_size_ || !hold(outlook.machines.first(size), kMemoryToEnter * memory_bytes) ||
-      now.dilation() < kGainMin * without.dilation || !pays(without, now, outlook, memory_bytes))
-    return {};
-  before_shunning_ = now;
-  if (size == now.size) tried_.erase(size);
-  return Choice{size, "one of them keeps the others waiting", now.straggler};
-}
-
 std::optional<Sizer::Choice> Sizer::observe(Duration length, std::span<const EpochCosts> costs,
                                             const Outlook& outlook) {
   wall_s_ += costs.front().wall_s;
@@ -197,8 +168,7 @@ std::optional<Sizer::Choice> Sizer::observe(Duration length, std::span<const Epo
                 .imbalance = parts.imbalance_s / virtual_s,
                 .bandwidth = parts.bandwidth_s / virtual_s,
                 .latency = parts.latency_s / virtual_s,
-                .wall_s = costs.front().wall_s,
-                .straggler = straggler_of(costs)};
+                .wall_s = costs.front().wall_s};
   double memory_bytes = 0;
   for (const EpochCosts& part : costs) {
     latest.packets += part.packets / virtual_s;
@@ -220,8 +190,8 @@ std::optional<Sizer::Choice> Sizer::observe(Duration length, std::span<const Epo
   if (is_settled) shrunk_from_.reset();
 
   const bool is_steady = !rises && !pacing::has_time_to_spare(costs);
-  auto choice = is_steady && is_settled ? shun_straggler(now, outlook, memory_bytes) : std::nullopt;
-  if (const auto best = fastest(now, outlook, memory_bytes); !choice && best && best->size != size) {
+  std::optional<Choice> choice;
+  if (const auto best = fastest(now, outlook, memory_bytes); best && best->size != size) {
     const double gain = now.dilation() / best->dilation;
     if (!hold(outlook.machines.first(size), kMemoryToStay * memory_bytes)) {
       choice = {best->size, "it needs their memory"};

@@ -3,8 +3,7 @@
 // A run starts on all, which shows what it computes and what an exchange costs. From there a rough model
 // names a size that should be faster, and the run moves there if enough of it is left to pay for that. The
 // model only proposes: a size that has been tried is judged by what it took, scaled to the present load. So
-// a wrong guess costs one trial, and a load that changes is followed. A machine that keeps all others waiting
-// is left out, for as long as doing so has helped.
+// a wrong guess costs one trial, and a load that changes is followed.
 #pragma once
 
 #include <deque>
@@ -31,7 +30,6 @@ class Sizer {
   struct Choice {
     uint32_t size = 0;
     std::string why;
-    std::optional<PartitionId> straggler;  // whose machine is from now on the last to be given work
   };
 
   // No size makes a run faster than the dilation that it asks for.
@@ -62,7 +60,6 @@ class Sizer {
     double latency = 0;
     double packets = 0;  // in a virtual second
     double wall_s = 0;   // of the epoch itself
-    std::optional<PartitionId> straggler;
 
     double dilation() const { return compute + imbalance + bandwidth + latency; }
     Sample at_load_of(const Sample& now) const;
@@ -79,14 +76,11 @@ class Sizer {
   std::optional<Forecast> fastest(const Sample& now, const Outlook& outlook, double memory_bytes) const;
   bool pays(const Forecast& other, const Sample& now, const Outlook& outlook, double memory_bytes) const;
 
-  std::optional<Choice> shun_straggler(const Sample& now, const Outlook& outlook, double memory_bytes);
-
   double least_dilation_;
   bool is_warm_ = false;              // an epoch has passed since the restart
   std::deque<Sample> recent_;         // since then
   std::map<uint32_t, Sample> tried_;  // by size
   std::optional<uint32_t> shrunk_from_;
-  std::optional<Sample> before_shunning_;  // the last time
   uint32_t chosen_ = 0;
   uint32_t least_size_ = 1;
   uint32_t moves_ = 0;

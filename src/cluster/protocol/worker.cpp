@@ -254,10 +254,11 @@ void Worker::on(message::RunEpoch& run) {
   PageStore* pages = run.order.checkpoint
                          ? &parts_->begin({run.epoch + 1, incarnation_}, run.base, run.has_one_disk)
                          : nullptr;
+  if (run.shift) session_->expect_shift(*std::exchange(run.shift, std::nullopt));
   session_->run_epoch(
       run.order, pages, result, unless_stopped([this, run, result] {
         reply(message::Finished{run.epoch, result->segment.end, result->ending, result->failure,
-                                std::move(result->costs), session_->take_cpu_seconds()});
+                                result->costs, session_->take_cpu_seconds()});
         store_results(run, result);
       }));
 }
@@ -266,9 +267,10 @@ void Worker::store_results(const message::RunEpoch& run, const std::shared_ptr<E
   auto stored = std::make_shared<message::SegmentStored>(message::SegmentStored{run.epoch});
   const bool to_commit = !run.replay && result->ending != Ending::kGuestFailed;
   if (partition_ == 0) add_measurement(result->segment, briefing_->origin);
-  auto store = [this, stored, result, to_commit, network = session_->extent(),
-                name = folder_.segment(run.epoch, incarnation_, partition_)] {
+  auto store = [this, stored, result, to_commit, has_shifted = result->costs.move_s > 0,
+                network = session_->extent(), name = folder_.segment(run.epoch, incarnation_, partition_)] {
     stored->balance = books_.close(result->segment, network);
+    if (has_shifted) books_ = {};
     put_in_order(result->segment);
     stored->segment = pack_segment(std::exchange(result->segment, {}));
     if (to_commit) store_file(state_, name, stored->segment);

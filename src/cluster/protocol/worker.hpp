@@ -31,6 +31,8 @@ class Session {
   // `pages` is given if the order asks for a checkpoint.
   virtual void run_epoch(const EpochOrder& order, PageStore* pages, std::shared_ptr<EpochResult> result,
                          Done done) = 0;
+  // Before run_epoch(): that epoch is to end in a shift. EpochCosts::move_s then tells whether it did.
+  virtual void expect_shift(placement::Placement placement) = 0;
   virtual void on_answer(message::FileAnswer answer) = 0;
 
   // Between two epochs.

@@ -12,6 +12,10 @@ namespace {
 
 constexpr double kSpeedNoise = 1.25;
 constexpr double kHeldWithin = 1.05;
+// A machine takes on more hosts only if it has this many times the memory that it will then need.
+constexpr double kMemoryToGrow = 1.75;
+
+bool are_alike(double a, double b) { return std::max(a, b) < kSpeedNoise * std::min(a, b); }
 
 }  // namespace
 
@@ -38,21 +42,30 @@ Divider::Divider(const Experiment& experiment)
       layout_(experiment, topology_),
       loads_(placement::expected_loads(experiment, layout_)) {}
 
-// Whether what the rebalancer has made of the placement holds for other machines with these capacities. It
-// does not if it makes up for one that was slow.
-bool Divider::suits(std::span<const double> capacities) const {
-  const auto are_alike = [](double a, double b) { return std::max(a, b) < kSpeedNoise * std::min(a, b); };
-  return rebalancer_ && std::ranges::equal(capacities, rebalancer_->claimed()) &&
-         std::ranges::equal(capacities, rebalancer_->capacities(), are_alike);
+// Those that have been at work until now have shown what they can do.
+std::vector<double> Divider::as_known(std::span<const MachineInfo> machines,
+                                      std::vector<double> claimed) const {
+  std::map<std::pair<std::string_view, int32_t>, double> shown;
+  for (size_t at = 0; at < machines_.size(); ++at)
+    shown[{machines_[at].address, machines_[at].pid}] = balancer_.capacities()[at] / balancer_.claimed()[at];
+  for (size_t at = 0; at < machines.size(); ++at) {
+    const auto known = shown.find({machines[at].address, machines[at].pid});
+    if (known != shown.end() && !are_alike(known->second, 1)) claimed[at] *= known->second;
+  }
+  return claimed;
 }
 
+// The last placement stays if each new machine is like the old, since each then finds its part on its own
+// disk.
 Division Divider::divide(std::span<const MachineInfo> machines) {
-  const std::vector<double> capacities = capacities_of(machines);
+  const std::vector<double> claimed = capacities_of(machines), capacities = as_known(machines, claimed);
+  const bool stays = std::ranges::equal(capacities, balancer_.capacities(), are_alike);
+  Division division = with_bound(stays ? balancer_.placement()
+                                       : placement::place(layout_, capacities, loads_, experiment_.sync,
+                                                          placement::has_moving_load(experiment_)));
   machines_.assign(machines.begin(), machines.end());
-  if (!laggards_.restart() && suits(capacities)) return with_bound(rebalancer_->placement());
-  Division division = with_bound(placement::place(layout_, capacities, loads_, experiment_.sync,
-                                                  placement::has_moving_load(experiment_)));
-  rebalancer_.emplace(layout_, division.placement, capacities, loads_);
+  balancer_.start(division.placement, claimed, capacities);
+  if (stays) return division;
   if (experiment_.sync == SyncMode::kStrict && machines.size() > 1) {
     const Layout causal(experiment_, topology_, SyncMode::kCausal);
     std::vector<double> loads(loads_.begin(), loads_.begin() + topology_.hosts());
@@ -77,30 +90,47 @@ double Divider::stride_on(std::span<const MachineInfo> machines) {
   return to_seconds(known->second);
 }
 
-std::optional<Division> Divider::redivide(VirtualTime start, VirtualTime end,
-                                          std::span<const EpochCosts> costs, double move_s) {
-  if (end == start || expects_relief_) return std::nullopt;
-  auto better = rebalancer_->observe(costs, {move_s, wall_s_left(start, end, costs)});
-  return better ? std::optional(with_bound(std::move(*better))) : std::nullopt;
+placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
+                                            std::span<const EpochCosts> costs, const Prospects& prospects) {
+  if (end == start) return {};
+  placement::Balancer::Outlook outlook{prospects.shift_s, prospects.move_s, wall_s_left(start, end, costs)};
+  outlook.seeks_strongest = prospects.seeks_strongest;
+  if (prospects.spare) {
+    std::vector<MachineInfo> all = machines_;
+    all.push_back(*prospects.spare);
+    outlook.spare = capacities_of(all).back();
+  }
+  auto remedy = balancer_.observe(costs, outlook);
+  if (remedy.shares && !has_room_for(*remedy.shares, costs)) remedy.shares.reset();
+  if (!remedy.laggard) return remedy;
+  const PartitionId slow = remedy.laggard->partition;
+  double used = 0, left = 0;
+  for (PartitionId id = 0; id < costs.size(); ++id) {
+    used += costs[id].memory_bytes;
+    left += id == slow ? 0 : machines_[id].memory_bytes;
+  }
+  remedy.laggard->needs_spare |= left < kMemoryToGrow * used;
+  if (prospects.spare &&
+      prospects.spare->memory_bytes < std::min(machines_[slow].memory_bytes, 2 * costs[slow].memory_bytes))
+    remedy.laggard.reset();
+  return remedy;
 }
 
-std::optional<PartitionId> Divider::find_laggard(VirtualTime start, VirtualTime end,
-                                                 std::span<const EpochCosts> costs, double move_s,
-                                                 const MachineInfo* spare) {
-  if (end == start) return std::nullopt;
-  const std::vector<double> expected =
-      rebalancer_->placement().times(std::vector<double>(costs.size(), 1), loads_);
-  placement::LaggardWatch::Machines machines{rebalancer_->claimed(), expected};
-  if (spare) {
-    std::vector<MachineInfo> all = machines_;
-    all.push_back(*spare);
-    machines.spare = capacities_of(all).back();
+// Each host is taken to need an equal part of its worker's memory.
+bool Divider::has_room_for(const placement::Placement& shares, std::span<const EpochCosts> costs) const {
+  const auto before = std::span(balancer_.placement().owners).first(topology_.hosts());
+  std::vector<double> hosts(costs.size()), more_bytes(costs.size());
+  for (const PartitionId owner : before) ++hosts[owner];
+  for (ElementId id = 0; id < before.size(); ++id) {
+    if (shares.owners[id] != before[id])
+      more_bytes[shares.owners[id]] += costs[before[id]].memory_bytes / hosts[before[id]];
   }
-  const auto laggard = laggards_.observe(costs, machines, {move_s, wall_s_left(start, end, costs)});
-  expects_relief_ = spare && laggards_.is_closing_in();
-  if (!laggard || !spare) return laggard;
-  const uint64_t needed = std::min(machines_[*laggard].memory_bytes, 2 * costs[*laggard].memory_bytes);
-  return spare->memory_bytes >= needed ? laggard : std::nullopt;
+  for (PartitionId id = 0; id < costs.size(); ++id) {
+    if (more_bytes[id] > 0 &&
+        kMemoryToGrow * (costs[id].memory_bytes + more_bytes[id]) > machines_[id].memory_bytes)
+      return false;
+  }
+  return true;
 }
 
 // A run that holds the factor that it was asked for has nothing to gain.

@@ -7,7 +7,6 @@
 
 #include "cluster/protocol/run_services.hpp"
 #include "experiment/experiment.hpp"
-#include "placement/laggard_watch.hpp"
 #include "sync/pacing/dilation.hpp"
 
 namespace slowlight {
@@ -21,11 +20,9 @@ class Divider final : public Partitioner {
   explicit Divider(const Experiment& experiment);
 
   Division divide(std::span<const MachineInfo> machines) override;
-  std::optional<Division> redivide(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
-                                   double move_s) override;
-  std::optional<PartitionId> find_laggard(VirtualTime start, VirtualTime end,
-                                          std::span<const EpochCosts> costs, double move_s,
-                                          const MachineInfo* spare) override;
+  placement::Balancer::Remedy review(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
+                                     const Prospects& prospects) override;
+  void on_shifted(const placement::Placement& placement) override { balancer_.follow(placement); }
 
   // At most once, if causal sync would be much faster.
   std::optional<std::string> advise(std::span<const EpochCosts> costs) override;
@@ -37,18 +34,17 @@ class Divider final : public Partitioner {
 
  private:
   Division with_bound(placement::Placement placement) const;
-  bool suits(std::span<const double> capacities) const;
+  std::vector<double> as_known(std::span<const MachineInfo> machines, std::vector<double> claimed) const;
+  bool has_room_for(const placement::Placement& shares, std::span<const EpochCosts> costs) const;
   double wall_s_left(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs) const;
 
   const Experiment& experiment_;
   Topology topology_;
   Layout layout_;
   std::vector<double> loads_;
-  std::optional<placement::Rebalancer> rebalancer_;
-  placement::LaggardWatch laggards_;
+  placement::Balancer balancer_{layout_, loads_};
   std::vector<MachineInfo> machines_;
-  bool expects_relief_ = false;  // of a slow machine, by a spare
-  double causal_strides_ = 1;    // how many of this division's strides a causal one would have
+  double causal_strides_ = 1;  // how many of this division's strides a causal one would have
   pacing::CausalAdvisor advisor_;
   std::map<size_t, Duration> strides_;  // by the number of machines
 };

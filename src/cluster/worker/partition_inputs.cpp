@@ -9,36 +9,42 @@ namespace slowlight {
 
 void PartitionInputs::clear() {
   loaded_.reset();
-  traffic_.reset();
+  flows_ = {};
   inputs_ = {};
 }
 
 void PartitionInputs::load(const Briefing& briefing, PartitionId partition, const Ask& ask) {
-  auto wanted = std::tuple(briefing.run.id, briefing.run.inputs, briefing.placement.elements_of(partition));
-  if (loaded_ == wanted) return;
-  clear();
-  inputs_ = decode_inputs_for_workers(briefing.run.inputs);
-  if (auto& settings = inputs_.experiment.traffic) {
-    const std::vector<HostId> hosts = briefing.placement.hosts_of(partition, settings->hosts);
-    if (settings->is_fetched() && !ask) return;
-    if (settings->is_fetched()) {
-      LocalDisk disk(state_);
-      fetch_flows(traffic_.emplace(*settings, state_), hosts, disk, RunFolder(briefing.run.id).flows(), ask);
-    } else {
-      traffic_.emplace(*settings, hosts, state_);
-    }
+  if (auto wanted = std::pair(briefing.run.id, briefing.run.inputs); loaded_ != wanted) {
+    clear();
+    inputs_ = decode_inputs_for_workers(briefing.run.inputs);
+    loaded_ = std::move(wanted);
   }
-  loaded_ = std::move(wanted);
+  const auto& settings = experiment().traffic;
+  if (!settings) return;
+  if (auto flows = flows_lacking(briefing.placement.hosts_of(partition, settings->hosts), ask))
+    take(std::move(*flows));
+}
+
+std::optional<PartitionInputs::Flows> PartitionInputs::flows_lacking(std::vector<HostId> hosts,
+                                                                     const Ask& ask) const {
+  const auto& settings = experiment().traffic;
+  if (!settings || (traffic() && std::ranges::includes(flows_.hosts, hosts))) return std::nullopt;
+  if (!settings->is_fetched()) return Flows{hosts, std::make_unique<Traffic>(*settings, hosts, state_)};
+  if (!ask) return Flows{};
+  auto traffic = std::make_unique<Traffic>(*settings, state_);
+  LocalDisk disk(state_);
+  fetch_flows(*traffic, hosts, disk, RunFolder(loaded_.value().first).flows(), ask);
+  return Flows{std::move(hosts), std::move(traffic)};
 }
 
 void PartitionInputs::prepare(const Briefing& briefing, PartitionId partition,
                               const std::atomic<bool>& cancelled) {
   if (cancelled) return;
   load(briefing, partition, {});
-  if (!traffic_) return;
+  if (!traffic()) return;
   const BlobFolder blobs(state_ / RunFolder(briefing.run.id).blobs());
   const Topology topology(experiment().topology);
-  TrafficFiles files(experiment(), topology, *traffic_);
+  TrafficFiles files(experiment(), topology, *traffic());
   for (const HostId host : briefing.placement.hosts_of(partition, experiment().traffic->hosts)) {
     if (cancelled) return;
     if (const auto [text, holder] = files.text(host, kFlowsPath); text.size() > contract::kSmallBlobBytesMax)

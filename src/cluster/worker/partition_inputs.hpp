@@ -17,23 +17,32 @@ class PartitionInputs {
 
   explicit PartitionInputs(Path state) : state_(std::move(state)) {}
 
-  // Does nothing if it has those of the same run and hosts.
+  // Does nothing if it has those of the same run, for all these hosts.
   void load(const Briefing& briefing, PartitionId partition, const Ask& ask);
 
   // The same, as far as it needs no coordinator, and it also writes the hosts' files of flows.
   void prepare(const Briefing& briefing, PartitionId partition, const std::atomic<bool>& cancelled);
 
+  struct Flows {
+    std::vector<HostId> hosts;  // ascending
+    std::unique_ptr<Traffic> traffic;
+  };
+
+  // After load(): those of `hosts`, unless it has them all. It changes nothing, so any thread may call it.
+  std::optional<Flows> flows_lacking(std::vector<HostId> hosts, const Ask& ask) const;
+  void take(Flows flows) { flows_ = std::move(flows); }
+
   void clear();
 
   const Experiment& experiment() const { return inputs_.experiment; }
   bool is_cut() const { return inputs_.is_cut; }
-  const Traffic* traffic() const { return traffic_ ? &*traffic_ : nullptr; }
+  const Traffic* traffic() const { return flows_.traffic.get(); }
 
  private:
   Path state_;
-  std::optional<std::tuple<RunId, Bytes, std::vector<ElementId>>> loaded_;
+  std::optional<std::pair<RunId, Bytes>> loaded_;
   RunInputs inputs_;
-  std::optional<Traffic> traffic_;
+  Flows flows_;
 };
 
 }  // namespace slowlight

@@ -110,8 +110,8 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
 void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
                                  std::shared_ptr<EpochResult> result, Done done) {
   on_thread(
-      [this, order, pages, result = std::move(result)] {
-        *result = run_->run_epoch(order, pages);
+      [this, order, pages, result = std::move(result), shift = std::exchange(shift_, std::nullopt)] {
+        *result = shift ? run_and_shift(order, pages, *shift) : run_->run_epoch(order, pages);
         // What was committed since the last checkpoint is compared when a recovery runs it again.
         files_->check(/*reads_all=*/order.checkpoint || result->ending != Ending::kNone,
                       briefing_.threads.at(self_));
@@ -119,6 +119,25 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
         if (result->ending != Ending::kNone) run_->hosts().dismiss();  // beside the last commit
       },
       std::move(done));
+}
+
+// The flows of the hosts to come are drawn beside the epoch.
+EpochResult PartitionSession::run_and_shift(const EpochOrder& order, PageStore* pages,
+                                            placement::Placement placement) {
+  PartitionInputs& inputs = surroundings_.inputs;
+  auto flows =
+      std::async(std::launch::async, [&, hosts = placement.hosts_of(self_, run_->plan().topology.hosts())] {
+        return inputs.flows_lacking(hosts, std::bind_front(&PartitionSession::ask, this));
+      });
+  const auto take_flows = [&] {
+    if (auto more = flows.get()) {
+      inputs.take(std::move(*more));
+      traffic_files_.emplace(inputs.experiment(), run_->plan().topology, *inputs.traffic());
+    }
+    return inputs.traffic();
+  };
+  const PartitionRun::Shift shift{std::move(placement), take_flows};
+  return run_->run_epoch(order, pages, &shift);
 }
 
 NetworkExtent PartitionSession::extent() const {

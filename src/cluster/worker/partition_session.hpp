@@ -35,6 +35,7 @@ class PartitionSession final : public Session {
   void start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done done) override;
   void run_epoch(const EpochOrder& order, PageStore* pages, std::shared_ptr<EpochResult> result,
                  Done done) override;
+  void expect_shift(placement::Placement placement) override { shift_ = std::move(placement); }
   NetworkExtent extent() const override;
   void on_answer(message::FileAnswer answer) override;
   std::pair<Activity, uint64_t> activity() const override;
@@ -49,6 +50,7 @@ class PartitionSession final : public Session {
   void on_thread(std::function<void()> work, Done done);
   void load_inputs();
   void build(FetchedCheckpoint* checkpoint);
+  EpochResult run_and_shift(const EpochOrder& order, PageStore* pages, placement::Placement placement);
   void tell(auto body);
   Bytes await_answer(auto question);
   Bytes ask(ByteView question);
@@ -64,6 +66,7 @@ class PartitionSession final : public Session {
   std::shared_ptr<MeshLinks> links_;
   std::atomic<bool> closed_ = false;
   bool resting_ = false;
+  std::optional<placement::Placement> shift_;  // after the next epoch
 
   std::mutex mutex_;  // guards the next two, and the setting of closed_
   std::map<uint64_t, std::promise<Bytes>> questions_;

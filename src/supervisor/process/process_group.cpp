@@ -63,6 +63,10 @@ void ProcessGroup::kill_all() {
   if (!stopping_.exchange(true) && id_ != 0 && !all_reaped_) kill(-id_, SIGKILL);
 }
 
+void ProcessGroup::end(pid_t pid) const {
+  if (owns(pid)) kill(pid, SIGKILL);
+}
+
 void ProcessGroup::reap() {
   for (;;) {
     // A wait for the group searches all children, which takes most of a second when thousands die at once.
@@ -98,6 +102,7 @@ pid_t ProcessGroup::spawn(unsigned thread, const contract::protocol::Spawn& requ
 void ProcessGroup::note(pid_t pid) {
   living_[pid / 64] |= bit_of(pid);
   const std::lock_guard lock(mutex_);
+  deaths_.erase(pid);  // of an earlier one with that id
   spawned_.push_back(pid);
 }
 

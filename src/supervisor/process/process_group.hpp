@@ -33,11 +33,14 @@ class ProcessGroup {
   // For a process that another has made, and that will last. Speeds up what is asked about it.
   void note(pid_t pid);
 
-  // After the last spawn().
+  // After the first hosts have been spawned. One stays, for those that come from other workers.
   void dismiss_zygotes() {
     started_.wait();
-    zygotes_.clear();
+    while (zygotes_.size() > 1) zygotes_.pop_back();
   }
+
+  // Does not wait for its death.
+  void end(pid_t pid) const;
 
   // Does not wait for the deaths, as the destructor does.
   void kill_all();

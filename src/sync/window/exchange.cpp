@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/seconds.hpp"
+
 namespace slowlight::window {
 namespace {
 
@@ -39,7 +41,7 @@ Exchange::Exchange(transport::Mesh& mesh) : mesh_(mesh), reduction_(mesh.self(),
   mesh.on_record(transport::RecordKind::kNotice, [this](PartitionId, transport::CompactReader& in) {
     const Notice notice = Notice::read(in);
     const std::lock_guard lock(mutex_);
-    reduction_.receive(notice);
+    reduction_.receive(notice, transport::WallClock::now() > awaits_from_);
     send(reduction_.take_messages());
   });
 }
@@ -175,6 +177,11 @@ void Exchange::post(const Share& share, VirtualTime bodies_due, const Spread& sp
 }
 
 Share Exchange::finish(const std::function<void()>& meanwhile) {
+  // What is read within an eighth of this partition's own time has more likely waited than been waited for.
+  const auto start = transport::WallClock::now();
+  std::unique_lock before(mutex_);
+  awaits_from_ = start + (start - finished_at_) / 8;
+  before.unlock();
   std::optional<Share> total;
   const auto is_over = [&] {
     const std::lock_guard lock(mutex_);
@@ -189,6 +196,10 @@ Share Exchange::finish(const std::function<void()>& meanwhile) {
       },
       transport::Wait::kAlone);
   mesh_.trust_relays();
+  finished_at_ = transport::WallClock::now();
+  const std::lock_guard lock(mutex_);
+  awaits_from_ = transport::WallClock::time_point::max();
+  awaited_s_[reduction_.last()] += to_seconds(finished_at_ - start);
   return *total;
 }
 

@@ -54,6 +54,11 @@ class Exchange {
     return finish();
   }
 
+  // By partition, since the last call: the seconds of the rounds in which this one waited for it last.
+  std::vector<float> take_awaited_s() {
+    return std::exchange(awaited_s_, std::vector<float>(awaited_s_.size()));
+  }
+
   // The same on all partitions.
   bool parks_bodies() const { return parks_bodies_; }
   const std::string& shape_name() const { return shape_name_; }
@@ -76,6 +81,10 @@ class Exchange {
 
   std::mutex mutex_;  // Notices are read by whichever thread polls.
   Reduction reduction_;
+  transport::WallClock::time_point awaits_from_ = transport::WallClock::time_point::max();
+
+  transport::WallClock::time_point finished_at_ = transport::WallClock::now();
+  std::vector<float> awaited_s_ = std::vector<float>(mesh_.partitions());
 };
 
 }  // namespace slowlight::window

@@ -13,7 +13,7 @@ class Letters {
   // The arguments outlive it.
   Letters(transport::Mesh& mesh, Exchange& exchange);
 
-  // Before a round is posted. If any partition sends one, each sends one to every other.
+  // Before a round is posted. The peer must know to take it.
   void send(PartitionId peer, ByteView letter);
 
   bool has_come(PartitionId peer);

@@ -7,6 +7,7 @@ namespace slowlight::window {
 void Notice::write(Bytes& out) const {
   transport::put_number(out, round);
   out.append(transport::bytes_of(step));
+  out.append(transport::bytes_of(last));
   if (step == kMark) return;
   out.append(transport::bytes_of(share));
   transport::put_number(out, marks.size());
@@ -19,6 +20,7 @@ void Notice::write(Bytes& out) const {
 
 Notice Notice::read(transport::CompactReader& in) {
   Notice notice{.round = static_cast<uint32_t>(in.number()), .step = in.fixed<uint8_t>()};
+  notice.last = in.fixed<PartitionId>();
   if (notice.step == kMark) return notice;
   const Share& share = notice.share = in.fixed<Share>();
   for (const VirtualTime time :
@@ -40,7 +42,7 @@ Reduction::Reduction(PartitionId self, uint32_t partitions) : self_(self), parti
 void Reduction::sent_data(const Schedule& schedule, PartitionId peer) {
   if (schedule.sends_to(peer)) return;
   ++round(posted_).marks_due[peer];
-  messages_.push_back({peer, {.round = posted_}});
+  messages_.push_back({peer, {.round = posted_, .last = self_}});
 }
 
 void Reduction::post(const Schedule& schedule, const Share& share) {
@@ -48,13 +50,17 @@ void Reduction::post(const Schedule& schedule, const Share& share) {
   const uint32_t number = posted_++;
   round(number).schedule = &schedule;
   round(number).share.merge(share);
+  last_ = self_;
   send_step(number);
   advance(number);
 }
 
-void Reduction::receive(const Notice& notice) {
-  transport::CompactReader::require(notice.round - finished_ < rounds_.size());
+void Reduction::receive(const Notice& notice, bool is_awaited) {
+  transport::CompactReader::require(notice.round - finished_ < rounds_.size() && notice.last < partitions_);
   Round& current = round(notice.round);
+  if (is_awaited && current.schedule != nullptr &&
+      std::min<size_t>(notice.step, current.schedule->steps.size()) == current.step)
+    last_ = notice.last;
   if (notice.step == Notice::kMark) {
     ++current.marks_seen;
     return;
@@ -72,7 +78,7 @@ void Reduction::receive(const Notice& notice) {
 void Reduction::send_step(uint32_t number) {
   Round& current = round(number);
   for (const Schedule::Send& send : current.schedule->steps[current.step].to) {
-    Notice notice{number, static_cast<uint8_t>(current.step), current.share};
+    Notice notice{number, static_cast<uint8_t>(current.step), last_, current.share};
     for (uint32_t at = send.first; at < send.end; at += send.stride) {
       const PartitionId partition{at < partitions_ ? at : at - partitions_};
       if (const uint32_t count = std::exchange(current.marks_due[partition], 0))

@@ -20,7 +20,8 @@ struct Notice {
   static constexpr uint8_t kMark = 0xff;
 
   uint32_t round = 0;
-  uint8_t step = kMark;  // of the schedule; a mark has nothing more
+  uint8_t step = kMark;  // of the schedule; a mark has no share and no marks
+  PartitionId last = 0;  // the partition that it had to wait for: its sender, or one before that
   Share share;
   std::vector<std::pair<PartitionId, uint32_t>> marks;  // how many are on their way to each of these
 
@@ -46,13 +47,17 @@ class Reduction {
   void post(const Schedule& schedule, const Share& share);
 
   // Throws WireError if the notice cannot be of this run.
-  void receive(const Notice& notice);
+  // `is_awaited` is false if it may have lain here unread, and so has held nobody up.
+  void receive(const Notice& notice, bool is_awaited = false);
 
   // What to send now, in order and after all data written so far. Look after each call above.
   std::vector<Message> take_messages() { return std::exchange(messages_, {}); }
 
   // The merged share of the round, once it has finished.
   std::optional<Share> finish();
+
+  // Whom that round waited for last, traced back through those that passed its share on. It may be this one.
+  PartitionId last() const { return last_; }
 
   uint32_t unfinished() const { return posted_ - finished_; }
 
@@ -74,6 +79,7 @@ class Reduction {
 
   PartitionId self_;
   uint32_t partitions_;
+  PartitionId last_ = self_;
   uint32_t posted_ = 0;
   uint32_t finished_ = 0;
   std::array<Round, 2> rounds_;  // a peer that has finished a round may be heard from in the next

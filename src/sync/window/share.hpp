@@ -13,8 +13,9 @@ struct Share {
   enum Flag : uint8_t {
     kProgramsAlive = 1,
     kFlowsOutstanding = 2,
-    kOverBudget = 4,  // the epoch has had its wall time
-    kGoOn = 8,        // a paced epoch should cover more
+    kOverBudget = 4,     // the epoch has had its wall time
+    kGoOn = 8,           // a paced epoch should cover more
+    kCannotShift = 128,  // a host that is to change partitions cannot be saved
   };
 
   VirtualTime next = kNever;  // the earliest unfinished work, packets between partitions included
