@@ -78,7 +78,7 @@ bool RoutedIdeals::proves_spreading(const Flow& flow, Duration taken) {
 bool RoutedIdeals::plays(size_t program, const Flow& flow) const {
   const ProgramSettings& own = experiment_.programs[program];
   return is_listed_for(experiment_.programs, own, flow.kind, host_of(flow.src)) &&
-         uses_placeholder({own}, "flows");
+         uses_placeholder(own, "flows");
 }
 
 VirtualTime RoutedIdeals::end_of_waits(const Flow& flow, const Waits& untimed) {

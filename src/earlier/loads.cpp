@@ -33,9 +33,8 @@ bool repeat_only_losses(const Experiment& experiment) {
 
 // Beside those that are given the flows.
 bool has_other_programs(const Experiment& experiment) {
-  return !std::ranges::all_of(experiment.programs, [](const ProgramSettings& program) {
-    return uses_placeholder({program}, "flows");
-  });
+  return !std::ranges::all_of(
+      experiment.programs, [](const ProgramSettings& program) { return uses_placeholder(program, "flows"); });
 }
 
 LoadPeriod period_of(const OutputContext& context, uint32_t model) {

@@ -56,7 +56,7 @@ bool mentions(const Document& document, const std::string& name) {
   const bool is_unquoted = document.key != "env" && document.children.size() == 1 &&
                            document.children.front().key == name &&
                            document.children.front().kind == Document::Kind::kAbsent;
-  return is_unquoted || uses_placeholder({{.argv = {document.text}}}, name) ||
+  return is_unquoted || uses_placeholder(ProgramSettings{.argv = {document.text}}, name) ||
          std::ranges::any_of(document.children, [&](const Document& part) { return mentions(part, name); });
 }
 
@@ -183,7 +183,7 @@ void add_lossless_hint(Experiment& experiment) {
 }
 
 void add_players_hint(Experiment& experiment) {
-  const auto plays = [](const ProgramSettings& program) { return uses_placeholder({program}, "flows"); };
+  const auto plays = [](const ProgramSettings& program) { return uses_placeholder(program, "flows"); };
   std::vector<uint32_t> players(experiment.topology.hosts());
   for (const ProgramSettings& program : experiment.programs) {
     if (!plays(program)) continue;

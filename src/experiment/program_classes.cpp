@@ -57,7 +57,7 @@ class ClassDivision {
         first_played_(programs_.size()) {
     for (uint32_t place = 0; place < programs_.size(); ++place) {
       for (const HostId host : programs_[place].hosts) has_program_[host] = true;
-      if (!uses_placeholder({programs_[place]}, "flows")) continue;
+      if (!uses_placeholder(programs_[place], "flows")) continue;
       for (const HostId host : programs_[place].hosts) by_host_[host].push_back(place);
     }
     for (const Setting& background : root["traffic"]["backgrounds"].items()) {
@@ -182,7 +182,7 @@ void read_program_classes(const Setting& root, Experiment& experiment) {
     ProgramSettings& program = experiment.programs[place++];
     const Setting classes = entry["classes"];
     if (!classes) continue;
-    if (!uses_placeholder({program}, "flows"))
+    if (!uses_placeholder(program, "flows"))
       classes.fail("has no effect, since the program is not given {{flows}}.\nAdd that to its arguments.");
     TrafficSettings& traffic = experiment.traffic.value();
     const std::vector<std::string_view> names = classes_in_use(root["traffic"], traffic);

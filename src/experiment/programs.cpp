@@ -256,17 +256,20 @@ std::vector<ProgramSettings> read_programs(const Setting& section, const Experim
   return programs;
 }
 
-bool uses_placeholder(const std::vector<ProgramSettings>& programs, std::string_view name) {
+bool uses_placeholder(const ProgramSettings& program, std::string_view name) {
   bool used = false;
   const auto note = [&](std::string_view found) {
     used |= found == name;
     return std::nullopt;
   };
-  for (const ProgramSettings& program : programs) {
-    for (const std::string& word : program.argv) fill_placeholders(word, note);
-    for (const auto& [variable, value] : program.env) fill_placeholders(value, note);
-  }
+  for (const std::string& word : program.argv) fill_placeholders(word, note);
+  for (const auto& [variable, value] : program.env) fill_placeholders(value, note);
   return used;
+}
+
+bool uses_placeholder(const std::vector<ProgramSettings>& programs, std::string_view name) {
+  return std::ranges::any_of(programs,
+                             [&](const ProgramSettings& each) { return uses_placeholder(each, name); });
 }
 
 std::vector<Launch> launch_for(const Experiment& experiment, HostId host) {
@@ -277,7 +280,7 @@ std::vector<Launch> launch_for(const Experiment& experiment, HostId host) {
                                                   .start = draw_start(experiment, program, host),
                                                   .expect = program.expect,
                                                   .priority = program.priority,
-                                                  .plays_flows = uses_placeholder({program}, "flows")});
+                                                  .plays_flows = uses_placeholder(program, "flows")});
     for (const std::string& word : program.argv)
       launch.argv.push_back(fill_for_host(word, experiment, program, host));
     auto env = base_environment(experiment, host);

@@ -72,6 +72,7 @@ std::vector<ProgramSettings> read_programs(const Setting& section, const Experim
 // Refuses names that a placeholder could not have.
 std::map<std::string, std::string> read_vars(const Setting& section);
 
+bool uses_placeholder(const ProgramSettings& program, std::string_view name);
 bool uses_placeholder(const std::vector<ProgramSettings>& programs, std::string_view name);
 
 }  // namespace slowlight

@@ -91,7 +91,7 @@ HeldBytes TrafficFiles::waits_of(HostId host) const {
   for (const ProgramSettings& program : experiment_.programs) {
     if (std::ranges::binary_search(program.hosts, host)) programs.push_back(&program);
   }
-  const auto is_given_list = [](const ProgramSettings* each) { return uses_placeholder({*each}, "flows"); };
+  const auto is_given_list = [](const ProgramSettings* each) { return uses_placeholder(*each, "flows"); };
   const bool has_any = std::ranges::any_of(programs, is_given_list);
   WaitGraph graph = traffic_.wait_graph(host);
   for (uint32_t place = 0; place < programs.size(); ++place) {

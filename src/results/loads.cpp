@@ -44,7 +44,7 @@ std::vector<std::vector<uint32_t>> players_of(const Experiment& experiment) {
   std::vector<std::vector<uint32_t>> players(experiment.topology.hosts());
   std::vector<uint32_t> counts(players.size());
   for (const ProgramSettings& program : experiment.programs) {
-    const bool plays = uses_placeholder({program}, "flows");
+    const bool plays = uses_placeholder(program, "flows");
     for (const HostId host : program.hosts) {
       if (plays) players[host].push_back(counts[host]);
       ++counts[host];
@@ -70,9 +70,8 @@ std::optional<uint64_t> reported_in_datagrams(const Path& folder, std::span<cons
 
 // Beside those that are given the flows.
 bool has_other_programs(const Experiment& experiment) {
-  return !std::ranges::all_of(experiment.programs, [](const ProgramSettings& program) {
-    return uses_placeholder({program}, "flows");
-  });
+  return !std::ranges::all_of(
+      experiment.programs, [](const ProgramSettings& program) { return uses_placeholder(program, "flows"); });
 }
 
 }  // namespace
