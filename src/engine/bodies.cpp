@@ -10,9 +10,9 @@ namespace slowlight {
 
 void Bodies::make_foreign(unsigned thread, Packet& packet) {
   if (!is_pooled(packet)) return;
-  const Packet bare = extensions_.bare(packet);
-  if (const std::optional<uint32_t> handle = foreign_.borrow(bare, hosts_)) {
-    extensions_.handle(packet) = *handle;
+  Packet bare = extensions_.bare(packet);
+  if (foreign_.borrow(bare, hosts_)) {
+    extensions_.handle(packet) = bare.body;
     packet.flags |= Packet::kForeignBody;
     return;
   }

@@ -5,7 +5,6 @@
 // they throw comes out of the Engine's call. Each packet's `body` is the handle last returned for it.
 #pragma once
 
-#include <optional>
 #include <span>
 
 #include "fabric/packet.hpp"
@@ -24,10 +23,8 @@ class ForeignBodies {
   virtual uint32_t adopt(unsigned thread, const Packet& packet, supervisor::Body body) = 0;
 
   // In place of that, may leave the body in `pool`, and release it there when it is done with it. That is for
-  // a descriptor that will come back.
-  virtual std::optional<uint32_t> borrow(const Packet& /*packet*/, supervisor::HostPool& /*pool*/) {
-    return {};
-  }
+  // a descriptor that will come back. If it does, it gives the packet its handle.
+  virtual bool borrow(Packet& /*packet*/, supervisor::HostPool& /*pool*/) { return false; }
 
   // adopt() on thread 0, for a body from a checkpoint.
   virtual uint32_t adopt_restored(const Packet& packet, ByteView body) {

@@ -232,6 +232,25 @@ TEST_F(BodyCodec, stored_bodies_outlast_the_chunks_that_they_came_with) {
   EXPECT_LT(references, sent.size() * 3 / 4);
 }
 
+TEST(CompactNumbers, written_and_read_by_words_are_those_of_the_byte_loop) {
+  Random random(1);
+  for (int i = 0; i < 20'000; ++i) {
+    const uint64_t value =
+        i % 4 == 0 ? (uint64_t{1} << random.below(64)) - random.below(2) : random.next() >> random.below(64);
+    Bytes expected;
+    put_number(expected, value);
+    transport::Fields<10> fields;
+    fields.number(value);
+    ASSERT_EQ(fields.view(), expected);
+    const Bytes rest = random_bytes(random, random.below(10)), record = expected + rest;
+    transport::CompactReader in(record);
+    ASSERT_EQ(in.number(), value);
+    ASSERT_EQ(in.take(rest.size()), rest);
+    EXPECT_THROW(transport::CompactReader(ByteView(expected).substr(0, expected.size() - 1)).number(),
+                 transport::WireError);
+  }
+}
+
 // Damages `valid` in many ways. `parse` must finish or throw WireError, and sometimes does each.
 void fuzz(const Bytes& valid, const auto& parse) {
   Random random(4);

@@ -34,12 +34,11 @@ constexpr size_t kCompressBytesMin = 256;
 constexpr uint32_t kCompressRetryEvery = 256;
 
 constexpr size_t kFieldsBytesMax = 256;  // from the ends to the head's end
-using Fields = transport::Fields<kFieldsBytesMax>;
 using Head = decltype(BodyHistory::Entry::head);
 
 uint16_t slot_of(BodyKey key, size_t bytes) {
   const bool control = bytes < BodyHistory::kHeadBytes;  // these would spoil the data packets' history
-  return mix(key.source.number | uint64_t{key.destination.number} << 32 | uint64_t{control} << 63) &
+  return (key.source.number * kGoldenRatio ^ (2 * key.destination.number + control)) * kGoldenRatio >> 48 &
          kSlotMask;
 }
 
@@ -62,7 +61,7 @@ class Changes {
 };
 
 // A mask of the parts that differ, for each a mask of its bytes that differ, and then those bytes.
-void encode_head(ByteView bytes, Head& last, Fields& out) {
+[[gnu::always_inline]] inline void encode_head(ByteView bytes, Head& last, transport::FieldWriter& out) {
   const auto load = [](const char* at) { return _mm_loadu_si128(reinterpret_cast<const __m128i*>(at)); };
   const auto differences = [&](size_t at) -> uint16_t {
     return ~_mm_movemask_epi8(_mm_cmpeq_epi8(load(&bytes[at]), load(&last[at])));
@@ -84,11 +83,13 @@ void encode_head(ByteView bytes, Head& last, Fields& out) {
   changes.for_each([&](size_t at) { out.push_back(last[at] = bytes[at]); });
 }
 
-void decode_head(transport::CompactReader& in, Head& head) {
+void decode_head(transport::CompactReader& record, Head& head) {
+  transport::CompactReader in = record;  // in registers, though bytes are stored
   Changes changes;
   for (uint8_t parts = in.fixed<uint8_t>(); parts != 0; parts &= parts - 1)
     changes.add(std::countr_zero(parts), in.fixed<uint16_t>());
   changes.for_each([&](size_t at) { head[at] = in.fixed<char>(); });
+  record = in;
 }
 
 // Returns the end of what it wrote.
@@ -180,13 +181,14 @@ void BodyEncoder::encode(BodyKey key, ByteView body, const Matches& matches, Byt
       (bytes != last.bytes ? kNewLength : 0);
   for (const char byte : transport::bytes_of(lead)) leads.push_back(byte);
   if (lead & kNewChunks) encode_chunks(matches, out);
-  Fields fields;
+  std::array<char, kFieldsBytesMax + transport::FieldWriter::kSlackBytes> room;
+  transport::FieldWriter fields(room.data());
   if (lead & kNewEnds) {
-    transport::put_number(fields, key.source.number);
-    transport::put_number(fields, key.destination.number);
+    fields.number(key.source.number);
+    fields.number(key.destination.number);
   }
-  if (lead & kNewLength) transport::put_number(fields, bytes);
-  transport::put_change(fields, key.sequence, last.key.sequence);
+  if (lead & kNewLength) fields.number(bytes);
+  fields.change(key.sequence, last.key.sequence);
   last.key = key;
   last.bytes = bytes;
   last.copy = copy;
@@ -195,12 +197,12 @@ void BodyEncoder::encode(BodyKey key, ByteView body, const Matches& matches, Byt
   for (const Match& match : matches.all().first(same_copy ? 0 : matches.count)) {
     for (const size_t number :
          {size_t{numbers_[match.chunk] - 1}, size_t{match.from}, match.at - at, size_t{match.bytes}})
-      transport::put_number(fields, number);
+      fields.number(number);
     at = match.at + match.bytes;
   }
   at = std::min(BodyHistory::kHeadBytes, matches.count > 0 ? first.at : body.size());
   encode_head(body.substr(0, at), last.head, fields);
-  out.append(fields.view());
+  out.append(room.data(), fields.end() - room.data());
   for (const Match& match : matches.all()) {
     if (at < match.at) encode_literal(body.substr(at, match.at - at), out);
     at = match.at + match.bytes;

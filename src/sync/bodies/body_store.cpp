@@ -20,13 +20,14 @@ constexpr size_t kUsualBodyBytes = 128;
 
 BodyStore::BodyStore(size_t bodies) : lines_(std::bit_ceil(kSlotsPerBody * bodies / kLineSlots + 1)) {}
 
-BodyStore::Line& BodyStore::line_of(BodyKey key, unsigned attempt) {
-  const uint64_t run = uint64_t{key.sequence / kLineSlots} << 32 | (attempt * kNicsMax + key.source.number);
-  return lines_[mix(run) & (lines_.size() - 1)];
+// A host numbers the packets of all its NICs together.
+[[gnu::always_inline]] inline BodyStore::Line& BodyStore::line_of(BodyKey key, unsigned attempt) {
+  const uint64_t run = key.sequence / kLineSlots * kGoldenRatio ^ (attempt * kHostsMax + host_of(key.source));
+  return lines_[run * kGoldenRatio >> 32 & (lines_.size() - 1)];
 }
 
 // The first of the key's slots that `accepts`.
-BodyStore::Slot* BodyStore::find(BodyKey key, const auto& accepts) {
+[[gnu::always_inline]] inline BodyStore::Slot* BodyStore::find(BodyKey key, const auto& accepts) {
   for (unsigned attempt = 0; attempt < kLinesTried; ++attempt) {
     Line& line = line_of(key, attempt);
     for (uint32_t i = 0; i < kLineSlots; ++i) {
@@ -36,7 +37,7 @@ BodyStore::Slot* BodyStore::find(BodyKey key, const auto& accepts) {
   return nullptr;
 }
 
-BodyStore::Slot* BodyStore::claim(BodyKey key, uint64_t holding) {
+[[gnu::always_inline]] inline BodyStore::Slot* BodyStore::claim(BodyKey key, uint64_t holding) {
   return find(key, [holding](std::atomic<uint64_t>& id) {
     uint64_t found = id.load(std::memory_order_relaxed);
     return found == holding && id.compare_exchange_strong(found, kInUse);
@@ -45,9 +46,11 @@ BodyStore::Slot* BodyStore::claim(BodyKey key, uint64_t holding) {
 
 void BodyStore::prefetch_slot(BodyKey key) { prefetch_line_to_write(&line_of(key, 0)); }
 
-void BodyStore::prefetch_body(BodyKey key) {
-  if (const Slot* slot = find(key, [&](uint64_t id) { return id == key.id(); }))
-    prefetch_bytes(slot->body.address(), kUsualBodyBytes);
+const StoredBody* BodyStore::prefetch_body(BodyKey key) {
+  const Slot* slot = find(key, [&](uint64_t id) { return id == key.id(); });
+  if (slot == nullptr) return nullptr;
+  prefetch_bytes(slot->body.address(), kUsualBodyBytes);
+  return &slot->body;
 }
 
 void BodyStore::put(BodyKey key, StoredBody&& body) {
@@ -72,6 +75,14 @@ std::optional<StoredBody> BodyStore::take(BodyKey key) {
     if (auto entry = overflow_.extract(key.id())) body = std::move(entry.mapped());
     overflow_count_ = overflow_.size();
   }
+  return body;
+}
+
+StoredBody BodyStore::take_unrivalled(BodyKey key) {
+  Slot* slot = find(key, [wanted = key.id()](uint64_t id) { return id == wanted; });
+  if (slot == nullptr) return {};
+  StoredBody body = std::move(slot->body);
+  slot->id.store(kEmpty, std::memory_order_release);
   return body;
 }
 

@@ -24,10 +24,13 @@ class BodyStore {
   void put(BodyKey key, StoredBody&& body);
   std::optional<StoredBody> take(BodyKey key);
 
+  // Quicker, if no other thread can want the body. It may miss one that take() finds.
+  StoredBody take_unrivalled(BodyKey key);
+
   // The first starts to load what those will need. The second follows a little later, for whoever will take
-  // it.
+  // it, and returns the body if it is here.
   void prefetch_slot(BodyKey key);
-  void prefetch_body(BodyKey key);
+  const StoredBody* prefetch_body(BodyKey key);
 
   // ---- While no other call is in progress.
 

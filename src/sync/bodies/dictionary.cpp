@@ -1,10 +1,13 @@
 #include "sync/bodies/dictionary.hpp"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <bit>
 #include <cstring>
 
 #include "base/check.hpp"
+#include "base/huge_heap.hpp"
 #include "base/random.hpp"
 
 namespace slowlight::bodies {
@@ -44,9 +47,11 @@ size_t common_prefix(ByteView a, ByteView b) {
 size_t common_suffix(ByteView a, ByteView b) {
   const size_t size = std::min(a.size(), b.size());
   size_t same = 0;
-  for (; same + 8 <= size; same += 8) {
-    const uint64_t difference = word_at(a.end() - same - 8) ^ word_at(b.end() - same - 8);
-    if (difference != 0) return same + std::countl_zero(difference) / 8;
+  const auto load = [](const char* at) { return _mm_loadu_si128(reinterpret_cast<const __m128i*>(at)); };
+  for (; same + 16 <= size; same += 16) {
+    const uint16_t differences =
+        ~_mm_movemask_epi8(_mm_cmpeq_epi8(load(a.end() - same - 16), load(b.end() - same - 16)));
+    if (differences != 0) return same + std::countl_zero(differences);
   }
   while (same < size && a.rbegin()[same] == b.rbegin()[same]) ++same;
   return same;
@@ -63,7 +68,7 @@ struct Dictionary::Anchor {
 Dictionary::Dictionary(size_t bytes)
     : capacity_(std::min(bytes, kBytesMax)),
       slots_(std::bit_ceil(capacity_ / 128)),
-      chunks_(malloc(capacity_), free),
+      chunks_(allocate_huge(capacity_, kChunkAlignment), free),
       extents_(calloc(capacity_ / (kHeaderBytesMax + kMatchBytesMin) + 1, sizeof(Extent)), free),
       index_(calloc(slots_, sizeof(uint64_t)), free) {
   if (!chunks_ || !extents_ || !index_) throw std::bad_alloc();
@@ -152,13 +157,8 @@ Matches Dictionary::match(ByteView body) {
   return matches;
 }
 
-Matches Dictionary::match(ByteView head, Match tail) const {
-  const auto before =
-      static_cast<uint16_t>(common_suffix(head, ByteView(start() + tail.chunk_start, tail.from)));
-  tail.from -= before;
-  tail.at -= before;
-  tail.bytes += before;
-  return {{tail}, 1, tail.bytes};
+uint16_t Dictionary::match_before(ByteView head, const Match& tail) const {
+  return common_suffix(head, ByteView(start() + tail.chunk_start, tail.from));
 }
 
 }  // namespace slowlight::bodies

@@ -51,8 +51,8 @@ class Dictionary {
   // Where the matched bytes are.
   const char* place(const Match& match) const { return start() + match.chunk_start + match.from; }
 
-  // For a body that is `head` and then what `tail` matched: only the head is compared.
-  Matches match(ByteView head, Match tail) const;
+  // For a body that is `head` and then what `tail` matched: how many of the head's last bytes match too.
+  uint16_t match_before(ByteView head, const Match& tail) const;
 
   // Starts again, so that the dictionary follows what is being sent now. No other call may be in progress.
   void clear_if_full();

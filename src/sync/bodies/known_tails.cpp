@@ -42,9 +42,13 @@ KnownTails::Matched KnownTails::match(HostId source, supervisor::Body body, size
   const auto tail_bytes = static_cast<uint16_t>(bytes - kHeadBytes);
   if (tail.name == name && tail.generation == dictionary_.generation() && tail_bytes <= tail.match.bytes) {
     const ByteView head(body.head, kHeadBytes);
-    Match match = tail.match;
-    match.bytes = tail_bytes;
-    return {head, dictionary_.match(head, match)};
+    const Match& known = tail.match;
+    const uint16_t before = dictionary_.match_before(head, known), matched = before + tail_bytes;
+    return {head,
+            {{Match{known.chunk, known.chunk_start, static_cast<uint16_t>(known.from - before),
+                    static_cast<uint16_t>(kHeadBytes - before), matched}},
+             1,
+             matched}};
   }
 
   const ByteView whole = body.joined(bytes);

@@ -1,6 +1,7 @@
 #include "sync/bodies/remote_bodies.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace slowlight::bodies {
 namespace {
@@ -182,18 +183,20 @@ uint32_t RemoteBodies::adopt(unsigned thread, const Packet& packet, supervisor::
   return mesh_.self();
 }
 
-std::optional<uint32_t> RemoteBodies::borrow(const Packet& packet, supervisor::HostPool& pool) {
+bool RemoteBodies::borrow(Packet& packet, supervisor::HostPool& pool) {
   const BodyKey key = key_of(packet);
-  if (home_of(key) != mesh_.self()) return std::nullopt;
+  if (home_of(key) != mesh_.self()) return false;
   if (pool_ == nullptr) pool_ = &pool;
   store_.put(key, StoredBody::of(StoredBody::Loan{packet.body, packet.bytes}));
-  return mesh_.self();
+  packet.body = mesh_.self();
+  return true;
 }
 
 // False if it is not here.
 bool RemoteBodies::discard(BodyKey key) {
   const std::optional<StoredBody> body = store_.take(key);
-  if (const auto loan = body ? body->loan() : std::nullopt)
+  // A look at it would miss the cache.
+  if (const auto loan = body && owner_of(key.source) == mesh_.self() ? body->loan() : std::nullopt)
     pool_.load()->release(host_of(key.source), loan->handle);
   return body.has_value();
 }
@@ -283,6 +286,19 @@ void RemoteBodies::expect(unsigned thread, std::span<const Packet> packets) {
   }
 }
 
+// The bodies, and then the part of each one's chunk that its head takes.
+void RemoteBodies::prefetch_expected(Thread& thread) {
+  for (const BodyKey key : thread.expected) {
+    if (const StoredBody* body = store_.prefetch_body(key)) thread.found.push_back(body);
+  }
+  for (const char* last = nullptr; const StoredBody* body : thread.found) {
+    if (body->copy_count() != 0 && std::exchange(last, body->copy(0).from) != body->copy(0).from)
+      prefetch_bytes(last, supervisor::Body::kHeadBytes);
+  }
+  thread.expected.clear();
+  thread.found.clear();
+}
+
 StoredBody RemoteBodies::await(const Packet& packet) {
   const BodyKey key = key_of(packet);
   std::optional<StoredBody> body;
@@ -303,9 +319,9 @@ StoredBody RemoteBodies::await(const Packet& packet) {
 
 supervisor::Body RemoteBodies::fetch(unsigned thread, const Packet& packet) {
   Thread& mine = threads_[thread];
-  for (const BodyKey key : mine.expected) store_.prefetch_body(key);
-  mine.expected.clear();
-  StoredBody body = await(packet);
+  if (!mine.expected.empty()) prefetch_expected(mine);
+  StoredBody body = store_.take_unrivalled(key_of(packet));
+  if (!body) body = await(packet);
   const std::optional<StoredBody::Loan> loan = body.loan();
   if ((loan ? loan->bytes : body.bytes()) < packet.bytes)
     throw Error("the body of packet {} of h{} is too short", packet.sequence, host_of(packet.source));

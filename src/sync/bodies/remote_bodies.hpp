@@ -34,7 +34,7 @@ class RemoteBodies : public ForeignBodies {
 
   void expect_departures(std::span<const supervisor::Activation> batch) override;
   uint32_t adopt(unsigned thread, const Packet& packet, supervisor::Body body) override;
-  std::optional<uint32_t> borrow(const Packet& packet, supervisor::HostPool& pool) override;
+  bool borrow(Packet& packet, supervisor::HostPool& pool) override;
   uint32_t adopt_restored(const Packet& packet, ByteView body) override;
   void end_adoptions(unsigned thread) override;
   void expect(unsigned thread, std::span<const Packet> packets) override;
@@ -93,9 +93,10 @@ class RemoteBodies : public ForeignBodies {
     std::atomic<VirtualTime> since, until;
   };
   struct alignas(64) Thread {
-    std::vector<Lane*> lanes;       // that it has filled since end_adoptions()
-    std::vector<PartitionId> sent;  // to which the mesh has sent meanwhile
-    std::vector<BodyKey> expected;  // whose slots are being loaded
+    std::vector<Lane*> lanes;              // that it has filled since end_adoptions()
+    std::vector<PartitionId> sent;         // to which the mesh has sent meanwhile
+    std::vector<BodyKey> expected;         // whose slots are being loaded
+    std::vector<const StoredBody*> found;  // of those
 
     // What it has fetched.
     std::vector<std::pair<HostId, supervisor::BodyHandle>> loans;
@@ -120,6 +121,7 @@ class RemoteBodies : public ForeignBodies {
   bool discard(BodyKey key);
   void note_congestion(NicId nic);
   bool congested(NicId nic) const;
+  void prefetch_expected(Thread& thread);
   StoredBody await(const Packet& packet);
 
   transport::Mesh& mesh_;

@@ -32,7 +32,8 @@ class StoredBody {
     bool operator==(const Copy&) const = default;
   };
 
-  StoredBody() = default;  // only to be assigned to
+  StoredBody() = default;  // none
+  explicit operator bool() const { return label_ != nullptr; }
 
   // The copies are in the body's order, and at most Matches::kMax. All that they leave out is then to be
   // written to literal(), end to end.

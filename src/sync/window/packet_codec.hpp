@@ -27,13 +27,11 @@ class PacketCodec {
   void decode(transport::CompactReader& in, Parcel& parcel);
 
  private:
-  size_t slot_of(const Packet& packet) const;
-  uint16_t encode(const Packet& packet, Bytes& record);  // returns its lead
-  Packet decode(uint16_t lead, transport::CompactReader& in);
+  struct alignas(64) Entry : Packet {};
 
   size_t slots_;
-  std::vector<Packet> table_;  // made at first use: most pairs of a large run exchange no packets
-  VirtualTime time_;           // of the last packet
+  std::vector<Entry> table_;  // made at first use: most pairs of a large run exchange no packets
+  VirtualTime time_;          // of the last packet
 };
 
 }  // namespace slowlight::window
