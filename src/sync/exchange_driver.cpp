@@ -35,7 +35,8 @@ window::Share ExchangeDriver::first_round(const window::Share& share) {
     const uint32_t row = placement::grid_row(plan_.topology, plan_.placement.partitions);
     const std::vector<window::Shape> shapes = window::candidate_shapes(plan_.placement.partitions, row);
     const auto kept = std::ranges::find(shapes, kept_shape_, &window::Shape::name);
-    kept == shapes.end() ? exchange_.tune(shapes, boundary_.targets()) : exchange_.keep(*kept, kept_parking_);
+    kept == shapes.end() ? exchange_.tune(shapes, boundary_.targets())
+                         : exchange_.keep(shapes, *kept, kept_parking_);
   }
   return total;
 }
@@ -66,13 +67,14 @@ void ExchangeDriver::post_round(const RunningWindow& window, Engine& engine) {
     };
   }
   exchange_.post(window.own, bodies_due(window), spread);
-  if (exchange_.has_one_step()) send_parked(engine);
+  exchange_.has_one_step() ? send_parked(engine) : mesh_.needs_attending(true);
 }
 
 // Under causal sync the next window needs a round's bodies, so they are decoded as they come. Under strict
 // sync it does not, and they are left to the next wait.
 void ExchangeDriver::finish_round(RunningWindow& window, Engine& engine,
                                   const std::function<void()>& meanwhile) {
+  mesh_.needs_attending(false);
   if (plan_.is_causal()) {
     window.total = exchange_.finish([&] {
       read_bodies(engine);
@@ -83,6 +85,7 @@ void ExchangeDriver::finish_round(RunningWindow& window, Engine& engine,
   }
   send_parked(engine);
   if (plan_.is_causal()) read_bodies(engine);
+  exchange_.on_window(transport::WallClock::now() - window.opened_at);
 }
 
 void ExchangeDriver::end_windows(Engine& engine) {

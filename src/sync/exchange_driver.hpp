@@ -62,7 +62,7 @@ class ExchangeDriver {
   // `earliest_imported`.
   void end_sending(RunningWindow& window, const Engine& engine);
 
-  // Sends this partition's part of the round. If that has one step, the engine may go on working meanwhile.
+  // Sends this partition's part of the round. The engine may go on working, and passes the rest on meanwhile.
   void post_round(const RunningWindow& window, Engine& engine);
 
   // Fills in the window's `total`, and calls `meanwhile` now and then while it waits under causal sync.

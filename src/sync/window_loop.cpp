@@ -108,12 +108,9 @@ void WindowLoop::close(const RunningWindow& window, EpochResult& result) {
   costs.longest_s = std::max(costs.longest_s, to_seconds(transport::WallClock::now() - window.opened_at));
 }
 
-// True if work is left for the round. Not if this partition has to pass the round's messages on.
+// True if work is left for the round.
 bool WindowLoop::compute(const RunningWindow& window) {
-  const Engine::Imports imports = driver_.open(window, engine_);
-  if (driver_.exchange().has_one_step()) return engine_.advance_border(window.cap, window.floor, imports);
-  engine_.advance(window.cap, window.floor, imports);
-  return false;
+  return engine_.advance_border(window.cap, window.floor, driver_.open(window, engine_));
 }
 
 void WindowLoop::compute_rest(RunningWindow& window) {

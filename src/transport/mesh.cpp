@@ -14,6 +14,9 @@ constexpr size_t kPeerBacklogBytesMax = 4 << 20;
 constexpr size_t kUnfoundFrameBytesMax = 48 << 10;
 constexpr size_t kBytesBeforeSeeking = 128 << 10;
 
+// A look that finds nothing takes about a fiftieth of this.
+constexpr std::chrono::microseconds kAttendEvery{25};
+
 }  // namespace
 
 Mesh::Mesh(Carrier& carrier, PartitionId self, uint32_t partitions)
@@ -41,15 +44,17 @@ void Mesh::read_frame(PartitionId from, uint64_t number, ByteView records) {
 }
 
 void Mesh::read_relayed(CompactReader& in) {
-  const PartitionId from(in.number_below(next_hops_.size())), to(in.number_below(next_hops_.size()));
+  const size_t route = in.number_below(routes_.size());
+  const PartitionId from(in.number_below(peers_.size())), to(in.number_below(peers_.size()));
   const ByteView content = in.bytes();
-  if (to != self_) return pass_on(from, to, content);
+  if (to != self_) return pass_on(route, from, to, content);
   const auto number = CompactReader(content).fixed<uint64_t>();
   read_frame(from, number, content.substr(sizeof number));
 }
 
-void Mesh::pass_on(PartitionId from, PartitionId to, ByteView content) {
-  write(next_hops_[to], RecordKind::kRelayed, [&](Bytes& out) {
+void Mesh::pass_on(size_t route, PartitionId from, PartitionId to, ByteView content) {
+  write(routes_[route][to], RecordKind::kRelayed, [&](Bytes& out) {
+    put_number(out, route);
     put_number(out, from);
     put_number(out, to);
     put_bytes(out, content);
@@ -67,7 +72,7 @@ bool Mesh::relays_instead(PartitionId to, size_t bytes) {
   return true;
 }
 
-bool Mesh::relay(PartitionId to, size_t bytes_max) {
+bool Mesh::relay(PartitionId to, size_t route, size_t bytes_max) {
   Peer& peer = peers_[to];
   std::unique_lock filling(peer.filling), sending(peer.sending);
   // The destination would wait for an earlier frame that is still unsent, and no round makes sure that it
@@ -87,7 +92,7 @@ bool Mesh::relay(PartitionId to, size_t bytes_max) {
   const Bytes frame = peer.relayed.substr(Frame::kRoomBytes);  // so that no thread holds two peers' locks
   sending.unlock();
   filling.unlock();
-  pass_on(self_, to, frame);
+  pass_on(route, self_, to, frame);
   return true;
 }
 
@@ -137,6 +142,13 @@ void Mesh::send_buffers(PartitionId to, Flush what, std::unique_lock<std::mutex>
   if (frame.empty()) return;
   number_frame(peer, frame);
   carrier_.send(to, {std::move(frame), prompt});
+}
+
+void Mesh::attend() {
+  WallClock::time_point from = attends_from_.load(std::memory_order_relaxed);
+  if (from == WallClock::time_point::max()) return;
+  const WallClock::time_point now = WallClock::now();
+  if (now >= from && attends_from_.compare_exchange_strong(from, now + kAttendEvery)) carrier_.poll();
 }
 
 void Mesh::keep_up(PartitionId to) {

@@ -83,13 +83,14 @@ class Mesh {
     send_buffers(to, what, std::unique_lock(peers_[to].filling));
   }
 
-  // By destination, the peer to which a relayed frame goes next. Set while none is on its way.
-  void set_routes(std::vector<PartitionId> next_hops) { next_hops_ = std::move(next_hops); }
+  // By destination, the peer to which a relayed frame goes next. All partitions add their routes in the same
+  // order, before any is used and while no other thread reads. A frame keeps to the one that it set out on.
+  void add_route(std::vector<PartitionId> next_hops) { routes_.push_back(std::move(next_hops)); }
 
   // Relays all that waits for this peer, or returns false if that must go directly, as what is over
   // `bytes_max` must once the peer is found.
   // Nothing is flushed for it, here or on its way: the caller sees to it that all on the route flush in turn.
-  bool relay(PartitionId to, size_t bytes_max);
+  bool relay(PartitionId to, size_t route, size_t bytes_max);
 
   // What was relayed so far will arrive, whatever its destination waits for. Until this is called, a flush
   // sends it again directly, since that may be holding up the very partition that should pass it on.
@@ -106,6 +107,13 @@ class Mesh {
 
   // Reads what has come, and waits while too much for this peer is still unsent.
   void keep_up(PartitionId to);
+
+  // For threads that compute, between two tasks. While others depend on what this partition passes on, one of
+  // them reads now and then.
+  void attend();
+  void needs_attending(bool does) {
+    attends_from_ = does ? WallClock::time_point::min() : WallClock::time_point::max();
+  }
 
  private:
   // Large enough to hide a system call and the cipher's set-up, and small enough to stay in the cache.
@@ -131,7 +139,7 @@ class Mesh {
 
   void read_frame(PartitionId from, uint64_t number, ByteView records);
   void read_relayed(CompactReader& in);
-  void pass_on(PartitionId from, PartitionId to, ByteView content);
+  void pass_on(size_t route, PartitionId from, PartitionId to, ByteView content);
   static void number_frame(Peer& peer, Bytes& frame);
   bool relays_instead(PartitionId to, size_t bytes);
   bool park(PartitionId to);
@@ -143,7 +151,8 @@ class Mesh {
   std::array<Reader, static_cast<size_t>(RecordKind::kCount)> readers_;
   size_t backlog_bytes_max_;  // for one peer: both of what is parked, and of what is unsent
   std::atomic<VirtualTime> park_from_ = kNever;
-  std::vector<PartitionId> next_hops_;
+  std::vector<std::vector<PartitionId>> routes_;
+  std::atomic<WallClock::time_point> attends_from_ = WallClock::time_point::max();
   std::atomic<uint64_t> relay_turn_ = 1;
   std::atomic<size_t> frames_kept_ = 0;
 };

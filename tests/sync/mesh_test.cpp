@@ -79,6 +79,39 @@ TEST(Mesh, all_agree_on_a_shape_and_then_on_every_total) {
   });
 }
 
+TEST(Mesh, all_change_shape_together_and_each_round_brings_its_data) {
+  constexpr uint32_t kCount = 11, kRounds = 1000;
+  Machines machines(kCount);
+  const std::vector<window::Shape> shapes = window::candidate_shapes(kCount, 2);
+  std::vector<std::vector<std::string>> names(kCount);
+  machines.each([&](PartitionId id) {
+    window::Exchange& exchange = machines.exchanges[id];
+    std::vector<uint64_t> heard(kCount);
+    machines.meshes[id]->on_record(
+        transport::RecordKind::kLetter,
+        [&](PartitionId from, transport::CompactReader& in) { EXPECT_EQ(in.number(), heard[from]++); });
+    exchange.keep(shapes, shapes.front(), false);
+    for (uint64_t round = 0; round < kRounds; ++round) {
+      for (PartitionId peer = 0; peer < kCount; ++peer) {
+        if (peer == id) continue;
+        machines.meshes[id]->write(peer, transport::RecordKind::kLetter,
+                                   [&](Bytes& out) { transport::put_number(out, round); });
+        if ((round + peer) % 7 == 0) exchange.send_filler(peer, 20'000);
+        exchange.sent_data(peer);
+      }
+      const bool is_flat = exchange.has_one_step();
+      exchange.round();
+      exchange.on_window(is_flat ? 1ms : 3ms);
+      heard[id] = kRounds;
+      EXPECT_GT(std::ranges::min(heard), round);
+      names[id].push_back(exchange.shape_name());
+    }
+  });
+  EXPECT_THAT(names, testing::Each(names[0]));
+  EXPECT_EQ(names[0].front(), shapes.front().name());
+  EXPECT_EQ(names[0].back(), "all-to-all");
+}
+
 // Equal shapes lose narrowly, so some are timed again. One that was out of step would wait for ever.
 TEST(Mesh, all_take_part_in_the_same_rematches_on_a_slow_network) {
   using enum window::Shape::Kind;

@@ -135,6 +135,7 @@ class Simulation {
                                                                : "no parking",
                           checkpoint_.empty() ? "start" : "restore",
                           runs[0]->exchange().has_one_step() ? "one step" : "several steps"});
+    const bool had_one_step = runs[0]->exchange().has_one_step();
     do {
       const EpochOrder order = next_order();
       std::vector<EpochResult> results(runs.size());
@@ -155,6 +156,7 @@ class Simulation {
       // The next incarnation gets them from here.
       EXPECT_EQ(results[0].costs.shape, runs[0]->exchange().shape_name());
       EXPECT_EQ(results[0].costs.parks_bodies, runs[0]->exchange().parks_bodies());
+      if (runs[0]->exchange().has_one_step() != had_one_step) outcome_.seen.insert("another shape");
       commit(results);
     } while (now_ < experiment_.stop && (checkpoint_.empty() || random_.below(2) == 0));
     if (const FormKeeper* forms = runs[0]->forms(); forms != nullptr && forms->changes() > 2)

@@ -73,6 +73,10 @@ class RelayTest : public testing::Test {
   // Posts a round, and delivers all frames but the direct ones from 0 to `slow`. Returns how many.
   size_t run_round(PartitionId slow = 0) {
     for (Machine& machine : machines) machine.exchange.post({});
+    return deliver_all(slow);
+  }
+
+  size_t deliver_all(PartitionId slow = 0) {
     size_t frames = 0;
     for (size_t before = SIZE_MAX; std::exchange(before, frames) != frames;) {
       for (PartitionId from = 0; from < machines.size(); ++from) {
@@ -96,12 +100,14 @@ TEST_F(RelayTest, a_little_data_between_all_pairs_takes_no_frame_beyond_the_sche
         machines[from].exchange.finish();
         for (PartitionId to = 0; to < count; ++to) {
           if (to == from) continue;
-          write(from, to, "hello");
-          machines[from].exchange.sent_data(to);
+          for (const char* text : {"packets", "a census"}) {
+            write(from, to, text);
+            machines[from].exchange.sent_data(to);
+          }
         }
       }
       EXPECT_EQ(run_round(), bare);
-      for (const Machine& machine : machines) EXPECT_EQ(machine.read.size(), count - 1);
+      for (const Machine& machine : machines) EXPECT_EQ(machine.read.size(), 2 * (count - 1));
     }
   }
 }
@@ -109,6 +115,7 @@ TEST_F(RelayTest, a_little_data_between_all_pairs_takes_no_frame_beyond_the_sche
 TEST_F(RelayTest, much_data_goes_directly) {
   write(0, 3, Bytes(50'000, 'x'));
   machines[0].exchange.sent_data(3);
+  machines[0].exchange.post({});
   deliver(0, 3);
   EXPECT_THAT(machines[3].read, ElementsAre("xxxxxxxxxx from 0"));
 }
@@ -127,6 +134,7 @@ TEST_F(RelayTest, no_round_waits_for_a_new_peer_which_is_sought_only_after_much_
   machines[0].carrier.has_found_all = true;
   write(0, 3, Bytes(25'000, 'x'));
   machines[0].exchange.sent_data(3);
+  machines[0].exchange.post({});
   EXPECT_EQ(deliver(0, 3), 1);
 }
 
@@ -134,6 +142,7 @@ TEST_F(RelayTest, data_behind_a_frame_that_is_unsent_goes_directly) {
   machines[0].carrier.unsent = 1;
   write(0, 3, "behind");
   machines[0].exchange.sent_data(3);
+  machines[0].exchange.post({});
   deliver(0, 3);
   EXPECT_THAT(machines[3].read, ElementsAre("behind from 0"));
 }
@@ -153,10 +162,11 @@ TEST_F(RelayTest, a_relayed_frame_and_its_round_wait_for_an_earlier_direct_one) 
 TEST_F(RelayTest, a_flush_does_not_depend_on_the_relay_and_nothing_is_read_twice) {
   write(0, 3, "wanted");
   machines[0].exchange.sent_data(3);
+  for (Machine& machine : machines) machine.exchange.post({});
   machines[0].mesh.flush(3);
   deliver(0, 3);
   EXPECT_THAT(machines[3].read, ElementsAre("wanted from 0"));
-  run_round();
+  deliver_all();
   EXPECT_THAT(machines[3].read, ElementsAre("wanted from 0"));
   machines[3].exchange.finish();
 }

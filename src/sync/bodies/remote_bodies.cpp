@@ -209,6 +209,7 @@ void RemoteBodies::end_adoptions(unsigned thread) {
   }
   mine.lanes.clear();
   keep_up(mine);
+  mesh_.attend();
 }
 
 uint32_t RemoteBodies::rebind(unsigned, const Packet& packet) {

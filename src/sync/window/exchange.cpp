@@ -31,7 +31,7 @@ constexpr size_t kRematchesMax = 2;
 constexpr double kRematchWithin = 2;
 
 // Up to here, passing a frame on costs less than the system calls for sending it directly.
-constexpr size_t kRelayBytesMax = 8 << 10;
+constexpr size_t kRelayBytesMax = 16 << 10;
 
 }  // namespace
 
@@ -48,11 +48,28 @@ Exchange::Exchange(transport::Mesh& mesh) : mesh_(mesh), reduction_(mesh.self(),
 
 void Exchange::use(Schedule schedule) {
   mesh_.carrier().connect(schedule.peers());
-  schedule_ = std::move(schedule);
-  mesh_.set_routes(schedule_.next_hops(mesh_.partitions()));
-  gets_message_.resize(mesh_.partitions());
-  for (PartitionId peer = 0; peer < mesh_.partitions(); ++peer)
-    gets_message_[peer] = schedule_.sends_to(peer);
+  mesh_.add_route(schedule.next_hops(mesh_.partitions()));
+  std::vector<bool> gets_message(mesh_.partitions());
+  for (PartitionId peer = 0; peer < mesh_.partitions(); ++peer) gets_message[peer] = schedule.sends_to(peer);
+  way_ = &ways_.emplace_back(Way{std::move(schedule), ways_.size(), std::move(gets_message)});
+  contest_.reset();
+}
+
+// Uses the shape, and returns its place among the rivals.
+size_t Exchange::enter(Shape shape) {
+  const size_t rival = std::ranges::find(rivals_, shape, &Rival::shape) - rivals_.begin();
+  if (rival == rivals_.size()) {
+    use(make_schedule(shape, mesh_.self(), mesh_.partitions()));
+    rivals_.push_back({shape, way_});
+  }
+  way_ = rivals_[rival].way;
+  contest_.reset();
+  return rival;
+}
+
+void Exchange::crown(size_t rival) {
+  shape_name_ = rivals_[rival].shape.name();
+  if (mesh_.self() == 0 && rivals_.size() > 1) contest_.emplace(rivals_.size(), rival);
 }
 
 // Gives all partitions the same figures: the highest of theirs.
@@ -82,14 +99,13 @@ void Exchange::tune(std::span<const Shape> candidates, std::span<const Partition
   std::vector<Shape> shapes(candidates.begin(), candidates.end());
   for (size_t turn = 0; turn < shapes.size(); ++turn) {
     const Shape shape = shapes[turn];
-    Schedule schedule = make_schedule(shape, mesh_.self(), mesh_.partitions());
-    const size_t hops = schedule.steps.size();
+    const size_t hops = make_schedule(shape, mesh_.self(), mesh_.partitions()).steps.size();
     const auto handicap = [&] { return 1 + handicap_per_hop.value_or(0) * (hops - 1); };
     // A grid's hop has more messages than a ring's. If it loses even so, its many peers are not dialed.
     if (shape.kind == Shape::Kind::kGrid && mesh_.partitions() > kFullMeshUpTo &&
         ring_hop_us * hops * handicap() > best_score)
       continue;
-    use(std::move(schedule));
+    enter(shape);
     const Timing timing = time_rounds(neighbours, kLightBytes);
     if (shape.kind == Shape::Kind::kRing) ring_hop_us = static_cast<double>(timing.median_us) / hops;
     if (!handicap_per_hop)
@@ -104,18 +120,21 @@ void Exchange::tune(std::span<const Shape> candidates, std::span<const Partition
     light = timing;
     best_score = timing.median_us * handicap();
   }
-  use(make_schedule(best, mesh_.self(), mesh_.partitions()));
-  shape_name_ = best.name();
+  const size_t champion = enter(best);
   // An interruption can make a fast link look slow, but not the other way round.
   const Timing heavy = time_rounds(neighbours, kHeavyBytes / std::max<size_t>(neighbours.size(), 1));
   parks_bodies_ = heavy.least_us > light.least_us + rounds_per_trial(mesh_) * kHeavyBytes / kFastBytesPerUs;
   mesh_.carrier().keeps_polling(false);
+  crown(champion);
   round();
 }
 
-void Exchange::keep(Shape shape, bool parks_bodies) {
-  use(make_schedule(shape, mesh_.self(), mesh_.partitions()));
-  shape_name_ = shape.name();
+// Where not all pairs are connected, the other shapes' peers are not worth dialing again.
+void Exchange::keep(std::span<const Shape> candidates, Shape shape, bool parks_bodies) {
+  if (mesh_.partitions() <= kFullMeshUpTo) {
+    for (const Shape other : candidates) enter(other);
+  }
+  crown(enter(shape));
   parks_bodies_ = parks_bodies;
   round();
 }
@@ -132,16 +151,7 @@ void Exchange::send(std::span<const Reduction::Message> messages) {
 }
 
 bool Exchange::rides_along(PartitionId peer) {
-  return gets_message_[peer] || mesh_.relay(peer, kRelayBytesMax / schedule_.funnel);
-}
-
-void Exchange::sent_data(PartitionId peer) {
-  if (rides_along(peer)) return;
-  std::unique_lock lock(mutex_);
-  reduction_.sent_data(schedule_, peer);
-  const std::vector<Reduction::Message> mark = reduction_.take_messages();
-  lock.unlock();  // so that threads can send to several peers at once
-  send(mark);
+  return way_->gets_message[peer] || mesh_.relay(peer, way_->route, kRelayBytesMax / way_->schedule.funnel);
 }
 
 void Exchange::send_filler(PartitionId peer, size_t bytes) {
@@ -156,13 +166,30 @@ void Exchange::send_filler(PartitionId peer, size_t bytes) {
   sent_data(peer);
 }
 
+// What is read within an eighth of this partition's own time has more likely waited than been waited for.
+transport::WallClock::time_point Exchange::begin_awaiting() {
+  const auto now = transport::WallClock::now();
+  const std::lock_guard lock(mutex_);
+  awaits_from_ = now + (now - finished_at_) / 8;
+  return now;
+}
+
 void Exchange::post(const Share& share, VirtualTime bodies_due, const Spread& spread) {
-  std::vector<PartitionId> direct;
+  std::vector<PartitionId> marked, direct;
   for (PartitionId peer = 0; peer < mesh_.partitions(); ++peer) {
-    if (mesh_.due(peer) < bodies_due && !rides_along(peer)) direct.push_back(peer);
+    const bool has_data = has_data_[peer], is_due = mesh_.due(peer) < bodies_due;
+    has_data_[peer] = false;
+    if ((!has_data && !is_due) || rides_along(peer)) continue;
+    if (has_data) marked.push_back(peer);
+    if (is_due) direct.push_back(peer);
   }
+  if (!has_one_step()) begin_awaiting();  // what it passes on may be read while it computes
+  Share own = share;
+  own.next_shape = contest_ ? contest_->wanted() + 1 : 0;
+  own.best_shape = contest_ ? contest_->champion() + 1 : 0;
   std::unique_lock lock(mutex_);
-  reduction_.post(schedule_, share);
+  for (const PartitionId peer : marked) reduction_.sent_data(way_->schedule, peer);
+  reduction_.post(way_->schedule, own);
   const std::vector<Reduction::Message> prompt = reduction_.take_messages();
   for (const Reduction::Message& message : prompt) write(message);
   lock.unlock();
@@ -177,11 +204,7 @@ void Exchange::post(const Share& share, VirtualTime bodies_due, const Spread& sp
 }
 
 Share Exchange::finish(const std::function<void()>& meanwhile) {
-  // What is read within an eighth of this partition's own time has more likely waited than been waited for.
-  const auto start = transport::WallClock::now();
-  std::unique_lock before(mutex_);
-  awaits_from_ = start + (start - finished_at_) / 8;
-  before.unlock();
+  const auto start = begin_awaiting();
   std::optional<Share> total;
   const auto is_over = [&] {
     const std::lock_guard lock(mutex_);
@@ -196,6 +219,11 @@ Share Exchange::finish(const std::function<void()>& meanwhile) {
       },
       transport::Wait::kAlone);
   mesh_.trust_relays();
+  last_shape_ = std::ranges::find(rivals_, way_, &Rival::way) - rivals_.begin();
+  if (total->next_shape > 0) {
+    way_ = rivals_.at(std::exchange(total->next_shape, 0) - 1).way;
+    shape_name_ = rivals_.at(std::exchange(total->best_shape, 0) - 1).shape.name();
+  }
   finished_at_ = transport::WallClock::now();
   const std::lock_guard lock(mutex_);
   awaits_from_ = transport::WallClock::time_point::max();

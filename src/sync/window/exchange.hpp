@@ -3,15 +3,18 @@
 // Data for a peer of the schedule leaves with its message, and a little data for any other is relayed along
 // the schedule. So in a light window a partition sends no other frames, and talks to few, steady peers.
 //
-// The shapes are timed once, at start-up. That is noisy, but the good ones differ little, and it avoids the
-// one that is several times worse. The links are timed too, to decide whether to park bodies (mesh.hpp).
+// The shapes are timed at start-up, which avoids one that is several times worse. From then on the first
+// partition holds a contest among them (shape_contest.hpp), and each round names the shape of the next.
+// The links are timed too, to decide whether to park bodies (mesh.hpp).
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <span>
 #include <vector>
 
 #include "sync/window/reduction.hpp"
+#include "sync/window/shape_contest.hpp"
 #include "transport/mesh.hpp"
 
 namespace slowlight::window {
@@ -24,16 +27,16 @@ class Exchange {
   void tune(std::span<const Shape> candidates, std::span<const PartitionId> neighbours);
 
   // Instead of that: what an earlier timing chose. Likewise all partitions at once.
-  void keep(Shape shape, bool parks_bodies);
+  void keep(std::span<const Shape> candidates, Shape shape, bool parks_bodies);
 
   // Or else: always this schedule. Connects to its peers.
   void use(Schedule schedule);
 
   // Whether post() sends all that this partition has to send in the next round.
-  bool has_one_step() const { return schedule_.steps.size() == 1; }
+  bool has_one_step() const { return way_->schedule.steps.size() == 1; }
 
   // The peer must have what was written to it before it finishes the next round.
-  void sent_data(PartitionId peer);
+  void sent_data(PartitionId peer) { has_data_[peer] = true; }
 
   // The same for bytes that mean nothing, to time an exchange.
   void send_filler(PartitionId peer, size_t bytes);
@@ -49,6 +52,11 @@ class Exchange {
   // Calls `meanwhile` before each look for more frames. It must not read the mesh.
   Share finish(const std::function<void()>& meanwhile = {});
 
+  // The window whose round has just finished took so long, from its start.
+  void on_window(WallDuration took) {
+    if (contest_) contest_->on_window(last_shape_, took);
+  }
+
   Share round(const Share& share = {}) {
     post(share);
     return finish();
@@ -59,7 +67,7 @@ class Exchange {
     return std::exchange(awaited_s_, std::vector<float>(awaited_s_.size()));
   }
 
-  // The same on all partitions.
+  // The same on all partitions. The name is that of the best shape so far.
   bool parks_bodies() const { return parks_bodies_; }
   const std::string& shape_name() const { return shape_name_; }
 
@@ -68,14 +76,32 @@ class Exchange {
     uint32_t least_us, median_us;
   };
 
+  // A schedule, with its route in the mesh.
+  struct Way {
+    Schedule schedule;
+    size_t route;
+    std::vector<bool> gets_message;  // by partition
+  };
+  struct Rival {
+    Shape shape;
+    const Way* way;
+  };
+
+  size_t enter(Shape shape);
+  void crown(size_t rival);
   Timing time_rounds(std::span<const PartitionId> neighbours, size_t bytes_each);
+  transport::WallClock::time_point begin_awaiting();
   bool rides_along(PartitionId peer);
   void write(const Reduction::Message& message);
   void send(std::span<const Reduction::Message> messages);
 
   transport::Mesh& mesh_;
-  Schedule schedule_;
-  std::vector<bool> gets_message_;  // by partition, in that schedule
+  std::deque<Way> ways_;
+  const Way* way_ = nullptr;  // of the next round
+  std::vector<Rival> rivals_;
+  std::optional<ShapeContest> contest_;  // among those, on the first partition
+  size_t last_shape_ = 0;                // the rival of the last round
+  std::vector<bool> has_data_ = std::vector<bool>(mesh_.partitions());
   std::string shape_name_;
   bool parks_bodies_ = false;
 

@@ -24,7 +24,10 @@ struct Share {
   VirtualTime last_activity;
   VirtualTime last_exit;
   uint32_t compute_us = 0;  // the wall time of the window just finished
-  uint32_t flags = 0;
+  uint16_t flags = 0;
+  // The Exchange's own. From the first partition: the shape of the next round, and the best, counted from
+  // one.
+  uint8_t next_shape = 0, best_shape = 0;
 
   bool has(Flag flag) const { return (flags & flag) != 0; }
 
@@ -36,6 +39,8 @@ struct Share {
     last_exit = std::max(last_exit, other.last_exit);
     compute_us = std::max(compute_us, other.compute_us);
     flags |= other.flags;
+    next_shape = std::max(next_shape, other.next_shape);
+    best_shape = std::max(best_shape, other.best_shape);
   }
 
   bool operator==(const Share&) const = default;
