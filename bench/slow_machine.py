@@ -147,7 +147,7 @@ def measure(arguments: argparse.Namespace, program: Path, fault: str, seed: int,
         raise SystemExit(f"the run has ended with status {run.returncode}")
     events = (output / "events.log").read_text() if (output / "events.log").exists() else ""
     if arguments.events:
-        print(events, (output / "epochs.csv").read_text(), sep="")
+        print(events, (output / "epochs.csv").read_text(), (output / "partitions.csv").read_text(), sep="")
     return json.dumps({"fault": fault, "times_slower": round(before / after, 2) if after else None,
                        "us_per_s": [round(before), round(after)], "shifts": events.count("elements move"),
                        "left_out": events.count("is slow"), "program": str(program)})
@@ -164,7 +164,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1, help="of the first repeat")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--program", type=Path, action="append", help="several alternate")
-    parser.add_argument("--events", action="store_true", help="print events.log and epochs.csv too")
+    parser.add_argument("--events", action="store_true", help="print events.log and the epochs' costs too")
     arguments = parser.parse_args()
     os.environ["SLOWLIGHT_TOKEN"] = secrets.token_hex(16)
     for seed in range(arguments.seed, arguments.seed + arguments.repeats):

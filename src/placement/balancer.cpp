@@ -16,8 +16,19 @@ namespace {
 constexpr double kNoise = 0.04;
 // The rest of the run must be likely to repay it so many times.
 constexpr double kRepaymentsMin = 2;
-// One epoch pays at most this much of a move, so that a single pause costs no machine its place.
-constexpr double kMovePaidAtOnce = 0.6;
+// What a machine that computes as fast as it claims must lose the others. Some are awaited more than others
+// by their place in a round.
+constexpr double kStallNoise = 0.3;
+
+// A move among many machines takes long, but that much loss is as sure a sign there as among few.
+constexpr double kEvidenceSecondsMax = 2;
+// One epoch gives at most this much of it, so that a single pause costs no machine its place.
+constexpr double kEvidenceAtOnce = 0.6;
+// A machine is not counted on to stay slow for longer than so many moves take.
+constexpr double kSlowMoves = 25;
+// Those go with the worst that have this share of its credit, up to this share of all.
+constexpr double kCreditOfWorst = 0.15;
+constexpr double kLeavingMax = 0.34;
 
 // The sample and the patience last for about so many times a remedy's cost.
 constexpr double kMemoryCosts = 30;
@@ -45,37 +56,17 @@ std::vector<double> compute_times(std::span<const EpochCosts> costs) {
   return times;
 }
 
-// By partition: for how much longer the others waited for it than for the usual one. Two wait for each
-// other alike, since the one that stalls also stalls while it waits, so there a slow one takes all the blame.
-std::vector<double> held_up_s(std::span<const EpochCosts> costs, const auto& is_slow) {
-  std::vector<double> held(costs.size());
-  for (size_t waiter = 0; waiter < costs.size(); ++waiter) {
-    for (size_t id = 0; id < std::min(held.size(), costs[waiter].awaited_s.size()); ++id) {
-      if (id != waiter) held[id] += costs[waiter].awaited_s[id] / static_cast<double>(costs.size() - 1);
-    }
-  }
-  std::vector<double> sorted = held;
-  std::ranges::sort(sorted);
-  for (PartitionId id = 0; id < held.size(); ++id)
-    held[id] -= held.size() == 2 && is_slow(id) ? 0 : sorted[(sorted.size() - 1) / 2];
-  return held;
-}
-
 void fade(double& patience, double wall_s, double cost_s) {
   patience = std::max(1.0, patience * std::exp(-wall_s / (kMemoryCosts * cost_s)));
 }
 
 }  // namespace
 
-void Balancer::Credit::add(double saving_s, double epoch_s, double saving_s_max) {
-  saved_s += std::min(saving_s - kNoise * epoch_s, saving_s_max);
+void Balancer::Credit::add(double saving_s, double noise, double epoch_s) {
+  saved_s += saving_s - noise * epoch_s;
   gain = (gain * wall_s + saving_s) / (wall_s + epoch_s);
   wall_s += epoch_s;
   if (!(saved_s > 0)) *this = {};
-}
-
-bool Balancer::Credit::pays(double cost_s, double patience, double left_s) const {
-  return saved_s >= patience * cost_s && gain * left_s >= kRepaymentsMin * cost_s;
 }
 
 void Balancer::start(Placement placement, std::vector<double> claimed, std::vector<double> capacities) {
@@ -151,43 +142,86 @@ bool Balancer::is_slow(PartitionId partition) const {
   return claimed_[partition] >= kSlowMin * capacities_[partition];
 }
 
-// It takes the proposal's shares for given.
-std::optional<Laggard> Balancer::find_laggard(std::span<const EpochCosts> costs, double wall_s,
-                                              const Outlook& outlook) {
-  const std::vector<double> now = compute_times(costs),
-                            held_s = held_up_s(costs, std::bind_front(&Balancer::is_slow, this));
-  const std::vector<double> loads = loads_in(costs), times = proposal_.times(capacities_, loads);
-  const double critical_s = costs.front().critical_s, mean_s = sum_of(now) / now.size();
-  const double stay_s = std::ranges::max(times);
-  const double capacity = sum_of(capacities_), even_s = sum_of(loads) / capacity, usual = median(capacities_);
-
-  std::optional<Laggard> worst;
-  double worst_s = 0;
-  for (PartitionId id = 0; id < costs.size(); ++id) {
-    // A load that moves about keeps the others waiting wherever it is, but a slow machine's stalls go with
-    // it.
-    const double stalls_s =
-        std::max(0.0, held_s[id] - std::max(0.0, (is_slow(id) ? now[id] : critical_s) - mean_s));
-    const auto saving_s = [&](double heir) {
-      double ratio = capacity / (capacity - capacities_[id] + heir);
-      if (const double load = times[id] * capacities_[id]; times[id] == stay_s && stay_s > kLumpMin * even_s)
-        ratio = (heir > 0 ? std::max(even_s, load / heir) : even_s + load / usual) / stay_s;
-      return stalls_s + stay_s * (1 - ratio);
-    };
-    double spare = outlook.spare.value_or(claimed_[id]);
-    if (!outlook.seeks_strongest) spare = std::min(spare, is_slow(id) ? claimed_[id] : capacities_[id]);
-    of_spare_[id].add(saving_s(spare), wall_s, kMovePaidAtOnce * outlook.move_s);
-    if (costs.size() > 1) of_absence_[id].add(saving_s(0), wall_s, kMovePaidAtOnce * outlook.move_s);
-
-    // Without a spare the machine is tried again later, so that takes two moves.
-    const bool is_better_gone = of_absence_[id].pays(2 * outlook.move_s, move_patience_, outlook.left_s);
-    if (of_spare_[id].saved_s <= worst_s ||
-        !(is_better_gone || of_spare_[id].pays(outlook.move_s, move_patience_, outlook.left_s)))
-      continue;
-    worst_s = of_spare_[id].saved_s;
-    worst = {id, !is_better_gone, !is_slow(id) && stalls_s > kNoise * wall_s};
+// By partition: the others' waiting for it that would end if its machine left, and that no shares can end.
+std::vector<double> Balancer::stalls_s(std::span<const EpochCosts> costs) const {
+  std::vector<double> held(costs.size());
+  for (size_t waiter = 0; waiter < costs.size(); ++waiter) {
+    for (size_t id = 0; id < std::min(held.size(), costs[waiter].awaited_s.size()); ++id) {
+      if (id != waiter) held[id] += costs[waiter].awaited_s[id] / static_cast<double>(costs.size() - 1);
+    }
   }
-  return worst;
+  // Two wait for each other alike, since the one that stalls also does while it waits. A slow one takes the
+  // blame.
+  const double usual_s = lower_median(held);
+  for (PartitionId id = 0; id < held.size(); ++id)
+    held[id] = std::max(0.0, held[id] - (held.size() == 2 && is_slow(id) ? 0 : usual_s));
+
+  // A load that moves about keeps the others waiting wherever it is, but a slow machine's jitter goes with
+  // it.
+  const std::vector<double> times = compute_times(costs);
+  const double held_s = sum_of(held), mean_s = sum_of(times) / times.size(),
+               highest_s = std::ranges::max(times);
+  for (PartitionId id = 0; id < held.size(); ++id) {
+    const double uneven_s = (is_slow(id) ? highest_s : costs.front().critical_s) - mean_s;
+    if (held[id] > 0) held[id] *= std::clamp(1 - uneven_s / held_s, 0.0, 1.0);
+  }
+  return held;
+}
+
+// One move serves several machines, so their credits pay for it together.
+std::vector<PartitionId> Balancer::worth_leaving(std::span<const Credit> credits, size_t most,
+                                                 const Outlook& outlook) const {
+  std::vector<PartitionId> ids(credits.size());
+  std::iota(ids.begin(), ids.end(), 0);
+  std::ranges::stable_sort(ids, std::greater(), [&](PartitionId id) { return credits[id].saved_s; });
+  const double least_s = kCreditOfWorst * credits[ids.front()].saved_s;
+  std::erase_if(ids, [&](PartitionId id) { return credits[id].saved_s <= least_s; });
+  ids.resize(std::min(ids.size(), most));
+  double saved_s = 0, gain = 0;
+  for (const PartitionId id : ids) {
+    saved_s += credits[id].saved_s;
+    gain += credits[id].gain;
+  }
+  const bool pays =
+      saved_s >= move_patience_ * std::min(outlook.move_s, kEvidenceSecondsMax) &&
+      gain * std::min(outlook.left_s, kSlowMoves * outlook.move_s) >= kRepaymentsMin * outlook.move_s;
+  return pays ? ids : std::vector<PartitionId>();
+}
+
+// It takes the proposal's shares for given.
+std::vector<Laggard> Balancer::find_laggards(std::span<const EpochCosts> costs, double wall_s,
+                                             const Outlook& outlook) {
+  const std::vector<double> stalls = stalls_s(costs), loads = loads_in(costs),
+                            times = proposal_.times(capacities_, loads);
+  const double stay_s = std::ranges::max(times), capacity = sum_of(capacities_), usual = median(capacities_);
+  const double even_s = sum_of(loads) / capacity;
+  const double counted_s = std::min(wall_s, kEvidenceAtOnce * std::min(outlook.move_s, kEvidenceSecondsMax));
+  for (PartitionId id = 0; id < costs.size(); ++id) {
+    const double stall_s = is_slow(id) || stalls[id] > kStallNoise * wall_s ? stalls[id] : 0;
+    const auto credit = [&](Credit& remedy, double heir) {
+      double after_s = stay_s * capacity / (capacity - capacities_[id] + heir);
+      if (const double load = times[id] * capacities_[id]; times[id] == stay_s && stay_s > kLumpMin * even_s)
+        after_s = heir > 0 ? std::max(even_s, load / heir) : even_s + load / usual;
+      remedy.add((stall_s + stay_s - after_s) * counted_s / wall_s,
+                 kNoise * std::min(1.0, 4.0 / costs.size()), counted_s);
+    };
+    double spare = outlook.spares.empty() ? claimed_[id] : outlook.spares.front();
+    if (!outlook.seeks_strongest || outlook.spares.empty())
+      spare = std::min(spare, is_slow(id) ? claimed_[id] : capacities_[id]);
+    credit(of_spare_[id], spare);
+    if (costs.size() > 1) credit(of_absence_[id], 0);
+  }
+
+  std::vector<Laggard> laggards;
+  const auto name = [&](PartitionId id, bool needs_spare) {
+    if (!std::ranges::count(laggards, id, &Laggard::partition))
+      laggards.push_back({id, needs_spare, !is_slow(id) && stalls[id] > kStallNoise * wall_s});
+  };
+  const auto most = std::max<size_t>(1, kLeavingMax * costs.size());
+  for (const PartitionId id : worth_leaving(of_absence_, most, outlook)) name(id, false);
+  for (const PartitionId id : worth_leaving(of_spare_, std::max<size_t>(outlook.spares.size(), 1), outlook))
+    name(id, true);
+  return laggards;
 }
 
 Balancer::Remedy Balancer::observe(std::span<const EpochCosts> costs, const Outlook& outlook) {
@@ -202,16 +236,17 @@ Balancer::Remedy Balancer::observe(std::span<const EpochCosts> costs, const Outl
                lasting = highest_s / std::max(costs.front().critical_s, highest_s);
   const double saving_s =
       lasting * lasting * (highest_s - std::ranges::max(proposal_.times(capacities_, loads)));
-  of_proposal_.add(saving_s, wall_s, INFINITY);
-  const bool has_paid = saving_s > 0 && of_proposal_.pays(outlook.shift_s, shift_patience_, outlook.left_s);
+  of_proposal_.add(saving_s, kNoise, wall_s);
+  const bool has_paid = saving_s > 0 && of_proposal_.saved_s >= shift_patience_ * outlook.shift_s &&
+                        of_proposal_.gain * outlook.left_s >= kRepaymentsMin * outlook.shift_s;
 
   // An epoch unlike the others may have been a stall, so what is fitted to it has yet to earn anything.
   const bool is_alike = add_to_sample(costs, loads, std::exp(-wall_s / (kMemoryCosts * outlook.shift_s)));
   std::optional<Placement> tried = has_paid && !is_alike ? std::optional(proposal_) : std::nullopt;
   if (has_paid || std::has_single_bit(sample_.epochs) || sample_.epochs % kRenewEpochs == 0) fit();
 
-  Remedy remedy{.laggard = find_laggard(costs, wall_s, outlook)};
-  has_named_ = remedy.laggard.has_value();
+  Remedy remedy{.laggards = find_laggards(costs, wall_s, outlook)};
+  has_named_ = !remedy.laggards.empty();
   if (has_paid && tried.value_or(proposal_).owners != placement_.owners) {
     remedy.shares = tried.value_or(proposal_);
     of_proposal_ = {};

@@ -26,17 +26,16 @@ struct Laggard {
 class Balancer {
  public:
   struct Outlook {
-    double shift_s = 0;  // the wall time of handing elements over
-    double move_s = 0;   // that of a checkpoint and a restore
-    double left_s = 0;   // that the run is likely to go on as it is
-    std::optional<double>
-        spare;  // the best one's capacity; if there is none, one like each machine is assumed
+    double shift_s = 0;            // the wall time of handing elements over
+    double move_s = 0;             // that of a checkpoint and a restore
+    double left_s = 0;             // that the run is likely to go on as it is
+    std::vector<double> spares;    // their capacities, the best first; if there is none, one is imagined
     bool seeks_strongest = false;  // a machine gives way to a stronger spare, though it is all that it claims
   };
 
   struct Remedy {
     std::optional<Placement> shares;  // to be given to follow(), once they hold
-    std::optional<Laggard> laggard;
+    std::vector<Laggard> laggards;    // the worst first
   };
 
   // The layout outlives it. `expected` has the elements' loads.
@@ -57,12 +56,11 @@ class Balancer {
  private:
   // What one remedy would have saved, since that was last nothing.
   struct Credit {
-    void add(double saving_s, double epoch_s, double saving_s_max);
-    bool pays(double cost_s, double patience, double left_s) const;
+    void add(double saving_s, double noise, double epoch_s);
 
     double saved_s = 0;
     double wall_s = 0;
-    double gain = 0;  // the share of that time, however large each saving was
+    double gain = 0;  // the share of that time, with the noise
   };
 
   // The epochs since the last change of placement or load. The older ones fade.
@@ -77,8 +75,11 @@ class Balancer {
   bool add_to_sample(std::span<const EpochCosts> costs, std::span<const double> loads, double kept);
   void fit();
   bool is_slow(PartitionId partition) const;
-  std::optional<Laggard> find_laggard(std::span<const EpochCosts> costs, double wall_s,
-                                      const Outlook& outlook);
+  std::vector<double> stalls_s(std::span<const EpochCosts> costs) const;
+  std::vector<PartitionId> worth_leaving(std::span<const Credit> credits, size_t most,
+                                         const Outlook& outlook) const;
+  std::vector<Laggard> find_laggards(std::span<const EpochCosts> costs, double wall_s,
+                                     const Outlook& outlook);
 
   const Layout& layout_;
   const std::vector<double> expected_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/median.hpp"
-
 namespace slowlight::placement {
 namespace {
 
@@ -14,7 +12,7 @@ std::vector<double> relative_cost(std::span<const double> work, std::span<const 
   for (size_t id = 0; id < work.size(); ++id) {
     if (is_known(id)) known.push_back(work[id] / done[id]);
   }
-  const double usual = known.empty() ? 1 : median(known);
+  const double usual = known.empty() ? 1 : lower_median(known);
   for (size_t id = 0; id < work.size(); ++id) {
     if (is_known(id)) costs[id] = work[id] / done[id] / usual;
   }

@@ -6,10 +6,18 @@
 // both; the machines that take them over then seem slow in turn, and hand some on.
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
 namespace slowlight::placement {
+
+// Of two machines the quicker is the usual one. There is at least one value.
+inline double lower_median(std::vector<double> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
 
 // By partition: how many times as long as the usual machine it takes for the same. `work` is its time,
 // multiplied by the capacity that it claims.

@@ -168,9 +168,10 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     placement::Balancer::Remedy remedy;
     if (world_.one_in(8)) remedy.shares = any_division(costs.size()).placement;
     // A differing rerun needs spares that have never worked.
-    if (!cluster_.reruns_differ && world_.one_in(cluster_.has_laggards ? 5 : 25))
-      remedy.laggard = {PartitionId(world_.random.below(costs.size())), costs.size() == 1 || world_.one_in(2),
-                        !cluster_.is_gentle_ && world_.one_in(2)};
+    if (cluster_.reruns_differ || !world_.one_in(cluster_.has_laggards ? 5 : 25)) return remedy;
+    for (size_t id = world_.random.below(costs.size()); id < costs.size(); id += 2)
+      remedy.laggards.push_back(
+          {PartitionId(id), costs.size() == 1 || world_.one_in(2), !cluster_.is_gentle_ && world_.one_in(2)});
     return remedy;
   }
   void on_shifted(const placement::Placement&) override { ++cluster_.report_.shifts; }

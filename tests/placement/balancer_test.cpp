@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "base/random.hpp"
 #include "placement/network.hpp"
 
@@ -32,7 +34,9 @@ struct Imagined {
     std::vector<int> shifts;
     for (int epoch = 0; epoch < epochs; ++epoch) {
       const auto [shares, named] = balancer.observe(costs(), outlook);
-      if ((laggard = named) && (outlook.spare || !named->needs_spare)) break;
+      laggards = named;
+      laggard = named.empty() ? std::nullopt : std::optional(named.front());
+      if (laggard && (!outlook.spares.empty() || !laggard->needs_spare)) break;
       if (!shares) continue;
       balancer.follow(placement = *shares);
       shifts.push_back(epoch);
@@ -45,7 +49,7 @@ struct Imagined {
     for (const double each : slowness) speeds.push_back(1 / each);
     return scatter * std::ranges::max(placement.times(speeds, loads)) / 300;
   }
-  double dilation() const { return critical() + exchange + std::ranges::max(stalls); }
+  double dilation() const { return critical() + exchange + std::reduce(stalls.begin(), stalls.end()); }
 
   std::vector<EpochCosts> costs() const {
     const double scale = 1 / dilation();
@@ -74,7 +78,8 @@ struct Imagined {
   Placement placement;
   Balancer balancer{network.layout, network.loads};
   Balancer::Outlook outlook{.shift_s = 0.4, .move_s = 3, .left_s = 1000};
-  std::optional<Laggard> laggard;
+  std::vector<Laggard> laggards;
+  std::optional<Laggard> laggard;  // the first of them
   std::vector<double> loads = network.loads;
   std::vector<double> slowness;
   std::vector<double> stalls;   // of a machine's link or disk, in the unit of dilation()
@@ -85,7 +90,7 @@ struct Imagined {
 
 TEST(Balancer, spreads_a_lasting_hot_spot_once_and_blames_no_machine) {
   Imagined run;
-  run.outlook.spare = 1;
+  run.outlook.spares = {1};
   EXPECT_THAT(run.run(20), IsEmpty());
   run.heat_pod(0, 4);
   EXPECT_THAT(run.run(40), ElementsAre(1));
@@ -151,7 +156,7 @@ TEST(Balancer, pays_for_its_shifts_within_30_s_on_64_machines) {
 
 TEST(Balancer, a_stall_moves_nothing) {
   Imagined run;
-  run.outlook.spare = 1;
+  run.outlook.spares = {1};
   for (int stalls = 0; stalls < 3; ++stalls) {
     run.slowness[0] = 1;
     EXPECT_THAT(run.run(50), IsEmpty());
@@ -198,16 +203,32 @@ TEST(Balancer, a_choked_machine_gives_way_to_a_spare_or_else_to_nobody) {
     run.stalls[1] = 4 * run.dilation();
     EXPECT_THAT(run.run(4), IsEmpty());
     ASSERT_TRUE(run.laggard);
-    EXPECT_TRUE(run.laggard->partition == 1 && run.laggard->is_choked && run.laggard->needs_spare);
-    run.run(5);
+    EXPECT_TRUE(run.laggard->partition == 1 && run.laggard->is_choked);
     EXPECT_FALSE(run.laggard->needs_spare);
   }
+}
+
+// As on virtual machines that lose their cores: those also delay every frame, and others are only slower.
+TEST(Balancer, all_that_stall_are_left_out_at_once_and_those_that_are_only_slower_stay) {
+  Imagined run(64);
+  run.outlook.move_s = 5;
+  run.outlook.left_s = 30;
+  std::set<PartitionId> stalling, named;
+  for (PartitionId id = 0; id < 64; ++id) {
+    run.slowness[id] = id % 5 == 0 ? 6 : id % 5 == 1 ? 2 : 1;
+    if (id % 5 == 0) run.stalls[*stalling.insert(id).first] = 0.15;
+  }
+  run.run(7);
+  for (const Laggard& each : run.laggards) {
+    if (!each.needs_spare) named.insert(each.partition);
+  }
+  EXPECT_EQ(named, stalling);
 }
 
 TEST(Balancer, a_slow_machine_gets_less_at_once_and_gives_way_only_to_a_faster_spare) {
   for (const double spare : {1.0, 0.25}) {
     Imagined run(4);
-    run.outlook.spare = spare;
+    run.outlook.spares = {spare};
     run.slowness[1] = 4;
     EXPECT_THAT(run.run(40), ElementsAre(1));
     ASSERT_EQ(run.laggard.has_value(), spare == 1);
@@ -219,7 +240,7 @@ TEST(Balancer, a_slow_machine_gets_less_at_once_and_gives_way_only_to_a_faster_s
 TEST(Balancer, a_weak_machine_gives_way_to_a_strong_one_if_the_run_chooses_its_machines) {
   for (const bool chooses : {false, true}) {
     Imagined run(1);
-    run.outlook.spare = 3;
+    run.outlook.spares = {3};
     run.outlook.seeks_strongest = chooses;
     run.run(8);
     EXPECT_EQ(run.laggard.has_value(), chooses);
@@ -228,7 +249,7 @@ TEST(Balancer, a_weak_machine_gives_way_to_a_strong_one_if_the_run_chooses_its_m
 
 TEST(Balancer, a_share_that_stalls_anywhere_moves_ever_more_rarely) {
   Imagined run(4);
-  run.outlook.spare = 1;
+  run.outlook.spares = {1};
   run.stalls[1] = run.dilation();
   int moves = 0;
   for (int epoch = 0; epoch < 200; ++epoch) {

@@ -314,15 +314,17 @@ void Coordinator::go_on() {
   if (!epochs_.is_between_epochs() || awaits_vote_) return;
   const MovePlanner::Step step = moves_.next_step();
   if (step == MovePlanner::Step::kMove) call_roll();
-  if (step == MovePlanner::Step::kGoBack) leave_behind(moves_.laggard().value());
+  if (step == MovePlanner::Step::kGoBack) leave_behind();
   if (step == MovePlanner::Step::kRunOn && !committer_.is_full()) epochs_.order();
 }
 
-// As if it had failed: nobody waits for its answer, or for a checkpoint that it has yet to pass on.
-void Coordinator::leave_behind(WorkerId worker) {
+// As if they had failed: nobody waits for their answers, or for a checkpoint that they have yet to pass on.
+void Coordinator::leave_behind() {
   checkpoints_.condemn_from(checkpoints_.newest().value_or(CheckpointId{}).epoch + 1);
   call_roll();
-  if (workers_.members().contains(worker)) workers_.members().at(worker).is_excused = true;
+  for (const WorkerId worker : moves_.left_behind()) {
+    if (workers_.members().contains(worker)) workers_.members().at(worker).is_excused = true;
+  }
 }
 
 void Coordinator::on_settled(bool replay, const std::optional<Checkpoint>& checkpoint) {

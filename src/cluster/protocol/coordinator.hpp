@@ -137,7 +137,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void renew_copies(const std::optional<CheckpointId>& checkpoint);
   void on_ready();
   void go_on();
-  void leave_behind(WorkerId worker);
+  void leave_behind();
   void on_settled(bool replay, const std::optional<Checkpoint>& checkpoint) override;
   void pass_on(const Manifest& manifest, std::span<const Bytes> segments,
                std::function<void()> held) override {

@@ -67,6 +67,7 @@ bool MovePlanner::retreat() {
 Division MovePlanner::divide() {
   course_ = Course::kOn;
   laggard_.reset();
+  left_behind_.clear();
   shift_.reset();
   return partitioner_.divide(workers_.assigned_machines());
 }
@@ -188,27 +189,33 @@ bool MovePlanner::plan_remedy(VirtualTime start, VirtualTime end, std::span<cons
     const RunWorkers::Member& member = workers_.members().at(worker);
     return member.partition || member.is_too_small || is_resting(worker);
   });
-  const bool has_spare = !spares.empty() && workers_.assigned().size() >= workers_wanted();
+  if (workers_.assigned().size() < workers_wanted()) spares.clear();  // they are about to get work anyway
   const double guess_s = costs.front().memory_bytes / kShiftBytesPerSecond /
                          std::max(workers_.assigned_machines().front().threads, 1U);
-  auto [shares, laggard] =
-      partitioner_.review(start, end, costs,
-                          {shift_s_.value_or(guess_s) + kShiftSecondsMin, move_s,
-                           has_spare ? &workers_.machine(spares.front()) : nullptr, chooses_size()});
-  laggard_ = laggard ? std::optional(workers_.assigned()[laggard->partition]) : std::nullopt;
-  if (!laggard || (!has_spare && (laggard->needs_spare || !settings_.may_leave_idle))) {
-    if ((shift_ = std::move(shares))) log_.notify("the load is uneven, so elements move");
-    return shift_.has_value();
+  Partitioner::Prospects prospects{shift_s_.value_or(guess_s) + kShiftSecondsMin, move_s, {}, chooses_size()};
+  for (const WorkerId spare : spares) prospects.spares.push_back(workers_.machine(spare));
+  auto [shares, laggards] = partitioner_.review(start, end, costs, prospects);
+  laggard_ = laggards.empty() ? std::nullopt : std::optional(workers_.assigned()[laggards.front().partition]);
+
+  for (size_t at = 0; at < laggards.size(); ++at) {
+    if (at >= spares.size() && (laggards[at].needs_spare || !settings_.may_leave_idle)) continue;
+    const WorkerId slow = workers_.assigned()[laggards[at].partition];
+    log_.notify(fmt::format(
+        "{} is slow, so {}", workers_.name(slow),
+        at < spares.size() ? workers_.name(spares[at]) + " takes its place" : "the others go on without it"));
+    workers_.members().at(slow).is_shunned = true;
+    Rest& rest = rests_[slow];
+    rest.until = now_ + from_seconds(kRestMoves * move_s * std::pow(4, std::min(rest.count++, 5U)));
+    course_ = Course::kMoveWanted;
+    if (laggards[at].is_choked && may_go_back) left_behind_.push_back(slow);
   }
-  log_.notify(fmt::format(
-      "{} is slow, so {}", workers_.name(*laggard_),
-      has_spare ? workers_.name(spares.front()) + " takes its place" : "the others go on without it"));
-  workers_.members().at(*laggard_).is_shunned = true;
-  Rest& rest = rests_[*laggard_];
-  rest.until = now_ + from_seconds(kRestMoves * move_s * std::pow(4, std::min(rest.count++, 5U)));
-  course_ = laggard->is_choked && may_go_back ? Course::kGoingBack : Course::kMoveWanted;
-  if (course_ == Course::kGoingBack) moved_ = now_;
-  return true;
+  if (!left_behind_.empty()) {
+    course_ = Course::kGoingBack;
+    moved_ = now_;
+  }
+  if (course_ == Course::kOn && (shift_ = std::move(shares)))
+    log_.notify("the load is uneven, so elements move");
+  return course_ != Course::kOn || shift_;
 }
 
 void MovePlanner::on_failure() {

@@ -61,6 +61,9 @@ class MovePlanner {
   // A slow worker that gives way, or would if the run had a spare.
   std::optional<WorkerId> laggard() const { return laggard_; }
 
+  // With Step::kGoBack.
+  const std::vector<WorkerId>& left_behind() const { return left_behind_; }
+
   // For each epoch that is ordered. Returns whether it is the last before a move.
   bool on_order();
 
@@ -108,6 +111,7 @@ class MovePlanner {
 
   Course course_ = Course::kOn;
   std::optional<WorkerId> laggard_;
+  std::vector<WorkerId> left_behind_;
   std::optional<WallDuration> moved_;  // when the last epoch before a move ended
   std::optional<placement::Placement> shift_;
   std::optional<double> shift_s_;   // what the last ones took

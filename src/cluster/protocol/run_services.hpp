@@ -42,8 +42,8 @@ class Partitioner {
   struct Prospects {
     double shift_s = 0;  // what each kind of change costs
     double move_s = 0;
-    const MachineInfo* spare = nullptr;  // the best
-    bool seeks_strongest = false;        // as in placement::Balancer
+    std::vector<MachineInfo> spares;  // the best first
+    bool seeks_strongest = false;     // as in placement::Balancer
   };
 
   // After an epoch: what would make the run faster.

@@ -95,24 +95,28 @@ placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
   if (end == start) return {};
   placement::Balancer::Outlook outlook{prospects.shift_s, prospects.move_s, wall_s_left(start, end, costs)};
   outlook.seeks_strongest = prospects.seeks_strongest;
-  if (prospects.spare) {
+  if (!prospects.spares.empty()) {
     std::vector<MachineInfo> all = machines_;
-    all.push_back(*prospects.spare);
-    outlook.spare = capacities_of(all).back();
+    all.insert(all.end(), prospects.spares.begin(), prospects.spares.end());
+    const std::vector<double> capacities = capacities_of(all);
+    outlook.spares.assign(capacities.begin() + std::ssize(machines_), capacities.end());
   }
   auto remedy = balancer_.observe(costs, outlook);
   if (remedy.shares && !has_room_for(*remedy.shares, costs)) remedy.shares.reset();
-  if (!remedy.laggard) return remedy;
-  const PartitionId slow = remedy.laggard->partition;
   double used = 0, left = 0;
   for (PartitionId id = 0; id < costs.size(); ++id) {
     used += costs[id].memory_bytes;
-    left += id == slow ? 0 : machines_[id].memory_bytes;
+    left += machines_[id].memory_bytes;
   }
-  remedy.laggard->needs_spare |= left < kMemoryToGrow * used;
-  if (prospects.spare &&
-      prospects.spare->memory_bytes < std::min(machines_[slow].memory_bytes, 2 * costs[slow].memory_bytes))
-    remedy.laggard.reset();
+  for (size_t at = 0; at < remedy.laggards.size(); ++at) {
+    const PartitionId slow = remedy.laggards[at].partition;
+    if (at >= prospects.spares.size()) {
+      remedy.laggards[at].needs_spare |= (left -= machines_[slow].memory_bytes) < kMemoryToGrow * used;
+    } else if (prospects.spares[at].memory_bytes <
+               std::min(machines_[slow].memory_bytes, 2 * costs[slow].memory_bytes)) {
+      remedy.laggards.resize(at);
+    }
+  }
   return remedy;
 }
 
