@@ -5,6 +5,7 @@
 #include "base/prefetch.hpp"
 #include "fabric/plain_switch.hpp"
 #include "fabric/wire_form.hpp"
+#include "rdma/brief.hpp"
 
 namespace slowlight {
 namespace {
@@ -92,12 +93,20 @@ class GroupRun {
     return workspace_.sorter.sort(thread_.agenda.arrivals(slot), Precedes(partition_.network));
   }
 
+  static bool is_each_link_in_order(std::span<const Packet> arrivals) {
+    std::array<int64_t, kHostNicsMax> last_ps;
+    last_ps.fill(-1);
+    bool is_in_order = true;
+    for (const Packet& packet : arrivals)
+      is_in_order &= std::exchange(last_ps[packet.to.input()], to_ps(packet.time)) < to_ps(packet.time);
+    return is_in_order;
+  }
+
   void prepare(uint32_t slot) {
     const HostId host = host_of_element(elements_[slot]);
     const auto links = partition_.links_of(host);
     const size_t first = thread_.deliveries.size();
-    for (Packet* arrival : sorted_arrivals(slot)) {
-      Packet& packet = *arrival;
+    const auto arrive = [&](Packet & packet) __attribute__((always_inline)) {
       HostLink& link = *links[packet.to.input()];
       if (packet.has(Packet::kPause)) [[unlikely]] {
         thread_.deliveries.push_back(
@@ -105,20 +114,39 @@ class GroupRun {
         link.count_pause(packet);
         workspace_.note_end(packet.time);
       } else if (link.receive(packet, workspace_)) {
-        deliver(packet, link);
+        const bool stays_brief =
+            (packet.flags & (Packet::kBrief | kChanged)) == Packet::kBrief && link.takes_brief();
+        stays_brief ? list(packet, {}, packet.brief) : deliver(packet, link);
       }
+    };
+    const std::span<Packet> arrivals = thread_.agenda.arrivals(slot);
+    if (links[0]->takes_brief() && is_each_link_in_order(arrivals)) {
+      for (Packet& packet : arrivals) arrive(packet);
+    } else {
+      for (Packet* packet : sorted_arrivals(slot)) arrive(*packet);
     }
     thread_.activations.push_back(
         {.host = host, .horizon = horizon_, .arrivals = std::span(thread_.deliveries).subspan(first)});
   }
 
   void deliver(Packet& packet, HostLink& link) {
-    supervisor::Body body = partition_.bodies.fetch(thread_.number, packet);
+    supervisor::Body body = packet.has(Packet::kBrief) ? spell_out(packet, thread_.spelled.emplace_back())
+                                                       : partition_.bodies.fetch(thread_.number, packet);
     if (packet.has(kChanged)) [[unlikely]]
       body = rewrite(packet, body);
     if (link.captures()) link.capture_arrival(packet, body.joined(packet.bytes), workspace_);
     thread_.delivered.push_back(&packet);
-    // Field by field: a temporary would be built on the stack and read back before its stores have landed.
+    list(packet, body, 0);
+  }
+
+  supervisor::Body spell_out(const Packet& packet, rdma::brief::Head& head) {
+    return rdma::brief::spell_out({packet.brief, extensions_.bare(packet).body, packet.source,
+                                   packet.destination, packet.bytes, packet.tos},
+                                  head);
+  }
+
+  // Field by field: a temporary would be built on the stack and read back before its stores have landed.
+  [[gnu::always_inline]] void list(const Packet& packet, supervisor::Body body, uint64_t brief) {
     supervisor::Delivery& delivery = thread_.deliveries.emplace_back();
     delivery.time = packet.time;
     delivery.body.head = body.head;
@@ -130,6 +158,7 @@ class GroupRun {
     delivery.ttl = packet.ttl;
     delivery.nic = packet.to.input();
     delivery.is_trimmed = packet.has(Packet::kTrimmed);
+    delivery.brief = brief;
   }
 
   void prefetch_changed(std::span<const Packet> arrivals) {
@@ -158,13 +187,14 @@ class GroupRun {
     partition_.bodies.end_deliveries(thread_.number);
     thread_.delivered.clear();
     thread_.deliveries.clear();
+    thread_.spelled.clear();
     rewritten_count_ = 0;
   }
 
   // The bodies for other partitions are read as they are sent, and lie in no cache.
   void prefetch_leaving(const supervisor::Activation& activation) {
     for (const supervisor::Sent& sent : activation.departures) {
-      if (partition_.is_local(element_of(host_of(sent.destination)))) continue;
+      if (sent.brief != 0 || partition_.is_local(element_of(host_of(sent.destination)))) continue;
       const supervisor::Body body = partition_.hosts.body(activation.host, sent.body);
       prefetch_bytes(body.head, body.tail != nullptr ? supervisor::Body::kHeadBytes : sent.bytes);
       if (body.tail != nullptr) prefetch_line(body.tail_name());
@@ -182,15 +212,19 @@ class GroupRun {
         .body = sent.body,
         .flow = draws::flow(source, sent.destination, sent.protocol, sent.source_port, sent.destination_port),
         .tos = sent.tos,
-        .ttl = sent.ttl};
+        .ttl = sent.ttl,
+        .flags = static_cast<uint16_t>(sent.brief != 0 ? Packet::kBrief : 0),
+        .brief = sent.brief};
     if (link.reads_body() || sent.is_timed) {
       if (sent.is_timed) packet.flags = Packet::kTimed;
-      const supervisor::Body body = partition_.bodies.in_pool(packet);
+      rdma::brief::Head spelled;
+      const supervisor::Body body =
+          sent.brief != 0 ? spell_out(packet, spelled) : partition_.bodies.in_pool(packet);
       const ByteView head(body.head, std::min<size_t>(packet.bytes, supervisor::Body::kHeadBytes));
       link.inspect(packet, link.reads_beyond(head) ? body.joined(packet.bytes) : head, sent.start,
                    workspace_);
     }
-    if (!partition_.is_local(element_of(host_of(sent.destination))))
+    if (sent.brief == 0 && !partition_.is_local(element_of(host_of(sent.destination))))
       partition_.bodies.make_foreign(thread_.number, packet);
     link.send(packet, sent.start, sent.end, workspace_);
   }

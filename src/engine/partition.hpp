@@ -57,7 +57,8 @@ struct alignas(64) ThreadState {
   std::vector<supervisor::Activation> activations;
   std::vector<supervisor::Delivery> deliveries;
   std::vector<Packet*> delivered;
-  std::deque<Bytes> rewritten;  // bodies that switches have changed
+  std::deque<Bytes> rewritten;                                         // bodies that switches have changed
+  std::deque<std::array<char, supervisor::Body::kHeadBytes>> spelled;  // the heads of brief packets
 };
 
 struct Partition {

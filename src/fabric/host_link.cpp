@@ -31,6 +31,8 @@ HostLink::HostLink(Network& network, NicId nic)
   extends_ = telemetry_ || returned_bytes_ != 0 || !experiment.measure.pcap_ports.empty();
   faulty_ = network.faults.touches(network.topology.uplink(nic).reverse) || network.topology.islands() > 1;
   captured_ = std::ranges::binary_search(experiment.measure.pcap_hosts, host);
+  takes_brief_ =
+      experiment.host.rdma && !captured_ && std::ranges::count(experiment.trace.arrivals, host) == 0;
 }
 
 void HostLink::send(Packet& packet, VirtualTime start, VirtualTime end, Workspace& workspace) {

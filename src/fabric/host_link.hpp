@@ -44,6 +44,9 @@ class HostLink {
     counts_.obey_pause(std::exchange(paused_, frame.tos), frame.tos, frame.time);
   }
 
+  // Whether the host's RDMA NICs may be given brief packets, and each its own in order.
+  bool takes_brief() const { return takes_brief_; }
+
   // If it captures, each packet that receive() has let through must be given to capture_arrival().
   bool captures() const { return captured_; }
   void capture_arrival(const Packet& packet, ByteView body, Workspace& workspace);
@@ -70,6 +73,7 @@ class HostLink {
   bool telemetry_ = false;  // some switch adds it
   bool faulty_ = false;     // or in one of several planes
   bool captured_ = false;
+  bool takes_brief_ = false;
   uint8_t paused_ = 0;  // the priorities that the switch holds
   uint64_t arrivals_;   // handed to the host, counted from host.first_seq
   NodeCounts counts_;

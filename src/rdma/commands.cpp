@@ -26,8 +26,9 @@ bool Commands::take(ByteView list, Period period, uint32_t nics) {
     last_ = head.time;
     const ByteView record = list.substr(0, head.bytes);
     const bool is_data = head.kind == Kind::kCarried || head.kind == Kind::kFetched;
-    if (!(is_data ? take_data(record, head.kind == Kind::kCarried ? carrying_ : awaited_)
-                  : take_other(head, record))) {
+    if (!(is_data                      ? take_data(record, head.kind == Kind::kCarried ? carrying_ : awaited_)
+          : head.kind == Kind::kSealed ? take_seal(record)
+                                       : take_other(head, record))) {
       return false;
     }
     list.remove_prefix(head.padded_bytes());
@@ -45,6 +46,23 @@ bool Commands::take_data(ByteView record, Queue<Command>& waiting) {
   spelled.empty() ? content.append_zeros(data.length) : content.append(spelled);
   if (content.missing() == 0) whole_.push(waiting.pop()).time = last_;
   return true;
+}
+
+bool Commands::take_seal(ByteView record) {
+  constexpr size_t kSealsMax = 64;
+  Sealed seal{};
+  if (record.copy(reinterpret_cast<char*>(&seal), sizeof seal) != sizeof seal) return false;
+  std::erase_if(seals_, [&](const Sealed& old) { return old.key == seal.key && old.nic == seal.nic; });
+  if (seals_.size() == kSealsMax) seals_.erase(seals_.begin());
+  seals_.push_back(seal);
+  return true;
+}
+
+bool Commands::is_sealed(uint8_t nic, const Piece& piece) const {
+  return std::ranges::any_of(seals_, [&](const Sealed& seal) {
+    return seal.key == piece.key && seal.nic == nic && piece.bytes <= seal.length &&
+           piece.address - seal.address <= seal.length - piece.bytes;
+  });
 }
 
 bool Commands::take_other(const Record& head, ByteView record) {

@@ -56,6 +56,15 @@ class Commands {
     awaited_.push({.kind = Kind::kFetched, .nic = nic, .purpose = purpose, .content = Content(bytes)});
   }
 
+  // In place of await() and the host's answer, while nothing else is awaited.
+  void answer_with_zeros(VirtualTime time, uint8_t nic, const Purpose& purpose, uint32_t bytes) {
+    whole_.push({last_ = time, Kind::kFetched, nic, {}, purpose, Content(bytes)}).content.append_zeros(bytes);
+  }
+
+  // Whether the host has said that this memory is zeros. See Sealed.
+  bool is_sealed(uint8_t nic, const Piece& piece) const;
+  void forget_seals() { seals_.clear(); }
+
   VirtualTime next() const { return whole_.empty() ? kNever : whole_.front().time; }
   Command pop() { return whole_.pop(); }
 
@@ -63,12 +72,14 @@ class Commands {
 
  private:
   bool take_data(ByteView record, Queue<Command>& waiting);
+  bool take_seal(ByteView record);
   bool take_other(const Record& head, ByteView record);
 
   Queue<Command> whole_;
   Queue<Command> carrying_;  // a send whose bytes have not all come
   Queue<Command> awaited_;
   VirtualTime last_;
+  std::vector<Sealed> seals_;  // no checkpoint has them, since the host tells them again
 };
 
 }  // namespace slowlight::rdma

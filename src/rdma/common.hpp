@@ -42,6 +42,11 @@ struct Common {
   std::function<PathTimes(const Exchange&, VirtualTime now)> survey;
   std::function<RateSpell(NicId, VirtualTime)> sending_rate;  // empty if no fault can slow a NIC
   std::function<Rate(NicId)> slowest_peer;                    // see nic_device::slowest_mbps
+
+  // Which of two NICs of a host comes first, if packets reach them in the same picosecond.
+  std::function<bool(NicId, NicId, VirtualTime)> wins_tie = [](NicId first, NicId second, VirtualTime) {
+    return index_of(first) < index_of(second);
+  };
   Frames frames;
 
   uint16_t first_path(NicId nic, uint32_t pair, uint16_t chosen_port) const {

@@ -37,6 +37,8 @@ class Content {
   uint32_t filled() const { return filled_; }
   uint32_t missing() const { return length_ - filled_; }
 
+  bool has_only_zeros() const { return pages_.empty(); }  // of what is filled and not forgotten
+
   void append_zeros(uint32_t bytes) { filled_ += bytes; }
   void append(ByteView bytes);
   void append(Content more);  // at a page's start

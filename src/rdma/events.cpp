@@ -47,16 +47,23 @@ char* Events::append(Record wanted) {
   return &records_[used_ - wanted.padded_bytes()];
 }
 
-void Events::place(VirtualTime time, uint8_t nic, const Piece& to, const Payload& payload, uint32_t offset) {
+void Events::add(const Record& event) {
+  auto* added = static_cast<Record*>(std::memcpy(append(event), &event, event.bytes));
+  added->time = last_;
+  if (event.kind != Kind::kPacketLeft) first_waking_ = std::min(first_waking_, last_);
+}
+
+void Events::place(VirtualTime time, uint8_t nic, const Piece& to, const Payload& payload) {
+  placements_of_bytes_ += !payload.is_zeros();
   const uint32_t copied = payload.is_zeros() || payload.shared ? 0 : to.bytes;
   const uint32_t bytes = sizeof(Placement) + copied;
   char* room = append({time, bytes});
   const Placement& placement =
       *new (room) Placement{{last_, bytes, payload.shared ? kKeptPlacement : Kind::kPlacement, nic},
                             {to.address, to.bytes, to.key}};
-  if (copied != 0) payload.copy(offset, copied, room + sizeof placement);
+  if (copied != 0) payload.copy(0, copied, room + sizeof placement);
   if (payload.shared) {
-    keep(*payload.shared, payload.first.substr(offset, to.bytes));
+    keep(*payload.shared, payload.first);
     kept_bytes_ += kept_bytes_of(placement);
     instant_bytes_ += kept_bytes_of(placement);
   }
@@ -141,6 +148,7 @@ uint32_t Events::take(VirtualTime horizon, char* to) {
         last = new (to + listed) Placement{{record.time, sizeof(Placement), Kind::kPlacement, record.nic},
                                            {placement->to.address, 0, placement->to.key}};
       }
+      --placements_of_bytes_;
       const bool is_kept = record.kind == kKeptPlacement;
       if (is_kept && kept_.size() > 1) prefetch_all(kept_[1].second);
       const void* bytes = is_kept ? kept_.front().second.data() : &records_[at + sizeof(Placement)];
@@ -163,15 +171,10 @@ uint32_t Events::take(VirtualTime horizon, char* to) {
   return listed;
 }
 
-void Events::prefetch() const {
-  const size_t from = joined_ - std::min(joined_, 2 * sizeof(Placement));
-  prefetch_bytes(records_.data() + from, std::min(used_ - from + 2 * kCacheLineBytes, 8 * kCacheLineBytes));
-}
-
 void Events::serialize_records(auto& archive) {
   records_.resize(used_);
   archive(records_, used_, joined_, zero_run_, instant_bytes_, last_, first_waking_, watch_, placed_,
-          kept_bytes_, joined_kept_);
+          kept_bytes_, joined_kept_, placements_of_bytes_);
 }
 
 void Events::serialize(Encoder& archive) {

@@ -3,7 +3,7 @@
 
 #include <new>
 
-#include "contract/rdma.hpp"
+#include "contract/rdma_port.hpp"
 #include "rdma/wire.hpp"
 
 namespace slowlight::rdma {
@@ -15,23 +15,17 @@ class Events {
   // The most that one activation is given.
   static constexpr uint32_t kListBytesMax = 1 << 20;
 
-  template <class T>
-  void add(VirtualTime time, uint8_t nic, T event, ByteView more = {}) {
-    const uint32_t bytes = sizeof event + more.size();
-    char* place = append({time, bytes});
-    static_cast<Record&>(event) = {last_, bytes, T::kKind, nic};
-    more.copy(reinterpret_cast<char*>(new (place) T(event) + 1), more.size());
-    if (T::kKind != Kind::kPacketLeft) first_waking_ = std::min(first_waking_, event.time);
-  }
+  // With all that follows it.
+  void add(const Record& event);
+  void place(VirtualTime time, uint8_t nic, const Piece& to, const Payload& payload);
 
-  // Of the payload's bytes from `offset` on.
-  void place(VirtualTime time, uint8_t nic, const Piece& to, const Payload& payload, uint32_t offset);
+  // Whether any placement is of more than zeros.
+  bool places_bytes() const { return placements_of_bytes_ != 0; }
 
   // The time of the first that wakes the host, or kNever.
   VirtualTime first_waking() const { return first_waking_; }
   void watch(const Watch& watch);
-
-  void prefetch() const;
+  const Watch& watch() const { return watch_; }
 
   // The host does not run before this time. So placements of zeros up to there can be joined.
   [[gnu::noinline]] void join_before(VirtualTime time);
@@ -68,6 +62,7 @@ class Events {
   VirtualTime last_;
   VirtualTime first_waking_ = kNever;
   Watch watch_;
+  uint64_t placements_of_bytes_ = 0;
   uint64_t placed_ = 0;  // by all that were taken
 
   // The bytes of the placements that are listed without them, and how many those are: in all, and in

@@ -11,21 +11,12 @@
 #include <thread>
 
 #include "base/prefetch.hpp"
+#include "rdma/cable.hpp"
 #include "rdma/content.hpp"
 
 namespace slowlight::rdma {
 
-inline constexpr uint32_t kHeadBytes = 192;
-
-// A packet's bytes. If `tail` is not null, it has those from kHeadBytes on.
-struct Parts {
-  const char* head = nullptr;
-  const char* tail = nullptr;
-
-  Bytes joined(size_t bytes) const {
-    return tail ? Bytes(head, kHeadBytes).append(tail, bytes - kHeadBytes) : Bytes(head, bytes);
-  }
-};
+inline constexpr uint32_t kHeadBytes = Body::kHeadBytes;
 
 class Frames {
  public:
@@ -46,13 +37,13 @@ class Frames {
 
   Handle copy(ByteView packet) { return finish(take(), 0, copy_of(packet), packet.size()); }
 
-  Parts parts(Handle handle) const {
+  Body parts(Handle handle) const {
     return {head(handle), handle & kZeroTail ? zeros() : handle & kOwnTail ? tail(handle).bytes : nullptr};
   }
   void release(Handle handle);
 
   // What follows a packet's headers, if the packet lies here and that has a hash. Otherwise null.
-  const SharedBytes* payload_of(Parts parts) const {
+  const SharedBytes* payload_of(Body parts) const {
     const Frame* frames = frames_.load(std::memory_order_relaxed);
     const uintptr_t index =
         (reinterpret_cast<uintptr_t>(parts.head) - reinterpret_cast<uintptr_t>(frames)) / sizeof(Frame);

@@ -2,72 +2,117 @@
 
 namespace slowlight::rdma {
 
-HostNics::HostNics(Common& common, Observer& observer, HostId host, std::span<const Rate> rates)
-    : host_(host), bus_{common, observer} {
+HostNics::HostNics(Common& common, Observer& observer, HostId host, std::span<const Rate> rates,
+                   bool takes_shortcuts, uint32_t first_sequence)
+    : host_(host), bus_{common, observer, takes_shortcuts, Cause::kInOrder, first_sequence} {
   nics_.reserve(rates.size());
   for (const Rate rate : rates) nics_.emplace_back(bus_, nic_of(host, nics_.size()), rate);
 }
 
-VirtualTime HostNics::host_due(VirtualTime host_wake) const {
+VirtualTime HostNics::due_for_listed(VirtualTime host_wake) const {
   return std::min(
       {host_wake, bus_.events.first_waking(), bus_.pauses.empty() ? kNever : bus_.pauses.front().time});
 }
 
-// Without a branch, which could not be predicted.
-inline Nic& HostNics::next_nic() {
-  size_t first = 0;
-  VirtualTime earliest = kNever;
-  for (size_t index = 0; const Nic& nic : nics_) {
-    first += (index++ - first) & -size_t{nic.next() < earliest};
-    earliest = std::min(earliest, nic.next());
-  }
-  return nics_[first];
+VirtualTime HostNics::host_due(VirtualTime host_wake) const {
+  return std::min(due_for_listed(host_wake), bus_.backlog.first_waking());
 }
 
-// Within a picosecond: arrivals, commands, sockets' packets, and then each NIC's own work.
-[[gnu::flatten]] std::optional<VirtualTime> HostNics::advance(std::span<const Arrival>& arrivals,
-                                                              VirtualTime horizon, VirtualTime host_wake) {
-  const Duration delay = bus_.common.bus_delay;
+std::optional<VirtualTime> HostNics::advance(Cables& cables, VirtualTime horizon, VirtualTime host_wake) {
+  bus_.cables = &cables;
   bus_.known_zeros = {};
-  for (Nic* nic = &next_nic();;) {
-    const VirtualTime arrival = arrivals.empty() ? kNever : arrivals.front().time;
-    const VirtualTime command = bus_.commands.next() + delay, packet = next_of_sockets() + delay;
-    const VirtualTime time = std::min({arrival, command, packet, nic->next()});
-    if (time >= std::min(horizon, host_due(host_wake) + delay)) break;
-    if (arrival == time) {
-      const Arrival& first = std::exchange(arrivals, arrivals.subspan(1)).front();
-      Nic& addressed = nics_[first.nic];
-      const VirtualTime next_before = addressed.next();
-      addressed.receive(first);
-      if (addressed.next() == next_before) continue;
-    } else if (command == time) {
-      Command first = bus_.commands.pop();
-      Nic& addressed = nics_[first.nic];
-      addressed.obey(time, std::move(first));
-    } else if (packet == time) {
-      const Outgoing first = of_sockets_.pop().second;
-      nics_[first.nic].send_for_socket(time, first);
-    } else if (const std::optional<Outgoing> inner = nic->step()) {
-      pass_inside(time, *inner);
-    }
-    nic = &next_nic();
-  }
+  do {
+    run_nics(horizon, host_wake);
+  } while (bus_.backlog.answer_fetch_before(std::min(due_for_listed(host_wake), horizon)));
   const VirtualTime due = std::min(host_due(host_wake), horizon);
+  bus_.backlog.settle_before(due);
+  if (due != horizon || bus_.backlog.is_pressing()) bus_.backlog.list();
   bus_.events.join_before(due);
   if (due == horizon && !bus_.events.is_crowded()) return std::nullopt;
-  host_turn_ = {due, bus_.events.fit(std::min(horizon, due + 2 * delay))};
+  if (due == horizon) bus_.backlog.list();
+  host_turn_ = {due, bus_.events.fit(std::min(horizon, due + 2 * bus_.common.bus_delay))};
   return host_turn_.to;
+}
+
+// What one NIC does reaches another through the host, in two bus delays.
+void HostNics::run_nics(VirtualTime horizon, VirtualTime host_wake) {
+  const Duration delay = bus_.common.bus_delay;
+  for (;;) {
+    const VirtualTime ordered = std::min(bus_.commands.next(), next_of_sockets()) + delay;
+    VirtualTime from = ordered;
+    for (size_t index = 0; const Nic& nic : nics_)
+      from = std::min({from, nic.next(), (*bus_.cables->next[index++])->time});
+    const VirtualTime limit = std::min(horizon, host_due(host_wake) + delay);
+    if (from >= limit) return;
+    const VirtualTime until = std::min(
+        {limit, ordered, bus_.inner.until(from), from + std::min(2 * delay, Cables::kRenumberedMax)});
+    if (bus_.takes_shortcuts && until > from && from != in_order_at_) {
+      run_apart(from, until);
+    } else {
+      run_in_order(in_order_at_ = from);
+    }
+    if (!bus_.takes_shortcuts) bus_.backlog.list();
+  }
+}
+
+void HostNics::run_apart(VirtualTime from, VirtualTime until) {
+  Cables& cables = *bus_.cables;
+  const size_t first = cables.departures.size();
+  std::exception_ptr error;
+  for (size_t index = 0; Nic & nic : nics_) {
+    NextArrival& next = cables.next[index++];
+    try {
+      if (std::min(nic.next(), (*next)->time) < until) next = nic.run_alone(next, until);
+    } catch (const TransportError&) {  // another NIC may have an earlier one
+      error = std::current_exception();
+      until = failed_at_ = nic.last_activity();
+    }
+  }
+  bus_.cause = Cause::kInOrder;
+  cables.renumber(first, from);
+  bus_.backlog.put_in_order();
+  if (error) std::rethrow_exception(error);
+}
+
+// One thing. Within a picosecond: arrivals, commands, sockets' packets, and then each NIC's own work.
+[[gnu::flatten]] void HostNics::run_in_order(VirtualTime time) {
+  const Duration delay = bus_.common.bus_delay;
+  std::array<NextArrival, kHostNicsMax>& next = bus_.cables->next;
+  const size_t none = nics_.size();
+  size_t index = none;
+  for (size_t other = 0; other < nics_.size(); ++other) {
+    if ((*next[other])->time == time &&
+        (index == none || bus_.common.wins_tie(nic_of(host_, other), nic_of(host_, index), time)))
+      index = other;
+  }
+  if (index != none) {
+    nics_[index].receive(**next[index]++);
+  } else if (bus_.commands.next() + delay == time) {
+    Command first = bus_.commands.pop();
+    index = first.nic;
+    nics_[index].obey(time, std::move(first));
+  } else if (next_of_sockets() + delay == time) {
+    const Outgoing first = of_sockets_.pop().second;
+    index = first.nic;
+    nics_[index].send_for_socket(time, first);
+  } else {
+    index = std::ranges::find(nics_, time, &Nic::next) - nics_.begin();
+    if (const std::optional<Outgoing> inner = nics_[index].step()) pass_inside(time, *inner);
+  }
+  bus_.inner.set_busy(index, nics_[index].is_busy_inside());
 }
 
 void HostNics::pass_inside(VirtualTime time, const Outgoing& packet) {
   Frames& frames = bus_.common.frames;
   if (const uint32_t index = index_of(packet.destination);
       host_of(packet.destination) == host_ && index < nics_.size()) {
-    nics_[index].receive({time, frames.parts(packet.frame), 0, nic_of(host_, packet.nic), packet.bytes,
-                          packet.tos, packet.ttl, static_cast<uint8_t>(index)});
+    nics_[index].receive({time, packet.brief != 0 ? Body{} : frames.parts(packet.frame), 0,
+                          nic_of(host_, packet.nic), packet.bytes, packet.tos, packet.ttl,
+                          static_cast<uint8_t>(index), false, packet.brief});
+    bus_.inner.set_busy(index, nics_[index].is_busy_inside());
   }
   bus_.known_zeros = {};
-  frames.release(packet.frame);
+  if (packet.brief == 0) frames.release(packet.frame);
 }
 
 VirtualTime HostNics::wake() {
@@ -94,17 +139,20 @@ bool HostNics::take_packet(VirtualTime start, Outgoing packet, ByteView bytes) {
 
 void HostNics::serialize(auto& archive, const std::function<void(Outgoing&)>& serialize_body) {
   archive(bus_.events, bus_.commands, bus_.pauses, bus_.digest, bus_.counts, bus_.exhausted_pairs,
-          of_sockets_);
+          bus_.sequence, bus_.inner, of_sockets_);
   for (auto& [start, packet] : of_sockets_) serialize_body(packet);
   for (Nic& nic : nics_) {
     nic.serialize(archive);
-    nic.for_each_waiting(serialize_body);
+    nic.for_each_waiting([&](Outgoing& packet) {
+      if (packet.brief == 0) serialize_body(packet);
+    });
   }
 }
 
 void HostNics::serialize(Encoder& archive) {
+  bus_.backlog.list();
   serialize(archive, [&](const Outgoing& packet) {
-    archive(bus_.common.frames.parts(packet.frame).joined(packet.bytes));
+    archive(Bytes(bus_.common.frames.parts(packet.frame).joined(packet.bytes)));
   });
 }
 

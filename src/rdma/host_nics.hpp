@@ -3,34 +3,31 @@
 // Whatever one side does reaches the other a bus delay later. So the NICs can run until a delay after the
 // host is next due, and the host until a delay after where the NICs have got. Neither passes the horizon, and
 // the host runs only if it is due.
+//
+// On the general path, all the NICs' work is done in the order of time. Four shortcuts give the same results
+// (journal/nics-run-apart.md): between two commands each NIC runs alone, usual packets are brief, zeros are
+// placed in runs, and a sleeping host is not woken to fetch sealed zeros.
 #pragma once
 
 #include "rdma/nic.hpp"
 
 namespace slowlight::rdma {
 
-// A pair for which a packet seems to be.
-struct Addressee {
-  uint32_t nic, pair;
-};
-
-// Lists few of them twice.
-void find_addressees(std::span<const Arrival> arrivals, std::vector<Addressee>& addressees);
-
 class HostNics {
  public:
-  // One NIC for each rate.
-  HostNics(Common& common, Observer& observer, HostId host, std::span<const Rate> rates);
+  // One NIC for each rate. The host's packets are numbered from `first_sequence` on.
+  HostNics(Common& common, Observer& observer, HostId host, std::span<const Rate> rates, bool takes_shortcuts,
+           uint32_t first_sequence = 0);
 
-  // Runs the NICs as far as they can go, taking arrivals off the front. `host_wake` is when the host is due
+  // Runs the NICs as far as they can go, taking arrivals off the cables. `host_wake` is when the host is due
   // for other reasons than theirs. Returns the horizon to which the host must run before the next call, or
   // nothing if both have reached this one. Throws TransportError, and is then good only to be destroyed.
-  std::optional<VirtualTime> advance(std::span<const Arrival>& arrivals, VirtualTime horizon,
-                                     VirtualTime host_wake);
+  std::optional<VirtualTime> advance(Cables& cables, VirtualTime horizon, VirtualTime host_wake);
 
   // The next work of theirs, or that they have for the host.
   VirtualTime wake();
   VirtualTime last_activity() const;
+  VirtualTime time_of_error() const { return std::min(failed_at_, last_activity()); }
 
   // ---- For the host's run.
 
@@ -40,10 +37,12 @@ class HostNics {
 
   // False if they make no sense.
   bool take_commands(ByteView list) { return bus_.commands.take(list, host_turn_, nics_.size()); }
+  void forget_seals() { bus_.commands.forget_seals(); }
 
   // A packet of its sockets, which it began to send at `start`. False if that lies outside its turn.
   bool take_packet(VirtualTime start, Outgoing packet, ByteView bytes);
 
+  uint32_t count() const { return nics_.size(); }
   Rate rate(uint32_t nic) const { return nics_[nic].rate(); }
   uint64_t digest() const { return bus_.digest; }
   const contract::TransportCounts& counts(uint32_t nic) const { return bus_.counts[nic]; }
@@ -59,7 +58,10 @@ class HostNics {
   void serialize(Decoder& archive);
 
  private:
-  Nic& next_nic();
+  void run_nics(VirtualTime horizon, VirtualTime host_wake);
+  void run_apart(VirtualTime from, VirtualTime until);
+  [[gnu::noinline]] void run_in_order(VirtualTime time);
+  VirtualTime due_for_listed(VirtualTime host_wake) const;
   VirtualTime host_due(VirtualTime host_wake) const;
   VirtualTime next_of_sockets() const { return of_sockets_.empty() ? kNever : of_sockets_.front().first; }
   void serialize(auto& archive, const std::function<void(Outgoing&)>& serialize_body);
@@ -68,6 +70,8 @@ class HostNics {
   std::vector<Nic> nics_;
   Queue<std::pair<VirtualTime, Outgoing>> of_sockets_;  // on the bus since these times
   Period host_turn_;
+  VirtualTime in_order_at_ = kNever;  // a picosecond that has begun in order ends so
+  VirtualTime failed_at_ = kNever;    // of a NIC that ran apart
   HostId host_;
   Bus bus_;
 };

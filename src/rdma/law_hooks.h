@@ -3,6 +3,10 @@
 
 #include "law_path.h"
 
+#ifndef LAW_FLAT  // the program's own build has all that a packet's hooks call compiled into them
+#define LAW_FLAT
+#endif
+
 static void law_setup(struct nic_device* d) {
   if (!law.open && !law.send && !law.ack && !law.cnp && !law.loss && !law.silence)
     nic_fail("it has no `static const struct law law` that names a hook for flows");
@@ -90,7 +94,7 @@ static void law_plan(struct nic_device* d, struct nic_connection* c) {
   c->send_at = may_send && own->flow.review_at < due_at ? own->flow.review_at : due_at;
 }
 
-static void law_transmit(struct nic_device* d, struct nic_connection* c) {
+LAW_FLAT static void law_transmit(struct nic_device* d, struct nic_connection* c) {
   struct law_connection* own = law_of(c);
   struct law_flow* flow = &own->flow;
   const uint32_t ack_every = law_nic(d)->ack_every;
@@ -277,7 +281,7 @@ static inline void law_receive_in_order(struct nic_device* d, struct nic_connect
   law_tell(law.ack, d, c, &ack);
 }
 
-static void law_receive(struct nic_device* d, struct nic_connection* c) {
+LAW_FLAT static void law_receive(struct nic_device* d, struct nic_connection* c) {
   law_follow_path(d, c);
   law.delivery == LAW_SELECTIVE ? law_receive_in_any_order(d, c) : law_receive_in_order(d, c);
   if (law.delivery == LAW_SELECTIVE) law_tell_untold(d, c);

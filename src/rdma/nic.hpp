@@ -1,34 +1,21 @@
 // One RDMA NIC. It does no I/O, and knows neither horizons nor threads.
 //
 // Its parts have a file each: nic_link.cpp gives out the cable, nic_pairs.cpp obeys the host, nic_sending.cpp
-// turns messages into packets, nic_receiving.cpp takes arrivals, nic_responding.cpp carries requests out, and
-// nic_transport.cpp keeps the transport informed.
+// turns messages into packets, nic_receiving.cpp takes arrivals, nic_responding.cpp carries requests out,
+// nic_transport.cpp keeps the transport informed, and nic_usual.cpp is the short way of the usual packets.
 //
-// A packet's way is flattened into HostNics::advance() and the transport's three main calls. What is done
-// once for a message, or less often, is marked noinline to keep it out.
+// A packet's way is flattened into run_alone() and the transport's calls. What is done once for a message, or
+// less often, is marked noinline to keep it out.
 #pragma once
 
 #include <functional>
 #include <unordered_map>
 
-#include "contract/counts.hpp"
-#include "rdma/commands.hpp"
-#include "rdma/common.hpp"
-#include "rdma/events.hpp"
+#include "contract/telemetry.hpp"
+#include "rdma/bus.hpp"
 #include "rdma/pair.hpp"
 
 namespace slowlight::rdma {
-
-// With no bytes it is a pause frame, whose `tos` has a bit for each priority to hold.
-struct Arrival {
-  VirtualTime time;
-  Parts parts;
-  uint32_t sequence = 0;
-  NicId source = 0;
-  uint16_t bytes = 0;
-  uint8_t tos = 0, ttl = 0;
-  uint8_t nic = 0;  // among the host's
-};
 
 // A packet that is ready to leave.
 struct Outgoing {
@@ -39,45 +26,12 @@ struct Outgoing {
   uint8_t nic = 0;
   bool is_stamped = false;  // with the time that it leaves: a reply in its first word, a socket's in an event
   bool is_timed = false;    // see NIC_TIMED
+  uint64_t brief = 0;       // if not 0, `frame` is Brief::messages_done
 
   void serialize(auto& archive) { archive(as_bytes(*this)); }
 };
 
-// Hears of all that a host's NICs do towards the rest of the run.
-class Observer {
- public:
-  virtual void depart(const Outgoing& packet, VirtualTime start, VirtualTime end) = 0;
-  virtual void drop(const Arrival& arrival, DropReason reason) = 0;
-  virtual void count_goodput(const Arrival& arrival, uint32_t bytes, bool is_datagram) = 0;
-  virtual void log(VirtualTime time, uint8_t nic, std::string_view name, double value) = 0;
-
- protected:
-  ~Observer() = default;
-};
-
-// A pause frame from a NIC to its own host, too many of whose sockets' packets wait there.
-struct Pause {
-  VirtualTime time;
-  uint8_t nic = 0;
-  uint8_t priorities = 0;
-
-  void serialize(auto& archive) { archive(time, nic, priorities); }
-};
-
-// What a host's NICs share.
-struct Bus {
-  Common& common;
-  Observer& observer;
-  Events events;
-  Commands commands;
-  Queue<Pause> pauses;
-  ByteView known_zeros;  // an arrival's tail, for no longer than that lasts
-  uint64_t digest = 0;   // of all arrivals
-  std::array<contract::TransportCounts, kHostNicsMax> counts{};  // by the NIC's index
-  uint64_t exhausted_pairs = 0;                                  // which have failed for want of retries
-};
-
-class alignas(64) Nic final : private Services {
+class alignas(64) Nic final : public Services {
  public:
   Nic(Bus& bus, NicId id, Rate rate);
 
@@ -94,7 +48,22 @@ class alignas(64) Nic final : private Services {
   void receive(const Arrival& arrival);
   [[gnu::noinline]] void send_for_socket(VirtualTime time, const Outgoing& packet);
 
+  // Receives and steps up to `until`, while nothing can pass inside the host. Returns the next arrival.
+  [[gnu::noinline]] NextArrival run_alone(NextArrival next, VirtualTime until);
+  bool is_busy_inside() const { return inside_ || occupied_ >> kInnerLane; }
+
   Rate rate() const { return rate_; }
+
+  // For its transport. The NIC whose hook this thread is in, or was in last.
+  static constinit inline thread_local Nic* serving = nullptr;
+  uint32_t send(nic_packet& packet) override;
+  void reply(uint32_t id, const nic_packet& packet) override;
+  uint32_t accept() override;
+  uint64_t accepted(uint32_t id, int64_t first) override;
+  int64_t bytes_before(uint32_t id, int64_t number) override;
+  void timed_out(uint32_t id) override;
+  void visit(uint32_t id) override { touch(connection(id)); }
+  void log(std::string_view name, double value) override;
 
   // See HostNics::prefetch(). For its own work, and for an arrival.
   void prefetch(int step);
@@ -156,8 +125,12 @@ class alignas(64) Nic final : private Services {
   };
 
   bool is_extended() const { return transport_.format().is_extended; }
-  void tell_host(const auto& event, ByteView more = {}) {
-    bus_.events.add(now_ + bus_.common.bus_delay, index_of(id_), event, more);
+  static bool is_marked(const Arrival& arrival) {
+    return (arrival.tos & contract::kEcnMask) == contract::kEcnCongested;
+  }
+  Telling telling() const { return {now_ + bus_delay_, id_, bus_.cause}; }
+  [[gnu::noinline]] void tell_host(const auto& event, ByteView more = {}) {
+    bus_.backlog.add(telling(), event, more);
   }
   void count(const Pair& pair, uint64_t contract::TransportCounts::*counter) {
     bus_.counts[index_of(id_)].*counter += host_of(pair.peer) != host_of(id_) || pair.peer.number == kNicsMax;
@@ -172,9 +145,12 @@ class alignas(64) Nic final : private Services {
   void find_next();
   void schedule(Stream& stream);
   void join_line(uint32_t lane, uint32_t who);
+  void arm(Stream& stream, Deadline deadline);
   Stream* pop_timer();
   void serve(uint32_t lane);
+  [[gnu::noinline]] void serve_sockets(uint32_t lane);
   void start(uint32_t lane, const Outgoing& packet);
+  void put_on_cable(const Outgoing& packet);
   [[gnu::noinline]] void push_back_on_sockets(uint32_t lane);
   uint64_t bytes_to_bridge_bus(Rate rate) const;
   void count_sent_inside(uint32_t ip_bytes);
@@ -188,28 +164,29 @@ class alignas(64) Nic final : private Services {
   void describe(const Stream& stream);
   [[gnu::noinline]] void introduce(Stream& stream);
   [[gnu::noinline]] void survey_path(Stream& stream);
+  [[gnu::noinline]] void settle_touched();
   void settle(Stream& stream);
-  void read_times(Stream& stream);
+  void read_times(Stream& stream, const nic_connection& seen);
   void touch(Stream& stream) { touched_.push_back(stream.id); }
   void settle();
   void take_turn(Stream& stream);
   void fire(Stream& stream);
   [[gnu::noinline]] void fire_device_timer();
   Stream& connection(uint32_t id);
-  uint32_t send(nic_packet& packet) override;
-  void reply(uint32_t id, const nic_packet& packet) override;
-  uint32_t accept() override;
-  uint64_t accepted(uint32_t id, int64_t first) override;
-  int64_t bytes_before(uint32_t id, int64_t number) override;
-  void timed_out(uint32_t id) override;
-  void visit(uint32_t id) override { touch(connection(id)); }
-  void log(std::string_view name, double value) override;
+  [[gnu::noinline]] uint32_t send_any(nic_packet& packet);
+  [[gnu::noinline]] uint32_t accept_any();
+
+  // nic_usual.cpp
+  void find_usual(Stream& stream, const Message& message);
+  bool take_usual(const Arrival& arrival);
+  void show_brief(const Arrival& arrival, uint32_t payload_bytes);
 
   // nic_pairs.cpp
   Pair*& recent_pair(uint32_t number) {
     return recent_pairs_[(number * kGoldenRatio >> 58) % recent_pairs_.size()];
   }
   Pair* find_pair(uint32_t number);
+  [[gnu::noinline]] Pair* look_up_pair(uint32_t number);
   void set_pair(uint32_t number, PairSettings settings);
   void connect(Pair& pair);
   void destroy_pair(uint32_t number);
@@ -218,6 +195,7 @@ class alignas(64) Nic final : private Services {
   void take_answer(const Purpose& purpose, Content content);
   [[gnu::noinline]] bool allows(uint32_t domain, const Piece& piece, uint8_t access) const;
   bool is_registered(const Piece& piece);
+  [[gnu::noinline]] bool look_up_key(uint32_t key);
   [[gnu::noinline]] void doom(Pair& pair, const Failure& failure);
   [[gnu::noinline]] void fail(Pair& pair, const Failure& failure);
   [[gnu::noinline]] void complete(Pair& pair, const Message& request, Status status);
@@ -230,6 +208,7 @@ class alignas(64) Nic final : private Services {
   [[gnu::noinline]] void fetch(Stream& stream);
   void note_loaded(Stream& stream);
   Outgoing build(Envelope envelope, const Header& header, SharedBytes payload);
+  uint8_t tos_for(const Pair& pair, const nic_packet& packet) const;
   Envelope envelope_for(const Pair& pair, const nic_packet& packet) const;
   uint32_t send_data(Stream& stream, nic_packet& packet);
   [[gnu::noinline]] void send_datagram(Stream& stream);
@@ -247,6 +226,8 @@ class alignas(64) Nic final : private Services {
   void fail_if_unreadable(Stream& stream);
 
   // nic_receiving.cpp
+  [[gnu::noinline]] void receive_any(const Arrival& arrival);
+  void add_to_digest(const Arrival& arrival, uint64_t content);
   std::optional<DropReason> take(const Arrival& arrival);
   [[gnu::noinline]] Pair* sender_of_returned(const Incoming& packet);
   void show(Stream& stream, uint16_t kind, int64_t number);
@@ -257,7 +238,9 @@ class alignas(64) Nic final : private Services {
   [[gnu::noinline]] std::optional<DropReason> take_datagram(Pair& pair, const Incoming& packet);
   uint32_t accept(Stream& stream, const Incoming& packet);
   void count_goodput(const Incoming& packet);
-  bool place(std::span<const Piece> pieces, uint32_t offset, const Payload& payload);
+  void count_goodput(const Arrival& arrival, uint32_t bytes, bool is_datagram);
+  void place_zeros(Pair& pair, const Piece& to);
+  bool place(Pair& pair, std::span<const Piece> pieces, uint32_t offset, const Payload& payload);
 
   // nic_responding.cpp
   [[gnu::noinline]] Stream& responses_of(Pair& pair);
@@ -276,6 +259,7 @@ class alignas(64) Nic final : private Services {
   VirtualTime now_, next_ = kNever;
   VirtualTime free_at_;  // when the packet on the cable ends
   VirtualTime device_timer_at_ = kNever;
+  const Duration bus_delay_ = bus_.common.bus_delay;
   const Rate rate_;
   RateSpell sending_{rate_, bus_.common.sending_rate ? kTimeZero : kNever};
   const NicId id_;
@@ -283,7 +267,9 @@ class alignas(64) Nic final : private Services {
   uint8_t paused_ = 0;
   uint8_t pushing_back_ = 0;
   Stream* calling_ = nullptr;          // whose hook runs
-  const Incoming* offered_ = nullptr;  // the data that it may accept
+  nic_connection* called_ = nullptr;   // and its connection
+  const Incoming* offered_ = nullptr;  // the data that it may accept,
+  const Arrival* usual_ = nullptr;     // or the next middle packet of a write, which will be stored
   bool may_send_ = false;
   bool is_next_sure_ = false;  // it is no timer that was put off
   uint32_t connections_ = 0;   // that the transport knows

@@ -38,11 +38,16 @@ void Nic::schedule(Stream& stream) {
     stream.is_in_line = true;
     join_line(stream.pair.lane, stream.id);
   }
-  for (const Deadline deadline : {kTimer, kTurn}) {
-    if (stream.time_of(deadline) >= stream.armed_at[deadline]) continue;
-    timers_.push_back({stream.armed_at[deadline] = stream.time_of(deadline), stream.id, deadline});
-    std::ranges::push_heap(timers_, std::greater());
-  }
+  arm(stream, kTimer);
+  arm(stream, kTurn);
+}
+
+void Nic::arm(Stream& stream, Deadline deadline) {
+  const VirtualTime time = stream.time_of(deadline);
+  if (time >= stream.armed_at[deadline]) return;
+  timers_.push_back({stream.armed_at[deadline] = time, stream.id, deadline});
+  std::ranges::push_heap(timers_, std::greater());
+  if (stream.pair.lane == kInnerLane) bus_.inner.expect(time);
 }
 
 // Null unless it is that stream's time.
@@ -103,14 +108,19 @@ void Nic::serve(uint32_t lane) {
   } else if (lane == kInnerLane) {
     serve_sockets_inside();
   } else {
-    if (waiting.of_sockets.front().is_stamped) tell_host(PacketStamp{{}, now_, static_cast<uint8_t>(lane)});
-    tell_host(PacketLeft{{}, waiting.of_sockets.front().bytes});
-    waiting.socket_bytes -= wire_bytes(waiting.of_sockets.front().bytes);
-    start(lane, waiting.of_sockets.pop());
-    if (!waiting.of_sockets.empty()) join_line(lane, kSockets);
-    push_back_on_sockets(lane);
+    serve_sockets(lane);
   }
   if (waiting.replies.empty() && waiting.line.empty()) occupied_ &= ~(1 << lane);
+}
+
+void Nic::serve_sockets(uint32_t lane) {
+  Lane& waiting = lanes_[lane];
+  if (waiting.of_sockets.front().is_stamped) tell_host(PacketStamp{{}, now_, static_cast<uint8_t>(lane)});
+  tell_host(PacketLeft{{}, waiting.of_sockets.front().bytes});
+  waiting.socket_bytes -= wire_bytes(waiting.of_sockets.front().bytes);
+  start(lane, waiting.of_sockets.pop());
+  if (!waiting.of_sockets.empty()) join_line(lane, kSockets);
+  push_back_on_sockets(lane);
 }
 
 void Nic::start(uint32_t lane, const Outgoing& packet) {
@@ -118,11 +128,29 @@ void Nic::start(uint32_t lane, const Outgoing& packet) {
     inside_ = packet;
     inside_until_ = now_ + bus_.common.internal_rate.serialization(packet.bytes);
   } else {
-    if (now_ >= sending_.until) [[unlikely]]
-      sending_ = bus_.common.sending_rate(id_, now_);
-    free_at_ = now_ + sending_.rate.serialization(packet.bytes);
-    bus_.observer.depart(packet, now_, free_at_);
+    put_on_cable(packet);
   }
+}
+
+// Field by field: a temporary would be built on the stack and read back before its stores have landed.
+void Nic::put_on_cable(const Outgoing& packet) {
+  if (now_ >= sending_.until) [[unlikely]]
+    sending_ = bus_.common.sending_rate(id_, now_);
+  Departure& sent = bus_.cables->departures.emplace_back();
+  sent.start = now_;
+  sent.end = free_at_ = now_ + sending_.rate.serialization(packet.bytes);
+  sent.sequence = bus_.sequence++;
+  sent.body = packet.frame;
+  sent.destination = packet.destination;
+  sent.bytes = packet.bytes;
+  sent.source_port = packet.source_port;
+  sent.destination_port = packet.destination_port;
+  sent.protocol = packet.protocol;
+  sent.tos = packet.tos;
+  sent.ttl = packet.ttl;
+  sent.nic = index_of(id_);
+  sent.is_timed = packet.is_timed;
+  sent.brief = packet.brief;
 }
 
 void Nic::send_for_socket(VirtualTime time, const Outgoing& packet) {
@@ -155,7 +183,7 @@ void Nic::push_back_on_sockets(uint32_t lane) {
   const bool was = pushing_back_ >> lane & 1;
   if (was == (lanes_[lane].socket_bytes > (was ? enough : 2 * enough))) return;
   pushing_back_ ^= 1 << lane;
-  bus_.pauses.push({now_ + bus_.common.bus_delay, static_cast<uint8_t>(index_of(id_)), pushing_back_});
+  bus_.backlog.pause(telling(), pushing_back_);
 }
 
 // Inside the host, the sockets keep a packet's bytes. It gets its turns here, and they are told when it

@@ -73,10 +73,13 @@ void Nic::obey(VirtualTime time, Command command) {
 }
 
 Pair* Nic::find_pair(uint32_t number) {
-  Pair*& recent = recent_pair(number);
-  if (recent && recent->number == number) return recent;
+  Pair* recent = recent_pair(number);
+  return recent && recent->number == number ? recent : look_up_pair(number);
+}
+
+Pair* Nic::look_up_pair(uint32_t number) {
   const auto found = pairs_.find(number);
-  return recent = found != pairs_.end() ? &found->second : nullptr;
+  return recent_pair(number) = found != pairs_.end() ? &found->second : nullptr;
 }
 
 void Nic::set_pair(uint32_t number, PairSettings settings) {
@@ -140,8 +143,12 @@ bool Nic::allows(uint32_t domain, const Piece& piece, uint8_t access) const {
 
 // For one that was allowed when its message began.
 bool Nic::is_registered(const Piece& piece) {
-  if (piece.key != recent_key_ && regions_.contains(piece.key)) recent_key_ = piece.key;
-  return piece.key == recent_key_ || piece.bytes == 0;
+  return piece.key == recent_key_ || piece.bytes == 0 || look_up_key(piece.key);
+}
+
+bool Nic::look_up_key(uint32_t key) {
+  if (regions_.contains(key)) recent_key_ = key;
+  return key == recent_key_;
 }
 
 void Nic::post(const PostReceive& post, std::vector<Piece> pieces) {
@@ -174,6 +181,8 @@ void Nic::post(Pair& pair, const PostSend& post, std::vector<Piece> pieces, Cont
                    .operand = swaps ? post.swap : post.compare_or_add}};
   if (pair.requests.id == Stream::kClosed) return complete(pair, request, Status::kFlushed);
 
+  if (pair.settings.is_datagram && lane_for(nic_of_address(post.peer_address), post.tos) == kInnerLane)
+    bus_.inner.give_up();  // it may wait behind others, which take the cable
   const bool reads = wants_response(request.operation);
   const auto is_allowed = [&](const Piece& piece) {
     return allows(pair.settings.domain, piece, reads ? kLocalWrite : 0);

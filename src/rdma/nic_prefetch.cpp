@@ -15,24 +15,13 @@ void prefetch_between(const void* begin, const void* end) {
 
 }  // namespace
 
-void find_addressees(std::span<const Arrival> arrivals, std::vector<Addressee>& addressees) {
-  std::array<uint32_t, 2 * kHostNicsMax> senders;  // of each NIC's last long packet, and its last short one
-  senders.fill(UINT32_MAX);
-  addressees.clear();
-  for (const Arrival& arrival : arrivals) {
-    uint32_t& sender = senders[2 * arrival.nic + (arrival.parts.tail == nullptr)];
-    if (std::exchange(sender, arrival.source.number) != arrival.source.number)
-      addressees.push_back({arrival.nic, likely_pair_of(arrival.parts.head, arrival.bytes)});
-  }
-}
-
 void HostNics::prefetch(int step, std::span<const Addressee> addressees, VirtualTime horizon) {
   if (step == kHostsNics) return prefetch_between(this, this + 1);
   for (Nic& nic : nics_) {
     if (step == kFirstLines || nic.next() < horizon) nic.prefetch(step);
   }
   if (step == kFirstLines) return;
-  if (step == kLists) bus_.events.prefetch();
+  if (step == kLists) bus_.backlog.prefetch();
   for (const Addressee& addressee : addressees) nics_[addressee.nic].prefetch(step, addressee.pair);
 }
 

@@ -21,42 +21,61 @@ Duration not_ready_time(uint32_t code) {
 }
 
 const contract::IpHeader& ip_of(const Arrival& arrival) {
-  return *reinterpret_cast<const contract::IpHeader*>(arrival.parts.head);
+  return *reinterpret_cast<const contract::IpHeader*>(arrival.body.head);
 }
 
-uint64_t digest_with(const Arrival& arrival, uint32_t header_bytes, const Payload& payload, uint64_t before) {
+const contract::UdpHeader& udp_of(const Arrival& arrival) {
+  return *reinterpret_cast<const contract::UdpHeader*>(&ip_of(arrival) + 1);
+}
+
+// A packet that could have been brief counts as if it were.
+uint64_t content_of(const Arrival& arrival, uint32_t header_bytes, const Header& header,
+                    const Payload& payload) {
+  const bool may_be_brief = udp_of(arrival).destination_port == kRocePort && payload.is_zeros();
+  if (const uint64_t word = may_be_brief ? brief::of(header, udp_of(arrival).source_port) : 0) return word;
   constexpr uint32_t kFrom = offsetof(contract::IpHeader, source);
-  const uint64_t seed =
-      mix(before + to_ps(arrival.time)) + (uint64_t{arrival.bytes} << 16 | arrival.tos << 8 | arrival.ttl);
-  return XXH3_64bits_withSeed(arrival.parts.head + kFrom, header_bytes - kFrom, seed) + payload.hash();
+  return XXH3_64bits(arrival.body.head + kFrom, header_bytes - kFrom) + payload.hash();
 }
 
 }  // namespace
 
-void Nic::receive(const Arrival& arrival) {
-  now_ = arrival.time;
+// Its time is in each term, so the sum tells the order too.
+void Nic::add_to_digest(const Arrival& arrival, uint64_t content) {
+  const uint64_t sender = uint64_t{arrival.source.number} << 32 | arrival.sequence;
+  const uint64_t shape =
+      uint64_t{arrival.nic} << 32 | uint32_t{arrival.bytes} << 16 | arrival.ttl << 8 | arrival.tos;
+  bus_.digest += mix((mix(to_ps(arrival.time) * kGoldenRatio + sender) + shape * kGoldenRatio) ^ content);
+}
+
+[[gnu::flatten]] void Nic::receive_any(const Arrival& arrival) {
   if (arrival.bytes == 0) {
     paused_ = arrival.tos;
   } else if (const auto reason = take(arrival); reason && host_of(arrival.source) != host_of(id_)) {
     bus_.observer.drop(arrival, *reason);
   }
-  settle();
 }
 
 std::optional<DropReason> Nic::take(const Arrival& arrival) {
-  const auto& udp = *reinterpret_cast<const contract::UdpHeader*>(&ip_of(arrival) + 1);
-  const bool is_trimmed = arrival.tos & contract::kTosTrimmed &&
-                          arrival.bytes >= sizeof(contract::IpHeader) + sizeof udp &&
-                          udp.destination_port == kExtendedPort;
+  const bool is_brief = arrival.brief != 0;
+  const bool is_trimmed = !is_brief && arrival.tos & contract::kTosTrimmed &&
+                          arrival.bytes >= sizeof(contract::IpHeader) + sizeof(contract::UdpHeader) &&
+                          udp_of(arrival).destination_port == kExtendedPort;
   const bool is_returned = is_trimmed && !(arrival.tos & contract::kTosMayTrim);
   nic_device& device = transport_.device();
   Incoming packet{arrival};
   const Header& header = packet.header;
-  const uint32_t header_bytes = read_headers(arrival.parts, arrival.bytes, is_trimmed, packet.header, device);
-  if (header_bytes == 0) return DropReason::kBadPacket;
-  packet.payload =
-      payload_of(bus_.common.frames, arrival.parts, header_bytes, header.payload_bytes, bus_.known_zeros);
-  bus_.digest = digest_with(arrival, header_bytes, packet.payload, bus_.digest);
+  if (is_brief) {
+    packet.header = brief::header_of(arrival.brief, arrival.bytes);
+    packet.payload.bytes = header.payload_bytes;
+    show_brief(arrival, header.payload_bytes);
+  } else {
+    const uint32_t header_bytes =
+        read_headers(arrival.body, arrival.bytes, is_trimmed, packet.header, device);
+    if (header_bytes == 0) return DropReason::kBadPacket;
+    packet.payload =
+        payload_of(bus_.common.frames, arrival.body, header_bytes, header.payload_bytes, bus_.known_zeros);
+    add_to_digest(arrival, content_of(arrival, header_bytes, header, packet.payload));
+  }
 
   Pair* pair = is_returned ? sender_of_returned(packet) : find_pair(header.pair);
   const bool is_reply = header.operation >= Operation::kAcknowledge;
@@ -66,14 +85,15 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
   if (pair->settings.is_datagram != (header.operation == Operation::kDatagram))
     return DropReason::kPortClosed;
   if (pair->settings.is_datagram) return take_datagram(*pair, packet);
-  if (pair->settings.peer_address != ip_of(arrival).source) return DropReason::kPortClosed;
+  if (pair->settings.peer_address !=
+      (is_brief ? nic_address(arrival.source) : uint32_t{ip_of(arrival).source}))
+    return DropReason::kPortClosed;
 
-  const bool is_marked = (arrival.tos & contract::kEcnMask) == contract::kEcnCongested;
-  device.in.flags = header.wants_ack * NIC_WANTS_ACK | is_marked * NIC_MARKED | is_trimmed * NIC_TRIMMED |
-                    is_returned * NIC_RETURNED | header.is_timed * NIC_TIMED;
+  device.in.flags = header.wants_ack * NIC_WANTS_ACK | is_marked(arrival) * NIC_MARKED |
+                    is_trimmed * NIC_TRIMMED | is_returned * NIC_RETURNED | header.is_timed * NIC_TIMED;
   device.payload_bytes = header.payload_bytes;
   if (is_reply) {
-    take_reply(*pair, header, udp.source_port);
+    take_reply(*pair, header, is_brief ? brief::port(arrival.brief) : uint16_t{udp_of(arrival).source_port});
   } else if (is_response(header.operation) && !is_extended()) {
     take_roce_response(*pair, packet);
   } else {
@@ -173,7 +193,7 @@ bool Nic::take_response(Pair& pair, const Header& header, const Payload& payload
   };
   if (!read || answer.bytes != std::min(read->length - read->received, pair.payload_bytes))
     return fail_read(Status::kLocalLength);
-  if (!place(read->pieces, read->received, answer)) return fail_read(Status::kLocalProtection);
+  if (!place(pair, read->pieces, read->received, answer)) return fail_read(Status::kLocalProtection);
   if ((read->received += answer.bytes) != read->length) return true;
   read->is_answered = true;
   --pair.reads;
@@ -203,8 +223,8 @@ std::optional<DropReason> Nic::take_datagram(Pair& pair, const Incoming& packet)
   ip.tos = arrival.tos;
   ip.ttl = arrival.ttl;
   contract::finish_checksums(reinterpret_cast<uint8_t*>(&ip), sizeof ip);
-  place(pair.receive->pieces, 0, {sizeof routing, {routing, sizeof routing}});
-  place(pair.receive->pieces, sizeof routing, payload);
+  place(pair, pair.receive->pieces, 0, {sizeof routing, {routing, sizeof routing}});
+  place(pair, pair.receive->pieces, sizeof routing, payload);
   pair.arrived = sizeof routing + payload.bytes;
   complete_receive(pair, Status::kSuccess, header, arrival.tos);
   count_goodput(packet);
@@ -242,17 +262,32 @@ uint32_t Nic::accept(Stream& stream, const Incoming& packet) {
 }
 
 void Nic::count_goodput(const Incoming& packet) {
-  if (packet.payload.bytes != 0 && host_of(packet.arrival.source) != host_of(id_))
-    bus_.observer.count_goodput(packet.arrival, packet.payload.bytes,
-                                packet.header.operation == Operation::kDatagram);
+  if (packet.payload.bytes != 0)
+    count_goodput(packet.arrival, packet.payload.bytes, packet.header.operation == Operation::kDatagram);
+}
+
+void Nic::count_goodput(const Arrival& arrival, uint32_t bytes, bool is_datagram) {
+  if (host_of(arrival.source) == host_of(id_)) return;
+  if (!is_datagram && bus_.cables->summing.covers(arrival.time)) {
+    bus_.cables->summed_goodput += bytes;
+  } else {
+    bus_.observer.count_goodput(arrival, bytes, is_datagram);
+  }
+}
+
+void Nic::place_zeros(Pair& pair, const Piece& to) {
+  if (!bus_.takes_shortcuts || bus_.events.watch().covers(to, true))
+    return bus_.backlog.place(telling(), to, {to.bytes}, 0);
+  bus_.backlog.place_zeros(telling(), to, pair.zeros_run);
 }
 
 // False if a key has been deregistered since the message began.
-bool Nic::place(std::span<const Piece> pieces, uint32_t offset, const Payload& payload) {
+bool Nic::place(Pair& pair, std::span<const Piece> pieces, uint32_t offset, const Payload& payload) {
   bool is_whole = true;
   for_each_part(pieces, offset, payload.bytes, [&](const Piece& part, uint32_t from) {
     is_whole = is_whole && is_registered(part);
-    if (is_whole) bus_.events.place(now_ + bus_.common.bus_delay, index_of(id_), part, payload, from);
+    if (is_whole)
+      payload.is_zeros() ? place_zeros(pair, part) : bus_.backlog.place(telling(), part, payload, from);
   });
   return is_whole;
 }

@@ -99,7 +99,7 @@ bool Nic::store(Pair& pair, const Header& header, const Payload& payload) {
   } else if (const Status status = check_receive(pair, payload.bytes); status != Status::kSuccess) {
     return refuse(pair, status == Status::kLocalLength ? kInvalidRequest : kOperationFailed, status);
   }
-  if (!place(writes ? std::span(&pair.target, 1) : pair.receive->pieces, pair.arrived, payload))
+  if (!place(pair, writes ? std::span(&pair.target, 1) : pair.receive->pieces, pair.arrived, payload))
     return writes ? refuse(pair, kNoAccess) : refuse(pair, kOperationFailed, Status::kLocalProtection);
   pair.arrived += payload.bytes;
   pair.arriving = header.is_last ? Operation::kNone : header.operation;
@@ -123,7 +123,7 @@ void Nic::begin_atomic(Pair& pair, const Header& header) {
   tell_host(header.operation == Operation::kCompareSwap
                 ? Atomic{{}, memory_of(header), header.compare, header.operand, Verb::kCompareSwap}
                 : Atomic{{}, memory_of(header), header.operand, 0, Verb::kFetchAdd});
-  bus_.commands.await(index_of(id_), {pair.life, request, pair.number, Purpose::kAtomic}, sizeof(uint64_t));
+  bus_.backlog.await(telling(), {pair.life, request, pair.number, Purpose::kAtomic}, sizeof(uint64_t));
   if (pair.atomics.size() == kReadsMax) pair.atomics.pop();
   pair.atomics.push({request});
 }

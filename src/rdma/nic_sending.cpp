@@ -71,7 +71,7 @@ void Nic::fetch(Stream& stream) {
         tell_host(Fetch{{}, part});
       });
       const auto kind = &stream == &pair.requests ? Purpose::kRequest : Purpose::kResponse;
-      bus_.commands.await(index_of(id_), {pair.life, stream.asked, pair.number, kind}, bytes);
+      bus_.backlog.await(telling(), {pair.life, stream.asked, pair.number, kind}, bytes);
       message.asked += bytes;
     }
   }
@@ -90,6 +90,19 @@ void Nic::note_loaded(Stream& stream) {
 }
 
 Outgoing Nic::build(Envelope envelope, const Header& header, SharedBytes payload) {
+  const bool may_be_brief = bus_.takes_shortcuts && !envelope.is_extended && !payload;
+  if (const uint64_t word = may_be_brief ? brief::of(header, envelope.source_port) : 0) {
+    const uint32_t bytes =
+        brief::is_ack(word) ? brief::kAckBytes : header.payload_bytes + brief::kDataOverheadBytes;
+    return {.frame = brief::is_ack(word) ? header.messages_done : 0,
+            .destination = nic_of_address(envelope.destination),
+            .bytes = static_cast<uint16_t>(bytes),
+            .source_port = envelope.source_port,
+            .destination_port = kRocePort,
+            .tos = envelope.tos,
+            .nic = static_cast<uint8_t>(index_of(id_)),
+            .brief = word};
+  }
   Frames& frames = bus_.common.frames;
   const Frames::Handle frame = frames.take();
   envelope.source = nic_address(id_);
@@ -104,11 +117,15 @@ Outgoing Nic::build(Envelope envelope, const Header& header, SharedBytes payload
           .is_timed = envelope.waited.has_value()};
 }
 
-Envelope Nic::envelope_for(const Pair& pair, const nic_packet& packet) const {
+uint8_t Nic::tos_for(const Pair& pair, const nic_packet& packet) const {
   const uint8_t tos = untrimmable(pair.settings.tos & (is_extended() ? ~contract::kTosTrimmed : 0xff));
+  return tos | (packet.flags & NIC_ECN_CAPABLE ? contract::kEcnCapable : 0);
+}
+
+Envelope Nic::envelope_for(const Pair& pair, const nic_packet& packet) const {
   return {.destination = pair.settings.peer_address,
           .source_port = port_for(pair.first_path + packet.path),
-          .tos = static_cast<uint8_t>(tos | (packet.flags & NIC_ECN_CAPABLE ? contract::kEcnCapable : 0)),
+          .tos = tos_for(pair, packet),
           .is_extended = is_extended(),
           .words = {packet.words, packet.word_count},
           .waited = packet.flags & NIC_TIMED && is_extended() ? std::optional(Duration{packet.waited})
@@ -161,6 +178,7 @@ uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
     tell_host(departure);
   }
   stream.sent = std::max(stream.sent, packet.number = next);
+  if (stream.sent == next) find_usual(stream, message);
   if (stream.sent >= stream.fetch_at) fetch(stream);
   if (is_roce_response) note_acked(stream, next);
   return wire_bytes(built.bytes);

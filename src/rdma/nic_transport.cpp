@@ -47,8 +47,7 @@ void Nic::describe(const Stream& stream) {
   seen.priority = contract::tos_priority(pair.settings.tos);
 }
 
-void Nic::read_times(Stream& stream) {
-  const nic_connection& seen = transport_.connection(stream.id);
+void Nic::read_times(Stream& stream, const nic_connection& seen) {
   stream.send_at = std::clamp(time_from_ps(seen.send_at), now_, kNever);
   stream.timer_at = std::clamp(time_from_ps(seen.timer_at), now_, kNever);
   schedule(stream);
@@ -79,18 +78,29 @@ void Nic::survey_path(Stream& stream) {
 }
 
 void Nic::call(Hook hook, Stream& stream) {
-  if (now_ >= stream.path_until || transport_.connection(stream.id).path != stream.path) survey_path(stream);
-  transport_.device().now = to_ps(now_);
+  nic_device& device = transport_.device();
+  nic_connection& seen = transport_.connection(stream.id);
+  if (now_ >= stream.path_until || seen.path != stream.path) survey_path(stream);
+  device.now = to_ps(now_);
+  serving = this;
   calling_ = &stream;
-  transport_.call(this, hook, stream.id);
-  transport_.fit_connection(stream.id);
-  read_times(stream);
-  device_timer_at_ =
-      connections_ == 0 ? kNever : std::clamp(time_from_ps(transport_.device().timer_at), now_, kNever);
+  called_ = &seen;
+  const nic_transport* built_in = transport_.built_in();
+  if (built_in && (hook == Hook::kTransmit || hook == Hook::kReceive)) {
+    (hook == Hook::kTransmit ? built_in->transmit : built_in->receive)(&device, &seen);
+  } else {
+    transport_.call(this, hook, stream.id);
+  }
+  read_times(stream, seen);
+  if (!built_in)  // those have none
+    device_timer_at_ = connections_ == 0 ? kNever : std::clamp(time_from_ps(device.timer_at), now_, kNever);
+  if (seen.extra_bytes != 0) transport_.fit_connection(stream.id);
 }
 
 void Nic::introduce(Stream& stream) {
   stream.is_known = true;
+  if (stream.pair.lane == kInnerLane && !transport_.built_in())
+    bus_.inner.give_up();  // any hook may reach it
   ++connections_;
   transport_.clear_connection(stream.id);
   transport_.connection(stream.id).send_at = transport_.connection(stream.id).timer_at = NIC_NEVER;
@@ -115,7 +125,7 @@ void Nic::settle(Stream& stream) {
     fail(pair, *pair.failure);
   } else if (!pair.settings.is_datagram) {
     if (!stream.is_known) introduce(stream);
-    if (stream.told == stream.posted) return read_times(stream);
+    if (stream.told == stream.posted) return read_times(stream, transport_.connection(stream.id));
     transport_.connection(stream.id).posted = stream.told = stream.posted;
     call(Hook::kPosted, stream);
   } else if (!stream.is_in_line && stream.acked < stream.posted) {
@@ -126,11 +136,15 @@ void Nic::settle(Stream& stream) {
   }
 }
 
-void Nic::settle() {
+void Nic::settle_touched() {
   for (size_t i = 0; i < touched_.size(); ++i) {
     if (Stream* stream = streams_[touched_[i]]) settle(*stream);
   }
   touched_.clear();
+}
+
+void Nic::settle() {
+  if (!touched_.empty()) settle_touched();
   find_next();
 }
 
@@ -158,6 +172,7 @@ void Nic::fire(Stream& stream) {
 void Nic::fire_device_timer() {
   transport_.device().now = to_ps(now_);
   transport_.device().timer_at = NIC_NEVER;
+  serving = this;
   transport_.call(this, Hook::kDeviceTimer);
   device_timer_at_ = std::min(time_from_ps(transport_.device().timer_at), kNever);
   if (device_timer_at_ <= now_)
@@ -170,7 +185,7 @@ Stream& Nic::connection(uint32_t id) {
   return *streams_[id];
 }
 
-[[gnu::flatten]] uint32_t Nic::send(nic_packet& packet) {
+[[gnu::flatten]] uint32_t Nic::send_any(nic_packet& packet) {
   if (!std::exchange(may_send_, false)) throw TransportError("called nic_send outside `transmit`, or twice");
   Stream& stream = *calling_;
   if (packet.number < stream.acked || packet.number >= stream.posted) {
@@ -200,10 +215,10 @@ Stream& Nic::connection(uint32_t id) {
              packet.kind == NIC_NACK ? kOutOfSequence : kAccepted);
 }
 
-[[gnu::flatten]] uint32_t Nic::accept() {
+[[gnu::flatten]] uint32_t Nic::accept_any() {
   if (!offered_) throw TransportError("called nic_accept with no whole data packet to accept");
   const uint32_t result = accept(*calling_, *std::exchange(offered_, nullptr));
-  transport_.connection(calling_->id).delivered = calling_->delivered;
+  called_->delivered = calling_->delivered;
   return result;
 }
 
@@ -246,7 +261,7 @@ void Nic::log(std::string_view name, double value) {
   if (name.empty() || name.size() > 64 || !std::ranges::all_of(name, is_plain))
     throw TransportError("logged under a name that is not 1 to 64 letters, digits, spaces and any of _:.");
   if (!std::isfinite(value)) throw TransportError("logged {} as {}", name, value);
-  bus_.observer.log(now_, index_of(id_), name, value);
+  bus_.backlog.log(telling(), name, value);
 }
 
 }  // namespace slowlight::rdma

@@ -12,6 +12,7 @@ using namespace contract::rdma;
 
 struct MessageFields {
   int64_t first = 0, end = 0;  // its packets, once it is numbered
+  int64_t bytes_before = 0;    // the payload of all earlier messages of its stream
   uint32_t length = 0;
   Operation operation{};
   uint8_t flags = 0;  // PostSend's
@@ -26,7 +27,6 @@ struct MessageFields {
   uint32_t remote_key = 0, immediate = 0;
   uint32_t messages_done = 0;  // this and the next are a response's
   int64_t request = 0;         // the number of the packet that asked for it
-  int64_t bytes_before = 0;    // the payload of all earlier messages of its stream
   uint64_t id = 0, remote_address = 0, compare = 0, operand = 0;
 };
 
@@ -78,6 +78,9 @@ struct StreamFields {
   int64_t numbered = 0;
   int64_t fetch_at = INT64_MAX;  // more is fetched when `sent` gets here
 
+  // Those from `sent` up to this one are brief middle packets of one write. See Nic::find_usual().
+  int64_t usual_until = 0;
+
   // Counts of messages.
   int64_t done = 0, loaded = 0, asked = 0, admitted = 0;
 
@@ -97,7 +100,11 @@ struct Stream : StreamFields {
 
   Message& message(int64_t number) { return messages[number - done]; }
   Message& message_with(int64_t packet) {
-    if (packet < messages.front().end) return messages.front();
+    if (packet < messages[0].end) return messages[0];
+    if (packet < messages[1].end) return messages[1];
+    return later_message_with(packet);
+  }
+  [[gnu::noinline]] Message& later_message_with(int64_t packet) {
     return *std::ranges::upper_bound(messages.begin(), messages.begin() + (admitted - done), packet, {},
                                      &Message::end);
   }
@@ -145,6 +152,7 @@ struct PairFields {
   Operation arriving = Operation::kNone;
   uint32_t arrived = 0;
   uint32_t messages_done = 0;
+  uint32_t zeros_run = 0;  // see Backlog::place_zeros()
   Piece target{};
 
   PairSettings settings{};

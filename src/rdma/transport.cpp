@@ -17,8 +17,15 @@ constexpr uint32_t kStateBytesMax = 1 << 20;
 class NativeTransport final : public Transport {
  public:
   explicit NativeTransport(const nic_transport& hooks)
-      : of_device_{hooks.setup, hooks.start, hooks.device_timer},
+      : hooks_(hooks),
+        of_device_{hooks.setup, hooks.start, hooks.device_timer},
         of_connection_{hooks.open, hooks.close, hooks.posted, hooks.transmit, hooks.receive, hooks.timer} {}
+
+  const nic_transport* built_in() const override {
+    constexpr const nic_transport* kAll[] = {&dcqcn_transport, &hpcc_transport, &swift_transport,
+                                             &nscc_transport};
+    return std::ranges::count(kAll, &hooks_) != 0 ? &hooks_ : nullptr;
+  }
 
   void call(Hook hook, std::span<char> memory, uint32_t device, uint32_t connection) const override {
     auto* its_device = reinterpret_cast<nic_device*>(&memory[device]);
@@ -30,6 +37,7 @@ class NativeTransport final : public Transport {
   }
 
  private:
+  const nic_transport& hooks_;
   void (*of_device_[3])(nic_device*);
   void (*of_connection_[6])(nic_device*, nic_connection*);
 };

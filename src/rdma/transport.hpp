@@ -52,6 +52,9 @@ class Transport {
   // How each NIC's memory begins, in a multiple of 8 bytes. The device and the connections follow.
   virtual ByteView image() const { return {}; }
 
+  // The hooks of one of the four that come with the program. They call Nic::serving directly.
+  virtual const nic_transport* built_in() const { return nullptr; }
+
   // `device` and `connection` are offsets in `memory`. May throw TransportError.
   virtual void call(Hook hook, std::span<char> memory, uint32_t device, uint32_t connection) const = 0;
 };
@@ -96,6 +99,7 @@ class TransportInstance {
                     AskedParameters* asked = nullptr);
 
   bool is_sandboxed() const { return device_ != 0; }  // only then do globals come first
+  const nic_transport* built_in() const { return built_in_; }
   const Format& format() const { return format_; }
   nic_device& device() { return *reinterpret_cast<nic_device*>(&memory_[device_]); }
   nic_connection& connection(uint32_t id) {
@@ -110,7 +114,7 @@ class TransportInstance {
     if (static_cast<uint64_t>(connection(id).extra_bytes) > places_[id].extra_bytes) grow_connection(id);
   }
 
-  void call(Services* services, Hook hook, uint32_t id = 0);
+  [[gnu::noinline]] void call(Services* services, Hook hook, uint32_t id = 0);
 
   void serialize(auto& archive) { archive(memory_, places_, vacant_); }
 
@@ -124,9 +128,10 @@ class TransportInstance {
 
   Place take_place(uint32_t extra_bytes);  // all zeros
   void leave(Place place);
-  void grow_connection(uint32_t id);
+  [[gnu::noinline]] void grow_connection(uint32_t id);
 
   const Transport& transport_;
+  const nic_transport* built_in_ = transport_.built_in();
   std::vector<char> memory_;
   std::vector<Place> places_;                  // by connection
   std::vector<std::vector<uint32_t>> vacant_;  // offsets, by the bit width of their extra bytes

@@ -146,7 +146,7 @@ uint32_t place_of_base(const char* packet) {
 
 }  // namespace
 
-Payload payload_of(const Frames& frames, Parts parts, uint32_t header_bytes, uint32_t bytes,
+Payload payload_of(const Frames& frames, Body parts, uint32_t header_bytes, uint32_t bytes,
                    ByteView& known_zeros) {
   if (parts.tail == zeros() || bytes == 0) return {bytes};
   if (const SharedBytes* shared = frames.payload_of(parts))
@@ -248,7 +248,7 @@ void add_wait(char* packet, uint32_t bytes, VirtualTime from, VirtualTime to) {
   put<uint32_t>(field, get<uint32_t>(before) + to_ns(to) - to_ns(from));
 }
 
-uint32_t read_headers(Parts parts, uint32_t bytes, bool is_trimmed, Header& header, nic_device& device) {
+uint32_t read_headers(Body parts, uint32_t bytes, bool is_trimmed, Header& header, nic_device& device) {
   if (bytes < kOuterBytes + kBaseBytes) return 0;
   const char* at = parts.head + kOuterBytes;
   const char* const end = parts.head + std::min(bytes, kHeadBytes);

@@ -117,10 +117,10 @@ void add_wait(char* packet, uint32_t bytes, VirtualTime from, VirtualTime to);
 
 // Returns the headers' length, or 0 if they make no sense. Words, waits and telemetry go to `device`. Of a
 // trimmed packet only those and the base header are read.
-uint32_t read_headers(Parts parts, uint32_t bytes, bool is_trimmed, Header& header, nic_device& device);
+uint32_t read_headers(Body parts, uint32_t bytes, bool is_trimmed, Header& header, nic_device& device);
 
 // Packets from another worker share one tail of zeros. `known_zeros` remembers it, to spare reading it again.
-Payload payload_of(const Frames& frames, Parts parts, uint32_t header_bytes, uint32_t bytes,
+Payload payload_of(const Frames& frames, Body parts, uint32_t header_bytes, uint32_t bytes,
                    ByteView& known_zeros);
 
 // Fills in the ICRC of a whole packet.

@@ -48,6 +48,7 @@ LoneHost::LoneHost(const Experiment& experiment, FileStore& store, const Path& f
     store.write_tree(root);
     gdb_.emplace(root, options.pid, KernelSymbols(experiment.host.of(host_).kernel, host_));
   }
+  pool_options.is_replay = true;
   pool_options.debugs_calls = log_ || gdb_;
   if (log_ || gdb_ || ends_turn_)
     pool_options.debugger = [this](ByteView message, pid_t pid) { return on_report(message, pid); };

@@ -86,6 +86,7 @@ struct Context {
   FileCache& files;
   const Debugger debugger;
   const bool debugs_calls;
+  const bool is_replay;
   const contract::PoolLayout pool;
   TranslationCache& translations;
   ProcessGroup processes;

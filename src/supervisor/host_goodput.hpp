@@ -22,6 +22,12 @@ class HostGoodput {
     totals_.load_bytes += in_load;
     if (!is_opaque) totals_.stream_load_bytes += in_load;
   }
+  // The same for reliable packets that all lay wholly inside the load's period, or outside.
+  void count_sum(uint64_t bytes, bool is_in_load) {
+    totals_.stream_bytes += bytes;
+    totals_.load_bytes += is_in_load ? bytes : 0;
+    totals_.stream_load_bytes += is_in_load ? bytes : 0;
+  }
   void count_for_flow(const contract::GoodputWatch& watch, Period whole, uint32_t bytes, GoodputSample flow);
 
   // After this it holds nothing.

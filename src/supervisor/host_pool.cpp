@@ -32,6 +32,7 @@ class ProcessPool final : public HostPool {
                  files,
                  options.debugger,
                  options.debugs_calls,
+                 options.is_replay,
                  contract::PoolLayout(topology.mtu()),
                  translations_,
                  ProcessGroup(files.blobs().folder(), {staging_file_, translations_.file()}, options.threads,
@@ -79,8 +80,7 @@ class ProcessPool final : public HostPool {
 
   Body body(HostId sender, BodyHandle handle) const override {
     if (!context_.rdma) return context_.spilled.find(blocks_[sender], context_.pool, handle);
-    const rdma::Parts parts = context_.rdma->frames.parts(handle);
-    return {parts.head, parts.tail};
+    return context_.rdma->frames.parts(handle);
   }
 
   void release(HostId sender, BodyHandle handle) override {
@@ -114,7 +114,9 @@ class ProcessPool final : public HostPool {
         if (batch.empty()) return;
         run_batch(runner.number(), batch);
         for (const Activation& turn : batch) {
-          for (const Sent& lost : turn.departures) release(turn.host, lost.body);
+          for (const Sent& lost : turn.departures) {
+            if (lost.brief == 0) release(turn.host, lost.body);
+          }
         }
       }
     };

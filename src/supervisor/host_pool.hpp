@@ -23,6 +23,7 @@
 #include "base/pages.hpp"
 #include "base/time.hpp"
 #include "contract/file_request.hpp"
+#include "rdma/cable.hpp"
 #include "results/records.hpp"
 
 namespace slowlight {
@@ -37,56 +38,12 @@ namespace slowlight::supervisor {
 // Names a departed packet's bytes among those of its sender.
 using BodyHandle = uint32_t;
 
-// A packet's bytes, IP header first. They are in two parts if many packets end alike (nic/shared_tails.hpp).
-struct Body {
-  static constexpr uint32_t kHeadBytes = 192;
+using Body = rdma::Body;
+using Delivery = rdma::Arrival;
+using Sent = rdma::Departure;
 
-  // The first `bytes` in one piece, which may last only until this thread joins another.
-  ByteView joined(size_t bytes) const {
-    if (tail == nullptr || bytes <= kHeadBytes) return {head, bytes};
-    thread_local Bytes whole;
-    return whole.assign(head, kHeadBytes).append(tail, bytes - kHeadBytes);
-  }
-
-  // Only for a tail in its sender's pool. Two of one host with the same name differ in length alone.
-  const char* tail_name() const { return tail - sizeof(uint64_t); }
-
-  const char* head = nullptr;
-  const char* tail = nullptr;  // if not null, it has the bytes from kHeadBytes on
-};
-
-// A packet for a host. It gets the first `bytes` of `body`, with TOS, TTL and total length rewritten.
-// With no body it is a PFC pause frame, whose `tos` is the mask of paused priorities, and is not counted.
-struct Delivery {
-  VirtualTime time;
-  Body body;
-  uint32_t sequence;
-  NicId source;
-  uint16_t bytes;  // at least 20
-  uint8_t tos;
-  uint8_t ttl;
-  uint8_t nic = 0;  // the index of the one that it arrives at
-  bool is_trimmed = false;
-};
-
-// A packet that a host's NIC has begun to send. Checked: it is bound for another host, within the MTU, and
-// began after that NIC's last one ended, within the activation that reports it.
-struct Sent {
-  VirtualTime start;  // the first bit leaves
-  VirtualTime end;    // the last bit leaves; may lie beyond the horizon
-  uint32_t sequence;  // how many the host sent before it
-  BodyHandle body;
-  NicId destination;
-  uint16_t bytes;
-  uint16_t source_port;  // both 0 unless it is UDP, TCP or SCTP, and no fragment
-  uint16_t destination_port;
-  uint8_t protocol;
-  uint8_t tos;
-  uint8_t ttl;
-  uint8_t nic = 0;        // the index of the one that sends it
-  bool is_timed = false;  // see NIC_TIMED
-};
-
+// With RDMA, packets of different NICs may be out of order, and brief, unless the host is in
+// `trace.arrivals`.
 struct Activation {
   HostId host = 0;
   VirtualTime horizon;                 // not below the host's last
@@ -133,6 +90,7 @@ class HostPool {
     std::span<const Bytes> images;  // to go on from a checkpoint: one for each of `hosts`
     PageReader* pages = nullptr;    // and what they refer to
     Debugger debugger;
+    bool is_replay = false;                       // so every host counts as one of `trace.arrivals`
     bool debugs_calls = true;                     // or else it hears only of long turns
     std::vector<contract::BlobId> programs;       // that hosts will run: fetched while they start
     const std::atomic<bool>* given_up = nullptr;  // once it is set, a call that waits for a host throws

@@ -1,13 +1,15 @@
 #include "supervisor/host_rdma.hpp"
 
 #include "experiment/ideal_time.hpp"
+#include "fabric/draws.hpp"
 #include "fabric/present_paths.hpp"
+#include "supervisor/process/machine.hpp"
 #include "supervisor/process/raw.hpp"
 
 namespace slowlight::supervisor {
 
 // The engine looks for no name before a slice's tail. That of zeros() is always the same, as its bytes are.
-static_assert(rdma::kHeadBytes == Body::kHeadBytes && contract::PoolLayout::is_slice(rdma::Frames::kOwnTail));
+static_assert(contract::PoolLayout::is_slice(rdma::Frames::kOwnTail));
 
 namespace {
 
@@ -46,6 +48,13 @@ std::unique_ptr<rdma::Common> make_rdma_common(const Experiment& experiment, con
   common->sending_rate = [paths, &topology](NicId nic, VirtualTime now) {
     return paths->faults().rate_spell(topology.link_of(nic), now);
   };
+  common->wins_tie = [seed = experiment.seed, &topology](NicId first, NicId second, VirtualTime time) {
+    const auto rank = [&](NicId nic) {
+      const LinkId link = topology.uplink(nic).reverse;
+      return std::pair(draws::tie(seed, time, link), link);
+    };
+    return rank(first) < rank(second);
+  };
   return common;
 }
 
@@ -63,40 +72,61 @@ HostRdma::HostRdma(Context& context, HostId id, const Block& block, HostGoodput&
     : context_(context),
       goodput_(goodput),
       id_(id),
-      first_seq_(context.experiment.host.first_seq),
       goodput_watch_(context.experiment.measure.goodput_watch_of(id, context.load_period)),
-      nics_(*context.rdma, *this, id, link_rates_of(id, context.topology)),
+      packet_time_max_(
+          std::ranges::min(link_rates_of(id, context.topology)).serialization(context.rdma->mtu)),
+      nics_(*context.rdma, *this, id, link_rates_of(id, context.topology),
+            may_use("nic_shortcuts") && !context.is_replay &&
+                std::ranges::count(context.experiment.trace.arrivals, id) == 0,
+            context.experiment.host.first_seq),
       block_(block),
       port_(*reinterpret_cast<contract::rdma::RdmaPort*>(block.at(contract::block::kRdma.offset))) {}
+
+// Of the times before, in and after the load's period, that in which a run ends. It leaves out the arrivals
+// that may have begun in another.
+Period HostRdma::summed_period(VirtualTime horizon) const {
+  const Period load = goodput_watch_.load;
+  if (goodput_watch_.interval != Duration{}) return {kNever, kNever};
+  if (load.is_empty()) return {};
+  if (horizon <= load.from) return {kTimeZero, load.from};
+  return horizon <= load.to ? Period{load.from + packet_time_max_, load.to}
+                            : Period{load.to + packet_time_max_};
+}
 
 void HostRdma::begin(const Activation& activation, Run& run) {
   run_ = &run;
   prefetch_line(&goodput_);
   run.horizon = activation.horizon;
-  run.for_nics.clear();
   run.for_sockets.clear();
-  run.departures.clear();
-  for (const Delivery& packet : activation.arrivals) {
-    if (packet.bytes != 0 && !rdma::is_from_rdma_nic(packet.body.head)) {
+  run.cables.summing = summed_period(run.horizon);
+  uint64_t packets = 0, bytes = 0;
+  run.cables.lay(activation.arrivals, nics_.count(), [&](const Delivery& packet) {
+    if (packet.brief == 0 && packet.bytes != 0 && !rdma::is_from_rdma_nic(packet.body.head)) {
       run.for_sockets.push_back(packet);
-      continue;
+      return false;
     }
-    rdma::Arrival& arrival = run.for_nics.emplace_back();  // field by field, as in depart()
-    arrival.time = packet.time;
-    arrival.parts.head = packet.body.head;
-    arrival.parts.tail = packet.body.tail;
-    arrival.sequence = packet.sequence;
-    arrival.source = packet.source;
-    arrival.bytes = packet.bytes;
-    arrival.tos = packet.tos;
-    arrival.ttl = packet.ttl;
-    arrival.nic = packet.nic;
-    delivered_ += packet.bytes != 0;
-    bytes_delivered_ += packet.bytes;
-  }
-  rdma::find_addressees(run.for_nics, run.addressees);
-  run.nics_left = run.for_nics;
+    packets += packet.bytes != 0;
+    bytes += packet.bytes;
+    return true;
+  });
+  delivered_ += packets;
+  bytes_delivered_ += bytes;
+  const auto precedes = [this](const Delivery& first, const Delivery& second) {
+    if (first.time != second.time || first.nic == second.nic) return first.time < second.time;
+    return context_.rdma->wins_tie(nic_of(id_, first.nic), nic_of(id_, second.nic), first.time);
+  };
+  if (!std::ranges::is_sorted(run.for_sockets, precedes)) std::ranges::stable_sort(run.for_sockets, precedes);
   run.sockets_left = run.for_sockets;
+}
+
+std::span<const Sent> HostRdma::end() {
+  rdma::Cables& cables = run_->cables;
+  if (cables.summed_goodput != 0) {
+    goodput_.count_sum(std::exchange(cables.summed_goodput, 0),
+                       goodput_watch_.load.covers(cables.summing.from));
+  }
+  sent_ += cables.departures.size();
+  return cables.departures;
 }
 
 // A host that has failed, or whose NICs have, only takes its arrivals.
@@ -106,7 +136,7 @@ std::optional<Activation> HostRdma::advance(VirtualTime host_wake, bool host_has
       std::min(host_wake, run.sockets_left.empty() ? kNever : run.sockets_left.front().time);
   try {
     if (!is_broken_) {
-      const std::optional<VirtualTime> horizon = nics_.advance(run.nics_left, run.horizon, due);
+      const std::optional<VirtualTime> horizon = nics_.advance(run.cables, run.horizon, due);
       if (!horizon) return std::nullopt;
       if (host_has_failed) nics_.events().take(*horizon, Bytes(rdma::Events::kListBytesMax, '\0').data());
       choose_for_host(*horizon);
@@ -114,7 +144,7 @@ std::optional<Activation> HostRdma::advance(VirtualTime host_wake, bool host_has
     }
   } catch (const rdma::TransportError& error) {
     is_broken_ = true;
-    context_.progress.fail({nics_.last_activity(), id_,
+    context_.progress.fail({nics_.time_of_error(), id_,
                             fmt::format("h{}'s RDMA transport {} {}", id_,
                                         context_.experiment.host.rdma->transport, error.what())});
   }
@@ -150,10 +180,13 @@ void HostRdma::stage(const Interval& interval, Staging& staging) {
 bool HostRdma::take_lists(const Interval& interval, std::vector<Sent>& departures) {
   const uint32_t bytes = read_once(port_.command_bytes);
   port_.command_bytes = 0;
+  const bool has_unsealed = read_once(port_.has_unsealed) != 0;
+  port_.has_unsealed = 0;
   if (interval.is_after_end() || is_broken_) return true;
   if (bytes > sizeof port_.commands ||
       !nics_.take_commands({reinterpret_cast<const char*>(port_.commands), bytes}))
     return false;
+  if (has_unsealed) nics_.forget_seals();
   for (const Sent& sent : departures) {
     const rdma::Outgoing packet{
         0,        sent.destination, sent.bytes, sent.source_port, sent.destination_port, sent.protocol,
@@ -168,24 +201,6 @@ bool HostRdma::take_lists(const Interval& interval, std::vector<Sent>& departure
 
 void HostRdma::end_activation() { nics_.events().watch(read_once(port_.watch)); }
 
-// Field by field: a temporary would be built on the stack and read back before its stores have landed.
-void HostRdma::depart(const rdma::Outgoing& packet, VirtualTime start, VirtualTime end) {
-  Sent& sent = run_->departures.emplace_back();
-  sent.start = start;
-  sent.end = end;
-  sent.sequence = first_seq_ + sent_++;
-  sent.body = packet.frame;
-  sent.destination = packet.destination;
-  sent.bytes = packet.bytes;
-  sent.source_port = packet.source_port;
-  sent.destination_port = packet.destination_port;
-  sent.protocol = packet.protocol;
-  sent.tos = packet.tos;
-  sent.ttl = packet.ttl;
-  sent.nic = packet.nic;
-  sent.is_timed = packet.is_timed;
-}
-
 void HostRdma::drop(const rdma::Arrival& arrival, DropReason reason) {
   --delivered_;
   bytes_delivered_ -= arrival.bytes;
@@ -198,8 +213,10 @@ void HostRdma::count_goodput(const rdma::Arrival& arrival, uint32_t bytes, bool 
   goodput_.count(goodput_watch_, whole, bytes, is_datagram);
   if (goodput_watch_.interval == Duration{}) return;
   const NicId from = nic_of(host_of(arrival.source)), to = nic_of(id_);  // the table goes by hosts
-  const auto& udp =
-      *reinterpret_cast<const contract::UdpHeader*>(arrival.parts.head + sizeof(contract::IpHeader));
+  const contract::UdpHeader udp =
+      arrival.brief != 0
+          ? contract::UdpHeader{rdma::brief::port(arrival.brief), rdma::kRocePort}
+          : *reinterpret_cast<const contract::UdpHeader*>(arrival.body.head + sizeof(contract::IpHeader));
   goodput_.count_for_flow(
       goodput_watch_, whole, bytes,
       {whole.from, from, to, udp.source_port, udp.destination_port, contract::kProtocolUdp});

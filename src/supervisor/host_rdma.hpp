@@ -16,13 +16,10 @@ class HostRdma final : private rdma::Observer {
   // What is left of one run to a horizon. A thread reuses these.
   struct Run {
     VirtualTime horizon;
-    std::vector<rdma::Arrival> for_nics;
-    std::vector<rdma::Addressee> addressees;  // of those
+    rdma::Cables cables;
     std::vector<Delivery> for_sockets;
-    std::span<const rdma::Arrival> nics_left;
     std::span<const Delivery> sockets_left;
     std::vector<Delivery> for_host;  // in its next turn
-    std::vector<Sent> departures;
   };
 
   HostRdma(Context& context, HostId id, const Block& block, HostGoodput& goodput);
@@ -34,10 +31,13 @@ class HostRdma final : private rdma::Observer {
     nics_.prefetch(0);
   }
   void begin(const Activation& activation, Run& run);
-  void prefetch(int step) { nics_.prefetch(step, run_->addressees, run_->horizon); }
+  void prefetch(int step) { nics_.prefetch(step, run_->cables.addressees, run_->horizon); }
 
   // Runs the NICs until the host must have a turn, which it returns, or to the horizon.
   std::optional<Activation> advance(VirtualTime host_wake, bool host_has_failed);
+
+  // Returns the run's departures.
+  std::span<const Sent> end();
 
   VirtualTime wake() { return is_broken_ ? kNever : nics_.wake(); }
   VirtualTime last_activity() const { return nics_.last_activity(); }
@@ -61,20 +61,20 @@ class HostRdma final : private rdma::Observer {
   void serialize(auto& archive) { archive(nics_, sent_, delivered_, bytes_delivered_); }
 
  private:
-  void depart(const rdma::Outgoing& packet, VirtualTime start, VirtualTime end) override;
   void drop(const rdma::Arrival& arrival, DropReason reason) override;
   void count_goodput(const rdma::Arrival& arrival, uint32_t bytes, bool is_datagram) override;
   void log(VirtualTime time, uint8_t nic, std::string_view name, double value) override;
+  Period summed_period(VirtualTime horizon) const;
   void choose_for_host(VirtualTime horizon);
 
   Context& context_;
   Run* run_ = nullptr;
   HostGoodput& goodput_;
   HostId id_;
-  uint32_t first_seq_;
   uint64_t sent_ = 0, delivered_ = 0, bytes_delivered_ = 0;
   bool is_broken_ = false;  // by their transport
   contract::GoodputWatch goodput_watch_;
+  Duration packet_time_max_;  // on any of its cables
   rdma::HostNics nics_;
 
   const Block& block_;

@@ -9,7 +9,9 @@ void RdmaRunner::run(std::span<Activation> batch, std::span<const std::unique_pt
   for (const Activation& activation : batch)
     unfinished_.emplace_back(hosts[activation.host].get())->prefetch_for_nics();
   for (const Activation& activation : batch) {
-    for (const Delivery& packet : activation.arrivals) prefetch_line(packet.body.head);
+    for (const Delivery& packet : activation.arrivals) {
+      if (packet.brief == 0) prefetch_line(packet.body.head);
+    }
   }
   for (const Host* host : unfinished_) host->rdma()->prefetch();
 
@@ -40,7 +42,7 @@ void RdmaRunner::run(std::span<Activation> batch, std::span<const std::unique_pt
   }
   for (size_t i = 0; i < batch.size(); ++i) {
     const Host& host = *hosts[batch[i].host];
-    batch[i].departures = runs_[i].departures;
+    batch[i].departures = host.rdma()->end();
     batch[i].wake = host.wake_with_nics();
     runner.note_activity(host);
   }

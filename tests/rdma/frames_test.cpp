@@ -39,7 +39,7 @@ TEST(Payload, remembering_a_tail_of_zeros_changes_no_answer) {
   heads[1][kHeadBytes - 1] = tails[1][kTailBytes / 2] = 1;
   ByteView known_zeros;
   for (int round = 0; round < 2000; ++round) {
-    const Parts parts{heads[random.below(2)].data(), tails[random.below(2)].data()};
+    const Body parts{heads[random.below(2)].data(), tails[random.below(2)].data()};
     const uint32_t bytes = kHeadBytes + random.below(kTailBytes + 1);
     ASSERT_EQ(payload_of(frames, parts, kHeaderBytes, bytes - kHeaderBytes, known_zeros).is_zeros(),
               are_zeros(parts.joined(bytes).substr(kHeaderBytes)))
@@ -61,7 +61,7 @@ TEST(Events, placements_keep_their_bytes_after_the_message_is_gone) {
     sent += message;
     for (uint32_t page = 0; page < kPages; ++page) {
       const SharedBytes bytes = content.read(page * kPage, kPage);
-      events.place(time += 1ns, 0, {0, kPage, 1}, {kPage, {bytes.get(), kPage}, {}, &bytes}, 0);
+      events.place(time += 1ns, 0, {0, kPage, 1}, {kPage, {bytes.get(), kPage}, {}, &bytes});
     }
     const uint32_t listed = events.take(time - 1ns * int64_t(random.below(kPages)), list.data());
     for (size_t at = 0; at < listed; at += sizeof(Placement) + kPage)

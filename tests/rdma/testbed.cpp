@@ -22,7 +22,8 @@ ScriptedHost::ScriptedHost(Testbed& bed, HostId id) : bed_(bed), id_(id) {
 
 void ScriptedHost::make_nics() {
   nics = std::make_unique<HostNics>(bed_.common_, static_cast<Observer&>(*this), id_,
-                                    std::vector(bed_.conditions_.nics, Testbed::kRate));
+                                    std::vector(bed_.conditions_.nics, Testbed::kRate),
+                                    bed_.conditions_.takes_shortcuts);
 }
 
 // Stretches of fresh bytes, of one repeated byte, and of zeros.
@@ -59,6 +60,17 @@ void ScriptedHost::post(const PostReceive& receive, const std::vector<Piece>& pi
   command(receive, bytes_of(pieces), nic);
 }
 
+void ScriptedHost::unseal(const Piece& written) {
+  if (written.address + written.bytes <= kMemoryBytes - sealed_bytes) return;
+  sealed_bytes = 0;
+  has_unsealed_ = true;
+}
+
+void ScriptedHost::write(const Piece& to, char byte) {
+  memory.replace(to.address, to.bytes, to.bytes, byte);
+  unseal(to);
+}
+
 void ScriptedHost::handle(const Record& event) {
   if (event.kind != Kind::kPlacement) now_ = event.time;
   if (event.kind == Kind::kPlacement) {
@@ -67,11 +79,17 @@ void ScriptedHost::handle(const Record& event) {
     event.bytes == sizeof placement ? std::memset(to, 0, placement.to.bytes)
                                     : std::memcpy(to, after(placement), placement.to.bytes);
     ++placements;
+    if (event.bytes != sizeof placement) unseal(placement.to);
   } else if (event.kind == Kind::kFetch) {
     give<Fetched>(static_cast<const Fetch&>(event).from, event.nic);
+    ++fetches;
+    if (sealed_bytes != 0)
+      command(Sealed{.address = kMemoryBytes - sealed_bytes, .length = sealed_bytes, .key = kKey}, {},
+              event.nic);
   } else if (event.kind == Kind::kAtomic) {
     const auto& atomic = static_cast<const Atomic&>(event);
     give<Fetched>(atomic.at, event.nic);
+    unseal(atomic.at);
     auto& word = reinterpret_cast<uint64_t&>(memory[atomic.at.address]);
     if (atomic.verb == Verb::kFetchAdd) word += atomic.compare_or_add;
     if (atomic.verb == Verb::kCompareSwap && word == atomic.compare_or_add) word = atomic.swap;
@@ -79,7 +97,7 @@ void ScriptedHost::handle(const Record& event) {
     completions.push_back(static_cast<const Completion&>(event));
   } else if (event.kind == Kind::kNotice) {
     notices.push_back(static_cast<const Notice&>(event));
-  } else {
+  } else if (event.kind == Kind::kManagerDatagram) {
     const auto& datagram = static_cast<const ManagerDatagram&>(event);
     manager_datagrams.emplace_back(after(datagram), after(datagram) + event.bytes - sizeof datagram);
   }
@@ -113,6 +131,7 @@ void ScriptedHost::take_turn(VirtualTime horizon) {
   }
   CHECK(nics->take_commands(commands_));
   commands_.clear();
+  if (std::exchange(has_unsealed_, false)) nics->forget_seals();
   nics->events().watch(watch);
 }
 
@@ -123,29 +142,47 @@ void ScriptedHost::run(VirtualTime horizon) {
   Random luck(mix(bed_.conditions_.horizon_seed, to_ps(horizon)));
   for (auto next = inbound_.begin(); next != end; ++next) {
     Arrival& arrival = arrivals.emplace_back(next->second.first);
-    arrival.parts = bed_.common_.frames.parts(next->second.second);
-    if (arrival.bytes <= kHeadBytes) arrival.parts.tail = nullptr;
+    if (arrival.brief != 0) continue;
+    arrival.body = bed_.common_.frames.parts(next->second.second);
+    if (arrival.bytes <= kHeadBytes) arrival.body.tail = nullptr;
     if (luck.below(2) == 0) continue;
-    const Bytes& body = copies.emplace_back(arrival.parts.joined(arrival.bytes));
-    arrival.parts = {body.data(), arrival.parts.tail && luck.below(2) == 0 ? &body[kHeadBytes] : nullptr};
+    const Bytes& body = copies.emplace_back(arrival.body.joined(arrival.bytes));
+    arrival.body = {body.data(), arrival.body.tail && luck.below(2) == 0 ? &body[kHeadBytes] : nullptr};
   }
-  std::span<const Arrival> left = arrivals;
-  while (const auto turn = nics->advance(left, horizon, std::min(next_action(), next_packet())))
+  Cables cables;
+  cables.lay(arrivals, nics->count(), [](const Arrival&) { return true; });
+  if (luck.below(2) == 0) cables.summing = {};
+  while (const auto turn = nics->advance(cables, horizon, std::min(next_action(), next_packet())))
     take_turn(*turn);
-  CHECK(left.empty() && nics->wake() >= horizon);
+  for (uint32_t nic = 0; nic < nics->count(); ++nic) CHECK((*cables.next[nic])->time == kNever);
+  CHECK(nics->wake() >= horizon);
+  goodput += cables.summed_goodput;
+  std::ranges::sort(cables.departures, {}, &rdma::Departure::sequence);
+  for (const rdma::Departure& packet : cables.departures) depart(packet);
   for (size_t i = 0; i < arrivals.size(); ++i)
     bed_.common_.frames.release(inbound_.extract(inbound_.begin()).mapped().second);
 }
 
-void ScriptedHost::depart(const Outgoing& packet, VirtualTime start, VirtualTime end) {
-  const Bytes body = bed_.common_.frames.parts(packet.frame).joined(packet.bytes);
-  CHECK(packet.bytes <= kMtu);
+// A brief packet gets a frame too, as when a host captures it, and may arrive in either form.
+void ScriptedHost::depart(const rdma::Departure& packet) {
+  Frames& frames = bed_.common_.frames;
+  const VirtualTime start = packet.start, end = packet.end;
+  brief::Head head;
+  const Bytes body((packet.brief == 0 ? frames.parts(packet.body)
+                                      : brief::spell_out({packet.brief, packet.body, nic_of(id_, packet.nic),
+                                                          packet.destination, packet.bytes, packet.tos},
+                                                         head))
+                       .joined(packet.bytes));
+  const Frames::Handle frame = packet.brief == 0 ? packet.body : frames.copy(body);
+  const bool stays_brief = packet.brief != 0 && mix(bed_.conditions_.horizon_seed, to_ps(start)) % 16 != 0;
+  brief_departures += packet.brief != 0;
+  CHECK(packet.bytes <= kMtu && packet.sequence == departures.size());
   departures.push_back({start, body});
   const Conditions& conditions = bed_.conditions_;
   Random luck(mix(conditions.seed, id_, departures.size()));
   if (!is_from_rdma_nic(body.data()) || luck.below(1000) < conditions.loss_permille ||
       (id_ == 1 && conditions.outage.covers(start)))
-    return bed_.common_.frames.release(packet.frame);
+    return frames.release(frame);
   uint16_t bytes = packet.bytes;
   NicId destination = packet.destination;
   uint8_t tos = packet.tos;
@@ -154,19 +191,21 @@ void ScriptedHost::depart(const Outgoing& packet, VirtualTime start, VirtualTime
     tos |= contract::kTosTrimmed;
     bytes = 64;
     if (luck.below(2) == 0) {
-      auto& ip = *reinterpret_cast<contract::IpHeader*>(bed_.common_.frames.head(packet.frame));
+      auto& ip = *reinterpret_cast<contract::IpHeader*>(frames.head(frame));
       std::swap(ip.source, ip.destination);
       tos &= ~contract::kTosMayTrim;
       destination = nic_of(id_, packet.nic);
     }
   }
   const Arrival arrival{.time = end + Testbed::kLatency + Duration(luck.below(conditions.jitter.count())),
+                        .sequence = packet.sequence,
                         .source = nic_of(id_, packet.nic),
                         .bytes = bytes,
                         .tos = tos,
                         .ttl = 61,
-                        .nic = static_cast<uint8_t>(index_of(destination))};
-  bed_[host_of(destination)].inbound_.emplace(arrival.time, std::pair(arrival, packet.frame));
+                        .nic = static_cast<uint8_t>(index_of(destination)),
+                        .brief = stays_brief ? packet.brief : 0};
+  bed_[host_of(destination)].inbound_.emplace(arrival.time, std::pair(arrival, frame));
 }
 
 Testbed::Testbed(Conditions conditions)
@@ -211,10 +250,10 @@ void Testbed::connect(const std::function<void(PairSettings&)>& adjust) {
   }
 }
 
-void Testbed::pause(HostId host, Duration time, uint8_t priorities) {
+void Testbed::pause(HostId host, Duration time, uint8_t priorities, uint8_t nic) {
   hosts_[host].inbound_.emplace(
       kTimeZero + time,
-      std::pair(Arrival{.time = kTimeZero + time, .tos = priorities}, common_.frames.copy("")));
+      std::pair(Arrival{.time = kTimeZero + time, .tos = priorities, .nic = nic}, common_.frames.copy("")));
 }
 
 VirtualTime Testbed::run(Duration limit) {
@@ -243,7 +282,7 @@ uint64_t Testbed::digest() const {
     digest = mix(digest, host.nics->digest(), host.nics->retransmissions(), to_ps(host.nics->last_activity()),
                  host.goodput, std::hash<Bytes>()(host.memory));
     for (const Completion& done : host.completions)
-      digest = mix(digest, to_ps(done.time), done.id, done.length);
+      digest = mix(digest, to_ps(done.time), done.id, done.length, done.nic);
     for (const auto& [start, packet] : host.departures)
       digest = mix(digest, to_ps(start), std::hash<Bytes>()(packet));
   }

@@ -23,6 +23,7 @@ struct Conditions {
 
   // These must change no result.
   uint64_t horizon_seed = 0;
+  bool takes_shortcuts = true;
   bool restores = false;  // the NICs from a checkpoint, now and then
 };
 
@@ -44,7 +45,7 @@ class ScriptedHost final : private Observer {
     script_.emplace(kTimeZero + time, std::move(action));
   }
 
-  // These three are for actions.
+  // These four are for actions.
   template <class T>
   void command(T fields, ByteView more = {}, uint8_t nic = 0) {
     static_cast<Record&>(fields) = {now_, static_cast<uint32_t>(sizeof fields + more.size()), T::kKind, nic};
@@ -53,10 +54,12 @@ class ScriptedHost final : private Observer {
   }
   void post(const PostSend& request, const std::vector<Piece>& pieces, uint8_t nic = 0);
   void post(const PostReceive& receive, const std::vector<Piece>& pieces, uint8_t nic = 0);
+  void write(const Piece& to, char byte);
 
   void fill(uint64_t seed);
 
   Bytes memory = Bytes(kMemoryBytes, '\0');
+  uint32_t sealed_bytes = 0;  // at its end, which are zeros until something writes there
   Watch watch;
   Period flooding{kNever, kNever};  // its sockets send full packets at priority 0 whenever they may
   std::vector<Completion> completions;
@@ -65,7 +68,7 @@ class ScriptedHost final : private Observer {
   std::vector<Departure> departures;
   std::vector<DropReason> drops;
   std::vector<std::pair<std::string, double>> series;
-  uint64_t goodput = 0, turns = 0, placements = 0;
+  uint64_t goodput = 0, turns = 0, placements = 0, fetches = 0, brief_departures = 0;
   std::unique_ptr<HostNics> nics;
 
  private:
@@ -76,11 +79,12 @@ class ScriptedHost final : private Observer {
   void handle(const Record& event);
   template <class T>
   void give(const Piece& piece, uint8_t nic);
+  void unseal(const Piece& written);
+  void depart(const rdma::Departure& packet);
   void make_nics();
   VirtualTime next_packet() const;
   VirtualTime next_action() const { return script_.empty() ? kNever : script_.begin()->first; }
 
-  void depart(const Outgoing& packet, VirtualTime start, VirtualTime end) override;
   void drop(const Arrival&, DropReason reason) override { drops.push_back(reason); }
   void count_goodput(const Arrival&, uint32_t bytes, bool) override { goodput += bytes; }
   void log(VirtualTime, uint8_t, std::string_view name, double value) override {
@@ -90,7 +94,7 @@ class ScriptedHost final : private Observer {
   Testbed& bed_;
   HostId id_;
   VirtualTime now_;
-  bool is_paused_ = false;
+  bool is_paused_ = false, has_unsealed_ = false;
   Bytes commands_;
   std::multimap<VirtualTime, std::function<void()>> script_;
   std::multimap<VirtualTime, std::pair<Arrival, Frames::Handle>> inbound_;
@@ -112,7 +116,7 @@ class Testbed {
   // Connects kPair of the first two hosts at time zero.
   void connect(const std::function<void(PairSettings&)>& adjust = [](PairSettings&) {});
 
-  void pause(HostId host, Duration time, uint8_t priorities);
+  void pause(HostId host, Duration time, uint8_t priorities, uint8_t nic = 0);
 
   // Until nothing is left to do. Returns the last horizon.
   VirtualTime run(Duration limit = 10s);

@@ -7,16 +7,23 @@
 
 #include <algorithm>
 
+#include "contract/rdma_port.hpp"
 #include "runtime/link/link.hpp"
 
 namespace slowlight::runtime {
 
 class SealedZeros {
  public:
-  bool contains(uint64_t begin, uint64_t end) const {
-    return std::ranges::any_of(ranges_,
-                               [&](Region range) { return range.offset <= begin && end <= range.end(); });
+  // Null if no range has all of them.
+  const Region* around(uint64_t begin, uint64_t end) const {
+    const Region* found = std::ranges::find_if(
+        ranges_, [&](Region range) { return range.offset <= begin && end <= range.end(); });
+    return found != std::end(ranges_) ? found : nullptr;
   }
+  bool contains(uint64_t begin, uint64_t end) const { return around(begin, end) != nullptr; }
+
+  // The worker is to believe none of what it was told. See contract::rdma::Sealed.
+  static void take_back_hints() { contract::rdma::RdmaPort::of(link::port()).has_unsealed = 1; }
 
   // Of whole pages of private, anonymous memory that can be read and written. Does nothing if there are too
   // many.
@@ -35,6 +42,7 @@ class SealedZeros {
       if (range.offset >= end || range.end() <= begin) continue;
       link::protect(range.offset, range.bytes, PROT_READ | PROT_WRITE);
       range = {};
+      take_back_hints();
       was_sealed = true;
     }
     return was_sealed;

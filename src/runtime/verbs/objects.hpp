@@ -5,7 +5,7 @@
 
 #include "base/addresses.hpp"
 #include "base/random.hpp"
-#include "contract/rdma.hpp"
+#include "contract/rdma_port.hpp"
 #include "freestanding/chain_table.hpp"
 #include "freestanding/list.hpp"
 #include "freestanding/ring.hpp"

@@ -186,6 +186,19 @@ void seal_if_untouched(uint64_t begin, uint64_t end) {
   if (is_zeros) current.space->zeros.seal(begin, end);
 }
 
+void tell_if_sealed(const Registration& memory, const rdma::Piece& from, const rdma::Record& pattern) {
+  const Pin& pin = *memory.pins.begin();
+  if (pin.file || pin.bytes != memory.length) return;
+  const uint64_t place = pin.place + (from.address - pin.address);
+  const Region* range = current.space->zeros.around(place, place + from.bytes);
+  if (!range) return;
+  const Pin part = pin.within(range->offset, range->end());
+  auto& told = command<rdma::Sealed>(pattern.nic, 0, pattern.time);
+  told.address = part.address;
+  told.length = part.bytes;
+  told.key = from.key;
+}
+
 void keep(Pin& part, FileRef& kept) {
   if (!kept) kept = FileRef(new KeptPages);
   uint64_t place = part.place;
@@ -245,6 +258,7 @@ Registration::Registration(Domain& domain, const ib_uverbs_reg_mr& request)
 }
 
 Registration::~Registration() {
+  SealedZeros::take_back_hints();
   // The last holder of a context may be another process.
   in_process_of(*this, [] {});
   if (!is_going) revoke();
@@ -287,7 +301,9 @@ void RegisteredMemory::store(uint8_t device, const rdma::Piece& to, const uint8_
     empty_log();
   logged_space_ = space;
   log_.push_back({to, device, bytes == nullptr});
-  if (bytes) logged_bytes_.append(bytes, to.bytes);
+  if (!bytes) return;
+  logged_bytes_.append(bytes, to.bytes);
+  SealedZeros::take_back_hints();
 }
 
 void RegisteredMemory::empty_log() {
@@ -310,7 +326,10 @@ void RegisteredMemory::send(const rdma::Piece& from, const rdma::Record& pattern
   const auto take = [pattern](const uint8_t* bytes, size_t length) { send_data(pattern, bytes, length); };
   const Registration* memory = Registration::covering(pattern.nic, from);
   if (!memory) return take(nullptr, from.bytes);
-  in_process_of(*memory, [=] { load(*memory, from, take); });
+  in_process_of(*memory, [=] {
+    load(*memory, from, take);
+    if (pattern.kind == rdma::Kind::kFetched) tell_if_sealed(*memory, from, pattern);
+  });
 }
 
 void RegisteredMemory::run_atomic(const rdma::Atomic& atomic) {

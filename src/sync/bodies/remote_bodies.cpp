@@ -152,6 +152,7 @@ void RemoteBodies::expect_departures(std::span<const supervisor::Activation> bat
     if (activation.departures.empty() || &lanes_[lane_by_host_[activation.host]] != &lane) continue;
     tails_.prefetch(activation.host);
     for (const supervisor::Sent& sent : activation.departures) {
+      if (sent.brief != 0) continue;
       const BodyKey key{sent.sequence, nic_of(activation.host, sent.nic), sent.destination};
       if (const auto& stream = lane.streams[home_of(key)]) stream->encoder.prefetch(key, sent.bytes);
     }
