@@ -13,7 +13,7 @@ constexpr const char* kFailureGroup = "Failures";
 
 void add_policy_options(CLI::App& parser, RunPolicy& policy) {
   const auto add = [&](const char* name, WallDuration& value, WallDuration least, const char* description) {
-    add_wall_option(parser, name, value, least, description)->group(kFailureGroup)->take_last();
+    return add_wall_option(parser, name, value, least, description)->group(kFailureGroup)->take_last();
   };
   add("--failure-timeout", policy.failure_timeout, 500ms,
       "A machine that is silent for this long has failed (10s)");
@@ -25,7 +25,8 @@ void add_policy_options(CLI::App& parser, RunPolicy& policy) {
       ->type_name("resume|abort")
       ->group(kFailureGroup);
   add("--join-timeout", policy.join_timeout, 1s, "How long to wait when there are too few workers (600s)");
-  add("--epoch", policy.epoch, 1ms, "Wall time between commits (1s)");
+  add("--epoch", policy.epoch, 1ms, "Wall time between commits (1s, or up to 4s on a slow network)")
+      ->each([&policy](const std::string&) { policy.overtime = {}; });
   add("--checkpoint-every", policy.checkpoint_interval, 1ms,
       "Wall time between checkpoints (spaced by their cost, to take under 4% of the run)");
 }

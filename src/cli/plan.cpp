@@ -98,6 +98,7 @@ int plan(Options& options) {
   }
   options.plan.sample = options.sample.value_or(options.plan.sample);
   cluster.policy.epoch = std::min<WallDuration>(cluster.policy.epoch, 100ms);
+  cluster.policy.overtime = {};
   cluster.policy.checkpoint_interval = 24h;
   cluster.policy.rebalance = false;
   const Scratch scratch;

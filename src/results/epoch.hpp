@@ -18,6 +18,9 @@ struct EpochOrder {
   // ends at `latest_end` exactly, unless the run ends first.
   double wall_budget_s = 0;
 
+  // An unpaced epoch may take so much more, while it keeps up with this dilation.
+  double overtime_s = 0, usual_dilation = 0;
+
   double dilation = 0;      // the factor to hold by waiting; zero for as fast as possible
   bool checkpoint = false;  // ignored if the run ends in this epoch
   double checkpoint_s = 0;  // what one is likely to cost
@@ -28,6 +31,7 @@ struct EpochOrder {
 
   void serialize(auto& archive) {
     archive(latest_end, wall_budget_s, dilation, checkpoint, checkpoint_s, exchange_s);
+    archive(overtime_s, usual_dilation);
   }
 };
 
@@ -54,8 +58,8 @@ struct EpochCosts {
   uint64_t bytes_received = 0;
   uint64_t packets = 0;          // that its hosts sent and received
   uint64_t memory_bytes = 0;     // of the worker and its hosts, at the end
-  std::string shape;             // of the exchange, as chosen at start-up; empty with one partition
-  bool parks_bodies = false;     // chosen with it
+  std::string shape;             // of the exchange, the fastest so far; empty with one partition
+  bool parks_bodies = false;     // chosen at start-up
   std::vector<float> element_s;  // compute for each of its elements, in their order
   std::vector<float> awaited_s;  // by partition: in the rounds in which this one waited for it last
 

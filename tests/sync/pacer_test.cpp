@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "sync/pacing/dilation.hpp"
+#include "sync/pacing/overtime.hpp"
 
 namespace slowlight {
 namespace {
@@ -89,6 +90,27 @@ TEST(Pacer, an_epoch_lasts_four_budgets_at_most_with_its_checkpoint) {
       EXPECT_GE(outcome.dilation, 999.99);
     }
   }
+}
+
+// The seconds that an unpaced epoch lasts, after one at a dilation of 1,000.
+double unpaced_s(double latency_s, double dilation_after_2_s, double epoch_s_max = 100) {
+  pacing::Overtime overtime(3s);
+  overtime.observe(1ms, std::array{EpochCosts{.compute_s = 0.4, .exchange_s = 0.6, .latency_s = latency_s}});
+  EpochOrder order{.wall_budget_s = 1};
+  overtime.grant(order, epoch_s_max);
+  const pacing::Pacer pacer(order, kTimeZero, {}, {});
+  pacing::Pacer::WallTime now;
+  for (VirtualTime reached; !pacer.over_budget(reached, now); reached += 1us)
+    now += std::chrono::ceil<WallDuration>(1us * (now.time_since_epoch() < 2s ? 1000 : dilation_after_2_s));
+  return to_seconds(now.time_since_epoch());
+}
+
+TEST(Pacer, an_unpaced_epoch_runs_on_where_exchanges_are_slow_but_only_while_it_keeps_its_pace) {
+  EXPECT_NEAR(unpaced_s(0.0002, 1000), 1, 0.01);
+  EXPECT_NEAR(unpaced_s(0.01, 1000), 3, 0.01);
+  EXPECT_NEAR(unpaced_s(0.05, 1000), 4, 0.01);
+  EXPECT_NEAR(unpaced_s(0.05, 2000), 2.5, 0.01);
+  EXPECT_NEAR(unpaced_s(0.05, 1000, /*epoch_s_max=*/1.5), 1.5, 0.01);
 }
 
 TEST(Pacer, no_sliver_of_a_last_epoch_is_left) {

@@ -183,7 +183,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
                      checkpoints_,
                      services_.partitioner,
                      services_.log};
-  EpochDriver epochs_{settings_.policy.epoch,
+  EpochDriver epochs_{settings_.policy,
                       settings_.dilation,
                       {assignment_, workers_, committer_, checkpoints_, moves_, services_, executor_},
                       sender()};

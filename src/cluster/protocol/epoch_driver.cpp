@@ -92,12 +92,14 @@ void EpochDriver::order() {
     run.order.wall_budget_s = std::min(to_seconds(budget_), run_.checkpoints.epoch_s_max());
     run.order.dilation = dilation_.target();
     run.order.exchange_s = dilation_.exchange_s();
+    if (budget_ == full_budget_) overtime_.grant(run.order, run_.checkpoints.epoch_s_max());
     ordered_s_ += run.order.wall_budget_s;
     const double length_s = std::max(run.order.wall_budget_s, ordered_s_ / kFullEpochsOfShortOnes);
     if (!first_full_ && length_s >= to_seconds(full_budget_)) first_full_ = run.epoch;
     budget_ = std::min(2 * budget_, full_budget_);
   }
-  const double likely_s = run.replay ? replay_s_until(run.epoch + 1) : run.order.wall_budget_s;
+  const double likely_s =
+      run.replay ? replay_s_until(run.epoch + 1) : run.order.wall_budget_s + run.order.overtime_s;
   const bool is_due = run_.moves.on_order() || run_.checkpoints.is_due();
   ends_in_checkpoint_ = run.order.checkpoint =
       is_due || run_.checkpoints.is_prudent(likely_s, run.epoch + 1 == replay_until_);
@@ -172,6 +174,7 @@ void EpochDriver::learn_from(VirtualTime end, std::span<const EpochCosts> costs)
   if (const auto advice = run_.services.partitioner.advise(costs)) run_.services.log.notify(*advice);
   if (is_over_) return;
   dilation_.observe(end - reached_, costs);
+  overtime_.observe(end - reached_, costs);
   if (run_.moves.plan(reached_, end, costs, {run_.assignment.restore_s(), is_replay_short()}))
     budget_ = std::min(budget_, kBudgetOfOldSize);
 }

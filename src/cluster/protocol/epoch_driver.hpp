@@ -5,6 +5,8 @@
 #include "cluster/protocol/assignment.hpp"
 #include "cluster/protocol/committer.hpp"
 #include "cluster/protocol/move_planner.hpp"
+#include "cluster/protocol/options.hpp"
+#include "sync/pacing/overtime.hpp"
 
 namespace slowlight {
 
@@ -21,8 +23,13 @@ class EpochDriver {
     const Executor& clock;
   };
 
-  EpochDriver(WallDuration epoch, std::optional<double> dilation, Parts parts, SendToPartition send)
-      : run_(parts), send_(std::move(send)), dilation_(dilation), full_budget_(epoch), budget_(epoch) {}
+  EpochDriver(const RunPolicy& policy, std::optional<double> dilation, Parts parts, SendToPartition send)
+      : run_(parts),
+        send_(std::move(send)),
+        dilation_(dilation),
+        overtime_(policy.overtime),
+        full_budget_(policy.epoch),
+        budget_(policy.epoch) {}
 
   void on_assigned();
   void on_ready();
@@ -58,6 +65,7 @@ class EpochDriver {
   Parts run_;
   SendToPartition send_;
   pacing::DilationController dilation_;
+  pacing::Overtime overtime_;
   WallDuration full_budget_;
   WallDuration budget_;                    // of the next epoch
   std::optional<EpochNumber> first_full_;  // the first epoch since the last failure to get the whole budget

@@ -17,6 +17,7 @@ struct RunPolicy {
   WallDuration join_timeout = 10min;   // how long to wait for workers, when there are too few to go on
   bool recover = true;                 // false: the first failure aborts the run
   WallDuration epoch = 1s;
+  WallDuration overtime = 3s;          // that an epoch may add where exchanges are slow
   WallDuration checkpoint_interval{};  // zero: spaced by their cost
   bool rebalance = true;               // move work off a partition that keeps the others waiting
   WallDuration pause_max = 2s;  // that is always ridden out; or a fifth of the timeout, if that is more

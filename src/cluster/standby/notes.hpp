@@ -42,7 +42,7 @@ struct Charter {
   std::string state;
   std::vector<ListedMachine> machines;
   void serialize(auto& archive) {
-    archive(policy.failure_timeout, policy.join_timeout, policy.recover, policy.epoch,
+    archive(policy.failure_timeout, policy.join_timeout, policy.recover, policy.epoch, policy.overtime,
             policy.checkpoint_interval, policy.rebalance, workers, threads, ssh, state, machines);
   }
 };

@@ -20,12 +20,6 @@ constexpr double kWindowBytesFree = 4096;  // so few are no strain on any NIC
 
 auto total_bytes(const EpochCosts& costs) { return costs.bytes_sent + costs.bytes_received; }
 
-double median_latency(std::span<const EpochCosts> costs) {
-  std::vector<double> latencies;
-  for (const EpochCosts& part : costs) latencies.push_back(part.latency_s);
-  return median(latencies);
-}
-
 // While one partition holds the pace the others wait for it in the exchange, so it alone knows the slack.
 const EpochCosts& most_paced(std::span<const EpochCosts> costs) {
   return *std::ranges::max_element(costs, {}, &EpochCosts::pacing_s);
@@ -36,6 +30,12 @@ bool is_on_pace(std::span<const EpochCosts> costs) {
 }
 
 }  // namespace
+
+double median_latency(std::span<const EpochCosts> costs) {
+  std::vector<double> latencies;
+  for (const EpochCosts& part : costs) latencies.push_back(part.latency_s);
+  return median(latencies);
+}
 
 Diagnosis diagnose(std::span<const EpochCosts> costs, const Holdups& holdups) {
   const auto busiest = std::ranges::max_element(costs, {}, &EpochCosts::compute_s);

@@ -24,6 +24,9 @@ struct Holdup {
 
 using Holdups = std::map<Holdup, double>;  // in seconds
 
+// Of an empty exchange, over the partitions.
+double median_latency(std::span<const EpochCosts> costs);
+
 // An epoch's wall time by cause. The parts add up to the whole, but for the time between epochs.
 struct Diagnosis {
   double compute_s = 0;    // the mean partition's work

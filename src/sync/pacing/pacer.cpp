@@ -12,6 +12,7 @@ constexpr double kLead = 1.0 / 3;    // windows run this far ahead of the wall c
 constexpr double kReserve = 0.1;     // an epoch that is less far ahead goes on
 constexpr double kHopeless = 0.5;    // and one that is this far behind gives up
 constexpr double kStretchMax = 4;    // as does one that would last longer than this, with its checkpoint
+constexpr double kSetback = 0.25;    // an unpaced one that is this far behind the usual gets no more overtime
 constexpr double kSavingMargin = 2;  // a checkpoint may take this many times what was expected
 
 constexpr int kStepsMin = 20;
@@ -78,7 +79,11 @@ bool Pacer::is_on_pace(VirtualTime end, WallTime now) const {
 bool Pacer::over_budget(VirtualTime reached, WallTime now) const {
   const double budget_s = order_.wall_budget_s, used_s = to_seconds(now - ordered_);
   if (budget_s <= 0 || used_s <= budget_s) return false;
-  return !is_paced() || ahead_s(reached, now) < -kHopeless * budget_s ||
+  if (!is_paced()) {
+    const double usual_s = to_seconds(reached - start_) * order_.usual_dilation;
+    return used_s > budget_s + order_.overtime_s || used_s > usual_s + kSetback * budget_s;
+  }
+  return ahead_s(reached, now) < -kHopeless * budget_s ||
          used_s + saved_s_ / kSavingMargin > kStretchMax * budget_s;
 }
 
