@@ -275,7 +275,7 @@ void ToySession::hand_over() {
     }
   }
   is_shifting_ = true;
-  post({.flags = world_.one_in(20) ? uint32_t{window::Share::kCannotShift} : 0U});
+  post(world_.one_in(20) ? window::Share{.flags = window::Share::kCannotShift} : window::Share{});
 }
 
 void ToySession::take_over(bool is_certain) {
