@@ -158,6 +158,7 @@ struct HostConfig {
   uint16_t reaches[kHostNicsMax];  // likewise: a bit for each index of which the switches lead to some NIC
   bool has_slowed_nics = false;    // see Port::sending_rates
   NicOwner nic_owner = NicOwner::kStack;
+  Duration pcie_delay{};    // to its RDMA NICs
   uint32_t huge_pages = 0;  // of kGuestHugePageBytes
 
   bool has_route(uint32_t from, uint32_t to) const { return from == to || (reaches[from] >> to & 1) != 0; }

@@ -6,8 +6,19 @@
 #include "files/survey.hpp"
 #include "files/transfer.hpp"
 
+extern "C" const char slowlight_provider_begin[], slowlight_provider_end[];
+
 namespace slowlight {
 namespace {
+
+// It is part of the emulated device, as the runtime is. So it is never sent or committed.
+constexpr std::string_view kProviderPath = "/slowlight/libextended-rdmav34.so";
+ByteView provider_image() { return {slowlight_provider_begin, slowlight_provider_end}; }
+const Pin& provider_pin() {
+  static const Pin pin{
+      .kind = EntryKind::kFile, .size = provider_image().size(), .blob = blob_id(provider_image())};
+  return pin;
+}
 
 constexpr std::array kFlowsFiles = {kFlowsPath, kPathsPath, kDetoursPath};
 
@@ -25,6 +36,7 @@ Bytes reply_for(const Pin& pin) {
 }  // namespace
 
 const Pin& FileCache::pin(HostId host, FileQuestion question, const std::string& path) {
+  if (path == kProviderPath) return provider_pin();
   for (const std::string_view own : kFlowsFiles) {
     if (path == own && flows_) return flows_file(host, own).pin;
   }
@@ -59,6 +71,7 @@ bool FileCache::derive(BlobId blob, std::optional<HostId> host, std::string_view
 void FileCache::provide(BlobId blob, std::optional<HostId> host) {
   present_.get(blob, [&] {
     const auto gives = [&](std::string_view path) { return derive(blob, host, path); };
+    if (blob == provider_pin().blob && !blobs_.holds(blob)) blobs_.put(provider_image());
     if (!blobs_.holds(blob) && !gives(kFlowsPath) &&
         !(host && std::ranges::any_of(further_lists_(*host), gives)) && !obtain(blob) && !gives(kPathsPath) &&
         !gives(kDetoursPath)) {

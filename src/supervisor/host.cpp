@@ -92,6 +92,7 @@ void Host::configure() {
                               .goodput_watch = experiment.measure.goodput_watch_of(id_, context_.load_period),
                               .nics = context_.topology.host_nics(),
                               .nic_owner = settings.nic_owner,
+                              .pcie_delay = settings.rdma ? settings.rdma->pcie_delay : 0ns,
                               .huge_pages = settings.huge_pages};
   for (uint32_t index = 0; index < config.nics; ++index) {
     config.link_rates[index] = context_.topology.uplink(nic_of(id_, index)).rate;

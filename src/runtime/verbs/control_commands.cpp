@@ -54,6 +54,13 @@ long vouch(Context& context, const uint32_t& does) {
   return 0;
 }
 
+long name_refusal(Context&, const verbs_extras::Refused& refused) {
+  refuse_verb({refused.what, std::ranges::find(refused.what, 0)});
+  return 0;
+}
+
+long read_clock(Context&, const uint64_t& response) { return respond(response, stamp_of(now())); }
+
 long query_device(Context& context, const ib_uverbs_query_device& command) {
   constexpr uint32_t kEach = kObjectsMax / 8, kReads = 16;
   return respond(
@@ -318,6 +325,8 @@ constexpr std::pair<uint32_t, long (*)(Context&, GuestVector)> kControlCommands[
     {IB_USER_VERBS_CMD_MODIFY_QP, set_up<modify_pair>},
     {kChooseNumber, set_up<choose_number>},
     {kVouch, set_up<vouch>},
+    {verbs_extras::kRefused, run<name_refusal>},
+    {verbs_extras::kReadClock, run<read_clock>},
     {IB_USER_VERBS_CMD_CREATE_QP, set_up<make_queue_pair>},
     {IB_USER_VERBS_CMD_DESTROY_QP, set_up<destroy_queue<Pair>>},
     {IB_USER_VERBS_CMD_QUERY_QP, run<query_pair>},

@@ -67,19 +67,26 @@ long DeviceFile::dispatch(uint32_t number, GuestVector body) {
 }
 
 long DeviceFile::poll_completions(GuestVector body) {
+  using verbs_extras::kGoesOn, verbs_extras::kPollOne, verbs_extras::Polled;
   end_start_up(this_thread());
-  charge_verb(link::port().config.rdma_poll_cost);
-  ib_uverbs_poll_cq command;
-  if (const long error = read_command(command, body)) return error;
+  ib_uverbs_poll_cq command{};
+  const long error = read_command(command, body);
+  const bool is_extended = command.ne & kPollOne;
+  charge_verb(is_extended && (command.ne & kGoesOn) ? Duration{} : link::port().config.rdma_poll_cost);
+  if (error != 0) return error;
   auto* queue = context_.find<Completions>(command.cq_handle);
   if (!queue) return -EINVAL;
-  const uint64_t count = std::min(command.ne, queue->entries.size());
-  const auto response = guest_writable(GuestPtr<uint64_t>(uint64_t{command.response}),
-                                       sizeof count + count * sizeof(ib_uverbs_wc));
+  const uint64_t count = std::min(is_extended ? 1 : command.ne, queue->entries.size());
+  const auto response =
+      guest_writable(GuestPtr<uint64_t>(uint64_t{command.response}),
+                     sizeof count + count * (sizeof(ib_uverbs_wc) + (is_extended ? sizeof(Polled) : 0)));
   if (!response) return -EFAULT;
   *response.data = count;
-  std::generate_n(reinterpret_cast<ib_uverbs_wc*>(response.data + 1), count,
-                  [&] { return queue->entries.pop_front(); });
+  auto* entries = reinterpret_cast<ib_uverbs_wc*>(response.data + 1);
+  if (is_extended && count != 0)
+    *reinterpret_cast<Polled*>(entries + 1) = {stamp_of(queue->entries.front().time),
+                                               queue->entries.size() - 1};
+  std::generate_n(entries, count, [&] { return queue->entries.pop_front().plain; });
   if (count == 0) note_empty_poll(queue);
   return 0;
 }
@@ -90,7 +97,9 @@ std::optional<Rdma::Poll> DeviceFile::poll_in(GuestVector written) const {
     ib_uverbs_poll_cq command;
   } whole;
   if (written.bytes != sizeof whole || !read_guest(whole, written.base) ||
-      whole.header.command != IB_USER_VERBS_CMD_POLL_CQ || current.space != context_.space)
+      whole.header.command != IB_USER_VERBS_CMD_POLL_CQ ||
+      (whole.command.ne & verbs_extras::kPollOne && whole.command.ne & verbs_extras::kGoesOn) ||
+      current.space != context_.space)
     return std::nullopt;
   const auto* queue = context_.find<Completions>(whole.command.cq_handle);
   return queue ? std::optional(Rdma::Poll{whole.command.response, queue}) : std::nullopt;
@@ -103,8 +112,11 @@ long DeviceFile::post_sends(GuestVector body) {
   if (const long error = read_command(command, body)) return error;
   Pair* pair = context_.find<Pair>(command.qp_handle);
   if (!pair) return -EINVAL;
-  return post_each<ib_uverbs_send_wr>(
-      command, body, [&](const auto& request, Pieces pieces) { return pair->post_send(request, pieces); });
+  return post_each<ib_uverbs_send_wr>(command, body, [&](const auto& request, Pieces pieces) -> long {
+    if ((request.send_flags & verbs_extras::kAllOrNone) && pair->room_for_sends() < command.wr_count)
+      return -ENOMEM;
+    return pair->post_send(request, pieces);
+  });
 }
 
 template <class Queue>

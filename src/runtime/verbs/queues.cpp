@@ -68,7 +68,12 @@ uint32_t attributes_needed_for(uint8_t state, bool is_datagram) {
   return IBV_QP_SQ_PSN | IBV_QP_TIMEOUT | IBV_QP_RETRY_CNT | IBV_QP_RNR_RETRY | IBV_QP_MAX_QP_RD_ATOMIC;
 }
 
-void Completions::add(const ib_uverbs_wc& entry, bool is_solicited) {
+verbs_extras::Stamp stamp_of(VirtualTime time) {
+  const uint64_t ns = to_ns(time);
+  return {to_ns(current.host->uptime) + ns, kRealtimeStartSeconds * 1'000'000'000 + ns};
+}
+
+void Completions::add(const Entry& entry, bool is_solicited) {
   if (entries.size() == capacity) {
     fail_host((Text() << "an RDMA completion queue of " << capacity
                       << " entries overflowed. Make it larger, or poll it more often")
@@ -280,7 +285,7 @@ long Pair::post_send(const ib_uverbs_send_wr& request, Pieces pieces) {
       (verb > Verb::kRead && (pieces.size() != 1 || bytes != sizeof(uint64_t))) ||
       (is_datagram_ && (!route || !sends_bytes || verb < Verb::kSend || bytes > 128U << active_mtu())))
     return -EINVAL;
-  if (sends_.size() == attributes_->max_send_wr) return -ENOMEM;
+  if (room_for_sends() == 0) return -ENOMEM;
 
   uint8_t copy[kInlineBytesMax];
   for (size_t at = 0; const rdma::Piece& piece : is_inline ? pieces : Pieces()) {
@@ -323,7 +328,8 @@ void Pair::complete(const rdma::Completion& completion) {
     }
   }
   (completion.is_receive ? pair->received_ : pair->sent_)
-      ->add(entry_for(completion, pair->is_datagram_), completion.is_solicited || has_failed);
+      ->add({entry_for(completion, pair->is_datagram_), completion.time - link::port().config.pcie_delay},
+            completion.is_solicited || has_failed);
 }
 
 void Pair::notice(const rdma::Notice& notice) {

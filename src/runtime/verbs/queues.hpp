@@ -2,6 +2,7 @@
 // settings and counts.
 #pragma once
 
+#include "contract/verbs_extras.hpp"
 #include "runtime/verbs/objects.hpp"
 
 namespace slowlight::runtime::verbs {
@@ -9,15 +10,22 @@ namespace slowlight::runtime::verbs {
 using Pieces = std::span<const rdma::Piece>;
 static_assert(sizeof(rdma::Piece) == sizeof(ib_uverbs_sge));
 
+verbs_extras::Stamp stamp_of(VirtualTime time);
+
 struct Completions final : ObjectOf<ObjectKind::kCompletions> {
   enum class Armed : uint8_t { kNot, kForSolicited, kForAny };
+
+  struct Entry {
+    ib_uverbs_wc plain;
+    VirtualTime time;  // at which the NIC made it
+  };
 
   using ObjectOf::ObjectOf;
   ~Completions() override { entries.release(arena()); }
 
-  void add(const ib_uverbs_wc& entry, bool is_solicited);
+  void add(const Entry& entry, bool is_solicited);
 
-  Ring<ib_uverbs_wc> entries;
+  Ring<Entry> entries;
   uint32_t capacity = 0;
   uint32_t events_sent = 0;
   Armed armed = Armed::kNot;
@@ -52,6 +60,7 @@ class Pair final : public ObjectOf<ObjectKind::kPair> {
   bool revoke() override;
   const ib_uverbs_query_qp_resp& attributes() const { return *attributes_; }
   long modify(const ib_uverbs_modify_qp& request);
+  uint32_t room_for_sends() const { return attributes_->max_send_wr - sends_.size(); }
   long post_send(const ib_uverbs_send_wr& request, Pieces pieces);
   long post_receive(uint64_t id, Pieces pieces);
 

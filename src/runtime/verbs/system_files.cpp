@@ -59,10 +59,12 @@ long open_manager(Node&, int flags, FileRef& file) {
   fixed_file(DEVICE_PATH(n, "ports/1/pkeys/0"), "0xffff\n"),                                       \
   GID_FILES(n, 0), GID_FILES(n, 1), GID_FILES(n, 2), GID_FILES(n, 3)
 
-constexpr size_t kCommonFiles = 4;
+constexpr size_t kCommonFiles = 5;
 constexpr Builtin kSystemFiles[] = {
     {.path = "/dev/infiniband/rdma_cm", .type = NodeType::kDevice, .device = kManagerDeviceNumber,
      .open = open_manager},
+    // src/provider must be loaded after hfi1's, in whichever order these are taken.
+    fixed_file("/etc/libibverbs.d/roce.driver", "driver hfi1verbs\ndriver /slowlight/libextended\ndriver hfi1verbs\n"),
     {"/sys/bus/pci/devices", NodeType::kFolder},  // perftest exits without it
     fixed_file("/sys/class/misc/rdma_cm/abi_version", "4\n"),
     fixed_file("/sys/class/infiniband_verbs/abi_version", "6\n"),

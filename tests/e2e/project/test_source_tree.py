@@ -93,7 +93,7 @@ def test_a_folder_has_its_namespace(folder, namespace):
 
 
 def test_each_module_links_what_it_includes():
-    for module in set(top_folders()) - {"runtime", "cli"}:  # these two are programs
+    for module in set(top_folders()) - {"runtime", "provider", "cli"}:  # these are linked by themselves
         for path in sources(f"src/{module}"):
             assert tops_of(folders_used_by(path)) <= linked_by(module), path
 

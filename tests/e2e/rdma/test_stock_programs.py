@@ -1,4 +1,5 @@
 """Debian's own RDMA programs, six links apart."""
+import re
 import subprocess
 
 import pytest
@@ -56,6 +57,17 @@ def test_a_program_may_spin_on_its_buffer(lab):
     assert figures(lab.run(settings))[4] == pytest.approx(one_way_us(AROUND_PAYLOAD + 20), rel=0.01)
     short = run_everywhere(lab, {**settings, "stop": "235ms"}, kill_ns=1e8)
     assert short.summary["packets"]["delivered"] > 4 * 200
+
+
+@pytest.mark.parametrize("cpu", ["free", "counted"])
+def test_pingpong_builds_requests_and_reads_stamps(lab, request, cpu):
+    command = "ibv_rc_pingpong -g 0 -N -t -c -s 4 -n 100"
+    settings = pair(command, f"{command} h0", host={"rdma": {}, "cpu": cpu})
+    output = run_everywhere(lab, settings) if cpu == "free" else lab.run(settings)
+    cycles = float(re.search(r"Average receive completion clock cycles = ([\d.]+)", output.text(7))[1])
+    assert cycles == pytest.approx(2000 * one_way_us(AROUND_PAYLOAD + 4), rel=0.02)
+    request.getfixturevalue("every_round")
+    assert lab.run(settings).digest == output.digest
 
 
 def test_rping_takes_the_rail_of_its_address(lab):

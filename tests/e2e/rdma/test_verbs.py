@@ -18,12 +18,21 @@ def server_and_client(*command, **settings):
     "first_writes", "fork_safety", "shared_memory", "deregistering", "moving", "protecting",
     "protecting_and_unmapping", "freeing", "truncating", "revoking", "leaving", "establishing",
     "counting_shared_receives", "time_wait", "listening_on_loopback", "listening_on_both_families",
-    "listening_on_two_addresses", "listening_on_a_shared_port", "packet_numbers"])
+    "listening_on_two_addresses", "listening_on_a_shared_port", "packet_numbers",
+    "building_requests", "building_all_or_none", "stamping"])
 def test_within_a_host(lab, case):
     output = lab.run(experiment(program(0, CASES, case), host=RDMA))
     assert output.text(0) == "right\n"
     assert ("RDMA: IBV_QPT_UC" in output.process.stdout) == (case == "misuse")
     assert len(output.summary["unsupported_calls"]) == (case == "misuse")
+
+
+def test_what_the_library_refuses_by_itself_is_named_too(lab):
+    output = lab.run(experiment(program(0, CASES, "refusing"), host=RDMA))
+    assert output.text(0) == "right\n"
+    named = " ".join(output.summary["unsupported_calls"])
+    for words in "xrcd", "alloc_mw", "rate_limit", "rereg_mr", "dmabuf", "binding", "VLAN":
+        assert words in named
 
 
 def test_a_deregistered_key_fails_a_message_under_selective_repeat_too(lab):

@@ -218,6 +218,7 @@ static void deregistering(void) {
   }
 }
 
+#include "rdma_extended_cases.h"
 #include "rdma_key_cases.h"
 #include "rdma_setup_cases.h"
 
@@ -333,6 +334,10 @@ int main(int count, char** words) {
   CASE(freeing)
   CASE(truncating)
   CASE(shared_memory)
+  CASE(building_requests)
+  CASE(building_all_or_none)
+  CASE(stamping)
+  CASE(refusing)
   CASE(paths)
   CASE(establishing)
   CASE(packet_numbers)

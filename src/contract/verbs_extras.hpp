@@ -1,0 +1,33 @@
+// What our part of a guest's libibverbs (src/provider) adds to Linux's commands for an RDMA device.
+#pragma once
+
+#include <cstdint>
+
+namespace slowlight::contract::verbs_extras {
+
+// A command: the library has refused what its bytes name, which end in zeros.
+inline constexpr uint32_t kRefused = 0x534e;
+struct Refused {
+  char what[56];
+};
+
+// A command that is answered with the device's Stamp for now.
+inline constexpr uint32_t kReadClock = 0x534f;
+
+// A device's clock is the host's CLOCK_MONOTONIC.
+struct Stamp {
+  uint64_t device_ns, realtime_ns;
+};
+
+// In a poll's count. Such a poll takes one completion, and a Polled follows that in the answer. One that goes
+// on costs only what posting does.
+inline constexpr uint32_t kPollOne = 1U << 31, kGoesOn = 1U << 30;
+struct Polled {
+  Stamp stamp;
+  uint64_t left;  // in the queue
+};
+
+// In the flags of a call's first send: none is posted unless the queue has room for all.
+inline constexpr uint32_t kAllOrNone = 1U << 29;
+
+}  // namespace slowlight::contract::verbs_extras
