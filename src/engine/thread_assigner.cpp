@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "engine/group_run.hpp"
@@ -12,6 +13,9 @@ namespace {
 
 // Less work than this is done sooner than another thread is woken and has it in its cache.
 constexpr uint32_t kHandOverNs = 40'000;
+
+// A task holds the lock for about half of this, so it should last this long for each thread.
+constexpr uint64_t kTaskNsPerThread = 6'000;
 
 // Hosts are no load once all units could have run so many times without them.
 constexpr uint32_t kIdlePasses = 4;
@@ -27,7 +31,7 @@ void ThreadAssigner::adopt_groups() {
   const Grouping& grouping = *partition_.grouping;
   assignments_.clear();
   desks_.assign(pool_.size(), {});
-  waiting_ = 0;
+  backlog_ns_ = 0;
   for (const Grouping::WorkUnit& unit : grouping.units()) {
     assignments_.push_back(
         {.home = static_cast<uint16_t>(unit.home), .has_hosts = unit.has_hosts, .is_racks = unit.is_racks()});
@@ -70,7 +74,7 @@ bool ThreadAssigner::runs_hosts(UnitId unit) const {
   return assignments_[unit].has_hosts && horizons.due(unit) < horizons.cap();
 }
 
-// A guess at the unit's next run.
+// A guess at the unit's next run. Never 0.
 uint32_t ThreadAssigner::cost_ns(UnitId unit) const {
   const Assignment& assignment = assignments_[unit];
   if (runs_hosts(unit)) return assignment.usual_ns == 0 ? kHandOverNs : assignment.usual_ns;
@@ -98,7 +102,7 @@ void ThreadAssigner::lay_out_ready() {
                         ready);
     desk.first = desk.waiting.back();
     desk.backlog_ns += ready.cost_ns;
-    ++waiting_;
+    backlog_ns_ += ready.cost_ns;
   }
   horizons.forget_ready();
 }
@@ -148,7 +152,7 @@ std::optional<unsigned> ThreadAssigner::choose(unsigned thread) const {
 // back for. It takes a stray whenever it has nothing else, so none is left if it has no task.
 void ThreadAssigner::wake_threads(unsigned thread) {
   lay_out_ready();
-  if (waiting_ == 0) return;
+  if (backlog_ns_ == 0) return;
   std::optional<unsigned> helper = least_loaded_at_rest();
   if (!helper) return;
   uint64_t own_ns = pool_.is_late(thread) ? kHandOverNs : tasks_[thread].cost_ns + desks_[thread].backlog_ns;
@@ -184,75 +188,90 @@ void ThreadAssigner::reassign(Assignment& assignment, unsigned home, uint32_t lo
 }
 
 bool ThreadAssigner::has_tasks() const {
-  return !regrouper_.is_due() && (waiting_ != 0 || !partition_.horizons->ready().empty());
+  return !regrouper_.is_due() && (backlog_ns_ != 0 || !partition_.horizons->ready().empty());
 }
 
 bool ThreadAssigner::take(unsigned thread) {
   if (!has_tasks()) return false;
   lay_out_ready();
   const std::optional<unsigned> home = choose(thread);
-  if (home) start(thread, desks_[*home]);
+  if (home) {
+    const Rank rank = desks_[*home].first.rank;
+    start(thread, desks_[*home]);
+    while (takes_more(thread, rank)) start(thread, desks_[thread]);
+  }
   if (pool_.size() > 1) wake_threads(thread);
   return home.has_value();
 }
 
+// From its own desk, and no more than its share of all that is ready.
+bool ThreadAssigner::takes_more(unsigned thread, Rank rank) const {
+  const Desk& desk = desks_[thread];
+  const uint64_t taken_ns = tasks_[thread].cost_ns;
+  return !desk.waiting.empty() && desk.first.rank == rank && taken_ns < kTaskNsPerThread * pool_.size() &&
+         (taken_ns + desk.first.cost_ns) * pool_.size() <= taken_ns + backlog_ns_;
+}
+
 void ThreadAssigner::start(unsigned thread, Desk& desk) {
-  HorizonTracker& horizons = *partition_.horizons;
-  Task& task = tasks_[thread];
-  task.unit = desk.first.unit;
-  task.cost_ns = desk.first.cost_ns;
-  task.runs_hosts = runs_hosts(task.unit);
-  --waiting_;
-  desk.backlog_ns -= task.cost_ns;
+  const Ready ready = desk.first;
   desk.waiting.pop_back();
   if (!desk.waiting.empty()) desk.first = desk.waiting.back();
+  desk.backlog_ns -= ready.cost_ns;
+  backlog_ns_ -= ready.cost_ns;
+  Task& task = tasks_[thread];
+  task.cost_ns += ready.cost_ns;
   desks_[thread].free_at = pool_.now() + std::chrono::nanoseconds(task.cost_ns);
-  if (task.runs_hosts) reassign(assignments_[task.unit], thread, assignments_[task.unit].usual_ns);
 
-  task.cap = horizons.cap();
-  task.horizon = regrouper_.jitter(horizons.due(task.unit), horizons.start(task.unit));
-  for (size_t member = 0; const GroupId id : partition_.grouping->units()[task.unit].members()) {
-    task.nexts[member] = partition_.nexts[id];
-    task.reached[member++] = partition_.posted[id].reached;
-    partition_.posted[id] = {.reached = std::min(task.horizon + (*partition_.grouping)[id].lead, task.cap)};
+  HorizonTracker& horizons = *partition_.horizons;
+  UnitRun& run = task.runs.emplace_back();
+  run.unit = ready.unit;
+  run.has_hosts = runs_hosts(run.unit);
+  if (run.has_hosts) reassign(assignments_[run.unit], thread, assignments_[run.unit].usual_ns);
+  run.cap = horizons.cap();
+  run.horizon = regrouper_.jitter(horizons.due(run.unit), horizons.start(run.unit));
+  for (size_t member = 0; const GroupId id : partition_.grouping->units()[run.unit].members()) {
+    run.nexts[member] = partition_.nexts[id];
+    run.reached[member++] = partition_.posted[id].reached;
+    partition_.posted[id] = {.reached = std::min(run.horizon + (*partition_.grouping)[id].lead, run.cap)};
   }
-  if (extend_ != nullptr && horizons.due(task.unit) >= extend_at_) extend();
+  if (extend_ != nullptr && horizons.due(run.unit) >= extend_at_) extend();
 }
 
 std::optional<ThreadPool::Clock::duration> ThreadAssigner::expected(unsigned thread) const {
   return std::chrono::nanoseconds(tasks_[thread].cost_ns);
 }
 
-// Units stay with their cores, but for the one that is running.
+// Units stay with their cores, but for those that are running.
 void ThreadAssigner::trade(unsigned helper, unsigned stalled) {
   for (Assignment& assignment : assignments_) {
     if (assignment.home == helper || assignment.home == stalled) assignment.home ^= helper ^ stalled;
   }
   std::swap(desks_[helper], desks_[stalled]);
   std::swap(desks_[helper].free_at, desks_[stalled].free_at);
-  tasks_[helper].stalled_hosts = {};
-  if (tasks_[stalled].runs_hosts) {
-    Assignment& running = assignments_[tasks_[stalled].unit];
-    reassign(running, stalled, running.load_ns);
-    for (const GroupId id : partition_.grouping->units()[tasks_[stalled].unit].members()) {
+  tasks_[helper].stalled_hosts.clear();
+  for (const UnitRun& run : tasks_[stalled].runs) {
+    if (!run.has_hosts) continue;
+    reassign(assignments_[run.unit], stalled, assignments_[run.unit].load_ns);
+    for (const GroupId id : partition_.grouping->units()[run.unit].members()) {
       const Grouping::Group& member = (*partition_.grouping)[id];
-      if (member.stage == Stage::kHost) tasks_[helper].stalled_hosts = member.elements;
+      if (member.stage == Stage::kHost) tasks_[helper].stalled_hosts.emplace_back(member.elements);
     }
   }
   if (has_tasks()) wake_threads(helper);
 }
 
 void ThreadAssigner::attract(unsigned helper) {
-  for (const ElementId id : tasks_[helper].stalled_hosts) partition_.hosts.attract(host_of_element(id));
+  for (const ElementId id : tasks_[helper].stalled_hosts | std::views::join)
+    partition_.hosts.attract(host_of_element(id));
 }
 
 void ThreadAssigner::perform(unsigned thread) {
   Task& task = tasks_[thread];
-  task.perform(partition_, partition_.threads[thread]);
+  for (UnitRun& run : task.runs) run.perform(partition_, partition_.threads[thread]);
 
   // Guests have emptied this core's caches, and a miss under the lock holds up every thread.
-  partition_.horizons->prefetch(task.unit);
-  prefetch_line(&assignments_[task.unit]);
+  partition_.horizons->prefetch(task.runs.front().unit);
+  for (const UnitRun& run : task.runs) prefetch_line(&assignments_[run.unit]);
   prefetch_all(desks_);
   for (const NewMail& mail : partition_.threads[thread].new_mail)
     __builtin_prefetch(&partition_.posted[mail.group]);
@@ -261,23 +280,27 @@ void ThreadAssigner::perform(unsigned thread) {
 void ThreadAssigner::finish(unsigned thread) {
   Task& task = tasks_[thread];
   partition_.announce(partition_.threads[thread].new_mail);
-  for (size_t member = 0; const GroupId id : partition_.grouping->units()[task.unit].members()) {
-    task.nexts[member] = std::min(task.nexts[member], partition_.posted[id].earliest);
-    partition_.posted[id].reached = task.reached[member];
-    partition_.clock = std::max(partition_.clock, task.reached[member]);
-    regrouper_.note(id, task.reached[member], task.took_ns[member], task.ended);
+  for (UnitRun& run : task.runs) finish_run(run);
+  task.runs.clear();
+  task.cost_ns = 0;
+  desks_[thread].free_at = {};
+}
+
+void ThreadAssigner::finish_run(UnitRun& run) {
+  for (size_t member = 0; const GroupId id : partition_.grouping->units()[run.unit].members()) {
+    run.nexts[member] = std::min(run.nexts[member], partition_.posted[id].earliest);
+    partition_.posted[id].reached = run.reached[member];
+    partition_.clock = std::max(partition_.clock, run.reached[member]);
+    regrouper_.note(id, run.reached[member], run.took_ns[member], run.ended);
     ++member;
   }
-  partition_.horizons->finish(task.unit, task.nexts);
-  desks_[thread].free_at = {};
-  task.cost_ns = 0;
-  Assignment& in_turn = assignments_[++tasks_done_ % assignments_.size()];
-  if (tasks_done_ - in_turn.last_task > kIdlePasses * assignments_.size()) reassign(in_turn, in_turn.home, 0);
-  if (!std::exchange(task.runs_hosts, false)) return;
-  Assignment& assignment = assignments_[task.unit];
-  assignment.last_task = tasks_done_;
-  assignment.usual_ns =
-      usual_after(assignment.usual_ns, std::reduce(task.took_ns.begin(), task.took_ns.end()));
+  partition_.horizons->finish(run.unit, run.nexts);
+  Assignment& in_turn = assignments_[++runs_done_ % assignments_.size()];
+  if (runs_done_ - in_turn.last_run > kIdlePasses * assignments_.size()) reassign(in_turn, in_turn.home, 0);
+  if (!run.has_hosts) return;
+  Assignment& assignment = assignments_[run.unit];
+  assignment.last_run = runs_done_;
+  assignment.usual_ns = usual_after(assignment.usual_ns, std::reduce(run.took_ns.begin(), run.took_ns.end()));
   reassign(assignment, assignment.home, assignment.usual_ns);
 }
 

@@ -8,7 +8,8 @@
 // - Their home was woken and is late. So load moves away from cores that other programs use.
 // - They have less to do than waking their home would take. So a quiet network gathers on one thread.
 //
-// Every task passes through the pool's lock, so a choice looks only at the first unit on each desk.
+// Every task passes through the pool's lock, so a choice looks only at the first unit on each desk. And
+// while all threads have plenty, many of them take several short units as one task.
 #pragma once
 
 #include "engine/regrouper.hpp"
@@ -31,17 +32,18 @@ class ThreadAssigner final : private ThreadPool::Job {
  private:
   using Clock = ThreadPool::Clock;
 
-  struct alignas(64) Task : UnitRun {
-    std::span<const ElementId> stalled_hosts;  // of the thread that this one is trading cores with
-    uint32_t cost_ns = 0;                      // 0 once it is over
-    bool runs_hosts = false;
+  struct alignas(64) Task {
+    std::vector<UnitRun> runs;  // none once it is over
+    std::vector<std::span<const ElementId>>
+        stalled_hosts;  // of the thread that this one is trading cores with
+    uint64_t cost_ns = 0;
   };
 
   struct Assignment {
     Duration delay_min = Grouping::kUnreachable;  // from its time to that of any group here
     uint32_t usual_ns = 0;                        // of a run of its hosts
     uint32_t load_ns = 0;                         // the same, unless they have long been idle
-    uint32_t last_task = 0;                       // the number of that run
+    uint32_t last_run = 0;                        // the number of that run
     uint16_t home = 0;
     bool has_hosts = false;
     bool is_racks = false;
@@ -88,7 +90,9 @@ class ThreadAssigner final : private ThreadPool::Job {
   void reassign(Assignment& assignment, unsigned home, uint32_t load_ns);
   void extend();
   bool runs_hosts(UnitId unit) const;
+  bool takes_more(unsigned thread, Rank rank) const;
   void start(unsigned thread, Desk& desk);
+  void finish_run(UnitRun& run);
 
   Partition& partition_;
   ThreadPool& pool_;
@@ -96,8 +100,8 @@ class ThreadAssigner final : private ThreadPool::Job {
   std::vector<Assignment> assignments_;  // by unit
   std::vector<Task> tasks_;              // by thread
   std::vector<Desk> desks_;              // by thread
-  size_t waiting_ = 0;                   // on all desks
-  uint32_t tasks_done_ = 0;
+  uint64_t backlog_ns_ = 0;              // on all desks
+  uint32_t runs_done_ = 0;
   const Engine::Extender* extend_ = nullptr;
   VirtualTime extend_at_;
   bool goes_backwards_ = false;  // in every other window

@@ -17,6 +17,7 @@ struct UnitRun {
   void perform(Partition& partition, ThreadState& thread);
 
   UnitId unit = 0;
+  bool has_hosts = false;         // that are due
   VirtualTime horizon;            // in the unit's time
   VirtualTime cap;                // in each member's
   ByMember<VirtualTime> nexts;    // before and afterwards, but for new mail from other units
