@@ -18,7 +18,7 @@ constexpr int kWarmUpParts = 3;      // the first of these parts of a sample is 
 
 // In the epochs that end after `from`.
 double bytes_delivered(const Path& output, VirtualTime from) {
-  LocalDisk ledger(output / kLedgerFolder);
+  EpochDisk ledger(output / kLedgerFolder);
   const auto history = load_history(ledger);
   if (!history) throw Error("the sample in {} is damaged", output.string());
   std::map<uint64_t, uint64_t> totals;  // by host

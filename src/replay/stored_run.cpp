@@ -19,7 +19,7 @@ History history_in(const Path& folder) {
   const auto summary = nlohmann::json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
   std::optional<History> history;
   if (fs::is_directory(folder / kLedgerFolder)) {
-    LocalDisk ledger(folder / kLedgerFolder);
+    EpochDisk ledger(folder / kLedgerFolder);
     history = survey_history(ledger);
   }
   if (!history) {
@@ -53,8 +53,8 @@ StoredRun::StoredRun(Path folder)
 
 Segment StoredRun::segment(size_t index) const {
   if (index == history_.epochs.size() && crash_) return *crash_;
-  LocalDisk ledger(folder_ / kLedgerFolder);
-  return load_epoch(ledger, history_.epochs.at(index));
+  EpochDisk ledger(folder_ / kLedgerFolder);
+  return load_epoch(ledger, history_.epochs[index]);
 }
 
 bool StoredRun::has_failed_at_end() const {
@@ -104,8 +104,8 @@ StoredRun StoredRun::record(HostId host, VirtualTime until, const Path& output,
   {
     FileStore store(inputs.policy, output / kLedgerFolder / kBlobFolder, pins_);
     provide_blobs(store);
-    LocalDisk original(folder_ / kLedgerFolder);
-    LocalDisk ledger(output / kLedgerFolder);
+    EpochDisk original(folder_ / kLedgerFolder);
+    EpochDisk ledger(output / kLedgerFolder);
     std::random_device random;
     const RunId id = RunId{random()} << 32 | random();
     store_run(ledger, {id, fs::absolute(output), history_.run.launch_ns, encode_inputs(inputs), pins_});

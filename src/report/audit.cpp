@@ -12,7 +12,7 @@ using nlohmann::json;
 
 std::optional<Experiment> recorded_experiment(const Path& folder) try {
   if (!is_directory(folder / kLedgerFolder)) return {};
-  LocalDisk ledger(folder / kLedgerFolder);
+  EpochDisk ledger(folder / kLedgerFolder);
   const std::optional<RunRecord> run = load_run(ledger);
   if (!run) return {};
   return decode_inputs(run->inputs).experiment;

@@ -113,7 +113,7 @@ std::optional<std::string> EarlierRuns::change_since(const Path& folder, const I
                                                      const LoadedExperiment& loaded) const {
   std::optional<History> begun;
   if (is_directory(folder / kLedgerFolder) && read_summary(folder).value("status", "") != "complete") {
-    LocalDisk ledger(folder / kLedgerFolder);
+    EpochDisk ledger(folder / kLedgerFolder);
     begun = load_manifests(ledger);
   }
   // An unfinished run also keeps what it pinned just after its last commit's end.

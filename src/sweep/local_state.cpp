@@ -14,7 +14,7 @@ namespace slowlight {
 
 std::optional<RunId> id_of_run(const Path& folder) {
   if (!is_directory(folder / kLedgerFolder)) return std::nullopt;
-  LocalDisk ledger(folder / kLedgerFolder);
+  EpochDisk ledger(folder / kLedgerFolder);
   const auto record = load_run(ledger);
   return record ? std::optional(record->id) : std::nullopt;
 }
@@ -31,7 +31,7 @@ Path state_in_sweep_of(const Path& run) {
 bool has_state_of_other_runs(const Path& sweep, const std::set<std::string>& in_use) {
   if (!is_directory(sweep / kLocalStateFolder) || access((sweep / kLocalStateFolder).c_str(), R_OK) != 0)
     return false;
-  LocalDisk state(sweep / kLocalStateFolder);
+  EpochDisk state(sweep / kLocalStateFolder);
   auto epochs = runs_in(state);
   for (const std::string& name : LocalDisk(sweep).list("")) {
     const auto id = id_of_run(sweep / name);

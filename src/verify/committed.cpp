@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <cereal/types/tuple.hpp>
+#include <fstream>
 #include <map>
 #include <set>
 
@@ -89,6 +90,7 @@ class Committed {
     if (!is_directory(folder_))
       throw BadRecord("committed/ is missing, so the run can be neither mended nor replayed");
     const auto run = parse<StoredRun>(content_of("run"));
+    find_joined();
     const Replacements replaced = replacements();
     uint64_t previous = run.id;
     StoredManifest last;
@@ -118,6 +120,11 @@ class Committed {
   }
 
  private:
+  struct Part {
+    std::string file;
+    uint64_t offset = 0, bytes = 0;
+  };
+
   static void expect_whole(bool condition, std::string_view name) {
     if (!condition) throw BadRecord("committed/{} is missing or damaged", name);
   }
@@ -132,18 +139,51 @@ class Committed {
     throw BadRecord("committed/ holds a record that makes no sense: {}", error.what());
   }
 
+  // Old epochs' files lie one after another in *.joined, behind a record of their names and lengths, and the
+  // length of that. What a damaged one held is then missing.
+  void find_joined() {
+    for (const Path& path : std::filesystem::directory_iterator(folder_)) {
+      if (path.extension() != ".joined") continue;
+      if (access(path.c_str(), R_OK) != 0 && errno == EACCES) {
+        has_closed_joined_ = true;
+        continue;
+      }
+      try {
+        const uint64_t size = file_size(path), length = parse<uint64_t>(read_part({path, 0, 8}));
+        expect_whole(length <= size - 8, path.string());
+        uint64_t offset = 8 + length;
+        for (const auto& [name, bytes] : parse<std::vector<std::pair<std::string, uint64_t>>>(
+                 content_of(path.string(), read_part({path, 8, length})))) {
+          if (offset <= size && bytes <= size - offset) joined_[name] = {path, offset, bytes};
+          offset += bytes;
+        }
+      } catch (const BadRecord&) {
+      }
+    }
+  }
+
+  static Bytes read_part(const Part& part) {
+    Bytes bytes(part.bytes, '\0');
+    std::ifstream file(part.file, std::ios::binary);
+    file.seekg(static_cast<std::streamoff>(part.offset)).read(bytes.data(), std::ssize(bytes));
+    bytes.resize(file.gcount());
+    return bytes;
+  }
+
   Bytes read(const std::string& name) const {
+    if (const auto part = joined_.find(name); part != joined_.end()) return read_part(part->second);
     expect_whole(is_regular_file(folder_ / name), name);
     return read_file(folder_ / name);
   }
 
   // A record is "Slow", a version, a checksum that is seeded with the version, and a Zstandard frame.
-  Bytes content_of(const std::string& name) const {
+  Bytes content_of(const std::string& name) const { return content_of(name, read(name)); }
+
+  static Bytes content_of(const std::string& name, ByteView file) {
     constexpr size_t kHeaderBytes = 16, kExpansionMax = 32 << 10;
-    const Bytes file = read(name);
     expect_whole(file.size() > kHeaderBytes && file.starts_with("Slow"), name);
-    const auto [version, expected] = parse<std::pair<uint32_t, uint64_t>>(ByteView(file).substr(4));
-    const ByteView frame = ByteView(file).substr(kHeaderBytes);
+    const auto [version, expected] = parse<std::pair<uint32_t, uint64_t>>(file.substr(4));
+    const ByteView frame = file.substr(kHeaderBytes);
     expect_whole(checksum(frame, version) == expected, name);
     return decompress(frame, frame.size() * kExpansionMax);
   }
@@ -183,7 +223,8 @@ class Committed {
   void check_segments(const StoredManifest& manifest) {
     const std::string name =
         fmt::format("{:06}-{}-{:08x}.segments", manifest.epoch(), manifest.incarnation, manifest.nonce);
-    if (access((folder_ / name).c_str(), R_OK) != 0 && errno == EACCES) {
+    if (!joined_.contains(name) && access((folder_ / name).c_str(), R_OK) != 0 &&
+        (errno == EACCES || has_closed_joined_)) {
       closed_ = "a private file that a program wrote";
       return;
     }
@@ -241,6 +282,8 @@ class Committed {
 
   const Record& record_;
   const Path folder_;
+  std::map<std::string, Part> joined_;
+  bool has_closed_joined_ = false;
   std::set<std::string> copies_;
   std::string closed_;  // one of their originals
 };

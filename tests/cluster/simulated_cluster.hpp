@@ -75,7 +75,7 @@ class SimulatedCluster {
   struct Wire;
 
   struct Machine {
-    SimulatedDisk disk;
+    SimulatedEpochDisk disk;
     std::optional<SimulatedDisk> backup;
     LifePtr life;
     std::optional<SimulatedRoom> room;  // of that life

@@ -8,11 +8,11 @@
 #include <optional>
 
 #include "base/random.hpp"
-#include "cluster/store/disk.hpp"
+#include "cluster/store/joined_files.hpp"
 
 namespace slowlight {
 
-class SimulatedDisk final : public Disk {
+class SimulatedDisk : public Disk {
  public:
   std::optional<Bytes> read(const std::string& name, uint64_t offset, uint64_t bytes_max) override;
   std::vector<std::string> list(const std::string& folder) override;
@@ -57,6 +57,27 @@ class SimulatedDisk final : public Disk {
   Names synced_names_;
   uint64_t nodes_ = 0;
   std::optional<uint32_t> changes_left_;
+};
+
+// As a machine's programs see it. It joins files so soon that every schedule meets that.
+class SimulatedEpochDisk final : public Joining<SimulatedDisk> {
+ public:
+  SimulatedEpochDisk(SimulatedDisk disk = {}) { *this = std::move(disk); }
+
+  SimulatedEpochDisk& operator=(SimulatedDisk disk) {
+    SimulatedDisk::operator=(std::move(disk));
+    epochs_per_join = 3;
+    forget_all();
+    return *this;
+  }
+  void lose_power(uint64_t seed) {
+    SimulatedDisk::lose_power(seed);
+    forget_all();
+  }
+  void corrupt(std::string_view part, Random& random) {
+    SimulatedDisk::corrupt(part, random);
+    forget_all();
+  }
 };
 
 }  // namespace slowlight

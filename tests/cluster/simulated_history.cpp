@@ -65,7 +65,7 @@ size_t SimulatedCluster::epochs_held(const std::vector<Manifest>& shown, std::sp
   std::map<std::string, std::set<uint64_t>> segments;
   bool has_record = false;
   for (const MachineId id : holders) {
-    SimulatedDisk disk = machines_[id].disk.clone();
+    SimulatedEpochDisk disk = machines_[id].disk.clone();
     has_record |= load_record<RunRecord>(disk, folder.record()).has_value();
     for (const RunFolder::Listed& file : folder.manifest_files(disk)) {
       for (const auto& [manifest, model] : load_kept_manifests(disk, file))
@@ -162,7 +162,8 @@ void SimulatedCluster::on_begun(const History& history) {
     if (history.unproven.contains(manifest.epoch)) break;
     on_published(manifest, load_epoch(ledger, manifest));
   }
-  unproven_ = history.unproven.empty() ? std::vector<Manifest>() : history.epochs;
+  unproven_.clear();
+  if (!history.unproven.empty()) std::ranges::copy(history.epochs, std::back_inserter(unproven_));
 }
 
 void SimulatedCluster::on_published(const Manifest& manifest, const Segment& epoch) {

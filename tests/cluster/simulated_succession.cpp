@@ -291,7 +291,8 @@ void SimulatedSuccession::start(MachineId id) {
 void SimulatedSuccession::lead(MachineId id, bool takes_over) {
   end_life(id);
   machines_[id].disk.ignores_sync = false;
-  shown_ = load_history(machines_[id].disk).value().epochs;
+  shown_.clear();
+  std::ranges::copy(load_history(machines_[id].disk).value().epochs, std::back_inserter(shown_));
   for (const Manifest& manifest : shown_) inherited_.insert(manifest.identity());
   const auto leading = std::make_shared<Leading>(*this, id, takes_over);
   programs_.push_back(leading);

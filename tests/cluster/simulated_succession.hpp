@@ -47,7 +47,7 @@ class SimulatedSuccession {
   };
 
   struct Machine {
-    SimulatedDisk disk;
+    SimulatedEpochDisk disk;
     SimulatedDisk backup;
     uint64_t boot = 0;
     uint64_t folder = 0;  // its identity, which a backup does not have

@@ -120,8 +120,8 @@ TEST(Ledger, stand_ins_end_at_whole_nanoseconds) {
   disk.remove(manifest_file(0));
   disk.remove(manifest_file(1));
   const History found = survey_history(disk).value();
-  EXPECT_EQ(found.epochs.at(0).end, kTimeZero + 10ns);
-  EXPECT_EQ(found.epochs.at(1).end, kTimeZero + 21ns);
+  EXPECT_EQ(found.epochs[0].end, kTimeZero + 10ns);
+  EXPECT_EQ(found.epochs[1].end, kTimeZero + 21ns);
 }
 
 TEST(LocalDisk, one_holder_has_the_lock_and_a_replaced_folder_is_out_of_reach) {

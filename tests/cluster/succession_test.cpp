@@ -84,7 +84,8 @@ void SimulatedSuccession::inject_fault() {
     machine.boot = world_.random.next();
     machine.disk.lose_power(world_.random.next());
     if (!world_.one_in(2)) return;
-    std::swap(machine.disk, machine.backup);  // which is empty the first time
+    machine.disk = std::exchange(machine.backup,
+                                 static_cast<SimulatedDisk&>(machine.disk));  // which is empty the first time
     machine.folder = machine.boot;
   }
 }
@@ -105,7 +106,7 @@ void SimulatedSuccession::on_takeover(MachineId id, Term from) {
   ++report_.takeovers;
   report_.rivalries += std::ranges::any_of(machines_, [](const Machine& each) { return each.leading; });
   require(succeeded_.emplace(from.number, from.nonce).second, "two standbys took over from one coordinator");
-  SimulatedDisk durable = machines_[id].disk.clone();
+  SimulatedEpochDisk durable = machines_[id].disk.clone();
   durable.lose_power(world_.random.next());
   const auto history = load_history(durable);
   require(history && (shown_.empty() || history->end() >= shown_.back().end), "a shown commit was lost");

@@ -193,7 +193,7 @@ Identity Identity::of(const RunInputs& inputs, const History& history, const Ide
 std::optional<Identity> Identity::of_folder(const Path& folder) {
   if (auto identity = load_file(folder)) return identity;
   if (!is_directory(folder / kLedgerFolder)) return std::nullopt;
-  LocalDisk ledger(folder / kLedgerFolder);
+  EpochDisk ledger(folder / kLedgerFolder);
   const auto history = load_manifests(ledger);
   return history ? std::optional(of(decode_inputs(history->run.inputs), *history)) : std::nullopt;
 }

@@ -190,7 +190,7 @@ std::shared_ptr<const StoredInputs> StoredInputs::in(const Path& folder, bool is
   };
   if (!has_ledger && is_resolved && summary.contains("digest")) refuse();
   if (!has_ledger) return nullptr;
-  LocalDisk ledger(folder / kLedgerFolder);
+  EpochDisk ledger(folder / kLedgerFolder);
   const auto history = load_manifests(ledger);
   if (!history && !is_resolved) return nullptr;
   if (!history || !history->unproven.empty()) refuse();
@@ -205,7 +205,7 @@ std::shared_ptr<const StoredInputs> StoredInputs::in(const Path& folder, bool is
 }
 
 std::shared_ptr<StoredInputs> StoredInputs::of(const Path& folder, const History& history) {
-  LocalDisk ledger(folder / kLedgerFolder);
+  EpochDisk ledger(folder / kLedgerFolder);
   auto stored = std::make_shared<StoredInputs>();
   stored->inputs = decode_inputs(history.run.inputs);
   if (auto answers = load_answers(ledger, history.run.pins)) {

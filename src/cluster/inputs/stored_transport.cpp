@@ -27,7 +27,7 @@ rdma::OwnCode trusted_transport(rdma::OwnCode stored, const Path& source, const 
 void require_own_transport(Experiment& experiment, const Path& folder, const RunRecord& run) {
   auto& rdma = experiment.host.rdma;
   if (!rdma || !rdma->code) return;
-  LocalDisk ledger(folder / kLedgerFolder);
+  EpochDisk ledger(folder / kLedgerFolder);
   rdma::OwnCode code = trusted_transport(*rdma->code, rdma->transport,
                                          load_answers(ledger, run.pins).value_or(InputAnswers{}));
   if (code.sandboxed != rdma->code->sandboxed) {

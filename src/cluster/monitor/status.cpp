@@ -212,7 +212,7 @@ RunStatus ask_status(const Path& output) {
     throw InputError("{} holds no run. Give the folder that `slowlight run -o` was given.", output.string());
   }
   LocalDisk folder(output);
-  LocalDisk ledger(output / kLedgerFolder);
+  EpochDisk ledger(output / kLedgerFolder);
   const auto holder = ledger.lock_holder();
   const bool has_coordinator = holder.has_value();
   const bool has_standby =

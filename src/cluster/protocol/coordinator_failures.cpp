@@ -83,7 +83,7 @@ bool Coordinator::is_quicker_without(const std::set<WorkerId>& silent, WallDurat
   const bool is_restarting = phase_ == Phase::kGathering && recoveries_.is_under_way();
   const size_t until = is_restarting ? checkpoints_.newest().value_or(CheckpointId{}).epoch : SIZE_MAX;
   double left_s = to_seconds(waited) - (is_restarting ? 0 : assignment_.restore_s());
-  const std::vector<Manifest>& epochs = history().epochs;
+  const Epochs& epochs = history().epochs;
   for (size_t epoch = held ? held->epoch : 0;
        epoch < std::min(until, epochs.size()) && epochs[epoch].end <= reached() && left_s > 0; ++epoch)
     left_s -= epochs[epoch].timing.wall_s;

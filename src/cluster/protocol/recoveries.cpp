@@ -37,7 +37,7 @@ std::string Recoveries::on_progress(WallDuration assigned, double restore_s) {
   const double earlier_s = to_seconds(recovery.failed - recovery.first_failed);
 
   // All the wall time between the last two commits' epochs, which counts work that had to be done again.
-  const std::vector<Manifest>& epochs = history_.epochs;
+  const Epochs& epochs = history_.epochs;
   const Manifest& last = epochs.back();
   const double before_s = epochs.size() > 1 ? epochs[epochs.size() - 2].spent.wall_s : 0;
   const double stopped_s = to_seconds(std::exchange(stopped_, {}));

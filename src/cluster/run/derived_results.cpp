@@ -83,7 +83,7 @@ void DerivedResults::derive(const History& history, uint32_t recoveries) {
   if (!crash_report_stands(path_ / "crash", history)) remove_old_crash(history);
   folder_.mark().note_results_of([&] {
     start_afresh(history);
-    if (backlog_.empty()) publish_summary(state_);
+    if (backlog_ == 0) publish_summary(state_);
   });
 }
 
@@ -97,7 +97,7 @@ void DerivedResults::close() {
   has_begun_ = is_torn_ = false;
   writer_.reset();
   failure_.reset();
-  backlog_.clear();
+  backlog_ = 0;
 }
 
 Identity DerivedResults::identity() const {
@@ -106,11 +106,13 @@ Identity DerivedResults::identity() const {
   if (!failure_ && (history_.is_complete() || model_of(run_.inputs(), history_) <= 7))
     return Identity::of(run_.inputs(), history_, earlier);
   History read = history_;
-  if (failure_) read.epochs.push_back({.pins = failed_pins_});
+  read.epochs = {Manifest{}};
+  Pins& pins = read.epochs.back().pins;
+  for (const Manifest& manifest : history_.epochs)
+    pins.insert(pins.end(), manifest.pins.begin(), manifest.pins.end());
+  if (failure_) pins.insert(pins.end(), failed_pins_.begin(), failed_pins_.end());
   const VirtualTime last = failure_.value_or(history_.end() - Duration{1});
-  for (Manifest& manifest : read.epochs)
-    std::erase_if(manifest.pins,
-                  [&](const Pin& pin) { return !file_asks_.was_asked_by(last, pin.question, pin.path); });
+  std::erase_if(pins, [&](const Pin& pin) { return !file_asks_.was_asked_by(last, pin.question, pin.path); });
   return Identity::of(run_.inputs(), read, earlier);
 }
 
@@ -124,10 +126,8 @@ void DerivedResults::publish_summary(RunState state) {
   state.recoveries = std::max(state.recoveries, recoveries_);
   state.identity = identity_;
   state.model = model_of(run_.inputs(), history_);
-  if (state.model > 7) {  // an earlier model's summary keeps the bound of its last epoch
-    for (const Manifest& epoch : history_.epochs)
-      state.skew_bound = std::max(state.skew_bound, epoch.timing.skew_bound);
-  }
+  // An earlier model's summary keeps the bound of its last epoch.
+  if (state.model > 7) state.skew_bound = std::max(state.skew_bound, skew_bound_);
   writer_->publish(state);
 }
 
@@ -154,7 +154,9 @@ void DerivedResults::start_afresh(const History& history) {
   last_identity_.reset();
   identity_is_stale_ = true;
   epochs_written_ = 0;
-  backlog_.assign(history.epochs.begin(), history.epochs.end());
+  backlog_ = history.epochs.size();
+  skew_bound_ = {};
+  for (const Manifest& epoch : history.epochs) skew_bound_ = std::max(skew_bound_, epoch.timing.skew_bound);
   const auto read = [&](size_t epoch) { return load_epoch(ledger(), history.epochs[epoch]); };
   writer_.emplace(path_, run_.inputs().experiment, run_.inputs().description,
                   *earlier::figures_of(model_of(run_.inputs(), history), {history.epochs.size(), read}));
@@ -163,16 +165,15 @@ void DerivedResults::start_afresh(const History& history) {
 }
 
 bool DerivedResults::catch_up() {
-  if (backlog_.empty() || !writer_) return false;
+  if (backlog_ == 0 || !writer_) return false;
   try {
-    const Manifest manifest = backlog_.front();
-    backlog_.pop_front();
+    const Manifest manifest = history_.epochs[history_.epochs.size() - backlog_--];
     write(manifest, load_epoch(ledger(), manifest));
   } catch (const std::exception&) {
-    backlog_.clear();
+    backlog_ = 0;
     throw;
   }
-  return !backlog_.empty();
+  return backlog_ > 0;
 }
 
 void DerivedResults::write(const Manifest& manifest, const Segment& epoch) {
@@ -181,7 +182,7 @@ void DerivedResults::write(const Manifest& manifest, const Segment& epoch) {
   } catch (const Error&) {  // Other damage waits for the end, so that it costs one rewrite at most.
     if (!mend()) throw;
   }
-  if (!backlog_.empty() || manifest.ending) return;
+  if (backlog_ > 0 || manifest.ending) return;
   publish_summary(state_);
   const std::optional<std::string> warning = has_told_of_polling_ ? std::nullopt : writer_->polling_warning();
   if (warning) notify_(*warning);
@@ -212,11 +213,11 @@ bool DerivedResults::mend() {
     if (!history || history->epochs.size() < history_.epochs.size()) {
       throw Error("{} and {}/ were both damaged during the run", (path_ / *damaged).string(), kLedgerFolder);
     }
-    history->epochs.resize(history_.epochs.size());  // later ones are yet to be published
+    history->epochs.keep_first(history_.epochs.size());  // later ones are yet to be published
     try {
       start_afresh(*history);
-      for (const Manifest& manifest : std::exchange(backlog_, {}))
-        add_epoch(manifest, load_epoch(ledger(), manifest));
+      backlog_ = 0;
+      for (const Manifest& manifest : history_.epochs) add_epoch(manifest, load_epoch(ledger(), manifest));
     } catch (const std::exception&) {
       if (!writer_ || !writer_->find_damaged(false)) throw;
     }
@@ -246,10 +247,11 @@ void DerivedResults::publish(const Manifest& manifest, std::span<const Bytes> se
   if (!writer_) throw Error("the results could not be started");
   folder_.check_in_place();
   history_.epochs.push_back(manifest);
+  skew_bound_ = std::max(skew_bound_, manifest.timing.skew_bound);
   remove_old_crash(history_);
   identity_is_stale_ |= !manifest.pins.empty() || manifest.ending;
-  if (backlog_.empty()) return write(manifest, merge_packed(segments));
-  backlog_.push_back(manifest);
+  if (backlog_ == 0) return write(manifest, merge_packed(segments));
+  ++backlog_;
 }
 
 void DerivedResults::record_crash(const supervisor::HostFailure& failure, const Segment& epoch,
@@ -308,11 +310,11 @@ void DerivedResults::finish_with_fewer_epochs() {
   for (size_t epochs = epochs_written_, step = 1;;
        epochs -= std::min(epochs, std::exchange(step, 2 * step))) {
     folder_.check_in_place();
-    history.epochs.resize(epochs);
+    history.epochs.keep_first(epochs);
     try {
       start_afresh(history);
-      for (const Manifest& manifest : std::exchange(backlog_, {}))
-        add_epoch(manifest, load_epoch(ledger(), manifest));
+      backlog_ = 0;
+      for (const Manifest& manifest : history_.epochs) add_epoch(manifest, load_epoch(ledger(), manifest));
       return writer_->finish(RunState::Status::kAborted);
     } catch (const std::exception&) {
       if (epochs == 0) throw;
@@ -324,7 +326,7 @@ void DerivedResults::finish_with_fewer_epochs() {
 // Not even the closing tables of an empty run fit, so the summary must not speak of any epoch.
 void DerivedResults::withdraw_results() try {
   History none = history_;
-  none.epochs.clear();
+  none.epochs = {};
   start_afresh(none);
   publish_summary({});
 } catch (const std::exception& error) {

@@ -4,8 +4,6 @@
 // Its calls block. They are made in JobQueue::kResults, except for tidy_ledger().
 #pragma once
 
-#include <deque>
-
 #include "cluster/protocol/run_services.hpp"
 #include "cluster/run/run_contents.hpp"
 #include "results/file_asks.hpp"
@@ -79,8 +77,9 @@ class DerivedResults final : public ResultSink {
   std::optional<Identity> last_identity_;  // since the writer began
   bool identity_is_stale_ = true;
   size_t epochs_written_ = 0;
-  std::deque<Manifest> backlog_;  // committed, and yet to be written
-  RunState state_;                // as last published
+  size_t backlog_ = 0;     // so many of the last epochs are yet to be written
+  Duration skew_bound_{};  // the widest of all
+  RunState state_;         // as last published
 };
 
 }  // namespace slowlight

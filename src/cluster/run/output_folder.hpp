@@ -60,7 +60,7 @@ class OutputFolder {
 
   Path path_;
   RoomWait room_{path_};
-  std::optional<LocalDisk> ledger_;
+  std::optional<EpochDisk> ledger_;
   std::optional<LocalDisk> copies_;
   std::optional<FolderMark> mark_;
   std::atomic<bool> is_locked_ = false;

@@ -18,7 +18,7 @@ std::string show_virtual(VirtualTime time) {
 }
 
 // Wall seconds per virtual second.
-double recent_dilation(const std::vector<Manifest>& epochs) {
+double recent_dilation(const Epochs& epochs) {
   const size_t first = epochs.size() - std::min(epochs.size(), kRecentEpochs);
   double wall_s = 0;
   for (size_t epoch = first; epoch < epochs.size(); ++epoch) wall_s += epochs[epoch].timing.wall_s;

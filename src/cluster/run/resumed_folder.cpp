@@ -38,7 +38,7 @@ std::function<bool(const History&)> recognizer(const Path& folder) {
 
 // What cannot be looked into is not known to hold it.
 bool holds_run(RunId run, const std::string& folder) try {
-  LocalDisk ledger(Path(folder) / kLedgerFolder);
+  EpochDisk ledger(Path(folder) / kLedgerFolder);
   const auto record = load_run(ledger);
   return record && record->id == run;
 } catch (const Error&) {

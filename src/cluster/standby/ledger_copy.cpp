@@ -62,6 +62,7 @@ bool proves_itself(const std::string& name, ByteView bytes) {
 }  // namespace
 
 void LedgerSender::add_missing() {
+  has_looked_ = true;
   for (const auto& [name, sum] : theirs_) {
     if (sum == note::Holds::kProven || checksum(ledger_.read_or_none(name)) == sum) {
       given_.insert(name);
@@ -79,6 +80,8 @@ void LedgerSender::add_missing() {
 }
 
 void LedgerSender::add_epoch(const Manifest& manifest, Bytes segments) {
+  if (std::exchange(has_looked_, false))
+    std::erase_if(given_, [](const std::string& name) { return !name.starts_with(kBlobFolder); });
   for (const BlobId blob : blobs_of(manifest.pins)) {
     if (given_.insert(blob_file(blob)).second) queue_.push_back({blob_file(blob)});
   }

@@ -16,7 +16,7 @@ class LedgerSender {
 
   // Queues all that the other lacks. No commit may be under way.
   void add_missing();
-  // Queues an epoch that is yet to be committed here.
+  // Queues an epoch that is yet to be committed here. No add_missing() follows.
   void add_epoch(const Manifest& manifest, Bytes segments);
 
   bool has_more() const { return !queue_.empty(); }
@@ -32,7 +32,8 @@ class LedgerSender {
   ReadableDisk& ledger_;
   std::map<std::string, uint64_t> theirs_;  // until they have been compared
   bool is_complete_;
-  std::set<std::string> given_;  // that it had, or that were queued
+  bool has_looked_ = false;      // since the last epoch
+  std::set<std::string> given_;  // that it had, or that were queued; once epochs are added, only stored files
   std::vector<std::string> set_aside_;
   std::deque<File> queue_;
 };

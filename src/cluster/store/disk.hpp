@@ -71,6 +71,8 @@ class Disk : public ReadableDisk {
   // An empty file that only its owner may read, if the disk has modes.
   virtual void make_closed_file(const std::string& name) { append(name, ""); }
 
+  virtual bool is_closed(const std::string& /*name*/) { return false; }
+
   // Makes a file's bytes durable, or the names in a folder.
   virtual void sync(const std::string& name) = 0;
 

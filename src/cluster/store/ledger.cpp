@@ -316,7 +316,7 @@ void require_stored(ReadableDisk& ledger, const Pins& pins) {
 std::optional<History> load_history(ReadableDisk& ledger) {
   auto history = survey_history(ledger);
   if (history && !history->unproven.empty())
-    history->epochs.resize(*std::exchange(history->unproven, {}).begin());
+    history->epochs.keep_first(*std::exchange(history->unproven, {}).begin());
   return history;
 }
 

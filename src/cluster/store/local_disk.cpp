@@ -135,6 +135,11 @@ void LocalDisk::append_in_haste(const std::string& name, ByteView bytes) { write
 
 void LocalDisk::make_closed_file(const std::string& name) { LocalDisk(path_, 0, 0600).append(name, ""); }
 
+bool LocalDisk::is_closed(const std::string& name) {
+  const auto status = status_of(name);
+  return status && (status->st_mode & (S_IRGRP | S_IROTH)) == 0;
+}
+
 void LocalDisk::write(const std::string& name, ByteView bytes, bool keeps_pace) {
   Call call(*this);
   if (spared_bytes_ > 0) check_room(name, bytes.size());
@@ -204,9 +209,9 @@ void LocalDisk::remove(const std::string& name) {
   Call call(*this);
   if (unlinkat(root_.get(), name.c_str(), 0) == 0 || errno == ENOENT) return;
   if (errno != EISDIR) fail("remove", name);
-  const std::vector<std::string> entries = list(name);
+  const std::vector<std::string> entries = LocalDisk::list(name);
   const auto remove_entry = [&](size_t index) {
-    remove(fmt::format("{}/{}", name, entries[index]));
+    LocalDisk::remove(fmt::format("{}/{}", name, entries[index]));
     call.note_progress();
   };
   side_by_side(entries.size(), remove_entry, 1 + std::min(entries.size() / kFilesPerRemover, kRemoversMax));

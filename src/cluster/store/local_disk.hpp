@@ -9,11 +9,11 @@
 #include <set>
 
 #include "base/file.hpp"
-#include "cluster/store/disk.hpp"
+#include "cluster/store/joined_files.hpp"
 
 namespace slowlight {
 
-class LocalDisk final : public Disk {
+class LocalDisk : public Disk {
  public:
   // The folder exists. Writes fail where they would leave less than `spared_bytes` free for others.
   // New files get `mode`, less the umask. New folders hold a run's state, and are their owner's alone.
@@ -24,6 +24,7 @@ class LocalDisk final : public Disk {
   void make_folder(const std::string& name) override;
   void append(const std::string& name, ByteView bytes) override;
   void make_closed_file(const std::string& name) override;
+  bool is_closed(const std::string& name) override;
   void append_in_haste(const std::string& name, ByteView bytes) override;
   void sync(const std::string& name) override;
   bool rename(const std::string& from, const std::string& to) override;
@@ -77,5 +78,8 @@ class LocalDisk final : public Disk {
   uint64_t calls_begun_ = 0;
   std::set<uint64_t> calls_under_way_;
 };
+
+// For a ledger, or a worker's state folder.
+using EpochDisk = Joining<LocalDisk>;
 
 }  // namespace slowlight

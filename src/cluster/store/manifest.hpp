@@ -6,6 +6,7 @@
 #pragma once
 
 #include <compare>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -138,10 +139,61 @@ struct ManifestCopy {
   void serialize(auto& archive) { archive(manifest, manifest.stands_for, model); }
 };
 
+// A run's manifests. All but the last few lie compressed, in blocks that its copies share, since a run of
+// days has hundreds of thousands, and a checkpoint's names every element.
+class Epochs {
+  using Block = std::shared_ptr<const std::vector<Manifest>>;
+
+ public:
+  // What it refers to lasts until it moves on.
+  class Iterator {
+   public:
+    using value_type = Manifest;
+    using difference_type = ptrdiff_t;
+
+    Iterator() = default;
+    Iterator(const Epochs* epochs, size_t at) : epochs_(epochs), at_(at) {}
+    const Manifest& operator*() const { return epochs_->find(at_, block_); }
+    Iterator& operator++() { return ++at_, *this; }
+    void operator++(int) { ++at_; }
+    bool operator==(const Iterator& other) const { return at_ == other.at_; }
+
+   private:
+    const Epochs* epochs_ = nullptr;
+    size_t at_ = 0;
+    mutable Block block_;
+  };
+
+  Epochs() = default;
+  Epochs(std::initializer_list<Manifest> manifests) : last_(manifests) {}
+
+  size_t size() const { return packed_.size() * kPerBlock + last_.size(); }
+  bool empty() const { return last_.empty(); }
+  Iterator begin() const { return {this, 0}; }
+  Iterator end() const { return {this, size()}; }
+  const Manifest operator[](size_t epoch) const { return *Iterator(this, epoch); }
+  const Manifest& back() const { return last_.back(); }
+  Manifest& back() { return last_.back(); }
+
+  Manifest& emplace_back(Manifest manifest);
+  void push_back(Manifest manifest) { emplace_back(std::move(manifest)); }
+  void replace(const Manifest& manifest);  // of its epoch
+  void keep_first(size_t count);
+
+ private:
+  static constexpr size_t kPerBlock = 128;
+
+  // `block` keeps it, if it was packed.
+  const Manifest& find(size_t epoch, Block& block) const;
+
+  std::vector<std::shared_ptr<const Bytes>> packed_;
+  std::vector<Manifest> last_;  // empty only if there are none
+};
+
 // A run, as far as it is committed.
 struct History {
   RunRecord run;
-  std::vector<Manifest> epochs;
+  Epochs epochs;
   uint32_t incarnations = 0;  // the highest number used, whether or not it committed anything
   uint32_t model = 0;         // that ran all its epochs again; 0 if none has
 

@@ -284,7 +284,7 @@ class WorkerProcess final : private Membership {
   transport::Token token_;
   Siblings siblings_;
   Path state_;
-  LocalDisk disk_;
+  EpochDisk disk_;
   ThriftyDisk thrifty_disk_{disk_};
   ClockFile clock_;
   PartitionInputs inputs_{state_};
