@@ -66,6 +66,7 @@ struct Resumer::Round {
   std::string objection;
   Findings findings;
   std::optional<History> history;  // to begin from
+  bool trusts_folder = false;
 };
 
 Resumer::Resumer(RunPolicy policy, WorkerPool& pool, WorkerDisks& disks, Executor& executor, Folder& folder,
@@ -101,8 +102,9 @@ bool Resumer::has_news() const {
 bool Resumer::is_settled() const { return stage_ == Stage::kWatching && !round_ && !has_news(); }
 
 bool Resumer::may_start() const {
-  return stage_ == Stage::kWatching && (is_settled() || (round_ && since_round_ > policy_.failure_timeout) ||
-                                        (!has_news() && !failed_.empty()));
+  return stage_ == Stage::kWatching &&
+         (trusted_epochs_ || is_settled() || (round_ && since_round_ > policy_.failure_timeout) ||
+          (!has_news() && !failed_.empty()));
 }
 
 void Resumer::tick(WallDuration elapsed) {
@@ -117,7 +119,10 @@ void Resumer::tick(WallDuration elapsed) {
   std::erase_if(answered_, [this](WorkerId worker) { return !pool_.has(worker); });
   std::erase_if(failed_, [this](WorkerId worker) { return !pool_.has(worker); });
   const bool is_due = has_news() || (!failed_.empty() && since_round_ > policy_.failure_timeout);
-  if (stage_ == Stage::kWatching && is_due) look();
+  if (trusted_epochs_ && stage_ == Stage::kWatching &&
+      (running_->epochs.size() > *trusted_epochs_ || since_round_ > policy_.failure_timeout))
+    trusted_epochs_.reset();
+  if (stage_ == Stage::kWatching && is_due && !trusted_epochs_) look();
   if (stage_ == Stage::kHalting && listener_.halt()) {
     stage_ = Stage::kWaiting;
     waited_ = {};
@@ -173,6 +178,7 @@ void Resumer::take(bool with_workers) {
   const auto round = begin_round(with_workers);
   const Latecomers latecomers = listener_.latecomers();
   round->may_wait = !with_workers || (waited_ < policy_.join_timeout && latecomers != Latecomers::kNone);
+  round->trusts_folder = !with_workers && listener_.takes_over();
   auto work = [this, round, awaits_listed = round->may_wait && latecomers == Latecomers::kExpected] {
     Disk& ledger = folder_.ledger_in_place();
     auto run = load_run(ledger);
@@ -183,7 +189,9 @@ void Resumer::take(bool with_workers) {
         !objection.empty())
       throw InputError("{}", objection);
     const History own = survey_history(ledger, std::move(*run));
-    round->findings = import_history(round->holders, ledger, own, is_lost, round->may_wait);
+    round->trusts_folder &= !is_lost && own.unproven.empty() && !own.is_complete();
+    if (!round->trusts_folder)
+      round->findings = import_history(round->holders, ledger, own, is_lost, round->may_wait);
     if (!round->findings.conflict.empty() || (round->may_wait && !round->findings.missing.empty())) return;
     History history = round->findings.can_gain ? survey_history(ledger, own.run) : own;
     folder_.open(history, round->disks, round->may_wait);
@@ -208,6 +216,7 @@ void Resumer::on_taken(Round& round, const JobResult& result) {
   if (!round.findings.conflict.empty()) return fail({Status::kFailed, round.findings.conflict, true});
   if (round.history) {
     stage_ = Stage::kWatching;
+    if (round.trusts_folder) trusted_epochs_ = round.history->epochs.size();
     running_ = &listener_.begin(std::move(*round.history));
   }
   for (const std::string& note : round.findings.notes) tell_once(note);

@@ -6,6 +6,9 @@
 // and the choice stays open: if a latecomer has more, the coordinator is halted, and another begins from
 // that. What the run has passed by then is compared with it. A disk that fails is left out, and asked again
 // later.
+//
+// A standby that takes over has had every commit. If its folder is sound, the workers are asked only once the
+// run has gone on, since that takes time in proportion to the history.
 #pragma once
 
 #include <atomic>
@@ -106,7 +109,8 @@ class Resumer final : private DiskReader {
   Listener& listener_;
 
   Stage stage_ = Stage::kWaiting;
-  const History* running_ = nullptr;  // in kWatching
+  const History* running_ = nullptr;      // in kWatching
+  std::optional<size_t> trusted_epochs_;  // a standby's, until there are more
   bool has_looked_ = false;
   bool has_halted_ = false;  // a coordinator
   std::shared_ptr<Round> round_;

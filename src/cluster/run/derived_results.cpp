@@ -47,9 +47,9 @@ DerivedResults::DerivedResults(OutputFolder& folder, const RunContents& run, Not
     spare_descriptors_.emplace_back(eventfd(0, EFD_CLOEXEC));
 }
 
-History DerivedResults::tidy_ledger() {
+History DerivedResults::tidy_ledger(std::optional<History> known) {
   folder_.check_in_place();
-  auto history = load_manifests(ledger());
+  auto history = known ? std::move(known) : load_manifests(ledger());
   if (!history || history->run.id != run_.id())
     throw Error("{}/{} was damaged during the run", path_.string(), kLedgerFolder);
   // A run that was rebuilt from the workers' copies may since have read other files than the one whose

@@ -18,7 +18,8 @@ class DerivedResults final : public ResultSink {
 
   // Returns what is committed, and removes what a crash left. It may be called beside the others, but not
   // beside a commit.
-  History tidy_ledger();
+  // It reads the history, unless that is `known`.
+  History tidy_ledger(std::optional<History> known = {});
   // Starts the files afresh from that, once. They then lag behind the commits, which need not wait for them.
   // Until then the folder's results are left alone.
   void derive(const History& history, uint32_t recoveries);

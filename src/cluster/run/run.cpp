@@ -120,8 +120,10 @@ void Run::make_coordinator(Coordinator::Settings settings, History history, cons
 void Run::begin_results() {
   backlog_ = Work::kUnderWay;
   auto history = std::make_shared<History>();
+  std::optional<History> known;  // so that a takeover's first commit need not wait for a second reading
+  if (job_.takes_over && coordinator_->history().unproven.empty()) known = coordinator_->history();
   executor_.run(
-      JobQueue::kCommit, [this, history] { *history = results_.tidy_ledger(); },
+      JobQueue::kCommit, [this, history, known] { *history = results_.tidy_ledger(known); },
       [this, history](const JobResult& result) {
         write_results([this, history, error = result.error,
                        recoveries = coordinator_ ? coordinator_->recoveries() : 0] {

@@ -73,6 +73,7 @@ class HistoryImport {
   size_t fork_of(const Chain& chain) const {
     const size_t common = std::min(chain.size(), history_.epochs.size());
     for (size_t epoch = 0; epoch < common; ++epoch) {
+      if (chain[epoch] && chain[epoch]->is_own) continue;
       const Manifest& own = history_.epochs[epoch];
       if (!own.is_stand_in() && (!chain[epoch] || chain[epoch]->manifest.identity() != own.identity()))
         return epoch;

@@ -20,8 +20,6 @@ constexpr uint64_t kJoinedBytesMax = 4 << 20;
 // Two threads may each be reading manifests and segments.
 constexpr size_t kShelvesMax = 4;
 
-using Index = std::vector<std::pair<std::string, uint64_t>>;
-
 std::string without_slash(const std::string& folder) {
   return folder.substr(0, folder.size() - !folder.empty());
 }
@@ -48,15 +46,11 @@ std::string JoinedFiles::prefix_of(const Member& member) const {
 }
 
 // Empty if it is damaged, or closed to this user.
-std::vector<std::pair<std::string, JoinedFiles::Place>> JoinedFiles::index_of(const std::string& joined) try {
+JoinedFiles::Index JoinedFiles::index_of(const std::string& joined) try {
   const Bytes head = disk_.read_or_none(joined, 0, sizeof(uint64_t));
   const uint64_t length = std::min(decode<uint64_t>(head), kJoinedBytesMax);
-  std::vector<std::pair<std::string, Place>> places;
-  uint64_t offset = head.size() + length;
-  for (auto& [name, bytes] :
-       decode<Index>(unseal(disk_.read_or_none(joined, head.size(), length)).value_or("")))
-    places.emplace_back(std::move(name), Place{joined, std::exchange(offset, offset + bytes), bytes});
-  return places;
+  return {decode<Lengths>(unseal(disk_.read_or_none(joined, head.size(), length)).value_or("")),
+          head.size() + length};
 } catch (const DecodeError&) {
   return {};
 } catch (const Error&) {
@@ -87,8 +81,10 @@ JoinedFiles::Shelf& JoinedFiles::shelf_of(const Member& member) {
   const std::vector<std::string>& all = joined_[member.folder];
   for (auto joined = std::ranges::lower_bound(all, prefix);
        joined != all.end() && joined->starts_with(prefix); ++joined) {
-    for (auto& [name, place] : index_of(*joined))
-      shelf.places.emplace(member.folder + name, std::move(place));
+    auto [files, offset] = index_of(*joined);
+    for (const auto& [name, bytes] : files)
+      shelf.places.emplace(member.folder + name,
+                           Place{*joined, std::exchange(offset, offset + bytes), bytes});
   }
   if (shelves_.size() == kShelvesMax) shelves_.pop_back();
   return shelves_.emplace_front(std::move(shelf));
@@ -135,15 +131,21 @@ std::vector<std::string> JoinedFiles::list_all(const std::string& folder) {
   const std::vector<std::string> all = joined_[path];
   lock.unlock();
   if (all.empty()) return names;
-  for (const std::string& joined : all) {
-    for (auto& [name, place] : index_of(joined)) names.push_back(std::move(name));
+  // Only the files of one shelf can hold the same name.
+  const std::unordered_set<std::string> singles(names.begin(), names.end());
+  const auto shelf = [](std::string_view joined) { return joined.substr(0, joined.rfind('-')); };
+  for (size_t next = 0; next < all.size();) {
+    const size_t first = next, start = names.size();
+    for (; next < all.size() && shelf(all[next]) == shelf(all[first]); ++next) {
+      for (auto& [name, bytes] : index_of(all[next]).files) {
+        if (!singles.contains(name)) names.push_back(std::move(name));
+      }
+    }
+    if (next == first + 1) continue;
+    std::sort(names.begin() + start, names.end());
+    names.erase(std::unique(names.begin() + start, names.end()), names.end());
   }
-  std::unordered_set<std::string_view> seen(names.size());
-  std::vector<std::string> once;
-  for (const std::string& name : names) {
-    if (seen.insert(name).second) once.push_back(name);
-  }
-  return once;
+  return names;
 }
 
 bool JoinedFiles::is_joined(const std::string& name) {
@@ -153,7 +155,7 @@ bool JoinedFiles::is_joined(const std::string& name) {
 
 void JoinedFiles::store(const std::string& prefix, const Files& files, bool is_closed) {
   if (files.empty()) return;
-  Index index;
+  Lengths index;
   Bytes contents;
   for (const auto& [name, bytes] : files) {
     index.emplace_back(name, bytes.size());
@@ -180,9 +182,10 @@ void JoinedFiles::take_out(const std::string& name) {
   }
   for (const std::string& joined : holders) {
     Files others;
-    for (const auto& [other, place] : index_of(joined)) {
-      Bytes bytes = disk_.read_or_none(joined, place.offset, place.bytes);
-      if (member->folder + other != name && bytes.size() == place.bytes)
+    auto [files, offset] = index_of(joined);
+    for (const auto& [other, length] : files) {
+      Bytes bytes = disk_.read_or_none(joined, std::exchange(offset, offset + length), length);
+      if (member->folder + other != name && bytes.size() == length)
         others.emplace_back(other, std::move(bytes));
     }
     store(prefix_of(*member), others, joined.ends_with(kClosedSuffix));

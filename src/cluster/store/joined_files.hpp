@@ -58,6 +58,11 @@ class JoinedFiles {
     std::multimap<std::string, Place> places;
     std::pair<std::string, Bytes> last_read;  // since the files are mostly read in turn
   };
+  using Lengths = std::vector<std::pair<std::string, uint64_t>>;
+  struct Index {
+    Lengths files;
+    uint64_t start = 0;  // of the first
+  };
   using Files = std::vector<std::pair<std::string, Bytes>>;
 
   // The disk as it really is.
@@ -67,7 +72,7 @@ class JoinedFiles {
 
   static std::optional<Member> member_named(const std::string& name);
   std::string prefix_of(const Member& member) const;
-  std::vector<std::pair<std::string, Place>> index_of(const std::string& joined);
+  Index index_of(const std::string& joined);
   // Returns the names of its other files.
   std::vector<std::string> look_at(const std::string& folder);
   Shelf& shelf_of(const Member& member);  // under the lock

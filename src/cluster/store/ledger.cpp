@@ -35,9 +35,9 @@ struct Spare {
 };
 
 // The numbers that begin these files' names, with the names.
-std::map<uint32_t, std::string> numbered(ReadableDisk& ledger, std::string_view suffix) {
+std::map<uint32_t, std::string> numbered(std::span<const std::string> names, std::string_view suffix) {
   std::map<uint32_t, std::string> files;
-  for (const std::string& name : ledger.list("")) {
+  for (const std::string& name : names) {
     if (name.ends_with(suffix)) files[std::strtoul(name.c_str(), nullptr, 10)] = name;
   }
   return files;
@@ -51,13 +51,14 @@ struct Candidate {
 
 // Every readable manifest of each epoch, with its latest replacement first. Returns the number of the latest
 // record of replacements that is damaged, which puts all before it in doubt.
-std::optional<uint32_t> read_candidates(ReadableDisk& ledger, History& history,
+std::optional<uint32_t> read_candidates(ReadableDisk& ledger, std::span<const std::string> names,
+                                        History& history,
                                         std::map<EpochNumber, std::vector<Candidate>>& candidates) {
-  for (const auto& [epoch, name] : numbered(ledger, ".manifest")) {
+  for (const auto& [epoch, name] : numbered(names, ".manifest")) {
     if (auto manifest = load_manifest(ledger, epoch)) candidates[epoch].push_back({std::move(*manifest)});
   }
   std::optional<uint32_t> damaged;
-  for (const auto& [number, name] : numbered(ledger, kReplacedSuffix)) {
+  for (const auto& [number, name] : numbered(names, kReplacedSuffix)) {
     history.incarnations = std::max(history.incarnations, number);
     auto record = load_record<ReplacedRecord>(ledger, name);
     if (!record) {
@@ -83,7 +84,7 @@ bool may_follow_gap(ReadableDisk& ledger, const History& history, const Manifest
   const auto nonce = [](const Manifest& manifest) { return manifest.incarnation.nonce; };
   if (std::ranges::count(history.epochs, nonce(next), nonce) > 0) return true;
   const std::string suffix = fmt::format("-{:08x}.segments", nonce(next));
-  const auto passed = numbered(ledger, suffix);
+  const auto passed = numbered(ledger.list(""), suffix);
   return passed.empty() || passed.begin()->first >= history.epochs.size() ||
          history.epochs[passed.begin()->first].is_stand_in();
 }
@@ -242,7 +243,7 @@ void store_replacements(Disk& ledger, uint32_t number, std::span<const Manifest>
 
 void commit_replacements(Disk& ledger, uint32_t incarnation, std::span<const Manifest> replacements) {
   store_replacements(ledger, incarnation, replacements, kModel);
-  for (const auto& [number, name] : numbered(ledger, kReplacedSuffix)) {
+  for (const auto& [number, name] : numbered(ledger.list(""), kReplacedSuffix)) {
     if (!load_record<ReplacedRecord>(ledger, name)) ledger.remove(name);
   }
   ledger.sync("");
@@ -251,7 +252,8 @@ void commit_replacements(Disk& ledger, uint32_t incarnation, std::span<const Man
 History load_manifests(ReadableDisk& ledger, RunRecord run) {
   History history{.run = std::move(run)};
   std::map<EpochNumber, std::vector<Candidate>> candidates;
-  const auto damaged_record = read_candidates(ledger, history, candidates);
+  const std::vector<std::string> names = ledger.list("");
+  const auto damaged_record = read_candidates(ledger, names, history, candidates);
   std::set<uint64_t> strays;  // by identity
   uint32_t latest_record = 0;
   for (auto& [epoch, rivals] : candidates) {
@@ -273,9 +275,10 @@ History load_manifests(ReadableDisk& ledger, RunRecord run) {
       history.model = *next->model;
     }
     history.incarnations = std::max(history.incarnations, next->manifest.incarnation.number);
-    strays.erase(history.epochs.emplace_back(std::move(next->manifest)).identity());
+    history.epochs.push_back(std::move(next->manifest));
+    if (!strays.empty()) strays.erase(history.head());
   }
-  if (const auto used = numbered(ledger, ".incarnation"); !used.empty())
+  if (const auto used = numbered(names, ".incarnation"); !used.empty())
     history.incarnations = std::max(history.incarnations, used.rbegin()->first);
   return history;
 }
@@ -338,11 +341,12 @@ std::optional<Manifest> load_manifest(ReadableDisk& ledger, EpochNumber epoch) {
 }
 
 std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger, VirtualTime known) {
-  if (!numbered(ledger, kReplacedSuffix).empty()) {
+  const std::vector<std::string> all = ledger.list("");
+  if (!numbered(all, kReplacedSuffix).empty()) {
     const auto history = load_manifests(ledger);
     return history && !history->epochs.empty() ? std::optional(history->epochs.back()) : std::nullopt;
   }
-  const auto names = numbered(ledger, ".manifest");
+  const auto names = numbered(all, ".manifest");
   std::optional<Manifest> newest;
   std::optional<Manifest> later;
   for (auto name = names.rbegin(); name != names.rend() && (!later || later->end > known); ++name) {
@@ -357,7 +361,7 @@ std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger, VirtualTime k
 
 void remove_strays(Disk& ledger, const History& history) {
   std::set<std::string> committed;
-  for (const Manifest& manifest : history.epochs) {
+  for (const Manifest& manifest : history.is_complete() ? history.epochs : Epochs()) {
     committed.insert(segments_file(manifest));
     if (manifest.stands_for == 0) continue;
     if (const auto original = load_manifest(ledger, manifest.epoch))
