@@ -1,12 +1,14 @@
 """A run with default options keeps going on machines that keep failing."""
 import re
+import shutil
 import signal
 import time
 
 import pytest
 
 from harness import PATIENCE_S, fat_tree, flow_experiment
-from machines import MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, kill, loaded, while_alive
+from machines import (MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, kill, loaded, status,
+                      while_alive)
 
 pytest_plugins = ["machines"]
 
@@ -79,5 +81,35 @@ def test_copies_follow_the_spares_that_come_and_go(lab, expected):
     machines.crash(2)
     while_alive(output, lambda: events(output).count("has 3 copies") == 2)
     machines.crash(0, 1)
+    assert_whole(output, expected)
+    assert "time zero" not in events(output)
+
+
+def test_the_run_goes_on_without_a_silent_worker_which_wakes_as_a_spare(lab, expected):
+    """The timeout is far enough for it never to count as failed."""
+    machines = Machines(lab)
+    output = machines.start(loaded(), 2, "--failure-timeout", "25s")
+    await_progress(output, MS)
+    spare, sleeper = machines.add("spare"), machines.workers[1]
+    while_alive(output, lambda: status(output)["spares"] == 1)
+    sleeper.send_signal(signal.SIGSTOP)
+    assert spare.pid in await_progress(output, 0, recoveries=1)
+    sleeper.send_signal(signal.SIGCONT)
+    machines.crash(0)
+    assert sleeper.pid in await_progress(output, 0, recoveries=2)
+    assert_whole(output, expected)
+    assert "so the run goes on without it" in events(output) and "it was silent" not in events(output)
+
+
+def test_a_wave_that_takes_most_workers_keeps_the_checkpoint(lab, expected):
+    """Each is lost with its disk as soon as the copies that the last one held have been made again."""
+    machines = Machines(lab)
+    output = machines.start(loaded(), 8)
+    await_progress(output, 2 * MS)
+    for name in range(5):
+        renewals = events(output).count("parts were copied again")
+        machines.crash(name)
+        shutil.rmtree(machines.disk(name))
+        while_alive(output, lambda: events(output).count("parts were copied again") > renewals)
     assert_whole(output, expected)
     assert "time zero" not in events(output)

@@ -1,0 +1,35 @@
+"""Old epochs' files are joined, and all that reads or mends them still does."""
+import signal
+
+from harness import PATIENCE_S, slowlight
+from machines import WITH_TOKEN, Machines, assert_whole, events, loaded, while_alive
+
+pytest_plugins = ["machines"]
+
+
+def test_joined_epochs_are_verified_and_mended_from_the_workers(lab, expected):
+    machines = Machines(lab)
+    for name in range(2):
+        machines.add(name)
+    options = "--listen", machines.address, "--workers", 2, "--epoch", "1ms"
+    output = lab.start(loaded(), *options, env=WITH_TOKEN)
+    ledger = output.path / "committed"
+    while_alive(output, lambda: (ledger / "001100.manifest").exists())
+    output.process.send_signal(signal.SIGINT)
+    assert output.process.wait(PATIENCE_S) == 1
+    committed = output.table("epochs.csv")
+    assert not list(ledger.glob("0000*.manifest")) and not list(machines.disk(0).glob("run-*/segments/0000*-0"))
+    slowlight("verify", output.path)
+
+    joined, = ledger.glob("000000-segments-*.joined")
+    joined.write_bytes(joined.read_bytes()[:-2000] + bytes(10))
+    assert "is missing or damaged" in slowlight("verify", output.path, status=1).stdout
+    next(ledger.glob("000000-manifest-*.joined")).unlink()
+    (ledger / "spare-manifests").unlink()
+    for name in range(2):
+        machines.workers[name].wait(PATIENCE_S)
+        machines.add(name)
+    machines.resume(output, 2)
+    assert_whole(output, expected)
+    assert output.table("epochs.csv")[:len(committed)] == committed
+    assert "mended 500 epochs" in events(output) and "time zero" not in events(output)
