@@ -18,7 +18,8 @@ def test_joined_epochs_are_verified_and_mended_from_the_workers(lab, expected):
     output.process.send_signal(signal.SIGINT)
     assert output.process.wait(PATIENCE_S) == 1
     committed = output.table("epochs.csv")
-    assert not list(ledger.glob("0000*.manifest")) and not list(machines.disk(0).glob("run-*/segments/0000*-0"))
+    assert not list(ledger.glob("0000*.manifest"))
+    assert not list(machines.disk(0).glob("run-*/segments/0000*-0"))
     slowlight("verify", output.path)
 
     joined, = ledger.glob("000000-segments-*.joined")
