@@ -18,3 +18,8 @@ statically, and loads none.
 
 An extended poll takes one completion at a time. Taking a batch ahead would hide completions from `ibv_poll_cq` and from events. So that a batch is no dearer than it is by the plain call, each answer says how
 many are left, and a poll that goes on costs only what posting does.
+
+## Unreliable connections
+
+A transport sees one as it sees RoCE's responses: each packet counts as acknowledged when it leaves. So DCQCN paces it with no change, and its other replies are not sent. Running it past the transport, as datagrams do,
+would have been shorter, but real NICs do slow such connections. The transports with headers of their own have nothing to go by without acknowledgements, and there it does run past them.

@@ -97,6 +97,8 @@ enum class Kind : uint8_t {
 
   kQueryPair,
   kPacketNumbers,
+  kQueryPort,
+  kPortCounted,
   kSealed,
 };
 
@@ -157,7 +159,9 @@ struct PairSettings {
   uint8_t retries;            // 0 to 7
   uint8_t not_ready_retries;  // 7 is for ever
   uint8_t not_ready_timer;    // InfiniBand's code
-  uint32_t reads_max;         // that it may have under way; 0 counts as 1
+  uint16_t reads_max;         // that it may have under way; 0 counts as 1
+  bool is_unreliable;         // a connection whose packets are neither acknowledged nor repeated
+  uint8_t unused;
 };
 
 // Creates a pair or changes it, with all its settings each time. One that has failed stays so until a reset.
@@ -177,6 +181,11 @@ struct DestroyPair : Record {
 struct QueryPair : Record {
   static constexpr Kind kKind = Kind::kQueryPair;
   uint32_t pair;
+};
+
+// PortCounted answers it.
+struct QueryPort : Record {
+  static constexpr Kind kKind = Kind::kQueryPort;
 };
 
 // Creates a shared receive queue, or arms it again.
@@ -320,6 +329,19 @@ struct PacketNumbers : Record {
   static constexpr Kind kKind = Kind::kPacketNumbers;
   uint32_t pair, epoch;
   uint32_t receive_psn, send_psn;  // only 24 bits count
+};
+
+// Of a NIC's own packets on its cable, and so without those of sockets. Bytes are IP's.
+struct PortCounts {
+  using Plain = void;
+
+  uint64_t sent, sent_bytes, received, received_bytes, marked;
+  uint64_t cnps_sent, cnps_received, out_of_sequence, nacks_received, timeouts, without_receive;
+};
+
+struct PortCounted : Record {
+  static constexpr Kind kKind = Kind::kPortCounted;
+  PortCounts counts;
 };
 
 // Followed by its payload.

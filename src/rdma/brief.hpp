@@ -34,7 +34,8 @@ constexpr uint16_t port(uint64_t word) { return port_for(word >> kPathShift); }
 constexpr uint64_t of(const Header& header, uint16_t port) {
   const auto as = [&](Form form) { return header.pair != 0 ? word(form, header.pair, header.psn, port) : 0; };
   if (header.operation == Operation::kAcknowledge) return header.syndrome == kAccepted ? as(kAck) : 0;
-  if (header.is_first || header.is_last || header.payload_bytes % 4 != 0 || header.payload_bytes < kHeadBytes)
+  if (header.is_first || header.is_last || header.is_unreliable || header.payload_bytes % 4 != 0 ||
+      header.payload_bytes < kHeadBytes)
     return 0;
   if (header.operation == Operation::kWrite) return as(header.wants_ack ? kWriteWantingAck : kWrite);
   return header.operation == Operation::kReadResponse ? as(kResponse) : 0;

@@ -125,6 +125,10 @@ class alignas(64) Nic final : public Services {
   };
 
   bool is_extended() const { return transport_.format().is_extended; }
+  // A transport with headers of its own learns of congestion only from acknowledgements.
+  bool has_no_transport(const Pair& pair) const {
+    return pair.settings.is_datagram || (pair.settings.is_unreliable && is_extended());
+  }
   static bool is_marked(const Arrival& arrival) {
     return (arrival.tos & contract::kEcnMask) == contract::kEcnCongested;
   }
@@ -134,6 +138,10 @@ class alignas(64) Nic final : public Services {
   }
   void count(const Pair& pair, uint64_t contract::TransportCounts::*counter) {
     bus_.counts[index_of(id_)].*counter += host_of(pair.peer) != host_of(id_) || pair.peer.number == kNicsMax;
+  }
+  void count_out_of_order(const Pair& pair) {
+    count(pair, &contract::TransportCounts::out_of_order);
+    ++counts_.out_of_sequence;
   }
   void prefetch(int step, Stream& stream);
   void serialize_all_but_pairs(auto& archive);
@@ -242,8 +250,14 @@ class alignas(64) Nic final : public Services {
   void place_zeros(Pair& pair, const Piece& to);
   bool place(Pair& pair, std::span<const Piece> pieces, uint32_t offset, const Payload& payload);
 
+  // nic_unreliable.cpp
+  [[gnu::noinline]] void send_without_transport(Stream& stream);
+  [[gnu::noinline]] std::optional<DropReason> take_unreliable(Pair& pair, Incoming& packet);
+  std::optional<DropReason> store_unreliable(Pair& pair, const Incoming& packet);
+
   // nic_responding.cpp
   [[gnu::noinline]] Stream& responses_of(Pair& pair);
+  void note_first_packet(Pair& pair);
   bool carry_out(Stream& stream, const Header& header, const Payload& payload);
   [[gnu::noinline]] bool refuse(Pair& pair, uint8_t syndrome, Status of_receive = Status::kFlushed);
   [[gnu::noinline]] bool claim_receive(Pair& pair);
@@ -274,6 +288,7 @@ class alignas(64) Nic final : public Services {
   bool is_next_sure_ = false;  // it is no timer that was put off
   uint32_t connections_ = 0;   // that the transport knows
   uint32_t recent_key_ = 0;    // it is registered, unless it is 0
+  PortCounts counts_{};
   std::optional<Outgoing> inside_;
   VirtualTime inside_until_;
   std::vector<Timer> timers_;      // a heap, earliest first

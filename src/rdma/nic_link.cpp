@@ -118,6 +118,8 @@ void Nic::serve_sockets(uint32_t lane) {
   if (waiting.of_sockets.front().is_stamped) tell_host(PacketStamp{{}, now_, static_cast<uint8_t>(lane)});
   tell_host(PacketLeft{{}, waiting.of_sockets.front().bytes});
   waiting.socket_bytes -= wire_bytes(waiting.of_sockets.front().bytes);
+  --counts_.sent;  // which are not the port's
+  counts_.sent_bytes -= waiting.of_sockets.front().bytes;
   start(lane, waiting.of_sockets.pop());
   if (!waiting.of_sockets.empty()) join_line(lane, kSockets);
   push_back_on_sockets(lane);
@@ -137,6 +139,8 @@ void Nic::put_on_cable(const Outgoing& packet) {
   if (now_ >= sending_.until) [[unlikely]]
     sending_ = bus_.common.sending_rate(id_, now_);
   Departure& sent = bus_.cables->departures.emplace_back();
+  ++counts_.sent;
+  counts_.sent_bytes += packet.bytes;
   sent.start = now_;
   sent.end = free_at_ = now_ + sending_.rate.serialization(packet.bytes);
   sent.sequence = bus_.sequence++;

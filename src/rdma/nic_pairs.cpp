@@ -5,11 +5,12 @@
 namespace slowlight::rdma {
 namespace {
 
-Operation operation_of(Verb verb, bool is_datagram) {
+Operation operation_of(Verb verb, const PairSettings& settings) {
   using enum Operation;
   constexpr Operation kByVerb[] = {kWrite, kWrite, kSend, kSend, kRead, kCompareSwap, kFetchAdd};
   const Operation operation = verb <= Verb::kFetchAdd ? kByVerb[static_cast<int>(verb)] : kNone;
-  return !is_datagram ? operation : operation == kSend ? kDatagram : kNone;
+  if (settings.is_unreliable && wants_response(operation)) return kNone;
+  return !settings.is_datagram ? operation : operation == kSend ? kDatagram : kNone;
 }
 
 }  // namespace
@@ -42,6 +43,9 @@ void Nic::obey(VirtualTime time, Command command) {
       if (const Pair* pair = find_pair(command.as<QueryPair>().pair))
         tell_host(PacketNumbers{
             {}, pair->number, pair->settings.epoch, pair->next_receive_psn(), pair->next_send_psn()});
+      break;
+    case Kind::kQueryPort:
+      tell_host(PortCounted{{}, counts_});
       break;
     case Kind::kSetShared:
       shared_[command.as<SetShared>().shared].limit = command.as<SetShared>().limit;
@@ -92,6 +96,7 @@ void Nic::set_pair(uint32_t number, PairSettings settings) {
   if (old.state == State::kReadyToSend) pair.settings.send_psn = old.send_psn;
   if (pair.requests.id != Stream::kClosed) {
     pair.settings.is_datagram = old.is_datagram;
+    pair.settings.is_unreliable = old.is_unreliable;
     pair.settings.peer_address = old.peer_address;
     pair.settings.peer_pair = old.peer_pair;
     pair.settings.receive_psn = old.receive_psn;
@@ -111,7 +116,7 @@ void Nic::connect(Pair& pair) {
   pair.payload_bytes = std::max(path_mtu_for(mtu), 128U);
   if (!settings.is_datagram) {
     pair.payload_bytes = std::min<uint32_t>(pair.payload_bytes, std::bit_floor(settings.path_mtu | 256U));
-    if (const auto& format = transport_.format(); format.is_extended) {
+    if (const auto& format = transport_.format(); format.is_extended && !settings.is_unreliable) {
       const uint32_t room = mtu - extended_header_bytes(format.data_words, format.telemetry_hops);
       pair.payload_bytes = std::min(pair.payload_bytes, room / 8 * 8);
     }
@@ -167,7 +172,7 @@ void Nic::post(Pair& pair, const PostSend& post, std::vector<Piece> pieces, Cont
   const uint64_t length = length_of(pieces);
   const bool swaps = post.verb == Verb::kCompareSwap;
   Message request{{.length = static_cast<uint32_t>(length),
-                   .operation = operation_of(post.verb, pair.settings.is_datagram),
+                   .operation = operation_of(post.verb, pair.settings),
                    .flags = post.flags,
                    .verb = post.verb,
                    .tos = post.tos,
@@ -289,7 +294,7 @@ void Nic::serialize_all_but_pairs(auto& archive) {
   uint64_t ids = streams_.size();
   archive(now_, next_, free_at_, device_timer_at_, occupied_, paused_, pushing_back_, connections_, inside_,
           inside_until_, timers_, ids, transport_, lanes_, free_ids_, regions_, shared_, lives_, stamped_at_,
-          unsent_inside_, pauses_inside_);
+          unsent_inside_, pauses_inside_, counts_);
   streams_.resize(ids);
 }
 

@@ -92,6 +92,10 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
   device.in.flags = header.wants_ack * NIC_WANTS_ACK | is_marked(arrival) * NIC_MARKED |
                     is_trimmed * NIC_TRIMMED | is_returned * NIC_RETURNED | header.is_timed * NIC_TIMED;
   device.payload_bytes = header.payload_bytes;
+  if (pair->settings.is_unreliable != header.is_unreliable &&
+      (header.operation != Operation::kCongestion || has_no_transport(*pair)))
+    return DropReason::kPortClosed;
+  if (header.is_unreliable) return take_unreliable(*pair, packet);
   if (is_reply) {
     take_reply(*pair, header, is_brief ? brief::port(arrival.brief) : uint16_t{udp_of(arrival).source_port});
   } else if (is_response(header.operation) && !is_extended()) {
@@ -102,8 +106,7 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
     const uint32_t first_psn = is_returned ? pair->settings.send_psn : pair->settings.receive_psn;
     packet.number = unwrap(header.psn - (&stream == &pair->requests ? first_psn : 0),
                            is_returned ? stream.acked : stream.delivered);
-    if (!is_trimmed && packet.number > stream.delivered)
-      count(*pair, &contract::TransportCounts::out_of_order);
+    if (!is_trimmed && packet.number > stream.delivered) count_out_of_order(*pair);
     offered_ = is_trimmed ? nullptr : &packet;
     show(stream, NIC_DATA, packet.number);
     offered_ = nullptr;
@@ -130,6 +133,7 @@ void Nic::take_reply(Pair& pair, const Header& header, uint16_t port) {
   if (header.is_about_responses && !pair.responses) return;
   Stream& stream = header.is_about_responses ? *pair.responses : pair.requests;
   if (header.operation == Operation::kCongestion) {
+    ++counts_.cnps_received;
     if (pair.responses && !is_extended())
       show(*pair.responses, NIC_CNP, 0);  // RoCE's is about the whole pair
     return show(stream, NIC_CNP, 0);
@@ -148,6 +152,7 @@ void Nic::take_reply(Pair& pair, const Header& header, uint16_t port) {
   note_acked(stream, number);
   if (stream.path != NIC_PATHS && std::exchange(stream.reply_port, port) != port) stream.path_until = now_;
   const bool is_gap = !is_ack && header.syndrome == kOutOfSequence;
+  if (is_gap) ++counts_.nacks_received;
   const bool is_about_read = header.syndrome > kOutOfSequence && pair.reads != 0;  // it may be acknowledged
   if (!is_ack && !is_gap && number == stream.acked && (number < stream.sent || is_about_read))
     take_refusal(pair, header.syndrome);
@@ -174,7 +179,7 @@ void Nic::take_roce_response(Pair& pair, const Incoming& packet) {
   if (number >= stream.sent) return;
   const Message* read = oldest_read(pair);
   const int64_t ahead = read ? number - read->first - read->received / pair.payload_bytes : -1;
-  if (ahead > 0) count(pair, &contract::TransportCounts::out_of_order);
+  if (ahead > 0) count_out_of_order(pair);
   if (ahead == 0 && take_response(pair, packet.header, packet.payload)) count_goodput(packet);
   note_acked(stream, number + 1);
   show(stream, NIC_RESPONSE, number + 1);
@@ -233,6 +238,10 @@ std::optional<DropReason> Nic::take_datagram(Pair& pair, const Incoming& packet)
 
 uint32_t Nic::accept(Stream& stream, const Incoming& packet) {
   const auto& [arrival, header, payload, number] = packet;
+  if (header.is_unreliable) {  // take_unreliable() has done the rest
+    ++stream.delivered;
+    return NIC_ACCEPTED;
+  }
   const int64_t ahead = number - stream.delivered;
   if (ahead < 0) {
     if (wants_response(header.operation) && !is_extended()) respond_again(stream.pair, header, number);

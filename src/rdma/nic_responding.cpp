@@ -16,12 +16,16 @@ Stream& Nic::responses_of(Pair& pair) {
   return *pair.responses;
 }
 
+void Nic::note_first_packet(Pair& pair) {
+  if (!std::exchange(pair.has_heard, true) && pair.settings.state == State::kReadyToReceive)
+    tell_host(Notice{{}, pair.number, pair.settings.epoch, Alarm::kEstablished});
+}
+
 // For packet `delivered`. False if it is refused, for now or for good.
 bool Nic::carry_out(Stream& stream, const Header& header, const Payload& payload) {
   Pair& pair = stream.pair;
   int64_t packets = 1;
-  if (!std::exchange(pair.has_heard, true) && pair.settings.state == State::kReadyToReceive)
-    tell_host(Notice{{}, pair.number, pair.settings.epoch, Alarm::kEstablished});
+  note_first_packet(pair);
   if (is_response(header.operation)) {
     if (!take_response(pair, header, payload)) return false;
   } else if (pair.failure) {
@@ -50,14 +54,18 @@ bool Nic::carry_out(Stream& stream, const Header& header, const Payload& payload
   return true;
 }
 
+// An unreliable connection fails only by its own receive's fault.
 bool Nic::refuse(Pair& pair, uint8_t syndrome, Status of_receive) {
+  if (pair.settings.is_unreliable && of_receive == Status::kFlushed) return false;
   doom(pair, {.of_receive = of_receive, .syndrome = syndrome});
   return false;
 }
 
 bool Nic::claim_receive(Pair& pair) {
+  if (pair.receive && pair.settings.is_unreliable) return true;
   SharedReceives* shared = pair.settings.shared != 0 ? &shared_[pair.settings.shared] : nullptr;
   Queue<Receive>& receives = shared ? shared->receives : pair.receives;
+  counts_.without_receive += receives.empty();
   if (receives.empty()) return false;
   pair.receive = receives.pop();
   if (shared && receives.size() < shared->limit) {
@@ -104,7 +112,7 @@ bool Nic::store(Pair& pair, const Header& header, const Payload& payload) {
   pair.arrived += payload.bytes;
   pair.arriving = header.is_last ? Operation::kNone : header.operation;
   pair.messages_done += header.is_last;
-  if (header.is_last && pair.receive) complete_receive(pair, Status::kSuccess, header);
+  if (header.is_last && (!writes || header.has_immediate)) complete_receive(pair, Status::kSuccess, header);
   return true;
 }
 

@@ -140,14 +140,16 @@ uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
   const bool reads = wants_response(message.operation), responds = is_response(message.operation);
   const int64_t next = reads ? message.end : number + 1;
   const bool is_last = next == message.end, is_roce_response = responds && !is_extended();
+  const bool is_acked = !is_roce_response && !pair.settings.is_unreliable;
   const Header header{
       .operation = message.operation,
       .is_first = reads || number == message.first,
       .is_last = is_last,
       .has_immediate = is_last && message.has_immediate(),
       .is_solicited = is_last && message.flags & PostSend::kSolicited,
-      .wants_ack = !is_roce_response && (is_last || next == stream.posted || packet.flags & NIC_WANTS_ACK),
+      .wants_ack = is_acked && (is_last || next == stream.posted || packet.flags & NIC_WANTS_ACK),
       .timeout = reads && is_extended() ? pair.settings.timeout : uint8_t{},
+      .is_unreliable = pair.settings.is_unreliable,
       .pair = pair.settings.peer_pair & kNumberMask,
       .psn = static_cast<uint32_t>(number + (is_roce_response
                                                  ? pair.settings.receive_psn + message.request - message.first
@@ -162,7 +164,8 @@ uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
       .compare = message.compare,
       .operand = message.operand};
   Envelope envelope = envelope_for(pair, packet);
-  envelope.telemetry_hops = transport_.format().telemetry_hops;
+  envelope.is_extended &= !header.is_unreliable;
+  envelope.telemetry_hops = has_no_transport(pair) ? 0 : transport_.format().telemetry_hops;
   if (is_extended() && packet.flags & NIC_MAY_TRIM) envelope.tos |= contract::kTosMayTrim;
   const Outgoing built = build(envelope, header, message.content.read(offset, header.payload_bytes));
   start(pair.lane, built);
@@ -180,7 +183,7 @@ uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
   stream.sent = std::max(stream.sent, packet.number = next);
   if (stream.sent == next) find_usual(stream, message);
   if (stream.sent >= stream.fetch_at) fetch(stream);
-  if (is_roce_response) note_acked(stream, next);
+  if (!is_acked) note_acked(stream, next);
   return wire_bytes(built.bytes);
 }
 
@@ -207,6 +210,7 @@ void Nic::send_datagram(Stream& stream) {
 // An ACK names the last packet that came, and a NAK the first that is wanted.
 void Nic::send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome) {
   Pair& pair = stream.pair;
+  if (pair.settings.is_unreliable && packet.kind != NIC_CNP) return;
   Header header{.operation = Operation::kAcknowledge,
                 .is_about_responses = &stream != &pair.requests,
                 .syndrome = syndrome,
@@ -217,6 +221,7 @@ void Nic::send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome)
   if (packet.kind == NIC_CNP) {
     header.operation = Operation::kCongestion;
     header.psn = 0;
+    ++counts_.cnps_sent;
   } else if (packet.kind >= NIC_OWN) {
     header.operation = Operation::kOwn;
     header.syndrome = packet.kind - NIC_OWN;

@@ -123,14 +123,14 @@ void Nic::settle(Stream& stream) {
   }
   if (pair.failure && (pair.failure->syndrome == 0 || !is_responding)) {
     fail(pair, *pair.failure);
-  } else if (!pair.settings.is_datagram) {
+  } else if (!has_no_transport(pair)) {
     if (!stream.is_known) introduce(stream);
     if (stream.told == stream.posted) return read_times(stream, transport_.connection(stream.id));
     transport_.connection(stream.id).posted = stream.told = stream.posted;
     call(Hook::kPosted, stream);
   } else if (!stream.is_in_line && stream.acked < stream.posted) {
     const Message& next = stream.messages.front();
-    pair.lane = lane_for(nic_of_address(next.peer_address), next.tos);
+    if (pair.settings.is_datagram) pair.lane = lane_for(nic_of_address(next.peer_address), next.tos);
     stream.is_in_line = true;
     join_line(pair.lane, stream.id);
   }
@@ -149,7 +149,7 @@ void Nic::settle() {
 }
 
 void Nic::take_turn(Stream& stream) {
-  if (stream.pair.settings.is_datagram) return send_datagram(stream);
+  if (has_no_transport(stream.pair)) return send_without_transport(stream);
   if (stream.send_at > now_ || stream.is_held()) return schedule(stream);
   may_send_ = true;
   call(Hook::kTransmit, stream);
@@ -247,6 +247,7 @@ int64_t Nic::bytes_before(uint32_t id, int64_t number) {
 void Nic::timed_out(uint32_t id) {
   Stream& stream = connection(id);
   Pair& pair = stream.pair;
+  ++counts_.timeouts;
   if (&stream == &pair.requests) {
     if (stream.timeouts++ >= pair.settings.retries) give_up(pair, Status::kRetriesExceeded);
   } else if (constexpr int kRetriesMax = 7; stream.timeouts++ == kRetriesMax) {

@@ -25,7 +25,8 @@ namespace slowlight::rdma {
 void Nic::find_usual(Stream& stream, const Message& message) {
   const Pair& pair = stream.pair;
   const bool may_be_brief = bus_.takes_shortcuts && !is_extended() && pair.lane != kInnerLane &&
-                            message.operation == Operation::kWrite && message.content.has_only_zeros() &&
+                            !pair.settings.is_unreliable && message.operation == Operation::kWrite &&
+                            message.content.has_only_zeros() &&
                             brief::of({.operation = Operation::kWrite,
                                        .is_first = false,
                                        .is_last = false,
@@ -82,7 +83,7 @@ inline bool Nic::take_usual(const Arrival& arrival) {
   if (!brief::is_write(word) || pair->arriving != Operation::kWrite ||
       ((pair->next_receive_psn() ^ brief::psn(word)) & 0xff'ffff) != 0 ||
       arrival.bytes != bytes + brief::kDataOverheadBytes || bytes >= pair->target.bytes - pair->arrived ||
-      pair->failure || !stream.early.empty() || !is_registered(pair->target))
+      pair->failure || pair->settings.is_unreliable || !stream.early.empty() || !is_registered(pair->target))
     return false;
   show_brief(arrival, bytes);
   usual_ = &arrival;
@@ -102,6 +103,11 @@ void Nic::show_brief(const Arrival& arrival, uint32_t payload_bytes) {
 
 void Nic::receive(const Arrival& arrival) {
   now_ = arrival.time;
+  if (arrival.bytes != 0 && host_of(arrival.source) != host_of(id_)) {
+    ++counts_.received;
+    counts_.received_bytes += arrival.bytes;
+    counts_.marked += is_marked(arrival);
+  }
   if (arrival.brief != 0) add_to_digest(arrival, arrival.brief);
   if (arrival.brief == 0 || !take_usual(arrival)) receive_any(arrival);
   settle();

@@ -19,6 +19,7 @@ constexpr uint32_t kBaseBytes = 12, kAtomicBytes = 28, kIcrcBytes = 4;
 constexpr uint32_t kTimed = 1 << 29;  // in the base header's second word
 // They fit in what a packet with a payload never uses of kAtomicBytes.
 constexpr uint32_t kWaitsBytes = 4;
+constexpr uint8_t kUnreliable = 0x20;      // added to the opcode of a send or a write
 constexpr uint8_t kFirstOwnOpcode = 0xc0;  // these are left to manufacturers
 
 // The headers that may follow the base one, in their order.
@@ -60,6 +61,7 @@ struct Opcodes {
   constexpr Opcodes() {
     add_six(0, Operation::kSend, 0);
     add_six(6, Operation::kWrite, kReth);
+    for (int code = 0; code < 12; ++code) by_code[kUnreliable + code] = by_code[code];
     add(12, Operation::kRead, true, true, kReth);
     add(13, Operation::kReadResponse, true, false, kAeth);
     add(14, Operation::kReadResponse, false, false, 0);
@@ -189,7 +191,7 @@ Written write_headers(const Envelope& envelope, const Header& header, char* to) 
   const uint8_t code =
       kOpcodes
           .codes[static_cast<int>(header.operation)][header.is_first][header.is_last][header.has_immediate] +
-      (header.operation == Operation::kOwn ? header.syndrome : 0);
+      (header.operation == Operation::kOwn ? header.syndrome : header.is_unreliable * kUnreliable);
   const Opcode& opcode = kOpcodes.by_code[code];
   const uint32_t padding = -header.payload_bytes % 4;
   char* at = to + kOuterBytes;
@@ -266,6 +268,7 @@ uint32_t read_headers(Body parts, uint32_t bytes, bool is_trimmed, Header& heade
             .is_about_responses = (psn >> 24 & 1) != 0,
             .syndrome = uint8_t((lead >> 24) - kFirstOwnOpcode),
             .timeout = static_cast<uint8_t>((psn >> 25) % 32),
+            .is_unreliable = (lead >> 24) / kUnreliable == 1,
             .pair = pair & 0xff'ffff,
             .psn = psn & 0xff'ffff};
   const uint32_t words = pair >> 24 & 31;

@@ -63,6 +63,7 @@ struct Header {
   bool is_about_responses = false;  // an extended reply
   uint8_t syndrome = kAccepted;     // or which of the transport's own kinds it is
   uint8_t timeout = 0;              // of an extended read or atomic: the requester's, for the response
+  bool is_unreliable = false;       // a send or a write of such a connection
   uint32_t pair = 0, psn = 0;
   uint32_t payload_bytes = 0;
   uint32_t key = 0;  // of memory, or a datagram's queue

@@ -209,7 +209,8 @@ void Connection::receive(const ManagerMessage& message) {
 ib_uverbs_qp_attr Connection::attributes_for(uint32_t pair_state) const {
   const uint32_t access = rdma::kRemoteWrite | (reads_in_ != 0 ? rdma::kRemoteRead | rdma::kRemoteAtomic : 0);
   ib_uverbs_qp_attr attributes{
-      .qp_attr_mask = IBV_QP_STATE | attributes_needed_for(pair_state, port_space != RDMA_PS_TCP),
+      .qp_attr_mask = IBV_QP_STATE |
+                      attributes_needed_for(pair_state, port_space == RDMA_PS_TCP ? IBV_QPT_RC : IBV_QPT_UD),
       .qp_state = pair_state,
       .path_mtu = active_mtu(),
       .rq_psn = peer_psn_,

@@ -214,12 +214,10 @@ long query_shared_queue(Context& context, const ib_uverbs_query_srq& command) {
 }
 
 long make_queue_pair(Context& context, const ib_uverbs_create_qp& command) {
-  if (command.qp_type != IBV_QPT_RC && command.qp_type != IBV_QPT_UD) {
-    return refuse_verb(command.qp_type == IBV_QPT_UC           ? "IBV_QPT_UC"
-                       : command.qp_type == IBV_QPT_RAW_PACKET ? "IBV_QPT_RAW_PACKET"
-                                                               : "XRC, or a driver's own queue pairs");
-  }
-  if (command.qp_type == IBV_QPT_UD) mark_datagram_user(0);
+  if (command.qp_type != IBV_QPT_RC && command.qp_type != IBV_QPT_UC && command.qp_type != IBV_QPT_UD)
+    return refuse_verb(command.qp_type == IBV_QPT_RAW_PACKET ? "IBV_QPT_RAW_PACKET"
+                                                             : "XRC, or a driver's own queue pairs");
+  if (command.qp_type != IBV_QPT_RC) mark_datagram_user(0);
   auto* domain = context.find<Domain>(command.pd_handle);
   auto* sent = context.find<Completions>(command.send_cq_handle);
   auto* received = context.find<Completions>(command.recv_cq_handle);

@@ -167,6 +167,9 @@ class Devices final : public Rdma, private nic::Relay {
         return Pair::notice(static_cast<const rdma::Notice&>(event));
       case rdma::Kind::kPacketNumbers:
         return Pair::take_numbers(static_cast<const rdma::PacketNumbers&>(event));
+      case rdma::Kind::kPortCounted:
+        objects.port_counts[event.nic] = static_cast<const rdma::PortCounted&>(event).counts;
+        return;
       case rdma::Kind::kPacketStamp: {
         const auto& stamp = static_cast<const rdma::PacketStamp&>(event);
         return card().take_stamp(event.nic, stamp.priority, stamp.first_bit);

@@ -9,6 +9,7 @@
 #include "freestanding/chain_table.hpp"
 #include "freestanding/list.hpp"
 #include "freestanding/ring.hpp"
+#include "freestanding/vector.hpp"
 #include "runtime/fd/file.hpp"
 #include "runtime/kernel.hpp"
 
@@ -180,6 +181,7 @@ struct Objects {
   List<Context> contexts;
   uint64_t barriers_sent = 0, barriers_passed = 0;
   WaitQueue at_barrier;
+  Vector<rdma::PortCounts> port_counts{arena()};  // by device, as last told
   uint32_t count = 0;
   uint32_t epochs = 0;  // of pairs, so that no event of an earlier pair with the same number counts
   int last_numbers[static_cast<size_t>(ObjectKind::kCount)] = {};

@@ -57,15 +57,17 @@ ib_uverbs_wc entry_for(const rdma::Completion& completion, bool is_datagram) {
 
 }  // namespace
 
-uint32_t attributes_needed_for(uint8_t state, bool is_datagram) {
+uint32_t attributes_needed_for(uint8_t state, uint8_t pair_type) {
+  const bool is_datagram = pair_type == IBV_QPT_UD, is_reliable = pair_type == IBV_QPT_RC;
   if (state == IBV_QPS_INIT)
     return IBV_QP_PKEY_INDEX | IBV_QP_PORT | (is_datagram ? IBV_QP_QKEY : IBV_QP_ACCESS_FLAGS);
-  if (is_datagram) return state == IBV_QPS_RTS ? IBV_QP_SQ_PSN : 0;
   if (state == IBV_QPS_RTR) {
-    return IBV_QP_AV | IBV_QP_PATH_MTU | IBV_QP_DEST_QPN | IBV_QP_RQ_PSN | IBV_QP_MAX_DEST_RD_ATOMIC |
-           IBV_QP_MIN_RNR_TIMER;
+    return (is_datagram ? 0 : IBV_QP_AV | IBV_QP_PATH_MTU | IBV_QP_DEST_QPN | IBV_QP_RQ_PSN) |
+           (is_reliable ? IBV_QP_MAX_DEST_RD_ATOMIC | IBV_QP_MIN_RNR_TIMER : 0);
   }
-  return IBV_QP_SQ_PSN | IBV_QP_TIMEOUT | IBV_QP_RETRY_CNT | IBV_QP_RNR_RETRY | IBV_QP_MAX_QP_RD_ATOMIC;
+  if (is_datagram && state != IBV_QPS_RTS) return 0;
+  return IBV_QP_SQ_PSN |
+         (is_reliable ? IBV_QP_TIMEOUT | IBV_QP_RETRY_CNT | IBV_QP_RNR_RETRY | IBV_QP_MAX_QP_RD_ATOMIC : 0);
 }
 
 verbs_extras::Stamp stamp_of(VirtualTime time) {
@@ -112,7 +114,7 @@ Pair::Pair(Domain& domain, Completions& sent, Completions& received, SharedQueue
       sent_(&sent),
       received_(&received),
       shared_(shared),
-      is_datagram_(request.qp_type == IBV_QPT_UD),
+      type_(request.qp_type),
       epoch_(++objects().epochs) {
   user_handle = request.user_handle;
   if (!shared) receives_ = {0, request.max_recv_wr, std::max(request.max_recv_sge, 1U)};
@@ -156,8 +158,8 @@ long Pair::check(const ib_uverbs_modify_qp& request) const {
     note_unsupported(lacking);
     return -EOPNOTSUPP;
   }
-  const bool steps_on = to == from + 1 && to <= IBV_QPS_RTS &&
-                        (attributes_needed_for(to, is_datagram_) & ~request.attr_mask) == 0;
+  const bool steps_on =
+      to == from + 1 && to <= IBV_QPS_RTS && (attributes_needed_for(to, type_) & ~request.attr_mask) == 0;
   if (!steps_on && to != from && to != IBV_QPS_RESET && to != IBV_QPS_ERR) return -EINVAL;
   const bool connects = steps_on && to == IBV_QPS_RTR && !is_datagram_;
   if ((has(IBV_QP_AV | IBV_QP_PATH_MTU | IBV_QP_DEST_QPN | IBV_QP_RQ_PSN) && !connects) ||
@@ -225,7 +227,8 @@ void Pair::tell_settings() {
       .retries = kept.retry_cnt,
       .not_ready_retries = kept.rnr_retry,
       .not_ready_timer = kept.min_rnr_timer,
-      .reads_max = kept.max_rd_atomic};
+      .reads_max = kept.max_rd_atomic,
+      .is_unreliable = type_ == IBV_QPT_UC};
 }
 
 long Pair::post_receive(uint64_t id, Pieces pieces) {
@@ -282,6 +285,7 @@ long Pair::post_send(const ib_uverbs_send_wr& request, Pieces pieces) {
   for (const rdma::Piece& piece : pieces) bytes += piece.bytes;
   if (attributes_->qp_state < IBV_QPS_RTS || (!is_inline && pieces.size() > attributes_->max_send_sge) ||
       bytes > (is_inline ? attributes_->max_inline_data : rdma::kMessageBytesMax) ||
+      (type_ == IBV_QPT_UC && !sends_bytes) ||
       (verb > Verb::kRead && (pieces.size() != 1 || bytes != sizeof(uint64_t))) ||
       (is_datagram_ && (!route || !sends_bytes || verb < Verb::kSend || bytes > 128U << active_mtu())))
     return -EINVAL;

@@ -49,7 +49,7 @@ struct SharedQueue final : ObjectOf<ObjectKind::kSharedQueue> {
 };
 
 // What the specification requires of the step to this state from the one before.
-uint32_t attributes_needed_for(uint8_t state, bool is_datagram);
+uint32_t attributes_needed_for(uint8_t state, uint8_t pair_type);
 
 class Pair final : public ObjectOf<ObjectKind::kPair> {
  public:
@@ -82,7 +82,8 @@ class Pair final : public ObjectOf<ObjectKind::kPair> {
   Use<Domain> domain_;
   Use<Completions> sent_, received_;
   Use<SharedQueue> shared_;
-  const bool is_datagram_;
+  const uint8_t type_;
+  const bool is_datagram_ = type_ == IBV_QPT_UD;
   uint32_t epoch_;
   ReceiveCount receives_;
   uint32_t sends_done_ = 0;

@@ -30,13 +30,14 @@ def one_way_us(wire_bytes):
     return 6 * (2 + wire_bytes * 8 / 100e3) + 2 * PCIE_US
 
 
-@pytest.mark.parametrize("test", ["ib_write_bw", "ib_read_bw --use_hugepages", "ib_send_bw -R"])
+@pytest.mark.parametrize("test", ["ib_write_bw", "ib_read_bw --use_hugepages", "ib_send_bw -R",
+                                  "ib_write_bw -c UC -n 20000"])
 def test_bandwidth_is_the_links(lab, test):
     average = figures(lab.run(perftest(f"{test} --report_gbits")))[3]
     assert average == pytest.approx(100 * 4096 / (4096 + AROUND_PAYLOAD), rel=0.01)
 
 
-@pytest.mark.parametrize("test", ["ib_send_lat", "ib_send_lat -c UD"])
+@pytest.mark.parametrize("test", ["ib_send_lat", "ib_send_lat -c UD", "ib_send_lat -c UC"])
 def test_latency_is_the_paths(lab, test):
     assert figures(lab.run(perftest(test)))[4] == pytest.approx(one_way_us(AROUND_PAYLOAD + 4), rel=0.01)
 
@@ -68,6 +69,32 @@ def test_pingpong_builds_requests_and_reads_stamps(lab, request, cpu):
     assert cycles == pytest.approx(2000 * one_way_us(AROUND_PAYLOAD + 4), rel=0.02)
     request.getfixturevalue("every_round")
     assert lab.run(settings).digest == output.digest
+
+
+def test_an_unreliable_pingpong_is_what_its_ports_count(lab):
+    counts = "grep -r . /sys/class/infiniband/roce0/ports/1/counters"
+    ends = [program(host, "sh", "-c", f"ibv_uc_pingpong -g 0 -c -s 3000 -n 50 {peer} && {counts}", start=start)
+            for host, peer, start in ((0, "", "0ms"), (7, "h0", "2ms"))]
+    output = run_everywhere(lab, experiment(*ends, host={"rdma": {}}))
+    words = str(50 * (3000 + 3 * (AROUND_PAYLOAD - 20)) // 4)  # a frame has no gap or preamble
+    assert "50 iters" in output.text(7)
+    assert dict(re.findall(r"port_(\w+):(\d+)", output.text(7))) == {
+        "xmit_packets": "150", "rcv_packets": "150", "xmit_data": words, "rcv_data": words}
+
+
+def test_a_ports_counters_tell_of_marks_and_losses(lab):
+    counts = "grep -r . /sys/class/infiniband/roce0/ports/1/hw_counters"
+    ends = [program(host, "sh", "-c", f"ib_write_bw -n 300 -u 8 {peer} && {counts}", start=start)
+            for host, peer, start in ((0, "", "0ms"), (7, "h0", "2ms"))]
+    output = lab.run(experiment(*ends, host={"rdma": {}}, switch={"ecn": {"min": "8kB", "max": "8kB"}},
+                                faults=[{"link": "tor0>h0", "rate": "25Gbps"},
+                                        {"link": "h7>tor3", "loss": "0.1%"}]))
+    receiver, sender = ({name: int(count) for name, count in re.findall(r"(\w+):(\d+)$", output.text(host), re.M)}
+                        for host in (0, 7))
+    totals = output.summary["counters"]
+    assert receiver["np_ecn_marked_roce_packets"] == totals["marks"] > 0
+    assert receiver["np_cnp_sent"] == sender["rp_cnp_handled"] > 0
+    assert receiver["out_of_sequence"] == totals["out_of_order"] >= sender["packet_seq_err"] > 0
 
 
 def test_rping_takes_the_rail_of_its_address(lab):

@@ -23,7 +23,7 @@ def server_and_client(*command, **settings):
 def test_within_a_host(lab, case):
     output = lab.run(experiment(program(0, CASES, case), host=RDMA))
     assert output.text(0) == "right\n"
-    assert ("RDMA: IBV_QPT_UC" in output.process.stdout) == (case == "misuse")
+    assert ("RDMA: IBV_QPT_RAW_PACKET" in output.process.stdout) == (case == "misuse")
     assert len(output.summary["unsupported_calls"]) == (case == "misuse")
 
 

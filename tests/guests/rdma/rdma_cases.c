@@ -140,7 +140,7 @@ static void misuse(void) {
   MUST(post((struct Work){IBV_WR_SEND, kHalf, 0, 8, IBV_SEND_INLINE}) == EFAULT);
   MUST(post((struct Work){IBV_WR_SEND, 0, 0, 65, IBV_SEND_INLINE}) == EINVAL);
   MUST(write(context->cmd_fd, memory + kHalf, 24) < 0 && errno == EFAULT);
-  MUST(!make_pair(IBV_QPT_UC) && errno == EOPNOTSUPP);
+  MUST(!make_pair(IBV_QPT_RAW_PACKET) && errno == EOPNOTSUPP);
 }
 
 static void atomics_and_fences(void) {
