@@ -23,3 +23,8 @@ many are left, and a poll that goes on costs only what posting does.
 
 A transport sees one as it sees RoCE's responses: each packet counts as acknowledged when it leaves. So DCQCN paces it with no change, and its other replies are not sent. Running it past the transport, as datagrams do,
 would have been shorter, but real NICs do slow such connections. The transports with headers of their own have nothing to go by without acknowledgements, and there it does run past them.
+
+## eRPC
+
+eRPC (de83dab3), unchanged and over datagrams, ran under a small program on 64 hosts, each calling one in another pod. All printed a median of 27.0 µs, where cables and buses take 26.0, in 7 core-seconds.
+Its own `latency` prints only after each second, and two hosts ran 50 times slower than real time on busy cores, so that was not waited for.

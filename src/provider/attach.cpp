@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <span>
+#include <type_traits>
 #include <utility>
 
 #include "provider/provider.hpp"
@@ -38,28 +39,40 @@ int read_clock(ibv_context* context, ibv_values_ex* values) {
 ibv_context* context_of(ibv_context* context) { return context; }
 ibv_context* context_of(const auto* object) { return object->context; }
 
-// For a call that gives an errno, and one that gives an object.
-#define REFUSES(what) [](auto* first, auto...) { return refuse(context_of(first), what); }
-#define MAKES_NO(Object, what) \
-  [](auto* first, auto...) -> Object* { return refuse(context_of(first), what), nullptr; }
+template <size_t kBytes>
+struct Name {
+  constexpr Name(const char (&given)[kBytes]) { std::copy_n(given, kBytes, text); }
+  char text[kBytes]{};
+};
+
+// Stands in for any call, be its result an errno or an object.
+template <Name kWhat, class Result, class First, class... Rest>
+Result refused(First* first, Rest...) {
+  const int error = refuse(context_of(first), kWhat.text);
+  if constexpr (std::is_pointer_v<Result>) {
+    return nullptr;
+  } else {
+    return error;
+  }
+}
 
 void name_refusals(verbs_context& calls) {
-  calls.context.ops.alloc_mw = MAKES_NO(ibv_mw, "ibv_alloc_mw");
-  calls.open_xrcd = MAKES_NO(ibv_xrcd, "ibv_open_xrcd");
-  calls.open_qp = MAKES_NO(ibv_qp, "ibv_open_qp");
-  calls.create_srq_ex = MAKES_NO(ibv_srq, "a shared queue for XRC or tag matching");
-  calls.create_wq = MAKES_NO(ibv_wq, "ibv_create_wq");
-  calls.create_rwq_ind_table = MAKES_NO(ibv_rwq_ind_table, "ibv_create_rwq_ind_table");
-  calls.ibv_create_flow = MAKES_NO(ibv_flow, "ibv_create_flow");
-  calls.create_flow_action_esp = MAKES_NO(ibv_flow_action, "ibv_create_flow_action_esp");
-  calls.create_counters = MAKES_NO(ibv_counters, "ibv_create_counters");
-  calls.alloc_td = MAKES_NO(ibv_td, "ibv_alloc_td");
-  calls.alloc_parent_domain = MAKES_NO(ibv_pd, "ibv_alloc_parent_domain");
-  calls.alloc_dm = MAKES_NO(ibv_dm, "ibv_alloc_dm");
-  calls.alloc_null_mr = MAKES_NO(ibv_mr, "ibv_alloc_null_mr");
-  calls.advise_mr = REFUSES("ibv_advise_mr");
-  calls.modify_cq = REFUSES("ibv_modify_cq");
-  calls.modify_qp_rate_limit = REFUSES("ibv_modify_qp_rate_limit");
+  calls.context.ops.alloc_mw = refused<"ibv_alloc_mw">;
+  calls.open_xrcd = refused<"ibv_open_xrcd">;
+  calls.open_qp = refused<"ibv_open_qp">;
+  calls.create_srq_ex = refused<"a shared queue for XRC or tag matching">;
+  calls.create_wq = refused<"ibv_create_wq">;
+  calls.create_rwq_ind_table = refused<"ibv_create_rwq_ind_table">;
+  calls.ibv_create_flow = refused<"ibv_create_flow">;
+  calls.create_flow_action_esp = refused<"ibv_create_flow_action_esp">;
+  calls.create_counters = refused<"ibv_create_counters">;
+  calls.alloc_td = refused<"ibv_alloc_td">;
+  calls.alloc_parent_domain = refused<"ibv_alloc_parent_domain">;
+  calls.alloc_dm = refused<"ibv_alloc_dm">;
+  calls.alloc_null_mr = refused<"ibv_alloc_null_mr">;
+  calls.advise_mr = refused<"ibv_advise_mr">;
+  calls.modify_cq = refused<"ibv_modify_cq">;
+  calls.modify_qp_rate_limit = refused<"ibv_modify_qp_rate_limit">;
 }
 
 // Three calls are reached only through the table, whose layout is private and has grown. But it is in
@@ -73,16 +86,13 @@ void set_private_calls(verbs_context& calls, void* const* providers) {
   if (const size_t slot = slot_of(calls.context.ops._compat_create_cq); slot != kSlotsSearched)
     table[slot + 1] = reinterpret_cast<void*>(create_completions);
   if (const size_t slot = slot_of(calls.context.ops._compat_reg_mr); slot != kSlotsSearched) {
-    ibv_mr* (*register_dmabuf)(ibv_pd*) = MAKES_NO(ibv_mr, "ibv_reg_dmabuf_mr");
-    int (*register_again)(ibv_mr*) = REFUSES("ibv_rereg_mr");
+    ibv_mr* (*register_dmabuf)(ibv_pd*) = refused<"ibv_reg_dmabuf_mr">;
+    int (*register_again)(ibv_mr*) = refused<"ibv_rereg_mr">;
     table[slot - 1] = reinterpret_cast<void*>(register_dmabuf);
     table[slot + 2] = reinterpret_cast<void*>(register_again);
   }
   librarys_set_calls(&calls, table);
 }
-
-#undef MAKES_NO
-#undef REFUSES
 
 void set_calls(verbs_context* calls, void* const* table) {
   librarys_set_calls(calls, table);

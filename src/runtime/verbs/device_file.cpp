@@ -112,9 +112,9 @@ long DeviceFile::post_sends(GuestVector body) {
   if (const long error = read_command(command, body)) return error;
   Pair* pair = context_.find<Pair>(command.qp_handle);
   if (!pair) return -EINVAL;
+  const uint32_t count = command.wr_count;
   return post_each<ib_uverbs_send_wr>(command, body, [&](const auto& request, Pieces pieces) -> long {
-    if ((request.send_flags & verbs_extras::kAllOrNone) && pair->room_for_sends() < command.wr_count)
-      return -ENOMEM;
+    if ((request.send_flags & verbs_extras::kAllOrNone) && pair->room_for_sends() < count) return -ENOMEM;
     return pair->post_send(request, pieces);
   });
 }

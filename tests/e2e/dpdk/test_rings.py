@@ -66,7 +66,8 @@ def test_frames_are_marked_and_trimmed_at_their_own_priority(lab):
 
 
 def test_a_host_keeps_its_nic_unless_the_experiment_gives_it_away(lab):
-    output = run(lab, "try: Queue()\nexcept OSError as error: print(error.strerror)", host={"nic_owner": "stack"})
+    output = run(lab, "try: Queue()\nexcept OSError as error: print(error.strerror)",
+                 host={"nic_owner": "stack"})
     assert output.text(0) == "Protocol not available\n"
     assert "host.nic_owner" in " ".join(output.summary["unsupported_calls"])
 
@@ -117,7 +118,8 @@ for size_bits in 0, 21, 30:
         pages = mmap.mmap(-1, 2 << 20, mmap.MAP_PRIVATE | 0x40000 | size_bits << 26)
         print(ctypes.addressof(ctypes.c_char.from_buffer(pages)) % (2 << 20), end=" ")
     except OSError: print("none", end=" ")"""
-    output = run(lab, script, script, host={"nic_owner": "stack", "overrides": [{"hosts": 1, "huge_pages": 8}]})
+    output = run(lab, script, script,
+                 host={"nic_owner": "stack", "overrides": [{"hosts": 1, "huge_pages": 8}]})
     assert (output.text(0), output.text(1)) == ("False False none none none ", "True True 0 0 none ")
 
 

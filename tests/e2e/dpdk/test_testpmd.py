@@ -1,4 +1,5 @@
 """Debian's dpdk-testpmd, which never runs outside a host."""
+import random
 import re
 
 import pytest
@@ -8,6 +9,7 @@ from stock import run_everywhere
 
 START_S = 0.2  # by when it has measured its clock, and started its port
 TOPOLOGY = fat_tree(latency="50us")  # so that its start takes few windows
+OWNED = {"cpu": "counted", "cores": 2, "nic_owner": "dpdk"}
 KEY = bytes(range(7, 247, 6))
 
 
@@ -28,15 +30,14 @@ def across_pods(for_s, owner="dpdk", eal=""):
                 (for_s + 0.003, "stop"), (0, "quit")]
     return experiment(pmd(0, sends, [(START_S + 0.002, "start"), (for_s, "stop"), (0.002, "quit")], eal=eal),
                       pmd(4, "--forward-mode=rxonly", receives, eal=eal), topology=TOPOLOGY,
-                      host={"cpu": "counted", "cores": 2, "nic_owner": owner})
+                      host={**OWNED, "nic_owner": owner})
 
 
 def beside_sockets(server, script, **host):
     """h0 runs DPDK, and h1 a script on its own stack."""
     start = f"import socket, time; time.sleep({START_S + 0.05})\n"
-    owner = {"hosts": 0, "cpu": "counted", "cores": 2, "nic_owner": "dpdk"}
     return experiment(server, program(1, "/usr/bin/python3", "-c", start + script), topology=TOPOLOGY,
-                      host={"overrides": [owner], **host})
+                      host={"overrides": [{"hosts": 0, **OWNED}], **host})
 
 
 def total(output, host, name):
@@ -57,7 +58,33 @@ def test_finds_its_port_and_fills_a_link_across_pods_on_any_placement(lab):
 
 
 def test_fills_it_through_packet_rings_too(lab):
-    assert_link_was_full(lab.run(across_pods(0.008, "af_packet", "--in-memory --vdev=net_af_packet0,iface=eth0")))
+    device = "--vdev=net_af_packet0,iface=eth0"
+    assert_link_was_full(lab.run(across_pods(0.008, "af_packet", device)))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_every_frame_of_a_drawn_incast_is_received_or_in_the_log_of_drops(lab, seed):
+    draw = random.Random(seed)
+    queues, is_lossless = draw.choice([1, 2, 4]), seed % 2 == 0
+    senders = [pmd(host, "--forward-mode=txonly --txonly-multi-flow --tx-ip=198.18.0.9,198.18.0.1 "
+                         f"--txpkts={draw.choice(['64', '100,900 --tx-offloads=0x8000', '1514'])}",
+                   [(START_S, "start"), (0.0015, "stop"), (0.002, "quit")],  # "start" itself takes 1 ms
+                   eal=draw.choice(["", "--in-memory", "--legacy-mem -m 64"]))
+               for host in draw.sample(range(1, 8), 3)]
+    receives = [(START_S - 0.003, "start"), (0.012, "stop"), (0, "quit")]
+    lossless = {"pfc": {}, "shared_buffer": {"size": "64MB"}}
+    settings = experiment(pmd(0, "--forward-mode=rxonly --rxd=64", receives, queues), *senders,
+                          topology=TOPOLOGY, seed=seed + 1,
+                          switch=lossless if is_lossless else {"port_buffer": "100kB"},
+                          host={**OWNED, "tx_delay": f"{draw.randrange(3)}us"})
+    output = lab.run(settings)
+    packets, counters = output.summary["packets"], output.summary["counters"]
+    assert sum(total(output, sender["hosts"], "TX-packets") for sender in senders) == packets["sent"] > 3000
+    assert total(output, 0, "RX-dropped") == counters["drops_socket_full"]
+    assert total(output, 0, "RX-packets") == packets["sent"] - packets["dropped"]
+    assert (counters["drops_queue_full"] == 0) == is_lossless
+    slowlight("verify", output.path)
+    assert lab.run(settings, "--local", draw.choice([2, 3])).digest == output.digest
 
 
 def toeplitz(data):
@@ -70,14 +97,16 @@ def toeplitz(data):
 
 
 def test_a_packets_queue_follows_from_the_programs_key(lab):
-    commands = [(START_S, f"port config 0 rss-hash-key ipv4-udp {KEY.hex()}"), (0, "set verbose 1"), (0, "start"),
-                (0.06, "stop"), (0, "quit")]
-    output = lab.run(beside_sockets(pmd(0, "--forward-mode=rxonly --rss-udp", commands, 4, "--no-huge -m 256"), """
+    commands = [(START_S, f"port config 0 rss-hash-key ipv4-udp {KEY.hex()}"), (0, "set verbose 1"),
+                (0, "start"), (0.06, "stop"), (0, "quit")]
+    server = pmd(0, "--forward-mode=rxonly --rss-udp", commands, 4, "--no-huge -m 256")
+    output = lab.run(beside_sockets(server, """
 for port in range(2000, 2024):
     with socket.socket(type=socket.SOCK_DGRAM) as s:
         s.bind(("", port)); s.sendto(bytes(port - 1990), ("h0", 9)); time.sleep(1e-4)"""))
     found = re.findall(r"RSS hash=0x(\w+) - RSS queue=0x(\d)", output.text(0))
-    hashes = [toeplitz(bytes([198, 18, 0, 2, 198, 18, 0, 1, port >> 8, port & 255, 0, 9])) for port in range(2000, 2024)]
+    hashes = [toeplitz(bytes([198, 18, 0, 2, 198, 18, 0, 1, port >> 8, port & 255, 0, 9]))
+              for port in range(2000, 2024)]
     assert [(int(word, 16), int(queue)) for word, queue in found] == [(word, word % 4) for word in hashes]
     assert output.text(0).count("RTE_MBUF_F_RX_L4_CKSUM_GOOD RTE_MBUF_F_RX_IP_CKSUM_GOOD") == 24
 
@@ -98,9 +127,10 @@ for size in 1, 1400, 1401:
 def test_each_nic_is_a_port(lab):
     forward = [(START_S, "start"), (0.001, "stop"), (0, "quit")]
     sends = "--forward-mode=txonly --tx-ip=198.18.0.1,198.18.0.2"
+    receives = [(START_S - 0.001, "start"), (0.004, "stop"), (0, "quit")]
     output = lab.run(experiment(pmd(0, sends, forward, eal="-a 0000:10:00.0"),
-                                pmd(1, "--forward-mode=rxonly", [(START_S - 0.001, "start"), (0.004, "stop"), (0, "quit")]),
-                                topology=TOPOLOGY, host={"cpu": "counted", "cores": 2, "nic_owner": "dpdk", "nics": 2}))
+                                pmd(1, "--forward-mode=rxonly", receives),
+                                topology=TOPOLOGY, host={**OWNED, "nics": 2}))
     counts = re.findall(r"statistics for port (\d).*?RX-packets: (\d+)", output.text(1), re.S)
     assert counts == [("0", str(output.summary["packets"]["delivered"])), ("1", "0")]
     assert output.summary["packets"]["delivered"] > 1000

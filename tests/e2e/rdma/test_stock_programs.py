@@ -73,8 +73,8 @@ def test_pingpong_builds_requests_and_reads_stamps(lab, request, cpu):
 
 def test_an_unreliable_pingpong_is_what_its_ports_count(lab):
     counts = "grep -r . /sys/class/infiniband/roce0/ports/1/counters"
-    ends = [program(host, "sh", "-c", f"ibv_uc_pingpong -g 0 -c -s 3000 -n 50 {peer} && {counts}", start=start)
-            for host, peer, start in ((0, "", "0ms"), (7, "h0", "2ms"))]
+    ends = [program(host, "sh", "-c", f"ibv_uc_pingpong -g 0 -c -s 3000 -n 50 {peer} && {counts}", start=at)
+            for host, peer, at in ((0, "", "0ms"), (7, "h0", "2ms"))]
     output = run_everywhere(lab, experiment(*ends, host={"rdma": {}}))
     words = str(50 * (3000 + 3 * (AROUND_PAYLOAD - 20)) // 4)  # a frame has no gap or preamble
     assert "50 iters" in output.text(7)
@@ -89,7 +89,7 @@ def test_a_ports_counters_tell_of_marks_and_losses(lab):
     output = lab.run(experiment(*ends, host={"rdma": {}}, switch={"ecn": {"min": "8kB", "max": "8kB"}},
                                 faults=[{"link": "tor0>h0", "rate": "25Gbps"},
                                         {"link": "h7>tor3", "loss": "0.1%"}]))
-    receiver, sender = ({name: int(count) for name, count in re.findall(r"(\w+):(\d+)$", output.text(host), re.M)}
+    receiver, sender = ({name: int(count) for name, count in re.findall(r"/(\w+):(\d+)", output.text(host))}
                         for host in (0, 7))
     totals = output.summary["counters"]
     assert receiver["np_ecn_marked_roce_packets"] == totals["marks"] > 0
