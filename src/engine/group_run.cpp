@@ -63,12 +63,15 @@ class GroupRun {
       const std::span<const uint32_t> slots = rest.first(std::min(rest.size(), kHostBatchMax));
       rest = rest.subspan(slots.size());
       for (const uint32_t slot : slots) {
-        prefetch_bytes(&partition_.link_of(nic_of(host_of_element(elements_[slot]))), sizeof(HostLink));
+        for (const auto& link : partition_.links_of(host_of_element(elements_[slot])))
+          prefetch_bytes(link.get(), 2 * kCacheLineBytes);
         if (!partition_.owns_all())
           partition_.bodies.foreign().expect(thread_.number, thread_.agenda.arrivals(slot));
         extensions_.prefetch(thread_.agenda.arrivals(slot));
       }
-      for (const uint32_t slot : slots) prefetch_changed(thread_.agenda.arrivals(slot));
+      if (partition_.link_of(nic_of(host_of_element(elements_[slots[0]]))).reads_body()) {
+        for (const uint32_t slot : slots) prefetch_changed(thread_.agenda.arrivals(slot));
+      }
       for (const uint32_t slot : slots) prepare(slot);
       partition_.hosts.run(thread_.number, thread_.activations);
       if (!partition_.owns_all()) partition_.bodies.foreign().expect_departures(thread_.activations);
@@ -77,7 +80,7 @@ class GroupRun {
         const supervisor::Activation& activation = thread_.activations[i];
         state_.wakes.set(slots[i], activation.wake);
         if (i + 1 < slots.size() && !partition_.owns_all()) prefetch_leaving(thread_.activations[i + 1]);
-        for (const supervisor::Sent& sent : activation.departures) send(activation.host, sent);
+        send_all(activation);
       }
       thread_.activations.clear();
     }
@@ -146,7 +149,8 @@ class GroupRun {
   }
 
   // Field by field: a temporary would be built on the stack and read back before its stores have landed.
-  [[gnu::always_inline]] void list(const Packet& packet, supervisor::Body body, uint64_t brief) {
+  [[gnu::always_inline, gnu::flatten]] void list(const Packet& packet, supervisor::Body body,
+                                                 uint64_t brief) {
     supervisor::Delivery& delivery = thread_.deliveries.emplace_back();
     delivery.time = packet.time;
     delivery.body.head = body.head;
@@ -201,20 +205,52 @@ class GroupRun {
     }
   }
 
-  void send(HostId host, const supervisor::Sent& sent) {
-    const NicId source = nic_of(host, sent.nic);
-    HostLink& link = partition_.link_of(source);
-    Packet packet{
-        .bytes = sent.bytes,
-        .sequence = sent.sequence,
-        .source = source,
-        .destination = sent.destination,
-        .body = sent.body,
-        .flow = draws::flow(source, sent.destination, sent.protocol, sent.source_port, sent.destination_port),
-        .tos = sent.tos,
-        .ttl = sent.ttl,
-        .flags = static_cast<uint16_t>(sent.brief != 0 ? Packet::kBrief : 0),
-        .brief = sent.brief};
+  // Field by field, since it may be written straight into a bundle.
+  [[gnu::always_inline]] static void describe(Packet& packet, NicId source, const supervisor::Sent& sent,
+                                              uint32_t flow) {
+    packet.bytes = sent.bytes;
+    packet.sequence = sent.sequence;
+    packet.source = source;
+    packet.destination = sent.destination;
+    packet.body = sent.body;
+    packet.flow = flow;
+    packet.tos = sent.tos;
+    packet.ttl = sent.ttl;
+    packet.flags = sent.brief != 0 ? Packet::kBrief : 0;
+    packet.brief = sent.brief;
+  }
+
+  void send_all(const supervisor::Activation& activation) {
+    const HostId host = activation.host;
+    const auto links = partition_.links_of(host);
+    const bool owns_all = partition_.owns_all();
+    static_assert(kNicBits <= 24);
+    struct {
+      uint64_t tuple = 0;
+      uint32_t nic = kHostNicsMax, flow = 0;
+    } last_flows[2];  // of a long packet, and of a short one
+    for (const supervisor::Sent& sent : activation.departures) {
+      const NicId source = nic_of(host, sent.nic);
+      HostLink& link = *links[sent.nic];
+      const uint64_t id = packet_id(source, sent.sequence);
+      const uint64_t tuple = uint64_t{sent.destination.number} << 40 | uint64_t{sent.protocol} << 32 |
+                             uint32_t{sent.source_port} << 16 | sent.destination_port;
+      auto& [last_tuple, nic, flow] = last_flows[sent.bytes <= supervisor::Body::kHeadBytes];
+      if (std::exchange(last_tuple, tuple) != tuple || nic != sent.nic) {
+        nic = sent.nic;
+        flow = draws::flow(source, sent.destination, sent.protocol, sent.source_port, sent.destination_port);
+      }
+      if ((sent.brief != 0 || (owns_all && !sent.is_timed)) && link.is_plain(id)) {
+        describe(link.reserve(id, sent.destination, sent.end, workspace_.outbox), source, sent, flow);
+      } else {
+        send(source, link, sent, flow);
+      }
+    }
+  }
+
+  [[gnu::noinline]] void send(NicId source, HostLink& link, const supervisor::Sent& sent, uint32_t flow) {
+    Packet packet;
+    describe(packet, source, sent, flow);
     if (link.reads_body() || sent.is_timed) {
       if (sent.is_timed) packet.flags = Packet::kTimed;
       rdma::brief::Head spelled;

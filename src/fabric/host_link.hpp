@@ -25,6 +25,14 @@ class HostLink {
   void inspect(Packet& packet, ByteView body, VirtualTime start, Workspace& workspace);
   void send(Packet& packet, VirtualTime start, VirtualTime end, Workspace& workspace);
 
+  // For a packet that needs no inspect(), and is not traced: see Transmitter::reserve().
+  bool is_plain(uint64_t id) const {
+    return !reads_body() && !traced_ && !traces_by_destination_ && !is_sampled(id);
+  }
+  [[gnu::always_inline]] Packet& reserve(uint64_t id, NicId destination, VirtualTime end, Outbox& outbox) {
+    return transmitter_.reserve(id, destination, end, network_.layout.places(), outbox);
+  }
+
   // Counts an arrival, which is no pause frame. False if it is dropped: a fault lost it, or it is for
   // a NIC in another plane.
   bool receive(const Packet& packet, Workspace& workspace) {

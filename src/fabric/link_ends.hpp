@@ -36,6 +36,20 @@ class Transmitter {
     outbox.push(packet, end + latency_ + far_latency_, to);
   }
 
+  // The same for a packet that is yet to be made. The caller fills in all but its time and its inlet.
+  [[gnu::always_inline]] Packet& reserve(uint64_t id, NicId destination, VirtualTime end,
+                                         const Layout::Places& places, Outbox& outbox) {
+    sent_.add(id, end + latency_);
+    const Inlet to = exit_.stride == 0 ? Inlet::of(ElementId(exit_.element), exit_.input)
+                                       : exit_.toward(places.of(destination));
+    const VirtualTime time = end + latency_ + far_latency_;
+    Packet& room = *outbox.reserve(to.element(), 1, time);
+    prefetch_line_to_write(&room + 4);
+    room.time = time;
+    room.to = to;
+    return room;
+  }
+
   void send(std::span<const Booking> bookings, const Layout::Places& places, Outbox& outbox);
 
   // Returns when it takes effect.

@@ -15,6 +15,13 @@ struct Addressee {
   uint32_t nic, pair;
 };
 
+// The headers of a long packet fit one cache line, but a reply may have many words.
+inline void prefetch_head(const Arrival& arrival) {
+  if (arrival.body.head == nullptr) return;
+  prefetch_line(arrival.body.head);
+  prefetch_line(arrival.body.head + (arrival.bytes <= kHeadBytes ? kCacheLineBytes : 0));
+}
+
 // A place among one NIC's arrivals. They end with one that never comes.
 using NextArrival = const Arrival* const*;
 

@@ -14,6 +14,16 @@ namespace slowlight::rdma {
 // Room for the least path MTU, behind the longest headers.
 inline constexpr uint32_t kMtuMin = 512;
 
+// By value. GCC makes a loop over memory of std::min's list, and loads the constants that it refers to.
+constexpr VirtualTime earliest(VirtualTime first, auto... others) {
+  int64_t least = to_ps(first);
+  ((least = to_ps(others) < least ? to_ps(others) : least), ...);
+  return time_from_ps(least);
+}
+constexpr VirtualTime latest(VirtualTime first, VirtualTime second) {
+  return time_from_ps(to_ps(first) > to_ps(second) ? to_ps(first) : to_ps(second));
+}
+
 // A full packet and its reply.
 struct Exchange {
   NicId from, to;

@@ -10,8 +10,8 @@ HostNics::HostNics(Common& common, Observer& observer, HostId host, std::span<co
 }
 
 VirtualTime HostNics::due_for_listed(VirtualTime host_wake) const {
-  return std::min(
-      {host_wake, bus_.events.first_waking(), bus_.pauses.empty() ? kNever : bus_.pauses.front().time});
+  return earliest(host_wake, bus_.events.first_waking(),
+                  bus_.pauses.empty() ? kNever : bus_.pauses.front().time);
 }
 
 VirtualTime HostNics::host_due(VirtualTime host_wake) const {
@@ -41,11 +41,11 @@ void HostNics::run_nics(VirtualTime horizon, VirtualTime host_wake) {
     const VirtualTime ordered = std::min(bus_.commands.next(), next_of_sockets()) + delay;
     VirtualTime from = ordered;
     for (size_t index = 0; const Nic& nic : nics_)
-      from = std::min({from, nic.next(), (*bus_.cables->next[index++])->time});
+      from = earliest(from, nic.next(), (*bus_.cables->next[index++])->time);
     const VirtualTime limit = std::min(horizon, host_due(host_wake) + delay);
     if (from >= limit) return;
-    const VirtualTime until = std::min(
-        {limit, ordered, bus_.inner.until(from), from + std::min(2 * delay, Cables::kRenumberedMax)});
+    const VirtualTime until =
+        earliest(limit, ordered, bus_.inner.until(from), from + std::min(2 * delay, Cables::kRenumberedMax));
     if (bus_.takes_shortcuts && until > from && from != in_order_at_) {
       run_apart(from, until);
     } else {

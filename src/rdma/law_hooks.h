@@ -245,6 +245,7 @@ static inline void law_count_in_order(struct nic_device* d, struct nic_connectio
   law_tell(law.loss, d, c, &loss);
 }
 
+// For the built-in LAW_ROCE, Nic::take_quietly() leaves this out where it would only accept the packet.
 static inline void law_receive_in_order(struct nic_device* d, struct nic_connection* c) {
   struct law_in_order* ordered = law_delivery(c);
   const struct nic_packet* in = &d->in;

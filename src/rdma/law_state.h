@@ -82,7 +82,7 @@ static inline void law_tell(void (*hook)(const struct law_event*), struct nic_de
 }
 
 static inline double law_size(struct nic_connection* c, int32_t packets, int64_t shortfall) {
-  return packets - (double)shortfall / law_of(c)->flow.packet_bytes;
+  return shortfall == 0 ? packets : packets - (double)shortfall / law_of(c)->flow.packet_bytes;
 }
 
 // Brings `in_flight` and its size up to date. Returns the shortfall of all that is unacknowledged.

@@ -60,7 +60,8 @@ class alignas(64) Nic final : public Services {
   void reply(uint32_t id, const nic_packet& packet) override;
   uint32_t accept() override;
   uint64_t accepted(uint32_t id, int64_t first) override;
-  int64_t bytes_before(uint32_t id, int64_t number) override;
+  [[gnu::noinline]] int64_t bytes_before(uint32_t id, int64_t number) override;
+  int64_t bytes_before_in_hook(uint32_t id, int64_t number);  // of a connection, and so not `device_timer`
   void timed_out(uint32_t id) override;
   void visit(uint32_t id) override { touch(connection(id)); }
   void log(std::string_view name, double value) override;
@@ -178,6 +179,7 @@ class alignas(64) Nic final : public Services {
   void touch(Stream& stream) { touched_.push_back(stream.id); }
   void settle();
   void take_turn(Stream& stream);
+  void transmit(Stream& stream);
   void fire(Stream& stream);
   [[gnu::noinline]] void fire_device_timer();
   Stream& connection(uint32_t id);
@@ -186,12 +188,20 @@ class alignas(64) Nic final : public Services {
 
   // nic_usual.cpp
   void find_usual(Stream& stream, const Message& message);
+  void survey_oldest(Stream& stream);
+  bool take_lone_turns(VirtualTime end);
+  Pair* addressee_of(const Arrival& arrival);
+  bool is_usual_write(const Pair& pair, const Arrival& arrival);
+  void store_usual(Pair& pair, const Arrival& arrival, nic_connection& seen);
+  void count_arrival(const Arrival& arrival);
+  bool take_quietly(const Arrival& arrival);
+  void prefetch_line_ahead(Lane& lane);
   bool take_usual(const Arrival& arrival);
   void show_brief(const Arrival& arrival, uint32_t payload_bytes);
 
   // nic_pairs.cpp
   Pair*& recent_pair(uint32_t number) {
-    return recent_pairs_[(number * kGoldenRatio >> 58) % recent_pairs_.size()];
+    return recent_pairs_[number * kGoldenRatio >> 40 & (recent_pairs_.size() - 1)];
   }
   Pair* find_pair(uint32_t number);
   [[gnu::noinline]] Pair* look_up_pair(uint32_t number);
@@ -272,7 +282,7 @@ class alignas(64) Nic final : public Services {
   Bus& bus_;
   VirtualTime now_, next_ = kNever;
   VirtualTime free_at_;  // when the packet on the cable ends
-  VirtualTime device_timer_at_ = kNever;
+  VirtualTime first_timer_ = kNever, device_timer_at_ = kNever;
   const Duration bus_delay_ = bus_.common.bus_delay;
   const Rate rate_;
   RateSpell sending_{rate_, bus_.common.sending_rate ? kTimeZero : kNever};
@@ -291,13 +301,13 @@ class alignas(64) Nic final : public Services {
   PortCounts counts_{};
   std::optional<Outgoing> inside_;
   VirtualTime inside_until_;
-  std::vector<Timer> timers_;      // a heap, earliest first
-  std::vector<uint32_t> touched_;  // streams that settle() has to look at
-  std::vector<Stream*> streams_;   // by id
+  std::vector<Timer> timers_;                                // a heap, earliest first
+  std::vector<uint32_t> touched_;                            // streams that settle() has to look at
+  std::vector<Stream*> streams_;                             // by id
+  std::vector<Pair*> recent_pairs_ = std::vector<Pair*>(8);  // by a hash; their count is a power of two
   TransportInstance transport_;
   std::array<Lane, kInnerLane + 1> lanes_;
 
-  std::array<Pair*, 64> recent_pairs_ = {};
   std::vector<uint32_t> free_ids_;
   std::unordered_map<uint32_t, Pair> pairs_;
   std::map<uint32_t, Region> regions_;

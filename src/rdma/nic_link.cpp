@@ -14,17 +14,16 @@ uint8_t Nic::lane_for(NicId destination, uint8_t tos) const {
 }
 
 VirtualTime Nic::next_start() const {
-  return uint8_t(occupied_ & ~paused_) != 0 ? std::max(now_, free_at_) : kNever;
+  return uint8_t(occupied_ & ~paused_) != 0 ? latest(now_, free_at_) : kNever;
 }
 
 VirtualTime Nic::next_inside() const {
-  return inside_ ? inside_until_ : occupied_ >> kInnerLane ? std::max(now_, inside_until_) : kNever;
+  return inside_ ? inside_until_ : occupied_ >> kInnerLane ? latest(now_, inside_until_) : kNever;
 }
 
 void Nic::find_next() {
   is_next_sure_ = false;
-  next_ =
-      std::min({next_start(), next_inside(), device_timer_at_, timers_.empty() ? kNever : timers_[0].time});
+  next_ = earliest(next_start(), next_inside(), device_timer_at_, first_timer_);
 }
 
 void Nic::join_line(uint32_t lane, uint32_t who) {
@@ -47,6 +46,7 @@ void Nic::arm(Stream& stream, Deadline deadline) {
   if (time >= stream.armed_at[deadline]) return;
   timers_.push_back({stream.armed_at[deadline] = time, stream.id, deadline});
   std::ranges::push_heap(timers_, std::greater());
+  first_timer_ = timers_[0].time;
   if (stream.pair.lane == kInnerLane) bus_.inner.expect(time);
 }
 
@@ -55,6 +55,7 @@ Stream* Nic::pop_timer() {
   std::ranges::pop_heap(timers_, std::greater());
   const Timer timer = timers_.back();
   timers_.pop_back();
+  first_timer_ = timers_.empty() ? kNever : timers_[0].time;
   Stream* stream = streams_[timer.stream];
   if (!stream || stream->armed_at[timer.deadline] != timer.time) return nullptr;
   stream->armed_at[timer.deadline] = kNever;
@@ -65,7 +66,7 @@ Stream* Nic::pop_timer() {
 
 // Or a run would not be seen to have ended until its last timeout would have passed.
 void Nic::drop_idle_timers() {
-  while (!is_next_sure_ && !timers_.empty() && timers_[0].time == next_) {
+  while (!is_next_sure_ && first_timer_ == next_ && next_ != kNever) {
     const Stream* stream = streams_[timers_[0].stream];
     if (stream && stream->time_of(timers_[0].deadline) == next_) break;
     pop_timer();
@@ -77,7 +78,7 @@ void Nic::drop_idle_timers() {
 std::optional<Outgoing> Nic::step() {
   const VirtualTime time = next_;
   std::optional<Outgoing> arrived;
-  if (!timers_.empty() && timers_[0].time == time) {
+  if (first_timer_ == time) {
     if (Stream* stream = pop_timer()) {
       now_ = time;
       fire(*stream);

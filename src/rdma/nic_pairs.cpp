@@ -82,6 +82,10 @@ Pair* Nic::find_pair(uint32_t number) {
 }
 
 Pair* Nic::look_up_pair(uint32_t number) {
+  constexpr size_t kRecentMax = 1 << 12;
+  if (const size_t wanted = std::min(std::bit_ceil(4 * pairs_.size()), kRecentMax);
+      wanted > recent_pairs_.size())
+    recent_pairs_.assign(wanted, nullptr);
   const auto found = pairs_.find(number);
   return recent_pair(number) = found != pairs_.end() ? &found->second : nullptr;
 }
@@ -292,9 +296,9 @@ void Nic::complete_receive(Pair& pair, Status status, const Header& last, uint8_
 
 void Nic::serialize_all_but_pairs(auto& archive) {
   uint64_t ids = streams_.size();
-  archive(now_, next_, free_at_, device_timer_at_, occupied_, paused_, pushing_back_, connections_, inside_,
-          inside_until_, timers_, ids, transport_, lanes_, free_ids_, regions_, shared_, lives_, stamped_at_,
-          unsent_inside_, pauses_inside_, counts_);
+  archive(now_, next_, free_at_, first_timer_, device_timer_at_, occupied_, paused_, pushing_back_,
+          connections_, inside_, inside_until_, timers_, ids, transport_, lanes_, free_ids_, regions_,
+          shared_, lives_, stamped_at_, unsent_inside_, pauses_inside_, counts_);
   streams_.resize(ids);
 }
 

@@ -32,24 +32,22 @@ void Nic::prefetch(int step) {
     prefetch_between(this, &lanes_);
     prefetch_between(&lane, &lane.of_sockets);
   } else if (step == kLists) {
-    prefetch_line(timers_.data());
+    if (first_timer_ == next_) prefetch_line(timers_.data());
     prefetch_line(streams_.data());
     prefetch_line(lane.line.begin());
     prefetch_line(&transport_.device().now);
-  } else if (!lane.line.empty() || !timers_.empty()) {
+  } else if (!lane.line.empty() || (first_timer_ == next_ && next_ != kNever)) {
     const uint32_t id = lane.line.empty() ? timers_[0].stream : lane.line.front();
     if (id != kSockets && streams_[id]) prefetch(step, *streams_[id]);
   }
 }
 
 void Nic::prefetch(int step, uint32_t pair) {
+  if (step == kWholeNics) return prefetch_between(this, &lanes_[0].of_sockets);
   Pair* const& recent = recent_pair(pair);
-  if (step == kWholeNics) {
-    prefetch_between(this, &lanes_[0].of_sockets);
+  if (step == kLists) {
     prefetch_line(&recent);
-  } else if (step == kLists) {
     prefetch_line(streams_.data());
-    prefetch_line(timers_.data());
     prefetch_between(&transport_.device().hop_count, transport_.device().in.words);
   } else if (recent) {
     prefetch(step, recent->requests);
@@ -57,12 +55,22 @@ void Nic::prefetch(int step, uint32_t pair) {
   }
 }
 
+// For the two turns after the next.
+void Nic::prefetch_line_ahead(Lane& lane) {
+  if (lane.line.size() < 3 || lane.line[1] == kSockets || lane.line[2] == kSockets) return;
+  prefetch(kPairs, *streams_[lane.line[2]]);
+  prefetch(kConnections, *streams_[lane.line[1]]);
+}
+
 void Nic::prefetch(int step, Stream& stream) {
   // A pair's fields lie just before its requests.
   if (step == kPairs)
     return prefetch_between(reinterpret_cast<char*>(&stream) - sizeof(PairFields), &stream.early_bits);
-  if (stream.is_known) prefetch_bytes(&transport_.connection(stream.id), 4 * kCacheLineBytes);
-  if (!stream.messages.empty()) prefetch_between(stream.messages.begin(), &stream.messages.front().pieces);
+  if (stream.is_known)
+    prefetch_bytes(&transport_.connection_at(stream.place),
+                   std::min<size_t>(transport_.connection_bytes(), 8 * kCacheLineBytes));
+  if (!stream.messages.empty() && stream.sent >= stream.usual_until)
+    prefetch_between(stream.messages.begin(), &stream.messages.front().pieces);
 }
 
 }  // namespace slowlight::rdma

@@ -86,6 +86,7 @@ void Nic::note_loaded(Stream& stream) {
     if (message.operation == Operation::kAtomicResponse && !message.is_answered) break;
     stream.posted = message.end;
   }
+  survey_oldest(stream);
   touch(stream);
 }
 
@@ -264,8 +265,8 @@ void Nic::note_acked(Stream& stream, int64_t number) {
   stream.acked = number;
   stream.timeouts = stream.refusals = 0;
   stream.given_up = {};
-  if (stream.is_known) transport_.connection(stream.id).acked = number;
-  retire(stream);
+  if (stream.is_known) transport_.connection_at(stream.place).acked = number;
+  if (number >= stream.calm_until) retire(stream);
   if (pair.reads != 0 && &stream == &pair.requests && is_extended()) await_response(pair);
 }
 

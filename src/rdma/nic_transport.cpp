@@ -48,8 +48,8 @@ void Nic::describe(const Stream& stream) {
 }
 
 void Nic::read_times(Stream& stream, const nic_connection& seen) {
-  stream.send_at = std::clamp(time_from_ps(seen.send_at), now_, kNever);
-  stream.timer_at = std::clamp(time_from_ps(seen.timer_at), now_, kNever);
+  stream.send_at = earliest(latest(time_from_ps(seen.send_at), now_), kNever);
+  stream.timer_at = earliest(latest(time_from_ps(seen.timer_at), now_), kNever);
   schedule(stream);
 }
 
@@ -79,7 +79,7 @@ void Nic::survey_path(Stream& stream) {
 
 void Nic::call(Hook hook, Stream& stream) {
   nic_device& device = transport_.device();
-  nic_connection& seen = transport_.connection(stream.id);
+  nic_connection& seen = transport_.connection_at(stream.place);
   if (now_ >= stream.path_until || seen.path != stream.path) survey_path(stream);
   device.now = to_ps(now_);
   serving = this;
@@ -94,7 +94,9 @@ void Nic::call(Hook hook, Stream& stream) {
   read_times(stream, seen);
   if (!built_in)  // those have none
     device_timer_at_ = connections_ == 0 ? kNever : std::clamp(time_from_ps(device.timer_at), now_, kNever);
-  if (seen.extra_bytes != 0) transport_.fit_connection(stream.id);
+  if (seen.extra_bytes == 0) return;
+  transport_.fit_connection(stream.id);
+  stream.place = transport_.place_of(stream.id);
 }
 
 void Nic::introduce(Stream& stream) {
@@ -103,6 +105,7 @@ void Nic::introduce(Stream& stream) {
     bus_.inner.give_up();  // any hook may reach it
   ++connections_;
   transport_.clear_connection(stream.id);
+  stream.place = transport_.place_of(stream.id);
   transport_.connection(stream.id).send_at = transport_.connection(stream.id).timer_at = NIC_NEVER;
   describe(stream);
   nic_connection& seen = transport_.connection(stream.id);
@@ -151,6 +154,10 @@ void Nic::settle() {
 void Nic::take_turn(Stream& stream) {
   if (has_no_transport(stream.pair)) return send_without_transport(stream);
   if (stream.send_at > now_ || stream.is_held()) return schedule(stream);
+  transmit(stream);
+}
+
+void Nic::transmit(Stream& stream) {
   may_send_ = true;
   call(Hook::kTransmit, stream);
   if (std::exchange(may_send_, false) && stream.send_at <= now_)

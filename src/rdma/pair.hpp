@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "contract/rdma.hpp"
+#include "rdma/common.hpp"
 #include "rdma/wire.hpp"
 
 namespace slowlight::rdma {
@@ -60,6 +61,7 @@ struct StreamFields {
   VirtualTime query_at = kNever;                    // see Nic::await_response()
   VirtualTime armed_at[2] = {kNever, kNever};  // by Deadline: of its one live entry among the NIC's timers
   uint32_t id = kClosed;
+  uint32_t place = 0;  // of its connection in the transport's memory, while it is known
   bool is_in_line = false;
   bool is_known = false;                            // to the transport
   uint8_t timeouts = 0, refusals = 0, queries = 0;  // since the last progress
@@ -80,6 +82,10 @@ struct StreamFields {
 
   // Those from `sent` up to this one are brief middle packets of one write. See Nic::find_usual().
   int64_t usual_until = 0;
+
+  // See Nic::survey_oldest().
+  int64_t full_until = -1, full_offset = 0;  // before packet n up to that one lie n full packets and this
+  int64_t calm_until = 0;                    // an acknowledgement of less retires and frees nothing
 
   // Counts of messages.
   int64_t done = 0, loaded = 0, asked = 0, admitted = 0;
@@ -110,7 +116,7 @@ struct Stream : StreamFields {
   }
   bool is_held() const { return resume_at != kNever || given_up != Status::kSuccess; }
   VirtualTime time_of(Deadline deadline) const {
-    if (deadline == kTimer) return std::min(query_at, is_held() ? resume_at : timer_at);
+    if (deadline == kTimer) return earliest(query_at, is_held() ? resume_at : timer_at);
     return is_held() || is_in_line ? kNever : send_at;
   }
   void serialize(auto& archive) { archive(as_bytes<StreamFields>(*this), messages, early, early_bits); }

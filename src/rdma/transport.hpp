@@ -102,9 +102,12 @@ class TransportInstance {
   const nic_transport* built_in() const { return built_in_; }
   const Format& format() const { return format_; }
   nic_device& device() { return *reinterpret_cast<nic_device*>(&memory_[device_]); }
-  nic_connection& connection(uint32_t id) {
-    return *reinterpret_cast<nic_connection*>(&memory_[places_[id].offset]);
+  nic_connection& connection(uint32_t id) { return connection_at(place_of(id)); }
+  nic_connection& connection_at(uint32_t place) {
+    return *reinterpret_cast<nic_connection*>(&memory_[place]);
   }
+  uint32_t place_of(uint32_t id) const { return places_[id].offset; }  // until one of the next two calls
+  uint32_t connection_bytes() const { return connection_bytes_; }
 
   // Makes it all zeros. The memory may move, so not during a hook.
   void clear_connection(uint32_t id);

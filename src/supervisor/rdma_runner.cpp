@@ -9,9 +9,7 @@ void RdmaRunner::run(std::span<Activation> batch, std::span<const std::unique_pt
   for (const Activation& activation : batch)
     unfinished_.emplace_back(hosts[activation.host].get())->prefetch_for_nics();
   for (const Activation& activation : batch) {
-    for (const Delivery& packet : activation.arrivals) {
-      if (packet.brief == 0) prefetch_line(packet.body.head);
-    }
+    for (const Delivery& packet : activation.arrivals) rdma::prefetch_head(packet);
   }
   for (const Host* host : unfinished_) host->rdma()->prefetch();
 

@@ -200,6 +200,17 @@ static void first_writes(void) {
   }
 }
 
+// The program sleeps while untouched memory is fetched, and then writes to its end, each time a little later.
+static void late_writes(void) {
+  for (int delay_us = 1; delay_us < 60; delay_us += 2) {
+    make_memory(MAP_PRIVATE);
+    MUST(!post((struct Work){IBV_WR_RDMA_WRITE, 0, kHalf, kHalf}) && !usleep(delay_us));
+    memory[kHalf - 1] = 1;
+    MUST(!await());
+    printf("%d %ld\n", memory[kBytes - 1], now_ns());
+  }
+}
+
 // One end's key goes while a message is under way.
 static void deregistering(void) {
   for (int way = 0; way < 6; ++way) {
@@ -322,6 +333,7 @@ int main(int count, char** words) {
   CASE(shared_receives_and_events)
   CASE(sparse)
   CASE(first_writes)
+  CASE(late_writes)
   CASE(fork_safety)
   CASE(deregistering)
   CASE(unmapping)

@@ -1,0 +1,49 @@
+"""The NICs' shortcuts against their general path. SEEDS=FIRST-LAST draws other runs."""
+import os
+import random
+
+import pytest
+
+from harness import TEST_GUESTS, experiment, program
+from stock import run_everywhere
+
+FIRST, LAST = map(int, os.environ.get("SEEDS", "1-3").split("-"))
+GENERAL = {**os.environ, "SLOWLIGHT_TEST_WITHOUT": "nic_shortcuts"}
+
+
+def drawn(seed):
+    draw = random.Random(seed).choice
+    transport = ["nscc", "dcqcn", "dcqcn"][seed % 3]
+    switch = {"ecn": {"min": "20kB", "max": "200kB", "probability": 0.2},
+              **({"port_buffer": "100kB", "trim": {}} if transport == "nscc"
+                 else {"shared_buffer": {"size": "3MB"}, "pfc": {}})}
+    return experiment(
+        program("all", "rdma", "{index}", "{flows}", *draw([[], ["--poll", 1]])),
+        topology={"fat_tree": {"pods": 2, "racks_per_pod": 2, "hosts_per_rack": 2}, "latency": "1us"},
+        host={"nics": draw([2, 4]), "rdma": {"transport": transport, "pcie_delay": draw(["100ns", "500ns"])}},
+        switch=switch, seed=seed,
+        traffic={"sizes": "websearch", "load": 0.8, "duration": "1ms"},
+        faults=[{"links": "host", "share": 0.5, "loss": "0.02%"},
+                {"links": "host", "share": 0.5, "rate": "25Gbps", "at": "300us", "until": "400us"}],
+        measure={"pcap": {"hosts": [draw(range(8))]}, "goodput": [draw(range(8))]})
+
+
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+def test_they_change_no_result_under_pauses_marks_loss_faults_captures_and_restores(lab, seed):
+    quick = run_everywhere(lab, drawn(seed))
+    general = lab.run(drawn(seed), env=GENERAL)
+    assert quick.summary["flows"]["finished"] > 10
+    assert quick.digest == general.digest
+    assert quick.host_files() == general.host_files()
+    captures = sorted(quick.path.rglob("*.pcap*"))
+    assert captures
+    for capture in captures:
+        assert capture.read_bytes() == (general.path / capture.relative_to(quick.path)).read_bytes()
+
+
+def test_a_host_that_slept_through_fetches_may_write_there(lab):
+    settings = experiment(program(0, TEST_GUESTS / "rdma_cases", "late_writes"), host={"rdma": {}})
+    quick, general = lab.run(settings), lab.run(settings, env=GENERAL)
+    were_sent = [row.split()[0] for row in quick.text(0).splitlines()[:-1]]
+    assert were_sent == sorted(were_sent, reverse=True) and set(were_sent) == {"0", "1"}
+    assert (quick.text(0), quick.digest) == (general.text(0), general.digest)
