@@ -60,8 +60,7 @@ class alignas(64) Nic final : public Services {
   void reply(uint32_t id, const nic_packet& packet) override;
   uint32_t accept() override;
   uint64_t accepted(uint32_t id, int64_t first) override;
-  [[gnu::noinline]] int64_t bytes_before(uint32_t id, int64_t number) override;
-  int64_t bytes_before_in_hook(uint32_t id, int64_t number);  // of a connection, and so not `device_timer`
+  int64_t bytes_before(uint32_t id, int64_t number) override;
   void timed_out(uint32_t id) override;
   void visit(uint32_t id) override { touch(connection(id)); }
   void log(std::string_view name, double value) override;
@@ -185,6 +184,7 @@ class alignas(64) Nic final : public Services {
   Stream& connection(uint32_t id);
   [[gnu::noinline]] uint32_t send_any(nic_packet& packet);
   [[gnu::noinline]] uint32_t accept_any();
+  [[gnu::noinline]] int64_t bytes_before_any(uint32_t id, int64_t number);
 
   // nic_usual.cpp
   void find_usual(Stream& stream, const Message& message);

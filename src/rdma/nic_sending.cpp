@@ -232,6 +232,8 @@ void Nic::send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome)
     if (is_news) pair.held_reply = {syndrome, stream.delivered};
     return;
   }
+  // The receiver of a brief one never sees this field, so the digest has it here.
+  bus_.digest += mix(to_ps(now_) * kGoldenRatio + (uint64_t{header.messages_done} << 32 | id_.number));
   Envelope envelope = envelope_for(pair, packet);
   if (packet.priority != contract::tos_priority(envelope.tos))
     envelope.tos = packet.priority << 5 | (envelope.tos & contract::kEcnMask);

@@ -180,6 +180,7 @@ void Nic::fire_device_timer() {
   transport_.device().now = to_ps(now_);
   transport_.device().timer_at = NIC_NEVER;
   serving = this;
+  calling_ = nullptr;
   transport_.call(this, Hook::kDeviceTimer);
   device_timer_at_ = std::min(time_from_ps(transport_.device().timer_at), kNever);
   if (device_timer_at_ <= now_)
@@ -240,7 +241,7 @@ uint64_t Nic::accepted(uint32_t id, int64_t first) {
   return (__uint128_t{word((first >> 6) + 1)} << 64 | word(first >> 6)) >> (first & 63);
 }
 
-int64_t Nic::bytes_before(uint32_t id, int64_t number) {
+int64_t Nic::bytes_before_any(uint32_t id, int64_t number) {
   Stream& stream = connection(id);
   if (number < stream.acked || number > stream.posted)
     throw TransportError("asked for the bytes before packet {}, which is not from `acked` to `posted`",

@@ -78,10 +78,11 @@ void Nic::survey_oldest(Stream& stream) {
   }
 }
 
-inline int64_t Nic::bytes_before_in_hook(uint32_t id, int64_t number) {
-  const Stream& stream = *calling_;
-  if (id != stream.id || number < stream.acked || number > stream.full_until) return bytes_before(id, number);
-  return stream.full_offset + number * stream.pair.payload_bytes;
+int64_t Nic::bytes_before(uint32_t id, int64_t number) {
+  const Stream* stream = calling_;
+  if (!stream || id != stream->id || number < stream->acked || number > stream->full_until)
+    return bytes_before_any(id, number);
+  return stream->full_offset + number * stream->pair.payload_bytes;
 }
 
 // After a packet of this message that is the newest of its stream.
@@ -230,7 +231,7 @@ extern "C" {
   return Nic::serving->accepted(id, first);
 }
 [[gnu::flatten]] int64_t direct_nic_bytes_before(uint32_t id, int64_t number) {
-  return Nic::serving->bytes_before_in_hook(id, number);
+  return Nic::serving->bytes_before(id, number);
 }
 [[gnu::noinline]] void direct_nic_timed_out(uint32_t id) { Nic::serving->timed_out(id); }
 [[gnu::noinline]] void direct_nic_log(const char* name, double value) { Nic::serving->log(name, value); }
