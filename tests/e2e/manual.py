@@ -22,7 +22,7 @@ CANNOT_RUN = {
     r"^(kubectl|docker) ": "it needs a container engine",
     r"bench/linux_papers.py homa": "it needs another project's source",
     r"^htsim_": "it is another project's program",
-    r"bench/(recovery|failing_machines|pacing|scaling.*--fault)":
+    r"bench/(recovery|failing_machines|long_runs|pacing|scaling.*--fault)":
         "it strikes by wall time, when a small run may be over",
     r"bench/(pool|auto_workers)": "it needs a pool of machines",
     r"bench/coordinator": "it reads a run that is under way, when a small one may be over",

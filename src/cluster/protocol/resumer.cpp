@@ -189,7 +189,8 @@ void Resumer::take(bool with_workers) {
         !objection.empty())
       throw InputError("{}", objection);
     const History own = survey_history(ledger, std::move(*run));
-    round->trusts_folder &= !is_lost && own.unproven.empty() && !own.is_complete();
+    round->trusts_folder = round->trusts_folder && !is_lost && own.unproven.empty() && !own.is_complete() &&
+                           load_manifests_set_aside(ledger).empty();
     if (!round->trusts_folder)
       round->findings = import_history(round->holders, ledger, own, is_lost, round->may_wait);
     if (!round->findings.conflict.empty() || (round->may_wait && !round->findings.missing.empty())) return;

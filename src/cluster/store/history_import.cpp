@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "cluster/store/ledger.hpp"
@@ -353,7 +355,11 @@ class HistoryImport {
 
 Findings look_through(std::span<const Holder> holders, Disk& ledger, const History& history,
                       uint32_t running) {
-  return HistoryImport(holders, ledger, history, running).look();
+  const Findings findings = HistoryImport(holders, ledger, history, running).look();
+  // It has had every epoch unpacked, in small pieces that malloc would keep for the rest of the run.
+  constexpr size_t kEpochsOfLongRun = 1000;
+  if (history.epochs.size() > kEpochsOfLongRun) malloc_trim(0);
+  return findings;
 }
 
 Findings import_history(std::span<const Holder> holders, Disk& ledger, const History& history, bool is_lost,

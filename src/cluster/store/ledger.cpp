@@ -18,7 +18,6 @@ namespace {
 
 const std::string kReplacedSuffix = ".replaced";
 const std::string kAsideSuffix = ".aside";
-const std::string kSparesFile = "spare-manifests";
 
 struct ReplacedRecord {
   uint32_t model = kModel;
@@ -27,19 +26,14 @@ struct ReplacedRecord {
   void serialize(auto& archive) { archive(model, manifests); }
 };
 
-struct Spare {
-  RunId run = 0;
-  Manifest manifest;
-
-  void serialize(auto& archive) { archive(run, manifest); }
-};
-
-// The numbers that begin these files' names, with the names.
-std::map<uint32_t, std::string> numbered(std::span<const std::string> names, std::string_view suffix) {
-  std::map<uint32_t, std::string> files;
+// The numbers that begin these files' names, with the names, ascending.
+std::vector<std::pair<uint32_t, std::string>> numbered(std::span<const std::string> names,
+                                                       std::string_view suffix) {
+  std::vector<std::pair<uint32_t, std::string>> files;
   for (const std::string& name : names) {
-    if (name.ends_with(suffix)) files[std::strtoul(name.c_str(), nullptr, 10)] = name;
+    if (name.ends_with(suffix)) files.emplace_back(std::strtoul(name.c_str(), nullptr, 10), name);
   }
+  std::ranges::sort(files);
   return files;
 }
 
@@ -49,14 +43,11 @@ struct Candidate {
   uint32_t record = 0;
 };
 
-// Every readable manifest of each epoch, with its latest replacement first. Returns the number of the latest
-// record of replacements that is damaged, which puts all before it in doubt.
+// The replacements of each epoch, with the latest first. Returns the number of the latest record of them that
+// is damaged, which puts all before it in doubt.
 std::optional<uint32_t> read_candidates(ReadableDisk& ledger, std::span<const std::string> names,
                                         History& history,
                                         std::map<EpochNumber, std::vector<Candidate>>& candidates) {
-  for (const auto& [epoch, name] : numbered(names, ".manifest")) {
-    if (auto manifest = load_manifest(ledger, epoch)) candidates[epoch].push_back({std::move(*manifest)});
-  }
   std::optional<uint32_t> damaged;
   for (const auto& [number, name] : numbered(names, kReplacedSuffix)) {
     history.incarnations = std::max(history.incarnations, number);
@@ -215,26 +206,6 @@ void commit_epoch(Disk& ledger, const Manifest& manifest, std::span<const Bytes>
   commit_manifest(ledger, manifest);
 }
 
-void store_spare(Disk& ledger, RunId run, const Manifest& manifest) {
-  const Bytes record = seal(encode(Spare{run, manifest}));
-  ledger.append_in_haste(kSparesFile, encode(static_cast<uint32_t>(record.size())) + record);
-}
-
-// A record that was cut short or damaged is passed over byte by byte.
-std::vector<Manifest> load_spares(ReadableDisk& ledger, RunId run) {
-  const Bytes file = ledger.read_or_none(kSparesFile);
-  std::vector<Manifest> manifests;
-  for (ByteView rest = file; rest.size() > sizeof(uint32_t);) {
-    const auto bytes = decode<uint32_t>(rest.substr(0, sizeof(uint32_t)));
-    const auto content = unseal(rest.substr(sizeof bytes, bytes));
-    rest.remove_prefix(content ? std::min(rest.size(), sizeof bytes + bytes) : 1);
-    if (!content) continue;
-    if (auto spare = decode<Spare>(*content); spare.run == run)
-      manifests.push_back(std::move(spare.manifest));
-  }
-  return manifests;
-}
-
 void store_replacements(Disk& ledger, uint32_t number, std::span<const Manifest> manifests, uint32_t model) {
   ReplacedRecord record{model};
   for (const Manifest& manifest : manifests) record.manifests.emplace_back(manifest, manifest.stands_for);
@@ -256,8 +227,14 @@ History load_manifests(ReadableDisk& ledger, RunRecord run) {
   const auto damaged_record = read_candidates(ledger, names, history, candidates);
   std::set<uint64_t> strays;  // by identity
   uint32_t latest_record = 0;
-  for (auto& [epoch, rivals] : candidates) {
+  std::set<EpochNumber> epochs;
+  for (const auto& [epoch, name] : numbered(names, ".manifest")) epochs.insert(epochs.end(), epoch);
+  for (const auto& [epoch, rivals] : candidates) epochs.insert(epoch);
+  for (const EpochNumber epoch : epochs) {
     if (!history.epochs.empty() && history.epochs.back().ending) break;
+    std::vector<Candidate> rivals = std::move(candidates[epoch]);
+    candidates.erase(epoch);
+    if (auto manifest = load_manifest(ledger, epoch)) rivals.push_back({std::move(*manifest)});
     const bool after_gap = epoch > history.epochs.size();
     const auto next = std::ranges::find_if(rivals, [&](const Candidate& each) {
       if (!after_gap) return each.manifest.previous == history.head();
