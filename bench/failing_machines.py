@@ -14,6 +14,7 @@ A --wave strikes only so many of the first workers, and no spare joins. Its figu
 With --finish the run then goes on to its end, and its digest is printed: give it a near one, by --set stop=.
 """
 import argparse
+import contextlib
 import csv
 import itertools
 import json
@@ -26,6 +27,7 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
+from typing import Iterator
 
 ROOT = Path(__file__).resolve().parents[1]
 
@@ -62,6 +64,19 @@ def throttle(pid: int, slowness: float, until: float) -> None:
 def free_address() -> str:
     with socket.create_server(("127.0.0.1", 0)) as server:
         return f"127.0.0.1:{server.getsockname()[1]}"
+
+
+@contextlib.contextmanager
+def workplace(parent: Path | None = None) -> Iterator[tuple[Path, list[subprocess.Popen[bytes]]]]:
+    """A scratch folder, and a list of the processes that are to end before it goes."""
+    processes: list[subprocess.Popen[bytes]] = []
+    with tempfile.TemporaryDirectory(dir=parent) as scratch:
+        try:
+            yield Path(scratch), processes
+        finally:
+            for process in processes:
+                process.kill()
+                process.wait()
 
 
 def measure(arguments: argparse.Namespace, scratch: Path, processes: list[subprocess.Popen[bytes]]) -> None:
@@ -150,14 +165,8 @@ def main() -> None:
     parser.add_argument("--guest", default="transport", help="to give two builds the same one")
     parser.add_argument("--events", action="store_true", help="print events.log too")
     arguments = parser.parse_args()
-    processes: list[subprocess.Popen[bytes]] = []
-    with tempfile.TemporaryDirectory() as scratch:
-        try:
-            measure(arguments, Path(scratch), processes)
-        finally:
-            for process in processes:
-                process.kill()
-                process.wait()
+    with workplace() as (scratch, processes):
+        measure(arguments, scratch, processes)
 
 
 if __name__ == "__main__":

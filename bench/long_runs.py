@@ -11,12 +11,11 @@ import os
 import re
 import secrets
 import subprocess
-import tempfile
 import time
 from pathlib import Path
 from typing import Callable
 
-from failing_machines import ROOT, free_address
+from failing_machines import ROOT, free_address, workplace
 
 EXPERIMENT = """
 stop: 1000s
@@ -87,14 +86,8 @@ def main() -> None:
     arguments = parser.parse_args()
     os.environ["SLOWLIGHT_TOKEN"] = secrets.token_hex(16)
     for epochs in arguments.epochs:
-        processes: list[subprocess.Popen[bytes]] = []
-        with tempfile.TemporaryDirectory(dir=arguments.scratch) as scratch:
-            try:
-                measure(epochs, arguments.program, Path(scratch), processes)
-            finally:
-                for process in processes:
-                    process.kill()
-                    process.wait()
+        with workplace(arguments.scratch) as (scratch, processes):
+            measure(epochs, arguments.program, scratch, processes)
 
 
 if __name__ == "__main__":

@@ -13,12 +13,11 @@ namespace {
 
 using Contents = std::map<std::string, Bytes>;
 
-Contents contents_of(Disk& disk, const std::string& folder = "") {
+Contents contents_of(Disk& disk) {
   Contents found;
-  for (const std::string& name : disk.list(folder)) {
+  for (const std::string& name : disk.list("")) {
     if (NewFile::is_unfinished(name)) continue;
-    const std::string path = folder.empty() ? name : folder + '/' + name;
-    EXPECT_TRUE(found.emplace(path, disk.read_or_none(path)).second) << path;
+    EXPECT_TRUE(found.emplace(name, disk.read_or_none(name)).second) << name;
   }
   return found;
 }

@@ -25,7 +25,9 @@ void CheckpointDepot::copy(Incarnation incarnation, const message::Deposit& orde
   for (const auto& job : jobs_) {
     if (key(job->order) == key(order) && std::exchange(job->incarnation, incarnation) != incarnation) return;
   }
-  const auto job = jobs_.emplace_back(std::make_shared<Job>(order, incarnation));
+  const auto job = jobs_.emplace_back(std::make_shared<Job>());
+  job->order = order;
+  job->incarnation = incarnation;
   auto work = [this, job] {
     if (job->cancelled) throw Error("the copy was cancelled");
     const RoomWait::Optional optional;

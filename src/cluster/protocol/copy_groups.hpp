@@ -6,6 +6,8 @@
 // the ring of partitions. See journal/waves-and-silence.md.
 #pragma once
 
+#include <stddef.h>
+
 #include <vector>
 
 #include "base/ids.hpp"

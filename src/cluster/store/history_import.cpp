@@ -355,7 +355,7 @@ class HistoryImport {
 
 Findings look_through(std::span<const Holder> holders, Disk& ledger, const History& history,
                       uint32_t running) {
-  const Findings findings = HistoryImport(holders, ledger, history, running).look();
+  Findings findings = HistoryImport(holders, ledger, history, running).look();
   // It has had every epoch unpacked, in small pieces that malloc would keep for the rest of the run.
   constexpr size_t kEpochsOfLongRun = 1000;
   if (history.epochs.size() > kEpochsOfLongRun) malloc_trim(0);

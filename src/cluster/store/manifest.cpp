@@ -11,6 +11,7 @@ namespace {
 
 std::shared_ptr<const Bytes> pack(std::vector<Manifest> manifests) {
   std::vector<ManifestCopy> copies;
+  copies.reserve(manifests.size());
   for (Manifest& manifest : manifests) copies.push_back({std::move(manifest)});
   Bytes packed = compress(encode(copies));
   packed.shrink_to_fit();
