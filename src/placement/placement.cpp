@@ -121,11 +121,12 @@ Owners whole_pods_on_fewer(const Layout& layout, std::span<const double> capacit
 }
 
 const Placement& best_of(std::span<const Placement> candidates, std::span<const double> capacities,
-                         std::span<const double> loads) {
+                         std::span<const double> loads, Duration round_cost = {}) {
   const Duration widest = std::ranges::max_element(candidates, {}, &Placement::stride)->stride;
   const auto cost = [&](const Placement& placement) {
     const double exchange = placement.sync == SyncMode::kStrict ? kExchangeCost : kCausalExchangeCost;
-    return placement.imbalance(capacities, loads) + exchange * to_ps(widest) / to_ps(placement.stride);
+    const double round_ps = std::max<double>(exchange * to_ps(widest), to_ps(round_cost));
+    return placement.imbalance(capacities, loads) + round_ps / to_ps(placement.stride);
   };
   const Placement* best = &candidates.front();
   for (const Placement& candidate : candidates) {
@@ -178,7 +179,7 @@ double Placement::imbalance(std::span<const double> capacities, std::span<const 
 }
 
 Placement place(const Layout& layout, std::span<const double> capacities, std::span<const double> loads,
-                SyncMode sync, bool is_moving) {
+                SyncMode sync, bool is_moving, Duration round_cost) {
   CHECK(loads.size() == layout.elements().size() && std::ranges::min(capacities) > 0);
   const auto partitions = static_cast<uint32_t>(capacities.size());
   if (partitions == 1)
@@ -196,7 +197,7 @@ Placement place(const Layout& layout, std::span<const double> capacities, std::s
   for (Owners& owners :
        (layout.topology().fat_tree() ? divide_fat_tree : divide_graph)(layout, capacities, loads))
     candidates.push_back(judge(layout, partitions, std::move(owners), sync));
-  const Placement& best = best_of(candidates, capacities, loads);
+  const Placement& best = best_of(candidates, capacities, loads, round_cost);
   const bool is_worth_dealing = is_moving && partitions >= kDealtFrom && by_planes &&
                                 best.stride > by_planes->stride && best.stride <= 2 * by_planes->stride;
   return is_worth_dealing ? *by_planes : best;

@@ -41,8 +41,9 @@ struct Placement {
 // `capacities` has one entry for each partition, in any unit: threads times speed. `loads` is the work of
 // each element, in any unit. Any number of partitions will do; those beyond the hosts stay empty. Under
 // causal sync so may those beyond the pods. For `is_moving`, see has_moving_load().
+// `round_cost`, if known, is the virtual time that the partitions could compute while one round takes place.
 Placement place(const Layout& layout, std::span<const double> capacities, std::span<const double> loads,
-                SyncMode sync = SyncMode::kStrict, bool is_moving = false);
+                SyncMode sync = SyncMode::kStrict, bool is_moving = false, Duration round_cost = {});
 
 // Evens out a placement under measured `loads`, with the same window and cut. What an element will cost on
 // another machine is a guess, so it moves as few as it can.

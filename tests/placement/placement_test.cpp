@@ -54,6 +54,17 @@ TEST(Placement, causal_sync_keeps_pods_whole_on_uneven_machines) {
   EXPECT_EQ(place(network.layout, capacities, network.loads, SyncMode::kCausal).stride, 12us);
 }
 
+TEST(Placement, where_rounds_are_dear_pods_stay_whole_although_the_shares_are_uneven) {
+  const Network network(kReference);
+  std::vector<double> capacities(14, 1);
+  capacities[3] = 0.24;
+  const auto stride = [&](Duration round_cost) {
+    return place(network.layout, capacities, network.loads, SyncMode::kCausal, false, round_cost).stride;
+  };
+  EXPECT_LT(stride(1us), 12us);
+  EXPECT_EQ(stride(36us), 12us);
+}
+
 TEST(Placement, causal_sync_rather_leaves_the_slowest_machine_idle_than_divide_pods) {
   const Network network(kReference);
   std::vector<double> capacities(17, 1);

@@ -62,7 +62,8 @@ Division Divider::divide(std::span<const MachineInfo> machines) {
   const bool stays = std::ranges::equal(capacities, balancer_.capacities(), are_alike);
   Division division = with_bound(stays ? balancer_.placement()
                                        : placement::place(layout_, capacities, loads_, experiment_.sync,
-                                                          placement::has_moving_load(experiment_)));
+                                                          placement::has_moving_load(experiment_),
+                                                          round_cost(machines.size())));
   machines_.assign(machines.begin(), machines.end());
   balancer_.start(division.placement, claimed, capacities);
   if (stays) return division;
@@ -74,6 +75,22 @@ Division Divider::divide(std::span<const MachineInfo> machines) {
                       to_seconds(division.placement.stride);
   }
   return division;
+}
+
+// What even the busiest partition waits in a round does not shrink with better shares, but only with fewer
+// rounds. An epoch of a few windows shows little but its ends.
+void Divider::note_rounds(Duration length, std::span<const EpochCosts> costs) {
+  constexpr uint64_t kWindowsMin = 16;
+  const EpochCosts& busiest = *std::ranges::max_element(costs, {}, &EpochCosts::compute_s);
+  if (costs.size() == 1 || busiest.windows < kWindowsMin || busiest.pacing_s > 0) return;
+  double compute_s = 1e-9;
+  for (const EpochCosts& part : costs) compute_s += part.compute_s;
+  lone_round_cost_s_ = to_seconds(length) * busiest.exchange_s / busiest.windows / compute_s;
+}
+
+Duration Divider::round_cost(size_t machines) const {
+  if (experiment_.sync == SyncMode::kStrict) return {};  // whose strides hardly differ
+  return std::chrono::ceil<Duration>(std::min(lone_round_cost_s_ * machines, 1.0) * 1.0s);
 }
 
 std::optional<std::string> Divider::advise(std::span<const EpochCosts> costs) {
@@ -93,6 +110,7 @@ double Divider::stride_on(std::span<const MachineInfo> machines) {
 placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
                                             std::span<const EpochCosts> costs, const Prospects& prospects) {
   if (end == start) return {};
+  note_rounds(end - start, costs);
   placement::Balancer::Outlook outlook{prospects.shift_s, prospects.move_s, wall_s_left(start, end, costs)};
   outlook.seeks_strongest = prospects.seeks_strongest;
   if (!prospects.spares.empty()) {

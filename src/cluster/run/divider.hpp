@@ -35,6 +35,8 @@ class Divider final : public Partitioner {
  private:
   Division with_bound(placement::Placement placement) const;
   std::vector<double> as_known(std::span<const MachineInfo> machines, std::vector<double> claimed) const;
+  void note_rounds(Duration length, std::span<const EpochCosts> costs);
+  Duration round_cost(size_t machines) const;
   bool has_room_for(const placement::Placement& shares, std::span<const EpochCosts> costs) const;
   double wall_s_left(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs) const;
 
@@ -44,7 +46,8 @@ class Divider final : public Partitioner {
   std::vector<double> loads_;
   placement::Balancer balancer_{layout_, loads_};
   std::vector<MachineInfo> machines_;
-  double causal_strides_ = 1;  // how many of this division's strides a causal one would have
+  double causal_strides_ = 1;     // how many of this division's strides a causal one would have
+  double lone_round_cost_s_ = 0;  // the virtual time that one machine could compute while a round takes place
   pacing::CausalAdvisor advisor_;
   std::map<size_t, Duration> strides_;  // by the number of machines
 };
