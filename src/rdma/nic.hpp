@@ -9,11 +9,10 @@
 #pragma once
 
 #include <functional>
-#include <unordered_map>
 
 #include "contract/telemetry.hpp"
 #include "rdma/bus.hpp"
-#include "rdma/pair.hpp"
+#include "rdma/pair_table.hpp"
 
 namespace slowlight::rdma {
 
@@ -200,11 +199,7 @@ class alignas(64) Nic final : public Services {
   void show_brief(const Arrival& arrival, uint32_t payload_bytes);
 
   // nic_pairs.cpp
-  Pair*& recent_pair(uint32_t number) {
-    return recent_pairs_[number * kGoldenRatio >> 40 & (recent_pairs_.size() - 1)];
-  }
-  Pair* find_pair(uint32_t number);
-  [[gnu::noinline]] Pair* look_up_pair(uint32_t number);
+  Pair* find_pair(uint32_t number) { return pairs_.find(number); }
   void set_pair(uint32_t number, PairSettings settings);
   void connect(Pair& pair);
   void destroy_pair(uint32_t number);
@@ -301,15 +296,14 @@ class alignas(64) Nic final : public Services {
   PortCounts counts_{};
   std::optional<Outgoing> inside_;
   VirtualTime inside_until_;
-  std::vector<Timer> timers_;                                // a heap, earliest first
-  std::vector<uint32_t> touched_;                            // streams that settle() has to look at
-  std::vector<Stream*> streams_;                             // by id
-  std::vector<Pair*> recent_pairs_ = std::vector<Pair*>(8);  // by a hash; their count is a power of two
+  std::vector<Timer> timers_;      // a heap, earliest first
+  std::vector<uint32_t> touched_;  // streams that settle() has to look at
+  std::vector<Stream*> streams_;   // by id
+  PairTable pairs_;
   TransportInstance transport_;
   std::array<Lane, kInnerLane + 1> lanes_;
 
   std::vector<uint32_t> free_ids_;
-  std::unordered_map<uint32_t, Pair> pairs_;
   std::map<uint32_t, Region> regions_;
   std::map<uint32_t, SharedReceives> shared_;
   uint64_t lives_ = 0;

@@ -76,23 +76,9 @@ void Nic::obey(VirtualTime time, Command command) {
   settle();
 }
 
-Pair* Nic::find_pair(uint32_t number) {
-  Pair* recent = recent_pair(number);
-  return recent && recent->number == number ? recent : look_up_pair(number);
-}
-
-Pair* Nic::look_up_pair(uint32_t number) {
-  constexpr size_t kRecentMax = 1 << 12;
-  if (const size_t wanted = std::min(std::bit_ceil(4 * pairs_.size()), kRecentMax);
-      wanted > recent_pairs_.size())
-    recent_pairs_.assign(wanted, nullptr);
-  const auto found = pairs_.find(number);
-  return recent_pair(number) = found != pairs_.end() ? &found->second : nullptr;
-}
-
 void Nic::set_pair(uint32_t number, PairSettings settings) {
   if (settings.state == State::kReset) destroy_pair(number);
-  Pair& pair = pairs_[number];
+  Pair& pair = pairs_.find_or_add(number);
   if (pair.life == 0) pair.life = ++lives_;
   pair.number = number;
   if (pair.settings.state == State::kError) return;
@@ -137,7 +123,6 @@ void Nic::destroy_pair(uint32_t number) {
   if (pair->receive && pair->settings.shared != 0) complete_receive(*pair, Status::kFlushed);
   close(pair->requests);
   if (pair->responses) close(*pair->responses);
-  recent_pair(number) = nullptr;
   pairs_.erase(number);
 }
 
@@ -305,7 +290,7 @@ void Nic::serialize_all_but_pairs(auto& archive) {
 void Nic::serialize(Encoder& archive) {
   serialize_all_but_pairs(archive);
   archive(uint64_t{pairs_.size()});
-  for (auto& [number, pair] : pairs_) archive(number, pair);
+  pairs_.for_each([&](uint32_t number, Pair& pair) { archive(number, pair); });
 }
 
 void Nic::serialize(Decoder& archive) {
@@ -315,7 +300,7 @@ void Nic::serialize(Decoder& archive) {
   for (archive(count); count != 0; --count) {
     uint32_t number = 0;
     archive(number);
-    Pair& pair = pairs_[number];
+    Pair& pair = pairs_.find_or_add(number);
     archive(pair);
     for (Stream* stream : {&pair.requests, pair.responses.get()}) {
       if (stream && stream->id != Stream::kClosed) streams_.at(stream->id) = stream;

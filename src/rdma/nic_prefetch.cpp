@@ -44,14 +44,13 @@ void Nic::prefetch(int step) {
 
 void Nic::prefetch(int step, uint32_t pair) {
   if (step == kWholeNics) return prefetch_between(this, &lanes_[0].of_sockets);
-  Pair* const& recent = recent_pair(pair);
   if (step == kLists) {
-    prefetch_line(&recent);
+    pairs_.prefetch(pair);
     prefetch_line(streams_.data());
     prefetch_between(&transport_.device().hop_count, transport_.device().in.words);
-  } else if (recent) {
-    prefetch(step, recent->requests);
-    if (step == kConnections) prefetch_line(lanes_[recent->lane].replies.begin());
+  } else if (Pair* found = pairs_.find(pair)) {
+    prefetch(step, found->requests);
+    if (step == kConnections) prefetch_line(lanes_[found->lane].replies.begin());
   }
 }
 

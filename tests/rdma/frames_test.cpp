@@ -4,6 +4,7 @@
 
 #include "base/random.hpp"
 #include "rdma/events.hpp"
+#include "rdma/pair_table.hpp"
 
 namespace slowlight::rdma {
 namespace {
@@ -69,6 +70,22 @@ TEST(Events, placements_keep_their_bytes_after_the_message_is_gone) {
   }
   EXPECT_GE(placed.size(), sent.size() - size_t{kPages} * kPage);
   EXPECT_TRUE(sent.starts_with(placed));
+}
+
+TEST(PairTable, finds_what_a_map_does) {
+  Random random(1);
+  PairTable table;
+  std::map<uint32_t, Pair*> expected;
+  for (uint32_t step = 0; step < 50'000; ++step) {
+    const uint32_t number = random.below(2) << 23 | random.below(1 + step / 100);
+    ASSERT_EQ(table.find(number), expected.contains(number) ? expected[number] : nullptr);
+    if (expected.erase(number) != 0) {
+      table.erase(number);
+    } else {
+      expected[number] = &table.find_or_add(number);
+    }
+  }
+  EXPECT_EQ(table.size(), expected.size());
 }
 
 }  // namespace
