@@ -20,6 +20,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Launching and restoring a thousand workers](a-thousand-workers.md)
 - [Overlapping causal rounds: built, and dropped](overlapping-rounds.md)
 - [Causal sync with shared buffers, PFC and rerouting](promises-of-switches.md)
+- [The cut by planes](cut-by-planes.md)
 - [The switches' quick path](switch-speed.md)
 - [Relaying frames, and spinning](relaying-frames.md)
 - [What splitting a run costs inside a worker](lanes.md)

@@ -121,6 +121,6 @@ It was interrupted and resumed from a checkpoint on the way, and had one worker'
 
 ## Left open
 
-- With a pod on several machines the loop between a ToR and the down ports above it crosses a cut, so an exchange gains one link, and the switches stay joined. A part for each down port, beside its rack, would make that two.
+- With a pod on several machines the loop between a ToR and the down ports above it crosses a cut, so an exchange gains one link, and the switches stay joined. [The cut by planes](cut-by-planes.md) now makes that two in a fat tree.
 - Lossy acknowledgements under adaptive routing are unrouted, and count for every queue. Counting them by pod would help.
 - One stray joins all upper switches, not only those that it passes.

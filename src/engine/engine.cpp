@@ -50,11 +50,11 @@ void Engine::advance(VirtualTime cap, VirtualTime floor, const Imports& imports)
 // Whole switches send on the cables that they hear on, so the groups that are fed are all that export. Those
 // behind them run a link or two ahead, on packets that the border will need only in the next window.
 bool Engine::advance_border(VirtualTime cap, VirtualTime floor, const Imports& imports) {
-  if (shards_ || !form().whole_tors()) {
+  if (form().cut() == Cut::kPlanes && form().whole_tors()) return advance_switches(cap, floor, imports);
+  if (shards_ || !form().whole_switches()) {
     advance(cap, floor, imports);
     return false;
   }
-  if (!form().whole_switches()) return advance_switches(cap, floor, imports);
   find_entries(floor);
   VirtualTime border_end = floor;
   for (const VirtualTime entry : entries_) {
@@ -75,6 +75,7 @@ bool Engine::advance_border(VirtualTime cap, VirtualTime floor, const Imports& i
 }
 
 // Behind whole ToRs, the hosts' last step before an exchange makes packets that are needed only after it.
+// Under the cut by pods, hosts that lag would shorten the cores' promise. See journal/cut-by-planes.md.
 bool Engine::advance_switches(VirtualTime cap, VirtualTime floor, const Imports& imports) {
   holds_hosts_ = true;
   advance(cap, floor, imports);

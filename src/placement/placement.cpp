@@ -25,8 +25,10 @@ constexpr double kExchangeCost = 0.5, kCausalExchangeCost = 1;
 constexpr double kFinerCost = 1.08;
 
 // From so many partitions on, a moving load gains more by dealt racks than by whole pods with twice their
-// stride. See journal/cut-by-planes.md.
+// stride, if cores can pause and so take that away. See journal/cut-by-planes.md.
 constexpr uint32_t kDealtFrom = 4;
+constexpr double kDealtImbalanceMax =
+    1.3;  // over that of whole pods; more if there are too few planes to share
 
 // In units of a busy host.
 constexpr double kIdleHostLoad = 0.01;
@@ -198,8 +200,11 @@ Placement place(const Layout& layout, std::span<const double> capacities, std::s
        (layout.topology().fat_tree() ? divide_fat_tree : divide_graph)(layout, capacities, loads))
     candidates.push_back(judge(layout, partitions, std::move(owners), sync));
   const Placement& best = best_of(candidates, capacities, loads, round_cost);
-  const bool is_worth_dealing = is_moving && partitions >= kDealtFrom && by_planes &&
-                                best.stride > by_planes->stride && best.stride <= 2 * by_planes->stride;
+  if (!is_moving || !by_planes || best.stride <= by_planes->stride) return best;
+  const bool is_worth_dealing =
+      layout.whole_tors() && partitions >= kDealtFrom && layout.topology().fat_tree()->racks_per_pod > 1 &&
+      best.stride <= 2 * by_planes->stride &&
+      by_planes->imbalance(capacities, loads) <= kDealtImbalanceMax * best.imbalance(capacities, loads);
   return is_worth_dealing ? *by_planes : best;
 }
 

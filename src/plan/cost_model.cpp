@@ -84,7 +84,7 @@ NetworkCosts NetworkCosts::described(Duration round_trip, Rate nic) {
 // Sparse work lengthens any window. Switches that pause take away only what their promises would have added.
 void Partitioning::follow(const Sample& sample, const Partitioning& sampled) {
   sparseness =
-      std::max(sample.stride_s / sampled.stride_s, std::min(lookahead_s, sample.stride_s) / stride_s);
+      std::max(sample.stride_s / sampled.stride_s, std::min(paused_stride_s, sample.stride_s) / stride_s);
 }
 
 CostModel::CostModel(std::span<const Sample> samples, std::span<const Partitioning> shapes) {

@@ -27,12 +27,12 @@ struct NetworkCosts {
 // What the partitioner makes of some number of machines.
 struct Partitioning {
   uint32_t machines = 1;
-  double hosts = 0;        // in all
-  double neighbours = 0;   // of a machine: the peers that it sends descriptors to
-  double imbalance = 1;    // expected from the placement alone
-  double stride_s = 0;     // that a busy window gains under this kind of partitioning
-  double lookahead_s = 0;  // and that it gains while the switches can promise nothing
-  double sparseness = 1;   // a window gains this many strides
+  double hosts = 0;            // in all
+  double neighbours = 0;       // of a machine: the peers that it sends descriptors to
+  double imbalance = 1;        // expected from the placement alone
+  double stride_s = 0;         // that a busy window gains under this kind of partitioning
+  double paused_stride_s = 0;  // and that it gains while cores pause
+  double sparseness = 1;       // a window gains this many strides
 
   // Sets that from a sample, and what it was partitioned into.
   void follow(const Sample& sample, const Partitioning& sampled);

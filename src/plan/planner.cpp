@@ -136,7 +136,7 @@ Partitioning partitioning_of(const Experiment& experiment, const Layout& layout,
           static_cast<double>(pairs.size()) / machines,
           placement.imbalance(capacities, loads),
           to_seconds(placement.stride),
-          to_seconds(placement.lookahead.value_or(0s))};
+          to_seconds(placement.cut == Cut::kPlanes ? placement.stride : placement.lookahead.value_or(0s))};
 }
 
 Plan make_plan(const LoadedExperiment& loaded, Cluster& cluster, const PlanOptions& options,

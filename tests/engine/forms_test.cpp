@@ -241,6 +241,17 @@ TEST(Forms, and_two_while_cores_pause_with_the_hosts_left_for_after_it) {
   expect_same(simulate_naively(scenario), std::move(result));
 }
 
+TEST(Forms, hosts_that_are_left_for_after_the_exchange_wake_no_more_often) {
+  const Scenario scenario = steady_load(kFourPods, kOneLosslessPriority);
+  for (ToyPlacement placement : {kPodsApart, kPlanesApart}) {
+    const ToyResult overlapped = run_on_engines(scenario, placement);
+    placement.overlaps = false;
+    const ToyResult plain = run_on_engines(scenario, placement);
+    EXPECT_LE(overlapped.activations, plain.activations + plain.activations / 50);
+    EXPECT_LE(overlapped.advances, plain.advances + plain.advances / 50);
+  }
+}
+
 TEST(Forms, a_graph_that_is_a_clos_gains_what_a_fat_tree_does) {
   std::string names = "top0, top1, top2, top3", links;
   for (uint32_t i = 0; i < 16; ++i) {

@@ -124,8 +124,10 @@ TEST(Placement, a_pipelines_racks_are_dealt_and_an_even_loads_stay_together) {
     for (const HostId host : placement.hosts_of(0, 4096)) pods.insert(host / 256);
     return pods.size();
   };
-  const CausalNetwork pipeline(
-      "traffic: {training_step: {forward: 1ms, pipeline: {ranks: 16, size: 1MB}, data: {size: 16MB}}}");
+  const std::string step =
+      "traffic: {training_step: {forward: 1ms, pipeline: {ranks: 16, size: 1MB}, data: {size: 16MB}}}";
+  EXPECT_EQ(CausalNetwork(step).on(16).cut, Cut::kPods);  // nothing can pause
+  const CausalNetwork pipeline(std::string(kPfc) + step);
   EXPECT_EQ(pipeline.on(16).cut, Cut::kPlanes);
   EXPECT_EQ(pods_on_first(pipeline.on(16)), 16U);
   EXPECT_EQ(pods_on_first(pipeline.on(64)), 4U);

@@ -69,8 +69,8 @@ TEST(CostModel, an_idle_exchange_grows_far_slower_than_the_cluster) {
 }
 
 TEST(CostModel, switches_that_pause_in_a_sample_shorten_no_window_below_its_lookahead) {
-  constexpr Partitioning kPods{.stride_s = 4e-6, .lookahead_s = 1e-6};
-  Partitioning racks{.stride_s = 1e-6, .lookahead_s = 1e-6}, pods = kPods;
+  constexpr Partitioning kPods{.stride_s = 4e-6, .paused_stride_s = 1e-6};
+  Partitioning racks{.stride_s = 1e-6, .paused_stride_s = 1e-6}, pods = kPods;
   pods.follow({.stride_s = 1.2e-6}, kPods);
   EXPECT_DOUBLE_EQ(pods.window_s(), 1.2e-6);
   racks.follow({.stride_s = 1.2e-6}, kPods);
@@ -154,6 +154,25 @@ traffic: {training_step: {forward: 10ms, pipeline: {ranks: 4, size: 1kB}, data: 
                             placement::expected_loads(sample, layout))
                 .imbalance,
             3);
+}
+
+TEST(Partitioning, beyond_the_pods_a_causal_window_gains_two_links_though_the_samples_cores_paused) {
+  const Experiment experiment = parse_experiment(R"(
+stop: 1ms
+sync: causal
+topology: {fat_tree: {pods: 4, racks_per_pod: 8, hosts_per_rack: 4}, latency: 1us}
+switch: {shared_buffer: {size: 32MB}, pfc: {priorities: [0]}}
+programs: [{run: [/bin/true]}])",
+                                                 "/test.yaml");
+  const Topology topology(experiment.topology);
+  const Layout layout(experiment, topology);
+  const std::vector<double> loads = placement::expected_loads(experiment, layout);
+  const Partitioning by_pods = partitioning_of(experiment, layout, 4, loads, loads);
+  Partitioning by_planes = partitioning_of(experiment, layout, 16, loads, loads);
+  EXPECT_DOUBLE_EQ(by_pods.stride_s, 4e-6);
+  by_planes.follow({.machines = 4, .stride_s = 2.5e-6}, by_pods);
+  EXPECT_DOUBLE_EQ(by_planes.window_s(), 2e-6);
+  EXPECT_GT(by_planes.neighbours, 6);  // four planes, and the rest of its pod
 }
 
 }  // namespace
