@@ -37,8 +37,7 @@ void Bodies::settle(unsigned thread, Workspace& workspace) {
 void Bodies::pack(const Packet& packet, Parcel& parcel) {
   parcel.packets.push_back(extensions_.bare(packet));
   if (!packet.has(Packet::kExtended)) return;
-  const ExtensionSlot& slot = extensions_.of(packet);
-  parcel.extensions.push_back({Bytes(slot.head()), slot.telemetry()});
+  parcel.extensions.push_back(extensions_.copy_of(packet));
 }
 
 void Bodies::check_extensions(const Parcel& parcel) {

@@ -27,6 +27,13 @@ Engine::Engine(const Experiment& experiment, const Layout& layout, supervisor::H
 
 Engine::~Engine() = default;
 
+void Engine::start_switches() {
+  for (ElementId id = 0; id < partition_->switches.size(); ++id) {
+    const auto& element = partition_->switches[id];
+    if (element && element->first_work() != kNever) partition_->set_wake(id, element->first_work());
+  }
+}
+
 void Engine::advance_alone(VirtualTime cap, VirtualTime floor, const Extender& extend) {
   CHECK(partition_->owns_all() && assigner_);
   assigner_->slide(floor, cap, &extend);

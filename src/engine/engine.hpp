@@ -54,6 +54,9 @@ class Engine {
          ForeignBodies& bodies, EngineOptions options);
   ~Engine();
 
+  // Once, in a run from time zero: a switch's own code may have set timers.
+  void start_switches();
+
   // Packets from other partitions, in parts that different threads may give to Engine::accept() at once.
   struct Imports {
     size_t parts;

@@ -175,8 +175,9 @@ class GroupRun {
   // Usually only the head has changed, and the rest stays where it is.
   supervisor::Body rewrite(const Packet& packet, supervisor::Body body) {
     constexpr size_t kHeadBytes = supervisor::Body::kHeadBytes;
-    const bool keeps_tail = packet.bytes > kHeadBytes && (!packet.has(Packet::kExtended) ||
-                                                          extensions_.of(packet).head().size() <= kHeadBytes);
+    const bool keeps_tail =
+        packet.bytes > kHeadBytes && !packet.has(Packet::kRewritten) &&
+        (!packet.has(Packet::kExtended) || extensions_.of(packet).head().size() <= kHeadBytes);
     const size_t bytes = keeps_tail ? kHeadBytes : packet.bytes;
     if (rewritten_count_ == thread_.rewritten.size()) thread_.rewritten.emplace_back();
     Bytes& changed = thread_.rewritten[rewritten_count_++];

@@ -19,6 +19,9 @@ Partition::Partition(const Experiment& experiment, const Layout& layout, supervi
       work_ns(layout.elements().size()),
       recent_ns(layout.elements().size()) {
   CHECK(options.threads >= 1);
+  network.fail_switch = [&hosts](VirtualTime time, NodeId node, const std::string& reason) {
+    hosts.fail({time, HostId{node.number}, reason});
+  };
   for (unsigned number = 0; ThreadState & thread : threads) thread.number = number++;
   CHECK(options.owners.empty() || options.owners.size() == switches.size());
   if (options.window_max == Duration::max()) coupling = Coupling::kByHorizons;
@@ -106,14 +109,20 @@ void Partition::collect_mail(GroupId group) {
 void Partition::validate(const Packet& packet) const {
   const ElementId id = packet.to.element();
   const Topology& topology = network.topology;
+  // A switch's message may be in the queue of its maker, and may be for a switch.
+  const auto is_switch = [&](NicId end) {
+    return end.number >= topology.hosts() && end.number < topology.nodes().size();
+  };
+  const bool is_message = is_switch(packet.source) && packet.has(Packet::kReturned);
   const bool has_place = id < switches.size() && is_local(id) &&
-                         packet.to.input() < network.form->element(id).input_count &&
+                         packet.to.input() < network.form->element(id).input_count + is_message &&
                          packet.time >= kTimeZero && packet.time < kNever;
   const bool is_frame = packet.flags == Packet::kPause && network.layout.whole_tors();
-  const bool is_packet = !packet.has(Packet::kPause) && topology.has(packet.source) &&
-                         topology.has(packet.destination) &&
-                         (!is_host(id) || element_of(host_of(packet.destination)) == id) &&
-                         packet.bytes >= sizeof(contract::IpHeader) && packet.bytes <= network.topology.mtu();
+  const bool is_packet =
+      !packet.has(Packet::kPause) && (topology.has(packet.source) || is_message) &&
+      (topology.has(packet.destination) || (is_message && is_switch(packet.destination))) &&
+      (!is_host(id) || element_of(host_of(packet.destination)) == id) &&
+      packet.bytes >= sizeof(contract::IpHeader) && packet.bytes <= network.topology.mtu();
   if (!has_place || !(is_frame || is_packet)) {
     throw DecodeError("packet {} of h{} is malformed, or not for this partition", packet.sequence,
                       host_of(packet.source));

@@ -10,6 +10,7 @@
 #include "experiment/ideal_time.hpp"
 #include "experiment/includes.hpp"
 #include "experiment/limits.hpp"
+#include "experiment/own_switch.hpp"
 #include "experiment/program_classes.hpp"
 #include "experiment/rdma_defaults.hpp"
 #include "experiment/round_trips.hpp"
@@ -275,6 +276,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   const Topology topology(experiment.topology);
   const Setting switches = root["switch"];
   experiment.switches = read_switch_settings(switches, topology);
+  read_own_switches(switches, topology, experiment.folder, experiment.seed, experiment.switches);
   const Duration wire_round_trip = EmptyNetwork(experiment, topology).longest_round_trip();
   experiment.host = read_host_settings(root["host"], topology, wire_round_trip, experiment.folder);
   const contract::NetSettings& net = experiment.host.net;

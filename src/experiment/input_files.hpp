@@ -40,9 +40,7 @@ class InputFiles {
   static std::string path_question(const Path& program) { return "PATH of " + program.string(); }
   // Its answer is an encoded bool.
   static std::string bundled_question(const Path& program) { return "bundled " + program.string(); }
-  // Of an RDMA transport's source: its encoded OwnCode; and the encoded names of its headers, or nothing at
-  // all if only the code is left.
-  static std::string transport_question(const Path& source) { return "transport " + source.string(); }
+  // Of a researcher's source: the encoded names of its headers, or nothing at all if only the code is left.
   static std::string headers_question(const Path& source) { return "headers of " + source.string(); }
 
   bool is_file(const Path& path);

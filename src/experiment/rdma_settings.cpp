@@ -1,46 +1,16 @@
 #include "experiment/rdma_settings.hpp"
 
 #include "base/codec.hpp"
+#include "experiment/code_parameters.hpp"
 #include "experiment/experiment.hpp"
 #include "experiment/limits.hpp"
 #include "experiment/rdma_defaults.hpp"
 #include "experiment/round_trips.hpp"
 #include "experiment/transport_builder.hpp"
-#include "experiment/units.hpp"
 #include "rdma/common.hpp"
 
 namespace slowlight {
 namespace {
-
-double read_transport_parameter(const Setting& setting) {
-  const std::string& text = setting.text();
-  if (const auto number = parse_number(text)) return *number;
-  if (const auto time = parse_duration(text)) return static_cast<double>(time->count());
-  if (const auto bytes = parse_bytes(text)) return static_cast<double>(*bytes);
-  if (const auto rate = parse_rate(text)) return static_cast<double>(rate->bits_per_second);
-  if (text.ends_with('%')) return setting.number(0, 1e6);
-  if (text == "true" || text == "false") return setting.boolean() ? 1 : 0;
-  setting.fail(
-      "is {}, but must be a number, a time, a size or a rate.\nWrite it like 0.5, 55us, 10MB or 5Gbps.",
-      text);
-}
-
-void check_parameter_kind(const Setting& setting, uint32_t kind) {
-  const std::string& text = setting.text();
-  if (kind == NIC_TIME) {
-    setting.duration();
-  } else if (kind == NIC_SIZE) {
-    setting.bytes(0, UINT64_MAX);
-  } else if (kind == NIC_RATE) {
-    if (text != "0" && !parse_rate(text))
-      setting.fail("is {}, but must be a rate.\nWrite it like 50Mbps.", text);
-  } else if (kind == NIC_NUMBER) {
-    if (!parse_number(text) && !text.ends_with('%'))
-      setting.fail("is {}, but the transport reads it as a plain number.\nWrite it without a unit.", text);
-  } else if (text != "true" && text != "false") {
-    setting.integer(0, UINT64_MAX);
-  }
-}
 
 Duration read_short_time(const Setting& setting, std::string_view fallback) {
   const Duration time = setting.or_default(fallback).duration();
@@ -79,13 +49,11 @@ std::optional<RdmaSettings> read_rdma_settings(const Setting& section, const Pat
   settings.transport = transport.text();
   if (settings.transport.ends_with(".c")) {
     settings.transport = transport.file(folder);
-    settings.code = read_transport(transport.files(), settings.transport);
+    settings.code = read_own_code(transport.files(), settings.transport, kTransportCode);
   } else {
     transport.choice<int>({"dcqcn", "hpcc", "swift", "nscc"});
   }
-  for (const Setting& parameter : section["parameters"].entries()) {
-    if (parameter) settings.parameters[parameter.key()] = read_transport_parameter(parameter);
-  }
+  settings.parameters = read_code_parameters(section["parameters"]);
   settings.pcie_delay = read_short_time(section["pcie_delay"], "500ns");
   settings.poll_cost = read_short_time(section["poll_cost"], "100ns");
   return settings;
@@ -134,9 +102,7 @@ bool fit_switches_to_rdma(const Setting& section, const Setting& switches, Exper
       common_for_starting(experiment, topology)->start_transport(0, topology.uplink(0).rate, &asked).format();
   check_switches_for(format, experiment, topology);
   if (format.wants_ecn) mark_by_default(switches, topology, experiment.switches);
-  for (const Setting& parameter : section["parameters"].entries()) {
-    if (parameter) check_parameter_kind(parameter, asked.at(parameter.key()).kind);
-  }
+  check_parameter_kinds(section["parameters"], asked);
   return format.needs_ecn || format.wants_ecn;
 } catch (const rdma::TransportError& error) {
   section.fail("is refused, since its transport {} {}.", experiment.host.rdma->transport, error.what());

@@ -29,8 +29,9 @@ void check_by_rate(const Setting& layer, const std::vector<Rate>& rates) {
 // Returns its switches, which it adds to `taken`.
 std::vector<NodeId> read_overridden(const Setting& entry, const Topology& topology, std::set<NodeId>& taken,
                                     bool was_read) {
-  entry.allow_keys({"switches", "port_buffer", "buffer_scope", "ecn", "trim", "weights", "telemetry",
-                    "shared_buffer", "pfc", "by_rate"});
+  if (!was_read)
+    entry.allow_keys({"switches", "port_buffer", "buffer_scope", "ecn", "trim", "weights", "telemetry",
+                      "shared_buffer", "pfc", "own", "by_rate"});
   const std::string first = topology.name(NodeId{topology.hosts()});
   std::vector<NodeId> nodes;
   for (const Setting& name : entry["switches"].items()) {
@@ -74,8 +75,8 @@ std::vector<Rate> port_rates(const Topology& topology, const std::vector<NodeId>
 
 std::vector<SwitchGroup> switch_groups(const Setting& section, const Topology& topology, bool was_read) {
   section.allow_keys({"port_buffer", "buffer_scope", "ecn", "trim", "weights", "telemetry", "shared_buffer",
-                      "pfc", "routing", "flowlet_gap", "latency", "by_rate", "tor", "aggregation", "core",
-                      "overrides"});
+                      "pfc", "routing", "flowlet_gap", "latency", "own", "by_rate", "tor", "aggregation",
+                      "core", "overrides"});
   std::vector<SwitchGroup> groups;
   std::vector<NodeId> all;
   for (const Tier tier : {Tier::kTor, Tier::kAggregation, Tier::kCore}) {
@@ -88,7 +89,7 @@ std::vector<SwitchGroup> switch_groups(const Setting& section, const Topology& t
     if (group.nodes.empty() && layer) layer.fail("is a tier that this network lacks.\nRemove it.");
     if (group.nodes.empty()) continue;
     layer.allow_keys({"port_buffer", "buffer_scope", "ecn", "trim", "weights", "telemetry", "shared_buffer",
-                      "pfc", "routing", "flowlet_gap", "latency", "by_rate"});
+                      "pfc", "routing", "flowlet_gap", "latency", "own", "by_rate"});
     if (!was_read) check_by_rate(layer, port_rates(topology, group.nodes));
     all.insert(all.end(), group.nodes.begin(), group.nodes.end());
     groups.push_back(std::move(group));

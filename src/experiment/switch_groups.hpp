@@ -21,6 +21,9 @@ struct SwitchGroup {
 std::vector<SwitchGroup> switch_groups(const Setting& section, const Topology& topology,
                                        bool was_read = false);
 
+// Of a feature that is a map of its settings, or `off`.
+bool is_on(const Setting& feature);
+
 std::vector<Rate> port_rates(const Topology& topology, const std::vector<NodeId>& nodes);
 
 // Refuses settings that could have no effect, and buffers that are too small.

@@ -15,6 +15,7 @@ constexpr uint64_t kBufferBytesMax = uint64_t{1} << 30;
 constexpr uint64_t kHeaderBufferBytesMin = 100'000;  // by default
 constexpr Duration kFlowletGap = 50us;
 constexpr Duration kSwitchLatencyMax = 1ms;
+constexpr uint32_t kQuantumBytesMin = 64;
 constexpr uint32_t kTrimBytesMin = 28;  // the IP and UDP headers
 
 // A feature is a map of its settings, perhaps empty. `off` lets a narrower layer or --set take it away.
@@ -28,14 +29,6 @@ bool asks_for_defaults(const Setting& feature) {
   if (!feature.entries().empty()) feature.fail("has no keys of its own.\nRemove them.");
   feature.allow_keys({});
   return true;
-}
-
-bool is_on(const Setting& feature) {
-  if (!feature || feature.is_map()) return feature.is_map();
-  if (!is_off(feature)) {
-    feature.fail("is not a map.\nGive its settings, `{{}}` for their defaults, or `off`.");
-  }
-  return false;
 }
 
 EcnSettings read_ecn(const Setting& section) {
@@ -81,18 +74,23 @@ TrimSettings read_trim(const Setting& section, uint32_t mtu) {
   return trim;
 }
 
-std::array<uint8_t, kPriorities> read_weights(const Setting& list) {
-  std::array<uint8_t, kPriorities> weights{};
-  if (!list || is_off(list) || asks_for_defaults(list)) return weights;
+// Plain numbers count packets, and sizes count bytes.
+void read_weights(const Setting& list, PortSettings& port) {
+  if (!list || is_off(list) || asks_for_defaults(list)) return;
   const std::vector<Setting> items = list.items();
   if (items.size() != kPriorities) {
     list.fail("has {} entries.\nGive one for each priority from 0 to 7: a weight, or `strict`.",
               items.size());
   }
   for (uint32_t priority = 0; priority < kPriorities; ++priority) {
-    if (items[priority].text() != "strict") weights[priority] = items[priority].integer(1, UINT8_MAX);
+    const Setting& item = items[priority];
+    if (item.text() == "strict") continue;
+    const bool is_size = item.text().ends_with('B');
+    if (port.weighted() && is_size != port.weighs_bytes())
+      item.fail("mixes sizes with counts of packets.\nWrite all weights like 3kB, or all like 2.");
+    port.weights[priority] = is_size ? 1 : item.integer(1, UINT8_MAX);
+    if (is_size) port.quantum_bytes[priority] = item.bytes(kQuantumBytesMin, kBufferBytesMax);
   }
-  return weights;
 }
 
 PortSettings read_port(const Layers& keys, Rate rate, uint32_t mtu) {
@@ -103,7 +101,7 @@ PortSettings read_port(const Layers& keys, Rate rate, uint32_t mtu) {
   port.buffer_scope = keys["buffer_scope"].or_default("priority").choice<BufferScope>({"port", "priority"});
   if (keys["ecn"].is_list() || is_on(keys["ecn"])) read_marking(keys["ecn"], port);
   if (is_on(keys["trim"])) port.trim = read_trim(keys["trim"], mtu);
-  port.weights = read_weights(keys["weights"]);
+  read_weights(keys["weights"], port);
   port.telemetry = keys["telemetry"] && (asks_for_defaults(keys["telemetry"]) || keys["telemetry"].boolean());
   return port;
 }
@@ -172,6 +170,19 @@ TierSettings read_group(const SwitchGroup& group, const Topology& topology) {
 }
 
 }  // namespace
+
+bool is_on(const Setting& feature) {
+  if (!feature || feature.is_map()) return feature.is_map();
+  if (!is_off(feature)) {
+    feature.fail("is not a map.\nGive its settings, `{{}}` for their defaults, or `off`.");
+  }
+  return false;
+}
+
+bool SwitchSettings::has_timers() const {
+  return std::ranges::any_of(tiers,
+                             [](const TierSettings& tier) { return tier.own && tier.own->has_timers; });
+}
 
 const PortSettings& TierSettings::port(Rate rate) const {
   const auto found = std::ranges::find(ports, rate, &PortSettings::rate);
@@ -243,7 +254,7 @@ void mark_by_default(const Setting& section, const Topology& topology, SwitchSet
       headroom = std::max(headroom, settings.headroom_total(topology, node));
     TierSettings& tier = settings.tiers[group.place];
     for (PortSettings& port : tier.ports) {
-      if (!group.keys_at(port.rate)["ecn"])
+      if (!group.keys_at(port.rate)["ecn"] && !(tier.own && tier.own->marks))
         ports.push_back({&port, group.keys.maps.back(), threshold_for_dcqcn(tier, port, headroom)});
     }
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "experiment/setting.hpp"
+#include "rdma/own_code.hpp"
 #include "topology/topology.hpp"
 
 namespace slowlight {
@@ -17,7 +18,7 @@ inline constexpr uint32_t kPriorities = 8;
 inline constexpr std::array<std::string_view, 3> kSwitchTierKeys = {"tor", "aggregation", "core"};
 
 enum class BufferScope : uint8_t { kPort, kPriority };
-enum class Routing : uint8_t { kEcmp, kSpray, kFlowlet, kAdaptive };
+enum class Routing : uint8_t { kEcmp, kSpray, kFlowlet, kAdaptive, kOwn };
 
 struct EcnSettings {
   enum class Moment : uint8_t { kEnqueue, kDequeue };
@@ -48,13 +49,16 @@ struct PortSettings {
   std::optional<TrimSettings> trim;
   std::array<uint8_t, kPriorities> weights{};  // packets a turn; 0 for a strict priority
   bool telemetry = false;
+  std::array<uint32_t, kPriorities>
+      quantum_bytes{};  // a turn, if the weights are sizes; they are then 0 or 1
 
   const std::optional<EcnSettings>& ecn_at(uint32_t priority) const {
     return ecn_by_priority.empty() ? ecn : ecn_by_priority[priority];
   }
+  bool weighs_bytes() const { return quantum_bytes != decltype(quantum_bytes){}; }
   bool weighted() const { return weights != decltype(weights){}; }
   void serialize(auto& archive) {
-    archive(rate, buffer_bytes, buffer_scope, ecn, ecn_by_priority, trim, weights, telemetry);
+    archive(rate, buffer_bytes, buffer_scope, ecn, ecn_by_priority, trim, weights, telemetry, quantum_bytes);
   }
 };
 
@@ -73,6 +77,22 @@ struct PfcSettings {
   void serialize(auto& archive) { archive(priorities, headroom_bytes, resume_offset_bytes); }
 };
 
+struct OwnSwitchSettings {
+  std::string file;  // a key of SwitchSettings::codes
+  std::map<std::string, double> parameters;
+  bool is_in_racks = false;
+
+  // What its `hooks` say, for those who do not load it.
+  bool marks = false, manages_buffer = false, tags = false, reads_head = false, sends = false,
+       any_port = false;
+  bool receives = false, has_timers = false;
+
+  void serialize(auto& archive) {
+    archive(file, parameters, is_in_racks, marks, manages_buffer, tags, reads_head, sends, any_port, receives,
+            has_timers);
+  }
+};
+
 struct TierSettings {
   std::vector<PortSettings> ports;
   std::optional<SharedBufferSettings> shared_buffer;
@@ -80,6 +100,7 @@ struct TierSettings {
   Routing routing = Routing::kEcmp;
   Duration flowlet_gap{};
   Duration latency{};
+  std::optional<OwnSwitchSettings> own;
 
   // `rate` is that of a port in this tier.
   const PortSettings& port(Rate rate) const;
@@ -87,7 +108,7 @@ struct TierSettings {
   // In bytes, while no other queue holds any, and so much of a shared buffer is set aside.
   uint64_t longest_queue(const PortSettings& port, uint64_t headroom = 0) const;
 
-  void serialize(auto& archive) { archive(ports, shared_buffer, pfc, routing, flowlet_gap, latency); }
+  void serialize(auto& archive) { archive(ports, shared_buffer, pfc, routing, flowlet_gap, latency, own); }
 };
 
 struct SwitchSettings {
@@ -96,7 +117,10 @@ struct SwitchSettings {
   // First by Tier, where the hosts' entry stays empty. Then one for each override and each tier that it
   // names.
   std::vector<TierSettings> tiers = std::vector<TierSettings>(kTiers);
-  std::map<NodeId, uint32_t> overridden;  // places among those
+  std::map<NodeId, uint32_t> overridden;       // places among those
+  std::map<std::string, rdma::OwnCode> codes;  // by file
+
+  bool has_timers() const;
 
   const TierSettings& of(const Topology& topology, NodeId node) const {
     const auto own = overridden.find(node);
@@ -121,7 +145,7 @@ struct SwitchSettings {
   // All of that, over a switch's links and their lossless priorities. 0 without PFC.
   uint64_t headroom_total(const Topology& topology, NodeId node) const;
 
-  void serialize(auto& archive) { archive(tiers, overridden); }
+  void serialize(auto& archive) { archive(tiers, overridden, codes); }
 };
 
 SwitchSettings read_switch_settings(const Setting& section, const Topology& topology);

@@ -50,10 +50,10 @@ ToolWords clang_with(const ToolWords& some, const ToolWords& more) {
   return words;
 }
 
-void run_build_step(const ToolWords& words, const Path& source) {
+void run_build_step(const ToolWords& words, const Path& source, const CodeKind& kind) {
   const ToolResult result = run_tool(words);
   if (!result.succeeded)
-    throw InputError("cannot build the transport {}:\n{}", source.string(), result.output);
+    throw InputError("cannot build the {} {}:\n{}", kind.noun, source.string(), result.output);
   fmt::print(stderr, "{}", result.output);
 }
 
@@ -62,7 +62,8 @@ void require_transport_tools() {
       "wasm2c --version | grep -qx 1.0.32 && echo 'int main() {}' | clang --target=wasm32-wasi -xc - -o -";
   if (run_tool({"sh", "-c", trial}).succeeded) return;
   throw InputError(
-      "a transport of your own is built with clang, lld, WASI's C library and wabt 1.0.32, and one of them "
+      "a transport or switch of your own is built with clang, lld, WASI's C library and wabt 1.0.32, and one "
+      "of them "
       "is missing.\n"
       "On Debian 12: apt-get install clang lld wabt wasi-libc libclang-rt-dev-wasm32");
 }
@@ -100,7 +101,7 @@ ToolWords lay_over(const std::map<Path, Bytes>& texts, const Path& folder) {
 
 }  // namespace
 
-rdma::OwnCode build_transport(const Path& source, const std::map<Path, Bytes>& texts) {
+rdma::OwnCode build_own_code(const Path& source, const CodeKind& kind, const std::map<Path, Bytes>& texts) {
   require_transport_tools();
   const Path folder = build_cache("transports", "a transport");
   const BuildLock lock(folder);
@@ -108,15 +109,16 @@ rdma::OwnCode build_transport(const Path& source, const std::map<Path, Bytes>& t
   ToolWords own{"-isystem",
                 folder,
                 "-include",
-                folder / "slowlight_nic.h",
+                folder / kind.header,
                 "-include",
                 source,
                 "-xc",
-                folder / "sandbox_entry.h",
+                folder / kind.entry,
                 "-Wno-pragma-once-outside-header",
                 "-fmacro-prefix-map=" + source.parent_path().string() + "=."};
   std::ranges::copy(lay_over(texts, folder / "stored"), std::back_inserter(own));
-  run_build_step(clang_with(own, {"--target=wasm32-wasi", "-E", "-w", "-o", folder / "whole.i"}), source);
+  run_build_step(clang_with(own, {"--target=wasm32-wasi", "-E", "-w", "-o", folder / "whole.i"}), source,
+                 kind);
   const Bytes inputs = run_tool({"clang", "--version"}).output + read_file(folder / "whole.i");
   const Path built = folder / (prefix_of_builds() + content_name(inputs));
   if (exists(built)) return decode<rdma::OwnCode>(read_file(built));
@@ -142,27 +144,26 @@ rdma::OwnCode build_transport(const Path& source, const std::map<Path, Bytes>& t
                                               int{SANDBOX_STACK_BYTES}, int{SANDBOX_IMAGE_BYTES_MAX}),
                                   "-o",
                                   folder / "box.wasm"}),
-                 source);
-  run_build_step({"wasm2c", "-n", "box", folder / "box.wasm", "-o", folder / "box.c"}, source);
+                 source, kind);
+  run_build_step({"wasm2c", "-n", "box", folder / "box.wasm", "-o", folder / "box.c"}, source, kind);
   const Bytes plain = read_file(folder / "box.c");
   if (plain.find("Z_wasi_snapshot") != Bytes::npos || plain.find("wasm_rt_grow_memory") != Bytes::npos) {
     throw InputError(
-        "the transport {} needs an operating system, as for printf, malloc or time, and a NIC has none.\n"
-        "Use nic_log, its state and the device's `now`.",
-        source.string());
+        "the {0} {1} needs an operating system, as for printf, malloc or time, and a {2} has none.\n"
+        "Use {3}, its state and the device's `now`.",
+        kind.noun, source.string(), kind.device, kind.log);
   }
   const Bytes interface = read_file(folder / "box.h");
-  if (std::smatch unknown;
-      std::regex_search(interface, unknown, std::regex(R"(import: 'env' '(?!nic_)(\w+))")))
+  if (std::smatch unknown; std::regex_search(
+          interface, unknown, std::regex(fmt::format(R"(import: 'env' '(?!{})(\w+))", kind.imports))))
     throw InputError(
-        "the transport {} calls {}, which it does not define.\nA transport is one file, with what that "
-        "includes.",
-        source.string(), unknown.str(1));
+        "the {0} {1} calls {2}, which it does not define.\nA {0} is one file, with what that includes.",
+        kind.noun, source.string(), unknown.str(1));
   replace_file(folder / "box.c", with_own_checks(plain));
   const auto shared_object = [&](const ToolWords& sources, ToolWords options) {
     options.insert(options.end(), {"-w", "-fPIC", "-shared", "-nostdlib", "-ffunction-sections",
                                    "-fuse-ld=lld", "-Wl,--gc-sections,-z,norelro", "-o", folder / "box.so"});
-    run_build_step(clang_with(sources, options), source);
+    run_build_step(clang_with(sources, options), source, kind);
     return read_file(folder / "box.so");
   };
   rdma::OwnCode code{.hash = content_name(read_file(folder / "box.wasm")),
@@ -174,12 +175,12 @@ rdma::OwnCode build_transport(const Path& source, const std::map<Path, Bytes>& t
   return code;
 }
 
-static std::vector<std::string> headers_of_transport(const Path& source) {
+static std::vector<std::string> headers_of_own_code(const Path& source, const CodeKind& kind) {
   const Path folder = build_cache("transports", "a transport");
-  std::istringstream lines(run_tool(clang_with({"--target=wasm32-wasi", "-isystem", folder, "-include",
-                                                folder / "slowlight_nic.h"},
-                                               {"-Xclang", "-H", "-E", "-w", "-o", "/dev/null", source}))
-                               .output);
+  std::istringstream lines(
+      run_tool(clang_with({"--target=wasm32-wasi", "-isystem", folder, "-include", folder / kind.header},
+                          {"-Xclang", "-H", "-E", "-w", "-o", "/dev/null", source}))
+          .output);
   std::vector<std::string> headers;
   for (std::string line; getline(lines, line);) {
     if (line.starts_with('.')) headers.push_back(line.substr(line.find(' ') + 1));
@@ -187,13 +188,13 @@ static std::vector<std::string> headers_of_transport(const Path& source) {
   return headers;
 }
 
-rdma::OwnCode read_transport(InputFiles& files, const Path& source) {
-  const Bytes code = files.answer(InputFiles::transport_question(source), [&] {
+rdma::OwnCode read_own_code(InputFiles& files, const Path& source, const CodeKind& kind) {
+  const Bytes code = files.answer(kind.question(source), [&] {
     read_text(source, kTransportBytesMax);  // which refuses what is no such text
-    return encode(build_transport(source));
+    return encode(build_own_code(source, kind));
   });
   const Bytes headers = files.answer(InputFiles::headers_question(source),
-                                     [&] { return encode(headers_of_transport(source)); });
+                                     [&] { return encode(headers_of_own_code(source, kind)); });
   if (!headers.empty()) {
     files.text(source, kTransportBytesMax);
     for (const std::string& header : decode<std::vector<std::string>>(headers))

@@ -1,6 +1,7 @@
 // The policy that gives packets room in a switch's buffer, and chooses who loses theirs. See policies.hpp.
 #pragma once
 
+#include "fabric/deficit_robin.hpp"
 #include "fabric/port_meter.hpp"
 #include "fabric/shared_buffer.hpp"
 #include "fabric/switch_port.hpp"
@@ -21,11 +22,13 @@ struct PortExtras {
   bool has_turn = false;   // it is in turns_
   bool is_cut = false;     // what the far end sends is lost, so it is not held
   uint8_t paused = 0;      // the priorities that the far end holds
+  uint8_t withheld = 0;    // and those of which the switch's own code holds all packets
   uint8_t advertised = 0;  // the priorities that the far end was last told to hold
   uint8_t robin = 0;       // the priority that the round robin is at
   uint8_t robin_left = 0;  // and how many more packets that may send
   uint32_t wire_bytes_sent = 0;
-  uint64_t lossy_bytes = 0;  // queued outside the lossless priorities and the header queue
+  uint64_t lossy_bytes = 0;                // queued outside the lossless priorities and the header queue
+  std::unique_ptr<DeficitRobin> by_bytes;  // in the place of that robin
 };
 
 // What a policy that has state sees of its switch element.
@@ -84,12 +87,19 @@ class Admission : SwitchView {
     if (is_lossless(packet)) return buffer.admit_lossless(packet.to.input(), packet.priority(), packet.bytes);
     if (has_room(packet, port)) [[likely]]
       return take(packet, port), true;
+    if (is_managed_ && !is_header(packet, port) && packet.bytes <= buffer.free_bytes())
+      return take(packet, port), true;
     buffer.has_refused |= is_shared_ && (has_pfc_priority(packet) || !is_header(packet, port));
     return false;
   }
 
   // For one that admit() has refused: pushes queued packets out, unless it loses. Then take() must follow.
   bool make_room(const Packet& packet, uint32_t port, Workspace& workspace);
+
+  // For one whose queue counts as full: pushes as many bytes out of that, unless it loses.
+  bool displace(const Packet& packet, uint32_t port, Workspace& workspace) {
+    return draw(packet, packet.bytes, {port, 1U << packet.priority()}, workspace);
+  }
 
   // Takes room that is sure to be there.
   void take(const Packet& packet, uint32_t port) {
@@ -143,6 +153,7 @@ class Admission : SwitchView {
   Queues longest_queue(uint32_t priorities) const;
 
   const bool is_shared_ = tier_.shared_buffer.has_value();
+  const bool is_managed_ = tier_.own && tier_.own->manages_buffer;  // so no threshold holds for lossy packets
   const PushOut push_out_;
 };
 

@@ -1,5 +1,6 @@
 #include "fabric/extensions.hpp"
 
+#include <algorithm>
 #include <new>
 #include <utility>
 
@@ -33,10 +34,10 @@ void Extensions::attach(Packet& packet, ByteView head, uint16_t telemetry, Spare
   packet.flags |= Packet::kExtended;
   ExtensionSlot& slot = of(packet);
   slot.body_ = body;
-  slot.bytes_ = head.size();
+  slot.bytes_ = head.size() - std::min<size_t>(head.size(), packet.has(Packet::kTagged) * kTagBytes);
   slot.telemetry_ = telemetry;
-  if (slot.bytes_ > slot.near_.size()) slot.far_.resize(slot.bytes_);
-  head.copy(slot.data(), slot.bytes_);
+  if (slot.bytes_ > ExtensionSlot::kNearBytes) slot.far_.resize(slot.bytes_ + kTagBytes);
+  head.copy(slot.data(), head.size());
 }
 
 void Extensions::detach(Packet& packet, Spares& spares) {

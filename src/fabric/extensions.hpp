@@ -20,17 +20,20 @@ namespace slowlight {
 // telemetry of five hops takes the first two lines, whose address the descriptor alone gives.
 class alignas(kCacheLineBytes) ExtensionSlot {
  public:
-  ByteView head() const { return {bytes_ <= near_.size() ? near_.data() : far_.data(), bytes_}; }
+  ByteView head() const { return {bytes_ <= kNearBytes ? near_.data() : far_.data(), bytes_}; }
+  char* tag() { return data() + bytes_; }  // with kTagged
   char* data() { return const_cast<char*>(head().data()); }
   uint16_t telemetry() const { return telemetry_; }
 
  private:
   friend class Extensions;
 
+  static constexpr size_t kNearBytes = 3 * kCacheLineBytes - 8 - sizeof(Bytes) - kTagBytes;
+
   uint32_t body_ = 0;
   uint16_t bytes_ = 0;
   uint16_t telemetry_ = 0;
-  std::array<char, 3 * kCacheLineBytes - 8 - sizeof(Bytes)> near_{};
+  std::array<char, kNearBytes + kTagBytes> near_{};
   Bytes far_;  // for a longer head
 };
 
@@ -41,6 +44,12 @@ class Extensions {
 
   // Sets kExtended. The next two arguments are the fields of an Extension.
   void attach(Packet& packet, ByteView head, uint16_t telemetry, Spares& spares);
+
+  // What attach() was given.
+  Extension copy_of(const Packet& packet) {
+    ExtensionSlot& slot = of(packet);
+    return {Bytes(slot.data(), slot.bytes_ + packet.has(Packet::kTagged) * kTagBytes), slot.telemetry_};
+  }
 
   // Undoes attach(), but for the flag.
   void detach(Packet& packet, Spares& spares);

@@ -13,7 +13,8 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
     : SwitchElement(network, id),
       extras_(ports_.size()),
       admission_(view(), std::bind_front(&FullSwitch::push_out, this)),
-      router_(view(), admission_),
+      own_(view().tier_.own ? std::make_unique<OwnPolicy>(view(), network, admission_) : nullptr),
+      router_(view(), admission_, own_.get()),
       coupling_(coupling_of(view().tier_) | network.turns_back * kTurnsBack),
       is_promising_(network.is_promising(id)),
       may_pause_(admission_.buffer.lossless() != 0 && !is_promising_),
@@ -29,6 +30,7 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
     const PortSettings& settings = *extras.rules.settings;
     for (uint32_t priority = 0; priority < kPriorities; ++priority)
       extras.weighted |= (settings.weights[priority] != 0) << priority;
+    if (settings.weighs_bytes()) extras.by_bytes = std::make_unique<DeficitRobin>();
     if (settings.trim) extras.header_queue = 1U << settings.trim->priority;
     extras.faulty = network.faults.touches(link);
     extras.captured = std::ranges::binary_search(measure.pcap_ports, link);
@@ -43,6 +45,7 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
 }
 
 VirtualTime FullSwitch::run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) {
+  if (own_) return run_own(arrivals, horizon, workspace);
   if (Period during; are_ports_independent(arrivals, during, workspace)) {
     run_apart(arrivals, during, horizon, workspace);
   } else {
@@ -55,7 +58,8 @@ VirtualTime FullSwitch::run(std::span<Packet> arrivals, VirtualTime horizon, Wor
 }
 
 VirtualTime FullSwitch::next_work() const {
-  const VirtualTime turn = turns_.empty() ? kNever : turns_.front().time;
+  VirtualTime turn = turns_.empty() ? kNever : turns_.front().time;
+  if (own_) turn = std::min(turn, own_->next_timer());
   if (outage_steps_taken_ == outage_steps_.size() || !admission_.buffer.pauses_any()) return turn;
   return std::min(turn, outage_steps_[outage_steps_taken_].time);
 }
@@ -162,21 +166,24 @@ void FullSwitch::obey_pause(const Packet& frame, uint32_t port, Workspace& works
   give_turn(port, frame.time);
 }
 
+// Counts an arrival. False if a fault has lost it.
+[[gnu::always_inline, gnu::used]] inline bool FullSwitch::survives_link(const Packet& packet,
+                                                                        Workspace& workspace) {
+  count_arrival(packet, workspace);
+  if (!has_faulty_input_) return true;
+  const LinkId link = network_.layout.input(packet.to).link;
+  const auto reason = network_.faults.loses(link, packet.id(), packet.time - latency_);
+  if (reason) workspace.drop(packet, node_, *reason);
+  return !reason;
+}
+
 // Counts an arrival and its hop, and returns the port that it is for. kNoPort if it has been dropped.
 [[gnu::always_inline]] inline uint32_t FullSwitch::find_port(Packet& packet, Workspace& workspace) {
   // A switch's input i and its link i share a cable.
   if (packet.has(Packet::kPause)) [[unlikely]] {
     return network_.topology.node(node_).first_link + packet.to.input() - first_port_;
   }
-  count_arrival(packet, workspace);
-  if (has_faulty_input_) {
-    const LinkId link = network_.layout.input(packet.to).link;
-    if (const auto reason = network_.faults.loses(link, packet.id(), packet.time - latency_)) {
-      workspace.drop(packet, node_, *reason);
-      return kNoPort;
-    }
-  }
-  if (!take_hop(packet, workspace)) return kNoPort;
+  if (!survives_link(packet, workspace) || !take_hop(packet, workspace)) return kNoPort;
   const uint32_t port = router_.route(packet, workspace);
   if (port == kNoPort) workspace.drop(packet, node_, DropReason::kNoRoute);
   return port;
@@ -214,6 +221,8 @@ void FullSwitch::accept(Packet& packet, uint32_t port, Workspace& workspace) {
   note_accepted(packet, rules, workspace);
   if (extras_[port].paused != 0) workspace.note_end(packet.time);  // it may never leave
   push(ports_[port], packet);
+  if (own_) [[unlikely]]
+    queue_for_own(port, packet.priority(), sample);
 }
 
 // After a restore, load() replaces what this makes of the buffer.
@@ -298,9 +307,11 @@ void FullSwitch::send_pause(uint32_t port, VirtualTime now, Workspace& workspace
 }
 
 // Strict priorities go first. The others take turns from high to low, each for its weight in packets.
-inline uint32_t FullSwitch::choose_priority(PortExtras& extras, uint32_t eligible) {
+inline uint32_t FullSwitch::choose_priority(uint32_t port, uint32_t eligible) {
+  PortExtras& extras = extras_[port];
   if (const uint32_t strict = eligible & ~uint32_t{extras.weighted}; strict != 0)
     return highest_priority(strict);
+  if (extras.by_bytes) return choose_by_bytes(port, eligible);
   if (extras.robin_left == 0 || (eligible >> extras.robin & 1) == 0) {
     const uint32_t lower = eligible & ((1U << extras.robin) - 1);
     extras.robin = highest_priority(lower != 0 ? lower : eligible);
@@ -313,8 +324,10 @@ inline uint32_t FullSwitch::choose_priority(PortExtras& extras, uint32_t eligibl
 inline void FullSwitch::send_packet(uint32_t port, uint32_t eligible, VirtualTime now, Workspace& workspace) {
   PortExtras& extras = extras_[port];
   PortSample* sample = measure(port, now, workspace);
-  Packet& packet = queues_.pop(ports_[port], choose_priority(extras, eligible));
-  admission_.release(packet, port);
+  const uint32_t priority = choose_priority(port, eligible);
+  Packet& packet =
+      own_ ? dequeue_for_own(port, priority, now, sample, workspace) : queues_.pop(ports_[port], priority);
+  if (!own_) admission_.release(packet, port);
   const bool marked = extras.rules.marks_at_dequeue && mark(packet, ports_[port], extras.rules);
   if (sample != nullptr) {
     sample->marks += marked;
@@ -328,6 +341,12 @@ inline void FullSwitch::send_packet(uint32_t port, uint32_t eligible, VirtualTim
   transmit(ports_[port], packet, now, serialization(port, packet.bytes, now), workspace);
   if (admission_.buffer.may_resume_senders()) resume_senders(now);
 }
+
+uint32_t FullSwitch::port_for(Packet& packet, Workspace& workspace) { return find_port(packet, workspace); }
+void FullSwitch::let_in(Packet& packet, uint32_t port, Workspace& workspace) {
+  arrive(packet, port, workspace);
+}
+void FullSwitch::take_steps(VirtualTime horizon, Workspace& workspace) { advance(horizon, workspace); }
 
 void FullSwitch::prefetch_queued_extensions() {
   constexpr int kPacketsMax = 16;  // of one port: about what it sends in a batch

@@ -16,6 +16,7 @@ class FullSwitch final : public SwitchElement {
   FullSwitch(Network& network, ElementId id);
 
   VirtualTime run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) override;
+  VirtualTime first_work() const override { return next_work(); }
   void close_epoch(VirtualTime end, Workspace& workspace) override;
   Bytes save(VirtualTime now) override;
   void requeue(uint32_t port, const Packet& packet) override;
@@ -43,6 +44,7 @@ class FullSwitch final : public SwitchElement {
   void run_together(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
   void run_apart(std::span<Packet> arrivals, Period during, VirtualTime horizon, Workspace& workspace);
   void run_port(uint32_t port, PortArrivals arrivals, VirtualTime horizon, Workspace& workspace);
+  bool survives_link(const Packet& packet, Workspace& workspace);
   uint32_t find_port(Packet& packet, Workspace& workspace);
   void arrive(Packet& packet, uint32_t port, Workspace& workspace);
   bool take_in(Packet& packet, uint32_t port, Workspace& workspace);
@@ -62,7 +64,13 @@ class FullSwitch final : public SwitchElement {
   void prefetch_queued_extensions();
   void stamp(const Packet& packet, uint32_t port, VirtualTime now, uint64_t queue_bytes);
   void stamp_booked(uint32_t port, PortArrivals arrivals, std::span<const Booking> leaving);
-  static uint32_t choose_priority(PortExtras& extras, uint32_t eligible);
+  uint32_t choose_priority(uint32_t port, uint32_t eligible);
+  uint32_t choose_by_bytes(uint32_t port, uint32_t eligible);
+
+  // find_port(), arrive() and advance(), for the other files.
+  uint32_t port_for(Packet& packet, Workspace& workspace);
+  void let_in(Packet& packet, uint32_t port, Workspace& workspace);
+  void take_steps(VirtualTime horizon, Workspace& workspace);
 
   // Called before a port changes. Null if it is not measured.
   PortSample* measure(uint32_t port, VirtualTime now, Workspace& workspace) {
@@ -75,7 +83,9 @@ class FullSwitch final : public SwitchElement {
     const TierSettings& tier = network_.experiment.switches.of(network_.topology, node_);
     return {network_, tier, ports_, extras_, queues_, salt_, id_, node_, first_port_};
   }
-  uint32_t eligible(uint32_t port) const { return ports_[port].occupied & ~uint32_t{extras_[port].paused}; }
+  uint32_t eligible(uint32_t port) const {
+    return ports_[port].occupied & ~uint32_t(extras_[port].paused | extras_[port].withheld);
+  }
   uint8_t to_pause(uint32_t port) const {
     return extras_[port].is_cut ? 0 : admission_.buffer.to_pause(port);
   }
@@ -85,8 +95,19 @@ class FullSwitch final : public SwitchElement {
   void overflow(Packet& packet, uint32_t port, Workspace& workspace);
   bool join(Packet& packet, uint32_t port, Workspace& workspace, bool was_refused = false);
   void push_out(uint32_t port, uint32_t place, VirtualTime now, Workspace& workspace);
+  void turn_losers_away(VirtualTime now, Workspace& workspace);
   void turn_away(Loser loser, Workspace& workspace);
   bool send_back(const Packet& header, Workspace& workspace);
+
+  // full_switch_own.cpp
+  VirtualTime run_own(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
+  void advance_own(VirtualTime horizon, Workspace& workspace);
+  void arrive_at_own(Packet& packet, Workspace& workspace);
+  void obey_own(VirtualTime now, Workspace& workspace);
+  void mark_for_own(Packet& packet, PortSample* sample);
+  void queue_for_own(uint32_t port, uint32_t priority, PortSample* sample);
+  Packet& dequeue_for_own(uint32_t port, uint32_t priority, VirtualTime now, PortSample* sample,
+                          Workspace& workspace);
 
   // full_switch_state.cpp
   VirtualTime quiet_from(uint32_t input, uint32_t priority, VirtualTime now) const;
@@ -100,6 +121,7 @@ class FullSwitch final : public SwitchElement {
   std::vector<Turn> turns_;         // a heap, with the earliest first
   std::vector<Loser> losers_;       // empty between arrivals
   Admission admission_;
+  std::unique_ptr<OwnPolicy> own_;  // or null
   Router router_;
   std::vector<OutageStep> outage_steps_;
   uint32_t outage_steps_taken_ = 0;  // they may be taken late while the switch pauses nobody

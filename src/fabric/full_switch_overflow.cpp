@@ -4,12 +4,16 @@
 
 namespace slowlight {
 
-// A loser's header may push out another packet, so the list grows while it is read.
 void FullSwitch::overflow(Packet& packet, uint32_t port, Workspace& workspace) {
   if (!join(packet, port, workspace, true)) losers_.emplace_back(packet, port);
+  turn_losers_away(packet.time, workspace);
+}
+
+// A loser's header may push out another packet, so the list grows while it is read.
+void FullSwitch::turn_losers_away(VirtualTime now, Workspace& workspace) {
   for (size_t next = 0; next < losers_.size();) turn_away(losers_[next++], workspace);
   losers_.clear();
-  if (admission_.buffer.may_resume_senders()) resume_senders(packet.time);
+  if (admission_.buffer.may_resume_senders()) resume_senders(now);
 }
 
 // If the packet finds room, at the cost of queued ones if need be.
@@ -26,7 +30,9 @@ bool FullSwitch::join(Packet& packet, uint32_t port, Workspace& workspace, bool 
 void FullSwitch::push_out(uint32_t port, uint32_t place, VirtualTime now, Workspace& workspace) {
   measure(port, now, workspace);
   admission_.release(queues_.at(place), port);
+  if (own_) own_->note_leaving(port, place, false);
   losers_.emplace_back(take_back(ports_[port], place, now, workspace), port);
+  if (own_) own_->lose(losers_.back().first, port, workspace);
 }
 
 void FullSwitch::turn_away(Loser loser, Workspace& workspace) {

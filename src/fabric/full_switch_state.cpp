@@ -17,6 +17,7 @@ void FullSwitch::close_epoch(VirtualTime end, Workspace& workspace) {
   }
   for (const Stall& stall : stalls(end)) add_measurement(workspace.records, stall);
   router_.close_epoch(end);
+  if (own_) own_->close_epoch(workspace.records);
 }
 
 VirtualTime FullSwitch::quiet_from(uint32_t input, uint32_t priority, VirtualTime now) const {
@@ -36,7 +37,7 @@ std::vector<Stall> FullSwitch::stalls(VirtualTime now) {
     if (extras_[port].paused == 0) continue;
     std::map<std::pair<uint32_t, uint32_t>, uint64_t> waiting;
     queues_.visit(ports_[port], [&](const Packet& packet) {
-      if (extras_[port].paused >> packet.priority() & 1)
+      if (extras_[port].paused >> packet.priority() & 1 && packet.to.input() < received_.size())
         waiting[{packet.to.input(), packet.priority()}] += packet.bytes;
     });
     for (const auto& [key, bytes] : waiting) {
@@ -67,6 +68,7 @@ void FullSwitch::serialize_port(uint32_t port, auto& archive) {
   if (extras.paused != 0) archive(paused_since_[port]);
   if (extras.advertised != 0) archive(pausing_from_[port]);
   if (extras.meter) archive(*extras.meter);
+  if (extras.by_bytes) archive(*extras.by_bytes);
 }
 
 bool FullSwitch::pauses_anybody() const {
@@ -103,19 +105,21 @@ void FullSwitch::adopt_port(uint32_t port, ByteView state) {
 bool FullSwitch::is_sound(uint32_t port) const {
   const PortExtras& extras = extras_[port];
   return is_time(ports_[port].busy_until) && extras.robin < kPriorities &&
-         (!extras.meter || extras.meter->is_sound());
+         (!extras.by_bytes || extras.by_bytes->is_sound()) && (!extras.meter || extras.meter->is_sound());
 }
 
 Bytes FullSwitch::save(VirtualTime /*now*/) {
   Bytes state;
   Encoder encoder(state);
   serialize_state(encoder);
+  if (own_) own_->save(encoder);
   return state;
 }
 
 VirtualTime FullSwitch::load(ByteView state) {
   Decoder decoder(state);
   serialize_state(decoder);
+  if (own_) own_->load(decoder);
   require_fit(decoder.remaining() == 0 && std::ranges::is_heap(turns_, std::greater{}));
   for (const Turn& turn : turns_) {
     require_fit(turn.port < ports_.size() && is_time(turn.time) && !extras_[turn.port].has_turn);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/codec.hpp"
+#include "fabric/own_packets.hpp"
 #include "fabric/wire_form.hpp"
 #include "rdma/wire.hpp"
 
@@ -20,6 +21,8 @@ HostLink::HostLink(Network& network, NicId nic)
   traced_ = experiment.trace.packets == PacketTrace::kAll ||
             (traces_by_destination_ && std::ranges::binary_search(experiment.trace.hosts, host));
   for (const TierSettings& tier : experiment.switches.tiers) {
+    tags_ |= tier.own && tier.own->tags;
+    shows_head_ |= tier.own && tier.own->reads_head;
     for (const PortSettings& port : tier.ports) {
       trims_ |= port.trim.has_value();
       if (port.trim && network.turns_back) {
@@ -28,7 +31,8 @@ HostLink::HostLink(Network& network, NicId nic)
       telemetry_ |= port.telemetry;
     }
   }
-  extends_ = telemetry_ || returned_bytes_ != 0 || !experiment.measure.pcap_ports.empty();
+  extends_ =
+      telemetry_ || tags_ || shows_head_ || returned_bytes_ != 0 || !experiment.measure.pcap_ports.empty();
   faulty_ = network.faults.touches(network.topology.uplink(nic).reverse) || network.topology.islands() > 1;
   captured_ = std::ranges::binary_search(experiment.measure.pcap_hosts, host);
   takes_brief_ =
@@ -68,9 +72,15 @@ void HostLink::extend(Packet& packet, ByteView body, VirtualTime start, Workspac
   const size_t snap = measure.pcap_ports.empty() || start >= measure.to ? 0 : measure.snap_bytes;
   const size_t returned = packet.has(Packet::kTrimmable) ? returned_bytes_ : 0;
   const size_t timed = packet.has(Packet::kTimed) ? rdma::bytes_through_waits(body) : 0;
-  const size_t bytes = std::max({snap, returned, timed, offset + block.size()});
-  if (bytes == 0) return;
-  network_.extensions.attach(packet, body.substr(0, bytes), offset, workspace.spare_extensions);
+  const size_t shown = shows_head_ ? bytes_shown_of(body) : 0;
+  const size_t bytes = std::max({snap, returned, timed, offset + block.size(), shown});
+  ByteView head = body.substr(0, bytes);
+  if (tags_) {
+    thread_local Bytes tagged;
+    head = tagged.assign(head).append(kTagBytes, '\0');
+    packet.flags |= Packet::kTagged;
+  }
+  if (!head.empty()) network_.extensions.attach(packet, head, offset, workspace.spare_extensions);
 }
 
 bool HostLink::is_lost(const Packet& packet, Workspace& workspace) const {

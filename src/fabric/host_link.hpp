@@ -76,10 +76,11 @@ class HostLink {
   uint32_t returned_bytes_ = 0;  // the most of a packet that some switch may send back
   bool traced_ = false;          // all that it sends
   bool traces_by_destination_ = false;
-  bool trims_ = false;      // some switch does
-  bool extends_ = false;    // some switch needs extensions
-  bool telemetry_ = false;  // some switch adds it
-  bool faulty_ = false;     // or in one of several planes
+  bool trims_ = false;                      // some switch does
+  bool extends_ = false;                    // some switch needs extensions
+  bool telemetry_ = false;                  // some switch adds it
+  bool tags_ = false, shows_head_ = false;  // some switch's own code needs that
+  bool faulty_ = false;                     // or in one of several planes
   bool captured_ = false;
   bool takes_brief_ = false;
   uint8_t paused_ = 0;  // the priorities that the switch holds

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "fabric/own_packets.hpp"
+
 namespace slowlight {
 
 void trace(const Network& network, Workspace& workspace, const Packet& packet, TraceEvent event) {
@@ -9,7 +11,8 @@ void trace(const Network& network, Workspace& workspace, const Packet& packet, T
   if (!is_sampled(packet.id()) && (event.time < settings.from || event.time >= settings.to)) return;
   event.sequence = packet.sequence;
   event.source = packet.source;
-  event.destination = packet.destination;
+  event.destination =
+      packet.has(Packet::kForRack) ? NicId{receiver_of(network.topology, packet).number} : packet.destination;
   event.bytes = packet.bytes;
   event.tos = packet.tos;
   workspace.records.trace.push_back(event);

@@ -19,15 +19,15 @@ struct Marker {
            mark_above_minimum(packet, port, rules, queues, salt);
   }
 
- private:
-  // Packets compete for a mark if they come within so many packet times. One leaves a third of the bias, as
-  // senders send in pairs and more. Many would bring marks noticeably sooner (journal/marks-and-phase.md).
-  static constexpr int kOverlapPackets = 4;
-
   static bool can_take_mark(const Packet& packet) {
     const uint8_t codepoint = packet.tos & contract::kEcnMask;
     return codepoint != 0 && codepoint != contract::kEcnCongested;
   }
+
+ private:
+  // Packets compete for a mark if they come within so many packet times. One leaves a third of the bias, as
+  // senders send in pairs and more. Many would bring marks noticeably sooner (journal/marks-and-phase.md).
+  static constexpr int kOverlapPackets = 4;
 
   static bool earns_mark(const Packet& packet, uint64_t queue_bytes, const EcnSettings& ecn, uint64_t salt) {
     if (queue_bytes <= ecn.bytes_min) return false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "experiment/experiment.hpp"
+#include "experiment/own_switch.hpp"
 #include "fabric/extensions.hpp"
 #include "fabric/fault_plan.hpp"
 #include "fabric/layout.hpp"
@@ -28,6 +29,10 @@ struct Network {
   const FaultPlan faults;
   const bool turns_back = coupling_of(experiment.switches) & kTurnsBack;  // some switch does
   Extensions extensions;
+  const SwitchCodes switch_codes{experiment.switches, topology, experiment.seed};
+
+  // Ends the run, since a switch's own code has broken a rule. Any thread may call it.
+  std::function<void(VirtualTime time, NodeId node, const std::string& reason)> fail_switch;
 };
 
 }  // namespace slowlight

@@ -36,18 +36,22 @@ struct Packet {
     kExtended = 2,     // an Extension travels with it
     kTraced = 4,       // recorded at every hop
     kTrimmable = 8,
-    kTrimmed = 16,   // `bytes` is less than the body holds
-    kPause = 32,     // no packet, but a PFC frame without a body: `tos` has a bit for each priority to hold
-    kReturned = 64,  // on its way back to `source`; it has no body but its extension
-    kTimed = 128,    // ports add its waits to a field in its extension: see NIC_TIMED
-    kBrief = 256,    // it has no body: `brief` and the number in `body` give all its bytes (rdma/brief.hpp)
+    kTrimmed = 16,  // `bytes` is less than the body holds
+    kPause = 32,    // no packet, but a PFC frame without a body: `tos` has a bit for each priority to hold
+    kReturned =
+        64,        // it has no body but its extension: it is on its way back to `source`, or a switch made it
+    kTimed = 128,  // ports add its waits to a field in its extension: see NIC_TIMED
+    kBrief = 256,  // it has no body: `brief` and the number in `body` give all its bytes (rdma/brief.hpp)
+    kRewritten = 0x2000,  // a switch's own code has written into its payload
+    kForRack = 0x4000,    // a switch's message, which ends at the switch of `destination`
+    kTagged = 0x8000,     // its extension ends in a tag, which is no part of the packet
   };
 
   VirtualTime time;  // when the next element handles it: its last bit's arrival plus that switch's latency
   Inlet to;
   uint16_t bytes = 0;     // IP length
   uint32_t sequence = 0;  // with `source`, its identity
-  NicId source = 0;
+  NicId source = 0;       // in a switch's message, these may be the numbers of nodes beyond the hosts
   NicId destination = 0;
   uint32_t body = 0;
   uint32_t flow = 0;  // a hash of the 5-tuple, in 24 bits
@@ -67,6 +71,8 @@ struct Packet {
   bool has(uint32_t any_of) const { return (flags & any_of) != 0; }
 };
 static_assert(sizeof(Packet) == 48);
+
+inline constexpr uint32_t kTagBytes = 16;
 
 // What only some packets carry: the bytes that switches read or write beyond the descriptor.
 struct Extension {

@@ -1,5 +1,6 @@
-// A switch is its ports and three policies: Router, Admission and Marker. Nobody else knows their features.
-// Each has `coupling(tier, ports)`, which says in these bits what it needs. See journal/switch-policies.md.
+// A switch is its ports and four policies: Router, Admission, Marker and OwnPolicy. Nobody else knows their
+// features. Each has `coupling(tier, ports)`, which says in these bits what it needs. See
+// journal/switch-policies.md.
 #pragma once
 
 #include <span>
@@ -15,6 +16,7 @@ enum PortCoupling : uint32_t {
   kKeepsFlows = 4,      // or on earlier packets with its flow's hash, whichever ports they took
   kSharesBuffer = 8,    // all ports affect each other, but only near a BufferRule's threshold
   kTurnsBack = 16,      // a packet may leave by any port at any time, so nothing can be promised
+  kMakesPackets = 32,   // not all that it sends has come from a host
 };
 
 using PortKinds = std::span<const PortSettings>;

@@ -16,6 +16,7 @@ uint8_t lossless_everywhere(const SwitchSettings& settings, const Topology& topo
 Promiser::Promiser(const SwitchSettings& settings, const Layout& layout)
     : topology_(layout.topology()),
       lossless_(lossless_everywhere(settings, topology_)),
+      hears_only_hosts_(!(coupling_of(settings) & kMakesPackets)),
       stocks_(topology_.nodes().size() - topology_.hosts()) {
   const auto height = [&](NodeId node) { return static_cast<size_t>(topology_.node(node).tier); };
   std::array<Duration, 4> from_hosts{};  // by tier
@@ -78,7 +79,7 @@ Promiser::Inflow Promiser::inflow(const Kind& kind, VirtualTime until) const {
     most.on_one = std::max(most.on_one, bytes);
     if (hosts_reached < until) from_hosts += count * carry(feed, hosts_reached + feed.from_hosts, until);
   }
-  most.lossy = std::min(most.on_all, unrouted_lossy_bytes_ + from_hosts);
+  most.lossy = hears_only_hosts_ ? std::min(most.on_all, unrouted_lossy_bytes_ + from_hosts) : most.on_all;
   return most;
 }
 

@@ -72,6 +72,7 @@ class Promiser {
 
   const Topology& topology_;
   uint8_t lossless_;
+  bool hears_only_hosts_;    // no ToR makes packets
   std::vector<Kind> kinds_;  // of the switches that promise, and share a buffer
 
   VirtualTime floor_;

@@ -33,7 +33,7 @@ inline std::span<const LinkId> Router::usual_candidates(const Packet& packet) co
                                             : links_.subspan(tree_.first_up);
 }
 
-uint32_t Router::route_by_list(const Packet& packet, Workspace& workspace) {
+uint32_t Router::route_by_list(Packet& packet, Workspace& workspace) {
   const std::span<const LinkId> links =
       period_.number == 0 ? usual_candidates(packet)
                           : workspace.detours.next_links(network_.topology, network_.faults, period_.number,
@@ -43,6 +43,7 @@ uint32_t Router::route_by_list(const Packet& packet, Workspace& workspace) {
     throw BrokenSwitchPromise(network_.topology.name(node_), "got a packet on a detour",
                               packet.time + Duration{1});
   if (links.empty()) return kNoPort;
+  if (own_ != nullptr && own_->routes(packet, links)) return own_->route(packet, links, workspace);
   // A flowlet goes on while a fault leaves it only one of its ports.
   if (links.size() == 1 && (period_.number == 0 || usual_candidates(packet).size() <= 1))
     return links.front() - first_port_;

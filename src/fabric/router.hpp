@@ -5,6 +5,7 @@
 
 #include "fabric/admission.hpp"
 #include "fabric/draws.hpp"
+#include "fabric/own_policy.hpp"
 
 namespace slowlight {
 
@@ -28,14 +29,15 @@ class Router : SwitchView {
  public:
   // Without any, a packet's whole way is known in advance: draw() gives one of a switch's equal paths.
   static uint32_t coupling(const TierSettings& tier, PortKinds = {}) {
-    return (tier.routing == Routing::kAdaptive) * kComparesPorts |
+    return (tier.routing == Routing::kAdaptive || tier.routing == Routing::kOwn) * kComparesPorts |
            (tier.flowlet_gap != Duration{}) * kKeepsFlows;
   }
   static uint32_t draw(const TierSettings& tier, uint64_t salt, const Packet& packet, uint32_t paths) {
     return draws::pick(draws::path(salt, tier.routing == Routing::kEcmp ? packet.flow : packet.id()), paths);
   }
 
-  Router(const SwitchView& view, const Admission& admission) : SwitchView(view), admission_(admission) {}
+  Router(const SwitchView& view, const Admission& admission, OwnPolicy* own)
+      : SwitchView(view), admission_(admission), own_(own) {}
 
   // Takes up the routes of a time. Returns how long they hold.
   VirtualTime follow_faults(VirtualTime now) {
@@ -47,7 +49,7 @@ class Router : SwitchView {
   }
 
   // After follow_faults() for the packet's time.
-  uint32_t route(const Packet& packet, Workspace& workspace) {
+  uint32_t route(Packet& packet, Workspace& workspace) {
     if (!routes_by_tree_) return route_by_list(packet, workspace);
     // Without a branch, since half of all packets go up.
     const uint32_t down = -uint32_t{tree_.is_below(packet.destination)};
@@ -72,7 +74,7 @@ class Router : SwitchView {
     void serialize(auto& archive) { archive(last, link); }
   };
 
-  uint32_t route_by_list(const Packet& packet, Workspace& workspace);
+  uint32_t route_by_list(Packet& packet, Workspace& workspace);
   std::span<const LinkId> usual_candidates(const Packet& packet) const;
   LinkId choose(const Packet& packet, std::span<const LinkId> links) const;
   LinkId least_loaded(const Packet& packet, std::span<const LinkId> links, uint32_t drawn) const;
@@ -82,6 +84,7 @@ class Router : SwitchView {
   bool routes_by_tree_ = false;  // in this period
   FaultPlan::Period period_;
   const Admission& admission_;
+  OwnPolicy* const own_;                  // or null
   const std::span<const LinkId> links_ =  // by port
       network_.topology.links_of(node_).subspan(first_port_ - network_.topology.node(node_).first_link,
                                                 ports_.size());

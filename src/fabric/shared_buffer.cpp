@@ -20,6 +20,10 @@ SharedBuffer::SharedBuffer(const SwitchSettings& settings, const std::vector<Fau
       inputs_.back().lossless = settings.lossless_on(topology, input);
       if (inputs_.back().lossless != lossless_) unpausable_bytes.resize(topology.links_of(node).size());
     }
+    if (tier.own && tier.own->sends) {  // its messages come by one more input, which it cannot pause
+      inputs_.emplace_back();
+      unpausable_bytes.resize(topology.links_of(node).size());
+    }
   }
 }
 

@@ -38,6 +38,8 @@ class SharedBuffer {
     return queue_bytes + bytes <= threshold() && bytes <= free_bytes_;
   }
 
+  uint64_t free_bytes() const { return free_bytes_; }
+
   // Adds each input's fullest account.
   void add_held(std::span<uint64_t> by_input) const;
 

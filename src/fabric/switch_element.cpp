@@ -174,6 +174,7 @@ void SwitchElement::require_fit(bool fits) {
 
 uint32_t coupling_of(const TierSettings& tier, PortKinds ports) {
   return Router::coupling(tier, ports) | Admission::coupling(tier, ports) | Marker::coupling(tier, ports) |
+         OwnPolicy::coupling(tier, ports) |
          std::ranges::any_of(ports, &PortSettings::weighted) * kMoreThanQueues;
 }
 

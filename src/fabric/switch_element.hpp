@@ -24,6 +24,9 @@ class SwitchElement {
   // Returns when it next has work if nothing more arrives.
   virtual VirtualTime run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
 
+  // When it first has work if nothing arrives, in a run from time zero.
+  virtual VirtualTime first_work() const { return kNever; }
+
   // Adds the epoch's tallies and the count of queued packets to the workspace's records.
   virtual void close_epoch(VirtualTime end, Workspace& workspace);
 

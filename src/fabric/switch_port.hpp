@@ -119,6 +119,9 @@ class QueueStore {
   const Packet& at(uint32_t place) const { return slots_[place].packet; }
   Packet& at(uint32_t place) { return slots_[place].packet; }
   uint32_t before(uint32_t place) const { return slots_[place].previous; }
+  uint32_t first(const SwitchPort& port, uint32_t priority) const {
+    return slots_[port.tails[priority]].next;
+  }
   bool is_first(const SwitchPort& port, uint32_t place) const {
     return slots_[port.tails[slots_[place].packet.priority()]].next == place;
   }

@@ -46,7 +46,7 @@ LoadedCode::LoadedCode(ByteView elf, const Symbols& imports, uintptr_t address) 
     } else if (const auto found = imports.find(name); found != imports.end()) {
       symbols.push_back(static_cast<char*>(found->second));
     } else {
-      throw InputError("the transport's native code calls {}, which it is not offered", name);
+      throw InputError("the native build of your code calls {}, which it is not offered", name);
     }
   }
   for (const Elf64_Shdr& section : sections) {

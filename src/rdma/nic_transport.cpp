@@ -4,6 +4,7 @@
 
 #include "base/addresses.hpp"
 #include "rdma/nic.hpp"
+#include "rdma/sandbox.hpp"
 
 namespace slowlight::rdma {
 
@@ -266,10 +267,7 @@ void Nic::timed_out(uint32_t id) {
 }
 
 void Nic::log(std::string_view name, double value) {
-  const auto is_plain = [](unsigned char c) { return std::isalnum(c) || std::strchr("_:. ", c); };
-  if (name.empty() || name.size() > 64 || !std::ranges::all_of(name, is_plain))
-    throw TransportError("logged under a name that is not 1 to 64 letters, digits, spaces and any of _:.");
-  if (!std::isfinite(value)) throw TransportError("logged {} as {}", name, value);
+  check_log_row(name, value);
   bus_.backlog.log(telling(), name, value);
 }
 

@@ -1,4 +1,4 @@
-// A researcher's transport, built. It travels inside the experiment, so workers need no tools.
+// A researcher's transport or switch, built. It travels inside the experiment, so workers need no tools.
 #pragma once
 
 #include <cstdint>

@@ -1,12 +1,15 @@
-// Runs a researcher's transport. journal/own-rdma-transports.md says why in this way.
+// Runs a researcher's transport or switch. journal/own-rdma-transports.md says why in this way.
+#include "rdma/sandbox.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
 #include <cmath>
 #include <csetjmp>
 #include <csignal>
 #include <cstring>
 
-#include "rdma/loaded_code.hpp"
 #include "rdma/sandbox_call.h"
-#include "rdma/transport.hpp"
 
 namespace slowlight::rdma {
 namespace {
@@ -29,16 +32,6 @@ const LoadedCode::Symbols& offered_symbols() {
   { #name, reinterpret_cast < void*>(__VA_ARGS__(name)) }
 #define OFFER_MATH(name, ...) OFFER(name, __VA_ARGS__), OFFER(name##f)
   static const LoadedCode::Symbols symbols{OFFER(sandbox_stop),
-                                           OFFER(nic_quantity),
-                                           OFFER(nic_send),
-                                           OFFER(nic_reply),
-                                           OFFER(nic_accept),
-                                           OFFER(nic_accepted),
-                                           OFFER(nic_bytes_before),
-                                           OFFER(nic_timed_out),
-                                           OFFER(nic_find),
-                                           OFFER(nic_log),
-                                           OFFER(nic_fail),
                                            OFFER(memcpy),
                                            OFFER(memmove),
                                            OFFER(memset),
@@ -91,14 +84,13 @@ const LoadedCode::Symbols& offered_symbols() {
                                            OFFER_MATH(ldexp, static_cast<double (*)(double, int)>),
                                            OFFER_MATH(fma, static_cast<double (*)(double, double, double)>)};
 #undef OFFER_MATH
-#undef OFFER
   return symbols;
 }
 
 class SandboxedTransport final : public Transport {
  public:
-  explicit SandboxedTransport(ByteView elf)
-      : code_(elf, offered_symbols()), run_(code_.function<void(const sandbox_call*)>("sandbox_run")) {
+  SandboxedTransport(ByteView elf, const LoadedCode::Symbols& offered, std::span<const char* const> hooks)
+      : hooks_(hooks), code_(elf, offered), run_(code_.function<void(const sandbox_call*)>("sandbox_run")) {
     if (_setjmp(sandbox_exit) != 0) throw TransportError("{}", sandbox_deed);
     image_.resize(code_.function<uint32_t(char*)>("sandbox_start")(image_.data()));
   }
@@ -106,15 +98,14 @@ class SandboxedTransport final : public Transport {
   ByteView image() const override { return image_; }
 
   void call(Hook hook, std::span<char> memory, uint32_t device, uint32_t connection) const override {
-    static constexpr const char* kNames[] = {"setup",  "start",    "device_timer", "open", "close",
-                                             "posted", "transmit", "receive",      "timer"};
     const sandbox_call call{reinterpret_cast<uint8_t*>(memory.data()), static_cast<uint32_t>(memory.size()),
                             static_cast<uint32_t>(hook), device, connection};
-    if (_setjmp(sandbox_exit) != 0) throw TransportError("{} in `{}`", sandbox_deed, kNames[call.hook]);
+    if (_setjmp(sandbox_exit) != 0) throw TransportError("{} in `{}`", sandbox_deed, hooks_[call.hook]);
     run_(&call);
   }
 
  private:
+  std::span<const char* const> hooks_;
   LoadedCode code_;
   void (*run_)(const sandbox_call*);
   Bytes image_ = Bytes(SANDBOX_IMAGE_BYTES_MAX, '\0');
@@ -123,8 +114,8 @@ class SandboxedTransport final : public Transport {
 // For one thread, under gdb. Each NIC's globals are swapped in for its hooks.
 class DebuggedTransport final : public Transport {
  public:
-  explicit DebuggedTransport(ByteView elf)
-      : code_(elf, offered_symbols(), OwnCode::kDebuggedAt),
+  DebuggedTransport(ByteView elf, const LoadedCode::Symbols& offered)
+      : code_(elf, offered, OwnCode::kDebuggedAt),
         run_(code_.function<void(uint32_t, char*, char*)>("nic_call_hook")),
         image_(code_.variables().begin(), code_.variables().end()) {
     image_.resize((image_.size() + 7) / 8 * 8);
@@ -148,9 +139,52 @@ class DebuggedTransport final : public Transport {
 
 }  // namespace
 
+std::unique_ptr<Transport> load_sandbox(const OwnCode& code, LoadedCode::Symbols calls,
+                                        std::span<const char* const> hooks) {
+  calls.insert(offered_symbols().begin(), offered_symbols().end());
+  if (code.sandboxed.empty()) return std::make_unique<DebuggedTransport>(code.debuggable, calls);
+  return std::make_unique<SandboxedTransport>(code.sandboxed, calls, hooks);
+}
+
 std::unique_ptr<Transport> own_transport(const OwnCode& code) {
-  if (code.sandboxed.empty()) return std::make_unique<DebuggedTransport>(code.debuggable);
-  return std::make_unique<SandboxedTransport>(code.sandboxed);
+  static constexpr const char* kHooks[] = {"setup",  "start",    "device_timer", "open", "close",
+                                           "posted", "transmit", "receive",      "timer"};
+  return load_sandbox(
+      code,
+      {OFFER(nic_quantity), OFFER(nic_send), OFFER(nic_reply), OFFER(nic_accept), OFFER(nic_accepted),
+       OFFER(nic_bytes_before), OFFER(nic_timed_out), OFFER(nic_find), OFFER(nic_log), OFFER(nic_fail)},
+      kHooks);
+}
+#undef OFFER
+
+double ParameterReader::read(uint32_t kind, const char* name, double fallback, double least, double most) {
+  auto& [key, noted] = *asked.try_emplace(name, AskedParameter{kind}).first;
+  const auto found = parameters.find(key);
+  if (found == parameters.end()) {
+    if (fallback >= least && fallback <= most) noted.default_taken = fallback;
+    return fallback;
+  }
+  if (found->second >= least && found->second <= most) return found->second;
+  throw TransportError(
+      "needs {} to be from {} to {}, and it is {}. Times count in picoseconds, and rates in bits a second",
+      name, least, most, found->second);
+}
+
+void ParameterReader::refuse_unasked() const {
+  for (const auto& [name, value] : parameters) {
+    if (asked.contains(name)) continue;
+    std::vector<std::string> names;
+    for (const auto& known : asked) names.push_back(known.first);
+    throw TransportError("has no parameter {}. It has {}", name,
+                         asked.empty() ? "none" : fmt::to_string(fmt::join(names, ", ")));
+  }
+}
+
+void check_log_row(std::string_view name, double value) {
+  const auto is_plain = [](unsigned char c) { return std::isalnum(c) || std::strchr("_:. ", c); };
+  if (name.empty() || name.size() > 64 || !std::ranges::all_of(name, is_plain))
+    throw TransportError("logged under a name that is not 1 to 64 letters, digits, spaces and any of _:.");
+  if (!std::isfinite(value)) throw TransportError("logged {} as {}", name, value);
 }
 
 }  // namespace slowlight::rdma

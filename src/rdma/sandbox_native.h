@@ -6,7 +6,7 @@
 #define WASM_RT_MEMCHECK_SIGNAL_HANDLER 0
 #include "box.h"
 #include "sandbox_call.h"
-#include "slowlight_nic.h"
+#include "switch_call.h"
 
 #define EXPORTED __attribute__((visibility("default")))
 
@@ -92,6 +92,7 @@ void Z_envZ_nic_log(Run* run, u32 name, f64 value) {
 }
 void Z_envZ_nic_stop(Run* run, u32 deed) { sandbox_stop(text_at(run, deed)); }
 void Z_envZ_nic_fail(Run* run, u32 reason) { nic_fail(text_at(run, reason)); }
+u32 Z_envZ_switch_ask(Run* run, u32 what, u32 first, u64 second) { return switch_ask(what, first, second); }
 u32 Z_envZ_nic_find(Run* run, u32 id) {
   const uint8_t* found = (const uint8_t*)nic_find(id);
   return found ? found - run->box.w2c_memory.data : 0;

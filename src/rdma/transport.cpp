@@ -1,10 +1,9 @@
 #include "rdma/transport.hpp"
 
-#include <fmt/ranges.h>
-
 #include <bit>
 #include <utility>
 
+#include "rdma/sandbox.hpp"
 #include "rdma/wire.hpp"
 
 extern "C" const nic_transport dcqcn_transport, hpcc_transport, swift_transport, nscc_transport;
@@ -42,11 +41,6 @@ class NativeTransport final : public Transport {
   void (*of_connection_[6])(nic_device*, nic_connection*);
 };
 
-struct Starting {
-  const Parameters& parameters;
-  AskedParameters& asked;
-};
-
 // The hook that this thread is in.
 struct Running {
   TransportInstance& instance;
@@ -54,19 +48,9 @@ struct Running {
   std::exception_ptr error;
 };
 constinit thread_local Running* running = nullptr;
-constinit thread_local Starting* starting = nullptr;  // if that has no services
+constinit thread_local ParameterReader* starting = nullptr;  // if that has no services
 
-// No exception may pass through a transport's frames. The first is kept until the hook returns.
-template <class Call>
-auto guarded(const Call& call) -> decltype(call()) {
-  if (running->error) return decltype(call())();
-  try {
-    return call();
-  } catch (...) {
-    if (!running->error) running->error = std::current_exception();
-    return decltype(call())();
-  }
-}
+auto in_hook(const auto& call) { return guarded(running->error, call); }
 
 Services& services() {
   if (!running->services) throw TransportError("called the NIC in `setup` or `start`");
@@ -75,16 +59,7 @@ Services& services() {
 
 double parameter(uint32_t kind, const char* name, double fallback, double least, double most) {
   if (running->services) throw TransportError("asked for the parameter {} after `start`", name);
-  auto& [key, asked] = *starting->asked.try_emplace(name, AskedParameter{kind}).first;
-  const auto found = starting->parameters.find(key);
-  if (found == starting->parameters.end()) {
-    if (fallback >= least && fallback <= most) asked.default_taken = fallback;
-    return fallback;
-  }
-  if (found->second >= least && found->second <= most) return found->second;
-  throw TransportError(
-      "needs {} to be from {} to {}, and it is {}. Times count in picoseconds, and rates in bits a second",
-      name, least, most, found->second);
+  return starting->read(kind, name, fallback, least, most);
 }
 
 }  // namespace
@@ -109,7 +84,7 @@ TransportInstance::TransportInstance(const Transport& transport, const Parameter
       vacant_(std::bit_width(kStateBytesMax) + 1),
       device_(memory_.size()) {
   AskedParameters unwanted;
-  Starting start{parameters, asked ? *asked : unwanted};
+  ParameterReader start{parameters, asked ? *asked : unwanted};
   starting = &start;
   memory_.resize(device_ + sizeof facts);
   device() = facts;
@@ -131,13 +106,7 @@ TransportInstance::TransportInstance(const Transport& transport, const Parameter
   memory_.resize(memory_.size() + (chosen.device_bytes + 7) / 8 * 8);
   call(nullptr, Hook::kStart);
   starting = nullptr;
-  for (const auto& [name, value] : parameters) {
-    if (start.asked.contains(name)) continue;
-    std::vector<std::string> names;
-    for (const auto& known : start.asked) names.push_back(known.first);
-    throw TransportError("has no parameter {}. It has {}", name,
-                         start.asked.empty() ? "none" : fmt::to_string(fmt::join(names, ", ")));
-  }
+  start.refuse_unasked();
 }
 
 TransportInstance::Place TransportInstance::take_place(uint32_t extra_bytes) {
@@ -175,7 +144,7 @@ void TransportInstance::grow_connection(uint32_t id) {
 void TransportInstance::call(Services* services, Hook hook, uint32_t id) {
   Running call{*this, services};
   running = &call;
-  guarded([&] { transport_.call(hook, memory_, device_, hook < Hook::kOpen ? 0 : places_[id].offset); });
+  in_hook([&] { transport_.call(hook, memory_, device_, hook < Hook::kOpen ? 0 : places_[id].offset); });
   running = nullptr;
   if (call.error) std::rethrow_exception(call.error);
 }
@@ -183,38 +152,38 @@ void TransportInstance::call(Services* services, Hook hook, uint32_t id) {
 extern "C" {
 
 double nic_quantity(uint32_t kind, const char* name, double fallback, double least, double most) {
-  return guarded([&] { return std::optional(parameter(kind, name, fallback, least, most)); })
+  return in_hook([&] { return std::optional(parameter(kind, name, fallback, least, most)); })
       .value_or(fallback);
 }
 uint32_t nic_send(nic_packet* packet) {
-  return guarded([&] { return services().send(*packet); });
+  return in_hook([&] { return services().send(*packet); });
 }
 void nic_reply(uint32_t connection, const nic_packet* packet) {
-  guarded([&] { services().reply(connection, *packet); });
+  in_hook([&] { services().reply(connection, *packet); });
 }
 uint32_t nic_accept() {
-  return guarded([] { return services().accept(); });
+  return in_hook([] { return services().accept(); });
 }
 uint64_t nic_accepted(uint32_t connection, int64_t first) {
-  return guarded([&] { return services().accepted(connection, first); });
+  return in_hook([&] { return services().accepted(connection, first); });
 }
 int64_t nic_bytes_before(uint32_t connection, int64_t number) {
-  return guarded([&] { return services().bytes_before(connection, number); });
+  return in_hook([&] { return services().bytes_before(connection, number); });
 }
 void nic_timed_out(uint32_t connection) {
-  guarded([&] { services().timed_out(connection); });
+  in_hook([&] { services().timed_out(connection); });
 }
 nic_connection* nic_find(uint32_t connection) {
-  return guarded([&] {
+  return in_hook([&] {
     services().visit(connection);
     return &running->instance.connection(connection);
   });
 }
 void nic_fail(const char* reason) {
-  guarded([&] { throw TransportError("failed: {:.200}", reason); });
+  in_hook([&] { throw TransportError("failed: {:.200}", reason); });
 }
 void nic_log(const char* name, double value) {
-  guarded([&] { services().log(name, value); });
+  in_hook([&] { services().log(name, value); });
 }
 }
 

@@ -43,7 +43,7 @@ StoredRun::StoredRun(Path folder)
       history_(history_in(folder_)),
       inputs_(decode_inputs(history_.run.inputs)),
       pins_(usable_pins(history_, folder_ / kLedgerFolder / kBlobFolder)) {
-  require_own_transport(inputs_.experiment, folder_, history_.run);
+  require_own_code(inputs_.experiment, folder_, history_.run);
   if (history_.is_complete() || !fs::exists(folder_ / "crash/segment")) return;
   Segment crash = earlier::unpack_any_segment(read_file(folder_ / "crash/segment"));
   if (crash.start != history_.end()) return;

@@ -85,6 +85,11 @@ void note_data_files(ReportedRun& run, Experiment experiment) {
   note("topology.file", experiment.topology.graph);
   if (const auto& rdma = experiment.host.rdma; rdma && rdma->code)
     note("host.rdma.transport", rdma->code->hash);
+  std::string switch_codes;
+  for (const TierSettings& tier : experiment.switches.tiers)
+    switch_codes += tier.own ? experiment.switches.codes.at(tier.own->file).hash : "";
+  for (const std::string layer : {"", "tor.", "aggregation.", "core."})
+    note("switch." + layer + "own.code", switch_codes);
   if (!experiment.traffic) return;
   TrafficSettings& traffic = *experiment.traffic;
   if (traffic.background) note_sizes("traffic.sizes", traffic.background->sizes);

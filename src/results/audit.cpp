@@ -55,6 +55,10 @@ void Audit::check(const Segment& records) {
     counts.delivered += totals.delivered;
     counts.bytes_delivered += totals.bytes_delivered;
   }
+  for (const SwitchTotals& totals : measurements_of<SwitchTotals>(records)) {
+    counts.sent += totals.sent;
+    counts.delivered += totals.received;
+  }
   for (const LinkAudit& link : records.links) {
     counts.in_flight += link.on_wire.packets;
     counts.hops += link.received.packets;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "results/measurements.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -27,9 +29,9 @@ bool NetworkExtent::covers(const Segment& records) const {
          all_of(records.links, [&](const LinkAudit& audit) { return audit.link < links; }) &&
          all_of(
              records.trace,
-             [&](const TraceEvent& event) { return event.link < links && host_of(event.source) < hosts; }) &&
+             [&](const TraceEvent& event) { return event.link < links && host_of(event.source) < nodes; }) &&
          all_of(records.drops, [&](const Drop& drop) {
-           return drop.node < nodes && host_of(drop.source) < hosts &&
+           return drop.node < nodes && host_of(drop.source) < nodes &&
                   static_cast<size_t>(drop.reason) < kDropReasons;
          });
 }
@@ -62,6 +64,8 @@ Balance Bookkeeper::close(const Segment& segment, const NetworkExtent& network) 
   }
   Balance balance = of_hosts_;
   balance.missing -= segment.packets_queued;
+  for (const SwitchTotals& totals : measurements_of<SwitchTotals>(segment))
+    balance.missing += totals.sent - totals.received;
   balance.drops = segment.drops.size();
   balance.strays = network.covers(segment) ? 0 : 1;
   for (const auto& [link, sent, received, on_wire] : segment.links) {

@@ -84,6 +84,16 @@ struct NodeCounts {
   bool operator==(const NodeCounts&) const = default;
 };
 
+// The messages of a switch's own code since time zero. Every epoch has it, once it is more than nothing.
+struct SwitchTotals {
+  using Plain = void;
+  static constexpr const char* kKind = "switch.messages";
+
+  uint64_t node = 0;
+  uint64_t sent = 0;
+  uint64_t received = 0;
+};
+
 // What a host's stack and CPU have counted since time zero.
 struct HostCounts {
   using Plain = void;

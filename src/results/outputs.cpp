@@ -3,6 +3,7 @@
 #include "results/output.hpp"
 #include "results/overflow_watch.hpp"
 #include "results/pcap_files.hpp"
+#include "results/switch_tables.hpp"
 #include "results/tcp_table.hpp"
 #include "results/timelines.hpp"
 #include "results/watches.hpp"
@@ -31,6 +32,7 @@ std::vector<std::unique_ptr<Output>> make_outputs(const OutputContext& context, 
   if (!measure.goodput_hosts.empty()) outputs.push_back(figures.goodput(context));
   if (!measure.tcp_hosts.empty()) outputs.push_back(std::make_unique<TcpTable>(context));
   if (measure.snap_bytes != 0) outputs.push_back(std::make_unique<PcapFiles>(context));
+  if (!context.experiment.switches.codes.empty()) outputs.push_back(std::make_unique<SwitchTables>(context));
   outputs.push_back(std::make_unique<DeadlockWatch>(context));
   outputs.push_back(std::make_unique<TtlWatch>(context));
   outputs.push_back(std::make_unique<UnsentWatch>(context));

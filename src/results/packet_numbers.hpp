@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "experiment/experiment.hpp"
-#include "results/records.hpp"
+#include "results/measurements.hpp"
 
 namespace slowlight {
 
@@ -17,6 +17,10 @@ class PacketNumbers {
 
   void add_epoch(const Segment& records) {
     for (const HostTotals& totals : records.hosts) next_.at(totals.host) = first_ + totals.sent;
+    for (const SwitchTotals& totals : measurements_of<SwitchTotals>(records)) {
+      if (totals.node >= next_.size() && totals.node < kHostsMax) next_.resize(totals.node + 1, first_);
+      next_.at(totals.node) = first_ + totals.sent;
+    }
   }
 
   uint64_t of(HostId source, uint32_t sequence) const {
@@ -26,7 +30,7 @@ class PacketNumbers {
 
  private:
   uint64_t first_;
-  std::vector<uint64_t> next_;  // by host
+  std::vector<uint64_t> next_;  // by node
 };
 
 }  // namespace slowlight

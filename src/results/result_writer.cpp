@@ -7,6 +7,7 @@
 #include "base/side_by_side.hpp"
 #include "experiment/formats/hpcc_export.hpp"
 #include "results/fabric_tables.hpp"
+#include "results/switch_tables.hpp"
 
 namespace slowlight {
 namespace {
@@ -44,8 +45,9 @@ const Path& reopened(const Path& folder) {
   if (exists(folder)) remove_drafts_of(folder / kSummaryName);
   if (exists(folder / kSummaryName)) restate_summary(folder, RunState::Status::kRunning, "");
   // These would describe other epochs than the files that now start afresh.
-  for (const char* name : {kFileListName, "flows.csv", kJobFlowsName, kLoadTableName, kMarkTableName,
-                           kCounterTableName, kGoodputDraftName, "hosts.csv", "links.csv.zst"})
+  for (const char* name :
+       {kFileListName, "flows.csv", kJobFlowsName, kLoadTableName, kMarkTableName, kCounterTableName,
+        kGoodputDraftName, kMessageTableName, "hosts.csv", "links.csv.zst"})
     remove(folder / name);
   remove(folder / kHpccExportFile);
   return folder;

@@ -155,7 +155,7 @@ TtlWatch::TtlWatch(const OutputContext& context)
 void TtlWatch::add_epoch(const CommittedEpoch& epoch) {
   if (warning_ || topology_.fat_tree()) return;
   for (const Drop& drop : epoch.records.drops) {
-    if (drop.reason != DropReason::kTtlExpired) continue;
+    if (drop.reason != DropReason::kTtlExpired || !topology_.has(drop.source)) continue;
     const uint32_t switches = topology_.hops(topology_.uplink(drop.source).to, drop.destination);
     if (switches < contract::kDefaultTtl && !has_long_detours_) continue;
     warning_ = fmt::format(

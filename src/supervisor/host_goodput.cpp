@@ -16,7 +16,9 @@ bool HostGoodput::take(contract::Port& port, const Context& context, HostId host
   if (count > contract::Port::kReceiptsMax) return false;
   for (uint32_t i = 0; i < count; ++i) {
     const auto [start, bytes, flow] = read_once(port.receipts[i]);
-    if (!context.topology.has(flow.source) || flow.basis > contract::GoodputBasis::kUnknown) return false;
+    if (!context.topology.can_send(flow.source) || flow.basis > contract::GoodputBasis::kUnknown)
+      return false;
+    if (!context.topology.has(flow.source)) continue;  // the table has no rows for switches' messages
     const GoodputSample sample{
         start, flow.source, nic_of(host), flow.source_port, flow.destination_port, flow.protocol, flow.basis};
     samples_.try_emplace(sample.key(), sample).first->second.bytes += bytes;

@@ -175,8 +175,9 @@ bool HostPackets::take(const contract::Departure& departure, const Interval& int
 
 bool HostPackets::take(const contract::HostDrop& drop, const Interval& interval) {
   if (interval.is_after_end()) return true;
-  if (drop.time < interval.start || drop.time >= interval.horizon || !context_.topology.has(drop.source) ||
-      drop.nic > further_cables_.size() || delivered_ == 0 || drop.bytes > bytes_delivered_) {
+  if (drop.time < interval.start || drop.time >= interval.horizon ||
+      !context_.topology.can_send(drop.source) || drop.nic > further_cables_.size() || delivered_ == 0 ||
+      drop.bytes > bytes_delivered_) {
     return false;
   }
   --delivered_;

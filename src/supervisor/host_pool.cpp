@@ -95,6 +95,7 @@ class ProcessPool final : public HostPool {
   }
 
   std::optional<HostFailure> failure() const override { return context_.progress.failure(); }
+  void fail(const HostFailure& failure) override { context_.progress.fail(failure); }
 
   void finish(VirtualTime end) override {
     std::vector<std::vector<size_t>> shares(runners_.size());

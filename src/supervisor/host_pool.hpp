@@ -124,6 +124,9 @@ class HostPool {
   // The least by time and then host.
   virtual std::optional<HostFailure> failure() const = 0;
 
+  // Adds one of a switch, which has its node's number for `host`.
+  virtual void fail(const HostFailure& failure) = 0;
+
   // ---- While no run() is in progress. These use all threads' cores by themselves.
 
   // Ends the run at `end`, which no horizon has passed: programs get SIGTERM, and each host runs alone for

@@ -211,7 +211,7 @@ void HostRdma::drop(const rdma::Arrival& arrival, DropReason reason) {
 void HostRdma::count_goodput(const rdma::Arrival& arrival, uint32_t bytes, bool is_datagram) {
   const Period whole{arrival.time - nics_.rate(arrival.nic).serialization(arrival.bytes), arrival.time};
   goodput_.count(goodput_watch_, whole, bytes, is_datagram);
-  if (goodput_watch_.interval == Duration{}) return;
+  if (goodput_watch_.interval == Duration{} || !context_.topology.has(arrival.source)) return;
   const NicId from = nic_of(host_of(arrival.source)), to = nic_of(id_);  // the table goes by hosts
   const contract::UdpHeader udp =
       arrival.brief != 0

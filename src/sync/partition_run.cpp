@@ -38,6 +38,7 @@ void PartitionRun::start_engine(const SavedPartition& saved, VirtualTime start) 
   engine_ = std::make_unique<Engine>(plan_.experiment, plan_.layout, *hosts_, driver_->bodies(),
                                      std::move(options));
   restore(saved);
+  if (start == kTimeZero) engine_->start_switches();
   windows_ = std::make_unique<WindowLoop>(plan_, carrier_, *driver_, *engine_, *hosts_, times_, start);
   costs_ = std::make_unique<CostMeter>(plan_, carrier_, *engine_, *hosts_);
   links_.exchange.take_awaited_s();  // they were no epoch's

@@ -13,7 +13,7 @@ window::Synchronizer::Rules rules_of(const PartitionPlan& plan) {
           plan.skew_bound,
           placement::settle_time(plan.topology),
           experiment.traffic.has_value(),
-          !kernel_files(experiment.host).empty(),
+          !kernel_files(experiment.host).empty() || experiment.switches.has_timers(),
           receive_lag(experiment.host)};
 }
 

@@ -53,6 +53,7 @@ class Topology {
   uint32_t host_nics() const { return host_nics_; }
   uint32_t nics() const { return hosts_ * host_nics_; }
   bool has(NicId nic) const { return host_of(nic) < hosts_ && index_of(nic) < host_nics_; }
+  bool can_send(NicId source) const { return has(source) || source.number < nodes_.size(); }  // or a switch
   uint32_t racks() const { return static_cast<uint32_t>(tors_.size()); }
   uint32_t mtu() const { return mtu_; }
   Rate internal_rate() const { return internal_rate_; }

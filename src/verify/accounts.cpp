@@ -54,7 +54,10 @@ std::string check_accounts(const Record& record, DropLog& drops) {
       total.sent += account.sent;
       total.delivered += record.hosts[node].delivered;
     } else {
-      const int64_t queued = account.received - account.sent - account.dropped;
+      const HostRow& own = record.messages[node];
+      total.sent += own.sent;
+      total.delivered += own.delivered;
+      const int64_t queued = account.received + own.sent - own.delivered - account.sent - account.dropped;
       if (queued < 0) throw BadRecord("{} sent or dropped {} packets more than it received", name, -queued);
       in_flight += queued;
     }

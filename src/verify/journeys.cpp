@@ -66,8 +66,8 @@ struct Whereabouts {
   int64_t seq = 0;  // in full
 };
 
-std::string name_of(uint64_t packet, const Whereabouts& last) {
-  return fmt::format("packet {} of h{}", last.seq, packet >> 32);
+std::string name_of(const Record& record, uint64_t packet, const Whereabouts& last) {
+  return fmt::format("packet {} of {}", last.seq, record.node_names[packet >> 32]);
 }
 
 struct LinkHistory {
@@ -155,7 +155,7 @@ class Journeys {
                   "the host has sent a later packet already");
       sampled_ += is_sampled(packet) ? 1 : 0;
     } else if (is_new) {
-      row_.expect(may_appear(packet), "the packet never arrived here");
+      row_.expect(may_appear(packet) || packet >> 32 == link.from, "the packet never arrived here");
     } else {
       row_.expect(last.arrived && record_.links[last.link].to == link.from,
                   "the packet has not arrived here");
@@ -191,7 +191,10 @@ class Journeys {
     packets_ += is_new ? 1 : 0;
     ++hops_;
     const LinkRow& link = record_.links[link_id];
-    if (!record_.is_host(link.to)) return;
+    if (!record_.is_host(link.to)) {
+      if (row_.integer(6) == link.to) live_.erase(entry);  // a message for this switch
+      return;
+    }
     row_.expect(row_.integer(6) == link.to, "the packet reaches the wrong host");
     // A packet that the last link lost is not handed over, and shares its ordinal with the next.
     const int64_t ordinal = row_.integer(10);
@@ -211,7 +214,11 @@ class Journeys {
       if (!has_unsampled_ && !is_whole() && !is_sampled(packet)) continue;  // spares most drops the look-up
       const auto entry = live_.find(packet);
       if (entry == live_.end()) {
-        const bool must_be_live = !record_.is_host(drop->node) && (is_whole() || is_sampled(packet));
+        // A message may be dropped by its maker, or lost on its last link.
+        const bool is_at_end =
+            !record_.is_host(packet >> 32) && (packet >> 32 == drop->node || drop->is_by_fault());
+        const bool must_be_live =
+            !record_.is_host(drop->node) && !is_at_end && (is_whole() || is_sampled(packet));
         drops_.expect(!must_be_live, "the trace shows that the packet was not there");
         continue;
       }
@@ -233,12 +240,12 @@ class Journeys {
       const uint32_t node = record_.links[last.link].to;
       const std::string& place = record_.node_names[node];
       if (!last.arrived && last.arrival_ps + delays_ps[node] < until_ps) {
-        throw BadRecord("{} should have reached {} at {} ps, and never did", name_of(packet, last), place,
-                        last.arrival_ps);
+        throw BadRecord("{} should have reached {} at {} ps, and never did", name_of(record_, packet, last),
+                        place, last.arrival_ps);
       }
       if (until_ps == record_.end_ps() && ++in_flight > record_.summary.in_flight) {
         throw BadRecord("{} was neither delivered nor dropped; it was last seen bound for or in {}",
-                        name_of(packet, last), place);
+                        name_of(record_, packet, last), place);
       }
     }
   }

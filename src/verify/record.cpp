@@ -70,6 +70,8 @@ Record::Record(const Path& folder, const Rules& rules)
   TableReader row(folder / "links.csv.zst",
                   "link,from,to,rate_bps,latency_ps,delay_ps,faults,"
                   "sent,sent_checksum,received,received_checksum,on_wire,on_wire_checksum");
+  // Links are listed by their senders, which so get the numbers that the trace gives them.
+  for (TableReader link(folder / "links.csv.zst", "link,from"); link.next();) node_named(link.text(1));
   while (row.next()) {
     row.expect(row.integer(0) == std::ssize(links), "link {} should come next", links.size());
     row.expect(row.integer(3) > 0, "the link has no rate");
@@ -82,6 +84,15 @@ Record::Record(const Path& folder, const Rules& rules)
                      .sent = {row.integer(7), row.hex(8)},
                      .received = {row.integer(9), row.hex(10)},
                      .on_wire = {row.integer(11), row.hex(12)}});
+  }
+  messages.resize(nodes.size());
+  if (exists(folder / "switch-messages.csv")) {
+    for (TableReader own(folder / "switch-messages.csv", "switch,node,sent,received"); own.next();) {
+      const uint64_t node = own.integer(1);
+      own.expect(node < nodes.size() && !is_host(node) && node_names[node] == own.text(0),
+                 "there is no such switch");
+      messages[node] = {own.integer(2), own.integer(3)};
+    }
   }
   while (host_nics < links.size() && links[host_nics].from == 0) ++host_nics;
   for (size_t link = 0; link < hosts.size() * host_nics; ++link)

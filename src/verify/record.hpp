@@ -88,7 +88,8 @@ struct Record {
 
   // The manual's id of a packet, from a table's `src` and `seq`. Nothing if it was never sent.
   std::optional<uint64_t> packet_id(uint64_t source, int64_t seq) const {
-    if (source >= hosts.size() || seq < first_seq || seq - first_seq >= hosts[source].sent)
+    if (source >= messages.size() || seq < first_seq ||
+        seq - first_seq >= (is_host(source) ? hosts[source].sent : messages[source].sent))
       return std::nullopt;
     return source << 32 | (seq & UINT32_MAX);
   }
@@ -103,6 +104,7 @@ struct Record {
   size_t host_nics = 1;
   int64_t internal_rate_bps = 0;  // if there are several
   std::vector<HostRow> hosts;
+  std::vector<HostRow> messages;  // by node: those that a switch's own code has sent, and been delivered
   std::vector<LinkRow> links;
   std::vector<std::string> node_names;              // the hosts first
   std::unordered_map<std::string, uint32_t> nodes;  // by name

@@ -36,6 +36,7 @@ struct NaivePort {
   VirtualTime busy_until;
   uint8_t paused = 0;
   int robin = 0, robin_left = 0;
+  std::array<size_t, 8> deficits{};
   uint32_t wire_bytes_sent = 0;
 
   // PFC's account of the link that comes in where this port goes out.

@@ -34,6 +34,7 @@ void Observer::add(std::vector<Segment> parts) {
   append(result_.trace, epoch.trace);
   append(result_.drops, epoch.drops);
   append(result_.port_samples, measurements_of<PortSample>(epoch));
+  append(result_.log, measurements_of<SwitchRow>(epoch));
   open_samples_ = measurements_of<PortSample>(epoch, PortSample::kOpenKind);
   result_.stalls = measurements_of<Stall>(epoch);
   for (const NodeCounts& counts : measurements_of<NodeCounts>(epoch)) counts_[counts.node].add(counts);
@@ -64,13 +65,18 @@ void Observer::audit(const Segment& epoch) {
   EXPECT_TRUE(on_wire == unreceived_);
   size_t delivered = 0;
   for (const ToyHost& host : hosts_) delivered += host.arrivals().size();
-  EXPECT_EQ(sent_, delivered + result_.drops.size() + epoch.drops.size() + in_flight_);
+  uint64_t messages = 0;
+  for (const SwitchTotals& totals : measurements_of<SwitchTotals>(epoch))
+    messages += totals.sent - totals.received;
+  EXPECT_EQ(sent_ + messages, delivered + result_.drops.size() + epoch.drops.size() + in_flight_);
 }
 
 Observed Observer::finish() && {
   for (const ToyHost& host : hosts_) result_.arrivals.push_back(host.arrivals());
   result_.port_samples.insert(result_.port_samples.end(), open_samples_.begin(), open_samples_.end());
   keep_busiest(result_.port_samples, scenario_.experiment.measure.busiest);
+  std::ranges::stable_sort(result_.log, {},
+                           [](const SwitchRow& row) { return std::pair(row.time, row.node); });
   return std::move(result_);
 }
 
@@ -95,6 +101,9 @@ void expect_same(Observed expected, Observed actual) {
   });
   expect_same_records("captures", expected.captures, actual.captures, [](const Captured& c) {
     return std::tuple(to_ps(c.time), c.port, c.inbound, c.bytes);
+  });
+  expect_same_records("log", expected.log, actual.log, [](const SwitchRow& row) {
+    return std::tuple(to_ps(row.time), row.node, std::string(row.name.data()), row.value_bits);
   });
   EXPECT_EQ(expected.totals, actual.totals);
   for (HostId host = 0; host < expected.arrivals.size(); ++host) {

@@ -9,6 +9,7 @@ class PacketsOnlyPool : public supervisor::HostPool {
  public:
   supervisor::HostsStatus status() const override { return {}; }
   std::optional<supervisor::HostFailure> failure() const override { return std::nullopt; }
+  void fail(const supervisor::HostFailure& failure) override { throw Error("{}", failure.reason); }
   void finish(VirtualTime /*end*/) override {}
   void close_epoch(Segment& /*segment*/) override {}
   void checkpoint(std::span<const HostId> hosts, PageStore& /*pages*/, const TakeImage& take) override {

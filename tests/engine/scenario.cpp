@@ -82,7 +82,9 @@ std::string random_switch_keys(Dice& dice, Features features) {
     keys += fill("trim: {size: $, header_buffer: 2kB, return_to_sender: $}, ",
                  {dice.among({"28B", "64B", "500B"}), dice.among({"true", "false"})});
   if (dice.one_in(3))
-    keys += fill("weights: [1, 2, 3, 1, 5, strict, 2, $], ", {dice.among({"10", "strict"})});
+    keys += fill("weights: $, ",
+                 {dice.among({"[1, 2, 3, 1, 5, strict, 2, 10]", "[1, 2, 3, 1, 5, strict, 2, strict]",
+                              "[1kB, 64B, 3kB, 1500B, 500B, strict, 2kB, 9kB]"})});
   if (dice.one_in(3)) keys += "telemetry: true, ";
   return keys;
 }

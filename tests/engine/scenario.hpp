@@ -6,7 +6,7 @@
 
 #include "engine/toy_host.hpp"
 #include "experiment/experiment.hpp"
-#include "results/measurements.hpp"
+#include "results/switch_tables.hpp"
 
 namespace slowlight {
 
@@ -53,6 +53,7 @@ struct Observed {
   std::vector<Captured> captures;
   std::vector<NodeTotals> totals;  // by node
   std::vector<Stall> stalls;       // at the end; the naive simulator leaves this out
+  std::vector<SwitchRow> log;
 
   size_t delivered() const;
 };

@@ -24,6 +24,7 @@ class ToyRun {
         observer_(scenario, hosts_) {
     choose_owners();
     start_engines();
+    for (const auto& engine : engines_) engine->start_switches();
   }
 
   ToyResult run() && {

@@ -46,10 +46,12 @@ class RecordedFiles final : public InputFiles {
   std::string stored_answer(const std::string& question) {
     const std::string& answer = stored_->answers.at(question);
     if (file_read_by(question)) loaded_.stored_texts[question] = stored_->source_of_texts;
-    const std::string asks_code = transport_question("");
-    if (!question.starts_with(asks_code)) return answer;
-    return encode(trusted_transport(decode<rdma::OwnCode>(answer), question.substr(asks_code.size()),
-                                    stored_->answers));
+    for (const CodeKind& kind : {kTransportCode, kSwitchCode}) {
+      if (const std::string asks = kind.question(""); question.starts_with(asks))
+        return encode(trusted_code(decode<rdma::OwnCode>(answer), kind, question.substr(asks.size()),
+                                   stored_->answers));
+    }
+    return answer;
   }
 
   void note_unstored(const std::string& question, std::string& answer) {
@@ -296,8 +298,10 @@ LoadedExperiment ExperimentSource::as_stored(InputFiles& machine) const {
   }
   RecordedFiles files(loaded, stored_.get(), machine);
   if (!stored_->has_usable_kernels()) fill_in_kernels(loaded.experiment.host, files);
-  if (auto& rdma = loaded.experiment.host.rdma; rdma && rdma->code)
-    rdma->code = trusted_transport(*rdma->code, rdma->transport, stored_->answers);
+  visit_own_code(loaded.experiment,
+                 [&](rdma::OwnCode& code, const CodeKind& kind, const std::string& source) {
+                   code = trusted_code(code, kind, source, stored_->answers);
+                 });
   return loaded;
 }
 

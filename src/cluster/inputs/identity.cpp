@@ -10,6 +10,7 @@
 #include "cluster/store/local_disk.hpp"
 #include "earlier/inputs.hpp"
 #include "experiment/executable.hpp"
+#include "experiment/own_switch.hpp"
 #include "traffic/generator.hpp"
 
 namespace slowlight {
@@ -165,6 +166,7 @@ Identity Identity::of(const Experiment& experiment, uint32_t model) {
   settings.hide.clear();
   for (ProgramSettings& program : settings.programs) program.executable.clear();
   forget_kernels_places(settings.host);
+  forget_switch_files(settings.switches);
   if (auto& rdma = settings.host.rdma; rdma && rdma->code)
     rdma->transport = std::exchange(rdma->code, {})->hash;
   return {.model = model,

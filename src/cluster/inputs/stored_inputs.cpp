@@ -6,12 +6,14 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "cluster/inputs/stored_transport.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
 #include "cluster/store/stored.hpp"
 #include "experiment/document.hpp"
 #include "experiment/executable.hpp"
 #include "experiment/input_files.hpp"
+#include "experiment/switch_groups.hpp"
 #include "files/paths.hpp"
 #include "files/visibility.hpp"
 
@@ -47,12 +49,22 @@ InputAnswers answers_implied_by(const RunInputs& inputs) {
         answers[InputFiles::path_question(interpreter = other)] = encode(place);
     }
   }
-  if (const auto& rdma = experiment.host.rdma; rdma && rdma->code) {
-    Document resolved = parse_document(inputs.description, "experiment.yaml");
-    const std::string name = Setting(resolved)["host"]["rdma"]["transport"].text();
-    answers[InputFiles::place_question(Path(experiment.folder) / name)] = rdma->transport;
-    answers[InputFiles::transport_question(rdma->transport)] = encode(*rdma->code);
-    answers[InputFiles::headers_question(rdma->transport)] = "";
+  visit_own_code(experiment, [&](const rdma::OwnCode& code, const CodeKind& kind, const std::string& source) {
+    answers[kind.question(source)] = encode(code);
+    answers[InputFiles::headers_question(source)] = "";
+  });
+  if (!experiment.switches.codes.empty() || (experiment.host.rdma && experiment.host.rdma->code)) {
+    Document document = parse_document(inputs.description, "experiment.yaml");
+    const Setting resolved(document);
+    const auto place = [&](const Setting& name, const std::string& source) {
+      answers[InputFiles::place_question(Path(experiment.folder) / name.text())] = source;
+    };
+    if (const auto& rdma = experiment.host.rdma; rdma && rdma->code)
+      place(resolved["host"]["rdma"]["transport"], rdma->transport);
+    for (const SwitchGroup& group : switch_groups(resolved["switch"], Topology(experiment.topology), true)) {
+      if (const auto& own = experiment.switches.tiers.at(group.place).own)
+        place(group.keys["own"]["code"], own->file);
+    }
   }
   for (const LinuxSettings* kernel : kernels_of(experiment.host))
     answers[kernel_question(kernel->recipe)] = encode(kernel->built);

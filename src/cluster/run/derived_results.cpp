@@ -280,11 +280,13 @@ void DerivedResults::record_crash(const supervisor::HostFailure& failure, const 
   replace_file(crash / "segment", segment);
   replace_file(crash / "pins", encode(pins));
 
-  std::string report = fmt::format(
-      "{}\n\nhost: {}\nvirtual_ns: {}\ncommitted_ns: {}\n\n{}/ holds this host's files as they were at the "
-      "failure. "
-      "What follows committed_ns is uncommitted, and is in none of the results.\n",
-      failure.reason, host, to_ns(failure.time), to_ns(epoch.start), host);
+  const Topology topology(run_.inputs().experiment.topology);
+  const bool is_host = failure.host < topology.hosts();
+  std::string report = fmt::format("{}\n\n{}: {}\nvirtual_ns: {}\ncommitted_ns: {}\n\n", failure.reason,
+                                   is_host ? "host" : "switch", topology.name(node_of(failure.host)),
+                                   to_ns(failure.time), to_ns(epoch.start));
+  if (is_host) report += host + "/ holds this host's files as they were at the failure. ";
+  report += "What follows committed_ns is uncommitted, and is in none of the results.\n";
   if (kept.size() > 1) report += "The other folders are of the hosts that wrote at the end of the run.\n";
   writer_->add_failed_epoch(epoch, failure.time);
   file_asks_.add_epoch(epoch);

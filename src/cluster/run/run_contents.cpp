@@ -97,7 +97,7 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
     throw Resumer::Lacking("{}", explain_changed_model(job.output, model_,
                                                        "an epoch is damaged, so the two cannot be compared"));
   // A standby has the record from its coordinator, which has done this.
-  if (!is_over && !job.takes_over) require_own_transport(inputs_.experiment, path_, history.run);
+  if (!is_over && !job.takes_over) require_own_code(inputs_.experiment, path_, history.run);
 
   folder_.mark().note_storing_files();
   if (carry_private_files(folder_.ledger().path(), history.run)) {

@@ -31,7 +31,7 @@ class Synchronizer {
     Duration skew_bound{};  // positive, and at most `settle`
     Duration settle{};      // see settle_time()
     bool has_traffic = false;
-    bool never_rests = false;  // some host has a kernel, whose timers go on for ever
+    bool never_rests = false;  // a host's kernel or a switch has timers, which go on for ever
     Duration receive_lag{};    // the longest that an arrival waits in a host for its stack
   };
 
