@@ -48,6 +48,7 @@ traffic: {file: flows.cm, start_unit: us, export: hpcc}
 topology: {graph: {hosts: 2, switches: s, links: [{between: [all, s]}]}}
 programs: [{run: /bin/true}]
 traffic: {file: one.txt, ranks: {hosts: [1, 0], one_stage: true}}
+switch: {own: {code: own.c}}
 )"};
 
 class Schema : public ExperimentFolder {
@@ -105,6 +106,7 @@ class Schema : public ExperimentFolder {
 
 TEST_F(Schema, has_exactly_the_keys_and_words_of_the_parser) {
   write("one.txt", "HYBRID_TRANSFORMER\n1\na -1 1 ALLGATHER 80 1 NONE 0 1 NONE 0 1\n");
+  write("own.c", "#include \"slowlight_switch.h\"\nconst struct switch_hooks hooks = {0};\n");
   write("flows.cm", "Nodes 2\n0->1 start 1 size 1\n");
   for (std::string_view sample : kSamples) {
     Document document = parse_document(sample, "sample");
