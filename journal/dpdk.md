@@ -29,13 +29,16 @@ read later, by another driver. Ours are read after 900 µs, within the driver's 
 |---|---|
 | `dpdk-testpmd`, with no `--vdev` | 98.4 Gb/s across pods by the receiver's clock, and both ends' counts equal the run's |
 | The same, as a primary process with `dpdk-proc-info` beside it; stopped, given another MTU and started again | Ran |
-| TAS (d3926ba) on 64 hosts of four counted cores, with two fast cores, interrupts, checksums and scaling on | 32 clients each had 50 requests of 3,000 bytes echoed right. On two hosts a request across pods took 30 µs. |
+| TAS (d3926ba) on 64 hosts of four counted cores, with two fast cores, interrupts, checksums and scaling on | 32 clients each had 50 requests of 3,000 bytes echoed right, with one digest on one worker, on three, and after a kill. On two hosts a request across pods took 30 µs. |
 
 TAS's sources were unchanged. It was linked statically, with a header of 12 renamed macros and a stand-in for KNI, which Debian no longer ships. Eight hosts had its default 1 GiB, and the others 128 MiB,
 since TAS fills its memory and the machine was shared. It was told to sleep after 200 µs without work, and used a constant rate.
 
 **TAS is dear.** That run took 475 core-seconds. With its default of 10 ms of polling, two hosts ran 2,800 times slower than real time. TAS and its application are two processes that spin on shared memory,
 and 28% of the time was the kernel's. Probably [each access in order](one-order-of-memory.md) changes the real process, but that was not profiled.
+
+Runs that use none of this kept their digests. Their CPU time, in 12 pairs on a busy machine, had a median ratio of 1.06 with sockets (0.81 to 1.45) and 1.01 with RDMA. In five profiles of the first, the
+runtime took 1.50 to 1.66 times what the guests' code did, against 1.53 to 1.70 before.
 
 ## Ownership is stated
 
