@@ -17,6 +17,7 @@ COMMAND = r"(\w+=\S+ )+\S|(slowlight \S+|(bench|build|tools)/\S+|\w+_bench|make|
 # These are not run. The cases and options that they give to our own programs must still exist.
 CANNOT_RUN = {
     r"^make (test|lint)": "this test is a part of it",
+    r"^make transport-dpdk": "it writes outside the test's folder; `make build-all` builds the same",
     r"^(make package|cmake --install)": "it writes outside the test's folder; see test_package.py",
     r"^sbatch ": "it needs Slurm",
     r"^(kubectl|docker) ": "it needs a container engine",
