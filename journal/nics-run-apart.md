@@ -6,7 +6,7 @@ It copied DCQCN's steps by hand, took all memory for zeros, and ran only on one 
 ## Decisions
 
 **The model changed only in its digest.** That of a host's arrivals is a sum, and each term has its time, NIC, sender and number, so it tells the order without depending on it.
-Packets keep their numbers by host, and ties their draws. So flow times, link checksums and counters are those of the release, which is a second oracle.
+Packets keep their numbers by host, and ties their draws. So flow times, link checksums and counters did not move, and the build before is a second oracle.
 Numbering by NIC would spare the ranking of each slice's departures, which is 1.3% of the narrow step, and would change the audit's records.
 
 **A NIC runs alone for a slice** of at most two bus delays, which is what one NIC needs to reach another through the host. A slice also ends at each command and each packet of the sockets, and that picosecond is done in order.
@@ -35,3 +35,39 @@ One fact of `law_hooks.h` is used outside it. Under `LAW_ROCE`, an unmarked pack
 The choice is made when the fetch falls due, and only if the host is not due first and no other bytes are on their way to it. To answer when the fetch is made would be wrong for a host that wakes in between.
 
 `tests/rdma/shortcuts_test.cpp` and `tests/e2e/rdma/test_shortcuts.py` compare all this with the general path.
+
+## Measurements
+
+CPU from launch to exit on one core, in times as fast as abcc1e7c, with both builds at once on a busy machine and three new seeds. Each build ran its own player.
+The switches are still the old ones, with the larger descriptor.
+
+| Case | Gain | Target, with quicker switches |
+|---|---|---|
+| A sixteenth of the step on 512 NICs | 1.49, 1.22, 1.34 | 4 |
+| That with NSCC, sprayed | 1.23, 1.50, 1.17 | 2.5 |
+| The experts' all-to-all | 1.65, 1.73, 1.79 | 2.5 |
+| `rdma` | 1.44, 1.60, 1.48 | 2.5 |
+| `rdma-polling` | 1.42, 1.34, 1.40 | 2.5 |
+| `rdma`, with DCQCN as an own transport | 1.33, 1.34, 1.21 | 1.8 |
+| Web search over RDMA | 1.12, 1.64, 1.11 | 1.8 |
+| `rdma-rpcs` | 1.08, 1.02, 1.18 | 1.5 |
+
+Equal runs differed by a third. The first two rows below are one run each. The others are one profile each, against the samples in the switches' main function, which it did not touch.
+
+| Change, on top of those above | By itself | Kept |
+|---|---|---|
+| NICs apart, runs of zeros and sealed fetches, with frames and with calls that were not inlined | The narrow step 1.32 times as fast | Yes |
+| Brief packets, and the calls inlined | 1.35 times more | Yes |
+| A lone sender stays in its line; streams remember their oldest messages; minima by value; prefetching for later turns | The NIC's loop and hooks take 10% less, and half as much among experts | Yes |
+| Departures written straight into their bundles, and the last flow's hash kept | About 10% less between NIC and fabric | Yes |
+| No hook for a quiet packet; several turns in one loop | The NIC's loop and hooks take 14% less | Yes |
+| One flat table of pairs | Their look-ups fell from 9.6% of `rdma-rpcs` to under 4% | Yes |
+| Prefetching each arrival's pair three packets ahead, and not for a whole host at once | The NIC takes 20% more among experts | No |
+
+## Why it falls short
+
+The narrow step's profile is flat. The NIC's loop and hooks are 22%, its other parts and its prefetching 10%, the way between it and the fabric 10%, the switches 25%, and hosts with the kernel 24%.
+A packet through the whole law is some hundreds of instructions, where the prototype's copy took 75 cycles. To come near that with each law written once, `law_hooks.h` would need hooks for a batch.
+
+Among experts the cost is cache misses: a pair and its connection still lie in 13 lines. NSCC still writes, parses and hashes a frame for each packet.
+A short flow is half its host, of which finding verbs objects is 6%. Polling spends 15% in the proofs of its loops, which did not change.
