@@ -14,13 +14,14 @@ GENERAL = {**os.environ, "SLOWLIGHT_TEST_WITHOUT": "nic_shortcuts"}
 def drawn(seed):
     draw = random.Random(seed).choice
     transport = ["nscc", "dcqcn", "dcqcn"][seed % 3]
+    nics = draw([2, 4])
     switch = {"ecn": {"min": "20kB", "max": "200kB", "probability": 0.2},
               **({"port_buffer": "100kB", "trim": {}} if transport == "nscc"
-                 else {"shared_buffer": {"size": "3MB"}, "pfc": {}})}
+                 else {"shared_buffer": {"size": f"{1300 * nics}kB"}, "pfc": {}})}
     return experiment(
         program("all", "rdma", "{index}", "{flows}", *draw([[], ["--poll", 1]])),
         topology={"fat_tree": {"pods": 2, "racks_per_pod": 2, "hosts_per_rack": 2}, "latency": "1us"},
-        host={"nics": draw([2, 4]), "rdma": {"transport": transport, "pcie_delay": draw(["100ns", "500ns"])}},
+        host={"nics": nics, "rdma": {"transport": transport, "pcie_delay": draw(["100ns", "500ns"])}},
         switch=switch, seed=seed,
         traffic={"sizes": "websearch", "load": 0.8, "duration": "1ms"},
         faults=[{"links": "host", "share": 0.5, "loss": "0.02%"},
