@@ -43,7 +43,7 @@ class GroupRun {
       if (i < slots.size()) prefetch_bytes(elements[i], sizeof(PlainSwitch));
     };
     const auto prefetch_rest = [&](size_t i) {
-      if (i < slots.size()) elements[i]->prefetch();
+      if (i < slots.size()) elements[i]->prefetch(thread_.agenda.arrivals(slots[i]).size());
     };
     const bool has_census = partition_.network.layout.has_promises();
     prefetch_first(0);

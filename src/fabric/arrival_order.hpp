@@ -1,16 +1,16 @@
 // Puts one element's arrivals in the order in which it handles them: by time, and then by draws::tie().
 //
-// A comparison sort spends its time on branches that cannot be predicted. So pointers to the packets are
-// first dealt into as many buckets of time, without any. Then they are dealt out to their ports, by
-// insertion. Two packets of one bucket seldom share a port, so that moves few.
+// Only the order within a port matters, and most ports get nothing, or what one link has sent in order. So
+// pointers to the packets are first dealt out to their ports, which costs nothing for an idle one. A
+// comparison sort would then spend its time on branches that cannot be predicted. Instead, a packet's place
+// is the number of earlier ones, counted in a column of times, eight at once. A long pile is dealt into
+// buckets of time.
 #pragma once
 
 #include <span>
 #include <vector>
 
-#include "base/period.hpp"
 #include "fabric/network.hpp"
-#include "fabric/piles.hpp"
 
 namespace slowlight {
 
@@ -28,54 +28,61 @@ class Precedes {
   const Network& network_;
 };
 
-// The shortest that covers them. It means nothing if there are none.
-inline Period period_of(std::span<const Packet> packets) {
-  int64_t first_ps = to_ps(kNever), last_ps = 0;
-  for (const Packet& packet : packets) {
-    first_ps = std::min(first_ps, to_ps(packet.time));
-    last_ps = std::max(last_ps, to_ps(packet.time));
-  }
-  return {time_from_ps(first_ps), time_from_ps(last_ps + 1)};
-}
-
 inline constexpr uint32_t kNoPort = UINT32_MAX;
 
 // Some arrivals of one port, in order.
 using PortArrivals = std::span<Packet* const>;
 
-// Each result lasts until the next sort.
+// Each result lasts until the next call. It needs AVX2, which every worker has.
 class ArrivalSorter {
  public:
   PortArrivals sort(std::span<Packet> packets, Precedes precedes);
 
-  // `find_port` is asked once about each packet, in no set order, and may say kNoPort.
-  void sort_by_port(std::span<Packet> packets, Period during, uint32_t ports, Precedes precedes,
-                    auto find_port) {
-    by_port_.reset(ports, packets.size());
-    for (Packet* packet : order_roughly(packets, during)) {
-      const uint32_t port = find_port(*packet);
+  // `find_port` is asked once about each packet, in no set order, and may say kNoPort. `on_busy` is told of
+  // each port that gets any.
+  void deal(std::span<Packet> packets, uint32_t ports, auto find_port, auto on_busy) {
+    begin(packets.size(), ports);
+    Pile* const piles = piles_.data();
+    for (Packet& packet : packets) {
+      const uint32_t port = find_port(packet);
       if (port == kNoPort) [[unlikely]]
         continue;
-      Packet** const place = &by_port_.add(port, packet);
-      if (to_ps(packet->time) <= to_ps(place[-1]->time)) [[unlikely]]
-        move_forward(place, precedes);
+      Pile& pile = piles[port];
+      if (pile.next == pile.end) [[unlikely]] {
+        if (pile.first == nullptr) on_busy(port);
+        make_room(port);
+      }
+      *pile.next++ = &packet;
     }
-    if (moves_left_ < 0) [[unlikely]]
-      sort_bunched(ports, precedes);
   }
-  PortArrivals of(uint32_t port) const { return by_port_[port]; }
+
+  // After deal().
+  std::span<const uint32_t> busy_ports() const { return busy_; }
+  bool is_busy(uint32_t port) const { return piles_[port].first != nullptr; }
+  PortArrivals sorted(uint32_t port, Precedes precedes) {
+    const std::span<Packet*> pile(piles_[port].first, piles_[port].next);
+    return pile.size() < 2 ? pile : sort_pile(pile, precedes);
+  }
 
  private:
-  PortArrivals order_roughly(std::span<Packet> packets, Period during);
-  void move_forward(Packet** place, Precedes precedes);
-  void sort_bunched(uint32_t ports, Precedes precedes);
+  struct Pile {
+    Packet** first = nullptr;
+    Packet** next = nullptr;
+    Packet** end = nullptr;
+  };
 
-  static inline Packet earliest_{.time = time_from_ps(-1)};  // never changed
+  void begin(size_t packets, uint32_t ports);
+  void make_room(uint32_t port);
+  PortArrivals sort_pile(std::span<Packet*> pile, Precedes precedes);
+  void order_by_buckets(PortArrivals pile, int64_t first_ps, int64_t span_ps);
 
+  std::vector<Pile> piles_;  // by port
+  std::vector<uint32_t> busy_;
+  std::vector<Packet*> room_;  // for the piles
+  size_t room_used_ = 0;
+  size_t first_room_ = 0;  // of each pile
   std::vector<uint32_t> buckets_;
-  std::vector<Packet*> rough_;
-  Piles<Packet*> by_port_{&earliest_};
-  int64_t moves_left_ = 0;  // until insertion gives up, because the times bunch
+  std::vector<Packet*> ordered_;
 };
 
 }  // namespace slowlight

@@ -18,6 +18,7 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
       coupling_(coupling_of(view().tier_) | network.turns_back * kTurnsBack),
       is_promising_(network.is_promising(id)),
       may_pause_(admission_.buffer.lossless() != 0 && !is_promising_),
+      sprays_(view().tier_.routing != Routing::kEcmp),
       paused_since_(ports_.size()),
       pausing_from_(ports_.size()) {
   if (may_pause_) outage_steps_ = outage_steps(network.experiment, network.topology, node_);
@@ -34,7 +35,7 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
     if (settings.trim) extras.header_queue = 1U << settings.trim->priority;
     extras.faulty = network.faults.touches(link);
     extras.captured = std::ranges::binary_search(measure.pcap_ports, link);
-    extras.stamps = settings.telemetry;
+    stamps_ |= extras.stamps = settings.telemetry;
     if (measure.busiest != 0 || std::ranges::binary_search(measure.ports, link)) {
       extras.meter = std::make_unique<PortMeter>(measure, link);
     }
@@ -46,9 +47,10 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
 
 VirtualTime FullSwitch::run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) {
   if (own_) return run_own(arrivals, horizon, workspace);
-  if (Period during; are_ports_independent(arrivals, during, workspace)) {
-    run_apart(arrivals, during, horizon, workspace);
+  if (are_ports_independent(arrivals, horizon, workspace)) {
+    run_apart(arrivals, horizon, workspace);
   } else {
+    is_calm_ = false;
     run_together(arrivals, horizon, workspace);
   }
   if (is_promising_ && admission_.buffer.has_refused)
@@ -64,35 +66,6 @@ VirtualTime FullSwitch::next_work() const {
   return std::min(turn, outage_steps_[outage_steps_taken_].time);
 }
 
-// And whether the batch is worth a visit to each. If so, `during` covers the arrivals.
-bool FullSwitch::are_ports_independent(std::span<const Packet> arrivals, Period& during,
-                                       Workspace& workspace) {
-  if (2 * arrivals.size() < ports_.size() || (coupling_ & (kComparesPorts | kKeepsFlows | kTurnsBack)))
-    return false;
-  prefetch_all(extras_);
-  prefetch_all(turns_);
-  admission_.buffer.prefetch();
-  std::vector<uint64_t>& by_input = workspace.bytes_by_input;
-  by_input.assign(received_.size(), 0);
-  int64_t first_ps = to_ps(kNever), last_ps = 0;
-  uint64_t lossy_bytes = 0;
-  for (const Packet& packet : arrivals) {
-    first_ps = std::min(first_ps, to_ps(packet.time));
-    last_ps = std::max(last_ps, to_ps(packet.time));
-    by_input[packet.to.input()] += packet.bytes;
-    lossy_bytes += packet.bytes * uint64_t{!admission_.is_lossless(packet)};
-  }
-  during = {time_from_ps(first_ps), time_from_ps(last_ps + 1)};
-  if (during.to > router_.follow_faults(during.from)) return false;
-  if (!(coupling_ & kSharesBuffer)) return true;
-  uint64_t queue_bytes_max = 0;
-  for (const PortExtras& extras : extras_) {
-    if (extras.advertised != 0) return false;
-    queue_bytes_max = std::max(queue_bytes_max, extras.lossy_bytes);
-  }
-  return admission_.buffer.surely_admits(by_input, queue_bytes_max + lossy_bytes);
-}
-
 // Flattened, or the steps that an overflow also takes would be calls on every packet's way.
 [[gnu::flatten]] void FullSwitch::run_together(std::span<Packet> arrivals, VirtualTime horizon,
                                                Workspace& workspace) {
@@ -104,40 +77,6 @@ bool FullSwitch::are_ports_independent(std::span<const Packet> arrivals, Period&
     if (const uint32_t port = find_port(packet, workspace); port != kNoPort) arrive(packet, port, workspace);
   }
   advance(horizon, workspace);
-}
-
-void FullSwitch::run_apart(std::span<Packet> arrivals, Period during, VirtualTime horizon,
-                           Workspace& workspace) {
-  prefetch_queued_extensions();
-  workspace.sorter.sort_by_port(arrivals, during, ports_.size(), Precedes(network_), [&](Packet& packet) {
-    network_.extensions.prefetch(packet);
-    return find_port(packet, workspace);
-  });
-  for (uint32_t port = 0; port < ports_.size(); ++port) {
-    const PortArrivals pile = workspace.sorter.of(port);
-    if (pile.empty() && ports_[port].occupied == 0) continue;
-    Timetable::in_batches(pile, horizon, [&](PortArrivals batch, VirtualTime end) {
-      const PortExtras& extras = extras_[port];
-      if (!extras.is_plain || extras.paused != 0 || !admission_.headers_fit(port, batch) ||
-          !book(
-              ports_[port], extras.rules, batch, end, workspace,
-              [&](std::span<const Booking> leaving) {
-                if (extras.stamps) stamp_booked(port, batch, leaving);
-              },
-              [&](const Packet& packet) { admission_.release(packet, port); },
-              [&](const Packet& packet) { admission_.take(packet, port); }))
-        run_port(port, batch, end, workspace);
-    });
-  }
-  for (const Turn& turn : turns_) extras_[turn.port].has_turn = false;
-  turns_.clear();
-  give_all_turns();
-}
-
-void FullSwitch::give_all_turns() {
-  for (uint32_t port = 0; port < ports_.size(); ++port) {
-    if (eligible(port) != 0) give_turn(port, kTimeZero);
-  }
 }
 
 // Packet by packet. Its turn comes whenever it is free and may send, so it needs no heap.
@@ -179,10 +118,8 @@ void FullSwitch::obey_pause(const Packet& frame, uint32_t port, Workspace& works
 
 // Counts an arrival and its hop, and returns the port that it is for. kNoPort if it has been dropped.
 [[gnu::always_inline]] inline uint32_t FullSwitch::find_port(Packet& packet, Workspace& workspace) {
-  // A switch's input i and its link i share a cable.
-  if (packet.has(Packet::kPause)) [[unlikely]] {
-    return network_.topology.node(node_).first_link + packet.to.input() - first_port_;
-  }
+  if (packet.has(Packet::kPause)) [[unlikely]]
+    return port_paused_by(packet);
   if (!survives_link(packet, workspace) || !take_hop(packet, workspace)) return kNoPort;
   const uint32_t port = router_.route(packet, workspace);
   if (port == kNoPort) workspace.drop(packet, node_, DropReason::kNoRoute);
@@ -233,7 +170,9 @@ void FullSwitch::requeue(uint32_t port, const Packet& packet) {
 }
 
 VirtualTime FullSwitch::end_adoptions() {
-  give_all_turns();
+  for (uint32_t port = 0; port < ports_.size(); ++port) {
+    if (eligible(port) != 0) give_turn(port, kTimeZero);
+  }
   return next_work();
 }
 
@@ -348,17 +287,6 @@ void FullSwitch::let_in(Packet& packet, uint32_t port, Workspace& workspace) {
 }
 void FullSwitch::take_steps(VirtualTime horizon, Workspace& workspace) { advance(horizon, workspace); }
 
-void FullSwitch::prefetch_queued_extensions() {
-  constexpr int kPacketsMax = 16;  // of one port: about what it sends in a batch
-  for (uint32_t port = 0; port < ports_.size(); ++port) {
-    if (!extras_[port].stamps) continue;
-    queues_.visit_while(ports_[port], [&, left = kPacketsMax](const Packet& packet) mutable {
-      network_.extensions.prefetch(packet);
-      return --left > 0;
-    });
-  }
-}
-
 // `queue_bytes` are those left behind the packet, as it starts at `now`.
 void FullSwitch::stamp(const Packet& packet, uint32_t port, VirtualTime now, uint64_t queue_bytes) {
   PortExtras& extras = extras_[port];
@@ -372,23 +300,6 @@ void FullSwitch::stamp(const Packet& packet, uint32_t port, VirtualTime now, uin
                  .wire_bytes_sent = sent_before,
                  .queue_bytes = static_cast<uint32_t>(queue_bytes),
                  .rate_mbps = static_cast<uint32_t>(rate.bits_per_second / 1'000'000)});
-}
-
-// A packet starts before the arrivals of its picosecond. One that starts as it arrives finds no queue.
-[[gnu::flatten]] void FullSwitch::stamp_booked(uint32_t port, PortArrivals arrivals,
-                                               std::span<const Booking> leaving) {
-  const PortRules& rules = extras_[port].rules;
-  QueuePeaks::ByPriority queues = ports_[port].bytes_at;
-  queues[0] = rules.queue_bytes(ports_[port], 0);
-  const uint32_t mask = rules.per_priority ? kPriorities - 1 : 0;
-  auto next = arrivals.begin();
-  for (const Booking& booking : leaving) {
-    const Packet& packet = *booking.packet;
-    for (; next != arrivals.end() && (*next)->time < booking.start; ++next)
-      queues[(*next)->priority() & mask] += (*next)->bytes;
-    const uint32_t left = queues[packet.priority() & mask] -= packet.bytes;
-    stamp(packet, port, booking.start, packet.time == booking.start ? 0 : left);
-  }
 }
 
 }  // namespace slowlight

@@ -17,6 +17,7 @@ class FullSwitch final : public SwitchElement {
 
   VirtualTime run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) override;
   VirtualTime first_work() const override { return next_work(); }
+  void prefetch(size_t arrivals) const override;
   void close_epoch(VirtualTime end, Workspace& workspace) override;
   Bytes save(VirtualTime now) override;
   void requeue(uint32_t port, const Packet& packet) override;
@@ -40,9 +41,7 @@ class FullSwitch final : public SwitchElement {
   void add_held(std::span<uint64_t> by_input) const override { admission_.buffer.add_held(by_input); }
 
   // full_switch.cpp
-  bool are_ports_independent(std::span<const Packet> arrivals, Period& during, Workspace& workspace);
   void run_together(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
-  void run_apart(std::span<Packet> arrivals, Period during, VirtualTime horizon, Workspace& workspace);
   void run_port(uint32_t port, PortArrivals arrivals, VirtualTime horizon, Workspace& workspace);
   bool survives_link(const Packet& packet, Workspace& workspace);
   uint32_t find_port(Packet& packet, Workspace& workspace);
@@ -52,7 +51,6 @@ class FullSwitch final : public SwitchElement {
   void accept(Packet& packet, uint32_t port, Workspace& workspace);
   void resume_senders(VirtualTime now);
   void give_turn(uint32_t port, VirtualTime now);
-  void give_all_turns();
   void take_turns(VirtualTime horizon, Workspace& workspace);
   void advance(VirtualTime horizon, Workspace& workspace);
   void take_outage_step(Workspace& workspace);
@@ -61,9 +59,7 @@ class FullSwitch final : public SwitchElement {
   void send_pause(uint32_t port, VirtualTime now, Workspace& workspace);
   void send_packet(uint32_t port, uint32_t eligible, VirtualTime now, Workspace& workspace);
   Duration serialization(uint32_t port, uint32_t bytes, VirtualTime now) const;
-  void prefetch_queued_extensions();
   void stamp(const Packet& packet, uint32_t port, VirtualTime now, uint64_t queue_bytes);
-  void stamp_booked(uint32_t port, PortArrivals arrivals, std::span<const Booking> leaving);
   uint32_t choose_priority(uint32_t port, uint32_t eligible);
   uint32_t choose_by_bytes(uint32_t port, uint32_t eligible);
 
@@ -90,6 +86,15 @@ class FullSwitch final : public SwitchElement {
     return extras_[port].is_cut ? 0 : admission_.buffer.to_pause(port);
   }
   bool owes_pause(uint32_t port) const { return may_pause_ && to_pause(port) != extras_[port].advertised; }
+
+  // full_switch_apart.cpp
+  bool are_ports_independent(std::span<const Packet> arrivals, VirtualTime horizon, Workspace& workspace);
+  bool admits_each_input(std::span<const Packet> arrivals, Workspace& workspace) const;
+  void run_apart(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
+  void deal_out(std::span<Packet> arrivals, Workspace& workspace);
+  void run_alone(uint32_t port, PortArrivals arrivals, VirtualTime horizon, Workspace& workspace);
+  void prefetch_extensions(std::span<const Packet> arrivals);
+  void stamp_booked(uint32_t port, PortArrivals arrivals, std::span<const Booking> leaving);
 
   // full_switch_overflow.cpp
   void overflow(Packet& packet, uint32_t port, Workspace& workspace);
@@ -129,6 +134,9 @@ class FullSwitch final : public SwitchElement {
   uint32_t coupling_;
   bool is_promising_;  // it is a part of a switch, and sees only its own share of the buffer
   bool may_pause_;
+  bool sprays_;
+  bool stamps_ = false;                                             // some port does
+  bool is_calm_ = false;                                            // it is known to pause nobody
   std::vector<std::array<VirtualTime, kPriorities>> paused_since_;  // by port
   // By port: when the latest frame that began a pause reaches its far end.
   std::vector<std::array<VirtualTime, kPriorities>> pausing_from_;

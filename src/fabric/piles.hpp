@@ -5,7 +5,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -14,11 +13,6 @@ namespace slowlight {
 template <class Item>
 class Piles {
  public:
-  Piles() = default;
-
-  // A copy of `sentinel` lies just before each pile.
-  explicit Piles(Item sentinel) : sentinel_(sentinel) {}
-
   // Makes `count` empty piles, for about this many items.
   void reset(size_t count, size_t items) {
     const size_t each =
@@ -51,10 +45,7 @@ class Piles {
     Item* end;
   };
 
-  Pile make_pile(Item* room, size_t size) const {
-    if (sentinel_) *room = *sentinel_;
-    return {room + 1, room + 1, room + size};
-  }
+  static Pile make_pile(Item* room, size_t size) { return {room, room, room + size}; }
 
   [[gnu::noinline]] void grow(Pile& pile) {
     const size_t size = 2 * (pile.next - pile.first) + 1;
@@ -74,7 +65,6 @@ class Piles {
   std::vector<Pile> piles_;
   std::vector<Item> room_;
   size_t used_ = 0;  // of the room
-  std::optional<Item> sentinel_;
 };
 
 }  // namespace slowlight

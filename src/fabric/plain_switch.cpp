@@ -59,25 +59,9 @@ inline void PlainSwitch::accept(Packet& packet, SwitchPort& port, Workspace& wor
   note_accepted(packet, rules_, workspace);
 }
 
-void PlainSwitch::route(std::span<Packet> arrivals, Workspace& workspace) {
-  const auto route_by = [&](auto choose) {
-    workspace.sorter.sort_by_port(arrivals, period_of(arrivals), ports_.size(), Precedes(network_),
-                                  [&](Packet& packet) {
-                                    count_arrival(packet, workspace);
-                                    return take_hop(packet, workspace) ? choose(packet) : kNoPort;
-                                  });
-  };
-  if (tree_.up_ports != 0) {
-    return route_by([&](const Packet& packet) {
-      return draws::pick(draws::path(salt_, sprays_ ? packet.id() : packet.flow), tree_.up_ports);
-    });
-  }
-  route_by([&, tree = tree_](const Packet& packet) {
-    if (tree.is_below(packet.destination)) [[likely]]
-      return tree.down_port(packet.destination);
-    workspace.drop(packet, node_, DropReason::kNoRoute);
-    return kNoPort;
-  });
+void PlainSwitch::prefetch(size_t arrivals) const {
+  prefetch_all(ports_);
+  SwitchElement::prefetch(arrivals);
 }
 
 [[gnu::noinline]] void PlainSwitch::run_port(SwitchPort& port, PortArrivals arrivals, VirtualTime horizon,
@@ -86,12 +70,14 @@ void PlainSwitch::route(std::span<Packet> arrivals, Workspace& workspace) {
   drain(port, horizon, workspace);
 }
 
-VirtualTime PlainSwitch::run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) {
-  route(arrivals, workspace);
+[[gnu::target("avx2,bmi2"), gnu::flatten]] VirtualTime PlainSwitch::run(std::span<Packet> arrivals,
+                                                                        VirtualTime horizon,
+                                                                        Workspace& workspace) {
+  deal_by_tree(arrivals, tree_, sprays_, nullptr, workspace);
   const auto nothing = [](const auto&) {};
   VirtualTime wake = kNever;
   for (uint32_t index = 0; SwitchPort & port : ports_) {
-    const PortArrivals pile = workspace.sorter.of(index++);
+    const PortArrivals pile = workspace.sorter.sorted(index++, Precedes(network_));
     if (pile.empty() && port.occupied == 0) continue;
     Timetable::in_batches(pile, horizon, [&](PortArrivals batch, VirtualTime end) {
       if (!book(port, rules_, batch, end, workspace, nothing, nothing, nothing))

@@ -15,6 +15,7 @@ class PlainSwitch final : public SwitchElement {
   PlainSwitch(Network& network, ElementId id);
 
   VirtualTime run(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) override;
+  void prefetch(size_t arrivals) const override;
   Bytes save(VirtualTime now) override;
   VirtualTime load(ByteView state) override;
   Bytes save_port(uint32_t port) override;
@@ -22,9 +23,6 @@ class PlainSwitch final : public SwitchElement {
   VirtualTime end_adoptions() override;
 
  private:
-  // Leaves each port's packets in the workspace's sorter.
-  void route(std::span<Packet> arrivals, Workspace& workspace);
-
   // Does all of one port's work before `horizon`, packet by packet.
   void run_port(SwitchPort& port, PortArrivals arrivals, VirtualTime horizon, Workspace& workspace);
 

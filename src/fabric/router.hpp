@@ -23,6 +23,13 @@ struct TreeRoute {
   uint32_t down_port(NicId nic) const {
     return port_hosts.divide(below.place_of(nic)) * host_ports + (index_of(nic) & index_mask);
   }
+
+  // Without a branch, since half of all packets go up. `drawn` is one of the up ports.
+  uint32_t port(NicId nic, uint32_t drawn) const {
+    const uint32_t down = -uint32_t{is_below(nic)};
+    const uint32_t port = (down_port(nic) & down) | ((first_up + drawn) & ~down);
+    return port < first_up + up_ports ? port : kNoPort;
+  }
 };
 
 class Router : SwitchView {
@@ -51,12 +58,12 @@ class Router : SwitchView {
   // After follow_faults() for the packet's time.
   uint32_t route(Packet& packet, Workspace& workspace) {
     if (!routes_by_tree_) return route_by_list(packet, workspace);
-    // Without a branch, since half of all packets go up.
-    const uint32_t down = -uint32_t{tree_.is_below(packet.destination)};
-    const uint32_t port = (tree_.down_port(packet.destination) & down) |
-                          ((tree_.first_up + draw(tier_, salt_, packet, tree_.up_ports)) & ~down);
-    return port < tree_.first_up + tree_.up_ports ? port : kNoPort;
+    return tree_.port(packet.destination, draw(tier_, salt_, packet, tree_.up_ports));
   }
+
+  // Whether the routes that it has taken up hold so long; and those, if they are a whole tree's.
+  bool holds_until(VirtualTime time) const { return time <= period_.until; }
+  const TreeRoute* tree() const { return routes_by_tree_ ? &tree_ : nullptr; }
 
   void close_epoch(VirtualTime end) {
     std::erase_if(flowlets_, [&](const auto& entry) { return end - entry.second.last >= tier_.flowlet_gap; });

@@ -32,8 +32,8 @@ bool SharedBuffer::surely_admits(std::span<const uint64_t> bytes_by_input, uint6
   uint64_t bytes_max = queue_bytes_max;
   // The up ports of a split switch have only its first inputs.
   for (size_t index = 0; index < std::min(inputs_.size(), bytes_by_input.size()); ++index) {
-    if (inputs_[index].to_pause != 0) return false;
-    bytes_max = std::max(bytes_max, inputs_[index].held_max() + bytes_by_input[index]);
+    if (bytes_by_input[index] != 0)
+      bytes_max = std::max(bytes_max, inputs_[index].held_max() + bytes_by_input[index]);
   }
   const uint64_t total = std::reduce(bytes_by_input.begin(), bytes_by_input.end());
   return total <= free_bytes_ && bytes_max <= rule_.threshold_with(free_bytes_ - total);

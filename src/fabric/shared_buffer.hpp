@@ -45,8 +45,14 @@ class SharedBuffer {
 
   void take(int64_t bytes) { free_bytes_ -= bytes; }  // or gives back
 
-  // Whether nobody is paused, and nobody would be paused or refused if all this came and nothing left.
-  // `queue_bytes_max` is the most that a lossy queue could then hold.
+  // While nobody is paused: whether nobody would be paused or refused if so much came and nothing left.
+  bool surely_admits(uint64_t bytes) const {
+    return bytes <= free_bytes_ &&
+           rule_.all_bytes - free_bytes_ + bytes <= rule_.threshold_with(free_bytes_ - bytes);
+  }
+
+  // The same for more, if it is spread over the inputs. `queue_bytes_max` is the most that a lossy queue
+  // could then hold.
   bool surely_admits(std::span<const uint64_t> bytes_by_input, uint64_t queue_bytes_max) const;
 
   void take_lossless(uint32_t input, uint32_t priority, uint32_t bytes) {
@@ -66,7 +72,9 @@ class SharedBuffer {
     return true;
   }
 
-  bool can_pause(uint32_t input, uint32_t priority) const { return inputs_[input].lossless >> priority & 1; }
+  bool can_pause(uint32_t input, uint32_t priority) const {
+    return (unpausable_bytes.empty() ? lossless_ : inputs_[input].lossless) >> priority & 1;
+  }
 
   void release_lossless(uint32_t input, uint32_t priority, uint32_t bytes) {
     Account& account = inputs_[input].accounts[priority];
@@ -93,8 +101,6 @@ class SharedBuffer {
   bool pauses_any() const {
     return std::ranges::any_of(inputs_, [](const InputState& input) { return input.to_pause != 0; });
   }
-
-  void prefetch() const { prefetch_all(inputs_); }
 
   void serialize(auto& archive) {
     archive(free_bytes_, resume_threshold_min_);

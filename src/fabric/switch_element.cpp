@@ -162,10 +162,51 @@ void SwitchElement::requeue(uint32_t port, const Packet& packet) {
   queues_.push(ports_[port], packet);
 }
 
-void SwitchElement::prefetch() const {
-  prefetch_bytes(ports_.data(), ports_.size() * sizeof(SwitchPort));
-  prefetch_bytes(received_.data(), received_.size() * sizeof(Tally));
+void SwitchElement::prefetch(size_t arrivals) const {
+  if (arrivals != 0) prefetch_all(received_);
   queues_.prefetch();
+}
+
+// With copies of the members, which any store would otherwise make the compiler read again.
+[[gnu::target("avx2,bmi2")]] void SwitchElement::deal_by_tree(std::span<Packet> arrivals,
+                                                              const TreeRoute& routes, bool sprays,
+                                                              const PortExtras* extras,
+                                                              Workspace& workspace) {
+  const auto find_unusual = [&](Packet & packet, uint32_t port) __attribute__((noinline, cold)) {
+    if (packet.has(Packet::kPause)) return port_paused_by(packet);
+    count_arrival(packet, workspace);
+    if (!take_hop(packet, workspace)) return kNoPort;
+    if (port == kNoPort) workspace.drop(packet, node_, DropReason::kNoRoute);
+    return port;
+  };
+  const auto prefetch_port = [&](uint32_t port) {
+    prefetch_bytes(&ports_[port], sizeof(SwitchPort));
+    if (extras != nullptr) prefetch_bytes(&extras[port], sizeof(PortExtras));
+  };
+  const auto deal = [&](auto route) __attribute__((always_inline)) {
+    const auto find_port = [&, route, received = received_.data(), latency = latency_](Packet& packet) {
+      const uint32_t port = route(packet);
+      if (packet.has(Packet::kPause | Packet::kTraced) || packet.ttl <= 1 || port == kNoPort) [[unlikely]]
+        return find_unusual(packet, port);
+      received[packet.to.input()].add(packet.id(), packet.time - latency);
+      --packet.ttl;
+      return port;
+    };
+    workspace.sorter.deal(arrivals, ports_.size(), find_port, prefetch_port);
+  };
+  const TreeRoute tree = routes;
+  const auto draw = [sprays, salt = salt_, paths = tree.up_ports](const Packet& packet) {
+    return draws::pick(draws::path(salt, sprays ? packet.id() : packet.flow), paths);
+  };
+  if (tree.up_ports == 0) {
+    deal([tree](const Packet& packet) {
+      return tree.is_below(packet.destination) ? tree.down_port(packet.destination) : kNoPort;
+    });
+  } else if (tree.first_up == 0) {
+    deal(draw);
+  } else {
+    deal([tree, draw](const Packet& packet) { return tree.port(packet.destination, draw(packet)); });
+  }
 }
 
 void SwitchElement::require_fit(bool fits) {

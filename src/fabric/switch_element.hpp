@@ -15,6 +15,9 @@
 
 namespace slowlight {
 
+struct PortExtras;
+struct TreeRoute;
+
 class SwitchElement {
  public:
   SwitchElement(Network& network, ElementId id);
@@ -41,8 +44,8 @@ class SwitchElement {
   virtual void requeue(uint32_t port, const Packet& packet);
   virtual VirtualTime load(ByteView state) { return require_fit(state.empty()), kNever; }
 
-  // Starts to bring the state into the cache, some time before run().
-  void prefetch() const;
+  // Starts to bring the state into the cache, some time before a run() with so many arrivals.
+  virtual void prefetch(size_t arrivals) const;
 
   // ---- At rest, in a layout with two forms.
 
@@ -105,6 +108,17 @@ class SwitchElement {
     }
     workspace.drop(packet, node_, DropReason::kTtlExpired);
     return false;
+  }
+
+  // Counts the arrivals and their hops, and deals them out in the workspace's sorter by the tree's routes.
+  // None may have come by a link with faults. Each busy port is prefetched, with its `extras` if there are
+  // any.
+  void deal_by_tree(std::span<Packet> arrivals, const TreeRoute& tree, bool sprays, const PortExtras* extras,
+                    Workspace& workspace);
+
+  // A switch's input i and its link i share a cable.
+  uint32_t port_paused_by(const Packet& frame) const {
+    return network_.topology.node(node_).first_link + frame.to.input() - first_port_;
   }
 
   bool mark(Packet& packet, const SwitchPort& port, const PortRules& rules) {

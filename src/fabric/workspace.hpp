@@ -20,6 +20,7 @@ struct Workspace {
   Lottery lottery;
   Extensions::Spares spare_extensions;
   std::vector<uint64_t> bytes_by_input;
+  std::vector<uint32_t> ports;  // that have work
   std::array<Booking, 2 * Timetable::kBatchMax + 1> bookings;
 
   // For the engine, which looks after bodies, and empties these after each batch.

@@ -38,12 +38,16 @@ TEST(ArrivalSorter, agrees_with_a_comparison_sort_however_times_and_ports_bunch)
     std::ranges::sort(expected, precedes);
     ASSERT_TRUE(std::ranges::equal(sorter.sort(packets, precedes), expected)) << seed;
 
-    sorter.sort_by_port(packets, period_of(packets), ports, precedes,
-                        [](Packet& packet) { return packet.flow; });
+    std::vector<uint32_t> busy;
+    sorter.deal(
+        packets, ports, [](Packet& packet) { return packet.flow; },
+        [&](uint32_t port) { busy.push_back(port); });
+    ASSERT_TRUE(std::ranges::equal(busy, sorter.busy_ports())) << seed;
     for (uint32_t port = 0; port < ports; ++port) {
       std::vector<Packet*> of_port = expected;
       std::erase_if(of_port, [&](const Packet* packet) { return packet->flow != port; });
-      ASSERT_TRUE(std::ranges::equal(sorter.of(port), of_port)) << seed;
+      ASSERT_TRUE(std::ranges::equal(sorter.sorted(port, precedes), of_port)) << seed;
+      ASSERT_EQ(std::ranges::count(busy, port), !of_port.empty()) << seed;
     }
   }
 }

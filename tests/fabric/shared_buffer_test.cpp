@@ -50,5 +50,31 @@ TEST(SharedBuffer, plain_ports_give_the_same_whether_or_not_a_threshold_is_near)
 
 TEST(SharedBuffer, so_do_ports_with_every_feature) { compare(Features::kAll, 11'000'000); }
 
+// Room for a few packets of the largest size, or for a few hundred: a bound on the batch, or its sums by
+// input, or neither will do, and the senders are paused and released in between.
+TEST(SharedBuffer, so_do_switches_that_pause_on_any_placement) {
+  uint64_t with_pauses = 0;
+  for (uint64_t seed = 15'000'000; seed < 15'000'024 && !HasFailure(); ++seed) {
+    Scenario scenario = random_scenario(seed, Features::kRoomy);
+    share_roomy_buffers(scenario, seed);
+    scenario.experiment.measure.busiest = seed % 2;
+    scenario.experiment.measure.interval = 3us;
+    for (TierSettings& tier : scenario.experiment.switches.tiers)
+      tier.shared_buffer.value().alpha = std::array{0.03, 0.1, 0.5}[seed % 3];
+    SCOPED_TRACE(scenario.text);
+    Observed expected = simulate_naively(scenario);
+    with_pauses += std::ranges::any_of(expected.port_samples,
+                                       [](const PortSample& sample) { return sample.paused != Duration{}; });
+    expect_same(std::move(expected),
+                run_on_engines(scenario, {.seed = seed,
+                                          .partitions = static_cast<uint32_t>(1 + seed / 2 % 3),
+                                          .threads = static_cast<unsigned>(1 + seed / 3 % 4),
+                                          .causal = seed % 4 < 2,
+                                          .jitter = seed % 5 < 2,
+                                          .restores = seed % 7 < 2}));
+  }
+  EXPECT_GT(with_pauses, 0U);
+}
+
 }  // namespace
 }  // namespace slowlight
