@@ -9,6 +9,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [What limits deterix](deterix.md)
 - [Time dilation and lookahead, as used here](dilation-and-lookahead.md)
 - [Many threads on one partition](threads.md)
+- [The training step on 32 cores](the-step-on-32-cores.md)
 - [Shards: a strict window without a lock](shards.md)
 - [The exchange that ends a window](exchanging-windows.md)
 - [A window's own state, and the exchange's own driver](window-state.md)
@@ -22,6 +23,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Causal sync with shared buffers, PFC and rerouting](promises-of-switches.md)
 - [The cut by planes](cut-by-planes.md)
 - [The switches' quick path](switch-speed.md)
+- [Switches that visit only their busy ports](busy-ports.md)
 - [Relaying frames, and spinning](relaying-frames.md)
 - [What splitting a run costs inside a worker](lanes.md)
 - [Shipping packets between machines](shipping-bodies.md)
