@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <chrono>
 #include <numeric>
-#include <ranges>
 #include <utility>
 
 #include "engine/group_run.hpp"
@@ -261,8 +260,9 @@ void ThreadAssigner::trade(unsigned helper, unsigned stalled) {
 }
 
 void ThreadAssigner::attract(unsigned helper) {
-  for (const ElementId id : tasks_[helper].stalled_hosts | std::views::join)
-    partition_.hosts.attract(host_of_element(id));
+  for (const std::span<const ElementId> hosts : tasks_[helper].stalled_hosts) {
+    for (const ElementId id : hosts) partition_.hosts.attract(host_of_element(id));
+  }
 }
 
 void ThreadAssigner::perform(unsigned thread) {
