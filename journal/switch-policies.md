@@ -11,7 +11,7 @@ was not would run on split switches and give wrong answers silently.
 | `Admission` | Room, and who loses it | The shared buffer and PFC's accounts | `kSharesBuffer`, `kTurnsBack`, `kMoreThanQueues` |
 | `Marker` | What is written into a packet | None | `kMoreThanQueues` |
 
-Everybody else reads only the union, `coupling_of`. No bit: the plain switch. `kSharesBuffer`: whole ToRs, and a promise above them. `kKeepsFlows`: no split where a choice leads down. `kTurnsBack`: whole switches.
+Everybody else reads only the union, `coupling_of`. No bit: the plain switch. `kSharesBuffer`: whole ToRs, and a promise above them. `kTurnsBack`: whole switches.
 `kComparesPorts` or `kKeepsFlows`: no batch runs port by port, and the census does not follow a packet's way. `FullSwitch` keeps what is no choice: turns, pause frames, and carrying out a trim, a return or a stamp.
 
 The policies are plain classes, and not virtual ones. Built-in features combine freely, so a class for each would multiply, and a call that cannot be inlined would lie on every hop. That was not built.

@@ -89,13 +89,4 @@ Clos pods_of_fat_tree(const Topology& topology) {
   return clos;
 }
 
-bool has_choice_downward(const Topology& topology, const Clos& clos, Tier tier) {
-  for (NodeId node{topology.hosts()}; node < topology.nodes().size(); ++node) {
-    if (topology.node(node).tier != tier) continue;
-    const std::vector<uint32_t> targets = targets_below(topology, clos, node);
-    if (count_distinct(targets) != targets.size()) return true;
-  }
-  return false;
-}
-
 }  // namespace slowlight

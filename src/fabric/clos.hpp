@@ -27,7 +27,4 @@ std::optional<Clos> find_clos(const Topology& topology);
 // The pods that a fat tree was given.
 Clos pods_of_fat_tree(const Topology& topology);
 
-// Whether some switch of this tier has several links down toward one destination.
-bool has_choice_downward(const Topology& topology, const Clos& clos, Tier tier);
-
 }  // namespace slowlight

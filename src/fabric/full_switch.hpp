@@ -120,7 +120,6 @@ class FullSwitch final : public SwitchElement {
   void serialize_state(auto& archive);
   void serialize_port(uint32_t port, auto& archive);
   bool is_sound(uint32_t port) const;
-  bool keeps_flowlets(uint32_t port) const;
 
   std::vector<PortExtras> extras_;  // by port
   std::vector<Turn> turns_;         // a heap, with the earliest first

@@ -57,7 +57,7 @@ std::vector<Stall> FullSwitch::stalls(VirtualTime now) {
 }
 
 void FullSwitch::serialize_state(auto& archive) {
-  archive(turns_, admission_.buffer, router_, outage_steps_taken_);
+  archive(turns_, admission_.buffer, outage_steps_taken_);
   for (uint32_t port = 0; port < ports_.size(); ++port) serialize_port(port, archive);
 }
 
@@ -69,6 +69,7 @@ void FullSwitch::serialize_port(uint32_t port, auto& archive) {
   if (extras.advertised != 0) archive(pausing_from_[port]);
   if (extras.meter) archive(*extras.meter);
   if (extras.by_bytes) archive(*extras.by_bytes);
+  router_.serialize_port(port, archive);
 }
 
 bool FullSwitch::pauses_anybody() const {
@@ -77,20 +78,10 @@ bool FullSwitch::pauses_anybody() const {
           std::ranges::any_of(extras_, [](const PortExtras& each) { return each.advertised != 0; }));
 }
 
-// They go with the switch's last port to its highest neighbours, since only up ports have a choice.
-bool FullSwitch::keeps_flowlets(uint32_t port) const {
-  if (!(coupling_ & kKeepsFlows)) return false;
-  const Topology& topology = network_.topology;
-  return first_port_ + port == std::ranges::max(topology.links_of(node_), {}, [&](LinkId link) {
-           return std::pair(topology.node(topology.link(link).to).tier, link);
-         });
-}
-
 Bytes FullSwitch::save_port(uint32_t port) {
   Bytes state;
   Encoder encoder(state);
   serialize_port(port, encoder);
-  if (keeps_flowlets(port)) encoder(router_);
   return state;
 }
 
@@ -98,13 +89,12 @@ Bytes FullSwitch::save_port(uint32_t port) {
 void FullSwitch::adopt_port(uint32_t port, ByteView state) {
   Decoder decoder(state);
   serialize_port(port, decoder);
-  if (keeps_flowlets(port)) decoder(router_);
   require_fit(decoder.remaining() == 0 && is_sound(port));
 }
 
 bool FullSwitch::is_sound(uint32_t port) const {
   const PortExtras& extras = extras_[port];
-  return is_time(ports_[port].busy_until) && extras.robin < kPriorities &&
+  return is_time(ports_[port].busy_until) && extras.robin < kPriorities && router_.is_sound(port) &&
          (!extras.by_bytes || extras.by_bytes->is_sound()) && (!extras.meter || extras.meter->is_sound());
 }
 
@@ -126,7 +116,7 @@ VirtualTime FullSwitch::load(ByteView state) {
     extras_[turn.port].has_turn = true;
   }
   for (uint32_t port = 0; port < ports_.size(); ++port) require_fit(is_sound(port));
-  require_fit(router_.is_sound() && outage_steps_taken_ <= outage_steps_.size());
+  require_fit(outage_steps_taken_ <= outage_steps_.size());
   return next_work();
 }
 

@@ -33,13 +33,7 @@ std::optional<Clos> pods_to_split_by(const Experiment& experiment, const Topolog
   if (sync == SyncMode::kCausal) {
     if (tree && tree->pods > 1) return pods_of_fat_tree(topology);
     std::optional<Clos> clos = find_clos(topology);
-    const auto shares_flows = [&](Tier tier) {
-      return (coupling_of(experiment.switches.of(tier)) & kKeepsFlows) &&
-             has_choice_downward(topology, *clos, tier);
-    };
-    if (clos && !shares_flows(Tier::kAggregation) && !shares_flows(Tier::kCore) &&
-        uint64_t{clos->pods} * racks_of_largest_pod(topology, *clos) <= kHostsMax)
-      return clos;
+    if (clos && uint64_t{clos->pods} * racks_of_largest_pod(topology, *clos) <= kHostsMax) return clos;
   }
   if (tree && !ports_interact(experiment)) return pods_of_fat_tree(topology);
   return std::nullopt;

@@ -13,7 +13,7 @@ namespace slowlight {
 enum PortCoupling : uint32_t {
   kMoreThanQueues = 1,  // it still does, but needs state or steps that a plain port lacks
   kComparesPorts = 2,   // a packet's way depends on the queues of the ports that it could take
-  kKeepsFlows = 4,      // or on earlier packets with its flow's hash, whichever ports they took
+  kKeepsFlows = 4,      // or on earlier packets with its flow's hash that could take the same ports
   kSharesBuffer = 8,    // all ports affect each other, but only near a BufferRule's threshold
   kTurnsBack = 16,      // a packet may leave by any port at any time, so nothing can be promised
   kMakesPackets = 32,   // not all that it sends has come from a host

@@ -49,7 +49,8 @@ uint32_t Router::route_by_list(Packet& packet, Workspace& workspace) {
     return links.front() - first_port_;
   if (tier_.flowlet_gap == Duration{}) return choose(packet, links) - first_port_;
 
-  const auto [entry, is_new] = flowlets_.try_emplace(packet.flow);
+  const auto [entry, is_new] =
+      flowlets_[usual_candidates(packet).front() - first_port_].try_emplace(packet.flow);
   Flowlet& flowlet = entry->second;
   if (is_new || packet.time - flowlet.last >= tier_.flowlet_gap ||
       !std::ranges::binary_search(links, flowlet.link))

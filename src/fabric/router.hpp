@@ -66,11 +66,16 @@ class Router : SwitchView {
   const TreeRoute* tree() const { return routes_by_tree_ ? &tree_ : nullptr; }
 
   void close_epoch(VirtualTime end) {
-    std::erase_if(flowlets_, [&](const auto& entry) { return end - entry.second.last >= tier_.flowlet_gap; });
+    for (Flowlets& flowlets : flowlets_)
+      std::erase_if(flowlets,
+                    [&](const auto& entry) { return end - entry.second.last >= tier_.flowlet_gap; });
   }
-  void serialize(auto& archive) { archive(flowlets_); }
-  bool is_sound() const {
-    return std::ranges::all_of(flowlets_, [](const auto& entry) { return is_time(entry.second.last); });
+  void serialize_port(uint32_t port, auto& archive) {
+    if (!flowlets_.empty()) archive(flowlets_[port]);
+  }
+  bool is_sound(uint32_t port) const {
+    return flowlets_.empty() ||
+           std::ranges::all_of(flowlets_[port], [](const auto& entry) { return is_time(entry.second.last); });
   }
 
  private:
@@ -80,6 +85,7 @@ class Router : SwitchView {
 
     void serialize(auto& archive) { archive(last, link); }
   };
+  using Flowlets = std::unordered_map<uint32_t, Flowlet>;  // by flow
 
   uint32_t route_by_list(Packet& packet, Workspace& workspace);
   std::span<const LinkId> usual_candidates(const Packet& packet) const;
@@ -95,7 +101,9 @@ class Router : SwitchView {
   const std::span<const LinkId> links_ =  // by port
       network_.topology.links_of(node_).subspan(first_port_ - network_.topology.node(node_).first_link,
                                                 ports_.size());
-  std::unordered_map<uint32_t, Flowlet> flowlets_;  // by flow
+  // By the first port that a flow could take without faults. Flows that go different ways then share nothing,
+  // even if their hashes are equal, and the switch can be split between those ways.
+  std::vector<Flowlets> flowlets_{tier_.flowlet_gap != Duration{} ? ports_.size() : 0};
 };
 
 }  // namespace slowlight

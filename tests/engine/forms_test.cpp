@@ -265,6 +265,13 @@ TEST(Forms, a_graph_that_is_a_clos_gains_what_a_fat_tree_does) {
   EXPECT_GT(links_per_exchange(graph, "switch: {routing: spray}\n"), 5.5);
 }
 
+TEST(Forms, flowlets_over_parallel_links_cost_an_exchange_nothing) {
+  const std::string graph =
+      "graph: {hosts: 16, switches: [l0, l1, l2, l3, s0, s1], links: [[0-3, l0], [4-7, l1], [8-11, l2], "
+      "[12-15, l3], {between: [[l0, l1, l2, l3], [s0, s1]], count: 2}]}";
+  EXPECT_GT(links_per_exchange(graph, "switch: {routing: flowlet, flowlet_gap: 300ns}\n"), 3.5);
+}
+
 TEST(Forms, a_promise_that_does_not_hold_stops_the_run) {
   const Scenario roomy = steady_load(kFourPods, kOneLosslessPriority);
   Scenario tight = steady_load(kFourPods, kOneLosslessPriority);

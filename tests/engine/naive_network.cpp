@@ -86,7 +86,8 @@ std::optional<LinkId> NaiveNetwork::route(NaivePacket& packet, NodeId node) {
   if (ways.size() == 1 && topology_.next_links(node, nic_of(packet.destination())).size() < 2) return ways[0];
   const TierSettings& tier = tier_of(node);
   const uint32_t flow = packet.flow();
-  const auto flowlet = flowlets_.find({node, flow});
+  const std::pair flowlet_key(topology_.next_links(node, nic_of(packet.destination())).front(), flow);
+  const auto flowlet = flowlets_.find(flowlet_key);
   if (flowlet != flowlets_.end() && now_ - flowlet->second.first < tier.flowlet_gap &&
       std::ranges::count(ways, flowlet->second.second) != 0) {
     flowlet->second.first = now_;
@@ -110,7 +111,7 @@ std::optional<LinkId> NaiveNetwork::route(NaivePacket& packet, NodeId node) {
       return std::tuple(is_full(way), ports_[way].bytes(), std::max(now_, ports_[way].busy_until));
     });
   }
-  flowlets_[{node, flow}] = {now_, ways[0]};
+  flowlets_[flowlet_key] = {now_, ways[0]};
   return ways[0];
 }
 

@@ -99,7 +99,7 @@ class NaiveNetwork {
   uint64_t free_bytes(NodeId node) const;
   uint64_t visible_queue(const NaivePacket& packet, LinkId link, uint32_t mask) const;
 
-  std::map<std::pair<NodeId, uint32_t>, std::pair<VirtualTime, LinkId>> flowlets_;
+  std::map<std::pair<LinkId, uint32_t>, std::pair<VirtualTime, LinkId>> flowlets_;
 };
 
 }  // namespace slowlight
