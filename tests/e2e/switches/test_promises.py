@@ -28,8 +28,9 @@ def test_an_exchange_gains_three_and_a_half_links(lab, settings):
     slowlight("verify", apart.path)
 
 
-@pytest.mark.parametrize("settings, links", [({}, 3), ({"switch": PFC}, 2), ({"faults": [FAULT]}, 2),
-                                             (wired("rails", 2), 2), (wired("planes", 2), 2), (wired("rack", 2), 2)],
+@pytest.mark.parametrize("settings, links",
+                         [({}, 3), ({"switch": PFC}, 2), ({"faults": [FAULT]}, 2), (wired("rails", 2), 2),
+                          (wired("planes", 2), 2), (wired("rack", 2), 2)],
                          ids=["plain", "pfc", "reroute", "rails", "planes", "two-nics"])
 def test_with_pods_divided_the_cut_by_planes_gains_two_or_three(lab, settings, links):
     settings = flow_experiment("1ms", stop="1100us", **{"topology": fat_tree(2, 4, 4), **settings})
