@@ -38,56 +38,50 @@ std::set<std::string> deeds_of_upper_switches(const Scenario& scenario, const Ob
   return deeds;
 }
 
-TEST(Forms, tight_buffers_pause_storms_and_flapping_links_change_no_result) {
+// Returns what the upper switches did in the runs that changed their form to and fro.
+std::set<std::string> expect_naive_results(Cut cut, uint64_t seeds, Scenario (*draw)(uint64_t seed)) {
   const char* more = std::getenv("SLOWLIGHT_SEEDS");
+  if (more != nullptr) seeds = std::stoull(more);
   std::set<std::string> seen;
-  for (uint64_t seed = 0; seed < (more != nullptr ? std::stoull(more) : 80) && !HasFailure(); ++seed) {
-    const Scenario scenario = random_scenario(seed, Features::kPromising);
+  for (uint64_t seed = 0; seed < seeds && !testing::Test::HasFailure(); ++seed) {
+    const Scenario scenario = draw(seed);
+    if (cut == Cut::kPlanes && !Layout(scenario.experiment, scenario.topology).can_be_cut_by_planes())
+      continue;
     SCOPED_TRACE(scenario.text);
     Random random(seed);
-    const ToyPlacement placement{.seed = seed,
-                                 .partitions = static_cast<uint32_t>(2 + random.below(3)),
-                                 .threads = static_cast<unsigned>(1 + random.below(2)),
-                                 .causal = true,
-                                 .jitter = random.below(3) == 0,
-                                 .restores = random.below(3) == 0,
-                                 .whole_pods = random.below(3) != 0};
+    ToyPlacement placement{.seed = seed,
+                           .partitions = static_cast<uint32_t>(2 + random.below(3)),
+                           .threads = static_cast<unsigned>(1 + random.below(2)),
+                           .causal = true,
+                           .jitter = random.below(3) == 0,
+                           .restores = random.below(3) == 0,
+                           .cut = cut};
+    (cut == Cut::kPods ? placement.whole_pods : placement.whole_planes) = random.below(3) != 0;
     ToyResult result = run_on_engines(scenario, placement);
     Observed expected = simulate_naively(scenario);
     if (result.changes_of_form > 2 && !placement.restores)
       seen.merge(deeds_of_upper_switches(scenario, expected));
     expect_same(std::move(expected), std::move(result));
   }
-  EXPECT_THAT(seen, testing::IsSupersetOf({"pause a ToR", "pause a core", "refuse", "turn up"}));
+  return seen;
+}
+
+TEST(Forms, tight_buffers_pause_storms_and_flapping_links_change_no_result) {
+  const auto draw = [](uint64_t seed) { return random_scenario(seed, Features::kPromising); };
+  EXPECT_THAT(expect_naive_results(Cut::kPods, 80, draw),
+              testing::IsSupersetOf({"pause a ToR", "pause a core", "refuse", "turn up"}));
 }
 
 // Cores pause while the aggregation switches are split, and a restore may bring the other cut.
 TEST(Forms, nor_do_they_under_the_cut_by_planes) {
-  const char* more = std::getenv("SLOWLIGHT_SEEDS");
-  std::set<std::string> seen;
-  for (uint64_t seed = 0; seed < (more != nullptr ? std::stoull(more) : 120) && !HasFailure(); ++seed) {
-    Scenario scenario = random_scenario(seed, seed % 3 != 0   ? Features::kPromising
-                                              : seed % 2 == 0 ? Features::kPlain
-                                                              : Features::kAll);
+  const auto draw = [](uint64_t seed) {
+    const Features unpromising = seed % 2 == 0 ? Features::kPlain : Features::kAll;
+    Scenario scenario = random_scenario(seed, seed % 3 != 0 ? Features::kPromising : unpromising);
     scenario.experiment.sync = SyncMode::kCausal;
-    if (!Layout(scenario.experiment, scenario.topology).can_be_cut_by_planes()) continue;
-    SCOPED_TRACE(scenario.text);
-    Random random(seed);
-    const ToyPlacement placement{.seed = seed,
-                                 .partitions = static_cast<uint32_t>(2 + random.below(4)),
-                                 .threads = static_cast<unsigned>(1 + random.below(2)),
-                                 .causal = true,
-                                 .jitter = random.below(3) == 0,
-                                 .restores = random.below(3) == 0,
-                                 .cut = Cut::kPlanes,
-                                 .whole_planes = random.below(3) != 0};
-    ToyResult result = run_on_engines(scenario, placement);
-    Observed expected = simulate_naively(scenario);
-    if (result.changes_of_form > 2 && !placement.restores)
-      seen.merge(deeds_of_upper_switches(scenario, expected));
-    expect_same(std::move(expected), std::move(result));
-  }
-  EXPECT_THAT(seen, testing::IsSupersetOf({"pause a ToR", "pause a core", "refuse", "turn up"}));
+    return scenario;
+  };
+  EXPECT_THAT(expect_naive_results(Cut::kPlanes, 120, draw),
+              testing::IsSupersetOf({"pause a ToR", "pause a core", "refuse", "turn up"}));
 }
 
 constexpr ToyPlacement kPlanesApart{
