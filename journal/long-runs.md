@@ -1,0 +1,48 @@
+# What grows with a long run
+
+## The problem
+
+Each epoch left two files in `committed/`, two on a keeper, and over a kilobyte in the coordinator. A takeover read all of them several times before it went on.
+The aim: after 50,000 epochs, memory, files and a takeover within twice those after 1,000.
+
+## Files
+
+| Option | Verdict |
+|---|---|
+| A second format that every reader knows | Not built. The ledger, the import, the standby's copier and `replay` all go by names. |
+| A log that commits are appended to | Not built. The commit would no longer be a rename that fails if a rival has made it. |
+| A disk that joins files, and still shows them one by one | Chosen. Only `verify` has a second reader. The same class serves the workers, and both simulations join every three epochs. |
+
+- A joined file is named by its content and never changes, so a reader in another process cannot take one for another. To mend an epoch, its file is written again without it.
+- The single files stay for one more stretch. Otherwise a backup could list them before the joined file exists, and find them gone.
+- Files that are closed to others are joined apart. Those over 512 kB are not joined, so a large run still has one for each epoch.
+- A damaged index costs 500 epochs, not one. They are mended from the workers or run again, like any others.
+
+## Memory
+
+A history keeps its manifests compressed in blocks of 128, which its copies share. That is still about 80 bytes an epoch in each of two histories, and more with many workers.
+Putting the blocks in a file would end the growth, but the state machines do no I/O. The summary's bound on skew was a pass over all epochs at each commit, and is now kept up.
+
+## A takeover
+
+Joining alone gained nothing: 10.2 s at 50,000 epochs, beside other tests. A profile of a `resume` showed 110 µs an epoch, spread over listings, three surveys and three trees of attempts.
+The keepers usually hold one manifest more than the standby, for which the run was halted and everything read again.
+
+A standby that takes over has had every commit. So if its folder is sound and has nothing set aside, it now goes on at once, and looks through the workers' copies after its first commit.
+Its results begin from the history that it has just read. With one listing for each reading, that took 10.2 s to 1.0. The parts were not timed alone.
+
+It still reads every manifest and segment once, so it is linear, and dearer where segments are large. The look that follows unpacks all manifests, which is the heir's memory below.
+
+## Measured
+
+`bench/long_runs.py 1000 50000 --scratch /dev/shm`, on two to four shared cores. The release ran once, and this twice. The count of files swings between about 1,000 and 2,300 with each 500 epochs.
+
+| After 1,000; 50,000 epochs | abcc1e7c | Now | Again |
+|---|---|---|---|
+| The coordinator, MB | 26; 57 | 34; 41 | 33; 42 |
+| Its files | 2,199; 100,097 | 1,151; 1,754 | 2,057; 1,287 |
+| A takeover, s | 0.63; 6.54 | 0.46; 0.99 | 0.46; 0.93 |
+| The heir just after it, MB | 24; 262 | 34; 112 | 28; 86 |
+| A worker's files | 2,212; 100,130 | 1,141; 1,256 | 1,052; 1,305 |
+
+Memory and files meet the aim. **The takeover misses it narrowly, at 2.0 and 2.2 times,** and the heir's memory is three times as large just after it. Filling a new standby is still linear, and was not timed.

@@ -1,0 +1,71 @@
+# Waves of failures, and silence
+
+## The problem
+
+Measured on abcc1e7c with 32 workers and 256 busy hosts:
+
+- Sixteen different workers that died, one a second, aborted the run. Its attempts were counted together, whoever had failed.
+- Two a second sent it back to time zero. Lost copies were made again only after a restore had succeeded, and each roll call cancelled them.
+- With three copies at fixed steps round the ring, 100 random losses among 1,000 took some part's last copy in 60% of draws.
+- A silent machine cost 10.6 s before anything was done, and a kill 4 s in all.
+
+## When to give up
+
+| Count | Verdict |
+|---|---|
+| All failures since the last progress | The old rule |
+| For each element, the failures of workers that held it | Built first. A scripted wave of 16 that takes the last partition each time aborted at the 6th kill, since without spares the last partition keeps its elements. |
+| That, and work that has failed twice goes to a worker drawn by lot | Still aborted, at the 6th or 15th kill: shares shift as workers go, so some element is hit four times by chance. |
+| For each element, failures **in a row**, with the lot | Chosen. Two faults that take turns would never add up, so 12 failures and two for each worker still end the run. |
+
+## Where the copies lie
+
+A checkpoint is lost with all holders of any one part. Fixed steps give 1,000 different sets of holders, and groups that share no member give a third to a fifth of that.
+
+| 100 of 1,000 lost: draws that keep the checkpoint | |
+|---|---|
+| Three copies at fixed steps | 40% |
+| Groups of three; of four (computed) | 72%; 97.7% |
+| Groups of five (9,975 of 10,000 draws in the unit test) | 99.8% |
+
+So the number of copies follows the size: three up to 64 workers, four up to 320, and five beyond. The spacing of checkpoints counts each copy's cost, so a large run takes them more rarely, and is no slower
+by that model. It was not timed at that size. Two ideas were left on paper. Four copies, with the two kept checkpoints in different groups, would do, but pages that last would be stored seven times.
+An erasure code saves disk, but no longer lets a worker read just its elements from one holder.
+
+## Copies first
+
+At a loss the coordinator orders the missing copies at once, from its memory of who holds what. The restore still goes by the roll call alone. Before each further roll call it orders again those copies
+that are under way, and a depot that is already making one only changes its incarnation. So no message changed and the fence is as it was. Copies from a source that is gone or silent are not ordered again, and so are cancelled.
+
+## What a further loss keeps
+
+A worker keeps the chunks and pages that it has fetched until the run gets further, checks what it left on its disk, and fetches only elements that are new to it. Its gain alone was not timed: here a whole restore takes 0.2 s.
+
+Keeping the restored hosts and the connections was not built. Each further loss gives some worker a share that it must restore, and all wait for that one, so on separate machines it would shorten nothing.
+
+## Silence
+
+Waiting until the wait equals the cost of going on loses at most twice what foresight would. That cost is the last restore, and the epochs since the newest checkpoint that can be had without the silent workers.
+
+- The least wait is 2.6 s: a pause of 2 s, and the timeout's slack. It grows to a fifth of a longer `--failure-timeout`, since whoever raises that expects long stalls.
+- The silent worker stays in the pool until the timeout, so the standby's leases hold as before. The roll call that waits in its socket fences it.
+- A run that goes on short-handed skips its second of patience, which it has just spent.
+- Work that has failed since the last progress gets the whole timeout. Otherwise a share that makes any machine swap for 5 s, which used to be ridden out, would abort the run.
+
+## Measured
+
+`bench/failing_machines.py --workers 32 --hosts 256`, with the release's guest, on four cores of a machine whose load was 15 to 53 on 32. Each figure is one run. The first of each row alternated with the release,
+and the others came ten minutes later. The builds differ in more than this work. The first row is the gain of the rule for silence, and the others are that of the rest together.
+
+| Case | abcc1e7c | Now | Target |
+|---|---|---|---|
+| One falls silent every 14 s: progress | 9% | 70, 64%; without spares at the start 64% | 60% |
+| 16 killed, one a second, with spares: lost | Aborts | 18.9 s | 32 s |
+| Without spares | Aborts | 18.9 s | 32 s |
+| Two a second, with spares | Aborts | 10.6 s; with only four 10.4 s | 16 s |
+| Without spares | 12.4 s, from time zero four times | 9.7 s; with a standby 8.9 s | 16 s |
+
+None of those runs of today's build went back to time zero. Two more, on two overloaded cores and struck 3 s after their start, did: 8 times under a wave of 16 kills, and twice under three silences.
+They probably had no checkpoint yet, which was not checked. Both were followed to their ends, and had the undisturbed digest.
+
+A calm run on four local workers took 45, 38, 34 and 37 s of CPU, against the release's 37, 41, 47 and 38. The noise hides a change of 2%.
