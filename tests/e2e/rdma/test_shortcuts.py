@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from harness import TEST_GUESTS, experiment, program
+from harness import ROOT, TEST_GUESTS, experiment, program
 from stock import run_everywhere
 
 FIRST, LAST = map(int, os.environ.get("SEEDS", "1-3").split("-"))
@@ -29,10 +29,7 @@ def drawn(seed):
         measure={"pcap": {"hosts": [draw(range(8))]}, "goodput": [draw(range(8))]})
 
 
-@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
-def test_they_change_no_result_under_pauses_marks_loss_faults_captures_and_restores(lab, seed):
-    quick = run_everywhere(lab, drawn(seed))
-    general = lab.run(drawn(seed), env=GENERAL)
+def assert_alike(quick, general):
     assert quick.summary["flows"]["finished"] > 10
     assert quick.digest == general.digest
     assert quick.host_files() == general.host_files()
@@ -40,6 +37,19 @@ def test_they_change_no_result_under_pauses_marks_loss_faults_captures_and_resto
     assert captures
     for capture in captures:
         assert capture.read_bytes() == (general.path / capture.relative_to(quick.path)).read_bytes()
+
+
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+def test_they_change_no_result_under_pauses_marks_loss_faults_captures_and_restores(lab, seed):
+    quick = run_everywhere(lab, drawn(seed))
+    assert_alike(quick, lab.run(drawn(seed), env=GENERAL))
+
+
+def test_a_switch_sees_and_captures_the_same_bytes(lab):
+    settings = drawn(1)
+    settings["switch"]["tor"] = {"own": {"code": str(ROOT / "tests/fabric/fickle_switch.c")}}
+    settings.update(measure={"pcap": {"ports": "tor0"}}, stop="400us")
+    assert_alike(lab.run(settings, "--local", 2), lab.run(settings, env=GENERAL))
 
 
 def test_a_host_that_slept_through_fetches_may_write_there(lab):
