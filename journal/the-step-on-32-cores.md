@@ -31,6 +31,17 @@ With the first three, a task holds the lock for about 3 µs. In one pair of runs
 A third of the all-reduce run's CPU was the kernel, waking and parking threads at the mutex of the translation cache. Hosts that start side by side all ask for the same code, and most only look it up.
 With a spin lock the pipeline's first epoch took 3.1 to 4.5 s, on a busier machine, where it had taken 7.9 once. Threads still spin there for 3 core-seconds. Running one host ahead of the others should spare that, and was not tried.
 
+## Together
+
+The pipeline at a tenth of its sizes, up to 3.5 ms, alternating with c4d16ccd beside a load of about 20. The new build also has the NICs' shortcuts, [the switches' own](busy-ports.md), and quicker tables.
+
+| Seconds, two seeds | Before | After |
+|---|---|---|
+| The first epoch | 6.5, 6.3 | 3.3, 3.3 |
+| The other epochs | 5.0, 4.4 | 2.6, 2.6 |
+| The whole run, without `verify` | 17.3, 16.3 | 9.0, 9.2 |
+| Its CPU time | 152, 149 | 98, 102 |
+
 ## What is left
 
 - The tuner takes a stall for work. On a shared machine it makes 400 to 580 units where 340 would do.
