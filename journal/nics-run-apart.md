@@ -38,19 +38,20 @@ The choice is made when the fetch falls due, and only if the host is not due fir
 
 ## Measurements
 
-CPU from launch to exit on one core, in times as fast as abcc1e7c, with both builds at once on a busy machine and three new seeds. Each build ran its own player.
-The switches are still the old ones, with the larger descriptor.
+CPU from launch to exit on one core, in times as fast as abcc1e7c, on a busy machine and with three new seeds. Each build ran its own player.
+For the first column each run had a core to itself. For the second both shared one, which repeats far better. On cores of their own the second's runs ranged from 0.79 to 1.20 for `rdma-rpcs`, and from 0.96 to 1.46 for polling.
 
-| Case | Gain | Target, with quicker switches |
-|---|---|---|
-| A sixteenth of the step on 512 NICs | 1.49, 1.22, 1.34 | 4 |
-| That with NSCC, sprayed | 1.23, 1.50, 1.17 | 2.5 |
-| The experts' all-to-all | 1.65, 1.73, 1.79 | 2.5 |
-| `rdma` | 1.44, 1.60, 1.48 | 2.5 |
-| `rdma-polling` | 1.42, 1.34, 1.40 | 2.5 |
-| `rdma`, with DCQCN as an own transport | 1.33, 1.34, 1.21 | 1.8 |
-| Web search over RDMA | 1.12, 1.64, 1.11 | 1.8 |
-| `rdma-rpcs` | 1.08, 1.02, 1.18 | 1.5 |
+| Case | NICs alone | With the quicker switches | Target |
+|---|---|---|---|
+| A sixteenth of the step on 512 NICs | 1.49, 1.22, 1.34 | 1.69, 1.83, 1.69 | 4 |
+| That with NSCC, sprayed | 1.23, 1.50, 1.17 | 1.24, 1.28, 1.28 | 2.5 |
+| The experts' all-to-all | 1.65, 1.73, 1.79 | 1.61, 1.71, 1.46 | 2.5 |
+| `rdma` | 1.44, 1.60, 1.48 | 1.66, 1.55, 1.49 | 2.5 |
+| `rdma-polling` | 1.42, 1.34, 1.40 | 1.48, 1.50, 1.45 | 2.5 |
+| `rdma`, with DCQCN as an own transport | 1.33, 1.34, 1.21 | 1.34, 1.33, 1.29 | 1.8 |
+| Web search over RDMA | 1.12, 1.64, 1.11 | 1.26, 1.24, 1.19 | 1.8 |
+| `rdma-rpcs` | 1.08, 1.02, 1.18 | 1.11, 1.16, 1.13 | 1.5 |
+| `rdma-fresh`, with flows of 50 MB | | 1.02, 1.02, 0.99 | 1.1 |
 
 Equal runs differed by a third. The first two rows below are one run each. The others are one profile each, against the samples in the switches' main function, which it did not touch.
 
@@ -66,7 +67,7 @@ Equal runs differed by a third. The first two rows below are one run each. The o
 
 ## Why it falls short
 
-The narrow step's profile is flat. The NIC's loop and hooks are 22%, its other parts and its prefetching 10%, the way between it and the fabric 10%, the switches 25%, and hosts with the kernel 24%.
+With the old switches, the narrow step's profile is flat. The NIC's loop and hooks are 22%, its other parts and its prefetching 10%, the way between it and the fabric 10%, the switches 25%, and hosts with the kernel 24%.
 A packet through the whole law is some hundreds of instructions, where the prototype's copy took 75 cycles. To come near that with each law written once, `law_hooks.h` would need hooks for a batch.
 
 Among experts the cost is cache misses: a pair and its connection still lie in 13 lines. NSCC still writes, parses and hashes a frame for each packet.
