@@ -7,20 +7,28 @@ Papers on buffer sharing, marking and load balancing change the switch, and its 
 | Question | Choice | Why, and what else there was |
 |---|---|---|
 | Where the code runs | In [the transports' sandbox](own-rdma-transports.md), with their builder, loader and parameters | A switch posing as a NIC with one timer would have needed no change there, but offers calls that mean nothing. |
-| Where the sandbox lies | Still in `src/rdma` | It offers the NIC's calls and names its hooks, so a folder of its own would depend on `rdma`, which depends on it. |
+| Where the sandbox lies | Still in `src/rdma` | Each kind of code gives `load_sandbox` its calls and its hooks' names. The builder, the cache and the trust check take a `CodeKind`. |
 | How it sees the queues | The switch copies a port's eight lengths into the sandbox whenever they change | A call for each question needs more of the native runtime, and adaptive routing asks about every port. Not measured. |
-| Which ports it may choose | Those on shortest paths | Ideal times and the room for telemetry rely on those. |
+| Admission | The verdict comes first, and what passes takes every switch's one path | The first version had a second path, and a drop by the code went to whichever sender came later. `SWITCH_FULL` uses the lottery: of two senders 30 ns apart, each gets 50% ± 5% of the drops. |
+| Which ports it may choose | Those on shortest paths, or with `.any_port` any | The second keeps all switches whole. |
+| Tags | At the end of the packet's extension | The descriptor, the codec and checkpoints then need no new field. |
+| Many queues | A second list through the ports' own queues | Separate queues would have needed their own accounts, lottery, marks and checkpoints. The price is that such a switch never compacts its store. |
+| Messages | Packets whose source is the switch's node, and whose only body is the extension | Returned headers already travel so. Their maker counts them as coming by an input that it cannot pause. Without any account, the lottery could push one out and free no room. |
+| When a hook's wishes are done | After the step that called it | A message sent from `depart` would move the packet that is leaving. |
 | A bug in it | It takes a host's way to end the run: the earliest failure wins, and all before it is kept | An exception would name whichever switch's thread came first. |
-| Promises | With any such code, all switches stay whole, as with returned headers | One global can tie all ports together. Code in the racks' switches alone could leave the upper ones their promises. That is not built. |
+| Promises | Code above the racks keeps all switches whole. Code in the racks leaves the others their promises. | If it sends, the bound on lossy bytes is all that the links can carry, and not only what hosts can still send. |
 | Marks | `.marks` gives the ports thresholds that no queue reaches | Every check and hint that asks whether a port marks then works unchanged. |
 | The buffer | `.manages_buffer` sets the dynamic threshold aside | Otherwise the default `alpha` of 1/8 would quietly overrule a policy with 1/2. |
 | Lossless packets | Turning one away fails the run | RDMA's player is told that those priorities lose nothing, and sets no short timeout. |
 
 ## Checks
 
-Code that passes everything gives the naive simulator's packets on 24 random networks. Another hashes all that it is shown into its verdicts, and gives one result on one engine and on three with restores.
+Code that passes everything gives the naive simulator's packets on 24 random networks. Another hashes all that it is shown into its routes, verdicts, queues, holds, tags and messages.
+It gives one result on one engine and on three with restores, and its log is held against the trace and the drops.
+At first that test never ended: its hash stayed at zero, so it set a timer for every picosecond.
 
-A flowlet router with a trimming policy, written from the manual, gave one digest on one worker and on three under causal sync, and `verify` held. That was with TCP, `ndp`, returned headers, RDMA under PFC, and a link that fails and is routed around.
+ConWeave's example lets a flow reroute again only once its held packets are released, since a flow would otherwise need a third queue.
+UGAL by a switch's own queues alone was not built: without backpressure, the full global link is mostly another switch's. Neither example has been compared with its authors' simulator.
 
 `abm.c` was compared with the simulator that ABM's authors publish (`gen-queue-disc.cc` in inet-tub/ns3-datacenter), since the paper was not at hand. The threshold is the same: α times the free buffer times the drain rate, over the congested queues of the priority.
 Theirs has an α for each priority and a far larger one for packets that hosts tag as unscheduled. It counts a queue as congested by its share of a fixed length, and ours above 90% of its threshold.
@@ -45,6 +53,8 @@ Bursts of acknowledgments were a wrong guess: without coalescing the share is 81
 The tests now ask for 90% ± 1% at 1 MB, and for Linux's figure ± 2% at 30 kB.
 
 ## Cost
+
+These figures are of the first version, which had no heads, tags or queues.
 
 `fabric_bench --pods 8 --side 8 --duration-us 5000` has no guests. Each pair ran at the same time on one core of a busy machine, four times, and these are the ratios of their CPU times.
 

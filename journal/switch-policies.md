@@ -40,8 +40,4 @@ a column of ports. What is left in the queues at a batch's end is told to `Admis
 
 ## A researcher's own switch
 
-Its hooks are one more case inside each policy: in `Router::choose`, in `Admission::has_room` before `take`, and in `Marker::mark`. So there is still one path of admission, and the buffer's accounts stay the engine's.
-`coupling()` follows from the hooks that its file defines, tier by tier. A choice among equal ports that reads queues or keeps a table gives `kComparesPorts` or `kKeepsFlows`. Any port, a timer or packets of its own give
-`kTurnsBack`. Any hook gives `kMoreThanQueues`, and must set `calm_bytes` to 0 or clear `is_plain`, so that no batch passes it by. Its memory is saved with `Router::serialize`.
-
-One thing is left for that work. `kTurnsBack` anywhere keeps all switches whole, since a returned header crosses the others the wrong way. Own code in the ToRs that keeps to shortest paths needs a bit that keeps only its own tier whole.
+It is a fourth policy, `OwnPolicy`, and has [its own page](own-switches.md).

@@ -22,11 +22,12 @@ Duration read_latency(const Setting& latency) {
 }
 
 // One value for all, or a map in which a missing tier is like the one below it.
-std::array<Setting, 3> by_tier(const Setting& setting) {
+std::array<Setting, 3> by_tier(const Setting& setting, const char* second = "aggregation",
+                               const char* third = "core") {
   if (!setting.is_map()) return {setting, setting, setting};
-  setting.allow_keys({"host", "aggregation", "core"});
-  const Setting aggregation = setting["aggregation"].or_default(setting["host"].text());
-  return {setting["host"], aggregation, setting["core"].or_default(aggregation.text())};
+  setting.allow_keys({"host", second, third});
+  const Setting middle = setting[second].or_default(setting["host"].text());
+  return {setting["host"], middle, setting[third].or_default(middle.text())};
 }
 
 FatTree read_fat_tree(const Setting& shape, const Setting& rate, const Setting& latency, uint32_t host_nics) {
@@ -75,6 +76,49 @@ void check_size(const Setting& setting, const FatTree& tree) {
   require_at_most(setting, tors + pods * tree.planes() + cores, kSwitchesMax, "switches");
   require_at_most(setting, tors * tor_ports + pods * cores, kCablesMax, "links");
   require_at_most(setting, tor_ports, kSwitchPortsMax, "ports on a switch");
+}
+
+// A group's switches are all linked. Its global links go to the following groups in turn, from its first
+// switch on.
+Graph read_dragonfly(const Setting& shape, const Setting& rate, const Setting& latency) {
+  shape.allow_keys({"groups", "switches_per_group", "hosts_per_switch", "global_links"});
+  const uint64_t size = shape["switches_per_group"].integer(1, kSwitchPortsMax);
+  const uint64_t hosts = shape["hosts_per_switch"].integer(1, kSwitchPortsMax);
+  const uint64_t globals =
+      shape["global_links"].or_default(std::to_string(hosts)).integer(1, kSwitchPortsMax);
+  const uint64_t ends = size * globals;
+  const uint64_t groups = shape["groups"].or_default(std::to_string(ends + 1)).integer(2, kSwitchesMax);
+  if (ends % (groups - 1) != 0) {
+    shape["groups"].fail(
+        "is {}, but a group's {} global links cannot go evenly to {} others.\nMake it one more than a "
+        "divisor of {}.",
+        groups, ends, groups - 1, ends);
+  }
+  require_at_most(shape, groups * size, kSwitchesMax, "switches");
+  require_at_most(shape, groups * size * hosts, kHostsMax, "hosts");
+  require_at_most(shape, groups * size * (2 * hosts + size - 1 + globals) / 2, kCablesMax, "links");
+  const auto rates = by_tier(rate, "local", "global"), latencies = by_tier(latency, "local", "global");
+  const auto medium = [&](size_t kind) { return Medium{rates[kind].rate(), read_latency(latencies[kind])}; };
+  const Medium to_host = medium(0), local = medium(1), global = medium(2);
+  Graph graph{.hosts = static_cast<uint32_t>(groups * size * hosts)};
+  const auto node = [&](uint64_t group, uint64_t index) {
+    return NodeId(graph.hosts + group * size + index);
+  };
+  for (NodeId host = 0; host < graph.hosts; ++host)
+    graph.cables.push_back({host, node(0, host / hosts), to_host});
+  for (uint64_t group = 0; group < groups; ++group) {
+    for (uint64_t index = 0; index < size; ++index) {
+      graph.switches.push_back(fmt::format("sw{}.{}", group, index));
+      for (uint64_t other = 0; other < index; ++other)
+        graph.cables.push_back({node(group, other), node(group, index), local});
+    }
+    for (uint64_t end = 0; end < ends; ++end) {
+      const uint64_t skipped = end % (groups - 1), far_end = end - skipped + (groups - 2 - skipped);
+      if (const uint64_t far = group + 1 + skipped; far < groups)
+        graph.cables.push_back({node(group, end / globals), node(far, far_end / globals), global});
+    }
+  }
+  return graph;
 }
 
 class GraphReader {
@@ -243,11 +287,12 @@ TopologySettings read_topology_file(const Setting& root, const Path& folder) {
 
 TopologySettings read_topology_section(const Setting& root, const Path& folder) {
   const Setting section = root["topology"];
-  section.allow_keys({"fat_tree", "graph", "file", "rate", "latency", "mtu"});
-  const Setting shape = section.at_most_one_of({"fat_tree", "graph", "file"});
+  section.allow_keys({"fat_tree", "dragonfly", "graph", "file", "rate", "latency", "mtu"});
+  const Setting shape = section.at_most_one_of({"fat_tree", "dragonfly", "graph", "file"});
   if (!shape)
     section.fail(
-        "needs one of fat_tree, graph or file.\nWrite, for example, \"topology: {{fat_tree: {{racks_per_pod: "
+        "needs one of fat_tree, dragonfly, graph or file.\nWrite, for example, \"topology: {{fat_tree: "
+        "{{racks_per_pod: "
         "2, hosts_per_rack: 4}}}}\".");
   const Setting nics = root["host"]["nics"];
   TopologySettings settings;
@@ -258,6 +303,8 @@ TopologySettings read_topology_section(const Setting& root, const Path& folder) 
     const Setting latency = section["latency"].or_default("2us");
     if (shape.key() == "graph") {
       settings.graph = GraphReader(shape, rate, latency).take();
+    } else if (shape.key() == "dragonfly") {
+      settings.graph = read_dragonfly(shape, rate, latency);
     } else {
       settings.fat_tree = read_fat_tree(shape, rate, latency, nics ? nics.integer(1, kHostNicsMax) : 1);
     }

@@ -43,19 +43,48 @@ class Links {
   std::map<std::pair<std::string, std::string>, std::vector<Medium>> links_;
 };
 
+Medium medium_of(const Settings& settings, const std::string& tier) {
+  const auto value = [&](const std::string& key) {
+    return quantity(settings.at(settings.at(key).IsMap() ? key + '.' + tier : key));
+  };
+  return {value("topology.rate"), value("topology.latency")};
+}
+
+Links dragonfly_links(const Settings& settings) {
+  const auto count = [&](const std::string& key) {
+    return quantity(settings.at("topology.dragonfly." + key));
+  };
+  const int64_t groups = count("groups"), size = count("switches_per_group");
+  const int64_t hosts = count("hosts_per_switch"), globals = count("global_links");
+  const Medium host = medium_of(settings, "host"), local = medium_of(settings, "local"),
+               global = medium_of(settings, "global");
+  const auto name = [](int64_t group, int64_t index) { return fmt::format("sw{}.{}", group, index); };
+  Links links;
+  for (int64_t i = 0; i < groups * size * hosts; ++i)
+    links.add_cable(fmt::format("h{}", i), name(i / hosts / size, i / hosts % size), host);
+  for (int64_t group = 0; group < groups; ++group) {
+    for (int64_t index = 0; index < size; ++index) {
+      for (int64_t other = 0; other < index; ++other)
+        links.add_cable(name(group, index), name(group, other), local);
+    }
+    for (int64_t far = group + 1; far < groups; ++far) {
+      for (int64_t first = 0; first < size * globals; first += groups - 1) {
+        links.add_cable(name(group, (first + far - group - 1) / globals),
+                        name(far, (first + groups + group - far - 1) / globals), global);
+      }
+    }
+  }
+  return links;
+}
+
 Links fat_tree_links(const Settings& settings) {
   const auto count = [&](const std::string& key) {
     return quantity(settings.at("topology.fat_tree." + key));
   };
-  const auto medium_of = [&](const std::string& tier) {
-    const auto value = [&](const std::string& key) {
-      return quantity(settings.at(settings.at(key).IsMap() ? key + '.' + tier : key));
-    };
-    return Medium{value("topology.rate"), value("topology.latency")};
-  };
   const int64_t racks = count("racks_per_pod"), hosts = count("hosts_per_rack");
   const int64_t planes = count("rack_uplinks"), cores = count("pod_uplinks");
-  const Medium host = medium_of("host"), aggregation = medium_of("aggregation"), core = medium_of("core");
+  const Medium host = medium_of(settings, "host"), aggregation = medium_of(settings, "aggregation"),
+               core = medium_of(settings, "core");
   const int64_t nics = settings.text("host.nics") ? quantity(settings.at("host.nics")) : 1;
   const std::string wiring = settings.choice("topology.fat_tree.wiring").value_or("rack");
   const int64_t rails = wiring == "rack" ? 1 : nics, trees = wiring == "planes" ? nics : 1;
@@ -158,8 +187,9 @@ std::string check_network(const Record& record) {
   const Faults faults(record);
   if (settings.text("topology.file"))
     return "the switches' latencies are those of experiment.yaml, which leaves the links to a topology file";
-  check_media(record, settings.at("topology.graph").IsMap() ? graph_links(settings, record)
-                                                            : fat_tree_links(settings));
+  check_media(record, settings.at("topology.graph").IsMap()       ? graph_links(settings, record)
+                      : settings.at("topology.dragonfly").IsMap() ? dragonfly_links(settings)
+                                                                  : fat_tree_links(settings));
   return fmt::format("{} links have the ends, rates and latencies that experiment.yaml gives",
                      record.links.size());
 }

@@ -1,0 +1,79 @@
+"""The switches from papers in examples/switches."""
+import shutil
+import statistics
+
+import pytest
+
+from harness import ROOT, experiment, fat_tree, program, slowlight
+
+EXAMPLES = ROOT / "examples/switches"
+
+
+def example(lab, name, *settings, options=()):
+    shutil.copytree(EXAMPLES, lab.inputs, dirs_exist_ok=True)
+    changes = [word for setting in settings for word in ("--set", setting)]
+    return lab.run((EXAMPLES / name).read_text(), *changes, *options)
+
+
+def total(output, column):
+    return sum(int(row[column] or 0) for row in output.table("counters.csv"))
+
+
+@pytest.mark.parametrize("name, variant", [
+    ("balance.yaml", "conga"), ("balance.yaml", "conweave"), ("balance.yaml", "backpressure"),
+    ("dragonfly.yaml", "ugal")])
+def test_each_gives_one_digest_on_any_placement(lab, name, variant):
+    settings = (name, f"variant={variant}", "stop=600us" if name == "balance.yaml" else "stop=120us")
+    alone = example(lab, *settings)
+    for sync in ("strict", "causal"):
+        apart = example(lab, *settings, f"sync={sync}", options=("--local", 3))
+        assert apart.digest == alone.digest
+    slowlight("verify", apart.path)
+
+
+def test_conweave_reroutes_and_no_nic_sees_a_packet_out_of_order(lab):
+    output = example(lab, "balance.yaml", "variant=conweave")
+    deeds = [row["name"] for row in output.table("switch-series.csv")]
+    assert set(deeds) == {"rerouted"} and len(deeds) > 20
+    assert total(output, "out_of_order") == total(output, "retransmissions") == 0
+
+
+def test_ugal_takes_the_links_that_the_direct_way_leaves_idle(lab):
+    """A group's eight hosts share one link, or one and half of seven more: at most 4.5 times as much."""
+    def mean_ns(variant):
+        flows = example(lab, "dragonfly.yaml", f"variant={variant}").table("flows.csv")
+        return statistics.mean(float(row["fct_ns"]) for row in flows)
+    direct = mean_ns("direct")
+    assert direct == pytest.approx(8 * 3e6 * 8 / 100, rel=0.1)
+    assert 3.3 < direct / mean_ns("ugal") < 4.5
+
+
+HERALD = """#include <string.h>
+#include "slowlight_switch.h"
+static enum switch_verdict admit(const struct switch_device* s, const struct switch_packet* p,
+                                 uint32_t port) {
+  if (p->destination_port != 9 || p->flags & SWITCH_MESSAGE) return SWITCH_PASS;
+  switch_write_payload(1, "ul", 2);
+  struct switch_message m = {.from = p->destination, .source_port = 9, .destination_port = p->source_port,
+                             .payload_bytes = 4, .payload = "seen"};
+  switch_send_to_host(p->source, SWITCH_NONE, &m);
+  return SWITCH_PASS;
+}
+const struct switch_hooks hooks = {.reads_head = 1, .sends = 1, .admit = admit};
+"""
+
+
+def test_programs_get_what_a_switch_has_written_and_sent(lab):
+    (lab.inputs / "herald.c").write_text(HERALD)
+    opening = "import socket, time; s = socket.socket(type=socket.SOCK_DGRAM); "
+    python = "/usr/bin/python3"
+    output = lab.run(experiment(
+        program(0, python, "-Sc", opening + "s.bind(('', 9)); print(s.recv(9))"),
+        program(3, python, "-Sc",
+                opening + "time.sleep(1); s.connect(('h0', 9)); s.send(b'hello'); print(s.recv(9))"),
+        topology=fat_tree(1, 2, 2), stop="3s",
+        switch={"overrides": {"switches": "tor0", "own": {"code": "herald.c"}}}), "--local", 2)
+    printed = [(output.path / f"hosts/h{host}/stdout").read_text() for host in (0, 3)]
+    assert printed == ["b'hullo'\n", "b'seen'\n"]
+    assert [(row["switch"], row["sent"]) for row in output.table("switch-messages.csv")] == [("tor0", "1")]
+    slowlight("verify", output.path)
