@@ -5,6 +5,7 @@ and 16 machines do not show the fault. So each question takes 64 machines of fou
 
 1. How much of a round is ours, beside a bare exchange of the same frames? Is it the frames from everybody to everybody, the bodies that go apart, spinning, pinning, the repairs, or the shape?
 2. With the changes, what do 64 machines gain over 16, and over abcc1e7c on the same machines?
+3. Do pods stay whole on 64, once a cut is weighed by what rounds cost there?
 
 The machines were virtual (EPYC), joined by tunnels that use their own cores, and shared their hosts with other tenants. The two sittings were half an hour apart, and the second was the noisier.
 A bare exchange among 16 took 4.5 ms in the first and 17 to 20 in the second. So compare only within a table, and trust no single run.

@@ -30,6 +30,8 @@ constexpr uint32_t kDealtFrom = 4;
 constexpr double kDealtImbalanceMax =
     1.3;  // over that of whole pods; more if there are too few planes to share
 
+constexpr double kAbleShareMin = 0.4;  // of a pod
+
 // In units of a busy host.
 constexpr double kIdleHostLoad = 0.01;
 constexpr double kPortLoad = 0.03;
@@ -122,6 +124,22 @@ Owners whole_pods_on_fewer(const Layout& layout, std::span<const double> capacit
   return owners;
 }
 
+// Whole pods, but none on a machine for which even one would be far more than its share.
+Owners whole_pods_on_the_able(const Layout& layout, std::span<const double> capacities,
+                              std::span<const double> loads) {
+  const double least = kAbleShareMin * std::reduce(capacities.begin(), capacities.end()) / layout.pods();
+  std::vector<PartitionId> chosen;
+  std::vector<double> able;
+  for (PartitionId id = 0; id < capacities.size(); ++id) {
+    if (capacities[id] < least) continue;
+    chosen.push_back(id);
+    able.push_back(capacities[id]);
+  }
+  Owners owners = divide_by_pods(layout, able, loads);
+  for (PartitionId& owner : owners) owner = chosen[owner];
+  return owners;
+}
+
 const Placement& best_of(std::span<const Placement> candidates, std::span<const double> capacities,
                          std::span<const double> loads, Duration round_cost = {}) {
   const Duration widest = std::ranges::max_element(candidates, {}, &Placement::stride)->stride;
@@ -194,6 +212,9 @@ Placement place(const Layout& layout, std::span<const double> capacities, std::s
   if (sync == SyncMode::kCausal && layout.pods() > 1 && partitions < 2 * layout.pods()) {
     const auto divide = partitions <= layout.pods() ? divide_by_pods : whole_pods_on_fewer;
     candidates.push_back(judge(layout, partitions, divide(layout, capacities, loads), sync));
+    if (partitions <= layout.pods() && round_cost > Duration::zero())
+      candidates.push_back(
+          judge(layout, partitions, whole_pods_on_the_able(layout, capacities, loads), sync));
   }
   if (by_planes) candidates.push_back(*by_planes);
   for (Owners& owners :

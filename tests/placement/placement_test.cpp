@@ -61,7 +61,9 @@ TEST(Placement, where_rounds_are_dear_pods_stay_whole_although_the_shares_are_un
   const auto stride = [&](Duration round_cost) {
     return place(network.layout, capacities, network.loads, SyncMode::kCausal, false, round_cost).stride;
   };
-  EXPECT_LT(stride(1us), 12us);
+  EXPECT_LT(stride({}), 12us);
+  EXPECT_EQ(stride(36us), 12us);
+  capacities[7] = 0.05;
   EXPECT_EQ(stride(36us), 12us);
 }
 

@@ -15,6 +15,9 @@ constexpr double kHeldWithin = 1.05;
 // A machine takes on more hosts only if it has this many times the memory that it will then need.
 constexpr double kMemoryToGrow = 1.75;
 
+// Assumed of separate machines until it is measured. See journal/sixty-four-machines.md.
+constexpr Duration kFarRoundCost = 36us;
+
 bool are_alike(double a, double b) { return std::max(a, b) < kSpeedNoise * std::min(a, b); }
 
 }  // namespace
@@ -60,10 +63,10 @@ std::vector<double> Divider::as_known(std::span<const MachineInfo> machines,
 Division Divider::divide(std::span<const MachineInfo> machines) {
   const std::vector<double> claimed = capacities_of(machines), capacities = as_known(machines, claimed);
   const bool stays = std::ranges::equal(capacities, balancer_.capacities(), are_alike);
-  Division division = with_bound(stays ? balancer_.placement()
-                                       : placement::place(layout_, capacities, loads_, experiment_.sync,
-                                                          placement::has_moving_load(experiment_),
-                                                          round_cost(machines.size())));
+  Division division =
+      with_bound(stays ? balancer_.placement()
+                       : placement::place(layout_, capacities, loads_, experiment_.sync,
+                                          placement::has_moving_load(experiment_), round_cost(machines)));
   machines_.assign(machines.begin(), machines.end());
   balancer_.start(division.placement, claimed, capacities);
   if (stays) return division;
@@ -88,9 +91,10 @@ void Divider::note_rounds(Duration length, std::span<const EpochCosts> costs) {
   lone_round_cost_s_ = to_seconds(length) * busiest.exchange_s / busiest.windows / compute_s;
 }
 
-Duration Divider::round_cost(size_t machines) const {
+Duration Divider::round_cost(std::span<const MachineInfo> machines) const {
   if (experiment_.sync == SyncMode::kStrict) return {};  // whose strides hardly differ
-  return std::chrono::ceil<Duration>(std::min(lone_round_cost_s_ * machines, 1.0) * 1.0s);
+  if (lone_round_cost_s_ == 0 && machines.front().boot_id != machines.back().boot_id) return kFarRoundCost;
+  return std::chrono::ceil<Duration>(std::min(lone_round_cost_s_ * machines.size(), 1.0) * 1.0s);
 }
 
 std::optional<std::string> Divider::advise(std::span<const EpochCosts> costs) {

@@ -36,7 +36,7 @@ class Divider final : public Partitioner {
   Division with_bound(placement::Placement placement) const;
   std::vector<double> as_known(std::span<const MachineInfo> machines, std::vector<double> claimed) const;
   void note_rounds(Duration length, std::span<const EpochCosts> costs);
-  Duration round_cost(size_t machines) const;
+  Duration round_cost(std::span<const MachineInfo> machines) const;
   bool has_room_for(const placement::Placement& shares, std::span<const EpochCosts> costs) const;
   double wall_s_left(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs) const;
 
