@@ -7,7 +7,7 @@ and 16 machines do not show the fault. So each question takes 64 machines of fou
 2. With the changes, what do 64 machines gain over 16, and over abcc1e7c on the same machines?
 3. Do pods stay whole on 64, once a cut is weighed by what rounds cost there?
 
-The machines were virtual (EPYC), joined by tunnels that use their own cores, and shared their hosts with other tenants. The two sittings were half an hour apart, and the second was the noisier.
+The machines were virtual (EPYC), joined by tunnels that use their own cores, and shared their hosts with other tenants. Three sittings took 207 core-hours, and the second was the noisiest.
 A bare exchange among 16 took 4.5 ms in the first and 17 to 20 in the second. So compare only within a table, and trust no single run.
 
 ## The profile
@@ -40,7 +40,7 @@ Milliseconds of a round under causal sync, as means of 40 to 86 rounds, with no 
 | 100 kB, one core left free | 37; 35 | 18; 19 | | | |
 
 **Three quarters of a round is the wait for machines whose cores the hypervisor has taken.** The median machine computed for 7 or 8 ms. A dozen or more took 25 to 60, and `/proc/stat` showed
-1 to 1.9 stolen cores on each, against under 0.1 on the calm ones. Which they are drifts: one went from 6 ms to 58 in two minutes, and another from 31 to 5. They hold up a bare exchange too, so a smaller share does not help.
+1 to 1.9 stolen cores on each, against under 0.1 on the calm ones. Which they are drifts: one went from 6 ms to 58 within minutes, and another from 31 to 5. They hold up a bare exchange too, so a smaller share does not help.
 
 | Suspect | Finding |
 |---|---|
@@ -64,11 +64,41 @@ that often only in its first forty rounds, and in rounds of over 100 ms. Beats w
 | The run's own windows choose the shape, and each round names the next one's | 10 to 35% where the start-up choice is wrong, by the first table. The contest that [we once deleted](exchanging-windows.md#the-shape) compared shapes that differed by 6%. |
 | Whether a peer's data is relayed is decided once a round, up to 16 kB | A census takes no frame of its own, by `relay_test.cpp`. Its bytes still grow with the machines. Limits of 8 and 50 kB took the same time. |
 | Threads that compute pass a round on, so hosts run during a round of any shape | Not timed alone |
-| A steady epoch runs on to 300 exchanges, or 4 s | Outside windows went 7 to 10% of the time on 64, against the release's 9 to 11%, which now includes shifts. Epochs that ran their 4 s lost 2 to 5%. |
-| A cut is weighed by what rounds have really cost | See the last table. |
+| A steady epoch runs on to 300 exchanges, or 4 s | Epochs that ran their 4 s lost 2 to 5% outside windows. Whole runs on 64 lost 6 to 15%, with their shifts, against the release's 10 to 12. |
+| A cut is weighed by what rounds have really cost | See below: about 1.5 times on 64 |
 
-Longer epochs alone would delay the relief of a machine that has turned slow, which happens every ten or twenty seconds here. So an epoch that falls a quarter of a second behind its usual pace ends.
+Longer epochs alone would delay the relief of a machine that has turned slow, which happens several times a minute here. So an epoch that falls a quarter of a second behind its usual pace ends.
 Dropping one of the two empty rounds would save a three-hundredth, and lose `latency_s`.
 
 `bench/far_machines` reproduces this on one machine. On four cores, 1,024 hosts on 16 workers took 4.0 ms for 2 µs, and 20.1 when four of them ran for a fifth of the time.
 It has a tunnel of its own because not every kernel has `netem`. A packet there takes time but no core.
+
+## What 64 machines gain
+
+Dilation over the second half of cuts of 3 to 8 ms, under causal sync, with default options and the release's guest. It leaves out a move's restore. Every run is listed, in order, and every one verified.
+Runs of one build and seed that came to their end had one digest. A star marks one that was stopped after 60 or 70 s, or ended about then. The new builds have all of this round's changes, not only this page's.
+
+| Sitting | Case | abcc1e7c on 16 | On 64 | New on 16 | On 64 |
+|---|---|---|---|---|---|
+| 2: 035dca20 | 16,384 hosts | 6,322*; 9,466 | 11,658* | 6,509; 6,037 | 6,540; 7,224 with two threads |
+| | The reference | 5,209 | 13,425* | 1,854 | 6,267; 5,306 with one thread |
+| | 65,536 hosts | | 18,208* | | 13,865 |
+| 2: 9494342a | 16,384 hosts | 6,825 | **4,261** | 3,745 | **7,351*** |
+| | The reference | | | 1,384 | 6,503 |
+| 3: with whole pods | 16,384 hosts | | 8,738*; 6,778* | 5,839; 4,997 | **4,059; 4,562** |
+
+**In the end 64 machines were 1.44 and 1.10 times as fast as 16, where the aim is 2,** and 2.2 and 1.5 times as fast as the release on the same 64.
+The reference is still 3 to 5 times slower on 64 than on 16. Machines compute for a seventh of the time.
+
+**The cut by planes lost where rounds are dear.** With a pod for each machine, one poor speed reading made it look better than whole pods, and a round then gained 6 µs in place of 12, though it cost five times its compute.
+9494342a weighed the cuts by the rounds' measured cost, and still chose planes. Its first placement had no measurement, and probably one slow machine's pod outweighed it in the second. Now separate machines are taken
+to lose 36 µs in a round until that is measured, and whole pods may pass over a machine that deserves under 0.4 of one. On a fast LAN that first guess is too high, which we have not timed.
+
+In the second sitting a bare grid of 200 kB took 30 ms among all 64, and our whole round 29 once six had been left out. No bare exchange was timed among just those that stayed, so the aim of 1.2 times a bare one is not judged.
+
+What is left:
+
+- Each window's slowest still takes 3 to 5 times the median, and is another machine each time. Only slack of several rounds, or running a partition twice, would hide that.
+- The reference has 16 pods, so 64 machines get half the stride and a quarter of the compute to spread it over. It should run on the calmest 16 from the start. One run went down to 16 after 40 s, with slow ones among them.
+- After a restore, more than 64 workers keep their shape, since the others' peers would have to be dialed.
+- Strict sync and the training step were not run on these machines.
