@@ -46,7 +46,10 @@ FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigur
   for_each_flow(traffic_, [&](const Flow& flow) {
     ++summary_.total;
     endless_ += flow.is_endless();
-    if (!flow.is_inside()) bytes_ += static_cast<double>(flow.bytes);
+    if (flow.is_inside()) return;
+    const bool cools_down = flow.start >= traffic_.start + traffic_.duration && !traffic_.awaits(flow);
+    (cools_down ? cool_down_bytes_ : bytes_) += static_cast<double>(flow.bytes);
+    if (cools_down) cool_down_to_ = flow.start;
   });
   if (extras.rounds) rounds_.emplace(context);
   summary_.completion = traffic_.completion;
@@ -74,13 +77,19 @@ void FlowResults::add_epoch(const CommittedEpoch& epoch) {
   update_partial_table();
 }
 
-double FlowResults::share_done() const {
+double FlowResults::share_done(VirtualTime now) const {
   if (endless_ != 0 || bytes_ == 0)
     return static_cast<double>(summary_.finished) /
            std::max(static_cast<double>(summary_.total - endless_), 1.0);
   uint64_t delivered = 0;
   for (HostId host = 0; host < traffic_.hosts; ++host) delivered += loads_->goodput_of(host);
-  return std::min(static_cast<double>(delivered) / bytes_, 1.0);
+  // A cool-down's bytes are taken to come evenly.
+  const VirtualTime from = traffic_.start + traffic_.duration;
+  const auto since = [&](VirtualTime time) {
+    return static_cast<double>(to_ns(std::max(time, from) - from));
+  };
+  const double cooled = std::min(since(now) / std::max(since(cool_down_to_), 1.0), 1.0);
+  return std::clamp((static_cast<double>(delivered) - cooled * cool_down_bytes_) / bytes_, 0.0, 1.0);
 }
 
 // Each update reads all flows so far. So a large table waits until there are a good share more.

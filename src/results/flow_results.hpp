@@ -29,8 +29,9 @@ class FlowResults : public Output {
   // finish() then keeps in `rows_left`, for another thread, how many rows it has yet to write.
   void count_down_in(std::atomic<uint64_t>& rows_left) { rows_left_ = &rows_left; }
 
-  // How much of the traffic is through, by its bytes, or by its flows if some have no end.
-  double share_done() const;
+  // How much of the traffic is through, by its bytes, or by its flows if some have no end. A cool-down is
+  // left out.
+  double share_done(VirtualTime now) const;
 
   const FlowSummary& summary() const { return summary_; }
 
@@ -94,8 +95,10 @@ class FlowResults : public Output {
   uint64_t retired_ = 0;
   double bytes_ = 0;  // of all flows that leave their hosts
   uint64_t endless_ = 0;
-  VirtualTime retired_to_;  // the last one's start
-  uint64_t tabled_ = 0;     // as many were retired when the partial table was made
+  double cool_down_bytes_ = 0;  // which are not in `bytes_`, since the run does not wait for them
+  VirtualTime cool_down_to_;    // the last such flow's start
+  VirtualTime retired_to_;      // the last one's start
+  uint64_t tabled_ = 0;         // as many were retired when the partial table was made
   std::atomic<uint64_t>* rows_left_ = nullptr;
   std::unique_ptr<IdealTimes> ideal_times_;
   std::optional<FlowFeed> feed_;  // from the oldest flow that is not written on, until finish()

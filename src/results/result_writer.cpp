@@ -178,7 +178,7 @@ void ResultWriter::add_epoch(const Segment& epoch, const EpochTiming& timing) {
 
 JobProgress ResultWriter::job_progress() const {
   if (!flows_ || !context_.experiment.traffic.value().has_jobs()) return {};
-  return {static_cast<float>(flows_->share_done()), static_cast<float>(epochs_wall_s_)};
+  return {static_cast<float>(flows_->share_done(end_)), static_cast<float>(epochs_wall_s_)};
 }
 
 void ResultWriter::finish(RunState::Status status) {

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/scratch_folder.hpp"
 #include "experiment/experiment.hpp"
+#include "results/measurements.hpp"
 
 namespace slowlight {
 namespace {
@@ -92,6 +93,22 @@ TEST_F(ResultWriterTest, a_summary_that_says_running_again_has_no_closing_table)
             nlohmann::json::parse(R"({"status": "running", "reason": "", "jobs": [], "flows":
       {"total": 7, "partial": true, "partial_to_ns": 0, "offered_load": null, "carried_load": null,
        "slowdown": []}})"));
+}
+
+TEST(JobProgress, leaves_out_a_cool_down) {
+  const ScratchFolder folder;
+  const Experiment experiment = parse_experiment(R"(
+topology: {fat_tree: {racks_per_pod: 1, hosts_per_rack: 2}, rate: 100Gbps}
+programs: [{run: [/bin/true, "{flows}"]}]
+traffic: {ring_all_reduce: {size: 500MB}, sizes: 10kB, load: 0.1, start: 0s, duration: 1us, cool_down: 500ms}
+)",
+                                                 folder / "experiment.yaml");
+  ResultWriter writer(folder.path(), experiment, "");
+  // A quarter of the ring's gigabyte, and a tenth of two links for 100 ms.
+  Segment epoch{.end = kTimeZero + 100ms};
+  add_measurement(epoch, ReceiptSample{.host = 0, .bytes = 250'000'000 + 250'000'000});
+  writer.add_epoch(epoch, {});
+  EXPECT_NEAR(writer.job_progress().share, 0.25, 0.01);
 }
 
 }  // namespace
