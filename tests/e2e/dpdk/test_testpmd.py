@@ -37,7 +37,7 @@ def beside_sockets(server, script, **host):
     """h0 runs DPDK, and h1 a script on its own stack."""
     start = f"import socket, time; time.sleep({START_S + 0.05})\n"
     return experiment(server, program(1, "/usr/bin/python3", "-c", start + script), topology=TOPOLOGY,
-                      host={"overrides": [{"hosts": 0, **OWNED}], **host})
+                      host={"overrides": [{"hosts": 0, "stack": "model", **OWNED}], **host})
 
 
 def total(output, host, name):
@@ -72,17 +72,20 @@ def test_every_frame_of_a_drawn_incast_is_received_or_in_the_log_of_drops(lab, s
                    eal=draw.choice(["", "--in-memory", "--legacy-mem -m 64"]))
                for host in draw.sample(range(1, 8), 3)]
     receives = [(START_S - 0.003, "start"), (0.012, "stop"), (0, "quit")]
+    first = senders[0]["hosts"]
     lossless = {"pfc": {}, "shared_buffer": {"size": "64MB"}}
     settings = experiment(pmd(0, "--forward-mode=rxonly --rxd=64", receives, queues), *senders,
                           topology=TOPOLOGY, seed=seed + 1,
                           switch=lossless if is_lossless else {"port_buffer": "100kB"},
+                          faults=[{"link": f"h{first}>tor{first // 2}", "loss": "1%"},
+                                  {"link": "tor0>h0", "rate": "40Gbps", "at": "201ms", "until": "202ms"}],
                           host={**OWNED, "tx_delay": f"{draw.randrange(3)}us"})
     output = lab.run(settings)
     packets, counters = output.summary["packets"], output.summary["counters"]
     assert sum(total(output, sender["hosts"], "TX-packets") for sender in senders) == packets["sent"] > 3000
     assert total(output, 0, "RX-dropped") == counters["drops_socket_full"]
     assert total(output, 0, "RX-packets") == packets["sent"] - packets["dropped"]
-    assert (counters["drops_queue_full"] == 0) == is_lossless
+    assert (counters["drops_queue_full"] == 0) == is_lossless and counters["drops_link_loss"] > 0
     slowlight("verify", output.path)
     assert lab.run(settings, "--local", draw.choice([2, 3])).digest == output.digest
 
@@ -96,14 +99,15 @@ def toeplitz(data):
     return result
 
 
-def test_a_packets_queue_follows_from_the_programs_key(lab):
+@pytest.mark.parametrize("stack", ["model", "linux"])
+def test_a_packets_queue_follows_from_the_programs_key(lab, stack):
     commands = [(START_S, f"port config 0 rss-hash-key ipv4-udp {KEY.hex()}"), (0, "set verbose 1"),
                 (0, "start"), (0.06, "stop"), (0, "quit")]
     server = pmd(0, "--forward-mode=rxonly --rss-udp", commands, 4, "--no-huge -m 256")
     output = lab.run(beside_sockets(server, """
 for port in range(2000, 2024):
     with socket.socket(type=socket.SOCK_DGRAM) as s:
-        s.bind(("", port)); s.sendto(bytes(port - 1990), ("h0", 9)); time.sleep(1e-4)"""))
+        s.bind(("", port)); s.sendto(bytes(port - 1990), ("h0", 9)); time.sleep(1e-4)""", stack=stack))
     found = re.findall(r"RSS hash=0x(\w+) - RSS queue=0x(\d)", output.text(0))
     hashes = [toeplitz(bytes([198, 18, 0, 2, 198, 18, 0, 1, port >> 8, port & 255, 0, 9]))
               for port in range(2000, 2024)]

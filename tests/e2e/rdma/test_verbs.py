@@ -1,4 +1,6 @@
 """The verbs and rdma_cm, through the machine's own libraries."""
+import os
+
 import pytest
 
 from harness import TEST_GUESTS, experiment, fat_tree, program
@@ -60,14 +62,20 @@ def test_every_byte_arrives_under_loss_and_fork(lab):
     assert output.summary["packets"]["dropped"] > 30
 
 
-def test_threads_get_the_right_bytes_from_all_kinds_of_work_under_loss(lab):
+@pytest.mark.parametrize("cpu", [{}, {"cpu": "counted", "cores": 3}], ids=["free", "counted"])
+def test_threads_get_the_right_bytes_from_all_kinds_of_work_under_loss(lab, cpu):
     topology = fat_tree(2, 1, 2)
     topology["fat_tree"]["wiring"] = "rails"
     settings = experiment(program("all", TEST_GUESTS / "rdma_mixture", "{index}", "{hosts}", 16),
-                          topology=topology, host={**RDMA, "nics": 2}, stop="6ms",
+                          topology=topology, host={**RDMA, **cpu, "nics": 2}, stop="200ms" if cpu else "6ms",
                           faults=[{"link": "h0<>tor0.0", "loss": "1%"}])
     output = run_everywhere(lab, settings)
     assert [output.text(host).split()[-1:] for host in range(4)] == [["right"]] * 4
+    for host in range(4):  # each got some unreliable messages, and some datagrams
+        lanes = [line.split() for line in output.text(host).splitlines()[:-1]]
+        assert all(sum(int(lane[column]) for lane in lanes) > 0 for column in (1, 2))
+    general = lab.run(settings, env={**os.environ, "SLOWLIGHT_TEST_WITHOUT": "nic_shortcuts"})
+    assert general.digest == output.digest
 
 
 def test_connections_are_made_and_refused_under_heavy_loss(lab):

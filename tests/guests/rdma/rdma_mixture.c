@@ -1,6 +1,7 @@
 // rdma_mixture INDEX HOSTS ROUNDS: each of a host's threads does seeded work of all kinds on the next host,
 // and checks every byte against a model of that host's memory. Receives are shared and scarce. It prints a
-// hash of the times at which it saw each completion, and ends with work under way.
+// hash of the times at which it saw each completion and two counts, and ends with work under way.
+// On odd hosts, requests are built by ibv_wr_*.
 #include <arpa/inet.h>
 #include <infiniband/verbs.h>
 #include <pthread.h>
@@ -14,6 +15,7 @@
 enum { kThreads = 3, kBatch = 6, kPieces = 32, kSlot = 2500000, kTarget = 2 * kSlot, kAllAccess = 15 };
 enum { kSendMax = 40000, kReceives = 2, kDatagramMax = 1024, kRoutingHeader = 40, kQueueKey = 7 };
 enum { kOut = 0x1000, kIn = 0x2000, kDatagrams = 0x3000, kTargetKey = 0x4000 };
+enum { kUnreliableOut = 0x5000, kUnreliableIn = 0x6000 };
 
 static unsigned host, hosts, rounds;
 
@@ -24,6 +26,7 @@ struct Lane {
   struct ibv_srq* shared;
   struct ibv_mr* inbox;
   uint64_t times;
+  unsigned whole[2];  // unreliable messages and datagrams that it got
 };
 
 // Runs of zeros, of one byte and of all.
@@ -59,13 +62,18 @@ static struct ibv_ah_attr way_to(struct Lane* lane, unsigned peer) {
 
 static struct ibv_qp* make_pair(struct Lane* lane, uint32_t base, uint32_t peer_base, unsigned peer) {
   const int is_datagram = base == kDatagrams;
-  struct ibv_qp_init_attr shape = {.send_cq = lane->sent,
-                                   .recv_cq = lane->received,
-                                   .srq = lane->shared,
-                                   .cap = {kBatch, 0, kPieces},
-                                   .qp_type = is_datagram ? IBV_QPT_UD : IBV_QPT_RC};
+  const int kind = is_datagram ? 1 : base >= kUnreliableOut ? 2 : 0;
+  struct ibv_qp_init_attr_ex shape = {
+      .send_cq = lane->sent,
+      .recv_cq = lane->received,
+      .srq = lane->shared,
+      .cap = {kBatch, 0, kPieces},
+      .qp_type = (int[]){IBV_QPT_RC, IBV_QPT_UD, IBV_QPT_UC}[kind],
+      .comp_mask = IBV_QP_INIT_ATTR_PD | (host % 2 ? IBV_QP_INIT_ATTR_SEND_OPS_FLAGS : 0),
+      .pd = lane->domain,
+      .send_ops_flags = kind == 0 ? 0x7f : IBV_QP_EX_WITH_SEND_WITH_IMM};
   choose_number(lane, base);
-  struct ibv_qp* pair = ibv_create_qp(lane->domain, &shape);
+  struct ibv_qp* pair = ibv_create_qp_ex(lane->domain->context, &shape);
   struct ibv_qp_attr to = {.path_mtu = IBV_MTU_4096 - lane->index,
                            .qkey = kQueueKey,
                            .rq_psn = 0xffff00,
@@ -85,10 +93,33 @@ static struct ibv_qp* make_pair(struct Lane* lane, uint32_t base, uint32_t peer_
        IBV_QP_AV | IBV_QP_PATH_MTU | IBV_QP_DEST_QPN | IBV_QP_RQ_PSN | IBV_QP_MAX_DEST_RD_ATOMIC |
            IBV_QP_MIN_RNR_TIMER,
        IBV_QP_SQ_PSN | IBV_QP_TIMEOUT | IBV_QP_RETRY_CNT | IBV_QP_RNR_RETRY | IBV_QP_MAX_QP_RD_ATOMIC},
-      {IBV_QP_PKEY_INDEX | IBV_QP_PORT | IBV_QP_QKEY, 0, IBV_QP_SQ_PSN}};
+      {IBV_QP_PKEY_INDEX | IBV_QP_PORT | IBV_QP_QKEY, 0, IBV_QP_SQ_PSN},
+      {IBV_QP_PKEY_INDEX | IBV_QP_PORT | IBV_QP_ACCESS_FLAGS,
+       IBV_QP_AV | IBV_QP_PATH_MTU | IBV_QP_DEST_QPN | IBV_QP_RQ_PSN, IBV_QP_SQ_PSN}};
   for (to.qp_state = IBV_QPS_INIT; to.qp_state <= IBV_QPS_RTS; ++to.qp_state)
-    MUST(pair && !ibv_modify_qp(pair, &to, IBV_QP_STATE | given[is_datagram][to.qp_state - IBV_QPS_INIT]));
+    MUST(pair && !ibv_modify_qp(pair, &to, IBV_QP_STATE | given[kind][to.qp_state - IBV_QPS_INIT]));
   return pair;
+}
+
+static int post(struct ibv_qp* pair, struct ibv_send_wr* request) {
+  struct ibv_send_wr* refused;
+  if (host % 2 == 0) return ibv_post_send(pair, request, &refused);
+  struct ibv_qp_ex* it = ibv_qp_to_qp_ex(pair);
+  ibv_wr_start(it);
+  it->wr_flags = request->send_flags;
+  const uint64_t at = request->wr.rdma.remote_addr, operand = request->wr.atomic.compare_add;
+  const uint32_t verb = request->opcode,
+                 key = verb > IBV_WR_RDMA_READ ? request->wr.atomic.rkey : request->wr.rdma.rkey;
+  if (verb == IBV_WR_RDMA_WRITE) ibv_wr_rdma_write(it, key, at);
+  if (verb == IBV_WR_RDMA_WRITE_WITH_IMM) ibv_wr_rdma_write_imm(it, key, at, request->imm_data);
+  if (verb == IBV_WR_SEND_WITH_IMM) ibv_wr_send_imm(it, request->imm_data);
+  if (verb == IBV_WR_RDMA_READ) ibv_wr_rdma_read(it, key, at);
+  if (verb == IBV_WR_ATOMIC_CMP_AND_SWP) ibv_wr_atomic_cmp_swp(it, key, at, operand, request->wr.atomic.swap);
+  if (verb == IBV_WR_ATOMIC_FETCH_AND_ADD) ibv_wr_atomic_fetch_add(it, key, at, operand);
+  if (pair->qp_type == IBV_QPT_UD)
+    ibv_wr_set_ud_addr(it, request->wr.ud.ah, request->wr.ud.remote_qpn, request->wr.ud.remote_qkey);
+  ibv_wr_set_sge_list(it, request->num_sge, request->sg_list);
+  return ibv_wr_complete(it);
 }
 
 // It sleeps if the queue has a channel.
@@ -111,7 +142,7 @@ static void post_receive(struct Lane* lane, uint64_t slot) {
   MUST(!ibv_post_srq_recv(lane->shared, &receive, &refused));
 }
 
-// An immediate is the seed of a send's bytes, and on a connection it counts up.
+// An immediate is the seed of a send's bytes, and on a reliable connection it counts up.
 static void* serve(void* argument) {
   struct Lane* lane = argument;
   unsigned char expected[kSendMax];
@@ -119,7 +150,9 @@ static void* serve(void* argument) {
   for (unsigned count = 0;;) {
     const struct ibv_wc done = await(lane, lane->received);
     const unsigned skipped = done.wc_flags & IBV_WC_GRH ? kRoutingHeader : 0, bytes = done.byte_len - skipped;
-    MUST(done.status == IBV_WC_SUCCESS && (skipped != 0 || done.imm_data == count++));
+    const int is_reliable = done.qp_num == kIn + lane->index;
+    MUST(done.status == IBV_WC_SUCCESS && (!is_reliable || done.imm_data == count++));
+    lane->whole[skipped != 0] += !is_reliable;
     if (done.opcode == IBV_WC_RECV) {
       fill(expected, bytes, done.imm_data);
       MUST(!memcmp(expected, (char*)lane->inbox->addr + done.wr_id * kSendMax + skipped, bytes));
@@ -187,12 +220,12 @@ static unsigned draw(struct Work* work, unsigned* seed, unsigned char* model, un
 static void* act(void* argument) {
   struct Lane* lane = argument;
   struct ibv_qp *pair = make_pair(lane, kOut, kIn, host + 1), *datagrams = make_pair(lane, kDatagrams, 0, 0);
+  struct ibv_qp* unreliable = make_pair(lane, kUnreliableOut, kUnreliableIn, host + 1);
   struct ibv_ah_attr way = way_to(lane, host + 1);
   struct ibv_ah* route = ibv_create_ah(lane->domain, &way);
   struct ibv_mr* locals[] = {make_memory(lane, 1L * kBatch * kSlot), make_memory(lane, 1L * kBatch * kSlot)};
   unsigned char* model = calloc(1, kTarget);
   struct Work* batch = malloc(kBatch * sizeof *batch);
-  struct ibv_send_wr* refused;
   for (unsigned round = 0, immediates = 0;; ++round) {
     const struct ibv_mr* local = locals[round > rounds * 3 / 4];  // the second is untouched until late
     for (unsigned i = 0, has_read = 0; i < kBatch; ++i) {
@@ -204,13 +237,13 @@ static void* act(void* argument) {
       request->send_flags =
           (has_read && !is_read ? IBV_SEND_FENCE : 0) | (i == kBatch - 1 ? IBV_SEND_SIGNALED : 0);
       has_read = is_read;
-      MUST(!ibv_post_send(pair, request, &refused));
+      MUST(!post(pair, request));
     }
     if (round == rounds) break;
     MUST(await(lane, lane->sent).status == IBV_WC_SUCCESS);
     for (unsigned i = 0; i < kBatch; ++i) store_or_compare(&batch[i], local, 0);
 
-    const unsigned bytes = rand_r(&lane->seed) % kDatagramMax;
+    const unsigned bytes = rand_r(&lane->seed) % (round % 2 ? kSendMax : kDatagramMax);
     batch->request = (struct ibv_send_wr){.opcode = IBV_WR_SEND_WITH_IMM,
                                           .send_flags = IBV_SEND_SIGNALED,
                                           .imm_data = lane->seed,
@@ -218,7 +251,7 @@ static void* act(void* argument) {
     fill(batch->bytes, bytes, lane->seed);
     cut(batch, &lane->seed, local, 0, bytes);
     store_or_compare(batch, local, 1);
-    MUST(!ibv_post_send(datagrams, &batch->request, &refused) && await(lane, lane->sent).status == 0);
+    MUST(!post(round % 2 ? unreliable : datagrams, &batch->request) && await(lane, lane->sent).status == 0);
   }
   MUST(!usleep(9) && !ibv_destroy_qp(pair) && !ibv_dereg_mr(locals[1]));
   free(model);
@@ -250,12 +283,13 @@ int main(int count, char** words) {
     choose_number(lane, kTargetKey);
     make_memory(lane, kTarget);
     make_pair(lane, kIn, kOut, host + hosts - 1);
+    make_pair(lane, kUnreliableIn, kUnreliableOut, host + hosts - 1);
     MUST(!pthread_create(&server, NULL, serve, lane) && !pthread_create(&actors[i], NULL, act, lane));
     usleep(1);
   }
   for (unsigned i = 0; i < kThreads; ++i) {
     pthread_join(actors[i], NULL);
-    printf("%lx\n", lanes[i].times);
+    printf("%lx %u %u\n", lanes[i].times, lanes[i].whole[0], lanes[i].whole[1]);
   }
   puts("right");
   fflush(stdout);
