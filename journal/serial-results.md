@@ -55,6 +55,36 @@ With these changes `rpcs` took 6.83, 6.61 and 6.61 s from launch to verified on 
 - **Daily's cuts by work** do not seem to come from its traffic. I spread each flow's bytes evenly over its time, for 20 ms with seed 1. In 80 periods of 250 µs a rack reached the tuner's limit, 1.5 times a thread's share, once, and never twice running.
   In periods of 500 µs none did. So the tuner probably reacts to slow cores, or to groups of two racks. [The rule has changed since](cuts-by-work.md).
 
-## What the tree has
+## The end of a training step
 
-The packing and unpacking in parts, and the early flushing. Deriving rows in four steps, and `verify`'s pass on several threads, are only in f92a4793: the workers are to make the rows.
+A step's first flow by id finishes last, so nearly all 4.65 million rows fell due after the last epoch. To time that cheaply, the step ran on all 16,384 NICs with sizes of a few kB, on eight threads beside a load of 20.
+
+| | c4d16ccd | Now |
+|---|---|---|
+| From the guests' end to the exit, by one profile each | 3.8 s | 1.4 s |
+| `verify`, alternating | 3.46, 3.87, 3.22 s | 1.87, 2.17, 1.93 s |
+
+Drawing the flows with their waits, their ideal times, and each job's use of the hosts' links were two thirds of the thread's time, and none depends on the run. The first two now run a batch ahead on two threads (`FlowFeed`),
+and the links are booked in 13 shares. They went in together. The tables are the same, byte for byte. `verify` reads `flows.csv` ahead on other threads, finds an awaited flow by its place, and checks links side by side. `job_flows.csv` is still read on one.
+
+Having the workers make the rows was not built. A flow's ideal time and critical path follow those that it waits for, on any worker, so that needs an exchange for each link of a chain, or every worker would walk all flows.
+
+## The end of 65,536 hosts
+
+They leave 262,000 files and folders, which took 19 s: 10 to make, 1 to look at again, and 8 to sync. A bare program needs 2.7 to 3.1 s for the folders, 1.5 to 2.2 for the files, and 3.6 to 9 for one `syncfs`, on the same busy disk.
+
+Sixteen threads kept 1.2 cores busy, since each new folder locks `hosts/` against every look-up. One thread now makes the folders first. Over 40,000 files are synced with their file system, and looked at side by side.
+Together that took 7.5 s, once. Less needs fewer files.
+
+A third of the coordinator's set-up was a copy of a program's list of hosts for each host.
+
+## A sweep's copies
+
+Each run's `committed/files/` has hard links to the sweep's pinned copies, where the modes allow. 100 runs of 16 hosts take 38 MB, of which the hosts' small files are over half. Links keep every run's folder whole by itself.
+A folder of blobs that the runs refer to would not. The price is that one damaged block is damage to all runs, as `verify` then says. Starting those 100 again took 2.2 s under a profiler, most of it auditing them for the report; that is unchanged.
+
+## What the tree lacks
+
+Deriving rows in four steps is only in f92a4793.
+
+A host's `{flows}` is one file, which its player reads whole at its start. So 100 million flows still fill 8 GB before the first packet. Flows that come as they fall due need another interface for players, and a stream for each host.
