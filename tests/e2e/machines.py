@@ -84,10 +84,15 @@ def kill(*pids, signum=signal.SIGKILL):
         os.kill(pid, signum)
 
 
+def shifting(seed):
+    """An environment in which a run hands elements from worker to worker after every other epoch."""
+    return {**WITH_TOKEN, "SLOWLIGHT_TEST_SHIFTS": str(seed)}
+
+
 def assert_outlives_a_kill_and_a_move(lab, settings):
-    """The experiment must last well over 2 ms."""
+    """And many shifts. The experiment must last well over 2 ms."""
     expected = results(lab.run(settings))
-    output = lab.start({**settings, "dilation": 700}, "--local", 3, "--threads", 1, *BRISK)
+    output = lab.start({**settings, "dilation": 700}, "--local", 3, "--threads", 1, *BRISK, env=shifting(1))
     kill(await_progress(output, MS)[0])
     kill(await_progress(output, 2 * MS, recoveries=1)[1], signum=signal.SIGTERM)
     while_alive(output, lambda: "has left" in events(output))
@@ -137,8 +142,8 @@ class Machines:
     def disk(self, name):
         return self.lab.path / f"disk{name}"
 
-    def add(self, name, *options, join=None, env=WITH_TOKEN, **popen):
-        self.workers[name] = self.lab.spawn("worker", "--join", join or self.address, "--threads", 1,
+    def add(self, name, *options, join=None, threads=1, env=WITH_TOKEN, **popen):
+        self.workers[name] = self.lab.spawn("worker", "--join", join or self.address, "--threads", threads,
                                             "--state", self.disk(name), *options, env=env, **popen)
         return self.workers[name]
 

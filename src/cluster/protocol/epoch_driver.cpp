@@ -54,8 +54,10 @@ void EpochDriver::hurry_move() {
 
 void EpochDriver::tick(WallDuration elapsed) {
   run_.checkpoints.tick(elapsed);
-  if (awaited_ > 0 || !run_.committer.is_busy()) return;
-  holdups_[run_.committer.holdup()] += to_seconds(elapsed);
+  if (awaited_ == 0 && run_.committer.is_busy()) holdups_[run_.committer.holdup()] += to_seconds(elapsed);
+  // Also while the last epoch runs for which there is room: a disk that is so far behind will hold up the
+  // next.
+  if (!run_.committer.is_full()) return;
   if (const auto late = run_.committer.sole_holdup()) awaited_s_[*late] += to_seconds(elapsed);
 }
 

@@ -43,7 +43,18 @@ Divider::Divider(const Experiment& experiment)
     : experiment_(experiment),
       topology_(experiment.topology),
       layout_(experiment, topology_),
-      loads_(placement::expected_loads(experiment, layout_)) {}
+      loads_(placement::expected_loads(experiment, layout_)) {
+  if (const char* seed = getenv("SLOWLIGHT_TEST_SHIFTS")) draws_.emplace(strtoull(seed, nullptr, 10));
+}
+
+placement::Balancer::Remedy Divider::drawn_remedy() {
+  if (machines_.size() == 1) return {};
+  std::vector<double> capacities;
+  while (capacities.size() < machines_.size()) capacities.push_back(std::exp2(draws_.value().below(6)));
+  auto shares = placement::relieve(layout_, balancer_.placement(), capacities, loads_);
+  if (shares.owners == balancer_.placement().owners) return {};
+  return {std::move(shares)};
+}
 
 // Those that have been at work until now have shown what they can do.
 std::vector<double> Divider::as_known(std::span<const MachineInfo> machines,
@@ -113,6 +124,7 @@ double Divider::stride_on(std::span<const MachineInfo> machines) {
 
 placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
                                             std::span<const EpochCosts> costs, const Prospects& prospects) {
+  if (draws_) return drawn_remedy();
   if (end == start) return {};
   note_rounds(end - start, costs);
   placement::Balancer::Outlook outlook{prospects.shift_s, prospects.move_s, wall_s_left(start, end, costs)};

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "base/random.hpp"
 #include "cluster/protocol/run_services.hpp"
 #include "experiment/experiment.hpp"
 #include "sync/pacing/dilation.hpp"
@@ -37,6 +38,7 @@ class Divider final : public Partitioner {
   std::vector<double> as_known(std::span<const MachineInfo> machines, std::vector<double> claimed) const;
   void note_rounds(Duration length, std::span<const EpochCosts> costs);
   Duration round_cost(std::span<const MachineInfo> machines) const;
+  placement::Balancer::Remedy drawn_remedy();
   bool has_room_for(const placement::Placement& shares, std::span<const EpochCosts> costs) const;
   double wall_s_left(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs) const;
 
@@ -48,6 +50,7 @@ class Divider final : public Partitioner {
   std::vector<MachineInfo> machines_;
   double causal_strides_ = 1;     // how many of this division's strides a causal one would have
   double lone_round_cost_s_ = 0;  // the virtual time that one machine could compute while a round takes place
+  std::optional<Random> draws_;   // SLOWLIGHT_TEST_SHIFTS=SEED has elements shift at random
   pacing::CausalAdvisor advisor_;
   std::map<size_t, Duration> strides_;  // by the number of machines
 };

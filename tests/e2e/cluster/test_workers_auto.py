@@ -60,3 +60,14 @@ def test_it_needs_machines_to_choose_from(lab):
     assert "--workers needs" in lab.run(GREETING, "--workers", "auto", status=2).process.stderr
     none = lab.run(GREETING, "--listen", "127.0.0.1:0", "--workers", 0, status=2)
     assert "--workers" in none.process.stderr
+
+
+def test_a_stronger_machine_that_comes_gets_the_work(lab):
+    machines = Machines(lab)
+    machines.add("weak")
+    output = lab.start(CHATTY, "--listen", machines.address, "--workers", "auto", env=WITH_TOKEN)
+    while_alive(output, lambda: output.virtual_ns > 0)
+    strong = machines.add("strong", threads=3)
+    while_alive(output, lambda: [each["pid"] for each in status(output).get("partitions", [])] == [strong.pid])
+    stop(output)
+    slowlight("verify", output.path)

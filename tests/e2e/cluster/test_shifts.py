@@ -1,0 +1,50 @@
+"""Elements change workers within an incarnation, and no result shows it."""
+import random
+
+import pytest
+
+from harness import fat_tree, flow_experiment, program, wait_until
+from machines import (BRISK, MS, Machines, assert_whole, await_progress, events, family, kill, loaded, results,
+                      shifting, while_alive)
+
+# Never paused, and always with a second process that holds memory of its own.
+PIPE = "i=0; while :; do i=$((i + 1)); echo $i; done | while read i; do echo $i; sleep 0.0002; done"
+KINDS = {
+    "strict": {},
+    "causal": {"sync": "causal", "switch": {"port_buffer": "30kB"}},
+    "planes": {"sync": "causal", "topology": fat_tree(2, 4, 2)},
+}
+
+
+def shifts(output):
+    return events(output).count("elements move")
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_drawn_shifts_and_a_kill_during_one_give_the_undisturbed_results(lab, kind):
+    draw = random.Random(kind)
+    settings = loaded(**KINDS[kind])
+    settings["programs"].append(program([1, 6, 12], "sh", "-c", PIPE))
+    settings["traffic"].update(payload=draw.choice(["fresh", "reused"]),
+                               incast={"senders": 8, "size": "100kB", "load": 0.1})
+    expected = results(lab.run({**settings, "dilation": "auto"}))
+    output = lab.start(settings, "--local", 3 if kind == "causal" else 4, "--threads", draw.choice([1, 2]), *BRISK,
+                       env=shifting(draw.randrange(100)))
+    victim = draw.choice(await_progress(output, 2 * MS))
+    before = shifts(output)
+    while_alive(output, lambda: shifts(output) > before)
+    kill(victim)
+    assert_whole(output, expected)
+    assert shifts(output) > 5 and output.summary["recoveries"] == 1
+
+
+def test_a_shift_calls_no_roll_and_leaves_no_process_behind(lab):
+    machines = Machines(lab)
+    workers = [machines.add(name) for name in range(3)]
+    settings = flow_experiment("10s", stop="10s", host={"per_process": 1})
+    output = lab.start(settings, *machines.placement(3), env=shifting(1))
+    while_alive(output, lambda: shifts(output) > 20)
+    # Each worker also has the process that starts its guests.
+    wait_until(lambda: sum(len(family(worker.pid)) for worker in workers) <= 32 + 3 * 3)
+    logs = [path.read_text() for path in lab.path.glob("process*.log")]
+    assert sum(log.count("running partition") for log in logs) == 3
