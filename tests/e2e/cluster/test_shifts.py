@@ -7,8 +7,8 @@ from harness import fat_tree, flow_experiment, program, wait_until
 from machines import (BRISK, MS, Machines, assert_whole, await_progress, events, family, kill, loaded, results,
                       shifting, while_alive)
 
-# Never paused, and always with a second process that holds memory of its own.
-PIPE = "i=0; while :; do i=$((i + 1)); echo $i; done | while read i; do echo $i; sleep 0.0002; done"
+# Two more processes, with a full pipe between them.
+PIPE = "i=0; while :; do i=$((i + 1)); echo $i; done | while read i; do echo $i; sleep 0.0005; done"
 KINDS = {
     "strict": {},
     "causal": {"sync": "causal", "switch": {"port_buffer": "30kB"}},
@@ -23,14 +23,14 @@ def shifts(output):
 @pytest.mark.parametrize("kind", KINDS)
 def test_drawn_shifts_and_a_kill_during_one_give_the_undisturbed_results(lab, kind):
     draw = random.Random(kind)
-    settings = loaded(**KINDS[kind])
+    settings = loaded(stop="2ms", dilation=1000, **KINDS[kind])
     settings["programs"].append(program([1, 6, 12], "sh", "-c", PIPE))
     settings["traffic"].update(payload=draw.choice(["fresh", "reused"]),
                                incast={"senders": 8, "size": "100kB", "load": 0.1})
     expected = results(lab.run({**settings, "dilation": "auto"}))
     output = lab.start(settings, "--local", 3 if kind == "causal" else 4, "--threads", draw.choice([1, 2]), *BRISK,
                        env=shifting(draw.randrange(100)))
-    victim = draw.choice(await_progress(output, 2 * MS))
+    victim = draw.choice(await_progress(output, MS // 2))
     before = shifts(output)
     while_alive(output, lambda: shifts(output) > before)
     kill(victim)
