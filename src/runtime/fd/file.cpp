@@ -27,7 +27,8 @@ void File::stat(struct stat& status) {
 
 uint32_t File::ready() {
   const uint32_t events = poll();
-  if (kind == FileKind::kOther || kind == FileKind::kTimer || kind == FileKind::kSignals)
+  if (kind == FileKind::kOther || kind == FileKind::kEvents || kind == FileKind::kTimer ||
+      kind == FileKind::kSignals)
     return events;  // as in Linux
   return events | (events & POLLIN ? POLLRDNORM : 0) | (events & POLLOUT ? POLLWRNORM : 0);
 }

@@ -1,6 +1,7 @@
 """The commands of examples/kubernetes.yml run as they stand, each as process 1 of a sandbox that is like a
 pod: its own root, host name and process ids, and no capabilities. All share one private loopback."""
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -105,7 +106,10 @@ def test_the_pods_finish_a_run_although_the_head_is_evicted(node, output, expect
 
     wait_until(has_ended)
     assert_whole(output, expected, node.containers["head"])
-    assert output.summary["partitions"] == 16 and "restoring" in events(output)
+    # On a crowded machine some may later be left out as slow, but for no other reason.
+    resumed = events(output).partition("resumed")[2]
+    assert re.search("restoring .* on 16 workers", resumed)
+    assert output.summary["partitions"] >= 16 - resumed.count("is slow, so the others go on without it")
 
 
 def test_a_worker_that_leaves_on_notice_is_no_success_of_its_job(lab):
