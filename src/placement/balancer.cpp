@@ -150,6 +150,8 @@ std::vector<double> Balancer::stalls_s(std::span<const EpochCosts> costs) const 
       if (id != waiter) held[id] += costs[waiter].awaited_s[id] / static_cast<double>(costs.size() - 1);
     }
   }
+  // One that holds the pace is awaited on purpose.
+  for (size_t id = 0; id < held.size(); ++id) held[id] = std::max(0.0, held[id] - costs[id].pacing_s);
   // Two wait for each other alike, since the one that stalls also does while it waits. A slow one takes the
   // blame.
   const double usual_s = lower_median(held);
@@ -198,18 +200,19 @@ std::vector<Laggard> Balancer::find_laggards(std::span<const EpochCosts> costs, 
   const double counted_s = std::min(wall_s, kEvidenceAtOnce * std::min(outlook.move_s, kEvidenceSecondsMax));
   for (PartitionId id = 0; id < costs.size(); ++id) {
     const double stall_s = is_slow(id) || stalls[id] > kStallNoise * wall_s ? stalls[id] : 0;
-    const auto credit = [&](Credit& remedy, double heir) {
+    const auto credit = [&](Credit& remedy, double heir, double for_s) {
       double after_s = stay_s * capacity / (capacity - capacities_[id] + heir);
       if (const double load = times[id] * capacities_[id]; times[id] == stay_s && stay_s > kLumpMin * even_s)
         after_s = heir > 0 ? std::max(even_s, load / heir) : even_s + load / usual;
-      remedy.add((stall_s + stay_s - after_s) * counted_s / wall_s,
-                 kNoise * std::min(1.0, 4.0 / costs.size()), counted_s);
+      remedy.add((stall_s + stay_s - after_s) * for_s / wall_s, kNoise * std::min(1.0, 4.0 / costs.size()),
+                 for_s);
     };
     double spare = outlook.spares.empty() ? claimed_[id] : outlook.spares.front();
     if (!outlook.seeks_strongest || outlook.spares.empty())
       spare = std::min(spare, is_slow(id) ? claimed_[id] : capacities_[id]);
-    credit(of_spare_[id], spare);
-    if (costs.size() > 1) credit(of_absence_[id], 0);
+    credit(of_spare_[id], spare, counted_s);
+    // A link or a disk often heals, and without a spare it then takes a second move to be whole again.
+    if (costs.size() > 1) credit(of_absence_[id], 0, is_slow(id) ? counted_s : counted_s / 2);
   }
 
   std::vector<Laggard> laggards;
@@ -228,6 +231,8 @@ Balancer::Remedy Balancer::observe(std::span<const EpochCosts> costs, const Outl
   const double wall_s = std::ranges::max(costs, {}, &EpochCosts::wall_s).wall_s;
   const std::vector<double> loads = loads_in(costs), now = compute_times(costs);
   if (std::ranges::max(loads) <= 0) return {};
+  if (outlook.left_s <= 0)
+    of_spare_ = of_absence_ = std::vector<Credit>(costs.size());  // nothing is being lost
   fade(shift_patience_, wall_s, outlook.shift_s);
   fade(move_patience_, wall_s, outlook.move_s);
 

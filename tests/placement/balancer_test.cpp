@@ -167,6 +167,19 @@ TEST(Balancer, a_stall_moves_nothing) {
   }
 }
 
+TEST(Balancer, waiting_for_the_pace_is_not_held_against_a_machine_when_another_stalls) {
+  Imagined run(4);
+  run.outlook.spares = {1};
+  run.stalls[2] = 4 * run.dilation();
+  std::vector<EpochCosts> paced = run.costs();
+  paced[2].pacing_s = 0.8;
+  for (int epoch = 0; epoch < 20; ++epoch)
+    EXPECT_THAT(run.balancer.observe(paced, run.outlook).laggards, IsEmpty());
+  std::swap(run.stalls[1], run.stalls[2]);
+  run.run(1);
+  EXPECT_FALSE(run.laggard);
+}
+
 TEST(Balancer, an_imbalance_that_exchanges_or_chance_dwarf_moves_nothing) {
   Imagined slow_network, noisy;
   slow_network.exchange = 100;
@@ -204,6 +217,8 @@ TEST(Balancer, a_choked_machine_gives_way_to_a_spare_or_else_to_nobody) {
     EXPECT_THAT(run.run(4), IsEmpty());
     ASSERT_TRUE(run.laggard);
     EXPECT_TRUE(run.laggard->partition == 1 && run.laggard->is_choked);
+    EXPECT_TRUE(run.laggard->needs_spare);
+    run.run(4);
     EXPECT_FALSE(run.laggard->needs_spare);
   }
 }
