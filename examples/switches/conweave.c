@@ -208,10 +208,11 @@ static enum switch_verdict depart(const struct switch_device* s, const struct sw
 }
 
 static void timer(const struct switch_device* s, uint32_t number) {
-  struct flow* flow = users_of(s, number / QUEUES)[number % QUEUES];
-  if (!flow->has_tail) switch_log("tail given up", number / QUEUES);
+  const uint32_t port = number / QUEUES;
+  struct flow* flow = users_of(s, port)[number % QUEUES];
+  if (!flow->has_tail) switch_log("tail given up", port);
   flow->has_tail = flow->awaits_clear = 1;
-  review(s, flow, number / QUEUES);
+  review(s, flow, port);
 }
 
 const struct switch_hooks hooks = {.port_state_bytes = sizeof(struct port),

@@ -1,5 +1,7 @@
 #include "experiment/own_switch.hpp"
 
+#include <algorithm>
+
 #include "base/random.hpp"
 #include "experiment/code_parameters.hpp"
 #include "experiment/switch_groups.hpp"

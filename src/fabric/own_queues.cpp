@@ -53,7 +53,7 @@ OwnQueues::Note OwnQueues::remove(uint32_t port, uint32_t place, bool is_sent) {
 
 uint32_t OwnQueues::next(uint32_t port, uint32_t priority) {
   Ring& ring = ports_[port].rings[priority];
-  for (;; std::ranges::rotate(ring.turns, ring.turns.begin() + 1)) {
+  for (;; std::rotate(ring.turns.begin(), ring.turns.begin() + 1, ring.turns.end())) {
     Lane& lane = ring.lanes[ring.turns.front()];
     if (lane.deficit_bytes >= store_.at(lane.first).bytes) return lane.first;
     lane.deficit_bytes += quantum_bytes_;  // for its next turn

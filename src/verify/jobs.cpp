@@ -1,7 +1,7 @@
 #include "verify/jobs.hpp"
 
 #include <algorithm>
-#include <ranges>
+#include <span>
 
 #include "base/side_by_side.hpp"
 #include "verify/claims.hpp"
@@ -96,8 +96,8 @@ std::optional<const char*> Jobs::fault_in_link(const Past& own) const {
 
 void Jobs::check_links() const {
   side_by_side(past_.size() / kFlowsWorthAThread + 1, [&](size_t part) {
-    for (const Past& own :
-         past_ | std::views::drop(part * kFlowsWorthAThread) | std::views::take(kFlowsWorthAThread)) {
+    const std::span rest = std::span(past_).subspan(part * kFlowsWorthAThread);
+    for (const Past& own : rest.first(std::min(rest.size(), kFlowsWorthAThread))) {
       if (const auto fault = fault_in_link(own))
         throw BadRecord("job_flows.csv: of flow {}, {}", own.id, *fault);
     }

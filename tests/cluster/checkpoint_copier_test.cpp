@@ -151,7 +151,7 @@ TEST(CopyGroups, hold_as_much_each_and_survive_the_loss_of_a_tenth_or_of_any_hal
         return std::ranges::any_of(some, [&](PartitionId holder) { return ring[holder] >= lost; });
       });
     };
-    for (uint32_t turn = 0; turn < workers; ++turn, std::ranges::rotate(ring, ring.begin() + 1))
+    for (uint32_t turn = 0; turn < workers; ++turn, std::rotate(ring.begin(), ring.begin() + 1, ring.end()))
       ASSERT_TRUE(survives(workers / 2 - 1)) << workers;
     int survived = 0;
     for (int draw = 0; draw < 10'000; ++draw) {

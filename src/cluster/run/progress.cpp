@@ -40,13 +40,13 @@ std::string describe_time_left(const Experiment& experiment, VirtualTime now, do
                                JobProgress job) {
   constexpr float kTellingShare = 0.005F;  // less is mostly the hosts' start
   const auto until = [&](VirtualTime end) { return to_seconds(end - now) * dilation; };
-  const std::string at_most = fmt::format("at most {} left", show_wall(until(experiment.stop)));
+  std::string at_most = fmt::format("at most {} left", show_wall(until(experiment.stop)));
   if (!experiment.traffic) return at_most;
   const VirtualTime last_start = experiment.traffic->last_start();
   if (now < last_start && last_start >= experiment.stop) return at_most;
   const double until_last_start = std::max(until(last_start), 0.0);
   if (experiment.traffic->has_jobs() && job.share < 1) {
-    const std::string done = fmt::format("{}% of the traffic is through", static_cast<int>(job.share * 100));
+    std::string done = fmt::format("{}% of the traffic is through", static_cast<int>(job.share * 100));
     if (job.share < kTellingShare) return done;
     const double left_s = std::max<double>(job.wall_s * (1 - job.share) / job.share, until_last_start);
     return done + ", " +

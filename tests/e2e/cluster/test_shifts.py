@@ -4,8 +4,8 @@ import random
 import pytest
 
 from harness import fat_tree, flow_experiment, program, wait_until
-from machines import (BRISK, MS, Machines, assert_whole, await_progress, events, family, kill, loaded, results,
-                      shifting, while_alive)
+from machines import (BRISK, MS, Machines, assert_whole, await_progress, events, family, kill, loaded,
+                      results, shifting, while_alive)
 
 # Two more processes, with a full pipe between them.
 PIPE = "i=0; while :; do i=$((i + 1)); echo $i; done | while read i; do echo $i; sleep 0.0005; done"
@@ -28,7 +28,8 @@ def test_drawn_shifts_and_a_kill_during_one_give_the_undisturbed_results(lab, ki
     settings["traffic"].update(payload=draw.choice(["fresh", "reused"]),
                                incast={"senders": 8, "size": "100kB", "load": 0.1})
     expected = results(lab.run({**settings, "dilation": "auto"}))
-    output = lab.start(settings, "--local", 3 if kind == "causal" else 4, "--threads", draw.choice([1, 2]), *BRISK,
+    output = lab.start(settings, "--local", 3 if kind == "causal" else 4, "--threads", draw.choice([1, 2]),
+                       *BRISK,
                        env=shifting(draw.randrange(100)))
     victim = draw.choice(await_progress(output, MS // 2))
     before = shifts(output)

@@ -68,6 +68,7 @@ def test_a_stronger_machine_that_comes_gets_the_work(lab):
     output = lab.start(CHATTY, "--listen", machines.address, "--workers", "auto", env=WITH_TOKEN)
     while_alive(output, lambda: output.virtual_ns > 0)
     strong = machines.add("strong", threads=3)
-    while_alive(output, lambda: [each["pid"] for each in status(output).get("partitions", [])] == [strong.pid])
+    while_alive(output,
+                lambda: [each["pid"] for each in status(output).get("partitions", [])] == [strong.pid])
     stop(output)
     slowlight("verify", output.path)
