@@ -73,10 +73,12 @@ def spoil(fault: str, machines: Machines, victim: int, pid: int, over: threading
     amount = int(text or 0)
     if kind == "busy":
         for _ in range(amount - 1):
-            machines.start(0, "taskset", "-c", min(os.sched_getaffinity(pid)), "sh", "-c", "while :; do :; done")
+            machines.start(0, "taskset", "-c", min(os.sched_getaffinity(pid)),
+                           "sh", "-c", "while :; do :; done")
     elif kind == "link":
         for machine, device in (0, f"port{victim}"), (victim, "eth0"):
-            machines.shell(machine, f"tc qdisc add dev {device} root tbf rate {amount}mbit burst 16k latency 50ms")
+            machines.shell(machine, f"tc qdisc add dev {device} root tbf rate {amount}mbit "
+                                    "burst 16k latency 50ms")
     elif kind == "syncs":
         calls = "fsync,fdatasync,syncfs"
         for thread in Path(f"/proc/{pid}/task").iterdir():  # tracing the partition's would slow the run
@@ -122,16 +124,19 @@ def measure(arguments: argparse.Namespace, program: Path, fault: str, seed: int,
     output, cores = scratch / "out", sorted(os.sched_getaffinity(0))
     settings = [f"topology.fat_tree.pods={arguments.workers}", "topology.fat_tree.racks_per_pod=8",
                 "topology.fat_tree.pod_uplinks=128", "traffic.duration=300ms", "stop=300ms", f"seed={seed}"]
-    run = machines.start(0, program, "run", ROOT / "examples/fattree-4096.yaml", "-o", output, "--listen", ADDRESS,
-                         "--workers", arguments.workers, *(f"--set={each}" for each in settings + arguments.set))
+    run = machines.start(0, program, "run", ROOT / "examples/fattree-4096.yaml", "-o", output,
+                         "--listen", ADDRESS, "--workers", arguments.workers,
+                         *(f"--set={each}" for each in settings + arguments.set))
     workers: dict[int, int] = {}
     for index in range(arguments.workers + arguments.spares):
         while index == arguments.workers and committed_ns(output) == 0 and run.poll() is None:
             time.sleep(0.1)
         machine = machines.add()
-        core = cores[(index if index < max(arguments.workers, len(cores)) else 1) % len(cores)]  # or the victim's
-        workers[machine] = machines.start(machine, "taskset", "-c", core, program, "worker", "--join", ADDRESS,
-                                          "--threads", 1, "--state", scratch / f"state{index}").pid
+        # A spare that finds no core free gets the victim's.
+        core = cores[(index if index < max(arguments.workers, len(cores)) else 1) % len(cores)]
+        workers[machine] = machines.start(machine, "taskset", "-c", core, program, "worker",
+                                          "--join", ADDRESS, "--threads", 1,
+                                          "--state", scratch / f"state{index}").pid
     time.sleep(5)
     before = pace(output, arguments.seconds)
     over, victim = threading.Event(), 2
@@ -147,7 +152,7 @@ def measure(arguments: argparse.Namespace, program: Path, fault: str, seed: int,
         raise SystemExit(f"the run has ended with status {run.returncode}")
     events = (output / "events.log").read_text() if (output / "events.log").exists() else ""
     if arguments.events:
-        print(events, (output / "epochs.csv").read_text(), (output / "partitions.csv").read_text(), sep="")
+        print(events, *((output / name).read_text() for name in ("epochs.csv", "partitions.csv")), sep="")
     return json.dumps({"fault": fault, "times_slower": round(before / after, 2) if after else None,
                        "us_per_s": [round(before), round(after)], "shifts": events.count("elements move"),
                        "left_out": events.count("is slow"), "program": str(program)})

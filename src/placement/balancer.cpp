@@ -20,6 +20,10 @@ constexpr double kRepaymentsMin = 2;
 // by their place in a round.
 constexpr double kStallNoise = 0.3;
 
+// Such stalls are lasting once they have come in so many epochs in a row, and for so long.
+constexpr uint32_t kLastingEpochs = 8;
+constexpr double kLastingSeconds = 5;
+
 // A move among many machines takes long, but that much loss is as sure a sign there as among few.
 constexpr double kEvidenceSecondsMax = 2;
 // One epoch gives at most this much of it, so that a single pause costs no machine its place.
@@ -74,6 +78,7 @@ void Balancer::start(Placement placement, std::vector<double> claimed, std::vect
   claimed_ = std::move(claimed);
   capacities_ = std::move(capacities);
   of_spare_ = of_absence_ = std::vector<Credit>(claimed_.size());
+  spells_.assign(claimed_.size(), {});
   follow(std::move(placement));
 }
 
@@ -198,21 +203,28 @@ std::vector<Laggard> Balancer::find_laggards(std::span<const EpochCosts> costs, 
   const double stay_s = std::ranges::max(times), capacity = sum_of(capacities_), usual = median(capacities_);
   const double even_s = sum_of(loads) / capacity;
   const double counted_s = std::min(wall_s, kEvidenceAtOnce * std::min(outlook.move_s, kEvidenceSecondsMax));
+  std::vector<Credit> of_lasting(costs.size());
   for (PartitionId id = 0; id < costs.size(); ++id) {
     const double stall_s = is_slow(id) || stalls[id] > kStallNoise * wall_s ? stalls[id] : 0;
-    const auto credit = [&](Credit& remedy, double heir, double for_s) {
+    const auto credit = [&](Credit& remedy, double heir) {
       double after_s = stay_s * capacity / (capacity - capacities_[id] + heir);
       if (const double load = times[id] * capacities_[id]; times[id] == stay_s && stay_s > kLumpMin * even_s)
         after_s = heir > 0 ? std::max(even_s, load / heir) : even_s + load / usual;
-      remedy.add((stall_s + stay_s - after_s) * for_s / wall_s, kNoise * std::min(1.0, 4.0 / costs.size()),
-                 for_s);
+      remedy.add((stall_s + stay_s - after_s) * counted_s / wall_s,
+                 kNoise * std::min(1.0, 4.0 / costs.size()), counted_s);
     };
     double spare = outlook.spares.empty() ? claimed_[id] : outlook.spares.front();
     if (!outlook.seeks_strongest || outlook.spares.empty())
       spare = std::min(spare, is_slow(id) ? claimed_[id] : capacities_[id]);
-    credit(of_spare_[id], spare, counted_s);
-    // A link or a disk often heals, and without a spare it then takes a second move to be whole again.
-    if (costs.size() > 1) credit(of_absence_[id], 0, is_slow(id) ? counted_s : counted_s / 2);
+    credit(of_spare_[id], spare);
+    if (costs.size() > 1) credit(of_absence_[id], 0);
+
+    // A link or a disk often heals, and the workers of one crowded machine seem slow by turns.
+    Spell& spell = spells_[id];
+    spell = stalls[id] > kStallNoise * wall_s ? Spell{spell.epochs + 1, spell.wall_s + wall_s} : Spell{};
+    if ((is_slow(id) && !outlook.sharing.contains(id)) ||
+        (spell.epochs >= kLastingEpochs && spell.wall_s >= kLastingSeconds))
+      of_lasting[id] = of_absence_[id];
   }
 
   std::vector<Laggard> laggards;
@@ -221,7 +233,7 @@ std::vector<Laggard> Balancer::find_laggards(std::span<const EpochCosts> costs, 
       laggards.push_back({id, needs_spare, !is_slow(id) && stalls[id] > kStallNoise * wall_s});
   };
   const auto most = std::max<size_t>(1, kLeavingMax * costs.size());
-  for (const PartitionId id : worth_leaving(of_absence_, most, outlook)) name(id, false);
+  for (const PartitionId id : worth_leaving(of_lasting, most, outlook)) name(id, false);
   for (const PartitionId id : worth_leaving(of_spare_, std::max<size_t>(outlook.spares.size(), 1), outlook))
     name(id, true);
   return laggards;

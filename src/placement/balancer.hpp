@@ -9,6 +9,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -31,6 +32,7 @@ class Balancer {
     double left_s = 0;             // that the run is likely to go on as it is
     std::vector<double> spares;    // their capacities, the best first; if there is none, one is imagined
     bool seeks_strongest = false;  // a machine gives way to a stronger spare, though it is all that it claims
+    std::set<PartitionId> sharing;  // those whose machine has other workers too
   };
 
   struct Remedy {
@@ -63,6 +65,12 @@ class Balancer {
     double gain = 0;  // the share of that time, with the noise
   };
 
+  // The epochs in a row in which a machine has stalled the others.
+  struct Spell {
+    uint32_t epochs = 0;
+    double wall_s = 0;
+  };
+
   // The epochs since the last change of placement or load. The older ones fade.
   struct Sample {
     std::vector<double> loads;    // by element, in seconds on a machine of capacity 1
@@ -90,6 +98,7 @@ class Balancer {
   Sample sample_;
   Credit of_proposal_;
   std::vector<Credit> of_spare_, of_absence_;  // by partition
+  std::vector<Spell> spells_;                  // likewise
 
   // How many times over a remedy must pay. Each one taken raises that for a while, so that a load which keeps
   // changing, or a share that is slow anywhere, is chased ever more rarely.

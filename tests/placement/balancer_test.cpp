@@ -240,6 +240,19 @@ TEST(Balancer, all_that_stall_are_left_out_at_once_and_those_that_are_only_slowe
   EXPECT_EQ(named, stalling);
 }
 
+TEST(Balancer, stalls_that_come_and_go_leave_no_run_short_handed) {
+  for (const bool is_crowded : {false, true}) {
+    Imagined run(4);
+    if (is_crowded) run.outlook.sharing = {0, 1, 2, 3};
+    run.slowness[1] = is_crowded ? 3 : 1;
+    for (int epoch = 0; epoch < 70; ++epoch) {
+      run.stalls[1] = epoch < 60 && epoch % 6 == 5 ? 0 : 20;
+      run.run(1);
+      ASSERT_EQ(run.laggard && !run.laggard->needs_spare, epoch >= 67) << epoch;
+    }
+  }
+}
+
 TEST(Balancer, a_slow_machine_gets_less_at_once_and_gives_way_only_to_a_faster_spare) {
   for (const double spare : {1.0, 0.25}) {
     Imagined run(4);

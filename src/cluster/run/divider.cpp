@@ -129,6 +129,11 @@ placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
   note_rounds(end - start, costs);
   placement::Balancer::Outlook outlook{prospects.shift_s, prospects.move_s, wall_s_left(start, end, costs)};
   outlook.seeks_strongest = prospects.seeks_strongest;
+  std::map<std::string_view, size_t> workers;  // by machine
+  for (const MachineInfo& machine : machines_) ++workers[machine.boot_id];
+  for (PartitionId id = 0; id < machines_.size(); ++id) {
+    if (workers[machines_[id].boot_id] > 1) outlook.sharing.insert(id);
+  }
   if (!prospects.spares.empty()) {
     std::vector<MachineInfo> all = machines_;
     all.insert(all.end(), prospects.spares.begin(), prospects.spares.end());
