@@ -1,6 +1,6 @@
 # Targets
 
-Of model 11. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md) and [0efd1d1c](targets-of-model-7.md).
+Of models 11 and 12. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md) and [0efd1d1c](targets-of-model-7.md).
 
 ## No known wrong answer
 
@@ -15,8 +15,8 @@ Of model 11. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md)
 | `sctp`'s slow sender; its all-to-all on Linux | 23.1 Gb/s; 1,338 µs for 1,846 |
 | `homa` beside a host that is cut off | 0.10 and 0.44 ms, for 100 |
 | `hpcc`'s rhythm | Within 1.22 to 1 in 40 patterns. Jitter alone gave 4.6, so it also leaves two queued packets uncounted. |
-| A fault that strikes no packet changes no flow | [Met](idle-faults.md) for all players and NIC transports, on both stacks. On a counted CPU one `sctp` flow of 16 moved by 0.02%, for no known cause. |
-| No known wrong answer | **Missed by one,** which was found late: see [below](#noticed-and-left-alone) |
+| A fault that strikes no packet changes no flow | [Met](idle-faults.md) for all players and NIC transports, on both stacks. A variable that was set only beside faults had moved a counted `sctp` flow by 40 ns, and is now always set. |
+| No known wrong answer | Met. The last was [a hidden neighbour after `resume`](paths-mean-what-they-say.md#hidden-files). |
 | `rdtsc` | [The run fails by name](timing-ones-own-work.md) |
 | The four less strict tests | All are as strict as they were. |
 | Folders of all five releases verify, report and rebuild | Met for the kept folders, and for 218 drawn runs of models 7 and 10 |
@@ -48,10 +48,73 @@ Of model 11. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md)
 | 1,000 workers launch twice as fast | Met: 6.1 times |
 | They restore five times as fast | **Missed:** 2.4 times, from 2.12 s to 0.88. The shelf's 20 was against b8686d2. Dialling is about half of what is left. New progress came no sooner. |
 
-## Not begun
+## Many machines
 
-Issues 65 to 71: many machines, the engine's batches, waves of failures, dear hosts, real transports, own switches, and the last check. Of them, a paced run under `--workers auto` now changes its size,
-a host has one memory node, and all settings have a page. What 64 machines gain over 16 was not measured again; abcc1e7c gains 0.2 to 0.5 times.
+The machines were noisy, and each figure is of one or two runs: see [the profile](sixty-four-machines.md) and [the cut by planes](cut-by-planes.md).
+
+| Target | Result |
+|---|---|
+| Where a round goes on 64 machines | Found. Three quarters of it is the wait for a drifting quarter of the machines, whose cores the hypervisor takes. `bench/far_machines` reproduces it. |
+| 16,384 hosts: 64 machines twice as fast as 16 | **Missed:** 1.44 and 1.10 times. That is 2.2 and 1.5 times as fast as abcc1e7c on the same 64, which also had one run as fast as ours. |
+| The reference is never slower on 64 | **Missed:** 3 to 5 times slower under causal sync, before the last change of placement. Strict sync was not run. |
+| 65,536 hosts: a third of the dilation, and 55% in compute | **Missed:** 0.76, and 16%, in one pair on 035dca20 |
+| A round takes 1.2 times a bare exchange | Not judged. The wait after the slowest was 7 to 13 ms, and a bare exchange 9 to 21. |
+| No gap at epochs and checkpoints | 2 to 5% in full epochs, and 6 to 15% over short runs. Checkpoints are unchanged. |
+| Three links an exchange by planes, or two while cores pause | Met: 2.99, and 1.98 to 2.00 in the step's first 12 ms at full size |
+| A crossing costs half | **Missed:** 0.77 |
+| Dealt racks | Built. Three pairs gave 0.86, 1.68 and 1.15, so the gain is not shown. |
+| A slow core, link or disk costs 15% | SLOWROW |
+| The step on 16 machines; the curves and projection of `docs/scaling.md`; one model for `plan` and `--workers auto`; a core that is taken away | Not begun |
+
+## The engine
+
+The gains are in CPU time over abcc1e7c, with both builds on one core and three seeds: see [the NICs](nics-run-apart.md), [busy ports](busy-ports.md) and [32 cores](the-step-on-32-cores.md). **All targets are missed.**
+
+| Case | Target | Gain |
+|---|---|---|
+| The narrow step | 4 | 1.69 to 1.83 |
+| Sprayed NSCC; the experts | 2.5 | 1.24 to 1.28; 1.46 to 1.71 |
+| `rdma`; `rdma-polling` | 2.5 | 1.49 to 1.66; 1.45 to 1.50 |
+| An own transport | 1.8 | 1.29 to 1.34 |
+| Web search over RDMA; `rdma-rpcs` | 1.8; 1.5 | 1.19 to 1.26; 1.11 to 1.16 |
+| `rdma-fresh` | 1.1 | 0.99 to 1.02 |
+| The whole step; htsim and ns-3; 131,072 NICs | | Not run |
+
+The prototype's gain needed a hand copy of DCQCN. To reach it with each law written once, `law_hooks.h` needs hooks for a batch. Columns by AVX2 (7292f7c2) gained nothing, and the audit still goes by packet.
+
+## Waves, and results that scale
+
+Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [long runs](long-runs.md) and [results](serial-results.md).
+
+| Target | Result |
+|---|---|
+| 16 of 32 workers killed lose under twice the wave's length | Met: 18.9 s of 32 at one a second, and 8.9 to 10.6 of 16 at two. Two runs that were struck 3 s after their start went back to time zero. |
+| One silent loss every 14 s leaves 60% | Met: 64 to 70% |
+| 100 of 1,000 lost keep a checkpoint in 99% | Met: 99.75%, in a unit test of the places |
+| After 50,000 epochs, twice the memory, files and takeover | 1.3 and 1.5 times. **The takeover is missed,** at 2.0 to 2.2, or 1 s. |
+| A calm run is 2% slower at most | Hidden by noise of 20% |
+| The step takes 3 s from its last epoch to verified | 3.3 s for 7.3, with all its flows but small sizes, on a busy machine. The whole step was not timed. |
+| 65,536 hosts spend 6 s outside the epochs | **Missed.** The end alone takes 7.5 s, for 19, on one machine. |
+| A sweep of 2,000 tiny runs takes 0.7 GB, and starts again at once | 100 take 38 MB, so about 0.72 GB. Starting again is no quicker. |
+| A job shows its progress | Met |
+| 100 million flows; workers make the rows; faults on 64 separate machines | Not begun |
+
+## Real transports, and own switches
+
+| Target | Result |
+|---|---|
+| `dpdk-testpmd` sends 95 Gb/s | Met: 98.4, and its counts equal the run's |
+| TAS with its default memory among 64 hosts | In part. Only 8 of the 64 had the default 1 GiB, its polling was shortened, and its rate was constant. |
+| eRPC on 64 hosts prints the true round trip | Met, with a small program over the unchanged library: 27.0 µs, of which cables and buses take 26.0 |
+| `ibv_uc_pingpong`, and `ibv_rc_pingpong -N -t` | Met |
+| A run that uses none of this keeps its digest | Met for sockets and the `rdma` player. **Missed** for programs that load `libibverbs` dynamically, which start sooner. |
+| IPv6, MPI's launcher, hosts that differ, BPF | Not begun |
+| ConWeave against its ns-3 simulator | Not run. On `examples/switches/balance.yaml` the 95th percentiles are 5.18 for ECMP, 4.58 for CONGA and 3.64 for ConWeave, with one seed. |
+| UGAL on the worst pattern | At least 3.3 times as fast as the direct way, where arithmetic allows 4.5 |
+| Drawn hooks' verdicts match the trace, and a hook's bug fails by name | Met, on 24 seeds and for 11 kinds |
+| `replay --gdb` stops in a switch | Not built |
+
+Issues 68 and 71, on dear hosts and the last check, are not begun.
 
 ## Checks
 
@@ -64,7 +127,7 @@ The changes above were read and tried by models that did not write them. That fo
 - A hidden input read as missing on a machine without the project, in seven ways. Python's own probes stopped sound runs.
 
 The record check under faults held in 19 cases on builds up to 9a075ce7, for B1–6, T1–3, T6, F1–3, F5, F9, F10, F12, F13, F17, F23–26, F30, Y1, Y4–8, Y11, Y13 and Y14.
-Every changed fault test had a second reader, but for `test_loads.py`, which now lets a paused child end. They are as strict as before, but that `Forget` now excuses lost copies in the simulation, as `Release` did.
+Every changed fault test had a second reader. They are as strict as before, but that `Forget` now excuses lost copies in the simulation, as `Release` did, and that a pause in `test_loads.py` may hit a child that has ended.
 
 **No independent test** has tried those fixes themselves, the fewer regroupings, `plan`'s least times, the page of settings, or the report's zoom. The changes to ssh, Slurm and paced runs' advice were only read by a second model.
 
@@ -81,8 +144,14 @@ Every changed fault test had a second reader, but for `test_loads.py`, which now
 - **Threads.** Spinners do not sleep until a store. A counting wait that is not simple meets the watchdog after 72,000 handovers. Accesses in a restartable sequence do not wait.
   On one free core, loops that only spin or yield get equal time whatever their niceness. A rate of `rdtsc` is not followed across a computation of under 131,072 instructions, or after an instruction's eighth pair.
 - **Recovery.** A flipped bit that a checkpoint keeps, and that crashes the worker, still aborts the run. Ids in measurements and completions are not checked before the commit.
-- **Hidden inputs on another machine.** **`hidden-neighbour-is-missed-after-resume` is open, and is a wrong answer.** By reading, a takeover has it too. The launch surveys no folder that is not shown, so nothing tells that the file was there.
-  Refusing every miss in such a folder that may have changed was not tried, since it could stop sound takeovers. git stops its upward search at the working folder, as it did. A killed writer can leave `identity.json.N.tmp`.
+- **Hidden inputs on another machine.** After `resume`, a miss in a neighbouring folder aborts the run even if that folder only gained another file. git stops its upward search at the working folder, as it did. A killed writer can leave `identity.json.N.tmp`.
+- **Many machines.** Each window's slowest is 3 to 5 times the median, and another machine each time: that needs slack of several rounds, or a partition run twice. The reference should start on the calmest 16.
+  Nothing reads the stolen time in `/proc/stat`. The first guess of a far round's cost is too high for a fast LAN. A census's bytes still grow with the workers. `plan` does not model the overlap.
+- **Waves.** A further loss keeps the fetched checkpoint, but not the restored hosts or the connections. The least wait for a silent worker grows with `--failure-timeout`. A takeover still reads every segment once. Four and five copies were not timed.
+- **Sweeps.** Damage in place to a shared input hits all runs. `verify` and `pack` name it, but starting the sweep again does not.
+- **DPDK and verbs.** The port has no timestamps or `rte_flow`, and only DPDK 22.11 was tried. TAS and its application, spinning on counted cores, cost about 1,400 core-seconds for a host's second.
+  Unreliable connections have no congestion control under `hpcc`, `swift` and `nscc`. A statically linked verbs program gets neither the extended verbs nor the names of refusals. No load of `tests/faults` has DPDK or own switches.
+- **Own switches.** CONGA and ConWeave know a path by its first link only, and the backpressure example does not pause NICs.
 
 ## Remainders without a script
 
