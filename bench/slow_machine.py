@@ -13,6 +13,7 @@ Each worker has one thread, a state folder and a network namespace of its own, a
 this program may use. The run has 128 of the reference's hosts for each. It needs root, iproute2 and strace.
 """
 import argparse
+import contextlib
 import csv
 import json
 import os
@@ -82,9 +83,10 @@ def spoil(fault: str, machines: Machines, victim: int, pid: int, over: threading
     elif kind == "syncs":
         calls = "fsync,fdatasync,syncfs"
         for thread in Path(f"/proc/{pid}/task").iterdir():  # tracing the partition's would slow the run
-            if os.sched_getscheduler(int(thread.name)) != os.SCHED_BATCH and int(thread.name) != pid:
-                machines.start(0, "strace", "-p", thread.name, "-e", f"trace={calls}",
-                               "-e", f"inject={calls}:delay_enter={amount}s")
+            with contextlib.suppress(ProcessLookupError):  # some threads are brief
+                if os.sched_getscheduler(int(thread.name)) != os.SCHED_BATCH and int(thread.name) != pid:
+                    machines.start(0, "strace", "-p", thread.name, "-e", f"trace={calls}",
+                                   "-e", f"inject={calls}:delay_enter={amount}s")
     elif kind == "paused":
         while not over.wait(0.01):
             os.kill(pid, signal.SIGSTOP)

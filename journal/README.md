@@ -31,6 +31,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Datagrams beside TCP](datagrams.md)
 - [Encrypting packets between machines](encrypting-packets.md)
 - [Placing elements on machines](placement.md)
+- [Shifts, and one rule for slow machines](nobody-waits.md)
 - [Running whole partitions under a seed](simulating-partitions.md)
 
 ## Running programs
