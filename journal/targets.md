@@ -51,6 +51,7 @@ Of models 11 and 12. Earlier ones are in the pages on [abcc1e7c](targets-of-mode
 ## Many machines
 
 The machines were noisy, and each figure is of one or two runs: see [the profile](sixty-four-machines.md) and [the cut by planes](cut-by-planes.md).
+The rule for leaving a machine out was made stricter after the runs on separate machines (40063d0b, 1af2262c), and they were not repeated.
 
 | Target | Result |
 |---|---|
@@ -63,7 +64,9 @@ The machines were noisy, and each figure is of one or two runs: see [the profile
 | Three links an exchange by planes, or two while cores pause | Met: 2.99, and 1.98 to 2.00 in the step's first 12 ms at full size |
 | A crossing costs half | **Missed:** 0.77 |
 | Dealt racks | Built. Three pairs gave 0.86, 1.68 and 1.15, so the gain is not shown. |
-| A slow core, link or disk costs 15% | SLOWROW |
+| A slow link or disk beside a spare costs 15% | [Met on four workers](nobody-waits.md), in single runs: 0.91 for 10 Mb/s, 1.11 for flapping, and 0.93 to 1.00 for slow syncs. Sixteen were not timed. |
+| A third or a quarter of a core, with no spare, costs 15% | **Missed:** 2.70 and 3.58 times slower, for 2.79 and 5.53. Such a worker seems to lose its core while it waits, so that its compute looks normal. |
+| A rack moves while the others keep their state | Built. Every partition still repacks its switches, so a shift took 2 s on 16 machines. Leaving a machine out still restores everybody. |
 | The step on 16 machines; the curves and projection of `docs/scaling.md`; one model for `plan` and `--workers auto`; a core that is taken away | Not begun |
 
 ## The engine
