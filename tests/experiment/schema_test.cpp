@@ -49,17 +49,27 @@ topology: {graph: {hosts: 2, switches: s, links: [{between: [all, s]}]}}
 programs: [{run: /bin/true}]
 traffic: {file: one.txt, ranks: {hosts: [1, 0], one_stage: true}}
 switch: {own: {code: own.c}}
+)",
+                                         R"(
+topology:
+  dragonfly: {switches_per_group: 2, hosts_per_switch: 1}
+  rate: {host: 100Gbps, local: 100Gbps, global: 100Gbps}
+  latency: {host: 1us, local: 1us, global: 1us}
+programs: [{run: /bin/true}]
 )"};
 
 class Schema : public ExperimentFolder {
  protected:
-  // The form of `schema`, among those that it refers to, which has this keyword.
-  const json* form_with(const json& schema, const char* keyword) const {
+  // The form of `schema`, among those that it refers to, which has this keyword, and in it `key` if one is
+  // given.
+  const json* form_with(const json& schema, const char* keyword, const std::string& key = "") const {
     if (schema.contains("$ref"))
-      return form_with(root_.at(json::json_pointer(schema["$ref"].get<std::string>().substr(1))), keyword);
-    if (!schema.contains("anyOf")) return schema.contains(keyword) ? &schema : nullptr;
+      return form_with(root_.at(json::json_pointer(schema["$ref"].get<std::string>().substr(1))), keyword,
+                       key);
+    if (!schema.contains("anyOf"))
+      return schema.contains(keyword) && (key.empty() || schema[keyword].contains(key)) ? &schema : nullptr;
     for (const json& form : schema["anyOf"]) {
-      if (const json* found = form_with(form, keyword)) return found;
+      if (const json* found = form_with(form, keyword, key)) return found;
     }
     return nullptr;
   }
@@ -81,7 +91,7 @@ class Schema : public ExperimentFolder {
   }
 
   void compare_keys(const Document& map, const json& schema) {
-    const json* form = form_with(schema, "properties");
+    const json* form = form_with(schema, "properties", std::string(map.allowed.back()));
     ASSERT_NE(form, nullptr) << "add " << map.path << " to " << SCHEMA_FILE;
     compared_.insert(form);
     const json& properties = (*form)["properties"];

@@ -177,7 +177,8 @@ def test_threads_lose_their_cores_and_guests_are_stopped_and_killed(stage, expec
     draw = random.Random(1)
     cores = sorted(os.sched_getaffinity(0))[-3:]
     stage.threads, stage.cores = {0: 3, 1: 3}, {0: cores}
-    stage.run(2, *LOADS[load], *PATIENT)
+    # Otherwise all hosts may shift away from the worker that is struck, and leave the signals no victim.
+    stage.run(2, *LOADS[load], *PATIENT, "--no-rebalance")
     for ms in 0.5, 1.5, 2.5:
         stage.reach(ms)
         hog = stage.hog(draw.choice(cores))

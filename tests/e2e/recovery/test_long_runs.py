@@ -1,4 +1,5 @@
 """Old epochs' files are joined, and all that reads or mends them still does."""
+import re
 import signal
 
 from harness import PATIENCE_S, slowlight
@@ -33,4 +34,6 @@ def test_joined_epochs_are_verified_and_mended_from_the_workers(lab, expected):
     machines.resume(output, 2)
     assert_whole(output, expected)
     assert output.table("epochs.csv")[:len(committed)] == committed
-    assert "mended 500 epochs" in events(output) and "time zero" not in events(output)
+    # The keepers may also hold the three epochs that were on their way to the folder at the interrupt.
+    assert re.search("mended 500 epochs|epochs, 50[1-3] of them new to the folder", events(output))
+    assert "time zero" not in events(output)
