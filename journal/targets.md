@@ -81,6 +81,8 @@ The gains are in CPU time over abcc1e7c, with both builds on one core and three 
 | An own transport | 1.8 | 1.29 to 1.34 |
 | Web search over RDMA; `rdma-rpcs` | 1.8; 1.5 | 1.19 to 1.26; 1.11 to 1.16 |
 | `rdma-fresh` | 1.1 | 0.99 to 1.02 |
+| The step's first 25 ms on 32 cores | 4 | [2.1 over c4d16ccd](speed-of-model-12.md), in wall time; abcc1e7c was not run beside it |
+| The reference | 1.1 | None over c4d16ccd |
 | The whole step; htsim and ns-3; 131,072 NICs | | Not run |
 
 The prototype's gain needed a hand copy of DCQCN. To reach it with each law written once, `law_hooks.h` needs hooks for a batch. Columns by AVX2 (7292f7c2) gained nothing, and the audit still goes by packet.
@@ -113,6 +115,8 @@ Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [l
 | A run that uses none of this keeps its digest | Met for sockets and the `rdma` player. **Missed** for programs that load `libibverbs` dynamically, which start sooner. |
 | IPv6, MPI's launcher, hosts that differ, BPF | Not begun |
 | ConWeave against its ns-3 simulator | Not run. On `examples/switches/balance.yaml` the 95th percentiles are 5.18 for ECMP, 4.58 for CONGA and 3.64 for ConWeave, with one seed. |
+| Stock `ib_write_bw` under ConWeave is in order | Met, once: 22 reroutes |
+| One digest on 4,096 hosts, on 16 workers and after a kill | Shown on 512 hosts for ConWeave and CONGA, and after a kill for all four examples at their own sizes |
 | UGAL on the worst pattern | At least 3.3 times as fast as the direct way, where arithmetic allows 4.5 |
 | Drawn hooks' verdicts match the trace, and a hook's bug fails by name | Met, on 24 seeds and for 11 kinds |
 | `replay --gdb` stops in a switch | Not built |
@@ -134,6 +138,19 @@ Every changed fault test had a second reader. They are as strict as before, but 
 
 **No independent test** has tried those fixes themselves, the fewer regroupings, `plan`'s least times, the page of settings, or the report's zoom. The changes to ssh, Slurm and paced runs' advice were only read by a second model.
 
+### Of model 12
+
+Models that did not write them tried these, and found no wrong answer: 374 drawn runs on 2 to 32 workers with about 7,600 shifts; 86 drawn RDMA runs against the general path; DPDK and the new verbs; and 14 runs with waves, pauses and kills around the joining of epochs.
+Own switches and waves got only a few minutes each, and their code had no second reader. **The record check against the list of promises was not repeated,** beyond what `tests/faults` does.
+Not tried: real packet loss under the new timers for repairs, deficit round robin as a user, `variants` on the new settings, and the listed cases as a whole.
+
+The changed fault tests had a second reader. These are less strict than they were:
+
+- The pods' test demands a restore on 16 workers, but then excuses any that were left out as slow.
+- The balancer's tests allow more shifts than they did moves: 20 for 1 with a wandering hot spot, and 3 for 2 with costly programs.
+- The test that replaces `auto-stays-on-the-weak-machine` does not drain the strong machine first.
+- `test_loads.py` strikes guests with `--no-rebalance`, and so not amid shifts.
+
 ## Noticed and left alone
 
 - **Ideals** ignore `rate` faults, which show as slowdown. `host.rdma` adds its stated delays, so variants must agree on it. Where a detour is quicker than the paths of fewest hops, a `down` fault lowers the ideal.
@@ -150,7 +167,8 @@ Every changed fault test had a second reader. They are as strict as before, but 
 - **Hidden inputs on another machine.** After `resume`, a miss in a neighbouring folder aborts the run even if that folder only gained another file. git stops its upward search at the working folder, as it did. A killed writer can leave `identity.json.N.tmp`.
 - **Many machines.** Each window's slowest is 3 to 5 times the median, and another machine each time: that needs slack of several rounds, or a partition run twice. The reference should start on the calmest 16.
   Nothing reads the stolen time in `/proc/stat`. The first guess of a far round's cost is too high for a fast LAN. A census's bytes still grow with the workers. `plan` does not model the overlap.
-- **Waves.** A further loss keeps the fetched checkpoint, but not the restored hosts or the connections. The least wait for a silent worker grows with `--failure-timeout`. A takeover still reads every segment once. Four and five copies were not timed.
+- **Shifts.** With fresh RDMA payloads one grew from 0.14 to 1.06 s as a run went on. Under drifting slowness one run kept shedding machines and took none back. `events.log` announces a shift that may then be given up.
+- **Waves.** A `resume` that is killed before it restores is not counted in `recoveries`. A further loss keeps the fetched checkpoint, but not the restored hosts or the connections. The least wait for a silent worker grows with `--failure-timeout`. A takeover still reads every segment once. Four and five copies were not timed.
 - **Sweeps.** Damage in place to a shared input hits all runs. `verify` and `pack` name it, but starting the sweep again does not.
 - **DPDK and verbs.** The port has no timestamps or `rte_flow`, and only DPDK 22.11 was tried. TAS and its application, spinning on counted cores, cost about 1,400 core-seconds for a host's second.
   Unreliable connections have no congestion control under `hpcc`, `swift` and `nscc`. A statically linked verbs program gets neither the extended verbs nor the names of refusals. No load of `tests/faults` has DPDK or own switches.

@@ -35,17 +35,17 @@ struct Backing {
 };
 
 enum class FileKind : uint8_t {
-  kOther,
+  kOther,  // ready() treats the first four alike, which in this order takes one comparison
+  kEvents,
+  kTimer,
+  kSignals,
   kNode,
   kPipe,
   kEpoll,
-  kTimer,
-  kSignals,
   kNotifier,
   kStarts,
   kVerbs,
   kVerbsEvents,
-  kEvents,
   kDmaContainer,
   kRegisters,
   kSocket,
