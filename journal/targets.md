@@ -142,7 +142,8 @@ Every changed fault test had a second reader. They are as strict as before, but 
 
 Models that did not write them tried these, and found no wrong answer: 374 drawn runs on 2 to 32 workers with about 7,600 shifts; 86 drawn RDMA runs against the general path; DPDK and the new verbs; and 14 runs with waves, pauses and kills around the joining of epochs.
 Own switches and waves got only a few minutes each, and their code had no second reader. **The record check against the list of promises was not repeated,** beyond what `tests/faults` does.
-Not tried: real packet loss under the new timers for repairs, deficit round robin as a user, `variants` on the new settings, and the listed cases as a whole.
+Not tried: real packet loss under the new timers for repairs, deficit round robin as a user, and odd files for the new settings.
+On c5e291cc, 492 of the 503 listed cases are right. Four demand what was replaced, and seven need an earlier build, which was not given.
 
 The changed fault tests had a second reader. These are less strict than they were:
 
@@ -168,7 +169,7 @@ The changed fault tests had a second reader. These are less strict than they wer
 - **Many machines.** Each window's slowest is 3 to 5 times the median, and another machine each time: that needs slack of several rounds, or a partition run twice. The reference should start on the calmest 16.
   Nothing reads the stolen time in `/proc/stat`. The first guess of a far round's cost is too high for a fast LAN. A census's bytes still grow with the workers. `plan` does not model the overlap.
 - **Shifts.** With fresh RDMA payloads one grew from 0.14 to 1.06 s as a run went on. Under drifting slowness one run kept shedding machines and took none back. `events.log` announces a shift that may then be given up.
-- **Waves.** A `resume` that is killed before it restores is not counted in `recoveries`. A further loss keeps the fetched checkpoint, but not the restored hosts or the connections. The least wait for a silent worker grows with `--failure-timeout`. A takeover still reads every segment once. Four and five copies were not timed.
+- **Waves.** A damaged joined file is preferred to a sound single one beside it, so that epoch runs again. A `resume` that is killed before it restores is not counted in `recoveries`. A further loss keeps the fetched checkpoint, but not the restored hosts or the connections. The least wait for a silent worker grows with `--failure-timeout`. A takeover still reads every segment once. Four and five copies were not timed.
 - **Sweeps.** Damage in place to a shared input hits all runs. `verify` and `pack` name it, but starting the sweep again does not.
 - **DPDK and verbs.** The port has no timestamps or `rte_flow`, and only DPDK 22.11 was tried. TAS and its application, spinning on counted cores, cost about 1,400 core-seconds for a host's second.
   Unreliable connections have no congestion control under `hpcc`, `swift` and `nscc`. A statically linked verbs program gets neither the extended verbs nor the names of refusals. No load of `tests/faults` has DPDK or own switches.
