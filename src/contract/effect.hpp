@@ -19,6 +19,7 @@ struct Operand {
   int64_t number;  // the displacement, or the constant
 
   bool is_memory() const { return kind >= Kind::kMemory; }
+  bool operator==(const Operand&) const = default;
 };
 
 struct Effect {

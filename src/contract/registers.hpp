@@ -22,7 +22,11 @@ struct Registers {
   uint64_t& rdx() { return arguments[kRdx]; }
 
   // By a register's number in instructions: rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8...
-  uint64_t& encoded(unsigned number);
+  uint64_t& encoded(unsigned number) {
+    static constexpr uint8_t kWords[] = {6,   16,  kRdx, 10, 8,  11, kRsi, kRdi,
+                                         kR8, kR9, kR10, 17, 12, 13, 14,   15};
+    return reinterpret_cast<uint64_t*>(this)[kWords[number]];
+  }
 
   // `kernel` is a gregset_t; only the general registers, rip and the flags are copied.
   void store(greg_t* kernel);

@@ -89,6 +89,7 @@ struct Request {
   uint32_t checks_fs;        // its FS base may lie outside its window
   uint32_t orders_accesses;  // see Stop::kAccess and Stop::kToStep
   uint32_t stops_at_copies;  // see the second
+  uint32_t notes_accesses;   // see Note. It leaves to steps all that no note or count would tell of.
   uint64_t generation;       // in which it is asked; another host may have the cache emptied first
 };
 
@@ -143,7 +144,7 @@ enum class Stop : uint32_t {
   // At the instruction.
   kEmulate,      // as State::emulated says. It is counted already.
   kToStep,       // it borrows FS; or, if requested, is atomic or copies or fills kCopyPart times or more
-  kAccess,       // it touches memory: see State::access_lead
+  kAccess,       // it touches memory, in a way that no Note can tell: see State::access_lead
   kCutOff,       // it reaches beyond the piece's bytes: step it, or else its fetch faults
   kUnsupported,  // one that no compiler writes, such as a transfer of 16 bits
 };
@@ -153,6 +154,17 @@ inline constexpr uint64_t kCopyPart = 256;
 
 // `rep movsb` and `rep stosb` count as rcx shifted by this.
 inline constexpr uint8_t kBytesShift = 3;
+
+// Tells the runtime what an instruction is about to touch, for a fraction of a stop's cost. Translated code
+// jumps to State::on_note with the count in r10 and the note's place in the cache in r11. The guest's values
+// of both are in State. The runtime may go on at `resume` with that count in r10, or take it for a stop.
+struct Note {
+  uint32_t offset;  // of the instruction, in its piece
+  uint32_t resume;  // in the cache
+  uint32_t length;
+  uint32_t count;
+  Operand operands[2];  // all the memory that its Effect names
+};
 
 // The latest computed jump or call, or return.
 struct LastTransfer {
@@ -187,8 +199,9 @@ struct State {
   Stop stop;
   uint32_t emulated;    // where in the cache an Emulated lies
   uint64_t indices[8];  // the translator's own, for the checks of a gather
-  // With Request::orders_accesses, the guest also stops before an access once `count` plus this is 0 or more.
+  // With Request::orders_accesses, the guest notes an access, or stops, once `count` plus this is 0 or more.
   int64_t access_lead;
+  uint64_t on_note;
 };
 inline constexpr uint64_t kStateAddress = abi::kRuntimeAddress;
 

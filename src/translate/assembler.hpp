@@ -29,6 +29,7 @@ inline constexpr Address kGsBase = in_state(offsetof(translation::State, gs_base
 inline constexpr Address kStep = in_state(offsetof(translation::State, step));
 inline constexpr Address kOnSyscall = in_state(offsetof(translation::State, on_syscall));
 inline constexpr Address kOnStop = in_state(offsetof(translation::State, on_stop));
+inline constexpr Address kOnNote = in_state(offsetof(translation::State, on_note));
 inline constexpr Address kAfterCall = in_state(offsetof(translation::State, after_call));
 inline constexpr Address kStop = in_state(offsetof(translation::State, stop));
 inline constexpr Address kEmulated = in_state(offsetof(translation::State, emulated));

@@ -3,32 +3,13 @@
 #include <map>
 #include <utility>
 
+#include "translate/scan.hpp"
 #include "translate/straight_code.hpp"
 
 namespace slowlight::translate {
 namespace {
 
-constexpr size_t kInstructionsMax = 512;
-
-// A fragment goes on past a jump or return if an earlier jump leads at most this far ahead of itself. That
-// saves the guest a trip to the worker, and keeps a function's code in its own order.
-constexpr int64_t kLookAheadBytes = 256;
-
 constexpr uint32_t kAlignmentBytes = 16;
-
-std::vector<Instruction> scan(const Piece& piece, uint32_t offset) {
-  std::vector<Instruction> instructions;
-  for (int64_t reach = offset;;) {
-    Instruction& last = instructions.emplace_back(decode(piece.text(), offset));
-    if ((last.is_atomic && piece.style().orders_accesses) || (last.borrows_fs() && !piece.style().is_step))
-      last = {last.offset, last.bytes, Action::kRefuse, Stop::kToStep};
-    offset = last.end();
-    if (last.jumps_directly() && last.target < offset + kLookAheadBytes) reach = std::max(reach, last.target);
-    if ((!last.goes_on() && offset > reach) || !piece.contains(offset) || piece.label_at(offset) != 0 ||
-        instructions.size() >= kInstructionsMax + last.comes_back())
-      return instructions;
-  }
-}
 
 class FragmentWriter {
  public:
@@ -48,7 +29,7 @@ class FragmentWriter {
     for (const Instruction& instruction : instructions_) {
       if (is_entry) write_entry(instruction.offset);
       if (labels_.contains(instruction.offset)) write_label(instruction.offset);
-      if (is_ordered(instruction)) stop_if_ahead(instruction);
+      if (is_watched(instruction)) write_watch(instruction);
       if (starts_block(instruction)) straight_.count_ahead(block_length(instruction));
       if (decides_loop(instruction)) test_budget_before(instruction);
       instruction.transfers() ? write_transfer(instruction) : straight_.write(instruction);
@@ -78,13 +59,13 @@ class FragmentWriter {
     add(instructions_.front().offset);
     for (const Instruction& instruction : instructions_) {
       if (instruction.jumps_directly()) add(instruction.target);
-      if (is_ordered(instruction)) add(instruction.offset);
+      if (is_watched(instruction)) add(instruction.offset);
       if (instruction.comes_back() || !instruction.goes_on()) add(instruction.end());
     }
   }
 
-  bool is_ordered(const Instruction& instruction) const {
-    return piece_.style().orders_accesses && instruction.access_count != 0;
+  bool is_watched(const Instruction& instruction) const {
+    return instruction.note || (piece_.style().orders_accesses && instruction.access_count != 0);
   }
 
   bool is_last(const Instruction& instruction) const { return &instruction == &instructions_.back(); }
@@ -195,11 +176,28 @@ class FragmentWriter {
   }
 
   // At its label, where the guest can come back.
-  void stop_if_ahead(const Instruction& access) {
+  void write_watch(const Instruction& access) {
+    if (!piece_.style().orders_accesses) return write_note(*access.note);
     code_.move(kScratch, kRcx);
     code_.load(kRcx, slot::kAccessLead);
     code_.load_address(kRcx, {.base = kRcx, .index = kCount});
-    stop_unless_negative(kRcx, Stop::kAccess, access.offset);
+    if (!access.note) return stop_unless_negative(kRcx, Stop::kAccess, access.offset);
+    clear_rcx_if_negative(kRcx);
+    const Assembler::ShortJump goes_on = code_.jump_if_rcx_is_zero();
+    code_.move(kRcx, kScratch);
+    write_note(*access.note, goes_on);
+  }
+
+  void write_note(translation::Note note, std::optional<Assembler::ShortJump> goes_on = std::nullopt) {
+    output_.stubs.align(alignof(translation::Note));
+    code_.set(kScratch, output_.stubs.here());
+    code_.jump_through(slot::kOnNote);
+    if (goes_on) {
+      code_.land(*goes_on);
+      code_.move(kRcx, kScratch);
+    }
+    note.resume = code_.here();
+    output_.stubs.copy({reinterpret_cast<const char*>(&note), sizeof note});
   }
 
   void stop_if_long(const Instruction& copy) {
@@ -221,11 +219,15 @@ class FragmentWriter {
     stop_unless_negative(kCount, Stop::kBudget, instruction.end());
   }
 
-  // For both of these, the guest's rcx is in the scratch register.
-  void stop_unless_negative(Register number, Stop why, int64_t offset) {
+  // For these three, the guest's rcx is in the scratch register.
+  void clear_rcx_if_negative(Register number) {
     code_.rotate_right(kRcx, number, 48);
     code_.complement(kRcx);
     code_.move_low_word(kRcx, kRcx);
+  }
+
+  void stop_unless_negative(Register number, Stop why, int64_t offset) {
+    clear_rcx_if_negative(number);
     stop_unless_rcx_is_zero(why, offset);
   }
 

@@ -97,6 +97,7 @@ struct Instruction {
   Layout layout{};
   uint8_t access_count = 0;
   std::array<Access, 3> all_accesses{};
+  std::optional<translation::Note> note;  // if its piece's style wants one: see scan.hpp
 
   uint32_t end() const { return offset + bytes.size(); }
   bool uses(Register which) const { return read.has(which) || written.has(which); }

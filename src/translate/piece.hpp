@@ -20,6 +20,7 @@ struct Style {
   bool checks_fs = false;
   bool orders_accesses = false;
   bool stops_at_copies = false;
+  bool notes_accesses = false;
 
   auto operator<=>(const Style&) const = default;
 };

@@ -17,7 +17,8 @@ Style style_of(const Request& request) {
           request.is_clear != 0,
           request.checks_fs != 0,
           request.orders_accesses != 0 && !is_step,
-          request.stops_at_copies != 0 && !is_step};
+          request.stops_at_copies != 0 && !is_step,
+          request.notes_accesses != 0 && !is_step};
 }
 
 // What is invalid may depend on all its bytes.

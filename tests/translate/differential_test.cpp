@@ -18,6 +18,7 @@ struct Disturbance {
   bool drops_cache = false;
   bool changes_code = false;
   bool orders_accesses = false;
+  bool notes_accesses = false;
 };
 
 std::vector<Event> history(Machine& machine, const RandomProgram& program, uint64_t seed,
@@ -52,7 +53,9 @@ void compare(uint64_t first_seed, std::initializer_list<Pieces> ways, Disturbanc
       for (const bool is_confined : {false, true}) {
         TranslatedMachine machine(program.code, program.data, pieces, is_confined);
         if (disturbance.orders_accesses) machine.order_accesses(seed % 50);
+        if (disturbance.notes_accesses) machine.note_accesses();
         const std::vector<Event> events = history(machine, program, seed, disturbance);
+        ASSERT_EQ(machine.notes() != 0, disturbance.notes_accesses || disturbance.orders_accesses);
         for (size_t i = 0; i < kEvents; ++i) {
           ASSERT_EQ(events[i], expected[i]) << "seed " << seed << ", event " << i << ", pieces "
                                             << static_cast<int>(pieces) << ", confined " << is_confined;
@@ -72,6 +75,10 @@ TEST(Differential, dropping_the_cache_changes_nothing) {
 
 TEST(Differential, stops_at_accesses_change_nothing) {
   compare(3 << 20, {Pieces::kFile, Pieces::kPage}, {.orders_accesses = true});
+}
+
+TEST(Differential, notes_tell_of_every_store_and_change_nothing) {
+  compare(4 << 20, {Pieces::kFile}, {.notes_accesses = true});
 }
 
 TEST(Differential, changed_code_takes_effect) { compare(2 << 20, {Pieces::kPage}, {.changes_code = true}); }

@@ -20,8 +20,8 @@ constexpr greg_t kResumeFlag = 0x1'0000;  // which only a fault shows
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
 // Where translated code leaves to.
-extern "C" const char test_on_stop[], test_on_syscall[];
-asm(".pushsection .text\n test_on_stop: ud2\n test_on_syscall: ud2\n .popsection");
+extern "C" const char test_on_stop[], test_on_syscall[], test_on_note[];
+asm(".pushsection .text\n test_on_stop: ud2\n test_on_syscall: ud2\n test_on_note: ud2\n .popsection");
 
 bool is_code(uint64_t address) { return address - kGuestCode.offset < kGuestCode.bytes; }
 
@@ -123,6 +123,7 @@ TranslatedMachine::TranslatedMachine(ByteView code, ByteView data, Request::Kind
   state.directory = &directory();
   state.on_stop = reinterpret_cast<uint64_t>(test_on_stop);
   state.on_syscall = reinterpret_cast<uint64_t>(test_on_syscall);
+  state.on_note = reinterpret_cast<uint64_t>(test_on_note);
   drop_cache();
 }
 
@@ -162,11 +163,62 @@ void TranslatedMachine::find(uint64_t address) {
                           .piece = page.piece,
                           .bytes = kGuestCode.bytes,
                           .is_confined = is_confined_,
-                          .orders_accesses = access_lead_.has_value()};
+                          .orders_accesses = access_lead_.has_value(),
+                          .notes_accesses = notes_accesses_};
     const ByteView text = code().substr(origin - kGuestCode.offset, kPageBytes + translation::kOverhangBytes);
     page = {ask(request, text).piece, true};
   }
   directory().add(address, page.piece, origin);
+}
+
+contract::Region TranslatedMachine::reach_of(const translation::Note& note, const contract::Operand& operand,
+                                             const CpuState& cpu) {
+  using contract::Operand;
+  constexpr int kByNumber[] = {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI,
+                               REG_R8,  REG_R9,  REG_R10, REG_R11, REG_R12, REG_R13, REG_R14, REG_R15};
+  const translation::State& state = translation::state();
+  const auto part = [&](uint8_t number) -> uint64_t {
+    if (number == kR10 || number == kR11) return number == kR10 ? state.r10 : state.r11;
+    if (number < Operand::kRip) return cpu.registers[kByNumber[number]];
+    return number == Operand::kRip ? state.origin + note.offset + note.length : 0;
+  };
+  const uint64_t address = part(operand.base) + part(operand.index) * operand.scale + operand.number;
+  const uint64_t segment = operand.kind == Operand::Kind::kFsMemory   ? cpu.fs_base
+                           : operand.kind == Operand::Kind::kGsMemory ? state.gs_base
+                                                                      : 0;
+  return {segment + (operand.is_short ? static_cast<uint32_t>(address) : address), operand.bytes};
+}
+
+// Code that orders its accesses stops at a note. Any other goes on, and may then change only what it has
+// noted.
+RealSignal TranslatedMachine::run_past_notes(CpuState& cpu, bool is_step) {
+  translation::State& state = translation::state();
+  auto& registers = cpu.registers;
+  for (const translation::Note* note = nullptr;;) {
+    Bytes expected(notes_accesses_ && !is_step ? data() : ByteView());
+    std::vector<contract::Region> written;
+    for (uint32_t i = 0; note && i < note->count; ++i) {
+      if (note->operands[i].is_written) written.push_back(reach_of(*note, note->operands[i], cpu));
+    }
+    const RealSignal signal = run_until_signal(cpu);
+    for (const contract::Region& place : written) {
+      for (uint64_t i = 0, at = place.offset - kGuestData.offset; i < place.bytes; ++i, ++at) {
+        if (at < expected.size()) expected[at] = data()[at];
+      }
+    }
+    CHECK(expected.empty() || expected == data());
+    if (reinterpret_cast<const char*>(registers[REG_RIP]) != test_on_note) return signal;
+    note = reinterpret_cast<const translation::Note*>(translation::kCacheAddress + registers[REG_R11]);
+    ++notes_;
+    registers[REG_RIP] = static_cast<greg_t>(translation::kCacheAddress + note->resume);
+    if (notes_accesses_) continue;
+    state.count = std::exchange(registers[REG_R10], state.r10);
+    registers[REG_R11] = static_cast<greg_t>(state.r11);
+    registers[REG_RIP] = reinterpret_cast<greg_t>(test_on_stop);
+    state.rip = state.origin + note->offset;
+    state.stop = Stop::kAccess;
+    return signal;
+  }
 }
 
 std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine, bool lends_fs) {
@@ -180,7 +232,7 @@ std::optional<Kind> TranslatedMachine::enter(Event& event, uint64_t routine, boo
                     translation::gs_base_for(kWindow.offset, reinterpret_cast<uint64_t>(probes_.data())));
   const uint64_t fs_base = event.state.fs_base;
   if (lends_fs) event.state.fs_base = state.gs_base;
-  const RealSignal signal = run_until_signal(event.state);
+  const RealSignal signal = run_past_notes(event.state, routine == translation::kEnterStep);
   if (lends_fs) event.state.fs_base = fs_base;
   const auto* place = reinterpret_cast<const char*>(registers[REG_RIP]);
   translation::Fault fault{};

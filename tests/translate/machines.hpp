@@ -58,6 +58,7 @@ class Machine {
   Event run(const CpuState& state, int64_t count);
 
   ByteView code() const { return code_.view(); }
+  ByteView data() const { return data_.view(); }
   virtual void change_code(uint64_t address, ByteView bytes);
 
  private:
@@ -82,8 +83,10 @@ class TranslatedMachine final : public Machine {
   void drop_cache();
   // Call it first. Accesses that stop are then stepped.
   void order_accesses(int64_t lead) { access_lead_ = lead; }
+  void note_accesses() { notes_accesses_ = true; }  // likewise
 
   const std::vector<translation::Fault>& failed_checks() const { return failed_checks_; }
+  int notes() const { return notes_; }
   int requests() const { return requests_; }
   const std::vector<uint64_t>& stopped_accesses() const { return stopped_accesses_; }
 
@@ -97,6 +100,9 @@ class TranslatedMachine final : public Machine {
   // These two return nothing if the guest can just go on.
   std::optional<Event::Kind> enter(Event& event, uint64_t routine, bool lends_fs = false);
   std::optional<Event::Kind> step(Event& event, bool is_confined);
+  RealSignal run_past_notes(CpuState& cpu, bool is_step);
+  static contract::Region reach_of(const translation::Note& note, const contract::Operand& operand,
+                                   const CpuState& cpu);
   void find(uint64_t address);
   translation::Reply ask(translation::Request request, ByteView bytes);
   translation::Directory& directory() const;
@@ -107,7 +113,8 @@ class TranslatedMachine final : public Machine {
   std::unique_ptr<Translator> translator_;
   std::map<uint64_t, Page> pages_;
   std::vector<translation::Fault> failed_checks_;
-  int requests_ = 0;
+  int requests_ = 0, notes_ = 0;
+  bool notes_accesses_ = false;
   std::optional<int64_t> access_lead_;
   std::vector<uint64_t> stopped_accesses_;  // their instructions' offsets
 };

@@ -38,6 +38,10 @@ class PlainState {
 
 #undef EACH_XMM
 
+  bool operator==(const PlainState& other) const {
+    return __builtin_memcmp(this, &other, offsetof(PlainState, mxcsr_) + sizeof mxcsr_) == 0;
+  }
+
  private:
   alignas(16) uint64_t vectors_[32];
   uint64_t fs_base_, gs_base_;

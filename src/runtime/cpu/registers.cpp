@@ -33,26 +33,6 @@ constexpr uint64_t kLegacyFeatures = 3;
 
 }  // namespace
 
-uint64_t& Registers::encoded(unsigned number) {
-  uint64_t* const by_number[] = {&rax,
-                                 &rcx,
-                                 &rdx(),
-                                 &rbx,
-                                 &rsp,
-                                 &rbp,
-                                 &arguments[kRsi],
-                                 &arguments[kRdi],
-                                 &arguments[kR8],
-                                 &arguments[kR9],
-                                 &arguments[kR10],
-                                 &r11,
-                                 &r12,
-                                 &r13,
-                                 &r14,
-                                 &r15};
-  return *by_number[number];
-}
-
 void Registers::store(greg_t* kernel) {
   for (unsigned number = 0; number < 16; ++number) kernel[kKernelIndexOfEncoded[number]] = encoded(number);
   kernel[REG_RIP] = rip;

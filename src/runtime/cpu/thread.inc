@@ -50,6 +50,27 @@
 1:
         .endm
 
+// Goes back to the guest's stack, with its arithmetic flags and all registers but r11. C++ has kept
+// rbx, rbp and r12 to r15, and SAHF is much faster than POPFQ.
+        .macro  leave_runtime rcx_from
+        mov     FLAGS(%rsp), %r11
+        mov     %r11d, %eax
+        shl     $8, %eax
+        bt      $11, %r11d
+        setc    %al
+        add     $0x7f, %al                      // overflows if the overflow flag was set
+        sahf
+        mov     RDI(%rsp), %rdi
+        mov     RSI(%rsp), %rsi
+        mov     RDX(%rsp), %rdx
+        mov     R10(%rsp), %r10
+        mov     R8(%rsp), %r8
+        mov     R9(%rsp), %r9
+        mov     RAX(%rsp), %rax
+        mov     \rcx_from(%rsp), %rcx
+        mov     RSP(%rsp), %rsp
+        .endm
+
 // Carries out a call, with its number in rax, the address to return to in rcx, and r11 free. Then jumps `onward`.
         .macro  system_call onward
         enter_runtime %r11
@@ -66,24 +87,7 @@
         test    $ALIGNMENT_CHECK | DIRECTION, %edx
         jnz     1f
         call    slowlight_handle_syscall
-
-        // The common return. C++ kept rbx, rbp and r12 to r15, and SAHF is much faster than POPFQ.
-2:      mov     FLAGS(%rsp), %r11
-        mov     %r11d, %eax
-        shl     $8, %eax
-        bt      $11, %r11d
-        setc    %al
-        add     $0x7f, %al                      // overflows if the overflow flag was set
-        sahf
-        mov     RDI(%rsp), %rdi
-        mov     RSI(%rsp), %rsi
-        mov     RDX(%rsp), %rdx
-        mov     R10(%rsp), %r10
-        mov     R8(%rsp), %r8
-        mov     R9(%rsp), %r9
-        mov     RAX(%rsp), %rax
-        mov     RIP(%rsp), %rcx
-        mov     RSP(%rsp), %rsp
+2:      leave_runtime RIP
         jmp     \onward
 
 1:

@@ -16,6 +16,13 @@ inline bool is_readable(uint64_t address) {
   return current.space->find(address) && probe_pages<false>(address, address);
 }
 
+// Whether the guest has these bytes, and they can be read with no further ado, such as filling a hole.
+inline bool is_at_hand(Region place) {
+  const Region own = link::own_addresses, state = link::window::own_state;
+  return place.offset - own.offset < own.bytes && place.offset - state.offset >= state.bytes &&
+         probe_pages<false>(place.offset, place.end() - 1);
+}
+
 // Gives a page its guest's protection, less `withheld`.
 inline void protect_page(uint64_t page, int withheld) {
   link::protect(page, kPageBytes, (current.space->find(page)->protection & ~withheld) | PROT_READ);

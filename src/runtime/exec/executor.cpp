@@ -4,7 +4,9 @@
 #include "runtime/debug/report.hpp"
 #include "runtime/exec/code_pages.hpp"
 #include "runtime/exec/faults.hpp"
+#include "runtime/exec/foresight.hpp"
 #include "runtime/exec/joint_skipper.hpp"
+#include "runtime/exec/noting.hpp"
 #include "runtime/exec/pieces.hpp"
 #include "runtime/exec/poll_skipper.hpp"
 #include "runtime/exec/rehearsal.hpp"
@@ -63,8 +65,9 @@ bool is_amid_copy(const Thread& thread) {
   slowlight_resume(thread.registers, entry);
 }
 
-// The thread, once it has left translated code.
-Thread& with_count_taken(Thread& thread) {
+// The thread, once it has left translated code, perhaps amid an instruction that has faulted.
+Thread& with_count_taken(Thread& thread, bool is_amid = false) {
+  if (noting::is_on()) noting::end(thread, is_amid);
   if (const auto base = std::exchange(lent_fs_base, std::nullopt)) asm volatile("wrfsbase %0" : : "r"(*base));
   if (this_host().is_counted && !is_rehearsing(thread)) collect_instructions(thread);
   thread.registers.rcx += std::exchange(rest_of_copy.repetitions, 0);
@@ -199,8 +202,10 @@ void Executor::go_on(Thread& thread) {
   if (!translation::is_canonical(thread.registers.rip)) stop_with(kNotCanonical);
   for (;; try_step(thread)) {
     if (this_host().is_counted && !thread.steps.is_on()) JointSkipper::consider(thread);
-    if (!observers_of(thread).want_steps()) break;
+    if (observers_of(thread).want_steps()) continue;
+    if (!thread.starving.is_on() || noting::begin(thread)) break;
   }
+  if (thread.order.spin.from != kNever) skip_foreseen_rounds(thread);
   state().rip = thread.registers.rip;
   enter_code(thread, translation::kEnter);
 }
@@ -252,7 +257,7 @@ bool Executor::absorb_signal(int signal, const siginfo_t& info, greg_t* register
   if (pieces::allow_write(page_floor(address), state().origin) &&
       translation::is_translated_code(registers[REG_RIP])) {
     translation::recover(registers);
-    leave_for([] { take_step(with_count_taken(this_thread())); }, registers);
+    leave_for([] { take_step(with_count_taken(this_thread(), true)); }, registers);
   }
   return true;
 }
@@ -264,12 +269,14 @@ void Executor::stop_at_fault(const Fault& fault, greg_t* registers) {
   last_cause = translation::recover(registers);
   last_fault = fault;
   if (is_of_code) last_fault.address = pointer_to(registers[REG_RIP]);
-  leave_for([] { current.space->executor().handle_fault(with_count_taken(this_thread())); }, registers);
+  leave_for([] { current.space->executor().handle_fault(this_thread()); }, registers);
 }
 
 void Executor::handle_fault(Thread& thread) {
+  if (foresight::is_looking()) foresight::handle_fault(thread);
   const Fault fault = last_fault;
   const translation::Fault found = last_cause;
+  with_count_taken(thread, found.cause != Cause::kReturn && found.cause != Cause::kStrayStack);
   if (found.cause == Cause::kInstruction) {
     if (is_store_to_device(fault)) finish_store_to_device(thread, fault);
     if (!fill_hole(fault)) stop_with(fault);
@@ -299,7 +306,8 @@ void Executor::stop_amid_copy(Thread& thread) {
   go_on(thread);
 }
 
-void Executor::handle_stop(Thread& thread) {
+[[gnu::noinline]] void Executor::handle_stop(Thread& thread) {
+  if (foresight::is_looking()) foresight::handle_stop(thread);
   if (is_rehearsing(thread)) [[unlikely]] {
     with_count_taken(thread).registers.rip = state().rip;
     rehearse(thread, state().stop > Stop::kPause);
@@ -307,22 +315,25 @@ void Executor::handle_stop(Thread& thread) {
   if (is_amid_copy(thread)) stop_amid_copy(thread);
   if (!translation::is_canonical(state().rip)) [[unlikely]] {
     translation::undo_transfer(thread.registers.rsp);
-    with_count_taken(thread).registers.rip = state().rip;
+    with_count_taken(thread, true).registers.rip = state().rip;
     stop_with(kNotCanonical);
   }
   if (state().stop == Stop::kBreakpoint) --state().count;  // or a debugger's would move the ends of slices
+  const bool has_noted = noting::is_on();
   const uint64_t rip = with_count_taken(thread).registers.rip = state().rip;
   switch (const Stop stop = state().stop) {
     case Stop::kMiss:
-      if (pieces::is_executable(rip) && pieces::provide(rip)) go_on(thread);
+      if (has_noted || (pieces::is_executable(rip) && pieces::provide(rip))) go_on(thread);
       [[fallthrough]];
     case Stop::kToStep:
     case Stop::kCutOff:
+      if (stop == Stop::kToStep && current.space->is_ordered()) foresight::consider(thread);
       try_step(thread);
       go_on(thread);
     case Stop::kAccess:
-      if (!shares_all_memory(thread) || !await_order(thread, true)) try_step(thread);
-      if (thread.attention) return_to_guest();
+      if (!has_noted) foresight::consider(thread);
+      if (has_noted || !shares_all_memory(thread) || !await_order(thread, true)) try_step(thread);
+      if (thread.attention && !has_noted) return_to_guest();
       go_on(thread);
     case Stop::kBudget:
     case Stop::kStepped:

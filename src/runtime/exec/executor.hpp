@@ -40,6 +40,9 @@ class Executor {
   // Continues the guest from the thread's registers. Abandons the runtime stack.
   [[noreturn]] void run(Thread& thread);
 
+  // Likewise, but it interrupts no observer.
+  [[noreturn]] void go_on(Thread& thread);
+
   // Translated code has jumped to State::on_stop.
   [[noreturn]] void handle_stop(Thread& thread);
 
@@ -52,7 +55,6 @@ class Executor {
   static void stop_at_fault(const Fault& fault, greg_t* registers);
 
  private:
-  [[noreturn]] void go_on(Thread& thread);  // as run(), but it interrupts no observer
   [[noreturn]] void after_instruction(Thread& thread, bool ends_slice);
   [[noreturn]] void stop_amid_copy(Thread& thread);
   [[noreturn]] void handle_fault(Thread& thread);

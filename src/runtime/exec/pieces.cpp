@@ -52,12 +52,16 @@ const Step& use_step(KnownStep& known) {
   return known.step;
 }
 
-// All zeros is empty.
-struct Lookup {
+struct Code {
   Directory directory;
   uint32_t files_added;
   FilePiece files[128];
+};
+
+// All zeros is empty.
+struct Lookup : Code {
   GeneratedPage pages[Directory::kEntries];
+  Code noting;  // only of files
 };
 static_assert(sizeof(Lookup) <= link::kLookupBytes);
 
@@ -67,8 +71,12 @@ Lookup& lookup() { return *static_cast<Lookup*>(link::lookup()); }
 
 GeneratedPage& slot_of(uint64_t page) { return lookup().pages[page / kPageBytes % Directory::kEntries]; }
 
-bool is_listed(uint64_t page) {
-  return lookup().directory.entries[page / kPageBytes % Directory::kEntries].not_page == ~(page / kPageBytes);
+const Directory::Entry& entry_in(const Code& code, uint64_t address) {
+  return code.directory.entries[address / kPageBytes % Directory::kEntries];
+}
+
+bool is_listed(uint64_t address, const Code& code = lookup()) {
+  return entry_in(code, address).not_page == ~(address / kPageBytes);
 }
 
 bool may_be_one_piece(const Mapping& mapping) {
@@ -86,14 +94,13 @@ std::optional<translation::Reply> ask_for(Request request, uint64_t origin, std:
   return link::ask_translator(request, bytes);
 }
 
-void list(uint64_t address, Piece piece, uint64_t origin) {
+void list(Code& known, uint64_t address, Piece piece, uint64_t origin) {
   const auto offset = static_cast<uint32_t>(address - origin);
   if (entry_of(piece, offset) == 0 && !link::ask_translator({Request::Kind::kMore, offset, piece})) return;
-  lookup().directory.add(address, piece, origin);
+  known.directory.add(address, piece, origin);
 }
 
-bool provide_from_file(uint64_t address) {
-  Lookup& known = lookup();
+bool provide_from_file(Code& known, uint64_t address) {
   const Mapping& mapping = *current.space->find(address);
   if (!may_be_one_piece(mapping) || distrusts_files) return false;
   FilePiece* file = std::ranges::find_if(
@@ -107,14 +114,15 @@ bool provide_from_file(uint64_t address) {
                                 .offset = static_cast<uint32_t>(address - mapping.begin),
                                 .bytes = static_cast<uint32_t>(bytes),
                                 .blob = backing.blob,
-                                .blob_offset = mapping.offset},
+                                .blob_offset = mapping.offset,
+                                .notes_accesses = &known == &lookup().noting},
                                mapping.begin);
     if (!reply) return true;
     file = &known.files[known.files_added++ % std::size(known.files)];
     *file = {{mapping.begin, bytes}, reply->piece};
   }
   if (file->piece == Piece::kNone) return false;
-  list(address, file->piece, file->place.offset);
+  list(known, address, file->piece, file->place.offset);
   return true;
 }
 
@@ -150,7 +158,7 @@ bool provide_generated(uint64_t address) {
     if (!reply) return true;
     known.piece = reply->piece;
   }
-  list(address, known.piece, page);
+  list(lookup(), address, known.piece, page);
   return true;
 }
 
@@ -162,6 +170,27 @@ void note_write(uint64_t page) {
     ++known.changes;
   } else {
     known.steps_left = kRestlessSteps;
+  }
+}
+
+// The neighbours too: the one before may overhang, and either may be about to merge with what changes.
+void forget_in(Code& known, uint64_t begin, uint64_t end) {
+  const std::span<const Mapping> all = current.space->mappings();
+  for (auto mapping = std::ranges::lower_bound(all, begin, {}, &Mapping::end);
+       mapping != all.end() && mapping->begin <= end; ++mapping) {
+    if (!(mapping->protection & PROT_EXEC)) continue;
+    const bool is_whole = may_be_one_piece(*mapping);
+    const uint64_t from = is_whole || begin <= mapping->begin ? mapping->begin : begin - kPageBytes;
+    const uint64_t to = is_whole ? mapping->end : std::min(end, mapping->end);
+    for (uint64_t page = from; page < std::min(to, from + Directory::kEntries * kPageBytes);
+         page += kPageBytes) {
+      const uint64_t listed =
+          ~known.directory.entries[page / kPageBytes % Directory::kEntries].not_page * kPageBytes;
+      if (listed >= from && listed < to) known.directory.forget(listed);
+    }
+    for (FilePiece& file : known.files) {
+      if (file.place.offset >= from && file.place.offset < to) file = {};
+    }
   }
 }
 
@@ -178,10 +207,20 @@ bool is_executable(uint64_t address) {
                       : may_read(GuestPtr<const void>(address), 1);
 }
 
-bool provide(uint64_t address) { return provide_from_file(address) || provide_generated(address); }
+bool provide(uint64_t address) { return provide_from_file(lookup(), address) || provide_generated(address); }
 
-Step step_at(uint64_t address) {
+const Directory* provide_noting(uint64_t address) {
+  Code& known = lookup().noting;
+  const Directory::Entry& entry = entry_in(known, address);
+  const bool is_there = is_listed(address, known) &&
+                        entry_of(entry.piece, static_cast<uint32_t>(address + entry.minus_origin)) != 0;
+  return is_there || (is_executable(address) && provide_from_file(known, address)) ? &known.directory
+                                                                                   : nullptr;
+}
+
+Step step_at(uint64_t address, bool may_pause) {
   const uint64_t in_page = kPageBytes - address % kPageBytes;
+  if (!may_pause && in_page < translation::kInstructionBytesMax && !is_listed(address + in_page)) return {};
   const bool is_whole = in_page >= translation::kInstructionBytesMax || is_executable(address + in_page);
   const std::string_view bytes(bytes_at(address), is_whole ? translation::kInstructionBytesMax : in_page);
   uint64_t words[2] = {};
@@ -200,6 +239,7 @@ Step step_at(uint64_t address) {
         known.generation == translation::cache_header().generation && known.checks_fs == checks_fs)
       return use_step(known);
   }
+  if (!may_pause) return {};
   KnownStep& known = known_steps[0][address % kStepPlaces];
 
   // Steps that the worker must be asked for save nothing, unless the page has changed yet again.
@@ -220,26 +260,9 @@ Step step_at(uint64_t address) {
   return known.step = {reply->entry, static_cast<uint8_t>(reply->length), reply->effect};
 }
 
-// The neighbours too: the one before may overhang, and either may be about to merge with what changes.
 void forget(uint64_t begin, uint64_t end) {
-  Lookup& known = lookup();
-  const std::span<const Mapping> all = current.space->mappings();
-  for (auto mapping = std::ranges::lower_bound(all, begin, {}, &Mapping::end);
-       mapping != all.end() && mapping->begin <= end; ++mapping) {
-    if (!(mapping->protection & PROT_EXEC)) continue;
-    const bool is_whole = may_be_one_piece(*mapping);
-    const uint64_t from = is_whole || begin <= mapping->begin ? mapping->begin : begin - kPageBytes;
-    const uint64_t to = is_whole ? mapping->end : std::min(end, mapping->end);
-    for (uint64_t page = from; page < std::min(to, from + Directory::kEntries * kPageBytes);
-         page += kPageBytes) {
-      const uint64_t listed =
-          ~known.directory.entries[page / kPageBytes % Directory::kEntries].not_page * kPageBytes;
-      if (listed >= from && listed < to) known.directory.forget(listed);
-    }
-    for (FilePiece& file : known.files) {
-      if (file.place.offset >= from && file.place.offset < to) file = {};
-    }
-  }
+  forget_in(lookup(), begin, end);
+  if (lookup().noting.files_added != 0) forget_in(lookup().noting, begin, end);
 }
 
 void distrust_files() {

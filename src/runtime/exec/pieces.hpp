@@ -8,7 +8,7 @@
 
 #include <cstdint>
 
-#include "contract/effect.hpp"
+#include "contract/translation.hpp"
 
 namespace slowlight::runtime::pieces {
 
@@ -19,14 +19,18 @@ bool is_executable(uint64_t address);
 // False if it had better be stepped. May pause.
 bool provide(uint64_t address);
 
+// Likewise, but for code that notes all its accesses, which has a directory of its own. Null if the address
+// is not in a file's piece.
+const contract::translation::Directory* provide_noting(uint64_t address);
+
 struct Step {
   uint32_t entry;           // in the cache
   uint8_t length;           // of the instruction; 0 if it is not all executable
   contract::Effect effect;  // a constant that it only moves may be out of date
 };
 
-// For the instruction at an executable address. May pause.
-Step step_at(uint64_t address);
+// For the instruction at an executable address. Its length is 0 if it would have to pause, and may not.
+Step step_at(uint64_t address, bool may_pause = true);
 
 // Before a change to these mappings.
 void forget(uint64_t begin, uint64_t end);

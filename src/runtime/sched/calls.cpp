@@ -213,8 +213,7 @@ void pause_in_loop(Thread& thread) {
   constexpr uint32_t kPausesFree = 256;
   if (this_host().is_counted) {
     end_start_up(thread);
-    thread.idleness += CallMeter::kIdlenessOfCountedRead;
-    return owe_for_pause(thread);
+    return owe_for_idling(thread);
   }
   if (thread.last_pause != now()) thread.pauses = 0;
   if (thread.pauses < kPausesFree) {

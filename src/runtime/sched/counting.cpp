@@ -23,6 +23,14 @@ int64_t instructions_until(const Thread& thread, VirtualTime end) {
   return std::clamp<int64_t>((left + each - Duration{1}) / each, 0, kGrantMax);
 }
 
+VirtualTime draw_deadline(Thread& thread, VirtualTime after) {
+  const Duration quantum = thread.drawn.quantum;
+  for (int64_t number = after.time_since_epoch() / quantum;; ++number) {
+    thread.drawn.time = kTimeZero + number * quantum + Duration(draw_for(thread, number) % to_ps(quantum));
+    if (thread.drawn.time > after) return thread.drawn.time;
+  }
+}
+
 }  // namespace
 
 Duration quantum_of(const Thread& thread) {
@@ -41,10 +49,7 @@ VirtualTime deadline_of(Thread& thread) {
   const Duration quantum = quantum_of(thread);
   if (std::exchange(thread.drawn.quantum, quantum) == quantum && thread.drawn.time > now())
     return thread.drawn.time;
-  for (int64_t number = now().time_since_epoch() / quantum;; ++number) {
-    thread.drawn.time = kTimeZero + number * quantum + Duration(draw_for(thread, number) % to_ps(quantum));
-    if (thread.drawn.time > now()) return thread.drawn.time;
-  }
+  return draw_deadline(thread, now());
 }
 
 [[gnu::noinline]] void grant_instructions(Thread& thread) {
@@ -90,6 +95,11 @@ void owe_for_pause(Thread& thread) {
         Duration(1 + draw_for(thread, 0) % std::max<int64_t>(to_ps(this_host().instruction_cost) - 1, 1));
 }
 
+void owe_for_idling(Thread& thread) {
+  thread.idleness += CallMeter::kIdlenessOfCountedRead;
+  owe_for_pause(thread);
+}
+
 void owe_for_kernel(int64_t instructions) {
   Host& host = this_host();
   Thread* thread = current.thread;
@@ -112,8 +122,17 @@ void pay_if_due(Thread& thread) {
   if (thread.uses_sockets && !host.core.runnable.empty() &&
       thread.stops.add_and_find(hash_of(thread.registers)))
     thread.idleness = CallMeter::kIdle;
-  pay_until(time_reached(thread));
+  // Nothing happens before then that it could meet.
+  if (time_reached(thread) < host.foresight.free_until)
+    return void(draw_deadline(thread, time_reached(thread)));
+  pay_in_code(thread);
   if (host.terminated) bound_instructions_after_end();
+}
+
+void pay_in_code(Thread& thread) {
+  thread.order.waits_in_code = true;
+  pay_until(time_reached(thread));
+  thread.order.waits_in_code = false;
 }
 
 Price price_of_call(uint64_t number) {

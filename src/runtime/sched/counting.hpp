@@ -31,11 +31,17 @@ void owe_instructions(Thread& thread, int64_t instructions);
 // Beyond the one that it is.
 void owe_for_pause(Thread& thread);
 
+// For a real pause, which also shows that the thread waits.
+void owe_for_idling(Thread& thread);
+
 // Those of a kernel are owed by the acting thread. During an event there is none, and they are an interrupt.
 void owe_for_kernel(int64_t instructions);
 
 // Where translated code has used up its grant. Events and other threads may run.
 void pay_if_due(Thread& thread);
+
+// Likewise, whether it is due or not.
+void pay_in_code(Thread& thread);
 
 VirtualTime deadline_of(Thread& thread);
 

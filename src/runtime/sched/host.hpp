@@ -255,6 +255,14 @@ struct Skipping {
   int64_t steps = 0;
 };
 
+// See exec/foresight.hpp.
+struct Foresight {
+  VirtualTime free_until;
+  Duration reach{};
+  uint32_t failures = 0;  // in a row
+  uint32_t waits_to_pass = 0;
+};
+
 // How long the host has computed at one instant. See exec/slices.hpp.
 struct Stall {
   VirtualTime time = kNever;
@@ -311,6 +319,7 @@ struct Host : HostCommon {
 
   Duration instruction_cost = port->config.cpu.instruction_cost;
   Skipping skipping{kNever};
+  Foresight foresight;
   Thread* chosen = nullptr;       // to run next, in the real process that is being given the turn
   List<TimedSleep> timed_sleeps;  // see starving.hpp
   VirtualTime last_timeout;       // likewise

@@ -12,9 +12,9 @@ namespace slowlight::runtime {
 namespace {
 
 // Compilers aim their fences there.
-bool is_at_top_of_stack(const Thread& thread, uint64_t address) {
+bool is_at_top_of_stack(const Registers& registers, uint64_t address) {
   constexpr uint64_t kBytes = 128;  // on either side of the stack pointer
-  return address + kBytes - thread.registers.rsp <= 2 * kBytes;
+  return address + kBytes - registers.rsp <= 2 * kBytes;
 }
 
 bool has_shared_part(Region place) {
@@ -42,8 +42,8 @@ VirtualTime next_of_others() {
   Host& host = this_host();
   if (!host.port->config.runs_ahead) return now();
   const Thread* next = host.core.runnable.front();
-  return std::min(
-      {host.next_event(), next ? next->due : kNever, host.skipping.is_on ? kNever : host.skipping.next_look});
+  return std::min({host.next_event(), next ? std::max(next->due, host.foresight.free_until) : kNever,
+                   host.skipping.is_on ? kNever : host.skipping.next_look});
 }
 
 }  // namespace
@@ -56,8 +56,21 @@ bool shares_all_memory(const Thread& thread) {
 // A thread that has paid is the first of its instant.
 VirtualTime end_of_free_accesses(Thread& thread) {
   const bool may_be_seen = shares_all_memory(thread) || current.space->has_shared_view;
+  const VirtualTime spin = time_reached(thread) < thread.order.spin.from ? thread.order.spin.from : kNever;
   return std::max(now() + Duration{1},
-                  std::min(deadline_of(thread), may_be_seen ? next_of_others() : kNever));
+                  std::min({deadline_of(thread), may_be_seen ? next_of_others() : kNever, spin}));
+}
+
+void skip_foreseen_rounds(Thread& thread) {
+  MemoryOrder::Spin& spin = thread.order.spin;
+  const Host& host = this_host();
+  const VirtualTime reached = time_reached(thread);
+  if (reached >= host.foresight.free_until) spin = {};
+  if (reached < spin.from) return;
+  const VirtualTime end = std::min(host.foresight.free_until, deadline_of(thread));
+  const int64_t rounds = std::max(end - Duration{1} - reached, Duration{}) / spin.period;
+  thread.owed += host.cores->share_of(thread, rounds * spin.period);
+  thread.idleness += rounds * spin.idleness;
 }
 
 bool await_order(Thread& thread, bool is_seen) {
@@ -67,7 +80,7 @@ bool await_order(Thread& thread, bool is_seen) {
   if (!(is_due || (is_seen && reached >= next_of_others())) || is_in_restartable_sequence(thread))
     return false;
   const int64_t rest = is_due ? 0 : this_host().cores->rest_of(thread);
-  is_due ? pay_if_due(thread) : pay_until(reached);
+  is_due ? pay_if_due(thread) : pay_in_code(thread);
   thread.carried = rest;
   if (rest != 0) thread.carried %= weight_of_niceness(thread.nice);  // which may have changed
   return true;
@@ -79,11 +92,15 @@ bool MemoryOrder::wants_steps() { return !this_host().port->config.runs_ahead; }
 
 bool MemoryOrder::before_step(Thread& thread, const NextStep& step) {
   if (step.effect.accesses_memory && await_order(thread, is_seen(thread, step))) return false;
-  if (!step.effect.is_atomic) return true;
-  place_ = operand_reach(step.effect, step.effect.operands[0], step.next_rip, thread.registers);
-  if (is_at_top_of_stack(thread, place_.offset)) interrupt();
-  before_ = hash_at(place_);
+  note_if_atomic(thread.registers, step);
   return true;
+}
+
+void MemoryOrder::note_if_atomic(Registers& registers, const NextStep& step) {
+  if (!step.effect.is_atomic) return;
+  place_ = operand_reach(step.effect, step.effect.operands[0], step.next_rip, registers);
+  if (is_at_top_of_stack(registers, place_.offset)) interrupt();
+  before_ = hash_at(place_);
 }
 
 void MemoryOrder::after_step(Thread& thread) {

@@ -8,11 +8,14 @@
 // Such a wait changes nothing if nobody acts during it, so one for a horizon leaves no trace. For that, an
 // access is also a place at which a thread meets its deadline.
 //
+// exec/foresight.hpp spares most of those waits.
+//
 // journal/one-order-of-memory.md has the reasons and the costs.
 #pragma once
 
 #include "base/time.hpp"
 #include "contract/abi.hpp"
+#include "contract/registers.hpp"
 #include "runtime/exec/observers.hpp"
 
 namespace slowlight::runtime {
@@ -28,6 +31,9 @@ bool shares_all_memory(const Thread& thread);
 // Before an access. True if the thread has had to wait, and others may have run.
 bool await_order(Thread& thread, bool is_seen);
 
+// Before it goes on in translated code: leaves out the rounds of a spin that has been foreseen.
+void skip_foreseen_rounds(Thread& thread);
+
 // One thread's Observer. Translated code stops for it, at atomic instructions too: one that changes nothing
 // is a failed try at a lock, which fetches a cache line, and so costs a pause.
 class MemoryOrder {
@@ -37,6 +43,17 @@ class MemoryOrder {
   bool before_step(Thread& thread, const NextStep& step);
   void after_step(Thread& thread);
   void interrupt() { place_ = {}; }
+
+  // The part of before_step() that does not wait.
+  void note_if_atomic(contract::Registers& registers, const NextStep& step);
+
+  // Up to Foresight::free_until.
+  struct Spin {
+    VirtualTime from = kNever;
+    Duration period{};
+    uint64_t idleness = 0;  // that each round adds
+  } spin;
+  bool waits_in_code = false;  // so that it will go on with its registers as they are
 
  private:
   contract::Region place_{};  // of the present step, if that is atomic

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "runtime/cpu/operand_address.hpp"
+#include "runtime/exec/code_pages.hpp"
 #include "runtime/exec/spin_watch.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/sched/computing.hpp"
@@ -42,7 +43,14 @@ uint64_t key_of(uint64_t address) {
   return mapping && mapping->shared ? word % (kPageBytes / kWordBytes) : mix(word, this_process().pid);
 }
 
-uint64_t value_at(Region place) { return hash_at({place.offset, std::min<uint64_t>(place.bytes, 8)}); }
+uint64_t value_at(Region place) {
+  place.bytes = std::min<uint64_t>(place.bytes, 8);
+  uint64_t value = 0;
+  if (place.bytes == 8 ? read_guest(value, GuestPtr<const void>(place.offset))
+                       : copy_from_guest(&value, GuestPtr<const void>(place.offset), place.bytes))
+    return mix(value, place.bytes);
+  return hash_at(place);
+}
 
 // One that spins stops at every point of its round in time.
 Thread* draw_rival(const Thread& waiter) {
@@ -87,7 +95,7 @@ void Starving::begin_steps(Thread& self, uint32_t steps, bool learns) {
       std::min(1 + misses_++ / kMissesPerDelay, kDelaysMax) * (1 + threads / kThreadsPerDelay);
   next_try_ = now() + time_of_calls(delays * kCallsBetweenTries);
   begin_steps(self, kStepsOfTry, true);
-  if (rival && !this_host().cores && !words_.empty())
+  if (rival && !this_host().cores && word_count_ != 0)
     rival->starving.begin_steps(*rival, doubled_by_lot(kStepsMin, lot_for_now(*rival)), false);
 }
 
@@ -118,28 +126,48 @@ void Starving::begin_steps(Thread& self, uint32_t steps, bool learns) {
   }
 }
 
-Starving::Word* Starving::find(uint64_t key) const {
-  return std::ranges::lower_bound(words_, key, {}, &Word::key);
+// Where it is, or belongs.
+Starving::Word& Starving::place_of(uint64_t key) const {
+  for (uint64_t at = key;; ++at) {
+    if (Word& word = words_[at & (words_.size() - 1)]; !word.is_used || word.key == key) return word;
+  }
+}
+
+bool Starving::wants(uint64_t key) const {
+  if (word_count_ == 0) return false;
+  const Word& word = place_of(key);
+  return word.is_used && !word.is_changed;
+}
+
+void Starving::add_word(uint64_t key) {
+  constexpr size_t kPlacesMin = 256;
+  if (2 * word_count_ >= words_.size()) {
+    Vector<Word> known(arena());
+    known.append(words_.data(), words_.size());
+    words_.clear();
+    words_.resize(std::max(2 * known.size(), kPlacesMin));
+    for (const Word& word : known) {
+      if (word.is_used) place_of(word.key) = word;
+    }
+  }
+  Word& word = place_of(key);
+  word.key = key;
+  word_count_ += !std::exchange(word.is_used, true);
 }
 
 void Starving::learn(Region place, bool writes) {
   constexpr size_t kWordsMax = 4096;
   constexpr uint64_t kBytesMax = 16;
-  for (uint64_t at = 0; at < std::min(place.bytes, kBytesMax) && words_.size() < kWordsMax;
-       at += kWordBytes) {
-    const uint64_t key = key_of(place.offset + at);
-    if (Word* word = find(key); word == words_.end() || word->key != key)
-      words_.insert(word - words_.begin(), {key, false});
-  }
+  for (uint64_t at = 0; at < std::min(place.bytes, kBytesMax) && word_count_ < kWordsMax; at += kWordBytes)
+    add_word(key_of(place.offset + at));
+  stored_at_ = now();
   if (writes) stores_[store_count_++] = {place, value_at(place)};
 }
 
 Thread* Starving::thread_that_wants(Region place) const {
   const uint64_t key = key_of(place.offset);
   const auto wants = [key](const Thread& thread) {
-    const Word* word = thread.starving.find(key);
-    return word != thread.starving.words_.end() && word->key == key && !word->is_changed &&
-           thread.process->state == Process::State::kRunning;
+    return thread.starving.wants(key) && thread.process->state == Process::State::kRunning;
   };
   for (Thread& thread : this_core().runnable) {
     if (wants(thread)) return &thread;
@@ -178,30 +206,69 @@ bool Starving::show(Thread& self, Thread* waiter) {
   return true;
 }
 
+// Before the last of them. No other touches memory.
+void Starving::take_steps(int64_t steps) {
+  if (first_step_ == kNever) {
+    first_step_ = now();
+    if (learns_) {
+      std::ranges::fill(words_, Word{});
+      word_count_ = 0;
+    }
+  }
+  for (; learns_ && store_count_ != 0; --store_count_) {
+    const auto& [place, before] = stores_[store_count_ - 1];
+    if (word_count_ == 0) continue;
+    if (Word& word = place_of(key_of(place.offset)); word.is_used && !word.is_changed)
+      word.is_changed = now() == stored_at_ && before != value_at(place);
+  }
+  const bool is_over =
+      steps >= steps_left_ || (!this_host().is_counted && now() - first_step_ > time_of_calls(kCallsOfTry));
+  steps_left_ = is_over ? 0 : steps_left_ - steps;
+}
+
+bool Starving::wants_steps() const {
+  const Host& host = this_host();
+  return host.is_counted || has_looked_ || (learns_ && store_count_ != 0) || !host.port->config.runs_ahead;
+}
+
+void Starving::begin_notes() { looked_until_ = translation::state().count; }
+
+void Starving::take_steps_up_to(int64_t count) {
+  if (count > looked_until_ && is_on()) take_steps(count - std::exchange(looked_until_, count));
+}
+
+bool Starving::take_note(Thread& self, const translation::Note& note) {
+  const int64_t count = translation::state().count;
+  Region places[std::size(note.operands)];
+  for (size_t i = 0; i < note.count; ++i) {
+    const Operand& operand = note.operands[i];
+    if (!learns_ && !operand.is_written) continue;
+    places[i] = {operand_address(operand, self.registers.rip + note.length, self.registers), operand.bytes};
+    if (learns_ ? operand.is_written && !is_at_hand(places[i]) : thread_that_wants(places[i]) != nullptr)
+      return false;
+  }
+  take_steps_up_to(count + 1);
+  for (size_t i = 0; learns_ && is_on() && i < note.count; ++i) learn(places[i], note.operands[i].is_written);
+  return is_on();
+}
+
+void Starving::end_notes(bool is_amid) {
+  const int64_t count = translation::state().count;
+  take_steps_up_to(count + is_amid);
+  has_looked_ = looked_until_ > count;
+}
+
 bool Starving::before_step(Thread& self, const NextStep& step) {
   const auto& [effect, next_rip, may_pause] = step;
   constexpr uint64_t kOwnStackBytes = 1024;  // on either side of its pointer
   if (std::exchange(has_looked_, true)) return true;
   const bool is_counted = this_host().is_counted;
-  if (first_step_ == kNever) {
-    first_step_ = now();
-    if (learns_) words_.clear();
-  }
-  for (; learns_ && store_count_ != 0; --store_count_) {
-    const auto& [place, before] = stores_[store_count_ - 1];
-    const uint64_t key = key_of(place.offset);
-    if (Word* word = find(key); word != words_.end() && word->key == key)
-      word->is_changed |= now() == stored_at_ && before != value_at(place);
-  }
-  if (--steps_left_ == 0 || (!is_counted && now() - first_step_ > time_of_calls(kCallsOfTry))) {
-    steps_left_ = 0;
-    return true;
-  }
+  take_steps(1);
+  if (!is_on()) return true;
   for (const Operand& operand : effect.operands) {
     if (!operand.is_memory() || effect.kind == Effect::Kind::kAddress) continue;
     const Region place = operand_reach(effect, operand, next_rip, self.registers);
     if (learns_) {
-      stored_at_ = now();
       learn(place, operand.is_written);
     } else if (operand.is_written && may_pause && is_counted) {
       const bool is_own = place.offset + kOwnStackBytes - self.registers.rsp < 2 * kOwnStackBytes;

@@ -78,6 +78,63 @@ def test_drawn_threads_do_the_same_everywhere(lab, seed):
     check_everywhere(lab, drawn_experiment(lab, seed, **host), with_kill=seed % 7 == 2)
 
 
+# These make no call, so that threads get far between two. `twin` is another view of `mapped`.
+QUIET = [
+    WORK, "NOTE(table[{n} % 4]++);", "NOTE(table[(hash >> 3) & 63]);", "table[self * 8 + i % 8] = hash;",
+    "if (i % {n} == 0) memory.byte = i;", "NOTE(memory.narrow);", "memory.high = 7;",
+    "NOTE(ADD(memory.low));",
+    "*(volatile long*)(bytes + self * {n} % 61) += i;", "NOTE(twin[{n} % 3]); mapped[i % {n} % 400] = i;",
+    'asm volatile("rep movsb" : "+D"((char*){{bytes + self * 64}}), "+S"((char*){{bytes + i}}), '
+    '"+c"((long){{{n}}}) : : "memory");', "memmove(bytes + 500 * self, bytes + {n}, {n}); NOTE(bytes[{n}]);",
+    "NOTE(depth({n} % 20));", "NOTE(real = real * 0.99 + table[1]);", "_mm_pause();", "free(malloc({n}0));",
+    "while (__atomic_exchange_n(&spin, 1, __ATOMIC_ACQUIRE)) {rest};" + SECTION + "spin = 0;",
+    "{{ const int ticket = ADD(next); while (serving != ticket) {rest};" + SECTION + "++serving; }}",
+    "if (i % 64 == 0) {{ for (rang = 0; !rang;) {rest}; NOTE(real); }}", "if (i % 50 == 0) NOTE(__rdtsc());",
+    "if (i % 40 == 0) sendto(fd, &hash, 8, 0, &peer, sizeof peer);",
+    "NOTE(*(table[5] == -1 ? (volatile int*)8 : table));"]
+RESTS = ["", "", "_mm_pause()", "depth(2)", "++own", 'asm volatile("addsd %1, %0" : "+x"(real) : "x"(1.0))']
+QUIET_HEAD = """static volatile long* twin;
+    static __thread long signals;
+    static int numbered;
+    static void count(int signal) { rang = 1, signals = signals * 31 + own + table[0]; }
+    __attribute__((noipa)) static long depth(long n) {
+      volatile long kept = n;
+      return n ? depth(n - 1) + kept : 0; }"""
+QUIET_START = """const int file = memfd_create("", 0);
+    ftruncate(file, 4096);
+    twin = mmap(0, 4096, PROT_READ, MAP_SHARED, file, 0);
+    mapped = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    peer = (struct sockaddr_in){{AF_INET, htons(9), {{inet_addr(getenv("PEER"))}}}};
+    pthread_t threads[{count}];
+    signal(SIGALRM, count), ualarm(7, 7);
+    for (int i = 0; i < {count}; ++i) pthread_create(threads + i, 0, i % 3 ? first : second, (void*)(long)fd);
+    sighold(SIGALRM);
+    for (int i = 0; i < {count}; ++i) pthread_join(threads[i], (void**)&wide), printf("%lx\\n", wide);"""
+
+
+@pytest.mark.parametrize("seed", range(2 * len(SEEDS)))
+def test_threads_that_race_without_calls_do_what_single_steps_do(lab, seed):
+    """On counted cores they look ahead. On others they nap, and so are followed by notes."""
+    draw = random.Random(f"quiet {seed}")
+    is_counted = seed % 4 != 3
+
+    def thread(name):
+        steps = "".join(step.format(n=draw.randint(1, 400),
+                                    rest=draw.choice(RESTS) if is_counted else "usleep(1)")
+                        for step in draw.choices(QUIET, k=draw.randint(2, 7)))
+        return f"""static void* {name}(void* socket) {{
+            long hash = 0, fd = (long)socket, self = ADD(numbered);
+            double real = 0;
+            for (int i = 0; i < 200; ++i) {{ {steps} {"" if is_counted else "if (self) usleep(i % 3);"} }}
+            return (void*)NOTE(own + signals); }}"""
+
+    build(lab, QUIET_START.format(count=draw.randint(2, 6)), draw.choice(["-O0", "-O2"]),
+          SHARED + "\n" + QUIET_HEAD + thread("first") + thread("second"))
+    host = {"cpu": "counted", "cores": draw.randint(2, 6)} if is_counted else {"cores": draw.choice([1, 3])}
+    programs = (program(index, "./poll", env={"PEER": f"198.18.0.{2 - index}"}) for index in (0, 1))
+    check_everywhere(lab, experiment(*programs, host=host), with_kill=seed == 1)
+
+
 # Each party is a thread, or a process that shares only `mapped`. Times are in ns, and so is an instruction.
 PARTIES = {"threads": """pthread_t threads[{count}];
                for (long i = 0; i < {count}; ++i) pthread_create(threads + i, 0, party, (void*)i);
