@@ -101,4 +101,10 @@ CgroupLimits read_cgroup_limits(const Path& root) {
   return limits;
 }
 
+ThreadSwitches thread_switches() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return {static_cast<uint64_t>(usage.ru_nvcsw), static_cast<uint64_t>(usage.ru_nivcsw)};
+}
+
 }  // namespace slowlight

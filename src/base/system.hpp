@@ -34,4 +34,10 @@ struct CgroupLimits {
 
 CgroupLimits read_cgroup_limits(const Path& root = "/");
 
+// How often the calling thread has left its core: to sleep, and because another thread took it.
+struct ThreadSwitches {
+  uint64_t slept = 0, displaced = 0;
+};
+ThreadSwitches thread_switches();
+
 }  // namespace slowlight

@@ -12,9 +12,7 @@ Engine::Engine(const Experiment& experiment, const Layout& layout, supervisor::H
     : partition_(std::make_unique<Partition>(experiment, layout, hosts, bodies, std::move(options))),
       pool_(partition_->options.pool
                 ? partition_->options.pool
-                : std::make_shared<ThreadPool>(partition_->options.threads, partition_->options.pin,
-                                               partition_->owns_all() ? ThreadPool::Rhythm::kLongJobs
-                                                                      : ThreadPool::Rhythm::kWindows)) {
+                : std::make_shared<ThreadPool>(partition_->options.threads, partition_->options.pin)) {
   if (partition_->coupling == Coupling::kNone) {
     shards_ = std::make_unique<Shards>(*partition_, *pool_);
   } else {
@@ -211,6 +209,8 @@ std::span<const uint64_t> Engine::work_ns() const {
 }
 
 unsigned Engine::threads() const { return partition_->options.threads; }
+
+void Engine::keep_awake(std::chrono::nanoseconds time) { pool_->keep_awake(time); }
 
 std::chrono::nanoseconds Engine::busy_time() const { return pool_->busy_time(); }
 

@@ -143,6 +143,9 @@ class Engine {
 
   unsigned threads() const;
 
+  // See ThreadPool::keep_awake().
+  void keep_awake(std::chrono::nanoseconds time);
+
   // The time that the threads have spent on tasks so far, together.
   std::chrono::nanoseconds busy_time() const;
 

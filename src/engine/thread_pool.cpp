@@ -8,14 +8,15 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/system.hpp"
 
 namespace slowlight {
 namespace {
 
 using namespace std::chrono_literals;
 
-// About as long as sleeping and waking would take, and longer than an exchange among many machines.
-constexpr std::chrono::nanoseconds kSpinTime = 100us, kWindowSpinTime = 5ms;
+// About as long as sleeping and waking would take.
+constexpr std::chrono::nanoseconds kSpinTime = 100us;
 
 // Longer than a step of a small experiment, whose threads would otherwise fall asleep in each.
 constexpr std::chrono::nanoseconds kStepSpinTime = 1ms;
@@ -93,14 +94,13 @@ void ThreadPool::Wakeup::spin(Clock::time_point until) const {
   }
 }
 
-ThreadPool::ThreadPool(unsigned threads, bool pin, Rhythm rhythm)
+ThreadPool::ThreadPool(unsigned threads, bool pin)
     : cores_(pin ? threads : 0),
-      spin_time_(cores_.are_own() ? (rhythm == Rhythm::kWindows ? kWindowSpinTime : kStepSpinTime)
-                                  : kSpinTime),
       threads_(threads),
       dues_(threads, kResting),
       deadlines_(threads, kResting),
       core_of_(cores_.chosen()) {
+  keep_awake({});
   try {
     for (unsigned thread = 1; thread < threads; ++thread) {
       threads_[thread].owner = std::thread(&ThreadPool::serve, this, thread);
@@ -126,6 +126,11 @@ void ThreadPool::stop() {
   for (Thread& state : threads_) {
     if (state.owner.joinable()) state.owner.join();
   }
+}
+
+void ThreadPool::keep_awake(Clock::duration time) {
+  const Held held = lock();
+  spin_time_ = cores_.are_own() ? std::max(time, kStepSpinTime) : kSpinTime;
 }
 
 void ThreadPool::unpin_caller() {
@@ -186,7 +191,7 @@ void ThreadPool::watch(unsigned thread, Clock::duration allowance) {
 // The helper counts as performing until the other has moved, so that the job and its tasks outlast that.
 bool ThreadPool::help_overdue(unsigned thread, Held& held) {
   const unsigned stalled = std::ranges::min_element(deadlines_) - deadlines_.begin();
-  if (deadlines_[stalled] > now_) return false;
+  if (deadlines_[stalled] > now_ || !trades_.allows(now_)) return false;
   Job& job = *job_;
   watch(stalled, 2 * threads_[stalled].allowance);
   std::swap(core_of_[thread], core_of_[stalled]);
@@ -195,9 +200,12 @@ bool ThreadPool::help_overdue(unsigned thread, Held& held) {
   job.trade(thread, stalled);
   ++performing_;
   unlock_and_wake(thread, held);
+  const uint64_t slept = thread_switches().slept;
   Cores::pin(threads_[stalled].handle, core);
   job.attract(thread);
+  const bool was_running = thread_switches().slept != slept;  // the kernel moves any other without a wait
   held = lock();
+  trades_.on_trade(Clock::now(), was_running);
   --performing_;
   return true;
 }

@@ -6,7 +6,7 @@
 //
 // Threads are pinned, so the kernel cannot move a task whose core another program has taken, and it stands
 // still for one time slice or many. Soon all the others wait for it. So the next thread that comes for work
-// and finds a task overdue trades cores with it. A task that was only slow loses little by that.
+// and finds a task overdue trades cores with it. See also trade_rule.hpp.
 #pragma once
 
 #include <atomic>
@@ -20,6 +20,7 @@
 
 #include "base/spin_lock.hpp"
 #include "engine/cores.hpp"
+#include "engine/trade_rule.hpp"
 
 namespace slowlight {
 
@@ -46,12 +47,12 @@ class ThreadPool {
     virtual void attract(unsigned /*helper*/) {}
   };
 
-  // With kWindows, jobs follow each other closely, and waking a sleeper for each would delay all. So threads
-  // whose cores are their own spin for longer, and let any other program go first.
-  enum class Rhythm : uint8_t { kLongJobs, kWindows };
-
-  ThreadPool(unsigned threads, bool pin, Rhythm rhythm = Rhythm::kLongJobs);
+  ThreadPool(unsigned threads, bool pin);
   ~ThreadPool();
+
+  // Between windows, waking a sleeper would delay every partition. So threads whose cores are their own now
+  // spin this long for the next job, and let any other program go first. Zero for the usual time.
+  void keep_awake(Clock::duration time);
 
   unsigned size() const { return threads_.size(); }
 
@@ -123,7 +124,6 @@ class ThreadPool {
   void stop();
 
   Cores cores_;
-  Clock::duration spin_time_;
   bool caller_pinned_ = false;
   std::vector<Thread> threads_;
 
@@ -133,6 +133,8 @@ class ThreadPool {
   std::vector<int> core_of_;                         // by thread; empty if none is pinned
   Clock::time_point now_;                            // as of the last call of Job::take()
   Clock::duration busy_time_{};
+  Clock::duration spin_time_{};
+  TradeRule trades_;
   Job* job_ = nullptr;
   unsigned performing_ = 0;
   std::vector<unsigned> woken_;  // whose wakeups are not yet sent

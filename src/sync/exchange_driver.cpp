@@ -2,7 +2,14 @@
 
 #include <numeric>
 
+#include "transport/spinner.hpp"
+
 namespace slowlight {
+namespace {
+
+constexpr WallDuration kPacedSpinMax = 5ms;
+
+}  // namespace
 
 ExchangeDriver::ExchangeDriver(const PartitionPlan& plan, PeerLinks& links, unsigned threads,
                                VirtualTime start)
@@ -41,7 +48,11 @@ window::Share ExchangeDriver::first_round(const window::Share& share) {
   return total;
 }
 
-void ExchangeDriver::begin_windows() { mesh_.carrier().keeps_polling(true); }
+// A paced run has time to spare.
+void ExchangeDriver::begin_windows(Engine& engine, bool is_paced) {
+  mesh_.carrier().keeps_polling(true);
+  engine.keep_awake(is_paced ? kPacedSpinMax : transport::Spinner::kRoundSpinMax);
+}
 
 // A body leaves a whole window before the one that may need it, so that its journey is hidden.
 VirtualTime ExchangeDriver::bodies_due(const RunningWindow& window) const {

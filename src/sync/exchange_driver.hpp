@@ -53,7 +53,7 @@ class ExchangeDriver {
 
   // ---- A spell of windows. Each goes through the middle four, in order.
 
-  void begin_windows();
+  void begin_windows(Engine& engine, bool is_paced);
 
   // Returns what the last round brought, which the engine must take as it advances.
   Engine::Imports open(const RunningWindow& window, Engine& engine);

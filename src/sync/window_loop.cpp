@@ -122,7 +122,7 @@ void WindowLoop::compute_rest(RunningWindow& window) {
 
 // Each window is computed, shipped, and ended by a round.
 void WindowLoop::run_together(const pacing::Pacer& pacer, SkewRecord& skew, EpochResult& result) {
-  driver_.begin_windows();
+  driver_.begin_windows(engine_, pacer.is_paced());
   while (auto opened = open(pacer, result.costs)) {
     RunningWindow& window = *opened;
     const bool has_rest = compute(window);

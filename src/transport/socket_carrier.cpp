@@ -178,6 +178,11 @@ void SocketCarrier::transmit(Peer& peer) {
   if (taken >= connection.prompt_end) prompt_frames_unsent_ -= std::exchange(connection.prompt_frames, 0);
 }
 
+void SocketCarrier::keeps_polling(bool does) {
+  paths_.keeps_polling(does);
+  spinner_.awaits_windows(does);
+}
+
 void SocketCarrier::wait_until(const std::function<bool()>& done, Wait how) {
   const MeshDoor::Waiting waiting(door_);
   const auto start = WallClock::now();

@@ -25,7 +25,7 @@ class SocketCarrier final : public Carrier {
   size_t unsent_bytes(PartitionId to) const override { return peers_[to].unsent_bytes; }
   bool has_sent_prompt_frames() const override { return prompt_frames_unsent_ == 0; }
   void allow_spinning() override { spinner_.allow(); }
-  void keeps_polling(bool does) override { paths_.keeps_polling(does); }
+  void keeps_polling(bool does) override;
   void poll() override { handle_events(0); }
   void wait_until(const std::function<bool()>& done, Wait how) override;
   void sleep_until(WallClock::time_point time) override;

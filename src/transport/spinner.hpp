@@ -1,14 +1,17 @@
 // Says whether a waiting thread should look again at once, rather than sleep. Waking a thread costs more than
-// a hop on a fast network, but spinning only pays while nothing else wants the core.
+// a hop on a fast network. On a virtual machine it can cost more than a window, since a core that sleeps goes
+// to another tenant. But spinning only pays while no other program here wants the core.
 //
 // So it yields between looks, which serves a brief user such as a network's tunnel. If that loses the core
-// for a whole time slice, some other program is competing for it, and all waits sleep for a while.
+// for most of the time, some other program is competing for it, and all waits sleep for a while.
 #pragma once
 
 #include <sched.h>
 
 #include <atomic>
-#include <chrono>
+
+#include "base/system.hpp"
+#include "base/time.hpp"
 
 namespace slowlight::transport {
 
@@ -16,26 +19,39 @@ class Spinner {
  public:
   using Clock = std::chrono::steady_clock;
 
+  // Between two windows. After so long a wait, waking adds little, and the peer may be paused.
+  static constexpr Clock::duration kRoundSpinMax = 200ms;
+
   void allow() { rests_until_ = Clock::time_point::min(); }
+  void awaits_windows(bool does) { spin_max_ = does ? kRoundSpinMax : kSpinMax; }
 
   // For a wait that began at `start`. Thread-safe.
   bool spin(Clock::time_point start) {
     const Clock::time_point before = Clock::now();
-    if (before < rests_until_.load(std::memory_order_relaxed) || before - start > kSpinMax) return false;
+    if (before < rests_until_.load() || before - start > spin_max_.load()) return false;
+    const uint64_t displaced = thread_switches().displaced;
     sched_yield();
     const Clock::time_point after = Clock::now();
-    if (after - before > kSliceMin)
-      rests_until_ = after + std::min(kRestPerLoss * (after - before), kRestMax);
+    note_yield(after, after - before, after - before > kSliceMin && thread_switches().displaced != displaced);
     return true;
   }
 
+  // `is_lost` if another program had the core for a time slice. Sleeping is no help against a hypervisor.
+  void note_yield(Clock::time_point now, Clock::duration took, bool is_lost) {
+    const Clock::duration lost = std::max(lost_.load() + (is_lost ? took : -took), Clock::duration::zero());
+    lost_.store(lost > kLostMax ? Clock::duration::zero() : lost, std::memory_order_relaxed);
+    if (lost > kLostMax) rests_until_ = now + std::min(kRestPerLoss * lost, kRestMax);
+  }
+
  private:
-  // After so long a wait, waking adds little, and the peer may be paused.
-  static constexpr Clock::duration kSpinMax = std::chrono::milliseconds(2);
-  static constexpr Clock::duration kSliceMin = std::chrono::microseconds(700);
-  static constexpr Clock::duration kRestMax = std::chrono::milliseconds(200);
+  static constexpr Clock::duration kSpinMax = 2ms;
+  static constexpr Clock::duration kSliceMin = 700us;
+  static constexpr Clock::duration kLostMax = 5ms;  // more than a tunnel needs for one round's frames
+  static constexpr Clock::duration kRestMax = 200ms;
   static constexpr int kRestPerLoss = 20;
 
+  std::atomic<Clock::duration> spin_max_ = kSpinMax;
+  std::atomic<Clock::duration> lost_{};  // in yields lately, less the time of those that lost nothing
   std::atomic<Clock::time_point> rests_until_ = Clock::time_point::max();
 };
 

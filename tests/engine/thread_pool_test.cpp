@@ -56,6 +56,23 @@ TEST(ThreadPool, an_overdue_task_gets_the_core_of_a_free_thread) {
   FAIL() << "the task never ended on the core that it was given";
 }
 
+// The trades in a minute, if a task is overdue every millisecond and so many in ten are only slow.
+int trades_made(TradeRule& rule, TradeRule::Clock::time_point& now, int in_vain_of_ten) {
+  int trades = 0;
+  for (const auto end = now + 60s; now < end; now += 1ms) {
+    if (rule.allows(now)) rule.on_trade(now, trades++ * 7 % 10 < in_vain_of_ten);
+  }
+  return trades;
+}
+
+TEST(TradeRule, trades_die_down_while_a_hypervisor_takes_the_cores_and_come_back_for_a_competitor) {
+  TradeRule rule;
+  TradeRule::Clock::time_point now;
+  EXPECT_LT(trades_made(rule, now, 10), 50);
+  EXPECT_LT(trades_made(rule, now, 9), 100);
+  EXPECT_GT(trades_made(rule, now, 3), 30'000);
+}
+
 TEST(ThreadPool, the_others_begin_while_the_caller_is_occupied_and_end_before_its_failure_comes_out) {
   ThreadPool pool(3, false);
   std::atomic<int> begun = 0, ended = 0;
