@@ -140,7 +140,7 @@ class Committed {
   }
 
   // Old epochs' files lie one after another in *.joined, behind a record of their names and lengths, and the
-  // length of that. What a damaged one held is then missing.
+  // length of that. If it lacks the hash that its name has, their own files count, where those are left.
   void find_joined() {
     for (const Path& path : std::filesystem::directory_iterator(folder_)) {
       if (path.extension() != ".joined") continue;
@@ -149,12 +149,17 @@ class Committed {
         continue;
       }
       try {
-        const uint64_t size = file_size(path), length = parse<uint64_t>(read_part({path, 0, 8}));
+        const Bytes whole = read_file(path);
+        const uint64_t size = whole.size(), length = parse<uint64_t>(whole.substr(0, 8));
         expect_whole(length <= size - 8, path.string());
+        const ByteView index = ByteView(whole).substr(8, length);
         uint64_t offset = 8 + length;
-        for (const auto& [name, bytes] : parse<std::vector<std::pair<std::string, uint64_t>>>(
-                 content_of(path.string(), read_part({path, 8, length})))) {
-          if (offset <= size && bytes <= size - offset) joined_[name] = {path, offset, bytes};
+        const uint64_t hash = checksum(index) ^ checksum(ByteView(whole).substr(offset));
+        const bool is_sound = path.filename().string().find(fmt::format("-{:016x}.", hash)) != Bytes::npos;
+        for (const auto& [name, bytes] :
+             parse<std::vector<std::pair<std::string, uint64_t>>>(content_of(path.string(), index))) {
+          const bool has_other = !is_sound && (joined_.contains(name) || exists(folder_ / name));
+          if (offset <= size && bytes <= size - offset && !has_other) joined_[name] = {path, offset, bytes};
           offset += bytes;
         }
       } catch (const BadRecord&) {

@@ -87,6 +87,29 @@ TEST(JoinedFiles, a_backup_that_takes_a_whole_stretch_of_epochs_is_whole) {
   }
 }
 
+TEST(JoinedFiles, a_damaged_one_gives_way_to_the_files_beside_it) {
+  const ScratchFolder scratch;
+  Contents stored;
+  EpochDisk writer(scratch.path()), reader(scratch.path());
+  writer.epochs_per_join = reader.epochs_per_join = 4;
+  add_epochs(writer, 0, 6, stored);
+  int damaged = 0;
+  for (const Path& path : fs::directory_iterator(scratch.path())) {
+    if (path.extension() != ".joined") continue;
+    Bytes bytes = read_file(path);
+    bytes.back() ^= 1;
+    replace_file(path, bytes);
+    ++damaged;
+  }
+  ASSERT_EQ(damaged, 2);
+  EXPECT_EQ(contents_of(reader), stored);
+  // Neither writing it again nor joining the next may pass the damage on.
+  reader.remove(manifest_file(0));
+  stored.erase(manifest_file(0));
+  add_epochs(reader, 6, 20, stored);
+  EXPECT_EQ(contents_of(reader), stored);
+}
+
 TEST(JoinedFiles, a_reader_follows_another_process_and_a_closed_file_stays_closed) {
   const ScratchFolder scratch;
   EpochDisk writer(scratch.path()), reader(scratch.path());

@@ -24,6 +24,18 @@ std::string without_slash(const std::string& folder) {
   return folder.substr(0, folder.size() - !folder.empty());
 }
 
+std::string hash_of(ByteView record, ByteView contents) {
+  return fmt::format("{:016x}", checksum(record) ^ checksum(contents));
+}
+
+bool is_as_named(std::string_view name, ByteView whole) {
+  if (whole.size() < sizeof(uint64_t)) return false;
+  const auto length = decode<uint64_t>(whole.substr(0, sizeof(uint64_t)));
+  whole.remove_prefix(sizeof(uint64_t));
+  return length <= whole.size() &&
+         name.substr(name.rfind('-') + 1).starts_with(hash_of(whole.substr(0, length), whole.substr(length)));
+}
+
 }  // namespace
 
 // A ledger's kinds are its manifests and its segments. On a worker the last number of a name is the kind, so
@@ -90,7 +102,7 @@ JoinedFiles::Shelf& JoinedFiles::shelf_of(const Member& member) {
   return shelves_.emplace_front(std::move(shelf));
 }
 
-std::optional<Bytes> JoinedFiles::read_joined(const std::string& name, const Member& member) {
+std::optional<JoinedFiles::Copy> JoinedFiles::read_joined(const std::string& name, const Member& member) {
   std::unique_lock lock(mutex_);
   if (!joined_.contains(member.folder)) {
     lock.unlock();
@@ -98,29 +110,38 @@ std::optional<Bytes> JoinedFiles::read_joined(const std::string& name, const Mem
     lock.lock();
   }
   Shelf& shelf = shelf_of(member);
+  std::optional<Copy> copy;
   for (auto [found, last] = shelf.places.equal_range(name); found != last; ++found) {
     const auto& [joined, offset, length] = found->second;
-    if (shelf.last_read.first != joined) shelf.last_read = {joined, disk_.read_or_none(joined)};
-    const Bytes& whole = shelf.last_read.second;
+    const Bytes& whole = shelf.last_bytes;
+    if (shelf.last_name != joined) {
+      shelf.last_bytes = disk_.read_or_none(joined);
+      shelf.is_last_sound = is_as_named(shelf.last_name = joined, whole);
+    }
     // One bad sector need not cost the others.
     Bytes bytes =
         offset < whole.size() ? whole.substr(offset, length) : disk_.read_or_none(joined, offset, length);
-    if (bytes.size() == length) return bytes;
+    if (bytes.size() != length) continue;
+    copy = {std::move(bytes), shelf.is_last_sound};
+    if (copy->is_sound) break;
   }
-  return std::nullopt;
+  return copy;
 }
 
 // Another process may have joined it since the last look.
 std::optional<Bytes> JoinedFiles::read_any(const std::string& name, uint64_t offset, uint64_t bytes_max) {
   const auto member = member_named(name);
-  auto bytes = member ? read_joined(name, *member) : std::nullopt;
-  if (!bytes) {
+  auto copy = member ? read_joined(name, *member) : std::nullopt;
+  if (!copy || !copy->is_sound) {
     if (auto single = read_single(name, offset, bytes_max); single || !member) return single;
-    look_at(member->folder);
-    if (!(bytes = read_joined(name, *member))) return std::nullopt;
   }
-  if (offset == 0 && bytes_max >= bytes->size()) return bytes;
-  return bytes->substr(std::min<uint64_t>(offset, bytes->size()), bytes_max);
+  if (!copy) {
+    look_at(member->folder);
+    if (!(copy = read_joined(name, *member))) return std::nullopt;
+  }
+  Bytes& bytes = copy->bytes;
+  if (offset == 0 && bytes_max >= bytes.size()) return std::move(bytes);
+  return bytes.substr(std::min<uint64_t>(offset, bytes.size()), bytes_max);
 }
 
 std::vector<std::string> JoinedFiles::list_all(const std::string& folder) {
@@ -162,7 +183,7 @@ void JoinedFiles::store(const std::string& prefix, const Files& files, bool is_c
     contents += bytes;
   }
   const Bytes record = seal(encode(index));
-  NewFile file(disk_, fmt::format("{}{:016x}{}", prefix, checksum(record) ^ checksum(contents),
+  NewFile file(disk_, fmt::format("{}{}{}", prefix, hash_of(record, contents),
                                   is_closed ? kClosedSuffix : kJoinedSuffix));
   if (is_closed) file.close_to_others();
   file.append(encode(uint64_t{record.size()}) + record);
@@ -182,11 +203,10 @@ void JoinedFiles::take_out(const std::string& name) {
   }
   for (const std::string& joined : holders) {
     Files others;
-    auto [files, offset] = index_of(joined);
-    for (const auto& [other, length] : files) {
-      Bytes bytes = disk_.read_or_none(joined, std::exchange(offset, offset + length), length);
-      if (member->folder + other != name && bytes.size() == length)
-        others.emplace_back(other, std::move(bytes));
+    for (const auto& [other, length] : index_of(joined).files) {
+      if (member->folder + other == name) continue;
+      if (auto bytes = read_any(member->folder + other, 0, Disk::kWholeFile))  // not its damage, if any
+        others.emplace_back(other, std::move(*bytes));
     }
     store(prefix_of(*member), others, joined.ends_with(kClosedSuffix));
     remove_single(joined);
@@ -195,8 +215,7 @@ void JoinedFiles::take_out(const std::string& name) {
 }
 
 void JoinedFiles::separate(const std::string& name) {
-  const auto member = member_named(name);
-  const auto bytes = member ? read_joined(name, *member) : std::nullopt;
+  const auto bytes = is_joined(name) ? read_any(name, 0, Disk::kWholeFile) : std::nullopt;
   if (!bytes) return;
   NewFile file(disk_, name);
   file.append(*bytes);
@@ -220,8 +239,9 @@ void JoinedFiles::join_before(const Member& next) {
     const auto member = member_named(path);
     if (!member || member->kind != next.kind || member->epoch >= next.epoch) continue;
     if (const auto joined = read_joined(path, *member)) {
-      // If the two differ, either may be the damaged one, and whoever checks it will mend both.
-      if (member->epoch + epochs_per_join < next.epoch && read_single(path, 0, Disk::kWholeFile) == joined)
+      // If the two differ, one is damaged, and read_any() takes the other.
+      if (member->epoch + epochs_per_join < next.epoch &&
+          read_single(path, 0, Disk::kWholeFile) == joined->bytes)
         remove_single(path);
     } else if (disk_.read_or_none(path, kMemberBytesMax, 1).empty()) {
       singles[{prefix_of(*member), disk_.is_closed(path)}].push_back(name);

@@ -5,6 +5,7 @@
 // FIRST-KIND-HASH.joined has the length of its index in eight bytes, the index as a sealed record of names
 // and lengths, and then those files. It never changes: to lose one of them, it is written again under another
 // name. A file's own copy stays for another 500 epochs, so a backup that is being made finds one of the two.
+// That copy is read if the joined file no longer has the HASH of its name.
 #pragma once
 
 #include <list>
@@ -56,12 +57,18 @@ class JoinedFiles {
   struct Shelf {
     std::string prefix;  // of their names
     std::multimap<std::string, Place> places;
-    std::pair<std::string, Bytes> last_read;  // since the files are mostly read in turn
+    std::string last_name;  // of the one that was read last, since its files are mostly read in turn
+    Bytes last_bytes;
+    bool is_last_sound = false;
   };
   using Lengths = std::vector<std::pair<std::string, uint64_t>>;
   struct Index {
     Lengths files;
     uint64_t start = 0;  // of the first
+  };
+  struct Copy {
+    Bytes bytes;
+    bool is_sound = false;  // as is all of its joined file
   };
   using Files = std::vector<std::pair<std::string, Bytes>>;
 
@@ -75,8 +82,8 @@ class JoinedFiles {
   Index index_of(const std::string& joined);
   // Returns the names of its other files.
   std::vector<std::string> look_at(const std::string& folder);
-  Shelf& shelf_of(const Member& member);  // under the lock
-  std::optional<Bytes> read_joined(const std::string& name, const Member& member);
+  Shelf& shelf_of(const Member& member);                                           // under the lock
+  std::optional<Copy> read_joined(const std::string& name, const Member& member);  // a sound one, if any is
   void store(const std::string& prefix, const Files& files, bool is_closed);
   void join_before(const Member& next);
 
