@@ -48,16 +48,20 @@ enum class FileQuestion : uint64_t {
   kEntry,    // what is at this path?
   kContent,  // which blob holds this file's bytes, or this folder's listing?
   kBlob,     // put this blob in the blob folder
-  kBytes,    // what does this small blob hold?
+  kBytes,    // what does this part of a small or a made blob hold?
 };
 
-// A blob up to this size is read through the worker, and needs no file.
+// A blob up to this size is read through the worker, and needs no file. So is a long list of flows, which is
+// *made* as it is read, this much at a time at most.
 inline constexpr uint64_t kSmallBlobBytesMax = 16 << 10;
 
 // Followed by the path, without a final zero.
 struct FileRequest {
   FileQuestion question;
-  BlobId blob;  // for kBlob and kBytes
+  BlobId blob;  // for kBlob and kBytes, as the others are for kBytes
+  uint64_t offset;
+  uint32_t bytes;
+  uint32_t is_made;
 };
 
 // A folder's listing is, for each entry in order: EntryKind, name, zero. Calls visit(kind, name) for each.
@@ -103,6 +107,7 @@ inline constexpr uint64_t kStandInSize = UINT64_MAX;
 // For a link, followed by its target; for kBytes, by those.
 struct FileReply {
   EntryKind kind;
+  bool is_made;
   uint16_t mode;       // 0 unless the file or folder is private
   uint64_t size;       // of a file, or of the blob
   BlobId blob;         // for kContent

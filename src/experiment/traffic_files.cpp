@@ -76,17 +76,19 @@ FlowPath TrafficFiles::path_of(HostId host, const Flow& flow, Surveys& surveys) 
   return {to_ns(trip) + 1, between.links + 1};
 }
 
-HeldBytes TrafficFiles::text(HostId host, std::string_view path) {
-  if (path == kPathsPath) return paths_csv(host);
-  if (path == kDetoursPath) return detours_csv(host);
-  if (path == kWaitsPath) return waits_of(host);
+void TrafficFiles::pieces(HostId host, std::string_view path, size_t first,
+                          const std::function<bool(ByteView)>& take) {
+  if (path == kPathsPath) return void(take(paths_csv(host)));
+  if (path == kDetoursPath) return void(take(detours_csv(host)));
+  if (path == kWaitsPath) return void(take(waits_of(host)));
   Surveys surveys;
-  return traffic_.flows_csv(host, {[&](const Flow& flow) { return path_of(host, flow, surveys); },
-                                   classes_left_out(experiment_, host, path)});
+  const ListForm form{[&](const Flow& flow) { return path_of(host, flow, surveys); },
+                      classes_left_out(experiment_, host, path)};
+  traffic_.flows_csv(host, form, first, take);
 }
 
 // Where no program is given {flows}, any may have found the list by itself.
-HeldBytes TrafficFiles::waits_of(HostId host) const {
+Bytes TrafficFiles::waits_of(HostId host) const {
   std::vector<const ProgramSettings*> programs;
   for (const ProgramSettings& program : experiment_.programs) {
     if (std::ranges::binary_search(program.hosts, host)) programs.push_back(&program);
@@ -98,18 +100,35 @@ HeldBytes TrafficFiles::waits_of(HostId host) const {
     if (!has_any || is_given_list(programs[place]))
       graph.add_player(place, classes_left_out(experiment_, host, flows_path(experiment_, *programs[place])));
   }
-  const auto packed = std::make_shared<Bytes>(graph.pack());
-  return {*packed, packed};
+  return graph.pack();
 }
 
 std::vector<TrafficFiles::Way> TrafficFiles::ways_of(HostId host) const {
   std::vector<Way> ways;
-  for (size_t position = 0; position < traffic_.flow_count(host); ++position) {
-    const Flow& flow = traffic_.flow(host, position);
-    const std::tuple way = host_of(flow.src) == host ? std::tuple(host_of(flow.dst), flow.src, flow.dst)
-                                                     : std::tuple(host_of(flow.src), flow.dst, flow.src);
-    if (ways.empty() || ways.back() != way) ways.push_back(way);
+  const auto way_of = [&](const Flow& flow) {
+    const uint32_t swap = (flow.src.number ^ flow.dst.number) * uint32_t{host_of(flow.src) == host};
+    const NicId own{flow.dst.number ^ swap}, peer{flow.src.number ^ swap};
+    return Way(host_of(peer), own, peer);
+  };
+  // A long list has each way many times, and is not worth sorting.
+  const uint32_t nics = topology_.host_nics();
+  if (const size_t possible = size_t{topology_.hosts()} * nics * nics;
+      possible < 8 * traffic_.flow_count(host)) {
+    std::vector<uint8_t> is_seen(possible);
+    traffic_.for_each_flow(host, [&](const Flow& flow) {
+      const auto [other, own, peer] = way_of(flow);
+      is_seen[(other * nics + index_of(own)) * nics + index_of(peer)] = 1;
+    });
+    for (uint32_t place = 0; place < possible; ++place) {
+      const HostId other{place / nics / nics};
+      if (is_seen[place] != 0)
+        ways.emplace_back(other, nic_of(host, place / nics % nics), nic_of(other, place % nics));
+    }
+    return ways;
   }
+  traffic_.for_each_flow(host, [&](const Flow& flow) {
+    if (ways.empty() || ways.back() != way_of(flow)) ways.push_back(way_of(flow));
+  });
   std::ranges::sort(ways);
   ways.erase(std::unique(ways.begin(), ways.end()), ways.end());
   return ways;

@@ -22,8 +22,9 @@ class TrafficFiles {
   TrafficFiles(const Experiment& experiment, const Topology& topology, const Traffic& traffic)
       : experiment_(experiment), topology_(topology), traffic_(traffic) {}
 
-  // `path` is kPathsPath, kDetoursPath, kFlowsPath, or one of class_list_paths().
-  HeldBytes text(HostId host, std::string_view path);
+  // `path` is kPathsPath, kDetoursPath, kFlowsPath, or one of class_list_paths(). `take` gets its pieces from
+  // number `first` on, until it returns false. Only a list of flows has more than one.
+  void pieces(HostId host, std::string_view path, size_t first, const std::function<bool(ByteView)>& take);
 
  private:
   using ByRack = std::vector<LongestPaths>;
@@ -32,7 +33,7 @@ class TrafficFiles {
   using Way = std::tuple<HostId, NicId, NicId>;  // a peer, the host's own NIC, and the peer's
 
   std::vector<Way> ways_of(HostId host) const;  // ascending
-  HeldBytes waits_of(HostId host) const;
+  Bytes waits_of(HostId host) const;
   std::string paths_csv(HostId host);
   std::string detours_csv(HostId host);
   std::shared_ptr<const ByRack> survey_from(NicId nic);

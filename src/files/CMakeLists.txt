@@ -1,3 +1,3 @@
-slowlight_module(files contract lib::dw lib::elf lib::z)
+slowlight_module(files contract traffic lib::dw lib::elf lib::z)
 
 slowlight_embed(files provider_image.S $<TARGET_FILE:verbs_provider> verbs_provider)

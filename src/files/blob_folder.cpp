@@ -29,13 +29,19 @@ std::optional<BlobId> blob_named(const std::string& name) {
   return name == blob.name().data() ? std::optional(blob) : std::nullopt;
 }
 
-BlobId blob_id_of_blocks(const std::function<ByteView()>& next_block) {
-  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(), XXH3_freeState);
-  XXH3_128bits_reset(state.get());
-  for (ByteView block = next_block(); !block.empty(); block = next_block())
-    XXH3_128bits_update(state.get(), block.data(), block.size());
-  const XXH128_hash_t hash = XXH3_128bits_digest(state.get());
+BlobHash::BlobHash() : state_(XXH3_createState(), XXH3_freeState) { XXH3_128bits_reset(state_.get()); }
+
+void BlobHash::add(ByteView bytes) { XXH3_128bits_update(state_.get(), bytes.data(), bytes.size()); }
+
+BlobId BlobHash::value() const {
+  const XXH128_hash_t hash = XXH3_128bits_digest(state_.get());
   return {.high = hash.high64, .low = hash.low64};
+}
+
+BlobId blob_id_of_blocks(const std::function<ByteView()>& next_block) {
+  BlobHash hash;
+  for (ByteView block = next_block(); !block.empty(); block = next_block()) hash.add(block);
+  return hash.value();
 }
 
 BlobId blob_id_of_file(const Path& path) {

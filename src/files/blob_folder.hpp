@@ -2,15 +2,29 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/file.hpp"
 #include "files/pin.hpp"
 
+struct XXH3_state_s;
+
 namespace slowlight {
 
 BlobId blob_id(ByteView bytes);
+
+// The same, of bytes that come in pieces.
+class BlobHash {
+ public:
+  BlobHash();
+  void add(ByteView bytes);
+  BlobId value() const;
+
+ private:
+  std::shared_ptr<XXH3_state_s> state_;
+};
 
 // Of all that `next_block` gives before an empty one.
 BlobId blob_id_of_blocks(const std::function<ByteView()>& next_block);

@@ -20,12 +20,11 @@ const Pin& provider_pin() {
   return pin;
 }
 
-constexpr std::array kFlowsFiles = {kFlowsPath, kPathsPath, kDetoursPath};
-
-Bytes reply_for(const Pin& pin) {
+Bytes reply_for(const Pin& pin, bool is_made = false) {
   Bytes reply(sizeof(contract::FileReply), '\0');  // zeroed, padding too: it is copied into the host's block
   auto* fields = reinterpret_cast<contract::FileReply*>(reply.data());
   fields->kind = pin.kind;
+  fields->is_made = is_made;
   fields->size = pin.size;
   fields->blob = pin.blob;
   fields->modified_s = pin.modified_s;
@@ -35,12 +34,8 @@ Bytes reply_for(const Pin& pin) {
 
 }  // namespace
 
-const Pin& FileCache::pin(HostId host, FileQuestion question, const std::string& path) {
+const Pin& FileCache::pin(FileQuestion question, const std::string& path) {
   if (path == kProviderPath) return provider_pin();
-  for (const std::string_view own : kFlowsFiles) {
-    if (path == own && flows_) return flows_file(host, own).pin;
-  }
-  if (std::ranges::count(further_lists_(host), path) != 0) return flows_file(host, path).pin;
   return pins_.get({question, path},
                    [&] { return decode<Pin>(source_(encode(Question{.kind = question, .path = path}))); });
 }
@@ -60,9 +55,8 @@ bool FileCache::obtain(BlobId blob) {
 
 bool FileCache::derive(BlobId blob, std::optional<HostId> host, std::string_view path) {
   if (!host || !flows_) return false;
-  const FlowsFile& file = flows_file(*host, path);
-  if (file.pin.blob != blob) return false;
-  if (!blobs_.holds(blob)) blobs_.put(flows_(*host, path).view);
+  if (flows_file(*host, path).pin().blob != blob) return false;
+  if (!blobs_.holds(blob)) store_pieces(pieces_of(*host, path), blobs_);
   return true;
 }
 
@@ -104,36 +98,47 @@ void FileCache::check(bool reads_all, size_t threads) {
   side_by_side(files.size(), check_file, reads_all ? threads : 1);
 }
 
-// Derived from the experiment on the spot, and so never sent or committed.
-const FileCache::FlowsFile& FileCache::flows_file(HostId host, std::string_view path) {
-  return flows_files_.get({host, std::string(path)}, [&] {
-    const auto [text, holder] = flows_(host, path);
-    const bool is_small = text.size() <= contract::kSmallBlobBytesMax;
-    const BlobId blob = is_small ? blob_id(text) : blobs_.put(text);
-    return FlowsFile{{.kind = EntryKind::kFile, .size = text.size(), .blob = blob},
-                     Bytes(is_small ? text : "")};
-  });
+Pieces FileCache::pieces_of(HostId host, std::string_view path) const {
+  return std::bind_front(std::cref(flows_), host, path);
 }
 
-const Bytes& FileCache::small_blob(HostId host, BlobId blob) {
+std::vector<std::string> FileCache::own_paths(HostId host) const {
+  if (!flows_) return {};
   std::vector<std::string> paths = further_lists_(host);
-  paths.insert(paths.end(), kFlowsFiles.begin(), kFlowsFiles.end());
-  for (const std::string& path : paths) {
-    if (const FlowsFile* own = flows_files_.find({host, path}); own && own->pin.blob == blob)
-      return own->text;
+  paths.emplace(paths.begin(), kFlowsPath);
+  for (const std::string_view path : {kPathsPath, kDetoursPath}) paths.emplace_back(path);
+  return paths;
+}
+
+// Derived from the experiment on the spot, and so never sent or committed.
+const MadeFile& FileCache::flows_file(HostId host, std::string_view path) {
+  return flows_files_.get({host, std::string(path)},
+                          [&] { return MadeFile(pieces_of(host, path), stored_bytes_max_, blobs_); });
+}
+
+// A host that has been restored here goes on reading a list of which this cache has not heard.
+Bytes FileCache::read(HostId host, const contract::FileRequest& request) {
+  if (request.bytes > contract::kSmallBlobBytesMax)
+    throw DecodeError("h{} asked for too much of a file", host);
+  for (const std::string& path : own_paths(host)) {
+    const MadeFile* own = request.is_made ? &flows_file(host, path) : flows_files_.find({host, path});
+    if (own && own->pin().blob == request.blob && own->needs_no_blob())
+      return own->read(pieces_of(host, path), request.offset, request.bytes);
   }
-  return small_blobs_.get(blob, [&] {
-    Bytes bytes = read_file(fetch(host, blob));
+  if (request.is_made) throw Error("h{} was given another list of flows than this machine makes", host);
+  const Bytes& whole = small_blobs_.get(request.blob, [&] {
+    Bytes bytes = read_file(fetch(host, request.blob));
     if (bytes.size() > contract::kSmallBlobBytesMax) throw DecodeError("h{} asked for too long a file", host);
     return bytes;
   });
+  return whole.substr(std::min(request.offset, whole.size()), request.bytes);
 }
 
 Bytes FileCache::serve(HostId host, ByteView request) {
   contract::FileRequest fields{};
   Decoder(request).read(&fields, sizeof fields);
   const ByteView path = request.substr(sizeof fields);
-  if (fields.question == FileQuestion::kBytes) return reply_for({}) + small_blob(host, fields.blob);
+  if (fields.question == FileQuestion::kBytes) return reply_for({}) + read(host, fields);
   if (fields.question == FileQuestion::kBlob) {
     provide(fields.blob, host);
     return reply_for({.blob = fields.blob});
@@ -141,7 +146,11 @@ Bytes FileCache::serve(HostId host, ByteView request) {
   if (fields.question > FileQuestion::kBlob || path.size() >= contract::kPathBytesMax) {
     throw DecodeError("h{} made a malformed request for a file", host);
   }
-  return reply_for(pin(host, fields.question, std::string(path)));
+  if (std::ranges::count(own_paths(host), path) != 0) {
+    const MadeFile& file = flows_file(host, path);
+    return reply_for(file.pin(), file.is_made_as_read());
+  }
+  return reply_for(pin(fields.question, std::string(path)));
 }
 
 Path FileCache::fetch(HostId host, BlobId blob) {

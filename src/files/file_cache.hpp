@@ -8,9 +8,8 @@
 #include <map>
 #include <mutex>
 
-#include "base/held_bytes.hpp"
 #include "base/ids.hpp"
-#include "files/blob_folder.hpp"
+#include "files/made_file.hpp"
 #include "files/pin.hpp"
 
 namespace slowlight {
@@ -19,8 +18,9 @@ namespace slowlight {
 // What it throws (a lost coordinator, an abort) passes through FileCache to the caller.
 using FileSource = std::function<Bytes(ByteView question)>;
 
-// The text of a host's file at kFlowsPath or kPathsPath. Called from many threads at once.
-using FlowsSource = std::function<HeldBytes(HostId, std::string_view path)>;
+// The Pieces of a host's file at kFlowsPath or the like. Called from many threads at once.
+using FlowsSource = std::function<void(HostId, std::string_view path, size_t first,
+                                       const std::function<bool(ByteView)>& take)>;
 
 // Spares the coordinator. Called from many threads at once, for different blobs. It calls `take` once, with
 // what another worker holds as the blob if it has that, and `take` says whether the blob is then here.
@@ -40,6 +40,9 @@ class FileCache {
   // `paths_of` names a host's further files that `flows` makes. Call it before any guest is served.
   using PathsOf = std::function<std::vector<std::string>(HostId)>;
   void add_flow_lists(PathsOf paths_of) { further_lists_ = std::move(paths_of); }
+
+  // Likewise. Longer lists are made as they are read.
+  void store_lists_up_to(uint64_t bytes) { stored_bytes_max_ = bytes; }
 
   const BlobFolder& blobs() const { return blobs_; }
 
@@ -97,15 +100,11 @@ class FileCache {
     std::map<Key, Slot> slots_;
   };
 
-  // Making and removing a file for each host would be much of a short run's time.
-  struct FlowsFile {
-    Pin pin;
-    Bytes text;  // if it is small, and then the folder has it only on demand
-  };
-
-  const Pin& pin(HostId host, FileQuestion question, const std::string& path);
-  const FlowsFile& flows_file(HostId host, std::string_view path);
-  const Bytes& small_blob(HostId host, BlobId blob);
+  const Pin& pin(FileQuestion question, const std::string& path);
+  Pieces pieces_of(HostId host, std::string_view path) const;
+  std::vector<std::string> own_paths(HostId host) const;
+  const MadeFile& flows_file(HostId host, std::string_view path);
+  Bytes read(HostId host, const contract::FileRequest& request);
   bool obtain(BlobId blob);
   bool derive(BlobId blob, std::optional<HostId> host, std::string_view path);
   void watch(std::string_view name, BlobId hash);
@@ -115,9 +114,10 @@ class FileCache {
   FileSource source_;
   FlowsSource flows_;
   PathsOf further_lists_ = [](HostId) { return std::vector<std::string>(); };
+  uint64_t stored_bytes_max_ = UINT64_MAX;
   NearerSource nearer_;
   Memo<std::pair<FileQuestion, std::string>, Pin> pins_;
-  Memo<std::pair<HostId, std::string>, FlowsFile> flows_files_;
+  Memo<std::pair<HostId, std::string>, MadeFile> flows_files_;
   Memo<BlobId, Bytes> small_blobs_;
   Memo<BlobId, bool> present_;  // checked against its hash since this cache was made
 

@@ -35,7 +35,7 @@ LoneHost::LoneHost(const Experiment& experiment, FileStore& store, const Path& f
   FlowsSource flows;
   if (experiment.traffic) {
     traffic_.emplace(*experiment.traffic, pool_options.hosts, folder);
-    flows = std::bind_front(&TrafficFiles::text, &traffic_files_.emplace(experiment, topology_, *traffic_));
+    flows = std::bind_front(&TrafficFiles::pieces, &traffic_files_.emplace(experiment, topology_, *traffic_));
   }
   std::filesystem::remove_all(hosts_folder_ / fmt::format("h{}", host_));
   cache_.emplace(

@@ -25,7 +25,7 @@ void FlowFeed::draw() {
   const std::function<void(const Flow&)> add = [&](const Flow& flow) {
     drawn_.push_back({flow, traffic_.waits_of(flow)});
   };
-  while (drawn_.size() < kBatchFlows && stream_.advance(add)) {
+  while (drawn_.size() < kBatchFlows && stream_.advance_far(add)) {
   }
 }
 

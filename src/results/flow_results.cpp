@@ -162,7 +162,7 @@ std::optional<FlowId> FlowResults::find_left_flow() {
   };
   look_at(oldest());
   if (is_settled) return left;
-  for (FlowStream stream(traffic_); !is_settled && stream.advance(look_at);) {
+  for (FlowStream stream(traffic_); !is_settled && stream.advance_far(look_at);) {
   }
   return left;
 }

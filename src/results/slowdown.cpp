@@ -21,6 +21,8 @@ constexpr std::array<SizeBin, 5> kBins = {{{10'000, "0-10kB"},
                                            {10'000'000, "1MB-10MB"},
                                            {UINT64_MAX, "over 10MB"}}};
 
+constexpr size_t kMappedFlowsMax = 1 << 20;
+
 double mean_of(std::span<const double> slowdowns) {
   return std::accumulate(slowdowns.begin(), slowdowns.end(), 0.0) / static_cast<double>(slowdowns.size());
 }
@@ -78,12 +80,18 @@ std::vector<SlowdownRow> Slowdowns::rows() {
   std::vector<SlowdownRow> rows;
   for (size_t kind = 0; kind < classes_.size(); ++kind) {
     std::vector<double> all;
+    size_t total = 0;
+    for (size_t bin = 0; bin < kBins.size(); ++bin) total += groups_.size(kind * kBins.size() + bin);
+    all.reserve(total);
     uint64_t outlived = 0;
     for (size_t bin = 0; bin < kBins.size(); ++bin) {
       const size_t group = kind * kBins.size() + bin;
       const size_t count = groups_.size(group);
       if (count == 0) continue;
-      for (size_t i = 0; i < count; ++i) all.push_back(groups_.at(group, i));
+      for (size_t i = 0; i < count; ++i) {
+        all.push_back(groups_.at(group, i));
+        if (i % kMappedFlowsMax == kMappedFlowsMax - 1) groups_.release();
+      }
       rows.push_back(row_of(classes_[kind], kBins[bin].name, std::span(all).last(count), outlived_[group]));
       outlived += outlived_[group];
     }

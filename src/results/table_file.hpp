@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/rows.hpp"
 #include "results/derived_files.hpp"
-#include "results/rows.hpp"
 
 namespace slowlight {
 

@@ -355,6 +355,7 @@ std::unique_ptr<HostPool> start_hosts(const Experiment& experiment, const Topolo
   }
   check_machine(needs);
   check_can_execute_from(files.blobs().folder());
+  files.store_lists_up_to(may_use("list_files") ? stored_list_bytes_max(topology.hosts()) : 0);
   return std::make_unique<ProcessPool>(experiment, topology, traffic, files, options, packs);
 }
 

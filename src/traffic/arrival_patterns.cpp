@@ -1,12 +1,56 @@
 // The patterns that arrive at random, at a rate set by a load.
 #include <algorithm>
+#include <array>
 #include <numeric>
+#include <utility>
 
 #include "traffic/pattern.hpp"
 #include "traffic/portable_math.hpp"
 
 namespace slowlight {
 namespace {
+
+// The logarithms of a stream's fractions. One takes a hundred cycles, and many at once ten each. An arrival
+// takes as many numbers from the stream as the one before it, so those to come can be worked out ahead.
+class Logarithms {
+ public:
+  double draw(Random& random) {
+    const uint64_t state = std::bit_cast<uint64_t>(random), step = state - std::exchange(last_state_, state);
+    random.skip(1);
+    if (std::exchange(step_, step) != step) {
+      taken_ = kAhead;
+      return portable_log(fraction_at(state));
+    }
+    if (taken_ == kAhead) work_ahead(state, step);
+    const size_t index = taken_++;
+    return ahead_[index / kLanes][index % kLanes];
+  }
+
+ private:
+  static constexpr size_t kLanes = 8, kAhead = 8 * kLanes;
+  using Lanes = double __attribute__((vector_size(kLanes * sizeof(double))));
+
+  static double fraction_at(uint64_t state) {
+    auto random = std::bit_cast<Random>(state);
+    return 1 - draw_fraction(random);
+  }
+
+  [[gnu::noinline]] void work_ahead(uint64_t state, uint64_t step) {
+    std::array<Lanes, kAhead / kLanes> exponents, mantissas;
+    for (size_t index = 0; index < kAhead; ++index) {
+      const LogParts parts(fraction_at(state + index * step));
+      exponents[index / kLanes][index % kLanes] = parts.exponent;
+      mantissas[index / kLanes][index % kLanes] = parts.mantissa;
+    }
+    for (size_t index = 0; index < ahead_.size(); ++index)
+      LogParts::join(exponents[index], mantissas[index], ahead_[index]);
+    taken_ = 0;
+  }
+
+  std::array<Lanes, kAhead / kLanes> ahead_{};
+  size_t taken_ = kAhead;
+  uint64_t last_state_ = 0, step_ = 0;
+};
 
 // Independent Poisson arrivals at every host are one Poisson process that picks a host each time.
 class PoissonPattern : public Pattern {
@@ -25,8 +69,8 @@ class PoissonPattern : public Pattern {
     advance();
   }
 
-  void advance() {
-    elapsed_ns_ -= gap_ns_ * portable_log(1 - draw_fraction(random_));
+  [[gnu::always_inline]] void advance() {
+    elapsed_ns_ -= gap_ns_ * logs_.draw(random_);
     const bool over = gap_ns_ == 0 || elapsed_ns_ >= duration_ns_;
     next_start_ =
         over ? kNever : traffic_.start + std::chrono::nanoseconds(static_cast<int64_t>(elapsed_ns_));
@@ -47,6 +91,7 @@ class PoissonPattern : public Pattern {
       to_ns(std::min(traffic_.duration + traffic_.cool_down, traffic_.stop - traffic_.start + 1ns)));
   double gap_ns_ = 0;  // the mean
   double elapsed_ns_ = 0;
+  Logarithms logs_;
 };
 
 // Kind::draw(offer) makes one arrival. It offers each flow as its two hosts and a function that makes it, and
@@ -70,6 +115,21 @@ class DrawnPattern : public PoissonPattern {
       return id++;
     };
     for (; next_start_ < until; advance()) static_cast<Kind*>(this)->draw(offer);
+    return id - first_id;
+  }
+
+  uint64_t emit_many(const std::function<void(const Flow&)>& visit, FlowId first_id,
+                     VirtualTime until) final {
+    constexpr FlowId kManyFlows = 1024;
+    FlowId id = first_id;
+    const auto offer = [&](HostId, HostId, const auto& make) {
+      Flow flow = make();
+      flow.id = id;
+      visit(flow);
+      return id++;
+    };
+    for (; next_start_ < until && id - first_id < kManyFlows; advance())
+      static_cast<Kind*>(this)->draw(offer);
     return id - first_id;
   }
 

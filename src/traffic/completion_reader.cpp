@@ -60,7 +60,7 @@ std::optional<std::string> CompletionReader::read_row(const Traffic& traffic, co
     return fmt::format("names the unknown flow {}. Report only flows of this host's flow list", *id);
   }
   last_position_ = *position;
-  const Flow& flow = traffic.flow(host_, *position);
+  const Flow flow = traffic.flow(host_, *position);
   const HostId due_from = reporter(flow, traffic.completion());
   if (due_from != host_ && !traffic.has_waits()) {
     return fmt::format("reports flow {}, which by traffic.completion is for its {}, h{}, to report", *id,

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <xxhash.h>
 
 #include <cstdlib>
 
@@ -32,8 +33,24 @@ void ScratchFile::write() {
     unlink(name.c_str());
   }
   write_all(fd_, unwritten_, pattern);
+  writes_.emplace_back(unwritten_.size(), XXH3_64bits(unwritten_.data(), unwritten_.size()));
   written_bytes_ += unwritten_.size();
   unwritten_.clear();
+}
+
+// By reads, so that the mapping's pages need not become the process's.
+void ScratchFile::check() const {
+  Bytes bytes;
+  for (off_t offset = 0; const auto& [length, hash] : writes_) {
+    bytes.resize(length);
+    offset += or_throw(pread(fd_.get(), bytes.data(), length, offset), "read a list of flows");
+    if (XXH3_64bits(bytes.data(), length) != hash)
+      throw Error("its list of flows in {} was damaged", folder_.string());
+  }
+}
+
+void ScratchFile::release() const {
+  if (mapped_) madvise(mapped_, mapped_bytes_, MADV_DONTNEED);
 }
 
 void ScratchFile::seal() {

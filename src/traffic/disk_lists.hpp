@@ -24,6 +24,12 @@ class ScratchFile {
   uint64_t append(ByteView bytes);
   void seal();
 
+  // After a seal. Throws Error if the disk gives back other bytes than it got.
+  void check() const;
+
+  // What has been read need no longer count as the process's memory.
+  void release() const;
+
   // From a seal to the next append.
   const char* data() const { return mapped_ ? mapped_ : unwritten_.data(); }
   uint64_t size() const { return written_bytes_ + unwritten_.size(); }
@@ -35,6 +41,7 @@ class ScratchFile {
   Fd fd_;
   uint64_t written_bytes_ = 0;
   Bytes unwritten_;
+  std::vector<std::pair<uint64_t, uint64_t>> writes_;  // the length and the hash of each
   char* mapped_ = nullptr;
   uint64_t mapped_bytes_ = 0;
 };
@@ -62,6 +69,7 @@ class DiskLists {
 
   // Any thread may then read, until more is appended.
   void seal() { file_.seal(); }
+  void release() const { file_.release(); }
 
   size_t size(size_t list) const {
     return lists_[list].pieces.size() * kPieceItems + lists_[list].tail.size();

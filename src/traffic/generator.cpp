@@ -87,6 +87,14 @@ bool FlowStream::advance(const std::function<void(const Flow&)>& visit) {
   return take_turn([&](Pattern& pattern, VirtualTime) { emit(pattern, visit); });
 }
 
+bool FlowStream::advance_far(const std::function<void(const Flow&)>& visit) {
+  return take_turn([&](Pattern& pattern, VirtualTime until) {
+    const uint64_t ids = pattern.emit_many(visit, next_id_, until);
+    next_id_ += ids;
+    if (ids == 0) emit(pattern, visit);
+  });
+}
+
 bool FlowStream::advance(const HostShare& share) {
   return take_turn([&](Pattern& pattern, VirtualTime until) {
     const uint64_t ids = pattern.emit_only(share, next_id_, until);
@@ -104,7 +112,7 @@ void for_each_flow_of(const TrafficSettings& settings, std::span<const HostId> h
 }
 
 void for_each_flow(const TrafficSettings& settings, const std::function<void(const Flow&)>& visit) {
-  for (FlowStream stream(settings); stream.advance(visit);) {
+  for (FlowStream stream(settings); stream.advance_far(visit);) {
   }
 }
 

@@ -20,6 +20,9 @@ class FlowStream {
   // Visits the next flow, or the next few that start together. False if there are no more.
   bool advance(const std::function<void(const Flow&)>& visit);
 
+  // The same, and perhaps a thousand more, which is quicker.
+  bool advance_far(const std::function<void(const Flow&)>& visit);
+
   // The same for the flows of some hosts, and perhaps many at once. Only each host's own are in order.
   bool advance(const HostShare& share);
 

@@ -41,6 +41,12 @@ class Pattern {
     return 0;
   }
 
+  // The same for all flows, some thousand at most.
+  virtual uint64_t emit_many(const std::function<void(const Flow&)>& /*visit*/, FlowId /*first_id*/,
+                             VirtualTime /*until*/) {
+    return 0;
+  }
+
   virtual double expected_flows() const = 0;
 
  protected:

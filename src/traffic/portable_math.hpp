@@ -10,17 +10,33 @@
 
 namespace slowlight {
 
+// x = m * 2^e with m within a factor of sqrt(2) of 1, and ln m = 2 atanh((m - 1) / (m + 1)).
+struct LogParts {
+  constexpr explicit LogParts(double x) {
+    const auto bits = std::bit_cast<int64_t>(x);
+    const int64_t whole = (bits - std::bit_cast<int64_t>(std::numbers::sqrt2 / 2)) >> 52;
+    exponent = static_cast<double>(whole);
+    mantissa = std::bit_cast<double>(bits - whole * (int64_t{1} << 52));
+  }
+
+  // Of doubles, or of vectors of them, to the same bits.
+  template <class Number>
+  static constexpr void join(const Number& exponent, const Number& mantissa, Number& log) {
+    const Number s = (mantissa - 1) / (mantissa + 1);
+    Number sum{};
+#pragma GCC unroll 9
+    for (int odd = 17; odd > 0; odd -= 2) sum = sum * (s * s) + 1.0 / odd;
+    log = exponent * std::numbers::ln2 + 2 * s * sum;
+  }
+
+  double exponent = 0, mantissa = 0;
+};
+
 // `x` is positive and normal.
 constexpr double portable_log(double x) {
-  // x = m * 2^e with m within a factor of sqrt(2) of 1, and ln m = 2 atanh((m - 1) / (m + 1)).
-  const auto bits = std::bit_cast<int64_t>(x);
-  const int64_t exponent = (bits - std::bit_cast<int64_t>(std::numbers::sqrt2 / 2)) >> 52;
-  const auto mantissa = std::bit_cast<double>(bits - exponent * (int64_t{1} << 52));
-  const double s = (mantissa - 1) / (mantissa + 1);
-  double sum = 0;
-#pragma GCC unroll 9
-  for (int odd = 17; odd > 0; odd -= 2) sum = sum * (s * s) + 1.0 / odd;
-  return static_cast<double>(exponent) * std::numbers::ln2 + 2 * s * sum;
+  const LogParts parts(x);
+  LogParts::join(parts.exponent, parts.mantissa, x);
+  return x;
 }
 
 // `x` is within 700 of zero.

@@ -1,23 +1,17 @@
 #include "traffic/traffic.hpp"
 
-#include <fmt/compile.h>
+#include <fmt/format.h>
 
-#include <array>
 #include <utility>
 
 #include "base/addresses.hpp"
+#include "base/rows.hpp"
 #include "base/side_by_side.hpp"
 #include "traffic/generator.hpp"
 #include "traffic/packed_flows.hpp"
 
 namespace slowlight {
 namespace {
-
-char* put_address(char* out, NicId nic) {
-  const uint32_t address = nic_address(nic);
-  return fmt::format_to(out, FMT_COMPILE("{}.{}.{}.{}"), address >> 24, address >> 16 & 255,
-                        address >> 8 & 255, address & 255);
-}
 
 // Calls `append(host, packed)` for each computation of these hosts, in order.
 void pack_computations(const TrafficSettings& settings, std::span<const HostId> hosts, const auto& append) {
@@ -51,17 +45,20 @@ Traffic::Traffic(const TrafficSettings& settings, const Path& folder)
 
 Traffic::Traffic(const TrafficSettings& settings, std::span<const HostId> hosts, const Path& folder)
     : Traffic(settings, folder) {
-  // Each part takes a pass over all flows, so none is less than an eighth of them.
-  constexpr double kPartFlowsMin = 50'000, kPartsMax = 8;
-  const double parts = std::min(expected_flows(settings) / kPartFlowsMin, kPartsMax) *
+  // Each part takes a pass over all flows, so none is less than an eighth of them, unless they take seconds.
+  const double flows = expected_flows(settings);
+  const double parts = std::max(std::min(flows / 50'000, 8.0), std::min(flows / 2'000'000, 16.0)) *
                        static_cast<double>(hosts.size()) / settings.hosts;
   while (flows_.size() < std::min(static_cast<size_t>(parts), busy_threads()))
     flows_.emplace_back(settings.hosts, folder);
+  for (size_t index = 0; index < parts_.size(); ++index) parts_[index] = index % flows_.size();
   side_by_side(flows_.size(), [&](size_t part) {
     std::vector<HostId> own;
     std::ranges::copy_if(hosts, back_inserter(own), [&](HostId host) { return part_of(host) == part; });
-    if (!own.empty())
-      for_each_flow_of(settings, own, [this](HostId host, const Flow& flow) { add(host, flow); });
+    if (own.empty()) return;
+    for_each_flow_of(settings, own, [&](HostId host, const Flow& flow) {
+      add(host, flow, flow.origin == FlowOrigin::kFile && !settings.waits_of(flow).empty());
+    });
   });
   pack_computations(settings, hosts, [&](HostId host, ByteView packed) { add_packed(host, packed); });
   seal();
@@ -91,35 +88,43 @@ void Traffic::add_packed(HostId host, ByteView packed) {
   if (packed.data() != first) computations_.append_all(host, {first, packed.data()});
   while (!packed.empty()) {
     const Flow flow = take_flow(packed);
-    add(host, flow);
-    if (flow.origin != FlowOrigin::kFile) continue;
-    const char* const begin = packed.data();
-    take_waits(packed, waits);
-    waits_.append_all(host, {begin, packed.data()});
+    if (flow.origin == FlowOrigin::kFile) {
+      const char* const begin = packed.data();
+      take_waits(packed, waits);
+      waits_.append_all(host, {begin, packed.data()});
+    }
+    add(host, flow, !waits.empty());
   }
 }
 
 void Traffic::seal() {
-  for (DiskLists<Flow>& part : flows_) part.seal();
+  side_by_side(flows_.size(), [&](size_t part) { flows_[part].seal(); });
   waits_.seal();
   computations_.seal();
 }
 
-void Traffic::add(HostId host, const Flow& flow) {
-  flows_[part_of(host)].append(host, flow);
-  if (reporter(flow, settings_.completion) == host) reports_due_[host] += settings_.awaits(flow);
+void Traffic::check(size_t threads) const {
+  side_by_side(
+      flows_.size(), [&](size_t part) { flows_[part].check(); }, threads);
+}
+
+void Traffic::add(HostId host, const Flow& flow, bool has_listed_waits) {
+  const bool waits = flow.origin == FlowOrigin::kFile ? has_listed_waits : flow.after != kNoFlow;
+  flows_[part_of(host)].append(host, flow, waits);
+  reports_due_[host] += int{reporter(flow, settings_.completion) == host} & int{settings_.awaits(flow)};
 }
 
 std::optional<size_t> Traffic::find(HostId host, uint64_t id, size_t near) const {
-  const size_t count = flow_count(host);
+  const FlowLists& lists = flows_[part_of(host)];
+  const size_t count = lists.size(host);
   size_t low = std::min(near, count), high = low;
-  for (size_t step = 2; low != 0 && flow(host, low - 1).id >= id; step *= 2)
+  for (size_t step = 2; low != 0 && lists.id_at(host, low - 1) >= id; step *= 2)
     high = std::exchange(low, low - std::min(step, low));
-  for (size_t step = 2; high != count && flow(host, high).id <= id; step *= 2)
+  for (size_t step = 2; high != count && lists.id_at(host, high) <= id; step *= 2)
     low = std::exchange(high, std::min(high + step, count));
   while (low < high) {
     const size_t middle = (low + high) / 2;
-    const FlowId found = flow(host, middle).id;
+    const FlowId found = lists.id_at(host, middle);
     if (found == id) return middle;
     std::tie(low, high) = found < id ? std::pair(middle + 1, high) : std::pair(low, middle);
   }
@@ -132,8 +137,7 @@ void Traffic::for_each_listed(HostId host,
   if (settings_.is_fetched()) waits_.copy(host, 0, waits_.size(host), fetched);
   ByteView unread = fetched;
   Waits waits;
-  for (size_t position = 0; position < flow_count(host); ++position) {
-    const Flow& flow = this->flow(host, position);
+  for_each_flow(host, [&](const Flow& flow) {
     if (flow.origin != FlowOrigin::kFile) {
       waits.clear();
     } else if (settings_.is_fetched()) {
@@ -142,44 +146,49 @@ void Traffic::for_each_listed(HostId host,
       settings_.listed_waits.get(flow.id, waits);
     }
     visit(flow, waits);
-  }
+  });
 }
 
-HeldBytes Traffic::flows_csv(HostId host, const ListForm& form) const {
+void Traffic::flows_csv(HostId host, const ListForm& form, size_t first,
+                        const std::function<bool(ByteView)>& take) const {
   const bool names_nics = form.path_of && settings_.nics.host_nics() > 1;
   // Players of lists without waits were promised these columns before those of the NICs.
   const bool has_blank_waits = settings_.nics.host_nics() > 1 && !has_waits_;
-  constexpr size_t kNumbersBytesMax = 288;
-  const auto csv = std::make_shared<ScratchFile>(folder_);
-  csv->append(fmt::format("flow,src,dst,dst_address,bytes,start_ns,class{}{}\n",
-                          has_blank_waits ? ",after,delay_ns,after_count" : "",
-                          names_nics ? ",src_nic,dst_nic,src_address,rtt_ns,switches" : ""));
-  std::vector<char> row;  // fmt is several times as fast into a plain array
-  for_each_listed(host, [&](const Flow& flow, const Waits& listed_waits) {
+  if (first == 0 && !take(fmt::format("flow,src,dst,dst_address,bytes,start_ns,class{}{}\n",
+                                      has_blank_waits ? ",after,delay_ns,after_count" : "",
+                                      names_nics ? ",src_nic,dst_nic,src_address,rtt_ns,switches" : "")))
+    return;
+  Rows rows;
+  const auto add_row = [&](const ListedFlow& listed) {
+    const Flow& flow = listed.flow;
     if (!form.left_out.empty() && form.left_out[static_cast<size_t>(flow.kind)]) return;
-    const std::string_view kind = settings_.classes.name_of(flow.kind);
-    row.resize(std::max(row.size(), kNumbersBytesMax + kind.size()));
-    char* out = fmt::format_to(row.data(), FMT_COMPILE("{},{},{},"), flow.id, host_of(flow.src).number,
-                               host_of(flow.dst).number);
-    out = fmt::format_to(put_address(out, flow.dst), FMT_COMPILE(",{},"), flow.bytes);
-    if (flow.origin == FlowOrigin::kFile ? listed_waits.empty() : flow.after == kNoFlow)
-      out = fmt::format_to(out, FMT_COMPILE("{}"), clock_ns(flow.start));
-    out = fmt::format_to(out, FMT_COMPILE(",{}{}"), kind, has_blank_waits ? ",,0,0" : "");
-    if (names_nics) {
+    const auto add = [&](auto... last) {
+      rows.add(flow.id, host_of(flow.src), host_of(flow.dst), Rows::Dotted{nic_address(flow.dst)}, flow.bytes,
+               listed.waits ? std::nullopt : std::optional(clock_ns(flow.start)),
+               settings_.classes.name_of(flow.kind), last...);
+    };
+    const auto add_with_nics = [&](auto... blanks) {
+      if (!names_nics) return add(blanks...);
       const FlowPath path = form.path_of(flow);
-      out = fmt::format_to(out, FMT_COMPILE(",{},{},"), index_of(flow.src), index_of(flow.dst));
-      out = fmt::format_to(put_address(out, flow.src), FMT_COMPILE(",{},{}"), path.rtt_ns, path.switches);
-    }
-    *out++ = '\n';
-    csv->append({row.data(), out});
-  });
-  csv->seal();
-  return {{csv->data(), csv->size()}, csv};
+      add(blanks..., index_of(flow.src), index_of(flow.dst), Rows::Dotted{nic_address(flow.src)}, path.rtt_ns,
+          path.switches);
+    };
+    has_blank_waits ? add_with_nics(ByteView(",0,0")) : add_with_nics();
+  };
+  const FlowLists& lists = flows_[part_of(host)];
+  std::array<ListedFlow, FlowLists::kPieceFlows> room;
+  for (size_t position = (std::max<size_t>(first, 1) - 1) * room.size(); position < lists.size(host);
+       position += room.size()) {
+    rows.clear();
+    std::ranges::for_each(lists.piece_from(host, position, room), add_row);
+    if (!take(rows.text())) return;
+  }
 }
 
 std::string address_text(NicId nic) {
-  std::array<char, 16> text{};
-  return {text.data(), put_address(text.data(), nic)};
+  Rows row;
+  row.add(Rows::Dotted{nic_address(nic)});
+  return std::string(row.text().substr(0, row.text().size() - 1));
 }
 
 }  // namespace slowlight

@@ -1,6 +1,7 @@
 // The flows of some hosts: what a worker needs to give each its {flows} file and to check its reports.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -8,8 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "base/held_bytes.hpp"
-#include "traffic/disk_lists.hpp"
+#include "traffic/flow_lists.hpp"
 #include "traffic/settings.hpp"
 #include "traffic/wait_graph.hpp"
 
@@ -40,6 +40,9 @@ class Traffic {
   void add_packed(HostId host, ByteView packed);
   void seal();
 
+  // Throws Error if the disk has damaged the lists.
+  void check(size_t threads) const;
+
   CompletionRule completion() const { return settings_.completion; }
   bool has_waits() const { return has_waits_; }
   bool awaits(const Flow& flow) const { return settings_.awaits(flow); }
@@ -55,18 +58,26 @@ class Traffic {
   // position. A search is quickest if the flow is `near` that position.
   size_t flow_count(HostId host) const { return flows_[part_of(host)].size(host); }
   std::optional<size_t> find(HostId host, uint64_t id, size_t near = 0) const;
-  const Flow& flow(HostId host, size_t position) const { return flows_[part_of(host)].at(host, position); }
+  Flow flow(HostId host, size_t position) const { return flows_[part_of(host)].at(host, position).flow; }
 
-  // A long one lies on the disk.
-  HeldBytes flows_csv(HostId host, const ListForm& form = {}) const;
+  void for_each_flow(HostId host, const auto& visit) const {
+    std::array<ListedFlow, FlowLists::kPieceFlows> room;
+    for (size_t position = 0; position < flow_count(host); position += room.size()) {
+      for (const ListedFlow& each : flows_[part_of(host)].piece_from(host, position, room)) visit(each.flow);
+    }
+  }
+
+  // Gives `take` the pieces of the host's list from number `first` on, until that returns false.
+  void flows_csv(HostId host, const ListForm& form, size_t first,
+                 const std::function<bool(ByteView)>& take) const;
 
   // What the flows that the host sends wait for. It has no players yet.
   WaitGraph wait_graph(HostId host) const;
 
  private:
   // Neighbours are in one part, since their counts of reports share a cache line.
-  size_t part_of(HostId host) const { return host / 64 % flows_.size(); }
-  void add(HostId host, const Flow& flow);
+  size_t part_of(HostId host) const { return parts_[host / 64]; }
+  void add(HostId host, const Flow& flow, bool has_listed_waits);
 
   // Calls `visit(flow, waits)` for each of the host's flows, in order. The Waits are empty but for a file's.
   void for_each_listed(HostId host, const std::function<void(const Flow&, const Waits&)>& visit) const;
@@ -74,8 +85,9 @@ class Traffic {
   const TrafficSettings& settings_;
   const Path folder_;
   const bool has_waits_ = settings_.has_waits();
-  std::deque<DiskLists<Flow>> flows_;  // parts that are made side by side; by HostId, each ascending
-  DiskBytes waits_;                    // by HostId, packed: those of a withheld list's flows
+  std::deque<FlowLists> flows_;  // parts that are made side by side; by HostId, each ascending
+  std::vector<uint8_t> parts_ = std::vector<uint8_t>(settings_.hosts / 64 + 1);  // of each 64 hosts
+  DiskBytes waits_;  // by HostId, packed: those of a withheld list's flows
   const bool has_computations_;
   DiskBytes computations_;             // by HostId, packed, each with its waits
   std::vector<uint32_t> reports_due_;  // by HostId

@@ -32,6 +32,13 @@ struct Group {
   int64_t outlived = 0;
 };
 
+double value_at(int64_t rank, std::span<const Group* const> groups) {
+  std::vector<double> all;
+  for (const Group* group : groups) all.insert(all.end(), group->slowdowns.begin(), group->slowdowns.end());
+  std::ranges::nth_element(all, all.begin() + rank);
+  return all[rank];
+}
+
 class Flows {
  public:
   explicit Flows(const Record& record)
@@ -170,25 +177,47 @@ class Flows {
   void check_row(const std::string& key, std::span<const Group* const> groups) const {
     constexpr std::array<std::pair<const char*, int64_t>, 4> kPerMille = {
         {{"p50", 500}, {"p95", 950}, {"p99", 990}, {"p99.9", 999}}};
-    std::vector<double> slowdowns;
-    size_t count = 0;
-    for (const Group* group : groups) count += group->slowdowns.size();
-    slowdowns.reserve(count);
-    int64_t outlived = 0;
-    for (const Group* group : groups) {
-      slowdowns.insert(slowdowns.end(), group->slowdowns.begin(), group->slowdowns.end());
-      outlived += group->outlived;
+    // To count those below the summary's percentiles takes no copy, and the groups go side by side.
+    struct Tally {
+      int64_t unfinished = 0;
+      double sum = 0;
+      std::array<int64_t, kPerMille.size()> below{}, up_to{};
+    };
+    std::array<double, kPerMille.size()> claims{};
+    for (size_t index = 0; index < claims.size(); ++index) {
+      const json claim = summary_.value(json::json_pointer(key + kPerMille[index].first), json());
+      claims[index] = claim.is_number() ? claim.get<double>() : INFINITY;
     }
-    expect(key + "flows", slowdowns.size());
-    expect(key + "unfinished", std::ranges::count(slowdowns, INFINITY));
-    expect(key + "outlived", outlived);
-    auto unsorted = slowdowns.begin();
-    for (const auto& [name, per_mille] : kPerMille) {
-      const auto nearest_rank = slowdowns.begin() + (std::ssize(slowdowns) * per_mille - 1) / 1000;
-      std::nth_element(std::exchange(unsorted, nearest_rank), nearest_rank, slowdowns.end());
-      expect(key + name, *nearest_rank);
+    std::vector<Tally> tallies(groups.size());
+    side_by_side(groups.size(), [&](size_t group) {
+      Tally own;
+      for (const double slowdown : groups[group]->slowdowns) {
+        own.sum += slowdown;
+        own.unfinished += slowdown == INFINITY ? 1 : 0;
+        for (size_t index = 0; index < claims.size(); ++index) {
+          own.below[index] += slowdown < claims[index] ? 1 : 0;
+          own.up_to[index] += slowdown <= claims[index] ? 1 : 0;
+        }
+      }
+      tallies[group] = own;
+    });
+    const auto total = [&](const auto& of) {
+      decltype(of(0)) sum = 0;
+      for (size_t group = 0; group < groups.size(); ++group) sum += of(group);
+      return sum;
+    };
+    const int64_t count = total([&](size_t group) { return std::ssize(groups[group]->slowdowns); });
+    expect(key + "flows", count);
+    expect(key + "unfinished", total([&](size_t group) { return tallies[group].unfinished; }));
+    expect(key + "outlived", total([&](size_t group) { return groups[group]->outlived; }));
+    for (size_t index = 0; index < claims.size(); ++index) {
+      const int64_t rank = (count * kPerMille[index].second - 1) / 1000;
+      const bool is_right = total([&](size_t group) { return tallies[group].below[index]; }) <= rank &&
+                            rank < total([&](size_t group) { return tallies[group].up_to[index]; });
+      expect(key + kPerMille[index].first, is_right ? claims[index] : value_at(rank, groups));
     }
-    expect(key + "mean", std::reduce(slowdowns.begin(), slowdowns.end()) / static_cast<double>(count));
+    expect(key + "mean",
+           total([&](size_t group) { return tallies[group].sum; }) / static_cast<double>(count));
   }
 
   const Record& record_;

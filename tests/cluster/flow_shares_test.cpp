@@ -8,6 +8,7 @@
 #include "experiment/traffic_files.hpp"
 #include "files/blob_folder.hpp"
 #include "results/periods.hpp"
+#include "traffic/list_text.hpp"
 
 namespace slowlight {
 namespace {
@@ -46,7 +47,7 @@ traffic: {file: list.csv, start: 3us, permutation: {size: 1kB}}
     });
     const Traffic drawn(inputs_.experiment.traffic.value(), hosts, folder_.path());
     for (const HostId host : hosts) {
-      EXPECT_TRUE(fetched.flows_csv(host).view == drawn.flows_csv(host).view) << host.number;
+      EXPECT_TRUE(list_text(fetched, host) == list_text(drawn, host)) << host.number;
       EXPECT_EQ(fetched.reports_due(host), drawn.reports_due(host));
     }
     return questions;
@@ -123,7 +124,10 @@ traffic: {all_to_all: {size: 1kB, nics: all}}
   PartitionInputs spare(folder_.path());
   spare.prepare(briefing, 1, false);
   const Topology topology(inputs.experiment.topology);
-  const Bytes text(TrafficFiles(inputs.experiment, topology, *spare.traffic()).text(3, kFlowsPath).view);
+  Bytes text;
+  TrafficFiles(inputs.experiment, topology, *spare.traffic()).pieces(3, kFlowsPath, 0, [&](ByteView piece) {
+    return !(text += piece).empty();
+  });
   EXPECT_TRUE(BlobFolder(folder_ / RunFolder(1).blobs()).holds(blob_id(text)));
   EXPECT_EQ(load_period(spare.experiment(), topology).measured.from,
             load_period(inputs.experiment, topology).measured.from);

@@ -2,6 +2,7 @@
 #include "experiment/fixture.hpp"
 #include "experiment/ideal_time.hpp"
 #include "traffic/all_flows.hpp"
+#include "traffic/list_text.hpp"
 #include "traffic/traffic.hpp"
 
 namespace slowlight {
@@ -52,7 +53,7 @@ TEST_F(FlowFile, a_waiting_flow_has_no_start_in_the_list) {
   const auto list_of_h1 = [&](std::string_view rows) {
     const TrafficSettings settings =
         load_with(table(rows, {"host.uptime=0s"})).traffic.value_or(TrafficSettings{});
-    return Bytes(Traffic(settings, std::array<HostId, 1>{1}, folder_).flows_csv(1).view);
+    return list_text(Traffic(settings, std::array<HostId, 1>{1}, folder_), 1);
   };
   EXPECT_EQ(list_of_h1("0,0,1,10,5,\n"),
             "flow,src,dst,dst_address,bytes,start_ns,class\n0,0,1,198.18.0.2,10,5,background\n");
@@ -147,7 +148,7 @@ TEST_F(FlowFile, a_delay_follows_the_wait_or_else_the_start) {
                      "(ns),class\n0,1,10,5,,20,Stage-1\n1,0,10,5,0,300,All to all\n",
                      {"host.uptime=0s"}))
           .traffic.value_or(TrafficSettings{});
-  EXPECT_EQ(Traffic(settings, std::array<HostId, 1>{1}, folder_).flows_csv(1).view,
+  EXPECT_EQ(list_text(Traffic(settings, std::array<HostId, 1>{1}, folder_), 1),
             "flow,src,dst,dst_address,bytes,start_ns,class\n0,0,1,198.18.0.2,10,25,Stage-1\n1,1,0,198.18.0.1,"
             "10,,all_to_all\n");
   EXPECT_EQ(settings.waits_of(all_flows(settings)[1]), (Waits{{0}, 300ns}));

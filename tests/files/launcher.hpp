@@ -40,9 +40,11 @@ class Launcher : public testing::Test {
       ++questions;
       return store->answer(question);
     };
-    cache = std::make_unique<FileCache>(root / worker, source, [](HostId host, std::string_view) {
-      return fmt::format("flows of {}", host);
-    });
+    const auto flows = [](HostId host, std::string_view, size_t first, const auto& take) {
+      const std::array<Bytes, 3> pieces = {"flows", " of ", fmt::format("{}", host)};
+      while (first < pieces.size() && take(pieces[first])) ++first;
+    };
+    cache = std::make_unique<FileCache>(root / worker, source, flows);
   }
 
   contract::FileReply ask(FileQuestion question, const std::string& path, HostId host = 0) {

@@ -115,7 +115,7 @@ TEST_F(Pinning, small_blobs_are_served_as_bytes_and_short_flows_need_no_file) {
   write("lab/long", Bytes(contract::kSmallBlobBytesMax + 1, 'x'));
   launch();
   const auto bytes_of = [&](BlobId blob) {
-    const contract::FileRequest request{FileQuestion::kBytes, blob};
+    const contract::FileRequest request{FileQuestion::kBytes, blob, 0, contract::kSmallBlobBytesMax};
     return cache->serve(7, {reinterpret_cast<const char*>(&request), sizeof request})
         .substr(sizeof(contract::FileReply));
   };
@@ -125,6 +125,29 @@ TEST_F(Pinning, small_blobs_are_served_as_bytes_and_short_flows_need_no_file) {
   EXPECT_THROW(bytes_of(ask(FileQuestion::kContent, "/experiment/long").blob), DecodeError);
   resume(store->take_new_pins(), "another");
   EXPECT_EQ(bytes_of(flows), "flows of 7");
+}
+
+TEST_F(Pinning, a_long_list_is_made_as_it_is_read_on_any_worker_and_stored_only_on_demand) {
+  launch();
+  cache->store_lists_up_to(0);
+  const contract::FileReply list = ask(FileQuestion::kContent, std::string(kFlowsPath), 7);
+  const Bytes text = "flows of 7";
+  EXPECT_TRUE(list.is_made);
+  EXPECT_EQ(std::pair(list.blob, list.size), std::pair(blob_id(text), text.size()));
+  resume(store->take_new_pins(), "another");
+  cache->store_lists_up_to(0);
+  const auto read_part = [&](HostId host, uint64_t offset, uint32_t bytes) {
+    const contract::FileRequest request{FileQuestion::kBytes, list.blob, offset, bytes, true};
+    return cache->serve(host, {reinterpret_cast<const char*>(&request), sizeof request})
+        .substr(sizeof(contract::FileReply));
+  };
+  for (uint64_t offset = 0; offset <= text.size(); ++offset) {
+    for (uint32_t bytes = 1; bytes < 12; ++bytes)
+      EXPECT_EQ(read_part(7, offset, bytes), text.substr(offset, bytes));
+  }
+  EXPECT_THROW(read_part(8, 0, 1), Error);
+  EXPECT_FALSE(cache->blobs().holds(list.blob));
+  EXPECT_EQ(read_file(cache->fetch(7, list.blob)), text);
 }
 
 TEST_F(Pinning, a_blob_that_is_not_pinned_is_not_served) {

@@ -35,7 +35,8 @@ void Rig::start(const std::vector<Bytes>& checkpoints, VirtualTime passed_until)
   pool_.reset();
   FlowsSource flows;
   if (traffic_)
-    flows = std::bind_front(&TrafficFiles::text, &traffic_files_.emplace(experiment_, topology_, *traffic_));
+    flows =
+        std::bind_front(&TrafficFiles::pieces, &traffic_files_.emplace(experiment_, topology_, *traffic_));
   cache_ = std::make_unique<FileCache>(
       folder_ / fmt::format("cache{}", starts_++),
       [this](ByteView question) { return store_.answer(question); }, flows);

@@ -5,6 +5,7 @@
 #include "base/codec.hpp"
 #include "base/random.hpp"
 #include "base/scratch_folder.hpp"
+#include "traffic/list_text.hpp"
 
 namespace slowlight {
 namespace {
@@ -41,7 +42,7 @@ class Reports : public testing::Test {
 };
 
 TEST_F(Reports, a_host_is_told_the_flows_that_it_sends_or_receives) {
-  EXPECT_EQ(traffic().flows_csv(1).view,
+  EXPECT_EQ(list_text(traffic(), 1),
             "flow,src,dst,dst_address,bytes,start_ns,class\n"
             "0,0,1,198.18.0.2,500,1000,background\n"
             "2,1,2,198.18.0.3,7,2000,incast\n"
@@ -49,7 +50,7 @@ TEST_F(Reports, a_host_is_told_the_flows_that_it_sends_or_receives) {
 }
 
 TEST_F(Reports, a_list_that_is_long_enough_for_the_disk_is_whole_and_leaves_no_file) {
-  constexpr uint32_t kFlows = 100'003;
+  constexpr uint32_t kFlows = 500'003;
   settings_.listed.clear();
   for (int src = 0; settings_.listed.size() < kFlows; src = 2 - src)
     settings_.listed.push_back({.src = src, .dst = 1, .bytes = settings_.listed.size() + 1});

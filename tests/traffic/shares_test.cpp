@@ -6,6 +6,7 @@
 #include "base/codec.hpp"
 #include "base/scratch_folder.hpp"
 #include "traffic/all_flows.hpp"
+#include "traffic/list_text.hpp"
 #include "traffic/phases.hpp"
 #include "traffic/traffic.hpp"
 
@@ -138,7 +139,7 @@ TEST(Shares, packed_flows_give_the_same_files) {
     fetched.seal();
     const Traffic made(whole, hosts, folder.path());
     for (const HostId host : hosts) {
-      ASSERT_TRUE(fetched.flows_csv(host).view == made.flows_csv(host).view) << seed;
+      ASSERT_TRUE(list_text(fetched, host) == list_text(made, host)) << seed;
       ASSERT_TRUE(fetched.wait_graph(host).pack() == made.wait_graph(host).pack()) << seed;
       ASSERT_EQ(fetched.reports_due(host), made.reports_due(host)) << seed;
     }

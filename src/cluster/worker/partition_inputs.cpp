@@ -3,7 +3,7 @@
 #include "cluster/inputs/flow_shares.hpp"
 #include "cluster/store/local_disk.hpp"
 #include "experiment/traffic_files.hpp"
-#include "files/blob_folder.hpp"
+#include "files/made_file.hpp"
 
 namespace slowlight {
 
@@ -47,8 +47,8 @@ void PartitionInputs::prepare(const Briefing& briefing, PartitionId partition,
   TrafficFiles files(experiment(), topology, *traffic());
   for (const HostId host : briefing.placement.hosts_of(partition, experiment().traffic->hosts)) {
     if (cancelled) return;
-    if (const auto [text, holder] = files.text(host, kFlowsPath); text.size() > contract::kSmallBlobBytesMax)
-      blobs.put(text);
+    const MadeFile list(std::bind_front(&TrafficFiles::pieces, &files, host, kFlowsPath),
+                        stored_list_bytes_max(topology.hosts()), blobs);
   }
 }
 

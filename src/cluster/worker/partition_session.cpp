@@ -76,8 +76,7 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
   const Experiment& experiment = surroundings_.inputs.experiment();
   const Traffic* const traffic = surroundings_.inputs.traffic();
   FlowsSource flows;
-  if (traffic)
-    flows = [this](HostId host, std::string_view path) { return traffic_files_->text(host, path); };
+  if (traffic) flows = [this](const auto&... arguments) { traffic_files_->pieces(arguments...); };
   files_.emplace(
       surroundings_.state / RunFolder(briefing_.run.id).blobs(),
       [this](ByteView question) { return ask(question); }, std::move(flows),
@@ -113,8 +112,10 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
       [this, order, pages, result = std::move(result), shift = std::exchange(shift_, std::nullopt)] {
         *result = shift ? run_and_shift(order, pages, *shift) : run_->run_epoch(order, pages);
         // What was committed since the last checkpoint is compared when a recovery runs it again.
-        files_->check(/*reads_all=*/order.checkpoint || result->ending != Ending::kNone,
-                      briefing_.threads.at(self_));
+        const bool reads_all = order.checkpoint || result->ending != Ending::kNone;
+        files_->check(reads_all, briefing_.threads.at(self_));
+        if (const Traffic* traffic = surroundings_.inputs.traffic(); traffic && reads_all)
+          traffic->check(briefing_.threads.at(self_));
         guest_cpu_s_ = run_->hosts().cpu_seconds();
         if (result->ending != Ending::kNone) run_->hosts().dismiss();  // beside the last commit
       },

@@ -19,4 +19,7 @@ void fetch_blob(BlobId blob);
 // Reads bytes that the blob has, into memory that is writable.
 void read_blob(BlobId blob, uint64_t blob_bytes, void* to, uint64_t bytes, uint64_t offset);
 
+// The same for one that the worker makes as it is read. What lies beyond its end is left as it is.
+void read_made(BlobId blob, void* to, uint64_t bytes, uint64_t offset);
+
 }  // namespace slowlight::runtime

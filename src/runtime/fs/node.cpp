@@ -251,6 +251,7 @@ bool Node::find_blob() {
   });
   blob = answer.blob;
   size = answer.size;
+  is_made = answer.is_made;
   // Listings leave out programs that are not shown, and Python lists its script's folder unasked.
   const auto is_file = [](const Node* child) { return child->type == NodeType::kFile; };
   if (answer.link_target == kWithheldMark && builtin == nullptr)

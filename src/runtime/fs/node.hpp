@@ -99,6 +99,7 @@ struct Node {
   Way way = Way::kPlain;
   bool has_own_attributes = false;  // a guest has set its mode, owner or times
   bool from_launcher = false;  // a file's bytes are still the blob's; a folder shows the launcher's entries
+  bool is_made = false;        // its blob, by the worker, as it is read
   bool withheld = false;       // a marker for a file that guests may not see, until that has been reported
   bool is_data = false;        // that file is the user's, wherever it lies
   bool covers = false;         // a layer below has this name, so its removal must leave a marker

@@ -51,6 +51,7 @@ long fill_buffers(Buffers& buffers, uint64_t bytes, const auto& fill) {
 }
 
 void copy_out(const Node& file, void* to, uint64_t bytes, uint64_t offset) {
+  if (file.from_launcher && file.is_made) return read_made(file.blob, to, bytes, offset);
   if (file.from_launcher) return read_blob(file.blob, file.size, to, bytes, offset);
   for (uint64_t done = 0; done < bytes;) {
     const std::span<char> extent = file.data->find(offset + done);

@@ -43,8 +43,9 @@ bool is_alike(const Mapping& first, const Mapping& second) {
   return first.protection == second.protection && first.shared == second.shared &&
          first.is_inherited == second.is_inherited && first.is_locked == second.is_locked &&
          first.is_view == second.is_view && first.is_copy == second.is_copy &&
-         first.is_read_only == second.is_read_only && first.file == second.file &&
-         first.copied_end == second.copied_end && first.piece_number == second.piece_number;
+         first.is_made == second.is_made && first.is_read_only == second.is_read_only &&
+         first.file == second.file && first.copied_end == second.copied_end &&
+         first.piece_number == second.piece_number;
 }
 
 bool continues(const Mapping& first, const Mapping& second) {
@@ -96,6 +97,7 @@ AddressSpace* AddressSpace::fork() {
   copy->is_ordered_ = is_ordered_;
   copy->view_cuts_ = view_cuts_;
   copy->code_cuts_ = code_cuts_;
+  copy->made_ = made_;
   copy->zeros = zeros;
   copy->paired_reads = paired_reads;
   copy->heap_end = heap_end;
@@ -235,7 +237,8 @@ bool AddressSpace::has_real_room() const {
 }
 
 void AddressSpace::leave_if_crowding() const {
-  if (mappings_.size() + view_cuts_ + seams_ >= kSharingMappingsMax) link::take_own_process();
+  if (mappings_.size() + view_cuts_ + 2 * made_.windows + seams_ >= kSharingMappingsMax)
+    link::take_own_process();
 }
 
 void AddressSpace::make_real_room() {
@@ -298,6 +301,7 @@ long AddressSpace::protect(uint64_t begin, uint64_t end, int protection) {
   make_real_room();
   pieces::forget(begin, end);
   while (begin < end) {
+    if (find(begin)->is_made) store_made();
     Mapping piece = find(begin)->part(begin, end, protection);
     if (piece.shared && (protection & PROT_WRITE) && (piece.is_read_only || !piece.file->writable()))
       return -EACCES;
@@ -383,6 +387,7 @@ void AddressSpace::clear() {
   translation::state().count = -kSliceInstructions;
   locks_new_mappings = has_shared_view = has_run_shared_code = has_stray_fs_base_ = is_ordered_ = false;
   view_cuts_ = code_cuts_ = seams_ = 0;
+  made_ = {};
   paired_reads = {};
   heap_end = layout::heap();
 }

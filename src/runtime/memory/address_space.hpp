@@ -64,6 +64,7 @@ struct Mapping {
   // It shows a written file's own pages in the block. A private one does so until it may be written or run.
   bool is_view = false;
   bool is_copy = false;       // of a blob, made when it was mapped
+  bool is_made = false;       // of a blob that is made as it is read: see made_mappings.cpp
   bool was_writable = false;  // or some of it, at any time
   bool is_inherited = true;   // by a child of fork
   bool is_locked = false;     // by mlock, which only keeps it from being discarded
@@ -91,7 +92,9 @@ struct Mapping {
   uint64_t shown_end() const { return begin + std::min(bytes(), copied_end - std::min(copied_end, offset)); }
   bool is_accessible_view() const { return is_view && protection != PROT_NONE; }
   bool is_of_device() const { return file && file->kind == FileKind::kRegisters; }
-  bool may_have_holes() const { return (is_view || copied_end != kNoEnd) && protection != PROT_NONE; }
+  bool may_have_holes() const {
+    return (is_view || is_made || copied_end != kNoEnd) && protection != PROT_NONE;
+  }
 };
 
 // Addresses and sizes are whole pages. Results are 0 or a negated errno. Methods that change memory are for
@@ -144,6 +147,11 @@ class AddressSpace : public ListNode<> {
   //
   // After a fault, this adds the pages from `begin` to the byte `last`, as far as the file goes.
   void fill_holes(uint64_t begin, uint64_t last);
+
+  // After a guest's own fault. Does nothing unless that was in a made mapping.
+  void show_made(uint64_t address);
+  // From now on, they are mappings of real files.
+  void store_made();
 
   // A real process has only so many mappings. Making room hides views, and stops watching generated code.
   bool has_real_room() const;
@@ -203,6 +211,12 @@ class AddressSpace : public ListNode<> {
   uint32_t seams_ =
       0;  // at most this many more, where a mapping has joined two that the real kernel keeps apart
   uint64_t last_restored_ = 0;
+  struct {
+    uint32_t windows = 0;     // that are shown, at most
+    uint64_t bytes = 0;       // of those
+    Region last{};            // the one that was shown last
+    uint64_t bytes_ever = 0;  // that were shown
+  } made_;
   bool has_stray_fs_base_ = false, is_ordered_ = false;
   bool is_behind_ = false;  // some file
   Vector<Mapping> mappings_;

@@ -35,6 +35,7 @@ void AddressSpace::fill_holes(uint64_t begin, uint64_t last) {
   for (uint64_t address = page_floor(begin); address <= last;) {
     const Mapping* mapping = find(address);
     if (!mapping) return;
+    if (mapping->is_made) store_made();
     extend_copy(mappings_[first_ending_after(address)]);
     const bool filled = mapping->is_accessible_view() &&
                         mapping->file->fill_hole(mapping->offset + (address - mapping->begin));

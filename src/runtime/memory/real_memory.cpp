@@ -7,6 +7,7 @@
 #include "runtime/fs/node_file.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/kernel.hpp"
+#include "runtime/sched/host.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -70,14 +71,24 @@ void map_copy(const Mapping& mapping) {
 
 uint64_t end_of_file(const Mapping& mapping) { return page_ceil(node_of(mapping.file)->size); }
 
+// Pages beyond a file's end must fault, which only a real mapping of it does.
+bool is_within(const Mapping& mapping, uint64_t blob_bytes) {
+  const uint64_t end = page_ceil(blob_bytes);
+  return mapping.offset < end && mapping.bytes() <= end - mapping.offset;
+}
+
 // A program's data is copied at once: the kernel would copy it page by page, under a lock that all hosts
-// share. Pages beyond the file's end must fault, which only a mapping of it does.
+// share.
 bool is_best_copied(const Mapping& mapping, uint64_t blob_bytes) {
   const bool is_short = blob_bytes <= kSmallBlobBytesMax ||
                         ((mapping.protection & PROT_WRITE) && mapping.bytes() <= kCopiedBytesMax);
-  const uint64_t end = page_ceil(blob_bytes);
-  return is_short && !(mapping.protection & PROT_EXEC) && mapping.offset < end &&
-         mapping.bytes() <= end - mapping.offset;
+  return is_short && !(mapping.protection & PROT_EXEC) && is_within(mapping, blob_bytes);
+}
+
+// A debugger reads the real process's memory.
+bool is_best_made(const Mapping& mapping, uint64_t blob_bytes) {
+  return node_of(mapping.file)->is_made && mapping.protection == PROT_READ &&
+         is_within(mapping, blob_bytes) && !this_host().debugged;
 }
 
 class SharedMemory final : public File {
@@ -120,14 +131,15 @@ long map_real(Mapping& mapping) {
   }
   if (!backing.blob && (mapping.protection & PROT_EXEC)) expect_generated_code();
   mapping.is_view = mapping.file && !backing.blob && may_be_view(mapping);
-  mapping.is_copy = backing.blob && is_best_copied(mapping, backing.blob_bytes);
+  mapping.is_made = backing.blob && is_best_made(mapping, backing.blob_bytes);
+  mapping.is_copy = backing.blob && !mapping.is_made && is_best_copied(mapping, backing.blob_bytes);
   mapping.copied_end =
       mapping.file && !backing.blob && !mapping.is_view ? end_of_file(mapping) : Mapping::kNoEnd;
-  if (backing.blob && !mapping.is_copy) {
+  if (backing.blob && !mapping.is_copy && !mapping.is_made) {
     map_blob(mapping, backing.blob);
   } else if (!mapping.file) {
     map_zeros(mapping.begin, mapping.end, protection);
-  } else if (mapping.is_view) {
+  } else if (mapping.is_view || mapping.is_made) {
     hide_view(mapping);
   } else {
     map_copy(mapping);
@@ -149,6 +161,17 @@ uint64_t map_extent(const Mapping& mapping, uint64_t address) {
                          ~(current.space->has_run_shared_code || mapping.is_of_device() ? PROT_WRITE : 0);
   if (backing.memory) require(link::map_block(address, bytes, protection, backing.memory));
   return address + bytes;
+}
+
+void map_window(const Mapping& part) {
+  map_zeros(part.begin, part.end, PROT_READ | PROT_WRITE, MAP_POPULATE);
+  read_made(node_of(part.file)->blob, reinterpret_cast<void*>(part.begin), part.bytes(), part.offset);
+  set_protection(part);
+}
+
+void map_stored(Mapping& mapping) {
+  mapping.is_made = false;
+  map_blob(mapping, node_of(mapping.file)->blob);
 }
 
 void unmap_real(uint64_t begin, uint64_t end) { require(real_syscall(SYS_munmap, begin, end - begin)); }
@@ -202,7 +225,7 @@ void stretch_real(uint64_t end, uint64_t new_end) {
 }
 
 void discard_real(const Mapping& mapping) {
-  if (mapping.is_view) return;
+  if (mapping.is_view || mapping.is_made) return;
   if (mapping.is_copy || (mapping.file && !backing_at(mapping, mapping.begin).blob)) return map_copy(mapping);
   require(real_syscall(SYS_madvise, mapping.begin, mapping.bytes(), MADV_DONTNEED));
 }

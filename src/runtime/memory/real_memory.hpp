@@ -13,6 +13,9 @@ long map_real(Mapping& mapping);
 Backing backing_at(const Mapping& mapping, uint64_t address);
 // Maps as much of a view from `address` on as lies together in the block. Returns where that ends.
 uint64_t map_extent(const Mapping& mapping, uint64_t address);
+// Of a made mapping: the first fills a part of it, and the second puts a real file in its place.
+void map_window(const Mapping& part);
+void map_stored(Mapping& mapping);
 void unmap_real(uint64_t begin, uint64_t end);
 void hide_view(const Mapping& view);
 // A view is left with no extent shown, or becomes a private copy.

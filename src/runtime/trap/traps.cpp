@@ -114,7 +114,11 @@ void leave_for(void (*handler)(), greg_t* registers) {
   registers[REG_EFL] = kInitialFlags;
 }
 
-bool fill_hole(const Fault& fault) { return is_in_hole(fault) && may_read(GuestPtr(fault.address), 1); }
+bool fill_hole(const Fault& fault) {
+  if (!is_in_hole(fault)) return false;
+  current.space->show_made(reinterpret_cast<uint64_t>(fault.address));
+  return may_read(GuestPtr(fault.address), 1);
+}
 
 void raise_fault(const Fault& fault) {
   if (fault.signal == SIGSYS) {

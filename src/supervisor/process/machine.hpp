@@ -40,7 +40,7 @@ uint64_t anonymous_bytes_of(int pid);
 bool gives_huge_pages_unasked();
 
 // False if a test has named the feature in SLOWLIGHT_TEST_WITHOUT, to try the path that other machines or
-// programs take: dispatch, landlock, pagemap_scan, streaming, wide_registers or skipping.
+// programs take: dispatch, landlock, pagemap_scan, streaming, wide_registers, skipping or list_files.
 bool may_use(std::string_view feature);
 
 // Throws Error: "cannot ACTION: REASON", with the limits that may be behind this errno.

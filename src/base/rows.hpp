@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <concepts>
 #include <cstring>
 #include <optional>
@@ -18,6 +19,11 @@ class Rows {
   // Not a cell: those that follow are likely to be as they were after the last Like with this key.
   struct Like {
     uint32_t key = 0;
+  };
+
+  // A cell with an IPv4 address, which is in host byte order.
+  struct Dotted {
+    uint32_t address = 0;
   };
 
   // Of whole numbers, texts that need no quotes, and numbers that may be missing.
@@ -61,10 +67,19 @@ class Rows {
   }
 
   static size_t room_for(Like) { return 0; }
+  static size_t room_for(Dotted) { return 20; }
   static size_t room_for(ByteView text) { return text.size() + 1; }
   static size_t room_for(std::optional<int64_t>) { return 24; }
 
   static char* put(char* out, ByteView text) { return out + text.copy(out, text.size()); }
+
+  static char* put(char* out, Dotted cell) {
+    for (int shift = 24; shift >= 0; shift -= 8) {
+      out = put_digits(out, cell.address >> shift & 255);
+      *out++ = '.';
+    }
+    return out - 1;
+  }
 
   template <class Number>
   static char* put(char* out, std::optional<Number> number) {
@@ -86,16 +101,20 @@ class Rows {
   }
 
   // May write three bytes beyond the last digit.
-  static char* put_digits(char* out, uint64_t number) {
-    if (number >= kGroup) {
-      out = put_digits(out, number / kGroup);
-      std::memcpy(out, &kDigits[number % kGroup], 4);
-      return out + 4;
-    }
-    const int zeros = (number < 10) + (number < 100) + (number < 1000);
-    const uint32_t digits = kDigits[number] >> 8 * zeros;
-    std::memcpy(out, &digits, 4);
+  [[gnu::always_inline]] static char* put_digits(char* out, uint64_t number) {
+    if (number >= kGroup) return put_groups(out, number);
+    // The leading zeros of "0" are three, not four.
+    const uint32_t digits = kDigits[number];
+    const int zeros = std::countr_zero((digits & 0x0f0f0f) | 1 << 24) / 8;
+    const uint32_t shown = digits >> 8 * zeros;
+    std::memcpy(out, &shown, 4);
     return out + 4 - zeros;
+  }
+
+  [[gnu::noinline]] static char* put_groups(char* out, uint64_t number) {
+    out = put_digits(out, number / kGroup);
+    std::memcpy(out, &kDigits[number % kGroup], 4);
+    return out + 4;
   }
 
   Bytes text_;
