@@ -13,12 +13,29 @@ namespace {
 constexpr const char* kSoftware[] = {"/bin", "/lib", "/lib32", "/lib64", "/nix", "/opt", "/sbin", "/usr"};
 
 // The same for these entries of /etc, which belong to software. The rest describes the machine or its users.
-constexpr const char* kSoftwareSettings[] = {
-    "alternatives", "ca-certificates", "crypto-policies", "debian_version", "fonts",
-    "gnutls",       "java*",           "ld.so.cache",     "ld.so.conf*",    "libibverbs.d",
-    "locale.alias", "mime.types",      "nginx",           "os-release",     "perl",
-    "pki",          "protocols",       "python*",         "services",       "ssl",
-    "terminfo"};
+constexpr const char* kSoftwareSettings[] = {"alternatives",
+                                             "ca-certificates",
+                                             "crypto-policies",
+                                             "debian_version",
+                                             "fonts",
+                                             "gnutls",
+                                             "java*",
+                                             "ld.so.cache",
+                                             "ld.so.conf*",
+                                             "libibverbs.d",
+                                             "locale.alias",
+                                             "mime.types",
+                                             "nginx",
+                                             "openmpi",
+                                             "os-release",
+                                             "perl",
+                                             "pki",
+                                             "protocols",
+                                             "python*",
+                                             "services",
+                                             "ssl",
+                                             "terminfo",
+                                             "ucx"};
 
 // What C libraries and shells look up in /etc unasked. A host is another machine, so their absence is no
 // news.

@@ -15,7 +15,7 @@ namespace {
 constexpr uint64_t kSlowCalls = 10'000'000;
 
 constexpr double kSlowWallSeconds = 5;
-constexpr Duration kBusyCallSpacingMax = 2us;
+constexpr Duration kCountedCallSpacingMax = 2us;
 
 constexpr size_t kNamedHostsMax = 8;
 
@@ -43,11 +43,20 @@ std::string in_whole_nanoseconds(Duration time) {
 }  // namespace
 
 void PollingWatch::add_epoch(const Segment& epoch, double wall_s) {
-  hosts_.clear();
-  const uint64_t before = std::exchange(calls_, 0);
+  auto before = std::exchange(hosts_, {});
   for (const PollingRecord& record : measurements_of<PollingRecord>(epoch)) hosts_[record.host] = record;
-  for (const auto& [host, record] : hosts_) calls_ += record.calls;
-  if (calls_ > before + (epoch.end - epoch.start) / kBusyCallSpacingMax) polling_wall_s_ += wall_s;
+  calls_ = 0;
+  bool is_polling = false;
+  for (const auto& [host, record] : hosts_) {
+    calls_ += record.calls;
+    const HostSettings& own = settings_.of(HostId(host));
+    // Nine calls in ten, since Python's imports make many that only look.
+    const Duration spacing =
+        own.cpu.is_counted() ? kCountedCallSpacingMax : std::max<Duration>(own.call_cost, 1ns) * 10 / 9;
+    is_polling |= record.calls > before[host].calls + (epoch.end - epoch.start) / spacing;
+  }
+  // A program's start has some such epochs too, which are long, with many calls that fail.
+  polling_wall_s_ = is_polling ? polling_wall_s_ + std::min(wall_s, 1.0) : 0;
 }
 
 bool PollingWatch::is_any(bool (contract::CpuSettings::*property)() const) const {

@@ -44,7 +44,7 @@ class PollingWatch {
   const HostSettings& settings_;
   std::map<uint64_t, PollingRecord> hosts_;
   uint64_t calls_ = 0;         // of them all
-  double polling_wall_s_ = 0;  // of the epochs in which some were made all the time
+  double polling_wall_s_ = 0;  // of the last epochs, while some host did little else
 };
 
 }  // namespace slowlight

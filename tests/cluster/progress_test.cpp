@@ -24,6 +24,13 @@ TEST(TimeLeft, is_not_guessed_from_the_start_of_the_hosts) {
             "0% of the traffic is through");
 }
 
+TEST(TimeLeft, is_not_guessed_from_the_start_of_programs) {
+  Experiment experiment = with_job();
+  experiment.traffic.reset();
+  EXPECT_EQ(describe_time_left(experiment, kTimeZero + 1ms, 1e6, {}), "until the programs exit or 10.000 s");
+  EXPECT_EQ(describe_time_left(experiment, kTimeZero + 1s, 100, {}), "at most 15 min left");
+}
+
 TEST(TimeLeft, ends_at_stop) {
   Experiment experiment = with_job();
   experiment.stop = kTimeZero + 25ms;

@@ -13,7 +13,8 @@ static void execute(long instructions) {
 }
 
 // STEPS has two reads of each kind, if the rate matters: r for rdtsc, and c for a clock or t for the time of
-// day. Between them w works, s sleeps, p makes a call, and l loops on the clock. Prints the rate in MHz.
+// day. Between them w works, b works briefly, s sleeps, p makes a call, and l loops on the clock. Prints the
+// rate in MHz.
 static void calibrating(void) {
   long cycles = 0, ns = 0;
   for (const char* step = getenv("STEPS"); *step; ++step) {
@@ -22,6 +23,7 @@ static void calibrating(void) {
     if (*step == 'c') ns = clock_ns(CLOCK_MONOTONIC) - ns;
     if (*step == 't' && gettimeofday(&day, NULL) == 0) ns = (day.tv_sec * 1000000 + day.tv_usec) * 1000 - ns;
     if (*step == 'w') execute(10000000);
+    if (*step == 'b') execute(300000);
     if (*step == 's') usleep(5000);
     if (*step == 'p') getppid();
     if (*step != 'l') continue;

@@ -41,7 +41,11 @@ std::string describe_time_left(const Experiment& experiment, VirtualTime now, do
   constexpr float kTellingShare = 0.005F;  // less is mostly the hosts' start
   const auto until = [&](VirtualTime end) { return to_seconds(end - now) * dilation; };
   std::string at_most = fmt::format("at most {} left", show_wall(until(experiment.stop)));
-  if (!experiment.traffic) return at_most;
+  if (!experiment.traffic) {
+    const bool is_telling =
+        to_seconds(now - kTimeZero) >= kTellingShare * to_seconds(experiment.stop - kTimeZero);
+    return is_telling ? at_most : "until the programs exit or " + show_virtual(experiment.stop);
+  }
   const VirtualTime last_start = experiment.traffic->last_start();
   if (now < last_start && last_start >= experiment.stop) return at_most;
   const double until_last_start = std::max(until(last_start), 0.0);

@@ -186,6 +186,7 @@ constexpr Builtin kMachineFiles[] = {
     fixed_file("/proc/sys/kernel/pid_max", "4194304\n"),
     printed_file("/proc/sys/kernel/random/boot_id", print_boot_id),
     printed_file("/proc/sys/kernel/random/uuid", print_random_uuid),
+    fixed_file("/proc/sys/kernel/shmmax", "1073741824\n"),
     fixed_file("/proc/sys/vm/overcommit_memory", "1\n"),
     fixed_file("/sys/devices/system/clocksource/clocksource0/current_clocksource", "tsc\n"),
     printed_file("/sys/devices/system/cpu/online", print_all_cores),

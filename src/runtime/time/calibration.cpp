@@ -13,8 +13,11 @@ namespace slowlight::runtime {
   const Duration gap = calls_ == 0 ? cost : time - last_at_;
   const bool is_pair = before != Read::kNone && (before == Read::kCounter) != (last_ == Read::kCounter) &&
                        gap <= (kCallsInPairMax + 1) * cost;
-  const bool has_stalled = thread.stalled_instructions >= kSliceInstructions &&
-                           thread.stalled_at >= paired_at_ && thread.stalled_at <= time;
+  // Whole microseconds would tell a real machine nothing of a shorter one. UCX makes its ids of such pairs.
+  const bool is_coarse = first_ == Read::kTimeOfDay || second_ == Read::kTimeOfDay;
+  const uint64_t least = (is_coarse ? 16 : 1) * kSliceInstructions;
+  const bool has_stalled =
+      thread.stalled_instructions >= least && thread.stalled_at >= paired_at_ && thread.stalled_at <= time;
   if (has_pair_ && !has_computed_ && has_stalled) {
     has_computed_ = true;
     return;
@@ -22,7 +25,7 @@ namespace slowlight::runtime {
   if (std::exchange(has_computed_, false) && is_pair) {
     const bool is_nested = (first_ == Read::kCounter) == (last_ == Read::kCounter);
     Duration error = is_nested ? gap_ + gap : std::chrono::abs(gap_ - gap);
-    if (first_ == Read::kTimeOfDay || second_ == Read::kTimeOfDay) error += 1us;
+    if (is_coarse) error += 1us;
     if (time - paired_at_ < kPrecision * error) {
       fail_host(
           "a thread timed a computation by both rdtsc and a clock. Computation takes no time, so it would "

@@ -35,7 +35,7 @@ def priorities_of_data(lab, settings):
 
 def test_every_bundled_player_is_among_these():
     sources = [*(path.parent for path in ROOT.glob("guests/*/main.cpp")), *ROOT.glob("guests/*.c")]
-    assert {path.stem for path in sources} == {*OBEYING, *REFUSING}
+    assert {path.stem for path in sources} == {*OBEYING, *REFUSING, "mpi"}  # which plays no flows
 
 
 @pytest.mark.parametrize("guest", OBEYING)

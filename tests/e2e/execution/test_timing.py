@@ -45,6 +45,11 @@ def test_an_instruction_that_stamps_events_is_not_suspected(lab, steps, status):
     lab.run(calibrating([steps]), status=status)
 
 
+@pytest.mark.parametrize("steps, status", [("tprbtpr", 0), ("tprwtpr", 1), ("crbrc", 1)])
+def test_nor_is_a_computation_too_short_for_the_time_of_day(lab, steps, status):
+    lab.run(calibrating([steps]), status=status)
+
+
 @pytest.mark.parametrize("steps", ["cprwrc", "crwrpc", "cpprwcr", "rcwrpc"])
 def test_so_it_does_if_calls_part_the_reads(lab, steps):
     assert "Set host.cpu: counted" in lab.run(calibrating([steps]), status=1).summary["reason"]

@@ -1,6 +1,5 @@
 """Debian's own RDMA programs, six links apart."""
 import re
-import subprocess
 
 import pytest
 
@@ -115,43 +114,3 @@ def test_ucx(lab):
 def test_libfabric(lab):
     command = "fi_pingpong -p verbs -e msg -c -I 50 -S 65536"
     assert "=50" in run_everywhere(lab, pair(command, f"{command} h0")).text(7)
-
-
-ALL_REDUCE = """
-#include <mpi.h>
-#include <stdio.h>
-enum { kCount = 1 << 18 };
-static int in[kCount], out[kCount];
-int main(void) {
-  int rank, ranks, wrong = 0;
-  MPI_Init(NULL, NULL);
-  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-  for (int i = 0; i < kCount; ++i) in[i] = i + rank;
-  MPI_Allreduce(in, out, kCount, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
-  for (int i = 0; i < kCount; ++i) wrong += out[i] != i * ranks + ranks * (ranks - 1) / 2;
-  if (rank == 0) printf("%d ranks\\n", ranks);
-  MPI_Finalize();
-  return wrong != 0;
-}"""
-
-
-def open_mpi(folder, topology, hosts):
-    subprocess.run(["mpicc.openmpi", "-O2", "-x", "c", "-", "-o", folder / "all_reduce"],
-                   input=ALL_REDUCE, text=True, check=True)
-    (folder / "agent").write_text(
-        '#!/bin/sh\nhost=$1; shift; echo "$*" | exec socat -t 100 - TCP:$host:2222\n')
-    (folder / "agent").chmod(0o755)
-    command = ["mpirun.openmpi", "--allow-run-as-root", "--bind-to", "none",
-               "-H", ",".join(f"h{host}" for host in range(hosts))]
-    for name, value in {"plm_rsh_agent": "/experiment/agent", "plm_rsh_no_tree_spawn": 1, "pml": "ucx",
-                        "pml_ucx_tls": "any", "pml_ucx_devices": "any", "btl": "self", "osc": "ucx"}.items():
-        command += ["--mca", name, value]
-    for name, value in UCX.items():
-        command += ["-x", f"{name}={value}"]
-    return experiment(program(f"1-{hosts - 1}", "socat", "TCP-LISTEN:2222", "EXEC:sh", expect="any"),
-                      program(0, *command, "./all_reduce", start="1ms"), topology=topology, host={"rdma": {}})
-
-
-def test_open_mpi(lab):
-    assert run_everywhere(lab, open_mpi(lab.inputs, fat_tree(2, 1, 2), 4)).text(0) == "4 ranks\n"

@@ -1,0 +1,103 @@
+// Makes some hosts into a cluster on which a stock mpirun works, with no ssh and no options.
+//
+// Each host runs `mpi HOSTS COMMAND...`. The first of HOSTS runs the command, and they all serve until that
+// ends. The variables by which Open MPI and MPICH are set up name those hosts, and name this program as their
+// remote shell, which they call as `mpi HOST WORDS...`.
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <regex>
+#include <set>
+
+#include "common/settings.hpp"
+#include "mpi/remote.hpp"
+
+namespace guest {
+namespace {
+
+constexpr const char* kUsage =
+    "usage: mpi HOSTS COMMAND...\nAs in: mpi 0-7,16 mpirun ./program. It runs only in Slowlight";
+
+// In the order given.
+std::vector<std::string> read_hosts(const std::string& list) {
+  const std::regex range(R"((\d{1,6})(?:-(\d{1,6}))?(?:,\s*(?=\d)|$))");
+  std::vector<std::string> hosts;
+  std::set<int> seen;
+  for (auto rest = list.begin(); rest != list.end() || hosts.empty();) {
+    std::smatch match;
+    if (!std::regex_search(rest, list.end(), match, range, std::regex_constants::match_continuous))
+      die("\"%s\" is no list of hosts.\n%s", list.c_str(), kUsage);
+    const int first = std::stoi(match[1]), last = match[2].matched ? std::stoi(match[2]) : first;
+    if (last < first) die("the hosts %d-%d end before they begin", first, last);
+    for (int host = first; host <= last; ++host) {
+      if (!seen.insert(host).second) die("host %d is listed twice. For more ranks, tell mpirun", host);
+      hosts.push_back("h" + std::to_string(host));
+    }
+    rest = match[0].second;
+  }
+  return hosts;
+}
+
+// The experiment's own variables come first.
+void suggest(std::initializer_list<const char*> names, const std::string& value) {
+  for (const char* name : names) setenv(name, value.c_str(), 0);
+}
+
+void describe_cluster(const std::vector<std::string>& hosts) {
+  // mpirun hands these names on to the other hosts, so they are the same on each.
+  const std::string stem = "/tmp/mpi-" + std::to_string(port()), host_file = stem + ".hosts";
+  const std::string shell = stem + ".rsh";
+  std::ofstream file(host_file);
+  for (const std::string& host : hosts) file << host << '\n';
+  std::filesystem::remove(shell);  // of an earlier job
+  std::filesystem::create_symlink("/proc/" + std::to_string(getpid()) + "/exe", shell);
+  suggest({"OMPI_MCA_orte_default_hostfile", "PRTE_MCA_prte_default_hostfile", "HYDRA_HOST_FILE"}, host_file);
+  suggest({"OMPI_MCA_plm_rsh_agent", "PRTE_MCA_plm_ssh_agent", "HYDRA_LAUNCHER_EXEC"}, shell);
+  suggest({"HYDRA_LAUNCHER"}, "rsh");
+  suggest({"OMPI_ALLOW_RUN_AS_ROOT", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM"}, "1");
+  if (!std::filesystem::exists("/dev/infiniband/uverbs0")) return;
+  // Open MPI would pass over a card that it does not know, and quietly use TCP.
+  suggest({"OMPI_MCA_pml", "OMPI_MCA_osc"}, "ucx");
+  suggest({"OMPI_MCA_pml_ucx_tls", "OMPI_MCA_pml_ucx_devices"}, "any");
+  suggest({"OMPI_MCA_btl"}, "self");
+  suggest({"UCX_TLS"}, "rc_v,ud_v,posix,self");
+}
+
+// Before each launch mpirun closes every descriptor up to this limit, one by one. A host's is a million.
+void limit_descriptors(size_t hosts) {
+  rlimit limit{};
+  must(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  limit.rlim_cur = std::min<rlim_t>(limit.rlim_cur, 4096 + 8 * hosts);
+  must(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
+int run_job(const std::vector<std::string>& hosts, char* const* command) {
+  std::array<char, 64> name{};
+  must(gethostname(name.data(), name.size() - 1), "gethostname");
+  if (std::ranges::find(hosts, name.data()) == hosts.end()) return 0;
+  const int listener = listen_for_commands();
+  describe_cluster(hosts);
+  limit_descriptors(hosts.size());
+  if (hosts.front() != name.data()) return serve_commands(listener, 0);
+  const int status = serve_commands(listener, spawn(command));
+  std::for_each(hosts.begin() + 1, hosts.end(), dismiss);
+  return status;
+}
+
+}  // namespace
+}  // namespace guest
+
+int main(int argc, char** argv) {
+  using namespace guest;
+  // Anywhere else, whoever reached its port could run commands.
+  if (argc < 3 || !std::filesystem::exists("/slowlight")) die("%s", kUsage);
+  if (argv[1][0] != 'h') return run_job(read_hosts(argv[1]), argv + 2);
+  std::string command;
+  for (int word = 2; word < argc; ++word) command.append(argv[word]).append(" ");
+  return run_on(argv[1], command);
+}
