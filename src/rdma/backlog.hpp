@@ -65,10 +65,8 @@ class Backlog {
 
   VirtualTime first_waking() const { return first_waking_; }
 
-  void prefetch() const {
-    prefetch_bytes(runs_.data(), std::min(runs_.size(), size_t{16}) * sizeof(Run));
-    prefetch_bytes(growths_.data(), (growths_.size() + 8) * sizeof(Growth));
-  }
+  void prefetch(uint32_t run) const { prefetch_line(runs_.data() + std::min<size_t>(run, runs_.size())); }
+  void prefetch() const { prefetch_bytes(growths_.data(), (growths_.size() + 8) * sizeof(Growth)); }
 
   // After NICs have run apart.
   void put_in_order();

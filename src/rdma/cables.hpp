@@ -12,7 +12,9 @@ namespace slowlight::rdma {
 
 // A pair for which a packet seems to be.
 struct Addressee {
-  uint32_t nic, pair;
+  uint32_t pair;
+  uint8_t nic;
+  bool is_reply;  // or has a frame, and so is not quiet
 };
 
 // The headers of a long packet fit one cache line, but a reply may have many words.
@@ -64,9 +66,9 @@ void Cables::lay(std::span<const Arrival> arrivals, uint32_t nics, const auto& i
     *ends[arrival.nic]++ = &arrival;
     uint32_t& sender = senders[2 * arrival.nic + (arrival.bytes <= kHeadBytes)];
     if (std::exchange(sender, arrival.source.number) == arrival.source.number) continue;
-    addressees.push_back({arrival.nic, arrival.brief != 0
-                                           ? brief::pair(arrival.brief)
-                                           : likely_pair_of(arrival.body.head, arrival.bytes)});
+    addressees.push_back(
+        {arrival.brief != 0 ? brief::pair(arrival.brief) : likely_pair_of(arrival.body.head, arrival.bytes),
+         arrival.nic, arrival.brief == 0 || brief::is_ack(arrival.brief)});
   }
   for (uint32_t nic = 0; nic < nics; ++nic) *ends[nic] = &kNeverComes;
 }

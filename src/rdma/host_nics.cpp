@@ -116,12 +116,11 @@ void HostNics::pass_inside(VirtualTime time, const Outgoing& packet) {
 }
 
 VirtualTime HostNics::wake() {
-  VirtualTime next = host_due(std::min(bus_.commands.next(), next_of_sockets()) + bus_.common.bus_delay);
-  for (Nic& nic : nics_) {
-    nic.drop_idle_timers();
-    next = std::min(next, nic.next());
+  const VirtualTime due = host_due(std::min(bus_.commands.next(), next_of_sockets()) + bus_.common.bus_delay);
+  for (;;) {  // the timers of a later NIC lie in no cache, and make no difference
+    Nic& first = *std::ranges::min_element(nics_, {}, &Nic::next);
+    if (first.next() >= due || !first.drop_idle_timers()) return earliest(due, first.next());
   }
-  return next;
 }
 
 VirtualTime HostNics::last_activity() const {

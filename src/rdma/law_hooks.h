@@ -17,6 +17,7 @@ static void law_setup(struct nic_device* d) {
       (law.delivery == LAW_SELECTIVE ? sizeof(struct law_any_order) + SR_BLOCKS_MIN * sizeof(struct sr_block)
                                      : sizeof(struct law_in_order));
   d->extended = d->data_words = law.delivery != LAW_ROCE;
+  d->is_law = true;
   d->needs_ecn = law.needs_ecn;
   d->wants_ecn = law.delivery == LAW_ROCE && law.cnp;
   if (law.telemetry_hops == 0) return;
@@ -245,7 +246,7 @@ static inline void law_count_in_order(struct nic_device* d, struct nic_connectio
   law_tell(law.loss, d, c, &loss);
 }
 
-// For the built-in LAW_ROCE, Nic::take_quietly() leaves this out where it would only accept the packet.
+// For LAW_ROCE, Nic::take_quietly() stands in where this would only accept the packet and acknowledge it.
 static inline void law_receive_in_order(struct nic_device* d, struct nic_connection* c) {
   struct law_in_order* ordered = law_delivery(c);
   const struct nic_packet* in = &d->in;
@@ -265,6 +266,7 @@ static inline void law_receive_in_order(struct nic_device* d, struct nic_connect
   const int64_t next = ordered->reliable.next;
   gbn_receive_reply(&ordered->reliable, d, c);
   law_count_in_order(d, c, next, in->kind != NIC_RESEND);
+  if (law.delivery == LAW_ROCE && !law.ack) return;
   struct nic_hop hops[NIC_HOPS_MAX];
   struct law_event ack = {.packets = (int32_t)(c->acked - ordered->told), .hops = hops};
   if (law.delivery != LAW_ROCE && in->kind == NIC_ACK && in->word_count != 0) {

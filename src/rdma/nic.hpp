@@ -36,7 +36,7 @@ class alignas(64) Nic final : public Services {
 
   // Its next work, or a timer that may have been put off since.
   VirtualTime next() const { return next_; }
-  void drop_idle_timers();
+  bool drop_idle_timers();  // false if there were none before its next work
   VirtualTime last_activity() const { return now_; }
 
   // Does that work. Returns a packet that has reached another NIC of its host, or this one, or nothing.
@@ -49,7 +49,7 @@ class alignas(64) Nic final : public Services {
 
   // Receives and steps up to `until`, while nothing can pass inside the host. Returns the next arrival.
   [[gnu::noinline]] NextArrival run_alone(NextArrival next, VirtualTime until);
-  bool is_busy_inside() const { return inside_ || occupied_ >> kInnerLane; }
+  bool is_busy_inside() const { return occupied_ >> kInnerLane != 0; }
 
   Rate rate() const { return rate_; }
 
@@ -66,7 +66,7 @@ class alignas(64) Nic final : public Services {
 
   // See HostNics::prefetch(). For its own work, and for an arrival.
   void prefetch(int step);
-  void prefetch(int step, uint32_t pair);
+  void prefetch(int step, uint32_t pair, bool is_reply);
 
   // The bodies of the packets that wait are not saved with it.
   void for_each_waiting(const std::function<void(Outgoing&)>& visit);
@@ -77,7 +77,8 @@ class alignas(64) Nic final : public Services {
   // What waits at one priority. One more lane has all that stays inside the host, or is for no NIC.
   static constexpr uint32_t kInnerLane = 8;
   static constexpr uint32_t kSockets = StreamFields::kClosed;
-  struct Lane {
+  static constexpr uint16_t kPassingInside = 2 << kInnerLane;  // in `occupied_`
+  struct alignas(kCacheLineBytes) Lane {
     Queue<Outgoing> replies;
     Queue<uint32_t> line;  // streams, and kSockets, which take turns of a packet
     Queue<Outgoing> of_sockets;
@@ -92,7 +93,7 @@ class alignas(64) Nic final : public Services {
   }
 
   struct Timer {
-    VirtualTime time;
+    VirtualTime time = kNever;
     uint32_t stream = 0;
     Deadline deadline{};
 
@@ -143,6 +144,8 @@ class alignas(64) Nic final : public Services {
     ++counts_.out_of_sequence;
   }
   void prefetch(int step, Stream& stream);
+  void prefetch_own();
+  void prefetch_device();
   void serialize_all_but_pairs(auto& archive);
 
   // nic_link.cpp
@@ -152,7 +155,10 @@ class alignas(64) Nic final : public Services {
   void find_next();
   void schedule(Stream& stream);
   void join_line(uint32_t lane, uint32_t who);
-  void arm(Stream& stream, Deadline deadline);
+  void arm(Stream& stream, Deadline deadline, VirtualTime time);
+  [[gnu::noinline]] void push_timer(Timer timer);
+  [[gnu::noinline]] Timer pop_heap_timer();
+  const Timer& first_timer() const;
   Stream* pop_timer();
   void serve(uint32_t lane);
   [[gnu::noinline]] void serve_sockets(uint32_t lane);
@@ -174,7 +180,11 @@ class alignas(64) Nic final : public Services {
   [[gnu::noinline]] void settle_touched();
   void settle(Stream& stream);
   void read_times(Stream& stream, const nic_connection& seen);
-  void touch(Stream& stream) { touched_.push_back(stream.id); }
+  void end_quiet(Pair& pair);
+  void touch(Stream& stream) {
+    end_quiet(stream.pair);
+    touched_.push_back(stream.id);
+  }
   void settle();
   void take_turn(Stream& stream);
   void transmit(Stream& stream);
@@ -188,14 +198,29 @@ class alignas(64) Nic final : public Services {
   // nic_usual.cpp
   void find_usual(Stream& stream, const Message& message);
   void survey_oldest(Stream& stream);
+  void survey_arriving(Pair& pair);
   bool take_lone_turns(VirtualTime end);
+  uint32_t send_usual(Stream& stream, nic_packet& packet);
+  uint32_t send_usual_frame(const Pair& pair, const nic_packet& packet, const Header& header);
+  static Header usual_header(const Pair& pair) {
+    return {.operation = Operation::kWrite,
+            .is_first = false,
+            .is_last = false,
+            .pair = pair.settings.peer_pair & 0xff'ffff,
+            .payload_bytes = pair.payload_bytes};
+  }
+  bool is_usual(const Stream& stream, const Incoming& packet) const;
   Pair* addressee_of(const Arrival& arrival);
-  bool is_usual_write(const Pair& pair, const Arrival& arrival);
-  void store_usual(Pair& pair, const Arrival& arrival, nic_connection& seen);
+  bool has_usual_room(const Pair& pair);
+  bool is_next_usual(const Pair& pair, const Arrival& arrival);
+  void store_usual(Pair& pair);
   void count_arrival(const Arrival& arrival);
-  bool take_quietly(const Arrival& arrival);
+  bool is_quiet(const Pair& pair, const Arrival& arrival);
+  void take_quietly(Pair& pair, const Arrival& arrival);
+  void acknowledge_quietly(Pair& pair);
+  void receive(const Arrival& arrival, Pair* addressee);
   void prefetch_line_ahead(Lane& lane);
-  bool take_usual(const Arrival& arrival);
+  bool take_usual(Pair& pair, const Arrival& arrival);
   void show_brief(const Arrival& arrival, uint32_t payload_bytes);
 
   // nic_pairs.cpp
@@ -221,13 +246,17 @@ class alignas(64) Nic final : public Services {
   [[gnu::noinline]] void fetch(Stream& stream);
   void note_loaded(Stream& stream);
   Outgoing build(Envelope envelope, const Header& header, SharedBytes payload);
+  Outgoing build_frame(Envelope envelope, const Header& header, SharedBytes payload);
   uint8_t tos_for(const Pair& pair, const nic_packet& packet) const;
   Envelope envelope_for(const Pair& pair, const nic_packet& packet) const;
+  Envelope data_envelope(const Pair& pair, const nic_packet& packet) const;
   uint32_t send_data(Stream& stream, nic_packet& packet);
   [[gnu::noinline]] void send_datagram(Stream& stream);
   static uint32_t reply_lane(const Pair& pair, const nic_packet& reply) {
     return pair.lane == kInnerLane ? kInnerLane : reply.priority;
   }
+  static Header reply_header(const Stream& stream, uint8_t syndrome, bool is_about_responses);
+  void queue_reply(const Pair& pair, const nic_packet& packet, const Header& header);
   void send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome);
   [[gnu::noinline]] void acknowledge(Pair& pair, uint8_t syndrome);
   Message* oldest_read(Pair& pair);
@@ -250,6 +279,9 @@ class alignas(64) Nic final : public Services {
   [[gnu::noinline]] bool take_response(Pair& pair, const Header& header, const Payload& payload);
   [[gnu::noinline]] std::optional<DropReason> take_datagram(Pair& pair, const Incoming& packet);
   uint32_t accept(Stream& stream, const Incoming& packet);
+  uint32_t accept_early(Stream& stream, const Incoming& packet);
+  [[gnu::noinline]] void keep_early(Stream& stream, const Incoming& packet);
+  bool carry_out_early(Stream& stream);
   void count_goodput(const Incoming& packet);
   void count_goodput(const Arrival& arrival, uint32_t bytes, bool is_datagram);
   void place_zeros(Pair& pair, const Piece& to);
@@ -263,7 +295,7 @@ class alignas(64) Nic final : public Services {
   // nic_responding.cpp
   [[gnu::noinline]] Stream& responses_of(Pair& pair);
   void note_first_packet(Pair& pair);
-  bool carry_out(Stream& stream, const Header& header, const Payload& payload);
+  [[gnu::noinline]] bool carry_out(Stream& stream, const Header& header, const Payload& payload);
   [[gnu::noinline]] bool refuse(Pair& pair, uint8_t syndrome, Status of_receive = Status::kFlushed);
   [[gnu::noinline]] bool claim_receive(Pair& pair);
   [[gnu::noinline]] Status check_receive(const Pair& pair, uint32_t bytes) const;
@@ -274,35 +306,37 @@ class alignas(64) Nic final : public Services {
   [[gnu::noinline]] void drop_responses(Stream& stream);
   [[gnu::noinline]] void respond_again(Pair& pair, const Header& header, int64_t request);
 
+  // In the order of their use, as far as `lanes_`. See prefetch().
   Bus& bus_;
   VirtualTime now_, next_ = kNever;
   VirtualTime free_at_;  // when the packet on the cable ends
   VirtualTime first_timer_ = kNever, device_timer_at_ = kNever;
-  const Duration bus_delay_ = bus_.common.bus_delay;
-  const Rate rate_;
-  RateSpell sending_{rate_, bus_.common.sending_rate ? kTimeZero : kNever};
   const NicId id_;
-  uint16_t occupied_ = 0;  // these three have a bit for each lane
+  uint16_t occupied_ = 0;  // these two have a bit for each lane
   uint8_t paused_ = 0;
-  uint8_t pushing_back_ = 0;
+  bool is_next_sure_ = false;  // it is no timer that was put off
+  const Duration bus_delay_ = bus_.common.bus_delay;
+  RateSpell sending_;
   Stream* calling_ = nullptr;          // whose hook runs
-  nic_connection* called_ = nullptr;   // and its connection
   const Incoming* offered_ = nullptr;  // the data that it may accept,
   const Arrival* usual_ = nullptr;     // or the next middle packet of a write, which will be stored
   bool may_send_ = false;
-  bool is_next_sure_ = false;  // it is no timer that was put off
-  uint32_t connections_ = 0;   // that the transport knows
-  uint32_t recent_key_ = 0;    // it is registered, unless it is 0
-  PortCounts counts_{};
-  std::optional<Outgoing> inside_;
-  VirtualTime inside_until_;
-  std::vector<Timer> timers_;      // a heap, earliest first
+  uint32_t recent_key_ = 0;  // it is registered, unless it is 0
+  Timer lone_timer_;         // one that is not in the heap, which spares a paced flow that
+  VirtualTime first_in_heap_ = kNever;
   std::vector<uint32_t> touched_;  // streams that settle() has to look at
   std::vector<Stream*> streams_;   // by id
+  PortCounts counts_{};
   PairTable pairs_;
   TransportInstance transport_;
   std::array<Lane, kInnerLane + 1> lanes_;
 
+  const Rate rate_;
+  uint8_t pushing_back_ = 0;  // a bit for each lane
+  uint32_t connections_ = 0;  // that the transport knows
+  std::optional<Outgoing> inside_;
+  VirtualTime inside_until_;
+  std::vector<Timer> timers_;  // a heap, earliest first
   std::vector<uint32_t> free_ids_;
   std::map<uint32_t, Region> regions_;
   std::map<uint32_t, SharedReceives> shared_;

@@ -18,7 +18,7 @@ VirtualTime Nic::next_start() const {
 }
 
 VirtualTime Nic::next_inside() const {
-  return inside_ ? inside_until_ : occupied_ >> kInnerLane ? latest(now_, inside_until_) : kNever;
+  return !is_busy_inside() ? kNever : inside_ ? inside_until_ : latest(now_, inside_until_);
 }
 
 void Nic::find_next() {
@@ -33,29 +33,47 @@ void Nic::join_line(uint32_t lane, uint32_t who) {
 
 // A deadline that only moves later costs nothing: its old entry comes up, and is put back.
 void Nic::schedule(Stream& stream) {
-  if (stream.time_of(kTurn) <= now_) {
-    stream.is_in_line = true;
-    join_line(stream.pair.lane, stream.id);
-  }
-  arm(stream, kTimer);
-  arm(stream, kTurn);
+  arm(stream, kTimer, stream.time_of(kTimer));
+  if (stream.is_in_line || stream.is_held()) return;
+  if (stream.send_at > now_) return arm(stream, kTurn, stream.send_at);
+  stream.is_in_line = true;
+  join_line(stream.pair.lane, stream.id);
 }
 
-void Nic::arm(Stream& stream, Deadline deadline) {
-  const VirtualTime time = stream.time_of(deadline);
+void Nic::arm(Stream& stream, Deadline deadline, VirtualTime time) {
   if (time >= stream.armed_at[deadline]) return;
-  timers_.push_back({stream.armed_at[deadline] = time, stream.id, deadline});
-  std::ranges::push_heap(timers_, std::greater());
-  first_timer_ = timers_[0].time;
+  stream.armed_at[deadline] = time;
+  first_timer_ = earliest(first_timer_, time);
+  if (deadline == kTurn && lone_timer_.time == kNever) {
+    lone_timer_ = {time, stream.id, deadline};
+  } else {
+    push_timer({time, stream.id, deadline});
+  }
   if (stream.pair.lane == kInnerLane) bus_.inner.expect(time);
+}
+
+void Nic::push_timer(Timer timer) {
+  timers_.push_back(timer);
+  std::ranges::push_heap(timers_, std::greater());
+  first_in_heap_ = timers_[0].time;
+}
+
+Nic::Timer Nic::pop_heap_timer() {
+  std::ranges::pop_heap(timers_, std::greater());
+  const Timer timer = timers_.back();
+  timers_.pop_back();
+  first_in_heap_ = timers_.empty() ? kNever : timers_[0].time;
+  return timer;
+}
+
+const Nic::Timer& Nic::first_timer() const {
+  return lone_timer_.time < first_in_heap_ || lone_timer_ < timers_[0] ? lone_timer_ : timers_[0];
 }
 
 // Null unless it is that stream's time.
 Stream* Nic::pop_timer() {
-  std::ranges::pop_heap(timers_, std::greater());
-  const Timer timer = timers_.back();
-  timers_.pop_back();
-  first_timer_ = timers_.empty() ? kNever : timers_[0].time;
+  const Timer timer = &first_timer() == &lone_timer_ ? std::exchange(lone_timer_, {}) : pop_heap_timer();
+  first_timer_ = earliest(lone_timer_.time, first_in_heap_);
   Stream* stream = streams_[timer.stream];
   if (!stream || stream->armed_at[timer.deadline] != timer.time) return nullptr;
   stream->armed_at[timer.deadline] = kNever;
@@ -65,14 +83,17 @@ Stream* Nic::pop_timer() {
 }
 
 // Or a run would not be seen to have ended until its last timeout would have passed.
-void Nic::drop_idle_timers() {
+bool Nic::drop_idle_timers() {
+  const VirtualTime before = next_;
   while (!is_next_sure_ && first_timer_ == next_ && next_ != kNever) {
-    const Stream* stream = streams_[timers_[0].stream];
-    if (stream && stream->time_of(timers_[0].deadline) == next_) break;
+    const Timer& timer = first_timer();
+    const Stream* stream = streams_[timer.stream];
+    if (stream && stream->time_of(timer.deadline) == next_) break;
     pop_timer();
     find_next();
   }
   is_next_sure_ = true;
+  return next_ != before;
 }
 
 std::optional<Outgoing> Nic::step() {
@@ -89,6 +110,7 @@ std::optional<Outgoing> Nic::step() {
     serve(std::bit_width(uint8_t(occupied_ & ~paused_)) - 1);
   } else if (inside_) {
     arrived = std::exchange(inside_, {});
+    occupied_ &= ~kPassingInside;
   } else {
     serve(kInnerLane);
   }
@@ -129,6 +151,7 @@ void Nic::serve_sockets(uint32_t lane) {
 void Nic::start(uint32_t lane, const Outgoing& packet) {
   if (lane == kInnerLane) {
     inside_ = packet;
+    occupied_ |= kPassingInside;
     inside_until_ = now_ + bus_.common.internal_rate.serialization(packet.bytes);
   } else {
     put_on_cable(packet);

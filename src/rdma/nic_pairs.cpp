@@ -16,7 +16,11 @@ Operation operation_of(Verb verb, const PairSettings& settings) {
 }  // namespace
 
 Nic::Nic(Bus& bus, NicId id, Rate rate)
-    : bus_(bus), rate_(rate), id_(id), transport_(bus.common.start_transport(id, rate)) {
+    : bus_(bus),
+      id_(id),
+      sending_{rate, bus.common.sending_rate ? kTimeZero : kNever},
+      transport_(bus.common.start_transport(id, rate)),
+      rate_(rate) {
   set_pair(kManagerPair, {.queue_key = kManagerQueueKey, .state = State::kReadyToSend, .is_datagram = true});
   settle();
 }
@@ -282,8 +286,8 @@ void Nic::complete_receive(Pair& pair, Status status, const Header& last, uint8_
 void Nic::serialize_all_but_pairs(auto& archive) {
   uint64_t ids = streams_.size();
   archive(now_, next_, free_at_, first_timer_, device_timer_at_, occupied_, paused_, pushing_back_,
-          connections_, inside_, inside_until_, timers_, ids, transport_, lanes_, free_ids_, regions_,
-          shared_, lives_, stamped_at_, unsent_inside_, pauses_inside_, counts_);
+          connections_, inside_, inside_until_, timers_, lone_timer_, first_in_heap_, ids, transport_, lanes_,
+          free_ids_, regions_, shared_, lives_, stamped_at_, unsent_inside_, pauses_inside_, counts_);
   streams_.resize(ids);
 }
 

@@ -22,36 +22,46 @@ void HostNics::prefetch(int step, std::span<const Addressee> addressees, Virtual
   }
   if (step == kFirstLines) return;
   if (step == kLists) bus_.backlog.prefetch();
-  for (const Addressee& addressee : addressees) nics_[addressee.nic].prefetch(step, addressee.pair);
+  for (const Addressee& addressee : addressees)
+    nics_[addressee.nic].prefetch(step, addressee.pair, addressee.is_reply);
 }
 
 void Nic::prefetch(int step) {
   if (step == kFirstLines) return prefetch_line(this);
-  Lane& lane = lanes_[std::bit_width(occupied_ | 1U) - 1];
+  Lane& lane = lanes_[std::bit_width(uint8_t(occupied_ | 1)) - 1];
   if (step == kWholeNics) {
-    prefetch_between(this, &lanes_);
-    prefetch_between(&lane, &lane.of_sockets);
+    prefetch_own();
+    prefetch_line(&lane);
   } else if (step == kLists) {
-    if (first_timer_ == next_) prefetch_line(timers_.data());
+    if (first_in_heap_ == next_) prefetch_line(timers_.data());
     prefetch_line(streams_.data());
     prefetch_line(lane.line.begin());
-    prefetch_line(&transport_.device().now);
-  } else if (!lane.line.empty() || (first_timer_ == next_ && next_ != kNever)) {
-    const uint32_t id = lane.line.empty() ? timers_[0].stream : lane.line.front();
+    prefetch_device();
+  } else if (!lane.line.empty() || first_timer_ == next_) {
+    const uint32_t id = lane.line.empty() ? first_timer().stream : lane.line.front();
     if (id != kSockets && streams_[id]) prefetch(step, *streams_[id]);
   }
 }
 
-void Nic::prefetch(int step, uint32_t pair) {
-  if (step == kWholeNics) return prefetch_between(this, &lanes_[0].of_sockets);
-  if (step == kLists) {
-    pairs_.prefetch(pair);
-    prefetch_line(streams_.data());
-    prefetch_between(&transport_.device().hop_count, transport_.device().in.words);
-  } else if (Pair* found = pairs_.find(pair)) {
-    prefetch(step, found->requests);
-    if (step == kConnections) prefetch_line(lanes_[found->lane].replies.begin());
-  }
+void Nic::prefetch_own() { prefetch_between(&bus_delay_, &lanes_); }
+
+void Nic::prefetch_device() {
+  nic_device& device = transport_.device();
+  prefetch_between(&device.hop_count, device.in.words);
+  prefetch_bytes(device.state, kCacheLineBytes + 1);
+}
+
+void Nic::prefetch(int step, uint32_t pair, bool is_reply) {
+  if (step == kWholeNics) return prefetch_own(), prefetch_line(&lanes_);
+  if (step == kLists) return pairs_.prefetch(pair);
+  Pair* found = pairs_.find(pair);
+  if (!found) return;
+  if (step == kPairs) return prefetch_bytes(found, (is_reply ? 4 : 2) * kCacheLineBytes);
+  prefetch_line(lanes_[found->lane].replies.begin());
+  bus_.backlog.prefetch(found->zeros_run);
+  if (found->quiet_until != kTimeZero) return;
+  prefetch_device();
+  prefetch(kConnections, found->requests);
 }
 
 // For the two turns after the next.
@@ -64,11 +74,12 @@ void Nic::prefetch_line_ahead(Lane& lane) {
 void Nic::prefetch(int step, Stream& stream) {
   // A pair's fields lie just before its requests.
   if (step == kPairs)
-    return prefetch_between(reinterpret_cast<char*>(&stream) - sizeof(PairFields), &stream.early_bits);
-  if (stream.is_known)
-    prefetch_bytes(&transport_.connection_at(stream.place),
-                   std::min<size_t>(transport_.connection_bytes(), 8 * kCacheLineBytes));
-  if (!stream.messages.empty() && stream.sent >= stream.usual_until)
+    return prefetch_bytes(reinterpret_cast<char*>(&stream) - sizeof(PairFields), 4 * kCacheLineBytes);
+  if (!stream.is_known) return;
+  const char* connection = reinterpret_cast<char*>(&transport_.connection_at(stream.place));
+#pragma GCC unroll 8
+  for (size_t line = 0; line < 8; ++line) prefetch_line(connection + line * kCacheLineBytes);
+  if (stream.sent >= stream.usual_until && !stream.messages.empty())
     prefetch_between(stream.messages.begin(), &stream.messages.front().pieces);
 }
 

@@ -89,6 +89,7 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
       (is_brief ? nic_address(arrival.source) : uint32_t{ip_of(arrival).source}))
     return DropReason::kPortClosed;
 
+  end_quiet(*pair);
   device.in.flags = header.wants_ack * NIC_WANTS_ACK | is_marked(arrival) * NIC_MARKED |
                     is_trimmed * NIC_TRIMMED | is_returned * NIC_RETURNED | header.is_timed * NIC_TIMED;
   device.payload_bytes = header.payload_bytes;
@@ -111,6 +112,7 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
     show(stream, NIC_DATA, packet.number);
     offered_ = nullptr;
     if (&stream != &pair->requests && !is_returned) await_response(*pair);
+    survey_arriving(*pair);
   }
   return std::nullopt;
 }
@@ -248,26 +250,44 @@ uint32_t Nic::accept(Stream& stream, const Incoming& packet) {
     return NIC_DUPLICATE;
   }
   if (ahead >= NIC_WINDOW_MAX) return NIC_TOO_FAR;
-  const bool is_new =
-      ahead >= std::ssize(stream.early) || stream.early[ahead].header.operation == Operation::kNone;
-  if (ahead > 0) {
-    if (!is_new) return NIC_DUPLICATE;
-    const size_t word = number / 64 - stream.delivered / 64;
-    stream.early_bits.grow_to(word + 1);
-    stream.early_bits[word] |= uint64_t{1} << number % 64;
-    stream.early.grow_to(ahead + 1);
-    stream.early[ahead].header = header;
-    stream.early[ahead].payload.append(payload.first).append(payload.second);
-    count_goodput(packet);
-    return NIC_ACCEPTED;
+  if (ahead > 0) return accept_early(stream, packet);
+  const bool is_new = !stream.is_early(number);
+  if (is_usual(stream, packet) && has_usual_room(stream.pair)) {
+    store_usual(stream.pair);
+    stream.deliver(1);
+  } else if (!carry_out(stream, header, payload)) {
+    return NIC_REFUSED;
   }
-  if (!carry_out(stream, header, payload)) return NIC_REFUSED;
   if (is_new) count_goodput(packet);
-  while (!stream.early.empty() && stream.early.front().header.operation != Operation::kNone) {
-    const Early& next = stream.early.front();
-    if (!carry_out(stream, next.header, {next.header.payload_bytes, next.payload})) return NIC_REFUSED;
+  while (stream.is_early(stream.delivered)) {
+    if (!carry_out_early(stream)) return NIC_REFUSED;
   }
   return NIC_ACCEPTED;
+}
+
+// Of a usual packet its bit tells all.
+uint32_t Nic::accept_early(Stream& stream, const Incoming& packet) {
+  if (stream.is_early(packet.number)) return NIC_DUPLICATE;
+  const size_t word = packet.number / 64 - stream.delivered / 64;
+  if (word >= stream.early_bits.size()) stream.early_bits.grow_to(word + 1);
+  stream.early_bits[word] |= uint64_t{1} << packet.number % 64;
+  if (!is_usual(stream, packet)) keep_early(stream, packet);
+  count_goodput(packet);
+  return NIC_ACCEPTED;
+}
+
+void Nic::keep_early(Stream& stream, const Incoming& packet) {
+  stream.early[packet.number] = {packet.header, Bytes(packet.payload.first).append(packet.payload.second)};
+}
+
+bool Nic::carry_out_early(Stream& stream) {
+  Pair& pair = stream.pair;
+  if (const auto kept = stream.early.begin(); !stream.early.empty() && kept->first == stream.delivered)
+    return carry_out(stream, kept->second.header, {kept->second.header.payload_bytes, kept->second.payload});
+  if (!has_usual_room(pair)) return carry_out(stream, usual_header(pair), {pair.payload_bytes});
+  store_usual(pair);
+  stream.deliver(1);
+  return true;
 }
 
 void Nic::count_goodput(const Incoming& packet) {

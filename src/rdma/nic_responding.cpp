@@ -46,11 +46,7 @@ bool Nic::carry_out(Stream& stream, const Header& header, const Payload& payload
       pair.unsent.emplace_back(stream.delivered, stream.delivered + packets);
     }
   }
-  for (; packets != 0 && !stream.early.empty(); --packets) {
-    stream.early.pop();
-    if (++stream.delivered % 64 == 0 || stream.early.empty()) stream.early_bits.pop();
-  }
-  stream.delivered += packets;
+  stream.deliver(packets);
   return true;
 }
 

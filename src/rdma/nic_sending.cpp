@@ -64,6 +64,7 @@ void Nic::fetch(Stream& stream) {
   for (; stream.asked < stream.admitted; ++stream.asked) {
     Message& message = stream.message(stream.asked);
     while (message.asked < message.payload_bytes()) {
+      stream.usual_until = 0;  // which must stay below this
       stream.fetch_at = message.first + (int64_t{message.asked} - kFetchBytes) / pair.payload_bytes + 1;
       if (stream.sent < stream.fetch_at) return;
       const uint32_t bytes = std::min(message.length - message.asked, kFetchBytes);
@@ -104,6 +105,10 @@ Outgoing Nic::build(Envelope envelope, const Header& header, SharedBytes payload
             .nic = static_cast<uint8_t>(index_of(id_)),
             .brief = word};
   }
+  return build_frame(envelope, header, std::move(payload));
+}
+
+Outgoing Nic::build_frame(Envelope envelope, const Header& header, SharedBytes payload) {
   Frames& frames = bus_.common.frames;
   const Frames::Handle frame = frames.take();
   envelope.source = nic_address(id_);
@@ -131,6 +136,14 @@ Envelope Nic::envelope_for(const Pair& pair, const nic_packet& packet) const {
           .words = {packet.words, packet.word_count},
           .waited = packet.flags & NIC_TIMED && is_extended() ? std::optional(Duration{packet.waited})
                                                               : std::nullopt};
+}
+
+Envelope Nic::data_envelope(const Pair& pair, const nic_packet& packet) const {
+  Envelope envelope = envelope_for(pair, packet);
+  envelope.is_extended &= !pair.settings.is_unreliable;
+  envelope.telemetry_hops = has_no_transport(pair) ? 0 : transport_.format().telemetry_hops;
+  if (is_extended() && packet.flags & NIC_MAY_TRIM) envelope.tos |= contract::kTosMayTrim;
+  return envelope;
 }
 
 uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
@@ -164,11 +177,8 @@ uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
       .address = message.remote_address + offset,
       .compare = message.compare,
       .operand = message.operand};
-  Envelope envelope = envelope_for(pair, packet);
-  envelope.is_extended &= !header.is_unreliable;
-  envelope.telemetry_hops = has_no_transport(pair) ? 0 : transport_.format().telemetry_hops;
-  if (is_extended() && packet.flags & NIC_MAY_TRIM) envelope.tos |= contract::kTosMayTrim;
-  const Outgoing built = build(envelope, header, message.content.read(offset, header.payload_bytes));
+  const Outgoing built =
+      build(data_envelope(pair, packet), header, message.content.read(offset, header.payload_bytes));
   start(pair.lane, built);
 
   // To ask for the rest of a read takes a packet that is new.
@@ -182,8 +192,8 @@ uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
     tell_host(departure);
   }
   stream.sent = std::max(stream.sent, packet.number = next);
-  if (stream.sent == next) find_usual(stream, message);
   if (stream.sent >= stream.fetch_at) fetch(stream);
+  if (stream.sent == next) find_usual(stream, message);
   if (!is_acked) note_acked(stream, next);
   return wire_bytes(built.bytes);
 }
@@ -209,16 +219,21 @@ void Nic::send_datagram(Stream& stream) {
 }
 
 // An ACK names the last packet that came, and a NAK the first that is wanted.
+Header Nic::reply_header(const Stream& stream, uint8_t syndrome, bool is_about_responses) {
+  const Pair& pair = stream.pair;
+  const uint32_t first_psn = is_about_responses ? 0 : pair.settings.receive_psn;
+  return {.operation = Operation::kAcknowledge,
+          .is_about_responses = is_about_responses,
+          .syndrome = syndrome,
+          .pair = pair.settings.peer_pair & kNumberMask,
+          .psn = static_cast<uint32_t>(first_psn + stream.delivered - (syndrome == kAccepted)),
+          .messages_done = pair.messages_done};
+}
+
 void Nic::send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome) {
   Pair& pair = stream.pair;
   if (pair.settings.is_unreliable && packet.kind != NIC_CNP) return;
-  Header header{.operation = Operation::kAcknowledge,
-                .is_about_responses = &stream != &pair.requests,
-                .syndrome = syndrome,
-                .pair = pair.settings.peer_pair & kNumberMask,
-                .messages_done = pair.messages_done};
-  header.psn = (header.is_about_responses ? 0 : pair.settings.receive_psn) + stream.delivered -
-               (syndrome == kAccepted);
+  Header header = reply_header(stream, syndrome, &stream != &pair.requests);
   if (packet.kind == NIC_CNP) {
     header.operation = Operation::kCongestion;
     header.psn = 0;
@@ -232,6 +247,10 @@ void Nic::send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome)
     if (is_news) pair.held_reply = {syndrome, stream.delivered};
     return;
   }
+  queue_reply(pair, packet, header);
+}
+
+void Nic::queue_reply(const Pair& pair, const nic_packet& packet, const Header& header) {
   // The receiver of a brief one never sees this field, so the digest has it here.
   bus_.digest += mix(to_ps(now_) * kGoldenRatio + (uint64_t{header.messages_done} << 32 | id_.number));
   Envelope envelope = envelope_for(pair, packet);

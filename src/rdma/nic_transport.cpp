@@ -21,6 +21,7 @@ void Nic::open(Stream& stream) {
 
 void Nic::close(Stream& stream) {
   if (stream.id == Stream::kClosed) return;
+  end_quiet(stream.pair);
   if (stream.is_known) {
     --connections_;
     call(Hook::kClose, stream);
@@ -85,7 +86,6 @@ void Nic::call(Hook hook, Stream& stream) {
   device.now = to_ps(now_);
   serving = this;
   calling_ = &stream;
-  called_ = &seen;
   const nic_transport* built_in = transport_.built_in();
   if (built_in && (hook == Hook::kTransmit || hook == Hook::kReceive)) {
     (hook == Hook::kTransmit ? built_in->transmit : built_in->receive)(&device, &seen);
@@ -129,6 +129,7 @@ void Nic::settle(Stream& stream) {
     fail(pair, *pair.failure);
   } else if (!has_no_transport(pair)) {
     if (!stream.is_known) introduce(stream);
+    transport_.connection(stream.id).full_until = stream.full_until;
     if (stream.told == stream.posted) return read_times(stream, transport_.connection(stream.id));
     transport_.connection(stream.id).posted = stream.told = stream.posted;
     call(Hook::kPosted, stream);
@@ -138,6 +139,12 @@ void Nic::settle(Stream& stream) {
     stream.is_in_line = true;
     join_line(pair.lane, stream.id);
   }
+}
+
+// The transport has not heard of the packets that were taken quietly.
+void Nic::end_quiet(Pair& pair) {
+  if (std::exchange(pair.quiet_until, {}) != kTimeZero)
+    transport_.connection_at(pair.requests.place).delivered = pair.requests.delivered;
 }
 
 void Nic::settle_touched() {
@@ -153,7 +160,7 @@ void Nic::settle() {
 }
 
 void Nic::take_turn(Stream& stream) {
-  if (has_no_transport(stream.pair)) return send_without_transport(stream);
+  if (!stream.is_known) return send_without_transport(stream);
   if (stream.send_at > now_ || stream.is_held()) return schedule(stream);
   transmit(stream);
 }
@@ -227,7 +234,7 @@ Stream& Nic::connection(uint32_t id) {
 [[gnu::flatten]] uint32_t Nic::accept_any() {
   if (!offered_) throw TransportError("called nic_accept with no whole data packet to accept");
   const uint32_t result = accept(*calling_, *std::exchange(offered_, nullptr));
-  called_->delivered = calling_->delivered;
+  transport_.connection_at(calling_->place).delivered = calling_->delivered;
   return result;
 }
 

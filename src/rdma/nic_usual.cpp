@@ -9,12 +9,16 @@
 namespace slowlight::rdma {
 
 [[gnu::flatten]] NextArrival Nic::run_alone(NextArrival next, VirtualTime until) {
-  const bool may_be_quiet = transport_.built_in() && !is_extended();
+  // A sandbox can look at any connection from any hook.
+  const VirtualTime early_until = transport_.built_in() ? until : kTimeZero;
   for (VirtualTime last_quiet;; ++next) {
     const Arrival& arrival = **next;
-    bus_.cause = Cause::kArrival;
-    if (may_be_quiet && arrival.time < until && take_quietly(arrival)) {
-      last_quiet = arrival.time;
+    Pair* pair = arrival.time < until ? addressee_of(arrival) : nullptr;
+    if (pair && !brief::wants_ack(arrival.brief) && arrival.time < early_until && is_quiet(*pair, arrival)) {
+      bus_.cause = Cause::kArrival;
+      const VirtualTime before = std::exchange(now_, last_quiet = arrival.time);
+      take_quietly(*pair, arrival);
+      now_ = before;
       continue;
     }
     bus_.cause = Cause::kOwnWork;
@@ -27,7 +31,7 @@ namespace slowlight::rdma {
     }
     prefetch_head(*next[1]);
     bus_.cause = Cause::kArrival;
-    receive(arrival);
+    receive(arrival, pair);  // only a command destroys one
   }
 }
 
@@ -46,15 +50,15 @@ inline bool Nic::take_lone_turns(VirtualTime end) {
   do {
     now_ = start;
     transmit(stream);
-    start = free_at_;
-  } while (start < earliest(end, first_timer_, device_timer_at_) && stream.send_at <= now_ &&
-           uint8_t(occupied_ & ~paused_) >> index == 1 && lane.replies.empty() && touched_.empty() &&
+    start = latest(free_at_, stream.send_at);
+  } while (start < earliest(end, first_timer_, device_timer_at_) &&
+           uint8_t(occupied_ & ~paused_) == 1 << index && lane.replies.empty() && touched_.empty() &&
            !stream.is_held());
   if (stream.send_at > now_ || stream.is_held()) {
-    lane.line.pop();
+    lane.line.clear();
     stream.is_in_line = false;
     if (lane.replies.empty()) occupied_ &= ~(1 << index);
-    arm(stream, kTurn);
+    schedule(stream);
   }
   settle();
   return true;
@@ -88,37 +92,42 @@ int64_t Nic::bytes_before(uint32_t id, int64_t number) {
 // After a packet of this message that is the newest of its stream.
 void Nic::find_usual(Stream& stream, const Message& message) {
   const Pair& pair = stream.pair;
-  const bool may_be_brief = bus_.takes_shortcuts && !is_extended() && pair.lane != kInnerLane &&
-                            !pair.settings.is_unreliable && message.operation == Operation::kWrite &&
-                            message.content.has_only_zeros() &&
-                            brief::of({.operation = Operation::kWrite,
-                                       .is_first = false,
-                                       .is_last = false,
-                                       .pair = pair.settings.peer_pair & 0xff'ffff,
-                                       .payload_bytes = pair.payload_bytes},
-                                      0) != 0;
-  stream.usual_until = may_be_brief ? std::min(message.end, stream.posted) - 1 : 0;
+  const bool is_usual = bus_.takes_shortcuts && pair.lane != kInnerLane && !pair.settings.is_unreliable &&
+                        message.operation == Operation::kWrite && message.content.has_only_zeros() &&
+                        (is_extended() || brief::of(usual_header(pair), 0) != 0);
+  stream.usual_until = is_usual ? std::min({message.end, stream.posted, stream.fetch_at}) - 1 : 0;
+}
+
+inline uint32_t Nic::send_usual(Stream& stream, nic_packet& packet) {
+  const Pair& pair = stream.pair;
+  Header header = usual_header(pair);
+  header.wants_ack = packet.flags & NIC_WANTS_ACK;
+  header.psn = pair.settings.send_psn + packet.number;
+  may_send_ = false;
+  stream.sent = ++packet.number;
+  if (packet.word_count != 0 || is_extended()) return send_usual_frame(pair, packet, header);
+  const uint32_t port = port_for(pair.first_path + packet.path);
+  const auto bytes = static_cast<uint16_t>(pair.payload_bytes + brief::kDataOverheadBytes);
+  put_on_cable({.destination = pair.peer,
+                .bytes = bytes,
+                .source_port = static_cast<uint16_t>(port),
+                .destination_port = kRocePort,
+                .tos = tos_for(pair, packet),
+                .brief = brief::word(header.wants_ack ? brief::kWriteWantingAck : brief::kWrite, header.pair,
+                                     header.psn, pair.first_path + packet.path)});
+  return wire_bytes(bytes);
+}
+
+inline uint32_t Nic::send_usual_frame(const Pair& pair, const nic_packet& packet, const Header& header) {
+  const Outgoing built = build_frame(data_envelope(pair, packet), header, {});
+  put_on_cable(built);
+  return wire_bytes(built.bytes);
 }
 
 [[gnu::flatten]] uint32_t Nic::send(nic_packet& packet) {
-  if (Stream* stream = calling_;
-      may_send_ && packet.number == stream->sent && packet.number < stream->usual_until &&
-      packet.number + 1 < stream->fetch_at && packet.word_count == 0 && packet.path < NIC_PATHS) [[likely]] {
-    const Pair& pair = stream->pair;
-    const uint32_t port = port_for(pair.first_path + packet.path);
-    const auto bytes = static_cast<uint16_t>(pair.payload_bytes + brief::kDataOverheadBytes);
-    may_send_ = false;
-    put_on_cable(
-        {.destination = pair.peer,
-         .bytes = bytes,
-         .source_port = static_cast<uint16_t>(port),
-         .destination_port = kRocePort,
-         .tos = tos_for(pair, packet),
-         .brief = brief::word(packet.flags & NIC_WANTS_ACK ? brief::kWriteWantingAck : brief::kWrite,
-                              pair.settings.peer_pair, pair.settings.send_psn + packet.number, port)});
-    stream->sent = ++packet.number;
-    return wire_bytes(bytes);
-  }
+  if (may_send_ && packet.number == calling_->sent && packet.number < calling_->usual_until &&
+      packet.word_count <= transport_.format().data_words && packet.path < NIC_PATHS) [[likely]]
+    return send_usual(*calling_, packet);
   // Of a copy, so that a built-in transport's own packet can stay in registers.
   nic_packet copy;
   copy.number = packet.number;
@@ -132,60 +141,74 @@ void Nic::find_usual(Stream& stream, const Message& message) {
   return bytes;
 }
 
-// Null unless it is connected to the sender of this brief packet, and its transport knows it.
+// Null unless this is a brief packet, and the pair is its sender's peer.
 inline Pair* Nic::addressee_of(const Arrival& arrival) {
-  Pair* const pair = find_pair(brief::pair(arrival.brief));
-  return pair && pair->requests.is_known && pair->peer == arrival.source ? pair : nullptr;
+  Pair* const pair = arrival.brief != 0 ? find_pair(brief::pair(arrival.brief)) : nullptr;
+  return pair && pair->peer == arrival.source ? pair : nullptr;
 }
 
-// Whether it is the next middle packet of a write, and will be stored if it is accepted.
-inline bool Nic::is_usual_write(const Pair& pair, const Arrival& arrival) {
-  const uint32_t bytes = pair.payload_bytes;
-  return brief::is_write(arrival.brief) && pair.arriving == Operation::kWrite &&
+bool Nic::is_usual(const Stream& stream, const Incoming& packet) const {
+  const Header& header = packet.header;
+  return bus_.takes_shortcuts && header.operation == Operation::kWrite && !header.is_first &&
+         !header.is_last && packet.payload.bytes == stream.pair.payload_bytes && packet.payload.is_zeros();
+}
+
+// Whether a usual packet will be stored, if it is the next and is accepted.
+bool Nic::has_usual_room(const Pair& pair) {
+  return pair.arriving == Operation::kWrite && pair.payload_bytes < pair.target.bytes - pair.arrived &&
+         !pair.failure && is_registered(pair.target);
+}
+
+inline bool Nic::is_next_usual(const Pair& pair, const Arrival& arrival) {
+  return brief::is_write(arrival.brief) &&
          ((pair.next_receive_psn() ^ brief::psn(arrival.brief)) & 0xff'ffff) == 0 &&
-         arrival.bytes == bytes + brief::kDataOverheadBytes && bytes < pair.target.bytes - pair.arrived &&
-         !pair.failure && !pair.settings.is_unreliable && pair.requests.early.empty() &&
-         is_registered(pair.target);
+         arrival.bytes == pair.payload_bytes + brief::kDataOverheadBytes && has_usual_room(pair);
 }
 
-inline void Nic::store_usual(Pair& pair, const Arrival& arrival, nic_connection& seen) {
-  const uint32_t bytes = pair.payload_bytes;
-  place_zeros(pair, {pair.target.address + pair.arrived, bytes, pair.target.key});
-  pair.arrived += bytes;
-  seen.delivered = ++pair.requests.delivered;
-  count_goodput(arrival, bytes, false);
+void Nic::store_usual(Pair& pair) {
+  place_zeros(pair, {pair.target.address + pair.arrived, pair.payload_bytes, pair.target.key});
+  pair.arrived += pair.payload_bytes;
 }
 
-// On a connection that only receives, LAW_ROCE accepts such a packet and does nothing else, if that has no
-// mark and wants no acknowledgement. So it needs no hook, and may be taken before earlier work of the NIC's.
-inline bool Nic::take_quietly(const Arrival& arrival) {
-  if (arrival.brief == 0 || brief::form(arrival.brief) != brief::kWrite || is_marked(arrival)) return false;
-  Pair* const pair = addressee_of(arrival);
-  if (!pair || pair->requests.posted != 0 || arrival.time >= pair->requests.path_until || pair->responses ||
-      !is_usual_write(*pair, arrival))
-    return false;
-  const VirtualTime before = std::exchange(now_, arrival.time);
+// After a hook has taken data. On a connection that only receives, LAW_ROCE accepts the next packet if it has
+// no mark, acknowledges it if it asks, and does nothing else. So a usual one is *quiet*: it needs no hook,
+// and unless it asks, it may be taken before earlier work of the NIC's.
+void Nic::survey_arriving(Pair& pair) {
+  const Stream& stream = pair.requests;
+  if (bus_.takes_shortcuts && transport_.format().is_roce_law && pair.arriving == Operation::kWrite &&
+      stream.posted == 0 && !pair.responses && stream.early_bits.empty())
+    pair.quiet_until = stream.path_until;
+}
+
+inline bool Nic::is_quiet(const Pair& pair, const Arrival& arrival) {
+  return arrival.time < pair.quiet_until && !is_marked(arrival) && is_next_usual(pair, arrival);
+}
+
+inline void Nic::take_quietly(Pair& pair, const Arrival& arrival) {
   count_arrival(arrival);
-  store_usual(*pair, arrival, transport_.connection_at(pair->requests.place));
-  now_ = before;
-  return true;
+  store_usual(pair);
+  ++pair.requests.delivered;
+  count_goodput(arrival, pair.payload_bytes, false);
 }
 
 // False if it has done nothing.
-inline bool Nic::take_usual(const Arrival& arrival) {
+inline bool Nic::take_usual(Pair& pair, const Arrival& arrival) {
   const uint64_t word = arrival.brief;
-  Pair* const pair = addressee_of(arrival);
-  if (!pair) return false;
+  Stream& stream = pair.requests;
+  if (!stream.is_known) return false;
+  end_quiet(pair);
   if (brief::is_ack(word)) {
     show_brief(arrival, 0);
-    take_reply(*pair, {.operation = Operation::kAcknowledge, .psn = brief::psn(word)}, brief::port(word));
+    take_reply(pair, {.operation = Operation::kAcknowledge, .psn = brief::psn(word)}, brief::port(word));
     return true;
   }
-  if (!is_usual_write(*pair, arrival)) return false;
-  show_brief(arrival, pair->payload_bytes);
+  if (!is_next_usual(pair, arrival) || pair.settings.is_unreliable || !stream.early_bits.empty())
+    return false;
+  show_brief(arrival, pair.payload_bytes);
   usual_ = &arrival;
-  show(pair->requests, NIC_DATA, pair->requests.delivered);
+  show(stream, NIC_DATA, stream.delivered);
   usual_ = nullptr;
+  survey_arriving(pair);
   return true;
 }
 
@@ -207,16 +230,35 @@ inline void Nic::count_arrival(const Arrival& arrival) {
   if (arrival.brief != 0) add_to_digest(arrival, arrival.brief);
 }
 
-void Nic::receive(const Arrival& arrival) {
+void Nic::receive(const Arrival& arrival) { receive(arrival, addressee_of(arrival)); }
+
+inline void Nic::receive(const Arrival& arrival, Pair* addressee) {
   now_ = arrival.time;
-  count_arrival(arrival);
-  if (arrival.brief == 0 || !take_usual(arrival)) receive_any(arrival);
+  if (addressee && is_quiet(*addressee, arrival)) {
+    take_quietly(*addressee, arrival);
+    if (brief::wants_ack(arrival.brief)) acknowledge_quietly(*addressee);
+  } else {
+    count_arrival(arrival);
+    if (!addressee || !take_usual(*addressee, arrival)) receive_any(arrival);
+  }
   settle();
+}
+
+inline void Nic::acknowledge_quietly(Pair& pair) {
+  const auto priority = static_cast<uint8_t>(contract::tos_priority(pair.settings.tos));
+  const Header header = reply_header(pair.requests, kAccepted, false);
+  nic_packet packet;  // only these are read
+  packet.flags = packet.path = packet.word_count = 0;
+  packet.priority = priority;
+  queue_reply(pair, packet, header);
 }
 
 [[gnu::flatten]] uint32_t Nic::accept() {
   if (!usual_) return accept_any();
-  store_usual(calling_->pair, *std::exchange(usual_, nullptr), *called_);
+  Stream& stream = *calling_;
+  store_usual(stream.pair);
+  transport_.connection_at(stream.place).delivered = ++stream.delivered;
+  count_goodput(*std::exchange(usual_, nullptr), stream.pair.payload_bytes, false);
   return NIC_ACCEPTED;
 }
 

@@ -37,12 +37,16 @@ static inline int64_t pacer_plan(struct pacer* p, struct pacers* all, int64_t no
 
 static inline void pacer_count(struct pacer* p, struct pacers* all, const struct nic_device* d,
                                uint32_t wire_bytes) {
-  const double byte_time = 8.0 * NIC_SECOND / (double)d->rate;
-  const int64_t others =
-      p->wire_bytes != 0 ? (int64_t)(byte_time * (double)(all->bytes_sent - p->nic_bytes)) : 0;
-  const int64_t round = (int64_t)(byte_time * (double)(all->sending * d->mtu));
-  const int64_t longest = others > round ? others : round;
-  const int64_t most = p->lag + others < longest ? p->lag + others : longest, late = d->now - p->due_at;
+  int64_t most = p->lag;
+  if (most != 0 || all->bytes_sent != p->nic_bytes) {
+    const double byte_time = 8.0 * NIC_SECOND / (double)d->rate;
+    const int64_t others =
+        p->wire_bytes != 0 ? (int64_t)(byte_time * (double)(all->bytes_sent - p->nic_bytes)) : 0;
+    const int64_t round = (int64_t)(byte_time * (double)(all->sending * d->mtu));
+    const int64_t longest = others > round ? others : round;
+    most = p->lag + others < longest ? p->lag + others : longest;
+  }
+  const int64_t late = d->now - p->due_at;
   p->lag = late < most ? late : most;
   p->sent_at = d->now;
   p->due_at = d->now - p->lag;

@@ -1,6 +1,9 @@
 // A queue pair, as its NIC keeps it. Each struct has its plain fields in a base, which is saved whole.
+//
+// A pair is seldom in a cache when its packet comes, so its fields are in the order of their use: see Pair.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "contract/rdma.hpp"
@@ -42,7 +45,7 @@ struct Message : MessageFields {
   void serialize(auto& archive) { archive(as_bytes<MessageFields>(*this), content, pieces); }
 };
 
-// A packet that was accepted before its turn.
+// A packet that was accepted before its turn. A usual one needs none: see Nic::accept_early().
 struct Early {
   Header header;
   Bytes payload;  // empty for zeros
@@ -55,6 +58,9 @@ enum Deadline : uint8_t { kTimer, kTurn };
 
 struct StreamFields {
   static constexpr uint32_t kClosed = UINT32_MAX;
+
+  // All numbers without a unit are those of packets.
+  int64_t delivered = 0;
 
   VirtualTime send_at = kNever, timer_at = kNever;  // as its transport last set them
   VirtualTime resume_at = kNever;                   // while the peer is not ready
@@ -71,21 +77,20 @@ struct StreamFields {
   uint16_t path = 0, reply_port = 0;
   VirtualTime path_until;
 
-  // Numbers of packets.
-  int64_t delivered = 0;
   int64_t acked = 0;
-  int64_t sent = 0;    // above all that have been
+  int64_t sent = 0;  // above all that have been
+
+  // Those from `sent` up to this one are middle packets of one write of zeros. See Nic::find_usual().
+  int64_t usual_until = 0;
+  int64_t calm_until = 0;  // an acknowledgement of less retires and frees nothing
+
+  // See Nic::survey_oldest().
+  int64_t full_until = -1, full_offset = 0;  // before packet n up to that one lie n full packets and this
+
   int64_t posted = 0;  // those before it have their bytes
   int64_t told = 0;    // what the transport knows of that
   int64_t numbered = 0;
   int64_t fetch_at = INT64_MAX;  // more is fetched when `sent` gets here
-
-  // Those from `sent` up to this one are brief middle packets of one write. See Nic::find_usual().
-  int64_t usual_until = 0;
-
-  // See Nic::survey_oldest().
-  int64_t full_until = -1, full_offset = 0;  // before packet n up to that one lie n full packets and this
-  int64_t calm_until = 0;                    // an acknowledgement of less retires and frees nothing
 
   // Counts of messages.
   int64_t done = 0, loaded = 0, asked = 0, admitted = 0;
@@ -94,15 +99,29 @@ struct StreamFields {
 };
 
 struct Pair;
+struct OfPair {
+  Pair& pair;
+};
 
 // What a transport sees as a connection.
-struct Stream : StreamFields {
-  explicit Stream(Pair& pair) : pair(pair) {}
+struct Stream : OfPair, StreamFields {
+  explicit Stream(Pair& pair) : OfPair{pair} {}
 
-  Pair& pair;
   Queue<Message> messages;     // from number `done` on
-  Queue<Early> early;          // from packet `delivered` on; a gap has no operation
-  Queue<uint64_t> early_bits;  // the same, from the word that has that packet
+  Queue<uint64_t> early_bits;  // which have been accepted, from the word of packet `delivered` on
+  std::map<int64_t, Early> early;
+
+  bool is_early(int64_t number) const {
+    const size_t word = number / 64 - delivered / 64;
+    return word < early_bits.size() && (early_bits[word] >> number % 64 & 1) != 0;
+  }
+  void deliver(int64_t packets) {
+    const int64_t before = std::exchange(delivered, delivered + packets);
+    if (early_bits.empty()) return;
+    for (int64_t word = before / 64; word < delivered / 64 && !early_bits.empty(); ++word) early_bits.pop();
+    if (early_bits.size() == 1 && early_bits[0] >> delivered % 64 == 0) early_bits.clear();
+    while (!early.empty() && early.begin()->first < delivered) early.erase(early.begin());
+  }
 
   Message& message(int64_t number) { return messages[number - done]; }
   Message& message_with(int64_t packet) {
@@ -146,13 +165,15 @@ struct Failure {
 };
 
 struct PairFields {
+  PairSettings settings{};
   uint32_t number = 0;
+  std::optional<Failure> failure;
+  uint32_t reads = 0;  // and atomics, that are numbered and not answered
+
   uint32_t payload_bytes = 0;  // of a full packet
   NicId peer = 0;
   uint16_t first_path = 0;
   uint8_t lane = 0;
-  uint8_t peers_timeout = 0;  // as its last read or atomic told it
-  bool has_heard = false;     // from its peer
 
   // The send or write that is arriving.
   Operation arriving = Operation::kNone;
@@ -160,22 +181,22 @@ struct PairFields {
   uint32_t messages_done = 0;
   uint32_t zeros_run = 0;  // see Backlog::place_zeros()
   Piece target{};
-
-  PairSettings settings{};
-  std::optional<Failure> failure;
-
-  uint32_t reads = 0;  // and atomics, that are numbered and not answered
-  uint32_t sends_done = 0;
-  uint64_t life = 0;  // no two pairs of a NIC have the same, nor one before and after a reset
+  VirtualTime quiet_until;  // see Nic::survey_arriving()
 };
+static_assert(sizeof(PairFields) + sizeof(OfPair) + sizeof(Stream::delivered) <= 2 * kCacheLineBytes);
 
-struct Pair : PairFields {
+// A quiet arrival touches its first two cache lines, and a usual departure or acknowledgement its first four.
+struct alignas(kCacheLineBytes) Pair : PairFields {
   Pair() = default;
   Pair(const Pair&) = delete;
   Pair& operator=(const Pair&) = delete;
 
   Stream requests{*this};
   std::unique_ptr<Stream> responses;  // made for the first read or atomic
+  uint8_t peers_timeout = 0;          // as its last read or atomic told it
+  bool has_heard = false;             // from its peer
+  uint32_t sends_done = 0;
+  uint64_t life = 0;  // no two pairs of a NIC have the same, nor one before and after a reset
   Queue<Receive> receives;
   std::optional<Receive> receive;  // the one in use
   Queue<AtomicResult> atomics;
@@ -194,7 +215,8 @@ struct Pair : PairFields {
 
   void serialize(auto& archive) {
     bool responds = responses != nullptr;
-    archive(as_bytes<PairFields>(*this), requests, receives, receive, atomics, unsent, held_reply, responds);
+    archive(as_bytes<PairFields>(*this), requests, peers_timeout, has_heard, sends_done, life, receives,
+            receive, atomics, unsent, held_reply, responds);
     if (responds && !responses) responses = std::make_unique<Stream>(*this);
     if (responds) archive(*responses);
   }

@@ -28,8 +28,19 @@ class Queue {
   const T& front() const { return items_[first_]; }
   T& back() { return items_.back(); }
 
-  T& push(T item) { return items_.emplace_back(std::move(item)); }
-  void grow_to(size_t count) { items_.resize(std::max(items_.size(), first_ + count)); }
+  T& push(T item) {
+    if (items_.size() == items_.capacity()) [[unlikely]]
+      make_room();
+    return items_.emplace_back(std::move(item));
+  }
+  void grow_to(size_t count) {
+    if (first_ + count > items_.capacity()) make_room();
+    items_.resize(std::max(items_.size(), first_ + count));
+  }
+  void clear() {
+    items_.clear();
+    first_ = 0;
+  }
 
   T pop() {
     T item = std::move(items_[first_++]);
@@ -51,13 +62,11 @@ class Queue {
   [[gnu::noinline]] void close_gap() {
     items_.erase(items_.begin(), items_.begin() + std::exchange(first_, 0));
   }
+  void make_room() {
+    if (first_ != 0 && 2 * first_ >= items_.size()) close_gap();
+  }
   void tidy() {
-    if (begin() == end()) {
-      items_.clear();
-      first_ = 0;
-    } else if (2 * first_ >= items_.size()) {
-      close_gap();
-    }
+    if (begin() == end()) clear();
   }
 
   std::vector<T> items_;

@@ -198,7 +198,7 @@ static inline void sr_pass(struct sr_sender* s, int64_t number, int64_t now) {
 
 // The bytes by which the packets from `first` up to `end` are short of being full.
 static inline int64_t sr_shortfall(const struct nic_connection* c, int64_t first, int64_t end) {
-  if (first >= end) return 0;
+  if (first >= end || (first >= c->acked && end <= c->full_until)) return 0;
   return (end - first) * c->payload_bytes - (nic_bytes_before(c->id, end) - nic_bytes_before(c->id, first));
 }
 

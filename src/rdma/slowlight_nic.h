@@ -101,6 +101,7 @@ struct nic_device {
   uint32_t payload_bytes;
 
   uint32_t slowest_mbps;  // the link's rate of the slowest NIC that this one can reach, itself included
+  uint32_t is_law;        // for slowlight_law.h alone, whose ways the NIC knows
 
   int64_t now;
   int64_t timer_at;  // any hook may set it, to have `device_timer` called while a connection is open
@@ -116,12 +117,13 @@ struct nic_connection {
   int64_t timer_at;  // when `timer` is called, with this set to NIC_NEVER again
 
   // The NIC keeps the rest.
-  int64_t posted;     // the packets from `acked` up to this one can be sent
-  int64_t acked;      // the peer has all before this one
-  int64_t delivered;  // and this end has all of the peer's before this one
-  int64_t timeout;    // the requesting queue pair's, or NIC_NEVER
-  int64_t rate;       // the link's, or the rate inside the host if the peer is there too
-  uint32_t id;        // small, and reused after `close`
+  int64_t posted;      // the packets from `acked` up to this one can be sent
+  int64_t acked;       // the peer has all before this one
+  int64_t delivered;   // and this end has all of the peer's before this one
+  int64_t full_until;  // from `acked` up to this one all are full; nic_bytes_before() tells of the rest
+  int64_t timeout;     // the requesting queue pair's, or NIC_NEVER
+  int64_t rate;        // the link's, or the rate inside the host if the peer is there too
+  uint32_t id;         // small, and reused after `close`
   uint32_t peer_address;
   uint32_t payload_bytes;  // of a full packet
   uint32_t priority;

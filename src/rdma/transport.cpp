@@ -79,10 +79,11 @@ std::unique_ptr<Transport> load_transport(const std::string& name, const std::op
 
 TransportInstance::TransportInstance(const Transport& transport, const Parameters& parameters,
                                      const nic_device& facts, AskedParameters* asked)
-    : transport_(transport),
+    : built_in_(transport.built_in()),
+      device_(transport.image().size()),
       memory_(transport.image().begin(), transport.image().end()),
-      vacant_(std::bit_width(kStateBytesMax) + 1),
-      device_(memory_.size()) {
+      transport_(transport),
+      vacant_(std::bit_width(kStateBytesMax) + 1) {
   AskedParameters unwanted;
   ParameterReader start{parameters, asked ? *asked : unwanted};
   starting = &start;
@@ -100,8 +101,8 @@ TransportInstance::TransportInstance(const Transport& transport, const Parameter
       extended_header_bytes(chosen.data_words, chosen.telemetry_hops) > kHeadBytes) {
     throw TransportError("asked for more words and telemetry than a packet has room for");
   }
-  format_ = {chosen.extended != 0, uint8_t(chosen.data_words), uint8_t(chosen.telemetry_hops),
-             chosen.needs_ecn != 0, chosen.wants_ecn != 0};
+  format_ = {chosen.extended != 0,  uint8_t(chosen.data_words), uint8_t(chosen.telemetry_hops),
+             chosen.needs_ecn != 0, chosen.wants_ecn != 0,      chosen.is_law != 0 && !chosen.extended};
   connection_bytes_ = sizeof(nic_connection) + (chosen.connection_bytes + 7) / 8 * 8;
   memory_.resize(memory_.size() + (chosen.device_bytes + 7) / 8 * 8);
   call(nullptr, Hook::kStart);

@@ -91,6 +91,7 @@ class TransportInstance {
     bool is_extended = false;
     uint8_t data_words = 0, telemetry_hops = 0;
     bool needs_ecn = false, wants_ecn = false;
+    bool is_roce_law = false;
   };
 
   // Calls `setup` and `start`. Throws TransportError, also for a parameter that is unknown or out of range.
@@ -133,14 +134,14 @@ class TransportInstance {
   void leave(Place place);
   [[gnu::noinline]] void grow_connection(uint32_t id);
 
-  const Transport& transport_;
-  const nic_transport* built_in_ = transport_.built_in();
-  std::vector<char> memory_;
-  std::vector<Place> places_;                  // by connection
-  std::vector<std::vector<uint32_t>> vacant_;  // offsets, by the bit width of their extra bytes
-  uint32_t device_ = 0;                        // an offset
+  const nic_transport* built_in_;
+  uint32_t device_ = 0;  // an offset
   uint32_t connection_bytes_ = 0;
   Format format_;
+  std::vector<char> memory_;
+  const Transport& transport_;
+  std::vector<Place> places_;                  // by connection
+  std::vector<std::vector<uint32_t>> vacant_;  // offsets, by the bit width of their extra bytes
 };
 
 }  // namespace slowlight::rdma
