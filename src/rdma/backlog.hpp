@@ -54,13 +54,24 @@ class Backlog {
   void place_zeros(Telling telling, const Piece& to, uint32_t& run) {
     if (telling.time == last_told_) [[unlikely]]
       return place(telling, to, {to.bytes}, 0);
-    if (run >= runs_.size() || !runs_[run].goes_on_with(to, telling.nic)) [[unlikely]]
-      run = begin_run(to, telling.nic);
-    runs_[run].to.bytes += to.bytes;
+    find_run(to, telling.nic, run);
+    lengthen(run, to.bytes);
+    note_growth(telling.time, run, to.bytes);
+  }
+
+  // The same in parts, for many packets from some time on. Each has a growth, and all lengthen their run
+  // before anything else is done here.
+  VirtualTime may_grow_until(VirtualTime from) const { return last_told_ < from ? kNever : last_told_; }
+  void find_run(const Piece& to, NicId nic, uint32_t& run) {
+    if (run >= runs_.size() || !runs_[run].goes_on_with(to, nic)) [[unlikely]]
+      run = begin_run(to, nic);
+  }
+  void lengthen(uint32_t run, uint32_t bytes) { runs_[run].to.bytes += bytes; }
+  void note_growth(VirtualTime time, uint32_t run, uint32_t bytes) {
     Growth& growth = growths_.emplace_back();  // field by field, or it is built on the stack and read back
-    growth.time = telling.time;
+    growth.time = time;
     growth.run = run;
-    growth.bytes = to.bytes;
+    growth.bytes = bytes;
   }
 
   VirtualTime first_waking() const { return first_waking_; }

@@ -22,6 +22,12 @@ constexpr uint64_t word(Form form, uint32_t pair, uint32_t psn, uint32_t path) {
          uint64_t{path} << kPathShift;
 }
 
+// The same, so many packets later.
+constexpr uint64_t later(uint64_t word, uint64_t packets) {
+  constexpr uint64_t kPsnBits = uint64_t{0xff'ffff} << kPsnShift;
+  return word ^ ((word ^ (word + (packets << kPsnShift))) & kPsnBits);
+}
+
 constexpr Form form(uint64_t word) { return Form(word & 3); }
 constexpr bool is_write(uint64_t word) { return form(word) <= kWriteWantingAck; }
 constexpr bool is_ack(uint64_t word) { return form(word) == kAck; }

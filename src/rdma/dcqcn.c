@@ -97,14 +97,17 @@ static void on_cnp(const struct law_event* e) {
     f->has_cnp = true;
   }
   f->decrease_at = now + p->decrease_interval - (now - f->first_cnp_at) % p->decrease_interval;
+  e->flow->send_idle_until = 0;
 }
 
 static void set_rate(const struct law_event* e) {
   struct state* f = e->state;
+  e->flow->send_idle_until = NIC_NEVER;
   if (f->rate == 0) return;
   catch_up(e->settings, f, e->device->now, (double)e->connection->rate);
   e->flow->rate = f->rate;
   e->flow->review_at = f->increase_at;
+  e->flow->send_idle_until = f->decrease_at < f->increase_at ? f->decrease_at : f->increase_at;
 }
 
 static const struct law law = {.delivery = LAW_ROCE,

@@ -1,4 +1,5 @@
 // The transport that runs a law. It is the second half of slowlight_law.h, which alone includes it.
+// While a law over RoCE has nothing to say, the NIC stands in for these hooks: see nic_steady.cpp.
 #pragma once
 
 #include "law_path.h"
@@ -36,6 +37,8 @@ static void law_start(struct nic_device* d) {
     nic->ack_delay = nic_time_parameter("ack_delay", (double)d->round_trip / 4, 1000, NIC_SECOND);
     nic->reordering = nic_time_parameter("reordering", (double)d->round_trip, 1000, NIC_SECOND);
   }
+  nic->state_bytes = (law.state_bytes + 7) / 8 * 8;
+  nic->hears_acks = law.ack != NULL;
   if (law.start) law.start(d, law_settings(d));
 }
 
@@ -45,11 +48,20 @@ static void law_open(struct nic_device* d, struct nic_connection* c) {
   struct law_flow* flow = &law_of(c)->flow;
   flow->window = INT32_MAX;
   flow->review_at = NIC_NEVER;
+  if (!law.send) flow->send_idle_until = NIC_NEVER;
   law_follow_path(d, c);
   flow->packet_bytes = law_min(c->payload_bytes + headers, d->mtu) + framing;
   flow->packet_time = 8.0 * NIC_SECOND * flow->packet_bytes / (double)c->rate;
   if (law.delivery == LAW_SELECTIVE) ((struct law_any_order*)law_delivery(c))->sender.blocks = SR_BLOCKS_MIN;
   law_tell(law.open, d, c, &(struct law_event){0});
+}
+
+// Before a hook that may call the law.
+static inline void law_catch_up(struct nic_device* d, struct nic_connection* c) {
+  law_follow_path(d, c);
+  if (law.delivery != LAW_ROCE || !law_of(c)->is_uncounted) return;
+  law_of(c)->is_uncounted = false;
+  law_count(c);
 }
 
 static void law_close(struct nic_device* d, struct nic_connection* c) {
@@ -99,14 +111,14 @@ LAW_FLAT static void law_transmit(struct nic_device* d, struct nic_connection* c
   struct law_connection* own = law_of(c);
   struct law_flow* flow = &own->flow;
   const uint32_t ack_every = law_nic(d)->ack_every;
-  law_follow_path(d, c);
+  law_catch_up(d, c);
   if (flow->review_at <= d->now) {
     flow->review_at = NIC_NEVER;
     law_tell(law.review, d, c, &(struct law_event){0});
     law_plan(d, c);
     if (own->pacer.due_at > d->now) return;
   }
-  law_tell(law.send, d, c, &(struct law_event){0});
+  if (d->now >= flow->send_idle_until) law_tell(law.send, d, c, &(struct law_event){0});
   uint32_t wire_bytes = 0;
   struct nic_packet packet = {
       .flags = NIC_ECN_CAPABLE, .path = flow->path % NIC_PATHS, .word_count = law.delivery != LAW_ROCE};
@@ -246,7 +258,6 @@ static inline void law_count_in_order(struct nic_device* d, struct nic_connectio
   law_tell(law.loss, d, c, &loss);
 }
 
-// For LAW_ROCE, Nic::take_quietly() stands in where this would only accept the packet and acknowledge it.
 static inline void law_receive_in_order(struct nic_device* d, struct nic_connection* c) {
   struct law_in_order* ordered = law_delivery(c);
   const struct nic_packet* in = &d->in;
@@ -285,7 +296,7 @@ static inline void law_receive_in_order(struct nic_device* d, struct nic_connect
 }
 
 LAW_FLAT static void law_receive(struct nic_device* d, struct nic_connection* c) {
-  law_follow_path(d, c);
+  law_catch_up(d, c);
   law.delivery == LAW_SELECTIVE ? law_receive_in_any_order(d, c) : law_receive_in_order(d, c);
   if (law.delivery == LAW_SELECTIVE) law_tell_untold(d, c);
   law_plan(d, c);
@@ -317,7 +328,7 @@ static inline void law_probe(struct nic_device* d, struct nic_connection* c) {
 }
 
 static void law_timer(struct nic_device* d, struct nic_connection* c) {
-  law_follow_path(d, c);
+  law_catch_up(d, c);
   if (law.delivery == LAW_SELECTIVE) {
     struct sr_receiver* receiver = &((struct law_any_order*)law_delivery(c))->receiver;
     if (d->now >= receiver->latest_at + law_nic(d)->ack_delay)

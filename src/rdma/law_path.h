@@ -11,9 +11,7 @@
 // Before anything uses `round_trip_min`, since routes may have changed.
 static inline void law_follow_path(const struct nic_device* d, struct nic_connection* c) {
   struct law_connection* own = law_of(c);
-  if (own->round_trip == c->round_trip && own->longest_round_trip == c->longest_round_trip &&
-      own->ways_differ == c->ways_differ)
-    return;
+  if (law_knows_path(c)) return;
   own->flow.round_trip_min = own->quickest = own->round_trip = c->round_trip;
   own->longest_round_trip = c->longest_round_trip;
   own->ways_differ = c->ways_differ;

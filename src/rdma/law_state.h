@@ -1,38 +1,12 @@
-// What the hooks of law_hooks.h keep for a law, and how they call it.
+// The rest of what the hooks of law_hooks.h keep for a law, and how they call it.
 #pragma once
 
 #include <stddef.h>
 
-#include "go_back_n.h"
-#include "pacer.h"
+#include "law_layout.h"
 #include "selective_repeat.h"
 
 static const struct law law;
-
-struct law_nic {
-  int64_t cnp_interval, ack_delay, reordering;
-  struct pacers pacers;
-  uint32_t ack_every;
-  int32_t reply_priority;  // negative for the default
-  uint64_t settings[];
-};
-
-// A connection's state is this, the law's own, and then one of the next two.
-struct law_connection {
-  struct law_flow flow;
-  struct pacer pacer;
-  int64_t round_trip, longest_round_trip, ways_differ;  // the connection's, as last seen
-  int64_t quickest;                                     // round trip, by any way that it has taken
-  int64_t routes_since;  // what left before says nothing of that, or of `round_trip_min`
-  int64_t moving_until;  // a round trip after the law last chose another path
-  uint64_t state[];
-};
-
-struct law_in_order {
-  struct go_back_n reliable;
-  int64_t quiet_until;       // as a receiver, it sends no CNP before
-  int64_t told, told_bytes;  // the packets of which the `ack` hook knows, and their payload
-};
 
 struct law_any_order {
   struct sr_receiver receiver;
@@ -51,12 +25,8 @@ struct law_any_order {
 // In go-back-N, an acknowledgement's words are SR_STAMP, SR_FACTS with these, and then the hops.
 enum { LAW_COUNT_SHIFT = 8, LAW_ROUTE_SHIFT = 32, LAW_FIRST_HOP = 2 };
 
-static inline struct law_nic* law_nic(struct nic_device* d) { return (struct law_nic*)d->state; }
 static inline void* law_settings(struct nic_device* d) {
   return law.settings_bytes != 0 ? law_nic(d)->settings : NULL;
-}
-static inline struct law_connection* law_of(struct nic_connection* c) {
-  return (struct law_connection*)c->state;
 }
 static inline void* law_delivery(struct nic_connection* c) {
   return law_of(c)->state + (law.state_bytes + 7) / 8;

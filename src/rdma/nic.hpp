@@ -2,7 +2,8 @@
 //
 // Its parts have a file each: nic_link.cpp gives out the cable, nic_pairs.cpp obeys the host, nic_sending.cpp
 // turns messages into packets, nic_receiving.cpp takes arrivals, nic_responding.cpp carries requests out,
-// nic_transport.cpp keeps the transport informed, and nic_usual.cpp is the short way of the usual packets.
+// nic_transport.cpp keeps the transport informed, nic_usual.cpp is the short way of the usual packets, and
+// nic_steady.cpp does without the transport while that is idle.
 //
 // A packet's way is flattened into run_alone() and the transport's calls. What is done once for a message, or
 // less often, is marked noinline to keep it out.
@@ -154,6 +155,7 @@ class alignas(64) Nic final : public Services {
   VirtualTime next_inside() const;
   void find_next();
   void schedule(Stream& stream);
+  void await_turn(Stream& stream);
   void join_line(uint32_t lane, uint32_t who);
   void arm(Stream& stream, Deadline deadline, VirtualTime time);
   [[gnu::noinline]] void push_timer(Timer timer);
@@ -164,6 +166,7 @@ class alignas(64) Nic final : public Services {
   [[gnu::noinline]] void serve_sockets(uint32_t lane);
   void start(uint32_t lane, const Outgoing& packet);
   void put_on_cable(const Outgoing& packet);
+  void launch(Departure& packet, Duration time, uint32_t bytes);
   [[gnu::noinline]] void push_back_on_sockets(uint32_t lane);
   uint64_t bytes_to_bridge_bus(Rate rate) const;
   void count_sent_inside(uint32_t ip_bytes);
@@ -180,9 +183,9 @@ class alignas(64) Nic final : public Services {
   [[gnu::noinline]] void settle_touched();
   void settle(Stream& stream);
   void read_times(Stream& stream, const nic_connection& seen);
-  void end_quiet(Pair& pair);
+  void end_shortcuts(Pair& pair);
   void touch(Stream& stream) {
-    end_quiet(stream.pair);
+    end_shortcuts(stream.pair);
     touched_.push_back(stream.id);
   }
   void settle();
@@ -198,7 +201,6 @@ class alignas(64) Nic final : public Services {
   // nic_usual.cpp
   void find_usual(Stream& stream, const Message& message);
   void survey_oldest(Stream& stream);
-  void survey_arriving(Pair& pair);
   bool take_lone_turns(VirtualTime end);
   uint32_t send_usual(Stream& stream, nic_packet& packet);
   uint32_t send_usual_frame(const Pair& pair, const nic_packet& packet, const Header& header);
@@ -214,14 +216,31 @@ class alignas(64) Nic final : public Services {
   bool has_usual_room(const Pair& pair);
   bool is_next_usual(const Pair& pair, const Arrival& arrival);
   void store_usual(Pair& pair);
+  void count_from_afar(uint32_t packets, uint32_t bytes);
   void count_arrival(const Arrival& arrival);
-  bool is_quiet(const Pair& pair, const Arrival& arrival);
-  void take_quietly(Pair& pair, const Arrival& arrival);
-  void acknowledge_quietly(Pair& pair);
-  void receive(const Arrival& arrival, Pair* addressee);
   void prefetch_line_ahead(Lane& lane);
   bool take_usual(Pair& pair, const Arrival& arrival);
   void show_brief(const Arrival& arrival, uint32_t payload_bytes);
+
+  // nic_steady.cpp
+  struct Inflow;
+  law_in_order& delivery_of(nic_connection& seen);
+  [[gnu::noinline]] bool begin_steady(Stream& stream);
+  [[gnu::noinline]] void end_steady(Stream& stream);
+  bool is_steady_at(Stream& stream, VirtualTime time);
+  void plan_steadily(Stream& stream, pacers& all);
+  void restart_timeout(Stream& stream);
+  void send_steadily(Stream& stream, nic_device& device);
+  bool take_ack_steadily(Stream& stream, const Arrival& arrival, nic_device& device);
+  void survey_arriving(Pair& pair);
+  bool begin_inflow(Inflow& inflow, const Arrival& arrival, VirtualTime limit);
+  void end_inflow(Inflow& inflow);
+  void take_quietly(Inflow& inflow, const Arrival& arrival);
+  void acknowledge_quietly(const Pair& pair, const Arrival& arrival);
+  bool end_wait_steadily();
+  bool serve_steadily(Lane& lane, VirtualTime start, nic_device& device);
+  bool work_steadily(Lane& lane, VirtualTime end, nic_device& device);
+  [[gnu::noinline]] NextArrival run_steadily(NextArrival next, VirtualTime until, VirtualTime& last_early);
 
   // nic_pairs.cpp
   Pair* find_pair(uint32_t number) { return pairs_.find(number); }
@@ -256,6 +275,7 @@ class alignas(64) Nic final : public Services {
     return pair.lane == kInnerLane ? kInnerLane : reply.priority;
   }
   static Header reply_header(const Stream& stream, uint8_t syndrome, bool is_about_responses);
+  void add_reply_to_digest(uint32_t messages_done);
   void queue_reply(const Pair& pair, const nic_packet& packet, const Header& header);
   void send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome);
   [[gnu::noinline]] void acknowledge(Pair& pair, uint8_t syndrome);
@@ -321,6 +341,7 @@ class alignas(64) Nic final : public Services {
   const Incoming* offered_ = nullptr;  // the data that it may accept,
   const Arrival* usual_ = nullptr;     // or the next middle packet of a write, which will be stored
   bool may_send_ = false;
+  uint8_t steady_lane_ = 0;
   uint32_t recent_key_ = 0;  // it is registered, unless it is 0
   Timer lone_timer_;         // one that is not in the heap, which spares a paced flow that
   VirtualTime first_in_heap_ = kNever;

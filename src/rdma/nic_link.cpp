@@ -34,10 +34,13 @@ void Nic::join_line(uint32_t lane, uint32_t who) {
 // A deadline that only moves later costs nothing: its old entry comes up, and is put back.
 void Nic::schedule(Stream& stream) {
   arm(stream, kTimer, stream.time_of(kTimer));
-  if (stream.is_in_line || stream.is_held()) return;
+  if (!stream.is_in_line && !stream.is_held()) await_turn(stream);
+}
+
+void Nic::await_turn(Stream& stream) {
   if (stream.send_at > now_) return arm(stream, kTurn, stream.send_at);
   stream.is_in_line = true;
-  join_line(stream.pair.lane, stream.id);
+  join_line(stream.is_steady() ? stream.steady.lane : stream.pair.lane, stream.id);
 }
 
 void Nic::arm(Stream& stream, Deadline deadline, VirtualTime time) {
@@ -158,16 +161,20 @@ void Nic::start(uint32_t lane, const Outgoing& packet) {
   }
 }
 
+void Nic::launch(Departure& packet, Duration time, uint32_t bytes) {
+  ++counts_.sent;
+  counts_.sent_bytes += bytes;
+  packet.start = now_;
+  packet.end = free_at_ = now_ + time;
+  packet.sequence = bus_.sequence++;
+}
+
 // Field by field: a temporary would be built on the stack and read back before its stores have landed.
 void Nic::put_on_cable(const Outgoing& packet) {
   if (now_ >= sending_.until) [[unlikely]]
     sending_ = bus_.common.sending_rate(id_, now_);
   Departure& sent = bus_.cables->departures.emplace_back();
-  ++counts_.sent;
-  counts_.sent_bytes += packet.bytes;
-  sent.start = now_;
-  sent.end = free_at_ = now_ + sending_.rate.serialization(packet.bytes);
-  sent.sequence = bus_.sequence++;
+  launch(sent, sending_.rate.serialization(packet.bytes), packet.bytes);
   sent.body = packet.frame;
   sent.destination = packet.destination;
   sent.bytes = packet.bytes;

@@ -86,6 +86,7 @@ void Nic::set_pair(uint32_t number, PairSettings settings) {
   if (pair.life == 0) pair.life = ++lives_;
   pair.number = number;
   if (pair.settings.state == State::kError) return;
+  end_shortcuts(pair);
   const PairSettings old = std::exchange(pair.settings, settings);
   if (old.state == State::kReadyToSend) pair.settings.send_psn = old.send_psn;
   if (pair.requests.id != Stream::kClosed) {

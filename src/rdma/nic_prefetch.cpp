@@ -48,7 +48,7 @@ void Nic::prefetch_own() { prefetch_between(&bus_delay_, &lanes_); }
 void Nic::prefetch_device() {
   nic_device& device = transport_.device();
   prefetch_between(&device.hop_count, device.in.words);
-  prefetch_bytes(device.state, kCacheLineBytes + 1);
+  prefetch_between(&law_nic(&device)->pacers, &law_nic(&device)->reply_priority);
 }
 
 void Nic::prefetch(int step, uint32_t pair, bool is_reply) {
@@ -56,7 +56,9 @@ void Nic::prefetch(int step, uint32_t pair, bool is_reply) {
   if (step == kLists) return pairs_.prefetch(pair);
   Pair* found = pairs_.find(pair);
   if (!found) return;
-  if (step == kPairs) return prefetch_bytes(found, (is_reply ? 4 : 2) * kCacheLineBytes);
+  if (step == kPairs)
+    return is_reply ? prefetch(kPairs, found->requests) : prefetch_bytes(found, 2 * kCacheLineBytes);
+  if (is_reply && found->requests.is_steady()) return;
   prefetch_line(lanes_[found->lane].replies.begin());
   bus_.backlog.prefetch(found->zeros_run);
   if (found->quiet_until != kTimeZero) return;
@@ -72,10 +74,12 @@ void Nic::prefetch_line_ahead(Lane& lane) {
 }
 
 void Nic::prefetch(int step, Stream& stream) {
-  // A pair's fields lie just before its requests.
-  if (step == kPairs)
-    return prefetch_bytes(reinterpret_cast<char*>(&stream) - sizeof(PairFields), 4 * kCacheLineBytes);
-  if (!stream.is_known) return;
+  if (step == kPairs) {
+    if (transport_.format().may_be_steady) return prefetch_bytes(&stream.send_at, 3 * kCacheLineBytes);
+    // A pair's fields lie just before its requests.
+    return prefetch_bytes(reinterpret_cast<char*>(&stream) - sizeof(PairFields), 6 * kCacheLineBytes);
+  }
+  if (stream.is_steady() || !stream.is_known) return;
   const char* connection = reinterpret_cast<char*>(&transport_.connection_at(stream.place));
 #pragma GCC unroll 8
   for (size_t line = 0; line < 8; ++line) prefetch_line(connection + line * kCacheLineBytes);

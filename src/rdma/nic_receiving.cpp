@@ -9,11 +9,6 @@
 namespace slowlight::rdma {
 namespace {
 
-// The number nearest to `near` that has these low 24 bits.
-int64_t unwrap(uint32_t low_bits, int64_t near) {
-  return near + (static_cast<int32_t>((low_bits - static_cast<uint32_t>(near)) << 8) >> 8);
-}
-
 // InfiniBand's codes: 10, 20, 30, 40, 60, 80, 120 us and so on, with 0 for the longest.
 Duration not_ready_time(uint32_t code) {
   if (code == 0) code = 32;
@@ -89,7 +84,7 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
       (is_brief ? nic_address(arrival.source) : uint32_t{ip_of(arrival).source}))
     return DropReason::kPortClosed;
 
-  end_quiet(*pair);
+  end_shortcuts(*pair);
   device.in.flags = header.wants_ack * NIC_WANTS_ACK | is_marked(arrival) * NIC_MARKED |
                     is_trimmed * NIC_TRIMMED | is_returned * NIC_RETURNED | header.is_timed * NIC_TIMED;
   device.payload_bytes = header.payload_bytes;

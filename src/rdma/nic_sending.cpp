@@ -250,9 +250,13 @@ void Nic::send_reply(Stream& stream, const nic_packet& packet, uint8_t syndrome)
   queue_reply(pair, packet, header);
 }
 
+// The receiver of a brief one never sees this field, so the digest has it here.
+void Nic::add_reply_to_digest(uint32_t messages_done) {
+  bus_.digest += mix(to_ps(now_) * kGoldenRatio + (uint64_t{messages_done} << 32 | id_.number));
+}
+
 void Nic::queue_reply(const Pair& pair, const nic_packet& packet, const Header& header) {
-  // The receiver of a brief one never sees this field, so the digest has it here.
-  bus_.digest += mix(to_ps(now_) * kGoldenRatio + (uint64_t{header.messages_done} << 32 | id_.number));
+  add_reply_to_digest(header.messages_done);
   Envelope envelope = envelope_for(pair, packet);
   if (packet.priority != contract::tos_priority(envelope.tos))
     envelope.tos = packet.priority << 5 | (envelope.tos & contract::kEcnMask);

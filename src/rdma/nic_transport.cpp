@@ -21,7 +21,7 @@ void Nic::open(Stream& stream) {
 
 void Nic::close(Stream& stream) {
   if (stream.id == Stream::kClosed) return;
-  end_quiet(stream.pair);
+  end_shortcuts(stream.pair);
   if (stream.is_known) {
     --connections_;
     call(Hook::kClose, stream);
@@ -141,8 +141,9 @@ void Nic::settle(Stream& stream) {
   }
 }
 
-// The transport has not heard of the packets that were taken quietly.
-void Nic::end_quiet(Pair& pair) {
+// Tells its transport what the NIC has done in its stead.
+void Nic::end_shortcuts(Pair& pair) {
+  if (pair.requests.is_steady()) end_steady(pair.requests);
   if (std::exchange(pair.quiet_until, {}) != kTimeZero)
     transport_.connection_at(pair.requests.place).delivered = pair.requests.delivered;
 }
@@ -166,6 +167,7 @@ void Nic::take_turn(Stream& stream) {
 }
 
 void Nic::transmit(Stream& stream) {
+  if (stream.is_steady()) end_steady(stream);
   may_send_ = true;
   call(Hook::kTransmit, stream);
   if (std::exchange(may_send_, false) && stream.send_at <= now_)
@@ -179,6 +181,7 @@ void Nic::fire(Stream& stream) {
     return show(stream, NIC_RESEND, stream.acked);
   }
   if (stream.timer_at > now_) return schedule(stream);
+  end_shortcuts(stream.pair);
   transport_.connection(stream.id).timer_at = NIC_NEVER;
   call(Hook::kTimer, stream);
   if (stream.timer_at <= now_) throw TransportError("set `timer_at` in `timer` to a time that has come");
@@ -263,6 +266,7 @@ int64_t Nic::bytes_before_any(uint32_t id, int64_t number) {
 void Nic::timed_out(uint32_t id) {
   Stream& stream = connection(id);
   Pair& pair = stream.pair;
+  end_shortcuts(pair);
   ++counts_.timeouts;
   if (&stream == &pair.requests) {
     if (stream.timeouts++ >= pair.settings.retries) give_up(pair, Status::kRetriesExceeded);

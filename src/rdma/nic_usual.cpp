@@ -9,29 +9,22 @@
 namespace slowlight::rdma {
 
 [[gnu::flatten]] NextArrival Nic::run_alone(NextArrival next, VirtualTime until) {
-  // A sandbox can look at any connection from any hook.
-  const VirtualTime early_until = transport_.built_in() ? until : kTimeZero;
-  for (VirtualTime last_quiet;; ++next) {
+  const bool may_be_steady = transport_.format().is_roce_law;
+  for (VirtualTime last_early;;) {
+    if (may_be_steady) next = run_steadily(next, until, last_early);
     const Arrival& arrival = **next;
-    Pair* pair = arrival.time < until ? addressee_of(arrival) : nullptr;
-    if (pair && !brief::wants_ack(arrival.brief) && arrival.time < early_until && is_quiet(*pair, arrival)) {
-      bus_.cause = Cause::kArrival;
-      const VirtualTime before = std::exchange(now_, last_quiet = arrival.time);
-      take_quietly(*pair, arrival);
-      now_ = before;
-      continue;
-    }
+    const VirtualTime end = earliest(arrival.time, until);
     bus_.cause = Cause::kOwnWork;
-    for (const VirtualTime end = earliest(arrival.time, until); next_ < end;) {
-      if (!take_lone_turns(end)) step();
-    }
-    if (arrival.time >= until) {
-      now_ = latest(now_, last_quiet);
+    if (next_ < end) {
+      if (transport_.format().may_be_steady || !take_lone_turns(end)) step();
+    } else if (arrival.time < until) {
+      prefetch_head(**++next);
+      bus_.cause = Cause::kArrival;
+      receive(arrival);
+    } else {
+      now_ = latest(now_, last_early);
       return next;
     }
-    prefetch_head(*next[1]);
-    bus_.cause = Cause::kArrival;
-    receive(arrival, pair);  // only a command destroys one
   }
 }
 
@@ -142,7 +135,7 @@ inline uint32_t Nic::send_usual_frame(const Pair& pair, const nic_packet& packet
 }
 
 // Null unless this is a brief packet, and the pair is its sender's peer.
-inline Pair* Nic::addressee_of(const Arrival& arrival) {
+Pair* Nic::addressee_of(const Arrival& arrival) {
   Pair* const pair = arrival.brief != 0 ? find_pair(brief::pair(arrival.brief)) : nullptr;
   return pair && pair->peer == arrival.source ? pair : nullptr;
 }
@@ -159,7 +152,7 @@ bool Nic::has_usual_room(const Pair& pair) {
          !pair.failure && is_registered(pair.target);
 }
 
-inline bool Nic::is_next_usual(const Pair& pair, const Arrival& arrival) {
+bool Nic::is_next_usual(const Pair& pair, const Arrival& arrival) {
   return brief::is_write(arrival.brief) &&
          ((pair.next_receive_psn() ^ brief::psn(arrival.brief)) & 0xff'ffff) == 0 &&
          arrival.bytes == pair.payload_bytes + brief::kDataOverheadBytes && has_usual_room(pair);
@@ -170,34 +163,14 @@ void Nic::store_usual(Pair& pair) {
   pair.arrived += pair.payload_bytes;
 }
 
-// After a hook has taken data. On a connection that only receives, LAW_ROCE accepts the next packet if it has
-// no mark, acknowledges it if it asks, and does nothing else. So a usual one is *quiet*: it needs no hook,
-// and unless it asks, it may be taken before earlier work of the NIC's.
-void Nic::survey_arriving(Pair& pair) {
-  const Stream& stream = pair.requests;
-  if (bus_.takes_shortcuts && transport_.format().is_roce_law && pair.arriving == Operation::kWrite &&
-      stream.posted == 0 && !pair.responses && stream.early_bits.empty())
-    pair.quiet_until = stream.path_until;
-}
-
-inline bool Nic::is_quiet(const Pair& pair, const Arrival& arrival) {
-  return arrival.time < pair.quiet_until && !is_marked(arrival) && is_next_usual(pair, arrival);
-}
-
-inline void Nic::take_quietly(Pair& pair, const Arrival& arrival) {
-  count_arrival(arrival);
-  store_usual(pair);
-  ++pair.requests.delivered;
-  count_goodput(arrival, pair.payload_bytes, false);
-}
-
 // False if it has done nothing.
 inline bool Nic::take_usual(Pair& pair, const Arrival& arrival) {
   const uint64_t word = arrival.brief;
   Stream& stream = pair.requests;
   if (!stream.is_known) return false;
-  end_quiet(pair);
+  end_shortcuts(pair);
   if (brief::is_ack(word)) {
+    steady_lane_ = pair.lane % kInnerLane;
     show_brief(arrival, 0);
     take_reply(pair, {.operation = Operation::kAcknowledge, .psn = brief::psn(word)}, brief::port(word));
     return true;
@@ -221,36 +194,24 @@ void Nic::show_brief(const Arrival& arrival, uint32_t payload_bytes) {
   device.in.waited = 0;
 }
 
+void Nic::count_from_afar(uint32_t packets, uint32_t bytes) {
+  counts_.received += packets;
+  counts_.received_bytes += bytes;
+}
+
 inline void Nic::count_arrival(const Arrival& arrival) {
   if (arrival.bytes != 0 && host_of(arrival.source) != host_of(id_)) {
-    ++counts_.received;
-    counts_.received_bytes += arrival.bytes;
+    count_from_afar(1, arrival.bytes);
     counts_.marked += is_marked(arrival);
   }
   if (arrival.brief != 0) add_to_digest(arrival, arrival.brief);
 }
 
-void Nic::receive(const Arrival& arrival) { receive(arrival, addressee_of(arrival)); }
-
-inline void Nic::receive(const Arrival& arrival, Pair* addressee) {
+void Nic::receive(const Arrival& arrival) {
   now_ = arrival.time;
-  if (addressee && is_quiet(*addressee, arrival)) {
-    take_quietly(*addressee, arrival);
-    if (brief::wants_ack(arrival.brief)) acknowledge_quietly(*addressee);
-  } else {
-    count_arrival(arrival);
-    if (!addressee || !take_usual(*addressee, arrival)) receive_any(arrival);
-  }
+  count_arrival(arrival);
+  if (Pair* pair = addressee_of(arrival); !pair || !take_usual(*pair, arrival)) receive_any(arrival);
   settle();
-}
-
-inline void Nic::acknowledge_quietly(Pair& pair) {
-  const auto priority = static_cast<uint8_t>(contract::tos_priority(pair.settings.tos));
-  const Header header = reply_header(pair.requests, kAccepted, false);
-  nic_packet packet;  // only these are read
-  packet.flags = packet.path = packet.word_count = 0;
-  packet.priority = priority;
-  queue_reply(pair, packet, header);
 }
 
 [[gnu::flatten]] uint32_t Nic::accept() {

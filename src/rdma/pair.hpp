@@ -56,6 +56,22 @@ struct Early {
 // With one timer for both, each paced packet would leave a dead entry for the distant timeout behind.
 enum Deadline : uint8_t { kTimer, kTurn };
 
+// From a queue pair's setting.
+constexpr std::optional<Duration> timeout_for(uint8_t power) {
+  return power == 0 ? std::nullopt : std::optional(Duration{to_ps(4096ns) << power % 32});
+}
+
+// What the NIC has of a sender's transport while it stands in for that: see nic_steady.cpp.
+struct Steady {
+  VirtualTime until;  // 0 while it does not
+  int64_t asked = 0;
+  double rate = 0;
+  pacer pace{};
+  Departure pattern{};  // packet 0, as if it were usual and left at time 0
+  uint16_t ack_every = 0;
+  uint8_t lane = 0, timeout = 0;
+};
+
 struct StreamFields {
   static constexpr uint32_t kClosed = UINT32_MAX;
 
@@ -63,26 +79,28 @@ struct StreamFields {
   int64_t delivered = 0;
 
   VirtualTime send_at = kNever, timer_at = kNever;  // as its transport last set them
-  VirtualTime resume_at = kNever;                   // while the peer is not ready
-  VirtualTime query_at = kNever;                    // see Nic::await_response()
   VirtualTime armed_at[2] = {kNever, kNever};  // by Deadline: of its one live entry among the NIC's timers
   uint32_t id = kClosed;
-  uint32_t place = 0;  // of its connection in the transport's memory, while it is known
+  uint16_t reply_port = 0;  // see `path`
   bool is_in_line = false;
-  bool is_known = false;                            // to the transport
-  uint8_t timeouts = 0, refusals = 0, queries = 0;  // since the last progress
-  Status given_up{};                                // see Nic::give_up()
-
-  // What the connection's round trip was found for.
-  uint16_t path = 0, reply_port = 0;
-  VirtualTime path_until;
-
+  bool is_known = false;  // to the transport
   int64_t acked = 0;
   int64_t sent = 0;  // above all that have been
 
   // Those from `sent` up to this one are middle packets of one write of zeros. See Nic::find_usual().
   int64_t usual_until = 0;
   int64_t calm_until = 0;  // an acknowledgement of less retires and frees nothing
+  Steady steady;
+
+  VirtualTime resume_at = kNever;  // while the peer is not ready
+  VirtualTime query_at = kNever;   // see Nic::await_response()
+  uint32_t place = 0;              // of its connection in the transport's memory, while it is known
+  uint8_t timeouts = 0, refusals = 0, queries = 0;  // since the last progress
+  Status given_up{};                                // see Nic::give_up()
+
+  // What the connection's round trip was found for, with `reply_port`.
+  uint16_t path = 0;
+  VirtualTime path_until;
 
   // See Nic::survey_oldest().
   int64_t full_until = -1, full_offset = 0;  // before packet n up to that one lie n full packets and this
@@ -133,6 +151,7 @@ struct Stream : OfPair, StreamFields {
     return *std::ranges::upper_bound(messages.begin(), messages.begin() + (admitted - done), packet, {},
                                      &Message::end);
   }
+  bool is_steady() const { return steady.until != kTimeZero; }
   bool is_held() const { return resume_at != kNever || given_up != Status::kSuccess; }
   VirtualTime time_of(Deadline deadline) const {
     if (deadline == kTimer) return earliest(query_at, is_held() ? resume_at : timer_at);
@@ -185,7 +204,7 @@ struct PairFields {
 };
 static_assert(sizeof(PairFields) + sizeof(OfPair) + sizeof(Stream::delivered) <= 2 * kCacheLineBytes);
 
-// A quiet arrival touches its first two cache lines, and a usual departure or acknowledgement its first four.
+// A quiet arrival touches its first two cache lines, and a steady sender the next three.
 struct alignas(kCacheLineBytes) Pair : PairFields {
   Pair() = default;
   Pair(const Pair&) = delete;
@@ -209,8 +228,7 @@ struct alignas(kCacheLineBytes) Pair : PairFields {
   uint32_t next_send_psn() const { return settings.send_psn + requests.numbered; }
 
   std::optional<Duration> timeout_of(const Stream& stream) const {
-    const uint8_t power = &stream == &requests ? settings.timeout : peers_timeout;
-    return power == 0 ? std::nullopt : std::optional(Duration{to_ps(4096ns) << power % 32});
+    return timeout_for(&stream == &requests ? settings.timeout : peers_timeout);
   }
 
   void serialize(auto& archive) {

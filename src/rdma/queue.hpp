@@ -28,10 +28,11 @@ class Queue {
   const T& front() const { return items_[first_]; }
   T& back() { return items_.back(); }
 
-  T& push(T item) {
-    if (items_.size() == items_.capacity()) [[unlikely]]
+  T& push(T item) { return add(std::move(item)); }
+  T& add(auto&&... parts) {
+    if (items_.end() == items_.begin() + items_.capacity()) [[unlikely]]
       make_room();
-    return items_.emplace_back(std::move(item));
+    return items_.emplace_back(std::forward<decltype(parts)>(parts)...);
   }
   void grow_to(size_t count) {
     if (first_ + count > items_.capacity()) make_room();
@@ -43,9 +44,13 @@ class Queue {
   }
 
   T pop() {
-    T item = std::move(items_[first_++]);
-    tidy();
+    T item = std::move(front());
+    drop();
     return item;
+  }
+  void drop() {
+    ++first_;
+    tidy();
   }
 
   void remove(const T& item) {

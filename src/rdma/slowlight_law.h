@@ -28,6 +28,10 @@ struct law_flow {
   // Any hook may set this too. From then on, `review` is called once before another packet leaves, and
   // without waiting for the flow's pace.
   int64_t review_at;
+
+  // And this, which starts as 0. Until then `send` is not called, which makes a run over LAW_ROCE much
+  // quicker.
+  int64_t send_idle_until;
 };
 
 struct law_event {
@@ -85,4 +89,6 @@ static inline double law_clamp(double x, double least, double most) {
   return law_max(least, law_min(x, most));
 }
 
+#ifndef LAW_WITHOUT_HOOKS
 #include "law_hooks.h"
+#endif

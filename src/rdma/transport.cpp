@@ -101,13 +101,26 @@ TransportInstance::TransportInstance(const Transport& transport, const Parameter
       extended_header_bytes(chosen.data_words, chosen.telemetry_hops) > kHeadBytes) {
     throw TransportError("asked for more words and telemetry than a packet has room for");
   }
-  format_ = {chosen.extended != 0,  uint8_t(chosen.data_words), uint8_t(chosen.telemetry_hops),
-             chosen.needs_ecn != 0, chosen.wants_ecn != 0,      chosen.is_law != 0 && !chosen.extended};
+  format_ = {chosen.extended != 0, uint8_t(chosen.data_words), uint8_t(chosen.telemetry_hops),
+             chosen.needs_ecn != 0, chosen.wants_ecn != 0};
   connection_bytes_ = sizeof(nic_connection) + (chosen.connection_bytes + 7) / 8 * 8;
   memory_.resize(memory_.size() + (chosen.device_bytes + 7) / 8 * 8);
   call(nullptr, Hook::kStart);
   starting = nullptr;
   start.refuse_unasked();
+  note_law();
+}
+
+void TransportInstance::note_law() {
+  if (!device().is_law || format_.is_extended ||
+      memory_.size() < device_ + sizeof(nic_device) + sizeof(struct law_nic))
+    return;
+  const struct law_nic& law = *law_nic(&device());
+  format_.law_state_bytes = law.state_bytes;
+  format_.is_roce_law =
+      sizeof(nic_connection) + sizeof(law_connection) + law.state_bytes + sizeof(law_in_order) <=
+      connection_bytes_;
+  format_.may_be_steady = format_.is_roce_law && !law.hears_acks;
 }
 
 TransportInstance::Place TransportInstance::take_place(uint32_t extra_bytes) {

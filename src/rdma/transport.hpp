@@ -13,6 +13,12 @@
 #include "rdma/own_code.hpp"
 #include "rdma/slowlight_nic.h"
 
+#define LAW_WITHOUT_HOOKS
+#include "rdma/slowlight_law.h"
+#undef LAW_WITHOUT_HOOKS
+
+#include "rdma/law_layout.h"
+
 namespace slowlight::rdma {
 
 // A transport has broken a rule. The text says what it did, and follows "its transport".
@@ -91,7 +97,8 @@ class TransportInstance {
     bool is_extended = false;
     uint8_t data_words = 0, telemetry_hops = 0;
     bool needs_ecn = false, wants_ecn = false;
-    bool is_roce_law = false;
+    bool is_roce_law = false, may_be_steady = false;  // see nic_steady.cpp
+    uint32_t law_state_bytes = 0;
   };
 
   // Calls `setup` and `start`. Throws TransportError, also for a parameter that is unknown or out of range.
@@ -130,6 +137,7 @@ class TransportInstance {
     void serialize(auto& archive) { archive(offset, extra_bytes); }
   };
 
+  void note_law();
   Place take_place(uint32_t extra_bytes);  // all zeros
   void leave(Place place);
   [[gnu::noinline]] void grow_connection(uint32_t id);

@@ -20,6 +20,11 @@ inline constexpr uint16_t kRocePort = 4791, kExtendedPort = 4792;
 
 constexpr uint16_t port_for(uint32_t path) { return 0xc000 | path % NIC_PATHS; }
 
+// The number nearest to `near` that has these low 24 bits.
+constexpr int64_t unwrap(uint32_t low_bits, int64_t near) {
+  return near + (static_cast<int32_t>((low_bits - static_cast<uint32_t>(near)) << 8) >> 8);
+}
+
 enum class Operation : uint8_t {
   kNone,
   kSend,

@@ -45,6 +45,15 @@ def test_they_change_no_result_under_pauses_marks_loss_faults_captures_and_resto
     assert_alike(quick, lab.run(drawn(seed), env=GENERAL))
 
 
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1, 2))
+def test_a_law_that_was_idle_sees_what_it_would_have(lab, seed):
+    settings = drawn(3 * seed + 1)
+    settings["host"]["rdma"]["transport"] = str(ROOT / "tests/rdma/dozing_law.c")
+    quick = run_everywhere(lab, settings)
+    assert any(quick.path.rglob("nic-series.csv"))
+    assert_alike(quick, lab.run(settings, env=GENERAL))
+
+
 def test_a_switch_sees_and_captures_the_same_bytes(lab):
     settings = drawn(1)
     settings["switch"]["tor"] = {"own": {"code": str(ROOT / "tests/fabric/fickle_switch.c")}}
