@@ -25,7 +25,7 @@ Owners divide_by_planes(const Layout& layout, std::span<const double> capacities
 bool keeps_racks_and_planes(const Layout& layout, const Owners& owners);
 
 // Hands pods, racks and planes, or single elements of the slowest partitions to the fastest, and leaves the
-// rest.
+// rest. Partitions beyond the `capacities` give up all.
 std::vector<Owners> divide_by_shedding(const Layout& layout, const Placement& placement,
                                        std::span<const double> capacities, std::span<const double> loads);
 

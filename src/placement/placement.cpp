@@ -155,6 +155,19 @@ const Placement& best_of(std::span<const Placement> candidates, std::span<const 
   return *best;
 }
 
+// Adds to `candidates` the ways to shed that keep the window and the cut.
+std::vector<Placement> shed_alike(const Layout& layout, const Placement& placement,
+                                  std::span<const double> capacities, std::span<const double> loads,
+                                  std::vector<Placement> candidates) {
+  for (Owners& owners : divide_by_shedding(layout, placement, capacities, loads)) {
+    Placement candidate = judge(layout, capacities.size(), std::move(owners), placement.sync);
+    if (candidate.stride >= placement.stride && candidate.lookahead == placement.lookahead &&
+        candidate.cut == placement.cut)
+      candidates.push_back(std::move(candidate));
+  }
+  return candidates;
+}
+
 // The bytes that each host sends and receives, or nothing if the traffic treats all hosts alike.
 std::vector<double> bytes_by_host(const TrafficSettings& traffic) {
   const bool fixed_hot_spots = traffic.background && traffic.background->zipf &&
@@ -184,6 +197,31 @@ std::vector<HostId> Placement::hosts_of(PartitionId partition, uint32_t hosts) c
     if (owners[element_of(host)] == partition) mine.push_back(host);
   }
   return mine;
+}
+
+std::vector<PartitionId> Placement::team() const {
+  std::vector<uint8_t> plays(partitions);
+  for (const PartitionId owner : owners) plays[owner] = 1;
+  for (uint32_t id = 0; id < partitions && std::ranges::count(plays, 1) < 2; ++id) plays[id] = 1;
+  std::vector<PartitionId> members;
+  for (PartitionId id = 0; id < partitions; ++id) {
+    if (plays[id] != 0) members.push_back(id);
+  }
+  return members;
+}
+
+Placement Placement::among_team() const {
+  const std::vector<PartitionId> members = team();
+  std::vector<PartitionId> places(partitions);
+  for (PartitionId place = 0; place < members.size(); ++place) places[members[place]] = place;
+  return among_all(places, members.size());
+}
+
+Placement Placement::among_all(std::span<const PartitionId> team, uint32_t all) const {
+  Placement renumbered = *this;
+  renumbered.partitions = all;
+  for (PartitionId& owner : renumbered.owners) owner = team[owner];
+  return renumbered;
 }
 
 std::vector<double> Placement::times(std::span<const double> capacities,
@@ -231,14 +269,34 @@ Placement place(const Layout& layout, std::span<const double> capacities, std::s
 
 Placement relieve(const Layout& layout, const Placement& placement, std::span<const double> capacities,
                   std::span<const double> loads) {
-  std::vector<Placement> candidates = {placement};
-  for (Owners& owners : divide_by_shedding(layout, placement, capacities, loads)) {
-    Placement candidate = judge(layout, placement.partitions, std::move(owners), placement.sync);
-    if (candidate.stride >= placement.stride && candidate.lookahead == placement.lookahead &&
-        candidate.cut == placement.cut)
-      candidates.push_back(std::move(candidate));
+  return best_of(shed_alike(layout, placement, capacities, loads, {placement}), capacities, loads);
+}
+
+std::optional<Placement> regroup(const Layout& layout, const Placement& placement,
+                                 std::span<const double> capacities, std::span<const double> loads) {
+  // The new team is numbered first, and then those of the old that nobody takes over from.
+  const std::vector<PartitionId> old = placement.team();
+  std::vector<PartitionId> team, places(placement.partitions), vacant;
+  std::vector<double> own;
+  for (PartitionId id = 0; id < placement.partitions; ++id) {
+    if (capacities[id] == 0) continue;
+    places[id] = PartitionId(team.size());
+    if (!std::ranges::binary_search(old, id)) vacant.push_back(places[id]);
+    team.push_back(id);
+    own.push_back(capacities[id]);
   }
-  return best_of(candidates, capacities, loads);
+  uint32_t count = team.size();
+  for (const PartitionId id : old) {
+    if (capacities[id] > 0) continue;
+    places[id] = vacant.empty() ? PartitionId{count++} : vacant.back();
+    if (!vacant.empty()) vacant.pop_back();
+  }
+  const Placement swapped = placement.among_all(places, count);
+  std::vector<Placement> candidates;
+  if (count == team.size()) candidates.push_back(swapped);
+  if (team.size() != old.size()) candidates = shed_alike(layout, swapped, own, loads, std::move(candidates));
+  if (candidates.empty()) return std::nullopt;
+  return best_of(candidates, own, loads).among_all(team, placement.partitions);
 }
 
 uint32_t grid_row(const Topology& topology, uint32_t partitions) {

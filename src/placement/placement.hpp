@@ -29,6 +29,12 @@ struct Placement {
   std::vector<ElementId> elements_of(PartitionId partition) const;
   std::vector<HostId> hosts_of(PartitionId partition, uint32_t hosts) const;
 
+  // Those that are in the rounds, ascending. One that owns nothing sits out, unless that left a lone one.
+  std::vector<PartitionId> team() const;
+  // The same owners, numbered by their places in the team; and back, for a `team` among so many `partitions`.
+  Placement among_team() const;
+  Placement among_all(std::span<const PartitionId> team, uint32_t all) const;
+
   // By partition: its load over its capacity.
   std::vector<double> times(std::span<const double> capacities, std::span<const double> loads) const;
 
@@ -49,6 +55,11 @@ Placement place(const Layout& layout, std::span<const double> capacities, std::s
 // another machine is a guess, so it moves as few as it can.
 Placement relieve(const Layout& layout, const Placement& placement, std::span<const double> capacities,
                   std::span<const double> loads);
+
+// Gives all to those with a capacity, with the same window and cut, if that can be done. A newcomer takes
+// over all of one that leaves, and otherwise as little moves as in relieve().
+std::optional<Placement> regroup(const Layout& layout, const Placement& placement,
+                                 std::span<const double> capacities, std::span<const double> loads);
 
 // How many partitions share a pod, and so form a row of the grid; 0 where there is no grid.
 uint32_t grid_row(const Topology& topology, uint32_t partitions);

@@ -21,12 +21,25 @@ Owners shed(const Placement& placement, std::span<const double> capacities, std:
   Owners owners = placement.owners;
   std::vector<std::map<uint32_t, Batch>> batches(placement.partitions);
   for (ElementId id = 0; id < owners.size(); ++id) {
-    if (group_of(id) == kNowhere) continue;
-    Batch& batch = batches[owners[id]][group_of(id)];
+    const bool is_alone = group_of(id) == kNowhere;
+    if (is_alone && owners[id] < capacities.size()) continue;
+    Batch& batch = batches[owners[id]][is_alone ? kNowhere - 1 - id : group_of(id)];
     batch.elements.push_back(id);
     batch.load += loads[id];
   }
-  std::vector<double> times = placement.times(capacities, loads);
+  std::vector<double> times(capacities.size());
+  for (ElementId id = 0; id < owners.size(); ++id) {
+    if (owners[id] < times.size()) times[owners[id]] += loads[id] / capacities[owners[id]];
+  }
+  for (size_t leaver = times.size(); leaver < batches.size(); ++leaver) {
+    for (const auto& [group, batch] : batches[leaver]) {
+      const auto after = [&, load = batch.load](size_t id) { return times[id] + load / capacities[id]; };
+      size_t to = 0;
+      for (size_t other = 1; other < times.size(); ++other) to = after(other) < after(to) ? other : to;
+      for (const ElementId id : batch.elements) owners[id] = PartitionId(to);
+      times[to] = after(to);
+    }
+  }
   const double even =
       std::reduce(loads.begin(), loads.end()) / std::reduce(capacities.begin(), capacities.end());
   const auto room = [&](size_t id) { return (even - times[id]) * capacities[id]; };

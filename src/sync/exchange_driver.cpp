@@ -41,9 +41,8 @@ window::Share ExchangeDriver::first_round(const window::Share& share) {
   if (!plan_.alone() && exchange_.shape_name().empty()) {
     const uint32_t row = placement::grid_row(plan_.topology, plan_.placement.partitions);
     const std::vector<window::Shape> shapes = window::candidate_shapes(plan_.placement.partitions, row);
-    const auto kept = std::ranges::find(shapes, kept_shape_, &window::Shape::name);
-    kept == shapes.end() ? exchange_.tune(shapes, boundary_.targets())
-                         : exchange_.keep(shapes, *kept, kept_parking_);
+    const auto kept = window::nearest_shape(shapes, kept_shape_);
+    !kept ? exchange_.tune(shapes, boundary_.targets()) : exchange_.keep(shapes, *kept, kept_parking_);
   }
   return total;
 }

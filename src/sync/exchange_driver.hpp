@@ -30,7 +30,7 @@ class ExchangeDriver {
   bodies::RemoteBodies& bodies() { return bodies_; }
   auto exporter() { return std::bind_front(&window::Boundary::send, &boundary_); }
 
-  // On all partitions alike. If it names a candidate, nothing is timed.
+  // On all partitions alike. If it names a shape, nothing is timed.
   void keep_shape(std::string name, bool parks_bodies) {
     kept_shape_ = std::move(name);
     kept_parking_ = parks_bodies;

@@ -1,4 +1,6 @@
 // What a partition is: the network, and its own share of it. It needs no peer and no host.
+//
+// `placement` and `self` know only the team, whose members are numbered from zero.
 #pragma once
 
 #include "experiment/experiment.hpp"
@@ -9,18 +11,20 @@ namespace slowlight {
 
 struct PartitionPlan {
   // The experiment outlives it.
-  PartitionPlan(const Experiment& experiment, placement::Placement placed, PartitionId self)
+  PartitionPlan(const Experiment& experiment, const placement::Placement& placed, PartitionId partition)
       : experiment(experiment),
-        self(self),
+        partition(partition),
         topology(experiment.topology),
         layout(experiment, topology, placed.cut) {
-    follow(std::move(placed));
+    follow(placed);
   }
   PartitionPlan(const PartitionPlan&) = delete;
 
   // Only while nothing but the hosts is made from it. The cut stays.
-  void follow(placement::Placement placed) {
-    placement = std::move(placed);
+  void follow(const placement::Placement& placed) {
+    team = placed.team();
+    self = PartitionId(std::ranges::find(team, partition) - team.begin());
+    placement = placed.among_team();
     skew_bound =
         alone() ? placement::settle_time(topology) : placement::skew_bound(experiment, topology, placement);
     elements = placement.elements_of(self);
@@ -28,6 +32,7 @@ struct PartitionPlan {
   }
 
   bool alone() const { return placement.partitions == 1; }
+  bool sits_out() const { return self == team.size(); }
   bool is_causal() const { return experiment.sync == SyncMode::kCausal; }
 
   // Splitting the upper switches gains nothing unless the placement keeps pods whole, or racks and planes.
@@ -37,7 +42,9 @@ struct PartitionPlan {
   }
 
   const Experiment& experiment;
-  const PartitionId self;
+  const PartitionId partition;  // among all
+  std::vector<PartitionId> team;
+  PartitionId self = 0;
   placement::Placement placement;
   const Topology topology;
   const Layout layout;

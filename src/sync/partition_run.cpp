@@ -12,26 +12,29 @@ PublishedTimes& published_from(PublishedTimes& times, VirtualTime start) {
 }  // namespace
 
 PartitionRun::PartitionRun(const Experiment& experiment, transport::Carrier& carrier, PublishedTimes& times,
-                           placement::Placement placement, PartitionId self, unsigned threads,
+                           const placement::Placement& placement, PartitionId self, unsigned threads,
                            VirtualTime start)
-    : plan_(experiment, std::move(placement), self),
+    : plan_(experiment, placement, self),
       carrier_(carrier),
       times_(published_from(times, start)),
-      start_(start),
+      reached_(start),
       lanes_(threads),
-      links_(carrier, self, plan_.placement.partitions),
-      driver_(std::in_place, plan_, links_, threads, start) {}
+      switchboard_(carrier, placement.partitions),
+      everybody_(switchboard_.everybody(), self, placement.partitions) {
+  join_team(/*is_new=*/true);
+}
 
 void PartitionRun::begin(std::unique_ptr<supervisor::HostPool> pool, const SavedPartition& saved,
                          unsigned threads, bool pin_threads) {
   hosts_ = std::move(pool);
   if (pin_threads) carrier_.allow_spinning();
-  engine_options_ = {.self = plan_.self, .threads = threads, .pin = pin_threads};
-  start_engine(saved, start_);
+  engine_options_ = {.threads = threads, .pin = pin_threads};
+  if (!plan_.sits_out()) start_engine(saved, reached_);
 }
 
 void PartitionRun::start_engine(const SavedPartition& saved, VirtualTime start) {
   EngineOptions options = engine_options_;
+  options.self = plan_.self;
   if (!plan_.alone()) options.owners = plan_.layout.with_rack_parts(plan_.placement.owners);
   if (!plan_.alone() && !plan_.is_causal()) options.window_max = plan_.skew_bound;
   options.exporter = driver_->exporter();
@@ -41,7 +44,7 @@ void PartitionRun::start_engine(const SavedPartition& saved, VirtualTime start) 
   if (start == kTimeZero) engine_->start_switches();
   windows_ = std::make_unique<WindowLoop>(plan_, carrier_, *driver_, *engine_, *hosts_, times_, start);
   costs_ = std::make_unique<CostMeter>(plan_, carrier_, *engine_, *hosts_);
-  links_.exchange.take_awaited_s();  // they were no epoch's
+  links_->exchange.take_awaited_s();  // they were no epoch's
 }
 
 void PartitionRun::close_epoch(EpochResult& result) {
@@ -65,12 +68,12 @@ void PartitionRun::close_epoch(EpochResult& result) {
   unchanged_hosts_.remove_from(result.segment);
 }
 
-EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages, const Shift* shift) {
+EpochResult PartitionRun::play(const EpochOrder& order, PageStore* pages, bool may_shift) {
   EpochResult result;
   result.segment.start = windows_->synchronizer().epoch_end();
   const pacing::Pacer pacer(order, result.segment.start, costs_->epoch_start(), transport::WallClock::now());
   windows_->run_epoch(pacer, result);
-  if ((order.checkpoint || shift) && windows_->synchronizer().ending() == Ending::kNone)
+  if ((order.checkpoint || may_shift) && windows_->synchronizer().ending() == Ending::kNone)
     windows_->join_switches();
   close_epoch(result);
   if (order.checkpoint && result.ending == Ending::kNone) {
@@ -89,12 +92,17 @@ EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages, c
   result.costs.is_raised = order.dilation > plan_.experiment.dilation.value_or(0);
   result.costs.shape = exchange().shape_name();
   result.costs.parks_bodies = exchange().parks_bodies();
-  result.costs.awaited_s = links_.exchange.take_awaited_s();
-  if (const auto start = costs_->epoch_start();
-      shift && result.ending == Ending::kNone && shift_to(*shift, result.segment.end)) {
-    result.costs.move_s = std::max(to_seconds(costs_->epoch_start() - start), 1e-9);
-    result.costs.wall_s += result.costs.move_s;
-  }
+  const std::vector<float> awaited_s = links_->exchange.take_awaited_s();
+  result.costs.awaited_s.resize(everybody_.mesh.partitions());
+  for (size_t place = 0; place < awaited_s.size(); ++place)
+    result.costs.awaited_s[plan_.team[place]] = awaited_s[place];
+  return result;
+}
+
+EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages, const Shift* shift) {
+  if (shift) seek_team(shift->placement);
+  EpochResult result = plan_.sits_out() ? EpochResult{} : play(order, pages, shift != nullptr);
+  end_epoch(result, shift);
   return result;
 }
 

@@ -4,12 +4,16 @@
 //
 // Every call may throw what the carrier does, or Error if this machine fails. After that it can only be
 // destroyed. No call has a time limit: a paused peer is waited for, until the carrier gives up.
+//
+// A partition that owns nothing sits out. It has no engine and is in no round, and a member of the team tells
+// it how each epoch ended.
 #pragma once
 
 #include "engine/saved_bodies.hpp"
 #include "results/unchanged_hosts.hpp"
 #include "sync/cost_meter.hpp"
 #include "sync/window_loop.hpp"
+#include "transport/switchboard.hpp"
 
 namespace slowlight {
 
@@ -33,15 +37,17 @@ class PartitionRun {
  public:
   // Connects to the peers, with lanes for so many threads. The references outlive it.
   PartitionRun(const Experiment& experiment, transport::Carrier& carrier, PublishedTimes& times,
-               placement::Placement placement, PartitionId self, unsigned threads, VirtualTime start);
+               const placement::Placement& placement, PartitionId self, unsigned threads, VirtualTime start);
 
   const PartitionPlan& plan() const { return plan_; }
 
   // Before begin(): the exchange's shape in the last incarnation, as its EpochCosts named it.
-  void keep_shape(std::string name, bool parks_bodies) { driver_->keep_shape(std::move(name), parks_bodies); }
+  void keep_shape(std::string name, bool parks_bodies) {
+    if (driver_) driver_->keep_shape(std::move(name), parks_bodies);
+  }
 
   // Takes hosts that were started from `saved.images`, and restores the rest. It then times the exchanges, so
-  // it returns on all partitions at about the same time. A simulation may have fewer `threads` than lanes.
+  // it returns on all the team at about the same time. A simulation may have fewer `threads` than lanes.
   void begin(std::unique_ptr<supervisor::HostPool> pool, const SavedPartition& saved, unsigned threads,
              bool pin_threads);
 
@@ -61,13 +67,17 @@ class PartitionRun {
   void end_without_signal() { signals_at_stop_ = false; }
 
   supervisor::HostPool& hosts() { return *hosts_; }
-  const window::Exchange& exchange() const { return links_.exchange; }
+
+  // ---- Unless it sits out.
+
+  const window::Exchange& exchange() const { return links_->exchange; }
   const FormKeeper* forms() const { return windows_->forms(); }
   uint64_t overlaps() const { return windows_->overlaps(); }
 
  private:
   void start_engine(const SavedPartition& saved, VirtualTime start);
   void close_epoch(EpochResult& result);
+  EpochResult play(const EpochOrder& order, PageStore* pages, bool may_shift);
 
   // The state between two epochs, as a chunk for each element, so that any placement can take it up. All
   // partitions save at once, which may throw NoCheckpoint. A round must follow.
@@ -78,17 +88,27 @@ class PartitionRun {
                                   bool with_images);
   void restore(const SavedPartition& saved);
 
-  // partition_shift.cpp. Both are for all partitions at once.
+  // partition_shift.cpp: all that concerns those outside the team too.
   struct Luggage;
-  std::optional<Luggage> hand_over(const placement::Placement& next);
-  bool shift_to(const Shift& shift, VirtualTime now);
+  struct Outcome;
+  void join_team(bool is_new);
+  void seek_team(const placement::Placement& next);
+  void send_letter(PartitionId to, ByteView letter);
+  Bytes await_letter(PartitionId from);
+  std::vector<PartitionId> listeners() const;
+  Outcome sit_out(EpochResult& result);
+  std::optional<std::map<PartitionId, Luggage>> pack(const placement::Placement& next);
+  void end_epoch(EpochResult& result, const Shift* shift);
+  void shift_to(const Shift& shift, Luggage luggage, const Outcome& outcome);
 
   PartitionPlan plan_;
   transport::Carrier& carrier_;
   PublishedTimes& times_;
-  const VirtualTime start_;
+  VirtualTime reached_;
   const unsigned lanes_;
-  PeerLinks links_;
+  transport::Switchboard switchboard_;
+  PeerLinks everybody_;             // for letters alone
+  std::optional<PeerLinks> links_;  // of the team
   std::optional<ExchangeDriver> driver_;
   EngineOptions engine_options_;
   std::unique_ptr<supervisor::HostPool> hosts_;
@@ -96,6 +116,7 @@ class PartitionRun {
   std::unique_ptr<WindowLoop> windows_;
   std::unique_ptr<CostMeter> costs_;
   UnchangedHosts unchanged_hosts_;
+  std::optional<const Traffic*> has_left_;  // the team in the last epoch, and still has its hosts
   bool signals_at_stop_ = true;
 };
 

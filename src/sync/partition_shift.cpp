@@ -1,13 +1,15 @@
-// A shift: some elements change partitions between two epochs, with no disk and no new connection.
+// A shift: some elements change partitions between two epochs, with no disk. Partitions may thereby leave the
+// team, or join it.
 //
 // What leaves is saved as for a checkpoint, and sent to its new owner as a letter. Hosts that stay are not
-// touched. The engine, the boundary and the bodies' codecs all depend on who owns what, so every partition
-// makes them afresh, and passes its switches and the packets under way to itself in the same form.
+// touched. The engine, the boundary and the bodies' codecs all depend on who owns what, so every member makes
+// them afresh, and passes its switches and the packets under way to itself in the same form.
 #include <cereal/types/map.hpp>
 #include <set>
 
 #include "base/check.hpp"
 #include "base/codec.hpp"
+#include "base/seconds.hpp"
 #include "sync/partition_run.hpp"
 
 namespace slowlight {
@@ -20,8 +22,78 @@ struct PartitionRun::Luggage {
   void serialize(auto& archive) { archive(chunks, bundles); }
 };
 
-// Returns all that this partition has under `next`, or nothing if anybody cannot save a host.
-std::optional<PartitionRun::Luggage> PartitionRun::hand_over(const placement::Placement& next) {
+// Of an epoch, for those that sit out.
+struct PartitionRun::Outcome {
+  VirtualTime end;
+  Ending ending = Ending::kNone;
+  bool shifts = false;
+  std::string shape;
+  bool parks_bodies = false;
+
+  void serialize(auto& archive) { archive(end, ending, shifts, shape, parks_bodies); }
+};
+
+void PartitionRun::join_team(bool is_new) {
+  if (is_new) {
+    links_.reset();
+    transport::Carrier& team = switchboard_.form_team(plan_.team);
+    if (plan_.sits_out()) return void(times_.next_ns = to_ns(kNever));
+    links_.emplace(team, plan_.self, plan_.placement.partitions);
+    switchboard_.catch_up();
+    for (const PartitionId listener : listeners()) carrier_.seek(listener);
+  }
+  if (!plan_.sits_out()) driver_.emplace(plan_, *links_, lanes_, reached_);
+}
+
+// A newcomer finds its peers while the last epoch without it runs.
+void PartitionRun::seek_team(const placement::Placement& next) {
+  const std::vector<PartitionId> team = next.team();
+  if (!plan_.sits_out() || team.size() > window::kFullMeshUpTo ||
+      !std::ranges::binary_search(team, plan_.partition))
+    return;
+  for (const PartitionId peer : team) {
+    if (peer < plan_.partition || std::ranges::binary_search(plan_.team, peer)) carrier_.seek(peer);
+  }
+}
+
+void PartitionRun::send_letter(PartitionId to, ByteView letter) {
+  everybody_.letters.send(to, letter);
+  everybody_.mesh.flush(to);
+}
+
+Bytes PartitionRun::await_letter(PartitionId from) {
+  carrier_.wait_until([&] { return everybody_.letters.has_come(from); }, transport::Wait::kAlone);
+  return everybody_.letters.take(from);
+}
+
+// Those outside the team that this member tells of each epoch.
+std::vector<PartitionId> PartitionRun::listeners() const {
+  std::vector<PartitionId> ids;
+  for (PartitionId id = plan_.self; id < everybody_.mesh.partitions(); id += plan_.team.size()) {
+    if (!std::ranges::binary_search(plan_.team, id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+PartitionRun::Outcome PartitionRun::sit_out(EpochResult& result) {
+  const auto start = transport::WallClock::now();
+  // Only now, since the team would have waited for it.
+  if (const auto traffic = std::exchange(has_left_, std::nullopt)) {
+    PageReader none([](BundleId) { return Bytes(); });
+    hosts_->change_hosts({}, {}, none, *traffic);
+  }
+  auto outcome = decode<Outcome>(await_letter(plan_.team[plan_.partition % plan_.team.size()]));
+  result.segment.start = reached_;
+  result.segment.end = outcome.end;
+  result.ending = outcome.ending;
+  if (outcome.ending != Ending::kGuestFailed) times_.clock_ns = to_ns(outcome.end);
+  hosts_->close_epoch(result.segment);
+  result.costs.wall_s = to_seconds(transport::WallClock::now() - start);
+  return outcome;
+}
+
+// All the team at once. Returns the luggage by its heir, or nothing if anybody cannot save a host.
+auto PartitionRun::pack(const placement::Placement& next) -> std::optional<std::map<PartitionId, Luggage>> {
   std::map<PartitionId, std::vector<ElementId>> by_heir;
   for (const ElementId element : plan_.elements) by_heir[next.owners[element]].push_back(element);
   Bodies bodies = driver_->gather_bodies();
@@ -31,56 +103,86 @@ std::optional<PartitionRun::Luggage> PartitionRun::hand_over(const placement::Pl
     for (const auto& [heir, elements] : by_heir) {
       Luggage& luggage = packed[heir];
       std::mutex mutex;
-      PageStore pages(plan_.self, [&](BundleId id, size_t /*plain_bytes*/, Bytes bundle) {
+      PageStore pages(plan_.partition, [&](BundleId id, size_t /*plain_bytes*/, Bytes bundle) {
         const std::lock_guard lock(mutex);
         luggage.bundles.emplace(id, std::move(bundle));
       });
-      luggage.chunks = save(elements, bodies, pages, /*with_images=*/heir != plan_.self);
+      luggage.chunks = save(elements, bodies, pages, /*with_images=*/heir != plan_.partition);
     }
   } catch (const supervisor::NoCheckpoint&) {
     vote.flags = window::Share::kCannotShift;
   }
   if (driver_->round(vote).has(window::Share::kCannotShift)) return std::nullopt;
+  return packed;
+}
 
-  Luggage own = std::move(packed[plan_.self]);
-  packed.erase(plan_.self);
-  for (auto& [heir, luggage] : packed) links_.letters.send(heir, encode(std::exchange(luggage, {})));
-  driver_->round();
+void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
+  const auto start = transport::WallClock::now();
+  std::optional<std::map<PartitionId, Luggage>> packed;
+  Outcome outcome;
+  if (plan_.sits_out()) {
+    outcome = sit_out(result);
+    packed.emplace();
+  } else {
+    if (shift && result.ending == Ending::kNone) packed = pack(shift->placement);
+    outcome = {result.segment.end, result.ending, packed.has_value(), result.costs.shape,
+               result.costs.parks_bodies};
+    for (const PartitionId listener : listeners()) send_letter(listener, encode(outcome));
+  }
+  reached_ = outcome.end;
+  const auto send_all = [&] {
+    carrier_.wait_until([&] { return carrier_.has_sent_prompt_frames(); }, transport::Wait::kAlone);
+  };
+  if (!outcome.shifts) return send_all();
+
+  transport::CompactReader::require(shift != nullptr);
+  Luggage own = std::move((*packed)[plan_.partition]);
+  packed->erase(plan_.partition);
+  for (auto& [heir, luggage] : *packed) send_letter(heir, encode(std::exchange(luggage, {})));
   std::set<PartitionId> givers;
-  for (const ElementId element : next.elements_of(plan_.self)) givers.insert(plan_.placement.owners[element]);
-  givers.erase(plan_.self);
+  for (const ElementId element : shift->placement.elements_of(plan_.partition))
+    givers.insert(plan_.team[plan_.placement.owners[element]]);
+  givers.erase(plan_.partition);
   for (const PartitionId giver : givers) {
-    auto luggage = decode<Luggage>(links_.letters.take(giver));
+    auto luggage = decode<Luggage>(await_letter(giver));
     own.chunks.merge(luggage.chunks);
     own.bundles.merge(luggage.bundles);
   }
-  return own;
+  send_all();
+  const double waited_s = plan_.sits_out() ? result.costs.wall_s : 0;
+  shift_to(*shift, std::move(own), outcome);
+  result.costs.move_s = std::max(to_seconds(transport::WallClock::now() - start) - waited_s, 1e-9);
+  result.costs.wall_s += result.costs.move_s;
 }
 
-bool PartitionRun::shift_to(const Shift& shift, VirtualTime now) {
+void PartitionRun::shift_to(const Shift& shift, Luggage luggage, const Outcome& outcome) {
   CHECK(shift.placement.cut == plan_.placement.cut);
-  times_.next_ns = to_ns(now);  // for the work that is about to come here
-  std::optional<Luggage> luggage = hand_over(shift.placement);
-  if (!luggage) return false;
-  engine_options_.pool = engine_->retire();
+  const bool has_played = !plan_.sits_out();
+  if (has_played) engine_options_.pool = engine_->retire();
   costs_.reset();
   windows_.reset();
   engine_.reset();
   driver_.reset();
+  unchanged_hosts_ = {};
+  const std::vector<PartitionId> last_team = plan_.team;
   plan_.follow(shift.placement);
-  driver_.emplace(plan_, links_, lanes_, now);
+  if (!plan_.sits_out()) times_.next_ns = to_ns(reached_);  // for the work that has come here
+  join_team(/*is_new=*/plan_.team != last_team);
+  if (plan_.sits_out()) {
+    if (has_played) has_left_ = shift.traffic();
+    return;
+  }
+  driver_->keep_shape(outcome.shape, outcome.parks_bodies);
   driver_->round();  // so that no body goes to a peer that still has its old codecs
 
   PageReader pages([&](BundleId id) {
-    const auto bundle = luggage->bundles.find(id);
-    return bundle != luggage->bundles.end() ? bundle->second
-                                            : throw DecodeError("a shift lacks some of its pages");
+    const auto bundle = luggage.bundles.find(id);
+    return bundle != luggage.bundles.end() ? bundle->second
+                                           : throw DecodeError("a shift lacks some of its pages");
   });
-  const SavedPartition saved = decode_partition(plan_, std::move(luggage->chunks), pages);
+  const SavedPartition saved = decode_partition(plan_, std::move(luggage.chunks), pages);
   hosts_->change_hosts(plan_.hosts, saved.images, pages, shift.traffic());
-  unchanged_hosts_ = {};
-  start_engine(saved, now);
-  return true;
+  start_engine(saved, reached_);
 }
 
 }  // namespace slowlight

@@ -7,7 +7,7 @@ namespace {
 
 TEST(FormKeeper, changes_of_form_change_no_result_under_any_schedule) {
   std::set<std::string> seen;
-  for (uint64_t seed = 0; seed < seeds_or(16) && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < seeds_or(24) && !HasFailure(); ++seed) {
     const std::set<std::string> now =
         expect_promises_kept(random_scenario(seed, Features::kPromising), seed, 1);
     if (now.contains("joined again")) seen.insert(now.begin(), now.end());

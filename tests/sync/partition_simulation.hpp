@@ -42,6 +42,7 @@ class Simulation {
   Simulation(const Scenario& scenario, uint64_t seed, Bug bug)
       : random_(seed),
         shifts_(mix(seed, 1)),
+        teams_(mix(seed, 2)),
         experiment_(with_any_sync(scenario.experiment)),
         layout_(experiment_, scenario.topology),
         hosts_(scenario.make_hosts()),
@@ -62,10 +63,14 @@ class Simulation {
 
   // Every element anywhere, so that descriptors cross many boundaries. Short links stay whole, to save
   // windows.
-  placement::Placement place(uint32_t partitions, Random& random) const {
+  placement::Placement place(uint32_t partitions, Random& random) {
     placement::Placement placement{partitions};
     for (size_t i = 0; i < layout_.elements().size(); ++i)
       placement.owners.emplace_back(random.below(placement.partitions));
+    while (partitions > 2 && teams_.below(3) == 0) {
+      const PartitionId leaver(teams_.below(partitions));
+      std::ranges::replace(placement.owners, leaver, PartitionId(teams_.below(partitions)));
+    }
     if (placement.partitions == 1) return placement;
     for (bool moved = true; std::exchange(moved, false);) {
       placement.lookahead = placement::settle_time(layout_.topology());
@@ -110,7 +115,7 @@ class Simulation {
     for (PublishedTimes& each : times) each.clock_ns = each.next_ns = to_ns(now_);
     Duration bound = placement::skew_bound(experiment_, layout_.topology(), placement);
     const std::string kept_shape =
-        checkpoint_.empty() ? "" : window::candidate_shapes(placement.partitions, 0).front().name();
+        checkpoint_.empty() ? "" : window::candidate_shapes(placement.team().size(), 0).front().name();
     const bool kept_parking = placement.partitions % 2 == 0;
     const auto check = [&] {
       if (placement.partitions > 1) check_skew(times, bound);
@@ -126,16 +131,17 @@ class Simulation {
           run.begin(std::make_unique<Pool>(hosts_), saved, 1, false);
         },
         check);
-    if (!kept_shape.empty() && !runs[0]->plan().alone()) {
-      EXPECT_EQ(runs[0]->exchange().shape_name(), kept_shape);
-      EXPECT_EQ(runs[0]->exchange().parks_bodies(), kept_parking);
+    PartitionId first = placement.team().front();
+    if (!kept_shape.empty() && !runs[first]->plan().alone()) {
+      EXPECT_EQ(runs[first]->exchange().shape_name(), kept_shape);
+      EXPECT_EQ(runs[first]->exchange().parks_bodies(), kept_parking);
     }
-    outcome_.seen.insert({runs[0]->plan().alone()              ? "alone"
-                          : runs[0]->exchange().parks_bodies() ? "parking"
-                                                               : "no parking",
+    outcome_.seen.insert({runs[first]->plan().alone()              ? "alone"
+                          : runs[first]->exchange().parks_bodies() ? "parking"
+                                                                   : "no parking",
                           checkpoint_.empty() ? "start" : "restore",
-                          runs[0]->exchange().has_one_step() ? "one step" : "several steps"});
-    const bool had_one_step = runs[0]->exchange().has_one_step();
+                          runs[first]->exchange().has_one_step() ? "one step" : "several steps"});
+    const bool had_one_step = runs[first]->exchange().has_one_step();
     do {
       const EpochOrder order = next_order();
       std::vector<EpochResult> results(runs.size());
@@ -148,20 +154,30 @@ class Simulation {
             results[id] = runs[id]->run_epoch(order, stores[id], shift ? &*shift : nullptr);
           },
           check);
+      const EpochCosts costs = results[first].costs;
+      const std::vector<PartitionId> team = runs[first]->plan().team;
+      bool has_same_team = true;
       if (shift && results[0].ending == Ending::kNone) {
-        for (const auto& run : runs) EXPECT_EQ(run->plan().placement.owners, shift->placement.owners);
-        bound = runs[0]->plan().skew_bound;
+        for (PartitionId id = 0; id < runs.size(); ++id)
+          EXPECT_EQ(runs[id]->plan().elements, shift->placement.elements_of(id));
+        has_same_team = team == std::exchange(placement, shift->placement).team();
+        if (!has_same_team) outcome_.seen.insert("another team");
+        first = team.front();
+        bound = runs[first]->plan().skew_bound;
         outcome_.seen.insert("shift");
       }
       // The next incarnation gets them from here.
-      EXPECT_EQ(results[0].costs.shape, runs[0]->exchange().shape_name());
-      EXPECT_EQ(results[0].costs.parks_bodies, runs[0]->exchange().parks_bodies());
-      if (runs[0]->exchange().has_one_step() != had_one_step) outcome_.seen.insert("another shape");
+      if (has_same_team) {
+        EXPECT_EQ(costs.shape, runs[first]->exchange().shape_name());
+      }
+      EXPECT_EQ(costs.parks_bodies, runs[first]->exchange().parks_bodies());
+      if (has_same_team && runs[first]->exchange().has_one_step() != had_one_step)
+        outcome_.seen.insert("another shape");
       commit(results);
     } while (now_ < experiment_.stop && (checkpoint_.empty() || random_.below(2) == 0));
-    if (const FormKeeper* forms = runs[0]->forms(); forms != nullptr && forms->changes() > 2)
+    if (const FormKeeper* forms = runs[first]->forms(); forms != nullptr && forms->changes() > 2)
       outcome_.seen.insert("joined again");
-    if (runs[0]->overlaps() > 0) outcome_.seen.insert("overlap");
+    if (runs[first]->overlaps() > 0) outcome_.seen.insert("overlap");
     add(network.record());
   }
 
@@ -200,7 +216,7 @@ class Simulation {
     if (record.full_connections > 0) outcome_.seen.insert("full connection");
   }
 
-  Random random_, shifts_;
+  Random random_, shifts_, teams_;
   Experiment experiment_;
   Layout layout_;
   std::vector<ToyHost> hosts_;

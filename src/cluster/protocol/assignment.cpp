@@ -37,8 +37,8 @@ Briefing Assignment::brief() const {
     briefing.threads.push_back(machine.threads);
     briefing.machine_threads.push_back(machine_threads[machine.boot_id]);
   }
-  if (machine_threads.size() == 1 && machines.size() > window::kFullMeshUpTo && shape_.empty()) {
-    briefing.shape = window::shape_for_one_machine(machines.size()).name();
+  if (machine_threads.size() == 1 && team_.size() > window::kFullMeshUpTo && shape_.empty()) {
+    briefing.shape = window::shape_for_one_machine(team_.size()).name();
     briefing.parks_bodies = false;
   }
   return briefing;
@@ -50,7 +50,8 @@ void Assignment::give_out(Incarnation incarnation, Division division,
   CHECK(incarnation > incarnation_);  // or a worker could take an old message for a new one
   CHECK(partitions > 0 && division.placement.partitions == partitions);
   CHECK(!checkpoint || checkpoint->id.epoch <= history_.epochs.size());  // or the results would have a gap
-  if (partitions != division_.placement.partitions) shape_.clear();
+  const size_t last_size = std::exchange(team_, division.placement.team()).size();
+  if (last_size != team_.size()) shape_.clear();
   incarnation_ = incarnation;
   division_ = std::move(division);
   checkpoint_ = checkpoint ? std::optional(checkpoint->id) : std::nullopt;
@@ -70,6 +71,7 @@ void Assignment::on_shifted(placement::Placement placement) {
   CHECK(placement.partitions == division_.placement.partitions &&
         placement.lookahead == division_.placement.lookahead);
   division_.placement = std::move(placement);
+  team_ = division_.placement.team();
   sealed_briefing_ = seal(encode(brief()));
 }
 
@@ -84,6 +86,12 @@ std::string Assignment::describe() const {
   return fmt::format("restoring {} on {} workers; committed up to {}",
                      checkpoint_ ? "the checkpoint at " + show_instant(start_) : "time zero",
                      division_.placement.partitions, show_instant(history_.end()));
+}
+
+std::optional<std::string> Assignment::describe_team() const {
+  if (team_.size() == division_.placement.partitions) return std::nullopt;
+  return fmt::format("{} of the {} workers start, and the others sit out", team_.size(),
+                     division_.placement.partitions);
 }
 
 }  // namespace slowlight

@@ -19,7 +19,7 @@ class Assignment {
   // ---- For every later briefing.
 
   void set_origin(WallOrigin origin, Tenancy tenancy);
-  void keep_exchange(const EpochCosts& costs);  // until the number of workers changes
+  void keep_exchange(const EpochCosts& costs);  // until the size of the team changes
 
   // From time zero, without a checkpoint.
   void give_out(Incarnation incarnation, Division division, std::optional<Checkpoints::Restore> checkpoint);
@@ -34,6 +34,8 @@ class Assignment {
 
   Incarnation incarnation() const { return incarnation_; }
   const Division& division() const { return division_; }
+  const placement::Team& team() const { return team_; }
+  bool plays(PartitionId partition) const { return std::ranges::binary_search(team_, partition); }
   const std::optional<CheckpointId>& checkpoint() const { return checkpoint_; }
   EpochNumber first_epoch() const { return checkpoint_ ? checkpoint_->epoch : 0; }
   VirtualTime start() const { return start_; }
@@ -42,6 +44,7 @@ class Assignment {
 
   // For the user.
   std::string describe() const;
+  std::optional<std::string> describe_team() const;  // if some sit out
 
  private:
   Briefing brief() const;
@@ -58,6 +61,7 @@ class Assignment {
 
   Incarnation incarnation_;
   Division division_;
+  placement::Team team_;
   Bytes sealed_briefing_;
   std::optional<CheckpointId> checkpoint_;
   VirtualTime start_;

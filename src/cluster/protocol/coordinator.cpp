@@ -55,6 +55,8 @@ void Coordinator::tick(WallDuration elapsed) {
   review_spares();
   if (checkpoint_copier_.follow_pool(incarnation_)) go_on();
   if (awaits_vote_) go_on();
+  if (settings_.picks_team)
+    gauger_.tick(incarnation_, executor_.now(), is_given_out() ? assignment_.team() : placement::Team{});
   if (phase_ == Phase::kRunning) cast_understudies(pool_, workers_, assignment_, checkpoint_copier_);
   if (is_given_out()) prober_.tick(incarnation_, elapsed);
   // Only a recovery may change sides: the other side may be unable to fetch the checkpoint of a move.
@@ -78,6 +80,8 @@ void Coordinator::on_message(WorkerId worker, Message message) {
   } else if (const auto* reached = std::get_if<message::Reached>(&message.body)) {
     if (phase_ != Phase::kSuspecting) prober_.on_reached(worker, reached->peer);
     restart_if_shorter("the network has healed, and gives access to");
+  } else if (const auto* gauged = std::get_if<message::Gauged>(&message.body)) {
+    gauger_.on_gauged(worker, *gauged, executor_.now());
   } else if (const auto* trouble = std::get_if<message::Trouble>(&message.body)) {
     if (member.partition || phase_ == Phase::kGathering) on_trouble(worker, *trouble);
   } else if (member.partition && is_given_out()) {
@@ -96,7 +100,7 @@ void Coordinator::dispatch(WorkerId worker, PartitionId partition, Message& mess
   } else if (std::holds_alternative<message::Ready>(message.body)) {
     if (phase_ == Phase::kStarting && assignment_.on_ready()) on_ready();
   } else if (auto* finished = std::get_if<message::Finished>(&message.body)) {
-    assignment_.keep_exchange(finished->costs);
+    if (assignment_.plays(partition)) assignment_.keep_exchange(finished->costs);
     if (!epochs_.on_finished(partition, std::move(*finished))) return;
     epochs_.conclude(spent(), recoveries());
     go_on();
@@ -250,7 +254,8 @@ void Coordinator::call_roll(bool asks_depots_afresh) {
 
 void Coordinator::start_if_gathered() {
   if ((!has_run_ && !settings_.may_start()) || !may_advance()) return;
-  if (!checkpoint_copier_.all_answered() && !gathering_.is_patience_over()) return;
+  const bool is_blind = !has_run_ && settings_.picks_team && gauger_.awaits_readings();
+  if ((is_blind || !checkpoint_copier_.all_answered()) && !gathering_.is_patience_over()) return;
   // A run that does not borrow was given all its workers at once, and has since lost any that it lacks.
   const bool has_had_all = !workers_.assigned().empty() || !settings_.borrows || settings_.takes_over ||
                            (leavers_.has_any() && !history().epochs.empty() &&
@@ -286,6 +291,7 @@ void Coordinator::assign() {
   phase_ = Phase::kStarting;
   if (settings_.leader) settings_.leader->on_started();
   if (recoveries_.is_under_way() || epochs_.has_replay_left()) services_.log.notify(assignment_.describe());
+  if (const auto news = assignment_.describe_team()) services_.log.notify(*news);
 }
 
 // After a failure that comes first, since more may follow. A move has it done once the run goes on.

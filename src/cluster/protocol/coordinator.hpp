@@ -18,6 +18,7 @@
 #include "cluster/protocol/epoch_driver.hpp"
 #include "cluster/protocol/file_spreader.hpp"
 #include "cluster/protocol/gathering.hpp"
+#include "cluster/protocol/gauger.hpp"
 #include "cluster/protocol/leavers.hpp"
 #include "cluster/protocol/outage_prober.hpp"
 #include "cluster/protocol/recoveries.hpp"
@@ -32,6 +33,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
     uint32_t workers = 1;
     std::function<Duration(VirtualTime)> likely_left;  // as in MovePlanner::Settings
     bool borrows = true;  // every free worker; false if other runs share the pool, and it must be given them
+    bool picks_team = false;  // so some workers may sit out, and all are gauged
     bool resumed = false;
     std::chrono::system_clock::time_point last_commit;  // if so
     uint32_t recoveries = 0;  // and how many it is known to have had, committed or not
@@ -195,6 +197,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   Recoveries recoveries_{history(), executor_};
   Attempts attempts_;
   FailedAudits failed_audits_;
+  Gauger gauger_{pool_, workers_};
   Leavers leavers_{pool_, workers_, services_.log};
 
   Phase phase_ = Phase::kGathering;

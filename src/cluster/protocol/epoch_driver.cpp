@@ -55,6 +55,13 @@ void EpochDriver::hurry_move() {
 void EpochDriver::tick(WallDuration elapsed) {
   run_.checkpoints.tick(elapsed);
   if (awaited_ == 0 && run_.committer.is_busy()) holdups_[run_.committer.holdup()] += to_seconds(elapsed);
+  if (awaited_ > 0 && std::ranges::all_of(run_.assignment.team(), [this](PartitionId member) {
+        return finished_[member].has_value();
+      })) {
+    for (PartitionId late = 0; late < finished_.size(); ++late) {
+      if (!finished_[late]) awaited_s_[late] += to_seconds(elapsed) / static_cast<double>(awaited_);
+    }
+  }
   // Also while the last epoch runs for which there is room: a disk that is so far behind will hold up the
   // next.
   if (!run_.committer.is_full()) return;
@@ -130,19 +137,22 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
     return std::pair(a.time, a.host) < std::pair(b.time, b.host);
   };
   Committer::Report report{.end = finished_[0]->end, .ending = finished_[0]->ending, .spent = spent};
-  std::vector<EpochCosts> costs;
+  std::vector<EpochCosts> all;
   double pause_s = 0;
   for (auto& finished : finished_) {
     if (finished->failure && (!report.failure || earlier(*finished->failure, *report.failure))) {
       report.failure = finished->failure;
     }
     pause_s = std::max(pause_s, finished->costs.checkpoint_s);
-    costs.push_back(std::move(finished->costs));
-    costs.back().awaited_s.resize(finished_.size());
-    for (const auto& [late, seconds] : awaited_s_) costs.back().awaited_s[late] += seconds;
+    all.push_back(std::move(finished->costs));
+    all.back().awaited_s.resize(finished_.size());
+    for (const auto& [late, seconds] : awaited_s_) all.back().awaited_s[late] += seconds;
   }
   awaited_s_.clear();
-  const pacing::Diagnosis diagnosis = pacing::diagnose(costs, holdups_);
+  const placement::Team& team = run_.assignment.team();
+  const std::vector<EpochCosts> costs = placement::costs_of(team, all);
+  pacing::Diagnosis diagnosis = pacing::diagnose(costs, holdups_);
+  if (diagnosis.limited_by != "worker disk") diagnosis.slowest = team[diagnosis.slowest];
   name_slow_disk(diagnosis);
   holdups_.clear();
   const Division& division = run_.assignment.division();
@@ -155,14 +165,14 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
                    division.skew_bound,
                    recoveries};
 
-  run_.checkpoints.add_work(report.timing.wall_s, costs, run_.workers.assigned_machines());
+  run_.checkpoints.add_work(report.timing.wall_s, all, run_.workers.assigned_machines());
   auto shifted = run_.moves.on_epoch(report.timing, costs, !is_in_new_work(), run_.clock.now());
   is_over_ = report.ending != Ending::kNone;
   if (ends_in_checkpoint_ && !is_over_) {
     run_.checkpoints.note_pause(pause_s);
     report.checkpoint = {{next_epoch_, run_.assignment.incarnation()}, division.placement.owners};
   }
-  if (is_in_new_work()) learn_from(report.end, costs);
+  if (is_in_new_work()) learn_from(report.end, all, costs);
   if (shifted) {
     run_.assignment.on_shifted(std::move(*shifted));
     budget_ = std::max(budget_, full_budget_ / kFirstEpochsPerFull);
@@ -171,13 +181,15 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
   run_.committer.on_report(std::move(report));
 }
 
-void EpochDriver::learn_from(VirtualTime end, std::span<const EpochCosts> costs) {
-  run_.services.log.note_costs(next_epoch_ - 1, reached_, end, costs);
+void EpochDriver::learn_from(VirtualTime end, std::span<const EpochCosts> all,
+                             std::span<const EpochCosts> costs) {
+  run_.services.log.note_costs(next_epoch_ - 1, reached_, end, all);
   if (const auto advice = run_.services.partitioner.advise(costs)) run_.services.log.notify(*advice);
   if (is_over_) return;
   dilation_.observe(end - reached_, costs);
   overtime_.observe(end - reached_, costs);
-  if (run_.moves.plan(reached_, end, costs, {run_.assignment.restore_s(), is_replay_short()}))
+  if (run_.moves.plan({reached_, end, all, run_.assignment.team(), costs},
+                      {run_.assignment.restore_s(), is_replay_short()}))
     budget_ = std::min(budget_, kBudgetOfOldSize);
 }
 

@@ -60,7 +60,7 @@ class EpochDriver {
  private:
   void name_slow_disk(const pacing::Diagnosis& diagnosis);
   bool is_replay_short() const;
-  void learn_from(VirtualTime end, std::span<const EpochCosts> costs);
+  void learn_from(VirtualTime end, std::span<const EpochCosts> all, std::span<const EpochCosts> costs);
 
   Parts run_;
   SendToPartition send_;
@@ -78,8 +78,9 @@ class EpochDriver {
   EpochNumber next_epoch_ = 0;  // to be ordered
   VirtualTime reached_;
   bool is_over_ = false;
-  pacing::Holdups holdups_;                  // since the last epoch finished
-  std::map<PartitionId, double> awaited_s_;  // likewise: for one worker's records alone
+  pacing::Holdups holdups_;  // since the last epoch finished
+  std::map<PartitionId, double>
+      awaited_s_;  // likewise: for one worker's records alone, or those that sit out
 
   // The epoch under way.
   size_t awaited_ = 0;

@@ -6,7 +6,32 @@
 
 #include "cluster/store/state_folder.hpp"
 
-namespace slowlight::message {
+namespace slowlight {
+
+// A worker, as it describes itself.
+struct MachineInfo {
+  std::string address;  // NAME:PORT, at which its peers reach it
+  int32_t pid = 0;
+  uint32_t threads = 0;
+  uint64_t memory_bytes = 0;
+  double speed = 0;        // of one thread, measured at start-up; comparable between machines only
+  std::string boot_id;     // the same for workers on one machine
+  DiskId disk = 0;         // the same for workers that share a state folder
+  std::string clock_file;  // where it publishes its times
+  std::string name;        // its line in the list of machines, if any
+  // ADDR:PORT, for `status`, which may know neither the name in `address` nor the coordinator's machine.
+  std::vector<std::string> aliases;
+
+  // What the Gauger has found out since.
+  double robbed = 0;  // the time that its threads lose, over the time that they run
+  WallDuration round_trip = WallDuration::max();  // the least
+
+  void serialize(auto& archive) {
+    archive(address, pid, threads, memory_bytes, speed, boot_id, disk, clock_file, name, aliases);
+  }
+};
+
+namespace message {
 
 // ---- When its disk is full: see room_asker.hpp.
 
@@ -18,6 +43,21 @@ struct LacksRoom {
 struct RoomChecked {
   bool was_full = false;
   void serialize(auto& archive) { archive(was_full); }
+};
+
+// ---- About its cores: see gauger.hpp.
+
+// Answered at once by Gauged.
+struct Gauge {
+  WallDuration asked{};
+  bool probes = false;
+  void serialize(auto& archive) { archive(asked, probes); }
+};
+
+struct Gauged {
+  WallDuration asked{};
+  double robbed = 0, watched_s = 0;
+  void serialize(auto& archive) { archive(asked, robbed, watched_s); }
 };
 
 // ---- For a sweep.
@@ -81,4 +121,5 @@ struct Tidied {
   void serialize(auto& archive) { archive(folder, is_in_use, left, problem); }
 };
 
-}  // namespace slowlight::message
+}  // namespace message
+}  // namespace slowlight

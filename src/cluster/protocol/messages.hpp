@@ -34,25 +34,6 @@
 
 namespace slowlight {
 
-// A worker, as it describes itself.
-struct MachineInfo {
-  std::string address;  // NAME:PORT, at which its peers reach it
-  int32_t pid = 0;
-  uint32_t threads = 0;
-  uint64_t memory_bytes = 0;
-  double speed = 0;        // of one thread, measured at start-up; comparable between machines only
-  std::string boot_id;     // the same for workers on one machine
-  DiskId disk = 0;         // the same for workers that share a state folder
-  std::string clock_file;  // where it publishes its times
-  std::string name;        // its line in the list of machines, if any
-  // ADDR:PORT, for `status`, which may know neither the name in `address` nor the coordinator's machine.
-  std::vector<std::string> aliases;
-
-  void serialize(auto& archive) {
-    archive(address, pid, threads, memory_bytes, speed, boot_id, disk, clock_file, name, aliases);
-  }
-};
-
 // What all the workers of an incarnation are told alike.
 struct Briefing {
   RunRecord run;  // with the inputs for workers
@@ -369,7 +350,8 @@ struct Message {
                message::Forget, message::Survey, message::Surveyed, message::AddWorker, message::Claim,
                message::Claimed, message::Tidy, message::Tidied, message::StandBy, message::Notice,
                message::LacksRoom, message::RoomChecked, message::Prepare, message::Reign, message::Enrol,
-               message::Outranked, message::Canvass, message::Vote, message::WhoReigns>
+               message::Outranked, message::Canvass, message::Vote, message::WhoReigns, message::Gauge,
+               message::Gauged>
       body;
 
   void serialize(auto& archive) { archive(incarnation, body); }

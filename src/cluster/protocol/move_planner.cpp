@@ -17,6 +17,7 @@ constexpr double kShiftSecondsMin = 0.1;
 // A machine that has given way gets no work for so many times a move's cost, and four times as long each
 // time.
 constexpr double kRestMoves = 40;
+constexpr size_t kFarFewer = 4;
 
 }  // namespace
 
@@ -55,6 +56,10 @@ void MovePlanner::end_rests() {
 }
 
 bool MovePlanner::retreat() {
+  if (partitioner_.retreat()) {
+    log_.notify("the workers that sat out may have been needed for their memory, so all now take part");
+    return true;
+  }
   if (!sizer_ || workers_.assigned().size() != settings_.workers) return false;
   const auto size = sizer_->retreat();
   if (!size) return false;
@@ -114,17 +119,19 @@ std::optional<placement::Placement> MovePlanner::on_epoch(EpochTiming& timing,
   if (2 * took_s > timing.wall_s) timing.limited_by = "move";
   shift_s_ = (shift_s_.value_or(took_s) + took_s) / 2;
   partitioner_.on_shifted(*shifted);
+  if (sizer_ && shifted->team().size() != costs.size()) sizer_->restart();
   return shifted;
 }
 
-bool MovePlanner::plan(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
-                       Recovery recovery) {
+bool MovePlanner::plan(const Epoch& epoch, Recovery recovery) {
+  const std::span<const EpochCosts> costs = epoch.costs;
   if (course_ != Course::kOn || costs.front().move_s > 0) return false;
-  if (const auto advice = sizer_ ? std::nullopt : advisor_.observe(costs)) log_.notify(*advice);
+  if (const auto advice = sizer_ || costs.size() < epoch.all.size() ? std::nullopt : advisor_.observe(costs))
+    log_.notify(*advice);
   end_rests();
   const size_t assigned = workers_.assigned().size();
   const double move_s = checkpoints_.cost_s() + recovery.restore_s + kMoveSecondsMin;
-  if (settings_.rebalances && sizer_ && plan_size(start, end, costs, move_s)) {
+  if (settings_.rebalances && sizer_ && plan_size(epoch, move_s)) {
     want_move();
     return true;
   }
@@ -133,7 +140,7 @@ bool MovePlanner::plan(VirtualTime start, VirtualTime end, std::span<const Epoch
     want_move();
     return false;
   }
-  return settings_.rebalances && plan_remedy(start, end, costs, move_s, recovery.is_replay_short);
+  return settings_.rebalances && plan_remedy(epoch, move_s, recovery.is_replay_short);
 }
 
 // Marks the machines that are too small, and returns whether any of them has work.
@@ -162,39 +169,44 @@ bool MovePlanner::plan_for_memory(std::span<const EpochCosts> costs) {
   return has_work;
 }
 
-bool MovePlanner::plan_size(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
-                            double move_s) {
+// While some sit out, the team grows and shrinks by shifts. A move then only serves to go far below it, since
+// it loses the choice among the machines.
+bool MovePlanner::plan_size(const Epoch& epoch, double move_s) {
+  const auto& [start, end, all, team, costs] = epoch;
   if (plan_for_memory(costs)) return true;
+  const bool has_bench = team.size() < all.size();
   std::vector<MachineInfo> machines;
   for (const WorkerId worker : workers_.ranked()) {
-    if (!workers_.members().at(worker).is_too_small && !is_resting(worker))
-      machines.push_back(workers_.machine(worker));
+    const RunWorkers::Member& member = workers_.members().at(worker);
+    const bool plays = member.partition && std::ranges::binary_search(team, *member.partition);
+    if (has_bench ? plays : !member.is_too_small && !is_resting(worker)) machines.push_back(member.machine);
   }
   const auto stride_on = [&](uint32_t size) {
     return partitioner_.stride_on(std::span(machines).first(size));
   };
   const auto choice =
       sizer_->observe(end - start, costs, {machines, settings_.likely_left(end), move_s, stride_on});
-  if (!choice) return false;
-  log_.notify(
-      fmt::format("going on with {} of the {} machines: {}", choice->size, machines.size(), choice->why));
+  if (!choice || (has_bench && kFarFewer * choice->size > team.size())) return false;
+  log_.notify(fmt::format("going on with {} of the {} machines: {}", choice->size,
+                          std::max(machines.size(), all.size()), choice->why));
   settings_.workers = choice->size;
   return true;
 }
 
-bool MovePlanner::plan_remedy(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
-                              double move_s, bool may_go_back) {
+bool MovePlanner::plan_remedy(const Epoch& epoch, double move_s, bool may_go_back) {
   std::vector<WorkerId> spares = workers_.ranked();
   std::erase_if(spares, [this](WorkerId worker) {
     const RunWorkers::Member& member = workers_.members().at(worker);
     return member.partition || member.is_too_small || is_resting(worker);
   });
   if (workers_.assigned().size() < workers_wanted()) spares.clear();  // they are about to get work anyway
-  const double guess_s = costs.front().memory_bytes / kShiftBytesPerSecond /
+  const double guess_s = epoch.costs.front().memory_bytes / kShiftBytesPerSecond /
                          std::max(workers_.assigned_machines().front().threads, 1U);
   Partitioner::Prospects prospects{shift_s_.value_or(guess_s) + kShiftSecondsMin, move_s, {}, chooses_size()};
   for (const WorkerId spare : spares) prospects.spares.push_back(workers_.machine(spare));
-  auto [shares, laggards] = partitioner_.review(start, end, costs, prospects);
+  for (const WorkerId worker : workers_.assigned())
+    prospects.robbed.push_back(workers_.machine(worker).robbed);
+  auto [shares, laggards] = partitioner_.review(epoch.start, epoch.end, epoch.all, prospects);
   laggard_ = laggards.empty() ? std::nullopt : std::optional(workers_.assigned()[laggards.front().partition]);
 
   for (size_t at = 0; at < laggards.size(); ++at) {
@@ -213,9 +225,20 @@ bool MovePlanner::plan_remedy(VirtualTime start, VirtualTime end, std::span<cons
     course_ = Course::kGoingBack;
     moved_ = now_;
   }
-  if (course_ == Course::kOn && (shift_ = std::move(shares)))
-    log_.notify("the load is uneven, so elements move");
+  if (course_ == Course::kOn && (shift_ = std::move(shares))) log_.notify(describe_shift(epoch.team));
   return course_ != Course::kOn || shift_;
+}
+
+std::string MovePlanner::describe_shift(const placement::Team& team) const {
+  const placement::Team next = shift_.value().team();
+  if (next == team) return "the load is uneven, so elements move";
+  const auto those_of = [](const placement::Team& one, const placement::Team& but) {
+    std::vector<uint32_t> ids;
+    std::ranges::set_difference(one, but, back_inserter(ids));
+    return ids.empty() ? "none" : fmt::to_string(fmt::join(ids, " "));
+  };
+  return fmt::format("elements move to a team of {} of the {} workers (out: {}; in: {})", next.size(),
+                     shift_->partitions, those_of(team, next), those_of(next, team));
 }
 
 void MovePlanner::on_failure() {

@@ -1,8 +1,9 @@
 // Decides how many workers a run has, and how it changes although nothing has failed.
 //
-// A *shift* hands elements from worker to worker between two epochs, within the incarnation. A *move* changes
-// the workers: it ends an epoch in a checkpoint and then calls the roll, so it costs no replay. Only a
-// machine that would be too slow to give up its state is left behind without one.
+// A *shift* hands elements from worker to worker between two epochs, within the incarnation. One that is left
+// with none sits out until another shift. A *move* changes the workers: it ends an epoch in a checkpoint and
+// then calls the roll, so it costs no replay. Only a machine that would be too slow to give up its state is
+// left behind without one.
 #pragma once
 
 #include "cluster/protocol/checkpoints.hpp"
@@ -36,7 +37,7 @@ class MovePlanner {
   void want_workers(uint32_t workers) { settings_.workers = workers; }
   bool chooses_size() const { return sizer_.has_value(); }
 
-  // A machine could not bear its share. Returns whether the run goes back to the size that it has just left.
+  // A machine could not bear its share. Returns whether the run now tries more of them.
   bool retreat();
 
   // ---- At an incarnation's start.
@@ -80,8 +81,15 @@ class MovePlanner {
     bool is_replay_short = false;  // from the last checkpoint
   };
 
+  struct Epoch {
+    VirtualTime start, end;
+    std::span<const EpochCosts> all;
+    const placement::Team& team;
+    std::span<const EpochCosts> costs;  // of the team
+  };
+
   // After an epoch of new work. Returns whether the workers or their shares are to change.
-  bool plan(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs, Recovery recovery);
+  bool plan(const Epoch& epoch, Recovery recovery);
 
   // What was planned no longer holds.
   void on_failure();
@@ -95,9 +103,9 @@ class MovePlanner {
   };
 
   bool plan_for_memory(std::span<const EpochCosts> costs);
-  bool plan_size(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs, double move_s);
-  bool plan_remedy(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs, double move_s,
-                   bool may_go_back);
+  bool plan_size(const Epoch& epoch, double move_s);
+  bool plan_remedy(const Epoch& epoch, double move_s, bool may_go_back);
+  std::string describe_shift(const placement::Team& team) const;
   bool is_resting(WorkerId worker) const;
   void end_rests();
 

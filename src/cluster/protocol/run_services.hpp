@@ -10,6 +10,7 @@
 
 #include "cluster/protocol/messages.hpp"
 #include "placement/balancer.hpp"
+#include "placement/selector.hpp"
 #include "results/records.hpp"
 
 namespace slowlight {
@@ -44,9 +45,14 @@ class Partitioner {
     double move_s = 0;
     std::vector<MachineInfo> spares;  // the best first
     bool seeks_strongest = false;     // as in placement::Balancer
+    std::vector<double> robbed;       // by partition, as in MachineInfo
   };
 
-  // After an epoch: what would make the run faster.
+  // A machine could not bear its share. Returns whether that may have been because others sat out, which
+  // they then do not in the next division.
+  virtual bool retreat() { return false; }
+
+  // After an epoch, with the costs of all: what would make the run faster.
   virtual placement::Balancer::Remedy review(VirtualTime start, VirtualTime end,
                                              std::span<const EpochCosts> costs,
                                              const Prospects& prospects) = 0;
@@ -54,7 +60,7 @@ class Partitioner {
   // The shares that review() gave now hold.
   virtual void on_shifted(const placement::Placement& /*placement*/) {}
 
-  // After an epoch: a sentence for the user, if other settings would be much faster.
+  // With those of the team: a sentence for the user, if other settings would be much faster.
   virtual std::optional<std::string> advise(std::span<const EpochCosts> /*costs*/) { return std::nullopt; }
 
   // The virtual time that an exchange would gain on these machines, in any unit.

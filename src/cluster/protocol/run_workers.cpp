@@ -5,6 +5,9 @@
 namespace slowlight {
 namespace {
 
+// All the others wait whenever one loses a core, so that costs far more than its own time.
+constexpr double kMeritPerRobbed = 10;
+
 // For each machine, the next one round the ring that differs from it.
 std::vector<std::optional<PartitionId>> next_different(const std::vector<MachineInfo>& machines,
                                                        const auto& differ) {
@@ -308,7 +311,8 @@ std::vector<WorkerId> RunWorkers::ranked() const {
   std::ranges::stable_sort(ids, std::greater(), [&](WorkerId id) {
     const Member& member = members_.at(id);
     return std::tuple(!member.is_too_small, !member.is_shunned, member.partition.has_value(),
-                      member.partition || !member.has_failed_to_copy, is_awaited(member), member.merit);
+                      member.partition || !member.has_failed_to_copy, is_awaited(member),
+                      member.merit / (1 + kMeritPerRobbed * member.machine.robbed));
   });
   return ids;
 }

@@ -106,8 +106,9 @@ void Worker::on_message(Message message) {
   if (depot_.take(message)) return;
   const auto is = [&]<class... Body>(Body...) { return (std::holds_alternative<Body>(message.body) || ...); };
   if (is(message::RollCall{})) incarnation_ = message.incarnation;
-  const bool at_any_time = is(message::Heartbeat{}, message::RollCall{}, message::Release{},
-                              message::Dismiss{}, message::Prune{}, message::Probe{}, message::StandBy{});
+  const bool at_any_time =
+      is(message::Heartbeat{}, message::RollCall{}, message::Release{}, message::Dismiss{}, message::Prune{},
+         message::Probe{}, message::StandBy{}, message::Gauge{});
   const Stage needed = is(message::Assign{}, message::Prepare{}) ? Stage::kIdle : Stage::kAssigned;
   if (!at_any_time && (message.incarnation != incarnation_ || stage_ != needed)) return;
   try {
@@ -356,6 +357,12 @@ void Worker::on(message::Probe& probe) {
   machine_.probe(probe.peer, [this, incarnation = incarnation_, peer = probe.peer] {
     machine_.send({incarnation, message::Reached{peer}});
   });
+}
+
+void Worker::on(message::Gauge& gauge) {
+  message::Gauged answer{gauge.asked};
+  machine_.read_gauge(gauge.probes, answer);
+  reply(answer);
 }
 
 void Worker::on(message::FileAnswer& answer) { session_->on_answer(std::move(answer)); }

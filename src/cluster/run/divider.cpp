@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "base/median.hpp"
 #include "base/seconds.hpp"
@@ -17,6 +18,16 @@ constexpr double kMemoryToGrow = 1.75;
 
 // Assumed of separate machines until it is measured. See journal/sixty-four-machines.md.
 constexpr Duration kFarRoundCost = 36us;
+
+// One that sits out and still holds the run up, by its disk or its link, leaves once that has cost so much.
+constexpr double kIdleStallSeconds = 2, kIdleStallNoise = 0.15;
+
+template <class T>
+std::vector<T> of_team(const placement::Team& team, const std::vector<T>& all) {
+  std::vector<T> own;
+  for (const PartitionId id : team) own.push_back(all[id]);
+  return own;
+}
 
 bool are_alike(double a, double b) { return std::max(a, b) < kSpeedNoise * std::min(a, b); }
 
@@ -39,29 +50,39 @@ std::vector<double> capacities_of(std::span<const MachineInfo> machines) {
   return capacities;
 }
 
-Divider::Divider(const Experiment& experiment)
+Divider::Divider(const Experiment& experiment, bool picks_team)
     : experiment_(experiment),
       topology_(experiment.topology),
       layout_(experiment, topology_),
-      loads_(placement::expected_loads(experiment, layout_)) {
+      loads_(placement::expected_loads(experiment, layout_)),
+      picks_team_(picks_team) {
   if (const char* seed = getenv("SLOWLIGHT_TEST_SHIFTS")) draws_.emplace(strtoull(seed, nullptr, 10));
 }
 
 placement::Balancer::Remedy Divider::drawn_remedy() {
   if (machines_.size() == 1) return {};
+  if (draws_.value().below(2) == 0) {
+    placement::Team team;
+    for (PartitionId id = 0; id < machines_.size(); ++id) {
+      if (draws_->below(4) > 0) team.push_back(id);
+    }
+    if (team.size() > 1 && team != team_) return {regroup(team)};
+  }
   std::vector<double> capacities;
-  while (capacities.size() < machines_.size()) capacities.push_back(std::exp2(draws_.value().below(6)));
-  auto shares = placement::relieve(layout_, balancer_.placement(), capacities, loads_);
+  while (capacities.size() < team_.size()) capacities.push_back(std::exp2(draws_->below(6)));
+  const auto shares = placement::relieve(layout_, balancer_.placement(), capacities, loads_);
   if (shares.owners == balancer_.placement().owners) return {};
-  return {std::move(shares)};
+  return {shares.among_all(team_, machines_.size())};
 }
 
 // Those that have been at work until now have shown what they can do.
-std::vector<double> Divider::as_known(std::span<const MachineInfo> machines,
-                                      std::vector<double> claimed) const {
+std::vector<double> Divider::as_known(std::span<const MachineInfo> machines, std::vector<double> claimed) {
   std::map<std::pair<std::string_view, int32_t>, double> shown;
-  for (size_t at = 0; at < machines_.size(); ++at)
-    shown[{machines_[at].address, machines_[at].pid}] = balancer_.capacities()[at] / balancer_.claimed()[at];
+  for (size_t place = 0; place < team_.size(); ++place) {
+    const PartitionId at = team_[place];
+    known_[at] = balancer_.capacities()[place];
+    shown[{machines_[at].address, machines_[at].pid}] = known_[at] / claimed_[at];
+  }
   for (size_t at = 0; at < machines.size(); ++at) {
     const auto known = shown.find({machines[at].address, machines[at].pid});
     if (known != shown.end() && !are_alike(known->second, 1)) claimed[at] *= known->second;
@@ -69,24 +90,85 @@ std::vector<double> Divider::as_known(std::span<const MachineInfo> machines,
   return claimed;
 }
 
+std::vector<placement::Selector::Candidate> Divider::candidates() const {
+  std::map<std::string_view, uint32_t> numbers;
+  std::vector<placement::Selector::Candidate> all;
+  for (size_t id = 0; id < machines_.size(); ++id) {
+    const MachineInfo& machine = machines_[id];
+    all.push_back({claimed_[id], machine.robbed, static_cast<double>(machine.memory_bytes),
+                   numbers.try_emplace(machine.boot_id, id).first->second});
+  }
+  return all;
+}
+
+// Under strict sync even hosts may part from their switch, but that is seldom worth it.
+placement::Selector::Grain Divider::grain_of(const placement::Placement& placement) const {
+  const auto& tree = topology_.fat_tree();
+  const uint32_t racks = tree ? tree->pods * tree->racks_per_pod : 0;
+  const bool has_whole_pods =
+      placement.cut == Cut::kPods && placement.stride > 2 * placement.lookahead.value_or(placement.stride);
+  if (has_whole_pods) return {layout_.pods(), placement.stride};
+  return {racks >= machines_.size() || placement.cut == Cut::kPlanes ? racks : topology_.hosts(),
+          placement.stride};
+}
+
+placement::Placement Divider::place_on(const placement::Team& team) const {
+  return placement::place(layout_, of_team(team, known_), loads_, experiment_.sync,
+                          placement::has_moving_load(experiment_), round_cost(team.size()))
+      .among_all(team, machines_.size());
+}
+
+placement::Placement Divider::first_placement() {
+  placement::Team all(machines_.size());
+  std::iota(all.begin(), all.end(), 0);
+  const placement::Placement on_all = place_on(all);
+  std::vector<double> trips_s;
+  for (const MachineInfo& machine : machines_) {
+    if (machine.round_trip < WallDuration::max()) trips_s.push_back(to_seconds(machine.round_trip));
+  }
+  may_lack_room_ = false;
+  if (!picks_team_ || needs_all_ || all.size() <= 2 || trips_s.empty()) return on_all;
+  std::vector grains = {grain_of(on_all)};
+  if (experiment_.sync == SyncMode::kCausal && layout_.pods() > 1 && layout_.pods() < all.size())
+    grains.push_back(grain_of(place_on({all.begin(), all.begin() + layout_.pods()})));
+  const placement::Team team = placement::Selector::first_team(
+      candidates(), grains, std::reduce(loads_.begin(), loads_.end()), median(trips_s));
+  may_lack_room_ = team != all;
+  return may_lack_room_ ? place_on(team) : on_all;
+}
+
+bool Divider::retreat() {
+  if (!may_lack_room_ || std::exchange(needs_all_, true)) return false;
+  team_.clear();
+  return true;
+}
+
+void Divider::start_balancer() {
+  team_ = placement_.team();
+  balancer_.start(placement_.among_team(), of_team(team_, claimed_), of_team(team_, known_));
+}
+
 // The last placement stays if each new machine is like the old, since each then finds its part on its own
 // disk.
 Division Divider::divide(std::span<const MachineInfo> machines) {
   const std::vector<double> claimed = capacities_of(machines), capacities = as_known(machines, claimed);
-  const bool stays = std::ranges::equal(capacities, balancer_.capacities(), are_alike);
-  Division division =
-      with_bound(stays ? balancer_.placement()
-                       : placement::place(layout_, capacities, loads_, experiment_.sync,
-                                          placement::has_moving_load(experiment_), round_cost(machines)));
+  const bool stays = !team_.empty() && std::ranges::equal(capacities, known_, are_alike);
   machines_.assign(machines.begin(), machines.end());
-  balancer_.start(division.placement, claimed, capacities);
+  claimed_ = claimed;
+  known_ = capacities;
+  idle_stalls_s_.assign(machines.size(), 0);
+  if (!stays) placement_ = first_placement();
+  Division division = with_bound(placement_);
+  selector_.start(machines.size());
+  start_balancer();
   if (stays) return division;
   if (experiment_.sync == SyncMode::kStrict && machines.size() > 1) {
     const Layout causal(experiment_, topology_, SyncMode::kCausal);
     std::vector<double> loads(loads_.begin(), loads_.begin() + topology_.hosts());
     loads.resize(causal.elements().size());
-    causal_strides_ = to_seconds(placement::place(causal, capacities, loads, SyncMode::kCausal).stride) /
-                      to_seconds(division.placement.stride);
+    causal_strides_ =
+        to_seconds(placement::place(causal, of_team(team_, known_), loads, SyncMode::kCausal).stride) /
+        to_seconds(division.placement.stride);
   }
   return division;
 }
@@ -102,10 +184,10 @@ void Divider::note_rounds(Duration length, std::span<const EpochCosts> costs) {
   lone_round_cost_s_ = to_seconds(length) * busiest.exchange_s / busiest.windows / compute_s;
 }
 
-Duration Divider::round_cost(std::span<const MachineInfo> machines) const {
+Duration Divider::round_cost(size_t machines) const {
   if (experiment_.sync == SyncMode::kStrict) return {};  // whose strides hardly differ
-  if (lone_round_cost_s_ == 0 && machines.front().boot_id != machines.back().boot_id) return kFarRoundCost;
-  return std::chrono::ceil<Duration>(std::min(lone_round_cost_s_ * machines.size(), 1.0) * 1.0s);
+  if (lone_round_cost_s_ == 0 && machines_.front().boot_id != machines_.back().boot_id) return kFarRoundCost;
+  return std::chrono::ceil<Duration>(std::min(lone_round_cost_s_ * machines, 1.0) * 1.0s);
 }
 
 std::optional<std::string> Divider::advise(std::span<const EpochCosts> costs) {
@@ -122,17 +204,29 @@ double Divider::stride_on(std::span<const MachineInfo> machines) {
   return to_seconds(known->second);
 }
 
-placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
-                                            std::span<const EpochCosts> costs, const Prospects& prospects) {
-  if (draws_) return drawn_remedy();
-  if (end == start) return {};
-  note_rounds(end - start, costs);
-  placement::Balancer::Outlook outlook{prospects.shift_s, prospects.move_s, wall_s_left(start, end, costs)};
+void Divider::on_shifted(const placement::Placement& placement) {
+  placement_ = placement;
+  if (placement.team() == team_) return balancer_.follow(placement.among_team());
+  known_ = as_known(machines_, claimed_);
+  start_balancer();
+}
+
+std::optional<placement::Placement> Divider::regroup(const placement::Team& team) const {
+  std::vector<double> capacities(machines_.size());
+  for (const PartitionId id : team) capacities[id] = claimed_[id];
+  auto next = placement::regroup(layout_, placement_, capacities, loads_);
+  return next && next->team() != team_ ? next : std::nullopt;
+}
+
+// With the team's costs. The remedy speaks of all partitions.
+placement::Balancer::Remedy Divider::balance(std::span<const EpochCosts> costs, const Prospects& prospects,
+                                             double left_s) {
+  placement::Balancer::Outlook outlook{prospects.shift_s, prospects.move_s, left_s};
   outlook.seeks_strongest = prospects.seeks_strongest;
   std::map<std::string_view, size_t> workers;  // by machine
   for (const MachineInfo& machine : machines_) ++workers[machine.boot_id];
-  for (PartitionId id = 0; id < machines_.size(); ++id) {
-    if (workers[machines_[id].boot_id] > 1) outlook.sharing.insert(id);
+  for (PartitionId place = 0; place < team_.size(); ++place) {
+    if (workers[machines_[team_[place]].boot_id] > 1) outlook.sharing.insert(place);
   }
   if (!prospects.spares.empty()) {
     std::vector<MachineInfo> all = machines_;
@@ -141,10 +235,63 @@ placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
     outlook.spares.assign(capacities.begin() + std::ssize(machines_), capacities.end());
   }
   auto remedy = balancer_.observe(costs, outlook);
-  if (remedy.shares && !has_room_for(*remedy.shares, costs)) remedy.shares.reset();
+  if (remedy.shares) remedy.shares = remedy.shares->among_all(team_, machines_.size());
+  for (placement::Laggard& laggard : remedy.laggards) laggard.partition = team_[laggard.partition];
+  return remedy;
+}
+
+void Divider::name_idle_laggards(const EpochCosts& any, std::vector<placement::Laggard>& laggards) {
+  for (PartitionId id = 0; id < machines_.size(); ++id) {
+    const double stall_s = std::ranges::binary_search(team_, id) ? 0 : any.awaited_s.at(id);
+    double& sum_s = idle_stalls_s_[id];
+    sum_s = std::max(0.0, sum_s + std::min(stall_s - kIdleStallNoise * any.wall_s, kIdleStallSeconds / 3));
+    if (sum_s > kIdleStallSeconds) laggards.push_back({id});
+  }
+}
+
+// Whatever a change of the team can mend is left to that, since it costs no restore. But a spare that waits
+// anyway takes the place of one that is robbed, as long as nobody sits out.
+placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
+                                            std::span<const EpochCosts> all, const Prospects& prospects) {
+  if (draws_) return drawn_remedy();
+  if (end == start) return {};
+  const std::vector<EpochCosts> costs = placement::costs_of(team_, all);
+  note_rounds(end - start, costs);
+  const double left_s = wall_s_left(start, end, costs);
+  auto remedy = balance(costs, prospects, left_s);
+  const bool has_bench = team_.size() < machines_.size(),
+             uses_spares = !has_bench && !prospects.spares.empty();
+  may_lack_room_ = has_bench && picks_team_ && std::ranges::any_of(team_, [&](PartitionId id) {
+                     return kMemoryToGrow * all[id].memory_bytes > machines_[id].memory_bytes;
+                   });
+  if (picks_team_ && machines_.size() > 2) {
+    for (size_t id = 0; id < machines_.size(); ++id) machines_[id].robbed = prospects.robbed.at(id);
+    const auto field = candidates();
+    std::erase_if(remedy.laggards, [&](const placement::Laggard& laggard) {
+      if (uses_spares) return false;
+      if (selector_.is_robbed(field, laggard.partition)) return true;
+      const bool gives_way = has_bench && !laggard.is_choked;
+      if (gives_way) selector_.blame(laggard.partition);
+      return gives_way;
+    });
+    for (const PartitionId id : remedy.shares ? team_ : placement::Team{}) {
+      if (std::ranges::count(remedy.shares.value().owners, id) == 0) selector_.blame(id);
+    }
+    const auto team =
+        selector_.observe(field, team_, end - start, costs,
+                          {uses_spares ? prospects.move_s : prospects.shift_s, left_s, grain_of(placement_)});
+    for (const PartitionId id : team&& uses_spares&& remedy.laggards.empty() ? team_ : placement::Team{}) {
+      if (!std::ranges::binary_search(team.value(), id) && selector_.is_robbed(field, id))
+        remedy.laggards.push_back({id, /*needs_spare=*/true});
+    }
+    if (auto shares = team && !uses_spares ? regroup(*team) : std::nullopt) remedy.shares = std::move(shares);
+  }
+  name_idle_laggards(all[team_.front()], remedy.laggards);
+
+  if (remedy.shares && !has_room_for(*remedy.shares, all)) remedy.shares.reset();
   double used = 0, left = 0;
-  for (PartitionId id = 0; id < costs.size(); ++id) {
-    used += costs[id].memory_bytes;
+  for (PartitionId id = 0; id < all.size(); ++id) {
+    used += all[id].memory_bytes;
     left += machines_[id].memory_bytes;
   }
   for (size_t at = 0; at < remedy.laggards.size(); ++at) {
@@ -152,7 +299,7 @@ placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
     if (at >= prospects.spares.size()) {
       remedy.laggards[at].needs_spare |= (left -= machines_[slow].memory_bytes) < kMemoryToGrow * used;
     } else if (prospects.spares[at].memory_bytes <
-               std::min(machines_[slow].memory_bytes, 2 * costs[slow].memory_bytes)) {
+               std::min(machines_[slow].memory_bytes, 2 * all[slow].memory_bytes)) {
       remedy.laggards.resize(at);
     }
   }
@@ -161,7 +308,7 @@ placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
 
 // Each host is taken to need an equal part of its worker's memory.
 bool Divider::has_room_for(const placement::Placement& shares, std::span<const EpochCosts> costs) const {
-  const auto before = std::span(balancer_.placement().owners).first(topology_.hosts());
+  const auto before = std::span(placement_.owners).first(topology_.hosts());
   std::vector<double> hosts(costs.size()), more_bytes(costs.size());
   for (const PartitionId owner : before) ++hosts[owner];
   for (ElementId id = 0; id < before.size(); ++id) {

@@ -1,4 +1,5 @@
-// Divides a run's elements among machines, in proportion to their threads and their measured speed.
+// Divides a run's elements among machines, in proportion to their threads and their measured speed. The
+// Selector says which of them take part, and the Balancer, which knows only those, evens out their shares.
 #pragma once
 
 #include <map>
@@ -18,12 +19,13 @@ std::vector<double> capacities_of(std::span<const MachineInfo> machines);
 class Divider final : public Partitioner {
  public:
   // `experiment` outlives it.
-  explicit Divider(const Experiment& experiment);
+  Divider(const Experiment& experiment, bool picks_team);
 
   Division divide(std::span<const MachineInfo> machines) override;
   placement::Balancer::Remedy review(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
                                      const Prospects& prospects) override;
-  void on_shifted(const placement::Placement& placement) override { balancer_.follow(placement); }
+  void on_shifted(const placement::Placement& placement) override;
+  bool retreat() override;
 
   // At most once, if causal sync would be much faster.
   std::optional<std::string> advise(std::span<const EpochCosts> costs) override;
@@ -35,9 +37,18 @@ class Divider final : public Partitioner {
 
  private:
   Division with_bound(placement::Placement placement) const;
-  std::vector<double> as_known(std::span<const MachineInfo> machines, std::vector<double> claimed) const;
+  std::vector<double> as_known(std::span<const MachineInfo> machines, std::vector<double> claimed);
   void note_rounds(Duration length, std::span<const EpochCosts> costs);
-  Duration round_cost(std::span<const MachineInfo> machines) const;
+  Duration round_cost(size_t machines) const;
+  std::vector<placement::Selector::Candidate> candidates() const;
+  placement::Selector::Grain grain_of(const placement::Placement& placement) const;
+  placement::Placement place_on(const placement::Team& team) const;
+  placement::Placement first_placement();
+  void start_balancer();
+  std::optional<placement::Placement> regroup(const placement::Team& team) const;
+  placement::Balancer::Remedy balance(std::span<const EpochCosts> costs, const Prospects& prospects,
+                                      double left_s);
+  void name_idle_laggards(const EpochCosts& any, std::vector<placement::Laggard>& laggards);
   placement::Balancer::Remedy drawn_remedy();
   bool has_room_for(const placement::Placement& shares, std::span<const EpochCosts> costs) const;
   double wall_s_left(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs) const;
@@ -47,7 +58,15 @@ class Divider final : public Partitioner {
   Layout layout_;
   std::vector<double> loads_;
   placement::Balancer balancer_{layout_, loads_};
+  placement::Selector selector_;
+  const bool picks_team_;
+  bool needs_all_ = false;      // at the start of each incarnation
+  bool may_lack_room_ = false;  // because some sit out
   std::vector<MachineInfo> machines_;
+  std::vector<double> claimed_, known_;  // their capacities; the Balancer knows better of the team
+  std::vector<double> idle_stalls_s_;    // what each has cost the run while it sat out, less some noise
+  placement::Placement placement_;
+  placement::Team team_;
   double causal_strides_ = 1;     // how many of this division's strides a causal one would have
   double lone_round_cost_s_ = 0;  // the virtual time that one machine could compute while a round takes place
   std::optional<Random> draws_;   // SLOWLIGHT_TEST_SHIFTS=SEED has elements shift at random

@@ -73,7 +73,7 @@ History Run::create() {
 }
 
 void Run::prepare() {
-  divider_.emplace(contents_.experiment());
+  divider_.emplace(contents_.experiment(), picks_team());
   inputs_.emplace(folder_, contents_, job_.takes_over ? surroundings_.policy.join_timeout : 0s);
   is_about_to_begin_ = true;
   folder_.write_roster({.state = job_.resumes ? "recovering" : "starting"});
@@ -100,6 +100,7 @@ void Run::make_coordinator(Coordinator::Settings settings, History history, cons
   if (!history.is_complete() && resumed_folder_.lacks_texts()) notify(ResumedFolder::kLackOfTexts);
   if (job_.chooses_workers) settings.likely_left = std::bind_front(&Divider::likely_left, &*divider_);
   settings.borrows = surroundings_.alone;
+  settings.picks_team = picks_team();
   settings.last_commit = contents_.shown().last_commit;
   settings.recoveries = halted && halted->recoveries ? *halted->recoveries : contents_.shown().recoveries;
   settings.dilation = contents_.experiment().dilation;

@@ -54,6 +54,8 @@ class Run final : public RunCourse {
   void watch_disk(WallDuration elapsed);
   void open_office(const Office& office);
   bool is_ready_for_standby();
+  // In a sweep the scheduler has chosen the machines, and would not know that some are idle.
+  bool picks_team() const { return surroundings_.alone && surroundings_.policy.rebalance; }
 
   void make_resumer() override;
   void make_coordinator(Coordinator::Settings settings, History history,

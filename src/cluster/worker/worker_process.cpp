@@ -7,6 +7,7 @@
 #include <asio/signal_set.hpp>
 
 #include "base/system.hpp"
+#include "cluster/monitor/core_gauge.hpp"
 #include "cluster/monitor/disk_watch.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/monitor/status.hpp"
@@ -260,6 +261,10 @@ class WorkerProcess final : private Membership {
   }
 
   WallDuration disk_stalled() const override { return watch_.stalled(); }
+  void read_gauge(bool probes, message::Gauged& answer) override {
+    const CoreGauge::Reading reading = gauge_.read(probes);
+    answer = {answer.asked, reading.robbed, reading.watched_s};
+  }
   WaitingWrites* waiting_writes() override { return &room_; }
   void forget_inputs() override { inputs_.clear(); }
 
@@ -296,6 +301,7 @@ class WorkerProcess final : private Membership {
   JobThread disk_server_{
       io_};  // apart from the job queues, in which this worker may be waiting for the asker's disk
   DiskWatch watch_{io_, disk_};
+  CoreGauge gauge_{options_.threads > 0 ? options_.threads : usable_cores()};
   Worker worker_;
   Allegiance allegiance_{disk_, executor_, coordinator_address_,
                          [this](const Message& reply) { send(reply); }};

@@ -133,6 +133,13 @@ Schedule make_schedule(Shape shape, PartitionId self, uint32_t partitions) {
   }
 }
 
+std::optional<Shape> nearest_shape(std::span<const Shape> candidates, std::string_view name) {
+  if (name.empty()) return std::nullopt;
+  return std::ranges::max(candidates, {}, [name](const Shape& shape) {
+    return std::pair(shape.name() == name, name.starts_with(Shape{shape.kind}.name()));
+  });
+}
+
 Shape shape_for_one_machine(uint32_t partitions) { return {Shape::Kind::kTree, root_of(partitions, 2)}; }
 
 std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint) {

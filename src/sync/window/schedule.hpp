@@ -9,6 +9,8 @@
 //   tree         3 or 5    up to a few leaders, all to all among them, and down again: about 2 from each
 #pragma once
 
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -59,6 +61,9 @@ inline constexpr uint32_t kFullMeshUpTo = 64;
 // The shapes worth timing, the ring before those that need more connections. If not zero, `row_hint` is a row
 // length at which rows and columns are the peers that get packets anyway.
 std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint);
+
+// The candidate that is most like the named shape, which may have been for another number of partitions.
+std::optional<Shape> nearest_shape(std::span<const Shape> candidates, std::string_view name);
 
 // The candidate for more than kFullMeshUpTo partitions on one machine, where hops cost little and the total
 // of messages counts. Timing the others there costs more than it can gain (journal/a-thousand-workers.md).

@@ -1,0 +1,51 @@
+#include "cluster/protocol/gauger.hpp"
+
+#include <algorithm>
+
+namespace slowlight {
+namespace {
+
+constexpr WallDuration kGaugeEvery = 200ms;
+constexpr double kFirstReadingSeconds = 0.35;
+// Among fewer there is no choice. More on one machine crowd it anyway, and looking would cost them.
+constexpr size_t kGaugedMin = 3, kSiblingsMax = 64;
+// A probe takes time from the others on its machine, so there it goes on only while it finds something.
+constexpr double kRobbedToProbe = 0.1;
+
+}  // namespace
+
+std::map<std::string_view, size_t> Gauger::workers_by_machine() const {
+  std::map<std::string_view, size_t> counts;
+  for (const auto& [id, member] : workers_.members()) ++counts[member.machine.boot_id];
+  return counts;
+}
+
+void Gauger::tick(Incarnation incarnation, WallDuration now, std::span<const PartitionId> team) {
+  if (now < due_ || workers_.members().size() < kGaugedMin) return;
+  due_ = now + kGaugeEvery;
+  auto counts = workers_by_machine();
+  for (const auto& [id, member] : workers_.members()) {
+    const size_t siblings = counts[member.machine.boot_id];
+    const bool plays =
+        member.partition && (team.empty() || std::ranges::binary_search(team, *member.partition));
+    const bool probes = !plays && (siblings == 1 || member.machine.robbed > kRobbedToProbe);
+    if (siblings <= kSiblingsMax && (plays || probes))
+      pool_.send(id, {incarnation, message::Gauge{now, probes}});
+  }
+}
+
+void Gauger::on_gauged(WorkerId worker, const message::Gauged& gauged, WallDuration now) {
+  RunWorkers::Member& member = workers_.members().at(worker);
+  member.machine.robbed = gauged.robbed;
+  member.machine.round_trip = std::min(member.machine.round_trip, now - gauged.asked);
+  member.gauged_s = gauged.watched_s;
+}
+
+bool Gauger::awaits_readings() const {
+  auto counts = workers_by_machine();
+  return counts.size() >= kGaugedMin && std::ranges::any_of(workers_.members(), [&](const auto& entry) {
+           return counts[entry.second.machine.boot_id] == 1 && entry.second.gauged_s < kFirstReadingSeconds;
+         });
+}
+
+}  // namespace slowlight

@@ -1,0 +1,225 @@
+#include "placement/selector.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+
+#include "base/median.hpp"
+#include "base/seconds.hpp"
+#include "placement/slowness.hpp"
+
+namespace slowlight::placement {
+namespace {
+
+using Candidate = Selector::Candidate;
+
+// The fit: 10 ms of work end so much later, if the root of the sum of the squares of `robbed` is one.
+constexpr double kStallSeconds = 0.018, kStallWorkSeconds = 0.01, kStallExponent = 0.7;
+// A thread's seconds for each virtual one of a busy host, and the round trips of a round among 16.
+constexpr double kUsualWork = 4, kRoundTripsPerRound = 1.5;
+
+// The calm ones are partly lucky, so one that sits out is taken to lose this much more than it says.
+constexpr double kDoubtFactor = 1.25, kDoubt = 0.02;
+// A worker that shares its machine counts as robbed from here on, and at so many times its siblings' loss.
+constexpr double kSiblingRobbedMin = 0.4, kTimesSiblings = 6;
+constexpr double kRobbedMin = 0.1;
+
+// The user may have brought the machines for their memory, which is not known at first.
+constexpr size_t kMachinesPerMemberMax = 4;
+constexpr double kRoomToEnter = 1.75, kRoomToStay = 1.25;
+
+constexpr double kGainNoise = 0.08;
+// A machine stays as calm as it is for about so long, and a shift must repay twice within that.
+constexpr double kForesightSeconds = 20, kTimesRepaid = 2;
+// One epoch gives at most this much of the evidence.
+constexpr double kOfShiftAtOnce = 0.7;
+constexpr double kPatiencePerTeam = 1.5, kPatienceLastsShifts = 20;
+
+constexpr double kGrudge = 2, kGrudgeSeconds = 10;
+
+struct Model {
+  double work = 0;     // of all, in a machine of capacity 1's seconds for each virtual one
+  double round_s = 0;  // among 16 calm machines
+  double stalls = 1;   // over those of the fit
+
+  static double growth(size_t size) { return std::log(2.0 * size) / std::log(32.0); }
+
+  // The least time in which these get through so many equal parts of one unit of work.
+  static double span_of(std::span<const Candidate> team, uint32_t units) {
+    double capacity = 0;
+    for (const Candidate& member : team) capacity += member.capacity;
+    double low = 0, high = (units + team.size()) / capacity;
+    for (int step = 0; step < 20; ++step) {
+      const double middle = (low + high) / 2;
+      double done = 0;
+      for (const Candidate& member : team) done += std::floor(middle * member.capacity);
+      (done >= units ? high : low) = middle;
+    }
+    return high / units;
+  }
+
+  double stall_s(std::span<const Candidate> team, double compute_s) const {
+    double squares = 0, worst = 0;
+    for (const Candidate& member : team) {
+      squares += member.robbed * member.robbed;
+      worst = std::max(worst, member.robbed);
+    }
+    const double fit_s = kStallSeconds * std::sqrt(compute_s / kStallWorkSeconds);
+    return stalls * std::max(worst * compute_s, fit_s * std::pow(squares, kStallExponent / 2));
+  }
+
+  double dilation(std::span<const Candidate> team, Selector::Grain grain) const {
+    const double compute = work * span_of(team, grain.units), stride_s = to_seconds(grain.stride);
+    return compute + (stall_s(team, compute * stride_s) + round_s * growth(team.size())) / stride_s;
+  }
+};
+
+// The workers of one crowded machine all wait for cores, and none of them is to blame.
+struct Field {
+  explicit Field(std::span<const Candidate> all) : judged(all.begin(), all.end()), stays(all.size()) {
+    std::map<uint32_t, std::vector<double>> losses;
+    for (const Candidate& each : all) losses[each.machine].push_back(each.robbed);
+    std::map<uint32_t, double> least;
+    for (const auto& [machine, each] : losses) {
+      if (each.size() > 1) least[machine] = std::max(kSiblingRobbedMin, kTimesSiblings * lower_median(each));
+    }
+    for (size_t id = 0; id < all.size(); ++id) {
+      stays[id] = least.contains(all[id].machine) && all[id].robbed < least[all[id].machine];
+      if (stays[id]) judged[id].robbed = 0;
+    }
+  }
+
+  std::vector<Candidate> of(const Team& team) const {
+    std::vector<Candidate> members;
+    for (const PartitionId id : team) members.push_back(judged[id]);
+    return members;
+  }
+
+  std::vector<Candidate> judged;
+  std::vector<bool> stays;  // it never sits out for the sake of a smaller team
+};
+
+bool has_room(std::span<const Candidate> team, double bytes) {
+  double capacity = 0;
+  for (const Candidate& member : team) capacity += member.capacity;
+  return std::ranges::all_of(
+      team, [&](const Candidate& each) { return bytes * each.capacity / capacity <= each.memory_bytes; });
+}
+
+// The calmest, of whichever number is fastest, with its dilation.
+std::pair<Team, double> best_team(const Field& field, const Model& model,
+                                  std::span<const Selector::Grain> grains, double memory_bytes) {
+  Team ranked(field.judged.size());
+  std::iota(ranked.begin(), ranked.end(), 0);
+  std::ranges::stable_sort(ranked, {}, [&](PartitionId id) {
+    return std::pair(!field.stays[id], (field.judged[id].robbed + kDoubt) / field.judged[id].capacity);
+  });
+  const std::vector<Candidate> all = field.of(ranked);
+  const size_t least = std::max({size_t{2}, (all.size() - 1) / kMachinesPerMemberMax + 1,
+                                 static_cast<size_t>(std::ranges::count(field.stays, true))});
+  std::pair<double, size_t> best{INFINITY, all.size()};
+  for (const Selector::Grain grain : grains) {
+    const size_t most = std::min<size_t>(all.size(), grain.units);
+    for (size_t size = most; size >= std::min(least, most) && size > 1; size -= 1 + size / 128) {
+      const auto team = std::span(all).first(size);
+      if (size == most || has_room(team, kRoomToEnter * memory_bytes))
+        best = std::min(best, std::pair(model.dilation(team, grain), size));
+    }
+  }
+  ranked.resize(best.second);
+  std::ranges::sort(ranked);
+  return {ranked, best.first};
+}
+
+}  // namespace
+
+std::vector<EpochCosts> costs_of(const Team& team, std::span<const EpochCosts> costs) {
+  std::vector<EpochCosts> own;
+  for (const PartitionId id : team) {
+    std::vector<float>& awaited_s = own.emplace_back(costs[id]).awaited_s;
+    awaited_s.resize(costs.size());
+    for (size_t place = 0; place < team.size(); ++place) awaited_s[place] = awaited_s[team[place]];
+    awaited_s.resize(team.size());
+  }
+  return own;
+}
+
+Team Selector::first_team(std::span<const Candidate> all, std::span<const Grain> grains, double load,
+                          double round_trip_s) {
+  const Field field(all);
+  const Model model{kUsualWork * load, kRoundTripsPerRound * round_trip_s};
+  const auto [team, dilation] = best_team(field, model, grains, 0);
+  const auto is_as_fast = [&, limit = dilation / (1 - kGainNoise)](Grain grain) {
+    return all.size() <= grain.units && model.dilation(field.judged, grain) <= limit;
+  };
+  if (std::ranges::count(field.stays, false) > 0 && std::ranges::none_of(grains, is_as_fast)) return team;
+  Team everybody(all.size());
+  std::iota(everybody.begin(), everybody.end(), 0);
+  return everybody;
+}
+
+void Selector::start(size_t machines) {
+  grudges_.assign(machines, {});
+  saved_s_ = 0;
+}
+
+void Selector::blame(PartitionId partition) {
+  Grudge& grudge = grudges_[partition];
+  if (grudge.robbed < kGrudge / 2) grudge = {kGrudge, grudge.count + 1};
+}
+
+bool Selector::is_robbed(std::span<const Candidate> all, PartitionId partition) const {
+  return Field(all).judged[partition].robbed >= kRobbedMin;
+}
+
+std::optional<Team> Selector::observe(std::span<const Candidate> all, const Team& team, Duration length,
+                                      std::span<const EpochCosts> costs, const Outlook& outlook) {
+  const double wall_s = costs.front().wall_s, windows = costs.front().windows;
+  if (all.size() <= 2 || windows == 0) return std::nullopt;
+  patience_ = std::max(1.0, patience_ * std::exp(-wall_s / (kPatienceLastsShifts * outlook.shift_s)));
+  Field field(all);
+  for (PartitionId id = 0; id < all.size(); ++id) {
+    Grudge& grudge = grudges_[id];
+    grudge.robbed *= std::exp(-wall_s / (kGrudgeSeconds * std::exp2(grudge.count)));
+    if (grudge.robbed < kRobbedMin) grudge.robbed = 0;
+    Candidate& each = field.judged[id];
+    if (!field.stays[id] && !std::ranges::binary_search(team, id))
+      each.robbed = kDoubtFactor * each.robbed + kDoubt;
+    each.robbed += grudge.robbed;
+    field.stays[id] = field.stays[id] && grudge.robbed == 0;
+  }
+
+  const std::vector<Candidate> members = field.of(team);
+  const Grain grain{outlook.grain.units, std::max<Duration>(length / std::llround(windows), Duration{1})};
+  Model model;
+  double memory_bytes = 0, round_s = 0;
+  std::vector<double> empty_rounds_s;
+  for (size_t place = 0; place < team.size(); ++place) {
+    const EpochCosts& part = costs[place];
+    model.work += part.compute_s * members[place].capacity / (1 + members[place].robbed) / to_seconds(length);
+    memory_bytes += part.memory_bytes;
+    round_s += (part.compute_s + part.exchange_s) / windows / team.size();
+    empty_rounds_s.push_back(part.latency_s);
+  }
+  // What a round takes besides its compute is stalls, as far as the fit goes, and otherwise its own price.
+  const double compute_s = model.work * Model::span_of(members, grain.units) * to_seconds(grain.stride);
+  const double rest_s = std::max(round_s - compute_s, 0.0), fit_s = model.stall_s(members, compute_s);
+  const double own_s = std::max(rest_s - fit_s, std::min(rest_s, median(empty_rounds_s)) / 2);
+  if (fit_s > 0) model.stalls = (rest_s - own_s) / fit_s;
+  model.round_s = own_s / Model::growth(team.size());
+
+  auto [best, dilation] = best_team(field, model, std::span(&grain, 1), memory_bytes);
+  if (best.size() > team.size() && !has_room(members, kRoomToStay * memory_bytes)) return best;
+  const double gain = 1 - dilation / model.dilation(members, grain), due_s = patience_ * outlook.shift_s;
+  const double saving_s = outlook.left_s > 0 ? (gain - kGainNoise) * wall_s : -wall_s;
+  saved_s_ = std::clamp(saved_s_ + std::min(saving_s, kOfShiftAtOnce * due_s), 0.0, due_s);
+  if (saved_s_ < due_s || best == team ||
+      gain * std::min(outlook.left_s, kForesightSeconds) < kTimesRepaid * outlook.shift_s)
+    return std::nullopt;
+  saved_s_ = 0;
+  patience_ *= kPatiencePerTeam;
+  return best;
+}
+
+}  // namespace slowlight::placement
