@@ -54,6 +54,9 @@ void follow_traits(const rdma::SwitchInstance& code, const SwitchGroup& group, c
 SwitchCodes::SwitchCodes(const SwitchSettings& settings, const Topology& topology, uint64_t seed)
     : settings_(settings), topology_(topology), seed_(seed) {
   for (const auto& [file, code] : settings.codes) loaded_[file] = rdma::load_switch_code(code);
+  if (!settings.debugged) return;
+  const std::string& file = settings.of(topology, *settings.debugged).own.value().file;
+  debugged_ = rdma::load_switch_code({.debuggable = settings.codes.at(file).debuggable});
 }
 
 rdma::SwitchInstance SwitchCodes::instance_for(NodeId node) const {
@@ -77,7 +80,7 @@ rdma::SwitchInstance SwitchCodes::instance_for(NodeId node) const {
   }
   const auto bytes = static_cast<int64_t>(
       tier.shared_buffer ? tier.shared_buffer->bytes - settings_.headroom_total(topology_, node) : 0);
-  return {*loaded_.at(tier.own.value().file),
+  return {node == settings_.debugged ? *debugged_ : *loaded_.at(tier.own.value().file),
           {.seed = mix(seed_, kOwnSwitchDraws, node),
            .buffer_bytes = bytes,
            .free_bytes = bytes,

@@ -19,6 +19,7 @@ class SwitchCodes {
   const Topology& topology_;
   uint64_t seed_;
   std::map<std::string, std::unique_ptr<rdma::Transport>> loaded_;  // by file
+  std::unique_ptr<rdma::Transport> debugged_;
 };
 
 // A switch with its code, as far as that needs no packets. By itself it serves `start`, and does none of what

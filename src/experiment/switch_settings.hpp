@@ -119,6 +119,7 @@ struct SwitchSettings {
   std::vector<TierSettings> tiers = std::vector<TierSettings>(kTiers);
   std::map<NodeId, uint32_t> overridden;       // places among those
   std::map<std::string, rdma::OwnCode> codes;  // by file
+  std::optional<NodeId> debugged;              // runs the native build, under gdb. It is not stored.
 
   bool has_timers() const;
 

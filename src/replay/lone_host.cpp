@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/store/ledger.hpp"
-#include "experiment/program_classes.hpp"
 #include "results/host_folders.hpp"
 
 namespace slowlight::replay {
@@ -30,17 +28,8 @@ LoneHost::LoneHost(const Experiment& experiment, FileStore& store, const Path& f
     : host_(options.host),
       hosts_folder_(folder / "hosts"),
       ends_turn_(std::move(ends_turn)),
-      topology_(experiment.topology) {
-  supervisor::HostPool::Options pool_options{.hosts = {host_}, .passed_until = passed_until};
-  FlowsSource flows;
-  if (experiment.traffic) {
-    traffic_.emplace(*experiment.traffic, pool_options.hosts, folder);
-    flows = std::bind_front(&TrafficFiles::pieces, &traffic_files_.emplace(experiment, topology_, *traffic_));
-  }
+      inputs_(experiment, store, folder, {host_}) {
   std::filesystem::remove_all(hosts_folder_ / fmt::format("h{}", host_));
-  cache_.emplace(
-      folder / kBlobFolder, [&store](ByteView question) { return store.answer(question); }, flows);
-  cache_->add_flow_lists(std::bind_front(class_list_paths, std::cref(experiment)));
   if (options.strace) log_.emplace(stderr);
   if (options.strace && !options.gdb) speed_up_logging();
   if (options.gdb) {
@@ -48,12 +37,11 @@ LoneHost::LoneHost(const Experiment& experiment, FileStore& store, const Path& f
     store.write_tree(root);
     gdb_.emplace(root, options.pid, KernelSymbols(experiment.host.of(host_).kernel, host_));
   }
-  pool_options.is_replay = true;
+  supervisor::HostPool::Options pool_options{.is_replay = true, .passed_until = passed_until};
   pool_options.debugs_calls = log_ || gdb_;
   if (log_ || gdb_ || ends_turn_)
     pool_options.debugger = [this](ByteView message, pid_t pid) { return on_report(message, pid); };
-  pool_ =
-      supervisor::start_hosts(experiment, topology_, traffic_ ? &*traffic_ : nullptr, *cache_, pool_options);
+  pool_ = inputs_.start_hosts(pool_options);
 }
 
 void LoneHost::play(const Segment& epoch, VirtualTime until) {

@@ -3,16 +3,12 @@
 
 #include <memory>
 
-#include "experiment/experiment.hpp"
-#include "experiment/traffic_files.hpp"
-#include "files/file_cache.hpp"
-#include "files/file_store.hpp"
 #include "replay/call_log.hpp"
 #include "replay/gdb_server.hpp"
+#include "replay/host_inputs.hpp"
 #include "replay/recorded_turns.hpp"
 #include "replay/replay.hpp"
 #include "replay/send_checker.hpp"
-#include "traffic/traffic.hpp"
 
 namespace slowlight::replay {
 
@@ -45,10 +41,7 @@ class LoneHost {
   Path hosts_folder_;
   TurnJudge ends_turn_;
   bool is_muted_ = false;
-  Topology topology_;
-  std::optional<Traffic> traffic_;
-  std::optional<TrafficFiles> traffic_files_;
-  std::optional<FileCache> cache_;
+  HostInputs inputs_;
   std::optional<CallLog> log_;
   std::optional<GdbServer> gdb_;
   std::optional<GuestProcess> reporter_;  // that made the last report

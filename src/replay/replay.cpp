@@ -4,9 +4,10 @@
 
 #include "cluster/store/ledger.hpp"
 #include "files/secrets.hpp"
+#include "replay/code_debugger.hpp"
 #include "replay/lone_host.hpp"
 #include "replay/stored_run.hpp"
-#include "replay/transport_debugger.hpp"
+#include "replay/whole_network.hpp"
 
 namespace slowlight::replay {
 namespace {
@@ -25,6 +26,28 @@ bool claim_folder(const Path& output) {
   replace_file(output / kReplayMarker, "");
   return !existed && is_empty;
 }
+
+// How far a replay goes, where it writes, and which files its guests may see.
+struct Workplace {
+  Workplace(const StoredRun& run, const Options& options)
+      : until(std::min(options.until, run.end())),
+        output(options.output.empty() ? options.run / "replay" : options.output),
+        policy(run.inputs().policy),
+        pins(run.pins()) {
+    if (run.end() == kTimeZero)
+      throw InputError("the run has committed nothing yet, so there is nothing to replay.");
+    is_new = claim_folder(output);
+    close_like(options.run / kLedgerFolder / kRunFile, output);
+    policy.launch_ns = INT64_MAX;  // a rebuilt program, or gdb, may need files that are newer than the run
+    std::erase_if(pins, is_note);
+  }
+
+  VirtualTime until;
+  Path output;
+  bool is_new = false;
+  FilePolicy policy;
+  Pins pins;
+};
 
 // The run itself, an earlier recording of it, or a new one.
 StoredRun find_recording(const StoredRun& run, VirtualTime until, const Path& output,
@@ -103,32 +126,25 @@ bool replay_host(const Options& options) {
     throw InputError("the run has no host {}. Its hosts are 0 to {}.", options.host,
                      experiment.topology.hosts() - 1);
   }
-  if (run.end() == kTimeZero)
-    throw InputError("the run has committed nothing yet, so there is nothing to replay.");
-  const VirtualTime until = std::min(options.until, run.end());
-  const Path output = options.output.empty() ? options.run / "replay" : options.output;
-
-  const bool is_new = claim_folder(output);
-  close_like(options.run / kLedgerFolder / kRunFile, output);
-  FilePolicy policy = run.inputs().policy;
-  policy.launch_ns = INT64_MAX;  // a rebuilt program, or gdb, may need files that are newer than the run
-  Pins pins = run.pins();
-  std::erase_if(pins, is_note);
-  FileStore store(policy, output / kBlobFolder, pins);
+  const Workplace place(run, options);
+  const VirtualTime until = place.until;
+  const Path& output = place.output;
+  FileStore store(place.policy, output / kBlobFolder, place.pins);
   run.provide_blobs(store);
   if (!options.program.empty()) substitute_program(run, store, options);
   const StoredRun recording = [&] {
     try {
       return find_recording(run, until, output, options);
     } catch (const InputError&) {
-      if (is_new) fs::remove_all(output);
+      if (place.is_new) fs::remove_all(output);
       throw;
     }
   }();
 
   Options for_host = options;
   if (auto& rdma = experiment.host.rdma; options.gdb && options.pid == 0 && rdma && rdma->code) {
-    debug_transport(*rdma->code, output);
+    debug_own_code(*rdma->code, output);
+    rdma->code->sandboxed.clear();
     for_host.gdb = false;
   }
   const bool is_whole = run.is_complete() && until == run.end();
@@ -140,7 +156,7 @@ bool replay_host(const Options& options) {
   const VirtualTime passed = run.end() - 1ns;  // a failure lies in the last nanosecond
   const auto play_original = [&](TurnJudge judge) {
     const Path folder = output / "original";
-    FileStore files(policy, folder / kBlobFolder, pins);
+    FileStore files(place.policy, folder / kBlobFolder, place.pins);
     run.provide_blobs(files);
     LoneHost original(run.inputs().experiment, files, folder, {.host = options.host}, passed,
                       std::move(judge));
@@ -156,6 +172,24 @@ bool replay_host(const Options& options) {
     return true;
   }
   return print_findings(host, is_whole && !is_rebuilt ? run.totals(options.host) : std::nullopt);
+}
+
+bool replay_switch(const Options& options) {
+  const StoredRun run(options.run);
+  Experiment experiment = run.inputs().experiment;
+  const Topology topology(experiment.topology);
+  const std::optional<NodeId> node = topology.find(options.switch_name);
+  if (!node || *node < topology.hosts())
+    throw InputError("the run has no switch {}. Name one as its tables do, such as tor0.",
+                     options.switch_name);
+  const std::optional<OwnSwitchSettings>& own = experiment.switches.of(topology, *node).own;
+  if (!own) throw InputError("{} runs no code of yours. Name a switch that has `own`.", options.switch_name);
+  const Workplace place(run, options);
+  debug_own_code(experiment.switches.codes.at(own->file), place.output);
+  experiment.switches.debugged = node;
+  FileStore store(place.policy, place.output / kBlobFolder, place.pins);
+  run.provide_blobs(store);
+  return replay_network(run, experiment, store, place.output, place.until);
 }
 
 }  // namespace slowlight::replay

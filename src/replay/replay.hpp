@@ -1,4 +1,4 @@
-// Runs one host of an earlier run by itself, on the packets that reached it then.
+// Runs one host of an earlier run by itself, on the packets that reached it then; or all, to debug a switch.
 #pragma once
 
 #include "base/ids.hpp"
@@ -9,6 +9,7 @@ namespace slowlight::replay {
 struct Options {
   Path run;  // its output folder
   HostId host = 0;
+  std::string switch_name;  // to debug in place of a host
   VirtualTime until = kNever;
   bool strace = false;
   bool gdb = false;
@@ -20,5 +21,8 @@ struct Options {
 
 // Prints the host's output and the findings. False if the host failed, or did anything else than in the run.
 bool replay_host(const Options& options);
+
+// Runs the whole network again in this process, under gdb. False if it failed, or left the run's course.
+bool replay_switch(const Options& options);
 
 }  // namespace slowlight::replay

@@ -1,5 +1,6 @@
 """The code that an output folder holds of a researcher's switch."""
 import os
+import re
 import shutil
 
 import pytest
@@ -68,3 +69,29 @@ def test_code_that_its_source_does_not_give_is_not_run(lab, file):
     launch.wait()
     for command in ("resume", lab.path / "begun"), ("replay", whole.path, "--host", 0):
         assert "mine.c is not what its source gives" in slowlight(*command, *ONE, status=2).stderr
+
+
+TWO_RACKS = "--set", "topology.fat_tree={racks_per_pod: 2, hosts_per_rack: 2}"
+
+
+def under_gdb(output, commands):
+    done = slowlight("replay", output.path, "--switch", "tor1", "--gdb", input=commands)
+    return done.stdout + done.stderr
+
+
+def test_gdb_stops_in_one_switch_and_the_replay_keeps_the_runs_course(lab, file):
+    output = run(file, lab.path / "out", *TWO_RACKS, "--epoch", "1ms")
+    text = under_gdb(output, "tbreak admit if packets == 8\ncontinue\nprint s->rack\ncontinue\n")
+    assert re.search(r"admit .*mine.c:6.*\$1 = 1\n.*exited normally.*were as in the run", text, re.S), text
+    meddling = "tbreak admit if packets == 8\ncontinue\nset var packets = 20\ncontinue\n"
+    assert "other packets than in the run" in under_gdb(output, meddling)
+    for name in "h1", "tor9":
+        refused = slowlight("replay", output.path, "--switch", name, "--gdb", status=2)
+        assert f"no switch {name}" in refused.stderr
+
+
+def test_gdb_stops_at_its_bug(lab, file):
+    code = CODE.replace("++packets == PERIOD", "s->rack == 1 && 99 / (9 - ++packets) == 1")
+    (file.parent / "mine.c").write_text(code)
+    output = run(file, lab.path / "out", *TWO_RACKS, status=1)
+    assert re.search(r"SIGFPE.*mine.c:6.*\$1 = 9", under_gdb(output, "continue\nprint packets\n"), re.S)

@@ -1,4 +1,4 @@
-#include "replay/transport_debugger.hpp"
+#include "replay/code_debugger.hpp"
 
 #include <unistd.h>
 
@@ -8,22 +8,23 @@
 
 namespace slowlight::replay {
 
-void debug_transport(rdma::OwnCode& code, const Path& output) {
+void debug_own_code(const rdma::OwnCode& code, const Path& output) {
   constexpr const char* kMark = "SLOWLIGHT_UNDER_GDB";
-  if (getenv(kMark) != nullptr) return code.sandboxed.clear();
+  if (getenv(kMark) != nullptr) return;
   setenv(kMark, "1", 1);
-  const Path symbols = output / "transport.so", self = fs::read_symlink("/proc/self/exe");
+  const Path symbols = output / "own-code.so", self = fs::read_symlink("/proc/self/exe");
   replace_file(symbols, code.debuggable);
   std::ostringstream add;
   add << "with confirm off -- add-symbol-file " << symbols << " -o " << rdma::OwnCode::kDebuggedAt;
   const std::string command = add.str();
   std::vector<const char*> words{
       "gdb",    "-q",
-      "-ex",    "handle all nostop noprint pass",
-      "-ex",    "handle SIGSEGV SIGFPE SIGILL SIGABRT SIGBUS stop",
+      "-ex",    "pipe handle all nostop noprint pass | cat >/dev/null",
+      "-ex",    "pipe handle SIGSEGV SIGFPE SIGILL SIGABRT SIGBUS stop | cat >/dev/null",
       "-ex",    "run",
+      "-ex",    "with confirm off -- symbol-file",  // ours, which has an `admit` and a `start` too
       "-ex",    command.c_str(),
-      "-ex",    "echo The transport is loaded. Set breakpoints in it, and continue.\\n",
+      "-ex",    "echo Your code is loaded. Set breakpoints in it, and continue.\\n",
       "--args", self.c_str()};
   const Bytes line = read_file("/proc/self/cmdline");
   for (size_t at = line.find('\0') + 1; at < line.size(); at = line.find('\0', at) + 1)
