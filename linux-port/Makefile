@@ -19,6 +19,7 @@ LDFLAGS_vmlinux += --wrap=kernel_execve --wrap=__request_module --wrap=alloc_lar
 LDFLAGS_vmlinux += --wrap=sock_wake_async --wrap=sk_send_sigurg
 LDFLAGS_vmlinux += --wrap=skb_gro_receive --wrap=inet_frag_queue_insert --wrap=inet_frag_kill
 LDFLAGS_vmlinux += --wrap=inet_frag_reasm_finish --wrap=raw_local_deliver --wrap=sk_filter_trim_cap
+LDFLAGS_vmlinux += --wrap=raw6_local_deliver --wrap=tcp_plb_check_rehash
 LDFLAGS_vmlinux += --wrap=__kfree_skb --wrap=kfree_skb_partial --wrap=skb_attempt_defer_free
 LDFLAGS_vmlinux += --wrap=__skb_gso_segment --wrap=__dev_queue_xmit --wrap=skb_try_coalesce --wrap=skb_clone
 LDFLAGS_vmlinux += --wrap=tcp_timewait_state_process --wrap=tcp_rcv_established --wrap=tcp_rcv_state_process

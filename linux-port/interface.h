@@ -9,7 +9,7 @@
 #ifndef LIBRARY_INTERFACE_H
 #define LIBRARY_INTERFACE_H
 
-#define LIBRARY_VERSION 9 /* goes up with every change to this file's meaning */
+#define LIBRARY_VERSION 10 /* goes up with every change to this file's meaning */
 #define LIBRARY_NEVER (~0ULL)
 #define LIBRARY_BYTES (1ULL << 30) /* the image and the zeroed, executable memory after it */
 #define LIBRARY_QUEUES 8 /* of each NIC; a packet's is the top three bits of its TOS */
@@ -48,7 +48,7 @@ struct library_piece {
 	unsigned int bytes;
 };
 
-/* An IPv4 packet to send. Its first piece holds all its headers. */
+/* An IP packet to send. Its first piece holds all its headers. */
 struct library_frame {
 	const struct library_piece *pieces;
 	unsigned int bytes, queue; /* queues are counted NIC by NIC */
@@ -56,6 +56,7 @@ struct library_frame {
 	unsigned int checksum_from; /* where the bytes that it covers begin */
 	unsigned int segment_bytes; /* if not 0, it is to be cut up as TCP is, with so much after each `header_bytes` */
 	unsigned int header_bytes;
+	int is_ipv6;
 };
 
 enum library_reach { LIBRARY_REACHED, LIBRARY_FAULT, LIBRARY_LATER };
@@ -132,6 +133,7 @@ struct library_kernel {
 	unsigned int judged; /* how many of the received packets have met their fate, or are held or kept */
 	unsigned long long dropped_unsent; /* packets that a device or its qdisc dropped, or that transmit() refused */
 	unsigned long long retransmissions, out_of_order; /* TCP's RetransSegs and TCPOFOQueue */
+	int rehashed_in_vain; /* PLB has tried to move a connection that has no flow label */
 	int refused_parameters; /* the log says which */
 
 	void (*run)(void);
@@ -139,7 +141,10 @@ struct library_kernel {
 	void (*resume)(struct library_call *call);
 	void (*interrupt)(struct library_call *call); /* as a signal does */
 	unsigned int (*poll)(void *file);
-	/* Room for an IPv4 packet, to be filled at once. Its TCP or UDP checksum is checked unless it is `sound`. */
+	/*
+	 * Room for an IP packet, with room for an Ethernet header before it, both to be filled at once. The driver sets
+	 * the destination. Its TCP or UDP checksum is checked unless it is `sound`.
+	 */
 	unsigned char *(*receive)(unsigned int nic, unsigned int bytes, int sound);
 	int (*holds_unsent)(void); /* in a qdisc, or in a closed socket that still tries to deliver it */
 	/* A line for each frame, from these registers of a kernel that will not run again. */

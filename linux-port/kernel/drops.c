@@ -11,6 +11,7 @@
 #include <net/ip.h>
 #include <net/protocol.h>
 #include <net/raw.h>
+#include <net/rawv6.h>
 #include <net/tcp.h>
 #include <trace/events/skb.h>
 #include "library.h"
@@ -90,22 +91,36 @@ void library_judge_unclaimed(const struct sk_buff *skb)
 		library_judge(skb, refused_copy == library_number_of(skb) ? LIBRARY_SOCKET_FULL : LIBRARY_PORT_CLOSED);
 }
 
-/* This says that a socket matched, even if none had room. */
-int __wrap_raw_local_deliver(struct sk_buff *skb, int protocol)
+/* A socket has `matched` even if none had room. */
+static int after_raw_sockets(struct sk_buff *skb, int protocol, bool matched, bool is_known)
 {
-	int matched = __real_raw_local_deliver(skb, protocol);
-
 	if (protocol == IPPROTO_TCP) /* which frees without a reason some that it has used */
 		library_unfollow(skb);
 	if (library_is_received(skb) && (protocol == IPPROTO_TCP || protocol == IPPROTO_SCTP))
 		library_judge(skb, LIBRARY_IN_STREAM);
 	if (matched && library_is_received(skb)) {
 		refused_copy = library_number_of(skb);
-		if (!rcu_access_pointer(inet_protos[protocol]))
+		if (!is_known)
 			library_judge_unclaimed(skb);
 	}
 	return matched;
 }
+
+int __wrap_raw_local_deliver(struct sk_buff *skb, int protocol)
+{
+	return after_raw_sockets(skb, protocol, __real_raw_local_deliver(skb, protocol),
+				 rcu_access_pointer(inet_protos[protocol]));
+}
+
+#if IS_BUILTIN(CONFIG_IPV6)
+WRAPPED(raw6_local_deliver);
+
+bool __wrap_raw6_local_deliver(struct sk_buff *skb, int protocol)
+{
+	return after_raw_sockets(skb, protocol, __real_raw6_local_deliver(skb, protocol),
+				 rcu_access_pointer(inet6_protos[protocol]));
+}
+#endif
 
 /* Such as Homa, which frees without a reason what it has used. */
 static bool is_in_users_module(void *place)
@@ -119,6 +134,8 @@ static bool is_in_users_module(void *place)
 
 static bool is_fragment(const struct sk_buff *skb)
 {
+	if (skb->protocol == htons(ETH_P_IPV6))
+		return ipv6_hdr(skb)->nexthdr == NEXTHDR_FRAGMENT;
 	return skb->protocol == htons(ETH_P_IP) && ip_is_fragment(ip_hdr(skb));
 }
 
@@ -148,6 +165,7 @@ static void judge_dropped(const struct sk_buff *skb, enum skb_drop_reason reason
 	case SKB_DROP_REASON_PKT_TOO_SMALL:
 	case SKB_DROP_REASON_IP_INHDR:
 	case SKB_DROP_REASON_IP_INADDRERRORS:
+	case SKB_DROP_REASON_IPV6_BAD_EXTHDR:
 	case SKB_DROP_REASON_IP_CSUM:
 	case SKB_DROP_REASON_TCP_CSUM:
 	case SKB_DROP_REASON_UDP_CSUM:

@@ -1,11 +1,12 @@
 // SPDX-License-Identifier: GPL-2.0-only
 /*
  * The NICs' driver. The card is the host's: it cuts up and times packets, and decides when to interrupt. Its link
- * carries bare IPv4 packets. A sent buffer is freed only once it has left, so byte queue limits, TCP small queues and
+ * carries bare IP packets. A sent buffer is freed only once it has left, so byte queue limits, TCP small queues and
  * the qdisc all feel the link's rate and its pauses.
  */
 #include <linux/etherdevice.h>
 #include <linux/ethtool.h>
+#include <linux/if_vlan.h>
 #include <linux/ip.h>
 #include <linux/tcp.h>
 #include <net/inet_ecn.h>
@@ -16,6 +17,7 @@
 /* With every segment's headers, as real drivers count for byte queue limits. A qdisc may compare its own count. */
 #define SENT_BYTES(skb) (*(unsigned int *)(skb)->cb)
 
+#define IPV6_HEADERS_BYTES (unsigned int)(ETH_HLEN + sizeof(struct ipv6hdr) + sizeof(struct frag_hdr))
 #define ALL_QUEUES (LIBRARY_NICS_MAX * LIBRARY_QUEUES)
 
 static struct net_device *nics[LIBRARY_NICS_MAX]; /* each has its index in dev_port */
@@ -38,18 +40,33 @@ static struct netdev_queue *tx_queue(unsigned int queue)
 	return netdev_get_tx_queue(nics[queue / LIBRARY_QUEUES], queue % LIBRARY_QUEUES);
 }
 
+static bool is_ipv6_frame(const struct sk_buff *skb) { return skb_eth_hdr(skb)->h_proto == htons(ETH_P_IPV6); }
+
 static u16 select_queue(struct net_device *device, struct sk_buff *skb, struct net_device *subordinate)
 {
 	const struct library_call *call = in_task() ? current->thread.call : NULL;
-	u8 room, *tos = skb_header_pointer(skb, ETH_HLEN + offsetof(struct iphdr, tos), 1, &room);
+	__be16 room, *start = skb_header_pointer(skb, ETH_HLEN, sizeof(room), &room);
+	u8 tos;
 
 	library_mark_outgoing(skb);
-	if (!tos)
+	if (!start)
 		return 0;
-	if (*tos > INET_ECN_MASK || !call || !call->tos || skb_ensure_writable(skb, ETH_HLEN + sizeof(struct iphdr)))
-		return *tos >> 5;
-	ipv4_change_dsfield((struct iphdr *)(skb->data + ETH_HLEN), INET_ECN_MASK, call->tos);
+	tos = ntohs(*start) >> (is_ipv6_frame(skb) ? 4 : 0);
+	if (tos > INET_ECN_MASK || !call || !call->tos || skb_ensure_writable(skb, ETH_HLEN + sizeof(struct iphdr)))
+		return tos >> 5;
+	if (is_ipv6_frame(skb))
+		ipv6_change_dsfield((struct ipv6hdr *)(skb->data + ETH_HLEN), INET_ECN_MASK, call->tos);
+	else
+		ipv4_change_dsfield((struct iphdr *)(skb->data + ETH_HLEN), INET_ECN_MASK, call->tos);
 	return call->tos >> 5;
+}
+
+/* The card cuts up no packet that has extension headers. */
+static netdev_features_t check_features(struct sk_buff *skb, struct net_device *device, netdev_features_t features)
+{
+	if (skb_is_gso(skb) && is_ipv6_frame(skb) && skb_network_header_len(skb) != sizeof(struct ipv6hdr))
+		return features & ~NETIF_F_GSO_MASK;
+	return vlan_features_check(skb, features);
 }
 
 static bool hand_over(struct sk_buff *skb, struct net_device *device, unsigned int queue)
@@ -58,7 +75,11 @@ static bool hand_over(struct sk_buff *skb, struct net_device *device, unsigned i
 	struct library_frame frame = { .pieces = pieces, .bytes = skb->len - ETH_HLEN, .queue = queue };
 	struct skb_shared_info *shared;
 
-	if (!pskb_may_pull(skb, ETH_HLEN + sizeof(struct iphdr)) || skb_eth_hdr(skb)->h_proto != htons(ETH_P_IP))
+	if (!pskb_may_pull(skb, ETH_HLEN + sizeof(struct iphdr)))
+		return false;
+	frame.is_ipv6 = is_ipv6_frame(skb);
+	if (frame.is_ipv6 ? !pskb_may_pull(skb, min(skb->len, IPV6_HEADERS_BYTES))
+			  : skb_eth_hdr(skb)->h_proto != htons(ETH_P_IP))
 		return false;
 	shared = skb_shinfo(skb);
 	pieces[0] = (struct library_piece){ skb->data + ETH_HLEN, skb_headlen(skb) - ETH_HLEN };
@@ -130,21 +151,17 @@ static void pass_up(struct sk_buff *skb)
 {
 	struct net_device *device = skb->dev;
 	struct ethhdr *ethernet = (void *)skb->data;
-	struct iphdr *ip = (void *)(ethernet + 1);
 
 	if (!netif_running(device)) {
 		device->stats.rx_dropped++;
 		return kfree_skb_reason(skb, SKB_DROP_REASON_DEV_READY);
 	}
 	ether_addr_copy(ethernet->h_dest, device->dev_addr);
-	ether_addr_copy(ethernet->h_source, device->dev_addr);
-	memcpy(ethernet->h_source + 2, &ip->saddr, sizeof(ip->saddr));
-	ethernet->h_proto = htons(ETH_P_IP);
 	device->stats.rx_packets++;
 	device->stats.rx_bytes += skb->len;
 	skb->protocol = eth_type_trans(skb, device);
 	if (skb->ip_summed == CHECKSUM_COMPLETE) { /* so UDP refuses a bad one now, and not when it is read */
-		skb->csum = csum_partial(ip, skb->len, 0);
+		skb->csum = csum_partial(skb->data, skb->len, 0);
 		skb->csum_complete_sw = 1;
 	}
 	library_follow(skb);
@@ -219,6 +236,7 @@ static void get_counts(struct net_device *device, struct rtnl_link_stats64 *coun
 static const struct net_device_ops operations = {
 	.ndo_start_xmit = transmit,
 	.ndo_select_queue = select_queue,
+	.ndo_features_check = check_features,
 	.ndo_get_stats64 = get_counts,
 	.ndo_set_mac_address = eth_mac_addr,
 };

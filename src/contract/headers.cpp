@@ -1,5 +1,7 @@
 #include "contract/headers.hpp"
 
+#include "contract/ipv6.hpp"
+
 namespace slowlight::contract {
 namespace {
 
@@ -24,6 +26,22 @@ uint16_t internet_checksum(const uint8_t* bytes, uint32_t count, uint64_t sum) {
   return ~fold(sum);
 }
 
+uint64_t pseudo_header_sum(const uint8_t* packet, uint32_t body_bytes) {
+  const auto& header = header_at<LinkIpv6Header>(packet);
+  const uint64_t sum = uint64_t{header.ip.protocol} + body_bytes;
+  if (!header.ip.is_ipv6() || header.ip.header_bytes() < sizeof header)
+    return sum + header.ip.source + header.ip.destination;
+  const Ipv6Address ends[] = {header.source, ipv6_address_of(header.ip.destination)};
+  return static_cast<uint16_t>(~internet_checksum(reinterpret_cast<const uint8_t*>(ends), sizeof ends, sum));
+}
+
+uint16_t body_checksum(const uint8_t* packet, uint32_t bytes) {
+  const auto& ip = header_at<IpHeader>(packet);
+  const uint32_t body_bytes = bytes - ip.header_bytes();
+  return internet_checksum(packet + ip.header_bytes(), body_bytes,
+                           ip.is_ipv6() ? pseudo_header_sum(packet, body_bytes) : 0);
+}
+
 bool has_wrong_checksum(const uint8_t* packet, uint32_t bytes) {
   if (!has_own_checksum(packet, bytes)) return false;
   const auto& ip = header_at<IpHeader>(packet);
@@ -31,7 +49,7 @@ bool has_wrong_checksum(const uint8_t* packet, uint32_t bytes) {
   uint32_t covered = bytes - ip.header_bytes();
   if (ip.protocol == kProtocolUdp && header_at<UdpHeader>(body).bytes < covered)
     covered = header_at<UdpHeader>(body).bytes;
-  return internet_checksum(body, covered, pseudo_header_sum(ip, covered)) != 0;
+  return internet_checksum(body, covered, pseudo_header_sum(packet, covered)) != 0;
 }
 
 void finish_transport_checksum(uint8_t* packet, uint32_t bytes) {
@@ -39,7 +57,7 @@ void finish_transport_checksum(uint8_t* packet, uint32_t bytes) {
   const auto& ip = header_at<IpHeader>(packet);
   const uint32_t body_bytes = bytes - ip.header_bytes();
   const uint16_t sum =
-      internet_checksum(packet + ip.header_bytes(), body_bytes, pseudo_header_sum(ip, body_bytes));
+      internet_checksum(packet + ip.header_bytes(), body_bytes, pseudo_header_sum(packet, body_bytes));
   header_at<Be16>(packet + checksum_place(ip, bytes)) =
       sum == 0 && ip.protocol == kProtocolUdp ? 0xffff : sum;  // to UDP, zero means "none"
 }
@@ -47,6 +65,7 @@ void finish_transport_checksum(uint8_t* packet, uint32_t bytes) {
 void finish_checksums(uint8_t* packet, uint32_t bytes) {
   finish_transport_checksum(packet, bytes);
   auto& ip = header_at<IpHeader>(packet);
+  if (ip.is_ipv6()) return to_wire_form(packet, bytes);
   const bool is_damaged = ip.checksum == IpHeader::kDamaged;
   ip.checksum = 0;
   if (ip.header_bytes() <= bytes) ip.checksum = internet_checksum(packet, ip.header_bytes()) ^ is_damaged;

@@ -1,5 +1,5 @@
 // IPv4, UDP, TCP and ICMP headers as they lie on the wire. Fields convert their byte order when they are
-// read or written, and have no alignment, so a header can be laid over any bytes.
+// read or written, and have no alignment, so a header can be laid over any bytes. For IPv6 see ipv6.hpp.
 #pragma once
 
 #include <cstddef>
@@ -28,6 +28,9 @@ using Be32 = BigEndian<uint32_t>;
 inline constexpr uint8_t kProtocolIcmp = 1;
 inline constexpr uint8_t kProtocolTcp = 6;
 inline constexpr uint8_t kProtocolUdp = 17;
+inline constexpr uint8_t kProtocolIcmp6 = 58;
+
+constexpr bool is_icmp(uint32_t protocol) { return protocol == kProtocolIcmp || protocol == kProtocolIcmp6; }
 
 inline constexpr uint32_t kIpBytesMax = 65535;
 inline constexpr uint8_t kDefaultTtl = 64;
@@ -46,7 +49,8 @@ constexpr bool names_priority(uint8_t tos, uint8_t before) {
 }
 
 struct [[gnu::may_alias]] IpHeader {
-  static constexpr uint8_t kPlain = 0x45;  // version 4, no options
+  static constexpr uint8_t kPlain = 0x45;       // version 4, no options
+  static constexpr uint8_t kVersionOfIpv6 = 5;  // in its form on a link
   static constexpr uint16_t kDontFragment = 0x4000;
   static constexpr uint16_t kMoreFragments = 0x2000;
   static constexpr uint16_t kOffsetMask = 0x1fff;  // in units of 8 bytes
@@ -69,13 +73,16 @@ struct [[gnu::may_alias]] IpHeader {
   Be32 destination;
 
   uint32_t header_bytes() const { return (version_and_words & 15) * 4; }
-  bool fits(uint32_t bytes) const {
-    return version_and_words >> 4 == 4 && header_bytes() >= sizeof *this && header_bytes() <= total_bytes &&
-           total_bytes <= bytes;
+  bool is_ipv6() const { return version_and_words >> 4 == kVersionOfIpv6; }
+  bool fits(uint32_t bytes) const {  // of either family
+    return version_and_words >> 5 == kPlain >> 5 && header_bytes() >= sizeof *this &&
+           header_bytes() <= total_bytes && total_bytes <= bytes;
   }
   bool is_fragment() const { return fragment & (kMoreFragments | kOffsetMask); }
   uint32_t fragment_offset() const { return (fragment & kOffsetMask) * 8; }
 };
+
+inline uint8_t icmp_of(const IpHeader& ip) { return ip.is_ipv6() ? kProtocolIcmp6 : kProtocolIcmp; }
 
 struct [[gnu::may_alias]] UdpHeader {
   Be16 source_port;
@@ -103,6 +110,17 @@ struct [[gnu::may_alias]] TcpHeader {
 struct [[gnu::may_alias]] IcmpHeader {
   enum Type : uint8_t { kEchoReply = 0, kUnreachable = 3, kEcho = 8, kTimeExceeded = 11 };
   enum Code : uint8_t { kNoNetwork = 0, kNoHost = 1, kNoProtocol = 2, kNoPort = 3, kTooBig = 4 };
+  enum Type6 : uint8_t {
+    kUnreachable6 = 1,
+    kTooBig6,
+    kTimeExceeded6,
+    kBadParameter6,
+    kEcho6 = 128,
+    kEchoReply6,
+    kSolicitation6 = 135,
+    kAdvertisement6
+  };
+  enum Code6 : uint8_t { kNoProtocol6 = 1, kNoPort6 = 4 };
 
   uint8_t type;
   uint8_t code;
@@ -137,9 +155,7 @@ inline uint32_t checksum_place(const IpHeader& ip, uint32_t bytes) {
   return 0;
 }
 
-inline uint64_t pseudo_header_sum(const IpHeader& ip, uint32_t body_bytes) {
-  return uint64_t{ip.source} + ip.destination + ip.protocol + body_bytes;
-}
+uint64_t pseudo_header_sum(const uint8_t* packet, uint32_t body_bytes);
 
 // Of a packet in its form on the link, and by its headers alone: whether its TCP or UDP checksum...
 // ...was left to the NIC. Such a packet is sound.
@@ -156,15 +172,18 @@ inline bool has_own_checksum(const uint8_t* packet, uint32_t bytes) {
   const auto& ip = header_at<IpHeader>(packet);
   const uint32_t place = checksum_place(ip, bytes);
   return place != 0 && (header_at<Be16>(packet + place) != 0 ||
-                        (ip.checksum == IpHeader::kAsSent && ip.protocol == kProtocolTcp));
+                        (ip.checksum == IpHeader::kAsSent && (ip.protocol == kProtocolTcp || ip.is_ipv6())));
 }
+
+// Over all that follows a whole packet's IP header, as ICMP takes it: under IPv6 with the pseudo header.
+uint16_t body_checksum(const uint8_t* packet, uint32_t bytes);
 
 bool has_wrong_checksum(const uint8_t* packet, uint32_t bytes);
 
 // Fills in the TCP or UDP checksum, if it was left to the NIC.
 void finish_transport_checksum(uint8_t* packet, uint32_t bytes);
 
-// That and the IP header's, which turns a packet's form on the link into the one that a real link carries.
+// That and the IP header, which turns a packet's form on the link into the one that a real link carries.
 void finish_checksums(uint8_t* packet, uint32_t bytes);
 
 }  // namespace slowlight::contract

@@ -160,6 +160,7 @@ struct HostConfig {
   NicOwner nic_owner = NicOwner::kStack;
   Duration pcie_delay{};    // to its RDMA NICs
   uint32_t huge_pages = 0;  // of kGuestHugePageBytes
+  bool has_ipv6 = false;
 
   bool has_route(uint32_t from, uint32_t to) const { return from == to || (reaches[from] >> to & 1) != 0; }
   bool has(NicId nic) const { return host_of(nic) < host_count && index_of(nic) < nics; }
@@ -194,7 +195,7 @@ static_assert(staging::kThreadBytes / Arrival::kAlignment * staging::kThreadsMax
 // Listed when its serialization starts, which is before the horizon and not before its NIC's last one ended.
 struct Departure {
   VirtualTime time;  // when the last bit leaves: the start + its serialization at the NIC's rate
-  uint32_t buffer;   // a TransmitPool::Buffer that holds an IPv4 packet, bound for another host
+  uint32_t buffer;   // a TransmitPool::Buffer that holds an IP packet, bound for another host
   uint16_t bytes;
   uint16_t nic;  // the index of the one that sends it
 };

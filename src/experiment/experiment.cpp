@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "contract/ipv6.hpp"
 #include "experiment/document.hpp"
 #include "experiment/executable.hpp"
 #include "experiment/ideal_time.hpp"
@@ -234,6 +235,24 @@ void add_switch_hints(Experiment& experiment) {
       [](const TierSettings& tier, auto&, auto) { return tier.routing == Routing::kSpray; });
 }
 
+// What cuts a packet short must leave it its headers.
+void require_room_for_ipv6(const Setting& ipv6, const Experiment& experiment) {
+  const auto require = [&](const char* key, uint32_t bytes, uint32_t least) {
+    if (bytes < least)
+      ipv6.fail("needs a {} of at least {}B, but it is {}B.\nRaise that.", key, least, bytes);
+  };
+  for (const TierSettings& tier : experiment.switches.tiers) {
+    for (const PortSettings& port : tier.ports) {
+      if (port.trim)
+        require("switch.trim.size", port.trim->bytes,
+                sizeof(contract::Ipv6Header) + sizeof(contract::UdpHeader));
+    }
+  }
+  const MeasureSettings& measure = experiment.measure;
+  if (!measure.pcap_hosts.empty() || !measure.pcap_ports.empty())
+    require("measure.pcap.snap", measure.snap_bytes, sizeof(contract::Ipv6Header));
+}
+
 }  // namespace
 
 void require_before_stop(const Setting& setting, VirtualTime time, const Experiment& experiment) {
@@ -286,6 +305,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   const bool nics_need_marks =
       experiment.host.rdma && fit_switches_to_rdma(root["host"]["rdma"], switches, experiment, topology);
   experiment.measure = read_measure_settings(root["measure"], topology, experiment.host);
+  if (experiment.host.has_ipv6) require_room_for_ipv6(root["host"]["ipv6"], experiment);
   experiment.trace = read_trace_settings(root["trace"], topology);
   for (const char* section : {"measure", "trace"}) {
     if (const Setting from = root[section]["from"]) require_before_stop(from, from.time(), experiment);

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <map>
 
+#include "contract/ipv6.hpp"
 #include "contract/kernel_config.hpp"
 #include "experiment/units.hpp"
 
@@ -106,6 +107,12 @@ bool uses_linux(const Layers& section) {
   return section["stack"].or_default("model").choice<int>({"model", "linux"}) == 1;
 }
 
+bool uses_plb(const LinuxSettings& kernel) {
+  return std::ranges::any_of(kernel.sysctls, [](const auto& sysctl) {
+    return sysctl.first == "net/ipv4/tcp_plb_enabled" && sysctl.second != "0";
+  });
+}
+
 void read_bypass_settings(const Layers& section, HostSettings& settings) {
   using contract::NicOwner;
   if (const Setting owner = section["nic_owner"]) {
@@ -119,6 +126,15 @@ void read_bypass_settings(const Layers& section, HostSettings& settings) {
   if (section["huge_pages"] || settings.nic_owner != NicOwner::kStack)
     settings.huge_pages =
         section["huge_pages"].or_default(std::to_string(kHugePagesMax)).integer(0, kHugePagesMax);
+}
+
+bool read_ipv6(const Setting& setting, const Topology& topology) {
+  if (!setting || !setting.boolean()) return false;
+  if (topology.mtu() < contract::kIpv6MtuMin) {
+    setting.fail("needs an MTU of at least {} bytes, but topology.mtu is {}.\nRaise that.",
+                 contract::kIpv6MtuMin, topology.mtu());
+  }
+  return true;
 }
 
 HostSettings read_one_kind(const Layers& section, const Topology& topology, LinkDemand demand,
@@ -137,6 +153,7 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   if (section["first_seq"]) settings.first_seq = section["first_seq"].integer(0, UINT32_MAX);
   settings.rdma = read_rdma_settings(section["rdma"], folder);
   read_bypass_settings(section, settings);
+  settings.has_ipv6 = read_ipv6(section["ipv6"], topology);
 
   contract::NetSettings& net = settings.net;
   const Duration bus_delay = settings.rdma ? settings.rdma->pcie_delay : 0ns;
@@ -148,6 +165,11 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
     if (settings.uptime < contract::KernelConfig::kBootTime)
       section["uptime"].fail("is {}, but Linux needs 1s to boot.\nRaise it.", section["uptime"].text());
     settings.kernel = read_linux_settings(section.within("linux"), demand, folder);
+    if (!settings.has_ipv6 && uses_plb(*settings.kernel)) {
+      section["stack"].fail(
+          "is linux with net.ipv4.tcp_plb_enabled, but PLB changes only IPv6's flow label.\nSet host.ipv6 to "
+          "true, and have the programs connect over IPv6.");
+    }
     if (settings.cpu.is_counted()) {
       settings.kernel->recipe.config["CONFIG_LIBRARY_COUNTED"] = "y";
       // The first connect() fills this table with random numbers, which at its usual size takes 0.8 ms.
@@ -203,8 +225,8 @@ void refuse_linuxs_settings(const Setting& layer) {
 
 // The keys that hold for a whole run are those that results, ideal times or the workers rest on.
 void check_override(const Setting& entry) {
-  for (const char* key :
-       {"uptime", "tx_delay", "rx_delay", "per_process", "first_seq", "rdma", "nics", "internal_rate"}) {
+  for (const char* key : {"uptime", "tx_delay", "rx_delay", "per_process", "first_seq", "rdma", "nics",
+                          "internal_rate", "ipv6"}) {
     if (entry.is_map() && std::ranges::count(entry.entries(), key, &Setting::key) != 0)
       entry[key].fail("cannot differ between hosts.\nSet it for all, as host.{}.", key);
   }
@@ -250,7 +272,7 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
        "packet_cost",  "byte_cost", "tx_delay",    "rx_delay",         "nic_queue",  "socket_buffer",
        "poll_backoff", "watchdog",  "per_process", "first_seq",        "tcp",        "stack",
        "linux",        "rdma",      "nics",        "internal_rate",    "nic_owner",  "huge_pages",
-       "overrides"});
+       "ipv6",         "overrides"});
   std::vector<Setting> layers = section["overrides"].items();
   const bool cpus_differ = std::ranges::any_of(layers, [](const Setting& layer) {
     return layer.is_map() && std::ranges::count(layer.entries(), "cpu", &Setting::key) != 0;

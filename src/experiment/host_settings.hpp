@@ -23,6 +23,7 @@ struct HostSettings {
   uint32_t first_seq = 0;             // the number of a host's first packet, sent or received
   uint32_t huge_pages = 0;
   contract::NicOwner nic_owner = contract::NicOwner::kStack;
+  bool has_ipv6 = false;  // the same for all hosts
   contract::CpuSettings cpu;
   contract::NetSettings net;            // its two delays include an RDMA NIC's bus
   std::optional<LinuxSettings> kernel;  // if the stack is Linux's
@@ -36,7 +37,7 @@ struct HostSettings {
 
   void serialize(auto& archive) {
     archive(uptime, call_cost, poll_backoff, watchdog, per_process, first_seq, cpu, net, kernel, rdma, others,
-            hosts, huge_pages, nic_owner);
+            hosts, huge_pages, nic_owner, has_ipv6);
   }
 };
 

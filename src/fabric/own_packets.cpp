@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/addresses.hpp"
+#include "contract/ipv6.hpp"
 #include "fabric/draws.hpp"
 #include "rdma/wire.hpp"
 #include "results/records.hpp"
@@ -51,10 +52,12 @@ void show_head(ByteView head, const Packet& packet, switch_packet& shown) {
   shown.protocol = ip.protocol;
   shown.payload_at = parts.payload_at;
   shown.payload_bytes = parts.payload_bytes;
-  if (!parts.has_ports) return;
-  const auto& ports = contract::header_at<UdpHeader>(shown.head + ip.header_bytes());
-  shown.source_port = ports.source_port;
-  shown.destination_port = ports.destination_port;
+  if (parts.has_ports) {
+    const auto& ports = contract::header_at<UdpHeader>(shown.head + ip.header_bytes());
+    shown.source_port = ports.source_port;
+    shown.destination_port = ports.destination_port;
+  }
+  contract::to_wire_form(shown.head, parts.payload_at);
 }
 
 void write_payload(uint8_t* head, uint32_t head_bytes, const switch_packet& shown) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "contract/ipv6.hpp"
 #include "fabric/draws.hpp"
 
 namespace slowlight {
@@ -31,6 +32,8 @@ void swap_ends(char* head) {
   auto& udp = *reinterpret_cast<contract::UdpHeader*>(&head[ip.header_bytes()]);
   std::swap(ip.source, ip.destination);
   std::swap(udp.source_port, udp.destination_port);
+  if (ip.is_ipv6() && ip.header_bytes() >= sizeof(contract::LinkIpv6Header))
+    reinterpret_cast<contract::LinkIpv6Header*>(head)->source = ipv6_address_of(ip.source);
 }
 
 ByteView telemetry_block(ByteView packet) {
@@ -79,6 +82,7 @@ void append_wire_form(Bytes& out, Network& network, const Packet& packet, ByteVi
     auto& udp = *reinterpret_cast<contract::UdpHeader*>(&out[start + ip.header_bytes()]);
     udp.bytes = packet.bytes - ip.header_bytes();
     udp.checksum = 0;
+    if (ip.is_ipv6()) ip.checksum = 0;  // there it must be filled in
   }
 }
 

@@ -16,10 +16,11 @@ bool has_port(const ChainTable<T>& table, uint16_t port) {
 bool excludes(const auto& other, bool other_listens, const Sharing& wish, Address local) {
   if (other.local.port != local.port) return false;
   if (wish.interface != 0 && other.interface != 0 && wish.interface != other.interface) return false;
-  const bool share_ipv6 = wish.ipv6 && other.ipv6 && local.ip == 0 && other.local.ip == 0;
-  const bool share_ipv4 = !wish.ipv6_only && !other.ipv6_only &&
-                          (local.ip == 0 || other.local.ip == 0 || local.ip == other.local.ip);
-  if (!share_ipv4 && !share_ipv6) return false;
+  const uint32_t own = local.ip, others = other.local.ip;
+  const bool overlap = own != 0      ? (others != 0 ? own == others : other.takes_family_of(own))
+                       : others != 0 ? wish.takes_family_of(others)
+                                     : (wish.ipv6 && other.ipv6) || (!wish.ipv6_only && !other.ipv6_only);
+  if (!overlap) return false;
   if (wish.reuse_port && other.reuse_port) return false;
   return !wish.reuse_address || !other.reuse_address || other_listens;
 }

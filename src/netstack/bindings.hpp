@@ -9,9 +9,10 @@ namespace slowlight::netstack {
 // What decides whether two users of one port conflict, besides their addresses.
 struct Sharing {
   bool operator==(const Sharing&) const = default;
+  bool takes_family_of(uint32_t ip) const { return is_ipv6(ip) ? ipv6 : !ipv6_only; }
 
   uint8_t interface = 0;       // the only one that it uses, or 0
-  bool ipv6_only = false;      // it holds the IPv6 port alone, at which nothing ever arrives
+  bool ipv6_only = false;      // it holds the IPv6 port alone
   bool ipv6 = false;           // it holds the IPv6 port, perhaps with the IPv4 one
   bool reuse_address = false;  // SO_REUSEADDR
   bool reuse_port = false;     // SO_REUSEPORT
@@ -82,8 +83,10 @@ class Bindings {
 
  private:
   static bool matches(const Binding& binding, Address local, Address remote) {
-    if (binding.local.port != local.port || !binding.receiving || binding.ipv6_only) return false;
-    if ((binding.local.ip != 0 && binding.local.ip != local.ip) || !binding.reaches(local.ip)) return false;
+    if (binding.local.port != local.port || !binding.receiving) return false;
+    if (binding.local.ip != 0 ? binding.local.ip != local.ip : !binding.takes_family_of(local.ip))
+      return false;
+    if (!binding.reaches(local.ip)) return false;
     if (binding.remote.ip == 0) return true;
     return binding.remote.ip == remote.ip && (binding.remote.port == 0 || binding.remote.port == remote.port);
   }

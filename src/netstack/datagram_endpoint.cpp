@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "netstack/datagrams.hpp"
-#include "netstack/interfaces.hpp"
 
 namespace slowlight::netstack {
 namespace {
@@ -128,9 +127,9 @@ void DatagramEndpoint::stamp(const Draft& draft, Stamps wanted) {
   if (!wanted.without_payload) {
     stamp.payload_bytes = sizeof(EthernetHeader) + draft.bytes;
     stamp.payload = static_cast<uint8_t*>(ip_.arena().allocate(stamp.payload_bytes));
-    header_at<EthernetHeader>(stamp.payload) =
-        frame_header(header.source, header.destination, ip_.stays_local(draft));
+    header_at<EthernetHeader>(stamp.payload) = frame_header(header, ip_.stays_local(draft));
     std::memcpy(stamp.payload + sizeof(EthernetHeader), draft.packet, draft.bytes);
+    to_wire_form(stamp.payload + sizeof(EthernetHeader), draft.bytes);
   }
   if (wanted.scheduled) report_stamp(stamp, kStampScheduled, false, ip_.now());
   if (ip_.stays_local(draft)) pending.stamps.hardware = false;
@@ -191,6 +190,7 @@ void DatagramEndpoint::report_stamp(Report stamp, uint32_t kind_of_stamp, bool h
 [[gnu::noinline]] bool DatagramEndpoint::enqueue_copy(const Inbound& packet, Datagram marks, bool whole) {
   uint8_t* copy = ip_.copy(packet.packet, packet.bytes);
   if (whole) finish_checksums(copy, packet.bytes);
+  if (!whole && kind == Kind::kRaw) finish_transport_checksum(copy, packet.bytes);
   marks.packet = copy;
   marks.time = ip_.now();
   marks.drops_before = drops;
@@ -227,11 +227,12 @@ void DatagramEndpoint::pop_report() {
 }
 
 void DatagramEndpoint::on_icmp_error(const Report& icmp, bool hard) {
-  if (wants_reports || (hard && remote.ip != 0)) {
+  const bool is_wanted = wants_reports_of(icmp.destination.ip);
+  if (is_wanted || (hard && remote.ip != 0)) {
     error = icmp.error;
     observer_.on_events(POLLERR);
   }
-  if (wants_reports) return report(icmp);
+  if (is_wanted) return report(icmp);
   ip_.arena().free(icmp.payload, icmp.payload_bytes);
 }
 

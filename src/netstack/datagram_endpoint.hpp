@@ -70,8 +70,9 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   // What a queued packet costs of the receive buffer beyond its bytes, as Linux's bookkeeping does.
   static constexpr uint32_t kOverheadBytes = 256;
 
-  static constexpr uint32_t kHeadPayloadBytes =
-      PoolLayout::kSmallBytes - sizeof(IpHeader) - sizeof(UdpHeader);
+  static constexpr uint32_t head_payload_bytes(uint32_t ip_bytes) {
+    return PoolLayout::kSmallBytes - ip_bytes - sizeof(UdpHeader);
+  }
 
   DatagramEndpoint(Datagrams& layer, Observer& observer, Kind kind, uint8_t protocol);
   ~DatagramEndpoint();
@@ -113,13 +114,15 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   void tell_of_departures();
 
   // Both headers are written; the payload follows them. If `tail` is not null, it is the part of the payload
-  // from kHeadPayloadBytes on, and the draft may be split: see Ip::draft_head.
-  Draft draft_udp(const Dispatch& dispatch, uint32_t payload_bytes, const uint8_t* tail = nullptr) {
+  // from head_payload_bytes() on, and the draft may be split: see Ip::draft_head.
+  Draft draft_udp(const Dispatch& dispatch, uint32_t payload_bytes, const uint8_t* tail = nullptr,
+                  uint32_t ip_bytes = sizeof(IpHeader)) {
     const uint16_t bytes = sizeof(UdpHeader) + payload_bytes;
-    const auto head =
-        tail && !dispatch.stamps.any() ? ip_.draft_head(dispatch.envelope, bytes, tail) : std::nullopt;
-    const Draft draft = head ? *head : ip_.draft(dispatch.envelope, bytes);
-    header_at<UdpHeader>(draft.body()) = {local.port, dispatch.destination_port, bytes, 0};
+    const auto head = tail && !dispatch.stamps.any()
+                          ? ip_.draft_head(dispatch.envelope, ip_bytes, bytes, tail)
+                          : std::nullopt;
+    const Draft draft = head ? *head : ip_.draft(dispatch.envelope, ip_bytes, bytes);
+    header_at<UdpHeader>(draft.packet + ip_bytes) = {local.port, dispatch.destination_port, bytes, 0};
     return draft;
   }
 
@@ -144,7 +147,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
     return true;
   }
 
-  // With `whole`, for a reader who sees the headers, the checksums are filled in.
+  // With `whole`, for a reader who sees the IP header, the packet takes the form that it has on a real link.
   bool enqueue_copy(const Inbound& packet, Datagram marks = {}, bool whole = false);
 
   const Ring<Datagram>& queue() const { return queue_; }
@@ -166,6 +169,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   void report(const Report& report);
   const Ring<Report>& reports() const { return reports_; }
   void pop_report();
+  bool wants_reports_of(uint32_t ip) const { return is_ipv6(ip) ? wants_ipv6_reports : wants_reports; }
   bool has_trouble() const { return error != 0 || !reports_.empty(); }
 
   // A packet that it sent has drawn an ICMP error. Takes over the report's payload.
@@ -177,8 +181,9 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   uint8_t protocol;
   Stamps stamps;
   bool wants_reports = false;  // IP_RECVERR
-  uint8_t error = 0;           // the pending errno
-  uint32_t drops = 0;          // for want of buffer
+  bool wants_ipv6_reports = false;
+  uint8_t error = 0;   // the pending errno
+  uint32_t drops = 0;  // for want of buffer
 
  private:
   struct PendingStamp {
@@ -229,10 +234,11 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
 
  public:
   uint32_t next_stamp_number = 0;
-  uint32_t icmp_filter = 0;      // a raw socket does not get the ICMP types whose bits are set
-  bool header_included = false;  // a raw socket's program writes the IP header
-  bool is_nic_queue = false;     // a packet socket gets its packets from NicQueues, and no copies
-  uint16_t ether_type = 0;       // what a packet socket listens for
+  std::array<uint32_t, 8> icmp_filter{};  // a raw socket does not get the ICMP types whose bits are set
+  int checksum_offset = -1;               // IPV6_CHECKSUM: where a raw socket's packets have one
+  bool header_included = false;           // a raw socket's program writes the IP header
+  bool is_nic_queue = false;              // a packet socket gets its packets from NicQueues, and no copies
+  uint16_t ether_type = 0;                // what a packet socket listens for
 };
 
 }  // namespace slowlight::netstack

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "netstack/nic_driver.hpp"
-
 namespace slowlight::netstack {
 
 using Kind = DatagramEndpoint::Kind;
@@ -39,7 +37,8 @@ void Datagrams::drop_unused_tap() {
 namespace {
 
 void offer(DatagramEndpoint& socket, const Inbound& packet, bool outgoing, Verdict& verdict) {
-  if (socket.enqueue_copy(packet, {.outgoing = outgoing}, true)) {
+  const bool sees_header = socket.kind == Kind::kPacket || !packet.ip().is_ipv6();
+  if (socket.enqueue_copy(packet, {.outgoing = outgoing}, sees_header)) {
     verdict.reset();
   } else if (verdict) {
     verdict = DropReason::kSocketFull;
@@ -47,9 +46,12 @@ void offer(DatagramEndpoint& socket, const Inbound& packet, bool outgoing, Verdi
 }
 
 bool filters_out(const DatagramEndpoint& socket, const Inbound& packet) {
-  if (socket.protocol != kProtocolIcmp || packet.body_bytes() < sizeof(IcmpHeader)) return false;
+  if (socket.ipv6 != packet.ip().is_ipv6()) return true;
+  const bool is_left = leaves_checksum(packet.packet, packet.bytes);
+  if (socket.checksum_offset >= 0 && !is_left && body_checksum(packet.packet, packet.bytes) != 0) return true;
+  if (socket.protocol != icmp_of(packet.ip()) || packet.body_bytes() < sizeof(IcmpHeader)) return false;
   const uint8_t type = header_at<IcmpHeader>(packet.body()).type;
-  return type < 32 && socket.icmp_filter >> type & 1;
+  return socket.icmp_filter[type / 32] >> type % 32 & 1;
 }
 
 }  // namespace
@@ -79,7 +81,7 @@ Verdict Datagrams::copy_to_packet_sockets(const Inbound& packet, const Endpoint*
         (socket->interface != 0 && socket->interface != interface))
       continue;
     if (socket->ether_type == EthernetHeader::kEverything ||
-        (socket->ether_type == EthernetHeader::kIp && !outgoing))
+        (socket->ether_type == ether_type_of(packet.ip()) && !outgoing))
       offer(*socket, packet, outgoing, verdict);
   }
   return verdict;
@@ -90,13 +92,25 @@ void Datagrams::on_sent(const Inbound& packet, const Endpoint* sender) {
 }
 
 void Datagrams::answer_arp(const ArpPacket& request, const DatagramEndpoint& asker) {
-  const std::optional<ArpPacket> reply = answer_to(request, ip_);
-  if (!reply) return;
-  const Inbound packet{reinterpret_cast<const uint8_t*>(&*reply), sizeof *reply, Inbound::Origin::kLink};
+  if (const std::optional<ArpPacket> reply = answer_to(request, ip_))
+    give_answer(std::as_bytes(std::span(&*reply, 1)), EthernetHeader::kArp, asker);
+}
+
+void Datagrams::answer_solicitation(const OwnHeader& header, const Ipv6Address& target,
+                                    const DatagramEndpoint& asker) {
+  if (const std::optional<Advertisement> reply = answer_to(header, target, ip_))
+    give_answer(std::as_bytes(std::span(&*reply, 1)), EthernetHeader::kIpv6, asker);
+}
+
+void Datagrams::give_answer(std::span<const std::byte> answer, uint16_t ether_type,
+                            const DatagramEndpoint& asker) {
+  const Inbound packet{reinterpret_cast<const uint8_t*>(answer.data()), static_cast<uint32_t>(answer.size()),
+                       Inbound::Origin::kLink};
+  const bool is_arp = ether_type == EthernetHeader::kArp;
   for (DatagramEndpoint* socket : packet_sockets_) {
     if (socket->interface == kLoopbackIndex || (socket->is_nic_queue && socket != &asker)) continue;
-    if (socket->ether_type == EthernetHeader::kEverything || socket->ether_type == EthernetHeader::kArp)
-      socket->enqueue_copy(packet, {.arp = true});
+    if (socket->ether_type == EthernetHeader::kEverything || socket->ether_type == ether_type)
+      socket->enqueue_copy(packet, {.arp = is_arp}, !is_arp);
   }
 }
 

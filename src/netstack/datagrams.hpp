@@ -2,7 +2,7 @@
 #pragma once
 
 #include "netstack/datagram_endpoint.hpp"
-#include "netstack/interfaces.hpp"
+#include "netstack/nic_driver.hpp"
 
 namespace slowlight::netstack {
 
@@ -25,15 +25,16 @@ class Datagrams final : private Tap {
     Binding* binding = udp_ports_.find({packet.ip().destination, udp.destination_port},
                                        {packet.ip().source, udp.source_port});
     if (!binding) [[unlikely]]
-      return refuse(packet, IcmpHeader::kNoPort);
+      return refuse(packet, Lack::kPort);
     if (!static_cast<DatagramEndpoint*>(binding)->enqueue(packet)) return DropReason::kSocketFull;
     return {};
   }
 
   Verdict receive_icmp(const Inbound& packet);
 
-  // Answers with an ICMP "unreachable" of this code.
-  Verdict refuse(const Inbound& packet, IcmpHeader::Code code);
+  // Answers with the ICMP error that says so.
+  enum class Lack : uint8_t { kPort, kProtocol };
+  Verdict refuse(const Inbound& packet, Lack lack);
 
   // Raw and packet sockets get copies, beside whoever else takes the packet. Each gives kPortClosed if no
   // socket matched, and kSocketFull if none of those had room.
@@ -42,14 +43,16 @@ class Datagrams final : private Tap {
   Verdict copy_to_packet_sockets(const Inbound& packet, const Endpoint* sender = nullptr,
                                  bool outgoing = false);
 
-  // The fabric carries no ARP, so a packet socket's request is answered here, for any other host.
+  // A packet socket's questions about its neighbours are answered here: see answer_to().
   void answer_arp(const ArpPacket& request, const DatagramEndpoint& asker);
+  void answer_solicitation(const OwnHeader& header, const Ipv6Address& target, const DatagramEndpoint& asker);
 
   // From now on this packet socket gets no copies.
   void make_nic_queue(DatagramEndpoint& socket);
 
  private:
   void drop_unused_tap();
+  void give_answer(std::span<const std::byte> answer, uint16_t ether_type, const DatagramEndpoint& asker);
 
   // A datagram that a switch has trimmed is shorter than its UDP header says, and is delivered all the same.
   bool may_be_trimmed(const Inbound& packet) const {

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <cstring>
 
-#include "contract/headers.hpp"
+#include "contract/ethernet.hpp"
 #include "freestanding/forecast.hpp"
 #include "freestanding/list.hpp"
 #include "nic/sender.hpp"
@@ -15,7 +15,7 @@ namespace slowlight::netstack {
 
 using namespace contract;
 
-// In host byte order. Zero means "any".
+// In host byte order, and for IPv6 by its alias. Zero means "any".
 struct Address {
   uint32_t ip = 0;
   uint16_t port = 0;
@@ -34,6 +34,12 @@ struct SocketSettings {
   uint32_t receive_bytes_max = 0;
   uint8_t tos = 0;
   uint8_t ttl = kDefaultTtl;
+
+  // IPv6 has its own.
+  uint8_t traffic_class = 0;
+  uint8_t hop_limit = kDefaultTtl;
+  uint32_t flow_label : 20 = 0;  // that connect() named
+  bool draws_flow_label : 1 = true;
 };
 
 // Hears of an endpoint's POLL* events. It must not call back into the stack, except to ask for its state.

@@ -12,6 +12,7 @@ constexpr uint64_t kRandomStream = 0x6e6574;  // "net"
 
 Ip::Ip(nic::Nic& nic, DelayLine& loopback)
     : context_(nic.context()),
+      has_further_addresses_(config().nics > 1 || has_ipv6()),
       address_(nic_address(nic_of(config().id))),
       hosts_(config().host_count),
       nics_(config().nics),
@@ -22,6 +23,37 @@ Ip::Ip(nic::Nic& nic, DelayLine& loopback)
       random_(mix(config().seed, kRandomStream, config().id)),
       inside_(context_.arena) {
   nic.set_inside(*this);
+}
+
+[[gnu::noinline]] bool Ip::is_further_address(uint32_t ip) const {
+  if (!is_ipv6(ip)) return ip == address(nic_for(ip));
+  return (ip == ipv6_address(nic_for(ip)) || ip == kLoopbackIpv6) && has_ipv6();
+}
+
+[[gnu::noinline]] uint32_t Ip::ipv6_source_for(uint32_t destination, int interface) const {
+  if (destination == kLoopbackIpv6) return destination;
+  return ipv6_address(interface >= kEthernetIndex ? interface - kEthernetIndex : nic_for(destination));
+}
+
+[[gnu::noinline]] int Ip::check_ipv6_route(uint32_t source, uint32_t destination) const {
+  const uint32_t index = subnet_index(destination);
+  const bool is_on_link = index < nics_ && (destination - ipv6_subnet(index)) <= kFarHost;
+  if (!has_ipv6() || !is_on_link) return -ENETUNREACH;
+  if (source != 0 &&
+      (!is_ipv6(source) || source == kLoopbackIpv6 || !config().has_route(nic_for(source), index)))
+    return -ENETUNREACH;
+  return config().has(nic_at(destination)) ? 0 : -EHOSTUNREACH;
+}
+
+[[gnu::noinline]] int Ip::explain_no_route(uint32_t destination) const {
+  bool is_on_link = false;
+  for_each_subnet([&](const Subnet& subnet) { is_on_link |= subnet.contains(destination); });
+  return is_on_link ? -EHOSTUNREACH : -ENETUNREACH;
+}
+
+[[gnu::noinline]] uint32_t Ip::draw_flow_label(Address source, Address destination, uint64_t salt) const {
+  return 1 +
+         mix(config().seed, source.ip, source.port, destination.ip, destination.port, salt) % kFlowLabelMask;
 }
 
 Draft Ip::draft_copy(uint32_t destination, const uint8_t* packet, uint32_t bytes) {
@@ -68,17 +100,20 @@ Draft Ip::draft_copy(uint32_t destination, const uint8_t* packet, uint32_t bytes
 
 void Ip::send_fragments(const Draft& whole, SendOptions options) {
   const auto& header = header_at<IpHeader>(whole.packet);
-  const uint32_t body_bytes = whole.bytes - sizeof header;
-  const uint32_t step = (mtu_ - sizeof header) / 8 * 8;
+  const uint32_t body_bytes = whole.bytes - header.header_bytes();
+  const uint32_t header_bytes = header.is_ipv6() ? kIpv6HeadersBytesMax : sizeof header;
+  const uint32_t step = (mtu_ - header_bytes) / 8 * 8;
   const uint16_t id = ++last_fragmented_id_;
   finish_transport_checksum(whole.packet, whole.bytes);  // no NIC can, and it tells a wrong join
   for (uint32_t offset = 0; offset < body_bytes; offset += step) {
     const uint32_t bytes = std::min(step, body_bytes - offset);
-    const Draft piece = draft(header.destination, sizeof header + bytes);
-    auto& piece_header = header_at<IpHeader>(piece.packet) = header;
+    const Draft piece = draft(header.destination, header_bytes + bytes);
+    std::memcpy(piece.packet, whole.packet, header.header_bytes());
+    auto& piece_header = header_at<IpHeader>(piece.packet);
     piece_header.id = id;
     piece_header.total_bytes = piece.bytes;
     piece_header.fragment = offset / 8 | (offset + bytes < body_bytes ? IpHeader::kMoreFragments : 0);
+    if (header.is_ipv6()) add_fragment_header(piece.packet);
     std::memcpy(piece.body(), whole.body() + offset, bytes);
     if (options.stamped) options.sender->on_first_fragment(name_of(piece));
     send(piece, options);

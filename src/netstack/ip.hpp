@@ -4,26 +4,30 @@
 // other hosts without ARP. A packet leaves by the NIC that has its source address, and a socket without one
 // gets that of the NIC in the destination's subnet. A packet is written once, in place: draft() gives the
 // memory in which it will travel, the protocol fills it, and send() passes it on.
+//
+// IPv6 takes the same ways: see contract/ipv6.hpp.
 #pragma once
 
 #include <cerrno>
 #include <optional>
 
-#include "base/addresses.hpp"
 #include "base/random.hpp"
 #include "netstack/delay_line.hpp"
-#include "netstack/interfaces.hpp"
 #include "nic/nic.hpp"
 #include "nic/shared_tails.hpp"
 
 namespace slowlight::netstack {
 
+inline constexpr int kLoopbackIndex = 1;
+inline constexpr int kEthernetIndex = 2;  // of eth0, which the others follow
+
 inline constexpr uint32_t kLoopbackAddress = 0x7f000001;
 inline constexpr uint32_t kLoopbackMtu = 65536;
 
-constexpr bool is_loopback(uint32_t ip) { return ip >> 24 == 127; }
+constexpr bool is_ipv4_loopback(uint32_t ip) { return ip >> 24 == 127; }
+constexpr bool is_loopback(uint32_t ip) { return is_ipv4_loopback(ip) || ip == kLoopbackIpv6; }
 
-constexpr bool is_multicast(uint32_t ip) { return ip >> 28 == 0xe; }
+constexpr bool is_multicast(uint32_t ip) { return ip >> 28 == 0xe || ip == kMulticastIpv6; }
 constexpr bool is_broadcast(uint32_t ip) {
   return ip == ~0U || ip == kSubnets[0].broadcast() ||
          (ip & ~((kHostNicsMax - 1) * kSubnetAddresses)) == kSubnets[1].broadcast() ||
@@ -34,7 +38,7 @@ constexpr bool is_group(uint32_t ip) { return is_multicast(ip) || is_broadcast(i
 // The index of the NICs in whose subnet it lies, or 0.
 constexpr uint32_t subnet_index(uint32_t ip) {
   const uint32_t index = (ip - kSubnets[1].address) / kSubnetAddresses;
-  return index < kHostNicsMax ? index : 0;
+  return index < 2 * kHostNicsMax ? index % kHostNicsMax : 0;  // the aliases follow IPv4's
 }
 
 // The one that an address belongs to, or lies behind.
@@ -58,11 +62,12 @@ struct Envelope {
   uint8_t tos = 0;
   uint8_t ttl = kDefaultTtl;
   bool dont_fragment = true;
+  uint32_t flow_label = 0;
 };
 
 // A packet being written. It must be passed to Ip::send or Ip::discard.
 struct Draft {
-  uint8_t* body() const { return packet + sizeof(IpHeader); }
+  uint8_t* body() const { return packet + header_at<IpHeader>(packet).header_bytes(); }
   bool is_split() const { return buffer != TransmitPool::kNone && PoolLayout::tail_mark(buffer) != 0; }
 
   uint8_t* packet;
@@ -97,6 +102,8 @@ class Ip final : private nic::Outlet {
   Random& random() { return random_; }
 
   uint32_t nics() const { return nics_; }
+  bool has_ipv6() const { return config().has_ipv6; }
+  uint32_t ipv6_address(uint32_t index) const { return nic_ipv6_address(nic_of(host_, index)); }
   uint32_t address(uint32_t index = 0) const {
     return index == 0 ? address_ : nic_address(nic_of(host_, index));
   }
@@ -107,7 +114,8 @@ class Ip final : private nic::Outlet {
     return has_further_nics() && subnet_index(ip) < nics_ ? subnet_index(ip) : 0;
   }
   bool is_local(uint32_t ip) const {
-    return ip == address_ || is_loopback(ip) || (has_further_nics() && is_of_further_nic(ip));
+    return ip == address_ || is_ipv4_loopback(ip) ||
+           (__builtin_expect(has_further_addresses_, 0) != 0 && is_further_address(ip));
   }
   bool may_bind(uint32_t ip) const { return ip == 0 || is_local(ip) || is_group(ip); }
   void for_each_subnet(auto visit) const {
@@ -119,7 +127,9 @@ class Ip final : private nic::Outlet {
 
   // For a socket without an address, which may be tied to an interface.
   uint32_t source_for(uint32_t destination, int interface = 0) const {
-    if (is_loopback(destination)) return kLoopbackAddress;
+    if (is_ipv6(destination)) [[unlikely]]
+      return ipv6_source_for(destination, interface);
+    if (is_ipv4_loopback(destination)) return kLoopbackAddress;
     return address(interface >= kEthernetIndex ? interface - kEthernetIndex : nic_for(destination));
   }
 
@@ -134,13 +144,14 @@ class Ip final : private nic::Outlet {
   // 0, or why nothing can be sent this way. `source` may be zero.
   int check_route(uint32_t source, uint32_t destination) const {
     if (is_local(destination)) return 0;
-    if (is_loopback(source)) return -EINVAL;
+    if (is_ipv4_loopback(source)) return -EINVAL;
     if (const NicId nic = nic_of_address(destination); host_of(nic) < hosts_ && index_of(nic) < nics_)
       return source == 0 || config().has_route(nic_for(source), index_of(nic)) ? 0 : -ENETUNREACH;
-    bool is_on_link = false;
-    for_each_subnet([&](const Subnet& subnet) { is_on_link |= subnet.contains(destination); });
-    return is_on_link ? -EHOSTUNREACH : -ENETUNREACH;
+    return is_ipv6(destination) ? check_ipv6_route(source, destination) : explain_no_route(destination);
   }
+
+  // As Linux does for a socket that names none. `salt` gives the same flow another.
+  uint32_t draw_flow_label(Address source, Address destination, uint64_t salt) const;
 
   // Memory for a packet of `bytes` in all. The route must have been checked.
   [[gnu::always_inline]] Draft draft(uint32_t destination, uint32_t bytes) {
@@ -152,8 +163,13 @@ class Ip final : private nic::Outlet {
 
   // The same, with the header written.
   [[gnu::always_inline]] Draft draft(const Envelope& envelope, uint32_t body_bytes) {
-    const Draft made = draft(envelope.destination, sizeof(IpHeader) + body_bytes);
-    write_header(made.packet, envelope, made.bytes);
+    return draft(envelope, ip_header_bytes(envelope.destination), body_bytes);
+  }
+
+  // For a caller that knows ip_header_bytes().
+  [[gnu::always_inline]] Draft draft(const Envelope& envelope, uint32_t header_bytes, uint32_t body_bytes) {
+    const Draft made = draft(envelope.destination, header_bytes + body_bytes);
+    write_header(made.packet, envelope, header_bytes, made.bytes);
     return made;
   }
 
@@ -167,9 +183,10 @@ class Ip final : private nic::Outlet {
     const TransmitPool::Buffer small = nic_.allocate(PoolLayout::kSmallBytes, true);
     return Draft{pool.small_data(small), bytes, pool.split(small, *place % PoolLayout::kTails)};
   }
-  std::optional<Draft> draft_head(const Envelope& envelope, uint32_t body_bytes, const uint8_t* tail) {
-    const std::optional<Draft> made = draft_head(envelope.destination, sizeof(IpHeader) + body_bytes, tail);
-    if (made) write_header(made->packet, envelope, made->bytes);
+  std::optional<Draft> draft_head(const Envelope& envelope, uint32_t header_bytes, uint32_t body_bytes,
+                                  const uint8_t* tail) {
+    const std::optional<Draft> made = draft_head(envelope.destination, header_bytes + body_bytes, tail);
+    if (made) write_header(made->packet, envelope, header_bytes, made->bytes);
     return made;
   }
 
@@ -187,7 +204,7 @@ class Ip final : private nic::Outlet {
     return Draft{nic_.pool().small_data(small), bytes, nic_.pool().slice(small, begin)};
   }
 
-  void write_header(uint8_t* packet, const Envelope& envelope, uint32_t bytes) {
+  void write_header(uint8_t* packet, const Envelope& envelope, uint32_t header_bytes, uint32_t bytes) {
     header_at<IpHeader>(packet) = {
         .version_and_words = IpHeader::kPlain,
         .tos = envelope.tos,
@@ -200,6 +217,8 @@ class Ip final : private nic::Outlet {
         .source = envelope.source,
         .destination = envelope.destination,
     };
+    if (header_bytes != sizeof(IpHeader)) [[unlikely]]
+      extend_to_ipv6(packet, envelope.flow_label);
   }
   uint16_t next_id() { return ++last_id_; }
 
@@ -264,9 +283,10 @@ class Ip final : private nic::Outlet {
 
  private:
   bool has_further_nics() const { return __builtin_expect(nics_ > 1, 0) != 0; }
-  [[gnu::cold, gnu::noinline]] bool is_of_further_nic(uint32_t ip) const {
-    return ip == address(nic_for(ip));
-  }
+  bool is_further_address(uint32_t ip) const;
+  uint32_t ipv6_source_for(uint32_t destination, int interface) const;
+  int check_ipv6_route(uint32_t source, uint32_t destination) const;
+  int explain_no_route(uint32_t destination) const;
   uint32_t egress_of(const Draft& draft, const Endpoint* sender) const {
     const auto& header = header_at<IpHeader>(draft.packet);
     return sender ? sender->egress : egress_for(header.source, header.destination);
@@ -276,7 +296,8 @@ class Ip final : private nic::Outlet {
   void send_fragments(const Draft& whole, SendOptions options);
 
   const nic::HostContext context_;
-  bool has_sent_datagram_ = false;  // spares a look at a cold line of the port
+  bool has_sent_datagram_ = false;    // spares a look at a cold line of the port
+  const bool has_further_addresses_;  // beyond eth0's of IPv4
   uint32_t address_;
   uint32_t hosts_;
   uint32_t nics_;

@@ -41,7 +41,7 @@ Verdict NicQueues::receive(const Inbound& packet, uint32_t index) {
   for (NicQueue* queue : queues_) {
     const uint16_t type = queue->socket.ether_type;
     if (queue->socket.interface != kEthernetIndex + static_cast<int>(index) ||
-        (type != EthernetHeader::kEverything && type != EthernetHeader::kIp))
+        (type != EthernetHeader::kEverything && type != ether_type_of(packet.ip())))
       continue;
     if (queue->group ? offer_to_group(*queue, packet) : queue->take(packet)) {
       verdict.reset();

@@ -24,6 +24,7 @@ Reassembly::Partial* Reassembly::add(const Inbound& fragment, const Arrival& arr
   give_up_stale();
   const IpHeader& header = fragment.ip();
   Partial& partial = partial_for(fragment, arrival);
+  const uint32_t header_bytes = partial.whole().ip().header_bytes();
   const uint32_t begin = header.fragment_offset();
   const uint32_t end = begin + fragment.body_bytes();
   const bool overlaps = std::ranges::any_of(partial.fragments_, [&](const Partial::Fragment& other) {
@@ -33,15 +34,15 @@ Reassembly::Partial* Reassembly::add(const Inbound& fragment, const Arrival& arr
   ip_.nic().goodput().hold(arrival.time);
   if (!(header.fragment & IpHeader::kMoreFragments)) partial.body_bytes_ = end;
 
-  const uint32_t bytes = std::max<uint32_t>(partial.bytes_.size(), sizeof header + end);
-  const bool overruns = partial.body_bytes_ != 0 && bytes > sizeof header + partial.body_bytes_;
+  const uint32_t bytes = std::max<uint32_t>(partial.bytes_.size(), header_bytes + end);
+  const bool overruns = partial.body_bytes_ != 0 && bytes > header_bytes + partial.body_bytes_;
   if (overlaps || overruns || begin == end || bytes > kIpBytesMax) {
     finish(partial, {DropReason::kReassembly});
     return nullptr;
   }
   held_bytes_ += bytes - partial.bytes_.size();
   partial.bytes_.resize(bytes);
-  std::memcpy(partial.bytes_.data() + sizeof header + begin, fragment.body(), end - begin);
+  std::memcpy(partial.bytes_.data() + header_bytes + begin, fragment.body(), end - begin);
   partial.received_bytes_ += end - begin;
 
   auto& whole = header_at<IpHeader>(partial.bytes_.data());
@@ -75,10 +76,14 @@ Reassembly::Partial& Reassembly::partial_for(const Inbound& fragment, const Arri
   const IpHeader& header = fragment.ip();
   const Inbound::Origin origin = fragment.origin == kLoopback ? kLoopback : kLink;
   if (arrival.source >= fragments_from_.size()) fragments_from_.resize(arrival.source + 1);
-  const uint32_t number = header.checksum == IpHeader::kAsSent ? ++fragments_from_[arrival.source] : 0;
+  const uint32_t number =
+      header.checksum == IpHeader::kAsSent && !header.is_ipv6() ? ++fragments_from_[arrival.source] : 0;
+  const uint32_t id = header.is_ipv6()
+                          ? uint32_t{header_at<FragmentHeader>(fragment.packet + sizeof(Ipv6Header)).id}
+                          : uint32_t{header.id};
   for (Partial* partial = partials_.back(); partial; partial = partials_.before(*partial)) {
     const auto& other = header_at<IpHeader>(partial->bytes_.data());
-    if (other.id != header.id || other.source != header.source || other.protocol != header.protocol ||
+    if (partial->id_ != id || other.source != header.source || other.protocol != header.protocol ||
         partial->origin_ != origin)
       continue;
     const uint32_t distance = arrival.sequence - partial->fragments_[0].arrival.sequence;
@@ -90,10 +95,12 @@ Reassembly::Partial& Reassembly::partial_for(const Inbound& fragment, const Arri
   Partial& partial = *ip_.arena().create<Partial>(ip_.arena(), ip_.now(), origin);
   partials_.push_back(partial);
   partial.last_number_ = number;
-  partial.bytes_.resize(sizeof header);
-  held_bytes_ += sizeof header;
-  auto& whole = header_at<IpHeader>(partial.bytes_.data()) = header;
-  whole.version_and_words = IpHeader::kPlain;
+  partial.id_ = id;
+  const uint32_t header_bytes = header.is_ipv6() ? sizeof(Ipv6Header) : sizeof header;
+  partial.bytes_.append(fragment.packet, header_bytes);
+  held_bytes_ += header_bytes;
+  auto& whole = header_at<IpHeader>(partial.bytes_.data());
+  whole.version_and_words = (header.version_and_words & 0xf0) | header_bytes / 4;
   whole.fragment = 0;
   return partial;
 }

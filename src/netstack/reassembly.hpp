@@ -29,6 +29,7 @@ class Reassembly {
     VirtualTime started_;
     Inbound::Origin origin_;    // kLink or kLoopback
     uint32_t last_number_ = 0;  // see fragments_from_
+    uint32_t id_ = 0;
     uint32_t received_bytes_ = 0;
     uint32_t body_bytes_ = 0;  // known from the last fragment
     Vector<uint8_t> bytes_;    // a header without options, and the body so far

@@ -86,10 +86,10 @@ void Stack::take_delayed(void* stack, const DelayLine::Item& item) {
   } else if (packet.ip().protocol == kProtocolTcp) {
     verdict = receive_tcp(packet, arrival);
     if (!verdict) return {.is_in_stream = true};
-  } else if (packet.ip().protocol == kProtocolIcmp) {
+  } else if (packet.ip().protocol == icmp_of(packet.ip())) {
     verdict = datagrams_.receive_icmp(packet);
   } else if (as_raw == DropReason::kPortClosed) {
-    datagrams_.refuse(packet, IcmpHeader::kNoProtocol);
+    datagrams_.refuse(packet, Datagrams::Lack::kProtocol);
   }
   return {verdict == DropReason::kPortClosed ? as_raw : verdict};
 }

@@ -62,7 +62,7 @@ class GoodputMeter {
   }
 
   void count_opaque(const Bearer& bearer, uint32_t bytes) {
-    if (bearer.flow.protocol == contract::kProtocolIcmp) [[unlikely]]
+    if (contract::is_icmp(bearer.flow.protocol)) [[unlikely]]
       return tabulate(bearer, bytes);
     port_.goodput.opaque_bytes += bytes;
     place(bearer, bytes, true);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.hpp"
-#include "contract/headers.hpp"
+#include "contract/ipv6.hpp"
 #include "rdma/wire.hpp"
 #include "results/measurements.hpp"
 
@@ -32,8 +32,11 @@ Bytes with_checksums(ByteView captured, uint32_t packet_bytes) {
   const uint32_t header_bytes = contract::header_at<contract::IpHeader>(bytes).header_bytes();
   const bool is_whole = packet.size() == packet_bytes, is_rdma = rdma::is_from_rdma_nic(packet.data());
   if (is_whole && is_rdma) rdma::finish_icrc(packet);
-  if (header_bytes <= packet.size())
+  if (header_bytes <= packet.size()) {
     contract::finish_checksums(bytes, is_whole && !is_rdma ? packet_bytes : header_bytes);
+  } else {
+    contract::to_wire_form(bytes, packet.size());
+  }
   return packet;
 }
 

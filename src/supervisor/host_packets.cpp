@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/addresses.hpp"
 #include "base/check.hpp"
 #include "base/prefetch.hpp"
-#include "contract/headers.hpp"
+#include "base/random.hpp"
+#include "contract/ipv6.hpp"
 #include "supervisor/process/raw.hpp"
 #include "supervisor/staged_tails.hpp"
 
@@ -32,6 +32,13 @@ bool has_ports(const contract::IpHeader& header) {
   return (protocol == contract::kProtocolUdp || protocol == contract::kProtocolTcp ||
           protocol == kProtocolSctp) &&
          !header.is_fragment();
+}
+
+// Only ECMP's hash reads the ports from here on, so they carry the label into it.
+[[gnu::noinline]] void add_flow_label(const char* packet, contract::Be16 (&ports)[2]) {
+  const uint64_t lot = mix(contract::flow_label_of(reinterpret_cast<const uint8_t*>(packet)));
+  ports[0] = ports[0] ^ static_cast<uint16_t>(lot);
+  ports[1] = ports[1] ^ static_cast<uint16_t>(lot >> 16);
 }
 
 }  // namespace
@@ -157,7 +164,7 @@ bool HostPackets::take(const contract::Departure& departure, const Interval& int
     packet = context_.spilled.get(body).head;
   }
   const contract::IpHeader header = read_once(*reinterpret_cast<const contract::IpHeader*>(packet));
-  const NicId destination = nic_of_address(header.destination);
+  const NicId destination = nic_at(header.destination);
   Cable& cable = cable_of(departure.nic);
   const VirtualTime start = departure.time - cable.rate.serialization(departure.bytes);
   if (start < std::max(interval.start, cable.free) || start >= interval.horizon) return false;
@@ -166,6 +173,8 @@ bool HostPackets::take(const contract::Departure& departure, const Interval& int
   if (has_ports(header) && header.header_bytes() + sizeof ports <= departure.bytes) {
     memcpy(ports, packet + header.header_bytes(), sizeof ports);
   }
+  if (header.is_ipv6() && departure.bytes >= sizeof(contract::Ipv6Header)) [[unlikely]]
+    add_flow_label(packet, ports);
   cable.free = departure.time;
   departures.push_back({start, departure.time, static_cast<uint32_t>(first_seq_ + sent_++), body, destination,
                         departure.bytes, ports[0], ports[1], header.protocol, header.tos, header.ttl,

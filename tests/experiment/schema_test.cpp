@@ -24,6 +24,7 @@ switch:
   pfc: {priorities: 3}
   overrides: [{switches: core0, ecn: [{min: 1kB, priorities: 3}]}]
   tor: {by_rate: {100Gbps: {telemetry: true}}}
+host: {ipv6: true}
 programs: [{run: /bin/true}]
 traffic:
   sizes: {cdf: hadoop}

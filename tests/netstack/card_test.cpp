@@ -132,8 +132,7 @@ PacketBytes unsummed(uint8_t protocol, uint32_t bytes) {
 bool has_right_ip_sum(const PacketBytes& packet) { return internet_checksum(packet.data(), 20) == 0; }
 bool has_right_body_sum(const PacketBytes& packet) {
   const uint32_t bytes = packet.size() - 20;
-  return internet_checksum(&packet[20], bytes,
-                           pseudo_header_sum(header_at<IpHeader>(packet.data()), bytes)) == 0;
+  return internet_checksum(&packet[20], bytes, pseudo_header_sum(packet.data(), bytes)) == 0;
 }
 
 // The first of Microsoft's published cases: 66.9.149.187:2794 to 161.142.100.80:1766.

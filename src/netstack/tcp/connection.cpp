@@ -30,12 +30,28 @@ Connection::Connection(Tcp& tcp, Address local, Address remote, const Options& o
       tcp_(tcp) {
   egress = ip_.egress_for(local.ip, remote.ip);
   ip_.random().skip(2);  // so a seed gives the ports, and thereby the paths, that it gave in model 2
-  terms_.mss = ip_.link_mtu() - sizeof(IpHeader) - sizeof(TcpHeader);
+  terms_.ip_header_bytes = ip_header_bytes(remote.ip);
+  terms_.mss = ip_.link_mtu() - terms_.ip_header_bytes - sizeof(TcpHeader);
+  take_ipv6_options();
+  choose_flow_label();
   if (options.segment_bytes_max != 0) terms_.mss = std::min(terms_.mss, options.segment_bytes_max);
   terms_.sack = settings().sack;
   const uint32_t window_max = std::max(options.window_bytes_max(), settings().buffer_bytes);
   while (window_max >> terms_.receive_shift > UINT16_MAX && terms_.receive_shift < Segment::kWindowShiftMax)
     ++terms_.receive_shift;
+}
+
+void Connection::take_ipv6_options() {
+  if (!is_ipv6(remote.ip)) return;
+  options_.tos = options_.traffic_class;
+  options_.ttl = options_.hop_limit;
+}
+
+// As in Linux, each timeout draws another, and so perhaps finds a path that works.
+[[gnu::noinline]] void Connection::choose_flow_label() {
+  if (!is_ipv6(remote.ip)) return;
+  const bool draws = options_.flow_label == 0 && options_.draws_flow_label;
+  flow_label_ = draws ? ip_.draw_flow_label(local, remote, to_ps(ip_.now())) : options_.flow_label;
 }
 
 void Connection::open_actively(Observer& observer) {
@@ -58,7 +74,7 @@ void Connection::open_passively(Listener& listener, const Segment& syn) {
 }
 
 void Connection::agree_on_terms(const Segment& syn) {
-  constexpr uint32_t kAssumedMss = 536;
+  const uint32_t assumed_mss = is_ipv6(remote.ip) ? 1220 : 536;
   theirs_.initial = syn.sequence;
   terms_.sack &= syn.sack_permitted;
   terms_.timestamps = syn.has_timestamps;
@@ -67,7 +83,7 @@ void Connection::agree_on_terms(const Segment& syn) {
   terms_.scaling = syn.window_shift >= 0;
   terms_.send_shift = terms_.scaling ? syn.window_shift : 0;
   if (!terms_.scaling) terms_.receive_shift = 0;
-  const uint32_t offered = syn.mss != 0 ? std::max<uint32_t>(syn.mss, kSegmentBytesMin) : kAssumedMss;
+  const uint32_t offered = syn.mss != 0 ? std::max<uint32_t>(syn.mss, kSegmentBytesMin) : assumed_mss;
   terms_.mss = std::min<uint32_t>(terms_.mss, offered) - (terms_.timestamps ? Segment::kTimestampBytes : 0);
   largest_peer_window_ = syn.window;
   peer_edge_ = 1 + syn.window;
@@ -89,7 +105,10 @@ void Connection::agree_on_terms(const Segment& syn) {
 
 void Connection::configure(const Options& options) {
   const uint32_t before = poll();
+  const bool has_new_label = options.draws_flow_label != options_.draws_flow_label;
   options_ = options;
+  take_ipv6_options();
+  if (has_new_label) choose_flow_label();
   congestion_.algorithm = options.congestion;
   transmit();
   if (const uint32_t news = poll() & ~before) notify(news);
@@ -133,7 +152,7 @@ uint32_t Connection::chunk_bytes_max() const {
 }
 
 uint32_t Connection::payload_offset() const {
-  return sizeof(IpHeader) + sizeof(TcpHeader) + (terms_.timestamps ? Segment::kTimestampBytes : 0);
+  return terms_.ip_header_bytes + sizeof(TcpHeader) + (terms_.timestamps ? Segment::kTimestampBytes : 0);
 }
 
 // The chunk that the next byte joins, if any.
@@ -301,7 +320,7 @@ void Connection::close(bool by_reset) {
        .threshold_bytes = congestion_.threshold() == INT32_MAX ? 0 : mss * congestion_.threshold(),
        .in_flight_bytes = mss * in_flight(),
        .source = ip_.nic().id(),
-       .destination = nic_of(host_of(nic_of_address(remote.ip))),
+       .destination = nic_of(host_of(nic_at(remote.ip))),
        .source_port = local.port,
        .destination_port = remote.port});
 }

@@ -94,6 +94,7 @@ struct Counters {
 // What was agreed in the handshake.
 struct Terms {
   uint16_t mss = 536;  // payload bytes in a full segment
+  uint8_t ip_header_bytes = sizeof(IpHeader);
   uint8_t send_shift = 0;
   uint8_t receive_shift = 0;
   bool scaling = true;
@@ -263,6 +264,8 @@ class Connection final : public Endpoint,
   void schedule_probe();
   void on_timer(VirtualTime now);
   void on_timeout();
+  void take_ipv6_options();
+  void choose_flow_label();
   void on_probe_timer();
   void on_keep_alive_timer();
   VirtualTime keep_alive_due() const;
@@ -281,6 +284,7 @@ class Connection final : public Endpoint,
   Numbering ours_;
   Numbering theirs_;
   uint32_t timestamp_base_;
+  uint32_t flow_label_ = 0;
   uint32_t recent_timestamp_ = 0;  // the one to echo
   VirtualTime recent_timestamp_heard_;
   VirtualTime last_heard_;

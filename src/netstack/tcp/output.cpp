@@ -62,11 +62,11 @@ uint8_t Connection::control_tos() const {
   const uint8_t asks_for_ecn =
       state_ == State::kSynSent ? TcpHeader::kEce | TcpHeader::kCwr : TcpHeader::kEce;
   Segment syn = make_segment(0, TcpHeader::kSyn | (terms_.ecn ? asks_for_ecn : 0));
-  syn.mss = ip_.link_mtu() - sizeof(IpHeader) - sizeof(TcpHeader);
+  syn.mss = ip_.link_mtu() - terms_.ip_header_bytes - sizeof(TcpHeader);
   if (options_.segment_bytes_max != 0) syn.mss = std::min(syn.mss, options_.segment_bytes_max);
   syn.window_shift = terms_.scaling ? terms_.receive_shift : -1;
   syn.sack_permitted = terms_.sack;
-  syn.send(ip_, control_tos(), options_.ttl, options_.dont_fragment);
+  syn.send(ip_, control_tos(), options_.ttl, options_.dont_fragment, flow_label_);
   timeout_at_ = std::min(timeout_at_, ip_.now() + timeout());
 }
 
@@ -79,7 +79,7 @@ uint8_t Connection::control_tos() const {
     for (uint32_t i = 0; i < segment.block_count; ++i)
       segment.blocks[i] = {theirs_.wire(blocks[i].begin), theirs_.wire(blocks[i].end)};
   }
-  segment.send(ip_, control_tos(), options_.ttl, options_.dont_fragment);
+  segment.send(ip_, control_tos(), options_.ttl, options_.dont_fragment, flow_label_);
 }
 
 [[gnu::hot]] void Connection::on_room() {
@@ -230,10 +230,11 @@ void Connection::send_chunk(Chunk& chunk) {
                                                           : 0;
   if (is_new && terms_.ecn && !chunk.is_fin() && congestion_.take_reduction()) flags |= TcpHeader::kCwr;
   const uint8_t tos = is_new && terms_.ecn && !chunk.is_fin() ? options_.tos | kEcnCapable : control_tos();
-  const Envelope envelope{local.ip, remote.ip, kProtocolTcp, tos, options_.ttl, options_.dont_fragment};
+  const Envelope envelope{local.ip,   remote.ip, kProtocolTcp, tos, options_.ttl, options_.dont_fragment,
+                          flow_label_};
 
   const Draft draft = draft_for(chunk, is_new);
-  ip_.write_header(draft.packet, envelope, draft.bytes);
+  ip_.write_header(draft.packet, envelope, terms_.ip_header_bytes, draft.bytes);
   make_segment(chunk.begin, flags).write_header(draft.body());
   ip_.send(draft, {this});
 

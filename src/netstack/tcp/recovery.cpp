@@ -262,6 +262,7 @@ void Connection::on_timeout() {
   timeout_at_ = now + timeout();
   if (is_opening() || board_.outstanding() != 0)
     timeout_at_ = std::min(timeout_at_, last_progress_ + patience);
+  if (is_opening() || board_.outstanding() != 0) choose_flow_label();
   if (is_opening()) return repeat_syn();
   if (board_.outstanding() == 0) {
     timeout_at_ = kNever;  // transmit() sets it again if the window is still closed

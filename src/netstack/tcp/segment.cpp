@@ -96,9 +96,9 @@ void Segment::write_header(uint8_t* at) const {
   }
 }
 
-void Segment::send(Ip& ip, uint8_t tos, uint8_t ttl, bool dont_fragment) const {
-  const Draft draft =
-      ip.draft({source.ip, destination.ip, kProtocolTcp, tos, ttl, dont_fragment}, header_bytes());
+void Segment::send(Ip& ip, uint8_t tos, uint8_t ttl, bool dont_fragment, uint32_t flow_label) const {
+  const Draft draft = ip.draft({source.ip, destination.ip, kProtocolTcp, tos, ttl, dont_fragment, flow_label},
+                               header_bytes());
   write_header(draft.body());
   ip.send(draft);
 }

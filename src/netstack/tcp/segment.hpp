@@ -58,7 +58,8 @@ struct Segment {
   void write_header(uint8_t* at) const;
 
   // Sends a segment that has no payload.
-  void send(Ip& ip, uint8_t tos, uint8_t ttl = kDefaultTtl, bool dont_fragment = true) const;
+  void send(Ip& ip, uint8_t tos, uint8_t ttl = kDefaultTtl, bool dont_fragment = true,
+            uint32_t flow_label = 0) const;
 
   bool has(TcpHeader::Flag flag) const { return (flags & flag) != 0; }
   uint32_t length() const { return payload_bytes + has(TcpHeader::kSyn) + has(TcpHeader::kFin); }

@@ -118,7 +118,7 @@ Entry* Tcp::find(const ChainTable<Entry>& table, Address local, Address remote) 
   for (const Arrival& arrival : ip_.nic().arrivals()) {
     if (arrival.bytes < sizeof(IpHeader) + sizeof(TcpHeader) || count == found.size()) continue;
     const auto& ip = header_at<IpHeader>(port.bytes_of(arrival));
-    const auto& tcp = header_at<TcpHeader>(port.bytes_of(arrival) + sizeof ip);
+    const auto& tcp = header_at<TcpHeader>(port.bytes_of(arrival) + ip.header_bytes());
     const uint32_t hash = Entry::hash({ip.destination, tcp.destination_port}, {ip.source, tcp.source_port});
     if (ip.protocol != kProtocolTcp || std::exchange(last_hash, hash) == hash) continue;
     Entry* entry = connections_.chain(hash);

@@ -93,6 +93,8 @@ class Card {
   void transmit(TransmitQueue& queue);
   bool gather(TransmitQueue& queue, Offloads& offloads);
   std::string_view send_frame(TransmitQueue& queue, const Offloads& offloads);
+  std::string_view send_ip(TransmitQueue& queue, std::span<uint8_t> packet, bool is_ipv6,
+                           const Offloads& offloads);
   std::string_view send_segments(TransmitQueue& queue, std::span<uint8_t> packet, const Offloads& offloads);
   std::string_view send_packet(TransmitQueue& queue, std::span<uint8_t> packet, uint32_t command);
 

@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-#include "netstack/interfaces.hpp"
+#include "netstack/endpoint.hpp"
 
 namespace slowlight::netstack::vf {
 
@@ -73,6 +73,9 @@ struct PacketKind {
 };
 inline constexpr PacketKind kFragment{22, 36, false}, kOtherIp{23, 35, false}, kUdp{24, 31, true},
     kTcp{26, 33, true}, kSctp{27, 34, true}, kIcmp{28, 35, false};
+constexpr PacketKind over_ipv6(PacketKind kind) {
+  return {static_cast<uint8_t>(kind.type + 66), static_cast<uint8_t>(kind.hash_bit + 10), kind.hashes_ports};
+}
 inline constexpr uint8_t kArpType = 11;
 inline constexpr uint64_t kHashableKinds = 0x3dULL << 31 | 0x3dULL << 41;  // those, and the same of IPv6
 

@@ -11,7 +11,7 @@ constexpr uint32_t kPartBytesMax = 0x3fff;  // that a descriptor can state
 
 Verdict Card::receive(const Inbound& packet) {
   using Descriptor = ReceiveDescriptor;
-  uint8_t* copy = begin_frame(frame_header(packet.ip().source, packet.ip().destination, false), packet.bytes);
+  uint8_t* copy = begin_frame(frame_header(packet.ip(), false), packet.bytes);
   join(copy, packet.packet, packet.tail, packet.bytes);
   const PacketKind kind = kind_of(packet);
   uint64_t status = Descriptor::kChecked | uint64_t{kind.type} << Descriptor::kTypeShift;

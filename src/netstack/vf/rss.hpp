@@ -24,24 +24,35 @@ inline uint32_t toeplitz(const Key& key, std::span<const uint32_t> words) {
   return hash;
 }
 
-inline PacketKind kind_of(const Inbound& packet) {
+inline PacketKind kind_in_either_family(const Inbound& packet) {
   constexpr uint8_t kProtocolSctp = 132;
   if (packet.ip().is_fragment()) return kFragment;
   if (packet.body_bytes() < sizeof(Be32)) return kOtherIp;
   const uint8_t protocol = packet.ip().protocol;
-  return protocol == kProtocolUdp    ? kUdp
-         : protocol == kProtocolTcp  ? kTcp
-         : protocol == kProtocolSctp ? kSctp
-         : protocol == kProtocolIcmp ? kIcmp
-                                     : kOtherIp;
+  return protocol == kProtocolUdp           ? kUdp
+         : protocol == kProtocolTcp         ? kTcp
+         : protocol == kProtocolSctp        ? kSctp
+         : protocol == icmp_of(packet.ip()) ? kIcmp
+                                            : kOtherIp;
+}
+
+inline PacketKind kind_of(const Inbound& packet) {
+  const PacketKind kind = kind_in_either_family(packet);
+  return packet.ip().is_ipv6() ? over_ipv6(kind) : kind;
 }
 
 struct Rss {
   bool hashes(PacketKind kind) const { return (hashed_kinds >> kind.hash_bit & 1) != 0; }
 
   uint32_t hash_of(const Inbound& packet, PacketKind kind) const {
-    const uint32_t words[] = {packet.ip().source, packet.ip().destination,
-                              kind.hashes_ports ? uint32_t{header_at<Be32>(packet.body())} : 0};
+    const uint32_t ports = kind.hashes_ports ? uint32_t{header_at<Be32>(packet.body())} : 0;
+    if (!packet.ip().is_ipv6())
+      return toeplitz(key, std::array<uint32_t, 3>{packet.ip().source, packet.ip().destination, ports});
+    const std::array ends{header_at<LinkIpv6Header>(packet.packet).source,
+                          ipv6_address_of(packet.ip().destination)};
+    std::array<uint32_t, sizeof ends / sizeof ports + 1> words;
+    std::ranges::copy(std::bit_cast<std::array<Be32, sizeof ends / sizeof ports>>(ends), words.begin());
+    words.back() = ports;
     return toeplitz(key, words);
   }
 

@@ -72,15 +72,31 @@ std::string_view Card::send_frame(TransmitQueue& queue, const Offloads& offloads
     return "DPDK's port: a frame with no packet in it";
   const uint16_t type = header_at<EthernetHeader>(outgoing_.data()).type;
   const std::span packet = std::span(outgoing_).subspan(sizeof(EthernetHeader));
-  if (type == EthernetHeader::kIp)
-    return offloads.segments ? send_segments(queue, packet, offloads)
-                             : send_packet(queue, packet, offloads.command);
+  if (type == EthernetHeader::kIp || (type == EthernetHeader::kIpv6 && ip_.has_ipv6()))
+    return send_ip(queue, packet, type == EthernetHeader::kIpv6, offloads);
   if (type != EthernetHeader::kArp || packet.size() < sizeof(ArpPacket))
-    return "DPDK's port: a frame that is neither IPv4 nor ARP";
+    return type == EthernetHeader::kIpv6 ? "DPDK's port: an IPv6 frame, without host.ipv6"
+                                         : "DPDK's port: a frame that is neither IPv4 nor ARP";
   ++counts_.sent;
   counts_.sent_bytes += outgoing_.size();
   if (const auto reply = answer_to(header_at<ArpPacket>(packet.data()), ip_)) receive_arp(*reply);
   return {};
+}
+
+std::string_view Card::send_ip(TransmitQueue& queue, std::span<uint8_t> packet, bool is_ipv6,
+                               const Offloads& offloads) {
+  if (OwnHeader header;
+      is_ipv6 && header.read(true, packet) && header.fits(packet.size()) && header.is_solicitation()) {
+    ++counts_.sent;
+    counts_.sent_bytes += outgoing_.size();
+    if (const auto reply = answer_to(header, header_at<Ipv6Address>(&packet[kIpv6HeadersBytesMax]), ip_))
+      receive({reinterpret_cast<const uint8_t*>(&*reply), sizeof *reply, Inbound::Origin::kLink});
+    return {};
+  }
+  if (is_ipv6 ? !to_link_form(packet.data(), packet.size()) : header_at<IpHeader>(packet.data()).is_ipv6())
+    return "DPDK's port: a frame with no packet in it";
+  return offloads.segments ? send_segments(queue, packet, offloads)
+                           : send_packet(queue, packet, offloads.command);
 }
 
 // Each segment's headers are written just before its bytes, over some that have left.
@@ -115,13 +131,15 @@ std::string_view Card::send_segments(TransmitQueue& queue, std::span<uint8_t> pa
 std::string_view Card::send_packet(TransmitQueue& queue, std::span<uint8_t> packet, uint32_t command) {
   auto& header = header_at<IpHeader>(packet.data());
   if (!header.fits(packet.size())) return "DPDK's port: a frame with no packet in it";
-  const uint32_t bytes = header.total_bytes, destination = header.destination;
+  const uint32_t bytes = header.total_bytes,
+                 destination = header.is_ipv6() ? uint32_t{header.destination} : as_ipv4(header.destination);
   if (bytes > ip_.link_mtu()) return "DPDK's port: a frame beyond the network's MTU";
-  if (ip_.is_local(destination) || ip_.check_route(ip_.address(index_), destination) != 0)
+  if (ip_.is_local(destination) ||
+      ip_.check_route(ip_.source_for(destination, kEthernetIndex + index_), destination) != 0)
     return "DPDK's port: a frame for no other host's address";
 
   // To the form on the link: see IpHeader::checksum.
-  const bool is_sound = (command & Descriptor::kIpChecksum) == Descriptor::kIpChecksum ||
+  const bool is_sound = header.is_ipv6() || (command & Descriptor::kIpChecksum) == Descriptor::kIpChecksum ||
                         internet_checksum(packet.data(), header.header_bytes()) == 0;
   header.checksum = IpHeader::kAsSent;
   if (const uint32_t asked = command & Descriptor::kAnyChecksum) {

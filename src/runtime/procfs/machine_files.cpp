@@ -1,6 +1,6 @@
 // The files that describe a host: the same machine wherever it runs.
-#include "base/addresses.hpp"
 #include "base/ids.hpp"
+#include "base/ipv6_addresses.hpp"
 #include "base/random.hpp"
 #include "runtime/cpu/fixed_cpu.hpp"
 #include "runtime/fs/builtin.hpp"
@@ -19,20 +19,40 @@ const HostConfig& config() { return current.host->port->config; }
 void print_host_name(Printer& out) { out << "h" << config().id << "\n"; }
 
 // Lines have one length, so that a read passes over the others without printing them.
-void print_hosts(Printer& out) {
-  const uint64_t line_bytes = sizeof "198.18.255.255 h99999" + (config().host_count > 100'000 ? 1 : 0);
-  out << "127.0.0.1 localhost\n";
+void print_host_lines(Printer& out, uint64_t line_bytes, const auto& print_address) {
+  line_bytes += config().host_count > 100'000 ? 1 : 0;
   for (HostId host = 0; host < config().host_count; ++host) {
     if (out.skips(line_bytes)) continue;
     const uint64_t end = out.size() + line_bytes - 1;
-    const uint32_t address = nic_address(nic_of(host));
-    out << (address >> 24) << "." << (address >> 16 & 255) << "." << (address >> 8 & 255) << "."
-        << (address & 255);
+    print_address(host);
     out << " h" << host;
     out.pad_to(end);
     out << "\n";
   }
 }
+
+void print_hosts(Printer& out) {
+  out << "127.0.0.1 localhost\n";
+  print_host_lines(out, sizeof "198.18.255.255 h99999", [&](HostId host) {
+    const uint32_t address = nic_address(nic_of(host));
+    out << (address >> 24) << "." << (address >> 16 & 255) << "." << (address >> 8 & 255) << "."
+        << (address & 255);
+  });
+  if (!config().has_ipv6) return;
+  out << "::1 localhost ip6-localhost ip6-loopback\n";
+  print_host_lines(out, sizeof "2001:2::1:ffff h99999", [&](HostId host) {
+    const Ipv6Address address = ipv6_address_of(nic_ipv6_address(nic_of(host)));
+    const auto group = [&](int index) {
+      return Printer::Hex{address[2 * index] * 256U + address[2 * index + 1]};
+    };
+    out << group(0) << ":" << group(1) << "::";
+    if (group(6).value != 0) out << group(6) << ":";
+    out << group(7);
+  });
+}
+
+// With `multi off`, libc stops at a name's first line.
+void print_resolver_settings(Printer& out) { out << (config().has_ipv6 ? "multi on\n" : "multi off\n"); }
 
 void print_machine_id(Printer& out) {
   out << Printer::Hex{mix(config().seed, config().id), 16} << Printer::Hex{config().id, 16} << "\n";
@@ -162,7 +182,7 @@ void print_users(Printer& out) {
 
 constexpr Builtin kMachineFiles[] = {
     fixed_file("/etc/group", "root:x:0:\nwww-data:x:33:\nnogroup:x:65534:\n"),
-    fixed_file("/etc/host.conf", "multi off\n"),
+    printed_file("/etc/host.conf", print_resolver_settings),
     printed_file("/etc/hostname", print_host_name),
     printed_file("/etc/hosts", print_hosts),
     printed_file("/etc/machine-id", print_machine_id),

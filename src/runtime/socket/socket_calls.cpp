@@ -25,7 +25,7 @@ bool is_valid_type(int type) { return static_cast<uint32_t>(type & ~kTypeFlags) 
 
 // Of an Internet socket whose arrivals count as they come, or else 0.
 int opaque_protocol(int domain, int type, int protocol) {
-  if ((domain != AF_INET && domain != AF_INET6) || protocol == IPPROTO_ICMP) return 0;
+  if ((domain != AF_INET && domain != AF_INET6) || contract::is_icmp(protocol)) return 0;
   if (protocol == 0) return type == SOCK_DGRAM ? IPPROTO_UDP : 0;
   const bool is_stream = protocol == IPPROTO_TCP || protocol == IPPROTO_MPTCP || protocol == IPPROTO_SCTP;
   return is_stream && type != SOCK_RAW ? 0 : protocol;

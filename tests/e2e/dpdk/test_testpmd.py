@@ -145,3 +145,20 @@ def test_starts_without_huge_pages_and_with_the_pcap_driver(lab):
                "--vdev=net_pcap0,iface=eth0 -- --total-num-mbufs=4096 --forward-mode=rxonly")
     output = lab.run(experiment(program(0, *command.split())))
     assert "start packet forwarding" in output.text(0) and "Port 0 is closed" in output.text(0)
+
+
+@pytest.mark.parametrize("stack", ["model", "linux"])
+def test_ipv6_is_hashed_checked_and_sent_back(lab, stack):
+    commands = [(START_S, f"port config 0 rss-hash-key ipv6-udp {KEY.hex()}"), (0, "set verbose 1"),
+                (0, "start"), (0.06, "stop"), (0, "quit")]
+    server = pmd(0, "--forward-mode=5tswap --rss-udp", commands, 4, "--no-huge -m 256")
+    output = lab.run(beside_sockets(server, """
+for port in range(2000, 2008):
+    with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as s:
+        s.bind(("", port)); s.sendto(b"echo", ("h0", 9)); print(*s.recvfrom(9))""", stack=stack, ipv6=True))
+    assert output.text(1) == "b'echo' ('2001:2::1', 9, 0, 0)\n" * 8
+    ends = b"".join(bytes.fromhex(f"20010002{host:024x}") for host in (2, 1))
+    assert [int(word, 16) for word in re.findall(r"RSS hash=0x(\w+)", output.text(0))] == [
+        toeplitz(ends + bytes([port >> 8, port & 255, 0, 9])) for port in range(2000, 2008)]
+    assert output.text(0).count("hw ptype: L2_ETHER L3_IPV6_EXT_UNKNOWN L4_UDP") == 8
+    assert output.text(0).count("RTE_MBUF_F_RX_L4_CKSUM_GOOD") == 8

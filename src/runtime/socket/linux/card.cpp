@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "base/addresses.hpp"
+#include "contract/ethernet.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/sched/cores.hpp"
 
@@ -57,12 +57,12 @@ bool has_sound_header(const library_piece& piece) {
 // the receiver, who may have no need of it.
 void offload_checksums(uint8_t* packet, uint32_t bytes, const library_frame& frame) {
   auto& ip = header_at<IpHeader>(packet);
-  ip.checksum = has_sound_header(frame.pieces[0]) ? IpHeader::kAsSent : IpHeader::kDamaged;
+  ip.checksum = frame.is_ipv6 || has_sound_header(frame.pieces[0]) ? IpHeader::kAsSent : IpHeader::kDamaged;
   if (frame.checksum_at == 0 || frame.checksum_at + sizeof(Be16) > bytes) return;
   Be16& field = header_at<Be16>(packet + frame.checksum_at);
   const bool is_usual = ip.checksum == IpHeader::kAsSent && frame.checksum_at == checksum_place(ip, bytes) &&
                         frame.checksum_from == ip.header_bytes();
-  const uint16_t seed = ~internet_checksum(nullptr, 0, pseudo_header_sum(ip, bytes - ip.header_bytes()));
+  const uint16_t seed = ~internet_checksum(nullptr, 0, pseudo_header_sum(packet, bytes - ip.header_bytes()));
   if (is_usual && (frame.segment_bytes != 0 || field == seed)) {
     ip.checksum = field = 0;
   } else {
@@ -87,27 +87,33 @@ Card::Card(nic::Nic& nic, Library& library, Duration interrupt_delay)
   for (uint32_t i = 0; i < nics_ * LIBRARY_QUEUES; ++i) (new (&queues_[i]) Queue)->card = this;
 }
 
-bool Card::is_for_another_host(const IpHeader& header) const {
+bool Card::is_for_another_host(uint32_t ip) const {
   constexpr uint32_t kFirstMulticast = 0xe000'0000;
-  const NicId destination = nic_of_address(header.destination);
+  if (is_ipv6(ip) && !link::port().config.has_ipv6) return false;
+  const NicId destination = nic_at(ip);
   if (host_of(destination) < hosts_ && index_of(destination) < nics_) return host_of(destination) != host_;
-  if (header.destination >= kFirstMulticast && index_of(destination) >= nics_ &&
-      !subnets_of_run(hosts_).back().contains(header.destination))
+  if (is_ipv6(ip) ? ip == kMulticastIpv6
+                  : ip >= kFirstMulticast && index_of(destination) >= nics_ &&
+                        !subnets_of_run(hosts_).back().contains(ip))
     note_unsupported("multicast or broadcast on eth0");
   return false;
 }
 
 bool Card::transmit(const library_frame& frame) {
   const uint8_t* first = frame.pieces[0].data;
-  if (!is_for_another_host(header_at<IpHeader>(first))) return false;
-  const uint8_t protocol = header_at<IpHeader>(first).protocol;
-  if (protocol != kProtocolTcp && protocol != kProtocolIcmp && now() < link::port().terminate)
+  OwnHeader header;
+  if (!header.read(frame.is_ipv6, {first, frame.pieces[0].bytes}) ||
+      header.ip().is_ipv6() != (frame.is_ipv6 != 0) || !is_for_another_host(header.destination()))
+    return false;
+  const uint8_t protocol = header.ip().protocol;
+  if (protocol != kProtocolTcp && !is_icmp(protocol) && now() < link::port().terminate)
     link::port().has_sent_datagram = true;
   Gatherer rest(frame.pieces);
   if (frame.segment_bytes == 0 || frame.bytes <= frame.header_bytes) {
     if (frame.bytes > mtu_) return false;
     const TransmitPool::Buffer buffer = nic_.allocate(frame.bytes);
     rest.take(nic_.pool().data(buffer), frame.bytes);
+    if (frame.is_ipv6) to_link_form(nic_.pool().data(buffer), frame.bytes);
     send(buffer, frame.bytes, frame, true);
     return true;
   }
@@ -120,6 +126,7 @@ bool Card::transmit(const library_frame& frame) {
     const TransmitPool::Buffer buffer = nic_.allocate(bytes);
     uint8_t* packet = nic_.pool().data(buffer);
     memcpy(packet, first, head);
+    if (frame.is_ipv6) to_link_form(packet, head);
     finish_segment(packet, bytes, index, offset, is_last);
     rest.take(packet + head, bytes - head);
     send(buffer, bytes, frame, is_last);
@@ -152,8 +159,10 @@ void Card::receive(const Arrival& arrival) {
   const uint8_t* tail = port.tail_of(arrival);
   memcpy(to, port.bytes_of(arrival), tail ? Arrival::kHeadBytes : arrival.bytes);
   if (tail) memcpy(to + Arrival::kHeadBytes, tail, arrival.bytes - Arrival::kHeadBytes);
-  finish_checksums(to, arrival.bytes);
+  const auto& ip = header_at<IpHeader>(to);
+  header_at<EthernetHeader>(to - sizeof(EthernetHeader)) = frame_header(ip, false);
   fates.add(arrival, to);
+  finish_checksums(to, arrival.bytes);
   interrupt_for(arrival.time + rx_delay_);
 }
 
@@ -163,11 +172,13 @@ void Card::before_run() {
 }
 
 void Card::after_run() {
-  const library_kernel& kernel = library_.kernel();
+  library_kernel& kernel = library_.kernel();
   fates.settle(kernel.judged);
   Port& port = link::port();
   if (now() >= port.terminate) return;
   port.dropped_unsent = kernel.dropped_unsent;
+  if (std::exchange(kernel.rehashed_in_vain, 0) != 0)
+    note_unsupported("PLB on a connection with no flow label to change: it needs IPv6");
   port.tcp_counts = {kernel.retransmissions, kernel.out_of_order};
 }
 

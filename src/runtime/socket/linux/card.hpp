@@ -34,7 +34,7 @@ class Card {
     Card* card;
   };
 
-  bool is_for_another_host(const IpHeader& header) const;
+  bool is_for_another_host(uint32_t ip) const;
   void send(TransmitPool::Buffer buffer, uint32_t bytes, const library_frame& frame, bool is_last);
   void interrupt_for(VirtualTime event);
   VirtualTime turn_of_interrupt(const Cores& cores);

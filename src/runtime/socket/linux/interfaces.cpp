@@ -10,7 +10,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/addresses.hpp"
+#include "base/ipv6_addresses.hpp"
 #include "runtime/socket/linux/set_up.hpp"
 
 namespace slowlight::runtime {
@@ -48,21 +48,36 @@ void bring_up(long fd, NicId nic) {
   }
 }
 
+// A number, or an address of either family.
+struct Attribute {
+  static Attribute address(uint16_t name, uint32_t ip) {
+    if (!is_ipv6(ip)) return {name, __builtin_bswap32(ip)};
+    Attribute made{name, 0};
+    made.header.rta_len = sizeof made;
+    made.value = ipv6_address_of(ip);
+    return made;
+  }
+
+  Attribute(uint16_t name, uint32_t number) : header{RTA_LENGTH(sizeof number), name} {
+    memcpy(value.data(), &number, sizeof number);
+  }
+
+  rtattr header;
+  Ipv6Address value;
+};
+
 // A rule's header has a route's layout.
-void add_by_netlink(long fd, uint16_t type, const rtmsg& fixed,
-                    std::initializer_list<std::pair<uint16_t, uint32_t>> attributes) {
+void add_by_netlink(long fd, uint16_t type, const auto& fixed, std::initializer_list<Attribute> attributes) {
   struct {
     nlmsghdr header;
-    rtmsg fixed;
-    struct {
-      rtattr header;
-      uint32_t value;
-    } attributes[3];
-  } request{{NLMSG_LENGTH(sizeof fixed), type, NLM_F_REQUEST | NLM_F_CREATE | NLM_F_ACK}, fixed};
-  for (auto* next = request.attributes; const auto& [name, value] : attributes) {
-    *next++ = {{sizeof *next, name}, value};
-    request.header.nlmsg_len += sizeof *next;
-  }
+    char rest[sizeof fixed + 2 * sizeof(Attribute)];
+  } request{{NLMSG_LENGTH(0), type, NLM_F_REQUEST | NLM_F_CREATE | NLM_F_ACK}};
+  const auto append = [&](const void* bytes, uint32_t count) {
+    memcpy(request.rest + request.header.nlmsg_len - sizeof request.header, bytes, count);
+    request.header.nlmsg_len += count;
+  };
+  append(&fixed, sizeof fixed);
+  for (const Attribute& attribute : attributes) append(&attribute, attribute.header.rta_len);
   set_up(__NR_write, fd, &request, request.header.nlmsg_len);
   struct {
     nlmsghdr header;
@@ -71,33 +86,54 @@ void add_by_netlink(long fd, uint16_t type, const rtmsg& fixed,
   const iovec room{&answer, sizeof answer};
   set_up(__NR_readv, fd, &room, 1);
   if (answer.error != 0)
-    fail_host((Text() << "its kernel refused a route (errno " << -answer.error
-                      << "). Several NICs need CONFIG_IP_MULTIPLE_TABLES")
+    fail_host((Text() << "its kernel refused an address or a route (errno " << -answer.error
+                      << "). Several NICs need CONFIG_IP_MULTIPLE_TABLES, and host.ipv6 needs IPv6 left on")
                   .view());
 }
 
-// A packet leaves by the NIC that has its source address, as on a server with source routing.
-void route_by_source(long fd, NicId nic) {
-  constexpr uint32_t kFirstTable = 100, kRulePriority = 1000;
-  const HostConfig& config = link::port().config;
-  const uint8_t table = kFirstTable + index_of(nic);
+uint8_t family_of(uint32_t ip) { return is_ipv6(ip) ? AF_INET6 : AF_INET; }
+
+uint32_t find_interface(long fd, NicId nic) {
   ifreq device{};
   memcpy(device.ifr_name, kInterfaceNames[index_of(nic)], sizeof *kInterfaceNames);
   set_up(__NR_ioctl, fd, SIOCGIFINDEX, &device);
+  return device.ifr_ifindex;
+}
+
+void add_ipv6_address(long fd, NicId nic) {
+  add_by_netlink(
+      fd, RTM_NEWADDR,
+      ifaddrmsg{AF_INET6, kIpv6PrefixBits, IFA_F_NODAD, RT_SCOPE_UNIVERSE, find_interface(fd, nic)},
+      {Attribute::address(IFA_LOCAL, nic_ipv6_address(nic))});
+}
+
+// A packet leaves by the NIC that has its source address, as on a server with source routing.
+void route_by_source(long fd, NicId nic, uint32_t source) {
+  constexpr uint32_t kFirstTable = 100, kRulePriority = 1000;
+  const HostConfig& config = link::port().config;
+  const uint8_t table = kFirstTable + index_of(nic), family = family_of(source);
+  const uint32_t interface = find_interface(fd, nic);
   const auto add_subnet = [&](const Subnet& subnet) {
     add_by_netlink(fd, RTM_NEWROUTE,
-                   {AF_INET, subnet.prefix_bits, 0, 0, table, RTPROT_BOOT, RT_SCOPE_LINK, RTN_UNICAST},
-                   {{RTA_DST, __builtin_bswap32(subnet.address)}, {RTA_OIF, device.ifr_ifindex}});
+                   rtmsg{family, subnet.prefix_bits, 0, 0, table, RTPROT_BOOT, RT_SCOPE_LINK, RTN_UNICAST},
+                   {Attribute::address(RTA_DST, subnet.address), {RTA_OIF, interface}});
   };
-  if (config.has_route(index_of(nic), 0))
-    std::ranges::for_each(subnets_of_run(config.host_count), add_subnet);
-  for (uint32_t index = 1; index < config.nics; ++index) {
-    if (config.has_route(index_of(nic), index)) add_subnet(subnet_of(nic_of(config.id, index)));
+  for (uint32_t index = 0; index < config.nics; ++index) {
+    if (!config.has_route(index_of(nic), index)) continue;
+    if (family == AF_INET6) {
+      add_subnet({ipv6_subnet(index), kIpv6PrefixBits});
+    } else if (index == 0) {
+      std::ranges::for_each(subnets_of_run(config.host_count), add_subnet);
+    } else {
+      add_subnet(subnet_of(nic_of(config.id, index)));
+    }
   }
+  const uint8_t source_bits = family == AF_INET6 ? 128 : 32;
   for (const uint8_t action : {FR_ACT_TO_TBL, FR_ACT_UNREACHABLE}) {
-    add_by_netlink(fd, RTM_NEWRULE,
-                   {AF_INET, 0, 32, 0, action == FR_ACT_TO_TBL ? table : uint8_t{0}, 0, 0, action},
-                   {{FRA_SRC, __builtin_bswap32(nic_address(nic))}, {FRA_PRIORITY, kRulePriority}});
+    add_by_netlink(
+        fd, RTM_NEWRULE,
+        rtmsg{family, 0, source_bits, 0, action == FR_ACT_TO_TBL ? table : uint8_t{0}, 0, 0, action},
+        {Attribute::address(FRA_SRC, source), {FRA_PRIORITY, kRulePriority}});
   }
 }
 
@@ -110,9 +146,15 @@ void bring_up_interfaces() {
   ifreq request{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
   set_up(__NR_ioctl, fd, SIOCSIFFLAGS, &request);
   set_up(__NR_close, fd);
-  if (config.nics == 1) return;
+  if (config.nics == 1 && !config.has_ipv6) return;
   const long netlink = set_up(__NR_socket, AF_NETLINK, SOCK_RAW, NETLINK_ROUTE);
-  for (uint32_t index = 0; index < config.nics; ++index) route_by_source(netlink, nic_of(config.id, index));
+  for (uint32_t index = 0; index < config.nics; ++index) {
+    const NicId nic = nic_of(config.id, index);
+    if (config.has_ipv6) add_ipv6_address(netlink, nic);
+    if (config.nics == 1) break;
+    route_by_source(netlink, nic, nic_address(nic));
+    if (config.has_ipv6) route_by_source(netlink, nic, nic_ipv6_address(nic));
+  }
   set_up(__NR_close, netlink);
 }
 

@@ -22,6 +22,8 @@ bool is_write(long number) {
   return number == __NR_writev || number == __NR_sendto || number == __NR_sendmsg || number == __NR_sendmmsg;
 }
 
+int tos_option(int level) { return level == SOL_IP ? IP_TOS : IPV6_TCLASS; }
+
 class LinuxSocket final : public File {
  public:
   LinuxSocket(int fd, uint8_t program_tos, bool orders_writes)
@@ -102,18 +104,19 @@ class LinuxSocket final : public File {
     return forward(static_cast<long>(registers.rax), words);
   }
 
-  // With the program's priority, for as long as that holds.
-  long write_tos(int tos) {
+  // With the program's priority, for as long as that holds. At IPv6's level it is the traffic class.
+  long write_tos(int level, int tos) {
     if (tos >= 0 && tos <= kEcnMask) tos |= program_tos_;
-    return forward(__NR_setsockopt, words_of(0, SOL_IP, IP_TOS, &tos, sizeof tos),
+    return forward(__NR_setsockopt, words_of(0, level, tos_option(level), &tos, sizeof tos),
                    {region_of(std::span(&tos, 1))});
   }
 
  private:
-  long set_tos(int tos) {
+  long set_tos(int level, int tos) {
+    if (level == SOL_IPV6 && tos == -1) tos = 0;
     if (names_priority(tos, asked_tos_)) program_tos_ = 0;
     asked_tos_ = tos;
-    return write_tos(tos);
+    return write_tos(level, tos);
   }
 
   long forward(long number, CallWords words, OwnMemory own = {}) {
@@ -147,10 +150,14 @@ class LinuxSocket final : public File {
       return -EOPNOTSUPP;
     }
     int tos = 0;
-    const bool is_tos = level == SOL_IP && name == IP_TOS && static_cast<int>(words[4]) > 0 &&
-                        copy_from_guest(&tos, GuestPtr<const void>(words[3]),
-                                        static_cast<int>(words[4]) >= int{sizeof tos} ? sizeof tos : 1);
-    return is_tos ? set_tos(tos) : forward(__NR_setsockopt, words);
+    const auto bytes = static_cast<int>(words[4]);
+    const bool may_be_tos =
+        level == SOL_IP ? bytes > 0
+                        : level == SOL_IPV6 && bytes >= int{sizeof tos} && link::port().config.has_ipv6;
+    const bool is_tos =
+        may_be_tos && name == tos_option(level) &&
+        copy_from_guest(&tos, GuestPtr<const void>(words[3]), bytes >= int{sizeof tos} ? sizeof tos : 1);
+    return is_tos ? set_tos(level, tos) : forward(__NR_setsockopt, words);
   }
 
   static void expire_if_short(GuestPtr<timespec> guest_timeout) {
@@ -177,7 +184,8 @@ long LinuxStack::make_socket(int domain, int type, int protocol, File*& made) {
   const uint8_t tos =
       is_inet || domain == AF_PACKET ? link::port().config.programs[this_process().program].priority << 5 : 0;
   auto* socket = new LinuxSocket(static_cast<int>(fd), tos, type == SOCK_STREAM && this_host().is_counted);
-  if (is_inet && tos != 0) socket->write_tos(0);
+  if (is_inet && tos != 0) socket->write_tos(SOL_IP, 0);
+  if (domain == AF_INET6 && tos != 0 && link::port().config.has_ipv6) socket->write_tos(SOL_IPV6, 0);
   made = socket;
   return 0;
 }

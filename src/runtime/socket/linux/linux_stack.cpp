@@ -28,6 +28,12 @@ constexpr KernelConfig::Write kServerSettings[] = {
     {"/proc/sys/net/ipv4/ping_group_range", "0 2147483647"},
 };
 
+constexpr KernelConfig::Write kIpv6Settings[] = {
+    {"/proc/sys/net/ipv6/neigh/default/gc_thresh2", "131072"},
+    {"/proc/sys/net/ipv6/neigh/default/gc_thresh3", "131072"},
+    {"/proc/sys/net/ipv6/route/gc_thresh", "131072"},
+};
+
 // A kernel may lack these: for its options or its modules.
 constexpr KernelConfig::Write kSettingsIfPresent[] = {
     {"/proc/sys/net/sctp/sctp_mem", "131072 163840 196608"},
@@ -63,11 +69,16 @@ void write_if_present(const KernelConfig::Write& setting) {
   if (library().call(LIBRARY_FILE_MODE, words_of(setting.path)) >= 0) write_setting(setting);
 }
 
-// Links carry IPv4 alone. With an MTU that is too small for IPv6, there is no such setting.
-void disable_ipv6(const char* interface) {
-  char path[64] = {};
-  (Text() << "/proc/sys/net/ipv6/conf/" << interface << "/disable_ipv6").view().copy(path, sizeof path - 1);
-  write_if_present({path, "1"});
+// With an MTU that is too small for IPv6, there are no such settings.
+void configure_ipv6(const char* interface) {
+  const auto set = [&](const char* name, const char* value) {
+    char path[64] = {};
+    (Text() << "/proc/sys/net/ipv6/conf/" << interface << "/" << name).view().copy(path, sizeof path - 1);
+    write_if_present({path, value});
+  };
+  if (!link::port().config.has_ipv6) return set("disable_ipv6", "1");
+  set("addr_gen_mode", "1");  // no link-local address, since switches go by the destination's own
+  set("accept_ra", "0");
 }
 
 std::string_view take_word(std::string_view& text, std::string_view between) {
@@ -159,7 +170,8 @@ void start_linux_stack(nic::Nic& nic, const KernelConfig& config) {
   for (const KernelConfig::Module& module : config.modules) load_module(module);
   for (const KernelConfig::Write& setting : kSettingsIfPresent) write_if_present(setting);
   for (const KernelConfig::Write& setting : config.defaults) write_if_present(setting);
-  for (uint32_t index = 0; index < link::port().config.nics; ++index) disable_ipv6(kInterfaceNames[index]);
+  for (uint32_t index = 0; index < link::port().config.nics; ++index) configure_ipv6(kInterfaceNames[index]);
+  if (link::port().config.has_ipv6) std::ranges::for_each(kIpv6Settings, write_setting);
   for (const KernelConfig::Write& setting : config.writes) write_setting(setting);
   bring_up_interfaces();
   check_settings(config);

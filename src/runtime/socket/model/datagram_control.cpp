@@ -17,13 +17,11 @@ void DatagramSocket::request_stamps(Stamps& stamps, uint32_t flags) const {
   stamps.both = timestamping_ & SOF_TIMESTAMPING_OPT_TX_SWHW;
 }
 
-[[gnu::noinline]] long DatagramSocket::choose_way(int interface, uint32_t network_source,
-                                                  Dispatch& dispatch) {
+[[gnu::noinline]] long DatagramSocket::choose_way(int interface, uint32_t source, Dispatch& dispatch) {
   if (!endpoint_.ip().has_interface(interface)) return -ENODEV;
   dispatch.interface = interface;
   if (interface == kLoopbackIndex && !endpoint_.ip().is_local(dispatch.envelope.destination))
     return -ENETUNREACH;
-  const uint32_t source = __builtin_bswap32(network_source);
   dispatch.envelope.source = source;  // as in Linux, even a zero replaces the socket's address
   return source == 0 || endpoint_.ip().is_local(source) ? 0 : -ENETUNREACH;
 }
@@ -34,15 +32,13 @@ void DatagramSocket::request_stamps(Stamps& stamps, uint32_t flags) const {
     if (!control.next(item)) return -EINVAL;
     long error = 0;
     if (item.level == SOL_IP) {
-      error = read_ip_control(item, dispatch);
+      if (!is_ipv6(dispatch.envelope.destination)) error = read_ip_control(item, dispatch);
     } else if (item.level == SOL_SOCKET) {
       error = read_socket_control(item, dispatch);
     } else if (item.level == SOL_UDP && protocol == IPPROTO_UDP) {
       if (item.type != UDP_SEGMENT || !item.read(segment_bytes)) error = -EINVAL;
-    } else if (item.level == SOL_IPV6 && item.type == IPV6_PKTINFO && domain == AF_INET6) {
-      in6_pktinfo info;
-      error =
-          item.read(info) ? choose_way(info.ipi6_ifindex, info.ipi6_addr.s6_addr32[3], dispatch) : -EINVAL;
+    } else if (item.level == SOL_IPV6 && domain == AF_INET6) {
+      error = read_ipv6_control(item, dispatch);
     }
     if (error != 0) return error;
   }
@@ -63,7 +59,8 @@ void DatagramSocket::request_stamps(Stamps& stamps, uint32_t flags) const {
       return 0;
     case IP_PKTINFO: {
       in_pktinfo info;
-      return item.read(info) ? choose_way(info.ipi_ifindex, info.ipi_spec_dst.s_addr, dispatch) : -EINVAL;
+      if (!item.read(info)) return -EINVAL;
+      return choose_way(info.ipi_ifindex, as_ipv4(__builtin_bswap32(info.ipi_spec_dst.s_addr)), dispatch);
     }
     default:
       return ControlReader::refuse(item);
@@ -156,6 +153,8 @@ void DatagramSocket::put_plain_time(VirtualTime time, ControlWriter& control) co
     control.put(SOL_SOCKET, SO_RXQ_OVFL, datagram.drops_before);
   if (domain == AF_PACKET) return;
 
+  if (domain == AF_INET6) put_ipv6_control(datagram.ip(), flow_label_of(datagram.packet), control);
+  if (datagram.ip().is_ipv6()) return;
   put_ip_control(datagram.ip(), control);
   if (switches_ & (kReceiveOptions | kReturnOptions)) put_ip_options(datagram, control);
   if (switches_ & kOriginalDestination)
@@ -165,9 +164,6 @@ void DatagramSocket::put_plain_time(VirtualTime time, ControlWriter& control) co
 [[gnu::always_inline]] inline void DatagramSocket::put_ip_control(const IpHeader& header,
                                                                   ControlWriter& control) const {
   const int interface = interface_of(header.destination);
-  if (switches_ & kPacketInfo6)
-    control.put(SOL_IPV6, IPV6_PKTINFO,
-                in6_pktinfo{mapped(header.destination), static_cast<uint32_t>(interface)});
   if (switches_ & kPacketInfo) {
     const in_addr local{__builtin_bswap32(header.destination)};
     const bool routed = endpoint_.kind != DatagramEndpoint::Kind::kPing;  // Linux names no source for a ping
@@ -206,7 +202,12 @@ void DatagramSocket::put_ip_options(const Datagram& datagram, ControlWriter& con
   if (report.origin == Report::kIcmp) {
     SocketAddress offender;
     format({report.icmp_ip.source}, offender);
-    put_ip_control(report.icmp_ip, message.control);
+    if (domain == AF_INET6) put_ipv6_control(report.icmp_ip, 0, message.control);
+    if (report.icmp_ip.is_ipv6()) {
+      entry.error.ee_origin = SO_EE_ORIGIN_ICMP6;
+    } else {
+      put_ip_control(report.icmp_ip, message.control);
+    }
     entry.offender = offender.as<sockaddr_in6>();
   }
   if (domain == AF_INET6) {

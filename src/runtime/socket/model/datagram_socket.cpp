@@ -9,13 +9,15 @@ namespace slowlight::runtime {
 DatagramSocket::DatagramSocket(int domain, int type, int protocol, DatagramEndpoint::Kind kind)
     : InetSocket(domain, type, protocol), endpoint_(stack().datagrams(), relay_, kind, protocol) {
   endpoint_.ipv6 = domain == AF_INET6;
+  endpoint_.ipv6_only = endpoint_.ipv6 && kind != DatagramEndpoint::Kind::kUdp;
   take_program_priority();
 }
 
 long DatagramSocket::bind(const SocketAddress& address) {
   Address local;
   if (const long error = parse_local(address, local)) return error;
-  return endpoint_.bind(local, switches_ & kNoPortOnBind && endpoint_.kind == DatagramEndpoint::Kind::kUdp);
+  const bool port_later = switches_ & kNoPortOnBind && endpoint_.kind == DatagramEndpoint::Kind::kUdp;
+  return finish_bind(endpoint_.bind(local, port_later), local);
 }
 
 long DatagramSocket::connect(const SocketAddress& address) {
@@ -26,6 +28,7 @@ long DatagramSocket::connect(const SocketAddress& address) {
   Address peer;
   if (const long error = parse_remote(address, peer)) return error;
   if (endpoint_.kind != DatagramEndpoint::Kind::kUdp) peer.port = 0;
+  endpoint_.flow_label = label_in(address);
   const long error = endpoint_.connect(peer);
   return error == 0 ? 0 : explain_route(peer.ip, error);
 }
@@ -64,6 +67,7 @@ long DatagramSocket::get_option(int level, int name, OptionReply& reply) {
 
 void DatagramSocket::options_changed() {
   endpoint_.wants_reports = switches_ & kReceiveErrors;
+  endpoint_.wants_ipv6_reports = switches_ & kReceiveErrors6;
   if (endpoint_.writable()) notify(POLLOUT);
 }
 
@@ -114,11 +118,15 @@ void DatagramSocket::defer_error(int error) { endpoint_.error = error; }
 }
 
 [[gnu::noinline]] long DatagramSocket::check_unusual_size(Dispatch& dispatch, size_t ip_bytes) {
-  const uint32_t mtu = endpoint_.ip().mtu_to(dispatch.envelope.destination);
-  const bool insists = discovery_ == IP_PMTUDISC_DO || discovery_ == IP_PMTUDISC_PROBE;
-  dispatch.envelope.dont_fragment = insists || (discovery_ == IP_PMTUDISC_WANT && ip_bytes <= mtu);
-  if (ip_bytes <= (insists || discovery_ == IP_PMTUDISC_INTERFACE ? mtu : kIpBytesMax)) return 0;
-  if (endpoint_.wants_reports) {
+  Envelope& envelope = dispatch.envelope;
+  const uint32_t mtu = endpoint_.ip().mtu_to(envelope.destination);
+  const bool is_for_ipv6 = is_ipv6(envelope.destination);
+  const uint8_t discovery = is_for_ipv6 ? discovery6_ : discovery_;
+  const bool insists = discovery == IP_PMTUDISC_DO || discovery == IP_PMTUDISC_PROBE ||
+                       (is_for_ipv6 && envelope.dont_fragment);
+  if (!is_for_ipv6) envelope.dont_fragment = insists || (discovery == IP_PMTUDISC_WANT && ip_bytes <= mtu);
+  if (ip_bytes <= (insists || discovery == IP_PMTUDISC_INTERFACE ? mtu : kIpBytesMax)) return 0;
+  if (endpoint_.wants_reports_of(envelope.destination)) {
     endpoint_.report({.time = now(),
                       .destination = {dispatch.envelope.destination, dispatch.destination_port},
                       .info = mtu,
@@ -149,25 +157,34 @@ void DatagramSocket::defer_error(int error) { endpoint_.error = error; }
   }
 }
 
-long DatagramSocket::route_packet(IpHeader& header, Dispatch& dispatch, bool by_loopback) const {
-  const uint32_t next_hop = by_loopback ? kLoopbackAddress : uint32_t{header.destination};
-  if (const long error = endpoint_.ip().check_route(0, next_hop)) return explain_route(next_hop, error);
-  if (header.total_bytes > endpoint_.ip().mtu_to(header.destination)) return -EMSGSIZE;
+long DatagramSocket::take_header(Outgoing& message, bool is_ipv6, OwnHeader& header) {
+  const size_t bytes = message.data.left();
+  if (bytes < sizeof(IpHeader)) return -EINVAL;
+  if (!message.data.take(header.room(), OwnHeader::bytes_wanted(is_ipv6, bytes))) return -EFAULT;
+  return header.adopt(is_ipv6, bytes) ? 0 : -EINVAL;
+}
+
+long DatagramSocket::route_packet(OwnHeader& header, Dispatch& dispatch, bool by_loopback) const {
+  const Ip& ip = endpoint_.ip();
+  const uint32_t destination = header.destination(), next_hop = by_loopback ? kLoopbackAddress : destination;
+  if (const long error = ip.check_route(0, next_hop)) return explain_route(next_hop, error);
+  if (header.ip().is_ipv6() && by_loopback && !ip.is_local(destination)) return -ENETUNREACH;
+  if (header.ip().total_bytes > ip.mtu_to(destination)) return -EMSGSIZE;
   dispatch.envelope.destination = next_hop;
   if (by_loopback) dispatch.egress = 0;
-  dispatch.envelope.tos = header.tos = with_priority(header.tos);
+  dispatch.envelope.tos = header.ip().tos = with_priority(header.ip().tos);
   return 0;
 }
 
-long DatagramSocket::send_packet(IpHeader header, Outgoing& message, Dispatch& dispatch, bool by_loopback) {
-  const uint32_t bytes = header.total_bytes;
+long DatagramSocket::send_packet(OwnHeader& header, Outgoing& message, Dispatch& dispatch, bool by_loopback) {
+  const uint32_t bytes = header.ip().total_bytes;
   if (const long error = route_packet(header, dispatch, by_loopback)) return error;
   if (const long error = await_room(dispatch, message.flags)) return error;
   charge_packets(1, 0, bytes);
   const Draft draft = endpoint_.ip().draft(dispatch.envelope.destination, bytes);
-  header.checksum = 0;  // see IpHeader
-  header_at<IpHeader>(draft.packet) = header;
-  if (!fill(draft, draft.body(), message, bytes - sizeof header)) return -EFAULT;
+  header.ip().checksum = 0;  // see IpHeader
+  const uint32_t written = header.write_to(draft.packet);
+  if (!fill(draft, draft.packet + written, message, bytes - written)) return -EFAULT;
   endpoint_.send(draft, dispatch);
   return finish_send(bytes);
 }
@@ -187,7 +204,7 @@ long DatagramSocket::receive_one(Incoming& message) {
 }
 
 void DatagramSocket::name_sender(const Datagram& datagram, SocketAddress& from) const {
-  format({datagram.ip().source}, from);
+  format_sender(datagram, 0, from);
 }
 
 }  // namespace slowlight::runtime

@@ -25,7 +25,8 @@ class DatagramSocket : public InetSocket {
 
   // Completes `dispatch` from the message's address and control messages, and checks the route.
   // `segment_bytes` is set if a UDP_SEGMENT is among them.
-  [[gnu::hot]] long prepare_send(Outgoing& message, Dispatch& dispatch, uint16_t& segment_bytes) {
+  template <bool kMayBeIpv6 = true>
+  long prepare_send(Outgoing& message, Dispatch& dispatch, uint16_t& segment_bytes) {
     if (message.flags & (MSG_OOB | MSG_MORE | kProbeOnly) || send_shut_) [[unlikely]]
       if (const long error = check_unusual_send(message.flags)) return error;
     if (message.to) {
@@ -36,9 +37,12 @@ class DatagramSocket : public InetSocket {
     } else if (endpoint_.remote.ip == 0) {
       return -EDESTADDRREQ;
     }
+    const bool is_for_ipv6 = kMayBeIpv6 && is_ipv6(dispatch.envelope.destination);
+    if (is_for_ipv6) begin_ipv6(message, dispatch);
     if (!message.control.empty())
       if (const long error = read_control(message.control, dispatch, segment_bytes)) return error;
     const long error = endpoint_.route(dispatch);
+    if (is_for_ipv6) finish_ipv6(dispatch);
     return error == 0 ? 0 : explain_route(dispatch.envelope.destination, error);
   }
 
@@ -54,11 +58,14 @@ class DatagramSocket : public InetSocket {
 
   long read_control(ControlReader& control, Dispatch& dispatch, uint16_t& segment_bytes);
 
+  // Takes such a header from the message. Returns 0, -EFAULT, or -EINVAL if there is none.
+  static long take_header(Outgoing& message, bool is_ipv6, OwnHeader& header);
+
   // Sends a packet whose header the program wrote; the message holds the rest. With `by_loopback` it stays on
   // this host whatever the header says.
-  long send_packet(IpHeader header, Outgoing& message, Dispatch& dispatch, bool by_loopback);
+  long send_packet(OwnHeader& header, Outgoing& message, Dispatch& dispatch, bool by_loopback);
   // Its first step. Returns 0 or an error.
-  long route_packet(IpHeader& header, Dispatch& dispatch, bool by_loopback) const;
+  long route_packet(OwnHeader& header, Dispatch& dispatch, bool by_loopback) const;
 
   // Decides whether a packet of this size may be fragmented. Returns 0 or -EMSGSIZE.
   long check_size(Dispatch& dispatch, size_t ip_bytes) {
@@ -92,6 +99,12 @@ class DatagramSocket : public InetSocket {
   virtual uint32_t added_bytes() const { return 0; }                  // before the packet, by put_added()
   virtual long put_added(const Datagram&, Incoming&) { return 0; }
   virtual void name_sender(const Datagram& datagram, SocketAddress& from) const;
+
+  void format_sender(const Datagram& datagram, uint16_t port, SocketAddress& from) const {
+    if (domain == AF_INET6) [[unlikely]]
+      return name_ipv6_sender(datagram, port, from);
+    from.set(to_ipv4({datagram.ip().source, port}));
+  }
 
   void put_control(const Datagram& datagram, ControlWriter& control) {
     if (switches_ & kControlMessages) return put_wanted_control(datagram, control);
@@ -134,7 +147,7 @@ class DatagramSocket : public InetSocket {
 
   // In datagram_control.cpp.
   long read_ip_control(const ControlReader::Item& item, Dispatch& dispatch);
-  long choose_way(int interface, uint32_t network_source, Dispatch& dispatch);
+  long choose_way(int interface, uint32_t source, Dispatch& dispatch);
   void request_stamps(Stamps& stamps, uint32_t flags) const;
   long read_socket_control(const ControlReader::Item& item, Dispatch& dispatch);
   void put_wanted_control(const Datagram& datagram, ControlWriter& control);
@@ -144,6 +157,13 @@ class DatagramSocket : public InetSocket {
   void put_times(VirtualTime software, VirtualTime hardware, ControlWriter& control);
   long set_timestamping(OptionValue value);
   long set_transmit_time(OptionValue value);
+
+  // In datagram_ipv6.cpp. The first two come before the control messages, and after the route.
+  void begin_ipv6(const Outgoing& message, Dispatch& dispatch) const;
+  void finish_ipv6(Dispatch& dispatch) const;
+  long read_ipv6_control(const ControlReader::Item& item, Dispatch& dispatch);
+  void put_ipv6_control(const IpHeader& header, uint32_t flow_label, ControlWriter& control) const;
+  static void name_ipv6_sender(const Datagram& datagram, uint16_t port, SocketAddress& from);
 
   uint32_t timestamping_ = 0;  // SO_TIMESTAMPING's flags
   int transmit_clock_ = -1;    // SO_TXTIME's

@@ -6,43 +6,12 @@
 #include "runtime/socket/model/interface_table.hpp"
 
 namespace slowlight::runtime {
-namespace {
-
-constexpr uint32_t kIpv6AddressBytesMin = 24;  // without the scope, which came later
-
-}  // namespace
-
-in6_addr InetSocket::mapped(uint32_t ip) {
-  in6_addr address{};
-  address.s6_addr16[5] = ip != 0 ? 0xffff : 0;
-  address.s6_addr32[3] = __builtin_bswap32(ip);
-  return address;
-}
 
 long InetSocket::parse_local(const SocketAddress& given, Address& address) {
-  if (domain == AF_INET6) {
-    if (given.bytes < kIpv6AddressBytesMin) return -EINVAL;
-    return given.family() == AF_INET6 ? parse_unusual(given, address, -EADDRNOTAVAIL) : -EAFNOSUPPORT;
-  }
+  if (domain == AF_INET6) return parse_local_ipv6(given, address);
   if (given.bytes < sizeof(sockaddr_in)) return -EINVAL;
   address = from_ipv4(given);
   return given.family() == AF_INET || (given.family() == AF_UNSPEC && address.ip == 0) ? 0 : -EAFNOSUPPORT;
-}
-
-[[gnu::noinline]] long InetSocket::parse_unusual(const SocketAddress& given, Address& address, long if_ipv6) {
-  if (given.bytes < sizeof(sockaddr_in)) return -EINVAL;
-  if (domain == AF_INET6 && given.family() == AF_INET && type == SOCK_DGRAM) {
-    address = from_ipv4(given);
-    return binding().ipv6_only ? -ENETUNREACH : 0;
-  }
-  if (domain == AF_INET6 && given.bytes < kIpv6AddressBytesMin) return -EINVAL;
-  if (domain != AF_INET6 || given.family() != AF_INET6) return -EAFNOSUPPORT;
-  const auto ipv6 = given.as<sockaddr_in6>();
-  const uint32_t* words = ipv6.sin6_addr.s6_addr32;
-  address = {__builtin_bswap32(words[3]), __builtin_bswap16(ipv6.sin6_port)};
-  if (words[0] != 0 || words[1] != 0) return if_ipv6;
-  if (words[2] == __builtin_bswap32(0xffff)) return binding().ipv6_only ? if_ipv6 : 0;
-  return words[2] == 0 && words[3] == 0 && if_ipv6 == -EADDRNOTAVAIL ? 0 : if_ipv6;
 }
 
 bool InetSocket::read_number(int level, OptionValue value, int& number) {
@@ -58,11 +27,12 @@ long InetSocket::put_number(int level, int number, OptionReply& reply) {
 
 void InetSocket::take_program_priority() {
   settings().tos = program_tos_ = stack().ip().config().programs[this_process().program].priority << 5;
+  if (stack().ip().has_ipv6()) settings().traffic_class = program_tos_;
 }
 
-void InetSocket::set_tos(uint8_t tos) {
-  if (names_priority(tos, settings().tos)) program_tos_ = 0;
-  settings().tos = with_priority(type == SOCK_STREAM ? tos & ~kEcnMask : tos);
+uint8_t InetSocket::chosen_tos(uint8_t tos, uint8_t before) {
+  if (names_priority(tos, before)) program_tos_ = 0;
+  return with_priority(type == SOCK_STREAM ? tos & ~kEcnMask : tos);
 }
 
 void InetSocket::inherit_options(const InetSocket& listener) {
@@ -104,9 +74,15 @@ uint32_t InetSocket::switch_for(int level, int name) const {
       {option_key(SOL_IPV6, IPV6_RECVTCLASS), kReceiveClass6},
       {option_key(SOL_IPV6, IPV6_RECVHOPLIMIT), kReceiveHops6},
       {option_key(SOL_IPV6, IPV6_DONTFRAG), kDontFragment6},
+      {option_key(SOL_IPV6, IPV6_RECVORIGDSTADDR), kOriginalDestination6},
+      {option_key(SOL_IPV6, IPV6_MULTICAST_LOOP), kMulticastLoop6},
+      {option_key(SOL_IPV6, IPV6_MULTICAST_ALL), kMulticastAll6},
+      {option_key(SOL_IPV6, kIpv6FlowInfo), kReceiveFlowInfo},
+      {option_key(SOL_IPV6, kIpv6SendsFlowInfo), kSendsFlowInfo},
   };
   for (const Entry& entry : kSwitches) {
     if (entry.key != option_key(level, name)) continue;
+    if (entry.bit & kOnlyWithIpv6 && !stack().ip().has_ipv6()) return 0;
     // Linux would attach timestamps to a stream's bytes; we refuse rather than leave them out.
     return type == SOCK_STREAM && entry.bit & (kTimestamp | kTimestampNs) ? 0U : entry.bit;
   }
@@ -133,7 +109,10 @@ long InetSocket::set_option(int level, int name, OptionValue value) {
     uint64_t& rate = settings().pacing_bytes_per_second;
     if (!is_number) return -EINVAL;
     if (!value.read(rate)) rate = number == -1 ? SocketSettings::kUnpaced : static_cast<uint32_t>(number);
-  } else if (const long result = is_number ? set_number(level, name, number) : -EINVAL; result != 0) {
+  } else if (const long result = level == SOL_IPV6 ? set_ipv6_option(name, value)
+                                 : is_number       ? set_number(level, name, number)
+                                                   : -EINVAL;
+             result != 0) {
     return result == -ENOPROTOOPT ? Socket::set_option(level, name, value) : result;
   }
   options_changed();
@@ -151,8 +130,7 @@ long InetSocket::bind_to_device(std::string_view name) {
 }
 
 long InetSocket::set_number(int level, int name, int number) {
-  const int key = option_key(level, name);
-  switch (key) {
+  switch (option_key(level, name)) {
     case option_key(SOL_SOCKET, SO_REUSEADDR):
       binding().reuse_address = number != 0;
       return 0;
@@ -171,24 +149,15 @@ long InetSocket::set_number(int level, int name, int number) {
       low_water_ = number < 0 ? INT32_MAX : std::max(number, 1);
       return 0;
     case option_key(SOL_IP, IP_TOS):
-      set_tos(number);
+      settings().tos = chosen_tos(number, settings().tos);
       return 0;
     case option_key(SOL_IP, IP_TTL):
       if (number != -1 && (number < 1 || number > 255)) return -EINVAL;
       settings().ttl = number == -1 ? kDefaultTtl : number;
       return 0;
     case option_key(SOL_IP, IP_MTU_DISCOVER):
-    case option_key(SOL_IPV6, IPV6_MTU_DISCOVER):
       if (number < IP_PMTUDISC_DONT || number > IP_PMTUDISC_OMIT) return -EINVAL;
-      (key == option_key(SOL_IP, IP_MTU_DISCOVER) ? discovery_ : discovery6_) = number;
-      return 0;
-    case option_key(SOL_IPV6, IPV6_TCLASS):
-      if (number < -1 || number > 255) return -EINVAL;
-      traffic_class6_ = std::max(number, 0);
-      return 0;
-    case option_key(SOL_IPV6, IPV6_V6ONLY):
-      if (binding().bound()) return -EINVAL;
-      binding().ipv6_only = number != 0;
+      discovery_ = number;
       return 0;
     default:
       return -ENOPROTOOPT;
@@ -198,6 +167,7 @@ long InetSocket::set_number(int level, int name, int number) {
 long InetSocket::get_option(int level, int name, OptionReply& reply) {
   if (level == SOL_IPV6 && domain != AF_INET6) return -EOPNOTSUPP;
   if (const uint32_t bit = switch_for(level, name)) return put_number(level, (switches_ & bit) != 0, reply);
+  if (const auto number = level == SOL_IPV6 ? get_ipv6_number(name) : std::nullopt) return reply.put(*number);
   switch (option_key(level, name)) {
     case option_key(SOL_SOCKET, SO_REUSEADDR):
       return reply.put<int>(binding().reuse_address);
@@ -233,12 +203,6 @@ long InetSocket::get_option(int level, int name, OptionReply& reply) {
     case option_key(SOL_IP, IP_MTU):
     case option_key(SOL_IPV6, IPV6_MTU):
       return binding().remote.ip == 0 ? -ENOTCONN : reply.put<int>(stack().ip().mtu_to(binding().remote.ip));
-    case option_key(SOL_IPV6, IPV6_MTU_DISCOVER):
-      return reply.put<int>(discovery6_);
-    case option_key(SOL_IPV6, IPV6_TCLASS):
-      return reply.put<int>(traffic_class6_);
-    case option_key(SOL_IPV6, IPV6_V6ONLY):
-      return reply.put<int>(binding().ipv6_only);
     default:
       return Socket::get_option(level, name, reply);
   }

@@ -1,6 +1,6 @@
 // What IP sockets of every protocol share: address formats and the common options.
 //
-// Hosts have no IPv6 addresses, like a Linux machine with IPv6 turned off on its interfaces. An AF_INET6
+// Without host.ipv6, hosts are like a Linux machine with IPv6 turned off on its interfaces. An AF_INET6
 // socket can still bind to "::" and speak IPv4 through mapped addresses, which is how most servers listen.
 #pragma once
 
@@ -24,14 +24,18 @@ constexpr int option_key(int level, int name) {
   return level < 0 || level > 0x7fff || name >> 16 ? -1 : level << 16 | name;
 }
 
+// Options and control messages of IPv6's level that libc does not name: IPV6_FLOWINFO, IPV6_FLOWLABEL_MGR,
+// IPV6_FLOWINFO_SEND and IPV6_AUTOFLOWLABEL.
+inline constexpr int kIpv6FlowInfo = 11, kIpv6LabelLease = 32, kIpv6SendsFlowInfo = 33, kIpv6DrawsLabel = 70;
+
 class InetSocket : public Socket {
  public:
   long set_option(int level, int name, OptionValue value) override;
   long get_option(int level, int name, OptionReply& reply) override;
 
  protected:
-  // Options that are only on or off. Those at the end concern things that never happen here, such as IPv6
-  // packets or urgent data arriving, so they have their full effect in doing nothing.
+  // Options that are only on or off. Those at the end concern things that never happen here, such as
+  // multicast or urgent data arriving, so they have their full effect in doing nothing.
   enum Switch : uint32_t {
     kReceiveTos = 1 << 0,
     kReceiveTtl = 1 << 1,
@@ -44,21 +48,28 @@ class InetSocket : public Socket {
     kDropCount = 1 << 8,
     kReceiveOptions = 1 << 9,
     kReturnOptions = 1 << 10,
-    kControlMessages = (1 << 11) - 1,  // all of the above
-    kReceiveErrors = 1 << 11,
-    kKeepAlive = 1 << 12,
-    kNoPortOnBind = 1 << 13,
-    kBroadcast = 1 << 14,
-    kNoChecksum = 1 << 15,
-    kUrgentInline = 1 << 16,
-    kReceiveErrors6 = 1 << 17,
-    kReceiveClass6 = 1 << 18,
-    kReceiveHops6 = 1 << 19,
-    kDontFragment6 = 1 << 20,
-    kMulticastLoop = 1 << 21,
-    kMulticastAll = 1 << 22,
-    kDontRoute = 1 << 23,  // every host is on the link
-    kPassCredentials = 1 << 24,
+    kReceiveClass6 = 1 << 11,
+    kReceiveHops6 = 1 << 12,
+    kReceiveFlowInfo = 1 << 13,
+    kOriginalDestination6 = 1 << 14,
+    kControlMessages = (1 << 15) - 1,  // all of the above
+    kReceiveErrors = 1 << 15,
+    kReceiveErrors6 = 1 << 16,
+    kKeepAlive = 1 << 17,
+    kNoPortOnBind = 1 << 18,
+    kBroadcast = 1 << 19,
+    kNoChecksum = 1 << 20,
+    kDontFragment6 = 1 << 21,
+    kSendsFlowInfo = 1 << 22,
+    kUrgentInline = 1 << 23,
+    kMulticastLoop = 1 << 24,
+    kMulticastAll = 1 << 25,
+    kMulticastLoop6 = 1 << 26,
+    kMulticastAll6 = 1 << 27,
+    kDontRoute = 1 << 28,  // every host is on the link
+    kPassCredentials = 1 << 29,
+    kOnlyWithIpv6 =
+        kReceiveFlowInfo | kOriginalDestination6 | kSendsFlowInfo | kMulticastLoop6 | kMulticastAll6,
   };
 
   using Socket::Socket;
@@ -71,25 +82,33 @@ class InetSocket : public Socket {
   long parse_local(const SocketAddress& given, Address& address);
   long parse_remote(const SocketAddress& given, Address& address) {
     if (given.bytes < sizeof(sockaddr_in) || given.family() != AF_INET || domain != AF_INET) [[unlikely]]
-      return parse_unusual(given, address, -ENETUNREACH);
+      return parse_unusual(given, address);
     address = from_ipv4(given);
     return 0;
   }
 
+  long finish_bind(long error, Address local);  // gives `error`
+
+  // The flow label that goes with a peer's address, or 0.
+  uint32_t label_in(const SocketAddress& given) const;
+
   void format(Address address, SocketAddress& out) const {
     if (domain == AF_INET6) [[unlikely]]
-      return out.set(sockaddr_in6{AF_INET6, __builtin_bswap16(address.port), 0, mapped(address.ip), 0});
+      return format_ipv6(address, out);
     out.set(to_ipv4(address));
   }
 
   static Address from_ipv4(const SocketAddress& given) {
     const auto ipv4 = given.as<sockaddr_in>();
-    return {__builtin_bswap32(ipv4.sin_addr.s_addr), __builtin_bswap16(ipv4.sin_port)};
+    return {as_ipv4(__builtin_bswap32(ipv4.sin_addr.s_addr)), __builtin_bswap16(ipv4.sin_port)};
   }
   static sockaddr_in to_ipv4(Address address) {
     return {AF_INET, __builtin_bswap16(address.port), {__builtin_bswap32(address.ip)}, {}};
   }
-  static in6_addr mapped(uint32_t ip);  // "::" for zero
+  // An IPv4 address is a mapped one, and zero is "::".
+  static in6_addr to_ipv6(uint32_t ip);
+  static uint32_t from_ipv6(const in6_addr& address);
+  static void format_ipv6(Address address, SocketAddress& out);
 
   // At the IP level Linux takes a single byte, or none for zero, and gives one where an int would not fit.
   static bool read_number(int level, OptionValue value, int& number);
@@ -116,10 +135,10 @@ class InetSocket : public Socket {
     File& file;
   } relay_{*this};
 
-  uint32_t switches_ = kMulticastLoop | kMulticastAll;
+  uint32_t switches_ = kMulticastLoop | kMulticastAll | kMulticastLoop6 | kMulticastAll6;
   uint8_t discovery_ = IP_PMTUDISC_WANT;  // IP_MTU_DISCOVER
   uint8_t discovery6_ = IP_PMTUDISC_WANT;
-  uint8_t traffic_class6_ = 0;
+  uint8_t multicast_hops_ = 1;
   uint8_t program_tos_ = 0;  // 0 once the socket has set a priority
   uint8_t device_ = 0;       // SO_BINDTODEVICE's index
   int low_water_ = 1;        // SO_RCVLOWAT, which only TCP acts on
@@ -127,10 +146,15 @@ class InetSocket : public Socket {
 
  private:
   uint32_t switch_for(int level, int name) const;
-  long parse_unusual(const SocketAddress& given, Address& address, long if_ipv6);
   long bind_to_device(std::string_view name);
   long set_number(int level, int name, int number);
-  void set_tos(uint8_t tos);
+  uint8_t chosen_tos(uint8_t tos, uint8_t before);
+
+  // In inet6_socket.cpp.
+  long parse_local_ipv6(const SocketAddress& given, Address& address);
+  long parse_unusual(const SocketAddress& given, Address& address);
+  long set_ipv6_option(int name, OptionValue value);
+  std::optional<int> get_ipv6_number(int name);
 };
 
 }  // namespace slowlight::runtime

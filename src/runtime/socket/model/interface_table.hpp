@@ -18,6 +18,10 @@ struct Interface {
   }
 
   bool is_loopback() const { return index == kLoopbackIndex; }
+  uint32_t ipv6_address() const {
+    return is_loopback() ? kLoopbackIpv6 : stack().ip().ipv6_address(index - kEthernetIndex);
+  }
+  uint8_t ipv6_prefix_bits() const { return is_loopback() ? 128 : kIpv6PrefixBits; }
   uint32_t mask() const { return ~0U << (32 - prefix_bits); }
   uint32_t broadcast() const { return is_loopback() ? 0 : address | ~mask(); }
 

@@ -20,13 +20,14 @@ long make_inet_socket(int domain, int type, int protocol, File*& made) {
     made = make_udp_socket(domain);
   } else if (type == SOCK_STREAM && (protocol == 0 || protocol == IPPROTO_TCP)) {
     made = make_tcp_socket(domain);
-  } else if (domain == AF_INET6 && (type == SOCK_RAW || protocol == IPPROTO_ICMPV6)) {
+  } else if (domain == AF_INET6 && !stack().ip().has_ipv6() &&
+             (type == SOCK_RAW || protocol == IPPROTO_ICMPV6)) {
     return refuse("IPv6 socket protocol", protocol, -EAFNOSUPPORT);
-  } else if (type == SOCK_DGRAM && protocol == IPPROTO_ICMP && domain == AF_INET) {
-    made = make_ping_socket();
+  } else if (type == SOCK_DGRAM && protocol == (domain == AF_INET ? kProtocolIcmp : kProtocolIcmp6)) {
+    made = make_ping_socket(domain, protocol);
   } else if (type == SOCK_RAW && protocol != 0 && protocol <= IPPROTO_RAW) {
     if (!may_see_packets()) return -EPERM;
-    made = make_raw_socket(protocol);
+    made = make_raw_socket(domain, protocol);
   } else {
     return refuse("IP socket protocol", protocol, -EPROTONOSUPPORT);
   }

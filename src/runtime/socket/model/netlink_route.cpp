@@ -50,37 +50,64 @@ void list_addresses(NetlinkAnswer& answer) {
   }
 }
 
+void list_ipv6_addresses(NetlinkAnswer& answer) {
+  for (const Interface& link : interfaces()) {
+    const uint8_t scope = link.is_loopback() ? RT_SCOPE_HOST : RT_SCOPE_UNIVERSE;
+    const uint8_t flags = IFA_F_PERMANENT | (link.is_loopback() ? 0 : IFA_F_NODAD);
+    answer.begin(RTM_NEWADDR, ifaddrmsg{AF_INET6, link.ipv6_prefix_bits(), flags, scope,
+                                        static_cast<uint32_t>(link.index)});
+    answer.put(IFA_ADDRESS, ipv6_address_of(link.ipv6_address()));
+    answer.put(IFA_CACHEINFO, ifa_cacheinfo{~0U, ~0U, 0, 0});
+  }
+}
+
+void put_address(NetlinkAnswer& answer, uint16_t type, uint32_t ip) {
+  is_ipv6(ip) ? answer.put(type, ipv6_address_of(ip)) : answer.put(type, Be32(ip));
+}
+
+// 0 if the query names none.
+uint32_t address_in(std::string_view body, uint16_t type) {
+  const std::string_view given = attribute<rtmsg>(body, type);
+  if (fixed_part<rtmsg>(body).rtm_family == AF_INET) return as_ipv4(fixed_part<Be32>(given));
+  return fixed_part<Ipv6Address>(given) == Ipv6Address{} ? 0 : alias_of(fixed_part<Ipv6Address>(given));
+}
+
+uint8_t address_bits(uint32_t ip) { return is_ipv6(ip) ? 128 : 32; }
+
 // A query may give a source and a device.
 void describe_route(NetlinkAnswer& answer, uint32_t destination, uint8_t prefix_bits, uint32_t source = 0,
                     int device = 0) {
   const Ip& ip = stack().ip();
   const bool local = ip.is_local(destination);
-  const uint8_t scope = answer.is_dump() ? RT_SCOPE_LINK : RT_SCOPE_UNIVERSE;
+  const uint8_t scope = answer.is_dump() && !is_ipv6(destination) ? RT_SCOPE_LINK : RT_SCOPE_UNIVERSE;
   const uint8_t type = local ? RTN_LOCAL : RTN_UNICAST;
-  const uint32_t flags = answer.is_dump() ? 0 : RTM_F_CLONED;
-  const uint8_t source_bits = source != 0 ? 32 : 0;
+  const uint32_t flags = answer.is_dump() || is_ipv6(destination) ? 0 : RTM_F_CLONED;
+  const uint8_t source_bits = source != 0 ? address_bits(source) : 0,
+                family = is_ipv6(destination) ? AF_INET6 : AF_INET;
   answer.begin(RTM_NEWROUTE,
-               rtmsg{AF_INET, prefix_bits, source_bits, 0, RT_TABLE_MAIN, RTPROT_KERNEL, scope, type, flags});
+               rtmsg{family, prefix_bits, source_bits, 0, RT_TABLE_MAIN, RTPROT_KERNEL, scope, type, flags});
   answer.put<uint32_t>(RTA_TABLE, RT_TABLE_MAIN);
-  answer.put(RTA_DST, Be32(destination));
+  put_address(answer, RTA_DST, destination);
   const uint32_t from = source ?: ip.source_for(destination, device);
   const int nic = static_cast<int>(ip.egress_for(from, destination, device));
   answer.put(RTA_OIF, local ? kLoopbackIndex : kEthernetIndex + nic);
-  answer.put(source != 0 ? RTA_SRC : RTA_PREFSRC, Be32(from));
+  put_address(answer, source != 0 ? RTA_SRC : RTA_PREFSRC, from);
 }
 
 int get_route(NetlinkAnswer& answer, std::string_view body) {
-  if (fixed_part<rtmsg>(body).rtm_family != AF_INET) return -ENETUNREACH;
-  uint32_t destination = fixed_part<Be32>(attribute<rtmsg>(body, RTA_DST));
-  if (destination == 0) destination = kLoopbackAddress;
-  const uint32_t source = fixed_part<Be32>(attribute<rtmsg>(body, RTA_SRC));
-  const int device = fixed_part<int>(attribute<rtmsg>(body, RTA_OIF));
   const Ip& ip = stack().ip();
+  const uint8_t family = fixed_part<rtmsg>(body).rtm_family;
+  if (family != AF_INET && (family != AF_INET6 || !ip.has_ipv6())) return -ENETUNREACH;
+  const uint32_t destination = address_in(body, RTA_DST)
+                                   ?: family == AF_INET ? kLoopbackAddress
+                                                        : kLoopbackIpv6;
+  const uint32_t source = address_in(body, RTA_SRC);
+  const int device = fixed_part<int>(attribute<rtmsg>(body, RTA_OIF));
   if (!ip.has_interface(device)) return -ENODEV;
   if (source != 0 && !ip.is_local(source)) return -ENETUNREACH;
   const int error = ip.check_route(source ?: ip.source_for(destination, device), destination);
   if (error != 0 && error != -EHOSTUNREACH) return error;
-  describe_route(answer, destination, 32, source, device);
+  describe_route(answer, destination, address_bits(destination), source, device);
   return 0;
 }
 
@@ -89,6 +116,7 @@ int get_route(NetlinkAnswer& answer, std::string_view body) {
 int answer_route_request(NetlinkAnswer& answer, uint16_t type, std::string_view body) {
   const uint8_t family = fixed_part<uint8_t>(body);
   const bool wants_ipv4 = family == AF_UNSPEC || family == AF_INET || family == AF_PACKET;
+  const bool wants_ipv6 = family != AF_INET && (wants_ipv4 || family == AF_INET6) && stack().ip().has_ipv6();
   if (type == RTM_GETLINK) return get_links(answer, body);
   if (type == RTM_GETROUTE && !answer.is_dump()) return get_route(answer, body);
   if (answer.is_dump() && (type == RTM_GETADDR || type == RTM_GETROUTE || type == RTM_GETNEIGH)) {
@@ -97,6 +125,9 @@ int answer_route_request(NetlinkAnswer& answer, uint16_t type, std::string_view 
       stack().ip().for_each_subnet(
           [&](const Subnet& subnet) { describe_route(answer, subnet.address, subnet.prefix_bits); });
     }
+    if (wants_ipv6 && type == RTM_GETADDR) list_ipv6_addresses(answer);
+    for (uint32_t index = 0; wants_ipv6 && type == RTM_GETROUTE && index < stack().ip().nics(); ++index)
+      describe_route(answer, ipv6_subnet(index), kIpv6PrefixBits);
     return 0;
   }
   note_unsupported("rtnetlink request", type);

@@ -49,6 +49,35 @@ void print_routes(Printer& out) {
   });
 }
 
+void print_ipv6(Printer& out, uint32_t alias) {
+  for (const uint8_t byte : ipv6_address_of(alias)) out << Printer::Hex{byte, 2};
+}
+
+void print_interface_name(Printer& out, const Interface& interface) {
+  out.pad_to(out.size() + 8 - interface.name.size());
+  out << interface.name << "\n";
+}
+
+// After the prefix's length come the scope and the flags.
+void print_ipv6_addresses(Printer& out) {
+  for (const Interface& interface : interfaces()) {
+    print_ipv6(out, interface.ipv6_address());
+    out << " " << Printer::Hex{static_cast<uint64_t>(interface.index), 2} << " "
+        << Printer::Hex{interface.ipv6_prefix_bits(), 2} << (interface.is_loopback() ? " 10 80 " : " 00 82 ");
+    print_interface_name(out, interface);
+  }
+}
+
+void print_ipv6_routes(Printer& out) {
+  constexpr std::string_view kNobody = "00000000000000000000000000000000";
+  for (const Interface& interface : interfaces()) {
+    if (interface.is_loopback()) continue;
+    print_ipv6(out, ipv6_subnet(interface.index - kEthernetIndex));
+    out << " 40 " << kNobody << " 00 " << kNobody << " 00000100 00000001 00000000 00000001 ";
+    print_interface_name(out, interface);
+  }
+}
+
 // An interface never drops or damages a packet.
 void print_devices(Printer& out) {
   out << "Inter-|   Receive                                                |  Transmit\n"
@@ -151,17 +180,29 @@ constexpr Builtin kNetworkFiles[] = {
     printed_file("/proc/sys/net/ipv4/tcp_wmem", print_tcp_buffer),
 };
 
-// The files of a host with the most NICs. Those of any other are a prefix.
+constexpr Builtin kIpv6Files[] = {
+    printed_file("/proc/net/if_inet6", print_ipv6_addresses),
+    printed_file("/proc/net/ipv6_route", print_ipv6_routes),
+    fixed_file("/proc/sys/net/ipv6/auto_flowlabels", "1\n"),
+    fixed_file("/proc/sys/net/ipv6/bindv6only", "0\n"),
+    fixed_file("/proc/sys/net/ipv6/conf/all/disable_ipv6", "0\n"),
+    fixed_file("/proc/sys/net/ipv6/conf/default/disable_ipv6", "0\n"),
+    fixed_file("/proc/sys/net/ipv6/conf/lo/disable_ipv6", "0\n"),
+};
+
+// The files of a host with IPv6 and the most NICs. Those of any other are a stretch of them.
 class FileTable {
  public:
   constexpr FileTable() {
+    for (const Builtin& file : kIpv6Files) files_[count_++] = file;
     for (const Builtin& file : kNetworkFiles) files_[count_++] = file;
     add_interface(kLoopbackIndex, "lo");
     for (int index = kEthernetIndex; const char* name : kInterfaceNames) add_interface(index++, name);
   }
 
-  std::span<const Builtin> of(uint32_t nics) const {
-    return {files_, count_ - (kHostNicsMax - nics) * kEach};
+  std::span<const Builtin> of(const Ip& ip) const {
+    return {files_ + (ip.has_ipv6() ? 0 : std::size(kIpv6Files)),
+            files_ + count_ - (kHostNicsMax - ip.nics()) * kEach};
   }
 
  private:
@@ -186,7 +227,7 @@ class FileTable {
     return {letters_ + first, letter_count_ - first};
   }
 
-  Builtin files_[std::size(kNetworkFiles) + kOfInterfaces] = {};
+  Builtin files_[std::size(kIpv6Files) + std::size(kNetworkFiles) + kOfInterfaces] = {};
   char letters_[48 * kOfInterfaces] = {};
   size_t count_ = 0, letter_count_ = 0;
 };
@@ -195,6 +236,6 @@ constexpr FileTable kFileTable;
 
 }  // namespace
 
-std::span<const Builtin> ModelStack::files() const { return kFileTable.of(stack().ip().nics()); }
+std::span<const Builtin> ModelStack::files() const { return kFileTable.of(stack().ip()); }
 
 }  // namespace slowlight::runtime

@@ -1,14 +1,14 @@
-// AF_PACKET sockets, for a network stack that lives in a program. Links carry IPv4 alone, so a frame's
-// Ethernet header is dropped when it is sent and made up when it is received, and ARP is answered on the
-// spot.
+// AF_PACKET sockets, for a network stack that lives in a program. Links carry IP alone, so a frame's
+// Ethernet header is dropped when it is sent and made up when it is received, and ARP and neighbour
+// solicitations are answered on the spot.
 //
 // Under host.nic_owner: af_packet, one with a receive ring is a queue of its NIC (netstack/nic_queues.hpp),
 // and there are transmit rings. They stand for a card's, so their packets have no packet_cost or byte_cost.
 #include <linux/if_packet.h>
-#include <net/if_arp.h>
 
 #include "netstack/nic_queues.hpp"
 #include "runtime/socket/model/datagram_socket.hpp"
+#include "runtime/socket/model/frames.hpp"
 #include "runtime/socket/model/packet_ring.hpp"
 #include "runtime/socket/model/transmit_ring.hpp"
 
@@ -17,40 +17,16 @@ namespace {
 
 constexpr uint32_t kNameBytes = offsetof(sockaddr_ll, sll_addr) + sizeof(MacAddress);
 
-sockaddr_ll link_address(uint16_t ether_type, int interface, uint8_t packet_type, const MacAddress& mac) {
-  const uint16_t hardware = interface == kLoopbackIndex ? ARPHRD_LOOPBACK : ARPHRD_ETHER;
-  sockaddr_ll address{AF_PACKET, __builtin_bswap16(ether_type), interface, hardware, packet_type, sizeof mac,
-                      {}};
-  std::memcpy(address.sll_addr, mac.data(), sizeof mac);
-  return address;
-}
-
-EthernetHeader frame_of(const Datagram& datagram) {
-  if (!datagram.arp) return frame_header(datagram.ip().source, datagram.ip().destination, datagram.loopback);
-  const auto& reply = header_at<ArpPacket>(datagram.packet);
-  return {reply.target_mac, reply.sender_mac, EthernetHeader::kArp};
-}
-
-sockaddr_ll sender_of(const Datagram& datagram) {
-  const EthernetHeader frame = frame_of(datagram);
-  const uint32_t own = datagram.arp        ? header_at<ArpPacket>(datagram.packet).target_ip
-                       : datagram.outgoing ? datagram.ip().source
-                                           : datagram.ip().destination;
-  return link_address(frame.type,
-                      datagram.loopback ? kLoopbackIndex : kEthernetIndex + stack().ip().nic_for(own),
-                      datagram.outgoing ? PACKET_OUTGOING : PACKET_HOST, frame.source);
-}
-
 long check_ether_type(uint16_t ether_type) {
   if (ether_type == EthernetHeader::kIp || ether_type == EthernetHeader::kArp) return 0;
+  if (ether_type == EthernetHeader::kIpv6 && stack().ip().has_ipv6()) return 0;
   note_unsupported("Ethernet type", ether_type);
   return -EPROTONOSUPPORT;
 }
 
-// `header` is looked at only if there are enough bytes for one.
-long check_ip_frame(const IpHeader& header, size_t bytes) {
-  if (bytes >= sizeof header && header.fits(bytes)) return 0;
-  note_unsupported("frame of type IPv4 with no such packet in it");
+long refuse_empty_frame(bool is_ipv6) {
+  note_unsupported(is_ipv6 ? "frame of type IPv6 with no such packet in it"
+                           : "frame of type IPv4 with no such packet in it");
   return -EINVAL;
 }
 
@@ -65,7 +41,7 @@ NicQueues& nic_queues() {
 struct RingFrame {
   std::span<const uint8_t> packet;
   bool is_arp;
-  IpHeader header;
+  OwnHeader header;
   Dispatch dispatch;
 };
 
@@ -129,7 +105,9 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
       ether_type = frame.type;
     }
     if (const long error = check_ether_type(ether_type)) return error;
-    const long result = ether_type == EthernetHeader::kIp ? send_ip(message, interface) : send_arp(message);
+    const long result = ether_type == EthernetHeader::kArp
+                            ? send_arp(message)
+                            : send_ip(message, interface, ether_type == EthernetHeader::kIpv6);
     return result < 0 ? result : bytes;
   }
 
@@ -162,11 +140,18 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
   }
 
  private:
-  long send_ip(Outgoing& message, int interface) {
-    IpHeader header;
+  long send_ip(Outgoing& message, int interface, bool is_ipv6) {
+    OwnHeader header;
     const size_t bytes = message.data.left();
-    if (bytes >= sizeof header && !message.data.take(&header, sizeof header)) return -EFAULT;
-    if (const long error = check_ip_frame(header, bytes)) return error;
+    const long failure = take_header(message, is_ipv6, header);
+    if (failure == -EFAULT) return failure;
+    if (failure != 0 || !header.fits(bytes)) return refuse_empty_frame(is_ipv6);
+    if (header.is_solicitation()) {
+      Ipv6Address target;
+      if (!message.data.take(&target, sizeof target)) return -EFAULT;
+      stack().datagrams().answer_solicitation(header, target, endpoint_);
+      return finish_send(0);
+    }
     Dispatch dispatch = endpoint_.dispatch();
     uint16_t unused = 0;
     if (const long error = read_control(message.control, dispatch, unused)) return error;
@@ -215,8 +200,10 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
     frame = {bytes.subspan(added_bytes()), ether_type == EthernetHeader::kArp, {}, endpoint_.dispatch()};
     if (frame.is_arp)
       return frame.packet.size() < sizeof(ArpPacket) ? refuse_frame("short ARP frame in a transmit ring") : 0;
-    if (frame.packet.size() >= sizeof(IpHeader)) frame.header = header_at<IpHeader>(frame.packet.data());
-    if (const long error = check_ip_frame(frame.header, frame.packet.size())) return error;
+    const bool is_ipv6 = ether_type == EthernetHeader::kIpv6;
+    if (!frame.header.read(is_ipv6, frame.packet) || !frame.header.fits(frame.packet.size()))
+      return refuse_empty_frame(is_ipv6);
+    if (frame.header.is_solicitation()) return 0;
     if (endpoint_.interface >= kEthernetIndex) frame.dispatch.egress = endpoint_.interface - kEthernetIndex;
     const long error = route_packet(frame.header, frame.dispatch, endpoint_.interface == kLoopbackIndex);
     if (error == -EMSGSIZE) return refuse_frame("frame beyond the MTU in a transmit ring", error);
@@ -235,10 +222,15 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
       stack().datagrams().answer_arp(header_at<ArpPacket>(frame.packet.data()), endpoint_);
       return true;
     }
+    if (frame.header.is_solicitation()) {
+      stack().datagrams().answer_solicitation(
+          frame.header, header_at<Ipv6Address>(&frame.packet[kIpv6HeadersBytesMax]), endpoint_);
+      return true;
+    }
     if (!endpoint_.can_send(frame.dispatch)) return false;
     const Draft draft = endpoint_.ip().draft_copy(frame.dispatch.envelope.destination, frame.packet.data(),
-                                                  frame.header.total_bytes);
-    header_at<IpHeader>(draft.packet) = frame.header;
+                                                  frame.header.ip().total_bytes);
+    frame.header.write_to(draft.packet);
     // The program has asked for no offload, and may keep anything where TCP's checksum would be.
     header_at<IpHeader>(draft.packet).checksum = IpHeader::kAsSent;
     endpoint_.send(draft, frame.dispatch);

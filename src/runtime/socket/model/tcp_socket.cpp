@@ -63,16 +63,17 @@ int TcpSocket::take_error() {
 long TcpSocket::bind(const SocketAddress& address) {
   Address local;
   if (const long error = parse_local(address, local)) return error;
-  if (!stack().ip().may_bind(local.ip)) return -EADDRNOTAVAIL;
+  if (local.ip == kMulticastIpv6) return -EINVAL;
+  if (!stack().ip().may_bind(local.ip)) return finish_bind(-EADDRNOTAVAIL, local);
   if (port_.bound() || connection_) return -EINVAL;
   port_named_ = local.port != 0;
   if (port_named_ || !(switches_ & kNoPortOnBind)) {
     const long error = stack().tcp().bind(port_, local);
     port_named_ &= error == 0;
-    return error;
+    return finish_bind(error, local);
   }
   port_.local = local;
-  return 0;
+  return finish_bind(0, local);
 }
 
 long TcpSocket::connect(const SocketAddress& address) {
@@ -87,6 +88,7 @@ long TcpSocket::connect(const SocketAddress& address) {
   Address peer;
   if (const long error = parse_remote(address, peer)) return error;
   if (!port_.may_send_to(peer.ip)) return -ENETUNREACH;
+  options_.flow_label = label_in(address);
   Address local{is_group(port_.local.ip) ? 0 : port_.local.ip, port_.local.port};
   if (local.ip == 0 && peer.ip != 0) local.ip = stack().ip().source_for(peer.ip, port_.interface);
   if (const long error = stack().tcp().connect(local, peer, options_, relay_, connection_)) return error;

@@ -7,8 +7,6 @@
 namespace slowlight::runtime {
 namespace {
 
-constexpr uint32_t kHeaderBytes = sizeof(IpHeader) + sizeof(UdpHeader);
-constexpr uint32_t kPayloadBytesMax = kIpBytesMax - kHeaderBytes;
 constexpr uint32_t kSegmentsMax = 128;  // of one send
 constexpr uint32_t kCoalescedMax = 64;  // of one receive
 
@@ -33,7 +31,8 @@ struct Content {
   bool continues(const Content& first) const {
     return ip.source == first.ip.source && ip.destination == first.ip.destination && ip.tos == first.ip.tos &&
            ip.ttl == first.ip.ttl && udp.source_port == first.udp.source_port && bytes <= first.bytes &&
-           bytes != 0 && !trimmed() && !first.trimmed();
+           flow_label_of(datagram.packet) == flow_label_of(first.datagram.packet) && bytes != 0 &&
+           !trimmed() && !first.trimmed();
   }
 
   const IpHeader& ip;
@@ -43,10 +42,8 @@ struct Content {
 };
 
 // Of the next datagram, if it is long enough to be shared and lies in one piece.
-const uint8_t* tail_of(const Buffers& data, size_t bytes) {
-  constexpr size_t kHeadBytes = DatagramEndpoint::kHeadPayloadBytes;
-  return bytes >= kHeadBytes + nic::SharedTails::kBytesMin ? data.peek(kHeadBytes, bytes - kHeadBytes)
-                                                           : nullptr;
+const uint8_t* tail_of(const Buffers& data, size_t in_head, size_t bytes) {
+  return bytes >= in_head + nic::SharedTails::kBytesMin ? data.peek(in_head, bytes - in_head) : nullptr;
 }
 
 bool is_readable(Buffers data) {
@@ -55,23 +52,31 @@ bool is_readable(Buffers data) {
   return true;
 }
 
-class UdpSocket final : public DatagramSocket {
+class UdpSocket : public DatagramSocket {
  public:
   explicit UdpSocket(int domain)
       : DatagramSocket(domain, SOCK_DGRAM, IPPROTO_UDP, DatagramEndpoint::Kind::kUdp) {}
 
-  [[gnu::hot, gnu::flatten]] long send(Outgoing& message) override {
+  [[gnu::hot, gnu::flatten]] long send(Outgoing& message) override { return send_as<false>(message); }
+
+  // Compiled twice, so that AF_INET pays nothing for IPv6.
+  template <bool kMayBeIpv6>
+  long send_as(Outgoing& message) {
     if (!message.follows_at_once) endpoint_.ip().distrust_tails();
     const size_t bytes = message.data.left();
     if (bytes > kIpBytesMax) return -EMSGSIZE;
     Dispatch dispatch = endpoint_.dispatch();
     uint16_t segment_bytes = segment_bytes_;
-    if (const long error = prepare_send(message, dispatch, segment_bytes)) return error;
+    if (const long error = prepare_send<kMayBeIpv6>(message, dispatch, segment_bytes)) return error;
     if (dispatch.destination_port == 0) return -EINVAL;
+    const bool is_for_ipv6 = kMayBeIpv6 && is_ipv6(dispatch.envelope.destination);
+    const uint32_t ip_bytes = is_for_ipv6 ? sizeof(Ipv6Header) : sizeof(IpHeader);
+    const uint32_t header_bytes = ip_bytes + sizeof(UdpHeader),
+                   in_head = DatagramEndpoint::head_payload_bytes(ip_bytes);
     const size_t step = segment_bytes != 0 ? std::min<size_t>(segment_bytes, bytes) : bytes;
     if (segment_bytes != 0)
-      if (const long error = check_segments(dispatch, bytes, step)) return error;
-    if (const long error = check_size(dispatch, kHeaderBytes + step)) return error;
+      if (const long error = check_segments(dispatch, header_bytes, bytes, step)) return error;
+    if (const long error = check_size(dispatch, header_bytes + step)) return error;
     if (const long error = await_room(dispatch, message.flags)) return error;
     if (step != bytes) [[unlikely]]
       if (!is_readable(message.data)) return -EFAULT;  // or the first segments would leave
@@ -79,11 +84,11 @@ class UdpSocket final : public DatagramSocket {
       const size_t part = std::min(step, message.data.left());
       charge_packets(1, message.data.done(), message.data.done() + part);
       if (stack().costs_time()) endpoint_.ip().distrust_tails();  // events may fill a mapped ring
-      const Draft draft = endpoint_.draft_udp(dispatch, part, tail_of(message.data, part));
-      if (switches_ & kNoChecksum) [[unlikely]]
+      const Draft draft = endpoint_.draft_udp(dispatch, part, tail_of(message.data, in_head, part), ip_bytes);
+      if (switches_ & kNoChecksum && !is_for_ipv6) [[unlikely]]
         header_at<IpHeader>(draft.packet).checksum = IpHeader::kNoUdpChecksum;
-      const size_t copied = draft.is_split() ? DatagramEndpoint::kHeadPayloadBytes : part;
-      if (!fill(draft, draft.packet + kHeaderBytes, message, copied)) return -EFAULT;
+      const size_t copied = draft.is_split() ? in_head : part;
+      if (!fill(draft, draft.packet + header_bytes, message, copied)) return -EFAULT;
       message.data.skip(part - copied);
       endpoint_.send(draft, dispatch);
       dispatch.stamps = {};
@@ -97,7 +102,7 @@ class UdpSocket final : public DatagramSocket {
     if (const long error = await_packet(message.flags)) return error == kEnded ? 0 : error;
     const Datagram& datagram = endpoint_.queue().front();
     const Content first(datagram);
-    if (message.from) format({first.ip.source, first.udp.source_port}, *message.from);
+    if (message.from) format_sender(datagram, first.udp.source_port, *message.from);
     const long error = first.copy_to(message);
     if (coalesces_ && error == 0) [[unlikely]]
       return receive_coalesced(message);
@@ -130,9 +135,9 @@ class UdpSocket final : public DatagramSocket {
     return datagram.bytes - Content(datagram).bytes;
   }
 
-  long check_segments(const Dispatch& dispatch, size_t bytes, size_t step) const {
-    if (bytes > kPayloadBytesMax ||
-        kHeaderBytes + step > endpoint_.ip().mtu_to(dispatch.envelope.destination))
+  long check_segments(const Dispatch& dispatch, uint32_t header_bytes, size_t bytes, size_t step) const {
+    if (header_bytes + bytes > kIpBytesMax ||
+        header_bytes + step > endpoint_.ip().mtu_to(dispatch.envelope.destination))
       return -EMSGSIZE;
     return bytes > kSegmentsMax * step || (bytes > step && switches_ & kNoChecksum) ? -EINVAL : 0;
   }
@@ -152,7 +157,8 @@ class UdpSocket final : public DatagramSocket {
     const Ring<Datagram>& queue = endpoint_.queue();
     while (packets < std::min(queue.size(), kCoalescedMax)) {
       const Content next(queue[packets]);
-      if (!next.continues(first) || next.bytes > message.data.left() || bytes + next.bytes > kPayloadBytesMax)
+      if (!next.continues(first) || next.bytes > message.data.left() ||
+          ip_header_bytes(first.ip.destination) + sizeof(UdpHeader) + bytes + next.bytes > kIpBytesMax)
         break;
       if (const long error = next.copy_to(message)) return error;
       ++packets;
@@ -164,8 +170,15 @@ class UdpSocket final : public DatagramSocket {
   }
 };
 
+class Udp6Socket final : public UdpSocket {
+ public:
+  Udp6Socket() : UdpSocket(AF_INET6) {}
+
+  [[gnu::flatten]] long send(Outgoing& message) override { return send_as<true>(message); }
+};
+
 }  // namespace
 
-Socket* make_udp_socket(int domain) { return new UdpSocket(domain); }
+Socket* make_udp_socket(int domain) { return domain == AF_INET6 ? new Udp6Socket : new UdpSocket(domain); }
 
 }  // namespace slowlight::runtime
