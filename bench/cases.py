@@ -39,6 +39,7 @@ SMALL_STEP = {"topology.fat_tree": "{pods: 4, racks_per_pod: 2, hosts_per_rack: 
               "traffic.training_step.data.size": "84MB"}
 TENTH_OF_STEP = {"traffic.training_step.forward": "140us", "traffic.training_step.pipeline.size": "2800kB",
                  "traffic.training_step.data.size": "84MB"}
+MANY_STAGES = {"topology.fat_tree.pods": "128", "traffic.training_step.pipeline.ranks": "128"}
 # One core's share of the NICs, with the large step's transfers and a sixteenth of its length.
 NARROW_STEP = {"topology.fat_tree": "{pods: 4, racks_per_pod: 1, hosts_per_rack: 16, wiring: rails}",
                "traffic.training_step.microbatches": "1", "traffic.training_step.pipeline.ranks": "4",
@@ -103,6 +104,8 @@ CASES = {
                           cut_short=True),
     "training-tenth": Case("that step with a tenth of its sizes and times", TRAINING, TENTH_OF_STEP,
                            long=True),
+    "training-131072": Case("the same on 131,072 NICs, in 128 stages", TRAINING, TENTH_OF_STEP | MANY_STAGES,
+                            long=True),
     "training": Case("the whole step on 16,384 NICs", TRAINING, long=True),
     "step-256": Case("the flows of step_flows.py, given as traffic.file", REFERENCE,
                      {"topology.fat_tree": "{pods: 4, racks_per_pod: 4, hosts_per_rack: 16}",

@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parents[1]
-SET_UP = f"""for name in ring sorts queue; do cc -O2 -pthread $name.c -o $name; done
+SET_UP = f"""for name in ring sorts queue closed_loop; do cc -O2 -pthread $name.c -o $name; done
              CGO_ENABLED=0 go build -o web {ROOT}/examples/programs/web.go
              mkdir www; head -c 4000000 /dev/zero > www/4MB
              openssl req -x509 -newkey ed25519 -nodes -subj /CN=h0 -keyout www/key \
@@ -42,7 +42,16 @@ def mutilate(*options: str) -> dict[str, Any]:
     return pairs(4, ["memcached", "-u", "root", "-t", "1"], client, stop="1500ms")
 
 
+def service(calls: int, **host: str) -> dict[str, Any]:
+    """256 closed loops at low load, between two pods."""
+    tree = {"pods": 2, "racks_per_pod": 16, "hosts_per_rack": 16}
+    return {"topology": {"fat_tree": tree, "rate": "100Gbps", "latency": "2us"}, "host": host, "stop": "5s",
+            "programs": [{"run": ["./closed_loop", "{index}", "256", str(calls), "2000"]}]}
+
+
 CASES = {
+    "service": service(1000),
+    "service-linux": service(500, stack="linux"),
     "go": pairs(16, ["./web"], ["./web", "http://PEER/"], stop="20ms"),
     "ring": counted("./ring"),
     "queue": counted("./queue"),

@@ -1,6 +1,7 @@
 #include "engine/engine.hpp"
 
 #include "base/check.hpp"
+#include "engine/bands.hpp"
 #include "engine/partition.hpp"
 #include "engine/shards.hpp"
 #include "engine/thread_assigner.hpp"
@@ -15,6 +16,8 @@ Engine::Engine(const Experiment& experiment, const Layout& layout, supervisor::H
                 : std::make_shared<ThreadPool>(partition_->options.threads, partition_->options.pin)) {
   if (partition_->coupling == Coupling::kNone) {
     shards_ = std::make_unique<Shards>(*partition_, *pool_);
+  } else if (partition_->coupling == Coupling::kByBands) {
+    bands_ = std::make_unique<Bands>(*partition_, *pool_);
   } else {
     assigner_ = std::make_unique<ThreadAssigner>(*partition_, *pool_);
   }
@@ -33,7 +36,8 @@ void Engine::start_switches() {
 }
 
 void Engine::advance_alone(VirtualTime cap, VirtualTime floor, const Extender& extend) {
-  CHECK(partition_->owns_all() && assigner_);
+  CHECK(partition_->owns_all() && !shards_);
+  if (bands_) return advance(cap, floor);
   assigner_->slide(floor, cap, &extend);
   advance(cap, floor);
   assigner_->slide(floor, cap, nullptr);
@@ -44,6 +48,7 @@ void Engine::advance(VirtualTime cap, VirtualTime floor, const Imports& imports)
   if (shards_ && imports.parts > 1) return shards_->run(cap, floor, imports);
   take(imports);
   if (shards_) return shards_->run(cap, floor, {});
+  if (bands_) return bands_->run(cap);
   do {
     find_entries(floor);
     if (holds_hosts_) hold_hosts();
@@ -56,7 +61,7 @@ void Engine::advance(VirtualTime cap, VirtualTime floor, const Imports& imports)
 // behind them run a link or two ahead, on packets that the border will need only in the next window.
 bool Engine::advance_border(VirtualTime cap, VirtualTime floor, const Imports& imports) {
   if (form().cut() == Cut::kPlanes && form().whole_tors()) return advance_switches(cap, floor, imports);
-  if (shards_ || !form().whole_switches()) {
+  if (!assigner_ || !form().whole_switches()) {
     advance(cap, floor, imports);
     return false;
   }
@@ -144,7 +149,7 @@ VirtualTime Engine::next() const { return partition_->next(); }
 
 Duration Engine::in_whole_steps(Duration window) const {
   if (shards_) return window;
-  const Duration step = partition_->horizons->steps().short_step();
+  const Duration step = (bands_ ? bands_->steps() : partition_->horizons->steps()).short_step();
   return window <= step ? window : (window + step - Duration{1}) / step * step;
 }
 
@@ -212,7 +217,9 @@ unsigned Engine::threads() const { return partition_->options.threads; }
 
 void Engine::keep_awake(std::chrono::nanoseconds time) { pool_->keep_awake(time); }
 
-std::chrono::nanoseconds Engine::busy_time() const { return pool_->busy_time(); }
+std::chrono::nanoseconds Engine::busy_time() const {
+  return pool_->busy_time() - (bands_ ? bands_->idle_time() : 0ns);
+}
 
 void Engine::parallel_for(size_t count, const std::function<void(unsigned, size_t)>& job,
                           const std::function<void()>& meanwhile) {

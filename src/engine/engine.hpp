@@ -2,8 +2,9 @@
 //
 // There is no event queue. Where a window is too short for a packet to cross a link, each thread runs its own
 // shard of the elements (shards.hpp). In a longer one they follow their horizons, without a barrier
-// (horizon_tracker.hpp). Between calls all threads rest. One thread makes all the calls, and works as thread
-// 0 in them. After an exception the engine can only be destroyed.
+// (horizon_tracker.hpp), unless one partition has a whole network of whole switches (bands.hpp). Between
+// calls all threads rest. One thread makes all the calls, and works as thread 0 in them. After an exception
+// the engine can only be destroyed.
 #pragma once
 
 #include <functional>
@@ -21,6 +22,7 @@
 
 namespace slowlight {
 
+class Bands;
 class Shards;
 class ThreadAssigner;
 class ThreadPool;
@@ -161,7 +163,8 @@ class Engine {
 
   std::unique_ptr<Partition> partition_;
   std::shared_ptr<ThreadPool> pool_;
-  std::unique_ptr<Shards> shards_;  // either this or the next
+  std::unique_ptr<Shards> shards_;  // one of these three
+  std::unique_ptr<Bands> bands_;
   std::unique_ptr<ThreadAssigner> assigner_;
   IdTable<ElementId, VirtualTime> remote_progress_;           // empty until one is set
   std::vector<VirtualTime> entries_;                          // by group, for the horizon tracker

@@ -24,6 +24,15 @@ constexpr uint64_t switches_cost_ns(size_t elements, size_t packets) {
   return 1000 * (elements + 1) + 60 * packets;
 }
 
+// Hosts' processes have to move too, and their next run costs about a third more.
+inline constexpr uint64_t kHostsMoveNs = 20'000;
+
+// What it costs to run a group on another core than the last time.
+constexpr uint64_t move_cost_ns(bool has_hosts, uint64_t usual_ns) {
+  constexpr uint64_t kSwitchesMoveNs = 2'000;
+  return has_hosts ? kHostsMoveNs + usual_ns / 3 : kSwitchesMoveNs;
+}
+
 // A running mean. One long run counts for little: it may have been held up, or have loaded programs.
 constexpr uint32_t usual_after(uint64_t usual_ns, uint64_t took_ns) {
   constexpr uint64_t kFirstNsMax = 2'000'000, kGrowthNs = 160'000;

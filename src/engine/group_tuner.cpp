@@ -18,7 +18,7 @@ constexpr size_t kPortsMax = 256;
 constexpr uint64_t kBatchNsMax = 200'000;
 
 // Work W in n tasks takes about W / n + n times this. With horizons, they pass through the lock one by one.
-constexpr uint64_t task_ns(Coupling coupling) { return coupling == Coupling::kNone ? 1000 : 8000; }
+constexpr uint64_t task_ns(Coupling coupling) { return coupling == Coupling::kByHorizons ? 8000 : 1000; }
 constexpr uint64_t kHotNsMin = 50'000;
 
 // Less than such a part of one thread's work keeps nobody waiting, however little the rest of its stage has.
@@ -26,10 +26,13 @@ constexpr uint64_t kHotPartsOfThread = 4;
 
 // Groups of hosts are as small as is worth it, so that load moves in small parts and a group's hosts fit the
 // cache together. Switches are a small part of the work, and have only so many unless the cache needs more.
-constexpr size_t switch_groups_max(Coupling coupling) { return coupling == Coupling::kNone ? 32 : 8; }
+constexpr size_t switch_groups_max(Coupling coupling) { return coupling == Coupling::kByHorizons ? 8 : 32; }
 
 // The table of distances grows with the square of the groups.
 constexpr size_t kGroupsPerStageMax = 256;
+
+// In a band an idle group costs next to nothing, so there are enough for a load that only a few pods have.
+constexpr size_t kBandGroupsPerThreadMax = 32, kBandGroupsPerStageMax = 4096;
 
 // More threads with short tasks queue at the lock, so sparing it even a sixth of the tasks is worth a change.
 constexpr unsigned kThreadsAtLockMax = 16;
@@ -45,14 +48,16 @@ constexpr uint64_t kLongPeriodPasses = 8;
 
 size_t groups_when_busy(Stage stage, size_t ports, unsigned threads, Coupling coupling) {
   if (ports == 0) return 0;
+  const size_t groups_max = coupling == Coupling::kByBands
+                                ? std::min(kBandGroupsPerThreadMax * threads, kBandGroupsPerStageMax)
+                                : kGroupsPerStageMax;
   if (stage != Stage::kHost) {
     const size_t for_cache = (ports - 1) / kPortsMax + 1;
     const size_t for_threads =
         std::min<size_t>({threads, switch_groups_max(coupling), (ports - 1) / kPortsMin + 1});
-    return std::min(std::max(for_cache, for_threads), kGroupsPerStageMax);
+    return std::min(std::max(for_cache, for_threads), groups_max);
   }
-  const size_t per_thread =
-      std::min(supervisor::packs_per_thread(ports, threads), kGroupsPerStageMax / threads);
+  const size_t per_thread = std::min(supervisor::packs_per_thread(ports, threads), groups_max / threads);
   return std::min(std::max<size_t>(per_thread, 1) * threads, ports);
 }
 
@@ -64,7 +69,7 @@ GroupTuner::GroupTuner(const Grouping& grouping, unsigned threads, Clock::durati
       next_long_review_(Clock::now() + long_period_),
       long_ns_(grouping.size()),
       was_hot_(grouping.size()) {
-  if (grouping.coupling() == Coupling::kNone) return;  // each window is a pass
+  if (grouping.coupling() != Coupling::kByHorizons) return;  // each horizon is a pass
   for (GroupId group = 0; group < grouping.size(); ++group) {
     const Duration delay = std::min(std::ranges::min(grouping.distances_to(grouping[group].unit)),
                                     grouping[group].feed_delay_min);
@@ -97,7 +102,8 @@ size_t GroupTuner::wanted(size_t stage) const {
       std::max(hosts ? for_threads : std::min<size_t>(for_threads, threads_), pass_ns / kBatchNsMax);
   // Half of what a busy network needs is already most of its work, and those groups fit its racks and pods.
   const size_t when_busy = grouping_.stage(stage).groups_when_busy;
-  return 2 * groups >= when_busy ? when_busy : std::max<size_t>(groups, 1);
+  return 2 * groups >= when_busy || grouping_.coupling() == Coupling::kByBands ? when_busy
+                                                                               : std::max<size_t>(groups, 1);
 }
 
 std::optional<GroupCounts> GroupTuner::review() {
@@ -129,12 +135,13 @@ bool GroupTuner::is_hot(uint32_t group) const {
   const uint64_t all_ns = grouping_.coupling() == Coupling::kNone ? total_ns : load.long_ns;
   uint64_t limit_ns = 3 * all_ns / (2 * sharers);
   // A cut parts the hosts' processes for good, makes every group a task in every pass, and ends rack units.
-  if (grouping_[group].stage == Stage::kHost && grouping_.coupling() != Coupling::kNone) {
+  if (grouping_[group].stage == Stage::kHost && grouping_.coupling() == Coupling::kByHorizons) {
     if (grouping_.units().front().is_racks()) limit_ns = 2 * all_ns / sharers;
     limit_ns += sharers * task_ns(grouping_.coupling()) * load.long_passes;
   }
+  const uint64_t run_ns_min = grouping_.coupling() == Coupling::kByBands ? kBatchNsMax : kHotNsMin;
   return grouping_[group].elements.size() > 1 && long_ns_[group] > limit_ns &&
-         long_ns_[group] > kHotNsMin * load.long_passes &&
+         long_ns_[group] > run_ns_min * load.long_passes &&
          long_ns_[group] * threads_ * kHotPartsOfThread > total_ns;
 }
 
@@ -157,7 +164,7 @@ std::optional<GroupCounts> GroupTuner::review_long() {
   }
   std::ranges::fill(long_ns_, 0);
   const size_t units = grouping_.units().size();
-  const bool is_crowded = threads_ > kThreadsAtLockMax && grouping_.coupling() != Coupling::kNone &&
+  const bool is_crowded = threads_ > kThreadsAtLockMax && grouping_.coupling() == Coupling::kByHorizons &&
                           !grouping_.units().front().is_racks();
   // A cut by work makes up to twice the groups that are asked for, and the next one would too.
   const bool too_fine =

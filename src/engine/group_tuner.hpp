@@ -20,8 +20,9 @@ class Grouping;
 
 inline constexpr size_t kStages = static_cast<size_t>(Stage::kTorDown) + 1;
 
-// Whether groups can reach each other within a window. If they cannot, they need no horizons (shards.hpp).
-enum class Coupling : uint8_t { kByHorizons, kNone };
+// Groups that cannot reach each other within a window need no horizons (shards.hpp). Others have one each, or
+// share one in a band (bands.hpp).
+enum class Coupling : uint8_t { kByHorizons, kNone, kByBands };
 
 struct GroupCounts {
   std::array<size_t, kStages> by_stage{};  // 0 for as many as a busy network needs

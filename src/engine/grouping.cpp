@@ -54,20 +54,50 @@ Grouping::Grouping(const Layout& layout, const std::vector<bool>& is_local, unsi
     const Stage stage = layout.element(members.front()).stage;
     if (rack_hosts_ != 0 && (stage == Stage::kTorUp || stage == Stage::kTorDown)) continue;
     const std::vector<double> shares = weigh(layout, members, threads, counts, recent_ns);
-    if (stage == Stage::kHost && coupling != Coupling::kNone) choose_units(layout, stages, shares, threads);
+    if (stage == Stage::kHost && coupling == Coupling::kByHorizons)
+      choose_units(layout, stages, shares, threads);
     split(layout, members, shares, threads);
   }
   find_homes(threads);
   if (rack_hosts_ != 0) add_rack_switches(layout, stages);
+  find_positions(is_local.size());
+  if (coupling != Coupling::kByBands) find_links(layout);
+  if (coupling == Coupling::kByHorizons) find_paths();
+}
 
-  positions_.assign(is_local.size(), {.group = static_cast<uint16_t>(remote_group())});
+// Every pod waits for all cores, so there is no point in telling them apart. A run ends only with a pod or a
+// rack, or it would tie its neighbours together.
+Grouping::Grouping(const Layout& layout, const Grouping& fine, size_t count)
+    : coupling_(Coupling::kByHorizons) {
+  std::array<size_t, kStages> sizes{}, seen{};
+  for (const Group& group : fine.groups_) sizes[index_of(group.stage)] += group.elements.size();
+  for (size_t last = 0; const Group& group : fine.groups_) {
+    const size_t stage = index_of(group.stage);
+    const size_t part = group.stage == Stage::kCoreDown ? 0 : seen[stage] * count / sizes[stage];
+    const auto place = [&](ElementId id) {
+      return std::pair(layout.element(id).pod, layout.element(id).rack);
+    };
+    if (seen[stage] == 0 ||
+        (part != last && place(group.elements.front()) != place(groups_.back().elements.back()))) {
+      groups_.push_back({.stage = group.stage, .unit = static_cast<UnitId>(units_.size())});
+      units_.push_back({{groups_.back().unit}, 1, group.stage == Stage::kHost});
+      last = part;
+    }
+    std::ranges::copy(group.elements, back_inserter(groups_.back().elements));
+    seen[stage] += group.elements.size();
+  }
+  find_positions(fine.positions_.size());
+  find_links(layout);
+  find_paths();
+}
+
+void Grouping::find_positions(size_t elements) {
+  positions_.assign(elements, {.group = static_cast<uint16_t>(remote_group())});
   for (size_t group = 0; group < size(); ++group) {
     for (size_t slot = 0; slot < groups_[group].elements.size(); ++slot) {
       positions_[groups_[group].elements[slot]] = {static_cast<uint16_t>(group), static_cast<uint16_t>(slot)};
     }
   }
-  find_links(layout);
-  if (coupling != Coupling::kNone) find_paths();
 }
 
 // Decides how many groups a stage gets, and returns each member's share of the stage.

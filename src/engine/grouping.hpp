@@ -74,6 +74,9 @@ class Grouping {
            const GroupCounts& counts, std::span<const uint64_t> recent_ns,
            Coupling coupling = Coupling::kByHorizons);
 
+  // Joins the groups of `fine`, which has all elements, into at most `count` in each stage. Cores make one.
+  Grouping(const Layout& layout, const Grouping& fine, size_t count);
+
   Coupling coupling() const { return coupling_; }
   std::bitset<kStages> by_work() const { return by_work_; }
   const StageShape& stage(size_t index) const { return stages_[index]; }
@@ -108,6 +111,7 @@ class Grouping {
              unsigned threads);
   void add_rack_switches(const Layout& layout, const Stages& stages);
   void find_homes(unsigned threads);
+  void find_positions(size_t elements);
   void find_links(const Layout& layout);
   void find_paths();
 

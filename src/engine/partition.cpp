@@ -37,6 +37,8 @@ Partition::Partition(const Experiment& experiment, const Layout& layout, supervi
       switches[id] = make_switch_element(network, id);
     }
   }
+  if (coupling == Coupling::kByHorizons && owns_all() && layout.whole_switches())
+    coupling = Coupling::kByBands;
   regroup({});
 }
 
@@ -50,7 +52,7 @@ void Partition::regroup(const GroupCounts& counts) {
   auto old_groups = std::exchange(groups, std::vector<GroupState>(grouping->size()));
   const auto old_posted = std::exchange(posted, std::vector<Posted>(grouping->size()));
   nexts.assign(grouping->size(), kNever);
-  if (coupling != Coupling::kNone) horizons = std::make_unique<HorizonTracker>(*grouping, nexts);
+  if (coupling == Coupling::kByHorizons) horizons = std::make_unique<HorizonTracker>(*grouping, nexts);
   recent_ns.assign(switches.size(), 0);
   for (ThreadState& thread : threads)
     thread.workspace.outbox.set_groups(grouping->positions(), grouping->remote_group() + 1, bundle_stock);

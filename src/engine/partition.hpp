@@ -127,7 +127,7 @@ struct Partition {
   Coupling coupling = Coupling::kNone;
   std::unique_ptr<Grouping> grouping;
   std::vector<VirtualTime> nexts;            // by group: its earliest unfinished work
-  std::unique_ptr<HorizonTracker> horizons;  // null without coupling
+  std::unique_ptr<HorizonTracker> horizons;  // null unless they couple the groups
   std::vector<GroupState> groups;
   std::vector<Posted> posted;  // by group
   std::vector<ThreadState> threads;

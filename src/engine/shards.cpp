@@ -6,16 +6,6 @@
 #include "engine/group_run.hpp"
 
 namespace slowlight {
-namespace {
-
-// A shorter wait is over before another core has a group's mail and state.
-constexpr uint64_t kSwitchesMoveNs = 2'000;
-
-// Hosts' processes have to move too, and their next run costs about a third more.
-constexpr uint64_t kHostsMoveNs = 20'000;
-constexpr uint64_t kHostsMoveParts = 3;
-
-}  // namespace
 
 Shards::Shards(Partition& partition, ThreadPool& pool)
     : partition_(partition), pool_(pool), regrouper_(partition), shards_(pool.size()) {
@@ -148,9 +138,7 @@ const Shards::Task* Shards::take_from_others(Clock::time_point now) {
       // A task that is overdue may well take as long again.
       const Clock::duration running = left.first == 0 ? 0ns : abs(other.free_at.load() - now);
       const uint64_t wait_ns = running / 1ns + last.before_ns - other.tasks[left.first].before_ns;
-      const uint64_t move_ns = last.assignment.has_hosts
-                                   ? kHostsMoveNs + last.assignment.usual_ns / kHostsMoveParts
-                                   : kSwitchesMoveNs;
+      const uint64_t move_ns = move_cost_ns(last.assignment.has_hosts, last.assignment.usual_ns);
       if (wait_ns <= std::max(longest_ns, move_ns)) continue;
       chosen = &other;
       range = left;

@@ -143,6 +143,13 @@ void ThreadPool::wake(unsigned thread) {
   woken_.push_back(thread);
 }
 
+void ThreadPool::wake_from_task(unsigned thread, std::span<const unsigned> others) {
+  auto held = lock();
+  now_ = Clock::now();
+  for (const unsigned other : others) wake(other);
+  unlock_and_wake(thread, held);
+}
+
 void ThreadPool::unlock_and_wake(unsigned thread, Held& held) {
   std::vector<unsigned>& to_wake = threads_[thread].to_wake;
   if (!woken_.empty()) to_wake.swap(woken_);
@@ -190,9 +197,19 @@ void ThreadPool::watch(unsigned thread, Clock::duration allowance) {
 
 // The helper counts as performing until the other has moved, so that the job and its tasks outlast that.
 bool ThreadPool::help_overdue(unsigned thread, Held& held) {
-  const unsigned stalled = std::ranges::min_element(deadlines_) - deadlines_.begin();
-  if (deadlines_[stalled] > now_ || !trades_.allows(now_)) return false;
+  if (!trades_.allows(now_)) return false;
   Job& job = *job_;
+  const auto is_overdue = [&](unsigned other) {
+    if (deadlines_[other] > now_) return false;
+    const Clock::time_point deadline = job.expected_end(other) + kGrace;
+    if (deadline <= now_) return true;
+    threads_[other].allowance = kGrace;
+    deadlines_[other] = deadline;
+    return false;
+  };
+  unsigned stalled = 0;
+  while (stalled < size() && !is_overdue(stalled)) ++stalled;
+  if (stalled == size()) return false;
   watch(stalled, 2 * threads_[stalled].allowance);
   std::swap(core_of_[thread], core_of_[stalled]);
   const int core = core_of_[stalled];

@@ -15,6 +15,7 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -39,6 +40,9 @@ class ThreadPool {
 
     // How long the task that the thread has just taken should last, if that is known.
     virtual std::optional<Clock::duration> expected(unsigned /*thread*/) const { return std::nullopt; }
+
+    // For a task of many parts, which is overdue only if this is long past too.
+    virtual Clock::time_point expected_end(unsigned /*thread*/) const { return {}; }
 
     // `helper` has no task, and is trading cores with `stalled`. It counts as late until it has moved.
     virtual void trade(unsigned /*helper*/, unsigned /*stalled*/) {}
@@ -73,6 +77,9 @@ class ThreadPool {
   bool is_resting(unsigned thread) const { return dues_[thread] == kResting; }
   void wake(unsigned thread);
   Clock::time_point now() const { return now_; }
+
+  // The same from Job::perform().
+  void wake_from_task(unsigned thread, std::span<const unsigned> others);
 
   // The thread was woken a good while ago and has not come: its core is busy with something else. A thread
   // that leaves tasks to others looks again after that long, in case one of them is late.

@@ -1,6 +1,7 @@
 #include "supervisor/translation_cache.hpp"
 
 #include <fcntl.h>
+#include <sched.h>
 
 #include <cstdlib>
 
@@ -30,17 +31,31 @@ TranslationCache::TranslationCache(FileCache& files, uint32_t threads)
       file_(make_shared_memory("slowlight-translations", translation::kCacheBytes)),
       memory_(file_, {0, translation::kCacheBytes}),
       users_(threads),
+      known_steps_(threads),
       drop_odds_(strtoull(getenv("SLOWLIGHT_TEST_DROP_CACHE") ?: "0", nullptr, 10)),
       translator_(std::make_unique<translate::Translator>(memory_.data(), generation_)) {}
 
 Bytes TranslationCache::serve(const translate::Asker& asker, ByteView message) {
   const auto request = from_bytes<translation::Request>(message.substr(0, sizeof(translation::Request)));
+  const ByteView bytes = message.substr(sizeof request);
+  if (request.kind != translation::Request::Kind::kStep) return ask_translator(asker, request, bytes);
+  constexpr size_t kRepliesMax = 2048;
+  KnownSteps& known = known_steps_[static_cast<unsigned>(sched_getcpu()) % known_steps_.size()];
+  const std::lock_guard lock(known.lock);
+  Bytes key(message);
+  if (const auto found = known.replies.find(key); found != known.replies.end()) return found->second;
+  if (known.replies.size() >= kRepliesMax) known.replies.clear();
+  Bytes reply = ask_translator(asker, request, bytes);
+  if (from_bytes<translation::Reply>(reply).entry != 0) known.replies.emplace(std::move(key), reply);
+  return reply;
+}
+
+Bytes TranslationCache::ask_translator(const translate::Asker& asker, const translation::Request& request,
+                                       ByteView bytes) {
   const auto read_blob = [&](BlobId blob, contract::Region part) {
     return read_part(files_.fetch(asker.host, blob), part);
   };
-  const auto answer = [&] {
-    return Bytes(bytes_of(translator_->serve(asker, request, message.substr(sizeof request), read_blob)));
-  };
+  const auto answer = [&] { return Bytes(bytes_of(translator_->serve(asker, request, bytes, read_blob))); };
   const std::lock_guard lock(lock_);
   if (request.generation != generation_) return Bytes(bytes_of(translation::Reply{}));
   try {

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <mutex>
+#include <unordered_map>
 #include <vector>
 
 #include "base/random.hpp"
@@ -34,17 +35,26 @@ class TranslationCache {
     std::mutex mutex;
   };
 
+  // Answers to kStep, by message, which has the generation in it. A starting host asks for hundreds, and the
+  // same as all others, so each core remembers them.
+  struct alignas(64) KnownSteps {
+    SpinLock lock;
+    std::unordered_map<Bytes, Bytes> replies;
+  };
+
+  Bytes ask_translator(const translate::Asker& asker, const contract::translation::Request& request,
+                       ByteView bytes);
   void empty();
 
   FileCache& files_;
   Fd file_;
   Mapped memory_;
   std::vector<User> users_;
+  std::vector<KnownSteps> known_steps_;
   // SLOWLIGHT_TEST_DROP_CACHE=N has it emptied before one request in N.
   const uint64_t drop_odds_;
 
-  // Guards the rest. Hosts that start side by side all ask for the same code, and most only look it up.
-  SpinLock lock_;
+  SpinLock lock_;  // guards the rest
   Random drops_;
   uint64_t generation_ = 1;
   std::unique_ptr<translate::Translator> translator_;

@@ -121,6 +121,24 @@ TEST(Equivalence, rack_units_on_any_threads_and_partitions) {
   });
 }
 
+TEST(Equivalence, bands_on_any_threads) {
+  Coverage coverage;
+  for (uint64_t seed = 15'000'000, left = 24; left != 0 && !HasFailure(); ++seed) {
+    const Scenario scenario = random_scenario(seed, Features::kAll);
+    if (!Layout(scenario.experiment, scenario.topology).whole_switches()) continue;
+    --left;
+    SCOPED_TRACE(scenario.text);
+    Observed expected = simulate_naively(scenario);
+    coverage.add(expected);
+    const ToyPlacement placement{.seed = seed,
+                                 .threads = static_cast<unsigned>(2 + seed % 7),
+                                 .jitter = left % 2 == 0,
+                                 .restores = left % 3 == 0};
+    expect_same(std::move(expected), run_on_engines(scenario, placement));
+  }
+  coverage.expect({"pause", "mark", "link_down"});
+}
+
 TEST(Equivalence, shards_on_any_threads_and_partitions) {
   const auto placement = [](uint64_t seed) {
     ToyPlacement placement = any_placement(seed, seed % 4 == 0);

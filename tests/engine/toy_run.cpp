@@ -91,9 +91,10 @@ class ToyRun {
     if (placement_.causal && layout_->has_two_forms())
       rule_.emplace(placement_.promised_for != nullptr ? *placement_.promised_for : experiment_, *layout_,
                     kSkewBound);
+    const bool is_alone = placement_.partitions == 1 && !placement_.causal;
     for (PartitionId id = 0; id < placement_.partitions; ++id) {
       pools_.push_back(std::make_unique<ToyPool>(hosts_));
-      const EngineOptions options{.owners = owners_,
+      const EngineOptions options{.owners = is_alone ? Owners{} : owners_,
                                   .self = id,
                                   .threads = placement_.threads,
                                   .pin = false,
